@@ -1,0 +1,94 @@
+package object
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+)
+
+// MaxSize is the size limit of one object: 1 TiB.
+const MaxSize = 1 << 40
+
+// WriteStream writes the named objects of source to output as an object stream: for each object, its
+// digest, its size as an unsigned varint, and its content. Streams may be concatenated. The protocol or
+// file that contains a stream versions it.
+func WriteStream(ctx context.Context, output io.Writer, source Source, digests ...Digest) error {
+	for _, digest := range digests {
+		if err := writeStreamObject(ctx, output, source, digest); err != nil {
+			return fmt.Errorf("send object %s: %w", digest, err)
+		}
+	}
+	return nil
+}
+
+func writeStreamObject(ctx context.Context, output io.Writer, source Source, digest Digest) error {
+	reader, err := source.OpenObject(ctx, digest)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	if _, err := output.Write(binary.AppendUvarint(digest[:], uint64(reader.Size()))); err != nil {
+		return err
+	}
+	// Reading to EOF lets a verifying Reader report corruption.
+	count, err := io.Copy(output, io.LimitReader(reader, reader.Size()+1))
+	if err == nil && count != reader.Size() {
+		return fmt.Errorf("%w: expected size %d, actual size %d", ErrCorrupt, reader.Size(), count)
+	}
+	return err
+}
+
+// ReadStream calls visit for each object of an object stream. content is a verifying reader that is valid
+// until visit returns; the part that visit leaves unread is verified and discarded. A truncated stream
+// gives io.ErrUnexpectedEOF, not ErrCorrupt.
+func ReadStream(input io.Reader, visit func(info Info, content io.Reader) error) error {
+	buffered := bufio.NewReaderSize(input, 64<<10)
+	for {
+		info, err := readStreamHeader(buffered)
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return fmt.Errorf("read object stream: %w", err)
+		}
+		content := NewVerifyingReader(&exactReader{io.LimitedReader{R: buffered, N: info.Size}}, info)
+		if err := visit(info, content); err != nil {
+			return err
+		}
+		if _, err := io.Copy(io.Discard, content); err != nil {
+			return err
+		}
+	}
+}
+
+// readStreamHeader returns io.EOF only if input ends before the first byte of a header.
+func readStreamHeader(input *bufio.Reader) (Info, error) {
+	var digest Digest
+	if _, err := io.ReadFull(input, digest[:]); err != nil {
+		return Info{}, err
+	}
+	size, err := binary.ReadUvarint(input)
+	switch {
+	case errors.Is(err, io.EOF):
+		return Info{}, io.ErrUnexpectedEOF
+	case err != nil:
+		return Info{}, err
+	case size > MaxSize:
+		return Info{}, fmt.Errorf("object %s: size %d exceeds the limit of %d bytes", digest, size, MaxSize)
+	}
+	return Info{Digest: digest, Size: int64(size)}, nil
+}
+
+// exactReader reports io.ErrUnexpectedEOF if its input ends before the limit.
+type exactReader struct{ limited io.LimitedReader }
+
+func (r *exactReader) Read(buffer []byte) (int, error) {
+	count, err := r.limited.Read(buffer)
+	if errors.Is(err, io.EOF) && r.limited.N > 0 {
+		err = io.ErrUnexpectedEOF
+	}
+	return count, err
+}
