@@ -1,0 +1,48 @@
+version: "2"
+linters:
+  default: standard
+  enable: [bodyclose, copyloopvar, depguard, errorlint, gocritic, misspell, nolintlint, revive, unconvert, usestdlibvars]
+  settings:
+    nolintlint: {require-explanation: true, require-specific: true}
+    depguard:
+      # Imports point downward: cli, lab, registry and agent, client, protocol, formats.
+      rules:
+        product:
+          files: ["**/internal/registry/**", "**/internal/agent/**", "!$test"]
+          deny:
+            - {pkg: github.com/wisp-registry/wisp/internal/cli}
+            - {pkg: github.com/wisp-registry/wisp/internal/lab}
+        registry:
+          files: ["**/internal/registry/**"]
+          deny: [{pkg: github.com/wisp-registry/wisp/internal/agent}]
+        agent:
+          files: ["**/internal/agent/**", "!$test"]
+          deny: [{pkg: github.com/wisp-registry/wisp/internal/registry}]
+        libraries:
+          files: ["**/internal/{client,protocol,recipe,bundle,ociimage,manifest,delta,object}/**", "!$test"]
+          deny:
+            - {pkg: github.com/wisp-registry/wisp/internal/cli}
+            - {pkg: github.com/wisp-registry/wisp/internal/lab}
+            - {pkg: github.com/wisp-registry/wisp/internal/registry}
+            - {pkg: github.com/wisp-registry/wisp/internal/agent}
+        protocol:
+          files: ["**/internal/protocol/**"]
+          deny: [{pkg: github.com/wisp-registry/wisp/internal/client}]
+        formats:
+          files: ["**/internal/{recipe,bundle,ociimage,manifest,delta,object}/**", "!$test"]
+          deny:
+            - {pkg: github.com/wisp-registry/wisp/internal/client}
+            - {pkg: github.com/wisp-registry/wisp/internal/protocol}
+        codecs:
+          files: ["**/internal/{manifest,delta,object}/**", "!$test"]
+          deny:
+            - {pkg: github.com/wisp-registry/wisp/internal/recipe}
+            - {pkg: github.com/wisp-registry/wisp/internal/bundle}
+            - {pkg: github.com/wisp-registry/wisp/internal/ociimage}
+  exclusions:
+    presets: [std-error-handling]
+formatters:
+  enable: [gofmt, goimports]
+issues:
+  max-issues-per-linter: 0
+  max-same-issues: 0

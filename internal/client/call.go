@@ -1,0 +1,104 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// Call invokes route with retries and failover, so the operation must be idempotent.
+func Call[Request, Response any](ctx context.Context, client *Client, route protocol.Route[Request, Response], request Request) (Response, error) {
+	var response Response
+	body := protocol.Marshal(request)
+	err := client.Do(ctx, route.Path,
+		func() io.Reader { return bytes.NewReader(body) },
+		func(input io.Reader) error { return protocol.ReadMessage(input, &response) })
+	return response, err
+}
+
+// Do is Call for streamed bodies. Each attempt sends a new openBody() and passes the response to consume.
+// An error of either is retried like a network failure unless it is marked with Permanent.
+func (c *Client) Do(ctx context.Context, path string, openBody func() io.Reader, consume func(io.Reader) error) error {
+	return c.retry(ctx, func(current *connection) error {
+		body, err := protocol.Post(ctx, current, current.baseURL+path, openBody())
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		return consume(body)
+	})
+}
+
+// Permanent marks a local failure that another attempt cannot fix.
+func Permanent(err error) error { return backoff.Permanent(err) }
+
+// retry runs attempt until it succeeds, fails permanently, or has failed for Config.RetryTimeout. An overloaded
+// registry is alive, so its delays do not count toward that timeout.
+func (c *Client) retry(ctx context.Context, attempt func(*connection) error) error {
+	delays := backoff.ExponentialBackOff{InitialInterval: 20 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 2, MaxInterval: time.Second}
+	var deadline time.Time
+	for {
+		err := c.runAttempt(ctx, attempt)
+		if err == nil || isPermanent(err) {
+			return err
+		}
+		if deadline.IsZero() || protocol.HasCode(err, protocol.CodeOverloaded) {
+			deadline = time.Now().Add(c.config.RetryTimeout)
+		}
+		if time.Now().After(deadline) || c.isUnreachable() {
+			return c.describeFailure(err)
+		}
+		delay := delays.NextBackOff()
+		if refusal, found := asRefusal(err); found && refusal.RetryAfter > 0 {
+			delay = refusal.RetryAfter + rand.N(refusal.RetryAfter)
+		}
+		if cause := notify.Sleep(ctx, delay); errors.Is(err, cause) {
+			return err
+		} else if cause != nil {
+			return fmt.Errorf("%w (%w)", cause, c.describeFailure(err))
+		}
+	}
+}
+
+func (c *Client) runAttempt(ctx context.Context, attempt func(*connection) error) error {
+	current, err := c.getConnection(ctx)
+	if err != nil {
+		return err
+	}
+	defer current.beginCall()()
+	err = attempt(current)
+	if _, isRefusal := asRefusal(err); err == nil || isRefusal {
+		c.recordResponse()
+	}
+	if err == nil || ctx.Err() != nil || isPermanent(err) {
+		return err
+	}
+	return current.handleFailure(err)
+}
+
+func (c *Client) describeFailure(err error) error {
+	if _, isRefusal := asRefusal(err); isRefusal {
+		return fmt.Errorf("registry is unavailable: %w", err)
+	}
+	return protocol.Errorf(protocol.CodeUnavailable, "registry is unreachable at %s: %w", strings.Join(c.config.Endpoints, ", "), err)
+}
+
+func asRefusal(err error) (*protocol.Error, bool) { return errors.AsType[*protocol.Error](err) }
+
+func isPermanent(err error) bool {
+	_, isMarked := errors.AsType[*backoff.PermanentError](err)
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	_, isRefusal := asRefusal(err)
+	return isMarked || isUntrusted || isRefusal && !protocol.IsRetryable(err)
+}

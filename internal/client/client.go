@@ -1,0 +1,121 @@
+// Package client calls a Wisp registry over one HTTP/2 connection, and moves to another endpoint when that
+// connection or its node fails.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/url"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+)
+
+const defaultRetryTimeout = 20 * time.Second
+
+// Config configures a Client.
+type Config struct {
+	// Endpoints are the https://host:port addresses of registry nodes. The client dials no other address.
+	Endpoints []string
+	Token     string
+	// Roots verifies the registry's certificate. Nil selects the system's roots.
+	Roots *x509.CertPool
+	// RetryTimeout is how long a call is retried after its first failure. Zero selects 20 seconds.
+	RetryTimeout time.Duration
+}
+
+// Client is safe for concurrent use. It connects on the first call.
+type Client struct {
+	config    Config
+	addresses []string
+	dials     singleflight.Group
+
+	mutex   sync.Mutex
+	current *connection
+	// addressIndex selects the endpoint of the latest dial.
+	addressIndex int
+	// dialCount counts the dials since the last response.
+	dialCount    int
+	hasConnected bool
+}
+
+// New validates config and returns a Client.
+func New(config Config) (*Client, error) {
+	if len(config.Endpoints) == 0 {
+		return nil, errors.New("no registry endpoint is configured")
+	}
+	config.RetryTimeout = cmp.Or(config.RetryTimeout, defaultRetryTimeout)
+	client := &Client{config: config, addressIndex: rand.IntN(len(config.Endpoints))}
+	for _, endpoint := range config.Endpoints {
+		parsed, err := url.Parse(strings.TrimSpace(endpoint))
+		if err != nil || parsed.Scheme != "https" || parsed.Hostname() == "" || strings.Trim(parsed.Path, "/") != "" {
+			return nil, fmt.Errorf("invalid registry endpoint %q: expected https://host:port", endpoint)
+		}
+		client.addresses = append(client.addresses, net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), "443")))
+	}
+	return client, nil
+}
+
+// Close closes the current connection. Running calls retry and later calls reconnect, so cancel them first.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.current != nil {
+		c.current.close(net.ErrClosed)
+	}
+}
+
+// getConnection returns the open connection, or dials the next endpoint. Concurrent callers share one dial.
+func (c *Client) getConnection(ctx context.Context) (*connection, error) {
+	result := c.dials.DoChan("", func() (any, error) { return c.reuseOrDial(context.WithoutCancel(ctx)) })
+	select {
+	case dial := <-result:
+		current, _ := dial.Val.(*connection)
+		return current, dial.Err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+func (c *Client) reuseOrDial(ctx context.Context) (*connection, error) {
+	c.mutex.Lock()
+	if current := c.current; current != nil && current.isOpen() {
+		c.mutex.Unlock()
+		return current, nil
+	}
+	c.addressIndex = (c.addressIndex + 1) % len(c.addresses)
+	address := c.addresses[c.addressIndex]
+	// When every endpoint has timed out, the cause is more likely a congested link than the nodes.
+	timeoutScale := 1 << min(c.dialCount/len(c.addresses), 3)
+	c.dialCount++
+	c.mutex.Unlock()
+
+	dialed, err := dialConnection(ctx, address, c.config, timeoutScale)
+	if err != nil {
+		return nil, fmt.Errorf("connect to %s: %w", address, err)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.current, c.hasConnected = dialed, true
+	return dialed, nil
+}
+
+func (c *Client) recordResponse() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.dialCount = 0
+}
+
+// isUnreachable reports whether every endpoint failed twice and none ever accepted a connection.
+func (c *Client) isUnreachable() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !c.hasConnected && c.dialCount >= 2*len(c.addresses)
+}

@@ -1,0 +1,76 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// Session is a site leader's control channel. It shares the Client's connection and fails with it; the caller
+// then opens a new one. Send is safe for concurrent use; Receive is for one goroutine.
+type Session struct {
+	// Decision answers the lease request. If it is not granted, the session has ended.
+	Decision protocol.LeaseDecision
+	output   *io.PipeWriter
+	input    *bufio.Reader
+	cancel   context.CancelFunc
+}
+
+// OpenSession requests the site lease. The session lasts until ctx ends or Close is called.
+func (c *Client) OpenSession(ctx context.Context, request protocol.LeaseRequest) (*Session, error) {
+	var session *Session
+	err := c.retry(ctx, func(current *connection) (err error) {
+		session, err = openSession(ctx, current, request)
+		return err
+	})
+	return session, err
+}
+
+func openSession(ctx context.Context, current *connection, request protocol.LeaseRequest) (*Session, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	requestBody, output := io.Pipe()
+	context.AfterFunc(ctx, func() { output.CloseWithError(context.Cause(ctx)) })
+	session := &Session{output: output, cancel: cancel}
+	go func() { _ = session.Send(protocol.LeaderMessage{Lease: &request}) }() // Post reports the failure.
+	if err := session.readDecision(ctx, current, requestBody); err != nil {
+		session.Close()
+		return nil, err
+	}
+	return session, nil
+}
+
+func (s *Session) readDecision(ctx context.Context, current *connection, requestBody io.Reader) error {
+	body, err := protocol.Post(ctx, current, current.baseURL+protocol.OpenSession.Path, requestBody)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { _ = body.Close() })
+	s.input = bufio.NewReader(body)
+	message, err := s.Receive()
+	if err != nil {
+		return err
+	}
+	if message.Decision == nil {
+		return errors.New("site session did not start with a lease decision")
+	}
+	s.Decision = *message.Decision
+	return nil
+}
+
+// Send sends one message. A nil result does not prove that it arrived.
+func (s *Session) Send(message protocol.LeaderMessage) error {
+	return protocol.WriteFrame(s.output, message)
+}
+
+// Receive waits for the next message. It returns io.EOF when the registry ends the session.
+func (s *Session) Receive() (protocol.RegistryMessage, error) {
+	var message protocol.RegistryMessage
+	err := protocol.ReadFrame(s.input, &message)
+	return message, err
+}
+
+// Close ends the session without releasing the lease. To release it, send Yield and receive until io.EOF first.
+func (s *Session) Close() { s.cancel() }

@@ -1,0 +1,59 @@
+package protocol
+
+// Scope is a token's authority, or the authority that a route requires.
+type Scope string
+
+// Admin includes push, and push includes pull. Site includes pull, but gets plans and parts only while it
+// holds the site lease. No other scope includes site or node.
+const (
+	ScopePublic Scope = "public"
+	ScopePull   Scope = "pull"
+	ScopePush   Scope = "push"
+	ScopeAdmin  Scope = "admin"
+	ScopeSite   Scope = "site"
+	// ScopeNode is proven by a registry node's TLS client certificate, never by a token.
+	ScopeNode Scope = "node"
+)
+
+// Includes reports whether s may call a route that requires the given scope.
+func (s Scope) Includes(required Scope) bool {
+	switch required {
+	case ScopePublic:
+		return true
+	case ScopePull:
+		return s == ScopePull || s == ScopeSite || s.Includes(ScopePush)
+	case ScopePush:
+		return s == ScopePush || s == ScopeAdmin
+	default:
+		return s != "" && s == required
+	}
+}
+
+// Routes that establish a robot's identity and trust.
+var (
+	// Enroll takes a site token. Repeating it with the same public key is safe.
+	Enroll   = NewRoute[EnrollRequest, Enrollment]("enroll", ScopeSite)
+	GetTrust = NewRoute[Empty, Trust]("trust", ScopePull)
+)
+
+// EnrollRequest registers a robot at the site of the caller's token.
+type EnrollRequest struct {
+	Robot string `cbor:"1,keyasint"`
+	// PublicKey is in PKIX DER form.
+	PublicKey []byte `cbor:"2,keyasint"`
+	// Address is the host:port at which peers reach the robot.
+	Address string `cbor:"3,keyasint,omitempty"`
+}
+
+// Enrollment is a robot's identity.
+type Enrollment struct {
+	Site  string `cbor:"1,keyasint"`
+	Robot string `cbor:"2,keyasint"`
+	// Token has site scope and identifies this robot, so it can be revoked alone.
+	Token string `cbor:"3,keyasint"`
+	// Certificate is in DER form, with the robot as common name and the site as organizational unit.
+	Certificate []byte `cbor:"4,keyasint"`
+	Trust       Trust  `cbor:"5,keyasint"`
+	// PeerAddresses are the LAN addresses of other robots of the site.
+	PeerAddresses []string `cbor:"6,keyasint,omitempty"`
+}

@@ -1,0 +1,141 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+const (
+	// SegmentSize is the unit of verification, sharing and resumption of a part.
+	SegmentSize = 64 << 10
+	// MaxPlanBases is the limit on PlanRequest.Bases.
+	MaxPlanBases = 32
+)
+
+// Routes that transfer an update. A caller with site scope must state its site's current lease epoch, or it
+// is refused with CodeStaleEpoch; other callers leave it zero. GetDescriptor and ReadPart fail with
+// CodeNotFound once a plan has expired; the client then requests a new plan.
+var (
+	CreatePlan = NewRoute[PlanRequest, PlanResponse]("plan", ScopePull)
+	// GetDescriptor blocks until the part is encoded and replicated.
+	GetDescriptor = NewRoute[DescriptorRequest, Signed[Descriptor]]("descriptor", ScopePull)
+	ReadPart      = NewRoute[PartRequest, Stream]("part", ScopePull)
+)
+
+// PlanMode says what a plan delivers.
+type PlanMode uint8
+
+// A site whose content is all described by bases that the registry knows needs one PlanComplete. A site with
+// other content (a cancelled update, a deleted version, a damaged image) requests PlanManifestOnly, looks for
+// the manifest's files on its robots, and requests PlanContentOnly for the rest.
+const (
+	PlanComplete PlanMode = iota
+	PlanManifestOnly
+	PlanContentOnly
+)
+
+// PlanRequest asks for the update to one manifest of a committed version.
+type PlanRequest struct {
+	Epoch      uint64        `cbor:"1,keyasint,omitempty"`
+	Repository string        `cbor:"2,keyasint"`
+	Version    object.Digest `cbor:"3,keyasint"`
+	// Manifest is the root digest of one platform's manifest in Version.
+	Manifest object.Digest `cbor:"4,keyasint"`
+	// Bases are root digests of manifests that the site holds with all their files, most similar first.
+	Bases []object.Digest `cbor:"5,keyasint,omitempty"`
+	// Codecs are the IDs of the bundle codecs that the site can decode.
+	Codecs []uint8  `cbor:"6,keyasint"`
+	Mode   PlanMode `cbor:"7,keyasint,omitempty"`
+	// Excluded selects, among the target's Manifest.Objects(), those that the site holds. It applies to
+	// PlanContentOnly, where Bases only offer delta bases and every object that is not excluded is sent.
+	Excluded IndexSet `cbor:"8,keyasint,omitempty"`
+}
+
+// PlanResponse answers a PlanRequest.
+type PlanResponse struct {
+	// Plan has mode PlanManifestOnly if the request was for PlanComplete and UnknownBases is not empty.
+	Plan Signed[Plan] `cbor:"1,keyasint"`
+	// Recipe is the descriptor of part 0.
+	Recipe Signed[Descriptor] `cbor:"2,keyasint"`
+	// UnknownBases are the requested bases whose manifests the registry does not hold.
+	UnknownBases []object.Digest `cbor:"3,keyasint,omitempty"`
+}
+
+// Plan lists what a site downloads for one update. Part 0 is the recipe; part i is its bundle i-1.
+type Plan struct {
+	ID       object.Digest `cbor:"1,keyasint"`
+	Manifest object.Digest `cbor:"2,keyasint"`
+	// Bases are the manifests that decoding the recipe needs, in the order that it expects them.
+	Bases     []object.Digest `cbor:"3,keyasint,omitempty"`
+	PartCount int             `cbor:"4,keyasint"`
+	Mode      PlanMode        `cbor:"5,keyasint,omitempty"`
+	// Codecs are the IDs of the codecs that the bundles may use.
+	Codecs []uint8 `cbor:"6,keyasint,omitempty"`
+	// OutputSize is the total size of the files that the bundles yield.
+	OutputSize int64 `cbor:"7,keyasint,omitempty"`
+}
+
+// SignatureDomain implements Signable.
+func (Plan) SignatureDomain() string { return "wisp.plan.v1" }
+
+// DescriptorRequest names one part of a plan.
+type DescriptorRequest struct {
+	Epoch uint64        `cbor:"1,keyasint,omitempty"`
+	Plan  object.Digest `cbor:"2,keyasint"`
+	Index int           `cbor:"3,keyasint"`
+}
+
+// Descriptor fixes the bytes of one part of a plan.
+type Descriptor struct {
+	Plan  object.Digest `cbor:"1,keyasint"`
+	Index int           `cbor:"2,keyasint"`
+	Part  object.Info   `cbor:"3,keyasint"`
+	// Segments has the digest of each segment, or is empty if the whole part is at most one segment.
+	Segments []object.Digest `cbor:"4,keyasint,omitempty"`
+}
+
+// NewDescriptor describes content as part index of plan.
+func NewDescriptor(plan object.Digest, index int, content []byte) Descriptor {
+	descriptor := Descriptor{Plan: plan, Index: index, Part: object.ComputeInfo(content)}
+	if len(content) > SegmentSize {
+		for segment := range slices.Chunk(content, SegmentSize) {
+			descriptor.Segments = append(descriptor.Segments, object.ComputeDigest(segment))
+		}
+	}
+	return descriptor
+}
+
+// SignatureDomain implements Signable.
+func (Descriptor) SignatureDomain() string { return "wisp.descriptor.v1" }
+
+// SegmentCount returns the number of segments of the part.
+func (d Descriptor) SegmentCount() int { return int((d.Part.Size + SegmentSize - 1) / SegmentSize) }
+
+// SegmentRange returns the position of a segment in the part.
+func (d Descriptor) SegmentRange(index int) (offset, length int64) {
+	offset = int64(index) * SegmentSize
+	return offset, min(SegmentSize, d.Part.Size-offset)
+}
+
+// VerifySegment returns an error that wraps object.ErrCorrupt unless data is the segment at index.
+func (d Descriptor) VerifySegment(index int, data []byte) error {
+	digests := d.Segments
+	if len(digests) == 0 {
+		digests = []object.Digest{d.Part.Digest}
+	}
+	if index < 0 || index >= len(digests) || object.ComputeDigest(data) != digests[index] {
+		return fmt.Errorf("%w: segment %d of part %s does not match its descriptor", object.ErrCorrupt, index, d.Part.Digest)
+	}
+	return nil
+}
+
+// PartRequest names a byte range of one part of a plan.
+type PartRequest struct {
+	Epoch  uint64        `cbor:"1,keyasint,omitempty"`
+	Plan   object.Digest `cbor:"2,keyasint"`
+	Index  int           `cbor:"3,keyasint"`
+	Offset int64         `cbor:"4,keyasint"`
+	Length int64         `cbor:"5,keyasint"`
+}

@@ -1,0 +1,73 @@
+package protocol
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// ErrBadSignature reports a record that no trusted key signed.
+var ErrBadSignature = errors.New("signature does not match a trusted registry key")
+
+// Signable is a record type that the registry signs.
+type Signable interface {
+	// SignatureDomain names the type and its format version, so that no signature is valid for two types.
+	SignatureDomain() string
+}
+
+// Signed is an encoded record with the registry's signature over (domain, cluster ID, payload). Relays keep
+// Payload byte for byte, so fields that they do not know stay covered.
+type Signed[Record Signable] struct {
+	Payload   []byte `cbor:"1,keyasint"`
+	Signature []byte `cbor:"2,keyasint"`
+}
+
+// Signer holds a cluster's signing key.
+type Signer struct {
+	ClusterID string
+	Key       ed25519.PrivateKey
+}
+
+// Trust is what a robot needs to verify records. It is obtained over TLS and persisted.
+type Trust struct {
+	ClusterID   string              `cbor:"1,keyasint"`
+	SigningKeys []ed25519.PublicKey `cbor:"2,keyasint"`
+	// Authorities holds the PEM certificates of the CAs that issue node and robot certificates.
+	Authorities []byte `cbor:"3,keyasint"`
+}
+
+// Sign signs record.
+func Sign[Record Signable](signer Signer, record Record) Signed[Record] {
+	signed := Signed[Record]{Payload: Marshal(record)}
+	signed.Signature = ed25519.Sign(signer.Key, signed.buildMessage(signer.ClusterID))
+	return signed
+}
+
+// Verify returns the record if one of the keys of trust signed it.
+func (s Signed[Record]) Verify(trust Trust) (Record, error) {
+	message := s.buildMessage(trust.ClusterID)
+	for _, key := range trust.SigningKeys {
+		if len(key) == ed25519.PublicKeySize && ed25519.Verify(key, message, s.Signature) {
+			return s.DecodeUnverified()
+		}
+	}
+	var record Record
+	return record, fmt.Errorf("verify %s: %w", record.SignatureDomain(), ErrBadSignature)
+}
+
+// DecodeUnverified returns the record without checking the signature. Use it only for a record that came
+// from the registry over TLS or was verified before it was stored.
+func (s Signed[Record]) DecodeUnverified() (Record, error) {
+	var record Record
+	err := Unmarshal(s.Payload, &record)
+	return record, err
+}
+
+// IsZero reports whether s holds no record.
+func (s Signed[Record]) IsZero() bool { return len(s.Payload) == 0 }
+
+func (s Signed[Record]) buildMessage(clusterID string) []byte {
+	var record Record
+	return slices.Concat([]byte(record.SignatureDomain()+"\x00"+clusterID+"\x00"), s.Payload)
+}

@@ -1,0 +1,96 @@
+package protocol
+
+import "github.com/wisp-registry/wisp/internal/object"
+
+// OpenSession is the site leader's control channel: a stream of LeaderMessage frames up and RegistryMessage
+// frames down. It takes a robot's token. The first frames are a LeaseRequest and its LeaseDecision; a refusal
+// ends the stream.
+//
+// The lease outlives the stream and has no expiry. It changes owner, with a higher epoch, when the holder
+// yielded, or when a challenger arrives and the holder (a) does not answer a probe, (b) answers that it is
+// stalled, or (c) answers, but reaches the holders of fewer recorded transfers than the challenger does.
+var OpenSession = NewRoute[Stream, Stream]("session", ScopeSite)
+
+// LeaderMessage is one frame from a robot. Any combination of fields may be set.
+type LeaderMessage struct {
+	Lease *LeaseRequest `cbor:"1,keyasint,omitempty"`
+	// Watch adds tags to the session. The registry sends each tag's record whenever its sequence is higher
+	// than the last one known or sent; it may skip sequences. A missing or deleted tag sends nothing.
+	Watch      []TagWatch  `cbor:"2,keyasint,omitempty"`
+	ProbeReply *ProbeReply `cbor:"3,keyasint,omitempty"`
+	// Transfers replaces the lease's transfer records.
+	Transfers *TransferUpdate `cbor:"4,keyasint,omitempty"`
+	// Status replaces the status of the robots that it names. Send only robots whose status changed.
+	Status []StatusGroup `cbor:"5,keyasint,omitempty"`
+	// Yield releases the lease, so that the next challenger needs no probe, and ends the stream.
+	Yield bool `cbor:"6,keyasint,omitempty"`
+}
+
+// RegistryMessage is one frame from the registry. Any combination of fields may be set.
+type RegistryMessage struct {
+	// Decision answers the LeaseRequest. A later one that is not granted revokes the lease and ends the stream.
+	Decision *LeaseDecision `cbor:"1,keyasint,omitempty"`
+	Tag      *Resolution    `cbor:"2,keyasint,omitempty"`
+	// Probe, if not zero, must be answered at once with a ProbeReply of that ID.
+	Probe uint64 `cbor:"3,keyasint,omitempty"`
+	// TransfersSaved is the ID of a TransferUpdate that is now committed.
+	TransfersSaved uint64 `cbor:"4,keyasint,omitempty"`
+	// PeerAddresses relays the LAN addresses of challengers.
+	PeerAddresses []string `cbor:"5,keyasint,omitempty"`
+}
+
+// LeaseRequest asks for the site lease. The current holder gets it at once, and keeps its epoch.
+type LeaseRequest struct {
+	// Address is the robot's LAN host:port.
+	Address string `cbor:"1,keyasint,omitempty"`
+	// Peers names the other robots that this one reaches over the LAN.
+	Peers []string `cbor:"2,keyasint,omitempty"`
+}
+
+// LeaseDecision states who holds the site lease.
+type LeaseDecision struct {
+	IsGranted     bool   `cbor:"1,keyasint,omitempty"`
+	Epoch         uint64 `cbor:"2,keyasint"`
+	Holder        string `cbor:"3,keyasint,omitempty"`
+	HolderAddress string `cbor:"4,keyasint,omitempty"`
+	// Transfers is set if the lease is granted. A leader that reaches no holder of a transfer, and is not one
+	// itself, must not download that manifest until the holder timeout has passed: a holder that is alive
+	// reaches the registry in that time, and takes the lease.
+	Transfers []Transfer `cbor:"5,keyasint,omitempty"`
+}
+
+// ProbeReply shows that the holder is alive.
+type ProbeReply struct {
+	ID uint64 `cbor:"1,keyasint"`
+	// IsStalled gives the lease to the challenger: the holder has work, and makes no progress for its own reasons.
+	IsStalled bool `cbor:"2,keyasint,omitempty"`
+	// Peers names the other robots that the holder reaches over the LAN.
+	Peers []string `cbor:"3,keyasint,omitempty"`
+}
+
+// TagWatch subscribes to a tag.
+type TagWatch struct {
+	Reference Reference `cbor:"1,keyasint"`
+	// Sequence is the highest sequence that the site knows, or zero.
+	Sequence uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+// MaxTransfers is the limit on TransferUpdate.Transfers.
+const MaxTransfers = 64
+
+// TransferUpdate records which robots hold the bytes that crossed the uplink. Send one when the plan or
+// the holders change, not for progress: each is a metadata write.
+type TransferUpdate struct {
+	// ID is any nonzero number; RegistryMessage.TransfersSaved repeats it.
+	ID        uint64     `cbor:"1,keyasint"`
+	Transfers []Transfer `cbor:"2,keyasint,omitempty"`
+}
+
+// Transfer is a running or finished download of one manifest.
+type Transfer struct {
+	Manifest object.Digest `cbor:"1,keyasint"`
+	// Plan pins the plan's parts in the registry. It is zero once the download is finished.
+	Plan object.Digest `cbor:"2,keyasint,omitzero"`
+	// Holders names robots that hold all bytes received so far, except for the download window. A few suffice.
+	Holders []string `cbor:"3,keyasint,omitempty"`
+}

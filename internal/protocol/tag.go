@@ -1,0 +1,32 @@
+package protocol
+
+import "github.com/wisp-registry/wisp/internal/object"
+
+// Routes that read tags and versions. Reads are linearizable; without quorum they fail with CodeUnavailable.
+var (
+	// Resolve fails with CodeNotFound if the tag or version does not exist.
+	Resolve = NewRoute[Reference, Resolution]("resolve", ScopePull)
+)
+
+// TagRecord states that a tag named a version at one sequence. Sequences of a tag only increase, also across
+// deletion; a rollback is a higher sequence that names older content.
+type TagRecord struct {
+	Repository string        `cbor:"1,keyasint" json:"repository"`
+	Tag        string        `cbor:"2,keyasint" json:"tag"`
+	Sequence   uint64        `cbor:"3,keyasint" json:"sequence"`
+	Version    object.Digest `cbor:"4,keyasint" json:"digest"`
+}
+
+// SignatureDomain implements Signable.
+func (TagRecord) SignatureDomain() string { return "wisp.tag.v1" }
+
+// Reference returns the tag that r describes.
+func (r TagRecord) Reference() Reference { return Reference{Repository: r.Repository, Tag: r.Tag} }
+
+// Resolution is what a reference currently names.
+type Resolution struct {
+	// Record is zero for a reference by digest.
+	Record Signed[TagRecord] `cbor:"1,keyasint,omitzero"`
+	// Version is the encoded version object. Receivers check it against the digest in Record or the reference.
+	Version []byte `cbor:"2,keyasint"`
+}
