@@ -1,0 +1,64 @@
+package link
+
+import (
+	"errors"
+	"log/slog"
+	"net/netip"
+	"os"
+	"sync/atomic"
+)
+
+// Host is one emulated machine: a network namespace with one IPv4 address. It
+// shares the machine's filesystem. It is safe for concurrent use.
+type Host struct {
+	lan               *LAN
+	address           netip.Addr
+	namespace, device *os.File
+	egress, ingress   *shaper
+	isDisconnected    atomic.Bool
+}
+
+// Address returns the host's address, which is unique in its Network.
+func (h *Host) Address() netip.Addr { return h.address }
+
+// SetConnected connects or disconnects the host. Killing a process on a
+// disconnected host sends no FIN or RST, so its peers observe a power loss.
+func (h *Host) SetConnected(isConnected bool) { h.isDisconnected.Store(!isConnected) }
+
+func (h *Host) closeFiles() error {
+	return errors.Join(h.device.Close(), h.namespace.Close())
+}
+
+// forwardPackets routes what the host sends until its device is closed.
+func (h *Host) forwardPackets() {
+	buffer := make([]byte, h.lan.config.MTU)
+	route := func(p packet) { h.lan.network.routePacket(h, p) }
+	for {
+		size, err := h.device.Read(buffer)
+		if err != nil {
+			if !errors.Is(err, os.ErrClosed) {
+				slog.Error("read from TUN device", "host", h.address, "error", err)
+			}
+			return
+		}
+		if p, isValid := parsePacket(buffer[:size]); isValid && !h.isDisconnected.Load() {
+			h.egress.sendPacket(p, route)
+		}
+	}
+}
+
+func (h *Host) receivePacket(source *Host, p packet) {
+	switch {
+	case h.isDisconnected.Load() || h.lan.network.isBlocked(source, h):
+	case h.ingress == source.egress: // The packet has already crossed the shared medium.
+		h.writePacket(p)
+	default:
+		h.ingress.sendPacket(p, h.writePacket)
+	}
+}
+
+func (h *Host) writePacket(p packet) {
+	if _, err := h.device.Write(p.data); err != nil && !errors.Is(err, os.ErrClosed) {
+		slog.Error("write to TUN device", "host", h.address, "error", err)
+	}
+}

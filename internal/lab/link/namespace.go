@@ -1,0 +1,92 @@
+package link
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"os"
+	"runtime"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+// DeviceName is the name of every host's network interface.
+const DeviceName = "lan0"
+
+// deviceQueueLength is large enough that the kernel drops no packet while this process waits for a CPU.
+const deviceQueueLength = 10000
+
+// Run calls function on a dedicated thread in the host's network namespace and
+// returns its error. Sockets and child processes that function creates belong to
+// the host; those of goroutines that it starts do not. The thread exits when
+// function returns, which sends each such child its Pdeathsig.
+func (h *Host) Run(function func() error) error {
+	return runOnDisposableThread(func() error {
+		if err := unix.Setns(int(h.namespace.Fd()), unix.CLONE_NEWNET); err != nil {
+			return fmt.Errorf("enter the network namespace of host %s: %w", h.address, err)
+		}
+		return function()
+	})
+}
+
+// runOnDisposableThread lets function change its thread's namespaces: the runtime
+// never reuses the thread of a goroutine that exits while locked to it.
+func runOnDisposableThread(function func() error) error {
+	result := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		if unix.Gettid() == unix.Getpid() {
+			// The main thread cannot exit. Holding it forces the next attempt onto another thread.
+			defer runtime.UnlockOSThread()
+			result <- runOnDisposableThread(function)
+			return
+		}
+		result <- function()
+	}()
+	return <-result
+}
+
+// createNamespace moves the calling thread to a new network namespace and sets h.namespace and h.device.
+func (h *Host) createNamespace() (err error) {
+	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
+		return fmt.Errorf("create network namespace (requires root): %w", err)
+	}
+	if h.namespace, err = os.Open("/proc/thread-self/ns/net"); err != nil {
+		return err
+	}
+	device := &netlink.Tuntap{
+		LinkAttrs:  netlink.LinkAttrs{Name: DeviceName},
+		Mode:       netlink.TUNTAP_MODE_TUN,
+		Flags:      netlink.TUNTAP_NO_PI,
+		Queues:     1,
+		NonPersist: true,
+	}
+	if err := netlink.LinkAdd(device); err != nil {
+		return fmt.Errorf("create TUN device: %w", err)
+	}
+	h.device = device.Fds[0]
+	return h.configureInterfaces(device)
+}
+
+func (h *Host) configureInterfaces(device netlink.Link) error {
+	address := &net.IPNet{IP: h.address.AsSlice(), Mask: net.CIDRMask(24, 32)}
+	defaultRoute := &netlink.Route{
+		LinkIndex: device.Attrs().Index,
+		Dst:       &net.IPNet{IP: net.IPv4zero, Mask: net.CIDRMask(0, 32)},
+		Scope:     netlink.SCOPE_LINK,
+		MTU:       h.lan.getExternalMTU(),
+	}
+	err := cmp.Or(
+		netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "lo"}}),
+		netlink.LinkSetMTU(device, h.lan.config.MTU),
+		netlink.LinkSetTxQLen(device, deviceQueueLength),
+		netlink.AddrAdd(device, &netlink.Addr{IPNet: address}),
+		netlink.LinkSetUp(device),
+		netlink.RouteAdd(defaultRoute),
+	)
+	if err != nil {
+		return fmt.Errorf("configure interface %s: %w", DeviceName, err)
+	}
+	return nil
+}

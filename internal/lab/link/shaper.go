@@ -1,0 +1,117 @@
+package link
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+// shaper is one direction of a link: a drop-tail queue, a transmitter of fixed
+// rate, loss and delay, in that order. It computes each packet's delivery time
+// on arrival, so a late timer delays packets but never lowers the rate. An idle
+// shaper has no goroutine. It is safe for concurrent use.
+type shaper struct {
+	mutex      sync.Mutex
+	conditions Conditions
+	random     *rand.Rand
+	counters   Counters
+	sequences  sequenceTracker
+	isInBurst  bool
+	// busyUntil is when the transmitter finishes the last queued packet.
+	busyUntil time.Time
+	// pending is in arrival order. deliverPending runs exactly while it is not empty.
+	pending []pendingPacket
+}
+
+type pendingPacket struct {
+	packet       packet
+	deliveryTime time.Time
+	deliver      func(packet)
+}
+
+func newShaper(conditions Conditions, seed, stream uint64) *shaper {
+	return &shaper{conditions: conditions, random: rand.New(rand.NewPCG(seed, stream)), sequences: sequenceTracker{}}
+}
+
+func (s *shaper) setConditions(conditions Conditions) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.conditions = conditions
+}
+
+func (s *shaper) readCounters() Counters {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.counters
+}
+
+// sendPacket passes p to deliver at its delivery time, unless p is dropped or lost. It does not wait.
+func (s *shaper) sendPacket(p packet, deliver func(packet)) {
+	s.mutex.Lock()
+	now := time.Now()
+	deliveryTime, isDelivered := s.schedulePacket(p, now)
+	isImmediate := len(s.pending) == 0 && !deliveryTime.After(now)
+	if isDelivered && !isImmediate {
+		p.data = bytes.Clone(p.data)
+		s.pending = append(s.pending, pendingPacket{p, deliveryTime, deliver})
+		if len(s.pending) == 1 {
+			go s.deliverPending(s.pending[0])
+		}
+	}
+	s.mutex.Unlock()
+	if isDelivered && isImmediate {
+		deliver(p)
+	}
+}
+
+// schedulePacket counts p and returns its delivery time, or false if it is dropped or lost.
+func (s *shaper) schedulePacket(p packet, now time.Time) (time.Time, bool) {
+	size := int64(len(p.data))
+	backlog := max(s.busyUntil.Sub(now), 0)
+	if backlog > s.conditions.getQueueDepth() {
+		s.counters.QueueDropBytes += size
+		return time.Time{}, false
+	}
+	s.busyUntil = now.Add(backlog + s.conditions.TransmissionTime(size))
+	s.counters.Packets++
+	s.counters.IPBytes += size
+	s.counters.PayloadBytes += s.sequences.countNewPayload(p)
+	if s.drawLoss() {
+		s.counters.LostPackets++
+		return time.Time{}, false
+	}
+	jitter := time.Duration(s.random.Float64() * float64(s.conditions.Jitter))
+	return s.busyUntil.Add(s.conditions.Delay + jitter), true
+}
+
+// drawLoss decides whether the next packet is lost. Bursts follow the Gilbert
+// model: a two-state Markov chain that loses every packet in its bad state.
+func (s *shaper) drawLoss() bool {
+	fraction, length := s.conditions.BurstLoss, s.conditions.BurstLength
+	switch {
+	case fraction == 0:
+		s.isInBurst = false
+	case s.isInBurst:
+		s.isInBurst = s.random.Float64() >= 1/length
+	default:
+		s.isInBurst = s.random.Float64() < fraction/(1-fraction)/length
+	}
+	return s.isInBurst || s.random.Float64() < s.conditions.Loss
+}
+
+// deliverPending delivers head and the packets behind it until none is pending.
+func (s *shaper) deliverPending(head pendingPacket) {
+	for hasNext := true; hasNext; {
+		time.Sleep(time.Until(head.deliveryTime))
+		head.deliver(head.packet)
+
+		s.mutex.Lock()
+		s.pending[0] = pendingPacket{}
+		s.pending = s.pending[1:]
+		if hasNext = len(s.pending) > 0; hasNext {
+			head = s.pending[0]
+		}
+		s.mutex.Unlock()
+	}
+}

@@ -1,0 +1,77 @@
+package link
+
+import (
+	"cmp"
+	"sync"
+	"sync/atomic"
+)
+
+// Uplink connects a site to the data center. Like carrier NAT, it carries only
+// TCP connections that the site opened; it does not rewrite addresses. It is
+// safe for concurrent use.
+type Uplink struct {
+	down, up  *shaper
+	mtu       int
+	hasOutage atomic.Bool
+	// connections is the set of outbound flows whose SYN was seen.
+	connections sync.Map
+}
+
+// Traffic holds the counters of both directions of an uplink.
+type Traffic struct {
+	Down Counters `json:"down"`
+	Up   Counters `json:"up"`
+}
+
+// Sub returns the traffic between the earlier reading and t.
+func (t Traffic) Sub(earlier Traffic) Traffic {
+	return Traffic{Down: t.Down.Sub(earlier.Down), Up: t.Up.Sub(earlier.Up)}
+}
+
+// Total returns the sum of both directions.
+func (t Traffic) Total() Counters { return t.Down.Add(t.Up) }
+
+// Traffic returns the counters since the uplink was created.
+func (u *Uplink) Traffic() Traffic {
+	return Traffic{Down: u.down.readCounters(), Up: u.up.readCounters()}
+}
+
+// SetConditions changes the conditions for packets that arrive from now on.
+func (u *Uplink) SetConditions(down, up Conditions) error {
+	if err := cmp.Or(down.Validate(), up.Validate()); err != nil {
+		return err
+	}
+	u.down.setConditions(down)
+	u.up.setConditions(up)
+	return nil
+}
+
+// SetOutage starts or ends an outage, during which arriving packets are dropped and not counted.
+func (u *Uplink) SetOutage(hasOutage bool) { u.hasOutage.Store(hasOutage) }
+
+// DropConnections silently drops all later packets of the open TCP connections,
+// as the expiry of a NAT mapping does. New connections work.
+func (u *Uplink) DropConnections() { u.connections.Clear() }
+
+func (u *Uplink) sendUpstream(p packet, deliver func(packet)) {
+	if p.isSYN {
+		u.connections.Store(p.flow, struct{}{})
+	}
+	if u.acceptsPacket(p, p.flow) {
+		u.up.sendPacket(p, deliver)
+	}
+}
+
+func (u *Uplink) sendDownstream(p packet, deliver func(packet)) {
+	if u.acceptsPacket(p, p.reverseDirection()) {
+		u.down.sendPacket(p, deliver)
+	}
+}
+
+func (u *Uplink) acceptsPacket(p packet, outbound flow) bool {
+	if u.hasOutage.Load() || len(p.data) > u.mtu {
+		return false
+	}
+	_, isKnown := u.connections.Load(outbound)
+	return isKnown || !p.isTCP
+}
