@@ -1,0 +1,166 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+)
+
+const (
+	heartbeatInterval = 50 * time.Millisecond
+	// electionTimeout is randomized by Raft to between one and two times its value.
+	electionTimeout = 500 * time.Millisecond
+	// quorumTimeout is how long requests wait for a leader before they are refused.
+	quorumTimeout       = 3 * time.Second
+	compactionRetention = "10m"
+	backendQuotaBytes   = 8 << 30
+)
+
+var errNoQuorum = errors.New("no quorum: this node cannot reach a majority of the registry nodes")
+
+// TLSFiles names the PEM files for mutual TLS with etcd.
+type TLSFiles struct {
+	CAFile          string
+	CertificateFile string
+	KeyFile         string
+}
+
+func (f TLSFiles) toTLSInfo() transport.TLSInfo {
+	return transport.TLSInfo{TrustedCAFile: f.CAFile, CertFile: f.CertificateFile, KeyFile: f.KeyFile}
+}
+
+// EmbeddedConfig configures the etcd member inside a node's process.
+type EmbeddedConfig struct {
+	ClusterID string
+	Name      string
+	Directory string
+	// PeerAddresses maps each member's name, including Name, to its Raft host:port.
+	PeerAddresses map[string]string
+	// ListenAddress is the IP:port for Raft traffic. If it is empty, the member opens no socket.
+	ListenAddress string
+	// TLS authenticates members: every certificate that TLS.CAFile verifies is accepted.
+	TLS TLSFiles
+}
+
+// EmbeddedMember is an etcd member in this process. It has no client port.
+type EmbeddedMember struct {
+	etcd       *embed.Etcd
+	client     *clientv3.Client
+	leadership atomic.Pointer[leadership]
+	monitor    sync.WaitGroup
+}
+
+// leadership is a period in which the member's view of the Raft leader is constant.
+type leadership struct {
+	leaderID  uint64 // 0 if there is no leader
+	term      uint64
+	startTime time.Time
+	lifetime  context.Context
+	end       context.CancelFunc
+}
+
+// StartEmbedded starts a member and waits until it has joined a quorum or ctx ends.
+func StartEmbedded(ctx context.Context, config EmbeddedConfig) (*EmbeddedMember, error) {
+	etcd, err := embed.StartEtcd(buildEtcdConfig(config))
+	if err != nil {
+		return nil, fmt.Errorf("start etcd member %s in %s: %w", config.Name, config.Directory, err)
+	}
+	select {
+	case <-etcd.Server.ReadyNotify():
+	case <-etcd.Server.StopNotify():
+		etcd.Close()
+		return nil, fmt.Errorf("etcd member %s stopped before it joined the cluster", config.Name)
+	case <-ctx.Done():
+		etcd.Close()
+		return nil, fmt.Errorf("wait for a majority of the registry nodes: %w", ctx.Err())
+	}
+	m := &EmbeddedMember{etcd: etcd, client: v3client.New(etcd.Server)}
+	m.updateLeadership()
+	m.monitor.Go(m.monitorLeadership)
+	return m, nil
+}
+
+func buildEtcdConfig(config EmbeddedConfig) *embed.Config {
+	var members []string
+	for name, address := range config.PeerAddresses {
+		members = append(members, name+"=https://"+address)
+	}
+	result := embed.NewConfig()
+	result.Name, result.Dir = config.Name, config.Directory
+	result.InitialCluster, result.InitialClusterToken = strings.Join(members, ","), config.ClusterID
+	result.AdvertisePeerUrls = []url.URL{{Scheme: "https", Host: config.PeerAddresses[config.Name]}}
+	result.ListenPeerUrls, result.ListenClientUrls, result.AdvertiseClientUrls = nil, nil, nil
+	if config.ListenAddress != "" {
+		result.ListenPeerUrls = []url.URL{{Scheme: "https", Host: config.ListenAddress}}
+		result.PeerTLSInfo = config.TLS.toTLSInfo()
+		result.PeerTLSInfo.ClientCertAuth = true
+		// A node's source address may differ from the address in its certificate.
+		result.PeerTLSInfo.SkipClientSANVerify = true
+	}
+	result.TlsMinVersion = "TLS1.3"
+	result.TickMs, result.ElectionMs = uint(heartbeatInterval/time.Millisecond), uint(electionTimeout/time.Millisecond)
+	result.AutoCompactionMode, result.AutoCompactionRetention = embed.CompactorModePeriodic, compactionRetention
+	result.QuotaBackendBytes = backendQuotaBytes
+	result.LogLevel = "error"
+	return result
+}
+
+// Client returns a client that calls the member without a socket.
+func (m *EmbeddedMember) Client() *clientv3.Client { return m.client }
+
+// BeginAttempt implements Backend. An attempt ends when the leader changes, because Raft silently
+// drops proposals that were forwarded to the previous leader.
+func (m *EmbeddedMember) BeginAttempt(ctx context.Context) (context.Context, context.CancelFunc, error) {
+	current := m.leadership.Load()
+	if current.leaderID == 0 && time.Since(current.startTime) >= quorumTimeout {
+		return nil, nil, errNoQuorum
+	}
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	unregister := context.AfterFunc(current.lifetime, cancel)
+	return ctx, func() { unregister(); cancel() }, nil
+}
+
+// Stopped returns a channel that closes when the member stops, by Close or by itself.
+func (m *EmbeddedMember) Stopped() <-chan struct{} { return m.etcd.Server.StopNotify() }
+
+// Close transfers leadership if this member has it, and stops the member.
+func (m *EmbeddedMember) Close() {
+	_ = m.client.Close() // Reports only the cancellation of its own context.
+	m.etcd.Close()
+	m.monitor.Wait()
+}
+
+// monitorLeadership polls because etcd has no notification for the loss of a leader.
+func (m *EmbeddedMember) monitorLeadership() {
+	for ticks := time.Tick(heartbeatInterval); ; {
+		select {
+		case <-m.Stopped():
+			return
+		case <-ticks:
+			m.updateLeadership()
+		}
+	}
+}
+
+func (m *EmbeddedMember) updateLeadership() {
+	previous := m.leadership.Load()
+	next := &leadership{leaderID: m.etcd.Server.Lead(), term: m.etcd.Server.Term(), startTime: time.Now()}
+	if previous != nil && previous.leaderID == next.leaderID && previous.term == next.term {
+		return
+	}
+	next.lifetime, next.end = context.WithCancel(context.Background())
+	m.leadership.Store(next)
+	if previous != nil {
+		previous.end()
+	}
+}

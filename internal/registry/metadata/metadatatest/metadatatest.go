@@ -1,0 +1,48 @@
+// Package metadatatest starts single-member metadata stores for tests.
+package metadatatest
+
+import (
+	"log/slog"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+)
+
+// ClusterID is the cluster ID of every test store.
+const ClusterID = "test-cluster"
+
+// NewStore returns an empty store on its own etcd member. Both close when the test ends.
+func NewStore(t testing.TB) *metadata.Store {
+	t.Helper()
+	return OpenStore(t, StartBackend(t), "node1")
+}
+
+// StartBackend starts an etcd member that opens no socket and stops when the test ends.
+func StartBackend(t testing.TB) metadata.Backend {
+	t.Helper()
+	member, err := metadata.StartEmbedded(t.Context(), metadata.EmbeddedConfig{
+		ClusterID:     ClusterID,
+		Name:          "member",
+		Directory:     filepath.Join(t.TempDir(), "etcd"),
+		PeerAddresses: map[string]string{"member": "127.0.0.1:0"},
+	})
+	require.NoError(t, err)
+	t.Cleanup(member.Close)
+	return member
+}
+
+// OpenStore opens the store of one node. Several nodes may share a backend.
+func OpenStore(t testing.TB, backend metadata.Backend, nodeName string) *metadata.Store {
+	t.Helper()
+	store, err := metadata.Open(t.Context(), backend, metadata.Options{
+		ClusterID: ClusterID,
+		NodeName:  nodeName,
+		Logger:    slog.New(slog.NewTextHandler(t.Output(), nil)),
+	})
+	require.NoError(t, err)
+	t.Cleanup(store.Close)
+	return store
+}

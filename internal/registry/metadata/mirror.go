@@ -1,0 +1,151 @@
+package metadata
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+)
+
+const mirrorReloadInterval = 250 * time.Millisecond
+
+// Mirror is an in-memory copy of a table, fed by a watch. It is always a consistent snapshot, never
+// moves backward, and may be stale: call Sync or WaitForRevision first where that matters. Values
+// are shared, so callers must not modify them. It is safe for concurrent use.
+type Mirror[V any] struct {
+	table    *Table[V]
+	changed  notify.Signal
+	advanced notify.Signal
+
+	mutex    sync.RWMutex
+	records  map[string]Record[V]
+	revision int64
+}
+
+// NewMirror loads table and keeps the copy current until the store closes. ctx bounds only the load.
+func NewMirror[V any](ctx context.Context, table *Table[V]) (*Mirror[V], error) {
+	m := &Mirror[V]{table: table}
+	if err := m.reload(ctx); err != nil {
+		return nil, err
+	}
+	table.store.background.Go(m.followTable)
+	return m, nil
+}
+
+// Get returns one record. An absent record has Revision 0.
+func (m *Mirror[V]) Get(key string) Record[V] {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	record := m.records[key]
+	record.Key = key
+	return record
+}
+
+// List returns all records in key order.
+func (m *Mirror[V]) List() []Record[V] {
+	m.mutex.RLock()
+	records := slices.Collect(maps.Values(m.records))
+	m.mutex.RUnlock()
+	slices.SortFunc(records, func(a, b Record[V]) int { return strings.Compare(a.Key, b.Key) })
+	return records
+}
+
+// Revision returns the revision up to which the mirror includes all writes.
+func (m *Mirror[V]) Revision() int64 {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.revision
+}
+
+// Changed returns a channel that closes after the next change of any record. Call it before reading.
+func (m *Mirror[V]) Changed() <-chan struct{} { return m.changed.Wait() }
+
+// Sync returns once the mirror includes every write completed before the call.
+func (m *Mirror[V]) Sync(ctx context.Context) error {
+	revision, err := m.table.store.ReadRevision(ctx)
+	if err != nil {
+		return err
+	}
+	return m.WaitForRevision(ctx, revision)
+}
+
+// WaitForRevision returns once the mirror includes every write up to revision, which may come from a
+// read or write of any table.
+func (m *Mirror[V]) WaitForRevision(ctx context.Context, revision int64) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, operationTimeout, ErrUnavailable)
+	defer cancel()
+	for {
+		advanced := m.advanced.Wait()
+		if m.Revision() >= revision {
+			return nil
+		}
+		// A failed or ignored request is repeated after retryInterval.
+		_ = m.table.store.client.RequestProgress(clientv3.WithRequireLeader(ctx))
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("wait for metadata revision %d: %w", revision, context.Cause(ctx))
+		case <-advanced:
+		case <-time.After(retryInterval):
+		}
+	}
+}
+
+func (m *Mirror[V]) followTable() {
+	ctx := m.table.store.lifetime
+	for {
+		err := m.table.Watch(ctx, m.Revision(), m.applyChanges)
+		if ctx.Err() == nil {
+			m.table.store.logger.Warn("metadata watch failed; reloading the table", "error", err)
+		}
+		for ; err != nil; err = m.reload(ctx) {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(mirrorReloadInterval):
+			}
+		}
+	}
+}
+
+func (m *Mirror[V]) reload(ctx context.Context) error {
+	snapshot, revision, err := m.table.List(ctx, "")
+	if err != nil {
+		return err
+	}
+	records := make(map[string]Record[V], len(snapshot))
+	for _, record := range snapshot {
+		records[record.Key] = record
+	}
+	m.mutex.Lock()
+	m.records, m.revision = records, revision
+	m.mutex.Unlock()
+	m.changed.Broadcast()
+	m.advanced.Broadcast()
+	return nil
+}
+
+func (m *Mirror[V]) applyChanges(changes []Record[V], revision int64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, change := range changes {
+		if change.Exists() {
+			m.records[change.Key] = change
+		} else {
+			delete(m.records, change.Key)
+		}
+	}
+	if len(changes) > 0 {
+		m.changed.Broadcast()
+	}
+	if revision > m.revision {
+		m.revision = revision
+		m.advanced.Broadcast()
+	}
+}

@@ -1,0 +1,39 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+)
+
+// Node is a member of the registry cluster, whether or not it is running.
+type Node struct {
+	// Name identifies the node permanently.
+	Name string `cbor:"1,keyasint"`
+	// Endpoint is the https://host:port at which other nodes reach it.
+	Endpoint string `cbor:"2,keyasint"`
+}
+
+// Nodes returns the table of nodes, keyed by name.
+func (s *Store) Nodes() *Table[Node] { return s.nodes }
+
+// ListNodes returns all nodes in name order.
+func (s *Store) ListNodes(ctx context.Context) ([]Node, error) {
+	return listValues(ctx, s.nodes, "")
+}
+
+// AddNode records node unless a node with its name exists.
+func (s *Store) AddNode(ctx context.Context, node Node) error {
+	if _, err := s.nodes.CompareAndPut(ctx, node.Name, 0, node); !errors.Is(err, ErrConflict) {
+		return err
+	}
+	return nil
+}
+
+func listValues[V any](ctx context.Context, table *Table[V], prefix string) ([]V, error) {
+	records, _, err := table.List(ctx, prefix)
+	values := make([]V, len(records))
+	for index, record := range records {
+		values[index] = record.Value
+	}
+	return values, err
+}

@@ -1,0 +1,135 @@
+// Package metadata keeps the registry's replicated state in etcd: generic typed tables with
+// transactions, and the records for nodes, versions, tags, tokens and robots.
+//
+// Every read is linearizable unless it comes from a Mirror. Every operation retries across leader
+// elections, and fails with ErrUnavailable if there is no quorum.
+package metadata
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+)
+
+const (
+	operationTimeout = 15 * time.Second
+	retryInterval    = 25 * time.Millisecond
+)
+
+var (
+	// ErrUnavailable reports that etcd has no quorum or did not answer. A write that fails with it
+	// may or may not take effect.
+	ErrUnavailable = errors.New("registry metadata is unavailable")
+	// ErrConflict reports that a transaction had no effect because a condition was false.
+	ErrConflict = errors.New("metadata changed concurrently")
+)
+
+// Backend is a connection to an etcd cluster: an EmbeddedMember or the result of ConnectExternal.
+type Backend interface {
+	// Client returns the etcd client.
+	Client() *clientv3.Client
+	// BeginAttempt returns a context that ends once an unanswered request should be sent again.
+	// It returns an error if the cluster is known to have no quorum.
+	BeginAttempt(ctx context.Context) (context.Context, context.CancelFunc, error)
+	// Close releases the connection.
+	Close()
+}
+
+// Options configures a Store.
+type Options struct {
+	// ClusterID separates this registry's keys from those of others in the same etcd cluster.
+	ClusterID string
+	// NodeName must be unique among the open stores of a cluster.
+	NodeName string
+	Logger   *slog.Logger
+}
+
+// Store is one node's handle on the metadata. It is safe for concurrent use.
+type Store struct {
+	backend   Backend
+	client    *clientv3.Client
+	logger    *slog.Logger
+	keyPrefix string
+	receipts  chan *receipt
+
+	// lifetime ends the goroutines counted by background.
+	lifetime   context.Context
+	stop       context.CancelFunc
+	background sync.WaitGroup
+
+	nodes      *Table[Node]
+	generation *Table[uint64]
+}
+
+// Open returns a Store on backend, which the caller closes after the Store.
+func Open(ctx context.Context, backend Backend, options Options) (*Store, error) {
+	s := &Store{
+		backend:   backend,
+		client:    backend.Client(),
+		logger:    options.Logger,
+		keyPrefix: "/wisp/v1/" + options.ClusterID + "/",
+	}
+	s.lifetime, s.stop = context.WithCancel(context.WithoutCancel(ctx))
+	s.receipts = newReceiptPool(s.keyPrefix + "receipts/" + options.NodeName + "/")
+	s.nodes = NewTable[Node](s, "nodes")
+	s.generation = NewTable[uint64](s, "collection")
+	return s, nil
+}
+
+// Close stops all mirrors of the store.
+func (s *Store) Close() {
+	s.stop()
+	s.background.Wait()
+}
+
+// ReadRevision returns a revision that includes every write completed before the call.
+func (s *Store) ReadRevision(ctx context.Context) (int64, error) {
+	response, err := s.execute(ctx, clientv3.OpGet(s.keyPrefix, clientv3.WithCountOnly()))
+	if err != nil {
+		return 0, err
+	}
+	return response.Get().Header.Revision, nil
+}
+
+// execute sends an idempotent operation until etcd answers it.
+func (s *Store) execute(ctx context.Context, operation clientv3.Op) (clientv3.OpResponse, error) {
+	deadline := time.Now().Add(operationTimeout)
+	for {
+		attemptContext, cancel, err := s.backend.BeginAttempt(ctx)
+		if err != nil {
+			return clientv3.OpResponse{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+		response, err := s.client.Do(attemptContext, operation)
+		cancel()
+		if err == nil || isPermanent(err) {
+			return response, err
+		}
+		if time.Now().After(deadline) || s.lifetime.Err() != nil {
+			// The attempt's context error is not wrapped: it is not the caller's.
+			return response, fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
+		}
+		select {
+		case <-ctx.Done():
+			return response, ctx.Err()
+		case <-time.After(retryInterval):
+		}
+	}
+}
+
+// isPermanent reports whether etcd would refuse the same request again.
+func isPermanent(err error) bool {
+	etcdError, isEtcdError := errors.AsType[rpctypes.EtcdError](err)
+	if !isEtcdError {
+		return false
+	}
+	code := etcdError.Code()
+	return code == codes.InvalidArgument || code == codes.OutOfRange || code == codes.PermissionDenied ||
+		errors.Is(err, rpctypes.ErrNoSpace)
+}

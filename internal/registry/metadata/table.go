@@ -1,0 +1,154 @@
+package metadata
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/fxamacker/cbor/v2"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+const listPageSize = 10_000
+
+// Record is a value with its key and the revision of its last write. Revisions are global to the
+// store and increase. Revision 0 means that the record does not exist.
+type Record[V any] struct {
+	Key      string
+	Value    V
+	Revision int64
+}
+
+// Exists reports whether the record is stored.
+func (r Record[V]) Exists() bool { return r.Revision != 0 }
+
+// Table is a set of CBOR-encoded values with string keys. It is safe for concurrent use.
+type Table[V any] struct {
+	store     *Store
+	keyPrefix string
+}
+
+// NewTable returns the table with the given name, which must not contain a slash. It does no I/O.
+func NewTable[V any](store *Store, name string) *Table[V] {
+	return &Table[V]{store: store, keyPrefix: store.keyPrefix + "tables/" + name + "/"}
+}
+
+// Get reads one record. An absent record is not an error: it has Revision 0.
+func (t *Table[V]) Get(ctx context.Context, key string) (Record[V], error) {
+	response, err := t.store.execute(ctx, clientv3.OpGet(t.keyPrefix+key))
+	if err != nil || len(response.Get().Kvs) == 0 {
+		return Record[V]{Key: key}, err
+	}
+	return t.decodeRecord(response.Get().Kvs[0])
+}
+
+// List returns the records whose keys start with prefix, in key order, and the revision of that snapshot.
+func (t *Table[V]) List(ctx context.Context, prefix string) (records []Record[V], revision int64, err error) {
+	startKey := t.keyPrefix + prefix
+	endKey := clientv3.GetPrefixRangeEnd(startKey)
+	for hasMore := true; hasMore; {
+		response, err := t.store.execute(ctx, clientv3.OpGet(startKey,
+			clientv3.WithRange(endKey), clientv3.WithLimit(listPageSize), clientv3.WithRev(revision)))
+		if err != nil {
+			return nil, 0, err
+		}
+		page := response.Get()
+		if revision == 0 {
+			revision = page.Header.Revision
+		}
+		for _, stored := range page.Kvs {
+			record, err := t.decodeRecord(stored)
+			if err != nil {
+				return nil, 0, err
+			}
+			records = append(records, record)
+			startKey = string(stored.Key) + "\x00"
+		}
+		hasMore = page.More
+	}
+	return records, revision, nil
+}
+
+// IfRevision holds if the record was last written at revision, or is absent and revision is 0.
+func (t *Table[V]) IfRevision(key string, revision int64) Condition {
+	return Condition{key: t.keyPrefix + key, revision: revision}
+}
+
+// IfUnchanged holds if record is still current.
+func (t *Table[V]) IfUnchanged(record Record[V]) Condition {
+	return t.IfRevision(record.Key, record.Revision)
+}
+
+// Put returns an operation that stores value under key.
+func (t *Table[V]) Put(key string, value V) Operation {
+	encoded, err := cbor.Marshal(value)
+	if err != nil {
+		return Operation{err: fmt.Errorf("encode record %q: %w", t.keyPrefix+key, err)}
+	}
+	return Operation{request: clientv3.OpPut(t.keyPrefix+key, string(encoded))}
+}
+
+// Delete returns an operation that removes key if it exists.
+func (t *Table[V]) Delete(key string) Operation {
+	return Operation{request: clientv3.OpDelete(t.keyPrefix + key)}
+}
+
+// CompareAndPut commits Put(key, value) on the condition IfRevision(key, revision).
+func (t *Table[V]) CompareAndPut(ctx context.Context, key string, revision int64, value V) (int64, error) {
+	return t.store.Commit(ctx, Transaction{
+		If:   []Condition{t.IfRevision(key, revision)},
+		Then: []Operation{t.Put(key, value)},
+	})
+}
+
+// Watch calls apply with every change after afterRevision, in order, until ctx ends or the watch
+// fails, for example because etcd compacted afterRevision. A deletion is a record that does not
+// exist. After a call of apply, all changes up to its revision argument have been delivered;
+// changes may be empty. Watch always returns an error. Mirror recovers from such errors.
+func (t *Table[V]) Watch(ctx context.Context, afterRevision int64, apply func(changes []Record[V], revision int64)) error {
+	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
+	defer cancel()
+	// The watch includes afterRevision because etcd ignores progress requests while any watch on the
+	// stream starts at a future revision.
+	revision := afterRevision
+	for response := range t.store.client.Watch(ctx, t.keyPrefix, clientv3.WithPrefix(), clientv3.WithRev(max(afterRevision, 1))) {
+		if err := response.Err(); err != nil {
+			return fmt.Errorf("watch %s: %w", t.keyPrefix, err)
+		}
+		if response.IsProgressNotify() {
+			revision = max(revision, response.Header.Revision)
+		}
+		var changes []Record[V]
+		for _, event := range response.Events {
+			if event.Kv.ModRevision <= afterRevision {
+				continue
+			}
+			change, err := t.decodeEvent(event)
+			if err != nil {
+				return err
+			}
+			changes, revision = append(changes, change), event.Kv.ModRevision
+		}
+		apply(changes, revision)
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: watch of %s closed", ErrUnavailable, t.keyPrefix)
+}
+
+func (t *Table[V]) decodeEvent(event *clientv3.Event) (Record[V], error) {
+	if event.Type == clientv3.EventTypeDelete {
+		return Record[V]{Key: strings.TrimPrefix(string(event.Kv.Key), t.keyPrefix)}, nil
+	}
+	return t.decodeRecord(event.Kv)
+}
+
+func (t *Table[V]) decodeRecord(stored *mvccpb.KeyValue) (Record[V], error) {
+	record := Record[V]{Key: strings.TrimPrefix(string(stored.Key), t.keyPrefix), Revision: stored.ModRevision}
+	if err := cbor.Unmarshal(stored.Value, &record.Value); err != nil {
+		return Record[V]{}, fmt.Errorf("decode record %q: %w", stored.Key, err)
+	}
+	return record, nil
+}

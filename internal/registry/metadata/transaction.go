@@ -1,0 +1,123 @@
+package metadata
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strconv"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// MaxTransactionSize limits the conditions of a transaction, and separately its operations. It fits
+// etcd's default --max-txn-ops.
+const MaxTransactionSize = 120
+
+// maxConcurrentTransactions is the number of receipt keys of one node.
+const maxConcurrentTransactions = 128
+
+// Condition is a precondition of a transaction. Table.IfRevision creates one.
+type Condition struct {
+	key      string
+	revision int64
+}
+
+func (c Condition) toComparison() clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(c.key), "=", c.revision)
+}
+
+// Operation is a write of a transaction. Table.Put and Table.Delete create one.
+type Operation struct {
+	request clientv3.Op
+	err     error
+}
+
+// Transaction applies all of Then atomically if all of If hold. It may write each key only once.
+type Transaction struct {
+	If   []Condition
+	Then []Operation
+}
+
+// receipt is a key in which one transaction at a time records its ID and outcome. Each attempt
+// compares the key's revision, so at most one attempt takes effect, and a later attempt reads the
+// outcome of an earlier one whose response was lost.
+type receipt struct {
+	key      string
+	revision int64
+}
+
+func newReceiptPool(keyPrefix string) chan *receipt {
+	pool := make(chan *receipt, maxConcurrentTransactions)
+	for index := range maxConcurrentTransactions {
+		pool <- &receipt{key: keyPrefix + strconv.Itoa(index)}
+	}
+	return pool
+}
+
+// Commit applies transaction at most once, also across leader elections, and returns the revision of
+// the records that it wrote. They are then durable on a majority. ErrConflict means that the
+// transaction has no effect, now or later. After any other error the outcome is unknown.
+func (s *Store) Commit(ctx context.Context, transaction Transaction) (int64, error) {
+	if size := max(len(transaction.If), len(transaction.Then)); size > MaxTransactionSize {
+		return 0, fmt.Errorf("transaction size %d exceeds the limit of %d", size, MaxTransactionSize)
+	}
+	var comparisons []clientv3.Cmp
+	for _, condition := range transaction.If {
+		comparisons = append(comparisons, condition.toComparison())
+	}
+	var writes []clientv3.Op
+	for _, operation := range transaction.Then {
+		if operation.err != nil {
+			return 0, operation.err
+		}
+		writes = append(writes, operation.request)
+	}
+	select {
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	case receipt := <-s.receipts:
+		defer func() { s.receipts <- receipt }()
+		return s.commitWithReceipt(ctx, receipt, comparisons, writes)
+	}
+}
+
+func (s *Store) commitWithReceipt(ctx context.Context, receipt *receipt, comparisons []clientv3.Cmp, writes []clientv3.Op) (int64, error) {
+	transactionID := rand.Text()
+	committed, rejected := transactionID+" committed", transactionID+" rejected"
+	guarded := clientv3.OpTxn(comparisons,
+		append(writes, clientv3.OpPut(receipt.key, committed)),
+		[]clientv3.Op{clientv3.OpPut(receipt.key, rejected)})
+	readReceipt := clientv3.OpGet(receipt.key)
+	for {
+		response, err := s.execute(ctx, clientv3.OpTxn(
+			[]clientv3.Cmp{Condition(*receipt).toComparison()},
+			[]clientv3.Op{guarded, readReceipt},
+			[]clientv3.Op{readReceipt}))
+		if err != nil {
+			return 0, err
+		}
+		results := response.Txn().Responses
+		receipt.revision = 0
+		for _, stored := range results[len(results)-1].GetResponseRange().Kvs {
+			receipt.revision = stored.ModRevision
+			switch string(stored.Value) {
+			case committed:
+				return stored.ModRevision, nil
+			case rejected:
+				return 0, ErrConflict
+			}
+		}
+		// An abandoned transaction or an earlier process wrote the receipt; retry at its revision.
+	}
+}
+
+// RetryOnConflict calls attempt, which reads records and commits a transaction, until it returns
+// anything but ErrConflict.
+func RetryOnConflict[T any](attempt func() (T, error)) (T, error) {
+	for {
+		if result, err := attempt(); !errors.Is(err, ErrConflict) {
+			return result, err
+		}
+	}
+}
