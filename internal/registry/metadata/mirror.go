@@ -9,8 +9,7 @@ import (
 	"sync"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-
+	"github.com/wisp-registry/wisp/internal/batch"
 	"github.com/wisp-registry/wisp/internal/notify"
 )
 
@@ -23,6 +22,9 @@ type Mirror[V any] struct {
 	table    *Table[V]
 	changed  notify.Signal
 	advanced notify.Signal
+	syncs    *batch.Reader[struct{}, struct{}]
+	// progressRequests asks the watch to report its revision even though the table did not change.
+	progressRequests chan struct{}
 
 	mutex    sync.RWMutex
 	records  map[string]Record[V]
@@ -31,7 +33,10 @@ type Mirror[V any] struct {
 
 // NewMirror loads table and keeps the copy current until the store closes. ctx bounds only the load.
 func NewMirror[V any](ctx context.Context, table *Table[V]) (*Mirror[V], error) {
-	m := &Mirror[V]{table: table}
+	m := &Mirror[V]{table: table, progressRequests: make(chan struct{}, 1)}
+	m.syncs = batch.NewReader(func(ctx context.Context, key struct{}) (struct{}, error) {
+		return key, m.waitForCurrentRevision(ctx)
+	})
 	if err := m.reload(ctx); err != nil {
 		return nil, err
 	}
@@ -67,8 +72,13 @@ func (m *Mirror[V]) Revision() int64 {
 // Changed returns a channel that closes after the next change of any record. Call it before reading.
 func (m *Mirror[V]) Changed() <-chan struct{} { return m.changed.Wait() }
 
-// Sync returns once the mirror includes every write completed before the call.
+// Sync returns once the mirror includes every write completed before the call. Concurrent calls share reads.
 func (m *Mirror[V]) Sync(ctx context.Context) error {
+	_, err := m.syncs.Read(ctx, struct{}{})
+	return err
+}
+
+func (m *Mirror[V]) waitForCurrentRevision(ctx context.Context) error {
 	revision, err := m.table.store.ReadRevision(ctx)
 	if err != nil {
 		return err
@@ -86,8 +96,11 @@ func (m *Mirror[V]) WaitForRevision(ctx context.Context, revision int64) error {
 		if m.Revision() >= revision {
 			return nil
 		}
-		// A failed or ignored request is repeated after retryInterval.
-		_ = m.table.store.client.RequestProgress(clientv3.WithRequireLeader(ctx))
+		// etcd ignores the request while the watch is catching up, so it is repeated after retryInterval.
+		select {
+		case m.progressRequests <- struct{}{}:
+		default:
+		}
 		select {
 		case <-ctx.Done():
 			return fmt.Errorf("wait for metadata revision %d: %w", revision, context.Cause(ctx))
@@ -100,7 +113,7 @@ func (m *Mirror[V]) WaitForRevision(ctx context.Context, revision int64) error {
 func (m *Mirror[V]) followTable() {
 	ctx := m.table.store.lifetime
 	for {
-		err := m.table.Watch(ctx, m.Revision(), m.applyChanges)
+		err := m.table.watchWithProgress(ctx, m.Revision(), m.progressRequests, m.applyChanges)
 		if ctx.Err() == nil {
 			m.table.store.logger.Warn("metadata watch failed; reloading the table", "error", err)
 		}

@@ -16,6 +16,10 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
+
+	"github.com/wisp-registry/wisp/internal/batch"
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 const (
@@ -26,7 +30,7 @@ const (
 var (
 	// ErrUnavailable reports that etcd has no quorum or did not answer. A write that fails with it
 	// may or may not take effect.
-	ErrUnavailable = errors.New("registry metadata is unavailable")
+	ErrUnavailable = protocol.Errorf(protocol.CodeUnavailable, "metadata is unavailable")
 	// ErrConflict reports that a transaction had no effect because a condition was false.
 	ErrConflict = errors.New("metadata changed concurrently")
 )
@@ -44,8 +48,8 @@ type Backend interface {
 
 // Options configures a Store.
 type Options struct {
-	// ClusterID separates this registry's keys from those of others in the same etcd cluster.
-	ClusterID string
+	// Signer signs tag records. Its ClusterID separates this registry's keys from others in the same etcd.
+	Signer protocol.Signer
 	// NodeName must be unique among the open stores of a cluster.
 	NodeName string
 	Logger   *slog.Logger
@@ -56,6 +60,7 @@ type Store struct {
 	backend   Backend
 	client    *clientv3.Client
 	logger    *slog.Logger
+	signer    protocol.Signer
 	keyPrefix string
 	receipts  chan *receipt
 
@@ -66,6 +71,16 @@ type Store struct {
 
 	nodes      *Table[Node]
 	generation *Table[uint64]
+	versions   *Table[Version]
+	tags       *Table[tagState]
+	history    *Table[protocol.TagEvent]
+	requests   *Table[requestOutcome]
+	tokens     *Table[tokenState]
+	robots     *Table[Robot]
+
+	tagMirror   *Mirror[tagState]
+	tokenMirror *Mirror[tokenState]
+	resolutions *batch.Reader[protocol.Reference, protocol.Resolution]
 }
 
 // Open returns a Store on backend, which the caller closes after the Store.
@@ -74,12 +89,28 @@ func Open(ctx context.Context, backend Backend, options Options) (*Store, error)
 		backend:   backend,
 		client:    backend.Client(),
 		logger:    options.Logger,
-		keyPrefix: "/wisp/v1/" + options.ClusterID + "/",
+		signer:    options.Signer,
+		keyPrefix: "/wisp/v1/" + options.Signer.ClusterID + "/",
 	}
 	s.lifetime, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	s.receipts = newReceiptPool(s.keyPrefix + "receipts/" + options.NodeName + "/")
 	s.nodes = NewTable[Node](s, "nodes")
 	s.generation = NewTable[uint64](s, "collection")
+	s.versions = NewTable[Version](s, "versions")
+	s.tags = NewTable[tagState](s, "tags")
+	s.history = NewTable[protocol.TagEvent](s, "tag-history")
+	s.requests = NewTable[requestOutcome](s, "requests")
+	s.tokens = NewTable[tokenState](s, "tokens")
+	s.robots = NewTable[Robot](s, "robots")
+	s.resolutions = batch.NewReader(s.readResolution)
+	var err error
+	if s.tagMirror, err = NewMirror(ctx, s.tags); err == nil {
+		s.tokenMirror, err = NewMirror(ctx, s.tokens)
+	}
+	if err != nil {
+		s.Close()
+		return nil, err
+	}
 	return s, nil
 }
 
@@ -115,10 +146,8 @@ func (s *Store) execute(ctx context.Context, operation clientv3.Op) (clientv3.Op
 			// The attempt's context error is not wrapped: it is not the caller's.
 			return response, fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
 		}
-		select {
-		case <-ctx.Done():
-			return response, ctx.Err()
-		case <-time.After(retryInterval):
+		if err := notify.Sleep(ctx, retryInterval); err != nil {
+			return response, err
 		}
 	}
 }

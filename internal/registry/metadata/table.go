@@ -5,9 +5,10 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/fxamacker/cbor/v2"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 const listPageSize = 10_000
@@ -82,11 +83,7 @@ func (t *Table[V]) IfUnchanged(record Record[V]) Condition {
 
 // Put returns an operation that stores value under key.
 func (t *Table[V]) Put(key string, value V) Operation {
-	encoded, err := cbor.Marshal(value)
-	if err != nil {
-		return Operation{err: fmt.Errorf("encode record %q: %w", t.keyPrefix+key, err)}
-	}
-	return Operation{request: clientv3.OpPut(t.keyPrefix+key, string(encoded))}
+	return Operation{request: clientv3.OpPut(t.keyPrefix+key, string(protocol.Marshal(value)))}
 }
 
 // Delete returns an operation that removes key if it exists.
@@ -102,52 +99,9 @@ func (t *Table[V]) CompareAndPut(ctx context.Context, key string, revision int64
 	})
 }
 
-// Watch calls apply with every change after afterRevision, in order, until ctx ends or the watch
-// fails, for example because etcd compacted afterRevision. A deletion is a record that does not
-// exist. After a call of apply, all changes up to its revision argument have been delivered;
-// changes may be empty. Watch always returns an error. Mirror recovers from such errors.
-func (t *Table[V]) Watch(ctx context.Context, afterRevision int64, apply func(changes []Record[V], revision int64)) error {
-	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
-	defer cancel()
-	// The watch includes afterRevision because etcd ignores progress requests while any watch on the
-	// stream starts at a future revision.
-	revision := afterRevision
-	for response := range t.store.client.Watch(ctx, t.keyPrefix, clientv3.WithPrefix(), clientv3.WithRev(max(afterRevision, 1))) {
-		if err := response.Err(); err != nil {
-			return fmt.Errorf("watch %s: %w", t.keyPrefix, err)
-		}
-		if response.IsProgressNotify() {
-			revision = max(revision, response.Header.Revision)
-		}
-		var changes []Record[V]
-		for _, event := range response.Events {
-			if event.Kv.ModRevision <= afterRevision {
-				continue
-			}
-			change, err := t.decodeEvent(event)
-			if err != nil {
-				return err
-			}
-			changes, revision = append(changes, change), event.Kv.ModRevision
-		}
-		apply(changes, revision)
-	}
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	return fmt.Errorf("%w: watch of %s closed", ErrUnavailable, t.keyPrefix)
-}
-
-func (t *Table[V]) decodeEvent(event *clientv3.Event) (Record[V], error) {
-	if event.Type == clientv3.EventTypeDelete {
-		return Record[V]{Key: strings.TrimPrefix(string(event.Kv.Key), t.keyPrefix)}, nil
-	}
-	return t.decodeRecord(event.Kv)
-}
-
 func (t *Table[V]) decodeRecord(stored *mvccpb.KeyValue) (Record[V], error) {
 	record := Record[V]{Key: strings.TrimPrefix(string(stored.Key), t.keyPrefix), Revision: stored.ModRevision}
-	if err := cbor.Unmarshal(stored.Value, &record.Value); err != nil {
+	if err := protocol.Unmarshal(stored.Value, &record.Value); err != nil {
 		return Record[V]{}, fmt.Errorf("decode record %q: %w", stored.Key, err)
 	}
 	return record, nil

@@ -28,10 +28,7 @@ func (c Condition) toComparison() clientv3.Cmp {
 }
 
 // Operation is a write of a transaction. Table.Put and Table.Delete create one.
-type Operation struct {
-	request clientv3.Op
-	err     error
-}
+type Operation struct{ request clientv3.Op }
 
 // Transaction applies all of Then atomically if all of If hold. It may write each key only once.
 type Transaction struct {
@@ -68,9 +65,6 @@ func (s *Store) Commit(ctx context.Context, transaction Transaction) (int64, err
 	}
 	var writes []clientv3.Op
 	for _, operation := range transaction.Then {
-		if operation.err != nil {
-			return 0, operation.err
-		}
 		writes = append(writes, operation.request)
 	}
 	select {

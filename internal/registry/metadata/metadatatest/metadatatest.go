@@ -2,17 +2,25 @@
 package metadatatest
 
 import (
+	"crypto/ed25519"
 	"log/slog"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 // ClusterID is the cluster ID of every test store.
 const ClusterID = "test-cluster"
+
+// Signer signs the tag records of every test store, and Trust verifies them.
+var (
+	Signer = protocol.Signer{ClusterID: ClusterID, Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
+	Trust  = protocol.Trust{ClusterID: ClusterID, SigningKeys: []ed25519.PublicKey{Signer.Key.Public().(ed25519.PublicKey)}}
+)
 
 // NewStore returns an empty store on its own etcd member. Both close when the test ends.
 func NewStore(t testing.TB) *metadata.Store {
@@ -38,9 +46,9 @@ func StartBackend(t testing.TB) metadata.Backend {
 func OpenStore(t testing.TB, backend metadata.Backend, nodeName string) *metadata.Store {
 	t.Helper()
 	store, err := metadata.Open(t.Context(), backend, metadata.Options{
-		ClusterID: ClusterID,
-		NodeName:  nodeName,
-		Logger:    slog.New(slog.NewTextHandler(t.Output(), nil)),
+		Signer:   Signer,
+		NodeName: nodeName,
+		Logger:   slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})
 	require.NoError(t, err)
 	t.Cleanup(store.Close)

@@ -1,0 +1,99 @@
+package protocol
+
+import (
+	"crypto/rand"
+
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+// Routes that manage tags and versions.
+var (
+	SetTag        = NewRoute[SetTagRequest, TagRecord]("tags/set", ScopePush)
+	DeleteTag     = NewRoute[DeleteRequest, Empty]("tags/delete", ScopePush)
+	ListTags      = NewRoute[ListRequest, []TagEvent]("tags/list", ScopePull)
+	GetTagHistory = NewRoute[Reference, []TagEvent]("tags/history", ScopePull)
+	ListImages    = NewRoute[ListRequest, []ImageInfo]("images/list", ScopePull)
+	// DeleteImage fails with CodeConflict while a tag names the version.
+	DeleteImage = NewRoute[DeleteRequest, Empty]("images/delete", ScopePush)
+)
+
+// Routes that manage tokens. All are idempotent.
+var (
+	CreateToken = NewRoute[CreateTokenRequest, TokenInfo]("tokens/create", ScopeAdmin)
+	ListTokens  = NewRoute[Empty, []TokenInfo]("tokens/list", ScopeAdmin)
+	RevokeToken = NewRoute[RevokeTokenRequest, Empty]("tokens/revoke", ScopeAdmin)
+)
+
+// TokenPrefix starts every token, so that secret scanners can recognize one.
+const TokenPrefix = "wisp_"
+
+// GenerateToken returns a token with at least 128 random bits.
+func GenerateToken() string { return TokenPrefix + rand.Text() }
+
+// HashToken returns the form in which the registry stores token.
+func HashToken(token string) object.Digest { return object.ComputeDigest([]byte(token)) }
+
+// GenerateRequestID returns the ID of one write. The registry applies all requests that carry it at most
+// once, and gives each the result of the first.
+func GenerateRequestID() string { return rand.Text() }
+
+// SetTagRequest atomically points Target at the version that Source names, in any repository.
+type SetTagRequest struct {
+	RequestID string    `cbor:"1,keyasint"`
+	Source    Reference `cbor:"2,keyasint"`
+	Target    Reference `cbor:"3,keyasint"`
+	// IfSequence, unless nil, is the sequence that Target must have; 0 requires that Target does not exist.
+	// A mismatch fails with CodeConflict.
+	IfSequence *uint64 `cbor:"4,keyasint"`
+}
+
+// DeleteRequest deletes a tag or a version.
+type DeleteRequest struct {
+	RequestID string    `cbor:"1,keyasint"`
+	Reference Reference `cbor:"2,keyasint"`
+}
+
+// ListRequest selects one repository, or all if Repository is empty.
+type ListRequest struct {
+	Repository string `cbor:"1,keyasint,omitempty"`
+}
+
+// TagEvent is one change of a tag. A deletion repeats the record that it deleted.
+type TagEvent struct {
+	TagRecord  `cbor:"1,keyasint"`
+	UnixTime   int64 `cbor:"2,keyasint" json:"unix_time"`
+	IsDeletion bool  `cbor:"3,keyasint,omitempty" json:"is_deletion,omitempty"`
+}
+
+// ImageInfo describes a committed version.
+type ImageInfo struct {
+	Repository string        `cbor:"1,keyasint" json:"repository"`
+	Digest     object.Digest `cbor:"2,keyasint" json:"digest"`
+	UnixTime   int64         `cbor:"3,keyasint" json:"unix_time"`
+	Tags       []string      `cbor:"4,keyasint" json:"tags"`
+}
+
+// CreateTokenRequest registers a token that the client generated. Site is set exactly for ScopeSite.
+type CreateTokenRequest struct {
+	Hash        object.Digest `cbor:"1,keyasint"`
+	Scope       Scope         `cbor:"2,keyasint"`
+	Site        string        `cbor:"3,keyasint,omitempty"`
+	Description string        `cbor:"4,keyasint,omitempty"`
+}
+
+// RevokeTokenRequest names a token by TokenInfo.ID.
+type RevokeTokenRequest struct {
+	ID string `cbor:"1,keyasint"`
+}
+
+// TokenInfo describes a token without revealing it.
+type TokenInfo struct {
+	// ID is the first 16 hexadecimal digits of the token's SHA-256.
+	ID          string `cbor:"1,keyasint" json:"id"`
+	Scope       Scope  `cbor:"2,keyasint" json:"scope"`
+	Site        string `cbor:"3,keyasint,omitempty" json:"site,omitempty"`
+	Robot       string `cbor:"4,keyasint,omitempty" json:"robot,omitempty"`
+	Description string `cbor:"5,keyasint,omitempty" json:"description,omitempty"`
+	UnixTime    int64  `cbor:"6,keyasint" json:"unix_time"`
+	IsRevoked   bool   `cbor:"7,keyasint,omitempty" json:"is_revoked"`
+}

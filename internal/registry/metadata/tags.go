@@ -1,0 +1,173 @@
+package metadata
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// watchCheckInterval is how often a tag watch confirms that its node still has quorum.
+const watchCheckInterval = 2 * time.Second
+
+// tagState is the latest event of a tag. It outlives the tag's deletion, to keep the sequence.
+type tagState struct {
+	Event protocol.TagEvent `cbor:"1,keyasint"`
+	// Resolution is zero after a deletion.
+	Resolution protocol.Resolution `cbor:"2,keyasint"`
+}
+
+func (t tagState) isLive() bool { return !t.Resolution.Record.IsZero() }
+
+// Resolve makes a linearizable read of a tag or version, or fails with protocol.CodeNotFound.
+// Concurrent callers share reads and must not modify the result.
+func (s *Store) Resolve(ctx context.Context, reference protocol.Reference) (protocol.Resolution, error) {
+	return s.resolutions.Read(ctx, reference)
+}
+
+func (s *Store) readResolution(ctx context.Context, reference protocol.Reference) (protocol.Resolution, error) {
+	return s.resolveForUpdate(ctx, &Transaction{}, reference)
+}
+
+func (s *Store) resolveForUpdate(ctx context.Context, transaction *Transaction, reference protocol.Reference) (protocol.Resolution, error) {
+	if reference.IsTag() {
+		state, err := s.getLiveTagForUpdate(ctx, transaction, reference)
+		return state.Resolution, err
+	}
+	version, err := getForUpdate(ctx, transaction, s.versions, reference.String())
+	if err == nil && !version.Exists() {
+		err = protocol.Errorf(protocol.CodeNotFound, "version %s not found", reference)
+	}
+	return protocol.Resolution{Version: version.Value.Content}, err
+}
+
+func (s *Store) getLiveTagForUpdate(ctx context.Context, transaction *Transaction, reference protocol.Reference) (tagState, error) {
+	state, err := getForUpdate(ctx, transaction, s.tags, reference.String())
+	if err == nil && !state.Value.isLive() {
+		err = protocol.Errorf(protocol.CodeNotFound, "tag %s not found", reference)
+	}
+	return state.Value, err
+}
+
+// WatchTag calls report with the tag's current resolution, once the tag exists, and then whenever its
+// sequence increases; it may skip intermediate sequences. It opens no etcd watch of its own. It returns
+// when ctx ends, report fails, or the node loses quorum and would therefore miss updates.
+func (s *Store) WatchTag(ctx context.Context, reference protocol.Reference, report func(protocol.Resolution) error) error {
+	var reportedSequence uint64
+	checks := time.Tick(watchCheckInterval)
+	err := s.tagMirror.Sync(ctx)
+	for err == nil {
+		changed := s.tagMirror.Changed()
+		if state := s.tagMirror.Get(reference.String()).Value; state.isLive() && state.Event.Sequence > reportedSequence {
+			reportedSequence, err = state.Event.Sequence, report(state.Resolution)
+			continue
+		}
+		select {
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		case <-checks:
+			err = s.tagMirror.Sync(ctx)
+		case <-changed:
+		}
+	}
+	return err
+}
+
+// SetTag atomically points a tag at the version that another reference names. It needs no generation
+// check: the source version exists at the commit, so its objects are live.
+func (s *Store) SetTag(ctx context.Context, request protocol.SetTagRequest) (protocol.TagRecord, error) {
+	if err := requireTag(request.Target); err != nil {
+		return protocol.TagRecord{}, err
+	}
+	return s.applyOnce(ctx, request.RequestID, func(transaction *Transaction) (protocol.TagRecord, error) {
+		source, err := s.resolveForUpdate(ctx, transaction, request.Source)
+		if err != nil {
+			return protocol.TagRecord{}, err
+		}
+		return s.prepareVersionCommit(ctx, transaction, VersionCommit{
+			Repository: request.Target.Repository, Content: source.Version, Tag: request.Target.Tag, IfSequence: request.IfSequence,
+		})
+	})
+}
+
+// prepareTagUpdate adds the writes that publish record to transaction, and returns record with its sequence.
+func (s *Store) prepareTagUpdate(ctx context.Context, transaction *Transaction, record protocol.TagRecord, commit VersionCommit) (protocol.TagRecord, error) {
+	if err := protocol.ValidateTag(record.Tag); err != nil {
+		return record, err
+	}
+	current, err := getForUpdate(ctx, transaction, s.tags, record.Reference().String())
+	if err != nil {
+		return record, err
+	}
+	var visibleSequence uint64
+	if current.Value.isLive() {
+		visibleSequence = current.Value.Event.Sequence
+	}
+	if commit.IfSequence != nil && *commit.IfSequence != visibleSequence {
+		return record, protocol.Errorf(protocol.CodeConflict, "tag %s: expected sequence %d, actual sequence %d",
+			record.Reference(), *commit.IfSequence, visibleSequence)
+	}
+	record.Sequence = current.Value.Event.Sequence + 1
+	s.appendTagWrites(transaction, tagState{
+		Event:      protocol.TagEvent{TagRecord: record},
+		Resolution: protocol.Resolution{Record: protocol.Sign(s.signer, record), Version: commit.Content},
+	})
+	return record, nil
+}
+
+// DeleteTag deletes a tag. Its version, its history and its sequence remain.
+func (s *Store) DeleteTag(ctx context.Context, request protocol.DeleteRequest) error {
+	if err := requireTag(request.Reference); err != nil {
+		return err
+	}
+	_, err := s.applyOnce(ctx, request.RequestID, func(transaction *Transaction) (protocol.TagRecord, error) {
+		current, err := s.getLiveTagForUpdate(ctx, transaction, request.Reference)
+		if err == nil {
+			s.appendTagWrites(transaction, tagState{Event: protocol.TagEvent{TagRecord: current.Event.TagRecord, IsDeletion: true}})
+		}
+		return protocol.TagRecord{}, err
+	})
+	return err
+}
+
+func (s *Store) appendTagWrites(transaction *Transaction, state tagState) {
+	state.Event.UnixTime = time.Now().Unix()
+	key := state.Event.Reference().String()
+	historyKey := fmt.Sprintf("%s/%020d", key, state.Event.Sequence)
+	if state.Event.IsDeletion {
+		historyKey += "/deletion"
+	}
+	transaction.Then = append(transaction.Then, s.tags.Put(key, state), s.history.Put(historyKey, state.Event))
+}
+
+// ListTags returns the tags of repository, or of all repositories if it is empty, in name order.
+func (s *Store) ListTags(ctx context.Context, repository string) ([]protocol.TagEvent, error) {
+	states, err := listRepository(ctx, s.tags, repository, ":")
+	events := []protocol.TagEvent{}
+	for _, state := range states {
+		if state.isLive() {
+			events = append(events, state.Event)
+		}
+	}
+	return events, err
+}
+
+// GetTagHistory returns every change of a tag, oldest first.
+func (s *Store) GetTagHistory(ctx context.Context, reference protocol.Reference) ([]protocol.TagEvent, error) {
+	if err := requireTag(reference); err != nil {
+		return nil, err
+	}
+	events, err := listValues(ctx, s.history, reference.String()+"/")
+	if err == nil && len(events) == 0 {
+		err = protocol.Errorf(protocol.CodeNotFound, "tag %s not found", reference)
+	}
+	return events, err
+}
+
+func requireTag(reference protocol.Reference) error {
+	if !reference.IsTag() {
+		return protocol.Errorf(protocol.CodeInvalid, "reference %q is not a tag: expected repository:tag", reference)
+	}
+	return nil
+}

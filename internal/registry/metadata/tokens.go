@@ -1,0 +1,133 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const (
+	tokenIDLength        = 16
+	maxDescriptionLength = 256
+)
+
+// tokenState outlives revocation, so that a repeated creation cannot restore a token.
+type tokenState struct {
+	Info protocol.TokenInfo `cbor:"1,keyasint"`
+	Hash object.Digest      `cbor:"2,keyasint"`
+}
+
+func getTokenID(hash object.Digest) string { return hash.Hex()[:tokenIDLength] }
+
+func newTokenState(hash object.Digest, info protocol.TokenInfo) tokenState {
+	info.ID, info.UnixTime = getTokenID(hash), time.Now().Unix()
+	return tokenState{Info: info, Hash: hash}
+}
+
+// CreateToken registers a token. If the token is known, revoked or not, it is returned unchanged.
+func (s *Store) CreateToken(ctx context.Context, request protocol.CreateTokenRequest) (protocol.TokenInfo, error) {
+	if err := validateTokenRequest(request); err != nil {
+		return protocol.TokenInfo{}, err
+	}
+	state := newTokenState(request.Hash, protocol.TokenInfo{Scope: request.Scope, Site: request.Site, Description: request.Description})
+	if _, err := s.tokens.CompareAndPut(ctx, state.Info.ID, 0, state); !errors.Is(err, ErrConflict) {
+		return state.Info, err
+	}
+	existing, err := s.tokens.Get(ctx, state.Info.ID)
+	return existing.Value.Info, err
+}
+
+func validateTokenRequest(request protocol.CreateTokenRequest) error {
+	switch {
+	case request.Hash.IsZero() || request.Hash == protocol.HashToken(""):
+		return protocol.Errorf(protocol.CodeInvalid, "token is empty")
+	case len(request.Description) > maxDescriptionLength:
+		return protocol.Errorf(protocol.CodeInvalid, "token description exceeds the limit of %d bytes", maxDescriptionLength)
+	case request.Scope == protocol.ScopeSite:
+		return protocol.ValidateName("site", request.Site)
+	case !slices.Contains([]protocol.Scope{protocol.ScopePull, protocol.ScopePush, protocol.ScopeAdmin}, request.Scope):
+		return protocol.Errorf(protocol.CodeInvalid, "invalid token scope %q: expected push, pull or admin", request.Scope)
+	case request.Site != "":
+		return protocol.Errorf(protocol.CodeInvalid, "a token with scope %s cannot have a site", request.Scope)
+	}
+	return nil
+}
+
+// AuthenticateToken describes token, or fails with protocol.CodeUnauthenticated. It sees every creation
+// and revocation that completed before the call.
+func (s *Store) AuthenticateToken(ctx context.Context, token string) (protocol.TokenInfo, error) {
+	if err := s.tokenMirror.Sync(ctx); err != nil {
+		return protocol.TokenInfo{}, err
+	}
+	return s.AuthenticateCachedToken(token)
+}
+
+// AuthenticateCachedToken is AuthenticateToken on this node's possibly stale state. It needs no quorum.
+func (s *Store) AuthenticateCachedToken(token string) (protocol.TokenInfo, error) {
+	hash := protocol.HashToken(token)
+	switch state := s.tokenMirror.Get(getTokenID(hash)).Value; {
+	case state.Hash != hash:
+		return protocol.TokenInfo{}, protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: the token is not valid for this registry")
+	case state.Info.IsRevoked:
+		return protocol.TokenInfo{}, protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: token %s is revoked", state.Info.ID)
+	default:
+		return state.Info, nil
+	}
+}
+
+// WaitForRevocation returns nil once the token with the given ID is revoked, or an error when ctx ends.
+func (s *Store) WaitForRevocation(ctx context.Context, id string) error {
+	return s.tokenMirror.changed.WaitUntil(ctx, func() bool { return s.tokenMirror.Get(id).Value.Info.IsRevoked })
+}
+
+// ListTokens returns all tokens, including revoked ones, in ID order.
+func (s *Store) ListTokens(ctx context.Context) ([]protocol.TokenInfo, error) {
+	states, err := listValues(ctx, s.tokens, "")
+	infos := make([]protocol.TokenInfo, len(states))
+	for index, state := range states {
+		infos[index] = state.Info
+	}
+	return infos, err
+}
+
+// RevokeToken permanently disables a token. It refuses to revoke the last admin token.
+func (s *Store) RevokeToken(ctx context.Context, request protocol.RevokeTokenRequest) error {
+	_, err := RetryOnConflict(func() (int64, error) {
+		var transaction Transaction
+		token, err := getForUpdate(ctx, &transaction, s.tokens, request.ID)
+		if err != nil {
+			return 0, err
+		}
+		if !token.Exists() {
+			// The argument is truncated because it may be a token that was passed instead of its ID.
+			return 0, protocol.Errorf(protocol.CodeNotFound, "token with ID %.*q not found", tokenIDLength, request.ID)
+		}
+		if token.Value.Info.Scope == protocol.ScopeAdmin {
+			if err := s.requireOtherAdminToken(ctx, &transaction, request.ID); err != nil {
+				return 0, err
+			}
+		}
+		token.Value.Info.IsRevoked = true
+		transaction.Then = []Operation{s.tokens.Put(token.Key, token.Value)}
+		return s.Commit(ctx, transaction)
+	})
+	return err
+}
+
+func (s *Store) requireOtherAdminToken(ctx context.Context, transaction *Transaction, id string) error {
+	tokens, _, err := s.tokens.List(ctx, "")
+	if err != nil {
+		return err
+	}
+	for _, token := range tokens {
+		if info := token.Value.Info; info.Scope == protocol.ScopeAdmin && !info.IsRevoked && info.ID != id {
+			transaction.If = append(transaction.If, s.tokens.IfUnchanged(token))
+			return nil
+		}
+	}
+	return protocol.Errorf(protocol.CodeConflict, "token %s is the last admin token: create another one first", id)
+}

@@ -1,0 +1,156 @@
+package metadata
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// MaxVersionSize is the size limit of an encoded version object.
+const MaxVersionSize = 256 << 10
+
+// ErrGenerationChanged reports that packs were condemned after a push checked its objects. The caller
+// checks them again.
+var ErrGenerationChanged = errors.New("collection generation changed")
+
+// Version is a committed version: a root of garbage collection.
+type Version struct {
+	Repository string `cbor:"1,keyasint"`
+	// Content is the encoded version object, so that resolving a reference reads no pack.
+	Content []byte `cbor:"2,keyasint"`
+	// UnixTime is when the version was first committed to Repository.
+	UnixTime int64 `cbor:"3,keyasint"`
+}
+
+// Reference returns the reference by digest to v.
+func (v Version) Reference() protocol.Reference {
+	return protocol.Reference{Repository: v.Repository, Digest: object.ComputeDigest(v.Content)}
+}
+
+// VersionCommit is the last step of a push.
+type VersionCommit struct {
+	// RequestID is the same for every retry of one push.
+	RequestID  string
+	Repository string
+	// Content is the encoded version object.
+	Content []byte
+	// Tag, unless empty, is pointed at the version. IfSequence is as in protocol.SetTagRequest.
+	Tag        string
+	IfSequence *uint64
+	// Generation is the one at which every object of the version was in a live pack.
+	Generation Generation
+}
+
+// Versions returns the table of versions, keyed by "repository@digest". Every tag write rewrites the
+// record of its version, so a deletion that compares the record's revision cannot race with tagging.
+func (s *Store) Versions() *Table[Version] { return s.versions }
+
+// CommitVersion atomically stores a version and moves its tag, or fails with ErrGenerationChanged.
+// Without a tag, the result has sequence 0.
+func (s *Store) CommitVersion(ctx context.Context, commit VersionCommit) (protocol.TagRecord, error) {
+	return s.applyOnce(ctx, commit.RequestID, func(transaction *Transaction) (protocol.TagRecord, error) {
+		generation, err := getForUpdate(ctx, transaction, s.generation, generationKey)
+		if err != nil {
+			return protocol.TagRecord{}, err
+		}
+		if generation.Revision != commit.Generation.Revision {
+			return protocol.TagRecord{}, ErrGenerationChanged
+		}
+		return s.prepareVersionCommit(ctx, transaction, commit)
+	})
+}
+
+func (s *Store) prepareVersionCommit(ctx context.Context, transaction *Transaction, commit VersionCommit) (protocol.TagRecord, error) {
+	record := protocol.TagRecord{Repository: commit.Repository, Tag: commit.Tag, Version: object.ComputeDigest(commit.Content)}
+	if err := protocol.ValidateRepository(commit.Repository); err != nil {
+		return record, err
+	}
+	if len(commit.Content) > MaxVersionSize {
+		return record, protocol.Errorf(protocol.CodeInvalid, "version size %d exceeds the limit of %d bytes", len(commit.Content), MaxVersionSize)
+	}
+	version := Version{Repository: commit.Repository, Content: commit.Content}
+	existing, err := getForUpdate(ctx, transaction, s.versions, version.Reference().String())
+	if err != nil {
+		return record, err
+	}
+	version.UnixTime = cmp.Or(existing.Value.UnixTime, time.Now().Unix())
+	transaction.Then = append(transaction.Then, s.versions.Put(existing.Key, version))
+	if commit.Tag == "" {
+		return record, nil
+	}
+	return s.prepareTagUpdate(ctx, transaction, record, commit)
+}
+
+// DeleteVersion deletes the version that reference names, unless a tag names it.
+func (s *Store) DeleteVersion(ctx context.Context, request protocol.DeleteRequest) error {
+	_, err := s.applyOnce(ctx, request.RequestID, func(transaction *Transaction) (protocol.TagRecord, error) {
+		return protocol.TagRecord{}, s.prepareVersionDeletion(ctx, transaction, request.Reference)
+	})
+	return err
+}
+
+func (s *Store) prepareVersionDeletion(ctx context.Context, transaction *Transaction, reference protocol.Reference) error {
+	resolution, err := s.resolveForUpdate(ctx, transaction, reference)
+	if err != nil {
+		return err
+	}
+	tagsByVersion, err := s.groupTagsByVersion(ctx, reference.Repository)
+	if err != nil {
+		return err
+	}
+	target := Version{Repository: reference.Repository, Content: resolution.Version}.Reference()
+	if tags := tagsByVersion[target]; len(tags) > 0 {
+		return protocol.Errorf(protocol.CodeConflict, "version %s is tagged as %s: delete or move each tag first", target, strings.Join(tags, ", "))
+	}
+	transaction.Then = append(transaction.Then, s.versions.Delete(target.String()))
+	return nil
+}
+
+// ListImages returns the versions of repository, or of all repositories if it is empty, oldest first.
+func (s *Store) ListImages(ctx context.Context, repository string) ([]protocol.ImageInfo, error) {
+	versions, err := listRepository(ctx, s.versions, repository, "@")
+	if err != nil {
+		return nil, err
+	}
+	tagsByVersion, err := s.groupTagsByVersion(ctx, repository)
+	if err != nil {
+		return nil, err
+	}
+	images := make([]protocol.ImageInfo, len(versions))
+	for index, version := range versions {
+		reference := version.Reference()
+		images[index] = protocol.ImageInfo{
+			Repository: version.Repository, Digest: reference.Digest, UnixTime: version.UnixTime,
+			Tags: append([]string{}, tagsByVersion[reference]...),
+		}
+	}
+	slices.SortStableFunc(images, func(a, b protocol.ImageInfo) int { return cmp.Compare(a.UnixTime, b.UnixTime) })
+	return images, nil
+}
+
+func (s *Store) groupTagsByVersion(ctx context.Context, repository string) (map[protocol.Reference][]string, error) {
+	tags, err := s.ListTags(ctx, repository)
+	tagsByVersion := map[protocol.Reference][]string{}
+	for _, tag := range tags {
+		version := protocol.Reference{Repository: tag.Repository, Digest: tag.Version}
+		tagsByVersion[version] = append(tagsByVersion[version], tag.Tag)
+	}
+	return tagsByVersion, err
+}
+
+// listRepository lists a table whose keys start with a repository and separator.
+func listRepository[V any](ctx context.Context, table *Table[V], repository, separator string) ([]V, error) {
+	if repository == "" {
+		return listValues(ctx, table, "")
+	}
+	if err := protocol.ValidateRepository(repository); err != nil {
+		return nil, err
+	}
+	return listValues(ctx, table, repository+separator)
+}
