@@ -1,0 +1,236 @@
+package store
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+const (
+	// A batch commits itself at these limits. They bound the work that a crash loses and the duration
+	// of an update's final Commit.
+	maxStagedCount = 8192
+	maxStagedBytes = 256 << 20
+	// reservationFile is an array of digests in a batch's directory.
+	reservationFile = "reserved"
+)
+
+// Batch adds the objects of one update to the store and protects them, and the objects passed to
+// Reserve, from collection until Close or the end of the process. It is an object.Sink and an
+// object.Source, and is safe for concurrent use.
+//
+// An update calls NewBatch, Reserve, PutObject, Commit, Store.SetReady, Close and Store.Collect.
+type Batch struct {
+	store *Store
+	// directory is locked. It holds the staged files and the reservation file.
+	directory *os.File
+
+	commitMutex sync.Mutex
+	// syncErr is permanent: the kernel reports a writeback error once, and the data may be lost.
+	syncErr error
+
+	mutex       sync.Mutex
+	stagedPaths map[object.Digest]string
+	stagedBytes int64
+}
+
+// NewBatch starts a batch. The caller must close it.
+func (s *Store) NewBatch() (*Batch, error) {
+	directory, err := createLockedEntry(s.getPath(batchDirectory)+"/", func(path string) error {
+		return os.Mkdir(path, privateMode)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("create batch: %w", err)
+	}
+	return &Batch{store: s, directory: directory, stagedPaths: map[object.Digest]string{}}, nil
+}
+
+// Reserve protects digests from collection, and then returns those that the store does not hold, as
+// Store.FindMissing does. Objects that are staged but not committed count as missing.
+func (b *Batch) Reserve(ctx context.Context, digests []object.Digest) ([]object.Digest, error) {
+	if err := b.appendReservations(digests); err != nil {
+		return nil, fmt.Errorf("reserve %d objects: %w", len(digests), err)
+	}
+	return b.store.FindMissing(ctx, digests)
+}
+
+func (b *Batch) appendReservations(digests []object.Digest) error {
+	data := make([]byte, 0, len(digests)*sha256.Size)
+	for _, digest := range digests {
+		data = append(data, digest[:]...)
+	}
+	lock, err := b.store.lockObjects(unix.LOCK_SH)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	file, err := os.OpenFile(filepath.Join(b.directory.Name(), reservationFile), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	return errors.Join(err, file.Close())
+}
+
+// readReservations returns the objects that open batches protect, and removes abandoned batches.
+func (s *Store) readReservations() (map[object.Digest]bool, error) {
+	names, err := s.pruneUnlockedEntries(batchDirectory)
+	if err != nil {
+		return nil, err
+	}
+	isReserved := map[object.Digest]bool{}
+	for _, name := range names {
+		data, err := os.ReadFile(s.getPath(batchDirectory, name, reservationFile))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for ; len(data) >= sha256.Size; data = data[sha256.Size:] {
+			isReserved[object.Digest(data)] = true
+		}
+	}
+	return isReserved, nil
+}
+
+// PutObject implements object.Sink. The object is readable through b at once, and through the store
+// after Commit at the latest.
+func (b *Batch) PutObject(ctx context.Context, content io.Reader) (object.Info, error) {
+	if err := ctx.Err(); err != nil {
+		return object.Info{}, err
+	}
+	file, err := os.CreateTemp(b.directory.Name(), "")
+	if err != nil {
+		return object.Info{}, fmt.Errorf("store object: %w", err)
+	}
+	hasher := object.NewHasher()
+	err = errors.Join(CopySparse(file, io.TeeReader(content, hasher)), file.Chmod(0o444), file.Close())
+	info := hasher.Info()
+	if err == nil {
+		err = setVerifiedModTime(file.Name(), info)
+	}
+	if err != nil {
+		return object.Info{}, errors.Join(fmt.Errorf("store object: %w", err), os.Remove(file.Name()))
+	}
+	isNew, isFull := b.stageFile(file.Name(), info)
+	if !isNew {
+		return info, os.Remove(file.Name())
+	}
+	if isFull && b.commitMutex.TryLock() {
+		defer b.commitMutex.Unlock()
+		return info, b.commitStaged(ctx)
+	}
+	return info, nil
+}
+
+func (b *Batch) stageFile(path string, info object.Info) (isNew, isFull bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if _, found := b.stagedPaths[info.Digest]; found {
+		return false, false
+	}
+	b.stagedPaths[info.Digest] = path
+	b.stagedBytes += info.Size
+	return true, len(b.stagedPaths) >= maxStagedCount || b.stagedBytes >= maxStagedBytes
+}
+
+// OpenObject implements object.Source over the staged objects and the store.
+func (b *Batch) OpenObject(ctx context.Context, digest object.Digest) (object.Reader, error) {
+	b.mutex.Lock()
+	path, isStaged := b.stagedPaths[digest]
+	b.mutex.Unlock()
+	if isStaged {
+		reader, err := b.store.openFile(path, digest)
+		if err == nil {
+			return reader, nil
+		}
+		if !errors.Is(err, object.ErrNotFound) { // A concurrent Commit may have moved the file.
+			return nil, err
+		}
+	}
+	return b.store.OpenObject(ctx, digest)
+}
+
+// Commit moves the staged objects into the store, with one syncfs. A committed object survives a crash.
+// After a power loss it is intact or absent; Store.SetReady makes it durable. The batch remains usable.
+func (b *Batch) Commit(ctx context.Context) error {
+	b.commitMutex.Lock()
+	defer b.commitMutex.Unlock()
+	return b.commitStaged(ctx)
+}
+
+func (b *Batch) commitStaged(ctx context.Context) error {
+	b.mutex.Lock()
+	paths := maps.Clone(b.stagedPaths)
+	b.stagedBytes = 0
+	b.mutex.Unlock()
+	// Existing objects are not replaced, because a mounted image may use their inodes.
+	missing, err := b.Reserve(ctx, slices.Collect(maps.Keys(paths)))
+	if err == nil && len(missing) > 0 {
+		err = b.publishObjects(missing, paths)
+	}
+	if err != nil {
+		return fmt.Errorf("commit %d objects: %w", len(paths), err)
+	}
+	b.mutex.Lock()
+	maps.DeleteFunc(b.stagedPaths, func(digest object.Digest, _ string) bool { return paths[digest] != "" })
+	b.mutex.Unlock()
+	for _, digest := range missing {
+		delete(paths, digest)
+	}
+	for _, duplicatePath := range paths {
+		if err := os.RemoveAll(duplicatePath); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *Batch) publishObjects(digests []object.Digest, paths map[object.Digest]string) error {
+	if b.syncErr == nil {
+		// syncfs reports the writeback errors since its descriptor was opened, which was before all writes.
+		b.syncErr = os.NewSyscallError("syncfs", unix.Syncfs(int(b.directory.Fd())))
+	}
+	if b.syncErr != nil {
+		return b.syncErr
+	}
+	lock, err := b.store.lockObjects(unix.LOCK_SH)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	err = b.store.updateState(func(current *state) bool {
+		isModified := !current.HasUnreferencedContent
+		current.HasUnreferencedContent = true
+		return isModified
+	})
+	if err != nil {
+		return err
+	}
+	fingerprints := make([]fingerprint, len(digests))
+	for index, digest := range digests {
+		if err := os.Rename(paths[digest], b.store.GetObjectPath(digest)); err != nil {
+			return err
+		}
+		if fingerprints[index], err = b.store.statFingerprint(digest); err != nil {
+			return err
+		}
+	}
+	b.store.recordFingerprints(fingerprints)
+	return nil
+}
+
+// Close discards uncommitted objects and releases the reservations.
+func (b *Batch) Close() error {
+	return errors.Join(os.RemoveAll(b.directory.Name()), b.directory.Close())
+}

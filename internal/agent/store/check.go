@@ -1,0 +1,169 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+const (
+	// workerCount is the number of concurrent filesystem operations. It is independent of the core
+	// count because a cold disk needs queue depth.
+	workerCount    = 8
+	copyBufferSize = 128 << 10
+)
+
+var readBufferPool = sync.Pool{New: func() any { return new([copyBufferSize]byte) }}
+
+// runInParallel calls process for each index below count and stops at the first error.
+func runInParallel(ctx context.Context, count int, process func(index int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	var startedCount atomic.Int64
+	for range min(workerCount, count) {
+		group.Go(func() error {
+			for ctx.Err() == nil {
+				index := int(startedCount.Add(1)) - 1
+				if index >= count {
+					return nil
+				}
+				if err := process(index); err != nil {
+					return err
+				}
+			}
+			return ctx.Err()
+		})
+	}
+	return group.Wait()
+}
+
+// FindMissing returns the digests, in their given order, of the objects that the store does not hold.
+// It costs one stat per digest; it rehashes an object that was written to since verification, and
+// quarantines it if it is corrupt. Collect may invalidate the result: see Batch.Reserve.
+func (s *Store) FindMissing(ctx context.Context, digests []object.Digest) ([]object.Digest, error) {
+	result, err := s.checkObjects(ctx, digests, hasVerifiedModTime)
+	s.recordFingerprints(result.fingerprints)
+	return result.missing, err
+}
+
+// VerifyObjects is like FindMissing, but rehashes every object. It detects bit rot, for example in the
+// bases of a delta that failed to decode.
+func (s *Store) VerifyObjects(ctx context.Context, digests []object.Digest) ([]object.Digest, error) {
+	result, err := s.checkObjects(ctx, digests, nil)
+	return result.missing, err
+}
+
+// trustFunc reports whether an object with the given inode state is accepted without a rehash.
+type trustFunc func(object.Digest, *unix.Stat_t) bool
+
+type checkResult struct {
+	// missing lists absent and corrupt objects, and corrupt only the latter.
+	missing, corrupt []object.Digest
+	// fingerprints has one element for each object that was rehashed and is intact.
+	fingerprints []fingerprint
+}
+
+// checkObjects rehashes the objects that isTrusted rejects, or all objects if isTrusted is nil.
+func (s *Store) checkObjects(ctx context.Context, digests []object.Digest, isTrusted trustFunc) (checkResult, error) {
+	layer, err := os.Open(s.LayerDirectory())
+	if err != nil {
+		return checkResult{}, err
+	}
+	defer layer.Close()
+	layerDescriptor := int(layer.Fd())
+	statuses := make([]objectStatus, len(digests))
+	err = runInParallel(ctx, len(digests), func(index int) (err error) {
+		statuses[index], err = s.checkObject(ctx, layerDescriptor, digests[index], isTrusted)
+		return err
+	})
+	if err != nil {
+		return checkResult{}, err
+	}
+	var result checkResult
+	for index, status := range statuses {
+		if status.isMissing {
+			result.missing = append(result.missing, digests[index])
+		}
+		if status.isCorrupt {
+			result.corrupt = append(result.corrupt, digests[index])
+		}
+		if status.fingerprint != 0 {
+			result.fingerprints = append(result.fingerprints, status.fingerprint)
+		}
+	}
+	return result, nil
+}
+
+type objectStatus struct {
+	isMissing, isCorrupt bool
+	// fingerprint is zero unless the object was rehashed and is intact.
+	fingerprint fingerprint
+}
+
+func (s *Store) checkObject(ctx context.Context, layerDescriptor int, digest object.Digest, isTrusted trustFunc) (objectStatus, error) {
+	var stat unix.Stat_t
+	var status objectStatus
+	err := unix.Fstatat(layerDescriptor, FormatObjectPath(digest), &stat, 0)
+	if err == nil && (isTrusted == nil || !isTrusted(digest, &stat)) {
+		status.fingerprint, err = s.rehashObject(ctx, digest)
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, object.ErrNotFound) {
+		return objectStatus{isMissing: true, isCorrupt: errors.Is(err, object.ErrCorrupt)}, nil
+	}
+	if err != nil {
+		return objectStatus{}, fmt.Errorf("check object %s: %w", digest, err)
+	}
+	return status, nil
+}
+
+// rehashObject verifies an object, restores its mtime if necessary and returns its fingerprint.
+func (s *Store) rehashObject(ctx context.Context, digest object.Digest) (fingerprint, error) {
+	reader, err := s.openFile(s.GetObjectPath(digest), digest)
+	if err != nil {
+		return 0, err
+	}
+	defer reader.Close()
+	buffer, _ := readBufferPool.Get().(*[copyBufferSize]byte)
+	defer readBufferPool.Put(buffer)
+	for err == nil {
+		if err = ctx.Err(); err == nil {
+			_, err = reader.Read(buffer[:])
+		}
+	}
+	if !errors.Is(err, io.EOF) {
+		return 0, err
+	}
+	if hasVerifiedModTime(digest, &reader.stat) {
+		return computeFingerprint(digest, &reader.stat), nil
+	}
+	if err := setVerifiedModTime(reader.file.Name(), object.Info{Digest: digest, Size: reader.Size()}); err != nil {
+		return 0, err
+	}
+	return s.statFingerprint(digest)
+}
+
+// listObjects returns the digests of all stored objects. It ignores files with other names.
+func (s *Store) listObjects() ([]object.Digest, error) {
+	var digests []object.Digest
+	for shard := range shardCount {
+		names, err := s.listNames(formatShardPath(shard))
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range names {
+			if digest, err := parseHexDigest(name); err == nil && int(digest[0]) == shard {
+				digests = append(digests, digest)
+			}
+		}
+	}
+	return digests, nil
+}

@@ -1,0 +1,106 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// DefaultBudgetBytes is the default of CollectOptions.BudgetBytes.
+const DefaultBudgetBytes = 4 << 30
+
+// CollectOptions limits what Collect keeps in addition to the current, previous and pinned images and
+// the objects of open batches.
+type CollectOptions struct {
+	// BudgetBytes is the disk space for objects that only older images use. Zero keeps no such object.
+	BudgetBytes int64
+	// MinFreeBytes is the free disk space to reach. Older images are removed first, and unreferenced
+	// content only if that reaches the value.
+	MinFreeBytes int64
+}
+
+// CollectResult states what Collect removed.
+type CollectResult struct {
+	ImageCount  int
+	ObjectCount int
+	FreedBytes  int64
+}
+
+// Collect removes older images that exceed the limits, oldest first, and the files of crashed processes.
+// Unreferenced content is kept for an interrupted update until maxUnreferencedAge newer images are
+// ready. Collect fails without deleting objects if a page of a current or pinned image is unreadable.
+// Call it after every update: it also recomputes Inventory.HasUnreferencedContent.
+func (s *Store) Collect(ctx context.Context, options CollectOptions) (CollectResult, error) {
+	lock, err := s.lockObjects(unix.LOCK_EX)
+	if err != nil {
+		return CollectResult{}, err
+	}
+	defer lock.Close()
+	plan, err := s.planCollection(ctx, options)
+	if err != nil {
+		return CollectResult{}, fmt.Errorf("plan local collection: %w", err)
+	}
+	return s.executeCollection(ctx, plan)
+}
+
+func (s *Store) executeCollection(ctx context.Context, plan *collectionPlan) (CollectResult, error) {
+	if err := s.updateState(plan.applyToState); err != nil {
+		return CollectResult{}, err
+	}
+	// An image may have been pinned since planning. See pinImage.
+	pinnedRoots, err := s.listPinnedManifests()
+	if err != nil {
+		return CollectResult{}, err
+	}
+	garbage := newMarker(s, plan.garbage)
+	for _, held := range plan.evicted {
+		if slices.Contains(pinnedRoots, held.Manifest) {
+			if _, err := garbage.markImage(ctx, held); err != nil {
+				return CollectResult{}, err
+			}
+		}
+	}
+	for digest := range plan.garbage {
+		if err := os.RemoveAll(s.GetObjectPath(digest)); err != nil {
+			return CollectResult{}, err
+		}
+	}
+	result := CollectResult{ImageCount: len(plan.evicted), ObjectCount: len(plan.garbage), FreedBytes: plan.garbage.sumBytes()}
+	quarantined, err := s.listNames(quarantineDirectory)
+	return result, errors.Join(err, s.removeEntries(quarantineDirectory, quarantined))
+}
+
+// scanObjects returns the disk usage of every object, and compacts the fingerprint file if more than
+// half of it is obsolete.
+func (s *Store) scanObjects(ctx context.Context) (objectSizes, error) {
+	digests, err := s.listObjects()
+	if err != nil {
+		return nil, err
+	}
+	diskSizes, fingerprints := make([]int64, len(digests)), make([]fingerprint, len(digests))
+	err = runInParallel(ctx, len(digests), func(index int) error {
+		var stat unix.Stat_t
+		if err := unix.Stat(s.GetObjectPath(digests[index]), &stat); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("stat object %s: %w", digests[index], err)
+		}
+		diskSizes[index], fingerprints[index] = stat.Blocks*unix.S_BLKSIZE, computeFingerprint(digests[index], &stat)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if info, err := os.Stat(s.getPath(fingerprintFile)); err == nil && info.Size() > int64(2*len(digests)*fingerprintSize) {
+		isRecorded := s.readFingerprints()
+		s.replaceFingerprints(slices.DeleteFunc(fingerprints, func(value fingerprint) bool { return !isRecorded[value] }))
+	}
+	sizes := make(objectSizes, len(digests))
+	for index, digest := range digests {
+		sizes[digest] = diskSizes[index]
+	}
+	return sizes, nil
+}

@@ -1,0 +1,194 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+const (
+	// maxOlderImageCount bounds the duration of collections and checks when builds differ little.
+	maxOlderImageCount = 16
+	// maxUnreferencedAge is measured in new ready images, because a robot has no reliable clock.
+	maxUnreferencedAge = 3
+)
+
+// objectSizes maps objects to their disk usage in bytes.
+type objectSizes map[object.Digest]int64
+
+func (o objectSizes) sumBytes() (total int64) {
+	for _, size := range o {
+		total += size
+	}
+	return total
+}
+
+// marker removes the objects of images from a set of unmarked objects.
+type marker struct {
+	walker   manifest.Walker
+	unmarked objectSizes
+}
+
+func newMarker(source object.Source, unmarked objectSizes) *marker {
+	return &marker{walker: manifest.Walker{Source: source}, unmarked: unmarked}
+}
+
+// markImage returns the objects of an image that no earlier call marked, even after an error.
+func (m *marker) markImage(ctx context.Context, held HeldManifest) (objectSizes, error) {
+	marked := objectSizes{}
+	markDigests := func(digests ...object.Digest) {
+		for _, digest := range digests {
+			if size, found := m.unmarked[digest]; found {
+				marked[digest] = size
+				delete(m.unmarked, digest)
+			}
+		}
+	}
+	m.walker.VisitPages = func(_ context.Context, pages []object.Digest) error {
+		markDigests(pages...)
+		return nil
+	}
+	m.walker.VisitObjects = func(_ context.Context, objects []object.Info) error {
+		markDigests(ListDigests(objects)...)
+		return nil
+	}
+	markDigests(held.Version)
+	if err := m.walker.Walk(ctx, held.Manifest); err != nil {
+		return marked, fmt.Errorf("mark manifest %s: %w", held.Manifest, err)
+	}
+	return marked, nil
+}
+
+// olderImage is an image that may be evicted, with the objects that no retained or newer image uses.
+type olderImage struct {
+	HeldManifest
+	objects objectSizes
+}
+
+// markImages marks the current, pinned and previous images, and then returns the others, newest first.
+func (m *marker) markImages(ctx context.Context, current *state, pinnedRoots []object.Digest) ([]olderImage, error) {
+	requiredRoots, previousRoots := slices.Clone(pinnedRoots), []object.Digest{}
+	for _, existing := range current.Pointers {
+		requiredRoots = append(requiredRoots, existing.Current.Manifest)
+		previousRoots = append(previousRoots, existing.Previous.Manifest)
+	}
+	for _, root := range requiredRoots {
+		if _, err := m.markImage(ctx, HeldManifest{Manifest: root}); err != nil {
+			return nil, err
+		}
+	}
+	// Nothing repairs the remaining images, so their missing pages must not block collection.
+	var olderImages []olderImage
+	for _, record := range current.Manifests {
+		if !slices.Contains(requiredRoots, record.Manifest) && !slices.Contains(previousRoots, record.Manifest) {
+			olderImages = append(olderImages, olderImage{HeldManifest: record.HeldManifest})
+		} else if _, err := m.markImage(ctx, record.HeldManifest); err != nil && !errors.Is(err, object.ErrNotFound) {
+			return nil, err
+		}
+	}
+	for index, image := range olderImages {
+		objects, err := m.markImage(ctx, image.HeldManifest)
+		if err != nil && !errors.Is(err, object.ErrNotFound) {
+			return nil, err
+		}
+		olderImages[index].objects = objects
+	}
+	return olderImages, nil
+}
+
+type collectionPlan struct {
+	evicted []HeldManifest
+	garbage objectSizes
+	// unreferenced holds the objects that remain although no remaining image uses them.
+	unreferenced objectSizes
+	isReserved   map[object.Digest]bool
+}
+
+// planCollection requires the exclusive object lock.
+func (s *Store) planCollection(ctx context.Context, options CollectOptions) (*collectionPlan, error) {
+	current, err := s.readState()
+	if err != nil {
+		return nil, err
+	}
+	plan := &collectionPlan{garbage: objectSizes{}}
+	if plan.isReserved, err = s.readReservations(); err != nil {
+		return nil, err
+	}
+	pinnedRoots, err := s.listPinnedManifests()
+	if err != nil {
+		return nil, err
+	}
+	if plan.unreferenced, err = s.scanObjects(ctx); err != nil {
+		return nil, err
+	}
+	olderImages, err := newMarker(s, plan.unreferenced).markImages(ctx, current, pinnedRoots)
+	if err != nil {
+		return nil, err
+	}
+	freeBytes, err := s.GetFreeBytes()
+	if err != nil {
+		return nil, err
+	}
+	shortageBytes := options.MinFreeBytes - freeBytes
+	if current.UnreferencedAge >= maxUnreferencedAge && plan.unreferenced.sumBytes() <= current.UnreferencedBytes {
+		shortageBytes -= plan.discardObjects(plan.selectUnreserved(plan.unreferenced))
+	}
+	shortageBytes -= plan.evictImages(olderImages, options.BudgetBytes, shortageBytes)
+	if candidates := plan.selectUnreserved(plan.unreferenced); shortageBytes > 0 && candidates.sumBytes() >= shortageBytes {
+		plan.discardObjects(candidates)
+	}
+	return plan, nil
+}
+
+// evictImages evicts the oldest images until the rest fit the limits, and returns the freed bytes. The
+// order matters: an image may use objects that are attributed to a newer one.
+func (p *collectionPlan) evictImages(images []olderImage, budgetBytes, shortageBytes int64) (freedBytes int64) {
+	var usedBytes int64
+	for _, image := range images {
+		usedBytes += image.objects.sumBytes()
+	}
+	for index, image := range slices.Backward(images) {
+		if index < maxOlderImageCount && usedBytes <= budgetBytes && freedBytes >= shortageBytes {
+			break
+		}
+		p.evicted = append(p.evicted, image.HeldManifest)
+		maps.Copy(p.unreferenced, image.objects)
+		usedBytes -= image.objects.sumBytes()
+		freedBytes += p.discardObjects(p.selectUnreserved(image.objects))
+	}
+	return freedBytes
+}
+
+func (p *collectionPlan) selectUnreserved(objects objectSizes) objectSizes {
+	unreserved := maps.Clone(objects)
+	maps.DeleteFunc(unreserved, func(digest object.Digest, _ int64) bool { return p.isReserved[digest] })
+	return unreserved
+}
+
+func (p *collectionPlan) discardObjects(objects objectSizes) (freedBytes int64) {
+	for digest, size := range objects {
+		p.garbage[digest] = size
+		delete(p.unreferenced, digest)
+	}
+	return objects.sumBytes()
+}
+
+func (p *collectionPlan) applyToState(current *state) (isModified bool) {
+	unreferencedBytes, hasUnreferenced := p.unreferenced.sumBytes(), len(p.unreferenced) > 0
+	if len(p.evicted) == 0 && unreferencedBytes == current.UnreferencedBytes && hasUnreferenced == current.HasUnreferencedContent {
+		return false
+	}
+	if unreferencedBytes > current.UnreferencedBytes {
+		current.UnreferencedAge = 0
+	}
+	current.UnreferencedBytes, current.HasUnreferencedContent = unreferencedBytes, hasUnreferenced
+	current.Manifests = slices.DeleteFunc(current.Manifests, func(record manifestRecord) bool {
+		return slices.Contains(p.evicted, record.HeldManifest)
+	})
+	return true
+}

@@ -1,0 +1,107 @@
+package store
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+// The store has two tests for "unchanged since verification". Neither reads a clock.
+//
+// Updates test the mtime, which verification sets to a function of the digest and size and which any
+// write resets. The test is stateless and unaffected by new hardlinks.
+//
+// Starting an image tests the fingerprint, which also covers the inode number and the ctime, so it
+// detects a write that restored the mtime.
+
+func computeVerifiedModTime(digest object.Digest, size int64) time.Time {
+	const firstSecond, secondCount = 1 << 28, 1 << 29 // The years 1978 to 1995.
+	return time.Unix(firstSecond+(int64(binary.LittleEndian.Uint32(digest[:]))+size)%secondCount, 0)
+}
+
+func hasVerifiedModTime(digest object.Digest, stat *unix.Stat_t) bool {
+	return time.Unix(stat.Mtim.Unix()).Equal(computeVerifiedModTime(digest, stat.Size))
+}
+
+func setVerifiedModTime(path string, info object.Info) error {
+	return os.Chtimes(path, time.Time{}, computeVerifiedModTime(info.Digest, info.Size))
+}
+
+// A fingerprint is a hash of an object's digest and inode state. The fingerprint file is an unordered
+// array of the fingerprints of verified objects. It is a cache: a lost or torn record costs one rehash.
+type fingerprint uint64
+
+const fingerprintSize = 8
+
+func computeFingerprint(digest object.Digest, stat *unix.Stat_t) fingerprint {
+	input := append(make([]byte, 0, 64), digest[:]...)
+	for _, value := range [...]uint64{stat.Ino, uint64(stat.Size), uint64(stat.Mtim.Nano()), uint64(stat.Ctim.Nano())} {
+		input = binary.LittleEndian.AppendUint64(input, value)
+	}
+	sum := sha256.Sum256(input)
+	return fingerprint(binary.LittleEndian.Uint64(sum[:]))
+}
+
+func (s *Store) statFingerprint(digest object.Digest) (fingerprint, error) {
+	var stat unix.Stat_t
+	if err := unix.Stat(s.GetObjectPath(digest), &stat); err != nil {
+		return 0, fmt.Errorf("stat object %s: %w", digest, err)
+	}
+	return computeFingerprint(digest, &stat), nil
+}
+
+func (s *Store) readFingerprints() map[fingerprint]bool {
+	data, err := os.ReadFile(s.getPath(fingerprintFile))
+	if err != nil {
+		slog.Warn("cannot read fingerprints; objects will be rehashed", "error", err)
+	}
+	fingerprints := make(map[fingerprint]bool, len(data)/fingerprintSize)
+	for ; len(data) >= fingerprintSize; data = data[fingerprintSize:] {
+		fingerprints[fingerprint(binary.LittleEndian.Uint64(data))] = true
+	}
+	return fingerprints
+}
+
+// recordFingerprints appends to the fingerprint file. A failure, such as a full disk, is only logged.
+func (s *Store) recordFingerprints(fingerprints []fingerprint) {
+	if len(fingerprints) == 0 {
+		return
+	}
+	file, err := os.OpenFile(s.getPath(fingerprintFile), os.O_WRONLY|os.O_APPEND|os.O_CREATE, sharedFileMode)
+	if err == nil {
+		err = errors.Join(appendFingerprints(file, fingerprints), file.Close())
+	}
+	if err != nil {
+		slog.Warn("cannot record fingerprints; objects will be rehashed", "error", err)
+	}
+}
+
+func appendFingerprints(file *os.File, fingerprints []fingerprint) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	paddingSize := -info.Size() & (fingerprintSize - 1) // Realigns the file after a torn append.
+	data := make([]byte, paddingSize, (len(fingerprints)+1)*fingerprintSize)
+	for _, value := range fingerprints {
+		data = binary.LittleEndian.AppendUint64(data, uint64(value))
+	}
+	_, err = file.Write(data)
+	return err
+}
+
+// replaceFingerprints rewrites the fingerprint file in place, which preserves its owner.
+func (s *Store) replaceFingerprints(fingerprints []fingerprint) {
+	if err := os.Truncate(s.getPath(fingerprintFile), 0); err != nil {
+		slog.Warn("cannot compact fingerprints", "error", err)
+	}
+	s.recordFingerprints(fingerprints)
+}

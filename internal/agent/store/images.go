@@ -1,0 +1,171 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+var (
+	// ErrImageNotFound reports a reference that names no local image.
+	ErrImageNotFound = errors.New("image is not in the local store")
+	// ErrIncomplete reports an image with missing or corrupt objects.
+	ErrIncomplete = errors.New("image is incomplete")
+	// ErrStaleSequence reports an attempt to move a reference to a lower sequence.
+	ErrStaleSequence = errors.New("a higher sequence is already ready")
+)
+
+// Image is a reference and the content that it points to.
+type Image struct {
+	// Reference is "repository:tag" or "repository@digest".
+	Reference string        `json:"reference"`
+	Version   object.Digest `json:"version"`
+	// Manifest is the root digest of the version's manifest for this robot's platform.
+	Manifest object.Digest `json:"manifest"`
+	// Sequence is the tag's sequence, or zero for a digest reference.
+	Sequence uint64 `json:"sequence"`
+}
+
+// HeldManifest identifies a stored image independently of references.
+type HeldManifest struct {
+	Version  object.Digest `json:"version"`
+	Manifest object.Digest `json:"manifest"`
+}
+
+func (i Image) getHeldManifest() HeldManifest {
+	return HeldManifest{Version: i.Version, Manifest: i.Manifest}
+}
+
+// Inventory summarizes the content that an update can reuse.
+type Inventory struct {
+	// Manifests lists the complete images, newest first. Two versions may share a manifest.
+	Manifests []HeldManifest
+	// HasUnreferencedContent reports that the store may hold objects outside of Manifests, from an
+	// interrupted update or a damaged image. Every Batch sets it; Collect recomputes it.
+	HasUnreferencedContent bool
+}
+
+// SetReady checks that the version object, manifest pages and files of image are committed, then
+// atomically and durably points image.Reference to it. The replaced image becomes the reference's
+// previous image. The error wraps ErrIncomplete or ErrStaleSequence where they apply.
+func (s *Store) SetReady(ctx context.Context, image Image) error {
+	lock, err := s.lockObjects(unix.LOCK_EX)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := s.checkReadiness(ctx, image); err != nil {
+		return fmt.Errorf("set %s to version %s: %w", image.Reference, image.Version, err)
+	}
+	if err := durable.SyncFilesystem(s.directory); err != nil {
+		return err
+	}
+	return s.updateState(func(current *state) bool {
+		current.setPointer(image)
+		return true
+	})
+}
+
+func (s *Store) checkReadiness(ctx context.Context, image Image) error {
+	current, err := s.readState()
+	if err != nil {
+		return err
+	}
+	if readySequence := current.Pointers[image.Reference].Current.Sequence; readySequence > image.Sequence {
+		return fmt.Errorf("%w: ready sequence %d, requested sequence %d", ErrStaleSequence, readySequence, image.Sequence)
+	}
+	damage, err := s.findDamage(ctx, image.getHeldManifest(), map[object.Digest]bool{})
+	if err != nil {
+		return err
+	}
+	if missingCount := damage.countMissing(); missingCount > 0 {
+		return fmt.Errorf("%w: %d objects are missing or corrupt", ErrIncomplete, missingCount)
+	}
+	version, err := manifest.LoadVersion(ctx, s, image.Version)
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(version.Platforms, func(p manifest.PlatformManifest) bool { return p.Manifest == image.Manifest }) {
+		return fmt.Errorf("the version does not contain manifest %s", image.Manifest)
+	}
+	return nil
+}
+
+func (s *state) setPointer(image Image) {
+	updated := s.Pointers[image.Reference]
+	if updated.Current.Manifest != image.Manifest {
+		updated.Previous = updated.Current
+	}
+	updated.Current = image
+	s.Pointers[image.Reference] = updated
+
+	held := image.getHeldManifest()
+	if index := slices.IndexFunc(s.Manifests, func(r manifestRecord) bool { return r.HeldManifest == held }); index >= 0 {
+		s.Manifests = slices.Delete(s.Manifests, index, index+1)
+	} else {
+		s.UnreferencedAge++
+	}
+	s.Manifests = slices.Insert(s.Manifests, 0, manifestRecord{HeldManifest: held})
+}
+
+// listCurrentImages returns the image of every reference, damaged or not, sorted by reference.
+func (s *state) listCurrentImages() []Image {
+	images := make([]Image, 0, len(s.Pointers))
+	for _, reference := range slices.Sorted(maps.Keys(s.Pointers)) {
+		images = append(images, s.Pointers[reference].Current)
+	}
+	return images
+}
+
+// resolveImage also resolves a digest reference to any held version, such as a tag's previous image.
+func (s *state) resolveImage(reference string) (Image, error) {
+	if existing, found := s.Pointers[reference]; found {
+		return existing.Current, nil
+	}
+	_, digest, _ := strings.Cut(reference, "@")
+	for _, record := range s.Manifests {
+		if record.Version.String() == digest {
+			return Image{Reference: reference, Version: record.Version, Manifest: record.Manifest}, nil
+		}
+	}
+	return Image{}, fmt.Errorf("%w: %s; fetch it with \"wisp pull\"", ErrImageNotFound, reference)
+}
+
+// ListImages returns the ready image of each reference, sorted by reference. It omits an image in
+// which any process has detected a missing or corrupt object, until SetReady or CheckImages finds it
+// complete again. Normally it reads only the state file.
+func (s *Store) ListImages(ctx context.Context) ([]Image, error) {
+	current, err := s.readCheckedState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(current.listCurrentImages(), func(image Image) bool {
+		return !slices.Contains(current.Manifests, manifestRecord{HeldManifest: image.getHeldManifest()})
+	}), nil
+}
+
+// GetInventory returns the complete images. It costs as much as ListImages.
+func (s *Store) GetInventory(ctx context.Context) (Inventory, error) {
+	current, err := s.readCheckedState(ctx)
+	if err != nil {
+		return Inventory{}, err
+	}
+	inventory := Inventory{HasUnreferencedContent: current.HasUnreferencedContent}
+	for _, record := range current.Manifests {
+		if record.IsDamaged {
+			inventory.HasUnreferencedContent = true
+		} else {
+			inventory.Manifests = append(inventory.Manifests, record.HeldManifest)
+		}
+	}
+	return inventory, nil
+}

@@ -1,0 +1,89 @@
+package store
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"github.com/wisp-registry/wisp/internal/durable"
+)
+
+// formatVersion covers the state file and the layout of the store directory.
+const formatVersion = 1
+
+// state is the content of the state file, which is always replaced atomically.
+type state struct {
+	FormatVersion int                  `json:"format_version"`
+	Tags          map[string]TagRecord `json:"tags"`
+	Pointers      map[string]pointer   `json:"pointers"`
+	// Manifests is ordered by the time of the last SetReady, newest first.
+	Manifests []manifestRecord `json:"manifests"`
+	// HasUnreferencedContent is set before objects are added and recomputed by Collect.
+	HasUnreferencedContent bool `json:"has_unreferenced_content"`
+	// UnreferencedBytes is the size of the unreferenced content that the last collection kept.
+	UnreferencedBytes int64 `json:"unreferenced_bytes"`
+	// UnreferencedAge counts the new images that became ready since UnreferencedBytes last grew.
+	UnreferencedAge int `json:"unreferenced_age"`
+}
+
+type pointer struct {
+	Current  Image `json:"current"`
+	Previous Image `json:"previous,omitzero"`
+}
+
+type manifestRecord struct {
+	HeldManifest
+	IsDamaged bool `json:"is_damaged,omitempty"`
+}
+
+func newState() *state {
+	return &state{FormatVersion: formatVersion, Tags: map[string]TagRecord{}, Pointers: map[string]pointer{}}
+}
+
+func decodeState(data []byte) (*state, error) {
+	var decoded state
+	if err := json.Unmarshal(data, &decoded); err != nil {
+		return nil, err
+	}
+	if decoded.FormatVersion != formatVersion {
+		return nil, fmt.Errorf("expected format version %d, actual format version %d", formatVersion, decoded.FormatVersion)
+	}
+	if decoded.Tags == nil || decoded.Pointers == nil {
+		return nil, fmt.Errorf("expected the fields %q and %q", "tags", "pointers")
+	}
+	return &decoded, nil
+}
+
+func (s *Store) readState() (*state, error) {
+	data, err := os.ReadFile(s.getPath(stateFile))
+	if err != nil {
+		return nil, err
+	}
+	decoded, err := decodeState(data)
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", s.getPath(stateFile), err)
+	}
+	return decoded, nil
+}
+
+func (s *Store) writeState(updated *state) error {
+	data, err := json.MarshalIndent(updated, "", "  ")
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(s.getPath(stateFile), data, sharedFileMode)
+}
+
+// updateState calls modify under the state lock and, if it returns true, durably stores the result.
+func (s *Store) updateState(modify func(*state) (isModified bool)) error {
+	lock, err := s.lockState()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	current, err := s.readState()
+	if err != nil || !modify(current) {
+		return err
+	}
+	return s.writeState(current)
+}

@@ -1,0 +1,41 @@
+package store
+
+import (
+	"fmt"
+
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+// TagRecord is a value of a tag. The caller verifies the signature; the store does not interpret Signed.
+type TagRecord struct {
+	Sequence uint64        `json:"sequence"`
+	Version  object.Digest `json:"version"`
+	// Signed is the encoding of the registry's signed record, which the agent relays to peers.
+	Signed []byte `json:"signed"`
+}
+
+// RecordTag durably stores record unless reference has a record with an equal or higher sequence.
+// It returns the highest record, which is the one to show and act on.
+func (s *Store) RecordTag(reference string, record TagRecord) (TagRecord, error) {
+	err := s.updateState(func(current *state) bool {
+		if highest, found := current.Tags[reference]; found && highest.Sequence >= record.Sequence {
+			record = highest
+			return false
+		}
+		current.Tags[reference] = record
+		return true
+	})
+	if err != nil {
+		return TagRecord{}, fmt.Errorf("record sequence %d of %s: %w", record.Sequence, reference, err)
+	}
+	return record, nil
+}
+
+// ListTags returns the highest record seen for each reference.
+func (s *Store) ListTags() (map[string]TagRecord, error) {
+	current, err := s.readState()
+	if err != nil {
+		return nil, err
+	}
+	return current.Tags, nil
+}
