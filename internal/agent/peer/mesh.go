@@ -1,12 +1,28 @@
-// Package peer connects the agents of one site over the LAN.
+// Package peer connects the agents of one site over the LAN: discovery, membership, published state, requests
+// between members and object exchange, on one TCP port with mutual TLS.
+//
+// Each agent subscribes to every address that it learns. A subscription carries the publisher's state and
+// heartbeats, and the publisher is a member for as long as they arrive. Membership is therefore local: it
+// lists the robots that this agent reaches directly, and two agents may disagree.
 package peer
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
+	"fmt"
+	"log"
 	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync"
+	"time"
 
+	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
@@ -27,67 +43,96 @@ type Config struct {
 	ReportCorrupt func(object.Digest)
 }
 
-// Member is a snapshot of another live agent of the site.
-type Member struct {
-	Name    string
-	Address string
-	// States holds the last value that the member published for each topic. It must not be modified.
-	States map[string][]byte
-}
-
 // Mesh is this agent's view of its site. Its methods are safe for concurrent use.
-type Mesh struct{}
+type Mesh struct {
+	config        Config
+	name, site    string
+	instance      string // distinguishes this process from earlier ones of the same robot
+	logger        *slog.Logger
+	debugLog      *log.Logger // for libraries
+	listener      net.Listener
+	listenAddress netip.AddrPort
+	routes        *http.ServeMux
+	handlers      sync.RWMutex // read-locked by each running handler
+	newCandidates chan *candidate
+
+	mutex           sync.Mutex
+	candidates      map[string]*candidate  // by address
+	members         map[string]*liveMember // by name
+	memberAddresses []string               // replaced, never modified
+	signals         map[string]*notify.Signal
+	states          map[string][]byte
+	subscribers     map[*subscriber]bool
+	isLeader        bool
+	lastActivity    time.Time
+}
 
 // Listen binds the listen address. Register routes and set the initial state, then call Run.
-func Listen(config Config) (*Mesh, error) { panic("unimplemented") }
+func Listen(config Config) (*Mesh, error) {
+	name, site, err := config.validate()
+	if err != nil {
+		return nil, err
+	}
+	// Heartbeats and timeouts replace TCP keepalive.
+	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", config.ListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("listen for peers: %w", err)
+	}
+	logger := cmp.Or(config.Logger, slog.Default())
+	m := &Mesh{
+		config: config, name: name, site: site, instance: rand.Text(),
+		logger: logger, debugLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		listener: listener, listenAddress: netip.MustParseAddrPort(listener.Addr().String()), routes: http.NewServeMux(),
+		newCandidates: make(chan *candidate, maxCandidateCount), candidates: map[string]*candidate{},
+		members: map[string]*liveMember{}, signals: map[string]*notify.Signal{},
+		states: map[string][]byte{}, subscribers: map[*subscriber]bool{},
+	}
+	HandleStream(m, subscribeRoute, m.serveSubscription)
+	Handle(m, findObjectsRoute, m.serveFindObjects)
+	HandleStream(m, readObjectsRoute, m.serveReadObjects)
+	for _, address := range config.StaticPeers {
+		m.addCandidate(address, true)
+	}
+	return m, nil
+}
 
-// Run serves and discovers peers until ctx ends, then closes the listener.
-func (m *Mesh) Run(ctx context.Context) error { panic("unimplemented") }
+// validate returns the identity that the certificate states.
+func (c Config) validate() (name, site string, err error) {
+	for _, address := range c.StaticPeers {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return "", "", fmt.Errorf("invalid peer %q: expected HOST:PORT", address)
+		}
+	}
+	if c.Roots == nil || len(c.Certificate.Certificate) == 0 {
+		return "", "", errors.New("peer connections require an enrollment certificate and its authority")
+	}
+	leaf, err := x509.ParseCertificate(c.Certificate.Certificate[0])
+	if err != nil {
+		return "", "", fmt.Errorf("parse enrollment certificate: %w", err)
+	}
+	return parseIdentity(leaf)
+}
+
+// Run serves and discovers peers until ctx ends. It closes the listener, and returns after all handlers have.
+func (m *Mesh) Run(ctx context.Context) error {
+	runContext, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	group.Go(func() { m.dialCandidates(runContext) })
+	if m.config.AddressFile != "" {
+		group.Go(func() { m.persistAddresses(runContext) })
+	}
+	if !m.listenAddress.Addr().IsLoopback() {
+		group.Go(func() { m.runMDNS(runContext) })
+	}
+	err := m.serve(runContext)
+	cancel()
+	group.Wait()
+	m.handlers.Lock() // Never unlocked: no handler starts after this.
+	if ctx.Err() != nil {
+		return nil
+	}
+	return fmt.Errorf("serve peers: %w", err)
+}
 
 // Name returns this robot's name.
-func (m *Mesh) Name() string { panic("unimplemented") }
-
-// Addresses returns the addresses at which peers may reach this agent, for the registry to relay.
-func (m *Mesh) Addresses() []string { panic("unimplemented") }
-
-// AddAddresses adds IP:PORT addresses at which members may listen. It does not block.
-func (m *Mesh) AddAddresses(addresses ...string) { panic("unimplemented") }
-
-// Members returns the live members, sorted by name, without this agent.
-func (m *Mesh) Members() []Member { panic("unimplemented") }
-
-// Changed returns a channel that is closed when a member next joins, leaves or changes its state for
-// topic. Call it before Members.
-func (m *Mesh) Changed(topic string) <-chan struct{} { panic("unimplemented") }
-
-// SetState publishes value (at most 1 MiB) under topic to all members at once. Members may skip
-// intermediate values. An unchanged value costs nothing.
-func (m *Mesh) SetState(topic string, value []byte) { panic("unimplemented") }
-
-// SetLeader selects the heartbeat rate of the site leader, whose failure members detect within 1.5 s.
-// Other agents are detected in 3 s if their state changed in the last 30 s, otherwise in 15 s. A process
-// that exits is detected at once.
-func (m *Mesh) SetLeader(isLeader bool) { panic("unimplemented") }
-
-// Handle registers a CBOR request handler under a path such as "/v1/site/tag". caller is the
-// authenticated robot name.
-func Handle[Request, Response any](m *Mesh, path string, handle func(ctx context.Context, caller string, request Request) (Response, error)) {
-	panic("unimplemented")
-}
-
-// Call invokes a handler of the named member, without retries. It fails when ctx ends or the member leaves.
-// A handler's protocol.Error keeps its code.
-func Call[Response any](ctx context.Context, m *Mesh, member, path string, request any) (Response, error) {
-	panic("unimplemented")
-}
-
-// FindMissing returns the digests that no responsive member holds, in their original order.
-func (m *Mesh) FindMissing(ctx context.Context, digests []object.Digest) ([]object.Digest, error) {
-	panic("unimplemented")
-}
-
-// FetchObjects copies verified objects from several members at once into sink, and returns those that no
-// member supplied. A Size of 0 means unknown and at most 64 MiB. The error is that of ctx or sink.
-func (m *Mesh) FetchObjects(ctx context.Context, objects []object.Info, sink object.Sink) (missing []object.Info, err error) {
-	panic("unimplemented")
-}
+func (m *Mesh) Name() string { return m.name }

@@ -1,0 +1,164 @@
+package peer
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// membershipTopic has no state, so its signal reports only joins and departures.
+const membershipTopic = ""
+
+var (
+	// ErrNotMember reports a request to a robot that is not, or is no longer, a live member.
+	ErrNotMember = errors.New("robot is not a live member of the site")
+
+	errHeartbeatTimeout = errors.New("heartbeat timeout")
+)
+
+// Member is a snapshot of another live agent of the site.
+type Member struct {
+	Name    string
+	Address string
+	// States holds the last value that the member published for each topic. It must not be modified.
+	States map[string][]byte
+}
+
+// liveMember is an agent to which this agent has a subscription. Mesh.mutex guards States, which is
+// replaced and never modified, and demotedUntil.
+type liveMember struct {
+	Member
+	instance     string          // differs for each process
+	lifetime     context.Context // ends when the member leaves
+	transport    *robotTransport
+	evict        context.CancelCauseFunc
+	demotedUntil time.Time // until then, objects are requested from this member last
+}
+
+// Members returns the live members, sorted by name, without this agent.
+func (m *Mesh) Members() []Member {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	members := make([]Member, 0, len(m.members))
+	for _, member := range m.members {
+		members = append(members, member.Member)
+	}
+	slices.SortFunc(members, func(a, b Member) int { return strings.Compare(a.Name, b.Name) })
+	return members
+}
+
+// Changed returns a channel that is closed when a member next joins, leaves or changes its state for
+// topic. Call it before Members.
+func (m *Mesh) Changed(topic string) <-chan struct{} {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.signals[topic] == nil {
+		m.signals[topic] = new(notify.Signal)
+	}
+	return m.signals[topic].Wait()
+}
+
+func (m *Mesh) findMember(name string) *liveMember {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.members[name]
+}
+
+// subscribe receives the updates of the agent at address, which is a member for as long as they arrive.
+// It always returns an error.
+func (m *Mesh) subscribe(ctx context.Context, address string) (wasConnected bool, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timeout := time.AfterFunc(connectTimeout, func() { cancel(errHeartbeatTimeout) })
+	defer timeout.Stop()
+
+	transport := m.newRobotTransport()
+	defer transport.CloseIdleConnections()
+	response, err := subscribeRoute.Open(ctx, transport, formatURL(address), subscribeRequest{m.instance, m.listenAddress.String()})
+	if err != nil {
+		return false, err
+	}
+	defer response.Close()
+	name, input := *transport.name.Load(), bufio.NewReader(response)
+	next, err := readUpdate(input)
+	switch {
+	case err != nil:
+		return false, err
+	case next.Instance == m.instance:
+		return false, errOwnAddress
+	case name == m.name:
+		m.logger.Warn("another agent has this robot's name, so the two cannot share data", "name", name, "address", address)
+		return false, errOwnAddress
+	}
+	member := &liveMember{Member: Member{name, address, next.States}, instance: next.Instance, lifetime: ctx, transport: transport, evict: cancel}
+	if existing := m.addMember(member); existing != nil {
+		cancel(nil)
+		<-existing.lifetime.Done()
+		return true, fmt.Errorf("robot %q was a member at address %s", name, existing.Address)
+	}
+	for ; err == nil; next, err = readUpdate(input) {
+		timeout.Reset(min(next.Timeout, idleHeartbeat.timeout))
+		m.applyStates(member, next.States)
+		m.AddAddresses(next.Addresses...)
+	}
+	m.removeMember(member, err)
+	return true, err
+}
+
+func readUpdate(input *bufio.Reader) (next update, err error) {
+	err = protocol.ReadFrame(input, &next)
+	return next, err
+}
+
+// addMember adds member, unless a member has its name: then it returns that one.
+func (m *Mesh) addMember(member *liveMember) (existing *liveMember) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if existing = m.members[member.Name]; existing == nil {
+		m.members[member.Name] = member
+		m.logger.Debug("peer joined", "peer", member.Name, "address", member.Address)
+		m.notifyMembershipLocked()
+	}
+	return existing
+}
+
+func (m *Mesh) removeMember(member *liveMember, cause error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	delete(m.members, member.Name)
+	m.logger.Debug("peer left", "peer", member.Name, "cause", cause)
+	m.notifyMembershipLocked()
+}
+
+func (m *Mesh) notifyMembershipLocked() {
+	m.memberAddresses = nil
+	for _, member := range m.members {
+		m.memberAddresses = append(m.memberAddresses, member.Address)
+	}
+	m.recordActivityLocked()
+	for _, signal := range m.signals {
+		signal.Broadcast()
+	}
+}
+
+func (m *Mesh) applyStates(member *liveMember, changedStates map[string][]byte) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for topic, value := range changedStates {
+		states := map[string][]byte{}
+		maps.Copy(states, member.States)
+		states[topic] = value
+		member.States = states
+		if signal := m.signals[topic]; signal != nil {
+			signal.Broadcast()
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package peer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"sync/atomic"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const (
+	// stallTimeout ends a stream on which no byte could be read or written for that long.
+	stallTimeout = 10 * time.Second
+	// samplesPerSecond is how often a stream's monitor checks whether the caller is blocked on the network.
+	samplesPerSecond = 4
+)
+
+var errStalled = fmt.Errorf("peer sent no data for %s", stallTimeout)
+
+// OpenStream invokes a handler that member registered with HandleStream, without retries. Reads fail when
+// ctx ends, the member leaves, its handler fails, or it sends nothing for 10 s.
+func OpenStream[Request any](ctx context.Context, m *Mesh, member string, route protocol.Route[Request, protocol.Stream], request Request) (io.ReadCloser, error) {
+	return m.openMonitoredStream(ctx, member, route.Path, request, nil)
+}
+
+// openMonitoredStream is OpenStream that also fails with errSlowMember when the rate in bytes per second
+// is below minimumRate, unless that is nil.
+func (m *Mesh) openMonitoredStream(ctx context.Context, member, path string, request any, minimumRate func() float64) (io.ReadCloser, error) {
+	response := newResponseStream(ctx)
+	go response.monitorRate(minimumRate)
+	if err := response.open(m, member, path, request); err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+// responseStream is the response to a request to a member. Its errors state why the request was canceled.
+type responseStream struct {
+	lifetime  context.Context
+	cancel    context.CancelCauseFunc
+	body      io.ReadCloser
+	byteCount atomic.Int64
+	isBlocked atomic.Bool // the caller waits for the member
+}
+
+func newResponseStream(ctx context.Context) *responseStream {
+	stream := &responseStream{}
+	stream.lifetime, stream.cancel = context.WithCancelCause(ctx)
+	stream.isBlocked.Store(true)
+	return stream
+}
+
+// open sends the request. After an error, the stream needs no Close.
+func (s *responseStream) open(m *Mesh, name, path string, request any) (err error) {
+	defer func() {
+		if err != nil {
+			s.cancel(err)
+			err = fmt.Errorf("request %s from robot %q: %w", path, name, context.Cause(s.lifetime))
+		}
+	}()
+	member := m.findMember(name)
+	if member == nil {
+		return ErrNotMember
+	}
+	unregister := context.AfterFunc(member.lifetime, func() { s.cancel(ErrNotMember) })
+	context.AfterFunc(s.lifetime, func() { unregister() })
+	s.body, err = protocol.Post(s.lifetime, member.transport, formatURL(member.Address)+path, bytes.NewReader(protocol.Marshal(request)))
+	return err
+}
+
+func formatURL(address string) string { return (&url.URL{Scheme: "https", Host: address}).String() }
+
+func (s *responseStream) Read(buffer []byte) (int, error) {
+	s.isBlocked.Store(true)
+	count, err := s.body.Read(buffer)
+	s.isBlocked.Store(false)
+	s.byteCount.Add(int64(count))
+	if err != nil && !errors.Is(err, io.EOF) && s.lifetime.Err() != nil {
+		err = context.Cause(s.lifetime)
+	}
+	return count, err
+}
+
+func (s *responseStream) Close() error {
+	defer s.cancel(nil)
+	return s.body.Close()
+}
+
+// monitorRate cancels a stalled or slow stream. It counts only the time for which the caller is blocked, so
+// that a slow local disk is not attributed to the member.
+func (s *responseStream) monitorRate(minimumRate func() float64) {
+	ticker := time.NewTicker(time.Second / samplesPerSecond)
+	defer ticker.Stop()
+	for silence := time.Duration(0); silence < stallTimeout; {
+		for sampleCount := 0; sampleCount < samplesPerSecond; {
+			select {
+			case <-ticker.C:
+			case <-s.lifetime.Done():
+				return
+			}
+			if s.isBlocked.Load() {
+				sampleCount++
+			}
+		}
+		byteCount := s.byteCount.Swap(0)
+		if minimumRate != nil && float64(byteCount) < minimumRate() {
+			s.cancel(errSlowMember)
+		}
+		if silence += time.Second; byteCount > 0 {
+			silence = 0
+		}
+	}
+	s.cancel(errStalled)
+}

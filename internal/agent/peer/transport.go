@@ -1,0 +1,156 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const (
+	connectTimeout        = 5 * time.Second
+	idleConnectionTimeout = 30 * time.Second
+	// writeTimeout ends a response whose receiver reads nothing. It allows for a receiver's slow disk.
+	writeTimeout = time.Minute
+)
+
+// Caller is the authenticated sender of a request.
+type Caller struct {
+	Name string
+	IP   netip.Addr
+}
+
+type callerKey struct{}
+
+// GetCaller returns the sender of the request whose handler received ctx.
+func GetCaller(ctx context.Context) Caller {
+	caller, _ := ctx.Value(callerKey{}).(Caller)
+	return caller
+}
+
+// Handle serves route to the robots of this site.
+func Handle[Request, Response any](m *Mesh, route protocol.Route[Request, Response], handle func(context.Context, Request) (Response, error)) {
+	m.routes.Handle(route.Pattern(), route.NewHandler(handle))
+}
+
+// HandleStream is Handle for a route whose response is a byte stream.
+func HandleStream[Request any](m *Mesh, route protocol.Route[Request, protocol.Stream], handle func(context.Context, Request, *protocol.ResponseStream) error) {
+	m.routes.Handle(route.Pattern(), protocol.NewRawHandler(func(ctx context.Context, input io.Reader, output *protocol.ResponseStream) error {
+		var request Request
+		if err := protocol.ReadMessage(input, &request); err != nil {
+			return err
+		}
+		return handle(ctx, request, output)
+	}))
+}
+
+// Call invokes route on the named member, without retries. It fails when ctx ends, and with ErrNotMember
+// when the member leaves. A handler's protocol.Error keeps its code.
+func Call[Request, Response any](ctx context.Context, m *Mesh, member string, route protocol.Route[Request, Response], request Request) (Response, error) {
+	var response Response
+	stream := newResponseStream(ctx)
+	if err := stream.open(m, member, route.Path, request); err != nil {
+		return response, err
+	}
+	defer stream.Close()
+	err := protocol.ReadMessage(stream, &response)
+	return response, err
+}
+
+// parseIdentity returns the robot and the site that an enrollment certificate names.
+func parseIdentity(certificate *x509.Certificate) (name, site string, err error) {
+	subject := certificate.Subject
+	if subject.CommonName == "" || len(subject.OrganizationalUnit) != 1 {
+		return "", "", fmt.Errorf("certificate %q does not name a robot and its site", subject)
+	}
+	return subject.CommonName, subject.OrganizationalUnit[0], nil
+}
+
+// newTLSConfig accepts the robots of this site whose name passes checkName.
+//
+// Peers speak HTTP/1.1, so that each request has its own TCP connection: heartbeats never queue behind bulk
+// data, and canceling a request discards a connection that may be dead.
+func (m *Mesh) newTLSConfig(checkName func(name string) error) *tls.Config {
+	config := protocol.NewTLSConfig(m.config.Certificate)
+	config.NextProtos, config.SessionTicketsDisabled = []string{"http/1.1"}, true
+	return protocol.RequirePeer(config, m.config.Roots, func(leaf *x509.Certificate) error {
+		name, site, err := parseIdentity(leaf)
+		if err != nil {
+			return err
+		}
+		if site != m.site {
+			return fmt.Errorf("robot %q: expected site %q, actual site %q", name, m.site, site)
+		}
+		return checkName(name)
+	})
+}
+
+// robotTransport connects to one robot: the first that it reaches. An address that passes to another robot
+// is refused before a request is sent.
+type robotTransport struct {
+	*http.Transport
+	name atomic.Pointer[string]
+}
+
+func (m *Mesh) newRobotTransport() *robotTransport {
+	transport := &robotTransport{}
+	transport.Transport = &http.Transport{
+		DialContext:         (&net.Dialer{KeepAlive: -1, Timeout: connectTimeout}).DialContext,
+		TLSClientConfig:     m.newTLSConfig(transport.checkName),
+		TLSHandshakeTimeout: connectTimeout,
+		DisableCompression:  true,
+		MaxIdleConnsPerHost: fetchConcurrency,
+		IdleConnTimeout:     idleConnectionTimeout,
+	}
+	return transport
+}
+
+func (t *robotTransport) checkName(name string) error {
+	t.name.CompareAndSwap(nil, &name)
+	if expected := *t.name.Load(); name != expected {
+		return fmt.Errorf("expected robot %q, actual robot %q", expected, name)
+	}
+	return nil
+}
+
+// serve answers requests until ctx ends or the listener fails.
+func (m *Mesh) serve(ctx context.Context) error {
+	server := &http.Server{
+		Handler:           http.HandlerFunc(m.serveRequest),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ReadHeaderTimeout: 2 * idleConnectionTimeout,
+		IdleTimeout:       2 * idleConnectionTimeout,
+		ErrorLog:          m.debugLog,
+	}
+	context.AfterFunc(ctx, func() { _ = server.Close() }) // Serve reports the listener's error.
+	return server.Serve(tls.NewListener(m.listener, m.newTLSConfig(func(string) error { return nil })))
+}
+
+func (m *Mesh) serveRequest(writer http.ResponseWriter, request *http.Request) {
+	if !m.handlers.TryRLock() {
+		panic(http.ErrAbortHandler)
+	}
+	defer m.handlers.RUnlock()
+	caller := Caller{request.TLS.PeerCertificates[0].Subject.CommonName, netip.MustParseAddrPort(request.RemoteAddr).Addr()}
+	m.routes.ServeHTTP(deadlineWriter{writer}, request.WithContext(context.WithValue(request.Context(), callerKey{}, caller)))
+}
+
+// deadlineWriter applies writeTimeout to each write.
+type deadlineWriter struct{ http.ResponseWriter }
+
+func (w deadlineWriter) Write(data []byte) (int, error) {
+	if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+		return 0, err
+	}
+	return w.ResponseWriter.Write(data)
+}
+
+func (w deadlineWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -1,0 +1,151 @@
+package transfer
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const (
+	// stateTopic is the mesh topic whose value is a list of announcements.
+	stateTopic = "transfers.v1"
+	// treeFanout is the number of robots to which one robot forwards each segment.
+	treeFanout = 3
+)
+
+// announcement states what a robot holds of one transfer.
+type announcement struct {
+	Plan object.Digest `cbor:"1,keyasint"`
+	// Origin names the robot that the sender takes for the origin, if any.
+	Origin          string    `cbor:"2,keyasint,omitempty"`
+	HasWriteFailure bool      `cbor:"3,keyasint,omitempty"`
+	Present         inventory `cbor:"4,keyasint"`
+	Synced          inventory `cbor:"5,keyasint"`
+}
+
+// memberState caches the decoded state of a live member.
+type memberState struct {
+	name          string
+	encoded       []byte
+	announcements []announcement
+}
+
+// replica is a live member that stores a transfer.
+type replica struct {
+	name string
+	*announcement
+}
+
+// refreshMembersLocked brings s.members up to date with the mesh.
+func (s *Store) refreshMembersLocked() {
+	if s.mesh == nil {
+		return
+	}
+	previous := s.members
+	s.members = nil
+	members := s.mesh.Members()
+	hasChanged := len(members) != len(previous)
+	for index, member := range members {
+		state := memberState{name: member.Name, encoded: member.States[stateTopic]}
+		if index < len(previous) && previous[index].name == state.name && bytes.Equal(previous[index].encoded, state.encoded) {
+			state = previous[index]
+		} else if hasChanged = true; protocol.Unmarshal(state.encoded, &state.announcements) != nil {
+			state.announcements = nil // A member without a valid state holds nothing.
+		}
+		s.members = append(s.members, state)
+	}
+	if hasChanged {
+		s.changed.Broadcast()
+	}
+}
+
+// listReplicasLocked returns the members that announce t, sorted by name, except those that are ignored
+// because they failed to supply what they announced.
+func (t *Transfer) listReplicasLocked() []replica {
+	var replicas []replica
+	now := time.Now()
+	for _, member := range t.store.members {
+		index := slices.IndexFunc(member.announcements, func(entry announcement) bool { return entry.Plan == t.ID() })
+		if index >= 0 && !now.Before(t.sources[member.name].ignoredUntil) {
+			replicas = append(replicas, replica{member.name, &member.announcements[index]})
+		}
+	}
+	return replicas
+}
+
+// treePosition is a robot's position in the tree along which segments spread. Each robot derives the tree
+// from its own member list; disagreement only delays segments. The zero value means that there is no origin.
+type treePosition struct {
+	origin   string
+	rank     int // in breadth-first order
+	parent   string
+	children []string
+}
+
+// computeTreePosition arranges the origin and then the other robots, by name, as a complete tree.
+func computeTreePosition(self, origin string, others []string) treePosition {
+	order := slices.Sorted(slices.Values(append(others, self)))
+	order = slices.Insert(slices.DeleteFunc(order, func(name string) bool { return name == origin }), 0, origin)
+	position := treePosition{origin: origin, rank: slices.Index(order, self)}
+	if position.rank > 0 {
+		position.parent = order[(position.rank-1)/treeFanout]
+	}
+	firstChild := min(position.rank*treeFanout+1, len(order))
+	position.children = order[firstChild:min(firstChild+treeFanout, len(order))]
+	return position
+}
+
+// updateTreeLocked recomputes t.tree without the robots that cannot write.
+func (t *Transfer) updateTreeLocked() {
+	self, origin := t.store.mesh.Name(), ""
+	hasWriteFailure := map[string]bool{}
+	for _, other := range t.listReplicasLocked() {
+		hasWriteFailure[other.name] = other.HasWriteFailure
+		if other.Origin == other.name {
+			origin = other.name
+		}
+	}
+	if t.isOrigin {
+		origin = self
+	}
+	if t.tree = (treePosition{}); origin == "" {
+		return
+	}
+	var others []string
+	for _, member := range t.store.members {
+		if !hasWriteFailure[member.name] {
+			others = append(others, member.name)
+		}
+	}
+	t.tree = computeTreePosition(self, origin, others)
+}
+
+// announceLocked publishes what this robot holds. During a download only the origin and this robot's children
+// need that at once. When the origin leaves, the announcement changes and goes to everyone at once, so that a
+// successor knows what the site holds.
+func (s *Store) announceLocked() {
+	var announcements []announcement
+	var urgentMembers []string
+	isUrgentForAll := false
+	for _, t := range s.listLocked() {
+		previousOrigin := t.tree.origin
+		t.updateTreeLocked()
+		isUrgentForAll = isUrgentForAll || t.isOrigin || t.tree.origin != previousOrigin
+		if t.tree.origin != "" {
+			urgentMembers = append(append(urgentMembers, t.tree.origin), t.tree.children...)
+		}
+		announcements = append(announcements, announcement{
+			Plan: t.ID(), Origin: t.tree.origin, HasWriteFailure: !t.writeFailure.IsZero(),
+			Present: t.buildInventoryLocked(func(p *part) *bitset.BitSet { return p.present }),
+			Synced:  t.buildInventoryLocked(func(p *part) *bitset.BitSet { return p.synced }),
+		})
+	}
+	s.mesh.SetStateLazily(stateTopic, protocol.Marshal(announcements), func(member string) bool {
+		return isUrgentForAll || len(urgentMembers) == 0 || slices.Contains(urgentMembers, member)
+	})
+}

@@ -1,0 +1,102 @@
+package transfer
+
+import (
+	"slices"
+
+	"github.com/bits-and-blooms/bitset"
+)
+
+// maxHolderLag is how many of this robot's bytes a holder may lack: the download window, and as much again
+// for delayed announcements.
+const maxHolderLag = 2 << 20
+
+// Range is a run of consecutive segments of a part.
+type Range struct{ FirstSegment, SegmentCount int }
+
+// Progress is a snapshot of a transfer.
+type Progress struct {
+	// LocalBytes is the size of the segments that this robot holds.
+	LocalBytes int64
+	// UnreplicatedBytes is the part of LocalBytes that no live peer has synced to disk. If no peer is able to
+	// store the transfer, it is the part that this robot has not synced.
+	UnreplicatedBytes int64
+	// Holders names the live peers that have synced all but at most 2 MiB of LocalBytes, sorted.
+	Holders []string
+	// ServedBytes is the size of the segments that this process has sent to peers.
+	ServedBytes int64
+	// IsComplete reports that this robot holds every segment of every part.
+	IsComplete bool
+}
+
+// FindMissing returns, in order, the segments of a part that neither this robot nor a live peer holds: those
+// that must cross the uplink. It returns nil if the descriptor is not stored. A segment becomes missing
+// again if its only holder leaves or fails to supply it, so repeat the call until Progress.IsComplete.
+func (t *Transfer) FindMissing(index int) []Range {
+	t.store.mutex.Lock()
+	defer t.store.mutex.Unlock()
+	described := t.parts[index]
+	if described == nil || described.isComplete(described.present) {
+		return nil
+	}
+	t.store.refreshMembersLocked()
+	missing := bitset.New(uint(described.layout.SegmentCount())).SetAll().Difference(described.present)
+	for _, source := range t.listReplicasLocked() {
+		source.Present.subtractFrom(missing, index)
+	}
+	var ranges []Range
+	for segment := range missing.EachSet() {
+		if segment == 0 || !missing.Test(segment-1) {
+			ranges = append(ranges, Range{FirstSegment: int(segment)})
+		}
+		ranges[len(ranges)-1].SegmentCount++
+	}
+	return ranges
+}
+
+// Progress returns the figures that bound the leader's download window.
+func (t *Transfer) Progress() Progress {
+	t.store.mutex.Lock()
+	defer t.store.mutex.Unlock()
+	t.store.refreshMembersLocked()
+	progress := Progress{ServedBytes: t.servedBytes.Load(), IsComplete: t.isCompleteLocked()}
+	var syncedBytes int64
+	for _, described := range t.parts {
+		progress.LocalBytes += described.countBytes(described.present)
+		syncedBytes += described.countBytes(described.synced)
+	}
+	replicas := t.listReplicasLocked()
+	progress.UnreplicatedBytes = progress.LocalBytes - syncedBytes
+	if slices.ContainsFunc(replicas, func(other replica) bool { return !other.HasWriteFailure }) {
+		progress.UnreplicatedBytes = t.countUnreplicatedLocked(replicas...)
+	}
+	for _, other := range replicas {
+		if !other.HasWriteFailure && t.countUnreplicatedLocked(other) <= maxHolderLag {
+			progress.Holders = append(progress.Holders, other.name)
+		}
+	}
+	return progress
+}
+
+func (t *Transfer) isCompleteLocked() bool {
+	for _, described := range t.parts {
+		if !described.isComplete(described.present) {
+			return false
+		}
+	}
+	return len(t.parts) == t.plan.PartCount
+}
+
+// countUnreplicatedLocked returns the size of this robot's segments that none of replicas has synced.
+func (t *Transfer) countUnreplicatedLocked(replicas ...replica) (byteCount int64) {
+	var remaining bitset.BitSet
+	for index, described := range t.parts {
+		described.present.CopyFull(&remaining)
+		for _, other := range replicas {
+			if other.Synced.subtractFrom(&remaining, index); remaining.None() {
+				break
+			}
+		}
+		byteCount += described.countBytes(&remaining)
+	}
+	return byteCount
+}

@@ -1,0 +1,160 @@
+// Package transfer stores what a site downloads for an update (signed plans, signed descriptors and verified
+// segments) and replicates it to the site's other robots, so that any of them can continue the download.
+//
+// Every stored byte can be checked against a registry signature, and is checked when it is loaded or read.
+// The files therefore need no write ordering: power loss only removes what was not reported as synced.
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/wisp-registry/wisp/internal/agent/peer"
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+var (
+	// ErrNotFound reports a plan that neither this robot nor a responsive peer holds.
+	ErrNotFound = errors.New("transfer not found")
+	// ErrRemoved reports the use of a Transfer after Store.Remove.
+	ErrRemoved = errors.New("transfer was removed")
+)
+
+// Config configures a Store.
+type Config struct {
+	Directory string // used by this Store alone
+	Trust     protocol.Trust
+	Mesh      *peer.Mesh // nil disables replication
+	Logger    *slog.Logger
+}
+
+// Store holds a robot's transfers. Its methods, and those of its transfers, are safe for concurrent use.
+type Store struct {
+	planDirectory, partDirectory string
+	trust                        protocol.Trust
+	mesh                         *peer.Mesh
+	logger                       *slog.Logger
+
+	changed      notify.Signal // any change, here or at a peer
+	localChanged notify.Signal // a change here, or the end of a request to a peer
+
+	// mutex also guards the mutable fields of each Transfer and part.
+	mutex     sync.Mutex
+	transfers map[object.Digest]*Transfer // by plan ID
+	parts     map[object.Digest]*part     // by content digest
+	// removed has the removed plans that an origin still announces, which must not be adopted again.
+	removed  map[object.Digest]bool
+	unsynced syncBatch
+	// members has the decoded announcements of the live members, sorted by name.
+	members []memberState
+}
+
+// Open loads and verifies the transfers in config.Directory, and registers its routes with config.Mesh.
+func Open(config Config) (*Store, error) {
+	s := &Store{
+		planDirectory: filepath.Join(config.Directory, "v1", "plans"), partDirectory: filepath.Join(config.Directory, "v1", "parts"),
+		trust: config.Trust, mesh: config.Mesh, logger: cmp.Or(config.Logger, slog.Default()),
+		transfers: map[object.Digest]*Transfer{}, parts: map[object.Digest]*part{}, removed: map[object.Digest]bool{},
+		unsynced: newSyncBatch(),
+	}
+	if err := s.load(); err != nil {
+		return nil, fmt.Errorf("open transfers in %s: %w", config.Directory, err)
+	}
+	if s.mesh != nil {
+		peer.Handle(s.mesh, planRoute, s.servePlan)
+		peer.HandleStream(s.mesh, itemsRoute, s.serveItems)
+		s.announceLocked() // Peers must never see this robot without what it holds.
+	}
+	return s, nil
+}
+
+// Run syncs and replicates until ctx ends.
+func (s *Store) Run(ctx context.Context) error {
+	var group sync.WaitGroup
+	defer group.Wait()
+	if s.mesh != nil {
+		group.Go(func() { s.replicate(ctx) })
+	}
+	s.syncBatches(ctx)
+	return nil
+}
+
+// Changed returns a channel that is closed when a transfer next changes, here or at a peer.
+func (s *Store) Changed() <-chan struct{} { return s.changed.Wait() }
+
+// Add verifies and stores a plan, or returns the transfer that has its ID. From then on the transfer copies
+// every descriptor and segment of that plan that a peer holds.
+func (s *Store) Add(signed protocol.Signed[protocol.Plan]) (*Transfer, error) {
+	t, err := s.newTransfer(signed)
+	if err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if existing := s.transfers[t.ID()]; existing != nil {
+		return existing, nil
+	}
+	if err := t.appendRecordLocked(signed); err != nil {
+		return nil, fmt.Errorf("store plan %s: %w", t.ID(), err)
+	}
+	s.transfers[t.ID()], s.unsynced.paths[s.planDirectory] = t, true
+	s.notifyLocalChange()
+	return t, nil
+}
+
+// List returns the stored transfers, including those adopted from peers, sorted by ID.
+func (s *Store) List() []*Transfer {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.listLocked()
+}
+
+func (s *Store) listLocked() []*Transfer {
+	return slices.SortedFunc(maps.Values(s.transfers), func(a, b *Transfer) int { return a.ID().Compare(b.ID()) })
+}
+
+func (s *Store) findTransfer(planID object.Digest) *Transfer {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.transfers[planID]
+}
+
+// Remove deletes a transfer, if it exists, and those of its parts for which no other transfer has a
+// descriptor. Its blocked readers fail with ErrRemoved.
+func (s *Store) Remove(planID object.Digest) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	t := s.transfers[planID]
+	if t == nil {
+		return nil
+	}
+	delete(s.transfers, planID)
+	t.isRemoved, s.removed[planID] = true, true
+	failures := []error{os.RemoveAll(t.logPath)}
+	for _, described := range t.parts {
+		if described.referenceCount--; described.referenceCount == 0 {
+			delete(s.parts, described.descriptor.Part.Digest)
+			failures = append(failures, os.RemoveAll(described.path))
+		}
+	}
+	for request := range t.requests {
+		request.cancel()
+	}
+	s.notifyLocalChange()
+	return errors.Join(failures...)
+}
+
+func (s *Store) notifyLocalChange() {
+	s.localChanged.Broadcast()
+	s.changed.Broadcast()
+}

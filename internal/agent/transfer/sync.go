@@ -1,0 +1,148 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/notify"
+)
+
+const (
+	syncConcurrency = 8
+	// writeRetryDelay is the pause after this robot's disk failed a write or a sync.
+	writeRetryDelay = 2 * time.Second
+)
+
+// syncPolicy starts a sync after delay, or as soon as segmentCount segments are unsynced.
+type syncPolicy struct {
+	delay        time.Duration
+	segmentCount int
+}
+
+var (
+	// promptSync applies to the origin and its children, for whose syncs the download window waits.
+	promptSync = syncPolicy{100 * time.Millisecond, 4}
+	lazySync   = syncPolicy{time.Second, 256}
+)
+
+// syncBatch is what was written since the last sync began.
+type syncBatch struct {
+	paths        map[string]bool // files and directories
+	segments     map[*part]*bitset.BitSet
+	segmentCount int
+}
+
+func newSyncBatch() syncBatch {
+	return syncBatch{paths: map[string]bool{}, segments: map[*part]*bitset.BitSet{}}
+}
+
+// addSegmentLocked records a segment that is verified and written.
+func (s *Store) addSegmentLocked(p *part, index int) {
+	if p.synced.None() {
+		s.unsynced.paths[s.partDirectory] = true
+	}
+	if s.unsynced.segments[p] == nil {
+		s.unsynced.segments[p], s.unsynced.paths[p.path] = &bitset.BitSet{}, true
+	}
+	p.present.Set(uint(index))
+	s.unsynced.segments[p].Set(uint(index))
+	s.unsynced.segmentCount++
+}
+
+// syncBatches syncs one batch at a time until ctx ends. A segment's plan and descriptor are in its batch or
+// an earlier one, so a synced segment is usable after power loss.
+func (s *Store) syncBatches(ctx context.Context) {
+	for s.waitForBatch(ctx) == nil {
+		s.mutex.Lock()
+		batch := s.unsynced
+		s.unsynced = newSyncBatch()
+		s.mutex.Unlock()
+
+		err := batch.sync()
+		s.finishBatch(batch, err)
+		if err != nil {
+			s.logger.Warn("sync transfers", "error", err)
+			_ = notify.Sleep(ctx, writeRetryDelay) // waitForBatch reports the end of ctx.
+		}
+	}
+}
+
+// waitForBatch returns when a sync is due.
+func (s *Store) waitForBatch(ctx context.Context) error {
+	policy := lazySync
+	if err := s.localChanged.WaitUntil(ctx, func() bool {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		policy = s.selectSyncPolicyLocked()
+		return len(s.unsynced.paths) > 0
+	}); err != nil {
+		return err
+	}
+	delay, cancel := context.WithTimeout(ctx, policy.delay)
+	defer cancel()
+	_ = s.localChanged.WaitUntil(delay, func() bool { // The timeout also makes the sync due.
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return s.unsynced.segmentCount >= policy.segmentCount
+	})
+	return ctx.Err()
+}
+
+// selectSyncPolicyLocked returns lazySync if this robot is only a distant descendant of origins.
+func (s *Store) selectSyncPolicyLocked() syncPolicy {
+	policy := promptSync
+	for _, t := range s.transfers {
+		switch {
+		case t.tree.origin == "":
+		case t.isOrigin || t.tree.parent == t.tree.origin:
+			return promptSync
+		default:
+			policy = lazySync
+		}
+	}
+	return policy
+}
+
+// sync issues its calls concurrently, so that they share journal commits.
+func (b syncBatch) sync() error {
+	var group errgroup.Group
+	group.SetLimit(syncConcurrency)
+	for path := range b.paths {
+		group.Go(func() error {
+			// SyncDirectory is fsync, which applies to files too. Remove may have deleted the file.
+			if err := durable.SyncDirectory(path); !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// finishBatch marks the segments of batch as synced. After an error they become missing instead, because the
+// kernel may have dropped their pages.
+func (s *Store) finishBatch(batch syncBatch, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	defer s.notifyLocalChange()
+	for p, segments := range batch.segments {
+		if err != nil {
+			p.present.InPlaceDifference(segments)
+		}
+		p.synced.InPlaceUnion(segments)
+		p.synced.InPlaceIntersection(p.present)
+	}
+	if err != nil {
+		maps.Copy(s.unsynced.paths, batch.paths)
+		for _, t := range s.transfers {
+			t.writeFailure = time.Now()
+		}
+	}
+}

@@ -1,0 +1,185 @@
+package transfer
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// Transfer is a plan with those of its descriptors and segments that this robot holds.
+type Transfer struct {
+	store      *Store
+	plan       protocol.Plan
+	signedPlan protocol.Signed[protocol.Plan]
+	// logPath names a file of frames: the signed plan, then signed descriptors in order of arrival.
+	logPath     string
+	servedBytes atomic.Int64
+
+	logSize   int64
+	parts     map[int]*describedPart // by index in the plan
+	isOrigin  bool
+	isRemoved bool
+	// writeFailure is the time of the last write, if that failed.
+	writeFailure time.Time
+	scheduler
+}
+
+// describedPart is a part at one index of a plan.
+type describedPart struct {
+	*part
+	descriptor protocol.Descriptor
+	signed     protocol.Signed[protocol.Descriptor]
+}
+
+func (s *Store) newTransfer(signed protocol.Signed[protocol.Plan]) (*Transfer, error) {
+	plan, err := signed.Verify(s.trust)
+	if err != nil {
+		return nil, err
+	}
+	return &Transfer{
+		store: s, plan: plan, signedPlan: signed, logPath: filepath.Join(s.planDirectory, plan.ID.Hex()),
+		parts: map[int]*describedPart{}, scheduler: scheduler{requests: map[*request]bool{}, sources: map[string]sourceHealth{}},
+	}, nil
+}
+
+// ID returns the plan's ID.
+func (t *Transfer) ID() object.Digest { return t.plan.ID }
+
+// Plan returns the verified plan.
+func (t *Transfer) Plan() protocol.Plan { return t.plan }
+
+// SignedPlan returns the plan as the registry signed it.
+func (t *Transfer) SignedPlan() protocol.Signed[protocol.Plan] { return t.signedPlan }
+
+// SetOrigin states whether this robot downloads the transfer from the registry. While it does, every peer
+// adopts the plan, and segments spread along a tree with this robot as its root.
+func (t *Transfer) SetOrigin(isOrigin bool) {
+	t.store.mutex.Lock()
+	defer t.store.mutex.Unlock()
+	if t.isOrigin != isOrigin {
+		t.isOrigin = isOrigin
+		t.store.notifyLocalChange()
+	}
+}
+
+// Descriptor returns the descriptor of a part, if this robot holds it.
+func (t *Transfer) Descriptor(index int) (protocol.Descriptor, bool) {
+	described, err := t.findPart(index)
+	if err != nil {
+		return protocol.Descriptor{}, false
+	}
+	return described.descriptor, true
+}
+
+func (t *Transfer) findPart(index int) (*describedPart, error) {
+	t.store.mutex.Lock()
+	defer t.store.mutex.Unlock()
+	switch {
+	case t.isRemoved:
+		return nil, ErrRemoved
+	case t.parts[index] == nil:
+		return nil, fmt.Errorf("part %d of plan %s has no descriptor", index, t.ID())
+	}
+	return t.parts[index], nil
+}
+
+// PutDescriptor verifies and stores the descriptor of a part. Segments that another transfer holds for the
+// same content become available at once. Repeating the call is safe.
+func (t *Transfer) PutDescriptor(index int, signed protocol.Signed[protocol.Descriptor]) error {
+	descriptor, err := signed.Verify(t.store.trust)
+	if err != nil {
+		return err
+	}
+	if descriptor.Plan != t.ID() || descriptor.Index != index {
+		return fmt.Errorf("expected the descriptor of part %d of plan %s, actual part %d of plan %s", index, t.ID(), descriptor.Index, descriptor.Plan)
+	}
+	t.store.mutex.Lock()
+	defer t.store.mutex.Unlock()
+	switch existing := t.parts[index]; {
+	case t.isRemoved:
+		return ErrRemoved
+	case existing != nil && existing.descriptor.Part != descriptor.Part:
+		return fmt.Errorf("part %d of plan %s: expected digest %s, actual digest %s", index, t.ID(), existing.descriptor.Part.Digest, descriptor.Part.Digest)
+	case existing != nil:
+		return nil
+	}
+	if err = t.appendRecordLocked(signed); err == nil {
+		t.attachPartLocked(descriptor, signed)
+	}
+	return t.recordWriteLocked(err)
+}
+
+func (t *Transfer) attachPartLocked(descriptor protocol.Descriptor, signed protocol.Signed[protocol.Descriptor]) {
+	digest := descriptor.Part.Digest
+	if t.store.parts[digest] == nil {
+		t.store.parts[digest] = newPart(filepath.Join(t.store.partDirectory, digest.Hex()), descriptor)
+	}
+	t.store.parts[digest].referenceCount++
+	t.parts[descriptor.Index] = &describedPart{t.store.parts[digest], descriptor, signed}
+}
+
+// appendRecordLocked appends to the log. The next record overwrites whatever a failed write left.
+func (t *Transfer) appendRecordLocked(record any) error {
+	frame := encodeFrame(record)
+	if err := writeFileAt(t.logPath, frame, t.logSize); err != nil {
+		return err
+	}
+	t.logSize += int64(len(frame))
+	t.store.unsynced.paths[t.logPath] = true
+	return nil
+}
+
+func encodeFrame(record any) []byte {
+	var frame bytes.Buffer
+	_ = protocol.WriteFrame(&frame, record) // A bytes.Buffer accepts every write.
+	return frame.Bytes()
+}
+
+// PutSegment verifies and stores one segment of a part whose descriptor is stored. Readers and peers can use
+// it at once; it is synced in the background. Repeating the call is safe.
+func (t *Transfer) PutSegment(partIndex, segmentIndex int, data []byte) error {
+	described, err := t.findPart(partIndex)
+	if err != nil {
+		return err
+	}
+	if err := described.layout.VerifySegment(segmentIndex, data); err != nil {
+		return err
+	}
+	offset, _ := described.layout.SegmentRange(segmentIndex)
+	err = writeFileAt(described.path, data, offset)
+
+	s := t.store
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.parts[described.layout.Part.Digest] == nil {
+		_ = os.Remove(described.path) // The write raced with Remove. If this fails, Open deletes the file.
+		return ErrRemoved
+	}
+	if err == nil {
+		s.addSegmentLocked(described.part, segmentIndex)
+	}
+	return t.recordWriteLocked(err)
+}
+
+// recordWriteLocked publishes the result of a write, so that no leader waits for a robot whose disk is full.
+func (t *Transfer) recordWriteLocked(err error) error {
+	defer t.store.notifyLocalChange()
+	if err != nil {
+		t.writeFailure = time.Now()
+		return fmt.Errorf("%w %s: %w", errWrite, t.ID(), err)
+	}
+	t.writeFailure = time.Time{}
+	return nil
+}
+
+// hasItemLocked reports whether this robot holds a descriptor or segment.
+func (t *Transfer) hasItemLocked(key item) bool {
+	described := t.parts[key.Part]
+	return described != nil && (key.Segment == descriptorSegment || described.present.Test(uint(key.Segment)))
+}
