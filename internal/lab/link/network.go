@@ -66,26 +66,26 @@ func (n *Network) newShaper(conditions Conditions) *shaper {
 	return newShaper(conditions, n.seed, n.shaperCount.Add(1))
 }
 
-// BlockTraffic silently drops packets from sources to destinations, in that
-// direction only, until HealPartitions. They are dropped at the destination,
+// SetBlocked starts or stops silently dropping packets from sources to
+// destinations, in that direction only. They are dropped at the destination,
 // after the links have counted them.
-func (n *Network) BlockTraffic(sources, destinations []*Host) {
+func (n *Network) SetBlocked(sources, destinations []*Host, isBlocked bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, source := range sources {
 		for _, destination := range destinations {
-			n.blocked[hostPair{source, destination}] = true
+			n.blocked[hostPair{source, destination}] = isBlocked
 		}
 	}
 }
 
-// PartitionHosts blocks both directions between two groups, such as the halves of a LAN.
-func (n *Network) PartitionHosts(first, second []*Host) {
-	n.BlockTraffic(first, second)
-	n.BlockTraffic(second, first)
+// SetPartitioned calls SetBlocked for both directions between two groups, such as the halves of a LAN.
+func (n *Network) SetPartitioned(first, second []*Host, isPartitioned bool) {
+	n.SetBlocked(first, second, isPartitioned)
+	n.SetBlocked(second, first, isPartitioned)
 }
 
-// HealPartitions undoes every BlockTraffic and PartitionHosts.
+// HealPartitions unblocks all pairs of hosts.
 func (n *Network) HealPartitions() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -130,7 +130,7 @@ func (n *Network) routePacket(source *Host, p packet) {
 	case destination.lan == n.dataCenter:
 		source.lan.uplink.sendUpstream(p, deliver)
 	case source.lan == n.dataCenter:
-		destination.lan.uplink.sendDownstream(p, deliver)
+		destination.lan.uplink.sendDownstream(source, p, deliver)
 	}
 }
 

@@ -199,8 +199,8 @@ func TestPartitionsAndOutages(t *testing.T) {
 		requireDelivery(t, other, robot, robot.Address(), isInboundExpected)
 	}
 
-	network.PartitionHosts([]*Host{robot}, []*Host{neighbor})
-	network.BlockTraffic([]*Host{server}, []*Host{robot})
+	network.SetPartitioned([]*Host{robot}, []*Host{neighbor}, true)
+	network.SetBlocked([]*Host{server}, []*Host{robot}, true)
 	requireReachability(neighbor, false, false)
 	requireReachability(server, true, false)
 	network.HealPartitions()

@@ -15,6 +15,7 @@ type Uplink struct {
 	hasOutage atomic.Bool
 	// connections is the set of outbound flows whose SYN was seen.
 	connections sync.Map
+	lastSender  atomic.Pointer[Host]
 }
 
 // Traffic holds the counters of both directions of an uplink.
@@ -53,6 +54,9 @@ func (u *Uplink) SetOutage(hasOutage bool) { u.hasOutage.Store(hasOutage) }
 // as the expiry of a NAT mapping does. New connections work.
 func (u *Uplink) DropConnections() { u.connections.Clear() }
 
+// LastSender returns the host that most recently sent TCP payload to the site, or nil.
+func (u *Uplink) LastSender() *Host { return u.lastSender.Load() }
+
 func (u *Uplink) sendUpstream(p packet, deliver func(packet)) {
 	if p.isSYN {
 		u.connections.Store(p.flow, struct{}{})
@@ -62,8 +66,11 @@ func (u *Uplink) sendUpstream(p packet, deliver func(packet)) {
 	}
 }
 
-func (u *Uplink) sendDownstream(p packet, deliver func(packet)) {
+func (u *Uplink) sendDownstream(source *Host, p packet, deliver func(packet)) {
 	if u.acceptsPacket(p, p.reverseDirection()) {
+		if p.payloadSize > 0 {
+			u.lastSender.Store(source)
+		}
 		u.down.sendPacket(p, deliver)
 	}
 }

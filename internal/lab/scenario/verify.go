@@ -1,0 +1,116 @@
+package scenario
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/lab/filetree"
+	"github.com/wisp-registry/wisp/internal/lab/testbed"
+)
+
+// verifyRobots checks that every robot reports the current release, and that its mounted tree equals umoci's.
+func (r *runner) verifyRobots(ctx context.Context) (Verification, error) {
+	current := r.getCurrentRelease()
+	r.Logger.Info("verifying the robots", "tag", current.layoutTag)
+	if expected := r.pushedDigests[current.layoutTag]; current.image.Digest != expected {
+		return Verification{}, fmt.Errorf("%s: expected digest %s, actual digest %s", followedReference, expected, current.image.Digest)
+	}
+	expectedTree, err := r.getExpectedTree(ctx, current.layoutTag)
+	if err != nil {
+		return Verification{}, err
+	}
+	robots, mountedRobots := r.listRobots(), r.selectMountedRobots()
+	concurrency := max(runtime.GOMAXPROCS(0)/2, 1)
+	err = testbed.RunForEach(ctx, concurrency, robots, func(ctx context.Context, robot *testbed.Robot) error {
+		return verifyStatus(ctx, robot, current.image)
+	})
+	if err == nil {
+		err = testbed.RunForEach(ctx, concurrency, mountedRobots, func(ctx context.Context, robot *testbed.Robot) error {
+			return verifyMountedTree(ctx, robot, expectedTree)
+		})
+	}
+	if err != nil {
+		return Verification{}, err
+	}
+	return Verification{RobotCount: len(robots), MountedTreeCount: len(mountedRobots), PathCount: len(expectedTree)}, nil
+}
+
+// selectMountedRobots returns the newest robots of each site, so that one that has just joined is included.
+func (r *runner) selectMountedRobots() []*testbed.Robot {
+	var selected []*testbed.Robot
+	for _, s := range r.sites {
+		robots := s.Robots()
+		if count := r.scenario.MountedRobotCount; count > 0 {
+			robots = robots[max(len(robots)-count, 0):]
+		}
+		selected = append(selected, robots...)
+	}
+	return selected
+}
+
+func verifyStatus(ctx context.Context, robot *testbed.Robot, expected testbed.Image) error {
+	status, err := robot.GetStatus(ctx)
+	if err != nil {
+		return fmt.Errorf("%s: %w", robot.Name, err)
+	}
+	if !slices.Contains(status.Images, expected) {
+		return fmt.Errorf("%s: expected image %v, actual images %v", robot.Name, expected, status.Images)
+	}
+	return nil
+}
+
+func verifyMountedTree(ctx context.Context, robot *testbed.Robot, expected filetree.Tree) error {
+	actual, err := robot.ReadMountedTree(ctx, followedReference)
+	if err == nil {
+		err = filetree.Compare(expected, actual)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: compare the mounted tree with umoci's: %w", robot.Name, err)
+	}
+	return nil
+}
+
+// getExpectedTree returns what "umoci unpack" produces for layoutTag. It keeps the description and deletes the files.
+func (r *runner) getExpectedTree(ctx context.Context, layoutTag string) (filetree.Tree, error) {
+	if tree, isCached := r.expectedTrees[layoutTag]; isCached {
+		return tree, nil
+	}
+	directory := filepath.Join(r.Directory, "expected")
+	defer os.RemoveAll(directory)
+	start := time.Now().Add(-time.Second) // File timestamps come from a coarser clock.
+	// umoci cannot select a platform, so it gets a copy with only one.
+	if _, err := copyImage(r.Layout, layoutTag, filepath.Join(directory, "layout")); err != nil {
+		return nil, err
+	}
+	unpack := exec.CommandContext(ctx, "umoci", "unpack", "--image", "layout:"+copiedTag, "bundle")
+	unpack.Dir = directory
+	if output, err := unpack.CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("umoci unpack of tag %q: %w: %s", layoutTag, cmp.Or(context.Cause(ctx), err), output)
+	}
+	tree, err := filetree.Read(filepath.Join(directory, "bundle", "rootfs"))
+	if err != nil {
+		return nil, err
+	}
+	clearModTimesSince(tree, start)
+	r.expectedTrees[layoutTag] = tree
+	return tree, nil
+}
+
+// clearModTimesSince excludes modification times between start and now from
+// comparison. umoci gives the current time to directories that no layer has an entry for.
+func clearModTimesSince(tree filetree.Tree, start time.Time) {
+	end := time.Now()
+	for path, entry := range tree {
+		if entry.ModTime.After(start) && entry.ModTime.Before(end) {
+			entry.ModTime = time.Time{}
+			tree[path] = entry
+		}
+	}
+}

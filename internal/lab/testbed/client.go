@@ -1,0 +1,98 @@
+package testbed
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/lab/link"
+)
+
+// terminationTimeout is how long a canceled command may clean up, for example remove its container.
+const terminationTimeout = 5 * time.Second
+
+// Client runs wisp commands on one host with a fixed environment.
+type Client struct {
+	Host        *link.Host
+	executable  string
+	environment []string
+}
+
+// Tag is the JSON output of "wisp push" and "wisp tag".
+type Tag struct {
+	Digest   string `json:"digest"`
+	Sequence uint64 `json:"sequence"`
+}
+
+// WithEnvironment returns a client with additional NAME=VALUE variables, which override earlier ones.
+func (c Client) WithEnvironment(variables ...string) Client {
+	c.environment = slices.Concat(c.environment, variables)
+	return c
+}
+
+// RunCommand runs wisp and returns its standard output, or a *CommandError.
+func (c Client) RunCommand(ctx context.Context, arguments ...string) (output string, err error) {
+	err = c.Host.Run(func() (err error) {
+		output, err = c.runOnCurrentThread(ctx, arguments...)
+		return err
+	})
+	return output, err
+}
+
+// RunJSON runs wisp with --json and decodes its output.
+func RunJSON[T any](ctx context.Context, client Client, arguments ...string) (result T, err error) {
+	output, err := client.RunCommand(ctx, append(slices.Clip(arguments), "--json")...)
+	if err != nil {
+		return result, err
+	}
+	if err := json.Unmarshal([]byte(output), &result); err != nil {
+		return result, fmt.Errorf("decode the output of wisp %s: %w", strings.Join(arguments, " "), err)
+	}
+	return result, nil
+}
+
+// runOnCurrentThread is RunCommand for callers that are already inside Host.Run.
+func (c Client) runOnCurrentThread(ctx context.Context, arguments ...string) (string, error) {
+	var stderr bytes.Buffer
+	command := c.newCommand(ctx, arguments)
+	command.Stderr = &stderr
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	command.WaitDelay = terminationTimeout
+	output, err := command.Output()
+	if err != nil {
+		return "", &CommandError{arguments, cmp.Or(context.Cause(ctx), err), strings.TrimSpace(stderr.String())}
+	}
+	return strings.TrimSpace(string(output)), nil
+}
+
+// newCommand returns a command that is killed when the thread that starts it exits.
+// It inherits no WISP_ variable, so the user's credentials never reach the testbed.
+func (c Client) newCommand(ctx context.Context, arguments []string) *exec.Cmd {
+	inherited := slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "WISP_") })
+	command := exec.CommandContext(ctx, c.executable, arguments...)
+	command.Env = slices.Concat(inherited, []string{"NO_PROXY=*"}, c.environment)
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	return command
+}
+
+// CommandError is the failure of a wisp command.
+type CommandError struct {
+	Arguments []string
+	// Cause is an *exec.ExitError if wisp failed by itself.
+	Cause  error
+	Stderr string
+}
+
+func (e *CommandError) Error() string {
+	return fmt.Sprintf("wisp %s: %v: %s", strings.Join(e.Arguments, " "), e.Cause, e.Stderr)
+}
+
+func (e *CommandError) Unwrap() error { return e.Cause }

@@ -1,0 +1,94 @@
+package testbed
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/lab/link"
+)
+
+const (
+	registryPort         = 7443
+	registryStartTimeout = 2 * time.Minute
+	credentialsDirectory = "credentials"
+	// commandPollInterval separates the attempts of a wait that starts processes.
+	commandPollInterval = 500 * time.Millisecond
+)
+
+func (t *Testbed) startRegistry(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, registryStartTimeout)
+	defer cancel()
+	if err := t.initializeCluster(ctx); err != nil {
+		return err
+	}
+	for _, node := range t.Nodes {
+		if err := node.Start(); err != nil {
+			return err
+		}
+	}
+	return t.WaitForRegistry(ctx)
+}
+
+// initializeCluster creates the data center's hosts and the credentials, and sets t.Nodes and t.Admin.
+func (t *Testbed) initializeCluster(ctx context.Context) error {
+	arguments := []string{"registry", "init", "--output-dir", t.getPath(credentialsDirectory)}
+	for index := range t.config.NodeCount {
+		client, err := t.addHost(t.Network.DataCenter())
+		if err != nil {
+			return err
+		}
+		name := fmt.Sprintf("node%d", index+1)
+		node := t.newProcess(client, name, "registry", "serve", "--config", t.getPath(credentialsDirectory, name, "config.toml"))
+		t.Nodes = append(t.Nodes, node)
+		arguments = append(arguments, "--node", name+"="+getNodeAddress(node))
+	}
+	client, err := t.addHost(t.Network.DataCenter())
+	if err != nil {
+		return err
+	}
+	if _, err := client.RunCommand(ctx, arguments...); err != nil {
+		return err
+	}
+	token, err := os.ReadFile(t.getPath(credentialsDirectory, "admin-token"))
+	if err != nil {
+		return err
+	}
+	t.AdminToken = strings.TrimSpace(string(token))
+	t.Admin = t.NewClient(client.Host, t.AdminToken)
+	return nil
+}
+
+// addHost returns a client without credentials on a new host.
+func (t *Testbed) addHost(lan *link.LAN) (Client, error) {
+	host, err := lan.AddHost()
+	return Client{Host: host, executable: t.config.Executable}, err
+}
+
+func getNodeAddress(node *Process) string {
+	return netip.AddrPortFrom(node.Host.Address(), registryPort).String()
+}
+
+// NewClient returns a client on host that uses all registry nodes and authenticates with token.
+func (t *Testbed) NewClient(host *link.Host, token string) Client {
+	var endpoints []string
+	for _, node := range t.Nodes {
+		endpoints = append(endpoints, "https://"+getNodeAddress(node))
+	}
+	return Client{Host: host, executable: t.config.Executable, environment: []string{
+		"WISP_REGISTRY=" + strings.Join(endpoints, ","),
+		"WISP_CA_FILE=" + t.getPath(credentialsDirectory, "ca.pem"),
+		"WISP_TOKEN=" + token,
+	}}
+}
+
+// WaitForRegistry waits until all nodes are voters and all packs are fully replicated.
+func (t *Testbed) WaitForRegistry(ctx context.Context) error {
+	return WaitUntil(ctx, commandPollInterval, func() error {
+		_, err := t.Admin.RunCommand(ctx, "cluster", "status")
+		return err
+	})
+}
