@@ -73,6 +73,8 @@ func (e *Entry) HasObject() bool { return e.Size > 0 }
 // Object returns the content of e. It is zero unless e.HasObject().
 func (e *Entry) Object() object.Info { return object.Info{Digest: e.Digest, Size: e.Size} }
 
+func (e *Entry) isDevice() bool { return e.Type == TypeCharDevice || e.Type == TypeBlockDevice }
+
 // hasEqualAttributes compares all fields but the path, the content, the mtime and the hardlink group.
 func (e *Entry) hasEqualAttributes(other *Entry) bool {
 	return e.Type == other.Type && e.Mode == other.Mode && e.UID == other.UID && e.GID == other.GID &&

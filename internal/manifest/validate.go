@@ -81,7 +81,6 @@ func isCString(text string, maxLength int) bool {
 }
 
 func validateFields(entry *Entry) error {
-	isDevice := entry.Type == TypeCharDevice || entry.Type == TypeBlockDevice
 	switch seconds := entry.ModTime.Unix(); {
 	case entry.Type < TypeRegular || entry.Type > TypeFIFO:
 		return fmt.Errorf("unknown %s", entry.Type)
@@ -97,7 +96,7 @@ func validateFields(entry *Entry) error {
 		return fmt.Errorf("a %s cannot have size %d and digest %s", entry.Type, entry.Size, entry.Digest)
 	case entry.Type == TypeSymlink && !isCString(entry.LinkTarget, MaxPathLength), entry.Type != TypeSymlink && entry.LinkTarget != "":
 		return fmt.Errorf("a %s cannot have link target %q", entry.Type, entry.LinkTarget)
-	case !isDevice && (entry.DeviceMajor != 0 || entry.DeviceMinor != 0):
+	case !entry.isDevice() && (entry.DeviceMajor != 0 || entry.DeviceMinor != 0):
 		return fmt.Errorf("a %s cannot have device numbers %d:%d", entry.Type, entry.DeviceMajor, entry.DeviceMinor)
 	case entry.Type == TypeDirectory && entry.HardlinkGroup != "":
 		return fmt.Errorf("a directory cannot have hardlink group %q", entry.HardlinkGroup)

@@ -1,0 +1,142 @@
+package manifest
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/wire"
+)
+
+const (
+	// maxTreeDepth exceeds the depth of every canonical tree: ranks end at 32, and above that only full
+	// index pages end.
+	maxTreeDepth = 12
+	// maxEncodedSize exceeds the total size of the entry pages, or diff columns, of every valid manifest.
+	maxEncodedSize = maxVariableSize + 128*MaxEntryCount
+)
+
+// Load reads, verifies and validates the manifest with the given root digest. It rejects pages that are
+// not the canonical encoding, so Store of the result returns root. It does not read file contents.
+func Load(ctx context.Context, source object.Source, root object.Digest) (*Manifest, error) {
+	m, err := loadPages(ctx, source, root)
+	if err == nil {
+		err = m.verifyRoot(root, ErrInvalid)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load manifest %s: %w", root, err)
+	}
+	return m, nil
+}
+
+// verifyRoot validates m and returns an error that wraps mismatchError if its root digest is not expected.
+func (m *Manifest) verifyRoot(expected object.Digest, mismatchError error) error {
+	actual, err := m.ComputeRoot()
+	if err == nil && actual != expected {
+		return fmt.Errorf("%w: expected root digest %s, actual canonical root digest %s", mismatchError, expected, actual)
+	}
+	return err
+}
+
+func loadPages(ctx context.Context, source object.Source, root object.Digest) (*Manifest, error) {
+	var configPage, entryTree, modTimeTree object.Digest
+	err := readPages(ctx, source, []object.Digest{root}, maxTreePageSize, func(kind pageKind, body *wire.Reader) {
+		checkKind(body, kindRoot, kind)
+		configPage, entryTree, modTimeTree = body.ReadDigest(), body.ReadDigest(), body.ReadDigest()
+	})
+	if err != nil {
+		return nil, err
+	}
+	m := &Manifest{}
+	err = readPages(ctx, source, []object.Digest{configPage}, maxPageSize, func(kind pageKind, body *wire.Reader) {
+		checkKind(body, kindConfig, kind)
+		m.Config = append(m.Config, body.ReadRaw(body.Len())...)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if m.Entries, err = loadEntries(ctx, source, entryTree); err != nil {
+		return nil, err
+	}
+	remaining := m.Entries
+	modTimes := treeReader{source: source, leafKind: kindModTimes, maxLevelLength: len(m.Entries)}
+	return m, modTimes.readLeaves(ctx, modTimeTree, func(body *wire.Reader) { remaining = readModTimes(body, remaining) })
+}
+
+// loadEntries reads all entry pages before it decodes them. The result is then allocated once, with a
+// length that is proportional to the bytes read.
+func loadEntries(ctx context.Context, source object.Source, tree object.Digest) ([]Entry, error) {
+	type entryPage struct {
+		entryCount int
+		data       []byte
+	}
+	var pages []entryPage
+	entryCount, totalSize := 0, 0
+	reader := treeReader{source: source, leafKind: kindEntries, maxLevelLength: MaxEntryCount, seen: map[object.Digest]bool{}}
+	err := reader.readLeaves(ctx, tree, func(body *wire.Reader) {
+		count := body.ReadCount(min(MaxEntryCount-entryCount, body.Len()/minEncodedEntrySize))
+		entryCount += count
+		if totalSize += body.Len(); totalSize > maxEncodedSize {
+			body.SetError(fmt.Errorf("entry pages exceed the limit of %d bytes", maxEncodedSize))
+		}
+		pages = append(pages, entryPage{count, body.ReadRaw(body.Len())})
+	})
+	if err != nil {
+		return nil, err
+	}
+	entries := make([]Entry, entryCount)
+	remaining := entries
+	var budget sizeBudget
+	for index, page := range pages {
+		if err := readEntries(wire.NewReader(page.data), remaining[:page.entryCount], &budget); err != nil {
+			return nil, fmt.Errorf("%w: entry page %d: %w", ErrInvalid, index, err)
+		}
+		remaining = remaining[page.entryCount:]
+	}
+	return entries, nil
+}
+
+// treeReader reads one tree. It bounds the expansion of index pages that reference a child repeatedly.
+type treeReader struct {
+	source         object.Source
+	leafKind       pageKind
+	maxLevelLength int
+	// seen holds the referenced pages. It is nil if pages may repeat.
+	seen map[object.Digest]bool
+}
+
+// readLeaves visits the leaves below top level by level, which is entry order in a canonical tree.
+func (r *treeReader) readLeaves(ctx context.Context, top object.Digest, visitLeaf func(body *wire.Reader)) error {
+	level := []object.Digest{top}
+	for range maxTreeDepth {
+		var nextLevel []object.Digest
+		err := readPages(ctx, r.source, level, maxTreePageSize, func(kind pageKind, body *wire.Reader) {
+			if kind == kindIndex {
+				nextLevel = r.appendChildren(nextLevel, body)
+				return
+			}
+			checkKind(body, r.leafKind, kind)
+			visitLeaf(body)
+		})
+		if err != nil || len(nextLevel) == 0 {
+			return err
+		}
+		level = nextLevel
+	}
+	return fmt.Errorf("%w: tree %s has more than %d levels", ErrInvalid, top, maxTreeDepth)
+}
+
+func (r *treeReader) appendChildren(level []object.Digest, body *wire.Reader) []object.Digest {
+	for _, child := range readChildren(body) {
+		if r.seen[child] {
+			body.SetError(fmt.Errorf("repeated child page %s", child))
+		} else if r.seen != nil {
+			r.seen[child] = true
+		}
+		level = append(level, child)
+	}
+	if len(level) > r.maxLevelLength {
+		body.SetError(fmt.Errorf("tree level has more than %d pages", r.maxLevelLength))
+	}
+	return level
+}

@@ -1,0 +1,100 @@
+package manifest
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/wire"
+)
+
+const (
+	pageMagic         = "wisp"
+	pageFormatVersion = 1
+
+	// maxPageSize limits a page of any kind. The config page is the largest.
+	maxPageSize = MaxConfigSize + 16
+	// maxTreePageSize limits index, entry and mtime pages. It exceeds entryPageSplitSize plus the largest entry.
+	maxTreePageSize = 512 << 10
+
+	pageConcurrency = 16
+	pageBatchLength = 64
+)
+
+// pageKind identifies the body of a page. Its values are part of the stored format.
+type pageKind int
+
+const (
+	kindVersion  pageKind = iota + 1
+	kindRoot              // digests of the config page, the entry tree and the mtime tree
+	kindIndex             // digests of the child pages
+	kindConfig            // the OCI config
+	kindEntries           // consecutive entries without their mtimes
+	kindModTimes          // the mtimes of consecutive entries
+)
+
+func newPage(kind pageKind) wire.Writer {
+	page := wire.Writer(pageMagic)
+	page.WriteCount(pageFormatVersion)
+	page.WriteCount(int(kind))
+	return page
+}
+
+// parsePage returns the kind and the body of a page. An invalid header is recorded as the body's error.
+func parsePage(data []byte) (pageKind, *wire.Reader) {
+	body := wire.NewReader(data)
+	if magic := body.ReadRaw(len(pageMagic)); string(magic) != pageMagic {
+		body.SetError(fmt.Errorf("expected magic %q, actual %q", pageMagic, magic))
+	}
+	body.ReadFormatVersion(pageFormatVersion)
+	return pageKind(body.ReadCount(int(kindModTimes))), body
+}
+
+func checkKind(body *wire.Reader, expected, actual pageKind) {
+	if actual != expected {
+		body.SetError(fmt.Errorf("expected page kind %d, actual %d", expected, actual))
+	}
+}
+
+// readChildren reads the body of a root page or an index page.
+func readChildren(body *wire.Reader) []object.Digest {
+	children := []object.Digest{body.ReadDigest()}
+	for body.Len() > 0 && len(children) < maxIndexPageLength {
+		children = append(children, body.ReadDigest())
+	}
+	return children
+}
+
+// pageVisitor consumes the whole body of a page, and records format errors in it.
+type pageVisitor func(kind pageKind, body *wire.Reader)
+
+// readPages reads and verifies pages of at most maxSize bytes concurrently, and visits them in order.
+func readPages(ctx context.Context, source object.Source, digests []object.Digest, maxSize int64, visit pageVisitor) error {
+	for batch := range slices.Chunk(digests, pageBatchLength) {
+		pages := make([][]byte, len(batch))
+		group, groupCtx := errgroup.WithContext(ctx)
+		group.SetLimit(pageConcurrency)
+		for index, digest := range batch {
+			group.Go(func() (err error) {
+				if err = groupCtx.Err(); err == nil {
+					pages[index], err = object.ReadAll(groupCtx, source, digest, maxSize)
+				}
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return fmt.Errorf("read manifest page: %w", err)
+		}
+		for index, page := range pages {
+			kind, body := parsePage(page)
+			visit(kind, body)
+			if err := body.CheckEnd(); err != nil {
+				return fmt.Errorf("%w: page %s: %w", ErrInvalid, batch[index], err)
+			}
+		}
+	}
+	return nil
+}

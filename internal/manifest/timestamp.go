@@ -1,0 +1,39 @@
+package manifest
+
+import (
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/wire"
+)
+
+const nanosecondsPerSecond = int64(time.Second)
+
+// timestamp is a Unix time or the difference of two. Unlike time.Duration, it spans every valid mtime.
+type timestamp struct {
+	seconds     int64
+	nanoseconds int64 // 0 <= nanoseconds < nanosecondsPerSecond
+}
+
+func newTimestamp(value time.Time) timestamp {
+	return timestamp{value.Unix(), int64(value.Nanosecond())}
+}
+
+func (t timestamp) toTime() time.Time { return time.Unix(t.seconds, t.nanoseconds).UTC() }
+
+func (t timestamp) add(other timestamp) timestamp {
+	sum := t.nanoseconds + other.nanoseconds
+	return timestamp{t.seconds + other.seconds + sum/nanosecondsPerSecond, sum % nanosecondsPerSecond}
+}
+
+func (t timestamp) subtract(other timestamp) timestamp {
+	return t.add(timestamp{-other.seconds - 1, nanosecondsPerSecond - other.nanoseconds})
+}
+
+func writeTimestamp(seconds, nanoseconds *wire.Writer, value timestamp) {
+	seconds.WriteSigned(value.seconds)
+	nanoseconds.WriteUnsigned(value.nanoseconds)
+}
+
+func readTimestamp(seconds, nanoseconds *wire.Reader) timestamp {
+	return timestamp{seconds.ReadSigned(), nanoseconds.ReadUnsigned(nanosecondsPerSecond - 1)}
+}

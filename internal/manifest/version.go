@@ -1,0 +1,169 @@
+package manifest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/wire"
+)
+
+const (
+	// MaxVersionSize is the size limit of an encoded Version.
+	MaxVersionSize = 1 << 20
+
+	maxPlatformCount   = 256
+	maxAttachmentCount = 2048
+)
+
+// ErrPlatformNotFound reports that a version has no manifest for the requested platform.
+var ErrPlatformNotFound = errors.New("no manifest for platform")
+
+var platformPattern = regexp.MustCompile(`^[\w.+-]{1,64}(/[\w.+-]{1,64}){1,2}$`)
+
+// PlatformManifest names the manifest of one platform.
+type PlatformManifest struct {
+	// Platform is "os/architecture" or "os/architecture/variant".
+	Platform string
+	// Manifest is the manifest's root digest.
+	Manifest object.Digest
+}
+
+// Attachment is an opaque, non-empty object that the registry retains with a version and that robots
+// never fetch.
+type Attachment struct {
+	Name   string
+	Object object.Info
+}
+
+// Version is an index of manifests. The digest of its encoding is the version digest.
+type Version struct {
+	Platforms   []PlatformManifest
+	Attachments []Attachment
+}
+
+// Encode validates v and returns its canonical encoding, which does not depend on the order of its lists.
+func (v *Version) Encode() ([]byte, error) {
+	if len(v.Platforms) == 0 || len(v.Platforms) > maxPlatformCount || len(v.Attachments) > maxAttachmentCount {
+		return nil, fmt.Errorf("%w: version has %d platforms and %d attachments, expected 1 to %d and at most %d",
+			ErrInvalid, len(v.Platforms), len(v.Attachments), maxPlatformCount, maxAttachmentCount)
+	}
+	page := newPage(kindVersion)
+	if err := errors.Join(writePlatforms(&page, v.Platforms), writeAttachments(&page, v.Attachments)); err != nil {
+		return nil, fmt.Errorf("%w: version: %w", ErrInvalid, err)
+	}
+	return page, nil
+}
+
+func writePlatforms(page *wire.Writer, platforms []PlatformManifest) error {
+	platforms = slices.SortedFunc(slices.Values(platforms), func(left, right PlatformManifest) int {
+		return strings.Compare(left.Platform, right.Platform)
+	})
+	page.WriteCount(len(platforms))
+	for index, platform := range platforms {
+		switch {
+		case !platformPattern.MatchString(platform.Platform):
+			return fmt.Errorf("platform %q is not of the form os/architecture[/variant]", platform.Platform)
+		case index > 0 && platforms[index-1].Platform == platform.Platform:
+			return fmt.Errorf("duplicate platform %q", platform.Platform)
+		}
+		page.WriteString(platform.Platform)
+		page.WriteDigest(platform.Manifest)
+	}
+	return nil
+}
+
+func writeAttachments(page *wire.Writer, attachments []Attachment) error {
+	attachments = slices.SortedFunc(slices.Values(attachments), func(left, right Attachment) int {
+		return strings.Compare(left.Name, right.Name)
+	})
+	page.WriteCount(len(attachments))
+	for index, attachment := range attachments {
+		switch {
+		case !isCString(attachment.Name, maxNameLength), index > 0 && attachments[index-1].Name == attachment.Name:
+			return fmt.Errorf("attachment name %q must be unique, have 1 to %d bytes and contain no NUL", attachment.Name, maxNameLength)
+		case attachment.Object.Size <= 0 || attachment.Object.Size > object.MaxSize:
+			return fmt.Errorf("attachment %q has invalid size %d", attachment.Name, attachment.Object.Size)
+		}
+		page.WriteString(attachment.Name)
+		page.WriteDigest(attachment.Object.Digest)
+		page.WriteUnsigned(attachment.Object.Size)
+	}
+	return nil
+}
+
+func readVersion(body *wire.Reader) *Version {
+	version := &Version{}
+	for range body.ReadCount(maxPlatformCount) {
+		version.Platforms = append(version.Platforms, PlatformManifest{body.ReadString(maxNameLength), body.ReadDigest()})
+	}
+	for range body.ReadCount(maxAttachmentCount) {
+		name := body.ReadString(maxNameLength)
+		info := object.Info{Digest: body.ReadDigest(), Size: body.ReadUnsigned(object.MaxSize)}
+		version.Attachments = append(version.Attachments, Attachment{name, info})
+	}
+	return version
+}
+
+// DecodeVersion parses the result of Version.Encode and rejects every other input.
+func DecodeVersion(data []byte) (*Version, error) {
+	kind, body := parsePage(data)
+	checkKind(body, kindVersion, kind)
+	version := readVersion(body)
+	if err := body.CheckEnd(); err != nil {
+		return nil, fmt.Errorf("%w: version: %w", ErrInvalid, err)
+	}
+	canonical, err := version.Encode()
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(canonical, data) {
+		return nil, fmt.Errorf("%w: version encoding is not canonical", ErrInvalid)
+	}
+	return version, nil
+}
+
+// StoreVersion puts the encoding of version into sink and returns the version digest.
+func StoreVersion(ctx context.Context, sink object.Sink, version *Version) (object.Digest, error) {
+	page, err := version.Encode()
+	if err != nil {
+		return object.Digest{}, err
+	}
+	return putPage(ctx, sink, page)
+}
+
+// LoadVersion reads, verifies and decodes the version with the given digest.
+func LoadVersion(ctx context.Context, source object.Source, digest object.Digest) (*Version, error) {
+	data, err := object.ReadAll(ctx, source, digest, MaxVersionSize)
+	if err != nil {
+		return nil, fmt.Errorf("load version: %w", err)
+	}
+	return DecodeVersion(data)
+}
+
+// SelectPlatform returns the root digest of the manifest for platform. Without an exact match, it accepts
+// a manifest of the same OS and architecture if either side names no variant, and prefers the lowest
+// variant. The error wraps ErrPlatformNotFound and lists v's platforms.
+func (v *Version) SelectPlatform(platform string) (object.Digest, error) {
+	var selected PlatformManifest
+	var available []string
+	for _, candidate := range v.Platforms {
+		if candidate.Platform == platform {
+			return candidate.Manifest, nil
+		}
+		isCompatible := isBelow(platform, candidate.Platform) || isBelow(candidate.Platform, platform) && strings.Contains(platform, "/")
+		if isCompatible && (selected.Platform == "" || candidate.Platform < selected.Platform) {
+			selected = candidate
+		}
+		available = append(available, candidate.Platform)
+	}
+	if selected.Platform == "" {
+		return object.Digest{}, fmt.Errorf("%w %q: the image has %s", ErrPlatformNotFound, platform, strings.Join(available, ", "))
+	}
+	return selected.Manifest, nil
+}

@@ -1,0 +1,121 @@
+package wire
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+const (
+	// windowSize is the largest zstd window of any format. It bounds the memory of a decoder.
+	windowSize = 8 << 20
+	// minCompressedBlockSize is the size below which a zstd frame's header outweighs its saving.
+	minCompressedBlockSize = 32
+)
+
+// Compressor produces zstd frames that Decompress accepts. It is safe for concurrent use, and the garbage
+// collector frees its idle match tables.
+type Compressor struct{ encoders sync.Pool }
+
+// NewCompressor returns a Compressor. dictionary is raw content that frames may reference, or nil.
+func NewCompressor(level zstd.EncoderLevel, dictionary []byte) *Compressor {
+	options := []zstd.EOption{
+		zstd.WithEncoderLevel(level), zstd.WithWindowSize(windowSize), zstd.WithEncoderConcurrency(1),
+		zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true),
+	}
+	if len(dictionary) > 0 {
+		options = append(options, zstd.WithEncoderDictRaw(0, dictionary))
+	}
+	return &Compressor{sync.Pool{New: func() any {
+		encoder, err := zstd.NewWriter(nil, options...)
+		if err != nil {
+			panic(fmt.Sprintf("invalid zstd options for level %d: %v", level, err))
+		}
+		return encoder
+	}}}
+}
+
+// Compress returns content as one zstd frame without a checksum.
+func (c *Compressor) Compress(content []byte) []byte {
+	encoder, _ := c.encoders.Get().(*zstd.Encoder)
+	defer c.encoders.Put(encoder)
+	return encoder.EncodeAll(content, nil)
+}
+
+// Decompress streams the zstd frames of input, which must yield exactly size bytes, to output.
+func Decompress(output io.Writer, input io.Reader, size int64, dictionary []byte) error {
+	options := []zstd.DOption{zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(windowSize), zstd.WithDecoderLowmem(false)}
+	if len(dictionary) > 0 {
+		options = append(options, zstd.WithDecoderDictRaw(0, dictionary))
+	}
+	// Without this option, the decoder expands a small in-memory input at once, whatever its decoded size.
+	decoder, err := zstd.NewReader(input, append(options, zstd.WithDecodeBuffersBelow(0))...)
+	if err != nil {
+		return err
+	}
+	defer decoder.Close()
+	return CopyExactly(output, decoder, size)
+}
+
+// CopyExactly copies input, which must have exactly size bytes, to output. It never writes more than size
+// bytes and never returns io.EOF.
+func CopyExactly(output io.Writer, input io.Reader, size int64) error {
+	count, err := io.CopyN(output, input, size)
+	if errors.Is(err, io.EOF) {
+		return fmt.Errorf("expected %d bytes, actual %d bytes: %w", size, count, io.ErrUnexpectedEOF)
+	}
+	if err != nil {
+		return err
+	}
+	return ExpectEOF(input)
+}
+
+// ExpectEOF returns an error unless input has no more bytes.
+func ExpectEOF(input io.Reader) error {
+	count, err := io.Copy(io.Discard, io.LimitReader(input, 1))
+	if count > 0 {
+		return errors.New("trailing bytes after the expected end")
+	}
+	return err
+}
+
+var blockCompressor = NewCompressor(zstd.SpeedBetterCompression, nil)
+
+// WriteBlock appends content, compressed if that is shorter. dictionary may be nil.
+func (w *Writer) WriteBlock(content, dictionary []byte) {
+	w.WriteCount(len(content))
+	if len(content) >= minCompressedBlockSize {
+		compressor := blockCompressor
+		if len(dictionary) > 0 {
+			compressor = NewCompressor(zstd.SpeedBetterCompression, dictionary)
+		}
+		if compressed := compressor.Compress(content); len(compressed) < len(content) {
+			content = compressed
+		}
+		w.WriteCount(len(content))
+	}
+	w.WriteRaw(content)
+}
+
+// ReadBlock reads a block of at most maxSize decoded bytes. The result may alias the input. Memory grows
+// with the bytes that the block yields, not with the size that it declares.
+func (r *Reader) ReadBlock(maxSize int, dictionary []byte) []byte {
+	size := r.ReadCount(maxSize)
+	if size < minCompressedBlockSize {
+		return r.ReadRaw(size)
+	}
+	encoded := r.ReadRaw(r.ReadCount(size))
+	if len(encoded) == size || r.err != nil {
+		return encoded
+	}
+	var content bytes.Buffer
+	if err := Decompress(&content, bytes.NewReader(encoded), int64(size), dictionary); err != nil {
+		r.SetError(fmt.Errorf("decompress block: %w", err))
+		return nil
+	}
+	return content.Bytes()
+}
