@@ -122,3 +122,6 @@ func splitPath(path string) (parent, name string) {
 	}
 	return path[:index], path[index+1:]
 }
+
+// getName returns the last component of e.Path.
+func (e *Entry) getName() string { return e.Path[strings.LastIndexByte(e.Path, '/')+1:] }

@@ -1,0 +1,133 @@
+package recipe
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+// decodeConcurrency limits the bundles that Apply has open, and thereby its memory.
+const decodeConcurrency = 4
+
+// Update is a decoded recipe. It is immutable and safe for concurrent use.
+type Update struct {
+	root        object.Digest
+	diff        *manifest.Diff
+	groups      []bundleGroup
+	bundleCount int
+	baseObjects []object.Info
+}
+
+// bundleGroup is a minimal run of consecutive bundles that yields only whole objects.
+type bundleGroup struct {
+	firstBundleIndex int
+	specs            []bundle.Spec
+	// objectIndexes lists the yielded objects in order, as indexes of the diff's omitted objects.
+	objectIndexes []int
+}
+
+// BundleCount returns the number of bundles.
+func (u *Update) BundleCount() int { return u.bundleCount }
+
+// BaseObjects returns the distinct objects that Apply may read from its source.
+func (u *Update) BaseObjects() []object.Info { return slices.Clone(u.baseObjects) }
+
+// ReusedObjects returns the distinct file contents of the target that no bundle yields.
+func (u *Update) ReusedObjects() []object.Info { return u.diff.KnownObjects() }
+
+// OpenBundleFunc opens the bundle with the given zero-based index. Reads may block until bytes arrive, but
+// must return when ctx is cancelled. It is called concurrently for a few bundles, and no bundle's progress
+// depends on a later one, so bundles may arrive in order.
+type OpenBundleFunc func(ctx context.Context, index int) (io.ReadCloser, error)
+
+// Apply decodes the bundles as they arrive, puts their files into sink, checks the root digest and then puts
+// the manifest's pages into sink. The root digest verifies the decoded files; on a mismatch the error wraps
+// object.ErrCorrupt and no page is stored. Apply does not check that ReusedObjects exist, and never reads
+// from source what it put into sink. It may be called again after an error.
+func (u *Update) Apply(ctx context.Context, openBundle OpenBundleFunc, source object.Source, sink object.Sink) (*manifest.Manifest, error) {
+	sizes := u.diff.OmittedSizes()
+	extractor := extractor{openBundle, source, sink, sizes, make([]object.Digest, len(sizes))}
+	workers, workerCtx := errgroup.WithContext(ctx)
+	workers.SetLimit(decodeConcurrency)
+	for _, group := range u.groups {
+		workers.Go(func() error { return extractor.extractGroup(workerCtx, group) })
+	}
+	if err := workers.Wait(); err != nil {
+		return nil, fmt.Errorf("apply recipe: %w", err)
+	}
+	target, err := u.diff.Complete(u.root, extractor.digests)
+	if err == nil {
+		_, err = manifest.Store(ctx, sink, target)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("apply recipe: %w", err)
+	}
+	return target, nil
+}
+
+// extractor stores the objects of bundles and records their digests. Groups write disjoint digests.
+type extractor struct {
+	openBundle OpenBundleFunc
+	source     object.Source
+	sink       object.Sink
+	sizes      []int64
+	digests    []object.Digest
+}
+
+// extractGroup decodes in one goroutine and stores in another. The pipe passes an error of either side to
+// the other, so a truncated object ends with a read error and is not stored.
+func (e *extractor) extractGroup(ctx context.Context, group bundleGroup) error {
+	reader, writer := io.Pipe()
+	stages, ctx := errgroup.WithContext(ctx)
+	stages.Go(func() error {
+		err := e.decodeBundles(ctx, writer, group)
+		writer.CloseWithError(err)
+		return err
+	})
+	stages.Go(func() error {
+		err := e.storeObjects(ctx, reader, group)
+		reader.CloseWithError(err)
+		return err
+	})
+	return stages.Wait()
+}
+
+func (e *extractor) decodeBundles(ctx context.Context, output io.Writer, group bundleGroup) error {
+	for offset, spec := range group.specs {
+		index := group.firstBundleIndex + offset
+		if err := e.decodeBundle(ctx, output, index, spec); err != nil {
+			return fmt.Errorf("bundle %d: %w", index, err)
+		}
+	}
+	return nil
+}
+
+func (e *extractor) decodeBundle(ctx context.Context, output io.Writer, index int, spec bundle.Spec) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	input, err := e.openBundle(ctx, index)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	return bundle.Decode(ctx, output, input, spec, e.source)
+}
+
+func (e *extractor) storeObjects(ctx context.Context, content io.Reader, group bundleGroup) error {
+	for _, index := range group.objectIndexes {
+		info, err := e.sink.PutObject(ctx, io.LimitReader(content, e.sizes[index]))
+		if err != nil {
+			return fmt.Errorf("store object of %d bytes: %w", e.sizes[index], err)
+		}
+		e.digests[index] = info.Digest
+	}
+	return nil
+}
