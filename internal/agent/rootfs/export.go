@@ -1,0 +1,196 @@
+package rootfs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/agent/erofs"
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+const exportWorkerCount = 8
+
+// Export copies the image that reference names into directory, hashing every file, and syncs the copy.
+// directory must be absent, in which case it appears atomically, or empty. A failed export is removed.
+//
+// As root the copy is exact. Otherwise the files belong to the caller, and device nodes, setuid and setgid
+// bits of files, and xattrs that the caller may not set are omitted.
+func (m *Manager) Export(ctx context.Context, reference, directory string) (store.Image, error) {
+	directory = filepath.Clean(directory)
+	export := exportInPlace
+	if err := requireEmptyDirectory(directory); errors.Is(err, fs.ErrNotExist) {
+		export = exportAtomically
+	} else if err != nil {
+		return store.Image{}, err
+	}
+	pinned, err := m.store.OpenImage(ctx, reference)
+	if err != nil {
+		return store.Image{}, err
+	}
+	defer pinned.Close()
+	return pinned.Image, export(ctx, m.store, pinned.Manifest, directory)
+}
+
+func exportAtomically(ctx context.Context, source object.Source, image *manifest.Manifest, directory string) error {
+	parent := filepath.Dir(directory)
+	if err := os.MkdirAll(parent, 0o755); err != nil {
+		return err
+	}
+	partialDirectory, err := os.MkdirTemp(parent, filepath.Base(directory)+".partial-*")
+	if err != nil {
+		return err
+	}
+	if err = exportInPlace(ctx, source, image, partialDirectory); err == nil {
+		err = os.Rename(partialDirectory, directory)
+	}
+	if err != nil {
+		return errors.Join(err, os.RemoveAll(partialDirectory))
+	}
+	return durable.SyncDirectory(parent)
+}
+
+func exportInPlace(ctx context.Context, source object.Source, image *manifest.Manifest, directory string) error {
+	root, err := os.OpenRoot(directory)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	writer := treeWriter{root: root, source: source, isExact: os.Geteuid() == 0}
+	restoreAccess, err := restrictAccess(root)
+	if err != nil {
+		return fmt.Errorf("take ownership of %s: %w", directory, err)
+	}
+	if err = writer.writeTree(ctx, image.Entries); err == nil {
+		err = durable.SyncFilesystem(directory)
+	}
+	if err != nil {
+		return errors.Join(err, writer.removeTree(image.Entries), restoreAccess())
+	}
+	return nil
+}
+
+// restrictAccess keeps other users from replacing a file between its creation and applyAttributes.
+func restrictAccess(root *os.Root) (restoreAccess func() error, err error) {
+	info, err := root.Stat(".")
+	if err != nil {
+		return nil, err
+	}
+	setAccess := func(userID int, mode fs.FileMode) error {
+		return errors.Join(root.Chown(".", userID, -1), root.Chmod(".", mode))
+	}
+	return func() error { return setAccess(int(info.Sys().(*syscall.Stat_t).Uid), info.Mode()) }, setAccess(os.Geteuid(), 0o700)
+}
+
+type treeWriter struct {
+	root    *os.Root
+	source  object.Source
+	isExact bool
+}
+
+// writeTree sets the attributes of directories last, children first: creating an entry changes its
+// parent's mtime, needs its write permission and inherits its default ACL.
+func (w *treeWriter) writeTree(ctx context.Context, entries []manifest.Entry) error {
+	if err := w.createInodes(ctx, entries[1:]); err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if entry.IsHardlink() && !w.isOmitted(&entry) {
+			if err := w.root.Link(entry.HardlinkGroup, entry.Path); err != nil {
+				return err
+			}
+		}
+	}
+	for _, entry := range slices.Backward(entries) {
+		if entry.Type == manifest.TypeDirectory {
+			if err := w.writeEntry(ctx, &entry); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (w *treeWriter) createInodes(ctx context.Context, entries []manifest.Entry) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(exportWorkerCount)
+	var err error
+	for index := 0; index < len(entries) && err == nil && groupContext.Err() == nil; index++ {
+		switch entry := &entries[index]; {
+		case entry.Type == manifest.TypeDirectory:
+			err = w.root.Mkdir(entry.Path, 0o700)
+		case w.isOmitted(entry):
+			slog.Warn("omitting a device node, which only root can create", "path", entry.Path)
+		case !entry.IsHardlink():
+			group.Go(func() error { return w.writeEntry(groupContext, entry) })
+		}
+	}
+	return errors.Join(err, group.Wait(), ctx.Err())
+}
+
+func (w *treeWriter) isOmitted(entry *manifest.Entry) bool {
+	return !w.isExact && (entry.Type == manifest.TypeCharDevice || entry.Type == manifest.TypeBlockDevice)
+}
+
+// writeEntry creates entry, unless it is a directory, and sets its attributes. os.Root has no mknod, xattr
+// or symlink time operations, so it resolves only the parent directory.
+func (w *treeWriter) writeEntry(ctx context.Context, entry *manifest.Entry) error {
+	parent, err := w.root.Open(path.Dir(entry.Path))
+	if err != nil {
+		return err
+	}
+	defer parent.Close()
+	targetPath := getDescriptorPath(parent) + "/" + path.Base(entry.Path)
+	switch {
+	case entry.HasObject():
+		err = w.copyObject(ctx, entry.Digest, targetPath)
+	case entry.Type == manifest.TypeSymlink:
+		err = unix.Symlink(entry.LinkTarget, targetPath)
+	case entry.Type != manifest.TypeDirectory:
+		err = unix.Mknod(targetPath, erofs.GetUnixMode(entry)&unix.S_IFMT|0o600, int(unix.Mkdev(entry.DeviceMajor, entry.DeviceMinor)))
+	}
+	if err == nil {
+		err = applyAttributes(targetPath, entry, w.isExact)
+	}
+	if err != nil {
+		return fmt.Errorf("export %q: %w", entry.Path, err)
+	}
+	return nil
+}
+
+func (w *treeWriter) copyObject(ctx context.Context, digest object.Digest, targetPath string) error {
+	content, err := w.source.OpenObject(ctx, digest)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	file, err := os.OpenFile(targetPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(store.CopySparse(file, content), file.Close())
+}
+
+func (w *treeWriter) removeTree(entries []manifest.Entry) error {
+	for _, entry := range entries[1:] {
+		if path.Dir(entry.Path) == manifest.RootPath {
+			if err := w.root.RemoveAll(entry.Path); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

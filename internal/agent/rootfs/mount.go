@@ -1,0 +1,135 @@
+package rootfs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/agent/erofs"
+	"github.com/wisp-registry/wisp/internal/agent/store"
+)
+
+// mountSource identifies Wisp's overlays in the mount table.
+const mountSource = "wisp"
+
+// MountOptions configures a root filesystem.
+type MountOptions struct {
+	// IsReadOnly refuses writes. Otherwise they go to a private layer that is deleted with the mount.
+	IsReadOnly bool
+}
+
+// Mount mounts the image that reference names on directory, which must be empty or absent. It needs root.
+// The image stays pinned until the mount is gone from every mount namespace, whichever way it is removed.
+func (m *Manager) Mount(ctx context.Context, reference, directory string, options MountOptions) (store.Image, error) {
+	opened, err := m.openInstance(ctx, reference)
+	if err != nil {
+		return store.Image{}, err
+	}
+	defer m.closeInstance(opened)
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return store.Image{}, err
+	}
+	if err := requireEmptyDirectory(directory); err != nil {
+		return store.Image{}, err
+	}
+	return opened.Image, opened.mountImage(directory, options)
+}
+
+// Unmount removes a mount made by Mount, and what was written to it. It refuses any other mount.
+func (m *Manager) Unmount(directory string) error {
+	if err := requireRoot(); err != nil {
+		return err
+	}
+	defer m.removeStaleInstances()
+	mountPoint, err := filepath.Abs(directory)
+	if err != nil {
+		return err
+	}
+	if mountPoint, err = filepath.EvalSymlinks(mountPoint); err != nil {
+		return err
+	}
+	mounts, err := mountinfo.GetMounts(func(info *mountinfo.Info) (skip, stop bool) { return info.Mountpoint != mountPoint, false })
+	if err != nil {
+		return err
+	}
+	if len(mounts) == 0 || mounts[len(mounts)-1].Source != mountSource {
+		return fmt.Errorf("no image is mounted on %s", directory)
+	}
+	if err := unix.Unmount(mountPoint, unix.UMOUNT_NOFOLLOW); err != nil {
+		return fmt.Errorf("unmount %s: %w", directory, err)
+	}
+	return nil
+}
+
+// mountImage mounts the overlay. The overlay holds its own reference to the metadata filesystem, which
+// holds the loop device, which holds the pin file. So the overlay's lifetime is the pin's lifetime.
+func (i *instance) mountImage(mountPoint string, options MountOptions) error {
+	metadataDirectory := filepath.Join(i.directory, "metadata")
+	if err := os.Mkdir(metadataDirectory, 0o700); err != nil {
+		return err
+	}
+	if err := i.writeMetadataImage(); err != nil {
+		return fmt.Errorf("write metadata image: %w", err)
+	}
+	if err := mountEROFS(i.PinFile, metadataDirectory); err != nil {
+		return err
+	}
+	err := i.mountOverlay(metadataDirectory, mountPoint, options)
+	return errors.Join(err, unix.Unmount(metadataDirectory, unix.MNT_DETACH), os.Remove(metadataDirectory))
+}
+
+func (i *instance) writeMetadataImage() error {
+	file, err := os.OpenFile(getDescriptorPath(i.PinFile), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(erofs.Write(file, buildMetadataLayer(i.Manifest)), file.Close())
+}
+
+func (i *instance) mountOverlay(metadataDirectory, mountPoint string, options MountOptions) error {
+	// A driver without xattr support would ignore the redirects and show wrong content.
+	if _, err := unix.Getxattr(metadataDirectory, overlayXattrPrefix+"redirect", nil); errors.Is(err, unix.EOPNOTSUPP) {
+		return fmt.Errorf("read the metadata image (needs CONFIG_EROFS_FS_XATTR): %w", err)
+	}
+	// xino=on gives all files one st_dev. MS_NODEV keeps the image's device nodes from granting access.
+	format, flags := "metacopy=on,redirect_dir=on,index=off,xino=on,lowerdir=%s:%s", uintptr(unix.MS_NODEV)
+	directories := []string{metadataDirectory, i.layerDirectory}
+	if options.IsReadOnly {
+		flags |= unix.MS_RDONLY
+	} else {
+		upperDirectory, workDirectory, err := i.createWritableLayer()
+		if err != nil {
+			return err
+		}
+		format += ",upperdir=%s,workdir=%s"
+		directories = append(directories, upperDirectory, workDirectory)
+	}
+	var paths []any // Descriptor paths need no escaping of "," and ":".
+	for _, directory := range directories {
+		file, err := os.Open(directory)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		paths = append(paths, getDescriptorPath(file))
+	}
+	if err := unix.Mount(mountSource, mountPoint, "overlay", flags, fmt.Sprintf(format, paths...)); err != nil {
+		return fmt.Errorf("mount overlayfs on %s (needs CONFIG_OVERLAY_FS and a data directory on a local filesystem): %w", mountPoint, err)
+	}
+	return nil
+}
+
+// createWritableLayer gives the upper directory the attributes of the image's root, because overlayfs
+// shows the former in place of the latter.
+func (i *instance) createWritableLayer() (upperDirectory, workDirectory string, err error) {
+	upperDirectory, workDirectory = filepath.Join(i.directory, "upper"), filepath.Join(i.directory, "work")
+	if err := errors.Join(os.Mkdir(upperDirectory, 0o700), os.Mkdir(workDirectory, 0o700)); err != nil {
+		return "", "", err
+	}
+	return upperDirectory, workDirectory, applyAttributes(upperDirectory, &i.Manifest.Entries[0], true)
+}

@@ -1,0 +1,158 @@
+package rootfs
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/moby/sys/signal"
+	"github.com/moby/sys/user"
+	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
+	"github.com/opencontainers/runtime-spec/specs-go"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	defaultPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
+	// maxAccountFileSize limits /etc/passwd and /etc/group.
+	maxAccountFileSize = 16 << 20
+)
+
+// defaultCapabilities is the set that images built for Docker and containerd expect.
+var defaultCapabilities = []string{
+	"CAP_AUDIT_WRITE", "CAP_CHOWN", "CAP_DAC_OVERRIDE", "CAP_FOWNER", "CAP_FSETID", "CAP_KILL", "CAP_MKNOD",
+	"CAP_NET_BIND_SERVICE", "CAP_NET_RAW", "CAP_SETFCAP", "CAP_SETGID", "CAP_SETPCAP", "CAP_SETUID", "CAP_SYS_CHROOT",
+}
+
+// imageConfig is the part of an OCI image config that describes the process.
+type imageConfig struct {
+	imagespec.ImageConfig `json:"config"`
+	stopSignal            syscall.Signal
+}
+
+func parseImageConfig(data []byte) (config imageConfig, err error) {
+	if len(data) > 0 {
+		err = json.Unmarshal(data, &config)
+	}
+	if err == nil {
+		config.stopSignal, err = signal.ParseSignal(cmp.Or(config.StopSignal, "SIGTERM"))
+	}
+	if err != nil {
+		return imageConfig{}, fmt.Errorf("parse image config: %w", err)
+	}
+	return config, nil
+}
+
+// buildProcess combines the image's config and options. It resolves user names in the tree at mountPoint.
+func buildProcess(mountPoint string, config imageConfig, options RunOptions) (*specs.Process, error) {
+	arguments := buildArguments(config, options)
+	if len(arguments) == 0 {
+		return nil, errors.New("the image has no Entrypoint or Cmd: specify a command after \"--\"")
+	}
+	userName := cmp.Or(options.User, config.User)
+	account, err := resolveUser(mountPoint, userName)
+	if err != nil {
+		return nil, fmt.Errorf("resolve user %q in the image: %w", userName, err)
+	}
+	defaults := []string{"PATH=" + defaultPath, "HOME=" + account.Home}
+	if options.HasTerminal {
+		defaults = append(defaults, "TERM=xterm")
+	}
+	environment, err := mergeEnvironment(slices.Concat(defaults, config.Env, options.Environment))
+	if err != nil {
+		return nil, err
+	}
+	process := &specs.Process{
+		Terminal: options.HasTerminal,
+		User:     specs.User{UID: uint32(account.Uid), GID: uint32(account.Gid)},
+		Args:     arguments,
+		Env:      environment,
+		Cwd:      path.Join("/", config.WorkingDir),
+		// execve clears the permitted and effective sets unless the user is root.
+		Capabilities: &specs.LinuxCapabilities{Bounding: defaultCapabilities, Permitted: defaultCapabilities, Effective: defaultCapabilities},
+	}
+	// The primary group is also supplementary, so that a setgid program cannot drop it.
+	for _, groupID := range append([]int{account.Gid}, account.Sgids...) {
+		process.User.AdditionalGids = append(process.User.AdditionalGids, uint32(groupID))
+	}
+	return process, nil
+}
+
+func buildArguments(config imageConfig, options RunOptions) []string {
+	switch {
+	case options.Entrypoint != nil:
+		return slices.Concat(options.Entrypoint, options.Command)
+	case len(options.Command) > 0:
+		return slices.Concat(config.Entrypoint, options.Command)
+	default:
+		return slices.Concat(config.Entrypoint, config.Cmd)
+	}
+}
+
+// mergeEnvironment keeps the last value of each variable.
+func mergeEnvironment(variables []string) ([]string, error) {
+	var merged []string
+	indexesByName := map[string]int{}
+	for _, variable := range variables {
+		name, _, hasValue := strings.Cut(variable, "=")
+		if name == "" || !hasValue {
+			return nil, fmt.Errorf("invalid environment variable %q: expected NAME=VALUE", variable)
+		}
+		if index, found := indexesByName[name]; found {
+			merged[index] = variable
+		} else {
+			indexesByName[name] = len(merged)
+			merged = append(merged, variable)
+		}
+	}
+	return merged, nil
+}
+
+func resolveUser(mountPoint, userName string) (*user.ExecUser, error) {
+	root, err := os.Open(mountPoint)
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	users, err := readAccountFile(root, "/etc/passwd")
+	if err != nil {
+		return nil, err
+	}
+	groups, err := readAccountFile(root, "/etc/group")
+	if err != nil {
+		return nil, err
+	}
+	return user.GetExecUser(userName, &user.ExecUser{Home: "/"}, bytes.NewReader(users), bytes.NewReader(groups))
+}
+
+// readAccountFile resolves symlinks as the container does, relative to root. An absent file is empty.
+func readAccountFile(root *os.File, name string) ([]byte, error) {
+	descriptor, err := 0, error(unix.EAGAIN)
+	for errors.Is(err, unix.EAGAIN) { // A concurrent rename or mount anywhere interrupts the resolution of "..".
+		descriptor, err = unix.Openat2(int(root.Fd()), name, &unix.OpenHow{
+			Flags: unix.O_RDONLY | unix.O_CLOEXEC | unix.O_NONBLOCK, Resolve: unix.RESOLVE_IN_ROOT,
+		})
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", name, err)
+	}
+	file := os.NewFile(uintptr(descriptor), name)
+	defer file.Close()
+	content, err := io.ReadAll(io.LimitReader(file, maxAccountFileSize+1))
+	if len(content) > maxAccountFileSize {
+		return nil, fmt.Errorf("%s exceeds the limit of %d bytes", name, maxAccountFileSize)
+	}
+	return content, err
+}

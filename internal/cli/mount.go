@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/wisp-registry/wisp/internal/agent/rootfs"
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+func init() { registerCommand(newMountCommand) }
+
+func newMountCommand() *cobra.Command {
+	var options rootfs.MountOptions
+	command := &cobra.Command{
+		Use:   "mount REF DIRECTORY",
+		Short: "Mount the verified root filesystem of a local image",
+		Long: `Mount the verified root filesystem of a local image on an empty or absent DIRECTORY. Needs root.
+
+Writes never reach the image, and "wisp unmount" discards them. Updates do not change a mounted tree.`,
+		Args: cobra.MatchAll(cobra.ExactArgs(2), validateLeadingReference),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			manager, err := newRootfsManager(command)
+			if err != nil {
+				return err
+			}
+			image, err := manager.Mount(command.Context(), arguments[0], arguments[1], options)
+			if err != nil {
+				return err
+			}
+			return printRootfsResult(command, image, arguments[1])
+		},
+	}
+	command.Flags().BoolVar(&options.IsReadOnly, "read-only", false, "refuse writes")
+	return addJSONFlag(command)
+}
+
+func validateLeadingReference(_ *cobra.Command, arguments []string) error {
+	_, err := protocol.ParseReference(arguments[0])
+	return err
+}
+
+func newRootfsManager(command *cobra.Command) (*rootfs.Manager, error) {
+	dataDirectory, err := getDataDirectory(command)
+	if err != nil {
+		return nil, err
+	}
+	return rootfs.NewManager(dataDirectory)
+}
+
+// printRootfsResult reports which version directory holds.
+func printRootfsResult(command *cobra.Command, image store.Image, directory string) error {
+	result := map[string]any{"reference": image.Reference, "digest": image.Version, "sequence": image.Sequence, "directory": directory}
+	return printResult(command, result, []any{image.Reference, image.Version, directory})
+}
