@@ -23,7 +23,7 @@ func (c *Client) ReadSegments(ctx context.Context, epoch uint64, descriptor prot
 		offset := int64(index)*protocol.SegmentSize + int64(len(segment))
 		end := min(int64(endIndex)*protocol.SegmentSize, descriptor.Part.Size)
 		return bytes.NewReader(protocol.Marshal(protocol.PartRequest{
-			Epoch: epoch, Plan: descriptor.Plan, Index: descriptor.Index, Offset: offset, Length: end - offset,
+			Epoch: epoch, Part: descriptor.Part.Digest, Offset: offset, Length: end - offset,
 		}))
 	}
 	return c.Do(ctx, protocol.ReadPart.Path, openBody, func(input io.Reader) error {

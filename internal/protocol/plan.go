@@ -48,8 +48,8 @@ type PlanRequest struct {
 	// Codecs are the IDs of the bundle codecs that the site can decode.
 	Codecs []uint8  `cbor:"6,keyasint"`
 	Mode   PlanMode `cbor:"7,keyasint,omitempty"`
-	// Excluded selects, among the target's Manifest.Objects(), those that the site holds. It applies to
-	// PlanContentOnly, where Bases only offer delta bases and every object that is not excluded is sent.
+	// Excluded selects, among the target's Manifest.Objects(), those that the site holds outside Bases. It
+	// applies to PlanContentOnly.
 	Excluded IndexSet `cbor:"8,keyasint,omitempty"`
 }
 
@@ -131,11 +131,10 @@ func (d Descriptor) VerifySegment(index int, data []byte) error {
 	return nil
 }
 
-// PartRequest names a byte range of one part of a plan.
+// PartRequest names a byte range of a part.
 type PartRequest struct {
 	Epoch  uint64        `cbor:"1,keyasint,omitempty"`
-	Plan   object.Digest `cbor:"2,keyasint"`
-	Index  int           `cbor:"3,keyasint"`
-	Offset int64         `cbor:"4,keyasint"`
-	Length int64         `cbor:"5,keyasint"`
+	Part   object.Digest `cbor:"2,keyasint"`
+	Offset int64         `cbor:"3,keyasint"`
+	Length int64         `cbor:"4,keyasint"`
 }

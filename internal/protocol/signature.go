@@ -33,7 +33,7 @@ type Signer struct {
 type Trust struct {
 	ClusterID   string              `cbor:"1,keyasint"`
 	SigningKeys []ed25519.PublicKey `cbor:"2,keyasint"`
-	// Authorities holds the PEM certificates of the CAs that issue node and robot certificates.
+	// Authorities holds the PEM certificates of the CAs that issue robot certificates.
 	Authorities []byte `cbor:"3,keyasint"`
 }
 

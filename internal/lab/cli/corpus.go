@@ -1,0 +1,35 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wisp-registry/wisp/internal/lab/corpus"
+)
+
+func init() { registerCommand(newCorpusCommand) }
+
+func newCorpusCommand() *cobra.Command {
+	var options corpus.Options
+	command := &cobra.Command{
+		Use:   "corpus OUTPUT_DIRECTORY",
+		Short: "Generate a series of images from real software, as an OCI layout",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			cacheDirectory, err := os.UserCacheDir()
+			if err != nil {
+				return err
+			}
+			options.OutputDirectory, options.CacheDirectory = arguments[0], filepath.Join(cacheDirectory, "wisp-lab", "packages")
+			return corpus.Generate(command.Context(), options)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.Size, "size", "small", "small (50 MB), medium (1.2 GB, 18,000 files) or large (12 GB, 180,000 files)")
+	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the changes")
+	flags.IntVar(&options.BuildCount, "builds", 20, "number of builds after build-0")
+	flags.StringSliceVar(&options.Variants, "variants", corpus.ListVariants(), "extra tags that differ from build-0 by one change")
+	return command
+}

@@ -1,0 +1,55 @@
+package lease
+
+import (
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// Record is a site's lease. Its methods do no I/O, so simulations share them.
+type Record struct {
+	// Epoch increases whenever the lease is granted to a robot that does not hold it.
+	Epoch uint64 `cbor:"1,keyasint"`
+	// Holder is empty if the lease is free.
+	Holder        string              `cbor:"2,keyasint,omitempty"`
+	HolderAddress string              `cbor:"3,keyasint,omitempty"`
+	Transfers     []protocol.Transfer `cbor:"4,keyasint,omitempty"`
+}
+
+// IsHeldBy reports whether robot holds the lease at epoch.
+func (r Record) IsHeldBy(robot string, epoch uint64) bool {
+	return robot != "" && r.Holder == robot && r.Epoch == epoch
+}
+
+// NeedsProbe reports whether the holder must be probed before challenger can get the lease.
+func (r Record) NeedsProbe(challenger string) bool { return r.Holder != "" && r.Holder != challenger }
+
+// Decide returns the lease after a request by challenger. reply is nil if the holder was not probed or did not answer.
+func (r Record) Decide(challenger string, request protocol.LeaseRequest, reply *protocol.ProbeReply) Record {
+	if reply != nil && !reply.IsStalled && r.countReachableTransfers(r.Holder, reply.Peers) >= r.countReachableTransfers(challenger, request.Peers) {
+		return r
+	}
+	if r.Holder != challenger {
+		r.Epoch++
+	}
+	r.Holder, r.HolderAddress = challenger, request.Address
+	return r
+}
+
+// Describe returns the lease as robot is told of it.
+func (r Record) Describe(robot string) protocol.LeaseDecision {
+	decision := protocol.LeaseDecision{IsGranted: r.IsHeldBy(robot, r.Epoch), Epoch: r.Epoch, Holder: r.Holder, HolderAddress: r.HolderAddress}
+	if decision.IsGranted {
+		decision.Transfers = r.Transfers
+	}
+	return decision
+}
+
+func (r Record) countReachableTransfers(robot string, peers []string) (count int) {
+	for _, transfer := range r.Transfers {
+		if slices.ContainsFunc(transfer.Holders, func(holder string) bool { return holder == robot || slices.Contains(peers, holder) }) {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,210 @@
+package lease
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
+)
+
+const maxWatchCount = 1024
+
+// errSessionEnded stops a session's goroutines when it ends in an orderly way.
+var errSessionEnded = errors.New("session ended")
+
+// session is the registry's side of one leader's control channel.
+type session struct {
+	service *Service
+	caller  access.Principal
+	epoch   uint64
+	// outgoing is read by the handler's goroutine, the only one that writes the response.
+	outgoing    chan protocol.RegistryMessage
+	isWatched   map[protocol.Reference]bool
+	lastProbeID atomic.Uint64
+	lastReply   atomic.Pointer[protocol.ProbeReply]
+	replied     notify.Signal
+}
+
+func (s *Service) serveSession(ctx context.Context, body io.Reader, output *protocol.ResponseStream) error {
+	caller, input := access.GetPrincipal(ctx), bufio.NewReader(body)
+	if caller.Robot == "" {
+		return protocol.Errorf(protocol.CodeForbidden, "a site session needs the token of an enrolled robot")
+	}
+	var first protocol.LeaderMessage
+	if err := protocol.ReadFrame(input, &first); err != nil {
+		return err
+	}
+	if first.Lease == nil {
+		return protocol.Errorf(protocol.CodeInvalid, "a site session must start with a lease request")
+	}
+	current := &session{service: s, caller: caller, outgoing: make(chan protocol.RegistryMessage), isWatched: map[protocol.Reference]bool{}}
+	// The session is visible before the grant, so that a probe right after the grant finds it.
+	id := robotID{caller.Site, caller.Robot}
+	s.sessions.Store(id, current)
+	defer s.sessions.CompareAndDelete(id, current)
+	record, err := s.acquireLease(ctx, caller, *first.Lease)
+	if err != nil {
+		return err
+	}
+	decision := record.Describe(caller.Robot)
+	if err := output.SendFrame(protocol.RegistryMessage{Decision: &decision}); err != nil || !decision.IsGranted {
+		return err
+	}
+	current.epoch = record.Epoch
+	s.config.Logger.Info("site session started", "site", caller.Site, "robot", caller.Robot, "epoch", record.Epoch)
+	if err := current.run(ctx, first, input, output); !errors.Is(err, errSessionEnded) {
+		return err
+	}
+	return nil
+}
+
+func (s *session) run(ctx context.Context, first protocol.LeaderMessage, input *bufio.Reader, output *protocol.ResponseStream) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.waitForRevocation(ctx) })
+	// This goroutine may be blocked in a read that only the handler's return ends, so run does not wait for the group.
+	group.Go(func() error {
+		for message := first; ; {
+			if err := s.handleMessage(ctx, group, message); err != nil {
+				return err
+			}
+			message = protocol.LeaderMessage{}
+			if err := protocol.ReadFrame(input, &message); err != nil {
+				return err
+			}
+		}
+	})
+	for {
+		select {
+		case message := <-s.outgoing:
+			if err := output.SendFrame(message); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (s *session) send(ctx context.Context, message protocol.RegistryMessage) error {
+	select {
+	case s.outgoing <- message:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (s *session) handleMessage(ctx context.Context, group *errgroup.Group, message protocol.LeaderMessage) error {
+	if message.ProbeReply != nil {
+		s.lastReply.Store(message.ProbeReply)
+		s.replied.Broadcast()
+	}
+	for _, watch := range message.Watch {
+		if s.isWatched[watch.Reference] {
+			continue
+		}
+		if !watch.Reference.IsTag() || len(s.isWatched) == maxWatchCount {
+			return protocol.Errorf(protocol.CodeInvalid, "cannot watch %q: a session watches at most %d tags, and no digest", watch.Reference, maxWatchCount)
+		}
+		s.isWatched[watch.Reference] = true
+		group.Go(func() error { return s.watchTag(ctx, watch) })
+	}
+	if message.Transfers != nil {
+		if err := s.saveTransfers(ctx, *message.Transfers); err != nil {
+			return err
+		}
+	}
+	if len(message.Status) > 0 {
+		if err := s.service.config.ReportStatus(ctx, s.caller.Site, message.Status); err != nil {
+			return err
+		}
+	}
+	if message.Yield {
+		if err := s.updateOwnLease(ctx, func(record *Record) { record.Holder, record.HolderAddress = "", "" }); err != nil {
+			return err
+		}
+		return errSessionEnded
+	}
+	return nil
+}
+
+func (s *session) watchTag(ctx context.Context, watch protocol.TagWatch) error {
+	return s.service.config.Metadata.WatchTag(ctx, watch.Reference, func(resolution protocol.Resolution) error {
+		record, err := resolution.Record.DecodeUnverified()
+		if err != nil || record.Sequence <= watch.Sequence {
+			return err
+		}
+		return s.send(ctx, protocol.RegistryMessage{Tag: &resolution})
+	})
+}
+
+func (s *session) saveTransfers(ctx context.Context, update protocol.TransferUpdate) error {
+	if len(update.Transfers) > protocol.MaxTransfers {
+		return protocol.Errorf(protocol.CodeInvalid, "%d transfers exceed the limit of %d", len(update.Transfers), protocol.MaxTransfers)
+	}
+	if err := s.updateOwnLease(ctx, func(record *Record) { record.Transfers = update.Transfers }); err != nil {
+		return err
+	}
+	return s.send(ctx, protocol.RegistryMessage{TransfersSaved: update.ID})
+}
+
+// updateOwnLease applies modify if this session still holds the lease, and otherwise ends the session.
+func (s *session) updateOwnLease(ctx context.Context, modify func(*Record)) error {
+	var isHeld bool
+	record, err := s.service.table.Update(ctx, s.caller.Site, func(record Record) Record {
+		if isHeld = record.IsHeldBy(s.caller.Robot, s.epoch); isHeld {
+			modify(&record)
+		}
+		return record
+	})
+	if err != nil || isHeld {
+		return err
+	}
+	return s.revoke(ctx, record)
+}
+
+func (s *session) waitForRevocation(ctx context.Context) error {
+	mirror := s.service.mirror
+	if err := mirror.Sync(ctx); err != nil {
+		return err
+	}
+	for {
+		changed := mirror.Changed()
+		if record := mirror.Get(s.caller.Site).Value; record.Epoch != s.epoch {
+			return s.revoke(ctx, record)
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (s *session) revoke(ctx context.Context, record Record) error {
+	return errors.Join(s.send(ctx, protocol.RegistryMessage{Decision: new(record.Describe(""))}), errSessionEnded)
+}
+
+// probe asks the leader for a reply, and tells it the challenger's LAN address.
+func (s *session) probe(ctx context.Context, challengerAddress string) (protocol.ProbeReply, error) {
+	message := protocol.RegistryMessage{Probe: s.lastProbeID.Add(1)}
+	if challengerAddress != "" {
+		message.PeerAddresses = []string{challengerAddress}
+	}
+	previous := s.lastReply.Load()
+	if err := s.send(ctx, message); err != nil {
+		return protocol.ProbeReply{}, err
+	}
+	// The reply to a concurrent probe shows equally well that the leader is alive.
+	if err := s.replied.WaitUntil(ctx, func() bool { return s.lastReply.Load() != previous }); err != nil {
+		return protocol.ProbeReply{}, err
+	}
+	return *s.lastReply.Load(), nil
+}

@@ -1,0 +1,158 @@
+package planner
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/recipe"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+)
+
+const (
+	maxArtifactSize = recipe.MaxEncodedSize
+	// While another node computes, it is pinged every pingInterval and must answer within pingTimeout.
+	pingInterval = 500 * time.Millisecond
+	pingTimeout  = 2 * time.Second
+	// failedNodeDelay is how long a node that failed gets no further job.
+	failedNodeDelay = 15 * time.Second
+)
+
+var computeRoute = protocol.NewRoute[job, artifact]("node/compute", protocol.ScopeNode)
+
+// job names a computation: the plan for Request or, if that is nil, the bundle at part Index of Plan.
+type job struct {
+	// Key is the digest of everything that determines the result.
+	Key     object.Digest         `cbor:"1,keyasint"`
+	Request *protocol.PlanRequest `cbor:"2,keyasint,omitempty"`
+	Plan    object.Digest         `cbor:"3,keyasint,omitzero"`
+	Index   int                   `cbor:"4,keyasint,omitempty"`
+}
+
+// artifact is the metadata record of a job's result. Its objects are replicated before the record is written,
+// and the first record for a key wins, so every node serves the same bytes.
+type artifact struct {
+	Part object.Info `cbor:"1,keyasint"`
+	// Descriptor names the encoded protocol.Descriptor of Part, without plan and index.
+	Descriptor object.Digest `cbor:"2,keyasint"`
+	// Plan names the encoded storedPlan if Part is a recipe.
+	Plan     object.Digest `cbor:"3,keyasint,omitzero"`
+	UnixTime int64         `cbor:"4,keyasint"`
+}
+
+func (s *Service) getArtifact(ctx context.Context, job job) (artifact, error) {
+	return s.artifacts.get(ctx, job.Key, func(ctx context.Context) (artifact, error) { return s.findOrAssign(ctx, job) })
+}
+
+// findOrAssign returns the recorded result of job, or has the first working node in the job's rendezvous order
+// compute it. That spreads a plan's bundles over the cluster and computes each once.
+func (s *Service) findOrAssign(ctx context.Context, job job) (artifact, error) {
+	if record, err := s.artifactTable.Get(ctx, job.Key.Hex()); err != nil || record.Exists() {
+		return record.Value, err
+	}
+	nodes, err := s.config.Metadata.ListNodes(ctx)
+	if err != nil {
+		return artifact{}, err
+	}
+	computeRank := func(node metadata.Node) object.Digest { return object.ComputeDigest(append(job.Key[:], node.Name...)) }
+	slices.SortFunc(nodes, func(left, right metadata.Node) int { return computeRank(left).Compare(computeRank(right)) })
+	for _, node := range nodes {
+		if node.Name == s.config.NodeName {
+			break
+		}
+		if failureTime, found := s.failureTimes.Load(node.Name); found && time.Since(failureTime.(time.Time)) < failedNodeDelay {
+			continue
+		}
+		result, err := s.computeOnNode(ctx, node, job)
+		if err == nil || ctx.Err() != nil || protocol.HasCode(err, protocol.CodeInvalid) {
+			return result, err
+		}
+		s.failureTimes.Store(node.Name, time.Now())
+		s.config.Logger.Warn("node failed to compute a part", "node", node.Name, "error", err)
+	}
+	return s.computeForPeer(ctx, job)
+}
+
+func (s *Service) computeOnNode(ctx context.Context, node metadata.Node, job job) (artifact, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for notify.Sleep(ctx, pingInterval) == nil {
+			pingContext, endPing := context.WithTimeout(ctx, pingTimeout)
+			if _, err := protocol.Ping.Invoke(pingContext, s.config.Transport, node.Endpoint, protocol.Empty{}); err != nil {
+				cancel(err)
+			}
+			endPing()
+		}
+	}()
+	return computeRoute.Invoke(ctx, s.config.Transport, node.Endpoint, job)
+}
+
+// computeForPeer computes job on this node. Its cache key differs from that of getArtifact, whose load may be
+// waiting for the calling node.
+func (s *Service) computeForPeer(ctx context.Context, job job) (artifact, error) {
+	return s.artifacts.get(ctx, object.ComputeDigest(job.Key[:]), func(ctx context.Context) (artifact, error) {
+		var part, plan []byte
+		var err error
+		if job.Request != nil {
+			part, plan, err = s.encodePlan(ctx, *job.Request)
+		} else {
+			part, err = s.encodeBundle(ctx, job)
+		}
+		if err != nil {
+			return artifact{}, err
+		}
+		return s.saveArtifact(ctx, job.Key, part, plan)
+	})
+}
+
+// saveArtifact commits a result as a push commits a version: only at the generation at which its objects were confirmed.
+func (s *Service) saveArtifact(ctx context.Context, key object.Digest, part, plan []byte) (artifact, error) {
+	descriptor := protocol.NewDescriptor(object.Digest{}, 0, part)
+	contents := [][]byte{part, protocol.Marshal(descriptor)}
+	result := artifact{Part: descriptor.Part, Descriptor: object.ComputeDigest(contents[1]), UnixTime: time.Now().Unix()}
+	if plan != nil {
+		contents, result.Plan = append(contents, plan), object.ComputeDigest(plan)
+	}
+	return metadata.RetryOnConflict(func() (artifact, error) {
+		record, err := s.artifactTable.Get(ctx, key.Hex())
+		if err != nil || record.Exists() {
+			return record.Value, err
+		}
+		generation, err := s.storeObjects(ctx, contents)
+		if err != nil {
+			return artifact{}, err
+		}
+		_, err = s.config.Metadata.Commit(ctx, metadata.Transaction{
+			If:   []metadata.Condition{s.artifactTable.IfUnchanged(record), s.config.Metadata.IfGeneration(generation)},
+			Then: []metadata.Operation{s.artifactTable.Put(record.Key, result)},
+		})
+		return result, err
+	})
+}
+
+func (s *Service) storeObjects(ctx context.Context, contents [][]byte) (metadata.Generation, error) {
+	writer := s.config.Packs.NewWriter()
+	defer writer.Close()
+	digests := make([]object.Digest, len(contents))
+	for index, content := range contents {
+		info, err := writer.PutObject(ctx, bytes.NewReader(content))
+		if err != nil {
+			return metadata.Generation{}, err
+		}
+		digests[index] = info.Digest
+	}
+	if err := writer.Commit(ctx); err != nil {
+		return metadata.Generation{}, err
+	}
+	confirmation, err := s.config.Packs.Confirm(ctx, digests)
+	if len(confirmation.Missing) > 0 {
+		err = errors.Join(err, metadata.ErrConflict)
+	}
+	return confirmation.Generation, err
+}

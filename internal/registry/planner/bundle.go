@@ -1,0 +1,77 @@
+package planner
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// encodeAheadCount is the number of bundles that are encoded ahead of a site's position in its plan.
+const encodeAheadCount = 12
+
+func (s *Service) getDescriptor(ctx context.Context, request protocol.DescriptorRequest) (signed protocol.Signed[protocol.Descriptor], err error) {
+	if err := s.config.CheckEpoch(ctx, request.Epoch); err != nil {
+		return signed, err
+	}
+	stored, err := s.loadPlan(ctx, request.Plan)
+	if err != nil {
+		return signed, err
+	}
+	if request.Index == 0 {
+		content, err := s.loadObject(ctx, stored.Recipe)
+		return protocol.Sign(s.config.Signer, protocol.NewDescriptor(request.Plan, 0, content)), err
+	}
+	if request.Index < 0 || request.Index > len(stored.Bundles) {
+		return signed, protocol.Errorf(protocol.CodeInvalid, "plan %s has no part %d", request.Plan, request.Index)
+	}
+	s.startBundles(stored, request.Index)
+	result, err := s.getArtifact(ctx, stored.newBundleJob(request.Index))
+	if err != nil {
+		return signed, err
+	}
+	return s.signDescriptor(ctx, result, request.Plan, request.Index)
+}
+
+func (s *Service) signDescriptor(ctx context.Context, result artifact, plan object.Digest, index int) (signed protocol.Signed[protocol.Descriptor], err error) {
+	content, err := s.loadObject(ctx, result.Descriptor)
+	if err != nil {
+		return signed, err
+	}
+	var descriptor protocol.Descriptor
+	if err := protocol.Unmarshal(content, &descriptor); err != nil {
+		return signed, err
+	}
+	descriptor.Plan, descriptor.Index = plan, index
+	return protocol.Sign(s.config.Signer, descriptor), nil
+}
+
+func (p *storedPlan) newBundleJob(partIndex int) job {
+	return job{Key: p.bundleKeys[partIndex-1], Plan: p.Plan.ID, Index: partIndex}
+}
+
+// startBundles starts encoding the bundles from part firstIndex on, without waiting for them.
+func (s *Service) startBundles(stored *storedPlan, firstIndex int) {
+	for index := firstIndex; index <= min(firstIndex+encodeAheadCount, len(stored.Bundles)); index++ {
+		job := stored.newBundleJob(index)
+		if _, found := s.artifacts.lookup(job.Key); !found {
+			s.artifacts.start(job.Key, func(ctx context.Context) (artifact, error) { return s.findOrAssign(ctx, job) })
+		}
+	}
+}
+
+func (s *Service) encodeBundle(ctx context.Context, job job) ([]byte, error) {
+	stored, err := s.loadPlan(ctx, job.Plan)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.workers.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.workers.Release(1)
+	var encoded bytes.Buffer
+	err = bundle.Encode(ctx, &encoded, stored.Bundles[job.Index-1], s.config.Packs, selectCodecs(stored.Plan.Codecs))
+	return encoded.Bytes(), err
+}

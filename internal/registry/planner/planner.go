@@ -1,0 +1,115 @@
+// Package planner computes, caches and serves the plans and parts that sites download.
+package planner
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/packstore"
+)
+
+// Capacities of the in-memory caches, in bytes.
+const (
+	partCacheSize     = 1 << 30
+	manifestCacheSize = 512 << 20
+	planCacheSize     = 128 << 20
+	artifactCacheSize = 32 << 20
+	// entrySize approximates the memory of one manifest entry or bundle item.
+	entrySize = 256
+)
+
+// Config holds the dependencies of a Service.
+type Config struct {
+	NodeName string
+	Signer   protocol.Signer
+	Metadata *metadata.Store
+	Packs    *packstore.Store
+	// Transport carries requests to other nodes.
+	Transport http.RoundTripper
+	// CheckEpoch refuses a robot that does not hold its site's lease at epoch.
+	CheckEpoch func(ctx context.Context, epoch uint64) error
+	Logger     *slog.Logger
+}
+
+// Service is one node's planner. It is safe for concurrent use.
+type Service struct {
+	config Config
+	tasks  *taskGroup
+	// workers leaves one core for requests while bundles are encoded.
+	workers *semaphore.Weighted
+	// planners is separate from workers, so that a plan does not queue behind bundles.
+	planners      *semaphore.Weighted
+	artifactTable *metadata.Table[artifact]
+	// failureTimes maps the name of a node to the time.Time at which it last failed a computation.
+	failureTimes sync.Map
+
+	artifacts *cache[artifact]
+	manifests *cache[*manifest.Manifest]
+	plans     *cache[*storedPlan]
+	objects   *cache[[]byte]
+}
+
+// NewService returns a Service. The caller closes it before its dependencies.
+func NewService(config Config) *Service {
+	tasks := newTaskGroup()
+	return &Service{
+		config:        config,
+		tasks:         tasks,
+		workers:       semaphore.NewWeighted(int64(min(max(runtime.GOMAXPROCS(0)-1, 1), 8))),
+		planners:      semaphore.NewWeighted(2),
+		artifactTable: metadata.NewTable[artifact](config.Metadata, "artifacts"),
+		artifacts:     newCache(tasks, artifactCacheSize, func(artifact) int { return entrySize }),
+		manifests:     newCache(tasks, manifestCacheSize, func(m *manifest.Manifest) int { return len(m.Entries)*entrySize + len(m.Config) }),
+		plans:         newCache(tasks, planCacheSize, func(plan *storedPlan) int { return (1 + plan.countItems()) * entrySize }),
+		objects:       newCache(tasks, partCacheSize, func(content []byte) int { return entrySize + len(content) }),
+	}
+}
+
+// Close cancels running computations and waits for them.
+func (s *Service) Close() { s.tasks.close() }
+
+// RegisterRoutes serves plans, descriptors and parts.
+func (s *Service) RegisterRoutes(router *access.Router) {
+	access.Register(router, protocol.CreatePlan, s.createPlan)
+	access.Register(router, protocol.GetDescriptor, s.getDescriptor)
+	access.Register(router, computeRoute, s.computeForPeer)
+	router.Handle(protocol.ReadPart.Pattern(), protocol.ReadPart.Scope, protocol.ReadPart.NewStreamHandler(s.readPart))
+}
+
+func (s *Service) readPart(ctx context.Context, request protocol.PartRequest, output io.Writer) error {
+	if err := s.config.CheckEpoch(ctx, request.Epoch); err != nil {
+		return err
+	}
+	content, err := s.loadObject(ctx, request.Part)
+	if err != nil {
+		return err
+	}
+	if request.Offset < 0 || request.Length < 0 || request.Length > int64(len(content))-request.Offset {
+		return protocol.Errorf(protocol.CodeInvalid, "offset %d and length %d exceed the %d bytes of part %s", request.Offset, request.Length, len(content), request.Part)
+	}
+	_, err = output.Write(content[request.Offset:][:request.Length])
+	return err
+}
+
+// loadObject returns the verified content of an artifact's object.
+func (s *Service) loadObject(ctx context.Context, digest object.Digest) ([]byte, error) {
+	return s.objects.get(ctx, digest, func(ctx context.Context) ([]byte, error) {
+		content, err := object.ReadAll(ctx, s.config.Packs, digest, maxArtifactSize)
+		if errors.Is(err, object.ErrNotFound) {
+			return nil, protocol.Errorf(protocol.CodeNotFound, "plan has expired: %w", err)
+		}
+		return content, err
+	})
+}
