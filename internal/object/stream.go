@@ -17,26 +17,31 @@ const MaxSize = 1 << 40
 // file that contains a stream versions it.
 func WriteStream(ctx context.Context, output io.Writer, source Source, digests ...Digest) error {
 	for _, digest := range digests {
-		if err := writeStreamObject(ctx, output, source, digest); err != nil {
+		if err := copyToStream(ctx, output, source, digest); err != nil {
 			return fmt.Errorf("send object %s: %w", digest, err)
 		}
 	}
 	return nil
 }
 
-func writeStreamObject(ctx context.Context, output io.Writer, source Source, digest Digest) error {
+func copyToStream(ctx context.Context, output io.Writer, source Source, digest Digest) error {
 	reader, err := source.OpenObject(ctx, digest)
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
-	if _, err := output.Write(binary.AppendUvarint(digest[:], uint64(reader.Size()))); err != nil {
+	return WriteStreamObject(output, Info{Digest: digest, Size: reader.Size()}, reader)
+}
+
+// WriteStreamObject writes one object of an object stream. content must hold exactly info.Size bytes.
+func WriteStreamObject(output io.Writer, info Info, content io.Reader) error {
+	if _, err := output.Write(binary.AppendUvarint(info.Digest[:], uint64(info.Size))); err != nil {
 		return err
 	}
-	// Reading to EOF lets a verifying Reader report corruption.
-	count, err := io.Copy(output, io.LimitReader(reader, reader.Size()+1))
-	if err == nil && count != reader.Size() {
-		return fmt.Errorf("%w: expected size %d, actual size %d", ErrCorrupt, reader.Size(), count)
+	// Reading to EOF lets a verifying reader report corruption.
+	count, err := io.Copy(output, io.LimitReader(content, info.Size+1))
+	if err == nil && count != info.Size {
+		return fmt.Errorf("%w: expected size %d, actual size %d", ErrCorrupt, info.Size, count)
 	}
 	return err
 }
