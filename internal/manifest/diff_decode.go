@@ -192,9 +192,6 @@ func (d *diffDecoder) decodeContent(index, flags int, predicted *prediction) (co
 		}
 		return d.copyTargetContent(index, d.copyIndex-baseEntryCount)
 	}
-	if predicted.isInserted && index > 0 {
-		return d.copyTargetContent(index, index-1)
-	}
 	return predicted.reference.Object()
 }
 

@@ -58,12 +58,12 @@ func (m *Manifest) Validate() error {
 func validatePath(path string, previous *Entry) error {
 	parent, name := splitPath(path)
 	switch {
+	case ComparePaths(previous.Path, path) >= 0:
+		return fmt.Errorf("duplicate or unsorted path after %q", previous.Path)
 	case len(path) > MaxPathLength:
 		return fmt.Errorf("path length %d exceeds the limit of %d bytes", len(path), MaxPathLength)
 	case name == "." || name == ".." || strings.HasPrefix(path, "./") || !isCString(name, maxNameLength):
 		return fmt.Errorf(`each path component must have 1 to %d bytes, contain no NUL and differ from "." and ".."`, maxNameLength)
-	case ComparePaths(previous.Path, path) >= 0:
-		return fmt.Errorf("duplicate or unsorted path after %q", previous.Path)
 	case parent == RootPath, parent == previous.Path && previous.Type == TypeDirectory, isBelow(previous.Path, parent):
 		return nil
 	}

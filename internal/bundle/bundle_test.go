@@ -1,0 +1,190 @@
+package bundle_test
+
+import (
+	"bytes"
+	"io"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+	"testing/iotest"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+func generateRandomBytes(size int) []byte {
+	content := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	return content
+}
+
+// newSpec returns a spec of whole files and a store that holds them.
+func newSpec(files ...[]byte) (spec bundle.Spec, store *object.MemoryStore) {
+	store = &object.MemoryStore{}
+	for _, file := range files {
+		info := store.Add(file)
+		spec.Items = append(spec.Items, bundle.Item{Target: bundle.Range{Digest: info.Digest, Length: info.Size}, TargetSize: info.Size})
+	}
+	return spec, store
+}
+
+func encodeFiles(t testing.TB, files ...[]byte) (bundle.Spec, []byte) {
+	spec, store := newSpec(files...)
+	var encoded bytes.Buffer
+	require.NoError(t, bundle.Encode(t.Context(), &encoded, spec, store, bundle.SupportedCodecs()))
+	return spec, encoded.Bytes()
+}
+
+func TestRangesRoundTrip(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		files := rapid.SliceOfN(rapid.SliceOfN(rapid.Byte(), 1, 50), 1, 10).Draw(t, "files")
+		for index, file := range files {
+			files[index] = bytes.Repeat(file, rapid.IntRange(1, 5000).Draw(t, "repeatCount"))
+		}
+		spec, store := newSpec(files...)
+		var expected []byte
+		for index, file := range files {
+			target := &spec.Items[index].Target
+			target.Offset = rapid.Int64Range(0, target.Length-1).Draw(t, "offset")
+			target.Length = rapid.Int64Range(1, target.Length-target.Offset).Draw(t, "length")
+			expected = append(expected, file[target.Offset:][:target.Length]...)
+		}
+		codecs := rapid.SliceOf(rapid.SampledFrom(append(bundle.SupportedCodecs(), 999))).Draw(t, "codecs")
+		var encoded, actual bytes.Buffer
+		require.NoError(t, bundle.Encode(t.Context(), &encoded, spec, store, codecs))
+		require.Contains(t, append(codecs, bundle.CodecStored), bundle.Codec(encoded.Bytes()[1]))
+		require.NoError(t, bundle.Decode(t.Context(), &actual, iotest.OneByteReader(&encoded), spec, nil))
+		require.Equal(t, expected, actual.Bytes())
+	})
+}
+
+func TestEncodedSize(t *testing.T) {
+	t.Parallel()
+	random := generateRandomBytes(bundle.MaxDecodedSize)
+	for name, testCase := range map[string]struct {
+		files   [][]byte
+		maxSize int
+	}{
+		"incompressible": {[][]byte{random}, len(random) + 7},
+		"zeros":          {[][]byte{make([]byte, 16<<20)}, 2000},
+		"similar files":  {[][]byte{random[:4000], random[1:4000], random[2:4000]}, 4100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			spec, encoded := encodeFiles(t, testCase.files...)
+			t.Logf("encoded size: %d bytes", len(encoded))
+			require.LessOrEqual(t, len(encoded), testCase.maxSize)
+			actual := object.NewHasher()
+			require.NoError(t, bundle.Decode(t.Context(), actual, bytes.NewReader(encoded), spec, nil))
+			require.Equal(t, object.ComputeInfo(slices.Concat(testCase.files...)), actual.Info())
+		})
+	}
+}
+
+func TestDecodeSections(t *testing.T) {
+	t.Parallel()
+	spec, _ := newSpec([]byte("ab"), []byte("c"), []byte("zzzzz"))
+	const storedSection = "\x00\x02\x03abc"
+	const zstdSection = "\x01\x01\x0a\x28\xb5\x2f\xfd\x20\x05\x2b\x00\x00z"
+	var actual bytes.Buffer
+	require.NoError(t, bundle.Decode(t.Context(), &actual, bytes.NewBufferString("\x01"+storedSection+zstdSection), spec, nil))
+	require.Equal(t, "abczzzzz", actual.String())
+
+	for expectedMessage, encoded := range map[string]string{
+		"format version 2":     "\x02" + storedSection + zstdSection,
+		"unsupported codec 99": "\x01\x63\x03\x00",
+		"item count 2":         "\x01" + storedSection + storedSection,
+		"trailing bytes":       "\x01" + storedSection + zstdSection + "x",
+	} {
+		require.ErrorContains(t, bundle.Decode(t.Context(), io.Discard, bytes.NewBufferString(encoded), spec, nil), expectedMessage)
+	}
+}
+
+func TestDecodeReportsTruncationAndReadErrors(t *testing.T) {
+	t.Parallel()
+	for _, file := range [][]byte{generateRandomBytes(50), bytes.Repeat([]byte("text"), 100)} {
+		spec, encoded := encodeFiles(t, file)
+		for length := range encoded {
+			require.ErrorIs(t, bundle.Decode(t.Context(), io.Discard, bytes.NewReader(encoded[:length]), spec, nil), io.ErrUnexpectedEOF)
+			input := io.MultiReader(bytes.NewReader(encoded[:length]), iotest.ErrReader(iotest.ErrTimeout))
+			require.ErrorIs(t, bundle.Decode(t.Context(), io.Discard, input, spec, nil), iotest.ErrTimeout)
+		}
+	}
+}
+
+func TestEncodeRejectsInvalidInput(t *testing.T) {
+	t.Parallel()
+	for expectedMessage, corruptInput := range map[string]func(item *bundle.Item, content []byte){
+		"object not found":  func(item *bundle.Item, _ []byte) { item.Target.Digest[0]++ },
+		"actual digest":     func(_ *bundle.Item, content []byte) { content[0]++ },
+		"actual size":       func(item *bundle.Item, _ []byte) { item.TargetSize++ },
+		"out-of-bounds":     func(item *bundle.Item, _ []byte) { item.Target.Offset++ },
+		"exceeds the limit": func(item *bundle.Item, _ []byte) { item.Target.Length, item.TargetSize = 1<<30, 1<<30 },
+	} {
+		content := []byte("content")
+		spec, store := newSpec(content)
+		corruptInput(&spec.Items[0], content)
+		var output bytes.Buffer
+		require.ErrorContains(t, bundle.Encode(t.Context(), &output, spec, store, nil), expectedMessage)
+		require.Zero(t, output.Len())
+	}
+}
+
+func TestKeyCoversEveryInput(t *testing.T) {
+	t.Parallel()
+	items := []bundle.Item{{}, {TargetSize: 1}}
+	for _, byteRange := range []bundle.Range{{Digest: object.Digest{1}}, {Offset: 1}, {Length: 1}} {
+		items = append(items, bundle.Item{Target: byteRange}, bundle.Item{Base: byteRange})
+	}
+	keys := map[object.Digest]bool{}
+	for _, item := range items {
+		spec := bundle.Spec{Items: []bundle.Item{item}}
+		zstdKey := spec.Key([]bundle.Codec{bundle.CodecZstd})
+		require.Equal(t, zstdKey, spec.Key([]bundle.Codec{999, bundle.CodecZstd, bundle.CodecStored}))
+		keys[zstdKey], keys[spec.Key(nil)] = true, true
+	}
+	require.Len(t, keys, 2*len(items))
+}
+
+func FuzzDecode(f *testing.F) {
+	spec, seed := encodeFiles(f, bytes.Repeat([]byte("text"), 20), []byte("other"))
+	f.Add(seed)
+	_, seed = encodeFiles(f, generateRandomBytes(80), []byte("other"))
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var output bytes.Buffer
+		if err := bundle.Decode(t.Context(), &output, bytes.NewReader(data), spec, nil); err == nil {
+			require.EqualValues(t, spec.DecodedSize(), output.Len())
+		}
+		require.LessOrEqual(t, int64(output.Len()), spec.DecodedSize())
+	})
+}
+
+func BenchmarkBundle(b *testing.B) {
+	executablePath, err := os.Executable()
+	require.NoError(b, err)
+	executable, err := os.ReadFile(executablePath)
+	require.NoError(b, err)
+	for name, file := range map[string][]byte{"executable": executable, "random": generateRandomBytes(16 << 20), "zeros": make([]byte, 16<<20)} {
+		spec, store := newSpec(file)
+		_, encoded := encodeFiles(b, file)
+		b.Run("Encode/"+name, func(b *testing.B) {
+			b.SetBytes(spec.DecodedSize())
+			for b.Loop() {
+				require.NoError(b, bundle.Encode(b.Context(), io.Discard, spec, store, bundle.SupportedCodecs()))
+			}
+			b.ReportMetric(float64(len(encoded)), "encoded-bytes")
+		})
+		b.Run("Decode/"+name, func(b *testing.B) {
+			b.SetBytes(spec.DecodedSize())
+			for b.Loop() {
+				require.NoError(b, bundle.Decode(b.Context(), io.Discard, bytes.NewReader(encoded), spec, nil))
+			}
+		})
+	}
+}
