@@ -2,6 +2,7 @@
 package storetest
 
 import (
+	"fmt"
 	"os"
 	"path"
 	"slices"
@@ -54,6 +55,14 @@ func (i *Image) AddFile(entry manifest.Entry, content string) {
 	entry.Type, entry.Digest, entry.Size = manifest.TypeRegular, info.Digest, info.Size
 	i.Contents[info.Digest] = content
 	i.AddEntry(entry)
+}
+
+// AddSourceFiles adds fileCount small, distinct files, ten to a directory, numbered from firstIndex.
+func (i *Image) AddSourceFiles(firstIndex, fileCount int) {
+	for index := firstIndex; index < firstIndex+fileCount; index++ {
+		name := fmt.Sprintf("usr/lib/package-%d/module-%d/source-file-%d.py", index/1000, index/10, index)
+		i.AddFile(manifest.Entry{Path: name, Mode: 0o644}, name)
+	}
 }
 
 // BuildManifest returns the manifest of i.

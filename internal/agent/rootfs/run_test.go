@@ -1,0 +1,131 @@
+package rootfs_test
+
+import (
+	"bufio"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/testenv"
+)
+
+// waitScript reports that the shell's traps are set, and waits for a signal.
+const waitScript = "echo started; sleep 300 & wait"
+
+func buildBusyboxImage(t testing.TB, processConfig string) *storetest.Image {
+	testenv.RequireRoot(t)
+	testenv.RequireProgram(t, "runc")
+	image := storetest.NewImage("first")
+	image.Config = `{"config": ` + processConfig + `}`
+	image.AddFile(manifest.Entry{Path: "bin/busybox", Mode: 0o755}, readText(t, testenv.RequireProgram(t, "busybox")))
+	for _, name := range []string{"cat", "echo", "id", "sh", "sleep"} {
+		image.AddEntry(manifest.Entry{Path: "bin/" + name, Type: manifest.TypeSymlink, Mode: 0o777, LinkTarget: "busybox"})
+	}
+	// The absolute symlink must be resolved inside the image.
+	image.AddEntry(manifest.Entry{Path: "etc/passwd", Type: manifest.TypeSymlink, Mode: 0o777, LinkTarget: "/accounts/passwd"})
+	image.AddFile(manifest.Entry{Path: "accounts/passwd", Mode: 0o644}, "root:x:0:0::/root:/bin/sh\nrobot:x:1234:2345::/home/robot:/bin/sh\n")
+	image.AddFile(manifest.Entry{Path: "etc/group", Mode: 0o644}, "robot:x:2345:\ndialout:x:20:robot\n")
+	return image
+}
+
+func (f *fixture) newRunCommand(t testing.TB, arguments ...string) *exec.Cmd {
+	return exec.CommandContext(t.Context(), testenv.BuildWisp(t),
+		append([]string{"run", reference, "--data-dir", f.dataDirectory, "--network", "none"}, arguments...)...)
+}
+
+// startScript runs a shell script in a container and returns once waitScript has started.
+func (f *fixture) startScript(t *testing.T, script string, flags ...string) *exec.Cmd {
+	command := f.newRunCommand(t, append(flags, "--", "sh", "-c", script)...)
+	command.Stderr = os.Stderr
+	pipe, err := command.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	line, err := bufio.NewReader(pipe).ReadString('\n')
+	require.NoError(t, err)
+	require.Equal(t, "started\n", line)
+	return command
+}
+
+func TestRunAppliesImageConfigAndFlags(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, buildBusyboxImage(t, `{"User": "robot", "Env": ["MODE=image"], "WorkingDir": "/workspace",
+		"Entrypoint": ["sh", "-c"], "Cmd": ["echo $(id -u) $(id -G) $HOME $PWD $MODE"]}`))
+	volume := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(volume, "file"), []byte("from the host"), 0o600))
+	zeroDevice := filepath.Join(volume, "zero")
+	require.NoError(t, unix.Mknod(zeroDevice, unix.S_IFCHR|0o600, int(unix.Mkdev(1, 5))))
+	for name, testCase := range map[string]struct {
+		arguments        []string
+		expectedOutput   string
+		expectedExitCode int
+	}{
+		"defaults":        {nil, "1234 2345 20 /home/robot /workspace image\n", 0},
+		"overrides":       {[]string{"--user", "root:dialout", "--env", "MODE=a,b"}, "0 20 /root /workspace a,b\n", 0},
+		"exit code":       {[]string{"--", "cat; exit 42"}, "standard input", 42},
+		"entrypoint":      {[]string{"--entrypoint", "cat", "--", "/first"}, "first", 0},
+		"no entrypoint":   {[]string{"--entrypoint", "", "--", "cat", "/first"}, "first", 0},
+		"no capabilities": {[]string{"--", "cat /proc/self/status"}, "CapEff:\t0000000000000000", 0},
+		"writable root":   {[]string{"--user", "0", "--", "echo +more >> /first; cat /first"}, "first+more", 0},
+		"read-only root":  {[]string{"--user", "0", "--read-only", "--", "echo > /first"}, "Read-only file system", 1},
+		"volume":          {[]string{"--user", "0", "--volume", volume + ":/data:ro", "--", "cat /data/file; echo > /data/file"}, "from the host", 1},
+		"device":          {[]string{"--device", zeroDevice, "--", "test -c " + zeroDevice + " && echo present"}, "present", 0},
+		"no command":      {[]string{"--entrypoint", ""}, "has no Entrypoint or Cmd", 1},
+		"absent program":  {[]string{"--entrypoint", "absent"}, "executable file not found", 1},
+		"absent user":     {[]string{"--user", "absent"}, `resolve user "absent"`, 1},
+		"invalid volume":  {[]string{"--volume", volume}, "expected HOST_PATH:CONTAINER_PATH", 1},
+		"invalid env":     {[]string{"--env", "MODE"}, "expected NAME=VALUE", 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			command := f.newRunCommand(t, testCase.arguments...)
+			command.Stdin = strings.NewReader("standard input")
+			output, err := command.CombinedOutput()
+			require.Equal(t, testCase.expectedExitCode, command.ProcessState.ExitCode(), "error %v, output %s", err, output)
+			require.Contains(t, string(output), testCase.expectedOutput)
+			require.NotContains(t, string(output), "WARN")
+		})
+	}
+	t.Cleanup(func() { f.waitUntilReleased(t) })
+}
+
+func TestRunPassesSignals(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, buildBusyboxImage(t, `{"StopSignal": "SIGUSR2"}`))
+	for signal, expectedExitCode := range map[unix.Signal]int{unix.SIGINT: 11, unix.SIGUSR1: 12, unix.SIGTERM: 13} {
+		command := f.startScript(t, `trap "exit 11" INT; trap "exit 12" USR1; trap "exit 13" USR2; `+waitScript, "--stop-timeout", "1m")
+		require.NoError(t, command.Process.Signal(signal))
+		require.Error(t, command.Wait())
+		require.Equal(t, expectedExitCode, command.ProcessState.ExitCode(), "signal %s", signal)
+	}
+}
+
+func TestRunKillsContainerAfterStopTimeout(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, buildBusyboxImage(t, `{}`))
+	command := f.startScript(t, `trap "" TERM; `+waitScript, "--stop-timeout", "10ms")
+	require.NoError(t, command.Process.Signal(unix.SIGTERM))
+	require.Error(t, command.Wait())
+	require.Equal(t, 128+int(unix.SIGKILL), command.ProcessState.ExitCode())
+}
+
+func TestContainerKeepsImageAfterWispIsKilled(t *testing.T) {
+	t.Parallel()
+	f, volume := newFixture(t, buildBusyboxImage(t, `{}`)), t.TempDir()
+	command := f.startScript(t, `trap "while test -e /data/hold; do sleep 0.02; done; cat /first /written > /data/result" TERM;
+		echo > /data/hold; echo " and written" > /written; `+waitScript, "--volume", volume+":/data")
+	require.NoError(t, command.Process.Kill())
+	require.Error(t, command.Wait())
+
+	require.NoError(t, f.newRunCommand(t, "--", "echo").Run()) // Its cleanup must skip the running container.
+	f.replaceImage(t)
+	require.NoError(t, os.Remove(filepath.Join(volume, "hold")))
+	f.waitUntilReleased(t)
+	require.Equal(t, "first and written\n", readText(t, volume, "result"))
+}
