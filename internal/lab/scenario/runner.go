@@ -8,9 +8,9 @@ import (
 	"os/exec"
 	"runtime"
 
-	"github.com/wisp-registry/wisp/internal/lab/filetree"
 	"github.com/wisp-registry/wisp/internal/lab/link"
 	"github.com/wisp-registry/wisp/internal/lab/testbed"
+	"github.com/wisp-registry/wisp/internal/treediff"
 )
 
 const (
@@ -40,7 +40,7 @@ type runner struct {
 	releases []release
 	// pushedDigests and expectedTrees are keyed by layout tag.
 	pushedDigests map[string]string
-	expectedTrees map[string]filetree.Tree
+	expectedTrees map[string]treediff.Tree
 }
 
 type site struct {
@@ -57,7 +57,7 @@ type release struct {
 // result, but continues after an exceeded limit. The report always holds the
 // completed steps; the error is nil only if the whole scenario passed.
 func Run(ctx context.Context, scenario *Scenario, options Options) (*Report, error) {
-	r := &runner{Options: options, scenario: scenario, pushedDigests: map[string]string{}, expectedTrees: map[string]filetree.Tree{}}
+	r := &runner{Options: options, scenario: scenario, pushedDigests: map[string]string{}, expectedTrees: map[string]treediff.Tree{}}
 	report := &Report{Version: reportVersion, Seed: scenario.Seed, Steps: []StepResult{}}
 	err := r.runScenario(ctx, report)
 	for index, step := range report.Steps {

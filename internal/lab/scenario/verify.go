@@ -9,11 +9,19 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
-	"github.com/wisp-registry/wisp/internal/lab/filetree"
+	"golang.org/x/sys/unix"
+
 	"github.com/wisp-registry/wisp/internal/lab/testbed"
+	"github.com/wisp-registry/wisp/internal/treediff"
 )
+
+const maxReportedDifferences = 5
+
+// unspecifiedModTime marks a path of an expected tree that may have any modification time.
+var unspecifiedModTime = unix.Timespec{Nsec: unix.UTIME_OMIT}
 
 // verifyRobots checks that every robot reports the current release, and that its mounted tree equals umoci's.
 func (r *runner) verifyRobots(ctx context.Context) (Verification, error) {
@@ -66,10 +74,10 @@ func verifyStatus(ctx context.Context, robot *testbed.Robot, expected testbed.Im
 	return nil
 }
 
-func verifyMountedTree(ctx context.Context, robot *testbed.Robot, expected filetree.Tree) error {
+func verifyMountedTree(ctx context.Context, robot *testbed.Robot, expected treediff.Tree) error {
 	actual, err := robot.ReadMountedTree(ctx, followedReference)
 	if err == nil {
-		err = filetree.Compare(expected, actual)
+		err = compareTrees(expected, actual)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: compare the mounted tree with umoci's: %w", robot.Name, err)
@@ -77,8 +85,23 @@ func verifyMountedTree(ctx context.Context, robot *testbed.Robot, expected filet
 	return nil
 }
 
+// compareTrees returns an error with the first differences, if any. It modifies actual.
+func compareTrees(expected, actual treediff.Tree) error {
+	for path, file := range actual {
+		if expected[path].ModTime == unspecifiedModTime {
+			file.ModTime = unspecifiedModTime
+			actual[path] = file
+		}
+	}
+	differences := treediff.CompareTrees(expected, actual)
+	if len(differences) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d paths differ:\n%s", len(differences), strings.Join(differences[:min(len(differences), maxReportedDifferences)], "\n"))
+}
+
 // getExpectedTree returns what "umoci unpack" produces for layoutTag. It keeps the description and deletes the files.
-func (r *runner) getExpectedTree(ctx context.Context, layoutTag string) (filetree.Tree, error) {
+func (r *runner) getExpectedTree(ctx context.Context, layoutTag string) (treediff.Tree, error) {
 	if tree, isCached := r.expectedTrees[layoutTag]; isCached {
 		return tree, nil
 	}
@@ -94,7 +117,7 @@ func (r *runner) getExpectedTree(ctx context.Context, layoutTag string) (filetre
 	if output, err := unpack.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("umoci unpack of tag %q: %w: %s", layoutTag, cmp.Or(context.Cause(ctx), err), output)
 	}
-	tree, err := filetree.Read(filepath.Join(directory, "bundle", "rootfs"))
+	tree, err := treediff.ReadTree(filepath.Join(directory, "bundle", "rootfs"))
 	if err != nil {
 		return nil, err
 	}
@@ -105,11 +128,11 @@ func (r *runner) getExpectedTree(ctx context.Context, layoutTag string) (filetre
 
 // clearModTimesSince excludes modification times between start and now from
 // comparison. umoci gives the current time to directories that no layer has an entry for.
-func clearModTimesSince(tree filetree.Tree, start time.Time) {
+func clearModTimesSince(tree treediff.Tree, start time.Time) {
 	end := time.Now()
 	for path, entry := range tree {
-		if entry.ModTime.After(start) && entry.ModTime.Before(end) {
-			entry.ModTime = time.Time{}
+		if modTime := time.Unix(entry.ModTime.Unix()); modTime.After(start) && modTime.Before(end) {
+			entry.ModTime = unspecifiedModTime
 			tree[path] = entry
 		}
 	}

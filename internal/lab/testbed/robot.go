@@ -12,7 +12,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/durable"
-	"github.com/wisp-registry/wisp/internal/lab/filetree"
+	"github.com/wisp-registry/wisp/internal/treediff"
 )
 
 const (
@@ -92,7 +92,7 @@ func (r *Robot) checkStoredImage(ctx context.Context, expected Image) error {
 
 // ReadMountedTree runs "wisp mount", reads the tree and runs "wisp unmount". The
 // mount is in a private mount namespace, so it cannot outlive the call.
-func (r *Robot) ReadMountedTree(ctx context.Context, reference string) (tree filetree.Tree, err error) {
+func (r *Robot) ReadMountedTree(ctx context.Context, reference string) (tree treediff.Tree, err error) {
 	mountPoint := r.testbed.getPath("mounts", r.Name)
 	if err := os.MkdirAll(mountPoint, 0o755); err != nil {
 		return nil, err
@@ -105,7 +105,7 @@ func (r *Robot) ReadMountedTree(ctx context.Context, reference string) (tree fil
 			return err
 		}
 		var readError error
-		tree, readError = filetree.Read(mountPoint)
+		tree, readError = treediff.ReadTree(mountPoint)
 		_, err := r.runOnCurrentThread(ctx, "unmount", mountPoint)
 		return errors.Join(readError, err)
 	})
