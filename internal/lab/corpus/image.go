@@ -55,7 +55,7 @@ type layer struct {
 
 func (i image) listLayers(baseLayerCount int) []layer {
 	var layers []layer
-	for packages := range slices.Chunk(i.basePackages, (len(i.basePackages)+baseLayerCount-1)/baseLayerCount) {
+	for packages := range slices.Chunk(i.basePackages, len(i.basePackages)/baseLayerCount+1) {
 		layers = append(layers, i.newPackageLayer(packages))
 	}
 	if len(i.addedPackages) > 0 {

@@ -1,0 +1,17 @@
+GOLANGCI_LINT = go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+
+# Property tests use this seed unless the environment sets another.
+export RAPID_SEED ?= 1
+
+.PHONY: build test lint
+
+build:
+	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
+
+test:
+	go test -race -timeout 40m ./...
+
+lint:
+	go vet ./...
+	CGO_ENABLED=0 GOARCH=arm64 go build ./...
+	$(GOLANGCI_LINT) run ./...

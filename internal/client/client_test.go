@@ -1,0 +1,100 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/x509"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+var echoRoute = protocol.NewRoute[string, string]("echo", protocol.ScopePull)
+
+var echoHandler = echoRoute.NewHandler(func(_ context.Context, text string) (string, error) { return text, nil })
+
+// startClient returns a client that tries otherEndpoints first, and then a server with handler.
+func startClient(t *testing.T, handler http.Handler, otherEndpoints ...string) *Client {
+	server := httptest.NewUnstartedServer(handler)
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	roots := x509.NewCertPool()
+	roots.AddCert(server.Certificate())
+	client, err := New(Config{Endpoints: append(otherEndpoints, server.URL), Roots: roots})
+	require.NoError(t, err)
+	t.Cleanup(client.Close)
+	client.addressIndex = -1
+	return client
+}
+
+func TestCallLeavesClosedAndSilentEndpoints(t *testing.T) {
+	t.Parallel()
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer silent.Close()
+	actual, err := Call(t.Context(), startClient(t, echoHandler, "https://127.0.0.1:1", "https://"+silent.Addr().String()), echoRoute, "text")
+	require.NoError(t, err)
+	require.Equal(t, "text", actual)
+}
+
+func TestCallReportsUnreachableRegistry(t *testing.T) {
+	t.Parallel()
+	client, err := New(Config{Endpoints: []string{"https://127.0.0.1:1"}})
+	require.NoError(t, err)
+	_, err = Call(t.Context(), client, echoRoute, "text")
+	require.ErrorContains(t, err, "registry is unreachable at https://127.0.0.1:1")
+}
+
+func TestCallRefusesUntrustedCertificate(t *testing.T) {
+	t.Parallel()
+	client := startClient(t, echoHandler)
+	client.config.Roots = x509.NewCertPool()
+	_, err := Call(t.Context(), client, echoRoute, "text")
+	require.ErrorContains(t, err, "unknown authority")
+}
+
+func TestCallWaitsForRetryAfterAndStopsAtRefusal(t *testing.T) {
+	t.Parallel()
+	var callCount atomic.Int32
+	client := startClient(t, echoRoute.NewHandler(func(context.Context, string) (string, error) {
+		if callCount.Add(1) == 1 {
+			return "", &protocol.Error{Code: protocol.CodeOverloaded, RetryAfter: time.Second}
+		}
+		return "", protocol.Errorf(protocol.CodeForbidden, "refused")
+	}))
+	startTime := time.Now()
+	_, err := Call(t.Context(), client, echoRoute, "text")
+	require.True(t, protocol.HasCode(err, protocol.CodeForbidden), err)
+	require.GreaterOrEqual(t, time.Since(startTime), time.Second)
+	require.EqualValues(t, 2, callCount.Load())
+}
+
+func TestReadSegmentsResumesInsideSegment(t *testing.T) {
+	t.Parallel()
+	expected := bytes.Repeat([]byte("abcdefg"), 30_000)
+	var sentSize atomic.Int64
+	client := startClient(t, protocol.ReadPart.NewStreamHandler(func(_ context.Context, request protocol.PartRequest, output io.Writer) error {
+		length := min(request.Length, 50_000) // Every longer response is truncated.
+		sentSize.Add(length)
+		_, err := output.Write(expected[request.Offset:][:length])
+		return err
+	}))
+	var actual []byte
+	descriptor := protocol.NewDescriptor(object.Digest{}, 0, expected)
+	require.NoError(t, client.ReadSegments(t.Context(), 0, descriptor, 0, descriptor.SegmentCount(), func(_ int, data []byte) error {
+		actual = append(actual, data...)
+		return nil
+	}))
+	require.Equal(t, expected, actual)
+	require.EqualValues(t, len(expected), sentSize.Load())
+}

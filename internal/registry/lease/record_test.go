@@ -1,0 +1,32 @@
+package lease
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+func TestDecide(t *testing.T) {
+	t.Parallel()
+	record := Record{Epoch: 4, Holder: "holder", Transfers: []protocol.Transfer{{Holders: []string{"replica"}}}}
+	replica := []string{"replica"}
+	for name, test := range map[string]struct {
+		challenger     string
+		peers          []string
+		reply          *protocol.ProbeReply
+		expectedHolder string
+		expectedEpoch  uint64
+	}{
+		"holder reconnects":                {"holder", nil, nil, "holder", 4},
+		"holder is silent":                 {"challenger", nil, nil, "challenger", 5},
+		"holder answers":                   {"challenger", nil, &protocol.ProbeReply{}, "holder", 4},
+		"holder is stalled":                {"challenger", nil, &protocol.ProbeReply{IsStalled: true}, "challenger", 5},
+		"only challenger reaches the data": {"challenger", replica, &protocol.ProbeReply{}, "challenger", 5},
+		"both reach the data":              {"replica", nil, &protocol.ProbeReply{Peers: replica}, "holder", 4},
+	} {
+		actual := record.Decide(test.challenger, protocol.LeaseRequest{Peers: test.peers}, test.reply)
+		require.True(t, actual.IsHeldBy(test.expectedHolder, test.expectedEpoch), "%s: %+v", name, actual)
+	}
+}
