@@ -1,0 +1,137 @@
+// Package agent assembles a robot: its identity, store, LAN mesh, coordinator and updater. It runs them as a
+// daemon, or for the duration of one command. See docs/agent.md.
+package agent
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/agent/coordinator"
+	"github.com/wisp-registry/wisp/internal/agent/peer"
+	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/agent/transfer"
+	"github.com/wisp-registry/wisp/internal/agent/updater"
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// Entries of the state directory.
+const (
+	identityFile      = "identity"
+	lockFile          = "lock"
+	socketFile        = "control.sock"
+	peerAddressFile   = "peers"
+	transferDirectory = "transfers"
+	pendingDirectory  = "pending"
+)
+
+// leaderRetryTimeout is how long a leader tolerates an unreachable registry before another robot tries.
+const leaderRetryTimeout = 8 * time.Second
+
+// Config configures a robot.
+type Config struct {
+	DataDirectory string
+	Registry      client.Config
+	// Name is the requested robot name. Empty selects the enrolled name, or else the host name.
+	Name          string
+	ListenAddress string
+	Peers         []string
+	Followed      []protocol.Reference
+	Platform      string
+	HolderTimeout time.Duration
+	Logger        *slog.Logger
+}
+
+func getStateDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, "agent") }
+
+// robot holds the components of one process. Its creator must hold the data directory's lock.
+type robot struct {
+	store    *store.Store
+	registry *client.Client
+	// mesh is nil, and enrollment has only its Trust, outside of a site.
+	mesh        *peer.Mesh
+	enrollment  protocol.Enrollment
+	transfers   *transfer.Store
+	coordinator *coordinator.Coordinator
+	updater     *updater.Updater
+}
+
+// newRobot builds a member of the site of enrolled, or a standalone robot if enrolled is nil.
+func newRobot(ctx context.Context, config Config, enrolled *identity, isTransient bool) (*robot, error) {
+	imageStore, err := store.Open(config.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := imageStore.CheckImages(ctx); err != nil {
+		return nil, err
+	}
+	r, objects := &robot{store: imageStore}, updater.NewObjects(imageStore)
+	if enrolled != nil {
+		err = r.joinSite(config, enrolled, objects)
+	} else if r.registry, err = client.New(config.Registry); err == nil {
+		r.enrollment.Trust, err = client.Call(ctx, r.registry, protocol.GetTrust, protocol.Empty{})
+	}
+	if err != nil {
+		return nil, err
+	}
+	directory, trust := getStateDirectory(config.DataDirectory), r.enrollment.Trust
+	r.transfers, err = transfer.Open(transfer.Config{Directory: filepath.Join(directory, transferDirectory), Trust: trust, Mesh: r.mesh, Logger: config.Logger})
+	if err != nil {
+		return nil, err
+	}
+	r.coordinator, err = coordinator.New(coordinator.Config{
+		Mesh: r.mesh, Registry: r.registry, Store: imageStore, Trust: trust, HolderTimeout: config.HolderTimeout, Logger: config.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.coordinator.Publish(func(self *site.Member) { self.IsTransient = isTransient })
+	r.updater, err = updater.New(ctx, updater.Config{
+		Coordinator: r.coordinator, Mesh: r.mesh, Registry: r.registry, Objects: objects, Transfers: r.transfers, Trust: trust,
+		Platform: config.Platform, Followed: config.Followed, PendingDirectory: filepath.Join(directory, pendingDirectory), Logger: config.Logger,
+	})
+	return r, err
+}
+
+func (r *robot) joinSite(config Config, enrolled *identity, objects *updater.Objects) error {
+	r.enrollment, config.Registry.Token, config.Registry.RetryTimeout = enrolled.Enrollment, enrolled.Enrollment.Token, leaderRetryTimeout
+	roots, err := protocol.ParseAuthorities(r.enrollment.Trust.Authorities)
+	if err != nil {
+		return err
+	}
+	if r.registry, err = client.New(config.Registry); err != nil {
+		return err
+	}
+	r.mesh, err = peer.Listen(peer.Config{
+		ListenAddress: config.ListenAddress, Certificate: enrolled.buildCertificate(), Roots: roots, StaticPeers: config.Peers,
+		AddressFile: filepath.Join(getStateDirectory(config.DataDirectory), peerAddressFile), Logger: config.Logger,
+		Objects: objects, HasObject: objects.HasObject, ReportCorrupt: objects.ReportCorrupt,
+	})
+	if err == nil {
+		r.mesh.AddAddresses(r.enrollment.PeerAddresses...)
+	}
+	return err
+}
+
+// runTask runs the components for the duration of task. The failure of a component cancels task.
+func (r *robot) runTask(ctx context.Context, task func(context.Context) error) error {
+	defer r.registry.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	var meshErr, transferErr error
+	if r.mesh != nil {
+		group.Go(func() { defer cancel(); meshErr = r.mesh.Run(ctx) })
+	}
+	group.Go(func() { defer cancel(); transferErr = r.transfers.Run(ctx) })
+	group.Go(func() { r.coordinator.Run(ctx) })
+	group.Go(func() { r.updater.Run(ctx) })
+	err := task(ctx)
+	cancel()
+	group.Wait()
+	return errors.Join(err, meshErr, transferErr)
+}

@@ -1,0 +1,116 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const progressInterval = 2 * time.Second
+
+// operation is work that the agent performs if one runs, and the calling process otherwise.
+type operation[Request, Response any] struct {
+	route   protocol.Route[Request, Response]
+	perform func(context.Context, *robot, Request) (Response, error)
+}
+
+var (
+	pullOperation = operation[protocol.Reference, protocol.ImageStatus]{
+		route: protocol.NewRoute[protocol.Reference, protocol.ImageStatus]("agent/pull", ""),
+		perform: func(ctx context.Context, r *robot, reference protocol.Reference) (protocol.ImageStatus, error) {
+			return r.updater.Pull(ctx, reference)
+		},
+	}
+	repairOperation = operation[protocol.Empty, protocol.Empty]{
+		route: protocol.NewRoute[protocol.Empty, protocol.Empty]("agent/repair", ""),
+		perform: func(ctx context.Context, r *robot, _ protocol.Empty) (protocol.Empty, error) {
+			return protocol.Empty{}, r.updater.RepairImages(ctx)
+		},
+	}
+)
+
+// Command operates on a data directory through its agent. Without an agent it works in this process: as a
+// member of the site if the token is a site token, and directly otherwise.
+type Command struct {
+	DataDirectory string
+	// LoadConfig is called only if no agent runs.
+	LoadConfig func() (Config, error)
+	// ReportProgress is called periodically, with a Status that has no Images.
+	ReportProgress func(Status)
+}
+
+// Pull makes a linearizable read of reference and waits until the image is ready.
+func (c Command) Pull(ctx context.Context, reference protocol.Reference) (protocol.ImageStatus, error) {
+	return pullOperation.execute(ctx, c, reference)
+}
+
+// RepairImages restores the missing objects of damaged images.
+func (c Command) RepairImages(ctx context.Context) error {
+	_, err := repairOperation.execute(ctx, c, protocol.Empty{})
+	return err
+}
+
+func (o operation[Request, Response]) register(mux *http.ServeMux, d *daemon) {
+	mux.Handle(o.route.Pattern(), o.route.NewHandler(func(ctx context.Context, request Request) (response Response, err error) {
+		r, err := d.waitForRobot(ctx)
+		if err != nil {
+			return response, err
+		}
+		return o.perform(ctx, r, request)
+	}))
+}
+
+func (o operation[Request, Response]) execute(ctx context.Context, command Command, request Request) (response Response, err error) {
+	lock, err := lockDataDirectory(ctx, command.DataDirectory)
+	if errors.Is(err, errAgentRunning) {
+		defer command.startProgress(ctx, func(ctx context.Context) Status { return queryAgentStatus(ctx, command.DataDirectory) })()
+		return callAgent(ctx, command.DataDirectory, o.route, request)
+	}
+	if err != nil {
+		return response, err
+	}
+	defer lock.Close()
+	r, err := command.newTransientRobot(ctx)
+	if err != nil {
+		return response, err
+	}
+	err = r.runTask(ctx, func(ctx context.Context) (err error) {
+		defer command.startProgress(ctx, func(context.Context) Status { return r.getStatus() })()
+		response, err = o.perform(ctx, r, request)
+		return err
+	})
+	return response, err
+}
+
+func (c Command) newTransientRobot(ctx context.Context) (*robot, error) {
+	config, err := c.LoadConfig()
+	if err != nil {
+		return nil, err
+	}
+	enrolled, err := establishIdentity(ctx, config)
+	if err != nil && !protocol.HasCode(err, protocol.CodeForbidden) {
+		return nil, err
+	}
+	return newRobot(ctx, config, enrolled, true)
+}
+
+func (c Command) startProgress(ctx context.Context, getStatus func(context.Context) Status) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	group.Go(func() {
+		for notify.Sleep(ctx, progressInterval) == nil {
+			if status := getStatus(ctx); ctx.Err() == nil {
+				c.ReportProgress(status)
+			}
+		}
+	})
+	return func() {
+		cancel()
+		group.Wait()
+	}
+}

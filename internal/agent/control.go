@@ -1,0 +1,91 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const lockPollInterval = 100 * time.Millisecond
+
+var errAgentRunning = errors.New("an agent is already running")
+
+// lockDataDirectory waits until no other command updates dataDirectory. It returns errAgentRunning if the
+// holder of the lock is an agent.
+func lockDataDirectory(ctx context.Context, dataDirectory string) (*flock.Flock, error) {
+	// This mode also restricts the control socket to the agent's user and root.
+	if err := durable.MakeDirectory(getStateDirectory(dataDirectory), 0o700); err != nil {
+		return nil, err
+	}
+	lock := flock.New(filepath.Join(getStateDirectory(dataDirectory), lockFile))
+	for {
+		if isLocked, err := lock.TryLock(); isLocked || err != nil {
+			return lock, err
+		}
+		if connection, err := dialControlSocket(ctx, dataDirectory); err == nil {
+			return nil, errors.Join(errAgentRunning, connection.Close())
+		}
+		if err := notify.Sleep(ctx, lockPollInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// useSocketPath passes a short alias of the control socket's path to use, because a socket address holds
+// only 108 bytes.
+func useSocketPath[Result any](dataDirectory string, use func(path string) (Result, error)) (result Result, err error) {
+	directory, err := os.Open(getStateDirectory(dataDirectory))
+	if err != nil {
+		return result, err
+	}
+	defer directory.Close()
+	return use(fmt.Sprintf("/proc/self/fd/%d/%s", directory.Fd(), socketFile))
+}
+
+// listenOnControlSocket replaces the socket of a previous agent. The caller must hold the lock.
+func listenOnControlSocket(dataDirectory string) (net.Listener, error) {
+	return useSocketPath(dataDirectory, func(path string) (net.Listener, error) {
+		if err := os.RemoveAll(path); err != nil {
+			return nil, err
+		}
+		listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: path})
+		if err != nil {
+			return nil, fmt.Errorf("create the control socket in %s: %w", dataDirectory, err)
+		}
+		listener.SetUnlinkOnClose(false) // The alias is invalid by then.
+		return listener, nil
+	})
+}
+
+func dialControlSocket(ctx context.Context, dataDirectory string) (net.Conn, error) {
+	return useSocketPath(dataDirectory, func(path string) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "unix", path) })
+}
+
+func isAgentAbsent(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ECONNREFUSED)
+}
+
+func callAgent[Request, Response any](ctx context.Context, dataDirectory string, route protocol.Route[Request, Response], request Request) (Response, error) {
+	transport := &http.Transport{
+		DialContext:       func(ctx context.Context, _, _ string) (net.Conn, error) { return dialControlSocket(ctx, dataDirectory) },
+		DisableKeepAlives: true,
+	}
+	response, err := route.Invoke(ctx, transport, "http://agent", request)
+	if err != nil && !errors.As(err, new(*protocol.Error)) {
+		err = fmt.Errorf("the agent of %s did not answer: %w", dataDirectory, err)
+	}
+	return response, err
+}

@@ -1,0 +1,147 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const (
+	// yieldTimeout limits the wait for the registry to confirm that the lease is released.
+	yieldTimeout = 2 * time.Second
+	// minSessionInterval limits the rate of sessions that end at once.
+	minSessionInterval = 500 * time.Millisecond
+	// statusDelay collects the status changes of robots that finish an update together into one message.
+	statusDelay = time.Second
+)
+
+// runSessions keeps a registry session open whenever this robot is not a follower.
+func (c *Coordinator) runSessions(ctx context.Context) {
+	needsSession := func(snapshot Snapshot) bool { return snapshot.Decision.Lease.Role != site.RoleFollower }
+	for {
+		if !needsSession(c.Snapshot()) {
+			c.config.Registry.Close() // An idle connection would send pings over the uplink.
+		}
+		snapshot, err := c.WaitUntil(ctx, needsSession)
+		if err != nil {
+			return
+		}
+		startTime := time.Now()
+		c.runSession(ctx, snapshot.View)
+		if notify.Sleep(ctx, minSessionInterval-time.Since(startTime)) != nil {
+			return
+		}
+	}
+}
+
+// runSession requests the lease and serves it until it is lost, the connection fails or ctx ends.
+func (c *Coordinator) runSession(ctx context.Context, view site.View) {
+	// A granted session outlives ctx, so that it can yield.
+	sessionContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	detachSession := context.AfterFunc(ctx, cancel)
+	request := protocol.LeaseRequest{Peers: view.ListPeerNames()}
+	if addresses := c.config.Mesh.Addresses(); len(addresses) > 0 {
+		request.Address = addresses[0]
+	}
+	session, err := c.config.Registry.OpenSession(sessionContext, request)
+	if !detachSession() {
+		return
+	}
+	if err != nil {
+		c.YieldLease(err)
+		return
+	}
+	defer session.Close()
+	c.applyLeaseDecision(session.Decision)
+	if session.Decision.IsGranted {
+		c.serveLease(ctx, session)
+	}
+}
+
+func (c *Coordinator) applyLeaseDecision(decision protocol.LeaseDecision) {
+	if !decision.IsGranted && decision.HolderAddress != "" {
+		c.config.Mesh.AddAddresses(decision.HolderAddress)
+	}
+	c.applyEvent(func() { c.machine.HandleDecision(decision) })
+}
+
+func (c *Coordinator) serveLease(ctx context.Context, session *client.Session) {
+	leaseContext, endLease := c.WatchLease(ctx, session.Decision.Epoch)
+	// Closing the session also releases a Send that a dead connection blocks.
+	context.AfterFunc(leaseContext, func() { time.AfterFunc(yieldTimeout, session.Close) })
+	sendContext, stopSending := context.WithCancel(context.WithoutCancel(ctx))
+	go c.sendReports(sendContext, leaseContext.Done(), session)
+	err := c.receiveMessages(session)
+	c.config.Logger.Debug("registry session ended", "error", err)
+	session.Close() // It precedes endLease, so a failed session does not yield.
+	stopSending()
+	endLease()
+}
+
+// WatchLease returns a context that is cancelled when this robot does not lead with the given epoch.
+func (c *Coordinator) WatchLease(ctx context.Context, epoch uint64) (context.Context, context.CancelFunc) {
+	return c.CancelWhen(ctx, func(snapshot Snapshot) error {
+		if lease := snapshot.Decision.Lease; lease.Role != site.RoleLeader || lease.Epoch != epoch {
+			return protocol.Errorf(protocol.CodeStaleEpoch, "the site lease of epoch %d has ended", epoch)
+		}
+		return nil
+	})
+}
+
+// receiveMessages always returns the error that ended the session.
+func (c *Coordinator) receiveMessages(session *client.Session) error {
+	for {
+		message, err := session.Receive()
+		if err != nil {
+			return err
+		}
+		if message.Probe != 0 {
+			reply := protocol.ProbeReply{ID: message.Probe, Peers: c.Snapshot().View.ListPeerNames()}
+			if err := session.Send(protocol.LeaderMessage{ProbeReply: &reply}); err != nil {
+				return err
+			}
+		}
+		c.config.Mesh.AddAddresses(message.PeerAddresses...)
+		if message.Tag != nil {
+			if err := c.recordRelayedTags([]protocol.Resolution{*message.Tag}); err != nil {
+				c.YieldLease(err)
+			}
+		}
+		if message.Decision != nil {
+			c.applyLeaseDecision(*message.Decision)
+		}
+	}
+}
+
+// sendReports sends the changes of the site's state until ctx ends, and yields when leaseEnded is closed.
+// receiveMessages detects the failure of a Send.
+func (c *Coordinator) sendReports(ctx context.Context, leaseEnded <-chan struct{}, session *client.Session) {
+	reporter := newReporter(session.Decision.Transfers)
+	var statusTimer <-chan time.Time
+	var isStatusDue, isYielding bool
+	for {
+		changed, snapshot := c.Changed(), c.Snapshot()
+		message, hasChanges := reporter.buildMessage(snapshot, isStatusDue || isYielding)
+		message.Yield = isYielding
+		if (hasChanges || isYielding) && session.Send(message) != nil || isYielding {
+			return
+		}
+		if isStatusDue = false; statusTimer == nil && len(reporter.listChangedMembers(snapshot.View)) > 0 {
+			statusTimer = time.After(statusDelay)
+		}
+		select {
+		case <-changed:
+		case <-statusTimer:
+			statusTimer, isStatusDue = nil, true
+		case <-leaseEnded:
+			isYielding = true
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// tagRetryInterval separates attempts to persist a relayed record, as when the disk is full.
+const tagRetryInterval = 5 * time.Second
+
+// Release is a verified resolution: the version that a reference names.
+type Release struct {
+	protocol.ImageStatus
+	Resolution protocol.Resolution
+}
+
+// VerifyResolution checks that the registry signed resolution for reference, and that its version object
+// has the expected digest.
+func VerifyResolution(reference protocol.Reference, resolution protocol.Resolution, trust protocol.Trust) (Release, error) {
+	status := protocol.ImageStatus{Reference: reference, Digest: reference.Digest}
+	if reference.IsTag() {
+		record, err := resolution.Record.Verify(trust)
+		if err != nil {
+			return Release{}, fmt.Errorf("verify the record of %s: %w", reference, err)
+		}
+		if record.Reference() != reference {
+			return Release{}, fmt.Errorf("verify tag record: expected reference %s, actual reference %s", reference, record.Reference())
+		}
+		status.Digest, status.Sequence = record.Version, record.Sequence
+	}
+	if actual := object.ComputeDigest(resolution.Version); actual != status.Digest {
+		return Release{}, fmt.Errorf("verify the version of %s: %w: expected digest %s, actual digest %s", reference, object.ErrCorrupt, status.Digest, actual)
+	}
+	return Release{ImageStatus: status, Resolution: resolution}, nil
+}
+
+func loadTags(images *store.Store, trust protocol.Trust) (map[protocol.Reference]Release, error) {
+	records, err := images.ListTags()
+	if err != nil {
+		return nil, err
+	}
+	tags := map[protocol.Reference]Release{}
+	for name, record := range records {
+		var resolution protocol.Resolution
+		reference, err := protocol.ParseReference(name)
+		if err = errors.Join(err, protocol.Unmarshal(record.Signed, &resolution)); err == nil {
+			tags[reference], err = VerifyResolution(reference, resolution, trust)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("load the stored record of %s for registry cluster %s: %w", name, trust.ClusterID, err)
+		}
+	}
+	return tags, nil
+}
+
+// recordResolution verifies resolution and, for a tag, persists it before it becomes visible. It returns the
+// release with the highest sequence seen.
+func (c *Coordinator) recordResolution(reference protocol.Reference, resolution protocol.Resolution) (Release, error) {
+	release, err := VerifyResolution(reference, resolution, c.config.Trust)
+	if err != nil || !reference.IsTag() {
+		return release, err
+	}
+	if known := c.Snapshot().Tags[reference]; known.Sequence >= release.Sequence {
+		return known, nil
+	}
+	record := store.TagRecord{Sequence: release.Sequence, Version: release.Digest, Signed: protocol.Marshal(resolution)}
+	if _, err := c.config.Store.RecordTag(reference.String(), record); err != nil {
+		return Release{}, err
+	}
+	c.applyEvent(func() {
+		if release.Sequence > c.snapshot.Tags[reference].Sequence {
+			c.snapshot.Tags = maps.Clone(c.snapshot.Tags)
+			c.snapshot.Tags[reference] = release
+		}
+		release = c.snapshot.Tags[reference]
+	})
+	return release, nil
+}
+
+// recordRelayedTags records the resolutions that move a tag forward, and ignores invalid ones. It fails
+// only if a record cannot be persisted.
+func (c *Coordinator) recordRelayedTags(resolutions []protocol.Resolution) error {
+	for _, resolution := range resolutions {
+		record, err := resolution.Record.DecodeUnverified()
+		if err != nil || record.Sequence <= c.Snapshot().Tags[record.Reference()].Sequence {
+			continue
+		}
+		_, err = c.recordResolution(record.Reference(), resolution)
+		if errors.Is(err, protocol.ErrBadSignature) || errors.Is(err, object.ErrCorrupt) {
+			c.config.Logger.Debug("ignore invalid tag record", "error", err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listFollowedTags returns the distinct tags that members follow, sorted.
+func (s Snapshot) listFollowedTags() []protocol.Reference {
+	isFollowed := map[protocol.Reference]bool{}
+	for _, member := range s.View {
+		for _, reference := range member.FollowedTags {
+			isFollowed[reference] = true
+		}
+	}
+	return slices.SortedFunc(maps.Keys(isFollowed), func(left, right protocol.Reference) int {
+		return strings.Compare(left.String(), right.String())
+	})
+}
+
+func (s Snapshot) listRelayedTags() []protocol.Resolution {
+	var resolutions []protocol.Resolution
+	for _, reference := range s.listFollowedTags() {
+		if release, found := s.Tags[reference]; found {
+			resolutions = append(resolutions, release.Resolution)
+		}
+	}
+	return resolutions
+}

@@ -1,0 +1,145 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+
+	"github.com/wisp-registry/wisp/internal/agent/coordinator"
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const (
+	maxEnrollmentInterval = 10 * time.Second
+	// scrubInterval separates the rehashes of the whole store.
+	scrubInterval = 24 * time.Hour
+	// memoryReleaseDelay lets the collection that follows an update finish first.
+	memoryReleaseDelay = 5 * time.Second
+)
+
+// daemon answers the control socket, from before the robot is enrolled.
+type daemon struct {
+	// started is closed once robot is set.
+	started chan struct{}
+	robot   *robot
+	// enrollmentErr is the latest failure to enroll, and enrollmentFailed reports a new one.
+	enrollmentErr    atomic.Pointer[error]
+	enrollmentFailed notify.Signal
+}
+
+// Run runs the agent of config.DataDirectory until ctx ends. An enrolled agent needs no registry to start.
+func Run(ctx context.Context, config Config) error {
+	err := runDaemon(ctx, config)
+	if ctx.Err() != nil {
+		return nil //nolint:nilerr // Cancellation is how an agent is stopped.
+	}
+	return err
+}
+
+func runDaemon(ctx context.Context, config Config) error {
+	lock, err := lockDataDirectory(ctx, config.DataDirectory)
+	if err != nil {
+		return fmt.Errorf("lock data directory %s: %w", config.DataDirectory, err)
+	}
+	defer lock.Close()
+	listener, err := listenOnControlSocket(config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	d := &daemon{started: make(chan struct{})}
+	server := protocol.NewServer(d.newHandler(), nil)
+	defer server.Close()
+	go func() { _ = server.Serve(listener) }() // It returns when the server is closed.
+
+	enrolled, err := d.waitForEnrollment(ctx, config)
+	if err != nil {
+		return fmt.Errorf("enroll with a site token: %w", err)
+	}
+	if d.robot, err = newRobot(ctx, config, enrolled, false); err != nil {
+		return err
+	}
+	close(d.started)
+	config.Logger.Info("agent started", "name", enrolled.Enrollment.Robot, "site", enrolled.Enrollment.Site, "addresses", d.robot.mesh.Addresses())
+	return d.robot.runTask(ctx, func(ctx context.Context) error {
+		go d.releaseIdleMemory(ctx)
+		for notify.Sleep(ctx, scrubInterval) == nil {
+			_, err := d.robot.store.Verify(ctx)
+			if err = errors.Join(err, d.robot.updater.RepairImages(ctx)); err != nil {
+				config.Logger.Warn("scrub the store", "error", err)
+			}
+		}
+		return nil
+	})
+}
+
+func (d *daemon) waitForEnrollment(ctx context.Context, config Config) (*identity, error) {
+	delays := backoff.NewExponentialBackOff()
+	delays.MaxInterval = maxEnrollmentInterval
+	for {
+		enrolled, err := establishIdentity(ctx, config)
+		if !protocol.IsRetryable(err) {
+			return enrolled, err
+		}
+		config.Logger.Warn("enrollment failed and will be retried", "error", err)
+		d.enrollmentErr.Store(&err)
+		d.enrollmentFailed.Broadcast()
+		if err := notify.Sleep(ctx, delays.NextBackOff()); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// releaseIdleMemory returns the memory of each finished update to the kernel. The runtime would take minutes.
+func (d *daemon) releaseIdleMemory(ctx context.Context) {
+	for {
+		for _, isBusy := range []bool{true, false} {
+			// The following Sleep reports the end of ctx.
+			_, _ = d.robot.coordinator.WaitUntil(ctx, func(snapshot coordinator.Snapshot) bool {
+				return isBusy == (len(snapshot.View[0].Requests) > 0 || !snapshot.Decision.Download.Manifest.IsZero())
+			})
+		}
+		if notify.Sleep(ctx, memoryReleaseDelay) != nil {
+			return
+		}
+		debug.FreeOSMemory()
+	}
+}
+
+// waitForRobot returns the robot once it has started, or the next failure to enroll.
+func (d *daemon) waitForRobot(ctx context.Context) (*robot, error) {
+	select {
+	case <-d.started:
+		return d.robot, nil
+	case <-d.enrollmentFailed.Wait():
+		return nil, *d.enrollmentErr.Load()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (d *daemon) newHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle(statusRoute.Pattern(), statusRoute.NewHandler(d.serveStatus))
+	pullOperation.register(mux, d)
+	repairOperation.register(mux, d)
+	return mux
+}
+
+func (d *daemon) serveStatus(context.Context, protocol.Empty) (Status, error) {
+	select {
+	case <-d.started:
+		return d.robot.getStatus(), nil
+	default:
+	}
+	if err := d.enrollmentErr.Load(); err != nil {
+		return Status{StallReason: (*err).Error()}, nil
+	}
+	return Status{}, nil
+}

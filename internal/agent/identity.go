@@ -1,0 +1,127 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/netip"
+	"os"
+	"path/filepath"
+
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const identityFormatVersion = 1
+
+// identity is the content of the identity file.
+type identity struct {
+	FormatVersion int    `cbor:"1,keyasint"`
+	KeySeed       []byte `cbor:"2,keyasint"`
+	// Enrollment is zero until the robot has enrolled.
+	Enrollment protocol.Enrollment `cbor:"3,keyasint"`
+	// SettingsDigest covers the site token and requested name that produced Enrollment.
+	SettingsDigest object.Digest `cbor:"4,keyasint"`
+}
+
+func (i *identity) isEnrolled() bool { return i.Enrollment.Robot != "" }
+
+func (i *identity) buildCertificate() tls.Certificate {
+	return tls.Certificate{Certificate: [][]byte{i.Enrollment.Certificate}, PrivateKey: ed25519.NewKeyFromSeed(i.KeySeed)}
+}
+
+// loadIdentity creates the key on first use, and persists it before it is enrolled, so an interrupted
+// enrollment is repeated with the same key.
+func loadIdentity(path string) (*identity, error) {
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		created := &identity{FormatVersion: identityFormatVersion, KeySeed: make([]byte, ed25519.SeedSize)}
+		rand.Read(created.KeySeed)
+		return created, created.save(path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	loaded, err := decodeIdentity(data)
+	if err != nil {
+		return nil, fmt.Errorf("read %s (delete it to enroll again): %w", path, err)
+	}
+	return loaded, nil
+}
+
+func decodeIdentity(data []byte) (*identity, error) {
+	var decoded identity
+	switch err := protocol.Unmarshal(data, &decoded); {
+	case err != nil:
+		return nil, err
+	case decoded.FormatVersion != identityFormatVersion:
+		return nil, fmt.Errorf("expected format version %d, actual format version %d", identityFormatVersion, decoded.FormatVersion)
+	case len(decoded.KeySeed) != ed25519.SeedSize:
+		return nil, fmt.Errorf("expected key size %d, actual key size %d", ed25519.SeedSize, len(decoded.KeySeed))
+	}
+	return &decoded, nil
+}
+
+func (i *identity) save(path string) error {
+	return durable.WriteFile(path, protocol.Marshal(i), 0o600)
+}
+
+// establishIdentity returns an enrolled identity. It contacts the registry only at the first start and after
+// a change of the token or name. The error has CodeForbidden if the token is not a site token.
+func establishIdentity(ctx context.Context, config Config) (*identity, error) {
+	path := filepath.Join(getStateDirectory(config.DataDirectory), identityFile)
+	current, err := loadIdentity(path)
+	if err != nil {
+		return nil, err
+	}
+	settingsDigest := object.ComputeDigest(protocol.Marshal([]string{config.Registry.Token, config.Name}))
+	if current.SettingsDigest == settingsDigest {
+		return current, nil
+	}
+	enrollment, err := current.requestEnrollment(ctx, config)
+	if protocol.IsRetryable(err) && current.isEnrolled() {
+		config.Logger.Warn("the token or name has changed, but the previous enrollment applies until the next start", "error", err)
+		return current, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	if expected, actual := current.Enrollment.Trust.ClusterID, enrollment.Trust.ClusterID; current.isEnrolled() && expected != actual {
+		return nil, fmt.Errorf("data directory %s belongs to registry cluster %s, not to cluster %s", config.DataDirectory, expected, actual)
+	}
+	current.Enrollment, current.SettingsDigest = enrollment, settingsDigest
+	return current, current.save(path)
+}
+
+func (i *identity) requestEnrollment(ctx context.Context, config Config) (protocol.Enrollment, error) {
+	publicKey, err := x509.MarshalPKIXPublicKey(ed25519.NewKeyFromSeed(i.KeySeed).Public())
+	if err != nil {
+		return protocol.Enrollment{}, err
+	}
+	request := protocol.EnrollRequest{Robot: cmp.Or(config.Name, i.Enrollment.Robot, getDefaultName()), PublicKey: publicKey}
+	if address, err := netip.ParseAddrPort(config.ListenAddress); err == nil && address.Port() != 0 && !address.Addr().IsUnspecified() {
+		request.Address = address.String()
+	}
+	registry, err := client.New(config.Registry)
+	if err != nil {
+		return protocol.Enrollment{}, err
+	}
+	defer registry.Close()
+	return client.Call(ctx, registry, protocol.Enroll, request)
+}
+
+// getDefaultName returns the host name. The registry appends a suffix to a name that another robot holds.
+func getDefaultName() string {
+	if name, err := os.Hostname(); err == nil && protocol.ValidateName("robot", name) == nil {
+		return name
+	}
+	return "robot"
+}

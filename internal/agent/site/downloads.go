@@ -1,0 +1,178 @@
+package site
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const (
+	// maxRecordedHolders limits the uplink bytes of one transfer record.
+	maxRecordedHolders = 5
+	maxDownloadBackoff = 10 * time.Second
+	// maxPermanentBackoff applies when the registry refuses a download, as for a deleted version.
+	maxPermanentBackoff = 10 * time.Minute
+)
+
+type downloadFailure struct {
+	stall     Stall
+	count     int
+	retryTime time.Duration
+}
+
+// HandleDownloadFailure postpones the download of stall.Manifest, so that other downloads proceed.
+func (m *Machine) HandleDownloadFailure(now time.Duration, stall Stall) {
+	limit := maxDownloadBackoff
+	if stall.IsPermanent {
+		limit = maxPermanentBackoff
+	}
+	count := m.failures[stall.Manifest].count + 1
+	m.failures[stall.Manifest] = downloadFailure{stall: stall, count: count, retryTime: now + m.computeBackoff(count, limit)}
+}
+
+// selectDownload continues the current download, or else one that a previous leader started.
+func (m *Machine) selectDownload(now time.Duration, view View, decision *Decision) {
+	maps.DeleteFunc(m.failures, func(manifest object.Digest, _ downloadFailure) bool { return len(view.ListRequests(manifest)) == 0 })
+	var candidates []Target
+	for _, target := range listMissingTargets(view) {
+		if failure := m.failures[target.Manifest]; now < failure.retryTime {
+			decision.Lease.Stalls = append(decision.Lease.Stalls, failure.stall)
+			decision.limitDeadline(failure.retryTime)
+		} else if slices.Contains(decision.UnreachableManifests, target.Manifest) {
+			decision.Lease.Stalls = append(decision.Lease.Stalls, Stall{Manifest: target.Manifest, Reason: fmt.Sprintf(
+				"waiting up to %s for unreachable robots that hold this update: %s",
+				m.config.HolderTimeout, strings.Join(m.findTransfer(target.Manifest).Holders, ", "))})
+		} else {
+			candidates = append(candidates, target)
+		}
+	}
+	if len(candidates) > 0 {
+		decision.Download = slices.MinFunc(candidates, func(left, right Target) int {
+			return cmp.Or(
+				compareTrueFirst(left.Manifest == m.download.Manifest, right.Manifest == m.download.Manifest),
+				compareTrueFirst(len(view.ListPlans(left.Manifest)) > 0, len(view.ListPlans(right.Manifest)) > 0))
+		})
+	}
+	m.download = decision.Download
+}
+
+// listMissingTargets returns one target for each requested manifest that no member holds.
+func listMissingTargets(view View) []Target {
+	var targets []Target
+	isVisited := map[object.Digest]bool{}
+	for _, member := range view {
+		for _, request := range member.Requests {
+			if manifest := request.Target.Manifest; request.Failure == "" && !isVisited[manifest] {
+				isVisited[manifest] = true
+				if !view.HasManifest(manifest) {
+					targets = append(targets, request.Target)
+				}
+			}
+		}
+	}
+	return targets
+}
+
+func (m *Machine) findTransfer(manifest object.Digest) protocol.Transfer {
+	for _, transfer := range m.transfers {
+		if transfer.Manifest == manifest {
+			return transfer
+		}
+	}
+	return protocol.Transfer{Manifest: manifest}
+}
+
+// updateTransfers records the holders of every manifest that is ready or requested at the site. A record
+// whose holders are unreachable is kept unchanged until the holder timeout ends.
+func (m *Machine) updateTransfers(now time.Duration, view View, decision *Decision) {
+	names := view.ListNames()
+	holderDeadlines := map[object.Digest]time.Duration{}
+	manifests, activeCount := m.listRecordableManifests(view)
+	for index, manifest := range manifests {
+		previous := m.findTransfer(manifest)
+		if updated := refreshTransfer(previous, view); len(updated.Holders) > 0 {
+			if index < activeCount {
+				decision.Transfers = append(decision.Transfers, updated)
+			}
+			continue
+		}
+		hasUnreachableHolder := slices.ContainsFunc(previous.Holders, func(name string) bool { return !slices.Contains(names, name) })
+		deadline := cmp.Or(m.holderDeadlines[manifest], now+m.config.HolderTimeout)
+		if hasUnreachableHolder && now < deadline && !view.HasManifest(manifest) {
+			holderDeadlines[manifest] = deadline
+			decision.limitDeadline(deadline)
+			decision.Transfers = append(decision.Transfers, previous)
+			decision.UnreachableManifests = append(decision.UnreachableManifests, manifest)
+		}
+	}
+	decision.Transfers = decision.Transfers[:min(len(decision.Transfers), protocol.MaxTransfers)]
+	slices.SortFunc(decision.Transfers, func(left, right protocol.Transfer) int { return left.Manifest.Compare(right.Manifest) })
+	m.transfers, m.holderDeadlines = decision.Transfers, holderDeadlines
+}
+
+// listRecordableManifests returns distinct manifests in order of priority: activeCount requested or ready
+// ones, then the others that have a record.
+func (m *Machine) listRecordableManifests(view View) (manifests []object.Digest, activeCount int) {
+	var set orderedSet
+	for _, member := range view {
+		for _, request := range member.Requests {
+			set.add(request.Target.Manifest)
+		}
+	}
+	for _, member := range view {
+		for _, image := range member.Images {
+			set.add(image.Manifest)
+		}
+	}
+	activeCount = len(set.digests)
+	for _, transfer := range m.transfers {
+		set.add(transfer.Manifest)
+	}
+	return set.digests, activeCount
+}
+
+// refreshTransfer returns previous with reachable holders only. It keeps the recorded holders where it can,
+// because each change costs uplink bytes and a metadata write.
+func refreshTransfer(previous protocol.Transfer, view View) protocol.Transfer {
+	updated := protocol.Transfer{Manifest: previous.Manifest, Plan: previous.Plan}
+	segmentHolders, isDownloading := previous.Holders, false
+	if download := view[0].Download; view.HasManifest(previous.Manifest) {
+		updated.Plan = object.Digest{}
+	} else if download.Manifest == previous.Manifest {
+		updated.Plan, segmentHolders, isDownloading = download.Plan, download.Holders, true
+	}
+	holders := view.selectMembers(func(member Member) bool {
+		if member.HasManifest(previous.Manifest) {
+			return !member.IsTransient
+		}
+		return slices.Contains(segmentHolders, member.Name) && (isDownloading || member.hasPlanFor(previous.Manifest))
+	}).ListNames()
+	slices.SortStableFunc(holders, func(left, right string) int {
+		return compareTrueFirst(slices.Contains(previous.Holders, left), slices.Contains(previous.Holders, right))
+	})
+	updated.Holders = holders[:min(len(holders), maxRecordedHolders)]
+	slices.Sort(updated.Holders)
+	return updated
+}
+
+// orderedSet lists distinct digests in order of insertion. The zero value is empty.
+type orderedSet struct {
+	digests  []object.Digest
+	isListed map[object.Digest]bool
+}
+
+func (s *orderedSet) add(digest object.Digest) {
+	if s.isListed == nil {
+		s.isListed = map[object.Digest]bool{}
+	}
+	if !s.isListed[digest] {
+		s.isListed[digest] = true
+		s.digests = append(s.digests, digest)
+	}
+}

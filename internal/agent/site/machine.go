@@ -1,0 +1,215 @@
+package site
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const (
+	// DefaultHolderTimeout is the default of Config.HolderTimeout.
+	DefaultHolderTimeout = 5 * time.Minute
+	// discoveryDelay lets a starting robot find the leader, and its peers' content, before it uses the uplink.
+	discoveryDelay = time.Second
+	// challengeInterval separates the lease requests of successive ranks. It exceeds the duration of a
+	// request at 800 ms RTT: two handshakes, the request and the registry's probe of the holder.
+	challengeInterval = 6 * time.Second
+	// maxFailureBackoff bounds the recovery time after an outage. A failed request costs few bytes.
+	maxFailureBackoff = 10 * time.Second
+	// maxRefusalBackoff limits the traffic of a split LAN, where each request costs a TLS handshake.
+	maxRefusalBackoff = time.Minute
+	initialBackoff    = 500 * time.Millisecond
+)
+
+// Config configures a Machine.
+type Config struct {
+	// HolderTimeout is how long a leader waits for unreachable robots before it downloads their bytes again.
+	HolderTimeout time.Duration
+	// IsStandalone makes the robot a permanent leader without a lease, for a pull outside of a site.
+	IsStandalone bool
+	// Random supplies the jitter of retries.
+	Random *rand.Rand
+}
+
+// Decision is the behavior that a Machine requires until its next Step.
+type Decision struct {
+	// Lease is published to peers. The robot keeps a registry session open unless its role is RoleFollower.
+	Lease LeaseState
+	// Download is the target to download, or zero. Downloads are sequential, because two manifests may share
+	// files: the second plan then has the first manifest as a base.
+	Download Target
+	// Transfers is what a leader records with the lease.
+	Transfers []protocol.Transfer
+	// UnreachableManifests are held only by robots that became unreachable less than HolderTimeout ago.
+	UnreachableManifests []object.Digest
+	// StallReason says why this robot cannot update, or is empty.
+	StallReason string
+	// AttemptCount counts the unsuccessful lease requests of all members since there was a leader.
+	AttemptCount int
+	// Deadline is the latest time for the next Step, or zero if only an event requires one.
+	Deadline time.Duration
+}
+
+func (d *Decision) limitDeadline(deadline time.Duration) {
+	if d.Deadline == 0 || deadline < d.Deadline {
+		d.Deadline = deadline
+	}
+}
+
+// Machine is one robot's coordination state. Times are monotonic durations since its creation. They affect
+// only liveness and cost: the registry's epoch check is what excludes a second downloader. Call Step after
+// each Handle method. A Machine is not safe for concurrent use.
+type Machine struct {
+	config Config
+	lease  LeaseState
+
+	// electionTime is when the robot of rank 0 requests the lease.
+	electionTime time.Duration
+	hadLeader    bool
+	// attemptCount and attemptReason describe all members' unsuccessful requests since the last leader.
+	attemptCount   int
+	attemptReason  string
+	attemptNumbers map[string]int
+
+	download        Target
+	failures        map[object.Digest]downloadFailure
+	transfers       []protocol.Transfer
+	holderDeadlines map[object.Digest]time.Duration
+}
+
+// NewMachine returns the Machine of a robot that has just started.
+func NewMachine(config Config) *Machine {
+	machine := &Machine{
+		config:         config,
+		electionTime:   discoveryDelay,
+		attemptNumbers: map[string]int{},
+		failures:       map[object.Digest]downloadFailure{},
+	}
+	if config.IsStandalone {
+		machine.lease.Role = RoleLeader
+	}
+	return machine
+}
+
+// HandleDecision applies the registry's answer to a lease request, or its revocation of the lease.
+func (m *Machine) HandleDecision(decision protocol.LeaseDecision) {
+	if !decision.IsGranted {
+		m.endAttempt(true, fmt.Sprintf("site leader %s is unreachable over the LAN", decision.Holder))
+		return
+	}
+	if m.lease.Role != RoleLeader || m.lease.Epoch != decision.Epoch {
+		m.download, m.transfers, m.holderDeadlines = Target{}, decision.Transfers, nil
+		clear(m.failures)
+	}
+	m.lease.Role, m.lease.Epoch = RoleLeader, decision.Epoch
+}
+
+// HandleFailure reports that this robot cannot lead, because its uplink or its disk failed. It yields, and
+// its peers rank before it in later elections.
+func (m *Machine) HandleFailure(reason string) {
+	m.lease.FailureCount++
+	m.endAttempt(false, reason)
+}
+
+func (m *Machine) endAttempt(isRefused bool, reason string) {
+	m.lease.Role, m.lease.Epoch = RoleFollower, 0
+	m.lease.LastAttempt = Attempt{Number: m.lease.LastAttempt.Number + 1, IsRefused: isRefused, Reason: reason}
+}
+
+// Step returns the decision for view at time now, and copies its Lease and StallReason to view[0].
+func (m *Machine) Step(now time.Duration, view View) Decision {
+	var decision Decision
+	if leader, found := view[1:].FindLeader(); found && m.lease.Role == RoleLeader && leader.Lease.Epoch > m.lease.Epoch {
+		m.lease.Role, m.lease.Epoch = RoleFollower, 0
+	}
+	view[0].Lease = m.lease
+	m.stepElection(now, view, &decision)
+	decision.Lease, decision.AttemptCount = m.lease, m.attemptCount
+	if m.lease.Role == RoleLeader {
+		m.updateTransfers(now, view, &decision)
+		m.selectDownload(now, view, &decision)
+	}
+	view[0].Lease = decision.Lease
+	decision.StallReason = cmp.Or(findRequestStallReason(view), m.attemptReason)
+	view[0].StallReason = decision.StallReason
+	return decision
+}
+
+func (m *Machine) stepElection(now time.Duration, view View, decision *Decision) {
+	_, hasLeader := view.FindLeader()
+	if m.hadLeader {
+		m.electionTime = now
+	}
+	m.hadLeader = hasLeader
+	m.countAttempts(now, view)
+	if hasLeader {
+		m.attemptCount, m.attemptReason = 0, ""
+		return
+	}
+	if m.lease.Role != RoleFollower {
+		return
+	}
+	if challengeTime := m.electionTime + time.Duration(computeRank(view))*challengeInterval; now < challengeTime {
+		decision.limitDeadline(challengeTime)
+	} else {
+		m.lease.Role = RoleChallenger
+	}
+}
+
+// countAttempts restarts the election after each unsuccessful request of any member, so the whole site
+// backs off as one client.
+func (m *Machine) countAttempts(now time.Duration, view View) {
+	for _, member := range view {
+		attempt := member.Lease.LastAttempt
+		previousNumber, isKnown := m.attemptNumbers[member.Name]
+		m.attemptNumbers[member.Name] = attempt.Number
+		if !isKnown || attempt.Number <= previousNumber {
+			continue
+		}
+		limit := maxFailureBackoff
+		if attempt.IsRefused {
+			// A live holder must reach the registry before the other side's holder timeout ends.
+			limit = max(initialBackoff, min(maxRefusalBackoff, m.config.HolderTimeout/3))
+		}
+		m.electionTime = now + m.computeBackoff(m.attemptCount, limit)
+		m.attemptCount++
+		m.attemptReason = attempt.Reason
+	}
+}
+
+func (m *Machine) computeBackoff(retryCount int, limit time.Duration) time.Duration {
+	delay := min(initialBackoff<<min(retryCount, 16), limit)
+	return delay - time.Duration(m.config.Random.Int64N(int64(delay/2)))
+}
+
+// computeRank returns the number of peers that request the lease before view[0]. Download progress is no
+// criterion: a leader uses the segments of all its peers, and the registry compares the sides of a split LAN.
+func computeRank(view View) int {
+	self := view[0]
+	return len(view[1:].selectMembers(func(peer Member) bool {
+		return cmp.Or(
+			compareTrueFirst(peer.Lease.Role == RoleChallenger, false),
+			cmp.Compare(peer.Lease.FailureCount, self.Lease.FailureCount),
+			compareTrueFirst(!peer.IsTransient, !self.IsTransient),
+			compareTrueFirst(len(peer.Manifests) > 0, len(self.Manifests) > 0),
+			cmp.Compare(peer.Name, self.Name),
+		) < 0
+	}))
+}
+
+func findRequestStallReason(view View) string {
+	for _, request := range view[0].Requests {
+		stall, _ := view.FindStall(request.Target.Manifest)
+		if reason := cmp.Or(request.Failure, stall.Reason); reason != "" {
+			return reason
+		}
+	}
+	return strings.Join(slices.Sorted(maps.Values(view[0].FollowFailures)), "; ")
+}

@@ -1,0 +1,110 @@
+package site
+
+import (
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const (
+	// WindowSize limits the bytes that the leader has requested and that no other robot has synced. The rest
+	// of the 1 MiB that a leader's failure may cost is for the successor's handshake and descriptors.
+	WindowSize = 14 * protocol.SegmentSize
+	// MaxRequestSize is the size of one range request. Small requests keep the window nearly full.
+	MaxRequestSize = 2 * protocol.SegmentSize
+)
+
+// IsWindowOpen reports whether the leader may request another MaxRequestSize bytes.
+func IsWindowOpen(inFlightBytes, unreplicatedBytes int64) bool {
+	return inFlightBytes+unreplicatedBytes+MaxRequestSize <= WindowSize
+}
+
+// ShouldCancelUpdate reports whether view[0], which is installing the manifest current, switches at once
+// when its tag names the manifest latest. A started update is finished first, so that frequent builds cannot
+// starve a slow site, unless it is stalled or the site already holds latest, as after a rollback.
+func (v View) ShouldCancelUpdate(current, latest object.Digest) bool {
+	if current == latest {
+		return false
+	}
+	_, isStalled := v.FindStall(current)
+	hasFailed := slices.ContainsFunc(v[:1].ListRequests(current), func(request Request) bool { return request.Failure != "" })
+	isStarted := v.HasManifest(current) || len(v.ListPlans(current)) > 0
+	return v.HasManifest(latest) || !isStarted || isStalled || hasFailed
+}
+
+// ListUsablePlans returns the IDs of the plans for manifest that are complete or being downloaded.
+func (v View) ListUsablePlans(manifest object.Digest) []object.Digest {
+	leader, _ := v.FindLeader()
+	var planIDs []object.Digest
+	for _, plan := range v.ListPlans(manifest) {
+		if plan.IsComplete || plan.ID == leader.Download.Plan {
+			planIDs = append(planIDs, plan.ID)
+		}
+	}
+	return planIDs
+}
+
+// ShouldAbandonPlan reports whether view[0] stops waiting for the segments of a plan, because a peer has the
+// files or the leader downloads another plan. A change of leader does not interrupt decoding.
+func (v View) ShouldAbandonPlan(manifest, planID object.Digest) bool {
+	if slices.ContainsFunc(v[0].Plans, func(plan Plan) bool { return plan.ID == planID && plan.IsComplete }) {
+		return false
+	}
+	leader, _ := v.FindLeader()
+	return v.HasManifest(manifest) || leader.Download.Manifest == manifest && !slices.Contains(v.ListUsablePlans(manifest), planID)
+}
+
+// IsPlanExhausted reports whether no robot can complete manifest with the plan.
+func (v View) IsPlanExhausted(manifest, planID object.Digest) bool {
+	return !slices.ContainsFunc(v.ListRequests(manifest), func(request Request) bool {
+		return request.Failure == "" && !slices.Contains(request.ExhaustedPlans, planID)
+	})
+}
+
+// ListBases returns the manifests that the site holds, the ready images of repository first. isExhaustive
+// reports that they describe all of the site's content.
+func (v View) ListBases(repository string) (bases []object.Digest, isExhaustive bool) {
+	var set orderedSet
+	for _, member := range v {
+		for _, image := range member.Images {
+			if image.Status.Reference.Repository == repository {
+				set.add(image.Manifest)
+			}
+		}
+	}
+	isExhaustive = true
+	for _, member := range v {
+		isExhaustive = isExhaustive && !member.HasUnreferencedContent
+		for _, manifest := range member.Manifests {
+			set.add(manifest)
+		}
+	}
+	if len(set.digests) > protocol.MaxPlanBases {
+		return set.digests[:protocol.MaxPlanBases], false
+	}
+	return set.digests, isExhaustive
+}
+
+// ListCommonCodecs returns the codecs that every member decodes, so that any of them can take over.
+func (v View) ListCommonCodecs() []uint8 {
+	return slices.DeleteFunc(slices.Clone(v[0].Codecs), func(codec uint8) bool {
+		return slices.ContainsFunc(v, func(member Member) bool { return !slices.Contains(member.Codecs, codec) })
+	})
+}
+
+// ListObsoletePlans returns the plans that view[0] deletes. The plan of a cancelled update is kept for
+// resumption until another download is finished, which may have delivered some of the same files.
+func (v View) ListObsoletePlans() []Plan {
+	unrequested := slices.DeleteFunc(slices.Clone(v[0].Plans), func(plan Plan) bool { return len(v.ListRequests(plan.Manifest)) > 0 })
+	if !slices.ContainsFunc(unrequested, func(plan Plan) bool { return v.HasManifest(plan.Manifest) }) {
+		return nil
+	}
+	return unrequested
+}
+
+// MayHoldPages reports whether a member may hold the pages of manifest. If not, no peer needs to be queried.
+func (v View) MayHoldPages(manifest object.Digest) bool {
+	return slices.ContainsFunc(v, func(member Member) bool { return member.HasUnreferencedContent || member.HasManifest(manifest) }) ||
+		slices.ContainsFunc(v.ListPlans(manifest), func(plan Plan) bool { return plan.Mode == protocol.PlanContentOnly })
+}

@@ -1,0 +1,213 @@
+// Package site decides how the robots of one site share an uplink: which robot requests the lease and when,
+// what the leader downloads, and why an update stalls. It performs no I/O and reads no clock, so a seeded
+// simulation can drive it. See docs/agent.md.
+package site
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// Role is a robot's relation to the site lease.
+type Role uint8
+
+// The values of Role are part of the wire format.
+const (
+	RoleFollower Role = iota
+	// RoleChallenger has a lease request in progress.
+	RoleChallenger
+	RoleLeader
+)
+
+// Member is the state that a robot publishes to its peers. Its slices are replaced, never modified.
+type Member struct {
+	// Name comes from the robot's certificate.
+	Name  string     `cbor:"-"`
+	Lease LeaseState `cbor:"1,keyasint"`
+	// IsTransient marks a process that exits once its image is ready.
+	IsTransient bool `cbor:"2,keyasint,omitempty"`
+	// Codecs are the IDs of the bundle codecs that the robot decodes.
+	Codecs       []uint8              `cbor:"3,keyasint,omitempty"`
+	FollowedTags []protocol.Reference `cbor:"4,keyasint,omitempty"`
+	Images       []Image              `cbor:"5,keyasint,omitempty"`
+	// Manifests lists the manifests that the robot holds with all their files, newest first.
+	Manifests []object.Digest `cbor:"6,keyasint,omitempty"`
+	// HasUnreferencedContent reports that the robot may hold files outside of Manifests.
+	HasUnreferencedContent bool      `cbor:"7,keyasint,omitempty"`
+	Requests               []Request `cbor:"8,keyasint,omitempty"`
+	Plans                  []Plan    `cbor:"9,keyasint,omitempty"`
+	// Download is zero unless the robot is the leader and has a plan for its current download.
+	Download Download `cbor:"10,keyasint,omitzero"`
+	// FollowFailures says, by reference, why a followed reference has no installable image.
+	FollowFailures map[string]string `cbor:"-"`
+	// StallReason repeats Decision.StallReason, for the leader's status report.
+	StallReason string `cbor:"11,keyasint,omitempty"`
+}
+
+// LeaseState is the part of a Member that its Machine computes.
+type LeaseState struct {
+	Role  Role   `cbor:"1,keyasint,omitempty"`
+	Epoch uint64 `cbor:"2,keyasint,omitempty"`
+	// FailureCount counts the robot's uplink and disk failures. Robots with fewer request the lease first.
+	FailureCount int `cbor:"3,keyasint,omitempty"`
+	// LastAttempt is the robot's latest unsuccessful lease request.
+	LastAttempt Attempt `cbor:"4,keyasint,omitzero"`
+	// Stalls lists the requested manifests that a leader does not download.
+	Stalls []Stall `cbor:"5,keyasint,omitempty"`
+}
+
+// Attempt is a lease request that failed or was refused.
+type Attempt struct {
+	// Number increases with each attempt of one process.
+	Number    int    `cbor:"1,keyasint"`
+	IsRefused bool   `cbor:"2,keyasint,omitempty"`
+	Reason    string `cbor:"3,keyasint"`
+}
+
+// Stall says why the leader does not download a manifest.
+type Stall struct {
+	Manifest object.Digest `cbor:"1,keyasint"`
+	Reason   string        `cbor:"2,keyasint"`
+	// IsPermanent reports that a retry is not expected to succeed.
+	IsPermanent bool `cbor:"3,keyasint,omitempty"`
+}
+
+// Image is a ready image.
+type Image struct {
+	Status   protocol.ImageStatus `cbor:"1,keyasint"`
+	Manifest object.Digest        `cbor:"2,keyasint"`
+}
+
+// Target identifies one platform's manifest of a version.
+type Target struct {
+	Repository string        `cbor:"1,keyasint"`
+	Version    object.Digest `cbor:"2,keyasint"`
+	Manifest   object.Digest `cbor:"3,keyasint"`
+}
+
+// Request states that a robot is installing a target.
+type Request struct {
+	Target Target `cbor:"1,keyasint"`
+	// ExhaustedPlans are the plans that did not complete the image on this robot.
+	ExhaustedPlans []object.Digest `cbor:"2,keyasint,omitempty"`
+	// Failure is a local error, such as a full disk. The leader downloads nothing for a failed request.
+	Failure string `cbor:"3,keyasint,omitempty"`
+}
+
+// Plan is a plan that a robot stores.
+type Plan struct {
+	ID       object.Digest     `cbor:"1,keyasint"`
+	Manifest object.Digest     `cbor:"2,keyasint"`
+	Mode     protocol.PlanMode `cbor:"3,keyasint,omitempty"`
+	// IsComplete reports that the robot holds every segment.
+	IsComplete bool `cbor:"4,keyasint,omitempty"`
+}
+
+// Download is the plan that the leader is downloading, and the robots that hold the bytes received so far.
+type Download = protocol.Transfer
+
+// HasManifest reports whether m holds manifest with all its files.
+func (m Member) HasManifest(manifest object.Digest) bool {
+	return slices.Contains(m.Manifests, manifest)
+}
+
+func (m Member) hasPlanFor(manifest object.Digest) bool {
+	return slices.ContainsFunc(m.Plans, func(plan Plan) bool { return plan.Manifest == manifest })
+}
+
+// View lists one robot, at index 0, and the peers that it reaches over the LAN.
+type View []Member
+
+// ListPeerNames returns the names of the members after the first.
+func (v View) ListPeerNames() []string { return v[1:].ListNames() }
+
+// ListNames returns the names of all members.
+func (v View) ListNames() []string {
+	var names []string
+	for _, member := range v {
+		names = append(names, member.Name)
+	}
+	return names
+}
+
+func (v View) selectMembers(isSelected func(Member) bool) View {
+	return slices.DeleteFunc(slices.Clone(v), func(member Member) bool { return !isSelected(member) })
+}
+
+// FindLeader returns the member that holds the lease with the highest epoch.
+func (v View) FindLeader() (leader Member, found bool) {
+	for _, member := range v {
+		if member.Lease.Role == RoleLeader && (!found || member.Lease.Epoch > leader.Lease.Epoch) {
+			leader, found = member, true
+		}
+	}
+	return leader, found
+}
+
+// HasManifest reports whether a member holds manifest with all its files.
+func (v View) HasManifest(manifest object.Digest) bool {
+	return slices.ContainsFunc(v, func(member Member) bool { return member.HasManifest(manifest) })
+}
+
+// ListHolders returns the names of the members that hold manifest with all its files.
+func (v View) ListHolders(manifest object.Digest) []string {
+	return v.selectMembers(func(member Member) bool { return member.HasManifest(manifest) }).ListNames()
+}
+
+// ListRequests returns the requests for manifest, failed ones included.
+func (v View) ListRequests(manifest object.Digest) []Request {
+	var requests []Request
+	for _, member := range v {
+		for _, request := range member.Requests {
+			if request.Target.Manifest == manifest {
+				requests = append(requests, request)
+			}
+		}
+	}
+	return requests
+}
+
+// ListPlans returns the distinct plans for manifest, ordered by mode and ID. A plan is complete if it is
+// complete on any member.
+func (v View) ListPlans(manifest object.Digest) []Plan {
+	var plans []Plan
+	for _, member := range v {
+		for _, plan := range member.Plans {
+			if index := slices.IndexFunc(plans, func(other Plan) bool { return other.ID == plan.ID }); index >= 0 {
+				plans[index].IsComplete = plans[index].IsComplete || plan.IsComplete
+			} else if plan.Manifest == manifest {
+				plans = append(plans, plan)
+			}
+		}
+	}
+	slices.SortFunc(plans, func(left, right Plan) int {
+		return cmp.Or(cmp.Compare(left.Mode, right.Mode), left.ID.Compare(right.ID))
+	})
+	return plans
+}
+
+// FindStall returns the leader's reason for not downloading manifest.
+func (v View) FindStall(manifest object.Digest) (Stall, bool) {
+	leader, _ := v.FindLeader()
+	for _, stall := range leader.Lease.Stalls {
+		if stall.Manifest == manifest {
+			return stall, true
+		}
+	}
+	return Stall{}, false
+}
+
+// compareTrueFirst orders true before false.
+func compareTrueFirst(left, right bool) int {
+	switch {
+	case left == right:
+		return 0
+	case left:
+		return -1
+	default:
+		return 1
+	}
+}

@@ -1,0 +1,79 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/agent/updater"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// statusTimeout limits the wait for a paused agent.
+const statusTimeout = 3 * time.Second
+
+var statusRoute = protocol.NewRoute[protocol.Empty, Status]("agent/status", "")
+
+// Status is the state of a robot.
+type Status struct {
+	IsAgentRunning bool   `cbor:"-" json:"is_agent_running"`
+	Name           string `cbor:"1,keyasint" json:"name,omitempty"`
+	Site           string `cbor:"2,keyasint" json:"site,omitempty"`
+	IsSiteLeader   bool   `cbor:"3,keyasint" json:"is_site_leader"`
+	SiteLeader     string `cbor:"4,keyasint" json:"site_leader,omitempty"`
+	PeerCount      int    `cbor:"5,keyasint" json:"peer_count"`
+	// Images lists the ready images. It is read from the store, so it needs no agent.
+	Images      []protocol.ImageStatus `cbor:"-" json:"images"`
+	Updates     []updater.Progress     `cbor:"6,keyasint" json:"updates,omitempty"`
+	StallReason string                 `cbor:"7,keyasint" json:"stall_reason,omitempty"`
+}
+
+// GetStatus returns the state of dataDirectory, with or without an agent. It uses no network.
+func GetStatus(ctx context.Context, dataDirectory string) (Status, error) {
+	if _, err := os.Stat(dataDirectory); err != nil {
+		return Status{}, fmt.Errorf("open data directory: %w", err)
+	}
+	status := queryAgentStatus(ctx, dataDirectory)
+	status.Images = []protocol.ImageStatus{}
+	imageStore, err := store.OpenExisting(dataDirectory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return status, nil
+	}
+	if err != nil {
+		return Status{}, err
+	}
+	images, err := updater.ListImages(ctx, imageStore)
+	for _, image := range images {
+		status.Images = append(status.Images, image.Status)
+	}
+	return status, err
+}
+
+func queryAgentStatus(ctx context.Context, dataDirectory string) Status {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	status, err := callAgent(ctx, dataDirectory, statusRoute, protocol.Empty{})
+	if status.IsAgentRunning = !isAgentAbsent(err); status.IsAgentRunning && err != nil {
+		status.StallReason = err.Error()
+	}
+	return status
+}
+
+func (r *robot) getStatus() Status {
+	snapshot := r.coordinator.Snapshot()
+	leader, _ := snapshot.View.FindLeader()
+	return Status{
+		Name:         r.enrollment.Robot,
+		Site:         r.enrollment.Site,
+		IsSiteLeader: snapshot.Decision.Lease.Role == site.RoleLeader,
+		SiteLeader:   leader.Name,
+		PeerCount:    len(snapshot.View) - 1,
+		Updates:      r.updater.ListProgress(),
+		StallReason:  snapshot.Decision.StallReason,
+	}
+}

@@ -1,0 +1,149 @@
+package updater
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+
+	"github.com/wisp-registry/wisp/internal/agent/coordinator"
+	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+var errSuperseded = errors.New("the tag has moved")
+
+// findReadyImage returns this robot's image of the reference of minimum, if it has at least that sequence.
+func findReadyImage(snapshot coordinator.Snapshot, minimum protocol.ImageStatus) (protocol.ImageStatus, bool) {
+	for _, image := range snapshot.View[0].Images {
+		if image.Status.Reference == minimum.Reference && image.Status.Sequence >= minimum.Sequence {
+			return image.Status, true
+		}
+	}
+	return protocol.ImageStatus{}, false
+}
+
+// followReference installs reference whenever it is out of date or damaged, until ctx ends.
+func (u *Updater) followReference(ctx context.Context, reference protocol.Reference) {
+	release, isPending := u.loadPendingRelease(reference)
+	delays := newBackoff(maxRetryInterval)
+	for ; ; isPending = false {
+		var err error
+		if !isPending {
+			release, err = u.waitForRelease(ctx, reference)
+		}
+		if err == nil {
+			err = u.installRelease(ctx, release)
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		if err == nil || errors.Is(err, errSuperseded) {
+			continue
+		}
+		u.publishFollowFailure(reference, err.Error())
+		if !reference.IsTag() {
+			_ = notify.Sleep(ctx, delays.NextBackOff()) // The next iteration checks ctx.
+			continue
+		}
+		_, _ = u.coordinator.WaitUntil(ctx, func(snapshot coordinator.Snapshot) bool { return snapshot.Tags[reference].Sequence > release.Sequence })
+	}
+}
+
+// publishFollowFailure states why reference cannot be installed. An empty reason removes the statement.
+func (u *Updater) publishFollowFailure(reference protocol.Reference, reason string) {
+	u.coordinator.Publish(func(self *site.Member) {
+		failures := map[string]string{}
+		maps.Copy(failures, self.FollowFailures)
+		if failures[reference.String()] = reason; reason == "" {
+			delete(failures, reference.String())
+		}
+		self.FollowFailures = failures
+	})
+}
+
+// waitForRelease returns the latest release of reference once that is not ready.
+func (u *Updater) waitForRelease(ctx context.Context, reference protocol.Reference) (coordinator.Release, error) {
+	snapshot, err := u.coordinator.WaitUntil(ctx, func(snapshot coordinator.Snapshot) bool {
+		latest, hasRecord := snapshot.Tags[reference]
+		_, isReady := findReadyImage(snapshot, protocol.ImageStatus{Reference: reference, Sequence: latest.Sequence})
+		return !isReady && (hasRecord || !reference.IsTag())
+	})
+	if err != nil || reference.IsTag() {
+		return snapshot.Tags[reference], err
+	}
+	return u.resolveDigest(ctx, reference)
+}
+
+// resolveDigest reads a version object from the site, or else from the registry.
+func (u *Updater) resolveDigest(ctx context.Context, reference protocol.Reference) (coordinator.Release, error) {
+	pages, err := u.openWorkspace()
+	if err != nil {
+		return coordinator.Release{}, err
+	}
+	defer pages.Close()
+	if pages.obtainPages(ctx, []object.Digest{reference.Digest}) == nil {
+		if encoded, err := object.ReadAll(ctx, pages, reference.Digest, manifest.MaxVersionSize); err == nil {
+			return coordinator.VerifyResolution(reference, protocol.Resolution{Version: encoded}, u.config.Trust)
+		}
+	}
+	return u.coordinator.Resolve(ctx, reference)
+}
+
+// installRelease returns errSuperseded if a later release cancels the update.
+func (u *Updater) installRelease(ctx context.Context, release coordinator.Release) error {
+	image, err := u.selectTarget(release)
+	if err != nil {
+		return err
+	}
+	u.publishFollowFailure(release.Reference, "")
+	saved := make(chan struct{})
+	go func() { // The request does not wait for this fsync.
+		defer close(saved)
+		u.savePendingRelease(release)
+	}()
+	defer func() { <-saved }()
+	ctx, cancel := u.coordinator.CancelWhen(ctx, func(snapshot coordinator.Snapshot) error {
+		if latest := snapshot.Tags[release.Reference]; latest.Sequence > release.Sequence {
+			if next, err := u.selectTarget(latest); err == nil && snapshot.View.ShouldCancelUpdate(image.Manifest, next.Manifest) {
+				return errSuperseded
+			}
+		}
+		return nil
+	})
+	defer cancel()
+	return u.installImage(ctx, image)
+}
+
+func (u *Updater) getPendingPath(reference protocol.Reference) string {
+	return filepath.Join(u.config.PendingDirectory, "v1-"+object.ComputeDigest([]byte(reference.String())).Hex())
+}
+
+// savePendingRelease lets a restarted robot finish the update even if the tag has moved on. The store keeps
+// only the highest record.
+func (u *Updater) savePendingRelease(release coordinator.Release) {
+	err := durable.MakeDirectory(u.config.PendingDirectory, 0o700)
+	if err == nil {
+		err = durable.WriteFile(u.getPendingPath(release.Reference), protocol.Marshal(release.Resolution), 0o600)
+	}
+	if err != nil {
+		u.config.Logger.Warn("save pending release", "reference", release.Reference, "error", err)
+	}
+}
+
+// loadPendingRelease returns the release of an interrupted update, if a valid one is saved.
+func (u *Updater) loadPendingRelease(reference protocol.Reference) (coordinator.Release, bool) {
+	var resolution protocol.Resolution
+	data, err := os.ReadFile(u.getPendingPath(reference))
+	if err != nil || protocol.Unmarshal(data, &resolution) != nil {
+		return coordinator.Release{}, false
+	}
+	release, err := coordinator.VerifyResolution(reference, resolution, u.config.Trust)
+	_, isReady := findReadyImage(u.coordinator.Snapshot(), release.ImageStatus)
+	return release, err == nil && !isReady
+}

@@ -1,0 +1,202 @@
+package updater
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/agent/transfer"
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// descriptorLookahead is the number of parts whose descriptors are requested ahead of their segments, so a
+// part boundary costs no round trip.
+const descriptorLookahead = 8
+
+// downloadParts returns nil once this robot holds every segment of a plan.
+func (d *download) downloadParts(ctx context.Context, current *transfer.Transfer) error {
+	plan, self := current.Plan(), d.coordinator.Snapshot().View[0]
+	// Bundles are useless without their bases. A robot that holds the base images need not wait for the recipe.
+	lacksBase := slices.ContainsFunc(plan.Bases, func(base object.Digest) bool { return base != plan.Manifest && !self.HasManifest(base) })
+	if lacksBase || plan.Mode == protocol.PlanManifestOnly {
+		if err := d.downloadRecipe(ctx, current); err != nil {
+			return err
+		}
+	}
+	if progress := current.Progress(); !progress.IsComplete {
+		if err := d.store.EnsureFreeSpace(ctx, max(plan.OutputSize-progress.LocalBytes, site.WindowSize)); err != nil {
+			return err
+		}
+	}
+	return d.runPipeline(ctx, current, plan.PartCount)
+}
+
+// downloadRecipe downloads part 0 of a plan and obtains the bases that it names.
+func (d *download) downloadRecipe(ctx context.Context, current *transfer.Transfer) error {
+	group, ctx := errgroup.WithContext(ctx)
+	pipelineContext, stopPipeline := context.WithCancel(ctx)
+	group.Go(func() error {
+		defer stopPipeline()
+		return d.obtainBases(ctx, current)
+	})
+	group.Go(func() error {
+		if err := d.runPipeline(pipelineContext, current, 1); pipelineContext.Err() == nil {
+			return err
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// pipeline keeps the download window full of range requests.
+type pipeline struct {
+	*download
+	transfer      *transfer.Transfer
+	fail          context.CancelCauseFunc
+	requests      sync.WaitGroup
+	inFlightBytes atomic.Int64
+	// windowChanged reports a decrease of inFlightBytes.
+	windowChanged notify.Signal
+}
+
+// runPipeline downloads the first partCount parts, and returns nil once this robot holds the whole plan. It
+// requests only the segments that no peer holds, which includes those whose last holder leaves.
+func (d *download) runPipeline(ctx context.Context, current *transfer.Transfer, partCount int) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	p := &pipeline{download: d, transfer: current, fail: cancel}
+	defer p.requests.Wait()
+	defer cancel(nil)
+	for {
+		var isComplete bool
+		err := p.waitUntil(ctx, func() bool {
+			isComplete = current.Progress().IsComplete
+			return isComplete || p.isDataMissing(partCount)
+		})
+		if err != nil || isComplete {
+			return err
+		}
+		if err := p.requestParts(ctx, partCount); err != nil {
+			return err
+		}
+		p.requests.Wait()
+	}
+}
+
+// isDataMissing reports whether a descriptor or segment of the first partCount parts must be downloaded.
+func (p *pipeline) isDataMissing(partCount int) bool {
+	for index := range partCount {
+		if _, found := p.transfer.Descriptor(index); !found || len(p.transfer.FindMissing(index)) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *pipeline) requestParts(ctx context.Context, partCount int) error {
+	describedCount := 0
+	for index := range partCount {
+		for ; describedCount < min(index+descriptorLookahead, partCount); describedCount++ {
+			p.requestDescriptor(ctx, describedCount)
+		}
+		var descriptor protocol.Descriptor
+		err := p.waitUntil(ctx, func() (found bool) {
+			descriptor, found = p.transfer.Descriptor(index)
+			return found
+		})
+		if err == nil {
+			err = p.requestSegments(ctx, descriptor)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *pipeline) requestDescriptor(ctx context.Context, index int) {
+	if _, found := p.transfer.Descriptor(index); found {
+		return
+	}
+	p.startRequest(func() error {
+		request := protocol.DescriptorRequest{Epoch: p.epoch, Plan: p.transfer.ID(), Index: index}
+		signed, err := client.Call(ctx, p.config.Registry, protocol.GetDescriptor, request)
+		if err != nil {
+			return err
+		}
+		return p.transfer.PutDescriptor(index, signed)
+	})
+}
+
+// requestSegments starts the range requests of one part. It does not wait for the responses.
+func (p *pipeline) requestSegments(ctx context.Context, descriptor protocol.Descriptor) error {
+	for nextSegment := 0; ; {
+		var next transfer.Range
+		err := p.waitUntil(ctx, func() bool {
+			next = findNextRange(p.transfer.FindMissing(descriptor.Index), nextSegment)
+			// A segment is stored before it leaves inFlightBytes, so this order of reads never undercounts.
+			return next.SegmentCount == 0 || site.IsWindowOpen(p.inFlightBytes.Load(), p.transfer.Progress().UnreplicatedBytes)
+		})
+		if err != nil || next.SegmentCount == 0 {
+			return err
+		}
+		p.requestRange(descriptor, next)
+		nextSegment = next.FirstSegment + next.SegmentCount
+	}
+}
+
+// findNextRange returns the first range of missing at or after nextSegment, limited to one request.
+func findNextRange(missing []transfer.Range, nextSegment int) transfer.Range {
+	for _, candidate := range missing {
+		first, end := max(candidate.FirstSegment, nextSegment), candidate.FirstSegment+candidate.SegmentCount
+		if first < end {
+			return transfer.Range{FirstSegment: first, SegmentCount: min(end-first, site.MaxRequestSize/protocol.SegmentSize)}
+		}
+	}
+	return transfer.Range{}
+}
+
+func (p *pipeline) requestRange(descriptor protocol.Descriptor, segments transfer.Range) {
+	offset, _ := descriptor.SegmentRange(segments.FirstSegment)
+	p.inFlightBytes.Add(min(int64(segments.SegmentCount)*protocol.SegmentSize, descriptor.Part.Size-offset))
+	p.startRequest(func() error {
+		return p.config.Registry.ReadSegments(p.leaseContext, p.epoch, descriptor, segments.FirstSegment, segments.SegmentCount,
+			func(index int, data []byte) error {
+				if err := p.transfer.PutSegment(descriptor.Index, index, data); err != nil {
+					return err
+				}
+				p.inFlightBytes.Add(-int64(len(data)))
+				p.windowChanged.Broadcast()
+				return nil
+			})
+	})
+}
+
+func (p *pipeline) startRequest(request func() error) {
+	p.requests.Go(func() {
+		if err := request(); err != nil {
+			p.fail(err)
+		}
+	})
+}
+
+func (p *pipeline) waitUntil(ctx context.Context, condition func() bool) error {
+	for ctx.Err() == nil {
+		transferChanged, windowChanged := p.config.Transfers.Changed(), p.windowChanged.Wait()
+		if condition() {
+			return nil
+		}
+		select {
+		case <-transferChanged:
+		case <-windowChanged:
+		case <-ctx.Done():
+		}
+	}
+	return context.Cause(ctx)
+}

@@ -1,0 +1,117 @@
+package updater
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/agent/transfer"
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const (
+	// maxDeltaBases limits the bases of a request that needs them only for diffs and deltas.
+	maxDeltaBases = 4
+	// maxSearchInterval bounds how long the loss of a file's last holder goes unnoticed.
+	maxSearchInterval = 30 * time.Second
+)
+
+var errNothingMissing = errors.New("the site holds every file")
+
+// resumePlan returns the plan that the lease records, or else the last one that a robot stores.
+func (d *download) resumePlan(ctx context.Context) (*transfer.Transfer, error) {
+	snapshot := d.coordinator.Snapshot()
+	plans := snapshot.View.ListPlans(d.target.Manifest)
+	for index, plan := range plans {
+		isRecorded := slices.ContainsFunc(snapshot.Decision.Transfers, func(record protocol.Transfer) bool { return record.Plan == plan.ID })
+		if isRecorded || index == len(plans)-1 {
+			return d.config.Transfers.Fetch(ctx, plan.ID)
+		}
+	}
+	return nil, transfer.ErrNotFound
+}
+
+// createPlan requests a plan for what no robot of the site holds. It waits while that is nothing.
+func (d *download) createPlan(ctx context.Context, isFirst bool) (*transfer.Transfer, error) {
+	request, err := d.buildPlanRequest(ctx, isFirst)
+	for delays := newBackoff(maxSearchInterval); errors.Is(err, errNothingMissing); {
+		if err = notify.Sleep(ctx, delays.NextBackOff()); err == nil {
+			request, err = d.buildPlanRequest(ctx, false)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := d.store.EnsureFreeSpace(ctx, site.WindowSize); err != nil {
+		return nil, err
+	}
+	response, err := client.Call(ctx, d.config.Registry, protocol.CreatePlan, request)
+	if err != nil {
+		return nil, err
+	}
+	created, err := d.config.Transfers.Add(response.Plan)
+	if err != nil {
+		return nil, err
+	}
+	if actual := created.Plan().Manifest; actual != d.target.Manifest {
+		return nil, fmt.Errorf("verify plan %s: expected manifest %s, actual manifest %s", created.ID(), d.target.Manifest, actual)
+	}
+	return created, created.PutDescriptor(0, response.Recipe)
+}
+
+// buildPlanRequest describes the site's content by its manifests where that is exact. Otherwise it needs the
+// target's manifest, to search the site for each file.
+func (d *download) buildPlanRequest(ctx context.Context, isFirst bool) (protocol.PlanRequest, error) {
+	view := d.coordinator.Snapshot().View
+	bases, isExhaustive := view.ListBases(d.target.Repository)
+	request := protocol.PlanRequest{
+		Epoch: d.epoch, Repository: d.target.Repository, Version: d.target.Version, Manifest: d.target.Manifest,
+		Bases: bases, Codecs: view.ListCommonCodecs(),
+	}
+	if isFirst && isExhaustive {
+		return request, nil
+	}
+	request.Mode, request.Bases = protocol.PlanContentOnly, bases[:min(len(bases), maxDeltaBases)]
+	var err error
+	if request.Excluded, err = d.findSiteContent(ctx); isContentUnavailable(err) {
+		request.Mode, err = protocol.PlanManifestOnly, nil
+	}
+	return request, err
+}
+
+// findSiteContent returns the indexes of the target's objects that some robot holds.
+func (d *download) findSiteContent(ctx context.Context) (protocol.IndexSet, error) {
+	targetManifest, err := d.bases.obtainManifest(ctx, d.target.Manifest)
+	if err != nil {
+		return nil, err
+	}
+	objects := targetManifest.Objects()
+	missing, err := d.bases.Reserve(ctx, store.ListDigests(objects))
+	missing = slices.DeleteFunc(missing, d.config.Objects.HasObject)
+	if err == nil && d.config.Mesh != nil {
+		missing, err = d.config.Mesh.FindMissing(ctx, missing)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if len(missing) == 0 {
+		return nil, errNothingMissing
+	}
+	isMissing := newDigestSet(missing)
+	return protocol.NewIndexSet(len(objects), func(index int) bool { return !isMissing[objects[index].Digest] }), nil
+}
+
+// obtainBases copies the bases of a plan to this robot. It yields the manifest of a PlanManifestOnly.
+func (d *download) obtainBases(ctx context.Context, current *transfer.Transfer) error {
+	update, err := d.bases.prepareUpdate(ctx, current)
+	if err != nil || current.Plan().Mode != protocol.PlanManifestOnly {
+		return err
+	}
+	return d.bases.decodeBundles(ctx, update, current, d.bases)
+}

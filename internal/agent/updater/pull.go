@@ -1,0 +1,140 @@
+package updater
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/wisp-registry/wisp/internal/agent/coordinator"
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// maxRepairAttempts is the number of unsuccessful lease requests after which a repair gives up on the uplink.
+const maxRepairAttempts = 3
+
+// Pull makes a linearizable read of reference and waits until that image, or a later one of the same tag, is
+// ready. In a site it outlasts uplink outages and leader changes. Run must be running.
+func (u *Updater) Pull(ctx context.Context, reference protocol.Reference) (protocol.ImageStatus, error) {
+	release, err := u.coordinator.Resolve(ctx, reference)
+	if err != nil {
+		return protocol.ImageStatus{}, err
+	}
+	image, err := u.selectTarget(release)
+	if err != nil {
+		return protocol.ImageStatus{}, err
+	}
+	if err := u.installOnce(ctx, image); err != nil {
+		return protocol.ImageStatus{}, err
+	}
+	status, isReady := findReadyImage(u.coordinator.Snapshot(), image.Status)
+	if !isReady {
+		return status, fmt.Errorf("pull %s: %w", reference, store.ErrIncomplete)
+	}
+	return status, nil
+}
+
+// installOnce is installImage for a caller that waits: it returns the failures that need an operator.
+func (u *Updater) installOnce(ctx context.Context, image target) error {
+	ctx, cancel := u.coordinator.CancelWhen(ctx, func(snapshot coordinator.Snapshot) error {
+		if ready, _ := findReadyImage(snapshot, image.Status); ready.Sequence > image.Status.Sequence {
+			return errSuperseded
+		}
+		for _, request := range snapshot.View[:1].ListRequests(image.Manifest) {
+			if request.Failure != "" {
+				return errors.New(request.Failure)
+			}
+		}
+		if stall, found := snapshot.View.FindStall(image.Manifest); found && (stall.IsPermanent || u.config.Mesh == nil) {
+			return errors.New(stall.Reason)
+		}
+		return nil
+	})
+	defer cancel()
+	if err := u.installImage(ctx, image); !errors.Is(err, errSuperseded) {
+		return err
+	}
+	return nil
+}
+
+// RepairImages restores the damaged images that a reference names, from peers or else from the registry, and
+// older images from peers only. It returns the failures of the former. Run must be running.
+func (u *Updater) RepairImages(ctx context.Context) error {
+	damaged, err := u.store.CheckImages(ctx)
+	if err = errors.Join(err, u.publishInventory(ctx, true)); err != nil {
+		return err
+	}
+	// Once the first election has a result, the peers are known.
+	_, err = u.coordinator.WaitUntil(ctx, func(snapshot coordinator.Snapshot) bool {
+		_, hasLeader := snapshot.View.FindLeader()
+		return hasLeader || snapshot.Decision.AttemptCount > 0
+	})
+	failures := []error{err}
+	for _, damage := range damaged {
+		if u.repairFromPeers(ctx, damage.HeldManifest) == nil {
+			continue
+		}
+		for _, image := range damage.Images {
+			if err := u.repairFromRegistry(ctx, image); err != nil {
+				failures = append(failures, fmt.Errorf("repair %s: %w", image.Reference, err))
+			}
+		}
+	}
+	_, err = u.store.CheckImages(ctx)
+	return errors.Join(append(failures, err, u.publishInventory(ctx, true))...)
+}
+
+func (u *Updater) repairFromPeers(ctx context.Context, held store.HeldManifest) error {
+	output, err := u.openWorkspace()
+	if err != nil {
+		return err
+	}
+	defer output.Close()
+	return errors.Join(output.obtainPages(ctx, []object.Digest{held.Version}), output.obtainImage(ctx, held.Manifest), output.Commit(ctx))
+}
+
+func (u *Updater) repairFromRegistry(ctx context.Context, damaged store.Image) error {
+	image, err := convertImage(damaged)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := u.coordinator.CancelWhen(ctx, func(snapshot coordinator.Snapshot) error {
+		if snapshot.Decision.AttemptCount >= maxRepairAttempts {
+			return errors.New(snapshot.Decision.StallReason)
+		}
+		return nil
+	})
+	defer cancel()
+	release, err := u.resolveDigest(ctx, protocol.Reference{Repository: image.Status.Reference.Repository, Digest: damaged.Version})
+	if err != nil {
+		return err
+	}
+	return u.installOnce(ctx, target{Image: image, encodedVersion: release.Resolution.Version})
+}
+
+// Progress describes a running update.
+type Progress struct {
+	Repository string        `cbor:"1,keyasint" json:"repository"`
+	Digest     object.Digest `cbor:"2,keyasint" json:"digest"`
+	// ReceivedBytes is the size of the plan segments that this robot holds.
+	ReceivedBytes int64 `cbor:"3,keyasint" json:"received_bytes"`
+	// OutputBytes is the size of the files that those plans yield.
+	OutputBytes int64 `cbor:"4,keyasint" json:"output_bytes"`
+}
+
+// ListProgress returns this robot's running updates.
+func (u *Updater) ListProgress() []Progress {
+	var updates []Progress
+	for _, request := range u.coordinator.Snapshot().View[0].Requests {
+		update := Progress{Repository: request.Target.Repository, Digest: request.Target.Version}
+		for _, stored := range u.config.Transfers.List() {
+			if plan := stored.Plan(); plan.Manifest == request.Target.Manifest {
+				update.ReceivedBytes += stored.Progress().LocalBytes
+				update.OutputBytes += plan.OutputSize
+			}
+		}
+		updates = append(updates, update)
+	}
+	return updates
+}

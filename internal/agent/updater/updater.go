@@ -1,0 +1,208 @@
+// Package updater makes images ready on a robot. Every robot installs the images that it needs from its own
+// store, its peers and the site's plans. The site leader also downloads those plans, for all robots.
+package updater
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+
+	"github.com/wisp-registry/wisp/internal/agent/coordinator"
+	"github.com/wisp-registry/wisp/internal/agent/peer"
+	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/agent/transfer"
+	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const (
+	// inventoryInterval bounds how long damage that another process detected goes unnoticed.
+	inventoryInterval = 10 * time.Second
+	// transferPublishInterval limits the CPU time for publishing plans, whose segments change continuously.
+	transferPublishInterval = 50 * time.Millisecond
+	maxRetryInterval        = 5 * time.Minute
+)
+
+// Config configures an Updater.
+type Config struct {
+	Coordinator *coordinator.Coordinator
+	// Mesh is nil outside of a site.
+	Mesh      *peer.Mesh
+	Registry  *client.Client
+	Objects   *Objects
+	Transfers *transfer.Store
+	Trust     protocol.Trust
+	// Platform selects a version's manifest, for example "linux/arm64".
+	Platform string
+	// Followed lists the references that Run keeps up to date.
+	Followed []protocol.Reference
+	// PendingDirectory holds the release that each followed tag is being updated to.
+	PendingDirectory string
+	Logger           *slog.Logger
+}
+
+// Updater is safe for concurrent use. Between updates it holds no manifest in memory.
+type Updater struct {
+	config      Config
+	coordinator *coordinator.Coordinator
+	store       *store.Store
+
+	// inventoryMutex orders the reads of the store with their publication.
+	inventoryMutex sync.Mutex
+	// transferMutex does the same for transfers, and guards origin: the transfer that this robot downloads.
+	transferMutex sync.Mutex
+	origin        *transfer.Transfer
+}
+
+// New publishes what this robot holds. Call it before Mesh.Run, so no leader plans without that content.
+func New(ctx context.Context, config Config) (*Updater, error) {
+	u := &Updater{config: config, coordinator: config.Coordinator, store: config.Objects.store}
+	u.coordinator.Publish(func(self *site.Member) {
+		self.FollowedTags = slices.DeleteFunc(slices.Clone(config.Followed), func(reference protocol.Reference) bool { return !reference.IsTag() })
+		for _, codec := range bundle.SupportedCodecs() {
+			self.Codecs = append(self.Codecs, uint8(codec))
+		}
+	})
+	u.publishTransfers()
+	return u, u.publishInventory(ctx, true)
+}
+
+// Run follows references and, while this robot leads, downloads for the site, until ctx ends.
+func (u *Updater) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	group.Go(func() { u.runDownloads(ctx) })
+	group.Go(func() { u.watchInventory(ctx) })
+	group.Go(func() { u.watchTransfers(ctx) })
+	for _, reference := range u.config.Followed {
+		group.Go(func() { u.followReference(ctx, reference) })
+	}
+	group.Wait()
+	u.removeObsoletePlans()
+}
+
+func (u *Updater) watchInventory(ctx context.Context) {
+	for {
+		select {
+		case <-time.After(inventoryInterval):
+		case <-u.config.Objects.corruptionReports:
+		case <-ctx.Done():
+			return
+		}
+		if err := u.publishInventory(ctx, true); err != nil && ctx.Err() == nil {
+			u.config.Logger.Warn("read the store's inventory", "error", err)
+		}
+	}
+}
+
+// publishInventory publishes the store's images. The store overstates HasUnreferencedContent between an
+// update and its collection, so that field is published only if includeUnreferenced is set.
+func (u *Updater) publishInventory(ctx context.Context, includeUnreferenced bool) error {
+	u.inventoryMutex.Lock()
+	defer u.inventoryMutex.Unlock()
+	images, err := ListImages(ctx, u.store)
+	if err != nil {
+		return err
+	}
+	inventory, err := u.store.GetInventory(ctx)
+	if err != nil {
+		return err
+	}
+	manifests := make([]object.Digest, len(inventory.Manifests))
+	for index, held := range inventory.Manifests {
+		manifests[index] = held.Manifest
+	}
+	u.coordinator.Publish(func(self *site.Member) {
+		self.Images, self.Manifests = images, manifests
+		if includeUnreferenced {
+			self.HasUnreferencedContent = inventory.HasUnreferencedContent
+		}
+	})
+	return nil
+}
+
+// ListImages returns the ready images of a store.
+func ListImages(ctx context.Context, imageStore *store.Store) ([]site.Image, error) {
+	stored, err := imageStore.ListImages(ctx)
+	if err != nil {
+		return nil, err
+	}
+	images := make([]site.Image, len(stored))
+	for index, image := range stored {
+		if images[index], err = convertImage(image); err != nil {
+			return nil, err
+		}
+	}
+	return images, nil
+}
+
+func convertImage(image store.Image) (site.Image, error) {
+	reference, err := protocol.ParseReference(image.Reference)
+	status := protocol.ImageStatus{Reference: reference, Digest: image.Version, Sequence: image.Sequence}
+	return site.Image{Status: status, Manifest: image.Manifest}, err
+}
+
+func (u *Updater) watchTransfers(ctx context.Context) {
+	for notify.Sleep(ctx, transferPublishInterval) == nil {
+		transfersChanged := u.config.Transfers.Changed()
+		u.publishTransfers()
+		siteChanged := u.coordinator.Changed()
+		u.removeObsoletePlans()
+		select {
+		case <-transfersChanged:
+		case <-siteChanged:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (u *Updater) removeObsoletePlans() {
+	for _, plan := range u.coordinator.Snapshot().View.ListObsoletePlans() {
+		if err := u.config.Transfers.Remove(plan.ID); err != nil {
+			u.config.Logger.Warn("remove plan", "plan", plan.ID, "error", err)
+		}
+	}
+}
+
+func (u *Updater) publishTransfers() {
+	u.transferMutex.Lock()
+	defer u.transferMutex.Unlock()
+	var plans []site.Plan
+	var download site.Download
+	for _, stored := range u.config.Transfers.List() {
+		plan, progress := stored.Plan(), stored.Progress()
+		plans = append(plans, site.Plan{ID: plan.ID, Manifest: plan.Manifest, Mode: plan.Mode, IsComplete: progress.IsComplete})
+		if stored == u.origin {
+			// Until the window is exceeded, every member holds all bytes except for the window.
+			download = site.Download{Manifest: plan.Manifest, Plan: plan.ID, Holders: u.coordinator.Snapshot().View.ListNames()}
+			if progress.LocalBytes > site.WindowSize {
+				download.Holders = append(download.Holders[:1], progress.Holders...)
+			}
+		}
+	}
+	u.coordinator.Publish(func(self *site.Member) { self.Plans, self.Download = plans, download })
+}
+
+// setOrigin declares the transfer that this robot downloads, or none.
+func (u *Updater) setOrigin(origin *transfer.Transfer) {
+	defer u.publishTransfers()
+	u.transferMutex.Lock()
+	defer u.transferMutex.Unlock()
+	if u.origin != nil {
+		u.origin.SetOrigin(false)
+	}
+	if u.origin = origin; origin != nil {
+		origin.SetOrigin(true)
+	}
+}
+
+func newBackoff(maxInterval time.Duration) *backoff.ExponentialBackOff {
+	return &backoff.ExponentialBackOff{InitialInterval: time.Second, RandomizationFactor: 0.25, Multiplier: 2, MaxInterval: maxInterval}
+}

@@ -1,0 +1,142 @@
+package updater
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/agent/peer"
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/agent/transfer"
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/recipe"
+)
+
+// errNotAtSite reports objects that neither this robot nor a reachable peer holds.
+var errNotAtSite = errors.New("no reachable robot holds the content")
+
+// workspace is a store batch that obtains what it lacks from peers, and protects what it uses from collection.
+type workspace struct {
+	*store.Batch
+	objects *Objects
+	mesh    *peer.Mesh
+}
+
+func (u *Updater) openWorkspace() (*workspace, error) {
+	batch, err := u.config.Objects.openBatch()
+	return &workspace{Batch: batch, objects: u.config.Objects, mesh: u.config.Mesh}, err
+}
+
+// Close discards the objects that are not committed.
+func (w *workspace) Close() error { return w.objects.closeBatch(w.Batch) }
+
+// reserveObjects protects objects from collection and returns those that are neither stored nor staged.
+func (w *workspace) reserveObjects(ctx context.Context, objects []object.Info) ([]object.Info, error) {
+	unstored, err := w.Reserve(ctx, store.ListDigests(objects))
+	isUnstored := newDigestSet(unstored)
+	var missing []object.Info
+	for _, info := range objects {
+		if isUnstored[info.Digest] && !hasObject(ctx, w, info.Digest) {
+			missing = append(missing, info)
+		}
+	}
+	return missing, err
+}
+
+// obtainObjects makes objects readable through w. It copies what peers have even if it returns errNotAtSite.
+func (w *workspace) obtainObjects(ctx context.Context, objects []object.Info) error {
+	missing, err := w.reserveObjects(ctx, objects)
+	if err == nil && len(missing) > 0 && w.mesh != nil {
+		var missingBytes int64
+		for _, info := range missing {
+			missingBytes += info.Size
+		}
+		if err = w.objects.store.EnsureFreeSpace(ctx, missingBytes); err == nil {
+			missing, err = w.mesh.FetchObjects(ctx, missing, w)
+		}
+	}
+	if err == nil && len(missing) > 0 {
+		return fmt.Errorf("%w: %d objects, including %s", errNotAtSite, len(missing), missing[0].Digest)
+	}
+	return err
+}
+
+func (w *workspace) obtainPages(ctx context.Context, pages []object.Digest) error {
+	objects := make([]object.Info, len(pages))
+	for index, digest := range pages {
+		objects[index].Digest = digest
+	}
+	return w.obtainObjects(ctx, objects)
+}
+
+func (w *workspace) obtainManifest(ctx context.Context, root object.Digest) (*manifest.Manifest, error) {
+	walker := manifest.Walker{Source: w, VisitPages: w.obtainPages}
+	if err := walker.Walk(ctx, root); err != nil {
+		return nil, err
+	}
+	return manifest.Load(ctx, w, root)
+}
+
+// obtainImage obtains the pages and files of a manifest, without loading its entries into memory.
+func (w *workspace) obtainImage(ctx context.Context, root object.Digest) error {
+	var files []object.Info
+	walker := manifest.Walker{Source: w, VisitPages: w.obtainPages, VisitObjects: func(_ context.Context, objects []object.Info) error {
+		files = append(files, objects...)
+		return nil
+	}}
+	if err := walker.Walk(ctx, root); err != nil {
+		return err
+	}
+	slices.SortFunc(files, func(left, right object.Info) int { return left.Digest.Compare(right.Digest) })
+	return w.obtainObjects(ctx, slices.Compact(files))
+}
+
+// prepareUpdate decodes the recipe of a plan, once it has arrived, and obtains the bases of its bundles.
+func (w *workspace) prepareUpdate(ctx context.Context, source *transfer.Transfer) (*recipe.Update, error) {
+	plan := source.Plan()
+	bases := make([]*manifest.Manifest, len(plan.Bases))
+	for index, root := range plan.Bases {
+		var err error
+		if bases[index], err = w.obtainManifest(ctx, root); err != nil {
+			return nil, fmt.Errorf("load base manifest %s: %w", root, err)
+		}
+	}
+	part, err := source.OpenPart(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer part.Close()
+	encoded, err := io.ReadAll(io.LimitReader(part, recipe.MaxEncodedSize+1))
+	if err != nil {
+		return nil, err
+	}
+	update, err := recipe.Decode(encoded, plan.Manifest, bases)
+	if err != nil {
+		return nil, err
+	}
+	return update, w.obtainObjects(ctx, update.BaseObjects())
+}
+
+// decodeBundles applies update as the bundles of source arrive. w supplies the bases.
+func (w *workspace) decodeBundles(ctx context.Context, update *recipe.Update, source *transfer.Transfer, sink object.Sink) error {
+	_, err := update.Apply(ctx, func(ctx context.Context, index int) (io.ReadCloser, error) { return source.OpenPart(ctx, index+1) }, w, sink)
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	// Bases are read at offsets, without verification. A corrupt one is quarantined here and fetched again.
+	if missing, _ := w.objects.store.VerifyObjects(ctx, store.ListDigests(update.BaseObjects())); len(missing) > 0 {
+		w.objects.ReportCorrupt(missing[0])
+	}
+	return err
+}
+
+func newDigestSet(digests []object.Digest) map[object.Digest]bool {
+	set := make(map[object.Digest]bool, len(digests))
+	for _, digest := range digests {
+		set[digest] = true
+	}
+	return set
+}

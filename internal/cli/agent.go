@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"runtime"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wisp-registry/wisp/internal/agent"
+	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+func init() { registerCommand(newAgentCommand) }
+
+func newAgentCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "agent",
+		Short: "Keep a robot's images up to date and share them with its site",
+		Args:  cobra.NoArgs,
+	}
+	loadConfig := addRobotFlags(command, ":7420", slog.LevelInfo)
+	followed := command.Flags().StringSlice("follow", nil, "reference to keep up to date; may be repeated")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		config, err := loadConfig()
+		if err != nil {
+			return err
+		}
+		for _, text := range *followed {
+			reference, err := protocol.ParseReference(text)
+			if err != nil {
+				return err
+			}
+			if !slices.Contains(config.Followed, reference) {
+				config.Followed = append(config.Followed, reference)
+			}
+		}
+		return agent.Run(command.Context(), config)
+	}
+	return command
+}
+
+// addRobotFlags adds the flags of a command that may join a site, and returns the function that reads them.
+func addRobotFlags(command *cobra.Command, listenAddress string, logLevel slog.Level) func() (agent.Config, error) {
+	var config agent.Config
+	flags := command.Flags()
+	flags.StringVar(&config.Name, "name", "", "robot name (default: the host name); the registry adds a suffix to a name that is taken")
+	flags.StringVar(&config.ListenAddress, "listen", listenAddress, "HOST:PORT at which peers reach this robot")
+	flags.StringSliceVar(&config.Peers, "peers", nil, "comma-separated HOST:PORT addresses of robots of this site")
+	flags.StringVar(&config.Platform, "platform", "linux/"+runtime.GOARCH, "platform to select from a multi-platform image")
+	flags.DurationVar(&config.HolderTimeout, "holder-timeout", site.DefaultHolderTimeout,
+		"how long to wait for unreachable robots before downloading their content again")
+	flags.TextVar(&logLevel, "log-level", logLevel, "debug, info, warn or error")
+	return func() (_ agent.Config, err error) {
+		if err := verifyRobotFlags(config); err != nil {
+			return config, err
+		}
+		config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel}))
+		if config.DataDirectory, err = getDataDirectory(command); err == nil {
+			config.Registry, err = loadClientConfig(command)
+		}
+		return config, err
+	}
+}
+
+func verifyRobotFlags(config agent.Config) error {
+	for _, address := range append([]string{config.ListenAddress}, config.Peers...) {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("invalid address %q in --listen or --peers: expected HOST:PORT", address)
+		}
+	}
+	if config.HolderTimeout < 0 {
+		return fmt.Errorf("invalid --holder-timeout %s: expected zero or a positive duration", config.HolderTimeout)
+	}
+	if config.Name != "" {
+		return protocol.ValidateName("robot", config.Name)
+	}
+	return nil
+}

@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wisp-registry/wisp/internal/agent"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+func init() { registerCommand(newStatusCommand) }
+
+func newStatusCommand() *cobra.Command {
+	return addJSONFlag(&cobra.Command{
+		Use:   "status",
+		Short: "Show a robot's ready images, running updates and site",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			dataDirectory, err := getDataDirectory(command)
+			if err != nil {
+				return err
+			}
+			status, err := agent.GetStatus(command.Context(), dataDirectory)
+			if err != nil {
+				return err
+			}
+			rows := [][]any{{describeAgent(status)}}
+			for line := range strings.SplitSeq(formatUpdates(status), "\n") {
+				rows = append(rows, []any{line})
+			}
+			return printResult(command, status, append(rows, formatImageRows(status.Images)...)...)
+		},
+	})
+}
+
+func describeAgent(status agent.Status) string {
+	switch {
+	case !status.IsAgentRunning:
+		return "no agent is running"
+	case status.Name == "":
+		return "the agent is not ready"
+	default:
+		return fmt.Sprintf("robot: %s, site: %s, peers: %d, site leader: %s", status.Name, status.Site, status.PeerCount, cmp.Or(status.SiteLeader, "none"))
+	}
+}
+
+func formatImageRows(images []protocol.ImageStatus) [][]any {
+	rows := [][]any{{"REFERENCE", "SEQUENCE", "DIGEST"}}
+	for _, image := range images {
+		rows = append(rows, []any{image.Reference, image.Sequence, image.Digest})
+	}
+	return rows
+}

@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wisp-registry/wisp/internal/agent"
+	"github.com/wisp-registry/wisp/internal/agent/store"
+)
+
+func init() { registerCommand(newVerifyCommand) }
+
+type verifyResult struct {
+	ObjectCount        int `json:"object_count"`
+	CorruptObjectCount int `json:"corrupt_object_count"`
+	RepairedImageCount int `json:"repaired_image_count"`
+	// DamagedImageCount includes older images that no reference names.
+	DamagedImageCount int      `json:"damaged_image_count"`
+	DamagedReferences []string `json:"damaged_references,omitempty"`
+	repairErr         error
+}
+
+func newVerifyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "verify",
+		Short: "Rehash a robot's store and repair damaged images",
+		Long: `Rehash a robot's store and repair damaged images from peers or the registry.
+
+The command fails if the image of a reference remains damaged. An intact store needs no network.`,
+		Args: cobra.NoArgs,
+	}
+	return configureRobotCommand(command, func(robot agent.Command, _ []string) error {
+		result, err := verifyAndRepair(command.Context(), robot)
+		if err != nil {
+			return err
+		}
+		err = printResult(command, result,
+			[]any{"objects", result.ObjectCount}, []any{"corrupt objects", result.CorruptObjectCount},
+			[]any{"repaired images", result.RepairedImageCount}, []any{"damaged images", result.DamagedImageCount})
+		if len(result.DamagedReferences) > 0 {
+			return errors.Join(fmt.Errorf("missing or corrupt objects remain in %s", strings.Join(result.DamagedReferences, ", ")), result.repairErr, err)
+		}
+		return err
+	})
+}
+
+func verifyAndRepair(ctx context.Context, robot agent.Command) (verifyResult, error) {
+	imageStore, err := store.OpenExisting(robot.DataDirectory)
+	if err != nil {
+		return verifyResult{}, err
+	}
+	report, err := imageStore.Verify(ctx)
+	result := verifyResult{ObjectCount: report.ObjectCount, CorruptObjectCount: len(report.Quarantined)}
+	if err != nil || len(report.Damaged) == 0 {
+		return result, err
+	}
+	result.repairErr = robot.RepairImages(ctx)
+	damaged, err := imageStore.CheckImages(ctx)
+	result.RepairedImageCount, result.DamagedImageCount = max(0, len(report.Damaged)-len(damaged)), len(damaged)
+	for _, damage := range damaged {
+		for _, image := range damage.Images {
+			result.DamagedReferences = append(result.DamagedReferences, image.Reference)
+		}
+	}
+	return result, err
+}
