@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"net/http"
 	"net/url"
 	"strings"
 	"sync"
@@ -39,13 +41,22 @@ func (f TLSFiles) toTLSInfo() transport.TLSInfo {
 	return transport.TLSInfo{TrustedCAFile: f.CAFile, CertFile: f.CertificateFile, KeyFile: f.KeyFile}
 }
 
+// Member is the configured address of a registry node's etcd member.
+type Member struct {
+	Node
+	// RaftAddress is the host:port for Raft traffic.
+	RaftAddress string
+}
+
 // EmbeddedConfig configures the etcd member inside a node's process.
 type EmbeddedConfig struct {
 	ClusterID string
-	Name      string
 	Directory string
-	// PeerAddresses maps each member's name, including Name, to its Raft host:port.
-	PeerAddresses map[string]string
+	Self      Member
+	Peers     []Member
+	// Transport carries requests to the endpoints of Peers, with protocol.ScopeNode.
+	Transport http.RoundTripper
+	Logger    *slog.Logger
 	// ListenAddress is the IP:port for Raft traffic. If it is empty, the member opens no socket.
 	ListenAddress string
 	// TLS authenticates members: every certificate that TLS.CAFile verifies is accepted.
@@ -54,6 +65,9 @@ type EmbeddedConfig struct {
 
 // EmbeddedMember is an etcd member in this process. It has no client port.
 type EmbeddedMember struct {
+	config EmbeddedConfig
+	// isStarted publishes the fields below to the membership routes.
+	isStarted  atomic.Bool
 	etcd       *embed.Etcd
 	client     *clientv3.Client
 	leadership atomic.Pointer[leadership]
@@ -69,36 +83,37 @@ type leadership struct {
 	end       context.CancelFunc
 }
 
-// StartEmbedded starts a member and waits until it has joined a quorum or ctx ends.
-func StartEmbedded(ctx context.Context, config EmbeddedConfig) (*EmbeddedMember, error) {
-	etcd, err := embed.StartEtcd(buildEtcdConfig(config))
-	if err != nil {
-		return nil, fmt.Errorf("start etcd member %s in %s: %w", config.Name, config.Directory, err)
+// NewEmbeddedMember returns a member that is not running. Serve its routes, then call Start.
+func NewEmbeddedMember(config EmbeddedConfig) *EmbeddedMember { return &EmbeddedMember{config: config} }
+
+// Start returns once the member is a voter in a quorum, or ctx ends. Call Close only after a success.
+func (m *EmbeddedMember) Start(ctx context.Context) (err error) {
+	if m.etcd, err = m.launchEtcd(ctx); err != nil {
+		return fmt.Errorf("start etcd member in %s: %w", m.config.Directory, err)
 	}
-	select {
-	case <-etcd.Server.ReadyNotify():
-	case <-etcd.Server.StopNotify():
-		etcd.Close()
-		return nil, fmt.Errorf("etcd member %s stopped before it joined the cluster", config.Name)
-	case <-ctx.Done():
-		etcd.Close()
-		return nil, fmt.Errorf("wait for a majority of the registry nodes: %w", ctx.Err())
+	if err := m.waitUntilVoter(ctx); err != nil {
+		m.etcd.Close()
+		return fmt.Errorf("join a majority of the registry nodes: %w", err)
 	}
-	m := &EmbeddedMember{etcd: etcd, client: v3client.New(etcd.Server)}
+	m.client = v3client.New(m.etcd.Server)
 	m.updateLeadership()
 	m.monitor.Go(m.monitorLeadership)
-	return m, nil
+	m.isStarted.Store(true)
+	return nil
 }
 
-func buildEtcdConfig(config EmbeddedConfig) *embed.Config {
-	var members []string
-	for name, address := range config.PeerAddresses {
-		members = append(members, name+"=https://"+address)
+func (m Member) getRaftURL() *url.URL { return &url.URL{Scheme: "https", Host: m.RaftAddress} }
+
+// buildEtcdConfig returns the settings of a member. etcd ignores members if it has a write-ahead log.
+func buildEtcdConfig(config EmbeddedConfig, members []Member) *embed.Config {
+	var initialCluster []string
+	for _, member := range members {
+		initialCluster = append(initialCluster, member.Name+"="+member.getRaftURL().String())
 	}
 	result := embed.NewConfig()
-	result.Name, result.Dir = config.Name, config.Directory
-	result.InitialCluster, result.InitialClusterToken = strings.Join(members, ","), config.ClusterID
-	result.AdvertisePeerUrls = []url.URL{{Scheme: "https", Host: config.PeerAddresses[config.Name]}}
+	result.Name, result.Dir = config.Self.Name, config.Directory
+	result.InitialCluster, result.InitialClusterToken = strings.Join(initialCluster, ","), config.ClusterID
+	result.AdvertisePeerUrls = []url.URL{*config.Self.getRaftURL()}
 	result.ListenPeerUrls, result.ListenClientUrls, result.AdvertiseClientUrls = nil, nil, nil
 	if config.ListenAddress != "" {
 		result.ListenPeerUrls = []url.URL{{Scheme: "https", Host: config.ListenAddress}}
@@ -111,6 +126,8 @@ func buildEtcdConfig(config EmbeddedConfig) *embed.Config {
 	result.TickMs, result.ElectionMs = uint(heartbeatInterval/time.Millisecond), uint(electionTimeout/time.Millisecond)
 	result.AutoCompactionMode, result.AutoCompactionRetention = embed.CompactorModePeriodic, compactionRetention
 	result.QuotaBackendBytes = backendQuotaBytes
+	// Only stopped members are removed, so the check would merely delay a rejoin by 5 seconds.
+	result.StrictReconfigCheck, result.MaxLearners = false, len(config.Peers)+1
 	result.LogLevel = "error"
 	return result
 }
@@ -129,6 +146,9 @@ func (m *EmbeddedMember) BeginAttempt(ctx context.Context) (context.Context, con
 	unregister := context.AfterFunc(current.lifetime, cancel)
 	return ctx, func() { unregister(); cancel() }, nil
 }
+
+// IsLeader reports whether this member is the Raft leader.
+func (m *EmbeddedMember) IsLeader() bool { return m.etcd.Server.Leader() == m.etcd.Server.MemberID() }
 
 // Stopped returns a channel that closes when the member stops, by Close or by itself.
 func (m *EmbeddedMember) Stopped() <-chan struct{} { return m.etcd.Server.StopNotify() }

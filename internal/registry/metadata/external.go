@@ -42,6 +42,10 @@ func (externalBackend) BeginAttempt(ctx context.Context) (context.Context, conte
 	return ctx, cancel, nil
 }
 
+func (externalBackend) IsLeader() bool { return false }
+
+func (externalBackend) Stopped() <-chan struct{} { return nil }
+
 func (b externalBackend) Close() {
 	_ = b.client.Close() // Nothing is buffered, so a failure loses nothing.
 }

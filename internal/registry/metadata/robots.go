@@ -40,7 +40,7 @@ func (s *Store) ListRobots(ctx context.Context, site string) ([]Robot, error) {
 	}
 	var active []Robot
 	for _, robot := range robots {
-		if !s.tokenMirror.Get(robot.Value.TokenID).Value.Info.IsRevoked {
+		if !s.isRevoked(robot.Value.TokenID) {
 			active = append(active, robot.Value)
 		}
 	}
@@ -85,7 +85,7 @@ func (s *Store) chooseRobotName(ctx context.Context, transaction *Transaction, s
 		if err != nil || bytes.Equal(holder.Value.PublicKey, request.PublicKey) {
 			return name, err
 		}
-		if !holder.Exists() || s.tokenMirror.Get(holder.Value.TokenID).Value.Info.IsRevoked {
+		if !holder.Exists() || s.isRevoked(holder.Value.TokenID) {
 			availableName = cmp.Or(availableName, name)
 		}
 	}

@@ -42,6 +42,10 @@ type Backend interface {
 	// BeginAttempt returns a context that ends once an unanswered request should be sent again.
 	// It returns an error if the cluster is known to have no quorum.
 	BeginAttempt(ctx context.Context) (context.Context, context.CancelFunc, error)
+	// IsLeader reports whether this process is the Raft leader.
+	IsLeader() bool
+	// Stopped returns a channel that closes if the backend fails permanently.
+	Stopped() <-chan struct{}
 	// Close releases the connection.
 	Close()
 }

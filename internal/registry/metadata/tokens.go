@@ -79,9 +79,14 @@ func (s *Store) AuthenticateCachedToken(token string) (protocol.TokenInfo, error
 	}
 }
 
-// WaitForRevocation returns nil once the token with the given ID is revoked, or an error when ctx ends.
-func (s *Store) WaitForRevocation(ctx context.Context, id string) error {
-	return s.tokenMirror.changed.WaitUntil(ctx, func() bool { return s.tokenMirror.Get(id).Value.Info.IsRevoked })
+// WaitForRevocation returns once token is revoked or ctx ends.
+func (s *Store) WaitForRevocation(ctx context.Context, token string) {
+	id := getTokenID(protocol.HashToken(token))
+	_ = s.tokenMirror.changed.WaitUntil(ctx, func() bool { return s.isRevoked(id) }) // The only error is that of ctx.
+}
+
+func (s *Store) isRevoked(tokenID string) bool {
+	return s.tokenMirror.Get(tokenID).Value.Info.IsRevoked
 }
 
 // ListTokens returns all tokens, including revoked ones, in ID order.

@@ -31,13 +31,13 @@ func NewStore(t testing.TB) *metadata.Store {
 // StartBackend starts an etcd member that opens no socket and stops when the test ends.
 func StartBackend(t testing.TB) metadata.Backend {
 	t.Helper()
-	member, err := metadata.StartEmbedded(t.Context(), metadata.EmbeddedConfig{
-		ClusterID:     ClusterID,
-		Name:          "member",
-		Directory:     filepath.Join(t.TempDir(), "etcd"),
-		PeerAddresses: map[string]string{"member": "127.0.0.1:0"},
+	member := metadata.NewEmbeddedMember(metadata.EmbeddedConfig{
+		ClusterID: ClusterID,
+		Directory: filepath.Join(t.TempDir(), "etcd"),
+		Self:      metadata.Member{Node: metadata.Node{Name: "member"}, RaftAddress: "127.0.0.1:0"},
+		Logger:    slog.New(slog.DiscardHandler),
 	})
-	require.NoError(t, err)
+	require.NoError(t, member.Start(t.Context()))
 	t.Cleanup(member.Close)
 	return member
 }

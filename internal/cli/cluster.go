@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/wisp-registry/wisp/internal/localcluster"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/server"
+)
+
+func init() {
+	registerGroup("cluster", "Run a local registry cluster, or inspect any cluster", newClusterUpCommand, newClusterStatusCommand)
+}
+
+func newClusterUpCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "up --data-dir DIRECTORY",
+		Short: "Run a registry cluster on loopback, one process per node, until interrupted",
+		Args:  cobra.NoArgs,
+	}
+	nodeCount := command.Flags().Int("nodes", localcluster.DefaultNodeCount, "number of nodes of a new cluster")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if !command.Flags().Changed("nodes") {
+			return runLocalCluster(command, 0)
+		}
+		if err := server.ValidateNodeCount(*nodeCount); err != nil {
+			return err
+		}
+		return runLocalCluster(command, *nodeCount)
+	}
+	return command
+}
+
+func runLocalCluster(command *cobra.Command, nodeCount int) error {
+	directory, directoryErr := getDataDirectory(command)
+	executable, executableErr := os.Executable()
+	if err := errors.Join(directoryErr, executableErr); err != nil {
+		return err
+	}
+	cluster, err := localcluster.Start(command.Context(), localcluster.Options{Executable: executable, Directory: directory, NodeCount: nodeCount})
+	if err != nil {
+		return err
+	}
+	defer cluster.Stop()
+	slog.Info("cluster is ready; set these variables in another shell to use it", "node_count", len(cluster.Nodes))
+	fmt.Fprintf(command.OutOrStdout(), "export WISP_REGISTRY=%s\nexport WISP_CA_FILE=%s\nexport WISP_TOKEN=\"$(cat %s)\"\n",
+		quoteForShell(strings.Join(cluster.ClientConfig.Endpoints, ",")), quoteForShell(cluster.CAFile), quoteForShell(cluster.AdminTokenFile))
+	<-command.Context().Done()
+	return nil
+}
+
+func quoteForShell(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
+
+func newClusterStatusCommand() *cobra.Command {
+	return addJSONFlag(&cobra.Command{
+		Use:   "status",
+		Short: "Show nodes, quorum and replication; fail unless all nodes vote and all packs are fully replicated",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			status, err := callRegistry(command, protocol.GetClusterStatus, protocol.Empty{})
+			if err != nil {
+				return err
+			}
+			return errors.Join(printResult(command, status, formatClusterStatus(status)...), checkClusterHealth(status))
+		},
+	})
+}
+
+func formatClusterStatus(status protocol.ClusterStatus) [][]any {
+	rows := [][]any{{"NODE", "ENDPOINT", "STATE", "DETAIL"}}
+	for _, node := range status.Nodes {
+		detail := node.Error
+		if node.IsLeader {
+			detail = "leader"
+		}
+		rows = append(rows, []any{node.Name, node.Endpoint, node.State, detail})
+	}
+	rows = append(rows, nil, []any{"Cluster:", status.ClusterID}, []any{"Quorum:", status.HasQuorum})
+	if packs := status.Replication; packs != nil {
+		rows = append(rows, []any{"Packs:", fmt.Sprintf("%d (%s), %d under-replicated, %d unavailable",
+			packs.PackCount, humanize.Bytes(uint64(packs.PackBytes)), packs.UnderReplicatedCount, packs.UnavailableCount)})
+	}
+	return rows
+}
+
+func checkClusterHealth(status protocol.ClusterStatus) error {
+	var problems []string
+	if !status.HasQuorum {
+		problems = append(problems, "no quorum")
+	}
+	for _, node := range status.Nodes {
+		if node.State != protocol.NodeVoter {
+			problems = append(problems, fmt.Sprintf("%s has state %s", node.Name, node.State))
+		}
+	}
+	if packs := status.Replication; packs != nil && packs.UnderReplicatedCount > 0 {
+		problems = append(problems, fmt.Sprintf("%d of %d packs are under-replicated", packs.UnderReplicatedCount, packs.PackCount))
+	}
+	if len(problems) > 0 {
+		return fmt.Errorf("cluster is degraded: %s", strings.Join(problems, "; "))
+	}
+	return nil
+}

@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"errors"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wisp-registry/wisp/internal/registry/server"
+)
+
+func init() {
+	registerGroup("registry", "Set up and run registry nodes on separate machines", newRegistryInitCommand, newRegistryServeCommand)
+}
+
+func newRegistryInitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "init --output-dir DIRECTORY --node NAME=HOST:PORT...",
+		Short:   "Create a cluster's credentials and one configuration directory per node",
+		Example: "  wisp registry init --output-dir cluster --node a=10.0.0.1:7443 --node b=10.0.0.2:7443 --node c=10.0.0.3:7443",
+		Args:    cobra.NoArgs,
+	}
+	outputDirectory := command.Flags().String("output-dir", "", "empty or new directory for the generated files")
+	nodeTexts := command.Flags().StringArray("node", nil, "NAME=HOST:PORT[,RAFT_HOST:RAFT_PORT] of one node; the default Raft port is PORT+1 (repeatable)")
+	extraHosts := command.Flags().StringSlice("host", nil, "further DNS name or IP address that clients dial, such as a load balancer (repeatable)")
+	cobra.CheckErr(errors.Join(command.MarkFlagRequired("output-dir"), command.MarkFlagRequired("node")))
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		directory := server.ClusterDirectory(*outputDirectory)
+		rows := [][]any{{"CA file:", directory.CAPath()}, {"Admin token file:", directory.AdminTokenPath()}}
+		var nodes []server.NodeAddress
+		for _, text := range *nodeTexts {
+			node, err := server.ParseNodeAddress(text)
+			if err != nil {
+				return err
+			}
+			nodes, rows = append(nodes, node), append(rows, []any{"Node " + node.Name + ":", directory.ConfigPath(node.Name)})
+		}
+		if err := directory.Initialize(nodes, *extraHosts); err != nil {
+			return err
+		}
+		return printResult(command, nil, rows...)
+	}
+	return command
+}
+
+func newRegistryServeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "serve --config FILE --data-dir DIRECTORY",
+		Short: "Run one registry node until interrupted",
+		Args:  cobra.NoArgs,
+	}
+	configPath := command.Flags().String("config", "", "config.toml in the node's directory from 'wisp registry init'")
+	cobra.CheckErr(command.MarkFlagRequired("config"))
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		dataDirectory, directoryErr := getDataDirectory(command)
+		config, configErr := server.LoadConfig(*configPath)
+		if err := errors.Join(directoryErr, configErr); err != nil {
+			return err
+		}
+		node, err := server.Start(command.Context(), config, dataDirectory, slog.Default())
+		if err != nil {
+			return err
+		}
+		return errors.Join(node.Wait(command.Context()), node.Close())
+	}
+	return command
+}

@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+func init() {
+	registerGroup("tag", "Read, move and delete tags",
+		newTagGetCommand, newTagSetCommand, newTagListCommand, newTagHistoryCommand, newTagDeleteCommand)
+}
+
+func newTagGetCommand() *cobra.Command {
+	return addJSONFlag(newReferenceCommand("get", "Show the current version and sequence of a tag", runTagGet))
+}
+
+func runTagGet(command *cobra.Command, reference protocol.Reference) error {
+	record := protocol.TagRecord{Repository: reference.Repository, Version: reference.Digest}
+	resolution, err := callRegistry(command, protocol.Resolve, reference)
+	if err == nil && reference.IsTag() {
+		record, err = resolution.Record.DecodeUnverified()
+	}
+	if err != nil {
+		return err
+	}
+	return printTagRecord(command, record)
+}
+
+func printTagRecord(command *cobra.Command, record protocol.TagRecord) error {
+	return printResult(command, record, []any{"Digest:", record.Version}, []any{"Sequence:", record.Sequence})
+}
+
+func newTagSetCommand() *cobra.Command {
+	command := addJSONFlag(&cobra.Command{
+		Use:   "set SOURCE_REF TARGET_REF",
+		Short: "Point the tag TARGET_REF at the version of SOURCE_REF, to promote or roll back",
+		Args:  cobra.ExactArgs(2),
+	})
+	expectedSequence := command.Flags().Uint64("if-sequence", 0, "fail unless TARGET_REF has this sequence; 0 requires that it does not exist")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		source, sourceErr := protocol.ParseReference(arguments[0])
+		target, targetErr := protocol.ParseReference(arguments[1])
+		if err := errors.Join(sourceErr, targetErr); err != nil {
+			return err
+		}
+		request := protocol.SetTagRequest{RequestID: protocol.GenerateRequestID(), Source: source, Target: target}
+		if command.Flags().Changed("if-sequence") {
+			request.IfSequence = expectedSequence
+		}
+		record, err := callRegistry(command, protocol.SetTag, request)
+		if err != nil {
+			return err
+		}
+		return printTagRecord(command, record)
+	}
+	return command
+}
+
+func newTagListCommand() *cobra.Command {
+	return newListCommand("List the tags of one repository, or of all", func(command *cobra.Command, request protocol.ListRequest) error {
+		return printListing(command, protocol.ListTags, request, []any{"TAG", "SEQUENCE", "DIGEST", "UPDATED"}, func(event protocol.TagEvent) []any {
+			return []any{event.Reference(), event.Sequence, event.Version, formatUnixTime(event.UnixTime)}
+		})
+	})
+}
+
+func newTagHistoryCommand() *cobra.Command {
+	return addJSONFlag(newReferenceCommand("history", "List every change of a tag, oldest first", runTagHistory))
+}
+
+func runTagHistory(command *cobra.Command, reference protocol.Reference) error {
+	return printListing(command, protocol.GetTagHistory, reference, []any{"SEQUENCE", "CHANGE", "DIGEST", "TIME"}, func(event protocol.TagEvent) []any {
+		change := "set"
+		if event.IsDeletion {
+			change = "delete"
+		}
+		return []any{event.Sequence, change, event.Version, formatUnixTime(event.UnixTime)}
+	})
+}
+
+func newTagDeleteCommand() *cobra.Command {
+	return newDeleteCommand("Delete a tag; its version, history and sequence remain", protocol.DeleteTag)
+}

@@ -1,0 +1,167 @@
+// Package localcluster runs a registry cluster on loopback, with one process per node.
+package localcluster
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/gofrs/flock"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/server"
+)
+
+const (
+	// DefaultNodeCount is the size of a new cluster if Options.NodeCount is 0.
+	DefaultNodeCount = 3
+	// DescriptionFileName is the file in Options.Directory that holds the Description of a ready cluster.
+	DescriptionFileName = "cluster.json"
+)
+
+// Options configures Start.
+type Options struct {
+	// Executable is the absolute path of the wisp binary.
+	Executable string
+	// Directory holds credentials, node data and logs. An existing cluster reopens with the same ports.
+	Directory string
+	// NodeCount, unless 0, must match an existing cluster.
+	NodeCount int
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+}
+
+// Description is the content of cluster.json.
+type Description struct {
+	CAFile         string  `json:"ca_file"`
+	AdminToken     string  `json:"admin_token"`
+	AdminTokenFile string  `json:"admin_token_file"`
+	Nodes          []*Node `json:"nodes"`
+}
+
+// Cluster is a set of node processes. It does not restart a node that exits.
+type Cluster struct {
+	Description
+	// ClientConfig reaches all nodes with the admin token.
+	ClientConfig client.Config
+	options      Options
+	lock         *flock.Flock
+}
+
+// Start creates or reopens a cluster, waits until every node serves, and writes cluster.json. ctx bounds
+// only the start; the nodes run until Stop, or until this process ends.
+func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	if options.Directory, err = filepath.Abs(options.Directory); err != nil {
+		return nil, err
+	}
+	if err := durable.MakeDirectory(options.Directory, 0o755); err != nil {
+		return nil, err
+	}
+	c := &Cluster{options: options, lock: flock.New(filepath.Join(options.Directory, "cluster.lock"))}
+	if isLocked, err := c.lock.TryLock(); err != nil {
+		return nil, fmt.Errorf("lock cluster directory: %w", err)
+	} else if !isLocked {
+		return nil, fmt.Errorf("a cluster is already running in %s", options.Directory)
+	}
+	if err := c.startNodes(ctx); err != nil {
+		c.Stop()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Cluster) startNodes(ctx context.Context) error {
+	descriptionPath := filepath.Join(c.options.Directory, DescriptionFileName)
+	if err := os.Remove(descriptionPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	directory := server.ClusterDirectory(filepath.Join(c.options.Directory, "config"))
+	if err := c.initializeIfAbsent(directory); err != nil {
+		return err
+	}
+	if err := errors.Join(c.loadCredentials(directory), c.loadNodes(directory)); err != nil {
+		return err
+	}
+	starts, ctx := errgroup.WithContext(ctx)
+	for _, node := range c.Nodes {
+		starts.Go(func() error { return node.Start(ctx) })
+	}
+	if err := starts.Wait(); err != nil {
+		return err
+	}
+	content, err := json.MarshalIndent(c.Description, "", "  ")
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(descriptionPath, append(content, '\n'), 0o600)
+}
+
+// initializeIfAbsent creates directory atomically, so that an interrupted first start can be repeated.
+func (c *Cluster) initializeIfAbsent(directory server.ClusterDirectory) error {
+	if _, err := os.Stat(string(directory)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	temporaryDirectory, err := os.MkdirTemp(c.options.Directory, ".initializing-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(temporaryDirectory)
+	staged := filepath.Join(temporaryDirectory, "config")
+	if err := server.ClusterDirectory(staged).InitializeOnLoopback(cmp.Or(c.options.NodeCount, DefaultNodeCount)); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(staged, string(directory)), durable.SyncDirectory(c.options.Directory))
+}
+
+func (c *Cluster) loadCredentials(directory server.ClusterDirectory) (err error) {
+	if c.AdminToken, err = directory.ReadAdminToken(); err != nil {
+		return err
+	}
+	c.CAFile, c.AdminTokenFile, c.ClientConfig.Token = directory.CAPath(), directory.AdminTokenPath(), c.AdminToken
+	authority, err := os.ReadFile(c.CAFile)
+	if err == nil {
+		c.ClientConfig.Roots, err = protocol.ParseAuthorities(authority)
+	}
+	return err
+}
+
+func (c *Cluster) loadNodes(directory server.ClusterDirectory) error {
+	addresses, err := directory.ListLoopbackNodes()
+	if err != nil {
+		return err
+	}
+	if c.options.NodeCount != 0 && c.options.NodeCount != len(addresses) {
+		return fmt.Errorf("the cluster in %s has node count %d, but %d was requested", c.options.Directory, len(addresses), c.options.NodeCount)
+	}
+	for _, address := range addresses {
+		dataDirectory := filepath.Join(c.options.Directory, address.Name)
+		c.ClientConfig.Endpoints = append(c.ClientConfig.Endpoints, address.Endpoint())
+		c.Nodes = append(c.Nodes, &Node{
+			Name: address.Name, Endpoint: address.Endpoint(), DataDirectory: dataDirectory, LogFile: dataDirectory + ".log",
+			Command: []string{c.options.Executable, "registry", "serve", "--config", directory.ConfigPath(address.Name), "--data-dir", dataDirectory},
+			cluster: c,
+		})
+	}
+	return nil
+}
+
+// Stop terminates the node processes that this Cluster started, and waits for them.
+func (c *Cluster) Stop() {
+	var stops sync.WaitGroup
+	for _, node := range c.Nodes {
+		stops.Go(node.Stop)
+	}
+	stops.Wait()
+	_ = c.lock.Close() // The kernel releases the lock at exit in any case.
+}

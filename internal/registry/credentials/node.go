@@ -1,0 +1,115 @@
+package credentials
+
+import (
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const maxRobotKeySize = 256
+
+// Node holds the credentials of one registry node. It is immutable.
+type Node struct {
+	Signer protocol.Signer
+	Trust  protocol.Trust
+	// Roots holds only the registry CA.
+	Roots       *x509.CertPool
+	certificate tls.Certificate
+	robotCA     tls.Certificate
+}
+
+// LoadNode reads a directory that Cluster.WriteNode wrote.
+func LoadNode(directory, clusterID string) (*Node, error) {
+	node := &Node{Signer: protocol.Signer{ClusterID: clusterID}}
+	if err := node.loadFiles(directory); err != nil {
+		return nil, fmt.Errorf("load node credentials from %s: %w", directory, err)
+	}
+	return node, nil
+}
+
+func (n *Node) loadFiles(directory string) error {
+	registryCA, err := os.ReadFile(filepath.Join(directory, CAFileName))
+	if err != nil {
+		return err
+	}
+	if n.Roots, err = protocol.ParseAuthorities(registryCA); err != nil {
+		return fmt.Errorf("%s: %w", CAFileName, err)
+	}
+	if n.certificate, err = loadKeyPair(directory, NodeCertificateFileName, NodeKeyFileName); err != nil {
+		return err
+	}
+	if n.robotCA, err = loadKeyPair(directory, robotCAFileName, robotCAKeyFileName); err != nil {
+		return err
+	}
+	if n.Signer.Key, err = loadSigningKey(filepath.Join(directory, signingKeyFileName)); err != nil {
+		return err
+	}
+	n.Trust = protocol.Trust{
+		ClusterID:   n.Signer.ClusterID,
+		SigningKeys: []ed25519.PublicKey{n.Signer.Key.Public().(ed25519.PublicKey)},
+		Authorities: slices.Concat(registryCA, encodeCertificate(n.robotCA)),
+	}
+	return nil
+}
+
+func loadKeyPair(directory, certificateFileName, keyFileName string) (tls.Certificate, error) {
+	pair, err := tls.LoadX509KeyPair(filepath.Join(directory, certificateFileName), filepath.Join(directory, keyFileName))
+	if err != nil {
+		return pair, fmt.Errorf("%s and %s: %w", certificateFileName, keyFileName, err)
+	}
+	return pair, nil
+}
+
+func loadSigningKey(path string) (ed25519.PrivateKey, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if block, _ := pem.Decode(content); block != nil {
+		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes) // On failure, the type assertion fails too.
+		if key, isEd25519 := parsed.(ed25519.PrivateKey); isEd25519 {
+			return key, nil
+		}
+	}
+	return nil, fmt.Errorf("%s: expected an Ed25519 private key in PKCS #8 PEM form", path)
+}
+
+// NewServerTLSConfig accepts clients without a certificate. A connection has verified chains only if its
+// client is a node of this cluster.
+func (n *Node) NewServerTLSConfig() *tls.Config {
+	config := protocol.NewTLSConfig(n.certificate)
+	config.ClientAuth, config.ClientCAs = tls.VerifyClientCertIfGiven, n.Roots
+	return config
+}
+
+// NewClientTLSConfig authenticates this node to other nodes, and accepts only nodes as servers.
+func (n *Node) NewClientTLSConfig() *tls.Config {
+	config := protocol.NewTLSConfig(n.certificate)
+	config.RootCAs = n.Roots
+	return config
+}
+
+// ParseRobotKey parses an ECDSA or Ed25519 public key in PKIX DER form.
+func ParseRobotKey(encoded []byte) (any, error) {
+	if key, err := x509.ParsePKIXPublicKey(encoded); err == nil && len(encoded) <= maxRobotKeySize {
+		switch key.(type) {
+		case *ecdsa.PublicKey, ed25519.PublicKey:
+			return key, nil
+		}
+	}
+	return nil, protocol.Errorf(protocol.CodeInvalid, "invalid robot public key: expected ECDSA or Ed25519 in PKIX DER form")
+}
+
+// IssueRobotCertificate returns the DER certificate with which a robot authenticates to its peers. It names no host.
+func (n *Node) IssueRobotCertificate(site, robot string, publicKey any) ([]byte, error) {
+	return issueCertificate(newLeafTemplate(pkix.Name{CommonName: robot, OrganizationalUnit: []string{site}}, nil), publicKey, &n.robotCA)
+}

@@ -1,0 +1,56 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+)
+
+// authenticateRequest identifies a node by its TLS client certificate, and any other caller by its token.
+func (n *Node) authenticateRequest(request *http.Request) (access.Principal, error) {
+	if len(request.TLS.VerifiedChains) > 0 {
+		return access.Principal{Scope: protocol.ScopeNode}, nil
+	}
+	token := getToken(request)
+	if token == "" {
+		return access.Principal{}, protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: the request has no token")
+	}
+	if n.serviceRouter.Load() == nil {
+		return access.Principal{}, errNotServing
+	}
+	info, err := n.Metadata.AuthenticateToken(request.Context(), token)
+	if errors.Is(err, metadata.ErrUnavailable) && request.URL.Path == protocol.GetClusterStatus.Path {
+		// The status must be able to report a lost quorum.
+		info, err = n.Metadata.AuthenticateCachedToken(token)
+	}
+	return access.Principal{Scope: info.Scope, Site: info.Site, Robot: info.Robot}, err
+}
+
+// getToken returns the bearer token, or the password of basic authentication.
+func getToken(request *http.Request) string {
+	if _, password, isBasic := request.BasicAuth(); isBasic {
+		return password
+	}
+	if scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return token
+	}
+	return ""
+}
+
+// cancelOnRevocation returns a context that also ends when the request's token is revoked, so that
+// revocation ends site sessions and downloads.
+func (n *Node) cancelOnRevocation(request *http.Request) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(request.Context())
+	if token := getToken(request); token != "" {
+		go func() {
+			defer cancel()
+			n.Metadata.WaitForRevocation(ctx, token)
+		}()
+	}
+	return ctx, cancel
+}

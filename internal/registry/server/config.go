@@ -1,0 +1,159 @@
+package server
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+)
+
+const configVersion = 1
+
+var hostNamePattern = regexp.MustCompile(`^[a-zA-Z0-9_-]+(\.[a-zA-Z0-9_-]+)*$`)
+
+// Config is the content of a node's configuration file.
+type Config struct {
+	Version        int           `toml:"version"`
+	ClusterID      string        `toml:"cluster_id"`
+	Name           string        `toml:"name" comment:"This node's entry in nodes."`
+	Listen         string        `toml:"listen" comment:"IP:port for clients and for other nodes."`
+	RaftListen     string        `toml:"raft_listen" comment:"IP:port for metadata replication between nodes."`
+	AdminTokenHash object.Digest `toml:"admin_token_hash" comment:"SHA-256 of the first admin token."`
+	ExternalEtcd   *ExternalEtcd `toml:"external_etcd,omitempty"`
+	Nodes          []NodeAddress `toml:"nodes"`
+
+	// directory holds the configuration file and the node's credentials.
+	directory string
+}
+
+// NodeAddress states how other nodes reach a node. Both addresses are host:port.
+type NodeAddress struct {
+	Name        string `toml:"name"`
+	Address     string `toml:"address"`
+	RaftAddress string `toml:"raft_address"`
+}
+
+// Endpoint returns the node's https://host:port.
+func (a NodeAddress) Endpoint() string { return "https://" + a.Address }
+
+func (a NodeAddress) toMember() metadata.Member {
+	return metadata.Member{Node: metadata.Node{Name: a.Name, Endpoint: a.Endpoint()}, RaftAddress: a.RaftAddress}
+}
+
+// ExternalEtcd replaces the embedded etcd. Relative paths start at the configuration file's directory.
+type ExternalEtcd struct {
+	Endpoints       []string `toml:"endpoints"`
+	CAFile          string   `toml:"ca_file"`
+	CertificateFile string   `toml:"certificate_file"`
+	KeyFile         string   `toml:"key_file"`
+}
+
+// LoadConfig reads and validates a configuration file. Unknown keys are errors.
+func LoadConfig(path string) (Config, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return Config{}, fmt.Errorf("read node configuration: %w", err)
+	}
+	config := Config{directory: filepath.Dir(path)}
+	err = toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(content, []byte("\uFEFF")))).DisallowUnknownFields().Decode(&config)
+	if unknownKeys, found := errors.AsType[*toml.StrictMissingError](err); found {
+		err = fmt.Errorf("unknown key:\n%s", unknownKeys.String())
+	} else if invalidValue, found := errors.AsType[*toml.DecodeError](err); found {
+		err = fmt.Errorf("invalid TOML:\n%s", invalidValue.String())
+	} else if err == nil {
+		err = config.validateValues()
+	}
+	if err != nil {
+		return Config{}, fmt.Errorf("node configuration %s: %w", path, err)
+	}
+	return config, nil
+}
+
+func (c Config) validateValues() error {
+	switch {
+	case c.Version != configVersion:
+		return fmt.Errorf("unsupported version %d: expected %d", c.Version, configVersion)
+	case !slices.ContainsFunc(c.Nodes, func(node NodeAddress) bool { return node.Name == c.Name }):
+		return fmt.Errorf("name %q is not listed in nodes", c.Name)
+	case c.ExternalEtcd != nil && len(c.ExternalEtcd.Endpoints) == 0:
+		return errors.New("external_etcd.endpoints is empty")
+	case c.AdminTokenHash.IsZero():
+		return errors.New("admin_token_hash is missing")
+	}
+	for key, address := range map[string]string{"listen": c.Listen, "raft_listen": c.RaftListen} {
+		if _, err := netip.ParseAddrPort(address); err != nil {
+			return fmt.Errorf("invalid %s %q: expected IP:port", key, address)
+		}
+	}
+	return errors.Join(protocol.ValidateName("cluster", c.ClusterID), validateNodes(c.Nodes))
+}
+
+// resolvePath interprets a path from the configuration. An empty path stays empty.
+func (c Config) resolvePath(path string) string {
+	if path == "" || filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(c.directory, path)
+}
+
+func (c Config) resolveTLSFiles(caFile, certificateFile, keyFile string) metadata.TLSFiles {
+	return metadata.TLSFiles{CAFile: c.resolvePath(caFile), CertificateFile: c.resolvePath(certificateFile), KeyFile: c.resolvePath(keyFile)}
+}
+
+// ValidateNodeCount checks the size of a cluster.
+func ValidateNodeCount(nodeCount int) error {
+	const maxNodeCount = 9
+	if nodeCount < 1 || nodeCount == 2 || nodeCount > maxNodeCount {
+		return fmt.Errorf("invalid node count %d: expected 1, or 3 to %d (2 nodes tolerate no failure)", nodeCount, maxNodeCount)
+	}
+	return nil
+}
+
+func validateNodes(nodes []NodeAddress) error {
+	isUsed := map[string]bool{}
+	for _, node := range nodes {
+		if err := protocol.ValidateName("node", node.Name); err != nil {
+			return err
+		}
+		for _, address := range []string{node.Address, node.RaftAddress} {
+			if _, _, err := splitAddress(address); err != nil {
+				return fmt.Errorf("node %s: %w", node.Name, err)
+			}
+		}
+		for _, value := range []string{node.Name, node.Address, node.RaftAddress} {
+			if isUsed[value] {
+				return fmt.Errorf("node %s: %q is used twice: every name, address and Raft address must be unique", node.Name, value)
+			}
+			isUsed[value] = true
+		}
+	}
+	return ValidateNodeCount(len(nodes))
+}
+
+func splitAddress(address string) (host string, port int, err error) {
+	host, portText, splitErr := net.SplitHostPort(address)
+	parsedPort, parseErr := strconv.ParseUint(portText, 10, 16)
+	if splitErr != nil || parseErr != nil || parsedPort == 0 {
+		return "", 0, fmt.Errorf("invalid address %q: expected HOST:PORT with a port from 1 to 65535", address)
+	}
+	return host, int(parsedPort), validateHost(host)
+}
+
+func validateHost(host string) error {
+	if address := net.ParseIP(host); address.IsUnspecified() || address == nil && !hostNamePattern.MatchString(host) {
+		return fmt.Errorf("invalid host %q: expected a DNS name or a specific IP address", host)
+	}
+	return nil
+}

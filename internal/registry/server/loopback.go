@@ -1,0 +1,51 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"strconv"
+)
+
+// Loopback ports lie below Linux's ephemeral range, so no outgoing connection takes the port of a stopped node.
+const (
+	firstLoopbackPort = 12_000
+	loopbackPortCount = 20_000
+)
+
+// InitializeOnLoopback is Initialize for nodes named node1, node2 and so on, with free ports of 127.0.0.1.
+func (d ClusterDirectory) InitializeOnLoopback(nodeCount int) error {
+	if err := ValidateNodeCount(nodeCount); err != nil {
+		return err
+	}
+	addresses, err := findFreeAddresses(2 * nodeCount)
+	if err != nil {
+		return err
+	}
+	nodes := make([]NodeAddress, nodeCount)
+	for index := range nodes {
+		nodes[index] = NodeAddress{Name: "node" + strconv.Itoa(index+1), Address: addresses[2*index], RaftAddress: addresses[2*index+1]}
+	}
+	return d.Initialize(nodes, []string{"localhost"})
+}
+
+// ListLoopbackNodes returns the nodes that InitializeOnLoopback created.
+func (d ClusterDirectory) ListLoopbackNodes() ([]NodeAddress, error) {
+	config, err := LoadConfig(d.ConfigPath("node1"))
+	return config.Nodes, err
+}
+
+func findFreeAddresses(addressCount int) ([]string, error) {
+	var addresses []string
+	for _, offset := range rand.Perm(loopbackPortCount) {
+		address := fmt.Sprintf("127.0.0.1:%d", firstLoopbackPort+offset)
+		if listener, err := net.Listen("tcp", address); err == nil && listener.Close() == nil {
+			addresses = append(addresses, address)
+		}
+		if len(addresses) == addressCount {
+			return addresses, nil
+		}
+	}
+	return nil, errors.New("no free TCP port on 127.0.0.1")
+}

@@ -1,0 +1,190 @@
+// Package server runs one registry node: its configuration, listener, authentication and services.
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/credentials"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/packstore"
+)
+
+const (
+	openRetryInterval = 500 * time.Millisecond
+	nodePingInterval  = time.Second
+	nodePingTimeout   = 4 * time.Second
+)
+
+var errNotServing = protocol.Errorf(protocol.CodeUnavailable, "this node is not serving: it is stopping, or starting and waiting for a quorum")
+
+// Node is a running registry node.
+type Node struct {
+	// Metadata and Packs are valid from Start until Close.
+	Metadata *metadata.Store
+	Packs    *packstore.Store
+
+	config        Config
+	dataDirectory string
+	logger        *slog.Logger
+	credentials   *credentials.Node
+	transport     *http.Transport
+	backend       metadata.Backend
+	server        *http.Server
+	serveErrors   chan error
+	closers       []func() error
+
+	// serviceRouter is nil until all services are open.
+	serviceRouter atomic.Pointer[access.Router]
+	// requestLock is read-locked by each service request, and locked permanently before services close.
+	requestLock sync.RWMutex
+}
+
+// Start runs a node and returns once it serves requests, which needs a majority of the cluster. ctx bounds
+// only the start. Until then the node listens, and refuses clients with protocol.CodeUnavailable.
+func Start(ctx context.Context, config Config, dataDirectory string, logger *slog.Logger) (*Node, error) {
+	nodeCredentials, err := credentials.LoadNode(config.directory, config.ClusterID)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		config:        config,
+		dataDirectory: dataDirectory,
+		logger:        logger.With("node", config.Name),
+		credentials:   nodeCredentials,
+		transport:     protocol.NewTransport(nodeCredentials.NewClientTLSConfig()),
+		serveErrors:   make(chan error, 1),
+	}
+	// Traffic between nodes is not metered, so a dead connection is detected in seconds.
+	n.transport.HTTP2.SendPingTimeout, n.transport.HTTP2.PingTimeout = nodePingInterval, nodePingTimeout
+	if err := n.startComponents(ctx); err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	n.logger.Info("registry node is ready", "listen", config.Listen, "cluster_id", config.ClusterID)
+	return n, nil
+}
+
+func (n *Node) startComponents(ctx context.Context) error {
+	if err := n.lockDataDirectory(); err != nil {
+		return err
+	}
+	listener, err := protocol.Listen(ctx, n.config.Listen)
+	if err != nil {
+		return err
+	}
+	startupRouter := access.NewRouter(n.authenticateRequest)
+	access.Register(startupRouter, getNodeStatus, n.getNodeStatus)
+	startupRouter.Handle("/", protocol.ScopePublic, http.HandlerFunc(n.dispatchToServices))
+	n.server = protocol.NewServer(startupRouter, n.credentials.NewServerTLSConfig())
+	go func() { n.serveErrors <- n.server.ServeTLS(listener, "", "") }()
+	n.deferStop(func() { _ = listener.Close() }) // The server closes it first, unless ServeTLS has not begun.
+	n.deferStop(n.transport.CloseIdleConnections)
+
+	if n.backend, err = n.startBackend(ctx, startupRouter); err != nil {
+		return err
+	}
+	n.deferStop(n.backend.Close)
+	return n.openServicesWithRetry(ctx)
+}
+
+func (n *Node) startBackend(ctx context.Context, router *access.Router) (metadata.Backend, error) {
+	if external := n.config.ExternalEtcd; external != nil {
+		return metadata.ConnectExternal(external.Endpoints, n.config.resolveTLSFiles(external.CAFile, external.CertificateFile, external.KeyFile))
+	}
+	config := metadata.EmbeddedConfig{
+		ClusterID:     n.config.ClusterID,
+		Directory:     filepath.Join(n.dataDirectory, "etcd"),
+		ListenAddress: n.config.RaftListen,
+		TLS:           n.config.resolveTLSFiles(credentials.CAFileName, credentials.NodeCertificateFileName, credentials.NodeKeyFileName),
+		Transport:     n.transport,
+		Logger:        n.logger,
+	}
+	for _, node := range n.config.Nodes {
+		if node.Name == n.config.Name {
+			config.Self = node.toMember()
+		} else {
+			config.Peers = append(config.Peers, node.toMember())
+		}
+	}
+	member := metadata.NewEmbeddedMember(config)
+	member.RegisterRoutes(router)
+	return member, member.Start(ctx)
+}
+
+// openServicesWithRetry waits through a loss of quorum, which must not end the process.
+func (n *Node) openServicesWithRetry(ctx context.Context) error {
+	for closerCount := len(n.closers); ; {
+		router := access.NewRouter(n.authenticateRequest)
+		err := n.openServices(ctx, router)
+		if err == nil {
+			n.serviceRouter.Store(router)
+		}
+		if !errors.Is(err, metadata.ErrUnavailable) {
+			return err
+		}
+		n.logger.Warn("waiting for metadata", "error", err)
+		if err := errors.Join(n.runClosers(closerCount), notify.Sleep(ctx, openRetryInterval)); err != nil {
+			return err
+		}
+	}
+}
+
+func (n *Node) dispatchToServices(writer http.ResponseWriter, request *http.Request) {
+	router := n.serviceRouter.Load()
+	if router == nil || !n.requestLock.TryRLock() {
+		protocol.WriteError(writer, errNotServing)
+		return
+	}
+	defer n.requestLock.RUnlock()
+	ctx, cancel := n.cancelOnRevocation(request)
+	defer cancel()
+	router.ServeHTTP(writer, request.WithContext(ctx))
+}
+
+// Wait returns nil when ctx ends, or an error when the node fails.
+func (n *Node) Wait(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return nil
+	case err := <-n.serveErrors:
+		return fmt.Errorf("serve %s: %w", n.config.Listen, err)
+	case <-n.backend.Stopped():
+		return errors.New("the embedded etcd member stopped")
+	}
+}
+
+// Close aborts running requests, which clients repeat on other nodes, and stops the node. Call it once.
+func (n *Node) Close() error {
+	if n.server != nil {
+		_ = n.server.Close() // Fails only if the listener is already closed.
+	}
+	n.requestLock.Lock()
+	return n.runClosers(0)
+}
+
+// deferClose registers a function for Close, which calls them in reverse order.
+func (n *Node) deferClose(closer func() error) { n.closers = append(n.closers, closer) }
+
+func (n *Node) deferStop(stop func()) {
+	n.deferClose(func() error { stop(); return nil })
+}
+
+// runClosers calls and removes all closers but the first keepCount.
+func (n *Node) runClosers(keepCount int) (err error) {
+	for _, closer := range slices.Backward(n.closers[keepCount:]) {
+		err = errors.Join(err, closer())
+	}
+	n.closers = n.closers[:keepCount]
+	return err
+}

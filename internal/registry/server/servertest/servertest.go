@@ -1,0 +1,117 @@
+// Package servertest runs registry clusters inside a test process, on real loopback sockets and disks.
+package servertest
+
+import (
+	"context"
+	"crypto/x509"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/server"
+)
+
+const startTimeout = 2 * time.Minute
+
+// Cluster is a registry that stops when the test ends. Call its methods from the test's goroutine.
+type Cluster struct {
+	Directory  server.ClusterDirectory
+	AdminToken string
+	Roots      *x509.CertPool
+	// The slices have one element per node. An element of Nodes is nil while that node is stopped.
+	Endpoints       []string
+	DataDirectories []string
+	Configs         []server.Config
+	Nodes           []*server.Node
+
+	t testing.TB
+}
+
+// Start returns a cluster in which all nodes are serving.
+func Start(t testing.TB, nodeCount int) *Cluster {
+	t.Helper()
+	c := New(t, nodeCount)
+	c.StartStoppedNodes()
+	return c
+}
+
+// New returns a cluster in which no node has been started.
+func New(t testing.TB, nodeCount int) *Cluster {
+	t.Helper()
+	c := &Cluster{t: t, Directory: server.ClusterDirectory(t.TempDir()), Nodes: make([]*server.Node, nodeCount)}
+	require.NoError(t, c.Directory.InitializeOnLoopback(nodeCount))
+	authority, err := os.ReadFile(c.Directory.CAPath())
+	require.NoError(t, err)
+	c.Roots, err = protocol.ParseAuthorities(authority)
+	require.NoError(t, err)
+	c.AdminToken, err = c.Directory.ReadAdminToken()
+	require.NoError(t, err)
+	nodes, err := c.Directory.ListLoopbackNodes()
+	require.NoError(t, err)
+	for index, node := range nodes {
+		config, err := server.LoadConfig(c.Directory.ConfigPath(node.Name))
+		require.NoError(t, err)
+		c.Configs, c.Endpoints = append(c.Configs, config), append(c.Endpoints, node.Endpoint())
+		c.DataDirectories = append(c.DataDirectories, filepath.Join(t.TempDir(), node.Name))
+		t.Cleanup(func() { c.StopNode(index) })
+	}
+	return c
+}
+
+// StartStoppedNodes starts every stopped node and waits until all are serving.
+func (c *Cluster) StartStoppedNodes() {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.t.Context(), startTimeout)
+	defer cancel()
+	starts, ctx := errgroup.WithContext(ctx)
+	logger := slog.New(slog.NewTextHandler(c.t.Output(), nil))
+	for index, node := range c.Nodes {
+		if node == nil {
+			starts.Go(func() (err error) {
+				c.Nodes[index], err = server.Start(ctx, c.Configs[index], c.DataDirectories[index], logger)
+				return err
+			})
+		}
+	}
+	require.NoError(c.t, starts.Wait())
+}
+
+// StopNode stops a node if it is running. Its data directory remains.
+func (c *Cluster) StopNode(index int) {
+	c.t.Helper()
+	if node := c.Nodes[index]; node != nil {
+		c.Nodes[index] = nil
+		require.NoError(c.t, node.Close())
+	}
+}
+
+// NewClientConfig returns the settings of a client that uses all nodes.
+func (c *Cluster) NewClientConfig(token string) client.Config {
+	return client.Config{Endpoints: c.Endpoints, Token: token, Roots: c.Roots}
+}
+
+// NewClient returns a client that uses all nodes and closes when the test ends.
+func (c *Cluster) NewClient(token string) *client.Client {
+	c.t.Helper()
+	registry, err := client.New(c.NewClientConfig(token))
+	require.NoError(c.t, err)
+	c.t.Cleanup(registry.Close)
+	return registry
+}
+
+// CreateToken returns a new token. site is empty unless scope is protocol.ScopeSite.
+func (c *Cluster) CreateToken(scope protocol.Scope, site string) string {
+	c.t.Helper()
+	token := protocol.GenerateToken()
+	_, err := client.Call(c.t.Context(), c.NewClient(c.AdminToken), protocol.CreateToken,
+		protocol.CreateTokenRequest{Hash: protocol.HashToken(token), Scope: scope, Site: site})
+	require.NoError(c.t, err)
+	return token
+}

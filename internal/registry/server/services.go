@@ -1,0 +1,47 @@
+package server
+
+import (
+	"context"
+	"path/filepath"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/packstore"
+)
+
+// openServices opens every service in dependency order and registers its routes. ctx bounds only the call.
+func (n *Node) openServices(ctx context.Context, router *access.Router) error {
+	err := n.openMetadata(ctx)
+	if err != nil {
+		return err
+	}
+	n.registerRoutes(router)
+
+	n.Packs, err = packstore.Open(ctx, packstore.Config{
+		Directory: filepath.Join(n.dataDirectory, "packs"),
+		NodeName:  n.config.Name, Metadata: n.Metadata, Transport: n.transport, Logger: n.logger,
+	})
+	if err != nil {
+		return err
+	}
+	n.deferClose(n.Packs.Close)
+	n.Packs.RegisterRoutes(router)
+	return nil
+}
+
+// openMetadata opens the store and records the configured nodes and admin token, unless they are recorded.
+func (n *Node) openMetadata(ctx context.Context) (err error) {
+	n.Metadata, err = metadata.Open(ctx, n.backend, metadata.Options{Signer: n.credentials.Signer, NodeName: n.config.Name, Logger: n.logger})
+	if err != nil {
+		return err
+	}
+	n.deferStop(n.Metadata.Close)
+	for _, node := range n.config.Nodes {
+		if err := n.Metadata.AddNode(ctx, node.toMember().Node); err != nil {
+			return err
+		}
+	}
+	_, err = n.Metadata.CreateToken(ctx, protocol.CreateTokenRequest{Hash: n.config.AdminTokenHash, Scope: protocol.ScopeAdmin, Description: "first admin token"})
+	return err
+}

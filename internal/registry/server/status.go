@@ -1,0 +1,79 @@
+package server
+
+import (
+	"context"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// A node reports a missing quorum before its caller gives up on it.
+const (
+	quorumProbeTimeout = 2 * time.Second
+	nodeStatusTimeout  = 3 * time.Second
+)
+
+var getNodeStatus = protocol.NewRoute[protocol.Empty, protocol.NodeStatus]("node/status", protocol.ScopeNode)
+
+// GetReadiness fails with protocol.CodeUnavailable until the node has joined a quorum and opened its services.
+var GetReadiness = protocol.NewRoute[protocol.Empty, Readiness]("node/readiness", protocol.ScopePublic)
+
+// Readiness identifies the process that serves an endpoint.
+type Readiness struct {
+	PID int `cbor:"1,keyasint"`
+}
+
+func getReadiness(context.Context, protocol.Empty) (Readiness, error) {
+	return Readiness{PID: os.Getpid()}, nil
+}
+
+func (n *Node) getNodeStatus(ctx context.Context, _ protocol.Empty) (protocol.NodeStatus, error) {
+	if n.serviceRouter.Load() == nil {
+		return protocol.NodeStatus{State: protocol.NodeJoining}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
+	defer cancel()
+	if _, err := n.Metadata.ReadRevision(ctx); err != nil {
+		return protocol.NodeStatus{State: protocol.NodeNoQuorum, Error: err.Error()}, nil
+	}
+	return protocol.NodeStatus{State: protocol.NodeVoter, IsLeader: n.backend.IsLeader()}, nil
+}
+
+func (n *Node) getClusterStatus(ctx context.Context, _ protocol.Empty) (protocol.ClusterStatus, error) {
+	status := protocol.ClusterStatus{ClusterID: n.config.ClusterID, Nodes: make([]protocol.NodeStatus, len(n.config.Nodes))}
+	var queries sync.WaitGroup
+	for index, node := range n.config.Nodes {
+		queries.Go(func() { status.Nodes[index] = n.queryNodeStatus(ctx, node) })
+	}
+	queries.Wait()
+	for _, node := range status.Nodes {
+		status.HasQuorum = status.HasQuorum || node.State == protocol.NodeVoter
+	}
+	if !status.HasQuorum {
+		return status, nil
+	}
+	summary, err := n.Packs.SummarizeReplication(ctx)
+	status.Replication = &protocol.ReplicationStatus{
+		PackCount: summary.PackCount, PackBytes: summary.PackBytes,
+		UnderReplicatedCount: summary.UnderReplicatedCount, UnavailableCount: summary.UnavailableCount,
+	}
+	return status, err
+}
+
+func (n *Node) queryNodeStatus(ctx context.Context, node NodeAddress) (status protocol.NodeStatus) {
+	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
+	defer cancel()
+	var err error
+	if node.Name == n.config.Name {
+		status, err = n.getNodeStatus(ctx, protocol.Empty{})
+	} else {
+		status, err = getNodeStatus.Invoke(ctx, n.transport, node.Endpoint(), protocol.Empty{})
+	}
+	if err != nil {
+		status = protocol.NodeStatus{State: protocol.NodeUnreachable, Error: err.Error()}
+	}
+	status.Name, status.Endpoint = node.Name, node.Endpoint()
+	return status
+}
