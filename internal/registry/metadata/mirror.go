@@ -26,14 +26,15 @@ type Mirror[V any] struct {
 	// progressRequests asks the watch to report its revision even though the table did not change.
 	progressRequests chan struct{}
 
-	mutex    sync.RWMutex
-	records  map[string]Record[V]
-	revision int64
+	mutex     sync.RWMutex
+	records   map[string]Record[V]
+	revision  int64
+	observers []func(Record[V])
 }
 
 // NewMirror loads table and keeps the copy current until the store closes. ctx bounds only the load.
 func NewMirror[V any](ctx context.Context, table *Table[V]) (*Mirror[V], error) {
-	m := &Mirror[V]{table: table, progressRequests: make(chan struct{}, 1)}
+	m := &Mirror[V]{table: table, records: map[string]Record[V]{}, progressRequests: make(chan struct{}, 1)}
 	m.syncs = batch.NewReader(func(ctx context.Context, key struct{}) (struct{}, error) {
 		return key, m.waitForCurrentRevision(ctx)
 	})
@@ -71,6 +72,18 @@ func (m *Mirror[V]) Revision() int64 {
 
 // Changed returns a channel that closes after the next change of any record. Call it before reading.
 func (m *Mirror[V]) Changed() <-chan struct{} { return m.changed.Wait() }
+
+// Observe calls observe with every current record, and later with every change, before Revision advances.
+// A deletion is a record that does not exist. observe runs under the mirror's lock: it must not block or
+// call the mirror.
+func (m *Mirror[V]) Observe(observe func(Record[V])) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.observers = append(m.observers, observe)
+	for _, record := range m.records {
+		observe(record)
+	}
+}
 
 // Sync returns once the mirror includes every write completed before the call. Concurrent calls share reads.
 func (m *Mirror[V]) Sync(ctx context.Context) error {
@@ -132,15 +145,19 @@ func (m *Mirror[V]) reload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	records := make(map[string]Record[V], len(snapshot))
+	// Only the calling goroutine writes m.records, so it may read without the lock.
+	deleted := maps.Clone(m.records)
+	var changes []Record[V]
 	for _, record := range snapshot {
-		records[record.Key] = record
+		delete(deleted, record.Key)
+		if record.Revision != m.records[record.Key].Revision {
+			changes = append(changes, record)
+		}
 	}
-	m.mutex.Lock()
-	m.records, m.revision = records, revision
-	m.mutex.Unlock()
-	m.changed.Broadcast()
-	m.advanced.Broadcast()
+	for key := range deleted {
+		changes = append(changes, Record[V]{Key: key})
+	}
+	m.applyChanges(changes, revision)
 	return nil
 }
 
@@ -152,6 +169,9 @@ func (m *Mirror[V]) applyChanges(changes []Record[V], revision int64) {
 			m.records[change.Key] = change
 		} else {
 			delete(m.records, change.Key)
+		}
+		for _, observe := range m.observers {
+			observe(change)
 		}
 	}
 	if len(changes) > 0 {
