@@ -1,0 +1,69 @@
+package ociimage
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+)
+
+const (
+	streamBufferSize = 1 << 20
+	magicSize        = 4
+	// maxZstdWindow is the largest window that the zstd command decodes by default.
+	maxZstdWindow = 128 << 20
+)
+
+var (
+	gzipMagic = []byte{0x1f, 0x8b, 0x08}
+	zstdMagic = []byte{0x28, 0xb5, 0x2f, 0xfd}
+	// zstdSkippableMagic follows a first byte of 0x50 to 0x5f.
+	zstdSkippableMagic = []byte{0x2a, 0x4d, 0x18}
+)
+
+// decompressor decodes all members or frames of its input.
+type decompressor func(io.Reader) (io.ReadCloser, error)
+
+// detectDecompressor returns the decompressor for input, or nil if input is not compressed. It ignores media
+// types, which build tools often state wrongly. It consumes nothing.
+func detectDecompressor(input *bufio.Reader) decompressor {
+	magic, _ := input.Peek(magicSize) // The next read repeats the error.
+	switch {
+	case bytes.HasPrefix(magic, gzipMagic):
+		return func(input io.Reader) (io.ReadCloser, error) { return gzip.NewReader(input) }
+	case bytes.Equal(magic, zstdMagic), bytes.HasSuffix(magic, zstdSkippableMagic) && magic[0]>>4 == 5:
+		return func(input io.Reader) (io.ReadCloser, error) {
+			decoder, err := zstd.NewReader(input, zstd.WithDecoderMaxWindow(maxZstdWindow), zstd.WithDecoderConcurrency(1), zstd.WithDecoderLowmem(false))
+			if err != nil {
+				return nil, err
+			}
+			return decoder.IOReadCloser(), nil
+		}
+	}
+	return nil
+}
+
+// copyDecompressed copies input to output, decompressing it if it is compressed.
+func copyDecompressed(output io.Writer, input io.Reader) error {
+	buffered := bufio.NewReaderSize(input, streamBufferSize)
+	input = buffered
+	if decompress := detectDecompressor(buffered); decompress != nil {
+		decoder, err := decompress(buffered)
+		if err != nil {
+			return err
+		}
+		defer decoder.Close()
+		input = decoder
+	}
+	bufferedOutput := bufio.NewWriterSize(output, streamBufferSize)
+	size, err := io.Copy(bufferedOutput, io.LimitReader(input, maxLayerSize+1))
+	if err != nil {
+		return err
+	}
+	if size > maxLayerSize {
+		return newInvalidError("decompressed size exceeds the limit of %d bytes", int64(maxLayerSize))
+	}
+	return bufferedOutput.Flush()
+}

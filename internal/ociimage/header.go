@@ -1,0 +1,103 @@
+package ociimage
+
+import (
+	"archive/tar"
+	"math"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/wisp-registry/wisp/internal/manifest"
+)
+
+const (
+	whiteoutPrefix    = ".wh."
+	opaqueMarker      = ".wh..wh..opq"
+	xattrRecordPrefix = "SCHILY.xattr."
+)
+
+var typeByFlag = map[byte]manifest.Type{
+	tar.TypeReg:       manifest.TypeRegular,
+	tar.TypeCont:      manifest.TypeRegular,
+	tar.TypeGNUSparse: manifest.TypeRegular,
+	tar.TypeDir:       manifest.TypeDirectory,
+	tar.TypeSymlink:   manifest.TypeSymlink,
+	tar.TypeChar:      manifest.TypeCharDevice,
+	tar.TypeBlock:     manifest.TypeBlockDevice,
+	tar.TypeFifo:      manifest.TypeFIFO,
+}
+
+// cleanPath returns name relative to the root. As in a chroot, ".." in the root is the root.
+func cleanPath(name string) string { return path.Clean(path.Clean("/" + name)[1:]) }
+
+// parseChange converts the header of a layer member. The digest of a regular file remains zero.
+func parseChange(header *tar.Header) (Change, error) {
+	memberPath := cleanPath(header.Name)
+	directory, name := path.Split(memberPath)
+	removedName, isWhiteout := strings.CutPrefix(name, whiteoutPrefix)
+	switch {
+	case name == opaqueMarker:
+		return Change{OperationOpaque, manifest.Entry{Path: path.Clean(directory)}}, nil
+	case isWhiteout && (removedName == "" || removedName == "." || removedName == ".."):
+		return Change{}, newInvalidError("whiteout names no file")
+	case isWhiteout:
+		return Change{OperationWhiteout, manifest.Entry{Path: directory + removedName}}, nil
+	case header.Typeflag == tar.TypeLink:
+		return Change{OperationLink, manifest.Entry{Path: memberPath, LinkTarget: cleanPath(header.Linkname)}}, nil
+	}
+	entry, err := parseEntry(header)
+	return Change{OperationCreate, entry}, err
+}
+
+// parseEntry returns the inode that extracting header creates on Linux. It copies strings, because those of
+// a header retain its whole PAX block.
+func parseEntry(header *tar.Header) (manifest.Entry, error) {
+	entry := manifest.Entry{
+		Path: cleanPath(header.Name), Type: typeByFlag[header.Typeflag], Mode: uint32(header.Mode & 0o7777),
+		UID: uint32(header.Uid), GID: uint32(header.Gid), ModTime: header.ModTime.UTC(),
+	}
+	for _, number := range []int64{int64(header.Uid), int64(header.Gid), header.Devmajor, header.Devminor} {
+		if number < 0 || number > math.MaxUint32 {
+			return entry, newInvalidError("owner or device number %d is not an unsigned 32-bit integer", number)
+		}
+	}
+	switch entry.Type {
+	case manifest.TypeRegular:
+		entry.Size = header.Size
+	case manifest.TypeSymlink:
+		entry.Mode, entry.LinkTarget = 0o777, strings.Clone(header.Linkname)
+	case manifest.TypeCharDevice, manifest.TypeBlockDevice:
+		entry.DeviceMajor, entry.DeviceMinor = uint32(header.Devmajor), uint32(header.Devminor)
+	case manifest.TypeDirectory, manifest.TypeFIFO:
+	default:
+		return entry, newInvalidError("unsupported tar type flag %q", header.Typeflag)
+	}
+	for key, value := range header.PAXRecords {
+		// In PAX, an empty value deletes the record.
+		if name, isXattr := strings.CutPrefix(key, xattrRecordPrefix); isXattr && value != "" && isPortableXattr(name, entry.Type) {
+			entry.Xattrs = append(entry.Xattrs, manifest.Xattr{Name: strings.Clone(name), Value: strings.Clone(value)})
+		}
+	}
+	slices.SortFunc(entry.Xattrs, func(left, right manifest.Xattr) int { return strings.Compare(left.Name, right.Name) })
+	return entry, nil
+}
+
+// isPortableXattr reports whether Linux can set the xattr on a file of fileType, and it is not a label of the
+// build host.
+func isPortableXattr(name string, fileType manifest.Type) bool {
+	namespace, key, _ := strings.Cut(name, ".")
+	if key == "" {
+		return false
+	}
+	switch namespace {
+	case "user":
+		return fileType == manifest.TypeRegular || fileType == manifest.TypeDirectory
+	case "security":
+		return key != "selinux"
+	case "system":
+		return key == "posix_acl_access" && fileType != manifest.TypeSymlink || key == "posix_acl_default" && fileType == manifest.TypeDirectory
+	case "trusted":
+		return !strings.HasPrefix(key, "overlay.")
+	}
+	return false
+}

@@ -1,0 +1,187 @@
+package ociimage
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+// getConcurrency returns how many layers, or files of a directory, are read at once.
+func getConcurrency() int { return min(runtime.GOMAXPROCS(0), 16) }
+
+// ListingCache stores the listings of verified layers. It is safe for concurrent use. A failure is a cache miss.
+type ListingCache interface {
+	// GetListing returns exactly what PutListing stored under key, or nil.
+	GetListing(ctx context.Context, key object.Digest) *Listing
+	PutListing(ctx context.Context, key object.Digest, listing *Listing)
+}
+
+// Importer converts images to a version. All its fields are optional.
+type Importer struct {
+	// Files receives every file of each layer that is not in Cache, even one that a later layer removes.
+	Files object.Sink
+	Cache ListingCache
+	// Meter receives the progress of the scan, up to a total of MeasureLayers.
+	Meter Meter
+}
+
+// Result is an imported version. Its layers must stay readable for ReadFiles.
+type Result struct {
+	Version object.Digest
+	// Files lists the distinct file contents of all platforms.
+	Files  []object.Info
+	layers []*scannedLayer
+}
+
+type scannedLayer struct {
+	Layer
+	listing *Listing
+}
+
+// deduplicateLayers returns the distinct layers of images, and each image's layers as references to them.
+func deduplicateLayers(images []Image) (distinct []*scannedLayer, byImage [][]*scannedLayer) {
+	byKey := map[object.Digest]*scannedLayer{}
+	byImage = make([][]*scannedLayer, len(images))
+	for index, image := range images {
+		for _, layer := range image.Layers {
+			key := layer.getKey()
+			if key.IsZero() || byKey[key] == nil {
+				byKey[key] = &scannedLayer{Layer: layer}
+				distinct = append(distinct, byKey[key])
+			}
+			byImage[index] = append(byImage[index], byKey[key])
+		}
+	}
+	return distinct, byImage
+}
+
+// MeasureLayers returns the bytes that Import reads from images, or zero if that is not known in advance.
+func MeasureLayers(images []Image) (size int64) {
+	layers, _ := deduplicateLayers(images)
+	for _, layer := range layers {
+		size += layer.getSize()
+	}
+	return size
+}
+
+// Import scans the layers of images in parallel, and puts the manifest pages and the version object into pages.
+// The version digest depends only on each image's platform, config and flattened tree.
+func (i Importer) Import(ctx context.Context, images []Image, pages object.Sink) (*Result, error) {
+	layers, layersByImage := deduplicateLayers(images)
+	if err := i.scanLayers(ctx, layers); err != nil {
+		return nil, err
+	}
+	result := &Result{layers: layers}
+	version := &manifest.Version{}
+	isListed := map[object.Digest]bool{}
+	for index, image := range images {
+		var listings []*Listing
+		for _, layer := range layersByImage[index] {
+			listings = append(listings, layer.listing)
+		}
+		flattened, err := Flatten(image.Config, listings)
+		if err != nil {
+			return nil, fmt.Errorf("platform %s: %w", image.Platform, err)
+		}
+		root, err := manifest.Store(ctx, pages, flattened)
+		if err != nil {
+			return nil, err
+		}
+		version.Platforms = append(version.Platforms, manifest.PlatformManifest{Platform: image.Platform, Manifest: root})
+		for _, info := range flattened.Objects() {
+			if !isListed[info.Digest] {
+				isListed[info.Digest] = true
+				result.Files = append(result.Files, info)
+			}
+		}
+	}
+	var err error
+	result.Version, err = manifest.StoreVersion(ctx, pages, version)
+	return result, err
+}
+
+func (i Importer) scanLayers(ctx context.Context, layers []*scannedLayer) error {
+	if i.Files == nil {
+		i.Files = hashingSink{}
+	}
+	if i.Meter == nil {
+		i.Meter = discardProgress
+	}
+	var budget metadataBudget
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(getConcurrency())
+	for _, layer := range layers {
+		group.Go(func() (err error) {
+			layer.listing, err = i.loadListing(ctx, layer, &budget)
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (i Importer) loadListing(ctx context.Context, layer Layer, budget *metadataBudget) (*Listing, error) {
+	key := layer.getKey()
+	if i.Cache == nil || key.IsZero() {
+		return layer.scan(ctx, i.Files, budget, i.Meter)
+	}
+	if listing := i.Cache.GetListing(ctx, key); listing != nil {
+		for _, change := range listing.Changes {
+			if err := budget.addEntry(&change.Entry, len(change.Entry.Path)); err != nil {
+				return nil, err
+			}
+		}
+		return listing, layer.verify(ctx, i.Meter)
+	}
+	listing, err := layer.scan(ctx, i.Files, budget, i.Meter)
+	if err == nil {
+		i.Cache.PutListing(ctx, key, listing)
+	}
+	return listing, err
+}
+
+// ReadFiles calls visit once for each distinct digest, concurrently for files of different layers. It reads
+// only layers that hold one of the files, and each only up to the last of them.
+func (r *Result) ReadFiles(ctx context.Context, digests []object.Digest, visit FileVisitor) error {
+	isPending := make(map[object.Digest]bool, len(digests))
+	for _, digest := range digests {
+		isPending[digest] = true
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(getConcurrency())
+	for _, layer := range r.layers {
+		var indexes []int
+		for index := range layer.listing.Changes {
+			if digest := layer.listing.Changes[index].Entry.Digest; isPending[digest] {
+				delete(isPending, digest)
+				indexes = append(indexes, index)
+			}
+		}
+		if len(indexes) > 0 {
+			group.Go(func() error { return layer.readFiles(ctx, layer.listing, indexes, visit) })
+		}
+	}
+	if err := group.Wait(); err != nil || len(isPending) == 0 {
+		return err
+	}
+	return fmt.Errorf("%w: %d requested files are in no layer", object.ErrNotFound, len(isPending))
+}
+
+// hashingSink computes digests and stores nothing.
+type hashingSink struct{}
+
+var copyBuffers = sync.Pool{New: func() any { return new([64 << 10]byte) }}
+
+func (hashingSink) PutObject(_ context.Context, content io.Reader) (object.Info, error) {
+	buffer := copyBuffers.Get().(*[64 << 10]byte)
+	defer copyBuffers.Put(buffer)
+	hasher := object.NewHasher()
+	_, err := io.CopyBuffer(hasher, content, buffer[:])
+	return hasher.Info(), err
+}

@@ -1,0 +1,215 @@
+package ociimage
+
+import (
+	"archive/tar"
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+// BlobLayer is a tar archive that is uncompressed or compressed with gzip or zstd.
+type BlobLayer struct {
+	// Blob describes the bytes that Open returns. A zero digest is unknown, and only DiffID is then verified.
+	Blob object.Info
+	// DiffID is the digest of the uncompressed archive.
+	DiffID object.Digest
+	Open   func(context.Context) (io.ReadCloser, error)
+	// IsRemote means that the blob is not fetched only to verify it when its listing is cached.
+	IsRemote bool
+}
+
+// ScanLayer lists layer and puts the content of each non-empty file into sink. It verifies the blob digest and
+// the diff ID, but only after sink has received the content.
+func ScanLayer(ctx context.Context, layer *BlobLayer, sink object.Sink) (*Listing, error) {
+	return layer.scan(ctx, sink, &metadataBudget{}, discardProgress)
+}
+
+func (l *BlobLayer) getKey() object.Digest {
+	if l.Blob.Digest.IsZero() {
+		return object.Digest{}
+	}
+	return object.ComputeDigest(fmt.Appendln(nil, listingHeader, l.Blob.Digest, l.Blob.Size, l.DiffID))
+}
+
+func (l *BlobLayer) getSize() int64 { return l.Blob.Size }
+
+func (l *BlobLayer) scan(ctx context.Context, sink object.Sink, budget *metadataBudget, meter Meter) (*Listing, error) {
+	listing := &Listing{}
+	err := l.readArchive(ctx, meter, func(archive io.Reader) error {
+		hasher := object.NewHasher()
+		err := readChanges(io.TeeReader(archive, hasher), func(change Change, content io.Reader) error {
+			if err := budget.addEntry(&change.Entry, len(change.Entry.Path)); err != nil {
+				return err
+			}
+			if change.Entry.Size > 0 {
+				info, err := sink.PutObject(ctx, meteredReader{ctx, content, discardProgress})
+				if err != nil {
+					return err
+				}
+				change.Entry.Digest = info.Digest
+			}
+			listing.Changes = append(listing.Changes, change)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		// The diff ID also covers the padding after the end-of-archive marker.
+		if _, err := io.Copy(hasher, archive); err != nil {
+			return err
+		}
+		if actual := hasher.Info().Digest; actual != l.DiffID {
+			return newInvalidError("corrupt content: expected diff ID %s, actual digest %s", l.DiffID, actual)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return listing, nil
+}
+
+func (l *BlobLayer) verify(ctx context.Context, meter Meter) error {
+	if l.IsRemote {
+		meter(l.Blob.Size)
+		return nil
+	}
+	return l.readBlob(ctx, meter, func(blob io.Reader) error {
+		_, err := io.Copy(io.Discard, blob)
+		return err
+	})
+}
+
+// errAllFilesRead stops readChanges early.
+var errAllFilesRead = errors.New("all requested files were read")
+
+func (l *BlobLayer) readFiles(ctx context.Context, listing *Listing, indexes []int, visit FileVisitor) error {
+	return l.readArchive(ctx, discardProgress, func(archive io.Reader) error {
+		index := -1
+		err := readChanges(archive, func(_ Change, content io.Reader) error {
+			if index++; index != indexes[0] {
+				return nil
+			}
+			err := visitFile(ctx, listing.Changes[index].Entry.Object(), content, visit)
+			if indexes = indexes[1:]; err == nil && len(indexes) == 0 {
+				return errAllFilesRead
+			}
+			return err
+		})
+		switch {
+		case errors.Is(err, errAllFilesRead):
+			return nil
+		case err == nil:
+			return newInvalidError("truncated after it was scanned: %d files are missing", len(indexes))
+		}
+		return err
+	})
+}
+
+// readBlob passes the blob to consume. The reader verifies the blob digest at its end.
+func (l *BlobLayer) readBlob(ctx context.Context, meter Meter, consume func(io.Reader) error) error {
+	name := l.Blob.Digest
+	if name.IsZero() {
+		name = l.DiffID
+	}
+	blob, err := l.Open(ctx)
+	if err != nil {
+		return fmt.Errorf("open layer %s: %w", name, err)
+	}
+	defer blob.Close()
+	if err := consume(newBlobVerifier(meteredReader{ctx, blob, meter}, l.Blob)); err != nil {
+		return fmt.Errorf("layer %s: %w", name, err)
+	}
+	return nil
+}
+
+// readArchive passes the uncompressed archive to consume. Decompression runs ahead in a second goroutine.
+func (l *BlobLayer) readArchive(ctx context.Context, meter Meter, consume func(io.Reader) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	return l.readBlob(ctx, meter, func(blob io.Reader) error {
+		reader, writer := io.Pipe()
+		var decompression sync.WaitGroup
+		decompression.Go(func() { writer.CloseWithError(classifyDecodingError(copyDecompressed(writer, blob))) })
+		err := consume(bufio.NewReaderSize(reader, streamBufferSize))
+		cancel()
+		reader.Close()
+		decompression.Wait()
+		return err
+	})
+}
+
+// readChanges calls visit for each member of a layer's tar archive.
+func readChanges(input io.Reader, visit func(change Change, content io.Reader) error) error {
+	archive := tar.NewReader(input)
+	remainingSize := int64(maxLayerSize)
+	return readMembers(archive, func(header *tar.Header) error {
+		change, err := parseChange(header)
+		if err != nil {
+			return err
+		}
+		if remainingSize -= change.Entry.Size; remainingSize < 0 {
+			return newInvalidError("total file size exceeds the limit of %d bytes", int64(maxLayerSize))
+		}
+		return visit(change, errorMappingReader{archive, classifyDecodingError})
+	})
+}
+
+// readMembers advances archive to each member in turn and calls visit.
+func readMembers(archive *tar.Reader, visit func(*tar.Header) error) error {
+	for {
+		header, err := archive.Next()
+		switch {
+		case errors.Is(err, io.EOF) && !errors.Is(err, ErrInvalid):
+			return nil
+		case err != nil:
+			return classifyDecodingError(err)
+		case header.Typeflag == tar.TypeXGlobalHeader:
+			continue
+		}
+		if err := visit(header); err != nil {
+			return fmt.Errorf("entry %.200q: %w", header.Name, err)
+		}
+	}
+}
+
+// newBlobVerifier returns a reader that ends with ErrInvalid unless blob matches expected or its digest is zero.
+func newBlobVerifier(blob io.Reader, expected object.Info) io.Reader {
+	blob = errorMappingReader{blob, func(err error) error { return inputError{err} }}
+	if expected.Digest.IsZero() {
+		return blob
+	}
+	return errorMappingReader{object.NewVerifyingReader(blob, expected), classifyDecodingError}
+}
+
+// inputError is a failure to read a blob, which says nothing about the blob's validity.
+type inputError struct{ error }
+
+func (e inputError) Unwrap() error { return e.error }
+
+// classifyDecodingError wraps the error of a decoder or verifier in ErrInvalid, unless its input failed.
+func classifyDecodingError(err error) error {
+	if _, isInputError := errors.AsType[inputError](err); err == nil || isInputError || errors.Is(err, ErrInvalid) {
+		return err
+	}
+	return newInvalidError("truncated or corrupt data: %w", err)
+}
+
+// errorMappingReader applies mapError to every error of input but io.EOF.
+type errorMappingReader struct {
+	input    io.Reader
+	mapError func(error) error
+}
+
+func (r errorMappingReader) Read(buffer []byte) (int, error) {
+	count, err := r.input.Read(buffer)
+	if err != nil && err != io.EOF {
+		err = r.mapError(err)
+	}
+	return count, err
+}

@@ -1,0 +1,66 @@
+package ociimage
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/google/go-containerregistry/pkg/authn"
+	"github.com/google/go-containerregistry/pkg/name"
+	"github.com/google/go-containerregistry/pkg/v1/remote"
+	"github.com/google/go-containerregistry/pkg/v1/types"
+	"github.com/opencontainers/go-digest"
+	v1 "github.com/opencontainers/image-spec/specs-go/v1"
+)
+
+const remoteResponseTimeout = 30 * time.Second
+
+// remoteRepository is the BlobStore of a repository in an OCI registry.
+type remoteRepository struct {
+	puller     *remote.Puller
+	repository name.Repository
+	// root is the manifest or index that the reference resolved to.
+	root *remote.Descriptor
+}
+
+// resolveRemote returns the images of a reference, using the credentials of `docker login` or `podman login`.
+func resolveRemote(ctx context.Context, text string) ([]Image, error) {
+	reference, err := name.ParseReference(text)
+	if err != nil {
+		return nil, err
+	}
+	transport := remote.DefaultTransport.(*http.Transport).Clone()
+	transport.ResponseHeaderTimeout = remoteResponseTimeout
+	puller, err := remote.NewPuller(remote.WithAuthFromKeychain(authn.DefaultKeychain), remote.WithTransport(transport), remote.WithUserAgent("wisp"))
+	if err != nil {
+		return nil, err
+	}
+	root, err := puller.Get(ctx, reference)
+	if err != nil {
+		return nil, err
+	}
+	return ResolveImages(ctx, remoteRepository{puller, reference.Context(), root}, v1.Descriptor{Digest: digest.Digest(root.Digest.String()), Size: root.Size})
+}
+
+func (remoteRepository) IsRemote() bool { return true }
+
+func (r remoteRepository) OpenBlob(ctx context.Context, descriptor v1.Descriptor) (io.ReadCloser, error) {
+	reference := r.repository.Digest(descriptor.Digest.String())
+	if reference.DigestStr() == r.root.Digest.String() {
+		return io.NopCloser(bytes.NewReader(r.root.Manifest)), nil
+	}
+	if mediaType := types.MediaType(descriptor.MediaType); mediaType.IsImage() || mediaType.IsIndex() {
+		document, err := r.puller.Get(ctx, reference)
+		if err != nil {
+			return nil, err
+		}
+		return io.NopCloser(bytes.NewReader(document.Manifest)), nil
+	}
+	blob, err := r.puller.Layer(ctx, reference)
+	if err != nil {
+		return nil, err
+	}
+	return blob.Compressed()
+}

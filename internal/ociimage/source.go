@@ -1,0 +1,129 @@
+package ociimage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+)
+
+// Source is an opened image source.
+type Source struct {
+	// Images has one image for each platform, and at least one.
+	Images []Image
+	closer io.Closer
+}
+
+// Close releases the source. Its layers are then unreadable.
+func (s *Source) Close() error {
+	if s.closer == nil {
+		return nil
+	}
+	return s.closer.Close()
+}
+
+// Open reads the manifests and configs of location, which is one of
+//
+//	oci:DIRECTORY[:TAG]
+//	oci-archive:FILE[:TAG]
+//	docker-archive:FILE[:REPOSITORY:TAG]
+//	docker://REFERENCE
+//	rootfs:DIRECTORY
+//
+// A non-empty platform selects images; for rootfs it states the platform, which is otherwise this machine's.
+func Open(ctx context.Context, location, platform string) (*Source, error) {
+	source, err := openTransport(ctx, location, platform)
+	if err == nil {
+		if err = source.selectPlatform(platform); err == nil {
+			err = source.checkLocalLayers(ctx)
+		}
+		if err == nil {
+			return source, nil
+		}
+		source.Close()
+	}
+	return nil, fmt.Errorf("open source %s: %w", location, err)
+}
+
+func openTransport(ctx context.Context, location, platform string) (*Source, error) {
+	switch transport, name, _ := strings.Cut(location, ":"); {
+	case name == "":
+	case transport == "oci":
+		directory, tag := splitTag(name)
+		images, err := resolveLayout(ctx, os.DirFS(directory), tag)
+		return &Source{Images: images}, err
+	case transport == "oci-archive":
+		return openArchiveSource(ctx, name, resolveLayout)
+	case transport == "docker-archive":
+		return openArchiveSource(ctx, name, resolveDockerArchive)
+	case transport == "docker" && strings.HasPrefix(name, "//"):
+		images, err := resolveRemote(ctx, name[len("//"):])
+		return &Source{Images: images}, err
+	case transport == "rootfs":
+		return openDirectory(name, platform)
+	}
+	return nil, errors.New("expected oci:DIRECTORY:TAG, oci-archive:FILE, docker-archive:FILE, docker://REFERENCE or rootfs:DIRECTORY")
+}
+
+func openArchiveSource(ctx context.Context, name string, resolve func(context.Context, fs.FS, string) ([]Image, error)) (*Source, error) {
+	filePath, tag := splitTag(name)
+	files, err := openArchive(ctx, filePath)
+	if err != nil {
+		return nil, err
+	}
+	images, err := resolve(ctx, files, tag)
+	if err != nil {
+		files.Close()
+		return nil, err
+	}
+	return &Source{images, files}, nil
+}
+
+// splitTag splits "PATH[:TAG]". Both parts may contain colons, so PATH is the longest prefix that exists.
+func splitTag(name string) (filePath, tag string) {
+	for filePath = name; ; {
+		colonIndex := strings.LastIndexByte(filePath, ':')
+		if _, err := os.Stat(filePath); err == nil || colonIndex <= 0 {
+			return filePath, tag
+		}
+		filePath, tag = name[:colonIndex], name[colonIndex+1:]
+	}
+}
+
+func (s *Source) selectPlatform(platform string) error {
+	var available []string
+	for _, image := range s.Images {
+		if slices.Contains(available, image.Platform) {
+			return fmt.Errorf("the source is ambiguous: it has several images for platform %s", image.Platform)
+		}
+		available = append(available, image.Platform)
+	}
+	s.Images = slices.DeleteFunc(s.Images, func(image Image) bool {
+		return platform != "" && !strings.HasPrefix(image.Platform+"/", platform+"/")
+	})
+	switch {
+	case len(available) == 0:
+		return newInvalidError("the source has no Linux container image")
+	case len(s.Images) == 0:
+		return fmt.Errorf("no image for platform %q: the source has %q", platform, available)
+	}
+	return nil
+}
+
+// checkLocalLayers finds a missing or truncated blob before any layer is scanned.
+func (s *Source) checkLocalLayers(ctx context.Context) error {
+	for _, image := range s.Images {
+		for _, layer := range image.Layers {
+			if blob, isBlob := layer.(*BlobLayer); isBlob && !blob.IsRemote {
+				if err := blob.readBlob(ctx, discardProgress, func(io.Reader) error { return nil }); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
