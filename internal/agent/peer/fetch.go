@@ -161,7 +161,7 @@ func (f *objectFetch) releaseMember(member string, err error) {
 	}
 	f.mesh.logger.Info("fetch objects from peer", "peer", member, "error", err)
 	f.mesh.demoteMember(member)
-	if errors.Is(err, object.ErrCorrupt) || errors.Is(err, errStalled) {
+	if errors.Is(err, object.ErrCorrupt) || errors.Is(err, ErrStalled) {
 		f.excluded[member] = true
 	}
 }

@@ -6,15 +6,16 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/hashicorp/mdns"
+	"github.com/miekg/dns"
 
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
 const (
+	mdnsPort            = 5353
 	mdnsResponseTimeout = time.Second
 	maxMDNSInterval     = time.Minute
 )
@@ -27,7 +28,7 @@ func (m *Mesh) runMDNS(ctx context.Context) {
 	for interval := time.Second; ; interval = min(2*interval, maxMDNSInterval) {
 		m.updateResponders(responders, m.listLocalAddresses())
 		for local := range responders {
-			if err := m.queryMDNS(local); err != nil {
+			if err := m.queryMDNS(ctx, local); err != nil {
 				m.logger.Debug("send mDNS query", "address", local.address, "error", err)
 			}
 		}
@@ -74,30 +75,63 @@ func (m *Mesh) startResponder(local localAddress) (*mdns.Server, error) {
 	return mdns.NewServer(&mdns.Config{Zone: zone, Iface: networkInterface, Logger: m.debugLog})
 }
 
-// queryMDNS adds the addresses of the agents that respond within mdnsResponseTimeout.
-func (m *Mesh) queryMDNS(local localAddress) error {
-	networkInterface, err := net.InterfaceByIndex(local.interfaceIndex)
+// queryMDNS sends a one-shot query (RFC 6762, section 5.1) and adds the agents that respond within
+// mdnsResponseTimeout. mdns.Query is unsuitable: it joins the multicast group on the interface of the default
+// route, and fails if there is none.
+func (m *Mesh) queryMDNS(ctx context.Context, local localAddress) error {
+	// Linux sends IPv4 multicast through the interface of the source address.
+	connection, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(local.address))
 	if err != nil {
 		return err
 	}
-	// The library modifies entries until Query returns, so they are read afterwards.
-	entries := make(chan *mdns.ServiceEntry, maxCandidateCount)
-	err = mdns.Query(&mdns.QueryParam{
-		Service: m.formatServiceName(), Timeout: mdnsResponseTimeout, Interface: networkInterface, Entries: entries,
-		DisableIPv4: local.address.Addr().Is6(), DisableIPv6: local.address.Addr().Is4(), Logger: m.debugLog,
-	})
-	close(entries)
-	for entry := range entries {
-		ip := entry.AddrV4
-		if ip == nil && entry.AddrV6IPAddr != nil {
-			ip = entry.AddrV6IPAddr.IP
+	ctx, cancel := context.WithTimeout(ctx, mdnsResponseTimeout)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = connection.Close() })
+
+	group := netip.MustParseAddr("224.0.0.251")
+	if local.address.Addr().Is6() {
+		group = netip.MustParseAddr("ff02::fb").WithZone(strconv.Itoa(local.interfaceIndex))
+	}
+	query, err := (&dns.Msg{Question: []dns.Question{{Name: m.formatServiceName() + ".local.", Qtype: dns.TypePTR, Qclass: dns.ClassINET}}}).Pack()
+	if err != nil {
+		return err
+	}
+	if _, err := connection.WriteToUDPAddrPort(query, netip.AddrPortFrom(group, mdnsPort)); err != nil {
+		return err
+	}
+	m.readResponses(connection)
+	return nil
+}
+
+// readResponses adds the addresses in each response until connection is closed.
+func (m *Mesh) readResponses(connection *net.UDPConn) {
+	buffer := make([]byte, dns.DefaultMsgSize)
+	for {
+		size, err := connection.Read(buffer)
+		if err != nil {
+			return
 		}
-		// The library also reports unrelated services that it overhears.
-		if address, isValid := netip.AddrFromSlice(ip); isValid && strings.HasSuffix(entry.Name, m.formatServiceName()+".local.") {
-			m.AddAddresses(net.JoinHostPort(address.Unmap().String(), strconv.Itoa(entry.Port)))
+		var response dns.Msg
+		if response.Unpack(buffer[:size]) == nil {
+			m.AddAddresses(findAddress(response.Answer))
 		}
 	}
-	return err
+}
+
+// findAddress returns the IP:PORT that records advertise, or an invalid address.
+func findAddress(records []dns.RR) string {
+	var host, port string
+	for _, record := range records {
+		switch record := record.(type) {
+		case *dns.A:
+			host = record.A.String()
+		case *dns.AAAA:
+			host = record.AAAA.String()
+		case *dns.SRV:
+			port = strconv.Itoa(int(record.Port))
+		}
+	}
+	return net.JoinHostPort(host, port)
 }
 
 // formatServiceName returns a service name particular to the site, so that sites which share a network do

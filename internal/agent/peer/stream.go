@@ -14,13 +14,14 @@ import (
 )
 
 const (
-	// stallTimeout ends a stream on which no byte could be read or written for that long.
+	// stallTimeout ends a stream on which no byte could be read for that long.
 	stallTimeout = 10 * time.Second
 	// samplesPerSecond is how often a stream's monitor checks whether the caller is blocked on the network.
 	samplesPerSecond = 4
 )
 
-var errStalled = fmt.Errorf("peer sent no data for %s", stallTimeout)
+// ErrStalled reports a stream whose sender is alive and sends nothing.
+var ErrStalled = fmt.Errorf("peer sent no data for %s", stallTimeout)
 
 // OpenStream invokes a handler that member registered with HandleStream, without retries. Reads fail when
 // ctx ends, the member leaves, its handler fails, or it sends nothing for 10 s.
@@ -115,5 +116,5 @@ func (s *responseStream) monitorRate(minimumRate func() float64) {
 			silence = 0
 		}
 	}
-	s.cancel(errStalled)
+	s.cancel(ErrStalled)
 }

@@ -64,12 +64,11 @@ func (r *replicator) runStep(ctx context.Context) (needsTick bool) {
 	s.announceLocked()
 	r.adoptPlansLocked(ctx)
 	for _, t := range s.transfers {
-		replicas := t.listReplicasLocked()
-		if len(replicas) == 0 || t.isCompleteLocked() {
+		if len(s.members) == 0 || t.isCompleteLocked() {
 			continue
 		}
 		needsTick = true
-		for _, pending := range t.scheduleLocked(time.Now(), replicas) {
+		for _, pending := range t.scheduleLocked(time.Now(), t.listReplicasLocked()) {
 			requestContext, cancel := context.WithCancel(ctx)
 			pending.cancel = cancel
 			r.group.Go(func() {
@@ -141,7 +140,7 @@ func (t *Transfer) finishRequest(finished *request, err error) {
 	default:
 		s.logger.Debug("fetch segments from peer", "peer", finished.source, "error", err)
 		health.retryTime, health.demotedUntil = now.Add(tickInterval), now.Add(failurePenalty)
-		if health.failureCount++; health.failureCount >= maxSourceFailures {
+		if health.failureCount++; health.failureCount >= maxSourceFailures || errors.Is(err, peer.ErrStalled) {
 			health.ignoredUntil = now.Add(failurePenalty)
 		}
 	}

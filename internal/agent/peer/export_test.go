@@ -1,0 +1,20 @@
+package peer
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+var ReadObjectsRoute = readObjectsRoute
+
+// ServeUnverified makes m a faulty peer that sends whatever source holds. Call it before Run.
+func (m *Mesh) ServeUnverified(source object.Source) {
+	m.routes = http.NewServeMux()
+	HandleStream(m, subscribeRoute, m.serveSubscription)
+	HandleStream(m, readObjectsRoute, func(ctx context.Context, digests []object.Digest, output *protocol.ResponseStream) error {
+		return object.WriteStream(ctx, output, source, digests...)
+	})
+}

@@ -1,0 +1,216 @@
+package transfer
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/agent/peer/peertest"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const segmentSize = protocol.SegmentSize
+
+var (
+	testSigner = protocol.Signer{ClusterID: "cluster", Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
+	testTrust  = protocol.Trust{ClusterID: "cluster", SigningKeys: []ed25519.PublicKey{testSigner.Key.Public().(ed25519.PublicKey)}}
+)
+
+// testPlan is a plan as the registry holds it.
+type testPlan struct {
+	id          object.Digest
+	signed      protocol.Signed[protocol.Plan]
+	descriptors []protocol.Signed[protocol.Descriptor]
+	contents    [][]byte
+}
+
+// newTestPlan returns a plan whose content depends only on partSizes.
+func newTestPlan(name string, partSizes ...int) testPlan {
+	plan, random := testPlan{id: object.ComputeDigest([]byte(name))}, rand.NewChaCha8([32]byte{})
+	plan.signed = protocol.Sign(testSigner, protocol.Plan{ID: plan.id, PartCount: len(partSizes)})
+	for index, size := range partSizes {
+		content := make([]byte, size)
+		_, _ = random.Read(content)
+		plan.contents = append(plan.contents, content)
+		plan.descriptors = append(plan.descriptors, protocol.Sign(testSigner, protocol.NewDescriptor(plan.id, index, content)))
+	}
+	return plan
+}
+
+// addTo stores the plan and all its descriptors.
+func (p testPlan) addTo(t testing.TB, store *Store) *Transfer {
+	transfer, err := store.Add(p.signed)
+	require.NoError(t, err)
+	for index, descriptor := range p.descriptors {
+		require.NoError(t, transfer.PutDescriptor(index, descriptor))
+	}
+	return transfer
+}
+
+func (p testPlan) putSegments(t testing.TB, transfer *Transfer, partIndex int, ranges ...Range) {
+	for _, segments := range ranges {
+		for index := segments.FirstSegment; index < segments.FirstSegment+segments.SegmentCount; index++ {
+			data := p.contents[partIndex][index*segmentSize:]
+			require.NoError(t, transfer.PutSegment(partIndex, index, data[:min(segmentSize, len(data))]))
+		}
+	}
+}
+
+// putMissing stores what a leader would download.
+func (p testPlan) putMissing(t testing.TB, transfer *Transfer) {
+	for index := range p.contents {
+		p.putSegments(t, transfer, index, transfer.FindMissing(index)...)
+	}
+}
+
+func readPart(ctx context.Context, transfer *Transfer, index int) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	reader, err := transfer.OpenPart(ctx, index)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	return io.ReadAll(reader)
+}
+
+// requireContent waits for every part and compares it.
+func (p testPlan) requireContent(t testing.TB, transfer *Transfer) {
+	for index, expected := range p.contents {
+		actual, err := readPart(t.Context(), transfer, index)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected, actual), "content of part %d", index)
+	}
+}
+
+func openStore(t testing.TB, directory string) *Store {
+	store, err := Open(Config{Directory: directory, Trust: testTrust})
+	require.NoError(t, err)
+	return store
+}
+
+func TestInvalidInputIsRefused(t *testing.T) {
+	t.Parallel()
+	store, plan := openStore(t, t.TempDir()), newTestPlan("plan", 10, 20)
+	otherSigner := protocol.Signer{ClusterID: "other", Key: testSigner.Key}
+	_, err := store.Add(protocol.Sign(otherSigner, protocol.Plan{}))
+	require.ErrorIs(t, err, protocol.ErrBadSignature)
+	_, err = store.Fetch(t.Context(), plan.id)
+	require.ErrorIs(t, err, ErrNotFound)
+
+	transfer, different := plan.addTo(t, store), protocol.NewDescriptor(plan.id, 0, []byte("different"))
+	require.ErrorIs(t, transfer.PutDescriptor(0, protocol.Sign(otherSigner, different)), protocol.ErrBadSignature)
+	require.ErrorContains(t, transfer.PutDescriptor(0, protocol.Sign(testSigner, different)), "expected digest")
+	require.ErrorContains(t, transfer.PutDescriptor(0, plan.descriptors[1]), "actual part 1")
+	require.ErrorIs(t, transfer.PutSegment(0, 0, make([]byte, 10)), object.ErrCorrupt)
+	require.ErrorIs(t, transfer.PutSegment(0, 1, plan.contents[0]), object.ErrCorrupt)
+	require.ErrorContains(t, transfer.PutSegment(2, 0, nil), "no descriptor")
+	_, err = transfer.OpenPart(t.Context(), 2)
+	require.ErrorContains(t, err, "has 2 parts")
+	require.Equal(t, Progress{}, transfer.Progress())
+}
+
+func TestReaderBlocksUntilArrivalOrRemoval(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		store, plan := openStore(t, t.TempDir()), newTestPlan("plan", 3*segmentSize+1, 5)
+		transfer, err := store.Add(plan.signed)
+		require.NoError(t, err)
+		results := make(chan error, 2)
+		for index := range 2 {
+			go func() {
+				_, err := readPart(t.Context(), transfer, index)
+				results <- err
+			}()
+		}
+		synctest.Wait()
+		plan.putSegments(t, plan.addTo(t, store), 0, Range{1, 3})
+		synctest.Wait()
+		require.Empty(t, results)
+		plan.putSegments(t, transfer, 0, Range{0, 1})
+		require.NoError(t, <-results)
+		require.NoError(t, store.Remove(plan.id))
+		require.ErrorIs(t, <-results, ErrRemoved)
+	})
+}
+
+func TestRobotWithoutPeersCountsItsOwnSync(t *testing.T) {
+	t.Parallel()
+	store, plan := openStore(t, t.TempDir()), newTestPlan("plan", segmentSize+7, 0)
+	transfer := plan.addTo(t, store)
+	plan.putMissing(t, transfer)
+	require.Equal(t, Progress{LocalBytes: segmentSize + 7, UnreplicatedBytes: segmentSize + 7, IsComplete: true}, transfer.Progress())
+	peertest.RunInBackground(t, store.Run)
+	peertest.WaitUntil(t, func() bool { return transfer.Progress().UnreplicatedBytes == 0 })
+	plan.requireContent(t, transfer)
+}
+
+func TestRestartKeepsOnlyValidData(t *testing.T) {
+	t.Parallel()
+	directory, plan := t.TempDir(), newTestPlan("plan", 8*segmentSize, 2*segmentSize)
+	transfer := plan.addTo(t, openStore(t, directory))
+	plan.putMissing(t, transfer)
+	require.NoError(t, writeFileAt(transfer.parts[0].path, make([]byte, 4096), 2*segmentSize))
+	require.NoError(t, os.Truncate(transfer.parts[0].path, 6*segmentSize+100))
+	require.NoError(t, os.Truncate(transfer.logPath, transfer.logSize-1))
+
+	reopened := openStore(t, directory).List()[0]
+	require.Equal(t, []Range{{2, 1}, {6, 2}}, reopened.FindMissing(0))
+	require.Equal(t, Progress{LocalBytes: 5 * segmentSize, UnreplicatedBytes: 5 * segmentSize}, reopened.Progress())
+	require.NoFileExists(t, transfer.parts[1].path)
+	plan.putMissing(t, plan.addTo(t, reopened.store))
+	plan.requireContent(t, openStore(t, directory).List()[0])
+}
+
+func TestSegmentsSurviveAChangeOfPlan(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	store := openStore(t, directory)
+	oldPlan, newPlan := newTestPlan("old", 3*segmentSize, 100), newTestPlan("new", 3*segmentSize)
+	oldPlan.putMissing(t, oldPlan.addTo(t, store))
+	transfer := newPlan.addTo(t, store)
+	require.NoError(t, store.Remove(oldPlan.id))
+	newPlan.requireContent(t, transfer)
+
+	require.NoError(t, store.Remove(newPlan.id))
+	require.ErrorIs(t, transfer.PutSegment(0, 0, nil), ErrRemoved)
+	remaining, err := filepath.Glob(filepath.Join(directory, "v1", "*", "*"))
+	require.NoError(t, err)
+	require.Empty(t, remaining)
+}
+
+// FuzzLoadLog checks that no damage to a log prevents the transfer from completing.
+func FuzzLoadLog(f *testing.F) {
+	plan := newTestPlan("plan", 10, 20)
+	f.Add([]byte{})
+	f.Add(bytes.Join([][]byte{encodeFrame(plan.signed), encodeFrame(plan.descriptors[1]), encodeFrame(plan.descriptors[1])}, nil))
+	f.Add(encodeFrame(newTestPlan("other", 10).signed))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		directory := t.TempDir()
+		require.NoError(t, os.WriteFile(plan.addTo(t, openStore(t, directory)).logPath, content, 0o600))
+		transfer := plan.addTo(t, openStore(t, directory))
+		plan.putMissing(t, transfer)
+		plan.requireContent(t, transfer)
+	})
+}
+
+func FuzzContainsIndex(f *testing.F) {
+	f.Add([]byte{1, 1, 0, 0, 1, 0})
+	f.Fuzz(func(t *testing.T, members []byte) {
+		isPresent := func(index int) bool { return index < len(members) && members[index]%2 == 1 }
+		set := protocol.NewIndexSet(len(members), isPresent)
+		for index := range len(members) + 1 {
+			require.Equal(t, isPresent(index), containsIndex(set, index))
+		}
+	})
+}
