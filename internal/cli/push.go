@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/wisp-registry/wisp/internal/client/push"
+	"github.com/wisp-registry/wisp/internal/ociimage"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+func init() { registerCommand(newPushCommand) }
+
+func newPushCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "push SOURCE REF",
+		Short: "Upload an image and point a tag at it",
+		Long: `Upload the files of an image that the registry lacks, and point a tag at the image.
+If a push is interrupted, run it again: finished uploads are not repeated.
+
+SOURCE is one of:
+  oci:DIRECTORY[:TAG]                    an OCI image layout
+  oci-archive:FILE[:TAG]                 a tar file of an OCI image layout
+  docker-archive:FILE[:REPOSITORY:TAG]   the output of "docker save"
+  docker://REFERENCE                     an image in another registry
+  rootfs:DIRECTORY                       a root filesystem`,
+		Example: "  wisp push oci:build/image:latest robot/app:candidate",
+		Args:    cobra.ExactArgs(2),
+		RunE:    runPush,
+	}
+	command.Flags().String("platform", "", "push only this platform, such as linux/arm64; for rootfs, the platform to record (default: all; for rootfs, this machine's)")
+	return addJSONFlag(command)
+}
+
+func runPush(command *cobra.Command, arguments []string) error {
+	target, err := protocol.ParseReference(arguments[1])
+	if err != nil {
+		return err
+	}
+	registry, err := newClient(command)
+	if err != nil {
+		return err
+	}
+	defer registry.Close()
+	source, err := ociimage.Open(command.Context(), arguments[0], command.Flag("platform").Value.String())
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+
+	options := push.Options{BeginPhase: func(name string, totalSize int64) ociimage.Meter {
+		return newProgressMeter(command.ErrOrStderr(), name, totalSize)
+	}}
+	if options.Cache, err = openListingCache(); err != nil {
+		slog.Warn("the layer cache is unavailable, so every layer is scanned", "error", err)
+	}
+	result, err := push.PublishImages(command.Context(), registry, source.Images, target, options)
+	if err != nil {
+		return fmt.Errorf("push %s: %w", target, err)
+	}
+	return printResult(command, result,
+		[]any{"digest", result.Digest}, []any{"sequence", result.Sequence}, []any{"uploaded", humanize.Bytes(uint64(result.UploadedBytes))})
+}
+
+func openListingCache() (ociimage.ListingCache, error) {
+	directory, err := os.UserCacheDir()
+	if err != nil {
+		return nil, err
+	}
+	return ociimage.OpenDiskCache(filepath.Join(directory, "wisp", "layers"))
+}
+
+// newProgressMeter prints a line when a phase starts, about every second, and when it reaches totalSize. Whole
+// lines stay readable in CI logs, where most pushes run.
+func newProgressMeter(output io.Writer, phase string, totalSize int64) ociimage.Meter {
+	var mutex sync.Mutex
+	var doneSize int64
+	var printTime time.Time
+	meter := func(byteCount int64) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		doneSize += byteCount
+		if isLast := byteCount > 0 && doneSize == totalSize; !isLast && time.Since(printTime) < time.Second {
+			return
+		}
+		printTime = time.Now()
+		line := phase + ": " + humanize.Bytes(uint64(doneSize))
+		if totalSize > 0 {
+			line += fmt.Sprintf(" of %s (%d%%)", humanize.Bytes(uint64(totalSize)), 100*doneSize/totalSize)
+		}
+		fmt.Fprintln(output, line)
+	}
+	meter(0)
+	return meter
+}

@@ -1,0 +1,163 @@
+// Package push uploads images to a Wisp registry. See docs/push.md.
+package push
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/ociimage"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// maxCommitAttempts limits how often garbage collection may remove a push's objects before it commits.
+const maxCommitAttempts = 50
+
+// Options are optional parameters of a push.
+type Options struct {
+	Cache ociimage.ListingCache
+	// BeginPhase is called when "scan" or "upload" starts, and returns the receiver of that phase's progress.
+	// totalSize is zero if it is unknown. Upload sizes are uncompressed.
+	BeginPhase func(name string, totalSize int64) ociimage.Meter
+}
+
+// Result describes a committed push.
+type Result struct {
+	Digest object.Digest `json:"digest"`
+	// Sequence is zero for a reference by digest.
+	Sequence uint64 `json:"sequence"`
+	// UploadedBytes is the compressed size of the acknowledged batches of files and manifest pages.
+	UploadedBytes int64 `json:"uploaded_bytes"`
+}
+
+// PublishImages uploads what the registry lacks of images, and commits them as one version at target. The tag
+// moves at most once. It does not move if the source is invalid; after a failure of the commit request itself
+// the outcome is unknown. A later call does not upload the batches that a failed call finished.
+func PublishImages(ctx context.Context, registry *client.Client, images []ociimage.Image, target protocol.Reference, options Options) (Result, error) {
+	if options.BeginPhase == nil {
+		options.BeginPhase = func(string, int64) ociimage.Meter { return func(int64) {} }
+	}
+	// A wrong token or an unreachable registry must not wait for the scan.
+	if _, err := client.Call(ctx, registry, protocol.FindMissing, protocol.DigestList{}); err != nil {
+		return Result{}, err
+	}
+	session := &session{registry: registry, options: options}
+	importer := ociimage.Importer{Cache: options.Cache, Meter: options.BeginPhase("scan", ociimage.MeasureLayers(images))}
+	var err error
+	if session.imported, err = importer.Import(ctx, images, &session.pages); err != nil {
+		return Result{}, err
+	}
+	if !target.IsTag() && target.Digest != session.imported.Version {
+		return Result{}, fmt.Errorf("expected version digest %s, actual digest %s", target.Digest, session.imported.Version)
+	}
+	return session.uploadAndCommit(ctx, target)
+}
+
+type session struct {
+	registry      *client.Client
+	options       Options
+	imported      *ociimage.Result
+	pages         pageStore
+	uploadedBytes atomic.Int64
+}
+
+func (s *session) uploadAndCommit(ctx context.Context, target protocol.Reference) (Result, error) {
+	request := protocol.CommitRequest{RequestID: protocol.GenerateRequestID(), Target: target, Version: s.imported.Version}
+	var response protocol.CommitResponse
+	for range maxCommitAttempts {
+		missing, err := s.findMissing(ctx)
+		if err != nil {
+			return Result{}, fmt.Errorf("find missing objects: %w", err)
+		}
+		if err := s.uploadObjects(ctx, append(missing, response.Missing...)); err != nil {
+			return Result{}, err
+		}
+		if response, err = client.Call(ctx, s.registry, protocol.CommitVersion, request); err != nil {
+			return Result{}, fmt.Errorf("commit version %s: %w", request.Version, err)
+		}
+		if len(response.Missing) == 0 {
+			return Result{request.Version, response.Sequence, s.uploadedBytes.Load()}, nil
+		}
+	}
+	return Result{}, fmt.Errorf("commit version %s: object %s is still missing after %d attempts", request.Version, response.Missing[0], maxCommitAttempts)
+}
+
+func (s *session) findMissing(ctx context.Context) ([]object.Digest, error) {
+	var digests []object.Digest
+	for _, info := range slices.Concat(s.imported.Files, s.pages.infos) {
+		digests = append(digests, info.Digest)
+	}
+	chunks := slices.Collect(slices.Chunk(digests, protocol.MaxDigestCount))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(requestConcurrency)
+	for index, chunk := range chunks {
+		group.Go(func() error {
+			response, err := client.Call(ctx, s.registry, protocol.FindMissing, protocol.DigestList{Digests: chunk})
+			chunks[index] = response.Digests
+			return err
+		})
+	}
+	err := group.Wait()
+	return slices.Concat(chunks...), err
+}
+
+// uploadObjects uploads each distinct file and page among digests once.
+func (s *session) uploadObjects(ctx context.Context, digests []object.Digest) error {
+	if len(digests) == 0 {
+		return nil
+	}
+	isPending := make(map[object.Digest]bool, len(digests))
+	for _, digest := range digests {
+		isPending[digest] = true
+	}
+	files, fileSize := takePending(s.imported.Files, isPending)
+	pages, pageSize := takePending(s.pages.infos, isPending)
+	uploader := newUploader(ctx, s.registry, fileSize+pageSize, s.options.BeginPhase("upload", fileSize+pageSize), &s.uploadedBytes)
+	return uploader.runProducer(func(ctx context.Context) error {
+		for _, digest := range pages {
+			page, err := s.pages.OpenObject(ctx, digest)
+			if err != nil {
+				return err
+			}
+			if err := uploader.addObject(object.Info{Digest: digest, Size: page.Size()}, page); err != nil {
+				return err
+			}
+		}
+		return s.imported.ReadFiles(ctx, files, uploader.addObject)
+	})
+}
+
+// takePending removes the pending objects among candidates from isPending, and returns them with their total size.
+func takePending(candidates []object.Info, isPending map[object.Digest]bool) (digests []object.Digest, size int64) {
+	for _, info := range candidates {
+		if isPending[info.Digest] {
+			delete(isPending, info.Digest)
+			digests, size = append(digests, info.Digest), size+info.Size
+		}
+	}
+	return digests, size
+}
+
+// pageStore is a MemoryStore that lists its objects.
+type pageStore struct {
+	object.MemoryStore
+	mutex sync.Mutex
+	infos []object.Info
+}
+
+func (s *pageStore) PutObject(ctx context.Context, content io.Reader) (object.Info, error) {
+	info, err := s.MemoryStore.PutObject(ctx, content)
+	if err == nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.infos = append(s.infos, info)
+	}
+	return info, err
+}

@@ -1,0 +1,155 @@
+package push
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/ociimage"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/spool"
+)
+
+const (
+	requestConcurrency = 6
+	// A batch is the unit of resumption, which favors small ones, and costs the registry at least one pack
+	// record, which favors large ones. A push aims at targetBatchCount batches within these uncompressed sizes.
+	targetBatchCount = 32
+	minBatchSize     = 2 << 20
+	maxBatchSize     = 32 << 20
+)
+
+// uploader groups objects into batches, and compresses and sends them concurrently.
+type uploader struct {
+	// ctx ends at the first failure of the producer or of a request.
+	ctx           context.Context
+	group         *errgroup.Group
+	requests      *semaphore.Weighted
+	registry      *client.Client
+	batchSize     int64
+	meter         ociimage.Meter
+	uploadedBytes *atomic.Int64
+
+	mutex sync.Mutex
+	// pending is the object stream of the next batch, and pendingSize is the size of its objects.
+	pending     net.Buffers
+	pendingSize int64
+}
+
+func newUploader(ctx context.Context, registry *client.Client, totalSize int64, meter ociimage.Meter, uploadedBytes *atomic.Int64) *uploader {
+	group, ctx := errgroup.WithContext(ctx)
+	return &uploader{
+		ctx: ctx, group: group, requests: semaphore.NewWeighted(requestConcurrency), registry: registry,
+		batchSize: min(max(totalSize/targetBatchCount, minBatchSize), maxBatchSize), meter: meter, uploadedBytes: uploadedBytes,
+	}
+}
+
+// runProducer calls produce, which calls addObject, and returns once all its objects are durable.
+func (u *uploader) runProducer(produce func(context.Context) error) error {
+	u.group.Go(func() error {
+		if err := produce(u.ctx); err != nil || len(u.pending) == 0 {
+			return err
+		}
+		return u.flushBatch()
+	})
+	return u.group.Wait()
+}
+
+// addObject consumes content. It is safe for concurrent use, and blocks while all requests are busy.
+func (u *uploader) addObject(info object.Info, content io.Reader) error {
+	if info.Size > maxBatchSize {
+		return u.addLargeObject(info, content)
+	}
+	// The spare capacity holds the stream header and keeps ReadFrom from reallocating.
+	record := bytes.NewBuffer(make([]byte, 0, info.Size+64+bytes.MinRead))
+	if err := object.WriteStreamObject(record, info, content); err != nil {
+		return err
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.pending, u.pendingSize = append(u.pending, record.Bytes()), u.pendingSize+info.Size
+	if u.pendingSize < u.batchSize && len(u.pending) < maxBatchSize/bytes.MinRead {
+		return nil
+	}
+	return u.flushBatch()
+}
+
+// flushBatch starts the upload of the pending objects. The caller has exclusive access to them.
+func (u *uploader) flushBatch() error {
+	if err := u.requests.Acquire(u.ctx, 1); err != nil {
+		return err
+	}
+	stream, size := u.pending, u.pendingSize
+	u.pending, u.pendingSize = nil, 0
+	u.group.Go(func() error {
+		defer u.requests.Release(1)
+		var body bytes.Buffer
+		err := compressStream(&body, 1, func(output io.Writer) error {
+			_, err := stream.WriteTo(output)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		return u.sendBatch(bytes.NewReader(body.Bytes()), int64(body.Len()), size)
+	})
+	return nil
+}
+
+// addLargeObject sends one object as a batch. A retry cannot read content again, so the compressed batch is
+// kept in a temporary file.
+func (u *uploader) addLargeObject(info object.Info, content io.Reader) error {
+	const compressionConcurrency = 4
+	if err := u.requests.Acquire(u.ctx, 1); err != nil {
+		return err
+	}
+	body, err := spool.Create(func(file io.Writer) error {
+		return compressStream(file, compressionConcurrency, func(output io.Writer) error { return object.WriteStreamObject(output, info, content) })
+	})
+	if err != nil {
+		u.requests.Release(1)
+		return err
+	}
+	u.group.Go(func() error {
+		defer u.requests.Release(1)
+		defer body.Close()
+		status, err := body.Stat()
+		if err != nil {
+			return err
+		}
+		return u.sendBatch(body, status.Size(), info.Size)
+	})
+	return nil
+}
+
+func compressStream(output io.Writer, concurrency int, write func(io.Writer) error) error {
+	encoder, err := zstd.NewWriter(output, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<20),
+		zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(concurrency), zstd.WithConcurrentBlocks(true))
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(encoder), encoder.Close())
+}
+
+func (u *uploader) sendBatch(body io.ReaderAt, bodySize, contentSize int64) error {
+	err := u.registry.Do(u.ctx, protocol.UploadObjects.Path,
+		func() io.Reader { return io.NewSectionReader(body, 0, bodySize) },
+		func(response io.Reader) error { return protocol.ReadMessage(response, &protocol.Empty{}) })
+	if err != nil {
+		return fmt.Errorf("upload batch of %d bytes: %w", bodySize, err)
+	}
+	u.uploadedBytes.Add(bodySize)
+	u.meter(contentSize)
+	return nil
+}

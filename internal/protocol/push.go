@@ -1,0 +1,43 @@
+package protocol
+
+import "github.com/wisp-registry/wisp/internal/object"
+
+const (
+	// MaxDigestCount is the limit on DigestList.Digests and CommitResponse.Missing.
+	MaxDigestCount = 1 << 16
+	// MaxUploadWindow is the limit on the zstd window of an upload.
+	MaxUploadWindow = 8 << 20
+)
+
+// Routes of a push. All are idempotent and keep no session, so each call may go to any node.
+var (
+	// FindMissing returns those of the given objects that a push must upload.
+	FindMissing = NewRoute[DigestList, DigestList]("push/missing", ScopePush)
+	// UploadObjects takes a zstd-compressed object stream. Once it succeeds, the objects are durable, but
+	// garbage collection may remove them until a version references them.
+	UploadObjects = NewRoute[Stream, Empty]("push/upload", ScopePush)
+	// CommitVersion atomically adds a version to a repository and moves a tag to it.
+	CommitVersion = NewRoute[CommitRequest, CommitResponse]("push/commit", ScopePush)
+)
+
+// DigestList names objects.
+type DigestList struct {
+	Digests []object.Digest `cbor:"1,keyasint,omitempty"`
+}
+
+// CommitRequest completes a push.
+type CommitRequest struct {
+	// RequestID comes from GenerateRequestID, and is the same in every attempt of one push.
+	RequestID string `cbor:"1,keyasint"`
+	// Target is the tag to move. A reference by digest must name Version, and moves no tag.
+	Target  Reference     `cbor:"2,keyasint"`
+	Version object.Digest `cbor:"3,keyasint"`
+}
+
+// CommitResponse answers a CommitRequest. The version is committed if Missing is empty.
+type CommitResponse struct {
+	// Missing names objects to upload before the next attempt. Others may be missing too.
+	Missing []object.Digest `cbor:"1,keyasint,omitempty"`
+	// Sequence is that of the tag record, or zero for a reference by digest.
+	Sequence uint64 `cbor:"2,keyasint,omitempty"`
+}

@@ -1,0 +1,134 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/packstore"
+)
+
+// CommitVersion implements protocol.CommitVersion. It commits only if every manifest of the version is valid
+// and every page and file is durable in a live pack, at a collection generation that is still current.
+func (s *Service) CommitVersion(ctx context.Context, request protocol.CommitRequest) (protocol.CommitResponse, error) {
+	record, err := s.validateAndCommit(ctx, request)
+	if missing, found := errors.AsType[missingObjectsError](err); found {
+		return protocol.CommitResponse{Missing: missing[:min(len(missing), protocol.MaxDigestCount)]}, nil
+	}
+	if errors.Is(err, manifest.ErrInvalid) {
+		err = protocol.Errorf(protocol.CodeInvalid, "version %s: %w", request.Version, err)
+	}
+	return protocol.CommitResponse{Sequence: record.Sequence}, err
+}
+
+// missingObjectsError names objects that the client must upload.
+type missingObjectsError []object.Digest
+
+func (e missingObjectsError) Error() string { return fmt.Sprintf("%d objects are missing", len(e)) }
+
+func (s *Service) validateAndCommit(ctx context.Context, request protocol.CommitRequest) (record protocol.TagRecord, err error) {
+	if !request.Target.IsTag() && request.Target.Digest != request.Version {
+		return record, protocol.Errorf(protocol.CodeInvalid, "reference %q does not name version %s", request.Target, request.Version)
+	}
+	version, err := s.loadVersion(ctx, request.Version)
+	if err != nil {
+		return record, err
+	}
+	commit := metadata.VersionCommit{RequestID: request.RequestID, Repository: request.Target.Repository, Tag: request.Target.Tag, Content: version.content}
+	for {
+		if commit.Generation, err = s.confirmObjects(ctx, version); err != nil {
+			return record, err
+		}
+		if record, err = s.metadata.CommitVersion(ctx, commit); !errors.Is(err, metadata.ErrGenerationChanged) {
+			return record, err
+		}
+	}
+}
+
+// validVersion is a version whose manifests are valid. Its files may be missing.
+type validVersion struct {
+	content []byte
+	// digests lists the version object and all pages, files and attachments.
+	digests []object.Digest
+	// statedSizes has the size that the version states for each file and attachment.
+	statedSizes map[object.Digest]int64
+}
+
+func (s *Service) loadVersion(ctx context.Context, digest object.Digest) (*validVersion, error) {
+	if err := s.validations.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.validations.Release(1)
+	pages := pageSource{s.packs}
+	version, err := manifest.LoadVersion(ctx, pages, digest)
+	if err != nil {
+		return nil, err
+	}
+	for _, platform := range version.Platforms {
+		if _, err := manifest.Load(ctx, pages, platform.Manifest); err != nil {
+			return nil, fmt.Errorf("platform %s: %w", platform.Platform, err)
+		}
+	}
+	valid := &validVersion{statedSizes: map[object.Digest]int64{}}
+	if valid.content, err = object.ReadAll(ctx, pages, digest, manifest.MaxVersionSize); err != nil {
+		return nil, err
+	}
+	walker := manifest.Walker{Source: pages, VisitPages: valid.addPages, VisitObjects: valid.addObjects}
+	return valid, walker.Walk(ctx, digest)
+}
+
+func (v *validVersion) addPages(_ context.Context, pages []object.Digest) error {
+	v.digests = append(v.digests, pages...)
+	return nil
+}
+
+func (v *validVersion) addObjects(_ context.Context, objects []object.Info) error {
+	for _, info := range objects {
+		if size, found := v.statedSizes[info.Digest]; !found {
+			v.statedSizes[info.Digest] = info.Size
+			v.digests = append(v.digests, info.Digest)
+		} else if size != info.Size {
+			return fmt.Errorf("%w: object %s is listed with sizes %d and %d", manifest.ErrInvalid, info.Digest, size, info.Size)
+		}
+	}
+	return nil
+}
+
+// confirmObjects returns a generation at which all objects of version are durable and have their stated sizes.
+func (s *Service) confirmObjects(ctx context.Context, version *validVersion) (metadata.Generation, error) {
+	confirmation, err := s.packs.Confirm(ctx, version.digests)
+	if err != nil {
+		return metadata.Generation{}, err
+	}
+	if len(confirmation.Missing) > 0 {
+		return metadata.Generation{}, missingObjectsError(confirmation.Missing)
+	}
+	for index, digest := range version.digests {
+		if size, isStated := version.statedSizes[digest]; isStated && size != confirmation.Sizes[index] {
+			return metadata.Generation{}, fmt.Errorf("%w: object %s: stated size %d, actual size %d", manifest.ErrInvalid, digest, size, confirmation.Sizes[index])
+		}
+	}
+	return confirmation.Generation, nil
+}
+
+// pageSource reports a page that cannot be opened as missing, if uploading it again would help.
+type pageSource struct{ packs *packstore.Store }
+
+func (s pageSource) OpenObject(ctx context.Context, digest object.Digest) (object.Reader, error) {
+	reader, err := s.packs.OpenObject(ctx, digest)
+	if err == nil {
+		return reader, nil
+	}
+	if errors.Is(err, object.ErrNotFound) || errors.Is(err, object.ErrCorrupt) {
+		return nil, missingObjectsError{digest}
+	}
+	// With a node down, OpenObject cannot always tell an absent object from an unreachable one.
+	if missing, findErr := s.packs.FindMissing(ctx, []object.Digest{digest}); findErr == nil && len(missing) > 0 {
+		return nil, missingObjectsError(missing)
+	}
+	return nil, err
+}

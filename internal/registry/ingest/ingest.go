@@ -1,0 +1,106 @@
+// Package ingest is the registry's side of a push: it reports missing objects, stores uploads, and commits
+// versions whose objects are all durable.
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/packstore"
+)
+
+// These limits bound a node's memory: an upload buffers packs, and a commit holds a whole manifest.
+const (
+	maxConcurrentUploads     = 32
+	maxConcurrentValidations = 4
+)
+
+// Service is safe for concurrent use.
+type Service struct {
+	metadata    *metadata.Store
+	packs       *packstore.Store
+	uploads     *semaphore.Weighted
+	validations *semaphore.Weighted
+}
+
+// New returns the Service of one node.
+func New(metadataStore *metadata.Store, packs *packstore.Store) *Service {
+	return &Service{metadataStore, packs, semaphore.NewWeighted(maxConcurrentUploads), semaphore.NewWeighted(maxConcurrentValidations)}
+}
+
+// RegisterRoutes serves the routes of a push.
+func (s *Service) RegisterRoutes(router *access.Router) {
+	access.Register(router, protocol.FindMissing, s.FindMissing)
+	access.Register(router, protocol.CommitVersion, s.CommitVersion)
+	router.Handle(protocol.UploadObjects.Pattern(), protocol.UploadObjects.Scope,
+		protocol.NewRawHandler(func(ctx context.Context, input io.Reader, output *protocol.ResponseStream) error {
+			if err := s.UploadObjects(ctx, input); err != nil {
+				return err
+			}
+			_, err := output.Write(protocol.Marshal(protocol.Empty{}))
+			return err
+		}))
+}
+
+// FindMissing implements protocol.FindMissing.
+func (s *Service) FindMissing(ctx context.Context, request protocol.DigestList) (protocol.DigestList, error) {
+	if len(request.Digests) > protocol.MaxDigestCount {
+		return protocol.DigestList{}, protocol.Errorf(protocol.CodeInvalid, "digest count %d exceeds the limit of %d", len(request.Digests), protocol.MaxDigestCount)
+	}
+	missing, err := s.packs.FindMissing(ctx, request.Digests)
+	return protocol.DigestList{Digests: missing}, err
+}
+
+// UploadObjects implements protocol.UploadObjects.
+func (s *Service) UploadObjects(ctx context.Context, input io.Reader) error {
+	// Waiting could deadlock: the unread body would fill the HTTP/2 window that admitted uploads share.
+	if !s.uploads.TryAcquire(1) {
+		return &protocol.Error{Code: protocol.CodeOverloaded, Message: fmt.Sprintf("node is at its limit of %d uploads", maxConcurrentUploads), RetryAfter: time.Second}
+	}
+	defer s.uploads.Release(1)
+	decoder, err := zstd.NewReader(input, zstd.WithDecoderMaxWindow(protocol.MaxUploadWindow), zstd.WithDecoderConcurrency(1), zstd.WithDecoderLowmem(false))
+	if err != nil {
+		return err
+	}
+	defer decoder.Close()
+	writer := s.packs.NewWriter()
+	defer writer.Close()
+
+	var storageErr error
+	err = object.ReadStream(decoder, func(_ object.Info, content io.Reader) error {
+		_, storageErr = writer.PutObject(ctx, uploadReader{content})
+		return storageErr
+	})
+	switch {
+	case storageErr != nil:
+		return storageErr
+	case err != nil:
+		return newUploadError(err)
+	}
+	return writer.Commit(ctx)
+}
+
+func newUploadError(cause error) error {
+	return protocol.Errorf(protocol.CodeInvalid, "invalid upload: %w", cause)
+}
+
+// uploadReader distinguishes errors in an upload from errors in storing it, which the client retries.
+type uploadReader struct{ content io.Reader }
+
+func (r uploadReader) Read(buffer []byte) (int, error) {
+	count, err := r.content.Read(buffer)
+	if err != nil && !errors.Is(err, io.EOF) {
+		err = newUploadError(err)
+	}
+	return count, err
+}
