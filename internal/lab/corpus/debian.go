@@ -18,6 +18,9 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+// ignoreInstalledOption makes apt disregard the packages of this machine.
+const ignoreInstalledOption = "-oDir::State::status=/dev/null"
+
 // debianPackage is a downloaded .deb file with the totals of its regular files.
 type debianPackage struct {
 	name      string
@@ -62,7 +65,7 @@ func selectColumn(text, prefix string, index int) []string {
 // resolveClosure returns the sorted names of the packages that installing roots on an empty system needs.
 func resolveClosure(ctx context.Context, roots []string) ([]string, error) {
 	output, err := runProgram(ctx, "", slices.Concat(
-		[]string{"apt-get", "--simulate", "-o", "Dir::State::status=/dev/null", "install", "--no-install-recommends"}, roots)...)
+		[]string{"apt-get", "--simulate", ignoreInstalledOption, "install", "--no-install-recommends"}, roots)...)
 	return slices.Sorted(slices.Values(selectColumn(output, "Inst ", 1))), err
 }
 
@@ -84,11 +87,11 @@ func findOlderVersions(ctx context.Context, names []string) (map[string]string, 
 // downloadPackages fetches the packages that are not yet in directory and returns all, sorted by name.
 func downloadPackages(ctx context.Context, directory string, specifications ...string) ([]debianPackage, error) {
 	// apt-get omits files that exist in its working directory, so the names are listed from elsewhere.
-	listing, err := runProgram(ctx, "/", append([]string{"apt-get", "download", "--print-uris"}, specifications...)...)
+	listing, err := runProgram(ctx, "/", append([]string{"apt-get", ignoreInstalledOption, "download", "--print-uris"}, specifications...)...)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := runProgram(ctx, directory, append([]string{"apt-get", "download", "-qq"}, specifications...)...); err != nil {
+	if _, err := runProgram(ctx, directory, append([]string{"apt-get", ignoreInstalledOption, "download", "-qq"}, specifications...)...); err != nil {
 		return nil, err
 	}
 	fileNames := slices.Sorted(slices.Values(selectColumn(listing, "'", 1)))

@@ -30,7 +30,7 @@ var (
 		"clang-14", "clang-15", "clang-16", "llvm-14-dev", "llvm-15-dev", "llvm-16-dev", "libclang-14-dev", "libclang-15-dev", "libclang-16-dev",
 		"g++-aarch64-linux-gnu", "gcc-arm-none-eabi", "libstdc++-arm-none-eabi-newlib", "gcc-riscv64-unknown-elf", "openjdk-17-jdk",
 		"freecad", "gstreamer1.0-plugins-bad", "libceres-dev", "libompl-dev", "libdart-all-dev", "libmrpt-dev", "rustc", "golang-go",
-		"nodejs", "libmlir-16-dev", "libqt5webenginecore5", "libqt6webenginecore6", "blender", "qemu-system-arm", "octave", "colmap",
+		"libmlir-16-dev", "libqt5webenginecore5", "libqt6webenginecore6", "blender", "qemu-system-arm", "octave", "colmap",
 	}
 )
 
