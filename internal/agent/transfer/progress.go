@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"slices"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 )
@@ -9,6 +10,9 @@ import (
 // maxHolderLag is how many of this robot's bytes a holder may lack: the download window, and as much again
 // for delayed announcements.
 const maxHolderLag = 2 << 20
+
+// replicationTimeout is how long the download window waits for peers of which none makes progress.
+const replicationTimeout = 5 * time.Second
 
 // Range is a run of consecutive segments of a part.
 type Range struct{ FirstSegment, SegmentCount int }
@@ -18,7 +22,7 @@ type Progress struct {
 	// LocalBytes is the size of the segments that this robot holds.
 	LocalBytes int64
 	// UnreplicatedBytes is the part of LocalBytes that no live peer has synced to disk. If no peer is able to
-	// store the transfer, it is the part that this robot has not synced.
+	// store the transfer, or none has made progress for 5 s, it is the part that this robot has not synced.
 	UnreplicatedBytes int64
 	// Holders names the live peers that have synced all but at most 2 MiB of LocalBytes, sorted.
 	Holders []string
@@ -65,9 +69,9 @@ func (t *Transfer) Progress() Progress {
 		syncedBytes += described.countBytes(described.synced)
 	}
 	replicas := t.listReplicasLocked()
-	progress.UnreplicatedBytes = progress.LocalBytes - syncedBytes
-	if slices.ContainsFunc(replicas, func(other replica) bool { return !other.HasWriteFailure }) {
-		progress.UnreplicatedBytes = t.countUnreplicatedLocked(replicas...)
+	progress.UnreplicatedBytes = t.countUnreplicatedLocked(replicas...)
+	if !t.expectsReplicaLocked(replicas) || t.replicationTimer.checkTimeout(progress, t.store.changed.Broadcast) {
+		progress.UnreplicatedBytes = progress.LocalBytes - syncedBytes
 	}
 	for _, other := range replicas {
 		if !other.HasWriteFailure && t.countUnreplicatedLocked(other) <= maxHolderLag {
@@ -75,6 +79,38 @@ func (t *Transfer) Progress() Progress {
 		}
 	}
 	return progress
+}
+
+// expectsReplicaLocked reports whether some member stores t, or is about to adopt it, and can write.
+func (t *Transfer) expectsReplicaLocked(replicas []replica) bool {
+	return t.isOrigin && len(replicas) < len(t.store.members) ||
+		slices.ContainsFunc(replicas, func(other replica) bool { return !other.HasWriteFailure })
+}
+
+// replicationTimer detects peers that send heartbeats and never sync: their disk is hung, or a firewall keeps
+// them from connecting to this robot.
+type replicationTimer struct {
+	replicatedBytes int64
+	deadline        time.Time   // zero while nothing is unreplicated
+	timer           *time.Timer // fires at deadline
+}
+
+// checkTimeout reports whether bytes have been unreplicated, without progress, for replicationTimeout. It
+// arranges a call of notifyTimeout at the deadline.
+func (r *replicationTimer) checkTimeout(progress Progress, notifyTimeout func()) bool {
+	if progress.UnreplicatedBytes == 0 {
+		r.deadline = time.Time{}
+		return false
+	}
+	replicatedBytes := progress.LocalBytes - progress.UnreplicatedBytes
+	if r.deadline.IsZero() || replicatedBytes != r.replicatedBytes {
+		if r.timer != nil {
+			r.timer.Stop()
+		}
+		r.replicatedBytes, r.deadline = replicatedBytes, time.Now().Add(replicationTimeout)
+		r.timer = time.AfterFunc(replicationTimeout, notifyTimeout)
+	}
+	return !time.Now().Before(r.deadline)
 }
 
 func (t *Transfer) isCompleteLocked() bool {

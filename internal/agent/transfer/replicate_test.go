@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -124,6 +125,20 @@ func TestWindowCountsOnlySegmentsThatALivePeerHasSynced(t *testing.T) {
 	require.Equal(t, []Range{{6, 4}}, origin.FindMissing(0))
 }
 
+func TestWindowWaitsForAMemberToAdoptThePlanUntilTheTimeout(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		store, plan := openStore(t, t.TempDir()), newTestPlan("plan", segmentSize)
+		store.members = []memberState{{name: "hung"}}
+		peertest.RunInBackground(t, store.Run)
+		origin := testRobot{store}.startDownload(t, plan)
+		plan.putMissing(t, origin)
+		start := time.Now()
+		require.NoError(t, store.changed.WaitUntil(t.Context(), func() bool { return origin.Progress().UnreplicatedBytes == 0 }))
+		require.Equal(t, replicationTimeout, time.Since(start))
+	})
+}
+
 func waitForCancellation(ctx context.Context, _ itemsRequest, _ *protocol.ResponseStream) error {
 	<-ctx.Done()
 	return ctx.Err()
@@ -233,7 +248,7 @@ func BenchmarkReplication(b *testing.B) {
 	for _, parameters := range []struct {
 		robotCount, segmentCount int
 		bitsPerSecond            float64
-	}{{30, 96, 5e6}, {30, 512, 1e10}, {2, 4096, 1e10}} {
+	}{{30, 64, 2e6}, {30, 96, 5e6}, {30, 512, 1e10}, {2, 4096, 1e10}} {
 		b.Run(fmt.Sprintf("robots=%d,Mbps=%.0f", parameters.robotCount, parameters.bitsPerSecond/1e6), func(b *testing.B) {
 			robots, meshes := startRobots(b, parameters.robotCount)
 			peertest.Connect(b, meshes...)

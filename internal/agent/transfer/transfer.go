@@ -26,7 +26,8 @@ type Transfer struct {
 	isOrigin  bool
 	isRemoved bool
 	// writeFailure is the time of the last write, if that failed.
-	writeFailure time.Time
+	writeFailure     time.Time
+	replicationTimer replicationTimer
 	scheduler
 }
 
