@@ -54,7 +54,7 @@ func TestRangesRoundTrip(t *testing.T) {
 			target.Length = rapid.Int64Range(1, target.Length-target.Offset).Draw(t, "length")
 			expected = append(expected, file[target.Offset:][:target.Length]...)
 		}
-		codecs := rapid.SliceOf(rapid.SampledFrom(append(bundle.SupportedCodecs(), 999))).Draw(t, "codecs")
+		codecs := rapid.SliceOf(rapid.SampledFrom(append(bundle.SupportedCodecs(), 99))).Draw(t, "codecs")
 		var encoded, actual bytes.Buffer
 		require.NoError(t, bundle.Encode(t.Context(), &encoded, spec, store, codecs))
 		require.Contains(t, append(codecs, bundle.CodecStored), bundle.Codec(encoded.Bytes()[1]))
@@ -145,7 +145,7 @@ func TestKeyCoversEveryInput(t *testing.T) {
 	for _, item := range items {
 		spec := bundle.Spec{Items: []bundle.Item{item}}
 		zstdKey := spec.Key([]bundle.Codec{bundle.CodecZstd})
-		require.Equal(t, zstdKey, spec.Key([]bundle.Codec{999, bundle.CodecZstd, bundle.CodecStored}))
+		require.Equal(t, zstdKey, spec.Key([]bundle.Codec{99, bundle.CodecZstd, bundle.CodecStored}))
 		keys[zstdKey], keys[spec.Key(nil)] = true, true
 	}
 	require.Len(t, keys, 2*len(items))

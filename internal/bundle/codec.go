@@ -13,7 +13,7 @@ import (
 )
 
 // Codec identifies an encoding of bundle content. Its values are part of the wire format.
-type Codec uint16
+type Codec uint8
 
 const (
 	// CodecStored is uncompressed content. Every decoder supports it, whichever codecs it lists.
@@ -39,10 +39,7 @@ type sectionCodec interface {
 
 var sectionCodecs = map[Codec]sectionCodec{
 	CodecStored: storedCodec{},
-	CodecZstd: zstdCodec{
-		fast:   wire.NewCompressor(zstd.SpeedDefault, nil),
-		strong: wire.NewCompressor(zstd.SpeedBestCompression, nil),
-	},
+	CodecZstd:   zstdCodec{wire.NewCompressor(zstd.SpeedBestCompression, nil)},
 }
 
 // SupportedCodecs returns the codecs that this build encodes and decodes, in ascending order.
@@ -65,17 +62,10 @@ func (storedCodec) decodeSection(_ context.Context, items section, output io.Wri
 	return wire.CopyExactly(output, payload, items.DecodedSize())
 }
 
-type zstdCodec struct{ fast, strong *wire.Compressor }
+type zstdCodec struct{ compressor *wire.Compressor }
 
-// encodeSection spends the time of the strong level only on content that the fast level can shorten.
 func (c zstdCodec) encodeSection(ctx context.Context, _ section, content []byte) ([]byte, error) {
-	payload := c.fast.Compress(content)
-	if len(payload) < len(content) && ctx.Err() == nil {
-		if strongPayload := c.strong.Compress(content); len(strongPayload) < len(payload) {
-			payload = strongPayload
-		}
-	}
-	return payload, ctx.Err()
+	return c.compressor.Compress(content), ctx.Err()
 }
 
 func (zstdCodec) decodeSection(_ context.Context, items section, output io.Writer, payload io.Reader) error {

@@ -45,7 +45,7 @@ func decodeBundle(ctx context.Context, output io.Writer, input *bufio.Reader, re
 
 // decodeNextSection decodes a prefix of items and returns its length.
 func decodeNextSection(ctx context.Context, output io.Writer, input *bufio.Reader, items section) (int, error) {
-	codecID, err := readField(input, "codec", 0, math.MaxUint16)
+	codecID, err := readField(input, "codec", 0, math.MaxUint8)
 	if err != nil {
 		return 0, err
 	}

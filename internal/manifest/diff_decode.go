@@ -19,7 +19,7 @@ type Diff struct {
 }
 
 // DecodeDiff parses the result of EncodeDiff for the same bases. Its memory is bounded by the limits of a
-// manifest, and grows only with the entries that data really describes.
+// manifest, and grows with the decompressed columns and the decoded entries, not with declared counts.
 func DecodeDiff(data []byte, bases Bases) (*Diff, error) {
 	input := wire.NewReader(data)
 	input.ReadFormatVersion(diffFormatVersion)
