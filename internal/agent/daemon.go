@@ -135,7 +135,9 @@ func (d *daemon) newHandler() http.Handler {
 func (d *daemon) serveStatus(context.Context, protocol.Empty) (Status, error) {
 	select {
 	case <-d.started:
-		return d.robot.getStatus(), nil
+		status := d.robot.getStatus()
+		status.Addresses = d.robot.mesh.Addresses()
+		return status, nil
 	default:
 	}
 	if err := d.enrollmentErr.Load(); err != nil {

@@ -31,6 +31,8 @@ type Status struct {
 	Images      []protocol.ImageStatus `cbor:"-" json:"images"`
 	Updates     []updater.Progress     `cbor:"6,keyasint" json:"updates,omitempty"`
 	StallReason string                 `cbor:"7,keyasint" json:"stall_reason,omitempty"`
+	// Addresses are the LAN addresses of the agent.
+	Addresses []string `cbor:"8,keyasint" json:"addresses,omitempty"`
 }
 
 // GetStatus returns the state of dataDirectory, with or without an agent. It uses no network.

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -48,10 +49,11 @@ type Snapshot struct {
 
 // Coordinator is safe for concurrent use.
 type Coordinator struct {
-	config    Config
-	startTime time.Time
-	changed   notify.Signal
-	resolver  *resolver
+	config      Config
+	startTime   time.Time
+	changed     notify.Signal
+	resolver    *resolver
+	tagReceived notify.Signal
 
 	mutex     sync.Mutex
 	machine   *site.Machine
@@ -59,6 +61,8 @@ type Coordinator struct {
 	self      site.Member
 	peers     []site.Member
 	snapshot  Snapshot
+	// receivedTags holds the highest relayed record of each tag, which may not be persisted yet.
+	receivedTags map[protocol.Reference]Release
 }
 
 // New loads the persisted tag records and registers the LAN routes. Call it before Mesh.Run.
@@ -73,7 +77,7 @@ func New(config Config) (*Coordinator, error) {
 		IsStandalone:  config.Mesh == nil,
 		Random:        rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})
-	c.resolver = newResolver(config.Registry)
+	c.resolver, c.receivedTags = newResolver(config.Registry), maps.Clone(tags)
 	if config.Mesh != nil {
 		c.self.Name = config.Mesh.Name()
 		peer.Handle(config.Mesh, resolveRoute, c.serveResolve)
@@ -88,6 +92,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 	defer group.Wait()
 	if c.config.Mesh != nil {
 		group.Go(func() { c.watchPeers(ctx) })
+		group.Go(func() { c.recordQueuedTags(ctx) })
 		group.Go(func() { c.runSessions(ctx) })
 	}
 	for {
@@ -200,14 +205,9 @@ func (c *Coordinator) watchPeers(ctx context.Context) {
 		changed := c.config.Mesh.Changed(stateTopic)
 		peers, tags := c.readPeers(states)
 		c.applyEvent(func() { c.peers = peers })
-		var retry <-chan time.Time
-		if err := c.recordRelayedTags(tags); err != nil {
-			c.config.Logger.Warn("record relayed tags", "error", err)
-			retry = time.After(tagRetryInterval)
-		}
+		c.queueTags(tags...)
 		select {
 		case <-changed:
-		case <-retry:
 		case <-ctx.Done():
 		}
 	}

@@ -2,10 +2,14 @@ package coordinator
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
+
+// stallReportInterval limits the uplink traffic of a stall whose reason differs at each retry.
+const stallReportInterval = 10 * time.Minute
 
 // reporter holds what the registry has received in one session, so that only changes cross the uplink.
 type reporter struct {
@@ -13,10 +17,14 @@ type reporter struct {
 	transfers   []protocol.Transfer
 	updateCount uint64
 	states      map[string]protocol.RobotState
+	reportTimes map[string]time.Time
 }
 
 func newReporter(transfers []protocol.Transfer) *reporter {
-	return &reporter{isWatched: map[protocol.Reference]bool{}, transfers: transfers, states: map[string]protocol.RobotState{}}
+	return &reporter{
+		isWatched: map[protocol.Reference]bool{}, transfers: transfers,
+		states: map[string]protocol.RobotState{}, reportTimes: map[string]time.Time{},
+	}
 }
 
 // buildMessage returns the changes since the previous call, and records them as sent.
@@ -42,7 +50,7 @@ func (r *reporter) buildStatusGroups(view site.View) []protocol.StatusGroup {
 	var groups []protocol.StatusGroup
 	for _, member := range r.listChangedMembers(view) {
 		state := buildRobotState(member)
-		r.states[member.Name] = state
+		r.states[member.Name], r.reportTimes[member.Name] = state, time.Now()
 		index := slices.IndexFunc(groups, func(group protocol.StatusGroup) bool { return areStatesEqual(group.State, state) })
 		if index < 0 {
 			index, groups = len(groups), append(groups, protocol.StatusGroup{State: state})
@@ -55,7 +63,12 @@ func (r *reporter) buildStatusGroups(view site.View) []protocol.StatusGroup {
 func (r *reporter) listChangedMembers(view site.View) []site.Member {
 	var members []site.Member
 	for _, member := range view {
-		if sent, found := r.states[member.Name]; !found || !areStatesEqual(sent, buildRobotState(member)) {
+		sent, found := r.states[member.Name]
+		current := buildRobotState(member)
+		if sent.StallReason != "" && current.StallReason != "" && time.Since(r.reportTimes[member.Name]) < stallReportInterval {
+			current.StallReason = sent.StallReason
+		}
+		if !found || !areStatesEqual(sent, current) {
 			members = append(members, member)
 		}
 	}

@@ -13,8 +13,9 @@ import (
 const (
 	// yieldTimeout limits the wait for the registry to confirm that the lease is released.
 	yieldTimeout = 2 * time.Second
-	// minSessionInterval limits the rate of sessions that end at once.
+	// The interval between the starts of sessions doubles while they are short.
 	minSessionInterval = 500 * time.Millisecond
+	maxSessionInterval = 8 * time.Second
 	// statusDelay collects the status changes of robots that finish an update together into one message.
 	statusDelay = time.Second
 )
@@ -22,8 +23,9 @@ const (
 // runSessions keeps a registry session open whenever this robot is not a follower.
 func (c *Coordinator) runSessions(ctx context.Context) {
 	needsSession := func(snapshot Snapshot) bool { return snapshot.Decision.Lease.Role != site.RoleFollower }
-	for {
+	for interval := minSessionInterval; ; {
 		if !needsSession(c.Snapshot()) {
+			interval = minSessionInterval
 			c.config.Registry.Close() // An idle connection would send pings over the uplink.
 		}
 		snapshot, err := c.WaitUntil(ctx, needsSession)
@@ -32,8 +34,10 @@ func (c *Coordinator) runSessions(ctx context.Context) {
 		}
 		startTime := time.Now()
 		c.runSession(ctx, snapshot.View)
-		if notify.Sleep(ctx, minSessionInterval-time.Since(startTime)) != nil {
-			return
+		if time.Since(startTime) > maxSessionInterval {
+			interval = minSessionInterval
+		} else if needsSession(c.Snapshot()) && notify.Sleep(ctx, interval-time.Since(startTime)) == nil {
+			interval = min(2*interval, maxSessionInterval)
 		}
 	}
 }
@@ -108,9 +112,7 @@ func (c *Coordinator) receiveMessages(session *client.Session) error {
 		}
 		c.config.Mesh.AddAddresses(message.PeerAddresses...)
 		if message.Tag != nil {
-			if err := c.recordRelayedTags([]protocol.Resolution{*message.Tag}); err != nil {
-				c.YieldLease(err)
-			}
+			c.queueTags(*message.Tag)
 		}
 		if message.Decision != nil {
 			c.applyLeaseDecision(*message.Decision)

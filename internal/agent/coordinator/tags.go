@@ -68,10 +68,15 @@ func (c *Coordinator) recordResolution(reference protocol.Reference, resolution 
 	if err != nil || !reference.IsTag() {
 		return release, err
 	}
+	return c.recordRelease(release)
+}
+
+func (c *Coordinator) recordRelease(release Release) (Release, error) {
+	reference := release.Reference
 	if known := c.Snapshot().Tags[reference]; known.Sequence >= release.Sequence {
 		return known, nil
 	}
-	record := store.TagRecord{Sequence: release.Sequence, Version: release.Digest, Signed: protocol.Marshal(resolution)}
+	record := store.TagRecord{Sequence: release.Sequence, Version: release.Digest, Signed: protocol.Marshal(release.Resolution)}
 	if _, err := c.config.Store.RecordTag(reference.String(), record); err != nil {
 		return Release{}, err
 	}
@@ -85,22 +90,47 @@ func (c *Coordinator) recordResolution(reference protocol.Reference, resolution 
 	return release, nil
 }
 
-// recordRelayedTags records the resolutions that move a tag forward, and ignores invalid ones. It fails
-// only if a record cannot be persisted.
-func (c *Coordinator) recordRelayedTags(resolutions []protocol.Resolution) error {
+// queueTags passes the valid resolutions that move a tag forward to recordQueuedTags. It performs no I/O, so
+// a slow disk delays neither probe replies nor failure detection.
+func (c *Coordinator) queueTags(resolutions ...protocol.Resolution) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	for _, resolution := range resolutions {
 		record, err := resolution.Record.DecodeUnverified()
-		if err != nil || record.Sequence <= c.Snapshot().Tags[record.Reference()].Sequence {
+		if err != nil || record.Sequence <= c.receivedTags[record.Reference()].Sequence {
 			continue
 		}
-		_, err = c.recordResolution(record.Reference(), resolution)
-		if errors.Is(err, protocol.ErrBadSignature) || errors.Is(err, object.ErrCorrupt) {
+		release, err := VerifyResolution(record.Reference(), resolution, c.config.Trust)
+		if err != nil {
 			c.config.Logger.Debug("ignore invalid tag record", "error", err)
-		} else if err != nil {
-			return err
+			continue
+		}
+		c.receivedTags[release.Reference] = release
+		c.tagReceived.Broadcast()
+	}
+}
+
+// recordQueuedTags persists received records, with retries, until ctx ends.
+func (c *Coordinator) recordQueuedTags(ctx context.Context) {
+	for ctx.Err() == nil {
+		received := c.tagReceived.Wait()
+		c.mutex.Lock()
+		releases := maps.Clone(c.receivedTags)
+		c.mutex.Unlock()
+		var failure string
+		var retry <-chan time.Time
+		for _, release := range releases {
+			if _, err := c.recordRelease(release); err != nil {
+				failure, retry = err.Error(), time.After(tagRetryInterval)
+			}
+		}
+		c.Publish(func(self *site.Member) { self.TagFailure = failure })
+		select {
+		case <-received:
+		case <-retry:
+		case <-ctx.Done():
 		}
 	}
-	return nil
 }
 
 // listFollowedTags returns the distinct tags that members follow, sorted.

@@ -147,12 +147,12 @@ func refreshTransfer(previous protocol.Transfer, view View) protocol.Transfer {
 	} else if download.Manifest == previous.Manifest {
 		updated.Plan, segmentHolders, isDownloading = download.Plan, download.Holders, true
 	}
-	holders := view.selectMembers(func(member Member) bool {
+	holders := view.selectNames(func(member Member) bool {
 		if member.HasManifest(previous.Manifest) {
 			return !member.IsTransient
 		}
 		return slices.Contains(segmentHolders, member.Name) && (isDownloading || member.hasPlanFor(previous.Manifest))
-	}).ListNames()
+	})
 	slices.SortStableFunc(holders, func(left, right string) int {
 		return compareTrueFirst(slices.Contains(previous.Holders, left), slices.Contains(previous.Holders, right))
 	})

@@ -126,7 +126,7 @@ func (m *Machine) endAttempt(isRefused bool, reason string) {
 // Step returns the decision for view at time now, and copies its Lease and StallReason to view[0].
 func (m *Machine) Step(now time.Duration, view View) Decision {
 	var decision Decision
-	if leader, found := view[1:].FindLeader(); found && m.lease.Role == RoleLeader && leader.Lease.Epoch > m.lease.Epoch {
+	if other, _ := view[1:].FindLeader(); m.lease.Role == RoleLeader && (other.Lease.Epoch > m.lease.Epoch || view[0].TagFailure != "") {
 		m.lease.Role, m.lease.Epoch = RoleFollower, 0
 	}
 	view[0].Lease = m.lease
@@ -137,7 +137,7 @@ func (m *Machine) Step(now time.Duration, view View) Decision {
 		m.selectDownload(now, view, &decision)
 	}
 	view[0].Lease = decision.Lease
-	decision.StallReason = cmp.Or(findRequestStallReason(view), m.attemptReason)
+	decision.StallReason = cmp.Or(view[0].TagFailure, findRequestStallReason(view), m.attemptReason)
 	view[0].StallReason = decision.StallReason
 	return decision
 }
@@ -153,7 +153,7 @@ func (m *Machine) stepElection(now time.Duration, view View, decision *Decision)
 		m.attemptCount, m.attemptReason = 0, ""
 		return
 	}
-	if m.lease.Role != RoleFollower {
+	if m.lease.Role != RoleFollower || view[0].TagFailure != "" {
 		return
 	}
 	if challengeTime := m.electionTime + time.Duration(computeRank(view))*challengeInterval; now < challengeTime {
@@ -193,8 +193,8 @@ func (m *Machine) computeBackoff(retryCount int, limit time.Duration) time.Durat
 // criterion: a leader uses the segments of all its peers, and the registry compares the sides of a split LAN.
 func computeRank(view View) int {
 	self := view[0]
-	return len(view[1:].selectMembers(func(peer Member) bool {
-		return cmp.Or(
+	return len(view[1:].selectNames(func(peer Member) bool {
+		return peer.TagFailure == "" && cmp.Or(
 			compareTrueFirst(peer.Lease.Role == RoleChallenger, false),
 			cmp.Compare(peer.Lease.FailureCount, self.Lease.FailureCount),
 			compareTrueFirst(!peer.IsTransient, !self.IsTransient),

@@ -41,6 +41,8 @@ type Member struct {
 	Plans                  []Plan    `cbor:"9,keyasint,omitempty"`
 	// Download is zero unless the robot is the leader and has a plan for its current download.
 	Download Download `cbor:"10,keyasint,omitzero"`
+	// TagFailure says why the robot cannot persist tag records. It does not lead until that ends.
+	TagFailure string `cbor:"12,keyasint,omitempty"`
 	// FollowFailures says, by reference, why a followed reference has no installable image.
 	FollowFailures map[string]string `cbor:"-"`
 	// StallReason repeats Decision.StallReason, for the leader's status report.
@@ -125,16 +127,16 @@ type View []Member
 func (v View) ListPeerNames() []string { return v[1:].ListNames() }
 
 // ListNames returns the names of all members.
-func (v View) ListNames() []string {
-	var names []string
+func (v View) ListNames() []string { return v.selectNames(func(Member) bool { return true }) }
+
+func (v View) selectNames(isSelected func(Member) bool) []string {
+	names := make([]string, 0, len(v))
 	for _, member := range v {
-		names = append(names, member.Name)
+		if isSelected(member) {
+			names = append(names, member.Name)
+		}
 	}
 	return names
-}
-
-func (v View) selectMembers(isSelected func(Member) bool) View {
-	return slices.DeleteFunc(slices.Clone(v), func(member Member) bool { return !isSelected(member) })
 }
 
 // FindLeader returns the member that holds the lease with the highest epoch.
@@ -154,7 +156,7 @@ func (v View) HasManifest(manifest object.Digest) bool {
 
 // ListHolders returns the names of the members that hold manifest with all its files.
 func (v View) ListHolders(manifest object.Digest) []string {
-	return v.selectMembers(func(member Member) bool { return member.HasManifest(manifest) }).ListNames()
+	return v.selectNames(func(member Member) bool { return member.HasManifest(manifest) })
 }
 
 // ListRequests returns the requests for manifest, failed ones included.

@@ -1,0 +1,78 @@
+package coordinator
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+var testTag = protocol.Reference{Repository: "app", Tag: "stable"}
+
+func newSigner(t *testing.T) (protocol.Signer, protocol.Trust) {
+	t.Helper()
+	publicKey, key, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	return protocol.Signer{ClusterID: "test", Key: key}, protocol.Trust{ClusterID: "test", SigningKeys: []ed25519.PublicKey{publicKey}}
+}
+
+func signResolution(signer protocol.Signer, sequence uint64) protocol.Resolution {
+	version := fmt.Append(nil, "version ", sequence)
+	record := protocol.TagRecord{Repository: testTag.Repository, Tag: testTag.Tag, Sequence: sequence, Version: object.ComputeDigest(version)}
+	return protocol.Resolution{Record: protocol.Sign(signer, record), Version: version}
+}
+
+func TestTagsOnlyMoveForwardAcrossRestarts(t *testing.T) {
+	t.Parallel()
+	signer, trust := newSigner(t)
+	otherSigner, otherTrust := newSigner(t)
+	imageStore, err := store.Open(t.TempDir())
+	require.NoError(t, err)
+	config := Config{Store: imageStore, Trust: trust, Logger: slog.New(slog.DiscardHandler)}
+	first, err := New(config)
+	require.NoError(t, err)
+	expected, err := first.recordResolution(testTag, signResolution(signer, 5))
+	require.NoError(t, err)
+
+	restarted, err := New(config)
+	require.NoError(t, err)
+	actual, err := restarted.recordResolution(testTag, signResolution(signer, 4))
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+
+	mismatched := protocol.Resolution{Record: signResolution(signer, 7).Record, Version: []byte("another version")}
+	restarted.queueTags(signResolution(signer, 6), signResolution(signer, 3), signResolution(otherSigner, 8), mismatched)
+	require.Equal(t, uint64(6), restarted.receivedTags[testTag].Sequence)
+	require.Equal(t, expected, restarted.Snapshot().Tags[testTag], "a record is visible only after it is persisted")
+
+	_, err = restarted.recordResolution(protocol.Reference{Repository: "app", Tag: "other"}, signResolution(signer, 9))
+	require.ErrorContains(t, err, "expected reference app:other")
+	config.Trust = otherTrust
+	_, err = New(config)
+	require.ErrorIs(t, err, protocol.ErrBadSignature)
+}
+
+func TestReporterSendsOnlyChangesInGroups(t *testing.T) {
+	t.Parallel()
+	reporter, followed := newReporter(nil), []protocol.Reference{testTag}
+	snapshot := Snapshot{View: site.View{{Name: "a", FollowedTags: followed}, {Name: "b", FollowedTags: followed}}}
+	actual, _ := reporter.buildMessage(snapshot, true)
+	expected := protocol.LeaderMessage{Watch: []protocol.TagWatch{{Reference: testTag}}, Status: []protocol.StatusGroup{{Robots: []string{"a", "b"}}}}
+	require.Equal(t, expected, actual)
+
+	snapshot.View[1].StallReason = "100 bytes are free"
+	actual, _ = reporter.buildMessage(snapshot, true)
+	expected = protocol.LeaderMessage{Status: []protocol.StatusGroup{{Robots: []string{"b"}, State: protocol.RobotState{StallReason: "100 bytes are free"}}}}
+	require.Equal(t, expected, actual)
+
+	snapshot.View[1].StallReason = "99 bytes are free"
+	_, hasChanges := reporter.buildMessage(snapshot, true)
+	require.False(t, hasChanges)
+}
