@@ -1,16 +1,39 @@
-// Package packstore stores a registry's objects in immutable, replicated packs.
+// Package packstore stores a registry's objects in immutable, replicated packs. It combines the file format
+// (pack), the records in etcd (catalog), the files on each node (replica) and the digest index (index).
+//
+// Timeouts in this package decide only when to try another node or to report unavailability. No durability
+// claim depends on them.
 package packstore
 
 import (
+	"cmp"
 	"context"
-	"io"
+	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
+	"path/filepath"
+	"sync"
+	"time"
 
-	"github.com/wisp-registry/wisp/internal/object"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/index"
 )
+
+const (
+	// retryTimeout is how long an operation is retried while too few nodes answer.
+	retryTimeout  = 3 * time.Second
+	retryInterval = 100 * time.Millisecond
+)
+
+var errStoreClosed = protocol.Errorf(protocol.CodeUnavailable, "the pack store is closed")
 
 // Config holds the dependencies of a Store.
 type Config struct {
@@ -25,74 +48,94 @@ type Config struct {
 }
 
 // Store is one node's access to all objects of the cluster. It is safe for concurrent use.
-type Store struct{}
+type Store struct {
+	metadata *metadata.Store
+	logger   *slog.Logger
+	catalog  *catalog.Catalog
+	cluster  *cluster
+	index    *index.Index
+	indexer  *indexer
 
-// Open returns the store in config.Directory. ctx bounds only the call. It contacts no other node.
-func Open(ctx context.Context, config Config) (*Store, error) { panic("unimplemented") }
+	uploadSlots     *semaphore.Weighted
+	backgroundBytes *semaphore.Weighted
+
+	// lifetime ends the goroutines counted by tasks. taskMutex orders their start before Close.
+	lifetime  context.Context
+	stop      context.CancelCauseFunc
+	taskMutex sync.Mutex
+	tasks     sync.WaitGroup
+}
+
+// Open returns the store in config.Directory. ctx bounds only the call. It waits for no other node.
+func Open(ctx context.Context, config Config) (*Store, error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if err := durable.MakeDirectory(config.Directory, 0o700); err != nil {
+		return nil, err
+	}
+	// The index opens first because its lock protects the whole directory.
+	packIndex, err := index.Open(filepath.Join(config.Directory, "index"), config.Logger)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{
+		metadata:        config.Metadata,
+		logger:          config.Logger,
+		index:           packIndex,
+		uploadSlots:     semaphore.NewWeighted(maxConcurrentUploads),
+		backgroundBytes: semaphore.NewWeighted(maxBackgroundBytes),
+	}
+	s.lifetime, s.stop = context.WithCancelCause(context.WithoutCancel(ctx))
+	if err := s.openComponents(ctx, config); err != nil {
+		return nil, errors.Join(fmt.Errorf("open the pack store in %s: %w", config.Directory, err), s.Close())
+	}
+	s.startTask(s.indexer.followCatalog)
+	return s, nil
+}
+
+func (s *Store) openComponents(ctx context.Context, config Config) (err error) {
+	if s.catalog, err = catalog.Open(ctx, config.Metadata); err != nil {
+		return err
+	}
+	if s.cluster, err = openCluster(ctx, s.lifetime, config); err != nil {
+		return err
+	}
+	s.indexer, err = newIndexer(s)
+	return err
+}
 
 // Close stops background work. Call it before closing Config.Metadata.
-func (s *Store) Close() error { panic("unimplemented") }
+func (s *Store) Close() error {
+	s.taskMutex.Lock()
+	s.stop(errStoreClosed)
+	s.taskMutex.Unlock()
+	s.tasks.Wait()
+	return s.index.Close()
+}
 
 // RegisterRoutes serves the node-to-node routes.
-func (s *Store) RegisterRoutes(router *access.Router) { panic("unimplemented") }
+func (s *Store) RegisterRoutes(router *access.Router) { s.cluster.local.RegisterRoutes(router) }
 
-// OpenObject implements object.Source. It finds every object committed, through any node, before the call.
-// The reader returns only verified bytes, and ctx bounds its reads.
-func (s *Store) OpenObject(ctx context.Context, digest object.Digest) (object.Reader, error) {
-	panic("unimplemented")
+// startTask runs task, which must end with s.lifetime, in a goroutine that a later Close waits for.
+func (s *Store) startTask(task func()) {
+	s.taskMutex.Lock()
+	defer s.taskMutex.Unlock()
+	if s.lifetime.Err() != nil {
+		go task()
+		return
+	}
+	s.tasks.Go(task)
 }
 
-// FindMissing returns, in order, the digests that are in no live pack that a reachable node holds.
-func (s *Store) FindMissing(ctx context.Context, digests []object.Digest) ([]object.Digest, error) {
-	panic("unimplemented")
+// retryWhileUnavailable repeats attempt for retryTimeout after it first fails with protocol.CodeUnavailable.
+// Metadata operations have already been retried, so their failures are final.
+func retryWhileUnavailable[T any](ctx context.Context, attempt func() (T, error)) (T, error) {
+	result, err := attempt()
+	deadline := time.Now().Add(retryTimeout)
+	for protocol.HasCode(err, protocol.CodeUnavailable) && !errors.Is(err, metadata.ErrUnavailable) && time.Now().Before(deadline) {
+		if err := notify.Sleep(ctx, retryInterval); err != nil {
+			return result, err
+		}
+		result, err = attempt()
+	}
+	return result, err
 }
-
-// Confirmation is the result of Confirm.
-type Confirmation struct {
-	// Generation is the condition for committing a version that references the confirmed objects.
-	Generation metadata.Generation
-	// Missing lists the objects that must be written again.
-	Missing []object.Digest
-	// Sizes has the size of each requested object, in request order, or -1 if it is missing.
-	Sizes []int64
-}
-
-// Confirm checks that each object is in live packs that 2 nodes (1 in a one-node cluster) hold now, fsynced.
-func (s *Store) Confirm(ctx context.Context, digests []object.Digest) (Confirmation, error) {
-	panic("unimplemented")
-}
-
-// ReplicationSummary counts the live packs by the replicas that reachable nodes confirm.
-type ReplicationSummary struct {
-	PackCount int   `json:"pack_count"`
-	PackBytes int64 `json:"pack_bytes"`
-	// ReplicationFactor is the number of replicas that each pack should have.
-	ReplicationFactor int `json:"replication_factor"`
-	// UnderReplicatedCount includes UnavailableCount, the packs with no confirmed replica.
-	UnderReplicatedCount int      `json:"under_replicated_count"`
-	UnavailableCount     int      `json:"unavailable_count"`
-	UnreachableNodes     []string `json:"unreachable_nodes"`
-}
-
-// SummarizeReplication asks every node which replicas it holds.
-func (s *Store) SummarizeReplication(ctx context.Context) (ReplicationSummary, error) {
-	panic("unimplemented")
-}
-
-// Writer is an object.Sink whose objects are durable and readable once Commit returns.
-type Writer struct{}
-
-// NewWriter returns an empty Writer. The caller must call Close.
-func (s *Store) NewWriter() *Writer { panic("unimplemented") }
-
-// PutObject implements object.Sink. After a read error the Writer is still usable.
-func (w *Writer) PutObject(ctx context.Context, content io.Reader) (object.Info, error) {
-	panic("unimplemented")
-}
-
-// Commit returns once every object put before the call is in live packs, fsynced on 2 nodes. The Writer
-// then accepts further objects.
-func (w *Writer) Commit(ctx context.Context) error { panic("unimplemented") }
-
-// Close releases the Writer. Uncommitted objects may or may not be stored.
-func (w *Writer) Close() { panic("unimplemented") }

@@ -1,0 +1,100 @@
+package packstore
+
+import (
+	"context"
+	"errors"
+
+	"github.com/google/uuid"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
+)
+
+const maxConcurrentCopies = 4
+
+// Confirmation is the result of Confirm.
+type Confirmation struct {
+	// Generation is the condition for committing a version that references the confirmed objects.
+	Generation metadata.Generation
+	// Missing lists, in request order, the objects that must be written again.
+	Missing []object.Digest
+	// Sizes has the size of each requested object, in request order, or -1 if it is missing.
+	Sizes []int64
+}
+
+// FindMissing returns, in order, the digests that are not completely in live packs that a reachable node holds.
+func (s *Store) FindMissing(ctx context.Context, digests []object.Digest) ([]object.Digest, error) {
+	return retryWhileUnavailable(ctx, func() ([]object.Digest, error) {
+		found, err := s.takeInventory(ctx, digests, 1)
+		if err != nil {
+			return nil, err
+		}
+		return found.selectCopies(digests).missing, nil
+	})
+}
+
+// Confirm checks that each object is in live packs that 2 nodes (1 in a one-node cluster) hold now, fsynced.
+// It copies a pack that only one reachable node holds, and fails if no second node accepts the copy. The
+// packs stay live for as long as the returned generation is current. It does not follow manifest references.
+func (s *Store) Confirm(ctx context.Context, digests []object.Digest) (Confirmation, error) {
+	return retryWhileUnavailable(ctx, func() (Confirmation, error) { return s.confirmOnce(ctx, digests) })
+}
+
+func (s *Store) confirmOnce(ctx context.Context, digests []object.Digest) (Confirmation, error) {
+	// The generation is read before the catalog. In the other order, a pack could be condemned in between.
+	generation, err := s.metadata.GetGeneration(ctx)
+	if err != nil {
+		return Confirmation{}, err
+	}
+	if err := s.cluster.members.Sync(ctx); err != nil {
+		return Confirmation{}, err
+	}
+	quorum := s.cluster.limitToNodeCount(writeQuorum)
+	found, err := s.takeInventory(ctx, digests, quorum)
+	if err != nil {
+		return Confirmation{}, err
+	}
+	// Each iteration leaves every selected pack with a quorum or with no holder, so the loop ends.
+	for {
+		selected := found.selectCopies(digests)
+		var belowQuorum []uuid.UUID
+		for packID := range selected.packIDs {
+			if len(found.holders[packID]) < quorum {
+				belowQuorum = append(belowQuorum, packID)
+			}
+		}
+		if len(belowQuorum) == 0 {
+			return Confirmation{Generation: generation, Missing: selected.missing, Sizes: selected.sizes}, nil
+		}
+		if err := s.copyPacks(ctx, found, belowQuorum, quorum); err != nil {
+			return Confirmation{}, err
+		}
+	}
+}
+
+// copyPacks brings each pack to quorum holders and updates found. A pack with no intact replica gets no holder.
+func (s *Store) copyPacks(ctx context.Context, found *inventory, packIDs []uuid.UUID, quorum int) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentCopies)
+	holders := make([][]string, len(packIDs))
+	for index, packID := range packIDs {
+		group.Go(func() (err error) {
+			holders[index], err = s.copyPack(ctx, found.records[packID], found.holders[packID], quorum)
+			switch {
+			case isDataLoss(err):
+				return nil
+			case errors.Is(err, catalog.ErrRetired):
+				return protocol.Errorf(protocol.CodeUnavailable, "copy a pack: %w", err)
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	for index, packID := range packIDs {
+		found.holders[packID] = holders[index]
+	}
+	return err
+}

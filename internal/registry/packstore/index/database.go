@@ -1,0 +1,140 @@
+package index
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// databaseName versions the key and value encodings.
+	databaseName = "v1"
+	cacheSize    = 128 << 20
+	memTableSize = 16 << 20
+	flushTimeout = 5 * time.Second
+)
+
+var errClosed = errors.New("the pack index is closed")
+
+// Index is safe for concurrent use. Calls after Close fail.
+type Index struct {
+	path      string
+	logger    *slog.Logger
+	unlock    func() error
+	isCorrupt atomic.Bool
+
+	mutex    sync.RWMutex
+	database *pebble.DB
+	isClosed bool
+}
+
+// Open locks directory and opens the index in it. An unreadable index is replaced by an empty one.
+func Open(directory string, logger *slog.Logger) (*Index, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(directory, "lock"))
+	if err != nil {
+		return nil, fmt.Errorf("lock the pack index in %s: %w", directory, err)
+	}
+	x := &Index{path: filepath.Join(directory, databaseName), logger: logger, unlock: lock.Close}
+	if err := x.openDatabase(); err != nil {
+		logger.Warn("the pack index is unreadable; rebuilding it", "error", err)
+		if err := x.Reset(); err != nil {
+			return nil, errors.Join(err, x.Close())
+		}
+	}
+	return x, nil
+}
+
+// IsCorrupt reports whether the index found damage in its files and needs a Reset.
+func (x *Index) IsCorrupt() bool { return x.isCorrupt.Load() }
+
+// Reset replaces the index by an empty one.
+func (x *Index) Reset() error {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.isClosed {
+		return errClosed
+	}
+	if x.database != nil {
+		_ = x.database.Close() // Its files are deleted next.
+		x.database = nil
+	}
+	if err := os.RemoveAll(x.path); err != nil {
+		return err
+	}
+	err := x.openDatabase()
+	x.isCorrupt.Store(err != nil)
+	return err
+}
+
+// Close waits for running calls and releases the directory.
+func (x *Index) Close() (err error) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.isClosed {
+		return nil
+	}
+	if x.database != nil {
+		err = errors.Join(flushDatabase(x.database), x.database.Close())
+	}
+	x.database, x.isClosed = nil, true
+	return errors.Join(err, x.unlock())
+}
+
+// flushDatabase saves recent writes. It has a timeout because Pebble retries forever on a full disk.
+func flushDatabase(database *pebble.DB) error {
+	flushed, err := database.AsyncFlush()
+	if err == nil {
+		select {
+		case <-flushed:
+		case <-time.After(flushTimeout):
+		}
+	}
+	return err
+}
+
+func (x *Index) openDatabase() (err error) {
+	x.database, err = pebble.Open(x.path, &pebble.Options{
+		// Pebble exits the process if a log write fails, as on a full disk. Without the log, a crash loses
+		// a suffix of the batches, and those packs are indexed again.
+		DisableWAL:   true,
+		CacheSize:    cacheSize,
+		MemTableSize: memTableSize,
+		Logger:       pebbleLogger{Logger: pebble.DefaultLogger, output: x.logger},
+		// The default handler exits the process.
+		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) { x.isCorrupt.Store(true) }},
+	})
+	return err
+}
+
+func (x *Index) useDatabase(use func(*pebble.DB) error) error {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	if x.database == nil {
+		return errClosed
+	}
+	return use(x.database)
+}
+
+type pebbleLogger struct {
+	pebble.Logger
+	output *slog.Logger
+}
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.output.Debug("pack index event", "detail", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.output.Error("pack index failure", "detail", fmt.Sprintf(format, arguments...))
+}

@@ -1,0 +1,160 @@
+package packstore
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/uuid"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wisp-registry/wisp/internal/batch"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
+)
+
+const (
+	maxConcurrentTableReads = 8
+	indexRetryInterval      = 2 * time.Second
+)
+
+// indexer keeps the index equal to the tables of the catalog's readable packs, whichever nodes hold them.
+// Its work is proportional to the catalog's changes, not to its size.
+type indexer struct {
+	store  *Store
+	passes *batch.Reader[struct{}, indexStatus]
+	// removalCount counts the packs that left the catalog.
+	removalCount atomic.Uint64
+
+	mutex sync.Mutex
+	// dirtyKeys has the catalog keys for which the index may differ from the mirrored catalog.
+	dirtyKeys map[string]struct{}
+}
+
+// indexStatus is the result of one pass over the dirty keys.
+type indexStatus struct {
+	// unavailable is the error of a pack that is not indexed because its nodes are unreachable, or nil.
+	unavailable error
+}
+
+func newIndexer(store *Store) (*indexer, error) {
+	x := &indexer{store: store, dirtyKeys: map[string]struct{}{}}
+	x.passes = batch.NewReader(func(context.Context, struct{}) (indexStatus, error) { return x.runPass() })
+	indexed, err := store.index.ListPacks()
+	if err != nil && !store.index.IsCorrupt() {
+		return nil, err
+	}
+	for _, packID := range indexed {
+		x.markDirty(packID.String())
+	}
+	store.catalog.Observe(func(record catalog.Record) {
+		if !record.Exists() {
+			x.removalCount.Add(1)
+		}
+		x.markDirty(record.Key)
+	})
+	return x, nil
+}
+
+// catchUp returns once the mirrored catalog has every write completed before the call, and the index has
+// every readable pack among them whose table a reachable node holds.
+func (x *indexer) catchUp(ctx context.Context) (indexStatus, error) {
+	if err := x.store.catalog.Sync(ctx); err != nil {
+		return indexStatus{}, err
+	}
+	return x.passes.Read(ctx, struct{}{})
+}
+
+// followCatalog indexes packs as they appear, so that catchUp rarely has work to do.
+func (x *indexer) followCatalog() {
+	for ctx := x.store.lifetime; ctx.Err() == nil; {
+		changed := x.store.catalog.Changed()
+		if _, err := x.passes.Read(ctx, struct{}{}); err != nil && ctx.Err() == nil {
+			x.store.logger.Warn("updating the pack index failed", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		case <-time.After(indexRetryInterval):
+		}
+	}
+}
+
+func (x *indexer) markDirty(key string) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.dirtyKeys[key] = struct{}{}
+}
+
+func (x *indexer) takeDirtyKeys() map[string]struct{} {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	keys := x.dirtyKeys
+	x.dirtyKeys = map[string]struct{}{}
+	return keys
+}
+
+// runPass updates the index for each dirty key. A key that fails stays dirty. Passes do not overlap.
+func (x *indexer) runPass() (status indexStatus, err error) {
+	if err := x.resetCorruptIndex(); err != nil {
+		return status, err
+	}
+	var setUnavailable sync.Once
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentTableReads)
+	for key := range x.takeDirtyKeys() {
+		group.Go(func() error {
+			err := x.updatePack(key)
+			if err != nil {
+				x.markDirty(key)
+			}
+			if protocol.HasCode(err, protocol.CodeUnavailable) {
+				setUnavailable.Do(func() { status.unavailable = err })
+			} else if !isDataLoss(err) {
+				return err
+			}
+			return nil
+		})
+	}
+	err = group.Wait()
+	return status, err
+}
+
+func (x *indexer) resetCorruptIndex() error {
+	if !x.store.index.IsCorrupt() {
+		return nil
+	}
+	x.store.logger.Warn("the pack index is corrupt; rebuilding it")
+	// A concurrent lookup must not take the emptied index for proof that an object is absent.
+	x.removalCount.Add(1)
+	for _, record := range x.store.catalog.List() {
+		x.markDirty(record.Key)
+	}
+	return x.store.index.Reset()
+}
+
+func (x *indexer) updatePack(key string) error {
+	s := x.store
+	packID, err := uuid.Parse(key)
+	if err != nil {
+		return fmt.Errorf("parse pack ID %q: %w", key, err)
+	}
+	record := s.catalog.Get(key)
+	if !record.Exists() {
+		return s.index.RemovePack(packID)
+	}
+	if !record.Value.State.IsReadable() {
+		return nil
+	}
+	if isIndexed, err := s.index.HasPack(packID); err != nil || isIndexed {
+		return err
+	}
+	summary := record.Value.Summary
+	entries, err := readPackRange(s.lifetime, s, record, summary.TableOffset, summary.TableSize(), summary.DecodeTable)
+	if err != nil {
+		return err
+	}
+	return s.index.AddPack(packID, entries)
+}

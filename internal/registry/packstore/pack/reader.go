@@ -1,0 +1,57 @@
+package pack
+
+import (
+	"fmt"
+	"io"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+const cachedChunkCount = 4
+
+// NewChunkListReader returns a reader of entry, whose Size exceeds ChunkSize. loadChunk returns the verified
+// content of one chunk and must be safe for concurrent use.
+func NewChunkListReader(entry Entry, loadChunk func(object.Digest) ([]byte, error)) object.Reader {
+	cache, _ := lru.New[object.Digest, []byte](cachedChunkCount) // Fails only if the size is not positive.
+	return sectionReader{io.NewSectionReader(&chunkList{entry, loadChunk, cache}, 0, entry.Size)}
+}
+
+type sectionReader struct{ *io.SectionReader }
+
+func (sectionReader) Close() error { return nil }
+
+type chunkList struct {
+	entry     Entry
+	loadChunk func(object.Digest) ([]byte, error)
+	cache     *lru.Cache[object.Digest, []byte]
+}
+
+// ReadAt relies on the enclosing io.SectionReader to keep the range within the object.
+func (l *chunkList) ReadAt(buffer []byte, offset int64) (count int, err error) {
+	for count < len(buffer) {
+		position := offset + int64(count)
+		content, err := l.getChunk(position / ChunkSize)
+		if err != nil {
+			return count, fmt.Errorf("read object %s at offset %d: %w", l.entry.Digest, position, err)
+		}
+		count += copy(buffer[count:], content[position%ChunkSize:])
+	}
+	return count, nil
+}
+
+func (l *chunkList) getChunk(index int64) (content []byte, err error) {
+	digest := l.entry.Chunks[index]
+	content, isCached := l.cache.Get(digest)
+	if !isCached {
+		if content, err = l.loadChunk(digest); err != nil {
+			return nil, err
+		}
+		l.cache.Add(digest, content)
+	}
+	if expected := min(ChunkSize, l.entry.Size-index*ChunkSize); int64(len(content)) != expected {
+		return nil, fmt.Errorf("%w: chunk %d: expected size %d, actual size %d", object.ErrCorrupt, index, expected, len(content))
+	}
+	return content, nil
+}

@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
+)
+
+const (
+	// These timeouts apply to a node that answers pings but not the request, as when its disk hangs.
+	readTimeout  = 15 * time.Second
+	writeTimeout = 2 * time.Minute
+
+	maxFilesPerCheck = 20_000
+)
+
+// Client is the Node of another registry node.
+type Client struct {
+	*failureDetector
+	transport http.RoundTripper
+	endpoint  string
+}
+
+// NewClient returns a client of the node at endpoint ("https://host:port"). Its background pings end with lifetime.
+func NewClient(lifetime context.Context, transport http.RoundTripper, endpoint string) *Client {
+	c := &Client{transport: transport, endpoint: endpoint}
+	c.failureDetector = newFailureDetector(lifetime, c.sendPing)
+	return c
+}
+
+// Ping implements Node.
+func (c *Client) Ping(ctx context.Context) error { return c.runRequest(ctx, readTimeout, c.sendPing) }
+
+// WriteFile implements Node.
+func (c *Client) WriteFile(ctx context.Context, file File, summary pack.Summary, content io.Reader) error {
+	var header bytes.Buffer
+	if err := protocol.WriteFrame(&header, writeHeader{File: file, Summary: summary}); err != nil {
+		return err
+	}
+	return c.runRequest(ctx, writeTimeout, func(ctx context.Context) error {
+		return c.postBody(ctx, writeRoute.Path, io.MultiReader(&header, content))
+	})
+}
+
+// ReadRange implements Node.
+func (c *Client) ReadRange(ctx context.Context, selected Range) (content []byte, err error) {
+	err = c.runRequest(ctx, readTimeout, func(ctx context.Context) error {
+		body, err := readRoute.Open(ctx, c.transport, c.endpoint, selected)
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		content = make([]byte, selected.Length)
+		_, err = io.ReadFull(body, content)
+		return err
+	})
+	return content, err
+}
+
+// CheckFiles implements Node.
+func (c *Client) CheckFiles(ctx context.Context, files []File) (isPresent []bool, err error) {
+	for batch := range slices.Chunk(files, maxFilesPerCheck) {
+		err := c.runRequest(ctx, readTimeout, func(ctx context.Context) error {
+			response, err := checkRoute.Invoke(ctx, c.transport, c.endpoint, checkRequest{Files: batch})
+			isPresent = append(isPresent, response.IsPresent...)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	if len(isPresent) != len(files) {
+		return nil, fmt.Errorf("check replicas at %s: expected %d results, actual %d", c.endpoint, len(files), len(isPresent))
+	}
+	return isPresent, nil
+}
+
+func (c *Client) sendPing(ctx context.Context) error { return c.postBody(ctx, pingRoute.Path, nil) }
+
+func (c *Client) postBody(ctx context.Context, path string, body io.Reader) error {
+	response, err := protocol.Post(ctx, c.transport, c.endpoint+path, body)
+	if err != nil {
+		return err
+	}
+	return response.Close()
+}

@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+)
+
+const (
+	pingInterval = 250 * time.Millisecond
+	pingTimeout  = 1500 * time.Millisecond
+)
+
+var errUnresponsive = errors.New("the node does not answer pings")
+
+// failureDetector distinguishes a slow request from a paused or partitioned node. While a request is slow,
+// it pings the node. If a ping times out, it cancels all requests, and refuses new ones until a background
+// ping succeeds. An outage thus delays callers once, by about pingInterval + pingTimeout. A node that
+// refuses connections delays nobody, so it is tried by every request and used as soon as it returns.
+type failureDetector struct {
+	lifetime  context.Context
+	ping      func(context.Context) error
+	isProbing atomic.Bool
+	period    atomic.Pointer[responsivePeriod]
+}
+
+// responsivePeriod is a context that ends when the node is found unresponsive.
+type responsivePeriod struct {
+	context.Context
+	end context.CancelFunc
+}
+
+func newFailureDetector(lifetime context.Context, ping func(context.Context) error) *failureDetector {
+	d := &failureDetector{lifetime: lifetime, ping: ping}
+	d.startPeriod()
+	return d
+}
+
+// IsResponsive implements Node.
+func (d *failureDetector) IsResponsive() bool { return d.period.Load().Err() == nil }
+
+// runRequest calls send with a context that ends after timeout or when the node is found unresponsive.
+func (d *failureDetector) runRequest(ctx context.Context, timeout time.Duration, send func(context.Context) error) error {
+	period := d.period.Load()
+	if period.Err() != nil {
+		return errUnresponsive
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	defer context.AfterFunc(period, cancel)()
+	defer time.AfterFunc(pingInterval, func() {
+		for err := ctx.Err(); err == nil; err = notify.Sleep(ctx, pingInterval) {
+			d.probeNode()
+		}
+	}).Stop()
+	switch err := send(ctx); {
+	case err != nil && period.Err() != nil:
+		return errUnresponsive
+	case err != nil && ctx.Err() != nil:
+		// err may be the cause of ctx, which callers could mistake for the node's answer.
+		return ctx.Err()
+	default:
+		return err
+	}
+}
+
+// probeNode pings the node unless another call is doing so. After a timeout it pings until the node recovers.
+func (d *failureDetector) probeNode() {
+	if !d.isProbing.CompareAndSwap(false, true) {
+		return
+	}
+	defer d.isProbing.Store(false)
+	if !errors.Is(d.pingWithTimeout(), context.DeadlineExceeded) {
+		return
+	}
+	d.period.Load().end()
+	for d.pingWithTimeout() != nil {
+		if notify.Sleep(d.lifetime, pingInterval) != nil {
+			return
+		}
+	}
+	d.startPeriod()
+}
+
+func (d *failureDetector) pingWithTimeout() error {
+	ctx, cancel := context.WithTimeout(d.lifetime, pingTimeout)
+	defer cancel()
+	return d.ping(ctx)
+}
+
+func (d *failureDetector) startPeriod() {
+	ctx, end := context.WithCancel(d.lifetime)
+	d.period.Store(&responsivePeriod{ctx, end})
+}

@@ -1,0 +1,159 @@
+// Package replica stores pack files on a node's disk and gives other nodes access to them. It does not
+// know which files should exist.
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/google/uuid"
+
+	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
+)
+
+const copyBufferSize = 256 << 10
+
+// File identifies one replica of a pack and states its size.
+type File struct {
+	PackID    uuid.UUID `cbor:"1,keyasint"`
+	ReplicaID uuid.UUID `cbor:"2,keyasint"`
+	Size      int64     `cbor:"3,keyasint"`
+}
+
+// Name returns the file's name in a Directory.
+func (f File) Name() string { return f.PackID.String() + "." + f.ReplicaID.String() + ".pack" }
+
+// Range selects bytes of a File.
+type Range struct {
+	File   File  `cbor:"1,keyasint"`
+	Offset int64 `cbor:"2,keyasint"`
+	Length int64 `cbor:"3,keyasint"`
+}
+
+// Node is the replica storage of one registry node. Implementations are safe for concurrent use. A
+// *protocol.Error is the node's refusal; after any other error, the outcome of a write is unknown.
+type Node interface {
+	// Ping returns nil if the node answers.
+	Ping(ctx context.Context) error
+	// IsResponsive is false while requests fail immediately because an earlier one timed out.
+	IsResponsive() bool
+	// WriteFile returns once content is verified against summary and fsynced. A refused file is never present.
+	WriteFile(ctx context.Context, file File, summary pack.Summary, content io.Reader) error
+	// ReadRange returns unverified bytes, or protocol.CodeNotFound if the file is absent or too short.
+	ReadRange(ctx context.Context, selected Range) ([]byte, error)
+	// CheckFiles reports for each file whether it is present now, fsynced and of the stated size.
+	CheckFiles(ctx context.Context, files []File) ([]bool, error)
+}
+
+// Directory is the Node on the local disk.
+type Directory struct {
+	replicaDirectory   string
+	temporaryDirectory string
+	// activeWrites has the names of the files whose directory entries may not be synced yet.
+	activeWrites sync.Map
+}
+
+// OpenDirectory prepares path, which no other process may be using, and discards interrupted writes.
+func OpenDirectory(path string) (*Directory, error) {
+	d := &Directory{replicaDirectory: filepath.Join(path, "replicas"), temporaryDirectory: filepath.Join(path, "temporary")}
+	return d, errors.Join(
+		os.RemoveAll(d.temporaryDirectory),
+		durable.MakeDirectory(d.temporaryDirectory, 0o700),
+		durable.MakeDirectory(d.replicaDirectory, 0o700),
+		// The previous process may have stopped between a rename and its sync.
+		durable.SyncDirectory(d.replicaDirectory),
+	)
+}
+
+// Ping implements Node.
+func (*Directory) Ping(context.Context) error { return nil }
+
+// IsResponsive implements Node.
+func (*Directory) IsResponsive() bool { return true }
+
+// WriteFile implements Node.
+func (d *Directory) WriteFile(_ context.Context, file File, summary pack.Summary, content io.Reader) error {
+	if _, isActive := d.activeWrites.LoadOrStore(file.Name(), nil); isActive {
+		return protocol.Errorf(protocol.CodeConflict, "replica %s is already being written", file.Name())
+	}
+	defer d.activeWrites.Delete(file.Name())
+	temporaryPath := filepath.Join(d.temporaryDirectory, file.Name())
+	defer os.Remove(temporaryPath)
+	err := writeVerifiedFile(temporaryPath, summary, content)
+	if err == nil {
+		err = d.publishFile(temporaryPath, file)
+	}
+	if err != nil {
+		return protocol.ConvertError(fmt.Errorf("write replica of pack %s: %w", file.PackID, err))
+	}
+	return nil
+}
+
+func writeVerifiedFile(path string, summary pack.Summary, content io.Reader) error {
+	output, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	defer output.Close()
+	checksum := pack.NewChecksum()
+	size, err := io.CopyBuffer(io.MultiWriter(output, checksum), io.LimitReader(content, summary.Size+1), make([]byte, copyBufferSize))
+	if err != nil {
+		return err
+	}
+	if err := summary.VerifyChecksum(size, checksum.Sum32()); err != nil {
+		return err
+	}
+	return output.Sync()
+}
+
+func (d *Directory) publishFile(temporaryPath string, file File) error {
+	if err := os.Rename(temporaryPath, d.getPath(file)); err != nil {
+		return err
+	}
+	if err := durable.SyncDirectory(d.replicaDirectory); err != nil {
+		return errors.Join(err, os.Remove(d.getPath(file)))
+	}
+	return nil
+}
+
+// ReadRange implements Node.
+func (d *Directory) ReadRange(_ context.Context, selected Range) ([]byte, error) {
+	if selected.Offset < 0 || selected.Length < 0 || selected.Length > MaxRangeLength {
+		return nil, protocol.Errorf(protocol.CodeInvalid, "invalid range: offset %d, length %d, length limit %d", selected.Offset, selected.Length, MaxRangeLength)
+	}
+	input, err := os.Open(d.getPath(selected.File))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, protocol.Errorf(protocol.CodeNotFound, "replica %s is absent", selected.File.Name())
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer input.Close()
+	content := make([]byte, selected.Length)
+	if _, err = input.ReadAt(content, selected.Offset); errors.Is(err, io.EOF) {
+		return nil, protocol.Errorf(protocol.CodeNotFound, "replica %s ends before offset %d", selected.File.Name(), selected.Offset+selected.Length)
+	}
+	return content, err
+}
+
+// CheckFiles implements Node.
+func (d *Directory) CheckFiles(_ context.Context, files []File) ([]bool, error) {
+	isPresent := make([]bool, len(files))
+	for index, file := range files {
+		// The order matters: a file that is visible before its write ends has been synced after it.
+		info, err := os.Stat(d.getPath(file))
+		_, isActive := d.activeWrites.Load(file.Name())
+		isPresent[index] = err == nil && info.Size() == file.Size && !isActive
+	}
+	return isPresent, nil
+}
+
+func (d *Directory) getPath(file File) string { return filepath.Join(d.replicaDirectory, file.Name()) }

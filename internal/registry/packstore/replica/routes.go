@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"bufio"
+	"context"
+	"io"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
+)
+
+// MaxRangeLength limits one read. It exceeds the size of every pack.
+const MaxRangeLength = 64 << 20
+
+var (
+	// pingRoute has no request body, so HTTP/2 flow control cannot queue it behind uploads.
+	pingRoute = protocol.NewRoute[protocol.Stream, protocol.Stream]("replicas/ping", protocol.ScopeNode)
+	// writeRoute takes a writeHeader frame followed by the pack.
+	writeRoute = protocol.NewRoute[protocol.Stream, protocol.Stream]("replicas/write", protocol.ScopeNode)
+	readRoute  = protocol.NewRoute[Range, protocol.Stream]("replicas/read", protocol.ScopeNode)
+	checkRoute = protocol.NewRoute[checkRequest, checkResponse]("replicas/check", protocol.ScopeNode)
+)
+
+type writeHeader struct {
+	File    File         `cbor:"1,keyasint"`
+	Summary pack.Summary `cbor:"2,keyasint"`
+}
+
+type checkRequest struct {
+	Files []File `cbor:"1,keyasint"`
+}
+
+type checkResponse struct {
+	IsPresent []bool `cbor:"1,keyasint"`
+}
+
+// RegisterRoutes serves d to the Clients of other nodes.
+func (d *Directory) RegisterRoutes(router *access.Router) {
+	router.Handle(pingRoute.Pattern(), pingRoute.Scope, protocol.NewRawHandler(d.handlePing))
+	router.Handle(writeRoute.Pattern(), writeRoute.Scope, protocol.NewRawHandler(d.handleWrite))
+	router.Handle(readRoute.Pattern(), readRoute.Scope, readRoute.NewStreamHandler(d.handleRead))
+	access.Register(router, checkRoute, d.handleCheck)
+}
+
+func (d *Directory) handlePing(ctx context.Context, _ io.Reader, _ *protocol.ResponseStream) error {
+	return d.Ping(ctx)
+}
+
+func (d *Directory) handleWrite(ctx context.Context, input io.Reader, _ *protocol.ResponseStream) error {
+	buffered := bufio.NewReader(input)
+	var header writeHeader
+	if err := protocol.ReadFrame(buffered, &header); err != nil {
+		return err
+	}
+	return d.WriteFile(ctx, header.File, header.Summary, buffered)
+}
+
+func (d *Directory) handleRead(ctx context.Context, selected Range, output io.Writer) error {
+	content, err := d.ReadRange(ctx, selected)
+	if err == nil {
+		_, err = output.Write(content)
+	}
+	return err
+}
+
+func (d *Directory) handleCheck(ctx context.Context, request checkRequest) (checkResponse, error) {
+	isPresent, err := d.CheckFiles(ctx, request.Files)
+	return checkResponse{IsPresent: isPresent}, err
+}

@@ -1,0 +1,160 @@
+package packstore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
+)
+
+// maxBackgroundBytes limits the memory of packs that have their write quorum and are still being sent to a
+// slower node. Beyond it, that write is canceled and the pack stays under-replicated.
+const maxBackgroundBytes = 512 << 20
+
+// uploadPack catalogs content as a new pack, writes its replicas, and makes it live at the write quorum.
+func (s *Store) uploadPack(ctx context.Context, content []byte) error {
+	summary, err := pack.Summarize(content)
+	if err != nil {
+		return err
+	}
+	nodes := s.cluster.rankNodes()
+	record, err := s.catalog.Create(ctx, summary, nodes[:min(replicationFactor, len(nodes))])
+	if err != nil {
+		return err
+	}
+	holders, err := s.writeInitialReplicas(ctx, record.Value, content)
+	if err != nil {
+		return err
+	}
+	_, err = retryWhileUnavailable(ctx, func() (catalog.Record, error) {
+		if holders, err = s.replicatePack(ctx, record, content, holders, s.cluster.limitToNodeCount(writeQuorum)); err != nil {
+			return record, err
+		}
+		return s.catalog.Publish(ctx, record)
+	})
+	if errors.Is(err, catalog.ErrRetired) {
+		return protocol.Errorf(protocol.CodeUnavailable, "a collection aborted the upload: %w", err)
+	}
+	return err
+}
+
+// writeInitialReplicas writes all listed replicas in parallel. It returns the nodes that hold one, as soon as
+// they form a write quorum or all writes have ended. The remaining write continues in the background.
+func (s *Store) writeInitialReplicas(ctx context.Context, created catalog.Pack, content []byte) (holders []string, err error) {
+	writeContext, cancelWrites := context.WithCancel(s.lifetime)
+	written := make(chan string, len(created.Replicas))
+	s.startTask(func() {
+		defer cancelWrites()
+		defer close(written)
+		var writes sync.WaitGroup
+		for _, listed := range created.Replicas {
+			writes.Go(func() {
+				if s.writeReplica(writeContext, created, listed, content) == nil {
+					written <- listed.Node
+				}
+			})
+		}
+		writes.Wait()
+	})
+	for quorum := s.cluster.limitToNodeCount(writeQuorum); len(holders) < quorum; {
+		select {
+		case node, isOpen := <-written:
+			if !isOpen {
+				return holders, nil
+			}
+			holders = append(holders, node)
+		case <-ctx.Done():
+			cancelWrites()
+			return nil, context.Cause(ctx)
+		}
+	}
+	if s.backgroundBytes.TryAcquire(created.Summary.Size) {
+		context.AfterFunc(writeContext, func() { s.backgroundBytes.Release(created.Summary.Size) })
+	} else {
+		cancelWrites()
+	}
+	return holders, nil
+}
+
+// replicatePack copies content to nodes other than holders until replicaCount nodes hold the pack.
+// It tries each node once, and returns the extended holders also on failure.
+func (s *Store) replicatePack(ctx context.Context, record catalog.Record, content []byte, holders []string, replicaCount int) ([]string, error) {
+	var failures error
+	code := protocol.CodeUnavailable
+	for _, node := range s.cluster.rankNodes() {
+		if len(holders) >= replicaCount || slices.Contains(holders, node) {
+			continue
+		}
+		err := s.addReplica(ctx, record, content, node)
+		switch {
+		case err == nil:
+			holders = append(holders, node)
+		case errors.Is(err, catalog.ErrRetired), errors.Is(err, metadata.ErrUnavailable):
+			return holders, err
+		case protocol.HasCode(err, protocol.CodeNoSpace):
+			code = protocol.CodeNoSpace
+		}
+		failures = errors.Join(failures, err)
+	}
+	if len(holders) < replicaCount {
+		return holders, protocol.Errorf(code, "pack %s is stored on %d of the %d required nodes: %v", record.Key, len(holders), replicaCount, failures)
+	}
+	return holders, nil
+}
+
+// addReplica writes a replica with a new name on the named node, where it replaces any other.
+func (s *Store) addReplica(ctx context.Context, record catalog.Record, content []byte, nodeName string) error {
+	// Without the ping, each attempt on a stopped node would leave another name in the record.
+	if err := s.cluster.callNode(nodeName, func(node replica.Node) error { return node.Ping(ctx) }); err != nil {
+		return err
+	}
+	record, added, err := s.catalog.AddReplica(ctx, record, nodeName)
+	if err != nil {
+		return err
+	}
+	writeError := s.writeReplica(ctx, record.Value, added, content)
+	if writeError == nil {
+		_, err = s.catalog.CompleteReplica(ctx, record, added)
+	} else if isRefusal(writeError) {
+		_, err = s.catalog.CancelReplica(ctx, record, added)
+	}
+	return errors.Join(writeError, err)
+}
+
+func (s *Store) writeReplica(ctx context.Context, value catalog.Pack, listed catalog.Replica, content []byte) error {
+	err := s.cluster.callNode(listed.Node, func(node replica.Node) error {
+		return node.WriteFile(ctx, value.GetFile(listed), value.Summary, bytes.NewReader(content))
+	})
+	if isRefusal(err) {
+		s.logger.Warn("a node refused a replica", "error", err)
+	}
+	return err
+}
+
+// isRefusal reports whether err is a node's answer, as opposed to a failure with an unknown outcome.
+func isRefusal(err error) bool {
+	_, isWireError := errors.AsType[*protocol.Error](err)
+	return isWireError
+}
+
+// copyPack is replicatePack with the content read from one of holders.
+func (s *Store) copyPack(ctx context.Context, record catalog.Record, holders []string, replicaCount int) ([]string, error) {
+	source, summary := record, record.Value.Summary
+	source.Value.Replicas = slices.DeleteFunc(slices.Clone(record.Value.Replicas), func(listed catalog.Replica) bool {
+		return !slices.Contains(holders, listed.Node)
+	})
+	content, err := readPackRange(ctx, s, source, 0, summary.Size, func(content []byte) ([]byte, error) {
+		return content, summary.Verify(content)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return s.replicatePack(ctx, record, content, holders, replicaCount)
+}
