@@ -5,7 +5,6 @@ package index
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"

@@ -1,0 +1,222 @@
+package packstore
+
+import (
+	"bytes"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
+)
+
+var testContent = generateContent(1, 10_000)
+
+// startClusterWithPack returns 3 nodes that each hold and have indexed one pack with testContent.
+func startClusterWithPack(t *testing.T) ([]*testNode, []object.Digest) {
+	nodes := startCluster(t, 3)
+	digests := nodes[0].commitObjects(t, testContent)
+	nodes[0].waitForReplication(t)
+	for _, node := range nodes {
+		node.requireObjects(t, testContent)
+	}
+	return nodes, digests
+}
+
+func tryCommit(t *testing.T, node *testNode) error {
+	writer := node.NewWriter()
+	defer writer.Close()
+	_, err := writer.PutObject(t.Context(), bytes.NewReader(testContent))
+	require.NoError(t, err)
+	return writer.Commit(t.Context())
+}
+
+func TestCommittedObjectSurvivesLossOfWritingNode(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 3)
+	nodes[2].stopStore(t)
+	digests := nodes[0].commitObjects(t, testContent)
+	summary := nodes[0].getSummary(t)
+	require.Equal(t, 1, summary.UnderReplicatedCount)
+	require.Equal(t, []string{"node2"}, summary.UnreachableNodes)
+	original := nodes[0].listPacks(t)[0].Value
+
+	nodes[0].stopStore(t)
+	nodes[2].startStore(t)
+	nodes[2].requireObjects(t, testContent)
+	require.Empty(t, nodes[2].listFiles(t, "replicas/*"))
+
+	// Only node1 holds the pack now, so Confirm must copy it, under a new name.
+	nodes[2].requireMissing(t, digests)
+	require.Len(t, nodes[2].listFiles(t, "replicas/*"), 1)
+	require.Len(t, nodes[2].listPacks(t)[0].Value.Replicas, 3)
+	for _, listed := range original.Replicas {
+		require.Empty(t, nodes[2].listFiles(t, "replicas/"+original.GetFile(listed).Name()))
+	}
+	nodes[1].stopStore(t)
+	nodes[2].requireObjects(t, testContent)
+}
+
+func TestOneReachableNodeAcknowledgesNothing(t *testing.T) {
+	t.Parallel()
+	nodes, digests := startClusterWithPack(t)
+	nodes[1].stopStore(t)
+	nodes[2].stopStore(t)
+	_, confirmError := nodes[0].Confirm(t.Context(), digests)
+	for _, err := range []error{confirmError, tryCommit(t, nodes[0])} {
+		require.ErrorContains(t, err, "stored on 1 of the 2 required nodes")
+		require.True(t, protocol.HasCode(err, protocol.CodeUnavailable))
+	}
+	var states []catalog.State
+	for _, record := range nodes[0].listPacks(t) {
+		states = append(states, record.Value.State)
+		require.Len(t, record.Value.Replicas, 3)
+	}
+	require.ElementsMatch(t, []catalog.State{catalog.Live, catalog.Uploading}, states)
+}
+
+func TestFailedDisksRefuseCommitAndRecover(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 2)
+	nodes[1].deleteFiles(t, "replicas")
+	require.ErrorContains(t, tryCommit(t, nodes[0]), "node node1: write replica of pack")
+	require.Len(t, nodes[0].listPacks(t)[0].Value.Replicas, 2)
+	require.Empty(t, nodes[1].listFiles(t, "temporary/*"))
+	nodes[1].stopStore(t)
+	nodes[1].startStore(t)
+	require.NoError(t, tryCommit(t, nodes[0]))
+}
+
+func TestPlacementFallsBackToRemainingNodes(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 5)
+	for _, node := range nodes[2:] {
+		node.stopStore(t)
+	}
+	for seed := range 10 {
+		nodes[0].commitObjects(t, generateContent(seed, 100))
+	}
+	require.Len(t, nodes[0].listFiles(t, "replicas/*"), 10)
+	require.Len(t, nodes[1].listFiles(t, "replicas/*"), 10)
+}
+
+func TestPausedNodeIsBypassedUntilItAnswers(t *testing.T) {
+	t.Parallel()
+	nodes, digests := startClusterWithPack(t)
+	nodes[0].deleteFiles(t, "replicas/*")
+	nodes[2].pauseServer()
+	require.Equal(t, []string{"node2"}, nodes[0].getSummary(t).UnreachableNodes)
+
+	var requestCount atomic.Int64
+	blockRequest := *nodes[2].interceptor.Load()
+	nodes[2].interceptRequests(func(request *http.Request) {
+		if !strings.HasSuffix(request.URL.Path, "/ping") {
+			requestCount.Add(1)
+		}
+		blockRequest(request)
+	})
+	for seed := range 10 {
+		nodes[0].requireObjects(t, testContent)
+		digests = append(digests, nodes[0].commitObjects(t, generateContent(seed, 100))...)
+	}
+	nodes[0].requireMissing(t, digests)
+	require.Zero(t, requestCount.Load())
+
+	nodes[2].interceptor.Store(nil)
+	waitUntil(t, func() bool { return len(nodes[0].getSummary(t).UnreachableNodes) == 0 })
+}
+
+func TestReadsSkipCorruptReplicas(t *testing.T) {
+	t.Parallel()
+	nodes, digests := startClusterWithPack(t)
+	nodes[0].corruptFiles(t, "replicas/*")
+	nodes[1].corruptFiles(t, "replicas/*")
+	nodes[0].requireObjects(t, testContent)
+	nodes[2].corruptFiles(t, "replicas/*")
+	_, err := nodes[0].OpenObject(t.Context(), digests[0])
+	require.ErrorIs(t, err, object.ErrCorrupt)
+
+	nodes[1].commitObjects(t, testContent)
+	nodes[0].requireObjects(t, testContent)
+}
+
+func TestConfirmDoesNotCopyCorruptReplica(t *testing.T) {
+	t.Parallel()
+	nodes, digests := startClusterWithPack(t)
+	nodes[0].deleteFiles(t, "replicas/*")
+	nodes[1].deleteFiles(t, "replicas/*")
+	nodes[2].corruptFiles(t, "replicas/*")
+	confirmation, err := nodes[0].Confirm(t.Context(), digests)
+	require.NoError(t, err)
+	require.Equal(t, digests, confirmation.Missing)
+}
+
+func TestConcurrentConfirmsRestoreQuorum(t *testing.T) {
+	t.Parallel()
+	nodes, digests := startClusterWithPack(t)
+	nodes[0].deleteFiles(t, "replicas/*")
+	nodes[1].deleteFiles(t, "replicas/*")
+	var group errgroup.Group
+	for index := range 6 {
+		group.Go(func() error {
+			_, err := nodes[index%3].Confirm(t.Context(), digests)
+			return err
+		})
+	}
+	require.NoError(t, group.Wait())
+	nodes[2].stopStore(t)
+	nodes[0].requireObjects(t, testContent)
+}
+
+func TestLostPackIsMissing(t *testing.T) {
+	t.Parallel()
+	nodes, digests := startClusterWithPack(t)
+	for _, node := range nodes {
+		node.deleteFiles(t, "replicas/*")
+	}
+	nodes[0].requireMissing(t, digests, digests...)
+	require.Equal(t, 1, nodes[0].getSummary(t).UnavailableCount)
+	_, err := nodes[0].OpenObject(t.Context(), digests[0])
+	require.ErrorIs(t, err, object.ErrNotFound)
+}
+
+func TestUnreachablePackIsUnavailableInsteadOfAbsent(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 3)
+	nodes[2].stopStore(t)
+	digests := nodes[0].commitObjects(t, testContent)
+	nodes[0].stopStore(t)
+	nodes[1].stopStore(t)
+	nodes[2].startStore(t)
+	_, err := nodes[2].OpenObject(t.Context(), digests[0])
+	require.True(t, protocol.HasCode(err, protocol.CodeUnavailable), err)
+	require.NotErrorIs(t, err, object.ErrNotFound)
+	nodes[1].startStore(t)
+	nodes[2].requireObjects(t, testContent)
+}
+
+func TestIndexIsRebuilt(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(*testing.T, *testNode){
+		"empty disk":       func(t *testing.T, node *testNode) { node.deleteFiles(t, "*") },
+		"deleted index":    func(t *testing.T, node *testNode) { node.deleteFiles(t, "index") },
+		"deleted table":    func(t *testing.T, node *testNode) { node.deleteFiles(t, "index/*/*.sst") },
+		"corrupt table":    func(t *testing.T, node *testNode) { node.corruptFiles(t, "index/*/*.sst") },
+		"corrupt manifest": func(t *testing.T, node *testNode) { node.corruptFiles(t, "index/*/MANIFEST-*") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			nodes, digests := startClusterWithPack(t)
+			nodes[0].stopStore(t)
+			damage(t, nodes[0])
+			nodes[0].startStore(t)
+			nodes[0].requireObjects(t, testContent)
+			nodes[0].requireMissing(t, digests)
+		})
+	}
+}

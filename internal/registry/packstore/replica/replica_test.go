@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
+)
+
+func TestPausedNodeDelaysCallersOnce(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var isPaused atomic.Bool
+		sendRequest := func(ctx context.Context) error {
+			if isPaused.Load() {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		}
+		detector := newFailureDetector(t.Context(), sendRequest)
+		isPaused.Store(true)
+		startTime := time.Now()
+		require.ErrorIs(t, detector.runRequest(t.Context(), time.Hour, sendRequest), errUnresponsive)
+		require.Less(t, time.Since(startTime), 2*time.Second)
+		for range 100 {
+			time.Sleep(time.Second)
+			startTime = time.Now()
+			require.ErrorIs(t, detector.runRequest(t.Context(), time.Hour, sendRequest), errUnresponsive)
+			require.Zero(t, time.Since(startTime))
+		}
+		isPaused.Store(false)
+		time.Sleep(2 * time.Second)
+		require.NoError(t, detector.runRequest(t.Context(), time.Hour, sendRequest))
+	})
+}
+
+func TestSlowRequestToResponsiveNodeRunsUntilItsTimeout(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		detector := newFailureDetector(t.Context(), func(context.Context) error { return nil })
+		sendRequest := func(ctx context.Context) error { return notify.Sleep(ctx, time.Minute) }
+		require.NoError(t, detector.runRequest(t.Context(), time.Hour, sendRequest))
+		require.ErrorIs(t, detector.runRequest(t.Context(), time.Second, sendRequest), context.DeadlineExceeded)
+		require.True(t, detector.IsResponsive())
+	})
+}
+
+func TestOnlyCompleteFileIsPresent(t *testing.T) {
+	t.Parallel()
+	directory, err := OpenDirectory(t.TempDir())
+	require.NoError(t, err)
+	content := new(pack.Builder).Build()
+	summary, err := pack.Summarize(content)
+	require.NoError(t, err)
+	file := File{PackID: uuid.New(), ReplicaID: uuid.New(), Size: summary.Size}
+	requirePresence := func(expected bool) {
+		actual, err := directory.CheckFiles(t.Context(), []File{file})
+		require.NoError(t, err)
+		require.Equal(t, []bool{expected}, actual)
+	}
+	for _, damaged := range [][]byte{content[:20], make([]byte, len(content)), bytes.Repeat(content, 2)} {
+		require.ErrorContains(t, directory.WriteFile(t.Context(), file, summary, bytes.NewReader(damaged)), "expected pack size")
+		requirePresence(false)
+	}
+	require.NoError(t, directory.WriteFile(t.Context(), file, summary, bytes.NewReader(content)))
+	requirePresence(true)
+
+	require.NoError(t, os.Truncate(directory.getPath(file), 20))
+	requirePresence(false)
+	_, err = directory.ReadRange(t.Context(), Range{File: file, Length: file.Size})
+	require.True(t, protocol.HasCode(err, protocol.CodeNotFound))
+	_, err = directory.ReadRange(t.Context(), Range{File: file, Length: MaxRangeLength + 1})
+	require.True(t, protocol.HasCode(err, protocol.CodeInvalid))
+}
