@@ -6,8 +6,11 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/fleet"
+	"github.com/wisp-registry/wisp/internal/registry/lease"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
+	"github.com/wisp-registry/wisp/internal/registry/planner"
 )
 
 // openServices opens every service in dependency order and registers its routes. ctx bounds only the call.
@@ -27,6 +30,24 @@ func (n *Node) openServices(ctx context.Context, router *access.Router) error {
 	}
 	n.deferClose(n.Packs.Close)
 	n.Packs.RegisterRoutes(router)
+
+	fleetService := fleet.NewService(n.Metadata)
+	fleetService.RegisterRoutes(router)
+
+	leaseService, err := lease.NewService(ctx, lease.Config{
+		Metadata: n.Metadata, Transport: n.transport, ReportStatus: fleetService.ReportStatus, Logger: n.logger,
+	})
+	if err != nil {
+		return err
+	}
+	leaseService.RegisterRoutes(router)
+
+	plannerService := planner.NewService(planner.Config{
+		NodeName: n.config.Name, Signer: n.credentials.Signer, Metadata: n.Metadata, Packs: n.Packs,
+		Transport: n.transport, CheckEpoch: leaseService.CheckEpoch, Logger: n.logger,
+	})
+	n.deferStop(plannerService.Close)
+	plannerService.RegisterRoutes(router)
 	return nil
 }
 
