@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -42,11 +43,40 @@ func openAfterPowerLoss(t *testing.T, diskPath string) *store.Store {
 	return recovered
 }
 
-func TestPowerLossLeavesOldOrNewImage(t *testing.T) {
-	t.Parallel()
+func createDisk(t *testing.T) string {
 	testenv.RequireRoot(t)
 	diskPath := filepath.Join(t.TempDir(), "disk")
 	runProgram(t, "mkfs.ext4", "-q", diskPath, "32M")
+	return diskPath
+}
+
+func TestPowerLossKeepsStateThatWasRead(t *testing.T) {
+	t.Parallel()
+	diskPath := createDisk(t)
+	dataDirectory := mountDisk(t, diskPath)
+	s, directory := openStore(t, dataDirectory), store.GetDirectory(dataDirectory)
+
+	// These are the steps of a writer that crashes before its directory sync.
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "state.unsynced"), nil, 0o600))
+	file, err := os.CreateTemp(directory, "")
+	require.NoError(t, err)
+	defer file.Close()
+	_, err = file.WriteString(`{"format_version": 1, "tags": {"robot:stable": {"sequence": 7}}, "pointers": {}}`)
+	require.NoError(t, err)
+	require.NoError(t, file.Sync())
+	require.NoError(t, os.Rename(file.Name(), filepath.Join(directory, "state.json")))
+
+	expected, err := s.ListTags()
+	require.NoError(t, err)
+	require.EqualValues(t, 7, expected[reference].Sequence)
+	actual, err := openAfterPowerLoss(t, diskPath).ListTags()
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
+func TestPowerLossLeavesOldOrNewImage(t *testing.T) {
+	t.Parallel()
+	diskPath := createDisk(t)
 	s := openStore(t, mountDisk(t, diskPath))
 	oldImage := storetest.NewImage("base", "old").MakeReady(t, s, reference, 1)
 

@@ -2,7 +2,9 @@ package store
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 
 	"github.com/wisp-registry/wisp/internal/durable"
@@ -54,10 +56,17 @@ func decodeState(data []byte) (*state, error) {
 	return &decoded, nil
 }
 
+// readState returns a durable state, so a power loss cannot revert a sequence that a caller has seen.
 func (s *Store) readState() (*state, error) {
 	data, err := os.ReadFile(s.getPath(stateFile))
 	if err != nil {
 		return nil, err
+	}
+	// The marker exists if a writer is between its rename and its directory sync, or crashed there.
+	if _, err := os.Lstat(s.getPath(unsyncedMarkerFile)); !errors.Is(err, fs.ErrNotExist) {
+		if err := durable.SyncDirectory(s.directory); err != nil {
+			return nil, err
+		}
 	}
 	decoded, err := decodeState(data)
 	if err != nil {
@@ -71,7 +80,13 @@ func (s *Store) writeState(updated *state) error {
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(s.getPath(stateFile), data, sharedFileMode)
+	if err := s.ensureFile(unsyncedMarkerFile); err != nil {
+		return err
+	}
+	if err := durable.WriteFile(s.getPath(stateFile), data, sharedFileMode); err != nil {
+		return err
+	}
+	return os.Remove(s.getPath(unsyncedMarkerFile))
 }
 
 // updateState calls modify under the state lock and, if it returns true, durably stores the result.

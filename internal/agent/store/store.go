@@ -25,6 +25,7 @@ const ObjectDirectoryName = "objects"
 // Entries of the store directory.
 const (
 	stateFile           = "state.json"
+	unsyncedMarkerFile  = "state.unsynced"
 	fingerprintFile     = "fingerprints"
 	layerDirectory      = "layer"
 	batchDirectory      = "batches"
@@ -55,6 +56,8 @@ func Open(dataDirectory string) (*Store, error) {
 	}
 	if _, err = s.readState(); errors.Is(err, fs.ErrNotExist) {
 		err = s.initialize()
+	} else if err == nil {
+		err = s.createLayout() // Restores deleted directories, so that their objects can be repaired.
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open store in %s: %w", dataDirectory, err)
@@ -115,7 +118,19 @@ func (s *Store) createLayout() error {
 			return err
 		}
 	}
-	return os.WriteFile(s.getPath(fingerprintFile), nil, 0o600)
+	return s.ensureFile(fingerprintFile)
+}
+
+// ensureFile creates an empty file in the store directory unless it exists, whoever owns it.
+func (s *Store) ensureFile(name string) error {
+	file, err := os.OpenFile(s.getPath(name), os.O_CREATE|os.O_EXCL, sharedFileMode)
+	if errors.Is(err, fs.ErrExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }
 
 // LayerDirectory returns the directory that serves as the data layer of an overlay mount.

@@ -138,3 +138,18 @@ func TestCloneRehashesOnceAndNeverDuringUpdate(t *testing.T) {
 	_, err = source.Clone(t.Context(), dataDirectory)
 	require.ErrorIs(t, err, fs.ErrExist)
 }
+
+func TestStoreRecoversFromDeletedObjectDirectory(t *testing.T) {
+	t.Parallel()
+	dataDirectory := t.TempDir()
+	s := openStore(t, dataDirectory)
+	storetest.NewImage("a").MakeReady(t, s, reference, 1)
+	require.NoError(t, os.RemoveAll(s.LayerDirectory()))
+
+	s = openStore(t, dataDirectory)
+	damaged, err := s.CheckImages(t.Context())
+	require.NoError(t, err)
+	require.Len(t, damaged, 1)
+	storetest.NewImage("a").MakeReady(t, s, reference, 1)
+	requireStartable(t, s, reference)
+}
