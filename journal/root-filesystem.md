@@ -1,0 +1,55 @@
+# Root filesystems from a content-addressed store
+
+## Problem
+
+A robot holds files by digest, and a container needs a tree with exact metadata. At 180,000 files, `wisp run` should reach
+process start in 2 s, on Linux 5.10. The agent has no root, so it cannot prepare anything that needs `trusted.*` xattrs or
+`chown`. Whatever needs them happens at start.
+
+## Options
+
+Both candidates are an overlay layer whose files redirect to objects. A hardlink tree was excluded without measurement:
+paths with equal content would share owner, mode and mtime.
+
+`go test ./internal/agent/rootfs -run '^$' -bench MetadataLayer -benchtime 1x -count 3 -cpu 4`: 180,000 files in 18,000
+directories, ext4, on a 32-core machine with a load average near 30.
+
+| Metadata layer | Build time, unsynced | Disk |
+|---|---|---|
+| Tree of stub files, 4 threads | 5.3, 5.7, 9.8 s | 812 MB |
+| EROFS image, own writer, 1 thread | 0.23, 0.34, 0.40 s | 44 MB |
+
+A stub's redirect does not fit in an ext4 inode, so each stub costs a block. An earlier prototype with go-erofs 0.3.1 took
+1.6-1.7 s with a sync and 327-348 MiB, and gave the paths of a hardlink different inodes.
+
+## Decision
+
+An EROFS image from our own writer. It is cheap enough to generate at every start from the verified manifest, so there is
+no cached metadata to verify, sync or collect. The cost is a dependency on `CONFIG_EROFS_FS` and 44 MB written per start.
+A kernel without EROFS gets an error that names the option; there is no stub-tree fallback.
+
+For Linux 5.10 the design avoids data-only layers (the store is an ordinary lower layer, hidden by a whiteout), chunk-based
+EROFS files (stubs are plain files whose blocks are never read) and file-backed EROFS mounts (it uses a loop device).
+The mount tests, including the comparison with `umoci unpack`, pass on 7.3 and on Debian's 6.1 in QEMU. 5.10 itself is untested.
+
+## Pins
+
+The first design recorded a mount's pin with the boot ID and removed it at `wisp unmount`. That is wrong when a container
+still has the mount in its own namespace: collection would delete its files. Now the metadata image is written into the pin
+file. The loop device keeps that open file, and with it the `flock`, until the last copy of the overlay is gone. Lazy unmounts,
+bind mounts, a killed `wisp run` and reboots need no special case.
+
+`wisp run` mounts in a namespace of its own, so a crash leaks no mount. On a host whose mounts are not shared (systemd shares
+them), that namespace keeps other filesystems referenced until the container exits.
+
+## Result
+
+`wisp run -- echo` with 180,000 small files, `GOMAXPROCS=4`, ext4 on a loop device with direct I/O, load average 30 to 65:
+
+| Cache | Time to first output | Peak RSS |
+|---|---|---|
+| Warm | 1.23, 1.30, 1.33 s | 187-193 MiB |
+| Cold (remounted) | 3.23, 3.39, 3.63 s | 182-192 MiB |
+
+While the container runs, `wisp run` has an RSS of 15 MiB. The cold start misses the target: it reads 180,000 inodes to
+check completeness. `wisp export` of the same image took 46 s in one run and has not been profiled.
