@@ -3,6 +3,7 @@ package ociimage
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"time"
@@ -62,5 +63,21 @@ func (r remoteRepository) OpenBlob(ctx context.Context, descriptor v1.Descriptor
 	if err != nil {
 		return nil, err
 	}
-	return blob.Compressed()
+	body, err := blob.Compressed()
+	if err != nil {
+		return nil, err
+	}
+	return timeoutReader{body}, nil
+}
+
+// timeoutReader closes a response body when one Read blocks for remoteResponseTimeout.
+type timeoutReader struct{ io.ReadCloser }
+
+func (r timeoutReader) Read(buffer []byte) (int, error) {
+	timer := time.AfterFunc(remoteResponseTimeout, func() { r.Close() })
+	count, err := r.ReadCloser.Read(buffer)
+	if !timer.Stop() {
+		err = fmt.Errorf("the source registry sent no data for %s", remoteResponseTimeout)
+	}
+	return count, err
 }

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/google/go-containerregistry/pkg/name"
 	"github.com/google/go-containerregistry/pkg/registry"
@@ -158,6 +159,15 @@ func TestRemoteSourceFetchesCachedLayersOnce(t *testing.T) {
 	}
 	_, err = Open(t.Context(), "docker://"+reference.String()+"-missing", "")
 	require.ErrorContains(t, err, "MANIFEST_UNKNOWN")
+}
+
+func TestStalledDownloadTimesOut(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		body, _ := io.Pipe()
+		_, err := io.ReadAll(timeoutReader{body})
+		require.ErrorContains(t, err, "sent no data for 30s")
+	})
 }
 
 func TestIndexYieldsOneLinuxImagePerPlatform(t *testing.T) {

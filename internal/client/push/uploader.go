@@ -102,7 +102,11 @@ func (u *uploader) flushBatch() error {
 		if err != nil {
 			return err
 		}
-		return u.sendBatch(bytes.NewReader(body.Bytes()), int64(body.Len()), size)
+		if err := u.sendBatch(bytes.NewReader(body.Bytes()), int64(body.Len())); err != nil {
+			return err
+		}
+		u.meter(size)
+		return nil
 	})
 	return nil
 }
@@ -128,7 +132,7 @@ func (u *uploader) addLargeObject(info object.Info, content io.Reader) error {
 		if err != nil {
 			return err
 		}
-		return u.sendBatch(body, status.Size(), info.Size)
+		return u.sendBatch(&meteredBody{body: body, bodySize: status.Size(), contentSize: info.Size, meter: u.meter}, status.Size())
 	})
 	return nil
 }
@@ -142,7 +146,7 @@ func compressStream(output io.Writer, concurrency int, write func(io.Writer) err
 	return errors.Join(write(encoder), encoder.Close())
 }
 
-func (u *uploader) sendBatch(body io.ReaderAt, bodySize, contentSize int64) error {
+func (u *uploader) sendBatch(body io.ReaderAt, bodySize int64) error {
 	err := u.registry.Do(u.ctx, protocol.UploadObjects.Path,
 		func() io.Reader { return io.NewSectionReader(body, 0, bodySize) },
 		func(response io.Reader) error { return protocol.ReadMessage(response, &protocol.Empty{}) })
@@ -150,6 +154,28 @@ func (u *uploader) sendBatch(body io.ReaderAt, bodySize, contentSize int64) erro
 		return fmt.Errorf("upload batch of %d bytes: %w", bodySize, err)
 	}
 	u.uploadedBytes.Add(bodySize)
-	u.meter(contentSize)
 	return nil
+}
+
+// meteredBody reports progress within one request, scaled to contentSize. A retry adds only what it sends
+// beyond earlier attempts.
+type meteredBody struct {
+	body                  io.ReaderAt
+	bodySize, contentSize int64
+	meter                 ociimage.Meter
+
+	mutex        sync.Mutex
+	reportedSize int64
+}
+
+func (b *meteredBody) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := b.body.ReadAt(buffer, offset)
+	sentSize := int64(float64(offset+int64(count)) / float64(b.bodySize) * float64(b.contentSize))
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if sentSize > b.reportedSize {
+		b.meter(sentSize - b.reportedSize)
+		b.reportedSize = sentSize
+	}
+	return count, err
 }
