@@ -16,7 +16,7 @@ const ChunkSize = 1 << 20
 // The constructors fail only on invalid options, and these are constant.
 var (
 	getEncoder = sync.OnceValue(func() *zstd.Encoder {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedDefault), zstd.WithWindowSize(ChunkSize), zstd.WithEncoderCRC(false))
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(ChunkSize), zstd.WithEncoderCRC(false))
 		return encoder
 	})
 	getDecoder = sync.OnceValue(func() *zstd.Decoder {
