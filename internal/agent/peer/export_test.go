@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -17,4 +18,11 @@ func (m *Mesh) ServeUnverified(source object.Source) {
 	HandleStream(m, readObjectsRoute, func(ctx context.Context, digests []object.Digest, output *protocol.ResponseStream) error {
 		return object.WriteStream(ctx, output, source, digests...)
 	})
+}
+
+// DemoteMembers demotes every member for longer than a test runs.
+func (m *Mesh) DemoteMembers() {
+	for _, member := range m.Members() {
+		m.setDemotion(member.Name, time.Now().Add(time.Hour))
+	}
 }

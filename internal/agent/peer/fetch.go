@@ -24,7 +24,10 @@ const (
 	maxUnknownSize = 64 << 20
 	// maxAttempts is the number of failed requests for one batch to one member.
 	maxAttempts = 2
-	// demotionPeriod is how long a member is asked last after one of its requests failed or was slow.
+	// maxSlowCancellations is how often one batch may move away from a slow member.
+	maxSlowCancellations = 8
+	// demotionPeriod is how long a member is asked last after one of its requests failed or was slow. A fast
+	// request ends it.
 	demotionPeriod = 30 * time.Second
 	// A request moves to another member if its rate is under 1/slowRateDivisor of the reference rate.
 	slowRateDivisor = 8
@@ -101,13 +104,17 @@ func (e sinkError) Unwrap() error { return e.error }
 // fetchBatch requests pending from one member after another until it is empty or no member is left.
 // attempts counts the failed requests by member.
 func (f *objectFetch) fetchBatch(ctx context.Context, pending batch, attempts map[string]int) error {
-	for len(pending) > 0 && ctx.Err() == nil {
-		member, hasAlternative := f.acquireMember(attempts)
+	for cancellationCount := 0; len(pending) > 0 && ctx.Err() == nil; {
+		member := f.acquireMember(attempts)
 		if member == "" {
 			f.recordMissing(pending)
 			break
 		}
-		interrupted, err := f.requestBatch(ctx, member, pending, hasAlternative && attempts[member] == 0)
+		var minimumRate func() float64
+		if cancellationCount < maxSlowCancellations {
+			minimumRate = f.newRateThreshold(member, maps.Clone(attempts))
+		}
+		interrupted, err := f.requestBatch(ctx, member, pending, minimumRate)
 		if errors.As(err, new(sinkError)) {
 			return err
 		}
@@ -118,7 +125,9 @@ func (f *objectFetch) fetchBatch(ctx context.Context, pending batch, attempts ma
 		switch {
 		case err == nil:
 			attempts[member] = maxAttempts // The member lacks the remaining objects.
-		case len(pending) > 1 && !interrupted.IsZero() && !errors.Is(err, errSlowMember):
+		case errors.Is(err, errSlowMember):
+			cancellationCount++
+		case len(pending) > 1 && !interrupted.IsZero():
 			// One corrupt object must not make the member's other objects unavailable.
 			single := batch{interrupted: pending[interrupted]}
 			delete(pending, interrupted)
@@ -133,11 +142,11 @@ func (f *objectFetch) fetchBatch(ctx context.Context, pending batch, attempts ma
 }
 
 // acquireMember selects the eligible member with the fewest requests in progress, demoted members last. It
-// returns "" if there is none. hasAlternative reports whether another eligible member is not demoted.
-func (f *objectFetch) acquireMember(attempts map[string]int) (member string, hasAlternative bool) {
+// returns "" if there is none.
+func (f *objectFetch) acquireMember(attempts map[string]int) (member string) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	preferred, demoted := f.mesh.partitionMembers(func(name string) bool { return !f.excluded[name] && attempts[name] < maxAttempts })
+	preferred, demoted := f.listEligibleLocked(attempts)
 	names := preferred
 	if len(names) == 0 {
 		names = demoted
@@ -148,7 +157,7 @@ func (f *objectFetch) acquireMember(attempts map[string]int) (member string, has
 		}
 	}
 	f.requestCounts[member]++
-	return member, len(preferred) > 1
+	return member
 }
 
 // releaseMember records the result of a request.
@@ -159,8 +168,10 @@ func (f *objectFetch) releaseMember(member string, err error) {
 	if err == nil {
 		return
 	}
-	f.mesh.logger.Info("fetch objects from peer", "peer", member, "error", err)
-	f.mesh.demoteMember(member)
+	if !errors.Is(err, errSlowMember) {
+		f.mesh.logger.Info("fetch objects from peer", "peer", member, "error", err)
+	}
+	f.mesh.setDemotion(member, time.Now().Add(demotionPeriod))
 	if errors.Is(err, object.ErrCorrupt) || errors.Is(err, ErrStalled) {
 		f.excluded[member] = true
 	}
@@ -176,11 +187,7 @@ func (f *objectFetch) recordMissing(pending batch) {
 
 // requestBatch stores the objects that member sends and deletes them from pending. interrupted is the
 // object within which the response failed, if any.
-func (f *objectFetch) requestBatch(ctx context.Context, member string, pending batch, cancelIfSlow bool) (interrupted object.Digest, err error) {
-	var minimumRate func() float64
-	if cancelIfSlow {
-		minimumRate = f.computeMinimumRate
-	}
+func (f *objectFetch) requestBatch(ctx context.Context, member string, pending batch, minimumRate func() float64) (interrupted object.Digest, err error) {
 	start, byteCount := time.Now(), int64(0)
 	response, err := f.mesh.openMonitoredStream(ctx, member, readObjectsRoute.Path, slices.Collect(maps.Keys(pending)), minimumRate)
 	if err != nil {
@@ -200,7 +207,9 @@ func (f *objectFetch) requestBatch(ctx context.Context, member string, pending b
 		delete(pending, info.Digest)
 		return nil
 	})
-	f.recordRate(byteCount, time.Since(start))
+	if err == nil && f.recordRate(byteCount, time.Since(start)) {
+		f.mesh.setDemotion(member, time.Time{})
+	}
 	return interrupted, err
 }
 
@@ -218,18 +227,33 @@ func (f *objectFetch) storeObject(ctx context.Context, info object.Info, expecte
 
 // recordRate raises the reference rate at once and lowers it gradually. The duration of a small response
 // measures latency, so it is ignored.
-func (f *objectFetch) recordRate(byteCount int64, duration time.Duration) {
+func (f *objectFetch) recordRate(byteCount int64, duration time.Duration) (isFast bool) {
+	if byteCount < maxBatchBytes/8 {
+		return false
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if byteCount >= maxBatchBytes/8 {
-		f.referenceRate = max(float64(byteCount)/duration.Seconds(), 0.8*f.referenceRate)
+	rate := float64(byteCount) / duration.Seconds()
+	f.referenceRate = max(rate, 0.8*f.referenceRate)
+	return rate >= f.referenceRate/slowRateDivisor
+}
+
+// newRateThreshold returns a function for the rate below which a request moves away from member. The rate is
+// zero while every other eligible member is demoted.
+func (f *objectFetch) newRateThreshold(member string, attempts map[string]int) func() float64 {
+	return func() float64 {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		preferred, _ := f.listEligibleLocked(attempts)
+		if !slices.ContainsFunc(preferred, func(name string) bool { return name != member }) {
+			return 0
+		}
+		return f.referenceRate / slowRateDivisor
 	}
 }
 
-func (f *objectFetch) computeMinimumRate() float64 {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.referenceRate / slowRateDivisor
+func (f *objectFetch) listEligibleLocked(attempts map[string]int) (preferred, demoted []string) {
+	return f.mesh.partitionMembers(func(name string) bool { return !f.excluded[name] && attempts[name] < maxAttempts })
 }
 
 // errorRecordingReader keeps the last error other than io.EOF.
@@ -246,11 +270,11 @@ func (r *errorRecordingReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (m *Mesh) demoteMember(name string) {
+func (m *Mesh) setDemotion(name string, until time.Time) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if member := m.members[name]; member != nil {
-		member.demotedUntil = time.Now().Add(demotionPeriod)
+		member.demotedUntil = until
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
@@ -93,7 +94,9 @@ func startSite(t testing.TB, sources ...testSource) []*peer.Mesh {
 // requireFetch checks that every object is either stored or in expectedMissing.
 func requireFetch(t testing.TB, mesh *peer.Mesh, objects, expectedMissing []object.Info) {
 	var sink object.MemoryStore
-	actualMissing, err := mesh.FetchObjects(t.Context(), objects, &sink)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	actualMissing, err := mesh.FetchObjects(ctx, objects, &sink)
 	require.NoError(t, err)
 	require.Equal(t, expectedMissing, actualMissing)
 	for _, info := range objects {
@@ -117,7 +120,10 @@ func TestObjectsAreFoundAndFetchedAcrossPeers(t *testing.T) {
 func TestFetchSkipsSlowAndHungPeers(t *testing.T) {
 	t.Parallel()
 	source, objects := generateObjects(400)
-	requireFetch(t, startSite(t, source.limitRate(1e5), testSource{isHung: true}, source)[0], objects, nil)
+	client := startSite(t, source.limitRate(1e5), testSource{isHung: true}, source)[0]
+	requireFetch(t, client, objects, nil)
+	client.DemoteMembers() // Congestion also demotes the fast peer.
+	requireFetch(t, client, objects, nil)
 }
 
 func TestFetchRejectsCorruptData(t *testing.T) {

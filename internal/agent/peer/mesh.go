@@ -1,5 +1,5 @@
 // Package peer connects the agents of one site over the LAN: discovery, membership, published state, requests
-// between members and object exchange, on one TCP port with mutual TLS.
+// between members and object exchange, on one port with mutual TLS.
 //
 // Each agent subscribes to every address that it learns. A subscription carries the publisher's state and
 // heartbeats, and the publisher is a member for as long as they arrive. Membership is therefore local: it
