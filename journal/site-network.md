@@ -1,0 +1,81 @@
+# Membership and data exchange on a site's LAN
+
+## Problem
+
+A failed leader must be noticed in about 1.5 s, yet 30 idle robots on Wi-Fi must cost little. The leader may run
+only 1 MiB ahead of another robot's disk, so replication latency limits the download rate. An empty robot must fill at
+80% of the LAN's rate, whatever its slowest peer does.
+
+## Method
+
+All agents ran in one process, on a 32-core machine that other work kept at a load average of 20 to 65. "Shaped" is a
+network namespace in which all agents share one 100 Mbit/s (12.5 MB/s) queue, as on Wi-Fi, without radio loss:
+
+    go test -c -o peer.test ./internal/agent/peer        # likewise ./internal/agent/transfer
+    unshare -n sh -c 'ip link set lo up mtu 1500
+      tc qdisc add dev lo root tbf rate 100mbit burst 64k latency 50ms
+      ./peer.test -test.run none -test.bench . -test.benchtime 1x -test.count 3'
+
+## Membership: one subscription for each ordered pair
+
+hashicorp/memberlist was considered and not built. It encrypts with a shared key instead of each robot's certificate,
+probes every member at the same rate, and counts a robot as alive when only a third robot reaches it. Replication needs
+to know whom this robot reaches. A stream from each peer answers that, and also carries state without gossip delay.
+
+The cost is quadratic, so each sender chooses its heartbeat rate and states its timeout. 30 agents, shaped, 20 s each,
+counted at the interface:
+
+| Followers' heartbeat (leader: 0.3 s) | Site's traffic | Packets/s | CPU for one agent |
+|---|---|---|---|
+| 1 s, for 30 s after a change | 130 KB/s | 1,870 | 0.7% of a core |
+| 5 s, idle | 37 KB/s | 530 | 0.2% |
+
+Heap and stacks were 3.2 MiB an agent. `TestPausedLeaderLeavesAndRejoins` logged 1.50 s to detect SIGSTOP and 11 ms
+for SIGKILL. With 15 of 18 robots saturating the shaped LAN for 21 s, no member was removed in three runs.
+
+Peers use HTTP/1.1, so heartbeats have their own TCP connection. HTTP/2 was not measured.
+
+**Failure:** `mdns.Query` joins the multicast group on the interface of the default route, whichever interface it is
+given. In a namespace without a default route, the agents never found each other. The query now leaves from a socket
+bound to the listen address; the library still answers.
+
+## Segments: a tree with fallback
+
+`BenchmarkReplication`, 30 robots, shaped, three runs each. The star is the same code with `treeFanout` set to 29.
+
+| Uplink | Topology | Copies that the leader sends | Last robot after the leader | Total |
+|---|---|---|---|---|
+| 2 Mbit/s, 4 MiB | star | 29 | 0.29-0.42 s | 16.8-16.9 s |
+| | tree | 3.0 | 0.18-0.21 s | 16.7 s |
+| 5 Mbit/s, 6 MiB | star | 22.6-23.1 | 5.6-6.6 s | 16.7-16.8 s |
+| | tree | 2.9-3.1 | 6.3-6.4 s | 16.2-16.3 s |
+
+On a shared medium the tree saves little time: 29 copies of 5 Mbit/s exceed 100 Mbit/s whoever sends them, and the
+floor is 14.6 s. Only multicast would lower it. The tree is kept because it takes 90% of the load off the leader's
+link and CPU. Without any shaping, the window limits two robots to 32-35 MB/s and 30 robots to 10-15 MB/s.
+
+**Wrong guess:** the leader first counted its own disk until some peer announced the plan, because adoption takes
+only milliseconds. With an unlimited uplink, 4.5 and 6.1 MiB went unreplicated in that time. Every member now counts as a
+replica from the start, and the peak is 1 MiB. That needs a timeout (5 s without progress) for a member that sends
+heartbeats and never syncs.
+
+There is no bitmap on disk. Every stored byte is covered by a signature, so a restart verifies the files, and no write
+has to be ordered before another. The cost is hashing the stored transfers when the agent starts.
+
+## Files: ask without locating
+
+A batch goes to the least busy peer, which sends what it has; the rest goes to the next peer. `BenchmarkFetchObjects`,
+2,000 objects, 132 MB, in memory, shaped:
+
+| Peers | MB/s |
+|---|---|
+| 3 holders | 11.8 (798 without shaping) |
+| 1 holder among 29 | 11.1-11.4 |
+| 3 holders and 15 robots fetching 250 objects each at once, total (a one-off test) | 11.2-11.3 |
+| 1 fast, 1 at 1 Mbit/s, 1 hung: only the 10 s stall timeout | 1.9, 2.6 |
+| The same, with slow requests canceled and their peer demoted | 11.8, **2.7**, 11.8 |
+| The same, and a fast request ends a demotion | 11.8 in each of 18 runs |
+
+In the bad run, congestion had also demoted the fast peer. With every peer demoted, no request had anywhere to move,
+and the slow peer kept its batches. The last row therefore also looks for an alternative each second, instead of once
+when the request starts.
