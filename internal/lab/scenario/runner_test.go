@@ -19,7 +19,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
-// writeLayout writes build-0, which has one file, and incompressible, which adds one of 30 MB.
+// writeLayout writes build-0, which has one file, and incompressible, which adds one of 3 MB.
 func writeLayout(t *testing.T) string {
 	t.Helper()
 	output, err := layout.Write(t.TempDir(), empty.Index)
@@ -35,7 +35,7 @@ func writeLayout(t *testing.T) string {
 		require.NoError(t, output.AppendImage(image, layout.WithAnnotations(map[string]string{ocispec.AnnotationRefName: tag})))
 	}
 	appendBuild("build-0", 1e6)
-	appendBuild("incompressible", 30e6)
+	appendBuild("incompressible", 3e6)
 	return string(output)
 }
 
