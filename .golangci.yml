@@ -19,7 +19,7 @@ linters:
           files: ["**/internal/agent/**", "!$test"]
           deny: [{pkg: github.com/wisp-registry/wisp/internal/registry}]
         libraries:
-          files: ["**/internal/{client,protocol,recipe,bundle,ociimage,manifest,delta,object}/**", "!$test"]
+          files: ["**/internal/{client,protocol,recipe,bundle,ociimage,manifest,delta,object,wire}/**", "!$test"]
           deny:
             - {pkg: github.com/wisp-registry/wisp/internal/cli}
             - {pkg: github.com/wisp-registry/wisp/internal/lab}
@@ -29,12 +29,12 @@ linters:
           files: ["**/internal/protocol/**"]
           deny: [{pkg: github.com/wisp-registry/wisp/internal/client}]
         formats:
-          files: ["**/internal/{recipe,bundle,ociimage,manifest,delta,object}/**", "!$test"]
+          files: ["**/internal/{recipe,bundle,ociimage,manifest,delta,object,wire}/**", "!$test"]
           deny:
             - {pkg: github.com/wisp-registry/wisp/internal/client}
             - {pkg: github.com/wisp-registry/wisp/internal/protocol}
         codecs:
-          files: ["**/internal/{manifest,delta,object}/**", "!$test"]
+          files: ["**/internal/{manifest,delta,object,wire}/**", "!$test"]
           deny:
             - {pkg: github.com/wisp-registry/wisp/internal/recipe}
             - {pkg: github.com/wisp-registry/wisp/internal/bundle}

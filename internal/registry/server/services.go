@@ -7,6 +7,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/fleet"
+	"github.com/wisp-registry/wisp/internal/registry/ingest"
 	"github.com/wisp-registry/wisp/internal/registry/lease"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
@@ -30,6 +31,7 @@ func (n *Node) openServices(ctx context.Context, router *access.Router) error {
 	}
 	n.deferClose(n.Packs.Close)
 	n.Packs.RegisterRoutes(router)
+	ingest.New(n.Metadata, n.Packs).RegisterRoutes(router)
 
 	fleetService := fleet.NewService(n.Metadata)
 	fleetService.RegisterRoutes(router)
