@@ -10,7 +10,7 @@ linters:
         product:
           files: ["**/internal/registry/**", "**/internal/agent/**", "!$test"]
           deny:
-            - {pkg: github.com/wisp-registry/wisp/internal/cli}
+            - {pkg: github.com/wisp-registry/wisp/internal/cli$}
             - {pkg: github.com/wisp-registry/wisp/internal/lab}
         registry:
           files: ["**/internal/registry/**"]
@@ -21,7 +21,7 @@ linters:
         libraries:
           files: ["**/internal/{client,protocol,recipe,bundle,ociimage,manifest,delta,object,wire}/**", "!$test"]
           deny:
-            - {pkg: github.com/wisp-registry/wisp/internal/cli}
+            - {pkg: github.com/wisp-registry/wisp/internal/cli$}
             - {pkg: github.com/wisp-registry/wisp/internal/lab}
             - {pkg: github.com/wisp-registry/wisp/internal/registry}
             - {pkg: github.com/wisp-registry/wisp/internal/agent}

@@ -1,0 +1,53 @@
+package lease_test
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+)
+
+func enrollRobot(t *testing.T, cluster *servertest.Cluster, name string) *client.Client {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	require.NoError(t, err)
+	publicKey, err := x509.MarshalPKIXPublicKey(key.Public())
+	require.NoError(t, err)
+	site := cluster.NewClient(cluster.CreateToken(protocol.ScopeSite, "warehouse"))
+	enrollment, err := client.Call(t.Context(), site, protocol.Enroll, protocol.EnrollRequest{Robot: name, PublicKey: publicKey})
+	require.NoError(t, err)
+	return cluster.NewClient(enrollment.Token)
+}
+
+func TestSilentHolderLosesLeaseAndItsEpochIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 3)
+	holder, challenger := enrollRobot(t, cluster, "holder"), enrollRobot(t, cluster, "challenger")
+	first, err := holder.OpenSession(t.Context(), protocol.LeaseRequest{})
+	require.NoError(t, err)
+	expectedTransfers := []protocol.Transfer{{Holders: []string{"holder"}}}
+	require.NoError(t, first.Send(protocol.LeaderMessage{Transfers: &protocol.TransferUpdate{ID: 9, Transfers: expectedTransfers}}))
+	message, err := first.Receive()
+	require.NoError(t, err)
+	require.EqualValues(t, 9, message.TransfersSaved)
+
+	second, err := challenger.OpenSession(t.Context(), protocol.LeaseRequest{})
+	require.NoError(t, err)
+	require.Equal(t, protocol.LeaseDecision{IsGranted: true, Epoch: first.Decision.Epoch + 1, Holder: "challenger", Transfers: expectedTransfers}, second.Decision)
+
+	for message.Decision == nil {
+		message, err = first.Receive()
+		require.NoError(t, err)
+	}
+	require.False(t, message.Decision.IsGranted)
+	_, err = client.Call(t.Context(), holder, protocol.ReadPart, protocol.PartRequest{Epoch: first.Decision.Epoch})
+	require.True(t, protocol.HasCode(err, protocol.CodeStaleEpoch), err)
+	_, err = client.Call(t.Context(), challenger, protocol.ReadPart, protocol.PartRequest{Epoch: second.Decision.Epoch})
+	require.True(t, protocol.HasCode(err, protocol.CodeNotFound), err)
+}
