@@ -208,7 +208,7 @@ type errorMappingReader struct {
 
 func (r errorMappingReader) Read(buffer []byte) (int, error) {
 	count, err := r.input.Read(buffer)
-	if err != nil && err != io.EOF {
+	if err != nil && err != io.EOF { //nolint:errorlint // Only the bare io.EOF ends a stream.
 		err = r.mapError(err)
 	}
 	return count, err
