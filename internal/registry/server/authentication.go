@@ -23,7 +23,8 @@ func (n *Node) authenticateRequest(request *http.Request) (access.Principal, err
 	if n.serviceRouter.Load() == nil {
 		return access.Principal{}, errNotServing
 	}
-	info, err := n.Metadata.AuthenticateToken(request.Context(), token)
+	// A revocation cancels the request, but must be reported as such.
+	info, err := n.Metadata.AuthenticateToken(context.WithoutCancel(request.Context()), token)
 	if errors.Is(err, metadata.ErrUnavailable) && request.URL.Path == protocol.GetClusterStatus.Path {
 		// The status must be able to report a lost quorum.
 		info, err = n.Metadata.AuthenticateCachedToken(token)
@@ -46,7 +47,8 @@ func getToken(request *http.Request) string {
 // revocation ends site sessions and downloads.
 func (n *Node) cancelOnRevocation(request *http.Request) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(request.Context())
-	if token := getToken(request); token != "" {
+	// A request that revokes its own token must still report its success.
+	if token := getToken(request); token != "" && request.URL.Path != protocol.RevokeToken.Path {
 		go func() {
 			defer cancel()
 			n.Metadata.WaitForRevocation(ctx, token)

@@ -127,6 +127,9 @@ func validateNodes(nodes []NodeAddress) error {
 		if err := protocol.ValidateName("node", node.Name); err != nil {
 			return err
 		}
+		if node.Name == adminTokenFileName || filepath.Ext(node.Name) == ".pem" {
+			return fmt.Errorf("node name %q is reserved for a credentials file", node.Name)
+		}
 		for _, address := range []string{node.Address, node.RaftAddress} {
 			if _, _, err := splitAddress(address); err != nil {
 				return fmt.Errorf("node %s: %w", node.Name, err)

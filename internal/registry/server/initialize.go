@@ -17,6 +17,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/credentials"
 )
 
+const adminTokenFileName = "admin-token"
+
 // ClusterDirectory is a directory with the credentials and node configurations of one cluster.
 type ClusterDirectory string
 
@@ -24,7 +26,9 @@ type ClusterDirectory string
 func (d ClusterDirectory) CAPath() string { return filepath.Join(string(d), credentials.CAFileName) }
 
 // AdminTokenPath returns the path of the first admin token. Initialize writes it last.
-func (d ClusterDirectory) AdminTokenPath() string { return filepath.Join(string(d), "admin-token") }
+func (d ClusterDirectory) AdminTokenPath() string {
+	return filepath.Join(string(d), adminTokenFileName)
+}
 
 // ConfigPath returns the path of a node's configuration file. Its directory is all that the node needs.
 func (d ClusterDirectory) ConfigPath(nodeName string) string {

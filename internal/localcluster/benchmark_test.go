@@ -1,0 +1,59 @@
+package localcluster_test
+
+import (
+	"log/slog"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/localcluster"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/testenv"
+)
+
+// BenchmarkLeaderFailure measures a write through a surviving node, sent just after the Raft leader fails.
+func BenchmarkLeaderFailure(b *testing.B) {
+	for name, signal := range map[string]syscall.Signal{"kill": syscall.SIGKILL, "pause": syscall.SIGSTOP} {
+		b.Run(name, func(b *testing.B) {
+			cluster, err := localcluster.Start(b.Context(), localcluster.Options{
+				Executable: testenv.BuildWisp(b), Directory: b.TempDir(), Logger: slog.New(slog.DiscardHandler),
+			})
+			require.NoError(b, err)
+			defer cluster.Stop()
+			var stalls []float64
+			for b.Loop() {
+				stalls = append(stalls, measureStall(b, cluster, signal).Seconds())
+			}
+			slices.Sort(stalls)
+			b.ReportMetric(stalls[len(stalls)/2], "median-stall-s")
+			b.ReportMetric(slices.Max(stalls), "max-stall-s")
+		})
+	}
+}
+
+func measureStall(b *testing.B, cluster *localcluster.Cluster, signal syscall.Signal) time.Duration {
+	config := cluster.ClientConfig
+	status := callRoute(b, config, protocol.GetClusterStatus, protocol.Empty{})
+	index := slices.IndexFunc(status.Nodes, func(node protocol.NodeStatus) bool { return node.IsLeader })
+	config.Endpoints = slices.Delete(slices.Clone(config.Endpoints), index, index+1)
+	require.NoError(b, syscall.Kill(cluster.Nodes[index].PID, signal))
+	startTime := time.Now()
+	callRoute(b, config, protocol.CreateToken, protocol.CreateTokenRequest{Hash: protocol.HashToken(protocol.GenerateToken()), Scope: protocol.ScopePull})
+	stall := time.Since(startTime)
+	cluster.Nodes[index].Stop()
+	require.NoError(b, cluster.Nodes[index].Start(b.Context()))
+	return stall
+}
+
+func callRoute[Request, Response any](b *testing.B, config client.Config, route protocol.Route[Request, Response], request Request) Response {
+	registry, err := client.New(config)
+	require.NoError(b, err)
+	defer registry.Close()
+	response, err := client.Call(b.Context(), registry, route, request)
+	require.NoError(b, err)
+	return response
+}

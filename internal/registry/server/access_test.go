@@ -1,0 +1,139 @@
+package server_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+)
+
+func requireCode(t *testing.T, expected protocol.Code, err error) {
+	t.Helper()
+	require.True(t, protocol.HasCode(err, expected), "expected code %s, actual error %v", expected, err)
+}
+
+func callRoute[Request, Response any](t testing.TB, registry *client.Client, route protocol.Route[Request, Response], request Request) Response {
+	t.Helper()
+	response, err := client.Call(t.Context(), registry, route, request)
+	require.NoError(t, err)
+	return response
+}
+
+func newEnrollRequest(t *testing.T, name string) (protocol.EnrollRequest, ed25519.PrivateKey) {
+	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	encoded, err := x509.MarshalPKIXPublicKey(publicKey)
+	require.NoError(t, err)
+	return protocol.EnrollRequest{Robot: name, PublicKey: encoded, Address: "127.0.0.1:1"}, privateKey
+}
+
+func newRevokeRequest(token string) protocol.RevokeTokenRequest {
+	return protocol.RevokeTokenRequest{ID: protocol.HashToken(token).Hex()[:16]}
+}
+
+func TestRoutesEnforceScopes(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	tokens := map[string]string{
+		"admin": cluster.AdminToken,
+		"push":  cluster.CreateToken(protocol.ScopePush, ""),
+		"pull":  cluster.CreateToken(protocol.ScopePull, ""),
+		"site":  cluster.CreateToken(protocol.ScopeSite, "depot"),
+	}
+	allowedScopesByRoute := map[string]string{
+		"resolve": "admin push pull site", "tags/list": "admin push pull site", "tags/history": "admin push pull site",
+		"images/list": "admin push pull site", "trust": "admin push pull site",
+		"tags/set": "admin push", "tags/delete": "admin push", "images/delete": "admin push",
+		"tokens/create": "admin", "tokens/list": "admin", "tokens/revoke": "admin", "cluster/status": "admin",
+		"enroll": "site", "node/status": "", "members/state": "", "members/readmit": "",
+	}
+	for name, allowedScopes := range allowedScopesByRoute {
+		route := protocol.NewRoute[protocol.Empty, any](name, "")
+		for scope, token := range tokens {
+			_, err := client.Call(t.Context(), cluster.NewClient(token), route, protocol.Empty{})
+			if protocol.HasCode(err, protocol.CodeForbidden) {
+				require.NotContains(t, allowedScopes, scope, name)
+			} else {
+				require.Contains(t, allowedScopes, scope, name)
+				require.False(t, protocol.IsRetryable(err), "%s: %v", name, err)
+			}
+		}
+		for _, token := range []string{"", protocol.GenerateToken()} {
+			_, err := client.Call(t.Context(), cluster.NewClient(token), route, protocol.Empty{})
+			requireCode(t, protocol.CodeUnauthenticated, err)
+		}
+	}
+}
+
+func TestRevokedAdminTokenStaysRevokedAfterRestart(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	admin := cluster.NewClient(cluster.AdminToken)
+	_, err := client.Call(t.Context(), admin, protocol.RevokeToken, newRevokeRequest(cluster.AdminToken))
+	require.ErrorContains(t, err, "last admin token")
+	successor := cluster.CreateToken(protocol.ScopeAdmin, "")
+	callRoute(t, admin, protocol.RevokeToken, newRevokeRequest(cluster.AdminToken))
+
+	cluster.StopNode(0)
+	cluster.StartStoppedNodes()
+	_, err = client.Call(t.Context(), admin, protocol.ListTokens, protocol.Empty{})
+	require.ErrorContains(t, err, "is revoked")
+	require.Len(t, callRoute(t, cluster.NewClient(successor), protocol.ListTokens, protocol.Empty{}), 2)
+}
+
+func TestEnrollmentGivesEachKeyItsOwnIdentity(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	site := cluster.NewClient(cluster.CreateToken(protocol.ScopeSite, "depot"))
+	firstRequest, _ := newEnrollRequest(t, "robot")
+	secondRequest, _ := newEnrollRequest(t, "robot")
+	first, second := callRoute(t, site, protocol.Enroll, firstRequest), callRoute(t, site, protocol.Enroll, secondRequest)
+	require.Equal(t, "robot", first.Robot)
+	require.Regexp(t, "^robot-[0-9a-f]{8}$", second.Robot)
+	require.Equal(t, []string{firstRequest.Address}, second.PeerAddresses)
+	require.Equal(t, first.Token, callRoute(t, site, protocol.Enroll, firstRequest).Token)
+	require.Empty(t, callRoute(t, cluster.NewClient(cluster.CreateToken(protocol.ScopeSite, "dep")), protocol.Enroll, firstRequest).PeerAddresses)
+
+	_, err := client.Call(t.Context(), cluster.NewClient(first.Token), protocol.Enroll, secondRequest)
+	requireCode(t, protocol.CodeForbidden, err)
+
+	callRoute(t, cluster.NewClient(cluster.AdminToken), protocol.RevokeToken, newRevokeRequest(first.Token))
+	_, err = client.Call(t.Context(), site, protocol.Enroll, firstRequest)
+	require.ErrorContains(t, err, "robot robot of site depot is revoked")
+	require.Equal(t, second.Token, callRoute(t, site, protocol.Enroll, secondRequest).Token)
+	require.Equal(t, second.Trust, callRoute(t, cluster.NewClient(second.Token), protocol.GetTrust, protocol.Empty{}))
+}
+
+func TestRobotCertificateDoesNotPassAsNode(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	request, key := newEnrollRequest(t, "localhost")
+	enrollment := callRoute(t, cluster.NewClient(cluster.CreateToken(protocol.ScopeSite, "depot")), protocol.Enroll, request)
+	leaf, err := x509.ParseCertificate(enrollment.Certificate)
+	require.NoError(t, err)
+	require.Equal(t, "CN=localhost,OU=depot", leaf.Subject.String())
+	peerRoots, err := protocol.ParseAuthorities(enrollment.Trust.Authorities)
+	require.NoError(t, err)
+	require.NoError(t, protocol.VerifyChain([]*x509.Certificate{leaf}, peerRoots))
+	require.ErrorContains(t, protocol.VerifyChain([]*x509.Certificate{leaf}, cluster.Roots), "unknown authority")
+	require.Error(t, leaf.VerifyHostname("localhost"))
+
+	dialer := tls.Dialer{Config: &tls.Config{RootCAs: cluster.Roots}}
+	dialer.Config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return &tls.Certificate{Certificate: [][]byte{leaf.Raw}, PrivateKey: key}, nil
+	}
+	for _, address := range []string{cluster.Configs[0].Listen, cluster.Configs[0].RaftListen} {
+		connection, err := dialer.DialContext(t.Context(), "tcp", address)
+		require.NoError(t, err)
+		context.AfterFunc(t.Context(), func() { _ = connection.Close() })
+		_, err = connection.Read(make([]byte, 1))
+		require.ErrorContains(t, err, "unknown certificate authority")
+	}
+}
