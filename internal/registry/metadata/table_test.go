@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -197,8 +198,9 @@ func TestMirrorReportsDifferencesAfterWatchFailure(t *testing.T) {
 	mirror.Observe(func(record metadata.Record[int]) { observed = append(observed, record) })
 	require.Len(t, observed, 2)
 
-	backend.isWatchRefused.Store(true)
 	const mirrorCount = 3 // The store mirrors tags and tokens.
+	require.Eventually(t, func() bool { return len(backend.watchCancels) == mirrorCount }, time.Minute, time.Millisecond)
+	backend.isWatchRefused.Store(true)
 	for range mirrorCount {
 		(<-backend.watchCancels)()
 	}
