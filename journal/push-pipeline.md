@@ -1,0 +1,52 @@
+# Push pipeline: two passes and cached layer listings
+
+## Problem
+
+A push must upload only missing files, but a file's digest is known only after its layer is decompressed, and a gzip
+layer has no random access. Targets for the 12 GB image: 2 minutes for its first push, 20 s for a 3% build.
+
+## Options
+
+Only the last was built, so the others have no figures.
+
+| Option | Consequence |
+|---|---|
+| Unpack to a temporary store, then upload | Needs 12 GB of disk on each build machine |
+| Upload during the scan | One pass, but uploads files that a later layer deletes, such as build secrets, and content whose layer is not verified yet |
+| Scan, flatten, then read again the layers that hold missing files | Decompresses new layers twice; needs no content store |
+
+A layer's listing is cached under its blob digest, size and diff ID. A key of the diff ID alone would accept a config
+that names the wrong layer. A cache hit still hashes the local blob, so a damaged source fails the same way with and
+without the cache.
+
+## Measurements
+
+`wisp push oci:CORPUS:TAG app:x --json` against `wisp cluster up` on the same 32-core machine, which other work kept at
+a load average of 45 to 68. Sources were generated by `wisp-lab` and were probably in the page cache.
+
+| Push | 1.2 GB image, 3 nodes, three runs | 12 GB image, 1 node, one run |
+|---|---|---|
+| First push | 11.6, 9.3, 10.7 s; 451 MB uploaded | 69.9 s, of which the scan is 15.8 s; 3,611 MB uploaded |
+| All code rebuilt (49 MB; 302 MB of new files) | 1.4, 1.4, 1.4 s; 22 MB | 4.7 s; 132 MB |
+| Incompressible files added (30 MB; 300 MB) | 1.0, 1.5, 1.2 s; 30.01 MB | 4.8 s; 300.04 MB |
+| Unchanged, with the cache | 0.6, 0.7, 0.7 s | 2.7 s |
+| Unchanged, empty cache | 3.2, 3.6, 3.2 s | not run |
+| Client's peak RSS in the first push | 790, 732, 1,052 MiB | 1,092 MiB |
+| Highest peak RSS of a node | 731, 741, 696 MiB | 600 MiB |
+
+The cache by itself cuts scanning and flattening the 12 GB image from 17.4 s to 1.9 s, and from 102 to 9 CPU seconds.
+A build machine with few cores and no cache therefore cannot reach the 20 s target.
+
+## Batches
+
+Each batch is durable by itself, so resumption and failover need no session: the next attempt asks what is missing.
+Small batches lose less at an interruption, but each costs at least one pack record in etcd. A push aims at 32 batches
+of 2 to 32 MiB, with 6 in flight. These constants are reasoned, not tuned.
+
+## Open
+
+- A large file is one request and restarts from its first byte.
+- `docker://` downloads a new layer twice. A bounded spool of missing files, filled through `Importer.Files`, would
+  remove the second pass for ordinary builds.
+- Client memory is bounded by concurrency, not by image size, but 1 GiB is high. Batch buffers are not pooled.
+- All batches go through one node. The upload phase moved 230 MB/s of file content and was not profiled.
