@@ -11,6 +11,8 @@ type Node struct {
 	Name string `cbor:"1,keyasint"`
 	// Endpoint is the https://host:port at which other nodes reach it.
 	Endpoint string `cbor:"2,keyasint"`
+	// IsDraining excludes the node from placement, and makes repair copy its replicas to other nodes.
+	IsDraining bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Nodes returns the table of nodes, keyed by name.

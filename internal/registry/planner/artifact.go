@@ -46,7 +46,7 @@ type artifact struct {
 }
 
 func (s *Service) getArtifact(ctx context.Context, job job) (artifact, error) {
-	return s.artifacts.get(ctx, job.Key, func(ctx context.Context) (artifact, error) { return s.findOrAssign(ctx, job) })
+	return s.getRecordedArtifact(ctx, job.Key, job.Key, func(ctx context.Context) (artifact, error) { return s.findOrAssign(ctx, job) })
 }
 
 // findOrAssign returns the recorded result of job, or has the first working node in the job's rendezvous order
@@ -96,7 +96,7 @@ func (s *Service) computeOnNode(ctx context.Context, node metadata.Node, job job
 // computeForPeer computes job on this node. Its cache key differs from that of getArtifact, whose load may be
 // waiting for the calling node.
 func (s *Service) computeForPeer(ctx context.Context, job job) (artifact, error) {
-	return s.artifacts.get(ctx, object.ComputeDigest(job.Key[:]), func(ctx context.Context) (artifact, error) {
+	return s.getRecordedArtifact(ctx, job.Key, object.ComputeDigest(job.Key[:]), func(ctx context.Context) (artifact, error) {
 		var part, plan []byte
 		var err error
 		if job.Request != nil {
@@ -130,7 +130,7 @@ func (s *Service) saveArtifact(ctx context.Context, key object.Digest, part, pla
 		}
 		_, err = s.config.Metadata.Commit(ctx, metadata.Transaction{
 			If:   []metadata.Condition{s.artifactTable.IfUnchanged(record), s.config.Metadata.IfGeneration(generation)},
-			Then: []metadata.Operation{s.artifactTable.Put(record.Key, result)},
+			Then: s.newArtifactWrites(record.Key, result),
 		})
 		return result, err
 	})

@@ -100,3 +100,12 @@ func (c *cache[Value]) add(key object.Digest, value Value) {
 	}
 	c.values.Add(key, value)
 }
+
+func (c *cache[Value]) removeAll() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, value := range c.values.Values() {
+		c.freeSize += c.measureSize(value)
+	}
+	c.values.Purge()
+}
