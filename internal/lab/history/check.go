@@ -1,0 +1,57 @@
+package history
+
+import "fmt"
+
+// Verdict is the result of one checker.
+type Verdict struct {
+	Checker string `json:"checker"`
+	// CheckedCount is the number of operations that the checker examined.
+	CheckedCount int      `json:"checked_count"`
+	Violations   []string `json:"violations,omitempty"`
+}
+
+// requireCondition counts one check, and records a violation unless isSatisfied.
+func (v *Verdict) requireCondition(isSatisfied bool, format string, arguments ...any) {
+	v.CheckedCount++
+	if !isSatisfied {
+		v.Violations = append(v.Violations, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// The names of the checkers.
+const (
+	DurablePush      = "durable-push"
+	LinearizableTags = "linearizable-tags"
+	AtomicImage      = "atomic-image"
+	SingleTransfer   = "single-transfer"
+	PartitionSafety  = "partition-safety"
+	MonotonicRobots  = "monotonic-robots"
+	LeaseFencing     = "lease-fencing"
+	BoundedStall     = "bounded-stall"
+	Convergence      = "convergence"
+)
+
+var checkers = []struct {
+	name  string
+	check func(History, *Verdict)
+}{
+	{DurablePush, checkDurablePush},
+	{LinearizableTags, checkLinearizableTags},
+	{AtomicImage, checkAtomicImage},
+	{SingleTransfer, checkSingleTransfer},
+	{PartitionSafety, checkPartitionSafety},
+	{MonotonicRobots, checkMonotonicRobots},
+	{LeaseFencing, checkLeaseFencing},
+	{BoundedStall, checkBoundedStall},
+	{Convergence, checkConvergence},
+}
+
+// RunCheckers returns the verdict of every checker, always in the same order.
+func (h History) RunCheckers() []Verdict {
+	verdicts := make([]Verdict, len(checkers))
+	for index, checker := range checkers {
+		verdicts[index].Checker = checker.name
+		checker.check(h, &verdicts[index])
+	}
+	return verdicts
+}

@@ -1,0 +1,201 @@
+// Package history records what clients send and receive while faults are injected, and checks the
+// record against each promise in docs/guarantees.md. It shares no code with the product.
+package history
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"time"
+)
+
+const formatVersion = 1
+
+// Kind is the type of an Operation.
+type Kind string
+
+// Operations of registry clients.
+const (
+	// KindPush uploads Content and moves the tag Reference to it.
+	KindPush Kind = "push"
+	// KindOCIPush does the same through the OCI API, to a tag that nothing else writes.
+	KindOCIPush       Kind = "oci-push"
+	KindSetTag        Kind = "set-tag"
+	KindGetTag        Kind = "get-tag"
+	KindDeleteTag     Kind = "delete-tag"
+	KindDeleteVersion Kind = "delete-version"
+	// KindFetch pulls Reference into an empty directory and hashes its files.
+	KindFetch Kind = "fetch"
+	// KindAudit repeats a fetch or "wisp fsck" until it succeeds or the recovery timeout expires.
+	KindAudit        Kind = "audit"
+	KindCollect      Kind = "collect"
+	KindAcquireLease Kind = "acquire-lease"
+	KindRequestPlan  Kind = "request-plan"
+)
+
+// Operations on a robot, which is their Client.
+const (
+	KindStatus Kind = "status"
+	KindPull   Kind = "pull"
+	KindExport Kind = "export"
+	KindRun    Kind = "run"
+)
+
+// Operations of the test harness.
+const (
+	KindFault Kind = "fault"
+	// KindUpdate lasts from a tag move until every robot of Site has the image.
+	KindUpdate Kind = "update"
+	// KindRecovery waits for a condition that must hold within the recovery timeout.
+	KindRecovery Kind = "recovery"
+	// KindCrash is the exit of a daemon that no fault stopped.
+	KindCrash Kind = "crash"
+)
+
+// Outcome classifies the result of an Operation.
+type Outcome string
+
+// A write with OutcomeFailed or OutcomeInterrupted may take effect at any later time, or never.
+const (
+	OutcomeOK       Outcome = "ok"
+	OutcomeNotFound Outcome = "not-found"
+	OutcomeConflict Outcome = "conflict"
+	OutcomeFailed   Outcome = "failed"
+	// OutcomeInterrupted means that the harness stopped the client.
+	OutcomeInterrupted Outcome = "interrupted"
+)
+
+// Operation is one line of a history file: a request with its response, or a fault.
+type Operation struct {
+	FormatVersion int       `json:"version"`
+	Kind          Kind      `json:"kind"`
+	Client        string    `json:"client,omitempty"`
+	Start         time.Time `json:"start"`
+	End           time.Time `json:"end"`
+	Outcome       Outcome   `json:"outcome"`
+	Error         string    `json:"error,omitempty"`
+	// Node is the registry node that answered, if the client selected it.
+	Node string `json:"node,omitempty"`
+	// Site is empty for a fault of the registry.
+	Site       string  `json:"site,omitempty"`
+	Reference  string  `json:"reference,omitempty"`
+	Digest     string  `json:"digest,omitempty"`
+	IfSequence *uint64 `json:"if_sequence,omitempty"`
+	// Sequence is a tag's sequence or a lease's epoch.
+	Sequence uint64 `json:"sequence,omitempty"`
+	// Content is a hash of the names and contents of an image's files, computed by the harness.
+	Content string `json:"content,omitempty"`
+	// MissingBytes is the size of the files that Site lacked before an update.
+	MissingBytes int64 `json:"missing_bytes,omitempty"`
+	// PayloadBytes is the TCP payload that the uplink carried to Site during an update.
+	PayloadBytes int64 `json:"payload_bytes,omitempty"`
+	Fault        Fault `json:"fault,omitzero"`
+}
+
+// Fault holds the details of an Operation of KindFault.
+type Fault struct {
+	Action  string   `json:"action"`
+	Targets []string `json:"targets,omitempty"`
+	// Phase is the phase of a push or an update in which the fault started.
+	Phase string `json:"phase,omitempty"`
+	// The fault was fully in effect between ActiveStart and ActiveEnd.
+	ActiveStart time.Time `json:"active_start,omitzero"`
+	ActiveEnd   time.Time `json:"active_end,omitzero"`
+	Effects
+	// StallLimit, unless zero, is how long the fault may delay a push or a fetch.
+	StallLimit time.Duration `json:"stall_limit_ns,omitempty"`
+}
+
+// Effects are the properties of a fault that checkers depend on.
+type Effects struct {
+	IsPowerLoss bool `json:"is_power_loss,omitempty"`
+	IsPartition bool `json:"is_partition,omitempty"`
+	// IsIsolation means that the targets could complete no round trip to a peer.
+	IsIsolation bool `json:"is_isolation,omitempty"`
+	// IsDiskLoss means that the targets lost synced writes.
+	IsDiskLoss bool `json:"is_disk_loss,omitempty"`
+}
+
+// String returns the operation as it appears in a history file.
+func (o Operation) String() string {
+	encoded, _ := json.Marshal(o) // Every field is encodable.
+	return string(encoded)
+}
+
+// Duration returns the time between the request and the response.
+func (o Operation) Duration() time.Duration { return o.End.Sub(o.Start) }
+
+func (o Operation) isIndeterminate() bool {
+	return o.Outcome == OutcomeFailed || o.Outcome == OutcomeInterrupted
+}
+
+func (o Operation) overlapsOperation(other Operation) bool {
+	return !o.End.Before(other.Start) && !other.End.Before(o.Start)
+}
+
+// Recorder appends operations to a history file. It is safe for concurrent use.
+type Recorder struct {
+	mutex sync.Mutex
+	file  *os.File
+	err   error
+}
+
+// OpenRecorder creates the file at path, or appends to it.
+func OpenRecorder(path string) (*Recorder, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	return &Recorder{file: file}, err
+}
+
+// RecordOperation sets the operation's End to the current time and appends it. Close reports write errors.
+func (r *Recorder) RecordOperation(operation Operation) {
+	operation.FormatVersion, operation.End = formatVersion, time.Now()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.err == nil {
+		_, r.err = r.file.WriteString(operation.String() + "\n")
+	}
+}
+
+// Close closes the file and returns the first write error.
+func (r *Recorder) Close() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return errors.Join(r.err, r.file.Close())
+}
+
+// LoadFiles merges history files.
+func LoadFiles(paths ...string) (History, error) {
+	var merged History
+	for _, path := range paths {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		operations, err := decodeOperations(file)
+		if err := errors.Join(err, file.Close()); err != nil {
+			return nil, fmt.Errorf("read history %s: %w", path, err)
+		}
+		merged = append(merged, operations...)
+	}
+	slices.SortStableFunc(merged, func(left, right Operation) int { return left.Start.Compare(right.Start) })
+	return merged, nil
+}
+
+func decodeOperations(input io.Reader) (operations History, err error) {
+	for decoder := json.NewDecoder(input); ; {
+		var operation Operation
+		if err := decoder.Decode(&operation); errors.Is(err, io.EOF) {
+			return operations, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("operation %d: %w", len(operations)+1, err)
+		}
+		if operation.FormatVersion != formatVersion {
+			return nil, fmt.Errorf("operation %d: expected version %d, actual version %d", len(operations)+1, formatVersion, operation.FormatVersion)
+		}
+		operations = append(operations, operation)
+	}
+}

@@ -1,0 +1,109 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"text/tabwriter"
+	"time"
+)
+
+// maxPrintedViolations limits the violations of one checker in ListViolations.
+const maxPrintedViolations = 3
+
+// Report sums up the verdicts and the coverage of any number of histories.
+type Report struct {
+	Verdicts []Verdict `json:"verdicts"`
+	// OperationCounts is keyed by kind and outcome, and FaultCounts by target type and action.
+	OperationCounts map[string]int `json:"operation_counts"`
+	FaultCounts     map[string]int `json:"fault_counts"`
+	// PowerLossCounts is keyed by phase. A simultaneous power loss of several machines counts once.
+	PowerLossCounts map[string]int `json:"power_loss_counts"`
+	FaultCount      int            `json:"fault_count"`
+	PowerLossCount  int            `json:"power_loss_count"`
+	// MaxStalls is keyed by fault action and operation kind.
+	MaxStalls    map[string]time.Duration `json:"max_stalls_ns"`
+	MissingBytes int64                    `json:"missing_bytes"`
+	PayloadBytes int64                    `json:"payload_bytes"`
+}
+
+// NewReport returns the report of no history.
+func NewReport() *Report {
+	return &Report{
+		Verdicts: History{}.RunCheckers(), OperationCounts: map[string]int{}, FaultCounts: map[string]int{},
+		PowerLossCounts: map[string]int{}, MaxStalls: map[string]time.Duration{},
+	}
+}
+
+// AddHistory adds a history and the result of its RunCheckers.
+func (r *Report) AddHistory(h History, verdicts []Verdict) {
+	for index, verdict := range verdicts {
+		r.Verdicts[index].CheckedCount += verdict.CheckedCount
+		r.Verdicts[index].Violations = append(r.Verdicts[index].Violations, verdict.Violations...)
+	}
+	for _, operation := range h {
+		if operation.Kind == KindFault {
+			r.addFault(operation)
+			continue
+		}
+		r.OperationCounts[fmt.Sprintf("%s %s", operation.Kind, operation.Outcome)]++
+		r.MissingBytes += operation.MissingBytes
+		r.PayloadBytes += operation.PayloadBytes
+	}
+	for _, stall := range h.listStalls() {
+		key := fmt.Sprintf("%s %s", stall.fault.Fault.Action, stall.operation.Kind)
+		r.MaxStalls[key] = max(r.MaxStalls[key], stall.delay.Round(time.Millisecond))
+	}
+}
+
+func (r *Report) addFault(operation Operation) {
+	targetType := "site"
+	if operation.Site == "" {
+		targetType = "registry"
+	}
+	r.FaultCount++
+	r.FaultCounts[targetType+" "+operation.Fault.Action]++
+	if operation.Fault.IsPowerLoss {
+		r.PowerLossCount++
+		r.PowerLossCounts[cmp.Or(operation.Fault.Phase, "unknown")]++
+	}
+}
+
+// ListViolations returns the first violations of each checker, prefixed with its name.
+func ListViolations(verdicts []Verdict) (lines []string) {
+	for _, verdict := range verdicts {
+		for _, violation := range verdict.Violations[:min(len(verdict.Violations), maxPrintedViolations)] {
+			lines = append(lines, verdict.Checker+": "+violation)
+		}
+	}
+	return lines
+}
+
+// WriteTable prints the report.
+func (r *Report) WriteTable(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	writeSection(table, "OPERATION\tCOUNT", r.OperationCounts)
+	writeSection(table, "FAULT\tCOUNT", r.FaultCounts)
+	writeSection(table, "PHASE\tPOWER LOSSES", r.PowerLossCounts)
+	writeSection(table, "NODE FAILURE\tLONGEST STALL", r.MaxStalls)
+	fmt.Fprintln(table, "CHECKER\tCHECKS\tVIOLATIONS")
+	for _, verdict := range r.Verdicts {
+		fmt.Fprintf(table, "%s\t%d\t%d\n", verdict.Checker, verdict.CheckedCount, len(verdict.Violations))
+	}
+	fmt.Fprintf(table, "\n%d faults, including %d power losses. Uplinks carried %d bytes of payload for %d missing bytes.\n",
+		r.FaultCount, r.PowerLossCount, r.PayloadBytes, r.MissingBytes)
+	return table.Flush()
+}
+
+func writeSection[Value any](output io.Writer, header string, values map[string]Value) {
+	if len(values) == 0 {
+		return
+	}
+	fmt.Fprintln(output, header)
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		fmt.Fprintf(output, "%s\t%v\n", key, values[key])
+	}
+	fmt.Fprintln(output)
+}
