@@ -6,6 +6,9 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
+	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"slices"
@@ -21,9 +24,44 @@ const terminationTimeout = 5 * time.Second
 
 // Client runs wisp commands on one host with a fixed environment.
 type Client struct {
-	Host        *link.Host
+	// Host is nil for a client on this machine's own network.
+	Host *link.Host
+	// Stderr, unless nil, receives a copy of the standard error of commands.
+	Stderr      io.Writer
 	executable  string
 	environment []string
+}
+
+// NewLocalClient returns a client that runs executable on this machine's own network.
+func NewLocalClient(executable string) Client { return Client{executable: executable} }
+
+func (c Client) runOnHost(function func() error) error {
+	if c.Host == nil {
+		return function()
+	}
+	return c.Host.Run(function)
+}
+
+// DialContext opens a connection from the client's host. On an emulated host, address must be numeric.
+func (c Client) DialContext(ctx context.Context, network, address string) (connection net.Conn, err error) {
+	if _, err := netip.ParseAddrPort(address); err != nil && c.Host != nil {
+		return nil, err // A resolver goroutine would use the machine's network.
+	}
+	err = c.runOnHost(func() (err error) {
+		connection, err = new(net.Dialer).DialContext(ctx, network, address)
+		return err
+	})
+	return connection, err
+}
+
+// GetVariable returns the value that the client sets for an environment variable.
+func (c Client) GetVariable(name string) string {
+	for _, variable := range slices.Backward(c.environment) {
+		if value, found := strings.CutPrefix(variable, name+"="); found {
+			return value
+		}
+	}
+	return ""
 }
 
 // Tag is the JSON output of "wisp push" and "wisp tag".
@@ -40,7 +78,7 @@ func (c Client) WithEnvironment(variables ...string) Client {
 
 // RunCommand runs wisp and returns its standard output, or a *CommandError.
 func (c Client) RunCommand(ctx context.Context, arguments ...string) (output string, err error) {
-	err = c.Host.Run(func() (err error) {
+	err = c.runOnHost(func() (err error) {
 		output, err = c.runOnCurrentThread(ctx, arguments...)
 		return err
 	})
@@ -63,7 +101,7 @@ func RunJSON[T any](ctx context.Context, client Client, arguments ...string) (re
 func (c Client) runOnCurrentThread(ctx context.Context, arguments ...string) (string, error) {
 	var stderr bytes.Buffer
 	command := c.newCommand(ctx, arguments)
-	command.Stderr = &stderr
+	command.Stderr = io.MultiWriter(&stderr, cmp.Or(c.Stderr, io.Discard))
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.WaitDelay = terminationTimeout
 	output, err := command.Output()

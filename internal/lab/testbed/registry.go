@@ -26,6 +26,11 @@ func (t *Testbed) startRegistry(ctx context.Context) error {
 		return err
 	}
 	for _, node := range t.Nodes {
+		if t.config.PrepareNode != nil {
+			if err := t.config.PrepareNode(node); err != nil {
+				return err
+			}
+		}
 		if err := node.Start(); err != nil {
 			return err
 		}

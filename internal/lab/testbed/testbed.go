@@ -28,6 +28,8 @@ type Config struct {
 	Directory string
 	NodeCount int
 	Seed      uint64
+	// PrepareNode, unless nil, is called for each registry node before its first start.
+	PrepareNode func(*Process) error
 }
 
 // Testbed is a running registry cluster to which sites can be added. It is safe for concurrent use.
