@@ -16,6 +16,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
 )
 
 const (
@@ -65,7 +67,8 @@ type EmbeddedConfig struct {
 
 // EmbeddedMember is an etcd member in this process. It has no client port.
 type EmbeddedMember struct {
-	config EmbeddedConfig
+	config   EmbeddedConfig
+	logLevel zap.AtomicLevel
 	// isStarted publishes the fields below to the membership routes.
 	isStarted  atomic.Bool
 	etcd       *embed.Etcd
@@ -84,15 +87,18 @@ type leadership struct {
 }
 
 // NewEmbeddedMember returns a member that is not running. Serve its routes, then call Start.
-func NewEmbeddedMember(config EmbeddedConfig) *EmbeddedMember { return &EmbeddedMember{config: config} }
+func NewEmbeddedMember(config EmbeddedConfig) *EmbeddedMember {
+	return &EmbeddedMember{config: config, logLevel: zap.NewAtomicLevelAt(zap.ErrorLevel)}
+}
 
 // Start returns once the member is a voter in a quorum, or ctx ends. Call Close only after a success.
 func (m *EmbeddedMember) Start(ctx context.Context) (err error) {
 	if m.etcd, err = m.launchEtcd(ctx); err != nil {
 		return fmt.Errorf("start etcd member in %s: %w", m.config.Directory, err)
 	}
+	m.config.Logger.Info("waiting for a metadata quorum")
 	if err := m.waitUntilVoter(ctx); err != nil {
-		m.etcd.Close()
+		m.stopEtcd()
 		return fmt.Errorf("join a majority of the registry nodes: %w", err)
 	}
 	m.client = v3client.New(m.etcd.Server)
@@ -105,7 +111,8 @@ func (m *EmbeddedMember) Start(ctx context.Context) (err error) {
 func (m Member) getRaftURL() *url.URL { return &url.URL{Scheme: "https", Host: m.RaftAddress} }
 
 // buildEtcdConfig returns the settings of a member. etcd ignores members if it has a write-ahead log.
-func buildEtcdConfig(config EmbeddedConfig, members []Member) *embed.Config {
+func (m *EmbeddedMember) buildEtcdConfig(members []Member) *embed.Config {
+	config := m.config
 	var initialCluster []string
 	for _, member := range members {
 		initialCluster = append(initialCluster, member.Name+"="+member.getRaftURL().String())
@@ -128,8 +135,14 @@ func buildEtcdConfig(config EmbeddedConfig, members []Member) *embed.Config {
 	result.QuotaBackendBytes = backendQuotaBytes
 	// Only stopped members are removed, so the check would merely delay a rejoin by 5 seconds.
 	result.StrictReconfigCheck, result.MaxLearners = false, len(config.Peers)+1
-	result.LogLevel = "error"
+	result.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newEtcdLogger(config.Logger, m.logLevel))
 	return result
+}
+
+// newEtcdLogger forwards etcd's errors to logger, one line each.
+func newEtcdLogger(logger *slog.Logger, level zap.AtomicLevel) *zap.Logger {
+	output := slog.NewLogLogger(logger.With("component", "etcd").Handler(), slog.LevelWarn).Writer()
+	return zap.New(zapcore.NewCore(zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "message"}), zapcore.AddSync(output), level))
 }
 
 // Client returns a client that calls the member without a socket.
@@ -156,8 +169,15 @@ func (m *EmbeddedMember) Stopped() <-chan struct{} { return m.etcd.Server.StopNo
 // Close transfers leadership if this member has it, and stops the member.
 func (m *EmbeddedMember) Close() {
 	_ = m.client.Close() // Reports only the cancellation of its own context.
-	m.etcd.Close()
+	m.stopEtcd()
 	m.monitor.Wait()
+}
+
+// stopEtcd bounds the leadership transfer, which cannot succeed if the other members are stopping too.
+func (m *EmbeddedMember) stopEtcd() {
+	m.logLevel.SetLevel(zap.PanicLevel) // etcd logs the closing of its own listener as an error.
+	defer time.AfterFunc(electionTimeout, m.etcd.Server.HardStop).Stop()
+	m.etcd.Close()
 }
 
 // monitorLeadership polls because etcd has no notification for the loss of a leader.

@@ -40,7 +40,7 @@ func (m *EmbeddedMember) launchEtcd(ctx context.Context) (*embed.Etcd, error) {
 			return nil, errors.Join(cause, err)
 		}
 	}
-	return embed.StartEtcd(buildEtcdConfig(m.config, m.listMembers()))
+	return embed.StartEtcd(m.buildEtcdConfig(m.listMembers()))
 }
 
 func (m *EmbeddedMember) listMembers() []Member {
@@ -58,7 +58,7 @@ func (m *EmbeddedMember) configureEmptyMember(ctx context.Context) (*embed.Confi
 	if slices.ContainsFunc(states, func(state memberState) bool { return state.HasHistory }) {
 		return nil, errors.New("this node has no metadata, and the other nodes have no quorum")
 	}
-	return buildEtcdConfig(m.config, m.listMembers()), queryErr
+	return m.buildEtcdConfig(m.listMembers()), queryErr
 }
 
 // queryPeers returns the state of each peer, which is zero for a peer that failed to answer.
@@ -89,7 +89,7 @@ func (m *EmbeddedMember) requestReadmission(ctx context.Context, peer Member, pr
 	// etcd reads the membership from any peer. A query makes each reachable peer apply the change first.
 	_, _ = m.queryPeers(ctx)
 	m.config.Logger.Info("joining as a learner", "through", peer.Name)
-	config := buildEtcdConfig(m.config, slices.DeleteFunc(m.listMembers(), func(member Member) bool { return state.MemberIDs[member.Name] == 0 }))
+	config := m.buildEtcdConfig(slices.DeleteFunc(m.listMembers(), func(member Member) bool { return state.MemberIDs[member.Name] == 0 }))
 	config.ClusterState = embed.ClusterStateFlagExisting
 	return config, nil
 }

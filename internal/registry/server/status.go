@@ -6,14 +6,17 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// A node reports a missing quorum before its caller gives up on it.
+// A node reports a missing quorum before its caller times out.
 const (
 	quorumProbeTimeout = 2 * time.Second
 	nodeStatusTimeout  = 3 * time.Second
 )
+
+const replicationRecheckDelay = time.Second
 
 var getNodeStatus = protocol.NewRoute[protocol.Empty, protocol.NodeStatus]("node/status", protocol.ScopeNode)
 
@@ -55,6 +58,10 @@ func (n *Node) getClusterStatus(ctx context.Context, _ protocol.Empty) (protocol
 		return status, nil
 	}
 	summary, err := n.Packs.SummarizeReplication(ctx)
+	if err == nil && summary.UnderReplicatedCount > 0 && len(summary.UnreachableNodes) == 0 && notify.Sleep(ctx, replicationRecheckDelay) == nil {
+		// A push is acknowledged while its third replicas are still being written.
+		summary, err = n.Packs.SummarizeReplication(ctx)
+	}
 	status.Replication = &protocol.ReplicationStatus{
 		PackCount: summary.PackCount, PackBytes: summary.PackBytes,
 		UnderReplicatedCount: summary.UnderReplicatedCount, UnavailableCount: summary.UnavailableCount,
