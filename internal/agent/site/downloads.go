@@ -40,11 +40,13 @@ func (m *Machine) HandleDownloadFailure(now time.Duration, stall Stall) {
 func (m *Machine) selectDownload(now time.Duration, view View, decision *Decision) {
 	maps.DeleteFunc(m.failures, func(manifest object.Digest, _ downloadFailure) bool { return len(view.ListRequests(manifest)) == 0 })
 	var candidates []Target
+	var awaited []protocol.Transfer
 	for _, target := range listMissingTargets(view) {
 		if failure := m.failures[target.Manifest]; now < failure.retryTime {
 			decision.Lease.Stalls = append(decision.Lease.Stalls, failure.stall)
 			decision.limitDeadline(failure.retryTime)
 		} else if slices.Contains(decision.UnreachableManifests, target.Manifest) {
+			awaited = append(awaited, m.findTransfer(target.Manifest))
 			decision.Lease.Stalls = append(decision.Lease.Stalls, Stall{Manifest: target.Manifest, Reason: fmt.Sprintf(
 				"waiting up to %s for unreachable robots that hold this update: %s",
 				m.config.HolderTimeout, strings.Join(m.findTransfer(target.Manifest).Holders, ", "))})
@@ -59,7 +61,12 @@ func (m *Machine) selectDownload(now time.Duration, view View, decision *Decisio
 				compareTrueFirst(len(view.ListPlans(left.Manifest)) > 0, len(view.ListPlans(right.Manifest)) > 0))
 		})
 	}
-	m.download = decision.Download
+	m.download, m.isAwaitingHolders = decision.Download, len(candidates) == 0 && len(awaited) > 0
+	if m.isAwaitingHolders {
+		// The registry prefers the robot that reaches more recorded transfers. With only these records, exactly
+		// the challengers that reach an awaited holder get the lease.
+		decision.Transfers = awaited
+	}
 }
 
 // listMissingTargets returns one target for each requested manifest that no member holds.

@@ -24,8 +24,9 @@ const (
 	// maxFailureBackoff bounds the recovery time after an outage. A failed request costs few bytes.
 	maxFailureBackoff = 10 * time.Second
 	// maxRefusalBackoff limits the traffic of a split LAN, where each request costs a TLS handshake.
-	maxRefusalBackoff = time.Minute
-	initialBackoff    = 500 * time.Millisecond
+	maxRefusalBackoff  = time.Minute
+	initialBackoff     = 500 * time.Millisecond
+	maxBackoffExponent = 16
 )
 
 // Config configures a Machine.
@@ -78,10 +79,11 @@ type Machine struct {
 	attemptReason  string
 	attemptNumbers map[string]int
 
-	download        Target
-	failures        map[object.Digest]downloadFailure
-	transfers       []protocol.Transfer
-	holderDeadlines map[object.Digest]time.Duration
+	download          Target
+	isAwaitingHolders bool
+	failures          map[object.Digest]downloadFailure
+	transfers         []protocol.Transfer
+	holderDeadlines   map[object.Digest]time.Duration
 }
 
 // NewMachine returns the Machine of a robot that has just started.
@@ -102,6 +104,7 @@ func NewMachine(config Config) *Machine {
 func (m *Machine) HandleDecision(decision protocol.LeaseDecision) {
 	if !decision.IsGranted {
 		m.endAttempt(true, fmt.Sprintf("site leader %s is unreachable over the LAN", decision.Holder))
+		m.lease.LastAttempt.IsPreempted = m.isAwaitingHolders
 		return
 	}
 	if m.lease.Role != RoleLeader || m.lease.Epoch != decision.Epoch {
@@ -132,7 +135,7 @@ func (m *Machine) Step(now time.Duration, view View) Decision {
 	view[0].Lease = m.lease
 	m.stepElection(now, view, &decision)
 	decision.Lease, decision.AttemptCount = m.lease, m.attemptCount
-	if m.lease.Role == RoleLeader {
+	if m.isAwaitingHolders = false; m.lease.Role == RoleLeader {
 		m.updateTransfers(now, view, &decision)
 		m.selectDownload(now, view, &decision)
 	}
@@ -178,6 +181,9 @@ func (m *Machine) countAttempts(now time.Duration, view View) {
 			// A live holder must reach the registry before the other side's holder timeout ends.
 			limit = max(initialBackoff, min(maxRefusalBackoff, m.config.HolderTimeout/3))
 		}
+		if attempt.IsPreempted {
+			m.attemptCount = maxBackoffExponent
+		}
 		m.electionTime = now + m.computeBackoff(m.attemptCount, limit)
 		m.attemptCount++
 		m.attemptReason = attempt.Reason
@@ -185,7 +191,7 @@ func (m *Machine) countAttempts(now time.Duration, view View) {
 }
 
 func (m *Machine) computeBackoff(retryCount int, limit time.Duration) time.Duration {
-	delay := min(initialBackoff<<min(retryCount, 16), limit)
+	delay := min(initialBackoff<<min(retryCount, maxBackoffExponent), limit)
 	return delay - time.Duration(m.config.Random.Int64N(int64(delay/2)))
 }
 

@@ -38,6 +38,8 @@ type simulatedRobot struct {
 	answerTime      time.Duration
 	storedCount     int
 	requestedCount  int
+	inFlightCount   int
+	window          site.Window
 	lanSide         int
 	isPaused        bool
 	hasFailedUplink bool
@@ -82,6 +84,12 @@ func (s *simulation) runSchedule() (isComplete bool) {
 		}
 	}
 	return false
+}
+
+func (s *simulation) advanceTo(endTime time.Duration) {
+	for s.now < endTime {
+		s.advanceTime()
+	}
 }
 
 func (s *simulation) advanceTime() {
@@ -130,16 +138,20 @@ func (s *simulation) stepRobot(r *simulatedRobot) {
 	decision := r.machine.Step(s.now-r.startTime, view)
 	r.published = view[0]
 	if !s.maintainSession(r, view) {
-		r.requestedCount = 0
+		r.requestedCount, r.inFlightCount, r.window = 0, 0, site.Window{}
 		return
 	}
 	s.lease.Transfers = decision.Transfers
-	if r.requestedCount > r.storedCount {
-		r.storedCount++
+	if r.inFlightCount > 0 {
+		r.inFlightCount--
+		r.storedCount = max(r.storedCount, r.requestedCount-r.inFlightCount)
+		r.window.AddArrival(s.now, protocol.SegmentSize)
 	}
 	r.requestedCount = max(r.requestedCount, r.storedCount)
-	for decision.Download == testTarget && r.requestedCount < segmentCount && site.IsWindowOpen(
-		int64(r.requestedCount-r.storedCount)*protocol.SegmentSize, int64(r.storedCount-replicatedCount)*protocol.SegmentSize) {
+	unreplicatedBytes := int64(r.storedCount-replicatedCount) * protocol.SegmentSize
+	for decision.Download == testTarget && r.requestedCount < segmentCount && r.window.IsOpen(s.now, unreplicatedBytes) {
+		r.window.AddRequest(protocol.SegmentSize)
+		r.inFlightCount++
 		r.requestedCount++
 		s.downloadedCount++
 	}
@@ -174,6 +186,7 @@ func (r *simulatedRobot) describeContent(self *site.Member, holders []string) {
 		self.Manifests, self.Images = []object.Digest{testTarget.Manifest}, []site.Image{{Manifest: testTarget.Manifest}}
 		return
 	}
+	self.Manifests, self.Images = []object.Digest{otherTarget.Manifest}, []site.Image{{Manifest: otherTarget.Manifest}}
 	self.Requests = []site.Request{{Target: testTarget}}
 	if r.storedCount > 0 || r.requestedCount > 0 {
 		self.Plans = []site.Plan{testPlan}
@@ -255,17 +268,31 @@ func TestSimulatedTakeoverNeedsOneLeaseRequest(t *testing.T) {
 		if len(s.robots) == 1 {
 			continue
 		}
-		for s.now < 20*time.Second {
-			s.advanceTime()
-		}
+		s.advanceTo(20 * time.Second)
 		holder, deadline := s.findHolder(), s.now+detectionLatency+leaseLatency+probeLatency+2*tickDuration
 		holder.isPaused, holder.faultEndTime = true, time.Hour
-		for s.now < deadline {
-			s.advanceTime()
-		}
+		s.advanceTo(deadline)
 		require.Equal(t, uint64(2), s.lease.Epoch, "seed %d", seed)
 		for _, r := range s.robots {
 			require.Zero(t, r.published.Lease.LastAttempt, "seed %d", seed)
 		}
+	}
+}
+
+// A busy leader can miss a probe, so the side of a split LAN that has no bytes may get the lease.
+func TestSimulatedHolderRegainsLeaseAcrossSplit(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(50) {
+		s := newSimulation(seed, site.DefaultHolderTimeout)
+		s.advanceTo(10 * time.Second)
+		holder := s.findHolder()
+		holder.lanSide, holder.faultEndTime = 1, time.Hour
+		s.advanceTo(30 * time.Second)
+		holder.isPaused = true
+		s.advanceTo(100 * time.Second)
+		holder.isPaused = false
+		s.advanceTo(100*time.Second + 2*site.DefaultHolderTimeout)
+		require.Equal(t, segmentCount, holder.storedCount, "seed %d", seed)
+		require.LessOrEqual(t, s.downloadedCount, segmentCount+windowSegments, "seed %d", seed)
 	}
 }

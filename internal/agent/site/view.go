@@ -67,6 +67,8 @@ type Attempt struct {
 	Number    int    `cbor:"1,keyasint"`
 	IsRefused bool   `cbor:"2,keyasint,omitempty"`
 	Reason    string `cbor:"3,keyasint"`
+	// IsPreempted reports that an awaited holder took the lease. An early retry could only interrupt its download.
+	IsPreempted bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Stall says why the leader does not download a manifest.
