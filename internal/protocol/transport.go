@@ -36,7 +36,10 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 
 // NewServer returns an HTTP server with Wisp's transport settings. Start it with ServeTLS(listener, "", "").
 func NewServer(handler http.Handler, tlsConfig *tls.Config) *http.Server {
+	connections := &connectionTracker{}
 	return &http.Server{
+		ConnContext:       connections.startLifetime,
+		ConnState:         connections.observeState,
 		Handler:           handler,
 		TLSConfig:         tlsConfig,
 		ReadHeaderTimeout: time.Minute,

@@ -28,10 +28,22 @@ type RootProvider interface {
 // in metadata.Store.Versions, on the condition that the record is unchanged.
 type VersionProtector func(ctx context.Context) ([]object.Digest, error)
 
-// AddRootProvider must be called before Start and before any request is served.
+// AddRootProvider must be called before StartScheduler and before any request is served.
 func (s *Service) AddRootProvider(provider RootProvider) { s.providers = append(s.providers, provider) }
 
-// AddVersionProtector must be called before Start and before any request is served.
+// AddVersionProtector must be called before StartScheduler and before any request is served.
 func (s *Service) AddVersionProtector(protector VersionProtector) {
 	s.protectors = append(s.protectors, protector)
+}
+
+func (s *Service) listProviderRoots(ctx context.Context) (all Roots, err error) {
+	for _, provider := range s.providers {
+		roots, err := provider.ListRoots(ctx)
+		if err != nil {
+			return Roots{}, err
+		}
+		all.Objects = append(all.Objects, roots.Objects...)
+		all.CachedObjects = append(all.CachedObjects, roots.CachedObjects...)
+	}
+	return all, nil
 }

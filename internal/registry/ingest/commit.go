@@ -19,6 +19,7 @@ func (s *Service) CommitVersion(ctx context.Context, request protocol.CommitRequ
 	if missing, found := errors.AsType[missingObjectsError](err); found {
 		return protocol.CommitResponse{Missing: missing[:min(len(missing), protocol.MaxDigestCount)]}, nil
 	}
+	s.pending.releaseWriters(ctx)
 	if errors.Is(err, manifest.ErrInvalid) {
 		err = protocol.Errorf(protocol.CodeInvalid, "version %s: %w", request.Version, err)
 	}

@@ -31,11 +31,18 @@ type Service struct {
 	packs       *packstore.Store
 	uploads     *semaphore.Weighted
 	validations *semaphore.Weighted
+	pending     pendingUploads
 }
 
 // New returns the Service of one node.
 func New(metadataStore *metadata.Store, packs *packstore.Store) *Service {
-	return &Service{metadataStore, packs, semaphore.NewWeighted(maxConcurrentUploads), semaphore.NewWeighted(maxConcurrentValidations)}
+	return &Service{
+		metadata:    metadataStore,
+		packs:       packs,
+		uploads:     semaphore.NewWeighted(maxConcurrentUploads),
+		validations: semaphore.NewWeighted(maxConcurrentValidations),
+		pending:     pendingUploads{pushes: map[context.Context]*pendingPush{}},
+	}
 }
 
 // RegisterRoutes serves the routes of a push.
@@ -74,10 +81,17 @@ func (s *Service) UploadObjects(ctx context.Context, input io.Reader) error {
 	}
 	defer decoder.Close()
 	writer := s.packs.NewWriter()
-	defer writer.Close()
+	if err := storeObjects(ctx, decoder, writer); err != nil {
+		writer.Close()
+		return err
+	}
+	s.pending.holdWriter(ctx, writer)
+	return nil
+}
 
+func storeObjects(ctx context.Context, stream io.Reader, writer *packstore.Writer) error {
 	var storageErr error
-	err = object.ReadStream(decoder, func(_ object.Info, content io.Reader) error {
+	err := object.ReadStream(stream, func(_ object.Info, content io.Reader) error {
 		_, storageErr = writer.PutObject(ctx, uploadReader{content})
 		return storageErr
 	})

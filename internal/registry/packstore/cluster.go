@@ -3,11 +3,17 @@ package packstore
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
+	"github.com/google/uuid"
+
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
 )
@@ -24,6 +30,10 @@ type cluster struct {
 	local     *replica.Directory
 	members   *metadata.Mirror[metadata.Node]
 	transport http.RoundTripper
+	// conditions is the result of the latest probeNodes.
+	conditions atomic.Pointer[nodeConditions]
+	// readTimeouts maps a node name to the time.Time at which a read from it last timed out.
+	readTimeouts sync.Map
 
 	mutex   sync.Mutex
 	clients map[string]*replica.Client // by endpoint
@@ -38,14 +48,16 @@ func openCluster(ctx, lifetime context.Context, config Config) (*cluster, error)
 		return nil, fmt.Errorf("node %q is not a member of the cluster", config.NodeName)
 	}
 	local, err := replica.OpenDirectory(config.Directory)
-	return &cluster{
+	c := &cluster{
 		lifetime:  lifetime,
 		localName: config.NodeName,
 		local:     local,
 		members:   members,
 		transport: config.Transport,
 		clients:   map[string]*replica.Client{},
-	}, err
+	}
+	c.conditions.Store(&nodeConditions{})
+	return c, err
 }
 
 // getNode fails with protocol.CodeNotFound if name has left the cluster.
@@ -83,17 +95,91 @@ func (c *cluster) limitToNodeCount(replicaCount int) int {
 	return min(replicaCount, max(1, len(c.members.List())))
 }
 
-// rankNodes returns all node names in placement order: random, with unresponsive nodes last.
-func (c *cluster) rankNodes() []string {
+// rankMembers returns all members in the rendezvous order of a pack.
+func (c *cluster) rankMembers(packID uuid.UUID) []metadata.Record[metadata.Node] {
 	members := c.members.List()
-	var responsive, unresponsive []string
-	for _, index := range rand.Perm(len(members)) {
-		name := members[index].Key
-		if node, err := c.getNode(name); err == nil && node.IsResponsive() {
-			responsive = append(responsive, name)
-		} else {
-			unresponsive = append(unresponsive, name)
+	slices.SortFunc(members, func(left, right metadata.Record[metadata.Node]) int {
+		return computeRank(packID, left.Key).Compare(computeRank(packID, right.Key))
+	})
+	return members
+}
+
+func computeRank(id uuid.UUID, nodeName string) object.Digest {
+	return object.ComputeDigest(append(id[:], nodeName...))
+}
+
+// rankNodes returns all node names in the order in which to try them for a new replica of a pack: rendezvous
+// order, with full or unresponsive nodes later and draining nodes last.
+func (c *cluster) rankNodes(packID uuid.UUID) []string {
+	var healthy, degraded, draining []string
+	conditions := *c.conditions.Load()
+	for _, member := range c.rankMembers(packID) {
+		switch node, err := c.getNode(member.Key); {
+		case member.Value.IsDraining:
+			draining = append(draining, member.Key)
+		case err == nil && node.IsResponsive() && conditions[member.Key].health == nodeWritable:
+			healthy = append(healthy, member.Key)
+		default:
+			degraded = append(degraded, member.Key)
 		}
 	}
-	return append(responsive, unresponsive...)
+	return slices.Concat(healthy, degraded, draining)
+}
+
+func (c *cluster) isDraining(name string) bool { return c.members.Get(name).Value.IsDraining }
+
+// getReplicationFactor returns the number of replicas that each pack should have on nodes that are not draining.
+func (c *cluster) getReplicationFactor() int {
+	active := slices.DeleteFunc(c.members.List(), func(member metadata.Record[metadata.Node]) bool { return member.Value.IsDraining })
+	return min(replicationFactor, max(1, len(active)))
+}
+
+// nodeCall is an operation that a Store offers to every node, itself included.
+type nodeCall[Request, Response any] struct {
+	route   protocol.Route[Request, Response]
+	timeout time.Duration
+	handle  func(context.Context, Request) (Response, error)
+}
+
+func newNodeCall[Request, Response any](name string, timeout time.Duration, handle func(context.Context, Request) (Response, error)) nodeCall[Request, Response] {
+	return nodeCall[Request, Response]{protocol.NewRoute[Request, Response](name, protocol.ScopeNode), timeout, handle}
+}
+
+func (n nodeCall[Request, Response]) registerRoute(router *access.Router) {
+	access.Register(router, n.route, n.handle)
+}
+
+func (n nodeCall[Request, Response]) invokeOnNode(ctx context.Context, c *cluster, name string, request Request) (response Response, err error) {
+	err = c.callNode(name, func(node replica.Node) (err error) {
+		if client, isRemote := node.(*replica.Client); isRemote {
+			response, err = replica.Call(ctx, client, n.timeout, n.route, request)
+		} else {
+			response, err = n.handle(ctx, request)
+		}
+		return err
+	})
+	return response, err
+}
+
+// invokeOnAllNodes returns the responses of the nodes that answer, by name.
+func (n nodeCall[Request, Response]) invokeOnAllNodes(ctx context.Context, c *cluster, request Request) map[string]Response {
+	return queryNodes(c, func(name string) (Response, error) { return n.invokeOnNode(ctx, c, name, request) })
+}
+
+// queryNodes calls query for all members in parallel, and returns the successful results by node name.
+func queryNodes[Response any](c *cluster, query func(name string) (Response, error)) map[string]Response {
+	responses := map[string]Response{}
+	var mutex sync.Mutex
+	var queries sync.WaitGroup
+	for _, member := range c.members.List() {
+		queries.Go(func() {
+			if response, err := query(member.Key); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				responses[member.Key] = response
+			}
+		})
+	}
+	queries.Wait()
+	return responses
 }

@@ -162,10 +162,7 @@ func (n *testNode) listPacks(t testing.TB) []catalog.Record {
 }
 
 func (n *testNode) condemnPacks(t testing.TB, records ...catalog.Record) {
-	generation, err := n.metadata.GetGeneration(t.Context())
-	require.NoError(t, err)
-	_, err = n.catalog.Condemn(t.Context(), generation, records)
-	require.NoError(t, err)
+	require.NoError(t, n.catalog.Condemn(t.Context(), catalog.ListIDs(records)))
 }
 
 func (n *testNode) getSummary(t testing.TB) ReplicationSummary {

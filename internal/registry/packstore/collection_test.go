@@ -5,6 +5,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -59,7 +60,7 @@ func TestOpenReaderFollowsRepackedObject(t *testing.T) {
 	nodes[0].condemnPacks(t, nodes[0].listPacks(t)...)
 	condemned := nodes[0].listPacks(t)[0]
 	nodes[0].commitObjects(t, expected)
-	require.NoError(t, nodes[0].catalog.Remove(t.Context(), condemned))
+	require.NoError(t, nodes[0].catalog.RemoveCondemned(t.Context(), []uuid.UUID{condemned.Value.ID}))
 	for _, node := range nodes {
 		node.deleteFiles(t, "replicas/"+condemned.Key+"*")
 	}
@@ -80,7 +81,7 @@ func TestOrphanCleanupAbortsUpload(t *testing.T) {
 	removeUpload := sync.OnceFunc(func() {
 		record := nodes[1].listPacks(t)[0]
 		assert.Equal(t, catalog.Uploading, record.Value.State)
-		assert.NoError(t, nodes[1].catalog.Remove(t.Context(), record))
+		assert.NoError(t, nodes[1].catalog.AbortUploads(t.Context(), []uuid.UUID{record.Value.ID}))
 	})
 	nodes[1].interceptRequests(func(*http.Request) { removeUpload() })
 	err := tryCommit(t, nodes[0])

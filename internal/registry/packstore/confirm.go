@@ -38,7 +38,7 @@ func (s *Store) FindMissing(ctx context.Context, digests []object.Digest) ([]obj
 
 // Confirm checks that each object is in live packs that 2 nodes (1 in a one-node cluster) hold now, fsynced.
 // It copies a pack that only one reachable node holds, and fails if no second node accepts the copy. The
-// packs stay live for as long as the returned generation is current. It does not follow manifest references.
+// objects are kept if a reference to them is committed at the returned generation. It does not follow references.
 func (s *Store) Confirm(ctx context.Context, digests []object.Digest) (Confirmation, error) {
 	return retryWhileUnavailable(ctx, func() (Confirmation, error) { return s.confirmOnce(ctx, digests) })
 }
@@ -84,7 +84,7 @@ func (s *Store) copyPacks(ctx context.Context, found *inventory, packIDs []uuid.
 		group.Go(func() (err error) {
 			holders[index], err = s.copyPack(ctx, found.records[packID], found.holders[packID], quorum)
 			switch {
-			case isDataLoss(err):
+			case IsDataLoss(err):
 				return nil
 			case errors.Is(err, catalog.ErrRetired):
 				return protocol.Errorf(protocol.CodeUnavailable, "copy a pack: %w", err)

@@ -72,12 +72,10 @@ func TestOneReachableNodeAcknowledgesNothing(t *testing.T) {
 		require.ErrorContains(t, err, "stored on 1 of the 2 required nodes")
 		require.True(t, protocol.HasCode(err, protocol.CodeUnavailable))
 	}
-	var states []catalog.State
-	for _, record := range nodes[0].listPacks(t) {
-		states = append(states, record.Value.State)
-		require.Len(t, record.Value.Replicas, 3)
-	}
-	require.ElementsMatch(t, []catalog.State{catalog.Live, catalog.Uploading}, states)
+	waitUntil(t, func() bool { return len(nodes[0].listPacks(t)) == 1 })
+	remaining := nodes[0].listPacks(t)[0].Value
+	require.Equal(t, catalog.Live, remaining.State)
+	require.Len(t, remaining.Replicas, 3)
 }
 
 func TestFailedDisksRefuseCommitAndRecover(t *testing.T) {
@@ -85,7 +83,7 @@ func TestFailedDisksRefuseCommitAndRecover(t *testing.T) {
 	nodes := startCluster(t, 2)
 	nodes[1].deleteFiles(t, "replicas")
 	require.ErrorContains(t, tryCommit(t, nodes[0]), "node node1: write replica of pack")
-	require.Len(t, nodes[0].listPacks(t)[0].Value.Replicas, 2)
+	waitUntil(t, func() bool { return len(nodes[0].listPacks(t)) == 0 })
 	require.Empty(t, nodes[1].listFiles(t, "temporary/*"))
 	nodes[1].stopStore(t)
 	nodes[1].startStore(t)

@@ -27,10 +27,8 @@ type indexer struct {
 	passes *batch.Reader[struct{}, indexStatus]
 	// removalCount counts the packs that left the catalog.
 	removalCount atomic.Uint64
-
-	mutex sync.Mutex
 	// dirtyKeys has the catalog keys for which the index may differ from the mirrored catalog.
-	dirtyKeys map[string]struct{}
+	dirtyKeys keySet
 }
 
 // indexStatus is the result of one pass over the dirty keys.
@@ -40,20 +38,20 @@ type indexStatus struct {
 }
 
 func newIndexer(store *Store) (*indexer, error) {
-	x := &indexer{store: store, dirtyKeys: map[string]struct{}{}}
+	x := &indexer{store: store}
 	x.passes = batch.NewReader(func(context.Context, struct{}) (indexStatus, error) { return x.runPass() })
 	indexed, err := store.index.ListPacks()
 	if err != nil && !store.index.IsCorrupt() {
 		return nil, err
 	}
 	for _, packID := range indexed {
-		x.markDirty(packID.String())
+		x.dirtyKeys.addKey(packID.String())
 	}
 	store.catalog.Observe(func(record catalog.Record) {
 		if !record.Exists() {
 			x.removalCount.Add(1)
 		}
-		x.markDirty(record.Key)
+		x.dirtyKeys.addKey(record.Key)
 	})
 	return x, nil
 }
@@ -82,20 +80,6 @@ func (x *indexer) followCatalog() {
 	}
 }
 
-func (x *indexer) markDirty(key string) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	x.dirtyKeys[key] = struct{}{}
-}
-
-func (x *indexer) takeDirtyKeys() map[string]struct{} {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	keys := x.dirtyKeys
-	x.dirtyKeys = map[string]struct{}{}
-	return keys
-}
-
 // runPass updates the index for each dirty key. A key that fails stays dirty. Passes do not overlap.
 func (x *indexer) runPass() (status indexStatus, err error) {
 	if err := x.resetCorruptIndex(); err != nil {
@@ -104,15 +88,15 @@ func (x *indexer) runPass() (status indexStatus, err error) {
 	var setUnavailable sync.Once
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentTableReads)
-	for key := range x.takeDirtyKeys() {
+	for _, key := range x.dirtyKeys.takeKeys() {
 		group.Go(func() error {
 			err := x.updatePack(key)
 			if err != nil {
-				x.markDirty(key)
+				x.dirtyKeys.addKey(key)
 			}
 			if protocol.HasCode(err, protocol.CodeUnavailable) {
 				setUnavailable.Do(func() { status.unavailable = err })
-			} else if !isDataLoss(err) {
+			} else if !IsDataLoss(err) {
 				return err
 			}
 			return nil
@@ -130,7 +114,7 @@ func (x *indexer) resetCorruptIndex() error {
 	// A concurrent lookup must not take the emptied index for proof that an object is absent.
 	x.removalCount.Add(1)
 	for _, record := range x.store.catalog.List() {
-		x.markDirty(record.Key)
+		x.dirtyKeys.addKey(record.Key)
 	}
 	return x.store.index.Reset()
 }
@@ -151,8 +135,7 @@ func (x *indexer) updatePack(key string) error {
 	if isIndexed, err := s.index.HasPack(packID); err != nil || isIndexed {
 		return err
 	}
-	summary := record.Value.Summary
-	entries, err := readPackRange(s.lifetime, s, record, summary.TableOffset, summary.TableSize(), summary.DecodeTable)
+	entries, err := s.readTable(s.lifetime, record)
 	if err != nil {
 		return err
 	}

@@ -2,60 +2,90 @@ package packstore
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 
 	"github.com/google/uuid"
 
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
 )
 
-// ReplicationSummary counts the live packs by the replicas that reachable nodes confirm.
+// ReplicationSummary counts the readable packs by the replicas that reachable nodes confirm.
 type ReplicationSummary struct {
 	PackCount int   `json:"pack_count"`
 	PackBytes int64 `json:"pack_bytes"`
-	// ReplicationFactor is the number of replicas that each pack should have.
+	// ReplicationFactor is the number of replicas that each pack should have on nodes that are not draining.
 	ReplicationFactor int `json:"replication_factor"`
 	// UnderReplicatedCount includes UnavailableCount, the packs with no confirmed replica.
 	UnderReplicatedCount int `json:"under_replicated_count"`
 	UnavailableCount     int `json:"unavailable_count"`
 	// UnreachableNodes names, in order, the nodes that have listed replicas and did not answer.
 	UnreachableNodes []string `json:"unreachable_nodes"`
+	// FullNodes names, in order, the nodes whose free space is at or near the reserve.
+	FullNodes []string `json:"full_nodes"`
+	// NeededPackCounts counts, by node, the packs listed on it that have fewer than ReplicationFactor confirmed
+	// replicas on other nodes that are not draining. A draining node can be removed once its count is zero.
+	NeededPackCounts map[string]int `json:"needed_pack_counts"`
 }
 
 // SummarizeReplication asks every node which replicas it holds.
 func (s *Store) SummarizeReplication(ctx context.Context) (ReplicationSummary, error) {
-	if err := s.catalog.Sync(ctx); err != nil {
+	records, err := s.ListPacks(ctx)
+	if err = errors.Join(err, s.cluster.members.Sync(ctx)); err != nil {
 		return ReplicationSummary{}, err
 	}
-	records := slices.DeleteFunc(s.catalog.List(), func(record catalog.Record) bool { return record.Value.State != catalog.Live })
+	records = slices.DeleteFunc(records, isUnreadable)
 	found, err := s.checkPresence(ctx, records, math.MaxInt)
 	if err != nil {
 		return ReplicationSummary{}, err
 	}
 	summary := ReplicationSummary{
 		PackCount:         len(records),
-		ReplicationFactor: s.cluster.limitToNodeCount(replicationFactor),
+		ReplicationFactor: s.cluster.getReplicationFactor(),
+		FullNodes:         s.cluster.conditions.Load().listFullNodes(),
+		NeededPackCounts:  map[string]int{},
 		UnreachableNodes:  slices.Sorted(slices.Values(found.unreachableNodes)),
 	}
 	for _, record := range records {
-		summary.PackBytes += record.Value.Summary.Size
-		holderCount := len(found.holders[record.Value.ID])
-		if holderCount < summary.ReplicationFactor {
-			summary.UnderReplicatedCount++
-		}
-		if holderCount == 0 {
-			summary.UnavailableCount++
-		}
+		holders := found.holders[record.Value.ID]
+		summary.addPack(record.Value, holders, slices.DeleteFunc(slices.Clone(holders), s.cluster.isDraining))
 	}
 	return summary, nil
 }
 
+// addPack counts a pack. activeHolders are the holders that are not draining.
+func (r *ReplicationSummary) addPack(value catalog.Pack, holders, activeHolders []string) {
+	r.PackBytes += value.Summary.Size
+	if len(activeHolders) < r.ReplicationFactor {
+		r.UnderReplicatedCount++
+	}
+	if len(holders) == 0 {
+		r.UnavailableCount++
+	}
+	isCounted := map[string]bool{}
+	for _, listed := range value.Replicas {
+		otherHolderCount := len(activeHolders)
+		if slices.Contains(activeHolders, listed.Node) {
+			otherHolderCount--
+		}
+		if otherHolderCount < r.ReplicationFactor && !isCounted[listed.Node] {
+			r.NeededPackCounts[listed.Node]++
+			isCounted[listed.Node] = true
+		}
+	}
+}
+
+func isUnreadable(record catalog.Record) bool { return !record.Value.State.IsReadable() }
+
 // presence is what nodes answered when asked for their replicas.
 type presence struct {
 	// holders has the distinct nodes that confirmed a replica of each pack.
-	holders          map[uuid.UUID][]string
+	holders map[uuid.UUID][]string
+	// isConfirmed has the IDs of the confirmed replicas.
+	isConfirmed      map[uuid.UUID]bool
 	unreachableNodes []string
 }
 
@@ -83,7 +113,7 @@ func (s *Store) checkPresence(ctx context.Context, records []catalog.Record, suf
 			responses <- response
 		}()
 	}
-	found := presence{holders: map[uuid.UUID][]string{}}
+	found := presence{holders: map[uuid.UUID][]string{}, isConfirmed: map[uuid.UUID]bool{}}
 	needsHolders := func(record catalog.Record) bool { return len(found.holders[record.Value.ID]) < sufficientCount }
 	for range filesByNode {
 		found.addResponse(<-responses)
@@ -96,10 +126,13 @@ func (s *Store) checkPresence(ctx context.Context, records []catalog.Record, suf
 
 func (p *presence) addResponse(response presenceResponse) {
 	if response.err != nil {
-		p.unreachableNodes = append(p.unreachableNodes, response.nodeName)
+		if hasLeft := protocol.HasCode(response.err, protocol.CodeNotFound); !hasLeft {
+			p.unreachableNodes = append(p.unreachableNodes, response.nodeName)
+		}
 		return
 	}
 	for index, file := range response.files {
+		p.isConfirmed[file.ReplicaID] = response.isPresent[index]
 		if response.isPresent[index] && !slices.Contains(p.holders[file.PackID], response.nodeName) {
 			p.holders[file.PackID] = append(p.holders[file.PackID], response.nodeName)
 		}

@@ -1,11 +1,14 @@
 package packstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"math"
 	"slices"
+	"syscall"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -15,10 +18,15 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
 )
 
+// readTimeoutPenalty is how long a node is read last after a read from it timed out.
+const readTimeoutPenalty = 10 * time.Minute
+
 // loadedObject is an entry with its verified content, unless the entry is a chunk list.
 type loadedObject struct {
 	pack.Entry
 	content []byte
+	// stored is content as the pack encodes it.
+	stored []byte
 }
 
 // OpenObject implements object.Source. It finds every object committed, through any node, before the call.
@@ -46,7 +54,7 @@ func (s *Store) loadObject(ctx context.Context, digest object.Digest) (loadedObj
 	if err := ctx.Err(); err != nil {
 		return loadedObject{}, err
 	}
-	if loaded, err := s.loadIndexedObject(ctx, digest); err == nil {
+	if loaded, err := s.loadIndexedObject(ctx, digest, catalog.State.IsReadable); err == nil {
 		return loaded, nil
 	}
 	return retryWhileUnavailable(ctx, func() (loadedObject, error) {
@@ -55,11 +63,11 @@ func (s *Store) loadObject(ctx context.Context, digest object.Digest) (loadedObj
 		if err != nil {
 			return loadedObject{}, err
 		}
-		loaded, err := s.loadIndexedObject(ctx, digest)
+		loaded, err := s.loadIndexedObject(ctx, digest, catalog.State.IsReadable)
 		switch {
-		case isDataLoss(err) && status.unavailable != nil:
+		case IsDataLoss(err) && status.unavailable != nil:
 			err = fmt.Errorf("locate object %s: %w", digest, status.unavailable)
-		case isDataLoss(err) && s.indexer.removalCount.Load() != removalCount:
+		case IsDataLoss(err) && s.indexer.removalCount.Load() != removalCount:
 			// A collection may have moved the object to a pack that is newer than the index.
 			err = protocol.Errorf(protocol.CodeUnavailable, "locate object %s: packs were removed during the lookup", digest)
 		}
@@ -67,7 +75,7 @@ func (s *Store) loadObject(ctx context.Context, digest object.Digest) (loadedObj
 	})
 }
 
-func (s *Store) loadIndexedObject(ctx context.Context, digest object.Digest) (loadedObject, error) {
+func (s *Store) loadIndexedObject(ctx context.Context, digest object.Digest, isUsable func(catalog.State) bool) (loadedObject, error) {
 	locations, err := s.findLocations(digest)
 	if err != nil {
 		return loadedObject{}, err
@@ -75,21 +83,34 @@ func (s *Store) loadIndexedObject(ctx context.Context, digest object.Digest) (lo
 	failure := object.ErrNotFound
 	for _, location := range locations {
 		record := s.catalog.GetPack(location.PackID)
-		if !record.Value.State.IsReadable() {
+		if !isUsable(record.Value.State) {
 			continue
 		}
 		if location.Chunks != nil {
 			return loadedObject{Entry: location.Entry}, nil
 		}
-		content, err := readPackRange(ctx, s, record, location.Offset, location.StoredSize, location.DecodeChunk)
+		loaded, err := s.readChunk(ctx, record, location.Entry)
 		if err == nil {
-			return loadedObject{Entry: location.Entry, content: content}, nil
+			return loaded, nil
 		}
-		if isDataLoss(failure) {
+		if IsDataLoss(failure) {
 			failure = err
 		}
 	}
 	return loadedObject{}, fmt.Errorf("read object %s: %w", digest, failure)
+}
+
+func (s *Store) readChunk(ctx context.Context, record catalog.Record, entry pack.Entry) (loadedObject, error) {
+	return readPackRange(ctx, s, record, entry.Offset, entry.StoredSize, func(stored []byte) (loadedObject, error) {
+		content, err := entry.DecodeChunk(stored)
+		return loadedObject{Entry: entry, content: content, stored: stored}, err
+	})
+}
+
+// readTable returns the verified entries of a pack.
+func (s *Store) readTable(ctx context.Context, record catalog.Record) ([]pack.Entry, error) {
+	summary := record.Value.Summary
+	return readPackRange(ctx, s, record, summary.TableOffset, summary.TableSize(), summary.DecodeTable)
 }
 
 // findLocations reports a failure of the index as retryable, because the next catchUp rebuilds a corrupt one.
@@ -102,7 +123,7 @@ func (s *Store) findLocations(digests ...object.Digest) ([]index.Location, error
 }
 
 // readPackRange returns the result of decode, which verifies its input, for the first replica that it accepts.
-// The error satisfies isDataLoss only if every replica is known to be absent or corrupt.
+// The error satisfies IsDataLoss only if every replica is known to be absent or corrupt.
 func readPackRange[T any](ctx context.Context, s *Store, record catalog.Record, offset, length int64, decode func([]byte) (T, error)) (result T, err error) {
 	var failures error
 	cause, isDefinite := object.ErrNotFound, true
@@ -120,10 +141,16 @@ func readPackRange[T any](ctx context.Context, s *Store, record catalog.Record, 
 		case ctx.Err() != nil:
 			return result, context.Cause(ctx)
 		case errors.Is(err, object.ErrCorrupt):
-			s.logger.Error("replica is corrupt", "file", record.Value.GetFile(listed).Name(), "error", err)
 			cause = object.ErrCorrupt
+		case errors.Is(err, context.DeadlineExceeded):
+			s.cluster.readTimeouts.Store(listed.Node, time.Now())
+			isDefinite = false
 		case !protocol.HasCode(err, protocol.CodeNotFound):
 			isDefinite = false
+		}
+		// Another node reports a disk error as protocol.CodeInternal.
+		if errors.Is(err, object.ErrCorrupt) || errors.Is(err, syscall.EIO) || protocol.HasCode(err, protocol.CodeInternal) {
+			s.requestVerification(record.Value.ID, listed)
 		}
 		failures = errors.Join(failures, err)
 	}
@@ -135,20 +162,24 @@ func readPackRange[T any](ctx context.Context, s *Store, record catalog.Record, 
 	return result, fmt.Errorf("%w: %s", cause, message)
 }
 
-// rankReplicas returns replicas in read order: local ones first, then the others at random.
+// rankReplicas returns replicas in read order: local ones first, and last those on a node whose disk recently
+// hung. The order of the others differs between reading nodes, which spreads the load.
 func (s *Store) rankReplicas(replicas []catalog.Replica) []catalog.Replica {
-	ranked := make([]catalog.Replica, 0, len(replicas))
-	for _, replicaIndex := range rand.Perm(len(replicas)) {
-		if listed := replicas[replicaIndex]; listed.Node == s.cluster.localName {
-			ranked = slices.Insert(ranked, 0, listed)
-		} else {
-			ranked = append(ranked, listed)
+	getCost := func(listed catalog.Replica) int {
+		if listed.Node == s.cluster.localName {
+			return -1
 		}
+		if timeoutTime, found := s.cluster.readTimeouts.Load(listed.Node); found && time.Since(timeoutTime.(time.Time)) < readTimeoutPenalty {
+			return math.MaxInt
+		}
+		return int(computeRank(listed.ID, s.cluster.localName)[0])
 	}
+	ranked := slices.Clone(replicas)
+	slices.SortFunc(ranked, func(left, right catalog.Replica) int { return cmp.Compare(getCost(left), getCost(right)) })
 	return ranked
 }
 
-// isDataLoss reports whether err means that no node has an intact copy.
-func isDataLoss(err error) bool {
+// IsDataLoss reports whether err means that no node has an intact copy.
+func IsDataLoss(err error) bool {
 	return errors.Is(err, object.ErrNotFound) || errors.Is(err, object.ErrCorrupt)
 }

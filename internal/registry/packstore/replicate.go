@@ -7,6 +7,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/google/uuid"
+
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
@@ -19,16 +22,23 @@ import (
 const maxBackgroundBytes = 512 << 20
 
 // uploadPack catalogs content as a new pack, writes its replicas, and makes it live at the write quorum.
-func (s *Store) uploadPack(ctx context.Context, content []byte) error {
-	summary, err := pack.Summarize(content)
+func (s *Store) uploadPack(ctx context.Context, created catalog.Pack, content []byte) (err error) {
+	if created.Summary, err = pack.Summarize(content); err != nil {
+		return err
+	}
+	nodes := s.cluster.rankNodes(created.ID)
+	record, err := s.catalog.Create(ctx, created, nodes[:min(s.cluster.getReplicationFactor(), len(nodes))])
 	if err != nil {
 		return err
 	}
-	nodes := s.cluster.rankNodes()
-	record, err := s.catalog.Create(ctx, summary, nodes[:min(replicationFactor, len(nodes))])
-	if err != nil {
-		return err
+	if err = s.writeAndPublish(ctx, record, content); err != nil {
+		// If this fails too, the next collection removes the record.
+		s.startTask(func() { _ = s.catalog.AbortUploads(s.lifetime, []uuid.UUID{created.ID}) })
 	}
+	return err
+}
+
+func (s *Store) writeAndPublish(ctx context.Context, record catalog.Record, content []byte) error {
 	holders, err := s.writeInitialReplicas(ctx, record.Value, content)
 	if err != nil {
 		return err
@@ -88,7 +98,7 @@ func (s *Store) writeInitialReplicas(ctx context.Context, created catalog.Pack, 
 func (s *Store) replicatePack(ctx context.Context, record catalog.Record, content []byte, holders []string, replicaCount int) ([]string, error) {
 	var failures error
 	code := protocol.CodeUnavailable
-	for _, node := range s.cluster.rankNodes() {
+	for _, node := range s.cluster.rankNodes(record.Value.ID) {
 		if len(holders) >= replicaCount || slices.Contains(holders, node) {
 			continue
 		}
@@ -130,7 +140,8 @@ func (s *Store) addReplica(ctx context.Context, record catalog.Record, content [
 
 func (s *Store) writeReplica(ctx context.Context, value catalog.Pack, listed catalog.Replica, content []byte) error {
 	err := s.cluster.callNode(listed.Node, func(node replica.Node) error {
-		return node.WriteFile(ctx, value.GetFile(listed), value.Summary, bytes.NewReader(content))
+		request := replica.WriteRequest{File: value.GetFile(listed), Summary: value.Summary, MayUseReserve: value.MayUseReserve}
+		return node.WriteFile(ctx, request, bytes.NewReader(content))
 	})
 	if isRefusal(err) {
 		s.logger.Warn("a node refused a replica", "error", err)
@@ -144,17 +155,47 @@ func isRefusal(err error) bool {
 	return isWireError
 }
 
-// copyPack is replicatePack with the content read from one of holders.
+// copyPack is replicatePack with the content read from holders.
 func (s *Store) copyPack(ctx context.Context, record catalog.Record, holders []string, replicaCount int) ([]string, error) {
-	source, summary := record, record.Value.Summary
+	source := record
 	source.Value.Replicas = slices.DeleteFunc(slices.Clone(record.Value.Replicas), func(listed catalog.Replica) bool {
 		return !slices.Contains(holders, listed.Node)
 	})
-	content, err := readPackRange(ctx, s, source, 0, summary.Size, func(content []byte) ([]byte, error) {
-		return content, summary.Verify(content)
-	})
+	content, err := s.readPack(ctx, source)
 	if err != nil {
 		return nil, err
 	}
 	return s.replicatePack(ctx, record, content, holders, replicaCount)
+}
+
+// readPack returns the verified pack file. If no replica is intact, it combines their intact chunks.
+func (s *Store) readPack(ctx context.Context, record catalog.Record) ([]byte, error) {
+	verifyContent := func(content []byte) ([]byte, error) { return content, record.Value.Summary.Verify(content) }
+	content, err := readPackRange(ctx, s, record, 0, record.Value.Summary.Size, verifyContent)
+	if !IsDataLoss(err) {
+		return content, err
+	}
+	entries, err := s.readTable(ctx, record)
+	if err != nil {
+		return nil, err
+	}
+	var builder pack.Builder
+	for _, entry := range entries {
+		loaded := loadedObject{Entry: entry}
+		if entry.Chunks == nil {
+			if loaded, err = s.readChunk(ctx, record, entry); err != nil {
+				return nil, err
+			}
+		}
+		loaded.addToPack(&builder)
+	}
+	return verifyContent(builder.Build())
+}
+
+func (o loadedObject) addToPack(builder *pack.Builder) {
+	if info := (object.Info{Digest: o.Digest, Size: o.Size}); o.Chunks == nil {
+		builder.AddChunk(info, o.stored)
+	} else {
+		builder.AddChunkList(info, o.Chunks)
+	}
 }

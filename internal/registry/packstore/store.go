@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/google/uuid"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/wisp-registry/wisp/internal/durable"
@@ -56,6 +57,14 @@ type Store struct {
 	index    *index.Index
 	indexer  *indexer
 
+	calls nodeCalls
+	// heldPacks maps the ID of each pack of an open Writer to that *Writer.
+	heldPacks sync.Map
+	// suspectedReplicas has the IDs of the replicas whose nodes were recently asked to verify them.
+	suspectedReplicas sync.Map
+	// repairKeys has the catalog keys that the next repair pass examines.
+	repairKeys keySet
+
 	uploadSlots     *semaphore.Weighted
 	backgroundBytes *semaphore.Weighted
 
@@ -64,6 +73,12 @@ type Store struct {
 	stop      context.CancelCauseFunc
 	taskMutex sync.Mutex
 	tasks     sync.WaitGroup
+}
+
+type nodeCalls struct {
+	listHeldPacks  nodeCall[protocol.Empty, []uuid.UUID]
+	deleteOrphans  nodeCall[protocol.Empty, protocol.Empty]
+	verifyReplicas nodeCall[[]uuid.UUID, int]
 }
 
 // Open returns the store in config.Directory. ctx bounds only the call. It waits for no other node.
@@ -83,6 +98,11 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		index:           packIndex,
 		uploadSlots:     semaphore.NewWeighted(maxConcurrentUploads),
 		backgroundBytes: semaphore.NewWeighted(maxBackgroundBytes),
+	}
+	s.calls = nodeCalls{
+		listHeldPacks:  newNodeCall("packs/held", time.Minute, s.listLocalHeldPacks),
+		deleteOrphans:  newNodeCall("replicas/delete-orphans", 10*time.Minute, s.deleteLocalOrphans),
+		verifyReplicas: newNodeCall("replicas/verify", 10*time.Minute, s.verifyLocalReplicas),
 	}
 	s.lifetime, s.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	if err := s.openComponents(ctx, config); err != nil {
@@ -113,7 +133,19 @@ func (s *Store) Close() error {
 }
 
 // RegisterRoutes serves the node-to-node routes.
-func (s *Store) RegisterRoutes(router *access.Router) { s.cluster.local.RegisterRoutes(router) }
+func (s *Store) RegisterRoutes(router *access.Router) {
+	s.cluster.local.RegisterRoutes(router)
+	s.calls.listHeldPacks.registerRoute(router)
+	s.calls.deleteOrphans.registerRoute(router)
+	s.calls.verifyReplicas.registerRoute(router)
+}
+
+// StartMaintenance starts repair, orphan cleanup and scrubbing, which run until Close.
+func (s *Store) StartMaintenance() {
+	s.catalog.Observe(func(record catalog.Record) { s.repairKeys.addKey(record.Key) })
+	s.startTask(s.runRepairLoop)
+	s.startTask(s.runScrubLoop)
+}
 
 // startTask runs task, which must end with s.lifetime, in a goroutine that a later Close waits for.
 func (s *Store) startTask(task func()) {

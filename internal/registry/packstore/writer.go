@@ -7,10 +7,12 @@ import (
 	"io"
 	"sync"
 
+	"github.com/google/uuid"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
 )
 
@@ -37,6 +39,8 @@ type Writer struct {
 	lifetime   context.Context
 	fail       context.CancelCauseFunc
 	chunkSlots *semaphore.Weighted
+	// mayUseReserve is set for the Writer of a collection.
+	mayUseReserve bool
 
 	mutex   sync.Mutex
 	builder pack.Builder
@@ -44,7 +48,8 @@ type Writer struct {
 	uploadsDone chan struct{}
 }
 
-// NewWriter returns an empty Writer. The caller must call Close.
+// NewWriter returns an empty Writer. The caller must call Close, preferably after it has committed its references:
+// collections that reach this node skip the packs of open Writers.
 func (s *Store) NewWriter() *Writer {
 	w := &Writer{store: s, chunkSlots: semaphore.NewWeighted(maxConcurrentChunks), uploadsDone: make(chan struct{})}
 	w.lifetime, w.fail = context.WithCancelCause(s.lifetime)
@@ -147,11 +152,14 @@ func (w *Writer) updatePack(add func(*pack.Builder)) {
 func (w *Writer) startUpload(release func()) {
 	builder, previousDone, done := w.builder, w.uploadsDone, make(chan struct{})
 	w.builder, w.uploadsDone = pack.Builder{}, done
+	created := catalog.Pack{ID: uuid.New(), MayUseReserve: w.mayUseReserve}
+	w.store.heldPacks.Store(created.ID, w)
+	context.AfterFunc(w.lifetime, func() { w.store.heldPacks.Delete(created.ID) })
 	w.store.startTask(func() {
 		defer close(done)
 		content := builder.Build()
 		builder = pack.Builder{} // Frees the chunks during the upload.
-		if err := w.store.uploadPack(w.lifetime, content); err != nil {
+		if err := w.store.uploadPack(w.lifetime, created, content); err != nil {
 			w.fail(err)
 		}
 		release()

@@ -2,7 +2,7 @@
 //
 // Every write compares the record's revision, and these invariants hold:
 //   - A state only advances: uploading, live, condemned, removed.
-//   - A pack stops being live only in a transaction that increments the collection generation.
+//   - Between condemning a pack and removing it, a collector increments the generation and then marks.
 //   - A replica is listed before its file is written, and no pack ID or file name is listed twice. A file that
 //     existed before a Sync and is not listed after it can therefore be deleted at any later time.
 package catalog
@@ -50,6 +50,8 @@ type Pack struct {
 	State    State        `cbor:"2,keyasint"`
 	Summary  pack.Summary `cbor:"3,keyasint"`
 	Replicas []Replica    `cbor:"4,keyasint"`
+	// MayUseReserve is set while a collection uploads the pack: see replica.WriteRequest.
+	MayUseReserve bool `cbor:"5,keyasint,omitempty"`
 }
 
 // GetFile returns the file of one of the pack's replicas.
@@ -80,9 +82,9 @@ func Open(ctx context.Context, store *metadata.Store) (*Catalog, error) {
 // GetPack returns the mirrored record of a pack. Its state is zero if the pack is absent.
 func (c *Catalog) GetPack(packID uuid.UUID) Record { return c.Get(packID.String()) }
 
-// Create lists a new uploading pack with a replica on each of nodes.
-func (c *Catalog) Create(ctx context.Context, summary pack.Summary, nodes []string) (Record, error) {
-	created := Pack{ID: uuid.New(), State: Uploading, Summary: summary}
+// Create lists created, whose ID must be new, as an uploading pack with a replica on each of nodes.
+func (c *Catalog) Create(ctx context.Context, created Pack, nodes []string) (Record, error) {
+	created.State = Uploading
 	for _, node := range nodes {
 		created.Replicas = append(created.Replicas, Replica{Node: node, ID: uuid.New()})
 	}
@@ -92,7 +94,10 @@ func (c *Catalog) Create(ctx context.Context, summary pack.Summary, nodes []stri
 // Publish makes an uploading pack live. The caller has fsynced a write quorum of its replicas.
 func (c *Catalog) Publish(ctx context.Context, record Record) (Record, error) {
 	return c.updatePack(ctx, record, func(value *Pack) error {
-		value.State = Live
+		if value.State != Uploading {
+			return fmt.Errorf("publish pack %s: %w", value.ID, ErrRetired)
+		}
+		value.State, value.MayUseReserve = Live, false
 		return nil
 	})
 }
@@ -128,42 +133,85 @@ func (c *Catalog) CancelReplica(ctx context.Context, record Record, refused Repl
 	})
 }
 
-// Condemn irreversibly condemns fewer than metadata.MaxTransactionSize live packs and ends generation, in one
-// transaction whose revision it returns. It fails with metadata.ErrConflict if generation or a record changed.
-func (c *Catalog) Condemn(ctx context.Context, generation metadata.Generation, records []Record) (int64, error) {
-	transaction := metadata.Transaction{
-		If:   []metadata.Condition{c.store.IfGeneration(generation)},
-		Then: []metadata.Operation{c.store.IncrementGeneration(generation)},
-	}
-	for _, record := range records {
-		if record.Value.State != Live {
-			return 0, fmt.Errorf("condemn pack %s: the pack is not live", record.Key)
-		}
-		record.Value.State = Condemned
-		transaction.If = append(transaction.If, c.table.IfUnchanged(record))
-		transaction.Then = append(transaction.Then, c.table.Put(record.Key, record.Value))
-	}
-	return c.store.Commit(ctx, transaction)
-}
-
-// Remove deletes the record of an uploading pack, which aborts the upload, or of a condemned pack whose
-// referenced objects have been copied. It fails with metadata.ErrConflict if the record changed.
-func (c *Catalog) Remove(ctx context.Context, record Record) error {
-	if record.Value.State == Live {
-		return fmt.Errorf("remove pack %s: the pack is live", record.Key)
-	}
-	_, err := c.store.Commit(ctx, metadata.Transaction{
-		If:   []metadata.Condition{c.table.IfUnchanged(record)},
-		Then: []metadata.Operation{c.table.Delete(record.Key)},
-	})
+// TrimReplicas unlists all replicas but kept, which the caller confirmed after it read record. It fails with
+// metadata.ErrConflict if the record changed.
+func (c *Catalog) TrimReplicas(ctx context.Context, record Record, kept []Replica) error {
+	record.Value.Replicas = kept
+	_, err := c.compareAndPut(ctx, record.Revision, record.Value)
 	return err
 }
 
-// updatePack applies modify to an uploading or live pack. If record is stale, it reads the record again.
+// Condemn irreversibly condemns the live packs among packIDs and then increments the generation. After it
+// returns, no reference that was confirmed in one of packIDs can be committed, whoever condemned the pack.
+func (c *Catalog) Condemn(ctx context.Context, packIDs []uuid.UUID) error {
+	err := c.advanceState(ctx, packIDs, Live, func(record Record) metadata.Operation {
+		record.Value.State = Condemned
+		return c.table.Put(record.Key, record.Value)
+	})
+	if err != nil {
+		return err
+	}
+	return c.incrementGeneration(ctx)
+}
+
+func (c *Catalog) incrementGeneration(ctx context.Context) error {
+	generation, err := c.store.GetGeneration(ctx)
+	if err != nil {
+		return err
+	}
+	_, err = c.store.Commit(ctx, metadata.Transaction{
+		If:   []metadata.Condition{c.store.IfGeneration(generation)},
+		Then: []metadata.Operation{c.store.IncrementGeneration(generation)},
+	})
+	if errors.Is(err, metadata.ErrConflict) {
+		return nil // Another collector incremented the generation during this call.
+	}
+	return err
+}
+
+// RemoveCondemned removes the condemned packs among packIDs. The caller has copied their referenced objects.
+func (c *Catalog) RemoveCondemned(ctx context.Context, packIDs []uuid.UUID) error {
+	return c.advanceState(ctx, packIDs, Condemned, c.newDeletion)
+}
+
+// AbortUploads removes the packs among packIDs that are still uploading, which makes their Publish fail.
+func (c *Catalog) AbortUploads(ctx context.Context, packIDs []uuid.UUID) error {
+	return c.advanceState(ctx, packIDs, Uploading, c.newDeletion)
+}
+
+func (c *Catalog) newDeletion(record Record) metadata.Operation { return c.table.Delete(record.Key) }
+
+// advanceState commits newWrite for each of packIDs that has the expected state.
+func (c *Catalog) advanceState(ctx context.Context, packIDs []uuid.UUID, expected State, newWrite func(Record) metadata.Operation) error {
+	for batch := range slices.Chunk(packIDs, metadata.MaxTransactionSize) {
+		_, err := metadata.RetryOnConflict(func() (int64, error) {
+			if err := c.Sync(ctx); err != nil {
+				return 0, err
+			}
+			var transaction metadata.Transaction
+			for _, packID := range batch {
+				if record := c.GetPack(packID); record.Value.State == expected {
+					transaction.If = append(transaction.If, c.table.IfUnchanged(record))
+					transaction.Then = append(transaction.Then, newWrite(record))
+				}
+			}
+			if len(transaction.Then) == 0 {
+				return 0, nil
+			}
+			return c.store.Commit(ctx, transaction)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// updatePack applies modify to a pack that is not removed. If record is stale, it reads the record again.
 func (c *Catalog) updatePack(ctx context.Context, record Record, modify func(*Pack) error) (Record, error) {
 	for {
 		value := record.Value
-		if value.State != Uploading && value.State != Live {
+		if !record.Exists() {
 			return Record{}, fmt.Errorf("pack %s: %w", record.Key, ErrRetired)
 		}
 		value.Replicas = slices.Clone(value.Replicas)
@@ -183,4 +231,13 @@ func (c *Catalog) updatePack(ctx context.Context, record Record, modify func(*Pa
 func (c *Catalog) compareAndPut(ctx context.Context, revision int64, value Pack) (Record, error) {
 	revision, err := c.table.CompareAndPut(ctx, value.ID.String(), revision, value)
 	return Record{Key: value.ID.String(), Value: value, Revision: revision}, err
+}
+
+// ListIDs returns the pack IDs of records.
+func ListIDs(records []Record) []uuid.UUID {
+	packIDs := make([]uuid.UUID, len(records))
+	for index, record := range records {
+		packIDs[index] = record.Value.ID
+	}
+	return packIDs
 }

@@ -3,44 +3,62 @@ package catalog
 import (
 	"testing"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
-	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
 )
 
 func createLivePack(t *testing.T) (catalog *Catalog, uploading, live Record) {
 	catalog, err := Open(t.Context(), metadatatest.NewStore(t))
 	require.NoError(t, err)
-	uploading, err = catalog.Create(t.Context(), pack.Summary{}, []string{"node1"})
+	uploading, err = catalog.Create(t.Context(), Pack{ID: uuid.New()}, []string{"node1"})
 	require.NoError(t, err)
 	live, err = catalog.Publish(t.Context(), uploading)
 	require.NoError(t, err)
 	return catalog, uploading, live
 }
 
+func requireState(t *testing.T, catalog *Catalog, record Record, expected State) {
+	t.Helper()
+	require.NoError(t, catalog.Sync(t.Context()))
+	require.Equal(t, expected, catalog.Get(record.Key).Value.State)
+}
+
 func TestLivePackCannotBeRemoved(t *testing.T) {
 	t.Parallel()
-	catalog, uploading, live := createLivePack(t)
-	require.ErrorIs(t, catalog.Remove(t.Context(), uploading), metadata.ErrConflict)
-	require.ErrorContains(t, catalog.Remove(t.Context(), live), "the pack is live")
+	catalog, _, live := createLivePack(t)
+	require.NoError(t, catalog.AbortUploads(t.Context(), []uuid.UUID{live.Value.ID}))
+	require.NoError(t, catalog.RemoveCondemned(t.Context(), []uuid.UUID{live.Value.ID}))
+	requireState(t, catalog, live, Live)
+}
+
+func TestCondemningTwiceIncrementsGenerationTwice(t *testing.T) {
+	t.Parallel()
+	catalog, _, live := createLivePack(t)
+	for range 2 {
+		require.NoError(t, catalog.Condemn(t.Context(), []uuid.UUID{live.Value.ID}))
+	}
+	generation, err := catalog.store.GetGeneration(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, 2, generation.Number)
 }
 
 func TestStaleWriterCannotReviveCondemnedPack(t *testing.T) {
 	t.Parallel()
 	catalog, uploading, live := createLivePack(t)
-	_, err := catalog.Condemn(t.Context(), metadata.Generation{Revision: 1}, []Record{live})
-	require.ErrorIs(t, err, metadata.ErrConflict)
-	revision, err := catalog.Condemn(t.Context(), metadata.Generation{}, []Record{live})
-	require.NoError(t, err)
-	generation, err := catalog.store.GetGeneration(t.Context())
-	require.NoError(t, err)
-	require.Equal(t, metadata.Generation{Number: 1, Revision: revision}, generation)
+	require.NoError(t, catalog.Condemn(t.Context(), []uuid.UUID{live.Value.ID}))
 
-	_, err = catalog.Publish(t.Context(), uploading)
+	_, err := catalog.Publish(t.Context(), uploading)
 	require.ErrorIs(t, err, ErrRetired)
+	require.ErrorIs(t, catalog.TrimReplicas(t.Context(), live, nil), metadata.ErrConflict)
 	_, _, err = catalog.AddReplica(t.Context(), live, "node2")
+	require.NoError(t, err)
+	requireState(t, catalog, live, Condemned)
+
+	require.NoError(t, catalog.RemoveCondemned(t.Context(), []uuid.UUID{live.Value.ID}))
+	_, _, err = catalog.AddReplica(t.Context(), live, "node3")
 	require.ErrorIs(t, err, ErrRetired)
 }
 

@@ -59,3 +59,8 @@ func DecodeEntry(digest object.Digest, input []byte) (entry Entry, remainder []b
 	}
 	return entry, input, nil
 }
+
+// PackedSize returns the number of bytes that e occupies in its pack, its part of the table included.
+func (e Entry) PackedSize() int64 {
+	return e.StoredSize + int64(digestSize+len(AppendEntry(make([]byte, 0, 3*binary.MaxVarintLen64), e)))
+}

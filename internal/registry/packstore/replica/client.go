@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
 )
 
 const (
@@ -38,10 +37,24 @@ func NewClient(lifetime context.Context, transport http.RoundTripper, endpoint s
 // Ping implements Node.
 func (c *Client) Ping(ctx context.Context) error { return c.runRequest(ctx, readTimeout, c.sendPing) }
 
+// HasSpace implements Node.
+func (c *Client) HasSpace(ctx context.Context) (bool, error) {
+	return Call(ctx, c, readTimeout, spaceRoute, protocol.Empty{})
+}
+
+// Call invokes route on the node of client. It fails after timeout, or once the node stops answering pings.
+func Call[Request, Response any](ctx context.Context, client *Client, timeout time.Duration, route protocol.Route[Request, Response], request Request) (response Response, err error) {
+	err = client.runRequest(ctx, timeout, func(ctx context.Context) (err error) {
+		response, err = route.Invoke(ctx, client.transport, client.endpoint, request)
+		return err
+	})
+	return response, err
+}
+
 // WriteFile implements Node.
-func (c *Client) WriteFile(ctx context.Context, file File, summary pack.Summary, content io.Reader) error {
+func (c *Client) WriteFile(ctx context.Context, request WriteRequest, content io.Reader) error {
 	var header bytes.Buffer
-	if err := protocol.WriteFrame(&header, writeHeader{File: file, Summary: summary}); err != nil {
+	if err := protocol.WriteFrame(&header, request); err != nil {
 		return err
 	}
 	return c.runRequest(ctx, writeTimeout, func(ctx context.Context) error {
@@ -67,14 +80,11 @@ func (c *Client) ReadRange(ctx context.Context, selected Range) (content []byte,
 // CheckFiles implements Node.
 func (c *Client) CheckFiles(ctx context.Context, files []File) (isPresent []bool, err error) {
 	for batch := range slices.Chunk(files, maxFilesPerCheck) {
-		err := c.runRequest(ctx, readTimeout, func(ctx context.Context) error {
-			response, err := checkRoute.Invoke(ctx, c.transport, c.endpoint, checkRequest{Files: batch})
-			isPresent = append(isPresent, response.IsPresent...)
-			return err
-		})
+		response, err := Call(ctx, c, readTimeout, checkRoute, checkRequest{Files: batch})
 		if err != nil {
 			return nil, err
 		}
+		isPresent = append(isPresent, response.IsPresent...)
 	}
 	if len(isPresent) != len(files) {
 		return nil, fmt.Errorf("check replicas at %s: expected %d results, actual %d", c.endpoint, len(files), len(isPresent))

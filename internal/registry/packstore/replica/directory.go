@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/google/uuid"
 
@@ -38,18 +39,29 @@ type Range struct {
 	Length int64 `cbor:"3,keyasint"`
 }
 
+// WriteRequest describes a replica to be written.
+type WriteRequest struct {
+	File    File         `cbor:"1,keyasint"`
+	Summary pack.Summary `cbor:"2,keyasint"`
+	// MayUseReserve lets the write use half of the disk reserve, so that a collection can repack on a full disk.
+	MayUseReserve bool `cbor:"3,keyasint,omitempty"`
+}
+
 // Node is the replica storage of one registry node. Implementations are safe for concurrent use. A
 // *protocol.Error is the node's refusal; after any other error, the outcome of a write is unknown.
 type Node interface {
 	// Ping returns nil if the node answers.
 	Ping(ctx context.Context) error
+	// HasSpace reports whether the node's free space is well above its reserve.
+	HasSpace(ctx context.Context) (bool, error)
 	// IsResponsive is false while requests fail immediately because an earlier one timed out.
 	IsResponsive() bool
-	// WriteFile returns once content is verified against summary and fsynced. A refused file is never present.
-	WriteFile(ctx context.Context, file File, summary pack.Summary, content io.Reader) error
+	// WriteFile returns once content is verified and fsynced. A refused file is never present.
+	WriteFile(ctx context.Context, request WriteRequest, content io.Reader) error
 	// ReadRange returns unverified bytes, or protocol.CodeNotFound if the file is absent or too short.
 	ReadRange(ctx context.Context, selected Range) ([]byte, error)
-	// CheckFiles reports for each file whether it is present now, fsynced and of the stated size.
+	// CheckFiles reports for each file whether it is present now, fsynced, of the stated size and not known
+	// to be corrupt.
 	CheckFiles(ctx context.Context, files []File) ([]bool, error)
 }
 
@@ -59,6 +71,10 @@ type Directory struct {
 	temporaryDirectory string
 	// activeWrites has the names of the files whose directory entries may not be synced yet.
 	activeWrites sync.Map
+	// pendingBytes is the total size of the files in activeWrites.
+	pendingBytes atomic.Int64
+	// corruptFiles has the names of the files that failed VerifyFile.
+	corruptFiles sync.Map
 }
 
 // OpenDirectory prepares path, which no other process may be using, and discards interrupted writes.
@@ -80,14 +96,19 @@ func (*Directory) Ping(context.Context) error { return nil }
 func (*Directory) IsResponsive() bool { return true }
 
 // WriteFile implements Node.
-func (d *Directory) WriteFile(_ context.Context, file File, summary pack.Summary, content io.Reader) error {
+func (d *Directory) WriteFile(_ context.Context, request WriteRequest, content io.Reader) error {
+	file := request.File
 	if _, isActive := d.activeWrites.LoadOrStore(file.Name(), nil); isActive {
 		return protocol.Errorf(protocol.CodeConflict, "replica %s is already being written", file.Name())
 	}
 	defer d.activeWrites.Delete(file.Name())
 	temporaryPath := filepath.Join(d.temporaryDirectory, file.Name())
 	defer os.Remove(temporaryPath)
-	err := writeVerifiedFile(temporaryPath, summary, content)
+	defer d.pendingBytes.Add(-file.Size)
+	err := d.checkSpace(d.pendingBytes.Add(file.Size), request.MayUseReserve)
+	if err == nil {
+		err = writeVerifiedFile(temporaryPath, request.Summary, content)
+	}
 	if err == nil {
 		err = d.publishFile(temporaryPath, file)
 	}
@@ -103,15 +124,20 @@ func writeVerifiedFile(path string, summary pack.Summary, content io.Reader) err
 		return err
 	}
 	defer output.Close()
-	checksum := pack.NewChecksum()
-	size, err := io.CopyBuffer(io.MultiWriter(output, checksum), io.LimitReader(content, summary.Size+1), make([]byte, copyBufferSize))
-	if err != nil {
-		return err
-	}
-	if err := summary.VerifyChecksum(size, checksum.Sum32()); err != nil {
+	if err := copyVerified(output, content, summary); err != nil {
 		return err
 	}
 	return output.Sync()
+}
+
+// copyVerified copies content to output, and fails with object.ErrCorrupt unless it is the pack of summary.
+func copyVerified(output io.Writer, content io.Reader, summary pack.Summary) error {
+	checksum, buffer := pack.NewChecksum(), make([]byte, min(max(summary.Size, 1), copyBufferSize))
+	size, err := io.CopyBuffer(io.MultiWriter(output, checksum), io.LimitReader(content, summary.Size+1), buffer)
+	if err != nil {
+		return err
+	}
+	return summary.VerifyChecksum(size, checksum.Sum32())
 }
 
 func (d *Directory) publishFile(temporaryPath string, file File) error {
@@ -151,7 +177,8 @@ func (d *Directory) CheckFiles(_ context.Context, files []File) ([]bool, error) 
 		// The order matters: a file that is visible before its write ends has been synced after it.
 		info, err := os.Stat(d.getPath(file))
 		_, isActive := d.activeWrites.Load(file.Name())
-		isPresent[index] = err == nil && info.Size() == file.Size && !isActive
+		_, isCorrupt := d.corruptFiles.Load(file.Name())
+		isPresent[index] = err == nil && info.Size() == file.Size && !isActive && !isCorrupt
 	}
 	return isPresent, nil
 }

@@ -69,10 +69,10 @@ func TestOnlyCompleteFileIsPresent(t *testing.T) {
 		require.Equal(t, []bool{expected}, actual)
 	}
 	for _, damaged := range [][]byte{content[:20], make([]byte, len(content)), bytes.Repeat(content, 2)} {
-		require.ErrorContains(t, directory.WriteFile(t.Context(), file, summary, bytes.NewReader(damaged)), "expected pack size")
+		require.ErrorContains(t, directory.WriteFile(t.Context(), WriteRequest{File: file, Summary: summary}, bytes.NewReader(damaged)), "expected pack size")
 		requirePresence(false)
 	}
-	require.NoError(t, directory.WriteFile(t.Context(), file, summary, bytes.NewReader(content)))
+	require.NoError(t, directory.WriteFile(t.Context(), WriteRequest{File: file, Summary: summary}, bytes.NewReader(content)))
 	requirePresence(true)
 
 	require.NoError(t, os.Truncate(directory.getPath(file), 20))

@@ -7,7 +7,6 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
-	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
 )
 
 // MaxRangeLength limits one read. It exceeds the size of every pack.
@@ -16,16 +15,12 @@ const MaxRangeLength = 64 << 20
 var (
 	// pingRoute has no request body, so HTTP/2 flow control cannot queue it behind uploads.
 	pingRoute = protocol.NewRoute[protocol.Stream, protocol.Stream]("replicas/ping", protocol.ScopeNode)
-	// writeRoute takes a writeHeader frame followed by the pack.
+	// writeRoute takes a WriteRequest frame followed by the pack.
 	writeRoute = protocol.NewRoute[protocol.Stream, protocol.Stream]("replicas/write", protocol.ScopeNode)
 	readRoute  = protocol.NewRoute[Range, protocol.Stream]("replicas/read", protocol.ScopeNode)
+	spaceRoute = protocol.NewRoute[protocol.Empty, bool]("replicas/space", protocol.ScopeNode)
 	checkRoute = protocol.NewRoute[checkRequest, checkResponse]("replicas/check", protocol.ScopeNode)
 )
-
-type writeHeader struct {
-	File    File         `cbor:"1,keyasint"`
-	Summary pack.Summary `cbor:"2,keyasint"`
-}
 
 type checkRequest struct {
 	Files []File `cbor:"1,keyasint"`
@@ -41,6 +36,7 @@ func (d *Directory) RegisterRoutes(router *access.Router) {
 	router.Handle(writeRoute.Pattern(), writeRoute.Scope, protocol.NewRawHandler(d.handleWrite))
 	router.Handle(readRoute.Pattern(), readRoute.Scope, readRoute.NewStreamHandler(d.handleRead))
 	access.Register(router, checkRoute, d.handleCheck)
+	access.Register(router, spaceRoute, func(ctx context.Context, _ protocol.Empty) (bool, error) { return d.HasSpace(ctx) })
 }
 
 func (d *Directory) handlePing(ctx context.Context, _ io.Reader, _ *protocol.ResponseStream) error {
@@ -49,11 +45,11 @@ func (d *Directory) handlePing(ctx context.Context, _ io.Reader, _ *protocol.Res
 
 func (d *Directory) handleWrite(ctx context.Context, input io.Reader, _ *protocol.ResponseStream) error {
 	buffered := bufio.NewReader(input)
-	var header writeHeader
+	var header WriteRequest
 	if err := protocol.ReadFrame(buffered, &header); err != nil {
 		return err
 	}
-	return d.WriteFile(ctx, header.File, header.Summary, buffered)
+	return d.WriteFile(ctx, header, buffered)
 }
 
 func (d *Directory) handleRead(ctx context.Context, selected Range, output io.Writer) error {

@@ -1,0 +1,136 @@
+package gc
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/packstore"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
+)
+
+// maxMarkAttempts allows for roots that are deleted, and collected by another collector, while they are marked.
+const maxMarkAttempts = 5
+
+type markFlags uint8
+
+const (
+	// flagRequired is set for objects that cannot be recomputed, and flagCached for Roots.CachedObjects.
+	flagRequired markFlags = 1 << iota
+	flagCached
+	// flagCounted is set once a pack's usage includes the object. Further copies are garbage.
+	flagCounted
+)
+
+// marker accumulates the objects that are reachable from roots. It never unmarks, and reads each page once.
+type marker struct {
+	service *Service
+	walker  manifest.Walker
+	marks   map[object.Digest]markFlags
+	// marksLock protects marks during a walk.
+	marksLock *semaphore.Weighted
+	// isExcluded has the keys of the versions that a dry run treats as deleted.
+	isExcluded map[string]bool
+	// versionCount is the number of versions in the latest markRoots.
+	versionCount int
+}
+
+func newMarker(service *Service) *marker {
+	m := &marker{service: service, marks: map[object.Digest]markFlags{}, marksLock: semaphore.NewWeighted(1), isExcluded: map[string]bool{}}
+	m.walker = manifest.Walker{Source: m, VisitObjects: m.markObjects}
+	return m
+}
+
+// markRoots marks every root committed before the call. It fails if a page or chunk list is unreadable,
+// because the objects that it references are then unknown.
+func (m *marker) markRoots(ctx context.Context) (err error) {
+	for range maxMarkAttempts {
+		if err = m.markVersions(ctx); err == nil {
+			err = m.markProviderRoots(ctx)
+		}
+		if !packstore.IsDataLoss(err) {
+			return err
+		}
+	}
+	return protocol.Errorf(protocol.CodeConflict, "a referenced object is unreadable; run wisp fsck, then push the damaged versions again or delete them: %w", err)
+}
+
+func (m *marker) markVersions(ctx context.Context) error {
+	records, _, err := m.service.metadata.Versions().List(ctx, "")
+	if err != nil {
+		return err
+	}
+	var versions []object.Digest
+	for _, record := range records {
+		if !m.isExcluded[record.Key] {
+			versions = append(versions, record.Value.Reference().Digest)
+		}
+	}
+	m.versionCount = len(versions)
+	return m.walker.Walk(ctx, versions...)
+}
+
+func (m *marker) markProviderRoots(ctx context.Context) error {
+	roots, err := m.service.listProviderRoots(ctx)
+	if err != nil {
+		return err
+	}
+	for _, digest := range roots.Objects {
+		if err := m.markWithChunks(ctx, digest, flagRequired); err != nil {
+			return err
+		}
+	}
+	for _, digest := range roots.CachedObjects {
+		if err := m.markWithChunks(ctx, digest, flagCached); err != nil && !packstore.IsDataLoss(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+// OpenObject marks each page that the walker reads. Only then is its size known, and a config may have chunks.
+func (m *marker) OpenObject(ctx context.Context, page object.Digest) (object.Reader, error) {
+	reader, err := m.service.packs.OpenObject(ctx, page)
+	if err != nil {
+		return nil, err
+	}
+	if err := m.markObjects(ctx, []object.Info{{Digest: page, Size: reader.Size()}}); err != nil {
+		return nil, errors.Join(err, reader.Close())
+	}
+	return reader, nil
+}
+
+// markObjects is safe for concurrent use. A commit has checked the sizes of objects.
+func (m *marker) markObjects(ctx context.Context, objects []object.Info) error {
+	if err := m.marksLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer m.marksLock.Release(1)
+	for _, info := range objects {
+		if info.Size <= pack.ChunkSize {
+			m.marks[info.Digest] |= flagRequired
+		} else if err := m.markWithChunks(ctx, info.Digest, flagRequired); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *marker) markWithChunks(ctx context.Context, digest object.Digest, flag markFlags) error {
+	if m.marks[digest]&flag != 0 {
+		return nil
+	}
+	chunks, err := m.service.packs.ListChunks(ctx, digest)
+	if err != nil {
+		return err
+	}
+	for _, chunk := range chunks {
+		m.marks[chunk] |= flag
+	}
+	m.marks[digest] |= flag
+	return nil
+}

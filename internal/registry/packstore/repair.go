@@ -1,0 +1,116 @@
+package packstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
+)
+
+const (
+	repairInterval = time.Second
+	// A scan of all packs finds files that vanished from a running node. Its interval grows with the catalog.
+	minScanInterval     = 10 * time.Second
+	scanIntervalPerPack = 5 * time.Millisecond
+	// maxRepairsPerPass bounds the age of the node conditions and priorities that a pass acts on.
+	maxRepairsPerPass = 2048
+)
+
+// runRepairLoop makes this node fetch the replicas that are assigned to it. Every node runs it, and they need
+// no coordination: each catalog write compares the record's revision.
+func (s *Store) runRepairLoop() {
+	var nextScanTime time.Time
+	for ctx := s.lifetime; ; {
+		// Changed packs wait for one interval, in which the last write of a new pack usually completes.
+		keys := s.repairKeys.takeKeys()
+		if notify.Sleep(ctx, repairInterval) != nil {
+			return
+		}
+		var err error
+		if hasChanged := s.cluster.probeNodes(ctx); hasChanged || time.Now().After(nextScanTime) {
+			if err = s.scanPacks(ctx); err == nil {
+				nextScanTime = time.Now().Add(max(minScanInterval, time.Duration(len(s.catalog.List()))*scanIntervalPerPack))
+			}
+		} else {
+			records := make([]catalog.Record, len(keys))
+			for index, key := range keys {
+				records[index] = s.catalog.Get(key)
+			}
+			err = s.repairPacks(ctx, records)
+		}
+		if err != nil && ctx.Err() == nil {
+			s.logger.Warn("repair is incomplete", "error", err)
+			nextScanTime = time.Now().Add(retryTimeout)
+		}
+	}
+}
+
+func (s *Store) scanPacks(ctx context.Context) error {
+	_, err := s.deleteLocalOrphans(ctx, protocol.Empty{})
+	return errors.Join(err, s.repairPacks(ctx, s.catalog.List()))
+}
+
+// repairPacks does this node's part in bringing records to their assigned nodes, packs with fewest holders first.
+func (s *Store) repairPacks(ctx context.Context, records []catalog.Record) error {
+	records = slices.DeleteFunc(records, isUnreadable)
+	found, err := s.checkPresence(ctx, records, math.MaxInt)
+	if err != nil {
+		return err
+	}
+	slices.SortStableFunc(records, func(left, right catalog.Record) int {
+		return cmp.Compare(len(found.holders[left.Value.ID]), len(found.holders[right.Value.ID]))
+	})
+	var repairs errgroup.Group
+	repairs.SetLimit(maxConcurrentCopies)
+	repairCount := 0
+	for _, record := range records {
+		if repair := s.planRepair(record, &found); repair != nil && repairCount < maxRepairsPerPass {
+			repairCount++
+			repairs.Go(func() error { return ignoreObsoleteRepair(repair(ctx)) })
+		} else if repair != nil {
+			s.repairKeys.addKey(record.Key)
+		}
+	}
+	return repairs.Wait()
+}
+
+// planRepair returns this node's next action for a pack, or nil. An assigned node fetches its own replica. Once
+// replicationFactor assigned nodes have confirmed theirs, the first of them unlists all other replicas.
+func (s *Store) planRepair(record catalog.Record, found *presence) func(context.Context) error {
+	localName, holders := s.cluster.localName, found.holders[record.Value.ID]
+	assigned := s.cluster.assignNodes(record.Value, holders)
+	if slices.Contains(assigned, localName) && !slices.Contains(holders, localName) {
+		return func(ctx context.Context) error { return s.fetchReplica(ctx, record) }
+	}
+	kept := found.selectReplicas(record.Value, assigned)
+	if len(kept) == replicationFactor && len(record.Value.Replicas) > len(kept) && assigned[0] == localName {
+		return func(ctx context.Context) error { return s.catalog.TrimReplicas(ctx, record, kept) }
+	}
+	return nil
+}
+
+func (s *Store) fetchReplica(ctx context.Context, record catalog.Record) error {
+	content, err := s.readPack(ctx, record)
+	if err != nil {
+		return err
+	}
+	return s.addReplica(ctx, record, content, s.cluster.localName)
+}
+
+// ignoreObsoleteRepair drops errors that a retry would not fix: the record changed, which schedules the pack
+// again, or the pack is lost, which SummarizeReplication reports.
+func ignoreObsoleteRepair(err error) error {
+	if errors.Is(err, catalog.ErrRetired) || errors.Is(err, metadata.ErrConflict) || IsDataLoss(err) {
+		return nil
+	}
+	return err
+}

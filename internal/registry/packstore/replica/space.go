@@ -1,0 +1,45 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// The reserve is the free space that replicas leave for etcd, which exits if it cannot write its log, and for
+// the index: a fraction of the filesystem, up to maxReserveBytes.
+const (
+	reserveDivisor  = 5
+	maxReserveBytes = 2 << 30
+)
+
+// HasSpace implements Node.
+func (d *Directory) HasSpace(context.Context) (bool, error) {
+	freeBytes, reserveBytes, err := d.measureSpace()
+	return freeBytes > reserveBytes+min(reserveBytes/2, MaxRangeLength), err
+}
+
+// checkSpace fails with protocol.CodeNoSpace unless requiredBytes fit.
+func (d *Directory) checkSpace(requiredBytes int64, mayUseReserve bool) error {
+	freeBytes, reserveBytes, err := d.measureSpace()
+	if mayUseReserve {
+		reserveBytes /= 2
+	}
+	if err != nil || freeBytes-requiredBytes >= reserveBytes {
+		return err
+	}
+	return protocol.Errorf(protocol.CodeNoSpace, "disk is full: %s required, %s free, %s reserved for metadata; add space, or delete versions and run wisp gc",
+		humanize.IBytes(uint64(requiredBytes)), humanize.IBytes(uint64(freeBytes)), humanize.IBytes(uint64(reserveBytes)))
+}
+
+func (d *Directory) measureSpace() (freeBytes, reserveBytes int64, err error) {
+	var usage unix.Statfs_t
+	if err := unix.Statfs(d.replicaDirectory, &usage); err != nil {
+		return 0, 0, fmt.Errorf("get free space of %s: %w", d.replicaDirectory, err)
+	}
+	return int64(usage.Bavail) * usage.Frsize, min(int64(usage.Blocks)*usage.Frsize/reserveDivisor, maxReserveBytes), nil
+}
