@@ -1,0 +1,60 @@
+package deflate
+
+// goFastModel models level 1 of compress/flate as of Go 1.26, with which the Go linker compresses debug sections.
+// That compressor divides its input into chunks of 65,535 bytes and probes a table without chains, at intervals
+// that grow while it finds no match.
+type goFastModel struct{}
+
+// goFastMargin is the number of bytes at the end of a chunk that are not probed.
+const goFastMargin = 15
+
+type goFastPredictor struct {
+	plain    []byte
+	tables   *hashTables
+	chunkEnd int
+	// probe is the next position to look up.
+	probe int
+	// searchStart is the position from which the probe interval grows. It is probe+1 directly after a match.
+	searchStart int
+}
+
+func (goFastModel) newPredictor(plain []byte, tables *hashTables) predictor {
+	clear(tables.heads[:1<<14])
+	return &goFastPredictor{plain: plain, tables: tables}
+}
+
+func (p *goFastPredictor) startBlock(position int) {
+	p.chunkEnd, p.probe, p.searchStart = min(position+maxStoredSize, len(p.plain)), position, position
+}
+
+func (p *goFastPredictor) replaceHead(position int) int {
+	return p.tables.replaceHead(load32(p.plain, position)*0x1e35a7bd>>18, position)
+}
+
+func (p *goFastPredictor) predictToken(position int) token {
+	if position >= p.chunkEnd {
+		p.startBlock(position)
+	}
+	if position != p.probe {
+		return literalToken
+	}
+	if p.probe += 1 + (position-p.searchStart)/32; p.probe > p.chunkEnd-goFastMargin {
+		p.probe = p.chunkEnd
+		return literalToken
+	}
+	if position < p.searchStart {
+		p.replaceHead(position - 1)
+	}
+	candidate := p.replaceHead(position)
+	if position-candidate > windowSize || load32(p.plain, candidate) != load32(p.plain, position) {
+		return literalToken
+	}
+	return newMatch(4+measureMatch(p.plain, candidate+4, position+4, min(position+maxMatchLength, p.chunkEnd)), position-candidate)
+}
+
+func (p *goFastPredictor) acceptToken(position int, actual token) {
+	if actual != literalToken {
+		p.probe = position + actual.length()
+		p.searchStart = p.probe + 1
+	}
+}
