@@ -1,6 +1,6 @@
 # Metadata on embedded etcd
 
-Figures come from one shared 32-core machine at a load average of 60 to 130, with 3 nodes on loopback. They are single
+Figures come from one shared 32-core machine at a load average of 60 to 130, on loopback, with 3 nodes unless stated. They are single
 runs, and alternatives without figures were rejected by reasoning.
 
 ## Writes across an election
@@ -26,6 +26,9 @@ node, sent just after the failure, took (`go test ./internal/localcluster -bench
 |---|---|---|
 | SIGKILL | 0.66 s | 0.89 s |
 | SIGSTOP | 0.65 s | 0.78 s |
+
+A node refuses requests once it has seen no leader for 3 s. After 3 of 5 nodes were killed, the first request was refused
+in 4.5 s and the next in 35 ms.
 
 ## Reads
 

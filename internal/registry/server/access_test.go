@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -136,4 +137,21 @@ func TestRobotCertificateDoesNotPassAsNode(t *testing.T) {
 		_, err = connection.Read(make([]byte, 1))
 		require.ErrorContains(t, err, "unknown certificate authority")
 	}
+}
+
+func TestRevocationEndsRunningSession(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	request, _ := newEnrollRequest(t, "robot")
+	enrollment := callRoute(t, cluster.NewClient(cluster.CreateToken(protocol.ScopeSite, "depot")), protocol.Enroll, request)
+	session, err := cluster.NewClient(enrollment.Token).OpenSession(t.Context(), protocol.LeaseRequest{})
+	require.NoError(t, err)
+	defer session.Close()
+	require.True(t, session.Decision.IsGranted)
+
+	callRoute(t, cluster.NewClient(cluster.AdminToken), protocol.RevokeToken, newRevokeRequest(enrollment.Token))
+	require.Eventually(t, func() bool {
+		_, err := session.Receive()
+		return err != nil
+	}, time.Minute, time.Millisecond)
 }
