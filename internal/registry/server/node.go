@@ -17,6 +17,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/credentials"
+	"github.com/wisp-registry/wisp/internal/registry/gc"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
@@ -31,9 +32,10 @@ var errNotServing = protocol.Errorf(protocol.CodeUnavailable, "this node is not 
 
 // Node is a running registry node.
 type Node struct {
-	// Metadata and Packs are valid from Start until Close.
-	Metadata *metadata.Store
-	Packs    *packstore.Store
+	// Metadata, Packs and Collector are valid from Start until Close.
+	Metadata  *metadata.Store
+	Packs     *packstore.Store
+	Collector *gc.Service
 
 	config        Config
 	dataDirectory string

@@ -7,6 +7,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/fleet"
+	"github.com/wisp-registry/wisp/internal/registry/gc"
 	"github.com/wisp-registry/wisp/internal/registry/ingest"
 	"github.com/wisp-registry/wisp/internal/registry/lease"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
@@ -31,10 +32,14 @@ func (n *Node) openServices(ctx context.Context, router *access.Router) error {
 	}
 	n.deferClose(n.Packs.Close)
 	n.Packs.RegisterRoutes(router)
+	n.Packs.StartMaintenance()
+	n.Collector = gc.NewService(n.Metadata, n.Packs, n.logger)
+	n.Collector.RegisterRoutes(router)
 	ingest.New(n.Metadata, n.Packs).RegisterRoutes(router)
 
 	fleetService := fleet.NewService(n.Metadata)
 	fleetService.RegisterRoutes(router)
+	n.Collector.AddVersionProtector(fleetService.ListReportedVersions)
 
 	leaseService, err := lease.NewService(ctx, lease.Config{
 		Metadata: n.Metadata, Transport: n.transport, ReportStatus: fleetService.ReportStatus, Logger: n.logger,
@@ -50,6 +55,10 @@ func (n *Node) openServices(ctx context.Context, router *access.Router) error {
 	})
 	n.deferStop(plannerService.Close)
 	plannerService.RegisterRoutes(router)
+	n.Collector.AddRootProvider(planner.ArtifactRoots{Planner: plannerService, ListPinnedPlans: leaseService.ListPinnedPlans})
+
+	// Collections start only after every root provider is added.
+	n.deferStop(n.Collector.StartScheduler())
 	return nil
 }
 
