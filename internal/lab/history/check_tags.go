@@ -32,12 +32,15 @@ func checkLinearizableTags(h History, verdict *Verdict) {
 		switch operation.Kind {
 		case KindGetTag, KindPull:
 			return !operation.isIndeterminate()
-		case KindPush, KindSetTag, KindDeleteTag:
+		case KindPush, KindOCIPush, KindSetTag, KindDeleteTag:
 			return true
 		}
 		return false
 	})
 	for reference, operations := range groupOperations(relevant, func(operation Operation) string { return operation.Reference }) {
+		if operations[0].Kind == KindOCIPush {
+			continue // The OCI API has no sequences, and a client's retry moves the tag again.
+		}
 		verdict.CheckedCount += len(operations)
 		if err := linearizeOperations(operations); err != nil {
 			verdict.Violations = append(verdict.Violations, fmt.Sprintf("tag %s: %v", reference, err))
@@ -59,7 +62,9 @@ func linearizeOperations(operations History) error {
 	}
 	result, info := porcupine.CheckOperationsVerbose(porcupine.Model{
 		Init: func() any { return tagState{} },
-		Step: func(state, input, _ any) (bool, any) { return model.applyOperation(state.(tagState), input.(*Operation)) },
+		Step: func(state, input, _ any) (bool, any) {
+			return model.applyOperation(state.(tagState), input.(*Operation))
+		},
 	}, calls, linearizationTimeout)
 	if result == porcupine.Ok {
 		return nil

@@ -85,8 +85,13 @@ func (c Client) RunCommand(ctx context.Context, arguments ...string) (output str
 	return output, err
 }
 
+// Runner runs wisp commands, as a Client does.
+type Runner interface {
+	RunCommand(ctx context.Context, arguments ...string) (output string, err error)
+}
+
 // RunJSON runs wisp with --json and decodes its output.
-func RunJSON[T any](ctx context.Context, client Client, arguments ...string) (result T, err error) {
+func RunJSON[T any](ctx context.Context, client Runner, arguments ...string) (result T, err error) {
 	output, err := client.RunCommand(ctx, append(slices.Clip(arguments), "--json")...)
 	if err != nil {
 		return result, err

@@ -51,12 +51,6 @@ func (d *Disk) DropUnsyncedWrites() error {
 	return d.mountSnapshotCopy()
 }
 
-// HasSnapshot reports whether RestoreSnapshot is possible.
-func (d *Disk) HasSnapshot() bool {
-	_, err := os.Stat(d.snapshotPath)
-	return err == nil
-}
-
 // RestoreSnapshot rolls the filesystem back to its state after the last DropUnsyncedWrites.
 func (d *Disk) RestoreSnapshot() error {
 	if err := d.removeImage(); err != nil {

@@ -1,0 +1,188 @@
+package fault
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/lab/fault/disk"
+	"github.com/wisp-registry/wisp/internal/lab/history"
+	"github.com/wisp-registry/wisp/internal/lab/link"
+	"github.com/wisp-registry/wisp/internal/notify"
+)
+
+// receiveDelay widens the races inside a node, and is below every failure detector's timeout.
+const receiveDelay = 120 * time.Millisecond
+
+// action is one type of fault.
+type action struct {
+	history.Effects
+	// targetCount is the number of peers that the action affects, if that is not one.
+	targetCount int
+	// inject starts the fault, calls injection.holdFault, and ends the fault.
+	inject func(*injection, context.Context) error
+}
+
+const allPeers = 1 << 10
+
+var (
+	powerLoss = history.Effects{IsPowerLoss: true}
+	diskLoss  = history.Effects{IsDiskLoss: true}
+	partition = history.Effects{IsPartition: true}
+	isolation = history.Effects{IsPartition: true, IsIsolation: true}
+)
+
+var actions = map[string]action{
+	"kill":             {inject: restartAfter((*machine).Kill)},
+	"restart":          {inject: restartAfter((*machine).Stop)},
+	"pause":            {inject: (*injection).pauseDaemon},
+	"power-loss":       {Effects: powerLoss, inject: restartWithDisk((*disk.Disk).DropUnsyncedWrites)},
+	"power-loss-two":   {Effects: powerLoss, inject: restartWithDisk((*disk.Disk).DropUnsyncedWrites), targetCount: 2},
+	"power-loss-all":   {Effects: powerLoss, inject: restartWithDisk((*disk.Disk).DropUnsyncedWrites), targetCount: allPeers},
+	"disk-wipe":        {Effects: diskLoss, inject: restartWithDisk((*disk.Disk).WipeFilesystem)},
+	"disk-rollback":    {Effects: diskLoss, inject: restartWithDisk((*disk.Disk).RestoreSnapshot)},
+	"stale-majority":   {Effects: diskLoss, inject: (*injection).formStaleMajority},
+	"corrupt-segments": {inject: restartAfter((*machine).corruptSegments), targetCount: allPeers},
+	"partition":        {Effects: isolation, inject: blockPeers(true, true)},
+	"block-inbound":    {Effects: isolation, inject: blockPeers(true, false)},
+	"block-outbound":   {Effects: isolation, inject: blockPeers(false, true)},
+	"disconnect":       {Effects: isolation, inject: (*injection).disconnectHost},
+	"partition-pair":   {Effects: partition, inject: (*injection).partitionPair, targetCount: 2},
+	"delay":            {inject: (*injection).delayPackets},
+	"uplink-outage":    {Effects: partition, inject: (*injection).interruptUplink, targetCount: allPeers},
+	"drop-connections": {Effects: partition, inject: (*injection).dropConnections, targetCount: allPeers},
+}
+
+// injection is one occurrence of an action.
+type injection struct {
+	network *link.Network
+	// uplink is nil for a fault of the registry.
+	uplink          *link.Uplink
+	targets, others machines
+	duration        time.Duration
+	operation       history.Operation
+}
+
+// injectFault runs the action that i.operation names on peers[firstIndex] and its successors, and records it.
+func (r *run) injectFault(ctx context.Context, i *injection, peers machines, firstIndex int) error {
+	selected := actions[i.operation.Fault.Action]
+	peers = slices.Concat(peers[firstIndex:], peers[:firstIndex])
+	targetCount := min(max(selected.targetCount, 1), len(peers))
+	i.network, i.targets, i.others = r.testbed.Network, peers[:targetCount], peers[targetCount:]
+	i.operation.Kind, i.operation.Outcome, i.operation.Start = history.KindFault, history.OutcomeOK, time.Now()
+	i.operation.Fault.Effects, i.operation.Fault.Targets = selected.Effects, i.targets.listNames()
+	defer func() { r.recorder.RecordOperation(i.operation) }()
+	return selected.inject(i, ctx)
+}
+
+func (i *injection) holdFault(ctx context.Context) error {
+	i.operation.Fault.ActiveStart = time.Now()
+	defer func() { i.operation.Fault.ActiveEnd = time.Now() }()
+	return notify.Sleep(ctx, i.duration)
+}
+
+// holdCondition calls set with true before the fault, and with false after it.
+func (i *injection) holdCondition(ctx context.Context, set func(isActive bool)) error {
+	set(true)
+	defer set(false)
+	return i.holdFault(ctx)
+}
+
+func restartAfter(stop func(*machine, context.Context) error) func(*injection, context.Context) error {
+	return func(i *injection, ctx context.Context) error {
+		return runSteps(ctx, i.targets.bindStep(stop), i.holdFault, i.targets.bindStep((*machine).restartDaemon))
+	}
+}
+
+func restartWithDisk(changeDisk func(*disk.Disk) error) func(*injection, context.Context) error {
+	return restartAfter(func(m *machine, ctx context.Context) error { return m.powerOff(ctx, changeDisk) })
+}
+
+func (group machines) bindStep(function func(*machine, context.Context) error) func(context.Context) error {
+	return func(ctx context.Context) error { return group.applyConcurrently(ctx, function) }
+}
+
+func runSteps(ctx context.Context, steps ...func(context.Context) error) error {
+	for _, step := range steps {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// formStaleMajority lets the target and a witness commit writes while the third node is down. It then stops
+// the witness, and runs the third node and the rolled-back target: a majority that lacks those writes.
+func (i *injection) formStaleMajority(ctx context.Context) error {
+	target, witness, lagging := i.targets[0], i.others[0], i.others[1]
+	return runSteps(ctx, lagging.Kill, i.holdFault, i.holdFault, witness.Kill,
+		func(ctx context.Context) error { return target.powerOff(ctx, (*disk.Disk).RestoreSnapshot) },
+		target.restartDaemon, lagging.restartDaemon, i.holdFault, i.holdFault, witness.restartDaemon)
+}
+
+func (i *injection) pauseDaemon(ctx context.Context) error {
+	if err := i.targets[0].Pause(); err != nil {
+		return err
+	}
+	if err := i.holdFault(ctx); err != nil {
+		return err
+	}
+	return i.targets[0].Resume()
+}
+
+func blockPeers(isInbound, isOutbound bool) func(*injection, context.Context) error {
+	return func(i *injection, ctx context.Context) error {
+		return i.holdCondition(ctx, func(isActive bool) {
+			i.network.SetBlocked(i.others.listHosts(), i.targets.listHosts(), isActive && isInbound)
+			i.network.SetBlocked(i.targets.listHosts(), i.others.listHosts(), isActive && isOutbound)
+		})
+	}
+}
+
+func (i *injection) disconnectHost(ctx context.Context) error {
+	return i.holdCondition(ctx, func(isActive bool) { i.targets[0].Host.SetConnected(!isActive) })
+}
+
+func (i *injection) partitionPair(ctx context.Context) error {
+	hosts := i.targets.listHosts()
+	return i.holdCondition(ctx, func(isActive bool) { i.network.SetPartitioned(hosts[:1], hosts[1:], isActive) })
+}
+
+func (i *injection) delayPackets(ctx context.Context) error {
+	i.targets[0].Host.SetReceiveDelay(receiveDelay)
+	defer i.targets[0].Host.SetReceiveDelay(0)
+	return i.holdFault(ctx)
+}
+
+func (i *injection) interruptUplink(ctx context.Context) error {
+	return i.holdCondition(ctx, i.uplink.SetOutage)
+}
+
+func (i *injection) dropConnections(context.Context) error {
+	i.uplink.DropConnections()
+	return nil
+}
+
+// corruptSegments kills the agent and inverts the middle byte of each part that it has stored.
+func (m *machine) corruptSegments(ctx context.Context) error {
+	if err := m.Kill(ctx); err != nil {
+		return err
+	}
+	paths, err := filepath.Glob(filepath.Join(m.DataDirectory, "agent", "*", "*", "parts", "*"))
+	if err != nil {
+		return err
+	}
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		if len(content) > 0 {
+			content[len(content)/2] ^= 0xff
+			err = os.WriteFile(path, content, 0o600)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+
+	"github.com/wisp-registry/wisp/internal/lab/history"
+)
+
+// DefaultSchedules omits the failover schedule, whose time limit needs an idle machine.
+var DefaultSchedules = []string{
+	MixedSchedule, "sites", MixedSchedule, "registry", "robot-power-loss", "slow-commits",
+	MixedSchedule, "sites", MixedSchedule, "registry", "registry-power-loss", "stale-majority",
+}
+
+// Campaign is a series of runs with consecutive seeds.
+type Campaign struct {
+	// Options has the first seed and the parent of the runs' directories. Its Schedule is ignored.
+	Options
+	// Schedules are used in rotation, each at least once.
+	Schedules     []string
+	ParallelCount int
+	// Runs start until the finished ones have reached both counts, or one has failed.
+	MinFaultCount, MinPowerLossCount int
+	// ShouldKeepLogs also keeps the histories and logs of runs that passed.
+	ShouldKeepLogs bool
+	Logger         *slog.Logger
+
+	mutex    sync.Mutex
+	runCount int
+	report   *history.Report
+	failures []error
+}
+
+// ExecuteRuns returns the sum of all runs, and an error for each run that failed.
+func (c *Campaign) ExecuteRuns(ctx context.Context) (*history.Report, error) {
+	c.report = history.NewReport()
+	if c.ParallelCount < 1 || len(c.Schedules) == 0 || c.Duration <= 0 {
+		return c.report, fmt.Errorf("parallel count %d, schedule count %d and duration %s must be positive", c.ParallelCount, len(c.Schedules), c.Duration)
+	}
+	for _, name := range c.Schedules {
+		if _, err := getSchedule(name); err != nil {
+			return c.report, err
+		}
+	}
+	var workers sync.WaitGroup
+	for range c.ParallelCount {
+		workers.Go(func() {
+			for options, hasNext := c.takeNextRun(); hasNext && ctx.Err() == nil; options, hasNext = c.takeNextRun() {
+				c.executeRun(ctx, options)
+			}
+		})
+	}
+	workers.Wait()
+	return c.report, errors.Join(append(c.failures, context.Cause(ctx))...)
+}
+
+func (c *Campaign) takeNextRun() (options Options, hasNext bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isCovered := c.report.FaultCount >= c.MinFaultCount && c.report.PowerLossCount >= c.MinPowerLossCount
+	if c.runCount >= len(c.Schedules) && (isCovered || len(c.failures) > 0) {
+		return options, false
+	}
+	options = c.Options
+	options.Schedule, options.Seed = c.Schedules[c.runCount%len(c.Schedules)], c.Seed+uint64(c.runCount)
+	c.runCount++
+	return options, true
+}
+
+func (c *Campaign) executeRun(ctx context.Context, options Options) {
+	var recorded history.History
+	var err error
+	if options.Directory, err = os.MkdirTemp(options.Directory, fmt.Sprintf("%s-seed%d-", options.Schedule, options.Seed)); err == nil {
+		recorded, err = RecordRun(ctx, options)
+	}
+	verdicts := recorded.RunCheckers()
+	for _, violation := range history.ListViolations(verdicts) {
+		err = errors.Join(err, errors.New(violation))
+	}
+	if err == nil && !c.ShouldKeepLogs {
+		err = os.RemoveAll(options.Directory)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.report.AddHistory(recorded, verdicts)
+	c.Logger.Info("run finished", "schedule", options.Schedule, "seed", options.Seed, "has_passed", err == nil,
+		"total_faults", c.report.FaultCount, "total_power_losses", c.report.PowerLossCount)
+	if err != nil {
+		c.failures = append(c.failures, fmt.Errorf("schedule %s with seed %d failed; its history and logs are in %s:\n%w", options.Schedule, options.Seed, options.Directory, err))
+	}
+}

@@ -1,0 +1,76 @@
+package fault
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/lab/fault/workload"
+)
+
+// MixedSchedule draws from all actions, for the registry and the sites at once.
+const MixedSchedule = "mixed"
+
+// schedule is a workload and the distribution of its faults. Repeating an element of a list raises its weight.
+type schedule struct {
+	mix       workload.Mix
+	siteCount int
+	// registryActions and siteActions are keys of actions.
+	registryActions, siteActions []string
+	// updatePhases defaults to all phases.
+	updatePhases []updatePhase
+	// minDuration is added to the random duration of each fault.
+	minDuration time.Duration
+	// stallLimit, unless zero, makes each fault wait for a healthy registry, and bounds the stall that it causes.
+	stallLimit time.Duration
+}
+
+var (
+	commonActions = strings.Fields(`kill restart pause power-loss power-loss power-loss power-loss-two power-loss-all
+		disk-wipe disk-rollback partition block-inbound block-outbound disconnect partition-pair`)
+	allRegistryActions = slices.Concat(commonActions, []string{"delay", "stale-majority"})
+	allSiteActions     = slices.Concat(commonActions, []string{"uplink-outage", "drop-connections", "corrupt-segments"})
+
+	tagMix = workload.Mix{TagReadersPerNode: 3, TagWriters: 3, Pushers: 1}
+)
+
+var schedules = map[string]schedule{
+	MixedSchedule: {mix: workload.DefaultMix, siteCount: 3, registryActions: allRegistryActions, siteActions: allSiteActions},
+	"registry":    {mix: workload.DefaultMix, registryActions: allRegistryActions},
+	"sites":       {siteCount: 3, siteActions: allSiteActions},
+	"failover": {
+		mix: workload.Mix{Pushers: 4}, registryActions: []string{"kill", "pause", "power-loss"},
+		minDuration: 6 * time.Second, stallLimit: 5 * time.Second,
+	},
+	"stale-majority":      {mix: tagMix, registryActions: []string{"stale-majority"}, minDuration: 2 * time.Second},
+	"slow-reads":          {mix: tagMix, registryActions: []string{"delay"}, minDuration: 2 * time.Second},
+	"slow-commits":        {mix: workload.Mix{TagWriters: 1, Pushers: 8, Collectors: 3}, registryActions: []string{"delay"}, minDuration: 8 * time.Second},
+	"registry-power-loss": {mix: workload.Mix{TagWriters: 1, Pushers: 3}, registryActions: []string{"power-loss-all"}},
+	"robot-power-loss":    {siteCount: 3, siteActions: []string{"power-loss", "power-loss-all"}},
+	"corrupt-segments":    {siteCount: 2, siteActions: []string{"corrupt-segments"}, updatePhases: []updatePhase{phaseLateDownload}},
+}
+
+// ListSchedules returns the names of all schedules.
+func ListSchedules() []string { return slices.Sorted(maps.Keys(schedules)) }
+
+func getSchedule(name string) (schedule, error) {
+	selected, found := schedules[name]
+	if !found {
+		return schedule{}, fmt.Errorf("unknown schedule %q: expected one of %s", name, strings.Join(ListSchedules(), ", "))
+	}
+	return selected, nil
+}
+
+// drawInjection draws an action and a duration, which is on either side of the failure detectors' timeouts.
+func (s schedule) drawInjection(random *rand.Rand, actionNames []string) *injection {
+	drawn := &injection{duration: s.minDuration + workload.DrawDuration(random, drawElement(random, []time.Duration{time.Second, 3 * time.Second, 8 * time.Second}))}
+	drawn.operation.Fault.Action, drawn.operation.Fault.StallLimit = drawElement(random, actionNames), s.stallLimit
+	return drawn
+}
+
+func drawElement[T any](random *rand.Rand, elements []T) T {
+	return elements[random.IntN(len(elements))]
+}

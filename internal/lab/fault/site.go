@@ -1,0 +1,211 @@
+package fault
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/lab/fault/workload"
+	"github.com/wisp-registry/wisp/internal/lab/link"
+	"github.com/wisp-registry/wisp/internal/lab/testbed"
+	"github.com/wisp-registry/wisp/internal/notify"
+)
+
+const (
+	robotsPerSite = 3
+	// holderTimeout exceeds every fault's duration, and is well below workload.RecoveryTimeout.
+	holderTimeout     = 45 * time.Second
+	phasePollInterval = 5 * time.Millisecond
+	leaderTimeout     = 2 * time.Second
+	// planPayloadBytes is more than a tag record, a plan and its descriptors.
+	planPayloadBytes = 16 << 10
+)
+
+var uplinkConditions = link.Conditions{BitsPerSecond: 24e6, Delay: 20 * time.Millisecond, Queue: 200 * time.Millisecond, Loss: 0.002}
+
+// updatePhase is the state of an update, as the uplink's counter and the target's store show it.
+type updatePhase int
+
+const (
+	phasePlan updatePhase = iota
+	phaseEarlyDownload
+	phaseLateDownload
+	phaseInstall
+	phaseReady
+)
+
+var allUpdatePhases = []updatePhase{phasePlan, phaseEarlyDownload, phaseLateDownload, phaseLateDownload, phaseInstall, phaseInstall, phaseReady}
+
+func (p updatePhase) String() string {
+	return "update " + [...]string{"1: plan", "2: first half of download", "3: second half of download", "4: install", "5: ready"}[p]
+}
+
+// site runs the updates and faults of one site. It implements workload.SiteProbe.
+type site struct {
+	*testbed.Site
+	run      *run
+	robots   machines
+	workload *workload.Site
+	random   *rand.Rand
+}
+
+// siteFault is a drawn fault and its trigger.
+type siteFault struct {
+	*injection
+	phase updatePhase
+	// fraction is the position within phase.
+	fraction float64
+	// robotIndex is replaced by that of the leader if isLeaderTarget is set and the site has one.
+	robotIndex     int
+	isLeaderTarget bool
+}
+
+func (r *run) addSite(ctx context.Context, name string) (*site, error) {
+	added, err := r.testbed.AddSite(ctx, name, link.UplinkConfig{Down: uplinkConditions, Up: uplinkConditions}, link.LANConfig{})
+	if err != nil {
+		return nil, err
+	}
+	s := &site{Site: added, run: r, random: workload.NewRandom(r.Seed, name+"-faults")}
+	for range robotsPerSite {
+		robot, err := added.AddRobot("--follow", workload.GetFollowedTag(name).String(), "--holder-timeout", holderTimeout.String())
+		if err != nil {
+			return nil, err
+		}
+		m, err := r.addMachine(robot.Process)
+		if err != nil {
+			return nil, err
+		}
+		m.observer = &workload.Robot{Name: m.Name, Site: name, Runner: m, Recorder: r.recorder, Directory: r.registry.Directory}
+		s.robots = append(s.robots, m)
+	}
+	s.workload, err = r.registry.NewSite(name, s)
+	return s, err
+}
+
+// startRobots rolls out the first image without faults.
+func (s *site) startRobots(ctx context.Context) error {
+	if err := s.robots.applyConcurrently(ctx, (*machine).restartDaemon); err != nil {
+		return err
+	}
+	return s.workload.RunUpdate(ctx, func(context.Context, workload.Update) error { return nil })
+}
+
+func (s *site) CountPayload() int64 { return s.Uplink().Traffic().Down.PayloadBytes }
+
+func (s *site) CheckReadiness(ctx context.Context, sequence uint64) error {
+	for _, robot := range s.robots {
+		if !robot.hasImage(ctx, sequence) {
+			return fmt.Errorf("%s does not have sequence %d", robot.Name, sequence)
+		}
+	}
+	for _, robot := range s.robots {
+		robot.observer.RecordStatus(ctx)
+	}
+	return nil
+}
+
+// hasImage reads the store without starting a process. It must not run concurrently with a fault of m.
+func (m *machine) hasImage(ctx context.Context, sequence uint64) bool {
+	imageStore, err := store.OpenExisting(m.DataDirectory)
+	if err != nil {
+		return false
+	}
+	images, _ := imageStore.ListImages(ctx) // An unreadable store has no image.
+	return slices.ContainsFunc(images, func(image store.Image) bool { return image.Sequence >= sequence })
+}
+
+func (s *site) runUpdates(ctx, load context.Context) error {
+	return workload.RepeatUntilDone(load, s.random, 200*time.Millisecond, func() error {
+		faults := s.drawFaults()
+		s.resolveLeader(ctx, &faults[0])
+		return s.workload.RunUpdate(ctx, func(ctx context.Context, update workload.Update) error {
+			for index, drawn := range faults {
+				if index > 0 {
+					s.resolveLeader(ctx, &drawn)
+				}
+				drawn.operation.Fault.Phase = s.waitForTrigger(ctx, drawn, update).String()
+				if err := s.run.injectFault(ctx, drawn.injection, s.robots, drawn.robotIndex); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	})
+}
+
+// drawFaults returns the one to three consecutive faults of an update. A disk loss is the only fault of its
+// update, because it could otherwise destroy the site's only copy of bytes that have crossed the uplink.
+func (s *site) drawFaults() (faults []siteFault) {
+	phases := s.run.schedule.updatePhases
+	if phases == nil {
+		phases = allUpdatePhases
+	}
+	for range 1 + s.random.IntN(3) {
+		drawn := siteFault{
+			injection: s.run.schedule.drawInjection(s.random, s.run.schedule.siteActions),
+			phase:     drawElement(s.random, phases), fraction: s.random.Float64(),
+			robotIndex: s.random.IntN(len(s.robots)), isLeaderTarget: s.random.IntN(2) == 0,
+		}
+		drawn.uplink, drawn.operation.Site = s.Uplink(), s.Name
+		if actions[drawn.operation.Fault.Action].IsDiskLoss {
+			return []siteFault{drawn}
+		}
+		faults = append(faults, drawn)
+	}
+	slices.SortStableFunc(faults, func(left, right siteFault) int { return int(left.phase - right.phase) })
+	return faults
+}
+
+func (s *site) resolveLeader(ctx context.Context, drawn *siteFault) {
+	if !drawn.isLeaderTarget {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	if leader, err := s.WaitForLeader(ctx, 0); err == nil {
+		drawn.robotIndex = slices.Index(s.robots.listNames(), leader.Name)
+	}
+}
+
+// waitForTrigger returns the actual phase once the drawn position has been reached or passed.
+func (s *site) waitForTrigger(ctx context.Context, drawn siteFault, update workload.Update) updatePhase {
+	waitContext, cancel := context.WithTimeout(ctx, maxTriggerDelay)
+	defer cancel()
+	var delay time.Duration
+	var minProgress float64
+	switch drawn.phase {
+	case phaseEarlyDownload, phaseLateDownload:
+		minProgress = (float64(drawn.phase-phaseEarlyDownload) + drawn.fraction) / 2
+	case phasePlan, phaseInstall:
+		delay = time.Duration(drawn.fraction * float64(60*time.Millisecond))
+	}
+	for {
+		phase, progress := s.measurePhase(ctx, s.robots[drawn.robotIndex], update)
+		if phase == phaseReady || phase >= drawn.phase && progress >= minProgress || notify.Sleep(waitContext, phasePollInterval) != nil {
+			break
+		}
+	}
+	_ = notify.Sleep(waitContext, delay) // The injection checks ctx.
+	phase, _ := s.measurePhase(ctx, s.robots[drawn.robotIndex], update)
+	return phase
+}
+
+// measurePhase also returns the payload of the update so far, as a fraction of its missing bytes.
+func (s *site) measurePhase(ctx context.Context, robot *machine, update workload.Update) (phase updatePhase, progress float64) {
+	payload := s.CountPayload() - update.InitialPayload
+	switch progress = float64(payload) / float64(update.MissingBytes); {
+	case robot.hasImage(ctx, update.Sequence):
+		return phaseReady, progress
+	case payload < planPayloadBytes:
+		return phasePlan, progress
+	case progress < 0.5:
+		return phaseEarlyDownload, progress
+	case progress < 1:
+		return phaseLateDownload, progress
+	default:
+		return phaseInstall, progress
+	}
+}

@@ -1,0 +1,101 @@
+package workload
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/x509"
+	"errors"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/lab/history"
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const leaseSite = "contended"
+
+// runLeaseClient acts as a robot that takes the site lease, ignores its revocation, and continues to request
+// plans with its last epoch, as a leader does after a long pause.
+func (w *worker) runLeaseClient(ctx, load context.Context) error {
+	token, err := w.enrollRobot(ctx)
+	if err != nil {
+		return err
+	}
+	ctx = context.WithValue(ctx, tokenKey{}, token)
+	request, err := w.buildPlanRequest(ctx, w.anchors[0])
+	if err != nil {
+		return err
+	}
+	return RepeatUntilDone(load, w.random, 600*time.Millisecond, func() error {
+		w.selectNextNode()
+		if w.random.IntN(4) == 0 {
+			request.Epoch = max(request.Epoch, w.acquireLease(ctx).Sequence)
+		}
+		w.recordRequest(history.Operation{Kind: history.KindRequestPlan, Site: leaseSite, Sequence: request.Epoch}, func(*history.Operation) error {
+			_, err := invokeOnce(ctx, w, protocol.CreatePlan, request)
+			return err
+		})
+		return nil
+	})
+}
+
+func (w *worker) enrollRobot(ctx context.Context) (robotToken string, err error) {
+	siteToken := protocol.GenerateToken()
+	creation := protocol.CreateTokenRequest{Hash: protocol.HashToken(siteToken), Scope: protocol.ScopeSite, Site: leaseSite}
+	if _, err := invokeUntilAnswered(ctx, w, protocol.CreateToken, creation); err != nil {
+		return "", err
+	}
+	key := ed25519.NewKeyFromSeed(file{seed: w.random.Uint64(), size: ed25519.SeedSize}.generateContent())
+	publicKey, err := x509.MarshalPKIXPublicKey(key.Public())
+	if err != nil {
+		return "", err
+	}
+	ctx = context.WithValue(ctx, tokenKey{}, siteToken)
+	enrollment, err := invokeUntilAnswered(ctx, w, protocol.Enroll, protocol.EnrollRequest{Robot: w.name, PublicKey: publicKey})
+	return enrollment.Token, err
+}
+
+func (w *worker) buildPlanRequest(ctx context.Context, reference protocol.Reference) (protocol.PlanRequest, error) {
+	request := protocol.PlanRequest{Repository: reference.Repository, Version: reference.Digest}
+	for _, codec := range bundle.SupportedCodecs() {
+		request.Codecs = append(request.Codecs, uint8(codec))
+	}
+	resolution, err := invokeUntilAnswered(ctx, w, protocol.Resolve, reference)
+	if err != nil {
+		return request, err
+	}
+	version, err := manifest.DecodeVersion(resolution.Version)
+	if err == nil {
+		request.Manifest = version.Platforms[0].Manifest
+	}
+	return request, err
+}
+
+// acquireLease opens a session and abandons it, so the next challenger's probe fails at once.
+func (w *worker) acquireLease(ctx context.Context) history.Operation {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	return w.recordRequest(history.Operation{Kind: history.KindAcquireLease, Site: leaseSite}, func(operation *history.Operation) error {
+		var request bytes.Buffer
+		if err := protocol.WriteFrame(&request, protocol.LeaderMessage{Lease: &protocol.LeaseRequest{}}); err != nil {
+			return err
+		}
+		body, err := protocol.Post(ctx, w.Registry, w.endpoints[w.nodeIndex]+protocol.OpenSession.Path, &request)
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		var message protocol.RegistryMessage
+		if err := protocol.ReadFrame(bufio.NewReader(body), &message); err != nil {
+			return err
+		}
+		if message.Decision == nil || !message.Decision.IsGranted {
+			return errors.New("the lease was not granted")
+		}
+		operation.Sequence = message.Decision.Epoch
+		return nil
+	})
+}

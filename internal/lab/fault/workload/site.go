@@ -1,0 +1,133 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wisp-registry/wisp/internal/lab/history"
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const (
+	// releaseFileSize is several download windows, so restarting that file exceeds the allowance of a fault.
+	releaseFileSize  = 4 << 20
+	releaseFileCount = 40
+)
+
+// GetFollowedTag returns the tag that the agents of site must follow.
+func GetFollowedTag(site string) protocol.Reference {
+	return protocol.Reference{Repository: "lab/" + site, Tag: "stable"}
+}
+
+// SiteProbe measures a site.
+type SiteProbe interface {
+	// CountPayload returns the TCP payload that the uplink has carried to the site.
+	CountPayload() int64
+	// CheckReadiness returns nil if every robot has the followed tag ready at sequence.
+	CheckReadiness(ctx context.Context, sequence uint64) error
+}
+
+// Update describes a running update of a site.
+type Update struct {
+	// Sequence is that of the update's last tag move.
+	Sequence       uint64
+	MissingBytes   int64
+	InitialPayload int64
+}
+
+// Site rolls out builds to one site, one update at a time.
+type Site struct {
+	*worker
+	probe SiteProbe
+	shell []byte
+	// releases lists the undeleted versions in order of release. Every robot holds the last.
+	releases []pushedVersion
+	sequence uint64
+}
+
+// NewSite returns the workload of a site whose robots are empty. It needs a static busybox on PATH.
+func (r *Registry) NewSite(name string, probe SiteProbe) (*Site, error) {
+	path, err := exec.LookPath(shellName)
+	if err != nil {
+		return nil, err
+	}
+	shell, err := os.ReadFile(path)
+	return &Site{worker: r.newWorker(name, 0), probe: probe, shell: shell}, err
+}
+
+// RunUpdate moves the followed tag, calls injectFaults, and then waits until every robot is ready.
+func (s *Site) RunUpdate(ctx context.Context, injectFaults func(context.Context, Update) error) error {
+	targets, missingBytes, err := s.prepareTargets(ctx)
+	if err != nil {
+		return err
+	}
+	s.sequence += uint64(len(targets))
+	update := Update{Sequence: s.sequence, MissingBytes: missingBytes, InitialPayload: s.probe.CountPayload()}
+	operation := history.Operation{Kind: history.KindUpdate, Site: s.name, Sequence: s.sequence, MissingBytes: missingBytes}
+	err = requireSuccess(s.recordCall(operation, func(operation *history.Operation) error {
+		defer func() { operation.PayloadBytes = s.probe.CountPayload() - update.InitialPayload }()
+		return s.rollOutTargets(ctx, targets, update, injectFaults)
+	}))
+	for ; err == nil && len(s.releases) > 2; s.releases = s.releases[1:] {
+		s.deleteReference(ctx, s.releases[0].reference)
+	}
+	return err
+}
+
+func (s *Site) rollOutTargets(ctx context.Context, targets []pushedVersion, update Update, injectFaults func(context.Context, Update) error) error {
+	moveTag := func(target pushedVersion) error {
+		return requireSuccess(s.setTag(ctx, target.reference, GetFollowedTag(s.name), nil))
+	}
+	if err := moveTag(targets[0]); err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.Go(func() error { return injectFaults(ctx, update) })
+	if len(targets) > 1 && notify.Sleep(ctx, DrawDuration(s.random, 2*time.Second)) == nil {
+		group.Go(func() error { return moveTag(targets[1]) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return waitForRecovery(ctx, func(ctx context.Context) error { return s.probe.CheckReadiness(ctx, update.Sequence) })
+}
+
+// prepareTargets draws a rollback, one new build, or two builds of which the second is released mid-update.
+func (s *Site) prepareTargets(ctx context.Context) (targets []pushedVersion, missingBytes int64, err error) {
+	choice, count := s.random.IntN(10), len(s.releases)
+	if choice == 0 && count == 2 {
+		s.releases[0], s.releases[1] = s.releases[1], s.releases[0]
+		return s.releases[1:], s.releases[1].files.countBytesMissingFrom(s.releases[0].files), nil
+	}
+	missingBytes, err = s.pushBuild(ctx)
+	if choice == 1 && err == nil {
+		secondBytes, err := s.pushBuild(ctx)
+		return s.releases[count:], missingBytes + secondBytes, err
+	}
+	return s.releases[count:], missingBytes, err
+}
+
+// pushBuild appends a release that replaces the large file and about half of the small ones.
+func (s *Site) pushBuild(ctx context.Context) (missingBytes int64, err error) {
+	base := image{}
+	if len(s.releases) > 0 {
+		base = s.releases[len(s.releases)-1].files
+	} else {
+		missingBytes = int64(len(s.shell))
+	}
+	files := maps.Clone(base)
+	files["model"] = drawFile(s.random, releaseFileSize)
+	for range releaseFileCount * 2 / 3 {
+		files[fmt.Sprintf("library%d", s.random.IntN(releaseFileCount))] = drawFile(s.random, smallFileSize)
+	}
+	reference, err := s.pushUntilAcknowledged(ctx, files, s.shell, protocol.Reference{Repository: GetFollowedTag(s.name).Repository, Tag: "candidate"})
+	s.releases = append(s.releases, pushedVersion{files, reference})
+	return missingBytes + files.countBytesMissingFrom(base), err
+}

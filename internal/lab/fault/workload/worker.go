@@ -1,0 +1,50 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/lab/history"
+)
+
+// worker is one sequential client of a Registry.
+type worker struct {
+	*Registry
+	name      string
+	random    *rand.Rand
+	nodeIndex int
+}
+
+func (r *Registry) newWorker(name string, index int) *worker {
+	return &worker{Registry: r, name: name, random: NewRandom(r.Seed, name), nodeIndex: index % len(r.endpoints)}
+}
+
+func (w *worker) selectNextNode() { w.nodeIndex = (w.nodeIndex + 1) % len(w.endpoints) }
+
+func (w *worker) recordCall(operation history.Operation, call func(*history.Operation) error) history.Operation {
+	operation.Client = w.name
+	return recordCall(w.Recorder, operation, call)
+}
+
+// recordRequest is recordCall for a call that ends on the worker's current node.
+func (w *worker) recordRequest(operation history.Operation, call func(*history.Operation) error) history.Operation {
+	return w.recordCall(operation, func(operation *history.Operation) error {
+		err := call(operation)
+		operation.Node = fmt.Sprintf("node%d", w.nodeIndex+1)
+		return err
+	})
+}
+
+func (w *worker) runCollector(ctx, load context.Context) error {
+	return RepeatUntilDone(load, w.random, 4*time.Second, func() error {
+		ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+		defer cancel()
+		w.recordCall(history.Operation{Kind: history.KindCollect}, func(*history.Operation) error {
+			_, err := w.Admin.RunCommand(ctx, "gc")
+			return err
+		})
+		return nil
+	})
+}
