@@ -33,19 +33,19 @@ tuning)
 heldout)
   cxx_package=catch2=2.13.10-1
   cxx_edited_file=usr/include/catch2/catch.hpp
-  cxx_arguments=(-DCATCH_CONFIG_RUNNER -DCATCH_CONFIG_ENABLE_BENCHMARKING -w -x c++ "$cxx_edited_file")
+  cxx_arguments=(-DCATCH_CONFIG_RUNNER -DCATCH_CONFIG_ENABLE_BENCHMARKING -w -Wno-psabi -x c++ "$cxx_edited_file")
   go_package=github.com/nats-io/nats-server/v2
   declare -A go_version=([old]=v2.15.2 [new]=v2.15.3)
   declare -A debian_packages=(
     [old]="postgresql-client-15=15.18-0+deb12u1 libsystemd-shared=252.38-1~deb12u1 systemd=252.38-1~deb12u1 bind9-libs=1:9.18.49-1~deb12u1 libxml2=2.9.14+dfsg-1.3~deb12u4 openssh-client=1:9.2p1-2+deb12u9 libtiff6=4.5.0-6+deb12u4"
     [new]="postgresql-client-15=15.20-0+deb12u1 libsystemd-shared=252.39-1~deb12u2 systemd=252.39-1~deb12u2 bind9-libs=1:9.18.49-1~deb12u3 libxml2=2.9.14+dfsg-1.3~deb12u6 openssh-client=1:9.2p1-2+deb12u10 libtiff6=4.5.0-6+deb12u5")
   declare -A conda_packages=(
-    [old]="pandas=2.3.1=py312* scikit-learn=1.7.1=py312* matplotlib-base=3.10.5=py312*"
-    [new]="pandas=2.3.2=py312* scikit-learn=1.7.2=py312* matplotlib-base=3.10.6=py312*")
+    [old]="pandas=2.3.1=py312* scikit-learn=1.5.1=py312* matplotlib-base=3.10.5=py312*"
+    [new]="pandas=2.3.2=py312* scikit-learn=1.5.2=py312* matplotlib-base=3.10.6=py312*")
   declare -A jar_packages=(
     [old]="libzookeeper-java=3.8.0-11+deb12u1 libasync-http-client-java=2.12.3-1 liblibreoffice-java=4:7.4.7-1+deb12u13"
     [new]="libzookeeper-java=3.8.0-11+deb12u2 libasync-http-client-java=2.12.3-1+deb12u1 liblibreoffice-java=4:7.4.7-1+deb12u14")
-  declare -A wheel_packages=([old]=virtualenv=20.29.1 [new]=virtualenv=20.29.2)
+  declare -A wheel_packages=([old]=virtualenv=20.34.0 [new]=virtualenv=20.35.4)
   declare -A npm_packages=([old]="three@0.160.0 webpack@5.96.0" [new]="three@0.160.1 webpack@5.96.1")
   ;;
 *)

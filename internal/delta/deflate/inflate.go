@@ -31,6 +31,8 @@ type Inflater struct {
 	BitOffset int
 	// IsFinished means that the last block was the final one.
 	IsFinished bool
+	// DiscardedSize counts the plain bytes of the blocks that failed, so that a search for streams can bound its time.
+	DiscardedSize int
 }
 
 // block describes a decoded block.
@@ -57,7 +59,7 @@ func (f *Inflater) TrimHistory() {
 }
 
 // ReadBlock decodes the block at f.BitOffset in data. f.Plain may grow to maxSize bytes past the history.
-// After an error f is unchanged.
+// An error changes only f.DiscardedSize.
 func (f *Inflater) ReadBlock(data []byte, maxSize int) error {
 	_, err := f.readBlock(data, maxSize, nil)
 	return err
@@ -69,8 +71,10 @@ func (f *Inflater) readBlock(data []byte, maxSize int, tokens []token) (block, e
 	result := block{isFinal: input.readBits(1) == 1, blockType: input.readBits(2), start: len(f.Plain), tokens: tokens}
 	plain, err := result.readContent(&input, f.Plain, f.HistorySize+maxSize)
 	if input.isPastEnd() {
-		return block{}, ErrTruncated
-	} else if err != nil {
+		err = ErrTruncated
+	}
+	if err != nil {
+		f.DiscardedSize += max(len(plain)-len(f.Plain), 0)
 		return block{}, err
 	}
 	result.end = len(plain)
@@ -135,7 +139,7 @@ func (b *block) readTokens(input *bitReader, decoder *blockDecoder, plain []byte
 		default:
 			current = decoder.readMatch(input, symbol, pending>>(entry&15))
 			if current == literalToken || current.distance() > len(plain) {
-				return nil, ErrInvalid
+				return plain, ErrInvalid
 			}
 			plain = appendMatch(plain, current.length(), current.distance())
 		}
@@ -143,7 +147,7 @@ func (b *block) readTokens(input *bitReader, decoder *blockDecoder, plain []byte
 			b.tokens = append(b.tokens, current)
 		}
 	}
-	return nil, ErrTooLarge
+	return plain, ErrTooLarge
 }
 
 // readMatch reads what follows a length symbol; pending holds the next bits of input.

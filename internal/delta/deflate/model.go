@@ -3,6 +3,7 @@ package deflate
 import (
 	"slices"
 	"sync"
+	"time"
 )
 
 // predictor is the state of a model while it follows the actual tokens of a stream. Positions never decrease.
@@ -17,6 +18,8 @@ type predictor interface {
 // model describes the match search of one compressor at one level.
 type model interface {
 	newPredictor(plain []byte, tables *hashTables) predictor
+	// estimateTimePerByte returns the typical CPU time of Rebuild for one plain byte.
+	estimateTimePerByte() time.Duration
 }
 
 // models is indexed by the model ID of a record. The order and every prediction are part of the
@@ -62,7 +65,9 @@ type hashTables struct {
 
 var hashTablesPool = sync.Pool{New: func() any { return new(hashTables) }}
 
-func (t *hashTables) getHead(hash uint32) int { return int(t.heads[hash%uint32(len(t.heads))]) - positionBias }
+func (t *hashTables) getHead(hash uint32) int {
+	return int(t.heads[hash%uint32(len(t.heads))]) - positionBias
+}
 
 // replaceHead makes position the head of hash and returns the previous head.
 func (t *hashTables) replaceHead(hash uint32, position int) int {
@@ -75,4 +80,6 @@ func (t *hashTables) insertPosition(hash uint32, position int) {
 	t.links[uint(position)%windowSize] = uint16(min(position-t.replaceHead(hash, position), 0xffff))
 }
 
-func (t *hashTables) getPrevious(position int) int { return position - int(t.links[uint(position)%windowSize]) }
+func (t *hashTables) getPrevious(position int) int {
+	return position - int(t.links[uint(position)%windowSize])
+}

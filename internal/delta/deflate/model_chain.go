@@ -1,6 +1,9 @@
 package deflate
 
-import "math/bits"
+import (
+	"math/bits"
+	"time"
+)
 
 // hashFunction identifies the hash of a compressor's chains.
 type hashFunction uint8
@@ -90,6 +93,10 @@ func (m chainModel) newPredictor(plain []byte, tables *hashTables) predictor {
 	return &chainPredictor{chainModel: m, plain: plain, tables: tables}
 }
 
+func (m chainModel) estimateTimePerByte() time.Duration {
+	return time.Duration(25 + min(m.candidateCount/8, 60))
+}
+
 func (p *chainPredictor) startBlock(int) {}
 
 func (p *chainPredictor) predictToken(position int) token {
@@ -141,7 +148,11 @@ func (p *chainPredictor) findMatch(position, minLength int) token {
 	if p.tables.getPrevious(position) != lowest {
 		lowest++
 	}
-	return dropDistantMatch(p.searchChain(position, max(lowest, 1), minLength, candidateCount), 3)
+	match := p.searchChain(position, max(lowest, 1), minLength, candidateCount)
+	if p.lazyLength == 0 {
+		return match
+	}
+	return dropDistantMatch(match, minMatchLength)
 }
 
 func dropDistantMatch(match token, shortLength int) token {

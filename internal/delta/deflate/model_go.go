@@ -1,5 +1,7 @@
 package deflate
 
+import "time"
+
 // goFastModel models level 1 of compress/flate as of Go 1.26, with which the Go linker compresses debug sections.
 // That compressor divides its input into chunks of 65,535 bytes and probes a table without chains, at intervals
 // that grow while it finds no match.
@@ -22,6 +24,8 @@ func (goFastModel) newPredictor(plain []byte, tables *hashTables) predictor {
 	clear(tables.heads[:1<<14])
 	return &goFastPredictor{plain: plain, tables: tables}
 }
+
+func (goFastModel) estimateTimePerByte() time.Duration { return 12 }
 
 func (p *goFastPredictor) startBlock(position int) {
 	p.chunkEnd, p.probe, p.searchStart = min(position+maxStoredSize, len(p.plain)), position, position

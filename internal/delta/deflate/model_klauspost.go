@@ -1,5 +1,7 @@
 package deflate
 
+import "time"
+
 // klauspostModel models level 1 or level 5, the default, of github.com/klauspost/compress/flate. Both divide the
 // input into chunks of 65,535 bytes, find a match of any length, extend it backward and split it into tokens.
 type klauspostModel struct{ level int }
@@ -33,6 +35,8 @@ func (m klauspostModel) newPredictor(plain []byte, tables *hashTables) predictor
 	clear(tables.heads[:3<<15])
 	return &klauspostPredictor{klauspostModel: m, plain: plain, tables: tables}
 }
+
+func (m klauspostModel) estimateTimePerByte() time.Duration { return time.Duration(10 + 4*m.level) }
 
 func (p *klauspostPredictor) startBlock(position int) {
 	p.chunkEnd, p.match = min(position+maxStoredSize, len(p.plain)), longMatch{position, position, 0}

@@ -3,6 +3,7 @@ package deflate
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/wire"
 )
@@ -46,6 +47,13 @@ func Rebuild(output, plain []byte, historySize int, record []byte, maxSize int) 
 		return nil, fmt.Errorf("rebuild deflate stream: %w", err)
 	}
 	return r.output.data, nil
+}
+
+// EstimateRebuildTime returns the typical CPU time of Rebuild on one server core.
+func EstimateRebuildTime(record []byte, plainSize int) time.Duration {
+	const timePerRecordByte = 100 * time.Nanosecond
+	modelID := wire.NewReader(record).ReadCount(len(models)<<recordFlagCount-1) >> recordFlagCount
+	return time.Duration(plainSize)*models[modelID].estimateTimePerByte() + time.Duration(len(record))*timePerRecordByte
 }
 
 // readPreamble reads the fields that precede the blocks.

@@ -187,7 +187,7 @@ func (r *correctionReader) readCorrection(position int, predicted token) (token,
 	} else {
 		match = newMatch(length, r.sources.ReadCount(windowSize-1)+1)
 	}
-	if match.length() < minMatchLength || position+match.length() > len(r.ranker.chains.plain) {
+	if match.length() < minMatchLength || match.distance() > position || position+match.length() > len(r.ranker.chains.plain) {
 		return literalToken, fmt.Errorf("correction at position %d names no match", position)
 	}
 	return match | flag, r.sources.Err()

@@ -70,9 +70,15 @@ func measureMatch(plain []byte, source, position, end int) int {
 	return length
 }
 
-func load16(data []byte, offset int) uint16 { return binary.LittleEndian.Uint16(data[offset : offset+2]) }
-func load32(data []byte, offset int) uint32 { return binary.LittleEndian.Uint32(data[offset : offset+4]) }
-func load64(data []byte, offset int) uint64 { return binary.LittleEndian.Uint64(data[offset : offset+8]) }
+func load16(data []byte, offset int) uint16 {
+	return binary.LittleEndian.Uint16(data[offset : offset+2])
+}
+func load32(data []byte, offset int) uint32 {
+	return binary.LittleEndian.Uint32(data[offset : offset+4])
+}
+func load64(data []byte, offset int) uint64 {
+	return binary.LittleEndian.Uint64(data[offset : offset+8])
+}
 
 // loadPadded is load64 with zeros in place of the bytes past len(data).
 func loadPadded(data []byte, offset int) (value uint64) {

@@ -1,0 +1,193 @@
+package container
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/wisp-registry/wisp/internal/delta/deflate"
+	"github.com/wisp-registry/wisp/internal/wire"
+)
+
+const inflateTimePerByte = 4 * time.Nanosecond
+
+// Expansion is a base and a target whose differing streams are replaced by their plain bytes.
+type Expansion struct {
+	Base, Target []byte
+	// Record is the argument of ExpandBase and Rebuild. It is not compressed.
+	Record []byte
+	// DecodeTime estimates the CPU time of ExpandBase and Rebuild on one server core.
+	DecodeTime time.Duration
+}
+
+// side is the base or the target during Expand.
+type side struct {
+	searcher
+	root layout
+	// level lists the layouts at the current depth.
+	level []*layout
+}
+
+// Expand returns the expanded forms of base, which may be empty, and target, each of at most maxSize bytes.
+// Streams that both have, and streams that do not fit, stay compressed. The result is nil if expansion
+// would not change target. It depends only on the arguments.
+func Expand(base, target Input, maxSize int) (*Expansion, error) {
+	// A range that ends within a stream shares the last byte of its last block with the next range.
+	hasOverhang := target.Index.findLookback(target.Offset+target.Length) > 0
+	if hasOverhang {
+		target.Length++
+	}
+	if max(base.Length, target.Length) > int64(maxSize) {
+		return nil, nil
+	}
+	targetSide, err := openSide(target, maxSize)
+	if err != nil || len(targetSide.root.streams) == 0 {
+		return nil, err
+	}
+	baseSide, err := openSide(base, maxSize)
+	if err != nil {
+		return nil, err
+	}
+	result := &Expansion{DecodeTime: selectStreams(baseSide, targetSide)}
+	baseSide.root.enableMasks()
+	if targetSide.root.enableMasks(); len(targetSide.root.streams) == 0 && !targetSide.root.isMasked {
+		return nil, nil
+	}
+	record, lookback := wire.Writer{formatVersion}, int64(0)
+	if baseSide.root.getHistorySize() > 0 {
+		lookback = base.Index.findLookback(base.Offset)
+	}
+	var baseRecord wire.Writer
+	baseRecord.WriteUnsigned(lookback)
+	baseSide.root.writeLayout(&baseRecord, false)
+	record.WriteString(string(baseRecord))
+	record.WriteCount(packFlag(targetSide.root.getHistorySize(), hasOverhang))
+	targetSide.root.writeLayout(&record, true)
+	result.Base, result.Target, result.Record = baseSide.root.buildExpanded(), targetSide.root.buildExpanded(), record
+	return result, nil
+}
+
+// getHistorySize returns a positive size if l starts within a stream.
+func (l *layout) getHistorySize() int {
+	if len(l.streams) == 0 {
+		return 0
+	}
+	return l.streams[0].historySize
+}
+
+// openSide reads input and finds its outermost streams.
+func openSide(input Input, maxSize int) (*side, error) {
+	data, err := input.readRange(maxSize)
+	if err != nil {
+		return nil, err
+	}
+	result := &side{searcher: newSearcher(len(data), maxSize), root: layout{data: data}}
+	if lookback := input.Index.findLookback(input.Offset); lookback > 0 && len(data) > 0 {
+		inflater, err := resumeStream(input, lookback)
+		if err != nil {
+			return nil, fmt.Errorf("resume stream at offset %d: %w", input.Offset, err)
+		}
+		result.addStream(&result.root, inflater, framingPartial, minStreamSize)
+	}
+	result.level = []*layout{&result.root}
+	result.findStreams(&result.root)
+	return result, nil
+}
+
+// selectStreams decides, depth by depth, which streams are expanded. It returns the estimated decode time.
+func selectStreams(base, target *side) (decodeTime time.Duration) {
+	var analyzer deflate.Analyzer
+	for depth := range maxDepth {
+		if depth > 0 {
+			base.descendLevel()
+			target.descendLevel()
+		}
+		baseHashes, targetHashes, changedBaseCount := base.hashStreams(), target.hashStreams(), 0
+		base.retainStreams(func(data []byte, found *stream) bool {
+			if targetHashes[found.computeHash(data)] {
+				return false
+			}
+			changedBaseCount++
+			decodeTime += time.Duration(len(found.content.data)) * inflateTimePerByte
+			return true
+		})
+		target.retainStreams(func(data []byte, found *stream) bool {
+			if baseHashes[found.computeHash(data)] || !found.computeRecord(&analyzer, data, changedBaseCount > 0) {
+				return false
+			}
+			decodeTime += deflate.EstimateRebuildTime(found.record, len(found.content.data))
+			return true
+		})
+	}
+	return decodeTime
+}
+
+// computeRecord sets s.record and reports whether it is small enough for expansion to save bytes. Without
+// a base, the only gain is that of a stronger compressor.
+func (s *stream) computeRecord(analyzer *deflate.Analyzer, data []byte, hasBase bool) bool {
+	maxRecordSize := (s.end() - s.start()) / 8
+	if hasBase {
+		maxRecordSize *= 8
+	}
+	var err error
+	s.record, err = analyzer.Analyze(data, s.startBit, s.endBit, s.content.data[:s.historySize], len(s.content.data))
+	return err == nil && len(s.record) <= maxRecordSize
+}
+
+// computeHash identifies the compressed bytes of s. A collision only leaves a stream unexpanded.
+func (s *stream) computeHash(data []byte) uint64 { return xxhash.Sum64(data[s.start():s.end()]) }
+
+func (s *side) hashStreams() map[uint64]bool {
+	hashes := map[uint64]bool{}
+	for _, parent := range s.level {
+		for index := range parent.streams {
+			hashes[parent.streams[index].computeHash(parent.data)] = true
+		}
+	}
+	return hashes
+}
+
+// retainStreams removes the streams at the current depth for which isRetained returns false.
+func (s *side) retainStreams(isRetained func(data []byte, found *stream) bool) {
+	for _, parent := range s.level {
+		var retained []stream
+		for _, found := range parent.streams {
+			if isRetained(parent.data, &found) {
+				retained = append(retained, found)
+			} else {
+				s.chargeStream(&found, -1)
+			}
+		}
+		parent.streams = retained
+	}
+}
+
+// descendLevel finds the streams within the streams at the current depth.
+func (s *side) descendLevel() {
+	var children []*layout
+	for _, parent := range s.level {
+		for index := range parent.streams {
+			s.findStreams(&parent.streams[index].content)
+			children = append(children, &parent.streams[index].content)
+		}
+	}
+	s.level = children
+}
+
+// enableMasks sets isMasked, in l and below, wherever masks apply, are reversible and leave the streams intact.
+func (l *layout) enableMasks() {
+	if _, _, _, isZip := findZipDirectory(l.data); !isZip && len(l.streams) == 0 {
+		return
+	}
+	masked, spans := slices.Clone(l.data), l.listSpans()
+	applyMasks(masked, spans)
+	l.isMasked = !slices.ContainsFunc(spans, func(s span) bool { return !bytes.Equal(masked[s.start:s.end], l.data[s.start:s.end]) })
+	removeMasks(masked, spans)
+	l.isMasked = l.isMasked && bytes.Equal(masked, l.data)
+	for index := range l.streams {
+		l.streams[index].content.enableMasks()
+	}
+}

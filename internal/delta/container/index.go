@@ -1,0 +1,207 @@
+package container
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sort"
+
+	"github.com/wisp-registry/wisp/internal/delta/deflate"
+)
+
+const (
+	// pointInterval is the expanded size between split points, unless a block is larger.
+	pointInterval = 64 << 10
+	// maxBlockSize and maxBlockPlainSize limit a block of a stream that can be split.
+	maxBlockSize      = 2 << 20
+	maxBlockPlainSize = 20 << 20
+	// maxSkippedSize is the limit of plain bytes that are inflated only to resume a stream after them.
+	// What follows in a longer stream stays compressed.
+	maxSkippedSize = 1 << 30
+	// maxHistorySize is the most that resuming a stream adds to the expanded size of a range.
+	maxHistorySize = 64 << 10
+)
+
+// splitPoint is an offset at which a file can be cut without leaving a block unexpanded.
+type splitPoint struct {
+	offset, expandedOffset int64
+	// lookback is the distance from the start of the stream that contains offset, or zero if there is none.
+	lookback int64
+}
+
+// Index lists the split points of a file. It ignores nested streams. It is immutable.
+type Index struct {
+	// points starts at offset 0 and ends at the size of the file.
+	points     []splitPoint
+	hasStreams bool
+}
+
+// ExpandedSize returns the size of the file with its outermost streams expanded.
+func (i *Index) ExpandedSize() int64 { return i.points[len(i.points)-1].expandedOffset }
+
+// HasStreams reports whether the file contains a deflate stream.
+func (i *Index) HasStreams() bool { return i.hasStreams }
+
+// findLookback returns the lookback of the split point at offset, or zero. i may be nil.
+func (i *Index) findLookback(offset int64) int64 {
+	if i == nil {
+		return 0
+	}
+	index, exists := slices.BinarySearchFunc(i.points, offset, func(point splitPoint, offset int64) int { return cmp.Compare(point.offset, offset) })
+	if !exists {
+		return 0
+	}
+	return i.points[index].lookback
+}
+
+// findPoint returns the index of the last point at or before expandedOffset, or 0.
+func (i *Index) findPoint(expandedOffset int64) int {
+	return max(sort.Search(len(i.points), func(index int) bool { return i.points[index].expandedOffset > expandedOffset })-1, 0)
+}
+
+// fileWindow reads the first size bytes of a file in ascending order.
+type fileWindow struct {
+	file         io.ReaderAt
+	size, offset int64
+	data         []byte
+	// err is the first read error. After one, the data is undefined.
+	err error
+}
+
+// readFrom returns at least maxBlockSize bytes from offset, or all that remain.
+func (w *fileWindow) readFrom(offset int64) []byte {
+	if offset < w.offset || min(offset+maxBlockSize, w.size) > w.offset+int64(len(w.data)) {
+		size := int(min(3*maxBlockSize, w.size-offset))
+		w.offset, w.data = offset, slices.Grow(w.data[:0], size)[:size]
+		_, err := io.ReadFull(io.NewSectionReader(w.file, offset, int64(size)), w.data)
+		w.err = cmp.Or(w.err, err)
+	}
+	return w.data[offset-w.offset:]
+}
+
+// streamCursor inflates a stream of a file in bounded memory.
+type streamCursor struct {
+	// Inflater holds the history, and a bit position within the byte at offset.
+	deflate.Inflater
+	offset, plainSize int64
+}
+
+func (c *streamCursor) skipBlock(window *fileWindow) error {
+	data := window.readFrom(c.offset)
+	if err := cmp.Or(window.err, c.ReadBlock(data[:min(len(data), maxBlockSize)], maxBlockPlainSize)); err != nil {
+		return err
+	}
+	c.plainSize += int64(len(c.Plain) - c.HistorySize)
+	c.offset, c.BitOffset = c.offset+int64(c.BitOffset/8), c.BitOffset%8
+	c.TrimHistory()
+	return nil
+}
+
+// resumeStream returns the state of the stream that starts lookback bytes before input, at the block
+// that starts in the first byte of input.
+func resumeStream(input Input, lookback int64) (deflate.Inflater, error) {
+	window, cursor := fileWindow{file: input.File, size: input.Offset + 1}, streamCursor{offset: input.Offset - lookback}
+	for cursor.offset < input.Offset && cursor.plainSize <= maxSkippedSize && !cursor.IsFinished {
+		if err := cursor.skipBlock(&window); err != nil {
+			return deflate.Inflater{}, err
+		}
+	}
+	if cursor.offset != input.Offset || cursor.IsFinished {
+		return deflate.Inflater{}, errors.New("no block starts there")
+	}
+	return cursor.Inflater, nil
+}
+
+// indexBuilder is the state of BuildIndex.
+type indexBuilder struct {
+	Index
+	window fileWindow
+	// growth is the expanded offset less the file offset, after the last stream.
+	growth int64
+	// plainBudget bounds the time spent on a decompression bomb, or on many invalid streams.
+	plainBudget int64
+}
+
+// BuildIndex reads a file once, inflating its streams, in about 32 MiB of memory.
+func BuildIndex(ctx context.Context, file io.ReaderAt, size int64) (*Index, error) {
+	b := indexBuilder{Index: Index{points: []splitPoint{{}}}, window: fileWindow{file: file, size: size}, plainBudget: 32*size + 64<<20}
+	for offset := int64(0); offset < size; {
+		data := b.window.readFrom(offset)
+		limit := min(pointInterval, len(data))
+		headerStart, streamStart, _ := findHeader(data, 0, limit)
+		next := offset + int64(headerStart)
+		if b.addPoint(splitPoint{next, next + b.growth, 0}); headerStart < limit {
+			next = max(next+1, b.followStream(ctx, offset+int64(streamStart)))
+		}
+		if err := cmp.Or(ctx.Err(), b.window.err); err != nil {
+			return nil, err
+		}
+		offset = next
+	}
+	return &Index{append(b.points, splitPoint{size, size + b.growth, 0}), b.hasStreams}, nil
+}
+
+func (b *indexBuilder) addPoint(point splitPoint) {
+	if last := b.points[len(b.points)-1]; point.expandedOffset >= last.expandedOffset+pointInterval && point.offset < b.window.size {
+		b.points = append(b.points, point)
+	}
+}
+
+// followStream adds the split points of the stream at start, and returns its end, or zero if it is not a stream.
+func (b *indexBuilder) followStream(ctx context.Context, start int64) (end int64) {
+	cursor, initialGrowth := streamCursor{offset: start}, b.growth
+	for ctx.Err() == nil && !cursor.IsFinished && cursor.plainSize < min(b.plainBudget, maxSkippedSize-maxBlockPlainSize) && cursor.skipBlock(&b.window) == nil {
+		size := cursor.offset - start
+		if size < minStreamSize {
+			continue
+		}
+		end, b.hasStreams, b.growth = cursor.offset, true, max(b.growth, initialGrowth+cursor.plainSize-size)
+		if !cursor.IsFinished && cursor.plainSize >= pointInterval {
+			b.addPoint(splitPoint{cursor.offset, cursor.offset + b.growth, size})
+		}
+	}
+	b.plainBudget -= cursor.plainSize + int64(cursor.DiscardedSize)
+	return end
+}
+
+// Piece is a range of a target with the range of the base that corresponds to it.
+type Piece struct {
+	TargetOffset, TargetLength int64
+	BaseOffset, BaseLength     int64
+	// ExpandedSize is that of the target range.
+	ExpandedSize int64
+}
+
+// Split cuts target into consecutive pieces of similar size. The limits are expanded sizes; a target range exceeds
+// its limit only if one block does, and Expand then leaves it compressed. Each base range is centered on the same
+// relative position as its target range, so baseLimit should exceed targetLimit by twice the expected shift.
+// base may be nil.
+func Split(base, target *Index, targetLimit, baseLimit int64) []Piece {
+	var pieces []Piece
+	maxSize := max(targetLimit-maxHistorySize-1, pointInterval)
+	for index := 0; index < len(target.points)-1; {
+		first := target.points[index]
+		remainingSize := target.ExpandedSize() - first.expandedOffset
+		index = max(index+1, target.findPoint(first.expandedOffset+remainingSize/(remainingSize/maxSize+1)))
+		last := target.points[index]
+		piece := Piece{TargetOffset: first.offset, TargetLength: last.offset - first.offset, ExpandedSize: last.expandedOffset - first.expandedOffset}
+		if base != nil {
+			center := float64(first.expandedOffset+piece.ExpandedSize/2) / float64(max(target.ExpandedSize(), 1))
+			piece.BaseOffset, piece.BaseLength = base.selectRange(int64(center*float64(base.ExpandedSize())), baseLimit-maxHistorySize)
+		}
+		pieces = append(pieces, piece)
+	}
+	return pieces
+}
+
+// selectRange returns the range of at most maxSize expanded bytes around the expanded offset center.
+func (i *Index) selectRange(center, maxSize int64) (offset, length int64) {
+	last := i.points[i.findPoint(max(center+maxSize/2, maxSize))]
+	first := i.points[0]
+	if start := last.expandedOffset - max(maxSize, 0); start > 0 {
+		first = i.points[i.findPoint(start-1)+1]
+	}
+	return first.offset, last.offset - first.offset
+}

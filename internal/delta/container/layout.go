@@ -1,0 +1,147 @@
+// Package container exposes the content of the deflate streams in a file (gzip, zip, jar, wheel, compressed ELF
+// sections, and archives within those) to a delta codec, and rebuilds the file bit for bit.
+//
+// Only the encoder searches for streams. Its record lists those of the base and of the target, so decoding
+// depends on no heuristic. See docs/archives-and-weights.md.
+package container
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/wisp-registry/wisp/internal/wire"
+)
+
+const (
+	formatVersion = 1
+	// maxDepth is the number of nested streams that are expanded, such as a class in a jar in a .tar.gz.
+	maxDepth = 3
+	// maxStreamCount is the limit of expanded streams on one side of a record.
+	maxStreamCount = 1 << 17
+)
+
+// Input is a range of a file. The zero value is an empty one.
+type Input struct {
+	File           io.ReaderAt
+	Offset, Length int64
+	// Index lets Expand handle a range from Split that starts or ends within a stream. Nothing else needs it.
+	Index *Index
+}
+
+func (i Input) readRange(maxSize int) ([]byte, error) {
+	if i.Offset < 0 || i.Length < 0 || i.Length > int64(maxSize) {
+		return nil, fmt.Errorf("range of %d bytes at offset %d is invalid or exceeds %d bytes", i.Length, i.Offset, maxSize)
+	}
+	data := make([]byte, i.Length)
+	if _, err := io.ReadFull(io.NewSectionReader(i.File, i.Offset, i.Length), data); err != nil {
+		return nil, fmt.Errorf("read %d bytes at offset %d: %w", i.Length, i.Offset, err)
+	}
+	return data, nil
+}
+
+// framing identifies the format around a stream. Its values are part of the record format.
+type framing uint8
+
+const (
+	// framingPartial is a run of blocks that lacks the start or the end of its stream.
+	framingPartial framing = iota
+	framingGzip
+	framingZlib
+	// framingZip has the checksum and the sizes in the local header, and framingZipDescriptor after the stream.
+	framingZip
+	framingZipDescriptor
+	framingCount
+)
+
+// stream is a deflate stream within the data of a layout.
+type stream struct {
+	framing          framing
+	startBit, endBit int
+	// historySize is the number of bytes at the start of content.data that precede a resumed stream.
+	historySize int
+	// content holds the plain bytes.
+	content layout
+	// record is set in a target.
+	record []byte
+}
+
+func (s *stream) start() int { return s.startBit / 8 }
+func (s *stream) end() int   { return (s.endBit + 7) / 8 }
+
+// layout is a file range, or the plain bytes of a stream, with the streams in it that are expanded.
+type layout struct {
+	data    []byte
+	streams []stream
+	// isMasked means that the expanded form has passed through applyMasks.
+	isMasked bool
+}
+
+func (l *layout) measureExpandedSize() int {
+	size := len(l.data)
+	for index := range l.streams {
+		current := &l.streams[index]
+		size += current.content.measureExpandedSize() - (current.end() - current.start())
+	}
+	return size
+}
+
+// appendExpanded appends l.data with each stream replaced by the expanded form of its content. It modifies l.data.
+func (l *layout) appendExpanded(output []byte) []byte {
+	if l.isMasked {
+		applyMasks(l.data, l.listSpans())
+	}
+	position := 0
+	for index := range l.streams {
+		current := &l.streams[index]
+		output = current.content.appendExpanded(append(output, l.data[position:current.start()]...))
+		position = current.end()
+	}
+	return append(output, l.data[position:]...)
+}
+
+func (l *layout) buildExpanded() []byte {
+	return l.appendExpanded(make([]byte, 0, l.measureExpandedSize()))
+}
+
+func (l *layout) listSpans() []span {
+	spans := make([]span, len(l.streams))
+	for index := range l.streams {
+		current := &l.streams[index]
+		spans[index] = newSpan(current.framing, current.start(), current.end(), current.content.data, current.content.measureExpandedSize())
+	}
+	return spans
+}
+
+// writeLayout appends the description of l to a record.
+func (l *layout) writeLayout(record *wire.Writer, isTarget bool) {
+	record.WriteCount(packFlag(len(l.streams), l.isMasked))
+	position := 0
+	for index := range l.streams {
+		current := &l.streams[index]
+		isNested := current.content.isMasked || len(current.content.streams) > 0
+		record.WriteCount(current.start() - position)
+		record.WriteCount(packFlag(int(current.framing), isNested))
+		if isTarget {
+			record.WriteCount(current.content.measureExpandedSize())
+			record.WriteString(string(current.record))
+		} else if current.framing == framingPartial {
+			record.WriteCount(current.endBit)
+		}
+		if isNested {
+			current.content.writeLayout(record, isTarget)
+		}
+		position = current.end()
+	}
+}
+
+func packFlag(count int, flag bool) int {
+	if flag {
+		return count<<1 | 1
+	}
+	return count << 1
+}
+
+func readCountAndFlag(record *wire.Reader, limit int) (count int, flag bool) {
+	value := record.ReadCount(packFlag(limit, true))
+	return value >> 1, value&1 != 0
+}

@@ -1,0 +1,134 @@
+package container
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/wisp-registry/wisp/internal/delta/deflate"
+)
+
+const (
+	// minStreamSize is the compressed size below which a stream costs less than its description.
+	minStreamSize = 24
+	// minEmbeddedStreamSize applies to a stream in an executable's data. Expanding one moves the bytes
+	// after it away from their addresses, which impairs the delta of the code.
+	minEmbeddedStreamSize = 32 << 10
+	// maxGzipTextSize is the limit of the name and of the comment in a gzip header.
+	maxGzipTextSize = 1024
+)
+
+// isHeaderStart is indexed by two bytes in little-endian order.
+var isHeaderStart = [1 << 16]bool{0x8b1f: true, 'K'<<8 | 'P': true, 0x0178: true, 0x5e78: true, 0x9c78: true, 0xda78: true}
+
+// findHeader returns the first gzip, zlib or zip member header that starts in data[position:limit], and the start
+// of its stream. If there is none, headerStart is limit. Searching for signatures, rather than following a file's
+// directory, works on any range of a file and within any uncompressed archive.
+func findHeader(data []byte, position, limit int) (headerStart, streamStart int, streamFraming framing) {
+	for last := min(limit, len(data)-zipLocalSize); position < last; position++ {
+		if !isHeaderStart[uint16(data[position])|uint16(data[position+1])<<8] {
+			continue
+		}
+		if size, streamFraming := measureHeader(data[position:]); size > 0 && position+size < len(data) {
+			return position, position + size, streamFraming
+		}
+	}
+	return limit, limit, framingPartial
+}
+
+// measureHeader returns the size of the header of a deflate stream, or zero. data has at least zipLocalSize bytes.
+func measureHeader(data []byte) (int, framing) {
+	const deflateMethod = 8
+	switch {
+	case data[0] == 0x78:
+		return 2, framingZlib
+	case data[0] == 0x1f && data[2] == deflateMethod:
+		return measureGzipHeader(data), framingGzip
+	case !hasSignature(data, 0, zipLocalSignature) || load16(data, 8) != deflateMethod:
+		return 0, framingPartial
+	}
+	size := zipLocalSize + load16(data, 26) + load16(data, 28)
+	if hasZipDescriptor(data) {
+		return size, framingZipDescriptor
+	}
+	return size, framingZip
+}
+
+func measureGzipHeader(data []byte) int {
+	const hasChecksum, hasExtra, hasName, hasComment = 2, 4, 8, 16
+	flags, size := data[3], 10
+	if flags&hasExtra != 0 {
+		size += 2 + load16(data, size)
+	}
+	for _, flag := range []byte{hasName, hasComment} {
+		if flags&flag != 0 && size < len(data) {
+			size += 1 + bytes.IndexByte(data[size:min(size+maxGzipTextSize, len(data))], 0)
+		}
+	}
+	if flags&hasChecksum != 0 {
+		size += 2
+	}
+	return size
+}
+
+// searcher finds the streams of one side within the limits of a record.
+type searcher struct {
+	// plainBudget is what remains of the limit of plain bytes, summed over all depths.
+	plainBudget int
+	// growthBudget is what remains of the limit of the expanded size.
+	growthBudget int
+	streamCount  int
+	// discardBudget is the number of plain bytes that rejected candidates may still yield before the search ends.
+	discardBudget int
+}
+
+func newSearcher(dataSize, maxSize int) searcher {
+	return searcher{plainBudget: maxSize, growthBudget: maxSize - dataSize, discardBudget: 3 * maxSize}
+}
+
+// chargeStream deducts found from the budgets if sign is 1, and refunds it if sign is -1.
+func (s *searcher) chargeStream(found *stream, sign int) {
+	s.plainBudget -= sign * len(found.content.data)
+	s.growthBudget -= sign * max(len(found.content.data)-(found.end()-found.start()), 0)
+	s.streamCount += sign
+}
+
+// findStreams appends the streams in the rest of parent.data to parent.streams.
+func (s *searcher) findStreams(parent *layout) {
+	position, isELF := 0, hasSignature(parent.data, 0, elfSignature)
+	for s.discardBudget > 0 && s.streamCount < maxStreamCount {
+		if count := len(parent.streams); count > 0 {
+			position = max(position, parent.streams[count-1].end())
+		}
+		headerStart, streamStart, streamFraming := findHeader(parent.data, position, len(parent.data))
+		if headerStart == len(parent.data) {
+			return
+		}
+		minSize := minStreamSize
+		if isELF && !hasSignature(parent.data, streamStart-elfStreamPrefixSize, "\x01\x00\x00\x00") {
+			minSize = minEmbeddedStreamSize
+		}
+		s.addStream(parent, deflate.Inflater{BitOffset: 8 * streamStart}, streamFraming, minSize)
+		position = headerStart + 1
+	}
+}
+
+// addStream adds the valid blocks at the position of inflater to parent.streams, unless they are
+// smaller than minSize or exceed a budget.
+func (s *searcher) addStream(parent *layout, inflater deflate.Inflater, streamFraming framing, minSize int) {
+	found := stream{framing: streamFraming, startBit: inflater.BitOffset, historySize: inflater.HistorySize}
+	var err error
+	for err == nil && !inflater.IsFinished {
+		err = inflater.ReadBlock(parent.data, s.plainBudget)
+	}
+	if found.endBit, found.content.data = inflater.BitOffset, inflater.Plain; err != nil {
+		found.framing = framingPartial
+	}
+	s.discardBudget -= inflater.DiscardedSize
+	s.chargeStream(&found, 1)
+	if size := found.end() - found.start(); size < minSize || errors.Is(err, deflate.ErrTooLarge) || s.plainBudget < 0 || s.growthBudget < 0 {
+		s.chargeStream(&found, -1)
+		s.discardBudget -= size + len(inflater.Plain)
+		return
+	}
+	parent.streams = append(parent.streams, found)
+}
