@@ -8,9 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
-
-	"github.com/klauspost/compress/zstd"
 
 	"github.com/wisp-registry/wisp/internal/delta/arith"
 )
@@ -20,6 +17,9 @@ const (
 	MaxSize = 256 << 20
 	// DecoderMemory bounds the memory of a Decoder, excluding the base, whatever its input.
 	DecoderMemory = 96 << 20
+
+	// formatVersion covers every model and constant that a Decoder uses.
+	formatVersion = 1
 )
 
 // ErrCorrupt is wrapped by the errors for a stream that no Encoder produces for the given base and size.
@@ -35,86 +35,59 @@ const (
 	LevelBest
 )
 
-// Alignment is a target with its approximate matches in a base. It retains both slices.
-type Alignment struct{ base, target []byte }
-
-// Align matches target against base, which may be empty. It is safe to call concurrently.
-func Align(ctx context.Context, base, target []byte) (*Alignment, error) {
-	if max(len(base), len(target)) > MaxSize {
-		return nil, fmt.Errorf("base size %d or target size %d exceeds %d", len(base), len(target), MaxSize)
-	}
-	return &Alignment{base, target}, ctx.Err()
-}
-
-// Cost is an estimate that depends only on the content, never on a clock.
-type Cost struct {
-	// MatchedBytes of the target have an approximate match in the base.
-	MatchedBytes int
-	// IncompressibleBytes of the target have no match and would be stored.
-	IncompressibleBytes int
-	// Time is the CPU time of Encode, and equally of Decode, on one server core.
-	Time time.Duration
-}
-
-// EstimateCost returns the cost of coding a at level, without coding it.
-func (a *Alignment) EstimateCost(Level) Cost {
-	return Cost{MatchedBytes: min(len(a.base), len(a.target)), Time: time.Duration(30 * len(a.target))}
-}
-
 // Encoder produces one stream. It is not safe for concurrent use, and is unusable after an error.
-type Encoder struct{ coder *arith.Coder }
+type Encoder struct{ stream *stream }
 
-// NewEncoder starts a stream.
-func NewEncoder(Level) *Encoder { return &Encoder{arith.NewEncoder()} }
+// NewEncoder starts a stream. A level above LevelBest means LevelBest.
+func NewEncoder(level Level) *Encoder {
+	coder, level := arith.NewEncoder(), min(level, LevelBest)
+	coder.CodeBits(formatVersion, 4)
+	coder.CodeBits(uint32(level), 2)
+	return &Encoder{newStream(coder, level)}
+}
 
 // Encode appends the target of alignment to the stream. The stream does not store the target's size.
 func (e *Encoder) Encode(ctx context.Context, alignment *Alignment) error {
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderDictRaw(1, alignment.base), zstd.WithEncoderConcurrency(1))
-	if err != nil {
-		return err
-	}
-	frame := encoder.EncodeAll(alignment.target, nil)
-	e.coder.CodeBits(uint32(len(frame)), 32)
-	for _, value := range frame {
-		e.coder.CodeBits(uint32(value), 8)
-	}
-	return ctx.Err()
+	file := &fileCoder{stream: e.stream, Alignment: *alignment, ctx: ctx, output: io.Discard, size: len(alignment.target)}
+	return file.codeFile()
 }
 
 // Len returns the size that the stream would have if it were finished now.
-func (e *Encoder) Len() int { return e.coder.Len() }
+func (e *Encoder) Len() int { return e.stream.coder.Len() }
 
 // Finish returns the stream. The Encoder must not be used afterwards.
-func (e *Encoder) Finish() []byte { return e.coder.Finish() }
+func (e *Encoder) Finish() []byte { return e.stream.coder.Finish() }
 
 // Decoder reads one stream. It is not safe for concurrent use, and is unusable after an error.
-type Decoder struct{ coder *arith.Coder }
+type Decoder struct{ stream *stream }
 
 // NewDecoder reads the stream header. After the last target, exactly the stream's bytes have been read.
 func NewDecoder(input io.ByteReader) (*Decoder, error) {
 	coder := arith.NewDecoder(input)
-	return &Decoder{coder}, coder.Err()
+	version, level := coder.CodeBits(0, 4), Level(coder.CodeBits(0, 2))
+	if err := coder.Err(); err != nil {
+		return nil, fmt.Errorf("read delta header: %w", err)
+	}
+	if version != formatVersion || level > LevelBest {
+		return nil, fmt.Errorf("%w: format version %d and level %d, expected version %d and a level up to %d",
+			ErrCorrupt, version, level, formatVersion, LevelBest)
+	}
+	return &Decoder{newStream(coder, level)}, nil
 }
 
 // Decode writes the next target, exactly size bytes, to output as it is decoded, or fails.
-// It only reads base, which may be memory-mapped.
+// It only reads base, which may be memory-mapped, and does not retain it.
 func (d *Decoder) Decode(ctx context.Context, output io.Writer, base []byte, size int) error {
-	var frame []byte
-	for range d.coder.CodeBits(0, 32) {
-		frame = append(frame, byte(d.coder.CodeBits(0, 8)))
-		if err := d.coder.Err(); err != nil {
-			return err
-		}
-	}
-	decoder, err := zstd.NewReader(nil, zstd.WithDecoderDictRaw(1, base), zstd.WithDecoderMaxMemory(MaxSize))
-	if err != nil {
+	if err := checkSizes(len(base), size); err != nil {
 		return err
 	}
-	defer decoder.Close()
-	target, err := decoder.DecodeAll(frame, nil)
-	if err != nil || len(target) != size {
-		return errors.Join(ErrCorrupt, err)
+	file := &fileCoder{stream: d.stream, Alignment: Alignment{base: base}, ctx: ctx, output: output, size: size}
+	return file.codeFile()
+}
+
+func checkSizes(baseSize, targetSize int) error {
+	if targetSize < 0 || max(baseSize, targetSize) > MaxSize {
+		return fmt.Errorf("base size %d or target size %d is outside the supported range of 0 to %d", baseSize, targetSize, MaxSize)
 	}
-	_, err = output.Write(target)
-	return errors.Join(err, ctx.Err())
+	return nil
 }

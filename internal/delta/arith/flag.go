@@ -1,0 +1,109 @@
+package arith
+
+import "math/bits"
+
+const (
+	// SelectorCount bounds the weight selector of a flag.
+	SelectorCount = 64
+
+	flagTableBits = 20
+)
+
+const (
+	flagWeight    = 90000
+	flagRate      = 12
+	gateThreshold = 200
+	flagLimit     = 255
+)
+
+// Gate estimates how often a flag is set. While that is rare, the flag is coded without mixing, which
+// is about 20 times faster. The zero value is ready to use.
+type Gate struct{ setCount, totalCount uint16 }
+
+// IsQuiet reports whether the flag is rarely set.
+func (g *Gate) IsQuiet() bool {
+	return uint32(g.totalCount) > uint32(g.setCount)*gateThreshold+gateThreshold/2
+}
+
+// Code codes flag with the gate's own estimate, and updates it.
+func (g *Gate) Code(coder *Coder, flag bool) bool {
+	probability := (uint32(g.setCount)<<16 + 1<<14) / (uint32(g.totalCount) + 1)
+	flag = coder.CodeBit(ToBit(flag), probability|1) == 1
+	g.Update(flag)
+	return flag
+}
+
+// Update records a flag that was coded by other means.
+func (g *Gate) Update(flag bool) {
+	g.setCount += uint16(ToBit(flag))
+	g.totalCount++
+	if g.setCount == 16 || g.totalCount == 0xFFFF {
+		g.setCount, g.totalCount = g.setCount/2, g.totalCount/2
+	}
+}
+
+// ToBit returns 1 for true and 0 for false.
+func ToBit(flag bool) uint32 {
+	if flag {
+		return 1
+	}
+	return 0
+}
+
+type flagCounter struct {
+	probability     uint16
+	count, checksum uint8
+}
+
+type flagGroup struct {
+	selectedWeights [SelectorCount][maxInputs]int32
+	countWeights    [maxInputs][16]int32
+}
+
+// FlagModel codes binary decisions by logistic mixing. The zero value is ready to use, and takes 4 MiB.
+type FlagModel struct {
+	counters [1 << flagTableBits]flagCounter
+	groups   [GroupCount]flagGroup
+}
+
+var flagRates = func() (rates [256]int32) {
+	for count := range rates {
+		rates[count] = int32(1 << 15 / (2*count + 3))
+	}
+	return rates
+}()
+
+// Code codes flag. selector chooses a set of mixer weights within group.
+func (m *FlagModel) Code(coder *Coder, flag bool, group int, selector uint32, contexts ...uint32) bool {
+	var (
+		counters [MaxContexts]*flagCounter
+		shared   [MaxContexts]*int32
+		inputs   [MaxContexts]int32
+		sum      int64
+	)
+	g := &m.groups[group]
+	weights, initialWeight := &g.selectedWeights[selector], flagWeight/int32(len(contexts))
+	for index, context := range contexts {
+		hash := Hash(context, uint32(group<<4|index))
+		source := &m.counters[hash>>(32-flagTableBits)]
+		if checksum := uint8(hash>>4) | 1; source.checksum != checksum {
+			*source = flagCounter{probability: 1 << 15, checksum: checksum}
+		}
+		counters[index], inputs[index] = source, Stretch(source.probability)
+		shared[index] = &g.countWeights[index][bits.Len8(source.count)]
+		sum += int64(inputs[index]) * int64(initialWeight+weights[index]+*shared[index])
+	}
+	probability := Squash(int32(sum>>16) + weights[MaxContexts]>>8)
+	bit := coder.CodeBit(ToBit(flag), probability)
+	residual := (int64(bit<<16) - int64(probability)) * flagRate
+	weights[MaxContexts] += int32(residual >> 10)
+	for index, source := range counters[:len(contexts)] {
+		step := int32((int64(inputs[index])*residual + 1<<17) >> 18)
+		weights[index] += step
+		*shared[index] += step
+		distance := int32(-bit&0xFFFF) - int32(source.probability)
+		source.probability += uint16((distance*flagRates[source.count] + int32(-bit&0x3FFF)) >> 14)
+		source.count = min(source.count, flagLimit-1) + 1
+	}
+	return bit == 1
+}

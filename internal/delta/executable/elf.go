@@ -1,0 +1,160 @@
+// Package executable locates the references in x86-64 and arm64 ELF files: in instructions, tables and
+// debug information. It accepts any bytes, because its results only steer prediction. Encoder and decoder
+// must obtain the same results, so its behavior is part of the delta format, and it does not use debug/elf.
+package executable
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+)
+
+const (
+	// MaxSegments limits the loadable segments that are read.
+	MaxSegments = 8
+	maxSections = 96
+
+	sectionTypeNoBits     = 8
+	sectionFlagAllocated  = 2
+	sectionFlagExecutable = 4
+)
+
+// Segment is the part of a loadable segment that the file stores. Addresses are truncated to 32 bits.
+type Segment struct{ Offset, Address, Size uint32 }
+
+// Layout describes how a file is loaded. It is zero for a file that is not little-endian ELF64.
+type Layout struct {
+	Disassembler
+	Segments []Segment
+	// CodeStart and CodeEnd are the file offsets that enclose all instructions.
+	CodeStart, CodeEnd uint32
+}
+
+type section struct {
+	name       string
+	flags      uint64
+	start, end uint32
+}
+
+// readInteger returns the little-endian integer of size bytes at offset, or 0 if it is out of range.
+func readInteger(data []byte, offset uint64, size int) (value uint64) {
+	if offset > uint64(len(data)) || uint64(size) > uint64(len(data))-offset {
+		return 0
+	}
+	for index, part := range data[offset:][:size] {
+		value |= uint64(part) << (8 * index)
+	}
+	return value
+}
+
+func isELF(data []byte) bool { return bytes.HasPrefix(data, []byte("\x7fELF\x02\x01")) }
+
+// clipRange returns the part of a range that lies within data.
+func clipRange(data []byte, offset, size uint64) (start, end uint32) {
+	offset = min(offset, uint64(len(data)))
+	return uint32(offset), uint32(offset + min(size, uint64(len(data))-offset))
+}
+
+// ParseLayout reads the ELF headers of data, which must be smaller than 4 GiB.
+func ParseLayout(data []byte) (layout Layout) {
+	if !isELF(data) {
+		return layout
+	}
+	layout.parseSegments(data)
+	isFirst := true
+	for _, section := range parseSections(data) {
+		if section.flags&sectionFlagExecutable != 0 {
+			if isFirst {
+				layout.CodeStart, isFirst = section.start, false
+			}
+			layout.CodeEnd = section.end
+		}
+	}
+	switch readInteger(data, 18, 2) {
+	case 62:
+		layout.Architecture = ArchitectureAMD64
+	case 183:
+		layout.Architecture = ArchitectureARM64
+	default:
+		layout.CodeStart, layout.CodeEnd = 0, 0
+	}
+	return layout
+}
+
+func (l *Layout) parseSegments(data []byte) {
+	hasFixedAddress := readInteger(data, 16, 2) == 2
+	for index := range min(readInteger(data, 56, 2), maxSections) {
+		header := readInteger(data, 32, 8) + 56*index
+		if readInteger(data, header, 4) != 1 || len(l.Segments) == MaxSegments {
+			continue
+		}
+		start, end := clipRange(data, readInteger(data, header+8, 8), readInteger(data, header+32, 8))
+		address := uint32(readInteger(data, header+16, 4))
+		l.Segments = append(l.Segments, Segment{start, address, end - start})
+		if readInteger(data, header+4, 4)&1 != 0 {
+			l.CodeStart, l.CodeEnd = start, end
+		}
+		if hasFixedAddress {
+			l.AbsoluteStart = l.Segments[0].Address
+			l.AbsoluteSize = address + uint32(readInteger(data, header+40, 4)) - l.AbsoluteStart
+		}
+	}
+}
+
+// parseSections returns the sections that have content, ordered by offset.
+func parseSections(data []byte) (sections []section) {
+	if !isELF(data) {
+		return nil
+	}
+	table := readInteger(data, 40, 8)
+	names := readInteger(data, table+64*readInteger(data, 62, 2)+24, 8)
+	for index := range min(readInteger(data, 60, 2), maxSections) {
+		header := table + 64*index
+		start, end := clipRange(data, readInteger(data, header+24, 8), readInteger(data, header+32, 8))
+		if start == end || readInteger(data, header+4, 4) == sectionTypeNoBits {
+			continue
+		}
+		nameStart, nameEnd := clipRange(data, names+readInteger(data, header, 4), 32)
+		name, _, _ := bytes.Cut(data[nameStart:nameEnd], []byte{0})
+		sections = append(sections, section{string(name), readInteger(data, header+8, 8), start, end})
+	}
+	slices.SortStableFunc(sections, func(left, right section) int { return cmp.Compare(left.start, right.start) })
+	return sections
+}
+
+// FindAddress returns the address of the byte at offset, or offset itself if that byte is not loaded.
+func (l *Layout) FindAddress(offset uint32) uint32 {
+	for _, segment := range l.Segments {
+		if offset-segment.Offset < segment.Size {
+			return offset - segment.Offset + segment.Address
+		}
+	}
+	return offset
+}
+
+// FindOffset returns the offset of the byte that is loaded at address.
+func (l *Layout) FindOffset(address uint32) (offset uint32, found bool) {
+	for _, segment := range l.Segments {
+		if address-segment.Address < segment.Size {
+			return address - segment.Address + segment.Offset, true
+		}
+	}
+	return 0, false
+}
+
+// ClearReferences returns data with the reference field of every instruction set to zero, so that code
+// compares equal wherever it is loaded. It does not modify data.
+func (l *Layout) ClearReferences(data []byte) []byte {
+	if l.CodeStart == l.CodeEnd {
+		return data
+	}
+	result := bytes.Clone(data)
+	var instruction Instruction
+	for offset := int(l.CodeStart); offset < int(l.CodeEnd); offset += int(instruction.Length) {
+		if l.Decode(&instruction, data, offset, 0); instruction.Kind != KindNone {
+			instruction.SetField(0)
+			copy(result[offset:], instruction.Bytes[:instruction.Length])
+		}
+	}
+	return result
+}

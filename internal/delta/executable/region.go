@@ -1,0 +1,166 @@
+package executable
+
+import (
+	"slices"
+	"strings"
+)
+
+// maxLabelBytes limits the memory of the labels of one file. Sections beyond it get no labels.
+const maxLabelBytes = 24 << 20
+
+// Label marks the first byte of a 32-bit field, and identifies the field's column in its table.
+type Label uint8
+
+// Labels with a known meaning. Values from labelColumn on only distinguish columns.
+const (
+	LabelNone       Label = iota
+	LabelAddress          // low half of an address
+	LabelRelative         // address relative to the field
+	LabelSize             // size of the object at the preceding address
+	LabelUnitOffset       // offset from the start of the DWARF unit
+	labelColumn
+)
+
+// Region is a range of a file whose content has one structure. It ends where the next one starts.
+type Region struct {
+	Start uint32
+	// Type is a hash of the section name.
+	Type uint32
+	// Labels has one entry per byte, and repeats if it is shorter than the region. It is nil if the
+	// fields are unknown.
+	Labels []Label
+	// IsAligned reports that unknown fields start at multiples of 4.
+	IsAligned bool
+}
+
+// Structure describes the data of a file.
+type Structure struct {
+	// Regions are in ascending order. The first starts at 0, and the last is empty and starts at the file's end.
+	Regions []Region
+	// Origins are the file offsets from which offset fields may count.
+	Origins []uint32
+	// Units are the ascending file offsets of the DWARF units.
+	Units []uint32
+}
+
+var (
+	symbolLabels     = []Label{0: labelColumn, 4: labelColumn + 1, 8: LabelAddress, 16: LabelSize, 23: LabelNone}
+	relocationLabels = []Label{0: labelColumn, 8: labelColumn + 1, 12: labelColumn + 2, 16: LabelAddress, 23: LabelNone}
+	pairLabels       = []Label{0: labelColumn, 4: labelColumn + 1, 7: LabelNone}
+)
+
+// ParseStructure finds the fields in the sections of data, which must be smaller than 4 GiB.
+func ParseStructure(data []byte) Structure {
+	parser := structureParser{data: data, sections: parseSections(data), labelBudget: maxLabelBytes}
+	parser.Regions = []Region{{IsAligned: isELF(data)}}
+	for _, section := range parser.sections {
+		if section.start >= parser.Regions[len(parser.Regions)-1].Start {
+			parser.Origins = append(parser.Origins, section.start)
+			region := parser.parseRegion(section)
+			parser.Regions = append(parser.Regions, region, Region{Start: section.end, IsAligned: true})
+		}
+	}
+	parser.Regions = append(parser.Regions, Region{Start: uint32(len(data))})
+	return parser.Structure
+}
+
+type structureParser struct {
+	Structure
+	data        []byte
+	sections    []section
+	labelBudget int
+}
+
+func (p *structureParser) parseRegion(s section) Region {
+	region := Region{Start: s.start, IsAligned: s.flags&sectionFlagAllocated != 0}
+	for _, character := range []byte(s.name) {
+		region.Type = region.Type*16777619 ^ uint32(character)
+	}
+	var labelFields func(labels []Label, content []byte, start uint32)
+	switch strings.TrimPrefix(s.name, ".data.rel.ro") {
+	case ".symtab", ".dynsym":
+		region.Labels = symbolLabels
+	case ".rela.dyn", ".rela.plt", ".rela":
+		region.Labels = relocationLabels
+	case ".eh_frame_hdr":
+		region.Labels = pairLabels
+	case ".debug_frame", ".debug_aranges", ".debug_addr", ".debug_ranges", ".debug_str_offsets":
+		region.IsAligned = true
+	case ".gcc_except_table", ".dynstr", ".strtab", ".debug_str", ".gnu.version":
+		region.Labels = []Label{LabelNone}
+	case ".eh_frame":
+		labelFields = labelFrames
+	case ".gopclntab":
+		labelFields = p.labelGoFunctions
+	case ".debug_info":
+		labelFields = p.labelDebugInfo
+	}
+	if content := p.data[s.start:s.end]; labelFields != nil && len(content) <= p.labelBudget {
+		p.labelBudget -= len(content)
+		region.Labels = make([]Label, len(content))
+		labelFields(region.Labels, content, s.start)
+	}
+	return region
+}
+
+func (p *structureParser) findSection(name string) []byte {
+	index := slices.IndexFunc(p.sections, func(s section) bool { return s.name == name })
+	if index < 0 {
+		return nil
+	}
+	return p.data[p.sections[index].start:p.sections[index].end]
+}
+
+func setLabel(labels []Label, offset uint64, label Label) {
+	if offset < uint64(len(labels)) {
+		labels[offset] = label
+	}
+}
+
+// labelFrames labels .eh_frame, assuming the usual 32-bit relative pointer encoding.
+func labelFrames(labels []Label, content []byte, _ uint32) {
+	for offset := uint64(0); offset < uint64(len(content)); offset += 4 + readInteger(content, offset, 4) {
+		setLabel(labels, offset, labelColumn)
+		if isCommonEntry := readInteger(content, offset+4, 4) == 0; isCommonEntry {
+			continue
+		}
+		setLabel(labels, offset+4, labelColumn+1)
+		setLabel(labels, offset+8, LabelRelative)
+		setLabel(labels, offset+12, LabelSize)
+		if augmentationSize := readInteger(content, offset+16, 1); augmentationSize == 4 {
+			setLabel(labels, offset+17, labelColumn+2)
+		}
+	}
+}
+
+// labelGoFunctions labels the pclntab of Go 1.20 and later: runtime.pcHeader, functab and _func.
+func (p *structureParser) labelGoFunctions(labels []Label, content []byte, start uint32) {
+	const fixedWordCount, maxTableCount = 11, 8
+	size := uint64(len(content))
+	var table uint64
+	for header := uint64(32); header <= 64; header += 8 {
+		table = min(readInteger(content, header, 8), size)
+		p.Origins = append(p.Origins, start+uint32(table))
+	}
+	offset := min(readInteger(content, 40, 8), size)
+	labelWords := func(count uint64, first, step Label) {
+		for ; count > 0 && offset < size; count, offset, first = count-1, offset+4, first+step {
+			labels[offset] = first
+		}
+	}
+	labelWords((readInteger(content, 48, 8)-offset)/4, labelColumn, 0) // cutab
+	for index := range min(readInteger(content, 8, 8), (size-table)/8) {
+		offset = table + 8*index
+		labelWords(2, labelColumn+1, 1)
+		function := table + readInteger(content, offset-4, 4)
+		offset = function
+		labelWords(fixedWordCount+min(readInteger(content, function+28, 4), maxTableCount), labelColumn+3, 1)
+		labelWords(min(readInteger(content, function+43, 1), maxTableCount), labelColumn+3+fixedWordCount+maxTableCount, 1)
+	}
+	// Since Go 1.26, function data such as inline trees follows.
+	p.Origins = append(p.Origins, start+uint32(offset+7)&^7)
+	labelWords(size, LabelWord, 0)
+}
+
+// LabelWord marks an aligned word whose column is unknown.
+const LabelWord Label = 255

@@ -1,0 +1,247 @@
+package delta
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/delta/arith"
+	"github.com/wisp-registry/wisp/internal/delta/executable"
+)
+
+// Predictors of the difference between the new and the old value of a 32-bit field, in the order of trial.
+const (
+	differenceZero     = iota
+	differenceExact    // learned for this value
+	differenceOrigin   // the value is an offset from the origin of its class
+	differenceAddress  // the value is an address
+	differenceRelative // the value is an offset from the origin that its label implies, or from the field
+	differenceNear     // learned for values with the same high 26 bits
+	differenceFar      // learned for values with the same high 20 bits
+	differenceClass    // the latest in the class
+	differenceLatest   // the latest in any class
+	differenceSecond   // the one before that
+	differenceSum      // the latest in the class plus the latest in any class: an offset follows a size
+)
+
+// fieldClass holds what is learned about the fields of one column, or of one shape.
+type fieldClass struct {
+	// origin is the base offset from which the values probably count.
+	origin     uint32
+	difference uint32
+	// votes holds the masks of the predictors that were correct, the latest in the low 16 bits.
+	votes uint32
+	// originScore rises when origin explains a change. missCount counts the changes since it last did.
+	originScore, missCount uint16
+}
+
+type fieldState struct {
+	// fieldDifferences are the latest distinct nonzero differences.
+	fieldDifferences [2]uint32
+	fieldVotes       uint32
+	// objectOffset is the base offset to which the latest labeled address refers.
+	objectOffset uint32
+}
+
+// field is a 32-bit value of the base.
+type field struct {
+	offset, value uint32
+	label         executable.Label
+	classKey      uint32
+	class         *fieldClass
+	// keys are those of the learned shifts: exact, near and far.
+	keys       [3]uint32
+	confidence uint32
+	proposals  candidates
+}
+
+// classifyWord returns one of 8 ranges of magnitude.
+func classifyWord(value uint32) uint32 {
+	if value>>26 == 0x3F {
+		return 7
+	}
+	return uint32("\x00\x01\x01\x01\x01\x01\x01\x01\x01\x02\x02\x02\x02\x03\x03\x03\x03\x04\x04\x04\x04\x04\x04\x05\x05\x05\x05\x05\x06\x06\x06\x06\x06"[bits.Len32(value)])
+}
+
+func (f *fileCoder) codeField(baseOffset int, label executable.Label) {
+	words := binary.LittleEndian.Uint64(f.base[baseOffset:])
+	value, column := uint32(words), uint32(label)
+	if label == executable.LabelWord {
+		preceding := loadWord(f.base, baseOffset-8)
+		column |= classifyWord(value)<<8 | classifyWord(uint32(words>>32))<<11 |
+			classifyWord(uint32(preceding>>32))<<14 | classifyWord(uint32(preceding))<<17 | uint32(baseOffset&4)<<18
+	} else if value+1 <= 1 {
+		column |= 1 << 8
+	}
+	classKey := arith.Hash(f.region.Type, column)
+	difference := uint32(loadWord(f.target, f.offset)) - value
+	// A class that hardly ever changes needs no predictions.
+	if gate := f.findGate(flagFieldCandidate, classKey+arith.ToBit(f.offset+4 > f.current.TargetEnd())); gate.IsQuiet() && f.classes[classKey>>20].votes&1 != 0 {
+		if gate.Code(f.coder, difference != 0) {
+			difference = f.codeFieldDifference(difference, &field{offset: uint32(baseOffset), value: value, label: label, classKey: classKey}, true)
+		} else {
+			difference = 0
+		}
+	} else {
+		difference = f.codeFieldDifference(difference, &field{offset: uint32(baseOffset), value: value, label: label, classKey: classKey}, false)
+		gate.Update(difference != 0)
+	}
+	switch label {
+	case executable.LabelAddress:
+		f.objectOffset, _ = f.baseLayout.FindOffset(value)
+	case executable.LabelRelative:
+		f.objectOffset = uint32(baseOffset) + value
+	}
+	f.recordChanges(uint64(arith.ToBit(difference != 0))<<3, 4)
+	var content [4]byte
+	binary.LittleEndian.PutUint32(content[:], value+difference)
+	f.emitBytes(content[:])
+}
+
+// codeFieldDifference codes the change of old. isChanged reports that it is known not to be zero.
+func (f *fileCoder) codeFieldDifference(difference uint32, old *field, isChanged bool) uint32 {
+	old.class = &f.classes[old.classKey>>20]
+	f.proposeDifferences(old)
+	proposals := &old.proposals
+	remaining := proposals.mask
+	if isChanged {
+		remaining &^= proposals.findVotes(0)
+	}
+	for remaining != 0 {
+		// The predictors that were correct for the previous field of the class go first.
+		preferred := remaining & old.class.votes &^ (1 << differenceZero)
+		if preferred == 0 || prefer == 0 {
+			preferred = remaining
+		}
+		value := proposals.values[bits.TrailingZeros32(preferred)]
+		votes := proposals.findVotes(value)
+		if !f.codeFieldFlag(value != difference, old, value, votes, remaining) {
+			f.learnDifference(old, value, votes)
+			return value
+		}
+		remaining &^= votes
+	}
+	estimate := old.class.difference
+	if old.label == executable.LabelSize {
+		estimate = 0
+	} else if proposals.mask>>differenceFar&1 != 0 {
+		estimate = proposals.values[differenceFar]
+	}
+	distance, change := int32(difference-estimate), int32(difference)
+	if estimate != 0 && f.codeControlFlag(max(change, -change) <= max(distance, -distance), fieldEstimate, old.classKey) {
+		estimate = 0
+	}
+	context := old.classKey + arith.ToBit(estimate == 0)
+	difference = estimate + uint32(f.symbols.CodeSigned(f.coder, int32(difference-estimate), groupFieldError,
+		context, f.region.Type, arith.Hash(context, old.value+estimate), arith.Hash(context, f.fieldDifferences[0]-estimate)))
+	f.learnDifference(old, difference, 0)
+	return difference
+}
+
+const prefer = 1
+
+// predictOffsetChange returns the change of a value that counts from origin, a base offset.
+func (f *fileCoder) predictOffsetChange(origin, value uint32) (difference, confidence uint32, isValid bool) {
+	if int(origin+value) > len(f.base) {
+		return 0, 0, false
+	}
+	originShift, _ := f.offsets.findShift(origin)
+	shift, confidence := f.offsets.findShift(origin + value)
+	return shift - originShift, confidence, true
+}
+
+func (f *fileCoder) proposeDifferences(old *field) {
+	proposals := &old.proposals
+	proposals.propose(differenceZero, 0, true)
+	scope := f.fileNumber<<10 + f.region.Type + uint32(old.label)<<2
+	old.keys = [...]uint32{arith.Hash(scope, old.value), arith.Hash(scope+1, old.value>>6), arith.Hash(scope+2, old.value>>12)}
+	for index, predictor := range [...]int{differenceExact, differenceNear, differenceFar} {
+		shift, found := f.findShift(old.keys[index])
+		proposals.propose(predictor, shift, found)
+	}
+	difference, originConfidence, isValid := f.predictOffsetChange(old.class.origin, old.value)
+	proposals.propose(differenceOrigin, difference, isValid && old.class.origin != 0)
+	address, addressConfidence := f.translateAddress(old.value)
+	proposals.propose(differenceAddress, address-old.value, addressConfidence != 0 || address != old.value)
+	origin := old.offset
+	switch old.label {
+	case executable.LabelSize:
+		origin = f.objectOffset
+	case executable.LabelUnitOffset:
+		index, _ := slices.BinarySearch(f.structure.Units, old.offset)
+		origin = f.structure.Units[max(index-1, 0)]
+	}
+	difference, relativeConfidence, isValid := f.predictOffsetChange(origin, old.value)
+	proposals.propose(differenceRelative, difference, isValid)
+	proposals.propose(differenceClass, old.class.difference, true)
+	proposals.propose(differenceLatest, f.fieldDifferences[0], true)
+	proposals.propose(differenceSecond, f.fieldDifferences[1], true)
+	proposals.propose(differenceSum, old.class.difference+f.fieldDifferences[0], true)
+	old.confidence = originConfidence>>1 | addressConfidence&2 | relativeConfidence&2<<1
+}
+
+// codeFieldFlag codes whether the proposed difference is wrong. remaining has the predictors not yet refuted.
+func (f *fileCoder) codeFieldFlag(isWrong bool, old *field, difference, votes, remaining uint32) bool {
+	isFirst := arith.ToBit(remaining == old.proposals.mask)
+	state := votes | isFirst<<11
+	classState := arith.Hash(old.classKey, state)
+	gate := f.findGate(flagFieldChanged, classState+remaining&^votes&(1<<differenceExact|1<<differenceOrigin)+old.confidence<<3+arith.ToBit(old.class.votes&votes == 0))
+	if gate.IsQuiet() {
+		return gate.Code(f.coder, isWrong)
+	}
+	isWrong = f.flags.Code(f.coder, isWrong, flagFieldChanged, votes&31|isFirst<<5,
+		state|remaining<<12|old.confidence<<23,
+		classState+old.confidence,
+		arith.Hash(classState, old.class.votes&0xFFFF),
+		arith.Hash(votes&old.class.votes|votes<<16&old.class.votes, isFirst|votes&1<<1),
+		arith.Hash(state, f.fieldVotes&0x3FFFFF),
+		arith.Hash(old.classKey, difference),
+		arith.Hash(old.keys[2], difference),
+		arith.Hash(uint32(loadWord(f.base, int(old.offset)-4)), votes&31),
+		arith.Hash(old.value, votes&3),
+		hashWord(f.byteChanges<<16>>8|uint64(votes&1|isFirst<<1|min(quantize(max(f.current.TargetEnd()-f.offset, 0)), 4)<<2)))
+	gate.Update(isWrong)
+	return isWrong
+}
+
+func (f *fileCoder) learnDifference(old *field, difference, votes uint32) {
+	class := old.class
+	class.votes, f.fieldVotes = class.votes<<16|votes, f.fieldVotes<<11|votes
+	for index, predictor := range [...]int{differenceExact, differenceNear, differenceFar} {
+		if difference != 0 || old.proposals.mask>>predictor&1 != 0 {
+			f.recordShift(old.keys[index], difference)
+		}
+	}
+	if difference == 0 {
+		return
+	}
+	class.difference = difference
+	if difference != f.fieldDifferences[0] {
+		f.fieldDifferences = [2]uint32{difference, f.fieldDifferences[0]}
+	}
+	const maxOriginScore, eagerSearchCount = 4, 16
+	switch {
+	case votes>>differenceOrigin&1 != 0:
+		class.originScore, class.missCount = min(class.originScore+1, maxOriginScore), 0
+	case votes&(1<<differenceAddress|1<<differenceRelative) != 0 && old.label == executable.LabelWord:
+	case class.originScore > 0:
+		class.originScore--
+	default:
+		if class.missCount++; class.missCount < eagerSearchCount || class.missCount%eagerSearchCount == 0 {
+			f.searchOrigin(old, difference)
+		}
+	}
+}
+
+// searchOrigin moves the class of old to the next origin, in cyclic order, that explains difference.
+func (f *fileCoder) searchOrigin(old *field, difference uint32) {
+	origins := f.structure.Origins
+	first := slices.Index(origins, old.class.origin) + 1
+	for index := range origins {
+		origin := origins[(first+index)%len(origins)]
+		if predicted, _, isValid := f.predictOffsetChange(origin, old.value); isValid && predicted == difference {
+			old.class.origin = origin
+			return
+		}
+	}
+}

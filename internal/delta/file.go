@@ -1,0 +1,208 @@
+package delta
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/bits"
+
+	"github.com/wisp-registry/wisp/internal/delta/executable"
+	"github.com/wisp-registry/wisp/internal/delta/match"
+)
+
+const (
+	// blockSize is the number of bytes between checks for errors, and the unit of stored data.
+	blockSize     = 16 << 10
+	minStoredSize = 512
+	flushSize     = 256 << 10
+)
+
+// Equal runs of these lengths are copied without modeling.
+const (
+	minCopyLength           = 256
+	minExecutableCopyLength = 16 << 10
+)
+
+// fileCoder codes one target. When decoding, target is nil and the rest of Alignment is read from the stream.
+type fileCoder struct {
+	*stream
+	Alignment
+	ctx    context.Context
+	output io.Writer
+	// err is the first error. Loops check it at least once per block.
+	err error
+	// 0 <= flushed <= offset <= size are target offsets. offset is that of the next byte to code.
+	flushed, offset, size int
+
+	baseLayout executable.Layout
+	structure  executable.Structure
+	offsets    offsetMap
+	// current is the match being coded, or the one before the unmatched bytes being coded.
+	current match.Match
+
+	instructionState
+	dataState
+	primingState
+}
+
+func (f *fileCoder) codeFile() error {
+	f.fileNumber++
+	f.baseLayout, f.structure = executable.ParseLayout(f.base), executable.ParseStructure(f.base)
+	f.codeLayout()
+	if f.codeMatchList(); f.err != nil {
+		return f.err
+	}
+	f.offsets = newOffsetMap(f.matches, len(f.base))
+	f.indexBase()
+	for _, next := range f.matches {
+		f.codeUnmatched(next)
+		f.current = next
+		f.codeMatched()
+	}
+	f.codeUnmatched(match.Match{TargetStart: int32(f.size), BaseStart: int32(len(f.base))})
+	f.flushOutput(1)
+	return f.err
+}
+
+func (f *fileCoder) failf(format string, arguments ...any) {
+	if f.flushOutput(flushSize) {
+		f.err = fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// flushOutput writes the pending bytes if there are at least minSize, and reports whether coding can continue.
+func (f *fileCoder) flushOutput(minSize int) bool {
+	if err := f.coder.Err(); f.err == nil && err != nil {
+		f.err = fmt.Errorf("read delta stream: %w", err)
+	}
+	for f.err == nil && f.offset-f.flushed >= minSize {
+		pending := f.history[(f.outputSize-f.offset+f.flushed)&(historySize-1):]
+		pending = pending[:min(len(pending), f.offset-f.flushed)]
+		if f.err = f.ctx.Err(); f.err == nil {
+			_, f.err = f.output.Write(pending)
+		}
+		f.flushed += len(pending)
+	}
+	return f.err == nil
+}
+
+func (f *fileCoder) emitBytes(data []byte) {
+	if count := copy(f.history[f.outputSize&(historySize-1):], data); count < len(data) {
+		copy(f.history[:], data[count:])
+	}
+	f.offset, f.outputSize = f.offset+len(data), f.outputSize+len(data)
+}
+
+func (f *fileCoder) emitByte(value byte) {
+	f.history[f.outputSize&(historySize-1)] = value
+	f.offset, f.outputSize = f.offset+1, f.outputSize+1
+}
+
+// peekByte returns the next target byte when encoding, and 0 when decoding.
+func (f *fileCoder) peekByte() byte {
+	if f.offset < len(f.target) {
+		return f.target[f.offset]
+	}
+	return 0
+}
+
+// findSpan returns the end, at most limit, of the next bytes that are either all code or all data.
+func (f *fileCoder) findSpan(limit int) (end int, isCode bool) {
+	limit = min(limit, f.offset+blockSize)
+	codeStart, codeEnd := int(f.targetLayout.CodeStart), min(int(f.targetLayout.CodeEnd), f.size-executable.MaxInstructionLength)
+	switch {
+	case f.offset >= codeEnd:
+		return limit, false
+	case f.offset < codeStart:
+		return min(limit, codeStart), false
+	default:
+		return min(limit, codeEnd), true
+	}
+}
+
+// codeUnmatched codes the bytes before next. The last instruction may extend into next.
+func (f *fileCoder) codeUnmatched(next match.Match) {
+	for f.offset < int(next.TargetStart) && f.flushOutput(flushSize) {
+		switch end, isCode := f.findSpan(int(next.TargetStart)); {
+		case end-f.offset >= minStoredSize && f.codeStoredBlock(end):
+		case isCode:
+			f.codeUnmatchedInstructions(end, next)
+		default:
+			f.codeLiterals(end)
+		}
+	}
+}
+
+// codeMatched codes the current match as alternating copied and modeled ranges.
+func (f *fileCoder) codeMatched() {
+	for end := f.current.TargetEnd(); f.offset < end && f.err == nil; {
+		copyLength, modelLength := 0, end-f.offset
+		if _, isCode := f.findSpan(end); !isCode || modelLength >= minExecutableCopyLength {
+			copyLength, modelLength = f.codeRangeLengths(end - f.offset)
+		}
+		copyEnd := f.offset + copyLength
+		for f.offset < copyEnd && f.flushOutput(flushSize) {
+			f.emitBytes(f.base[f.getBaseOffset():][:min(copyEnd-f.offset, flushSize)])
+		}
+		for f.offset < copyEnd+modelLength && f.flushOutput(flushSize) {
+			if spanEnd, isCode := f.findSpan(copyEnd + modelLength); isCode {
+				f.codeMatchedInstructions(spanEnd)
+			} else {
+				f.codeMatchedData(spanEnd)
+			}
+		}
+	}
+}
+
+// getBaseOffset returns the base offset that the current match aligns with the next target byte.
+func (f *fileCoder) getBaseOffset() int { return f.offset + f.current.Diagonal() }
+
+// codeRangeLengths returns two lengths whose sum is from 1 to remaining, unless it sets f.err.
+func (f *fileCoder) codeRangeLengths(remaining int) (copyLength, modelLength int) {
+	if !f.coder.Decoding() {
+		copyLength, modelLength = f.chooseRangeLengths(remaining)
+	}
+	copyLength = f.codeLength(copyLength, remaining, fieldCopyLength)
+	if remaining -= copyLength; remaining == 0 {
+		return copyLength, 0
+	}
+	if modelLength = f.codeLength(modelLength, remaining, fieldModelLength); modelLength == 0 {
+		f.failf("empty range at offset %d", f.offset+copyLength)
+	}
+	return copyLength, modelLength
+}
+
+func (f *fileCoder) chooseRangeLengths(remaining int) (copyLength, modelLength int) {
+	base, target := f.base[f.getBaseOffset():][:remaining], f.target[f.offset:]
+	minLength := minCopyLength
+	if copyLength = match.CountEqual(base, target); copyLength == remaining {
+		return copyLength, 0
+	}
+	if len(f.targetLayout.Segments) > 0 {
+		// The margin keeps words aligned, and lets the disassembler find an instruction boundary.
+		minLength, copyLength = minExecutableCopyLength, (f.offset+copyLength-32)&^3-f.offset
+	}
+	if copyLength < minLength/2 {
+		copyLength = 0
+	}
+	for end := copyLength + 1; end < remaining; end++ {
+		length := match.CountEqual(base[end:], target[end:])
+		if length >= minLength {
+			return copyLength, end - copyLength
+		}
+		end += length
+	}
+	return copyLength, remaining - copyLength
+}
+
+// codeLength codes a length from 0 to limit. limit itself is cheap.
+func (f *fileCoder) codeLength(length, limit int, field uint32) int {
+	context := quantize(limit)<<2 | uint32(f.targetLayout.Architecture)
+	if f.codeControlFlag(length == limit, field, context) {
+		return limit
+	}
+	return f.codeCount(length, limit, field, context)
+}
+
+// quantize returns the bit length of value, which must not be negative.
+func quantize(value int) uint32 { return uint32(bits.Len(uint(value))) }

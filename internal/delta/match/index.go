@@ -1,0 +1,75 @@
+package match
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+const (
+	seedLength      = 8
+	maxIndexEntries = 8 << 20
+)
+
+// index lists the offsets of a base by the hash of the seedLength bytes there.
+type index struct {
+	// offsets[starts[hash]:starts[hash+1]] is in ascending order.
+	starts, offsets []int32
+	hashShift       int
+	// stride is the distance between indexed offsets. It is odd, so that it covers every alignment.
+	stride int
+}
+
+func newIndex(base []byte) *index {
+	x := &index{stride: (len(base)/maxIndexEntries + 1) | 1}
+	hashBits := max(bits.Len(uint(len(base)/x.stride))-2, 1)
+	x.hashShift, x.starts = 64-hashBits, make([]int32, 1<<hashBits+2)
+	// A counting sort: the second pass moves each start to the preceding element of starts.
+	x.visitSeeds(base, func(hash uint64, _ int) { x.starts[hash+2]++ })
+	for hash := 2; hash < len(x.starts); hash++ {
+		x.starts[hash] += x.starts[hash-1]
+	}
+	x.offsets = make([]int32, x.starts[len(x.starts)-1])
+	x.visitSeeds(base, func(hash uint64, offset int) {
+		x.offsets[x.starts[hash+1]] = int32(offset)
+		x.starts[hash+1]++
+	})
+	return x
+}
+
+func (x *index) visitSeeds(base []byte, visit func(hash uint64, offset int)) {
+	previous := uint64(1)
+	for offset := 0; offset+seedLength <= len(base); offset += x.stride {
+		if seed := binary.LittleEndian.Uint64(base[offset:]); seed != previous {
+			visit(x.hashSeed(seed), offset)
+			previous = seed
+		}
+	}
+}
+
+func (x *index) hashSeed(seed uint64) uint64 { return seed * 0x9E3779B97F4A7C15 >> (x.hashShift & 63) }
+
+// findOffsets returns up to 2*radius offsets that may hold seed, those nearest to center.
+func (x *index) findOffsets(seed uint64, center, radius int) []int32 {
+	hash := x.hashSeed(seed)
+	offsets := x.offsets[x.starts[hash]:x.starts[hash+1]]
+	if len(offsets) <= 2*radius {
+		return offsets
+	}
+	middle, _ := slices.BinarySearch(offsets, int32(center))
+	return offsets[max(middle-radius, 0):min(middle+radius, len(offsets))]
+}
+
+// CountEqual returns the length of the common prefix of left and right.
+func CountEqual(left, right []byte) int {
+	limit, count := min(len(left), len(right)), 0
+	for ; count+8 <= limit; count += 8 {
+		if difference := binary.LittleEndian.Uint64(left[count:]) ^ binary.LittleEndian.Uint64(right[count:]); difference != 0 {
+			return count + bits.TrailingZeros64(difference)/8
+		}
+	}
+	for count < limit && left[count] == right[count] {
+		count++
+	}
+	return count
+}

@@ -1,0 +1,291 @@
+// Package match aligns a target with a base. Hashed seeds propose diagonals (differences between base
+// and target offsets), and a beam search finds the cheapest path through diagonals and literal bytes.
+// Only encoders use the search, so it can change without a change of format.
+package match
+
+import (
+	"context"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+// Match is a range of the target that resembles a range of the base. The ranges need not be equal.
+type Match struct{ TargetStart, BaseStart, Length int32 }
+
+// TargetEnd returns the target offset that follows the match.
+func (m Match) TargetEnd() int { return int(m.TargetStart + m.Length) }
+
+// Diagonal returns the base offset minus the target offset.
+func (m Match) Diagonal() int { return int(m.BaseStart - m.TargetStart) }
+
+// Estimated costs, in 1/8 bit.
+const (
+	literalCost          = 20
+	zeroLiteralCost      = 12
+	firstMismatchCost    = 64
+	nextMismatchCost     = 32
+	repeatedMismatchCost = 12
+	switchCost           = 160
+	distanceBitCost      = 12
+	searchRadius         = 8
+	pruneMargin          = 600
+	skipLength           = 64
+)
+
+const (
+	beamWidth     = 8
+	historyLength = 256 // Limit on the backward extension of a seed.
+	localRange    = 512 // Base bytes ahead of the current diagonal that are indexed with 4-byte seeds.
+	localBits     = 12
+	stableLength  = 48 // A match of this length sets the expected diagonal.
+)
+
+// path is a sequence of matches, linked from last to first.
+type path struct {
+	Match
+	previous *path
+}
+
+// state is the cheapest known path to a target offset, among those that end in a given way.
+type state struct {
+	path
+	cost int
+}
+
+// candidate is a state whose last match is still growing.
+type candidate struct {
+	state
+	lastMismatch int
+	// expiry is the offset from which the candidate is dropped instead of restarted.
+	expiry int
+	// differences holds the last 8 distinct byte differences. Moved references repeat them.
+	differences uint64
+}
+
+type matcher struct {
+	base, target []byte
+	index        *index
+	beam         []candidate
+	// best is the cheapest state at the current offset, and history has those from historyStart on.
+	best         state
+	history      [historyLength]state
+	historyStart int
+	retained     *path
+	// stable holds the diagonals of the latest long matches, most recent first.
+	stable   [4]int
+	local    [1 << localBits]int32
+	localEnd int
+}
+
+// Find returns matches in ascending target order. They do not overlap in the target.
+// base and target must be smaller than 2 GiB.
+func Find(ctx context.Context, base, target []byte) ([]Match, error) {
+	if len(base) == 0 {
+		return nil, ctx.Err()
+	}
+	m := &matcher{base: base, target: target, index: newIndex(base), beam: make([]candidate, 0, beamWidth)}
+	m.addCandidate(0, 0)
+	m.beam[0].cost = 0
+	for offset, nextSearch, stepCount := 0, 0, 0; offset < len(target); offset, stepCount = offset+1, stepCount+1 {
+		if stepCount&0xFFFF == 0 && ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		m.history[offset%historyLength] = m.best
+		if offset >= nextSearch {
+			offset, nextSearch = m.search(offset)
+		}
+		m.advance(offset)
+	}
+	var matches []Match
+	for node := &m.best.path; node != nil; node = node.previous {
+		if node.Length > 0 {
+			matches = append(matches, node.Match)
+		}
+	}
+	slices.Reverse(matches)
+	return matches, nil
+}
+
+// search skips a long exact run, or looks for diagonals. It returns the current offset and that of the next search.
+func (m *matcher) search(offset int) (current, next int) {
+	literalLength := offset - m.best.TargetEnd()
+	if literalLength == 0 {
+		length := CountEqual(m.base[offset+m.best.Diagonal():], m.target[offset:])
+		if length >= skipLength && m.best.Length > 0 {
+			m.skip(offset, length-seedLength)
+			return offset + length - seedLength, 0
+		}
+		if length >= seedLength {
+			return offset, offset + length - seedLength + 1
+		}
+	}
+	if offset+seedLength <= len(m.target) {
+		m.proposeDiagonals(offset)
+	}
+	// Searches thin out in unmatched data. A power of two is coprime with the index stride.
+	return offset, offset + 1<<min(bits.Len(uint(literalLength>>9)), 5)
+}
+
+// skip advances over length bytes that equal the base on the best diagonal.
+func (m *matcher) skip(offset, length int) {
+	m.best.Length += int32(length)
+	m.beam = append(m.beam[:0], m.findBestCandidate())
+	m.historyStart = offset + length
+	m.history[m.historyStart%historyLength] = m.best
+}
+
+func (m *matcher) findBestCandidate() candidate {
+	result := candidate{state: m.best}
+	for index := range m.beam {
+		if m.beam[index].Diagonal() == m.best.Diagonal() {
+			result.differences = m.beam[index].differences
+		}
+	}
+	return result
+}
+
+func (m *matcher) proposeDiagonals(offset int) {
+	if diagonal := m.best.Diagonal(); m.best.Length >= stableLength && diagonal != m.stable[0] {
+		copy(m.stable[1:], m.stable[:])
+		m.stable[0] = diagonal
+	}
+	window := m.target[offset:min(offset+historyLength, len(m.target))]
+	seed, center := binary.LittleEndian.Uint64(window), offset+m.stable[0]
+	bestDiagonal, bestScore := 0, -1<<30
+	consider := func(baseOffset int) {
+		if baseOffset < 0 || baseOffset+4 > len(m.base) || binary.LittleEndian.Uint32(m.base[baseOffset:]) != uint32(seed) {
+			return
+		}
+		diagonal := baseOffset - offset
+		score := CountEqual(m.base[baseOffset:], window)*literalCost - m.estimateSwitchCost(&m.best, diagonal)
+		if score > bestScore {
+			bestDiagonal, bestScore = diagonal, score
+		}
+	}
+	flush := func() {
+		if bestScore > -1<<30 {
+			m.addCandidate(offset, bestDiagonal)
+		}
+	}
+	for _, diagonal := range m.stable {
+		consider(offset + diagonal)
+	}
+	consider(m.findLocalOffset(uint32(seed), center))
+	flush()
+	for _, baseOffset := range m.index.findOffsets(seed, center, searchRadius) {
+		consider(int(baseOffset))
+	}
+	flush()
+}
+
+// findLocalOffset returns an offset near center that may hold seed.
+func (m *matcher) findLocalOffset(seed uint32, center int) int {
+	hashSeed := func(seed uint32) uint32 { return seed * 0x9E3779B1 >> (32 - localBits) }
+	end := min(center+localRange, len(m.base)-3)
+	if m.localEnd > end+localRange || m.localEnd < center {
+		m.localEnd = max(center, 0)
+	}
+	for baseOffset := end - 1; baseOffset >= m.localEnd; baseOffset-- { // The nearest offset wins.
+		m.local[hashSeed(binary.LittleEndian.Uint32(m.base[baseOffset:]))] = int32(baseOffset)
+	}
+	m.localEnd = max(m.localEnd, end)
+	return int(m.local[hashSeed(seed)])
+}
+
+func (m *matcher) estimateSwitchCost(from *state, diagonal int) int {
+	distance := max(diagonal-from.Diagonal(), from.Diagonal()-diagonal)
+	distance = min(distance, max(diagonal-m.stable[0], m.stable[0]-diagonal))
+	return switchCost + distanceBitCost*bits.Len(uint(distance))
+}
+
+// addCandidate enters diagonal into the beam, starting at the cheapest offset up to offset.
+func (m *matcher) addCandidate(offset, diagonal int) {
+	worst := 0
+	for index := range m.beam {
+		if m.beam[index].Diagonal() == diagonal {
+			return
+		}
+		if m.beam[index].cost > m.beam[worst].cost {
+			worst = index
+		}
+	}
+	bestStart, bestCost := offset, m.best.cost
+	var extension candidate
+	for start := offset - 1; start >= max(m.historyStart, offset-historyLength+1, -diagonal); start-- {
+		if difference := m.target[start] - m.base[start+diagonal]; difference != 0 {
+			extension.addMismatch(-start, difference)
+		}
+		cost := m.history[start%historyLength].cost + extension.cost
+		if cost < bestCost {
+			bestStart, bestCost = start, cost
+		} else if cost > bestCost+switchCost {
+			break
+		}
+	}
+	if len(m.beam) < beamWidth {
+		worst, m.beam = len(m.beam), m.beam[:len(m.beam)+1]
+	}
+	from := &m.history[bestStart%historyLength]
+	next := Match{int32(bestStart), int32(bestStart + diagonal), int32(offset - bestStart)}
+	m.beam[worst] = candidate{state: state{path{next, m.retainPath(from)}, bestCost + m.estimateSwitchCost(from, diagonal)}}
+	m.beam[worst].differences = extension.differences
+	m.beam[worst].expiry = offset + pruneMargin/16
+}
+
+// retainPath returns a copy of from's path on the heap.
+func (m *matcher) retainPath(from *state) *path {
+	if m.retained == nil || *m.retained != from.path {
+		m.retained = new(from.path)
+	}
+	return m.retained
+}
+
+func (c *candidate) addMismatch(offset int, difference byte) {
+	const ones = 0x0101010101010101
+	switch comparison := c.differences ^ uint64(difference)*ones; {
+	case (comparison-ones)&^comparison&(ones<<7) != 0: // One of the bytes is zero.
+		c.cost += repeatedMismatchCost
+	case offset == c.lastMismatch+1:
+		c.cost, c.differences = c.cost+nextMismatchCost, c.differences<<8|uint64(difference)
+	default:
+		c.cost, c.differences = c.cost+firstMismatchCost, c.differences<<8|uint64(difference)
+	}
+	c.lastMismatch = offset
+}
+
+// advance extends every state by the target byte at offset.
+func (m *matcher) advance(offset int) {
+	value := m.target[offset]
+	leader, leaderCost := -1, m.best.cost+literalCost
+	if value == 0 {
+		leaderCost = m.best.cost + zeroLiteralCost
+	}
+	for index := 0; index < len(m.beam); index++ {
+		c := &m.beam[index]
+		baseOffset := offset + c.Diagonal()
+		if baseOffset >= len(m.base) || c.cost > m.best.cost+switchCost && !m.restartCandidate(c, offset) {
+			*c, m.beam = m.beam[len(m.beam)-1], m.beam[:len(m.beam)-1]
+			index--
+			continue
+		}
+		if difference := value - m.base[baseOffset]; difference != 0 {
+			c.addMismatch(offset, difference)
+		}
+		if c.Length++; c.cost < leaderCost {
+			leader, leaderCost = index, c.cost
+		}
+	}
+	if m.best.cost = leaderCost; leader >= 0 {
+		m.best.path, m.beam[leader].expiry = m.beam[leader].path, offset+pruneMargin
+	}
+}
+
+// restartCandidate starts c's match anew at offset if that is cheaper. It returns false if c has expired.
+func (m *matcher) restartCandidate(c *candidate, offset int) bool {
+	if cost := m.best.cost + m.estimateSwitchCost(&m.best, c.Diagonal()); cost < c.cost {
+		c.state = state{path{Match{int32(offset), int32(offset + c.Diagonal()), 0}, m.retainPath(&m.best)}, cost}
+		return offset < c.expiry
+	}
+	return true
+}

@@ -1,0 +1,113 @@
+package delta
+
+import (
+	"math/bits"
+
+	"github.com/wisp-registry/wisp/internal/delta/arith"
+	"github.com/wisp-registry/wisp/internal/delta/executable"
+)
+
+const primingBlockSize = 32
+
+// Each unmatched byte pays for indexing this many bytes of the base.
+const indexFactor = 128
+
+type primingState struct {
+	// isPrimed has one bit for each block of the base that has trained the model.
+	isPrimed      []uint64
+	primingBudget int
+}
+
+// indexBase records occurrences in the base, as densely as the number of unmatched bytes justifies.
+func (f *fileCoder) indexBase() {
+	f.primingBudget = f.limitPriming(len(f.base))
+	f.isPrimed = make([]uint64, len(f.base)/primingBlockSize/64+1)
+	countCode := func(start, end int) int {
+		return max(min(end, int(f.targetLayout.CodeEnd))-max(start, int(f.targetLayout.CodeStart)), 0)
+	}
+	unmatchedBytes, unmatchedCode := f.size, countCode(0, f.size)
+	for _, m := range f.matches {
+		unmatchedBytes -= int(m.Length)
+		unmatchedCode -= countCode(int(m.TargetStart), m.TargetEnd())
+	}
+	codeStart, codeEnd := int(f.baseLayout.CodeStart), int(f.baseLayout.CodeEnd)
+	if entryCount := min((unmatchedBytes-unmatchedCode)*indexFactor/4, len(f.occurrences)/4); entryCount > 0 {
+		stride := (len(f.base)-codeEnd+codeStart)/entryCount | 1
+		f.indexBytes(0, codeStart, stride)
+		f.indexBytes(codeEnd, len(f.base), stride)
+	}
+	if unmatchedCode*indexFactor*4 > codeEnd-codeStart {
+		f.scanInstructions(codeStart, codeEnd, false)
+	}
+}
+
+func (f *fileCoder) loadBaseContext(offset int) byteContext {
+	return byteContext{recent: bits.ReverseBytes64(loadWord(f.base, offset-8)), older: bits.ReverseBytes64(loadWord(f.base, offset-16))}
+}
+
+func (f *fileCoder) indexBytes(start, end, stride int) {
+	for offset := start; offset < end; offset += stride {
+		context := f.loadBaseContext(offset)
+		f.recordOccurrence(context.hashPrimary(), offset)
+		if f.hintCount > predictorSecondary {
+			f.recordOccurrence(context.hashSecondary(), offset)
+		}
+	}
+}
+
+// primeModel trains the model on the base around the counterpart of the next length bytes.
+// The content that they replace is the best available sample of them.
+func (f *fileCoder) primeModel(length int, isCode bool) {
+	size := min(length*f.primingFactor, f.primingBudget)
+	if size <= 0 || isCode && f.baseLayout.Architecture != f.targetLayout.Architecture {
+		return
+	}
+	start := max(f.getBaseOffset()-max(size-length, 0)/2, 0)
+	end := min(start+size, len(f.base))
+	for block := start / primingBlockSize; block*primingBlockSize < end; block++ {
+		first := block * primingBlockSize
+		for ; block*primingBlockSize < end && f.isPrimed[block/64]>>(block%64)&1 == 0; block++ {
+			f.isPrimed[block/64] |= 1 << (block % 64)
+		}
+		last := min(block*primingBlockSize, len(f.base))
+		f.primingBudget -= last - first
+		if isCode {
+			f.scanInstructions(first, last, true)
+		} else {
+			f.trainBytes(first, last)
+		}
+	}
+}
+
+func (f *fileCoder) trainBytes(start, end int) {
+	f.indexBytes(start, end, 1)
+	context := f.loadBaseContext(start)
+	for _, value := range f.base[start:end] {
+		f.codeLiteral(nil, value, &context, new([arith.HintCount]arith.Hint))
+		context.append(value)
+	}
+}
+
+// scanInstructions records the occurrences of base instructions, and trains the model on them if isTraining.
+func (f *fileCoder) scanInstructions(start, end int, isTraining bool) {
+	defer func(saved trace) { f.trace = saved }(f.trace)
+	var instruction executable.Instruction
+	bias := f.baseLayout.FindAddress(uint32(start)) - uint32(start)
+	for offset := start; offset < end; offset += int(instruction.Length) {
+		primary, secondary := f.hashContexts()
+		f.recordOccurrence(primary, offset)
+		if f.hintCount > predictorSecondary {
+			f.recordOccurrence(secondary, offset)
+		}
+		address := uint32(offset) + bias
+		f.baseLayout.Decode(&instruction, f.base[offset:], 0, address)
+		if isTraining {
+			if instruction.Kind > executable.KindJump {
+				instruction.SetField(instruction.EncodeTarget(f.predictTarget(instruction.Target), address))
+			}
+			model := instructionModel{fileCoder: f, gap: blockSize}
+			model.codeInstruction(&instruction, address)
+		}
+		f.append(&instruction, instruction.Hash())
+	}
+}
