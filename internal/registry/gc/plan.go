@@ -35,14 +35,23 @@ func (c candidate) getLiveFraction() float64 {
 
 // selectCandidates chooses among readable packs by the first mark. Safety does not depend on the choice.
 func (c *collection) selectCandidates(ctx context.Context, records []catalog.Record) (candidates []candidate, err error) {
-	// Of several copies of an object, the one in the largest live pack counts.
-	slices.SortStableFunc(records, func(left, right catalog.Record) int {
-		return cmp.Or(cmp.Compare(left.Value.State, right.Value.State), cmp.Compare(right.Value.Summary.Size, left.Value.Summary.Size))
-	})
+	isDamaged, err := c.packs.FindUnconfirmedPacks(ctx, records)
+	if err != nil {
+		return nil, err
+	}
+	mustRemove := func(value catalog.Pack) bool { return value.State == catalog.Condemned || isDamaged[value.ID] }
+	// Of several copies of an object, the one in the largest pack that may stay counts.
+	getPriority := func(record catalog.Record) int64 {
+		if mustRemove(record.Value) {
+			return 0
+		}
+		return record.Value.Summary.Size
+	}
+	slices.SortStableFunc(records, func(left, right catalog.Record) int { return cmp.Compare(getPriority(right), getPriority(left)) })
 	err = c.visitTables(ctx, records, func(record catalog.Record, table packTable) {
 		liveBytes, garbageBytes := c.measureUsage(table.entries)
 		hasEnoughGarbage := garbageBytes > 0 && garbageBytes*100 >= (liveBytes+garbageBytes)*int64(c.request.MinGarbagePercent)
-		if hasEnoughGarbage || liveBytes == 0 || record.Value.State == catalog.Condemned {
+		if hasEnoughGarbage || liveBytes == 0 || mustRemove(record.Value) {
 			candidates = append(candidates, candidate{record, liveBytes})
 		} else {
 			c.report.RemainingGarbageBytes += garbageBytes

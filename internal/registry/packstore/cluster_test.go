@@ -26,8 +26,9 @@ import (
 // testNode is a Store behind a loopback HTTP/2 server. The nodes of a test share one etcd member.
 type testNode struct {
 	*Store
-	config Config
-	router atomic.Pointer[access.Router]
+	config  Config
+	backend metadata.Backend
+	router  atomic.Pointer[access.Router]
 	// interceptor, if set, runs before each request is served.
 	interceptor atomic.Pointer[func(*http.Request)]
 }
@@ -36,29 +37,34 @@ func startCluster(t testing.TB, nodeCount int) []*testNode {
 	backend := metadatatest.StartBackend(t)
 	nodes := make([]*testNode, nodeCount)
 	for index := range nodes {
-		node, name := &testNode{}, fmt.Sprintf("node%d", index)
-		node.config = Config{
-			Directory: t.TempDir(),
-			NodeName:  name,
-			Metadata:  metadatatest.OpenStore(t, backend, name),
-			Logger:    slog.New(slog.DiscardHandler),
-		}
-		server := httptest.NewUnstartedServer(nil)
-		server.Config, server.EnableHTTP2 = protocol.NewServer(node, nil), true
-		server.StartTLS()
-		t.Cleanup(func() {
-			server.CloseClientConnections()
-			server.Close()
-		})
-		node.config.Transport = protocol.NewTransport(server.Client().Transport.(*http.Transport).TLSClientConfig)
-		_, err := node.config.Metadata.Nodes().CompareAndPut(t.Context(), name, 0, metadata.Node{Name: name, Endpoint: server.URL})
-		require.NoError(t, err)
-		nodes[index] = node
+		nodes[index] = addNode(t, backend, index)
 	}
 	for _, node := range nodes {
 		node.startStore(t)
 	}
 	return nodes
+}
+
+// addNode adds a member whose store is not started.
+func addNode(t testing.TB, backend metadata.Backend, index int) *testNode {
+	node, name := &testNode{backend: backend}, fmt.Sprintf("node%d", index)
+	node.config = Config{
+		Directory: t.TempDir(),
+		NodeName:  name,
+		Metadata:  metadatatest.OpenStore(t, backend, name),
+		Logger:    slog.New(slog.DiscardHandler),
+	}
+	server := httptest.NewUnstartedServer(nil)
+	server.Config, server.EnableHTTP2 = protocol.NewServer(node, nil), true
+	server.StartTLS()
+	t.Cleanup(func() {
+		server.CloseClientConnections()
+		server.Close()
+	})
+	node.config.Transport = protocol.NewTransport(server.Client().Transport.(*http.Transport).TLSClientConfig)
+	_, err := node.config.Metadata.Nodes().CompareAndPut(t.Context(), name, 0, metadata.Node{Name: name, Endpoint: server.URL})
+	require.NoError(t, err)
+	return node
 }
 
 func (n *testNode) ServeHTTP(writer http.ResponseWriter, request *http.Request) {

@@ -78,6 +78,18 @@ func (r *ReplicationSummary) addPack(value catalog.Pack, holders, activeHolders 
 	}
 }
 
+// FindUnconfirmedPacks returns those of records whose replicas are all absent, corrupt or unreachable.
+func (s *Store) FindUnconfirmedPacks(ctx context.Context, records []catalog.Record) (map[uuid.UUID]bool, error) {
+	found, err := s.checkPresence(ctx, records, 1)
+	isUnconfirmed := map[uuid.UUID]bool{}
+	for _, record := range records {
+		if len(found.holders[record.Value.ID]) == 0 {
+			isUnconfirmed[record.Value.ID] = true
+		}
+	}
+	return isUnconfirmed, err
+}
+
 func isUnreadable(record catalog.Record) bool { return !record.Value.State.IsReadable() }
 
 // presence is what nodes answered when asked for their replicas.

@@ -56,7 +56,7 @@ func (s *Store) runRepairLoop() {
 
 func (s *Store) scanPacks(ctx context.Context) error {
 	_, err := s.deleteLocalOrphans(ctx, protocol.Empty{})
-	return errors.Join(err, s.repairPacks(ctx, s.catalog.List()))
+	return errors.Join(err, s.recoverPacks(ctx), s.repairPacks(ctx, s.catalog.List()))
 }
 
 // repairPacks does this node's part in bringing records to their assigned nodes, packs with fewest holders first.

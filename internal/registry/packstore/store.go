@@ -50,12 +50,13 @@ type Config struct {
 
 // Store is one node's access to all objects of the cluster. It is safe for concurrent use.
 type Store struct {
-	metadata *metadata.Store
-	logger   *slog.Logger
-	catalog  *catalog.Catalog
-	cluster  *cluster
-	index    *index.Index
-	indexer  *indexer
+	directory string
+	metadata  *metadata.Store
+	logger    *slog.Logger
+	catalog   *catalog.Catalog
+	cluster   *cluster
+	index     *index.Index
+	indexer   *indexer
 
 	calls nodeCalls
 	// heldPacks maps the ID of each pack of an open Writer to that *Writer.
@@ -93,6 +94,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{
+		directory:       config.Directory,
 		metadata:        config.Metadata,
 		logger:          config.Logger,
 		index:           packIndex,
@@ -119,8 +121,10 @@ func (s *Store) openComponents(ctx context.Context, config Config) (err error) {
 	if s.cluster, err = openCluster(ctx, s.lifetime, config); err != nil {
 		return err
 	}
-	s.indexer, err = newIndexer(s)
-	return err
+	if s.indexer, err = newIndexer(s); err != nil {
+		return err
+	}
+	return s.detectRollback(ctx)
 }
 
 // Close stops background work. Call it before closing Config.Metadata.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"time"
@@ -65,4 +66,9 @@ func (d *Directory) VerifyFile(file File, summary pack.Summary) (isCorrupt bool,
 	}
 	d.corruptFiles.Delete(file.Name())
 	return false, os.Chtimes(d.getPath(file), time.Time{}, time.Now())
+}
+
+// MoveFile moves file into directory, which is on the same filesystem.
+func (d *Directory) MoveFile(file File, directory string) error {
+	return os.Rename(d.getPath(file), filepath.Join(directory, file.Name()))
 }

@@ -1,0 +1,63 @@
+package gc_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/gc/gctest"
+	"github.com/wisp-registry/wisp/internal/registry/lease"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+)
+
+// createPlan returns the ID of the plan for image, followed by the digests of its parts.
+func (f fixture) createPlan(image gctest.Image) []object.Digest {
+	request := protocol.PlanRequest{Repository: testRepository, Version: image.Version, Manifest: image.Manifest}
+	for _, codec := range bundle.SupportedCodecs() {
+		request.Codecs = append(request.Codecs, uint8(codec))
+	}
+	trust := callRoute(f, protocol.GetTrust, protocol.Empty{})
+	plan, err := callRoute(f, protocol.CreatePlan, request).Plan.Verify(trust)
+	require.NoError(f.t, err)
+	digests := []object.Digest{plan.ID}
+	for index := range plan.PartCount {
+		descriptor, err := callRoute(f, protocol.GetDescriptor, protocol.DescriptorRequest{Plan: plan.ID, Index: index}).Verify(trust)
+		require.NoError(f.t, err)
+		digests = append(digests, descriptor.Part.Digest)
+	}
+	return digests
+}
+
+func (f fixture) pinPlan(planID object.Digest) {
+	_, err := metadata.NewTable[lease.Record](f.Nodes[0].Metadata, "leases").Update(f.t.Context(), "site1", func(record lease.Record) lease.Record {
+		record.Transfers = []protocol.Transfer{{Plan: planID}}
+		return record
+	})
+	require.NoError(f.t, err)
+}
+
+func (f fixture) findMissingAfterCollection(digests []object.Digest) []object.Digest {
+	f.collectGarbage()
+	missing, err := f.Nodes[0].Packs.FindMissing(f.t.Context(), digests)
+	require.NoError(f.t, err)
+	return missing
+}
+
+func TestPlanOutlivesItsVersionOnlyWhilePinned(t *testing.T) {
+	f := newFixture(t, 3)
+	image := f.pushImage(f.newImage(1, 2))
+	artifacts := f.createPlan(image)
+	require.Empty(t, f.findMissingAfterCollection(artifacts))
+
+	f.pinPlan(artifacts[0])
+	f.deleteImage(image)
+	require.Empty(t, f.findMissingAfterCollection(artifacts))
+	f.pinPlan(object.Digest{})
+	require.Equal(t, artifacts, f.findMissingAfterCollection(artifacts))
+
+	// The nodes still have the expired records in memory, and must store the objects again.
+	require.Empty(t, f.findMissingAfterCollection(f.createPlan(f.pushImage(image))))
+}

@@ -1,0 +1,4 @@
+package gc
+
+// CollectIfDue lets tests choose the time.
+var CollectIfDue = (*Service).collectIfDue
