@@ -10,19 +10,19 @@ import (
 // layoutReader decodes one side of a record. It reports errors through record.
 type layoutReader struct {
 	record *wire.Reader
-	// plainBudget is what remains of the limit of plain bytes, summed over all depths.
-	plainBudget  int
+	// growthBudget is what remains of the limit of the expanded size.
+	growthBudget int
 	streamBudget int
 }
 
-func splitRecord(record []byte, maxSize int) (base, target layoutReader) {
+func splitRecord(record []byte, growthBudget int) (base, target layoutReader) {
 	reader := wire.NewReader(record)
 	reader.ReadFormatVersion(formatVersion)
 	baseReader := wire.NewReader(reader.ReadRaw(reader.ReadCount(reader.Len())))
 	if reader.Err() != nil {
 		baseReader = reader
 	}
-	return layoutReader{baseReader, maxSize, maxStreamCount}, layoutReader{reader, maxSize, maxStreamCount}
+	return layoutReader{baseReader, growthBudget, maxStreamCount}, layoutReader{reader, growthBudget, maxStreamCount}
 }
 
 // readStreamCount reads the start of a layout at the given depth, where the outermost is 0.
@@ -40,14 +40,22 @@ func (r *layoutReader) readFraming() (streamFraming framing, isNested bool) {
 	return framing(value), isNested
 }
 
-// ExpandBase returns Expansion.Base for the base and the maxSize that Expand received. Whatever record contains,
-// it holds the range, at most maxSize plain bytes and a result of at most maxSize bytes.
+// chargeStream reports whether a stream is compressed and its growth fits the budget.
+func (r *layoutReader) chargeStream(size, plainSize int) bool {
+	if r.growthBudget -= plainSize - size; plainSize < size || r.growthBudget < 0 {
+		r.record.SetError(fmt.Errorf("stream of %d bytes with %d plain bytes is not compressed or exceeds the size limit", size, plainSize))
+	}
+	return r.record.Err() == nil
+}
+
+// ExpandBase returns Expansion.Base, in a buffer of maxSize bytes; its exact size suffices. Whatever record contains,
+// ExpandBase otherwise holds only the plain bytes of the streams: at most maxSize for each level of nesting.
 func ExpandBase(base Input, record []byte, maxSize int) ([]byte, error) {
 	data, err := base.readRange(maxSize)
 	if err != nil {
 		return nil, fmt.Errorf("expand base: %w", err)
 	}
-	reader, _ := splitRecord(record, maxSize)
+	reader, _ := splitRecord(record, maxSize-len(data))
 	var resumed deflate.Inflater
 	if lookback := reader.record.ReadUnsigned(base.Offset); lookback > 0 {
 		if resumed, err = resumeStream(base, lookback); err != nil {
@@ -55,13 +63,10 @@ func ExpandBase(base Input, record []byte, maxSize int) ([]byte, error) {
 		}
 	}
 	root := reader.readBaseLayout(data, resumed, 0)
-	if size := root.measureExpandedSize(); size > maxSize {
-		reader.record.SetError(fmt.Errorf("expanded size %d exceeds %d", size, maxSize))
-	}
 	if err := reader.record.CheckEnd(); err != nil {
 		return nil, fmt.Errorf("expand base: %w", err)
 	}
-	return root.buildExpanded(), nil
+	return root.expandInPlace(), nil
 }
 
 // readBaseLayout inflates the listed streams of data. inflater has the history and bit position of the first one.
@@ -76,13 +81,13 @@ func (r *layoutReader) readBaseLayout(data []byte, inflater deflate.Inflater, de
 			found.endBit = r.record.ReadCount(found.endBit)
 		}
 		for isComplete := false; !isComplete; isComplete = inflater.IsFinished || inflater.BitOffset >= found.endBit {
-			if err := inflater.ReadBlock(data, r.plainBudget); err != nil {
+			if err := inflater.ReadBlock(data, r.growthBudget+len(data)); err != nil {
 				r.record.SetError(fmt.Errorf("stream at offset %d: %w", found.start(), err))
 				return result
 			}
 		}
-		r.plainBudget -= len(inflater.Plain)
-		if found.endBit, found.content.data = inflater.BitOffset, inflater.Plain; isNested {
+		found.endBit, found.content.data = inflater.BitOffset, inflater.Plain
+		if r.chargeStream(found.size(), len(inflater.Plain)) && isNested {
 			found.content = r.readBaseLayout(inflater.Plain, deflate.Inflater{}, depth+1)
 		}
 		result.streams, position, inflater = append(result.streams, found), found.end(), deflate.Inflater{}
@@ -90,14 +95,14 @@ func (r *layoutReader) readBaseLayout(data []byte, inflater deflate.Inflater, de
 	return result
 }
 
-// Rebuild returns the size bytes of the target from Expansion.Target, which it does not modify. maxSize is the
-// value that Expand received. Whatever record contains, Rebuild holds the result, at most maxSize bytes of nested
-// archives and the memory of deflate.Rebuild. A record has no checksum: callers verify the result.
+// Rebuild returns the size bytes of the target from Expansion.Target, which it does not modify and which has at most
+// maxSize bytes. Whatever record contains, Rebuild holds the result, at most len(expanded) bytes for each level of
+// nested archives, and the memory of deflate.Rebuild. A record has no checksum: callers verify the result.
 func Rebuild(expanded, record []byte, size, maxSize int) ([]byte, error) {
-	if size < 0 || size > maxSize {
-		return nil, fmt.Errorf("rebuild target: size %d is not from 0 to %d", size, maxSize)
+	if size < 0 || size > len(expanded) || len(expanded) > maxSize {
+		return nil, fmt.Errorf("rebuild target: size %d, expanded size %d and limit %d are not ascending", size, len(expanded), maxSize)
 	}
-	_, reader := splitRecord(record, maxSize)
+	_, reader := splitRecord(record, len(expanded)-size)
 	historySize, hasOverhang := readCountAndFlag(reader.record, len(expanded))
 	fullSize := size + packFlag(0, hasOverhang)
 	data := reader.rebuildLayout(make([]byte, 0, fullSize), expanded, historySize, fullSize, 0)
@@ -121,17 +126,14 @@ func (r *layoutReader) rebuildLayout(output, expanded []byte, historySize, maxSi
 		output, expanded = append(output, expanded[:gapSize]...), expanded[gapSize+len(content):]
 		streamRecord, plain := r.record.ReadRaw(r.record.ReadCount(r.record.Len())), content
 		if isNested {
-			plain = r.rebuildLayout(nil, content, 0, r.plainBudget, depth+1)
-		}
-		if r.plainBudget -= len(plain); r.plainBudget < 0 {
-			r.record.SetError(fmt.Errorf("streams exceed the size limit by %d bytes", -r.plainBudget))
-			return nil
+			plain = r.rebuildLayout(nil, content, 0, len(content), depth+1)
 		}
 		extended, err := deflate.Rebuild(output, plain, historySize, streamRecord, maxSize)
 		if err != nil {
 			r.record.SetError(fmt.Errorf("stream at offset %d: %w", len(output), err))
 			return nil
 		}
+		r.chargeStream(len(extended)-len(output), len(plain))
 		output, spans = extended, append(spans, newSpan(streamFraming, len(output), len(extended), plain, len(content)))
 	}
 	if output = append(output, expanded...); isMasked {

@@ -66,7 +66,7 @@ func Expand(base, target Input, maxSize int) (*Expansion, error) {
 	record.WriteString(string(baseRecord))
 	record.WriteCount(packFlag(targetSide.root.getHistorySize(), hasOverhang))
 	targetSide.root.writeLayout(&record, true)
-	result.Base, result.Target, result.Record = baseSide.root.buildExpanded(), targetSide.root.buildExpanded(), record
+	result.Base, result.Target, result.Record = baseSide.root.expandInPlace(), targetSide.root.expandInPlace(), record
 	return result, nil
 }
 
@@ -80,7 +80,7 @@ func (l *layout) getHistorySize() int {
 
 // openSide reads input and finds its outermost streams.
 func openSide(input Input, maxSize int) (*side, error) {
-	data, err := input.readRange(maxSize)
+	data, err := input.readRange(int(input.Length))
 	if err != nil {
 		return nil, err
 	}
@@ -128,7 +128,7 @@ func selectStreams(base, target *side) (decodeTime time.Duration) {
 // computeRecord sets s.record and reports whether it is small enough for expansion to save bytes. Without
 // a base, the only gain is that of a stronger compressor.
 func (s *stream) computeRecord(analyzer *deflate.Analyzer, data []byte, hasBase bool) bool {
-	maxRecordSize := (s.end() - s.start()) / 8
+	maxRecordSize := s.size() / 8
 	if hasBase {
 		maxRecordSize *= 8
 	}

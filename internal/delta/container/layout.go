@@ -28,11 +28,12 @@ type Input struct {
 	Index *Index
 }
 
-func (i Input) readRange(maxSize int) ([]byte, error) {
-	if i.Offset < 0 || i.Length < 0 || i.Length > int64(maxSize) {
-		return nil, fmt.Errorf("range of %d bytes at offset %d is invalid or exceeds %d bytes", i.Length, i.Offset, maxSize)
+// readRange returns the range in a buffer of the given capacity.
+func (i Input) readRange(capacity int) ([]byte, error) {
+	if i.Offset < 0 || i.Length < 0 || i.Length > int64(capacity) {
+		return nil, fmt.Errorf("range of %d bytes at offset %d is invalid or exceeds %d bytes", i.Length, i.Offset, capacity)
 	}
-	data := make([]byte, i.Length)
+	data := make([]byte, i.Length, capacity)
 	if _, err := io.ReadFull(io.NewSectionReader(i.File, i.Offset, i.Length), data); err != nil {
 		return nil, fmt.Errorf("read %d bytes at offset %d: %w", i.Length, i.Offset, err)
 	}
@@ -53,7 +54,7 @@ const (
 	framingCount
 )
 
-// stream is a deflate stream within the data of a layout.
+// stream is a deflate stream within the data of a layout. It is never larger than its plain bytes.
 type stream struct {
 	framing          framing
 	startBit, endBit int
@@ -67,6 +68,7 @@ type stream struct {
 
 func (s *stream) start() int { return s.startBit / 8 }
 func (s *stream) end() int   { return (s.endBit + 7) / 8 }
+func (s *stream) size() int  { return s.end() - s.start() }
 
 // layout is a file range, or the plain bytes of a stream, with the streams in it that are expanded.
 type layout struct {
@@ -79,28 +81,31 @@ type layout struct {
 func (l *layout) measureExpandedSize() int {
 	size := len(l.data)
 	for index := range l.streams {
-		current := &l.streams[index]
-		size += current.content.measureExpandedSize() - (current.end() - current.start())
+		size += l.streams[index].content.measureExpandedSize() - l.streams[index].size()
 	}
 	return size
 }
 
-// appendExpanded appends l.data with each stream replaced by the expanded form of its content. It modifies l.data.
-func (l *layout) appendExpanded(output []byte) []byte {
+// expandInPlace returns l.data with each stream replaced by the expanded form of its content.
+// It reuses the memory of l.data if its capacity suffices, and leaves l invalid.
+func (l *layout) expandInPlace() []byte {
 	if l.isMasked {
 		applyMasks(l.data, l.listSpans())
 	}
-	position := 0
-	for index := range l.streams {
-		current := &l.streams[index]
-		output = current.content.appendExpanded(append(output, l.data[position:current.start()]...))
-		position = current.end()
+	position, remaining, output := l.measureExpandedSize(), l.data, l.data
+	if cap(output) < position {
+		output = make([]byte, position)
 	}
-	return append(output, l.data[position:]...)
-}
-
-func (l *layout) buildExpanded() []byte {
-	return l.appendExpanded(make([]byte, 0, l.measureExpandedSize()))
+	output = output[:position]
+	for index := len(l.streams) - 1; index >= 0; index-- {
+		current := &l.streams[index]
+		for _, part := range [][]byte{remaining[current.end():], current.content.expandInPlace()} {
+			position -= copy(output[position-len(part):], part)
+		}
+		remaining = remaining[:current.start()]
+	}
+	copy(output, remaining)
+	return output
 }
 
 func (l *layout) listSpans() []span {

@@ -72,8 +72,6 @@ func measureGzipHeader(data []byte) int {
 
 // searcher finds the streams of one side within the limits of a record.
 type searcher struct {
-	// plainBudget is what remains of the limit of plain bytes, summed over all depths.
-	plainBudget int
 	// growthBudget is what remains of the limit of the expanded size.
 	growthBudget int
 	streamCount  int
@@ -82,13 +80,12 @@ type searcher struct {
 }
 
 func newSearcher(dataSize, maxSize int) searcher {
-	return searcher{plainBudget: maxSize, growthBudget: maxSize - dataSize, discardBudget: 3 * maxSize}
+	return searcher{growthBudget: maxSize - dataSize, discardBudget: 3 * maxSize}
 }
 
 // chargeStream deducts found from the budgets if sign is 1, and refunds it if sign is -1.
 func (s *searcher) chargeStream(found *stream, sign int) {
-	s.plainBudget -= sign * len(found.content.data)
-	s.growthBudget -= sign * max(len(found.content.data)-(found.end()-found.start()), 0)
+	s.growthBudget -= sign * (len(found.content.data) - found.size())
 	s.streamCount += sign
 }
 
@@ -113,19 +110,19 @@ func (s *searcher) findStreams(parent *layout) {
 }
 
 // addStream adds the valid blocks at the position of inflater to parent.streams, unless they are
-// smaller than minSize or exceed a budget.
+// smaller than minSize, are not compressed, or exceed a budget.
 func (s *searcher) addStream(parent *layout, inflater deflate.Inflater, streamFraming framing, minSize int) {
 	found := stream{framing: streamFraming, startBit: inflater.BitOffset, historySize: inflater.HistorySize}
 	var err error
 	for err == nil && !inflater.IsFinished {
-		err = inflater.ReadBlock(parent.data, s.plainBudget)
+		err = inflater.ReadBlock(parent.data, s.growthBudget+len(parent.data))
 	}
 	if found.endBit, found.content.data = inflater.BitOffset, inflater.Plain; err != nil {
 		found.framing = framingPartial
 	}
 	s.discardBudget -= inflater.DiscardedSize
 	s.chargeStream(&found, 1)
-	if size := found.end() - found.start(); size < minSize || errors.Is(err, deflate.ErrTooLarge) || s.plainBudget < 0 || s.growthBudget < 0 {
+	if size := found.size(); size < minSize || size > len(inflater.Plain) || errors.Is(err, deflate.ErrTooLarge) || s.growthBudget < 0 {
 		s.chargeStream(&found, -1)
 		s.discardBudget -= size + len(inflater.Plain)
 		return
