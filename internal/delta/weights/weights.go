@@ -1,0 +1,174 @@
+// Package weights encodes files that consist mostly of float32, float16 or bfloat16 arrays, against a base with
+// similar numbers or without one. Arrays are detected from content, so the file format, the alignment and the range
+// of the file do not matter. All other bytes, and unchanged arrays, go to package delta.
+// See docs/archives-and-weights.md.
+package weights
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/delta"
+	"github.com/wisp-registry/wisp/internal/delta/arith"
+	"github.com/wisp-registry/wisp/internal/wire"
+)
+
+const (
+	formatVersion = 1
+	// maxSegmentEntrySize is the encoded size of four varints of at most delta.MaxSize.
+	maxSegmentEntrySize = 20
+)
+
+// Detect reports whether at least half of some samples of target are floating-point arrays.
+func Detect(target []byte) bool {
+	const sampleCount = 16
+	if len(target) < 2*blockSize {
+		return false
+	}
+	numericCount := 0
+	for index := range sampleCount {
+		if _, _, isNumeric := classifyBlock(target[(len(target)-blockSize)/(sampleCount-1)*index:]); isNumeric {
+			numericCount++
+		}
+	}
+	return 2*numericCount >= sampleCount
+}
+
+// Encode returns the payload that yields target, which may be any bytes, from base, which may be empty.
+// Each has at most delta.MaxSize bytes.
+func Encode(ctx context.Context, base, target []byte) ([]byte, error) {
+	if size := max(len(base), len(target)); size > delta.MaxSize {
+		return nil, fmt.Errorf("encode weights: size %d exceeds %d", size, delta.MaxSize)
+	}
+	segments := findSegments(base, target)
+	alignment, err := delta.Align(ctx, removeSegments(base, listBaseRanges(segments)), removeSegments(target, segments))
+	if err != nil {
+		return nil, err
+	}
+	remainder := delta.NewEncoder(delta.LevelFast)
+	if err := remainder.Encode(ctx, alignment); err != nil {
+		return nil, err
+	}
+	numbers := newSegmentCoder(arith.NewEncoder())
+	for _, current := range segments {
+		numbers.codeSegment(current, base, target)
+	}
+	header := wire.Writer{formatVersion}
+	header.WriteBlock(encodeSegments(segments), nil)
+	return slices.Concat(header, remainder.Finish(), numbers.coder.Finish()), nil
+}
+
+// Decode returns the size bytes that payload yields from base. Whatever payload contains, it holds the result,
+// a copy of part of base, and delta.DecoderMemory. A payload has no checksum: callers verify the result.
+func Decode(ctx context.Context, base, payload []byte, size int) ([]byte, error) {
+	if size < 0 || size > delta.MaxSize {
+		return nil, fmt.Errorf("decode weights: size %d is not from 0 to %d", size, delta.MaxSize)
+	}
+	header := wire.NewReader(payload)
+	header.ReadFormatVersion(formatVersion)
+	segments, remainderSize, err := decodeSegments(header.ReadBlock((size/blockSize+1)*maxSegmentEntrySize, nil), len(base), size)
+	if err := cmp.Or(header.Err(), err); err != nil {
+		return nil, fmt.Errorf("decode weights segments: %w", err)
+	}
+	input := bytes.NewReader(header.ReadRaw(header.Len()))
+	decoder, err := delta.NewDecoder(input)
+	if err != nil {
+		return nil, err
+	}
+	// The remainder is decoded into the end of target. Each part moves forward before a segment overwrites it.
+	target := make([]byte, size)
+	remainder := bytes.NewBuffer(target[size-remainderSize:][:0])
+	if err := decoder.Decode(ctx, remainder, removeSegments(base, listBaseRanges(segments)), remainderSize); err != nil {
+		return nil, err
+	}
+	numbers, position := newSegmentCoder(arith.NewDecoder(input)), 0
+	for _, current := range segments {
+		copy(target[position:], remainder.Next(current.start-position))
+		numbers.codeSegment(current, base, target)
+		position = current.end
+	}
+	if err := cmp.Or(numbers.coder.Err(), wire.ExpectEOF(input)); err != nil {
+		return nil, fmt.Errorf("decode weights: %w", err)
+	}
+	return target, nil
+}
+
+// segmentCoder has one model for each format.
+type segmentCoder struct {
+	coder  *arith.Coder
+	models [formatCount]*model
+}
+
+func newSegmentCoder(coder *arith.Coder) *segmentCoder { return &segmentCoder{coder: coder} }
+
+func (c *segmentCoder) codeSegment(current segment, base, target []byte) {
+	if c.models[current.formatID] == nil {
+		c.models[current.formatID] = &model{format: formats[current.formatID], coder: c.coder}
+	}
+	var old []byte
+	if current.hasBase {
+		old = base[current.start+current.shift : current.end+current.shift]
+	}
+	c.models[current.formatID].codeSegment(target[current.start:current.end], old)
+}
+
+// listBaseRanges returns the ranges of the base that segments use, sorted by start. They may overlap.
+func listBaseRanges(segments []segment) (ranges []segment) {
+	for _, current := range segments {
+		if current.hasBase {
+			ranges = append(ranges, segment{start: current.start + current.shift, end: current.end + current.shift})
+		}
+	}
+	slices.SortFunc(ranges, func(left, right segment) int { return left.start - right.start })
+	return ranges
+}
+
+// removeSegments returns the bytes of data that no segment covers.
+func removeSegments(data []byte, segments []segment) []byte {
+	if len(segments) == 0 {
+		return data
+	}
+	var gaps [][]byte
+	position := 0
+	for _, current := range segments {
+		gaps, position = append(gaps, data[position:max(position, current.start)]), max(position, current.end)
+	}
+	return slices.Concat(append(gaps, data[position:])...)
+}
+
+func encodeSegments(segments []segment) (table wire.Writer) {
+	position, shift := 0, 0
+	for _, current := range segments {
+		table.WriteCount(int(current.formatID)<<1 | int(arith.ToBit(current.hasBase)))
+		table.WriteCount(current.start - position)
+		table.WriteCount((current.end - current.start) / formats[current.formatID].size)
+		if position = current.end; current.hasBase {
+			table.WriteSigned(int64(current.shift - shift))
+			shift = current.shift
+		}
+	}
+	return table
+}
+
+// decodeSegments also returns the number of target bytes that no segment covers.
+func decodeSegments(data []byte, baseSize, targetSize int) (segments []segment, remainderSize int, err error) {
+	table, remainderSize := wire.NewReader(data), targetSize
+	var current segment
+	for table.Len() > 0 {
+		flags := table.ReadCount(int(formatCount)<<1 - 1)
+		current.formatID, current.hasBase = formatID(flags>>1), flags&1 != 0
+		current.start = current.end + table.ReadCount(targetSize-current.end)
+		numberSize := formats[current.formatID].size
+		size := numberSize * table.ReadCount((targetSize-current.start)/numberSize)
+		if current.end = current.start + size; current.hasBase {
+			if current.shift += int(table.ReadSigned()); current.shift < -current.start || current.shift > baseSize-current.end {
+				return nil, 0, fmt.Errorf("segment at offset %d with shift %d is outside the base of %d bytes", current.start, current.shift, baseSize)
+			}
+		}
+		segments, remainderSize = append(segments, current), remainderSize-size
+	}
+	return segments, remainderSize, table.Err()
+}
