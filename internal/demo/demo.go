@@ -18,6 +18,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/localcluster"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/relay"
 )
 
 const (
@@ -40,7 +41,7 @@ type demo struct {
 	executable  string
 	directory   string
 	environment []string
-	uplink      uplink
+	uplink      relay.Uplink
 	agents      sync.WaitGroup
 }
 
@@ -111,7 +112,7 @@ func (d *demo) startSite(ctx context.Context, endpoints []string, fail func(erro
 	}
 	relays := make([]string, len(endpoints))
 	for index, endpoint := range endpoints {
-		if relays[index], err = d.uplink.addEndpoint(ctx, endpoint); err != nil {
+		if relays[index], err = d.uplink.AddEndpoint(ctx, "127.0.0.1:0", endpoint); err != nil {
 			return err
 		}
 	}
@@ -130,7 +131,7 @@ func (d *demo) rollOutBuild(ctx context.Context, buildNumber int, result *Result
 	if err := writeBuild(rootDirectory, d.executable, buildNumber); err != nil {
 		return err
 	}
-	d.uplink.byteCount.Store(0)
+	initialBytes := d.uplink.CountBytes()
 	if _, err := d.runCommand(ctx, "push", "rootfs:"+rootDirectory, reference); err != nil {
 		return err
 	}
@@ -141,7 +142,7 @@ func (d *demo) rollOutBuild(ctx context.Context, buildNumber int, result *Result
 			}
 		}
 	}
-	result.UplinkBytes = d.uplink.byteCount.Load()
+	result.UplinkBytes = d.uplink.CountBytes() - initialBytes
 	layerSize, err := measureLayerSize(rootDirectory)
 	result.LayerPullBytes = layerSize * RobotCount
 	return err

@@ -78,11 +78,8 @@ func (c *Campaign) executeRun(ctx context.Context, options Options) {
 	if options.Directory, err = os.MkdirTemp(options.Directory, fmt.Sprintf("%s-seed%d-", options.Schedule, options.Seed)); err == nil {
 		recorded, err = RecordRun(ctx, options)
 	}
-	verdicts := recorded.RunCheckers()
-	for _, violation := range history.ListViolations(verdicts) {
-		err = errors.Join(err, errors.New(violation))
-	}
-	if err == nil && !c.ShouldKeepLogs {
+	verdicts := recorded.RunCheckers(0)
+	if err = errors.Join(err, history.JoinViolations(verdicts)); err == nil && !c.ShouldKeepLogs {
 		err = os.RemoveAll(options.Directory)
 	}
 	c.mutex.Lock()

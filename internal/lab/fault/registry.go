@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/lab/fault/workload"
+	"github.com/wisp-registry/wisp/internal/notify"
 )
 
 // maxTriggerDelay is how long a fault waits for its phase before it starts in any phase.
@@ -23,6 +24,8 @@ func (r *run) runRegistryFaults(ctx, load context.Context) error {
 				return err
 			}
 		}
+		// An operation that overlaps two faults has therefore exceeded the limit because of the first.
+		_ = notify.Sleep(load, r.schedule.stallLimit)
 		drawn.operation.Fault.Phase = r.waitForPushPhase(load, phase)
 		if load.Err() != nil {
 			return nil

@@ -34,7 +34,7 @@ var (
 	allRegistryActions = slices.Concat(commonActions, []string{"delay", "stale-majority"})
 	allSiteActions     = slices.Concat(commonActions, []string{"uplink-outage", "drop-connections", "corrupt-segments"})
 
-	tagMix = workload.Mix{TagReadersPerNode: 3, TagWriters: 3, Pushers: 1}
+	tagMix = workload.Mix{TagReadersPerNode: 3, TagWriters: 3, Pushers: 1, LeaseClients: 2}
 )
 
 var schedules = map[string]schedule{
@@ -50,6 +50,8 @@ var schedules = map[string]schedule{
 	"slow-commits":        {mix: workload.Mix{TagWriters: 1, Pushers: 8, Collectors: 3}, registryActions: []string{"delay"}, minDuration: 8 * time.Second},
 	"registry-power-loss": {mix: workload.Mix{TagWriters: 1, Pushers: 3}, registryActions: []string{"power-loss-all"}},
 	"robot-power-loss":    {siteCount: 3, siteActions: []string{"power-loss", "power-loss-all"}},
+	"site-power-loss":     {siteCount: 2, siteActions: []string{"power-loss-all"}, updatePhases: []updatePhase{phaseLateDownload}},
+	"isolated-nodes":      {mix: tagMix, registryActions: []string{"partition", "block-inbound", "block-outbound"}, minDuration: time.Second},
 	"corrupt-segments":    {siteCount: 2, siteActions: []string{"corrupt-segments"}, updatePhases: []updatePhase{phaseLateDownload}},
 }
 

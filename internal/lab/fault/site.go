@@ -90,7 +90,7 @@ func (s *site) startRobots(ctx context.Context) error {
 	if err := s.robots.applyConcurrently(ctx, (*machine).restartDaemon); err != nil {
 		return err
 	}
-	return s.workload.RunUpdate(ctx, func(context.Context, workload.Update) error { return nil })
+	return s.workload.RunPlainUpdate(ctx)
 }
 
 func (s *site) CountPayload() int64 { return s.Uplink().Traffic().Down.PayloadBytes }
@@ -190,6 +190,9 @@ func (s *site) waitForTrigger(ctx context.Context, drawn siteFault, update workl
 	}
 	_ = notify.Sleep(waitContext, delay) // The injection checks ctx.
 	phase, _ := s.measurePhase(ctx, s.robots[drawn.robotIndex], update)
+	if phase == phaseReady {
+		s.robots[drawn.robotIndex].observer.RecordStatus(ctx) // The fault must not revert what this shows.
+	}
 	return phase
 }
 

@@ -1,6 +1,10 @@
 package history
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+	"time"
+)
 
 // Verdict is the result of one checker.
 type Verdict struct {
@@ -46,8 +50,16 @@ var checkers = []struct {
 	{Convergence, checkConvergence},
 }
 
-// RunCheckers returns the verdict of every checker, always in the same order.
-func (h History) RunCheckers() []Verdict {
+// RunCheckers returns the verdict of every checker, always in the same order. clockSkew bounds the difference
+// between the clocks of a robot and of the registry's clients. Only pulls are ordered across those clocks.
+func (h History) RunCheckers(clockSkew time.Duration) []Verdict {
+	h = slices.Clone(h)
+	for index, operation := range h {
+		if operation.Kind == KindPull {
+			h[index].Start, h[index].End = operation.Start.Add(-clockSkew), operation.End.Add(clockSkew)
+		}
+	}
+	h.sortByStart()
 	verdicts := make([]Verdict, len(checkers))
 	for index, checker := range checkers {
 		verdicts[index].Checker = checker.name

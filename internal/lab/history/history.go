@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"sync"
 	"time"
 )
@@ -181,7 +180,7 @@ func LoadFiles(paths ...string) (History, error) {
 		}
 		merged = append(merged, operations...)
 	}
-	slices.SortStableFunc(merged, func(left, right Operation) int { return left.Start.Compare(right.Start) })
+	merged.sortByStart()
 	return merged, nil
 }
 

@@ -8,6 +8,10 @@ import (
 // History lists operations in order of their Start.
 type History []Operation
 
+func (h History) sortByStart() {
+	slices.SortStableFunc(h, func(left, right Operation) int { return left.Start.Compare(right.Start) })
+}
+
 func (h History) selectWhere(isSelected func(Operation) bool) (selected History) {
 	for _, operation := range h {
 		if isSelected(operation) {

@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -10,7 +11,7 @@ import (
 	"time"
 )
 
-// maxPrintedViolations limits the violations of one checker in ListViolations.
+// maxPrintedViolations limits the violations of one checker in JoinViolations.
 const maxPrintedViolations = 3
 
 // Report sums up the verdicts and the coverage of any number of histories.
@@ -26,13 +27,14 @@ type Report struct {
 	// MaxStalls is keyed by fault action and operation kind.
 	MaxStalls    map[string]time.Duration `json:"max_stalls_ns"`
 	MissingBytes int64                    `json:"missing_bytes"`
-	PayloadBytes int64                    `json:"payload_bytes"`
+	// ExcessBytes sums the payload of each update beyond its missing bytes, protocol overhead included.
+	ExcessBytes int64 `json:"excess_bytes"`
 }
 
 // NewReport returns the report of no history.
 func NewReport() *Report {
 	return &Report{
-		Verdicts: History{}.RunCheckers(), OperationCounts: map[string]int{}, FaultCounts: map[string]int{},
+		Verdicts: History{}.RunCheckers(0), OperationCounts: map[string]int{}, FaultCounts: map[string]int{},
 		PowerLossCounts: map[string]int{}, MaxStalls: map[string]time.Duration{},
 	}
 }
@@ -50,7 +52,7 @@ func (r *Report) AddHistory(h History, verdicts []Verdict) {
 		}
 		r.OperationCounts[fmt.Sprintf("%s %s", operation.Kind, operation.Outcome)]++
 		r.MissingBytes += operation.MissingBytes
-		r.PayloadBytes += operation.PayloadBytes
+		r.ExcessBytes += max(0, operation.PayloadBytes-operation.MissingBytes)
 	}
 	for _, stall := range h.listStalls() {
 		key := fmt.Sprintf("%s %s", stall.fault.Fault.Action, stall.operation.Kind)
@@ -71,14 +73,14 @@ func (r *Report) addFault(operation Operation) {
 	}
 }
 
-// ListViolations returns the first violations of each checker, prefixed with its name.
-func ListViolations(verdicts []Verdict) (lines []string) {
+// JoinViolations returns an error with the first violations of each checker, or nil if there is none.
+func JoinViolations(verdicts []Verdict) (err error) {
 	for _, verdict := range verdicts {
 		for _, violation := range verdict.Violations[:min(len(verdict.Violations), maxPrintedViolations)] {
-			lines = append(lines, verdict.Checker+": "+violation)
+			err = errors.Join(err, fmt.Errorf("%s: %s", verdict.Checker, violation))
 		}
 	}
-	return lines
+	return err
 }
 
 // WriteTable prints the report.
@@ -92,8 +94,8 @@ func (r *Report) WriteTable(output io.Writer) error {
 	for _, verdict := range r.Verdicts {
 		fmt.Fprintf(table, "%s\t%d\t%d\n", verdict.Checker, verdict.CheckedCount, len(verdict.Violations))
 	}
-	fmt.Fprintf(table, "\n%d faults, including %d power losses. Uplinks carried %d bytes of payload for %d missing bytes.\n",
-		r.FaultCount, r.PowerLossCount, r.PayloadBytes, r.MissingBytes)
+	fmt.Fprintf(table, "\n%d faults, including %d power losses. Sites lacked %d bytes; the excess payload was %d bytes.\n",
+		r.FaultCount, r.PowerLossCount, r.MissingBytes, r.ExcessBytes)
 	return table.Flush()
 }
 

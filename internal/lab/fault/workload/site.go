@@ -131,3 +131,8 @@ func (s *Site) pushBuild(ctx context.Context) (missingBytes int64, err error) {
 	s.releases = append(s.releases, pushedVersion{files, reference})
 	return missingBytes + files.countBytesMissingFrom(base), err
 }
+
+// RunPlainUpdate is RunUpdate without a fault of its own.
+func (s *Site) RunPlainUpdate(ctx context.Context) error {
+	return s.RunUpdate(ctx, func(context.Context, Update) error { return nil })
+}

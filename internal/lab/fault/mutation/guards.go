@@ -1,0 +1,73 @@
+package mutation
+
+import "github.com/wisp-registry/wisp/internal/lab/history"
+
+// Mutation removes one guard. Checker must then fail under Schedule.
+type Mutation struct {
+	Guard, Schedule, Checker string
+	// Each match of pattern in the source files of directory becomes replacement, as in regexp.ReplaceAll.
+	directory, pattern, replacement string
+}
+
+// returnNil follows a pattern that matches the first line of a function.
+const returnNil = "$0\n\treturn nil"
+
+var mutations = []Mutation{
+	{
+		Guard: "pack-fsync", Schedule: "registry-power-loss", Checker: history.DurablePush,
+		directory: "internal/registry/packstore/replica", pattern: `\w+\.Sync\(\)`, replacement: "error(nil)",
+	},
+	{
+		Guard: "generation-check", Schedule: "slow-commits", Checker: history.DurablePush,
+		directory: "internal/registry/metadata", pattern: `generation\.Revision != commit\.Generation\.Revision`, replacement: "false && $0",
+	},
+	{
+		// A caller joins the running read, as with singleflight.
+		Guard: "read-barrier", Schedule: "slow-reads", Checker: history.LinearizableTags,
+		directory: "internal/batch", pattern: `(?s)for pending := r\.dequeueRead.*?\n\t}`,
+		replacement: `r.mutex.Lock()
+			pending := r.queued[key]
+			r.mutex.Unlock()
+			pending.value, pending.err = r.read(ctx, key)
+			r.mutex.Lock()
+			delete(r.queued, key)
+			r.mutex.Unlock()
+			close(pending.done)`,
+	},
+	{
+		// Reads use the local replica without asking the Raft leader.
+		Guard: "quorum-read", Schedule: "isolated-nodes", Checker: history.PartitionSafety,
+		directory: "internal/registry/metadata", pattern: `clientv3\.OpGet\([^,()]+`, replacement: "$0, clientv3.WithSerializable()",
+	},
+	{
+		// Any majority of the nodes may continue from its newest log, as in plain Raft.
+		Guard: "start-up-gate", Schedule: "stale-majority", Checker: history.LinearizableTags,
+		directory: "internal/registry/metadata", pattern: `func checkVoterReports\(.*{`, replacement: returnNil,
+	},
+	{
+		Guard: "lease-epoch", Schedule: "isolated-nodes", Checker: history.LeaseFencing,
+		directory: "internal/registry/lease", pattern: `func \(s \*Service\) CheckEpoch\(.*{`, replacement: returnNil,
+	},
+	{
+		Guard: "object-fsync", Schedule: "robot-power-loss", Checker: history.AtomicImage,
+		directory: "internal/agent/store", pattern: `durable\.SyncFilesystem\([\w.]+\)|unix\.Syncfs\(int\([\w.]+\(\)\)\)`,
+		replacement: "func() error { if false { return $0 }; return nil }()",
+	},
+	{
+		Guard: "directory-fsync", Schedule: "robot-power-loss", Checker: history.MonotonicRobots,
+		directory: "internal/durable", pattern: `func SyncDirectory\(directory string\) error {`,
+		replacement: "$0\n\tif info, err := os.Stat(directory); err == nil && info.IsDir() { return nil }",
+	},
+	{
+		Guard: "segment-fsync", Schedule: "site-power-loss", Checker: history.SingleTransfer,
+		directory: "internal/agent/transfer", pattern: `func \(b syncBatch\) sync\(\) error {`, replacement: returnNil,
+	},
+	{
+		Guard: "segment-verification", Schedule: "corrupt-segments", Checker: history.Convergence,
+		directory: "internal/protocol", pattern: `func \(d Descriptor\) VerifySegment\(.*{`, replacement: returnNil,
+	},
+	{
+		Guard: "connection-watchdog", Schedule: "failover", Checker: history.BoundedStall,
+		directory: "internal/client", pattern: `go c\.runWatchdog\(\)`,
+	},
+}
