@@ -183,9 +183,9 @@ func (b *block) describeHeader(fields *wire.Writer, plain []byte, firstStyle hea
 	var actual bitWriter
 	actual.copyBits(b.header, b.headerBitCount)
 	actual.alignToByte(0)
-	for offset := range headerExplicit {
+	for offset := range predictedStyleCount {
 		var predicted bitWriter
-		style := (firstStyle + offset) % headerExplicit
+		style := (firstStyle + offset) % predictedStyleCount
 		writeHeader(&predicted, style, b.tokens, plain)
 		// A header is self-delimiting, so equal bytes imply equal bit counts.
 		if predicted.alignToByte(0); bytes.Equal(predicted.data, actual.data) {

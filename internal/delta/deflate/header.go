@@ -74,16 +74,22 @@ const (
 	headerGo
 	// headerKlauspost is headerGo for the first 65,535 bytes of a block that then continues with the same codes.
 	headerKlauspost
+	// headerKlauspostShallow is headerKlauspost with the tie-breaking of release 1.20.
+	headerKlauspostShallow
+	predictedStyleCount
 	// headerExplicit is stored in the record.
-	headerExplicit
+	headerExplicit headerStyle = 7
 )
 
 // writeHeader writes the header that style predicts for tokens, which yield plain, and returns its codes.
 func writeHeader(output *bitWriter, style headerStyle, tokens []token, plain []byte) (lengths codeLengths) {
-	computeLengths := computeOptimalLengths
+	computeLengths := computeGoLengths
 	switch style {
 	case headerZlib:
 		computeLengths = computeZlibLengths
+	case headerKlauspostShallow:
+		computeLengths = computeKlauspostLengths
+		fallthrough
 	case headerKlauspost:
 		plain = plain[:min(len(plain), maxStoredSize)]
 	}

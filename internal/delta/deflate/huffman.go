@@ -86,9 +86,22 @@ func (d *symbolDecoder) decodeLongSymbol(input uint64) uint16 {
 	return literalSymbolCount<<4 | maxCodeLength
 }
 
+// computeGoLengths sets the code lengths that Go's compressor chooses, and older releases of klauspost's.
+func computeGoLengths(lengths []uint8, frequencies []int32, maxLength int) {
+	computeOptimalLengths(lengths, frequencies, maxLength, 0)
+}
+
+// computeKlauspostLengths sets the code lengths that klauspost/compress 1.20 chooses.
+func computeKlauspostLengths(lengths []uint8, frequencies []int32, maxLength int) {
+	if computeOptimalLengths(lengths, frequencies, maxLength+1, 1); int(slices.Max(lengths)) > maxLength {
+		clear(lengths)
+		computeGoLengths(lengths, frequencies, maxLength)
+	}
+}
+
 // computeOptimalLengths sets the lengths of an optimal code of at most maxLength bits, by package-merge.
-// Its tie-breaking gives the codes of Go's and klauspost's compressors.
-func computeOptimalLengths(lengths []uint8, frequencies []int32, maxLength int) {
+// Of a package and a leaf of equal weight, the package comes first if tieBreaker is 0, and the leaf if it is 1.
+func computeOptimalLengths(lengths []uint8, frequencies []int32, maxLength int, tieBreaker int64) {
 	leaves := make([]int64, 0, literalSymbolCount) // frequency<<16 | symbol
 	for symbol, frequency := range frequencies {
 		if frequency > 0 {
@@ -102,12 +115,12 @@ func computeOptimalLengths(lengths []uint8, frequencies []int32, maxLength int) 
 	slices.Sort(leaves)
 	var weights [2][2 * literalSymbolCount]int64
 	// leafCounts[level][n] is the number of leaves among the n lightest items of a level.
-	var leafCounts [maxCodeLength][2 * literalSymbolCount]uint16
+	var leafCounts [maxCodeLength + 1][2 * literalSymbolCount]uint16
 	var lower []int64
 	for level := range maxLength {
 		merged, leafIndex := weights[level&1][:0], 0
 		for leafIndex < len(leaves) || len(lower) >= 2 {
-			if len(lower) < 2 || leafIndex < len(leaves) && leaves[leafIndex]>>16 < lower[0]+lower[1] {
+			if len(lower) < 2 || leafIndex < len(leaves) && leaves[leafIndex]>>16 < lower[0]+lower[1]+tieBreaker {
 				merged = append(merged, leaves[leafIndex]>>16)
 				leafIndex++
 			} else {

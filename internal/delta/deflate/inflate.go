@@ -49,7 +49,10 @@ type block struct {
 	tokens         []token
 }
 
-func (b *block) hasMatches() bool { return b.blockType != blockStored && len(b.tokens) < b.end-b.start }
+// hasMatches reports whether the block's tokens are predicted, rather than known to be literals.
+func (b *block) hasMatches() bool {
+	return b.blockType == blockFixed || b.blockType == blockDynamic && len(b.tokens) < b.end-b.start
+}
 
 // TrimHistory turns Plain into history and shortens it to less than 64 KiB, in place.
 // It removes a multiple of 32 KiB, because some models depend on the position within that period.

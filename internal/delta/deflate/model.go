@@ -31,6 +31,7 @@ var models = slices.Concat(
 	listZlibModels(hashChromium),
 	listZlibModels(hashZlib16),
 	[]model{klauspostModel{level: 1}, klauspostModel{level: 5}},
+	listZlibNGModels(),
 )
 
 // skipBytes advances p over bytes whose tokens are unknown, assuming that they are the predicted ones.

@@ -13,17 +13,21 @@ const (
 	hashZlib16                       // zlib with memLevel 9
 	hashChromium                     // Chromium's zlib, as in Node.js
 	hashGo
+	hashZlibNG
+	hashZlibNGRolling
 )
 
-var hashBitCounts = [...]int{hashZlib15: 15, hashZlib16: 16, hashChromium: 15, hashGo: 17}
+var hashBitCounts = [...]int{hashZlib15: 15, hashZlib16: 16, hashChromium: 15, hashGo: 17, hashZlibNG: 16, hashZlibNGRolling: 15}
 
 // computeHash hashes four bytes in little-endian order.
 func (h hashFunction) computeHash(value uint32) uint32 {
 	switch h {
-	case hashZlib15:
+	case hashZlib15, hashZlibNGRolling:
 		return (value<<10 ^ value>>3&0x1fe0 ^ value>>16&0xff) & 0x7fff
 	case hashZlib16:
 		return (value<<12 ^ value>>2&0x3fc0 ^ value>>16&0xff) & 0xffff
+	case hashZlibNG:
+		return value * 2654435761 >> 16
 	case hashChromium:
 		return (value + 1) * 66521 >> 16 & 0x7fff
 	}
@@ -149,7 +153,7 @@ func (p *chainPredictor) findMatch(position, minLength int) token {
 		lowest++
 	}
 	match := p.searchChain(position, max(lowest, 1), minLength, candidateCount)
-	if p.lazyLength == 0 {
+	if p.lazyLength == 0 || p.hash == hashZlibNGRolling {
 		return match
 	}
 	return dropDistantMatch(match, minMatchLength)

@@ -101,8 +101,8 @@ func (r *rebuilder) writeBlock(descriptor blockDescriptor) error {
 		r.output.data = append(r.output.data, plain...)
 	case descriptor.blockType == blockFixed:
 		r.writeTokens(fixedCodeLengths, plain)
-	case descriptor.blockType != blockDynamic:
-		return fmt.Errorf("invalid block of type %d and plain size %d", descriptor.blockType, len(plain))
+	case descriptor.blockType == blockStored, descriptor.style >= predictedStyleCount && descriptor.style != headerExplicit:
+		return fmt.Errorf("invalid block of type %d, header style %d and plain size %d", descriptor.blockType, descriptor.style, len(plain))
 	case descriptor.style == headerExplicit:
 		header := bitReader{data: r.record.ReadRaw(r.record.ReadCount(r.record.Len()))}
 		lengths, isValid := readHeader(&header)

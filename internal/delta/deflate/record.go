@@ -43,21 +43,25 @@ type blockDescriptor struct {
 	style headerStyle
 }
 
+// blockLiterals is the encoded type of a dynamic block without matches.
+const blockLiterals = 3
+
 func (d blockDescriptor) encode() byte {
 	value := byte(d.blockType) | byte(d.sizeRule)<<2 | byte(d.style)<<4
-	if d.isFinal {
-		value |= 1 << 6
+	if d.blockType == blockDynamic && !d.hasMatches {
+		value |= blockLiterals
 	}
-	if d.hasMatches {
+	if d.isFinal {
 		value |= 1 << 7
 	}
 	return value
 }
 
 func decodeBlockDescriptor(value byte) blockDescriptor {
+	encodedType := int(value & 3)
 	return blockDescriptor{
-		blockType: int(value & 3), sizeRule: sizeRule(value >> 2 & 3), style: headerStyle(value >> 4 & 3),
-		isFinal: value&(1<<6) != 0, hasMatches: value&(1<<7) != 0,
+		blockType: min(encodedType, blockDynamic), sizeRule: sizeRule(value >> 2 & 3), style: headerStyle(value >> 4 & 7),
+		isFinal: value&(1<<7) != 0, hasMatches: encodedType == blockFixed || encodedType == blockDynamic,
 	}
 }
 

@@ -34,10 +34,10 @@ func codeSymbol(coder *arith.Coder, tree []counter, symbol uint32, depth int) ui
 // scale is a running mean of results of widenMagnitude.
 type scale float64
 
-// addSample rounds after each operation, so that no compiler fuses them.
+// addSample divides by a power of two, which is exact, so a fused multiply-add gives the same result.
 func (s *scale) addSample(sample float64) {
 	const minSample = 0x1p-540 // It keeps the mean out of the slow subnormal range.
-	*s += scale((scale(sample+minSample) - *s) / 32)
+	*s += (scale(sample+minSample) - *s) / 32
 }
 
 // getLogarithm returns the exponent field that a value of size s has, followed by two mantissa bits.
