@@ -40,7 +40,7 @@ func (f *fileCoder) codeCount(value, limit int, field, context uint32) int {
 	return value
 }
 
-// codeLayout codes the target's layout as differences from the base's. Any values are safe to use.
+// codeLayout codes the target's layout as differences from the base's. Only the derivations need validation.
 func (f *fileCoder) codeLayout() {
 	base, target := &f.baseLayout, &f.targetLayout
 	segmentCount := f.codeCount(len(target.Segments), executable.MaxSegments, fieldLayout, uint32(len(base.Segments)))
@@ -71,7 +71,18 @@ func (f *fileCoder) codeLayout() {
 			Size:    codeValue(segment.Size, baseSegments[index].Size),
 		})
 	}
-	*target = layout
+	for kind, table := range target.Derivations {
+		baseTable := base.Derivations[kind]
+		if table.Size = codeValue(table.Size, baseTable.Size); table.Size != 0 {
+			table.Start = codeValue(table.Start, baseTable.Start)
+			table.SourceStart = codeValue(table.SourceStart, baseTable.SourceStart)
+			table.SourceSize = codeValue(table.SourceSize, baseTable.SourceSize)
+			layout.Derivations[kind] = table
+		}
+	}
+	if *target = layout; !executable.CheckDerivations(layout.Derivations, f.size) {
+		f.failf("derived tables %v overlap or are out of range", layout.Derivations)
+	}
 }
 
 // codeMatchList codes f.matches. Unless it sets f.err, they are ordered, not empty, and within base and target.

@@ -1,6 +1,7 @@
 package delta
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"sort"
@@ -18,6 +19,8 @@ type dataState struct {
 	byteDifferences uint32
 	// lastChange is the target offset of the latest change, and lastInterval its distance from the one before.
 	lastChange, lastInterval int
+	// lastByteChange is the target offset of the latest change outside a field.
+	lastByteChange int
 	fieldState
 }
 
@@ -36,34 +39,51 @@ func (f *fileCoder) codeMatchedData(end int) {
 	f.region = &regions[index-1]
 	end = min(end, int(regions[index].Start)-diagonal)
 	lastField := min(f.size, len(f.base)-diagonal) - 8
-	for labels := f.region.Labels; f.offset < end; {
-		label, baseOffset := executable.LabelNone, f.offset+diagonal
-		switch {
-		case f.offset > lastField:
-		case labels != nil:
-			label = labels[(uint32(baseOffset)-f.region.Start)%uint32(len(labels))]
-		case !f.region.IsAligned:
-			if len(f.baseLayout.Segments) > 0 && f.isUnalignedAddress(baseOffset) {
-				label = executable.LabelAddress
-			}
-		case baseOffset%4 == 0:
-			label = executable.LabelWord
-		}
+	for f.offset < end {
+		fieldOffset, label := f.findField(f.offset+diagonal, min(end, lastField+1)+diagonal)
 		if label == executable.LabelNone {
-			f.codeMatchedByte(baseOffset)
-		} else {
-			f.codeField(baseOffset, label)
+			f.codeMatchedBytes(end)
+			return
 		}
+		f.codeMatchedBytes(fieldOffset - diagonal)
+		f.codeField(fieldOffset, label)
 	}
 }
 
-// isUnalignedAddress reports whether the base probably has a 64-bit code address at offset.
-func (f *fileCoder) isUnalignedAddress(offset int) bool {
-	value := binary.LittleEndian.Uint64(f.base[offset:])
-	if value>>32 != 0 || value < 1<<12 {
-		return false
+// findField returns the first field that starts at a base offset from start up to end.
+func (f *fileCoder) findField(start, end int) (offset int, label executable.Label) {
+	labels := f.region.Labels
+	switch {
+	case len(labels) > 1:
+		index := start - int(f.region.Start)
+		if index >= len(labels) {
+			index %= len(labels)
+		}
+		for offset = start; offset < end; offset++ {
+			if labels[index] != executable.LabelNone {
+				return offset, labels[index]
+			}
+			if index++; index == len(labels) {
+				index = 0
+			}
+		}
+	case labels != nil:
+	case f.region.IsAligned:
+		if offset = (start + 3) &^ 3; offset < end {
+			return offset, executable.LabelWord
+		}
+	case len(f.baseLayout.Segments) > 0:
+		for offset = start; offset < end; offset++ {
+			if value := loadWord(f.base, offset); value>>32 == 0 && value >= 1<<12 && f.isCodeAddress(uint32(value)) {
+				return offset, executable.LabelAddress
+			}
+		}
 	}
-	target, found := f.baseLayout.FindOffset(uint32(value))
+	return 0, executable.LabelNone
+}
+
+func (f *fileCoder) isCodeAddress(address uint32) bool {
+	target, found := f.baseLayout.FindOffset(address)
 	return found && target >= f.baseLayout.CodeStart && target <= f.baseLayout.CodeEnd
 }
 
@@ -78,17 +98,52 @@ func (f *fileCoder) recordChanges(mask uint64, count int) {
 	}
 }
 
-func (f *fileCoder) codeMatchedByte(baseOffset int) {
+const byteRarity = 64
+const groupSize = 16
+const groupRarity = 12
+
+// codeMatchedBytes codes bytes up to end. Where changes are rare, one flag confirms a group of bytes.
+func (f *fileCoder) codeMatchedBytes(end int) {
+	for f.offset < end {
+		group := f.base[f.getBaseOffset():][:min(end-f.offset, groupSize)]
+		context := f.region.Type + quantize(f.offset-f.lastByteChange)<<5 + uint32(len(group))
+		if len(group) < groupSize {
+			context += f.lastClassKey
+		}
+		gate := f.findGate(flagByteGroup, context)
+		isChanged := !f.coder.Decoding() && !bytes.HasPrefix(f.target[f.offset:], group)
+		groupEnd := f.offset + len(group)
+		switch {
+		case !gate.IsRare(groupRarity):
+			for f.offset < groupEnd {
+				f.codeMatchedByte(0)
+			}
+			gate.Update(f.lastByteChange >= groupEnd-len(group))
+		case gate.Code(f.coder, isChanged):
+			for isFound := false; !isFound && f.offset < groupEnd; {
+				isFound = f.codeMatchedByte(groupEnd - f.offset)
+			}
+		default:
+			f.recordChanges(0, len(group))
+			f.emitBytes(group)
+		}
+	}
+}
+
+// codeMatchedByte codes one byte and reports whether it changed.
+// A nonzero changeRange means that one of that many bytes is known to change.
+func (f *fileCoder) codeMatchedByte(changeRange int) bool {
+	baseOffset, known := f.getBaseOffset(), quantize(changeRange)
 	value, preceding := f.base[baseOffset], loadWord(f.base, baseOffset-8)
 	isChanged, run := f.peekByte() != value, f.offset-f.lastChange
 	pair := uint32(preceding>>56)<<8 | uint32(value)
 	changes := &f.changes[arith.Hash(pair, uint32(preceding>>48))>>16]
-	if gate := f.findGate(flagByte, f.region.Type+quantize(run)<<2+uint32(*changes&3)); gate.IsQuiet() {
+	if gate := f.findGate(flagByte, f.region.Type+quantize(run)<<2+uint32(*changes&3)+known<<8); gate.IsRare(byteRarity) {
 		isChanged = gate.Code(f.coder, isChanged)
 	} else {
 		recent, following := uint32(f.byteChanges), uint32(loadWord(f.base, baseOffset))
-		isChanged = f.flags.Code(f.coder, isChanged, flagByte, min(quantize(run), 15)<<2|uint32(*changes&3),
-			recent&0xFFFF+f.region.Type,
+		isChanged = f.flags.Code(f.coder, isChanged, flagByte, max(min(quantize(run), 10), min(known, 1)*10+known)<<2|uint32(*changes&3),
+			recent&0xFFFF+known<<16+f.region.Type,
 			pair|recent&3<<16,
 			hashWord(preceding>>48|uint64(recent&7)<<16),
 			hashWord(preceding>>32|uint64(value)<<32),
@@ -102,12 +157,22 @@ func (f *fileCoder) codeMatchedByte(baseOffset int) {
 	*changes = *changes<<1 | uint8(arith.ToBit(isChanged))
 	if isChanged {
 		value += f.codeByteDifference(f.peekByte()-value, baseOffset)
+		f.lastByteChange = f.offset
 	}
 	f.recordChanges(uint64(arith.ToBit(isChanged)), 1)
 	f.emitByte(value)
+	return isChanged
 }
 
 func (f *fileCoder) codeByteDifference(difference byte, baseOffset int) byte {
+	// Line numbers and indexes change by the same amount many times in a row.
+	last := byte(f.byteDifferences)
+	gate := f.findGate(flagRepeat, f.region.Type+arith.ToBit(f.byteDifferences == uint32(last)*0x01010101)+uint32(f.byteChanges&1)<<1)
+	isGated := gate.IsRare(groupRarity)
+	if isGated && !gate.Code(f.coder, difference != last) {
+		f.byteDifferences = f.byteDifferences<<8 | uint32(last)
+		return last
+	}
 	value, preceding := uint32(f.base[baseOffset]), uint32(bits.ReverseBytes64(loadWord(f.base, baseOffset-8)))
 	output, recent := uint32(f.readHistory(0)), uint32(f.byteChanges)
 	contexts := [...]uint32{
@@ -121,6 +186,9 @@ func (f *fileCoder) codeByteDifference(difference byte, baseOffset int) byte {
 		uint32(loadWord(f.base, baseOffset)),
 	}
 	difference = byte(f.symbols.Code(f.coder, uint32(difference), 8, groupDifference, contexts[:], nil))
+	if !isGated {
+		gate.Update(difference != last)
+	}
 	f.byteDifferences = f.byteDifferences<<8 | uint32(difference)
 	return difference
 }

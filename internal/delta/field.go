@@ -24,6 +24,13 @@ const (
 	differenceSum      // the latest in the class plus the latest in any class: an offset follows a size
 )
 
+const (
+	statelessPredictors = 1<<differenceZero | 1<<differenceOrigin | 1<<differenceAddress | 1<<differenceRelative
+	maxHitCount         = 1 << 12
+)
+
+const fieldPeriod = 100
+
 // fieldClass holds what is learned about the fields of one column, or of one shape.
 type fieldClass struct {
 	// origin is the base offset from which the values probably count.
@@ -33,12 +40,16 @@ type fieldClass struct {
 	votes uint32
 	// originScore rises when origin explains a change. missCount counts the changes since it last did.
 	originScore, missCount uint16
+	fileNumber             uint32
+	// reliable is the mask of the stateless predictors that were correct for the last hitCount fields.
+	hitCount uint16
+	reliable uint8
 }
 
 type fieldState struct {
 	// fieldDifferences are the latest distinct nonzero differences.
-	fieldDifferences [2]uint32
-	fieldVotes       uint32
+	fieldDifferences         [2]uint32
+	fieldVotes, lastClassKey uint32
 	// objectOffset is the base offset to which the latest labeled address refers.
 	objectOffset uint32
 }
@@ -49,6 +60,11 @@ type field struct {
 	label         executable.Label
 	classKey      uint32
 	class         *fieldClass
+}
+
+// fieldModel is a field with the proposals of all predictors.
+type fieldModel struct {
+	field
 	// keys are those of the learned shifts: exact, near and far.
 	keys       [3]uint32
 	confidence uint32
@@ -75,17 +91,25 @@ func (f *fileCoder) codeField(baseOffset int, label executable.Label) {
 	}
 	classKey := arith.Hash(f.region.Type, column)
 	difference := uint32(loadWord(f.target, f.offset)) - value
-	// A class that hardly ever changes needs no predictions.
-	if gate := f.findGate(flagFieldCandidate, classKey+arith.ToBit(f.offset+4 > f.current.TargetEnd())); gate.IsQuiet() && f.classes[classKey>>20].votes&1 != 0 {
-		if gate.Code(f.coder, difference != 0) {
-			difference = f.codeFieldDifference(difference, &field{offset: uint32(baseOffset), value: value, label: label, classKey: classKey}, true)
-		} else {
-			difference = 0
-		}
-	} else {
-		difference = f.codeFieldDifference(difference, &field{offset: uint32(baseOffset), value: value, label: label, classKey: classKey}, false)
-		gate.Update(difference != 0)
+	class := &f.classes[classKey>>20]
+	if class.fileNumber != f.fileNumber {
+		*class = fieldClass{fileNumber: f.fileNumber, votes: class.votes, reliable: class.reliable}
 	}
+	old := field{offset: uint32(baseOffset), value: value, label: label, classKey: classKey, class: class}
+	// While one predictor is nearly always correct, the others are not evaluated.
+	predictor := bits.TrailingZeros8(class.reliable)
+	expected, confidence, _ := f.predictDifference(&old, predictor)
+	gate := f.findGate(flagFieldCandidate, classKey+arith.ToBit(f.offset+4 > f.current.TargetEnd())+confidence<<1+uint32(predictor)<<3+quantize(int(class.hitCount))/2<<7)
+	if !gate.IsRare(fieldPeriod) {
+		difference = f.codeFieldDifference(difference, &fieldModel{field: old}, nil)
+		gate.Update(difference != expected)
+	} else if gate.Code(f.coder, difference != expected) {
+		difference = f.codeFieldDifference(difference, &fieldModel{field: old}, &expected)
+	} else {
+		difference, class.hitCount = expected, min(class.hitCount+1, maxHitCount)
+		f.recordDifference(class, difference)
+	}
+	f.lastClassKey = classKey
 	switch label {
 	case executable.LabelAddress:
 		f.objectOffset, _ = f.baseLayout.FindOffset(value)
@@ -98,14 +122,13 @@ func (f *fileCoder) codeField(baseOffset int, label executable.Label) {
 	f.emitBytes(content[:])
 }
 
-// codeFieldDifference codes the change of old. isChanged reports that it is known not to be zero.
-func (f *fileCoder) codeFieldDifference(difference uint32, old *field, isChanged bool) uint32 {
-	old.class = &f.classes[old.classKey>>20]
+// codeFieldDifference codes the change of old. excluded, unless nil, is a difference known to be wrong.
+func (f *fileCoder) codeFieldDifference(difference uint32, old *fieldModel, excluded *uint32) uint32 {
 	f.proposeDifferences(old)
 	proposals := &old.proposals
 	remaining := proposals.mask
-	if isChanged {
-		remaining &^= proposals.findVotes(0)
+	if excluded != nil {
+		remaining &^= proposals.findVotes(*excluded)
 	}
 	for remaining != 0 {
 		// The predictors that were correct for the previous field of the class go first.
@@ -150,7 +173,27 @@ func (f *fileCoder) predictOffsetChange(origin, value uint32) (difference, confi
 	return shift - originShift, confidence, true
 }
 
-func (f *fileCoder) proposeDifferences(old *field) {
+// predictDifference evaluates one of statelessPredictors. Any other predictor yields 0.
+func (f *fileCoder) predictDifference(old *field, predictor int) (difference, confidence uint32, isValid bool) {
+	switch {
+	case predictor == differenceOrigin && old.class.origin != 0:
+		return f.predictOffsetChange(old.class.origin, old.value)
+	case predictor == differenceAddress:
+		address, confidence := f.translateAddress(old.value)
+		return address - old.value, confidence, confidence != 0 || address != old.value
+	case predictor != differenceRelative:
+		return 0, 0, false
+	case old.label == executable.LabelSize:
+		return f.predictOffsetChange(f.objectOffset, old.value-1)
+	case old.label == executable.LabelUnitOffset:
+		index, _ := slices.BinarySearch(f.structure.Units, old.offset)
+		return f.predictOffsetChange(f.structure.Units[max(index-1, 0)], old.value)
+	default:
+		return f.predictOffsetChange(old.offset, old.value)
+	}
+}
+
+func (f *fileCoder) proposeDifferences(old *fieldModel) {
 	proposals := &old.proposals
 	proposals.propose(differenceZero, 0, true)
 	scope := f.fileNumber<<10 + f.region.Type + uint32(old.label)<<2
@@ -159,34 +202,24 @@ func (f *fileCoder) proposeDifferences(old *field) {
 		shift, found := f.findShift(old.keys[index])
 		proposals.propose(predictor, shift, found)
 	}
-	difference, originConfidence, isValid := f.predictOffsetChange(old.class.origin, old.value)
-	proposals.propose(differenceOrigin, difference, isValid && old.class.origin != 0)
-	address, addressConfidence := f.translateAddress(old.value)
-	proposals.propose(differenceAddress, address-old.value, addressConfidence != 0 || address != old.value)
-	origin := old.offset
-	switch old.label {
-	case executable.LabelSize:
-		origin = f.objectOffset
-	case executable.LabelUnitOffset:
-		index, _ := slices.BinarySearch(f.structure.Units, old.offset)
-		origin = f.structure.Units[max(index-1, 0)]
+	for _, predictor := range [...]int{differenceOrigin, differenceAddress, differenceRelative} {
+		difference, confidence, isValid := f.predictDifference(&old.field, predictor)
+		proposals.propose(predictor, difference, isValid)
+		old.confidence = old.confidence<<1 | confidence>>1
 	}
-	difference, relativeConfidence, isValid := f.predictOffsetChange(origin, old.value)
-	proposals.propose(differenceRelative, difference, isValid)
 	proposals.propose(differenceClass, old.class.difference, true)
 	proposals.propose(differenceLatest, f.fieldDifferences[0], true)
 	proposals.propose(differenceSecond, f.fieldDifferences[1], true)
 	proposals.propose(differenceSum, old.class.difference+f.fieldDifferences[0], true)
-	old.confidence = originConfidence>>1 | addressConfidence&2 | relativeConfidence&2<<1
 }
 
 // codeFieldFlag codes whether the proposed difference is wrong. remaining has the predictors not yet refuted.
-func (f *fileCoder) codeFieldFlag(isWrong bool, old *field, difference, votes, remaining uint32) bool {
+func (f *fileCoder) codeFieldFlag(isWrong bool, old *fieldModel, difference, votes, remaining uint32) bool {
 	isFirst := arith.ToBit(remaining == old.proposals.mask)
 	state := votes | isFirst<<11
 	classState := arith.Hash(old.classKey, state)
 	gate := f.findGate(flagFieldChanged, classState+remaining&^votes&(1<<differenceExact|1<<differenceOrigin)+old.confidence<<3+arith.ToBit(old.class.votes&votes == 0))
-	if gate.IsQuiet() {
+	if gate.IsRare(gatePeriod) {
 		return gate.Code(f.coder, isWrong)
 	}
 	isWrong = f.flags.Code(f.coder, isWrong, flagFieldChanged, votes&31|isFirst<<5,
@@ -204,7 +237,15 @@ func (f *fileCoder) codeFieldFlag(isWrong bool, old *field, difference, votes, r
 	return isWrong
 }
 
-func (f *fileCoder) learnDifference(old *field, difference, votes uint32) {
+func (f *fileCoder) recordDifference(class *fieldClass, difference uint32) {
+	if difference != 0 {
+		if class.difference = difference; difference != f.fieldDifferences[0] {
+			f.fieldDifferences = [2]uint32{difference, f.fieldDifferences[0]}
+		}
+	}
+}
+
+func (f *fileCoder) learnDifference(old *fieldModel, difference, votes uint32) {
 	class := old.class
 	class.votes, f.fieldVotes = class.votes<<16|votes, f.fieldVotes<<11|votes
 	for index, predictor := range [...]int{differenceExact, differenceNear, differenceFar} {
@@ -212,12 +253,12 @@ func (f *fileCoder) learnDifference(old *field, difference, votes uint32) {
 			f.recordShift(old.keys[index], difference)
 		}
 	}
-	if difference == 0 {
-		return
+	class.hitCount = min(class.hitCount+1, maxHitCount)
+	if class.reliable &= uint8(votes); class.reliable == 0 {
+		class.reliable, class.hitCount = uint8(votes&statelessPredictors), 0
 	}
-	class.difference = difference
-	if difference != f.fieldDifferences[0] {
-		f.fieldDifferences = [2]uint32{difference, f.fieldDifferences[0]}
+	if f.recordDifference(class, difference); difference == 0 {
+		return
 	}
 	const maxOriginScore, eagerSearchCount = 4, 16
 	switch {
@@ -234,7 +275,7 @@ func (f *fileCoder) learnDifference(old *field, difference, votes uint32) {
 }
 
 // searchOrigin moves the class of old to the next origin, in cyclic order, that explains difference.
-func (f *fileCoder) searchOrigin(old *field, difference uint32) {
+func (f *fileCoder) searchOrigin(old *fieldModel, difference uint32) {
 	origins := f.structure.Origins
 	first := slices.Index(origins, old.class.origin) + 1
 	for index := range origins {

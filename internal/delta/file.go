@@ -47,10 +47,16 @@ type fileCoder struct {
 
 func (f *fileCoder) codeFile() error {
 	f.fileNumber++
+	f.reserveTables(f.size, f.size>>10, 0)
 	f.baseLayout, f.structure = executable.ParseLayout(f.base), executable.ParseStructure(f.base)
 	f.codeLayout()
 	if f.codeMatchList(); f.err != nil {
 		return f.err
+	}
+	for kind, table := range f.targetLayout.Derivations {
+		if table.Size != 0 && f.coder.Decoding() {
+			f.output = newTableWriter(f.output, kind, table)
+		}
 	}
 	f.offsets = newOffsetMap(f.matches, len(f.base))
 	f.indexBase()
@@ -76,7 +82,7 @@ func (f *fileCoder) flushOutput(minSize int) bool {
 		f.err = fmt.Errorf("read delta stream: %w", err)
 	}
 	for f.err == nil && f.offset-f.flushed >= minSize {
-		pending := f.history[(f.outputSize-f.offset+f.flushed)&(historySize-1):]
+		pending := f.history[(f.outputSize-f.offset+f.flushed)&(len(f.history)-1):]
 		pending = pending[:min(len(pending), f.offset-f.flushed)]
 		if f.err = f.ctx.Err(); f.err == nil {
 			_, f.err = f.output.Write(pending)
@@ -87,14 +93,14 @@ func (f *fileCoder) flushOutput(minSize int) bool {
 }
 
 func (f *fileCoder) emitBytes(data []byte) {
-	if count := copy(f.history[f.outputSize&(historySize-1):], data); count < len(data) {
-		copy(f.history[:], data[count:])
+	if count := copy(f.history[f.outputSize&(len(f.history)-1):], data); count < len(data) {
+		copy(f.history, data[count:])
 	}
 	f.offset, f.outputSize = f.offset+len(data), f.outputSize+len(data)
 }
 
 func (f *fileCoder) emitByte(value byte) {
-	f.history[f.outputSize&(historySize-1)] = value
+	f.history[f.outputSize&(len(f.history)-1)] = value
 	f.offset, f.outputSize = f.offset+1, f.outputSize+1
 }
 
@@ -106,26 +112,40 @@ func (f *fileCoder) peekByte() byte {
 	return 0
 }
 
-// findSpan returns the end, at most limit, of the next bytes that are either all code or all data.
-func (f *fileCoder) findSpan(limit int) (end int, isCode bool) {
-	limit = min(limit, f.offset+blockSize)
-	codeStart, codeEnd := int(f.targetLayout.CodeStart), min(int(f.targetLayout.CodeEnd), f.size-executable.MaxInstructionLength)
-	switch {
-	case f.offset >= codeEnd:
-		return limit, false
-	case f.offset < codeStart:
-		return min(limit, codeStart), false
-	default:
-		return min(limit, codeEnd), true
+type spanKind int
+
+const (
+	spanData spanKind = iota
+	spanCode
+	spanDerived
+)
+
+// findSpan returns the end, at most limit, of the next bytes that are all of one kind.
+func (f *fileCoder) findSpan(limit int) (end int, kind spanKind) {
+	end = min(limit, f.offset+blockSize)
+	applyRange := func(rangeStart, rangeEnd int, rangeKind spanKind) {
+		if f.offset < rangeStart {
+			end = min(end, rangeStart)
+		} else if f.offset < rangeEnd {
+			end, kind = min(end, rangeEnd), rangeKind
+		}
 	}
+	layout := &f.targetLayout
+	applyRange(int(layout.CodeStart), min(int(layout.CodeEnd), f.size-executable.MaxInstructionLength), spanCode)
+	for _, table := range layout.Derivations {
+		applyRange(int(table.Start), int(table.Start+table.Size), spanDerived)
+	}
+	return end, kind
 }
 
 // codeUnmatched codes the bytes before next. The last instruction may extend into next.
 func (f *fileCoder) codeUnmatched(next match.Match) {
 	for f.offset < int(next.TargetStart) && f.flushOutput(flushSize) {
-		switch end, isCode := f.findSpan(int(next.TargetStart)); {
+		switch end, kind := f.findSpan(int(next.TargetStart)); {
+		case kind == spanDerived:
+			f.skipDerivedTable(end)
 		case end-f.offset >= minStoredSize && f.codeStoredBlock(end):
-		case isCode:
+		case kind == spanCode:
 			f.codeUnmatchedInstructions(end, next)
 		default:
 			f.codeLiterals(end)
@@ -137,7 +157,7 @@ func (f *fileCoder) codeUnmatched(next match.Match) {
 func (f *fileCoder) codeMatched() {
 	for end := f.current.TargetEnd(); f.offset < end && f.err == nil; {
 		copyLength, modelLength := 0, end-f.offset
-		if _, isCode := f.findSpan(end); !isCode || modelLength >= minExecutableCopyLength {
+		if _, kind := f.findSpan(end); kind != spanCode || modelLength >= minExecutableCopyLength {
 			copyLength, modelLength = f.codeRangeLengths(end - f.offset)
 		}
 		copyEnd := f.offset + copyLength
@@ -145,9 +165,12 @@ func (f *fileCoder) codeMatched() {
 			f.emitBytes(f.base[f.getBaseOffset():][:min(copyEnd-f.offset, flushSize)])
 		}
 		for f.offset < copyEnd+modelLength && f.flushOutput(flushSize) {
-			if spanEnd, isCode := f.findSpan(copyEnd + modelLength); isCode {
+			switch spanEnd, kind := f.findSpan(copyEnd + modelLength); kind {
+			case spanDerived:
+				f.skipDerivedTable(spanEnd)
+			case spanCode:
 				f.codeMatchedInstructions(spanEnd)
-			} else {
+			default:
 				f.codeMatchedData(spanEnd)
 			}
 		}

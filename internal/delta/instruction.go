@@ -46,7 +46,7 @@ func (p *predictor) getHintContext() uint8 {
 // resolveLocation returns the buffer of location and the offset in it, which may be out of range.
 func (f *fileCoder) resolveLocation(location int) (data []byte, offset int) {
 	if location >= historyLocation {
-		return f.history[:], location & (historySize - 1)
+		return f.history, location & (len(f.history) - 1)
 	}
 	return f.base, location
 }
@@ -123,7 +123,7 @@ func (f *fileCoder) codeInstructionFlag(isChanged bool, aligned *executable.Inst
 	boundary := arith.ToBit(remaining < int(aligned.Length))
 	run := quantize(f.unchangedCount)
 	summary := uint32(*instructionChanges&3) | uint32(*operandChanges&1)<<2 | boundary<<3
-	if gate := f.findGate(flagInstruction, summary|run<<4|min(quantize(remaining)/2, 6)<<10); gate.IsQuiet() {
+	if gate := f.findGate(flagInstruction, summary|run<<4|min(quantize(remaining)/2, 6)<<10); gate.IsRare(gatePeriod) {
 		isChanged = gate.Code(f.coder, isChanged)
 	} else {
 		recent, form := f.changeHistory, uint32(aligned.Opcode)<<8|uint32(aligned.Bytes[aligned.ModRMOffset&15])
@@ -239,7 +239,7 @@ func (f *fileCoder) predictInstruction(expected *expectation, p *predictor, addr
 		return
 	}
 	if p.location >= historyLocation {
-		f.targetLayout.Decode(&expected.Instruction, data[offset:], 0, address-uint32(f.outputSize-offset)%historySize)
+		f.targetLayout.Decode(&expected.Instruction, data[offset:], 0, address-uint32((f.outputSize-offset)&(len(data)-1)))
 	} else {
 		f.baseLayout.Decode(&expected.Instruction, data, offset, f.baseLayout.FindAddress(uint32(offset)))
 	}

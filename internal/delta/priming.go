@@ -31,12 +31,17 @@ func (f *fileCoder) indexBase() {
 		unmatchedCode -= countCode(int(m.TargetStart), m.TargetEnd())
 	}
 	codeStart, codeEnd := int(f.baseLayout.CodeStart), int(f.baseLayout.CodeEnd)
-	if entryCount := min((unmatchedBytes-unmatchedCode)*indexFactor/4, len(f.occurrences)/4); entryCount > 0 {
-		stride := (len(f.base)-codeEnd+codeStart)/entryCount | 1
-		f.indexBytes(0, codeStart, stride)
-		f.indexBytes(codeEnd, len(f.base), stride)
-	}
+	dataSize := len(f.base) - max(codeEnd-codeStart, 0)
+	dataEntries, codeEntries := min((unmatchedBytes-unmatchedCode)*indexFactor/4, dataSize, maxOccurrenceCount/4), 0
 	if unmatchedCode*indexFactor*4 > codeEnd-codeStart {
+		codeEntries = (len(f.base) - dataSize) / 4
+	}
+	f.reserveTables(f.size, unmatchedBytes+2*len(f.matches), dataEntries+codeEntries)
+	if dataEntries > 0 {
+		f.indexBytes(0, codeStart, dataSize/dataEntries|1)
+		f.indexBytes(codeEnd, len(f.base), dataSize/dataEntries|1)
+	}
+	if codeEntries > 0 {
 		f.scanInstructions(codeStart, codeEnd, false)
 	}
 }

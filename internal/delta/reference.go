@@ -96,7 +96,7 @@ func (f *fileCoder) selectReference(field uint32, proposals *candidates, aligned
 		state := votes | remaining<<5 | proposals.mask<<10 | confidence<<15
 		isWrong := value != field
 		activity := min(quantize(f.unchangedCount)/3, 3) | min(uint32(bits.OnesCount32(f.referenceMisses)), 3)<<2
-		if gate := f.findGate(flagReference, state|kind<<17|activity<<21); gate.IsQuiet() {
+		if gate := f.findGate(flagReference, state|kind<<17|activity<<21); gate.IsRare(gatePeriod) {
 			isWrong = gate.Code(f.coder, isWrong)
 		} else {
 			change := aligned.SignExtend(value - aligned.Field())

@@ -33,7 +33,11 @@ const (
 	flagFieldCandidate
 	flagRepeat
 	flagLayout
+	flagByteGroup
 )
+
+// A flag that is set less than once in gatePeriod times is coded without mixing.
+const gatePeriod = 100
 
 type settings struct {
 	// Numbers of contexts for the bytes of instructions and for other unmatched bytes.
@@ -44,7 +48,7 @@ type settings struct {
 	repeatLength int
 	// Each unmatched byte trains the model on primingFactor base bytes around it.
 	primingFactor int
-	tableSize     int
+	maxModelSize  int
 	// literalTime estimates the time to code one unmatched byte.
 	literalTime time.Duration
 }
@@ -59,42 +63,66 @@ var levelSettings = [...]settings{
 func (s *settings) limitPriming(baseSize int) int { return min(baseSize, s.primingFactor<<18) }
 
 const (
-	historySize = 16 << 20
+	maxHistorySize     = 16 << 20
+	maxOccurrenceCount = 4 << 20
 	// historyLocation marks a location as an index into the history instead of an offset in the base.
 	historyLocation = MaxSize
 	locationMask    = 2*historyLocation - 1
-	occurrenceBits  = 22
 )
 
 // stream is the state that the files of a stream share. Encoder and decoder run the same code on it.
+// The lengths of its slices are powers of two.
 type stream struct {
 	settings
-	coder   *arith.Coder
-	symbols *arith.SymbolModel
-	*tables
+	coder *arith.Coder
+	// history is a ring buffer of the latest target bytes.
+	history []byte
+	// occurrences maps the hash of a context to the location that followed it, below 3 bits of checksum.
+	occurrences []uint32
+	shifts      []shiftEntry
+	symbols     arith.SymbolModel
+	flags       arith.FlagModel
 	// outputSize is the number of target bytes coded so far.
 	outputSize int
+	// symbolCount estimates how many symbols were coded, and modelSize is the table size that they have.
+	symbolCount, modelSize int
 	// fileNumber keeps hash keys of different files apart.
 	fileNumber uint32
-}
-
-// tables holds no pointers, so the garbage collector does not scan it.
-type tables struct {
-	flags arith.FlagModel
-	// history is a ring buffer of the latest target bytes.
-	history [historySize]byte
-	// occurrences maps the hash of a context to the location that followed it, below 3 bits of checksum.
-	occurrences [1 << occurrenceBits]uint32
-	gates       [1 << 16]arith.Gate
-	shifts      [1 << 18]shiftEntry
-	classes     [1 << 12]fieldClass
-	// changes records whether the latest occurrences of an instruction or operand changed.
+	gates      [1 << 16]arith.Gate
+	classes    [1 << 12]fieldClass
+	// changes records whether the latest occurrences of an instruction, operand or byte string changed.
 	changes [1 << 16]uint8
 }
 
 func newStream(coder *arith.Coder, level Level) *stream {
-	settings := levelSettings[level]
-	return &stream{settings: settings, coder: coder, symbols: arith.NewSymbolModel(settings.tableSize), tables: new(tables)}
+	return &stream{settings: levelSettings[level], coder: coder}
+}
+
+const slotFactor = 512
+
+// reserveTables grows the tables for a file. Small tables are faster, so they start small.
+// A table that grows loses its entries, so each grows in few, large steps.
+func (s *stream) reserveTables(fileSize, symbolCount, occurrenceCount int) {
+	s.symbolCount += symbolCount
+	if size := min(1<<quantize(s.symbolCount*slotFactor|1<<18), s.maxModelSize); size > s.modelSize {
+		s.modelSize = min(max(size, 16*s.modelSize), s.maxModelSize)
+		s.symbols.Resize(s.modelSize)
+		s.flags.Resize(min(s.modelSize/4, 2<<20))
+		s.shifts = arith.MakeTable[shiftEntry](min(s.modelSize/64, 1<<17))
+	}
+	if count := min(1<<quantize(2*(s.symbolCount+occurrenceCount)|1<<14), maxOccurrenceCount); count > len(s.occurrences) {
+		// The index is taken from the low bits of a hash, so entries stay valid in every repetition.
+		grown := arith.MakeTable[uint32](count)
+		for offset := 0; offset < count && len(s.occurrences) > 0; {
+			offset += copy(grown[offset:], s.occurrences)
+		}
+		s.occurrences = grown
+	}
+	if size := min(1<<quantize((s.outputSize+fileSize)|1<<10), maxHistorySize); size > len(s.history) {
+		grown := make([]byte, min(max(size, 4*len(s.history)), maxHistorySize))
+		copy(grown, s.history)
+		s.history = grown
+	}
 }
 
 func (s *stream) findGate(group, context uint32) *arith.Gate {
@@ -102,28 +130,28 @@ func (s *stream) findGate(group, context uint32) *arith.Gate {
 }
 
 func (s *stream) recordOccurrence(hash uint32, location int) {
-	s.occurrences[hash>>(32-occurrenceBits)] = hash<<29 | uint32(location)
+	s.occurrences[int(hash>>10)&(len(s.occurrences)-1)] = hash<<29 | uint32(location)
 }
 
 // findOccurrence returns the location last recorded for hash, or 0. It may stem from an earlier base.
 func (s *stream) findOccurrence(hash uint32) int {
-	if entry := s.occurrences[hash>>(32-occurrenceBits)] ^ hash<<29; entry <= locationMask {
+	if entry := s.occurrences[int(hash>>10)&(len(s.occurrences)-1)] ^ hash<<29; entry <= locationMask {
 		return int(entry)
 	}
 	return 0
 }
 
 // getOutputLocation returns the location of the next target byte.
-func (s *stream) getOutputLocation() int { return historyLocation | s.outputSize&(historySize-1) }
+func (s *stream) getOutputLocation() int { return historyLocation | s.outputSize&(len(s.history)-1) }
 
 // readHistory returns the 8 target bytes that end distance bytes before the next one.
 func (s *stream) readHistory(distance int) (value uint64) {
-	start := (s.outputSize - distance - 8) & (historySize - 1)
-	if start <= historySize-8 {
+	start := (s.outputSize - distance - 8) & (len(s.history) - 1)
+	if start <= len(s.history)-8 {
 		return binary.BigEndian.Uint64(s.history[start:])
 	}
 	for index := range 8 {
-		value = value<<8 | uint64(s.history[(start+index)&(historySize-1)])
+		value = value<<8 | uint64(s.history[(start+index)&(len(s.history)-1)])
 	}
 	return value
 }
@@ -132,8 +160,10 @@ func (s *stream) readHistory(distance int) (value uint64) {
 type shiftEntry struct{ key, shift uint32 }
 
 func (s *stream) findShift(key uint32) (shift uint32, found bool) {
-	entry := s.shifts[key>>14]
+	entry := s.shifts[int(key>>12)&(len(s.shifts)-1)]
 	return entry.shift, entry.key == key
 }
 
-func (s *stream) recordShift(key, shift uint32) { s.shifts[key>>14] = shiftEntry{key, shift} }
+func (s *stream) recordShift(key, shift uint32) {
+	s.shifts[int(key>>12)&(len(s.shifts)-1)] = shiftEntry{key, shift}
+}

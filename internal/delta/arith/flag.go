@@ -5,24 +5,21 @@ import "math/bits"
 const (
 	// SelectorCount bounds the weight selector of a flag.
 	SelectorCount = 64
-
-	flagTableBits = 20
 )
 
 const (
-	flagWeight    = 90000
-	flagRate      = 12
-	gateThreshold = 200
-	flagLimit     = 255
+	flagWeight = 90000
+	flagRate   = 12
+	flagLimit  = 255
 )
 
 // Gate estimates how often a flag is set. While that is rare, the flag is coded without mixing, which
 // is about 20 times faster. The zero value is ready to use.
 type Gate struct{ setCount, totalCount uint16 }
 
-// IsQuiet reports whether the flag is rarely set.
-func (g *Gate) IsQuiet() bool {
-	return uint32(g.totalCount) > uint32(g.setCount)*gateThreshold+gateThreshold/2
+// IsRare reports whether the flag is set less than once in period times.
+func (g *Gate) IsRare(period uint32) bool {
+	return uint32(g.totalCount) > uint32(g.setCount)*period+period/2
 }
 
 // Code codes flag with the gate's own estimate, and updates it.
@@ -60,11 +57,14 @@ type flagGroup struct {
 	countWeights    [maxInputs][16]int32
 }
 
-// FlagModel codes binary decisions by logistic mixing. The zero value is ready to use, and takes 4 MiB.
+// FlagModel codes binary decisions by logistic mixing.
 type FlagModel struct {
-	counters [1 << flagTableBits]flagCounter
+	counters []flagCounter
 	groups   [GroupCount]flagGroup
 }
+
+// Resize is like SymbolModel.Resize.
+func (m *FlagModel) Resize(size int) { m.counters = MakeTable[flagCounter](size / 4) }
 
 var flagRates = func() (rates [256]int32) {
 	for count := range rates {
@@ -85,7 +85,7 @@ func (m *FlagModel) Code(coder *Coder, flag bool, group int, selector uint32, co
 	weights, initialWeight := &g.selectedWeights[selector], flagWeight/int32(len(contexts))
 	for index, context := range contexts {
 		hash := Hash(context, uint32(group<<4|index))
-		source := &m.counters[hash>>(32-flagTableBits)]
+		source := &m.counters[int(hash>>12)&(len(m.counters)-1)]
 		if checksum := uint8(hash>>4) | 1; source.checksum != checksum {
 			*source = flagCounter{probability: 1 << 15, checksum: checksum}
 		}

@@ -67,9 +67,16 @@ type SymbolModel struct {
 	groups [GroupCount]*symbolGroup
 }
 
-// NewSymbolModel returns a model with a hash table of tableSize bytes, a power of two.
-func NewSymbolModel(tableSize int) *SymbolModel {
-	return &SymbolModel{slots: make([]slot, tableSize/32)}
+// Resize replaces the context statistics with an empty table of size bytes, a power of two.
+// It keeps the mixer weights, and must precede the first Code.
+func (m *SymbolModel) Resize(size int) { m.slots = MakeTable[slot](size / 32) }
+
+// MakeTable returns length zero entries. It writes them, because an untouched page that is read
+// and then written causes two page faults.
+func MakeTable[Entry any](length int) []Entry {
+	table := make([]Entry, length)
+	clear(table)
+	return table
 }
 
 func newSymbolGroup(inputCount int) *symbolGroup {

@@ -28,6 +28,7 @@ type Layout struct {
 	Segments []Segment
 	// CodeStart and CodeEnd are the file offsets that enclose all instructions.
 	CodeStart, CodeEnd uint32
+	Derivations        [DerivationCount]Derivation
 }
 
 type section struct {
@@ -61,6 +62,7 @@ func ParseLayout(data []byte) (layout Layout) {
 		return layout
 	}
 	layout.parseSegments(data)
+	layout.Derivations = findDerivations(data)
 	isFirst := true
 	for _, section := range parseSections(data) {
 		if section.flags&sectionFlagExecutable != 0 {
@@ -142,13 +144,16 @@ func (l *Layout) FindOffset(address uint32) (offset uint32, found bool) {
 	return 0, false
 }
 
-// ClearReferences returns data with the reference field of every instruction set to zero, so that code
-// compares equal wherever it is loaded. It does not modify data.
+// ClearReferences returns data with derived tables and the reference fields of instructions set to zero,
+// so that code compares equal wherever it is loaded. It does not modify data.
 func (l *Layout) ClearReferences(data []byte) []byte {
 	if l.CodeStart == l.CodeEnd {
 		return data
 	}
 	result := bytes.Clone(data)
+	for _, table := range l.Derivations {
+		clear(result[table.Start:][:table.Size])
+	}
 	var instruction Instruction
 	for offset := int(l.CodeStart); offset < int(l.CodeEnd); offset += int(instruction.Length) {
 		if l.Decode(&instruction, data, offset, 0); instruction.Kind != KindNone {

@@ -28,8 +28,12 @@ const (
 	repeatedMismatchCost = 12
 	switchCost           = 160
 	distanceBitCost      = 12
+	minStride            = 1
 	searchRadius         = 8
 	pruneMargin          = 600
+	searchInterval       = 48
+	minGlobalCost        = 256
+	globalRange          = 48
 	skipLength           = 64
 )
 
@@ -73,9 +77,10 @@ type matcher struct {
 	historyStart int
 	retained     *path
 	// stable holds the diagonals of the latest long matches, most recent first.
-	stable   [4]int
-	local    [1 << localBits]int32
-	localEnd int
+	stable         [4]int
+	local          [1 << localBits]int32
+	localEnd       int
+	nextSearchCost int
 }
 
 // Find returns matches in ascending target order. They do not overlap in the target.
@@ -120,7 +125,9 @@ func (m *matcher) search(offset int) (current, next int) {
 			return offset, offset + length - seedLength + 1
 		}
 	}
-	if offset+seedLength <= len(m.target) {
+	// Seeds extend backward, so a search can wait until the best path has become more expensive.
+	if offset+seedLength <= len(m.target) && m.best.cost >= m.nextSearchCost {
+		m.nextSearchCost = m.best.cost + searchInterval
 		m.proposeDiagonals(offset)
 	}
 	// Searches thin out in unmatched data. A power of two is coprime with the index stride.
@@ -173,8 +180,15 @@ func (m *matcher) proposeDiagonals(offset int) {
 	}
 	consider(m.findLocalOffset(uint32(seed), center))
 	flush()
-	for _, baseOffset := range m.index.findOffsets(seed, center, searchRadius) {
-		consider(int(baseOffset))
+	if m.best.cost-m.history[max(offset-globalRange, m.historyStart)%historyLength].cost < minGlobalCost {
+		return
+	}
+	offsets, equalMask := m.index.findOffsets(seed, center, searchRadius), uint64(0)
+	for index, baseOffset := range offsets { // A loop without branches overlaps the cache misses.
+		equalMask |= uint64(bits.TrailingZeros64(binary.LittleEndian.Uint64(m.base[baseOffset:])^seed)>>6) << index
+	}
+	for ; equalMask != 0; equalMask &= equalMask - 1 {
+		consider(int(offsets[bits.TrailingZeros64(equalMask)]))
 	}
 	flush()
 }
