@@ -37,7 +37,7 @@ func (s *Store) runRepairLoop() {
 		}
 		var err error
 		if hasChanged := s.cluster.probeNodes(ctx); hasChanged || time.Now().After(nextScanTime) {
-			if err = s.scanPacks(ctx); err == nil {
+			if err = s.ScanPacks(ctx); err == nil {
 				nextScanTime = time.Now().Add(max(minScanInterval, time.Duration(len(s.catalog.List()))*scanIntervalPerPack))
 			}
 		} else {
@@ -54,7 +54,8 @@ func (s *Store) runRepairLoop() {
 	}
 }
 
-func (s *Store) scanPacks(ctx context.Context) error {
+// ScanPacks runs one pass of this node's orphan cleanup and repair over all packs.
+func (s *Store) ScanPacks(ctx context.Context) error {
 	_, err := s.deleteLocalOrphans(ctx, protocol.Empty{})
 	return errors.Join(err, s.recoverPacks(ctx), s.repairPacks(ctx, s.catalog.List()))
 }

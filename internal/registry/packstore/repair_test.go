@@ -183,7 +183,7 @@ func TestPackUnlistedByMetadataRollbackIsRecovered(t *testing.T) {
 	restored := addNode(t, metadatatest.StartBackend(t), 0)
 	restored.config.Directory = original.config.Directory
 	restored.startStore(t)
-	require.NoError(t, restored.scanPacks(t.Context()))
+	require.NoError(t, restored.ScanPacks(t.Context()))
 	restored.requireObjects(t, testContent)
 	require.Empty(t, restored.listFiles(t, recoveryDirectoryName+"/*"))
 }

@@ -21,11 +21,14 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/index"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
 )
 
 const (
@@ -46,6 +49,20 @@ type Config struct {
 	// Transport carries requests to other nodes, and authenticates them with protocol.ScopeNode.
 	Transport http.RoundTripper
 	Logger    *slog.Logger
+	// Index, unless nil, replaces the Pebble index, which is too slow to open in each schedule of a simulation.
+	Index Index
+}
+
+// Index is the interface of index.Index.
+type Index interface {
+	AddPack(packID uuid.UUID, entries []pack.Entry) error
+	RemovePack(packID uuid.UUID) error
+	HasPack(packID uuid.UUID) (bool, error)
+	ListPacks() ([]uuid.UUID, error)
+	FindLocations(digests ...object.Digest) ([]index.Location, error)
+	IsCorrupt() bool
+	Reset() error
+	Close() error
 }
 
 // Store is one node's access to all objects of the cluster. It is safe for concurrent use.
@@ -55,7 +72,7 @@ type Store struct {
 	logger    *slog.Logger
 	catalog   *catalog.Catalog
 	cluster   *cluster
-	index     *index.Index
+	index     Index
 	indexer   *indexer
 
 	calls nodeCalls
@@ -89,15 +106,17 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		return nil, err
 	}
 	// The index opens first because its lock protects the whole directory.
-	packIndex, err := index.Open(filepath.Join(config.Directory, "index"), config.Logger)
-	if err != nil {
-		return nil, err
+	if config.Index == nil {
+		var err error
+		if config.Index, err = index.Open(filepath.Join(config.Directory, "index"), config.Logger); err != nil {
+			return nil, err
+		}
 	}
 	s := &Store{
 		directory:       config.Directory,
 		metadata:        config.Metadata,
 		logger:          config.Logger,
-		index:           packIndex,
+		index:           config.Index,
 		uploadSlots:     semaphore.NewWeighted(maxConcurrentUploads),
 		backgroundBytes: semaphore.NewWeighted(maxBackgroundBytes),
 	}
@@ -142,6 +161,17 @@ func (s *Store) RegisterRoutes(router *access.Router) {
 	s.calls.listHeldPacks.registerRoute(router)
 	s.calls.deleteOrphans.registerRoute(router)
 	s.calls.verifyReplicas.registerRoute(router)
+}
+
+// CallNode runs send, a request to the named node, with a context that ends after timeout or as soon as the node
+// stops answering pings. It fails at once if the node is already known to be unresponsive.
+func (s *Store) CallNode(ctx context.Context, name string, timeout time.Duration, send func(context.Context) error) error {
+	return s.cluster.callNode(name, func(node replica.Node) error {
+		if client, isRemote := node.(*replica.Client); isRemote {
+			return client.RunRequest(ctx, timeout, send)
+		}
+		return send(ctx)
+	})
 }
 
 // StartMaintenance starts repair, orphan cleanup and scrubbing, which run until Close.

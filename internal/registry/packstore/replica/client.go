@@ -35,7 +35,7 @@ func NewClient(lifetime context.Context, transport http.RoundTripper, endpoint s
 }
 
 // Ping implements Node.
-func (c *Client) Ping(ctx context.Context) error { return c.runRequest(ctx, readTimeout, c.sendPing) }
+func (c *Client) Ping(ctx context.Context) error { return c.RunRequest(ctx, readTimeout, c.sendPing) }
 
 // HasSpace implements Node.
 func (c *Client) HasSpace(ctx context.Context) (bool, error) {
@@ -44,7 +44,7 @@ func (c *Client) HasSpace(ctx context.Context) (bool, error) {
 
 // Call invokes route on the node of client. It fails after timeout, or once the node stops answering pings.
 func Call[Request, Response any](ctx context.Context, client *Client, timeout time.Duration, route protocol.Route[Request, Response], request Request) (response Response, err error) {
-	err = client.runRequest(ctx, timeout, func(ctx context.Context) (err error) {
+	err = client.RunRequest(ctx, timeout, func(ctx context.Context) (err error) {
 		response, err = route.Invoke(ctx, client.transport, client.endpoint, request)
 		return err
 	})
@@ -57,14 +57,14 @@ func (c *Client) WriteFile(ctx context.Context, request WriteRequest, content io
 	if err := protocol.WriteFrame(&header, request); err != nil {
 		return err
 	}
-	return c.runRequest(ctx, writeTimeout, func(ctx context.Context) error {
+	return c.RunRequest(ctx, writeTimeout, func(ctx context.Context) error {
 		return c.postBody(ctx, writeRoute.Path, io.MultiReader(&header, content))
 	})
 }
 
 // ReadRange implements Node.
 func (c *Client) ReadRange(ctx context.Context, selected Range) (content []byte, err error) {
-	err = c.runRequest(ctx, readTimeout, func(ctx context.Context) error {
+	err = c.RunRequest(ctx, readTimeout, func(ctx context.Context) error {
 		body, err := readRoute.Open(ctx, c.transport, c.endpoint, selected)
 		if err != nil {
 			return err

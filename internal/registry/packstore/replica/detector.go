@@ -16,15 +16,14 @@ const (
 
 var errUnresponsive = errors.New("the node does not answer pings")
 
-// failureDetector distinguishes a slow request from a paused or partitioned node. While a request is slow,
-// it pings the node. If a ping times out, it cancels all requests, and refuses new ones until a background
-// ping succeeds. An outage thus delays callers once, by about pingInterval + pingTimeout. A node that
-// refuses connections delays nobody, so it is tried by every request and used as soon as it returns.
+// failureDetector distinguishes a slow request from a paused or partitioned node. It pings the node continuously.
+// If a ping times out, it cancels all requests, and refuses new ones until a ping succeeds. An outage thus delays
+// callers until at most pingInterval + pingTimeout after its start, however many nodes a request passes through.
+// A node that refuses connections delays nobody, so it is tried by every request and used as soon as it returns.
 type failureDetector struct {
-	lifetime  context.Context
-	ping      func(context.Context) error
-	isProbing atomic.Bool
-	period    atomic.Pointer[responsivePeriod]
+	lifetime context.Context
+	ping     func(context.Context) error
+	period   atomic.Pointer[responsivePeriod]
 }
 
 // responsivePeriod is a context that ends when the node is found unresponsive.
@@ -36,14 +35,19 @@ type responsivePeriod struct {
 func newFailureDetector(lifetime context.Context, ping func(context.Context) error) *failureDetector {
 	d := &failureDetector{lifetime: lifetime, ping: ping}
 	d.startPeriod()
+	go func() {
+		for notify.Sleep(lifetime, pingInterval) == nil {
+			d.probeNode()
+		}
+	}()
 	return d
 }
 
 // IsResponsive implements Node.
 func (d *failureDetector) IsResponsive() bool { return d.period.Load().Err() == nil }
 
-// runRequest calls send with a context that ends after timeout or when the node is found unresponsive.
-func (d *failureDetector) runRequest(ctx context.Context, timeout time.Duration, send func(context.Context) error) error {
+// RunRequest calls send with a context that ends after timeout or when the node is found unresponsive.
+func (d *failureDetector) RunRequest(ctx context.Context, timeout time.Duration, send func(context.Context) error) error {
 	period := d.period.Load()
 	if period.Err() != nil {
 		return errUnresponsive
@@ -51,11 +55,6 @@ func (d *failureDetector) runRequest(ctx context.Context, timeout time.Duration,
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	defer context.AfterFunc(period, cancel)()
-	defer time.AfterFunc(pingInterval, func() {
-		for err := ctx.Err(); err == nil; err = notify.Sleep(ctx, pingInterval) {
-			d.probeNode()
-		}
-	}).Stop()
 	switch err := send(ctx); {
 	case err != nil && period.Err() != nil:
 		return errUnresponsive
@@ -67,12 +66,8 @@ func (d *failureDetector) runRequest(ctx context.Context, timeout time.Duration,
 	}
 }
 
-// probeNode pings the node unless another call is doing so. After a timeout it pings until the node recovers.
+// probeNode pings the node. After a timeout it pings until the node recovers.
 func (d *failureDetector) probeNode() {
-	if !d.isProbing.CompareAndSwap(false, true) {
-		return
-	}
-	defer d.isProbing.Store(false)
 	if !errors.Is(d.pingWithTimeout(), context.DeadlineExceeded) {
 		return
 	}

@@ -30,17 +30,17 @@ func TestPausedNodeDelaysCallersOnce(t *testing.T) {
 		detector := newFailureDetector(t.Context(), sendRequest)
 		isPaused.Store(true)
 		startTime := time.Now()
-		require.ErrorIs(t, detector.runRequest(t.Context(), time.Hour, sendRequest), errUnresponsive)
+		require.ErrorIs(t, detector.RunRequest(t.Context(), time.Hour, sendRequest), errUnresponsive)
 		require.Less(t, time.Since(startTime), 2*time.Second)
 		for range 100 {
 			time.Sleep(time.Second)
 			startTime = time.Now()
-			require.ErrorIs(t, detector.runRequest(t.Context(), time.Hour, sendRequest), errUnresponsive)
+			require.ErrorIs(t, detector.RunRequest(t.Context(), time.Hour, sendRequest), errUnresponsive)
 			require.Zero(t, time.Since(startTime))
 		}
 		isPaused.Store(false)
 		time.Sleep(2 * time.Second)
-		require.NoError(t, detector.runRequest(t.Context(), time.Hour, sendRequest))
+		require.NoError(t, detector.RunRequest(t.Context(), time.Hour, sendRequest))
 	})
 }
 
@@ -49,8 +49,8 @@ func TestSlowRequestToResponsiveNodeRunsUntilItsTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		detector := newFailureDetector(t.Context(), func(context.Context) error { return nil })
 		sendRequest := func(ctx context.Context) error { return notify.Sleep(ctx, time.Minute) }
-		require.NoError(t, detector.runRequest(t.Context(), time.Hour, sendRequest))
-		require.ErrorIs(t, detector.runRequest(t.Context(), time.Second, sendRequest), context.DeadlineExceeded)
+		require.NoError(t, detector.RunRequest(t.Context(), time.Hour, sendRequest))
+		require.ErrorIs(t, detector.RunRequest(t.Context(), time.Second, sendRequest), context.DeadlineExceeded)
 		require.True(t, detector.IsResponsive())
 	})
 }

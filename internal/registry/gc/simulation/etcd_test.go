@@ -1,0 +1,165 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// keyValueStore is a linearizable model of the part of etcd that package metadata uses.
+type keyValueStore struct {
+	mutex    sync.Mutex
+	revision int64
+	values   map[string]*mvccpb.KeyValue
+	events   []*clientv3.Event
+	// checkWrites is called, with the mutex held, after each transaction.
+	checkWrites func([]*clientv3.Event)
+}
+
+func (s *keyValueStore) executeOperation(operation clientv3.Op) clientv3.OpResponse {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if operation.IsGet() {
+		return (*clientv3.GetResponse)(s.readRange(operation)).OpResponse()
+	}
+	s.revision++
+	eventCount := len(s.events)
+	response := s.executeTransaction(operation)
+	s.checkWrites(s.events[eventCount:])
+	return response.OpResponse()
+}
+
+func (s *keyValueStore) readRange(operation clientv3.Op) *etcdserverpb.RangeResponse {
+	response := &etcdserverpb.RangeResponse{Header: &etcdserverpb.ResponseHeader{Revision: s.revision}}
+	start, end := string(operation.KeyBytes()), string(operation.RangeBytes())
+	if end == "" {
+		if value := s.values[start]; value != nil {
+			response.Kvs = append(response.Kvs, value)
+		}
+		return response
+	}
+	for key, value := range s.values {
+		if start <= key && key < end {
+			response.Kvs = append(response.Kvs, value)
+		}
+	}
+	slices.SortFunc(response.Kvs, func(left, right *mvccpb.KeyValue) int { return bytes.Compare(left.Key, right.Key) })
+	return response
+}
+
+func (s *keyValueStore) executeTransaction(transaction clientv3.Op) *clientv3.TxnResponse {
+	comparisons, operations, alternatives := transaction.Txn()
+	for _, comparison := range comparisons {
+		if s.values[string(comparison.KeyBytes())].GetModRevision() != comparison.GetCompare().GetModRevision() {
+			operations = alternatives
+		}
+	}
+	response := &clientv3.TxnResponse{}
+	for _, operation := range operations {
+		result := &etcdserverpb.ResponseOp{}
+		written := &mvccpb.KeyValue{Key: operation.KeyBytes(), Value: operation.ValueBytes(), ModRevision: s.revision}
+		switch {
+		case operation.IsTxn():
+			s.executeTransaction(operation)
+		case operation.IsGet():
+			result.Response = &etcdserverpb.ResponseOp_ResponseRange{ResponseRange: s.readRange(operation)}
+		case operation.IsPut():
+			s.values[string(written.Key)] = written
+			s.events = append(s.events, &clientv3.Event{Type: clientv3.EventTypePut, Kv: written})
+		default:
+			delete(s.values, string(written.Key))
+			s.events = append(s.events, &clientv3.Event{Type: clientv3.EventTypeDelete, Kv: written})
+		}
+		response.Responses = append(response.Responses, result)
+	}
+	return response
+}
+
+// readEvents returns the events under prefix from revision on, and the current revision.
+func (s *keyValueStore) readEvents(prefix string, revision int64) (events []*clientv3.Event, current int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	start, _ := slices.BinarySearchFunc(s.events, revision, func(event *clientv3.Event, target int64) int { return int(event.Kv.ModRevision - target) })
+	for _, event := range s.events[start:] {
+		if bytes.HasPrefix(event.Kv.Key, []byte(prefix)) {
+			events = append(events, event)
+		}
+	}
+	return events, s.revision
+}
+
+// backend is one node's metadata.Backend. The embedded interfaces are nil: metadata calls no other methods.
+type backend struct {
+	clientv3.KV
+	node *node
+	// progressRequests maps the context of each watch to its chan struct{}.
+	progressRequests sync.Map
+}
+
+func (b *backend) Client() *clientv3.Client { return &clientv3.Client{KV: b, Watcher: watcher{b}} }
+func (*backend) IsLeader() bool             { return false }
+func (*backend) Stopped() <-chan struct{}   { return nil }
+func (*backend) Close()                     {}
+
+func (*backend) BeginAttempt(ctx context.Context) (context.Context, context.CancelFunc, error) {
+	return ctx, func() {}, nil
+}
+
+// Do has no timeout, so a long delay acts as a pause of the caller just before or after the operation.
+func (b *backend) Do(ctx context.Context, operation clientv3.Op) (clientv3.OpResponse, error) {
+	w, label := b.node.world, b.node.name+string(operation.KeyBytes())
+	if comparisons, _, _ := operation.Txn(); len(comparisons) > 0 {
+		label += string(comparisons[0].KeyBytes())
+	}
+	return runDetached(ctx, func() (clientv3.OpResponse, error) {
+		if w.transmitMessage(label) {
+			return clientv3.OpResponse{}, errMessageLost
+		}
+		response := w.etcd.executeOperation(operation)
+		if w.transmitMessage(label) {
+			return clientv3.OpResponse{}, errMessageLost
+		}
+		return response, nil
+	})
+}
+
+// watcher delivers events only when a mirror asks for progress, which keeps mirrors as stale as etcd permits.
+type watcher struct{ backend *backend }
+
+func (watcher) Close() error { return nil }
+
+func (w watcher) RequestProgress(ctx context.Context) error {
+	requests, _ := w.backend.progressRequests.Load(ctx)
+	select {
+	case requests.(chan struct{}) <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+func (w watcher) Watch(ctx context.Context, prefix string, options ...clientv3.OpOption) clientv3.WatchChan {
+	requests, responses := make(chan struct{}, 1), make(chan clientv3.WatchResponse, 8)
+	w.backend.progressRequests.Store(ctx, requests)
+	go func() {
+		defer close(responses)
+		for n, nextRevision := w.backend.node, clientv3.OpGet(prefix, options...).Rev(); ; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-requests:
+			}
+			events, revision := n.world.etcd.readEvents(prefix, nextRevision)
+			n.world.transmitMessage(n.name + prefix + " watch")
+			header := &etcdserverpb.ResponseHeader{Revision: revision}
+			responses <- clientv3.WatchResponse{Header: header, Events: events}
+			responses <- clientv3.WatchResponse{Header: header}
+			nextRevision = revision + 1
+		}
+	}()
+	return responses
+}

@@ -1,0 +1,63 @@
+package simulation
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var runsMutations = flag.Bool("mutations", false, "rebuild the simulation without each guard, and expect a violation")
+
+// mutations replace the only occurrence of original in a file of the registry.
+var mutations = map[string]struct{ path, original, replacement string }{
+	"commit compares the generation":         {"metadata/versions.go", "generation.Revision != commit.Generation.Revision", "generation.Revision < 0"},
+	"condemning increments the generation":   {"packstore/catalog/catalog.go", "return c.incrementGeneration(ctx)", "return nil"},
+	"generation is read before the catalog":  {"packstore/confirm.go", "	// Each iteration leaves", "generation, _ = s.metadata.GetGeneration(ctx)\n//"},
+	"commit reads a current catalog":         {"packstore/inventory.go", "s.indexer.catchUp(ctx)", "s.indexer.passes.Read(ctx, struct{}{})"},
+	"condemned pack counts as missing":       {"packstore/inventory.go", "record.Value.State == catalog.Live", "record.Value.State.IsReadable()"},
+	"second mark":                            {"gc/collect.go", "err := c.marker.markRoots(ctx); err != nil {\n\t\treturn fmt", "err := ctx.Err(); err != nil {\n\t\treturn fmt"},
+	"duplicate must be in a live pack":       {"packstore/collection.go", "	if isConfirmed {", "if copies, _ := s.findLocations(digest); len(copies) > 1 {\nreturn nil, nil\n} else if isConfirmed {"},
+	"unreadable page aborts the collection":  {"gc/mark.go", "return m.walker.Walk(ctx, versions...)", "_ = m.walker.Walk(ctx, versions...)\nreturn nil"},
+	"chunks are marked":                      {"gc/mark.go", "m.marks[chunk] |= flag", "_ = chunk"},
+	"uploading record protects its files":    {"packstore/orphans.go", "return slices.ContainsFunc(value.Replicas,", "return value.State.IsReadable() && slices.ContainsFunc(value.Replicas,"},
+	"orphan cleanup reads a current catalog": {"packstore/orphans.go", "s.catalog.Sync(ctx)", "ctx.Err()"},
+	"state change compares the revision":     {"packstore/catalog/catalog.go", "transaction.If = append(transaction.If, c.table.IfUnchanged(record))", ""},
+	"registration and repair compare the revision": {"packstore/catalog/catalog.go", "c.table.CompareAndPut(ctx, value.ID.String(), revision, value)",
+		"c.store.Commit(ctx, metadata.Transaction{Then: []metadata.Operation{c.table.Put(value.ID.String(), value)}})"},
+	"retention compares the version revision": {"gc/retention.go", "transaction.If = append(transaction.If, c.metadata.Versions().IfUnchanged(record))", ""},
+	"write quorum": {"packstore/cluster.go", "writeQuorum       = 2", "writeQuorum = 1"},
+}
+
+func TestRemovingAnyGuardViolatesAnInvariant(t *testing.T) {
+	if !*runsMutations {
+		t.Skip("this test compiles the registry once for each guard; select it with -mutations")
+	}
+	for name, mutation := range mutations {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			path, err := filepath.Abs(filepath.Join("../..", mutation.path))
+			require.NoError(t, err)
+			source, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.Equal(t, 1, strings.Count(string(source), mutation.original))
+			mutatedPath, overlayPath := filepath.Join(t.TempDir(), "mutated.go"), filepath.Join(t.TempDir(), "overlay.json")
+			require.NoError(t, os.WriteFile(mutatedPath, []byte(strings.Replace(string(source), mutation.original, mutation.replacement, 1)), 0o600))
+			overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: mutatedPath}})
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+
+			output, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "TestSchedules", ".", "-schedules", "10000").CombinedOutput()
+			require.Error(t, err, "no schedule failed")
+			violation := regexp.MustCompile(violationPrefix + ".*").Find(output)
+			require.NotNil(t, violation, "%s", output)
+			t.Logf("%s", violation)
+		})
+	}
+}

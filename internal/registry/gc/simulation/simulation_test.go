@@ -1,0 +1,214 @@
+// Package simulation runs the production metadata, pack store, push and collection code of several nodes in
+// virtual time. Only etcd, the network and the digest index are models. A seed determines the workload, the
+// faults and the delay of every message.
+package simulation
+
+import (
+	"context"
+	"flag"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/gc/gctest"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
+)
+
+var (
+	firstSeed     = flag.Uint64("first-seed", 0, "seed of the first schedule")
+	scheduleCount = flag.Uint64("schedules", 100, "number of schedules")
+	printsTraces  = flag.Bool("trace", false, "log the metadata writes of every schedule")
+
+	repositories = [...]string{"first", "second"}
+	// totals count successful operations, to show that the schedules exercise the protocol.
+	totals struct{ pushCount, collectionCount, removedPackCount, deletedVersionCount atomic.Int64 }
+)
+
+func TestSchedulesKeepEveryCommittedObject(t *testing.T) {
+	// On one thread, goroutines that become runnable at the same virtual time rarely change their order.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	// The shared zstd coders contain channels, which must be created outside any bubble.
+	zeros := make([]byte, pack.ChunkSize+1)
+	_, err := pack.Entry{Digest: object.ComputeDigest(zeros[:100]), Size: 100}.DecodeChunk(pack.EncodeChunk(zeros[:100]))
+	require.NoError(t, err)
+	small := newWorkload(t, [3][]byte{gctest.GenerateContent(1, 100), gctest.GenerateContent(2, 200), gctest.GenerateContent(3, 300)})
+	chunked := newWorkload(t, [3][]byte{gctest.GenerateContent(1, 100), gctest.GenerateContent(2, 200), zeros})
+	for seed := *firstSeed; seed < *firstSeed+*scheduleCount; seed++ {
+		images := small
+		if seed%25 == 0 {
+			images = chunked
+		}
+		synctest.Test(t, func(t *testing.T) { runSchedule(t, seed, images) })
+	}
+	t.Logf("%d schedules: %d pushes, %d collections, %d removed packs, %d versions deleted by retention", *scheduleCount,
+		totals.pushCount.Load(), totals.collectionCount.Load(), totals.removedPackCount.Load(), totals.deletedVersionCount.Load())
+}
+
+func runSchedule(t *testing.T, seed uint64, images *workload) {
+	// Shared reads outlive their callers until their own timeout, and the bubble must outlive them.
+	t.Cleanup(func() { time.Sleep(time.Minute) })
+	w := newWorld(t, seed, images, 3+int(seed%2))
+	_, err := w.nodes[0].collector.SetPolicy(t.Context(), protocol.RetentionPolicy{Pattern: "*", KeepLast: uint32(seed / 2 % 2)})
+	require.NoError(t, err)
+	w.summarizeOnEachNode()
+
+	var ctx context.Context
+	ctx, w.stopActors = context.WithTimeout(t.Context(), 10*time.Minute)
+	defer w.stopActors()
+	w.hasFaults.Store(true)
+	var actors sync.WaitGroup
+	for index, act := range []action{pushVersion, pushVersion, moveTag, collectGarbage, collectGarbage, repairPacks, repairPacks, injectFault} {
+		actors.Go(func() { w.runActor(ctx, rand.New(rand.NewPCG(seed, uint64(index))), act) })
+	}
+	actors.Wait()
+	w.hasFaults.Store(false)
+	if !t.Failed() {
+		require.NoError(t, ctx.Err(), "seed %d: the actors did not finish", seed)
+		w.requireConvergence()
+	}
+	if *printsTraces {
+		t.Log(seed, w.trace)
+	}
+}
+
+// action is one operation through a node. It may fail, because the invariants must hold regardless.
+type action func(ctx context.Context, n *node, random *rand.Rand)
+
+func (w *world) runActor(ctx context.Context, random *rand.Rand, act action) {
+	for range 3 {
+		time.Sleep(drawDuration(random, 500*time.Millisecond))
+		timeout := time.Hour
+		if isCrash := random.IntN(8) == 0; isCrash {
+			timeout = drawDuration(random, 500*time.Millisecond)
+		}
+		actionContext, cancel := context.WithTimeout(ctx, timeout)
+		act(actionContext, w.nodes[random.IntN(len(w.nodes))], random)
+		cancel()
+	}
+}
+
+func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
+	return time.Duration(random.Int64N(int64(limit)))
+}
+
+func (w *world) drawVersion(random *rand.Rand) (gctest.Image, protocol.Reference) {
+	image := w.workload.images[random.IntN(len(w.workload.images))]
+	return image, image.Reference(repositories[0])
+}
+
+func drawTag(random *rand.Rand) protocol.Reference {
+	return protocol.Reference{Repository: repositories[random.IntN(len(repositories))], Tag: "stable"}
+}
+
+func pushVersion(ctx context.Context, n *node, random *rand.Rand) {
+	image, target := n.world.drawVersion(random)
+	if random.IntN(3) == 0 {
+		target = drawTag(random)
+	}
+	if image.Push(ctx, n.ingest, n.packs, target) == nil {
+		totals.pushCount.Add(1)
+	}
+}
+
+// moveTag tags an existing version, which races with its deletion by retention.
+func moveTag(ctx context.Context, n *node, random *rand.Rand) {
+	time.Sleep(drawDuration(random, 500*time.Millisecond))
+	if versions, _, _ := n.metadata.Versions().List(ctx, ""); len(versions) > 0 {
+		source := versions[random.IntN(len(versions))].Value.Reference()
+		_, _ = n.metadata.SetTag(ctx, protocol.SetTagRequest{RequestID: protocol.GenerateRequestID(), Source: source, Target: drawTag(random)})
+	}
+}
+
+func collectGarbage(ctx context.Context, n *node, random *rand.Rand) {
+	if report, err := n.collector.CollectGarbage(ctx, protocol.CollectionRequest{MinGarbagePercent: random.IntN(2) * 30}); err == nil {
+		totals.collectionCount.Add(1)
+		totals.removedPackCount.Add(int64(report.RemovedPackCount))
+		totals.deletedVersionCount.Add(int64(len(report.DeletedVersions)))
+	}
+}
+
+func repairPacks(ctx context.Context, n *node, _ *rand.Rand) { _ = n.packs.ScanPacks(ctx) }
+
+func injectFault(ctx context.Context, n *node, random *rand.Rand) {
+	enableFault := func(isEnabled *atomic.Bool) {
+		isEnabled.Store(true)
+		time.Sleep(drawDuration(random, time.Second))
+		isEnabled.Store(false)
+	}
+	switch random.IntN(6) {
+	case 0:
+		n.eraseDisk()
+	case 1, 2:
+		enableFault(&n.isIsolated)
+	case 3:
+		enableFault(&n.world.corruptsReads)
+	default:
+		_, _ = n.metadata.Nodes().Update(ctx, "node0", func(member metadata.Node) metadata.Node {
+			member.IsDraining = !member.IsDraining
+			return member
+		})
+	}
+}
+
+// eraseDisk deletes all replicas of the node, unless the schedule has already lost a disk.
+func (n *node) eraseDisk() {
+	w := n.world
+	w.etcd.mutex.Lock()
+	defer w.etcd.mutex.Unlock()
+	if w.lostDiskCount == 0 {
+		w.lostDiskCount++
+		for _, path := range w.listReplicaFiles(n.name) {
+			_ = os.Remove(path) // Orphan cleanup may have been faster.
+		}
+	}
+}
+
+func (w *world) listReplicaFiles(nodePattern string) []string {
+	paths, _ := filepath.Glob(filepath.Join(w.directory, nodePattern, "replicas", "*")) // The pattern is valid.
+	return paths
+}
+
+// summarizeOnEachNode also brings the mirrors of all nodes up to date.
+func (w *world) summarizeOnEachNode() (underReplicatedCount, packCount int) {
+	for _, n := range w.nodes {
+		summary, err := n.packs.SummarizeReplication(w.lifetime)
+		require.NoError(w.t, err, "seed %d", w.seed)
+		underReplicatedCount, packCount = summary.UnderReplicatedCount, summary.PackCount
+	}
+	return underReplicatedCount, packCount
+}
+
+// requireConvergence checks that, without faults, collection frees all garbage and repair restores all replicas.
+func (w *world) requireConvergence() {
+	t, ctx, first := w.t, w.lifetime, w.nodes[0]
+	for w.delayedMessageCount.Load() > 0 {
+		time.Sleep(time.Second)
+	}
+	_, err := first.collector.CollectGarbage(ctx, protocol.CollectionRequest{})
+	require.NoError(t, err, "seed %d", w.seed)
+	remaining, err := first.collector.CollectGarbage(ctx, protocol.CollectionRequest{IsDryRun: true})
+	require.NoError(t, err, "seed %d", w.seed)
+	require.Zero(t, remaining.RemovedPackCount, "seed %d", w.seed)
+	w.summarizeOnEachNode()
+	for _, n := range slices.Repeat(w.nodes, 3) { // The passes copy, unlist and delete replicas.
+		require.NoError(t, n.packs.ScanPacks(ctx), "seed %d", w.seed)
+	}
+	underReplicatedCount, packCount := w.summarizeOnEachNode()
+	require.Zero(t, underReplicatedCount, "seed %d", w.seed)
+	require.LessOrEqual(t, len(w.listReplicaFiles("*")), 3*packCount, "seed %d", w.seed)
+	check, err := first.collector.CheckStorage(ctx, protocol.Empty{})
+	require.NoError(t, err, "seed %d", w.seed)
+	require.Empty(t, check.DamagedVersions, "%s with seed %d", violationPrefix, w.seed)
+}
