@@ -76,6 +76,8 @@ const (
 	headerKlauspost
 	// headerKlauspostShallow is headerKlauspost with the tie-breaking of release 1.20.
 	headerKlauspostShallow
+	// headerKlauspostUntrimmed is headerKlauspost with the trailing zero lengths that release 1.17 writes.
+	headerKlauspostUntrimmed
 	predictedStyleCount
 	// headerExplicit is stored in the record.
 	headerExplicit headerStyle = 7
@@ -90,7 +92,7 @@ func writeHeader(output *bitWriter, style headerStyle, tokens []token, plain []b
 	case headerKlauspostShallow:
 		computeLengths = computeKlauspostLengths
 		fallthrough
-	case headerKlauspost:
+	case headerKlauspost, headerKlauspostUntrimmed:
 		plain = plain[:min(len(plain), maxStoredSize)]
 	}
 	literalFrequencies, distanceFrequencies := countSymbols(tokens, plain)
@@ -98,6 +100,9 @@ func writeHeader(output *bitWriter, style headerStyle, tokens []token, plain []b
 	computeLengths(lengths.distances[:], distanceFrequencies[:], maxCodeLength)
 
 	literals, distances := trimZeros(lengths.literals[:], 257), trimZeros(lengths.distances[:], 1)
+	if style == headerKlauspostUntrimmed {
+		literals, distances = lengths.literals[:286], lengths.distances[:30]
+	}
 	runs := make([]lengthRun, 0, literalSymbolCount+distanceSymbolCount)
 	if style == headerZlib {
 		runs = appendRuns(appendRuns(runs, literals), distances)

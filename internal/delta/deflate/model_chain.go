@@ -122,7 +122,11 @@ func (p *chainPredictor) acceptToken(position int, actual token) {
 		p.deferred = literalToken
 	}
 	if actual.length() > p.maxInsertLength {
-		p.insertedEnd = position + actual.length()
+		end := position + actual.length()
+		if p.hash == hashZlibNG && p.maxInsertLength > 0 {
+			end-- // zlib-ng inserts the last position of a long match.
+		}
+		p.insertedEnd = max(p.insertedEnd, end)
 	}
 }
 

@@ -47,12 +47,3 @@ func (p absorbingPredictor) predictToken(position int) token {
 	}
 	return match
 }
-
-func (p absorbingPredictor) acceptToken(position int, actual token) {
-	if actual != literalToken {
-		p.deferred = literalToken
-	}
-	if actual.length() > p.maxInsertLength {
-		p.insertedEnd = max(p.insertedEnd, position+actual.length()-1)
-	}
-}

@@ -32,17 +32,29 @@ func codeSymbol(coder *arith.Coder, tree []counter, symbol uint32, depth int) ui
 }
 
 // scale is a running mean of results of widenMagnitude.
-type scale float64
-
-// addSample divides by a power of two, which is exact, so a fused multiply-add gives the same result.
-func (s *scale) addSample(sample float64) {
-	const minSample = 0x1p-540 // It keeps the mean out of the slow subnormal range.
-	*s += (scale(sample+minSample) - *s) / 32
+type scale struct {
+	mean float64
+	// smallCount is the number of consecutive nonzero samples that were far below the mean.
+	smallCount int
 }
 
-// getLogarithm returns the exponent field that a value of size s has, followed by two mantissa bits.
+// addSample divides only by powers of two, which is exact, so a fused multiply-add gives the same result.
+func (s *scale) addSample(sample float64) {
+	const minSample = 0x1p-540 // It keeps the mean out of the slow subnormal range.
+	if sample >= s.mean/32 {
+		s.smallCount = 0
+	} else if sample > 0 {
+		// The mean must recover quickly from an outlier, such as the metadata between two tensors.
+		if s.smallCount++; s.smallCount > 3 {
+			s.mean /= 4
+		}
+	}
+	s.mean += (sample + minSample - s.mean) / 32
+}
+
+// getLogarithm returns the exponent field that a value equal to the mean has, followed by two mantissa bits.
 func (s scale) getLogarithm() int {
-	return int(math.Float64bits(float64(s))>>(float64MantissaBits-2)) - 4*exponentOffset
+	return int(math.Float64bits(s.mean)>>(float64MantissaBits-2)) - 4*exponentOffset
 }
 
 const (
@@ -100,7 +112,9 @@ func (m *model) codeValue(value, previous uint32) uint32 {
 	signBit := m.signBit()
 	sign := m.signs[arith.ToBit(previous >= signBit)].codeBit(m.coder, arith.ToBit(value >= signBit))
 	magnitude := m.codeMagnitude(value&^signBit, m.valueScale, &m.values)
-	m.valueScale.addSample(m.widenMagnitude(magnitude))
+	if magnitude != 0 {
+		m.valueScale.addSample(m.widenMagnitude(magnitude))
+	}
 	return sign*signBit | magnitude
 }
 

@@ -55,12 +55,13 @@ func findSegments(base, target []byte) (segments []segment) {
 	return segments
 }
 
-// describeBlock returns the segment for the block at position. A block that cannot be classified, such as
-// a short or nearly constant one, continues the previous segment if it resembles its base.
+// describeBlock returns the segment for the block at position. A block that cannot be classified continues the
+// previous segment if it is the short last one, or if it resembles its base, as nearly constant numbers do.
 func (s *segmenter) describeBlock(position int, previous segment) (block segment, isNumeric bool) {
 	id, offset, isClassified := classifyBlock(s.target[position:])
 	if !isClassified {
 		id, offset = previous.formatID, 0
+		isClassified = position > 0 && previous.end == position && len(s.target)-position < blockSize
 	}
 	size := min(blockSize, len(s.target)-position-offset) &^ (formats[id].size - 1)
 	if size == 0 || !isClassified && (!previous.hasBase || previous.end != position) {

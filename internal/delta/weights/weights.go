@@ -52,13 +52,17 @@ func Encode(ctx context.Context, base, target []byte) ([]byte, error) {
 	if err := remainder.Encode(ctx, alignment); err != nil {
 		return nil, err
 	}
+	header := wire.Writer{formatVersion}
+	header.WriteBlock(encodeSegments(segments), nil)
+	return slices.Concat(header, remainder.Finish(), encodeNumbers(segments, base, target)), nil
+}
+
+func encodeNumbers(segments []segment, base, target []byte) []byte {
 	numbers := newSegmentCoder(arith.NewEncoder())
 	for _, current := range segments {
 		numbers.codeSegment(current, base, target)
 	}
-	header := wire.Writer{formatVersion}
-	header.WriteBlock(encodeSegments(segments), nil)
-	return slices.Concat(header, remainder.Finish(), numbers.coder.Finish()), nil
+	return numbers.coder.Finish()
 }
 
 // Decode returns the size bytes that payload yields from base. Whatever payload contains, it holds the result,
