@@ -35,7 +35,8 @@ func newSpec(files ...[]byte) (spec bundle.Spec, store *object.MemoryStore) {
 func encodeFiles(t testing.TB, files ...[]byte) (bundle.Spec, []byte) {
 	spec, store := newSpec(files...)
 	var encoded bytes.Buffer
-	require.NoError(t, bundle.Encode(t.Context(), &encoded, spec, store, bundle.SupportedCodecs()))
+	_, err := bundle.Encode(t.Context(), &encoded, spec, store, bundle.SupportedCodecs())
+	require.NoError(t, err)
 	return spec, encoded.Bytes()
 }
 
@@ -56,7 +57,8 @@ func TestRangesRoundTrip(t *testing.T) {
 		}
 		codecs := rapid.SliceOf(rapid.SampledFrom(append(bundle.SupportedCodecs(), 99))).Draw(t, "codecs")
 		var encoded, actual bytes.Buffer
-		require.NoError(t, bundle.Encode(t.Context(), &encoded, spec, store, codecs))
+		_, err := bundle.Encode(t.Context(), &encoded, spec, store, codecs)
+		require.NoError(t, err)
 		require.Contains(t, append(codecs, bundle.CodecStored), bundle.Codec(encoded.Bytes()[1]))
 		require.NoError(t, bundle.Decode(t.Context(), &actual, iotest.OneByteReader(&encoded), spec, nil))
 		require.Equal(t, expected, actual.Bytes())
@@ -65,7 +67,7 @@ func TestRangesRoundTrip(t *testing.T) {
 
 func TestEncodedSize(t *testing.T) {
 	t.Parallel()
-	random := generateRandomBytes(bundle.MaxDecodedSize)
+	random := generateRandomBytes(16 << 20)
 	for name, testCase := range map[string]struct {
 		files   [][]byte
 		maxSize int
@@ -130,16 +132,18 @@ func TestEncodeRejectsInvalidInput(t *testing.T) {
 		spec, store := newSpec(content)
 		corruptInput(&spec.Items[0], content)
 		var output bytes.Buffer
-		require.ErrorContains(t, bundle.Encode(t.Context(), &output, spec, store, nil), expectedMessage)
+		_, err := bundle.Encode(t.Context(), &output, spec, store, nil)
+		require.ErrorContains(t, err, expectedMessage)
 		require.Zero(t, output.Len())
 	}
 }
 
 func TestKeyCoversEveryInput(t *testing.T) {
 	t.Parallel()
-	items := []bundle.Item{{}, {TargetSize: 1}}
+	items := []bundle.Item{{}, {TargetSize: 1}, {Kind: bundle.KindCopied}}
 	for _, byteRange := range []bundle.Range{{Digest: object.Digest{1}}, {Offset: 1}, {Length: 1}} {
-		items = append(items, bundle.Item{Target: byteRange}, bundle.Item{Base: byteRange})
+		base := bundle.Base{Digest: byteRange.Digest, Extents: []bundle.Extent{{Offset: byteRange.Offset, Length: byteRange.Length}}}
+		items = append(items, bundle.Item{Target: byteRange}, bundle.Item{Base: base})
 	}
 	keys := map[object.Digest]bool{}
 	for _, item := range items {
@@ -176,7 +180,8 @@ func BenchmarkBundle(b *testing.B) {
 		b.Run("Encode/"+name, func(b *testing.B) {
 			b.SetBytes(spec.DecodedSize())
 			for b.Loop() {
-				require.NoError(b, bundle.Encode(b.Context(), io.Discard, spec, store, bundle.SupportedCodecs()))
+				_, err := bundle.Encode(b.Context(), io.Discard, spec, store, bundle.SupportedCodecs())
+				require.NoError(b, err)
 			}
 			b.ReportMetric(float64(len(encoded)), "encoded-bytes")
 		})

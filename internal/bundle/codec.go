@@ -2,13 +2,12 @@ package bundle
 
 import (
 	"context"
+	"fmt"
 	"io"
-	"maps"
 	"slices"
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
@@ -17,33 +16,45 @@ type Codec uint8
 
 const (
 	// CodecStored is uncompressed content. Every decoder supports it, whichever codecs it lists.
-	CodecStored Codec = 0
+	CodecStored Codec = iota
 	// CodecZstd is one zstd frame of the concatenated items.
-	CodecZstd Codec = 1
+	CodecZstd
+	// CodecDelta is one stream of package delta. A decoder that lists it also supports KindCopied.
+	CodecDelta
+	// CodecContainer is CodecDelta in which the deflate streams of some items are decompressed.
+	CodecContainer
+	// CodecWeights is one item, encoded by package weights.
+	CodecWeights
 )
 
-// section is a run of consecutive items that share one codec and its state.
-type section struct {
-	Spec
-	// source supplies the bases and, when encoding, the targets.
-	source object.Source
-}
+// zstdDecoderMemory covers the history and block buffers of the largest window.
+const zstdDecoderMemory = 20 << 20
 
-// sectionCodec implements one Codec.
-type sectionCodec interface {
-	// encodeSection returns the payload for content, the concatenated target ranges of items.
-	encodeSection(ctx context.Context, items section, content []byte) ([]byte, error)
-	// decodeSection reads payload to its end and writes exactly items.DecodedSize() bytes, or fails.
-	decodeSection(ctx context.Context, items section, output io.Writer, payload io.Reader) error
-}
+var (
+	codecNames = [...]string{CodecStored: "stored", CodecZstd: "zstd", CodecDelta: "delta", CodecContainer: "container", CodecWeights: "weights"}
 
-var sectionCodecs = map[Codec]sectionCodec{
-	CodecStored: storedCodec{},
-	CodecZstd:   zstdCodec{wire.NewCompressor(zstd.SpeedBestCompression, nil)},
+	fastestCompressor = wire.NewCompressor(zstd.SpeedFastest, nil)
+	bestCompressor    = wire.NewCompressor(zstd.SpeedBestCompression, nil)
+	compressors       = [...]*wire.Compressor{
+		EffortFull:   bestCompressor,
+		EffortHigh:   bestCompressor,
+		EffortMedium: wire.NewCompressor(zstd.SpeedBetterCompression, nil),
+		EffortLow:    wire.NewCompressor(zstd.SpeedDefault, nil),
+	}
+)
+
+// String returns the name of c.
+func (c Codec) String() string {
+	if int(c) >= len(codecNames) {
+		return fmt.Sprintf("codec %d", uint8(c))
+	}
+	return codecNames[c]
 }
 
 // SupportedCodecs returns the codecs that this build encodes and decodes, in ascending order.
-func SupportedCodecs() []Codec { return slices.Sorted(maps.Keys(sectionCodecs)) }
+func SupportedCodecs() []Codec {
+	return []Codec{CodecStored, CodecZstd, CodecDelta, CodecContainer, CodecWeights}
+}
 
 // negotiateCodecs returns CodecStored and the supported codecs among offered, in ascending order.
 func negotiateCodecs(offered []Codec) []Codec {
@@ -52,22 +63,29 @@ func negotiateCodecs(offered []Codec) []Codec {
 	})
 }
 
-type storedCodec struct{}
-
-func (storedCodec) encodeSection(_ context.Context, _ section, content []byte) ([]byte, error) {
-	return content, nil
+// decodeSection reads payload to its end and writes exactly the content of items, or fails.
+func (d *decoder) decodeSection(ctx context.Context, codec Codec, items []Item, output io.Writer, payload io.Reader) (err error) {
+	defer RecoverPanic(&err)
+	switch codec {
+	case CodecStored:
+		return wire.CopyExactly(output, payload, measureContent(items))
+	case CodecZstd:
+		if err := d.reserveMemory(ctx, zstdDecoderMemory); err != nil {
+			return err
+		}
+		return wire.Decompress(output, payload, measureContent(items), nil)
+	case CodecDelta, CodecContainer:
+		return d.decodeDelta(ctx, codec, items, output, payload)
+	case CodecWeights:
+		return d.decodeWeights(ctx, items, output, payload)
+	}
+	return fmt.Errorf("unsupported %s, expected one of %v", codec, SupportedCodecs())
 }
 
-func (storedCodec) decodeSection(_ context.Context, items section, output io.Writer, payload io.Reader) error {
-	return wire.CopyExactly(output, payload, items.DecodedSize())
-}
-
-type zstdCodec struct{ compressor *wire.Compressor }
-
-func (c zstdCodec) encodeSection(ctx context.Context, _ section, content []byte) ([]byte, error) {
-	return c.compressor.Compress(content), ctx.Err()
-}
-
-func (zstdCodec) decodeSection(_ context.Context, items section, output io.Writer, payload io.Reader) error {
-	return wire.Decompress(output, payload, items.DecodedSize(), nil)
+// RecoverPanic, when deferred, stores a panic in *err. Codecs parse arbitrary files, and a defect in one
+// must not end the process.
+func RecoverPanic(err *error) {
+	if value := recover(); value != nil {
+		*err = fmt.Errorf("panic: %v", value)
+	}
 }

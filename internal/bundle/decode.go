@@ -13,47 +13,55 @@ import (
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
+// decoder decodes the sections of one bundle.
+type decoder struct {
+	source object.Source
+	// reserveMemory blocks until the current section may allocate size bytes. A section calls it at most once.
+	reserveMemory func(ctx context.Context, size int64) error
+}
+
 // Decode reads one bundle from input, to its end, and writes the concatenated target ranges of spec to
-// output as they become available. source supplies the bases. Whatever input contains, Decode uses bounded
-// memory and writes at most spec.DecodedSize() bytes. A bundle has no checksum: callers verify the output.
+// output as they become available. source supplies the bases. Whatever input contains, Decode writes at most
+// spec.DecodedSize() bytes, and concurrent calls wait for each other to stay within DecoderMemory. A bundle
+// has no checksum: callers verify the output.
 func Decode(ctx context.Context, output io.Writer, input io.Reader, spec Spec, source object.Source) error {
-	if err := decodeBundle(ctx, output, bufio.NewReader(input), section{spec, source}); err != nil {
+	if err := decodeBundle(ctx, output, input, spec, source); err != nil {
 		return fmt.Errorf("decode bundle: %w", err)
 	}
 	return nil
 }
 
-func decodeBundle(ctx context.Context, output io.Writer, input *bufio.Reader, remaining section) error {
-	if err := remaining.Validate(); err != nil {
+func decodeBundle(ctx context.Context, output io.Writer, input io.Reader, spec Spec, source object.Source) error {
+	if err := spec.Validate(); err != nil {
 		return err
 	}
-	if _, err := readField(input, "format version", formatVersion, formatVersion); err != nil {
+	memory := &reservation{budget: decoderBudget, input: input}
+	d, buffered := decoder{source, memory.acquire}, bufio.NewReader(memory)
+	if _, err := readField(buffered, "format version", formatVersion, formatVersion); err != nil {
 		return err
 	}
-	for len(remaining.Items) > 0 {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		itemCount, err := decodeNextSection(ctx, output, input, remaining)
+	writer := &itemWriter{output: output, items: spec.Items, copyItem: func(item Item) error { return copyBase(ctx, output, source, item.Base) }}
+	if err := writer.startItem(); err != nil {
+		return err
+	}
+	for items := spec.listEncodedItems(); len(items) > 0; {
+		itemCount, err := d.decodeNextSection(ctx, writer, buffered, items)
+		memory.release()
 		if err != nil {
 			return err
 		}
-		remaining.Items = remaining.Items[itemCount:]
+		items = items[itemCount:]
 	}
-	return wire.ExpectEOF(input)
+	return wire.ExpectEOF(buffered)
 }
 
 // decodeNextSection decodes a prefix of items and returns its length.
-func decodeNextSection(ctx context.Context, output io.Writer, input *bufio.Reader, items section) (int, error) {
+func (d *decoder) decodeNextSection(ctx context.Context, output io.Writer, input *bufio.Reader, items []Item) (int, error) {
 	codecID, err := readField(input, "codec", 0, math.MaxUint8)
 	if err != nil {
 		return 0, err
 	}
-	codec, found := sectionCodecs[Codec(codecID)]
-	if !found {
-		return 0, fmt.Errorf("unsupported codec %d, expected one of %v", codecID, SupportedCodecs())
-	}
-	itemCount, err := readField(input, "item count", 1, len(items.Items))
+	itemCount, err := readField(input, "item count", 1, len(items))
 	if err != nil {
 		return 0, err
 	}
@@ -61,15 +69,14 @@ func decodeNextSection(ctx context.Context, output io.Writer, input *bufio.Reade
 	if err != nil {
 		return 0, err
 	}
-	items.Items = items.Items[:itemCount]
 	payload := &io.LimitedReader{R: input, N: int64(payloadSize)}
-	if err := codec.decodeSection(ctx, items, output, payload); err != nil {
-		return 0, fmt.Errorf("codec %d: %w", codecID, err)
+	if err := d.decodeSection(ctx, Codec(codecID), items[:itemCount], output, payload); err != nil {
+		return 0, fmt.Errorf("%s section: %w", Codec(codecID), err)
 	}
 	if payload.N > 0 {
 		return 0, fmt.Errorf("payload lacks %d of %d bytes: %w", payload.N, payloadSize, io.ErrUnexpectedEOF)
 	}
-	return itemCount, nil
+	return itemCount, ctx.Err()
 }
 
 // readField reads a varint from minimum to maximum.
@@ -85,4 +92,40 @@ func readField(input io.ByteReader, name string, minimum, maximum int) (int, err
 		return 0, fmt.Errorf("%s %d is outside the supported range of %d to %d", name, value, minimum, maximum)
 	}
 	return int(value), nil
+}
+
+// itemWriter forwards the output of sections and inserts the copied items, which sections omit.
+type itemWriter struct {
+	output   io.Writer
+	copyItem func(Item) error
+	// items follow the current item, of which remainingSize bytes are not yet written.
+	items         []Item
+	remainingSize int64
+}
+
+// startItem advances to the next encoded item if the current one is complete.
+func (w *itemWriter) startItem() error {
+	for ; w.remainingSize == 0 && len(w.items) > 0; w.items = w.items[1:] {
+		if w.remainingSize = w.items[0].ContentSize(); w.remainingSize == 0 {
+			if err := w.copyItem(w.items[0]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (w *itemWriter) Write(data []byte) (total int, err error) {
+	for total < len(data) && err == nil {
+		if w.remainingSize == 0 {
+			return total, errors.New("output exceeds the size of the items")
+		}
+		var count int
+		count, err = w.output.Write(data[total:min(int64(len(data)), int64(total)+w.remainingSize)])
+		total += count
+		if w.remainingSize -= int64(count); err == nil {
+			err = w.startItem()
+		}
+	}
+	return total, err
 }

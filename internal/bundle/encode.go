@@ -1,97 +1,192 @@
 package bundle
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/wisp-registry/wisp/internal/delta"
+	"github.com/wisp-registry/wisp/internal/delta/container"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
-// readConcurrency hides the latency of a source that fetches small objects from other nodes.
-const readConcurrency = 16
-
-// Encode writes the bundle of spec, at most MaxEncodedSize bytes, in the shortest encoding among codecs and
-// CodecStored. It verifies the digests of whole objects and relies on source for partial ranges. It holds
-// the bundle's content in memory, and one build always produces the same bytes for the same arguments.
-func Encode(ctx context.Context, output io.Writer, spec Spec, source object.Source, codecs []Codec) error {
-	if err := encodeBundle(ctx, output, section{spec, source}, codecs); err != nil {
-		return fmt.Errorf("encode bundle: %w", err)
-	}
-	return nil
+// ItemCost says how one item was encoded.
+type ItemCost struct {
+	_     struct{} `cbor:",toarray"`
+	Codec Codec
+	// Size is the item's share of the bundle's bytes. The items of a zstd section share it by length.
+	Size     int64
+	UsesBase bool
 }
 
-func encodeBundle(ctx context.Context, output io.Writer, items section, codecs []Codec) error {
-	if err := items.Validate(); err != nil {
+// Report describes the result of Encode.
+type Report struct {
+	// Costs has one element for each item that is not KindCopied, in order.
+	Costs []ItemCost
+	// Fallbacks lists the unreadable bases and codec failures that made the bundle larger.
+	Fallbacks []error
+}
+
+// input is an item with its content.
+type input struct {
+	Item
+	// base is nil if the item has none, or if reading it failed with baseErr.
+	target, base []byte
+	baseErr      error
+	// expansion is nil unless alignment is that of the decompressed forms.
+	expansion *container.Expansion
+	alignment *delta.Alignment
+}
+
+// run is consecutive inputs and their concatenated targets.
+type run struct {
+	inputs  []*input
+	content []byte
+}
+
+// section is an encoded run.
+type section struct {
+	codec   Codec
+	payload []byte
+	costs   []ItemCost
+}
+
+// encoder holds the state of one Encode call.
+type encoder struct {
+	source object.Source
+	codecs []Codec
+	effort Effort
+	// expansionBudget is the size that the remaining items may expand to.
+	expansionBudget int
+	hasManyItems    bool
+	report          Report
+}
+
+// Encode writes the bundle of spec, at most MaxEncodedSize bytes, using only codecs and CodecStored. It decodes
+// each section before it writes it, and replaces one that fails by a simpler codec. It verifies the digests
+// of whole targets, and relies on source for other ranges and on spec for copied items. One build always
+// produces the same bytes for the same arguments and readable objects.
+func Encode(ctx context.Context, output io.Writer, spec Spec, source object.Source, codecs []Codec) (Report, error) {
+	e := encoder{source: source, codecs: codecs, effort: min(spec.Effort, EffortLow)}
+	if err := e.encodeBundle(ctx, output, spec); err != nil {
+		return Report{}, fmt.Errorf("encode bundle: %w", err)
+	}
+	return e.report, nil
+}
+
+func (e *encoder) encodeBundle(ctx context.Context, output io.Writer, spec Spec) error {
+	if err := spec.Validate(); err != nil {
 		return err
 	}
-	content, err := readTargets(ctx, items.Spec, items.source)
+	all, err := readInputs(ctx, spec.listEncodedItems(), e.source)
 	if err != nil {
 		return err
 	}
-	var bestCodec Codec
-	var bestPayload []byte
-	for index, codec := range negotiateCodecs(codecs) {
-		payload, err := sectionCodecs[codec].encodeSection(ctx, items, content)
-		if err != nil {
-			return fmt.Errorf("codec %d: %w", codec, err)
+	for _, current := range all.inputs {
+		e.recordFallback(current.baseErr)
+	}
+	e.expansionBudget, e.hasManyItems = MaxExpandedSize, len(all.inputs) > 1
+	var encoded wire.Writer
+	encoded.WriteCount(formatVersion)
+	for _, selected := range e.selectCodecs(ctx, all) {
+		result := e.encodeRun(ctx, selected)
+		for _, field := range [...]int{int(result.codec), len(selected.inputs), len(result.payload)} {
+			encoded.WriteCount(field)
 		}
-		if index == 0 || len(payload) < len(bestPayload) {
-			bestCodec, bestPayload = codec, payload
-		}
+		encoded.WriteRaw(result.payload)
+		e.report.Costs = append(e.report.Costs, result.costs...)
 	}
-	var header wire.Writer
-	for _, field := range [...]int{formatVersion, int(bestCodec), len(items.Items), len(bestPayload)} {
-		header.WriteCount(field)
-	}
-	if _, err := output.Write(header); err != nil {
-		return err
-	}
-	_, err = output.Write(bestPayload)
-	return err
-}
-
-// readTargets returns the concatenated target ranges of spec.
-func readTargets(ctx context.Context, spec Spec, source object.Source) ([]byte, error) {
-	content := make([]byte, spec.DecodedSize())
-	remaining := content
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(readConcurrency)
-	for _, item := range spec.Items {
-		buffer := remaining[:item.Target.Length]
-		remaining = remaining[item.Target.Length:]
-		group.Go(func() error {
-			if err := readTarget(ctx, buffer, item, source); err != nil {
-				return fmt.Errorf("read object %s: %w", item.Target.Digest, err)
-			}
-			return nil
-		})
-	}
-	return content, group.Wait()
-}
-
-func readTarget(ctx context.Context, buffer []byte, item Item, source object.Source) error {
+	// Cancellation makes codecs fail, and the result of their fallbacks must not be published.
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	reader, err := source.OpenObject(ctx, item.Target.Digest)
+	_, err = output.Write(encoded)
+	return err
+}
+
+func (e *encoder) isOffered(codec Codec) bool { return slices.Contains(e.codecs, codec) }
+
+func (e *encoder) recordFallback(err error) {
 	if err != nil {
-		return err
+		e.report.Fallbacks = append(e.report.Fallbacks, err)
 	}
-	defer reader.Close()
-	if reader.Size() != item.TargetSize {
-		return fmt.Errorf("%w: expected size %d, actual size %d", object.ErrCorrupt, item.TargetSize, reader.Size())
-	}
-	if count, err := reader.ReadAt(buffer, item.Target.Offset); count < len(buffer) {
-		return fmt.Errorf("read %d bytes at offset %d: %w", len(buffer), item.Target.Offset, err)
-	}
-	if item.Target.Length == item.TargetSize {
-		if actual := object.ComputeDigest(buffer); actual != item.Target.Digest {
-			return fmt.Errorf("%w: actual digest %s", object.ErrCorrupt, actual)
+}
+
+// encodeRun returns the shortest verified section among the selected codec, zstd and stored content.
+func (e *encoder) encodeRun(ctx context.Context, selected selection) section {
+	best := newSolidSection(CodecStored, selected.run, selected.content)
+	tryCodec := func(codec Codec) {
+		candidate, err := e.encodeSection(ctx, codec, selected)
+		if err == nil && len(candidate.payload) < len(best.payload) {
+			if err = e.verifySection(ctx, candidate, selected.run); err == nil {
+				best = candidate
+			}
+		}
+		if err != nil {
+			e.recordFallback(fmt.Errorf("%s section at object %s: %w", codec, selected.inputs[0].Target.Digest, err))
 		}
 	}
-	return nil
+	if selected.codec > CodecZstd {
+		tryCodec(selected.codec)
+	}
+	if e.isOffered(CodecZstd) && ctx.Err() == nil && (best.codec == CodecStored || selected.mayZstdBeShorter(len(best.payload))) {
+		tryCodec(CodecZstd)
+	}
+	return best
+}
+
+func (e *encoder) encodeSection(ctx context.Context, codec Codec, selected selection) (result section, err error) {
+	defer RecoverPanic(&err)
+	switch codec {
+	case CodecDelta:
+		return encodeDelta(ctx, selected.inputs, e.selectLevel(selected))
+	case CodecWeights:
+		return encodeWeights(ctx, selected.inputs[0])
+	default:
+		return newSolidSection(CodecZstd, selected.run, compressors[e.effort].Compress(selected.content)), nil
+	}
+}
+
+func newSolidSection(codec Codec, items run, payload []byte) section {
+	result := section{codec: codec, payload: payload}
+	var contentSize, assignedSize int64
+	for _, current := range items.inputs {
+		contentSize += current.Target.Length
+		size := int64(len(payload))*contentSize/int64(len(items.content)) - assignedSize
+		result.costs, assignedSize = append(result.costs, ItemCost{Codec: codec, Size: size}), assignedSize+size
+	}
+	return result
+}
+
+// verifySection decodes candidate as a robot does, with bases from the source.
+func (e *encoder) verifySection(ctx context.Context, candidate section, expected run) error {
+	items := make([]Item, len(expected.inputs))
+	for index, current := range expected.inputs {
+		items[index] = current.Item
+		current.base, current.expansion, current.alignment = nil, nil, nil // No later codec needs their memory.
+	}
+	d, remaining := decoder{e.source, checkDecoderMemory}, comparingWriter(expected.content)
+	err := d.decodeSection(ctx, candidate.codec, items, &remaining, bytes.NewReader(candidate.payload))
+	if err == nil && len(remaining) > 0 {
+		return errOutputMismatch
+	}
+	return err
+}
+
+var errOutputMismatch = errors.New("decoded output differs from the target")
+
+// comparingWriter holds the bytes that it still expects.
+type comparingWriter []byte
+
+func (w *comparingWriter) Write(data []byte) (int, error) {
+	remaining, isEqual := bytes.CutPrefix(*w, data)
+	if !isEqual {
+		return 0, errOutputMismatch
+	}
+	*w = remaining
+	return len(data), nil
 }

@@ -26,9 +26,6 @@ const (
 	columnDigests
 	columnCopies
 	columnHardlinks
-	columnModTimeRules
-	columnSeconds
-	columnNanoseconds
 	columnCount
 )
 
@@ -44,10 +41,9 @@ const (
 	flagName       = 1 << 3
 	flagDepth      = 1 << 4
 	flagAttributes = 1 << 5
-	flagModTime    = 1 << 6
-	flagSeek       = 1 << 7 // the cursor moves before it is read
-	flagHardlink   = 1 << 8
-	allFlags       = 1<<9 - 1
+	flagSeek       = 1 << 6 // the cursor moves before it is read
+	flagHardlink   = 1 << 7
+	allFlags       = 1<<8 - 1
 )
 
 // noReference is the reference index of an entry with flagInserted.
@@ -107,7 +103,6 @@ type diffModel struct {
 	linkIndex int
 	// groupIndexes maps a base's hardlink group to the target entry that referenced its first entry.
 	groupIndexes map[string]int
-	modTimes     [modTimeContextCount]modTimeModel
 }
 
 // prediction holds the expected values of one target entry.
@@ -145,21 +140,13 @@ func (m *diffModel) predictEntry(index, referenceIndex int, previous *Entry) pre
 	return predicted
 }
 
+// getLatestReference returns the index of the latest reference in the bases, or zero.
+func (m *diffModel) getLatestReference() int { return max(m.cursor-1, 0) }
+
 func (m *diffModel) recordDepth(predicted *prediction, depth int) {
 	if !predicted.isInserted {
 		m.depthShift += depth - predicted.depth
 	}
-}
-
-// selectModTimeModel separates the classes of entries whose mtimes a build changes independently.
-func (m *diffModel) selectModTimeModel(entryType Type, flags int) *modTimeModel {
-	switch {
-	case flags&flagInserted != 0:
-		return &m.modTimes[0]
-	case flags&contentMask != 0:
-		return &m.modTimes[modTimeContextCount-1]
-	}
-	return &m.modTimes[entryType]
 }
 
 // getPreviousEntry returns the last of entries or, before the first entry, one that predicts the root's path.

@@ -1,10 +1,13 @@
 package manifest
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
 
+	"github.com/wisp-registry/wisp/internal/delta/arith"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
@@ -12,8 +15,9 @@ import (
 // Diff is a decoded diff: an unverified target manifest without the digests of its omitted objects. It is
 // immutable.
 type Diff struct {
-	target       Manifest
-	omittedSizes []int64
+	target            Manifest
+	omittedSizes      []int64
+	omittedReferences []int
 	// omittedIndexes maps each entry that lacks its digest to an index of omittedSizes.
 	omittedIndexes map[int]int
 }
@@ -34,9 +38,11 @@ func DecodeDiff(data []byte, bases Bases) (*Diff, error) {
 		decoder.columns[index] = wire.NewReader(input.ReadBlock(remainingSize, nil))
 		remainingSize -= decoder.columns[index].Len()
 	}
+	modTimes := bytes.NewReader(input.ReadRaw(input.ReadCount(input.Len())))
+	decoder.modTimes = newModTimeModel(arith.NewDecoder(modTimes), 0)
 	err := input.CheckEnd()
 	if err == nil {
-		err = decoder.decodeEntries(entryCount)
+		err = cmp.Or(decoder.decodeEntries(entryCount), decoder.modTimes.coder.Err(), wire.ExpectEOF(modTimes))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: diff: %w", ErrInvalid, err)
@@ -46,6 +52,10 @@ func DecodeDiff(data []byte, bases Bases) (*Diff, error) {
 
 // OmittedSizes returns the sizes of the omitted objects, in order. Callers must not modify the result.
 func (d *Diff) OmittedSizes() []int64 { return d.omittedSizes }
+
+// OmittedReferences returns, for each omitted object, the index of the base entry that most likely holds its
+// previous content. It is zero without bases. Callers must not modify the result.
+func (d *Diff) OmittedReferences() []int { return d.omittedReferences }
 
 // KnownObjects returns the distinct file contents of the target that are not omitted, in order of first use.
 func (d *Diff) KnownObjects() []object.Info {
@@ -72,7 +82,8 @@ func (d *Diff) Complete(root object.Digest, omitted []object.Digest) (*Manifest,
 type diffDecoder struct {
 	diffModel
 	*Diff
-	columns [columnCount]*wire.Reader
+	columns  [columnCount]*wire.Reader
+	modTimes *modTimeModel
 	// ancestors holds the path of the previous entry and those of its ancestors, indexed by depth.
 	ancestors []string
 }
@@ -127,7 +138,7 @@ func (d *diffDecoder) decodeEntry(index, flags int) error {
 	entry.Digest, entry.Size = content.Digest, content.Size
 	entry.Path = d.decodePath(flags, &predicted)
 	entry.HardlinkGroup = d.decodeHardlink(index, flags, &predicted)
-	entry.ModTime = d.decodeModTime(flags, &predicted, d.selectModTimeModel(entry.Type, flags)).toTime()
+	entry.ModTime = d.modTimes.codeModTime(modTimeSample{class: selectModTimeClass(entry.Type, flags), reference: newTimestamp(predicted.reference.ModTime)}).toTime()
 	d.target.Entries = append(d.target.Entries, entry)
 	if err := d.checkColumns((*wire.Reader).Err); err != nil || index == 0 {
 		return err
@@ -177,6 +188,7 @@ func (d *diffDecoder) decodeContent(index, flags int, predicted *prediction) (co
 		}
 		d.omittedIndexes[index] = len(d.omittedSizes)
 		d.omittedSizes = append(d.omittedSizes, content.Size)
+		d.omittedReferences = append(d.omittedReferences, d.getLatestReference())
 		return content
 	case contentLiteral:
 		if content.Size = d.columns[columnSizes].ReadRelative(predicted.size, object.MaxSize); content.Size > 0 {
@@ -215,18 +227,4 @@ func (d *diffDecoder) decodeHardlink(index, flags int, predicted *prediction) st
 	first := &d.target.Entries[linkIndex]
 	first.HardlinkGroup = first.Path
 	return first.Path
-}
-
-func (d *diffDecoder) decodeModTime(flags int, predicted *prediction, model *modTimeModel) timestamp {
-	reference := newTimestamp(predicted.reference.ModTime)
-	if flags&flagModTime == 0 {
-		return model.predictModTime(reference)
-	}
-	rule := modTimeRule(d.columns[columnModTimeRules].ReadCount(int(ruleExplicit)))
-	actual := model.applyRule(rule, reference)
-	if rule == ruleExplicit {
-		actual = model.explicit.add(readTimestamp(d.columns[columnSeconds], d.columns[columnNanoseconds]))
-	}
-	model.recordMisprediction(rule, reference, actual)
-	return actual
 }

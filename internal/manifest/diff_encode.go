@@ -10,17 +10,18 @@ import (
 // EncodeDiff returns a deterministic encoding of target relative to bases, of which the first should be the
 // most similar. Without bases it is a compact encoding of the whole manifest. omitted is a subsequence of
 // target.Objects(): the diff has the sizes of those objects, and Diff.Complete takes their digests.
-func EncodeDiff(target *Manifest, bases Bases, omitted []object.Info) ([]byte, error) {
+// references is the result of Diff.OmittedReferences.
+func EncodeDiff(target *Manifest, bases Bases, omitted []object.Info) (data []byte, references []int, err error) {
 	if err := target.Validate(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	encoder := diffEncoder{
 		diffModel: newDiffModel(bases), matcher: newMatcher(bases), entries: target.Entries,
-		omitted: omitted, introduced: make(map[object.Info]int, len(omitted)),
+		omitted: omitted, introduced: make(map[object.Info]int, len(omitted)), modTimes: make([]modTimeSample, len(target.Entries)),
 	}
 	encoder.encodeEntries()
 	if len(encoder.omitted) > 0 {
-		return nil, fmt.Errorf("encode manifest diff: omitted object %s is absent from the target or out of order", encoder.omitted[0].Digest)
+		return nil, nil, fmt.Errorf("encode manifest diff: omitted object %s is absent from the target or out of order", encoder.omitted[0].Digest)
 	}
 	var output wire.Writer
 	output.WriteCount(diffFormatVersion)
@@ -30,17 +31,20 @@ func EncodeDiff(target *Manifest, bases Bases, omitted []object.Info) ([]byte, e
 	for _, column := range encoder.columns {
 		output.WriteBlock(column, nil)
 	}
-	return output, nil
+	output.WriteString(string(encodeModTimes(encoder.modTimes)))
+	return output, encoder.references, nil
 }
 
 // diffEncoder fills the columns of a diff. Each method that encodes a field returns the flags for it.
 type diffEncoder struct {
 	diffModel
-	matcher *matcher
-	entries []Entry
-	columns [columnCount]wire.Writer
+	matcher  *matcher
+	entries  []Entry
+	columns  [columnCount]wire.Writer
+	modTimes []modTimeSample
 	// omitted holds the omitted objects whose first use is still ahead.
-	omitted []object.Info
+	omitted    []object.Info
+	references []int
 	// introduced maps each omitted or literal content to the index of its first use, as in columnCopies.
 	introduced map[object.Info]int
 }
@@ -75,7 +79,8 @@ func (e *diffEncoder) encodeEntry(index int) (flags int) {
 		writeAttributes(&e.columns[columnAttributes], entry)
 	}
 	flags |= e.encodePath(entry, &predicted) | e.encodeContent(index, &predicted) | e.encodeHardlink(entry, &predicted)
-	return flags | e.encodeModTime(entry, &predicted, e.selectModTimeModel(entry.Type, flags))
+	e.modTimes[index] = modTimeSample{selectModTimeClass(entry.Type, flags), newTimestamp(predicted.reference.ModTime), newTimestamp(entry.ModTime)}
+	return flags
 }
 
 func (e *diffEncoder) encodePath(entry *Entry, predicted *prediction) (flags int) {
@@ -102,7 +107,7 @@ func (e *diffEncoder) encodeContent(index int, predicted *prediction) int {
 		return e.encodeCopy(copyIndex)
 	}
 	if len(e.omitted) > 0 && entry.HasObject() && e.omitted[0] == entry.Object() {
-		e.omitted = e.omitted[1:]
+		e.omitted, e.references = e.omitted[1:], append(e.references, e.getLatestReference())
 		e.introduceContent(index, predicted)
 		return contentOmitted
 	}
@@ -144,18 +149,4 @@ func (e *diffEncoder) encodeHardlink(entry *Entry, predicted *prediction) int {
 	e.columns[columnHardlinks].WriteSigned(int64(linkIndex - e.linkIndex))
 	e.linkIndex = linkIndex
 	return flagHardlink
-}
-
-func (e *diffEncoder) encodeModTime(entry *Entry, predicted *prediction, model *modTimeModel) int {
-	reference, actual := newTimestamp(predicted.reference.ModTime), newTimestamp(entry.ModTime)
-	if model.predictModTime(reference) == actual {
-		return 0
-	}
-	rule := model.selectRule(reference, actual)
-	e.columns[columnModTimeRules].WriteCount(int(rule))
-	if rule == ruleExplicit {
-		writeTimestamp(&e.columns[columnSeconds], &e.columns[columnNanoseconds], actual.subtract(model.explicit))
-	}
-	model.recordMisprediction(rule, reference, actual)
-	return flagModTime
 }

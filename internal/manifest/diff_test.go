@@ -28,7 +28,7 @@ func checkDiff(t require.TestingT, target *manifest.Manifest, bases manifest.Bas
 			known = append(known, info)
 		}
 	}
-	data, err := manifest.EncodeDiff(target, bases, omitted)
+	data, _, err := manifest.EncodeDiff(target, bases, omitted)
 	require.NoError(t, err)
 	diff, err := manifest.DecodeDiff(data, bases)
 	require.NoError(t, err)
@@ -125,7 +125,7 @@ func TestDiffRejectsMismatchedArguments(t *testing.T) {
 	t.Parallel()
 	target := manifesttest.GenerateImage(t, 2)
 	objects := target.Objects()
-	data, err := manifest.EncodeDiff(target, nil, objects)
+	data, _, err := manifest.EncodeDiff(target, nil, objects)
 	require.NoError(t, err)
 	for length := range data {
 		_, err = manifest.DecodeDiff(data[:length], nil)
@@ -143,7 +143,7 @@ func TestDiffRejectsMismatchedArguments(t *testing.T) {
 	require.ErrorContains(t, err, "expected 2 digests")
 
 	slices.Reverse(objects)
-	_, err = manifest.EncodeDiff(target, nil, objects)
+	_, _, err = manifest.EncodeDiff(target, nil, objects)
 	require.ErrorContains(t, err, "out of order")
 }
 
@@ -154,7 +154,7 @@ func FuzzDecodeDiff(f *testing.F) {
 	for seed := range 20 {
 		target, hasBase := targets.Example(seed), seed%2 == 0
 		objects := target.Objects()
-		data, err := manifest.EncodeDiff(target, baseLists[hasBase], objects[:len(objects)/2])
+		data, _, err := manifest.EncodeDiff(target, baseLists[hasBase], objects[:len(objects)/2])
 		require.NoError(f, err)
 		f.Add(data, hasBase)
 	}

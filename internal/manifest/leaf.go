@@ -105,7 +105,7 @@ func encodeModTimePage(entries []Entry) []byte {
 			runLength++
 		}
 		page.WriteCount(runLength - 1)
-		writeTimestamp(&page, &page, current.subtract(previous))
+		writeTimestamp(&page, current.subtract(previous))
 		previous, entries = current, entries[runLength:]
 	}
 	return page
@@ -119,7 +119,7 @@ func readModTimes(body *wire.Reader, entries []Entry) []Entry {
 	var current timestamp
 	for body.Len() > 0 && len(entries) > 0 {
 		runLength := body.ReadCount(len(entries)-1) + 1
-		current = current.add(readTimestamp(body, body))
+		current = current.add(readTimestamp(body))
 		for index := range runLength {
 			entries[index].ModTime = current.toTime()
 		}

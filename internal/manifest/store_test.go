@@ -223,7 +223,7 @@ func benchmarkOperations(b *testing.B, base *manifest.Manifest) {
 		}
 	})
 	root, bases := storeManifest(b, store, target), manifest.Bases{base}
-	diff, err := manifest.EncodeDiff(target, bases, nil)
+	diff, _, err := manifest.EncodeDiff(target, bases, nil)
 	require.NoError(b, err)
 	runOperation := func(name string, operation func() (any, error)) {
 		b.Run(name, func(b *testing.B) {
@@ -237,6 +237,9 @@ func benchmarkOperations(b *testing.B, base *manifest.Manifest) {
 	runOperation("Store", func() (any, error) { return manifest.Store(b.Context(), store, target) })
 	runOperation("Load", func() (any, error) { return manifest.Load(b.Context(), store, root) })
 	runOperation("Walk", func() (any, error) { return nil, (&manifest.Walker{Source: store}).Walk(b.Context(), root) })
-	runOperation("EncodeDiff", func() (any, error) { return manifest.EncodeDiff(target, bases, nil) })
+	runOperation("EncodeDiff", func() (any, error) {
+		data, _, err := manifest.EncodeDiff(target, bases, nil)
+		return data, err
+	})
 	runOperation("DecodeDiff", func() (any, error) { return manifest.DecodeDiff(diff, bases) })
 }

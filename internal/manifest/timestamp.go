@@ -29,11 +29,11 @@ func (t timestamp) subtract(other timestamp) timestamp {
 	return t.add(timestamp{-other.seconds - 1, nanosecondsPerSecond - other.nanoseconds})
 }
 
-func writeTimestamp(seconds, nanoseconds *wire.Writer, value timestamp) {
-	seconds.WriteSigned(value.seconds)
-	nanoseconds.WriteUnsigned(value.nanoseconds)
+func writeTimestamp(output *wire.Writer, value timestamp) {
+	output.WriteSigned(value.seconds)
+	output.WriteUnsigned(value.nanoseconds)
 }
 
-func readTimestamp(seconds, nanoseconds *wire.Reader) timestamp {
-	return timestamp{seconds.ReadSigned(), nanoseconds.ReadUnsigned(nanosecondsPerSecond - 1)}
+func readTimestamp(input *wire.Reader) timestamp {
+	return timestamp{input.ReadSigned(), input.ReadUnsigned(nanosecondsPerSecond - 1)}
 }

@@ -13,45 +13,35 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
-// Bundle capacities grow geometrically, so the first bundle is encoded quickly and each later one is
-// encoded while its predecessors are sent.
-const (
-	firstBundleCapacity  = 1 << 20
-	bundleCapacityGrowth = 4
-	maxBundleCapacity    = 16 << 20
-	// minItemCost is the least capacity that an item uses. It limits the objects that one bundle opens.
-	minItemCost = 1 << 10
-)
-
 // Recipe describes how to obtain a target manifest and its missing files.
 type Recipe struct {
 	Target *manifest.Manifest
 	// Bases lists the manifests that Decode needs, in order. They are pointers that the caller passed:
 	// the useful subset of bases, preceded by target in the result of BuildContentOnly.
 	Bases []*manifest.Manifest
-	// Bundles yields each of its objects once, from start to end. Only the last item of a bundle may leave
-	// an object incomplete, and the first item of the next bundle continues it.
+	// Bundles yields each of its objects once, from start to end, in consecutive items.
 	Bundles []bundle.Spec
 }
 
 // Build returns a recipe whose bundles yield each object of target that is in none of bases and for which
-// isExcluded, which may be nil, returns false. The result depends only on the arguments. The object source
-// and the decoder's codecs are the inputs of delta base selection, which no supported codec requires.
-func Build(ctx context.Context, _ object.Source, target *manifest.Manifest, bases []*manifest.Manifest,
-	isExcluded func(object.Digest) bool, _ []bundle.Codec,
+// isExcluded, which may be nil, returns false. If codecs has a delta codec, Build reads samples of files from
+// source to select their bases, and reads large files whole to align them. The result depends only on the
+// arguments and on which objects are readable.
+func Build(ctx context.Context, source object.Source, target *manifest.Manifest, bases []*manifest.Manifest,
+	isExcluded func(object.Digest) bool, codecs []bundle.Codec,
 ) (*Recipe, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	selected, missing := selectBases(target, bases)
-	if isExcluded != nil {
-		missing = slices.DeleteFunc(missing, func(info object.Info) bool { return isExcluded(info.Digest) })
-	}
-	bundles, err := groupObjects(missing)
+	bases = selectManifests(target, bases)
+	bundles, err := buildBundles(ctx, source, target, bases, isExcluded, codecs)
 	if err != nil {
 		return nil, err
 	}
-	return &Recipe{Target: target, Bases: selected, Bundles: bundles}, nil
+	isNeeded := listBaseDigests(bundles)
+	if len(bases) > 1 {
+		for _, info := range target.Objects() {
+			isNeeded[info.Digest] = true
+		}
+	}
+	return &Recipe{Target: target, Bases: removeUnusedBases(bases, isNeeded), Bundles: bundles}, nil
 }
 
 // BuildContentOnly is Build for a site that holds the target manifest but not all its files. The target is
@@ -59,95 +49,91 @@ func Build(ctx context.Context, _ object.Source, target *manifest.Manifest, base
 func BuildContentOnly(ctx context.Context, source object.Source, target *manifest.Manifest, bases []*manifest.Manifest,
 	isExcluded func(object.Digest) bool, codecs []bundle.Codec,
 ) (*Recipe, error) {
-	recipe, err := Build(ctx, source, target, bases, isExcluded, codecs)
+	bases = selectManifests(target, bases)
+	bundles, err := buildBundles(ctx, source, target, bases, isExcluded, codecs)
 	if err != nil {
 		return nil, err
 	}
-	recipe.Bases = []*manifest.Manifest{target}
-	return recipe, nil
+	return &Recipe{Target: target, Bases: removeUnusedBases(slices.Insert(bases, 0, target), listBaseDigests(bundles)), Bundles: bundles}, nil
 }
 
 // BuildManifestOnly returns a recipe without bundles, which yields only the target manifest.
 func BuildManifestOnly(target *manifest.Manifest, bases []*manifest.Manifest) *Recipe {
-	selected, _ := selectBases(target, bases)
-	return &Recipe{Target: target, Bases: selected}
+	// Without files, Build reads nothing and cannot fail.
+	built, _ := Build(context.Background(), nil, target, bases, func(object.Digest) bool { return true }, nil)
+	return built
 }
 
-// selectBases returns the most similar base, followed by each base that adds an object of target, and the
-// objects of target that no base has.
-func selectBases(target *manifest.Manifest, bases []*manifest.Manifest) (selected []*manifest.Manifest, missing []object.Info) {
-	objects := target.Objects()
-	isMissing := make(map[object.Digest]bool, len(objects))
-	for _, info := range objects {
-		isMissing[info.Digest] = true
+// selectManifests returns the result of SelectBases as a new slice.
+func selectManifests(target *manifest.Manifest, bases []*manifest.Manifest) (selected []*manifest.Manifest) {
+	comparisons := make([]*Comparison, len(bases))
+	for index, base := range bases {
+		comparisons[index] = Compare(target, base)
 	}
-	for _, base := range sortBySimilarity(target, bases) {
-		missingCount := len(isMissing)
-		for index := range base.Entries {
-			delete(isMissing, base.Entries[index].Digest)
-		}
-		if len(selected) == 0 || len(isMissing) < missingCount {
-			selected = append(selected, base)
-		}
+	for _, index := range SelectBases(comparisons) {
+		selected = append(selected, bases[index])
 	}
-	return selected, slices.DeleteFunc(objects, func(info object.Info) bool { return !isMissing[info.Digest] })
+	return selected
 }
 
-func sortBySimilarity(target *manifest.Manifest, bases []*manifest.Manifest) []*manifest.Manifest {
-	scores := map[*manifest.Manifest]int{}
+func listBaseDigests(bundles []bundle.Spec) map[object.Digest]bool {
+	digests := map[object.Digest]bool{}
+	for _, spec := range bundles {
+		for _, item := range spec.Items {
+			if item.HasBase() {
+				digests[item.Base.Digest] = true
+			}
+		}
+	}
+	return digests
+}
+
+// removeUnusedBases keeps the first base and each that adds a needed content. It modifies both arguments.
+func removeUnusedBases(bases []*manifest.Manifest, isNeeded map[object.Digest]bool) []*manifest.Manifest {
+	used := bases[:0]
 	for _, base := range bases {
-		scores[base] = measureSimilarity(target.Entries, base.Entries)
+		neededCount := len(isNeeded)
+		for index := range base.Entries {
+			delete(isNeeded, base.Entries[index].Digest)
+		}
+		if len(used) == 0 || len(isNeeded) < neededCount {
+			used = append(used, base)
+		}
 	}
-	return slices.SortedStableFunc(slices.Values(bases), func(left, right *manifest.Manifest) int {
-		return cmp.Compare(scores[right], scores[left])
-	})
+	return used
 }
 
-// measureSimilarity counts the common paths of two entry lists, and the equal contents and mtimes among them.
-func measureSimilarity(left, right []manifest.Entry) (score int) {
-	for len(left) > 0 && len(right) > 0 {
-		order := manifest.ComparePaths(left[0].Path, right[0].Path)
-		if order == 0 {
-			score++
-			if left[0].Digest == right[0].Digest {
-				score++
-			}
-			if left[0].ModTime.Equal(right[0].ModTime) {
-				score++
-			}
-		}
-		if order <= 0 {
-			left = left[1:]
-		}
-		if order >= 0 {
-			right = right[1:]
-		}
+// buildBundles puts deltas first: they take the most CPU time for each byte, and are then decoded while the
+// other bundles are downloaded.
+func buildBundles(ctx context.Context, source object.Source, target *manifest.Manifest, bases []*manifest.Manifest,
+	isExcluded func(object.Digest) bool, codecs []bundle.Codec,
+) ([]bundle.Spec, error) {
+	files := listMissingFiles(target, bases, isExcluded)
+	slices.SortStableFunc(files, func(left, right *file) int { return cmp.Compare(left.fileType, right.fileType) })
+	var group grouper
+	if slices.Contains(codecs, bundle.CodecDelta) {
+		selectFileBases(ctx, source, files, target, bases)
+		group.addDeltas(splitter{source, slices.Contains(codecs, bundle.CodecContainer)}.splitFiles(ctx, files))
 	}
-	return score
+	group.addNewFiles(slices.DeleteFunc(files, func(current *file) bool { return current.base.Size > 0 }))
+	if len(group.bundles) > maxBundleCount {
+		return nil, fmt.Errorf("build recipe: the missing files exceed the limit of %d bundles", maxBundleCount)
+	}
+	return group.bundles, ctx.Err()
 }
 
-// groupObjects assigns objects to bundles in order, so the files of a directory share compression state.
-// It splits only objects that exceed the capacity of the current bundle.
-func groupObjects(objects []object.Info) ([]bundle.Spec, error) {
-	var bundles []bundle.Spec
-	var capacity, available int64
-	for _, info := range objects {
-		for offset := int64(0); offset < info.Size; {
-			if available < minItemCost || info.Size > available && info.Size <= capacity {
-				if len(bundles) == maxBundleCount {
-					return nil, fmt.Errorf("build recipe: the missing files exceed the limit of %d bundles", maxBundleCount)
-				}
-				capacity = min(max(capacity*bundleCapacityGrowth, firstBundleCapacity), maxBundleCapacity)
-				bundles, available = append(bundles, bundle.Spec{}), capacity
-			}
-			length := min(info.Size-offset, available)
-			current := &bundles[len(bundles)-1]
-			current.Items = append(current.Items, bundle.Item{
-				Target: bundle.Range{Digest: info.Digest, Offset: offset, Length: length}, TargetSize: info.Size,
-			})
-			offset += length
-			available -= max(length, minItemCost)
+func listMissingFiles(target *manifest.Manifest, bases []*manifest.Manifest, isExcluded func(object.Digest) bool) (files []*file) {
+	isPresent := make(map[object.Digest]bool, len(target.Entries))
+	for _, base := range bases {
+		for index := range base.Entries {
+			isPresent[base.Entries[index].Digest] = true
 		}
 	}
-	return bundles, nil
+	for index := range target.Entries {
+		if entry := &target.Entries[index]; entry.HasObject() && !isPresent[entry.Digest] && (isExcluded == nil || !isExcluded(entry.Digest)) {
+			isPresent[entry.Digest] = true
+			files = append(files, &file{Entry: entry, fileType: getFileType(entry.Path)})
+		}
+	}
+	return files
 }

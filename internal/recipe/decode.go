@@ -10,8 +10,17 @@ import (
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
-// maxEncodedItemSize exceeds the bytes of one item, and of its bundle's item count, in the item table.
-const maxEncodedItemSize = 40
+const (
+	// maxEncodedItemSize exceeds the bytes of one item without extents, and of its bundle's item count.
+	maxEncodedItemSize = 40
+	// maxWindowTableSize limits the bytes that the windows and copies of large files add to the item table.
+	maxWindowTableSize = 8 << 20
+)
+
+// computeTableLimit returns the size limit of an item table.
+func computeTableLimit(objectCount, bundleCount int) int {
+	return (objectCount+bundleCount)*maxEncodedItemSize + maxWindowTableSize
+}
 
 // Decode parses an encoded recipe. root is the trusted root digest of the target manifest, and bases
 // corresponds to Recipe.Bases. The result does not retain data or the entry lists of bases.
@@ -34,11 +43,11 @@ func (u *Update) decodeRecipe(input *wire.Reader, bases manifest.Bases) (err err
 		return err
 	}
 	objectCount := len(u.diff.OmittedSizes())
-	table := wire.NewReader(input.ReadBlock((objectCount+bundleCount)*maxEncodedItemSize, nil))
+	table := wire.NewReader(input.ReadBlock(computeTableLimit(objectCount, bundleCount), nil))
 	if err := input.CheckEnd(); err != nil {
 		return err
 	}
-	decoder := itemDecoder{Update: u, table: table, bases: bases, isStarted: make([]bool, objectCount), isBase: map[object.Digest]bool{}}
+	decoder := itemDecoder{Update: u, table: table, bases: bases, objectIndex: -1, isStarted: make([]bool, objectCount), isBase: map[object.Digest]bool{}}
 	for index := range bundleCount {
 		if err := decoder.decodeBundle(); err != nil {
 			return fmt.Errorf("bundle %d: %w", index, err)
@@ -71,22 +80,25 @@ func (d *itemDecoder) decodeBundle() error {
 	group := &d.groups[len(d.groups)-1]
 	spec := bundle.Spec{Items: make([]bundle.Item, d.table.ReadCount(min(bundle.MaxItemCount, d.table.Len())))}
 	for index := range spec.Items {
+		flags := d.table.ReadCount(allFlags)
 		if d.offset == 0 {
-			if err := d.startObject(group); err != nil {
+			if err := d.startObject(group, flags); err != nil {
 				return err
 			}
-		} else if index > 0 {
-			return fmt.Errorf("item %d leaves its object incomplete but is not the last", index-1)
 		}
-		spec.Items[index] = d.decodeItem()
+		spec.Items[index] = d.decodeItem(flags)
 	}
 	group.specs = append(group.specs, spec)
 	d.bundleCount++
 	return cmp.Or(d.table.Err(), spec.Validate())
 }
 
-func (d *itemDecoder) startObject(group *bundleGroup) error {
-	d.objectIndex = int(d.table.ReadRelative(int64(d.objectIndex), int64(len(d.isStarted)-1)))
+func (d *itemDecoder) startObject(group *bundleGroup, flags int) error {
+	if d.objectIndex++; flags&flagSeek != 0 {
+		d.objectIndex = int(d.table.ReadRelative(int64(d.objectIndex), int64(len(d.isStarted)-1)))
+	} else if d.objectIndex == len(d.isStarted) {
+		d.table.SetError(fmt.Errorf("object %d does not exist", d.objectIndex))
+	}
 	if err := d.table.Err(); err != nil {
 		return err
 	}
@@ -98,12 +110,16 @@ func (d *itemDecoder) startObject(group *bundleGroup) error {
 	return nil
 }
 
-func (d *itemDecoder) decodeItem() bundle.Item {
+func (d *itemDecoder) decodeItem(flags int) bundle.Item {
 	size := d.diff.OmittedSizes()[d.objectIndex]
-	remainingSize := size - d.offset
-	length := cmp.Or(d.table.ReadUnsigned(remainingSize), remainingSize)
-	item := bundle.Item{Target: bundle.Range{Offset: d.offset, Length: length}, TargetSize: size, Base: d.decodeBase()}
-	d.offset += length
+	item := bundle.Item{Target: bundle.Range{Offset: d.offset, Length: size - d.offset}, TargetSize: size}
+	if flags&flagPartial != 0 {
+		item.Target.Length = d.table.ReadUnsigned(item.Target.Length)
+	}
+	if flags&baseMask != 0 {
+		d.decodeBase(&item, flags)
+	}
+	d.offset += item.Target.Length
 	if item.IsFinal() {
 		d.offset = 0
 		d.completeCount++
@@ -111,18 +127,35 @@ func (d *itemDecoder) decodeItem() bundle.Item {
 	return item
 }
 
-func (d *itemDecoder) decodeBase() (base bundle.Range) {
-	if base.Length = d.table.ReadUnsigned(object.MaxSize); base.Length == 0 {
-		return base
+func (d *itemDecoder) decodeBase(item *bundle.Item, flags int) {
+	entryIndex := d.diff.OmittedReferences()[d.objectIndex]
+	if flags&flagOtherBase != 0 {
+		entryIndex = int(d.table.ReadRelative(int64(entryIndex), int64(d.bases.EntryCount()-1)))
 	}
-	entry := d.bases.EntryAt(d.table.ReadCount(d.bases.EntryCount() - 1))
-	if d.table.Err() != nil {
-		return base
+	entry := d.bases.EntryAt(entryIndex)
+	if entry == nil || !entry.HasObject() {
+		d.table.SetError(fmt.Errorf("base entry %d has no content", entryIndex))
+		return
 	}
-	base.Digest, base.Offset = entry.Digest, d.table.ReadUnsigned(entry.Size-base.Length)
-	if !d.isBase[base.Digest] {
-		d.isBase[base.Digest] = true
+	item.Base.Digest = entry.Digest
+	offset := item.Target.Offset
+	readExtent := func(length int64) {
+		extent := bundle.Extent{Offset: d.table.ReadRelative(offset, entry.Size-length), Length: length}
+		item.Base.Extents, offset = append(item.Base.Extents, extent), extent.End()
+	}
+	switch flags & baseMask {
+	case baseWhole:
+		item.Base.Extents = []bundle.Extent{{Length: entry.Size}}
+	case baseCopied:
+		item.Kind = bundle.KindCopied
+		readExtent(item.Target.Length)
+	default:
+		for range d.table.ReadCount(min(bundle.MaxExtentCount, d.table.Len())) {
+			readExtent(d.table.ReadUnsigned(entry.Size))
+		}
+	}
+	if !d.isBase[entry.Digest] {
+		d.isBase[entry.Digest] = true
 		d.baseObjects = append(d.baseObjects, entry.Object())
 	}
-	return base
 }

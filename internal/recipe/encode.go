@@ -18,6 +18,19 @@ const (
 	maxBundleCount = 1 << 18
 )
 
+// The flags of an item in the item table. The lowest two bits give the form of its base; zero is none.
+const (
+	baseWhole   = 1 // a whole object
+	baseExtents = 2 // a list of extents
+	baseCopied  = 3 // one offset, at which the base equals the item
+	baseMask    = 3
+
+	flagPartial   = 1 << 2 // the item does not end its object, and has a length
+	flagSeek      = 1 << 3 // the object does not follow that of the previous item
+	flagOtherBase = 1 << 4 // the base is not the reference of the object's entry in the manifest diff
+	allFlags      = 1<<5 - 1
+)
+
 // Encode returns the wire form of r: a manifest diff that omits the digests of bundled objects, and the
 // item table. It is deterministic.
 func (r *Recipe) Encode() ([]byte, error) {
@@ -25,11 +38,14 @@ func (r *Recipe) Encode() ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("encode recipe: %w", err)
 	}
-	diff, err := manifest.EncodeDiff(r.Target, r.Bases, bundled)
+	diff, references, err := manifest.EncodeDiff(r.Target, r.Bases, bundled)
 	if err != nil {
 		return nil, fmt.Errorf("encode recipe: %w", err)
 	}
-	encoder := itemEncoder{objectIndexes: objectIndexes, getBaseIndexes: sync.OnceValue(manifest.Bases(r.Bases).IndexObjects)}
+	encoder := itemEncoder{
+		bases: r.Bases, references: references, objectIndexes: objectIndexes, objectIndex: -1,
+		getBaseIndexes: sync.OnceValue(manifest.Bases(r.Bases).IndexObjects),
+	}
 	for index, spec := range r.Bundles {
 		if err := encoder.encodeBundle(spec); err != nil {
 			return nil, fmt.Errorf("encode recipe: bundle %d: %w", index, err)
@@ -72,7 +88,10 @@ func (r *Recipe) listBundledObjects() ([]object.Info, map[object.Digest]int, err
 
 // itemEncoder writes the item table.
 type itemEncoder struct {
-	table          wire.Writer
+	table wire.Writer
+	bases manifest.Bases
+	// references holds the predicted base entry of each object.
+	references     []int
 	objectIndexes  map[object.Digest]int
 	getBaseIndexes func() map[object.Digest]int
 	// objectIndex is the index of the previous item's object.
@@ -82,33 +101,56 @@ type itemEncoder struct {
 func (e *itemEncoder) encodeBundle(spec bundle.Spec) error {
 	e.table.WriteCount(len(spec.Items))
 	for _, item := range spec.Items {
+		var fields wire.Writer
+		flags := 0
 		if item.Target.Offset == 0 {
-			objectIndex := e.objectIndexes[item.Target.Digest]
-			e.table.WriteSigned(int64(objectIndex - e.objectIndex))
-			e.objectIndex = objectIndex
+			expectedIndex := e.objectIndex + 1
+			if e.objectIndex = e.objectIndexes[item.Target.Digest]; e.objectIndex != expectedIndex {
+				flags |= flagSeek
+				fields.WriteSigned(int64(e.objectIndex - expectedIndex))
+			}
 		}
-		if item.IsFinal() {
-			e.table.WriteUnsigned(0)
-		} else {
-			e.table.WriteUnsigned(item.Target.Length)
+		if !item.IsFinal() {
+			flags |= flagPartial
+			fields.WriteUnsigned(item.Target.Length)
 		}
-		if err := e.encodeBase(&item); err != nil {
+		baseFlags, err := e.encodeBase(&fields, &item)
+		if err != nil {
 			return err
 		}
+		e.table.WriteCount(flags | baseFlags)
+		e.table.WriteRaw(fields)
 	}
 	return spec.Validate()
 }
 
-func (e *itemEncoder) encodeBase(item *bundle.Item) error {
-	e.table.WriteUnsigned(item.Base.Length)
+func (e *itemEncoder) encodeBase(fields *wire.Writer, item *bundle.Item) (flags int, err error) {
 	if !item.HasBase() {
-		return nil
+		return 0, nil
 	}
-	entryIndex, found := e.getBaseIndexes()[item.Base.Digest]
-	if !found {
-		return fmt.Errorf("base object %s is in no base manifest", item.Base.Digest)
+	reference := e.references[e.objectIndex]
+	entry := e.bases.EntryAt(reference)
+	if entry == nil || entry.Digest != item.Base.Digest {
+		entryIndex, found := e.getBaseIndexes()[item.Base.Digest]
+		if !found {
+			return 0, fmt.Errorf("base object %s is in no base manifest", item.Base.Digest)
+		}
+		flags, entry = flagOtherBase, e.bases.EntryAt(entryIndex)
+		fields.WriteSigned(int64(entryIndex - reference))
 	}
-	e.table.WriteCount(entryIndex)
-	e.table.WriteUnsigned(item.Base.Offset)
-	return nil
+	extents, offset := item.Base.Extents, item.Target.Offset
+	switch {
+	case item.Kind == bundle.KindCopied:
+		fields.WriteSigned(extents[0].Offset - offset)
+		return flags | baseCopied, nil
+	case len(extents) == 1 && extents[0] == bundle.Extent{Length: entry.Size}:
+		return flags | baseWhole, nil
+	}
+	fields.WriteCount(len(extents))
+	for _, extent := range extents {
+		fields.WriteUnsigned(extent.Length)
+		fields.WriteSigned(extent.Offset - offset)
+		offset = extent.End()
+	}
+	return flags | baseExtents, nil
 }

@@ -27,6 +27,8 @@ type download struct {
 	root          object.Digest
 	encodedRecipe []byte
 	bundles       [][]byte
+	// bases holds only the objects that BaseObjects lists.
+	bases object.MemoryStore
 }
 
 func newDownload(ctx context.Context, t require.TestingT, built *recipe.Recipe, registry object.Source) *download {
@@ -38,9 +40,15 @@ func newDownload(ctx context.Context, t require.TestingT, built *recipe.Recipe, 
 	require.NoError(t, err)
 	require.Equal(t, len(built.Bundles), update.BundleCount())
 	result := &download{Update: update, root: root, encodedRecipe: encodedRecipe}
+	for _, info := range update.BaseObjects() {
+		if content, err := object.ReadAll(ctx, registry, info.Digest, info.Size); err == nil {
+			result.bases.Add(content)
+		}
+	}
 	for _, spec := range built.Bundles {
 		var encoded bytes.Buffer
-		require.NoError(t, bundle.Encode(ctx, &encoded, spec, registry, bundle.SupportedCodecs()))
+		_, err := bundle.Encode(ctx, &encoded, spec, registry, bundle.SupportedCodecs())
+		require.NoError(t, err)
 		result.bundles = append(result.bundles, encoded.Bytes())
 	}
 	return result
@@ -53,7 +61,7 @@ func (d *download) openBundle(_ context.Context, index int) (io.ReadCloser, erro
 // checkApply applies d to an empty store and returns the file contents that the store then holds.
 func (d *download) checkApply(ctx context.Context, t require.TestingT, expected *manifest.Manifest) (stored []object.Info) {
 	robot := &object.MemoryStore{}
-	actual, err := d.Apply(ctx, d.openBundle, robot, robot)
+	actual, err := d.Apply(ctx, d.openBundle, &d.bases, robot)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 	_, err = manifest.Load(ctx, robot, d.root)
@@ -142,7 +150,7 @@ func TestLargeFilesSpanBundles(t *testing.T) {
 	for _, spec := range built.Bundles {
 		actualSizes = append(actualSizes, spec.DecodedSize())
 	}
-	require.Equal(t, []int64{1 << 20, 4 << 20, 16 << 20, 5 << 19, 15 << 20}, actualSizes)
+	require.Equal(t, []int64{1 << 19, 2 << 20, 4 << 20, 8 << 20, 8 << 20, 1 << 20, 8 << 20, 7 << 20}, actualSizes)
 	require.Len(t, newDownload(t.Context(), t, built, registry).checkApply(t.Context(), t, built.Target), 4)
 }
 
@@ -162,8 +170,8 @@ func buildWithBaseRange(t testing.TB) (*recipe.Recipe, *object.MemoryStore) {
 	built.Bases = []*manifest.Manifest{manifesttest.NewManifest(t), manifesttest.NewManifest(t, manifesttest.NewFile("base", base))}
 	items := built.Bundles[0].Items
 	slices.Reverse(items)
-	items[0].Base = bundle.Range{Digest: base.Digest, Offset: 2, Length: 10}
-	items[2].Base = bundle.Range{Digest: base.Digest, Length: 1}
+	items[0].Base = bundle.Base{Digest: base.Digest, Extents: []bundle.Extent{{Offset: 2, Length: 10}, {Length: 1}}}
+	items[2].Base = bundle.Base{Digest: base.Digest, Extents: []bundle.Extent{{Length: base.Size}}}
 	return built, registry
 }
 
@@ -180,9 +188,8 @@ func TestInconsistentRecipesAreRejected(t *testing.T) {
 	for expectedMessage, editItems := range map[string]func(items []bundle.Item){
 		"absent from the target": func(items []bundle.Item) { items[0].Target.Digest[0]++ },
 		"in no base manifest":    func(items []bundle.Item) { items[0].Base.Digest[0]++ },
-		"exceeds the limit":      func(items []bundle.Item) { items[0].Base.Offset++ },
+		"exceeds the limit":      func(items []bundle.Item) { items[0].Base.Extents[0].Offset++ },
 		"bundled twice":          func(items []bundle.Item) { items[1] = items[0] },
-		"is not the last":        func(items []bundle.Item) { items[0].Target.Length-- },
 		"2 complete objects":     func(items []bundle.Item) { items[2].Target.Length-- },
 	} {
 		built, _ := buildWithBaseRange(t)

@@ -45,7 +45,8 @@ func measureWisp(ctx context.Context, current pair, jobCount int) (size int64, d
 	for index, spec := range update.Bundles {
 		details.DecodedBytes += spec.DecodedSize()
 		group.Go(func() error {
-			return bundle.Encode(ctx, &bundles[index], spec, current.objects, bundle.SupportedCodecs())
+			_, err := bundle.Encode(ctx, &bundles[index], spec, current.objects, bundle.SupportedCodecs())
+			return err
 		})
 	}
 	if err := group.Wait(); err != nil {

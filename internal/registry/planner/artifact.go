@@ -32,13 +32,24 @@ type job struct {
 	Request *protocol.PlanRequest `cbor:"2,keyasint,omitempty"`
 	Plan    object.Digest         `cbor:"3,keyasint,omitzero"`
 	Index   int                   `cbor:"4,keyasint,omitempty"`
+	// IsPrecomputed means that no client waits for the result.
+	IsPrecomputed bool `cbor:"5,keyasint,omitempty"`
+}
+
+// jobOutput is a recipe with its encoded storedPlan, or a bundle with its encoded bundle.Report.Costs.
+type jobOutput struct{ part, plan, costs []byte }
+
+// storedDescriptor is the descriptor of a part, without plan and index.
+type storedDescriptor struct {
+	protocol.Descriptor
+	Costs []byte `cbor:"101,keyasint,omitempty"`
 }
 
 // artifact is the metadata record of a job's result. Its objects are replicated before the record is written,
 // and the first record for a key wins, so every node serves the same bytes.
 type artifact struct {
 	Part object.Info `cbor:"1,keyasint"`
-	// Descriptor names the encoded protocol.Descriptor of Part, without plan and index.
+	// Descriptor names the encoded storedDescriptor of Part.
 	Descriptor object.Digest `cbor:"2,keyasint"`
 	// Plan names the encoded storedPlan if Part is a recipe.
 	Plan     object.Digest `cbor:"3,keyasint,omitzero"`
@@ -69,13 +80,18 @@ func (s *Service) findOrAssign(ctx context.Context, job job) (artifact, error) {
 			continue
 		}
 		result, err := s.computeOnNode(ctx, node, job)
-		if err == nil || ctx.Err() != nil || protocol.HasCode(err, protocol.CodeInvalid) {
+		if err == nil || ctx.Err() != nil || isRefusal(err) {
 			return result, err
 		}
 		s.failureTimes.Store(node.Name, time.Now())
 		s.config.Logger.Warn("node failed to compute a part", "node", node.Name, "error", err)
 	}
 	return s.computeForPeer(ctx, job)
+}
+
+// isRefusal reports whether err is the answer of a working node, after which no other node should compute the job.
+func isRefusal(err error) bool {
+	return protocol.HasCode(err, protocol.CodeInvalid) || protocol.HasCode(err, protocol.CodeNotFound) || protocol.HasCode(err, protocol.CodeOverloaded)
 }
 
 func (s *Service) computeOnNode(ctx context.Context, node metadata.Node, job job) (artifact, error) {
@@ -96,28 +112,32 @@ func (s *Service) computeOnNode(ctx context.Context, node metadata.Node, job job
 // computeForPeer computes job on this node. Its cache key differs from that of getArtifact, whose load may be
 // waiting for the calling node.
 func (s *Service) computeForPeer(ctx context.Context, job job) (artifact, error) {
+	queue, encode := s.workers, s.encodeBundle
+	if job.Request != nil {
+		queue, encode = s.planners, s.encodePlan
+	}
+	if !job.IsPrecomputed {
+		defer queue.addDemand(job.Key)()
+	}
 	return s.getRecordedArtifact(ctx, job.Key, object.ComputeDigest(job.Key[:]), func(ctx context.Context) (artifact, error) {
-		var part, plan []byte
-		var err error
-		if job.Request != nil {
-			part, plan, err = s.encodePlan(ctx, *job.Request)
-		} else {
-			part, err = s.encodeBundle(ctx, job)
+		output, err := encode(ctx, job)
+		if errors.Is(err, object.ErrNotFound) {
+			err = protocol.Errorf(protocol.CodeNotFound, "the target version is no longer stored: %w", err)
 		}
 		if err != nil {
 			return artifact{}, err
 		}
-		return s.saveArtifact(ctx, job.Key, part, plan)
+		return s.saveArtifact(ctx, job.Key, output)
 	})
 }
 
 // saveArtifact commits a result as a push commits a version: only at the generation at which its objects were confirmed.
-func (s *Service) saveArtifact(ctx context.Context, key object.Digest, part, plan []byte) (artifact, error) {
-	descriptor := protocol.NewDescriptor(object.Digest{}, 0, part)
-	contents := [][]byte{part, protocol.Marshal(descriptor)}
+func (s *Service) saveArtifact(ctx context.Context, key object.Digest, output jobOutput) (artifact, error) {
+	descriptor := storedDescriptor{protocol.NewDescriptor(object.Digest{}, 0, output.part), output.costs}
+	contents := [][]byte{output.part, protocol.Marshal(descriptor)}
 	result := artifact{Part: descriptor.Part, Descriptor: object.ComputeDigest(contents[1]), UnixTime: time.Now().Unix()}
-	if plan != nil {
-		contents, result.Plan = append(contents, plan), object.ComputeDigest(plan)
+	if output.plan != nil {
+		contents, result.Plan = append(contents, output.plan), object.ComputeDigest(output.plan)
 	}
 	return metadata.RetryOnConflict(func() (artifact, error) {
 		record, err := s.artifactTable.Get(ctx, key.Hex())

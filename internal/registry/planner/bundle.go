@@ -36,16 +36,20 @@ func (s *Service) getDescriptor(ctx context.Context, request protocol.Descriptor
 }
 
 func (s *Service) signDescriptor(ctx context.Context, result artifact, plan object.Digest, index int) (signed protocol.Signed[protocol.Descriptor], err error) {
-	content, err := s.loadObject(ctx, result.Descriptor)
+	stored, err := s.loadDescriptor(ctx, result)
 	if err != nil {
 		return signed, err
 	}
-	var descriptor protocol.Descriptor
-	if err := protocol.Unmarshal(content, &descriptor); err != nil {
-		return signed, err
+	stored.Plan, stored.Index = plan, index
+	return protocol.Sign(s.config.Signer, stored.Descriptor), nil
+}
+
+func (s *Service) loadDescriptor(ctx context.Context, result artifact) (stored storedDescriptor, err error) {
+	content, err := s.loadObject(ctx, result.Descriptor)
+	if err == nil {
+		err = protocol.Unmarshal(content, &stored)
 	}
-	descriptor.Plan, descriptor.Index = plan, index
-	return protocol.Sign(s.config.Signer, descriptor), nil
+	return stored, err
 }
 
 func (p *storedPlan) newBundleJob(partIndex int) job {
@@ -62,16 +66,21 @@ func (s *Service) startBundles(stored *storedPlan, firstIndex int) {
 	}
 }
 
-func (s *Service) encodeBundle(ctx context.Context, job job) ([]byte, error) {
+func (s *Service) encodeBundle(ctx context.Context, job job) (jobOutput, error) {
 	stored, err := s.loadPlan(ctx, job.Plan)
 	if err != nil {
-		return nil, err
+		return jobOutput{}, err
 	}
-	if err := s.workers.Acquire(ctx, 1); err != nil {
-		return nil, err
+	spec := stored.Bundles[job.Index-1]
+	release, err := s.workers.acquireWorker(ctx, job, spec.EstimateEncoderMemory())
+	if err != nil {
+		return jobOutput{}, err
 	}
-	defer s.workers.Release(1)
+	defer release()
 	var encoded bytes.Buffer
-	err = bundle.Encode(ctx, &encoded, stored.Bundles[job.Index-1], s.config.Packs, selectCodecs(stored.Plan.Codecs))
-	return encoded.Bytes(), err
+	report, err := bundle.Encode(ctx, &encoded, spec, s.config.Packs, selectCodecs(stored.Plan.Codecs))
+	if len(report.Fallbacks) > 0 {
+		s.config.Logger.Warn("bundle uses a fallback encoding", "plan", job.Plan, "part", job.Index, "count", len(report.Fallbacks), "first_cause", report.Fallbacks[0])
+	}
+	return jobOutput{part: encoded.Bytes(), costs: protocol.Marshal(report.Costs)}, err
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
@@ -24,7 +25,9 @@ func newTaskGroup() *taskGroup {
 	return &taskGroup{lifetime: lifetime, cancel: cancel}
 }
 
-func (g *taskGroup) run(task func(context.Context) (any, error)) (any, error) {
+// run returns a panic of task as an error, because singleflight would end the process.
+func (g *taskGroup) run(task func(context.Context) (any, error)) (_ any, err error) {
+	defer bundle.RecoverPanic(&err)
 	if !g.running.TryRLock() {
 		return nil, context.Canceled
 	}

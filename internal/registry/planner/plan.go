@@ -38,6 +38,13 @@ func selectCodecs(ids []uint8) []bundle.Codec {
 	return slices.DeleteFunc(bundle.SupportedCodecs(), func(codec bundle.Codec) bool { return !slices.Contains(ids, uint8(codec)) })
 }
 
+func listCodecIDs(codecs []bundle.Codec) (ids []uint8) {
+	for _, codec := range codecs {
+		ids = append(ids, uint8(codec))
+	}
+	return ids
+}
+
 func (s *Service) createPlan(ctx context.Context, request protocol.PlanRequest) (response protocol.PlanResponse, err error) {
 	if err := s.config.CheckEpoch(ctx, request.Epoch); err != nil {
 		return response, err
@@ -45,8 +52,11 @@ func (s *Service) createPlan(ctx context.Context, request protocol.PlanRequest) 
 	if err := s.validateRequest(ctx, request); err != nil {
 		return response, err
 	}
-	request.Epoch, request.Repository, request.Version = 0, "", object.Digest{}
-	result, err := s.getArtifact(ctx, job{Key: object.ComputeDigest(protocol.Marshal(request)), Request: &request})
+	planJob, err := s.newPlanJob(ctx, request)
+	if err != nil {
+		return response, err
+	}
+	result, err := s.getArtifact(ctx, planJob)
 	if err != nil {
 		return response, err
 	}
@@ -69,11 +79,7 @@ func (s *Service) validateRequest(ctx context.Context, request protocol.PlanRequ
 	case len(selectCodecs(request.Codecs)) == 0:
 		return protocol.Errorf(protocol.CodeInvalid, "none of the codecs %v is supported", request.Codecs)
 	}
-	resolution, err := s.config.Metadata.Resolve(ctx, protocol.Reference{Repository: request.Repository, Digest: request.Version})
-	if err != nil {
-		return err
-	}
-	version, err := manifest.DecodeVersion(resolution.Version)
+	version, err := s.resolveVersion(ctx, protocol.Reference{Repository: request.Repository, Digest: request.Version})
 	if err != nil {
 		return err
 	}
@@ -81,6 +87,64 @@ func (s *Service) validateRequest(ctx context.Context, request protocol.PlanRequ
 		return protocol.Errorf(protocol.CodeNotFound, "version %s has no manifest %s", request.Version, request.Manifest)
 	}
 	return nil
+}
+
+func (s *Service) resolveVersion(ctx context.Context, reference protocol.Reference) (*manifest.Version, error) {
+	resolution, err := s.config.Metadata.Resolve(ctx, reference)
+	if err != nil {
+		return nil, err
+	}
+	return manifest.DecodeVersion(resolution.Version)
+}
+
+// newPlanJob removes from request what does not affect its plan, so that sites with different histories share one.
+func (s *Service) newPlanJob(ctx context.Context, request protocol.PlanRequest) (_ job, err error) {
+	request.Epoch, request.Repository, request.Version, request.Codecs = 0, "", object.Digest{}, listCodecIDs(selectCodecs(request.Codecs))
+	if len(request.Bases) > 1 {
+		request.Bases, err = s.selectBases(ctx, request.Manifest, request.Bases)
+	}
+	return job{Key: object.ComputeDigest(protocol.Marshal(request)), Request: &request}, err
+}
+
+// selectBases returns the result of recipe.SelectBases, followed by the bases that the registry does not hold.
+func (s *Service) selectBases(ctx context.Context, target object.Digest, bases []object.Digest) (selected []object.Digest, err error) {
+	var known, unknown []object.Digest
+	var comparisons []*recipe.Comparison
+	for _, base := range slices.SortedFunc(slices.Values(bases), object.Digest.Compare) {
+		switch comparison, err := s.compareManifests(ctx, target, base); {
+		case errors.Is(err, object.ErrNotFound):
+			unknown = append(unknown, base)
+		case err != nil:
+			return nil, err
+		default:
+			known, comparisons = append(known, base), append(comparisons, comparison)
+		}
+	}
+	for _, index := range recipe.SelectBases(comparisons) {
+		selected = append(selected, known[index])
+	}
+	return append(selected, unknown...), nil
+}
+
+func (s *Service) compareManifests(ctx context.Context, targetRoot, baseRoot object.Digest) (*recipe.Comparison, error) {
+	key := object.ComputeDigest(slices.Concat(targetRoot[:], baseRoot[:]))
+	return s.comparisons.get(ctx, key, func(ctx context.Context) (*recipe.Comparison, error) {
+		defer s.planners.addDemand(key)()
+		release, err := s.planners.acquireWorker(ctx, job{Key: key}, 0)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+		base, err := s.loadManifest(ctx, baseRoot)
+		if err != nil {
+			return nil, err
+		}
+		target, err := s.loadManifest(ctx, targetRoot)
+		if err != nil {
+			return nil, err
+		}
+		return recipe.Compare(target, base), nil
+	})
 }
 
 func (s *Service) loadPlan(ctx context.Context, id object.Digest) (*storedPlan, error) {
@@ -105,15 +169,16 @@ func (s *Service) loadManifest(ctx context.Context, root object.Digest) (*manife
 	return s.manifests.get(ctx, root, func(ctx context.Context) (*manifest.Manifest, error) { return manifest.Load(ctx, s.config.Packs, root) })
 }
 
-// encodePlan returns the encoded recipe and storedPlan for request.
-func (s *Service) encodePlan(ctx context.Context, request protocol.PlanRequest) (encodedRecipe, encodedPlan []byte, err error) {
-	if err := s.planners.Acquire(ctx, 1); err != nil {
-		return nil, nil, err
+func (s *Service) encodePlan(ctx context.Context, job job) (output jobOutput, err error) {
+	release, err := s.planners.acquireWorker(ctx, job, 0)
+	if err != nil {
+		return output, err
 	}
-	defer s.planners.Release(1)
+	defer release()
+	request := *job.Request
 	target, err := s.loadManifest(ctx, request.Manifest)
 	if err != nil {
-		return nil, nil, err
+		return output, err
 	}
 	stored := storedPlan{Format: storedPlanFormat}
 	roots := map[*manifest.Manifest]object.Digest{target: request.Manifest}
@@ -123,7 +188,7 @@ func (s *Service) encodePlan(ctx context.Context, request protocol.PlanRequest) 
 		case errors.Is(err, object.ErrNotFound):
 			stored.UnknownBases = append(stored.UnknownBases, root)
 		case err != nil:
-			return nil, nil, err
+			return output, err
 		default:
 			bases, roots[base] = append(bases, base), root
 		}
@@ -133,13 +198,14 @@ func (s *Service) encodePlan(ctx context.Context, request protocol.PlanRequest) 
 	}
 	built, err := s.buildRecipe(ctx, request, target, bases)
 	if err != nil {
-		return nil, nil, err
+		return output, err
 	}
-	if encodedRecipe, err = built.Encode(); err != nil {
-		return nil, nil, err
+	if output.part, err = built.Encode(); err != nil {
+		return output, err
 	}
-	stored.Plan, stored.Recipe, stored.Bundles = describeRecipe(request, built, roots), object.ComputeDigest(encodedRecipe), built.Bundles
-	return encodedRecipe, protocol.Marshal(stored), nil
+	stored.Plan, stored.Recipe, stored.Bundles = describeRecipe(request, built, roots), object.ComputeDigest(output.part), built.Bundles
+	output.plan = protocol.Marshal(stored)
+	return output, nil
 }
 
 func (s *Service) buildRecipe(ctx context.Context, request protocol.PlanRequest, target *manifest.Manifest, bases []*manifest.Manifest) (*recipe.Recipe, error) {
@@ -162,12 +228,9 @@ func (s *Service) buildRecipe(ctx context.Context, request protocol.PlanRequest,
 }
 
 func describeRecipe(request protocol.PlanRequest, built *recipe.Recipe, roots map[*manifest.Manifest]object.Digest) protocol.Plan {
-	plan := protocol.Plan{Manifest: request.Manifest, PartCount: 1 + len(built.Bundles), Mode: request.Mode}
+	plan := protocol.Plan{Manifest: request.Manifest, PartCount: 1 + len(built.Bundles), Mode: request.Mode, Codecs: request.Codecs}
 	for _, base := range built.Bases {
 		plan.Bases = append(plan.Bases, roots[base])
-	}
-	for _, codec := range selectCodecs(request.Codecs) {
-		plan.Codecs = append(plan.Codecs, uint8(codec))
 	}
 	for _, spec := range built.Bundles {
 		plan.OutputSize += spec.DecodedSize()

@@ -10,11 +10,10 @@ import (
 	"runtime"
 	"sync"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/recipe"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
@@ -22,13 +21,17 @@ import (
 
 // Capacities of the in-memory caches, in bytes.
 const (
-	partCacheSize     = 1 << 30
-	manifestCacheSize = 512 << 20
-	planCacheSize     = 128 << 20
-	artifactCacheSize = 32 << 20
+	partCacheSize       = 512 << 20
+	manifestCacheSize   = 512 << 20
+	planCacheSize       = 128 << 20
+	artifactCacheSize   = 32 << 20
+	comparisonCacheSize = 32 << 20
 	// entrySize approximates the memory of one manifest entry or bundle item.
 	entrySize = 256
 )
+
+// encoderMemory is the budget for the bundle.Spec.EstimateEncoderMemory of all running jobs.
+const encoderMemory = 1536 << 20
 
 // Config holds the dependencies of a Service.
 type Config struct {
@@ -48,17 +51,18 @@ type Service struct {
 	config Config
 	tasks  *taskGroup
 	// workers leaves one core for requests while bundles are encoded.
-	workers *semaphore.Weighted
+	workers *scheduler
 	// planners is separate from workers, so that a plan does not queue behind bundles.
-	planners      *semaphore.Weighted
+	planners      *scheduler
 	artifactTable *metadata.Table[artifact]
 	// failureTimes maps the name of a node to the time.Time at which it last failed a computation.
 	failureTimes sync.Map
 
-	artifacts *cache[artifact]
-	manifests *cache[*manifest.Manifest]
-	plans     *cache[*storedPlan]
-	objects   *cache[[]byte]
+	artifacts   *cache[artifact]
+	manifests   *cache[*manifest.Manifest]
+	comparisons *cache[*recipe.Comparison]
+	plans       *cache[*storedPlan]
+	objects     *cache[[]byte]
 }
 
 // NewService returns a Service. The caller closes it before its dependencies.
@@ -67,11 +71,12 @@ func NewService(config Config) *Service {
 	return &Service{
 		config:        config,
 		tasks:         tasks,
-		workers:       semaphore.NewWeighted(int64(min(max(runtime.GOMAXPROCS(0)-1, 1), 8))),
-		planners:      semaphore.NewWeighted(2),
+		workers:       newScheduler(min(max(runtime.GOMAXPROCS(0)-1, 1), 8), encoderMemory),
+		planners:      newScheduler(2, 0),
 		artifactTable: metadata.NewTable[artifact](config.Metadata, "artifacts"),
 		artifacts:     newCache(tasks, artifactCacheSize, func(artifact) int { return entrySize }),
 		manifests:     newCache(tasks, manifestCacheSize, func(m *manifest.Manifest) int { return len(m.Entries)*entrySize + len(m.Config) }),
+		comparisons:   newCache(tasks, comparisonCacheSize, func(comparison *recipe.Comparison) int { return entrySize + comparison.MeasureSize() }),
 		plans:         newCache(tasks, planCacheSize, func(plan *storedPlan) int { return (1 + plan.countItems()) * entrySize }),
 		objects:       newCache(tasks, partCacheSize, func(content []byte) int { return entrySize + len(content) }),
 	}

@@ -55,6 +55,7 @@ func (n *Node) openServices(ctx context.Context, router *access.Router) error {
 	})
 	n.deferStop(plannerService.Close)
 	plannerService.RegisterRoutes(router)
+	plannerService.StartPrecomputation(fleetService.ListSiteVersions)
 	n.Collector.AddRootProvider(planner.ArtifactRoots{Planner: plannerService, ListPinnedPlans: leaseService.ListPinnedPlans})
 
 	// Collections start only after every root provider is added.

@@ -1,0 +1,173 @@
+package bundle
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"runtime"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/wisp-registry/wisp/internal/delta"
+	"github.com/wisp-registry/wisp/internal/delta/container"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/spool"
+	"github.com/wisp-registry/wisp/internal/wire"
+)
+
+const cachedIndexCount = 16
+
+// An index depends only on the content that its digest names, so all sources share the cache.
+var (
+	containerIndexes, _ = lru.New[object.Digest, *container.Index](cachedIndexCount) // Only a count below 1 is an error.
+	containerIndexLoads singleflight.Group
+)
+
+// LoadContainerIndex returns the index of the deflate streams of an object. It caches recent results, because
+// every KindContainerPiece of a file needs the index of the whole file.
+func LoadContainerIndex(ctx context.Context, source object.Source, digest object.Digest) (*container.Index, error) {
+	result, err, _ := containerIndexLoads.Do(string(digest[:]), func() (_ any, err error) {
+		defer RecoverPanic(&err)
+		if index, found := containerIndexes.Get(digest); found {
+			return index, nil
+		}
+		reader, err := source.OpenObject(ctx, digest)
+		if err != nil {
+			return nil, err
+		}
+		defer reader.Close()
+		index, err := container.BuildIndex(ctx, reader, reader.Size())
+		if err == nil {
+			containerIndexes.Add(digest, index)
+		}
+		return index, err
+	})
+	index, _ := result.(*container.Index)
+	return index, err
+}
+
+// expandInputs decompresses the deflate streams of inputs, and reports whether there were any.
+func (e *encoder) expandInputs(ctx context.Context, inputs []*input) (isExpanded bool) {
+	if !e.isOffered(CodecContainer) {
+		return false
+	}
+	for _, current := range inputs {
+		maxSize := e.expansionBudget
+		if e.hasManyItems {
+			// Only a section of one item is decoded through a temporary file.
+			maxSize = min(maxSize, (DecoderMemory-delta.DecoderMemory-len(current.target))/2)
+		}
+		expansion, err := e.expandInput(ctx, current, maxSize)
+		if err != nil {
+			e.recordFallback(fmt.Errorf("expand object %s: %w", current.Target.Digest, err))
+		} else if expansion != nil && len(expansion.Target)+len(current.target) <= DecoderMemory && isRecordWorthwhile(ctx, current, expansion) {
+			current.expansion, isExpanded = expansion, true
+			e.expansionBudget -= max(len(expansion.Base), len(expansion.Target))
+		}
+	}
+	return isExpanded
+}
+
+// isRecordWorthwhile rejects an expansion whose record, which is large for an unknown compressor, exceeds the
+// bytes that a delta of the compressed forms leaves unmatched.
+func isRecordWorthwhile(ctx context.Context, current *input, expansion *container.Expansion) bool {
+	const smallRecordDivisor = 50
+	if len(expansion.Record) <= len(current.target)/smallRecordDivisor {
+		return true
+	}
+	alignment, err := delta.Align(ctx, current.base, current.target)
+	return err == nil && len(expansion.Record) < len(current.target)-alignment.EstimateCost(delta.LevelFast).MatchedBytes
+}
+
+func (e *encoder) expandInput(ctx context.Context, current *input, maxSize int) (_ *container.Expansion, err error) {
+	defer RecoverPanic(&err)
+	if current.Kind != KindContainerPiece {
+		// A decoder expands a range of the base file, which has the same offsets as current.base only at its start.
+		if current.Target.Length < current.TargetSize || current.base != nil && (len(current.Base.Extents) > 1 || current.Base.Extents[0].Offset > 0) {
+			return nil, nil
+		}
+		return container.Expand(newContainerInput(current.base), newContainerInput(current.target), maxSize)
+	}
+	ranges := []Range{current.Target}
+	if current.base != nil {
+		ranges = append(ranges, Range{Digest: current.Base.Digest, Offset: current.Base.Extents[0].Offset, Length: current.Base.Extents[0].Length})
+	}
+	var sides [2]container.Input
+	for side, byteRange := range ranges {
+		index, err := LoadContainerIndex(ctx, e.source, byteRange.Digest)
+		if err != nil {
+			return nil, err
+		}
+		reader, err := e.source.OpenObject(ctx, byteRange.Digest)
+		if err != nil {
+			return nil, err
+		}
+		defer reader.Close()
+		sides[side] = container.Input{File: reader, Offset: byteRange.Offset, Length: byteRange.Length, Index: index}
+	}
+	return container.Expand(sides[1], sides[0], maxSize)
+}
+
+func newContainerInput(content []byte) container.Input {
+	if content == nil {
+		return container.Input{}
+	}
+	return container.Input{File: object.NewBytesReader(content), Length: int64(len(content))}
+}
+
+// decodeExpanded writes the expanded form of item.
+func (d *decoder) decodeExpanded(ctx context.Context, stream *delta.Decoder, item Item, header itemHeader, output io.Writer) error {
+	var baseInput container.Input
+	if base := selectBase(item, header.flags); len(base.Extents) > 0 {
+		reader, err := d.source.OpenObject(ctx, base.Digest)
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+		baseInput = container.Input{File: reader, Offset: base.Extents[0].Offset, Length: base.Extents[0].Length}
+	}
+	expandedBase, err := container.ExpandBase(baseInput, header.record, header.expandedBaseSize)
+	if err != nil {
+		return err
+	}
+	return stream.Decode(ctx, output, expandedBase, header.expandedSize)
+}
+
+func rebuildContainer(item Item, header itemHeader, output io.Writer, expanded []byte) error {
+	content, err := container.Rebuild(expanded, header.record, int(item.Target.Length), header.expandedSize)
+	if err != nil {
+		return err
+	}
+	return wire.CopyExactly(output, object.NewBytesReader(content), item.Target.Length)
+}
+
+// decodeLargeContainer decodes a section of one item whose expanded base and target do not fit in memory
+// together. The expanded target is in a temporary file until the base and the model are freed.
+func (d *decoder) decodeLargeContainer(ctx context.Context, item Item, header itemHeader, output io.Writer, input *bufio.Reader) error {
+	memory := max(delta.DecoderMemory+int64(header.expandedBaseSize), int64(header.expandedSize)+item.Target.Length)
+	if err := d.reserveMemory(ctx, memory); err != nil {
+		return err
+	}
+	file, err := spool.Create(func(file io.Writer) error {
+		stream, err := delta.NewDecoder(input)
+		if err != nil {
+			return err
+		}
+		return d.decodeExpanded(ctx, stream, item, header, file)
+	})
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := wire.ExpectEOF(input); err != nil {
+		return err
+	}
+	runtime.GC()
+	expanded := make([]byte, header.expandedSize)
+	if _, err := io.ReadFull(file, expanded); err != nil {
+		return err
+	}
+	return rebuildContainer(item, header, output, expanded)
+}

@@ -1,0 +1,151 @@
+package bundle
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/wisp-registry/wisp/internal/delta"
+	"github.com/wisp-registry/wisp/internal/wire"
+)
+
+// The flags of an item in a delta or weights section.
+const (
+	flagBase     = 1 << 0 // the codec references the item's base
+	flagExpanded = 1 << 1 // CodecContainer only: two sizes and a record follow
+)
+
+// maxHeaderTableSize limits the item headers of one section.
+const maxHeaderTableSize = 8 << 20
+
+// itemHeader says how to decode one item of a delta section.
+type itemHeader struct {
+	flags int
+	// expandedBaseSize, expandedSize and record describe a container.Expansion.
+	expandedBaseSize, expandedSize int
+	record                         []byte
+}
+
+func (i *input) getFlags() (flags int) {
+	if i.base != nil {
+		flags |= flagBase
+	}
+	if i.expansion != nil {
+		flags |= flagExpanded
+	}
+	return flags
+}
+
+// selectBase returns the base of item if flags has flagBase.
+func selectBase(item Item, flags int) Base {
+	if flags&flagBase == 0 {
+		return Base{}
+	}
+	return item.Base
+}
+
+// encodeDelta returns a section of CodecContainer if any of the aligned inputs is expanded, or else of CodecDelta.
+func encodeDelta(ctx context.Context, inputs []*input, level delta.Level) (section, error) {
+	result, stream := section{codec: CodecDelta}, delta.NewEncoder(level)
+	var table, block, payload wire.Writer
+	for _, current := range inputs {
+		start := stream.Len()
+		if err := stream.Encode(ctx, current.alignment); err != nil {
+			return section{}, err
+		}
+		cost := ItemCost{Codec: CodecDelta, Size: int64(stream.Len() - start), UsesBase: current.base != nil}
+		table.WriteCount(current.getFlags())
+		if expansion := current.expansion; expansion != nil {
+			result.codec, cost.Codec = CodecContainer, CodecContainer
+			table.WriteCount(len(expansion.Base))
+			table.WriteCount(len(expansion.Target))
+			table.WriteString(string(expansion.Record))
+		}
+		result.costs = append(result.costs, cost)
+	}
+	block.WriteBlock(table, nil)
+	payload.WriteString(string(block))
+	payload.WriteRaw(stream.Finish())
+	result.payload = payload
+	return result, nil
+}
+
+func readItemHeaders(input *bufio.Reader, codec Codec, itemCount int) ([]itemHeader, error) {
+	blockSize, err := readField(input, "header table size", 1, maxHeaderTableSize)
+	if err != nil {
+		return nil, err
+	}
+	var encoded bytes.Buffer
+	if err := wire.CopyExactly(&encoded, io.LimitReader(input, int64(blockSize)), int64(blockSize)); err != nil {
+		return nil, err
+	}
+	block := wire.NewReader(encoded.Bytes())
+	table := wire.NewReader(block.ReadBlock(maxHeaderTableSize, nil))
+	if err := block.CheckEnd(); err != nil {
+		return nil, err
+	}
+	headers, maxFlags := make([]itemHeader, itemCount), flagBase
+	if codec == CodecContainer {
+		maxFlags |= flagExpanded
+	}
+	for index := range headers {
+		header := &headers[index]
+		if header.flags = table.ReadCount(maxFlags); header.flags&flagExpanded != 0 {
+			header.expandedBaseSize, header.expandedSize = table.ReadCount(MaxExpandedSize), table.ReadCount(MaxExpandedSize)
+			header.record = table.ReadRaw(table.ReadCount(maxHeaderTableSize))
+		}
+	}
+	return headers, table.CheckEnd()
+}
+
+func (d *decoder) decodeDelta(ctx context.Context, codec Codec, items []Item, output io.Writer, payload io.Reader) error {
+	input := bufio.NewReader(payload)
+	headers, err := readItemHeaders(input, codec, len(items))
+	if err != nil {
+		return fmt.Errorf("read item headers: %w", err)
+	}
+	var memory int64
+	for index, header := range headers {
+		memory = max(memory, header.measureDecoderMemory(items[index]))
+	}
+	if memory > DecoderMemory && len(items) == 1 && headers[0].flags&flagExpanded != 0 {
+		return d.decodeLargeContainer(ctx, items[0], headers[0], output, input)
+	}
+	if err := d.reserveMemory(ctx, memory); err != nil {
+		return err
+	}
+	stream, err := delta.NewDecoder(input)
+	if err != nil {
+		return err
+	}
+	for index, item := range items {
+		if err := d.decodeDeltaItem(ctx, stream, item, headers[index], output); err != nil {
+			return fmt.Errorf("item %d: %w", index, err)
+		}
+	}
+	return wire.ExpectEOF(input)
+}
+
+func (h itemHeader) measureDecoderMemory(item Item) int64 {
+	if h.flags&flagExpanded != 0 {
+		return delta.DecoderMemory + int64(h.expandedBaseSize+h.expandedSize) + item.Target.Length
+	}
+	return delta.DecoderMemory + selectBase(item, h.flags).Size()
+}
+
+func (d *decoder) decodeDeltaItem(ctx context.Context, stream *delta.Decoder, item Item, header itemHeader, output io.Writer) error {
+	if header.flags&flagExpanded != 0 {
+		expanded := bytes.NewBuffer(make([]byte, 0, header.expandedSize))
+		if err := d.decodeExpanded(ctx, stream, item, header, expanded); err != nil {
+			return err
+		}
+		return rebuildContainer(item, header, output, expanded.Bytes())
+	}
+	base, err := ReadBase(ctx, d.source, selectBase(item, header.flags))
+	if err != nil {
+		return err
+	}
+	return stream.Decode(ctx, output, base, int(item.Target.Length))
+}

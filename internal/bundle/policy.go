@@ -1,0 +1,153 @@
+package bundle
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/delta"
+	"github.com/wisp-registry/wisp/internal/delta/weights"
+)
+
+// The policy selects the codec with the fewest bytes whose decoding takes no longer than the download of the
+// same content as zstd. All times are estimates from the content, never from a clock.
+// See journal/delta-policy.md.
+const (
+	// linkTimePerByte is that of 5 Mbit/s, the fastest uplink that the policy assumes.
+	linkTimePerByte = 1600 * time.Nanosecond
+	// matchedTimePerByte is the budget for content that a base predicts, however well zstd compresses it.
+	matchedTimePerByte = 50 * time.Nanosecond
+	// minTimeBudget is below one round trip of an uplink.
+	minTimeBudget = 100 * time.Millisecond
+	// strongLevelDivisor reduces the budget of the levels above delta.LevelFast. They save a few percent, and a
+	// site may have to wait for encoding and verification as well as for decoding.
+	strongLevelDivisor = 4
+	// minMatchedDivisor gives the fraction of its content that a base must predict below EffortFull.
+	minMatchedDivisor = 8
+
+	// smallItemSize is the size below which consecutive items get one decision, so that they share state.
+	smallItemSize = 128 << 10
+
+	sampleCount = 16
+	sampleSize  = 128 << 10
+)
+
+// selection is a run with its codec, which is CodecZstd, CodecDelta or CodecWeights.
+type selection struct {
+	run
+	codec Codec
+	// zstdSize is the result of estimateZstdSize. It is unset for CodecZstd.
+	zstdSize int
+}
+
+// mayZstdBeShorter assumes that the best level of zstd saves at most a quarter of the fastest level's output.
+func (s selection) mayZstdBeShorter(size int) bool {
+	return s.codec != CodecWeights && size > s.zstdSize*3/4 || size > s.zstdSize
+}
+
+// selectCodecs partitions all into the runs that become sections.
+func (e *encoder) selectCodecs(ctx context.Context, all run) (selections []selection) {
+	for len(all.inputs) > 0 {
+		count, size := 1, len(all.inputs[0].target)
+		for ; count < len(all.inputs) && max(len(all.inputs[0].target), len(all.inputs[count].target)) < smallItemSize; count++ {
+			size += len(all.inputs[count].target)
+		}
+		selected := selection{run: run{all.inputs[:count], all.content[:size]}, codec: CodecZstd}
+		all = run{all.inputs[count:], all.content[size:]}
+		e.recordFallback(e.selectCodec(ctx, &selected))
+		if last := len(selections) - 1; last >= 0 && selections[last].codec == selected.codec && selected.codec != CodecWeights {
+			previous := &selections[last]
+			previous.run = run{previous.inputs[:len(previous.inputs)+count], previous.content[:len(previous.content)+size]}
+			previous.zstdSize += selected.zstdSize
+		} else {
+			selections = append(selections, selected)
+		}
+	}
+	return selections
+}
+
+// selectCodec replaces the codec of selected if a stronger one is within the budgets.
+func (e *encoder) selectCodec(ctx context.Context, selected *selection) (err error) {
+	defer RecoverPanic(&err)
+	hasBase := slices.ContainsFunc(selected.inputs, func(current *input) bool { return current.base != nil })
+	if e.isOffered(CodecWeights) && (hasBase || e.effort <= EffortHigh) && len(selected.inputs) == 1 &&
+		measureWeightsMemory(selected.inputs[0].Item) <= DecoderMemory && weights.Detect(selected.content) {
+		selected.codec, selected.zstdSize = CodecWeights, estimateZstdSize(selected.content)
+		return nil
+	}
+	if !e.isOffered(CodecDelta) || !hasBase && e.effort != EffortFull {
+		return nil
+	}
+	selected.zstdSize = estimateZstdSize(selected.content)
+	isExpanded := e.expandInputs(ctx, selected.inputs)
+	isAccepted, err := e.evaluateDelta(ctx, *selected)
+	if err == nil && !isAccepted && isExpanded {
+		for _, current := range selected.inputs {
+			current.expansion = nil
+		}
+		isAccepted, err = e.evaluateDelta(ctx, *selected)
+	}
+	if isAccepted {
+		selected.codec = CodecDelta
+	}
+	return err
+}
+
+// evaluateDelta aligns the inputs of selected and reports whether their delta is useful and within the budgets.
+func (e *encoder) evaluateDelta(ctx context.Context, selected selection) (isAccepted bool, err error) {
+	size := 0
+	for _, current := range selected.inputs {
+		base, target := current.base, current.target
+		if current.expansion != nil {
+			base, target = current.expansion.Base, current.expansion.Target
+		}
+		if current.alignment, err = delta.Align(ctx, base, target); err != nil {
+			return false, err
+		}
+		size += len(target)
+	}
+	cost := selected.estimateCost(delta.LevelFast)
+	if cost.IncompressibleBytes == size || e.effort != EffortFull && cost.MatchedBytes < size/minMatchedDivisor {
+		return false, nil
+	}
+	return cost.Time <= selected.computeTimeBudget(cost, 1), nil
+}
+
+// selectLevel returns the strongest level within the budget.
+func (e *encoder) selectLevel(selected selection) delta.Level {
+	for level := delta.LevelBest; level > delta.LevelFast && e.effort == EffortFull; level-- {
+		if cost := selected.estimateCost(level); cost.Time <= selected.computeTimeBudget(cost, strongLevelDivisor) {
+			return level
+		}
+	}
+	return delta.LevelFast
+}
+
+func (s selection) computeTimeBudget(cost delta.Cost, divisor int) time.Duration {
+	return minTimeBudget + max(linkTimePerByte*time.Duration(s.zstdSize/divisor), matchedTimePerByte*time.Duration(cost.MatchedBytes))
+}
+
+func (r run) estimateCost(level delta.Level) (total delta.Cost) {
+	for _, current := range r.inputs {
+		cost := current.alignment.EstimateCost(level)
+		total.MatchedBytes += cost.MatchedBytes
+		total.IncompressibleBytes += cost.IncompressibleBytes
+		total.Time += cost.Time
+		if current.expansion != nil {
+			total.Time += current.expansion.DecodeTime
+		}
+	}
+	return total
+}
+
+// estimateZstdSize returns the size of content at the fastest level of zstd, from samples if it is large.
+func estimateZstdSize(content []byte) int {
+	sample := content
+	if len(content) > sampleCount*sampleSize {
+		sample = make([]byte, 0, sampleCount*sampleSize)
+		for index := range sampleCount {
+			sample = append(sample, content[len(content)/sampleCount*index:][:sampleSize]...)
+		}
+	}
+	return len(fastestCompressor.Compress(sample)) * len(content) / len(sample)
+}

@@ -1,0 +1,55 @@
+package bundle
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/wisp-registry/wisp/internal/delta"
+	"github.com/wisp-registry/wisp/internal/delta/weights"
+	"github.com/wisp-registry/wisp/internal/wire"
+)
+
+func encodeWeights(ctx context.Context, current *input) (section, error) {
+	encoded, err := weights.Encode(ctx, current.base, current.target)
+	payload := append([]byte{byte(current.getFlags())}, encoded...)
+	return section{CodecWeights, payload, []ItemCost{{Codec: CodecWeights, Size: int64(len(payload)), UsesBase: current.base != nil}}}, err
+}
+
+// measureWeightsMemory counts the base, one copy of it, the payload and the output.
+func measureWeightsMemory(item Item) int64 {
+	return delta.DecoderMemory + 2*(item.Base.Size()+item.Target.Length)
+}
+
+func (d *decoder) decodeWeights(ctx context.Context, items []Item, output io.Writer, payload io.Reader) error {
+	if len(items) != 1 {
+		return fmt.Errorf("expected 1 item, actual %d items", len(items))
+	}
+	item, input := items[0], bufio.NewReader(payload)
+	flags, err := readField(input, "item flags", 0, flagBase)
+	if err != nil {
+		return err
+	}
+	if err := d.reserveMemory(ctx, measureWeightsMemory(item)); err != nil {
+		return err
+	}
+	// The encoder stores an item whose payload would be longer than the item.
+	encoded, err := io.ReadAll(io.LimitReader(input, item.Target.Length))
+	if err != nil {
+		return err
+	}
+	base, err := ReadBase(ctx, d.source, selectBase(item, flags))
+	if err != nil {
+		return err
+	}
+	content, err := weights.Decode(ctx, base, encoded, int(item.Target.Length))
+	if err != nil {
+		return err
+	}
+	if err := wire.ExpectEOF(input); err != nil {
+		return err
+	}
+	return wire.CopyExactly(output, bytes.NewReader(content), item.Target.Length)
+}

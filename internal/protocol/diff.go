@@ -1,0 +1,42 @@
+package protocol
+
+// MaxDiffFileCount is the limit on DiffRequest.FileLimit.
+const MaxDiffFileCount = 100_000
+
+// DiffImages blocks until the registry has encoded the update that it describes.
+var DiffImages = NewRoute[DiffRequest, ImageDiff]("diff", ScopePull)
+
+// DiffRequest asks what New costs a site that holds only Old.
+type DiffRequest struct {
+	Old Reference `cbor:"1,keyasint"`
+	New Reference `cbor:"2,keyasint"`
+	// Platform defaults to the first platform of New.
+	Platform string `cbor:"3,keyasint,omitempty"`
+	// FileLimit limits ImageDiff.Files.
+	FileLimit int `cbor:"4,keyasint,omitempty"`
+}
+
+// ImageDiff is the cost of one update.
+type ImageDiff struct {
+	Platform string `cbor:"1,keyasint" json:"platform"`
+	// DownloadBytes is the size of all parts of the plan, of which the recipe has MetadataBytes.
+	DownloadBytes int64 `cbor:"2,keyasint" json:"download_bytes"`
+	MetadataBytes int64 `cbor:"3,keyasint" json:"metadata_bytes"`
+	// ImageBytes is the size of the new image's files.
+	ImageBytes int64 `cbor:"4,keyasint" json:"image_bytes"`
+	// ChangedBytes and ChangedFileCount describe the distinct contents that the old image lacks.
+	ChangedBytes     int64 `cbor:"5,keyasint" json:"changed_bytes"`
+	ChangedFileCount int   `cbor:"6,keyasint" json:"changed_file_count"`
+	// Files lists the most expensive of those contents, in descending order.
+	Files []FileCost `cbor:"7,keyasint" json:"files"`
+}
+
+// FileCost is the cost of one file content, at its first path.
+type FileCost struct {
+	Path          string   `cbor:"1,keyasint" json:"path"`
+	Size          int64    `cbor:"2,keyasint" json:"size"`
+	DownloadBytes int64    `cbor:"3,keyasint" json:"download_bytes"`
+	Codecs        []string `cbor:"4,keyasint" json:"codecs"`
+	// BasePath is the file of the old image that the codecs reference, or empty.
+	BasePath string `cbor:"5,keyasint,omitempty" json:"base_path,omitempty"`
+}

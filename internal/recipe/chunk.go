@@ -1,0 +1,169 @@
+package recipe
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+const (
+	// Chunks have about minMeanChunkSize bytes, or more if a file would have more than maxChunkCount.
+	minMeanChunkSize = 4 << 10
+	maxChunkCount    = 1 << 19
+	// minCopySize is the length from which an unchanged range becomes a copied item.
+	minCopySize = 256 << 10
+	// maxExtentGap is the distance up to which the extents of a base window are merged.
+	maxExtentGap = 16 << 10
+)
+
+// gearTable holds the terms of a rolling hash that shifts once for each byte.
+var gearTable = func() (table [256]uint64) {
+	random := rand.NewPCG(1, 1)
+	for index := range table {
+		table[index] = random.Uint64()
+	}
+	return table
+}()
+
+// chunk is a content-defined range of a file.
+type chunk struct {
+	bundle.Extent
+	digest object.Digest
+	// anchor is the hash of the last 64 bytes, which survives changes elsewhere in the chunk.
+	anchor uint64
+}
+
+// readChunks splits an object into chunks of about meanSize bytes.
+func readChunks(ctx context.Context, source object.Source, digest object.Digest, meanSize int) (chunks []chunk, err error) {
+	reader, err := source.OpenObject(ctx, digest)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	maxSize := 4 * meanSize
+	input := bufio.NewReaderSize(reader, 2*maxSize+1<<20)
+	for offset := int64(0); offset < reader.Size(); {
+		data, err := input.Peek(int(min(int64(maxSize), reader.Size()-offset)))
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		length, anchor := findChunkEnd(data, meanSize/2)
+		chunks = append(chunks, chunk{bundle.Extent{Offset: offset, Length: int64(length)}, object.ComputeDigest(data[:length]), anchor})
+		offset += int64(length)
+		_, _ = input.Discard(length) // These bytes are buffered.
+	}
+	return chunks, nil
+}
+
+// findChunkEnd skips minSize bytes, and then ends the chunk with a probability of 1/minSize at each byte.
+func findChunkEnd(data []byte, minSize int) (length int, anchor uint64) {
+	threshold := ^uint64(0) / uint64(minSize)
+	for index := max(min(minSize, len(data))-64, 0); index < len(data); index++ {
+		if anchor = anchor<<1 + gearTable[data[index]]; anchor < threshold && index >= minSize {
+			return index + 1, anchor
+		}
+	}
+	return len(data), anchor
+}
+
+// alignedChunk is a chunk of a target with its position in the base.
+type alignedChunk struct {
+	bundle.Extent
+	// shifts holds the base offset minus the target offset at the nearest match before and after the chunk's end.
+	shifts [2]int64
+	// isEqual means that the base has the same bytes at shifts[1].
+	isEqual bool
+}
+
+// alignChunks finds each chunk of target in base: at the current shift, by its digest, or by a unique anchor.
+func alignChunks(base, target []chunk) []alignedChunk {
+	const ambiguous = -1
+	byDigest, byAnchor := make(map[object.Digest]int, len(base)), make(map[uint64]int, len(base))
+	for index, current := range slices.Backward(base) {
+		byDigest[current.digest] = index
+		if _, found := byAnchor[current.anchor]; found {
+			index = ambiguous
+		}
+		byAnchor[current.anchor] = index
+	}
+	aligned := make([]alignedChunk, len(target))
+	var shift int64
+	firstUnmatched := 0
+	for index, current := range target {
+		match, isEqual := slices.BinarySearchFunc(base, current.Offset+shift, func(c chunk, offset int64) int { return cmp.Compare(c.Offset, offset) })
+		if !isEqual || base[match].digest != current.digest {
+			match, isEqual = byDigest[current.digest]
+		}
+		isMatched := isEqual
+		if !isMatched {
+			match, isMatched = byAnchor[current.anchor]
+		}
+		aligned[index] = alignedChunk{current.Extent, [2]int64{shift, shift}, isEqual}
+		if isMatched && match != ambiguous {
+			for shift = base[match].End() - current.End(); firstUnmatched <= index; firstUnmatched++ {
+				aligned[firstUnmatched].shifts[1] = shift
+			}
+		}
+	}
+	return aligned
+}
+
+// countCopiedChunks returns the length of the prefix of chunks that becomes one copied item, or zero.
+func countCopiedChunks(chunks []alignedChunk) (count int) {
+	for count < len(chunks) && chunks[count].isEqual && chunks[count].shifts[1] == chunks[0].shifts[1] {
+		count++
+	}
+	if count == 0 || chunks[count-1].End()-chunks[0].Offset < minCopySize {
+		return 0
+	}
+	return count
+}
+
+// listAlignedItems returns copied items for the long unchanged ranges of current, and windows for the rest.
+func listAlignedItems(current *file, chunks []alignedChunk) (items []bundle.Item) {
+	for len(chunks) > 0 {
+		item, start, count := bundle.NewItem(current.Object(), current.base), chunks[0].Offset, countCopiedChunks(chunks)
+		if count > 0 {
+			item.Kind = bundle.KindCopied
+			item.Base.Extents = []bundle.Extent{{Offset: start + chunks[0].shifts[1], Length: chunks[count-1].End() - start}}
+		} else {
+			for count = 1; count < len(chunks) && chunks[count].End()-start <= maxBundleCapacity && countCopiedChunks(chunks[count:]) == 0; {
+				count++
+			}
+			item.Base.Extents = selectWindow(chunks[:count], current.base.Size)
+		}
+		item.Target.Offset, item.Target.Length = start, chunks[count-1].End()-start
+		items, chunks = append(items, item), chunks[count:]
+	}
+	return items
+}
+
+// selectWindow returns the extents of the base that correspond to chunks.
+func selectWindow(chunks []alignedChunk, baseSize int64) (window []bundle.Extent) {
+	var extents []bundle.Extent
+	for _, current := range chunks {
+		for _, shift := range current.shifts {
+			if start, end := max(current.Offset+shift, 0), min(current.End()+shift, baseSize); start < end {
+				extents = append(extents, bundle.Extent{Offset: start, Length: end - start})
+			}
+		}
+	}
+	slices.SortFunc(extents, func(left, right bundle.Extent) int { return cmp.Compare(left.Offset, right.Offset) })
+	var gapSize int64
+	for _, extent := range extents {
+		// The extents themselves have at most twice the size of chunks, and the gaps at most as much again.
+		if last := len(window) - 1; last >= 0 && extent.Offset <= window[last].End()+min(maxExtentGap, maxWholeSize-gapSize) {
+			gapSize += max(extent.Offset-window[last].End(), 0)
+			window[last].Length = max(window[last].End(), extent.End()) - window[last].Offset
+		} else if len(window) < bundle.MaxExtentCount {
+			window = append(window, extent)
+		}
+	}
+	return window
+}

@@ -1,0 +1,187 @@
+package recipe
+
+import (
+	"context"
+	"path"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+const (
+	sketchBits       = 7
+	sketchSampleSize = 256 << 10
+	// minSimilarity is the number of equal buckets from which two sketches count as related.
+	minSimilarity = 6
+	// maxPostingCount limits the contents that one bucket value nominates.
+	maxPostingCount = 8
+
+	// minSearchedSize is the size below which a base saves less than its reference costs.
+	minSearchedSize = 256
+	// minCheckedSize is the size from which a base that the path identifies is compared by content too.
+	minCheckedSize   = 64 << 10
+	maxCandidateRank = 64
+
+	// A search reads at most minReadBudget plus readBudgetFactor times the size of its files, up to maxReadBudget.
+	minReadBudget    = 8 << 20
+	readBudgetFactor = 16
+	maxReadBudget    = 384 << 20
+	// One sketch counts as its object's size, within these bounds.
+	minReadCost, maxReadCost = 16 << 10, 4 << 20
+
+	readConcurrency = 8
+)
+
+// sketch is a one-permutation MinHash of the 16-byte substrings of samples of a file. Zero is an empty bucket.
+type sketch [1 << sketchBits]uint32
+
+func (s *sketch) measureSimilarity(other *sketch) (count int) {
+	for index := 0; s != nil && other != nil && index < len(s); index++ {
+		if s[index] != 0 && s[index] == other[index] {
+			count++
+		}
+	}
+	return count
+}
+
+// readSketch leaves s empty if info is unreadable, so that it is similar to nothing.
+func (s *sketch) readSketch(ctx context.Context, source object.Source, info object.Info) {
+	extents := []bundle.Extent{{Length: info.Size}}
+	if last := info.Size - sketchSampleSize; last > 2*sketchSampleSize {
+		extents = []bundle.Extent{{Length: sketchSampleSize}, {Offset: last / 2, Length: sketchSampleSize}, {Offset: last, Length: sketchSampleSize}}
+	}
+	content, _ := bundle.ReadBase(ctx, source, bundle.Base{Digest: info.Digest, Extents: extents})
+	var hash uint64
+	for _, value := range content {
+		hash = hash<<4 + gearTable[value]
+		bucket := &s[hash>>(64-sketchBits)]
+		*bucket = max(*bucket, uint32(hash>>(32-sketchBits)))
+	}
+}
+
+// sketchSet reads sketches concurrently, within a budget. They are valid after reads.Wait.
+type sketchSet struct {
+	source   object.Source
+	sketches map[object.Digest]*sketch
+	budget   int64
+	reads    errgroup.Group
+}
+
+// addObject reports whether info is new to s and within its budget.
+func (s *sketchSet) addObject(ctx context.Context, info object.Info) bool {
+	if info.Size == 0 || s.budget <= 0 || s.sketches[info.Digest] != nil {
+		return false
+	}
+	s.budget -= min(max(info.Size, minReadCost), maxReadCost)
+	result := new(sketch)
+	s.sketches[info.Digest] = result
+	s.reads.Go(func() error {
+		result.readSketch(ctx, s.source, info)
+		return nil
+	})
+	return true
+}
+
+func (s *sketchSet) measureSimilarity(left, right object.Info) int {
+	return s.sketches[left.Digest].measureSimilarity(s.sketches[right.Digest])
+}
+
+// selectFileBases sets the base of each file for which bases has a related content.
+func selectFileBases(ctx context.Context, source object.Source, files []*file, target *manifest.Manifest, bases []*manifest.Manifest) {
+	var entries []*manifest.Entry
+	for _, base := range bases {
+		for index := range base.Entries {
+			if base.Entries[index].HasObject() {
+				entries = append(entries, &base.Entries[index])
+			}
+		}
+	}
+	if len(entries) == 0 {
+		return
+	}
+	if unmatched := matchPaths(files, bases); len(unmatched) > 0 {
+		matchNames(unmatched, entries)
+	}
+	set := &sketchSet{source: source, sketches: map[object.Digest]*sketch{}, budget: maxReadBudget}
+	set.reads.SetLimit(readConcurrency)
+	if searched := set.findUncertainFiles(ctx, files); len(searched) > 0 {
+		set.matchContents(searched, set.addCandidates(ctx, searched, target, entries))
+	}
+}
+
+// findUncertainFiles sketches and returns the files whose base is absent, ambiguous or dissimilar, largest first.
+func (s *sketchSet) findUncertainFiles(ctx context.Context, files []*file) []*file {
+	files = slices.SortedFunc(slices.Values(files), func(left, right *file) int { return compareBySize(right.Object(), left.Object()) })
+	for _, current := range files {
+		if !current.isBaseUnique && current.Size >= minSearchedSize && s.addObject(ctx, current.Object()) {
+			s.addObject(ctx, current.base)
+		}
+	}
+	for _, current := range files {
+		if current.Size >= minCheckedSize && s.addObject(ctx, current.Object()) {
+			s.addObject(ctx, current.base)
+		}
+	}
+	_ = s.reads.Wait() // No read returns an error.
+	return slices.DeleteFunc(files, func(current *file) bool {
+		return s.sketches[current.Digest] == nil || current.isBaseUnique && s.measureSimilarity(current.Object(), current.base) >= minSimilarity
+	})
+}
+
+// addCandidates sketches and returns the base contents that are closest in size to each file, among those with
+// a similar name, at a removed path, in the same directory and with the same extension.
+func (s *sketchSet) addCandidates(ctx context.Context, files []*file, target *manifest.Manifest, entries []*manifest.Entry) sizeIndex {
+	var removed, candidates sizeIndex
+	for _, entry := range entries {
+		if replacement := target.FindEntry(entry.Path); replacement == nil || replacement.Digest != entry.Digest {
+			removed = append(removed, entry.Object())
+		}
+	}
+	removed = newSizeIndex(removed)
+	byDirectory, byType := indexByKey(files, entries, path.Dir), indexByKey(files, entries, getFileType)
+	s.budget = minReadBudget
+	for _, current := range files {
+		s.budget = min(s.budget+readBudgetFactor*current.Size, maxReadBudget)
+	}
+	for rank := 0; rank < maxCandidateRank && s.budget > 0; rank++ {
+		for _, current := range files {
+			for _, index := range [...]sizeIndex{current.nameMatches, removed, byDirectory[path.Dir(current.Path)], byType[current.fileType]} {
+				if candidate := index.findNearest(current.Size, rank); s.addObject(ctx, candidate) || s.sketches[candidate.Digest] != nil {
+					candidates = append(candidates, candidate)
+				}
+			}
+		}
+		candidates = newSizeIndex(candidates)
+	}
+	_ = s.reads.Wait() // No read returns an error.
+	return candidates
+}
+
+// matchContents replaces the base of each file by the most similar candidate, if that is clearly better.
+func (s *sketchSet) matchContents(files []*file, candidates sizeIndex) {
+	postings := map[uint32][]int32{}
+	for index, candidate := range candidates {
+		for _, value := range s.sketches[candidate.Digest] {
+			if value != 0 && len(postings[value]) < maxPostingCount {
+				postings[value] = append(postings[value], int32(index))
+			}
+		}
+	}
+	for _, current := range files {
+		var nominated []int32
+		for _, value := range s.sketches[current.Digest] {
+			nominated = append(nominated, postings[value]...)
+		}
+		slices.Sort(nominated)
+		required := s.measureSimilarity(current.Object(), current.base) + minSimilarity
+		for _, index := range slices.Compact(nominated) {
+			if similarity := s.measureSimilarity(current.Object(), candidates[index]); similarity >= required {
+				current.base, required = candidates[index], similarity+1
+			}
+		}
+	}
+}

@@ -1,0 +1,176 @@
+package recipe
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/delta/container"
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+const (
+	// maxWholeSize is the size up to which any file is one item. Executables may have bundle.MaxBaseSize.
+	maxWholeSize = 32 << 20
+	// minIndexedSize is the size from which an archive's expanded size is measured, not assumed to fit.
+	minIndexedSize = 2 << 20
+	// maxWholeArchiveSize is the expanded size up to which an archive is one item.
+	maxWholeArchiveSize = 64 << 20
+	// maxIndexedSize is the size above which recompressing an archive exceeds the encode budget.
+	maxIndexedSize = 1 << 30
+	// typicalDeflateRatio estimates the expansion of an archive that is not indexed.
+	typicalDeflateRatio = 4
+
+	splitConcurrency = 3
+)
+
+var (
+	elfSignature      = []byte("\x7fELF")
+	archiveSignatures = [][]byte{[]byte("\x1f\x8b\x08"), []byte("PK\x03\x04")}
+	archiveTypes      = []string{".gz", ".tgz", ".zip", ".jar", ".whl"}
+)
+
+// piece is an item with the number of bytes that a codec processes for it.
+type piece struct {
+	bundle.Item
+	workSize int64
+}
+
+// splitter divides the files that have a base into pieces that fit the memory of a decoder.
+type splitter struct {
+	source    object.Source
+	canExpand bool
+}
+
+// splitFiles returns the pieces of files, in order. It clears the base of a file that it cannot read,
+// or whose windows exceed the limit of the item table.
+func (s splitter) splitFiles(ctx context.Context, files []*file) []piece {
+	pieces := make([][]piece, len(files))
+	var group errgroup.Group
+	group.SetLimit(splitConcurrency)
+	for index, current := range files {
+		if current.base.Size == 0 {
+			continue
+		}
+		group.Go(func() (err error) {
+			if pieces[index], err = s.splitFile(ctx, current); err != nil {
+				current.base = object.Info{}
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // An unreadable target fails the encoding of its bundle.
+	tableSize := 0
+	for index, current := range files {
+		if size := measureWindowTable(pieces[index]); tableSize+size > maxWindowTableSize {
+			pieces[index], current.base = nil, object.Info{}
+		} else {
+			tableSize += size
+		}
+	}
+	return slices.Concat(pieces...)
+}
+
+// measureWindowTable bounds the bytes that the pieces of one file add to the item table, beyond those of one item.
+func measureWindowTable(pieces []piece) (size int) {
+	const maxFieldsSize, maxExtentSize = 24, 13
+	for _, current := range pieces {
+		size += maxFieldsSize + maxExtentSize*len(current.Base.Extents)
+	}
+	return max(size-maxEncodedItemSize, 0)
+}
+
+func (s splitter) splitFile(ctx context.Context, current *file) (pieces []piece, err error) {
+	defer bundle.RecoverPanic(&err)
+	size := max(current.Size, current.base.Size)
+	var signature []byte
+	if size >= minIndexedSize {
+		header := bundle.Base{Digest: current.Digest, Extents: []bundle.Extent{{Length: min(current.Size, int64(len(elfSignature)))}}}
+		if signature, err = bundle.ReadBase(ctx, s.source, header); err != nil {
+			return nil, err
+		}
+	}
+	isExecutable := bytes.Equal(signature, elfSignature)
+	isArchive := slices.ContainsFunc(archiveSignatures, func(prefix []byte) bool { return bytes.HasPrefix(signature, prefix) })
+	if size <= maxWholeSize || isExecutable && size <= bundle.MaxBaseSize {
+		pieces = []piece{{bundle.NewItem(current.Object(), current.base), current.estimateWorkSize()}}
+	} else if pieces, err = s.splitByChunks(ctx, current); err != nil {
+		return nil, err
+	}
+	// Expansion cannot repay its time for an archive that is nearly unchanged.
+	if s.canExpand && (isArchive || isExecutable && size > maxWholeSize) && size <= maxIndexedSize && measureWork(pieces) > size/1024 {
+		return s.splitContainer(ctx, current, isExecutable, pieces), nil
+	}
+	return pieces, nil
+}
+
+func (f *file) estimateWorkSize() int64 {
+	if slices.Contains(archiveTypes, f.fileType) {
+		return typicalDeflateRatio * f.Size
+	}
+	return f.Size
+}
+
+func measureWork(pieces []piece) (size int64) {
+	for _, current := range pieces {
+		size += current.workSize
+	}
+	return size
+}
+
+// readBothSides calls read concurrently for the base and the content of current.
+func readBothSides[Result any](current *file, read func(object.Digest) (Result, error)) (base, target Result, err error) {
+	var group errgroup.Group
+	group.Go(func() (err error) {
+		base, err = read(current.base.Digest)
+		return err
+	})
+	group.Go(func() (err error) {
+		target, err = read(current.Digest)
+		return err
+	})
+	err = group.Wait()
+	return base, target, err
+}
+
+func (s splitter) splitByChunks(ctx context.Context, current *file) (pieces []piece, err error) {
+	meanSize := int(max(minMeanChunkSize, current.Size/maxChunkCount, current.base.Size/maxChunkCount))
+	base, target, err := readBothSides(current, func(digest object.Digest) ([]chunk, error) { return readChunks(ctx, s.source, digest, meanSize) })
+	if err != nil {
+		return nil, err
+	}
+	for _, item := range listAlignedItems(current, alignChunks(base, target)) {
+		pieces = append(pieces, piece{item, item.ContentSize()})
+	}
+	return pieces, nil
+}
+
+// splitContainer returns pieces whose expanded forms fit a decoder, or plain if current has no deflate streams.
+func (s splitter) splitContainer(ctx context.Context, current *file, isExecutable bool, plain []piece) (pieces []piece) {
+	base, target, err := readBothSides(current, func(digest object.Digest) (*container.Index, error) {
+		return bundle.LoadContainerIndex(ctx, s.source, digest)
+	})
+	if err != nil || !target.HasStreams() {
+		return plain
+	}
+	size, expandedSize := max(current.Size, current.base.Size), max(target.ExpandedSize(), base.ExpandedSize())
+	if max(size, expandedSize) <= maxWholeArchiveSize || isExecutable && expandedSize <= bundle.MaxExpandedSize && size+expandedSize <= bundle.DecoderMemory {
+		return []piece{{bundle.NewItem(current.Object(), current.base), target.ExpandedSize()}}
+	}
+	// A few small streams, such as embedded icons, do not justify the loss of whole-file prediction.
+	if target.ExpandedSize() < current.Size+current.Size/16 {
+		return plain
+	}
+	for _, part := range container.Split(base, target, maxWholeSize, maxWholeArchiveSize) {
+		item := bundle.NewItem(current.Object(), object.Info{})
+		item.Kind, item.Target.Offset, item.Target.Length = bundle.KindContainerPiece, part.TargetOffset, part.TargetLength
+		if part.BaseLength > 0 {
+			item.Base = bundle.Base{Digest: current.base.Digest, Extents: []bundle.Extent{{Offset: part.BaseOffset, Length: part.BaseLength}}}
+		}
+		pieces = append(pieces, piece{item, part.ExpandedSize})
+	}
+	return pieces
+}

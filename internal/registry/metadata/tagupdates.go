@@ -1,0 +1,45 @@
+package metadata
+
+import (
+	"context"
+	"fmt"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// maxPendingTagCount limits the tags whose updates a subscription retains.
+const maxPendingTagCount = 32
+
+// SubscribeToTags returns a function that waits for the next tag that is set after this call. A slow caller
+// receives only the latest record of each of the most recently set tags.
+func (s *Store) SubscribeToTags() (waitForUpdate func(context.Context) (protocol.TagRecord, error)) {
+	pending, _ := lru.New[string, protocol.TagRecord](maxPendingTagCount) // Only a count below 1 is an error.
+	s.tagMirror.Observe(func(record Record[tagState]) {
+		if record.Value.isLive() {
+			pending.Add(record.Key, record.Value.Event.TagRecord)
+		}
+	})
+	pending.Purge() // Observe starts with the existing tags.
+	return func(ctx context.Context) (protocol.TagRecord, error) {
+		for ctx.Err() == nil {
+			changed := s.tagMirror.Changed()
+			if _, record, found := pending.RemoveOldest(); found {
+				return record, nil
+			}
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+		}
+		return protocol.TagRecord{}, context.Cause(ctx)
+	}
+}
+
+// GetPreviousVersion returns the version that the tag of record named at the preceding sequence, or zero.
+func (s *Store) GetPreviousVersion(ctx context.Context, record protocol.TagRecord) (object.Digest, error) {
+	event, err := s.history.Get(ctx, fmt.Sprintf("%s/%020d", record.Reference(), record.Sequence-1))
+	return event.Value.Version, err
+}

@@ -1,0 +1,90 @@
+package planner
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// copiedCodecName is reported for the ranges of a file that a robot copies from its base.
+const copiedCodecName = "copy"
+
+// diffImages encodes the plan that a site with only the old image would download, and describes it.
+func (s *Service) diffImages(ctx context.Context, request protocol.DiffRequest) (diff protocol.ImageDiff, err error) {
+	if request.FileLimit < 0 || request.FileLimit > protocol.MaxDiffFileCount {
+		return diff, protocol.Errorf(protocol.CodeInvalid, "file limit %d is outside the range of 0 to %d", request.FileLimit, protocol.MaxDiffFileCount)
+	}
+	var roots [2]object.Digest
+	var manifests [2]*manifest.Manifest
+	for index, reference := range [...]protocol.Reference{request.New, request.Old} {
+		version, err := s.resolveVersion(ctx, reference)
+		if err != nil {
+			return diff, err
+		}
+		request.Platform = cmp.Or(request.Platform, version.Platforms[0].Platform)
+		if roots[index], err = version.SelectPlatform(request.Platform); err != nil {
+			return diff, protocol.Errorf(protocol.CodeNotFound, "%s: %w", reference, err)
+		}
+		if manifests[index], err = s.loadManifest(ctx, roots[index]); err != nil {
+			return diff, err
+		}
+	}
+	planJob, err := s.newPlanJob(ctx, newPlanRequest(roots[0], roots[1:]))
+	if err != nil {
+		return diff, err
+	}
+	stored, parts, err := s.computeAllParts(ctx, planJob, s.getArtifact)
+	if err != nil {
+		return diff, err
+	}
+	files, err := s.listFileCosts(ctx, stored, parts, manifests[0], manifests[1])
+	diff = protocol.ImageDiff{
+		Platform: request.Platform, MetadataBytes: parts[0].Part.Size, ImageBytes: manifests[0].TotalSize(),
+		ChangedBytes: stored.Plan.OutputSize, ChangedFileCount: len(files), Files: files[:min(len(files), request.FileLimit)],
+	}
+	for _, part := range parts {
+		diff.DownloadBytes += part.Part.Size
+	}
+	return diff, err
+}
+
+// listFileCosts returns the cost of each bundled content, the highest first.
+func (s *Service) listFileCosts(ctx context.Context, stored *storedPlan, parts []artifact, target, base *manifest.Manifest) ([]protocol.FileCost, error) {
+	files := map[object.Digest]protocol.FileCost{}
+	targetIndexes, baseIndexes := manifest.Bases{target}.IndexObjects(), manifest.Bases{base}.IndexObjects()
+	for index, spec := range stored.Bundles {
+		descriptor, err := s.loadDescriptor(ctx, parts[index+1])
+		if err != nil {
+			return nil, err
+		}
+		var costs []bundle.ItemCost
+		if err := protocol.Unmarshal(descriptor.Costs, &costs); err != nil {
+			return nil, err
+		}
+		for _, item := range spec.Items {
+			cost, codecName := bundle.ItemCost{UsesBase: true}, copiedCodecName
+			if item.Kind != bundle.KindCopied {
+				cost, codecName, costs = costs[0], costs[0].Codec.String(), costs[1:]
+			}
+			file := files[item.Target.Digest]
+			file.Path, file.Size = target.Entries[targetIndexes[item.Target.Digest]].Path, item.TargetSize
+			file.DownloadBytes += cost.Size
+			if cost.UsesBase {
+				file.BasePath = base.Entries[baseIndexes[item.Base.Digest]].Path
+			}
+			if !slices.Contains(file.Codecs, codecName) {
+				file.Codecs = append(file.Codecs, codecName)
+			}
+			files[item.Target.Digest] = file
+		}
+	}
+	return slices.SortedFunc(maps.Values(files), func(left, right protocol.FileCost) int {
+		return cmp.Or(cmp.Compare(right.DownloadBytes, left.DownloadBytes), cmp.Compare(left.Path, right.Path))
+	}), nil
+}

@@ -1,0 +1,151 @@
+package planner
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const (
+	// maxPrecomputedPlanCount limits the plans for one platform of one tag update.
+	maxPrecomputedPlanCount = 8
+	// maxExaminedHistoryCount limits the distinct sets of versions that are compared with a tag's new version.
+	maxExaminedHistoryCount = 32
+)
+
+// StartPrecomputation encodes, after each tag update, the plans from the tag's previous version and from the
+// versions that sites hold. listSiteVersions returns the latter for each site. Every node does this, so that
+// no failure prevents it, and each job still runs on one node.
+func (s *Service) StartPrecomputation(listSiteVersions func(context.Context) ([][]protocol.Reference, error)) {
+	waitForTagUpdate := s.config.Metadata.SubscribeToTags()
+	go s.tasks.run(func(ctx context.Context) (any, error) { //nolint:errcheck // It ends only with the service.
+		for {
+			record, err := waitForTagUpdate(ctx)
+			if err != nil {
+				return nil, err
+			}
+			if err := s.precomputeTag(ctx, record, listSiteVersions); err != nil && ctx.Err() == nil && !protocol.HasCode(err, protocol.CodeNotFound) {
+				s.config.Logger.Warn("precompute plans", "reference", record.Reference(), "error", err)
+			}
+		}
+	})
+}
+
+func (s *Service) precomputeTag(ctx context.Context, record protocol.TagRecord, listSiteVersions func(context.Context) ([][]protocol.Reference, error)) error {
+	version, err := s.resolveVersion(ctx, protocol.Reference{Repository: record.Repository, Digest: record.Version})
+	if err != nil {
+		return err
+	}
+	sites, err := listSiteVersions(ctx)
+	if err != nil {
+		return err
+	}
+	histories := rankHistories(sites, record.Repository)
+	previous, err := s.config.Metadata.GetPreviousVersion(ctx, record)
+	if err != nil {
+		return err
+	}
+	if !previous.IsZero() {
+		histories = slices.Insert(histories, min(len(histories), 1), []protocol.Reference{{Repository: record.Repository, Digest: previous}})
+	}
+	for _, platform := range version.Platforms {
+		if err := s.precomputePlatform(ctx, platform, histories); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rankHistories returns the distinct version lists of the sites that use repository, the most frequent first.
+func rankHistories(sites [][]protocol.Reference, repository string) (ranked [][]protocol.Reference) {
+	histories, siteCounts := map[string][]protocol.Reference{}, map[string]int{}
+	for _, versions := range sites {
+		if slices.ContainsFunc(versions, func(version protocol.Reference) bool { return version.Repository == repository }) {
+			versions = slices.Compact(slices.SortedFunc(slices.Values(versions), func(left, right protocol.Reference) int { return left.Digest.Compare(right.Digest) }))
+			key := string(protocol.Marshal(versions))
+			histories[key] = versions
+			siteCounts[key]++
+		}
+	}
+	keys := slices.SortedFunc(maps.Keys(histories), func(left, right string) int {
+		return cmp.Or(cmp.Compare(siteCounts[right], siteCounts[left]), cmp.Compare(left, right))
+	})
+	for _, key := range keys[:min(len(keys), maxExaminedHistoryCount)] {
+		ranked = append(ranked, histories[key])
+	}
+	return ranked
+}
+
+func (s *Service) precomputePlatform(ctx context.Context, platform manifest.PlatformManifest, histories [][]protocol.Reference) error {
+	isComputed := map[object.Digest]bool{}
+	for _, history := range histories {
+		bases := s.listManifests(ctx, history, platform.Platform)
+		if len(bases) == 0 || slices.Contains(bases, platform.Manifest) {
+			continue
+		}
+		planJob, err := s.newPlanJob(ctx, newPlanRequest(platform.Manifest, bases))
+		if err != nil {
+			return err
+		}
+		if planJob.IsPrecomputed = true; !isComputed[planJob.Key] {
+			// findOrAssign bypasses the shared load of getArtifact, which must send a client's job with its priority.
+			if _, _, err := s.computeAllParts(ctx, planJob, s.findOrAssign); err != nil {
+				return err
+			}
+		}
+		if isComputed[planJob.Key] = true; len(isComputed) == maxPrecomputedPlanCount {
+			break
+		}
+	}
+	return nil
+}
+
+// listManifests returns the manifests for platform of those versions that resolve.
+func (s *Service) listManifests(ctx context.Context, versions []protocol.Reference, platform string) (roots []object.Digest) {
+	for _, reference := range versions[:min(len(versions), protocol.MaxPlanBases)] {
+		if version, err := s.resolveVersion(ctx, reference); err == nil {
+			if root, err := version.SelectPlatform(platform); err == nil {
+				roots = append(roots, root)
+			}
+		}
+	}
+	return roots
+}
+
+// newPlanRequest returns the request of a site whose agents have this build's codecs.
+func newPlanRequest(target object.Digest, bases []object.Digest) protocol.PlanRequest {
+	return protocol.PlanRequest{Manifest: target, Bases: bases, Codecs: listCodecIDs(bundle.SupportedCodecs())}
+}
+
+// computeAllParts returns the plan of planJob and the artifact of each of its parts.
+func (s *Service) computeAllParts(ctx context.Context, planJob job, compute func(context.Context, job) (artifact, error)) (*storedPlan, []artifact, error) {
+	result, err := compute(ctx, planJob)
+	if err != nil {
+		return nil, nil, err
+	}
+	stored, err := s.loadPlan(ctx, result.Plan)
+	if err != nil {
+		return nil, nil, err
+	}
+	parts := make([]artifact, stored.Plan.PartCount)
+	parts[0] = result
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(encodeAheadCount)
+	for index := 1; index < len(parts); index++ {
+		group.Go(func() (err error) {
+			bundleJob := stored.newBundleJob(index)
+			bundleJob.IsPrecomputed = planJob.IsPrecomputed
+			parts[index], err = compute(ctx, bundleJob)
+			return err
+		})
+	}
+	return stored, parts, group.Wait()
+}

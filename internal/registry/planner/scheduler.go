@@ -1,0 +1,106 @@
+package planner
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const (
+	maxQueueLength     = 256
+	overloadRetryDelay = 2 * time.Second
+	// partOrderStep orders the parts of a plan, whose jobs arrive concurrently.
+	partOrderStep = 20 * time.Millisecond
+)
+
+// scheduler admits jobs within a number of workers and a memory budget. A job that a client waits for
+// precedes every other, and a precomputed job gains that priority when a client asks for it.
+type scheduler struct {
+	memoryBudget int64
+	changed      notify.Signal
+
+	mutex       sync.Mutex
+	freeWorkers int
+	freeMemory  int64
+	// queue is sorted by rank.
+	queue []*queuedJob
+	// demandCounts has the number of on-demand calls that wait for each job.
+	demandCounts map[object.Digest]int
+}
+
+type queuedJob struct {
+	key    object.Digest
+	memory int64
+	rank   time.Time
+}
+
+func newScheduler(workerCount int, memoryBudget int64) *scheduler {
+	return &scheduler{memoryBudget: memoryBudget, freeWorkers: workerCount, freeMemory: memoryBudget, demandCounts: map[object.Digest]int{}}
+}
+
+func (s *scheduler) updateState(update func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	update()
+	s.changed.Broadcast()
+}
+
+// addDemand gives the job with key priority until removeDemand is called.
+func (s *scheduler) addDemand(key object.Digest) (removeDemand func()) {
+	s.updateState(func() { s.demandCounts[key]++ })
+	return func() {
+		s.updateState(func() {
+			if s.demandCounts[key]--; s.demandCounts[key] == 0 {
+				delete(s.demandCounts, key)
+			}
+		})
+	}
+}
+
+// acquireWorker waits until job may run, or fails with protocol.CodeOverloaded if the queue is full. A job
+// whose memory exceeds the budget runs alone.
+func (s *scheduler) acquireWorker(ctx context.Context, job job, memory int64) (release func(), err error) {
+	queued := &queuedJob{job.Key, min(memory, s.memoryBudget), time.Now().Add(partOrderStep * time.Duration(min(job.Index, encodeAheadCount)))}
+	if !s.enqueueJob(queued) {
+		return nil, &protocol.Error{Code: protocol.CodeOverloaded, Message: fmt.Sprintf("%d jobs are queued", maxQueueLength), RetryAfter: overloadRetryDelay}
+	}
+	defer s.updateState(func() { s.queue = slices.DeleteFunc(s.queue, func(other *queuedJob) bool { return other == queued }) })
+	if err := s.changed.WaitUntil(ctx, func() bool { return s.tryStart(queued) }); err != nil {
+		return nil, err
+	}
+	return func() {
+		s.updateState(func() { s.freeWorkers, s.freeMemory = s.freeWorkers+1, s.freeMemory+queued.memory })
+	}, nil
+}
+
+func (s *scheduler) enqueueJob(queued *queuedJob) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.queue) == maxQueueLength {
+		return false
+	}
+	s.queue = append(s.queue, queued)
+	slices.SortStableFunc(s.queue, func(left, right *queuedJob) int { return left.rank.Compare(right.rank) })
+	return true
+}
+
+// tryStart takes the resources of queued if it has the highest priority and they are free.
+func (s *scheduler) tryStart(queued *queuedJob) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.freeWorkers == 0 || s.freeMemory < queued.memory {
+		return false
+	}
+	firstDemanded := slices.IndexFunc(s.queue, func(other *queuedJob) bool { return s.demandCounts[other.key] > 0 })
+	if s.queue[max(firstDemanded, 0)] != queued {
+		return false
+	}
+	s.freeWorkers, s.freeMemory = s.freeWorkers-1, s.freeMemory-queued.memory
+	return true
+}
