@@ -188,7 +188,7 @@ func TestInconsistentRecipesAreRejected(t *testing.T) {
 	for expectedMessage, editItems := range map[string]func(items []bundle.Item){
 		"absent from the target": func(items []bundle.Item) { items[0].Target.Digest[0]++ },
 		"in no base manifest":    func(items []bundle.Item) { items[0].Base.Digest[0]++ },
-		"exceeds the limit":      func(items []bundle.Item) { items[0].Base.Extents[0].Offset++ },
+		"outside the range":      func(items []bundle.Item) { items[0].Base.Extents[0].Offset++ },
 		"bundled twice":          func(items []bundle.Item) { items[1] = items[0] },
 		"2 complete objects":     func(items []bundle.Item) { items[2].Target.Length-- },
 	} {
