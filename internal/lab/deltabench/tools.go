@@ -36,10 +36,12 @@ var tools = []tool{
 	{"zstd", "zstd", true, `
 		options=(-qq --long=30); [ ! -s "$1" ] || options+=("--patch-from=$1")
 		zstd "${options[@]}" -19 "$2" -o $WORK/patch; zstd "${options[@]}" -d $WORK/patch -o $WORK/output` + verifyPatch},
+	// hdiffz does not support symlinks, so it receives trees without them.
 	{"hdiffz", "hdiffz", false, `
-		hdiffz -m-4 -block-0 -p-1 old/ new/ $WORK/patch >&2
-		hdiffz --patch old/ $WORK/patch $WORK/output >&2
-		diff -rq --no-dereference new $WORK/output >&2
+		cp -al old new $WORK; find $WORK -type l -delete
+		hdiffz -m-4 -block-0 -p-1 $WORK/old/ $WORK/new/ $WORK/patch >&2
+		hdiffz --patch $WORK/old/ $WORK/patch $WORK/output >&2
+		diff -rq $WORK/new $WORK/output >&2
 		xz -9e <$WORK/patch | wc -c`},
 	// apply-offline verifies the checksum of each object.
 	{"ostree", "ostree", false, `
