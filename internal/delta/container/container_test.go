@@ -59,7 +59,7 @@ func buildWheel(t testing.TB, modifiedDate uint16, members ...[]byte) []byte {
 	for index, member := range members {
 		stream := archivetest.Compress(t, flate.NewWriter, 6, member)
 		writer, err := archive.CreateRaw(&zip.FileHeader{
-			Name: fmt.Sprint("member-", index), Method: zip.Deflate, ModifiedDate: modifiedDate,
+			Name: fmt.Sprint("member-", index), Method: zip.Deflate, ModifiedDate: modifiedDate, //nolint:staticcheck // CreateRaw ignores Modified.
 			CRC32: crc32.ChecksumIEEE(member), CompressedSize64: uint64(len(stream)), UncompressedSize64: uint64(len(member)),
 		})
 		require.NoError(t, err)

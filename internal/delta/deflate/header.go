@@ -91,8 +91,8 @@ func writeHeader(output *bitWriter, style headerStyle, tokens []token, plain []b
 		computeLengths = computeZlibLengths
 	case headerKlauspostShallow:
 		computeLengths = computeKlauspostLengths
-		fallthrough
-	case headerKlauspost, headerKlauspostUntrimmed:
+	}
+	if style != headerZlib && style != headerGo {
 		plain = plain[:min(len(plain), maxStoredSize)]
 	}
 	literalFrequencies, distanceFrequencies := countSymbols(tokens, plain)
