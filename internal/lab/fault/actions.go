@@ -2,6 +2,7 @@ package fault
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -43,6 +44,7 @@ var actions = map[string]action{
 	"power-loss-all":   {Effects: powerLoss, inject: restartWithDisk((*disk.Disk).DropUnsyncedWrites), targetCount: allPeers},
 	"disk-wipe":        {Effects: diskLoss, inject: restartWithDisk((*disk.Disk).WipeFilesystem)},
 	"disk-rollback":    {Effects: diskLoss, inject: restartWithDisk((*disk.Disk).RestoreSnapshot)},
+	"disk-full":        {Effects: history.Effects{IsDiskFull: true}, inject: (*injection).fillDisk},
 	"stale-majority":   {Effects: diskLoss, inject: (*injection).formStaleMajority},
 	"corrupt-segments": {inject: restartAfter((*machine).corruptSegments), targetCount: allPeers},
 	"partition":        {Effects: isolation, inject: blockPeers(true, true)},
@@ -122,14 +124,19 @@ func (i *injection) formStaleMajority(ctx context.Context) error {
 		target.restartDaemon, lagging.restartDaemon, i.holdFault, i.holdFault, witness.restartDaemon)
 }
 
+func (i *injection) holdBetween(ctx context.Context, start, end func() error) error {
+	if err := start(); err != nil {
+		return err
+	}
+	return errors.Join(i.holdFault(ctx), end())
+}
+
 func (i *injection) pauseDaemon(ctx context.Context) error {
-	if err := i.targets[0].Pause(); err != nil {
-		return err
-	}
-	if err := i.holdFault(ctx); err != nil {
-		return err
-	}
-	return i.targets[0].Resume()
+	return i.holdBetween(ctx, i.targets[0].Pause, i.targets[0].Resume)
+}
+
+func (i *injection) fillDisk(ctx context.Context) error {
+	return i.holdBetween(ctx, i.targets[0].disk.ConsumeFreeSpace, i.targets[0].disk.ReleaseSpace)
 }
 
 func blockPeers(isInbound, isOutbound bool) func(*injection, context.Context) error {

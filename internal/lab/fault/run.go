@@ -3,6 +3,7 @@
 package fault
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,8 +22,8 @@ import (
 )
 
 const (
-	historyFile = "history.jsonl"
-	nodeCount   = 3
+	historyFile      = "history.jsonl"
+	defaultNodeCount = 3
 )
 
 // Options describe one run.
@@ -76,7 +77,7 @@ func RecordRun(ctx context.Context, options Options) (_ history.History, err err
 
 func (r *run) runOnTestbed(ctx context.Context) (err error) {
 	r.testbed, err = testbed.Start(ctx, testbed.Config{
-		Executable: r.Executable, Directory: r.Directory, NodeCount: nodeCount, Seed: r.Seed,
+		Executable: r.Executable, Directory: r.Directory, NodeCount: cmp.Or(r.schedule.nodeCount, defaultNodeCount), Seed: r.Seed,
 		PrepareNode: func(process *testbed.Process) error {
 			node, err := r.addMachine(process)
 			r.nodes = append(r.nodes, node)
@@ -159,6 +160,9 @@ func (r *run) runLoad(ctx context.Context) error {
 	}
 	for _, robot := range r.listRobots() {
 		group.Go(func() error { return robot.observer.RunObserver(ctx, load, r.Seed) })
+		if r.schedule.hasPullers {
+			group.Go(func() error { return robot.observer.RunPuller(ctx, load, r.Seed) })
+		}
 	}
 	return group.Wait()
 }

@@ -18,10 +18,14 @@ const MixedSchedule = "mixed"
 type schedule struct {
 	mix       workload.Mix
 	siteCount int
+	// nodeCount defaults to defaultNodeCount.
+	nodeCount int
 	// registryActions and siteActions are keys of actions.
 	registryActions, siteActions []string
 	// updatePhases defaults to all phases.
 	updatePhases []updatePhase
+	// hasPullers makes each robot also run workload.Robot.RunPuller.
+	hasPullers bool
 	// minDuration is added to the random duration of each fault.
 	minDuration time.Duration
 	// stallLimit, unless zero, makes each fault wait for a healthy registry, and bounds the stall that it causes.
@@ -30,7 +34,7 @@ type schedule struct {
 
 var (
 	commonActions = strings.Fields(`kill restart pause power-loss power-loss power-loss power-loss-two power-loss-all
-		disk-wipe disk-rollback partition block-inbound block-outbound disconnect partition-pair`)
+		disk-wipe disk-rollback disk-full partition block-inbound block-outbound disconnect partition-pair`)
 	allRegistryActions = slices.Concat(commonActions, []string{"delay", "stale-majority"})
 	allSiteActions     = slices.Concat(commonActions, []string{"uplink-outage", "drop-connections", "corrupt-segments"})
 
@@ -40,13 +44,18 @@ var (
 var schedules = map[string]schedule{
 	MixedSchedule: {mix: workload.DefaultMix, siteCount: 3, registryActions: allRegistryActions, siteActions: allSiteActions},
 	"registry":    {mix: workload.DefaultMix, registryActions: allRegistryActions},
+	"five-nodes":  {mix: workload.DefaultMix, nodeCount: 5, registryActions: allRegistryActions},
+	"full-disks":  {mix: workload.DefaultMix, siteCount: 2, registryActions: []string{"disk-full"}, siteActions: []string{"disk-full"}},
 	"sites":       {siteCount: 3, siteActions: allSiteActions},
 	"failover": {
 		mix: workload.Mix{Pushers: 4}, registryActions: []string{"kill", "pause", "power-loss"},
 		minDuration: 6 * time.Second, stallLimit: 5 * time.Second,
 	},
+	"concurrent-pulls": {
+		mix: workload.Mix{TagWriters: 2}, siteCount: 1, hasPullers: true,
+		siteActions: []string{"delay", "delay", "delay", "pause", "power-loss", "partition", "uplink-outage"},
+	},
 	"stale-majority":      {mix: tagMix, registryActions: []string{"stale-majority"}, minDuration: 2 * time.Second},
-	"slow-reads":          {mix: tagMix, registryActions: []string{"delay"}, minDuration: 2 * time.Second},
 	"slow-commits":        {mix: workload.Mix{TagWriters: 1, Pushers: 8, Collectors: 3}, registryActions: []string{"delay"}, minDuration: 8 * time.Second},
 	"registry-power-loss": {mix: workload.Mix{TagWriters: 1, Pushers: 3}, registryActions: []string{"power-loss-all"}},
 	"robot-power-loss":    {siteCount: 3, siteActions: []string{"power-loss", "power-loss-all"}},

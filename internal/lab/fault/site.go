@@ -2,8 +2,11 @@ package fault
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -96,25 +99,22 @@ func (s *site) startRobots(ctx context.Context) error {
 func (s *site) CountPayload() int64 { return s.Uplink().Traffic().Down.PayloadBytes }
 
 func (s *site) CheckReadiness(ctx context.Context, sequence uint64) error {
-	for _, robot := range s.robots {
-		if !robot.hasImage(ctx, sequence) {
+	return s.robots.applyConcurrently(ctx, func(robot *machine, ctx context.Context) error {
+		if !robot.hasImage(sequence) || robot.observer.RecordStatus(ctx).Sequence < sequence {
 			return fmt.Errorf("%s does not have sequence %d", robot.Name, sequence)
 		}
-	}
-	for _, robot := range s.robots {
-		robot.observer.RecordStatus(ctx)
-	}
-	return nil
+		return nil
+	})
 }
 
-// hasImage reads the store without starting a process. It must not run concurrently with a fault of m.
-func (m *machine) hasImage(ctx context.Context, sequence uint64) bool {
-	imageStore, err := store.OpenExisting(m.DataDirectory)
-	if err != nil {
-		return false
+// hasImage reads the store's state file directly, because the product's readers sync it and repair the store.
+func (m *machine) hasImage(sequence uint64) bool {
+	var state struct {
+		Pointers map[string]struct{ Current testbed.Tag }
 	}
-	images, _ := imageStore.ListImages(ctx) // An unreadable store has no image.
-	return slices.ContainsFunc(images, func(image store.Image) bool { return image.Sequence >= sequence })
+	content, err := os.ReadFile(filepath.Join(store.GetDirectory(m.DataDirectory), "state.json"))
+	return err == nil && json.Unmarshal(content, &state) == nil &&
+		state.Pointers[workload.GetFollowedTag(m.observer.Site).String()].Current.Sequence >= sequence
 }
 
 func (s *site) runUpdates(ctx, load context.Context) error {
@@ -183,13 +183,13 @@ func (s *site) waitForTrigger(ctx context.Context, drawn siteFault, update workl
 		delay = time.Duration(drawn.fraction * float64(60*time.Millisecond))
 	}
 	for {
-		phase, progress := s.measurePhase(ctx, s.robots[drawn.robotIndex], update)
+		phase, progress := s.measurePhase(s.robots[drawn.robotIndex], update)
 		if phase == phaseReady || phase >= drawn.phase && progress >= minProgress || notify.Sleep(waitContext, phasePollInterval) != nil {
 			break
 		}
 	}
 	_ = notify.Sleep(waitContext, delay) // The injection checks ctx.
-	phase, _ := s.measurePhase(ctx, s.robots[drawn.robotIndex], update)
+	phase, _ := s.measurePhase(s.robots[drawn.robotIndex], update)
 	if phase == phaseReady {
 		s.robots[drawn.robotIndex].observer.RecordStatus(ctx) // The fault must not revert what this shows.
 	}
@@ -197,10 +197,10 @@ func (s *site) waitForTrigger(ctx context.Context, drawn siteFault, update workl
 }
 
 // measurePhase also returns the payload of the update so far, as a fraction of its missing bytes.
-func (s *site) measurePhase(ctx context.Context, robot *machine, update workload.Update) (phase updatePhase, progress float64) {
+func (s *site) measurePhase(robot *machine, update workload.Update) (phase updatePhase, progress float64) {
 	payload := s.CountPayload() - update.InitialPayload
 	switch progress = float64(payload) / float64(update.MissingBytes); {
-	case robot.hasImage(ctx, update.Sequence):
+	case robot.hasImage(update.Sequence):
 		return phaseReady, progress
 	case payload < planPayloadBytes:
 		return phasePlan, progress

@@ -1,6 +1,9 @@
 package history
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 const (
 	// faultAllowanceBytes is the download window: the payload that one fault may cause to be sent again.
@@ -26,8 +29,12 @@ func (h History) listImageStarts() (starts []imageStart) {
 			contentByDigest[push.Digest] = push.Content
 		}
 	}
+	fullDisks := h.selectWhere(func(operation Operation) bool { return operation.Fault.IsDiskFull })
 	for _, operations := range h.groupRobotOperations() {
 		for operation, predecessor := range operations.pairWithPredecessors() {
+			if operation.Kind == KindRun && strings.Contains(operation.Error, "space") && slices.ContainsFunc(fullDisks, operation.isAffectedBy) {
+				continue // A container needs disk space, and the error must say so.
+			}
 			isStart := operation.Kind == KindExport || operation.Kind == KindRun
 			if isStart && (predecessor.Sequence > 0 || operation.Outcome == OutcomeOK) {
 				expected, isKnown := contentByDigest[operation.Digest]

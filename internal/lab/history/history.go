@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"time"
 )
@@ -117,6 +118,7 @@ type Effects struct {
 	IsIsolation bool `json:"is_isolation,omitempty"`
 	// IsDiskLoss means that the targets lost synced writes.
 	IsDiskLoss bool `json:"is_disk_loss,omitempty"`
+	IsDiskFull bool `json:"is_disk_full,omitempty"`
 }
 
 // String returns the operation as it appears in a history file.
@@ -130,6 +132,11 @@ func (o Operation) Duration() time.Duration { return o.End.Sub(o.Start) }
 
 func (o Operation) isIndeterminate() bool {
 	return o.Outcome == OutcomeFailed || o.Outcome == OutcomeInterrupted
+}
+
+// isAffectedBy reports whether o ran on a target of fault during that fault.
+func (o Operation) isAffectedBy(fault Operation) bool {
+	return slices.Contains(fault.Fault.Targets, o.Client) && o.overlapsOperation(fault)
 }
 
 func (o Operation) overlapsOperation(other Operation) bool {

@@ -11,11 +11,14 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/durable"
 )
 
 const (
 	// imageSize is the apparent size of the sparse image file.
-	imageSize = "4G"
+	imageSize  = 4 << 30
+	fillerName = "filler"
 	// mountOptions leave it to the process under test to make its writes durable.
 	mountOptions = "loop,commit=3600,noauto_da_alloc,noinit_itable,discard"
 	// shutdownRequest is EXT4_IOC_SHUTDOWN, and noLogFlush is EXT4_GOING_FLAGS_NOLOGFLUSH.
@@ -23,7 +26,7 @@ const (
 	noLogFlush      = 2
 )
 
-// Disk is one mounted filesystem. No process may use it during a call, and it is not safe for concurrent use.
+// Disk is one mounted filesystem. No process may use it while it is replaced, and it is not safe for concurrent use.
 type Disk struct {
 	mountPoint, imagePath, snapshotPath string
 }
@@ -67,6 +70,25 @@ func (d *Disk) WipeFilesystem() error {
 	return d.mountEmptyImage()
 }
 
+// ConsumeFreeSpace allocates every free block, until ReleaseSpace. Processes may use the filesystem meanwhile.
+func (d *Disk) ConsumeFreeSpace() error {
+	filler, err := os.Create(filepath.Join(d.mountPoint, fillerName))
+	if err != nil {
+		return err
+	}
+	defer filler.Close()
+	// ext4 keeps the blocks that it allocated before it ran out.
+	if err := unix.Fallocate(int(filler.Fd()), 0, 0, imageSize); !errors.Is(err, unix.ENOSPC) {
+		return errors.Join(fmt.Errorf("fill %s: expected ENOSPC", d.mountPoint), err)
+	}
+	return nil
+}
+
+// ReleaseSpace undoes ConsumeFreeSpace.
+func (d *Disk) ReleaseSpace() error {
+	return errors.Join(os.Remove(filepath.Join(d.mountPoint, fillerName)), durable.SyncDirectory(d.mountPoint))
+}
+
 // Close unmounts the filesystem and removes its files.
 func (d *Disk) Close() error {
 	return errors.Join(d.removeImage(), os.RemoveAll(d.snapshotPath), os.Remove(d.mountPoint))
@@ -79,7 +101,7 @@ func (d *Disk) unmountImage() error {
 }
 
 func (d *Disk) mountEmptyImage() error {
-	if err := runProgram("mkfs.ext4", "-q", "-J", "size=16", "-E", "lazy_itable_init,lazy_journal_init", d.imagePath, imageSize); err != nil {
+	if err := runProgram("mkfs.ext4", "-q", "-J", "size=16", "-E", "lazy_itable_init,lazy_journal_init", d.imagePath, fmt.Sprintf("%dk", imageSize>>10)); err != nil {
 		return err
 	}
 	return d.mountImage()

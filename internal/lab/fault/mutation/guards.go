@@ -23,7 +23,7 @@ var mutations = []Mutation{
 	},
 	{
 		// A caller joins the running read, as with singleflight.
-		Guard: "read-barrier", Schedule: "slow-reads", Checker: history.LinearizableTags,
+		Guard: "read-barrier", Schedule: "concurrent-pulls", Checker: history.LinearizableTags,
 		directory: "internal/batch", pattern: `(?s)for pending := r\.dequeueRead.*?\n\t}`,
 		replacement: `r.mutex.Lock()
 			pending := r.queued[key]

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/lab/history"
 	"github.com/wisp-registry/wisp/internal/lab/testbed"
+	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 // pullTimeout keeps a stalled pull from suspending the other observations of its robot.
@@ -35,9 +36,18 @@ type Robot struct {
 // RunObserver reads the status, pulls, exports and starts containers until load ends.
 func (r Robot) RunObserver(ctx, load context.Context, seed uint64) error {
 	random := NewRandom(seed, r.Name)
-	observations := []func(context.Context) history.Operation{r.RecordStatus, r.RecordStatus, r.recordPull, r.recordExport, r.recordRun}
+	pull := func(ctx context.Context) history.Operation { return r.recordPull(ctx, GetFollowedTag(r.Site)) }
+	observations := []func(context.Context) history.Operation{r.RecordStatus, r.RecordStatus, pull, r.recordExport, r.recordRun}
 	return RepeatUntilDone(load, random, 1500*time.Millisecond, func() error {
 		observations[random.IntN(len(observations))](ctx)
+		return nil
+	})
+}
+
+// RunPuller pulls the tag that the registry's clients move most often, until load ends.
+func (r Robot) RunPuller(ctx, load context.Context, seed uint64) error {
+	return RepeatUntilDone(load, NewRandom(seed, r.Name+"-pulls"), 100*time.Millisecond, func() error {
+		r.recordPull(ctx, getSharedTag(0))
 		return nil
 	})
 }
@@ -65,10 +75,11 @@ func (r Robot) RecordStatus(ctx context.Context) history.Operation {
 	})
 }
 
-func (r Robot) recordPull(ctx context.Context) history.Operation {
+func (r Robot) recordPull(ctx context.Context, tag protocol.Reference) history.Operation {
 	ctx, cancel := context.WithTimeoutCause(ctx, pullTimeout, ErrInterrupted)
 	defer cancel()
 	return r.recordCall(history.KindPull, func(operation *history.Operation) error {
+		operation.Reference = tag.String()
 		return runTagCommand(ctx, r.Runner, operation, "pull", operation.Reference)
 	})
 }
