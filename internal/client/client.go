@@ -29,8 +29,6 @@ type Config struct {
 	Roots *x509.CertPool
 	// RetryTimeout is how long a call is retried after its first failure. Zero selects 20 seconds.
 	RetryTimeout time.Duration
-	// DialContext, unless nil, replaces the default dialer. It must return a *net.TCPConn.
-	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // Client is safe for concurrent use. It connects on the first call.

@@ -37,12 +37,8 @@ type connection struct {
 }
 
 func dialConnection(ctx context.Context, address string, config Config, timeoutScale int) (*connection, error) {
-	if config.DialContext == nil {
-		config.DialContext = (&net.Dialer{KeepAlive: -1}).DialContext
-	}
-	dialContext, cancel := context.WithTimeout(ctx, connectTimeout*time.Duration(timeoutScale))
-	defer cancel()
-	socket, err := config.DialContext(dialContext, "tcp", address)
+	dialer := net.Dialer{KeepAlive: -1, Timeout: connectTimeout * time.Duration(timeoutScale)}
+	socket, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

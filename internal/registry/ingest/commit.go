@@ -41,13 +41,28 @@ func (s *Service) validateAndCommit(ctx context.Context, request protocol.Commit
 	}
 	commit := metadata.VersionCommit{RequestID: request.RequestID, Repository: request.Target.Repository, Tag: request.Target.Tag, Content: version.content}
 	for {
-		if commit.Generation, err = s.confirmObjects(ctx, version); err != nil {
+		confirmation, err := s.confirmObjects(ctx, version)
+		if err != nil {
 			return record, err
 		}
-		if record, err = s.metadata.CommitVersion(ctx, commit); !errors.Is(err, metadata.ErrGenerationChanged) {
+		if record, err = s.commitConfirmed(ctx, commit, confirmation); !errors.Is(err, metadata.ErrGenerationChanged) {
 			return record, err
 		}
 	}
+}
+
+// commitConfirmed fails with metadata.ErrGenerationChanged only if a pack of confirmation was condemned.
+func (s *Service) commitConfirmed(ctx context.Context, commit metadata.VersionCommit, confirmation packstore.Confirmation) (record protocol.TagRecord, err error) {
+	commit.Generation = confirmation.Generation
+	for isValid := true; isValid; {
+		if record, err = s.metadata.CommitVersion(ctx, commit); !errors.Is(err, metadata.ErrGenerationChanged) {
+			return record, err
+		}
+		if commit.Generation, isValid, err = s.packs.RenewConfirmation(ctx, confirmation); err != nil {
+			return record, err
+		}
+	}
+	return record, metadata.ErrGenerationChanged
 }
 
 // validVersion is a version whose manifests are valid. Its files may be missing.
@@ -99,21 +114,21 @@ func (v *validVersion) addObjects(_ context.Context, objects []object.Info) erro
 	return nil
 }
 
-// confirmObjects returns a generation at which all objects of version are durable and have their stated sizes.
-func (s *Service) confirmObjects(ctx context.Context, version *validVersion) (metadata.Generation, error) {
+// confirmObjects confirms that all objects of version are durable and have their stated sizes.
+func (s *Service) confirmObjects(ctx context.Context, version *validVersion) (packstore.Confirmation, error) {
 	confirmation, err := s.packs.Confirm(ctx, version.digests)
 	if err != nil {
-		return metadata.Generation{}, err
+		return confirmation, err
 	}
 	if len(confirmation.Missing) > 0 {
-		return metadata.Generation{}, missingObjectsError(confirmation.Missing)
+		return confirmation, missingObjectsError(confirmation.Missing)
 	}
 	for index, digest := range version.digests {
 		if size, isStated := version.statedSizes[digest]; isStated && size != confirmation.Sizes[index] {
-			return metadata.Generation{}, fmt.Errorf("%w: object %s: stated size %d, actual size %d", manifest.ErrInvalid, digest, size, confirmation.Sizes[index])
+			return confirmation, fmt.Errorf("%w: object %s: stated size %d, actual size %d", manifest.ErrInvalid, digest, size, confirmation.Sizes[index])
 		}
 	}
-	return confirmation.Generation, nil
+	return confirmation, nil
 }
 
 // pageSource reports a page that cannot be opened as missing, if uploading it again would help.

@@ -22,7 +22,8 @@ type Confirmation struct {
 	// Missing lists, in request order, the objects that must be written again.
 	Missing []object.Digest
 	// Sizes has the size of each requested object, in request order, or -1 if it is missing.
-	Sizes []int64
+	Sizes   []int64
+	packIDs map[uuid.UUID]struct{}
 }
 
 // FindMissing returns, in order, the digests that are not completely in live packs that a reachable node holds.
@@ -41,6 +42,23 @@ func (s *Store) FindMissing(ctx context.Context, digests []object.Digest) ([]obj
 // objects are kept if a reference to them is committed at the returned generation. It does not follow references.
 func (s *Store) Confirm(ctx context.Context, digests []object.Digest) (Confirmation, error) {
 	return retryWhileUnavailable(ctx, func() (Confirmation, error) { return s.confirmOnce(ctx, digests) })
+}
+
+// RenewConfirmation returns the current generation, at which previous holds again if isValid. Unlike Confirm, it
+// takes time by the number of packs, not objects, so frequent collections cannot starve the commit of a large image.
+func (s *Store) RenewConfirmation(ctx context.Context, previous Confirmation) (current metadata.Generation, isValid bool, err error) {
+	if current, err = s.metadata.GetGeneration(ctx); err != nil {
+		return current, false, err
+	}
+	if err := s.catalog.Sync(ctx); err != nil {
+		return current, false, err
+	}
+	for packID := range previous.packIDs {
+		if s.catalog.GetPack(packID).Value.State != catalog.Live {
+			return current, false, nil
+		}
+	}
+	return current, true, nil
 }
 
 func (s *Store) confirmOnce(ctx context.Context, digests []object.Digest) (Confirmation, error) {
@@ -67,7 +85,7 @@ func (s *Store) confirmOnce(ctx context.Context, digests []object.Digest) (Confi
 			}
 		}
 		if len(belowQuorum) == 0 {
-			return Confirmation{Generation: generation, Missing: selected.missing, Sizes: selected.sizes}, nil
+			return Confirmation{Generation: generation, Missing: selected.missing, Sizes: selected.sizes, packIDs: selected.packIDs}, nil
 		}
 		if err := s.copyPacks(ctx, found, belowQuorum, quorum); err != nil {
 			return Confirmation{}, err

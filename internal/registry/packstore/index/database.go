@@ -104,7 +104,7 @@ func flushDatabase(database *pebble.DB) error {
 }
 
 func (x *Index) openDatabase() (err error) {
-	x.database, err = pebble.Open(x.path, &pebble.Options{
+	options := &pebble.Options{
 		// Pebble exits the process if a log write fails, as on a full disk. Without the log, a crash loses
 		// a suffix of the batches, and those packs are indexed again.
 		DisableWAL:   true,
@@ -113,7 +113,10 @@ func (x *Index) openDatabase() (err error) {
 		Logger:       pebbleLogger{Logger: pebble.DefaultLogger, output: x.logger},
 		// The default handler exits the process.
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) { x.isCorrupt.Store(true) }},
-	})
+	}
+	// Digests and pack IDs are incompressible.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	x.database, err = pebble.Open(x.path, options)
 	return err
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/google/uuid"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
@@ -19,6 +20,10 @@ const (
 	entryPrefix = 'e'
 	// packPrefix and a pack ID map to the concatenated digests of the pack.
 	packPrefix = 'p'
+
+	// A lookup of at least minParallelDigestCount digests seeks in partitionCount key ranges concurrently.
+	minParallelDigestCount = 4096
+	partitionCount         = 4
 )
 
 // Location is one copy of an object.
@@ -80,9 +85,30 @@ func (x *Index) ListPacks() (packIDs []uuid.UUID, err error) {
 }
 
 // FindLocations returns every indexed copy of digests once, ordered by digest and then by pack ID.
-func (x *Index) FindLocations(digests ...object.Digest) (locations []Location, err error) {
+func (x *Index) FindLocations(digests ...object.Digest) ([]Location, error) {
+	if len(digests) < minParallelDigestCount {
+		return x.seekLocations(slices.Clone(digests))
+	}
+	var partitions [partitionCount][]object.Digest
+	for _, digest := range digests {
+		partition := &partitions[int(digest[0])*partitionCount/256]
+		*partition = append(*partition, digest)
+	}
+	var results [partitionCount][]Location
+	var seeks errgroup.Group
+	for index, partition := range partitions {
+		seeks.Go(func() (err error) {
+			results[index], err = x.seekLocations(partition)
+			return err
+		})
+	}
+	err := seeks.Wait()
+	return slices.Concat(results[:]...), err
+}
+
+// seekLocations is FindLocations on one iterator. It modifies digests.
+func (x *Index) seekLocations(digests []object.Digest) (locations []Location, err error) {
 	// Seeking in key order reads each block at most once.
-	digests = slices.Clone(digests)
 	slices.SortFunc(digests, object.Digest.Compare)
 	digests = slices.Compact(digests)
 	locations = make([]Location, 0, len(digests))

@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wisp-registry/wisp/internal/lab/collection"
+)
+
+func init() { registerCommand(newCollectionCommand) }
+
+func newCollectionCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "collection",
+		Short:   "Measure garbage collection of many versions while pushes and releases run",
+		Example: "  wisp-lab collection --wisp ./wisp --versions 4000",
+		Args:    cobra.NoArgs,
+	}
+	var options collection.Options
+	flags := command.Flags()
+	flags.StringVar(&options.Executable, "wisp", "wisp", "the wisp binary under test")
+	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the generated builds")
+	flags.IntVar(&options.VersionCount, "versions", 40_000, "number of versions to store first")
+	flags.IntVar(&options.RepositoryCount, "repositories", 200, "number of repositories")
+	flags.IntVar(&options.FileCount, "files", 18_000, "number of files in each version")
+	flags.IntVar(&options.MedianFileSize, "file-size", 200, "median file size in bytes")
+	flags.IntVar(&options.SiteCount, "sites", 5, "number of sites that receive releases")
+	flags.DurationVar(&options.BaselineDuration, "baseline", 45*time.Second, "how long to measure pushes without a collection")
+	parentDirectory := flags.String("work-dir", os.TempDir(), "existing directory in which the run creates its own directory, which only a failed run leaves")
+	isJSON := flags.Bool("json", false, "print the result as JSON")
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if options.Directory, err = os.MkdirTemp(*parentDirectory, "wisp-lab-"); err != nil {
+			return err
+		}
+		options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+		options.Logger.Info("starting the run", "directory", options.Directory)
+		report, err := collection.Run(command.Context(), options)
+		if err != nil {
+			return err
+		}
+		if *isJSON {
+			err = json.NewEncoder(command.OutOrStdout()).Encode(report)
+		} else {
+			err = report.WriteTable(command.OutOrStdout())
+		}
+		return errors.Join(err, os.RemoveAll(options.Directory))
+	}
+	return command
+}
