@@ -14,7 +14,7 @@ import (
 // DefaultSchedules omits the failover schedule, whose time limit needs an idle machine.
 var DefaultSchedules = []string{
 	MixedSchedule, "sites", MixedSchedule, "registry", "robot-power-loss", "slow-commits",
-	MixedSchedule, "sites", "concurrent-pulls", "five-nodes", "registry-power-loss", "stale-majority",
+	MixedSchedule, "sites", "concurrent-pulls", "five-nodes", "registry-power-loss", "stale-majority", "full-disks",
 }
 
 // Campaign is a series of runs with consecutive seeds.

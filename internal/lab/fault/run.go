@@ -144,7 +144,7 @@ func (r *run) takeSnapshots(ctx context.Context) error {
 	all := slices.Concat(r.nodes, r.listRobots())
 	return runSteps(ctx,
 		all.bindStep(func(m *machine, ctx context.Context) error { return m.powerOff(ctx, (*disk.Disk).DropUnsyncedWrites) }),
-		all.bindStep((*machine).restartDaemon), r.registry.WaitUntilHealthy)
+		all.bindStep((*machine).restartDaemon), r.registry.AuditAnchors, r.registry.WaitUntilHealthy)
 }
 
 func (r *run) runLoad(ctx context.Context) error {

@@ -34,9 +34,9 @@ type schedule struct {
 
 var (
 	commonActions = strings.Fields(`kill restart pause power-loss power-loss power-loss power-loss-two power-loss-all
-		disk-wipe disk-rollback disk-full partition block-inbound block-outbound disconnect partition-pair`)
+		disk-wipe disk-rollback partition block-inbound block-outbound disconnect partition-pair`)
 	allRegistryActions = slices.Concat(commonActions, []string{"delay", "stale-majority"})
-	allSiteActions     = slices.Concat(commonActions, []string{"uplink-outage", "drop-connections", "corrupt-segments"})
+	allSiteActions     = slices.Concat(commonActions, []string{"uplink-outage", "drop-connections", "disk-full", "corrupt-segments"})
 
 	tagMix = workload.Mix{TagReadersPerNode: 3, TagWriters: 3, Pushers: 1, LeaseClients: 2}
 )

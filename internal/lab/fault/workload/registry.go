@@ -119,7 +119,10 @@ func (r *Registry) WaitUntilHealthy(ctx context.Context) error {
 
 // AuditFinalState ends a history, after all faults have ended.
 func (r *Registry) AuditFinalState(ctx context.Context) error {
-	if err := r.newWorker("auditor", 0).finalizeTags(ctx); err != nil || r.Mix.Collectors == 0 {
+	if err := r.newWorker("auditor", 0).finalizeTags(ctx); err != nil {
+		return err
+	}
+	if err := r.AuditAnchors(ctx); err != nil {
 		return err
 	}
 	if err := r.recordCommandWait(ctx, history.KindAudit, "fsck"); err != nil {

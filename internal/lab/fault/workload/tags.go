@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/lab/history"
+	"github.com/wisp-registry/wisp/internal/lab/testbed"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -33,6 +34,11 @@ func (r *Registry) pushAnchors(ctx context.Context) error {
 		r.anchors = append(r.anchors, anchor)
 	}
 	return nil
+}
+
+// AuditAnchors audits the versions that NewRegistry pushed.
+func (r *Registry) AuditAnchors(ctx context.Context) error {
+	return testbed.RunForEach(ctx, 1, r.anchors, r.newWorker("auditor", 0).auditVersion)
 }
 
 func (w *worker) runTagReader(ctx, load context.Context) error {
