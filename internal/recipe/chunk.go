@@ -18,8 +18,10 @@ const (
 	maxChunkCount    = 1 << 19
 	// minCopySize is the length from which an unchanged range becomes a copied item.
 	minCopySize = 256 << 10
-	// maxExtentGap is the distance up to which the extents of a base window are merged.
-	maxExtentGap = 16 << 10
+	// A base window includes gaps of up to maxExtentGap between its extents, and maxTotalGap in all. They hold
+	// moved ranges that are too short to have an anchor.
+	maxExtentGap = 256 << 10
+	maxTotalGap = bundle.MaxBaseSize - 2*maxBundleCapacity
 )
 
 // gearTable holds the terms of a rolling hash that shifts once for each byte.
@@ -157,8 +159,8 @@ func selectWindow(chunks []alignedChunk, baseSize int64) (window []bundle.Extent
 	slices.SortFunc(extents, func(left, right bundle.Extent) int { return cmp.Compare(left.Offset, right.Offset) })
 	var gapSize int64
 	for _, extent := range extents {
-		// The extents themselves have at most twice the size of chunks, and the gaps at most as much again.
-		if last := len(window) - 1; last >= 0 && extent.Offset <= window[last].End()+min(maxExtentGap, maxWholeSize-gapSize) {
+		// The extents themselves have at most twice the size of chunks.
+		if last := len(window) - 1; last >= 0 && extent.Offset <= window[last].End()+min(maxExtentGap, maxTotalGap-gapSize) {
 			gapSize += max(extent.Offset-window[last].End(), 0)
 			window[last].Length = max(window[last].End(), extent.End()) - window[last].Offset
 		} else if len(window) < bundle.MaxExtentCount {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/recipe"
@@ -16,11 +15,8 @@ import (
 
 const (
 	maxArtifactSize = recipe.MaxEncodedSize
-	// While another node computes, it is pinged every pingInterval and must answer within pingTimeout.
-	pingInterval = 500 * time.Millisecond
-	pingTimeout  = 2 * time.Second
-	// failedNodeDelay is how long a node that failed gets no further job.
-	failedNodeDelay = 15 * time.Second
+	// jobTimeout includes the time in the queue. A node that stops answering pings is given up much earlier.
+	jobTimeout = 30 * time.Minute
 )
 
 var computeRoute = protocol.NewRoute[job, artifact]("node/compute", protocol.ScopeNode)
@@ -76,15 +72,15 @@ func (s *Service) findOrAssign(ctx context.Context, job job) (artifact, error) {
 		if node.Name == s.config.NodeName {
 			break
 		}
-		if failureTime, found := s.failureTimes.Load(node.Name); found && time.Since(failureTime.(time.Time)) < failedNodeDelay {
-			continue
-		}
-		result, err := s.computeOnNode(ctx, node, job)
+		var result artifact
+		err := s.config.Packs.CallNode(ctx, node.Name, jobTimeout, func(ctx context.Context) (err error) {
+			result, err = computeRoute.Invoke(ctx, s.config.Transport, node.Endpoint, job)
+			return err
+		})
 		if err == nil || ctx.Err() != nil || isRefusal(err) {
 			return result, err
 		}
-		s.failureTimes.Store(node.Name, time.Now())
-		s.config.Logger.Warn("node failed to compute a part", "node", node.Name, "error", err)
+		s.config.Logger.Debug("node failed to compute a part", "node", node.Name, "error", err)
 	}
 	return s.computeForPeer(ctx, job)
 }
@@ -92,21 +88,6 @@ func (s *Service) findOrAssign(ctx context.Context, job job) (artifact, error) {
 // isRefusal reports whether err is the answer of a working node, after which no other node should compute the job.
 func isRefusal(err error) bool {
 	return protocol.HasCode(err, protocol.CodeInvalid) || protocol.HasCode(err, protocol.CodeNotFound) || protocol.HasCode(err, protocol.CodeOverloaded)
-}
-
-func (s *Service) computeOnNode(ctx context.Context, node metadata.Node, job job) (artifact, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	go func() {
-		for notify.Sleep(ctx, pingInterval) == nil {
-			pingContext, endPing := context.WithTimeout(ctx, pingTimeout)
-			if _, err := protocol.Ping.Invoke(pingContext, s.config.Transport, node.Endpoint, protocol.Empty{}); err != nil {
-				cancel(err)
-			}
-			endPing()
-		}
-	}()
-	return computeRoute.Invoke(ctx, s.config.Transport, node.Endpoint, job)
 }
 
 // computeForPeer computes job on this node. Its cache key differs from that of getArtifact, whose load may be

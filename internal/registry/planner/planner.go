@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net/http"
 	"runtime"
-	"sync"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -55,8 +54,6 @@ type Service struct {
 	// planners is separate from workers, so that a plan does not queue behind bundles.
 	planners      *scheduler
 	artifactTable *metadata.Table[artifact]
-	// failureTimes maps the name of a node to the time.Time at which it last failed a computation.
-	failureTimes sync.Map
 
 	artifacts   *cache[artifact]
 	manifests   *cache[*manifest.Manifest]
