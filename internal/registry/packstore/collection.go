@@ -88,7 +88,7 @@ func (s *Store) RepackObjects(ctx context.Context, digests []object.Digest) (res
 	if len(digests) == 0 {
 		return result, nil
 	}
-	confirmation, err := s.Confirm(ctx, digests)
+	confirmation, err := retryWhileUnavailable(ctx, func() (Confirmation, error) { return s.confirmOnce(ctx, digests, s.findLocationsWithoutChunks) })
 	if err != nil {
 		return result, err
 	}

@@ -29,7 +29,7 @@ type Confirmation struct {
 // FindMissing returns, in order, the digests that are not completely in live packs that a reachable node holds.
 func (s *Store) FindMissing(ctx context.Context, digests []object.Digest) ([]object.Digest, error) {
 	return retryWhileUnavailable(ctx, func() ([]object.Digest, error) {
-		found, err := s.takeInventory(ctx, digests, 1)
+		found, err := s.takeInventory(ctx, digests, s.findLocationsWithChunks, 1)
 		if err != nil {
 			return nil, err
 		}
@@ -41,7 +41,7 @@ func (s *Store) FindMissing(ctx context.Context, digests []object.Digest) ([]obj
 // It copies a pack that only one reachable node holds, and fails if no second node accepts the copy. The
 // objects are kept if a reference to them is committed at the returned generation. It does not follow references.
 func (s *Store) Confirm(ctx context.Context, digests []object.Digest) (Confirmation, error) {
-	return retryWhileUnavailable(ctx, func() (Confirmation, error) { return s.confirmOnce(ctx, digests) })
+	return retryWhileUnavailable(ctx, func() (Confirmation, error) { return s.confirmOnce(ctx, digests, s.findLocationsWithChunks) })
 }
 
 // RenewConfirmation returns the current generation, at which previous holds again if isValid. Unlike Confirm, it
@@ -61,7 +61,7 @@ func (s *Store) RenewConfirmation(ctx context.Context, previous Confirmation) (c
 	return current, true, nil
 }
 
-func (s *Store) confirmOnce(ctx context.Context, digests []object.Digest) (Confirmation, error) {
+func (s *Store) confirmOnce(ctx context.Context, digests []object.Digest, locate locator) (Confirmation, error) {
 	// The generation is read before the catalog. In the other order, a pack could be condemned in between.
 	generation, err := s.metadata.GetGeneration(ctx)
 	if err != nil {
@@ -71,7 +71,7 @@ func (s *Store) confirmOnce(ctx context.Context, digests []object.Digest) (Confi
 		return Confirmation{}, err
 	}
 	quorum := s.cluster.limitToNodeCount(writeQuorum)
-	found, err := s.takeInventory(ctx, digests, quorum)
+	found, err := s.takeInventory(ctx, digests, locate, quorum)
 	if err != nil {
 		return Confirmation{}, err
 	}

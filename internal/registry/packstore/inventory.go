@@ -25,14 +25,17 @@ type selection struct {
 	sizes   []int64
 }
 
+// locator returns the locations that an inventory of digests needs.
+type locator func(digests []object.Digest) ([]index.Location, error)
+
 // takeInventory locates digests in a catalog at least as new as the call, and calls checkPresence for the
 // live packs among the results.
-func (s *Store) takeInventory(ctx context.Context, digests []object.Digest, sufficientCount int) (*inventory, error) {
+func (s *Store) takeInventory(ctx context.Context, digests []object.Digest, locate locator, sufficientCount int) (*inventory, error) {
 	// A pack that cannot be indexed is ignored, which at worst makes the caller write its objects again.
 	if _, err := s.indexer.catchUp(ctx); err != nil {
 		return nil, err
 	}
-	locations, err := s.findLocationsWithChunks(digests)
+	locations, err := locate(digests)
 	if err != nil {
 		return nil, err
 	}
@@ -62,6 +65,15 @@ func (s *Store) findLocationsWithChunks(digests []object.Digest) ([]index.Locati
 	}
 	chunkLocations, err := s.findLocations(chunks...)
 	return append(locations, chunkLocations...), err
+}
+
+// findLocationsWithoutChunks makes the entry of a large object count by itself.
+func (s *Store) findLocationsWithoutChunks(digests []object.Digest) ([]index.Location, error) {
+	locations, err := s.findLocations(digests...)
+	for locationIndex := range locations {
+		locations[locationIndex].Chunks = nil
+	}
+	return locations, err
 }
 
 // selectCopies chooses the copy with most holders of each of digests and of each of their chunks.

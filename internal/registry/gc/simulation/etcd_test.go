@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"strings"
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -112,7 +113,8 @@ func (*backend) BeginAttempt(ctx context.Context) (context.Context, context.Canc
 
 // Do has no timeout, so a long delay acts as a pause of the caller just before or after the operation.
 func (b *backend) Do(ctx context.Context, operation clientv3.Op) (clientv3.OpResponse, error) {
-	w, label := b.node.world, b.node.name+string(operation.KeyBytes())
+	w := b.node.world
+	label, _, _ := strings.Cut(b.node.name+string(operation.KeyBytes()), "requests/") // Request IDs are not seeded.
 	if comparisons, _, _ := operation.Txn(); len(comparisons) > 0 {
 		label += string(comparisons[0].KeyBytes())
 	}

@@ -22,6 +22,7 @@ var mutations = map[string]struct{ path, original, replacement string }{
 	"generation is read before the catalog":  {"packstore/confirm.go", "	// Each iteration leaves", "generation, _ = s.metadata.GetGeneration(ctx)\n//"},
 	"commit reads a current catalog":         {"packstore/inventory.go", "s.indexer.catchUp(ctx)", "s.indexer.passes.Read(ctx, struct{}{})"},
 	"condemned pack counts as missing":       {"packstore/inventory.go", "record.Value.State == catalog.Live", "record.Value.State.IsReadable()"},
+	"renewal reads a current catalog":        {"packstore/confirm.go", "s.catalog.Sync(ctx)", "ctx.Err()"},
 	"second mark":                            {"gc/collect.go", "err := c.marker.markRoots(ctx); err != nil {\n\t\treturn fmt", "err := ctx.Err(); err != nil {\n\t\treturn fmt"},
 	"duplicate must be in a live pack":       {"packstore/collection.go", "	if isConfirmed {", "if copies, _ := s.findLocations(digest); len(copies) > 1 {\nreturn nil, nil\n} else if isConfirmed {"},
 	"unreadable page aborts the collection":  {"gc/mark.go", "return m.walker.Walk(ctx, versions...)", "_ = m.walker.Walk(ctx, versions...)\nreturn nil"},
