@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"log/slog"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -10,7 +11,7 @@ import (
 )
 
 func init() {
-	registerGroup("registry", "Set up and run registry nodes on separate machines", newRegistryInitCommand, newRegistryServeCommand)
+	registerGroup("registry", "Set up and run registry nodes on separate machines", newRegistryInitCommand, newRegistryServeCommand, newForceQuorumCommand)
 }
 
 func newRegistryInitCommand() *cobra.Command {
@@ -49,8 +50,7 @@ func newRegistryServeCommand() *cobra.Command {
 		Short: "Run one registry node until interrupted",
 		Args:  cobra.NoArgs,
 	}
-	configPath := command.Flags().String("config", "", "config.toml in the node's directory from 'wisp registry init'")
-	cobra.CheckErr(command.MarkFlagRequired("config"))
+	configPath := addNodeConfigFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		dataDirectory, directoryErr := getDataDirectory(command)
 		config, configErr := server.LoadConfig(*configPath)
@@ -62,6 +62,37 @@ func newRegistryServeCommand() *cobra.Command {
 			return err
 		}
 		return errors.Join(node.Wait(command.Context()), node.Close())
+	}
+	return command
+}
+
+func addNodeConfigFlag(command *cobra.Command) *string {
+	configPath := command.Flags().String("config", "", "config.toml in the node's directory from 'wisp registry init'")
+	cobra.CheckErr(command.MarkFlagRequired("config"))
+	return configPath
+}
+
+func newForceQuorumCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "force-quorum --config FILE --accept-data-loss",
+		Short: "Make a waiting node, and those that it reaches, continue without the others",
+		Args:  cobra.NoArgs,
+	}
+	configPath := addNodeConfigFlag(command)
+	isLossAccepted := command.Flags().Bool("accept-data-loss", false, "confirm that the other nodes are stopped, and that writes which only they hold may be lost")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if !*isLossAccepted {
+			return errors.New("writes that only the absent nodes hold will be lost: make sure that those nodes are stopped, then add --accept-data-loss")
+		}
+		config, err := server.LoadConfig(*configPath)
+		if err != nil {
+			return err
+		}
+		nodeNames, err := server.ForceQuorum(command.Context(), config)
+		if err != nil {
+			return err
+		}
+		return printResult(command, nil, []any{"Continuing with nodes:", strings.Join(nodeNames, ", ")})
 	}
 	return command
 }

@@ -6,29 +6,18 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"net/url"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/server/v3/embed"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
-	"go.uber.org/zap"
-	"go.uber.org/zap/zapcore"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/registry/metadata/raftlog"
 )
 
-const (
-	heartbeatInterval = 50 * time.Millisecond
-	// electionTimeout is randomized by Raft to between one and two times its value.
-	electionTimeout = 500 * time.Millisecond
-	// quorumTimeout is how long requests wait for a leader before they are refused.
-	quorumTimeout       = 3 * time.Second
-	compactionRetention = "10m"
-	backendQuotaBytes   = 8 << 30
-)
+// quorumTimeout is how long requests wait for a leader before they are refused.
+const quorumTimeout = 3 * time.Second
 
 var errNoQuorum = errors.New("no quorum: this node cannot reach a majority of the registry nodes")
 
@@ -43,20 +32,13 @@ func (f TLSFiles) toTLSInfo() transport.TLSInfo {
 	return transport.TLSInfo{TrustedCAFile: f.CAFile, CertFile: f.CertificateFile, KeyFile: f.KeyFile}
 }
 
-// Member is the configured address of a registry node's etcd member.
-type Member struct {
-	Node
-	// RaftAddress is the host:port for Raft traffic.
-	RaftAddress string
-}
-
 // EmbeddedConfig configures the etcd member inside a node's process.
 type EmbeddedConfig struct {
-	ClusterID string
 	Directory string
-	Self      Member
-	Peers     []Member
-	// Transport carries requests to the endpoints of Peers, with protocol.ScopeNode.
+	Self      Node
+	// Peers applies until the member has learned the cluster's current nodes.
+	Peers []Node
+	// Transport carries requests to the endpoints of other nodes, with protocol.ScopeNode.
 	Transport http.RoundTripper
 	Logger    *slog.Logger
 	// ListenAddress is the IP:port for Raft traffic. If it is empty, the member opens no socket.
@@ -65,21 +47,34 @@ type EmbeddedConfig struct {
 	TLS TLSFiles
 }
 
-// EmbeddedMember is an etcd member in this process. It has no client port.
+// EmbeddedMember runs etcd in this process, behind the start-up gate (see gate.go). It has no client port.
 type EmbeddedMember struct {
-	config   EmbeddedConfig
-	logLevel zap.AtomicLevel
-	// isStarted publishes the fields below to the membership routes.
-	isStarted  atomic.Bool
-	etcd       *embed.Etcd
-	client     *clientv3.Client
+	config    EmbeddedConfig
+	directory raftlog.Directory
+	// instance is nil while etcd is stopped. It is written under mutex.
+	instance   atomic.Pointer[etcdInstance]
 	leadership atomic.Pointer[leadership]
-	monitor    sync.WaitGroup
+	waitReason atomic.Pointer[error]
+	// admissionLock serializes the membership changes that this node proposes for others.
+	admissionLock sync.Mutex
+
+	// mutex guards the fields below, and is held while etcd starts or stops.
+	mutex  sync.Mutex
+	stored storedState
+	// stoppedLog returns the log on disk. It is valid only while instance is nil.
+	stoppedLog func() (raftlog.Log, error)
+	// recoveryNode fenced this member last. An outdated node list may lack it.
+	recoveryNode Node
+	// forcedNodeNames, if not empty, are the nodes with which the operator allowed a recovery.
+	forcedNodeNames []string
+
+	stop       context.CancelFunc
+	background sync.WaitGroup
 }
 
 // leadership is a period in which the member's view of the Raft leader is constant.
 type leadership struct {
-	leaderID  uint64 // 0 if there is no leader
+	leaderID  uint64 // 0 unless the member serves clients
 	term      uint64
 	startTime time.Time
 	lifetime  context.Context
@@ -87,66 +82,49 @@ type leadership struct {
 }
 
 // NewEmbeddedMember returns a member that is not running. Serve its routes, then call Start.
-func NewEmbeddedMember(config EmbeddedConfig) *EmbeddedMember {
-	return &EmbeddedMember{config: config, logLevel: zap.NewAtomicLevelAt(zap.ErrorLevel)}
+func NewEmbeddedMember(config EmbeddedConfig) (*EmbeddedMember, error) {
+	m := &EmbeddedMember{config: config, directory: raftlog.Directory(config.Directory)}
+	m.stoppedLog = sync.OnceValues(m.directory.ReadLog)
+	m.updateLeadership()
+	return m, m.loadState()
 }
 
 // Start returns once the member is a voter in a quorum, or ctx ends. Call Close only after a success.
-func (m *EmbeddedMember) Start(ctx context.Context) (err error) {
-	if m.etcd, err = m.launchEtcd(ctx); err != nil {
-		return fmt.Errorf("start etcd member in %s: %w", m.config.Directory, err)
+func (m *EmbeddedMember) Start(ctx context.Context) error {
+	var lifetime context.Context
+	lifetime, m.stop = context.WithCancel(context.WithoutCancel(ctx))
+	starting := m.leadership.Load()
+	m.background.Go(func() { m.runGate(lifetime) })
+	m.background.Go(func() {
+		// etcd has no notification for the loss of a leader.
+		for notify.Sleep(lifetime, gateInterval) == nil {
+			m.updateLeadership()
+		}
+	})
+	select {
+	case <-starting.lifetime.Done():
+		return nil
+	case <-ctx.Done():
+		reason := m.GetWaitReason()
+		m.Close()
+		return fmt.Errorf("join a majority of the registry nodes: %w", errors.Join(context.Cause(ctx), reason))
 	}
-	m.config.Logger.Info("waiting for a metadata quorum")
-	if err := m.waitUntilVoter(ctx); err != nil {
-		m.stopEtcd()
-		return fmt.Errorf("join a majority of the registry nodes: %w", err)
+}
+
+// GetWaitReason explains why the member does not serve. It returns nil if there is no known obstacle.
+func (m *EmbeddedMember) GetWaitReason() error {
+	if reason := m.waitReason.Load(); reason != nil {
+		return *reason
 	}
-	m.client = v3client.New(m.etcd.Server)
-	m.updateLeadership()
-	m.monitor.Go(m.monitorLeadership)
-	m.isStarted.Store(true)
 	return nil
 }
 
-func (m Member) getRaftURL() *url.URL { return &url.URL{Scheme: "https", Host: m.RaftAddress} }
-
-// buildEtcdConfig returns the settings of a member. etcd ignores members if it has a write-ahead log.
-func (m *EmbeddedMember) buildEtcdConfig(members []Member) *embed.Config {
-	config := m.config
-	var initialCluster []string
-	for _, member := range members {
-		initialCluster = append(initialCluster, member.Name+"="+member.getRaftURL().String())
+func (m *EmbeddedMember) getEstablishedInstance() *etcdInstance {
+	if instance := m.instance.Load(); instance != nil && instance.isEstablished.Load() {
+		return instance
 	}
-	result := embed.NewConfig()
-	result.Name, result.Dir = config.Self.Name, config.Directory
-	result.InitialCluster, result.InitialClusterToken = strings.Join(initialCluster, ","), config.ClusterID
-	result.AdvertisePeerUrls = []url.URL{*config.Self.getRaftURL()}
-	result.ListenPeerUrls, result.ListenClientUrls, result.AdvertiseClientUrls = nil, nil, nil
-	if config.ListenAddress != "" {
-		result.ListenPeerUrls = []url.URL{{Scheme: "https", Host: config.ListenAddress}}
-		result.PeerTLSInfo = config.TLS.toTLSInfo()
-		result.PeerTLSInfo.ClientCertAuth = true
-		// A node's source address may differ from the address in its certificate.
-		result.PeerTLSInfo.SkipClientSANVerify = true
-	}
-	result.TlsMinVersion = "TLS1.3"
-	result.TickMs, result.ElectionMs = uint(heartbeatInterval/time.Millisecond), uint(electionTimeout/time.Millisecond)
-	result.AutoCompactionMode, result.AutoCompactionRetention = embed.CompactorModePeriodic, compactionRetention
-	result.QuotaBackendBytes = backendQuotaBytes
-	// Only stopped members are removed, so the check would merely delay a rejoin by 5 seconds.
-	result.StrictReconfigCheck, result.MaxLearners = false, len(config.Peers)+1
-	result.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newEtcdLogger(config.Logger, m.logLevel))
-	return result
+	return nil
 }
-
-// newEtcdLogger forwards etcd's errors to logger, one line each.
-func newEtcdLogger(logger *slog.Logger, level zap.AtomicLevel) *zap.Logger {
-	output := slog.NewLogLogger(logger.With("component", "etcd").Handler(), slog.LevelWarn).Writer()
-	return zap.New(zapcore.NewCore(zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "message"}), zapcore.AddSync(output), level))
-}
-
-// Client returns a client that calls the member without a socket.
-func (m *EmbeddedMember) Client() *clientv3.Client { return m.client }
 
 // BeginAttempt implements Backend. An attempt ends when the leader changes, because Raft silently
 // drops proposals that were forwarded to the previous leader.
@@ -161,40 +139,48 @@ func (m *EmbeddedMember) BeginAttempt(ctx context.Context) (context.Context, con
 }
 
 // IsLeader reports whether this member is the Raft leader.
-func (m *EmbeddedMember) IsLeader() bool { return m.etcd.Server.Leader() == m.etcd.Server.MemberID() }
-
-// Stopped returns a channel that closes when the member stops, by Close or by itself.
-func (m *EmbeddedMember) Stopped() <-chan struct{} { return m.etcd.Server.StopNotify() }
+func (m *EmbeddedMember) IsLeader() bool {
+	instance := m.getEstablishedInstance()
+	return instance != nil && instance.Leader() == instance.MemberID()
+}
 
 // Close transfers leadership if this member has it, and stops the member.
 func (m *EmbeddedMember) Close() {
-	_ = m.client.Close() // Reports only the cancellation of its own context.
-	m.stopEtcd()
-	m.monitor.Wait()
+	m.stop()
+	m.background.Wait()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.stopInstance()
 }
 
-// stopEtcd bounds the leadership transfer, which cannot succeed if the other members are stopping too.
-func (m *EmbeddedMember) stopEtcd() {
-	m.logLevel.SetLevel(zap.PanicLevel) // etcd logs the closing of its own listener as an error.
-	defer time.AfterFunc(electionTimeout, m.etcd.Server.HardStop).Stop()
-	m.etcd.Close()
-}
-
-// monitorLeadership polls because etcd has no notification for the loss of a leader.
-func (m *EmbeddedMember) monitorLeadership() {
-	for ticks := time.Tick(heartbeatInterval); ; {
-		select {
-		case <-m.Stopped():
-			return
-		case <-ticks:
-			m.updateLeadership()
-		}
+// stopInstance needs m.mutex.
+func (m *EmbeddedMember) stopInstance() {
+	if instance := m.instance.Swap(nil); instance != nil {
+		instance.stop()
 	}
 }
 
+// startStagedInstance replaces the log on disk with the staged one and runs it. It needs m.mutex.
+func (m *EmbeddedMember) startStagedInstance(isEstablished bool) error {
+	m.stoppedLog = sync.OnceValues(m.directory.ReadLog)
+	path, err := m.directory.InstallStaged()
+	if err != nil {
+		return err
+	}
+	instance, err := startEtcd(m.config, path)
+	if err != nil {
+		return fmt.Errorf("start etcd member in %s: %w", path, err)
+	}
+	instance.isEstablished.Store(isEstablished)
+	m.instance.Store(instance)
+	return nil
+}
+
 func (m *EmbeddedMember) updateLeadership() {
-	previous := m.leadership.Load()
-	next := &leadership{leaderID: m.etcd.Server.Lead(), term: m.etcd.Server.Term(), startTime: time.Now()}
+	previous, next := m.leadership.Load(), &leadership{startTime: time.Now()}
+	if instance := m.instance.Load(); instance.isServing() {
+		next.leaderID, next.term = instance.Lead(), instance.Term()
+	}
 	if previous != nil && previous.leaderID == next.leaderID && previous.term == next.term {
 		return
 	}

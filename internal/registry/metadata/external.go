@@ -44,8 +44,6 @@ func (externalBackend) BeginAttempt(ctx context.Context) (context.Context, conte
 
 func (externalBackend) IsLeader() bool { return false }
 
-func (externalBackend) Stopped() <-chan struct{} { return nil }
-
 func (b externalBackend) Close() {
 	_ = b.client.Close() // Nothing is buffered, so a failure loses nothing.
 }

@@ -3,7 +3,11 @@ package metadata
 import (
 	"context"
 	"errors"
+	"slices"
 )
+
+// MaxNodeCount limits the size of a cluster.
+const MaxNodeCount = 9
 
 // Node is a member of the registry cluster, whether or not it is running.
 type Node struct {
@@ -13,6 +17,26 @@ type Node struct {
 	Endpoint string `cbor:"2,keyasint"`
 	// IsDraining excludes the node from placement, and makes repair copy its replicas to other nodes.
 	IsDraining bool `cbor:"3,keyasint,omitempty"`
+	// RaftAddress is the host:port for metadata replication.
+	RaftAddress string `cbor:"4,keyasint,omitempty"`
+}
+
+// FindNode returns the node with the given name.
+func FindNode(nodes []Node, name string) (Node, bool) {
+	for _, node := range nodes {
+		if node.Name == name {
+			return node, true
+		}
+	}
+	return Node{}, false
+}
+
+func listNodeNames(nodes []Node) (names []string) {
+	for _, node := range nodes {
+		names = append(names, node.Name)
+	}
+	slices.Sort(names)
+	return names
 }
 
 // Nodes returns the table of nodes, keyed by name.

@@ -37,15 +37,13 @@ var (
 
 // Backend is a connection to an etcd cluster: an EmbeddedMember or the result of ConnectExternal.
 type Backend interface {
-	// Client returns the etcd client.
+	// Client returns an etcd client that supports at least Do, Watch and RequestProgress.
 	Client() *clientv3.Client
 	// BeginAttempt returns a context that ends once an unanswered request should be sent again.
 	// It returns an error if the cluster is known to have no quorum.
 	BeginAttempt(ctx context.Context) (context.Context, context.CancelFunc, error)
 	// IsLeader reports whether this process is the Raft leader.
 	IsLeader() bool
-	// Stopped returns a channel that closes if the backend fails permanently.
-	Stopped() <-chan struct{}
 	// Close releases the connection.
 	Close()
 }

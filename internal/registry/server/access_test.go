@@ -53,7 +53,7 @@ func TestRoutesEnforceScopes(t *testing.T) {
 		"images/list": "admin push pull site", "trust": "admin push pull site",
 		"tags/set": "admin push", "tags/delete": "admin push", "images/delete": "admin push",
 		"tokens/create": "admin", "tokens/list": "admin", "tokens/revoke": "admin", "cluster/status": "admin",
-		"enroll": "site", "node/status": "", "members/state": "", "members/readmit": "",
+		"enroll": "site", "node/status": "", "members/state": "", "members/force-quorum": "",
 	}
 	for name, allowedScopes := range allowedScopesByRoute {
 		route := protocol.NewRoute[protocol.Empty, any](name, "")

@@ -48,8 +48,8 @@ type NodeAddress struct {
 // Endpoint returns the node's https://host:port.
 func (a NodeAddress) Endpoint() string { return "https://" + a.Address }
 
-func (a NodeAddress) toMember() metadata.Member {
-	return metadata.Member{Node: metadata.Node{Name: a.Name, Endpoint: a.Endpoint()}, RaftAddress: a.RaftAddress}
+func (a NodeAddress) toNode() metadata.Node {
+	return metadata.Node{Name: a.Name, Endpoint: a.Endpoint(), RaftAddress: a.RaftAddress}
 }
 
 // ExternalEtcd replaces the embedded etcd. Relative paths start at the configuration file's directory.
@@ -114,9 +114,8 @@ func (c Config) resolveTLSFiles(caFile, certificateFile, keyFile string) metadat
 
 // ValidateNodeCount checks the size of a cluster.
 func ValidateNodeCount(nodeCount int) error {
-	const maxNodeCount = 9
-	if nodeCount < 1 || nodeCount == 2 || nodeCount > maxNodeCount {
-		return fmt.Errorf("invalid node count %d: expected 1, or 3 to %d (2 nodes tolerate no failure)", nodeCount, maxNodeCount)
+	if nodeCount < 1 || nodeCount == 2 || nodeCount > metadata.MaxNodeCount {
+		return fmt.Errorf("invalid node count %d: expected 1, or 3 to %d (2 nodes tolerate no failure)", nodeCount, metadata.MaxNodeCount)
 	}
 	return nil
 }
@@ -159,4 +158,11 @@ func validateHost(host string) error {
 		return fmt.Errorf("invalid host %q: expected a DNS name or a specific IP address", host)
 	}
 	return nil
+}
+
+func (c Config) listNodes() (nodes []metadata.Node) {
+	for _, address := range c.Nodes {
+		nodes = append(nodes, address.toNode())
+	}
+	return nodes
 }

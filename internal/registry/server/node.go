@@ -43,9 +43,11 @@ type Node struct {
 	credentials   *credentials.Node
 	transport     *http.Transport
 	backend       metadata.Backend
-	server        *http.Server
-	serveErrors   chan error
-	closers       []func() error
+	// member is nil with external etcd.
+	member      *metadata.EmbeddedMember
+	server      *http.Server
+	serveErrors chan error
+	closers     []func() error
 
 	// serviceRouter is nil until all services are open.
 	serviceRouter atomic.Pointer[access.Router]
@@ -81,11 +83,14 @@ func (n *Node) startComponents(ctx context.Context) error {
 	if err := n.lockDataDirectory(); err != nil {
 		return err
 	}
+	startupRouter := access.NewRouter(n.authenticateRequest)
+	if err := n.createMember(startupRouter); err != nil {
+		return err
+	}
 	listener, err := protocol.Listen(ctx, n.config.Listen)
 	if err != nil {
 		return err
 	}
-	startupRouter := access.NewRouter(n.authenticateRequest)
 	access.Register(startupRouter, getNodeStatus, n.getNodeStatus)
 	startupRouter.Handle("/", protocol.ScopePublic, http.HandlerFunc(n.dispatchToServices))
 	n.server = protocol.NewServer(startupRouter, n.credentials.NewServerTLSConfig())
@@ -93,19 +98,25 @@ func (n *Node) startComponents(ctx context.Context) error {
 	n.deferStop(func() { _ = listener.Close() }) // The server closes it first, unless ServeTLS has not begun.
 	n.deferStop(n.transport.CloseIdleConnections)
 
-	if n.backend, err = n.startBackend(ctx, startupRouter); err != nil {
+	if n.backend, err = n.startBackend(ctx); err != nil {
 		return err
 	}
 	n.deferStop(n.backend.Close)
 	return n.openServicesWithRetry(ctx)
 }
 
-func (n *Node) startBackend(ctx context.Context, router *access.Router) (metadata.Backend, error) {
+func (n *Node) startBackend(ctx context.Context) (metadata.Backend, error) {
 	if external := n.config.ExternalEtcd; external != nil {
 		return metadata.ConnectExternal(external.Endpoints, n.config.resolveTLSFiles(external.CAFile, external.CertificateFile, external.KeyFile))
 	}
+	return n.member, n.member.Start(ctx)
+}
+
+func (n *Node) createMember(router *access.Router) (err error) {
+	if n.config.ExternalEtcd != nil {
+		return nil
+	}
 	config := metadata.EmbeddedConfig{
-		ClusterID:     n.config.ClusterID,
 		Directory:     filepath.Join(n.dataDirectory, "etcd"),
 		ListenAddress: n.config.RaftListen,
 		TLS:           n.config.resolveTLSFiles(credentials.CAFileName, credentials.NodeCertificateFileName, credentials.NodeKeyFileName),
@@ -114,14 +125,15 @@ func (n *Node) startBackend(ctx context.Context, router *access.Router) (metadat
 	}
 	for _, node := range n.config.Nodes {
 		if node.Name == n.config.Name {
-			config.Self = node.toMember()
+			config.Self = node.toNode()
 		} else {
-			config.Peers = append(config.Peers, node.toMember())
+			config.Peers = append(config.Peers, node.toNode())
 		}
 	}
-	member := metadata.NewEmbeddedMember(config)
-	member.RegisterRoutes(router)
-	return member, member.Start(ctx)
+	if n.member, err = metadata.NewEmbeddedMember(config); err == nil {
+		n.member.RegisterRoutes(router)
+	}
+	return err
 }
 
 // openServicesWithRetry waits through a loss of quorum, which must not end the process.
@@ -161,8 +173,6 @@ func (n *Node) Wait(ctx context.Context) error {
 		return nil
 	case err := <-n.serveErrors:
 		return fmt.Errorf("serve %s: %w", n.config.Listen, err)
-	case <-n.backend.Stopped():
-		return errors.New("the embedded etcd member stopped")
 	}
 }
 

@@ -71,7 +71,7 @@ func (n *Node) openMetadata(ctx context.Context) (err error) {
 	}
 	n.deferStop(n.Metadata.Close)
 	for _, node := range n.config.Nodes {
-		if err := n.Metadata.AddNode(ctx, node.toMember().Node); err != nil {
+		if err := n.Metadata.AddNode(ctx, node.toNode()); err != nil {
 			return err
 		}
 	}

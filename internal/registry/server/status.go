@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"sync"
@@ -34,14 +35,23 @@ func getReadiness(context.Context, protocol.Empty) (Readiness, error) {
 
 func (n *Node) getNodeStatus(ctx context.Context, _ protocol.Empty) (protocol.NodeStatus, error) {
 	if n.serviceRouter.Load() == nil {
-		return protocol.NodeStatus{State: protocol.NodeJoining}, nil
+		return protocol.NodeStatus{State: protocol.NodeJoining, Error: n.getWaitReason()}, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
 	defer cancel()
 	if _, err := n.Metadata.ReadRevision(ctx); err != nil {
-		return protocol.NodeStatus{State: protocol.NodeNoQuorum, Error: err.Error()}, nil
+		return protocol.NodeStatus{State: protocol.NodeNoQuorum, Error: cmp.Or(n.getWaitReason(), err.Error())}, nil
 	}
 	return protocol.NodeStatus{State: protocol.NodeVoter, IsLeader: n.backend.IsLeader()}, nil
+}
+
+func (n *Node) getWaitReason() string {
+	if n.member != nil {
+		if reason := n.member.GetWaitReason(); reason != nil {
+			return reason.Error()
+		}
+	}
+	return ""
 }
 
 func (n *Node) getClusterStatus(ctx context.Context, _ protocol.Empty) (protocol.ClusterStatus, error) {

@@ -31,12 +31,12 @@ func NewStore(t testing.TB) *metadata.Store {
 // StartBackend starts an etcd member that opens no socket and stops when the test ends.
 func StartBackend(t testing.TB) metadata.Backend {
 	t.Helper()
-	member := metadata.NewEmbeddedMember(metadata.EmbeddedConfig{
-		ClusterID: ClusterID,
+	member, err := metadata.NewEmbeddedMember(metadata.EmbeddedConfig{
 		Directory: filepath.Join(t.TempDir(), "etcd"),
-		Self:      metadata.Member{Node: metadata.Node{Name: "member"}, RaftAddress: "127.0.0.1:0"},
+		Self:      metadata.Node{Name: "member", RaftAddress: "127.0.0.1:0"},
 		Logger:    slog.New(slog.DiscardHandler),
 	})
+	require.NoError(t, err)
 	require.NoError(t, member.Start(t.Context()))
 	t.Cleanup(member.Close)
 	return member

@@ -68,19 +68,31 @@ func New(t testing.TB, nodeCount int) *Cluster {
 // StartStoppedNodes starts every stopped node and waits until all are serving.
 func (c *Cluster) StartStoppedNodes() {
 	c.t.Helper()
-	ctx, cancel := context.WithTimeout(c.t.Context(), startTimeout)
-	defer cancel()
-	starts, ctx := errgroup.WithContext(ctx)
-	logger := slog.New(slog.NewTextHandler(c.t.Output(), nil))
+	var indexes []int
 	for index, node := range c.Nodes {
 		if node == nil {
-			starts.Go(func() (err error) {
-				c.Nodes[index], err = server.Start(ctx, c.Configs[index], c.DataDirectories[index], logger)
-				return err
-			})
+			indexes = append(indexes, index)
 		}
 	}
-	require.NoError(c.t, starts.Wait())
+	c.LaunchNodes(indexes...)()
+}
+
+// LaunchNodes starts stopped nodes in the background. The returned function waits until they are serving.
+func (c *Cluster) LaunchNodes(indexes ...int) (waitUntilServing func()) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), startTimeout)
+	starts, ctx := errgroup.WithContext(ctx)
+	logger := slog.New(slog.NewTextHandler(c.t.Output(), nil))
+	for _, index := range indexes {
+		starts.Go(func() (err error) {
+			c.Nodes[index], err = server.Start(ctx, c.Configs[index], c.DataDirectories[index], logger)
+			return err
+		})
+	}
+	return func() {
+		c.t.Helper()
+		defer cancel()
+		require.NoError(c.t, starts.Wait())
+	}
 }
 
 // StopNode stops a node if it is running. Its data directory remains.

@@ -1,0 +1,103 @@
+package localcluster_test
+
+import (
+	"context"
+	"flag"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/localcluster"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/testenv"
+)
+
+var gateRoundCount = flag.Int("gate-rounds", 3, "rounds of TestCommitsSurviveCrashesInsideTheGate")
+
+// startTokenWriter creates tokens until stop is called, which returns the IDs of those that were acknowledged.
+func startTokenWriter(t *testing.T, registry *client.Client) (stop func() []string) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var writer sync.WaitGroup
+	var acknowledged []string
+	writer.Go(func() {
+		for ctx.Err() == nil {
+			request := protocol.CreateTokenRequest{Hash: protocol.HashToken(protocol.GenerateToken()), Scope: protocol.ScopePull}
+			if info, err := client.Call(ctx, registry, protocol.CreateToken, request); err == nil {
+				acknowledged = append(acknowledged, info.ID)
+			}
+		}
+	})
+	return func() []string { cancel(); writer.Wait(); return acknowledged }
+}
+
+// Each round swaps one disk for an older or empty one, and kills random sets of nodes again while they start.
+func TestCommitsSurviveCrashesInsideTheGate(t *testing.T) {
+	t.Parallel()
+	for _, nodeCount := range []int{1, 3, 5} {
+		t.Run(strconv.Itoa(nodeCount), func(t *testing.T) {
+			t.Parallel()
+			local, err := localcluster.Start(t.Context(), localcluster.Options{Executable: testenv.BuildWisp(t), Directory: t.TempDir(), NodeCount: nodeCount})
+			require.NoError(t, err)
+			local.Stop()
+			cluster := &clusterProcess{Description: local.Description, t: t}
+			processes := make([]*exec.Cmd, nodeCount)
+			for index, node := range cluster.Nodes {
+				processes[index] = startProcess(t, node.Command...)
+			}
+			registry, err := client.New(local.ClientConfig)
+			require.NoError(t, err)
+			defer registry.Close()
+			stopWriter := startTokenWriter(t, registry)
+			random := rand.New(rand.NewPCG(1, uint64(nodeCount)))
+			for range *gateRoundCount {
+				cluster.waitUntilHealthy()
+				runCrashRound(t, random, cluster.Nodes, processes)
+			}
+			cluster.waitUntilHealthy()
+			expected := stopWriter()
+			tokens, err := client.Call(t.Context(), registry, protocol.ListTokens, protocol.Empty{})
+			require.NoError(t, err)
+			isStored := map[string]bool{}
+			for _, token := range tokens {
+				isStored[token.ID] = true
+			}
+			require.NotEmpty(t, expected)
+			for _, id := range expected {
+				require.True(t, isStored[id], "acknowledged token %s is lost", id)
+			}
+			t.Logf("%d acknowledged writes", len(expected))
+		})
+	}
+}
+
+func runCrashRound(t *testing.T, random *rand.Rand, nodes []*localcluster.Node, processes []*exec.Cmd) {
+	const crashCount = 4
+	for crashIndex := range crashCount {
+		indexes := random.Perm(len(nodes))[:1+random.IntN(len(nodes))]
+		for _, index := range indexes {
+			require.NoError(t, processes[index].Process.Kill())
+			require.ErrorContains(t, processes[index].Wait(), "killed", "the node exited by itself")
+		}
+		if crashIndex == 0 && len(nodes) > 1 {
+			swapDisk(t, nodes[indexes[0]].DataDirectory)
+		}
+		for _, index := range indexes {
+			processes[index] = startProcess(t, nodes[index].Command...)
+		}
+		time.Sleep(time.Duration(random.IntN(1500)) * time.Millisecond) // Selects the point of the next crash.
+	}
+}
+
+// swapDisk replaces directory with what it held at the previous call, which at first is nothing.
+func swapDisk(t *testing.T, directory string) {
+	require.NoError(t, os.MkdirAll(directory+".old", 0o700))
+	require.NoError(t, unix.Renameat2(unix.AT_FDCWD, directory, unix.AT_FDCWD, directory+".old", unix.RENAME_EXCHANGE))
+}

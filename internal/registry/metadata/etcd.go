@@ -1,0 +1,164 @@
+package metadata
+
+import (
+	"context"
+	"log/slog"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+)
+
+const (
+	heartbeatInterval = 50 * time.Millisecond
+	// electionTimeout is randomized by Raft to between one and two times its value.
+	electionTimeout     = 500 * time.Millisecond
+	compactionRetention = "10m"
+	backendQuotaBytes   = 8 << 30
+)
+
+// etcdInstance is one run of an etcd member. Its Raft identity is never started again.
+type etcdInstance struct {
+	*etcdserver.EtcdServer
+	etcd       *embed.Etcd
+	client     *clientv3.Client
+	logLevel   zap.AtomicLevel
+	generation uint64
+	// isEstablished is set once a majority of the nodes have been voters of the generation. Until then, no client is served.
+	isEstablished atomic.Bool
+
+	// lifetime ends when the instance begins to stop. It then locks usage, which every caller read-locks.
+	lifetime context.Context
+	end      context.CancelFunc
+	usage    sync.RWMutex
+}
+
+func (n Node) getRaftURL() *url.URL { return &url.URL{Scheme: "https", Host: n.RaftAddress} }
+
+// startEtcd runs the member that package raftlog installed in path.
+func startEtcd(config EmbeddedConfig, path string) (*etcdInstance, error) {
+	instance := &etcdInstance{logLevel: zap.NewAtomicLevelAt(zap.ErrorLevel)}
+	settings := buildEtcdConfig(config, path)
+	settings.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newEtcdLogger(config.Logger, instance.logLevel))
+	var err error
+	if instance.etcd, err = embed.StartEtcd(settings); err != nil {
+		return nil, err
+	}
+	instance.EtcdServer, instance.client = instance.etcd.Server, v3client.New(instance.etcd.Server)
+	instance.generation = uint64(instance.Cluster().ID())
+	instance.lifetime, instance.end = context.WithCancel(context.Background())
+	if len(instance.Cluster().Members()) == 1 {
+		// The only member need not wait for its election timeout. If this fails, it does.
+		_ = instance.Process(instance.lifetime, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), To: new(uint64(instance.MemberID()))})
+	}
+	return instance, nil
+}
+
+func buildEtcdConfig(config EmbeddedConfig, path string) *embed.Config {
+	result := embed.NewConfig()
+	result.Name, result.Dir = config.Self.Name, path
+	result.InitialCluster = config.Self.Name + "=" + config.Self.getRaftURL().String()
+	result.AdvertisePeerUrls = []url.URL{*config.Self.getRaftURL()}
+	result.ListenPeerUrls, result.ListenClientUrls, result.AdvertiseClientUrls = nil, nil, nil
+	if config.ListenAddress != "" {
+		result.ListenPeerUrls = []url.URL{{Scheme: "https", Host: config.ListenAddress}}
+		result.PeerTLSInfo = config.TLS.toTLSInfo()
+		result.PeerTLSInfo.ClientCertAuth = true
+		// A node's source address may differ from the address in its certificate.
+		result.PeerTLSInfo.SkipClientSANVerify = true
+	}
+	result.TlsMinVersion = "TLS1.3"
+	result.TickMs, result.ElectionMs = uint(heartbeatInterval/time.Millisecond), uint(electionTimeout/time.Millisecond)
+	result.AutoCompactionMode, result.AutoCompactionRetention = embed.CompactorModePeriodic, compactionRetention
+	result.QuotaBackendBytes = backendQuotaBytes
+	// Only stopped members are removed, so the check would merely delay a rejoin by 5 seconds.
+	result.StrictReconfigCheck, result.MaxLearners = false, MaxNodeCount
+	return result
+}
+
+// newEtcdLogger forwards etcd's errors to logger, one line each.
+func newEtcdLogger(logger *slog.Logger, level zap.AtomicLevel) *zap.Logger {
+	output := slog.NewLogLogger(logger.With("component", "etcd").Handler(), slog.LevelWarn).Writer()
+	return zap.New(zapcore.NewCore(zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "message"}), zapcore.AddSync(output), level))
+}
+
+// callEtcd runs call with a context that ends when instance stops, and delays the closing of the database
+// until it returns. instance may be nil.
+func callEtcd[T any](ctx context.Context, instance *etcdInstance, call func(context.Context) (T, error)) (result T, err error) {
+	if instance == nil || !instance.usage.TryRLock() {
+		return result, errNoQuorum
+	}
+	defer instance.usage.RUnlock()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(instance.lifetime, cancel)()
+	return call(ctx)
+}
+
+// stop bounds the leadership transfer, which cannot succeed if the other members are stopping too.
+func (i *etcdInstance) stop() {
+	i.end()
+	i.usage.Lock()
+	_ = i.client.Close()                // Reports only the cancellation of its own context.
+	i.logLevel.SetLevel(zap.PanicLevel) // etcd logs the closing of its own listener as an error.
+	defer time.AfterFunc(electionTimeout, i.HardStop).Stop()
+	i.etcd.Close()
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}
+
+// hasLeader is false for a nil instance, and for one that stopped because the others removed it.
+func (i *etcdInstance) hasLeader() bool {
+	return i != nil && i.Lead() != 0 && !isClosed(i.StoppingNotify())
+}
+
+// isVoter avoids EtcdServer.IsLearner, which panics once the member is removed.
+func (i *etcdInstance) isVoter() bool {
+	member := i.Cluster().Member(i.MemberID())
+	return member != nil && !member.IsLearner
+}
+
+func (i *etcdInstance) isServing() bool {
+	return i.hasLeader() && i.isEstablished.Load() && i.isVoter()
+}
+
+// readMemberIDs maps node names to Raft IDs. The read is linearizable, so its success proves a quorum.
+func (i *etcdInstance) readMemberIDs(ctx context.Context) (map[string]uint64, error) {
+	if !i.hasLeader() {
+		return nil, errNoQuorum
+	}
+	ctx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
+	defer cancel()
+	return callEtcd(ctx, i, func(ctx context.Context) (map[string]uint64, error) {
+		members, err := i.MemberList(ctx, &etcdserverpb.MemberListRequest{Linearizable: true})
+		memberIDs := map[string]uint64{}
+		for _, member := range members {
+			memberIDs[member.Name] = uint64(member.ID)
+		}
+		return memberIDs, err
+	})
+}
+
+// changeMembership makes one attempt. Raft silently drops a change while another is pending, hence the timeout.
+func changeMembership[Argument, Result any](ctx context.Context, instance *etcdInstance, change func(context.Context, Argument) (Result, error), argument Argument) error {
+	ctx, cancel := context.WithTimeout(ctx, electionTimeout)
+	defer cancel()
+	_, err := callEtcd(ctx, instance, func(ctx context.Context) (Result, error) { return change(ctx, argument) })
+	return err
+}

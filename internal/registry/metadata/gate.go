@@ -1,0 +1,129 @@
+package metadata
+
+// The start-up gate.
+//
+// A node cannot detect that its disk was rolled back, so it never votes on the strength of what it finds there:
+// a Raft identity runs once. If the other nodes have a quorum, the node copies their database, joins as a new
+// learner and is promoted (gate_join.go). Otherwise enough nodes stop and report their logs, and the node with the
+// newest log starts a new generation, a Raft cluster that the others then join (gate_recovery.go).
+//
+// Timeouts here decide only when a step is tried. Every step is safe at any time.
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+)
+
+const (
+	gateInterval       = 20 * time.Millisecond
+	gateRetryInterval  = 80 * time.Millisecond
+	gateLogInterval    = 5 * time.Second
+	quorumProbeTimeout = time.Second
+	stateQueryTimeout  = 2 * time.Second
+	// stallTimeout is how long Raft gets to restore a quorum that appears possible before the gate replaces members.
+	stallTimeout = 10 * time.Second
+)
+
+var errWaitingForRaft = errors.New("waiting for a Raft leader and a majority of voters")
+
+// stallTimer measures for how many consecutive gate steps, and how long, a condition has held.
+type stallTimer struct {
+	startTime time.Time
+	stepCount int
+}
+
+// isExpired counts one step. Requiring several steps keeps a pause of this process from expiring the timer.
+func (t *stallTimer) isExpired() bool {
+	const minStepCount = 4
+	if t.stepCount++; t.stepCount <= minStepCount {
+		t.startTime = time.Now()
+	}
+	return time.Since(t.startTime) > stallTimeout
+}
+
+// gateTimers belong to the goroutine of runGate.
+type gateTimers struct{ withoutLeader, withoutQuorum stallTimer }
+
+// runGate makes the member a voter of an established generation, at the start and whenever it ceases to be one.
+func (m *EmbeddedMember) runGate(ctx context.Context) {
+	logLimit := rate.Sometimes{Interval: gateLogInterval}
+	for timers := (gateTimers{}); ctx.Err() == nil; {
+		err := m.advanceGate(ctx, &timers)
+		m.waitReason.Store(&err)
+		delay := gateInterval
+		if err != nil && !errors.Is(err, errWaitingForRaft) && ctx.Err() == nil {
+			logLimit.Do(func() { m.config.Logger.Info("waiting for a metadata quorum", "reason", err) })
+			delay = gateRetryInterval
+		}
+		_ = notify.Sleep(ctx, delay)
+	}
+}
+
+func (m *EmbeddedMember) advanceGate(ctx context.Context, timers *gateTimers) error {
+	instance := m.instance.Load()
+	if instance.hasLeader() {
+		m.completeJoin(ctx, instance)
+		timers.withoutLeader = stallTimer{}
+	}
+	if instance.isServing() {
+		*timers = gateTimers{}
+		return nil
+	}
+	states := m.queryStates(ctx)
+	source, hasSource := chooseSource(states)
+	if !hasSource {
+		timers.withoutLeader = stallTimer{}
+		return m.recoverQuorum(ctx, states, &timers.withoutQuorum)
+	}
+	timers.withoutQuorum = stallTimer{}
+	if instance == nil || source.MemberIDs[m.config.Self.Name] != uint64(instance.MemberID()) || timers.withoutLeader.isExpired() {
+		timers.withoutLeader = stallTimer{}
+		return m.joinAsLearner(ctx, source)
+	}
+	if source.IsEstablished {
+		instance.isEstablished.Store(true)
+	}
+	return errWaitingForRaft
+}
+
+// chooseSource returns a node with a quorum in a generation that is established or can still become so.
+func chooseSource(states []memberState) (source memberState, isFound bool) {
+	promised := getHighestPromise(states)
+	for _, state := range states {
+		if state.isServing() {
+			return state, true
+		}
+		if state.hasQuorum() && state.Position.Generation >= promised {
+			source, isFound = state, true
+		}
+	}
+	return source, isFound
+}
+
+// completeJoin promotes a learner that has caught up, and notes when its generation is established.
+func (m *EmbeddedMember) completeJoin(ctx context.Context, instance *etcdInstance) {
+	if !isClosed(instance.ReadyNotify()) {
+		return
+	}
+	if !instance.isVoter() {
+		_ = changeMembership(ctx, instance, instance.PromoteMember, uint64(instance.MemberID())) // The next step repeats it.
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if instance.isEstablished.Load() {
+		m.forcedNodeNames = nil
+		return
+	}
+	requiredCount := len(m.stored.Nodes)/2 + 1
+	if len(m.forcedNodeNames) > 0 {
+		requiredCount = min(requiredCount, len(m.forcedNodeNames))
+	}
+	voters := slices.DeleteFunc(instance.Cluster().Members(), isLearner)
+	instance.isEstablished.Store(len(voters) >= requiredCount)
+}

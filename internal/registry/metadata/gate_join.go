@@ -1,0 +1,126 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// admitLearner replaces a stopped node's Raft identity with a new learner, and returns a copy of the database
+// that includes this change, and therefore every entry that the previous identity helped to commit.
+var admitLearner = protocol.NewRoute[admissionRequest, protocol.Stream]("members/admit", protocol.ScopeNode)
+
+var errSuperseded = errors.New("another node has started a later recovery")
+
+type admissionRequest struct {
+	Name       string `cbor:"1,keyasint"`
+	Generation uint64 `cbor:"2,keyasint"`
+	// PreviousID is the member to remove, or 0. Naming it keeps a delayed request from removing its successor.
+	PreviousID uint64 `cbor:"3,keyasint"`
+	MemberID   uint64 `cbor:"4,keyasint"`
+}
+
+// generateMemberID avoids 0 and the highest values, which Raft reserves.
+func generateMemberID() uint64 { return 1 + rand.Uint64N(math.MaxInt64) }
+
+func (n Node) toRaftMember(memberID uint64, isLearner bool) membership.Member {
+	return membership.Member{
+		ID:             types.ID(memberID),
+		RaftAttributes: membership.RaftAttributes{PeerURLs: []string{n.getRaftURL().String()}, IsLearner: isLearner},
+		Attributes:     membership.Attributes{Name: n.Name},
+	}
+}
+
+func isLearner(member *membership.Member) bool { return member.IsLearner }
+
+// joinAsLearner keeps the previous log on disk until the copy from source is durable.
+func (m *EmbeddedMember) joinAsLearner(ctx context.Context, source memberState) error {
+	m.mutex.Lock()
+	m.stopInstance()
+	promised := m.stored.PromisedGeneration
+	m.mutex.Unlock()
+	request := admissionRequest{
+		Name: m.config.Self.Name, Generation: source.Position.Generation,
+		PreviousID: source.MemberIDs[m.config.Self.Name], MemberID: generateMemberID(),
+	}
+	if !source.IsEstablished && request.Generation < promised {
+		return errSuperseded
+	}
+	database, err := admitLearner.Open(ctx, m.config.Transport, source.Node.Endpoint, request)
+	if err == nil {
+		defer database.Close()
+		err = m.directory.StageCopy(database, request.Generation, request.MemberID)
+	}
+	if err != nil {
+		return fmt.Errorf("join through node %s: %w", source.Node.Name, err)
+	}
+	m.SetNodes(source.Nodes)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.stored.PromisedGeneration != promised {
+		return errSuperseded
+	}
+	m.config.Logger.Info("joining as a learner", "through", source.Node.Name)
+	return m.startStagedInstance(source.IsEstablished)
+}
+
+func (m *EmbeddedMember) admitLearner(ctx context.Context, request admissionRequest, output io.Writer) error {
+	node, isListed := FindNode(m.ListNodes(), request.Name)
+	if !isListed {
+		return protocol.Errorf(protocol.CodeForbidden, "node %q is not a node of this cluster: it was removed, or never added", request.Name)
+	}
+	instance := m.instance.Load()
+	if instance == nil || instance.generation != request.Generation {
+		return ErrUnavailable
+	}
+	if err := m.replaceMember(ctx, instance, request.PreviousID, node.toRaftMember(request.MemberID, true)); err != nil {
+		return err
+	}
+	// The pipe lets etcd stop even if the receiver does not read.
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	go func() {
+		_, err := callEtcd(ctx, instance, func(ctx context.Context) (int64, error) {
+			defer context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })()
+			instance.KV().Commit()
+			snapshot := instance.Backend().Snapshot()
+			defer snapshot.Close()
+			return snapshot.WriteTo(writer)
+		})
+		writer.CloseWithError(err)
+	}()
+	_, err := io.Copy(output, reader)
+	return err
+}
+
+func (m *EmbeddedMember) replaceMember(ctx context.Context, instance *etcdInstance, previousID uint64, learner membership.Member) error {
+	m.admissionLock.Lock()
+	defer m.admissionLock.Unlock()
+	for {
+		memberIDs, err := instance.readMemberIDs(ctx)
+		if err != nil {
+			return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
+		}
+		switch actualID := memberIDs[learner.Name]; actualID {
+		case uint64(learner.ID):
+			return nil
+		case 0:
+			err = changeMembership(ctx, instance, instance.AddMember, learner)
+		case previousID:
+			err = changeMembership(ctx, instance, instance.RemoveMember, previousID)
+		default:
+			return protocol.Errorf(protocol.CodeConflict, "node %s: expected Raft ID %x, actual Raft ID %x", learner.Name, previousID, actualID)
+		}
+		if err != nil {
+			m.config.Logger.Debug("repeating a membership change", "peer", learner.Name, "error", err)
+		}
+	}
+}

@@ -1,0 +1,219 @@
+package metadata
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata/raftlog"
+)
+
+const (
+	// generationStep separates a generation's counter from its random low bits, which keep two nodes from choosing the same value.
+	generationStep = 1 << 16
+	// forcedGenerationStep makes a forced generation newer than any that the absent nodes can hold.
+	forcedGenerationStep = 1 << 44
+	fenceTimeout         = 30 * time.Second
+)
+
+var (
+	fenceMember   = protocol.NewRoute[fenceRequest, memberState]("members/fence", protocol.ScopeNode)
+	allowRecovery = protocol.NewRoute[[]string, memberState]("members/allow-recovery", protocol.ScopeNode)
+	// ForceQuorum overrides the start-up gate once: the nodes that the receiver reaches, whose names it returns,
+	// continue from the newest log among them. Commits that only other nodes hold are lost.
+	ForceQuorum = protocol.NewRoute[protocol.Empty, []string]("members/force-quorum", protocol.ScopeNode)
+)
+
+type fenceRequest struct {
+	Sender     Node   `cbor:"1,keyasint"`
+	Generation uint64 `cbor:"2,keyasint"`
+}
+
+// recoverQuorum starts a new generation if this node has the newest log. states are only a forecast: the
+// decision rests on the reports of fenced members, whose logs can no longer grow.
+func (m *EmbeddedMember) recoverQuorum(ctx context.Context, states []memberState, timer *stallTimer) error {
+	m.mutex.Lock()
+	rule := recoveryRule{selfName: m.config.Self.Name, nodeNames: listNodeNames(m.stored.Nodes), forcedNodeNames: m.forcedNodeNames}
+	var log raftlog.Log
+	if m.instance.Load() == nil {
+		log, _ = m.stoppedLog() // states has the error.
+	}
+	m.mutex.Unlock()
+	if err := rule.checkReports(states, log); err != nil {
+		*timer = stallTimer{}
+		return err
+	}
+	if rule.isElectionPossible(states) && !timer.isExpired() {
+		return errWaitingForRaft
+	}
+	*timer = stallTimer{}
+	generation := (getHighestPromise(states)/generationStep+1)*generationStep + rand.Uint64N(generationStep)
+	if len(rule.forcedNodeNames) > 0 {
+		generation += forcedGenerationStep
+	}
+	ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
+	defer cancel()
+	states = collectStates(ctx, m, listReportingNodes(states), fenceMember, m.fence, fenceRequest{Sender: m.config.Self, Generation: generation})
+	return m.startGeneration(rule, states, generation)
+}
+
+func (m *EmbeddedMember) startGeneration(rule recoveryRule, fenced []memberState, generation uint64) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.stored.PromisedGeneration != generation {
+		return errSuperseded
+	}
+	log, err := m.stoppedLog()
+	if err := cmp.Or(err, rule.checkReports(fenced, log)); err != nil {
+		return err
+	}
+	if err := m.directory.StageGeneration(log, generation, m.config.Self.toRaftMember(generateMemberID(), false)); err != nil {
+		return fmt.Errorf("prepare metadata generation %d: %w", generation, err)
+	}
+	m.config.Logger.Info("starting a metadata generation from this node's log", "generation", generation, "position", log.Position)
+	return m.startStagedInstance(false)
+}
+
+// fence stops the member, unless it is serving, and promises not to help establish an earlier generation.
+func (m *EmbeddedMember) fence(ctx context.Context, request fenceRequest) (memberState, error) {
+	if state, _ := m.getState(ctx, protocol.Empty{}); state.isServing() {
+		return memberState{}, protocol.Errorf(protocol.CodeConflict, "node %s has a quorum", m.config.Self.Name)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if ctx.Err() != nil || request.Generation <= getHighestPromise([]memberState{m.getLocalState()}) {
+		return memberState{}, errSuperseded
+	}
+	m.stored.PromisedGeneration, m.recoveryNode = request.Generation, request.Sender
+	m.saveState()
+	m.stopInstance()
+	return m.getLocalState(), nil
+}
+
+func (m *EmbeddedMember) forceQuorum(ctx context.Context, _ protocol.Empty) ([]string, error) {
+	states := m.queryStates(ctx)
+	if index := slices.IndexFunc(states, memberState.isServing); index >= 0 {
+		return nil, protocol.Errorf(protocol.CodeConflict, "node %s has a quorum: no override is needed", states[index].Node.Name)
+	}
+	if findNewestState(states).Position == (raftlog.Position{}) {
+		return nil, protocol.Errorf(protocol.CodeConflict, "no reachable node has readable metadata: start one that has, or restore a backup")
+	}
+	nodes := listReportingNodes(states)
+	names := listNodeNames(nodes)
+	if answers := collectStates(ctx, m, nodes, allowRecovery, m.allowRecovery, names); len(answers) < len(nodes) {
+		return nil, protocol.Errorf(protocol.CodeUnavailable, "only %d of the nodes %v accepted the override: repeat it", len(answers), names)
+	}
+	return names, nil
+}
+
+func (m *EmbeddedMember) allowRecovery(_ context.Context, nodeNames []string) (memberState, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.config.Logger.Warn("the operator has overridden the start-up gate", "nodes", nodeNames)
+	m.stopInstance()
+	m.forcedNodeNames = nodeNames
+	return m.getLocalState(), nil
+}
+
+// recoveryRule decides, without I/O, whether a node may start a generation.
+type recoveryRule struct {
+	selfName        string
+	nodeNames       []string
+	forcedNodeNames []string
+}
+
+// checkReports returns nil if log, which is this node's, is the newest reported one and includes every commit
+// even though one reporting disk may have been rolled back.
+func (r recoveryRule) checkReports(states []memberState, log raftlog.Log) error {
+	isForced := len(r.forcedNodeNames) > 0
+	// Every majority must contain two reporting nodes, so that one of them has an intact disk.
+	required, maxAbsentCount := r.nodeNames, getSpareCount(len(r.nodeNames))
+	newest := findNewestState(states)
+	hasLog := newest.Position != raftlog.Position{}
+	if isForced {
+		required = r.forcedNodeNames
+	}
+	if isForced || !hasLog {
+		maxAbsentCount = 0
+	}
+	if absent, _ := classifyNodes(required, states); len(absent) > maxAbsentCount {
+		return fmt.Errorf("no node has a quorum, and a recovery needs reports from %d of %d nodes: no answer from %s",
+			len(required)-maxAbsentCount, len(required), strings.Join(absent, ", "))
+	}
+	for _, state := range states {
+		if !hasLog && state.LogError != "" {
+			return fmt.Errorf("no node has readable metadata: node %s: %s", state.Node.Name, state.LogError)
+		}
+	}
+	switch {
+	case newest.Node.Name != r.selfName:
+		return fmt.Errorf("waiting for node %s, which has the newest metadata log", newest.Node.Name)
+	case isForced && !hasLog:
+		return errors.New("none of the nodes of the override has metadata")
+	case isForced:
+		return nil
+	}
+	return checkVoterReports(states, log)
+}
+
+// checkVoterReports applies the rule of checkReports to the voters of log. While nodes rejoin there are fewer
+// voters than nodes, and a commit is on fewer disks. The leader may not have applied the last promotion, so
+// one voter less is assumed.
+func checkVoterReports(states []memberState, log raftlog.Log) error {
+	spareCount := getSpareCount(log.MinVoterCount - 1)
+	absent, empty := classifyNodes(log.MemberNames, states)
+	if len(absent) > spareCount {
+		return fmt.Errorf("no node has a quorum, and the last commits may be only on nodes that do not answer: %s", strings.Join(absent, ", "))
+	}
+	if len(absent)+len(empty) > spareCount+1 {
+		return fmt.Errorf("the last commits may be lost, because these nodes have no readable metadata or do not answer: %s; "+
+			"to accept that, run \"wisp registry force-quorum\"", strings.Join(append(empty, absent...), ", "))
+	}
+	return nil
+}
+
+// isElectionPossible reports whether Raft may get a quorum by itself: the latest generation is still forming, or
+// most nodes run members of the newest one.
+func (r recoveryRule) isElectionPossible(states []memberState) bool {
+	generation, runningCount := findNewestState(states).Position.Generation, 0
+	for _, state := range states {
+		if state.IsRunning && state.Position.Generation == generation {
+			if !state.IsEstablished && generation == getHighestPromise(states) {
+				return true
+			}
+			runningCount++
+		}
+	}
+	return runningCount > len(r.nodeNames)/2
+}
+
+// getSpareCount returns by how many members a majority of memberCount exceeds two.
+func getSpareCount(memberCount int) int { return max(0, memberCount/2-1) }
+
+// findNewestState breaks ties by the lowest name, so that all nodes agree.
+func findNewestState(states []memberState) memberState {
+	if len(states) == 0 {
+		return memberState{}
+	}
+	return slices.MaxFunc(states, func(a, b memberState) int {
+		return cmp.Or(a.Position.Compare(b.Position), strings.Compare(b.Node.Name, a.Node.Name))
+	})
+}
+
+// classifyNodes returns the names without a report, and those whose report has no log.
+func classifyNodes(names []string, states []memberState) (absent, empty []string) {
+	for _, name := range names {
+		if index := slices.IndexFunc(states, func(state memberState) bool { return state.Node.Name == name }); index < 0 {
+			absent = append(absent, name)
+		} else if states[index].Position == (raftlog.Position{}) {
+			empty = append(empty, name)
+		}
+	}
+	return absent, empty
+}

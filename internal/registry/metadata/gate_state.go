@@ -1,0 +1,179 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/metadata/raftlog"
+)
+
+const stateFileName = "gate-state.v1"
+
+var getMemberState = protocol.NewRoute[protocol.Empty, memberState]("members/state", protocol.ScopeNode)
+
+// storedState is what the gate keeps on disk beside the log.
+type storedState struct {
+	// PromisedGeneration is the lowest generation that this node still helps to establish.
+	PromisedGeneration uint64 `cbor:"1,keyasint"`
+	// Nodes is the last known list of the cluster's nodes.
+	Nodes []Node `cbor:"2,keyasint"`
+}
+
+// memberState is a node's report to the gate of another node.
+type memberState struct {
+	Node Node `cbor:"1,keyasint"`
+	// Position is exact for a stopped member, and approximate for a running one.
+	Position           raftlog.Position `cbor:"2,keyasint"`
+	PromisedGeneration uint64           `cbor:"3,keyasint"`
+	// LogError is set, and Position is zero, if the log exists but is unreadable.
+	LogError      string `cbor:"4,keyasint,omitempty"`
+	IsRunning     bool   `cbor:"5,keyasint,omitempty"`
+	IsEstablished bool   `cbor:"6,keyasint,omitempty"`
+	// MemberIDs maps node names to current Raft IDs. It is empty unless the member has a quorum.
+	MemberIDs map[string]uint64 `cbor:"7,keyasint,omitempty"`
+	Nodes     []Node            `cbor:"8,keyasint"`
+}
+
+func (s memberState) hasQuorum() bool { return len(s.MemberIDs) > 0 }
+
+func (s memberState) isServing() bool { return s.hasQuorum() && s.IsEstablished }
+
+func getHighestPromise(states []memberState) (generation uint64) {
+	for _, state := range states {
+		generation = max(generation, state.PromisedGeneration, state.Position.Generation)
+	}
+	return generation
+}
+
+// RegisterRoutes serves the routes that other members call. They work before Start returns.
+func (m *EmbeddedMember) RegisterRoutes(router *access.Router) {
+	access.Register(router, getMemberState, m.getState)
+	access.Register(router, fenceMember, m.fence)
+	access.Register(router, allowRecovery, m.allowRecovery)
+	access.Register(router, ForceQuorum, m.forceQuorum)
+	router.Handle(admitLearner.Pattern(), admitLearner.Scope, admitLearner.NewStreamHandler(m.admitLearner))
+}
+
+func (m *EmbeddedMember) loadState() error {
+	if err := durable.MakeDirectory(m.config.Directory, 0o700); err != nil {
+		return err
+	}
+	path := filepath.Join(m.config.Directory, stateFileName)
+	content, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	// A corrupt file is treated like a rolled-back one.
+	if protocol.Unmarshal(content, &m.stored) != nil || len(m.stored.Nodes) == 0 {
+		m.stored = storedState{Nodes: append([]Node{m.config.Self}, m.config.Peers...)}
+	}
+	return nil
+}
+
+// saveState needs m.mutex. It tolerates a failure, so that one full disk does not block a recovery: the state
+// then lasts until the process ends, after which the node counts as one with a rolled-back disk.
+func (m *EmbeddedMember) saveState() {
+	if err := durable.WriteFile(filepath.Join(m.config.Directory, stateFileName), protocol.Marshal(m.stored), 0o600); err != nil {
+		m.config.Logger.Warn("cannot save the state of the start-up gate", "error", err)
+	}
+}
+
+// ListNodes returns the last known nodes of the cluster. It needs no quorum.
+func (m *EmbeddedMember) ListNodes() []Node {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.Clone(m.stored.Nodes)
+}
+
+// SetNodes records the current nodes of the cluster. Only they are admitted, and a recovery waits for them.
+func (m *EmbeddedMember) SetNodes(nodes []Node) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !slices.Equal(nodes, m.stored.Nodes) {
+		m.stored.Nodes = nodes
+		m.saveState()
+	}
+}
+
+func (m *EmbeddedMember) getState(ctx context.Context, _ protocol.Empty) (memberState, error) {
+	m.mutex.Lock()
+	instance, state := m.instance.Load(), m.getLocalState()
+	m.mutex.Unlock()
+	state.MemberIDs, _ = instance.readMemberIDs(ctx) // A failure means that there is no quorum.
+	return state, nil
+}
+
+// getLocalState needs m.mutex.
+func (m *EmbeddedMember) getLocalState() memberState {
+	state := memberState{Node: m.config.Self, PromisedGeneration: m.stored.PromisedGeneration, Nodes: m.stored.Nodes}
+	if instance := m.instance.Load(); instance != nil {
+		state.IsRunning, state.IsEstablished = true, instance.isEstablished.Load()
+		state.Position = raftlog.Position{Generation: instance.generation, Term: instance.Term(), Index: instance.AppliedIndex()}
+	} else if log, err := m.stoppedLog(); err != nil {
+		state.LogError = err.Error()
+	} else {
+		state.Position = log.Position
+	}
+	return state
+}
+
+func (m *EmbeddedMember) queryStates(ctx context.Context) []memberState {
+	m.mutex.Lock()
+	nodes := slices.Clone(m.stored.Nodes)
+	for _, node := range []Node{m.config.Self, m.recoveryNode} {
+		if _, isListed := FindNode(nodes, node.Name); !isListed && node.Name != "" {
+			nodes = append(nodes, node)
+		}
+	}
+	m.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, stateQueryTimeout)
+	defer cancel()
+	return collectStates(ctx, m, nodes, getMemberState, m.getState, protocol.Empty{})
+}
+
+// collectStates sends request to nodes concurrently and returns the answers, in order of arrival. It returns early
+// once a node is serving. This node's own answer comes from handle.
+func collectStates[Request any](ctx context.Context, m *EmbeddedMember, nodes []Node, route protocol.Route[Request, memberState],
+	handle func(context.Context, Request) (memberState, error), request Request,
+) (states []memberState) {
+	answers := make(chan *memberState, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			var state memberState
+			var err error
+			if node.Name == m.config.Self.Name {
+				state, err = handle(ctx, request)
+			} else {
+				state, err = route.Invoke(ctx, m.config.Transport, node.Endpoint, request)
+			}
+			if err != nil || state.Node.Name != node.Name {
+				answers <- nil
+			} else {
+				answers <- &state
+			}
+		}()
+	}
+	for range nodes {
+		if state := <-answers; state != nil {
+			if states = append(states, *state); state.isServing() {
+				break
+			}
+		}
+	}
+	return states
+}
+
+func listReportingNodes(states []memberState) (nodes []Node) {
+	for _, state := range states {
+		nodes = append(nodes, state.Node)
+	}
+	return nodes
+}
