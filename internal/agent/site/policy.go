@@ -7,6 +7,19 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
+const (
+	// WindowSize limits the bytes that the leader has requested and that no other robot has synced. The rest
+	// of the 1 MiB that a leader's failure may cost is for the successor's handshake and descriptors.
+	WindowSize = 14 * protocol.SegmentSize
+	// MaxRequestSize is the size of one range request. Small requests keep the window nearly full.
+	MaxRequestSize = 2 * protocol.SegmentSize
+)
+
+// IsWindowOpen reports whether the leader may request another MaxRequestSize bytes.
+func IsWindowOpen(inFlightBytes, unreplicatedBytes int64) bool {
+	return inFlightBytes+unreplicatedBytes+MaxRequestSize <= WindowSize
+}
+
 // ShouldCancelUpdate reports whether view[0], which is installing the manifest current, switches at once
 // when its tag names the manifest latest. A started update is finished first, so that frequent builds cannot
 // starve a slow site, unless it is stalled or the site already holds latest, as after a rollback.

@@ -39,7 +39,6 @@ type simulatedRobot struct {
 	storedCount     int
 	requestedCount  int
 	inFlightCount   int
-	window          site.Window
 	lanSide         int
 	isPaused        bool
 	hasFailedUplink bool
@@ -138,19 +137,17 @@ func (s *simulation) stepRobot(r *simulatedRobot) {
 	decision := r.machine.Step(s.now-r.startTime, view)
 	r.published = view[0]
 	if !s.maintainSession(r, view) {
-		r.requestedCount, r.inFlightCount, r.window = 0, 0, site.Window{}
+		r.requestedCount, r.inFlightCount = 0, 0
 		return
 	}
 	s.lease.Transfers = decision.Transfers
 	if r.inFlightCount > 0 {
 		r.inFlightCount--
 		r.storedCount = max(r.storedCount, r.requestedCount-r.inFlightCount)
-		r.window.AddArrival(s.now, protocol.SegmentSize)
 	}
 	r.requestedCount = max(r.requestedCount, r.storedCount)
 	unreplicatedBytes := int64(r.storedCount-replicatedCount) * protocol.SegmentSize
-	for decision.Download == testTarget && r.requestedCount < segmentCount && r.window.IsOpen(s.now, unreplicatedBytes) {
-		r.window.AddRequest(protocol.SegmentSize)
+	for decision.Download == testTarget && r.requestedCount < segmentCount && site.IsWindowOpen(int64(r.inFlightCount)*protocol.SegmentSize, unreplicatedBytes) {
 		r.inFlightCount++
 		r.requestedCount++
 		s.downloadedCount++

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -58,13 +58,11 @@ func (d *download) downloadRecipe(ctx context.Context, current *transfer.Transfe
 // pipeline keeps the download window full of range requests.
 type pipeline struct {
 	*download
-	transfer  *transfer.Transfer
-	fail      context.CancelCauseFunc
-	requests  sync.WaitGroup
-	startTime time.Time
-
-	windowMutex   sync.Mutex
-	window        site.Window
+	transfer      *transfer.Transfer
+	fail          context.CancelCauseFunc
+	requests      sync.WaitGroup
+	inFlightBytes atomic.Int64
+	// windowChanged reports a decrease of inFlightBytes.
 	windowChanged notify.Signal
 }
 
@@ -72,7 +70,7 @@ type pipeline struct {
 // requests only the segments that no peer holds, which includes those whose last holder leaves.
 func (d *download) runPipeline(ctx context.Context, current *transfer.Transfer, partCount int) error {
 	ctx, cancel := context.WithCancelCause(ctx)
-	p := &pipeline{download: d, transfer: current, fail: cancel, startTime: time.Now()}
+	p := &pipeline{download: d, transfer: current, fail: cancel}
 	defer p.requests.Wait()
 	defer cancel(nil)
 	for {
@@ -142,7 +140,8 @@ func (p *pipeline) requestSegments(ctx context.Context, descriptor protocol.Desc
 		var next transfer.Range
 		err := p.waitUntil(ctx, func() bool {
 			next = findNextRange(p.transfer.FindMissing(descriptor.Index), nextSegment)
-			return next.SegmentCount == 0 || p.isWindowOpen()
+			// A segment is stored before it leaves inFlightBytes, so this order of reads never undercounts.
+			return next.SegmentCount == 0 || site.IsWindowOpen(p.inFlightBytes.Load(), p.transfer.Progress().UnreplicatedBytes)
 		})
 		if err != nil || next.SegmentCount == 0 {
 			return err
@@ -150,13 +149,6 @@ func (p *pipeline) requestSegments(ctx context.Context, descriptor protocol.Desc
 		p.requestRange(descriptor, next)
 		nextSegment = next.FirstSegment + next.SegmentCount
 	}
-}
-
-// isWindowOpen never undercounts: a segment is stored before the window records its arrival.
-func (p *pipeline) isWindowOpen() bool {
-	p.windowMutex.Lock()
-	defer p.windowMutex.Unlock()
-	return p.window.IsOpen(time.Since(p.startTime), p.transfer.Progress().UnreplicatedBytes)
 }
 
 // findNextRange returns the first range of missing at or after nextSegment, limited to one request.
@@ -172,18 +164,14 @@ func findNextRange(missing []transfer.Range, nextSegment int) transfer.Range {
 
 func (p *pipeline) requestRange(descriptor protocol.Descriptor, segments transfer.Range) {
 	offset, _ := descriptor.SegmentRange(segments.FirstSegment)
-	p.windowMutex.Lock()
-	defer p.windowMutex.Unlock()
-	p.window.AddRequest(min(int64(segments.SegmentCount)*protocol.SegmentSize, descriptor.Part.Size-offset))
+	p.inFlightBytes.Add(min(int64(segments.SegmentCount)*protocol.SegmentSize, descriptor.Part.Size-offset))
 	p.startRequest(func() error {
 		return p.config.Registry.ReadSegments(p.leaseContext, p.epoch, descriptor, segments.FirstSegment, segments.SegmentCount,
 			func(index int, data []byte) error {
 				if err := p.transfer.PutSegment(descriptor.Index, index, data); err != nil {
 					return err
 				}
-				p.windowMutex.Lock()
-				defer p.windowMutex.Unlock()
-				p.window.AddArrival(time.Since(p.startTime), int64(len(data)))
+				p.inFlightBytes.Add(-int64(len(data)))
 				p.windowChanged.Broadcast()
 				return nil
 			})
