@@ -1,6 +1,8 @@
 package gc_test
 
 import (
+	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,8 +16,8 @@ import (
 )
 
 // createPlan returns the ID of the plan for image, followed by the digests of its parts.
-func (f fixture) createPlan(image gctest.Image) []object.Digest {
-	request := protocol.PlanRequest{Repository: testRepository, Version: image.Version, Manifest: image.Manifest}
+func (f fixture) createPlan(image gctest.Image, bases ...object.Digest) []object.Digest {
+	request := protocol.PlanRequest{Repository: testRepository, Version: image.Version, Manifest: image.Manifest, Bases: bases}
 	for _, codec := range bundle.SupportedCodecs() {
 		request.Codecs = append(request.Codecs, uint8(codec))
 	}
@@ -60,4 +62,28 @@ func TestPlanOutlivesItsVersionOnlyWhilePinned(t *testing.T) {
 
 	// The nodes still have the expired records in memory, and must store the objects again.
 	require.Empty(t, f.findMissingAfterCollection(f.createPlan(f.pushImage(image))))
+}
+
+func TestPlanSucceedsWithPartlyCollectedBase(t *testing.T) {
+	f := newFixture(t, 1)
+	content := gctest.GenerateContent(1, fileSize)
+	base := gctest.NewImage(t, nil, content)
+	require.NoError(t, base.StoreObjects(t.Context(), f.Nodes[0].Packs, base.Digests[1:]))
+	target := f.pushImage(gctest.NewImage(t, nil, content[1:]))
+	require.Empty(t, f.findMissingAfterCollection(f.createPlan(target, base.Manifest)))
+}
+
+func TestLostArtifactsAreComputedAgain(t *testing.T) {
+	f := newFixture(t, 1)
+	image := f.pushImage(f.newImage(1))
+	imageFiles := f.listReplicaFiles()
+	f.createPlan(image)
+	for _, path := range f.listReplicaFiles() {
+		if !slices.Contains(imageFiles, path) {
+			require.NoError(t, os.Remove(path))
+		}
+	}
+	f.collectGarbage()
+	require.Empty(t, f.findMissingAfterCollection(f.createPlan(image)))
+	f.waitForReplication()
 }

@@ -179,3 +179,21 @@ func TestProviderRootsAreKeptAndChecked(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []object.Digest{image.Version}, report.DamagedBlobs)
 }
+
+func TestRetentionKeepsReportedVersionAndOneTaggedDuringTheRun(t *testing.T) {
+	f := newFixture(t, 1)
+	node := f.Nodes[0]
+	expired, reported, tagged := f.pushImage(f.newImage(1)), f.pushImage(f.newImage(2)), f.pushImage(f.newImage(3))
+	callRoute(f, protocol.SetRetentionPolicy, protocol.RetentionPolicy{Pattern: "*"})
+	collector := gc.NewService(node.Metadata, node.Packs, nil)
+	collector.AddVersionProtector(func(ctx context.Context) ([]object.Digest, error) {
+		_, err := node.Metadata.SetTag(ctx, protocol.SetTagRequest{
+			RequestID: protocol.GenerateRequestID(), Source: tagged.Reference(testRepository), Target: protocol.Reference{Repository: testRepository, Tag: "stable"},
+		})
+		return []object.Digest{reported.Version}, err
+	})
+	report, err := collector.CollectGarbage(t.Context(), protocol.CollectionRequest{})
+	require.NoError(t, err)
+	require.Equal(t, []protocol.Reference{expired.Reference(testRepository)}, report.DeletedVersions)
+	f.requireIntact(2)
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
 
 const (
@@ -34,23 +35,22 @@ func (r ArtifactRoots) ListRoots(ctx context.Context) (roots gc.Roots, err error
 	if err != nil {
 		return roots, err
 	}
-	for _, record := range records {
-		roots.CachedObjects = append(roots.CachedObjects, record.Value.Part.Digest, record.Value.Descriptor, record.Value.Plan)
-	}
+	roots.CachedObjects = listArtifactObjects(records...)
 	// A site may pin a plan just after its record expired.
 	pinnedPlans, err := r.loadPlans(ctx, nil)
 	for _, stored := range pinnedPlans {
 		roots.CachedObjects = append(roots.CachedObjects, stored.Plan.ID, stored.Recipe)
 	}
-	roots.CachedObjects = slices.DeleteFunc(roots.CachedObjects, object.Digest.IsZero)
 	return roots, err
 }
 
 // ExpireRoots implements gc.RootProvider. A plan expires if no lease pins it and it is older than planLifetime
 // or its version was deleted. A bundle expires with the last plan that contains it.
 func (r ArtifactRoots) ExpireRoots(ctx context.Context) error {
-	if err := r.expirePlans(ctx); err != nil && !errors.Is(err, metadata.ErrConflict) {
-		return err
+	for _, expire := range []func(context.Context) error{r.expireLostArtifacts, r.expirePlans} {
+		if err := expire(ctx); err != nil && !errors.Is(err, metadata.ErrConflict) {
+			return err
+		}
 	}
 	for range maxExpiryAttempts {
 		if err := r.expireBundles(ctx); !errors.Is(err, metadata.ErrConflict) {
@@ -58,6 +58,35 @@ func (r ArtifactRoots) ExpireRoots(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// expireLostArtifacts deletes the records of which no node has all objects, so that they are computed again.
+func (r ArtifactRoots) expireLostArtifacts(ctx context.Context) error {
+	records, _, err := r.Planner.artifactTable.List(ctx, "")
+	if err != nil {
+		return err
+	}
+	packs := r.Planner.config.Packs
+	missing, err := packs.FindMissing(ctx, listArtifactObjects(records...))
+	if err != nil {
+		return err
+	}
+	// A missing object may only be in a condemned pack, or on an unreachable node.
+	isLost := map[object.Digest]bool{}
+	for _, digest := range missing {
+		_, err := object.ReadAll(ctx, packs, digest, maxArtifactSize)
+		isLost[digest] = packstore.IsDataLoss(err)
+	}
+	return r.deleteRecords(ctx, slices.DeleteFunc(records, func(record metadata.Record[artifact]) bool {
+		return !slices.ContainsFunc(listArtifactObjects(record), func(digest object.Digest) bool { return isLost[digest] })
+	}))
+}
+
+func listArtifactObjects(records ...metadata.Record[artifact]) (digests []object.Digest) {
+	for _, record := range records {
+		digests = append(digests, record.Value.Part.Digest, record.Value.Descriptor, record.Value.Plan)
+	}
+	return slices.DeleteFunc(digests, object.Digest.IsZero)
 }
 
 func (r ArtifactRoots) expirePlans(ctx context.Context) error {
