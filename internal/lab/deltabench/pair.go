@@ -143,7 +143,8 @@ func (p pair) listChangedFiles() (paths [][]string) {
 	return paths
 }
 
-// writeTrees creates the trees old and new and the file empty in directory. Equal files are hardlinks.
+// writeTrees creates in directory the trees old and new, the file empty, and the file changed, which has the
+// NUL-terminated paths of the files whose content only one tree has. Equal files are hardlinks.
 // The trees have no owners, mtimes, xattrs or device nodes, so no tool is charged for them.
 func (p pair) writeTrees(ctx context.Context, directory string) error {
 	root, err := os.OpenRoot(directory)
@@ -152,14 +153,19 @@ func (p pair) writeTrees(ctx context.Context, directory string) error {
 	}
 	defer root.Close()
 	writer := treeWriter{root, p.objects, map[fileKey]string{}}
+	var changedPaths []byte
 	for side, entries := range map[string][]manifest.Entry{"old": p.old.Entries, "new": p.new.Entries} {
 		for _, entry := range entries {
-			if err := writer.writeEntry(ctx, path.Join(side, entry.Path), entry); err != nil {
+			name := path.Join(side, entry.Path)
+			if err := errors.Join(ctx.Err(), writer.writeEntry(ctx, name, entry)); err != nil {
 				return err
+			}
+			if p.old.digests[entry.Digest] != p.new.digests[entry.Digest] {
+				changedPaths = append(append(changedPaths, name...), 0)
 			}
 		}
 	}
-	return root.WriteFile("empty", nil, 0o644)
+	return errors.Join(root.WriteFile("empty", nil, 0o644), root.WriteFile("changed", changedPaths, 0o644))
 }
 
 type fileKey struct {

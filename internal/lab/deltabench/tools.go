@@ -36,9 +36,10 @@ var tools = []tool{
 	{"zstd", "zstd", true, `
 		options=(-qq --long=30); [ ! -s "$1" ] || options+=("--patch-from=$1")
 		zstd "${options[@]}" -19 "$2" -o $WORK/patch; zstd "${options[@]}" -d $WORK/patch -o $WORK/output` + verifyPatch},
-	// hdiffz does not support symlinks, so it receives trees without them.
+	// hdiffz receives only the changed files, the only ones that it would match. It does not support symlinks,
+	// and version 5.1 fails its own check of the unchanged files of a whole image.
 	{"hdiffz", "hdiffz", false, `
-		cp -al old new $WORK; find $WORK -type l -delete
+		mkdir $WORK/old $WORK/new; xargs -0r cp -l --parents -t $WORK <changed
 		hdiffz -m-4 -block-0 -p-1 $WORK/old/ $WORK/new/ $WORK/patch >&2
 		hdiffz --patch $WORK/old/ $WORK/patch $WORK/output >&2
 		diff -rq $WORK/new $WORK/output >&2
