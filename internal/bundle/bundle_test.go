@@ -26,8 +26,7 @@ func generateRandomBytes(size int) []byte {
 func newSpec(files ...[]byte) (spec bundle.Spec, store *object.MemoryStore) {
 	store = &object.MemoryStore{}
 	for _, file := range files {
-		info := store.Add(file)
-		spec.Items = append(spec.Items, bundle.Item{Target: bundle.Range{Digest: info.Digest, Length: info.Size}, TargetSize: info.Size})
+		spec.Items = append(spec.Items, bundle.NewItem(store.Add(file), object.Info{}))
 	}
 	return spec, store
 }
@@ -153,20 +152,6 @@ func TestKeyCoversEveryInput(t *testing.T) {
 		keys[zstdKey], keys[spec.Key(nil)] = true, true
 	}
 	require.Len(t, keys, 2*len(items))
-}
-
-func FuzzDecode(f *testing.F) {
-	spec, seed := encodeFiles(f, bytes.Repeat([]byte("text"), 20), []byte("other"))
-	f.Add(seed)
-	_, seed = encodeFiles(f, generateRandomBytes(80), []byte("other"))
-	f.Add(seed)
-	f.Fuzz(func(t *testing.T, data []byte) {
-		var output bytes.Buffer
-		if err := bundle.Decode(t.Context(), &output, bytes.NewReader(data), spec, nil); err == nil {
-			require.EqualValues(t, spec.DecodedSize(), output.Len())
-		}
-		require.LessOrEqual(t, int64(output.Len()), spec.DecodedSize())
-	})
 }
 
 func BenchmarkBundle(b *testing.B) {

@@ -54,10 +54,10 @@ func (e *encoder) expandInputs(ctx context.Context, inputs []*input) (isExpanded
 		return false
 	}
 	for _, current := range inputs {
-		maxSize := e.expansionBudget
-		if e.hasManyItems {
-			// Only a section of one item is decoded through a temporary file.
-			maxSize = min(maxSize, (DecoderMemory-delta.DecoderMemory-len(current.target))/2)
+		maxSize, joinedSize := e.expansionBudget, int(measureJoinedBase(current.Base))
+		if e.hasManyItems || joinedSize > 0 {
+			// Such an item is not decoded through a temporary file.
+			maxSize = min(maxSize, max(DecoderMemory-delta.DecoderMemory-joinedSize-len(current.target), 0)/2)
 		}
 		expansion, err := e.expandInput(ctx, current, maxSize)
 		if err != nil {
@@ -84,10 +84,6 @@ func isRecordWorthwhile(ctx context.Context, current *input, expansion *containe
 func (e *encoder) expandInput(ctx context.Context, current *input, maxSize int) (_ *container.Expansion, err error) {
 	defer RecoverPanic(&err)
 	if current.Kind != KindContainerPiece {
-		// A decoder expands a range of the base file, which has the same offsets as current.base only at its start.
-		if current.Target.Length < current.TargetSize || current.base != nil && (len(current.Base.Extents) > 1 || current.Base.Extents[0].Offset > 0) {
-			return nil, nil
-		}
 		return container.Expand(newContainerInput(current.base), newContainerInput(current.target), maxSize)
 	}
 	ranges := []Range{current.Target}
@@ -110,6 +106,14 @@ func (e *encoder) expandInput(ctx context.Context, current *input, maxSize int) 
 	return container.Expand(sides[1], sides[0], maxSize)
 }
 
+// measureJoinedBase returns the bytes of base that a decoder holds beside its expansion.
+func measureJoinedBase(base Base) int64 {
+	if len(base.Extents) > 1 {
+		return base.Size()
+	}
+	return 0
+}
+
 func newContainerInput(content []byte) container.Input {
 	if content == nil {
 		return container.Input{}
@@ -120,7 +124,14 @@ func newContainerInput(content []byte) container.Input {
 // decodeExpanded writes the expanded form of item.
 func (d *decoder) decodeExpanded(ctx context.Context, stream *delta.Decoder, item Item, header itemHeader, output io.Writer) error {
 	var baseInput container.Input
-	if base := selectBase(item, header.flags); len(base.Extents) > 0 {
+	if base := selectBase(item, header.flags); len(base.Extents) > 1 {
+		content, err := ReadBase(ctx, d.source, base)
+		if err != nil {
+			return err
+		}
+		baseInput = newContainerInput(content)
+	} else if len(base.Extents) == 1 {
+		// The range of a KindContainerPiece may start within a stream, whose earlier bytes are then needed.
 		reader, err := d.source.OpenObject(ctx, base.Digest)
 		if err != nil {
 			return err
@@ -146,7 +157,7 @@ func rebuildContainer(item Item, header itemHeader, output io.Writer, expanded [
 // decodeLargeContainer decodes a section of one item whose expanded base and target do not fit in memory
 // together. The expanded target is in a temporary file until the base and the model are freed.
 func (d *decoder) decodeLargeContainer(ctx context.Context, item Item, header itemHeader, output io.Writer, input *bufio.Reader) error {
-	memory := max(delta.DecoderMemory+int64(header.expandedBaseSize), int64(header.expandedSize)+item.Target.Length)
+	memory := max(delta.DecoderMemory+measureJoinedBase(item.Base)+int64(header.expandedBaseSize), int64(header.expandedSize)+item.Target.Length)
 	if err := d.reserveMemory(ctx, memory); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package bundle
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -23,24 +24,30 @@ type decoder struct {
 // Decode reads one bundle from input, to its end, and writes the concatenated target ranges of spec to
 // output as they become available. source supplies the bases. Whatever input contains, Decode writes at most
 // spec.DecodedSize() bytes, and concurrent calls wait for each other to stay within DecoderMemory. A bundle
-// has no checksum: callers verify the output.
+// has no checksum: callers verify the output. An error that input, output and ctx did not cause wraps
+// object.ErrCorrupt: another attempt needs another bundle or a repaired base.
 func Decode(ctx context.Context, output io.Writer, input io.Reader, spec Spec, source object.Source) error {
-	if err := decodeBundle(ctx, output, input, spec, source); err != nil {
-		return fmt.Errorf("decode bundle: %w", err)
+	memory := &reservation{budget: decoderBudget, input: input}
+	writer := &itemWriter{output: errorRecorder{Writer: output}, items: spec.Items}
+	writer.copyItem = func(item Item) error { return copyBase(ctx, &writer.output, source, item.Base) }
+	switch err := decodeBundle(ctx, writer, memory, spec, source); {
+	case err == nil:
+		return nil
+	case cmp.Or(memory.inputErr, writer.output.err, ctx.Err()) != nil:
+		return fmt.Errorf("decode bundle: %w", cmp.Or(memory.inputErr, writer.output.err, err))
+	default:
+		return fmt.Errorf("decode bundle: %w: %w", object.ErrCorrupt, err)
 	}
-	return nil
 }
 
-func decodeBundle(ctx context.Context, output io.Writer, input io.Reader, spec Spec, source object.Source) error {
+func decodeBundle(ctx context.Context, writer *itemWriter, memory *reservation, spec Spec, source object.Source) error {
 	if err := spec.Validate(); err != nil {
 		return err
 	}
-	memory := &reservation{budget: decoderBudget, input: input}
 	d, buffered := decoder{source, memory.acquire}, bufio.NewReader(memory)
 	if _, err := readField(buffered, "format version", formatVersion, formatVersion); err != nil {
 		return err
 	}
-	writer := &itemWriter{output: output, items: spec.Items, copyItem: func(item Item) error { return copyBase(ctx, output, source, item.Base) }}
 	if err := writer.startItem(); err != nil {
 		return err
 	}
@@ -94,9 +101,20 @@ func readField(input io.ByteReader, name string, minimum, maximum int) (int, err
 	return int(value), nil
 }
 
+// errorRecorder retains the error of its latest write.
+type errorRecorder struct {
+	io.Writer
+	err error
+}
+
+func (r *errorRecorder) Write(data []byte) (count int, _ error) {
+	count, r.err = r.Writer.Write(data)
+	return count, r.err
+}
+
 // itemWriter forwards the output of sections and inserts the copied items, which sections omit.
 type itemWriter struct {
-	output   io.Writer
+	output   errorRecorder
 	copyItem func(Item) error
 	// items follow the current item, of which remainingSize bytes are not yet written.
 	items         []Item

@@ -130,7 +130,7 @@ func (d *decoder) decodeDelta(ctx context.Context, codec Codec, items []Item, ou
 
 func (h itemHeader) measureDecoderMemory(item Item) int64 {
 	if h.flags&flagExpanded != 0 {
-		return delta.DecoderMemory + int64(h.expandedBaseSize+h.expandedSize) + item.Target.Length
+		return delta.DecoderMemory + measureJoinedBase(item.Base) + int64(h.expandedBaseSize+h.expandedSize) + item.Target.Length
 	}
 	return delta.DecoderMemory + selectBase(item, h.flags).Size()
 }

@@ -2,6 +2,7 @@ package bundle
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"runtime"
@@ -27,7 +28,9 @@ var decoderBudget = semaphore.NewWeighted(DecoderMemory)
 type reservation struct {
 	budget *semaphore.Weighted
 	input  io.Reader
-	size   atomic.Int64
+	// inputErr is the error of input, other than io.EOF.
+	inputErr error
+	size     atomic.Int64
 }
 
 func checkDecoderMemory(_ context.Context, size int64) error {
@@ -59,7 +62,11 @@ func (r *reservation) release() {
 
 func (r *reservation) Read(buffer []byte) (int, error) {
 	defer time.AfterFunc(inputStallTimeout, r.release).Stop()
-	return r.input.Read(buffer)
+	count, err := r.input.Read(buffer)
+	if err != nil && !errors.Is(err, io.EOF) {
+		r.inputErr = err
+	}
+	return count, err
 }
 
 // EstimateEncoderMemory returns the peak memory of Encode, in bytes, to within a small factor.

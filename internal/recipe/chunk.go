@@ -21,7 +21,7 @@ const (
 	// A base window includes gaps of up to maxExtentGap between its extents, and maxTotalGap in all. They hold
 	// moved ranges that are too short to have an anchor.
 	maxExtentGap = 256 << 10
-	maxTotalGap = bundle.MaxBaseSize - 2*maxBundleCapacity
+	maxTotalGap  = bundle.MaxBaseSize - 2*maxBundleCapacity
 )
 
 // gearTable holds the terms of a rolling hash that shifts once for each byte.

@@ -100,8 +100,8 @@ func (s splitter) splitFile(ctx context.Context, current *file) (pieces []piece,
 	} else if pieces, err = s.splitByChunks(ctx, current); err != nil {
 		return nil, err
 	}
-	// Expansion cannot repay its time for an archive that is nearly unchanged.
-	if s.canExpand && (isArchive || isExecutable && size > maxWholeSize) && size <= maxIndexedSize && measureWork(pieces) > size/1024 {
+	// In a mostly unchanged archive, chunks align the changed members better than container.Split does.
+	if s.canExpand && (isArchive || isExecutable && size > maxWholeSize) && size <= maxIndexedSize && measureWork(pieces) > size/2 {
 		return s.splitContainer(ctx, current, isExecutable, pieces), nil
 	}
 	return pieces, nil

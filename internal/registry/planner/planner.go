@@ -86,6 +86,7 @@ func (s *Service) Close() { s.tasks.close() }
 func (s *Service) RegisterRoutes(router *access.Router) {
 	access.Register(router, protocol.CreatePlan, s.createPlan)
 	access.Register(router, protocol.GetDescriptor, s.getDescriptor)
+	access.Register(router, protocol.DiffImages, s.diffImages)
 	access.Register(router, computeRoute, s.computeForPeer)
 	router.Handle(protocol.ReadPart.Pattern(), protocol.ReadPart.Scope, protocol.ReadPart.NewStreamHandler(s.readPart))
 }

@@ -1,0 +1,100 @@
+package planner_test
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/client/push"
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/ociimage"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+)
+
+const programSize = 100_000
+
+type fixture struct {
+	*testing.T
+	cluster  *servertest.Cluster
+	registry *client.Client
+}
+
+func startFixture(t *testing.T, nodeCount int) fixture {
+	t.Parallel()
+	cluster := servertest.Start(t, nodeCount)
+	return fixture{t, cluster, cluster.NewClient(cluster.AdminToken)}
+}
+
+// pushBuild pushes one incompressible file that grows with buildNumber, and returns a request without bases.
+func (f fixture) pushBuild(tag string, buildNumber int) protocol.PlanRequest {
+	directory, content := f.TempDir(), make([]byte, programSize)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	require.NoError(f, os.WriteFile(filepath.Join(directory, "program"), append(content, bytes.Repeat([]byte("code"), buildNumber)...), 0o600))
+	source, err := ociimage.Open(f.Context(), "rootfs:"+directory, "")
+	require.NoError(f, err)
+	defer source.Close()
+	result, err := push.PublishImages(f.Context(), f.registry, source.Images, protocol.Reference{Repository: "app", Tag: tag}, push.Options{})
+	require.NoError(f, err)
+	version, err := manifest.LoadVersion(f.Context(), f.cluster.Nodes[0].Packs, result.Digest)
+	require.NoError(f, err)
+	request := protocol.PlanRequest{Repository: "app", Version: result.Digest, Manifest: version.Platforms[0].Manifest}
+	for _, codec := range bundle.SupportedCodecs() {
+		request.Codecs = append(request.Codecs, uint8(codec))
+	}
+	return request
+}
+
+// requestPlan returns the plan for request and the size of its only bundle.
+func (f fixture) requestPlan(request protocol.PlanRequest, bases ...object.Digest) (protocol.Plan, int64) {
+	request.Bases = bases
+	response, err := client.Call(f.Context(), f.registry, protocol.CreatePlan, request)
+	require.NoError(f, err)
+	plan, err := response.Plan.DecodeUnverified()
+	require.NoError(f, err)
+	require.Equal(f, 2, plan.PartCount)
+	signed, err := client.Call(f.Context(), f.registry, protocol.GetDescriptor, protocol.DescriptorRequest{Plan: plan.ID, Index: 1})
+	require.NoError(f, err)
+	descriptor, err := signed.DecodeUnverified()
+	require.NoError(f, err)
+	return plan, descriptor.Part.Size
+}
+
+func (f fixture) countArtifacts() int {
+	records, _, _ := metadata.NewTable[any](f.cluster.Nodes[0].Metadata, "artifacts").List(f.Context(), "")
+	return len(records)
+}
+
+func TestSitesWithDifferentHistoriesShareThePrecomputedPlan(t *testing.T) {
+	f := startFixture(t, 3)
+	first, second, third := f.pushBuild("first", 1).Manifest, f.pushBuild("second", 2).Manifest, f.pushBuild("stable", 3).Manifest
+	request := f.pushBuild("stable", 4)
+	require.Eventually(t, func() bool { return f.countArtifacts() == 2 }, time.Minute, 10*time.Millisecond)
+
+	expected, bundleSize := f.requestPlan(request, third)
+	require.Less(t, bundleSize, int64(100))
+	for _, bases := range [][]object.Digest{{first, third}, {third, second, first}} {
+		actual, _ := f.requestPlan(request, bases...)
+		require.Equal(t, expected, actual)
+	}
+	require.Equal(t, 2, f.countArtifacts())
+}
+
+func TestPlanUsesOnlyTheCodecsOfTheAgent(t *testing.T) {
+	f := startFixture(t, 1)
+	base, request := f.pushBuild("stable", 1).Manifest, f.pushBuild("stable", 2)
+	const futureCodec = 200
+	request.Codecs = []uint8{uint8(bundle.CodecZstd), futureCodec}
+	plan, bundleSize := f.requestPlan(request, base)
+	require.Equal(t, []uint8{uint8(bundle.CodecZstd)}, plan.Codecs)
+	require.Greater(t, bundleSize, int64(programSize))
+}

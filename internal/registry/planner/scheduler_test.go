@@ -1,0 +1,75 @@
+package planner
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// queueJob returns a channel that receives the job's release function once it starts.
+func queueJob(t *testing.T, s *scheduler, queued job, memory int64) <-chan func() {
+	started := make(chan func(), 1)
+	go func() {
+		if release, err := s.acquireWorker(t.Context(), queued, memory); err == nil {
+			started <- release
+		}
+	}()
+	synctest.Wait()
+	return started
+}
+
+// requireSerialOrder releases the jobs in turn, and requires that no later one has started.
+func requireSerialOrder(t *testing.T, jobs ...<-chan func()) {
+	for index, started := range jobs {
+		synctest.Wait()
+		require.Len(t, started, 1, "job %d", index)
+		for _, later := range jobs[index+1:] {
+			require.Empty(t, later)
+		}
+		(<-started)()
+	}
+}
+
+func TestDemandedJobsPrecedePrecomputedOnes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newScheduler(1, 0)
+		running, secondPart, firstPart := queueJob(t, s, job{}, 0), queueJob(t, s, job{Index: 2}, 0), queueJob(t, s, job{Index: 1}, 0)
+		demanded := queueJob(t, s, job{Key: object.Digest{1}, Index: 3}, 0)
+		defer s.addDemand(object.Digest{1})()
+		requireSerialOrder(t, running, demanded, firstPart, secondPart)
+	})
+}
+
+func TestJobAboveTheMemoryBudgetRunsAlone(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newScheduler(8, 100)
+		requireSerialOrder(t, queueJob(t, s, job{}, 1), queueJob(t, s, job{}, 1000), queueJob(t, s, job{}, 1))
+	})
+}
+
+func TestFullQueueAnswersRetryAfter(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newScheduler(1, 0)
+		for range 1 + maxQueueLength {
+			queueJob(t, s, job{}, 0)
+		}
+		_, err := s.acquireWorker(t.Context(), job{}, 0)
+		require.True(t, protocol.HasCode(err, protocol.CodeOverloaded))
+		require.Positive(t, protocol.ConvertError(err).RetryAfter)
+	})
+}
+
+func TestPanicInLoadIsAnError(t *testing.T) {
+	t.Parallel()
+	values := newCache(newTaskGroup(), 1, func(int) int { return 1 })
+	_, err := values.get(t.Context(), object.Digest{}, func(context.Context) (int, error) { panic("codec defect") })
+	require.ErrorContains(t, err, "codec defect")
+}
