@@ -3,7 +3,6 @@ package bundle_test
 import (
 	"bytes"
 	"io"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"testing"
@@ -13,14 +12,9 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/delta/archivetest"
 	"github.com/wisp-registry/wisp/internal/object"
 )
-
-func generateRandomBytes(size int) []byte {
-	content := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
-	return content
-}
 
 // newSpec returns a spec of whole files and a store that holds them.
 func newSpec(files ...[]byte) (spec bundle.Spec, store *object.MemoryStore) {
@@ -66,7 +60,7 @@ func TestRangesRoundTrip(t *testing.T) {
 
 func TestEncodedSize(t *testing.T) {
 	t.Parallel()
-	random := generateRandomBytes(16 << 20)
+	random := archivetest.GenerateNoise(0, 16 << 20)
 	for name, testCase := range map[string]struct {
 		files   [][]byte
 		maxSize int
@@ -108,7 +102,7 @@ func TestDecodeSections(t *testing.T) {
 
 func TestDecodeReportsTruncationAndReadErrors(t *testing.T) {
 	t.Parallel()
-	for _, file := range [][]byte{generateRandomBytes(50), bytes.Repeat([]byte("text"), 100)} {
+	for _, file := range [][]byte{archivetest.GenerateNoise(0, 50), bytes.Repeat([]byte("text"), 100)} {
 		spec, encoded := encodeFiles(t, file)
 		for length := range encoded {
 			require.ErrorIs(t, bundle.Decode(t.Context(), io.Discard, bytes.NewReader(encoded[:length]), spec, nil), io.ErrUnexpectedEOF)
@@ -159,7 +153,7 @@ func BenchmarkBundle(b *testing.B) {
 	require.NoError(b, err)
 	executable, err := os.ReadFile(executablePath)
 	require.NoError(b, err)
-	for name, file := range map[string][]byte{"executable": executable, "random": generateRandomBytes(16 << 20), "zeros": make([]byte, 16<<20)} {
+	for name, file := range map[string][]byte{"executable": executable, "random": archivetest.GenerateNoise(0, 16 << 20), "zeros": make([]byte, 16<<20)} {
 		spec, store := newSpec(file)
 		_, encoded := encodeFiles(b, file)
 		b.Run("Encode/"+name, func(b *testing.B) {

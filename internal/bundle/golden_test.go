@@ -2,43 +2,30 @@ package bundle_test
 
 import (
 	"bytes"
-	"flag"
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/delta/archivetest"
 )
-
-var shouldUpdate = flag.Bool("update", false, "rewrite the golden bundles; a released codec must never need this")
 
 // readGoldenBundle returns the committed inputs and bundle of codec.
 func readGoldenBundle(t testing.TB, codec bundle.Codec) (filePair, []byte) {
-	var contents [3][]byte
-	for index, extension := range [...]string{".base", ".target", ".bundle"} {
-		var err error
-		contents[index], err = os.ReadFile(filepath.Join("testdata", codec.String()+extension))
-		require.NoError(t, err)
+	const size = 16 << 10
+	pair := filePair{
+		base:   archivetest.ReadGolden(t, codec.String()+".base", func() []byte { return generatePair(t, codec, size).base }),
+		target: archivetest.ReadGolden(t, codec.String()+".target", func() []byte { return generatePair(t, codec, size).target }),
 	}
-	return filePair{contents[0], contents[1]}, contents[2]
-}
-
-func writeGoldenBundle(t *testing.T, codec bundle.Codec) {
-	pair := generatePair(t, codec, 16<<10)
-	spec, store := newDeltaSpec(pair)
-	encoded, _ := checkRoundTrip(t, spec, store, bundle.SupportedCodecs()[:codec+1], pair.target)
-	for extension, content := range map[string][]byte{".base": pair.base, ".target": pair.target, ".bundle": encoded} {
-		require.NoError(t, os.WriteFile(filepath.Join("testdata", codec.String()+extension), content, 0o644))
-	}
+	return pair, archivetest.ReadGolden(t, codec.String()+".bundle", func() []byte {
+		spec, store := newDeltaSpec(pair)
+		encoded, _ := checkRoundTrip(t, spec, store, bundle.SupportedCodecs()[:codec+1], pair.target)
+		return encoded
+	})
 }
 
 func TestGoldenBundlesDecode(t *testing.T) {
 	for _, codec := range bundle.SupportedCodecs() {
-		if *shouldUpdate {
-			writeGoldenBundle(t, codec)
-		}
 		pair, encoded := readGoldenBundle(t, codec)
 		require.Equal(t, codec, bundle.Codec(encoded[1]))
 		spec, store := newDeltaSpec(pair)

@@ -27,7 +27,7 @@ func generatePair(t testing.TB, codec bundle.Codec, size int) (pair filePair) {
 	edited := slices.Concat(text[:size/8], []byte("max_speed: 1.5\n"), text[size/8:size/2], text[size/2+40:])
 	switch codec {
 	case bundle.CodecStored:
-		return filePair{nil, generateRandomBytes(size / 64)}
+		return filePair{nil, archivetest.GenerateNoise(0, size / 64)}
 	case bundle.CodecZstd:
 		return filePair{nil, text[:size/16]}
 	case bundle.CodecDelta:
@@ -146,7 +146,7 @@ func TestFailuresCostOnlyBytes(t *testing.T) {
 
 func TestCopiedItemsOccupyNoBytes(t *testing.T) {
 	t.Parallel()
-	copied, added := filePair{generateRandomBytes(1 << 20), generateRandomBytes(1 << 20)}, filePair{nil, []byte("new")}
+	copied, added := filePair{archivetest.GenerateNoise(0, 1 << 20), archivetest.GenerateNoise(0, 1 << 20)}, filePair{nil, []byte("new")}
 	spec, store := newDeltaSpec(copied, added, copied, copied, added, copied)
 	for index, item := range spec.Items {
 		if item.HasBase() {
