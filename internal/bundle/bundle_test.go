@@ -60,7 +60,7 @@ func TestRangesRoundTrip(t *testing.T) {
 
 func TestEncodedSize(t *testing.T) {
 	t.Parallel()
-	random := archivetest.GenerateNoise(0, 16 << 20)
+	random := archivetest.GenerateNoise(0, 16<<20)
 	for name, testCase := range map[string]struct {
 		files   [][]byte
 		maxSize int
@@ -153,7 +153,7 @@ func BenchmarkBundle(b *testing.B) {
 	require.NoError(b, err)
 	executable, err := os.ReadFile(executablePath)
 	require.NoError(b, err)
-	for name, file := range map[string][]byte{"executable": executable, "random": archivetest.GenerateNoise(0, 16 << 20), "zeros": make([]byte, 16<<20)} {
+	for name, file := range map[string][]byte{"executable": executable, "random": archivetest.GenerateNoise(0, 16<<20), "zeros": make([]byte, 16<<20)} {
 		spec, store := newSpec(file)
 		_, encoded := encodeFiles(b, file)
 		b.Run("Encode/"+name, func(b *testing.B) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"math/rand/v2"
@@ -27,7 +28,7 @@ func generatePair(t testing.TB, codec bundle.Codec, size int) (pair filePair) {
 	edited := slices.Concat(text[:size/8], []byte("max_speed: 1.5\n"), text[size/8:size/2], text[size/2+40:])
 	switch codec {
 	case bundle.CodecStored:
-		return filePair{nil, archivetest.GenerateNoise(0, size / 64)}
+		return filePair{nil, archivetest.GenerateNoise(0, size/64)}
 	case bundle.CodecZstd:
 		return filePair{nil, text[:size/16]}
 	case bundle.CodecDelta:
@@ -91,13 +92,17 @@ func TestEachItemGetsItsBestOfferedCodec(t *testing.T) {
 
 func TestBudgetsExcludeContextModelling(t *testing.T) {
 	t.Parallel()
+	var table []byte
+	for index := range 2000 {
+		table = fmt.Appendf(table, "waypoint_%d: {x: %.3f}\n", index, math.Sqrt(float64(index)))
+	}
 	for name, testCase := range map[string]struct {
 		pair     filePair
 		effort   bundle.Effort
 		expected bundle.Codec
 	}{
-		"within both budgets":    {filePair{nil, archivetest.GenerateText(1, 64 << 10)}, bundle.EffortFull, bundle.CodecDelta},
-		"over the encode budget": {filePair{nil, archivetest.GenerateText(1, 64 << 10)}, bundle.EffortHigh, bundle.CodecZstd},
+		"within both budgets":    {filePair{nil, table}, bundle.EffortFull, bundle.CodecDelta},
+		"over the encode budget": {filePair{nil, table}, bundle.EffortHigh, bundle.CodecZstd},
 		"over the decode budget": {filePair{nil, bytes.Repeat(archivetest.GenerateText(1, 1<<10), 16<<10)}, bundle.EffortFull, bundle.CodecZstd},
 		"base at low effort":     {generatePair(t, bundle.CodecDelta, 64<<10), bundle.EffortLow, bundle.CodecDelta},
 	} {
@@ -146,7 +151,7 @@ func TestFailuresCostOnlyBytes(t *testing.T) {
 
 func TestCopiedItemsOccupyNoBytes(t *testing.T) {
 	t.Parallel()
-	copied, added := filePair{archivetest.GenerateNoise(0, 1 << 20), archivetest.GenerateNoise(0, 1 << 20)}, filePair{nil, []byte("new")}
+	copied, added := filePair{archivetest.GenerateNoise(0, 1<<20), archivetest.GenerateNoise(0, 1<<20)}, filePair{nil, []byte("new")}
 	spec, store := newDeltaSpec(copied, added, copied, copied, added, copied)
 	for index, item := range spec.Items {
 		if item.HasBase() {
