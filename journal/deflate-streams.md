@@ -1,6 +1,6 @@
 # Deltas inside deflate streams
 
-**Problem.** On the tuning pairs, the best existing tool needs 4.3 MB for a 7.4 MB jar update, 3.7 MB for a 4.2 MB npm
+**Problem.** In an earlier study of the tuning pairs, the best existing tool needed 4.3 MB for a 7.4 MB jar update, 3.7 MB for a 4.2 MB npm
 tarball and 16.8 MB for a Go binary with compressed debug sections. The same content, decompressed, needs at least 11
 times less. The robot must produce the original compressed bytes, and Go's compress/flate reproduces none of zlib's streams.
 

@@ -3,6 +3,7 @@
 **Problem.** Fine-tuning changes the low bits of every number, so byte-oriented tools send 92% of a float32 file.
 
 The tuning pairs are synthetic: 8.4 million weights from N(0, 0.02), plus N(0, 0.0002). Sizes are bytes.
+The rows that are not marked as chosen are from the study that preceded the codec, on the same numbers without a header.
 
 | Method | float32 | bfloat16 |
 |---|--:|--:|
