@@ -36,3 +36,11 @@ type RobotStatus struct {
 type FleetStatus struct {
 	Robots []RobotStatus `cbor:"1,keyasint" json:"robots"`
 }
+
+// DownloadProgress describes a site's running download. The zero value means that none runs.
+type DownloadProgress struct {
+	IsRunning bool `cbor:"1,keyasint" json:"-"`
+	Percent   int  `cbor:"2,keyasint,omitempty" json:"percent"`
+	// RemainingSeconds is the leader's estimate at the time of its report, or zero if it has none.
+	RemainingSeconds int64 `cbor:"3,keyasint,omitempty" json:"-"`
+}

@@ -24,6 +24,8 @@ type LeaderMessage struct {
 	Status []StatusGroup `cbor:"5,keyasint,omitempty"`
 	// Yield releases the lease, so that the next challenger needs no probe, and ends the stream.
 	Yield bool `cbor:"6,keyasint,omitempty"`
+	// Progress replaces the progress of the site's download.
+	Progress *DownloadProgress `cbor:"16,keyasint,omitempty"`
 }
 
 // RegistryMessage is one frame from the registry. Any combination of fields may be set.
@@ -37,6 +39,8 @@ type RegistryMessage struct {
 	TransfersSaved uint64 `cbor:"4,keyasint,omitempty"`
 	// PeerAddresses relays the LAN addresses of challengers.
 	PeerAddresses []string `cbor:"5,keyasint,omitempty"`
+	// Uplink comes with a granted Decision, and again whenever it changes.
+	Uplink *UplinkPolicy `cbor:"16,keyasint,omitempty"`
 }
 
 // LeaseRequest asks for the site lease. The current holder gets it at once, and keeps its epoch.

@@ -15,6 +15,8 @@ type TagRecord struct {
 	Tag        string        `cbor:"2,keyasint" json:"tag"`
 	Sequence   uint64        `cbor:"3,keyasint" json:"sequence"`
 	Version    object.Digest `cbor:"4,keyasint" json:"digest"`
+	// Site is set if a rollout or pin gives that site its own version. Robots of other sites refuse the record.
+	Site string `cbor:"5,keyasint,omitempty" json:"site,omitempty"`
 }
 
 // SignatureDomain implements Signable.

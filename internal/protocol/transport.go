@@ -31,14 +31,20 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 		})
 	}}
 	config.SetMultipathTCP(false)
-	return config.Listen(ctx, "tcp", address)
+	listener, err := config.Listen(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return socketListener{listener.(*net.TCPListener)}, nil
 }
 
 // NewServer returns an HTTP server with Wisp's transport settings. Start it with ServeTLS(listener, "", "").
 func NewServer(handler http.Handler, tlsConfig *tls.Config) *http.Server {
 	connections := &connectionTracker{}
 	return &http.Server{
-		ConnContext:       connections.startLifetime,
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			return withSocket(connections.startLifetime(ctx, connection), connection)
+		},
 		ConnState:         connections.observeState,
 		Handler:           handler,
 		TLSConfig:         tlsConfig,

@@ -1,0 +1,75 @@
+package protocol
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// packetHeaderSize is the size of IPv4 and TCP headers with timestamps.
+const packetHeaderSize = 52
+
+// Socket is a connection that Listen accepted.
+type Socket struct {
+	*net.TCPConn
+	mutex       sync.Mutex
+	ipByteCount int64
+}
+
+type socketKey struct{}
+
+// GetSocket returns the connection of the request that ctx belongs to, or nil if Listen did not accept it.
+func GetSocket(ctx context.Context) *Socket {
+	socket, _ := ctx.Value(socketKey{}).(*Socket)
+	return socket
+}
+
+func withSocket(ctx context.Context, connection net.Conn) context.Context {
+	if tlsConnection, isTLS := connection.(*tls.Conn); isTLS {
+		connection = tlsConnection.NetConn()
+	}
+	return context.WithValue(ctx, socketKey{}, connection)
+}
+
+// CountIPBytes returns the IP bytes sent and received so far, retransmissions included, and whether s is open.
+func (s *Socket) CountIPBytes() (byteCount int64, isOpen bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	info, err := ReadTCPInfo(s.TCPConn)
+	if err == nil {
+		s.ipByteCount = int64(info.Bytes_sent+info.Bytes_received) + packetHeaderSize*(int64(info.Segs_in)+int64(info.Segs_out))
+	}
+	return s.ipByteCount, err == nil
+}
+
+// Close records the final byte count and closes the connection.
+func (s *Socket) Close() error {
+	s.CountIPBytes()
+	return s.TCPConn.Close()
+}
+
+// ReadTCPInfo returns the kernel's counters for connection.
+func ReadTCPInfo(connection *net.TCPConn) (info *unix.TCPInfo, err error) {
+	raw, err := connection.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	controlErr := raw.Control(func(descriptor uintptr) {
+		info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	})
+	return info, errors.Join(controlErr, err)
+}
+
+type socketListener struct{ *net.TCPListener }
+
+func (l socketListener) Accept() (net.Conn, error) {
+	connection, err := l.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	return &Socket{TCPConn: connection}, nil
+}

@@ -1,0 +1,40 @@
+package protocol
+
+// Routes that control a site's use of its uplink.
+var (
+	GetUplinkSettings = NewRoute[string, UplinkSettings]("uplink/get", ScopeAdmin)
+	SetUplinkSettings = NewRoute[UplinkChange, UplinkSettings]("uplink/set", ScopeAdmin)
+)
+
+// UplinkSettings is what an operator allows a site to download. The zero value has no limit.
+type UplinkSettings struct {
+	BitsPerSecond int64 `cbor:"1,keyasint,omitempty" json:"bits_per_second"`
+	// Windows are daily periods such as "22:00-06:00", in TimeZone. Downloads run only inside one, if any is set.
+	Windows []string `cbor:"2,keyasint,omitempty" json:"windows"`
+	// TimeZone is an IANA name; empty means UTC.
+	TimeZone string `cbor:"3,keyasint,omitempty" json:"time_zone"`
+	IsPaused bool   `cbor:"4,keyasint,omitempty" json:"is_paused"`
+	// MonthlyBytes limits the site's IP bytes in each UTC calendar month.
+	MonthlyBytes int64 `cbor:"5,keyasint,omitempty" json:"monthly_bytes"`
+}
+
+// UplinkChange replaces those of a site's UplinkSettings that are not nil.
+type UplinkChange struct {
+	Site          string    `cbor:"1,keyasint"`
+	BitsPerSecond *int64    `cbor:"2,keyasint"`
+	Windows       *[]string `cbor:"3,keyasint"`
+	TimeZone      *string   `cbor:"4,keyasint"`
+	IsPaused      *bool     `cbor:"5,keyasint"`
+	MonthlyBytes  *int64    `cbor:"6,keyasint"`
+}
+
+// UplinkPolicy is what a site's UplinkSettings allow now. The registry evaluates them, because robots have no
+// reliable clock. The zero value has no limit.
+type UplinkPolicy struct {
+	// BitsPerSecond, unless zero, limits the rate of downloads.
+	BitsPerSecond int64 `cbor:"1,keyasint,omitempty"`
+	// HoldReason, unless empty, forbids requests for plans and parts, and is the stall reason to report.
+	HoldReason string `cbor:"2,keyasint,omitempty"`
+	// RemainingBytes, unless zero, is how much the leader may download until the next UplinkPolicy arrives.
+	RemainingBytes int64 `cbor:"3,keyasint,omitempty"`
+}
