@@ -61,8 +61,9 @@ type ListRequest struct {
 // TagEvent is one change of a tag. A deletion repeats the record that it deleted.
 type TagEvent struct {
 	TagRecord  `cbor:"1,keyasint"`
-	UnixTime   int64 `cbor:"2,keyasint" json:"unix_time"`
-	IsDeletion bool  `cbor:"3,keyasint,omitempty" json:"is_deletion,omitempty"`
+	UnixTime   int64   `cbor:"2,keyasint" json:"unix_time"`
+	IsDeletion bool    `cbor:"3,keyasint,omitempty" json:"is_deletion,omitempty"`
+	Rollout    Rollout `cbor:"4,keyasint,omitzero" json:"rollout,omitzero"`
 }
 
 // ImageInfo describes a committed version.

@@ -32,6 +32,9 @@ type CommitRequest struct {
 	// Target is the tag to move. A reference by digest must name Version, and moves no tag.
 	Target  Reference     `cbor:"2,keyasint"`
 	Version object.Digest `cbor:"3,keyasint"`
+	// Layers has the diff ID and stored size of each layer of the source's first platform. It only serves to
+	// report what layer pulls would have cost.
+	Layers []object.Info `cbor:"4,keyasint,omitempty"`
 }
 
 // CommitResponse answers a CommitRequest. The version is committed if Missing is empty.

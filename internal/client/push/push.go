@@ -57,7 +57,9 @@ func PublishImages(ctx context.Context, registry *client.Client, images []ociima
 	if !target.IsTag() && target.Digest != session.imported.Version {
 		return Result{}, fmt.Errorf("expected version digest %s, actual digest %s", target.Digest, session.imported.Version)
 	}
-	return session.uploadAndCommit(ctx, target)
+	return session.uploadAndCommit(ctx, protocol.CommitRequest{
+		RequestID: protocol.GenerateRequestID(), Target: target, Version: session.imported.Version, Layers: images[0].ListLayerSizes(),
+	})
 }
 
 type session struct {
@@ -68,8 +70,7 @@ type session struct {
 	uploadedBytes atomic.Int64
 }
 
-func (s *session) uploadAndCommit(ctx context.Context, target protocol.Reference) (Result, error) {
-	request := protocol.CommitRequest{RequestID: protocol.GenerateRequestID(), Target: target, Version: s.imported.Version}
+func (s *session) uploadAndCommit(ctx context.Context, request protocol.CommitRequest) (Result, error) {
 	var response protocol.CommitResponse
 	for range maxCommitAttempts {
 		missing, err := s.findMissing(ctx)

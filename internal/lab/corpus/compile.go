@@ -31,7 +31,9 @@ func insertStatements(source []byte, functionStart *regexp.Regexp, random *rand.
 	return source
 }
 
-func chooseOne[Value any](random *rand.Rand, values []Value) Value { return values[random.IntN(len(values))] }
+func chooseOne[Value any](random *rand.Rand, values []Value) Value {
+	return values[random.IntN(len(values))]
+}
 
 func (g *generator) editSourceFile(path string, functionStart *regexp.Regexp, format string) error {
 	source, err := os.ReadFile(path)

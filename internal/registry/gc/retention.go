@@ -115,7 +115,9 @@ func (s *Service) readRetentionInput(ctx context.Context) (retentionInput, error
 	}
 	tags, err := s.metadata.ListTags(ctx, "")
 	for _, tag := range tags {
-		input.isTagged[protocol.Reference{Repository: tag.Repository, Digest: tag.Version}] = true
+		for _, version := range tag.ListVersions() {
+			input.isTagged[version] = true
+		}
 	}
 	return input, err
 }

@@ -39,7 +39,7 @@ func (s *Service) validateAndCommit(ctx context.Context, request protocol.Commit
 	if err != nil {
 		return record, err
 	}
-	commit := metadata.VersionCommit{RequestID: request.RequestID, Repository: request.Target.Repository, Tag: request.Target.Tag, Content: version.content}
+	commit := metadata.VersionCommit{RequestID: request.RequestID, Repository: request.Target.Repository, Tag: request.Target.Tag, Content: version.content, Layers: request.Layers}
 	for {
 		confirmation, err := s.confirmObjects(ctx, version)
 		if err != nil {

@@ -136,7 +136,7 @@ func (s *session) handleMessage(ctx context.Context, group *errgroup.Group, mess
 }
 
 func (s *session) watchTag(ctx context.Context, watch protocol.TagWatch) error {
-	return s.service.config.Metadata.WatchTag(ctx, watch.Reference, func(resolution protocol.Resolution) error {
+	return s.service.config.Metadata.WatchTag(ctx, watch.Reference, s.caller.Site, func(resolution protocol.Resolution) error {
 		record, err := resolution.Record.DecodeUnverified()
 		if err != nil || record.Sequence <= watch.Sequence {
 			return err

@@ -82,7 +82,7 @@ type Store struct {
 
 	tagMirror   *Mirror[tagState]
 	tokenMirror *Mirror[tokenState]
-	resolutions *batch.Reader[protocol.Reference, protocol.Resolution]
+	resolutions *batch.Reader[protocol.Reference, tagState]
 }
 
 // Open returns a Store on backend, which the caller closes after the Store.

@@ -16,6 +16,8 @@ type tagState struct {
 	Event protocol.TagEvent `cbor:"1,keyasint"`
 	// Resolution is zero after a deletion.
 	Resolution protocol.Resolution `cbor:"2,keyasint"`
+	// OverrideVersions has the encoded versions of Event.Rollout, by hexadecimal digest.
+	OverrideVersions map[string][]byte `cbor:"3,keyasint,omitempty"`
 }
 
 func (t tagState) isLive() bool { return !t.Resolution.Record.IsZero() }
@@ -23,23 +25,23 @@ func (t tagState) isLive() bool { return !t.Resolution.Record.IsZero() }
 // Resolve makes a linearizable read of a tag or version, or fails with protocol.CodeNotFound.
 // Concurrent callers share reads and must not modify the result.
 func (s *Store) Resolve(ctx context.Context, reference protocol.Reference) (protocol.Resolution, error) {
-	return s.resolutions.Read(ctx, reference)
+	return s.ResolveForSite(ctx, reference, "")
 }
 
-func (s *Store) readResolution(ctx context.Context, reference protocol.Reference) (protocol.Resolution, error) {
+func (s *Store) readResolution(ctx context.Context, reference protocol.Reference) (tagState, error) {
 	return s.resolveForUpdate(ctx, &Transaction{}, reference)
 }
 
-func (s *Store) resolveForUpdate(ctx context.Context, transaction *Transaction, reference protocol.Reference) (protocol.Resolution, error) {
+// resolveForUpdate returns a state without an event for a reference by digest.
+func (s *Store) resolveForUpdate(ctx context.Context, transaction *Transaction, reference protocol.Reference) (tagState, error) {
 	if reference.IsTag() {
-		state, err := s.getLiveTagForUpdate(ctx, transaction, reference)
-		return state.Resolution, err
+		return s.getLiveTagForUpdate(ctx, transaction, reference)
 	}
 	version, err := getForUpdate(ctx, transaction, s.versions, reference.String())
 	if err == nil && !version.Exists() {
 		err = protocol.Errorf(protocol.CodeNotFound, "version %s not found", reference)
 	}
-	return protocol.Resolution{Version: version.Value.Content}, err
+	return tagState{Resolution: protocol.Resolution{Version: version.Value.Content}}, err
 }
 
 func (s *Store) getLiveTagForUpdate(ctx context.Context, transaction *Transaction, reference protocol.Reference) (tagState, error) {
@@ -50,17 +52,17 @@ func (s *Store) getLiveTagForUpdate(ctx context.Context, transaction *Transactio
 	return state.Value, err
 }
 
-// WatchTag calls report with the tag's current resolution, once the tag exists, and then whenever its
+// WatchTag calls report with the tag's resolution for site, once the tag exists, and then whenever its
 // sequence increases; it may skip intermediate sequences. It opens no etcd watch of its own. It returns
 // when ctx ends, report fails, or the node loses quorum and would therefore miss updates.
-func (s *Store) WatchTag(ctx context.Context, reference protocol.Reference, report func(protocol.Resolution) error) error {
+func (s *Store) WatchTag(ctx context.Context, reference protocol.Reference, site string, report func(protocol.Resolution) error) error {
 	var reportedSequence uint64
 	checks := time.Tick(watchCheckInterval)
 	err := s.tagMirror.Sync(ctx)
 	for err == nil {
 		changed := s.tagMirror.Changed()
 		if state := s.tagMirror.Get(reference.String()).Value; state.isLive() && state.Event.Sequence > reportedSequence {
-			reportedSequence, err = state.Event.Sequence, report(state.Resolution)
+			reportedSequence, err = state.Event.Sequence, report(s.selectResolution(state, site))
 			continue
 		}
 		select {
@@ -81,17 +83,36 @@ func (s *Store) SetTag(ctx context.Context, request protocol.SetTagRequest) (pro
 		return protocol.TagRecord{}, err
 	}
 	return s.applyOnce(ctx, request.RequestID, func(transaction *Transaction) (protocol.TagRecord, error) {
-		source, err := s.resolveForUpdate(ctx, transaction, request.Source)
-		if err != nil {
-			return protocol.TagRecord{}, err
-		}
-		return s.prepareVersionCommit(ctx, transaction, VersionCommit{
-			Repository: request.Target.Repository, Content: source.Version, Tag: request.Target.Tag, IfSequence: request.IfSequence,
+		copied, err := s.prepareVersionCopy(ctx, transaction, request.Source, VersionCommit{
+			Repository: request.Target.Repository, Tag: request.Target.Tag, IfSequence: request.IfSequence,
 		})
+		return copied.record, err
 	})
 }
 
+type copiedVersion struct {
+	record  protocol.TagRecord
+	content []byte
+}
+
+// prepareVersionCopy completes commit with the version that source names, and adds its writes to transaction.
+func (s *Store) prepareVersionCopy(ctx context.Context, transaction *Transaction, source protocol.Reference, commit VersionCommit) (copiedVersion, error) {
+	state, err := s.resolveForUpdate(ctx, transaction, source)
+	if err != nil {
+		return copiedVersion{}, err
+	}
+	commit.Content = state.Resolution.Version
+	original, err := s.versions.Get(ctx, Version{Repository: source.Repository, Content: commit.Content}.Reference().String())
+	if err != nil {
+		return copiedVersion{}, err
+	}
+	commit.Layers = original.Value.Layers
+	record, err := s.prepareVersionCommit(ctx, transaction, commit)
+	return copiedVersion{record, commit.Content}, err
+}
+
 // prepareTagUpdate adds the writes that publish record to transaction, and returns record with its sequence.
+// They end a staged rollout and keep the pins.
 func (s *Store) prepareTagUpdate(ctx context.Context, transaction *Transaction, record protocol.TagRecord, commit VersionCommit) (protocol.TagRecord, error) {
 	if err := protocol.ValidateTag(record.Tag); err != nil {
 		return record, err
@@ -108,10 +129,11 @@ func (s *Store) prepareTagUpdate(ctx context.Context, transaction *Transaction, 
 		return record, protocol.Errorf(protocol.CodeConflict, "tag %s: expected sequence %d, actual sequence %d",
 			record.Reference(), *commit.IfSequence, visibleSequence)
 	}
-	record.Sequence = current.Value.Event.Sequence + 1
+	record.Sequence = current.Value.Event.GetLastSequence() + 1
 	s.appendTagWrites(transaction, tagState{
-		Event:      protocol.TagEvent{TagRecord: record},
-		Resolution: protocol.Resolution{Record: protocol.Sign(s.signer, record), Version: commit.Content},
+		Event:            protocol.TagEvent{TagRecord: record, Rollout: protocol.Rollout{Pins: current.Value.Event.Rollout.Pins}},
+		OverrideVersions: current.Value.OverrideVersions,
+		Resolution:       protocol.Resolution{Record: protocol.Sign(s.signer, record), Version: commit.Content},
 	})
 	return record, nil
 }
@@ -123,6 +145,9 @@ func (s *Store) DeleteTag(ctx context.Context, request protocol.DeleteRequest) e
 	}
 	_, err := s.applyOnce(ctx, request.RequestID, func(transaction *Transaction) (protocol.TagRecord, error) {
 		current, err := s.getLiveTagForUpdate(ctx, transaction, request.Reference)
+		if !current.Event.Rollout.IsZero() {
+			err = protocol.Errorf(protocol.CodeConflict, "tag %s has a staged rollout or pinned sites: roll back and unpin first", request.Reference)
+		}
 		if err == nil {
 			s.appendTagWrites(transaction, tagState{Event: protocol.TagEvent{TagRecord: current.Event.TagRecord, IsDeletion: true}})
 		}

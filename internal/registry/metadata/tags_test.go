@@ -179,7 +179,7 @@ func TestWatchTagReportsWritesOfOtherNodes(t *testing.T) {
 	var watch errgroup.Group
 	watch.Go(func() error {
 		defer close(versions)
-		return watcher.WatchTag(ctx, stableTag, func(resolution protocol.Resolution) error {
+		return watcher.WatchTag(ctx, stableTag, "", func(resolution protocol.Resolution) error {
 			versions <- string(resolution.Version)
 			return nil
 		})

@@ -15,6 +15,9 @@ import (
 // MaxVersionSize is the size limit of an encoded version object.
 const MaxVersionSize = 256 << 10
 
+// maxLayerCount limits Version.Layers.
+const maxLayerCount = 1024
+
 // ErrGenerationChanged reports that packs were condemned after a push checked its objects. The caller
 // checks them again.
 var ErrGenerationChanged = errors.New("collection generation changed")
@@ -26,6 +29,8 @@ type Version struct {
 	Content []byte `cbor:"2,keyasint"`
 	// UnixTime is when the version was first committed to Repository.
 	UnixTime int64 `cbor:"3,keyasint"`
+	// Layers is as in protocol.CommitRequest.
+	Layers []object.Info `cbor:"4,keyasint,omitempty"`
 }
 
 // Reference returns the reference by digest to v.
@@ -40,6 +45,8 @@ type VersionCommit struct {
 	Repository string
 	// Content is the encoded version object.
 	Content []byte
+	// Layers is as in protocol.CommitRequest.
+	Layers []object.Info
 	// Tag, unless empty, is pointed at the version. IfSequence is as in protocol.SetTagRequest.
 	Tag        string
 	IfSequence *uint64
@@ -74,12 +81,15 @@ func (s *Store) prepareVersionCommit(ctx context.Context, transaction *Transacti
 	if len(commit.Content) > MaxVersionSize {
 		return record, protocol.Errorf(protocol.CodeInvalid, "version size %d exceeds the limit of %d bytes", len(commit.Content), MaxVersionSize)
 	}
-	version := Version{Repository: commit.Repository, Content: commit.Content}
+	version := Version{Repository: commit.Repository, Content: commit.Content, Layers: commit.Layers[:min(len(commit.Layers), maxLayerCount)]}
 	existing, err := getForUpdate(ctx, transaction, s.versions, version.Reference().String())
 	if err != nil {
 		return record, err
 	}
 	version.UnixTime = cmp.Or(existing.Value.UnixTime, time.Now().Unix())
+	if len(version.Layers) == 0 {
+		version.Layers = existing.Value.Layers
+	}
 	transaction.Then = append(transaction.Then, s.versions.Put(existing.Key, version))
 	if commit.Tag == "" {
 		return record, nil
@@ -96,7 +106,7 @@ func (s *Store) DeleteVersion(ctx context.Context, request protocol.DeleteReques
 }
 
 func (s *Store) prepareVersionDeletion(ctx context.Context, transaction *Transaction, reference protocol.Reference) error {
-	resolution, err := s.resolveForUpdate(ctx, transaction, reference)
+	state, err := s.resolveForUpdate(ctx, transaction, reference)
 	if err != nil {
 		return err
 	}
@@ -104,7 +114,7 @@ func (s *Store) prepareVersionDeletion(ctx context.Context, transaction *Transac
 	if err != nil {
 		return err
 	}
-	target := Version{Repository: reference.Repository, Content: resolution.Version}.Reference()
+	target := Version{Repository: reference.Repository, Content: state.Resolution.Version}.Reference()
 	if tags := tagsByVersion[target]; len(tags) > 0 {
 		return protocol.Errorf(protocol.CodeConflict, "version %s is tagged as %s: delete or move each tag first", target, strings.Join(tags, ", "))
 	}
@@ -138,8 +148,9 @@ func (s *Store) groupTagsByVersion(ctx context.Context, repository string) (map[
 	tags, err := s.ListTags(ctx, repository)
 	tagsByVersion := map[protocol.Reference][]string{}
 	for _, tag := range tags {
-		version := protocol.Reference{Repository: tag.Repository, Digest: tag.Version}
-		tagsByVersion[version] = append(tagsByVersion[version], tag.Tag)
+		for _, version := range tag.ListVersions() {
+			tagsByVersion[version] = append(tagsByVersion[version], tag.Tag)
+		}
 	}
 	return tagsByVersion, err
 }

@@ -14,7 +14,9 @@ const maxRobotAddressLength = 300
 // registerRoutes serves tags, versions, tokens, enrollment and the cluster status.
 func (n *Node) registerRoutes(router *access.Router) {
 	store := n.Metadata
-	access.Register(router, protocol.Resolve, store.Resolve)
+	access.Register(router, protocol.Resolve, func(ctx context.Context, reference protocol.Reference) (protocol.Resolution, error) {
+		return store.ResolveForSite(ctx, reference, access.GetPrincipal(ctx).Site)
+	})
 	access.Register(router, protocol.SetTag, store.SetTag)
 	access.Register(router, protocol.GetTagHistory, store.GetTagHistory)
 	access.Register(router, protocol.DeleteTag, withEmptyResponse(store.DeleteTag))

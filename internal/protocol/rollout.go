@@ -1,0 +1,111 @@
+package protocol
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+// Routes of staged rollouts.
+var (
+	// ChangeRollout is linearizable with all other writes of the tag.
+	ChangeRollout    = NewRoute[RolloutChange, TagRecord]("rollout/change", ScopePush)
+	GetRolloutStatus = NewRoute[Reference, RolloutStatus]("rollout/status", ScopePull)
+)
+
+// RolloutAction is one kind of RolloutChange.
+type RolloutAction string
+
+// The values of RolloutAction are the names of the rollout subcommands.
+const (
+	RolloutStart    RolloutAction = "start"
+	RolloutExpand   RolloutAction = "expand"
+	RolloutPause    RolloutAction = "pause"
+	RolloutResume   RolloutAction = "resume"
+	RolloutRollBack RolloutAction = "rollback"
+	RolloutPin      RolloutAction = "pin"
+	RolloutUnpin    RolloutAction = "unpin"
+)
+
+// RolloutChange changes which sites get which version of a tag.
+type RolloutChange struct {
+	RequestID string        `cbor:"1,keyasint"`
+	Action    RolloutAction `cbor:"2,keyasint"`
+	Tag       Reference     `cbor:"3,keyasint"`
+	// Source names the version to start or to pin. A pin without one keeps each site's current version.
+	Source  Reference `cbor:"4,keyasint"`
+	Sites   []string  `cbor:"5,keyasint,omitempty"`
+	Percent int       `cbor:"6,keyasint,omitempty"`
+}
+
+// Rollout gives some sites a version other than their tag's.
+type Rollout struct {
+	// Candidate, unless zero, goes to Sites. Both lists of sites are sorted.
+	Candidate object.Digest `cbor:"1,keyasint,omitzero" json:"candidate,omitzero"`
+	Sites     []string      `cbor:"2,keyasint,omitempty" json:"sites,omitempty"`
+	// While IsPaused, Candidate goes only to ReachedSites, where a robot had it at the time of the pause.
+	IsPaused     bool     `cbor:"3,keyasint,omitempty" json:"is_paused,omitempty"`
+	ReachedSites []string `cbor:"4,keyasint,omitempty" json:"reached_sites,omitempty"`
+	// Pins maps sites to versions that neither Candidate nor a move of the tag replaces.
+	Pins map[string]object.Digest `cbor:"5,keyasint,omitempty" json:"pins,omitempty"`
+}
+
+// FindOverride returns the version that site gets instead of the tag's.
+func (r Rollout) FindOverride(site string) (object.Digest, bool) {
+	if version, isPinned := r.Pins[site]; isPinned {
+		return version, true
+	}
+	selected := r.Sites
+	if r.IsPaused {
+		selected = r.ReachedSites
+	}
+	_, isSelected := slices.BinarySearch(selected, site)
+	return r.Candidate, isSelected
+}
+
+// ListVersions returns the candidate and the pinned versions.
+func (r Rollout) ListVersions() []object.Digest {
+	versions := slices.Collect(maps.Values(r.Pins))
+	if !r.Candidate.IsZero() {
+		versions = append(versions, r.Candidate)
+	}
+	return versions
+}
+
+// IsZero reports whether all sites get the tag's version.
+func (r Rollout) IsZero() bool { return r.Candidate.IsZero() && len(r.Pins) == 0 }
+
+// GetSiteRecord returns the record that site sees. An override takes the sequence after e's, which no later
+// event uses, so every site sees increasing sequences and the tag's own record cannot displace the override.
+func (e TagEvent) GetSiteRecord(site string) TagRecord {
+	record := e.TagRecord
+	if version, found := e.Rollout.FindOverride(site); found {
+		record.Sequence, record.Version, record.Site = e.GetLastSequence(), version, site
+	}
+	return record
+}
+
+// GetLastSequence returns the highest sequence that any site sees for e.
+func (e TagEvent) GetLastSequence() uint64 {
+	if e.Rollout.IsZero() {
+		return e.Sequence
+	}
+	return e.Sequence + 1
+}
+
+// ListVersions returns references by digest to the distinct versions that e gives to any site.
+func (e TagEvent) ListVersions() (references []Reference) {
+	for _, version := range slices.Compact(slices.SortedFunc(slices.Values(append(e.Rollout.ListVersions(), e.Version)), object.Digest.Compare)) {
+		references = append(references, Reference{Repository: e.Repository, Digest: version})
+	}
+	return references
+}
+
+// RolloutStatus is the progress of the robots that hold a tag toward the version that their site should have.
+type RolloutStatus struct {
+	Tag TagEvent `cbor:"1,keyasint" json:"tag"`
+	// RobotCount counts the robots of the sites that the candidate goes to or, without one, of all unpinned sites.
+	RobotCount int `cbor:"2,keyasint" json:"robot_count"`
+	ReadyCount int `cbor:"3,keyasint" json:"ready_count"`
+}
