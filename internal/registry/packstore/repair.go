@@ -85,7 +85,8 @@ func (s *Store) repairPacks(ctx context.Context, records []catalog.Record) error
 }
 
 // planRepair returns this node's next action for a pack, or nil. An assigned node fetches its own replica. Once
-// replicationFactor assigned nodes have confirmed theirs, the first of them unlists all other replicas.
+// replicationFactor assigned nodes have confirmed theirs, the first of them unlists all other replicas. Until
+// then, a node unlists only its own duplicates, which an interrupted copy leaves.
 func (s *Store) planRepair(record catalog.Record, found *presence) func(context.Context) error {
 	localName, holders := s.cluster.localName, found.holders[record.Value.ID]
 	assigned := s.cluster.assignNodes(record.Value, holders)
@@ -93,7 +94,13 @@ func (s *Store) planRepair(record catalog.Record, found *presence) func(context.
 		return func(ctx context.Context) error { return s.fetchReplica(ctx, record) }
 	}
 	kept := found.selectReplicas(record.Value, assigned)
-	if len(kept) == replicationFactor && len(record.Value.Replicas) > len(kept) && assigned[0] == localName {
+	if len(kept) < replicationFactor || assigned[0] != localName {
+		local := found.selectReplicas(record.Value, []string{localName})
+		kept = slices.DeleteFunc(slices.Clone(record.Value.Replicas), func(listed catalog.Replica) bool {
+			return len(local) > 0 && listed.Node == localName && listed != local[0]
+		})
+	}
+	if len(kept) < len(record.Value.Replicas) {
 		return func(ctx context.Context) error { return s.catalog.TrimReplicas(ctx, record, kept) }
 	}
 	return nil

@@ -17,7 +17,7 @@ import (
 const (
 	// databaseName versions the key and value encodings.
 	databaseName = "v1"
-	cacheSize    = 128 << 20
+	cacheSize    = 512 << 20
 	memTableSize = 16 << 20
 	flushTimeout = 5 * time.Second
 )
