@@ -74,7 +74,7 @@ func (c *storageCheck) checkVersion(ctx context.Context, record versionRecord) e
 }
 
 func (c *storageCheck) checkProviderRoots(ctx context.Context) error {
-	roots, err := c.listProviderRoots(ctx)
+	roots, err := c.ListProviderRoots(ctx)
 	isLost := map[object.Digest]bool{}
 	for _, digest := range roots.Objects {
 		if err := c.verifyFiles(ctx, []object.Info{{Digest: digest}}); packstore.IsDataLoss(err) {
@@ -87,7 +87,7 @@ func (c *storageCheck) checkProviderRoots(ctx context.Context) error {
 		return err
 	}
 	// A root that has expired since the first listing may have been collected.
-	roots, err = c.listProviderRoots(ctx)
+	roots, err = c.ListProviderRoots(ctx)
 	slices.SortFunc(roots.Objects, object.Digest.Compare)
 	c.report.DamagedBlobs = slices.DeleteFunc(slices.Compact(roots.Objects), func(digest object.Digest) bool { return !isLost[digest] })
 	return err

@@ -75,7 +75,7 @@ func (m *marker) markVersions(ctx context.Context) error {
 }
 
 func (m *marker) markProviderRoots(ctx context.Context) error {
-	roots, err := m.service.listProviderRoots(ctx)
+	roots, err := m.service.ListProviderRoots(ctx)
 	if err != nil {
 		return err
 	}

@@ -36,7 +36,8 @@ func (s *Service) AddVersionProtector(protector VersionProtector) {
 	s.protectors = append(s.protectors, protector)
 }
 
-func (s *Service) listProviderRoots(ctx context.Context) (all Roots, err error) {
+// ListProviderRoots returns the roots of all providers.
+func (s *Service) ListProviderRoots(ctx context.Context) (all Roots, err error) {
 	for _, provider := range s.providers {
 		roots, err := provider.ListRoots(ctx)
 		if err != nil {

@@ -104,7 +104,6 @@ type backend struct {
 
 func (b *backend) Client() *clientv3.Client { return &clientv3.Client{KV: b, Watcher: watcher{b}} }
 func (*backend) IsLeader() bool             { return false }
-func (*backend) Stopped() <-chan struct{}   { return nil }
 func (*backend) Close()                     {}
 
 func (*backend) BeginAttempt(ctx context.Context) (context.Context, context.CancelFunc, error) {
