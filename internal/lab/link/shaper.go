@@ -46,6 +46,12 @@ func (s *shaper) readCounters() Counters {
 	return s.counters
 }
 
+func (s *shaper) readQueueDelay() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return max(time.Until(s.busyUntil), 0)
+}
+
 // sendPacket passes p to deliver at its delivery time, unless p is dropped or lost. It does not wait.
 func (s *shaper) sendPacket(p packet, deliver func(packet)) {
 	s.mutex.Lock()

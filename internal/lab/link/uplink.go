@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // Uplink connects a site to the data center. Like carrier NAT, it carries only
@@ -36,6 +37,9 @@ func (t Traffic) Total() Counters { return t.Down.Add(t.Up) }
 func (u *Uplink) Traffic() Traffic {
 	return Traffic{Down: u.down.readCounters(), Up: u.up.readCounters()}
 }
+
+// QueueDelay returns the time that the queues of both directions now add to a round trip.
+func (u *Uplink) QueueDelay() time.Duration { return u.down.readQueueDelay() + u.up.readQueueDelay() }
 
 // SetConditions changes the conditions for packets that arrive from now on.
 func (u *Uplink) SetConditions(down, up Conditions) error {

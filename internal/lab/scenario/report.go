@@ -62,6 +62,8 @@ type SiteResult struct {
 	// FloorSeconds is the transmission time of ChangeBytes, or else of the downstream payload.
 	FloorSeconds float64 `json:"floor_seconds,omitempty"`
 	FloorRatio   float64 `json:"floor_ratio,omitempty"`
+	// AddedDelayMilliseconds is the 95th percentile of the uplink's queueing delay during the download.
+	AddedDelayMilliseconds int64 `json:"added_delay_ms"`
 }
 
 func newSiteResult(name string, down link.Conditions, changeBytes int64, traffic link.Traffic, readySeconds []float64) SiteResult {
@@ -100,6 +102,7 @@ func (l Limits) listViolations(step StepResult) []string {
 		checkLimit("payload_bytes", float64(site.PayloadBytes), float64(l.PayloadBytes))
 		checkLimit("ip_ratio", site.IPRatio, l.IPRatio)
 		checkLimit("floor_ratio", site.FloorRatio, l.FloorRatio)
+		checkLimit("added_delay_ms", float64(site.AddedDelayMilliseconds), float64(l.AddedDelayMilliseconds))
 		checkLimit("seconds", step.getSeconds(site), l.Seconds)
 		if l.ControlSite != 0 {
 			control := step.Sites[l.ControlSite-1]

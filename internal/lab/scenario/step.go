@@ -44,7 +44,9 @@ func (r *runner) runStep(ctx context.Context, step Step, report *Report) error {
 
 func (r *runner) measureStep(ctx context.Context, step Step) (StepResult, error) {
 	var initialTraffic []link.Traffic
+	var stopProbes []func() time.Duration
 	for _, s := range r.sites {
+		stopProbes = append(stopProbes, startLatencyProbe(ctx, s.Uplink()))
 		initialTraffic = append(initialTraffic, s.Uplink().Traffic())
 	}
 	result := StepResult{Name: step.formatName(), ChangeBytes: step.ChangeBytes}
@@ -58,6 +60,7 @@ func (r *runner) measureStep(ctx context.Context, step Step) (StepResult, error)
 	for index, s := range r.sites {
 		traffic := s.Uplink().Traffic().Sub(initialTraffic[index])
 		result.Sites = append(result.Sites, newSiteResult(s.Name, s.down, step.ChangeBytes, traffic, timings.listReadySeconds(s)))
+		result.Sites[index].AddedDelayMilliseconds = stopProbes[index]().Milliseconds()
 	}
 	result.Violations = step.Limits.listViolations(result)
 	return result, nil

@@ -14,16 +14,16 @@ const minPrintedFloorSeconds = 0.1
 // WriteTable writes one row per step and site, followed by each step's faults, output and verification.
 func (r *Report) WriteTable(w io.Writer) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "STEP\tSITE\tIP DOWN\tIP UP\tIP/CHANGE\tTCP PAYLOAD\tTIME\tFLOOR\tTIME/FLOOR")
+	fmt.Fprintln(table, "STEP\tSITE\tIP DOWN\tIP UP\tIP/CHANGE\tTCP PAYLOAD\tTIME\tFLOOR\tTIME/FLOOR\tP95 DELAY")
 	for index, step := range r.Steps {
 		for _, site := range step.Sites {
 			if site.FloorSeconds < minPrintedFloorSeconds {
 				site.FloorSeconds, site.FloorRatio = 0, 0
 			}
-			fmt.Fprintf(table, "%d %s\t%s\t%s\t%s\t%s\t%s\t%.1f s\t%s\t%s\n", index+1, step.Name, site.Name,
+			fmt.Fprintf(table, "%d %s\t%s\t%s\t%s\t%s\t%s\t%.1f s\t%s\t%s\t%d ms\n", index+1, step.Name, site.Name,
 				humanize.Comma(site.Down.IPBytes), humanize.Comma(site.Up.IPBytes), formatOptional("%.3f", site.IPRatio),
 				humanize.Comma(site.PayloadBytes), step.getSeconds(site),
-				formatOptional("%.1f s", site.FloorSeconds), formatOptional("%.2f", site.FloorRatio))
+				formatOptional("%.1f s", site.FloorSeconds), formatOptional("%.2f", site.FloorRatio), site.AddedDelayMilliseconds)
 		}
 	}
 	fmt.Fprintln(table)
