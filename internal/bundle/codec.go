@@ -82,7 +82,7 @@ func (d *decoder) decodeSection(ctx context.Context, codec Codec, items []Item, 
 	return fmt.Errorf("unsupported %s, expected one of %v", codec, SupportedCodecs())
 }
 
-// RecoverPanic, when deferred, stores a panic in *err. Codecs parse arbitrary files, and a defect in one
+// RecoverPanic stores a panic in *err, and must be deferred. Codecs parse arbitrary files, and a defect in one
 // must not end the process.
 func RecoverPanic(err *error) {
 	if value := recover(); value != nil {

@@ -115,7 +115,7 @@ func buildBundles(ctx context.Context, source object.Source, target *manifest.Ma
 		selectFileBases(ctx, source, files, target, bases)
 		group.addDeltas(splitter{source, slices.Contains(codecs, bundle.CodecContainer)}.splitFiles(ctx, files))
 	}
-	group.addNewFiles(slices.DeleteFunc(files, func(current *file) bool { return current.base.Size > 0 }))
+	group.addNewFiles(slices.DeleteFunc(files, func(current *file) bool { return current.base.Size > 0 }), len(bases) == 0)
 	if len(group.bundles) > maxBundleCount {
 		return nil, fmt.Errorf("build recipe: the missing files exceed the limit of %d bundles", maxBundleCount)
 	}

@@ -157,7 +157,8 @@ func TestEffortFallsWithTheSizeOfNewContent(t *testing.T) {
 	t.Parallel()
 	for size, expected := range map[int64]bundle.Effort{30e6: bundle.EffortFull, 300e6: bundle.EffortHigh, 1.2e9: bundle.EffortMedium, 12e9: bundle.EffortLow} {
 		target := manifesttest.NewManifest(t, manifesttest.NewFile("data", object.Info{Digest: object.Digest{1}, Size: size}))
-		require.Equal(t, expected, buildRecipe(t, nil, target).Bundles[0].Effort)
+		require.Equal(t, expected, buildRecipe(t, nil, target, manifesttest.NewManifest(t)).Bundles[0].Effort)
+		require.Equal(t, max(expected, bundle.EffortHigh), buildRecipe(t, nil, target).Bundles[0].Effort, "first pull")
 	}
 }
 

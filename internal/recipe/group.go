@@ -15,6 +15,9 @@ const (
 	maxBundleCapacity   = 16 << 20
 	// maxModelledCapacity applies to files without a base at bundle.EffortFull, which is the slowest.
 	maxModelledCapacity = 8 << 20
+	// maxModelledFirstPullSize limits bundle.EffortFull for a site without any image. Robots are often
+	// provisioned on a fast network, where the codec would be the bottleneck.
+	maxModelledFirstPullSize = 8 << 20
 	// minItemCost is the least capacity that an item uses. It limits the objects that one bundle opens.
 	minItemCost = 1 << 10
 	// deltaSpeedup is the ratio of the encoding speeds with and without a base.
@@ -67,12 +70,15 @@ func (g *grouper) addDeltas(pieces []piece) {
 }
 
 // addNewFiles adds files without a base. It splits only those that exceed the current capacity.
-func (g *grouper) addNewFiles(files []*file) {
+func (g *grouper) addNewFiles(files []*file, isFirstPull bool) {
 	var totalSize int64
 	for _, current := range files {
 		totalSize += current.estimateWorkSize()
 	}
 	effort, capacity, maxCapacity := selectEffort(totalSize), int64(firstBundleCapacity), int64(maxBundleCapacity)
+	if isFirstPull && totalSize > maxModelledFirstPullSize {
+		effort = max(effort, bundle.EffortHigh)
+	}
 	if effort == bundle.EffortFull {
 		maxCapacity = maxModelledCapacity
 	}
@@ -81,7 +87,7 @@ func (g *grouper) addNewFiles(files []*file) {
 		for ; item.Target.Offset < current.Size; item.Target.Offset += item.Target.Length {
 			remainingSize := current.Size - item.Target.Offset
 			if (index > 0 || item.Target.Offset > 0) && g.measureSpace(effort, capacity) < max(remainingSize, minItemCost) {
-				capacity = min(2*capacity, maxCapacity)
+				g.bundles, capacity = append(g.bundles, bundle.Spec{Effort: effort}), min(2*capacity, maxCapacity)
 			}
 			item.Target.Length = min(remainingSize, capacity)
 			g.addPiece(piece{Item: item}, effort, capacity)

@@ -150,14 +150,14 @@ func TestLargeFilesSpanBundles(t *testing.T) {
 	for _, spec := range built.Bundles {
 		actualSizes = append(actualSizes, spec.DecodedSize())
 	}
-	require.Equal(t, []int64{1 << 19, 2 << 20, 4 << 20, 8 << 20, 8 << 20, 1 << 20, 8 << 20, 7 << 20}, actualSizes)
+	require.Equal(t, []int64{1 << 19, 2 << 20, 4 << 20, 8 << 20, 9 << 20, 15 << 20}, actualSizes)
 	require.Len(t, newDownload(t.Context(), t, built, registry).checkApply(t.Context(), t, built.Target), 4)
 }
 
 func TestSmallFilesRespectItemLimit(t *testing.T) {
 	t.Parallel()
 	built, _ := buildRandomFiles(t, slices.Repeat([]int{8}, bundle.MaxItemCount+1)...)
-	require.Greater(t, len(built.Bundles), 1)
+	require.Len(t, built.Bundles[0].Items, 1024)
 	for _, spec := range built.Bundles {
 		require.NoError(t, spec.Validate())
 	}
