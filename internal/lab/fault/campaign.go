@@ -13,7 +13,7 @@ import (
 
 // DefaultSchedules omits the failover schedule, whose time limit needs an idle machine.
 var DefaultSchedules = []string{
-	MixedSchedule, "sites", MixedSchedule, "registry", "robot-power-loss", "slow-commits",
+	MixedSchedule, "sites", MixedSchedule, "registry", "robot-power-loss", "slow-commits", "overlapping-faults",
 	MixedSchedule, "sites", "concurrent-pulls", "five-nodes", "registry-power-loss", "stale-majority", "full-disks",
 }
 

@@ -2,29 +2,38 @@ package fault
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/lab/fault/workload"
 	"github.com/wisp-registry/wisp/internal/notify"
 )
 
-// maxTriggerDelay is how long a fault waits for its phase before it starts in any phase.
-const maxTriggerDelay = 15 * time.Second
+const (
+	// maxTriggerDelay is how long a fault waits for its phase before it starts in any phase.
+	maxTriggerDelay = 15 * time.Second
+	anyPushPhase    = "push 0: not synchronized"
+)
 
 // runRegistryFaults injects one fault after another until load ends. Most start in a drawn phase of a push;
-// the others do not wait, so they also hit a cluster that is still recovering. A disk is lost only when the
-// previous loss has been repaired, which is the fault model of Durable push.
+// the others do not wait, so they also hit a cluster that is still recovering. A second node loses its disk
+// only after the first is repaired, which is the fault model of Durable push.
 func (r *run) runRegistryFaults(ctx, load context.Context) error {
 	random := workload.NewRandom(r.Seed, "registry-faults")
+	var lastDiskLoss *machine
 	return workload.RepeatUntilDone(load, random, 2*time.Second, func() error {
 		drawn := r.schedule.drawInjection(random, r.schedule.registryActions)
 		phase, nodeIndex := workload.PushPhase(random.IntN(int(workload.PushPhaseCount)+1)), random.IntN(len(r.nodes))
-		if actions[drawn.operation.Fault.Action].IsDiskLoss || r.schedule.stallLimit > 0 {
+		isDiskLoss := actions[drawn.operation.Fault.Action].IsDiskLoss
+		if isDiskLoss && lastDiskLoss != nil && lastDiskLoss != r.nodes[nodeIndex] || r.schedule.stallLimit > 0 {
 			if err := r.registry.WaitUntilHealthy(ctx); err != nil {
 				return err
 			}
 		}
-		// An operation that overlaps two faults has therefore exceeded the limit because of the first.
+		if isDiskLoss {
+			lastDiskLoss = r.nodes[nodeIndex]
+		}
+		// With this gap, an operation that overlaps two faults has exceeded the limit because of the first.
 		_ = notify.Sleep(load, r.schedule.stallLimit)
 		drawn.operation.Fault.Phase = r.waitForPushPhase(load, phase)
 		if load.Err() != nil {
@@ -44,5 +53,23 @@ func (r *run) waitForPushPhase(load context.Context, phase workload.PushPhase) s
 		case <-load.Done():
 		}
 	}
-	return "push: any"
+	return anyPushPhase
+}
+
+// runNodeFaults injects bursts of faults into one node, whatever the state of the others, so they interrupt
+// elections, rejoins and quorum recoveries. Only the first node ever loses its disk.
+func (r *run) runNodeFaults(ctx, load context.Context, nodeIndex int) error {
+	random := workload.NewRandom(r.Seed, r.nodes[nodeIndex].Name+"-faults")
+	actionNames := slices.DeleteFunc(slices.Clone(r.schedule.nodeActions), func(name string) bool { return actions[name].IsDiskLoss && nodeIndex > 0 })
+	return workload.RepeatUntilDone(load, random, 8*time.Second, func() error {
+		for range 1 + random.IntN(3) {
+			drawn := r.schedule.drawInjection(random, actionNames)
+			drawn.duration, drawn.operation.Fault.Phase = drawn.duration/3, anyPushPhase
+			if err := r.injectFault(ctx, drawn, r.nodes, nodeIndex); err != nil {
+				return err
+			}
+			_ = notify.Sleep(load, workload.DrawDuration(random, time.Second))
+		}
+		return nil
+	})
 }

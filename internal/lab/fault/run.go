@@ -155,6 +155,11 @@ func (r *run) runLoad(ctx context.Context) error {
 	if len(r.schedule.registryActions) > 0 {
 		group.Go(func() error { return r.runRegistryFaults(ctx, load) })
 	}
+	if len(r.schedule.nodeActions) > 0 {
+		for nodeIndex := range r.nodes {
+			group.Go(func() error { return r.runNodeFaults(ctx, load, nodeIndex) })
+		}
+	}
 	for _, s := range r.sites {
 		group.Go(func() error { return s.runUpdates(ctx, load) })
 	}

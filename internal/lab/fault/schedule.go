@@ -20,8 +20,8 @@ type schedule struct {
 	siteCount int
 	// nodeCount defaults to defaultNodeCount.
 	nodeCount int
-	// registryActions and siteActions are keys of actions.
-	registryActions, siteActions []string
+	// These are keys of actions, for runRegistryFaults, runNodeFaults and runUpdates. Only one of the first two may be set.
+	registryActions, nodeActions, siteActions []string
 	// updatePhases defaults to all phases.
 	updatePhases []updatePhase
 	// hasPullers makes each robot also run workload.Robot.RunPuller.
@@ -33,20 +33,21 @@ type schedule struct {
 }
 
 var (
-	commonActions = strings.Fields(`kill restart pause power-loss power-loss power-loss power-loss-two power-loss-all
-		disk-wipe disk-rollback partition block-inbound block-outbound disconnect partition-pair`)
-	allRegistryActions = slices.Concat(commonActions, []string{"delay", "stale-majority"})
-	allSiteActions     = slices.Concat(commonActions, []string{"uplink-outage", "drop-connections", "disk-full", "corrupt-segments"})
+	singleMachineActions = strings.Fields("kill restart pause power-loss power-loss power-loss disk-wipe disk-rollback disconnect")
+	commonActions        = slices.Concat(singleMachineActions, strings.Fields("power-loss-two power-loss-all partition partition-pair block-inbound block-outbound"))
+	allRegistryActions   = slices.Concat(commonActions, []string{"delay", "stale-majority"})
+	allSiteActions       = slices.Concat(commonActions, []string{"uplink-outage", "drop-connections", "disk-full", "corrupt-segments"})
 
 	tagMix = workload.Mix{TagReadersPerNode: 3, TagWriters: 3, Pushers: 1, LeaseClients: 2}
 )
 
 var schedules = map[string]schedule{
-	MixedSchedule: {mix: workload.DefaultMix, siteCount: 3, registryActions: allRegistryActions, siteActions: allSiteActions},
-	"registry":    {mix: workload.DefaultMix, registryActions: allRegistryActions},
-	"five-nodes":  {mix: workload.DefaultMix, nodeCount: 5, registryActions: allRegistryActions},
-	"full-disks":  {mix: workload.DefaultMix, siteCount: 2, registryActions: []string{"disk-full"}, siteActions: []string{"disk-full"}},
-	"sites":       {siteCount: 3, siteActions: allSiteActions},
+	MixedSchedule:        {mix: workload.DefaultMix, siteCount: 3, registryActions: allRegistryActions, siteActions: allSiteActions},
+	"registry":           {mix: workload.DefaultMix, registryActions: allRegistryActions},
+	"overlapping-faults": {mix: workload.DefaultMix, nodeActions: singleMachineActions},
+	"five-nodes":         {mix: workload.DefaultMix, nodeCount: 5, registryActions: allRegistryActions},
+	"full-disks":         {mix: workload.DefaultMix, siteCount: 2, registryActions: []string{"disk-full"}, siteActions: []string{"disk-full"}},
+	"sites":              {siteCount: 3, siteActions: allSiteActions},
 	"failover": {
 		mix: workload.Mix{Pushers: 4}, registryActions: []string{"kill", "pause", "power-loss"},
 		minDuration: 6 * time.Second, stallLimit: 5 * time.Second,

@@ -1,0 +1,56 @@
+package fault
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/lab/history"
+	"github.com/wisp-registry/wisp/internal/testenv"
+)
+
+func TestPromisesHoldUnderSeededFaults(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	for _, program := range []string{"mkfs.ext4", "runc", "busybox"} {
+		testenv.RequireProgram(t, program)
+	}
+	campaign := Campaign{
+		Options:   Options{Executable: testenv.BuildWisp(t), Directory: t.TempDir(), Seed: 1, Duration: 15 * time.Second},
+		Schedules: []string{MixedSchedule}, ParallelCount: 1, MinFaultCount: 5, MinPowerLossCount: 1,
+		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+	}
+
+	report, err := campaign.ExecuteRuns(t.Context())
+
+	require.NoError(t, report.WriteTable(t.Output()))
+	require.NoError(t, err)
+	for _, verdict := range report.Verdicts {
+		// These two examine only operations that overlap a particular type of fault.
+		if verdict.Checker != history.BoundedStall && verdict.Checker != history.PartitionSafety {
+			require.Positive(t, verdict.CheckedCount, verdict.Checker)
+		}
+	}
+}
+
+func TestSchedulesNameKnownActions(t *testing.T) {
+	t.Parallel()
+	require.Subset(t, ListSchedules(), DefaultSchedules)
+	for name, listed := range schedules {
+		for _, actionNames := range [][]string{listed.registryActions, listed.siteActions} {
+			for _, actionName := range actionNames {
+				require.Contains(t, actions, actionName, name)
+			}
+		}
+	}
+}
+
+func TestCampaignRefusesInvalidOptions(t *testing.T) {
+	t.Parallel()
+	_, err := (&Campaign{Options: Options{Duration: time.Second}, Schedules: []string{"absent"}, ParallelCount: 1}).ExecuteRuns(t.Context())
+	require.ErrorContains(t, err, `unknown schedule "absent"`)
+	_, err = (&Campaign{Options: Options{Duration: time.Second}, Schedules: DefaultSchedules}).ExecuteRuns(t.Context())
+	require.ErrorContains(t, err, "parallel count 0")
+}
