@@ -40,11 +40,13 @@ type Config struct {
 	// Name is the requested robot name. Empty selects the enrolled name, or else the host name.
 	Name          string
 	ListenAddress string
-	Peers         []string
-	Followed      []protocol.Reference
-	Platform      string
-	HolderTimeout time.Duration
-	Logger        *slog.Logger
+	// MetricsAddress, unless empty, is where the daemon serves metrics and health endpoints.
+	MetricsAddress string
+	Peers          []string
+	Followed       []protocol.Reference
+	Platform       string
+	HolderTimeout  time.Duration
+	Logger         *slog.Logger
 }
 
 func getStateDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, "agent") }
@@ -85,7 +87,8 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 		return nil, err
 	}
 	r.coordinator, err = coordinator.New(coordinator.Config{
-		Mesh: r.mesh, Registry: r.registry, Store: imageStore, Trust: trust, HolderTimeout: config.HolderTimeout, Logger: config.Logger,
+		EstimateFraction: r.transfers.EstimateFraction,
+		Mesh:             r.mesh, Registry: r.registry, Store: imageStore, Trust: trust, HolderTimeout: config.HolderTimeout, Logger: config.Logger,
 	})
 	if err != nil {
 		return nil, err

@@ -58,6 +58,12 @@ func runDaemon(ctx context.Context, config Config) error {
 	defer server.Close()
 	go func() { _ = server.Serve(listener) }() // It returns when the server is closed.
 
+	telemetryServer, err := startTelemetry(config)
+	if err != nil {
+		return err
+	}
+	defer telemetryServer.Close()
+
 	enrolled, err := d.waitForEnrollment(ctx, config)
 	if err != nil {
 		return fmt.Errorf("enroll with a site token: %w", err)

@@ -24,6 +24,7 @@ func newAgentCommand() *cobra.Command {
 	}
 	loadConfig := addRobotFlags(command, ":7420", slog.LevelInfo)
 	followed := command.Flags().StringSlice("follow", nil, "reference to keep up to date; may be repeated")
+	metricsAddress := command.Flags().String("metrics-listen", "", "HOST:PORT for /metrics, /healthz and /readyz, without TLS or authentication")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		config, err := loadConfig()
 		if err != nil {
@@ -38,6 +39,7 @@ func newAgentCommand() *cobra.Command {
 				config.Followed = append(config.Followed, reference)
 			}
 		}
+		config.MetricsAddress = *metricsAddress
 		return agent.Run(command.Context(), config)
 	}
 	return command
@@ -53,12 +55,14 @@ func addRobotFlags(command *cobra.Command, listenAddress string, logLevel slog.L
 	flags.StringVar(&config.Platform, "platform", "linux/"+runtime.GOARCH, "platform to select from a multi-platform image")
 	flags.DurationVar(&config.HolderTimeout, "holder-timeout", site.DefaultHolderTimeout,
 		"how long to wait for unreachable robots before downloading their content again")
-	flags.TextVar(&logLevel, "log-level", logLevel, "debug, info, warn or error")
+	installLogger := addLogFlags(command, logLevel)
 	return func() (_ agent.Config, err error) {
 		if err := verifyRobotFlags(config); err != nil {
 			return config, err
 		}
-		config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel}))
+		if config.Logger, err = installLogger(); err != nil {
+			return config, err
+		}
 		if config.DataDirectory, err = getDataDirectory(command); err == nil {
 			config.Registry, err = loadClientConfig(command)
 		}

@@ -50,14 +50,15 @@ func newRegistryServeCommand() *cobra.Command {
 		Short: "Run one registry node until interrupted",
 		Args:  cobra.NoArgs,
 	}
-	configPath := addNodeConfigFlag(command)
+	configPath, installLogger := addNodeConfigFlag(command), addLogFlags(command, slog.LevelInfo)
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		logger, loggerErr := installLogger()
 		dataDirectory, directoryErr := getDataDirectory(command)
 		config, configErr := server.LoadConfig(*configPath)
-		if err := errors.Join(directoryErr, configErr); err != nil {
+		if err := errors.Join(loggerErr, directoryErr, configErr); err != nil {
 			return err
 		}
-		node, err := server.Start(command.Context(), config, dataDirectory, slog.Default())
+		node, err := server.Start(command.Context(), config, dataDirectory, logger)
 		if err != nil {
 			return err
 		}

@@ -1,9 +1,13 @@
 package protocol
 
-import "github.com/wisp-registry/wisp/internal/object"
+import (
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/object"
+)
 
 // GetFleetStatus returns what site leaders last reported.
-var GetFleetStatus = NewRoute[Empty, FleetStatus]("fleet/status", ScopePull)
+var GetFleetStatus = NewRoute[Empty, FleetStatus]("fleet/status", ScopeFleet)
 
 // ImageStatus is one ready image of a robot.
 type ImageStatus struct {
@@ -12,11 +16,23 @@ type ImageStatus struct {
 	Sequence  uint64        `cbor:"3,keyasint,omitempty" json:"sequence"`
 }
 
-// RobotState is what a robot reports about itself.
+// RobotState is what a site leader reports about a robot.
 type RobotState struct {
 	Images []ImageStatus `cbor:"1,keyasint,omitempty" json:"images"`
 	// StallReason says why an update makes no progress, or is empty.
 	StallReason string `cbor:"2,keyasint,omitempty" json:"stall_reason,omitempty"`
+	// AwaitedTags are followed but not yet in Images.
+	AwaitedTags []Reference `cbor:"3,keyasint,omitempty" json:"awaited_tags,omitempty"`
+	// IsUpdating is reported only for a download that is long enough to report progress.
+	IsUpdating bool `cbor:"4,keyasint,omitempty" json:"is_updating"`
+	// IsOffline means that the leader does not reach the robot. The other fields are its last known state.
+	IsOffline bool `cbor:"5,keyasint,omitempty" json:"is_offline"`
+}
+
+// FindImage returns the index of reference in Images.
+func (s RobotState) FindImage(reference Reference) (index int, found bool) {
+	index = slices.IndexFunc(s.Images, func(image ImageStatus) bool { return image.Reference == reference })
+	return index, index >= 0
 }
 
 // StatusGroup reports robots that are in the same state, so that each costs only its name.
@@ -25,22 +41,51 @@ type StatusGroup struct {
 	State  RobotState `cbor:"2,keyasint"`
 }
 
+// DownloadProgress is a leader's estimate of its running download. The zero value means that none runs.
+type DownloadProgress struct {
+	IsRunning bool `cbor:"1,keyasint,omitempty"`
+	Percent   int  `cbor:"2,keyasint,omitempty"`
+	// RemainingSeconds is zero if it is unknown.
+	RemainingSeconds int64 `cbor:"3,keyasint,omitempty"`
+}
+
+// DownloadStatus is DownloadProgress by the registry's clock.
+type DownloadStatus struct {
+	Percent    int   `cbor:"1,keyasint" json:"percent"`
+	FinishTime int64 `cbor:"2,keyasint,omitempty" json:"estimated_finish_unix_time,omitempty"`
+}
+
 // RobotStatus is one robot's last reported state.
 type RobotStatus struct {
 	Name string `cbor:"101,keyasint" json:"name"`
 	Site string `cbor:"102,keyasint" json:"site"`
 	RobotState
+	// ReadyTimes has, for each of Images, the Unix time of its first report.
+	ReadyTimes  []int64         `cbor:"103,keyasint,omitempty" json:"ready_unix_times,omitempty"`
+	ContactTime int64           `cbor:"104,keyasint" json:"last_contact_unix_time"`
+	Download    *DownloadStatus `cbor:"105,keyasint,omitempty" json:"download,omitempty"`
+	// LayerPullBytes is the size of the new layers of all updates since the robot's first report.
+	LayerPullBytes int64 `cbor:"106,keyasint" json:"layer_pull_bytes"`
 }
 
-// FleetStatus lists robots by site and name.
+// SiteStatus is the state of one site.
+type SiteStatus struct {
+	Name        string          `cbor:"1,keyasint" json:"name"`
+	RobotCount  int             `cbor:"2,keyasint" json:"robot_count"`
+	ContactTime int64           `cbor:"3,keyasint" json:"last_contact_unix_time"`
+	IsOffline   bool            `cbor:"4,keyasint" json:"is_offline"`
+	Download    *DownloadStatus `cbor:"5,keyasint,omitempty" json:"download,omitempty"`
+	// StallReason is that of the first stalled robot.
+	StallReason string `cbor:"6,keyasint,omitempty" json:"stall_reason,omitempty"`
+	// UplinkBytes counts IP bytes in both directions at the registry's sockets. MonthUplinkBytes is the part in
+	// the current UTC month.
+	UplinkBytes      int64 `cbor:"7,keyasint" json:"uplink_bytes"`
+	MonthUplinkBytes int64 `cbor:"8,keyasint" json:"month_uplink_bytes"`
+	LayerPullBytes   int64 `cbor:"9,keyasint" json:"layer_pull_bytes"`
+}
+
+// FleetStatus lists sites by name, and robots by site and name.
 type FleetStatus struct {
 	Robots []RobotStatus `cbor:"1,keyasint" json:"robots"`
-}
-
-// DownloadProgress describes a site's running download. The zero value means that none runs.
-type DownloadProgress struct {
-	IsRunning bool `cbor:"1,keyasint" json:"-"`
-	Percent   int  `cbor:"2,keyasint,omitempty" json:"percent"`
-	// RemainingSeconds is the leader's estimate at the time of its report, or zero if it has none.
-	RemainingSeconds int64 `cbor:"3,keyasint,omitempty" json:"-"`
+	Sites  []SiteStatus  `cbor:"2,keyasint" json:"sites"`
 }

@@ -11,6 +11,8 @@ const (
 	ScopePush   Scope = "push"
 	ScopeAdmin  Scope = "admin"
 	ScopeSite   Scope = "site"
+	// ScopeFleet is not a token's scope. It marks routes that describe all sites: pull includes it, site does not.
+	ScopeFleet Scope = "pull, push or admin"
 	// ScopeNode is proven by a registry node's TLS client certificate, never by a token.
 	ScopeNode Scope = "node"
 )
@@ -21,7 +23,9 @@ func (s Scope) Includes(required Scope) bool {
 	case ScopePublic:
 		return true
 	case ScopePull:
-		return s == ScopePull || s == ScopeSite || s.Includes(ScopePush)
+		return s == ScopeSite || s.Includes(ScopeFleet)
+	case ScopeFleet:
+		return s == ScopePull || s.Includes(ScopePush)
 	case ScopePush:
 		return s == ScopePush || s == ScopeAdmin
 	default:

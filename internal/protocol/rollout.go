@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -11,7 +12,7 @@ import (
 var (
 	// ChangeRollout is linearizable with all other writes of the tag.
 	ChangeRollout    = NewRoute[RolloutChange, TagRecord]("rollout/change", ScopePush)
-	GetRolloutStatus = NewRoute[Reference, RolloutStatus]("rollout/status", ScopePull)
+	GetRolloutStatus = NewRoute[Reference, RolloutStatus]("rollout/status", ScopeFleet)
 )
 
 // RolloutAction is one kind of RolloutChange.
@@ -85,6 +86,9 @@ func (e TagEvent) GetSiteRecord(site string) TagRecord {
 	}
 	return record
 }
+
+// GetNewestVersion returns the candidate or, without one, the tag's version.
+func (e TagEvent) GetNewestVersion() object.Digest { return cmp.Or(e.Rollout.Candidate, e.Version) }
 
 // GetLastSequence returns the highest sequence that any site sees for e.
 func (e TagEvent) GetLastSequence() uint64 {

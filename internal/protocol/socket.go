@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,6 +19,7 @@ type Socket struct {
 	*net.TCPConn
 	mutex       sync.Mutex
 	ipByteCount int64
+	receiveTime time.Time
 }
 
 type socketKey struct{}
@@ -41,9 +43,17 @@ func (s *Socket) CountIPBytes() (byteCount int64, isOpen bool) {
 	defer s.mutex.Unlock()
 	info, err := ReadTCPInfo(s.TCPConn)
 	if err == nil {
+		s.receiveTime = time.Now().Add(-time.Duration(info.Last_ack_recv) * time.Millisecond)
 		s.ipByteCount = int64(info.Bytes_sent+info.Bytes_received) + packetHeaderSize*(int64(info.Segs_in)+int64(info.Segs_out))
 	}
 	return s.ipByteCount, err == nil
+}
+
+// GetLastReceiveTime returns when the last packet before the latest CountIPBytes arrived.
+func (s *Socket) GetLastReceiveTime() time.Time {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.receiveTime
 }
 
 // Close records the final byte count and closes the connection.

@@ -1,10 +1,7 @@
 package protocol
 
-// Routes that control a site's use of its uplink.
-var (
-	GetUplinkSettings = NewRoute[string, UplinkSettings]("uplink/get", ScopeAdmin)
-	SetUplinkSettings = NewRoute[UplinkChange, UplinkSettings]("uplink/set", ScopeAdmin)
-)
+// ChangeUplinkSettings returns a site's settings after the change, which may be empty.
+var ChangeUplinkSettings = NewRoute[UplinkChange, UplinkSettings]("uplink", ScopeAdmin)
 
 // UplinkSettings is what an operator allows a site to download. The zero value has no limit.
 type UplinkSettings struct {

@@ -16,6 +16,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -36,7 +37,9 @@ type Config struct {
 	Store         *store.Store
 	Trust         protocol.Trust
 	HolderTimeout time.Duration
-	Logger        *slog.Logger
+	// EstimateFraction returns the downloaded share of a plan.
+	EstimateFraction func(plan object.Digest) float64
+	Logger           *slog.Logger
 }
 
 // Snapshot is the immutable state of the site, as this robot knows it.

@@ -130,14 +130,16 @@ func (c *Coordinator) sendReports(ctx context.Context, leaseEnded <-chan struct{
 		changed, snapshot := c.Changed(), c.Snapshot()
 		message, hasChanges := reporter.buildMessage(snapshot, isStatusDue || isYielding)
 		message.Yield = isYielding
-		if (hasChanges || isYielding) && session.Send(message) != nil || isYielding {
+		message.Progress = reporter.progress.buildReport(snapshot.View[0].Download.Plan, c.config.EstimateFraction)
+		if (hasChanges || message.Progress != nil || isYielding) && session.Send(message) != nil || isYielding {
 			return
 		}
-		if isStatusDue = false; statusTimer == nil && len(reporter.listChangedMembers(snapshot.View)) > 0 {
+		if isStatusDue = false; statusTimer == nil && len(reporter.listStatusChanges(snapshot)) > 0 {
 			statusTimer = time.After(statusDelay)
 		}
 		select {
 		case <-changed:
+		case <-time.After(firstProgressDelay): // Progress and absence change no snapshot.
 		case <-statusTimer:
 			statusTimer, isStatusDue = nil, true
 		case <-leaseEnded:

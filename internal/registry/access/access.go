@@ -36,6 +36,7 @@ type Authenticator func(*http.Request) (Principal, error)
 type Router struct {
 	mux          http.ServeMux
 	authenticate Authenticator
+	observers    []func(context.Context)
 }
 
 // NewRouter returns a Router that serves only protocol.Ping.
@@ -52,14 +53,26 @@ func Register[Request, Response any](router *Router, route protocol.Route[Reques
 
 // Handle serves an http.ServeMux pattern to callers whose scope includes the given one.
 func (r *Router) Handle(pattern string, scope protocol.Scope, handler http.Handler) {
-	r.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+	r.mux.Handle(pattern, measureRequests(pattern, func(writer http.ResponseWriter, request *http.Request) {
 		principal, err := r.Authorize(request, scope)
+		if protocol.HasCode(err, protocol.CodeUnauthenticated) {
+			writer.Header().Set("WWW-Authenticate", `Basic realm="Wisp"`) // A browser then asks for the token.
+		}
 		if err != nil {
 			protocol.WriteError(writer, err)
 			return
 		}
-		handler.ServeHTTP(writer, request.WithContext(WithPrincipal(request.Context(), principal)))
-	})
+		ctx := WithPrincipal(request.Context(), principal)
+		for _, observe := range r.observers {
+			observe(ctx)
+		}
+		handler.ServeHTTP(writer, request.WithContext(ctx))
+	}))
+}
+
+// ObserveRequests passes the context of each authorized request to observe. Call it before serving.
+func (r *Router) ObserveRequests(observe func(context.Context)) {
+	r.observers = append(r.observers, observe)
 }
 
 // Authorize returns the caller of request if its scope includes the given one.

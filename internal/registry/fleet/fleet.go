@@ -1,59 +1,61 @@
-// Package fleet keeps what site leaders report about their robots.
+// Package fleet keeps what site leaders report about their robots, meters each site's uplink, and lets
+// operators stage rollouts and limit downloads. See docs/fleet.md.
 package fleet
 
 import (
 	"context"
-	"maps"
-	"slices"
+	"errors"
+	"log/slog"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/telemetry"
 )
-
-// siteRecord is the last reported state of a site's robots. It is written only when that state changes.
-type siteRecord struct {
-	Robots map[string]protocol.RobotState `cbor:"1,keyasint,omitempty"`
-}
 
 // Service is safe for concurrent use.
 type Service struct {
-	table *metadata.Table[siteRecord]
+	store    *metadata.Store
+	nodeName string
+	logger   *slog.Logger
+	sites    mirroredTable[siteRecord]
+	settings mirroredTable[protocol.UplinkSettings]
+	// activity has one record per registry node, so the rate of writes does not grow with the fleet.
+	activity mirroredTable[map[string]siteActivity]
+	meter    *meter
 }
 
-// NewService returns a Service over store.
-func NewService(store *metadata.Store) *Service {
-	return &Service{table: metadata.NewTable[siteRecord](store, "site-status")}
+type mirroredTable[Value any] struct {
+	table  *metadata.Table[Value]
+	mirror *metadata.Mirror[Value]
 }
 
-// RegisterRoutes serves the fleet's status.
-func (s *Service) RegisterRoutes(router *access.Router) {
-	access.Register(router, protocol.GetFleetStatus, s.getStatus)
-}
-
-// ReportStatus replaces the state of the robots that groups names.
-func (s *Service) ReportStatus(ctx context.Context, site string, groups []protocol.StatusGroup) error {
-	_, err := s.table.Update(ctx, site, func(record siteRecord) siteRecord {
-		if record.Robots == nil {
-			record.Robots = map[string]protocol.RobotState{}
-		}
-		for _, group := range groups {
-			for _, robot := range group.Robots {
-				record.Robots[robot] = group.State
-			}
-		}
-		return record
-	})
+func (t *mirroredTable[Value]) open(ctx context.Context, store *metadata.Store, name string) (err error) {
+	t.table = metadata.NewTable[Value](store, name)
+	t.mirror, err = metadata.NewMirror(ctx, t.table)
 	return err
 }
 
-func (s *Service) getStatus(ctx context.Context, _ protocol.Empty) (protocol.FleetStatus, error) {
-	records, _, err := s.table.List(ctx, "")
-	status := protocol.FleetStatus{Robots: []protocol.RobotStatus{}}
-	for _, record := range records {
-		for _, name := range slices.Sorted(maps.Keys(record.Value.Robots)) {
-			status.Robots = append(status.Robots, protocol.RobotStatus{Name: name, Site: record.Key, RobotState: record.Value.Robots[name]})
-		}
+// NewService returns the Service of one node. ctx bounds only the call.
+func NewService(ctx context.Context, store *metadata.Store, nodeName string, logger *slog.Logger) (*Service, error) {
+	s := &Service{store: store, nodeName: nodeName, logger: logger}
+	if err := errors.Join(s.sites.open(ctx, store, "site-status"), s.settings.open(ctx, store, "site-uplinks"), s.activity.open(ctx, store, "site-activity")); err != nil {
+		return nil, err
 	}
-	return status, err
+	s.meter = newMeter(s.activity.mirror.Get(nodeName).Value)
+	return s, nil
+}
+
+// RegisterRoutes serves status, rollouts and uplink settings.
+func (s *Service) RegisterRoutes(router *access.Router) {
+	access.Register(router, protocol.GetFleetStatus, func(ctx context.Context, _ protocol.Empty) (protocol.FleetStatus, error) { return s.GetStatus(ctx) })
+	access.Register(router, protocol.GetRolloutStatus, s.getRolloutStatus)
+	access.Register(router, protocol.ChangeRollout, s.changeRollout)
+	access.Register(router, protocol.ChangeUplinkSettings, s.changeUplinkSettings)
+	router.Handle(telemetry.MetricsPattern, protocol.ScopeFleet, telemetry.NewMetricsHandler(s.readGauges))
+	router.ObserveRequests(func(ctx context.Context) {
+		if site, socket := access.GetPrincipal(ctx).Site, protocol.GetSocket(ctx); site != "" && socket != nil {
+			s.meter.addSocket(site, socket)
+		}
+	})
 }

@@ -2,20 +2,30 @@ package fleet
 
 import (
 	"context"
+	"slices"
 
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 // ListSiteVersions returns, for each site, references by digest to the images that its robots report. They may repeat.
 func (s *Service) ListSiteVersions(ctx context.Context) ([][]protocol.Reference, error) {
-	records, _, err := s.table.List(ctx, "")
+	err := s.sites.mirror.Sync(ctx)
+	records := s.sites.mirror.List()
 	sites := make([][]protocol.Reference, len(records))
 	for index, record := range records {
-		for _, state := range record.Value.Robots {
-			for _, image := range state.Images {
-				sites[index] = append(sites[index], protocol.Reference{Repository: image.Reference.Repository, Digest: image.Digest})
-			}
+		for _, robot := range record.Value.Robots {
+			sites[index] = append(sites[index], listVersions(robot.State)...)
 		}
 	}
 	return sites, err
+}
+
+// ListReportedVersions is the gc.VersionProtector of the versions that robots hold, which are their delta bases.
+func (s *Service) ListReportedVersions(ctx context.Context) (digests []object.Digest, err error) {
+	sites, err := s.ListSiteVersions(ctx)
+	for _, version := range slices.Concat(sites...) {
+		digests = append(digests, version.Digest)
+	}
+	return digests, err
 }

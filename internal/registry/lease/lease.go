@@ -10,6 +10,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/fleet"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -34,9 +35,8 @@ type Config struct {
 	Metadata *metadata.Store
 	// Transport carries requests to all nodes, including this one.
 	Transport http.RoundTripper
-	// ReportStatus receives a site's status reports, in order.
-	ReportStatus func(ctx context.Context, site string, groups []protocol.StatusGroup) error
-	Logger       *slog.Logger
+	Fleet     *fleet.Service
+	Logger    *slog.Logger
 }
 
 // Service is one node's lease service. It is safe for concurrent use.

@@ -24,6 +24,9 @@ type session struct {
 	service *Service
 	caller  access.Principal
 	epoch   uint64
+	policy  policyState
+	// hasStatus is set by the first status report, which names every robot that the leader reaches.
+	hasStatus bool
 	// outgoing is read by the handler's goroutine, the only one that writes the response.
 	outgoing    chan protocol.RegistryMessage
 	isWatched   map[protocol.Reference]bool
@@ -54,7 +57,12 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 		return err
 	}
 	decision := record.Describe(caller.Robot)
-	if err := output.SendFrame(protocol.RegistryMessage{Decision: &decision}); err != nil || !decision.IsGranted {
+	if err := s.config.Fleet.SyncUplinkSettings(ctx); err != nil {
+		return err
+	}
+	policy := s.config.Fleet.GetUplinkPolicy(caller.Site)
+	current.policy.sent, current.policy.remainingBytes = policy, policy.RemainingBytes
+	if err := output.SendFrame(protocol.RegistryMessage{Decision: &decision, Uplink: &policy}); err != nil || !decision.IsGranted {
 		return err
 	}
 	current.epoch = record.Epoch
@@ -68,6 +76,7 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 func (s *session) run(ctx context.Context, first protocol.LeaderMessage, input *bufio.Reader, output *protocol.ResponseStream) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.waitForRevocation(ctx) })
+	group.Go(func() error { return s.followPolicy(ctx) })
 	// This goroutine may be blocked in a read that only the handler's return ends, so run does not wait for the group.
 	group.Go(func() error {
 		for message := first; ; {
@@ -122,9 +131,13 @@ func (s *session) handleMessage(ctx context.Context, group *errgroup.Group, mess
 		}
 	}
 	if len(message.Status) > 0 {
-		if err := s.service.config.ReportStatus(ctx, s.caller.Site, message.Status); err != nil {
+		if err := s.service.config.Fleet.ReportStatus(ctx, s.caller.Site, message.Status, !s.hasStatus); err != nil {
 			return err
 		}
+		s.hasStatus = true
+	}
+	if message.Progress != nil {
+		s.service.config.Fleet.ReportProgress(s.caller.Site, *message.Progress)
 	}
 	if message.Yield {
 		if err := s.updateOwnLease(ctx, func(record *Record) { record.Holder, record.HolderAddress = "", "" }); err != nil {
@@ -141,7 +154,7 @@ func (s *session) watchTag(ctx context.Context, watch protocol.TagWatch) error {
 		if err != nil || record.Sequence <= watch.Sequence {
 			return err
 		}
-		return s.send(ctx, protocol.RegistryMessage{Tag: &resolution})
+		return s.sendTag(ctx, resolution)
 	})
 }
 

@@ -92,6 +92,7 @@ func (n *Node) startComponents(ctx context.Context) error {
 		return err
 	}
 	access.Register(startupRouter, getNodeStatus, n.getNodeStatus)
+	n.registerHealthRoutes(startupRouter)
 	startupRouter.Handle("/", protocol.ScopePublic, http.HandlerFunc(n.dispatchToServices))
 	n.server = protocol.NewServer(startupRouter, n.credentials.NewServerTLSConfig())
 	go func() { n.serveErrors <- n.server.ServeTLS(listener, "", "") }()

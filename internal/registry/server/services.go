@@ -6,6 +6,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/dashboard"
 	"github.com/wisp-registry/wisp/internal/registry/fleet"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
 	"github.com/wisp-registry/wisp/internal/registry/ingest"
@@ -37,12 +38,17 @@ func (n *Node) openServices(ctx context.Context, router *access.Router) error {
 	n.Collector.RegisterRoutes(router)
 	ingest.New(n.Metadata, n.Packs).RegisterRoutes(router)
 
-	fleetService := fleet.NewService(n.Metadata)
+	fleetService, err := fleet.NewService(ctx, n.Metadata, n.config.Name, n.logger)
+	if err != nil {
+		return err
+	}
+	n.deferStop(fleetService.StartMeter())
 	fleetService.RegisterRoutes(router)
+	dashboard.Handler{GetStatus: fleetService.GetStatus, GetTag: n.Metadata.GetTag}.RegisterRoutes(router)
 	n.Collector.AddVersionProtector(fleetService.ListReportedVersions)
 
 	leaseService, err := lease.NewService(ctx, lease.Config{
-		Metadata: n.Metadata, Transport: n.transport, ReportStatus: fleetService.ReportStatus, Logger: n.logger,
+		Metadata: n.Metadata, Transport: n.transport, Fleet: fleetService, Logger: n.logger,
 	})
 	if err != nil {
 		return err

@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+func init() {
+	registerGroup("uplink", "Limit a site's downloads", newUplinkShowCommand, newUplinkSetCommand,
+		defineUplinkPauseCommand("pause", "Stop a site's downloads; they continue later at the same byte", true),
+		defineUplinkPauseCommand("resume", "Continue a site's downloads", false))
+}
+
+// newUplinkCommand returns a command that sends the change that fill completes, and prints the site's settings.
+func newUplinkCommand(name, summary string, fill func(*cobra.Command, *protocol.UplinkChange) error) *cobra.Command {
+	return addJSONFlag(&cobra.Command{Use: name + " SITE", Short: summary, Args: cobra.ExactArgs(1), RunE: func(command *cobra.Command, arguments []string) error {
+		change := protocol.UplinkChange{Site: arguments[0]}
+		if err := fill(command, &change); err != nil {
+			return err
+		}
+		settings, err := callRegistry(command, protocol.ChangeUplinkSettings, change)
+		if err != nil {
+			return err
+		}
+		return printResult(command, settings,
+			[]any{"Paused:", settings.IsPaused},
+			[]any{"Rate limit:", formatLimit(settings.BitsPerSecond, "bit/s")},
+			[]any{"Monthly budget:", formatLimit(settings.MonthlyBytes, "B")},
+			[]any{"Download windows:", cmp.Or(strings.Join(settings.Windows, ", "), "always")},
+			[]any{"Time zone:", cmp.Or(settings.TimeZone, "UTC")})
+	}})
+}
+
+func formatLimit(limit int64, unit string) string {
+	if limit == 0 {
+		return "none"
+	}
+	return humanize.SI(float64(limit), unit)
+}
+
+func newUplinkShowCommand() *cobra.Command {
+	return newUplinkCommand("show", "Show a site's limits", func(*cobra.Command, *protocol.UplinkChange) error { return nil })
+}
+
+func defineUplinkPauseCommand(name, summary string, isPaused bool) func() *cobra.Command {
+	return func() *cobra.Command {
+		return newUplinkCommand(name, summary, func(_ *cobra.Command, change *protocol.UplinkChange) error {
+			change.IsPaused = &isPaused
+			return nil
+		})
+	}
+}
+
+func newUplinkSetCommand() *cobra.Command {
+	var megabitRate float64
+	var windows []string
+	var timeZone, budget string
+	command := newUplinkCommand("set", "Change the given limits of a site", func(command *cobra.Command, change *protocol.UplinkChange) error {
+		monthlyBytes, err := humanize.ParseBytes(budget)
+		if err != nil || strings.Contains(budget, ",") {
+			return fmt.Errorf("invalid --monthly-budget %q: expected a size such as 1.5GB, or 0 for no limit", budget)
+		}
+		change.BitsPerSecond = selectIfChanged(command, "mbps", int64(megabitRate*1e6))
+		change.Windows = selectIfChanged(command, "window", append([]string{}, windows...))
+		change.TimeZone = selectIfChanged(command, "time-zone", timeZone)
+		change.MonthlyBytes = selectIfChanged(command, "monthly-budget", int64(monthlyBytes))
+		return nil
+	})
+	flags := command.Flags()
+	flags.Float64Var(&megabitRate, "mbps", 0, "download rate in Mbit/s; 0 removes the limit")
+	flags.StringSliceVar(&windows, "window", nil, `daily download periods such as 22:00-06:00; "" removes them`)
+	flags.StringVar(&timeZone, "time-zone", "UTC", "IANA time zone of the windows")
+	flags.StringVar(&budget, "monthly-budget", "0", "uplink bytes per UTC month, such as 20GB; 0 removes the limit")
+	command.MarkFlagsOneRequired("mbps", "window", "time-zone", "monthly-budget")
+	return command
+}
+
+func selectIfChanged[Value any](command *cobra.Command, flagName string, value Value) *Value {
+	if !command.Flags().Changed(flagName) {
+		return nil
+	}
+	return &value
+}

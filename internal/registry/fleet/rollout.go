@@ -1,0 +1,124 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+func (s *Service) changeRollout(ctx context.Context, request protocol.RolloutChange) (record protocol.TagRecord, err error) {
+	change := rolloutChange{RolloutChange: request}
+	if request.Action != protocol.RolloutUnpin { // A site that no longer exists can be unpinned.
+		if change.allSites, err = s.listSites(ctx, request.Sites...); err != nil {
+			return record, err
+		}
+	}
+	if change.fleet, err = s.GetStatus(ctx); err != nil {
+		return record, err
+	}
+	change.getHistory = func() ([]protocol.TagEvent, error) { return s.store.GetTagHistory(ctx, request.Tag) }
+	return s.store.ChangeRollout(ctx, request, change.apply)
+}
+
+// rolloutChange is a request with the facts that deciding it needs.
+type rolloutChange struct {
+	protocol.RolloutChange
+	allSites   []string
+	fleet      protocol.FleetStatus
+	getHistory func() ([]protocol.TagEvent, error)
+}
+
+func (c rolloutChange) apply(event *protocol.TagEvent, source object.Digest) error {
+	rollout := &event.Rollout
+	switch c.Action {
+	case protocol.RolloutStart:
+		*rollout = protocol.Rollout{Candidate: source, Pins: rollout.Pins}
+	case protocol.RolloutRollBack:
+		return c.rollBack(event)
+	case protocol.RolloutPin, protocol.RolloutUnpin:
+		return c.changePins(event, source)
+	}
+	if rollout.Candidate.IsZero() {
+		return protocol.Errorf(protocol.CodeConflict, "tag %s has no staged rollout", c.Tag)
+	}
+	switch c.Action {
+	case protocol.RolloutStart, protocol.RolloutExpand:
+		return c.expand(event)
+	case protocol.RolloutPause:
+		rollout.ReachedSites, rollout.IsPaused = c.listReachedSites(*event), true
+	case protocol.RolloutResume:
+		rollout.ReachedSites, rollout.IsPaused = nil, false
+	default:
+		return protocol.Errorf(protocol.CodeInvalid, "unknown rollout action %q", c.Action)
+	}
+	return nil
+}
+
+// expand adds the named sites, then others in an order that depends on the candidate, until Percent is reached.
+func (c rolloutChange) expand(event *protocol.TagEvent) error {
+	rollout := &event.Rollout
+	switch {
+	case c.Percent < 0 || c.Percent > 100 || c.Percent == 0 && len(c.Sites) == 0:
+		return protocol.Errorf(protocol.CodeInvalid, "invalid percent %d: expected 1 to 100, or named sites", c.Percent)
+	case rollout.IsPaused:
+		return protocol.Errorf(protocol.CodeConflict, "the rollout of %s is paused: resume it first", c.Tag)
+	case c.Percent == 100:
+		event.Version, *rollout = rollout.Candidate, protocol.Rollout{Pins: rollout.Pins}
+		return nil
+	}
+	rollout.Sites = slices.Compact(slices.Sorted(slices.Values(slices.Concat(rollout.Sites, c.Sites))))
+	others := slices.DeleteFunc(slices.Clone(c.allSites), func(site string) bool {
+		_, hasOverride := rollout.FindOverride(site)
+		return hasOverride
+	})
+	computeRank := func(site string) object.Digest { return object.ComputeDigest([]byte(rollout.Candidate.Hex() + site)) }
+	slices.SortFunc(others, func(left, right string) int { return computeRank(left).Compare(computeRank(right)) })
+	addedCount := (len(c.allSites)*c.Percent+99)/100 - len(rollout.Sites)
+	rollout.Sites = append(rollout.Sites, others[:max(0, min(addedCount, len(others)))]...)
+	slices.Sort(rollout.Sites)
+	return nil
+}
+
+func (c rolloutChange) listReachedSites(event protocol.TagEvent) (sites []string) {
+	for _, robot := range MeasureRollout(event, c.fleet).Ready {
+		sites = append(sites, robot.Site)
+	}
+	return slices.Compact(sites) // The fleet status is sorted by site.
+}
+
+// rollBack withdraws the candidate or, without one, returns the tag to the version that it named before.
+func (c rolloutChange) rollBack(event *protocol.TagEvent) error {
+	if !event.Rollout.Candidate.IsZero() {
+		event.Rollout = protocol.Rollout{Pins: event.Rollout.Pins}
+		return nil
+	}
+	history, err := c.getHistory()
+	for _, earlier := range slices.Backward(history) {
+		if earlier.Version != event.Version {
+			event.Version = earlier.Version
+			return err
+		}
+	}
+	return cmp.Or(err, protocol.Errorf(protocol.CodeConflict, "tag %s has no earlier version", c.Tag))
+}
+
+func (c rolloutChange) changePins(event *protocol.TagEvent, source object.Digest) error {
+	if len(c.Sites) == 0 {
+		return protocol.Errorf(protocol.CodeInvalid, "%s needs at least one site", c.Action)
+	}
+	pins := map[string]object.Digest{}
+	maps.Copy(pins, event.Rollout.Pins)
+	for _, site := range c.Sites {
+		if c.Action == protocol.RolloutPin {
+			pins[site] = cmp.Or(source, event.GetSiteRecord(site).Version)
+		} else if delete(pins, site); event.Rollout.Pins[site].IsZero() {
+			return protocol.Errorf(protocol.CodeNotFound, "site %q is not pinned for %s", site, c.Tag)
+		}
+	}
+	event.Rollout.Pins = pins
+	return nil
+}

@@ -1,0 +1,115 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	_ "time/tzdata" // Download windows must not depend on the packages of a node.
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const (
+	minBitsPerSecond = 64_000
+	maxWindowCount   = 24
+	timeOfDayLayout  = "15:04"
+)
+
+func (s *Service) changeUplinkSettings(ctx context.Context, change protocol.UplinkChange) (settings protocol.UplinkSettings, err error) {
+	if _, err := s.listSites(ctx, change.Site); err != nil {
+		return settings, err
+	}
+	applyChange := func(settings protocol.UplinkSettings) protocol.UplinkSettings {
+		assignIfSet(&settings.BitsPerSecond, change.BitsPerSecond)
+		assignIfSet(&settings.Windows, change.Windows)
+		assignIfSet(&settings.TimeZone, change.TimeZone)
+		assignIfSet(&settings.IsPaused, change.IsPaused)
+		assignIfSet(&settings.MonthlyBytes, change.MonthlyBytes)
+		return settings
+	}
+	if err := validateSettings(applyChange(settings)); err != nil {
+		return settings, protocol.Errorf(protocol.CodeInvalid, "%w", err)
+	}
+	return s.settings.table.Update(ctx, change.Site, applyChange)
+}
+
+func assignIfSet[Value any](target, value *Value) {
+	if value != nil {
+		*target = *value
+	}
+}
+
+func validateSettings(settings protocol.UplinkSettings) error {
+	switch {
+	case settings.BitsPerSecond != 0 && settings.BitsPerSecond < minBitsPerSecond:
+		return fmt.Errorf("invalid rate of %d bit/s: expected at least %d, or 0 for no limit", settings.BitsPerSecond, minBitsPerSecond)
+	case settings.MonthlyBytes < 0:
+		return fmt.Errorf("invalid monthly budget of %d bytes: expected a positive size, or 0 for no limit", settings.MonthlyBytes)
+	case len(settings.Windows) > maxWindowCount:
+		return fmt.Errorf("%d windows exceed the limit of %d", len(settings.Windows), maxWindowCount)
+	}
+	_, err := isInsideWindow(settings, time.Time{})
+	return err
+}
+
+// isInsideWindow reports whether the windows of settings allow a download at now. It checks all of them.
+func isInsideWindow(settings protocol.UplinkSettings, now time.Time) (bool, error) {
+	location, err := time.LoadLocation(settings.TimeZone)
+	if err != nil || settings.TimeZone == "Local" {
+		return false, fmt.Errorf("invalid time zone %q: expected an IANA name such as Europe/Berlin", settings.TimeZone)
+	}
+	timeOfDay, isInside := now.In(location).Format(timeOfDayLayout), len(settings.Windows) == 0
+	for _, window := range settings.Windows {
+		start, end, err := parseWindow(window)
+		if err != nil {
+			return false, err
+		}
+		// A window that spans midnight is the complement of the period between its end and its start.
+		isBetween := min(start, end) <= timeOfDay && timeOfDay < max(start, end)
+		isInside = isInside || isBetween == (start < end)
+	}
+	return isInside, nil
+}
+
+// parseWindow returns the bounds of window in timeOfDayLayout, which sorts chronologically.
+func parseWindow(window string) (start, end string, err error) {
+	startText, endText, _ := strings.Cut(strings.ReplaceAll(window, "24:00", "00:00"), "-")
+	startTime, startErr := time.Parse(timeOfDayLayout, strings.TrimSpace(startText))
+	endTime, endErr := time.Parse(timeOfDayLayout, strings.TrimSpace(endText))
+	if startErr != nil || endErr != nil || startTime.Equal(endTime) {
+		return "", "", fmt.Errorf("invalid window %q: expected two different times of day, such as 22:00-06:00", window)
+	}
+	return startTime.Format(timeOfDayLayout), endTime.Format(timeOfDayLayout), nil
+}
+
+// SyncUplinkSettings makes GetUplinkPolicy reflect every change of settings that completed before the call.
+func (s *Service) SyncUplinkSettings(ctx context.Context) error { return s.settings.mirror.Sync(ctx) }
+
+// GetUplinkPolicy returns what site may download now, by this node's possibly stale state.
+func (s *Service) GetUplinkPolicy(site string) protocol.UplinkPolicy {
+	settings := s.settings.mirror.Get(site)
+	if !settings.Exists() {
+		return protocol.UplinkPolicy{}
+	}
+	now := time.Now()
+	return evaluateSettings(settings.Value, s.sumActivity(site, now).MonthBytes, now)
+}
+
+func evaluateSettings(settings protocol.UplinkSettings, monthBytes int64, now time.Time) protocol.UplinkPolicy {
+	policy := protocol.UplinkPolicy{BitsPerSecond: settings.BitsPerSecond}
+	isInside, _ := isInsideWindow(settings, now) // Stored settings are valid.
+	switch {
+	case settings.IsPaused:
+		policy.HoldReason = "downloads are paused for this site"
+	case settings.MonthlyBytes > 0 && monthBytes >= settings.MonthlyBytes:
+		policy.HoldReason = "the monthly uplink budget is used up"
+	case !isInside:
+		policy.HoldReason = "outside the download window " + strings.Join(slices.Concat(settings.Windows, []string{cmp.Or(settings.TimeZone, "UTC")}), " ")
+	case settings.MonthlyBytes > 0:
+		policy.RemainingBytes = settings.MonthlyBytes - monthBytes
+	}
+	return policy
+}

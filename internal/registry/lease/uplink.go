@@ -1,0 +1,55 @@
+package lease
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const policyCheckInterval = time.Second
+
+// policyState holds the uplink policy that a session last sent, and the budget that it last saw.
+type policyState struct {
+	mutex          sync.Mutex
+	sent           protocol.UplinkPolicy
+	remainingBytes int64
+}
+
+func (s *session) followPolicy(ctx context.Context) (err error) {
+	for err == nil {
+		if err = notify.Sleep(ctx, policyCheckInterval); err == nil {
+			err = s.sendPolicyChange(ctx)
+		}
+	}
+	return err
+}
+
+// sendPolicyChange sends the site's uplink policy if it changed. The leader counts its budget down itself, so
+// a smaller budget is sent only once it has halved.
+func (s *session) sendPolicyChange(ctx context.Context) error {
+	state := &s.policy
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	policy := s.service.config.Fleet.GetUplinkPolicy(s.caller.Site)
+	isChanged := policy.BitsPerSecond != state.sent.BitsPerSecond || policy.HoldReason != state.sent.HoldReason ||
+		policy.RemainingBytes > state.remainingBytes || policy.RemainingBytes < state.sent.RemainingBytes/2
+	if state.remainingBytes = policy.RemainingBytes; !isChanged {
+		return nil
+	}
+	state.sent = policy
+	return s.send(ctx, protocol.RegistryMessage{Uplink: &policy})
+}
+
+// sendTag sends the current policy first, so that a limit set before a release applies to all of it.
+func (s *session) sendTag(ctx context.Context, resolution protocol.Resolution) error {
+	if err := s.service.config.Fleet.SyncUplinkSettings(ctx); err != nil {
+		return err
+	}
+	if err := s.sendPolicyChange(ctx); err != nil {
+		return err
+	}
+	return s.send(ctx, protocol.RegistryMessage{Tag: &resolution})
+}
