@@ -1,14 +1,18 @@
 package protocol
 
-import "github.com/wisp-registry/wisp/internal/object"
+import (
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/object"
+)
 
 // OpenSession is the site leader's control channel: a stream of LeaderMessage frames up and RegistryMessage
 // frames down. It takes a robot's token. The first frames are a LeaseRequest and its LeaseDecision; a refusal
 // ends the stream.
 //
 // The lease outlives the stream and has no expiry. It changes owner, with a higher epoch, when the holder
-// yielded, or when a challenger arrives and the holder (a) does not answer a probe, (b) answers that it is
-// stalled, or (c) answers, but reaches the holders of fewer recorded transfers than the challenger does.
+// yielded, or when a challenger arrives and the holder does not answer a probe or ranks lower. Robots rank by
+// the awaited transfers whose holders they reach, then the running ones, then not being stalled, then all.
 var OpenSession = NewRoute[Stream, Stream]("session", ScopeSite)
 
 // LeaderMessage is one frame from a robot. Any combination of fields may be set.
@@ -49,6 +53,10 @@ type LeaseRequest struct {
 	Address string `cbor:"1,keyasint,omitempty"`
 	// Peers names the other robots that this one reaches over the LAN.
 	Peers []string `cbor:"2,keyasint,omitempty"`
+	// IsStalled is as in ProbeReply.
+	IsStalled bool `cbor:"3,keyasint,omitempty"`
+	// IsIsolated requests a lease of this robot alone, because the operator states that it cannot reach its site.
+	IsIsolated bool `cbor:"4,keyasint,omitempty"`
 }
 
 // LeaseDecision states who holds the site lease.
@@ -66,7 +74,7 @@ type LeaseDecision struct {
 // ProbeReply shows that the holder is alive.
 type ProbeReply struct {
 	ID uint64 `cbor:"1,keyasint"`
-	// IsStalled gives the lease to the challenger: the holder has work, and makes no progress for its own reasons.
+	// IsStalled reports that the robot cannot download because of its own disk.
 	IsStalled bool `cbor:"2,keyasint,omitempty"`
 	// Peers names the other robots that the holder reaches over the LAN.
 	Peers []string `cbor:"3,keyasint,omitempty"`
@@ -97,4 +105,14 @@ type Transfer struct {
 	Plan object.Digest `cbor:"2,keyasint,omitzero"`
 	// Holders names robots that hold all bytes received so far, except for the download window. A few suffice.
 	Holders []string `cbor:"3,keyasint,omitempty"`
+	// Lineage identifies the manifest's repository and platform if this is the site's latest download for them.
+	Lineage uint32 `cbor:"4,keyasint,omitempty"`
+	// IsAwaited reports that the leader downloads nothing because it reaches none of Holders.
+	IsAwaited bool `cbor:"5,keyasint,omitempty"`
+}
+
+// Equal reports whether all fields of t and other are equal.
+func (t Transfer) Equal(other Transfer) bool {
+	return t.Manifest == other.Manifest && t.Plan == other.Plan && slices.Equal(t.Holders, other.Holders) &&
+		t.Lineage == other.Lineage && t.IsAwaited == other.IsAwaited
 }

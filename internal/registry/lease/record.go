@@ -26,7 +26,7 @@ func (r Record) NeedsProbe(challenger string) bool { return r.Holder != "" && r.
 
 // Decide returns the lease after a request by challenger. reply is nil if the holder was not probed or did not answer.
 func (r Record) Decide(challenger string, request protocol.LeaseRequest, reply *protocol.ProbeReply) Record {
-	if reply != nil && !reply.IsStalled && r.countReachableTransfers(r.Holder, reply.Peers) >= r.countReachableTransfers(challenger, request.Peers) {
+	if reply != nil && slices.Compare(r.rankRobot(r.Holder, reply.Peers, reply.IsStalled), r.rankRobot(challenger, request.Peers, request.IsStalled)) >= 0 {
 		return r
 	}
 	if r.Holder != challenger {
@@ -45,11 +45,22 @@ func (r Record) Describe(robot string) protocol.LeaseDecision {
 	return decision
 }
 
-func (r Record) countReachableTransfers(robot string, peers []string) (count int) {
+// rankRobot returns the criteria of protocol.OpenSession, most significant first. Higher values rank higher.
+func (r Record) rankRobot(robot string, peers []string, isStalled bool) []int {
+	var awaitedCount, runningCount, stallCount, reachableCount int
 	for _, transfer := range r.Transfers {
-		if slices.ContainsFunc(transfer.Holders, func(holder string) bool { return holder == robot || slices.Contains(peers, holder) }) {
-			count++
+		if !slices.ContainsFunc(transfer.Holders, func(holder string) bool { return holder == robot || slices.Contains(peers, holder) }) {
+			continue
+		}
+		reachableCount++
+		if transfer.IsAwaited {
+			awaitedCount++
+		} else if !transfer.Plan.IsZero() {
+			runningCount++
 		}
 	}
-	return count
+	if isStalled {
+		stallCount++
+	}
+	return []int{awaitedCount, runningCount, -stallCount, reachableCount}
 }

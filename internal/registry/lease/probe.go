@@ -1,0 +1,129 @@
+package lease
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// A wrong result of a probe costs a takeover, not safety: the old epoch is refused from then on.
+const (
+	// minProbeTimeout covers a round trip on an idle satellite link.
+	minProbeTimeout = 1200 * time.Millisecond
+	// requestTimeout extends a probe beyond the holder's latest download request. The probe queues behind the
+	// download, whereas the requests travel in the other direction and show that the holder is alive.
+	requestTimeout = 3500 * time.Millisecond
+	// maxProbeTimeout exceeds the transmission time of a download window at 1 Mbit/s.
+	maxProbeTimeout = 12 * time.Second
+	// nodeTimeout covers a request between nodes.
+	nodeTimeout = 500 * time.Millisecond
+)
+
+var probeRoute = protocol.NewRoute[probeRequest, probeResult]("node/probe", protocol.ScopeNode)
+
+type probeRequest struct {
+	Holder            robotID `cbor:"1,keyasint"`
+	ChallengerAddress string  `cbor:"2,keyasint,omitempty"`
+	// Timeout is how long the node waits for the holder's reply.
+	Timeout time.Duration `cbor:"3,keyasint"`
+}
+
+type probeResult struct {
+	Reply *protocol.ProbeReply `cbor:"1,keyasint,omitempty"`
+	// Extension is what remains of requestTimeout, if there is no Reply.
+	Extension time.Duration `cbor:"2,keyasint,omitempty"`
+}
+
+// probeHolder returns nil if the holder's reply does not arrive in time. It probes in rounds, so that a paused
+// node delays the result by one short timeout only.
+func (s *Service) probeHolder(ctx context.Context, request probeRequest) (*protocol.ProbeReply, error) {
+	request.Timeout = minProbeTimeout
+	for startTime := time.Now(); request.Timeout > 0 && time.Since(startTime) < maxProbeTimeout; {
+		result, err := s.probeOnAllNodes(ctx, request)
+		if err != nil || result.Reply != nil {
+			return result.Reply, err
+		}
+		request.Timeout = result.Extension
+	}
+	return nil, ctx.Err()
+}
+
+func (s *Service) probeOnAllNodes(ctx context.Context, request probeRequest) (combined probeResult, err error) {
+	nodes, err := s.config.Metadata.ListNodes(ctx)
+	if err != nil {
+		return combined, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, request.Timeout+nodeTimeout)
+	defer cancel()
+	results := make(chan probeResult, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			result, _ := probeRoute.Invoke(ctx, s.config.Transport, node.Endpoint, request) // A failed node has no reply.
+			results <- result
+		}()
+	}
+	for range nodes {
+		result := <-results
+		if result.Reply != nil {
+			return result, nil
+		}
+		combined.Extension = max(combined.Extension, result.Extension)
+	}
+	return combined, nil
+}
+
+// probeLocalSession probes the holder if its session is on this node.
+func (s *Service) probeLocalSession(ctx context.Context, request probeRequest) (probeResult, error) {
+	current, found := s.sessions.Load(request.Holder)
+	if !found {
+		return probeResult{}, nil
+	}
+	probeContext, cancel := context.WithTimeout(ctx, request.Timeout)
+	defer cancel()
+	if reply, err := current.(*session).probe(probeContext, request.ChallengerAddress); err == nil || ctx.Err() != nil {
+		return probeResult{Reply: &reply}, err
+	}
+	return probeResult{Extension: s.getDownloadActivity(request.Holder).abortIfSilent()}, nil
+}
+
+// downloadActivity describes one robot's download requests. It is safe for concurrent use.
+type downloadActivity struct {
+	mutex       sync.Mutex
+	requestTime time.Time
+	// sockets is the set of the open *protocol.Socket values that carried a request.
+	sockets sync.Map
+}
+
+func (s *Service) getDownloadActivity(robot robotID) *downloadActivity {
+	activity, _ := s.downloads.LoadOrStore(robot, &downloadActivity{})
+	return activity.(*downloadActivity)
+}
+
+func (a *downloadActivity) recordRequest(ctx context.Context) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.requestTime = time.Now()
+	socket := protocol.GetSocket(ctx)
+	if lifetime, found := protocol.GetConnectionLifetime(ctx); found && socket != nil {
+		if _, isKnown := a.sockets.LoadOrStore(socket, true); !isKnown {
+			context.AfterFunc(lifetime, func() { a.sockets.Delete(socket) })
+		}
+	}
+}
+
+// abortIfSilent returns what remains of requestTimeout. If that is nothing, it resets the robot's connections:
+// the kernel of a paused robot would receive their buffered data, and fill the uplink that its successor needs.
+func (a *downloadActivity) abortIfSilent() time.Duration {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if silence := time.Since(a.requestTime); silence < requestTimeout {
+		return requestTimeout - silence
+	}
+	for key := range a.sockets.Range {
+		socket := key.(*protocol.Socket)
+		_, _ = socket.SetLinger(0), socket.Close() // They fail only if the socket is closed.
+	}
+	return 0
+}
