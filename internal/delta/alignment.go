@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/klauspost/compress/s2"
-
 	"github.com/wisp-registry/wisp/internal/delta/executable"
 	"github.com/wisp-registry/wisp/internal/delta/match"
 )
@@ -29,7 +27,7 @@ func Align(ctx context.Context, base, target []byte) (*Alignment, error) {
 	}
 	baseLayout := executable.ParseLayout(base)
 	if baseLayout.Architecture == a.targetLayout.Architecture {
-		base, target = baseLayout.ClearReferences(base), a.targetLayout.ClearReferences(target)
+		base, target = baseLayout.Normalize(base), a.targetLayout.Normalize(target)
 	}
 	var err error
 	if a.matches, err = match.Find(ctx, base, target); err != nil {
@@ -53,41 +51,52 @@ type Cost struct {
 
 // EstimateCost returns the cost of coding a at level, without coding it.
 func (a *Alignment) EstimateCost(level Level) (cost Cost) {
-	const matchedTime, storedTime, changedTime, matchTime = 5, 15, 150, 3000 // nanoseconds
-	var changedBytes, offset int
+	const matchedTime, modeledTime, storedTime, changedTime, matchTime = 1, 20, 15, 700, 12000 // nanoseconds
+	var changedBytes, modeledBytes, literalBytes, offset int
 	for _, m := range append(slices.Clip(a.matches), match.Match{TargetStart: int32(len(a.target))}) {
 		for block := range slices.Chunk(a.target[offset:m.TargetStart], blockSize) {
-			if len(block) >= minStoredSize && isIncompressible(block) {
+			if len(block) >= minStoredSize && match.IsIncompressible(block) {
 				cost.IncompressibleBytes += len(block)
+			} else { // Long repeats are several times faster than other bytes.
+				literalBytes += min(len(block), 2*match.EstimateNovelBytes(block)+len(block)/8)
 			}
 		}
 		offset = m.TargetEnd()
-		changedBytes += countDifferences(a.base[m.BaseStart:], a.target[m.TargetStart:offset])
+		changed, modeled := a.measureChanges(m)
+		changedBytes, modeledBytes = changedBytes+changed, modeledBytes+modeled
 		cost.MatchedBytes += int(m.Length)
 	}
-	literalBytes := len(a.target) - cost.MatchedBytes - cost.IncompressibleBytes
 	settings := levelSettings[min(level, LevelBest)]
 	literalBytes += min(settings.primingFactor*literalBytes, settings.limitPriming(len(a.base)))
-	cost.Time = time.Duration(literalBytes)*settings.literalTime + time.Duration(matchedTime*cost.MatchedBytes+
+	cost.Time = time.Duration(literalBytes)*settings.literalTime + time.Duration(matchedTime*cost.MatchedBytes+modeledTime*modeledBytes+
 		storedTime*cost.IncompressibleBytes+changedTime*changedBytes+matchTime*len(a.matches))
 	return cost
 }
 
-func countDifferences(base, target []byte) (count int) {
-	for offset := match.CountEqual(base, target); offset < len(target); count++ {
-		offset += 1 + match.CountEqual(base[offset+1:], target[offset+1:])
+// measureChanges estimates how many bytes of m change unpredictably, and how many are not simply copied.
+func (a *Alignment) measureChanges(m match.Match) (changedBytes, modeledBytes int) {
+	base, target := a.base[m.BaseStart:], a.target[m.TargetStart:m.TargetEnd()]
+	for offset := 0; offset < len(target); offset++ {
+		length := match.CountEqual(base[offset:], target[offset:])
+		if length < a.getMinCopyLength() {
+			modeledBytes += length
+		}
+		if offset += length; offset < len(target) {
+			changedBytes++
+		}
 	}
-	return count
+	if a.isExecutable() { // Most changes are moved references.
+		return changedBytes / 8, modeledBytes
+	}
+	return changedBytes, modeledBytes
 }
 
-// isIncompressible reports whether block has nearly uniform bytes and no repeated strings.
-func isIncompressible(block []byte) bool {
-	var counts [256]int
-	equalPairs := 0
-	for _, value := range block {
-		equalPairs += counts[value]
-		counts[value]++
+func (a *Alignment) isExecutable() bool { return len(a.targetLayout.Segments) > 0 }
+
+// getMinCopyLength returns the length from which equal runs are copied without modeling.
+func (a *Alignment) getMinCopyLength() int {
+	if a.isExecutable() {
+		return 16 << 10
 	}
-	uniformPairs := len(block) * (len(block) - 1) / 512
-	return equalPairs < uniformPairs+uniformPairs/32+len(block)/8 && s2.EstimateBlockSize(block) < 0
+	return 512
 }

@@ -98,7 +98,7 @@ func (f *fileCoder) recordChanges(mask uint64, count int) {
 	}
 }
 
-const byteRarity = 64
+const byteRarity = 160
 const groupSize = 16
 const groupRarity = 12
 

@@ -19,8 +19,7 @@ type tableWriter struct {
 }
 
 func newTableWriter(output io.Writer, kind int, derivation executable.Derivation) *tableWriter {
-	pendingSize := max(derivation.Start+derivation.Size, derivation.SourceStart+derivation.SourceSize) - derivation.Start
-	return &tableWriter{derivation, kind, output, 0, make([]byte, 0, derivation.SourceSize), make([]byte, 0, pendingSize)}
+	return &tableWriter{derivation, kind, output, 0, make([]byte, 0, derivation.SourceSize), make([]byte, 0, derivation.PendingSize())}
 }
 
 func (w *tableWriter) Write(data []byte) (int, error) {

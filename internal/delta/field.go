@@ -131,12 +131,7 @@ func (f *fileCoder) codeFieldDifference(difference uint32, old *fieldModel, excl
 		remaining &^= proposals.findVotes(*excluded)
 	}
 	for remaining != 0 {
-		// The predictors that were correct for the previous field of the class go first.
-		preferred := remaining & old.class.votes &^ (1 << differenceZero)
-		if preferred == 0 || prefer == 0 {
-			preferred = remaining
-		}
-		value := proposals.values[bits.TrailingZeros32(preferred)]
+		value := proposals.values[bits.TrailingZeros32(remaining)]
 		votes := proposals.findVotes(value)
 		if !f.codeFieldFlag(value != difference, old, value, votes, remaining) {
 			f.learnDifference(old, value, votes)
@@ -160,8 +155,6 @@ func (f *fileCoder) codeFieldDifference(difference uint32, old *fieldModel, excl
 	f.learnDifference(old, difference, 0)
 	return difference
 }
-
-const prefer = 1
 
 // predictOffsetChange returns the change of a value that counts from origin, a base offset.
 func (f *fileCoder) predictOffsetChange(origin, value uint32) (difference, confidence uint32, isValid bool) {

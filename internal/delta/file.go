@@ -17,12 +17,6 @@ const (
 	flushSize     = 256 << 10
 )
 
-// Equal runs of these lengths are copied without modeling.
-const (
-	minCopyLength           = 256
-	minExecutableCopyLength = 16 << 10
-)
-
 // fileCoder codes one target. When decoding, target is nil and the rest of Alignment is read from the stream.
 type fileCoder struct {
 	*stream
@@ -39,6 +33,8 @@ type fileCoder struct {
 	offsets    offsetMap
 	// current is the match being coded, or the one before the unmatched bytes being coded.
 	current match.Match
+	// literalEnd is the target offset up to which predictors last followed literal bytes.
+	literalEnd int
 
 	instructionState
 	dataState
@@ -61,11 +57,11 @@ func (f *fileCoder) codeFile() error {
 	f.offsets = newOffsetMap(f.matches, len(f.base))
 	f.indexBase()
 	for _, next := range f.matches {
-		f.codeUnmatched(next)
+		f.codeUnmatched(int(next.TargetStart))
 		f.current = next
 		f.codeMatched()
 	}
-	f.codeUnmatched(match.Match{TargetStart: int32(f.size), BaseStart: int32(len(f.base))})
+	f.codeUnmatched(f.size)
 	f.flushOutput(1)
 	return f.err
 }
@@ -132,21 +128,24 @@ func (f *fileCoder) findSpan(limit int) (end int, kind spanKind) {
 	}
 	layout := &f.targetLayout
 	applyRange(int(layout.CodeStart), min(int(layout.CodeEnd), f.size-executable.MaxInstructionLength), spanCode)
+	if kind == spanCode && f.isARM64() && f.offset%4 != 0 {
+		applyRange(0, f.offset|3+1, spanData)
+	}
 	for _, table := range layout.Derivations {
 		applyRange(int(table.Start), int(table.Start+table.Size), spanDerived)
 	}
 	return end, kind
 }
 
-// codeUnmatched codes the bytes before next. The last instruction may extend into next.
-func (f *fileCoder) codeUnmatched(next match.Match) {
-	for f.offset < int(next.TargetStart) && f.flushOutput(flushSize) {
-		switch end, kind := f.findSpan(int(next.TargetStart)); {
+// codeUnmatched codes the bytes up to limit. The last instruction may extend beyond it.
+func (f *fileCoder) codeUnmatched(limit int) {
+	for f.offset < limit && f.flushOutput(flushSize) {
+		switch end, kind := f.findSpan(limit); {
 		case kind == spanDerived:
 			f.skipDerivedTable(end)
 		case end-f.offset >= minStoredSize && f.codeStoredBlock(end):
 		case kind == spanCode:
-			f.codeUnmatchedInstructions(end, next)
+			f.codeUnmatchedInstructions(end)
 		default:
 			f.codeLiterals(end)
 		}
@@ -157,7 +156,7 @@ func (f *fileCoder) codeUnmatched(next match.Match) {
 func (f *fileCoder) codeMatched() {
 	for end := f.current.TargetEnd(); f.offset < end && f.err == nil; {
 		copyLength, modelLength := 0, end-f.offset
-		if _, kind := f.findSpan(end); kind != spanCode || modelLength >= minExecutableCopyLength {
+		if _, kind := f.findSpan(end); kind != spanCode || modelLength >= f.getMinCopyLength() {
 			copyLength, modelLength = f.codeRangeLengths(end - f.offset)
 		}
 		copyEnd := f.offset + copyLength
@@ -197,13 +196,13 @@ func (f *fileCoder) codeRangeLengths(remaining int) (copyLength, modelLength int
 
 func (f *fileCoder) chooseRangeLengths(remaining int) (copyLength, modelLength int) {
 	base, target := f.base[f.getBaseOffset():][:remaining], f.target[f.offset:]
-	minLength := minCopyLength
+	minLength := f.getMinCopyLength()
 	if copyLength = match.CountEqual(base, target); copyLength == remaining {
 		return copyLength, 0
 	}
-	if len(f.targetLayout.Segments) > 0 {
+	if f.isExecutable() {
 		// The margin keeps words aligned, and lets the disassembler find an instruction boundary.
-		minLength, copyLength = minExecutableCopyLength, (f.offset+copyLength-32)&^3-f.offset
+		copyLength = (f.offset+copyLength-32)&^3 - f.offset
 	}
 	if copyLength < minLength/2 {
 		copyLength = 0

@@ -6,14 +6,13 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/delta/arith"
 	"github.com/wisp-registry/wisp/internal/delta/executable"
-	"github.com/wisp-registry/wisp/internal/delta/match"
 )
 
 // Predictors of bytes and instructions, in the order of their hints.
 const (
-	predictorPrimary   = iota // the last occurrence of 6 bytes, or of 2 instructions
+	predictorPrimary   = iota // the last occurrence of 5 bytes, or of 3 instructions
 	predictorAligned          // the diagonal of the current match
-	predictorSecondary        // the last occurrence of 16 bytes, or of 6 opcodes
+	predictorSecondary        // the last occurrence of 13 bytes, or of 6 opcodes
 )
 
 // predictor follows a location whose content is expected to repeat.
@@ -64,12 +63,9 @@ func (t *trace) append(instruction *executable.Instruction, hash uint32) {
 	t.registers = t.registers<<8 | uint32(instruction.Bytes[instruction.ModRMOffset&15])
 }
 
-const opShift = 16
-const order3 = 1
-
 // hashContexts returns the occurrence keys of the primary and the secondary predictor.
 func (t *trace) hashContexts() (primary, secondary uint32) {
-	return arith.Hash(t.hashes[0]+t.hashes[2]*5*order3, t.hashes[1]), hashWord(t.opcodes << opShift >> opShift)
+	return arith.Hash(t.hashes[0]+t.hashes[2]*5, t.hashes[1]), hashWord(t.opcodes & (1<<48 - 1))
 }
 
 type instructionState struct {
@@ -104,7 +100,7 @@ func (f *fileCoder) codeMatchedInstructions(end int) {
 				f.predictors = [arith.HintCount]predictor{}
 			}
 			f.predictors[predictorAligned] = predictor{location: f.getBaseOffset(), misses: uint8(f.changeHistory)}
-			f.codeInstruction(address, 0)
+			f.codeInstruction(address, true)
 			continue
 		}
 		if aligned.Kind != executable.KindNone {
@@ -163,18 +159,11 @@ func (f *fileCoder) isARM64() bool {
 	return f.targetLayout.Architecture == executable.ArchitectureARM64
 }
 
-const nextRange = 4
-
-func (f *fileCoder) codeUnmatchedInstructions(end int, next match.Match) {
-	f.primeModel(end-f.offset, true)
+func (f *fileCoder) codeUnmatchedInstructions(end int) {
 	f.predictors = [arith.HintCount]predictor{predictorAligned: {location: f.getAlignedLocation()}}
 	bias := f.targetLayout.FindAddress(uint32(f.offset)) - uint32(f.offset)
 	for f.offset < end {
-		remaining := int(next.TargetStart) - f.offset
-		if remaining <= nextRange {
-			f.predictors[predictorAligned] = predictor{location: max(f.offset+next.Diagonal(), 0), length: 32, misses: 0xFF}
-		}
-		f.codeInstruction(uint32(f.offset)+bias, remaining)
+		f.codeInstruction(uint32(f.offset)+bias, false)
 	}
 	f.changeHistory, f.unchangedCount = f.changeHistory<<1|1, 0
 }
@@ -187,14 +176,14 @@ func (f *fileCoder) getAlignedLocation() int {
 	return 0
 }
 
-// codeInstruction codes one instruction. gap is the distance to the next match, or 0 within a match.
-func (f *fileCoder) codeInstruction(address uint32, gap int) {
+// codeInstruction codes one instruction. isMatched reports that it is a changed instruction of a match.
+func (f *fileCoder) codeInstruction(address uint32, isMatched bool) {
 	primary, secondary := f.hashContexts()
 	f.updatePredictor(&f.predictors[predictorPrimary], primary)
 	if f.hintCount > predictorSecondary {
 		f.updatePredictor(&f.predictors[predictorSecondary], secondary)
 	}
-	model := instructionModel{fileCoder: f, coder: f.coder, gap: gap}
+	model := instructionModel{fileCoder: f, isMatched: isMatched}
 	for index := range f.hintCount {
 		f.predictInstruction(&model.expected[index], &f.predictors[index], address)
 	}

@@ -7,6 +7,9 @@ import (
 	"github.com/wisp-registry/wisp/internal/delta/executable"
 )
 
+// refutedContext is the hint context of a prediction that is known to be wrong.
+const refutedContext = 31
+
 // Parts of an x86-64 instruction. An arm64 instruction has as many.
 const (
 	partFirstByte = iota
@@ -24,11 +27,9 @@ var arm64Parts = [partCount]struct{ shift, width, table int }{{24, 8, 0}, {5, 5,
 // instructionModel codes the symbols of one instruction.
 type instructionModel struct {
 	*fileCoder
-	// coder is nil when the instruction only trains the model.
-	coder    *arith.Coder
-	gap      int
-	expected [arith.HintCount]expectation
-	hints    [arith.HintCount]arith.Hint
+	isMatched bool
+	expected  [arith.HintCount]expectation
+	hints     [arith.HintCount]arith.Hint
 	// prefix is a hash of the symbols so far, and lastSymbol the latest of them.
 	prefix, lastSymbol uint32
 	// misses has one bit for each hint that was wrong about one of those symbols.
@@ -64,7 +65,7 @@ func (m *instructionModel) decodeTemplate(template *executable.Instruction, cont
 // codeRepeat codes whether a reliable primary predictor is correct outside the reference field.
 func (m *instructionModel) codeRepeat(actual *executable.Instruction) bool {
 	length, expected := m.predictors[predictorPrimary].length, &m.expected[predictorPrimary]
-	if m.coder == nil || length < m.repeatLength {
+	if length < m.repeatLength {
 		return false
 	}
 	var template executable.Instruction
@@ -72,7 +73,7 @@ func (m *instructionModel) codeRepeat(actual *executable.Instruction) bool {
 	m.decodeTemplate(actual, actual.Bytes)
 	agreement := arith.ToBit(expected.hash == m.expected[predictorSecondary].hash)
 	if m.flags.Code(m.coder, actual.Bytes != template.Bytes, flagRepeat, agreement, quantize(length)<<1|agreement, expected.hash, arith.Hash(expected.hash, m.hashes[0])) {
-		m.expected[predictorPrimary].hintContext = 31
+		m.expected[predictorPrimary].hintContext = refutedContext
 		return false
 	}
 	*actual = template
@@ -164,27 +165,24 @@ func (m *instructionModel) codeSymbol(symbol uint32, width, part, table int, ind
 		prefix + hashWord(m.opcodes&0xFFFF<<8|uint64(m.registers&0xFF)),
 		position | uint32(aligned) | uint32(*substitution)<<8,
 		prefix + arith.Hash(m.hashes[0], m.hashes[1]),
-		arith.Hash(m.lastSymbol*arith.ToBit(!m.isARM64() && index > 0)|index<<8, uint32(m.outputSize>>localBits)),
+		arith.Hash(m.lastSymbol*arith.ToBit(!m.isARM64() && index > 0)|index<<8, uint32(m.outputSize>>11)),
 		prefix + uint32(m.hints[predictorPrimary].Symbol)<<8 + uint32(m.hints[predictorSecondary].Symbol),
 		prefix + m.expected[predictorAligned].hash,
 		arith.Hash(m.lastSymbol|index<<8, m.registers&0xFFFF),
 		prefix + hashWord(m.opcodes&0xFFFFFFFF),
-		prefix + uint32(min(m.gap, 12))<<8 + uint32(aligned),
 		prefix + m.hashes[1],
 	}
-	group := groupInstruction + 2*part + min(m.gap, 1)
+	group := groupInstruction + 2*part + int(arith.ToBit(m.isMatched))
 	symbol = m.symbols.Code(m.coder, symbol, width, group, contexts[:m.instructionContexts], m.hints[:m.hintCount])
 	for hint := range m.hintCount {
 		m.misses |= uint8(arith.ToBit(uint32(m.hints[hint].Symbol) != symbol)) << hint
 	}
-	if m.gap == 0 {
+	if m.isMatched {
 		*substitution = uint8(symbol) - aligned
 	}
 	m.prefix, m.lastSymbol = arith.Hash(prefix, symbol), symbol
 	return symbol
 }
-
-const localBits = 9
 
 // findSubstitutions returns the entries for the registers and the displacement of instruction.
 func (f *fileCoder) findSubstitutions(instruction *executable.Instruction) [3]*uint8 {

@@ -1,9 +1,17 @@
 package delta
 
 import (
+	"bytes"
 	"math/bits"
 
 	"github.com/wisp-registry/wisp/internal/delta/arith"
+	"github.com/wisp-registry/wisp/internal/delta/match"
+)
+
+// After longRepeatLength correct bytes, one flag confirms repeatGroupSize more.
+const (
+	longRepeatLength = 256
+	repeatGroupSize  = 64
 )
 
 func hashWord(value uint64) uint32 { return uint32((value + 1) * 0x9E3779B97F4A7C15 >> 32) }
@@ -25,15 +33,13 @@ func (c *byteContext) append(value byte) {
 	}
 }
 
-const primShift = 24
-
-func (c *byteContext) hashPrimary() uint32 { return hashWord(c.recent << primShift >> primShift) }
+func (c *byteContext) hashPrimary() uint32 { return hashWord(c.recent & (1<<32 - 1)) }
 
 func (c *byteContext) hashSecondary() uint32 {
-	return hashWord(c.recent + c.older<<32*0xD6E8FEB86659FD93>>7)
+	return hashWord(c.recent + uint64(hashWord(c.older&(1<<32-1))))
 }
 
-// isAnchor selects the contexts that are recorded in stored blocks.
+// isAnchor selects the contexts that are recorded in stored blocks and long repeats.
 func isAnchor(hash uint32) bool { return hash>>3&15 == 0 }
 
 func (f *fileCoder) loadByteContext() byteContext {
@@ -48,19 +54,22 @@ func (f *fileCoder) countMatchingContext(location int, recent uint64) int {
 
 // codeStoredBlock codes whether the bytes up to end are stored, and if so codes them.
 func (f *fileCoder) codeStoredBlock(end int) bool {
-	isStored := !f.coder.Decoding() && isIncompressible(f.target[f.offset:end]) && !f.hasOccurrence(f.target[f.offset:end])
+	isStored := !f.coder.Decoding() && match.IsIncompressible(f.target[f.offset:end]) && !f.hasOccurrence(f.target[f.offset:end])
 	if !f.codeControlFlag(isStored, fieldStored, 0) {
 		return false
 	}
 	for context := f.loadByteContext(); f.offset < end; {
-		if hash := context.hashPrimary(); isAnchor(hash) {
-			f.recordOccurrence(hash, f.getOutputLocation())
-		}
-		value := byte(f.coder.CodeBits(uint32(f.peekByte()), 8))
-		context.recent = context.recent<<8 | uint64(value)
-		f.emitByte(value)
+		f.emitUnmodeledByte(byte(f.coder.CodeBits(uint32(f.peekByte()), 8)), &context)
 	}
 	return true
+}
+
+func (f *fileCoder) emitUnmodeledByte(value byte, context *byteContext) {
+	if hash := context.hashPrimary(); isAnchor(hash) {
+		f.recordOccurrence(hash, f.getOutputLocation())
+	}
+	context.recent = context.recent<<8 | uint64(value)
+	f.emitByte(value)
 }
 
 // hasOccurrence reports whether about 1% of block, or more, repeats earlier content.
@@ -80,15 +89,27 @@ func (f *fileCoder) hasOccurrence(block []byte) bool {
 
 // codeLiterals codes unmatched bytes that are not instructions.
 func (f *fileCoder) codeLiterals(end int) {
-	f.primeModel(end-f.offset, false)
+	f.primeModel(end - f.offset)
 	context := f.loadByteContext()
-	predictors := [arith.HintCount]predictor{predictorAligned: {location: f.getAlignedLocation()}}
+	predictors := &f.predictors
+	if f.offset == 0 || f.offset != f.literalEnd {
+		*predictors = [arith.HintCount]predictor{predictorAligned: {location: f.getAlignedLocation()}}
+	}
+	f.literalEnd = end
 	var hints [arith.HintCount]arith.Hint
+	var lookups [2]uint32
 	for f.offset < end {
 		primary := &predictors[predictorPrimary]
-		f.updateBytePredictor(primary, context.hashPrimary(), context.recent)
+		if primary.length >= longRepeatLength && primary.length%repeatGroupSize == 0 && end-f.offset >= repeatGroupSize &&
+			f.codeRepeatedGroup(primary, &context) {
+			for index := range f.hintCount {
+				predictors[index].advance(repeatGroupSize, index == predictorPrimary)
+			}
+			continue
+		}
+		f.updateBytePredictor(primary, &lookups[0], context.hashPrimary(), context.recent)
 		if f.hintCount > predictorSecondary {
-			f.updateBytePredictor(&predictors[predictorSecondary], context.hashSecondary(), context.recent)
+			f.updateBytePredictor(&predictors[predictorSecondary], &lookups[1], context.hashSecondary(), context.recent)
 		}
 		for index := range f.hintCount {
 			hints[index] = arith.Hint{}
@@ -99,9 +120,8 @@ func (f *fileCoder) codeLiterals(end int) {
 		value := hints[predictorPrimary].Symbol
 		if primary.length < f.repeatLength {
 			value = f.codeLiteral(f.coder, f.peekByte(), &context, &hints)
-		} else if agreement := arith.ToBit(value == hints[predictorSecondary].Symbol); f.flags.Code(f.coder, f.peekByte() != value, flagRepeat, 2+agreement,
-			quantize(primary.length)<<8|agreement, uint32(context.recent)&0xFF<<8|uint32(value), uint32(context.recent)<<8|uint32(value)) {
-			hints[predictorPrimary].Context = arith.HintContextCount - 1
+		} else if f.codeRepeatFlag(f.peekByte() != value, primary, uint32(context.recent), &hints) {
+			hints[predictorPrimary].Context = refutedContext
 			value = f.codeLiteral(f.coder, f.peekByte(), &context, &hints)
 		}
 		for index := range f.hintCount {
@@ -112,15 +132,50 @@ func (f *fileCoder) codeLiterals(end int) {
 	}
 }
 
-// updateBytePredictor is updatePredictor with a check that the preceding bytes are equal.
-func (f *fileCoder) updateBytePredictor(p *predictor, hash uint32, recent uint64) {
-	if p.length < 8 {
-		if location := f.findOccurrence(hash); location != 0 && location != p.location {
-			if length := f.countMatchingContext(location, recent); length > max(p.length, 3) {
-				*p = predictor{location: location, length: length}
-			}
+// codeRepeatedGroup codes whether primary predicts all of the next repeatGroupSize bytes, and if so emits them.
+func (f *fileCoder) codeRepeatedGroup(primary *predictor, context *byteContext) bool {
+	var group [repeatGroupSize]byte
+	data, offset := f.resolveLocation(primary.location)
+	copy(group[:], data[min(offset, len(data)):])
+	if primary.location >= historyLocation { // The source may overlap the group.
+		distance := (f.outputSize - offset) & (len(data) - 1)
+		for index := distance; index < len(group); index++ {
+			group[index] = group[index-distance]
 		}
 	}
+	isWrong := !f.coder.Decoding() && !bytes.HasPrefix(f.target[f.offset:], group[:])
+	if f.findGate(flagLongRepeat, quantize(primary.length)).Code(f.coder, isWrong) {
+		return false
+	}
+	for _, value := range group {
+		f.emitUnmodeledByte(value, context)
+	}
+	return true
+}
+
+// codeRepeatFlag codes whether the primary hint is wrong.
+func (f *fileCoder) codeRepeatFlag(isWrong bool, primary *predictor, recent uint32, hints *[arith.HintCount]arith.Hint) bool {
+	value, secondary := hints[predictorPrimary].Symbol, hints[predictorSecondary]
+	state, text := min(quantize(primary.length), 16)<<1|arith.ToBit(value == secondary.Symbol), recent<<8|uint32(value)
+	contexts := [...]uint32{
+		1<<31 | state | uint32(primary.misses)<<8 | uint32(secondary.Context)<<16,
+		text & 0xFFFF,
+		text,
+		arith.Hash(recent, uint32(value)),
+		text & 0xFFFFFF,
+	}
+	return f.flags.Code(f.coder, isWrong, flagByteRepeat, state, contexts[:min(len(contexts), f.literalContexts)]...)
+}
+
+// updateBytePredictor is updatePredictor with a check that the preceding bytes are equal. It uses each
+// lookup one byte late, so that its cache miss overlaps with other work.
+func (f *fileCoder) updateBytePredictor(p *predictor, lookup *uint32, hash uint32, recent uint64) {
+	if location := int(*lookup) + 1; p.length < 8 && location > 1 && location < locationMask && location != p.location {
+		if length := f.countMatchingContext(location, recent); length > max(p.length, 3) {
+			*p = predictor{location: location, length: length}
+		}
+	}
+	*lookup = f.loadOccurrence(hash)
 	f.recordOccurrence(hash, f.getOutputLocation())
 }
 

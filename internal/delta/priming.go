@@ -10,7 +10,10 @@ import (
 const primingBlockSize = 32
 
 // Each unmatched byte pays for indexing this many bytes of the base.
-const indexFactor = 128
+const (
+	codeIndexFactor = 128
+	dataIndexFactor = 32
+)
 
 type primingState struct {
 	// isPrimed has one bit for each block of the base that has trained the model.
@@ -32,8 +35,8 @@ func (f *fileCoder) indexBase() {
 	}
 	codeStart, codeEnd := int(f.baseLayout.CodeStart), int(f.baseLayout.CodeEnd)
 	dataSize := len(f.base) - max(codeEnd-codeStart, 0)
-	dataEntries, codeEntries := min((unmatchedBytes-unmatchedCode)*indexFactor/4, dataSize, maxOccurrenceCount/4), 0
-	if unmatchedCode*indexFactor*4 > codeEnd-codeStart {
+	dataEntries, codeEntries := min((unmatchedBytes-unmatchedCode)*dataIndexFactor, dataSize, maxOccurrenceCount/4), 0
+	if unmatchedCode*codeIndexFactor > codeEnd-codeStart {
 		codeEntries = (len(f.base) - dataSize) / 4
 	}
 	f.reserveTables(f.size, unmatchedBytes+2*len(f.matches), dataEntries+codeEntries)
@@ -42,7 +45,7 @@ func (f *fileCoder) indexBase() {
 		f.indexBytes(codeEnd, len(f.base), dataSize/dataEntries|1)
 	}
 	if codeEntries > 0 {
-		f.scanInstructions(codeStart, codeEnd, false)
+		f.indexInstructions(codeStart, codeEnd)
 	}
 }
 
@@ -62,9 +65,9 @@ func (f *fileCoder) indexBytes(start, end, stride int) {
 
 // primeModel trains the model on the base around the counterpart of the next length bytes.
 // The content that they replace is the best available sample of them.
-func (f *fileCoder) primeModel(length int, isCode bool) {
+func (f *fileCoder) primeModel(length int) {
 	size := min(length*f.primingFactor, f.primingBudget)
-	if size <= 0 || isCode && f.baseLayout.Architecture != f.targetLayout.Architecture {
+	if size <= 0 {
 		return
 	}
 	start := max(f.getBaseOffset()-max(size-length, 0)/2, 0)
@@ -76,11 +79,7 @@ func (f *fileCoder) primeModel(length int, isCode bool) {
 		}
 		last := min(block*primingBlockSize, len(f.base))
 		f.primingBudget -= last - first
-		if isCode {
-			f.scanInstructions(first, last, true)
-		} else {
-			f.trainBytes(first, last)
-		}
+		f.trainBytes(first, last)
 	}
 }
 
@@ -93,26 +92,16 @@ func (f *fileCoder) trainBytes(start, end int) {
 	}
 }
 
-// scanInstructions records the occurrences of base instructions, and trains the model on them if isTraining.
-func (f *fileCoder) scanInstructions(start, end int, isTraining bool) {
-	defer func(saved trace) { f.trace = saved }(f.trace)
+func (f *fileCoder) indexInstructions(start, end int) {
+	var preceding trace
 	var instruction executable.Instruction
-	bias := f.baseLayout.FindAddress(uint32(start)) - uint32(start)
 	for offset := start; offset < end; offset += int(instruction.Length) {
-		primary, secondary := f.hashContexts()
+		primary, secondary := preceding.hashContexts()
 		f.recordOccurrence(primary, offset)
 		if f.hintCount > predictorSecondary {
 			f.recordOccurrence(secondary, offset)
 		}
-		address := uint32(offset) + bias
-		f.baseLayout.Decode(&instruction, f.base[offset:], 0, address)
-		if isTraining {
-			if instruction.Kind > executable.KindJump {
-				instruction.SetField(instruction.EncodeTarget(f.predictTarget(instruction.Target), address))
-			}
-			model := instructionModel{fileCoder: f, gap: blockSize}
-			model.codeInstruction(&instruction, address)
-		}
-		f.append(&instruction, instruction.Hash())
+		f.baseLayout.Decode(&instruction, f.base[offset:], 0, 0)
+		preceding.append(&instruction, instruction.Hash())
 	}
 }

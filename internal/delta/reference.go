@@ -125,7 +125,7 @@ func (f *fileCoder) codeMissedReference(field, estimate uint32, aligned *executa
 	difference := aligned.SignExtend(field - estimate)
 	isNear := max(difference, -difference) < maxReferenceError
 	if aligned.FieldWidth > 12 && !f.codeControlFlag(isNear, fieldNearReference, kind<<2|confidence) {
-		return f.codeTarget(f.coder, field, aligned, address)
+		return f.codeTarget(field, aligned, address)
 	}
 	f.lastError = uint32(f.symbols.CodeSigned(f.coder, difference, groupReferenceError, kind, arith.Hash(kind, f.lastError), arith.Hash(kind, aligned.DecodeTarget(estimate, address, 0)&15)))
 	return (estimate + f.lastError) & aligned.FieldMask()
@@ -133,12 +133,6 @@ func (f *fileCoder) codeMissedReference(field, estimate uint32, aligned *executa
 
 // codeUnmatchedReference codes the field of actual, whose other bits are known.
 func (m *instructionModel) codeUnmatchedReference(field uint32, actual *executable.Instruction, address uint32) uint32 {
-	if m.coder == nil {
-		if actual.Kind > executable.KindJump {
-			m.codeTarget(nil, field, actual, address)
-		}
-		return field
-	}
 	var proposals candidates
 	isJump, hash := actual.Kind <= executable.KindJump, actual.Hash()
 	for index := range m.expected {
@@ -160,30 +154,30 @@ func (m *instructionModel) codeUnmatchedReference(field uint32, actual *executab
 		state, target, distance := votes|kind<<10, actual.DecodeTarget(value, address, 0), actual.SignExtend(value)
 		if m.flags.Code(m.coder, value == field, flagLiteralReference, uint32(predictor)<<1|arith.ToBit(isJump),
 			state|remaining<<14,
-			state|uint32(expected.hintContext)<<14|arith.ToBit(expected.hash == hash)<<20|uint32(min(m.gap, 1))<<21,
+			state|uint32(expected.hintContext)<<14|arith.ToBit(expected.hash == hash)<<20|arith.ToBit(m.isMatched)<<21,
 			state|m.votes[kind]<<16,
 			arith.Hash(hash+uint32(predictor), m.hashes[0]),
 			arith.Hash(m.fileNumber, target),
 			arith.Hash(m.hashes[0], target),
-			uint32(predictor)|kind<<4|quantize(int(uint32(max(distance, -distance))))<<8|uint32(distance)>>31<<16|uint32(min(m.gap, 7))<<17) {
+			uint32(predictor)|kind<<4|quantize(int(uint32(max(distance, -distance))))<<8|uint32(distance)>>31<<16|arith.ToBit(m.isMatched)<<17) {
 			field = value
 			break
 		}
 	}
 	if votes == 0 {
-		field = m.codeTarget(m.coder, field, actual, address)
+		field = m.codeTarget(field, actual, address)
 	}
 	m.recordReference(actual.Kind, votes, actual.DecodeTarget(field, address, 0))
 	return field
 }
 
 // codeTarget codes a field without a prediction: jumps by distance, and others by their target, which recurs.
-func (f *fileCoder) codeTarget(coder *arith.Coder, field uint32, instruction *executable.Instruction, address uint32) uint32 {
+func (f *fileCoder) codeTarget(field uint32, instruction *executable.Instruction, address uint32) uint32 {
 	kind := uint32(instruction.Kind)
 	if instruction.Kind <= executable.KindJump {
 		distance := instruction.SignExtend(field)
 		if instruction.Kind == executable.KindShortJump || f.isARM64() && f.codeControlFlag(max(distance, -distance) < 48, fieldNearReference, kind<<8) {
-			return uint32(f.symbols.CodeSigned(coder, distance, groupDistance, kind, uint32(instruction.Opcode), arith.Hash(uint32(instruction.Opcode), f.hashes[0]))) & instruction.FieldMask()
+			return uint32(f.symbols.CodeSigned(f.coder, distance, groupDistance, kind, uint32(instruction.Opcode), arith.Hash(uint32(instruction.Opcode), f.hashes[0]))) & instruction.FieldMask()
 		}
 	}
 	// origin makes the value independent of the instruction's address.
@@ -205,7 +199,7 @@ func (f *fileCoder) codeTarget(coder *arith.Coder, field uint32, instruction *ex
 		remaining -= width
 		prefix := arith.Hash(result, f.fileNumber<<10|kind<<6|uint32(remaining))
 		contexts := [...]uint32{prefix, prefix + f.hashes[0], prefix + hashWord(uint64(estimates[0])), prefix + instruction.Hash(), arith.Hash(prefix, address>>11), uint32(remaining)<<4 | kind}
-		result = result<<width | f.symbols.Code(coder, value>>remaining, width, group, contexts[:min(len(contexts), f.instructionContexts)], hints[:])
+		result = result<<width | f.symbols.Code(f.coder, value>>remaining, width, group, contexts[:min(len(contexts), f.instructionContexts)], hints[:])
 	}
 	return (result + origin) & instruction.FieldMask()
 }

@@ -34,6 +34,8 @@ const (
 	flagRepeat
 	flagLayout
 	flagByteGroup
+	flagByteRepeat
+	flagLongRepeat
 )
 
 // A flag that is set less than once in gatePeriod times is coded without mixing.
@@ -54,9 +56,9 @@ type settings struct {
 }
 
 var levelSettings = [...]settings{
-	LevelFast:    {3, 3, 1, 16, 0, 4 << 20, 200},
-	LevelDefault: {7, 6, 3, 32, 1, 16 << 20, 400},
-	LevelBest:    {12, 11, 3, 256, 8, 16 << 20, 700},
+	LevelFast:    {instructionContexts: 3, literalContexts: 3, hintCount: 1, repeatLength: 6, primingFactor: 1, maxModelSize: 4 << 20, literalTime: 350},
+	LevelDefault: {instructionContexts: 5, literalContexts: 5, hintCount: 3, repeatLength: 16, primingFactor: 1, maxModelSize: 16 << 20, literalTime: 650},
+	LevelBest:    {instructionContexts: 11, literalContexts: 11, hintCount: 3, repeatLength: 64, primingFactor: 8, maxModelSize: 16 << 20, literalTime: 1100},
 }
 
 // limitPriming returns how many bytes of a base may train the model.
@@ -98,7 +100,7 @@ func newStream(coder *arith.Coder, level Level) *stream {
 	return &stream{settings: levelSettings[level], coder: coder}
 }
 
-const slotFactor = 512
+const slotFactor = 192
 
 // reserveTables grows the tables for a file. Small tables are faster, so they start small.
 // A table that grows loses its entries, so each grows in few, large steps.
@@ -133,9 +135,14 @@ func (s *stream) recordOccurrence(hash uint32, location int) {
 	s.occurrences[int(hash>>10)&(len(s.occurrences)-1)] = hash<<29 | uint32(location)
 }
 
+// loadOccurrence returns a location, or a value above locationMask if the checksum differs.
+func (s *stream) loadOccurrence(hash uint32) uint32 {
+	return s.occurrences[int(hash>>10)&(len(s.occurrences)-1)] ^ hash<<29
+}
+
 // findOccurrence returns the location last recorded for hash, or 0. It may stem from an earlier base.
 func (s *stream) findOccurrence(hash uint32) int {
-	if entry := s.occurrences[int(hash>>10)&(len(s.occurrences)-1)] ^ hash<<29; entry <= locationMask {
+	if entry := s.loadOccurrence(hash); entry <= locationMask {
 		return int(entry)
 	}
 	return 0

@@ -96,7 +96,7 @@ func (m *FlagModel) Code(coder *Coder, flag bool, group int, selector uint32, co
 	probability := Squash(int32(sum>>16) + weights[MaxContexts]>>8)
 	bit := coder.CodeBit(ToBit(flag), probability)
 	residual := (int64(bit<<16) - int64(probability)) * flagRate
-	weights[MaxContexts] += int32(residual >> 10)
+	weights[MaxContexts] += int32(residual / 1024)
 	for index, source := range counters[:len(contexts)] {
 		step := int32((int64(inputs[index])*residual + 1<<17) >> 18)
 		weights[index] += step

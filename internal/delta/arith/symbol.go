@@ -19,9 +19,9 @@ const (
 
 const (
 	symbolWeight = 110000
-	symbolRate   = 3
+	symbolRate   = 4
 	symbolBoost  = 16
-	symbolSkip   = 256
+	symbolSkip   = 512
 )
 
 // Hash combines two context values.
@@ -41,14 +41,21 @@ type counter int16
 
 // counterRates are adaptation rates by observation count, in units of 1/65536.
 var counterRates = [16]int32{
-	43690, 26214, 18724, 14563, 11915, 10082, 8738, 7710, 6898, 6241, 5698, 5041, 4454, 3854, 3200, int32(2200),
+	43690, 26214, 18724, 14563, 11915, 10082, 8738, 7710, 6898, 6241, 5698, 5041, 4454, 3854, 3400, 3000,
 }
 
-func (c counter) update(bit uint32) counter {
-	count, probability := int32(c&15), int32(c>>4)
-	probability += ((int32(-bit&4095)-2048-probability)*counterRates[count] + int32(-bit&0xFFFF)) >> 16
-	return counter(probability<<4 | (count + 1 - (count+1)>>4))
-}
+// counterStep is the affine update of a counter's probability, and its next count.
+type counterStep struct{ factor, offset, count, _ int32 }
+
+// counterSteps is indexed by the observed bit and the count. It rounds toward the bit.
+var counterSteps = func() (steps [2][16]counterStep) {
+	for count, rate := range counterRates {
+		next := int32(min(count+1, 15))
+		steps[0][count] = counterStep{factor: 1<<16 - rate, offset: -2048 * rate, count: next}
+		steps[1][count] = counterStep{factor: 1<<16 - rate, offset: 2047*rate + 0xFFFF, count: next}
+	}
+	return steps
+}()
 
 // slot holds a checksum of its context and the 15 counters of a binary tree of depth 4.
 type slot [16]counter
@@ -57,7 +64,7 @@ type symbolGroup struct {
 	// The weight of an input is the sum of one entry of each table.
 	stateWeights [coverageCount * hintStateCount][maxInputs]int32
 	countWeights [maxInputs][16]int32
-	hintCounters [HintCount][HintContextCount][4]counter
+	hintSlots    [HintCount][HintContextCount]slot
 	symbolCount  int32
 }
 
@@ -65,6 +72,13 @@ type symbolGroup struct {
 type SymbolModel struct {
 	slots  []slot
 	groups [GroupCount]*symbolGroup
+
+	// The inputs of the current symbol: first the contexts, then the hints.
+	contextCount, inputCount int
+	selected                 [maxInputs]*slot
+	// expected has the symbol of each hint below a leading 1, or 0.
+	expected [maxInputs]uint32
+	rate     int64
 }
 
 // Resize replaces the context statistics with an empty table of size bytes, a power of two.
@@ -97,50 +111,34 @@ func (m *SymbolModel) Code(coder *Coder, symbol uint32, width, group int, contex
 	}
 	g := m.groups[group]
 	g.symbolCount = min(g.symbolCount+1, 1<<20)
-	rate := symbolRate + symbolBoost<<11/(g.symbolCount+1<<11)
-	var (
-		slots    [maxInputs]*slot
-		counters [maxInputs]*counter
-		unused   counter
-	)
-	inputCount := len(contexts) + len(hints)
-	prefix := uint32(1)
+	m.rate = int64(1 + symbolRate<<17/(g.symbolCount+1<<17) + symbolBoost<<11/(g.symbolCount+1<<11))
+	m.contextCount, m.inputCount = len(contexts), len(contexts)+len(hints)
+	for index, hint := range hints {
+		m.selected[len(contexts)+index] = &g.hintSlots[index][hint.Context]
+		m.expected[len(contexts)+index] = (uint32(hint.Symbol) | 1<<width) * ToBit(hint.Context != 0)
+	}
 	if group >= FirstPairedGroup {
 		group &^= 1
 	}
-	for remaining := width; remaining > 0; {
-		coverage := m.findSlots(&slots, contexts, prefix<<5|uint32(group)) * coverageCount / (len(contexts) + 1)
-		for node := uint32(1); node < 16 && remaining > 0; {
-			remaining--
-			for index, slot := range slots[:len(contexts)] {
-				counters[index] = &slot[node]
-			}
-			state := coverage
-			unused = 0
-			for index, hint := range hints {
-				expected, source := (uint32(hint.Symbol)|1<<(width&15))>>(remaining&7), &unused
-				state *= 3
-				if hint.Context != 0 && expected>>1 == prefix {
-					source = &g.hintCounters[index][hint.Context][expected&1|min(prefix-1, 1)<<1]
-					state += int(1 + expected&1)
-				}
-				counters[len(contexts)+index] = source
-			}
-			bit := g.codeBit(coder, symbol>>(remaining&7)&1, counters[:inputCount], &g.stateWeights[state], rate)
-			node, prefix = node<<1|bit, prefix<<1|bit
-		}
+	prefix := uint32(1)
+	for remaining := width; remaining > 0; remaining -= 4 {
+		foundCount := m.findSlots(contexts, uint64(group), uint64(prefix))
+		coverage := ToBit(foundCount == len(contexts)) + ToBit(4*foundCount > 2*len(contexts)) + ToBit(4*foundCount > len(contexts))
+		prefix = m.codeNibble(coder, g, symbol, prefix, remaining, coverage)
 	}
 	return prefix - 1<<width
 }
 
 // findSlots selects one slot for each context, and returns how many of them existed.
-func (m *SymbolModel) findSlots(slots *[maxInputs]*slot, contexts []uint32, salt uint32) (foundCount int) {
+func (m *SymbolModel) findSlots(contexts []uint32, group, prefix uint64) (foundCount int) {
 	var hashes [maxInputs]uint64
 	var checksums [maxInputs]counter
 	table, mask := m.slots, uint64(len(m.slots)-1)
 	for index, context := range contexts { // A loop without branches overlaps the cache misses.
-		hash := (uint64(context)<<20 | uint64(salt)<<4 | uint64(index)) * 0x9E3779B97F4A7C15
+		hash := (uint64(context)<<20 | group<<4 | uint64(index)) * 0x9E3779B97F4A7C15
 		hash = (hash ^ hash>>32) * 0x9E3779B97F4A7C15 >> 24
+		// prefix selects the checksum and a slot within one 4 KiB page, which saves a TLB miss.
+		hash ^= (hash | 1) * prefix * 0x9E3779B97F4A7C15 >> 41
 		hashes[index], checksums[index] = hash, table[hash>>16&mask][0]
 	}
 	for index, hash := range hashes[:len(contexts)] {
@@ -157,35 +155,63 @@ func (m *SymbolModel) findSlots(slots *[maxInputs]*slot, contexts []uint32, salt
 			}
 			*first = slot{checksum}
 		}
-		slots[index] = first
+		m.selected[index] = first
 	}
 	return foundCount
 }
 
-func (g *symbolGroup) codeBit(coder *Coder, bit uint32, counters []*counter, weights *[maxInputs]int32, rate int32) uint32 {
-	var inputs [maxInputs]int32
+// codeNibble codes up to 4 of the remaining bits of symbol, and appends them to prefix.
+// It is the inner loop of the codec: its indexes are masked to avoid bounds checks.
+func (m *SymbolModel) codeNibble(coder *Coder, g *symbolGroup, symbol, prefix uint32, remaining int, coverage uint32) uint32 {
+	var inputs mixerInputs
+	for node := uint32(1); node < 16 && remaining > 0; {
+		remaining--
+		state := coverage
+		for index := range m.contextCount {
+			inputs.counters[index&15] = &m.selected[index&15][node]
+		}
+		for index := m.contextCount; index < m.inputCount; index++ {
+			vote := m.expected[index&15]>>(remaining&7) ^ prefix<<1
+			vote = (vote + 1) & uint32(int32(vote-2)>>31) // 0 if inactive, else the bit plus 1
+			inputs.counters[index&15], state = &m.selected[index&15][(vote+4*ToBit(prefix == 1))&15], 3*state+vote
+		}
+		weights, bit := &g.stateWeights[state], symbol>>(remaining&7)&1
+		probability := inputs.predict(g, weights, m.inputCount)
+		if coder != nil {
+			bit = coder.CodeBit(bit, probability)
+		}
+		if residual := int32(bit<<16) - int32(probability); uint32(residual+symbolSkip) >= uint32(2*symbolSkip) {
+			inputs.update(g, weights, m.inputCount, int64(residual)*m.rate, &counterSteps[bit&1])
+		}
+		node, prefix = node<<1|bit, prefix<<1|bit
+	}
+	return prefix
+}
+
+type mixerInputs struct {
+	counters [maxInputs]*counter
+	logits   [maxInputs]int64
+}
+
+func (m *mixerInputs) predict(g *symbolGroup, weights *[maxInputs]int32, count int) uint32 {
 	var sum int64
-	counters = counters[:min(len(counters), maxInputs)]
-	for index, source := range counters {
-		value := *source
-		input := Stretch(uint16(value) ^ 0x8000)
-		inputs[index] = input
-		sum += int64(input) * int64(weights[index]+g.countWeights[index][value&15])
+	for index := range min(count, maxInputs) {
+		value := *m.counters[index]
+		logit := int64(Stretch(uint16(value) ^ 0x8000))
+		m.logits[index] = logit
+		sum += logit * int64(weights[index]+g.countWeights[index][value&15])
 	}
-	probability := Squash(int32(sum >> 16))
-	if coder != nil {
-		bit = coder.CodeBit(bit, probability)
+	return Squash(int32(sum >> 16))
+}
+
+//go:noinline
+func (m *mixerInputs) update(g *symbolGroup, weights *[maxInputs]int32, count int, residual int64, steps *[16]counterStep) {
+	for index := range min(count, maxInputs) {
+		source, change := m.counters[index], int32((m.logits[index]*residual+1<<17)>>18)
+		value := int32(*source)
+		step := &steps[value&15]
+		weights[index] += change
+		g.countWeights[index][value&15] += change
+		*source = counter((value>>4*step.factor+step.offset)>>16<<4 | step.count)
 	}
-	residual := int32(bit<<16) - int32(probability)
-	if uint32(residual+symbolSkip) < uint32(2*symbolSkip) {
-		return bit
-	}
-	residual *= rate
-	for index, source := range counters {
-		value, step := *source, int32((int64(inputs[index])*int64(residual)+1<<17)>>18)
-		weights[index] += step
-		g.countWeights[index][value&15] += step
-		*source = value.update(bit)
-	}
-	return bit
 }

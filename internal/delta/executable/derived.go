@@ -6,8 +6,11 @@ import (
 	"slices"
 )
 
-// MaxDerivationSize limits a derived table, its source, and the distance from a table to the end of its source.
-const MaxDerivationSize = 4 << 20
+// Limits on one derived table, and on the sources and pending bytes of all tables, which a decoder buffers.
+const (
+	maxTableSize  = 1 << 20
+	maxBufferSize = 8 << 20
+)
 
 const frameHeaderSize = 12
 
@@ -37,10 +40,11 @@ func findDerivations(data []byte) (derivations [DerivationCount]Derivation) {
 		case ".gopclntab":
 			table, size := readInteger(content, 64, 8), 8*readInteger(content, 8, 8)
 			textSize := uint32(readInteger(content, table+size, 4) - readInteger(content, table, 4))
-			*functions = Derivation{0, (textSize+4095)/4096*4 + (textSize+255)/256, s.start + uint32(table), uint32(size) + 4}
+			source := s.start + uint32(table)
+			*functions = Derivation{source, (textSize+4095)/4096*4 + (textSize+255)/256, source, uint32(size) + 4}
 		}
 	}
-	if functions.isInRange(len(data)) {
+	if functions.isInRange(len(data)) { // No header locates the table.
 		functions.Start = uint32(bytes.Index(data, functions.BuildTable(GoFunctionIndex, data[functions.SourceStart:][:functions.SourceSize])))
 	}
 	var verified [DerivationCount]Derivation
@@ -54,21 +58,27 @@ func findDerivations(data []byte) (derivations [DerivationCount]Derivation) {
 	return verified
 }
 
+// PendingSize returns the number of bytes from the start of the table to the end of both table and source.
+func (d Derivation) PendingSize() int {
+	return max(int(d.Size), int(d.SourceStart)+int(d.SourceSize)-int(d.Start))
+}
+
 func (d Derivation) isInRange(fileSize int) bool {
-	end, sourceEnd := int(d.Start)+int(d.Size), int(d.SourceStart)+int(d.SourceSize)
-	return max(end, sourceEnd) <= fileSize && max(int(d.Size), int(d.SourceSize), sourceEnd-int(d.Start)) <= MaxDerivationSize
+	return int(d.Start)+d.PendingSize() <= fileSize && d.Size <= maxTableSize
 }
 
 // CheckDerivations reports whether all ranges are within their limits, and no table overlaps a source.
 func CheckDerivations(derivations [DerivationCount]Derivation, fileSize int) bool {
+	bufferSize := 0
 	for _, d := range derivations {
+		bufferSize += int(d.SourceSize) + d.PendingSize()
 		for _, other := range derivations {
 			if !d.isInRange(fileSize) || max(d.Start, other.SourceStart) < min(d.Start+d.Size, other.SourceStart+other.SourceSize) {
 				return false
 			}
 		}
 	}
-	return true
+	return bufferSize <= maxBufferSize
 }
 
 // BuildTable returns the d.Size bytes of the table of kind for any source.

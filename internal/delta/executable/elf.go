@@ -143,23 +143,3 @@ func (l *Layout) FindOffset(address uint32) (offset uint32, found bool) {
 	}
 	return 0, false
 }
-
-// ClearReferences returns data with derived tables and the reference fields of instructions set to zero,
-// so that code compares equal wherever it is loaded. It does not modify data.
-func (l *Layout) ClearReferences(data []byte) []byte {
-	if l.CodeStart == l.CodeEnd {
-		return data
-	}
-	result := bytes.Clone(data)
-	for _, table := range l.Derivations {
-		clear(result[table.Start:][:table.Size])
-	}
-	var instruction Instruction
-	for offset := int(l.CodeStart); offset < int(l.CodeEnd); offset += int(instruction.Length) {
-		if l.Decode(&instruction, data, offset, 0); instruction.Kind != KindNone {
-			instruction.SetField(0)
-			copy(result[offset:], instruction.Bytes[:instruction.Length])
-		}
-	}
-	return result
-}

@@ -2,7 +2,6 @@ package executable
 
 import (
 	"slices"
-	"strings"
 )
 
 // maxLabelBytes limits the memory of the labels of one file. Sections beyond it get no labels.
@@ -19,6 +18,7 @@ const (
 	LabelSize             // size of the object at the preceding address
 	LabelUnitOffset       // offset from the start of the DWARF unit
 	labelColumn
+	LabelWord Label = 255 // aligned word whose column is unknown
 )
 
 // Region is a range of a file whose content has one structure. It ends where the next one starts.
@@ -31,6 +31,8 @@ type Region struct {
 	Labels []Label
 	// IsAligned reports that unknown fields start at multiples of 4.
 	IsAligned bool
+	// ascendingLabels has one bit for each label whose values follow from those of the previous row.
+	ascendingLabels uint32
 }
 
 // Structure describes the data of a file.
@@ -77,11 +79,14 @@ func (p *structureParser) parseRegion(s section) Region {
 		region.Type = region.Type*16777619 ^ uint32(character)
 	}
 	var labelFields func(labels []Label, content []byte, start uint32)
-	switch strings.TrimPrefix(s.name, ".data.rel.ro") {
+	switch s.name {
 	case ".symtab", ".dynsym":
 		region.Labels = symbolLabels
+		if s.name == ".symtab" { // .dynsym is in hash order.
+			region.ascendingLabels = 1<<labelColumn | 1<<LabelAddress
+		}
 	case ".rela.dyn", ".rela.plt", ".rela":
-		region.Labels = relocationLabels
+		region.Labels, region.ascendingLabels = relocationLabels, 1<<labelColumn|1<<LabelAddress
 	case ".eh_frame_hdr":
 		region.Labels = pairLabels
 	case ".debug_frame", ".debug_aranges", ".debug_addr", ".debug_ranges", ".debug_str_offsets":
@@ -89,9 +94,9 @@ func (p *structureParser) parseRegion(s section) Region {
 	case ".gcc_except_table", ".dynstr", ".strtab", ".debug_str", ".gnu.version":
 		region.Labels = []Label{LabelNone}
 	case ".eh_frame":
-		labelFields = labelFrames
+		labelFields, region.ascendingLabels = labelFrames, 1<<LabelRelative|0b110<<labelColumn
 	case ".gopclntab":
-		labelFields = p.labelGoFunctions
+		labelFields, region.ascendingLabels = p.labelGoFunctions, 0b11110<<labelColumn
 	case ".debug_info":
 		labelFields = p.labelDebugInfo
 	}
@@ -161,6 +166,3 @@ func (p *structureParser) labelGoFunctions(labels []Label, content []byte, start
 	p.Origins = append(p.Origins, start+uint32(offset+7)&^7)
 	labelWords(size, LabelWord, 0)
 }
-
-// LabelWord marks an aligned word whose column is unknown.
-const LabelWord Label = 255

@@ -21,23 +21,24 @@ func (m Match) Diagonal() int { return int(m.BaseStart - m.TargetStart) }
 
 // Estimated costs, in 1/8 bit.
 const (
-	literalCost          = 20
+	minLiteralCost       = 22
 	zeroLiteralCost      = 12
-	firstMismatchCost    = 64
-	nextMismatchCost     = 32
+	firstMismatchCost    = 60
+	nextMismatchCost     = 40
 	repeatedMismatchCost = 12
 	switchCost           = 160
-	distanceBitCost      = 12
-	minStride            = 1
+	distanceBitCost      = 15
+	minStride            = 3
 	searchRadius         = 8
 	pruneMargin          = 600
-	searchInterval       = 48
-	minGlobalCost        = 256
+	searchInterval       = 36
+	minGlobalCost        = 192
 	globalRange          = 48
 	skipLength           = 64
 )
 
 const (
+	costBlockSize = 8 << 10
 	beamWidth     = 8
 	historyLength = 256 // Limit on the backward extension of a seed.
 	localRange    = 512 // Base bytes ahead of the current diagonal that are indexed with 4-byte seeds.
@@ -77,10 +78,13 @@ type matcher struct {
 	historyStart int
 	retained     *path
 	// stable holds the diagonals of the latest long matches, most recent first.
-	stable         [4]int
-	local          [1 << localBits]int32
-	localEnd       int
+	stable   [4]int
+	local    [1 << localBits]int32
+	localEnd int
+	// nextSearchCost is the cost of the best path from which the next search is due.
 	nextSearchCost int
+	// literalCost applies to the target offsets before literalCostEnd.
+	literalCost, literalCostEnd int
 }
 
 // Find returns matches in ascending target order. They do not overlap in the target.
@@ -97,6 +101,10 @@ func Find(ctx context.Context, base, target []byte) ([]Match, error) {
 			return nil, ctx.Err()
 		}
 		m.history[offset%historyLength] = m.best
+		if offset >= m.literalCostEnd {
+			m.literalCostEnd = min(offset+costBlockSize, len(target))
+			m.literalCost = estimateLiteralCost(target[offset:m.literalCostEnd])
+		}
 		if offset >= nextSearch {
 			offset, nextSearch = m.search(offset)
 		}
@@ -127,7 +135,7 @@ func (m *matcher) search(offset int) (current, next int) {
 	}
 	// Seeds extend backward, so a search can wait until the best path has become more expensive.
 	if offset+seedLength <= len(m.target) && m.best.cost >= m.nextSearchCost {
-		m.nextSearchCost = m.best.cost + searchInterval
+		m.nextSearchCost = m.best.cost + max(searchInterval, m.literalCost)
 		m.proposeDiagonals(offset)
 	}
 	// Searches thin out in unmatched data. A power of two is coprime with the index stride.
@@ -165,7 +173,7 @@ func (m *matcher) proposeDiagonals(offset int) {
 			return
 		}
 		diagonal := baseOffset - offset
-		score := CountEqual(m.base[baseOffset:], window)*literalCost - m.estimateSwitchCost(&m.best, diagonal)
+		score := CountEqual(m.base[baseOffset:], window)*m.literalCost - m.estimateSwitchCost(&m.best, diagonal)
 		if score > bestScore {
 			bestDiagonal, bestScore = diagonal, score
 		}
@@ -228,7 +236,7 @@ func (m *matcher) addCandidate(offset, diagonal int) {
 	var extension candidate
 	for start := offset - 1; start >= max(m.historyStart, offset-historyLength+1, -diagonal); start-- {
 		if difference := m.target[start] - m.base[start+diagonal]; difference != 0 {
-			extension.addMismatch(-start, difference)
+			extension.addMismatch(-start, difference, m.literalCost)
 		}
 		cost := m.history[start%historyLength].cost + extension.cost
 		if cost < bestCost {
@@ -255,15 +263,15 @@ func (m *matcher) retainPath(from *state) *path {
 	return m.retained
 }
 
-func (c *candidate) addMismatch(offset int, difference byte) {
+func (c *candidate) addMismatch(offset int, difference byte, literalCost int) {
 	const ones = 0x0101010101010101
 	switch comparison := c.differences ^ uint64(difference)*ones; {
 	case (comparison-ones)&^comparison&(ones<<7) != 0: // One of the bytes is zero.
 		c.cost += repeatedMismatchCost
 	case offset == c.lastMismatch+1:
-		c.cost, c.differences = c.cost+nextMismatchCost, c.differences<<8|uint64(difference)
+		c.cost, c.differences = c.cost+max(nextMismatchCost, literalCost+8), c.differences<<8|uint64(difference)
 	default:
-		c.cost, c.differences = c.cost+firstMismatchCost, c.differences<<8|uint64(difference)
+		c.cost, c.differences = c.cost+max(firstMismatchCost, literalCost+16), c.differences<<8|uint64(difference)
 	}
 	c.lastMismatch = offset
 }
@@ -271,7 +279,7 @@ func (c *candidate) addMismatch(offset int, difference byte) {
 // advance extends every state by the target byte at offset.
 func (m *matcher) advance(offset int) {
 	value := m.target[offset]
-	leader, leaderCost := -1, m.best.cost+literalCost
+	leader, leaderCost := -1, m.best.cost+m.literalCost
 	if value == 0 {
 		leaderCost = m.best.cost + zeroLiteralCost
 	}
@@ -284,7 +292,7 @@ func (m *matcher) advance(offset int) {
 			continue
 		}
 		if difference := value - m.base[baseOffset]; difference != 0 {
-			c.addMismatch(offset, difference)
+			c.addMismatch(offset, difference, m.literalCost)
 		}
 		if c.Length++; c.cost < leaderCost {
 			leader, leaderCost = index, c.cost

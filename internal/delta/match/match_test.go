@@ -1,0 +1,25 @@
+package match_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/delta/match"
+)
+
+func TestFindFollowsMovedRangesAcrossChangedBytes(t *testing.T) {
+	t.Parallel()
+	content := make([]byte, 21_000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	base := content[:20_000]
+	target := slices.Concat(base[12_000:], content[20_000:], base[:12_000])
+	for offset := 25; offset < len(target); offset += 50 {
+		target[offset]++
+	}
+	actual, err := match.Find(t.Context(), base, target)
+	require.NoError(t, err)
+	require.Equal(t, []match.Match{{BaseStart: 12_000, Length: 8000}, {TargetStart: 9000, Length: 12_000}}, actual)
+}
