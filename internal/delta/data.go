@@ -10,6 +10,12 @@ import (
 	"github.com/wisp-registry/wisp/internal/delta/executable"
 )
 
+const (
+	byteGroupSize = 16
+	// Like gatePeriod, for single bytes and for groups.
+	byteGatePeriod, groupGatePeriod = 160, 12
+)
+
 type dataState struct {
 	// region is the region of the base that is being coded.
 	region *executable.Region
@@ -98,23 +104,19 @@ func (f *fileCoder) recordChanges(mask uint64, count int) {
 	}
 }
 
-const byteRarity = 160
-const groupSize = 16
-const groupRarity = 12
-
 // codeMatchedBytes codes bytes up to end. Where changes are rare, one flag confirms a group of bytes.
 func (f *fileCoder) codeMatchedBytes(end int) {
 	for f.offset < end {
-		group := f.base[f.getBaseOffset():][:min(end-f.offset, groupSize)]
+		group := f.base[f.getBaseOffset():][:min(end-f.offset, byteGroupSize)]
 		context := f.region.Type + quantize(f.offset-f.lastByteChange)<<5 + uint32(len(group))
-		if len(group) < groupSize {
+		if len(group) < byteGroupSize {
 			context += f.lastClassKey
 		}
 		gate := f.findGate(flagByteGroup, context)
 		isChanged := !f.coder.Decoding() && !bytes.HasPrefix(f.target[f.offset:], group)
 		groupEnd := f.offset + len(group)
 		switch {
-		case !gate.IsRare(groupRarity):
+		case !gate.IsRare(groupGatePeriod):
 			for f.offset < groupEnd {
 				f.codeMatchedByte(0)
 			}
@@ -138,7 +140,7 @@ func (f *fileCoder) codeMatchedByte(changeRange int) bool {
 	isChanged, run := f.peekByte() != value, f.offset-f.lastChange
 	pair := uint32(preceding>>56)<<8 | uint32(value)
 	changes := &f.changes[arith.Hash(pair, uint32(preceding>>48))>>16]
-	if gate := f.findGate(flagByte, f.region.Type+quantize(run)<<2+uint32(*changes&3)+known<<8); gate.IsRare(byteRarity) {
+	if gate := f.findGate(flagByte, f.region.Type+quantize(run)<<2+uint32(*changes&3)+known<<8); gate.IsRare(byteGatePeriod) {
 		isChanged = gate.Code(f.coder, isChanged)
 	} else {
 		recent, following := uint32(f.byteChanges), uint32(loadWord(f.base, baseOffset))
@@ -168,7 +170,7 @@ func (f *fileCoder) codeByteDifference(difference byte, baseOffset int) byte {
 	// Line numbers and indexes change by the same amount many times in a row.
 	last := byte(f.byteDifferences)
 	gate := f.findGate(flagRepeat, f.region.Type+arith.ToBit(f.byteDifferences == uint32(last)*0x01010101)+uint32(f.byteChanges&1)<<1)
-	isGated := gate.IsRare(groupRarity)
+	isGated := gate.IsRare(groupGatePeriod)
 	if isGated && !gate.Code(f.coder, difference != last) {
 		f.byteDifferences = f.byteDifferences<<8 | uint32(last)
 		return last

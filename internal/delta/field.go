@@ -29,8 +29,6 @@ const (
 	maxHitCount         = 1 << 12
 )
 
-const fieldPeriod = 100
-
 // fieldClass holds what is learned about the fields of one column, or of one shape.
 type fieldClass struct {
 	// origin is the base offset from which the values probably count.
@@ -100,7 +98,7 @@ func (f *fileCoder) codeField(baseOffset int, label executable.Label) {
 	predictor := bits.TrailingZeros8(class.reliable)
 	expected, confidence, _ := f.predictDifference(&old, predictor)
 	gate := f.findGate(flagFieldCandidate, classKey+arith.ToBit(f.offset+4 > f.current.TargetEnd())+confidence<<1+uint32(predictor)<<3+quantize(int(class.hitCount))/2<<7)
-	if !gate.IsRare(fieldPeriod) {
+	if !gate.IsRare(gatePeriod) {
 		difference = f.codeFieldDifference(difference, &fieldModel{field: old}, nil)
 		gate.Update(difference != expected)
 	} else if gate.Code(f.coder, difference != expected) {

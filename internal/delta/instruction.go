@@ -74,7 +74,7 @@ type instructionState struct {
 	// changeHistory has one bit for each recent matched instruction, set if more than its reference changed.
 	changeHistory  uint32
 	unchangedCount int
-	// substitutions maps a symbol of an aligned instruction to the symbol that last replaced it.
+	// substitutions maps a symbol of an aligned instruction to its difference from the symbol that last replaced it.
 	substitutions [partCount][256]uint8
 	referenceState
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/delta/executable"
 )
 
+// A field within maxReferenceError of its estimate is coded as the difference.
 const maxReferenceError = 256
 
 type referenceState struct {

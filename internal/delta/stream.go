@@ -100,13 +100,14 @@ func newStream(coder *arith.Coder, level Level) *stream {
 	return &stream{settings: levelSettings[level], coder: coder}
 }
 
-const slotFactor = 192
+// modelBytesPerSymbol sizes the table of the symbol model.
+const modelBytesPerSymbol = 192
 
 // reserveTables grows the tables for a file. Small tables are faster, so they start small.
 // A table that grows loses its entries, so each grows in few, large steps.
 func (s *stream) reserveTables(fileSize, symbolCount, occurrenceCount int) {
 	s.symbolCount += symbolCount
-	if size := min(1<<quantize(s.symbolCount*slotFactor|1<<18), s.maxModelSize); size > s.modelSize {
+	if size := min(1<<quantize(s.symbolCount*modelBytesPerSymbol|1<<18), s.maxModelSize); size > s.modelSize {
 		s.modelSize = min(max(size, 16*s.modelSize), s.maxModelSize)
 		s.symbols.Resize(s.modelSize)
 		s.flags.Resize(min(s.modelSize/4, 2<<20))

@@ -8,13 +8,13 @@ const (
 )
 
 const (
-	flagWeight = 90000
-	flagRate   = 12
-	flagLimit  = 255
+	flagWeightSum    = 90000 // initial sum of the weights, in units of 1/65536
+	flagLearningRate = 12
+	maxFlagCount     = 255
 )
 
 // Gate estimates how often a flag is set. While that is rare, the flag is coded without mixing, which
-// is about 20 times faster. The zero value is ready to use.
+// is many times faster. The zero value is ready to use.
 type Gate struct{ setCount, totalCount uint16 }
 
 // IsRare reports whether the flag is set less than once in period times.
@@ -82,7 +82,7 @@ func (m *FlagModel) Code(coder *Coder, flag bool, group int, selector uint32, co
 		sum      int64
 	)
 	g := &m.groups[group]
-	weights, initialWeight := &g.selectedWeights[selector], flagWeight/int32(len(contexts))
+	weights, initialWeight := &g.selectedWeights[selector], flagWeightSum/int32(len(contexts))
 	for index, context := range contexts {
 		hash := Hash(context, uint32(group<<4|index))
 		source := &m.counters[int(hash>>12)&(len(m.counters)-1)]
@@ -95,7 +95,7 @@ func (m *FlagModel) Code(coder *Coder, flag bool, group int, selector uint32, co
 	}
 	probability := Squash(int32(sum>>16) + weights[MaxContexts]>>8)
 	bit := coder.CodeBit(ToBit(flag), probability)
-	residual := (int64(bit<<16) - int64(probability)) * flagRate
+	residual := (int64(bit<<16) - int64(probability)) * flagLearningRate
 	weights[MaxContexts] += int32(residual / 1024)
 	for index, source := range counters[:len(contexts)] {
 		step := int32((int64(inputs[index])*residual + 1<<17) >> 18)
@@ -103,7 +103,7 @@ func (m *FlagModel) Code(coder *Coder, flag bool, group int, selector uint32, co
 		*shared[index] += step
 		distance := int32(-bit&0xFFFF) - int32(source.probability)
 		source.probability += uint16((distance*flagRates[source.count] + int32(-bit&0x3FFF)) >> 14)
-		source.count = min(source.count, flagLimit-1) + 1
+		source.count = min(source.count, maxFlagCount-1) + 1
 	}
 	return bit == 1
 }

@@ -18,10 +18,11 @@ const (
 )
 
 const (
-	symbolWeight = 110000
-	symbolRate   = 4
-	symbolBoost  = 16
-	symbolSkip   = 512
+	symbolWeightSum = 110000 // initial sum of the weights, in units of 1/65536
+	// The learning rate decays to 1 from the sum of a slowly and a quickly decaying term.
+	slowRateTerm, fastRateTerm = 4, 16
+	// A bit whose probability is wrong by less than minResidual/65536 updates nothing.
+	minResidual = 512
 )
 
 // Hash combines two context values.
@@ -97,7 +98,7 @@ func newSymbolGroup(inputCount int) *symbolGroup {
 	group := new(symbolGroup)
 	for input := range group.countWeights {
 		for count := range group.countWeights[input] {
-			group.countWeights[input][count] = symbolWeight / int32(inputCount+1)
+			group.countWeights[input][count] = symbolWeightSum / int32(inputCount+1)
 		}
 	}
 	return group
@@ -111,7 +112,7 @@ func (m *SymbolModel) Code(coder *Coder, symbol uint32, width, group int, contex
 	}
 	g := m.groups[group]
 	g.symbolCount = min(g.symbolCount+1, 1<<20)
-	m.rate = int64(1 + symbolRate<<17/(g.symbolCount+1<<17) + symbolBoost<<11/(g.symbolCount+1<<11))
+	m.rate = int64(1 + slowRateTerm<<17/(g.symbolCount+1<<17) + fastRateTerm<<11/(g.symbolCount+1<<11))
 	m.contextCount, m.inputCount = len(contexts), len(contexts)+len(hints)
 	for index, hint := range hints {
 		m.selected[len(contexts)+index] = &g.hintSlots[index][hint.Context]
@@ -180,7 +181,7 @@ func (m *SymbolModel) codeNibble(coder *Coder, g *symbolGroup, symbol, prefix ui
 		if coder != nil {
 			bit = coder.CodeBit(bit, probability)
 		}
-		if residual := int32(bit<<16) - int32(probability); uint32(residual+symbolSkip) >= uint32(2*symbolSkip) {
+		if residual := int32(bit<<16) - int32(probability); uint32(residual+minResidual) >= 2*minResidual {
 			inputs.update(g, weights, m.inputCount, int64(residual)*m.rate, &counterSteps[bit&1])
 		}
 		node, prefix = node<<1|bit, prefix<<1|bit

@@ -4,7 +4,7 @@ import (
 	"slices"
 )
 
-// maxLabelBytes limits the memory of the labels of one file. Sections beyond it get no labels.
+// maxLabelBytes limits the memory of the labels of one file. Bytes beyond it get no labels.
 const maxLabelBytes = 24 << 20
 
 // Label marks the first byte of a 32-bit field, and identifies the field's column in its table.
@@ -59,7 +59,11 @@ func ParseStructure(data []byte) Structure {
 		if section.start >= parser.Regions[len(parser.Regions)-1].Start {
 			parser.Origins = append(parser.Origins, section.start)
 			region := parser.parseRegion(section)
-			parser.Regions = append(parser.Regions, region, Region{Start: section.end, IsAligned: true})
+			parser.Regions = append(parser.Regions, region)
+			if parser.labelEnd > section.start { // The rest of the section, if any, exceeds the label budget.
+				parser.Regions = append(parser.Regions, Region{Start: parser.labelEnd, Type: region.Type, IsAligned: region.IsAligned})
+			}
+			parser.Regions = append(parser.Regions, Region{Start: section.end, IsAligned: true})
 		}
 	}
 	parser.Regions = append(parser.Regions, Region{Start: uint32(len(data))})
@@ -71,6 +75,8 @@ type structureParser struct {
 	data        []byte
 	sections    []section
 	labelBudget int
+	// labelEnd is the file offset at which the latest allocated labels end.
+	labelEnd uint32
 }
 
 func (p *structureParser) parseRegion(s section) Region {
@@ -100,8 +106,9 @@ func (p *structureParser) parseRegion(s section) Region {
 	case ".debug_info":
 		labelFields = p.labelDebugInfo
 	}
-	if content := p.data[s.start:s.end]; labelFields != nil && len(content) <= p.labelBudget {
-		p.labelBudget -= len(content)
+	if content := p.data[s.start:s.end]; labelFields != nil && p.labelBudget > 0 {
+		content = content[:min(len(content), p.labelBudget)]
+		p.labelBudget, p.labelEnd = p.labelBudget-len(content), s.start+uint32(len(content))
 		region.Labels = make([]Label, len(content))
 		labelFields(region.Labels, content, s.start)
 	}

@@ -21,7 +21,7 @@ type index struct {
 }
 
 func newIndex(base []byte) *index {
-	x := &index{stride: max(len(base)/maxIndexEntries+1, min(len(base)>>20, minStride)) | 1}
+	x := &index{stride: max(len(base)/maxIndexEntries+1, min(len(base)>>20, largeBaseStride)) | 1}
 	hashBits := max(bits.Len(uint(len(base)/x.stride))-2, 1)
 	x.hashShift, x.starts = 64-hashBits, make([]int32, 1<<hashBits+2)
 	// A counting sort: the second pass moves each start to the preceding element of starts.

@@ -28,13 +28,17 @@ const (
 	repeatedMismatchCost = 12
 	switchCost           = 160
 	distanceBitCost      = 15
-	minStride            = 3
+	largeBaseStride      = 3
 	searchRadius         = 8
-	pruneMargin          = 600
-	searchInterval       = 36
-	minGlobalCost        = 192
-	globalRange          = 48
-	skipLength           = 64
+	candidateRange       = 600
+)
+
+// Limits on the search. Intervals and thresholds are costs; ranges and lengths are bytes.
+const (
+	searchInterval = 36
+	minGlobalCost  = 192
+	globalRange    = 48
+	skipLength     = 64
 )
 
 const (
@@ -106,9 +110,9 @@ func Find(ctx context.Context, base, target []byte) ([]Match, error) {
 			m.literalCost = estimateLiteralCost(target[offset:m.literalCostEnd])
 		}
 		if offset >= nextSearch {
-			offset, nextSearch = m.search(offset)
+			offset, nextSearch = m.searchDiagonals(offset)
 		}
-		m.advance(offset)
+		m.advanceStates(offset)
 	}
 	var matches []Match
 	for node := &m.best.path; node != nil; node = node.previous {
@@ -120,13 +124,13 @@ func Find(ctx context.Context, base, target []byte) ([]Match, error) {
 	return matches, nil
 }
 
-// search skips a long exact run, or looks for diagonals. It returns the current offset and that of the next search.
-func (m *matcher) search(offset int) (current, next int) {
+// searchDiagonals skips a long exact run, or looks for diagonals. It returns the current offset and that of the next search.
+func (m *matcher) searchDiagonals(offset int) (current, next int) {
 	literalLength := offset - m.best.TargetEnd()
 	if literalLength == 0 {
 		length := CountEqual(m.base[offset+m.best.Diagonal():], m.target[offset:])
 		if length >= skipLength && m.best.Length > 0 {
-			m.skip(offset, length-seedLength)
+			m.skipEqualRun(offset, length-seedLength)
 			return offset + length - seedLength, 0
 		}
 		if length >= seedLength {
@@ -142,8 +146,8 @@ func (m *matcher) search(offset int) (current, next int) {
 	return offset, offset + 1<<min(bits.Len(uint(literalLength>>9)), 5)
 }
 
-// skip advances over length bytes that equal the base on the best diagonal.
-func (m *matcher) skip(offset, length int) {
+// skipEqualRun advances over length bytes that equal the base on the best diagonal.
+func (m *matcher) skipEqualRun(offset, length int) {
 	m.best.Length += int32(length)
 	m.beam = append(m.beam[:0], m.findBestCandidate())
 	m.historyStart = offset + length
@@ -168,7 +172,7 @@ func (m *matcher) proposeDiagonals(offset int) {
 	window := m.target[offset:min(offset+historyLength, len(m.target))]
 	seed, center := binary.LittleEndian.Uint64(window), offset+m.stable[0]
 	bestDiagonal, bestScore := 0, -1<<30
-	consider := func(baseOffset int) {
+	scoreOffset := func(baseOffset int) {
 		if baseOffset < 0 || baseOffset+4 > len(m.base) || binary.LittleEndian.Uint32(m.base[baseOffset:]) != uint32(seed) {
 			return
 		}
@@ -178,16 +182,17 @@ func (m *matcher) proposeDiagonals(offset int) {
 			bestDiagonal, bestScore = diagonal, score
 		}
 	}
-	flush := func() {
+	addBestDiagonal := func() {
 		if bestScore > -1<<30 {
 			m.addCandidate(offset, bestDiagonal)
 		}
 	}
 	for _, diagonal := range m.stable {
-		consider(offset + diagonal)
+		scoreOffset(offset + diagonal)
 	}
-	consider(m.findLocalOffset(uint32(seed), center))
-	flush()
+	scoreOffset(m.findLocalOffset(uint32(seed), center))
+	addBestDiagonal()
+	// The index of the whole base costs cache misses, so it is used only after an expensive range.
 	if m.best.cost-m.history[max(offset-globalRange, m.historyStart)%historyLength].cost < minGlobalCost {
 		return
 	}
@@ -196,9 +201,9 @@ func (m *matcher) proposeDiagonals(offset int) {
 		equalMask |= uint64(bits.TrailingZeros64(binary.LittleEndian.Uint64(m.base[baseOffset:])^seed)>>6) << index
 	}
 	for ; equalMask != 0; equalMask &= equalMask - 1 {
-		consider(int(offsets[bits.TrailingZeros64(equalMask)]))
+		scoreOffset(int(offsets[bits.TrailingZeros64(equalMask)]))
 	}
-	flush()
+	addBestDiagonal()
 }
 
 // findLocalOffset returns an offset near center that may hold seed.
@@ -252,7 +257,7 @@ func (m *matcher) addCandidate(offset, diagonal int) {
 	next := Match{int32(bestStart), int32(bestStart + diagonal), int32(offset - bestStart)}
 	m.beam[worst] = candidate{state: state{path{next, m.retainPath(from)}, bestCost + m.estimateSwitchCost(from, diagonal)}}
 	m.beam[worst].differences = extension.differences
-	m.beam[worst].expiry = offset + pruneMargin/16
+	m.beam[worst].expiry = offset + candidateRange/16
 }
 
 // retainPath returns a copy of from's path on the heap.
@@ -276,8 +281,8 @@ func (c *candidate) addMismatch(offset int, difference byte, literalCost int) {
 	c.lastMismatch = offset
 }
 
-// advance extends every state by the target byte at offset.
-func (m *matcher) advance(offset int) {
+// advanceStates extends every state by the target byte at offset.
+func (m *matcher) advanceStates(offset int) {
 	value := m.target[offset]
 	leader, leaderCost := -1, m.best.cost+m.literalCost
 	if value == 0 {
@@ -299,7 +304,7 @@ func (m *matcher) advance(offset int) {
 		}
 	}
 	if m.best.cost = leaderCost; leader >= 0 {
-		m.best.path, m.beam[leader].expiry = m.beam[leader].path, offset+pruneMargin
+		m.best.path, m.beam[leader].expiry = m.beam[leader].path, offset+candidateRange
 	}
 }
 
