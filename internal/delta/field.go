@@ -98,12 +98,13 @@ func (f *fileCoder) codeField(baseOffset int, label executable.Label) {
 	predictor := bits.TrailingZeros8(class.reliable)
 	expected, confidence, _ := f.predictDifference(&old, predictor)
 	gate := f.findGate(flagFieldCandidate, classKey+arith.ToBit(f.offset+4 > f.current.TargetEnd())+confidence<<1+uint32(predictor)<<3+quantize(int(class.hitCount))/2<<7)
-	if !gate.IsRare(gatePeriod) {
+	switch {
+	case !gate.IsRare(gatePeriod):
 		difference = f.codeFieldDifference(difference, &fieldModel{field: old}, nil)
 		gate.Update(difference != expected)
-	} else if gate.Code(f.coder, difference != expected) {
+	case gate.Code(f.coder, difference != expected):
 		difference = f.codeFieldDifference(difference, &fieldModel{field: old}, &expected)
-	} else {
+	default:
 		difference, class.hitCount = expected, min(class.hitCount+1, maxHitCount)
 		f.recordDifference(class, difference)
 	}

@@ -7,7 +7,7 @@ const (
 	HintCount = 3
 	// GroupCount bounds group numbers. A group is a kind of value, with its own statistics and weights.
 	GroupCount = 32
-	// From FirstPairedGroup on, groups 2n and 2n+1 share their context statistics.
+	// FirstPairedGroup starts the range in which groups 2n and 2n+1 share their context statistics.
 	FirstPairedGroup = 20
 	// HintContextCount bounds Hint.Context.
 	HintContextCount = 64

@@ -91,7 +91,7 @@ func (p *structureParser) parseRegion(s section) Region {
 		if s.name == ".symtab" { // .dynsym is in hash order.
 			region.ascendingLabels = 1<<labelColumn | 1<<LabelAddress
 		}
-	case ".rela.dyn", ".rela.plt", ".rela":
+	case ".rela.dyn", ".rela.plt", ".rela": //nolint:misspell // ELF section names
 		region.Labels, region.ascendingLabels = relocationLabels, 1<<labelColumn|1<<LabelAddress
 	case ".eh_frame_hdr":
 		region.Labels = pairLabels
