@@ -16,7 +16,7 @@ const (
 	// linkTimePerByte is that of 5 Mbit/s, the fastest uplink that the policy assumes.
 	linkTimePerByte = 1600 * time.Nanosecond
 	// matchedTimePerByte is the budget for content that a base predicts, however well zstd compresses it.
-	matchedTimePerByte = 50 * time.Nanosecond
+	matchedTimePerByte = 200 * time.Nanosecond
 	// minTimeBudget is below one round trip of an uplink.
 	minTimeBudget = 100 * time.Millisecond
 	// strongLevelDivisor reduces the budget of the levels above delta.LevelFast. They save a few percent, and a
@@ -124,7 +124,7 @@ func (e *encoder) selectLevel(selected selection) delta.Level {
 }
 
 func (s selection) computeTimeBudget(cost delta.Cost, divisor int) time.Duration {
-	return minTimeBudget + max(linkTimePerByte*time.Duration(s.zstdSize/divisor), matchedTimePerByte*time.Duration(cost.MatchedBytes))
+	return minTimeBudget + max(linkTimePerByte*time.Duration(s.zstdSize), matchedTimePerByte*time.Duration(cost.MatchedBytes))/time.Duration(divisor)
 }
 
 func (r run) estimateCost(level delta.Level) (total delta.Cost) {
