@@ -2,6 +2,7 @@ package ociimage
 
 import (
 	"archive/tar"
+	"fmt"
 	"math"
 	"path"
 	"slices"
@@ -100,4 +101,34 @@ func isPortableXattr(name string, fileType manifest.Type) bool {
 		return !strings.HasPrefix(key, "overlay.")
 	}
 	return false
+}
+
+var flagByType = map[manifest.Type]byte{
+	manifest.TypeRegular:     tar.TypeReg,
+	manifest.TypeDirectory:   tar.TypeDir,
+	manifest.TypeSymlink:     tar.TypeSymlink,
+	manifest.TypeCharDevice:  tar.TypeChar,
+	manifest.TypeBlockDevice: tar.TypeBlock,
+	manifest.TypeFIFO:        tar.TypeFifo,
+}
+
+// FormatHeader returns the PAX header of a layer member that creates entry.
+func FormatHeader(entry *manifest.Entry) (*tar.Header, error) {
+	if strings.HasPrefix(path.Base(entry.Path), whiteoutPrefix) {
+		return nil, fmt.Errorf("a name with the prefix %q is a whiteout in a layer", whiteoutPrefix)
+	}
+	header := &tar.Header{
+		Format: tar.FormatPAX, Typeflag: flagByType[entry.Type], Name: entry.Path, Linkname: entry.LinkTarget, Size: entry.Size,
+		Mode: int64(entry.Mode), Uid: int(entry.UID), Gid: int(entry.GID), ModTime: entry.ModTime,
+		Devmajor: int64(entry.DeviceMajor), Devminor: int64(entry.DeviceMinor), PAXRecords: map[string]string{},
+	}
+	for _, xattr := range entry.Xattrs {
+		header.PAXRecords[xattrRecordPrefix+xattr.Name] = xattr.Value
+	}
+	if entry.IsHardlink() {
+		header.Typeflag, header.Linkname, header.Size = tar.TypeLink, entry.HardlinkGroup, 0
+	} else if entry.Type == manifest.TypeDirectory {
+		header.Name += "/"
+	}
+	return header, nil
 }
