@@ -55,9 +55,10 @@ func getStateDirectory(dataDirectory string) string { return filepath.Join(dataD
 type robot struct {
 	store    *store.Store
 	registry *client.Client
-	// mesh is nil, and enrollment has only its Trust, outside of a site.
+	// mesh and trustKeeper are nil, and enrollment has only its Trust, outside of a site.
 	mesh        *peer.Mesh
 	enrollment  protocol.Enrollment
+	trustKeeper *trustKeeper
 	transfers   *transfer.Store
 	coordinator *coordinator.Coordinator
 	updater     *updater.Updater
@@ -81,7 +82,10 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 	if err != nil {
 		return nil, err
 	}
-	directory, trust := getStateDirectory(config.DataDirectory), r.enrollment.Trust
+	directory, trust := getStateDirectory(config.DataDirectory), protocol.TrustSource(r.enrollment.Trust)
+	if enrolled != nil {
+		trust = r.trustKeeper
+	}
 	r.transfers, err = transfer.Open(transfer.Config{Directory: filepath.Join(directory, transferDirectory), Trust: trust, Mesh: r.mesh, Logger: config.Logger})
 	if err != nil {
 		return nil, err
@@ -89,6 +93,7 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 	r.coordinator, err = coordinator.New(coordinator.Config{
 		EstimateFraction: r.transfers.EstimateFraction,
 		Mesh:             r.mesh, Registry: r.registry, Store: imageStore, Trust: trust, HolderTimeout: config.HolderTimeout, Logger: config.Logger,
+		TrustKeeper: r.trustKeeper,
 	})
 	if err != nil {
 		return nil, err
@@ -107,7 +112,8 @@ func (r *robot) joinSite(config Config, enrolled *identity, objects *updater.Obj
 	if err != nil {
 		return err
 	}
-	if r.registry, err = client.New(config.Registry); err != nil {
+	r.trustKeeper = newTrustKeeper(config, enrolled)
+	if r.registry, err = client.New(r.trustKeeper.config.Registry); err != nil {
 		return err
 	}
 	r.mesh, err = peer.Listen(peer.Config{
@@ -116,6 +122,8 @@ func (r *robot) joinSite(config Config, enrolled *identity, objects *updater.Obj
 		Objects: objects, HasObject: objects.HasObject, ReportCorrupt: objects.ReportCorrupt,
 	})
 	if err == nil {
+		r.trustKeeper.mesh = r.mesh
+		r.trustKeeper.publishIdentity()
 		r.mesh.AddAddresses(r.enrollment.PeerAddresses...)
 	}
 	return err
@@ -129,6 +137,8 @@ func (r *robot) runTask(ctx context.Context, task func(context.Context) error) e
 	var meshErr, transferErr error
 	if r.mesh != nil {
 		group.Go(func() { defer cancel(); meshErr = r.mesh.Run(ctx) })
+		group.Go(func() { r.trustKeeper.followPeers(ctx) })
+		group.Go(func() { r.trustKeeper.renewWhenNeeded(ctx) })
 	}
 	group.Go(func() { defer cancel(); transferErr = r.transfers.Run(ctx) })
 	group.Go(func() { r.coordinator.Run(ctx) })

@@ -13,6 +13,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/durable"
@@ -30,7 +31,15 @@ type identity struct {
 	Enrollment protocol.Enrollment `cbor:"3,keyasint"`
 	// SettingsDigest covers the site token and requested name that produced Enrollment.
 	SettingsDigest object.Digest `cbor:"4,keyasint"`
+	// RevokedKeys is the union of all revocation lists that the robot has verified.
+	RevokedKeys []object.Digest `cbor:"5,keyasint,omitempty"`
 }
+
+func getIdentityPath(dataDirectory string) string {
+	return filepath.Join(getStateDirectory(dataDirectory), identityFile)
+}
+
+func (i *identity) isRevoked(key object.Digest) bool { return slices.Contains(i.RevokedKeys, key) }
 
 func (i *identity) isEnrolled() bool { return i.Enrollment.Robot != "" }
 
@@ -77,7 +86,7 @@ func (i *identity) save(path string) error {
 // establishIdentity returns an enrolled identity. It contacts the registry only at the first start and after
 // a change of the token or name. The error has CodeForbidden if the token is not a site token.
 func establishIdentity(ctx context.Context, config Config) (*identity, error) {
-	path := filepath.Join(getStateDirectory(config.DataDirectory), identityFile)
+	path := getIdentityPath(config.DataDirectory)
 	current, err := loadIdentity(path)
 	if err != nil {
 		return nil, err
@@ -98,6 +107,7 @@ func establishIdentity(ctx context.Context, config Config) (*identity, error) {
 		return nil, fmt.Errorf("data directory %s belongs to registry cluster %s, not to cluster %s", config.DataDirectory, expected, actual)
 	}
 	current.Enrollment, current.SettingsDigest = enrollment, settingsDigest
+	current.applyUpdate(enrollment.Update, true)
 	return current, current.save(path)
 }
 
@@ -110,6 +120,8 @@ func (i *identity) requestEnrollment(ctx context.Context, config Config) (protoc
 	if address, err := netip.ParseAddrPort(config.ListenAddress); err == nil && address.Port() != 0 && !address.Addr().IsUnspecified() {
 		request.Address = address.String()
 	}
+	request.TokenSeed = object.ComputeDigest(append([]byte("wisp.token-seed.v1"), i.KeySeed...))
+	config.Registry.Roots = i.selectRegistryRoots(config.Registry.Roots)
 	registry, err := client.New(config.Registry)
 	if err != nil {
 		return protocol.Enrollment{}, err

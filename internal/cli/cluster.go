@@ -16,7 +16,8 @@ import (
 )
 
 func init() {
-	registerGroup("cluster", "Run a local registry cluster, or inspect any cluster", newClusterUpCommand, newClusterStatusCommand)
+	registerGroup("cluster", "Run a local registry cluster, or inspect any cluster and change its nodes",
+		newClusterUpCommand, newClusterStatusCommand, newAddNodeCommand, newDrainNodeCommand, newRemoveNodeCommand)
 }
 
 func newClusterUpCommand() *cobra.Command {
@@ -74,13 +75,9 @@ func newClusterStatusCommand() *cobra.Command {
 }
 
 func formatClusterStatus(status protocol.ClusterStatus) [][]any {
-	rows := [][]any{{"NODE", "ENDPOINT", "STATE", "DETAIL"}}
+	rows := [][]any{{"NODE", "ENDPOINT", "STATE", "KEYS", "DETAIL"}}
 	for _, node := range status.Nodes {
-		detail := node.Error
-		if node.IsLeader {
-			detail = "leader"
-		}
-		rows = append(rows, []any{node.Name, node.Endpoint, node.State, detail})
+		rows = append(rows, []any{node.Name, node.Endpoint, node.State, node.TrustNumber, describeNode(node)})
 	}
 	rows = append(rows, nil, []any{"Cluster:", status.ClusterID}, []any{"Quorum:", status.HasQuorum})
 	if packs := status.Replication; packs != nil {
@@ -88,6 +85,23 @@ func formatClusterStatus(status protocol.ClusterStatus) [][]any {
 			packs.PackCount, humanize.Bytes(uint64(packs.PackBytes)), packs.UnderReplicatedCount, packs.UnavailableCount)})
 	}
 	return rows
+}
+
+func describeNode(node protocol.NodeStatus) string {
+	var details []string
+	if node.IsLeader {
+		details = append(details, "leader")
+	}
+	if node.IsDraining {
+		details = append(details, fmt.Sprintf("draining, %d packs left", node.NeededPackCount))
+	}
+	if node.IsDiskFull {
+		details = append(details, "disk full")
+	}
+	if node.Error != "" {
+		details = append(details, node.Error)
+	}
+	return strings.Join(details, "; ")
 }
 
 func checkClusterHealth(status protocol.ClusterStatus) error {

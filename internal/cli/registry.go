@@ -24,6 +24,7 @@ func newRegistryInitCommand() *cobra.Command {
 	outputDirectory := command.Flags().String("output-dir", "", "empty or new directory for the generated files")
 	nodeTexts := command.Flags().StringArray("node", nil, "NAME=HOST:PORT[,RAFT_HOST:RAFT_PORT] of one node; the default Raft port is PORT+1 (repeatable)")
 	extraHosts := command.Flags().StringSlice("host", nil, "further DNS name or IP address that clients dial, such as a load balancer (repeatable)")
+	keySource := command.Flags().String("keys-from", "", "directory of a cluster whose ID and keys to keep, in order to restore its backup")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("output-dir"), command.MarkFlagRequired("node")))
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		directory := server.ClusterDirectory(*outputDirectory)
@@ -36,7 +37,13 @@ func newRegistryInitCommand() *cobra.Command {
 			}
 			nodes, rows = append(nodes, node), append(rows, []any{"Node " + node.Name + ":", directory.ConfigPath(node.Name)})
 		}
-		if err := directory.Initialize(nodes, *extraHosts); err != nil {
+		var err error
+		if *keySource == "" {
+			err = directory.Initialize(nodes, *extraHosts)
+		} else {
+			err = directory.InitializeFrom(server.ClusterDirectory(*keySource), nodes, *extraHosts)
+		}
+		if err != nil {
 			return err
 		}
 		return printResult(command, nil, rows...)
@@ -58,11 +65,7 @@ func newRegistryServeCommand() *cobra.Command {
 		if err := errors.Join(loggerErr, directoryErr, configErr); err != nil {
 			return err
 		}
-		node, err := server.Start(command.Context(), config, dataDirectory, logger)
-		if err != nil {
-			return err
-		}
-		return errors.Join(node.Wait(command.Context()), node.Close())
+		return runNode(command.Context(), config, dataDirectory, logger)
 	}
 	return command
 }

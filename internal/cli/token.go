@@ -42,10 +42,7 @@ func newTokenListCommand() *cobra.Command {
 		Short: "List tokens, including those of enrolled robots",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			header := []any{"ID", "SCOPE", "SITE", "ROBOT", "CREATED", "REVOKED", "DESCRIPTION"}
-			return printListing(command, protocol.ListTokens, protocol.Empty{}, header, func(token protocol.TokenInfo) []any {
-				return []any{token.ID, token.Scope, cmp.Or(token.Site, "-"), cmp.Or(token.Robot, "-"), formatUnixTime(token.UnixTime), token.IsRevoked, token.Description}
-			})
+			return printListing(command, protocol.ListTokens, protocol.Empty{}, tokenHeader, formatToken)
 		},
 	})
 }
@@ -60,4 +57,10 @@ func newTokenRevokeCommand() *cobra.Command {
 			return err
 		},
 	}
+}
+
+var tokenHeader = []any{"ID", "SCOPE", "SITE", "ROBOT", "CREATED", "REVOKED", "DESCRIPTION"}
+
+func formatToken(token protocol.TokenInfo) []any {
+	return []any{token.ID, token.Scope, cmp.Or(token.Site, "-"), cmp.Or(token.Robot, "-"), formatUnixTime(token.UnixTime), token.IsRevoked, token.Description}
 }

@@ -27,6 +27,8 @@ type Config struct {
 	Token     string
 	// Roots verifies the registry's certificate. Nil selects the system's roots.
 	Roots *x509.CertPool
+	// GetRoots, unless nil, replaces Roots at each dial.
+	GetRoots func() *x509.CertPool
 	// RetryTimeout is how long a call is retried after its first failure. Zero selects 20 seconds.
 	RetryTimeout time.Duration
 }

@@ -48,6 +48,9 @@ func dialConnection(ctx context.Context, address string, config Config, timeoutS
 	go c.runWatchdog()
 	defer c.beginCall()()
 
+	if config.GetRoots != nil {
+		config.Roots = config.GetRoots()
+	}
 	host, _, _ := net.SplitHostPort(address) // New joined the address.
 	transport := protocol.NewTransport(protocol.RequirePeer(protocol.NewTLSConfig(), config.Roots,
 		func(leaf *x509.Certificate) error { return leaf.VerifyHostname(host) }))

@@ -33,10 +33,6 @@ func GenerateToken() string { return TokenPrefix + rand.Text() }
 // HashToken returns the form in which the registry stores token.
 func HashToken(token string) object.Digest { return object.ComputeDigest([]byte(token)) }
 
-// GenerateRequestID returns the ID of one write. The registry applies all requests that carry it at most
-// once, and gives each the result of the first.
-func GenerateRequestID() string { return rand.Text() }
-
 // SetTagRequest atomically points Target at the version that Source names, in any repository.
 type SetTagRequest struct {
 	RequestID string    `cbor:"1,keyasint"`

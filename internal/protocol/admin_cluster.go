@@ -3,6 +3,34 @@ package protocol
 // GetClusterStatus answers also without quorum.
 var GetClusterStatus = NewRoute[Empty, ClusterStatus]("cluster/status", ScopeAdmin)
 
+// Routes that change the nodes of a cluster. All are idempotent.
+var (
+	AddNode   = NewRoute[AddNodeRequest, Empty]("cluster/add", ScopeAdmin)
+	DrainNode = NewRoute[DrainNodeRequest, Empty]("cluster/drain", ScopeAdmin)
+	// RemoveNode fails with CodeConflict unless the node is drained and the others have a quorum.
+	RemoveNode = NewRoute[RemoveNodeRequest, Empty]("cluster/remove", ScopeAdmin)
+)
+
+// AddNodeRequest allows a node to join. Both addresses are host:port.
+type AddNodeRequest struct {
+	Name        string `cbor:"1,keyasint"`
+	Address     string `cbor:"2,keyasint"`
+	RaftAddress string `cbor:"3,keyasint"`
+}
+
+// DrainNodeRequest starts or cancels the copying of a node's packs to other nodes.
+type DrainNodeRequest struct {
+	Name       string `cbor:"1,keyasint"`
+	IsDraining bool   `cbor:"2,keyasint"`
+}
+
+// RemoveNodeRequest names a draining node.
+type RemoveNodeRequest struct {
+	Name string `cbor:"1,keyasint"`
+	// IsDataLossAccepted allows the removal although NodeStatus.NeededPackCount is not 0.
+	IsDataLossAccepted bool `cbor:"2,keyasint,omitempty"`
+}
+
 // NodeState is a registry node's part in the metadata quorum.
 type NodeState string
 
@@ -16,11 +44,18 @@ const (
 
 // NodeStatus is the state of one registry node.
 type NodeStatus struct {
-	Name     string    `cbor:"1,keyasint" json:"name"`
-	Endpoint string    `cbor:"2,keyasint" json:"endpoint"`
-	State    NodeState `cbor:"3,keyasint" json:"state"`
-	IsLeader bool      `cbor:"4,keyasint" json:"is_leader"`
-	Error    string    `cbor:"5,keyasint,omitempty" json:"error,omitempty"`
+	Name        string    `cbor:"1,keyasint" json:"name"`
+	Endpoint    string    `cbor:"2,keyasint" json:"endpoint"`
+	State       NodeState `cbor:"3,keyasint" json:"state"`
+	IsLeader    bool      `cbor:"4,keyasint" json:"is_leader"`
+	Error       string    `cbor:"5,keyasint,omitempty" json:"error,omitempty"`
+	RaftAddress string    `cbor:"6,keyasint,omitempty" json:"raft_address"`
+	IsDraining  bool      `cbor:"7,keyasint,omitempty" json:"is_draining"`
+	// NeededPackCount, for a draining node, counts the packs that other nodes do not yet hold in full number.
+	NeededPackCount int  `cbor:"8,keyasint,omitempty" json:"needed_pack_count"`
+	IsDiskFull      bool `cbor:"9,keyasint,omitempty" json:"is_disk_full"`
+	// TrustNumber is the Trust.Number of the keys with which the node was started.
+	TrustNumber int `cbor:"10,keyasint,omitempty" json:"trust_number"`
 }
 
 // ReplicationStatus counts live packs by the replicas that reachable nodes confirm.

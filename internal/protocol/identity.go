@@ -1,5 +1,7 @@
 package protocol
 
+import "github.com/wisp-registry/wisp/internal/object"
+
 // Scope is a token's authority, or the authority that a route requires.
 type Scope string
 
@@ -47,6 +49,8 @@ type EnrollRequest struct {
 	PublicKey []byte `cbor:"2,keyasint"`
 	// Address is the host:port at which peers reach the robot.
 	Address string `cbor:"3,keyasint,omitempty"`
+	// TokenSeed is a secret of the robot, without which a leaked signing key would reveal its token.
+	TokenSeed object.Digest `cbor:"4,keyasint,omitzero"`
 }
 
 // Enrollment is a robot's identity.
@@ -60,4 +64,6 @@ type Enrollment struct {
 	Trust       Trust  `cbor:"5,keyasint"`
 	// PeerAddresses are the LAN addresses of other robots of the site.
 	PeerAddresses []string `cbor:"6,keyasint,omitempty"`
+	// Update has the chain that leads to Trust, and the site's revoked robots.
+	Update TrustUpdate `cbor:"7,keyasint,omitzero"`
 }

@@ -33,8 +33,15 @@ type Signer struct {
 type Trust struct {
 	ClusterID   string              `cbor:"1,keyasint"`
 	SigningKeys []ed25519.PublicKey `cbor:"2,keyasint"`
-	// Authorities holds the PEM certificates of the CAs that issue robot certificates.
+	// Authorities holds the PEM certificates of the CAs that issue robot certificates, oldest first.
 	Authorities []byte `cbor:"3,keyasint"`
+	// Number counts the changes of the cluster's keys.
+	Number int `cbor:"4,keyasint,omitempty"`
+	// UpdateKey verifies the Trust with the next Number.
+	UpdateKey ed25519.PublicKey `cbor:"5,keyasint,omitempty"`
+	// RegistryAuthorities holds the PEM certificates of the CAs that issue node certificates.
+	RegistryAuthorities []byte              `cbor:"6,keyasint,omitempty"`
+	RetiredSigningKeys  []ed25519.PublicKey `cbor:"7,keyasint,omitempty"`
 }
 
 // Sign signs record.
@@ -44,8 +51,9 @@ func Sign[Record Signable](signer Signer, record Record) Signed[Record] {
 	return signed
 }
 
-// Verify returns the record if one of the keys of trust signed it.
-func (s Signed[Record]) Verify(trust Trust) (Record, error) {
+// Verify returns the record if one of the keys of source signed it.
+func (s Signed[Record]) Verify(source TrustSource) (Record, error) {
+	trust := source.GetTrust()
 	message := s.buildMessage(trust.ClusterID)
 	for _, key := range trust.SigningKeys {
 		if len(key) == ed25519.PublicKeySize && ed25519.Verify(key, message, s.Signature) {

@@ -57,6 +57,8 @@ type LeaseRequest struct {
 	IsStalled bool `cbor:"3,keyasint,omitempty"`
 	// IsIsolated requests a lease of this robot alone, because the operator states that it cannot reach its site.
 	IsIsolated bool `cbor:"4,keyasint,omitempty"`
+	// TrustVersion states which rotations and revocations the robot knows.
+	TrustVersion TrustVersion `cbor:"20,keyasint,omitzero"`
 }
 
 // LeaseDecision states who holds the site lease.
@@ -69,6 +71,8 @@ type LeaseDecision struct {
 	// itself, must not download that manifest until the holder timeout has passed: a holder that is alive
 	// reaches the registry in that time, and takes the lease.
 	Transfers []Transfer `cbor:"5,keyasint,omitempty"`
+	// TrustUpdate has what LeaseRequest.TrustVersion lacks, whether or not the lease is granted.
+	TrustUpdate *TrustUpdate `cbor:"20,keyasint,omitempty"`
 }
 
 // ProbeReply shows that the holder is alive.

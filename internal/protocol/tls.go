@@ -33,13 +33,21 @@ func NewTLSConfig(certificates ...tls.Certificate) *tls.Config {
 // Robots have no reliable clock, so a chain to explicit roots is verified at the time of its issuance; access
 // ends by revocation and rotation, not by expiry. With nil roots, the system's roots and clock apply.
 func RequirePeer(config *tls.Config, roots *x509.CertPool, checkLeaf func(*x509.Certificate) error) *tls.Config {
+	return SetPeerVerifier(config, func(chain []*x509.Certificate) error {
+		if err := VerifyChain(chain, roots); err != nil {
+			return err
+		}
+		return checkLeaf(chain[0])
+	})
+}
+
+// SetPeerVerifier makes config require a certificate, and accept only a peer whose leaf-first, unverified chain
+// passes verify. It returns config.
+func SetPeerVerifier(config *tls.Config, verify func([]*x509.Certificate) error) *tls.Config {
 	config.ClientAuth = tls.RequireAnyClientCert
 	config.InsecureSkipVerify = true // VerifyConnection replaces the clock-dependent verification.
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		err := VerifyChain(state.PeerCertificates, roots)
-		if err == nil {
-			err = checkLeaf(state.PeerCertificates[0])
-		}
+		err := verify(state.PeerCertificates)
 		if err != nil {
 			return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
 		}

@@ -35,7 +35,8 @@ type Config struct {
 	Mesh          *peer.Mesh
 	Registry      *client.Client
 	Store         *store.Store
-	Trust         protocol.Trust
+	Trust         protocol.TrustSource
+	TrustKeeper   TrustKeeper // required with Mesh
 	HolderTimeout time.Duration
 	// EstimateFraction returns the downloaded share of a plan.
 	EstimateFraction func(plan object.Digest) float64
@@ -70,7 +71,7 @@ type Coordinator struct {
 
 // New loads the persisted tag records and registers the LAN routes. Call it before Mesh.Run.
 func New(config Config) (*Coordinator, error) {
-	tags, err := loadTags(config.Store, config.Trust)
+	tags, err := loadTags(config.Store, config.Trust.GetTrust().WithRetiredKeys())
 	if err != nil {
 		return nil, err
 	}
@@ -205,11 +206,13 @@ type peerState struct {
 func (c *Coordinator) watchPeers(ctx context.Context) {
 	states := map[string]peerState{}
 	for ctx.Err() == nil {
-		changed := c.config.Mesh.Changed(stateTopic)
+		// A relayed record may arrive before the key that verifies it.
+		changed, trustChanged := c.config.Mesh.Changed(stateTopic), c.config.TrustKeeper.Changed()
 		peers, tags := c.readPeers(states)
 		c.applyEvent(func() { c.peers = peers })
 		c.queueTags(tags...)
 		select {
+		case <-trustChanged:
 		case <-changed:
 		case <-ctx.Done():
 		}

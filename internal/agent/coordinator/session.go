@@ -52,7 +52,7 @@ func (c *Coordinator) runSession(ctx context.Context, view site.View) {
 	if addresses := c.config.Mesh.Addresses(); len(addresses) > 0 {
 		request.Address = addresses[0]
 	}
-	session, err := c.config.Registry.OpenSession(sessionContext, request)
+	session, err := c.openSession(sessionContext, request)
 	if !detachSession() {
 		return
 	}
@@ -129,6 +129,7 @@ func (c *Coordinator) sendReports(ctx context.Context, leaseEnded <-chan struct{
 	for {
 		changed, snapshot := c.Changed(), c.Snapshot()
 		message, hasChanges := reporter.buildMessage(snapshot, isStatusDue || isYielding)
+		c.requestRetiredRecords(snapshot, message.Watch)
 		message.Yield = isYielding
 		message.Progress = reporter.progress.buildReport(snapshot.View[0].Download.Plan, c.config.EstimateFraction)
 		if (hasChanges || message.Progress != nil || isYielding) && session.Send(message) != nil || isYielding {

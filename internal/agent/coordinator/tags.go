@@ -22,11 +22,14 @@ const tagRetryInterval = 5 * time.Second
 type Release struct {
 	protocol.ImageStatus
 	Resolution protocol.Resolution
+	// trustNumber identifies the protocol.Trust that verified Resolution.
+	trustNumber int
 }
 
 // VerifyResolution checks that the registry signed resolution for reference, and that its version object
 // has the expected digest.
-func VerifyResolution(reference protocol.Reference, resolution protocol.Resolution, trust protocol.Trust) (Release, error) {
+func VerifyResolution(reference protocol.Reference, resolution protocol.Resolution, source protocol.TrustSource) (Release, error) {
+	trust := source.GetTrust()
 	status := protocol.ImageStatus{Reference: reference, Digest: reference.Digest}
 	if reference.IsTag() {
 		record, err := resolution.Record.Verify(trust)
@@ -41,7 +44,7 @@ func VerifyResolution(reference protocol.Reference, resolution protocol.Resoluti
 	if actual := object.ComputeDigest(resolution.Version); actual != status.Digest {
 		return Release{}, fmt.Errorf("verify the version of %s: %w: expected digest %s, actual digest %s", reference, object.ErrCorrupt, status.Digest, actual)
 	}
-	return Release{ImageStatus: status, Resolution: resolution}, nil
+	return Release{ImageStatus: status, Resolution: resolution, trustNumber: trust.Number}, nil
 }
 
 func loadTags(images *store.Store, trust protocol.Trust) (map[protocol.Reference]Release, error) {
@@ -75,7 +78,7 @@ func (c *Coordinator) recordResolution(reference protocol.Reference, resolution 
 
 func (c *Coordinator) recordRelease(release Release) (Release, error) {
 	reference := release.Reference
-	if known := c.Snapshot().Tags[reference]; known.Sequence >= release.Sequence {
+	if known := c.Snapshot().Tags[reference]; !c.isSuperseded(known, release.Sequence) {
 		return known, nil
 	}
 	record := store.TagRecord{Sequence: release.Sequence, Version: release.Digest, Signed: protocol.Marshal(release.Resolution)}
@@ -83,7 +86,7 @@ func (c *Coordinator) recordRelease(release Release) (Release, error) {
 		return Release{}, err
 	}
 	c.applyEvent(func() {
-		if release.Sequence > c.snapshot.Tags[reference].Sequence {
+		if c.isSuperseded(c.snapshot.Tags[reference], release.Sequence) {
 			c.snapshot.Tags = maps.Clone(c.snapshot.Tags)
 			c.snapshot.Tags[reference] = release
 		}
@@ -99,7 +102,7 @@ func (c *Coordinator) queueTags(resolutions ...protocol.Resolution) {
 	defer c.mutex.Unlock()
 	for _, resolution := range resolutions {
 		record, err := resolution.Record.DecodeUnverified()
-		if err != nil || record.Sequence <= c.receivedTags[record.Reference()].Sequence {
+		if err != nil || !c.isSuperseded(c.receivedTags[record.Reference()], record.Sequence) {
 			continue
 		}
 		release, err := VerifyResolution(record.Reference(), resolution, c.config.Trust)

@@ -87,7 +87,8 @@ func (m *Mesh) subscribe(ctx context.Context, address string) (wasConnected bool
 		return false, err
 	}
 	defer response.Close()
-	name, input := *transport.name.Load(), bufio.NewReader(response)
+	go m.cancelWhenRefused(ctx, cancel, transport.certificate.Load())
+	name, input := transport.certificate.Load().Subject.CommonName, bufio.NewReader(response)
 	next, err := readUpdate(input)
 	switch {
 	case err != nil:

@@ -20,6 +20,7 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/notify"
@@ -55,6 +56,7 @@ type Mesh struct {
 	routes        *http.ServeMux
 	handlers      sync.RWMutex // read-locked by each running handler
 	newCandidates chan *candidate
+	credentials   atomic.Pointer[credentials]
 
 	mutex           sync.Mutex
 	candidates      map[string]*candidate  // by address
@@ -87,6 +89,7 @@ func Listen(config Config) (*Mesh, error) {
 		members: map[string]*liveMember{}, signals: map[string]*notify.Signal{},
 		states: map[string][]byte{}, subscribers: map[*subscriber]bool{},
 	}
+	m.SetCredentials(config.Certificate, config.Roots, nil)
 	HandleStream(m, subscribeRoute, m.serveSubscription)
 	Handle(m, findObjectsRoute, m.serveFindObjects)
 	HandleStream(m, readObjectsRoute, m.serveReadObjects)

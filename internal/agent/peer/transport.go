@@ -74,37 +74,19 @@ func parseIdentity(certificate *x509.Certificate) (name, site string, err error)
 	return subject.CommonName, subject.OrganizationalUnit[0], nil
 }
 
-// newTLSConfig accepts the robots of this site whose name passes checkName.
-//
-// Peers speak HTTP/1.1, so that each request has its own TCP connection: heartbeats never queue behind bulk
-// data, and canceling a request discards a connection that may be dead.
-func (m *Mesh) newTLSConfig(checkName func(name string) error) *tls.Config {
-	config := protocol.NewTLSConfig(m.config.Certificate)
-	config.NextProtos, config.SessionTicketsDisabled = []string{"http/1.1"}, true
-	return protocol.RequirePeer(config, m.config.Roots, func(leaf *x509.Certificate) error {
-		name, site, err := parseIdentity(leaf)
-		if err != nil {
-			return err
-		}
-		if site != m.site {
-			return fmt.Errorf("robot %q: expected site %q, actual site %q", name, m.site, site)
-		}
-		return checkName(name)
-	})
-}
-
 // robotTransport connects to one robot: the first that it reaches. An address that passes to another robot
 // is refused before a request is sent.
 type robotTransport struct {
 	*http.Transport
-	name atomic.Pointer[string]
+	// certificate is that of the first connection.
+	certificate atomic.Pointer[x509.Certificate]
 }
 
 func (m *Mesh) newRobotTransport() *robotTransport {
 	transport := &robotTransport{}
 	transport.Transport = &http.Transport{
 		DialContext:         (&net.Dialer{KeepAlive: -1, Timeout: connectTimeout}).DialContext,
-		TLSClientConfig:     m.newTLSConfig(transport.checkName),
+		TLSClientConfig:     m.newTLSConfig(transport.checkRobot),
 		TLSHandshakeTimeout: connectTimeout,
 		DisableCompression:  true,
 		MaxIdleConnsPerHost: fetchConcurrency,
@@ -113,9 +95,9 @@ func (m *Mesh) newRobotTransport() *robotTransport {
 	return transport
 }
 
-func (t *robotTransport) checkName(name string) error {
-	t.name.CompareAndSwap(nil, &name)
-	if expected := *t.name.Load(); name != expected {
+func (t *robotTransport) checkRobot(leaf *x509.Certificate) error {
+	t.certificate.CompareAndSwap(nil, leaf)
+	if expected, name := t.certificate.Load().Subject.CommonName, leaf.Subject.CommonName; name != expected {
 		return fmt.Errorf("expected robot %q, actual robot %q", expected, name)
 	}
 	return nil
@@ -131,7 +113,7 @@ func (m *Mesh) serve(ctx context.Context) error {
 		ErrorLog:          m.debugLog,
 	}
 	context.AfterFunc(ctx, func() { _ = server.Close() }) // Serve reports the listener's error.
-	return server.Serve(tls.NewListener(m.listener, m.newTLSConfig(func(string) error { return nil })))
+	return server.Serve(tls.NewListener(m.listener, m.newTLSConfig(func(*x509.Certificate) error { return nil })))
 }
 
 func (m *Mesh) serveRequest(writer http.ResponseWriter, request *http.Request) {
@@ -139,8 +121,16 @@ func (m *Mesh) serveRequest(writer http.ResponseWriter, request *http.Request) {
 		panic(http.ErrAbortHandler)
 	}
 	defer m.handlers.RUnlock()
-	caller := Caller{request.TLS.PeerCertificates[0].Subject.CommonName, netip.MustParseAddrPort(request.RemoteAddr).Addr()}
-	m.routes.ServeHTTP(deadlineWriter{writer}, request.WithContext(context.WithValue(request.Context(), callerKey{}, caller)))
+	// The connection may be older than the credentials.
+	leaf := request.TLS.PeerCertificates[0]
+	if m.credentials.Load().checkCertificate(leaf, m.site) != nil {
+		panic(http.ErrAbortHandler)
+	}
+	ctx, cancel := context.WithCancelCause(request.Context())
+	defer cancel(nil)
+	go m.cancelWhenRefused(ctx, cancel, leaf)
+	caller := Caller{leaf.Subject.CommonName, netip.MustParseAddrPort(request.RemoteAddr).Addr()}
+	m.routes.ServeHTTP(deadlineWriter{writer}, request.WithContext(context.WithValue(ctx, callerKey{}, caller)))
 }
 
 // deadlineWriter applies writeTimeout to each write.

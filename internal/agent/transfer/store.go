@@ -33,7 +33,7 @@ var (
 // Config configures a Store.
 type Config struct {
 	Directory string // used by this Store alone
-	Trust     protocol.Trust
+	Trust     protocol.TrustSource
 	Mesh      *peer.Mesh // nil disables replication
 	Logger    *slog.Logger
 }
@@ -41,7 +41,7 @@ type Config struct {
 // Store holds a robot's transfers. Its methods, and those of its transfers, are safe for concurrent use.
 type Store struct {
 	planDirectory, partDirectory string
-	trust                        protocol.Trust
+	trust                        protocol.TrustSource
 	mesh                         *peer.Mesh
 	logger                       *slog.Logger
 

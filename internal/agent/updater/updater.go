@@ -39,7 +39,7 @@ type Config struct {
 	Registry  *client.Client
 	Objects   *Objects
 	Transfers *transfer.Store
-	Trust     protocol.Trust
+	Trust     protocol.TrustSource
 	// Platform selects a version's manifest, for example "linux/arm64".
 	Platform string
 	// Followed lists the references that Run keeps up to date.

@@ -27,7 +27,6 @@ func newAuthorityTemplate(commonName string) *x509.Certificate {
 		KeyUsage:              x509.KeyUsageCertSign,
 		IsCA:                  true,
 		BasicConstraintsValid: true,
-		MaxPathLenZero:        true,
 	}
 }
 
@@ -48,20 +47,20 @@ func newLeafTemplate(subject pkix.Name, hosts []string) *x509.Certificate {
 }
 
 // generateKeyPair returns a new P-256 key with its certificate, which is self-signed if issuer is nil.
-func generateKeyPair(template *x509.Certificate, issuer *tls.Certificate) (tls.Certificate, error) {
+func generateKeyPair(template *x509.Certificate, issuer *tls.Certificate) (encodedKeyPair, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
-		return tls.Certificate{}, err
+		return encodedKeyPair{}, err
 	}
 	if issuer == nil {
 		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
 	encoded, err := issueCertificate(template, key.Public(), issuer)
 	if err != nil {
-		return tls.Certificate{}, err
+		return encodedKeyPair{}, err
 	}
-	leaf, err := x509.ParseCertificate(encoded)
-	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key, Leaf: leaf}, err
+	encodedKey, err := encodeKey(key)
+	return encodedKeyPair{Certificate: encodeCertificate(encoded), Key: encodedKey}, err
 }
 
 func issueCertificate(template *x509.Certificate, publicKey crypto.PublicKey, issuer *tls.Certificate) ([]byte, error) {
@@ -73,6 +72,6 @@ func issueCertificate(template *x509.Certificate, publicKey crypto.PublicKey, is
 	return encoded, nil
 }
 
-func encodeCertificate(pair tls.Certificate) []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: pair.Leaf.Raw})
+func encodeCertificate(encoded []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded})
 }

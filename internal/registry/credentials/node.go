@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/tls"
@@ -10,7 +11,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -20,7 +20,7 @@ const maxRobotKeySize = 256
 // Node holds the credentials of one registry node. It is immutable.
 type Node struct {
 	Signer protocol.Signer
-	Trust  protocol.Trust
+	TrustHistory
 	// Roots holds only the registry CA.
 	Roots       *x509.CertPool
 	certificate tls.Certificate
@@ -53,10 +53,23 @@ func (n *Node) loadFiles(directory string) error {
 	if n.Signer.Key, err = loadSigningKey(filepath.Join(directory, signingKeyFileName)); err != nil {
 		return err
 	}
-	n.Trust = protocol.Trust{
-		ClusterID:   n.Signer.ClusterID,
-		SigningKeys: []ed25519.PublicKey{n.Signer.Key.Public().(ed25519.PublicKey)},
-		Authorities: slices.Concat(registryCA, encodeCertificate(n.robotCA)),
+	history, err := os.ReadFile(filepath.Join(directory, trustFileName))
+	if err != nil {
+		return err
+	}
+	if err := protocol.Unmarshal(history, &n.TrustHistory); err != nil {
+		return fmt.Errorf("%s: %w", trustFileName, err)
+	}
+	return n.checkConsistency()
+}
+
+// checkConsistency detects a directory that was copied only in part after a rotation.
+func (n *Node) checkConsistency() error {
+	expectedRoots, _ := protocol.ParseAuthorities(n.Trust.RegistryAuthorities) // On failure, the pools differ.
+	if len(n.Trust.SigningKeys) == 0 || !n.Trust.SigningKeys[0].Equal(n.Signer.Key.Public()) || !n.Roots.Equal(expectedRoots) ||
+		!bytes.HasSuffix(n.Trust.Authorities, encodeCertificate(n.robotCA.Leaf.Raw)) ||
+		protocol.VerifyChain([]*x509.Certificate{n.certificate.Leaf}, n.Roots) != nil {
+		return fmt.Errorf("the keys do not match %s: copy all files of the node's directory", trustFileName)
 	}
 	return nil
 }

@@ -33,6 +33,8 @@ type session struct {
 	lastProbeID atomic.Uint64
 	lastReply   atomic.Pointer[protocol.ProbeReply]
 	replied     notify.Signal
+
+	trustVersion protocol.TrustVersion
 }
 
 func (s *Service) serveSession(ctx context.Context, body io.Reader, output *protocol.ResponseStream) error {
@@ -52,6 +54,9 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 	id := robotID{caller.Site, caller.Robot}
 	s.sessions.Store(id, current)
 	defer s.sessions.CompareAndDelete(id, current)
+	if err := s.raiseEpochToFloor(ctx, caller.Site); err != nil {
+		return err
+	}
 	record, err := s.acquireLease(ctx, caller, *first.Lease)
 	if err != nil {
 		return err
@@ -60,6 +65,8 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 	if err := s.config.Fleet.SyncUplinkSettings(ctx); err != nil {
 		return err
 	}
+	trust := s.config.Metadata.GetTrustUpdate(caller.Site)
+	decision.TrustUpdate, current.trustVersion = trust.Subtract(first.Lease.TrustVersion), trust.Version()
 	policy := s.config.Fleet.GetUplinkPolicy(caller.Site)
 	current.policy.sent, current.policy.remainingBytes = policy, policy.RemainingBytes
 	if err := output.SendFrame(protocol.RegistryMessage{Decision: &decision, Uplink: &policy}); err != nil || !decision.IsGranted {
@@ -77,6 +84,7 @@ func (s *session) run(ctx context.Context, first protocol.LeaderMessage, input *
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.waitForRevocation(ctx) })
 	group.Go(func() error { return s.followPolicy(ctx) })
+	group.Go(func() error { return s.endOnTrustChange(ctx, s.trustVersion) })
 	// This goroutine may be blocked in a read that only the handler's return ends, so run does not wait for the group.
 	group.Go(func() error {
 		for message := first; ; {

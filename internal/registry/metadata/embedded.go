@@ -45,6 +45,10 @@ type EmbeddedConfig struct {
 	ListenAddress string
 	// TLS authenticates members: every certificate that TLS.CAFile verifies is accepted.
 	TLS TLSFiles
+	// QuotaBytes limits the database file. Zero selects 8 GiB.
+	QuotaBytes int64
+	// HandleFatalError, unless nil, replaces the exit or panic with which etcd reacts to a failed write. It must not return.
+	HandleFatalError func()
 }
 
 // EmbeddedMember runs etcd in this process, behind the start-up gate (see gate.go). It has no client port.
@@ -67,6 +71,8 @@ type EmbeddedMember struct {
 	recoveryNode Node
 	// forcedNodeNames, if not empty, are the nodes with which the operator allowed a recovery.
 	forcedNodeNames []string
+	// hasNodeSource is set once SetNodes is called. Until then, the list of the node through which this one joins is newer.
+	hasNodeSource bool
 
 	stop       context.CancelFunc
 	background sync.WaitGroup
@@ -95,6 +101,7 @@ func (m *EmbeddedMember) Start(ctx context.Context) error {
 	lifetime, m.stop = context.WithCancel(context.WithoutCancel(ctx))
 	starting := m.leadership.Load()
 	m.background.Go(func() { m.runGate(lifetime) })
+	m.background.Go(func() { m.runMaintenance(lifetime) })
 	m.background.Go(func() {
 		// etcd has no notification for the loss of a leader.
 		for notify.Sleep(lifetime, gateInterval) == nil {

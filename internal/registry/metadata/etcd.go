@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/url"
@@ -48,7 +49,11 @@ func (n Node) getRaftURL() *url.URL { return &url.URL{Scheme: "https", Host: n.R
 func startEtcd(config EmbeddedConfig, path string) (*etcdInstance, error) {
 	instance := &etcdInstance{logLevel: zap.NewAtomicLevelAt(zap.ErrorLevel)}
 	settings := buildEtcdConfig(config, path)
-	settings.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newEtcdLogger(config.Logger, instance.logLevel))
+	logger := newEtcdLogger(config.Logger, instance.logLevel)
+	if hook := fatalHook(config.HandleFatalError); hook != nil {
+		logger = logger.WithOptions(zap.WithFatalHook(hook), zap.WithPanicHook(hook))
+	}
+	settings.ZapLoggerBuilder = embed.NewZapLoggerBuilder(logger)
 	var err error
 	if instance.etcd, err = embed.StartEtcd(settings); err != nil {
 		return nil, err
@@ -79,11 +84,15 @@ func buildEtcdConfig(config EmbeddedConfig, path string) *embed.Config {
 	result.TlsMinVersion = "TLS1.3"
 	result.TickMs, result.ElectionMs = uint(heartbeatInterval/time.Millisecond), uint(electionTimeout/time.Millisecond)
 	result.AutoCompactionMode, result.AutoCompactionRetention = embed.CompactorModePeriodic, compactionRetention
-	result.QuotaBackendBytes = backendQuotaBytes
+	result.QuotaBackendBytes = cmp.Or(config.QuotaBytes, backendQuotaBytes)
 	// Only stopped members are removed, so the check would merely delay a rejoin by 5 seconds.
 	result.StrictReconfigCheck, result.MaxLearners = false, MaxNodeCount
 	return result
 }
+
+type fatalHook func()
+
+func (h fatalHook) OnWrite(*zapcore.CheckedEntry, []zapcore.Field) { h() }
 
 // newEtcdLogger forwards etcd's errors to logger, one line each.
 func newEtcdLogger(logger *slog.Logger, level zap.AtomicLevel) *zap.Logger {

@@ -21,16 +21,20 @@ import (
 )
 
 const (
-	gateInterval       = 20 * time.Millisecond
-	gateRetryInterval  = 80 * time.Millisecond
-	gateLogInterval    = 5 * time.Second
-	quorumProbeTimeout = time.Second
-	stateQueryTimeout  = 2 * time.Second
+	gateInterval         = 20 * time.Millisecond
+	gateRetryInterval    = 80 * time.Millisecond
+	stagingRetryInterval = time.Second
+	gateLogInterval      = 5 * time.Second
+	quorumProbeTimeout   = time.Second
+	stateQueryTimeout    = 2 * time.Second
 	// stallTimeout is how long Raft gets to restore a quorum that appears possible before the gate replaces members.
 	stallTimeout = 10 * time.Second
 )
 
-var errWaitingForRaft = errors.New("waiting for a Raft leader and a majority of voters")
+var (
+	errWaitingForRaft = errors.New("waiting for a Raft leader and a majority of voters")
+	errStaging        = errors.New("cannot write a copy of the metadata database")
+)
 
 // stallTimer measures for how many consecutive gate steps, and how long, a condition has held.
 type stallTimer struct {
@@ -60,6 +64,9 @@ func (m *EmbeddedMember) runGate(ctx context.Context) {
 		if err != nil && !errors.Is(err, errWaitingForRaft) && ctx.Err() == nil {
 			logLimit.Do(func() { m.config.Logger.Info("waiting for a metadata quorum", "reason", err) })
 			delay = gateRetryInterval
+		}
+		if errors.Is(err, errStaging) {
+			delay = stagingRetryInterval
 		}
 		_ = notify.Sleep(ctx, delay)
 	}

@@ -57,14 +57,18 @@ func (m *EmbeddedMember) joinAsLearner(ctx context.Context, source memberState) 
 	database, err := admitLearner.Open(ctx, m.config.Transport, source.Node.Endpoint, request)
 	if err == nil {
 		defer database.Close()
-		err = m.directory.StageCopy(database, request.Generation, request.MemberID)
+		if err = m.directory.StageCopy(database, request.Generation, request.MemberID); err != nil {
+			err = fmt.Errorf("%w: %w", errStaging, err)
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("join through node %s: %w", source.Node.Name, err)
 	}
-	m.SetNodes(source.Nodes)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if !m.hasNodeSource {
+		m.storeNodes(source.Nodes)
+	}
 	if m.stored.PromisedGeneration != promised {
 		return errSuperseded
 	}

@@ -25,9 +25,6 @@ const (
 var (
 	fenceMember   = protocol.NewRoute[fenceRequest, memberState]("members/fence", protocol.ScopeNode)
 	allowRecovery = protocol.NewRoute[[]string, memberState]("members/allow-recovery", protocol.ScopeNode)
-	// ForceQuorum overrides the start-up gate once: the nodes that the receiver reaches, whose names it returns,
-	// continue from the newest log among them. Commits that only other nodes hold are lost.
-	ForceQuorum = protocol.NewRoute[protocol.Empty, []string]("members/force-quorum", protocol.ScopeNode)
 )
 
 type fenceRequest struct {
@@ -74,7 +71,7 @@ func (m *EmbeddedMember) startGeneration(rule recoveryRule, fenced []memberState
 		return err
 	}
 	if err := m.directory.StageGeneration(log, generation, m.config.Self.toRaftMember(generateMemberID(), false)); err != nil {
-		return fmt.Errorf("prepare metadata generation %d: %w", generation, err)
+		return fmt.Errorf("%w: %w", errStaging, err)
 	}
 	m.config.Logger.Info("starting a metadata generation from this node's log", "generation", generation, "position", log.Position)
 	return m.startStagedInstance(false)
@@ -96,7 +93,9 @@ func (m *EmbeddedMember) fence(ctx context.Context, request fenceRequest) (membe
 	return m.getLocalState(), nil
 }
 
-func (m *EmbeddedMember) forceQuorum(ctx context.Context, _ protocol.Empty) ([]string, error) {
+// ForceQuorum overrides the start-up gate once: the nodes that this one reaches, whose names it returns,
+// continue from the newest log among them. Commits that only other nodes hold are lost.
+func (m *EmbeddedMember) ForceQuorum(ctx context.Context) ([]string, error) {
 	states := m.queryStates(ctx)
 	if index := slices.IndexFunc(states, memberState.isServing); index >= 0 {
 		return nil, protocol.Errorf(protocol.CodeConflict, "node %s has a quorum: no override is needed", states[index].Node.Name)

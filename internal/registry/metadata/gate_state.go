@@ -58,7 +58,6 @@ func (m *EmbeddedMember) RegisterRoutes(router *access.Router) {
 	access.Register(router, getMemberState, m.getState)
 	access.Register(router, fenceMember, m.fence)
 	access.Register(router, allowRecovery, m.allowRecovery)
-	access.Register(router, ForceQuorum, m.forceQuorum)
 	router.Handle(admitLearner.Pattern(), admitLearner.Scope, admitLearner.NewStreamHandler(m.admitLearner))
 }
 
@@ -97,6 +96,12 @@ func (m *EmbeddedMember) ListNodes() []Node {
 func (m *EmbeddedMember) SetNodes(nodes []Node) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.hasNodeSource = true
+	m.storeNodes(nodes)
+}
+
+// storeNodes needs m.mutex.
+func (m *EmbeddedMember) storeNodes(nodes []Node) {
 	if !slices.Equal(nodes, m.stored.Nodes) {
 		m.stored.Nodes = nodes
 		m.saveState()

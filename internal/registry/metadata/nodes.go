@@ -55,6 +55,53 @@ func (s *Store) AddNode(ctx context.Context, node Node) error {
 	return nil
 }
 
+// UpdateNodes atomically replaces the list of nodes with the result of modify, which may be called several times.
+func (s *Store) UpdateNodes(ctx context.Context, modify func([]Node) ([]Node, error)) error {
+	const changeCountKey = "node-changes"
+	_, err := RetryOnConflict(func() (int64, error) {
+		var transaction Transaction
+		changeCount, countErr := getForUpdate(ctx, &transaction, s.counters, changeCountKey)
+		previous, listErr := s.ListNodes(ctx)
+		if err := errors.Join(countErr, listErr); err != nil {
+			return 0, err
+		}
+		nodes, err := modify(slices.Clone(previous))
+		if err != nil || slices.Equal(previous, nodes) {
+			return 0, err
+		}
+		transaction.Then = []Operation{s.counters.Put(changeCountKey, changeCount.Value+1)}
+		for _, node := range nodes {
+			transaction.Then = append(transaction.Then, s.nodes.Put(node.Name, node))
+		}
+		for _, node := range previous {
+			if _, isKept := FindNode(nodes, node.Name); !isKept {
+				transaction.Then = append(transaction.Then, s.nodes.Delete(node.Name))
+			}
+		}
+		return s.Commit(ctx, transaction)
+	})
+	return err
+}
+
+// FollowNodes calls apply with the list of nodes, now and after each change, until the store closes.
+func (s *Store) FollowNodes(ctx context.Context, apply func([]Node)) error {
+	mirror, err := NewMirror(ctx, s.nodes)
+	if err != nil {
+		return err
+	}
+	s.background.Go(func() {
+		_ = mirror.changed.WaitUntil(s.lifetime, func() bool { // The only error is that of the lifetime.
+			var nodes []Node
+			for _, record := range mirror.List() {
+				nodes = append(nodes, record.Value)
+			}
+			apply(nodes)
+			return false
+		})
+	})
+	return nil
+}
+
 func listValues[V any](ctx context.Context, table *Table[V], prefix string) ([]V, error) {
 	records, _, err := table.List(ctx, prefix)
 	values := make([]V, len(records))

@@ -10,7 +10,6 @@ const maxRequestIDLength = 128
 
 // applyOnce commits the transaction that prepare builds, together with a record of its result under
 // requestID, and repeats both on a conflict. If requestID is recorded, it returns the recorded result.
-// Records are never deleted, because a retry may be delayed for any time.
 func (s *Store) applyOnce(ctx context.Context, requestID string, prepare func(*Transaction) (protocol.TagRecord, error)) (protocol.TagRecord, error) {
 	if requestID == "" || len(requestID) > maxRequestIDLength {
 		return protocol.TagRecord{}, protocol.Errorf(protocol.CodeInvalid, "request ID has %d bytes, expected 1 to %d", len(requestID), maxRequestIDLength)
@@ -28,6 +27,9 @@ func (s *Store) applyOnce(ctx context.Context, requestID string, prepare func(*T
 		}
 		if previous.Exists() {
 			return previous.Value.toResult()
+		}
+		if err := s.requireUnprunedRequest(ctx, &transaction, requestID); err != nil {
+			return protocol.TagRecord{}, err
 		}
 		outcome := requestOutcome{Record: result}
 		if prepareErr != nil {

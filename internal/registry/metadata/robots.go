@@ -57,18 +57,11 @@ func (s *Store) EnrollRobot(ctx context.Context, site string, request protocol.E
 		if err != nil {
 			return 0, err
 		}
-		token = s.deriveRobotToken(site, name, request.PublicKey)
-		state := newTokenState(protocol.HashToken(token), protocol.TokenInfo{Scope: protocol.ScopeSite, Site: site, Robot: name})
-		existing, err := getForUpdate(ctx, &transaction, s.tokens, state.Info.ID)
-		switch {
-		case err != nil:
+		token = s.deriveRobotToken(site, name, request)
+		robot = Robot{Site: site, Name: name, PublicKey: request.PublicKey, Address: request.Address}
+		if err := s.prepareRobotToken(ctx, &transaction, &robot, protocol.HashToken(token)); err != nil {
 			return 0, err
-		case existing.Value.Info.IsRevoked:
-			return 0, protocol.Errorf(protocol.CodeForbidden, "robot %s of site %s is revoked", name, site)
-		case !existing.Exists():
-			transaction.Then = append(transaction.Then, s.tokens.Put(state.Info.ID, state))
 		}
-		robot = Robot{Site: site, Name: name, PublicKey: request.PublicKey, Address: request.Address, TokenID: state.Info.ID}
 		transaction.Then = append(transaction.Then, s.robots.Put(site+"/"+name, robot))
 		return s.Commit(ctx, transaction)
 	})
@@ -96,8 +89,8 @@ func (s *Store) chooseRobotName(ctx context.Context, transaction *Transaction, s
 }
 
 // deriveRobotToken is deterministic, so that a repeated enrollment returns a token that is not stored.
-func (s *Store) deriveRobotToken(site, name string, publicKey []byte) string {
+func (s *Store) deriveRobotToken(site, name string, request protocol.EnrollRequest) string {
 	mac := hmac.New(sha256.New, s.signer.Key.Seed())
-	mac.Write(protocol.Marshal([]any{"wisp.robot-token.v1", site, name, publicKey}))
+	mac.Write(protocol.Marshal([]any{"wisp.robot-token.v1", site, name, request.PublicKey, request.TokenSeed}))
 	return protocol.TokenPrefix + hex.EncodeToString(mac.Sum(nil)[:16])
 }

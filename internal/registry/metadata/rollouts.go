@@ -16,9 +16,13 @@ func (s *Store) ResolveForSite(ctx context.Context, reference protocol.Reference
 }
 
 func (s *Store) selectResolution(state tagState, site string) protocol.Resolution {
+	if !state.isLive() {
+		return state.Resolution
+	}
+	// The stored signature is not used, because its key may be retired.
 	record := state.Event.GetSiteRecord(site)
 	if record.Site == "" {
-		return state.Resolution
+		return protocol.Resolution{Record: protocol.Sign(s.signer, record), Version: state.Resolution.Version}
 	}
 	return protocol.Resolution{Record: protocol.Sign(s.signer, record), Version: state.OverrideVersions[record.Version.Hex()]}
 }

@@ -79,7 +79,10 @@ type Store struct {
 	requests   *Table[requestOutcome]
 	tokens     *Table[tokenState]
 	robots     *Table[Robot]
+	counters   *Table[uint64]
+	restores   *Table[restoreState]
 
+	trust       trustIndex
 	tagMirror   *Mirror[tagState]
 	tokenMirror *Mirror[tokenState]
 	resolutions *batch.Reader[protocol.Reference, tagState]
@@ -104,6 +107,8 @@ func Open(ctx context.Context, backend Backend, options Options) (*Store, error)
 	s.requests = NewTable[requestOutcome](s, "requests")
 	s.tokens = NewTable[tokenState](s, "tokens")
 	s.robots = NewTable[Robot](s, "robots")
+	s.counters = NewTable[uint64](s, "counters")
+	s.restores = NewTable[restoreState](s, "restore")
 	s.resolutions = batch.NewReader(s.readResolution)
 	var err error
 	if s.tagMirror, err = NewMirror(ctx, s.tags); err == nil {
@@ -161,6 +166,5 @@ func isPermanent(err error) bool {
 		return false
 	}
 	code := etcdError.Code()
-	return code == codes.InvalidArgument || code == codes.OutOfRange || code == codes.PermissionDenied ||
-		errors.Is(err, rpctypes.ErrNoSpace)
+	return code == codes.InvalidArgument || code == codes.OutOfRange || code == codes.PermissionDenied
 }

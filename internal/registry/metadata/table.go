@@ -37,7 +37,7 @@ func NewTable[V any](store *Store, name string) *Table[V] {
 
 // Get reads one record. An absent record is not an error: it has Revision 0.
 func (t *Table[V]) Get(ctx context.Context, key string) (Record[V], error) {
-	response, err := t.store.execute(ctx, clientv3.OpGet(t.keyPrefix+key))
+	response, err := t.store.execute(ctx, clientv3.OpGet(t.keyPrefix+key, clientv3.WithRev(getReadRevision(ctx))))
 	if err != nil || len(response.Get().Kvs) == 0 {
 		return Record[V]{Key: key}, err
 	}
@@ -46,7 +46,7 @@ func (t *Table[V]) Get(ctx context.Context, key string) (Record[V], error) {
 
 // List returns the records whose keys start with prefix, in key order, and the revision of that snapshot.
 func (t *Table[V]) List(ctx context.Context, prefix string) (records []Record[V], revision int64, err error) {
-	startKey := t.keyPrefix + prefix
+	startKey, revision := t.keyPrefix+prefix, getReadRevision(ctx)
 	endKey := clientv3.GetPrefixRangeEnd(startKey)
 	for hasMore := true; hasMore; {
 		response, err := t.store.execute(ctx, clientv3.OpGet(startKey,

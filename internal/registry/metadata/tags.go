@@ -129,7 +129,11 @@ func (s *Store) prepareTagUpdate(ctx context.Context, transaction *Transaction, 
 		return record, protocol.Errorf(protocol.CodeConflict, "tag %s: expected sequence %d, actual sequence %d",
 			record.Reference(), *commit.IfSequence, visibleSequence)
 	}
-	record.Sequence = current.Value.Event.GetLastSequence() + 1
+	floor, err := getForUpdate(ctx, transaction, s.counters, counterFloorKey)
+	if err != nil {
+		return record, err
+	}
+	record.Sequence = max(current.Value.Event.GetLastSequence(), floor.Value) + 1
 	s.appendTagWrites(transaction, tagState{
 		Event:            protocol.TagEvent{TagRecord: record, Rollout: protocol.Rollout{Pins: current.Value.Event.Rollout.Pins}},
 		OverrideVersions: current.Value.OverrideVersions,

@@ -19,6 +19,8 @@ const (
 type tokenState struct {
 	Info protocol.TokenInfo `cbor:"1,keyasint"`
 	Hash object.Digest      `cbor:"2,keyasint"`
+	// RobotKey is the digest of the public key of Info.Robot.
+	RobotKey object.Digest `cbor:"3,keyasint,omitzero"`
 }
 
 func getTokenID(hash object.Digest) string { return hash.Hex()[:tokenIDLength] }

@@ -48,7 +48,7 @@ func getToken(request *http.Request) string {
 func (n *Node) cancelOnRevocation(request *http.Request) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(request.Context())
 	// A request that revokes its own token must still report its success.
-	if token := getToken(request); token != "" && request.URL.Path != protocol.RevokeToken.Path {
+	if token := getToken(request); token != "" && request.URL.Path != protocol.RevokeToken.Path && request.URL.Path != protocol.ApplyRestoreStep.Path {
 		go func() {
 			defer cancel()
 			n.Metadata.WaitForRevocation(ctx, token)

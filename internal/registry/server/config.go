@@ -19,7 +19,11 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
-const configVersion = 1
+const (
+	configVersion = 1
+	// minReplicatedNodeCount is the smallest cluster that tolerates a failure.
+	minReplicatedNodeCount = 3
+)
 
 var hostNamePattern = regexp.MustCompile(`^[a-zA-Z0-9_-]+(\.[a-zA-Z0-9_-]+)*$`)
 
@@ -33,6 +37,9 @@ type Config struct {
 	AdminTokenHash object.Digest `toml:"admin_token_hash" comment:"SHA-256 of the first admin token."`
 	ExternalEtcd   *ExternalEtcd `toml:"external_etcd,omitempty"`
 	Nodes          []NodeAddress `toml:"nodes"`
+
+	// HandleFatalError is as in metadata.EmbeddedConfig.
+	HandleFatalError func() `toml:"-"`
 
 	// directory holds the configuration file and the node's credentials.
 	directory string
@@ -126,7 +133,7 @@ func validateNodes(nodes []NodeAddress) error {
 		if err := protocol.ValidateName("node", node.Name); err != nil {
 			return err
 		}
-		if node.Name == adminTokenFileName || filepath.Ext(node.Name) == ".pem" {
+		if node.Name == adminTokenFileName || node.Name == secretsFileName || filepath.Ext(node.Name) == ".pem" {
 			return fmt.Errorf("node name %q is reserved for a credentials file", node.Name)
 		}
 		for _, address := range []string{node.Address, node.RaftAddress} {

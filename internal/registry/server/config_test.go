@@ -46,12 +46,12 @@ func TestInitializeProtectsSecrets(t *testing.T) {
 	directory := server.ClusterDirectory(t.TempDir())
 	require.NoError(t, initializeCluster(directory, "a=[::1]:7443"))
 	require.ErrorContains(t, initializeCluster(directory, "a=[::1]:7443"), "refusing to overwrite")
-	for _, name := range []string{"admin-token", "ca-key.pem", "a/node-key.pem", "a/robot-ca-key.pem", "a/signing-key.pem"} {
+	for _, name := range []string{"admin-token", "secrets.v1", "a/node-key.pem", "a/robot-ca-key.pem", "a/signing-key.pem"} {
 		info, err := os.Stat(filepath.Join(string(directory), name))
 		require.NoError(t, err)
 		require.EqualValues(t, 0o600, info.Mode(), name)
 	}
-	require.NoFileExists(t, filepath.Join(string(directory), "a/ca-key.pem"))
+	require.NoFileExists(t, filepath.Join(string(directory), "a/secrets.v1"))
 }
 
 func generateConfigText(t testing.TB) string {

@@ -139,8 +139,7 @@ func TestOperatorOverridesGate(t *testing.T) {
 	}, time.Minute, 50*time.Millisecond)
 	waitUntilServing()
 	expected := advanceTag(t, registry)
-	require.GreaterOrEqual(t, expected, lostSequence)
-	expected = advanceTag(t, registry)
+	require.Greater(t, expected, lostSequence)
 
 	cluster.StopNode(0)
 	cluster.StartStoppedNodes()

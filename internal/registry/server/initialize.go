@@ -13,11 +13,22 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/credentials"
 )
 
-const adminTokenFileName = "admin-token"
+const (
+	adminTokenFileName = "admin-token"
+	secretsFileName    = "secrets.v1"
+)
+
+// clusterSecrets has everything from which the directories of nodes are made. No node needs it.
+type clusterSecrets struct {
+	Keys           credentials.Cluster `cbor:"1,keyasint"`
+	ExtraHosts     []string            `cbor:"2,keyasint,omitempty"`
+	AdminTokenHash object.Digest       `cbor:"3,keyasint"`
+}
 
 // ClusterDirectory is a directory with the credentials and node configurations of one cluster.
 type ClusterDirectory string
@@ -44,28 +55,64 @@ func (d ClusterDirectory) ReadAdminToken() (string, error) {
 // Initialize creates a new cluster's files in d, which must be empty or absent. Each node's certificate
 // covers the hosts of its own addresses, and extraHosts.
 func (d ClusterDirectory) Initialize(nodes []NodeAddress, extraHosts []string) error {
+	keys, err := credentials.GenerateCluster()
+	if err != nil {
+		return err
+	}
+	return d.initializeWithKeys(*keys, nodes, extraHosts)
+}
+
+// InitializeFrom is Initialize for a cluster that replaces the one of source: it has the same ID and keys, so
+// it accepts that cluster's backups and robots.
+func (d ClusterDirectory) InitializeFrom(source ClusterDirectory, nodes []NodeAddress, extraHosts []string) error {
+	secrets, err := source.readSecrets()
+	if err != nil {
+		return err
+	}
+	return d.initializeWithKeys(secrets.Keys, nodes, append(secrets.ExtraHosts, extraHosts...))
+}
+
+func (d ClusterDirectory) initializeWithKeys(keys credentials.Cluster, nodes []NodeAddress, extraHosts []string) error {
 	failures := []error{validateNodes(nodes)}
 	for _, host := range extraHosts {
 		failures = append(failures, validateHost(host))
 	}
-	cluster, err := credentials.GenerateCluster()
-	if err := errors.Join(append(failures, err)...); err != nil {
+	if err := errors.Join(failures...); err != nil {
 		return err
 	}
 	if err := d.createEmptyDirectory(); err != nil {
 		return err
 	}
 	adminToken := protocol.GenerateToken()
-	config := Config{Version: configVersion, ClusterID: cluster.ID, AdminTokenHash: protocol.HashToken(adminToken), Nodes: nodes}
-	for _, node := range nodes {
-		if err := d.writeNode(cluster, config, node, extraHosts); err != nil {
-			return err
-		}
-	}
-	if err := cluster.WriteAuthority(string(d)); err != nil {
+	if err := d.writeFiles(clusterSecrets{Keys: keys, ExtraHosts: extraHosts, AdminTokenHash: protocol.HashToken(adminToken)}, nodes); err != nil {
 		return err
 	}
 	return durable.WriteFile(d.AdminTokenPath(), []byte(adminToken+"\n"), 0o600)
+}
+
+func (d ClusterDirectory) readSecrets() (secrets clusterSecrets, err error) {
+	path := filepath.Join(string(d), secretsFileName)
+	content, err := os.ReadFile(path)
+	if err == nil {
+		err = protocol.Unmarshal(content, &secrets)
+	}
+	if err != nil {
+		return secrets, fmt.Errorf("read the cluster's secrets from %s: %w", path, err)
+	}
+	return secrets, nil
+}
+
+// writeFiles stores secrets first, so that no node's directory has keys that could be lost.
+func (d ClusterDirectory) writeFiles(secrets clusterSecrets, nodes []NodeAddress) error {
+	if err := durable.WriteFile(filepath.Join(string(d), secretsFileName), protocol.Marshal(secrets), 0o600); err != nil {
+		return err
+	}
+	for _, node := range nodes {
+		if err := d.writeNode(secrets, nodes, node); err != nil {
+			return err
+		}
+	}
+	return secrets.Keys.WriteAuthority(string(d))
 }
 
 func (d ClusterDirectory) createEmptyDirectory() error {
@@ -79,10 +126,21 @@ func (d ClusterDirectory) createEmptyDirectory() error {
 	return err
 }
 
-func (d ClusterDirectory) writeNode(cluster *credentials.Cluster, config Config, node NodeAddress, extraHosts []string) error {
+// writeNode keeps the operator's settings if the node has a configuration with the same addresses.
+func (d ClusterDirectory) writeNode(secrets clusterSecrets, nodes []NodeAddress, node NodeAddress) error {
 	host, port, _ := splitAddress(node.Address) // validateNodes checked both addresses.
 	raftHost, raftPort, _ := splitAddress(node.RaftAddress)
-	config.Name, config.Listen, config.RaftListen = node.Name, chooseListenAddress(host, port), chooseListenAddress(raftHost, raftPort)
+	config, err := LoadConfig(d.ConfigPath(node.Name))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if !slices.Contains(config.Nodes, node) {
+		config = Config{
+			Version: configVersion, ClusterID: secrets.Keys.Trust.ClusterID, AdminTokenHash: secrets.AdminTokenHash,
+			Name: node.Name, Listen: chooseListenAddress(host, port), RaftListen: chooseListenAddress(raftHost, raftPort),
+		}
+	}
+	config.Nodes = nodes
 	content, err := toml.Marshal(config)
 	if err != nil {
 		return err
@@ -91,9 +149,9 @@ func (d ClusterDirectory) writeNode(cluster *credentials.Cluster, config Config,
 	if err := durable.MakeDirectory(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	hosts := append([]string{host, raftHost}, extraHosts...)
+	hosts := append([]string{host, raftHost}, secrets.ExtraHosts...)
 	slices.Sort(hosts)
-	return errors.Join(cluster.WriteNode(filepath.Dir(path), node.Name, slices.Compact(hosts)), durable.WriteFile(path, content, 0o644))
+	return errors.Join(secrets.Keys.WriteNode(filepath.Dir(path), node.Name, slices.Compact(hosts)), durable.WriteFile(path, content, 0o644))
 }
 
 // chooseListenAddress keeps a loopback node on loopback. Others listen on all interfaces, because their

@@ -123,6 +123,8 @@ func (n *Node) createMember(router *access.Router) (err error) {
 		TLS:           n.config.resolveTLSFiles(credentials.CAFileName, credentials.NodeCertificateFileName, credentials.NodeKeyFileName),
 		Transport:     n.transport,
 		Logger:        n.logger,
+
+		HandleFatalError: n.config.HandleFatalError,
 	}
 	for _, node := range n.config.Nodes {
 		if node.Name == n.config.Name {
@@ -133,6 +135,7 @@ func (n *Node) createMember(router *access.Router) (err error) {
 	}
 	if n.member, err = metadata.NewEmbeddedMember(config); err == nil {
 		n.member.RegisterRoutes(router)
+		access.Register(router, forceQuorum, n.forceQuorum)
 	}
 	return err
 }

@@ -3,14 +3,50 @@ package server
 import (
 	"context"
 	"fmt"
+	"time"
 
+	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/credentials"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
-// ForceQuorum calls metadata.ForceQuorum on the running node of config. It authenticates with the node's own
-// certificate, because no token can be checked without a quorum.
+const overridePollInterval = 10 * time.Millisecond
+
+// overrideTimeout limits the wait for the recovery that an override allows.
+const overrideTimeout = 10 * time.Minute
+
+var forceQuorum = protocol.NewRoute[protocol.Empty, []string]("members/force-quorum", protocol.ScopeNode)
+
+// forceQuorum also advances sequences and epochs past those that may be lost, even if the caller disconnects.
+func (n *Node) forceQuorum(ctx context.Context, _ protocol.Empty) ([]string, error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), overrideTimeout)
+	defer cancel()
+	nodeNames, err := n.member.ForceQuorum(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		if err := n.advanceCounters(ctx); err == nil || notify.Sleep(ctx, overridePollInterval) != nil {
+			return nodeNames, err
+		}
+	}
+}
+
+func (n *Node) advanceCounters(ctx context.Context) error {
+	if n.serviceRouter.Load() == nil || !n.requestLock.TryRLock() {
+		return errNotServing
+	}
+	defer n.requestLock.RUnlock()
+	floor, err := n.Metadata.GetCounterFloor(ctx)
+	if err != nil {
+		return err
+	}
+	return n.Metadata.AdvanceCounters(ctx, metadata.ComputeCounterFloor(floor))
+}
+
+// ForceQuorum overrides the start-up gate of the running node of config, and waits until it serves. It
+// authenticates with the node's own certificate, because no token can be checked without a quorum.
 func ForceQuorum(ctx context.Context, config Config) (nodeNames []string, err error) {
 	nodeCredentials, err := credentials.LoadNode(config.directory, config.ClusterID)
 	if err != nil {
@@ -19,7 +55,7 @@ func ForceQuorum(ctx context.Context, config Config) (nodeNames []string, err er
 	transport := protocol.NewTransport(nodeCredentials.NewClientTLSConfig())
 	defer transport.CloseIdleConnections()
 	self, _ := metadata.FindNode(config.listNodes(), config.Name)
-	if nodeNames, err = metadata.ForceQuorum.Invoke(ctx, transport, self.Endpoint, protocol.Empty{}); err != nil {
+	if nodeNames, err = forceQuorum.Invoke(ctx, transport, self.Endpoint, protocol.Empty{}); err != nil {
 		return nil, fmt.Errorf("override the start-up gate of node %s: %w", config.Name, err)
 	}
 	return nodeNames, nil

@@ -3,13 +3,18 @@ package server
 import (
 	"context"
 	"net"
+	"net/http"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/credentials"
 )
 
-const maxRobotAddressLength = 300
+const (
+	maxRobotAddressLength = 300
+	// maxRenewalRequestSize limits what a caller without a token can make a node read.
+	maxRenewalRequestSize = 8 << 10
+)
 
 // registerRoutes serves tags, versions, tokens, enrollment and the cluster status.
 func (n *Node) registerRoutes(router *access.Router) {
@@ -32,9 +37,13 @@ func (n *Node) registerRoutes(router *access.Router) {
 	access.Register(router, protocol.ListTokens, func(ctx context.Context, _ protocol.Empty) ([]protocol.TokenInfo, error) {
 		return store.ListTokens(ctx)
 	})
-	access.Register(router, protocol.GetTrust, func(context.Context, protocol.Empty) (protocol.Trust, error) {
-		return n.credentials.Trust, nil
-	})
+	access.Register(router, protocol.GetTrust, n.getTrust)
+	router.Handle(protocol.RenewIdentity.Pattern(), protocol.RenewIdentity.Scope, http.MaxBytesHandler(protocol.RenewIdentity.NewHandler(n.renewIdentity), maxRenewalRequestSize))
+	access.Register(router, protocol.RevokeRobot, store.RevokeRobot)
+	access.Register(router, protocol.AddNode, withEmptyResponse(n.addNode))
+	access.Register(router, protocol.DrainNode, withEmptyResponse(n.drainNode))
+	access.Register(router, protocol.RemoveNode, withEmptyResponse(n.removeNode))
+	access.Register(router, protocol.ApplyRestoreStep, withEmptyResponse(store.ApplyRestoreStep))
 	access.Register(router, protocol.Enroll, n.enrollRobot)
 	access.Register(router, protocol.GetClusterStatus, n.getClusterStatus)
 	access.Register(router, GetReadiness, getReadiness)
@@ -59,7 +68,8 @@ func (n *Node) enrollRobot(ctx context.Context, request protocol.EnrollRequest) 
 	if err != nil {
 		return protocol.Enrollment{}, err
 	}
-	enrollment := protocol.Enrollment{Site: robot.Site, Robot: robot.Name, Token: token, Trust: n.credentials.Trust}
+	enrollment := protocol.Enrollment{Site: robot.Site, Robot: robot.Name, Token: token, Update: n.Metadata.GetTrustUpdate(robot.Site)}
+	enrollment.Trust = n.credentials.Trust.ApplyChain(enrollment.Update.Chain)
 	if enrollment.Certificate, err = n.credentials.IssueRobotCertificate(robot.Site, robot.Name, publicKey); err != nil {
 		return protocol.Enrollment{}, err
 	}

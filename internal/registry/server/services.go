@@ -6,6 +6,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/backup"
 	"github.com/wisp-registry/wisp/internal/registry/dashboard"
 	"github.com/wisp-registry/wisp/internal/registry/fleet"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
@@ -36,6 +37,7 @@ func (n *Node) openServices(ctx context.Context, router *access.Router) error {
 	n.Packs.StartMaintenance()
 	n.Collector = gc.NewService(n.Metadata, n.Packs, n.logger)
 	n.Collector.RegisterRoutes(router)
+	backup.Service{ClusterID: n.config.ClusterID, Metadata: n.Metadata, Packs: n.Packs, Collector: n.Collector}.RegisterRoutes(router)
 	ingest.New(n.Metadata, n.Packs).RegisterRoutes(router)
 
 	fleetService, err := fleet.NewService(ctx, n.Metadata, n.config.Name, n.logger)
@@ -76,11 +78,22 @@ func (n *Node) openMetadata(ctx context.Context) (err error) {
 		return err
 	}
 	n.deferStop(n.Metadata.Close)
-	for _, node := range n.config.Nodes {
-		if err := n.Metadata.AddNode(ctx, node.toNode()); err != nil {
-			return err
+	err = n.Metadata.UpdateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
+		if len(nodes) == 0 {
+			nodes = n.config.listNodes()
 		}
+		return nodes, nil
+	})
+	if err == nil && n.member != nil {
+		err = n.Metadata.FollowNodes(ctx, n.member.SetNodes)
 	}
+	if err == nil {
+		err = n.Metadata.PublishTrustChain(ctx, n.credentials.Chain)
+	}
+	if err != nil {
+		return err
+	}
+	n.Metadata.StartRequestPruning()
 	_, err = n.Metadata.CreateToken(ctx, protocol.CreateTokenRequest{Hash: n.config.AdminTokenHash, Scope: protocol.ScopeAdmin, Description: "first admin token"})
 	return err
 }

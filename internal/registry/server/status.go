@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 // A node reports a missing quorum before its caller times out.
@@ -34,15 +36,34 @@ func getReadiness(context.Context, protocol.Empty) (Readiness, error) {
 }
 
 func (n *Node) getNodeStatus(ctx context.Context, _ protocol.Empty) (protocol.NodeStatus, error) {
+	status := n.probeQuorum(ctx)
+	status.TrustNumber = n.credentials.Trust.Number
+	return status, nil
+}
+
+// listNodes falls back on the last known nodes if there is no quorum.
+func (n *Node) listNodes(ctx context.Context) []metadata.Node {
+	ctx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
+	defer cancel()
+	if nodes, err := n.Metadata.ListNodes(ctx); err == nil {
+		return nodes
+	}
+	if n.member != nil {
+		return n.member.ListNodes()
+	}
+	return n.config.listNodes()
+}
+
+func (n *Node) probeQuorum(ctx context.Context) protocol.NodeStatus {
 	if n.serviceRouter.Load() == nil {
-		return protocol.NodeStatus{State: protocol.NodeJoining, Error: n.getWaitReason()}, nil
+		return protocol.NodeStatus{State: protocol.NodeJoining, Error: n.getWaitReason()}
 	}
 	ctx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
 	defer cancel()
 	if _, err := n.Metadata.ReadRevision(ctx); err != nil {
-		return protocol.NodeStatus{State: protocol.NodeNoQuorum, Error: cmp.Or(n.getWaitReason(), err.Error())}, nil
+		return protocol.NodeStatus{State: protocol.NodeNoQuorum, Error: cmp.Or(n.getWaitReason(), err.Error())}
 	}
-	return protocol.NodeStatus{State: protocol.NodeVoter, IsLeader: n.backend.IsLeader()}, nil
+	return protocol.NodeStatus{State: protocol.NodeVoter, IsLeader: n.backend.IsLeader()}
 }
 
 func (n *Node) getWaitReason() string {
@@ -55,9 +76,10 @@ func (n *Node) getWaitReason() string {
 }
 
 func (n *Node) getClusterStatus(ctx context.Context, _ protocol.Empty) (protocol.ClusterStatus, error) {
-	status := protocol.ClusterStatus{ClusterID: n.config.ClusterID, Nodes: make([]protocol.NodeStatus, len(n.config.Nodes))}
+	nodes := n.listNodes(ctx)
+	status := protocol.ClusterStatus{ClusterID: n.config.ClusterID, Nodes: make([]protocol.NodeStatus, len(nodes))}
 	var queries sync.WaitGroup
-	for index, node := range n.config.Nodes {
+	for index, node := range nodes {
 		queries.Go(func() { status.Nodes[index] = n.queryNodeStatus(ctx, node) })
 	}
 	queries.Wait()
@@ -72,6 +94,12 @@ func (n *Node) getClusterStatus(ctx context.Context, _ protocol.Empty) (protocol
 		// A push is acknowledged while its third replicas are still being written.
 		summary, err = n.Packs.SummarizeReplication(ctx)
 	}
+	for index := range status.Nodes {
+		node := &status.Nodes[index]
+		if node.IsDiskFull = slices.Contains(summary.FullNodes, node.Name); node.IsDraining {
+			node.NeededPackCount = summary.NeededPackCounts[node.Name]
+		}
+	}
 	status.Replication = &protocol.ReplicationStatus{
 		PackCount: summary.PackCount, PackBytes: summary.PackBytes,
 		UnderReplicatedCount: summary.UnderReplicatedCount, UnavailableCount: summary.UnavailableCount,
@@ -79,18 +107,18 @@ func (n *Node) getClusterStatus(ctx context.Context, _ protocol.Empty) (protocol
 	return status, err
 }
 
-func (n *Node) queryNodeStatus(ctx context.Context, node NodeAddress) (status protocol.NodeStatus) {
+func (n *Node) queryNodeStatus(ctx context.Context, node metadata.Node) (status protocol.NodeStatus) {
 	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
 	defer cancel()
 	var err error
 	if node.Name == n.config.Name {
 		status, err = n.getNodeStatus(ctx, protocol.Empty{})
 	} else {
-		status, err = getNodeStatus.Invoke(ctx, n.transport, node.Endpoint(), protocol.Empty{})
+		status, err = getNodeStatus.Invoke(ctx, n.transport, node.Endpoint, protocol.Empty{})
 	}
 	if err != nil {
 		status = protocol.NodeStatus{State: protocol.NodeUnreachable, Error: err.Error()}
 	}
-	status.Name, status.Endpoint = node.Name, node.Endpoint()
+	status.Name, status.Endpoint, status.RaftAddress, status.IsDraining = node.Name, node.Endpoint, node.RaftAddress, node.IsDraining
 	return status
 }

@@ -25,6 +25,9 @@ import (
 	"github.com/wisp-registry/wisp/internal/durable"
 )
 
+// etcd preallocates two segments for each member, and a node holds two members while it starts.
+func init() { wal.SegmentSizeBytes = 8 << 20 }
+
 // Directory holds numbered etcd data directories, of which the highest is current. Its methods must not be
 // called concurrently, except that ReadLog may run beside StageCopy.
 type Directory string

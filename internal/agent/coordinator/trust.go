@@ -1,0 +1,66 @@
+package coordinator
+
+import (
+	"context"
+
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// TrustKeeper holds a site robot's trust, which changes when keys are rotated or robots are revoked.
+type TrustKeeper interface {
+	// GetUpdate returns what the robot has applied.
+	GetUpdate() protocol.TrustUpdate
+	// ApplyUpdate durably applies the valid parts of update.
+	ApplyUpdate(update protocol.TrustUpdate) error
+	// ReportUnknownToken reports that the registry has refused the robot's token.
+	ReportUnknownToken()
+	// Changed returns a channel that is closed when the trust next changes.
+	Changed() <-chan struct{}
+}
+
+// openSession requests the lease, and applies the trust update that comes with a grant or a refusal. The registry
+// ends a session when the trust changes, so no other message carries updates.
+func (c *Coordinator) openSession(ctx context.Context, request protocol.LeaseRequest) (*client.Session, error) {
+	keeper := c.config.TrustKeeper
+	request.TrustVersion = keeper.GetUpdate().Version()
+	session, err := c.config.Registry.OpenSession(ctx, request)
+	if protocol.HasCode(err, protocol.CodeUnauthenticated) {
+		keeper.ReportUnknownToken()
+	}
+	if err != nil || session.Decision.TrustUpdate == nil {
+		return session, err
+	}
+	if err := keeper.ApplyUpdate(*session.Decision.TrustUpdate); err != nil {
+		session.Close()
+		return nil, err
+	}
+	return session, nil
+}
+
+// isSuperseded reports whether a record with the given sequence should replace known. That includes an equal
+// sequence if the key of known is retired, because peers then refuse known.
+func (c *Coordinator) isSuperseded(known Release, sequence uint64) bool {
+	if sequence != known.Sequence {
+		return sequence > known.Sequence
+	}
+	return !known.isSignedBy(c.config.Trust.GetTrust())
+}
+
+// requestRetiredRecords makes the registry send those tags again whose known records have a retired signature.
+func (c *Coordinator) requestRetiredRecords(snapshot Snapshot, watches []protocol.TagWatch) {
+	for index, watch := range watches {
+		if c.isSuperseded(snapshot.Tags[watch.Reference], watch.Sequence) {
+			watches[index].Sequence = 0
+		}
+	}
+}
+
+// isSignedBy assumes that r was verified with trust or one of its predecessors.
+func (r Release) isSignedBy(trust protocol.Trust) bool {
+	if len(trust.RetiredSigningKeys) == 0 || r.trustNumber == trust.Number {
+		return true
+	}
+	_, err := r.Resolution.Record.Verify(trust)
+	return err == nil
+}

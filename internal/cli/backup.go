@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/wisp-registry/wisp/internal/registry/backup"
+)
+
+func init() {
+	registerGroup("backup", "Back up a running registry, and restore it",
+		newBackupCreateCommand, newBackupListCommand, newBackupVerifyCommand, newBackupRestoreCommand)
+}
+
+func newBackupCommand(name, summary string, run func(*cobra.Command, backup.Directory) error) *cobra.Command {
+	return addJSONFlag(&cobra.Command{
+		Use:   name + " DIRECTORY",
+		Short: summary,
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return run(command, backup.Directory(arguments[0]))
+		},
+	})
+}
+
+// newSnapshotCommand returns a command that works on one snapshot, and prints it after label.
+func newSnapshotCommand(name, summary, label string, run func(*cobra.Command, backup.Directory, int) (backup.Snapshot, error)) *cobra.Command {
+	var number int
+	command := newBackupCommand(name, summary, func(command *cobra.Command, directory backup.Directory) error {
+		snapshot, err := run(command, directory, number)
+		if err != nil {
+			return err
+		}
+		return printResult(command, snapshot, []any{label, describeSnapshot(snapshot)})
+	})
+	command.Flags().IntVar(&number, "snapshot", 0, "number from 'wisp backup list' (default: the latest)")
+	return command
+}
+
+func describeSnapshot(snapshot backup.Snapshot) string {
+	return fmt.Sprintf("snapshot %d of %s, %d versions", snapshot.Number, formatUnixTime(snapshot.Time.Unix()), snapshot.VersionCount)
+}
+
+func newBackupCreateCommand() *cobra.Command {
+	return newBackupCommand("create", "Add a verified snapshot to a new or existing backup", func(command *cobra.Command, directory backup.Directory) error {
+		registry, err := newClient(command)
+		if err != nil {
+			return err
+		}
+		defer registry.Close()
+		result, err := directory.CreateSnapshot(command.Context(), registry)
+		if err != nil {
+			return err
+		}
+		return printResult(command, result, []any{"Created:", describeSnapshot(result.Snapshot)}, []any{"Copied:", humanize.Bytes(uint64(result.CopiedBytes))})
+	})
+}
+
+func newBackupListCommand() *cobra.Command {
+	return newBackupCommand("list", "List the snapshots of a backup", func(command *cobra.Command, directory backup.Directory) error {
+		snapshots, err := directory.ListSnapshots()
+		if err != nil {
+			return err
+		}
+		rows := [][]any{{"SNAPSHOT", "TIME", "VERSIONS"}}
+		for _, snapshot := range snapshots {
+			rows = append(rows, []any{snapshot.Number, formatUnixTime(snapshot.Time.Unix()), snapshot.VersionCount})
+		}
+		return printResult(command, append([]backup.Snapshot{}, snapshots...), rows...)
+	})
+}
+
+func newBackupVerifyCommand() *cobra.Command {
+	return newSnapshotCommand("verify", "Rehash every object of a snapshot, without a registry", "Verified:",
+		func(command *cobra.Command, directory backup.Directory, number int) (backup.Snapshot, error) {
+			return directory.Verify(command.Context(), number)
+		})
+}
+
+func newBackupRestoreCommand() *cobra.Command {
+	return newSnapshotCommand("restore", "Copy a snapshot into an empty cluster that has the original keys", "Restored:",
+		func(command *cobra.Command, directory backup.Directory, number int) (backup.Snapshot, error) {
+			config, err := loadClientConfig(command)
+			if err != nil {
+				return backup.Snapshot{}, err
+			}
+			return directory.Restore(command.Context(), config, number)
+		})
+}

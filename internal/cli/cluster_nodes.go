@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/server"
+)
+
+const drainPollInterval = 2 * time.Second
+
+// addClusterDirectoryFlag makes command call run with the directory and the status of the running cluster.
+func addClusterDirectoryFlag(command *cobra.Command, run func(server.ClusterDirectory, protocol.ClusterStatus) error) *cobra.Command {
+	directory := command.Flags().String("cluster-dir", "", "directory that 'wisp registry init' created")
+	cobra.CheckErr(command.MarkFlagRequired("cluster-dir"))
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		status, err := callRegistry(command, protocol.GetClusterStatus, protocol.Empty{})
+		if err != nil {
+			return err
+		}
+		if !status.HasQuorum {
+			return errors.New("the cluster has no quorum: see 'wisp cluster status'")
+		}
+		return run(server.ClusterDirectory(*directory), status)
+	}
+	return command
+}
+
+func newAddNodeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "add NAME=HOST:PORT[,RAFT_HOST:RAFT_PORT] --cluster-dir DIRECTORY",
+		Short: "Add a node to a running cluster, and write the directory with which to start it",
+		Args:  cobra.ExactArgs(1),
+	}
+	return addClusterDirectoryFlag(command, func(directory server.ClusterDirectory, status protocol.ClusterStatus) error {
+		if len(status.Nodes) == 1 {
+			return errors.New("a cluster of 1 node cannot grow: back it up and restore it into a larger cluster")
+		}
+		node, err := server.ParseNodeAddress(command.Flags().Arg(0))
+		if err != nil {
+			return err
+		}
+		if err := directory.WriteAddedNode(status, node); err != nil {
+			return err
+		}
+		if _, err := callRegistry(command, protocol.AddNode, protocol.AddNodeRequest(node)); err != nil {
+			return err
+		}
+		return printResult(command, nil, []any{"Node " + node.Name + ":", directory.ConfigPath(node.Name)})
+	})
+}
+
+func newDrainNodeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "drain NAME", Short: "Copy a node's packs to the other nodes, and wait until it can be removed", Args: cobra.ExactArgs(1)}
+	isCancelled := command.Flags().Bool("cancel", false, "store packs on the node again")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		_, err := callRegistry(command, protocol.DrainNode, protocol.DrainNodeRequest{Name: arguments[0], IsDraining: !*isCancelled})
+		for ; err == nil && !*isCancelled; err = notify.Sleep(command.Context(), drainPollInterval) {
+			node, err := getNodeStatus(command, arguments[0])
+			if err != nil || node.NeededPackCount == 0 {
+				return err
+			}
+			slog.Info("draining; this continues if the command is interrupted", "node", node.Name, "remaining_pack_count", node.NeededPackCount)
+		}
+		return err
+	}
+	return command
+}
+
+func getNodeStatus(command *cobra.Command, name string) (protocol.NodeStatus, error) {
+	status, err := callRegistry(command, protocol.GetClusterStatus, protocol.Empty{})
+	if err != nil {
+		return protocol.NodeStatus{}, err
+	}
+	if !status.HasQuorum {
+		return protocol.NodeStatus{}, checkClusterHealth(status)
+	}
+	for _, node := range status.Nodes {
+		if node.Name == name {
+			return node, nil
+		}
+	}
+	return protocol.NodeStatus{}, fmt.Errorf("node %q not found", name)
+}
+
+func newRemoveNodeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "remove NAME", Short: "Remove a drained node from the cluster", Args: cobra.ExactArgs(1)}
+	isLossAccepted := command.Flags().Bool("accept-data-loss", false, "remove the node although some of its packs could not be copied")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		node, err := getNodeStatus(command, arguments[0])
+		if err == nil {
+			_, err = callRegistry(command, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: node.Name, IsDataLossAccepted: *isLossAccepted})
+		}
+		return err
+	}
+	return command
+}

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"runtime/debug"
+	"syscall"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/registry/server"
+)
+
+const (
+	// nodeMemoryLimit keeps garbage from doubling the memory of the planner's caches and encoders.
+	nodeMemoryLimit = 3 << 30
+	// minRestartInterval limits the rate of restarts while a disk stays full.
+	minRestartInterval = time.Second
+)
+
+// runNode serves until ctx ends. A full disk delays or restarts the node, but does not end the process.
+func runNode(ctx context.Context, config server.Config, dataDirectory string, logger *slog.Logger) error {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(nodeMemoryLimit)
+	}
+	startTime := time.Now()
+	config.HandleFatalError = func() {
+		logger.Error("the metadata store has failed, as it does when the disk is full; restarting the node", "data_dir", dataDirectory)
+		time.Sleep(minRestartInterval - time.Since(startTime))
+		restartProcess(ctx, logger)
+	}
+	for {
+		node, err := server.Start(ctx, config, dataDirectory, logger)
+		if err == nil {
+			return errors.Join(node.Wait(ctx), node.Close())
+		}
+		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+			return err
+		}
+		logger.Error("the disk is full; the node starts once there is space", "error", err)
+		if notify.Sleep(ctx, minRestartInterval) != nil {
+			return err
+		}
+	}
+}
+
+// restartProcess executes this program again with the same process ID, unless ctx has ended. It does not return.
+func restartProcess(ctx context.Context, logger *slog.Logger) {
+	if executable, err := os.Executable(); err == nil && ctx.Err() == nil {
+		logger.Error("restart the process", "error", syscall.Exec(executable, os.Args, os.Environ()))
+	}
+	os.Exit(exitFailure)
+}

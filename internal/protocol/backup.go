@@ -1,0 +1,42 @@
+package protocol
+
+import "github.com/wisp-registry/wisp/internal/object"
+
+// Routes of backup and restore. All are idempotent.
+var (
+	// ExportMetadata responds with MetadataSnapshot frames, whose lists are to be concatenated.
+	ExportMetadata = NewRoute[Empty, Stream]("backup/metadata", ScopeAdmin)
+	// ExportObjects responds with an object stream. It leaves out objects that the registry does not hold.
+	ExportObjects = NewRoute[DigestList, Stream]("backup/objects", ScopeAdmin)
+	// ConfirmObjects returns those of the given objects that are not durable in live packs.
+	ConfirmObjects = NewRoute[DigestList, DigestList]("backup/confirm", ScopeAdmin)
+	// ApplyRestoreStep fails with CodeConflict unless the cluster is empty or has an unfinished restore.
+	ApplyRestoreStep = NewRoute[RestoreStep, Empty]("backup/restore", ScopeAdmin)
+)
+
+// MetadataRecord is one encoded record.
+type MetadataRecord struct {
+	// Key is the table's name, a slash and the record's key.
+	Key   string `cbor:"1,keyasint"`
+	Value []byte `cbor:"2,keyasint"`
+}
+
+// MetadataSnapshot is a cluster's metadata at one revision, with the roots of the objects that it references.
+type MetadataSnapshot struct {
+	ClusterID    string           `cbor:"1,keyasint,omitempty"`
+	CounterFloor uint64           `cbor:"2,keyasint,omitempty"`
+	Records      []MetadataRecord `cbor:"3,keyasint,omitempty"`
+	// Versions reference further objects. Objects do not.
+	Versions []object.Digest `cbor:"4,keyasint,omitempty"`
+	Objects  []object.Digest `cbor:"5,keyasint,omitempty"`
+}
+
+// RestoreStep writes records atomically. Steps apply once each, in order; index 0 supersedes an unfinished restore.
+type RestoreStep struct {
+	RestoreID string           `cbor:"1,keyasint"`
+	Index     int              `cbor:"2,keyasint"`
+	Records   []MetadataRecord `cbor:"3,keyasint,omitempty"`
+	// CounterFloor, unless 0, is a number that all tag sequences and lease epochs exceed after this step.
+	CounterFloor uint64 `cbor:"4,keyasint,omitempty"`
+	IsLast       bool   `cbor:"5,keyasint,omitempty"`
+}

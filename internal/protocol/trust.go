@@ -1,0 +1,110 @@
+package protocol
+
+import (
+	"crypto/ed25519"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+var (
+	// RenewIdentity gives an enrolled robot a certificate from the newest robot CA. After a restore, it also
+	// registers a robot that the backup lacks. The robot's key authenticates it, and the response holds no secret.
+	RenewIdentity = NewRoute[Signed[RenewalRequest], Renewal]("identity/renew", ScopePublic)
+	// RevokeRobot revokes a robot, and the site tokens of its site, because its disk holds one. It returns them all.
+	RevokeRobot = NewRoute[RevokeRobotRequest, []TokenInfo]("robots/revoke", ScopeAdmin)
+)
+
+// TrustSource returns the Trust that currently applies.
+type TrustSource interface{ GetTrust() Trust }
+
+// GetTrust makes a Trust a constant TrustSource.
+func (t Trust) GetTrust() Trust { return t }
+
+// SignatureDomain implements Signable.
+func (Trust) SignatureDomain() string { return "wisp.trust.v1" }
+
+// WithRetiredKeys returns the Trust for records that were verified before they were stored.
+func (t Trust) WithRetiredKeys() Trust {
+	return Trust{ClusterID: t.ClusterID, SigningKeys: slices.Concat(t.SigningKeys, t.RetiredSigningKeys)}
+}
+
+// TrustChain lists a cluster's Trust values from Number 1. Each is signed by the UpdateKey of its predecessor.
+type TrustChain []Signed[Trust]
+
+// ApplyChain returns the last Trust of chain that is reachable from t by valid signatures, or else t.
+func (t Trust) ApplyChain(chain TrustChain) Trust {
+	for t.Number < len(chain) {
+		next, err := chain[t.Number].Verify(Trust{ClusterID: t.ClusterID, SigningKeys: []ed25519.PublicKey{t.UpdateKey}})
+		if err != nil || next.Number != t.Number+1 {
+			break
+		}
+		t = next
+	}
+	return t
+}
+
+// RevocationList names the revoked robots of a site. A robot adds them to those that it knows, so neither an
+// outdated list nor a restored registry readmits one.
+type RevocationList struct {
+	Site string `cbor:"1,keyasint"`
+	// Keys are the digests of public keys in PKIX DER form.
+	Keys []object.Digest `cbor:"2,keyasint"`
+}
+
+// SignatureDomain implements Signable.
+func (RevocationList) SignatureDomain() string { return "wisp.revocations.v1" }
+
+// TrustUpdate is what the registry sends to a site, and robots relay to each other.
+type TrustUpdate struct {
+	Chain       TrustChain             `cbor:"1,keyasint,omitempty"`
+	Revocations Signed[RevocationList] `cbor:"2,keyasint,omitzero"`
+}
+
+// TrustVersion identifies a TrustUpdate in a few bytes. It is zero until the first rotation or revocation.
+type TrustVersion struct {
+	ChainLength         int     `cbor:"1,keyasint,omitempty"`
+	RevocationSignature [8]byte `cbor:"2,keyasint,omitzero"`
+}
+
+// Version returns the identifier of u.
+func (u TrustUpdate) Version() TrustVersion {
+	version := TrustVersion{ChainLength: len(u.Chain)}
+	copy(version.RevocationSignature[:], u.Revocations.Signature)
+	return version
+}
+
+// Subtract returns the parts of u that a robot at the known version lacks, or nil if there are none.
+func (u TrustUpdate) Subtract(known TrustVersion) *TrustUpdate {
+	if u.Version().RevocationSignature == known.RevocationSignature {
+		u.Revocations = Signed[RevocationList]{}
+	}
+	if len(u.Chain) <= known.ChainLength {
+		u.Chain = nil
+	}
+	if u.Chain == nil && u.Revocations.IsZero() {
+		return nil
+	}
+	return &u
+}
+
+// RenewalRequest is signed with the Ed25519 key of Certificate.
+type RenewalRequest struct {
+	// Certificate is the robot's current one, in DER form.
+	Certificate []byte        `cbor:"1,keyasint"`
+	TokenHash   object.Digest `cbor:"2,keyasint"`
+}
+
+// SignatureDomain implements Signable.
+func (RenewalRequest) SignatureDomain() string { return "wisp.renewal.v1" }
+
+// Renewal answers a RenewalRequest.
+type Renewal struct {
+	Certificate []byte `cbor:"1,keyasint"`
+}
+
+// RevokeRobotRequest names a robot.
+type RevokeRobotRequest struct {
+	Site  string `cbor:"1,keyasint"`
+	Robot string `cbor:"2,keyasint"`
+}

@@ -1,0 +1,100 @@
+// Package backup copies a running registry into a directory, and restores such a copy into an empty cluster.
+//
+// A snapshot is the metadata at one revision and every object that it references. Objects are stored by digest,
+// so snapshots share them, and a backup does not depend on the packs or nodes of its cluster.
+package backup
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/gc"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/packstore"
+)
+
+// Service is the registry's side of backup and restore.
+type Service struct {
+	ClusterID string
+	Metadata  *metadata.Store
+	Packs     *packstore.Store
+	Collector *gc.Service
+}
+
+// RegisterRoutes serves exports and confirmations.
+func (s Service) RegisterRoutes(router *access.Router) {
+	router.Handle(protocol.ExportMetadata.Pattern(), protocol.ExportMetadata.Scope, protocol.ExportMetadata.NewStreamHandler(s.exportMetadata))
+	router.Handle(protocol.ExportObjects.Pattern(), protocol.ExportObjects.Scope, protocol.ExportObjects.NewStreamHandler(s.exportObjects))
+	access.Register(router, protocol.ConfirmObjects, func(ctx context.Context, request protocol.DigestList) (protocol.DigestList, error) {
+		confirmation, err := s.Packs.Confirm(ctx, request.Digests)
+		return protocol.DigestList{Digests: confirmation.Missing}, err
+	})
+}
+
+func (s Service) exportMetadata(ctx context.Context, _ protocol.Empty, output io.Writer) error {
+	revision, err := s.Metadata.ReadRevision(ctx)
+	if err != nil {
+		return err
+	}
+	ctx = metadata.AtRevision(ctx, revision)
+	records, recordsErr := s.Metadata.ExportRecords(ctx)
+	versions, _, versionsErr := s.Metadata.Versions().List(ctx, "")
+	roots, rootsErr := s.Collector.ListProviderRoots(ctx)
+	floor, floorErr := s.Metadata.GetCounterFloor(ctx)
+	if err := errors.Join(recordsErr, versionsErr, rootsErr, floorErr); err != nil {
+		return err
+	}
+	frames := []protocol.MetadataSnapshot{{ClusterID: s.ClusterID, CounterFloor: floor}}
+	for _, version := range versions {
+		frames = append(frames, protocol.MetadataSnapshot{Versions: []object.Digest{version.Value.Reference().Digest}})
+	}
+	for _, digest := range roots.Objects {
+		frames = append(frames, protocol.MetadataSnapshot{Objects: []object.Digest{digest}})
+	}
+	for _, batch := range splitRecords(records) {
+		frames = append(frames, protocol.MetadataSnapshot{Records: batch})
+	}
+	for _, frame := range frames {
+		if err := protocol.WriteFrame(output, frame); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// splitRecords returns batches that each fit one etcd transaction, with room for one more operation.
+func splitRecords(records []protocol.MetadataRecord) [][]protocol.MetadataRecord {
+	const maxBatchBytes = 512 << 10
+	return splitBySize(records, metadata.MaxTransactionSize-1, maxBatchBytes, func(record protocol.MetadataRecord) int64 {
+		return int64(len(record.Key) + len(record.Value))
+	})
+}
+
+// splitBySize returns batches of at most maxCount elements and maxBytes. A larger element gets its own batch.
+func splitBySize[T any](elements []T, maxCount int, maxBytes int64, getSize func(T) int64) (batches [][]T) {
+	var batchBytes int64
+	for _, element := range elements {
+		size := getSize(element)
+		if len(batches) == 0 || len(batches[len(batches)-1]) == maxCount || batchBytes+size > maxBytes {
+			batches, batchBytes = append(batches, nil), 0
+		}
+		batches[len(batches)-1], batchBytes = append(batches[len(batches)-1], element), batchBytes+size
+	}
+	return batches
+}
+
+func (s Service) exportObjects(ctx context.Context, request protocol.DigestList, output io.Writer) error {
+	missing, err := s.Packs.FindMissing(ctx, request.Digests)
+	for _, digest := range request.Digests {
+		if len(missing) > 0 && missing[0] == digest {
+			missing = missing[1:]
+		} else if err == nil {
+			err = object.WriteStream(ctx, output, s.Packs, digest)
+		}
+	}
+	return err
+}

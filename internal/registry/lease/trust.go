@@ -1,0 +1,29 @@
+package lease
+
+import (
+	"context"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// endOnTrustChange ends the session once the site's trust differs from known. The leader keeps its lease, and
+// receives the update when it opens the next session.
+func (s *session) endOnTrustChange(ctx context.Context, known protocol.TrustVersion) error {
+	if err := s.service.config.Metadata.WaitForTrustChange(ctx, s.caller.Site, known); err != nil {
+		return err
+	}
+	return errSessionEnded
+}
+
+// raiseEpochToFloor makes the site's next epoch higher than any that was granted before a restore.
+func (s *Service) raiseEpochToFloor(ctx context.Context, site string) error {
+	floor, err := s.config.Metadata.GetCounterFloor(ctx)
+	if err != nil || s.mirror.Get(site).Value.Epoch >= floor {
+		return err
+	}
+	_, err = s.table.Update(ctx, site, func(record Record) Record {
+		record.Epoch = max(record.Epoch, floor)
+		return record
+	})
+	return err
+}

@@ -1,0 +1,56 @@
+package metadata
+
+import (
+	"context"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const (
+	counterFloorKey = "floor"
+	// counterFloorStep exceeds the number of moves of one tag, or grants of one lease, in a registry's lifetime.
+	counterFloorStep = 1_000_000_000
+	// counterFloorPerSecond keeps floors exact in JSON, below 2^53, until the year 2255.
+	counterFloorPerSecond = 1_000_000
+)
+
+// ComputeCounterFloor returns a number above every tag sequence and lease epoch of a cluster whose highest floor
+// was previous. The clock additionally covers floors of which no record survived.
+func ComputeCounterFloor(previous uint64) uint64 {
+	return max(previous+counterFloorStep, uint64(max(0, time.Now().Unix()))*counterFloorPerSecond)
+}
+
+// GetCounterFloor returns the number that new tag sequences and lease epochs exceed. It is 0 unless the cluster
+// has lost writes, through a restore or an override of the start-up gate.
+func (s *Store) GetCounterFloor(ctx context.Context) (uint64, error) {
+	record, err := s.counters.Get(ctx, counterFloorKey)
+	return record.Value, err
+}
+
+// AdvanceCounters raises the counter floor and publishes every tag again above it, so that no client sees a
+// sequence go back. It is idempotent.
+func (s *Store) AdvanceCounters(ctx context.Context, floor uint64) error {
+	if _, err := s.counters.Update(ctx, counterFloorKey, func(previous uint64) uint64 { return max(previous, floor) }); err != nil {
+		return err
+	}
+	tags, _, err := s.tags.List(ctx, "")
+	for _, tag := range tags {
+		if _, err := RetryOnConflict(func() (int64, error) { return s.advanceTag(ctx, tag.Key, floor) }); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+func (s *Store) advanceTag(ctx context.Context, key string, floor uint64) (int64, error) {
+	var transaction Transaction
+	tag, err := getForUpdate(ctx, &transaction, s.tags, key)
+	if err != nil || !tag.Value.isLive() || tag.Value.Event.Sequence > floor {
+		return 0, err
+	}
+	tag.Value.Event.Sequence = floor + 1
+	tag.Value.Resolution.Record = protocol.Sign(s.signer, tag.Value.Event.TagRecord)
+	s.appendTagWrites(&transaction, tag.Value)
+	return s.Commit(ctx, transaction)
+}

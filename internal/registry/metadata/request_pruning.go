@@ -1,0 +1,71 @@
+package metadata
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const (
+	// prunedRequestTimeKey holds the latest time in a pruned request ID.
+	prunedRequestTimeKey   = "pruned-request-time"
+	requestRetention       = 30 * 24 * time.Hour
+	retainedRequestCount   = 10_000
+	requestPruningInterval = time.Hour
+)
+
+// StartRequestPruning periodically prunes the records of old requests, until the store closes.
+func (s *Store) StartRequestPruning() {
+	s.background.Go(func() {
+		for notify.Sleep(s.lifetime, requestPruningInterval) == nil {
+			if err := s.PruneRequests(s.lifetime, time.Now().Add(-requestRetention), retainedRequestCount); err != nil {
+				s.logger.Warn("prune request records", "error", err)
+			}
+		}
+	})
+}
+
+// PruneRequests deletes the records of requests whose IDs were generated before cutoff, except the newest
+// retainedCount. Such IDs are refused from then on, so no delay and no wrong clock lets a request apply twice.
+func (s *Store) PruneRequests(ctx context.Context, cutoff time.Time, retainedCount int) error {
+	// Key order is time order.
+	records, _, err := s.requests.List(ctx, protocol.TimedRequestIDPrefix)
+	records = slices.DeleteFunc(records[:max(0, len(records)-retainedCount)], func(record Record[requestOutcome]) bool {
+		unixTime := protocol.GetRequestTime(record.Key)
+		return unixTime == 0 || int64(unixTime) >= cutoff.Unix()
+	})
+	if len(records) == 0 {
+		return err
+	}
+	latestTime := protocol.GetRequestTime(records[len(records)-1].Key)
+	if _, err := s.counters.Update(ctx, prunedRequestTimeKey, func(previous uint64) uint64 { return max(previous, latestTime) }); err != nil {
+		return err
+	}
+	for chunk := range slices.Chunk(records, MaxTransactionSize) {
+		var transaction Transaction
+		for _, record := range chunk {
+			transaction.Then = append(transaction.Then, s.requests.Delete(record.Key))
+		}
+		if _, err := s.Commit(ctx, transaction); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// requireUnprunedRequest makes transaction conditional on requestID being newer than every pruned ID.
+func (s *Store) requireUnprunedRequest(ctx context.Context, transaction *Transaction, requestID string) error {
+	unixTime := protocol.GetRequestTime(requestID)
+	if unixTime == 0 {
+		return nil
+	}
+	pruned, err := getForUpdate(ctx, transaction, s.counters, prunedRequestTimeKey)
+	if err == nil && unixTime <= pruned.Value {
+		return protocol.Errorf(protocol.CodeInvalid, "the request was created at %s, too long ago to tell whether it has been applied: check the client's clock",
+			time.Unix(int64(unixTime), 0).UTC().Format(time.RFC3339))
+	}
+	return err
+}

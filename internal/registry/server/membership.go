@@ -1,0 +1,120 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+)
+
+func listAddresses(status protocol.ClusterStatus) (addresses []NodeAddress) {
+	for _, node := range status.Nodes {
+		addresses = append(addresses, toAddress(metadata.Node{Name: node.Name, Endpoint: node.Endpoint, RaftAddress: node.RaftAddress}))
+	}
+	return addresses
+}
+
+func toAddress(node metadata.Node) NodeAddress {
+	return NodeAddress{Name: node.Name, Address: strings.TrimPrefix(node.Endpoint, "https://"), RaftAddress: node.RaftAddress}
+}
+
+// WriteAddedNode writes the directory of a node that is to join the cluster of status.
+func (d ClusterDirectory) WriteAddedNode(status protocol.ClusterStatus, added NodeAddress) error {
+	secrets, err := d.readCurrentSecrets(status)
+	if err != nil {
+		return err
+	}
+	nodes := listAddresses(status)
+	if !slices.Contains(nodes, added) {
+		nodes = append(nodes, added)
+	}
+	if err := validateNodes(nodes); err != nil {
+		return err
+	}
+	return d.writeNode(secrets, nodes, added)
+}
+
+// updateNodes refuses a result that is not a valid cluster.
+func (n *Node) updateNodes(ctx context.Context, modify func([]metadata.Node) ([]metadata.Node, error)) error {
+	return n.Metadata.UpdateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
+		nodes, err := modify(nodes)
+		if err != nil {
+			return nil, err
+		}
+		var addresses []NodeAddress
+		for _, node := range nodes {
+			addresses = append(addresses, toAddress(node))
+		}
+		if err := validateNodes(addresses); err != nil {
+			return nil, protocol.Errorf(protocol.CodeInvalid, "%w", err)
+		}
+		return nodes, nil
+	})
+}
+
+func (n *Node) addNode(ctx context.Context, request protocol.AddNodeRequest) error {
+	added := NodeAddress(request)
+	return n.updateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
+		if existing, _ := metadata.FindNode(nodes, added.Name); existing.Name != "" && toAddress(existing) == added {
+			return nodes, nil
+		}
+		return append(nodes, added.toNode()), nil
+	})
+}
+
+func (n *Node) drainNode(ctx context.Context, request protocol.DrainNodeRequest) error {
+	return n.updateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
+		if _, isFound := metadata.FindNode(nodes, request.Name); !isFound {
+			return nil, protocol.Errorf(protocol.CodeNotFound, "node %q not found", request.Name)
+		}
+		activeCount := 0
+		for index := range nodes {
+			if nodes[index].Name == request.Name {
+				nodes[index].IsDraining = request.IsDraining
+			}
+			if !nodes[index].IsDraining {
+				activeCount++
+			}
+		}
+		if request.IsDraining && activeCount < minReplicatedNodeCount {
+			return nil, protocol.Errorf(protocol.CodeConflict, "draining node %s would leave %d nodes for %d replicas: add a node first", request.Name, activeCount, minReplicatedNodeCount)
+		}
+		return nodes, nil
+	})
+}
+
+// removeNode deletes the node's record. The Raft leader then removes its member.
+func (n *Node) removeNode(ctx context.Context, request protocol.RemoveNodeRequest) error {
+	return n.updateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
+		if _, isFound := metadata.FindNode(nodes, request.Name); !isFound {
+			return nodes, nil
+		}
+		status, err := n.getClusterStatus(ctx, protocol.Empty{})
+		if err == nil {
+			err = checkRemoval(status, request)
+		}
+		return slices.DeleteFunc(nodes, func(node metadata.Node) bool { return node.Name == request.Name }), err
+	})
+}
+
+func checkRemoval(status protocol.ClusterStatus, request protocol.RemoveNodeRequest) error {
+	voterCount, remainingCount := 0, len(status.Nodes)-1
+	for _, node := range status.Nodes {
+		switch {
+		case node.Name != request.Name:
+			if node.State == protocol.NodeVoter {
+				voterCount++
+			}
+		case !node.IsDraining:
+			return protocol.Errorf(protocol.CodeConflict, "node %s is not draining: run \"wisp cluster drain %s\" first", node.Name, node.Name)
+		case node.NeededPackCount > 0 && !request.IsDataLossAccepted:
+			return protocol.Errorf(protocol.CodeConflict, "%d packs of node %s are not yet fully replicated on other nodes", node.NeededPackCount, node.Name)
+		}
+	}
+	if voterCount <= remainingCount/2 {
+		return protocol.Errorf(protocol.CodeConflict, "only %d of the %d remaining nodes vote, which is no quorum", voterCount, remainingCount)
+	}
+	return nil
+}
