@@ -3,10 +3,16 @@ GOLANGCI_LINT = go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2
 # Property tests use this seed unless the environment sets another.
 export RAPID_SEED ?= 1
 
-.PHONY: build test lint
+.PHONY: build dist docs test lint
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
+
+dist:
+	packaging/build.sh dist
+
+docs:
+	go test ./internal/cli -run TestCommandReferenceIsCurrent -update-reference
 
 test:
 	go test -race -timeout 40m ./...

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
@@ -16,22 +17,33 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
+// variablesByFlag names the environment variable that each global flag overrides.
+var variablesByFlag = map[string]string{
+	"config-file": "WISP_CONFIG_FILE", "registry": "WISP_REGISTRY", "token-file": "WISP_TOKEN", "ca-file": "WISP_CA_FILE", "data-dir": "WISP_DATA_DIR",
+}
+
 func addGlobalFlags(root *cobra.Command) {
 	flags := root.PersistentFlags()
-	flags.String("registry", "", "comma-separated https://host:port registry endpoints (default $WISP_REGISTRY)")
+	flags.String("config-file", "", "TOML file of defaults for flags (default $WISP_CONFIG_FILE, or "+defaultConfigPath+")")
+	flags.StringSlice("registry", nil, "comma-separated https://host:port registry endpoints (default $WISP_REGISTRY)")
 	flags.String("token-file", "", "file that holds the token (default: the value of $WISP_TOKEN)")
 	flags.String("ca-file", "", "PEM file of the registry's certificate authority (default $WISP_CA_FILE)")
 	flags.String("data-dir", "", "state directory of an agent, a registry node or a local cluster (default $WISP_DATA_DIR)")
 }
 
 // getSetting returns the value of a global flag, or else of its environment variable.
-func getSetting(command *cobra.Command, flagName, variableName string) string {
-	return cmp.Or(command.Flag(flagName).Value.String(), os.Getenv(variableName))
+func getSetting(command *cobra.Command, flagName string) string {
+	value := command.Flag(flagName).Value
+	text := value.String()
+	if list, isList := value.(pflag.SliceValue); isList {
+		text = strings.Join(list.GetSlice(), ",")
+	}
+	return cmp.Or(text, os.Getenv(variablesByFlag[flagName]))
 }
 
 // getDataDirectory returns the absolute path of --data-dir.
 func getDataDirectory(command *cobra.Command) (string, error) {
-	directory := getSetting(command, "data-dir", "WISP_DATA_DIR")
+	directory := getSetting(command, "data-dir")
 	if directory == "" {
 		return "", errors.New("no data directory: set --data-dir or WISP_DATA_DIR")
 	}
@@ -40,7 +52,7 @@ func getDataDirectory(command *cobra.Command) (string, error) {
 
 // loadClientConfig reads --registry, --token-file and --ca-file.
 func loadClientConfig(command *cobra.Command) (client.Config, error) {
-	endpoints := strings.Fields(strings.ReplaceAll(getSetting(command, "registry", "WISP_REGISTRY"), ",", " "))
+	endpoints := strings.Fields(strings.ReplaceAll(getSetting(command, "registry"), ",", " "))
 	if len(endpoints) == 0 {
 		return client.Config{}, errors.New("no registry: set --registry or WISP_REGISTRY")
 	}
@@ -49,7 +61,7 @@ func loadClientConfig(command *cobra.Command) (client.Config, error) {
 		return client.Config{}, err
 	}
 	config := client.Config{Endpoints: endpoints, Token: token}
-	if path := getSetting(command, "ca-file", "WISP_CA_FILE"); path != "" {
+	if path := getSetting(command, "ca-file"); path != "" {
 		content, err := readTextFile(path)
 		if err == nil {
 			config.Roots, err = protocol.ParseAuthorities(content)

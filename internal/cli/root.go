@@ -17,6 +17,9 @@ const (
 	exitInterrupted = 130
 )
 
+// releaseVersion is set by packaging/build.sh.
+var releaseVersion = "development"
+
 var commandConstructors []func() *cobra.Command
 
 // registerCommand adds a top-level command. Each command's file calls it from init.
@@ -32,10 +35,12 @@ func (e exitCodeError) Error() string { return fmt.Sprintf("exit code %d", int(e
 // NewRootCommand returns the wisp command tree.
 func NewRootCommand() *cobra.Command {
 	root := &cobra.Command{
-		Use:           "wisp",
-		Short:         "A container registry and pull client that moves images as files",
-		SilenceUsage:  true,
-		SilenceErrors: true,
+		Use:               "wisp",
+		Short:             "A container registry and pull client that moves images as files",
+		Version:           releaseVersion,
+		PersistentPreRunE: applyConfigFile,
+		SilenceUsage:      true,
+		SilenceErrors:     true,
 	}
 	addGlobalFlags(root)
 	for _, constructor := range commandConstructors {

@@ -62,7 +62,8 @@ func Run(ctx context.Context, executable string, progress io.Writer) ([]Result, 
 	defer cluster.Stop()
 	endpoints := cluster.ClientConfig.Endpoints
 	d := &demo{executable: executable, directory: directory, environment: []string{
-		"WISP_REGISTRY=" + strings.Join(endpoints, ","), "WISP_TOKEN=" + cluster.AdminToken, "WISP_CA_FILE=" + cluster.CAFile, "HOME=" + directory,
+		"WISP_REGISTRY=" + strings.Join(endpoints, ","), "WISP_TOKEN=" + cluster.AdminToken, "WISP_CA_FILE=" + cluster.CAFile,
+		"HOME=" + directory, "WISP_CONFIG_FILE=" + os.DevNull,
 	}}
 	defer d.agents.Wait()
 	ctx, cancelTimeout := context.WithTimeout(ctx, timeout)

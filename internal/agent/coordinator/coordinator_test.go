@@ -64,12 +64,12 @@ func TestReporterSendsOnlyChangesInGroups(t *testing.T) {
 	reporter, followed := newReporter(nil), []protocol.Reference{testTag}
 	snapshot := Snapshot{View: site.View{{Name: "a", FollowedTags: followed}, {Name: "b", FollowedTags: followed}}}
 	actual, _ := reporter.buildMessage(snapshot, true)
-	expected := protocol.LeaderMessage{Watch: []protocol.TagWatch{{Reference: testTag}}, Status: []protocol.StatusGroup{{Robots: []string{"a", "b"}}}}
+	expected := protocol.LeaderMessage{Watch: []protocol.TagWatch{{Reference: testTag}}, Status: []protocol.StatusGroup{{Robots: []string{"a", "b"}, State: protocol.RobotState{AwaitedTags: followed}}}}
 	require.Equal(t, expected, actual)
 
 	snapshot.View[1].StallReason = "100 bytes are free"
 	actual, _ = reporter.buildMessage(snapshot, true)
-	expected = protocol.LeaderMessage{Status: []protocol.StatusGroup{{Robots: []string{"b"}, State: protocol.RobotState{StallReason: "100 bytes are free"}}}}
+	expected = protocol.LeaderMessage{Status: []protocol.StatusGroup{{Robots: []string{"b"}, State: protocol.RobotState{AwaitedTags: followed, StallReason: "100 bytes are free"}}}}
 	require.Equal(t, expected, actual)
 
 	snapshot.View[1].StallReason = "99 bytes are free"

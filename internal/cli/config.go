@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+const (
+	defaultConfigPath = "/etc/wisp/wisp.toml"
+	agentTableName    = "agent"
+)
+
+// applyConfigFile gives flags the values of the config file, unless the command line or environment sets them.
+// Top-level keys are the global flags, and the keys of the agent table are those of "wisp agent".
+func applyConfigFile(command *cobra.Command, _ []string) error {
+	explicitPath := getSetting(command, "config-file")
+	path := cmp.Or(explicitPath, defaultConfigPath)
+	content, err := readTextFile(path)
+	if explicitPath == "" && errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil {
+		err = applyConfig(command.Root(), content, filepath.Dir(path))
+	}
+	if err != nil {
+		return fmt.Errorf("config file %s: %w", path, err)
+	}
+	return nil
+}
+
+func applyConfig(root *cobra.Command, content []byte, directory string) error {
+	var table map[string]any
+	if err := toml.Unmarshal(content, &table); err != nil {
+		if syntaxError, found := errors.AsType[*toml.DecodeError](err); found {
+			return fmt.Errorf("invalid TOML:\n%s", syntaxError.String())
+		}
+		return err
+	}
+	if agentTable, found := table[agentTableName].(map[string]any); found {
+		agentCommand, _, err := root.Find([]string{agentTableName})
+		if err := errors.Join(err, applyTable(agentCommand.LocalFlags(), agentTable, directory)); err != nil {
+			return fmt.Errorf("in [%s]: %w", agentTableName, err)
+		}
+		delete(table, agentTableName)
+	}
+	return applyTable(root.PersistentFlags(), table, directory, "["+agentTableName+"]")
+}
+
+func applyTable(flags *pflag.FlagSet, table map[string]any, directory string, otherKeys ...string) error {
+	flagsByKey := map[string]*pflag.Flag{}
+	flags.VisitAll(func(flag *pflag.Flag) { flagsByKey[strings.ReplaceAll(flag.Name, "-", "_")] = flag })
+	delete(flagsByKey, "help")
+	delete(flagsByKey, "config_file")
+	for _, key := range slices.Sorted(maps.Keys(table)) {
+		flag := flagsByKey[key]
+		if flag == nil {
+			return fmt.Errorf("unknown key %s = %v: expected one of %s", key, table[key], strings.Join(append(slices.Sorted(maps.Keys(flagsByKey)), otherKeys...), ", "))
+		}
+		if flag.Changed || os.Getenv(variablesByFlag[flag.Name]) != "" {
+			continue
+		}
+		if err := setFlag(flag, table[key], directory); err != nil {
+			return fmt.Errorf("invalid value %s = %v: %w; expected type %s (%s)", key, table[key], err, flag.Value.Type(), flag.Usage)
+		}
+	}
+	return nil
+}
+
+// setFlag resolves a relative path against directory.
+func setFlag(flag *pflag.Flag, value any, directory string) (err error) {
+	_, isListFlag := flag.Value.(pflag.SliceValue)
+	switch value := value.(type) {
+	case string:
+		if isPath := strings.HasSuffix(flag.Name, "-file") || strings.HasSuffix(flag.Name, "-dir"); isPath && value != "" && !filepath.IsAbs(value) {
+			value = filepath.Join(directory, value)
+		}
+		return flag.Value.Set(value)
+	case bool, int64, float64:
+		return flag.Value.Set(fmt.Sprint(value))
+	case []any:
+		if isListFlag {
+			for _, element := range value {
+				err = errors.Join(err, setFlag(flag, element, directory))
+			}
+			return err
+		}
+	}
+	return errors.New("wrong type")
+}

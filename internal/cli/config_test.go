@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/require"
+)
+
+// parseAgentCommand returns the agent command with arguments and a config file applied.
+func parseAgentCommand(t *testing.T, config string, arguments ...string) (*cobra.Command, error) {
+	path := filepath.Join(t.TempDir(), "wisp.toml")
+	require.NoError(t, os.WriteFile(path, []byte(config), 0o600))
+	command, _, err := NewRootCommand().Find([]string{"agent"})
+	require.NoError(t, err)
+	require.NoError(t, command.ParseFlags(append(arguments, "--config-file", path)))
+	return command, applyConfigFile(command, nil)
+}
+
+func TestConfigFileYieldsToFlagsAndEnvironment(t *testing.T) {
+	t.Setenv("WISP_DATA_DIR", "/environment")
+	command, err := parseAgentCommand(t, "\ufeffregistry = ['https://a:1', 'https://b:1']\r\ndata_dir = '/file'\r\nca_file = 'ca.pem'\r\n"+
+		"[agent]\r\nfollow = ['app:stable', 'maps:stable']\r\nname = 'file'\r\n", "--name", "flag")
+	require.NoError(t, err)
+	require.Equal(t, "https://a:1,https://b:1", getSetting(command, "registry"))
+	require.Equal(t, "/environment", getSetting(command, "data-dir"))
+	require.Equal(t, filepath.Join(filepath.Dir(getSetting(command, "config-file")), "ca.pem"), getSetting(command, "ca-file"))
+	require.Equal(t, "app:stable,maps:stable", getSetting(command, "follow"))
+	require.Equal(t, "flag", getSetting(command, "name"))
+}
+
+func TestConfigErrorsNameKeyValueAndAlternatives(t *testing.T) {
+	t.Parallel()
+	for config, expected := range map[string]string{
+		"registy = 'a'":                `unknown key registy = a: expected one of .*registry.*\[agent\]`,
+		"[agent]\nfolow = 'a'":         `in \[agent\]: unknown key folow = a: expected one of .*follow`,
+		"[agent]\nholder_timeout = 5":  `holder_timeout = 5: .*expected type duration`,
+		"[agent]\nlog_level = 'loud'":  `log_level = loud: .*debug, info, warn or error`,
+		"[agent]\nname = ['a', 'b']":   `name = \[a b\]: wrong type; expected type string`,
+		"[agent]\nfollow = app:stable": `(?s)invalid TOML.*2\| follow = app:stable`,
+	} {
+		_, err := parseAgentCommand(t, config)
+		require.Error(t, err, config)
+		require.Regexp(t, expected, err.Error())
+	}
+}

@@ -1,0 +1,28 @@
+#!/usr/bin/env bash
+# Usage: packaging/build.sh OUTPUT_DIRECTORY
+# Builds static binaries and Debian packages for amd64 and arm64. VERSION overrides the version.
+set -euo pipefail
+umask 022
+output_directory=$(realpath -m "${1:?usage: $0 OUTPUT_DIRECTORY}")
+version=${VERSION:-0.1.0}
+cd "$(dirname "$0")/.."
+root=$(mktemp -d)
+trap 'rm -rf "$root"' EXIT
+
+for architecture in amd64 arm64; do
+  CGO_ENABLED=0 GOOS=linux GOARCH=$architecture go build -trimpath -o "$output_directory/wisp-linux-$architecture" \
+    -ldflags "-s -w -X $(go list -m)/internal/cli.releaseVersion=$version" ./cmd/wisp
+done
+
+cp -r --no-preserve=mode packaging/root/. "$root"
+chmod 755 "$root" "$root"/DEBIAN/{postinst,prerm}
+install -D -m 644 LICENSE "$root/usr/share/doc/wisp/copyright"
+for completion in bash:bash-completion/completions/wisp zsh:zsh/vendor-completions/_wisp fish:fish/vendor_completions.d/wisp.fish; do
+  "$output_directory/wisp-linux-$(go env GOHOSTARCH)" completion "${completion%%:*}" | install -D -m 644 /dev/stdin "$root/usr/share/${completion#*:}"
+done
+
+for architecture in amd64 arm64; do
+  install -D "$output_directory/wisp-linux-$architecture" "$root/usr/bin/wisp"
+  sed "s/@VERSION@/$version/; s/@ARCHITECTURE@/$architecture/" packaging/root/DEBIAN/control >"$root/DEBIAN/control"
+  dpkg-deb --root-owner-group -Zgzip -z6 --build "$root" "$output_directory"
+done

@@ -1,0 +1,51 @@
+package packaging_test
+
+import (
+	"debug/elf"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/testenv"
+)
+
+func runProgram(t *testing.T, directory string, arguments ...string) string {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
+	command.Dir = directory
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%v: %s", arguments, output)
+	return string(output)
+}
+
+func TestInstalledPackageRunsTheDemo(t *testing.T) {
+	testenv.RequireRoot(t)
+	testenv.RequireProgram(t, "dpkg")
+	testenv.RequireProgram(t, "systemd-analyze")
+	t.Setenv("VERSION", "1.2.3")
+	outputDirectory, root := t.TempDir(), t.TempDir()
+	runProgram(t, "", "./build.sh", outputDirectory)
+	for architecture, expectedMachine := range map[string]elf.Machine{"amd64": elf.EM_X86_64, "arm64": elf.EM_AARCH64} {
+		binary, err := elf.Open(filepath.Join(outputDirectory, "wisp-linux-"+architecture))
+		require.NoError(t, err)
+		require.Equal(t, expectedMachine, binary.Machine)
+		require.Nil(t, binary.Section(".interp"), "the binary must be static")
+		require.NoError(t, binary.Close())
+		require.Equal(t, architecture+"\n", runProgram(t, outputDirectory, "dpkg-deb", "--field", "wisp_1.2.3_"+architecture+".deb", "Architecture"))
+	}
+
+	runProgram(t, root, "sh", "-c", "mkdir -p etc var/lib/dpkg && touch etc/passwd etc/group")
+	runProgram(t, outputDirectory, "dpkg", "--root", root, "--log", os.DevNull, "--force-depends", "--force-script-chrootless", "--install", "wisp_1.2.3_"+runtime.GOARCH+".deb")
+	require.Contains(t, runProgram(t, root, "cat", "etc/passwd"), "wisp-registry")
+	require.Contains(t, runProgram(t, root, "cat", "usr/share/bash-completion/completions/wisp"), "__start_wisp")
+	// The units are checked with this machine's systemd targets, so they must name the binary by its path here.
+	require.Empty(t, runProgram(t, root, "sh", "-c", `sed -i "s|=/usr/bin|=$PWD/usr/bin|" lib/systemd/system/* && systemd-analyze verify --recursive-errors=no lib/systemd/system/*`))
+
+	t.Setenv("WISP_CONFIG_FILE", filepath.Join(root, "etc/wisp/wisp.toml"))
+	require.Contains(t, runProgram(t, root, "usr/bin/wisp", "--version"), "1.2.3")
+	require.Regexp(t, `update +[0-9.]+ kB +[0-9.]+ MB`, runProgram(t, root, "usr/bin/wisp", "demo"))
+}
