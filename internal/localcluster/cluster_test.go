@@ -14,13 +14,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/localcluster"
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 const (
 	waitTimeout  = 2 * time.Minute
-	pollInterval = 50 * time.Millisecond
+	pollInterval = 200 * time.Millisecond
 )
 
 // clusterProcess is a running "wisp cluster up".
@@ -55,14 +57,35 @@ func startCluster(t *testing.T, directory string, flags ...string) *clusterProce
 
 func isRunning(pid int) bool { return syscall.Kill(pid, 0) == nil }
 
-func (c *clusterProcess) runWisp(arguments ...string) (string, error) {
+func stopProcess(t *testing.T, command *exec.Cmd) {
+	t.Helper()
+	require.NoError(t, command.Cancel())
+	require.NoError(t, command.Wait())
+}
+
+func (c *clusterProcess) newClient() *client.Client {
+	authorities, err := os.ReadFile(c.CAFile)
+	require.NoError(c.t, err)
+	roots, err := protocol.ParseAuthorities(authorities)
+	require.NoError(c.t, err)
+	registry, err := client.New(client.Config{Endpoints: strings.Split(c.joinEndpoints(), ","), Token: c.AdminToken, Roots: roots})
+	require.NoError(c.t, err)
+	c.t.Cleanup(registry.Close)
+	return registry
+}
+
+func (c *clusterProcess) joinEndpoints() string {
 	var endpoints []string
 	for _, node := range c.Nodes {
 		endpoints = append(endpoints, node.Endpoint)
 	}
+	return strings.Join(endpoints, ",")
+}
+
+func (c *clusterProcess) runWisp(arguments ...string) (string, error) {
 	var errorOutput bytes.Buffer
 	command := exec.CommandContext(c.t.Context(), testenv.BuildWisp(c.t), arguments...)
-	command.Env = []string{"WISP_REGISTRY=" + strings.Join(endpoints, ","), "WISP_CA_FILE=" + c.CAFile, "WISP_TOKEN=" + c.AdminToken, "HOME=" + c.t.TempDir()}
+	command.Env = []string{"WISP_REGISTRY=" + c.joinEndpoints(), "WISP_CA_FILE=" + c.CAFile, "WISP_TOKEN=" + c.AdminToken, "HOME=" + c.t.TempDir()}
 	command.Stderr = &errorOutput
 	output, err := command.Output()
 	if err != nil {
@@ -122,10 +145,8 @@ func TestClusterSurvivesNodeLossAndReopens(t *testing.T) {
 	require.NoError(t, os.RemoveAll(node.DataDirectory))
 	restarted := startProcess(t, node.Command...)
 	cluster.waitUntilHealthy()
-	for _, command := range []*exec.Cmd{restarted, cluster.command} {
-		require.NoError(t, command.Cancel())
-		require.NoError(t, command.Wait())
-	}
+	stopProcess(t, restarted)
+	stopProcess(t, cluster.command)
 	require.False(t, isRunning(cluster.Nodes[1].PID))
 
 	cluster.requireFailure("has node count 3, but 5", "cluster", "up", "--data-dir", directory, "--nodes", "5")

@@ -52,9 +52,7 @@ func TestCommitsSurviveCrashesInsideTheGate(t *testing.T) {
 			for index, node := range cluster.Nodes {
 				processes[index] = startProcess(t, node.Command...)
 			}
-			registry, err := client.New(local.ClientConfig)
-			require.NoError(t, err)
-			defer registry.Close()
+			registry := cluster.newClient()
 			stopWriter := startTokenWriter(t, registry)
 			random := rand.New(rand.NewPCG(1, uint64(nodeCount)))
 			for range *gateRoundCount {
@@ -62,18 +60,7 @@ func TestCommitsSurviveCrashesInsideTheGate(t *testing.T) {
 				runCrashRound(t, random, cluster.Nodes, processes)
 			}
 			cluster.waitUntilHealthy()
-			expected := stopWriter()
-			tokens, err := client.Call(t.Context(), registry, protocol.ListTokens, protocol.Empty{})
-			require.NoError(t, err)
-			isStored := map[string]bool{}
-			for _, token := range tokens {
-				isStored[token.ID] = true
-			}
-			require.NotEmpty(t, expected)
-			for _, id := range expected {
-				require.True(t, isStored[id], "acknowledged token %s is lost", id)
-			}
-			t.Logf("%d acknowledged writes", len(expected))
+			requireTokens(t, registry, stopWriter())
 		})
 	}
 }
@@ -100,4 +87,18 @@ func runCrashRound(t *testing.T, random *rand.Rand, nodes []*localcluster.Node, 
 func swapDisk(t *testing.T, directory string) {
 	require.NoError(t, os.MkdirAll(directory+".old", 0o700))
 	require.NoError(t, unix.Renameat2(unix.AT_FDCWD, directory, unix.AT_FDCWD, directory+".old", unix.RENAME_EXCHANGE))
+}
+
+func requireTokens(t *testing.T, registry *client.Client, expected []string) {
+	tokens, err := client.Call(t.Context(), registry, protocol.ListTokens, protocol.Empty{})
+	require.NoError(t, err)
+	isStored := map[string]bool{}
+	for _, token := range tokens {
+		isStored[token.ID] = true
+	}
+	require.NotEmpty(t, expected)
+	for _, id := range expected {
+		require.True(t, isStored[id], "acknowledged token %s is lost", id)
+	}
+	t.Logf("%d acknowledged writes", len(expected))
 }

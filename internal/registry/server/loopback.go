@@ -19,7 +19,7 @@ func (d ClusterDirectory) InitializeOnLoopback(nodeCount int) error {
 	if err := ValidateNodeCount(nodeCount); err != nil {
 		return err
 	}
-	addresses, err := findFreeAddresses(2 * nodeCount)
+	addresses, err := FindFreeAddresses(2 * nodeCount)
 	if err != nil {
 		return err
 	}
@@ -36,7 +36,8 @@ func (d ClusterDirectory) ListLoopbackNodes() ([]NodeAddress, error) {
 	return config.Nodes, err
 }
 
-func findFreeAddresses(addressCount int) ([]string, error) {
+// FindFreeAddresses returns distinct loopback addresses on which nothing listens.
+func FindFreeAddresses(addressCount int) ([]string, error) {
 	var addresses []string
 	for _, offset := range rand.Perm(loopbackPortCount) {
 		address := fmt.Sprintf("127.0.0.1:%d", firstLoopbackPort+offset)

@@ -1,0 +1,122 @@
+package localcluster_test
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/registry/backup"
+	"github.com/wisp-registry/wisp/internal/registry/server"
+)
+
+func (c *clusterProcess) createBackup(directory string) (result backup.Result) {
+	c.t.Helper()
+	require.NoError(c.t, json.Unmarshal([]byte(c.requireSuccess("backup", "create", directory, "--json")), &result))
+	return result
+}
+
+// replaceCluster destroys all nodes and starts one empty node, with the keys of source, at the first endpoint.
+func (c *clusterProcess) replaceCluster(source server.ClusterDirectory) {
+	c.stopAllNodes()
+	addresses, err := source.ListLoopbackNodes()
+	require.NoError(c.t, err)
+	directory := server.ClusterDirectory(c.t.TempDir())
+	c.requireSuccess("registry", "init", "--output-dir", string(directory), "--keys-from", string(source), "--node", "new="+addresses[0].Address+","+addresses[0].RaftAddress)
+	c.AdminToken, err = directory.ReadAdminToken()
+	require.NoError(c.t, err)
+	c.Nodes = c.Nodes[:1]
+	c.Nodes[0].Command = []string{c.Nodes[0].Command[0], "registry", "serve", "--config", directory.ConfigPath("new"), "--data-dir", c.t.TempDir()}
+	c.startAllNodes()
+}
+
+func TestRobotsContinueAfterRestore(t *testing.T) {
+	t.Parallel()
+	root, directory := t.TempDir(), t.TempDir()
+	cluster := startCluster(t, root)
+	saved := cluster.pushFile("one", "app:stable")
+	early := cluster.startRobot("early", cluster.requireSuccess("token", "create", "--site", "depot"))
+	waitForImage(saved, early)
+	cluster.createBackup(directory)
+	cluster.requireFailure("needs nodes with empty data directories", "backup", "restore", directory)
+
+	// The backup has neither these robots nor their site token.
+	siteToken := cluster.requireSuccess("token", "create", "--site", "field")
+	late := cluster.startRobot("late", siteToken)
+	waitForImage(saved, late)
+	lateFollower := cluster.startRobot("follower", siteToken, late)
+	for round := range 2 {
+		lost, lostTag := cluster.pushFile("lost"+strconv.Itoa(round), "app:stable"), cluster.pushFile("other", "app:new")
+		waitForImage(lost, early, late, lateFollower)
+		cluster.replaceCluster(server.ClusterDirectory(filepath.Join(root, "config")))
+		cluster.requireSuccess("backup", "restore", directory)
+		cluster.requireSuccess("fsck")
+		restored := cluster.runTagCommand("tag", "get", "app:stable")
+		require.Equal(t, saved.Digest, restored.Digest)
+		require.Greater(t, restored.Sequence, lost.Sequence)
+		require.Greater(t, cluster.pushFile("other", "app:new").Sequence, lostTag.Sequence)
+	}
+	cluster.requireFailure("already been restored", "backup", "restore", directory)
+	stopProcess(t, late.command)
+	waitForImage(cluster.pushFile("two", "app:stable"), early, lateFollower)
+}
+
+func TestBackupIsConsistentDuringCollection(t *testing.T) {
+	t.Parallel()
+	root, directory, source := t.TempDir(), t.TempDir(), t.TempDir()
+	cluster := startCluster(t, root)
+	cluster.pushFile("kept", "app:stable")
+	previous := cluster.pushFile("first", "app:build")
+	collectGarbage := func(int) error {
+		_, err := cluster.runWisp("gc")
+		return err
+	}
+	stop := cluster.repeatConcurrently(collectGarbage, func(int) error {
+		deleted := "app@" + previous.Digest
+		writeErr := os.WriteFile(filepath.Join(source, "file"), []byte(rand.Text()), 0o600)
+		output, pushErr := cluster.runWisp("push", "rootfs:"+source, "app:build", "--json")
+		_, deleteErr := cluster.runWisp("image", "delete", deleted)
+		return errors.Join(writeErr, pushErr, deleteErr, json.Unmarshal([]byte(output), &previous))
+	})
+	const snapshotCount = 10
+	for range snapshotCount {
+		cluster.requireSuccess("backup", "verify", directory, "--snapshot", strconv.Itoa(cluster.createBackup(directory).Number))
+	}
+	stop()
+
+	cluster.replaceCluster(server.ClusterDirectory(filepath.Join(root, "config")))
+	stop = cluster.repeatConcurrently(collectGarbage)
+	cluster.requireSuccess("backup", "restore", directory, "--snapshot", strconv.Itoa(snapshotCount-1))
+	stop()
+	cluster.requireSuccess("fsck")
+	cluster.requireSuccess("pull", "app:build", "--data-dir", t.TempDir())
+}
+
+func TestBackupIsIncrementalAndRepairsItself(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startCluster(t, t.TempDir(), "--nodes", "1"), filepath.Join(t.TempDir(), "new backup")
+	content := make([]byte, 3<<20)
+	rand.Read(content)
+	cluster.pushFile(string(content), "app:stable")
+	require.Greater(t, cluster.createBackup(directory).CopiedBytes, int64(len(content)))
+	require.Zero(t, cluster.createBackup(directory).CopiedBytes)
+
+	name := object.ComputeDigest(content).Hex()
+	require.NoError(t, os.Truncate(filepath.Join(directory, "objects", name[:2], name), 1000))
+	cluster.requireFailure(name+" is absent or corrupt", "backup", "verify", directory)
+	cluster.requireFailure(name+" is absent or corrupt", "backup", "restore", directory)
+	require.EqualValues(t, len(content), cluster.createBackup(directory).CopiedBytes)
+	cluster.requireSuccess("backup", "verify", directory, "--snapshot", "1")
+	cluster.requireFailure("has no snapshot 4", "backup", "verify", directory, "--snapshot", "4")
+	cluster.requireFailure("neither empty nor a backup", "backup", "create", filepath.Dir(directory))
+
+	other := startCluster(t, t.TempDir(), "--nodes", "1")
+	other.requireFailure("belongs to cluster", "backup", "create", directory)
+	other.requireFailure("--keys-from", "backup", "restore", directory)
+}

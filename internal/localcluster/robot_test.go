@@ -1,0 +1,163 @@
+package localcluster_test
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/testenv"
+)
+
+// robotProcess is a "wisp agent" that follows app:stable. It keeps the token and CA file of its installation.
+type robotProcess struct {
+	cluster       *clusterProcess
+	dataDirectory string
+	arguments     []string
+	command       *exec.Cmd
+}
+
+type robotStatus struct {
+	IsSiteLeader bool        `json:"is_site_leader"`
+	PeerCount    int         `json:"peer_count"`
+	Images       []tagResult `json:"images"`
+	Addresses    []string    `json:"addresses"`
+}
+
+func copyFile(t *testing.T, path string) string {
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return writeFile(t, content)
+}
+
+func writeFile(t *testing.T, content []byte) string {
+	path := filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	return path
+}
+
+func (c *clusterProcess) startRobot(name, siteToken string, peers ...*robotProcess) *robotProcess {
+	robot := &robotProcess{cluster: c, dataDirectory: c.t.TempDir()}
+	robot.arguments = []string{
+		testenv.BuildWisp(c.t), "agent", "--data-dir", robot.dataDirectory, "--name", name, "--follow", "app:stable", "--listen", "127.0.0.1:0",
+		"--registry", c.joinEndpoints(), "--ca-file", copyFile(c.t, c.CAFile), "--token-file", writeFile(c.t, []byte(siteToken)),
+	}
+	robot.start(peers...)
+	return robot
+}
+
+func (r *robotProcess) start(peers ...*robotProcess) {
+	var addresses []string
+	for _, peer := range peers {
+		addresses = append(addresses, peer.waitForStatus(func(status robotStatus) bool { return len(status.Addresses) > 0 }).Addresses...)
+	}
+	r.command = startProcess(r.cluster.t, append(r.arguments, "--peers="+strings.Join(addresses, ","))...)
+}
+
+func (r *robotProcess) waitForStatus(isExpected func(robotStatus) bool) (status robotStatus) {
+	r.cluster.t.Helper()
+	require.EventuallyWithT(r.cluster.t, func(t *assert.CollectT) {
+		output, err := r.cluster.runWisp("status", "--json", "--data-dir", r.dataDirectory)
+		require.NoError(t, err)
+		require.NoError(t, json.Unmarshal([]byte(output), &status))
+		require.True(t, isExpected(status), output)
+	}, waitTimeout, pollInterval)
+	return status
+}
+
+func waitForImage(expected tagResult, robots ...*robotProcess) {
+	for _, robot := range robots {
+		robot.waitForStatus(func(status robotStatus) bool { return len(status.Images) == 1 && status.Images[0] == expected })
+	}
+}
+
+func waitForPeerCount(expected int, robots ...*robotProcess) {
+	for _, robot := range robots {
+		robot.waitForStatus(func(status robotStatus) bool { return status.PeerCount == expected && len(status.Addresses) > 0 })
+	}
+}
+
+func TestRevokedRobotLosesRegistryAndPeers(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, t.TempDir(), "--nodes", "1")
+	siteToken := cluster.requireSuccess("token", "create", "--site", "depot")
+	first := cluster.pushFile("one", "app:stable")
+	leader := cluster.startRobot("lost", siteToken)
+	waitForImage(first, leader)
+	follower, poweredOff := cluster.startRobot("follower", siteToken, leader), cluster.startRobot("off", siteToken, leader)
+	waitForPeerCount(2, leader, follower, poweredOff)
+	stopProcess(t, poweredOff.command)
+
+	cluster.requireFailure("not found", "robot", "revoke", "lost", "--site", "other")
+	cluster.requireSuccess("robot", "revoke", "lost", "--site", "depot")
+	waitForPeerCount(0, follower, leader)
+	poweredOff.start(leader, follower)
+	waitForImage(cluster.pushFile("two", "app:stable"), follower, poweredOff)
+	waitForPeerCount(1, follower, poweredOff)
+
+	stopProcess(t, leader.command)
+	leader.start(follower, poweredOff)
+	replacement := cluster.startRobot("lost", cluster.requireSuccess("token", "create", "--site", "depot"), follower)
+	waitForImage(cluster.pushFile("three", "app:stable"), follower, poweredOff, replacement)
+	waitForPeerCount(2, follower, poweredOff, replacement)
+	waitForPeerCount(0, leader)
+	waitForImage(first, leader)
+
+	stopProcess(t, leader.command)
+	require.NoError(t, os.Remove(filepath.Join(leader.dataDirectory, "agent", "identity")))
+	cluster.requireFailure("is revoked", leader.arguments[1:]...)
+}
+
+func TestRobotsFollowKeyRotations(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	cluster, keysFlag := startCluster(t, directory), "--cluster-dir="+filepath.Join(directory, "config")
+	siteToken := cluster.requireSuccess("token", "create", "--site", "depot")
+	leader := cluster.startRobot("leader", siteToken)
+	waitForImage(cluster.pushFile("one", "app:stable"), leader)
+	follower, poweredOff := cluster.startRobot("follower", siteToken, leader), cluster.startRobot("off", siteToken, leader)
+	alone := cluster.startRobot("alone", cluster.requireSuccess("token", "create", "--site", "field"))
+	waitForImage(cluster.pushFile("two", "app:stable"), leader, follower, poweredOff, alone)
+	stopProcess(t, poweredOff.command)
+	stopProcess(t, alone.command)
+	release := cluster.pushFile("three", "app:stable")
+	waitForImage(release, leader, follower)
+	originalKeys := filepath.Join(t.TempDir(), "config")
+	require.NoError(t, os.CopyFS(originalKeys, os.DirFS(filepath.Join(directory, "config"))))
+	currentCAFile := cluster.CAFile
+	cluster.CAFile = copyFile(t, cluster.CAFile)
+
+	stopLoad := cluster.startLoad()
+	cluster.requireSuccess("keys", "rotate", keysFlag)
+	cluster.requireSuccess("keys", "rotate", keysFlag)
+	cluster.requireFailure("restart it first", "keys", "retire", keysFlag)
+	cluster.restartEachNode()
+	cluster.requireFailure("is outdated", "keys", "rotate", "--cluster-dir", originalKeys)
+	cluster.requireSuccess("keys", "retire", keysFlag)
+	cluster.restartEachNode()
+	stopLoad()
+
+	// The leader received release with a signature that is now retired.
+	poweredOff.start(leader)
+	alone.start()
+	waitForImage(release, poweredOff, alone)
+	stopProcess(t, follower.command)
+	follower.start(leader)
+	waitForImage(cluster.pushFile("four", "app:stable"), leader, follower, poweredOff, alone)
+	waitForPeerCount(2, leader, follower, poweredOff)
+
+	// A node with the retired keys is refused, although the robot's CA file still lists its authority.
+	cluster.stopAllNodes()
+	for _, node := range cluster.Nodes {
+		startProcess(t, testenv.BuildWisp(t), "registry", "serve", "--config", filepath.Join(originalKeys, node.Name, "config.toml"), "--data-dir", t.TempDir())
+	}
+	cluster.CAFile = currentCAFile
+	cluster.waitForFailure("unknown authority", "tag", "list")
+	stopProcess(t, alone.command)
+	cluster.requireFailure("unknown authority", append(alone.arguments[1:], "--name", "renamed")...)
+}
