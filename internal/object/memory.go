@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"sync"
 )
 
@@ -43,4 +45,11 @@ func (s *MemoryStore) OpenObject(_ context.Context, digest Digest) (Reader, erro
 		return nil, fmt.Errorf("%w: %s", ErrNotFound, digest)
 	}
 	return NewBytesReader(content), nil
+}
+
+// ListDigests returns the digests of all objects, in no particular order.
+func (s *MemoryStore) ListDigests() []Digest {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.Collect(maps.Keys(s.objects))
 }

@@ -26,14 +26,35 @@ var (
 // decompressor decodes all members or frames of its input.
 type decompressor func(io.Reader) (io.ReadCloser, error)
 
-// detectDecompressor returns the decompressor for input, or nil if input is not compressed. It ignores media
-// types, which build tools often state wrongly. It consumes nothing.
-func detectDecompressor(input *bufio.Reader) decompressor {
+// Compression is the format of a layer's blob.
+type Compression int
+
+// The supported formats.
+const (
+	CompressionNone Compression = iota
+	CompressionGzip
+	CompressionZstd
+)
+
+// DetectCompression inspects the first bytes of input, because build tools often state media types wrongly. It
+// consumes nothing.
+func DetectCompression(input *bufio.Reader) Compression {
 	magic, _ := input.Peek(magicSize) // The next read repeats the error.
 	switch {
 	case bytes.HasPrefix(magic, gzipMagic):
-		return func(input io.Reader) (io.ReadCloser, error) { return gzip.NewReader(input) }
+		return CompressionGzip
 	case bytes.Equal(magic, zstdMagic), bytes.HasSuffix(magic, zstdSkippableMagic) && magic[0]>>4 == 5:
+		return CompressionZstd
+	}
+	return CompressionNone
+}
+
+// detectDecompressor returns the decompressor for input, or nil if input is not compressed.
+func detectDecompressor(input *bufio.Reader) decompressor {
+	switch DetectCompression(input) {
+	case CompressionGzip:
+		return func(input io.Reader) (io.ReadCloser, error) { return gzip.NewReader(input) }
+	case CompressionZstd:
 		return func(input io.Reader) (io.ReadCloser, error) {
 			decoder, err := zstd.NewReader(input, zstd.WithDecoderMaxWindow(maxZstdWindow), zstd.WithDecoderConcurrency(1), zstd.WithDecoderLowmem(false))
 			if err != nil {

@@ -28,11 +28,18 @@ var typeByFlag = map[byte]manifest.Type{
 	tar.TypeFifo:      manifest.TypeFIFO,
 }
 
-// cleanPath returns name relative to the root. As in a chroot, ".." in the root is the root.
+// cleanPath returns name relative to the root.
 func cleanPath(name string) string { return path.Clean(path.Clean("/" + name)[1:]) }
+
+func escapesRoot(name string) bool {
+	return strings.HasPrefix(path.Clean(strings.TrimLeft(name, "/"))+"/", "../")
+}
 
 // parseChange converts the header of a layer member. The digest of a regular file remains zero.
 func parseChange(header *tar.Header) (Change, error) {
+	if escapesRoot(header.Name) || header.Typeflag == tar.TypeLink && escapesRoot(header.Linkname) {
+		return Change{}, newInvalidError("the path or hardlink target escapes the root directory")
+	}
 	memberPath := cleanPath(header.Name)
 	directory, name := path.Split(memberPath)
 	removedName, isWhiteout := strings.CutPrefix(name, whiteoutPrefix)

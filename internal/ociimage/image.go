@@ -22,6 +22,10 @@ const (
 	maxLayerCount    = 1024
 	// maxLayerSize limits a layer's tar stream, and separately the sum of its file sizes, holes included.
 	maxLayerSize = object.MaxSize
+	// With BlobLayer.LimitsExpansion, both sizes are also limited to expansionAllowance plus maxExpansionRatio
+	// times the blob's size. The allowance admits files such as /var/log/lastlog.
+	expansionAllowance = 4 << 30
+	maxExpansionRatio  = 100
 	// maxChangeCount and maxMetadataSize limit a metadataBudget.
 	maxChangeCount  = 2 * manifest.MaxEntryCount
 	maxMetadataSize = 1 << 30
@@ -31,6 +35,9 @@ const (
 
 // ErrInvalid reports a source that is truncated, corrupt, malformed or past a limit.
 var ErrInvalid = errors.New("invalid image")
+
+// ErrUnsupported wraps ErrInvalid. It reports an image that OCI allows, but that cannot become a version.
+var ErrUnsupported = fmt.Errorf("%w", ErrInvalid)
 
 func newInvalidError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %w", ErrInvalid, fmt.Errorf(format, arguments...))

@@ -57,7 +57,7 @@ func (w *indexWalker) visitDescriptor(ctx context.Context, descriptor v1.Descrip
 	if document.SchemaVersion != 2 {
 		return newInvalidError("manifest %s: expected schema version 2, actual version %d", descriptor.Digest, document.SchemaVersion)
 	}
-	if types.MediaType(document.Config.MediaType).IsConfig() && document.ArtifactType == "" {
+	if types.MediaType(document.Config.MediaType).IsConfig() && document.ArtifactType == "" && !slices.ContainsFunc(document.Layers, isArtifactLayer) {
 		return w.visitManifest(ctx, &document.Manifest, *platform)
 	}
 	for _, child := range document.Manifests {
@@ -66,6 +66,12 @@ func (w *indexWalker) visitDescriptor(ctx context.Context, descriptor v1.Descrip
 		}
 	}
 	return nil
+}
+
+// isArtifactLayer detects artifacts that have an image config, such as the signatures of cosign.
+func isArtifactLayer(layer v1.Descriptor) bool {
+	isArchive := strings.HasPrefix(layer.MediaType, "application/vnd.oci.image.layer.") || strings.HasPrefix(layer.MediaType, "application/vnd.docker.image.rootfs.")
+	return layer.MediaType != "" && !isArchive || strings.HasSuffix(layer.MediaType, "+encrypted")
 }
 
 func (w *indexWalker) visitManifest(ctx context.Context, document *v1.Manifest, platform v1.Platform) error {
@@ -117,6 +123,9 @@ func readDocument(input io.Reader, document any) ([]byte, error) {
 
 func parseDescriptor(descriptor v1.Descriptor) (object.Info, error) {
 	digest, err := object.ParseDigest(string(descriptor.Digest))
+	if err != nil && descriptor.Digest.Validate() == nil {
+		return object.Info{}, fmt.Errorf("%w: expected a SHA-256, actual algorithm %s", ErrUnsupported, descriptor.Digest.Algorithm())
+	}
 	if err != nil || digest.IsZero() || descriptor.Size < 0 || descriptor.Size > maxLayerSize {
 		return object.Info{}, newInvalidError("descriptor with digest %q and size %d: expected a SHA-256 and at most %d bytes",
 			descriptor.Digest, descriptor.Size, int64(maxLayerSize))
@@ -137,7 +146,7 @@ func (c *imageConfig) newImage(rawConfig []byte, layerCount int, locateLayer fun
 	image := Image{Platform: formatPlatform(c.Platform), Config: rawConfig}
 	switch _, err := parsePlatform(image.Platform); {
 	case err != nil:
-		return image, newInvalidError("config: %w", err)
+		return image, fmt.Errorf("%w: config: %w", ErrUnsupported, err)
 	case layerCount > maxLayerCount:
 		return image, newInvalidError("layer count %d exceeds the limit of %d", layerCount, maxLayerCount)
 	case layerCount != len(c.RootFS.DiffIDs):

@@ -3,6 +3,7 @@ package ociimage
 import (
 	"archive/tar"
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,8 @@ type BlobLayer struct {
 	Open   func(context.Context) (io.ReadCloser, error)
 	// IsRemote means that the blob is not fetched only to verify it when its listing is cached.
 	IsRemote bool
+	// LimitsExpansion refuses decompression bombs.
+	LimitsExpansion bool
 }
 
 // ScanLayer lists layer and puts the content of each non-empty file into sink. It verifies the blob digest and
@@ -28,6 +31,15 @@ type BlobLayer struct {
 func ScanLayer(ctx context.Context, layer *BlobLayer, sink object.Sink) (*Listing, error) {
 	return layer.scan(ctx, sink, &metadataBudget{}, discardProgress)
 }
+
+// ScanStream is ScanLayer with LimitsExpansion, for a blob whose digests are not known yet. It returns the diff ID.
+func ScanStream(ctx context.Context, blob io.Reader, sink object.Sink) (*Listing, object.Digest, error) {
+	layer := &BlobLayer{LimitsExpansion: true, Open: func(context.Context) (io.ReadCloser, error) { return io.NopCloser(blob), nil }}
+	return layer.listArchive(ctx, sink, &metadataBudget{}, discardProgress)
+}
+
+// GetListingKey returns the key of the layer in a ListingCache.
+func (l *BlobLayer) GetListingKey() object.Digest { return l.getKey() }
 
 func (l *BlobLayer) getKey() object.Digest {
 	if l.Blob.Digest.IsZero() {
@@ -39,11 +51,24 @@ func (l *BlobLayer) getKey() object.Digest {
 func (l *BlobLayer) getSize() int64 { return l.Blob.Size }
 
 func (l *BlobLayer) scan(ctx context.Context, sink object.Sink, budget *metadataBudget, meter Meter) (*Listing, error) {
-	listing := &Listing{}
-	err := l.readArchive(ctx, meter, func(archive io.Reader) error {
-		hasher := object.NewHasher()
-		err := readChanges(io.TeeReader(archive, hasher), func(change Change, content io.Reader) error {
-			if err := budget.addEntry(&change.Entry, len(change.Entry.Path)); err != nil {
+	listing, actual, err := l.listArchive(ctx, sink, budget, meter)
+	if err == nil && actual != l.DiffID {
+		return nil, fmt.Errorf("layer %s: %w", l.getName(), newInvalidError("corrupt content: expected diff ID %s, actual digest %s", l.DiffID, actual))
+	}
+	return listing, err
+}
+
+// listArchive returns the listing and the digest of the uncompressed archive.
+func (l *BlobLayer) listArchive(ctx context.Context, sink object.Sink, budget *metadataBudget, meter Meter) (*Listing, object.Digest, error) {
+	listing, hasher, limit := &Listing{}, object.NewHasher(), &expansionLimit{layer: l}
+	countBlobBytes := func(byteCount int64) {
+		limit.readSize.Add(byteCount)
+		meter(byteCount)
+	}
+	err := l.readArchive(ctx, countBlobBytes, func(archive io.Reader) error {
+		archive = io.TeeReader(archive, io.MultiWriter(hasher, limit))
+		err := readChanges(archive, func(change Change, content io.Reader) error {
+			if err := errors.Join(budget.addEntry(&change.Entry, len(change.Entry.Path)), limit.addFile(change.Entry.Size)); err != nil {
 				return err
 			}
 			if change.Entry.Size > 0 {
@@ -56,23 +81,19 @@ func (l *BlobLayer) scan(ctx context.Context, sink object.Sink, budget *metadata
 			listing.Changes = append(listing.Changes, change)
 			return nil
 		})
-		if err != nil {
-			return err
+		if err == nil {
+			// The diff ID also covers the padding after the end-of-archive marker.
+			_, err = io.Copy(io.Discard, archive)
 		}
-		// The diff ID also covers the padding after the end-of-archive marker.
-		if _, err := io.Copy(hasher, archive); err != nil {
-			return err
-		}
-		if actual := hasher.Info().Digest; actual != l.DiffID {
-			return newInvalidError("corrupt content: expected diff ID %s, actual digest %s", l.DiffID, actual)
-		}
-		return nil
+		return err
 	})
 	if err != nil {
-		return nil, err
+		return nil, object.Digest{}, err
 	}
-	return listing, nil
+	return listing, hasher.Info().Digest, nil
 }
+
+func (l *BlobLayer) getName() object.Digest { return cmp.Or(l.Blob.Digest, l.DiffID) }
 
 func (l *BlobLayer) verify(ctx context.Context, meter Meter) error {
 	if l.IsRemote {
@@ -113,10 +134,7 @@ func (l *BlobLayer) readFiles(ctx context.Context, listing *Listing, indexes []i
 
 // readBlob passes the blob to consume. The reader verifies the blob digest at its end.
 func (l *BlobLayer) readBlob(ctx context.Context, meter Meter, consume func(io.Reader) error) error {
-	name := l.Blob.Digest
-	if name.IsZero() {
-		name = l.DiffID
-	}
+	name := l.getName()
 	blob, err := l.Open(ctx)
 	if err != nil {
 		return fmt.Errorf("open layer %s: %w", name, err)

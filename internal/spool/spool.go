@@ -2,8 +2,11 @@
 package spool
 
 import (
+	"errors"
 	"io"
 	"os"
+
+	"github.com/klauspost/compress/s2"
 )
 
 // Create returns a temporary file that holds what write wrote, positioned at its start. The file has no name,
@@ -24,4 +27,19 @@ func Create(write func(io.Writer) error) (*os.File, error) {
 		return nil, err
 	}
 	return file, nil
+}
+
+// CreateCompressed is like Create, for content that is read once. Highly compressible content takes little space.
+func CreateCompressed(write func(io.Writer) error) (io.ReadCloser, error) {
+	file, err := Create(func(output io.Writer) error {
+		compressor := s2.NewWriter(output, s2.WriterConcurrency(2))
+		return errors.Join(write(struct{ io.Writer }{compressor}), compressor.Close())
+	})
+	if err != nil {
+		return nil, err
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{s2.NewReader(file), file}, nil
 }

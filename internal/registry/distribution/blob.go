@@ -1,0 +1,79 @@
+package distribution
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	v1 "github.com/opencontainers/image-spec/specs-go/v1"
+
+	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+)
+
+// findBlob returns the blob that e names. A repository has every blob except those deleted from it. A deletion
+// has no effect while one of its versions needs the blob, so that no race or tag copy can break an image.
+func (s *Service) findBlob(ctx context.Context, e exchange) (stored metadata.Record[record], err error) {
+	blob, err := ocihttp.ParseDigest(e.Reference)
+	if err != nil {
+		return stored, err
+	}
+	if stored, err = s.getRecord(ctx, getBlobKey(blob)); err != nil || !slices.Contains(stored.Value.DeletedFrom, e.Repository) {
+		return stored, err
+	}
+	isUsed, err := s.isUsedInRepository(ctx, e.Repository, stored.Key)
+	if err == nil && !isUsed {
+		err = newUnknownError(stored.Key)
+	}
+	return stored, err
+}
+
+func (s *Service) isUsedInRepository(ctx context.Context, repository, key string) (bool, error) {
+	_, isLive, err := s.markRecords(ctx, repository+"@", func(*record) bool { return false })
+	return isLive[key], err
+}
+
+// pinBlob keeps a blob for a client that will not upload it.
+func (s *Service) pinBlob(ctx context.Context, repository, key string) error {
+	pinned, err := s.rewriteRecord(ctx, key, func(blob *record) { blob.pinForRepository(repository) })
+	if err != nil {
+		return err
+	}
+	return s.checkIntact(ctx, key, closure{key: pinned})
+}
+
+func (s *Service) serveBlob(ctx context.Context, e exchange) error {
+	stored, err := s.findBlob(ctx, e)
+	if err == nil && e.mayPrecedePush() {
+		err = s.pinBlob(ctx, e.Repository, stored.Key)
+	}
+	if err == nil {
+		s.serveContent(ctx, e, stored, ocihttp.BlobMediaType)
+	}
+	return err
+}
+
+func (s *Service) serveContent(ctx context.Context, e exchange, stored metadata.Record[record], mediaType string) {
+	content := s.openContent(ctx, stored.Key, stored.Value)
+	defer content.Close()
+	ocihttp.ServeContent(e.writer, e.request, v1.Descriptor{MediaType: mediaType, Digest: getKeyDigest(stored.Key)}, content)
+}
+
+func (s *Service) deleteBlob(ctx context.Context, e exchange) error {
+	stored, err := s.findBlob(ctx, e)
+	if err != nil {
+		return err
+	}
+	if isUsed, err := s.isUsedInRepository(ctx, e.Repository, stored.Key); err != nil {
+		return err
+	} else if isUsed {
+		return ocihttp.Errorf(ocihttp.Unsupported, "a manifest of repository %s references blob %s: delete the manifest first", e.Repository, e.Reference)
+	}
+	_, err = s.rewriteRecord(ctx, stored.Key, func(blob *record) {
+		blob.DeletedFrom, blob.PinCount = append(blob.DeletedFrom, e.Repository), max(blob.PinCount-1, 0)
+	})
+	if err == nil {
+		e.writer.WriteHeader(http.StatusAccepted)
+	}
+	return err
+}

@@ -1,0 +1,200 @@
+package distribution
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/packstore"
+)
+
+// maxCommitAttempts limits how often collections may remove objects of a version before it is committed.
+const maxCommitAttempts = 50
+
+// commitDocument commits pushed as a version, and moves tag to it unless that is empty. limitation is as in
+// importSession.
+func (s *Service) commitDocument(ctx context.Context, pushed *document, repository, tag string) (limitation string, err error) {
+	childKeys, children, err := s.loadChildren(ctx, pushed)
+	if err != nil {
+		return "", err
+	}
+	existingVersions, err := s.listVersions(ctx, repository, pushed.digest)
+	if err != nil {
+		return "", err
+	}
+	if err := s.imports.Acquire(ctx, 1); err != nil {
+		return "", err
+	}
+	defer s.imports.Release(1)
+	session := &importSession{Service: s, document: pushed, children: children, sink: newDeduplicatingSink(s.Packs)}
+	defer session.sink.Close()
+	version, err := session.buildVersion(ctx)
+	if err == nil {
+		err = session.storePages(ctx)
+	}
+	if err == nil {
+		err = s.recordDocument(ctx, pushed, childKeys, object.ComputeDigest(version))
+	}
+	if err != nil {
+		return "", err
+	}
+	err = session.commitVersion(ctx, metadata.VersionCommit{
+		RequestID: protocol.GenerateRequestID(), Repository: repository, Tag: tag, Content: version, Layers: session.layerSizes,
+	})
+	pinnedKeys := []string{getManifestKey(pushed.digest)}
+	// A client that only adds a tag has pinned nothing, and must not release the pins of others.
+	if err == nil && len(existingVersions) == 0 {
+		pinnedKeys = append(pinnedKeys, childKeys...)
+	}
+	s.releasePins(ctx, pinnedKeys)
+	return session.limitation, err
+}
+
+// loadChildren returns the keys of the stored direct children of parent, and the closure of those.
+func (s *Service) loadChildren(ctx context.Context, parent *document) (keys []string, children closure, err error) {
+	for _, child := range parent.listChildren() {
+		key := parent.getChildKey(child)
+		if !parent.isIndex() && isExternal(child) {
+			if _, err := s.getRecord(ctx, key); isUnknown(err) {
+				continue
+			}
+		}
+		keys = append(keys, key)
+	}
+	if children, err = s.loadClosure(ctx, keys); err != nil {
+		return nil, nil, err
+	}
+	for _, child := range parent.listChildren() {
+		if stored, found := children[parent.getChildKey(child)]; found && stored.Content.Size != child.Size {
+			return nil, nil, ocihttp.Errorf(ocihttp.ManifestInvalid, "descriptor %s: stated size %d, actual size %d", child.Digest, child.Size, stored.Content.Size)
+		}
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys), children, nil
+}
+
+// recordDocument stores and pins the record of a document whose content is in a pack. version may be zero.
+func (s *Service) recordDocument(ctx context.Context, added *document, childKeys []string, version object.Digest) error {
+	content := object.ComputeInfo(added.content)
+	return s.storeRecord(ctx, getManifestKey(added.digest), []object.Digest{content.Digest}, func(stored *metadata.Record[record], _ *metadata.Transaction) error {
+		value := &stored.Value
+		if stored.Exists() && value.MediaType != added.MediaType {
+			return ocihttp.Errorf(ocihttp.ManifestInvalid, "manifest %s is stored with media type %s, not %s", added.digest, value.MediaType, added.MediaType)
+		}
+		value.Content, value.Parts, value.MediaType = content, []object.Info{content}, added.MediaType
+		value.References = slices.Compact(slices.Sorted(slices.Values(slices.Concat(value.References, childKeys, added.listLinkKeys()))))
+		if !version.IsZero() && !slices.Contains(value.Versions, version) {
+			value.Versions = append(value.Versions, version)
+		}
+		value.addPin()
+		return nil
+	})
+}
+
+// renewRecords writes the links of parent, and changes the revision of every record that it needs, or fails if one
+// is absent. See deleteDeadRecords.
+func (s *Service) renewRecords(ctx context.Context, parent *document, children closure) error {
+	keys := append(children.listKeys(), getManifestKey(parent.digest))
+	for _, child := range children {
+		keys = append(keys, child.References...)
+	}
+	keys = slices.Compact(slices.Sorted(slices.Values(append(keys, parent.listLinkKeys()...))))
+	_, err := mapRecords(ctx, keys, func(ctx context.Context, key string) (record, error) {
+		if !isLink(key) {
+			return s.rewriteRecord(ctx, key, func(*record) {})
+		}
+		_, err := s.Metadata.Commit(ctx, metadata.Transaction{Then: []metadata.Operation{s.records.Put(key, record{})}})
+		return record{}, err
+	})
+	return err
+}
+
+func (i *importSession) storePages(ctx context.Context) error {
+	missing, err := i.Packs.FindMissing(ctx, i.pages.ListDigests())
+	if err != nil {
+		return err
+	}
+	// An existing copy of the document could be collected before its record is stored.
+	return i.writeObjects(ctx, append(missing, object.ComputeDigest(i.document.content)))
+}
+
+// writeObjects writes pages from memory, and files from their layers.
+func (i *importSession) writeObjects(ctx context.Context, digests []object.Digest) error {
+	var files []object.Digest
+	for _, digest := range digests {
+		page, err := i.pages.OpenObject(ctx, digest)
+		if err != nil {
+			files = append(files, digest)
+		} else if _, err := i.sink.writer.PutObject(ctx, page); err != nil {
+			return err
+		}
+	}
+	err := i.imported.ReadFiles(ctx, files, func(_ object.Info, content io.Reader) error {
+		_, err := i.sink.writer.PutObject(ctx, content)
+		return err
+	})
+	if packstore.IsDataLoss(err) {
+		return ocihttp.Errorf(ocihttp.BlobUnknown, "a referenced blob was collected or damaged (%v)", err)
+	} else if err != nil {
+		return err
+	}
+	return i.sink.commitObjects(ctx)
+}
+
+// commitVersion commits once all pages, files and blobs are durable in live packs.
+func (i *importSession) commitVersion(ctx context.Context, commit metadata.VersionCommit) error {
+	for range maxCommitAttempts {
+		blobObjects, err := i.listObjects(ctx, i.children)
+		if err != nil {
+			return err
+		}
+		confirmation, err := i.Packs.Confirm(ctx, slices.Concat(blobObjects, i.pages.ListDigests(), listDigests(i.imported.Files)))
+		if err != nil {
+			return err
+		}
+		if len(confirmation.Missing) > 0 {
+			if err := i.replaceMissing(ctx, confirmation.Missing); err != nil {
+				return err
+			}
+		} else if err := i.commitConfirmed(ctx, commit, confirmation); !errors.Is(err, metadata.ErrGenerationChanged) {
+			return err
+		}
+	}
+	return protocol.Errorf(protocol.CodeUnavailable, "objects of manifest %s are still missing after %d attempts", i.document.digest, maxCommitAttempts)
+}
+
+// replaceMissing writes missing objects, unless a blob has changed its stored form, which may explain them.
+func (i *importSession) replaceMissing(ctx context.Context, missing []object.Digest) error {
+	current, err := i.loadClosure(ctx, i.children.listKeys())
+	if err != nil {
+		return err
+	}
+	isUnchanged := maps.EqualFunc(i.children, current, hasSameObjects)
+	if i.children = current; isUnchanged {
+		return i.writeObjects(ctx, missing)
+	}
+	return nil
+}
+
+// commitConfirmed fails with metadata.ErrGenerationChanged only if a pack of confirmation was condemned.
+func (i *importSession) commitConfirmed(ctx context.Context, commit metadata.VersionCommit, confirmation packstore.Confirmation) (err error) {
+	commit.Generation = confirmation.Generation
+	for isValid := true; isValid; {
+		if err := i.renewRecords(ctx, i.document, i.children); err != nil {
+			return err
+		}
+		if _, err := i.Metadata.CommitVersion(ctx, commit); !errors.Is(err, metadata.ErrGenerationChanged) {
+			return err
+		}
+		if commit.Generation, isValid, err = i.Packs.RenewConfirmation(ctx, confirmation); err != nil {
+			return err
+		}
+	}
+	return metadata.ErrGenerationChanged
+}

@@ -1,0 +1,110 @@
+package distribution
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/ociimage/layerrecipe"
+	"github.com/wisp-registry/wisp/internal/registry/packstore"
+)
+
+// openContent returns a reader of the content of a record, and does no I/O. It is not safe for concurrent use.
+func (s *Service) openContent(ctx context.Context, key string, value record) io.ReadSeekCloser {
+	return object.Concatenate(object.Extents{value.Content.Size}, func(int) (io.ReaderAt, error) {
+		return &contentReader{ctx: ctx, service: s, key: key, value: value}, nil
+	})
+}
+
+// contentReader continues in the recipe if a collection replaces the parts during a download.
+type contentReader struct {
+	ctx     context.Context
+	service *Service
+	key     string
+	value   record
+	opened  io.ReadSeekCloser
+}
+
+func (r *contentReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	for {
+		count, err := r.readStoredForm(buffer, offset)
+		if !packstore.IsDataLoss(err) {
+			return count, err
+		}
+		current, recordErr := r.service.getRecord(r.ctx, r.key)
+		if recordErr != nil {
+			return count, recordErr
+		}
+		if hasSameObjects(current.Value, r.value) {
+			r.service.Logger.Error("OCI content is unreadable: run wisp fsck, and push it again", "key", r.key, "error", err)
+			return count, errors.Join(newUnknownError(r.key), err)
+		}
+		if err := r.Close(); err != nil {
+			return count, err
+		}
+		r.value, r.opened = current.Value, nil
+	}
+}
+
+func (r *contentReader) readStoredForm(buffer []byte, offset int64) (count int, err error) {
+	if r.opened == nil && r.value.Recipe.IsZero() {
+		r.opened = r.service.openParts(r.ctx, r.value.Parts)
+	} else if r.opened == nil {
+		if r.opened, err = layerrecipe.Open(r.ctx, r.service.Packs, r.value.Recipe); err != nil {
+			return 0, err
+		}
+	}
+	if _, err := r.opened.Seek(offset, io.SeekStart); err != nil {
+		return 0, err
+	}
+	return io.ReadFull(r.opened, buffer)
+}
+
+func (r *contentReader) Close() error {
+	if r.opened == nil {
+		return nil
+	}
+	return r.opened.Close()
+}
+
+func (s *Service) openParts(ctx context.Context, parts []object.Info) io.ReadSeekCloser {
+	var extents object.Extents
+	for _, part := range parts {
+		extents.AddPart(part.Size)
+	}
+	return object.Concatenate(extents, func(index int) (io.ReaderAt, error) { return s.Packs.OpenObject(ctx, parts[index].Digest) })
+}
+
+func listDigests(infos []object.Info) []object.Digest {
+	digests := make([]object.Digest, len(infos))
+	for index, info := range infos {
+		digests[index] = info.Digest
+	}
+	return digests
+}
+
+// listObjects returns the objects that the content of records needs, possibly with duplicates.
+func (s *Service) listObjects(ctx context.Context, records closure) ([]object.Digest, error) {
+	lister := layerrecipe.Lister{Source: s.Packs}
+	for _, value := range records {
+		if value.Recipe.IsZero() {
+			lister.Objects = append(lister.Objects, listDigests(value.Parts)...)
+		} else if err := lister.AddRecipe(ctx, value.Recipe); err != nil {
+			return nil, err
+		}
+	}
+	return lister.Objects, nil
+}
+
+// checkIntact reports key as unknown if the content of records is incomplete, so that a push repairs it.
+func (s *Service) checkIntact(ctx context.Context, key string, records closure) error {
+	digests, err := s.listObjects(ctx, records)
+	if err == nil {
+		digests, err = s.Packs.FindMissing(ctx, digests)
+	}
+	if len(digests) > 0 || packstore.IsDataLoss(err) {
+		return newUnknownError(key)
+	}
+	return err
+}

@@ -1,0 +1,230 @@
+package distribution
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/opencontainers/go-digest"
+
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+)
+
+// attachmentPrefix and a digest algorithm name the attachment that holds a version's OCI manifest.
+const attachmentPrefix = "oci/"
+
+// getTag returns the tag that e names, unless it names a digest.
+func (e exchange) getTag() (tag protocol.Reference, isTag bool) {
+	return protocol.Reference{Repository: e.Repository, Tag: e.Reference}, !strings.Contains(e.Reference, ":")
+}
+
+func (s *Service) putManifest(ctx context.Context, e exchange) error {
+	pushed, tag, err := readManifestRequest(e)
+	if err != nil {
+		return err
+	}
+	limitation, err := s.commitDocument(ctx, pushed, e.Repository, tag)
+	if isUnknown(err) {
+		return ocihttp.Errorf(ocihttp.ManifestBlobUnknown, "%v: push it before the manifest", err)
+	} else if err != nil {
+		return err
+	}
+	if limitation != "" {
+		e.writer.Header().Set("Warning", fmt.Sprintf("299 - %+.500q", "robots cannot run this image: "+limitation))
+	}
+	if pushed.Subject != nil {
+		e.writer.Header().Set("OCI-Subject", pushed.Subject.Digest.String())
+	}
+	writeCreated(e, ocihttp.EndpointManifest, pushed.digest)
+	return nil
+}
+
+// readManifestRequest returns an empty tag for a push by digest.
+func readManifestRequest(e exchange) (pushed *document, tag string, err error) {
+	content, err := io.ReadAll(io.LimitReader(e.request.Body, maxManifestSize+1))
+	if err != nil {
+		return nil, "", ocihttp.Errorf(ocihttp.ManifestInvalid, "read manifest: %v", err)
+	}
+	if len(content) > maxManifestSize {
+		return nil, "", ocihttp.Errorf(ocihttp.ManifestTooLarge, "manifest size exceeds the limit of %d bytes", maxManifestSize)
+	}
+	algorithm := digest.Canonical
+	if _, isTag := e.getTag(); isTag {
+		if tag, err = e.Reference, protocol.ValidateTag(e.Reference); err != nil {
+			return nil, "", ocihttp.Errorf(ocihttp.ManifestInvalid, "%v", err)
+		}
+	} else {
+		expected, err := ocihttp.ParseDigest(e.Reference)
+		if err == nil {
+			algorithm = expected.Algorithm()
+			err = compareDigests(expected, algorithm.FromBytes(content))
+		}
+		if err != nil {
+			return nil, "", err
+		}
+	}
+	pushed, err = parseDocument(content, e.request.Header.Get("Content-Type"), algorithm)
+	return pushed, tag, err
+}
+
+func (s *Service) serveManifest(ctx context.Context, e exchange) error {
+	tag, isTag := e.getTag()
+	var stored metadata.Record[record]
+	var err error
+	if isTag {
+		stored, err = s.findTaggedManifest(ctx, tag)
+	} else if stored, err = s.findManifest(ctx, e.Repository, e.Reference); err == nil && e.mayPrecedePush() {
+		err = s.pinManifest(ctx, stored.Key)
+	}
+	if err == nil {
+		s.serveContent(ctx, e, stored, stored.Value.MediaType)
+	}
+	return err
+}
+
+// pinManifest keeps a manifest and its blobs for a client that will push only an index of it.
+func (s *Service) pinManifest(ctx context.Context, key string) error {
+	if _, err := s.rewriteRecord(ctx, key, (*record).addPin); err != nil {
+		return err
+	}
+	records, err := s.loadClosure(ctx, []string{key})
+	if err != nil {
+		return err
+	}
+	return s.checkIntact(ctx, key, records)
+}
+
+// findTaggedManifest reads tag again if it moved, and its version was collected, during the call.
+func (s *Service) findTaggedManifest(ctx context.Context, tag protocol.Reference) (stored metadata.Record[record], failure error) {
+	for previous := (object.Digest{}); ; {
+		resolution, err := s.Metadata.Resolve(ctx, tag)
+		if err != nil {
+			return stored, err
+		}
+		current := object.ComputeDigest(resolution.Version)
+		if current == previous {
+			return stored, failure
+		}
+		if stored, failure = s.findVersionManifest(ctx, resolution.Version); failure == nil {
+			return stored, nil
+		}
+		previous = current
+	}
+}
+
+// findVersionManifest returns the manifest that was pushed as a version, or else the one generated from it.
+func (s *Service) findVersionManifest(ctx context.Context, encodedVersion []byte) (stored metadata.Record[record], err error) {
+	version, err := manifest.DecodeVersion(encodedVersion)
+	if err != nil {
+		return stored, err
+	}
+	for _, attachment := range version.Attachments {
+		if name, found := strings.CutPrefix(attachment.Name, attachmentPrefix); found && digest.Algorithm(name).Available() {
+			content, err := object.ReadAll(ctx, s.Packs, attachment.Object.Digest, maxManifestSize)
+			if err != nil {
+				return stored, err
+			}
+			return s.getRecord(ctx, getManifestKey(digest.Algorithm(name).FromBytes(content)))
+		}
+	}
+	key, err := s.waitForExport(ctx, object.ComputeDigest(encodedVersion), version)
+	if err != nil {
+		return stored, err
+	}
+	return s.getRecord(ctx, key)
+}
+
+// findManifest returns a manifest by digest. A repository has the manifests of its versions, and their children.
+func (s *Service) findManifest(ctx context.Context, repository, reference string) (stored metadata.Record[record], err error) {
+	target, err := ocihttp.ParseDigest(reference)
+	if err != nil {
+		return stored, err
+	}
+	if isPresent, err := s.hasAnyManifest(ctx, repository, []digest.Digest{target}); err != nil {
+		return stored, err
+	} else if !isPresent {
+		return stored, newUnknownError(getManifestKey(target))
+	}
+	return s.getRecord(ctx, getManifestKey(target))
+}
+
+// hasAnyManifest searches pending and their ancestors for a version of repository.
+func (s *Service) hasAnyManifest(ctx context.Context, repository string, pending []digest.Digest) (bool, error) {
+	for isVisited := map[digest.Digest]bool{}; len(pending) > 0; pending = pending[1:] {
+		if isVisited[pending[0]] {
+			continue
+		}
+		isVisited[pending[0]] = true
+		if versions, err := s.listVersions(ctx, repository, pending[0]); err != nil || len(versions) > 0 {
+			return err == nil, err
+		}
+		parents, err := s.listLinks(ctx, parentPrefix, pending[0])
+		if err != nil {
+			return false, err
+		}
+		pending = append(pending, parents...)
+	}
+	return false, nil
+}
+
+// listVersions returns the versions of repository whose own manifest is target.
+func (s *Service) listVersions(ctx context.Context, repository string, target digest.Digest) (versions []protocol.Reference, err error) {
+	stored, err := s.records.Get(ctx, getManifestKey(target))
+	for _, versionDigest := range stored.Value.Versions {
+		reference := protocol.Reference{Repository: repository, Digest: versionDigest}
+		if version, err := s.Metadata.Versions().Get(ctx, reference.String()); err != nil {
+			return nil, err
+		} else if version.Exists() {
+			versions = append(versions, reference)
+		}
+	}
+	return versions, err
+}
+
+// listLinks returns, in order, the parents or referrers of target in all repositories.
+func (s *Service) listLinks(ctx context.Context, prefix string, target digest.Digest) (sources []digest.Digest, err error) {
+	links, _, err := s.records.List(ctx, prefix+target.String()+"/")
+	for _, link := range links {
+		sources = append(sources, getKeyDigest(link.Key))
+	}
+	return sources, err
+}
+
+func (s *Service) deleteManifest(ctx context.Context, e exchange) (err error) {
+	if tag, isTag := e.getTag(); isTag {
+		err = s.Metadata.DeleteTag(ctx, protocol.DeleteRequest{RequestID: protocol.GenerateRequestID(), Reference: tag})
+	} else {
+		err = s.deleteVersions(ctx, e.Repository, e.Reference)
+	}
+	if err == nil {
+		e.writer.WriteHeader(http.StatusAccepted)
+	}
+	return err
+}
+
+// deleteVersions deletes the versions and tags of the manifest with the digest reference.
+func (s *Service) deleteVersions(ctx context.Context, repository, reference string) error {
+	if _, err := s.findManifest(ctx, repository, reference); err != nil {
+		return err
+	}
+	parents, err := s.listLinks(ctx, parentPrefix, digest.Digest(reference))
+	if err != nil {
+		return err
+	}
+	if isChild, err := s.hasAnyManifest(ctx, repository, parents); err != nil {
+		return err
+	} else if isChild {
+		return ocihttp.Errorf(ocihttp.Conflict, "an index of repository %s references manifest %s: delete the index first", repository, reference)
+	}
+	versions, err := s.listVersions(ctx, repository, digest.Digest(reference))
+	for ; err == nil && len(versions) > 0; versions = versions[1:] {
+		err = s.Metadata.DeleteVersionAndTags(ctx, versions[0])
+	}
+	return err
+}
