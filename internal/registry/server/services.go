@@ -8,6 +8,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/backup"
 	"github.com/wisp-registry/wisp/internal/registry/dashboard"
+	"github.com/wisp-registry/wisp/internal/registry/distribution"
 	"github.com/wisp-registry/wisp/internal/registry/fleet"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
 	"github.com/wisp-registry/wisp/internal/registry/ingest"
@@ -39,6 +40,10 @@ func (n *Node) openServices(ctx context.Context, router *access.Router) error {
 	n.Collector.RegisterRoutes(router)
 	backup.Service{ClusterID: n.config.ClusterID, Metadata: n.Metadata, Packs: n.Packs, Collector: n.Collector}.RegisterRoutes(router)
 	ingest.New(n.Metadata, n.Packs).RegisterRoutes(router)
+	ociService := distribution.NewService(distribution.Config{Metadata: n.Metadata, Packs: n.Packs, Logger: n.logger})
+	n.deferStop(ociService.Close)
+	ociService.RegisterRoutes(router)
+	n.Collector.AddRootProvider(ociService)
 
 	fleetService, err := fleet.NewService(ctx, n.Metadata, n.config.Name, n.logger)
 	if err != nil {
