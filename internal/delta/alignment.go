@@ -33,6 +33,9 @@ func Align(ctx context.Context, base, target []byte) (*Alignment, error) {
 	if a.matches, err = match.Find(ctx, base, target); err != nil {
 		return nil, err
 	}
+	if err := a.realignTypeLinks(ctx); err != nil {
+		return nil, err
+	}
 	for minLength := int32(16); len(a.matches) > maxMatchCount; minLength += minLength / 4 {
 		a.matches = slices.DeleteFunc(a.matches, func(m match.Match) bool { return m.Length < minLength })
 	}

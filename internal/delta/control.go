@@ -23,7 +23,6 @@ const (
 	fieldModelLength
 	fieldStored
 	fieldNearReference
-	fieldEstimate
 )
 
 func (f *fileCoder) codeControlFlag(flag bool, field, context uint32) bool {

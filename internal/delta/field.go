@@ -1,6 +1,7 @@
 package delta
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -21,7 +22,8 @@ const (
 	differenceClass    // the latest in the class
 	differenceLatest   // the latest in any class
 	differenceSecond   // the one before that
-	differenceSum      // the latest in the class plus the latest in any class: an offset follows a size
+	differenceRepeat   // the new value equals the previous one of the class
+	differenceStep     // the new values of the class grow by a constant step
 )
 
 const (
@@ -34,6 +36,8 @@ type fieldClass struct {
 	// origin is the base offset from which the values probably count.
 	origin     uint32
 	difference uint32
+	// value is the latest new value, and step its distance from the one before.
+	value, step uint32
 	// votes holds the masks of the predictors that were correct, the latest in the low 16 bits.
 	votes uint32
 	// originScore rises when origin explains a change. missCount counts the changes since it last did.
@@ -48,6 +52,8 @@ type fieldState struct {
 	// fieldDifferences are the latest distinct nonzero differences.
 	fieldDifferences         [2]uint32
 	fieldVotes, lastClassKey uint32
+	// estimates holds the latest choices of codeMissedDifference, 2 bits each, and lastFieldError its latest error.
+	estimates, lastFieldError uint32
 	// objectOffset is the base offset to which the latest labeled address refers.
 	objectOffset uint32
 }
@@ -108,7 +114,7 @@ func (f *fileCoder) codeField(baseOffset int, label executable.Label) {
 		difference, class.hitCount = expected, min(class.hitCount+1, maxHitCount)
 		f.recordDifference(class, difference)
 	}
-	f.lastClassKey = classKey
+	f.lastClassKey, class.value, class.step = classKey, value+difference, value+difference-class.value
 	switch label {
 	case executable.LabelAddress:
 		f.objectOffset, _ = f.baseLayout.FindOffset(value)
@@ -138,19 +144,28 @@ func (f *fileCoder) codeFieldDifference(difference uint32, old *fieldModel, excl
 		}
 		remaining &^= votes
 	}
-	estimate := old.class.difference
-	if old.label == executable.LabelSize {
-		estimate = 0
-	} else if proposals.mask>>differenceFar&1 != 0 {
-		estimate = proposals.values[differenceFar]
+	return f.codeMissedDifference(difference, old)
+}
+
+// codeMissedDifference codes difference relative to the nearest of three estimates.
+func (f *fileCoder) codeMissedDifference(difference uint32, old *fieldModel) uint32 {
+	predictors, proposals := [...]int{differenceZero, differenceClass, differenceRepeat}, &old.proposals
+	if proposals.mask>>differenceFar&1 != 0 {
+		predictors[1] = differenceFar
 	}
-	distance, change := int32(difference-estimate), int32(difference)
-	if estimate != 0 && f.codeControlFlag(max(change, -change) <= max(distance, -distance), fieldEstimate, old.classKey) {
-		estimate = 0
+	measureError := func(predictor int) uint32 {
+		distance := int32(difference - proposals.values[predictor])
+		return quantize(int(uint32(max(distance, -distance))))
 	}
-	context := old.classKey + arith.ToBit(estimate == 0)
+	best := slices.MinFunc(predictors[:], func(left, right int) int { return cmp.Compare(measureError(left), measureError(right)) })
+	index := uint32(0)
+	for index < 2 && f.flags.Code(f.coder, predictors[index] != best, flagEstimate, index, index, old.classKey+index, f.estimates&15<<2|index, arith.Hash(old.classKey+index, f.fieldVotes&0xFFF)) {
+		index++
+	}
+	estimate, context := proposals.values[predictors[index]], old.classKey+index
 	difference = estimate + uint32(f.symbols.CodeSigned(f.coder, int32(difference-estimate), groupFieldError,
-		context, f.region.Type, arith.Hash(context, old.value+estimate), arith.Hash(context, f.fieldDifferences[0]-estimate)))
+		context, f.region.Type+index, arith.Hash(context, old.value+estimate), arith.Hash(context, f.lastFieldError)))
+	f.estimates, f.lastFieldError = f.estimates<<2|index, difference-estimate
 	f.learnDifference(old, difference, 0)
 	return difference
 }
@@ -202,24 +217,25 @@ func (f *fileCoder) proposeDifferences(old *fieldModel) {
 	proposals.propose(differenceClass, old.class.difference, true)
 	proposals.propose(differenceLatest, f.fieldDifferences[0], true)
 	proposals.propose(differenceSecond, f.fieldDifferences[1], true)
-	proposals.propose(differenceSum, old.class.difference+f.fieldDifferences[0], true)
+	proposals.propose(differenceRepeat, old.class.value-old.value, true)
+	proposals.propose(differenceStep, old.class.value+old.class.step-old.value, true)
 }
 
 // codeFieldFlag codes whether the proposed difference is wrong. remaining has the predictors not yet refuted.
 func (f *fileCoder) codeFieldFlag(isWrong bool, old *fieldModel, difference, votes, remaining uint32) bool {
 	isFirst := arith.ToBit(remaining == old.proposals.mask)
-	state := votes | isFirst<<11
+	state := votes | isFirst<<12
 	classState := arith.Hash(old.classKey, state)
 	gate := f.findGate(flagFieldChanged, classState+remaining&^votes&(1<<differenceExact|1<<differenceOrigin)+old.confidence<<3+arith.ToBit(old.class.votes&votes == 0))
 	if gate.IsRare(gatePeriod) {
 		return gate.Code(f.coder, isWrong)
 	}
 	isWrong = f.flags.Code(f.coder, isWrong, flagFieldChanged, votes&31|isFirst<<5,
-		state|remaining<<12|old.confidence<<23,
+		state|remaining<<13|old.confidence<<25,
 		classState+old.confidence,
 		arith.Hash(classState, old.class.votes&0xFFFF),
 		arith.Hash(votes&old.class.votes|votes<<16&old.class.votes, isFirst|votes&1<<1),
-		arith.Hash(state, f.fieldVotes&0x3FFFFF),
+		arith.Hash(state, f.fieldVotes&0xFFFFFF),
 		arith.Hash(old.classKey, difference),
 		arith.Hash(old.keys[2], difference),
 		arith.Hash(uint32(loadWord(f.base, int(old.offset)-4)), votes&31),
@@ -239,7 +255,7 @@ func (f *fileCoder) recordDifference(class *fieldClass, difference uint32) {
 
 func (f *fileCoder) learnDifference(old *fieldModel, difference, votes uint32) {
 	class := old.class
-	class.votes, f.fieldVotes = class.votes<<16|votes, f.fieldVotes<<11|votes
+	class.votes, f.fieldVotes = class.votes<<16|votes, f.fieldVotes<<12|votes
 	for index, predictor := range [...]int{differenceExact, differenceNear, differenceFar} {
 		if difference != 0 || old.proposals.mask>>predictor&1 != 0 {
 			f.recordShift(old.keys[index], difference)

@@ -36,6 +36,7 @@ const (
 	flagByteGroup
 	flagByteRepeat
 	flagLongRepeat
+	flagEstimate
 )
 
 // A flag that is set less than once in gatePeriod times is coded without mixing.

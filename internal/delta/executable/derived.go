@@ -31,6 +31,7 @@ const (
 // findDerivations returns, by kind, the tables of data that BuildTable reproduces exactly.
 func findDerivations(data []byte) (derivations [DerivationCount]Derivation) {
 	frames, functions := &derivations[FrameIndex], &derivations[GoFunctionIndex]
+	var constants section
 	for _, s := range parseSections(data) {
 		switch content := data[s.start:s.end]; s.name {
 		case ".eh_frame_hdr":
@@ -40,12 +41,18 @@ func findDerivations(data []byte) (derivations [DerivationCount]Derivation) {
 		case ".gopclntab":
 			table, size := readInteger(content, 64, 8), 8*readInteger(content, 8, 8)
 			textSize := uint32(readInteger(content, table+size, 4) - readInteger(content, table, 4))
-			source := s.start + uint32(table)
-			*functions = Derivation{source, (textSize+4095)/4096*4 + (textSize+255)/256, source, uint32(size) + 4}
+			tableSize := (textSize+4095)/4096*4 + (textSize+255)/256
+			*functions = Derivation{s.end - tableSize, tableSize, s.start + uint32(table), uint32(size) + 4}
+		case ".rodata":
+			constants = s
 		}
 	}
-	if functions.isInRange(len(data)) { // No header locates the table.
-		functions.Start = uint32(bytes.Index(data, functions.BuildTable(GoFunctionIndex, data[functions.SourceStart:][:functions.SourceSize])))
+	if functions.Size != 0 && functions.isInRange(len(data)) {
+		// No header locates the table. It ends .gopclntab since Go 1.26, and was in .rodata before.
+		table := functions.BuildTable(GoFunctionIndex, data[functions.SourceStart:][:functions.SourceSize])
+		if !bytes.HasPrefix(data[functions.Start:], table) {
+			functions.Start = constants.start + uint32(bytes.LastIndex(data[constants.start:constants.end], table))
+		}
 	}
 	var verified [DerivationCount]Derivation
 	for kind, d := range derivations {

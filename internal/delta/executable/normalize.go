@@ -6,7 +6,7 @@ import (
 )
 
 // Normalize returns data, which l describes, in a form that compares equal wherever its code is loaded:
-// references in instructions and derived tables are zero, and ascending columns of tables hold
+// references, pointers and derived tables are constant, and ascending columns of tables hold
 // differences. It does not modify data. Only encoders use it.
 func (l *Layout) Normalize(data []byte) []byte {
 	if l.CodeStart == l.CodeEnd {
@@ -17,6 +17,8 @@ func (l *Layout) Normalize(data []byte) []byte {
 	for index, region := range regions {
 		if region.ascendingLabels != 0 {
 			region.subtractPreviousRows(result[region.Start:regions[index+1].Start])
+		} else if region.IsAligned && l.AbsoluteSize != 0 {
+			l.maskPointers(result[:regions[index+1].Start], int(region.Start))
 		}
 	}
 	for _, table := range l.Derivations {
@@ -30,6 +32,18 @@ func (l *Layout) Normalize(data []byte) []byte {
 		}
 	}
 	return result
+}
+
+// maskPointers replaces the aligned 64-bit addresses outside the code, from start on, with one value.
+func (l *Layout) maskPointers(content []byte, start int) {
+	if start >= int(l.CodeStart) && start < int(l.CodeEnd) {
+		return
+	}
+	for offset := (start + 7) &^ 7; offset+8 <= len(content); offset += 8 {
+		if binary.LittleEndian.Uint64(content[offset:])-uint64(l.AbsoluteStart) < uint64(l.AbsoluteSize) {
+			binary.LittleEndian.PutUint64(content[offset:], 0xA5A6A7)
+		}
+	}
 }
 
 func (r *Region) subtractPreviousRows(content []byte) {

@@ -115,12 +115,22 @@ func (p *structureParser) parseRegion(s section) Region {
 	return region
 }
 
-func (p *structureParser) findSection(name string) []byte {
-	index := slices.IndexFunc(p.sections, func(s section) bool { return s.name == name })
-	if index < 0 {
-		return nil
+func selectSection(sections []section, name string) section {
+	if index := slices.IndexFunc(sections, func(s section) bool { return s.name == name }); index >= 0 {
+		return sections[index]
 	}
-	return p.data[p.sections[index].start:p.sections[index].end]
+	return section{}
+}
+
+// LocateSection returns the file offsets of a section of data, or an empty range. data must be smaller than 2 GiB.
+func LocateSection(data []byte, name string) (start, end int32) {
+	found := selectSection(parseSections(data), name)
+	return int32(found.start), int32(found.end)
+}
+
+func (p *structureParser) findSection(name string) []byte {
+	found := selectSection(p.sections, name)
+	return p.data[found.start:found.end]
 }
 
 func setLabel(labels []Label, offset uint64, label Label) {

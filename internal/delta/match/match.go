@@ -26,7 +26,7 @@ const (
 	firstMismatchCost    = 60
 	nextMismatchCost     = 40
 	repeatedMismatchCost = 12
-	switchCost           = 160
+	switchCost           = 210
 	distanceBitCost      = 15
 	largeBaseStride      = 3
 	searchRadius         = 8
