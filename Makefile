@@ -16,6 +16,7 @@ docs:
 
 test:
 	go test -race -timeout 40m ./...
+	CGO_ENABLED=0 GOARCH=arm64 go test -exec qemu-aarch64-static -run Golden ./internal/delta/... ./internal/bundle
 
 lint:
 	go vet ./...
