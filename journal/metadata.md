@@ -17,7 +17,7 @@ its own comparison, and the caller sees a conflict for a write that took effect.
 
 A rejected transaction writes its receipt too. Otherwise a delayed "create if absent" could succeed after its caller saw
 a conflict (`TestDelayedAttemptHasNoEffectAfterConflict`). Client retries cross nodes, so tag and version writes also store
-their outcome under the client's request ID. Those records grow as tag history does.
+their outcome under the client's request ID.
 
 An attempt is resent as soon as the node sees another leader. With a 500 ms election timeout, a write through a surviving
 node, sent just after the failure, took (`go test ./internal/localcluster -bench LeaderFailure -benchtime 8x`):
@@ -40,12 +40,20 @@ Sharing one barrier between the token and the tag is untried.
 A mirror learns that it is current from etcd's progress notifications. They go to every watch of a stream, and are
 withheld while any of them is behind, so each watch has its own stream.
 
-## Empty disks
+## Pruning request records
 
-etcd refuses to start an empty member that has run before, and reusing its identity would forget its votes. An empty node
-asks a peer with quorum to replace it with a learner, and bootstraps only if no peer's log has a term above 1. Testing
-merely for the presence of a log would deadlock the first start: the fastest node creates its log while the others still
-wait for all nodes to be empty. A node with an old log still resumes as a voter.
+Deleting a record after some time would let a retry that was delayed for longer apply twice. A request ID therefore states
+its creation time, and pruning first commits the latest time that it will delete. Every write compares that record, and an
+ID at or before it is refused. A wrong clock can cause a refusal, never a second application. The limit is the time of a real
+record, and the newest 10,000 stay, so a node whose clock jumps ahead cannot make the registry refuse current requests.
+Asking the registry for an ID would need no clock, but would add a round trip to every write.
+
+## Full disks
+
+etcd calls its logger's `Fatal` when a write fails, which ended the process in 4 of 4 runs with a filled filesystem.
+Reserving space does not help if another program fills the disk, and etcd cannot be closed after such a failure. The
+logger's hook now executes the program again under the same process ID, and the [start-up gate](start-up-gate.md) retries
+until it can write. Write-ahead log segments are 8 MiB instead of 64 MB, because a starting node preallocates up to four.
 
 ## Shutdown
 

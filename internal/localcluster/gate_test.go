@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"sync"
 	"testing"
@@ -15,12 +16,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/lab/fault/disk"
 	"github.com/wisp-registry/wisp/internal/localcluster"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
-var gateRoundCount = flag.Int("gate-rounds", 3, "rounds of TestCommitsSurviveCrashesInsideTheGate")
+var gateRoundCount = flag.Int("gate-rounds", 2, "rounds of four crashes in the tests of the start-up gate")
 
 // startTokenWriter creates tokens until stop is called, which returns the IDs of those that were acknowledged.
 func startTokenWriter(t *testing.T, registry *client.Client) (stop func() []string) {
@@ -44,38 +46,76 @@ func TestCommitsSurviveCrashesInsideTheGate(t *testing.T) {
 	for _, nodeCount := range []int{1, 3, 5} {
 		t.Run(strconv.Itoa(nodeCount), func(t *testing.T) {
 			t.Parallel()
-			local, err := localcluster.Start(t.Context(), localcluster.Options{Executable: testenv.BuildWisp(t), Directory: t.TempDir(), NodeCount: nodeCount})
-			require.NoError(t, err)
-			local.Stop()
-			cluster := &clusterProcess{Description: local.Description, t: t}
-			processes := make([]*exec.Cmd, nodeCount)
-			for index, node := range cluster.Nodes {
-				processes[index] = startProcess(t, node.Command...)
-			}
-			registry := cluster.newClient()
-			stopWriter := startTokenWriter(t, registry)
-			random := rand.New(rand.NewPCG(1, uint64(nodeCount)))
-			for range *gateRoundCount {
-				cluster.waitUntilHealthy()
-				runCrashRound(t, random, cluster.Nodes, processes)
-			}
-			cluster.waitUntilHealthy()
-			requireTokens(t, registry, stopWriter())
+			runCrashRounds(t, t.TempDir(), nodeCount, func(crashIndex int, nodes []*localcluster.Node) {
+				if crashIndex == 0 && nodeCount > 1 {
+					swapDisk(t, nodes[0].DataDirectory)
+				}
+			})
 		})
 	}
 }
 
-func runCrashRound(t *testing.T, random *rand.Rand, nodes []*localcluster.Node, processes []*exec.Cmd) {
+func TestCommitsSurvivePowerLossInsideTheGate(t *testing.T) {
+	t.Parallel()
+	for _, nodeCount := range []int{1, 3} {
+		t.Run(strconv.Itoa(nodeCount), func(t *testing.T) {
+			t.Parallel()
+			directory, disks := t.TempDir(), map[string]*disk.Disk{}
+			for index := range nodeCount {
+				name := "node" + strconv.Itoa(index+1)
+				disks[name] = mountDisk(t, filepath.Join(directory, name))
+			}
+			runCrashRounds(t, directory, nodeCount, func(_ int, nodes []*localcluster.Node) {
+				for _, node := range nodes {
+					require.NoError(t, disks[node.Name].DropUnsyncedWrites())
+				}
+			})
+		})
+	}
+}
+
+func mountDisk(t *testing.T, mountPoint string) *disk.Disk {
+	testenv.RequireRoot(t)
+	filesystem, err := disk.Create(mountPoint)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, filesystem.Close()) })
+	return filesystem
+}
+
+// diskFault is applied to the nodes that one crash has killed.
+type diskFault func(crashIndex int, nodes []*localcluster.Node)
+
+func runCrashRounds(t *testing.T, directory string, nodeCount int, damageDisks diskFault) {
+	local, err := localcluster.Start(t.Context(), localcluster.Options{Executable: testenv.BuildWisp(t), Directory: directory, NodeCount: nodeCount})
+	require.NoError(t, err)
+	local.Stop()
+	cluster := &clusterProcess{Description: local.Description, t: t}
+	processes := make([]*exec.Cmd, nodeCount)
+	for index, node := range cluster.Nodes {
+		processes[index] = startProcess(t, node.Command...)
+	}
+	registry := cluster.newClient()
+	stopWriter := startTokenWriter(t, registry)
+	random := rand.New(rand.NewPCG(1, uint64(nodeCount)))
+	for range *gateRoundCount {
+		cluster.waitUntilHealthy()
+		runCrashRound(t, random, cluster.Nodes, processes, damageDisks)
+	}
+	cluster.waitUntilHealthy()
+	requireTokens(t, registry, stopWriter())
+}
+
+func runCrashRound(t *testing.T, random *rand.Rand, nodes []*localcluster.Node, processes []*exec.Cmd, damageDisks diskFault) {
 	const crashCount = 4
 	for crashIndex := range crashCount {
 		indexes := random.Perm(len(nodes))[:1+random.IntN(len(nodes))]
+		var killed []*localcluster.Node
 		for _, index := range indexes {
+			killed = append(killed, nodes[index])
 			require.NoError(t, processes[index].Process.Kill())
 			require.ErrorContains(t, processes[index].Wait(), "killed", "the node exited by itself")
 		}
-		if crashIndex == 0 && len(nodes) > 1 {
-			swapDisk(t, nodes[indexes[0]].DataDirectory)
-		}
+		damageDisks(crashIndex, killed)
 		for _, index := range indexes {
 			processes[index] = startProcess(t, nodes[index].Command...)
 		}

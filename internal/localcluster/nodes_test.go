@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/wisp-registry/wisp/internal/lab/fault/disk"
 	"github.com/wisp-registry/wisp/internal/localcluster"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/server"
@@ -158,11 +157,8 @@ func TestEveryNodeIsReplaced(t *testing.T) {
 
 func TestNodeRecoversFromFullDisk(t *testing.T) {
 	t.Parallel()
-	testenv.RequireRoot(t)
 	root := t.TempDir()
-	filesystem, err := disk.Create(filepath.Join(root, "node1"))
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, filesystem.Close()) })
+	filesystem := mountDisk(t, filepath.Join(root, "node1"))
 	cluster := startCluster(t, root, "--nodes", "1")
 	expected := cluster.pushFile("one", "app:stable")
 

@@ -81,6 +81,10 @@ func (u TrustUpdate) Subtract(known TrustVersion) *TrustUpdate {
 	}
 	if len(u.Chain) <= known.ChainLength {
 		u.Chain = nil
+	} else {
+		// Empty elements keep the indexes of the others.
+		u.Chain = slices.Clone(u.Chain)
+		clear(u.Chain[:max(0, known.ChainLength)])
 	}
 	if u.Chain == nil && u.Revocations.IsZero() {
 		return nil

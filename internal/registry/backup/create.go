@@ -156,7 +156,7 @@ func (s *downloader) copyBatch(ctx context.Context, remaining []object.Digest) e
 	err := s.registry.Do(ctx, protocol.ExportObjects.Path,
 		func() io.Reader { return bytes.NewReader(protocol.Marshal(protocol.DigestList{Digests: remaining})) },
 		func(response io.Reader) error { return object.ReadStream(response, storeObject) })
-	if err == nil && len(remaining) > 0 {
+	if (err == nil || protocol.HasCode(err, protocol.CodeNotFound)) && len(remaining) > 0 {
 		return fmt.Errorf("%w, %s: run wisp fsck", errObjectMissing, remaining[0])
 	}
 	return err

@@ -54,7 +54,7 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 	id := robotID{caller.Site, caller.Robot}
 	s.sessions.Store(id, current)
 	defer s.sessions.CompareAndDelete(id, current)
-	if err := s.raiseEpochToFloor(ctx, caller.Site); err != nil {
+	if err := s.raiseEpochToFloor(ctx, getLeaseKey(caller, first.Lease.IsIsolated)); err != nil {
 		return err
 	}
 	record, err := s.acquireLease(ctx, caller, *first.Lease)

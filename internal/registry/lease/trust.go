@@ -15,13 +15,13 @@ func (s *session) endOnTrustChange(ctx context.Context, known protocol.TrustVers
 	return errSessionEnded
 }
 
-// raiseEpochToFloor makes the site's next epoch higher than any that was granted before a restore.
-func (s *Service) raiseEpochToFloor(ctx context.Context, site string) error {
+// raiseEpochToFloor makes a lease's next epoch higher than any that was granted before a restore.
+func (s *Service) raiseEpochToFloor(ctx context.Context, key string) error {
 	floor, err := s.config.Metadata.GetCounterFloor(ctx)
-	if err != nil || s.mirror.Get(site).Value.Epoch >= floor {
+	if err != nil || s.mirror.Get(key).Value.Epoch >= floor {
 		return err
 	}
-	_, err = s.table.Update(ctx, site, func(record Record) Record {
+	_, err = s.table.Update(ctx, key, func(record Record) Record {
 		record.Epoch = max(record.Epoch, floor)
 		return record
 	})

@@ -31,10 +31,17 @@ func NewStore(t testing.TB) *metadata.Store {
 // StartBackend starts an etcd member that opens no socket and stops when the test ends.
 func StartBackend(t testing.TB) metadata.Backend {
 	t.Helper()
+	return StartBackendWithQuota(t, 0)
+}
+
+// StartBackendWithQuota is StartBackend with metadata.EmbeddedConfig.QuotaBytes.
+func StartBackendWithQuota(t testing.TB, quotaBytes int64) metadata.Backend {
+	t.Helper()
 	member, err := metadata.NewEmbeddedMember(metadata.EmbeddedConfig{
-		Directory: filepath.Join(t.TempDir(), "etcd"),
-		Self:      metadata.Node{Name: "member", RaftAddress: "127.0.0.1:0"},
-		Logger:    slog.New(slog.DiscardHandler),
+		Directory:  filepath.Join(t.TempDir(), "etcd"),
+		Self:       metadata.Node{Name: "member", RaftAddress: "127.0.0.1:0"},
+		Logger:     slog.New(slog.DiscardHandler),
+		QuotaBytes: quotaBytes,
 	})
 	require.NoError(t, err)
 	require.NoError(t, member.Start(t.Context()))

@@ -1,0 +1,76 @@
+package backup_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/backup"
+	"github.com/wisp-registry/wisp/internal/registry/gc"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/server"
+	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+)
+
+// blobService keeps one object alive through a table that package backup does not know.
+type blobService struct {
+	node *server.Node
+	// afterListing runs once, at the end of the next ListRoots.
+	afterListing atomic.Pointer[func() error]
+}
+
+func (s *blobService) getTable() *metadata.Table[object.Digest] {
+	return metadata.NewTable[object.Digest](s.node.Metadata, "test-blobs")
+}
+
+func (s *blobService) setBlob(ctx context.Context, content string) error {
+	writer := s.node.Packs.NewWriter()
+	defer writer.Close()
+	info, err := writer.PutObject(ctx, strings.NewReader(content))
+	if err = errors.Join(err, writer.Commit(ctx)); err == nil {
+		_, err = s.getTable().Update(ctx, "blob", func(object.Digest) object.Digest { return info.Digest })
+	}
+	return err
+}
+
+func (*blobService) ExpireRoots(context.Context) error { return nil }
+
+func (s *blobService) ListRoots(ctx context.Context) (gc.Roots, error) {
+	record, err := s.getTable().Get(ctx, "blob")
+	if run := s.afterListing.Swap(nil); run != nil {
+		err = errors.Join(err, (*run)())
+	}
+	return gc.Roots{Objects: []object.Digest{record.Value}}, err
+}
+
+func TestBackupContinuesAfterItsRootIsCollected(t *testing.T) {
+	t.Parallel()
+	cluster, directory, ctx := servertest.Start(t, 1), backup.Directory(t.TempDir()), t.Context()
+	service := &blobService{node: cluster.Nodes[0]}
+	require.NoError(t, service.setBlob(ctx, "first"))
+	service.node.Collector.AddRootProvider(service)
+	service.afterListing.Store(new(func() error {
+		setErr := service.setBlob(ctx, "second")
+		_, collectErr := service.node.Collector.CollectGarbage(ctx, protocol.CollectionRequest{})
+		return errors.Join(setErr, collectErr)
+	}))
+	_, err := directory.CreateSnapshot(ctx, cluster.NewClient(cluster.AdminToken))
+	require.NoError(t, err)
+
+	cluster.StopNode(0)
+	cluster.DataDirectories[0] += "-restored"
+	cluster.StartStoppedNodes()
+	_, err = directory.Restore(ctx, cluster.NewClientConfig(cluster.AdminToken), 0)
+	require.NoError(t, err)
+	roots, err := (&blobService{node: cluster.Nodes[0]}).ListRoots(ctx)
+	require.NoError(t, err)
+	actual, err := object.ReadAll(ctx, cluster.Nodes[0].Packs, roots.Objects[0], 100)
+	require.NoError(t, err)
+	require.Equal(t, "second", string(actual))
+}
