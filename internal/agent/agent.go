@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/agent/activation"
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
 	"github.com/wisp-registry/wisp/internal/agent/peer"
 	"github.com/wisp-registry/wisp/internal/agent/site"
@@ -42,11 +43,13 @@ type Config struct {
 	ListenAddress string
 	// MetricsAddress, unless empty, is where the daemon serves metrics and health endpoints.
 	MetricsAddress string
-	Peers          []string
-	Followed       []protocol.Reference
-	Platform       string
-	HolderTimeout  time.Duration
-	Logger         *slog.Logger
+	// Activation applies only to the daemon.
+	Activation    activation.Options
+	Peers         []string
+	Followed      []protocol.Reference
+	Platform      string
+	HolderTimeout time.Duration
+	Logger        *slog.Logger
 }
 
 func getStateDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, "agent") }

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"net/http"
 	"runtime/debug"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
 
+	"github.com/wisp-registry/wisp/internal/agent/activation"
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -71,10 +73,18 @@ func runDaemon(ctx context.Context, config Config) error {
 	if d.robot, err = newRobot(ctx, config, enrolled, false); err != nil {
 		return err
 	}
+	if err := d.robot.store.SetManualActivation(config.Activation.IsManual); err != nil {
+		return err
+	}
 	close(d.started)
 	config.Logger.Info("agent started", "name", enrolled.Enrollment.Robot, "site", enrolled.Enrollment.Site, "addresses", d.robot.mesh.Addresses())
 	return d.robot.runTask(ctx, func(ctx context.Context) error {
 		go d.releaseIdleMemory(ctx)
+		var supervisor sync.WaitGroup
+		defer supervisor.Wait()
+		supervisor.Go(func() {
+			activation.Supervisor{Options: config.Activation, Store: d.robot.store, Followed: config.Followed, Logger: config.Logger}.Run(ctx)
+		})
 		for notify.Sleep(ctx, scrubInterval) == nil {
 			_, err := d.robot.store.Verify(ctx)
 			if err = errors.Join(err, d.robot.updater.RepairImages(ctx)); err != nil {
@@ -135,6 +145,7 @@ func (d *daemon) newHandler() http.Handler {
 	mux.Handle(statusRoute.Pattern(), statusRoute.NewHandler(d.serveStatus))
 	pullOperation.register(mux, d)
 	repairOperation.register(mux, d)
+	loadOperation.register(mux, d)
 	return mux
 }
 

@@ -25,19 +25,23 @@ func newAgentCommand() *cobra.Command {
 	loadConfig := addRobotFlags(command, ":7420", slog.LevelInfo)
 	followed := command.Flags().StringSlice("follow", nil, "reference to keep up to date; may be repeated")
 	metricsAddress := command.Flags().String("metrics-listen", "", "HOST:PORT for /metrics, /healthz and /readyz, without TLS or authentication")
+	loadActivationOptions := addActivationFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		config, err := loadConfig()
 		if err != nil {
 			return err
 		}
-		for _, text := range *followed {
-			reference, err := protocol.ParseReference(text)
-			if err != nil {
-				return err
-			}
+		references, err := parseReferences(*followed)
+		if err != nil {
+			return err
+		}
+		for _, reference := range references {
 			if !slices.Contains(config.Followed, reference) {
 				config.Followed = append(config.Followed, reference)
 			}
+		}
+		if config.Activation, err = loadActivationOptions(); err != nil {
+			return err
 		}
 		config.MetricsAddress = *metricsAddress
 		return agent.Run(command.Context(), config)

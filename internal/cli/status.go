@@ -51,6 +51,12 @@ func formatImageRows(images []protocol.ImageStatus) [][]any {
 	rows := [][]any{{"REFERENCE", "SEQUENCE", "DIGEST"}}
 	for _, image := range images {
 		rows = append(rows, []any{image.Reference, image.Sequence, image.Digest})
+		if !image.ActiveDigest.IsZero() {
+			rows = append(rows, []any{"", "active:", image.ActiveDigest})
+		}
+		if image.HealthFailure != "" {
+			rows = append(rows, []any{"", "failure:", image.HealthFailure})
+		}
 	}
 	return rows
 }

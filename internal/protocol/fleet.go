@@ -14,6 +14,10 @@ type ImageStatus struct {
 	Reference Reference     `cbor:"1,keyasint" json:"reference"`
 	Digest    object.Digest `cbor:"2,keyasint" json:"digest"`
 	Sequence  uint64        `cbor:"3,keyasint,omitempty" json:"sequence"`
+	// ActiveDigest is set while starts use another version than Digest.
+	ActiveDigest object.Digest `cbor:"4,keyasint,omitzero" json:"active_digest,omitzero"`
+	// HealthFailure says how Digest failed after its activation, or is empty.
+	HealthFailure string `cbor:"5,keyasint,omitempty" json:"health_failure,omitempty"`
 }
 
 // RobotState is what a site leader reports about a robot.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"maps"
 	"reflect"
 	"slices"
@@ -89,7 +90,7 @@ func (r statusReporter) buildGroups(changes map[string]protocol.RobotState) (gro
 func buildRobotState(member site.Member, isDownloadReported bool) protocol.RobotState {
 	state := protocol.RobotState{StallReason: member.StallReason, IsUpdating: isDownloadReported && len(member.Requests) > 0}
 	for _, image := range member.Images {
-		state.Images = append(state.Images, image.Status)
+		state.Images, state.StallReason = append(state.Images, image.Status), cmp.Or(state.StallReason, image.Status.HealthFailure)
 	}
 	for _, tag := range member.FollowedTags {
 		if _, found := state.FindImage(tag); !found {

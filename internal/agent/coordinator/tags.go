@@ -26,6 +26,12 @@ type Release struct {
 	trustNumber int
 }
 
+// Persist durably stores the tag record of r, unless images has a higher one.
+func (r Release) Persist(images *store.Store) error {
+	_, err := images.RecordTag(r.Reference.String(), store.TagRecord{Sequence: r.Sequence, Version: r.Digest, Signed: protocol.Marshal(r.Resolution)})
+	return err
+}
+
 // VerifyResolution checks that the registry signed resolution for reference, and that its version object
 // has the expected digest.
 func VerifyResolution(reference protocol.Reference, resolution protocol.Resolution, source protocol.TrustSource) (Release, error) {
@@ -81,8 +87,7 @@ func (c *Coordinator) recordRelease(release Release) (Release, error) {
 	if known := c.Snapshot().Tags[reference]; !c.isSuperseded(known, release.Sequence) {
 		return known, nil
 	}
-	record := store.TagRecord{Sequence: release.Sequence, Version: release.Digest, Signed: protocol.Marshal(release.Resolution)}
-	if _, err := c.config.Store.RecordTag(reference.String(), record); err != nil {
+	if err := release.Persist(c.config.Store); err != nil {
 		return Release{}, err
 	}
 	c.applyEvent(func() {

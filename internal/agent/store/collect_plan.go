@@ -75,7 +75,7 @@ func (m *marker) markImages(ctx context.Context, current *state, pinnedRoots []o
 	requiredRoots, previousRoots := slices.Clone(pinnedRoots), []object.Digest{}
 	for _, existing := range current.Pointers {
 		requiredRoots = append(requiredRoots, existing.Current.Manifest)
-		previousRoots = append(previousRoots, existing.Previous.Manifest)
+		previousRoots = append(previousRoots, existing.Previous.Manifest, existing.Active.Manifest, existing.Healthy.Manifest)
 	}
 	for _, root := range requiredRoots {
 		if _, err := m.markImage(ctx, HeldManifest{Manifest: root}); err != nil {

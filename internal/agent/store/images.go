@@ -56,7 +56,7 @@ type Inventory struct {
 
 // SetReady checks that the version object, manifest pages and files of image are committed, then
 // atomically and durably points image.Reference to it. The replaced image becomes the reference's
-// previous image. The error wraps ErrIncomplete or ErrStaleSequence where they apply.
+// previous image. An image without a reference is only held. The error wraps ErrIncomplete or ErrStaleSequence where they apply.
 func (s *Store) SetReady(ctx context.Context, image Image) error {
 	lock, err := s.lockObjects(unix.LOCK_EX)
 	if err != nil {
@@ -69,10 +69,7 @@ func (s *Store) SetReady(ctx context.Context, image Image) error {
 	if err := durable.SyncFilesystem(s.directory); err != nil {
 		return err
 	}
-	return s.updateState(func(current *state) bool {
-		current.setPointer(image)
-		return true
-	})
+	return s.storePointer(image)
 }
 
 func (s *Store) checkReadiness(ctx context.Context, image Image) error {
@@ -106,7 +103,12 @@ func (s *state) setPointer(image Image) {
 		updated.Previous = updated.Current
 	}
 	updated.Current = image
-	s.Pointers[image.Reference] = updated
+	if updated.Active.Version.IsZero() || updated.Active.Version == image.Version {
+		updated.Active = image
+	}
+	if image.Reference != "" {
+		s.Pointers[image.Reference] = updated
+	}
 
 	held := image.getHeldManifest()
 	if index := slices.IndexFunc(s.Manifests, func(r manifestRecord) bool { return r.HeldManifest == held }); index >= 0 {
@@ -129,7 +131,7 @@ func (s *state) listCurrentImages() []Image {
 // resolveImage also resolves a digest reference to any held version, such as a tag's previous image.
 func (s *state) resolveImage(reference string) (Image, error) {
 	if existing, found := s.Pointers[reference]; found {
-		return existing.Current, nil
+		return existing.Active, nil
 	}
 	_, digest, _ := strings.Cut(reference, "@")
 	for _, record := range s.Manifests {

@@ -17,7 +17,7 @@ const formatVersion = 1
 type state struct {
 	FormatVersion int                  `json:"format_version"`
 	Tags          map[string]TagRecord `json:"tags"`
-	Pointers      map[string]pointer   `json:"pointers"`
+	Pointers      map[string]Pointer   `json:"pointers"`
 	// Manifests is ordered by the time of the last SetReady, newest first.
 	Manifests []manifestRecord `json:"manifests"`
 	// HasUnreferencedContent is set before objects are added and recomputed by Collect.
@@ -25,12 +25,15 @@ type state struct {
 	// UnreferencedBytes is the size of the unreferenced content that the last collection kept.
 	UnreferencedBytes int64 `json:"unreferenced_bytes"`
 	// UnreferencedAge counts the new images that became ready since UnreferencedBytes last grew.
-	UnreferencedAge int `json:"unreferenced_age"`
+	UnreferencedAge    int  `json:"unreferenced_age"`
+	IsActivationManual bool `json:"is_activation_manual,omitempty"`
 }
 
-type pointer struct {
+// Pointer is the state of one reference. Current is its ready image.
+type Pointer struct {
 	Current  Image `json:"current"`
 	Previous Image `json:"previous,omitzero"`
+	Activation
 }
 
 type manifestRecord struct {
@@ -39,7 +42,7 @@ type manifestRecord struct {
 }
 
 func newState() *state {
-	return &state{FormatVersion: formatVersion, Tags: map[string]TagRecord{}, Pointers: map[string]pointer{}}
+	return &state{FormatVersion: formatVersion, Tags: map[string]TagRecord{}, Pointers: map[string]Pointer{}}
 }
 
 func decodeState(data []byte) (*state, error) {

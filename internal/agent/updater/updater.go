@@ -134,10 +134,21 @@ func ListImages(ctx context.Context, imageStore *store.Store) ([]site.Image, err
 	if err != nil {
 		return nil, err
 	}
+	pointers, err := imageStore.ListPointers()
+	if err != nil {
+		return nil, err
+	}
 	images := make([]site.Image, len(stored))
 	for index, image := range stored {
 		if images[index], err = convertImage(image); err != nil {
 			return nil, err
+		}
+		pointer, status := pointers[image.Reference], &images[index].Status
+		if pointer.Active.Version != pointer.Current.Version {
+			status.ActiveDigest = pointer.Active.Version
+		}
+		if pointer.FailedVersion == image.Version {
+			status.HealthFailure = pointer.Failure
 		}
 	}
 	return images, nil

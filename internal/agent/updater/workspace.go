@@ -9,9 +9,9 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/peer"
 	"github.com/wisp-registry/wisp/internal/agent/store"
-	"github.com/wisp-registry/wisp/internal/agent/transfer"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/recipe"
 )
 
@@ -94,8 +94,14 @@ func (w *workspace) obtainImage(ctx context.Context, root object.Digest) error {
 	return w.obtainObjects(ctx, slices.Compact(files))
 }
 
+// planSource supplies the verified parts of a plan: a transfer or an archive.
+type planSource interface {
+	Plan() protocol.Plan
+	OpenPart(ctx context.Context, index int) (io.ReadCloser, error)
+}
+
 // prepareUpdate decodes the recipe of a plan, once it has arrived, and obtains the bases of its bundles.
-func (w *workspace) prepareUpdate(ctx context.Context, source *transfer.Transfer) (*recipe.Update, error) {
+func (w *workspace) prepareUpdate(ctx context.Context, source planSource) (*recipe.Update, error) {
 	plan := source.Plan()
 	bases := make([]*manifest.Manifest, len(plan.Bases))
 	for index, root := range plan.Bases {
@@ -121,7 +127,7 @@ func (w *workspace) prepareUpdate(ctx context.Context, source *transfer.Transfer
 }
 
 // decodeBundles applies update as the bundles of source arrive. w supplies the bases.
-func (w *workspace) decodeBundles(ctx context.Context, update *recipe.Update, source *transfer.Transfer, sink object.Sink) error {
+func (w *workspace) decodeBundles(ctx context.Context, update *recipe.Update, source planSource, sink object.Sink) error {
 	_, err := update.Apply(ctx, func(ctx context.Context, index int) (io.ReadCloser, error) { return source.OpenPart(ctx, index+1) }, w, sink)
 	if err == nil || ctx.Err() != nil {
 		return err

@@ -30,7 +30,7 @@ func MeasureRollout(tag protocol.TagEvent, status protocol.FleetStatus) (progres
 			continue
 		}
 		progress.RobotCount++
-		if found && robot.Images[index].Digest == version {
+		if found && robot.Images[index].Digest == version && robot.Images[index].HealthFailure == "" {
 			progress.Ready = append(progress.Ready, ReadyRobot{robot.Site, robot.ReadyTimes[index]})
 		}
 	}

@@ -1,0 +1,135 @@
+// Package activation runs a robot's hooks and health checks, and returns to the previous image when a check
+// fails. It uses no network. Each step is recorded after it finishes, so a crash repeats at most that step.
+package activation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"syscall"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const pollInterval = time.Second
+
+// Options selects how images are activated. Commands are for sh -c; an empty one succeeds.
+type Options struct {
+	IsManual       bool
+	ReadyHook      string
+	ActivationHook string
+	// HealthCheck is repeated until it succeeds or Timeout has passed.
+	HealthCheck string
+	// Timeout limits each hook and each health check.
+	Timeout time.Duration
+}
+
+// Supervisor applies Options to the followed references of one store.
+type Supervisor struct {
+	Options
+	Store    *store.Store
+	Followed []protocol.Reference
+	Logger   *slog.Logger
+}
+
+// Run supervises until ctx ends.
+func (s Supervisor) Run(ctx context.Context) {
+	for notify.Sleep(ctx, pollInterval) == nil {
+		if err := s.advanceAll(ctx); err != nil && !errors.Is(err, store.ErrUpdatesLocked) && ctx.Err() == nil {
+			s.Logger.Warn("activate image", "error", err)
+		}
+	}
+}
+
+func (s Supervisor) advanceAll(ctx context.Context) error {
+	pointers, err := s.Store.ListPointers()
+	for _, reference := range s.Followed {
+		if pointer, found := pointers[reference.String()]; found {
+			err = errors.Join(err, s.advance(ctx, pointer))
+		}
+	}
+	for _, pointer := range pointers {
+		if pointer.SelectActive(s.IsManual) != pointer.Active {
+			return errors.Join(err, s.Store.ActivatePending())
+		}
+	}
+	return err
+}
+
+// advance performs the next step for one reference.
+func (s Supervisor) advance(ctx context.Context, pointer store.Pointer) error {
+	ready, active := pointer.Current, pointer.Active
+	switch {
+	case ready.Version != pointer.AnnouncedVersion:
+		if err := s.runHook(ctx, s.ReadyHook, ready); err != nil {
+			s.Logger.Warn("ready hook failed", "reference", ready.Reference, "error", err)
+		}
+		return s.recordStep(ctx, ready, nil, func(p *store.Pointer) { p.AnnouncedVersion = ready.Version })
+	case active.Version != pointer.AppliedVersion:
+		applyImage := func() error {
+			return s.recordStep(ctx, active, s.runHook(ctx, s.ActivationHook, active), func(p *store.Pointer) { p.AppliedVersion = active.Version })
+		}
+		if s.ActivationHook == "" { // Holding the lock would delay the activation of a concurrent update.
+			return applyImage()
+		}
+		return s.Store.RunUnlessLocked(applyImage)
+	case active.Version != pointer.Healthy.Version && active.Version != pointer.FailedVersion:
+		failure := s.checkHealth(ctx, active)
+		return s.recordStep(ctx, active, failure, func(p *store.Pointer) {
+			if failure == nil {
+				p.Healthy = active
+			}
+		})
+	}
+	return nil
+}
+
+// recordStep stores the result of a step, unless ctx has ended: stopping the agent is not a failure of image.
+func (s Supervisor) recordStep(ctx context.Context, image store.Image, failure error, modify func(*store.Pointer)) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return s.Store.UpdatePointer(image.Reference, func(p *store.Pointer) {
+		if modify(p); failure == nil {
+			return
+		}
+		s.Logger.Error("image failed after activation", "reference", image.Reference, "digest", image.Version, "error", failure)
+		// Marking the image that a rollback returned to would activate the failed one again.
+		if image.Version != p.Healthy.Version {
+			p.FailedVersion, p.Failure = image.Version, fmt.Sprintf("health check of %s at %.12s failed: %v", image.Reference, image.Version.Hex(), failure)
+		}
+	})
+}
+
+func (s Supervisor) checkHealth(ctx context.Context, image store.Image) error {
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	for {
+		if err := s.runHook(ctx, s.HealthCheck, image); err == nil || notify.Sleep(ctx, pollInterval) != nil {
+			return err
+		}
+	}
+}
+
+func (s Supervisor) runHook(ctx context.Context, script string, image store.Image) error {
+	if script == "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, "/bin/sh", "-c", script)
+	command.Env = append(os.Environ(), "WISP_REFERENCE="+image.Reference, "WISP_DIGEST="+image.Version.String(), fmt.Sprint("WISP_SEQUENCE=", image.Sequence))
+	command.Stdout, command.Stderr, command.SysProcAttr = os.Stderr, os.Stderr, &syscall.SysProcAttr{Setpgid: true}
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+	err := command.Run()
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("no success within %s", s.Timeout)
+	}
+	return err
+}

@@ -1,0 +1,99 @@
+package agent_test
+
+import (
+	"bufio"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+// getActiveDigest returns the version that a start of followedTag uses.
+func (r *testRobot) getActiveDigest() object.Digest {
+	output := r.site.runAdmin("export", followedTag, filepath.Join(r.site.TempDir(), "rootfs"), "--json", "--data-dir", r.directory)
+	return decodeJSON[struct{ Digest object.Digest }](r.site, output).Digest
+}
+
+// newHookLog returns a hook that logs its digest, and a function that waits for the expected log.
+func (s *testSite) newHookLog() (hook string, waitForLog func(expected ...object.Digest)) {
+	path := filepath.Join(s.TempDir(), "hook.log")
+	return "echo $WISP_DIGEST >>" + path, func(expected ...object.Digest) {
+		s.Helper()
+		var expectedText strings.Builder
+		for _, digest := range expected {
+			expectedText.WriteString(digest.String() + "\n")
+		}
+		s.waitUntil("the hook has run for\n"+expectedText.String(), func() bool {
+			actual, _ := os.ReadFile(path) // The file is absent before the first hook.
+			return string(actual) == expectedText.String()
+		})
+	}
+}
+
+func TestUpdateLockDefersActivation(t *testing.T) {
+	s := startSite(t)
+	readyHook, waitForReady := s.newHookLog()
+	activationHook, waitForActivation := s.newHookLog()
+	first := s.pushImage(followedTag, fileSizes{"first": 100})
+	robot := s.newRobot().startAgent("--follow", followedTag, "--on-ready", readyHook, "--on-activate", activationHook)
+	waitForActivation(first)
+
+	holder := s.buildCommand(t.Context(), "", "", "lock", "--data-dir", robot.directory, "--", "sh", "-c", "echo locked; cat")
+	input, err := holder.StdinPipe()
+	require.NoError(t, err)
+	output, err := holder.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, holder.Start())
+	require.True(t, bufio.NewScanner(output).Scan())
+
+	second := s.pushImage(followedTag, fileSizes{"second": 100})
+	waitForReady(first, second)
+	s.requireAdminError("holds the update lock", "activate", followedTag, "--data-dir", robot.directory)
+	require.Equal(t, first, robot.getActiveDigest())
+	require.Equal(t, first, robot.getStatus().Images[0].ActiveDigest)
+	waitForActivation(first)
+
+	require.NoError(t, input.Close())
+	require.NoError(t, holder.Wait())
+	waitForActivation(first, second)
+	require.Equal(t, second, robot.getActiveDigest())
+}
+
+func TestFailedHealthCheckRollsBackWithoutNetwork(t *testing.T) {
+	s := startSite(t)
+	activationHook, waitForActivation := s.newHookLog()
+	healthyHook, waitForHealthy := s.newHookLog()
+	healthy := s.pushImage(followedTag, fileSizes{"healthy": 100})
+	arguments := []string{
+		"--follow", followedTag, "--manual-activation", "--hook-timeout", "5s", "--on-activate", activationHook,
+		"--health-check", "test $WISP_SEQUENCE != 2 && " + healthyHook,
+	}
+	robot := s.newRobot().startAgent(arguments...)
+	waitForHealthy(healthy)
+	broken := s.pushImage(followedTag, fileSizes{"broken": 100})
+	robot.pullImage(followedTag)
+	require.Equal(t, healthy, robot.getActiveDigest())
+
+	robot.stopAgent(syscall.SIGTERM)
+	robot.isUplinkDown.Store(true)
+	robot.startAgent(arguments...)
+	s.runAdmin("activate", followedTag, "--data-dir", robot.directory)
+	waitForActivation(healthy, broken, healthy)
+	require.Equal(t, healthy, robot.getActiveDigest())
+
+	// Automatic activation skips the failed version, also after a restart, and takes the next one.
+	robot.stopAgent(syscall.SIGKILL)
+	robot.isUplinkDown.Store(false)
+	robot.startAgent(append(arguments, "--manual-activation=false")...)
+	s.waitUntil("the failure is reported", func() bool { return strings.Contains(s.runAdmin("fleet", "status"), "health check of app:stable") })
+	require.Contains(t, s.runAdmin("rollout", "status", followedTag), "0 of 1")
+	require.Equal(t, healthy, robot.getActiveDigest())
+	fixed := s.pushImage(followedTag, fileSizes{"fixed": 100})
+	waitForHealthy(healthy, fixed)
+	require.Equal(t, fixed, robot.getActiveDigest())
+}

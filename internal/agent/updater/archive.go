@@ -1,0 +1,82 @@
+package updater
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/wisp-registry/wisp/internal/agent/coordinator"
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/client/archive"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// LoadArchive makes the image of an archive ready, with bases from this robot or its peers. The site learns of
+// the tag record only afterwards, so that it downloads nothing.
+func (u *Updater) LoadArchive(ctx context.Context, directory string) (status protocol.ImageStatus, err error) {
+	source, err := archive.Open(directory, u.config.Trust.GetTrust())
+	if err != nil {
+		return status, err
+	}
+	release, err := coordinator.VerifyResolution(source.Reference, source.Resolution, u.config.Trust)
+	if err != nil {
+		return status, err
+	}
+	record, _ := release.Resolution.Record.DecodeUnverified() // A reference by digest has no record.
+	if record.Site != "" || u.coordinator.Snapshot().Tags[release.Reference].Sequence > release.Sequence {
+		// The tag names another version at this site. The image still serves as the base of that update.
+		release.Reference, release.Sequence = protocol.Reference{Repository: release.Reference.Repository, Digest: release.Digest}, 0
+	}
+	image, err := u.selectTarget(release)
+	if err == nil && image.Manifest != source.Plan().Manifest {
+		err = fmt.Errorf("the archive is not for platform %s: save it with --platform", u.config.Platform)
+	}
+	if err != nil {
+		return status, err
+	}
+	output, err := u.openWorkspace()
+	if err != nil {
+		return status, err
+	}
+	defer output.Close()
+	if err := output.decodeArchive(ctx, source); errors.Is(err, errNotAtSite) {
+		return status, fmt.Errorf("the archive is incremental, and this site lacks its base image: %w", err)
+	} else if err != nil {
+		return status, err
+	}
+	return release.ImageStatus, u.publishArchive(ctx, release, image.Manifest, source.Reference)
+}
+
+func (w *workspace) decodeArchive(ctx context.Context, source *archive.Archive) error {
+	update, err := w.prepareUpdate(ctx, source)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(w.obtainObjects(ctx, update.ReusedObjects()), w.objects.store.EnsureFreeSpace(ctx, source.Plan().OutputSize)); err != nil {
+		return err
+	}
+	if err := w.decodeBundles(ctx, update, source, w); err != nil {
+		return err
+	}
+	_, err = w.PutObject(ctx, object.NewBytesReader(source.Resolution.Version))
+	return errors.Join(err, w.Commit(ctx))
+}
+
+// publishArchive points savedReference at the image if release is still for it. Otherwise it only holds the image.
+func (u *Updater) publishArchive(ctx context.Context, release coordinator.Release, root object.Digest, savedReference protocol.Reference) error {
+	image := store.Image{Version: release.Digest, Manifest: root, Sequence: release.Sequence}
+	if release.Reference == savedReference {
+		image.Reference = savedReference.String()
+	}
+	if release.Reference.IsTag() {
+		defer u.coordinator.ImportResolution(release.Resolution)
+		if err := release.Persist(u.store); err != nil {
+			return err
+		}
+	}
+	if err := u.store.SetReady(ctx, image); err != nil {
+		return err
+	}
+	return u.publishInventory(ctx, false)
+}

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wisp-registry/wisp/internal/agent/activation"
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+func init() { registerCommand(newActivateCommand) }
+
+func newActivateCommand() *cobra.Command {
+	return addJSONFlag(newReferenceCommand("activate", "Make the next start use the ready image, even if it failed a health check",
+		func(command *cobra.Command, reference protocol.Reference) error {
+			imageStore, err := openExistingStore(command)
+			if err != nil {
+				return err
+			}
+			image, err := imageStore.Activate(reference.String())
+			if err != nil {
+				return err
+			}
+			status := protocol.ImageStatus{Reference: reference, Digest: image.Version, Sequence: image.Sequence}
+			return printResult(command, status, formatImageRows([]protocol.ImageStatus{status})...)
+		}))
+}
+
+func openExistingStore(command *cobra.Command) (*store.Store, error) {
+	dataDirectory, err := getDataDirectory(command)
+	if err != nil {
+		return nil, err
+	}
+	return store.OpenExisting(dataDirectory)
+}
+
+// addActivationFlags adds the agent's activation flags, and returns the function that reads them.
+func addActivationFlags(command *cobra.Command) func() (activation.Options, error) {
+	var options activation.Options
+	flags := command.Flags()
+	flags.BoolVar(&options.IsManual, "manual-activation", false, "keep starting the previous image until 'wisp activate'")
+	flags.StringVar(&options.ReadyHook, "on-ready", "", "shell command to run when a followed image is downloaded and verified")
+	flags.StringVar(&options.ActivationHook, "on-activate", "", "shell command that restarts the application; never runs while the update lock is held")
+	flags.StringVar(&options.HealthCheck, "health-check", "", "shell command that must succeed after an activation, or the previous image returns")
+	flags.DurationVar(&options.Timeout, "hook-timeout", 2*time.Minute, "limit for each hook, and for the attempts of a health check")
+	return func() (activation.Options, error) {
+		if options.Timeout <= 0 {
+			return options, fmt.Errorf("invalid hook-timeout %s: expected a positive duration", options.Timeout)
+		}
+		return options, nil
+	}
+}
