@@ -198,3 +198,14 @@ func TestEstimateCostClassifiesBytes(t *testing.T) {
 	require.InDelta(t, 30_000, cost.IncompressibleBytes, 16)
 	require.Less(t, cost.Time, alignment.EstimateCost(delta.LevelBest).Time)
 }
+
+func TestRealignedSectionRoundTrips(t *testing.T) {
+	t.Parallel()
+	renameSection := func(content []byte) []byte {
+		return bytes.Replace(content, []byte("\x00.dynamic\x00."), []byte("\x00.typelink\x00"), 1)
+	}
+	p := readPair(t, "amd64")
+	p = pair{renameSection(p.base), renameSection(p.target)}
+	require.Contains(t, string(p.target), ".typelink")
+	requireDecodes(t, encodePairs(t, delta.LevelFast, p), p)
+}

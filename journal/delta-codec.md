@@ -1,0 +1,78 @@
+# Delta codec
+
+## Problem
+
+A prototype took bsdiff's matches and coded every matched byte with a mixer and 8 reference predictors. Its patches
+were 1.5 to 11 times smaller than the best tool's, but it decoded at 1-2 MB/s, and bsdiff needed 62 s for a 62 MB
+binary. The goal was the same size at 20 MB/s, with a matcher many times faster.
+
+Sizes are stream bytes at the default level on the tuning pairs of `scripts/make-delta-pairs.sh`, without `.gz` and
+`.whl` files or metadata. Times are CPU seconds on a heavily loaded machine, which was 1.7 to 3.5 times slower than
+an idle one.
+
+## Decision
+
+Code instructions and fields, not bytes. The base is disassembled and its tables are labeled, so one decision covers
+about 4 bytes, and predictors run only at references. A counter per context (a gate) codes flags that are rarely set;
+the mixer sees the rest.
+
+Each row removes one part from an intermediate version:
+
+| Change | Go | C++ stripped | C++ debug | Debian arm64 |
+|---|--:|--:|--:|--:|
+| Complete (bytes) | 7,308 | 3,541 | 25,923 | 119,166 |
+| No normalization before matching | +186% | -0.5% | 0% | +3.0% |
+| No offset map (learned shifts only) | +108% | +19% | +10% | +24% |
+| No field labels | +45% | +12% | +92% | +2.9% |
+| No learned origins | +40% | +5.1% | +1.9% | +1.7% |
+| No gates (11.4 s instead of 4.4 s in total) | -8.9% | -1.0% | -14% | -0.6% |
+| No training on the replaced base bytes | +0.8% | +0.8% | +0.5% | +0.8% |
+| Fast level | +6.5% | +12% | +2.5% | +22% |
+| Best level | -1.2% | -1.2% | -0.9% | -1.6% |
+
+## Steps
+
+- **Derived tables.** A breakdown by section showed `.eh_frame_hdr` at 20% of the Debian arm64 patch. Computing it from
+  `.eh_frame` took that patch from 146,744 to 116,467 (faster gates were added in the same step). The Go patch was 90%
+  pclntab: `findfunctab`, and a stretch of the function table on a wrong alignment, since no 8 bytes of the right one
+  were equal. Deriving the first and matching the second by row differences gave 34,888 to 7,293.
+- **Searching less.** Half of the time on conda was cache misses in the seed index. Seeds extend backward, so the search
+  now waits until the best path has become more expensive, and loads candidates in one batch: 33 s to 10 s. Size rose
+  4%, including the effect of smaller tables.
+- **Cost of unmatched bytes.** With one fixed cost, random data permuted in 16-byte blocks took 499,056 bytes against
+  139,360 for the best tool. With a cost from each block's entropy it takes 136,161.
+- **Long repeats.** 2 MB repeated 20 times took 13.5 s with a flag per byte, and 1.3 s with a flag per 64 bytes.
+- **Large Go changes.** The held-out Go pair came out at 0.256 of the best tool, and no tuning pair had a change that
+  large. Only that total was inspected. Two builds of Wisp itself, 25 commits apart, became a tuning pair (HDiffPatch
+  with xz: 2,334,728). From 579,743: masking pointers before matching -0.9%; matching `.typelink` after translation
+  -4.9%; predicting from a column's previous new value -1.5%; a higher cost per match -3.6%. Result: 520,731. The
+  held-out pair gained only 0.7%.
+
+## What failed
+
+- Tightening the mixer's inner loop changed nothing (2.80 s and 2.81 s): half of the time is cache misses. Keeping a
+  symbol's slots in one page and delaying lookups by a byte showed no gain above the noise of the loaded machine.
+- Learning rates, initial weights and hash orders: none of about 20 variations gained more than 0.4%.
+- Fixed origins for Go type data -0.1%; masking pclntab offsets before matching +0.3%; a fourth estimate for missed
+  fields +0.1% and +0.3%; cheaper unmatched zeros in sparse blocks +6.5%; trying the last correct predictor first up
+  to +0.6%; predicting from the next match 0%. All were removed.
+- Training on replaced instructions gained 1-3%, but took 18% of the decode time of small C++ libraries. Removed.
+
+## Content without a base
+
+| Content | xz -9e | zstd -19 | Fast | Default |
+|---|--:|--:|--:|--:|
+| libcrypto, x86-64 | 1,511,632 | 1,641,529 | 1,247,587 | 1,129,334 |
+| libcrypto, arm64 | 1,326,888 | 1,510,875 | 1,181,039 | 1,077,819 |
+| 6 MB of Python source | 878,016 | 899,176 | 820,798 | 746,661 |
+| 5 MB of Python bytecode | 1,421,052 | 1,516,492 | 1,299,307 | 1,220,055 |
+| C++ library with DWARF | 1,498,316 | 1,641,116 | 1,600,443 | 1,434,288 |
+
+These bytes use the models that a delta needs anyway, at 1-2 MB/s. An LZMA-like codec was not built: bundles use zstd
+when that is too slow.
+
+## Other content
+
+On 23 synthetic pairs (permutations, scattered edits, base64, integer and float arrays, text edits), compared with the best
+of bsdiff, zstd --patch-from and HDiffPatch, the default level's worst result was base64 of random bytes: 1,015,945 against
+1,001,066. The fast level's was appended source text: 103,034 against 99,778.
