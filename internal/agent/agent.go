@@ -29,6 +29,7 @@ const (
 	peerAddressFile   = "peers"
 	transferDirectory = "transfers"
 	pendingDirectory  = "pending"
+	diskProbeFile     = "disk-probe"
 )
 
 // leaderRetryTimeout is how long a leader tolerates an unreachable registry before another robot tries.
@@ -49,7 +50,9 @@ type Config struct {
 	Followed      []protocol.Reference
 	Platform      string
 	HolderTimeout time.Duration
-	Logger        *slog.Logger
+	// IsIsolated makes the robot download for itself when it reaches no leader, whoever holds the lease of its site.
+	IsIsolated bool
+	Logger     *slog.Logger
 }
 
 func getStateDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, "agent") }
@@ -97,6 +100,7 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 		EstimateFraction: r.transfers.EstimateFraction,
 		Mesh:             r.mesh, Registry: r.registry, Store: imageStore, Trust: trust, HolderTimeout: config.HolderTimeout, Logger: config.Logger,
 		TrustKeeper: r.trustKeeper,
+		Site:        r.enrollment.Site, IsIsolated: config.IsIsolated,
 	})
 	if err != nil {
 		return nil, err
@@ -105,6 +109,7 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 	r.updater, err = updater.New(ctx, updater.Config{
 		Coordinator: r.coordinator, Mesh: r.mesh, Registry: r.registry, Objects: objects, Transfers: r.transfers, Trust: trust,
 		Platform: config.Platform, Followed: config.Followed, PendingDirectory: filepath.Join(directory, pendingDirectory), Logger: config.Logger,
+		DiskProbePath: filepath.Join(directory, diskProbeFile),
 	})
 	return r, err
 }

@@ -33,6 +33,8 @@ type Status struct {
 	StallReason string                 `cbor:"7,keyasint" json:"stall_reason,omitempty"`
 	// Addresses are the LAN addresses of the agent.
 	Addresses []string `cbor:"8,keyasint" json:"addresses,omitempty"`
+	// RepeatedBytes is the payload that this agent has downloaded after a holder timeout since it started.
+	RepeatedBytes int64 `cbor:"9,keyasint" json:"repeated_bytes"`
 }
 
 // GetStatus returns the state of dataDirectory, with or without an agent. It uses no network.
@@ -70,12 +72,13 @@ func (r *robot) getStatus() Status {
 	snapshot := r.coordinator.Snapshot()
 	leader, _ := snapshot.View.FindLeader()
 	return Status{
-		Name:         r.enrollment.Robot,
-		Site:         r.enrollment.Site,
-		IsSiteLeader: snapshot.Decision.Lease.Role == site.RoleLeader,
-		SiteLeader:   leader.Name,
-		PeerCount:    len(snapshot.View) - 1,
-		Updates:      r.updater.ListProgress(),
-		StallReason:  snapshot.Decision.StallReason,
+		Name:          r.enrollment.Robot,
+		Site:          r.enrollment.Site,
+		IsSiteLeader:  snapshot.Decision.Lease.Role == site.RoleLeader,
+		SiteLeader:    leader.Name,
+		PeerCount:     len(snapshot.View) - 1,
+		Updates:       r.updater.ListProgress(),
+		StallReason:   snapshot.Decision.StallReason,
+		RepeatedBytes: r.updater.GetRepeatedBytes(),
 	}
 }

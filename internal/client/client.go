@@ -92,7 +92,7 @@ func (c *Client) reuseOrDial(ctx context.Context) (*connection, error) {
 		c.mutex.Unlock()
 		return current, nil
 	}
-	c.addressIndex = (c.addressIndex + 1) % len(c.addresses)
+	c.addressIndex = selectEndpoint(c.addresses, c.addressIndex, c.dialCount == 0 && !c.hasConnected)
 	address := c.addresses[c.addressIndex]
 	// When every endpoint has timed out, the cause is more likely a congested link than the nodes.
 	timeoutScale := 1 << min(c.dialCount/len(c.addresses), 3)

@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -24,6 +22,7 @@ const (
 // progress is pinged and then closed, which distinguishes a slow request from a paused node or a silently
 // dropped connection. An idle connection costs nothing.
 type connection struct {
+	address      string
 	baseURL      string
 	token        string
 	socket       *net.TCPConn
@@ -40,9 +39,10 @@ func dialConnection(ctx context.Context, address string, config Config, timeoutS
 	dialer := net.Dialer{KeepAlive: -1, Timeout: connectTimeout * time.Duration(timeoutScale)}
 	socket, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
+		recordEndpointFailure(address)
 		return nil, err
 	}
-	c := &connection{baseURL: "https://" + address, token: config.Token, socket: socket.(*net.TCPConn), timeoutScale: time.Duration(timeoutScale)}
+	c := &connection{address: address, baseURL: "https://" + address, token: config.Token, socket: socket.(*net.TCPConn), timeoutScale: time.Duration(timeoutScale)}
 	c.lifetime, c.close = context.WithCancelCause(context.Background())
 	context.AfterFunc(c.lifetime, func() { _ = socket.Close() })
 	go c.runWatchdog()
@@ -55,6 +55,8 @@ func dialConnection(ctx context.Context, address string, config Config, timeoutS
 	transport := protocol.NewTransport(protocol.RequirePeer(protocol.NewTLSConfig(), config.Roots,
 		func(leaf *x509.Certificate) error { return leaf.VerifyHostname(host) }))
 	transport.DialContext = func(context.Context, string, string) (net.Conn, error) { return socket, nil }
+	// A frame is delivered only when it is complete, so a larger one would delay its first segment.
+	transport.HTTP2.MaxReadFrameSize = protocol.SegmentSize
 	httpConnection, err := transport.NewClientConn(ctx, "https", address)
 	if err != nil {
 		c.close(err)
@@ -129,9 +131,10 @@ func (c *connection) watchCalls() error {
 		switch {
 		case progress != lastProgress:
 			lastProgress, silence, hasPinged = progress, 0, false
-		case silence > (2500*time.Millisecond+4*roundTripTime)*c.timeoutScale:
+		case silence > (2500*time.Millisecond+5*roundTripTime/2)*c.timeoutScale:
+			recordEndpointFailure(c.address)
 			return fmt.Errorf("no response for %s", silence)
-		case silence > (time.Second+roundTripTime)*c.timeoutScale && !hasPinged && c.http.Load() != nil:
+		case silence > (time.Second+roundTripTime/2)*c.timeoutScale && !hasPinged && c.http.Load() != nil:
 			hasPinged = true
 			go func() { _, _ = protocol.Ping.Invoke(c.lifetime, c, c.baseURL, protocol.Empty{}) }() // Any reply is progress.
 		}
@@ -142,16 +145,7 @@ func (c *connection) watchCalls() error {
 // readProgress returns a number that changes when data arrives or an upload advances. The kernel's counters
 // include out-of-order segments, so loss recovery on a slow link is not mistaken for silence.
 func (c *connection) readProgress() (progress uint64, roundTripTime time.Duration, err error) {
-	raw, err := c.socket.SyscallConn()
-	if err != nil {
-		return 0, 0, err
-	}
-	var info *unix.TCPInfo
-	if controlErr := raw.Control(func(descriptor uintptr) {
-		info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-	}); controlErr != nil {
-		return 0, 0, controlErr
-	}
+	info, err := protocol.ReadTCPInfo(c.socket)
 	if err != nil {
 		return 0, 0, err
 	}

@@ -14,9 +14,11 @@ import (
 type Session struct {
 	// Decision answers the lease request. If it is not granted, the session has ended.
 	Decision protocol.LeaseDecision
-	output   *io.PipeWriter
-	input    *bufio.Reader
-	cancel   context.CancelFunc
+	// Uplink is the site's policy at the time of a granted Decision.
+	Uplink protocol.UplinkPolicy
+	output *io.PipeWriter
+	input  *bufio.Reader
+	cancel context.CancelFunc
 }
 
 // OpenSession requests the site lease. The session lasts until ctx ends or Close is called.
@@ -57,6 +59,9 @@ func (s *Session) readDecision(ctx context.Context, current *connection, request
 		return errors.New("site session did not start with a lease decision")
 	}
 	s.Decision = *message.Decision
+	if message.Uplink != nil {
+		s.Uplink = *message.Uplink
+	}
 	return nil
 }
 

@@ -38,6 +38,10 @@ type Config struct {
 	Trust         protocol.TrustSource
 	TrustKeeper   TrustKeeper // required with Mesh
 	HolderTimeout time.Duration
+	// Site is the name of the robot's site, or empty.
+	Site string
+	// IsIsolated is as in protocol.LeaseRequest.
+	IsIsolated bool
 	// EstimateFraction returns the downloaded share of a plan.
 	EstimateFraction func(plan object.Digest) float64
 	Logger           *slog.Logger
@@ -61,6 +65,7 @@ type Coordinator struct {
 
 	mutex     sync.Mutex
 	machine   *site.Machine
+	limiter   rateLimiter
 	stepTimer *time.Timer
 	self      site.Member
 	peers     []site.Member
@@ -157,6 +162,11 @@ func (c *Coordinator) Publish(modify func(self *site.Member)) {
 // ReportDownloadFailure postpones a download and publishes the reason.
 func (c *Coordinator) ReportDownloadFailure(stall site.Stall) {
 	c.applyEvent(func() { c.machine.HandleDownloadFailure(time.Since(c.startTime), stall) })
+}
+
+// ReportMissingBases postpones the download of manifest while one of bases is held only by unreachable robots.
+func (c *Coordinator) ReportMissingBases(manifest object.Digest, bases []object.Digest) {
+	c.applyEvent(func() { c.machine.HandleMissingBases(manifest, bases) })
 }
 
 // YieldLease gives up the lease, or the request for it, because of a failure of this robot.

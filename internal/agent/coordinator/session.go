@@ -48,7 +48,7 @@ func (c *Coordinator) runSession(ctx context.Context, view site.View) {
 	sessionContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	detachSession := context.AfterFunc(ctx, cancel)
-	request := protocol.LeaseRequest{Peers: view.ListPeerNames()}
+	request := protocol.LeaseRequest{Peers: view.ListPeerNames(), IsStalled: view[0].IsStalled(), IsIsolated: c.config.IsIsolated}
 	if addresses := c.config.Mesh.Addresses(); len(addresses) > 0 {
 		request.Address = addresses[0]
 	}
@@ -61,6 +61,7 @@ func (c *Coordinator) runSession(ctx context.Context, view site.View) {
 		return
 	}
 	defer session.Close()
+	c.applyUplinkPolicy(session.Uplink) // It precedes the grant, so that no download starts without it.
 	c.applyLeaseDecision(session.Decision)
 	if session.Decision.IsGranted {
 		c.serveLease(ctx, session)
@@ -105,12 +106,16 @@ func (c *Coordinator) receiveMessages(session *client.Session) error {
 			return err
 		}
 		if message.Probe != 0 {
-			reply := protocol.ProbeReply{ID: message.Probe, Peers: c.Snapshot().View.ListPeerNames()}
+			view := c.Snapshot().View
+			reply := protocol.ProbeReply{ID: message.Probe, Peers: view.ListPeerNames(), IsStalled: view[0].IsStalled()}
 			if err := session.Send(protocol.LeaderMessage{ProbeReply: &reply}); err != nil {
 				return err
 			}
 		}
 		c.config.Mesh.AddAddresses(message.PeerAddresses...)
+		if message.Uplink != nil {
+			c.applyUplinkPolicy(*message.Uplink)
+		}
 		if message.Tag != nil {
 			c.queueTags(*message.Tag)
 		}

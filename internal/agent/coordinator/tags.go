@@ -107,7 +107,7 @@ func (c *Coordinator) queueTags(resolutions ...protocol.Resolution) {
 	defer c.mutex.Unlock()
 	for _, resolution := range resolutions {
 		record, err := resolution.Record.DecodeUnverified()
-		if err != nil || !c.isSuperseded(c.receivedTags[record.Reference()], record.Sequence) {
+		if err != nil || record.Site != "" && record.Site != c.config.Site || !c.isSuperseded(c.receivedTags[record.Reference()], record.Sequence) {
 			continue
 		}
 		release, err := VerifyResolution(record.Reference(), resolution, c.config.Trust)
@@ -129,11 +129,13 @@ func (c *Coordinator) recordQueuedTags(ctx context.Context) {
 		c.mutex.Unlock()
 		var failure string
 		var retry <-chan time.Time
+		stopTimer := c.WatchDiskWrite(func(self *site.Member, reason string) { self.TagFailure = reason })
 		for _, release := range releases {
 			if _, err := c.recordRelease(release); err != nil {
 				failure, retry = err.Error(), time.After(tagRetryInterval)
 			}
 		}
+		stopTimer()
 		c.Publish(func(self *site.Member) { self.TagFailure = failure })
 		select {
 		case <-received:

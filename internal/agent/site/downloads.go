@@ -21,9 +21,10 @@ const (
 )
 
 type downloadFailure struct {
-	stall     Stall
-	count     int
-	retryTime time.Duration
+	stall        Stall
+	count        int
+	retryTime    time.Duration
+	missingBases []object.Digest
 }
 
 // HandleDownloadFailure postpones the download of stall.Manifest, so that other downloads proceed.
@@ -40,17 +41,20 @@ func (m *Machine) HandleDownloadFailure(now time.Duration, stall Stall) {
 func (m *Machine) selectDownload(now time.Duration, view View, decision *Decision) {
 	maps.DeleteFunc(m.failures, func(manifest object.Digest, _ downloadFailure) bool { return len(view.ListRequests(manifest)) == 0 })
 	var candidates []Target
-	var awaited []protocol.Transfer
+	var awaited []object.Digest
 	for _, target := range listMissingTargets(view) {
-		if failure := m.failures[target.Manifest]; now < failure.retryTime {
+		transfer, isAwaited := m.findAwaitedTransfer(target, view, decision.UnreachableManifests)
+		switch failure := m.failures[target.Manifest]; {
+		case m.policy.HoldReason != "":
+			decision.Lease.Stalls = append(decision.Lease.Stalls, Stall{Manifest: target.Manifest, Reason: m.policy.HoldReason, IsHold: true})
+		case now < failure.retryTime:
 			decision.Lease.Stalls = append(decision.Lease.Stalls, failure.stall)
 			decision.limitDeadline(failure.retryTime)
-		} else if slices.Contains(decision.UnreachableManifests, target.Manifest) {
-			awaited = append(awaited, m.findTransfer(target.Manifest))
+		case isAwaited:
+			awaited = append(awaited, transfer.Manifest)
 			decision.Lease.Stalls = append(decision.Lease.Stalls, Stall{Manifest: target.Manifest, Reason: fmt.Sprintf(
-				"waiting up to %s for unreachable robots that hold this update: %s",
-				m.config.HolderTimeout, strings.Join(m.findTransfer(target.Manifest).Holders, ", "))})
-		} else {
+				"waiting up to %s for unreachable robots that hold files of this update: %s", m.config.HolderTimeout, strings.Join(transfer.Holders, ", "))})
+		default:
 			candidates = append(candidates, target)
 		}
 	}
@@ -60,13 +64,37 @@ func (m *Machine) selectDownload(now time.Duration, view View, decision *Decisio
 				compareTrueFirst(left.Manifest == m.download.Manifest, right.Manifest == m.download.Manifest),
 				compareTrueFirst(len(view.ListPlans(left.Manifest)) > 0, len(view.ListPlans(right.Manifest)) > 0))
 		})
+		decision.IsRepeated = slices.ContainsFunc(m.expiredTransfers, func(transfer protocol.Transfer) bool {
+			return decision.Download.mayShareFiles(transfer) || slices.Contains(m.failures[decision.Download.Manifest].missingBases, transfer.Manifest)
+		})
 	}
 	m.download, m.isAwaitingHolders = decision.Download, len(candidates) == 0 && len(awaited) > 0
-	if m.isAwaitingHolders {
-		// The registry prefers the robot that reaches more recorded transfers. With only these records, exactly
-		// the challengers that reach an awaited holder get the lease.
-		decision.Transfers = awaited
+	for index, transfer := range decision.Transfers {
+		// A challenger that reaches an awaited holder gets the lease.
+		decision.Transfers[index].IsAwaited = m.isAwaitingHolders && slices.Contains(awaited, transfer.Manifest)
 	}
+}
+
+// HandleMissingBases reports that the plan for manifest cannot continue while one of bases is unreachable.
+func (m *Machine) HandleMissingBases(manifest object.Digest, bases []object.Digest) {
+	m.failures[manifest] = downloadFailure{missingBases: bases}
+}
+
+// findAwaitedTransfer returns an unreachable transfer whose bytes a download of target would repeat: that of
+// target, of a missing base or, unless target has a plan, of the site's previous version.
+func (m *Machine) findAwaitedTransfer(target Target, view View, unreachable []object.Digest) (protocol.Transfer, bool) {
+	for _, manifest := range unreachable {
+		transfer := m.findTransfer(manifest)
+		if manifest == target.Manifest || slices.Contains(m.failures[target.Manifest].missingBases, manifest) ||
+			target.mayShareFiles(transfer) && len(view.ListPlans(target.Manifest)) == 0 {
+			return transfer, true
+		}
+	}
+	return protocol.Transfer{}, false
+}
+
+func (t Target) mayShareFiles(transfer protocol.Transfer) bool {
+	return transfer.Manifest == t.Manifest || transfer.Lineage == t.computeLineage()
 }
 
 // listMissingTargets returns one target for each requested manifest that no member holds.
@@ -111,7 +139,11 @@ func (m *Machine) updateTransfers(now time.Duration, view View, decision *Decisi
 		}
 		hasUnreachableHolder := slices.ContainsFunc(previous.Holders, func(name string) bool { return !slices.Contains(names, name) })
 		deadline := cmp.Or(m.holderDeadlines[manifest], now+m.config.HolderTimeout)
-		if hasUnreachableHolder && now < deadline && !view.HasManifest(manifest) {
+		switch {
+		case !hasUnreachableHolder || view.HasManifest(manifest):
+		case now >= deadline:
+			m.expiredTransfers = append(m.expiredTransfers[max(0, len(m.expiredTransfers)-protocol.MaxTransfers):], previous)
+		default:
 			holderDeadlines[manifest] = deadline
 			decision.limitDeadline(deadline)
 			decision.Transfers = append(decision.Transfers, previous)
@@ -121,6 +153,22 @@ func (m *Machine) updateTransfers(now time.Duration, view View, decision *Decisi
 	decision.Transfers = decision.Transfers[:min(len(decision.Transfers), protocol.MaxTransfers)]
 	slices.SortFunc(decision.Transfers, func(left, right protocol.Transfer) int { return left.Manifest.Compare(right.Manifest) })
 	m.transfers, m.holderDeadlines = decision.Transfers, holderDeadlines
+	m.updateLineage(view)
+}
+
+// updateLineage marks the record of the current download and, once that is finished, unmarks its predecessors.
+func (m *Machine) updateLineage(view View) {
+	lineage, isFinished := m.download.computeLineage(), view.HasManifest(m.download.Manifest)
+	for index, transfer := range m.transfers {
+		if transfer.Manifest == m.download.Manifest {
+			m.transfers[index].Lineage = lineage
+		} else if isFinished && transfer.Lineage == lineage {
+			m.transfers[index].Lineage = 0
+		}
+	}
+	if isFinished {
+		m.expiredTransfers = slices.DeleteFunc(m.expiredTransfers, m.download.mayShareFiles)
+	}
 }
 
 // listRecordableManifests returns distinct manifests in order of priority: activeCount requested or ready
@@ -147,7 +195,7 @@ func (m *Machine) listRecordableManifests(view View) (manifests []object.Digest,
 // refreshTransfer returns previous with reachable holders only. It keeps the recorded holders where it can,
 // because each change costs uplink bytes and a metadata write.
 func refreshTransfer(previous protocol.Transfer, view View) protocol.Transfer {
-	updated := protocol.Transfer{Manifest: previous.Manifest, Plan: previous.Plan}
+	updated := protocol.Transfer{Manifest: previous.Manifest, Plan: previous.Plan, Lineage: previous.Lineage}
 	segmentHolders, isDownloading := previous.Holders, false
 	if download := view[0].Download; view.HasManifest(previous.Manifest) {
 		updated.Plan = object.Digest{}
@@ -174,12 +222,14 @@ type orderedSet struct {
 	isListed map[object.Digest]bool
 }
 
-func (s *orderedSet) add(digest object.Digest) {
+func (s *orderedSet) add(digests ...object.Digest) {
 	if s.isListed == nil {
 		s.isListed = map[object.Digest]bool{}
 	}
-	if !s.isListed[digest] {
-		s.isListed[digest] = true
-		s.digests = append(s.digests, digest)
+	for _, digest := range digests {
+		if !s.isListed[digest] {
+			s.isListed[digest] = true
+			s.digests = append(s.digests, digest)
+		}
 	}
 }

@@ -46,6 +46,8 @@ type Decision struct {
 	// Download is the target to download, or zero. Downloads are sequential, because two manifests may share
 	// files: the second plan then has the first manifest as a base.
 	Download Target
+	// IsRepeated reports that an unreachable robot may hold the bytes of Download, and HolderTimeout has ended.
+	IsRepeated bool
 	// Transfers is what a leader records with the lease.
 	Transfers []protocol.Transfer
 	// UnreachableManifests are held only by robots that became unreachable less than HolderTimeout ago.
@@ -84,6 +86,9 @@ type Machine struct {
 	failures          map[object.Digest]downloadFailure
 	transfers         []protocol.Transfer
 	holderDeadlines   map[object.Digest]time.Duration
+	// expiredTransfers are the latest records whose holder timeout has ended, oldest first.
+	expiredTransfers []protocol.Transfer
+	policy           protocol.UplinkPolicy
 }
 
 // NewMachine returns the Machine of a robot that has just started.
@@ -129,8 +134,8 @@ func (m *Machine) endAttempt(isRefused bool, reason string) {
 // Step returns the decision for view at time now, and copies its Lease and StallReason to view[0].
 func (m *Machine) Step(now time.Duration, view View) Decision {
 	var decision Decision
-	if other, _ := view[1:].FindLeader(); m.lease.Role == RoleLeader && (other.Lease.Epoch > m.lease.Epoch || view[0].TagFailure != "") {
-		m.lease.Role, m.lease.Epoch = RoleFollower, 0
+	if m.lease.Role == RoleLeader {
+		m.stepLeader(view)
 	}
 	view[0].Lease = m.lease
 	m.stepElection(now, view, &decision)
@@ -140,9 +145,20 @@ func (m *Machine) Step(now time.Duration, view View) Decision {
 		m.selectDownload(now, view, &decision)
 	}
 	view[0].Lease = decision.Lease
-	decision.StallReason = cmp.Or(view[0].TagFailure, findRequestStallReason(view), m.attemptReason)
+	decision.StallReason = cmp.Or(view[0].TagFailure, findRequestStallReason(view), view[0].DiskFailure, m.attemptReason)
 	view[0].StallReason = decision.StallReason
 	return decision
+}
+
+// stepLeader gives up the lease if another robot has it, or is better able to download.
+func (m *Machine) stepLeader(view View) {
+	view[0].Lease = m.lease
+	switch leader, _ := view.FindLeader(); {
+	case leader.Name != view[0].Name || view[0].TagFailure != "":
+		m.lease.Role, m.lease.Epoch = RoleFollower, 0
+	case view[0].IsStalled() && slices.ContainsFunc(view, func(member Member) bool { return !member.IsStalled() }):
+		m.HandleFailure(view[0].DiskFailure)
+	}
 }
 
 func (m *Machine) stepElection(now time.Duration, view View, decision *Decision) {
@@ -202,6 +218,7 @@ func computeRank(view View) int {
 	return len(view[1:].selectNames(func(peer Member) bool {
 		return peer.TagFailure == "" && cmp.Or(
 			compareTrueFirst(peer.Lease.Role == RoleChallenger, false),
+			compareTrueFirst(!peer.IsStalled(), !self.IsStalled()),
 			cmp.Compare(peer.Lease.FailureCount, self.Lease.FailureCount),
 			compareTrueFirst(!peer.IsTransient, !self.IsTransient),
 			compareTrueFirst(len(peer.Manifests) > 0, len(self.Manifests) > 0),

@@ -10,27 +10,48 @@ import (
 const (
 	// WindowSize limits the bytes that the leader has requested and that no other robot has synced. The rest
 	// of the 1 MiB that a leader's failure may cost is for the successor's handshake and descriptors.
-	WindowSize = 14 * protocol.SegmentSize
-	// MaxRequestSize is the size of one range request. Small requests keep the window nearly full.
-	MaxRequestSize = 2 * protocol.SegmentSize
+	WindowSize = 15 * protocol.SegmentSize
+	// MaxRequestSize limits one range request.
+	MaxRequestSize = 4 * protocol.SegmentSize
+	// maxSlowLeaderCount is the number of slow leaders after which the uplink itself is taken to be slow.
+	maxSlowLeaderCount = 2
+	// maxSiteManifestCount leaves room among the bases of a plan for updates that finish before a collection.
+	maxSiteManifestCount = protocol.MaxPlanBases - 4
 )
 
-// IsWindowOpen reports whether the leader may request another MaxRequestSize bytes.
-func IsWindowOpen(inFlightBytes, unreplicatedBytes int64) bool {
-	return inFlightBytes+unreplicatedBytes+MaxRequestSize <= WindowSize
+// CountRequestableSegments returns the size of the largest range request that the window allows.
+func CountRequestableSegments(inFlightBytes, unreplicatedBytes int64) int {
+	return int(min(max(WindowSize-inFlightBytes-unreplicatedBytes, 0), MaxRequestSize) / protocol.SegmentSize)
+}
+
+// ShouldSlowLeaderYield reports whether another robot should try a download that is slow on view[0].
+func (v View) ShouldSlowLeaderYield() bool {
+	slowNames := v.selectNames(func(member Member) bool { return member.WasSlow })
+	return !v[0].WasSlow && len(slowNames) < maxSlowLeaderCount &&
+		slices.ContainsFunc(v[1:], func(member Member) bool { return !member.WasSlow && !member.IsStalled() })
+}
+
+// CountExcessManifests returns how many older images view[0] should evict, so that one plan request can name
+// all the manifests of the site.
+func (v View) CountExcessManifests() int {
+	var set orderedSet
+	for _, member := range v {
+		set.add(member.Manifests...)
+	}
+	return max(len(set.digests)-maxSiteManifestCount, 0)
 }
 
 // ShouldCancelUpdate reports whether view[0], which is installing the manifest current, switches at once
 // when its tag names the manifest latest. A started update is finished first, so that frequent builds cannot
-// starve a slow site, unless it is stalled or the site already holds latest, as after a rollback.
+// starve a slow site, unless it is stalled or the site already holds latest.
 func (v View) ShouldCancelUpdate(current, latest object.Digest) bool {
 	if current == latest {
 		return false
 	}
-	_, isStalled := v.FindStall(current)
+	stall, isStalled := v.FindStall(current)
 	hasFailed := slices.ContainsFunc(v[:1].ListRequests(current), func(request Request) bool { return request.Failure != "" })
 	isStarted := v.HasManifest(current) || len(v.ListPlans(current)) > 0
-	return v.HasManifest(latest) || !isStarted || isStalled || hasFailed
+	return v.HasManifest(latest) || !isStarted || isStalled && !stall.IsHold || hasFailed
 }
 
 // ListUsablePlans returns the IDs of the plans for manifest that are complete or being downloaded.
@@ -76,9 +97,7 @@ func (v View) ListBases(repository string) (bases []object.Digest, isExhaustive 
 	isExhaustive = true
 	for _, member := range v {
 		isExhaustive = isExhaustive && !member.HasUnreferencedContent
-		for _, manifest := range member.Manifests {
-			set.add(manifest)
-		}
+		set.add(member.Manifests...)
 	}
 	if len(set.digests) > protocol.MaxPlanBases {
 		return set.digests[:protocol.MaxPlanBases], false

@@ -147,7 +147,7 @@ func (s *simulation) stepRobot(r *simulatedRobot) {
 	}
 	r.requestedCount = max(r.requestedCount, r.storedCount)
 	unreplicatedBytes := int64(r.storedCount-replicatedCount) * protocol.SegmentSize
-	for decision.Download == testTarget && r.requestedCount < segmentCount && site.IsWindowOpen(int64(r.inFlightCount)*protocol.SegmentSize, unreplicatedBytes) {
+	for decision.Download == testTarget && r.requestedCount < segmentCount && site.CountRequestableSegments(int64(r.inFlightCount)*protocol.SegmentSize, unreplicatedBytes) > 0 {
 		r.inFlightCount++
 		r.requestedCount++
 		s.downloadedCount++

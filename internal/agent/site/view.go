@@ -5,6 +5,7 @@ package site
 
 import (
 	"cmp"
+	"hash/crc32"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -43,6 +44,10 @@ type Member struct {
 	Download Download `cbor:"10,keyasint,omitzero"`
 	// TagFailure says why the robot cannot persist tag records. It does not lead until that ends.
 	TagFailure string `cbor:"12,keyasint,omitempty"`
+	// DiskFailure says why the robot cannot store a download. It leads only if no peer can.
+	DiskFailure string `cbor:"13,keyasint,omitempty"`
+	// WasSlow reports that the robot recently gave up the lease because its download was slow.
+	WasSlow bool `cbor:"14,keyasint,omitempty"`
 	// FollowFailures says, by reference, why a followed reference has no installable image.
 	FollowFailures map[string]string `cbor:"-"`
 	// StallReason repeats Decision.StallReason, for the leader's status report.
@@ -77,6 +82,8 @@ type Stall struct {
 	Reason   string        `cbor:"2,keyasint"`
 	// IsPermanent reports that a retry is not expected to succeed.
 	IsPermanent bool `cbor:"3,keyasint,omitempty"`
+	// IsHold reports that the site's uplink policy postpones the download.
+	IsHold bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Image is a ready image.
@@ -90,6 +97,12 @@ type Target struct {
 	Repository string        `cbor:"1,keyasint"`
 	Version    object.Digest `cbor:"2,keyasint"`
 	Manifest   object.Digest `cbor:"3,keyasint"`
+	Platform   string        `cbor:"4,keyasint"`
+}
+
+// computeLineage returns the nonzero value of protocol.Transfer.Lineage. A collision only prolongs a wait.
+func (t Target) computeLineage() uint32 {
+	return crc32.ChecksumIEEE([]byte(t.Repository+" "+t.Platform)) | 1
 }
 
 // Request states that a robot is installing a target.
@@ -99,6 +112,8 @@ type Request struct {
 	ExhaustedPlans []object.Digest `cbor:"2,keyasint,omitempty"`
 	// Failure is a local error, such as a full disk. The leader downloads nothing for a failed request.
 	Failure string `cbor:"3,keyasint,omitempty"`
+	// HasDecoderFailure reports that the robot could not decode a plan although its segments and bases were intact.
+	HasDecoderFailure bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Plan is a plan that a robot stores.
@@ -117,6 +132,9 @@ type Download = protocol.Transfer
 func (m Member) HasManifest(manifest object.Digest) bool {
 	return slices.Contains(m.Manifests, manifest)
 }
+
+// IsStalled reports whether m cannot download because of its own disk.
+func (m Member) IsStalled() bool { return m.DiskFailure != "" || m.TagFailure != "" }
 
 func (m Member) hasPlanFor(manifest object.Digest) bool {
 	return slices.ContainsFunc(m.Plans, func(plan Plan) bool { return plan.Manifest == manifest })
@@ -141,10 +159,11 @@ func (v View) selectNames(isSelected func(Member) bool) []string {
 	return names
 }
 
-// FindLeader returns the member that holds the lease with the highest epoch.
+// FindLeader returns the member that holds the lease with the highest epoch. Isolated robots have
+// separate leases, so names break a tie.
 func (v View) FindLeader() (leader Member, found bool) {
 	for _, member := range v {
-		if member.Lease.Role == RoleLeader && (!found || member.Lease.Epoch > leader.Lease.Epoch) {
+		if member.Lease.Role == RoleLeader && (!found || cmp.Or(cmp.Compare(leader.Lease.Epoch, member.Lease.Epoch), cmp.Compare(member.Name, leader.Name)) < 0) {
 			leader, found = member, true
 		}
 	}

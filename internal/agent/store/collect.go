@@ -22,6 +22,8 @@ type CollectOptions struct {
 	// MinFreeBytes is the free disk space to reach. Older images are removed first, and unreferenced
 	// content only if that reaches the value.
 	MinFreeBytes int64
+	// ExcessImageCount is the number of older images to remove even if they fit the other limits.
+	ExcessImageCount int
 }
 
 // CollectResult states what Collect removed.

@@ -138,7 +138,7 @@ func (s *Store) planCollection(ctx context.Context, options CollectOptions) (*co
 	if current.UnreferencedAge >= maxUnreferencedAge && plan.unreferenced.sumBytes() <= current.UnreferencedBytes {
 		shortageBytes -= plan.discardObjects(plan.selectUnreserved(plan.unreferenced))
 	}
-	shortageBytes -= plan.evictImages(olderImages, options.BudgetBytes, shortageBytes)
+	shortageBytes -= plan.evictImages(olderImages, options, shortageBytes)
 	if candidates := plan.selectUnreserved(plan.unreferenced); shortageBytes > 0 && candidates.sumBytes() >= shortageBytes {
 		plan.discardObjects(candidates)
 	}
@@ -147,13 +147,13 @@ func (s *Store) planCollection(ctx context.Context, options CollectOptions) (*co
 
 // evictImages evicts the oldest images until the rest fit the limits, and returns the freed bytes. The
 // order matters: an image may use objects that are attributed to a newer one.
-func (p *collectionPlan) evictImages(images []olderImage, budgetBytes, shortageBytes int64) (freedBytes int64) {
+func (p *collectionPlan) evictImages(images []olderImage, options CollectOptions, shortageBytes int64) (freedBytes int64) {
 	var usedBytes int64
 	for _, image := range images {
 		usedBytes += image.objects.sumBytes()
 	}
 	for index, image := range slices.Backward(images) {
-		if index < maxOlderImageCount && usedBytes <= budgetBytes && freedBytes >= shortageBytes {
+		if index < min(maxOlderImageCount, len(images)-options.ExcessImageCount) && usedBytes <= options.BudgetBytes && freedBytes >= shortageBytes {
 			break
 		}
 		p.evicted = append(p.evicted, image.HeldManifest)

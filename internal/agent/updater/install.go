@@ -56,7 +56,7 @@ type installation struct {
 // for the manifest meanwhile. Verified content is kept if it is cancelled.
 func (u *Updater) installImage(ctx context.Context, image target) error {
 	i := &installation{Updater: u, target: image, request: site.Request{Target: site.Target{
-		Repository: image.Status.Reference.Repository, Version: image.Status.Digest, Manifest: image.Manifest,
+		Repository: image.Status.Reference.Repository, Version: image.Status.Digest, Manifest: image.Manifest, Platform: u.config.Platform,
 	}}}
 	if err := i.addRequest(ctx); err != nil {
 		return err
@@ -70,7 +70,9 @@ func (u *Updater) installImage(ctx context.Context, image target) error {
 	})
 	if err == nil {
 		u.config.Logger.Info("image is ready", "reference", image.Status.Reference, "digest", image.Status.Digest, "sequence", image.Status.Sequence)
-		_, collectErr := u.store.Collect(ctx, store.CollectOptions{BudgetBytes: store.DefaultBudgetBytes})
+		_, collectErr := u.store.Collect(ctx, store.CollectOptions{
+			BudgetBytes: store.DefaultBudgetBytes, ExcessImageCount: u.coordinator.Snapshot().View.CountExcessManifests(),
+		})
 		cleanupErr = errors.Join(collectErr, u.publishInventory(ctx, true))
 	}
 	if cleanupErr != nil {
@@ -216,6 +218,10 @@ func (i *installation) applyPlan(ctx context.Context, planID object.Digest, outp
 	}
 	if err != nil && !errors.Is(err, transfer.ErrRemoved) {
 		i.failedPlans = append(i.failedPlans, planID)
+	}
+	if errors.Is(err, errDecoder) {
+		i.config.Logger.Warn("decode plan", "plan", planID, "error", err)
+		i.request.HasDecoderFailure = true
 	}
 	return err
 }

@@ -9,14 +9,13 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
 	"github.com/wisp-registry/wisp/internal/agent/site"
-	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/transfer"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// minYieldInterval keeps a site whose disks are all full from passing the lease around continuously.
+// minYieldInterval keeps a site whose robots all fail from passing the lease around continuously.
 const minYieldInterval = 10 * time.Minute
 
 var errDeselected = errors.New("the site no longer needs this download")
@@ -30,20 +29,26 @@ func (u *Updater) runDownloads(ctx context.Context) {
 			return
 		}
 		selected := snapshot.Decision.Download
-		if err = u.downloadTarget(ctx, snapshot.Decision.Lease.Epoch, selected); err == nil {
+		if err = u.downloadTarget(ctx, snapshot.Decision.Lease.Epoch, selected); err == nil || errors.Is(err, coordinator.ErrHeld) {
 			continue
 		}
 		err = fmt.Errorf("download %s@%s: %w", selected.Repository, selected.Version, err)
+		stall := site.Stall{Manifest: selected.Manifest, Reason: err.Error()}
 		isLocalFailure := !errors.As(err, new(*protocol.Error))
 		switch {
 		case protocol.HasCode(err, protocol.CodeStaleEpoch) && u.config.Mesh != nil:
 			u.coordinator.YieldLease(err)
+		case errors.Is(err, errSlowDownload):
+			u.yieldAsSlowLeader(err)
+		case isDiskFull(err):
+			u.publishDiskFailure(err.Error())
+			u.coordinator.ReportDownloadFailure(stall)
 		case isLocalFailure && len(snapshot.View) > 1 && time.Since(yieldTime) > minYieldInterval:
 			yieldTime = time.Now()
 			u.coordinator.YieldLease(err)
 		default:
-			isPermanent := !protocol.IsRetryable(err) && !errors.Is(err, store.ErrInsufficientSpace)
-			u.coordinator.ReportDownloadFailure(site.Stall{Manifest: selected.Manifest, Reason: err.Error(), IsPermanent: isPermanent})
+			stall.IsPermanent = !protocol.IsRetryable(err)
+			u.coordinator.ReportDownloadFailure(stall)
 		}
 	}
 }
@@ -102,10 +107,10 @@ func (d *download) runPlans(ctx context.Context) error {
 		}
 		if hasUnreachableBase(d.coordinator.Snapshot(), current) {
 			// A new plan would download those bases again. Repeat this one once they are back or timed out.
-			_, err = d.coordinator.WaitUntil(ctx, func(snapshot coordinator.Snapshot) bool { return !hasUnreachableBase(snapshot, current) })
-		} else {
-			current, err = d.createPlan(ctx, false)
+			d.coordinator.ReportMissingBases(d.target.Manifest, current.Plan().Bases)
+			return nil
 		}
+		current, err = d.createPlan(ctx, false)
 	}
 	return err
 }

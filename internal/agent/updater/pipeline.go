@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -31,7 +32,7 @@ func (d *download) downloadParts(ctx context.Context, current *transfer.Transfer
 		}
 	}
 	if progress := current.Progress(); !progress.IsComplete {
-		if err := d.store.EnsureFreeSpace(ctx, max(plan.OutputSize-progress.LocalBytes, site.WindowSize)); err != nil {
+		if err := d.ensureDownloadSpace(ctx, max(plan.OutputSize-progress.LocalBytes, site.WindowSize)); err != nil {
 			return err
 		}
 	}
@@ -138,44 +139,73 @@ func (p *pipeline) requestDescriptor(ctx context.Context, index int) {
 func (p *pipeline) requestSegments(ctx context.Context, descriptor protocol.Descriptor) error {
 	for nextSegment := 0; ; {
 		var next transfer.Range
+		var maxSegmentCount int
 		err := p.waitUntil(ctx, func() bool {
 			next = findNextRange(p.transfer.FindMissing(descriptor.Index), nextSegment)
 			// A segment is stored before it leaves inFlightBytes, so this order of reads never undercounts.
-			return next.SegmentCount == 0 || site.IsWindowOpen(p.inFlightBytes.Load(), p.transfer.Progress().UnreplicatedBytes)
+			maxSegmentCount = site.CountRequestableSegments(p.inFlightBytes.Load(), p.transfer.Progress().UnreplicatedBytes)
+			return next.SegmentCount == 0 || maxSegmentCount > 0
 		})
 		if err != nil || next.SegmentCount == 0 {
 			return err
 		}
-		p.requestRange(descriptor, next)
+		if p.coordinator.IsRateLimited() {
+			maxSegmentCount = 1 // Each response is a burst at the link's rate.
+		}
+		next.SegmentCount = min(next.SegmentCount, maxSegmentCount)
+		if err := p.requestRange(ctx, descriptor, next); err != nil {
+			return err
+		}
 		nextSegment = next.FirstSegment + next.SegmentCount
 	}
 }
 
-// findNextRange returns the first range of missing at or after nextSegment, limited to one request.
+// findNextRange returns the first range of missing at or after nextSegment.
 func findNextRange(missing []transfer.Range, nextSegment int) transfer.Range {
 	for _, candidate := range missing {
 		first, end := max(candidate.FirstSegment, nextSegment), candidate.FirstSegment+candidate.SegmentCount
 		if first < end {
-			return transfer.Range{FirstSegment: first, SegmentCount: min(end-first, site.MaxRequestSize/protocol.SegmentSize)}
+			return transfer.Range{FirstSegment: first, SegmentCount: end - first}
 		}
 	}
 	return transfer.Range{}
 }
 
-func (p *pipeline) requestRange(descriptor protocol.Descriptor, segments transfer.Range) {
+// requestRange starts a range request once the uplink policy allows it.
+func (p *pipeline) requestRange(ctx context.Context, descriptor protocol.Descriptor, segments transfer.Range) error {
 	offset, _ := descriptor.SegmentRange(segments.FirstSegment)
-	p.inFlightBytes.Add(min(int64(segments.SegmentCount)*protocol.SegmentSize, descriptor.Part.Size-offset))
+	byteCount := min(int64(segments.SegmentCount)*protocol.SegmentSize, descriptor.Part.Size-offset)
+	if err := p.coordinator.ReserveUplink(ctx, byteCount); err != nil {
+		return err
+	}
+	p.inFlightBytes.Add(byteCount)
 	p.startRequest(func() error {
+		defer time.AfterFunc(slowRequestTimeout, p.handleSlowRequest).Stop()
 		return p.config.Registry.ReadSegments(p.leaseContext, p.epoch, descriptor, segments.FirstSegment, segments.SegmentCount,
-			func(index int, data []byte) error {
-				if err := p.transfer.PutSegment(descriptor.Index, index, data); err != nil {
-					return err
-				}
-				p.inFlightBytes.Add(-int64(len(data)))
-				p.windowChanged.Broadcast()
-				return nil
-			})
+			func(index int, data []byte) error { return p.storeSegment(descriptor.Index, index, data) })
 	})
+	return nil
+}
+
+// handleSlowRequest ends the pipeline after its running requests, so the change of leader repeats no byte.
+func (p *pipeline) handleSlowRequest() {
+	if p.coordinator.Snapshot().View.ShouldSlowLeaderYield() {
+		p.fail(errSlowDownload)
+	}
+}
+
+func (p *pipeline) storeSegment(partIndex, segmentIndex int, data []byte) error {
+	byteCount := int64(len(data))
+	if p.coordinator.Snapshot().Decision.IsRepeated {
+		p.repeatedBytes.Add(byteCount)
+	}
+	if err := p.transfer.PutSegment(partIndex, segmentIndex, data); err != nil {
+		return err
+	}
+	p.downloadedBytes.Add(byteCount)
+	p.inFlightBytes.Add(-byteCount)
+	p.windowChanged.Broadcast()
+	return nil
 }
 
 func (p *pipeline) startRequest(request func() error) {

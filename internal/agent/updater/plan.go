@@ -10,6 +10,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/transfer"
+	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -48,7 +49,7 @@ func (d *download) createPlan(ctx context.Context, isFirst bool) (*transfer.Tran
 	if err != nil {
 		return nil, err
 	}
-	if err := d.store.EnsureFreeSpace(ctx, site.WindowSize); err != nil {
+	if err := d.ensureDownloadSpace(ctx, site.WindowSize); err != nil {
 		return nil, err
 	}
 	response, err := client.Call(ctx, d.config.Registry, protocol.CreatePlan, request)
@@ -73,6 +74,10 @@ func (d *download) buildPlanRequest(ctx context.Context, isFirst bool) (protocol
 	request := protocol.PlanRequest{
 		Epoch: d.epoch, Repository: d.target.Repository, Version: d.target.Version, Manifest: d.target.Manifest,
 		Bases: bases, Codecs: view.ListCommonCodecs(),
+	}
+	if slices.ContainsFunc(view.ListRequests(d.target.Manifest), func(request site.Request) bool { return request.HasDecoderFailure }) {
+		// A defect in a codec costs bytes, not availability.
+		request.Codecs = slices.DeleteFunc(request.Codecs, func(codec uint8) bool { return bundle.Codec(codec) > bundle.CodecZstd })
 	}
 	if isFirst && isExhaustive {
 		return request, nil

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -46,7 +47,9 @@ type Config struct {
 	Followed []protocol.Reference
 	// PendingDirectory holds the release that each followed tag is being updated to.
 	PendingDirectory string
-	Logger           *slog.Logger
+	// DiskProbePath names a file on the store's filesystem that is written to test the disk.
+	DiskProbePath string
+	Logger        *slog.Logger
 }
 
 // Updater is safe for concurrent use. Between updates it holds no manifest in memory.
@@ -60,6 +63,11 @@ type Updater struct {
 	// transferMutex does the same for transfers, and guards origin: the transfer that this robot downloads.
 	transferMutex sync.Mutex
 	origin        *transfer.Transfer
+
+	// downloadedBytes counts the stored segments from the registry, and repeatedBytes a subset of them.
+	downloadedBytes, repeatedBytes atomic.Int64
+	// requiredBytes is the disk space that the latest download needed.
+	requiredBytes atomic.Int64
 }
 
 // New publishes what this robot holds. Call it before Mesh.Run, so no leader plans without that content.
@@ -80,6 +88,7 @@ func (u *Updater) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	group.Go(func() { u.runDownloads(ctx) })
 	group.Go(func() { u.watchInventory(ctx) })
+	group.Go(func() { u.watchDisk(ctx) })
 	group.Go(func() { u.watchTransfers(ctx) })
 	for _, reference := range u.config.Followed {
 		group.Go(func() { u.followReference(ctx, reference) })

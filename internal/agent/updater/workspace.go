@@ -18,6 +18,9 @@ import (
 // errNotAtSite reports objects that neither this robot nor a reachable peer holds.
 var errNotAtSite = errors.New("no reachable robot holds the content")
 
+// errDecoder reports a bundle that cannot be decoded although it and its bases are verified.
+var errDecoder = errors.New("decoder failure")
+
 // workspace is a store batch that obtains what it lacks from peers, and protects what it uses from collection.
 type workspace struct {
 	*store.Batch
@@ -135,6 +138,8 @@ func (w *workspace) decodeBundles(ctx context.Context, update *recipe.Update, so
 	// Bases are read at offsets, without verification. A corrupt one is quarantined here and fetched again.
 	if missing, _ := w.objects.store.VerifyObjects(ctx, store.ListDigests(update.BaseObjects())); len(missing) > 0 {
 		w.objects.ReportCorrupt(missing[0])
+	} else if errors.Is(err, object.ErrCorrupt) {
+		return fmt.Errorf("%w: %w", errDecoder, err)
 	}
 	return err
 }

@@ -1,0 +1,97 @@
+package updater
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/agent/coordinator"
+	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/notify"
+)
+
+const (
+	// diskProbeDelay is how long a download may store nothing before the disk is tested.
+	diskProbeDelay = 2 * time.Second
+	// diskRetryDelay separates the tests of a failed disk, each of which may run a collection.
+	diskRetryDelay = 5 * time.Second
+	// slowRequestTimeout is the latency of a range request when a full window drains at 400 kbit/s.
+	slowRequestTimeout = 20 * time.Second
+	// slowLeaderPeriod is how long a robot publishes WasSlow.
+	slowLeaderPeriod = time.Hour
+)
+
+var errSlowDownload = fmt.Errorf("a range request has taken more than %s", slowRequestTimeout)
+
+func isDiskFull(err error) bool {
+	return errors.Is(err, store.ErrInsufficientSpace) || errors.Is(err, syscall.ENOSPC)
+}
+
+// watchDisk keeps the published DiskFailure current until ctx ends. It tests the disk only while a download
+// makes no progress or a failure is published.
+func (u *Updater) watchDisk(ctx context.Context) {
+	for {
+		_, _ = u.coordinator.WaitUntil(ctx, needsDiskProbe) // Sleep reports the end of ctx.
+		downloadedBytes := u.downloadedBytes.Load()
+		if notify.Sleep(ctx, diskProbeDelay) != nil {
+			return
+		}
+		hasProgressed := func() bool { return u.downloadedBytes.Load() != downloadedBytes }
+		if hasProgressed() && u.coordinator.Snapshot().View[0].DiskFailure == "" || !needsDiskProbe(u.coordinator.Snapshot()) {
+			continue
+		}
+		if err := u.probeDisk(ctx, hasProgressed); err == nil {
+			u.publishDiskFailure("")
+		} else if ctx.Err() == nil {
+			u.publishDiskFailure(err.Error())
+			_ = notify.Sleep(ctx, diskRetryDelay) // The next iteration checks ctx.
+		}
+	}
+}
+
+func needsDiskProbe(snapshot coordinator.Snapshot) bool {
+	self := snapshot.View[0]
+	isComplete := slices.ContainsFunc(self.Plans, func(plan site.Plan) bool { return plan.ID == self.Download.Plan && plan.IsComplete })
+	return self.DiskFailure != "" || snapshot.Decision.Download != site.Target{} && !isComplete
+}
+
+func (u *Updater) probeDisk(ctx context.Context, hasProgressed func() bool) error {
+	stopTimer := u.coordinator.WatchDiskWrite(func(self *site.Member, reason string) {
+		if !hasProgressed() {
+			self.DiskFailure = reason
+		}
+	})
+	err := durable.WriteFile(u.config.DiskProbePath, []byte{0}, 0o600)
+	stopTimer()
+	view := u.coordinator.Snapshot().View
+	if err != nil || view[0].DiskFailure == "" || !slices.ContainsFunc(view, func(member site.Member) bool { return len(member.Requests) > 0 }) {
+		return err
+	}
+	return u.store.EnsureFreeSpace(ctx, u.requiredBytes.Load())
+}
+
+// ensureDownloadSpace checks for byteCount free bytes, and makes that the condition for the end of a DiskFailure.
+func (u *Updater) ensureDownloadSpace(ctx context.Context, byteCount int64) error {
+	u.requiredBytes.Store(byteCount)
+	return u.store.EnsureFreeSpace(ctx, byteCount)
+}
+
+func (u *Updater) publishDiskFailure(reason string) {
+	u.coordinator.Publish(func(self *site.Member) { self.DiskFailure = reason })
+}
+
+// yieldAsSlowLeader lets another robot try, because the cause may be this robot's radio, CPU or disk.
+func (u *Updater) yieldAsSlowLeader(cause error) {
+	u.coordinator.Publish(func(self *site.Member) { self.WasSlow = true })
+	time.AfterFunc(slowLeaderPeriod, func() { u.coordinator.Publish(func(self *site.Member) { self.WasSlow = false }) })
+	u.coordinator.YieldLease(cause)
+}
+
+// GetRepeatedBytes returns the payload that this process downloaded after a holder timeout. It is an upper
+// bound on the bytes that crossed the uplink twice for that reason.
+func (u *Updater) GetRepeatedBytes() int64 { return u.repeatedBytes.Load() }
