@@ -54,7 +54,7 @@ func dialConnection(ctx context.Context, address string, config Config, timeoutS
 	host, _, _ := net.SplitHostPort(address) // New joined the address.
 	transport := protocol.NewTransport(protocol.RequirePeer(protocol.NewTLSConfig(), config.Roots,
 		func(leaf *x509.Certificate) error { return leaf.VerifyHostname(host) }))
-	transport.DialContext = func(context.Context, string, string) (net.Conn, error) { return socket, nil }
+	transport.DialContext = func(context.Context, string, string) (net.Conn, error) { return coalesceWrites(c.socket), nil }
 	// A frame is delivered only when it is complete, so a larger one would delay its first segment.
 	transport.HTTP2.MaxReadFrameSize = protocol.SegmentSize
 	httpConnection, err := transport.NewClientConn(ctx, "https", address)

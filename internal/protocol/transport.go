@@ -46,7 +46,7 @@ func NewServer(handler http.Handler, tlsConfig *tls.Config) *http.Server {
 			return withSocket(connections.startLifetime(ctx, connection), connection)
 		},
 		ConnState:         connections.observeState,
-		Handler:           handler,
+		Handler:           newDownloadHandler(handler),
 		TLSConfig:         tlsConfig,
 		ReadHeaderTimeout: time.Minute,
 		MaxHeaderBytes:    64 << 10,

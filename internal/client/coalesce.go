@@ -1,0 +1,52 @@
+package client
+
+import (
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// coalescingDelay is how long a partial packet waits for further writes on an uplink.
+const coalescingDelay = 25 * time.Millisecond
+
+// coalescingConnection combines the small frames of HTTP/2 into fewer packets. Each packet costs its headers,
+// and its loss delays all later requests by at least a round trip.
+type coalescingConnection struct {
+	*net.TCPConn
+	mutex    sync.Mutex
+	isCorked bool
+}
+
+// coalesceWrites returns socket itself unless it crosses an uplink.
+func coalesceWrites(socket *net.TCPConn) net.Conn {
+	if !protocol.IsUplink(socket) {
+		return socket
+	}
+	return &coalescingConnection{TCPConn: socket}
+}
+
+// Write implements net.Conn.
+func (c *coalescingConnection) Write(data []byte) (int, error) {
+	if c.setCork(true) {
+		time.AfterFunc(coalescingDelay, func() { c.setCork(false) })
+	}
+	return c.TCPConn.Write(data)
+}
+
+func (c *coalescingConnection) setCork(isCorked bool) (isChanged bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isCorked == isCorked {
+		return false
+	}
+	value := 0
+	if c.isCorked = isCorked; isCorked {
+		value = 1
+	}
+	_ = protocol.SetSocketOption(c.TCPConn, unix.IPPROTO_TCP, unix.TCP_CORK, value) // Write reports a closed socket.
+	return true
+}
