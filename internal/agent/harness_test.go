@@ -34,7 +34,8 @@ const (
 	// controlBytes bounds the handshakes, plans and reports of one test step.
 	controlBytes = 64 << 10
 	// slowRate, in bytes per second, leaves time to inject a fault during a download.
-	slowRate = 2 * mebibyte
+	slowRate      = 2 * mebibyte
+	weakRadioRate = 40 << 10
 )
 
 // fileSizes describes an image by path. Each file's content is incompressible and depends only on its path.
@@ -151,7 +152,9 @@ type testRobot struct {
 	openConnectionCount atomic.Int64
 	// isUplinkDown makes the proxy close new connections.
 	isUplinkDown atomic.Bool
-	process      *exec.Cmd
+	// isRadioWeak limits this robot to weakRadioRate.
+	isRadioWeak atomic.Bool
+	process     *exec.Cmd
 }
 
 func (s *testSite) newRobot() *testRobot {
@@ -194,16 +197,18 @@ func (r *testRobot) proxyConnection(robot net.Conn) {
 	}
 	go func() {
 		defer registry.Close()
-		s.forwardBytes(registry, robot)
+		r.forwardBytes(registry, robot)
 	}()
-	s.forwardBytes(robot, registry)
+	r.forwardBytes(robot, registry)
 }
 
-func (s *testSite) forwardBytes(output io.Writer, input io.Reader) {
-	buffer := make([]byte, 16<<10)
+func (r *testRobot) forwardBytes(output io.Writer, input io.Reader) {
+	s, buffer := r.site, make([]byte, 16<<10)
 	for {
 		count, readErr := input.Read(buffer)
-		if s.isUplinkSlow.Load() {
+		if r.isRadioWeak.Load() {
+			time.Sleep(time.Duration(count) * time.Second / weakRadioRate)
+		} else if s.isUplinkSlow.Load() {
 			time.Sleep(time.Duration(count) * time.Second / slowRate)
 		}
 		s.uplinkBytes.Add(int64(count))

@@ -179,7 +179,7 @@ func (c *Coordinator) applyEvent(event func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	event()
-	now, view := time.Since(c.startTime), append(site.View{c.self}, c.peers...)
+	now, view := time.Since(c.startTime), site.NewView(c.self, c.peers)
 	decision := c.machine.Step(now, view)
 	c.logTransition(c.snapshot.Decision, decision)
 	c.snapshot.View, c.snapshot.Decision = view, decision
@@ -245,6 +245,7 @@ func (c *Coordinator) readPeers(states map[string]peerState) (peers []site.Membe
 			state.decoded.Member.Name = member.Name
 			states[member.Name] = state
 		}
+		state.decoded.Member.IsDistrusted = member.IsDistrusted()
 		peers, tags = append(peers, state.decoded.Member), append(tags, state.decoded.Tags...)
 	}
 	return peers, tags

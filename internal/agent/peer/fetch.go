@@ -172,6 +172,9 @@ func (f *objectFetch) releaseMember(member string, err error) {
 		f.mesh.logger.Info("fetch objects from peer", "peer", member, "error", err)
 	}
 	f.mesh.setDemotion(member, time.Now().Add(demotionPeriod))
+	if errors.Is(err, object.ErrCorrupt) && !f.excluded[member] {
+		f.mesh.recordInvalidFetch(member)
+	}
 	if errors.Is(err, object.ErrCorrupt) || errors.Is(err, ErrStalled) {
 		f.excluded[member] = true
 	}

@@ -17,6 +17,8 @@ import (
 // membershipTopic has no state, so its signal reports only joins and departures.
 const membershipTopic = ""
 
+const maxInvalidFetchCount = 3
+
 var (
 	// ErrNotMember reports a request to a robot that is not, or is no longer, a live member.
 	ErrNotMember = errors.New("robot is not a live member of the site")
@@ -30,10 +32,16 @@ type Member struct {
 	Address string
 	// States holds the last value that the member published for each topic. It must not be modified.
 	States map[string][]byte
+	// invalidFetchCount counts the calls of FetchObjects in which the member sent invalid data.
+	invalidFetchCount int
 }
 
+// IsDistrusted reports that the member has repeatedly sent invalid data since it joined. What it claims to
+// hold must not keep the site from downloading.
+func (m Member) IsDistrusted() bool { return m.invalidFetchCount >= maxInvalidFetchCount }
+
 // liveMember is an agent to which this agent has a subscription. Mesh.mutex guards States, which is
-// replaced and never modified, and demotedUntil.
+// replaced and never modified, invalidFetchCount and demotedUntil.
 type liveMember struct {
 	Member
 	instance     string          // differs for each process
@@ -99,7 +107,7 @@ func (m *Mesh) subscribe(ctx context.Context, address string) (wasConnected bool
 		m.logger.Warn("another agent has this robot's name, so the two cannot share data", "name", name, "address", address)
 		return false, errOwnAddress
 	}
-	member := &liveMember{Member: Member{name, address, next.States}, instance: next.Instance, lifetime: ctx, transport: transport, evict: cancel}
+	member := &liveMember{Member: Member{Name: name, Address: address, States: next.States}, instance: next.Instance, lifetime: ctx, transport: transport, evict: cancel}
 	if existing := m.addMember(member); existing != nil {
 		cancel(nil)
 		<-existing.lifetime.Done()
@@ -147,6 +155,15 @@ func (m *Mesh) notifyMembershipLocked() {
 	m.recordActivityLocked()
 	for _, signal := range m.signals {
 		signal.Broadcast()
+	}
+}
+
+func (m *Mesh) recordInvalidFetch(name string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if member := m.members[name]; member != nil {
+		member.invalidFetchCount++
+		m.notifyMembershipLocked()
 	}
 }
 

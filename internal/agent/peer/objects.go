@@ -27,7 +27,7 @@ var (
 	readObjectsRoute = protocol.NewRoute[[]object.Digest, protocol.Stream]("peer/read-objects", "")
 )
 
-// FindMissing returns the digests that no responsive member holds, in their original order. The error is
+// FindMissing returns the digests that no responsive, trusted member holds, in their original order. The error is
 // that of ctx.
 func (m *Mesh) FindMissing(ctx context.Context, digests []object.Digest) ([]object.Digest, error) {
 	queryContext, cancel := context.WithCancel(ctx)
@@ -38,7 +38,7 @@ func (m *Mesh) FindMissing(ctx context.Context, digests []object.Digest) ([]obje
 	}
 	batches := slices.Collect(slices.Chunk(digests, findBatchCount))
 	var group sync.WaitGroup
-	for _, member := range m.Members() {
+	for _, member := range slices.DeleteFunc(m.Members(), Member.IsDistrusted) {
 		group.Go(func() {
 			// Each member gets another order, so an object that many members hold is queried about once.
 			for _, index := range rand.Perm(len(batches)) {

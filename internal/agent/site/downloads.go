@@ -43,7 +43,7 @@ func (m *Machine) selectDownload(now time.Duration, view View, decision *Decisio
 	var candidates []Target
 	var awaited []object.Digest
 	for _, target := range listMissingTargets(view) {
-		transfer, isAwaited := m.findAwaitedTransfer(target, view, decision.UnreachableManifests)
+		transfer, isAwaited := m.findAwaitedTransfer(target, decision.UnreachableManifests)
 		switch failure := m.failures[target.Manifest]; {
 		case m.policy.HoldReason != "":
 			decision.Lease.Stalls = append(decision.Lease.Stalls, Stall{Manifest: target.Manifest, Reason: m.policy.HoldReason, IsHold: true})
@@ -65,7 +65,7 @@ func (m *Machine) selectDownload(now time.Duration, view View, decision *Decisio
 				compareTrueFirst(len(view.ListPlans(left.Manifest)) > 0, len(view.ListPlans(right.Manifest)) > 0))
 		})
 		decision.IsRepeated = slices.ContainsFunc(m.expiredTransfers, func(transfer protocol.Transfer) bool {
-			return decision.Download.mayShareFiles(transfer) || slices.Contains(m.failures[decision.Download.Manifest].missingBases, transfer.Manifest)
+			return m.mayRepeatTransfer(decision.Download, transfer)
 		})
 	}
 	m.download, m.isAwaitingHolders = decision.Download, len(candidates) == 0 && len(awaited) > 0
@@ -80,17 +80,20 @@ func (m *Machine) HandleMissingBases(manifest object.Digest, bases []object.Dige
 	m.failures[manifest] = downloadFailure{missingBases: bases}
 }
 
-// findAwaitedTransfer returns an unreachable transfer whose bytes a download of target would repeat: that of
-// target, of a missing base or, unless target has a plan, of the site's previous version.
-func (m *Machine) findAwaitedTransfer(target Target, view View, unreachable []object.Digest) (protocol.Transfer, bool) {
+// findAwaitedTransfer returns an unreachable transfer whose bytes a download of target may repeat.
+func (m *Machine) findAwaitedTransfer(target Target, unreachable []object.Digest) (protocol.Transfer, bool) {
 	for _, manifest := range unreachable {
 		transfer := m.findTransfer(manifest)
-		if manifest == target.Manifest || slices.Contains(m.failures[target.Manifest].missingBases, manifest) ||
-			target.mayShareFiles(transfer) && len(view.ListPlans(target.Manifest)) == 0 {
+		if m.mayRepeatTransfer(target, transfer) {
 			return transfer, true
 		}
 	}
 	return protocol.Transfer{}, false
+}
+
+// mayRepeatTransfer reports whether transfer is that of target, of the site's previous version or of a missing base.
+func (m *Machine) mayRepeatTransfer(target Target, transfer protocol.Transfer) bool {
+	return target.mayShareFiles(transfer) || slices.Contains(m.failures[target.Manifest].missingBases, transfer.Manifest)
 }
 
 func (t Target) mayShareFiles(transfer protocol.Transfer) bool {
@@ -132,7 +135,7 @@ func (m *Machine) updateTransfers(now time.Duration, view View, decision *Decisi
 	for index, manifest := range manifests {
 		previous := m.findTransfer(manifest)
 		if updated := refreshTransfer(previous, view); len(updated.Holders) > 0 {
-			if index < activeCount {
+			if index < activeCount || updated.Lineage != 0 {
 				decision.Transfers = append(decision.Transfers, updated)
 			}
 			continue
@@ -156,17 +159,17 @@ func (m *Machine) updateTransfers(now time.Duration, view View, decision *Decisi
 	m.updateLineage(view)
 }
 
-// updateLineage marks the record of the current download and, once that is finished, unmarks its predecessors.
+// updateLineage moves the lineage of the current download to its record.
 func (m *Machine) updateLineage(view View) {
-	lineage, isFinished := m.download.computeLineage(), view.HasManifest(m.download.Manifest)
+	lineage, isRecorded := m.download.computeLineage(), len(m.findTransfer(m.download.Manifest).Holders) > 0
 	for index, transfer := range m.transfers {
 		if transfer.Manifest == m.download.Manifest {
 			m.transfers[index].Lineage = lineage
-		} else if isFinished && transfer.Lineage == lineage {
+		} else if isRecorded && transfer.Lineage == lineage {
 			m.transfers[index].Lineage = 0
 		}
 	}
-	if isFinished {
+	if view.HasManifest(m.download.Manifest) {
 		m.expiredTransfers = slices.DeleteFunc(m.expiredTransfers, m.download.mayShareFiles)
 	}
 }

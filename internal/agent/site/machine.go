@@ -156,8 +156,8 @@ func (m *Machine) stepLeader(view View) {
 	switch leader, _ := view.FindLeader(); {
 	case leader.Name != view[0].Name || view[0].TagFailure != "":
 		m.lease.Role, m.lease.Epoch = RoleFollower, 0
-	case view[0].IsStalled() && slices.ContainsFunc(view, func(member Member) bool { return !member.IsStalled() }):
-		m.HandleFailure(view[0].DiskFailure)
+	case !view.canSupplySite(view[0]) && slices.ContainsFunc(view, view.canSupplySite):
+		m.HandleFailure(cmp.Or(view[0].DiskFailure, fmt.Sprintf("robot %s sends invalid data", view[0].Name)))
 	}
 }
 
@@ -218,7 +218,7 @@ func computeRank(view View) int {
 	return len(view[1:].selectNames(func(peer Member) bool {
 		return peer.TagFailure == "" && cmp.Or(
 			compareTrueFirst(peer.Lease.Role == RoleChallenger, false),
-			compareTrueFirst(!peer.IsStalled(), !self.IsStalled()),
+			compareTrueFirst(view.canSupplySite(peer), view.canSupplySite(self)),
 			cmp.Compare(peer.Lease.FailureCount, self.Lease.FailureCount),
 			compareTrueFirst(!peer.IsTransient, !self.IsTransient),
 			compareTrueFirst(len(peer.Manifests) > 0, len(self.Manifests) > 0),

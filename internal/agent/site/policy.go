@@ -89,7 +89,7 @@ func (v View) ListBases(repository string) (bases []object.Digest, isExhaustive 
 	var set orderedSet
 	for _, member := range v {
 		for _, image := range member.Images {
-			if image.Status.Reference.Repository == repository {
+			if image.Status.Reference.Repository == repository && !member.IsDistrusted {
 				set.add(image.Manifest)
 			}
 		}

@@ -48,6 +48,10 @@ type Member struct {
 	DiskFailure string `cbor:"13,keyasint,omitempty"`
 	// WasSlow reports that the robot recently gave up the lease because its download was slow.
 	WasSlow bool `cbor:"14,keyasint,omitempty"`
+	// IsDistrusted marks a peer that has repeatedly sent invalid data to this robot.
+	IsDistrusted bool `cbor:"-"`
+	// DistrustedPeers names the peers that have done so to the member.
+	DistrustedPeers []string `cbor:"15,keyasint,omitempty"`
 	// FollowFailures says, by reference, why a followed reference has no installable image.
 	FollowFailures map[string]string `cbor:"-"`
 	// StallReason repeats Decision.StallReason, for the leader's status report.
@@ -142,6 +146,30 @@ func (m Member) hasPlanFor(manifest object.Digest) bool {
 
 // View lists one robot, at index 0, and the peers that it reaches over the LAN.
 type View []Member
+
+// NewView returns the view of self, in which a distrusted peer holds nothing.
+func NewView(self Member, peers []Member) View {
+	view := append(View{self}, peers...)
+	for index := range view {
+		if member := &view[index]; member.IsDistrusted {
+			view[0].DistrustedPeers = append(view[0].DistrustedPeers, member.Name)
+			member.Manifests, member.Plans = nil, nil
+		}
+	}
+	return view
+}
+
+// canSupplySite reports whether member can store a download, and is trusted by some peer that needs one.
+func (v View) canSupplySite(member Member) bool {
+	var isTrusted, isDistrusted bool
+	for _, other := range v {
+		if other.Name != member.Name && len(other.Requests) > 0 {
+			isListed := slices.Contains(other.DistrustedPeers, member.Name)
+			isTrusted, isDistrusted = isTrusted || !isListed, isDistrusted || isListed
+		}
+	}
+	return !member.IsStalled() && (isTrusted || !isDistrusted)
+}
 
 // ListPeerNames returns the names of the members after the first.
 func (v View) ListPeerNames() []string { return v[1:].ListNames() }

@@ -1,0 +1,128 @@
+package sitefault_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/testenv"
+)
+
+func TestUpdateSurvivesLossOfOnlyRobotWithBase(t *testing.T) {
+	s := startSite(t, 2)
+	s.cutPower(s.robots[0])
+	s.releaseImage(fileSizes{"library": 4 * mebibyte, "model": 3 * mebibyte})
+	s.requireImage(s.robots[1])
+	// The robot that missed a version returns when its peer has started the next one.
+	s.releaseImage(fileSizes{"library": 4 * mebibyte, "model": 3*mebibyte + 2*changeBytes})
+	s.waitForPayload(mebibyte)
+	s.restorePower(s.robots[0])
+	s.findLeader(1)
+	s.waitForPayload(changeBytes * 3 / 2)
+	s.waitForReplica(s.robots[0], changeBytes)
+	s.cutPower(s.robots[1])
+	s.requireImage(s.robots[0])
+	s.requirePayload(2*changeBytes + mebibyte)
+}
+
+func TestNewPlanWaitsForHolderOfPreviousVersion(t *testing.T) {
+	s := startSite(t, 1)
+	holder := s.robots[0]
+	s.cutPower(holder)
+	s.releaseImage(newBuild)
+	s.waitForStall(s.startRobot(""), "hold files of this update: "+holder.Name)
+	s.restorePower(holder)
+	s.requireImage(s.robots...)
+	s.requirePayload(changeBytes)
+}
+
+func TestBytesAfterHolderTimeoutAreCounted(t *testing.T) {
+	s := startSite(t, 1)
+	require.Zero(t, s.getStatus(s.robots[0]).RepeatedBytes)
+	s.cutPower(s.robots[0])
+	successor := s.startRobot("", "--holder-timeout", "2s")
+	s.requireImage(successor)
+	require.InEpsilon(t, 4*mebibyte, s.getStatus(successor).RepeatedBytes, 0.01)
+}
+
+func TestCorruptStoredSegmentIsDownloadedAgain(t *testing.T) {
+	s := startSite(t, 1)
+	r, _ := s.startUpdate()
+	s.cutPower(r)
+	paths, err := filepath.Glob(filepath.Join(r.DataDirectory, "agent/transfers/v1/parts/*"))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		copy(content, "corrupt")
+		require.NoError(t, os.WriteFile(path, content, 0))
+	}
+	s.restorePower(r)
+	s.requireImage(r)
+	s.requirePayload(changeBytes + mebibyte + int64(len(paths))<<16)
+}
+
+func TestCorruptPeerIsSkipped(t *testing.T) {
+	s := newSite(t, buildDefectiveWisp)
+	s.startRobot("")
+	s.findLeader(0)
+	s.startRobot(corruptResponses)
+	s.installOldBuild()
+	s.startUpdate()
+	s.startRobot("") // It copies segments and bases from both peers.
+	s.requireImage(s.robots...)
+	s.requireImage(s.startRobot("")) // It copies whole files.
+	s.requirePayload(changeBytes)
+}
+
+func TestCorruptLeaderIsReplaced(t *testing.T) {
+	s := newSite(t, buildDefectiveWisp)
+	s.startRobot(corruptResponses)
+	s.findLeader(0)
+	s.startRobot("")
+	s.startRobot("")
+	s.installOldBuild()
+	s.requirePayload(2 * 4 * mebibyte)
+}
+
+func TestRobotWithOlderCodecsTakesOver(t *testing.T) {
+	s := newSite(t, buildDefectiveWisp)
+	s.startRobot("")
+	s.findLeader(0)
+	s.startRobot(olderCodecs + "," + failingDeltaDecoder)
+	s.installOldBuild()
+	leader, followers := s.startUpdate()
+	s.cutPower(leader)
+	s.requireImage(followers...)
+	s.requirePayload(4*mebibyte + changeBytes + mebibyte)
+	require.NotContains(t, s.readLog(followers[0]), "decoder failure")
+}
+
+func TestDecoderDefectFallsBackToWholeFiles(t *testing.T) {
+	s := newSite(t, buildDefectiveWisp)
+	s.startRobot(failingDeltaDecoder)
+	s.startRobot(failingDeltaDecoder)
+	s.installOldBuild()
+	s.releaseImage(fileSizes{"library": 4*mebibyte + 1000})
+	s.requireImage(s.robots...)
+	s.requirePayload(4 * mebibyte)
+	require.Contains(t, s.readLog(s.robots[0]), "decoder failure")
+}
+
+func TestRobotsWithClockIn1970EnrollAndUpdate(t *testing.T) {
+	// Only the processes that start after the link is replaced have the wrong clock.
+	executable := filepath.Join(t.TempDir(), "wisp")
+	s := newSite(t, func(t testing.TB) string {
+		require.NoError(t, os.Symlink(testenv.BuildWisp(t), executable))
+		return executable
+	})
+	require.NoError(t, os.Rename(buildWispWithClockIn1970(t), executable))
+	s.startRobot("")
+	s.startRobot("")
+	s.installOldBuild()
+	s.requirePayload(4 * mebibyte)
+	require.Contains(t, s.readLog(s.robots[0]), "1970-01-0")
+}
