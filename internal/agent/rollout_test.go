@@ -118,6 +118,19 @@ func TestRollbackCancelsUpdateAndKeepsItsBytes(t *testing.T) {
 	s.requireUplinkBytes(16 * mebibyte)
 }
 
+func TestRollbackCancelsUpdateAtSiteWithoutThatVersion(t *testing.T) {
+	s := startSite(t)
+	withdrawnBuild := fileSizes{"withdrawn": 64 * mebibyte}
+	first := s.pushImage(followedTag, firstBuild)
+	s.pushImage(followedTag, withdrawnBuild)
+	s.isUplinkSlow.Store(true)
+	robots := s.startAgents(1)
+	s.waitForUplinkBytes(mebibyte)
+	s.moveTag(first)
+	s.requireImage(followedTag, first, firstBuild, robots...)
+	require.Less(t, s.uplinkBytes.Load(), int64(withdrawnBuild["withdrawn"]))
+}
+
 func TestFilesOfDeletedVersionAreReused(t *testing.T) {
 	s := startSite(t)
 	robots := s.startAgents(3)

@@ -77,7 +77,7 @@ type pacingController struct {
 	hasFilledLink bool
 	// isLinkRateMeasured is false while the delivery rate is below minLinkRate, where only BBR limits the queue.
 	isLinkRateMeasured bool
-	restartTime time.Time
+	restartTime        time.Time
 }
 
 func (c *pacingController) paceUntilIdle(connection *net.TCPConn) {

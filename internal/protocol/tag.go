@@ -17,6 +17,8 @@ type TagRecord struct {
 	Version    object.Digest `cbor:"4,keyasint" json:"digest"`
 	// Site is set if a rollout or pin gives that site its own version. Robots of other sites refuse the record.
 	Site string `cbor:"5,keyasint,omitempty" json:"site,omitempty"`
+	// RollbackSequence is the latest sequence that withdrew a version. Robots cancel updates to earlier sequences.
+	RollbackSequence uint64 `cbor:"6,keyasint,omitempty" json:"-"`
 }
 
 // SignatureDomain implements Signable.

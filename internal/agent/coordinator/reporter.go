@@ -31,7 +31,7 @@ func (r *reporter) buildMessage(snapshot Snapshot, includeStatus bool) (message 
 			message.Watch = append(message.Watch, protocol.TagWatch{Reference: reference, Sequence: snapshot.Tags[reference].Sequence})
 		}
 	}
-	if decision := snapshot.Decision; decision.Lease.Role == site.RoleLeader && !slices.EqualFunc(r.transfers, decision.Transfers, areTransfersEqual) {
+	if decision := snapshot.Decision; decision.Lease.Role == site.RoleLeader && !slices.EqualFunc(r.transfers, decision.Transfers, protocol.Transfer.Equal) {
 		r.transfers = decision.Transfers
 		r.updateCount++
 		message.Transfers = &protocol.TransferUpdate{ID: r.updateCount, Transfers: r.transfers}
@@ -44,8 +44,4 @@ func (r *reporter) buildMessage(snapshot Snapshot, includeStatus bool) (message 
 
 func (r *reporter) listStatusChanges(snapshot Snapshot) map[string]protocol.RobotState {
 	return r.status.listChanges(snapshot.View, r.progress.sent.IsRunning)
-}
-
-func areTransfersEqual(left, right protocol.Transfer) bool {
-	return left.Manifest == right.Manifest && left.Plan == right.Plan && slices.Equal(left.Holders, right.Holders)
 }

@@ -22,6 +22,8 @@ const tagRetryInterval = 5 * time.Second
 type Release struct {
 	protocol.ImageStatus
 	Resolution protocol.Resolution
+	// RollbackSequence is as in protocol.TagRecord.
+	RollbackSequence uint64
 	// trustNumber identifies the protocol.Trust that verified Resolution.
 	trustNumber int
 }
@@ -37,6 +39,7 @@ func (r Release) Persist(images *store.Store) error {
 func VerifyResolution(reference protocol.Reference, resolution protocol.Resolution, source protocol.TrustSource) (Release, error) {
 	trust := source.GetTrust()
 	status := protocol.ImageStatus{Reference: reference, Digest: reference.Digest}
+	var rollbackSequence uint64
 	if reference.IsTag() {
 		record, err := resolution.Record.Verify(trust)
 		if err != nil {
@@ -45,12 +48,12 @@ func VerifyResolution(reference protocol.Reference, resolution protocol.Resoluti
 		if record.Reference() != reference {
 			return Release{}, fmt.Errorf("verify tag record: expected reference %s, actual reference %s", reference, record.Reference())
 		}
-		status.Digest, status.Sequence = record.Version, record.Sequence
+		status.Digest, status.Sequence, rollbackSequence = record.Version, record.Sequence, record.RollbackSequence
 	}
 	if actual := object.ComputeDigest(resolution.Version); actual != status.Digest {
 		return Release{}, fmt.Errorf("verify the version of %s: %w: expected digest %s, actual digest %s", reference, object.ErrCorrupt, status.Digest, actual)
 	}
-	return Release{ImageStatus: status, Resolution: resolution, trustNumber: trust.Number}, nil
+	return Release{ImageStatus: status, Resolution: resolution, RollbackSequence: rollbackSequence, trustNumber: trust.Number}, nil
 }
 
 func loadTags(images *store.Store, trust protocol.Trust) (map[protocol.Reference]Release, error) {

@@ -110,7 +110,9 @@ func (u *Updater) installRelease(ctx context.Context, release coordinator.Releas
 	defer func() { <-saved }()
 	ctx, cancel := u.coordinator.CancelWhen(ctx, func(snapshot coordinator.Snapshot) error {
 		if latest := snapshot.Tags[release.Reference]; latest.Sequence > release.Sequence {
-			if next, err := u.selectTarget(latest); err == nil && snapshot.View.ShouldCancelUpdate(image.Manifest, next.Manifest) {
+			next, err := u.selectTarget(latest)
+			isRolledBack := latest.RollbackSequence > release.Sequence && next.Manifest != image.Manifest
+			if isRolledBack || err == nil && snapshot.View.ShouldCancelUpdate(image.Manifest, next.Manifest) {
 				return errSuperseded
 			}
 		}

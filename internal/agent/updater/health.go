@@ -8,6 +8,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/agent/store"
@@ -25,6 +28,10 @@ const (
 	// slowLeaderPeriod is how long a robot publishes WasSlow.
 	slowLeaderPeriod = time.Hour
 )
+
+var repeatedBytesCounter = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "wisp_agent_repeated_bytes_total", Help: "Payload downloaded after a holder timeout, which an unreachable robot may already hold.",
+})
 
 var errSlowDownload = fmt.Errorf("a range request has taken more than %s", slowRequestTimeout)
 

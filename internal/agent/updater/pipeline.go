@@ -198,6 +198,7 @@ func (p *pipeline) storeSegment(partIndex, segmentIndex int, data []byte) error 
 	byteCount := int64(len(data))
 	if p.coordinator.Snapshot().Decision.IsRepeated {
 		p.repeatedBytes.Add(byteCount)
+		repeatedBytesCounter.Add(float64(byteCount))
 	}
 	if err := p.transfer.PutSegment(partIndex, segmentIndex, data); err != nil {
 		return err

@@ -52,6 +52,7 @@ func (w *workspace) reserveObjects(ctx context.Context, objects []object.Info) (
 // obtainObjects makes objects readable through w. It copies what peers have even if it returns errNotAtSite.
 func (w *workspace) obtainObjects(ctx context.Context, objects []object.Info) error {
 	missing, err := w.reserveObjects(ctx, objects)
+	missing = slices.DeleteFunc(missing, func(info object.Info) bool { return w.copyStagedObject(ctx, info.Digest) })
 	if err == nil && len(missing) > 0 && w.mesh != nil {
 		var missingBytes int64
 		for _, info := range missing {
@@ -65,6 +66,18 @@ func (w *workspace) obtainObjects(ctx context.Context, objects []object.Info) er
 		return fmt.Errorf("%w: %d objects, including %s", errNotAtSite, len(missing), missing[0].Digest)
 	}
 	return err
+}
+
+// copyStagedObject copies an object from another workspace of this robot, such as a base that a new leader
+// obtained as a follower from a robot that has since failed.
+func (w *workspace) copyStagedObject(ctx context.Context, digest object.Digest) (isCopied bool) {
+	reader, err := w.objects.OpenObject(ctx, digest)
+	if err != nil {
+		return false
+	}
+	defer reader.Close()
+	copied, err := w.PutObject(ctx, reader)
+	return err == nil && copied.Digest == digest
 }
 
 func (w *workspace) obtainPages(ctx context.Context, pages []object.Digest) error {

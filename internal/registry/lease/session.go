@@ -27,6 +27,8 @@ type session struct {
 	policy  policyState
 	// hasStatus is set by the first status report, which names every robot that the leader reaches.
 	hasStatus bool
+	// isIsolated means that other robots of the site may have sessions too.
+	isIsolated bool
 	// outgoing is read by the handler's goroutine, the only one that writes the response.
 	outgoing    chan protocol.RegistryMessage
 	isWatched   map[protocol.Reference]bool
@@ -50,6 +52,7 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 		return protocol.Errorf(protocol.CodeInvalid, "a site session must start with a lease request")
 	}
 	current := &session{service: s, caller: caller, outgoing: make(chan protocol.RegistryMessage), isWatched: map[protocol.Reference]bool{}}
+	current.isIsolated = first.Lease.IsIsolated
 	// The session is visible before the grant, so that a probe right after the grant finds it.
 	id := robotID{caller.Site, caller.Robot}
 	s.sessions.Store(id, current)
@@ -139,7 +142,7 @@ func (s *session) handleMessage(ctx context.Context, group *errgroup.Group, mess
 		}
 	}
 	if len(message.Status) > 0 {
-		if err := s.service.config.Fleet.ReportStatus(ctx, s.caller.Site, message.Status, !s.hasStatus); err != nil {
+		if err := s.service.config.Fleet.ReportStatus(ctx, s.caller.Site, message.Status, !s.hasStatus && !s.isIsolated); err != nil {
 			return err
 		}
 		s.hasStatus = true
@@ -179,7 +182,7 @@ func (s *session) saveTransfers(ctx context.Context, update protocol.TransferUpd
 // updateOwnLease applies modify if this session still holds the lease, and otherwise ends the session.
 func (s *session) updateOwnLease(ctx context.Context, modify func(*Record)) error {
 	var isHeld bool
-	record, err := s.service.table.Update(ctx, s.caller.Site, func(record Record) Record {
+	record, err := s.service.table.Update(ctx, getLeaseKey(s.caller, s.isIsolated), func(record Record) Record {
 		if isHeld = record.IsHeldBy(s.caller.Robot, s.epoch); isHeld {
 			modify(&record)
 		}
@@ -198,7 +201,7 @@ func (s *session) waitForRevocation(ctx context.Context) error {
 	}
 	for {
 		changed := mirror.Changed()
-		if record := mirror.Get(s.caller.Site).Value; record.Epoch != s.epoch {
+		if record := mirror.Get(getLeaseKey(s.caller, s.isIsolated)).Value; record.Epoch != s.epoch {
 			return s.revoke(ctx, record)
 		}
 		select {

@@ -61,13 +61,16 @@ func (s *Store) ChangeRollout(ctx context.Context, change protocol.RolloutChange
 		}
 		event := current.Event
 		event.Sequence = event.GetLastSequence() + 1
+		if change.Action == protocol.RolloutRollBack || change.Action == protocol.RolloutPause || change.Action == protocol.RolloutPin {
+			event.RollbackSequence = event.Sequence
+		}
 		if err = modify(&event, record.Version); err == nil && contents[event.Version.Hex()] == nil {
 			_, err = addVersion(protocol.Reference{Repository: event.Repository, Digest: event.Version})
 		}
 		resolution := protocol.Resolution{Record: protocol.Sign(s.signer, event.TagRecord), Version: contents[event.Version.Hex()]}
 		overrides := event.Rollout.ListVersions()
 		maps.DeleteFunc(contents, func(_ string, content []byte) bool { return !slices.Contains(overrides, object.ComputeDigest(content)) })
-		s.appendTagWrites(transaction, tagState{Event: event, Resolution: resolution, OverrideVersions: contents})
+		s.appendTagWrites(transaction, tagState{Event: event, Resolution: resolution, OverrideVersions: contents, EarlierVersions: current.listNamedVersions()})
 		return event.TagRecord, err
 	})
 }

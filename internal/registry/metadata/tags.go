@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -18,6 +19,19 @@ type tagState struct {
 	Resolution protocol.Resolution `cbor:"2,keyasint"`
 	// OverrideVersions has the encoded versions of Event.Rollout, by hexadecimal digest.
 	OverrideVersions map[string][]byte `cbor:"3,keyasint,omitempty"`
+	// EarlierVersions has digest prefixes of the versions that the tag named before, oldest first.
+	EarlierVersions []versionPrefix `cbor:"4,keyasint,omitempty"`
+}
+
+// maxEarlierVersions is how far back a move of a tag is recognized as a rollback.
+const maxEarlierVersions = 100
+
+type versionPrefix [6]byte
+
+// listNamedVersions returns the EarlierVersions of the state that follows t.
+func (t tagState) listNamedVersions() []versionPrefix {
+	versions := slices.Compact(append(slices.Clone(t.EarlierVersions), versionPrefix(t.Event.Version[:])))
+	return versions[max(len(versions)-maxEarlierVersions, 0):]
 }
 
 func (t tagState) isLive() bool { return !t.Resolution.Record.IsZero() }
@@ -134,7 +148,12 @@ func (s *Store) prepareTagUpdate(ctx context.Context, transaction *Transaction, 
 		return record, err
 	}
 	record.Sequence = max(current.Value.Event.GetLastSequence(), floor.Value) + 1
+	record.RollbackSequence = current.Value.Event.RollbackSequence
+	if slices.Contains(current.Value.EarlierVersions, versionPrefix(record.Version[:])) && record.Version != current.Value.Event.Version {
+		record.RollbackSequence = record.Sequence
+	}
 	s.appendTagWrites(transaction, tagState{
+		EarlierVersions:  current.Value.listNamedVersions(),
 		Event:            protocol.TagEvent{TagRecord: record, Rollout: protocol.Rollout{Pins: current.Value.Event.Rollout.Pins}},
 		OverrideVersions: current.Value.OverrideVersions,
 		Resolution:       protocol.Resolution{Record: protocol.Sign(s.signer, record), Version: commit.Content},
