@@ -121,7 +121,7 @@ func (s *site) runUpdates(ctx, load context.Context) error {
 	return workload.RepeatUntilDone(load, s.random, 200*time.Millisecond, func() error {
 		faults := s.drawFaults()
 		s.resolveLeader(ctx, &faults[0])
-		return s.workload.RunUpdate(ctx, func(ctx context.Context, update workload.Update) error {
+		return s.workload.RunUpdate(ctx, func(ctx context.Context, update *workload.Update) error {
 			for index, drawn := range faults {
 				if index > 0 {
 					s.resolveLeader(ctx, &drawn)
@@ -171,7 +171,7 @@ func (s *site) resolveLeader(ctx context.Context, drawn *siteFault) {
 }
 
 // waitForTrigger returns the actual phase once the drawn position has been reached or passed.
-func (s *site) waitForTrigger(ctx context.Context, drawn siteFault, update workload.Update) updatePhase {
+func (s *site) waitForTrigger(ctx context.Context, drawn siteFault, update *workload.Update) updatePhase {
 	waitContext, cancel := context.WithTimeout(ctx, maxTriggerDelay)
 	defer cancel()
 	var delay time.Duration
@@ -197,10 +197,10 @@ func (s *site) waitForTrigger(ctx context.Context, drawn siteFault, update workl
 }
 
 // measurePhase also returns the payload of the update so far, as a fraction of its missing bytes.
-func (s *site) measurePhase(robot *machine, update workload.Update) (phase updatePhase, progress float64) {
+func (s *site) measurePhase(robot *machine, update *workload.Update) (phase updatePhase, progress float64) {
 	payload := s.CountPayload() - update.InitialPayload
 	switch progress = float64(payload) / float64(update.MissingBytes); {
-	case robot.hasImage(update.Sequence):
+	case robot.hasImage(update.Sequence.Load()):
 		return phaseReady, progress
 	case payload < planPayloadBytes:
 		return phasePlan, progress

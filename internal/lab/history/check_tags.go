@@ -112,6 +112,8 @@ func (m tagModel) applyWrite(state tagState, operation *Operation) (isValid bool
 	isConditionMet := operation.IfSequence == nil || *operation.IfSequence == visibleSequence
 	written := tagState{state.sequence + 1, operation.Digest, true}
 	switch {
+	case operation.Outcome == OutcomeOK && operation.RolloutAction != "":
+		return operation.Sequence > state.sequence, tagState{operation.Sequence, operation.Digest, true}
 	case operation.Outcome == OutcomeOK:
 		return isConditionMet && operation.Sequence == written.sequence, written
 	case operation.Outcome == OutcomeConflict:

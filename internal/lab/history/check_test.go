@@ -77,6 +77,8 @@ func TestCheckersClassifyHistories(t *testing.T) {
 		"lost write takes effect later":     {operations: History{lostPush, newResponse(7, 8, KindSetTag, 3, "a"), newResponse(9, 10, KindGetTag, 4, "c")}},
 		"lost write has no effect":          {operations: History{lostPush, newResponse(7, 8, KindGetTag, 2, "b")}},
 		"lost write is seen, then unseen":   {History{lostPush, newResponse(7, 8, KindGetTag, 3, "c"), newResponse(9, 10, KindGetTag, 2, "b")}, []string{LinearizableTags}},
+		"rollout skips a sequence":          {operations: History{withInterval(5, 6, Operation{Kind: KindSetTag, Sequence: 4, RolloutAction: "pin"})}},
+		"rollout reuses a sequence":         {History{withInterval(5, 6, Operation{Kind: KindSetTag, Sequence: 2, RolloutAction: "pin"})}, []string{LinearizableTags}},
 		"condition is ignored":              {History{withInterval(5, 6, Operation{Kind: KindSetTag, Sequence: 3, IfSequence: new(uint64(1))})}, []string{LinearizableTags}},
 		"matching condition is refused":     {History{withInterval(5, 6, Operation{Kind: KindSetTag, Outcome: OutcomeConflict, IfSequence: new(uint64(2))})}, []string{LinearizableTags}},
 		"sequence survives deletion":        {operations: History{withInterval(5, 6, Operation{Kind: KindDeleteTag}), newResponse(7, 8, KindSetTag, 3, "a")}},

@@ -85,6 +85,9 @@ type Operation struct {
 	Reference  string  `json:"reference,omitempty"`
 	Digest     string  `json:"digest,omitempty"`
 	IfSequence *uint64 `json:"if_sequence,omitempty"`
+	// RolloutAction is set for a KindSetTag that starts, changes or ends a site's own version. Sequence and Digest
+	// are then those that the site must see, and the sequence may skip.
+	RolloutAction string `json:"rollout_action,omitempty"`
 	// Sequence is a tag's sequence or a lease's epoch.
 	Sequence uint64 `json:"sequence,omitempty"`
 	// Content is a hash of the names and contents of an image's files, computed by the harness.

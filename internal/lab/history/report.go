@@ -50,6 +50,9 @@ func (r *Report) AddHistory(h History, verdicts []Verdict) {
 			r.addFault(operation)
 			continue
 		}
+		if operation.RolloutAction != "" {
+			operation.Kind = Kind("rollout-" + operation.RolloutAction)
+		}
 		r.OperationCounts[fmt.Sprintf("%s %s", operation.Kind, operation.Outcome)]++
 		r.MissingBytes += operation.MissingBytes
 		r.ExcessBytes += max(0, operation.PayloadBytes-operation.MissingBytes)

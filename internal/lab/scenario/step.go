@@ -92,10 +92,10 @@ func (r *runner) executeWithFaults(ctx context.Context, step Step, result *StepR
 	return timings, err
 }
 
-// waitForRecovery waits until every registry node answers and every robot has rejoined its site and is up to date.
+// waitForRecovery waits until the registry is healthy and every robot has rejoined its site and is up to date.
 func (r *runner) waitForRecovery(ctx context.Context) error {
 	r.Logger.Info("waiting for recovery from the faults")
-	if err := r.testbed.WaitForNodes(ctx); err != nil {
+	if err := r.testbed.WaitForRegistry(ctx); err != nil {
 		return err
 	}
 	if err := testbed.RunForEach(ctx, runtime.GOMAXPROCS(0), r.sites, waitForMembership); err != nil || len(r.releases) == 0 {

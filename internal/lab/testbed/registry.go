@@ -97,14 +97,3 @@ func (t *Testbed) WaitForRegistry(ctx context.Context) error {
 		return err
 	})
 }
-
-// WaitForNodes waits until each node answers a linearizable read. Unlike WaitForRegistry, it does not
-// require a third replica of the packs that were written while a node was down.
-func (t *Testbed) WaitForNodes(ctx context.Context) error {
-	return RunForEach(ctx, -1, t.Nodes, func(ctx context.Context, node *Process) error {
-		return WaitUntil(ctx, commandPollInterval, func() error {
-			_, err := t.Admin.RunCommand(ctx, "image", "list", "--registry", "https://"+getNodeAddress(node))
-			return err
-		})
-	})
-}

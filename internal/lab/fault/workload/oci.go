@@ -22,18 +22,25 @@ import (
 // runOCIPusher pushes each image to a new tag through the OCI API, and later audits and deletes it.
 func (w *worker) runOCIPusher(ctx, load context.Context) error {
 	var retained []protocol.Reference
-	err := RepeatUntilDone(load, w.random, 2*time.Second, func() error {
+	push := func(ctx context.Context) history.Operation {
 		tag := protocol.Reference{Repository: "lab/" + w.name, Tag: fmt.Sprintf("build%x", w.random.Uint64())}
-		if w.pushOCIImage(ctx, w.drawImage(), tag).Outcome == history.OutcomeOK {
+		operation := w.pushOCIImage(ctx, w.drawImage(), tag)
+		if operation.Outcome == history.OutcomeOK {
 			retained = append(retained, tag)
 		}
-		if len(retained) <= retainedVersionCount {
+		return operation
+	}
+	err := RepeatUntilDone(load, w.random, 2*time.Second, func() error {
+		if push(ctx); len(retained) <= retainedVersionCount {
 			return nil
 		}
 		oldest := retained[0]
 		retained = retained[1:]
 		return w.retireTag(ctx, oldest)
 	})
+	if err == nil {
+		err = w.repeatUntilSuccess(ctx, push)
+	}
 	for ; err == nil && len(retained) > 0; retained = retained[1:] {
 		err = w.auditVersion(ctx, retained[0])
 	}

@@ -33,7 +33,7 @@ type Mix struct {
 }
 
 // DefaultMix has at least two clients of each type that can race with itself.
-var DefaultMix = Mix{TagReadersPerNode: 2, TagWriters: 2, Pushers: 3, OCIPushers: 0, Collectors: 2, LeaseClients: 2}
+var DefaultMix = Mix{TagReadersPerNode: 2, TagWriters: 2, Pushers: 3, OCIPushers: 2, Collectors: 2, LeaseClients: 2}
 
 // Config configures a Registry.
 type Config struct {

@@ -2,10 +2,13 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"os/exec"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,8 +39,8 @@ type SiteProbe interface {
 
 // Update describes a running update of a site.
 type Update struct {
-	// Sequence is that of the update's last tag move.
-	Sequence       uint64
+	// Sequence is that of the update's last release. It is math.MaxUint64 until that is acknowledged.
+	Sequence       atomic.Uint64
 	MissingBytes   int64
 	InitialPayload int64
 }
@@ -49,7 +52,7 @@ type Site struct {
 	shell []byte
 	// releases lists the undeleted versions in order of release. Every robot holds the last.
 	releases []pushedVersion
-	sequence uint64
+	rollout  rolloutModel
 }
 
 // NewSite returns the workload of a site whose robots are empty. It needs a static busybox on PATH.
@@ -63,14 +66,14 @@ func (r *Registry) NewSite(name string, probe SiteProbe) (*Site, error) {
 }
 
 // RunUpdate moves the followed tag, calls injectFaults, and then waits until every robot is ready.
-func (s *Site) RunUpdate(ctx context.Context, injectFaults func(context.Context, Update) error) error {
+func (s *Site) RunUpdate(ctx context.Context, injectFaults func(context.Context, *Update) error) error {
 	targets, missingBytes, err := s.prepareTargets(ctx)
 	if err != nil {
 		return err
 	}
-	s.sequence += uint64(len(targets))
-	update := Update{Sequence: s.sequence, MissingBytes: missingBytes, InitialPayload: s.probe.CountPayload()}
-	operation := history.Operation{Kind: history.KindUpdate, Site: s.name, Sequence: s.sequence, MissingBytes: missingBytes}
+	update := &Update{MissingBytes: missingBytes, InitialPayload: s.probe.CountPayload()}
+	update.Sequence.Store(math.MaxUint64)
+	operation := history.Operation{Kind: history.KindUpdate, Site: s.name, MissingBytes: missingBytes}
 	err = requireSuccess(s.recordCall(operation, func(operation *history.Operation) error {
 		defer func() { operation.PayloadBytes = s.probe.CountPayload() - update.InitialPayload }()
 		return s.rollOutTargets(ctx, targets, update, injectFaults)
@@ -81,22 +84,21 @@ func (s *Site) RunUpdate(ctx context.Context, injectFaults func(context.Context,
 	return err
 }
 
-func (s *Site) rollOutTargets(ctx context.Context, targets []pushedVersion, update Update, injectFaults func(context.Context, Update) error) error {
-	moveTag := func(target pushedVersion) error {
-		return requireSuccess(s.setTag(ctx, target.reference, GetFollowedTag(s.name), nil))
-	}
-	if err := moveTag(targets[0]); err != nil {
+func (s *Site) rollOutTargets(ctx context.Context, targets []pushedVersion, update *Update, injectFaults func(context.Context, *Update) error) error {
+	sequence, err := s.releaseVersion(ctx, targets[0].reference)
+	if err != nil {
 		return err
 	}
-	var group errgroup.Group
-	group.Go(func() error { return injectFaults(ctx, update) })
+	var faults errgroup.Group
+	faults.Go(func() error { return injectFaults(ctx, update) })
 	if len(targets) > 1 && notify.Sleep(ctx, DrawDuration(s.random, 2*time.Second)) == nil {
-		group.Go(func() error { return moveTag(targets[1]) })
+		sequence, err = s.releaseVersion(ctx, targets[1].reference)
 	}
-	if err := group.Wait(); err != nil {
+	update.Sequence.Store(sequence)
+	if err := errors.Join(err, faults.Wait()); err != nil {
 		return err
 	}
-	return waitForRecovery(ctx, func(ctx context.Context) error { return s.probe.CheckReadiness(ctx, update.Sequence) })
+	return waitForRecovery(ctx, func(ctx context.Context) error { return s.probe.CheckReadiness(ctx, sequence) })
 }
 
 // prepareTargets draws a rollback, one new build, or two builds of which the second is released mid-update.
@@ -134,5 +136,5 @@ func (s *Site) pushBuild(ctx context.Context) (missingBytes int64, err error) {
 
 // RunPlainUpdate is RunUpdate without a fault of its own.
 func (s *Site) RunPlainUpdate(ctx context.Context) error {
-	return s.RunUpdate(ctx, func(context.Context, Update) error { return nil })
+	return s.RunUpdate(ctx, func(context.Context, *Update) error { return nil })
 }

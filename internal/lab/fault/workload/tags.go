@@ -72,8 +72,7 @@ func (w *worker) finalizeTags(ctx context.Context) error {
 		}
 		for range w.endpoints {
 			w.selectNextNode()
-			recovery := history.Operation{Kind: history.KindRecovery, Client: w.name, Reference: tag.String()}
-			if err := RecordWait(ctx, w.Recorder, recovery, func(ctx context.Context) error { return getFailure(w.getTag(ctx, tag)) }); err != nil {
+			if err := w.repeatUntilSuccess(ctx, func(ctx context.Context) history.Operation { return w.getTag(ctx, tag) }); err != nil {
 				return err
 			}
 		}

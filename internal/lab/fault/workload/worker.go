@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -37,14 +38,26 @@ func (w *worker) recordRequest(operation history.Operation, call func(*history.O
 	})
 }
 
+// repeatUntilSuccess records a recovery. A client whose operations may fail calls it at its end, so that a
+// run cannot pass because all of them failed.
+func (w *worker) repeatUntilSuccess(ctx context.Context, call func(context.Context) history.Operation) error {
+	recovery := history.Operation{Kind: history.KindRecovery, Client: w.name}
+	return RecordWait(ctx, w.Recorder, recovery, func(ctx context.Context) error { return getFailure(call(ctx)) })
+}
+
 func (w *worker) runCollector(ctx, load context.Context) error {
-	return RepeatUntilDone(load, w.random, 4*time.Second, func() error {
-		ctx, cancel := context.WithTimeout(ctx, commandTimeout)
-		defer cancel()
-		w.recordCall(history.Operation{Kind: history.KindCollect}, func(*history.Operation) error {
-			_, err := w.Admin.RunCommand(ctx, "gc")
-			return err
-		})
+	err := RepeatUntilDone(load, w.random, 4*time.Second, func() error {
+		w.collectGarbage(ctx)
 		return nil
+	})
+	return cmp.Or(err, w.repeatUntilSuccess(ctx, w.collectGarbage))
+}
+
+func (w *worker) collectGarbage(ctx context.Context) history.Operation {
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	defer cancel()
+	return w.recordCall(history.Operation{Kind: history.KindCollect}, func(*history.Operation) error {
+		_, err := w.Admin.RunCommand(ctx, "gc")
+		return err
 	})
 }

@@ -1,0 +1,95 @@
+package workload
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/wisp-registry/wisp/internal/lab/history"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// actionSetTag stands for "wisp tag set" in a list of rollout actions.
+const actionSetTag protocol.RolloutAction = "set"
+
+// rolloutModel specifies which version of a tag one site gets, as docs/fleet.md describes it.
+type rolloutModel struct{ version, candidate, pin object.Digest }
+
+func (m *rolloutModel) applyAction(action protocol.RolloutAction, source object.Digest) {
+	switch action {
+	case actionSetTag, protocol.RolloutExpand:
+		m.version, m.candidate = source, object.Digest{}
+	case protocol.RolloutStart:
+		m.candidate = source
+	case protocol.RolloutRollBack:
+		m.candidate = object.Digest{}
+	case protocol.RolloutPin:
+		m.pin = source
+	case protocol.RolloutUnpin:
+		m.pin = object.Digest{}
+	}
+}
+
+// drawActions returns one of the series of actions after which the site gets target.
+func (s *Site) drawActions(target object.Digest) (actions []protocol.RolloutAction) {
+	switch choice := s.random.IntN(6); {
+	case s.rollout.version == target && !s.rollout.candidate.IsZero():
+		actions = append(actions, protocol.RolloutRollBack)
+	case s.rollout.version.IsZero() || choice < 3:
+		actions = append(actions, actionSetTag)
+	case choice == 3:
+		actions = append(actions, protocol.RolloutStart)
+	case choice == 4:
+		actions = append(actions, protocol.RolloutStart, protocol.RolloutExpand)
+	default:
+		return append(actions, protocol.RolloutPin)
+	}
+	if !s.rollout.pin.IsZero() {
+		actions = append(actions, protocol.RolloutUnpin)
+	}
+	return actions
+}
+
+// releaseVersion gives target to the site, and returns the sequence at which the site gets it.
+func (s *Site) releaseVersion(ctx context.Context, target protocol.Reference) (sequence uint64, err error) {
+	for _, action := range s.drawActions(target.Digest) {
+		write := s.recordAction(ctx, action, target)
+		if sequence, err = write.Sequence, requireSuccess(write); err != nil {
+			break
+		}
+	}
+	return sequence, err
+}
+
+// recordAction records the action as a write of the sequence and digest that the site must see.
+func (s *Site) recordAction(ctx context.Context, action protocol.RolloutAction, target protocol.Reference) history.Operation {
+	hadOverride := !cmp.Or(s.rollout.pin, s.rollout.candidate).IsZero()
+	s.rollout.applyAction(action, target.Digest)
+	override := cmp.Or(s.rollout.pin, s.rollout.candidate)
+	write := history.Operation{
+		Kind: history.KindSetTag, Reference: GetFollowedTag(s.name).String(), Digest: cmp.Or(override, s.rollout.version).String(),
+	}
+	if hadOverride || !override.IsZero() {
+		write.RolloutAction = string(action)
+	}
+	return s.recordRequest(write, func(write *history.Operation) error {
+		record, err := s.sendAction(ctx, action, target)
+		if write.Sequence = record.Sequence; err == nil && !override.IsZero() {
+			write.Sequence++
+		}
+		return err
+	})
+}
+
+func (s *Site) sendAction(ctx context.Context, action protocol.RolloutAction, target protocol.Reference) (protocol.TagRecord, error) {
+	change := protocol.RolloutChange{RequestID: protocol.GenerateRequestID(), Action: action, Tag: GetFollowedTag(s.name), Sites: []string{s.name}}
+	switch action {
+	case actionSetTag:
+		return invokeUntilAnswered(ctx, s.worker, protocol.SetTag, protocol.SetTagRequest{RequestID: change.RequestID, Source: target, Target: change.Tag})
+	case protocol.RolloutStart, protocol.RolloutPin:
+		change.Source = target
+	case protocol.RolloutExpand:
+		change.Percent = 100
+	}
+	return invokeUntilAnswered(ctx, s.worker, protocol.ChangeRollout, change)
+}
