@@ -40,7 +40,7 @@ func (n *Node) openServices(ctx context.Context, router *access.Router) error {
 	n.Collector.RegisterRoutes(router)
 	backup.Service{ClusterID: n.config.ClusterID, Metadata: n.Metadata, Packs: n.Packs, Collector: n.Collector}.RegisterRoutes(router)
 	ingest.New(n.Metadata, n.Packs).RegisterRoutes(router)
-	ociService := distribution.NewService(distribution.Config{Metadata: n.Metadata, Packs: n.Packs, Logger: n.logger})
+	ociService := distribution.NewService(distribution.Config{Metadata: n.Metadata, Packs: n.Packs, Logger: n.logger, KeepsOriginalLayers: n.config.KeepsOriginalLayers})
 	n.deferStop(ociService.Close)
 	ociService.RegisterRoutes(router)
 	n.Collector.AddRootProvider(ociService)
