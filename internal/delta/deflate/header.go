@@ -85,10 +85,10 @@ const (
 
 // writeHeader writes the header that style predicts for tokens, which yield plain, and returns its codes.
 func writeHeader(output *bitWriter, style headerStyle, tokens []token, plain []byte) (lengths codeLengths) {
-	computeLengths := computeGoLengths
+	computeLengths := computeZlibLengths
 	switch style {
-	case headerZlib:
-		computeLengths = computeZlibLengths
+	case headerGo, headerKlauspost, headerKlauspostUntrimmed:
+		computeLengths = computeGoLengths
 	case headerKlauspostShallow:
 		computeLengths = computeKlauspostLengths
 	}

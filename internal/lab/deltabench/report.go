@@ -31,7 +31,7 @@ func FormatTable(rows []Row, toolNames []string) string {
 			fmt.Fprintf(&table, " %s |", humanize.Comma(row.Bytes[name]))
 		}
 		if name, ratio := row.FindBestTool(); name != "" {
-			fmt.Fprintf(&table, " **%.3f**", ratio)
+			fmt.Fprintf(&table, " **%#.3g**", ratio)
 		}
 		fmt.Fprintf(&table, " | %.1f | %.2f | %.1f |\n",
 			row.Wisp.EncodeSeconds, row.Wisp.DecodeSeconds, float64(row.Wisp.DecodedBytes)/1e6/max(row.Wisp.DecodeSeconds, 1e-6))
@@ -57,7 +57,7 @@ func FormatChart(rows []Row) string {
 		fmt.Fprintf(&chart, `<text x="%d" y="%d" text-anchor="end">%s</text>`+"\n", left-8, y+13, html.EscapeString(row.Name))
 		if name, ratio := row.FindBestTool(); name != "" {
 			width := max(int(min(ratio, maxRatio)*unitWidth), 1)
-			fmt.Fprintf(&chart, `<rect x="%d" y="%d" width="%d" height="16" fill="#2a6fb0"/><text x="%d" y="%d">%.3f (%s; %s %s)</text>`+"\n",
+			fmt.Fprintf(&chart, `<rect x="%d" y="%d" width="%d" height="16" fill="#2a6fb0"/><text x="%d" y="%d">%#.3g (%s; %s %s)</text>`+"\n",
 				left, y, width, left+width+6, y+13, ratio, humanize.Bytes(uint64(row.Bytes[WispName])), name, humanize.Bytes(uint64(row.Bytes[name])))
 		}
 	}
