@@ -52,10 +52,14 @@ func (l *BlobLayer) getSize() int64 { return l.Blob.Size }
 
 func (l *BlobLayer) scan(ctx context.Context, sink object.Sink, budget *metadataBudget, meter Meter) (*Listing, error) {
 	listing, actual, err := l.listArchive(ctx, sink, budget, meter)
-	if err == nil && actual != l.DiffID {
-		return nil, fmt.Errorf("layer %s: %w", l.getName(), newInvalidError("corrupt content: expected diff ID %s, actual digest %s", l.DiffID, actual))
+	switch {
+	case err != nil || actual == l.DiffID:
+		return listing, err
+	case l.DiffID == object.ComputeDigest(nil):
+		// The OCI conformance suite writes this value for every layer, and requires a registry to store the image.
+		return nil, fmt.Errorf("layer %s: %w: its diff ID is the digest of zero bytes", l.getName(), ErrUnsupported)
 	}
-	return listing, err
+	return nil, fmt.Errorf("layer %s: %w", l.getName(), newInvalidError("corrupt content: expected diff ID %s, actual digest %s", l.DiffID, actual))
 }
 
 // listArchive returns the listing and the digest of the uncompressed archive.

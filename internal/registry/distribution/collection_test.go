@@ -1,0 +1,140 @@
+package distribution_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
+	"github.com/wisp-registry/wisp/internal/ociimage/ocitest"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/distribution"
+)
+
+func TestBlobReportedPresentSurvivesCollection(t *testing.T) {
+	f := newFixture(t, 3)
+	shared := f.buildLayer("shared", 1)
+	previous, next := f.buildImage("amd64", shared), f.buildImage("amd64", shared, ocitest.BuildLayer(t, ocitest.NewFile("small", "1")))
+	f.pushImage("app", "previous", previous)
+	f.pushChildren("app", next)
+	f.send(http.MethodDelete, previous.getPath("app"), nil).requireStatus(http.StatusAccepted)
+	require.Positive(t, f.collectGarbage().RemovedPackCount)
+	f.collectGarbage()
+
+	f.putManifest("app", "next", next).requireStatus(http.StatusCreated)
+	f.collectGarbage()
+	f.requireTagged("app", "next", next)
+	require.Equal(t, map[string]string{"shared": generateText(1), "small": "1"}, f.readFiles("app:next", "amd64"))
+}
+
+func TestManifestReportedPresentSurvivesCollection(t *testing.T) {
+	f := newFixture(t, 1)
+	index := f.buildIndex(f.buildSimpleImage(1))
+	f.pushImage("app", "", index.children[0])
+	f.pushChildren("app", index)
+	f.send(http.MethodDelete, index.children[0].getPath("app"), nil).requireStatus(http.StatusAccepted)
+	f.collectGarbage()
+
+	f.putManifest("app", "latest", index).requireStatus(http.StatusCreated)
+	f.collectGarbage()
+	f.requireTagged("app", "latest", index)
+	require.Equal(t, map[string]string{"file": generateText(1)}, f.readFiles("app:latest", runtime.GOARCH))
+}
+
+func TestPushThatOutlivesItsPinsIsRefused(t *testing.T) {
+	f := newFixture(t, 1)
+	image, abandoned := f.buildSimpleImage(1), f.startUpload("app")
+	f.pushChildren("app", image)
+	f.send(http.MethodPatch, abandoned, []byte("chunk")).requireStatus(http.StatusAccepted)
+	require.NoError(t, distribution.ExpirePins(t.Context(), f.Nodes[0].Metadata))
+	f.collectGarbage()
+	require.Zero(t, f.getStoredSize())
+
+	f.send(http.MethodGet, abandoned, nil).requireError(ocihttp.BlobUploadUnknown, "")
+	f.putManifest("app", "latest", image).requireError(ocihttp.ManifestBlobUnknown, "")
+	f.pushImage("app", "latest", image)
+	f.requireTagged("app", "latest", image)
+}
+
+func TestCollectionReplacesLayersWithRecipes(t *testing.T) {
+	f := newFixture(t, 1)
+	var images []content
+	for index := range 10 {
+		// Only the layer needs the file, because the next layer deletes it.
+		member := ocitest.NewFile("deleted", generateText(1))
+		member.ModTime = member.ModTime.Add(time.Duration(index) * time.Hour)
+		images = append(images, f.buildImage("amd64", ocitest.BuildLayer(t, member), ocitest.BuildLayer(t, ocitest.NewFile(".wh.deleted", ""))))
+		f.pushImage("app", "latest", images[index])
+	}
+	originalSize := f.getStoredSize()
+	f.collectGarbage()
+	require.Less(t, f.getStoredSize(), originalSize/4)
+	require.Empty(t, callRoute(f, protocol.CheckStorage, protocol.Empty{}).DamagedBlobs)
+
+	for _, image := range images {
+		f.requirePullable("app", image)
+		actual := f.send(http.MethodGet, image.children[0].getPath("app"), nil, "Range", "bytes=5-20000").requireStatus(http.StatusPartialContent)
+		require.Equal(t, image.children[0].data[5:20001], actual.body)
+		f.send(http.MethodDelete, image.getPath("app"), nil).requireStatus(http.StatusAccepted)
+		f.collectGarbage()
+	}
+	require.Zero(t, f.getStoredSize())
+}
+
+// Without pins, a push may be refused, but an acknowledged one must still be complete.
+func TestPushesDuringCollections(t *testing.T) {
+	t.Parallel()
+	for _, hasPins := range []bool{true, false} {
+		t.Run(fmt.Sprint("hasPins=", hasPins), func(t *testing.T) {
+			f := newFixture(t, 3)
+			pushing, stop := context.WithCancel(t.Context())
+			var collectors errgroup.Group
+			for _, node := range f.Nodes[:2] {
+				collectors.Go(func() (err error) {
+					for err == nil && pushing.Err() == nil {
+						_, err = node.Collector.CollectGarbage(t.Context(), protocol.CollectionRequest{})
+					}
+					return err
+				})
+			}
+			var pushers sync.WaitGroup
+			for index := range uint64(3) {
+				pushers.Go(func() {
+					f.runSubtest(fmt.Sprint("pusher", index), func(f fixture) { f.pushAndDeleteRepeatedly(index, hasPins) })
+				})
+			}
+			pushers.Wait()
+			stop()
+			require.NoError(t, collectors.Wait())
+		})
+	}
+}
+
+func (f fixture) pushAndDeleteRepeatedly(seed uint64, hasPins bool) {
+	repository := fmt.Sprint("app", seed)
+	image := f.buildImage("amd64", f.buildLayer("base", 100), f.buildLayer("file", seed))
+	for attempt, acknowledgedCount := 0, 0; acknowledgedCount < 6; attempt++ {
+		f.pushChildren(repository, image)
+		if !hasPins && attempt%2 == 0 {
+			require.NoError(f.t, distribution.ExpirePins(f.t.Context(), f.Nodes[0].Metadata, image.children[1].Digest))
+		}
+		result := f.putManifest(repository, "latest", image)
+		if !hasPins && result.status != http.StatusCreated {
+			result.requireError(ocihttp.ManifestBlobUnknown, "")
+			continue
+		}
+		result.requireStatus(http.StatusCreated)
+		acknowledgedCount++
+		f.collectGarbage()
+		f.requireTagged(repository, "latest", image)
+		require.Equal(f.t, map[string]string{"base": generateText(100), "file": generateText(seed)}, f.readFiles(repository+":latest", "amd64"))
+		f.send(http.MethodDelete, image.getPath(repository), nil).requireStatus(http.StatusAccepted)
+	}
+}
