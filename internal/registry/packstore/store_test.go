@@ -31,7 +31,9 @@ func TestObjectsAreImmediatelyReadableThroughEveryNode(t *testing.T) {
 			}
 			confirmation, err := nodes[0].Confirm(t.Context(), digests)
 			require.NoError(t, err)
-			require.Equal(t, Confirmation{Sizes: sizes}, confirmation)
+			require.Empty(t, confirmation.Missing)
+			require.Zero(t, confirmation.Generation)
+			require.Equal(t, sizes, confirmation.Sizes)
 
 			nodes[0].waitForReplication(t)
 			fileCount := 0
