@@ -39,7 +39,7 @@ func TestSchedulesNameKnownActions(t *testing.T) {
 	t.Parallel()
 	require.Subset(t, ListSchedules(), DefaultSchedules)
 	for name, listed := range schedules {
-		for _, actionNames := range [][]string{listed.registryActions, listed.siteActions} {
+		for _, actionNames := range [][]string{listed.registryActions, listed.nodeActions, listed.siteActions} {
 			for _, actionName := range actionNames {
 				require.Contains(t, actions, actionName, name)
 			}

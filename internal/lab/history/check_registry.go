@@ -21,6 +21,9 @@ func checkDurablePush(h History, verdict *Verdict) {
 	for _, audit := range h.selectKinds(KindAudit).selectUninterrupted() {
 		verdict.requireCondition(audit.Outcome == OutcomeOK, "acknowledged content is not retrievable: %s", audit)
 	}
+	for _, push := range h.selectKinds(KindOCIPush) {
+		verdict.requireCondition(push.Outcome != OutcomeNotFound, "a blob that the registry had acknowledged is absent: %s", push)
+	}
 	for _, operations := range groupOperations(h.selectKinds(KindPush, KindOCIPush, KindDeleteVersion, KindFetch), Operation.VersionReference) {
 		deletions := operations.selectKinds(KindDeleteVersion)
 		for _, push := range operations.selectKinds(KindPush, KindOCIPush).selectSuccessful() {

@@ -68,6 +68,7 @@ func TestCheckersClassifyHistories(t *testing.T) {
 		"indeterminate deletion":            {operations: History{newDeletion(OutcomeFailed), absent}},
 		"absent after a refused deletion":   {History{newDeletion(OutcomeConflict), absent}, []string{DurablePush}},
 		"fetch returns other files":         {History{withInterval(5, 6, Operation{Kind: KindFetch, Reference: "app@a", Content: "files of b"})}, []string{DurablePush}},
+		"acknowledged blob is absent":       {History{withInterval(5, 6, Operation{Kind: KindOCIPush, Reference: "oci:1", Outcome: OutcomeNotFound})}, []string{DurablePush}},
 		"audit fails":                       {History{withInterval(5, 6, Operation{Kind: KindAudit, Outcome: OutcomeFailed})}, []string{DurablePush}},
 		"read overlaps a write":             {operations: History{newResponse(3, 9, KindGetTag, 1, "a")}},
 		"stale read":                        {History{newResponse(5, 6, KindGetTag, 1, "a")}, []string{LinearizableTags}},

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/google/go-containerregistry/pkg/v1/empty"
 	"github.com/google/go-containerregistry/pkg/v1/mutate"
 	"github.com/google/go-containerregistry/pkg/v1/remote"
+	"github.com/google/go-containerregistry/pkg/v1/validate"
 
 	"github.com/wisp-registry/wisp/internal/lab/history"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -21,12 +23,13 @@ import (
 
 // runOCIPusher pushes each image to a new tag through the OCI API, and later audits and deletes it.
 func (w *worker) runOCIPusher(ctx, load context.Context) error {
-	var retained []protocol.Reference
+	var retained []pushedVersion
 	push := func(ctx context.Context) history.Operation {
 		tag := protocol.Reference{Repository: "lab/" + w.name, Tag: fmt.Sprintf("build%x", w.random.Uint64())}
-		operation := w.pushOCIImage(ctx, w.drawImage(), tag)
+		files := w.drawImage()
+		operation := w.pushOCIImage(ctx, files, tag)
 		if operation.Outcome == history.OutcomeOK {
-			retained = append(retained, tag)
+			retained = append(retained, pushedVersion{files, tag})
 		}
 		return operation
 	}
@@ -36,21 +39,61 @@ func (w *worker) runOCIPusher(ctx, load context.Context) error {
 		}
 		oldest := retained[0]
 		retained = retained[1:]
-		return w.retireTag(ctx, oldest)
+		return w.auditAndDelete(ctx, oldest)
 	})
 	if err == nil {
 		err = w.repeatUntilSuccess(ctx, push)
 	}
 	for ; err == nil && len(retained) > 0; retained = retained[1:] {
-		err = w.auditVersion(ctx, retained[0])
+		err = w.auditOCIImage(ctx, retained[0])
 	}
 	return err
 }
 
-func (w *worker) retireTag(ctx context.Context, tag protocol.Reference) error {
-	if err := w.auditVersion(ctx, tag); err != nil {
+// auditOCIImage audits pushed with "wisp pull", and also requires its original manifest and blobs from the OCI API.
+func (w *worker) auditOCIImage(ctx context.Context, pushed pushedVersion) error {
+	if err := w.auditVersion(ctx, pushed.reference); err != nil {
 		return err
 	}
+	expected, err := buildOCIImage(pushed.files.generateFiles(nil))
+	if err != nil {
+		return err
+	}
+	audit := history.Operation{Kind: history.KindAudit, Client: w.name, Reference: pushed.reference.String()}
+	return RecordWait(ctx, w.Recorder, audit, func(ctx context.Context) error {
+		target, options, err := w.selectOCITarget(ctx, pushed.reference)
+		if err != nil {
+			return err
+		}
+		actual, err := remote.Image(target, options...)
+		if err != nil {
+			return err
+		}
+		return errors.Join(compareDigests(expected, actual), validate.Image(actual))
+	})
+}
+
+func compareDigests(expected, actual v1.Image) error {
+	expectedDigest, expectedErr := expected.Digest()
+	actualDigest, actualErr := actual.Digest()
+	if err := errors.Join(expectedErr, actualErr); err != nil || expectedDigest == actualDigest {
+		return err
+	}
+	return fmt.Errorf("expected manifest digest %s, actual digest %s", expectedDigest, actualDigest)
+}
+
+func (w *worker) selectOCITarget(ctx context.Context, tag protocol.Reference) (name.Tag, []remote.Option, error) {
+	w.selectNextNode()
+	target, err := name.NewTag(strings.TrimPrefix(w.endpoints[w.nodeIndex], "https://") + "/" + tag.String())
+	credentials := &authn.Basic{Username: w.name, Password: w.Admin.GetVariable("WISP_TOKEN")}
+	return target, []remote.Option{remote.WithContext(ctx), remote.WithTransport(w.transport), remote.WithAuth(credentials)}, err
+}
+
+func (w *worker) auditAndDelete(ctx context.Context, pushed pushedVersion) error {
+	if err := w.auditOCIImage(ctx, pushed); err != nil {
+		return err
+	}
+	tag := pushed.reference
 	if version, err := protocol.ParseReference(tag.Repository + "@" + w.getTag(ctx, tag).Digest); err == nil {
 		w.deleteReference(ctx, tag)
 		w.deleteReference(ctx, version)
@@ -61,11 +104,10 @@ func (w *worker) retireTag(ctx context.Context, tag protocol.Reference) error {
 func (w *worker) pushOCIImage(ctx context.Context, files image, tag protocol.Reference) history.Operation {
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
-	w.selectNextNode()
 	contents := files.generateFiles(nil)
 	operation := history.Operation{Kind: history.KindOCIPush, Reference: tag.String(), Content: hashFiles(contents)}
 	return w.recordRequest(operation, func(*history.Operation) error {
-		target, err := name.NewTag(strings.TrimPrefix(w.endpoints[w.nodeIndex], "https://") + "/" + tag.String())
+		target, options, err := w.selectOCITarget(ctx, tag)
 		if err != nil {
 			return err
 		}
@@ -73,8 +115,7 @@ func (w *worker) pushOCIImage(ctx context.Context, files image, tag protocol.Ref
 		if err != nil {
 			return err
 		}
-		credentials := &authn.Basic{Username: w.name, Password: w.Admin.GetVariable("WISP_TOKEN")}
-		return remote.Write(target, built, remote.WithContext(ctx), remote.WithTransport(w.transport), remote.WithAuth(credentials))
+		return remote.Write(target, built, options...)
 	})
 }
 

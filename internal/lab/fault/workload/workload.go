@@ -74,7 +74,8 @@ func classifyError(err error) history.Outcome {
 		return history.OutcomeInterrupted
 	case errors.Is(err, context.DeadlineExceeded):
 		return history.OutcomeFailed
-	case protocol.HasCode(err, protocol.CodeNotFound), isCommand && isAbsenceReport(commandError):
+	case protocol.HasCode(err, protocol.CodeNotFound), isCommand && isAbsenceReport(commandError),
+		strings.Contains(err.Error(), "MANIFEST_BLOB_UNKNOWN"):
 		return history.OutcomeNotFound
 	case protocol.HasCode(err, protocol.CodeConflict), protocol.HasCode(err, protocol.CodeStaleEpoch):
 		return history.OutcomeConflict
