@@ -1,0 +1,78 @@
+# Fault runs on real processes
+
+The promises concern crashes, power loss and partitions, but each package's tests inject one fault into one component, and were
+written by that component's author. These runs test the whole system against the documents, and judge only what clients observe.
+
+## Decisions
+
+- **Power loss** is the ext4 shutdown ioctl without a log flush, on one loop filesystem per machine. Processes are killed first,
+  so they never see EIO. The image is then copied and the copy is mounted, because any mount namespace that runc creates in that
+  moment would keep the dead filesystem alive. The old image is the snapshot for rollbacks.
+- **Faults wait for a phase.** A push lasts about 0.2 s and an installation less, so a fault at a random time would rarely hit
+  them. Push phases come from the command's progress lines, update phases from the uplink's counter.
+- **Tag clients speak the protocol** instead of starting `wisp`, for the request rate and to choose the node. A writer repeats its
+  request ID until the outcome is definite, which tests exactly-once delivery and leaves Porcupine few indeterminate writes.
+- **Every version is audited before it is deleted**, not only at the end. Otherwise a deletion hides a loss.
+
+## Results
+
+Machines had 8 cores and ran two to five runs at once. Counts exclude the power loss that each run uses to take its snapshots.
+
+| Commit | Schedules | Runs | Faults | Power losses | Failed runs |
+|---|---|---|---|---|---|
+| 0bf1efe, 35166af | `mixed`, `registry`, `five-nodes` | 113 | 2,551 | 730 | 0 |
+| 35166af | `overlapping-faults` | 20 | 1,060 | 403 | 0 |
+| 61466c7 | The default list, with rollouts and OCI pushes | 56 | 1,497 | 532 | 1 (defect 5) |
+| 388ded1 | `sites`, `mixed`, `registry` | 12 | 518 | 140 | 0 |
+
+The checker for defect 4 was added after these runs; with it, more of the last two rows would have failed.
+
+The 532 power losses at 61466c7, by phase:
+
+| Push | Count | Update | Count |
+|---|---|---|---|
+| Scan | 30 | Plan | 49 |
+| Upload | 27 | First half of the download | 37 |
+| Commit | 29 | Second half | 66 |
+| Just acknowledged | 26 | Installation | 70 |
+| Not synchronized | 121 | Ready | 77 |
+
+In those runs sites lacked 3,096 MB, and the payload beyond that was 110 MB (3.6%), protocol overhead included.
+
+Seven separate virtual machines (3 nodes, 3 robots, 1 for clients), with faults injected from outside:
+
+| Commit | Faults | Tag operations | Updates | Violations |
+|---|---|---|---|---|
+| 0bf1efe | 45 power losses, 23 of them of all nodes or all robots | 30,142 | 49 | 0 |
+| 61466c7 | 10 partitions, 3 of them one-way, and 2 power losses during a partition | 18,677 | 36 | 0, but 12 refusals by defect 4 |
+
+## Defects found
+
+Before the start-up gate existed, 9 of 10 `mixed` and `stale-majority` runs failed: a rolled-back node panicked with `tocommit is out of range`, or
+acknowledged pushes disappeared.
+
+| | Observation | Cause | State |
+|---|---|---|---|
+| 1 | One paused or powered-off node stalled a pull for up to 8.4 s, in 6 of 6 runs | The client, the planner and the pack store each started a failure detector on first use, so their timeouts added up | Fixed: nodes ping continuously, and the planner uses those pings |
+| 2 | A node exited when another program filled its disk, in 4 of 4 runs | etcd treats a failed write as fatal | Fixed: the node restarts itself |
+| 3 | After fix 1, stalls of 5.1 to 5.3 s, in 3 of 4 runs | A pull creates two clients, and each waited for the dead node | Fixed. The longest stall in 37 node failures is now 3.5 s |
+| 4 | 7 of 61 OCI pushes were refused with `MANIFEST_BLOB_UNKNOWN` during collections | By the code, a blob's object in a condemned pack counts as missing and is then sought among the layer's files | Open |
+| 5 | After fix 2, a node with a full disk exited in 1 of 6 runs | Pebble treats a failed write of its manifest as fatal | Open |
+
+## Mistakes in the harness
+
+- Runs passed while every OCI push failed with 404, because a failed write violates nothing. OCI pushers and collectors must now
+  succeed once after the faults. Defect 4 was likewise found by reading errors, and only then got a checker.
+- The harness polled robots through the product's store package, which syncs directories and quarantines files. It now reads the
+  state file directly.
+- Consecutive node failures could both delay one pull. The `failover` schedule now separates them by the limit.
+- The first OCI audit compared parsed manifests with `compare.Images`, which reported a difference between manifests that print
+  identically, and failed six runs that the table omits. It now compares digests.
+- Two runs on separate machines were invalid. In one the observers were stopped before the last updates. In the other, the binary
+  was replaced by one with another store format, minutes after the faults, while observers still ran. The checkers reported both.
+
+## Not covered
+
+Torn sectors, clock changes, mixed versions, corrupt packs or robot objects, node additions and removals, backups, key rotation,
+activation hooks, uplink limits, paused rollouts and the snapshotter. Sites have three robots, and images are about 7 MB. A
+rollback's payload is bounded like a new build's, so these runs do not show that it is free.

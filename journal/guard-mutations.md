@@ -1,0 +1,36 @@
+# Can the checkers fail?
+
+A checker that reports nothing may be unable to report anything. `wisp-lab mutate` removes one guard at a time with
+`go build -overlay`, so the product has no switch that could be left on. A mutation is a regular expression over one package,
+which tolerates unrelated edits; a test fails when one no longer matches or compiles.
+
+Results for builds of 0bf1efe and 35166af, with runs of 40 s from seed 1. Each of the nine checkers fails for at least one guard.
+
+| Removed guard | Schedule | Checker | Runs | Faults | Violations |
+|---|---|---|---|---|---|
+| fsync of a pack replica | `registry-power-loss` | `durable-push` | 1 | 0 | 403 |
+| Generation check of a commit | `slow-commits` | `durable-push` | 1 | 4 | 1 |
+| Read barrier (a caller joins a running read) | `concurrent-pulls` | `linearizable-tags` | 1 | 11 | 1 |
+| Quorum read | `isolated-nodes` | `partition-safety` | 1 | 9 | 1,487 |
+| Start-up gate (any majority recovers) | `stale-majority` | `linearizable-tags` | 1 | 2 | 6 |
+| Lease epoch | `isolated-nodes` | `lease-fencing` | 1 | 9 | 39 |
+| Both syncfs calls of the robot's store | `robot-power-loss` | `atomic-image` | 1 | 19 | 226 |
+| Directory fsync | `robot-power-loss` | `monotonic-robots` | 2 | 56 | 34 |
+| fsync of segments | `site-power-loss` | `single-transfer` | 1 | 17 | 4 |
+| Segment verification | `corrupt-segments` | `convergence` | 1 | 8 | 1 |
+| The client's connection watchdog | `failover` | `bounded-stall` | 1 | 3 | 7 |
+
+The pack fsync shows 0 faults because the uncounted power loss of the setup already loses the first pushes. At those commits the
+unmodified product also exceeded the stall limit in some runs ([defect 3](fault-runs.md)), so the last row is weaker evidence than the others.
+
+## Guards that needed a directed schedule
+
+- **Read barrier.** The first guess, delaying one node's packets under concurrent tag reads, found nothing in 4 runs with 31 faults.
+  The likely reason is that every request first makes a linearizable read to check its token. The site leader batches pulls with
+  the same code, and there the window is a round trip of the uplink. Robots that pull a busy tag found it in the first run.
+- **Generation check.** The window between a commit's confirmation and its transaction is a few metadata reads. Delaying the node's
+  packets by 120 ms stretches each, while eight pushers reuse files that they have just deleted and three collectors run.
+- **Lease epoch.** A real agent stops as soon as its session reports the revocation, so the epoch check is a second defense. Two
+  clients that ignore revocations test it directly.
+- **Segment verification.** Decoded files are verified again, so no wrong image appears. With the stored segments of all robots
+  corrupt, the update never finishes instead.
