@@ -37,12 +37,26 @@ func newRunCommand() *cobra.Command {
 			return runScenarioFile(command, arguments[0], options)
 		},
 	}
-	flags := command.Flags()
-	flags.StringVar(&options.Executable, "wisp", "wisp", "the wisp binary under test")
-	flags.StringVar(&options.parentDirectory, "work-dir", os.TempDir(), "existing directory in which the run creates its own directory")
-	flags.BoolVar(&options.isJSON, "json", false, "print JSON to standard output and the table to standard error")
-	flags.BoolVar(&options.shouldKeepState, "keep", false, "keep all data directories and logs (default: only the logs of a failed run)")
+	options.addStateFlags(command)
+	command.Flags().BoolVar(&options.isJSON, "json", false, "print JSON to standard output and the table to standard error")
 	return command
+}
+
+func (o *runOptions) addStateFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&o.Executable, "wisp", "wisp", "the wisp binary under test")
+	flags.StringVar(&o.parentDirectory, "work-dir", os.TempDir(), "existing directory in which the run creates its own directory")
+	flags.BoolVar(&o.shouldKeepState, "keep", false, "keep the run's directory (default: only the logs of a failed run)")
+}
+
+// createRunState sets o.Logger and creates o.Directory.
+func (o *runOptions) createRunState(command *cobra.Command) error {
+	o.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+	parent, err := filepath.Abs(o.parentDirectory)
+	if err == nil {
+		o.Directory, err = os.MkdirTemp(parent, "wisp-lab-")
+	}
+	return err
 }
 
 func runScenarioFile(command *cobra.Command, path string, options runOptions) error {
@@ -54,10 +68,9 @@ func runScenarioFile(command *cobra.Command, path string, options runOptions) er
 	if err != nil {
 		return fmt.Errorf("scenario %s: %w", path, err)
 	}
-	if options.Directory, err = os.MkdirTemp(options.parentDirectory, "wisp-lab-"); err != nil {
+	if err := options.createRunState(command); err != nil {
 		return err
 	}
-	options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 	report, err := scenario.Run(command.Context(), parsed, options.Options)
 	return errors.Join(err, printReport(command, report, options.isJSON), removeRunState(options, report.HasPassed))
 }

@@ -31,18 +31,27 @@ func (h *Host) closeFiles() error {
 
 // forwardPackets routes what the host sends until its device is closed.
 func (h *Host) forwardPackets() {
-	buffer := make([]byte, h.lan.config.MTU)
 	route := func(p packet) { h.lan.network.routePacket(h, p) }
+	readDevice(h.device, h.lan.config.MTU, func(p packet) {
+		if !h.isDisconnected.Load() {
+			h.egress.sendPacket(p, route)
+		}
+	})
+}
+
+// readDevice passes each IPv4 packet of a TUN device to deliver until the device is closed.
+func readDevice(device *os.File, mtu int, deliver func(packet)) {
+	buffer := make([]byte, mtu)
 	for {
-		size, err := h.device.Read(buffer)
+		size, err := device.Read(buffer)
 		if err != nil {
 			if !errors.Is(err, os.ErrClosed) {
-				slog.Error("read from TUN device", "host", h.address, "error", err)
+				slog.Error("read from TUN device", "error", err)
 			}
 			return
 		}
-		if p, isValid := parsePacket(buffer[:size]); isValid && !h.isDisconnected.Load() {
-			h.egress.sendPacket(p, route)
+		if p, isValid := parsePacket(buffer[:size]); isValid {
+			deliver(p)
 		}
 	}
 }

@@ -55,18 +55,27 @@ func (h *Host) createNamespace() (err error) {
 	if h.namespace, err = os.Open("/proc/thread-self/ns/net"); err != nil {
 		return err
 	}
+	device, err := createDevice(DeviceName)
+	if err != nil {
+		return err
+	}
+	h.device = device.Fds[0]
+	return h.configureInterfaces(device)
+}
+
+// createDevice creates a TUN device in the calling thread's namespace. Closing its file removes it and its routes.
+func createDevice(name string) (*netlink.Tuntap, error) {
 	device := &netlink.Tuntap{
-		LinkAttrs:  netlink.LinkAttrs{Name: DeviceName},
+		LinkAttrs:  netlink.LinkAttrs{Name: name},
 		Mode:       netlink.TUNTAP_MODE_TUN,
 		Flags:      netlink.TUNTAP_NO_PI,
 		Queues:     1,
 		NonPersist: true,
 	}
 	if err := netlink.LinkAdd(device); err != nil {
-		return fmt.Errorf("create TUN device: %w", err)
+		return nil, fmt.Errorf("create TUN device: %w", err)
 	}
-	h.device = device.Fds[0]
-	return h.configureInterfaces(device)
+	return device, nil
 }
 
 func (h *Host) configureInterfaces(device netlink.Link) error {

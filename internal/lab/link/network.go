@@ -4,6 +4,7 @@
 // loopback and a TUN device. This process forwards IPv4 packets between the TUN
 // devices, so nothing can reach the machine's own network, and the kernel
 // removes everything when the process exits. Creating a host requires root.
+// Only Network.ConnectGateway adds a route to another machine.
 package link
 
 import (
@@ -32,13 +33,14 @@ type Network struct {
 	mutex   sync.RWMutex
 	hosts   map[netip.Addr]*Host
 	blocked map[hostPair]bool
+	tunnels map[netip.Addr]*tunnel
 }
 
 type hostPair struct{ source, destination *Host }
 
 // NewNetwork returns a network without hosts. seed determines each link's sequence of losses and jitter.
 func NewNetwork(seed uint64) *Network {
-	network := &Network{seed: seed, hosts: map[netip.Addr]*Host{}, blocked: map[hostPair]bool{}}
+	network := &Network{seed: seed, hosts: map[netip.Addr]*Host{}, blocked: map[hostPair]bool{}, tunnels: map[netip.Addr]*tunnel{}}
 	network.dataCenter = network.newLAN(0, LANConfig{}, nil)
 	return network
 }
@@ -120,10 +122,12 @@ func (n *Network) routePacket(source *Host, p packet) {
 	}
 
 	n.mutex.RLock()
-	destination := n.hosts[p.destination]
+	destination, remote := n.hosts[p.destination], n.tunnels[p.destination]
 	n.mutex.RUnlock()
 	deliver := func(p packet) { destination.receivePacket(source, p) }
 	switch {
+	case remote != nil && source.lan != n.dataCenter:
+		source.lan.uplink.sendUpstream(p, remote.sendPacket)
 	case destination == nil:
 	case destination.lan == source.lan:
 		deliver(p)

@@ -46,6 +46,8 @@ type runner struct {
 type site struct {
 	*testbed.Site
 	down link.Conditions
+	// reference is the tag that the site's agents follow.
+	reference string
 }
 
 type release struct {
@@ -124,7 +126,7 @@ func (r *runner) startSites(ctx context.Context) error {
 	defer cancel()
 	for _, group := range r.scenario.Sites {
 		for range max(group.Count, 1) {
-			if err := r.addSite(ctx, group); err != nil {
+			if err := r.addSite(ctx, fmt.Sprintf("site%d", len(r.sites)+1), followedReference, group); err != nil {
 				return err
 			}
 		}
@@ -141,13 +143,13 @@ func (r *runner) startSites(ctx context.Context) error {
 	return r.waitForIdleUplinks(ctx)
 }
 
-func (r *runner) addSite(ctx context.Context, group SiteGroup) error {
+func (r *runner) addSite(ctx context.Context, name, reference string, group SiteGroup) error {
 	uplink := group.Uplink.buildConfig()
-	added, err := r.testbed.AddSite(ctx, fmt.Sprintf("site%d", len(r.sites)+1), uplink, group.LAN.buildConfig())
+	added, err := r.testbed.AddSite(ctx, name, uplink, group.LAN.buildConfig())
 	if err != nil {
 		return err
 	}
-	s := &site{Site: added, down: uplink.Down}
+	s := &site{Site: added, down: uplink.Down, reference: reference}
 	r.sites = append(r.sites, s)
 	for range group.RobotCount {
 		if err := s.addFollower(); err != nil {
@@ -158,7 +160,7 @@ func (r *runner) addSite(ctx context.Context, group SiteGroup) error {
 }
 
 func (s *site) addFollower() error {
-	_, err := s.AddRobot("--follow", followedReference)
+	_, err := s.AddRobot("--follow", s.reference)
 	return err
 }
 

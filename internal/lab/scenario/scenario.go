@@ -110,18 +110,22 @@ type Limits struct {
 // Parse decodes and validates a scenario file. It refuses unknown keys.
 func Parse(data []byte) (*Scenario, error) {
 	scenario := &Scenario{Seed: 1, NodeCount: 3, StepTimeoutSeconds: 900}
-	data = bytes.TrimPrefix(data, []byte("\ufeff"))
-	err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(scenario)
-	if unknown, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {
-		return nil, fmt.Errorf("unknown key:\n%s", unknown.String())
-	}
-	if invalid, isInvalid := errors.AsType[*toml.DecodeError](err); isInvalid {
-		return nil, fmt.Errorf("invalid TOML:\n%s", invalid.String())
-	}
-	if err != nil {
+	if err := decodeTOML(data, scenario); err != nil {
 		return nil, err
 	}
 	return scenario, scenario.validate()
+}
+
+func decodeTOML(data []byte, target any) error {
+	data = bytes.TrimPrefix(data, []byte("\ufeff"))
+	err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(target)
+	if unknown, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {
+		return fmt.Errorf("unknown key:\n%s", unknown.String())
+	}
+	if invalid, isInvalid := errors.AsType[*toml.DecodeError](err); isInvalid {
+		return fmt.Errorf("invalid TOML:\n%s", invalid.String())
+	}
+	return err
 }
 
 func convertSeconds(seconds float64) time.Duration {

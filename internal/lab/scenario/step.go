@@ -31,7 +31,7 @@ func (r *runner) runStep(ctx context.Context, step Step, report *Report) error {
 			return err
 		}
 	}
-	result, err := r.measureStep(ctx, step)
+	result, err := r.measureStep(ctx, step, r.executeWithFaults)
 	if err != nil {
 		return err
 	}
@@ -42,7 +42,10 @@ func (r *runner) runStep(ctx context.Context, step Step, report *Report) error {
 	return err
 }
 
-func (r *runner) measureStep(ctx context.Context, step Step) (StepResult, error) {
+// stepExecutor performs a step and returns when all robots are ready.
+type stepExecutor func(context.Context, Step, *StepResult) (*readiness, error)
+
+func (r *runner) measureStep(ctx context.Context, step Step, execute stepExecutor) (StepResult, error) {
 	var initialTraffic []link.Traffic
 	var stopProbes []func() time.Duration
 	for _, s := range r.sites {
@@ -50,7 +53,7 @@ func (r *runner) measureStep(ctx context.Context, step Step) (StepResult, error)
 		initialTraffic = append(initialTraffic, s.Uplink().Traffic())
 	}
 	result := StepResult{Name: step.formatName(), ChangeBytes: step.ChangeBytes}
-	timings, err := r.executeWithFaults(ctx, step, &result)
+	timings, err := execute(ctx, step, &result)
 	if err == nil && stepActions[step.Action].isUpdate {
 		err = r.waitForIdleUplinks(ctx)
 	}

@@ -1,0 +1,88 @@
+package link
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+
+	"github.com/vishvananda/netlink"
+)
+
+// gatewayDeviceName is a template in which the kernel replaces %d.
+const gatewayDeviceName = "wisplab%d"
+
+// siteAddressRange contains every site's subnet.
+var siteAddressRange = netip.MustParsePrefix("10.0.0.0/8")
+
+// ServeGateway connects the sites of other machines to this machine's network stack until ctx ends. Each
+// tunnel gets a TUN device and a route for each of its sites, which disappear with it. Tunnels are not
+// authenticated. It requires root.
+func ServeGateway(ctx context.Context, listener net.Listener) error {
+	var tunnels sync.WaitGroup
+	defer tunnels.Wait()
+	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	for {
+		connection, err := listener.Accept()
+		if ctx.Err() != nil {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		tunnels.Go(func() {
+			defer connection.Close()
+			if err := serveTunnel(ctx, newTunnel(connection)); ctx.Err() == nil && !errors.Is(err, io.EOF) {
+				slog.Error("tunnel failed", "peer", connection.RemoteAddr(), "error", err)
+			}
+		})
+	}
+}
+
+func serveTunnel(ctx context.Context, remote *tunnel) error {
+	device, err := createDevice(gatewayDeviceName)
+	if err != nil {
+		return err
+	}
+	file := device.Fds[0]
+	defer file.Close()
+	if err := cmp.Or(netlink.LinkSetTxQLen(device, deviceQueueLength), netlink.LinkSetUp(device)); err != nil {
+		return fmt.Errorf("configure interface %s: %w", device.Name, err)
+	}
+	go readDevice(file, maxUplinkMTU, remote.sendPacket)
+	hasRoute := map[netip.Prefix]bool{}
+	return remote.receivePackets(ctx, func(p packet) error {
+		if subnet := netip.PrefixFrom(p.source, 24).Masked(); !hasRoute[subnet] {
+			if err := addSiteRoute(device, subnet); err != nil {
+				return fmt.Errorf("add a route to site subnet %s: %w", subnet, err)
+			}
+			hasRoute[subnet] = true
+		}
+		_, err := file.Write(p.data)
+		return err
+	})
+}
+
+// addSiteRoute refuses a subnet that a route other than the default route already covers.
+func addSiteRoute(device netlink.Link, subnet netip.Prefix) error {
+	if !siteAddressRange.Contains(subnet.Addr()) {
+		return fmt.Errorf("it is outside %s", siteAddressRange)
+	}
+	// The lookup fails if no route matches.
+	routes, _ := netlink.RouteGetWithOptions(subnet.Addr().Next().AsSlice(), &netlink.RouteGetOptions{FIBMatch: true})
+	for _, route := range routes {
+		if route.Dst != nil && !route.Dst.IP.IsUnspecified() {
+			return fmt.Errorf("it overlaps the route to %s", route.Dst)
+		}
+	}
+	return netlink.RouteAdd(&netlink.Route{
+		LinkIndex: device.Attrs().Index,
+		Dst:       &net.IPNet{IP: subnet.Addr().AsSlice(), Mask: net.CIDRMask(subnet.Bits(), 32)},
+		Scope:     netlink.SCOPE_LINK,
+	})
+}

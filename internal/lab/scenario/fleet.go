@@ -1,0 +1,200 @@
+package scenario
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/lab/link"
+)
+
+const (
+	actionRelease = "release"
+	actionIdle    = "idle"
+	faultKillNode = "kill-node"
+	maxTagCount   = 100
+)
+
+// Fleet is the content of a fleet file: a scenario whose sites are drawn from Seed and run on many machines.
+// docs/fleet-testing.md describes the keys.
+type Fleet struct {
+	Version            int     `toml:"version"`
+	Seed               uint64  `toml:"seed"`
+	StepTimeoutSeconds float64 `toml:"step_timeout_seconds"`
+	SiteCount          int     `toml:"sites"`
+	RobotCount         int     `toml:"robots"`
+	// SiteSize and the other pairs are inclusive ranges.
+	SiteSize        [2]int     `toml:"site_robots"`
+	UplinkMbps      [2]float64 `toml:"uplink_mbps"`
+	RTTMilliseconds [2]float64 `toml:"rtt_ms"`
+	LossPercent     [2]float64 `toml:"loss_percent"`
+	LANMbps         [2]float64 `toml:"lan_mbps"`
+	// TagCount is the number of followed tags. Their popularity, and that of InitialTags, follows Zipf's law.
+	TagCount    int         `toml:"followed_tags"`
+	InitialTags []string    `toml:"initial_tags"`
+	Steps       []FleetStep `toml:"steps"`
+}
+
+// FleetStep moves every followed tag to one image, or measures idle traffic.
+type FleetStep struct {
+	Name        string       `toml:"name"`
+	Action      string       `toml:"action"`
+	Tag         string       `toml:"tag"`
+	ChangeBytes int64        `toml:"change_bytes"`
+	Seconds     float64      `toml:"seconds"`
+	Faults      []FleetFault `toml:"faults"`
+	// StagingSeconds separates the push of a release from its promotion.
+	StagingSeconds float64 `toml:"staging_seconds"`
+}
+
+// FleetFault applies a Fault to SitePercent of the sites, or kills one registry node.
+type FleetFault struct {
+	Action          string  `toml:"action"`
+	SitePercent     int     `toml:"site_percent"`
+	AfterSeconds    float64 `toml:"after_seconds"`
+	DurationSeconds float64 `toml:"duration_seconds"`
+}
+
+// ParseFleet decodes and validates a fleet file. It refuses unknown keys.
+func ParseFleet(data []byte) (*Fleet, error) {
+	fleet := &Fleet{
+		Seed: 1, StepTimeoutSeconds: 900, TagCount: 1, SiteSize: [2]int{4, 30}, UplinkMbps: [2]float64{1, 5},
+		RTTMilliseconds: [2]float64{300, 800}, LossPercent: [2]float64{0, 3}, LANMbps: [2]float64{50, 100},
+	}
+	if err := decodeTOML(data, fleet); err != nil {
+		return nil, err
+	}
+	return fleet, fleet.validate()
+}
+
+func (f *Fleet) validate() error {
+	for index, step := range f.Steps {
+		if err := step.validate(); err != nil {
+			return fmt.Errorf("step %d: %w", index+1, err)
+		}
+	}
+	return cmp.Or(
+		checkRange("version", f.Version, formatVersion, formatVersion),
+		checkRange("step_timeout_seconds", f.StepTimeoutSeconds, 1, maxSeconds),
+		checkRange("sites", f.SiteCount, 1, maxSiteCount),
+		checkInterval("site_robots", f.SiteSize, 1, link.MaxHostsPerLAN),
+		checkRange("robots", f.RobotCount, f.SiteCount*f.SiteSize[0], f.SiteCount*f.SiteSize[1]),
+		checkInterval("uplink_mbps", f.UplinkMbps, 0.01, 1e5),
+		checkInterval("rtt_ms", f.RTTMilliseconds, 0, 1e4),
+		checkInterval("loss_percent", f.LossPercent, 0, 100),
+		checkInterval("lan_mbps", f.LANMbps, 0.01, 1e5),
+		checkRange("followed_tags", f.TagCount, 1, maxTagCount),
+		checkRange("the number of initial_tags", len(f.InitialTags), 1, maxTagCount),
+		checkRange("the number of steps", len(f.Steps), 1, math.MaxInt16),
+	)
+}
+
+func checkInterval[T cmp.Ordered](key string, interval [2]T, low, high T) error {
+	return cmp.Or(checkRange("the minimum of "+key, interval[0], low, high), checkRange("the maximum of "+key, interval[1], interval[0], high))
+}
+
+func (s FleetStep) validate() error {
+	step := s.buildStep()
+	err := cmp.Or(
+		checkName("action", s.Action, map[string]bool{actionPush: true, actionRelease: true, actionIdle: true}),
+		step.validate(0),
+		checkRange("staging_seconds", s.StagingSeconds, 0, maxSeconds),
+	)
+	for _, fault := range s.Faults {
+		isSiteFault := map[string]bool{
+			faultKillNode: false, "kill-leader": true, "kill-leader-silently": true, "pause-leader": true,
+			"drop-connections": true, "outage": true, "split-lan": true,
+		}
+		err = cmp.Or(err, checkName("faults.action", fault.Action, isSiteFault), fault.buildFault(0).validate(step, 0, 0))
+		if isSiteFault[fault.Action] {
+			err = cmp.Or(err, checkRange("faults.site_percent", fault.SitePercent, 1, 100))
+		} else if fault.SitePercent != 0 || fault.DurationSeconds != 0 {
+			err = cmp.Or(err, errors.New("fault kill-node accepts neither site_percent nor duration_seconds"))
+		}
+	}
+	return err
+}
+
+// buildStep returns the step without its faults.
+func (s FleetStep) buildStep() Step {
+	return Step{Action: s.Action, Tag: s.Tag, ChangeBytes: s.ChangeBytes, Seconds: s.Seconds}
+}
+
+func (f FleetFault) buildFault(siteNumber int) Fault {
+	return Fault{Action: f.Action, Site: siteNumber, AfterSeconds: f.AfterSeconds, DurationSeconds: f.DurationSeconds}
+}
+
+// affectsSite selects evenly spaced sites.
+func (f FleetFault) affectsSite(index int) bool {
+	return index*f.SitePercent/100 != (index+1)*f.SitePercent/100
+}
+
+// fleetSite is one drawn site.
+type fleetSite struct {
+	SiteGroup
+	index, shard, tagIndex int
+	// initialTags has one layout tag for each robot.
+	initialTags []string
+}
+
+// outlierFraction is the share of robots whose initial image is drawn independently of their site's.
+const outlierFraction = 0.1
+
+// drawSites returns the same sites for every shardCount, and balances their robots over the shards.
+func (f *Fleet) drawSites(shardCount int) []fleetSite {
+	random := rand.New(rand.NewPCG(f.Seed, 0))
+	drawUniform := func(interval [2]float64) float64 { return interval[0] + random.Float64()*(interval[1]-interval[0]) }
+	sites := make([]fleetSite, f.SiteCount)
+	shardSizes := make([]int, shardCount)
+	for index, size := range f.drawSiteSizes(random) {
+		s := fleetSite{index: index, shard: slices.Index(shardSizes, slices.Min(shardSizes)), tagIndex: drawZipf(random, f.TagCount)}
+		shardSizes[s.shard] += size
+		s.RobotCount, s.LAN.Mbps = size, drawUniform(f.LANMbps)
+		s.Uplink.LinkSettings = LinkSettings{
+			Mbps: drawUniform(f.UplinkMbps), RTTMilliseconds: drawUniform(f.RTTMilliseconds), LossPercent: drawUniform(f.LossPercent),
+		}
+		s.initialTags = slices.Repeat([]string{f.InitialTags[drawZipf(random, len(f.InitialTags))]}, size)
+		for robot := range size {
+			if random.Float64() < outlierFraction {
+				s.initialTags[robot] = f.InitialTags[random.IntN(len(f.InitialTags))]
+			}
+		}
+		sites[index] = s
+	}
+	return sites
+}
+
+// drawSiteSizes returns sizes in descending order that sum to RobotCount. Preferential attachment makes
+// their distribution geometric: many small sites and a few large ones.
+func (f *Fleet) drawSiteSizes(random *rand.Rand) []int {
+	sizes := slices.Repeat([]int{f.SiteSize[0]}, f.SiteCount)
+	candidates := random.Perm(f.SiteCount)
+	for remaining := f.RobotCount - f.SiteCount*f.SiteSize[0]; remaining > 0; {
+		position := random.IntN(len(candidates))
+		if index := candidates[position]; sizes[index] < f.SiteSize[1] {
+			sizes[index]++
+			remaining--
+			candidates = append(candidates, index)
+		} else {
+			candidates[position] = candidates[len(candidates)-1]
+			candidates = candidates[:len(candidates)-1]
+		}
+	}
+	slices.Sort(sizes)
+	slices.Reverse(sizes)
+	return sizes
+}
+
+func drawZipf(random *rand.Rand, count int) int {
+	const exponent = 1.1
+	return int(rand.NewZipf(random, exponent, 1, uint64(count-1)).Uint64())
+}
+
+func formatFleetReference(tagIndex int) string {
+	return fmt.Sprintf("%s:channel-%d", repository, tagIndex+1)
+}
+
+func formatStagedReference(layoutTag string) string { return repository + ":staged-" + layoutTag }

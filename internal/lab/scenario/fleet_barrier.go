@@ -1,0 +1,128 @@
+package scenario
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"syscall"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/lab/testbed"
+)
+
+const (
+	barrierPath           = "/v1/barrier"
+	maxShardMessageSize   = 64 << 20
+	controllerDialSeconds = 0.5
+)
+
+// shardMessage is what a shard sends when it reaches a barrier. Each step has two: before the shard reads
+// its counters, and before the tags move. A last one follows the last step.
+type shardMessage struct {
+	Shard      int    `json:"shard"`
+	ShardCount int    `json:"shard_count"`
+	Error      string `json:"error,omitempty"`
+	// Result and TreeDigests, which counts the robots that have each digest, describe the previous step.
+	Result      StepResult     `json:"result"`
+	TreeDigests map[string]int `json:"tree_digests,omitempty"`
+}
+
+// tagMove is the controller's record of one moved tag.
+type tagMove struct {
+	Image testbed.Image `json:"image"`
+	// Age is the time between the move and the response, so the machines need no common clock.
+	Age time.Duration `json:"age_ns"`
+}
+
+// barrier holds the request of each shard until the controller releases them all.
+type barrier struct {
+	shardCount int
+	arrivals   chan barrierArrival
+	waiting    map[int]barrierArrival
+}
+
+type barrierArrival struct {
+	message  shardMessage
+	response chan []tagMove
+}
+
+func (b *barrier) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	arrival := barrierArrival{response: make(chan []tagMove, 1)}
+	if err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxShardMessageSize)).Decode(&arrival.message); err != nil {
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+		return
+	}
+	for arrivals := b.arrivals; ; arrivals = nil {
+		select {
+		case arrivals <- arrival:
+		case moves := <-arrival.response:
+			_ = json.NewEncoder(writer).Encode(moves) // The shard reports a truncated response.
+			return
+		case <-request.Context().Done():
+			return
+		}
+	}
+}
+
+// waitForShards returns the message of every shard, or the first failure of one.
+func (b *barrier) waitForShards(ctx context.Context) ([]shardMessage, error) {
+	b.waiting = map[int]barrierArrival{}
+	var messages []shardMessage
+	for len(messages) < b.shardCount {
+		select {
+		case arrival := <-b.arrivals:
+			message := arrival.message
+			if message.Error != "" {
+				return nil, fmt.Errorf("shard %d: %s", message.Shard, message.Error)
+			}
+			if _, isDuplicate := b.waiting[message.Shard]; isDuplicate || message.ShardCount != b.shardCount {
+				return nil, fmt.Errorf("shard %d of %d: expected %d distinct shards", message.Shard, message.ShardCount, b.shardCount)
+			}
+			b.waiting[message.Shard] = arrival
+			messages = append(messages, message)
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%d of %d shards reported: %w", len(messages), b.shardCount, context.Cause(ctx))
+		}
+	}
+	return messages, nil
+}
+
+func (b *barrier) releaseShards(moves []tagMove) {
+	for _, arrival := range b.waiting {
+		arrival.response <- moves
+	}
+}
+
+// postMessage returns when the controller at address releases the shards.
+func postMessage(ctx context.Context, address string, message shardMessage) (moves []tagMove, err error) {
+	body, err := json.Marshal(message)
+	if err != nil {
+		return nil, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+address+barrierPath, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return nil, fmt.Errorf("wait for the controller: %w", err)
+	}
+	defer response.Body.Close()
+	if err := json.NewDecoder(response.Body).Decode(&moves); err != nil {
+		return nil, fmt.Errorf("decode the controller's response with status %d: %w", response.StatusCode, err)
+	}
+	return moves, nil
+}
+
+// postFirstMessage is postMessage for a controller that may not be listening yet.
+func postFirstMessage(ctx context.Context, address string, message shardMessage) error {
+	for {
+		_, err := postMessage(ctx, address, message)
+		if !errors.Is(err, syscall.ECONNREFUSED) || sleepSeconds(ctx, controllerDialSeconds) != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,197 @@
+package scenario
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wisp-registry/wisp/internal/lab/testbed"
+	"github.com/wisp-registry/wisp/internal/treediff"
+)
+
+// NodeCommands are the shell commands that inject and undo the kill-node fault.
+type NodeCommands struct{ Kill, Restart string }
+
+// controller pushes the images, moves the tags and merges the results of the shards.
+type controller struct {
+	runner
+	barrier
+	fleet        *Fleet
+	nodeCommands NodeCommands
+}
+
+// RunController runs fleet with the shards that connect to listener. The registry must be new. The report
+// always holds the completed steps; the error is nil only if every robot's result was correct.
+func RunController(ctx context.Context, fleet *Fleet, options FleetOptions, listener net.Listener, nodeCommands NodeCommands) (*FleetReport, error) {
+	c := &controller{
+		runner: runner{
+			Options: options.Options, scenario: &Scenario{StepTimeoutSeconds: fleet.StepTimeoutSeconds},
+			testbed:       &testbed.Testbed{Admin: options.Registry.NewAdminClient(options.Executable)},
+			pushedDigests: map[string]string{}, expectedTrees: map[string]treediff.Tree{},
+		},
+		barrier: barrier{shardCount: options.ShardCount, arrivals: make(chan barrierArrival)},
+		fleet:   fleet, nodeCommands: nodeCommands,
+	}
+	mux := http.NewServeMux()
+	mux.Handle("POST "+barrierPath, &c.barrier)
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute}
+	go func() { _ = server.Serve(listener) }() // If it fails, waitForShards times out.
+	report := &FleetReport{Version: reportVersion}
+	if err := c.runSteps(ctx, report); err != nil {
+		report.Error = err.Error()
+		return report, errors.Join(err, server.Close())
+	}
+	return report, server.Shutdown(ctx)
+}
+
+func (c *controller) runSteps(ctx context.Context, report *FleetReport) error {
+	if err := c.startShards(ctx); err != nil {
+		return fmt.Errorf("start the shards: %w", err)
+	}
+	for index, step := range c.fleet.Steps {
+		c.Logger.Info("starting a step", "step", index+1)
+		if err := c.runFleetStep(ctx, step, report); err != nil {
+			return fmt.Errorf("step %d: %w", index+1, err)
+		}
+	}
+	c.releaseShards(nil)
+	return nil
+}
+
+func isNodeFault(fault FleetFault) bool { return fault.Action == faultKillNode }
+
+// startShards pushes the initial images, and unpacks the expected trees while the shards start their sites.
+func (c *controller) startShards(ctx context.Context) error {
+	ctx, cancel := c.withStepTimeout(ctx)
+	defer cancel()
+	for _, step := range c.fleet.Steps {
+		if slices.ContainsFunc(step.Faults, isNodeFault) && (c.nodeCommands.Kill == "" || c.nodeCommands.Restart == "") {
+			return errors.New("fault kill-node requires the commands that kill and restart a node")
+		}
+	}
+	if err := c.testbed.WaitForRegistry(ctx); err != nil {
+		return err
+	}
+	for _, tag := range slices.Backward(c.fleet.InitialTags) {
+		if _, err := c.pushImage(ctx, tag, formatStagedReference(tag)); err != nil {
+			return err
+		}
+	}
+	if _, err := c.waitForShards(ctx); err != nil {
+		return err
+	}
+	c.releaseShards(nil)
+	for _, step := range c.fleet.Steps {
+		if step.Action == actionIdle {
+			continue
+		}
+		if _, err := c.getExpectedTree(ctx, step.Tag); err != nil {
+			return err
+		}
+	}
+	c.Logger.Info("waiting for the sites to start")
+	_, err := c.waitForShards(ctx)
+	return err
+}
+
+func (c *controller) runFleetStep(ctx context.Context, step FleetStep, report *FleetReport) error {
+	ctx, cancel := c.withStepTimeout(ctx)
+	defer cancel()
+	if step.Action == actionRelease {
+		_, err := c.pushImage(ctx, step.Tag, formatStagedReference(step.Tag))
+		if err != nil {
+			return err
+		}
+		if err := sleepSeconds(ctx, step.StagingSeconds); err != nil {
+			return err
+		}
+	}
+	c.releaseShards(nil)
+	if _, err := c.waitForShards(ctx); err != nil {
+		return err
+	}
+	moves, err := c.moveTags(ctx, step)
+	if err != nil {
+		return err
+	}
+	c.releaseShards(moves)
+	c.Logger.Info("waiting for the results")
+	messages, err := c.waitForResults(ctx, step)
+	if err != nil {
+		return err
+	}
+	result := mergeResults(cmp.Or(step.Name, step.buildStep().formatName()), messages)
+	result.IdleSeconds = step.Seconds
+	if step.Action != actionIdle {
+		result.VerifiedRobotCount, err = verifyTreeDigests(messages, ComputeTreeDigest(c.expectedTrees[step.Tag]), c.fleet.RobotCount)
+	}
+	report.Steps = append(report.Steps, result)
+	c.Logger.Info("finished a step", "name", result.Name, "verified_robots", result.VerifiedRobotCount, "summary", fmt.Sprintf("%+v", result.Summary))
+	if err != nil || !slices.ContainsFunc(step.Faults, isNodeFault) {
+		return err
+	}
+	if err := runShellCommand(ctx, c.nodeCommands.Restart); err != nil {
+		return err
+	}
+	return c.testbed.WaitForRegistry(ctx)
+}
+
+// moveTags moves all followed tags at once. A push moves the most popular tag at its end, and the others follow.
+func (c *controller) moveTags(ctx context.Context, step FleetStep) ([]tagMove, error) {
+	if step.Action == actionIdle {
+		return nil, nil
+	}
+	moves := make([]tagMove, c.fleet.TagCount)
+	if step.Action == actionPush {
+		var err error
+		if moves[0].Image.Tag, err = c.pushImage(ctx, step.Tag, formatFleetReference(0)); err != nil {
+			return nil, err
+		}
+	}
+	start := time.Now()
+	var group errgroup.Group
+	for index := range moves {
+		image := &moves[index].Image
+		if image.Reference = formatFleetReference(index); image.Digest == "" {
+			group.Go(func() (err error) {
+				image.Tag, err = testbed.RunJSON[testbed.Tag](ctx, c.testbed.Admin, "tag", "set", repository+"@"+c.pushedDigests[step.Tag], image.Reference)
+				return err
+			})
+		}
+	}
+	err := group.Wait()
+	for index := range moves {
+		moves[index].Age = time.Since(start)
+	}
+	return moves, err
+}
+
+func (c *controller) waitForResults(ctx context.Context, step FleetStep) ([]shardMessage, error) {
+	if index := slices.IndexFunc(step.Faults, isNodeFault); index >= 0 {
+		if err := sleepSeconds(ctx, step.Faults[index].AfterSeconds); err != nil {
+			return nil, err
+		}
+		if err := runShellCommand(ctx, c.nodeCommands.Kill); err != nil {
+			return nil, err
+		}
+	}
+	return c.waitForShards(ctx)
+}
+
+func runShellCommand(ctx context.Context, script string) error {
+	command := exec.CommandContext(ctx, "sh", "-c", script)
+	command.Stderr = os.Stderr
+	if err := command.Run(); err != nil {
+		return fmt.Errorf("run %q: %w", script, err)
+	}
+	return nil
+}

@@ -1,0 +1,136 @@
+package scenario
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/treediff"
+)
+
+// floorFactor is the multiple of a site's floor from which FleetSummary.ExcessSeconds counts.
+const floorFactor = 1.25
+
+// FleetReport is the merged result of all shards.
+type FleetReport struct {
+	Version int               `json:"version"`
+	Error   string            `json:"error,omitempty"`
+	Steps   []FleetStepResult `json:"steps"`
+}
+
+// FleetStepResult is the measurement of one step at all sites.
+type FleetStepResult struct {
+	Name               string        `json:"name"`
+	IdleSeconds        float64       `json:"idle_seconds,omitempty"`
+	VerifiedRobotCount int           `json:"verified_robots"`
+	Summary            FleetSummary  `json:"summary"`
+	Faults             []FaultResult `json:"faults,omitempty"`
+	Sites              []SiteResult  `json:"sites"`
+}
+
+// FleetSummary holds distributions over robots (times) and over sites (the rest).
+type FleetSummary struct {
+	ReadySeconds Distribution `json:"ready_seconds"`
+	// ExcessSeconds is the time to ready minus floorFactor times the site's floor.
+	ExcessSeconds          Distribution `json:"excess_seconds"`
+	PayloadBytes           Distribution `json:"payload_bytes"`
+	IPBytes                Distribution `json:"ip_bytes"`
+	IPToPayloadRatio       Distribution `json:"ip_to_payload_ratio"`
+	AddedDelayMilliseconds Distribution `json:"added_delay_ms"`
+}
+
+// Distribution holds nearest-rank percentiles.
+type Distribution struct {
+	Median float64 `json:"p50"`
+	P99    float64 `json:"p99"`
+	Max    float64 `json:"max"`
+}
+
+// NewDistribution sorts values and summarizes them to three decimals. It is zero if there are none.
+func NewDistribution(values []float64) Distribution {
+	if len(values) == 0 {
+		return Distribution{}
+	}
+	slices.Sort(values)
+	getPercentile := func(percent int) float64 { return math.Round(1000*values[(len(values)*percent+99)/100-1]) / 1000 }
+	return Distribution{getPercentile(50), getPercentile(99), getPercentile(100)}
+}
+
+func (d Distribution) formatValues(decimals int) string {
+	return fmt.Sprintf("%.*f / %.*f / %.*f", decimals, d.Median, decimals, d.P99, decimals, d.Max)
+}
+
+func mergeResults(name string, messages []shardMessage) FleetStepResult {
+	result := FleetStepResult{Name: name}
+	for _, message := range messages {
+		result.Sites = append(result.Sites, message.Result.Sites...)
+		result.Faults = append(result.Faults, message.Result.Faults...)
+	}
+	slices.SortFunc(result.Sites, func(a, b SiteResult) int { return strings.Compare(a.Name, b.Name) })
+	var ready, excess, payload, ip, ratios, delays []float64
+	for _, site := range result.Sites {
+		for _, seconds := range site.ReadySeconds {
+			ready, excess = append(ready, seconds), append(excess, seconds-floorFactor*site.FloorSeconds)
+		}
+		payload, ip = append(payload, float64(site.PayloadBytes)), append(ip, float64(site.IPBytes))
+		delays = append(delays, float64(site.AddedDelayMilliseconds))
+		if site.PayloadBytes > 0 {
+			ratios = append(ratios, float64(site.IPBytes)/float64(site.PayloadBytes))
+		}
+	}
+	result.Summary = FleetSummary{
+		NewDistribution(ready), NewDistribution(excess), NewDistribution(payload), NewDistribution(ip), NewDistribution(ratios), NewDistribution(delays),
+	}
+	return result
+}
+
+// ComputeTreeDigest hashes the content and metadata of tree. It omits the modification times of
+// directories, which an image leaves unspecified for a directory that no layer has an entry for.
+func ComputeTreeDigest(tree treediff.Tree) string {
+	hash := sha256.New()
+	for _, path := range slices.Sorted(maps.Keys(tree)) {
+		file := tree[path]
+		if isDirectory := file.LinkCount == 0; isDirectory {
+			file.ModTime = unix.Timespec{}
+		}
+		fmt.Fprintf(hash, "%q %#v\n", path, file)
+	}
+	return hex.EncodeToString(hash.Sum(nil))
+}
+
+// verifyTreeDigests returns how many robots have expectedDigest, and an error unless that is expectedCount.
+func verifyTreeDigests(messages []shardMessage, expectedDigest string, expectedCount int) (int, error) {
+	actualCount := 0
+	var wrongShards []int
+	for _, message := range messages {
+		actualCount += message.TreeDigests[expectedDigest]
+		if len(message.TreeDigests) != 1 || message.TreeDigests[expectedDigest] == 0 {
+			wrongShards = append(wrongShards, message.Shard)
+		}
+	}
+	if actualCount != expectedCount || len(wrongShards) > 0 {
+		return actualCount, fmt.Errorf("%d of %d mounted trees equal umoci's; shards %v have other trees", actualCount, expectedCount, wrongShards)
+	}
+	return actualCount, nil
+}
+
+// WriteTable writes one row per step.
+func (r *FleetReport) WriteTable(w io.Writer) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "STEP\tVERIFIED\tREADY, S\tOVER %g x FLOOR, S\tPAYLOAD BYTES\tIP BYTES\tIP/PAYLOAD\tP95 DELAY, MS\n", floorFactor)
+	for _, step := range r.Steps {
+		s := step.Summary
+		fmt.Fprintf(table, "%q\t%d\t%s\t%s\t%s\t%s\t%s\t%s\n", step.Name, step.VerifiedRobotCount, s.ReadySeconds.formatValues(1), s.ExcessSeconds.formatValues(1),
+			s.PayloadBytes.formatValues(0), s.IPBytes.formatValues(0), s.IPToPayloadRatio.formatValues(3), s.AddedDelayMilliseconds.formatValues(0))
+	}
+	fmt.Fprintln(table, "\nEach cell is p50 / p99 / maximum: over robots for times, otherwise over sites.")
+	return table.Flush()
+}

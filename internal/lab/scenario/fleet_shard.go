@@ -1,0 +1,191 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/lab/testbed"
+)
+
+// failureReportTimeout limits a shard's attempt to tell the controller why it failed.
+const failureReportTimeout = 5 * time.Second
+
+// FleetOptions are the inputs of the controller and the shards of a fleet run.
+type FleetOptions struct {
+	Options
+	Registry testbed.RemoteRegistry
+	// ControllerAddress is the host:port of the controller.
+	ControllerAddress string
+	ShardCount        int
+}
+
+// shard runs one machine's sites.
+type shard struct {
+	runner
+	fleet   *Fleet
+	options FleetOptions
+	// drawnSites is parallel to runner.sites.
+	drawnSites []fleetSite
+	// message is sent at the next barrier.
+	message shardMessage
+	disks   robotDisks
+}
+
+// RunShard runs the sites of the shard with the given index, counted from zero, in step with RunController.
+func RunShard(ctx context.Context, fleet *Fleet, options FleetOptions, index int) (err error) {
+	if err := errors.Join(checkRange("the number of shards", options.ShardCount, 1, fleet.SiteCount), checkRange("the shard index", index, 0, options.ShardCount-1)); err != nil {
+		return err
+	}
+	s := &shard{
+		runner: runner{Options: options.Options, scenario: &Scenario{StepTimeoutSeconds: fleet.StepTimeoutSeconds}},
+		fleet:  fleet, options: options, message: shardMessage{Shard: index, ShardCount: options.ShardCount},
+	}
+	config := testbed.Config{Executable: s.Executable, Directory: s.Directory, Seed: fleet.Seed + uint64(index)}
+	if s.testbed, err = testbed.Attach(ctx, config, options.Registry); err == nil {
+		defer func() { err = errors.Join(err, s.testbed.Close(), s.disks.unmountAll()) }()
+		err = s.runSteps(s.testbed.Context())
+	}
+	if err != nil {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), failureReportTimeout)
+		defer cancel()
+		s.message.Error = err.Error()
+		_, _ = s.waitAtBarrier(ctx) // The controller exits without a response.
+	}
+	return err
+}
+
+func (s *shard) waitAtBarrier(ctx context.Context) ([]tagMove, error) {
+	return postMessage(ctx, s.options.ControllerAddress, s.message)
+}
+
+func (s *shard) runSteps(ctx context.Context) error {
+	if err := s.startDrawnSites(ctx); err != nil {
+		return fmt.Errorf("start the sites: %w", err)
+	}
+	for index, step := range s.fleet.Steps {
+		if _, err := s.waitAtBarrier(ctx); err != nil {
+			return err
+		}
+		s.Logger.Info("starting a step", "step", index+1)
+		if err := s.runFleetStep(ctx, step); err != nil {
+			return fmt.Errorf("step %d: %w", index+1, err)
+		}
+	}
+	_, err := s.waitAtBarrier(ctx)
+	return err
+}
+
+func (s *shard) startDrawnSites(ctx context.Context) error {
+	ctx, cancel := s.withStepTimeout(ctx)
+	defer cancel()
+	if err := postFirstMessage(ctx, s.options.ControllerAddress, s.message); err != nil {
+		return err
+	}
+	for _, drawn := range s.fleet.drawSites(s.options.ShardCount) {
+		if drawn.shard < s.message.Shard {
+			s.testbed.Network.SkipSubnets(1)
+		} else if drawn.shard == s.message.Shard {
+			s.drawnSites = append(s.drawnSites, drawn)
+		}
+	}
+	robotsByTag := map[string][]*testbed.Robot{}
+	for index, drawn := range s.drawnSites {
+		if err := s.addSite(ctx, fmt.Sprintf("site%04d", drawn.index+1), formatFleetReference(drawn.tagIndex), drawn.SiteGroup); err != nil {
+			return err
+		}
+		for robotIndex, robot := range s.sites[index].Robots() {
+			robot.Client = s.options.Registry.Configure(robot.Client)
+			tag := drawn.initialTags[robotIndex]
+			robotsByTag[tag] = append(robotsByTag[tag], robot)
+		}
+	}
+	s.Logger.Info("seeding the robots", "sites", len(s.sites), "robots", len(s.listRobots()))
+	if err := s.seedDisks(ctx, robotsByTag); err != nil {
+		return err
+	}
+	s.Logger.Info("starting the agents")
+	if err := testbed.RunForEach(ctx, -1, s.sites, startAgents); err != nil {
+		return err
+	}
+	return s.waitForIdleUplinks(ctx)
+}
+
+func (s *shard) runFleetStep(ctx context.Context, fleetStep FleetStep) (err error) {
+	ctx, cancel := s.withStepTimeout(ctx)
+	defer cancel()
+	step := fleetStep.buildStep()
+	for _, fault := range fleetStep.Faults {
+		for index, drawn := range s.drawnSites {
+			if fault.affectsSite(drawn.index) {
+				step.Faults = append(step.Faults, fault.buildFault(index+1))
+			}
+		}
+	}
+	expected := map[*testbed.Robot]tagMove{}
+	s.message.Result, err = s.measureStep(ctx, step, func(ctx context.Context, step Step, result *StepResult) (*readiness, error) {
+		moves, err := s.waitAtBarrier(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for index, drawn := range s.drawnSites {
+			for _, robot := range s.sites[index].Robots() {
+				if drawn.tagIndex < len(moves) {
+					expected[robot] = moves[drawn.tagIndex]
+				}
+			}
+		}
+		return s.waitForRobots(ctx, step, expected, result)
+	})
+	s.message.TreeDigests = map[string]int{}
+	if err != nil || step.Action == actionIdle {
+		return err
+	}
+	return s.recordTreeDigests(ctx, expected)
+}
+
+// waitForRobots returns once the faults are undone and all robots, interrupted ones included, are ready.
+func (s *shard) waitForRobots(ctx context.Context, step Step, expected map[*testbed.Robot]tagMove, result *StepResult) (_ *readiness, err error) {
+	timings := &readiness{start: time.Now(), readyTimes: map[*testbed.Robot]time.Time{}}
+	result.Faults, err = s.runWithFaults(ctx, step, func(ctx context.Context) error {
+		if step.Action == actionIdle {
+			return sleepSeconds(ctx, step.Seconds)
+		}
+		return testbed.RunForEach(ctx, -1, s.sites, func(ctx context.Context, target *site) error {
+			return timings.waitForActiveRobots(ctx, target.Robots(), expected[target.getNewestRobot()].Image)
+		})
+	})
+	if err != nil || step.Action == actionIdle {
+		return timings, err
+	}
+	for robot, readyTime := range timings.readyTimes {
+		timings.readyTimes[robot] = readyTime.Add(expected[robot].Age)
+	}
+	return timings, testbed.RunForEach(ctx, -1, s.listRobots(), func(ctx context.Context, robot *testbed.Robot) error {
+		return robot.WaitForImage(ctx, expected[robot].Image)
+	})
+}
+
+// recordTreeDigests checks every robot's status and hashes its mounted tree.
+func (s *shard) recordTreeDigests(ctx context.Context, expected map[*testbed.Robot]tagMove) error {
+	s.Logger.Info("verifying the robots")
+	var mutex sync.Mutex
+	return testbed.RunForEach(ctx, runtime.GOMAXPROCS(0), s.listRobots(), func(ctx context.Context, robot *testbed.Robot) error {
+		image := expected[robot].Image
+		if err := verifyStatus(ctx, robot, image); err != nil {
+			return err
+		}
+		tree, err := robot.ReadMountedTree(ctx, image.Reference)
+		if err != nil {
+			return fmt.Errorf("%s: %w", robot.Name, err)
+		}
+		digest := ComputeTreeDigest(tree)
+		mutex.Lock()
+		defer mutex.Unlock()
+		s.message.TreeDigests[digest]++
+		return nil
+	})
+}

@@ -1,0 +1,52 @@
+package testbed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"strings"
+
+	"github.com/wisp-registry/wisp/internal/lab/link"
+)
+
+// RemoteRegistry describes a registry cluster on other machines.
+type RemoteRegistry struct {
+	// Endpoints have the form https://IPV4:PORT, because emulated hosts have no DNS.
+	Endpoints  []string
+	CAFile     string
+	AdminToken string
+	// GatewayPort is where link.ServeGateway listens on the machine of each endpoint.
+	GatewayPort uint16
+}
+
+// Configure returns client with the registry's endpoints and trust root.
+func (r RemoteRegistry) Configure(client Client) Client {
+	return client.WithEnvironment("WISP_REGISTRY="+strings.Join(r.Endpoints, ","), "WISP_CA_FILE="+r.CAFile)
+}
+
+// NewAdminClient returns a client with the admin token on this machine's own network.
+func (r RemoteRegistry) NewAdminClient(executable string) Client {
+	return r.Configure(NewLocalClient(executable)).WithEnvironment("WISP_TOKEN=" + r.AdminToken)
+}
+
+// Attach is like Start, but the uplinks lead to registry and Nodes is empty. config.Directory must be
+// absolute. The caller applies registry.Configure to the Client of each robot.
+func Attach(ctx context.Context, config Config, registry RemoteRegistry) (*Testbed, error) {
+	t := &Testbed{Network: link.NewNetwork(config.Seed), config: config, Admin: registry.NewAdminClient(config.Executable), AdminToken: registry.AdminToken}
+	if err := os.MkdirAll(t.getPath(LogDirectory), 0o755); err != nil {
+		return nil, err
+	}
+	t.lifetime, t.cancel = context.WithCancelCause(ctx)
+	for _, endpoint := range registry.Endpoints {
+		address, err := netip.ParseAddrPort(strings.TrimPrefix(endpoint, "https://"))
+		if err == nil {
+			err = t.Network.ConnectGateway(t.lifetime, netip.AddrPortFrom(address.Addr(), registry.GatewayPort), t.cancel)
+		}
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("registry endpoint %q (https://IPV4:PORT): %w", endpoint, err), t.Close())
+		}
+	}
+	return t, nil
+}
