@@ -54,6 +54,9 @@ func (e *encoder) expandInputs(ctx context.Context, inputs []*input) (isExpanded
 		return false
 	}
 	for _, current := range inputs {
+		if current.base == nil && len(current.target) >= smallItemSize {
+			continue // Modelling all of its expansion would exceed the decode budget.
+		}
 		maxSize, joinedSize := e.expansionBudget, int(measureJoinedBase(current.Base))
 		if e.hasManyItems || joinedSize > 0 {
 			// Such an item is not decoded through a temporary file.

@@ -13,8 +13,11 @@ const (
 	// quickly and each later one is encoded while its predecessors are sent.
 	firstBundleCapacity = 1 << 20
 	maxBundleCapacity   = 16 << 20
-	// maxModelledCapacity applies to files without a base at bundle.EffortFull, which is the slowest.
-	maxModelledCapacity = 8 << 20
+	// At bundle.EffortFull, one core encodes such files more slowly than a link carries them, so they are
+	// divided into more bundles.
+	firstModelledCapacity  = 512 << 10
+	maxModelledCapacity    = 8 << 20
+	minModelledBundleCount = 8
 	// maxModelledFirstPullSize limits bundle.EffortFull for a site without any image. Robots are often
 	// provisioned on a fast network, where the codec would be the bottleneck.
 	maxModelledFirstPullSize = 8 << 20
@@ -80,7 +83,7 @@ func (g *grouper) addNewFiles(files []*file, isFirstPull bool) {
 		effort = max(effort, bundle.EffortHigh)
 	}
 	if effort == bundle.EffortFull {
-		maxCapacity = maxModelledCapacity
+		capacity, maxCapacity = firstModelledCapacity, min(max(totalSize/minModelledBundleCount, firstBundleCapacity), maxModelledCapacity)
 	}
 	for index, current := range files {
 		item := bundle.NewItem(current.Object(), object.Info{})

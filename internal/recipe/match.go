@@ -21,6 +21,8 @@ type file struct {
 	base object.Info
 	// isBaseUnique means that the path of the file identifies base and no other content.
 	isBaseUnique bool
+	// isBaseWeak means that neither path nor samples suggest that base predicts most of the file.
+	isBaseWeak bool
 	// nameMatches lists the base files that its name matches equally well.
 	nameMatches sizeIndex
 }

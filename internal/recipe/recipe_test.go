@@ -157,7 +157,7 @@ func TestLargeFilesSpanBundles(t *testing.T) {
 func TestSmallFilesRespectItemLimit(t *testing.T) {
 	t.Parallel()
 	built, _ := buildRandomFiles(t, slices.Repeat([]int{8}, bundle.MaxItemCount+1)...)
-	require.Len(t, built.Bundles[0].Items, 1024)
+	require.Len(t, built.Bundles[0].Items, 512)
 	for _, spec := range built.Bundles {
 		require.NoError(t, spec.Validate())
 	}
@@ -233,7 +233,7 @@ func TestFailedApplyStoresNoManifestAndCanBeRetried(t *testing.T) {
 
 func TestApplyStoresFilesAsTheyArriveAndStopsOnCancellation(t *testing.T) {
 	t.Parallel()
-	built, registry := buildRandomFiles(t, 100, 1<<19, 1<<20)
+	built, registry := buildRandomFiles(t, 100, 1<<18, 1<<20)
 	download := newDownload(t.Context(), t, built, registry)
 	synctest.Test(t, func(t *testing.T) {
 		openPrefix := func(ctx context.Context, index int) (io.ReadCloser, error) {

@@ -17,6 +17,10 @@ const (
 	sketchSampleSize = 256 << 10
 	// minSimilarity is the number of equal buckets from which two sketches count as related.
 	minSimilarity = 6
+	// minStrongSimilarity is the number from which a base is expected to predict most of a file.
+	minStrongSimilarity = 32
+	// minCommonNameCount is the number of base files from which a name says nothing about content.
+	minCommonNameCount = 4
 	// maxPostingCount limits the contents that one bucket value nominates.
 	maxPostingCount = 8
 
@@ -182,6 +186,12 @@ func (s *sketchSet) matchContents(files []*file, candidates sizeIndex) {
 			if similarity := s.measureSimilarity(current.Object(), candidates[index]); similarity >= required {
 				current.base, required = candidates[index], similarity+1
 			}
+		}
+		current.isBaseWeak = !current.isBaseUnique && required < minStrongSimilarity
+		// A name as common as "changelog.gz" is no evidence by itself, and expanding a large file in vain delays its bundle.
+		isSizeSimilar := 4*min(current.Size, current.base.Size) >= 3*max(current.Size, current.base.Size)
+		if len(current.nameMatches) >= minCommonNameCount && required < 2*minSimilarity && current.Size >= minCheckedSize && !isSizeSimilar {
+			current.base = object.Info{}
 		}
 	}
 }

@@ -108,6 +108,9 @@ func (s splitter) splitFile(ctx context.Context, current *file) (pieces []piece,
 }
 
 func (f *file) estimateWorkSize() int64 {
+	if f.isBaseWeak && f.base.Size > 0 {
+		return min(deltaSpeedup*f.Size, max(f.Size, maxBundleCapacity))
+	}
 	if slices.Contains(archiveTypes, f.fileType) {
 		return typicalDeflateRatio * f.Size
 	}

@@ -14,27 +14,27 @@ import (
 const maxPendingTagCount = 32
 
 // SubscribeToTags returns a function that waits for the next tag that is set after this call. A slow caller
-// receives only the latest record of each of the most recently set tags.
-func (s *Store) SubscribeToTags() (waitForUpdate func(context.Context) (protocol.TagRecord, error)) {
-	pending, _ := lru.New[string, protocol.TagRecord](maxPendingTagCount) // Only a count below 1 is an error.
+// receives only the latest event of each of the most recently set tags.
+func (s *Store) SubscribeToTags() (waitForUpdate func(context.Context) (protocol.TagEvent, error)) {
+	pending, _ := lru.New[string, protocol.TagEvent](maxPendingTagCount) // Only a count below 1 is an error.
 	s.tagMirror.Observe(func(record Record[tagState]) {
 		if record.Value.isLive() {
-			pending.Add(record.Key, record.Value.Event.TagRecord)
+			pending.Add(record.Key, record.Value.Event)
 		}
 	})
 	pending.Purge() // Observe starts with the existing tags.
-	return func(ctx context.Context) (protocol.TagRecord, error) {
+	return func(ctx context.Context) (protocol.TagEvent, error) {
 		for ctx.Err() == nil {
 			changed := s.tagMirror.Changed()
-			if _, record, found := pending.RemoveOldest(); found {
-				return record, nil
+			if _, event, found := pending.RemoveOldest(); found {
+				return event, nil
 			}
 			select {
 			case <-changed:
 			case <-ctx.Done():
 			}
 		}
-		return protocol.TagRecord{}, context.Cause(ctx)
+		return protocol.TagEvent{}, context.Cause(ctx)
 	}
 }
 

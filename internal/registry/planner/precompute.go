@@ -28,33 +28,46 @@ func (s *Service) StartPrecomputation(listSiteVersions func(context.Context) ([]
 	waitForTagUpdate := s.config.Metadata.SubscribeToTags()
 	go s.tasks.run(func(ctx context.Context) (any, error) { //nolint:errcheck // It ends only with the service.
 		for {
-			record, err := waitForTagUpdate(ctx)
+			event, err := waitForTagUpdate(ctx)
 			if err != nil {
 				return nil, err
 			}
-			if err := s.precomputeTag(ctx, record, listSiteVersions); err != nil && ctx.Err() == nil && !protocol.HasCode(err, protocol.CodeNotFound) {
-				s.config.Logger.Warn("precompute plans", "reference", record.Reference(), "error", err)
+			if err := s.precomputeTag(ctx, event, listSiteVersions); err != nil && ctx.Err() == nil && !protocol.HasCode(err, protocol.CodeNotFound) {
+				s.config.Logger.Warn("precompute plans", "reference", event.Reference(), "error", err)
 			}
 		}
 	})
 }
 
-func (s *Service) precomputeTag(ctx context.Context, record protocol.TagRecord, listSiteVersions func(context.Context) ([][]protocol.Reference, error)) error {
-	version, err := s.resolveVersion(ctx, protocol.Reference{Repository: record.Repository, Digest: record.Version})
-	if err != nil {
-		return err
-	}
+// precomputeTag covers the tag's version, and the candidate and the pins of its rollout.
+func (s *Service) precomputeTag(ctx context.Context, event protocol.TagEvent, listSiteVersions func(context.Context) ([][]protocol.Reference, error)) error {
 	sites, err := listSiteVersions(ctx)
 	if err != nil {
 		return err
 	}
-	histories := rankHistories(sites, record.Repository)
-	previous, err := s.config.Metadata.GetPreviousVersion(ctx, record)
+	previous, err := s.config.Metadata.GetPreviousVersion(ctx, event.TagRecord)
 	if err != nil {
 		return err
 	}
-	if !previous.IsZero() {
-		histories = slices.Insert(histories, min(len(histories), 1), []protocol.Reference{{Repository: record.Repository, Digest: previous}})
+	for _, target := range event.ListVersions() {
+		histories, base := rankHistories(sites, event.Repository), protocol.Reference{Repository: event.Repository, Digest: event.Version}
+		if target == base {
+			base.Digest = previous
+		}
+		if !base.Digest.IsZero() {
+			histories = slices.Insert(histories, min(len(histories), 1), []protocol.Reference{base})
+		}
+		if err := s.precomputeVersion(ctx, target, histories); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Service) precomputeVersion(ctx context.Context, target protocol.Reference, histories [][]protocol.Reference) error {
+	version, err := s.resolveVersion(ctx, target)
+	if err != nil {
+		return err
 	}
 	for _, platform := range version.Platforms {
 		if err := s.precomputePlatform(ctx, platform, histories); err != nil {
