@@ -38,6 +38,7 @@ type Client struct {
 	config    Config
 	addresses []string
 	dials     singleflight.Group
+	downloads downloadPool
 
 	mutex   sync.Mutex
 	current *connection
@@ -67,6 +68,7 @@ func New(config Config) (*Client, error) {
 
 // Close closes the current connection. Running calls retry and later calls reconnect, so cancel them first.
 func (c *Client) Close() {
+	c.downloads.closeIdleConnections()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.current != nil {

@@ -30,6 +30,8 @@ type connection struct {
 	timeoutScale time.Duration
 	callCount    atomic.Int64
 	callStarted  notify.Signal
+	// needsParallelism reports that a response had protocol.ParallelHeader.
+	needsParallelism atomic.Bool
 	// lifetime ends, with the reason as its cause, when close is called.
 	lifetime context.Context
 	close    context.CancelCauseFunc
@@ -70,7 +72,11 @@ func dialConnection(ctx context.Context, address string, config Config, timeoutS
 func (c *connection) RoundTrip(request *http.Request) (*http.Response, error) {
 	request.Header.Set("Authorization", "Bearer "+c.token)
 	request.Header.Set("User-Agent", "wisp")
-	return c.http.Load().RoundTrip(request)
+	response, err := c.http.Load().RoundTrip(request)
+	if err == nil && response.Header.Get(protocol.ParallelHeader) != "" {
+		c.needsParallelism.Store(true)
+	}
+	return response, err
 }
 
 func (c *connection) isOpen() bool {

@@ -26,7 +26,9 @@ func (c *Client) ReadSegments(ctx context.Context, epoch uint64, descriptor prot
 			Epoch: epoch, Part: descriptor.Part.Digest, Offset: offset, Length: end - offset,
 		}))
 	}
-	return c.Do(ctx, protocol.ReadPart.Path, openBody, func(input io.Reader) error {
+	selected, release := c.downloads.acquireClient(c)
+	defer release()
+	return selected.Do(ctx, protocol.ReadPart.Path, openBody, func(input io.Reader) error {
 		for ; index < endIndex; index, segment = index+1, nil {
 			if _, length := descriptor.SegmentRange(index); segment == nil {
 				segment = make([]byte, 0, length)

@@ -65,7 +65,7 @@ func (s *pacerSet) activate(ctx context.Context, connection *net.TCPConn) {
 type pacingSample struct {
 	time           time.Time
 	deliveredCount uint32
-	// deliveryRate is the mean of the round trip that ends with this sample.
+	// deliveryRate is the mean of the half round trip that ends with this sample.
 	deliveryRate  float64
 	roundTripTime time.Duration
 }

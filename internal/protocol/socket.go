@@ -3,7 +3,6 @@ package protocol
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"net"
 	"sync"
 	"time"
@@ -64,14 +63,11 @@ func (s *Socket) Close() error {
 
 // ReadTCPInfo returns the kernel's counters for connection.
 func ReadTCPInfo(connection *net.TCPConn) (info *unix.TCPInfo, err error) {
-	raw, err := connection.SyscallConn()
-	if err != nil {
-		return nil, err
-	}
-	controlErr := raw.Control(func(descriptor uintptr) {
-		info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	err = controlSocket(connection, func(descriptor int) (err error) {
+		info, err = unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		return err
 	})
-	return info, errors.Join(controlErr, err)
+	return info, err
 }
 
 type socketListener struct{ *net.TCPListener }
