@@ -25,6 +25,8 @@ link, and a bundle is encoded once for all sites. The cost is the first pull of 
 Bundles of 32 MiB save 0.7% over 16 MiB and double the encoder's buffers and latency, so the builder stops at 16 MiB.
 Decoders accept 32 MiB. Bundles of 1 MiB cost 9% more, so only the first is that small, and the second is 4 MiB.
 
+[The delta policy](delta-policy.md) later made the level depend on the size of the update, and changed these sizes.
+
 ## Removed and rejected
 
 - **A probe for incompressible content.** The first encoder ran the default level and skipped the best level if nothing was

@@ -35,9 +35,28 @@ most compact whole encoding 4,589,148 bytes, which is 18 s of a 2 Mbps link. Eac
 The byte columns isolate two gains. For 3,927 files, a diff instead of the changed pages (uncompressed) saves a factor
 of 59, and omitting digests a further factor of 16.
 
+## Arithmetic coding of mtimes
+
+The table above is for mtimes as varints compressed by zstd. They now have an arithmetic-coded stream. Diff bytes for the
+synthetic 18,000-file image with a new mtime on every entry (`go test -run Entropy -v ./internal/manifest`):
+
+| New mtimes | Entropy | Varints and zstd | Arithmetic coder |
+|---|--:|--:|--:|
+| Increasing by 0 to 2 s | 3,923 | 8,338 | 4,590 |
+| Increasing by 0 to 4 timer ticks | 5,748 | 15,031 | 6,828 |
+| Increasing by 20 random bits of nanoseconds | 49,508 | 61,363 | 49,969 |
+| Random second of a minute | 14,622 | 17,520 | 15,806 |
+| Random second of a year | 61,663 | 72,451 | 62,950 |
+| Random microsecond of 10 minutes | 72,183 | 110,231 | 73,483 |
+| Random nanosecond of an hour | 103,251 | 119,757 | 104,562 |
+| Old mtime plus an hour and 0 to 99 s | 16,446 | 132,546 | 17,953 |
+
+The first model needed two corrections. It modelled a further bit only after 24 values with the same prefix, which learned
+timer ticks too slowly (9,256 bytes); a bit that has had only one value now needs 3. It also chose the unit from the mtime
+alone, so whole seconds added to nanosecond mtimes cost 78,211 bytes; equal nanoseconds now have their own unit.
+
 ## Remaining costs
 
-- Random mtimes cost 16% to 22% more than their entropy, as varints compressed by zstd. An arithmetic coder was not tried.
 - Uniformly scattered changes to 3% of the files rewrite 94% of the page bytes, at 128 entries a page. That costs registry
   and robot disk, not uplink bytes. Smaller pages would share more and multiply the objects of a manifest; no other size was measured.
 - A loaded manifest of 199,803 entries retains 42 MiB. A columnar layout would be smaller, but every caller would need
