@@ -76,3 +76,9 @@ when that is too slow.
 On 23 synthetic pairs (permutations, scattered edits, base64, integer and float arrays, text edits), compared with the best
 of bsdiff, zstd --patch-from and HDiffPatch, the default level's worst result was base64 of random bytes: 1,015,945 against
 1,001,066. The fast level's was appended source text: 103,034 against 99,778.
+
+## Result
+
+On an idle core, the default level decodes the tuning Go pairs at 73-76 MB/s and the held-out C++ pairs at 22-39 MB/s
+(medians of 3 runs). It misses 20 MB/s on the 0.5 MB tuning libraries (14-15) and on the held-out Go pairs (10).
+`EstimateCost` returned 0.4 to 1.4 times the measured time, and was lowest on those Go pairs.
