@@ -24,6 +24,7 @@ func newOCICommand() *cobra.Command {
 	flags.StringVar(&options.Executable, "wisp", "wisp", "the wisp binary under test")
 	flags.IntVar(&options.LastBuild, "last-build", 20, "push the tags from build-0 to this build")
 	flags.IntVar(&options.RunCount, "runs", 3, "number of runs on each registry")
+	flags.BoolVar(&options.IsPushOnly, "push-only", false, "skip the collection and the pulls")
 	parentDirectory := flags.String("work-dir", os.TempDir(), "existing directory in which the registries store their data")
 	isJSON := flags.Bool("json", false, "print the results as JSON")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {

@@ -21,6 +21,8 @@ type Options struct {
 	Corpus    string
 	LastBuild int
 	RunCount  int
+	// IsPushOnly skips the collection and the pulls.
+	IsPushOnly bool
 	// Directory receives all state.
 	Directory string
 }
@@ -57,7 +59,7 @@ func Run(ctx context.Context, options Options) (results []Result, err error) {
 		if m.registry, err = selected.start(ctx, options, m.Directory); err != nil {
 			return nil, err
 		}
-		if err = m.measurePushes(ctx); err == nil {
+		if err = m.measurePushes(ctx); err == nil && !options.IsPushOnly {
 			err = m.measureCollection(ctx)
 		}
 		m.registry.stop()

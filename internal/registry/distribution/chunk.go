@@ -2,7 +2,6 @@ package distribution
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,24 +10,22 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/object"
-	"github.com/wisp-registry/wisp/internal/ociimage"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
+	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
 
 const (
 	// maxAdmissionDelay prevents a deadlock: an unread body fills the HTTP/2 window that admitted uploads share.
 	maxAdmissionDelay = time.Minute
-	scanBufferSize    = 1 << 20
 	// Every 1<<mergeShift parts of one rank are rewritten as one, so a record grows with the logarithm of its chunks.
 	mergeShift = 5
 )
 
-// appendChunk commits the body of request to sink, and returns state with that chunk added.
-func (s *Service) appendChunk(ctx context.Context, request *http.Request, state record, sink *deduplicatingSink) (record, error) {
+// appendChunk commits the body of request to writer, and returns state with that chunk added.
+func (s *Service) appendChunk(ctx context.Context, request *http.Request, state record, writer *packstore.Writer) (record, error) {
 	body, err := newChunkReader(request, state.Content.Size)
 	if err != nil {
 		return state, err
@@ -46,55 +43,28 @@ func (s *Service) appendChunk(ctx context.Context, request *http.Request, state 
 	}
 	defer s.uploads.Release(1)
 
-	state.ChunkCount, state.Scan = state.ChunkCount+1, layerScan{}
+	state.ChunkCount++
 	keptCount := len(state.Parts) - bits.TrailingZeros(uint(state.ChunkCount))/mergeShift*(1<<mergeShift-1)
 	merged := s.openParts(ctx, state.Parts[keptCount:])
 	defer merged.Close()
-	var part object.Info
-	if state.ChunkCount == 1 && s.scans.TryAcquire(1) {
-		defer s.scans.Release(1)
-		part, state.Scan, err = storeAndScan(ctx, chunk, sink)
-	} else {
-		part, err = sink.writer.PutObject(ctx, io.MultiReader(merged, chunk))
-	}
-	if err != nil {
-		return state, err
-	}
+	part, err := s.storePart(ctx, io.MultiReader(merged, chunk), writer, state.ChunkCount == 1)
 	state.Parts, state.Content.Size = append(slices.Clone(state.Parts[:keptCount]), part), body.offset
-	return state, sink.commitObjects(ctx)
+	return state, err
 }
 
-// storeAndScan unpacks a first chunk while it arrives, because it is usually a whole layer. If it is not a valid
-// one, scan is zero, and the manifest that lists the blob as a layer reports the error.
-func storeAndScan(ctx context.Context, chunk io.Reader, sink *deduplicatingSink) (part object.Info, scan layerScan, err error) {
-	reader, writer := io.Pipe()
-	var scanner sync.WaitGroup
-	scanner.Go(func() {
-		if listing, diffID, err := ociimage.ScanStream(ctx, reader, sink); err == nil {
-			scan, _ = storeListing(ctx, listing, diffID, sink) // The commit of sink reports a storage error.
-		}
-		_, _ = io.Copy(io.Discard, reader) // The error is that of chunk.
-	})
-	buffered := bufio.NewWriterSize(writer, scanBufferSize)
-	if part, err = sink.writer.PutObject(ctx, io.TeeReader(chunk, buffered)); err == nil {
-		err = buffered.Flush()
+func (s *Service) storePart(ctx context.Context, content io.Reader, writer *packstore.Writer, isFirstChunk bool) (part object.Info, err error) {
+	if isFirstChunk {
+		scan := s.startScan()
+		defer func() { s.finishScanInput(scan, part) }()
+		content = io.TeeReader(content, scan)
 	}
-	writer.CloseWithError(err)
-	scanner.Wait()
-	return part, scan, err
-}
-
-// storeListing returns a zero layerScan if it fails.
-func storeListing(ctx context.Context, listing *ociimage.Listing, diffID object.Digest, sink object.Sink) (layerScan, error) {
-	encoded, err := listing.Encode()
+	if part, err = writer.PutObject(ctx, content); err == nil {
+		err = writer.Commit(ctx)
+	}
 	if err != nil {
-		return layerScan{}, err
+		return object.Info{}, err
 	}
-	stored, err := sink.PutObject(ctx, bytes.NewReader(encoded))
-	if err != nil {
-		return layerScan{}, err
-	}
-	return layerScan{DiffID: diffID, Listing: stored.Digest}, nil
+	return part, nil
 }
 
 // chunkReader checks a request body against its Content-Range and the size limit of a blob.

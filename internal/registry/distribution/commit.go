@@ -1,6 +1,7 @@
 package distribution
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -32,7 +33,7 @@ func (s *Service) commitDocument(ctx context.Context, pushed *document, reposito
 		return "", err
 	}
 	defer s.imports.Release(1)
-	session := &importSession{Service: s, document: pushed, children: children, sink: newDeduplicatingSink(s.Packs)}
+	session := &importSession{Service: s, document: pushed, children: children, sink: newDeduplicatingSink(ctx, s.Packs)}
 	defer session.sink.Close()
 	version, err := session.buildVersion(ctx)
 	if err == nil {
@@ -124,14 +125,27 @@ func (i *importSession) storePages(ctx context.Context) error {
 	return i.writeObjects(ctx, append(missing, object.ComputeDigest(i.document.content)))
 }
 
-// writeObjects writes pages from memory, and files from their layers.
+// writeObjects writes pages from memory, files from their layers, and the objects of blobs from condemned packs.
 func (i *importSession) writeObjects(ctx context.Context, digests []object.Digest) error {
-	var files []object.Digest
+	isPending := map[object.Digest]bool{}
 	for _, digest := range digests {
+		isPending[digest] = true
+	}
+	var files []object.Digest
+	for _, file := range i.imported.Files {
+		if isPending[file.Digest] {
+			files = append(files, file.Digest)
+			delete(isPending, file.Digest)
+		}
+	}
+	for digest := range isPending {
 		page, err := i.pages.OpenObject(ctx, digest)
+		if err == nil {
+			_, err = i.sink.writer.PutObject(ctx, page)
+		} else {
+			err = i.copyObject(ctx, digest, i.sink.writer)
+		}
 		if err != nil {
-			files = append(files, digest)
-		} else if _, err := i.sink.writer.PutObject(ctx, page); err != nil {
 			return err
 		}
 	}
@@ -139,9 +153,7 @@ func (i *importSession) writeObjects(ctx context.Context, digests []object.Diges
 		_, err := i.sink.writer.PutObject(ctx, content)
 		return err
 	})
-	if packstore.IsDataLoss(err) {
-		return ocihttp.Errorf(ocihttp.BlobUnknown, "a referenced blob was collected or damaged (%v)", err)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	return i.sink.commitObjects(ctx)
@@ -150,36 +162,42 @@ func (i *importSession) writeObjects(ctx context.Context, digests []object.Diges
 // commitVersion commits once all pages, files and blobs are durable in live packs.
 func (i *importSession) commitVersion(ctx context.Context, commit metadata.VersionCommit) error {
 	for range maxCommitAttempts {
-		blobObjects, err := i.listObjects(ctx, i.children)
-		if err != nil {
-			return err
-		}
-		confirmation, err := i.Packs.Confirm(ctx, slices.Concat(blobObjects, i.pages.ListDigests(), listDigests(i.imported.Files)))
-		if err != nil {
-			return err
-		}
-		if len(confirmation.Missing) > 0 {
-			if err := i.replaceMissing(ctx, confirmation.Missing); err != nil {
+		err := i.attemptCommit(ctx, commit)
+		if packstore.IsDataLoss(err) {
+			if err := i.reloadChildren(ctx, err); err != nil {
 				return err
 			}
-		} else if err := i.commitConfirmed(ctx, commit, confirmation); !errors.Is(err, metadata.ErrGenerationChanged) {
+		} else if !errors.Is(err, metadata.ErrGenerationChanged) {
 			return err
 		}
 	}
 	return protocol.Errorf(protocol.CodeUnavailable, "objects of manifest %s are still missing after %d attempts", i.document.digest, maxCommitAttempts)
 }
 
-// replaceMissing writes missing objects, unless a blob has changed its stored form, which may explain them.
-func (i *importSession) replaceMissing(ctx context.Context, missing []object.Digest) error {
-	current, err := i.loadClosure(ctx, i.children.listKeys())
+// attemptCommit fails with metadata.ErrGenerationChanged if a collection makes another attempt necessary.
+func (i *importSession) attemptCommit(ctx context.Context, commit metadata.VersionCommit) error {
+	blobObjects, err := i.listObjects(ctx, i.children)
 	if err != nil {
 		return err
 	}
-	isUnchanged := maps.EqualFunc(i.children, current, hasSameObjects)
-	if i.children = current; isUnchanged {
-		return i.writeObjects(ctx, missing)
+	confirmation, err := i.Packs.Confirm(ctx, slices.Concat(blobObjects, i.pages.ListDigests(), listDigests(i.imported.Files)))
+	if err != nil {
+		return err
 	}
-	return nil
+	if len(confirmation.Missing) > 0 {
+		return cmp.Or(i.writeObjects(ctx, confirmation.Missing), metadata.ErrGenerationChanged)
+	}
+	return i.commitConfirmed(ctx, commit, confirmation)
+}
+
+// reloadChildren succeeds if a blob has changed its stored form, which may explain readErr.
+func (i *importSession) reloadChildren(ctx context.Context, readErr error) error {
+	current, err := i.loadClosure(ctx, i.children.listKeys())
+	if err == nil && maps.EqualFunc(i.children, current, hasSameObjects) {
+		err = ocihttp.Errorf(ocihttp.BlobUnknown, "a referenced blob is damaged (%v)", readErr)
+	}
+	i.children = current
+	return err
 }
 
 // commitConfirmed fails with metadata.ErrGenerationChanged only if a pack of confirmation was condemned.

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage/layerrecipe"
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
 
@@ -106,5 +108,41 @@ func (s *Service) checkIntact(ctx context.Context, key string, records closure) 
 	if len(digests) > 0 || packstore.IsDataLoss(err) {
 		return newUnknownError(key)
 	}
+	return err
+}
+
+// confirmObjects is packstore.Store.Confirm, but copies an object of a condemned pack to writer, instead of waiting
+// for the collection to do so. Only unreadable objects are missing from the result.
+func (s *Service) confirmObjects(ctx context.Context, digests []object.Digest, writer *packstore.Writer) (packstore.Confirmation, error) {
+	for range maxCommitAttempts {
+		confirmation, err := s.Packs.Confirm(ctx, digests)
+		if err != nil {
+			return confirmation, err
+		}
+		copyCount := 0
+		for _, digest := range slices.Compact(slices.SortedFunc(slices.Values(confirmation.Missing), object.Digest.Compare)) {
+			if err := s.copyObject(ctx, digest, writer); err == nil {
+				copyCount++
+			} else if !packstore.IsDataLoss(err) {
+				return confirmation, err
+			}
+		}
+		if copyCount == 0 {
+			return confirmation, nil
+		}
+		if err := writer.Commit(ctx); err != nil {
+			return confirmation, err
+		}
+	}
+	return packstore.Confirmation{}, protocol.Errorf(protocol.CodeUnavailable, "objects are still in condemned packs after %d attempts", maxCommitAttempts)
+}
+
+func (s *Service) copyObject(ctx context.Context, digest object.Digest, writer *packstore.Writer) error {
+	content, err := s.Packs.OpenObject(ctx, digest)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	_, err = writer.PutObject(ctx, content)
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"runtime"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,11 +14,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
 
-const (
-	// minConvertedSize is the size below which a recipe would save too little.
-	minConvertedSize         = 16 << 10
-	maxConcurrentConversions = 2
-)
+// minConvertedSize is the size below which a recipe would save too little.
+const minConvertedSize = 16 << 10
 
 // convertLayers replaces original layers with recipes. It runs in a collection, because only that frees their
 // space. A failure, such as a full disk, must not stop the collection; the next one tries again.
@@ -27,7 +25,7 @@ func (s *Service) convertLayers(ctx context.Context) error {
 		return err
 	}
 	conversions, conversionContext := errgroup.WithContext(ctx)
-	conversions.SetLimit(maxConcurrentConversions)
+	conversions.SetLimit(min(max(runtime.GOMAXPROCS(0)/8, 2), 4))
 	for _, blob := range blobs {
 		if value := blob.Value; value.Recipe.IsZero() && !value.IsUnsuitableForRecipe && !value.Scan.Listing.IsZero() && value.Content.Size >= minConvertedSize {
 			conversions.Go(func() error { return s.convertLayer(conversionContext, blob.Key, value) })
@@ -56,7 +54,7 @@ func (s *Service) convertLayer(ctx context.Context, key string, blob record) err
 
 // replaceWithRecipe changes the record of a blob only after the stored recipe has yielded exactly its content.
 func (s *Service) replaceWithRecipe(ctx context.Context, key string, blob record) error {
-	sink := newDeduplicatingSink(s.Packs)
+	sink := newDeduplicatingSink(ctx, s.Packs)
 	defer sink.Close()
 	root, err := layerrecipe.Build(ctx, func() io.ReadCloser { return s.openContent(ctx, key, blob) }, sink)
 	if err != nil {

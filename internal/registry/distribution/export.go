@@ -44,7 +44,7 @@ func (s *Service) ensureExport(ctx context.Context, versionDigest object.Digest,
 		return "", err
 	}
 	defer s.exports.Release(1)
-	session := &exportSession{Service: s, sink: newDeduplicatingSink(s.Packs)}
+	session := &exportSession{Service: s, sink: newDeduplicatingSink(ctx, s.Packs)}
 	defer session.sink.Close()
 	defer func() { s.releasePins(ctx, session.pinnedKeys) }()
 	rootKey, err := session.storeVersion(ctx, versionDigest, version)

@@ -2,6 +2,7 @@ package distribution
 
 import (
 	"context"
+	"io"
 	"slices"
 
 	"github.com/opencontainers/go-digest"
@@ -20,4 +21,21 @@ func ExpirePins(ctx context.Context, store *metadata.Store, digests ...digest.Di
 		}
 	}
 	return err
+}
+
+// CopyListing replaces the cached listing of the layer target with that of source.
+func CopyListing(ctx context.Context, store *metadata.Store, source, target digest.Digest) error {
+	service := NewService(Config{Metadata: store})
+	defer service.Close()
+	stored, err := service.getRecord(ctx, getBlobKey(source))
+	if err == nil {
+		_, err = service.rewriteRecord(ctx, getBlobKey(target), func(value *record) { value.Scan.Listing = stored.Value.Scan.Listing })
+	}
+	return err
+}
+
+// OpenBlob returns the reader that a download of blob uses.
+func (s *Service) OpenBlob(ctx context.Context, blob digest.Digest) (io.ReadCloser, error) {
+	stored, err := s.getRecord(ctx, getBlobKey(blob))
+	return s.openContent(ctx, stored.Key, stored.Value), err
 }

@@ -102,7 +102,12 @@ func (i *importSession) OpenBlob(ctx context.Context, descriptor v1.Descriptor) 
 
 // GetListing implements ociimage.ListingCache.
 func (i *importSession) GetListing(ctx context.Context, key object.Digest) *ociimage.Listing {
-	scan := i.children[blobPrefix+i.layers[key].Blob.Digest.String()].Scan
+	blob := i.layers[key].Blob.Digest
+	scan := i.children[blobPrefix+blob.String()].Scan
+	if scan.Listing.IsZero() {
+		scan = i.waitForScan(ctx, blob)
+		i.recordScan(ctx, blob, scan)
+	}
 	if scan.Listing.IsZero() || scan.DiffID != i.layers[key].DiffID {
 		return nil
 	}
@@ -116,11 +121,8 @@ func (i *importSession) GetListing(ctx context.Context, key object.Digest) *ocii
 
 // PutListing implements ociimage.ListingCache.
 func (i *importSession) PutListing(ctx context.Context, key object.Digest, listing *ociimage.Listing) {
-	scan, err := storeListing(ctx, listing, i.layers[key].DiffID, i.sink)
-	if err == nil {
-		_, err = i.rewriteRecord(ctx, blobPrefix+i.layers[key].Blob.Digest.String(), func(blob *record) { blob.Scan = scan })
-	}
-	if err != nil {
-		i.Logger.Warn("cannot cache a layer listing", "layer", i.layers[key].Blob.Digest, "error", err)
+	// The commit of the sink reports a storage error.
+	if scan, err := storeListing(ctx, listing, i.layers[key].DiffID, i.sink); err == nil {
+		i.recordScan(ctx, i.layers[key].Blob.Digest, scan)
 	}
 }

@@ -140,8 +140,10 @@ func (s *Service) rewriteRecord(ctx context.Context, key string, modify func(*re
 // storeRecord atomically creates or modifies a record, which may reference addedObjects afterwards. prepare may be
 // called several times, and may add to the transaction.
 func (s *Service) storeRecord(ctx context.Context, key string, addedObjects []object.Digest, prepare func(*metadata.Record[record], *metadata.Transaction) error) error {
+	writer := s.Packs.NewWriter()
+	defer writer.Close()
 	_, err := metadata.RetryOnConflict(func() (int64, error) {
-		confirmation, err := s.Packs.Confirm(ctx, addedObjects)
+		confirmation, err := s.confirmObjects(ctx, addedObjects, writer)
 		if err != nil {
 			return 0, err
 		}

@@ -10,10 +10,12 @@ import (
 	"net/http"
 	"sync"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -46,6 +48,7 @@ type Service struct {
 	Config
 	records                          *metadata.Table[record]
 	uploads, scans, imports, exports *semaphore.Weighted
+	recentScans                      *lru.Cache[object.Digest, *scanOutcome]
 	runningExports                   singleflight.Group
 
 	// lifetime ends the goroutines counted by background.
@@ -61,11 +64,12 @@ func NewService(config Config) *Service {
 		uploads: semaphore.NewWeighted(maxConcurrentUploads), scans: semaphore.NewWeighted(maxConcurrentScans),
 		imports: semaphore.NewWeighted(maxConcurrentImports), exports: semaphore.NewWeighted(maxConcurrentExports),
 	}
+	s.recentScans, _ = lru.New[object.Digest, *scanOutcome](recentScanCount) // Fails only if the size is not positive.
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	return s
 }
 
-// Close aborts running exports. No request may be running.
+// Close aborts running scans and exports. No request may be running.
 func (s *Service) Close() {
 	s.stop()
 	s.background.Wait()

@@ -26,8 +26,10 @@ var batchBuffers = sync.Pool{New: func() any { return new([batchCapacity]byte) }
 
 // deduplicatingSink is an object.Sink that writes only the objects that the cluster lacks.
 type deduplicatingSink struct {
-	packs  *packstore.Store
-	writer *packstore.Writer
+	// lifetime bounds flushes, which outlive the calls that start them.
+	lifetime context.Context
+	packs    *packstore.Store
+	writer   *packstore.Writer
 
 	mutex    sync.Mutex
 	isSeen   map[object.Digest]bool
@@ -39,12 +41,12 @@ type deduplicatingSink struct {
 	flushErr   error
 }
 
-func newDeduplicatingSink(packs *packstore.Store) *deduplicatingSink {
-	return &deduplicatingSink{packs: packs, writer: packs.NewWriter(), isSeen: map[object.Digest]bool{}, batch: map[object.Digest]io.Reader{}}
+func newDeduplicatingSink(lifetime context.Context, packs *packstore.Store) *deduplicatingSink {
+	return &deduplicatingSink{lifetime: lifetime, packs: packs, writer: packs.NewWriter(), isSeen: map[object.Digest]bool{}, batch: map[object.Digest]io.Reader{}}
 }
 
 // PutObject implements object.Sink. The object is durable after commitObjects.
-func (d *deduplicatingSink) PutObject(ctx context.Context, content io.Reader) (object.Info, error) {
+func (d *deduplicatingSink) PutObject(_ context.Context, content io.Reader) (object.Info, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.buffer == nil {
@@ -56,7 +58,7 @@ func (d *deduplicatingSink) PutObject(ctx context.Context, content io.Reader) (o
 		return object.Info{}, err
 	}
 	if buffered.Len() == limit {
-		return d.putLargeObject(ctx, io.MultiReader(buffered, content))
+		return d.putLargeObject(io.MultiReader(buffered, content))
 	}
 	info := object.ComputeInfo(buffered.Bytes())
 	if !d.isSeen[info.Digest] {
@@ -65,10 +67,10 @@ func (d *deduplicatingSink) PutObject(ctx context.Context, content io.Reader) (o
 	if d.usedSize < batchSize && len(d.batch) < batchLength {
 		return info, nil
 	}
-	return info, d.flushBatch(ctx)
+	return info, d.flushBatch()
 }
 
-func (d *deduplicatingSink) putLargeObject(ctx context.Context, content io.Reader) (object.Info, error) {
+func (d *deduplicatingSink) putLargeObject(content io.Reader) (object.Info, error) {
 	hasher := object.NewHasher()
 	spooled, err := spool.CreateCompressed(func(output io.Writer) error {
 		_, err := io.Copy(io.MultiWriter(hasher, output), content)
@@ -82,20 +84,20 @@ func (d *deduplicatingSink) putLargeObject(ctx context.Context, content io.Reade
 		return info, spooled.Close()
 	}
 	d.isSeen[info.Digest] = true
-	return info, d.startFlush(ctx, map[object.Digest]io.Reader{info.Digest: spooled}, func() { spooled.Close() })
+	return info, d.startFlush(map[object.Digest]io.Reader{info.Digest: spooled}, func() { spooled.Close() })
 }
 
-func (d *deduplicatingSink) flushBatch(ctx context.Context) error {
+func (d *deduplicatingSink) flushBatch() error {
 	if d.buffer == nil {
 		return nil
 	}
 	buffer, batch := d.buffer, d.batch
 	d.buffer, d.usedSize, d.batch = nil, 0, map[object.Digest]io.Reader{}
-	return d.startFlush(ctx, batch, func() { batchBuffers.Put(buffer) })
+	return d.startFlush(batch, func() { batchBuffers.Put(buffer) })
 }
 
 // startFlush writes the missing objects among contents in the background, and then calls release.
-func (d *deduplicatingSink) startFlush(ctx context.Context, contents map[object.Digest]io.Reader, release func()) error {
+func (d *deduplicatingSink) startFlush(contents map[object.Digest]io.Reader, release func()) error {
 	if d.background.Wait(); d.flushErr != nil || len(contents) == 0 {
 		release()
 		return d.flushErr
@@ -103,9 +105,9 @@ func (d *deduplicatingSink) startFlush(ctx context.Context, contents map[object.
 	d.background.Go(func() {
 		defer release()
 		var missing []object.Digest
-		missing, d.flushErr = d.packs.FindMissing(ctx, slices.Collect(maps.Keys(contents)))
+		missing, d.flushErr = d.packs.FindMissing(d.lifetime, slices.Collect(maps.Keys(contents)))
 		for ; d.flushErr == nil && len(missing) > 0; missing = missing[1:] {
-			_, d.flushErr = d.writer.PutObject(ctx, contents[missing[0]])
+			_, d.flushErr = d.writer.PutObject(d.lifetime, contents[missing[0]])
 		}
 	})
 	return nil
@@ -114,7 +116,7 @@ func (d *deduplicatingSink) startFlush(ctx context.Context, contents map[object.
 func (d *deduplicatingSink) commitObjects(ctx context.Context) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	err := d.flushBatch(ctx)
+	err := d.flushBatch()
 	if d.background.Wait(); err != nil || d.flushErr != nil {
 		return errors.Join(err, d.flushErr)
 	}

@@ -1,7 +1,6 @@
 package distribution
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -106,9 +105,9 @@ func (s *Service) receiveChunk(ctx context.Context, e exchange, previous upload)
 	if isFinal && err != nil {
 		return err
 	}
-	sink := newDeduplicatingSink(s.Packs)
-	defer sink.Close()
-	state, err := s.appendChunk(ctx, e.request, previous.Value, sink)
+	writer := s.Packs.NewWriter()
+	defer writer.Close()
+	state, err := s.appendChunk(ctx, e.request, previous.Value, writer)
 	if err != nil {
 		return err
 	}
@@ -140,7 +139,7 @@ func (s *Service) finishUpload(ctx context.Context, e exchange, previous upload,
 	err = s.storeRecord(ctx, getBlobKey(expected), listDigests(state.Parts), func(stored *metadata.Record[record], transaction *metadata.Transaction) error {
 		// The new parts replace a recipe too, which repairs a damaged blob.
 		blob := &stored.Value
-		blob.Content, blob.Parts, blob.Recipe, blob.Scan = state.Content, state.Parts, object.Digest{}, cmp.Or(state.Scan, blob.Scan)
+		blob.Content, blob.Parts, blob.Recipe = state.Content, state.Parts, object.Digest{}
 		blob.pinForRepository(e.Repository)
 		if previous.Exists() {
 			transaction.Then = append(transaction.Then, s.records.Delete(previous.Key))
