@@ -51,3 +51,19 @@ func TestArchivesSeedASiteWithoutUplink(t *testing.T) {
 	s.runAdmin("archive", "load", full, "--data-dir", robots[0].directory)
 	require.Equal(t, second, robots[0].getActiveDigest())
 }
+
+func TestOutdatedArchiveIsTheBaseOfTheRunningUpdate(t *testing.T) {
+	s := startSite(t)
+	s.pushImage(followedTag, fileSizes{"map": 30 * mebibyte})
+	outdated, _ := s.saveArchive()
+	files := fileSizes{"map": 30 * mebibyte, "route": 1000}
+	digest := s.pushImage(followedTag, files)
+	s.runAdmin("uplink", "set", "depot", "--mbps", "0.5")
+	robots := s.startAgents(2)
+	s.waitForUplinkBytes(200_000)
+
+	s.runAdmin("archive", "load", outdated, "--data-dir", robots[1].directory)
+	s.uplinkBytes.Store(0)
+	s.requireImage(followedTag, digest, files, robots...)
+	s.requireUplinkBytes(mebibyte)
+}

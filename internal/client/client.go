@@ -11,8 +11,10 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -35,10 +37,11 @@ type Config struct {
 
 // Client is safe for concurrent use. It connects on the first call.
 type Client struct {
-	config    Config
-	addresses []string
-	dials     singleflight.Group
-	downloads downloadPool
+	config       Config
+	addresses    []string
+	dials        singleflight.Group
+	downloads    downloadPool
+	expectedRate atomic.Int64
 
 	mutex   sync.Mutex
 	current *connection
@@ -76,6 +79,9 @@ func (c *Client) Close() {
 	}
 }
 
+// SetExpectedRate sets the value of protocol.ExpectedRateHeader for later connections.
+func (c *Client) SetExpectedRate(bytesPerSecond int64) { c.expectedRate.Store(bytesPerSecond) }
+
 // getConnection returns the open connection, or dials the next endpoint. Concurrent callers share one dial.
 func (c *Client) getConnection(ctx context.Context) (*connection, error) {
 	result := c.dials.DoChan("", func() (any, error) { return c.reuseOrDial(context.WithoutCancel(ctx)) })
@@ -107,6 +113,7 @@ func (c *Client) reuseOrDial(ctx context.Context) (*connection, error) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	dialed.expectedRate = strconv.FormatInt(c.expectedRate.Load(), 10)
 	c.current, c.hasConnected = dialed, true
 	return dialed, nil
 }

@@ -30,6 +30,8 @@ type connection struct {
 	timeoutScale time.Duration
 	callCount    atomic.Int64
 	callStarted  notify.Signal
+	// expectedRate is constant, so that it costs one byte after its first use.
+	expectedRate string
 	// needsParallelism reports that a response had protocol.ParallelHeader.
 	needsParallelism atomic.Bool
 	// lifetime ends, with the reason as its cause, when close is called.
@@ -72,6 +74,9 @@ func dialConnection(ctx context.Context, address string, config Config, timeoutS
 func (c *connection) RoundTrip(request *http.Request) (*http.Response, error) {
 	request.Header.Set("Authorization", "Bearer "+c.token)
 	request.Header.Set("User-Agent", "wisp")
+	if request.URL.Path == protocol.ReadPart.Path {
+		request.Header.Set(protocol.ExpectedRateHeader, c.expectedRate)
+	}
 	response, err := c.http.Load().RoundTrip(request)
 	if err == nil && response.Header.Get(protocol.ParallelHeader) != "" {
 		c.needsParallelism.Store(true)

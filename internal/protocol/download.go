@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -16,6 +17,9 @@ const minUplinkRoundTrip = 100 * time.Millisecond
 // ParallelHeader, on a response, asks the client to spread its range requests over several connections,
 // because the registry's congestion control takes random loss for congestion.
 const ParallelHeader = "Wisp-Parallel"
+
+// ExpectedRateHeader, on a request, states the bytes per second of the site's previous download, or zero.
+const ExpectedRateHeader = "Wisp-Rate"
 
 // IsUplink reports whether connection has the round-trip time of a cellular or satellite link.
 func IsUplink(connection *net.TCPConn) bool {
@@ -54,7 +58,8 @@ func newDownloadHandler(next http.Handler) http.Handler {
 		switch socket := GetSocket(request.Context()); {
 		case request.URL.Path != ReadPart.Path || socket == nil || !IsUplink(socket.TCPConn):
 		case hasBBR(socket.TCPConn):
-			pacers.activate(request.Context(), socket.TCPConn)
+			expectedRate, _ := strconv.ParseUint(request.Header.Get(ExpectedRateHeader), 10, 32) // It is only a hint.
+			pacers.activate(request.Context(), socket.TCPConn, expectedRate)
 		default:
 			writer.Header().Set(ParallelHeader, "1")
 		}

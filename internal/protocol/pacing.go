@@ -16,13 +16,16 @@ import (
 const (
 	pacingInterval = 50 * time.Millisecond
 	// restartInterval is shorter than the 10 s after which BBR stops sending for two round trips to measure the
-	// path's delay. A restarted BBR empties the queue too, but keeps the link busy.
+	// path's delay.
 	restartInterval = 8 * time.Second
 	// targetQueueDelay is the queueing delay at which the pacing rate equals the link's rate.
 	targetQueueDelay = 120 * time.Millisecond
 	// minLinkRate is just below the slowest supported uplink, 1 Mbit/s. It is the first estimate, and it keeps
 	// jitter and competing traffic from starving a download.
 	minLinkRate = 110e3
+	// The queue is drained during the first drainSampleCount of every cycleSampleCount samples. A standing queue
+	// would otherwise become part of the minimum round-trip time, and grow in every window.
+	drainSampleCount, cycleSampleCount = int(750 * time.Millisecond / pacingInterval), int(10 * time.Second / pacingInterval)
 	// minPacingGain limits how fast a queue is drained.
 	minPacingGain = 0.7
 	// startupGain applies to an empty queue until the link has been filled once.
@@ -30,15 +33,16 @@ const (
 	// steadyResponse is the fraction of the delay error that one round trip corrects after that.
 	steadyResponse = 0.5
 	// rateSampleCount and delaySampleCount are the windows of the maximum delivery rate and the minimum
-	// round-trip time. The latter spans a restart of BBR, which empties the queue.
+	// round-trip time. The latter exceeds cycleSampleCount.
 	rateSampleCount, delaySampleCount = int(6 * time.Second / pacingInterval), int(15 * time.Second / pacingInterval)
 )
 
 // pacerSet maps each paced *net.TCPConn to the channel that wakes its goroutine. The zero value is ready.
 type pacerSet struct{ wakeups sync.Map }
 
-// activate paces connection, which carries the request of ctx, until it is idle.
-func (s *pacerSet) activate(ctx context.Context, connection *net.TCPConn) {
+// activate paces connection, which carries the request of ctx, until it is idle. expectedRate, unless zero,
+// shortens the startup of a new connection.
+func (s *pacerSet) activate(ctx context.Context, connection *net.TCPConn, expectedRate uint64) {
 	value, isRunning := s.wakeups.LoadOrStore(connection, make(chan struct{}, 1))
 	wakeup := value.(chan struct{})
 	select {
@@ -51,7 +55,8 @@ func (s *pacerSet) activate(ctx context.Context, connection *net.TCPConn) {
 	lifetime, _ := GetConnectionLifetime(ctx) // A request that has a Socket has a lifetime.
 	go func() {
 		defer s.wakeups.Delete(connection)
-		for controller := (&pacingController{restartTime: time.Now()}); ; {
+		controller := &pacingController{restartTime: time.Now(), expectedRate: float64(expectedRate)}
+		for {
 			select {
 			case <-wakeup:
 				controller.paceUntilIdle(connection)
@@ -75,6 +80,8 @@ type pacingSample struct {
 type pacingController struct {
 	samples       []pacingSample
 	hasFilledLink bool
+	cycleIndex    int
+	expectedRate  float64
 	// isLinkRateMeasured is false while the delivery rate is below minLinkRate, where only BBR limits the queue.
 	isLinkRateMeasured bool
 	restartTime        time.Time
@@ -124,10 +131,17 @@ func (c *pacingController) computeRate(now time.Time, info *unix.TCPInfo) float6
 	}
 	c.isLinkRateMeasured = linkRate > minLinkRate
 	delayError := (targetQueueDelay - (latest.roundTripTime - baseRoundTrip)).Seconds()
+	if delayError < 0 {
+		// The link is busy, so the current rate is its rate. A burst of acknowledgments inflates the maximum.
+		linkRate = max(minLinkRate, latest.deliveryRate)
+	}
 	if c.hasFilledLink = c.hasFilledLink || delayError < 0; c.hasFilledLink {
+		if c.cycleIndex = (c.cycleIndex + 1) % cycleSampleCount; c.cycleIndex < drainSampleCount {
+			return linkRate * minPacingGain
+		}
 		return linkRate * max(1+steadyResponse*delayError/baseRoundTrip.Seconds(), minPacingGain)
 	}
-	return linkRate * (1 + (startupGain-1)*delayError/targetQueueDelay.Seconds())
+	return max(linkRate, c.expectedRate/startupGain) * (1 + (startupGain-1)*delayError/targetQueueDelay.Seconds())
 }
 
 func (c *pacingController) addSample(now time.Time, info *unix.TCPInfo) pacingSample {

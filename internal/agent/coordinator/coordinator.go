@@ -183,6 +183,9 @@ func (c *Coordinator) applyEvent(event func()) {
 	decision := c.machine.Step(now, view)
 	c.logTransition(c.snapshot.Decision, decision)
 	c.snapshot.View, c.snapshot.Decision = view, decision
+	if leader, _ := view.FindLeader(); leader.DownloadRate > 0 {
+		c.config.Registry.SetExpectedRate(leader.DownloadRate)
+	}
 	if c.stepTimer.Stop(); decision.Deadline != 0 {
 		c.stepTimer.Reset(decision.Deadline - now)
 	}

@@ -137,3 +137,46 @@ func TestRobotThatCannotPersistTagsDoesNotLead(t *testing.T) {
 	require.Equal(t, site.Decision{StallReason: "disk is full"}, newLeader().Step(time.Hour, view))
 	require.Equal(t, site.RoleChallenger, newMachine().Step(2*time.Second, site.View{view[1], view[0]}).Lease.Role)
 }
+
+func TestUplinkBudgetHoldsDownloadWithoutCancellingIt(t *testing.T) {
+	t.Parallel()
+	machine, view := newLeader(), site.View{newRequester("a", testTarget)}
+	view[0].Plans = []site.Plan{testPlan}
+	machine.HandlePolicy(protocol.UplinkPolicy{RemainingBytes: 100})
+	require.True(t, machine.ReserveBytes(60))
+	require.True(t, machine.ReserveBytes(40))
+	require.False(t, machine.ReserveBytes(1))
+	decision := machine.Step(0, view)
+	require.Zero(t, decision.Download)
+	require.Contains(t, decision.StallReason, "budget")
+	require.False(t, view.ShouldCancelUpdate(testTarget.Manifest, otherTarget.Manifest))
+	machine.HandlePolicy(protocol.UplinkPolicy{})
+	require.Equal(t, testTarget, machine.Step(0, view).Download)
+}
+
+func TestWaitingLeaderKeepsOtherRecords(t *testing.T) {
+	t.Parallel()
+	records := []protocol.Transfer{{Manifest: testTarget.Manifest, Holders: []string{"b"}}, {Manifest: otherTarget.Manifest, Holders: []string{"c"}}}
+	actual := newLeader(records...).Step(0, site.View{newRequester("a", testTarget)}).Transfers
+	records[0].IsAwaited = true
+	require.Equal(t, records, actual)
+}
+
+func TestSlowUplinkReplacesAtMostTwoLeaders(t *testing.T) {
+	t.Parallel()
+	require.False(t, site.View{{}}.ShouldSlowLeaderYield())
+	require.True(t, site.View{{}, {WasSlow: true}, {}}.ShouldSlowLeaderYield())
+	require.False(t, site.View{{}, {WasSlow: true}, {WasSlow: true}, {}}.ShouldSlowLeaderYield())
+}
+
+func TestEvictingExcessManifestsMakesBasesExhaustive(t *testing.T) {
+	t.Parallel()
+	view := site.View{{Name: "amd64"}, {Name: "arm64"}}
+	for index := range 36 {
+		view[index%2].Manifests = append(view[index%2].Manifests, object.Digest{byte(index)})
+	}
+	view[0].Manifests = view[0].Manifests[view.CountExcessManifests():]
+	_, isExhaustive := view.ListBases("app")
+	require.True(t, isExhaustive)
+	require.Zero(t, view.CountExcessManifests())
+}

@@ -52,6 +52,10 @@ type Member struct {
 	IsDistrusted bool `cbor:"-"`
 	// DistrustedPeers names the peers that have done so to the member.
 	DistrustedPeers []string `cbor:"15,keyasint,omitempty"`
+	// SupersededPlans are unfinished plans that the site drops, because this robot has loaded a better base.
+	SupersededPlans []object.Digest `cbor:"30,keyasint,omitempty"`
+	// DownloadRate is the latest rate, in bytes per second, that the robot measured as leader.
+	DownloadRate int64 `cbor:"31,keyasint,omitempty"`
 	// FollowFailures says, by reference, why a followed reference has no installable image.
 	FollowFailures map[string]string `cbor:"-"`
 	// StallReason repeats Decision.StallReason, for the leader's status report.
@@ -222,7 +226,7 @@ func (v View) ListRequests(manifest object.Digest) []Request {
 }
 
 // ListPlans returns the distinct plans for manifest, ordered by mode and ID. A plan is complete if it is
-// complete on any member.
+// complete on any member. Other plans are omitted if they are superseded.
 func (v View) ListPlans(manifest object.Digest) []Plan {
 	var plans []Plan
 	for _, member := range v {
@@ -234,10 +238,16 @@ func (v View) ListPlans(manifest object.Digest) []Plan {
 			}
 		}
 	}
+	plans = slices.DeleteFunc(plans, func(plan Plan) bool { return !plan.IsComplete && v.IsPlanSuperseded(plan.ID) })
 	slices.SortFunc(plans, func(left, right Plan) int {
 		return cmp.Or(cmp.Compare(left.Mode, right.Mode), left.ID.Compare(right.ID))
 	})
 	return plans
+}
+
+// IsPlanSuperseded reports whether a member lists the plan in SupersededPlans.
+func (v View) IsPlanSuperseded(planID object.Digest) bool {
+	return slices.ContainsFunc(v, func(member Member) bool { return slices.Contains(member.SupersededPlans, planID) })
 }
 
 // FindStall returns the leader's reason for not downloading manifest.

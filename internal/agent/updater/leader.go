@@ -73,6 +73,9 @@ func (u *Updater) downloadTarget(ctx context.Context, epoch uint64, selected sit
 		if snapshot.Decision.Download.Manifest != selected.Manifest {
 			return errDeselected
 		}
+		if view := snapshot.View; view.IsPlanSuperseded(view[0].Download.Plan) && !slices.Contains(view.ListUsablePlans(selected.Manifest), view[0].Download.Plan) {
+			return errPlanAbandoned
+		}
 		return nil
 	})
 	defer cancel()

@@ -21,6 +21,8 @@ import (
 // part boundary costs no round trip.
 const descriptorLookahead = 8
 
+const rateInterval = 3 * time.Second
+
 // downloadParts returns nil once this robot holds every segment of a plan.
 func (d *download) downloadParts(ctx context.Context, current *transfer.Transfer) error {
 	plan, self := current.Plan(), d.coordinator.Snapshot().View[0]
@@ -74,6 +76,7 @@ func (d *download) runPipeline(ctx context.Context, current *transfer.Transfer, 
 	p := &pipeline{download: d, transfer: current, fail: cancel}
 	defer p.requests.Wait()
 	defer cancel(nil)
+	go p.publishRate(ctx)
 	for {
 		var isComplete bool
 		err := p.waitUntil(ctx, func() bool {
@@ -87,6 +90,15 @@ func (d *download) runPipeline(ctx context.Context, current *transfer.Transfer, 
 			return err
 		}
 		p.requests.Wait()
+	}
+}
+
+// publishRate lets the next connection, of this robot or its successor, start at the current rate.
+func (p *pipeline) publishRate(ctx context.Context) {
+	for previousBytes := p.downloadedBytes.Load(); notify.Sleep(ctx, rateInterval) == nil; previousBytes = p.downloadedBytes.Load() {
+		// A lower rate takes effect gradually, because the outage that precedes a reconnection is one.
+		rate := (p.downloadedBytes.Load() - previousBytes) / int64(rateInterval/time.Second)
+		p.coordinator.Publish(func(self *site.Member) { self.DownloadRate = max(rate, self.DownloadRate*9/10) })
 	}
 }
 

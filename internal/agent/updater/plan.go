@@ -79,7 +79,9 @@ func (d *download) buildPlanRequest(ctx context.Context, isFirst bool) (protocol
 		// A defect in a codec costs bytes, not availability.
 		request.Codecs = slices.DeleteFunc(request.Codecs, func(codec uint8) bool { return bundle.Codec(codec) > bundle.CodecZstd })
 	}
-	if isFirst && isExhaustive {
+	// A superseded plan may have delivered files, and an identical request may yield that plan again.
+	isReplacement := slices.ContainsFunc(view[0].Plans, func(plan site.Plan) bool { return plan.Manifest == d.target.Manifest && view.IsPlanSuperseded(plan.ID) })
+	if isFirst && isExhaustive && !isReplacement {
 		return request, nil
 	}
 	request.Mode, request.Bases = protocol.PlanContentOnly, bases[:min(len(bases), maxDeltaBases)]
