@@ -13,7 +13,7 @@ func (m *Machine) ReserveBytes(byteCount int64) (isAllowed bool) {
 	}
 	if m.policy.RemainingBytes != 0 {
 		if m.policy.RemainingBytes -= byteCount; m.policy.RemainingBytes <= 0 {
-			m.policy.HoldReason = "the site's monthly uplink budget is exhausted"
+			m.policy.HoldReason = "the monthly uplink budget is used up"
 		}
 	}
 	return true
