@@ -13,6 +13,7 @@ func init() { registerCommand(newCorpusCommand) }
 
 func newCorpusCommand() *cobra.Command {
 	var options corpus.Options
+	var smallFileCount int
 	command := &cobra.Command{
 		Use:   "corpus OUTPUT_DIRECTORY",
 		Short: "Generate a series of images from real software, as an OCI layout",
@@ -23,6 +24,9 @@ func newCorpusCommand() *cobra.Command {
 				return err
 			}
 			options.OutputDirectory, options.CacheDirectory = arguments[0], filepath.Join(cacheDirectory, "wisp-lab", "packages")
+			if smallFileCount != 0 {
+				return corpus.GenerateSmallFiles(command.Context(), options, smallFileCount)
+			}
 			return corpus.Generate(command.Context(), options)
 		},
 	}
@@ -31,5 +35,9 @@ func newCorpusCommand() *cobra.Command {
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the changes")
 	flags.IntVar(&options.BuildCount, "builds", 20, "number of builds after build-0")
 	flags.StringSliceVar(&options.Variants, "variants", corpus.ListVariants(), "extra tags that differ from build-0 by one change")
+	flags.IntVar(&smallFileCount, "small-files", 0, "generate this many synthetic files of about 100 bytes instead of real software")
+	for _, name := range []string{"size", "seed", "builds", "variants"} {
+		command.MarkFlagsMutuallyExclusive("small-files", name)
+	}
 	return command
 }

@@ -45,6 +45,8 @@ type image struct {
 	rebuildTime time.Time
 	// packageDirectory replaces debianPackageDirectory.
 	packageDirectory string
+	// generatedLayers follow all other layers.
+	generatedLayers []layer
 }
 
 // layer is a tar stream and a key that determines its content.
@@ -69,7 +71,7 @@ func (i image) listLayers(baseLayerCount int) []layer {
 	for _, directory := range slices.Sorted(maps.Keys(namesByDirectory)) {
 		layers = append(layers, i.newApplicationLayer(namesByDirectory[directory]))
 	}
-	return layers
+	return append(layers, i.generatedLayers...)
 }
 
 func (i image) newPackageLayer(packages []debianPackage) layer {
