@@ -3,7 +3,9 @@ package distribution
 import (
 	"context"
 	"errors"
+	"path"
 	"slices"
+	"strings"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
@@ -117,4 +119,24 @@ func (s *Service) markRecords(ctx context.Context, versionPrefix string, isRoot 
 		}
 	}
 	return records, isLive, err
+}
+
+// ListDependentVersions is a gc.VersionProtector for the children of live indexes and the referrers of live manifests.
+func (s *Service) ListDependentVersions(ctx context.Context) (versions []object.Digest, err error) {
+	records, isLive, err := s.markRecords(ctx, "", (*record).isPinned)
+	isDependent := map[string]bool{}
+	for _, stored := range records {
+		target, source := getManifestKey(getKeyDigest(path.Dir(stored.Key))), getManifestKey(getKeyDigest(stored.Key))
+		if strings.HasPrefix(stored.Key, parentPrefix) && isLive[source] {
+			isDependent[target] = true
+		} else if strings.HasPrefix(stored.Key, referrerPrefix) && isLive[target] {
+			isDependent[source] = true
+		}
+	}
+	for _, stored := range records {
+		if isDependent[stored.Key] {
+			versions = append(versions, stored.Value.Versions...)
+		}
+	}
+	return versions, err
 }
