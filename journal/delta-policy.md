@@ -54,7 +54,8 @@ corpus, one run each. The last two rows add 11.9 MB of C++ headers and 14.9 MB o
 The first rule only kept decoding faster than the link. That is not enough for files without a base: modelling saves about
 14% of the download, but the link idles while a bundle is encoded and verified. Smaller bundles recover most of that time
 for 4% to 8% more bytes, and are the default. A few megabytes of entirely new files are still ready up to 0.9 s later than
-with zstd, for 8% to 11% fewer bytes. Bytes are the main number, so that remains.
+with zstd, for 8% to 11% fewer bytes. Bytes are the main number, so that remains. With the machine overloaded (load
+average above 100, two runs), new headers took 8.1 and 9.6 s against 5.8 and 4.8 s, and upgraded packages 8.2 and 10.0 s against 8.8 s.
 
 A first pull is often on a fast network. Modelling an 88 MB executable took the registry 179 s of CPU time and the robot
 79 s, so a first pull above 8 MiB now uses zstd. At the default level of zstd, a first pull of 12 GB took the registry 281 s

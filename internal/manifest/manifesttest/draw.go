@@ -14,8 +14,11 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
-// names includes bytes that sort on both sides of '/' and of RootPath, and invalid UTF-8.
-var names = rapid.SampledFrom([]string{"a", "b", "a.b", "a-b", "a0", "!", "...", "\xff\xfe", "x\ny", "lib.so.1", "lib.so.12"})
+// newNameGenerator includes bytes that sort on both sides of '/' and of RootPath, and invalid UTF-8.
+// Parallel tests must not share a generator, because it caches its label without a lock.
+func newNameGenerator() *rapid.Generator[string] {
+	return rapid.SampledFrom([]string{"a", "b", "a.b", "a-b", "a0", "!", "...", "\xff\xfe", "x\ny", "lib.so.1", "lib.so.12"})
+}
 
 // DrawManifest returns the result of random edits of base, which may be nil. It uses every entry type and
 // field, and adds new file contents to store.
@@ -40,7 +43,7 @@ func drawEdit(t *rapid.T, store *object.MemoryStore, entries []manifest.Entry, u
 	if parent.Type != manifest.TypeDirectory {
 		parent.Path = path.Dir(parent.Path)
 	}
-	newPath := path.Join(parent.Path, names.Draw(t, "name"))
+	newPath := path.Join(parent.Path, newNameGenerator().Draw(t, "name"))
 	isUsed := slices.ContainsFunc(entries, func(entry manifest.Entry) bool { return entry.Path == newPath })
 	switch operation := rapid.SampledFrom([]string{"add", "link", "move", "add", "replace", "remove"}).Draw(t, "operation"); {
 	case operation == "remove" && oldPath != manifest.RootPath:
@@ -73,15 +76,15 @@ func drawEntry(t *rapid.T, store *object.MemoryStore, path string, entryType man
 		Mode:    rapid.SampledFrom([]uint32{0o644, 0, 0o7777}).Draw(t, "mode"),
 		ModTime: time.Unix(seconds, rapid.SampledFrom([]int64{0, 1, 999_999_999}).Draw(t, "nanoseconds")),
 	}
-	for _, name := range rapid.SliceOfNDistinct(names, 0, 2, rapid.ID).Draw(t, "xattrNames") {
+	for _, name := range rapid.SliceOfNDistinct(newNameGenerator(), 0, 2, rapid.ID).Draw(t, "xattrNames") {
 		entry.Xattrs = append(entry.Xattrs, manifest.Xattr{Name: name, Value: rapid.SampledFrom([]string{"", "\x00\xff"}).Draw(t, "value")})
 	}
 	switch entryType {
 	case manifest.TypeRegular:
-		content := store.Add([]byte(strings.Repeat(names.Draw(t, "content"), rapid.IntRange(0, 50).Draw(t, "repeatCount"))))
+		content := store.Add([]byte(strings.Repeat(newNameGenerator().Draw(t, "content"), rapid.IntRange(0, 50).Draw(t, "repeatCount"))))
 		entry.Digest, entry.Size = content.Digest, content.Size
 	case manifest.TypeSymlink:
-		entry.LinkTarget = "../" + names.Draw(t, "linkTarget")
+		entry.LinkTarget = "../" + newNameGenerator().Draw(t, "linkTarget")
 	case manifest.TypeCharDevice, manifest.TypeBlockDevice:
 		entry.DeviceMajor, entry.DeviceMinor = numbers.Draw(t, "major"), numbers.Draw(t, "minor")
 	}
