@@ -44,6 +44,7 @@ func (n *Node) openServices(ctx context.Context, router *access.Router) error {
 	n.deferStop(ociService.Close)
 	ociService.RegisterRoutes(router)
 	n.Collector.AddRootProvider(ociService)
+	n.Collector.AddVersionProtector(ociService.ListDependentVersions)
 
 	fleetService, err := fleet.NewService(ctx, n.Metadata, n.config.Name, n.logger)
 	if err != nil {
