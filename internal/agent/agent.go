@@ -44,7 +44,8 @@ type Config struct {
 	ListenAddress string
 	// MetricsAddress, unless empty, is where the daemon serves metrics and health endpoints.
 	MetricsAddress string
-	// Activation applies only to the daemon.
+	// Runtimes and Activation apply only to the daemon.
+	Runtimes      RuntimeOptions
 	Activation    activation.Options
 	Peers         []string
 	Followed      []protocol.Reference

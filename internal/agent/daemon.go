@@ -65,6 +65,11 @@ func runDaemon(ctx context.Context, config Config) error {
 		return err
 	}
 	defer telemetryServer.Close()
+	services, err := startRuntimeServices(ctx, &config)
+	if err != nil {
+		return err
+	}
+	defer services.Close()
 
 	enrolled, err := d.waitForEnrollment(ctx, config)
 	if err != nil {

@@ -26,6 +26,10 @@ func newAgentCommand() *cobra.Command {
 	followed := command.Flags().StringSlice("follow", nil, "reference to keep up to date; may be repeated")
 	metricsAddress := command.Flags().String("metrics-listen", "", "HOST:PORT for /metrics, /healthz and /readyz, without TLS or authentication")
 	loadActivationOptions := addActivationFlags(command)
+	var runtimes agent.RuntimeOptions
+	command.Flags().StringVar(&runtimes.Containerd.Address, "containerd-address", "", "socket of a containerd that may start the active images, through a snapshotter")
+	command.Flags().StringVar(&runtimes.Containerd.Namespace, "containerd-namespace", "default", "containerd namespace for the active images")
+	command.Flags().StringVar(&runtimes.OCIAddress, "oci-listen", "", "loopback IP:PORT at which OCI clients pull the active images, with a password")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		config, err := loadConfig()
 		if err != nil {
@@ -43,7 +47,7 @@ func newAgentCommand() *cobra.Command {
 		if config.Activation, err = loadActivationOptions(); err != nil {
 			return err
 		}
-		config.MetricsAddress = *metricsAddress
+		config.MetricsAddress, config.Runtimes = *metricsAddress, runtimes
 		return agent.Run(command.Context(), config)
 	}
 	return command

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"errors"
+
 	"github.com/spf13/cobra"
 
 	"github.com/wisp-registry/wisp/internal/agent/rootfs"
@@ -12,6 +14,7 @@ func init() { registerCommand(newMountCommand) }
 
 func newMountCommand() *cobra.Command {
 	var options rootfs.MountOptions
+	var podmanArgumentsPath string
 	command := &cobra.Command{
 		Use:   "mount REF DIRECTORY",
 		Short: "Mount the verified root filesystem of a local image",
@@ -28,10 +31,17 @@ Writes never reach the image, and "wisp unmount" discards them. Updates do not c
 			if err != nil {
 				return err
 			}
+			if podmanArgumentsPath != "" {
+				if err := manager.WritePodmanArguments(command.Context(), image, arguments[1], podmanArgumentsPath); err != nil {
+					return errors.Join(err, manager.Unmount(arguments[1]))
+				}
+			}
 			return printRootfsResult(command, image, arguments[1])
 		},
 	}
 	command.Flags().BoolVar(&options.IsReadOnly, "read-only", false, "refuse writes")
+	command.Flags().StringVar(&podmanArgumentsPath, "podman-arguments", "", "write the NUL-terminated arguments of 'podman run' that apply the image's config to `FILE`")
+	command.MarkFlagsMutuallyExclusive("read-only", "podman-arguments")
 	return addJSONFlag(command)
 }
 

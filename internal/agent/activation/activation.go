@@ -28,6 +28,8 @@ type Options struct {
 	HealthCheck string
 	// Timeout limits each hook and each health check.
 	Timeout time.Duration
+	// RegisterImages, unless nil, gives the active images to a container runtime. ActivationHook waits for its success.
+	RegisterImages func(context.Context) error
 }
 
 // Supervisor applies Options to the followed references of one store.
@@ -72,6 +74,11 @@ func (s Supervisor) advance(ctx context.Context, pointer store.Pointer) error {
 		}
 		return s.recordStep(ctx, ready, nil, func(p *store.Pointer) { p.AnnouncedVersion = ready.Version })
 	case active.Version != pointer.AppliedVersion:
+		if s.RegisterImages != nil {
+			if err := s.RegisterImages(ctx); err != nil {
+				return err
+			}
+		}
 		applyImage := func() error {
 			return s.recordStep(ctx, active, s.runHook(ctx, s.ActivationHook, active), func(p *store.Pointer) { p.AppliedVersion = active.Version })
 		}

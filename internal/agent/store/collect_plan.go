@@ -85,7 +85,8 @@ func (m *marker) markImages(ctx context.Context, current *state, pinnedRoots []o
 	// Nothing repairs the remaining images, so their missing pages must not block collection.
 	var olderImages []olderImage
 	for _, record := range current.Manifests {
-		if !slices.Contains(requiredRoots, record.Manifest) && !slices.Contains(previousRoots, record.Manifest) {
+		if !slices.Contains(requiredRoots, record.Manifest) && !slices.Contains(previousRoots, record.Manifest) &&
+			!slices.Contains(current.RetainedVersions, record.Version) {
 			olderImages = append(olderImages, olderImage{HeldManifest: record.HeldManifest})
 		} else if _, err := m.markImage(ctx, record.HeldManifest); err != nil && !errors.Is(err, object.ErrNotFound) {
 			return nil, err

@@ -8,6 +8,7 @@ import (
 	"os"
 
 	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/object"
 )
 
 // formatVersion covers the state file and the layout of the store directory.
@@ -27,6 +28,8 @@ type state struct {
 	// UnreferencedAge counts the new images that became ready since UnreferencedBytes last grew.
 	UnreferencedAge    int  `json:"unreferenced_age"`
 	IsActivationManual bool `json:"is_activation_manual,omitempty"`
+	// RetainedVersions is the argument of the last SetRetainedVersions.
+	RetainedVersions []object.Digest `json:"retained_versions,omitempty"`
 }
 
 // Pointer is the state of one reference. Current is its ready image.

@@ -1,0 +1,134 @@
+// Package snapshotter lets containerd start stored images without copying them. It serves a proxy snapshotter,
+// and keeps a containerd image record for the active image of each reference. See docs/container-runtimes.md.
+package snapshotter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	snapshotsapi "github.com/containerd/containerd/api/services/snapshots/v1"
+	"github.com/containerd/containerd/v2/contrib/snapshotservice"
+	"github.com/containerd/containerd/v2/plugins/snapshots/overlay"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/wisp-registry/wisp/internal/agent/rootfs"
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/notify"
+)
+
+const (
+	// pluginName is the snapshotter's name in containerd's proxy_plugins table.
+	pluginName          = "wisp"
+	pollInterval        = time.Second
+	maxSocketPathLength = 107
+)
+
+// Options selects a containerd daemon.
+type Options struct {
+	// Address is the path of containerd's socket.
+	Address string
+	// Namespace receives the image records.
+	Namespace string
+}
+
+// Service is a running snapshotter. Stopping it does not affect running containers.
+type Service struct {
+	options     Options
+	snapshotter *snapshotter
+	server      *grpc.Server
+	containerd  *grpc.ClientConn
+	cancel      context.CancelFunc
+	tasks       sync.WaitGroup
+	// registrationMutex keeps an older active image from overwriting the record of a newer one.
+	registrationMutex sync.Mutex
+}
+
+// Start serves the snapshotter of dataDirectory, whose lock the caller must hold. containerd may start later.
+func Start(ctx context.Context, dataDirectory string, options Options, logger *slog.Logger) (_ *Service, err error) {
+	if userID := os.Geteuid(); userID != 0 {
+		return nil, fmt.Errorf("it needs root, but the user ID is %d", userID)
+	}
+	directory, err := filepath.Abs(filepath.Join(dataDirectory, "containerd"))
+	if err != nil {
+		return nil, err
+	}
+	s := &Service{options: options, server: grpc.NewServer(grpc.WaitForHandlers(true))}
+	if s.snapshotter, err = openSnapshotter(dataDirectory, directory); err != nil {
+		return nil, err
+	}
+	s.containerd, err = grpc.NewClient("unix:"+options.Address, grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff: backoff.Config{BaseDelay: pollInterval, Multiplier: 1, MaxDelay: pollInterval}, MinConnectTimeout: time.Minute,
+		}))
+	if err != nil {
+		return nil, errors.Join(err, s.snapshotter.Close())
+	}
+	ctx, s.cancel = context.WithCancel(ctx)
+	listener, err := listenOnSocket(filepath.Join(directory, "snapshotter.sock"))
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	if err := s.snapshotter.updateRetainedVersions(ctx); err != nil {
+		logger.Warn("release the versions of removed snapshots", "error", err)
+	}
+	snapshotsapi.RegisterSnapshotsServer(s.server, snapshotservice.FromSnapshotter(s.snapshotter))
+	s.tasks.Go(func() { _ = s.server.Serve(listener) }) // It returns when the server is stopped.
+	s.tasks.Go(func() { s.followActiveImages(ctx, logger) })
+	return s, nil
+}
+
+func openSnapshotter(dataDirectory, directory string) (_ *snapshotter, err error) {
+	s := &snapshotter{}
+	if s.store, err = store.Open(dataDirectory); err != nil {
+		return nil, err
+	}
+	if s.manager, err = rootfs.NewManager(dataDirectory); err != nil {
+		return nil, err
+	}
+	// This mode restricts the socket and the mounted images to root.
+	if err := durable.MakeDirectory(directory, 0o700); err != nil {
+		return nil, err
+	}
+	s.Snapshotter, err = overlay.NewSnapshotter(directory, overlay.WithUpperdirLabel)
+	return s, err
+}
+
+func listenOnSocket(path string) (net.Listener, error) {
+	if len(path) > maxSocketPathLength {
+		return nil, fmt.Errorf("socket path %s exceeds %d bytes: use a shorter data directory", path, maxSocketPathLength)
+	}
+	if err := os.RemoveAll(path); err != nil {
+		return nil, err
+	}
+	return net.Listen("unix", path)
+}
+
+// followActiveImages logs a failure only when it differs from the previous result.
+func (s *Service) followActiveImages(ctx context.Context, logger *slog.Logger) {
+	var previousErr error
+	for notify.Sleep(ctx, pollInterval) == nil {
+		err := s.RegisterImages(ctx)
+		if err != nil && ctx.Err() == nil && err.Error() != fmt.Sprint(previousErr) {
+			logger.Warn("image registration failed and will be retried", "error", err)
+		}
+		previousErr = err
+	}
+}
+
+// Close stops the service and leaves its mounts in place.
+func (s *Service) Close() error {
+	s.cancel()
+	s.server.Stop()
+	s.tasks.Wait()
+	return errors.Join(s.containerd.Close(), s.snapshotter.Close())
+}

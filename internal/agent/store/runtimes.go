@@ -1,0 +1,68 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+// ListActiveImages is like ListImages, but returns the active image of each reference.
+func (s *Store) ListActiveImages(ctx context.Context) ([]Image, error) {
+	current, err := s.readCheckedState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var images []Image
+	for _, reference := range slices.Sorted(maps.Keys(current.Pointers)) {
+		if active := current.Pointers[reference].Active; slices.Contains(current.Manifests, manifestRecord{HeldManifest: active.getHeldManifest()}) {
+			images = append(images, active)
+		}
+	}
+	return images, nil
+}
+
+// GetPlatform returns the platform of image, as "os/architecture[/variant]".
+func (s *Store) GetPlatform(ctx context.Context, image Image) (string, error) {
+	version, err := manifest.LoadVersion(ctx, s, image.Version)
+	if err != nil {
+		return "", err
+	}
+	for _, candidate := range version.Platforms {
+		if candidate.Manifest == image.Manifest {
+			return candidate.Platform, nil
+		}
+	}
+	return "", fmt.Errorf("version %s does not contain manifest %s", image.Version, image.Manifest)
+}
+
+// SetRetainedVersions durably replaces the versions that collection keeps for a container runtime. Unlike a
+// pin, this outlasts a reboot, as a stopped container does. It waits for a running collection.
+func (s *Store) SetRetainedVersions(versions []object.Digest) error {
+	lock, err := s.lockObjects(unix.LOCK_SH)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	return s.updateState(func(current *state) (isModified bool) {
+		isModified, current.RetainedVersions = !slices.Equal(current.RetainedVersions, versions), versions
+		return isModified
+	})
+}
+
+// GetQuarantineStamp returns a value that changes when an object is quarantined. A mount that was created
+// before such a change may still refer to the corrupt inode, even after a repair.
+func (s *Store) GetQuarantineStamp() (string, error) {
+	info, err := os.Stat(s.getPath(quarantineDirectory))
+	if err != nil {
+		return "", err
+	}
+	return strconv.FormatInt(info.ModTime().UnixNano(), 10), nil
+}
