@@ -56,4 +56,4 @@ under-replicated just after a restart. Pings have no body, so HTTP/2 flow contro
 
 The lookup benchmark uses 64-byte objects, so it has few packs and measures the index rather than the replica checks.
 Ten times the digests took 17 to 21 times as long. About half of that time is in Pebble seeks on one goroutine;
-splitting the sorted digests among several iterators has not been tried.
+large lookups now use 4 iterators, whose gain has not been measured.

@@ -83,6 +83,7 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 		if err != nil {
 			return report, fmt.Errorf("phase %q: %w", phase.name, err)
 		}
+		r.Logger.Info("phase is complete", "name", phase.name, "seconds", result.Seconds, "push_p99", formatPercentile(result.PushSeconds, 99))
 		report.Phases = append(report.Phases, result)
 	}
 	startTime := time.Now()

@@ -66,12 +66,12 @@ func (r retentionInput) selectExpired() (expired []versionRecord) {
 	for _, record := range r.versions {
 		reference := record.Value.Reference()
 		policy, found := r.findPolicy(reference.Repository)
-		if !found || r.isTagged[reference] {
+		if !found || r.isTagged[reference] || r.isProtected[reference.Digest] {
 			continue
 		}
 		untaggedCounts[reference.Repository]++
 		isRecent := max(r.unixTime-record.Value.UnixTime, 0) < int64(policy.KeepDays)*secondsPerDay
-		if untaggedCounts[reference.Repository] > policy.KeepLast && !isRecent && !r.isProtected[reference.Digest] {
+		if untaggedCounts[reference.Repository] > policy.KeepLast && !isRecent {
 			expired = append(expired, record)
 		}
 	}

@@ -32,12 +32,13 @@ func TestSelectExpired(t *testing.T) {
 		policies []protocol.RetentionPolicy
 		expected string
 	}{
-		"no policy":          {nil, ""},
-		"other repositories": {[]protocol.RetentionPolicy{{Pattern: "team"}, {Pattern: "team/rob/*"}, {Pattern: "team/robot/app/*"}}, ""},
-		"keep nothing":       {[]protocol.RetentionPolicy{{Pattern: "*"}}, "0235"},
-		"keep last":          {[]protocol.RetentionPolicy{{Pattern: "team/*", KeepLast: 2}}, "35"},
-		"either limit keeps": {[]protocol.RetentionPolicy{{Pattern: "team/robot/app", KeepLast: 1, KeepDays: 4}}, "5"},
-		"longest prefix":     {[]protocol.RetentionPolicy{{Pattern: "*"}, {Pattern: "team/*"}, {Pattern: "team/robot/*", KeepDays: 3}}, "35"},
+		"no policy":                {nil, ""},
+		"other repositories":       {[]protocol.RetentionPolicy{{Pattern: "team"}, {Pattern: "team/rob/*"}, {Pattern: "team/robot/app/*"}}, ""},
+		"keep nothing":             {[]protocol.RetentionPolicy{{Pattern: "*"}}, "0235"},
+		"keep last":                {[]protocol.RetentionPolicy{{Pattern: "team/*", KeepLast: 2}}, "35"},
+		"protected is not counted": {[]protocol.RetentionPolicy{{Pattern: "*", KeepLast: 4}}, ""},
+		"either limit keeps":       {[]protocol.RetentionPolicy{{Pattern: "team/robot/app", KeepLast: 1, KeepDays: 4}}, "5"},
+		"longest prefix":           {[]protocol.RetentionPolicy{{Pattern: "*"}, {Pattern: "team/*"}, {Pattern: "team/robot/*", KeepDays: 3}}, "35"},
 	} {
 		actual := ""
 		for _, record := range newRetentionInput(test.policies).selectExpired() {

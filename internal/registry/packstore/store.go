@@ -51,6 +51,8 @@ type Config struct {
 	Logger    *slog.Logger
 	// Index, unless nil, replaces the Pebble index, which is too slow to open in each schedule of a simulation.
 	Index Index
+	// HandleFatalError is as in index.Open. It must not return.
+	HandleFatalError func()
 }
 
 // Index is the interface of index.Index.
@@ -108,7 +110,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	// The index opens first because its lock protects the whole directory.
 	if config.Index == nil {
 		var err error
-		if config.Index, err = index.Open(filepath.Join(config.Directory, "index"), config.Logger); err != nil {
+		if config.Index, err = index.Open(filepath.Join(config.Directory, "index"), config.Logger, config.HandleFatalError); err != nil {
 			return nil, err
 		}
 	}

@@ -27,7 +27,7 @@ var errClosed = errors.New("the pack index is closed")
 // Index is safe for concurrent use. Calls after Close fail.
 type Index struct {
 	path      string
-	logger    *slog.Logger
+	logger    pebbleLogger
 	unlock    func() error
 	isCorrupt atomic.Bool
 
@@ -37,7 +37,8 @@ type Index struct {
 }
 
 // Open locks directory and opens the index in it. An unreadable index is replaced by an empty one.
-func Open(directory string, logger *slog.Logger) (*Index, error) {
+// handleFatalError, unless nil, replaces the exit with which Pebble reacts to a failed write of its manifest.
+func Open(directory string, logger *slog.Logger, handleFatalError func()) (*Index, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -45,7 +46,7 @@ func Open(directory string, logger *slog.Logger) (*Index, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock the pack index in %s: %w", directory, err)
 	}
-	x := &Index{path: filepath.Join(directory, databaseName), logger: logger, unlock: lock.Close}
+	x := &Index{path: filepath.Join(directory, databaseName), logger: pebbleLogger{logger, handleFatalError}, unlock: lock.Close}
 	if err := x.openDatabase(); err != nil {
 		logger.Warn("the pack index is unreadable; rebuilding it", "error", err)
 		if err := x.Reset(); err != nil {
@@ -110,7 +111,7 @@ func (x *Index) openDatabase() (err error) {
 		DisableWAL:   true,
 		CacheSize:    cacheSize,
 		MemTableSize: memTableSize,
-		Logger:       pebbleLogger{Logger: pebble.DefaultLogger, output: x.logger},
+		Logger:       x.logger,
 		// The default handler exits the process.
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) { x.isCorrupt.Store(true) }},
 	}
@@ -130,8 +131,8 @@ func (x *Index) useDatabase(use func(*pebble.DB) error) error {
 }
 
 type pebbleLogger struct {
-	pebble.Logger
-	output *slog.Logger
+	output           *slog.Logger
+	handleFatalError func()
 }
 
 func (l pebbleLogger) Infof(format string, arguments ...any) {
@@ -140,4 +141,12 @@ func (l pebbleLogger) Infof(format string, arguments ...any) {
 
 func (l pebbleLogger) Errorf(format string, arguments ...any) {
 	l.output.Error("pack index failure", "detail", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	if l.handleFatalError != nil {
+		l.Errorf(format, arguments...)
+		l.handleFatalError()
+	}
+	pebble.DefaultLogger.Fatalf(format, arguments...)
 }

@@ -1,0 +1,29 @@
+# Pack repair
+
+## Problem
+
+A push needs 2 replicas, so every outage leaves packs without a third. Nodes can also be emptied, added, drained or full.
+
+## Options
+
+These were compared by reasoning; only the last was built.
+
+| Option | Objection |
+|---|---|
+| One elected repairer | All bytes pass through one node, and its pause stops repair |
+| A holder pushes to a random node | Holders must agree on who acts, and an added node receives no existing pack |
+| Each node pulls what rendezvous hashing assigns to it (chosen) | Every node scans the whole catalog, so the scan interval grows with it |
+
+One rule then covers outages, replaced disks, draining and rebalancing. Initial placement changed from random to the same
+order; otherwise repair would move most new packs in a cluster of more than 3 nodes.
+
+## Corrections to the first design
+
+- The catalog refused new replicas of condemned packs. After a collector's crash they hold referenced objects until the
+  next collection, so they are now repaired like live packs.
+- A corrupt replica is not deleted when found. It stops counting, but its intact chunks may be the last copies.
+- Deleting every unlisted file destroys data when an operator restores older metadata, because repacking has moved old
+  objects into newer packs. Nodes compare a saved revision and generation at startup. A rollback is missed if both have
+  caught up before the node starts.
+- A disk reserve that also bound the collector would deadlock a full cluster in which every pack is partly referenced.
+  Repacking may use half of it, and batches start at 8 MiB (`TestCollectionRepacksOnFullDisk`).
