@@ -27,7 +27,7 @@ func runNode(ctx context.Context, config server.Config, dataDirectory string, lo
 	}
 	startTime := time.Now()
 	config.HandleFatalError = func() {
-		logger.Error("the metadata store has failed, as it does when the disk is full; restarting the node", "data_dir", dataDirectory)
+		logger.Error("the metadata store or the pack index has failed, as it does when the disk is full; restarting the node", "data_dir", dataDirectory)
 		time.Sleep(minRestartInterval - time.Since(startTime))
 		restartProcess(ctx, logger)
 	}

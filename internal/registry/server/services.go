@@ -27,8 +27,8 @@ func (n *Node) openServices(ctx context.Context, router *access.Router) error {
 	n.registerRoutes(router)
 
 	n.Packs, err = packstore.Open(ctx, packstore.Config{
-		Directory: filepath.Join(n.dataDirectory, "packs"),
-		NodeName:  n.config.Name, Metadata: n.Metadata, Transport: n.transport, Logger: n.logger,
+		Directory: filepath.Join(n.dataDirectory, "packs"), HandleFatalError: n.config.HandleFatalError,
+		NodeName: n.config.Name, Metadata: n.Metadata, Transport: n.transport, Logger: n.logger,
 	})
 	if err != nil {
 		return err
