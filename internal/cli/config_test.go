@@ -34,7 +34,7 @@ func TestConfigFileYieldsToFlagsAndEnvironment(t *testing.T) {
 func TestConfigErrorsNameKeyValueAndAlternatives(t *testing.T) {
 	t.Parallel()
 	for config, expected := range map[string]string{
-		"registy = 'a'":                `unknown key registy = a: expected one of .*registry.*\[agent\]`,
+		"servers = 'a'":                `unknown key servers = a: expected one of .*registry.*\[agent\]`,
 		"[agent]\nfolow = 'a'":         `in \[agent\]: unknown key folow = a: expected one of .*follow`,
 		"[agent]\nholder_timeout = 5":  `holder_timeout = 5: .*expected type duration`,
 		"[agent]\nlog_level = 'loud'":  `log_level = loud: .*debug, info, warn or error`,

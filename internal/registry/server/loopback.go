@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"sync"
 )
 
 // Loopback ports lie below Linux's ephemeral range, so no outgoing connection takes the port of a stopped node.
@@ -36,12 +37,26 @@ func (d ClusterDirectory) ListLoopbackNodes() ([]NodeAddress, error) {
 	return config.Nodes, err
 }
 
-// FindFreeAddresses returns distinct loopback addresses on which nothing listens.
+// reservations keeps the listeners of reserveAddress open until the process exits.
+var reservations sync.Map
+
+// reserveAddress claims address among all Wisp processes by binding an abstract socket that is named after it.
+// A node's ports are unbound while it starts or is stopped, so a test for a listener alone is not enough.
+func reserveAddress(address string) bool {
+	listener, err := net.Listen("unix", "@wisp/"+address)
+	if err == nil {
+		reservations.Store(address, listener)
+	}
+	return err == nil
+}
+
+// FindFreeAddresses returns distinct loopback addresses on which nothing listens, and that no other call in a
+// running process has returned.
 func FindFreeAddresses(addressCount int) ([]string, error) {
 	var addresses []string
 	for _, offset := range rand.Perm(loopbackPortCount) {
 		address := fmt.Sprintf("127.0.0.1:%d", firstLoopbackPort+offset)
-		if listener, err := net.Listen("tcp", address); err == nil && listener.Close() == nil {
+		if listener, err := net.Listen("tcp", address); err == nil && listener.Close() == nil && reserveAddress(address) {
 			addresses = append(addresses, address)
 		}
 		if len(addresses) == addressCount {
