@@ -15,7 +15,7 @@ docs:
 	go test ./internal/cli -run TestCommandReferenceIsCurrent -update-reference
 
 test:
-	go test -race -timeout 40m ./...
+	go test -race -p 4 -timeout 40m ./...
 	CGO_ENABLED=0 GOARCH=arm64 go test -exec qemu-aarch64-static -run Golden ./internal/delta/... ./internal/bundle
 
 lint:
