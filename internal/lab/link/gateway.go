@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 )
 
 // gatewayDeviceName is a template in which the kernel replaces %d.
@@ -24,6 +25,11 @@ var siteAddressRange = netip.MustParsePrefix("10.0.0.0/8")
 // tunnel gets a TUN device and a route for each of its sites, which disappear with it. Tunnels are not
 // authenticated. It requires root.
 func ServeGateway(ctx context.Context, listener net.Listener) error {
+	var blackholes sync.Map
+	defer blackholes.Range(func(subnet, _ any) bool {
+		_ = netlink.RouteDel(newBlackholeRoute(subnet.(netip.Prefix))) // Another program may have removed it.
+		return true
+	})
 	var tunnels sync.WaitGroup
 	defer tunnels.Wait()
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
@@ -37,14 +43,15 @@ func ServeGateway(ctx context.Context, listener net.Listener) error {
 		}
 		tunnels.Go(func() {
 			defer connection.Close()
-			if err := serveTunnel(ctx, newTunnel(connection)); ctx.Err() == nil && !errors.Is(err, io.EOF) {
+			if err := serveTunnel(ctx, newTunnel(connection), &blackholes); ctx.Err() == nil && !errors.Is(err, io.EOF) {
 				slog.Error("tunnel failed", "peer", connection.RemoteAddr(), "error", err)
 			}
 		})
 	}
 }
 
-func serveTunnel(ctx context.Context, remote *tunnel) error {
+// serveTunnel adds to blackholes each subnet for which it adds routes.
+func serveTunnel(ctx context.Context, remote *tunnel, blackholes *sync.Map) error {
 	device, err := createDevice(gatewayDeviceName)
 	if err != nil {
 		return err
@@ -62,6 +69,7 @@ func serveTunnel(ctx context.Context, remote *tunnel) error {
 				return fmt.Errorf("add a route to site subnet %s: %w", subnet, err)
 			}
 			hasRoute[subnet] = true
+			blackholes.Store(subnet, nil)
 		}
 		_, err := file.Write(p.data)
 		return err
@@ -80,9 +88,15 @@ func addSiteRoute(device netlink.Link, subnet netip.Prefix) error {
 			return fmt.Errorf("it overlaps the route to %s", route.Dst)
 		}
 	}
-	return netlink.RouteAdd(&netlink.Route{
-		LinkIndex: device.Attrs().Index,
-		Dst:       &net.IPNet{IP: subnet.Addr().AsSlice(), Mask: net.CIDRMask(subnet.Bits(), 32)},
-		Scope:     netlink.SCOPE_LINK,
-	})
+	blackhole := newBlackholeRoute(subnet)
+	if err := netlink.RouteAdd(&netlink.Route{LinkIndex: device.Attrs().Index, Dst: blackhole.Dst, Scope: netlink.SCOPE_LINK}); err != nil {
+		return err
+	}
+	return netlink.RouteReplace(blackhole)
+}
+
+// newBlackholeRoute returns the route that keeps packets for subnet off the default route once its tunnel has ended.
+func newBlackholeRoute(subnet netip.Prefix) *netlink.Route {
+	destination := &net.IPNet{IP: subnet.Addr().AsSlice(), Mask: net.CIDRMask(subnet.Bits(), 32)}
+	return &netlink.Route{Dst: destination, Type: unix.RTN_BLACKHOLE, Priority: 1}
 }

@@ -10,13 +10,16 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/lab/testbed"
-	"github.com/wisp-registry/wisp/internal/treediff"
 )
+
+// unpackConcurrency limits the unpacked images on the controller's disk.
+const unpackConcurrency = 3
 
 // NodeCommands are the shell commands that inject and undo the kill-node fault.
 type NodeCommands struct{ Kill, Restart string }
@@ -27,6 +30,8 @@ type controller struct {
 	barrier
 	fleet        *Fleet
 	nodeCommands NodeCommands
+	// treeDigests maps each step's layout tag to the digest of umoci's tree.
+	treeDigests sync.Map
 }
 
 // RunController runs fleet with the shards that connect to listener. The registry must be new. The report
@@ -36,7 +41,7 @@ func RunController(ctx context.Context, fleet *Fleet, options FleetOptions, list
 		runner: runner{
 			Options: options.Options, scenario: &Scenario{StepTimeoutSeconds: fleet.StepTimeoutSeconds},
 			testbed:       &testbed.Testbed{Admin: options.Registry.NewAdminClient(options.Executable)},
-			pushedDigests: map[string]string{}, expectedTrees: map[string]treediff.Tree{},
+			pushedDigests: map[string]string{},
 		},
 		barrier: barrier{shardCount: options.ShardCount, arrivals: make(chan barrierArrival)},
 		fleet:   fleet, nodeCommands: nodeCommands,
@@ -90,16 +95,19 @@ func (c *controller) startShards(ctx context.Context) error {
 		return err
 	}
 	c.releaseShards(nil)
-	for _, step := range c.fleet.Steps {
+	err := testbed.RunForEach(ctx, unpackConcurrency, c.fleet.Steps, func(ctx context.Context, step FleetStep) error {
 		if step.Action == actionIdle {
-			continue
+			return nil
 		}
-		if _, err := c.getExpectedTree(ctx, step.Tag); err != nil {
-			return err
-		}
+		tree, err := c.unpackTree(ctx, step.Tag)
+		c.treeDigests.Store(step.Tag, ComputeTreeDigest(tree))
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	c.Logger.Info("waiting for the sites to start")
-	_, err := c.waitForShards(ctx)
+	_, err = c.waitForShards(ctx)
 	return err
 }
 
@@ -132,7 +140,8 @@ func (c *controller) runFleetStep(ctx context.Context, step FleetStep, report *F
 	result := mergeResults(cmp.Or(step.Name, step.buildStep().formatName()), messages)
 	result.IdleSeconds = step.Seconds
 	if step.Action != actionIdle {
-		result.VerifiedRobotCount, err = verifyTreeDigests(messages, ComputeTreeDigest(c.expectedTrees[step.Tag]), c.fleet.RobotCount)
+		expectedDigest, _ := c.treeDigests.Load(step.Tag)
+		result.VerifiedRobotCount, err = verifyTreeDigests(messages, expectedDigest.(string), c.fleet.RobotCount)
 	}
 	report.Steps = append(report.Steps, result)
 	c.Logger.Info("finished a step", "name", result.Name, "verified_robots", result.VerifiedRobotCount, "summary", fmt.Sprintf("%+v", result.Summary))

@@ -105,7 +105,19 @@ func (r *runner) getExpectedTree(ctx context.Context, layoutTag string) (treedif
 	if tree, isCached := r.expectedTrees[layoutTag]; isCached {
 		return tree, nil
 	}
-	directory := filepath.Join(r.Directory, "expected")
+	tree, err := r.unpackTree(ctx, layoutTag)
+	if err == nil {
+		r.expectedTrees[layoutTag] = tree
+	}
+	return tree, err
+}
+
+// unpackTree is getExpectedTree without the cache. It is safe for concurrent use.
+func (r *runner) unpackTree(ctx context.Context, layoutTag string) (treediff.Tree, error) {
+	directory, err := os.MkdirTemp(r.Directory, "expected")
+	if err != nil {
+		return nil, err
+	}
 	defer os.RemoveAll(directory)
 	start := time.Now().Add(-time.Second) // File timestamps come from a coarser clock.
 	// umoci cannot select a platform, so it gets a copy with only one.
@@ -122,7 +134,6 @@ func (r *runner) getExpectedTree(ctx context.Context, layoutTag string) (treedif
 		return nil, err
 	}
 	clearModTimesSince(tree, start)
-	r.expectedTrees[layoutTag] = tree
 	return tree, nil
 }
 
