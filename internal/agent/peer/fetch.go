@@ -191,13 +191,16 @@ func (f *objectFetch) recordMissing(pending batch) {
 // requestBatch stores the objects that member sends and deletes them from pending. interrupted is the
 // object within which the response failed, if any.
 func (f *objectFetch) requestBatch(ctx context.Context, member string, pending batch, minimumRate func() float64) (interrupted object.Digest, err error) {
-	start, byteCount := time.Now(), int64(0)
+	start := time.Now()
 	response, err := f.mesh.openMonitoredStream(ctx, member, readObjectsRoute.Path, slices.Collect(maps.Keys(pending)), minimumRate)
 	if err != nil {
 		return interrupted, err
 	}
 	defer response.Close()
-	err = object.ReadStream(response, func(info object.Info, content io.Reader) error {
+	// The reference rate counts compressed bytes and the stream's monitor counts content, so that no compression
+	// ratio makes a member seem slow.
+	input := &decompressingReader{input: response, reportSaving: func(byteCount int64) { response.byteCount.Add(byteCount) }}
+	err = object.ReadStream(input, func(info object.Info, content io.Reader) error {
 		expectedSize, isRequested := pending[info.Digest]
 		if !isRequested {
 			return fmt.Errorf("%w: %s was not requested", object.ErrCorrupt, info.Digest)
@@ -206,11 +209,10 @@ func (f *objectFetch) requestBatch(ctx context.Context, member string, pending b
 			interrupted = info.Digest
 			return err
 		}
-		byteCount += info.Size
 		delete(pending, info.Digest)
 		return nil
 	})
-	if err == nil && f.recordRate(byteCount, time.Since(start)) {
+	if err == nil && f.recordRate(input.inputSize, time.Since(start)) {
 		f.mesh.setDemotion(member, time.Time{})
 	}
 	return interrupted, err

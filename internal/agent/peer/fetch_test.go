@@ -156,7 +156,7 @@ func TestCorruptObjectIsReportedAndNeverServedWhole(t *testing.T) {
 	response, err := peer.ReadObjectsRoute.Open(t.Context(), newTransport(t, config), "https://"+server.Addresses()[0], listDigests(objects))
 	require.NoError(t, err)
 	defer response.Close()
-	require.ErrorIs(t, object.ReadStream(response, func(object.Info, io.Reader) error { return nil }), io.ErrUnexpectedEOF)
+	require.ErrorIs(t, object.ReadStream(peer.NewDecompressingReader(response), func(object.Info, io.Reader) error { return nil }), io.ErrUnexpectedEOF)
 	require.Equal(t, objects[0].Digest, <-reports)
 
 	client := startMesh(t, "client")

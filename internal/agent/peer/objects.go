@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -104,13 +103,13 @@ func (m *Mesh) serveFindObjects(_ context.Context, digests []object.Digest) (pro
 	}), nil
 }
 
-// serveReadObjects writes an object stream of those digests that this agent holds. A corrupt object
+// serveReadObjects writes a compressed object stream of those digests that this agent holds. A corrupt object
 // truncates the stream before the object's last byte.
 func (m *Mesh) serveReadObjects(ctx context.Context, digests []object.Digest, output *protocol.ResponseStream) error {
 	if m.config.Objects == nil {
 		return nil
 	}
-	buffered := bufio.NewWriterSize(output, 64<<10)
+	buffered := newCompressingWriter(output)
 	for _, digest := range digests {
 		err := object.WriteStream(ctx, buffered, verifyingSource{m.config.Objects}, digest)
 		if errors.Is(err, object.ErrCorrupt) && m.config.ReportCorrupt != nil {

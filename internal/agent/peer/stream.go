@@ -26,12 +26,16 @@ var ErrStalled = fmt.Errorf("peer sent no data for %s", stallTimeout)
 // OpenStream invokes a handler that member registered with HandleStream, without retries. Reads fail when
 // ctx ends, the member leaves, its handler fails, or it sends nothing for 10 s.
 func OpenStream[Request any](ctx context.Context, m *Mesh, member string, route protocol.Route[Request, protocol.Stream], request Request) (io.ReadCloser, error) {
-	return m.openMonitoredStream(ctx, member, route.Path, request, nil)
+	response, err := m.openMonitoredStream(ctx, member, route.Path, request, nil)
+	if err != nil {
+		return nil, err
+	}
+	return response, nil
 }
 
 // openMonitoredStream is OpenStream that also fails with errSlowMember when the rate in bytes per second
 // is below minimumRate, unless that is nil.
-func (m *Mesh) openMonitoredStream(ctx context.Context, member, path string, request any, minimumRate func() float64) (io.ReadCloser, error) {
+func (m *Mesh) openMonitoredStream(ctx context.Context, member, path string, request any, minimumRate func() float64) (*responseStream, error) {
 	response := newResponseStream(ctx)
 	go response.monitorRate(minimumRate)
 	if err := response.open(m, member, path, request); err != nil {
