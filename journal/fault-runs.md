@@ -56,12 +56,12 @@ acknowledged pushes disappeared.
 | 1 | One paused or powered-off node stalled a pull for up to 8.4 s, in 6 of 6 runs | The client, the planner and the pack store each started a failure detector on first use, so their timeouts added up | Fixed: nodes ping continuously, and the planner uses those pings |
 | 2 | A node exited when another program filled its disk, in 4 of 4 runs | etcd treats a failed write as fatal | Fixed: the node restarts itself |
 | 3 | After fix 1, stalls of 5.1 to 5.3 s, in 3 of 4 runs | A pull creates two clients, and each waited for the dead node | Fixed. The longest stall in 37 node failures is now 3.5 s |
-| 4 | 7 of 61 OCI pushes were refused with `MANIFEST_BLOB_UNKNOWN` during collections | By the code, a blob's object in a condemned pack counts as missing and is then sought among the layer's files | Open |
-| 5 | After fix 2, a node with a full disk exited in 1 of 6 runs | Pebble treats a failed write of its manifest as fatal | Open |
+| 4 | 7 of 61 OCI pushes were refused with `MANIFEST_BLOB_UNKNOWN` during collections | By the code, a blob's object in a condemned pack counts as missing and is then sought among the layer's files | Fixed. The same seeds gave no refusal in 70 pushes |
+| 5 | After fix 2, a node with a full disk exited in 1 of 6 runs | Pebble treats a failed write of its manifest as fatal | Fixed in the same way. The seed then passed once, which is weak evidence for so rare a failure |
 
 ## Mistakes in the harness
 
-- Runs passed while every OCI push failed with 404, because a failed write violates nothing. OCI pushers and collectors must now
+- Runs passed while every OCI push failed with 404, because a failed write violates nothing. OCI pushers, collectors and lease clients must now
   succeed once after the faults. Defect 4 was likewise found by reading errors, and only then got a checker.
 - The harness polled robots through the product's store package, which syncs directories and quarantines files. It now reads the
   state file directly.

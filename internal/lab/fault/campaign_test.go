@@ -28,7 +28,8 @@ func TestPromisesHoldUnderSeededFaults(t *testing.T) {
 	require.NoError(t, report.WriteTable(t.Output()))
 	require.NoError(t, err)
 	for _, verdict := range report.Verdicts {
-		// These two examine only operations that overlap a particular type of fault.
+		// These two examine only operations that overlap a particular type of fault. For each other checker,
+		// a run waits until one of its operations has succeeded, however slow the machine is.
 		if verdict.Checker != history.BoundedStall && verdict.Checker != history.PartitionSafety {
 			require.Positive(t, verdict.CheckedCount, verdict.Checker)
 		}

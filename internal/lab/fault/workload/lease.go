@@ -3,6 +3,7 @@ package workload
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/x509"
@@ -29,7 +30,7 @@ func (w *worker) runLeaseClient(ctx, load context.Context) error {
 	if err != nil {
 		return err
 	}
-	return RepeatUntilDone(load, w.random, 600*time.Millisecond, func() error {
+	err = RepeatUntilDone(load, w.random, 600*time.Millisecond, func() error {
 		w.selectNextNode()
 		if w.random.IntN(4) == 0 {
 			request.Epoch = max(request.Epoch, w.acquireLease(ctx).Sequence)
@@ -40,6 +41,7 @@ func (w *worker) runLeaseClient(ctx, load context.Context) error {
 		})
 		return nil
 	})
+	return cmp.Or(err, w.repeatUntilSuccess(ctx, w.acquireLease))
 }
 
 func (w *worker) enrollRobot(ctx context.Context) (robotToken string, err error) {
