@@ -14,11 +14,11 @@ import (
 // minUplinkRoundTrip separates uplinks from local networks, which need no tuning.
 const minUplinkRoundTrip = 100 * time.Millisecond
 
-// ParallelHeader, on a response, asks the client to spread its range requests over several connections,
+// ParallelHeader on a response asks the client to spread its range requests over several connections,
 // because the registry's congestion control takes random loss for congestion.
 const ParallelHeader = "Wisp-Parallel"
 
-// ExpectedRateHeader, on a request, states the bytes per second of the site's previous download, or zero.
+// ExpectedRateHeader on a request states the bytes per second of the site's previous download, or zero.
 const ExpectedRateHeader = "Wisp-Rate"
 
 // IsUplink reports whether connection has the round-trip time of a cellular or satellite link.

@@ -15,6 +15,9 @@ import (
 const (
 	// maxRecordedHolders limits the uplink bytes of one transfer record.
 	maxRecordedHolders = 5
+	// staleViewPeriod is how long a new leader may still see the old state of a holder that has left and has
+	// received more bytes since.
+	staleViewPeriod    = 4 * time.Second
 	maxDownloadBackoff = 10 * time.Second
 	// maxPermanentBackoff applies when the registry refuses a download, as for a deleted version.
 	maxPermanentBackoff = 10 * time.Minute
@@ -130,11 +133,17 @@ func (m *Machine) findTransfer(manifest object.Digest) protocol.Transfer {
 // whose holders are unreachable is kept unchanged until the holder timeout ends.
 func (m *Machine) updateTransfers(now time.Duration, view View, decision *Decision) {
 	names := view.ListNames()
+	m.grantTime = cmp.Or(m.grantTime, now)
 	holderDeadlines := map[object.Digest]time.Duration{}
 	manifests, activeCount := m.listRecordableManifests(view)
 	for index, manifest := range manifests {
 		previous := m.findTransfer(manifest)
-		if updated := refreshTransfer(previous, view); len(updated.Holders) > 0 {
+		isCopied := view.hasCopiedTransfer(previous)
+		if endTime := m.grantTime + staleViewPeriod; isCopied && now < endTime && len(previous.Holders) > 0 && !slices.Contains(previous.Holders, names[0]) {
+			isCopied = false
+			decision.limitDeadline(endTime)
+		}
+		if updated := refreshTransfer(previous, view, isCopied); len(updated.Holders) > 0 {
 			if index < activeCount || updated.Lineage != 0 {
 				decision.Transfers = append(decision.Transfers, updated)
 			}
@@ -197,12 +206,12 @@ func (m *Machine) listRecordableManifests(view View) (manifests []object.Digest,
 
 // refreshTransfer returns previous with reachable holders only. It keeps the recorded holders where it can,
 // because each change costs uplink bytes and a metadata write.
-func refreshTransfer(previous protocol.Transfer, view View) protocol.Transfer {
+func refreshTransfer(previous protocol.Transfer, view View, isCopied bool) protocol.Transfer {
 	updated := protocol.Transfer{Manifest: previous.Manifest, Plan: previous.Plan, Lineage: previous.Lineage}
 	segmentHolders, isDownloading := previous.Holders, false
 	if download := view[0].Download; view.HasManifest(previous.Manifest) {
 		updated.Plan = object.Digest{}
-	} else if download.Manifest == previous.Manifest {
+	} else if download.Manifest == previous.Manifest && isCopied {
 		updated.Plan, segmentHolders, isDownloading = download.Plan, download.Holders, true
 	}
 	holders := view.selectNames(func(member Member) bool {
@@ -217,6 +226,15 @@ func refreshTransfer(previous protocol.Transfer, view View) protocol.Transfer {
 	updated.Holders = holders[:min(len(holders), maxRecordedHolders)]
 	slices.Sort(updated.Holders)
 	return updated
+}
+
+// hasCopiedTransfer reports whether view[0] has the bytes that transfer records. Until then a new leader must
+// not replace the holders, so that it waits for them if they become unreachable.
+func (v View) hasCopiedTransfer(transfer protocol.Transfer) bool {
+	storedCount := v[0].countStoredMebibytes(transfer.Manifest)
+	return len(transfer.Holders) == 0 || slices.ContainsFunc(v, func(member Member) bool {
+		return slices.Contains(transfer.Holders, member.Name) && member.hasPlanFor(transfer.Manifest) && member.countStoredMebibytes(transfer.Manifest) <= storedCount
+	})
 }
 
 // orderedSet lists distinct digests in order of insertion. The zero value is empty.

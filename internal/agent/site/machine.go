@@ -86,6 +86,8 @@ type Machine struct {
 	failures          map[object.Digest]downloadFailure
 	transfers         []protocol.Transfer
 	holderDeadlines   map[object.Digest]time.Duration
+	// grantTime is the time of the first Step with the current lease, or zero before it.
+	grantTime time.Duration
 	// expiredTransfers are the latest records whose holder timeout has ended, oldest first.
 	expiredTransfers []protocol.Transfer
 	policy           protocol.UplinkPolicy
@@ -113,7 +115,7 @@ func (m *Machine) HandleDecision(decision protocol.LeaseDecision) {
 		return
 	}
 	if m.lease.Role != RoleLeader || m.lease.Epoch != decision.Epoch {
-		m.download, m.transfers, m.holderDeadlines = Target{}, decision.Transfers, nil
+		m.download, m.transfers, m.holderDeadlines, m.grantTime = Target{}, decision.Transfers, nil, 0
 		clear(m.failures)
 	}
 	m.lease.Role, m.lease.Epoch = RoleLeader, decision.Epoch

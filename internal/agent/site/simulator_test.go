@@ -234,7 +234,9 @@ func (s *simulation) exchangeWithPeers(r *simulatedRobot) (view site.View, repli
 			}
 		}
 	}
-	view, holders := append(r.viewBuffer[:0], site.Member{Name: r.name}), append(make([]string, 0, len(s.robots)), r.name)
+	view = r.viewBuffer[:0]
+	view = append(view, site.Member{Name: r.name})
+	holders := append(make([]string, 0, len(s.robots)), r.name)
 	for _, peer := range r.contacts {
 		if s.now < peer.expiryTime {
 			view, replicatedCount = append(view, peer.member), max(replicatedCount, peer.syncedCount)
@@ -265,7 +267,7 @@ func (r *simulatedRobot) describeContent(self *site.Member, holders []string) {
 			self.Requests = []site.Request{{Target: target, Failure: self.DiskFailure}}
 		}
 		if r.hasPlan[version] {
-			self.Plans = append(self.Plans, site.Plan{ID: target.Version, Manifest: target.Manifest})
+			self.Plans = append(self.Plans, site.Plan{ID: target.Version, Manifest: target.Manifest, StoredMebibytes: int64(r.storedCount) * protocol.SegmentSize >> 20})
 		}
 		if r.download == target {
 			self.Download = site.Download{Manifest: target.Manifest, Plan: target.Version, Holders: holders}

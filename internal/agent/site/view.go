@@ -131,6 +131,8 @@ type Plan struct {
 	Mode     protocol.PlanMode `cbor:"3,keyasint,omitempty"`
 	// IsComplete reports that the robot holds every segment.
 	IsComplete bool `cbor:"4,keyasint,omitempty"`
+	// StoredMebibytes is the size of the segments that the robot holds. It is coarse, so that it seldom changes.
+	StoredMebibytes int64 `cbor:"5,keyasint,omitempty"`
 }
 
 // Download is the plan that the leader is downloading, and the robots that hold the bytes received so far.
@@ -143,6 +145,15 @@ func (m Member) HasManifest(manifest object.Digest) bool {
 
 // IsStalled reports whether m cannot download because of its own disk.
 func (m Member) IsStalled() bool { return m.DiskFailure != "" || m.TagFailure != "" }
+
+func (m Member) countStoredMebibytes(manifest object.Digest) (count int64) {
+	for _, plan := range m.Plans {
+		if plan.Manifest == manifest {
+			count = max(count, plan.StoredMebibytes)
+		}
+	}
+	return count
+}
 
 func (m Member) hasPlanFor(manifest object.Digest) bool {
 	return slices.ContainsFunc(m.Plans, func(plan Plan) bool { return plan.Manifest == manifest })

@@ -198,7 +198,7 @@ func (u *Updater) publishTransfers() {
 	var download site.Download
 	for _, stored := range u.config.Transfers.List() {
 		plan, progress := stored.Plan(), stored.Progress()
-		plans = append(plans, site.Plan{ID: plan.ID, Manifest: plan.Manifest, Mode: plan.Mode, IsComplete: progress.IsComplete})
+		plans = append(plans, site.Plan{ID: plan.ID, Manifest: plan.Manifest, Mode: plan.Mode, IsComplete: progress.IsComplete, StoredMebibytes: progress.LocalBytes >> 20})
 		if stored == u.origin {
 			// Until the window is exceeded, every member holds all bytes except for the window.
 			download = site.Download{Manifest: plan.Manifest, Plan: plan.ID, Holders: u.coordinator.Snapshot().View.ListNames()}

@@ -50,8 +50,8 @@ func buildDefectiveWisp(t testing.TB) string {
 			source, err := os.ReadFile(defect.path)
 			require.NoError(t, err)
 			require.Equal(t, 1, strings.Count(string(source), defect.anchor), "occurrences of %q in %s", defect.anchor, defect.path)
-			modified := strings.NewReplacer("import (", `import (defectos "os"; defectstrings "strings"`, defect.anchor, fmt.Sprintf(
-				"%s\nif defectstrings.Contains(defectos.Getenv(%q), %q) { %s }", defect.anchor, defectVariable, defect.name, defect.statement,
+			modified := strings.NewReplacer("import (", `import (overlayos "os"; overlaystrings "strings"`, defect.anchor, fmt.Sprintf(
+				"%s\nif overlaystrings.Contains(overlayos.Getenv(%q), %q) { %s }", defect.anchor, defectVariable, defect.name, defect.statement,
 			)).Replace(string(source))
 			replacements[defect.path] = filepath.Join(directory, strconv.Itoa(index))
 			require.NoError(t, os.WriteFile(replacements[defect.path], []byte(modified), 0o644))
