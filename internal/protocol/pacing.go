@@ -19,7 +19,9 @@ const (
 	// path's delay.
 	restartInterval = 8 * time.Second
 	// targetQueueDelay is the queueing delay at which the pacing rate equals the link's rate.
-	targetQueueDelay = 120 * time.Millisecond
+	targetQueueDelay = 80 * time.Millisecond
+	// fullQueueDelay is the queueing delay that shows a full link.
+	fullQueueDelay = 120 * time.Millisecond
 	// minLinkRate is just below the slowest supported uplink, 1 Mbit/s. It is the first estimate, and it keeps
 	// jitter and competing traffic from starving a download.
 	minLinkRate = 110e3
@@ -130,18 +132,18 @@ func (c *pacingController) computeRate(now time.Time, info *unix.TCPInfo) float6
 		}
 	}
 	c.isLinkRateMeasured = linkRate > minLinkRate
-	delayError := (targetQueueDelay - (latest.roundTripTime - baseRoundTrip)).Seconds()
-	if delayError < 0 {
+	queueDelay := latest.roundTripTime - baseRoundTrip
+	if queueDelay > fullQueueDelay {
 		// The link is busy, so the current rate is its rate. A burst of acknowledgments inflates the maximum.
-		linkRate = max(minLinkRate, latest.deliveryRate)
+		linkRate, c.hasFilledLink = max(minLinkRate, latest.deliveryRate), true
 	}
-	if c.hasFilledLink = c.hasFilledLink || delayError < 0; c.hasFilledLink {
+	if c.hasFilledLink {
 		if c.cycleIndex = (c.cycleIndex + 1) % cycleSampleCount; c.cycleIndex < drainSampleCount {
 			return linkRate * minPacingGain
 		}
-		return linkRate * max(1+steadyResponse*delayError/baseRoundTrip.Seconds(), minPacingGain)
+		return linkRate * max(1+steadyResponse*(targetQueueDelay-queueDelay).Seconds()/baseRoundTrip.Seconds(), minPacingGain)
 	}
-	return max(linkRate, c.expectedRate/startupGain) * (1 + (startupGain-1)*delayError/targetQueueDelay.Seconds())
+	return max(linkRate, c.expectedRate/startupGain) * (startupGain - (startupGain-1)*queueDelay.Seconds()/fullQueueDelay.Seconds())
 }
 
 func (c *pacingController) addSample(now time.Time, info *unix.TCPInfo) pacingSample {
