@@ -3,7 +3,7 @@ GOLANGCI_LINT = go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2
 # Property tests use this seed unless the environment sets another.
 export RAPID_SEED ?= 1
 
-.PHONY: build dist docs test lint
+.PHONY: build dist docs test test-arm64 lint
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -16,6 +16,9 @@ docs:
 
 test:
 	go test -race -p 4 -timeout 40m ./...
+
+# Decoders must give the same output on both architectures. This needs qemu-user-static.
+test-arm64:
 	CGO_ENABLED=0 GOARCH=arm64 go test -exec qemu-aarch64-static -run Golden ./internal/delta/... ./internal/bundle
 
 lint:
