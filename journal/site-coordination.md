@@ -6,6 +6,8 @@ Figures are from `wisp-lab run` with 1% loss and, unless stated, 2 Mbps, 600 ms 
 Ranges cover 3 to 5 sites in one run. The 32-core machine had a load average of 60 to 160, so differences under a second
 are noise.
 
+[download-engine.md](download-engine.md) and [site-faults.md](site-faults.md) continue from the open problems below.
+
 ## Structure
 
 Each robot publishes one state (requests, images, plans, lease role), and `site.Machine` maps the visible states to one
