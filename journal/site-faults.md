@@ -9,6 +9,15 @@ it fails, the registry resets the holder's connections, which discards the data 
 Pacing then made the successor start slowly: at 5 Mbps and 800 ms a pause cost 12.2-12.6 s. Passing the previous leader's
 rate to the new connection gave 9.7-11.5 s.
 
+| Extra time (Mbps/RTT/loss) | 1/800/1% | 2/600/1% | 5/300/1% | 5/800/0% |
+|---|---|---|---|---|
+| Leader killed | 4.2 s | 3.6 s | 2.0 s | 6.0 s |
+| Killed without a TCP reset | 8.1, 10.5 s | 6.6, 9.6 s | 4.8, 5.8 s | 9.8, 10.8 s |
+| Paused | 6.3, 7.9 s | 7.2, 13.1 s | 5.7, 7.5 s | 10.1, 10.2 s |
+
+Each figure is one site against a control site, at a load average above 160. The extra payload was at most 989 KB.
+Five of the 16 silent failures missed the 10 s target; the cause of the 13.1 s run is unknown.
+
 ## What tests on real processes found
 
 - A follower that had copied a delta's bases could not use them as leader, because they were staged in another batch. The
