@@ -74,16 +74,22 @@ type checkResult struct {
 
 // checkObjects rehashes the objects that isTrusted rejects, or all objects if isTrusted is nil.
 func (s *Store) checkObjects(ctx context.Context, digests []object.Digest, isTrusted trustFunc) (checkResult, error) {
-	layer, err := os.Open(s.LayerDirectory())
-	if err != nil {
-		return checkResult{}, err
+	var indexesByShard [shardCount][]int
+	for index, digest := range digests {
+		indexesByShard[digest[0]] = append(indexesByShard[digest[0]], index)
 	}
-	defer layer.Close()
-	layerDescriptor := int(layer.Fd())
 	statuses := make([]objectStatus, len(digests))
-	err = runInParallel(ctx, len(digests), func(index int) (err error) {
-		statuses[index], err = s.checkObject(ctx, layerDescriptor, digests[index], isTrusted)
-		return err
+	// A worker takes a whole shard, so that a lookup resolves one name in a directory that no other worker uses.
+	err := runInParallel(ctx, shardCount, func(shard int) error {
+		directory := shardDirectory{store: s, shard: shard}
+		defer directory.close()
+		for _, index := range indexesByShard[shard] {
+			var err error
+			if statuses[index], err = s.checkObject(ctx, &directory, digests[index], isTrusted); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 	if err != nil {
 		return checkResult{}, err
@@ -103,16 +109,34 @@ func (s *Store) checkObjects(ctx context.Context, digests []object.Digest, isTru
 	return result, nil
 }
 
+// shardDirectory is opened by its first lookup.
+type shardDirectory struct {
+	store *Store
+	shard int
+	file  *os.File
+}
+
+func (d *shardDirectory) statObject(digest object.Digest, stat *unix.Stat_t) (err error) {
+	if d.file == nil {
+		if d.file, err = os.Open(d.store.getPath(formatShardPath(d.shard))); err != nil {
+			return err
+		}
+	}
+	return unix.Fstatat(int(d.file.Fd()), digest.Hex(), stat, 0)
+}
+
+func (d *shardDirectory) close() { d.file.Close() } // Closing a nil file only returns an error.
+
 type objectStatus struct {
 	isMissing, isCorrupt bool
 	// fingerprint is zero unless the object was rehashed and is intact.
 	fingerprint fingerprint
 }
 
-func (s *Store) checkObject(ctx context.Context, layerDescriptor int, digest object.Digest, isTrusted trustFunc) (objectStatus, error) {
+func (s *Store) checkObject(ctx context.Context, directory *shardDirectory, digest object.Digest, isTrusted trustFunc) (objectStatus, error) {
 	var stat unix.Stat_t
 	var status objectStatus
-	err := unix.Fstatat(layerDescriptor, FormatObjectPath(digest), &stat, 0)
+	err := directory.statObject(digest, &stat)
 	if err == nil && (isTrusted == nil || !isTrusted(digest, &stat)) {
 		status.fingerprint, err = s.rehashObject(ctx, digest)
 	}
