@@ -73,9 +73,6 @@ func (i *instance) mountImage(mountPoint string, options MountOptions) error {
 	if err := os.Mkdir(metadataDirectory, 0o700); err != nil {
 		return err
 	}
-	if err := i.writeMetadataImage(); err != nil {
-		return fmt.Errorf("write metadata image: %w", err)
-	}
 	if err := mountEROFS(i.PinFile, metadataDirectory); err != nil {
 		return err
 	}
@@ -83,12 +80,15 @@ func (i *instance) mountImage(mountPoint string, options MountOptions) error {
 	return errors.Join(err, unix.Unmount(metadataDirectory, unix.MNT_DETACH), os.Remove(metadataDirectory))
 }
 
-func (i *instance) writeMetadataImage() error {
-	file, err := os.OpenFile(getDescriptorPath(i.PinFile), os.O_WRONLY, 0)
-	if err != nil {
-		return err
+func writeMetadataImage(image *store.PinnedImage) error {
+	file, err := os.OpenFile(getDescriptorPath(image.PinFile), os.O_WRONLY, 0)
+	if err == nil {
+		err = errors.Join(erofs.Write(file, buildMetadataLayer(image.Manifest)), file.Close())
 	}
-	return errors.Join(erofs.Write(file, buildMetadataLayer(i.Manifest)), file.Close())
+	if err != nil {
+		return fmt.Errorf("write metadata image: %w", err)
+	}
+	return nil
 }
 
 func (i *instance) mountOverlay(metadataDirectory, mountPoint string, options MountOptions) error {

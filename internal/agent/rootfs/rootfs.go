@@ -41,13 +41,13 @@ type instance struct {
 	layerDirectory string
 }
 
-// openInstance pins and verifies an image. The caller must call closeInstance.
+// openInstance pins and verifies an image, and writes its metadata image. The caller must call closeInstance.
 func (m *Manager) openInstance(ctx context.Context, reference string) (*instance, error) {
 	if err := requireRoot(); err != nil {
 		return nil, err
 	}
 	m.removeStaleInstances()
-	pinned, err := m.store.OpenImage(ctx, reference)
+	pinned, err := m.store.PrepareImage(ctx, reference, writeMetadataImage)
 	if err != nil {
 		return nil, err
 	}

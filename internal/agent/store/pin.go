@@ -7,6 +7,7 @@ import (
 	"os"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
@@ -29,11 +30,20 @@ func (p *PinnedImage) Close() error { return p.PinFile.Close() }
 // has an unchanged inode since it was last hashed or is rehashed now. It waits for no lock, so a paused
 // agent cannot block it. The error wraps ErrImageNotFound or ErrIncomplete where they apply.
 func (s *Store) OpenImage(ctx context.Context, reference string) (*PinnedImage, error) {
+	return s.PrepareImage(ctx, reference, func(*PinnedImage) error { return nil })
+}
+
+// PrepareImage is OpenImage that calls prepare while it verifies the files. prepare must not use their content.
+func (s *Store) PrepareImage(ctx context.Context, reference string, prepare func(*PinnedImage) error) (*PinnedImage, error) {
 	pinned, err := s.pinImage(reference)
 	if err != nil {
 		return nil, err
 	}
-	pinned.Manifest, err = s.loadVerifiedManifest(ctx, pinned.Image.Manifest)
+	if pinned.Manifest, err = manifest.Load(ctx, s, pinned.Image.Manifest); err == nil {
+		var group errgroup.Group
+		group.Go(func() error { return prepare(pinned) })
+		err = errors.Join(s.verifyFiles(ctx, pinned.Manifest), group.Wait())
+	}
 	if errors.Is(err, object.ErrNotFound) {
 		err = errors.Join(fmt.Errorf("%w: %w; repair it with \"wisp verify\"", ErrIncomplete, err), s.requestRecheck())
 	}
@@ -43,23 +53,19 @@ func (s *Store) OpenImage(ctx context.Context, reference string) (*PinnedImage, 
 	return pinned, nil
 }
 
-func (s *Store) loadVerifiedManifest(ctx context.Context, root object.Digest) (*manifest.Manifest, error) {
-	loaded, err := manifest.Load(ctx, s, root)
-	if err != nil {
-		return nil, err
-	}
+func (s *Store) verifyFiles(ctx context.Context, image *manifest.Manifest) error {
 	isRecorded := s.readFingerprints()
-	result, err := s.checkObjects(ctx, ListDigests(loaded.Objects()), func(digest object.Digest, stat *unix.Stat_t) bool {
+	result, err := s.checkObjects(ctx, ListDigests(image.Objects()), func(digest object.Digest, stat *unix.Stat_t) bool {
 		return isRecorded[computeFingerprint(digest, stat)]
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	s.recordFingerprints(result.fingerprints)
 	if len(result.missing) > 0 {
-		return nil, fmt.Errorf("%w: %s (%d missing or corrupt in total)", object.ErrNotFound, result.missing[0], len(result.missing))
+		return fmt.Errorf("%w: %s (%d missing or corrupt in total)", object.ErrNotFound, result.missing[0], len(result.missing))
 	}
-	return loaded, nil
+	return nil
 }
 
 // pinImage creates the pin and then rereads the state. Collect writes the state and then rereads the
