@@ -53,7 +53,7 @@ func TestRangesRoundTrip(t *testing.T) {
 		_, err := bundle.Encode(t.Context(), &encoded, spec, store, codecs)
 		require.NoError(t, err)
 		require.Contains(t, append(codecs, bundle.CodecStored), bundle.Codec(encoded.Bytes()[1]))
-		require.NoError(t, bundle.Decode(t.Context(), &actual, iotest.OneByteReader(&encoded), spec, nil))
+		require.NoError(t, bundle.Decode(t.Context(), &actual, iotest.OneByteReader(&encoded), spec, nil, os.TempDir()))
 		require.Equal(t, expected, actual.Bytes())
 	})
 }
@@ -75,7 +75,7 @@ func TestEncodedSize(t *testing.T) {
 			t.Logf("encoded size: %d bytes", len(encoded))
 			require.LessOrEqual(t, len(encoded), testCase.maxSize)
 			actual := object.NewHasher()
-			require.NoError(t, bundle.Decode(t.Context(), actual, bytes.NewReader(encoded), spec, nil))
+			require.NoError(t, bundle.Decode(t.Context(), actual, bytes.NewReader(encoded), spec, nil, t.TempDir()))
 			require.Equal(t, object.ComputeInfo(slices.Concat(testCase.files...)), actual.Info())
 		})
 	}
@@ -87,7 +87,7 @@ func TestDecodeSections(t *testing.T) {
 	const storedSection = "\x00\x02\x03abc"
 	const zstdSection = "\x01\x01\x0a\x28\xb5\x2f\xfd\x20\x05\x2b\x00\x00z"
 	var actual bytes.Buffer
-	require.NoError(t, bundle.Decode(t.Context(), &actual, bytes.NewBufferString("\x01"+storedSection+zstdSection), spec, nil))
+	require.NoError(t, bundle.Decode(t.Context(), &actual, bytes.NewBufferString("\x01"+storedSection+zstdSection), spec, nil, t.TempDir()))
 	require.Equal(t, "abczzzzz", actual.String())
 
 	for expectedMessage, encoded := range map[string]string{
@@ -96,7 +96,7 @@ func TestDecodeSections(t *testing.T) {
 		"item count 2":         "\x01" + storedSection + storedSection,
 		"trailing bytes":       "\x01" + storedSection + zstdSection + "x",
 	} {
-		require.ErrorContains(t, bundle.Decode(t.Context(), io.Discard, bytes.NewBufferString(encoded), spec, nil), expectedMessage)
+		require.ErrorContains(t, bundle.Decode(t.Context(), io.Discard, bytes.NewBufferString(encoded), spec, nil, t.TempDir()), expectedMessage)
 	}
 }
 
@@ -105,9 +105,9 @@ func TestDecodeReportsTruncationAndReadErrors(t *testing.T) {
 	for _, file := range [][]byte{archivetest.GenerateNoise(0, 50), bytes.Repeat([]byte("text"), 100)} {
 		spec, encoded := encodeFiles(t, file)
 		for length := range encoded {
-			require.ErrorIs(t, bundle.Decode(t.Context(), io.Discard, bytes.NewReader(encoded[:length]), spec, nil), io.ErrUnexpectedEOF)
+			require.ErrorIs(t, bundle.Decode(t.Context(), io.Discard, bytes.NewReader(encoded[:length]), spec, nil, t.TempDir()), io.ErrUnexpectedEOF)
 			input := io.MultiReader(bytes.NewReader(encoded[:length]), iotest.ErrReader(iotest.ErrTimeout))
-			require.ErrorIs(t, bundle.Decode(t.Context(), io.Discard, input, spec, nil), iotest.ErrTimeout)
+			require.ErrorIs(t, bundle.Decode(t.Context(), io.Discard, input, spec, nil, t.TempDir()), iotest.ErrTimeout)
 		}
 	}
 }
@@ -167,7 +167,7 @@ func BenchmarkBundle(b *testing.B) {
 		b.Run("Decode/"+name, func(b *testing.B) {
 			b.SetBytes(spec.DecodedSize())
 			for b.Loop() {
-				require.NoError(b, bundle.Decode(b.Context(), io.Discard, bytes.NewReader(encoded), spec, nil))
+				require.NoError(b, bundle.Decode(b.Context(), io.Discard, bytes.NewReader(encoded), spec, nil, b.TempDir()))
 			}
 		})
 	}

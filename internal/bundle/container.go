@@ -3,8 +3,10 @@ package bundle
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"os"
 	"runtime"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -164,13 +166,7 @@ func (d *decoder) decodeLargeContainer(ctx context.Context, item Item, header it
 	if err := d.reserveMemory(ctx, memory); err != nil {
 		return err
 	}
-	file, err := spool.Create(func(file io.Writer) error {
-		stream, err := delta.NewDecoder(input)
-		if err != nil {
-			return err
-		}
-		return d.decodeExpanded(ctx, stream, item, header, file)
-	})
+	file, err := d.spoolExpanded(ctx, item, header, input)
 	if err != nil {
 		return err
 	}
@@ -181,7 +177,28 @@ func (d *decoder) decodeLargeContainer(ctx context.Context, item Item, header it
 	runtime.GC()
 	expanded := make([]byte, header.expandedSize)
 	if _, err := io.ReadFull(file, expanded); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errSpool, err)
 	}
 	return rebuildContainer(item, header, output, expanded)
+}
+
+// errSpool distinguishes a failure of the temporary file, such as a full disk, from a corrupt bundle.
+var errSpool = errors.New("temporary file failed")
+
+func (d *decoder) spoolExpanded(ctx context.Context, item Item, header itemHeader, input *bufio.Reader) (*os.File, error) {
+	stream, err := delta.NewDecoder(input)
+	if err != nil {
+		return nil, err
+	}
+	var isDecoderError bool
+	file, err := spool.CreateIn(d.spoolDirectory, func(file io.Writer) error {
+		output := errorRecorder{Writer: file}
+		err := d.decodeExpanded(ctx, stream, item, header, &output)
+		isDecoderError = err != nil && output.err == nil
+		return err
+	})
+	if err != nil && !isDecoderError {
+		return nil, fmt.Errorf("%w: %w", errSpool, err)
+	}
+	return file, err
 }

@@ -18,33 +18,35 @@ import (
 type decoder struct {
 	source object.Source
 	// reserveMemory blocks until the current section may allocate size bytes. A section calls it at most once.
-	reserveMemory func(ctx context.Context, size int64) error
+	reserveMemory  func(ctx context.Context, size int64) error
+	spoolDirectory string
 }
 
 // Decode reads one bundle from input, to its end, and writes the concatenated target ranges of spec to
 // output as they become available. source supplies the bases. Whatever input contains, Decode writes at most
 // spec.DecodedSize() bytes, and concurrent calls wait for each other to stay within DecoderMemory. A bundle
-// has no checksum: callers verify the output. An error that input, output and ctx did not cause wraps
-// object.ErrCorrupt: another attempt needs another bundle or a repaired base.
-func Decode(ctx context.Context, output io.Writer, input io.Reader, spec Spec, source object.Source) error {
+// has no checksum: callers verify the output. An error that input, output, ctx and the temporary file in
+// spoolDirectory did not cause wraps object.ErrCorrupt: another attempt needs another bundle or a repaired base.
+func Decode(ctx context.Context, output io.Writer, input io.Reader, spec Spec, source object.Source, spoolDirectory string) error {
 	memory := &reservation{budget: decoderBudget, input: input}
 	writer := &itemWriter{output: errorRecorder{Writer: output}, items: spec.Items}
 	writer.copyItem = func(item Item) error { return copyBase(ctx, &writer.output, source, item.Base) }
-	switch err := decodeBundle(ctx, writer, memory, spec, source); {
+	d := decoder{source, memory.acquire, spoolDirectory}
+	switch err := d.decodeBundle(ctx, writer, memory, spec); {
 	case err == nil:
 		return nil
-	case cmp.Or(memory.inputErr, writer.output.err, ctx.Err()) != nil:
+	case cmp.Or(memory.inputErr, writer.output.err, ctx.Err()) != nil || errors.Is(err, errSpool):
 		return fmt.Errorf("decode bundle: %w", cmp.Or(memory.inputErr, writer.output.err, err))
 	default:
 		return fmt.Errorf("decode bundle: %w: %w", object.ErrCorrupt, err)
 	}
 }
 
-func decodeBundle(ctx context.Context, writer *itemWriter, memory *reservation, spec Spec, source object.Source) error {
+func (d *decoder) decodeBundle(ctx context.Context, writer *itemWriter, memory *reservation, spec Spec) error {
 	if err := spec.Validate(); err != nil {
 		return err
 	}
-	d, buffered := decoder{source, memory.acquire}, bufio.NewReader(memory)
+	buffered := bufio.NewReader(memory)
 	if _, err := readField(buffered, "format version", formatVersion, formatVersion); err != nil {
 		return err
 	}

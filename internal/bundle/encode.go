@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/delta"
@@ -147,7 +148,7 @@ func (e *encoder) encodeSection(ctx context.Context, codec Codec, selected selec
 	case CodecWeights:
 		return encodeWeights(ctx, selected.inputs[0])
 	default:
-		return newSolidSection(CodecZstd, selected.run, compressors[e.effort].Compress(selected.content)), nil
+		return newSolidSection(CodecZstd, selected.run, compressors[selected.selectZstdEffort(e.effort)].Compress(selected.content)), nil
 	}
 }
 
@@ -169,7 +170,7 @@ func (e *encoder) verifySection(ctx context.Context, candidate section, expected
 		items[index] = current.Item
 		current.base, current.expansion, current.alignment = nil, nil, nil // No later codec needs their memory.
 	}
-	d, remaining := decoder{e.source, checkDecoderMemory}, comparingWriter(expected.content)
+	d, remaining := decoder{e.source, checkDecoderMemory, os.TempDir()}, comparingWriter(expected.content)
 	err := d.decodeSection(ctx, candidate.codec, items, &remaining, bytes.NewReader(candidate.payload))
 	if err == nil && len(remaining) > 0 {
 		return errOutputMismatch

@@ -30,7 +30,7 @@ func TestGoldenBundlesDecode(t *testing.T) {
 		require.Equal(t, codec, bundle.Codec(encoded[1]))
 		spec, store := newDeltaSpec(pair)
 		var actual bytes.Buffer
-		require.NoError(t, bundle.Decode(t.Context(), &actual, bytes.NewReader(encoded), spec, store), codec)
+		require.NoError(t, bundle.Decode(t.Context(), &actual, bytes.NewReader(encoded), spec, store, t.TempDir()), codec)
 		require.True(t, bytes.Equal(pair.target, actual.Bytes()), codec)
 	}
 }
@@ -45,7 +45,7 @@ func FuzzDecode(f *testing.F) {
 	f.Fuzz(func(t *testing.T, pairIndex uint8, data []byte) {
 		spec, store := newDeltaSpec(pairs[int(pairIndex)%len(pairs)])
 		var output bytes.Buffer
-		if err := bundle.Decode(t.Context(), &output, bytes.NewReader(data), spec, store); err == nil {
+		if err := bundle.Decode(t.Context(), &output, bytes.NewReader(data), spec, store, t.TempDir()); err == nil {
 			require.EqualValues(t, spec.DecodedSize(), output.Len())
 		} else {
 			require.NotContains(t, err.Error(), "panic")

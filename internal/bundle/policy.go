@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/delta"
+	"github.com/wisp-registry/wisp/internal/delta/executable"
 	"github.com/wisp-registry/wisp/internal/delta/weights"
 )
 
@@ -36,13 +37,21 @@ const (
 type selection struct {
 	run
 	codec Codec
-	// zstdSize is the result of estimateZstdSize. It is unset for CodecZstd.
+	// zstdSize is the result of estimateZstdSize. It may be unset for CodecZstd.
 	zstdSize int
 }
 
 // mayZstdBeShorter assumes that the best level of zstd saves at most a quarter of the fastest level's output.
 func (s selection) mayZstdBeShorter(size int) bool {
 	return s.codec != CodecWeights && size > s.zstdSize*3/4 || size > s.zstdSize
+}
+
+// selectZstdEffort avoids the set-up time of the stronger levels for incompressible content.
+func (s selection) selectZstdEffort(effort Effort) Effort {
+	if s.zstdSize >= len(s.content) && len(s.content) <= sampleCount*sampleSize {
+		return EffortLow
+	}
+	return effort
 }
 
 // selectCodecs partitions all into the runs that become sections.
@@ -71,7 +80,7 @@ func (e *encoder) selectCodec(ctx context.Context, selected *selection) (err err
 	defer RecoverPanic(&err)
 	hasBase := slices.ContainsFunc(selected.inputs, func(current *input) bool { return current.base != nil })
 	if e.isOffered(CodecWeights) && (hasBase || e.effort <= EffortHigh) && len(selected.inputs) == 1 &&
-		measureWeightsMemory(selected.inputs[0].Item) <= DecoderMemory && weights.Detect(selected.content) {
+		measureWeightsMemory(selected.inputs[0].Item) <= DecoderMemory && isWeightsFile(selected.content) {
 		selected.codec, selected.zstdSize = CodecWeights, estimateZstdSize(selected.content)
 		return nil
 	}
@@ -91,6 +100,11 @@ func (e *encoder) selectCodec(ctx context.Context, selected *selection) (err err
 		selected.codec = CodecDelta
 	}
 	return err
+}
+
+// isWeightsFile excludes executables, whose tables can resemble weights.
+func isWeightsFile(content []byte) bool {
+	return weights.Detect(content) && len(executable.ParseLayout(content).Segments) == 0
 }
 
 // evaluateDelta aligns the inputs of selected and reports whether their delta is useful and within the budgets.

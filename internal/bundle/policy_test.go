@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -59,7 +60,7 @@ func checkRoundTrip(t testing.TB, spec bundle.Spec, source object.Source, codecs
 	report, err := bundle.Encode(t.Context(), &encoded, spec, source, codecs)
 	require.NoError(t, err)
 	actual := object.NewHasher()
-	require.NoError(t, bundle.Decode(t.Context(), actual, bytes.NewReader(encoded.Bytes()), spec, source))
+	require.NoError(t, bundle.Decode(t.Context(), actual, bytes.NewReader(encoded.Bytes()), spec, source, t.TempDir()))
 	require.Equal(t, object.ComputeInfo(expected), actual.Info())
 	return encoded.Bytes(), report
 }
@@ -168,12 +169,12 @@ func TestOnlyUndecodableBundlesAreCorrupt(t *testing.T) {
 	for _, codec := range bundle.SupportedCodecs() {
 		pair, encoded := readGoldenBundle(t, codec)
 		spec, store := newDeltaSpec(pair)
-		require.ErrorIs(t, bundle.Decode(t.Context(), io.Discard, bytes.NewReader(encoded[:len(encoded)/2]), spec, store), object.ErrCorrupt, codec)
+		require.ErrorIs(t, bundle.Decode(t.Context(), io.Discard, bytes.NewReader(encoded[:len(encoded)/2]), spec, store, t.TempDir()), object.ErrCorrupt, codec)
 
 		expected := errors.New("disk full")
 		reader, output := io.Pipe()
 		reader.CloseWithError(expected)
-		err := bundle.Decode(t.Context(), output, bytes.NewReader(encoded), spec, store)
+		err := bundle.Decode(t.Context(), output, bytes.NewReader(encoded), spec, store, t.TempDir())
 		require.ErrorIs(t, err, expected, codec)
 		require.NotErrorIs(t, err, object.ErrCorrupt, codec)
 	}
@@ -185,7 +186,10 @@ func TestLargeContainerDecodesThroughTemporaryFile(t *testing.T) {
 	edited := archivetest.BuildGzip(t, slices.Concat([]byte("edit"), archivetest.GenerateText(1, 64<<10), make([]byte, 2<<20)))
 	pair := filePair{bytes.Repeat(member, 41), bytes.Repeat(edited, 41)}
 	spec, store := newDeltaSpec(pair)
-	_, report := checkRoundTrip(t, spec, store, []bundle.Codec{bundle.CodecDelta, bundle.CodecContainer}, pair.target)
+	encoded, report := checkRoundTrip(t, spec, store, []bundle.Codec{bundle.CodecDelta, bundle.CodecContainer}, pair.target)
+	err := bundle.Decode(t.Context(), io.Discard, bytes.NewReader(encoded), spec, store, t.TempDir()+"/absent")
+	require.ErrorIs(t, err, fs.ErrNotExist)
+	require.NotErrorIs(t, err, object.ErrCorrupt)
 	require.Empty(t, report.Fallbacks)
 	require.Equal(t, bundle.CodecContainer, report.Costs[0].Codec)
 }

@@ -111,11 +111,13 @@ func buildBundles(ctx context.Context, source object.Source, target *manifest.Ma
 	files := listMissingFiles(target, bases, isExcluded)
 	slices.SortStableFunc(files, func(left, right *file) int { return cmp.Compare(left.fileType, right.fileType) })
 	var group grouper
-	if slices.Contains(codecs, bundle.CodecDelta) {
+	hasDelta := slices.Contains(codecs, bundle.CodecDelta)
+	if hasDelta {
 		selectFileBases(ctx, source, files, target, bases)
 		group.addDeltas(splitter{source, slices.Contains(codecs, bundle.CodecContainer)}.splitFiles(ctx, files))
 	}
-	group.addNewFiles(slices.DeleteFunc(files, func(current *file) bool { return current.base.Size > 0 }), len(bases) == 0)
+	files = slices.DeleteFunc(files, func(current *file) bool { return current.base.Size > 0 })
+	group.addNewFiles(splitNewFiles(ctx, source, files, hasDelta), len(bases) == 0)
 	if len(group.bundles) > maxBundleCount {
 		return nil, fmt.Errorf("build recipe: the missing files exceed the limit of %d bundles", maxBundleCount)
 	}

@@ -79,8 +79,8 @@ type alignedChunk struct {
 	bundle.Extent
 	// shifts holds the base offset minus the target offset at the nearest match before and after the chunk's end.
 	shifts [2]int64
-	// isEqual means that the base has the same bytes at shifts[1].
-	isEqual bool
+	// isEqual means that the base, or with isRepeat the target itself, has the same bytes at shifts[1].
+	isEqual, isRepeat bool
 }
 
 // alignChunks finds each chunk of target in base: at the current shift, by its digest, or by a unique anchor.
@@ -106,7 +106,7 @@ func alignChunks(base, target []chunk) []alignedChunk {
 		if !isMatched {
 			match, isMatched = byAnchor[current.anchor]
 		}
-		aligned[index] = alignedChunk{current.Extent, [2]int64{shift, shift}, isEqual}
+		aligned[index] = alignedChunk{Extent: current.Extent, shifts: [2]int64{shift, shift}, isEqual: isEqual}
 		if isMatched && match != ambiguous {
 			for shift = base[match].End() - current.End(); firstUnmatched <= index; firstUnmatched++ {
 				aligned[firstUnmatched].shifts[1] = shift
@@ -118,7 +118,7 @@ func alignChunks(base, target []chunk) []alignedChunk {
 
 // countCopiedChunks returns the length of the prefix of chunks that becomes one copied item, or zero.
 func countCopiedChunks(chunks []alignedChunk) (count int) {
-	for count < len(chunks) && chunks[count].isEqual && chunks[count].shifts[1] == chunks[0].shifts[1] {
+	for count < len(chunks) && chunks[count].isEqual && chunks[count].shifts[1] == chunks[0].shifts[1] && chunks[count].isRepeat == chunks[0].isRepeat {
 		count++
 	}
 	if count == 0 || chunks[count-1].End()-chunks[0].Offset < minCopySize {
@@ -127,12 +127,14 @@ func countCopiedChunks(chunks []alignedChunk) (count int) {
 	return count
 }
 
-// listAlignedItems returns copied items for the long unchanged ranges of current, and windows for the rest.
-func listAlignedItems(current *file, chunks []alignedChunk) (items []bundle.Item) {
+// listAlignedPieces returns copied items for the long unchanged ranges of current, and windows for the rest.
+func listAlignedPieces(current *file, chunks []alignedChunk) (pieces []piece) {
 	for len(chunks) > 0 {
 		item, start, count := bundle.NewItem(current.Object(), current.base), chunks[0].Offset, countCopiedChunks(chunks)
 		if count > 0 {
-			item.Kind = bundle.KindCopied
+			if item.Kind = bundle.KindCopied; chunks[0].isRepeat {
+				item.Base.Digest = current.Digest
+			}
 			item.Base.Extents = []bundle.Extent{{Offset: start + chunks[0].shifts[1], Length: chunks[count-1].End() - start}}
 		} else {
 			for count = 1; count < len(chunks) && chunks[count].End()-start <= maxBundleCapacity && countCopiedChunks(chunks[count:]) == 0; {
@@ -141,9 +143,9 @@ func listAlignedItems(current *file, chunks []alignedChunk) (items []bundle.Item
 			item.Base.Extents = selectWindow(chunks[:count], current.base.Size)
 		}
 		item.Target.Offset, item.Target.Length = start, chunks[count-1].End()-start
-		items, chunks = append(items, item), chunks[count:]
+		pieces, chunks = append(pieces, piece{Item: item, workSize: item.ContentSize()}), chunks[count:]
 	}
-	return items
+	return pieces
 }
 
 // selectWindow returns the extents of the base that correspond to chunks.

@@ -15,11 +15,13 @@ const (
 	maxEncodedItemSize = 40
 	// maxWindowTableSize limits the bytes that the windows and copies of large files add to the item table.
 	maxWindowTableSize = 8 << 20
+	// maxRepeatTableSize does the same for files without a base. Each repeat adds two items.
+	maxRepeatTableSize = 2 * maxRepeatSearchSize / minCopySize * maxEncodedItemSize
 )
 
 // computeTableLimit returns the size limit of an item table.
 func computeTableLimit(objectCount, bundleCount int) int {
-	return (objectCount+bundleCount)*maxEncodedItemSize + maxWindowTableSize
+	return (objectCount+bundleCount)*maxEncodedItemSize + maxWindowTableSize + maxRepeatTableSize
 }
 
 // Decode parses an encoded recipe. root is the trusted root digest of the target manifest, and bases
@@ -86,7 +88,7 @@ func (d *itemDecoder) decodeBundle() error {
 				return err
 			}
 		}
-		spec.Items[index] = d.decodeItem(flags)
+		spec.Items[index] = d.decodeItem(group, flags)
 	}
 	group.specs = append(group.specs, spec)
 	d.bundleCount++
@@ -110,7 +112,7 @@ func (d *itemDecoder) startObject(group *bundleGroup, flags int) error {
 	return nil
 }
 
-func (d *itemDecoder) decodeItem(flags int) bundle.Item {
+func (d *itemDecoder) decodeItem(group *bundleGroup, flags int) bundle.Item {
 	size := d.diff.OmittedSizes()[d.objectIndex]
 	item := bundle.Item{Target: bundle.Range{Offset: d.offset, Length: size - d.offset}, TargetSize: size}
 	if flags&flagPartial != 0 {
@@ -118,13 +120,26 @@ func (d *itemDecoder) decodeItem(flags int) bundle.Item {
 	}
 	if flags&baseMask != 0 {
 		d.decodeBase(&item, flags)
+	} else if flags&flagRepeat != 0 {
+		d.decodeRepeat(&item, group)
 	}
+	group.outputSize += item.Target.Length
 	d.offset += item.Target.Length
 	if item.IsFinal() {
 		d.offset = 0
 		d.completeCount++
 	}
 	return item
+}
+
+func (d *itemDecoder) decodeRepeat(item *bundle.Item, group *bundleGroup) {
+	extent := bundle.Extent{Offset: d.table.ReadUnsigned(d.offset), Length: item.Target.Length}
+	if extent.End() > d.offset {
+		d.table.SetError(fmt.Errorf("repeat at offset %d reads up to offset %d", d.offset, extent.End()))
+	}
+	extent.Offset += group.outputSize - d.offset
+	item.Kind, item.Base = bundle.KindCopied, bundle.Base{Digest: outputDigest, Extents: []bundle.Extent{extent}}
+	group.repeatedExtents = append(group.repeatedExtents, extent)
 }
 
 func (d *itemDecoder) decodeBase(item *bundle.Item, flags int) {

@@ -3,6 +3,7 @@ package recipe_test
 import (
 	"bytes"
 	"encoding/hex"
+	"io/fs"
 	"maps"
 	"path"
 	"slices"
@@ -114,6 +115,41 @@ func TestLargeFileWindowsFollowMovedContent(t *testing.T) {
 	}
 }
 
+func TestRepeatedContentOfAFileIsSentOnce(t *testing.T) {
+	t.Parallel()
+	original, first, second := archivetest.GenerateNoise(1, 1<<20), archivetest.GenerateNoise(2, 1<<20+3), archivetest.GenerateNoise(3, 1<<20)
+	repeated := bytes.Repeat(slices.Concat(first, second), 20)
+	for name, files := range map[string]fileContents{
+		"with a base":    {"map": slices.Concat(repeated, original, first)},
+		"without a base": {"new/data.bin": repeated},
+		"two files":      {"new/a.bin": []byte("prefix"), "new/b.bin": slices.Concat(first, first, []byte("suffix")), "new/c.bin": slices.Concat(make([]byte, 1<<20), second, second)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			registry := &object.MemoryStore{}
+			built := buildRecipe(t, registry, files.storeImage(t, registry), fileContents{"map": original}.storeImage(t, registry))
+			require.Less(t, measureDownload(t, built, registry), (len(first)+len(second))*102/100)
+		})
+	}
+}
+
+func TestRepeatMustPrecedeItsItemAndNeedsTheSpoolDirectory(t *testing.T) {
+	t.Parallel()
+	registry := &object.MemoryStore{}
+	built := buildRecipe(t, registry, fileContents{"zeros": make([]byte, 1<<20)}.storeImage(t, registry))
+	download := newDownload(t.Context(), t, built, registry)
+	download.SpoolDirectory = path.Join(t.TempDir(), "absent")
+	_, err := download.Apply(t.Context(), download.openBundle, registry, &object.MemoryStore{})
+	require.ErrorIs(t, err, fs.ErrNotExist)
+	require.NotErrorIs(t, err, object.ErrCorrupt)
+
+	built.Bundles[0].Items[1].Base.Extents[0].Offset++
+	encoded, err := built.Encode()
+	require.NoError(t, err)
+	_, err = recipe.Decode(encoded, download.root, nil)
+	require.ErrorContains(t, err, "repeat at offset")
+}
+
 func TestLargeArchiveIsSplitInsideItsStream(t *testing.T) {
 	t.Parallel()
 	var content []byte
@@ -157,9 +193,23 @@ func TestEffortFallsWithTheSizeOfNewContent(t *testing.T) {
 	t.Parallel()
 	for size, expected := range map[int64]bundle.Effort{30e6: bundle.EffortFull, 300e6: bundle.EffortHigh, 1.2e9: bundle.EffortMedium, 12e9: bundle.EffortLow} {
 		target := manifesttest.NewManifest(t, manifesttest.NewFile("data", object.Info{Digest: object.Digest{1}, Size: size}))
-		require.Equal(t, expected, buildRecipe(t, nil, target, manifesttest.NewManifest(t)).Bundles[0].Effort)
-		require.Equal(t, max(expected, bundle.EffortHigh), buildRecipe(t, nil, target).Bundles[0].Effort, "first pull")
+		bundles := buildRecipe(t, &object.MemoryStore{}, target, manifesttest.NewManifest(t)).Bundles
+		require.Equal(t, expected, bundles[len(bundles)-1].Effort)
+		require.Equal(t, max(expected, bundle.EffortHigh), buildRecipe(t, &object.MemoryStore{}, target).Bundles[0].Effort, "first pull")
 	}
+}
+
+func TestFirstBundleOfNewFilesNeedsNoModelling(t *testing.T) {
+	t.Parallel()
+	registry, text, noise := &object.MemoryStore{}, archivetest.GenerateText(1, 1<<20), archivetest.GenerateNoise(1, 1<<20)
+	listBundles := func(files fileContents) []bundle.Spec {
+		return buildRecipe(t, registry, files.storeImage(t, registry), manifesttest.NewManifest(t)).Bundles
+	}
+	require.Equal(t, bundle.EffortHigh, listBundles(fileContents{"a": text})[0].Effort)
+	require.Equal(t, bundle.EffortFull, listBundles(fileContents{"a": text[:100_000]})[0].Effort, "a small update is modelled within a round trip")
+	mixed := listBundles(fileContents{"a": text, "b": noise})
+	require.Equal(t, object.ComputeDigest(noise), mixed[0].Items[0].Target.Digest)
+	require.Equal(t, bundle.EffortFull, mixed[len(mixed)-1].Effort)
 }
 
 func TestOlderBuildsAreNotSelected(t *testing.T) {

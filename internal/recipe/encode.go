@@ -28,7 +28,8 @@ const (
 	flagPartial   = 1 << 2 // the item does not end its object, and has a length
 	flagSeek      = 1 << 3 // the object does not follow that of the previous item
 	flagOtherBase = 1 << 4 // the base is not the reference of the object's entry in the manifest diff
-	allFlags      = 1<<5 - 1
+	flagRepeat    = 1 << 5 // the item has no base, and equals an earlier range of its object
+	allFlags      = 1<<6 - 1
 )
 
 // Encode returns the wire form of r: a manifest diff that omits the digests of bundled objects, and the
@@ -127,6 +128,10 @@ func (e *itemEncoder) encodeBundle(spec bundle.Spec) error {
 func (e *itemEncoder) encodeBase(fields *wire.Writer, item *bundle.Item) (flags int, err error) {
 	if !item.HasBase() {
 		return 0, nil
+	}
+	if item.Kind == bundle.KindCopied && item.Base.Digest == item.Target.Digest {
+		fields.WriteUnsigned(item.Base.Extents[0].Offset)
+		return flagRepeat, nil
 	}
 	reference := e.references[e.objectIndex]
 	entry := e.bases.EntryAt(reference)

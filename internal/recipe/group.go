@@ -2,10 +2,10 @@ package recipe
 
 import (
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
-	"github.com/wisp-registry/wisp/internal/object"
 )
 
 const (
@@ -18,9 +18,15 @@ const (
 	firstModelledCapacity  = 512 << 10
 	maxModelledCapacity    = 8 << 20
 	minModelledBundleCount = 8
+	// The link would be idle while the first modelled bundles are encoded and verified, so about leadSize bytes
+	// that need no modelling precede them. See journal/delta-policy.md.
+	leadSize         = 512 << 10
+	typicalZstdRatio = 4
 	// maxModelledFirstPullSize limits bundle.EffortFull for a site without any image. Robots are often
 	// provisioned on a fast network, where the codec would be the bottleneck.
 	maxModelledFirstPullSize = 8 << 20
+	// maxRepeatSearchSize limits the files without a base that are read to find repeats, which delays the plan.
+	maxRepeatSearchSize = 1 << 30
 	// minItemCost is the least capacity that an item uses. It limits the objects that one bundle opens.
 	minItemCost = 1 << 10
 	// deltaSpeedup is the ratio of the encoding speeds with and without a base.
@@ -72,28 +78,65 @@ func (g *grouper) addDeltas(pieces []piece) {
 	}
 }
 
-// addNewFiles adds files without a base. It splits only those that exceed the current capacity.
-func (g *grouper) addNewFiles(files []*file, isFirstPull bool) {
-	var totalSize int64
-	for _, current := range files {
-		totalSize += current.estimateWorkSize()
-	}
-	effort, capacity, maxCapacity := selectEffort(totalSize), int64(firstBundleCapacity), int64(maxBundleCapacity)
+// addNewFiles adds the pieces of files without a base.
+func (g *grouper) addNewFiles(pieces []piece, isFirstPull bool) {
+	totalSize := measureWork(pieces)
+	effort := selectEffort(totalSize)
 	if isFirstPull && totalSize > maxModelledFirstPullSize {
 		effort = max(effort, bundle.EffortHigh)
 	}
-	if effort == bundle.EffortFull {
-		capacity, maxCapacity = firstModelledCapacity, min(max(totalSize/minModelledBundleCount, firstBundleCapacity), maxModelledCapacity)
+	if effort != bundle.EffortFull {
+		g.addSeries(pieces, series{effort: effort, capacity: firstBundleCapacity, maxCapacity: maxBundleCapacity})
+		return
 	}
-	for index, current := range files {
-		item := bundle.NewItem(current.Object(), object.Info{})
-		for ; item.Target.Offset < current.Size; item.Target.Offset += item.Target.Length {
-			remainingSize := current.Size - item.Target.Offset
-			if (index > 0 || item.Target.Offset > 0) && g.measureSpace(effort, capacity) < max(remainingSize, minItemCost) {
-				g.bundles, capacity = append(g.bundles, bundle.Spec{Effort: effort}), min(2*capacity, maxCapacity)
+	next := series{effort: effort, capacity: firstModelledCapacity}
+	next.maxCapacity = min(max(totalSize/minModelledBundleCount, firstBundleCapacity), maxModelledCapacity)
+	stored := slices.DeleteFunc(slices.Clone(pieces), func(current piece) bool { return !current.isIncompressible })
+	modelled := slices.DeleteFunc(pieces, func(current piece) bool { return current.isIncompressible })
+	zstdSize := typicalZstdRatio * (leadSize - measureContent(stored))
+	for _, spec := range g.bundles { // The site waits for these deltas in any case.
+		zstdSize -= spec.WorkSize
+	}
+	g.addSeries(stored, next)
+	if measureWork(modelled) > firstModelledCapacity {
+		next.zstdSize = zstdSize
+	}
+	g.addSeries(modelled, next)
+}
+
+// series describes bundles whose capacity doubles up to maxCapacity.
+type series struct {
+	effort                bundle.Effort
+	capacity, maxCapacity int64
+	// Bundles that start within the first zstdSize bytes use no modelling.
+	zstdSize int64
+}
+
+func (s series) getEffort() bundle.Effort {
+	if s.zstdSize > 0 {
+		return bundle.EffortHigh
+	}
+	return s.effort
+}
+
+// addSeries splits only the pieces that exceed the current capacity.
+func (g *grouper) addSeries(pieces []piece, next series) {
+	effort := next.getEffort()
+	for index, current := range pieces {
+		item := current.Item
+		if item.Kind == bundle.KindCopied {
+			g.addPiece(current, effort, next.capacity)
+			continue
+		}
+		for end := item.Target.Offset + item.Target.Length; item.Target.Offset < end; item.Target.Offset += item.Target.Length {
+			remainingSize := end - item.Target.Offset
+			if (index > 0 || item.Target.Offset > 0) && g.measureSpace(effort, next.capacity) < max(remainingSize, minItemCost) {
+				effort, next.capacity = next.getEffort(), min(2*next.capacity, next.maxCapacity)
+				g.bundles = append(g.bundles, bundle.Spec{Effort: effort})
 			}
-			item.Target.Length = min(remainingSize, capacity)
-			g.addPiece(piece{Item: item}, effort, capacity)
+			item.Target.Length = min(remainingSize, next.capacity)
+			g.addPiece(piece{Item: item}, effort, next.capacity)
+			next.zstdSize -= item.Target.Length
 		}
 	}
 }

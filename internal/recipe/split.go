@@ -37,6 +37,8 @@ var (
 type piece struct {
 	bundle.Item
 	workSize int64
+	// isIncompressible is equal for all pieces of a file, and set only if it has no base.
+	isIncompressible bool
 }
 
 // splitter divides the files that have a base into pieces that fit the memory of a decoder.
@@ -96,7 +98,7 @@ func (s splitter) splitFile(ctx context.Context, current *file) (pieces []piece,
 	isExecutable := bytes.Equal(signature, elfSignature)
 	isArchive := slices.ContainsFunc(archiveSignatures, func(prefix []byte) bool { return bytes.HasPrefix(signature, prefix) })
 	if size <= maxWholeSize || isExecutable && size <= bundle.MaxBaseSize {
-		pieces = []piece{{bundle.NewItem(current.Object(), current.base), current.estimateWorkSize()}}
+		pieces = []piece{{Item: bundle.NewItem(current.Object(), current.base), workSize: current.estimateWorkSize()}}
 	} else if pieces, err = s.splitByChunks(ctx, current); err != nil {
 		return nil, err
 	}
@@ -124,6 +126,13 @@ func measureWork(pieces []piece) (size int64) {
 	return size
 }
 
+func measureContent(pieces []piece) (size int64) {
+	for _, current := range pieces {
+		size += current.ContentSize()
+	}
+	return size
+}
+
 // readBothSides calls read concurrently for the base and the content of current.
 func readBothSides[Result any](current *file, read func(object.Digest) (Result, error)) (base, target Result, err error) {
 	var group errgroup.Group
@@ -145,10 +154,9 @@ func (s splitter) splitByChunks(ctx context.Context, current *file) (pieces []pi
 	if err != nil {
 		return nil, err
 	}
-	for _, item := range listAlignedItems(current, alignChunks(base, target)) {
-		pieces = append(pieces, piece{item, item.ContentSize()})
-	}
-	return pieces, nil
+	aligned := alignChunks(base, target)
+	markRepeats(target, aligned)
+	return listAlignedPieces(current, aligned), nil
 }
 
 // splitContainer returns pieces whose expanded forms fit a decoder, or plain if current has no deflate streams.
@@ -161,7 +169,7 @@ func (s splitter) splitContainer(ctx context.Context, current *file, isExecutabl
 	}
 	size, expandedSize := max(current.Size, current.base.Size), max(target.ExpandedSize(), base.ExpandedSize())
 	if max(size, expandedSize) <= maxWholeArchiveSize || isExecutable && expandedSize <= bundle.MaxExpandedSize && size+expandedSize <= bundle.DecoderMemory {
-		return []piece{{bundle.NewItem(current.Object(), current.base), target.ExpandedSize()}}
+		return []piece{{Item: bundle.NewItem(current.Object(), current.base), workSize: target.ExpandedSize()}}
 	}
 	// A few small streams, such as embedded icons, do not justify the loss of whole-file prediction.
 	if target.ExpandedSize() < current.Size+current.Size/16 {
@@ -173,7 +181,7 @@ func (s splitter) splitContainer(ctx context.Context, current *file, isExecutabl
 		if part.BaseLength > 0 {
 			item.Base = bundle.Base{Digest: current.base.Digest, Extents: []bundle.Extent{{Offset: part.BaseOffset, Length: part.BaseLength}}}
 		}
-		pieces = append(pieces, piece{item, part.ExpandedSize})
+		pieces = append(pieces, piece{Item: item, workSize: part.ExpandedSize})
 	}
 	return pieces
 }

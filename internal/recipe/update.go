@@ -11,13 +11,17 @@ import (
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/spool"
 )
 
 // decodeConcurrency limits the bundles that Apply has open, and thereby its memory.
 const decodeConcurrency = 4
 
-// Update is a decoded recipe. It is immutable and safe for concurrent use.
+// Update is a decoded recipe. Its methods are safe for concurrent use.
 type Update struct {
+	// SpoolDirectory holds the unnamed temporary files of Apply. Empty means os.TempDir().
+	SpoolDirectory string
+
 	root        object.Digest
 	diff        *manifest.Diff
 	groups      []bundleGroup
@@ -31,6 +35,9 @@ type bundleGroup struct {
 	specs            []bundle.Spec
 	// objectIndexes lists the yielded objects in order, as indexes of the diff's omitted objects.
 	objectIndexes []int
+	outputSize    int64
+	// repeatedExtents lists the ranges of the output that repeats read.
+	repeatedExtents []bundle.Extent
 }
 
 // BundleCount returns the number of bundles.
@@ -53,7 +60,7 @@ type OpenBundleFunc func(ctx context.Context, index int) (io.ReadCloser, error)
 // from source what it put into sink. It may be called again after an error.
 func (u *Update) Apply(ctx context.Context, openBundle OpenBundleFunc, source object.Source, sink object.Sink) (*manifest.Manifest, error) {
 	sizes := u.diff.OmittedSizes()
-	extractor := extractor{openBundle, source, sink, sizes, make([]object.Digest, len(sizes))}
+	extractor := extractor{openBundle, source, sink, sizes, make([]object.Digest, len(sizes)), u.SpoolDirectory}
 	workers, workerCtx := errgroup.WithContext(ctx)
 	workers.SetLimit(decodeConcurrency)
 	for _, group := range u.groups {
@@ -74,11 +81,12 @@ func (u *Update) Apply(ctx context.Context, openBundle OpenBundleFunc, source ob
 
 // extractor stores the objects of bundles and records their digests. Groups write disjoint digests.
 type extractor struct {
-	openBundle OpenBundleFunc
-	source     object.Source
-	sink       object.Sink
-	sizes      []int64
-	digests    []object.Digest
+	openBundle     OpenBundleFunc
+	source         object.Source
+	sink           object.Sink
+	sizes          []int64
+	digests        []object.Digest
+	spoolDirectory string
 }
 
 // extractGroup decodes in one goroutine and stores in another. The pipe passes an error of either side to
@@ -100,16 +108,26 @@ func (e *extractor) extractGroup(ctx context.Context, group bundleGroup) error {
 }
 
 func (e *extractor) decodeBundles(ctx context.Context, output io.Writer, group bundleGroup) error {
+	source := e.source
+	if len(group.repeatedExtents) > 0 {
+		file, err := spool.CreateIn(e.spoolDirectory, func(io.Writer) error { return nil })
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		repeats := newRepeatSource(source, file, group.repeatedExtents)
+		source, output = repeats, io.MultiWriter(repeats, output)
+	}
 	for offset, spec := range group.specs {
 		index := group.firstBundleIndex + offset
-		if err := e.decodeBundle(ctx, output, index, spec); err != nil {
+		if err := e.decodeBundle(ctx, output, index, spec, source); err != nil {
 			return fmt.Errorf("bundle %d: %w", index, err)
 		}
 	}
 	return nil
 }
 
-func (e *extractor) decodeBundle(ctx context.Context, output io.Writer, index int, spec bundle.Spec) error {
+func (e *extractor) decodeBundle(ctx context.Context, output io.Writer, index int, spec bundle.Spec, source object.Source) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -118,7 +136,7 @@ func (e *extractor) decodeBundle(ctx context.Context, output io.Writer, index in
 		return err
 	}
 	defer input.Close()
-	return bundle.Decode(ctx, output, input, spec, e.source)
+	return bundle.Decode(ctx, output, input, spec, source, e.spoolDirectory)
 }
 
 func (e *extractor) storeObjects(ctx context.Context, content io.Reader, group bundleGroup) error {

@@ -11,8 +11,11 @@ import (
 
 // Create returns a temporary file that holds what write wrote, positioned at its start. The file has no name,
 // so closing it or ending the process frees its space.
-func Create(write func(io.Writer) error) (*os.File, error) {
-	file, err := os.CreateTemp("", "wisp-spool-")
+func Create(write func(io.Writer) error) (*os.File, error) { return CreateIn(os.TempDir(), write) }
+
+// CreateIn is Create on the file system of directory.
+func CreateIn(directory string, write func(io.Writer) error) (*os.File, error) {
+	file, err := os.CreateTemp(directory, "wisp-spool-")
 	if err != nil {
 		return nil, err
 	}

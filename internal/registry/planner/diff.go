@@ -68,7 +68,7 @@ func (s *Service) listFileCosts(ctx context.Context, stored *storedPlan, parts [
 			return nil, err
 		}
 		for _, item := range spec.Items {
-			cost, codecName := bundle.ItemCost{UsesBase: true}, copiedCodecName
+			cost, codecName := bundle.ItemCost{UsesBase: item.Base.Digest != item.Target.Digest}, copiedCodecName
 			if item.Kind != bundle.KindCopied {
 				cost, codecName, costs = costs[0], costs[0].Codec.String(), costs[1:]
 			}
