@@ -67,15 +67,6 @@ func (s *Store) findLocationsWithChunks(digests []object.Digest) ([]index.Locati
 	return append(locations, chunkLocations...), err
 }
 
-// findLocationsWithoutChunks makes the entry of a large object count by itself.
-func (s *Store) findLocationsWithoutChunks(digests []object.Digest) ([]index.Location, error) {
-	locations, err := s.findLocations(digests...)
-	for locationIndex := range locations {
-		locations[locationIndex].Chunks = nil
-	}
-	return locations, err
-}
-
 // selectCopies chooses the copy with most holders of each of digests and of each of their chunks.
 func (v *inventory) selectCopies(digests []object.Digest) selection {
 	best := v.findBestCopies()

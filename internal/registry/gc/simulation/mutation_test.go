@@ -24,7 +24,7 @@ var mutations = map[string]struct{ path, original, replacement string }{
 	"condemned pack counts as missing":       {"packstore/inventory.go", "record.Value.State == catalog.Live", "record.Value.State.IsReadable()"},
 	"renewal reads a current catalog":        {"packstore/confirm.go", "s.catalog.Sync(ctx)", "ctx.Err()"},
 	"second mark":                            {"gc/collect.go", "err := c.marker.markRoots(ctx); err != nil {\n\t\treturn fmt", "err := ctx.Err(); err != nil {\n\t\treturn fmt"},
-	"duplicate must be in a live pack":       {"packstore/collection.go", "	if isConfirmed {", "if copies, _ := s.findLocations(digest); len(copies) > 1 {\nreturn nil, nil\n} else if isConfirmed {"},
+	"duplicate must be in a live pack":       {"packstore/repack.go", "	if isConfirmed {", "if copies, _ := r.store.findLocations(digest); len(copies) > 1 {\nreturn nil, nil\n} else if isConfirmed {"},
 	"unreadable page aborts the collection":  {"gc/mark.go", "return m.walker.Walk(ctx, versions...)", "_ = m.walker.Walk(ctx, versions...)\nreturn nil"},
 	"chunks are marked":                      {"gc/mark.go", "m.marks[chunk] |= flag", "_ = chunk"},
 	"uploading record protects its files":    {"packstore/orphans.go", "return slices.ContainsFunc(value.Replicas,", "return value.State.IsReadable() && slices.ContainsFunc(value.Replicas,"},
