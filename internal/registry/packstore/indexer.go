@@ -1,6 +1,7 @@
 package packstore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/batch"
+	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 )
@@ -29,6 +31,8 @@ type indexer struct {
 	removalCount atomic.Uint64
 	// dirtyKeys has the catalog keys for which the index may differ from the mirrored catalog.
 	dirtyKeys keySet
+	// removedKeys has the keys of the packs that left the catalog and may still be indexed.
+	removedKeys keySet
 }
 
 // indexStatus is the result of one pass over the dirty keys.
@@ -80,6 +84,25 @@ func (x *indexer) followCatalog() {
 	}
 }
 
+// runRemovalLoop deletes the entries of removed packs, one pack at a time. Lookups ignore those entries, so catchUp
+// does not wait for it. After a restart, newIndexer finds the remaining packs again.
+func (x *indexer) runRemovalLoop() {
+	for ctx := x.store.lifetime; notify.Sleep(ctx, indexRetryInterval) == nil; {
+		var err error
+		for _, key := range x.removedKeys.takeKeys() {
+			if err = cmp.Or(err, ctx.Err()); err == nil {
+				err = x.store.index.RemovePack(uuid.MustParse(key)) // updatePack has parsed key.
+			}
+			if err != nil {
+				x.removedKeys.addKey(key)
+			}
+		}
+		if err != nil && ctx.Err() == nil {
+			x.store.logger.Warn("removing a pack from the index failed", "error", err)
+		}
+	}
+}
+
 // runPass updates the index for each dirty key. A key that fails stays dirty. Passes do not overlap.
 func (x *indexer) runPass() (status indexStatus, err error) {
 	if err := x.resetCorruptIndex(); err != nil {
@@ -127,7 +150,8 @@ func (x *indexer) updatePack(key string) error {
 	}
 	record := s.catalog.Get(key)
 	if !record.Exists() {
-		return s.index.RemovePack(packID)
+		x.removedKeys.addKey(key)
+		return nil
 	}
 	if !record.Value.State.IsReadable() {
 		return nil

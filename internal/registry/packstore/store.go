@@ -132,6 +132,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open the pack store in %s: %w", config.Directory, err), s.Close())
 	}
 	s.startTask(s.indexer.followCatalog)
+	s.startTask(s.indexer.runRemovalLoop)
 	return s, nil
 }
 
