@@ -11,7 +11,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wisp-registry/wisp/internal/object"
 )
 
 const (
@@ -20,6 +23,8 @@ const (
 	cacheSize    = 512 << 20
 	memTableSize = 16 << 20
 	flushTimeout = 5 * time.Second
+
+	bloomBitsPerKey = 10
 )
 
 var errClosed = errors.New("the pack index is closed")
@@ -112,13 +117,24 @@ func (x *Index) openDatabase() (err error) {
 		CacheSize:    cacheSize,
 		MemTableSize: memTableSize,
 		Logger:       x.logger,
+		Comparer:     newComparer(),
 		// The default handler exits the process.
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) { x.isCorrupt.Store(true) }},
 	}
+	// Higher levels inherit the filter policy.
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	// Digests and pack IDs are incompressible.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	x.database, err = pebble.Open(x.path, options)
 	return err
+}
+
+// newComparer orders keys bytewise. A key's prefix, which the Bloom filters contain, ends after the digest.
+func newComparer() *pebble.Comparer {
+	comparer := *pebble.DefaultComparer
+	comparer.Name = "wisp.DigestPrefix"
+	comparer.Split = func(key []byte) int { return min(len(key), 1+len(object.Digest{})) }
+	return &comparer
 }
 
 func (x *Index) useDatabase(use func(*pebble.DB) error) error {

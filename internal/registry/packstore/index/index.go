@@ -3,7 +3,6 @@
 package index
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 
@@ -116,7 +115,7 @@ func (x *Index) seekLocations(digests []object.Digest) (locations []Location, er
 		prefix := []byte{entryPrefix}
 		for _, digest := range digests {
 			prefix = append(prefix[:1], digest[:]...)
-			for iterator.SeekGE(prefix); iterator.Valid() && bytes.HasPrefix(iterator.Key(), prefix); iterator.Next() {
+			for iterator.SeekPrefixGE(prefix); iterator.Valid(); iterator.Next() {
 				entry, _, err := pack.DecodeEntry(digest, iterator.Value())
 				if err != nil {
 					return err
