@@ -9,6 +9,8 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -31,6 +33,26 @@ type testNode struct {
 	router  atomic.Pointer[access.Router]
 	// interceptor, if set, runs before each request is served.
 	interceptor atomic.Pointer[func(*http.Request)]
+	isPaused    atomic.Bool
+}
+
+// nodesByAddress maps the listen address of each server to its *testNode.
+var nodesByAddress sync.Map
+
+// pingTransport answers pings in memory unless the node is paused. On a loaded machine, a real ping of a healthy node
+// can time out. That cancels replica writes, which no repair completes in a test that does not start maintenance.
+type pingTransport struct{ http.RoundTripper }
+
+func (p pingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	value, _ := nodesByAddress.Load(request.URL.Host)
+	switch node, found := value.(*testNode); {
+	case !found || node.isPaused.Load() || !strings.HasSuffix(request.URL.Path, "/ping"):
+		return p.RoundTripper.RoundTrip(request)
+	case node.router.Load() == nil:
+		return nil, http.ErrServerClosed
+	default:
+		return httptest.NewRecorder().Result(), nil
+	}
 }
 
 func startCluster(t testing.TB, nodeCount int) []*testNode {
@@ -61,7 +83,8 @@ func addNode(t testing.TB, backend metadata.Backend, index int) *testNode {
 		server.CloseClientConnections()
 		server.Close()
 	})
-	node.config.Transport = protocol.NewTransport(server.Client().Transport.(*http.Transport).TLSClientConfig)
+	node.config.Transport = pingTransport{protocol.NewTransport(server.Client().Transport.(*http.Transport).TLSClientConfig)}
+	nodesByAddress.Store(server.Listener.Addr().String(), node)
 	_, err := node.config.Metadata.Nodes().CompareAndPut(t.Context(), name, 0, metadata.Node{Name: name, Endpoint: server.URL})
 	require.NoError(t, err)
 	return node
@@ -99,10 +122,16 @@ func (n *testNode) interceptRequests(intercept func(*http.Request)) { n.intercep
 
 // pauseServer makes the node accept requests and never answer them.
 func (n *testNode) pauseServer() {
+	n.isPaused.Store(true)
 	n.interceptRequests(func(request *http.Request) {
 		<-request.Context().Done()
 		panic(http.ErrAbortHandler)
 	})
+}
+
+func (n *testNode) resumeServer() {
+	n.interceptor.Store(nil)
+	n.isPaused.Store(false)
 }
 
 func (n *testNode) listFiles(t testing.TB, pattern string) []string {

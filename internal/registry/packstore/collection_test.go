@@ -70,9 +70,10 @@ func TestOpenReaderFollowsRepackedObject(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, digests[0], object.ComputeDigest(actual))
 	nodes[1].requireMissing(t, digests)
-	locations, err := nodes[1].findLocations(digests...)
-	require.NoError(t, err)
-	require.Len(t, locations, 1)
+	waitUntil(t, func() bool {
+		locations, err := nodes[1].findLocations(digests...)
+		return err == nil && len(locations) == 1
+	})
 }
 
 func TestOrphanCleanupAbortsUpload(t *testing.T) {

@@ -125,7 +125,7 @@ func TestPausedNodeIsBypassedUntilItAnswers(t *testing.T) {
 	nodes[0].requireMissing(t, digests)
 	require.Zero(t, requestCount.Load())
 
-	nodes[2].interceptor.Store(nil)
+	nodes[2].resumeServer()
 	waitUntil(t, func() bool { return len(nodes[0].getSummary(t).UnreachableNodes) == 0 })
 }
 

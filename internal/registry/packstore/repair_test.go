@@ -70,7 +70,7 @@ func TestPausedNodeFetchesMissedPacks(t *testing.T) {
 	nodes, _ := startMaintainedCluster(t, 3)
 	nodes[2].pauseServer()
 	nodes[0].commitObjects(t, testContent)
-	nodes[2].interceptor.Store(nil)
+	nodes[2].resumeServer()
 	nodes[0].waitForReplication(t)
 	waitUntil(t, func() bool { return len(listReplicaFiles(t, nodes[2])) == testPackCount+1 })
 }
