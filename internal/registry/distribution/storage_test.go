@@ -3,12 +3,14 @@ package distribution_test
 import (
 	"io"
 	"math/rand/v2"
+	"net/http"
 	"testing"
 
 	v1 "github.com/opencontainers/image-spec/specs-go/v1"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/ociimage/ocitest"
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/distribution"
 )
 
@@ -56,4 +58,22 @@ func TestDownloadContinuesAcrossConversion(t *testing.T) {
 	_, err = io.Copy(verifier, download)
 	require.NoError(t, err)
 	require.True(t, verifier.Verified())
+}
+
+func TestRetentionKeepsReferrersWithTheirSubject(t *testing.T) {
+	f := newFixture(t, 1)
+	index := f.buildIndex(f.buildSimpleImage(1))
+	signature := f.buildReferrer(index.children[0], "application/signature", "")
+	f.pushImage("app", "latest", index)
+	f.pushImage("app", "", signature)
+	callRoute(f, protocol.SetRetentionPolicy, protocol.RetentionPolicy{Pattern: "*"})
+	f.collectGarbage()
+	f.requireTagged("app", "latest", index)
+	f.requirePullable("app", signature)
+
+	f.send(http.MethodDelete, "/v2/app/manifests/latest", nil).requireStatus(http.StatusAccepted)
+	for _, expired := range []content{index, index.children[0], signature} {
+		f.collectGarbage()
+		f.send(http.MethodGet, expired.getPath("app"), nil).requireStatus(http.StatusNotFound)
+	}
 }
