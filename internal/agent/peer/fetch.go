@@ -13,7 +13,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 const (
@@ -104,8 +106,15 @@ func (e sinkError) Unwrap() error { return e.error }
 // fetchBatch requests pending from one member after another until it is empty or no member is left.
 // attempts counts the failed requests by member.
 func (f *objectFetch) fetchBatch(ctx context.Context, pending batch, attempts map[string]int) error {
-	for cancellationCount := 0; len(pending) > 0 && ctx.Err() == nil; {
+	busyDeadline := time.Now().Add(maxBusyDuration)
+	for cancellationCount, isHolderBusy := 0, false; len(pending) > 0 && ctx.Err() == nil; {
 		member := f.acquireMember(attempts)
+		if member == "" && isHolderBusy {
+			// Members that lacked the objects may receive them meanwhile.
+			clear(attempts)
+			isHolderBusy, _ = false, notify.Sleep(ctx, busyRetryDelay+rand.N(busyRetryDelay)) // The loop tests ctx.
+			continue
+		}
 		if member == "" {
 			f.recordMissing(pending)
 			break
@@ -120,6 +129,9 @@ func (f *objectFetch) fetchBatch(ctx context.Context, pending batch, attempts ma
 		}
 		if ctx.Err() != nil {
 			break
+		}
+		if protocol.HasCode(err, protocol.CodeOverloaded) {
+			isHolderBusy, err = time.Now().Before(busyDeadline), nil
 		}
 		f.releaseMember(member, err)
 		switch {

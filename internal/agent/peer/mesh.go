@@ -46,6 +46,7 @@ type Config struct {
 
 // Mesh is this agent's view of its site. Its methods are safe for concurrent use.
 type Mesh struct {
+	uploads       uploadTable
 	config        Config
 	name, site    string
 	instance      string // distinguishes this process from earlier ones of the same robot

@@ -109,6 +109,11 @@ func (m *Mesh) serveReadObjects(ctx context.Context, digests []object.Digest, ou
 	if m.config.Objects == nil {
 		return nil
 	}
+	finishUpload, err := m.uploads.beginUpload(selectLargeObjects(ctx, m.config.Objects, digests))
+	if err != nil {
+		return err
+	}
+	defer finishUpload()
 	buffered := newCompressingWriter(output)
 	for _, digest := range digests {
 		err := object.WriteStream(ctx, buffered, verifyingSource{m.config.Objects}, digest)
