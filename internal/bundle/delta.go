@@ -3,6 +3,7 @@ package bundle
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -46,29 +47,50 @@ func selectBase(item Item, flags int) Base {
 	return item.Base
 }
 
-// encodeDelta returns a section of CodecContainer if any of the aligned inputs is expanded, or else of CodecDelta.
-func encodeDelta(ctx context.Context, inputs []*input, level delta.Level) (section, error) {
-	result, stream := section{codec: CodecDelta}, delta.NewEncoder(level)
+// encodeItemHeaders returns the start of the section's payload, and its codec: CodecContainer if any of
+// inputs is expanded, or else CodecDelta.
+func encodeItemHeaders(inputs []*input) ([]byte, Codec) {
+	codec := CodecDelta
 	var table, block, payload wire.Writer
 	for _, current := range inputs {
+		table.WriteCount(current.getFlags())
+		if expansion := current.expansion; expansion != nil {
+			codec = CodecContainer
+			table.WriteCount(len(expansion.Base))
+			table.WriteCount(len(expansion.Target))
+			table.WriteString(string(expansion.Record))
+		}
+	}
+	block.WriteBlock(table, nil)
+	payload.WriteString(string(block))
+	return payload, codec
+}
+
+// encodeDelta returns the verified section of the aligned inputs. Decoding takes as long as encoding, and sites
+// may be waiting for both, so the verifying decoder follows the encoder concurrently.
+func (e *encoder) encodeDelta(ctx context.Context, items run, level delta.Level) (result section, err error) {
+	headers, codec := encodeItemHeaders(items.inputs)
+	payload, verification := &growingPayload{content: headers}, make(chan error)
+	go func() { verification <- e.verifyPayload(ctx, codec, payload, items) }()
+	defer func() {
+		result.codec, result.payload, result.isVerified = codec, payload.close(), true
+		err = cmp.Or(err, <-verification)
+	}()
+	stream := delta.NewEncoder(level)
+	stream.StreamOutput(payload.appendBytes)
+	for _, current := range items.inputs {
 		start := stream.Len()
 		if err := stream.Encode(ctx, current.alignment); err != nil {
 			return section{}, err
 		}
 		cost := ItemCost{Codec: CodecDelta, Size: int64(stream.Len() - start), UsesBase: current.base != nil}
-		table.WriteCount(current.getFlags())
-		if expansion := current.expansion; expansion != nil {
-			result.codec, cost.Codec = CodecContainer, CodecContainer
-			table.WriteCount(len(expansion.Base))
-			table.WriteCount(len(expansion.Target))
-			table.WriteString(string(expansion.Record))
+		if current.expansion != nil {
+			cost.Codec = CodecContainer
 		}
 		result.costs = append(result.costs, cost)
+		current.base, current.expansion, current.alignment = nil, nil, nil // No later codec needs their memory.
 	}
-	block.WriteBlock(table, nil)
-	payload.WriteString(string(block))
-	payload.WriteRaw(stream.Finish())
-	result.payload = payload
+	payload.appendBytes(stream.Finish())
 	return result, nil
 }
 

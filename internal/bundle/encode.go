@@ -51,9 +51,10 @@ type run struct {
 
 // section is an encoded run.
 type section struct {
-	codec   Codec
-	payload []byte
-	costs   []ItemCost
+	codec      Codec
+	payload    []byte
+	costs      []ItemCost
+	isVerified bool
 }
 
 // encoder holds the state of one Encode call.
@@ -123,7 +124,10 @@ func (e *encoder) encodeRun(ctx context.Context, selected selection) section {
 	tryCodec := func(codec Codec) {
 		candidate, err := e.encodeSection(ctx, codec, selected)
 		if err == nil && len(candidate.payload) < len(best.payload) {
-			if err = e.verifySection(ctx, candidate, selected.run); err == nil {
+			if !candidate.isVerified {
+				err = e.verifyPayload(ctx, candidate.codec, bytes.NewReader(candidate.payload), selected.run)
+			}
+			if err == nil {
 				best = candidate
 			}
 		}
@@ -144,7 +148,7 @@ func (e *encoder) encodeSection(ctx context.Context, codec Codec, selected selec
 	defer RecoverPanic(&err)
 	switch codec {
 	case CodecDelta:
-		return encodeDelta(ctx, selected.inputs, e.selectLevel(selected))
+		return e.encodeDelta(ctx, selected.run, e.selectLevel(selected))
 	case CodecWeights:
 		return encodeWeights(ctx, selected.inputs[0])
 	default:
@@ -163,15 +167,15 @@ func newSolidSection(codec Codec, items run, payload []byte) section {
 	return result
 }
 
-// verifySection decodes candidate as a robot does, with bases from the source.
-func (e *encoder) verifySection(ctx context.Context, candidate section, expected run) error {
+// verifyPayload decodes a section as a robot does, with bases from the source.
+func (e *encoder) verifyPayload(ctx context.Context, codec Codec, payload io.Reader, expected run) (err error) {
+	defer RecoverPanic(&err)
 	items := make([]Item, len(expected.inputs))
 	for index, current := range expected.inputs {
 		items[index] = current.Item
-		current.base, current.expansion, current.alignment = nil, nil, nil // No later codec needs their memory.
 	}
 	d, remaining := decoder{e.source, checkDecoderMemory, os.TempDir()}, comparingWriter(expected.content)
-	err := d.decodeSection(ctx, candidate.codec, items, &remaining, bytes.NewReader(candidate.payload))
+	err = d.decodeSection(ctx, codec, items, &remaining, payload)
 	if err == nil && len(remaining) > 0 {
 		return errOutputMismatch
 	}

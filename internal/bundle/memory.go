@@ -77,5 +77,5 @@ func (s Spec) EstimateEncoderMemory() int64 {
 	for _, item := range s.listEncodedItems() {
 		inputSize += item.Base.Size()
 	}
-	return delta.DecoderMemory + inputFactor*(inputSize+2*max(s.WorkSize-measureContent(s.Items), 0))
+	return 2*delta.DecoderMemory + inputFactor*(inputSize+2*max(s.WorkSize-measureContent(s.Items), 0))
 }

@@ -15,7 +15,7 @@ import (
 func encodeWeights(ctx context.Context, current *input) (section, error) {
 	encoded, err := weights.Encode(ctx, current.base, current.target)
 	payload := append([]byte{byte(current.getFlags())}, encoded...)
-	return section{CodecWeights, payload, []ItemCost{{Codec: CodecWeights, Size: int64(len(payload)), UsesBase: current.base != nil}}}, err
+	return section{codec: CodecWeights, payload: payload, costs: []ItemCost{{Codec: CodecWeights, Size: int64(len(payload)), UsesBase: current.base != nil}}}, err
 }
 
 // measureWeightsMemory counts the base, one copy of it, the payload and the output.

@@ -52,6 +52,10 @@ func (e *Encoder) Encode(ctx context.Context, alignment *Alignment) error {
 	return file.codeFile()
 }
 
+// StreamOutput passes the stream's bytes to receive as they become final. receive must copy them. Finish then
+// returns only the remainder.
+func (e *Encoder) StreamOutput(receive func([]byte)) { e.stream.coder.StreamOutput(receive) }
+
 // Len returns the size that the stream would have if it were finished now.
 func (e *Encoder) Len() int { return e.stream.coder.Len() }
 

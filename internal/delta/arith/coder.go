@@ -16,7 +16,17 @@ type Coder struct {
 	input           io.ByteReader // nil when encoding
 	output          []byte
 	err             error
+	// receiveOutput is set by StreamOutput, and has received streamedSize bytes.
+	receiveOutput func([]byte)
+	streamedSize  int
 }
+
+// streamChunkSize is small because one output byte can stand for kilobytes of input.
+const streamChunkSize = 64
+
+// StreamOutput makes an encoder pass its bytes to receive as they become final. receive must copy them.
+// Finish then returns only the remainder.
+func (c *Coder) StreamOutput(receive func([]byte)) { c.receiveOutput = receive }
 
 // NewEncoder returns a Coder that encodes into memory.
 func NewEncoder() *Coder { return &Coder{high: math.MaxUint32} }
@@ -37,7 +47,7 @@ func (c *Coder) Decoding() bool { return c.input != nil }
 func (c *Coder) Err() error { return c.err }
 
 // Len returns the size that the encoded stream would have if it were finished now.
-func (c *Coder) Len() int { return len(c.output) + 4 }
+func (c *Coder) Len() int { return c.streamedSize + len(c.output) + 4 }
 
 // Finish returns the encoded stream. The encoder must not be used afterwards.
 func (c *Coder) Finish() []byte { return binary.BigEndian.AppendUint32(c.output, c.low) }
@@ -86,8 +96,9 @@ func (c *Coder) shiftBytes() {
 	for c.low^c.high < 1<<24 {
 		if c.input != nil {
 			c.readByte()
-		} else {
-			c.output = append(c.output, byte(c.low>>24))
+		} else if c.output = append(c.output, byte(c.low>>24)); c.receiveOutput != nil && len(c.output) >= streamChunkSize {
+			c.receiveOutput(c.output)
+			c.streamedSize, c.output = c.streamedSize+len(c.output), c.output[:0]
 		}
 		c.low, c.high = c.low<<8, c.high<<8|0xFF
 	}
