@@ -16,6 +16,10 @@ const packetHeaderSize = 52
 // Socket is a connection that Listen accepted.
 type Socket struct {
 	*net.TCPConn
+	// IsOverLimit means that the server should ask the client to retry later, and close the connection.
+	IsOverLimit bool
+
+	releaseSlot func()
 	mutex       sync.Mutex
 	ipByteCount int64
 	receiveTime time.Time
@@ -57,6 +61,7 @@ func (s *Socket) GetLastReceiveTime() time.Time {
 
 // Close records the final byte count and closes the connection.
 func (s *Socket) Close() error {
+	defer s.releaseSlot()
 	s.CountIPBytes()
 	return s.TCPConn.Close()
 }
@@ -68,14 +73,4 @@ func ReadTCPInfo(connection *net.TCPConn) (info *unix.TCPInfo, err error) {
 		return err
 	})
 	return info, err
-}
-
-type socketListener struct{ *net.TCPListener }
-
-func (l socketListener) Accept() (net.Conn, error) {
-	connection, err := l.AcceptTCP()
-	if err != nil {
-		return nil, err
-	}
-	return &Socket{TCPConn: connection}, nil
 }

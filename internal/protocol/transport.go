@@ -31,11 +31,15 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 		})
 	}}
 	config.SetMultipathTCP(false)
+	connectionLimit, err := computeConnectionLimit()
+	if err != nil {
+		return nil, err
+	}
 	listener, err := config.Listen(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	return socketListener{listener.(*net.TCPListener)}, nil
+	return newSocketListener(listener.(*net.TCPListener), connectionLimit), nil
 }
 
 // NewServer returns an HTTP server with Wisp's transport settings. Start it with ServeTLS(listener, "", "").

@@ -37,11 +37,12 @@ type Router struct {
 	mux          http.ServeMux
 	authenticate Authenticator
 	observers    []func(context.Context)
+	admission    admission
 }
 
 // NewRouter returns a Router that serves only protocol.Ping.
 func NewRouter(authenticate Authenticator) *Router {
-	router := &Router{authenticate: authenticate}
+	router := &Router{authenticate: authenticate, admission: admission{requestLimit: maxRunningRequests}}
 	Register(router, protocol.Ping, func(context.Context, protocol.Empty) (protocol.Empty, error) { return protocol.Empty{}, nil })
 	return router
 }
@@ -66,7 +67,7 @@ func (r *Router) Handle(pattern string, scope protocol.Scope, handler http.Handl
 		for _, observe := range r.observers {
 			observe(ctx)
 		}
-		handler.ServeHTTP(writer, request.WithContext(ctx))
+		r.admission.serveRequest(writer, request.WithContext(ctx), handler)
 	}))
 }
 

@@ -1,0 +1,45 @@
+package access
+
+import (
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const (
+	// maxRunningRequests bounds the memory of handlers. A downloading site has about ten requests running.
+	maxRunningRequests = 16_384
+	overloadRetryDelay = 5 * time.Second
+)
+
+// admission refuses the client requests that exceed a node's limits. It is safe for concurrent use.
+type admission struct {
+	requestLimit int64
+	runningCount atomic.Int64
+}
+
+// serveRequest passes request to handler or answers it with Retry-After. Requests of other nodes, and those
+// that need no token, such as pings and health checks, always pass.
+func (a *admission) serveRequest(writer http.ResponseWriter, request *http.Request, handler http.Handler) {
+	if scope := GetPrincipal(request.Context()).Scope; scope == "" || scope == protocol.ScopeNode {
+		handler.ServeHTTP(writer, request)
+		return
+	}
+	runningCount := a.runningCount.Add(1)
+	defer a.runningCount.Add(-1)
+	refusal := &protocol.Error{Code: protocol.CodeOverloaded, RetryAfter: overloadRetryDelay}
+	switch socket := protocol.GetSocket(request.Context()); {
+	case socket != nil && socket.IsOverLimit:
+		writer.Header().Set("Connection", "close")
+		refusal.Message = "node is at its connection limit"
+	case runningCount > a.requestLimit:
+		refusal.Message = fmt.Sprintf("node is at its limit of %d requests", a.requestLimit)
+	default:
+		handler.ServeHTTP(writer, request)
+		return
+	}
+	protocol.WriteError(writer, refusal)
+}
