@@ -15,6 +15,7 @@ const (
 	actionRelease = "release"
 	actionIdle    = "idle"
 	faultKillNode = "kill-node"
+	ethernetMTU   = 1500
 	maxTagCount   = 100
 )
 
@@ -152,7 +153,7 @@ func (f *Fleet) drawSites(shardCount int) []fleetSite {
 	for index, size := range f.drawSiteSizes(random) {
 		s := fleetSite{index: index, shard: slices.Index(shardSizes, slices.Min(shardSizes)), tagIndex: drawZipf(random, f.TagCount)}
 		shardSizes[s.shard] += size
-		s.RobotCount, s.LAN.Mbps = size, drawUniform(f.LANMbps)
+		s.RobotCount, s.LAN.Mbps, s.LAN.MTU = size, drawUniform(f.LANMbps), ethernetMTU
 		s.Uplink.LinkSettings = LinkSettings{
 			Mbps: drawUniform(f.UplinkMbps), RTTMilliseconds: drawUniform(f.RTTMilliseconds), LossPercent: drawUniform(f.LossPercent),
 		}
