@@ -29,7 +29,7 @@ func (r runtimeServices) Close() (err error) {
 	return err
 }
 
-// startRuntimeServices starts the enabled services, which need no enrollment, and sets config.Activation.RegisterImages.
+// startRuntimeServices starts the enabled services, which need no enrollment, and sets config.Activation.RegisterImage.
 func startRuntimeServices(ctx context.Context, config *Config) (services runtimeServices, err error) {
 	if address := config.Runtimes.OCIAddress; address != "" {
 		imageStore, err := store.Open(config.DataDirectory)
@@ -49,7 +49,7 @@ func startRuntimeServices(ctx context.Context, config *Config) (services runtime
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("start the containerd snapshotter: %w", err), services.Close())
 		}
-		services, config.Activation.RegisterImages = append(services, service), service.RegisterImages
+		services, config.Activation.RegisterImage = append(services, service), service.RegisterImage
 	}
 	return services, nil
 }

@@ -28,8 +28,8 @@ type Options struct {
 	HealthCheck string
 	// Timeout limits each hook and each health check.
 	Timeout time.Duration
-	// RegisterImages, unless nil, gives the active images to a container runtime. ActivationHook waits for its success.
-	RegisterImages func(context.Context) error
+	// RegisterImage, unless nil, gives the active image of reference to a container runtime. ActivationHook waits for its success.
+	RegisterImage func(ctx context.Context, reference string) error
 }
 
 // Supervisor applies Options to the followed references of one store.
@@ -74,8 +74,8 @@ func (s Supervisor) advance(ctx context.Context, pointer store.Pointer) error {
 		}
 		return s.recordStep(ctx, ready, nil, func(p *store.Pointer) { p.AnnouncedVersion = ready.Version })
 	case active.Version != pointer.AppliedVersion:
-		if s.RegisterImages != nil {
-			if err := s.RegisterImages(ctx); err != nil {
+		if s.RegisterImage != nil {
+			if err := s.RegisterImage(ctx, active.Reference); err != nil {
 				return err
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	contentapi "github.com/containerd/containerd/api/services/content/v1"
@@ -31,17 +32,21 @@ const (
 	registrationTimeout = 10 * time.Minute
 )
 
-// RegisterImages points containerd's record of each reference to its active image. It is idempotent.
-func (s *Service) RegisterImages(ctx context.Context) error {
+// RegisterImage points containerd's record of reference to its active image, without waiting for the next poll.
+func (s *Service) RegisterImage(ctx context.Context, reference string) error {
+	return s.registerImages(ctx, func(image store.Image) bool { return image.Reference != reference })
+}
+
+func (s *Service) registerImages(ctx context.Context, isExcluded func(store.Image) bool) error {
 	s.registrationMutex.Lock()
 	defer s.registrationMutex.Unlock()
 	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(ctx, "containerd-namespace", s.options.Namespace), registrationTimeout)
 	defer cancel()
 	images, err := s.snapshotter.store.ListActiveImages(ctx)
-	for _, image := range images {
+	for _, image := range slices.DeleteFunc(images, isExcluded) {
 		isRegistered, imageErr := s.isRegistered(ctx, image)
 		if imageErr == nil && !isRegistered {
-			imageErr = s.registerImage(ctx, image)
+			imageErr = s.createImage(ctx, image)
 			debug.FreeOSMemory()
 		}
 		if imageErr != nil {
@@ -64,9 +69,9 @@ func (s *Service) hasSnapshot(ctx context.Context, version object.Digest) (bool,
 	return err == nil, ignoreCode(err, codes.NotFound)
 }
 
-// registerImage creates the snapshot, config, manifest and record, each of which keeps the previous one from
+// createImage creates the snapshot, config, manifest and record, each of which keeps the previous one from
 // containerd's garbage collector. A lease does so until the record exists.
-func (s *Service) registerImage(ctx context.Context, image store.Image) (err error) {
+func (s *Service) createImage(ctx context.Context, image store.Image) (err error) {
 	documents, err := s.buildDocuments(ctx, image)
 	if err != nil {
 		return err

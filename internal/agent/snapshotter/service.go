@@ -117,7 +117,7 @@ func listenOnSocket(path string) (net.Listener, error) {
 func (s *Service) followActiveImages(ctx context.Context, logger *slog.Logger) {
 	var previousErr error
 	for notify.Sleep(ctx, pollInterval) == nil {
-		err := s.RegisterImages(ctx)
+		err := s.registerImages(ctx, func(store.Image) bool { return false })
 		if err != nil && ctx.Err() == nil && err.Error() != fmt.Sprint(previousErr) {
 			logger.Warn("image registration failed and will be retried", "error", err)
 		}

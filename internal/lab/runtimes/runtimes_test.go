@@ -1,0 +1,150 @@
+package runtimes_test
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/containerd/containerd/v2/core/mount"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+// podmanRecipe is the script of docs/container-runtimes.md, for the arguments WISP DIRECTORY PODMAN_RUN...
+const podmanRecipe = `set -e
+"$1" mount app:stable "$2" --podman-arguments "$2.arguments" >/dev/null
+mapfile -d '' arguments < "$2.arguments"
+"${@:3}" "${arguments[@]}"
+"$1" unmount "$2"`
+
+// startEveryRuntime starts the active image in each documented way.
+func (f *fixture) startEveryRuntime() []*container {
+	endpointName, credentials := f.ociAddress+"/"+reference, "user:"+f.runProgram("cat", "data/agent/oci-password")
+	f.runProgram("podman", "pull", "--quiet", "--tls-verify=false", "--creds", credentials, endpointName)
+	f.runProgram("ctr", "images", "pull", "--plain-http", "--user", credentials, "--snapshotter", "wisp", endpointName)
+	f.runProgram("skopeo", "copy", "--src-tls-verify=false", "--src-creds", credentials, "docker://"+endpointName, "dir:"+rand.Text())
+	return []*container{
+		f.startContainer("wisp", "run", reference, "--network", "none"),
+		f.startWithSnapshotter(),
+		f.startContainer("bash", append([]string{"-c", podmanRecipe, "recipe", f.prefixes["wisp"][0], rand.Text()}, f.prefixes["podman run"]...)...),
+		f.startContainer("podman run", "--pull=never", endpointName),
+		f.startContainer("ctr run", "--rm", "--snapshotter", "wisp", endpointName, rand.Text()),
+	}
+}
+
+func requireVersions(t *testing.T, expected string, containers []*container) {
+	t.Helper()
+	for _, running := range containers {
+		running.requireVersion(t, expected)
+	}
+}
+
+func TestEveryRuntimeKeepsRunningDuringUpdates(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.startAgent()
+	f.startDaemon("containerd")
+	f.rollOutBuild("first")
+	oldContainers := f.startEveryRuntime()
+	requireVersions(t, "first", oldContainers)
+
+	f.rollOutBuild("second")
+	f.rollOutBuild("third")
+	f.collectStore(t)
+	require.FileExists(t, f.getObjectPath("first"))
+	newContainers := f.startEveryRuntime()
+	requireVersions(t, "third", newContainers)
+	requireVersions(t, "first", oldContainers)
+
+	for _, running := range append(oldContainers, newContainers...) {
+		require.NoError(t, running.stop(), running.command.Args)
+	}
+	f.waitUntil(func(t *assert.CollectT) {
+		f.collectStore(t)
+		require.NoFileExists(t, f.getObjectPath("first"))
+	})
+}
+
+func TestStoppedContainerSurvivesRebootAndCollection(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	containerd, agent := f.startDaemon("containerd"), f.startAgent()
+	f.rollOutBuild("first")
+	require.Equal(t, "first", f.runProgram("ctr run", "--snapshotter", "wisp", containerdName, "stopped", "busybox", "sh", "-c", "busybox cat /version >> log; busybox cat log"))
+	require.Empty(t, f.runProgram("find", "root", "data/containerd", "data/instances", "-xdev", "-type", "f", "-size", "+1500k"), "a copy of busybox exists")
+	f.rollOutBuild("second")
+	f.rollOutBuild("third")
+
+	killDaemon(agent)
+	killDaemon(containerd)
+	require.NoError(t, mount.UnmountRecursive(f.directory, 0))
+	require.NoError(t, os.RemoveAll(f.directory+"/state"))
+	f.collectStore(t)
+	f.startAgent()
+	f.startDaemon("containerd")
+	f.waitForOutput("stopped", "ctr", "snapshots", "--snapshotter", "wisp", "list")
+	require.Equal(t, "firstfirst", f.runProgram("ctr", "tasks", "start", "--fifo-dir", f.directory+"/fifo", "stopped"))
+	f.startWithSnapshotter().requireVersion(t, "third")
+}
+
+func TestContainerdRefusesCorruptImageUntilRepaired(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.startDaemon("containerd")
+	agent := f.startAgent()
+	f.rollOutBuild("first")
+	running := f.startWithSnapshotter()
+	running.requireVersion(t, "first")
+	killDaemon(agent)
+	running.requireVersion(t, "first")
+
+	f.cluster.StopNode(0)
+	f.startAgent()
+	f.waitForOutput("Committed", "ctr", "snapshots", "--snapshotter", "wisp", "list")
+	storetest.CorruptObject(t, f.store, object.ComputeDigest([]byte("first")), true)
+	command := f.newCommand("ctr run", "--rm", "--snapshotter", "wisp", containerdName, "refused", "true")
+	command.Stderr = nil
+	output, err := command.CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "image is incomplete")
+
+	f.cluster.StartStoppedNodes()
+	f.waitForOutput("", "wisp", "verify")
+	f.startWithSnapshotter().requireVersion(t, "first")
+}
+
+func TestActivationHookFindsNewImageInContainerd(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.startDaemon("containerd")
+	f.writeFile("counts", "")
+	f.startAgent("--on-activate", strings.Join(f.prefixes["ctr"], " ")+" images list | grep -c $WISP_DIGEST >> counts")
+	for _, expected := range []string{"1\n", "1\n1\n"} {
+		f.rollOutBuild(expected)
+		f.waitForOutput(expected, "cat", "counts")
+	}
+	f.runProgram("ctr", "images", "remove", "--sync", containerdName)
+	f.waitForOutput(containerdName, "ctr", "images", "list")
+}
+
+func TestAgentMemoryIsBelowSizeOfDownloadedFile(t *testing.T) {
+	t.Parallel()
+	const fileKibibytes = 512 << 10
+	f := newFixture(t)
+	f.startDaemon("containerd")
+	agent := f.startAgent()
+	f.writeFile("token", f.cluster.AdminToken)
+	f.runProgram("sh", "-c", fmt.Sprintf("yes sensor data | head -c %dK > build/large", fileKibibytes))
+	f.runProgram("wisp", "push", "--token-file", "token", "rootfs:build", reference)
+	f.runProgram("wisp", "pull", reference)
+	peakKibibytes, err := strconv.Atoi(f.runProgram("awk", "/VmHWM/ { print $2 }", fmt.Sprintf("/proc/%d/status", agent.Process.Pid)))
+	require.NoError(t, err)
+	t.Logf("peak resident set: %d KiB", peakKibibytes)
+	require.Less(t, peakKibibytes, fileKibibytes*3/4)
+}
