@@ -58,7 +58,7 @@ type trace struct {
 }
 
 func (t *trace) append(instruction *executable.Instruction, hash uint32) {
-	t.hashes = [3]uint32{hash, t.hashes[0], t.hashes[1]}
+	t.hashes[0], t.hashes[1], t.hashes[2] = hash, t.hashes[0], t.hashes[1]
 	t.opcodes = t.opcodes<<8 | uint64(instruction.Opcode&0xFF)
 	t.registers = t.registers<<8 | uint32(instruction.Bytes[instruction.ModRMOffset&15])
 }
@@ -87,15 +87,16 @@ func (f *fileCoder) codeMatchedInstructions(end int) {
 	for f.offset < end {
 		address := uint32(f.offset) + targetBias
 		f.baseLayout.Decode(&aligned, f.base, f.getBaseOffset(), uint32(f.offset)+baseBias)
-		var field uint32
+		field, isChanged := uint32(0), false
 		if !f.coder.Decoding() {
 			actual = aligned
 			actual.Load(f.target[f.offset:])
 			field = actual.Field()
 			actual.SetField(aligned.Field())
+			isChanged = actual.Bytes != aligned.Bytes
 		}
 		hash := aligned.Hash()
-		if f.codeInstructionFlag(actual.Bytes != aligned.Bytes, &aligned, hash) {
+		if f.codeInstructionFlag(isChanged, &aligned, hash) {
 			if f.changeHistory&2 == 0 {
 				f.predictors = [arith.HintCount]predictor{}
 			}

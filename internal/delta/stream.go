@@ -123,7 +123,7 @@ func (s *stream) reserveTables(fileSize, symbolCount, occurrenceCount int) {
 		s.occurrences = grown
 	}
 	if size := min(1<<quantize((s.outputSize+fileSize)|1<<10), maxHistorySize); size > len(s.history) {
-		grown := make([]byte, min(max(size, 4*len(s.history)), maxHistorySize))
+		grown := arith.MakeTable[byte](min(max(size, 4*len(s.history)), maxHistorySize))
 		copy(grown, s.history)
 		s.history = grown
 	}

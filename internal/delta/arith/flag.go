@@ -47,10 +47,8 @@ func ToBit(flag bool) uint32 {
 	return 0
 }
 
-type flagCounter struct {
-	probability     uint16
-	count, checksum uint8
-}
+// flagCounter holds, from the highest bits, a 16-bit probability, an 8-bit observation count and an 8-bit checksum.
+type flagCounter uint32
 
 type flagGroup struct {
 	selectedWeights [SelectorCount][maxInputs]int32
@@ -66,44 +64,59 @@ type FlagModel struct {
 // Resize is like SymbolModel.Resize.
 func (m *FlagModel) Resize(size int) { m.counters = MakeTable[flagCounter](size / 4) }
 
-var flagRates = func() (rates [256]int32) {
-	for count := range rates {
-		rates[count] = int32(1 << 15 / (2*count + 3))
+// flagStep holds what depends on the observation count of a counter.
+type flagStep struct {
+	increment         flagCounter
+	rate, weightIndex uint16
+}
+
+var flagSteps = func() (steps [maxFlagCount + 1]flagStep) {
+	for count := range steps {
+		steps[count] = flagStep{flagCounter(ToBit(count < maxFlagCount) << 8), uint16(1 << 15 / (2*count + 3)), uint16(bits.Len(uint(count)))}
 	}
-	return rates
+	return steps
 }()
 
 // Code codes flag. selector chooses a set of mixer weights within group.
 func (m *FlagModel) Code(coder *Coder, flag bool, group int, selector uint32, contexts ...uint32) bool {
 	var (
-		counters [MaxContexts]*flagCounter
-		shared   [MaxContexts]*int32
-		inputs   [MaxContexts]int32
-		sum      int64
+		counters  [maxInputs]*flagCounter
+		values    [maxInputs]flagCounter
+		checksums [maxInputs]uint8
+		inputs    [maxInputs]int32
+		sum       int64
 	)
+	table, count := m.counters, min(len(contexts), MaxContexts)
+	for index := range count { // A short loop without branches overlaps the cache misses.
+		hash := Hash(contexts[index], uint32(group<<4|index))
+		source := &table[int(hash>>12)&(len(table)-1)]
+		counters[index], values[index], checksums[index] = source, *source, uint8(hash>>4)|1
+	}
 	g := &m.groups[group]
-	weights, initialWeight := &g.selectedWeights[selector], flagWeightSum/int32(len(contexts))
-	for index, context := range contexts {
-		hash := Hash(context, uint32(group<<4|index))
-		source := &m.counters[int(hash>>12)&(len(m.counters)-1)]
-		if checksum := uint8(hash>>4) | 1; source.checksum != checksum {
-			*source = flagCounter{probability: 1 << 15, checksum: checksum}
+	weights, initialWeight := &g.selectedWeights[selector], flagWeightSum/int32(count)
+	for index := range count {
+		value := values[index]
+		if initial := flagCounter(checksums[index]) | 1<<31; uint8(value) != uint8(initial) {
+			value = initial
 		}
-		counters[index], inputs[index] = source, Stretch(source.probability)
-		shared[index] = &g.countWeights[index][bits.Len8(source.count)]
-		sum += int64(inputs[index]) * int64(initialWeight+weights[index]+*shared[index])
+		input := Stretch(uint16(value >> 16))
+		values[index], inputs[index] = value, input
+		sum += int64(input) * int64(initialWeight+weights[index]+g.countWeights[index][flagSteps[uint8(value>>8)].weightIndex&15])
 	}
 	probability := Squash(int32(sum>>16) + weights[MaxContexts]>>8)
 	bit := coder.CodeBit(ToBit(flag), probability)
 	residual := (int64(bit<<16) - int64(probability)) * flagLearningRate
 	weights[MaxContexts] += int32(residual / 1024)
-	for index, source := range counters[:len(contexts)] {
-		step := int32((int64(inputs[index])*residual + 1<<17) >> 18)
-		weights[index] += step
-		*shared[index] += step
-		distance := int32(-bit&0xFFFF) - int32(source.probability)
-		source.probability += uint16((distance*flagRates[source.count] + int32(-bit&0x3FFF)) >> 14)
-		source.count = min(source.count, maxFlagCount-1) + 1
+	for index := range count {
+		change := int32((int64(inputs[index])*residual + 1<<17) >> 18)
+		weights[index] += change
+		g.countWeights[index][flagSteps[uint8(values[index]>>8)].weightIndex&15] += change
+	}
+	limit, rounding := int32(-bit&0xFFFF), int32(-bit&0x3FFF)
+	for index, value := range values[:count] {
+		step := &flagSteps[uint8(value>>8)]
+		change := ((limit-int32(value>>16))*int32(step.rate) + rounding) >> 14
+		*counters[index] = value + flagCounter(change<<16) + step.increment
 	}
 	return bit == 1
 }

@@ -86,14 +86,6 @@ type SymbolModel struct {
 // It keeps the mixer weights, and must precede the first Code.
 func (m *SymbolModel) Resize(size int) { m.slots = MakeTable[slot](size / 32) }
 
-// MakeTable returns length zero entries. It writes them, because an untouched page that is read
-// and then written causes two page faults.
-func MakeTable[Entry any](length int) []Entry {
-	table := make([]Entry, length)
-	clear(table)
-	return table
-}
-
 func newSymbolGroup(inputCount int) *symbolGroup {
 	group := new(symbolGroup)
 	for input := range group.countWeights {

@@ -115,13 +115,14 @@ func decodeModRM(i *Instruction, window *[amd64WindowSize]byte) {
 }
 
 func (d *Disassembler) findAbsoluteField(i *Instruction, window []byte) {
-	for _, part := range [2][2]uint8{{i.ImmediateOffset, i.Length}, {i.DisplacementOffset, i.ImmediateOffset}} {
-		if part[1]-part[0] != 4 {
-			continue
-		}
-		if value := binary.LittleEndian.Uint32(window[part[0]:]); value-d.AbsoluteStart < d.AbsoluteSize {
-			i.Kind, i.FieldOffset, i.FieldWidth, i.Target = KindAbsolute, part[0], 32, value
+	isAddress := func(start, end uint8) bool {
+		return end-start == 4 && binary.LittleEndian.Uint32(window[start:])-d.AbsoluteStart < d.AbsoluteSize
+	}
+	offset := i.ImmediateOffset
+	if !isAddress(offset, i.Length) {
+		if offset = i.DisplacementOffset; !isAddress(offset, i.ImmediateOffset) {
 			return
 		}
 	}
+	i.Kind, i.FieldOffset, i.FieldWidth, i.Target = KindAbsolute, offset, 32, binary.LittleEndian.Uint32(window[offset:])
 }

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package arith
+
+func requestHugePages[Entry any]([]Entry) {}
