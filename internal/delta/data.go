@@ -144,16 +144,16 @@ func (f *fileCoder) codeMatchedByte(changeRange int) bool {
 		isChanged = gate.Code(f.coder, isChanged)
 	} else {
 		recent, following := uint32(f.byteChanges), uint32(loadWord(f.base, baseOffset))
-		isChanged = f.flags.Code(f.coder, isChanged, flagByte, max(min(quantize(run), 10), min(known, 1)*10+known)<<2|uint32(*changes&3),
+		isChanged = f.codeMatchedFlag(isChanged, flagByte, max(min(quantize(run), 10), min(known, 1)*10+known)<<2|uint32(*changes&3),
 			recent&0xFFFF+known<<16+f.region.Type,
 			pair|recent&3<<16,
 			hashWord(preceding>>48|uint64(recent&7)<<16),
-			hashWord(preceding>>32|uint64(value)<<32),
 			arith.Hash(following, recent&1),
 			arith.Hash(uint32(run), uint32(f.lastInterval)),
+			following&0xFFFF|f.byteDifferences<<24|recent&1<<16,
+			hashWord(preceding>>32|uint64(value)<<32),
 			uint32(*changes)|quantize(run)<<8|min(quantize(f.current.TargetEnd()-f.offset), 6)<<16,
-			arith.Hash(pair>>8|recent&1<<8, uint32(f.outputSize>>10)),
-			following&0xFFFF|f.byteDifferences<<24|recent&1<<16)
+			arith.Hash(pair>>8|recent&1<<8, uint32(f.outputSize>>10)))
 		gate.Update(isChanged)
 	}
 	*changes = *changes<<1 | uint8(arith.ToBit(isChanged))
@@ -181,13 +181,18 @@ func (f *fileCoder) codeByteDifference(difference byte, baseOffset int) byte {
 		f.region.Type + recent&7,
 		f.byteDifferences&0xFF | recent&3<<8 | arith.ToBit(byte(output) < byte(preceding))<<10,
 		f.byteDifferences & 0xFFFFFF,
-		value | output&0xFF<<8 | preceding&0xFF<<16,
+		value | recent&1<<8,
 		arith.Hash(value|preceding&0xFF<<8, uint32(f.outputSize>>12)),
 		arith.Hash(preceding&0xFFFF|recent&3<<16, uint32(f.outputSize>>11)),
+		value | output&0xFF<<8 | preceding&0xFF<<16,
 		value | output<<8,
 		uint32(loadWord(f.base, baseOffset)),
 	}
-	difference = byte(f.symbols.Code(f.coder, uint32(difference), 8, groupDifference, contexts[:], nil))
+	group, count := groupDifference, len(contexts)
+	if limit := f.getMatchedContextCount() - 1; limit < count {
+		group, count = groupShortDifference, limit
+	}
+	difference = byte(f.symbols.Code(f.coder, uint32(difference), 8, group, contexts[:count], nil))
 	if !isGated {
 		gate.Update(difference != last)
 	}

@@ -230,17 +230,17 @@ func (f *fileCoder) codeFieldFlag(isWrong bool, old *fieldModel, difference, vot
 	if gate.IsRare(gatePeriod) {
 		return gate.Code(f.coder, isWrong)
 	}
-	isWrong = f.flags.Code(f.coder, isWrong, flagFieldChanged, votes&31|isFirst<<5,
+	isWrong = f.codeMatchedFlag(isWrong, flagFieldChanged, votes&31|isFirst<<5,
 		state|remaining<<13|old.confidence<<25,
 		classState+old.confidence,
+		arith.Hash(state, f.fieldVotes&0xFFFFFF),
+		arith.Hash(old.keys[2], difference),
+		arith.Hash(old.value, votes&3),
+		hashWord(f.byteChanges<<16>>8|uint64(votes&1|isFirst<<1|min(quantize(max(f.current.TargetEnd()-f.offset, 0)), 4)<<2)),
 		arith.Hash(classState, old.class.votes&0xFFFF),
 		arith.Hash(votes&old.class.votes|votes<<16&old.class.votes, isFirst|votes&1<<1),
-		arith.Hash(state, f.fieldVotes&0xFFFFFF),
 		arith.Hash(old.classKey, difference),
-		arith.Hash(old.keys[2], difference),
-		arith.Hash(uint32(loadWord(f.base, int(old.offset)-4)), votes&31),
-		arith.Hash(old.value, votes&3),
-		hashWord(f.byteChanges<<16>>8|uint64(votes&1|isFirst<<1|min(quantize(max(f.current.TargetEnd()-f.offset, 0)), 4)<<2)))
+		arith.Hash(uint32(loadWord(f.base, int(old.offset)-4)), votes&31))
 	gate.Update(isWrong)
 	return isWrong
 }

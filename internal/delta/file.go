@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/bits"
 
+	"github.com/wisp-registry/wisp/internal/delta/arith"
 	"github.com/wisp-registry/wisp/internal/delta/executable"
 	"github.com/wisp-registry/wisp/internal/delta/match"
 )
@@ -174,6 +175,18 @@ func (f *fileCoder) codeMatched() {
 			}
 		}
 	}
+}
+
+// getMatchedContextCount returns the limit on the contexts of matched content.
+func (f *fileCoder) getMatchedContextCount() int {
+	if f.isExecutable() {
+		return f.matchedContexts
+	}
+	return arith.MaxContexts
+}
+
+func (f *fileCoder) codeMatchedFlag(flag bool, group int, selector uint32, contexts ...uint32) bool {
+	return f.flags.Code(f.coder, flag, group, selector, contexts[:min(len(contexts), f.getMatchedContextCount())]...)
 }
 
 // getBaseOffset returns the base offset that the current match aligns with the next target byte.

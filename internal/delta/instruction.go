@@ -76,6 +76,12 @@ type instructionState struct {
 	unchangedCount int
 	// substitutions maps a symbol of an aligned instruction to its difference from the symbol that last replaced it.
 	substitutions [partCount][256]uint8
+	// carries does the same for the upper bytes of a constant, by index and instructionModel.carry.
+	carries [4][8]uint8
+	// lastDifferences holds the latest nonzero substitutions, the latest lowest.
+	lastDifferences uint32
+	// symbolMisses has, for each part, one bit for each recent flag of codePredictedSymbol.
+	symbolMisses [partCount]uint8
 	referenceState
 }
 
@@ -124,16 +130,16 @@ func (f *fileCoder) codeInstructionFlag(isChanged bool, aligned *executable.Inst
 		isChanged = gate.Code(f.coder, isChanged)
 	} else {
 		recent, form := f.changeHistory, uint32(aligned.Opcode)<<8|uint32(aligned.Bytes[aligned.ModRMOffset&15])
-		isChanged = f.flags.Code(f.coder, isChanged, flagInstruction, summary|min(run/2, 3)<<4,
+		isChanged = f.codeMatchedFlag(isChanged, flagInstruction, summary|min(run/2, 3)<<4,
 			recent&0xFFF|boundary<<12,
 			arith.Hash(hash, summary),
-			arith.Hash(hash, f.hashes[0]),
-			uint32(*instructionChanges)|uint32(*operandChanges&15)<<8|min(run, 3)<<12,
 			arith.Hash(form, uint32(f.offset>>9)+f.fileNumber<<20),
 			uint32(aligned.Opcode)|uint32(aligned.Length)<<10|recent&7<<14|boundary<<17,
-			run|uint32(bits.OnesCount32(recent)+1)/2<<5|quantize(remaining)<<10|min(quantize(f.offset-int(f.current.TargetStart)), 5)<<16,
 			arith.Hash(operand, uint32(f.current.TargetStart)),
-			f.findRenamedParts(aligned)|summary<<8|min(run, 6)<<12)
+			f.findRenamedParts(aligned)|summary<<8|min(run, 6)<<12,
+			arith.Hash(hash, f.hashes[0]),
+			uint32(*instructionChanges)|uint32(*operandChanges&15)<<8|min(run, 3)<<12,
+			run|uint32(bits.OnesCount32(recent)+1)/2<<5|quantize(remaining)<<10|min(quantize(f.offset-int(f.current.TargetStart)), 5)<<16)
 		gate.Update(isChanged)
 		if !isChanged {
 			f.clearSubstitutions(aligned)

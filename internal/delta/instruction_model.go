@@ -34,6 +34,8 @@ type instructionModel struct {
 	prefix, lastSymbol uint32
 	// misses has one bit for each hint that was wrong about one of those symbols.
 	misses uint8
+	// carry says whether the latest symbol is below or above the aligned one, and the sign of their difference.
+	carry uint32
 }
 
 // codeInstruction codes actual, which a decoder receives there.
@@ -159,6 +161,16 @@ func (m *instructionModel) codeSymbol(symbol uint32, width, part, table int, ind
 	aligned := m.hints[predictorAligned].Symbol
 	substitution := &m.substitutions[table][aligned]
 	prefix, position := m.prefix, index<<24|uint32(m.misses&(1<<predictorAligned))<<28
+	if index > 0 {
+		position |= m.carry << 29
+	}
+	if part >= partDisplacement && index > 0 {
+		substitution = &m.carries[index&3][m.carry]
+	} else if part >= partDisplacement && m.isMatched { // The offsets in a stack frame or structure change equally.
+		last := uint8(m.lastDifferences)
+		context := (refutedContext - 2 + arith.ToBit(last == uint8(m.lastDifferences>>8))) | arith.ToBit(*substitution == 0)<<5
+		m.hints[predictorSecondary] = arith.Hint{Symbol: (aligned + last) & (1<<width - 1), Context: uint8(context)}
+	}
 	contexts := [...]uint32{
 		prefix,
 		prefix + m.hashes[0],
@@ -173,15 +185,56 @@ func (m *instructionModel) codeSymbol(symbol uint32, width, part, table int, ind
 		prefix + m.hashes[1],
 	}
 	group := groupInstruction + 2*part + int(arith.ToBit(m.isMatched))
-	symbol = m.symbols.Code(m.coder, symbol, width, group, contexts[:m.instructionContexts], m.hints[:m.hintCount])
+	if predicted, isCorrect := m.codePredictedSymbol(symbol&(1<<width-1), part, position, *substitution); isCorrect {
+		symbol = predicted
+	} else {
+		symbol = m.symbols.Code(m.coder, symbol, width, group, contexts[:m.instructionContexts], m.hints[:m.hintCount])
+	}
+	m.recordSymbol(symbol, index, substitution)
+	return symbol
+}
+
+func (m *instructionModel) recordSymbol(symbol, index uint32, substitution *uint8) {
+	aligned := m.hints[predictorAligned].Symbol
 	for hint := range m.hintCount {
 		m.misses |= uint8(arith.ToBit(uint32(m.hints[hint].Symbol) != symbol)) << hint
 	}
 	if m.isMatched {
-		*substitution = uint8(symbol) - aligned
+		if *substitution = uint8(symbol) - aligned; *substitution != 0 && index == 0 {
+			m.lastDifferences = m.lastDifferences<<8 | uint32(*substitution)
+		}
+		m.carry = arith.ToBit(uint8(symbol) < aligned) + 2*arith.ToBit(uint8(symbol) > aligned) + uint32(*substitution>>7)<<2
 	}
-	m.prefix, m.lastSymbol = arith.Hash(prefix, symbol), symbol
-	return symbol
+	m.prefix, m.lastSymbol = arith.Hash(m.prefix, symbol), symbol
+}
+
+// codePredictedSymbol codes whether a symbol of a changed instruction is that of the aligned instruction, with or
+// without its last substitution. Most are, and a flag takes a fraction of the time of a symbol.
+func (m *instructionModel) codePredictedSymbol(symbol uint32, part int, position uint32, substitution uint8) (predicted uint32, isCorrect bool) {
+	if !m.isMatched || m.hintCount <= predictorAligned {
+		return 0, false
+	}
+	aligned := &m.expected[predictorAligned]
+	for attempt, difference := range [...]uint8{substitution, 0} {
+		value := m.hints[predictorAligned].Symbol + difference
+		predicted = uint32(value)
+		selector := uint32(part)*12 + (2*uint32(attempt)+arith.ToBit(difference != 0))<<2 +
+			arith.ToBit(value == m.hints[predictorPrimary].Symbol)<<1 + arith.ToBit(value == m.hints[predictorSecondary].Symbol)
+		state := position | selector&^3
+		key := arith.Hash(m.prefix, predicted)
+		isWrong := m.flags.Code(m.coder, symbol != predicted, flagSymbol, selector,
+			position|selector|uint32(m.misses)<<8|uint32(m.hints[predictorPrimary].Context)<<12,
+			state|uint32(m.symbolMisses[part])<<8|m.changeHistory&14<<16,
+			arith.Hash(aligned.hash, key),
+			key+m.hashes[0],
+			key+state,
+			arith.Hash(state|predicted<<8|uint32(difference)<<16, uint32(m.outputSize>>11)),
+			arith.Hash(state|uint32(difference)<<8, m.lastDifferences&0xFFFF))
+		if m.symbolMisses[part] = m.symbolMisses[part]<<1 | uint8(arith.ToBit(isWrong)); !isWrong || difference == 0 {
+			return predicted, !isWrong
+		}
+	}
+	return 0, false
 }
 
 // findSubstitutions returns the entries for the registers and the displacement of instruction.

@@ -199,6 +199,10 @@ func (f *fileCoder) codeLiteral(coder *arith.Coder, value byte, c *byteContext, 
 		group++
 		contexts[4] = uint32(c.recent>>56) | uint32(c.oldest>>56)<<8 | recent>>24<<16
 		contexts[7] = uint32(c.oldest>>56) | uint32(c.older>>56)<<8 | recent&0xFF<<16
+		if f.isExecutable() && len(f.matches) > 0 { // The new bytes of a recompiled file are mostly varints.
+			index := 2 + 7*arith.ToBit(f.literalContexts == len(contexts))
+			contexts[index] = 1<<31 | quantize(int(recent&0xFF)) | quantize(int(recent>>8&0xFF))<<4 | quantize(int(recent>>16&0xFF))<<8
+		}
 	}
 	return byte(f.symbols.Code(coder, uint32(value), 8, group, contexts[:f.literalContexts], hints[:f.hintCount]))
 }

@@ -9,17 +9,18 @@ import (
 
 // Groups of the symbol model. An unsigned integer takes two and a signed integer three.
 const (
-	groupUnsigned       = 0
-	groupSigned         = 2
-	groupFieldError     = 5
-	groupReferenceError = 8
-	groupDistance       = 11
-	groupDifference     = 14
-	groupTarget         = 15
-	groupJumpTarget     = 16
-	groupDiagonal       = 17
-	groupLiteral        = arith.FirstPairedGroup // text and binary
-	groupInstruction    = groupLiteral + 2       // matched and unmatched, for each part
+	groupUnsigned        = 0
+	groupSigned          = 2
+	groupFieldError      = 5
+	groupReferenceError  = 8
+	groupDistance        = 11
+	groupDifference      = 14
+	groupTarget          = 15
+	groupJumpTarget      = 16
+	groupDiagonal        = 17
+	groupShortDifference = 18                     // groupDifference with fewer contexts
+	groupLiteral         = arith.FirstPairedGroup // text and binary
+	groupInstruction     = groupLiteral + 2       // matched and unmatched, for each part
 )
 
 // Groups of the flag model.
@@ -37,6 +38,7 @@ const (
 	flagByteRepeat
 	flagLongRepeat
 	flagEstimate
+	flagSymbol
 )
 
 // A flag that is set less than once in gatePeriod times is coded without mixing.
@@ -45,6 +47,8 @@ const gatePeriod = 100
 type settings struct {
 	// Numbers of contexts for the bytes of instructions and for other unmatched bytes.
 	instructionContexts, literalContexts int
+	// matchedContexts limits the contexts for the matched content of an executable. The later ones gain little.
+	matchedContexts int
 	// hintCount predictors follow earlier occurrences of the preceding bytes or instructions.
 	hintCount int
 	// After repeatLength correct bytes in a row, a predictor's bytes are confirmed with one flag.
@@ -57,9 +61,9 @@ type settings struct {
 }
 
 var levelSettings = [...]settings{
-	LevelFast:    {instructionContexts: 3, literalContexts: 3, hintCount: 1, repeatLength: 6, primingFactor: 1, maxModelSize: 4 << 20, literalTime: 350},
-	LevelDefault: {instructionContexts: 5, literalContexts: 5, hintCount: 3, repeatLength: 16, primingFactor: 1, maxModelSize: 16 << 20, literalTime: 650},
-	LevelBest:    {instructionContexts: 11, literalContexts: 11, hintCount: 3, repeatLength: 64, primingFactor: 8, maxModelSize: 16 << 20, literalTime: 1100},
+	LevelFast:    {instructionContexts: 3, literalContexts: 3, matchedContexts: 6, hintCount: 1, repeatLength: 6, primingFactor: 1, maxModelSize: 4 << 20, literalTime: 350},
+	LevelDefault: {instructionContexts: 5, literalContexts: 5, matchedContexts: 6, hintCount: 3, repeatLength: 16, primingFactor: 1, maxModelSize: 16 << 20, literalTime: 650},
+	LevelBest:    {instructionContexts: 11, literalContexts: 11, matchedContexts: 10, hintCount: 3, repeatLength: 64, primingFactor: 8, maxModelSize: 16 << 20, literalTime: 1100},
 }
 
 // limitPriming returns how many bytes of a base may train the model.

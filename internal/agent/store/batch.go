@@ -57,6 +57,9 @@ func (s *Store) NewBatch() (*Batch, error) {
 	return &Batch{store: s, directory: directory, stagedPaths: map[object.Digest]string{}}, nil
 }
 
+// SpoolDirectory returns a directory for temporary files, which is removed with the batch.
+func (b *Batch) SpoolDirectory() string { return b.directory.Name() }
+
 // Reserve protects digests from collection, and then returns those that the store does not hold, as
 // Store.FindMissing does. Objects that are staged but not committed count as missing.
 func (b *Batch) Reserve(ctx context.Context, digests []object.Digest) ([]object.Digest, error) {

@@ -139,6 +139,7 @@ func (w *workspace) prepareUpdate(ctx context.Context, source planSource) (*reci
 	if err != nil {
 		return nil, err
 	}
+	update.SpoolDirectory = w.SpoolDirectory()
 	return update, w.obtainObjects(ctx, update.BaseObjects())
 }
 

@@ -11,6 +11,8 @@ const (
 	flagWeightSum    = 90000 // initial sum of the weights, in units of 1/65536
 	flagLearningRate = 12
 	maxFlagCount     = 255
+	// minFlagResidual is like minResidual.
+	minFlagResidual = 200
 )
 
 // Gate estimates how often a flag is set. While that is rare, the flag is coded without mixing, which
@@ -106,6 +108,9 @@ func (m *FlagModel) Code(coder *Coder, flag bool, group int, selector uint32, co
 	probability := Squash(int32(sum>>16) + weights[MaxContexts]>>8)
 	bit := coder.CodeBit(ToBit(flag), probability)
 	residual := (int64(bit<<16) - int64(probability)) * flagLearningRate
+	if max(residual, -residual) < minFlagResidual*flagLearningRate {
+		return bit == 1
+	}
 	weights[MaxContexts] += int32(residual / 1024)
 	for index := range count {
 		change := int32((int64(inputs[index])*residual + 1<<17) >> 18)

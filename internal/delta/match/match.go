@@ -26,17 +26,14 @@ const (
 	firstMismatchCost    = 60
 	nextMismatchCost     = 40
 	repeatedMismatchCost = 12
-	switchCost           = 210
 	distanceBitCost      = 15
 	largeBaseStride      = 3
-	searchRadius         = 8
 	candidateRange       = 600
 )
 
 // Limits on the search. Intervals and thresholds are costs; ranges and lengths are bytes.
 const (
 	searchInterval = 36
-	minGlobalCost  = 192
 	globalRange    = 48
 	skipLength     = 64
 )
@@ -48,6 +45,15 @@ const (
 	localRange    = 512 // Base bytes ahead of the current diagonal that are indexed with 4-byte seeds.
 	localBits     = 12
 	stableLength  = 48 // A match of this length sets the expected diagonal.
+)
+
+// tuning holds the parameters that depend on the kind of change.
+type tuning struct{ switchCost, mismatchPenalty, searchRadius, minGlobalCost int }
+
+var (
+	defaultTuning = tuning{switchCost: 210, searchRadius: 8, minGlobalCost: 192}
+	// Reordered text is cheapest as many short and exact matches from anywhere in the base.
+	reorderedTextTuning = tuning{switchCost: 110, mismatchPenalty: 40, searchRadius: 32}
 )
 
 // path is a sequence of matches, linked from last to first.
@@ -89,6 +95,7 @@ type matcher struct {
 	nextSearchCost int
 	// literalCost applies to the target offsets before literalCostEnd.
 	literalCost, literalCostEnd int
+	tuning
 }
 
 // Find returns matches in ascending target order. They do not overlap in the target.
@@ -108,6 +115,7 @@ func Find(ctx context.Context, base, target []byte) ([]Match, error) {
 		if offset >= m.literalCostEnd {
 			m.literalCostEnd = min(offset+costBlockSize, len(target))
 			m.literalCost = estimateLiteralCost(target[offset:m.literalCostEnd])
+			m.tuning = m.selectTuning(offset)
 		}
 		if offset >= nextSearch {
 			offset, nextSearch = m.searchDiagonals(offset)
@@ -122,6 +130,21 @@ func Find(ctx context.Context, base, target []byte) ([]Match, error) {
 	}
 	slices.Reverse(matches)
 	return matches, nil
+}
+
+// selectTuning detects text whose latest matches are short and from distant parts of the base.
+func (m *matcher) selectTuning(offset int) tuning {
+	const minJumpCount, recentSize = 12, 4 << 10
+	jumpCount := 0
+	for node := &m.best.path; node.previous != nil && int(node.TargetStart) > offset-recentSize; node = node.previous {
+		if distance := node.Diagonal() - node.previous.Diagonal(); max(distance, -distance) > localRange {
+			jumpCount++
+		}
+	}
+	if jumpCount < minJumpCount || slices.ContainsFunc(m.target[offset:m.literalCostEnd], func(value byte) bool { return value < '\t' }) {
+		return defaultTuning
+	}
+	return reorderedTextTuning
 }
 
 // searchDiagonals skips a long exact run, or looks for diagonals. It returns the current offset and that of the next search.
@@ -193,10 +216,10 @@ func (m *matcher) proposeDiagonals(offset int) {
 	scoreOffset(m.findLocalOffset(uint32(seed), center))
 	addBestDiagonal()
 	// The index of the whole base costs cache misses, so it is used only after an expensive range.
-	if m.best.cost-m.history[max(offset-globalRange, m.historyStart)%historyLength].cost < minGlobalCost {
+	if m.best.cost-m.history[max(offset-globalRange, m.historyStart)%historyLength].cost < m.minGlobalCost {
 		return
 	}
-	offsets, equalMask := m.index.findOffsets(seed, center, searchRadius), uint64(0)
+	offsets, equalMask := m.index.findOffsets(seed, center, m.searchRadius), uint64(0)
 	for index, baseOffset := range offsets { // A loop without branches overlaps the cache misses.
 		equalMask |= uint64(bits.TrailingZeros64(binary.LittleEndian.Uint64(m.base[baseOffset:])^seed)>>6) << index
 	}
@@ -223,7 +246,7 @@ func (m *matcher) findLocalOffset(seed uint32, center int) int {
 func (m *matcher) estimateSwitchCost(from *state, diagonal int) int {
 	distance := max(diagonal-from.Diagonal(), from.Diagonal()-diagonal)
 	distance = min(distance, max(diagonal-m.stable[0], m.stable[0]-diagonal))
-	return switchCost + distanceBitCost*bits.Len(uint(distance))
+	return m.switchCost + distanceBitCost*bits.Len(uint(distance))
 }
 
 // addCandidate enters diagonal into the beam, starting at the cheapest offset up to offset.
@@ -241,12 +264,12 @@ func (m *matcher) addCandidate(offset, diagonal int) {
 	var extension candidate
 	for start := offset - 1; start >= max(m.historyStart, offset-historyLength+1, -diagonal); start-- {
 		if difference := m.target[start] - m.base[start+diagonal]; difference != 0 {
-			extension.addMismatch(-start, difference, m.literalCost)
+			extension.addMismatch(-start, difference, m.literalCost, m.mismatchPenalty)
 		}
 		cost := m.history[start%historyLength].cost + extension.cost
 		if cost < bestCost {
 			bestStart, bestCost = start, cost
-		} else if cost > bestCost+switchCost {
+		} else if cost > bestCost+m.switchCost {
 			break
 		}
 	}
@@ -268,7 +291,7 @@ func (m *matcher) retainPath(from *state) *path {
 	return m.retained
 }
 
-func (c *candidate) addMismatch(offset int, difference byte, literalCost int) {
+func (c *candidate) addMismatch(offset int, difference byte, literalCost, penalty int) {
 	const ones = 0x0101010101010101
 	switch comparison := c.differences ^ uint64(difference)*ones; {
 	case (comparison-ones)&^comparison&(ones<<7) != 0: // One of the bytes is zero.
@@ -278,7 +301,7 @@ func (c *candidate) addMismatch(offset int, difference byte, literalCost int) {
 	default:
 		c.cost, c.differences = c.cost+max(firstMismatchCost, literalCost+16), c.differences<<8|uint64(difference)
 	}
-	c.lastMismatch = offset
+	c.cost, c.lastMismatch = c.cost+penalty, offset
 }
 
 // advanceStates extends every state by the target byte at offset.
@@ -291,13 +314,13 @@ func (m *matcher) advanceStates(offset int) {
 	for index := 0; index < len(m.beam); index++ {
 		c := &m.beam[index]
 		baseOffset := offset + c.Diagonal()
-		if baseOffset >= len(m.base) || c.cost > m.best.cost+switchCost && !m.restartCandidate(c, offset) {
+		if baseOffset >= len(m.base) || c.cost > m.best.cost+m.switchCost && !m.restartCandidate(c, offset) {
 			*c, m.beam = m.beam[len(m.beam)-1], m.beam[:len(m.beam)-1]
 			index--
 			continue
 		}
 		if difference := value - m.base[baseOffset]; difference != 0 {
-			c.addMismatch(offset, difference, m.literalCost)
+			c.addMismatch(offset, difference, m.literalCost, m.mismatchPenalty)
 		}
 		if c.Length++; c.cost < leaderCost {
 			leader, leaderCost = index, c.cost
