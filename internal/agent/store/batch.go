@@ -11,7 +11,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -23,6 +25,8 @@ const (
 	// of an update's final Commit.
 	maxStagedCount = 8192
 	maxStagedBytes = 256 << 20
+	// stagingDirectoryCount lets writers proceed in parallel: a creation or rename locks its directory.
+	stagingDirectoryCount = 16
 	// reservationFile is an array of digests in a batch's directory.
 	reservationFile = "reserved"
 )
@@ -35,7 +39,8 @@ const (
 type Batch struct {
 	store *Store
 	// directory is locked. It holds the staged files and the reservation file.
-	directory *os.File
+	directory    *os.File
+	createdCount atomic.Int64
 
 	commitMutex sync.Mutex
 	// syncErr is permanent: the kernel reports a writeback error once, and the data may be lost.
@@ -112,7 +117,7 @@ func (b *Batch) PutObject(ctx context.Context, content io.Reader) (object.Info, 
 	if err := ctx.Err(); err != nil {
 		return object.Info{}, err
 	}
-	file, err := os.CreateTemp(b.directory.Name(), "")
+	file, err := b.createStagedFile()
 	if err != nil {
 		return object.Info{}, fmt.Errorf("store object: %w", err)
 	}
@@ -134,6 +139,18 @@ func (b *Batch) PutObject(ctx context.Context, content io.Reader) (object.Info, 
 		return info, b.commitStaged(ctx)
 	}
 	return info, nil
+}
+
+func (b *Batch) createStagedFile() (*os.File, error) {
+	directory := filepath.Join(b.directory.Name(), strconv.FormatInt(b.createdCount.Add(1)%stagingDirectoryCount, 10))
+	file, err := os.CreateTemp(directory, "")
+	if !errors.Is(err, fs.ErrNotExist) {
+		return file, err
+	}
+	if err := os.Mkdir(directory, privateMode); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	return os.CreateTemp(directory, "")
 }
 
 func (b *Batch) stageFile(path string, info object.Info) (isNew, isFull bool) {
