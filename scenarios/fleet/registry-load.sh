@@ -23,11 +23,19 @@ run_load() {
 	echo
 }
 
+# sum_metric PATTERN prints the sum of the matching series of the first two nodes.
+sum_metric() {
+	curl -s --noproxy '*' --cacert cluster/ca.pem -u "admin:$(cat cluster/admin-token)" 'https://127.0.0.1:{7443,7543}/metrics' |
+		awk "/$1/"' {sum += $NF} END {print sum + 0}'
+}
+
 run_load manifests --clients 2400
 kill -KILL "${pids[2]}"
 unset 'pids[2]'
-run_load 'egress with one node down' --clients 1250 --content-bytes 30000000
+run_load 'one node down, unlimited clients' --clients 1250 --content-bytes 30000000
+all_reads='_count.*resolve"' fast_reads='_bucket.*resolve".*le="0.05"'
+initial_count=$(sum_metric "$all_reads") initial_fast_count=$(sum_metric "$fast_reads")
+run_load 'one node down, paced clients' --clients 1250 --content-bytes 30000000 --client-mbps 3.5
+echo "$(($(sum_metric "$fast_reads") - initial_fast_count)) of $(($(sum_metric "$all_reads") - initial_count)) tag reads took at most 50 ms at the server"
 run_load overload --clients 19000
-for port in 7443 7543; do
-	curl -s --noproxy '*' --cacert cluster/ca.pem -u "admin:$(cat cluster/admin-token)" https://127.0.0.1:$port/metrics
-done | awk '/duration_seconds_count.*code="(429|503)"/ {count += $NF} END {print count + 0, "requests were refused"}'
+echo "$(sum_metric '_count.*code="(429|503)"') requests were refused"

@@ -200,3 +200,17 @@ func BenchmarkFetchObjects(b *testing.B) {
 		})
 	}
 }
+
+func TestAllRobotsGetALargeObjectFromItsOnlyHolder(t *testing.T) {
+	t.Parallel()
+	content := make([]byte, 8<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	info := object.ComputeInfo(content)
+	meshes := startSite(t, testSource{}, testSource{}, testSource{contents: map[object.Digest][]byte{info.Digest: content}})
+	for index, mesh := range meshes[:3] {
+		t.Run(fmt.Sprint("robot ", index), func(t *testing.T) {
+			t.Parallel()
+			requireFetch(t, mesh, []object.Info{info}, nil)
+		})
+	}
+}

@@ -47,5 +47,6 @@ func newLoadCommand() *cobra.Command {
 	addRemoteRegistryFlags(command, &registry)
 	command.Flags().IntVar(&config.ClientCount, "clients", 100, "number of clients, each with its own connection")
 	command.Flags().Int64Var(&config.ContentBytes, "content-bytes", 0, "bytes of bundles that each client downloads (default: the whole manifest instead)")
+	command.Flags().Float64Var(&config.ClientMbps, "client-mbps", 0, "rate of each client (default: unlimited)")
 	return command
 }

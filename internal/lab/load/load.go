@@ -13,6 +13,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/lab/link"
 	"github.com/wisp-registry/wisp/internal/lab/scenario"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/notify"
@@ -21,8 +22,9 @@ import (
 )
 
 const (
-	tagReadInterval = 10 * time.Millisecond
-	maxClientCount  = 100_000
+	tagReadInterval   = 10 * time.Millisecond
+	pacedSegmentCount = 2
+	maxClientCount    = 100_000
 )
 
 // Config describes one run, in which all clients start at once.
@@ -33,6 +35,8 @@ type Config struct {
 	// ContentBytes is how much of the image's bundles each client downloads, rounded up to whole bundles.
 	// If it is zero, each client downloads the whole manifest instead.
 	ContentBytes int64
+	// ClientMbps, if positive, paces each client, which then requests small ranges as a site leader does.
+	ClientMbps float64
 }
 
 // Result is the measurement of one run.
@@ -145,8 +149,20 @@ func (g *generator) downloadPart(ctx context.Context, registry *client.Client, s
 	if err != nil {
 		return 0, err
 	}
-	return descriptor.Part.Size, registry.ReadSegments(ctx, 0, descriptor, 0, descriptor.SegmentCount(), func(_ int, data []byte) error {
+	rangeLength, interval := descriptor.SegmentCount(), time.Duration(0)
+	if g.ClientMbps > 0 {
+		rangeLength = pacedSegmentCount
+		interval = link.Conditions{BitsPerSecond: 1e6 * g.ClientMbps}.TransmissionTime(pacedSegmentCount * protocol.SegmentSize)
+	}
+	countSegment := func(_ int, data []byte) error {
 		g.payloadBytes.Add(int64(len(data)))
 		return nil
-	})
+	}
+	for first, dueTime := 0, time.Now(); err == nil && first < descriptor.SegmentCount(); first += rangeLength {
+		if err = notify.Sleep(ctx, time.Until(dueTime)); err == nil {
+			err = registry.ReadSegments(ctx, 0, descriptor, first, min(rangeLength, descriptor.SegmentCount()-first), countSegment)
+		}
+		dueTime = dueTime.Add(interval)
+	}
+	return descriptor.Part.Size, err
 }

@@ -1,0 +1,86 @@
+package scenario
+
+import (
+	"encoding/xml"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/treediff"
+)
+
+const minimalFleet = "version = 1\nsites = 300\nrobots = 2400\nfollowed_tags = 8\ninitial_tags = ['a', 'b']\n[[steps]]\naction = 'push'\ntag = 'c'\n"
+
+func TestFleetFilesAreValid(t *testing.T) {
+	t.Parallel()
+	paths, err := filepath.Glob("../../../scenarios/fleet/*.toml")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		_, err = ParseFleet(content)
+		require.NoError(t, err, path)
+	}
+}
+
+func TestParseFleetRefusesInvalidValues(t *testing.T) {
+	t.Parallel()
+	for expected, content := range map[string]string{
+		"robots is 9001":        strings.Replace(minimalFleet, "2400", "9001", 1),
+		"the maximum of rtt_ms": "rtt_ms = [2, 1]\n" + minimalFleet,
+		"faults.site_percent":   minimalFleet + "faults = [{action = 'kill-leader'}]",
+		"faults.action":         minimalFleet + "faults = [{action = 'pause-node'}]",
+		"unknown key":           minimalFleet + "limit = 1",
+	} {
+		_, err := ParseFleet([]byte(content))
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func FuzzParseFleet(f *testing.F) {
+	f.Add([]byte(minimalFleet))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		fleet, err := ParseFleet(content)
+		if err != nil {
+			return
+		}
+		robotCount, unsharded := 0, fleet.drawSites(1)
+		for index, actual := range fleet.drawSites(7) {
+			require.NoError(t, checkRange("site size", actual.RobotCount, fleet.SiteSize[0], fleet.SiteSize[1]))
+			require.NoError(t, actual.validate())
+			robotCount, actual.shard = robotCount+actual.RobotCount, 0
+			require.Equal(t, unsharded[index], actual)
+		}
+		require.Equal(t, fleet.RobotCount, robotCount)
+	})
+}
+
+func TestVerificationDetectsOneWrongOrMissingTree(t *testing.T) {
+	t.Parallel()
+	expected := ComputeTreeDigest(treediff.Tree{"file": {LinkCount: 1, ContentHash: "1"}})
+	wrong := ComputeTreeDigest(treediff.Tree{"file": {LinkCount: 1, ContentHash: "1", UID: 1}})
+	messages := []shardMessage{{TreeDigests: map[string]int{expected: 2}}, {Shard: 1, TreeDigests: map[string]int{expected: 1, wrong: 1}}}
+	_, err := verifyTreeDigests(messages, expected, 4)
+	require.ErrorContains(t, err, "3 of 4 mounted trees equal umoci's; shards [1]")
+	_, err = verifyTreeDigests(messages[:1], expected, 3)
+	require.ErrorContains(t, err, "2 of 3")
+}
+
+func TestMergedResultsHavePercentilesAndAPlot(t *testing.T) {
+	t.Parallel()
+	actual := mergeResults("a < b", []shardMessage{
+		{Result: StepResult{Sites: []SiteResult{{ReadySeconds: []float64{11, 12, 13}, FloorSeconds: 8}}}},
+		{Result: StepResult{Sites: []SiteResult{{ReadySeconds: []float64{9}}}}},
+	})
+	require.Equal(t, Distribution{Median: 11, P99: 13, Max: 13}, actual.Summary.ReadySeconds)
+	require.Equal(t, Distribution{Median: 2, P99: 9, Max: 9}, actual.Summary.ExcessSeconds)
+	var plot struct {
+		Texts []string `xml:"text"`
+	}
+	require.NoError(t, xml.Unmarshal([]byte((&FleetReport{Steps: []FleetStepResult{actual}}).FormatPlot()), &plot))
+	require.Contains(t, plot.Texts, "a < b (4 robots)")
+}
