@@ -22,7 +22,7 @@ const (
 	maxEnrollmentInterval = 10 * time.Second
 	// scrubInterval separates the rehashes of the whole store.
 	scrubInterval = 24 * time.Hour
-	// memoryReleaseDelay lets the collection that follows an update finish first.
+	// memoryReleaseDelay lets the collection that follows an update start first.
 	memoryReleaseDelay = 5 * time.Second
 )
 
@@ -129,6 +129,7 @@ func (d *daemon) releaseIdleMemory(ctx context.Context) {
 		if notify.Sleep(ctx, memoryReleaseDelay) != nil {
 			return
 		}
+		_ = d.robot.store.WaitForCollection() // A failure only makes the release early.
 		debug.FreeOSMemory()
 	}
 }

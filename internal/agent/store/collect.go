@@ -50,6 +50,15 @@ func (s *Store) Collect(ctx context.Context, options CollectOptions) (CollectRes
 	return s.executeCollection(ctx, plan)
 }
 
+// WaitForCollection returns once no process is collecting or checking the store.
+func (s *Store) WaitForCollection() error {
+	lock, err := s.lockObjects(unix.LOCK_SH)
+	if err != nil {
+		return err
+	}
+	return lock.Close()
+}
+
 func (s *Store) executeCollection(ctx context.Context, plan *collectionPlan) (CollectResult, error) {
 	if err := s.updateState(plan.applyToState); err != nil {
 		return CollectResult{}, err
