@@ -7,6 +7,8 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/wisp-registry/wisp/internal/delta/deflate"
 )
 
 const (
@@ -64,6 +66,15 @@ func detectDecompressor(input *bufio.Reader) decompressor {
 		}
 	}
 	return nil
+}
+
+// copyDecompressedFast is copyDecompressed with the block size limit of deflate.CopyGzip. The caller limits the output.
+func copyDecompressedFast(output io.Writer, input io.Reader) error {
+	buffered := bufio.NewReader(input)
+	if DetectCompression(buffered) == CompressionGzip {
+		return deflate.CopyGzip(output, buffered)
+	}
+	return copyDecompressed(output, buffered)
 }
 
 // copyDecompressed copies input to output, decompressing it if it is compressed.

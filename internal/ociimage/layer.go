@@ -2,7 +2,6 @@ package ociimage
 
 import (
 	"archive/tar"
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -24,6 +23,8 @@ type BlobLayer struct {
 	IsRemote bool
 	// LimitsExpansion refuses decompression bombs.
 	LimitsExpansion bool
+	// usesFastGzip selects copyDecompressedFast.
+	usesFastGzip bool
 }
 
 // ScanLayer lists layer and puts the content of each non-empty file into sink. It verifies the blob digest and
@@ -33,8 +34,9 @@ func ScanLayer(ctx context.Context, layer *BlobLayer, sink object.Sink) (*Listin
 }
 
 // ScanStream is ScanLayer with LimitsExpansion, for a blob whose digests are not known yet. It returns the diff ID.
+// It is faster, but fails on a valid layer with a very large deflate block, which ScanLayer accepts.
 func ScanStream(ctx context.Context, blob io.Reader, sink object.Sink) (*Listing, object.Digest, error) {
-	layer := &BlobLayer{LimitsExpansion: true, Open: func(context.Context) (io.ReadCloser, error) { return io.NopCloser(blob), nil }}
+	layer := &BlobLayer{LimitsExpansion: true, usesFastGzip: true, Open: func(context.Context) (io.ReadCloser, error) { return io.NopCloser(blob), nil }}
 	return layer.listArchive(ctx, sink, &metadataBudget{}, discardProgress)
 }
 
@@ -155,12 +157,14 @@ func (l *BlobLayer) readArchive(ctx context.Context, meter Meter, consume func(i
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	return l.readBlob(ctx, meter, func(blob io.Reader) error {
-		reader, writer := io.Pipe()
+		pipe, decompress := newBufferedPipe(ctx), copyDecompressed
+		if l.usesFastGzip {
+			decompress = copyDecompressedFast
+		}
 		var decompression sync.WaitGroup
-		decompression.Go(func() { writer.CloseWithError(classifyDecodingError(copyDecompressed(writer, blob))) })
-		err := consume(bufio.NewReaderSize(reader, streamBufferSize))
+		decompression.Go(func() { pipe.closeWriter(classifyDecodingError(decompress(pipe, blob))) })
+		err := consume(pipe)
 		cancel()
-		reader.Close()
 		decompression.Wait()
 		return err
 	})

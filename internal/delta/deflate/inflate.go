@@ -33,6 +33,8 @@ type Inflater struct {
 	IsFinished bool
 	// DiscardedSize counts the plain bytes of the blocks that failed, so that a search for streams can bound its time.
 	DiscardedSize int
+	// usesRuns selects the faster runDecoder, whose tokens do not count toward MaxBlockTokenCount.
+	usesRuns bool
 }
 
 // block describes a decoded block.
@@ -47,6 +49,7 @@ type block struct {
 	header         bitReader
 	headerBitCount int
 	tokens         []token
+	usesRuns       bool
 }
 
 // hasMatches reports whether the block's tokens are predicted, rather than known to be literals.
@@ -71,7 +74,7 @@ func (f *Inflater) ReadBlock(data []byte, maxSize int) error {
 // readBlock appends the block's tokens to tokens, unless that is nil.
 func (f *Inflater) readBlock(data []byte, maxSize int, tokens []token) (block, error) {
 	input := bitReader{data, f.BitOffset}
-	result := block{isFinal: input.readBits(1) == 1, blockType: input.readBits(2), start: len(f.Plain), tokens: tokens}
+	result := block{isFinal: input.readBits(1) == 1, blockType: input.readBits(2), start: len(f.Plain), tokens: tokens, usesRuns: f.usesRuns}
 	plain, err := result.readContent(&input, f.Plain, f.HistorySize+maxSize)
 	if input.isPastEnd() {
 		err = ErrTruncated
@@ -90,13 +93,18 @@ func (b *block) readContent(input *bitReader, plain []byte, maxSize int) ([]byte
 	case blockStored:
 		return b.readStored(input, plain, maxSize)
 	case blockFixed:
-		return b.readTokens(input, fixedDecoder, plain, maxSize)
+		return b.readTokens(input, fixedDecoder, nil, plain, maxSize)
 	case blockDynamic:
 		b.header = *input
 		lengths, isValid := readHeader(input)
 		b.headerBitCount = input.offset - b.header.offset
 		if decoder := new(blockDecoder); isValid && decoder.setLengths(&lengths) {
-			return b.readTokens(input, decoder, plain, maxSize)
+			var runs *runDecoder
+			if b.usesRuns {
+				runs = new(runDecoder)
+				runs.setLengths(&lengths)
+			}
+			return b.readTokens(input, decoder, runs, plain, maxSize)
 		}
 	}
 	return nil, ErrInvalid
@@ -128,8 +136,14 @@ var fixedDecoder = func() *blockDecoder {
 	return decoder
 }()
 
-func (b *block) readTokens(input *bitReader, decoder *blockDecoder, plain []byte, maxSize int) ([]byte, error) {
+// readTokens decodes the tokens that runs leaves, or all tokens if runs is nil.
+func (b *block) readTokens(input *bitReader, decoder *blockDecoder, runs *runDecoder, plain []byte, maxSize int) ([]byte, error) {
 	for tokenCount := 0; tokenCount <= MaxBlockTokenCount && len(plain) <= maxSize && !input.isPastEnd(); tokenCount++ {
+		if runs != nil {
+			if plain = runs.appendRun(input, plain); len(plain) > maxSize {
+				break
+			}
+		}
 		pending := input.peekBits()
 		entry := decoder.literals.decodeSymbol(pending)
 		input.offset += int(entry & 15)
