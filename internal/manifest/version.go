@@ -13,6 +13,9 @@ import (
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
+// ArtifactPlatform, with an empty file list, is the only platform of a version that robots cannot run.
+const ArtifactPlatform = "unknown/unknown"
+
 const (
 	// MaxVersionSize is the size limit of an encoded Version.
 	MaxVersionSize = 1 << 20

@@ -61,11 +61,20 @@ func (w *indexWalker) visitDescriptor(ctx context.Context, descriptor v1.Descrip
 		return w.visitManifest(ctx, &document.Manifest, *platform)
 	}
 	for _, child := range document.Manifests {
+		if !IsManifest(child) {
+			continue
+		}
 		if err := w.visitDescriptor(ctx, child); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// IsManifest reports whether a child of an index is a manifest or an index. BuildKit's cache indexes list blobs.
+func IsManifest(child v1.Descriptor) bool {
+	mediaType := types.MediaType(child.MediaType)
+	return mediaType == "" || mediaType.IsImage() || mediaType.IsIndex() || mediaType.IsSchema1()
 }
 
 // isArtifactLayer detects artifacts that have an image config, such as the signatures of cosign.

@@ -48,7 +48,11 @@ func (s *Service) commitDocument(ctx context.Context, pushed *document, reposito
 	err = session.commitVersion(ctx, metadata.VersionCommit{
 		RequestID: protocol.GenerateRequestID(), Repository: repository, Tag: tag, Content: version, Layers: session.layerSizes,
 	})
-	pinnedKeys := []string{getManifestKey(pushed.digest)}
+	var pinnedKeys []string
+	// A manifest without a tag or subject stays pinned for its index, because retention may delete its version.
+	if err != nil || tag != "" || pushed.Subject != nil {
+		pinnedKeys = append(pinnedKeys, getManifestKey(pushed.digest))
+	}
 	// A client that only adds a tag has pinned nothing, and must not release the pins of others.
 	if err == nil && len(existingVersions) == 0 {
 		pinnedKeys = append(pinnedKeys, childKeys...)

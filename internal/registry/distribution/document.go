@@ -10,6 +10,7 @@ import (
 	"github.com/opencontainers/go-digest"
 	v1 "github.com/opencontainers/image-spec/specs-go/v1"
 
+	"github.com/wisp-registry/wisp/internal/ociimage"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
 )
 
@@ -69,7 +70,7 @@ func (d *document) listChildren() []v1.Descriptor {
 }
 
 func (d *document) getChildKey(child v1.Descriptor) string {
-	if d.isIndex() {
+	if d.isIndex() && ociimage.IsManifest(child) {
 		return getManifestKey(child.Digest)
 	}
 	return getBlobKey(child.Digest)
@@ -83,7 +84,9 @@ func isExternal(layer v1.Descriptor) bool {
 // listLinkKeys returns the keys of the records that lead from d's children and subject to d.
 func (d *document) listLinkKeys() (keys []string) {
 	for _, child := range d.Manifests {
-		keys = append(keys, parentPrefix+child.Digest.String()+"/"+d.digest.String())
+		if ociimage.IsManifest(child) {
+			keys = append(keys, parentPrefix+child.Digest.String()+"/"+d.digest.String())
+		}
 	}
 	if d.Subject != nil {
 		keys = append(keys, referrerPrefix+d.Subject.Digest.String()+"/"+d.digest.String())

@@ -14,11 +14,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/ociimage"
 )
 
-const (
-	// artifactPlatform, with an empty file list, is the only platform of a version that robots cannot run.
-	artifactPlatform = "unknown/unknown"
-	maxListingSize   = 2 << 30
-)
+const maxListingSize = 2 << 30
 
 // importSession converts one pushed document to a version. It is the importer's BlobStore and ListingCache.
 type importSession struct {
@@ -81,7 +77,7 @@ func (i *importSession) importImages(ctx context.Context) (*manifest.Version, er
 func (i *importSession) buildArtifactVersion(ctx context.Context) (*manifest.Version, error) {
 	rootDirectory := manifest.Entry{Path: manifest.RootPath, Type: manifest.TypeDirectory, ModTime: time.Unix(0, 0).UTC()}
 	root, err := manifest.Store(ctx, &i.pages, &manifest.Manifest{Config: []byte("{}"), Entries: []manifest.Entry{rootDirectory}})
-	return &manifest.Version{Platforms: []manifest.PlatformManifest{{Platform: artifactPlatform, Manifest: root}}}, err
+	return &manifest.Version{Platforms: []manifest.PlatformManifest{{Platform: manifest.ArtifactPlatform, Manifest: root}}}, err
 }
 
 // IsRemote implements ociimage.BlobStore. Blobs were verified when they were uploaded.

@@ -32,6 +32,8 @@ func (s *Service) putManifest(ctx context.Context, e exchange) error {
 	limitation, err := s.commitDocument(ctx, pushed, e.Repository, tag)
 	if isUnknown(err) {
 		return ocihttp.Errorf(ocihttp.ManifestBlobUnknown, "%v: push it before the manifest", err)
+	} else if limitation != "" && protocol.HasCode(err, protocol.CodeConflict) {
+		return ocihttp.Errorf(ocihttp.Conflict, "%v (%s)", err, limitation)
 	} else if err != nil {
 		return err
 	}
@@ -225,6 +227,9 @@ func (s *Service) deleteVersions(ctx context.Context, repository, reference stri
 	versions, err := s.listVersions(ctx, repository, digest.Digest(reference))
 	for ; err == nil && len(versions) > 0; versions = versions[1:] {
 		err = s.Metadata.DeleteVersionAndTags(ctx, versions[0])
+	}
+	if err == nil {
+		s.releasePins(ctx, []string{getManifestKey(digest.Digest(reference))})
 	}
 	return err
 }

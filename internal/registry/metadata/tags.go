@@ -143,6 +143,9 @@ func (s *Store) prepareTagUpdate(ctx context.Context, transaction *Transaction, 
 		return record, protocol.Errorf(protocol.CodeConflict, "tag %s: expected sequence %d, actual sequence %d",
 			record.Reference(), *commit.IfSequence, visibleSequence)
 	}
+	if err := checkStaysRunnable(record.Reference(), current.Value, commit.Content); err != nil {
+		return record, err
+	}
 	floor, err := getForUpdate(ctx, transaction, s.counters, counterFloorKey)
 	if err != nil {
 		return record, err

@@ -1,0 +1,104 @@
+package distribution_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/google/go-containerregistry/pkg/v1/types"
+	v1 "github.com/opencontainers/image-spec/specs-go/v1"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
+	"github.com/wisp-registry/wisp/internal/ociimage/ocitest"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/backup"
+)
+
+func TestArtifactCannotReplaceImage(t *testing.T) {
+	f := newFixture(t, 1)
+	image, tag := f.buildSimpleImage(1), f.parseReference("app:stable")
+	f.pushImage("app", "stable", image)
+	for _, artifact := range []content{f.buildImage("", f.buildLayer("file", 2)), f.buildReferrer(image, "application/signature", "")} {
+		f.pushImage("app", "artifact", artifact)
+		f.putManifest("app", "stable", artifact).requireError(ocihttp.Conflict, "robots cannot run")
+		source := f.parseReference("app:artifact")
+		_, err := client.Call(t.Context(), f.admin, protocol.SetTag, protocol.SetTagRequest{RequestID: protocol.GenerateRequestID(), Source: source, Target: tag})
+		require.ErrorContains(t, err, "robots cannot run")
+		change := protocol.RolloutChange{RequestID: protocol.GenerateRequestID(), Action: protocol.RolloutStart, Tag: tag, Source: source}
+		_, err = f.Nodes[0].Metadata.ChangeRollout(t.Context(), change, nil)
+		require.ErrorContains(t, err, "robots cannot run")
+		f.requireTagged("app", "stable", image)
+	}
+	f.send(http.MethodDelete, "/v2/app/manifests/stable", nil).requireStatus(http.StatusAccepted)
+	f.setTag("app:artifact", "app:stable")
+}
+
+func TestChildOutlivesRetentionUntilItsIndexIsPushed(t *testing.T) {
+	f := newFixture(t, 1)
+	callRoute(f, protocol.SetRetentionPolicy, protocol.RetentionPolicy{Pattern: "*"})
+	index := f.buildIndex(f.buildImage("amd64", f.buildLayer("file", 1)))
+	f.pushChildren("app", index)
+	f.collectGarbage()
+	f.putManifest("app", "latest", index).requireStatus(http.StatusCreated)
+	f.collectGarbage()
+	f.requireTagged("app", "latest", index)
+	require.Equal(t, map[string]string{"file": generateText(1)}, f.readFiles("app:latest", "amd64"))
+}
+
+func TestBuildKitCacheIndexListsBlobs(t *testing.T) {
+	f := newFixture(t, 1)
+	cache := f.buildIndex(newContent(v1.MediaTypeImageLayerGzip, f.buildLayer("file", 1).Blob),
+		newContent("application/vnd.buildkit.cacheconfig.v0", []byte(`{"layers":[]}`)))
+	f.pushImage("app", "cache", cache)
+	f.collectGarbage()
+	f.requireTagged("app", "cache", cache)
+}
+
+func TestDockerImageWithEmptyLayersAndAttestation(t *testing.T) {
+	f := newFixture(t, 1)
+	original := f.buildImage("amd64", ocitest.BuildLayer(t), f.buildLayer("file", 1), ocitest.BuildLayer(t), ocitest.Layer{MediaType: v1.MediaTypeImageLayer})
+	converter := strings.NewReplacer(v1.MediaTypeImageManifest, string(types.DockerManifestSchema2),
+		v1.MediaTypeImageConfig, string(types.DockerConfigJSON), v1.MediaTypeImageLayerGzip, string(types.DockerLayer))
+	image := newContent(string(types.DockerManifestSchema2), []byte(converter.Replace(string(original.data))), original.children...)
+	attestation := f.buildManifest(v1.Manifest{}, newContent(v1.MediaTypeImageConfig, []byte(`{"architecture":"unknown","os":"unknown"}`)),
+		newContent("application/vnd.in-toto+json", []byte("{}")))
+	attestation.Platform = &v1.Platform{OS: "unknown", Architecture: "unknown"}
+	for tag, pushed := range map[string]content{"image": image, "index": f.buildIndex(attestation, image)} {
+		f.pushImage("app", tag, pushed)
+		f.collectGarbage()
+		f.requireTagged("app", tag, pushed)
+		require.Equal(t, map[string]string{"file": generateText(1)}, f.readFiles("app:"+tag, "amd64"))
+	}
+}
+
+func TestRestoreKeepsPushedImages(t *testing.T) {
+	f, directory := newFixture(t, 1), backup.Directory(t.TempDir())
+	base := f.buildLayer("base", 1)
+	converted, original := f.buildIndex(f.buildImage("amd64", base)), f.buildSimpleImage(2)
+	signature := f.buildReferrer(converted, "application/signature", "")
+	f.pushImage("app", "converted", converted)
+	f.pushImage("app", "", signature)
+	f.collectGarbage()
+	f.pushImage("app", "original", original)
+	_, err := directory.CreateSnapshot(t.Context(), f.admin)
+	require.NoError(t, err)
+
+	f.transport.CloseIdleConnections()
+	f.StopNode(0)
+	f.DataDirectories[0] += "-restored"
+	f.StartStoppedNodes()
+	_, err = directory.Restore(t.Context(), f.NewClientConfig(f.AdminToken), 0)
+	require.NoError(t, err)
+	// A backup has no cached listings, so this push unpacks the recipe of base.
+	f.pushImage("app", "derived", f.buildImage("amd64", base, f.buildLayer("file", 3)))
+	for range 2 {
+		f.requireTagged("app", "converted", converted)
+		f.requireTagged("app", "original", original)
+		f.requirePullable("app", signature)
+		require.Contains(t, string(f.send(http.MethodGet, "/v2/app/referrers/"+converted.Digest.String(), nil).body), signature.Digest.String())
+		require.Equal(t, map[string]string{"base": generateText(1), "file": generateText(3)}, f.readFiles("app:derived", "amd64"))
+		f.collectGarbage()
+	}
+}
