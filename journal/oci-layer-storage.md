@@ -21,7 +21,26 @@ without collection and pulls. A 4-core node will need minutes for it, and its pu
 
 **The target is missed, and recipes cannot reach it on this series.** One fifth is 320 MB, but the first build alone is
 470 MB as gzip layers, and about the same as files. The 20 further builds add 1,129 MB to docker-registry and about
-166 MB to Wisp, or 15%. Getting below the first build's size needs much stronger compression in packs; that was not tried.
+166 MB to Wisp, or 15%.
+
+## Stronger compression and deltas
+
+Each option was measured by itself on the distinct files of the series, outside the registry, on a loaded machine. The
+sums leave out manifests, recipes and pack indexes, which take about 12 MB.
+
+| Stored form | First build | 20 further builds | Share | Encoding, CPU s |
+|---|--:|--:|--:|--:|
+| Chunks of 1 MiB at klauspost zstd's fastest level (current) | 470 MB | 156 MB | 39% | 11 |
+| Default level | 448 MB | 152 MB | 37% | 19 |
+| Better level | 438 MB | 150 MB | 37% | 38 |
+| Best level | 417 MB | 143 MB | 35% | 115 |
+| Changed files as `zstd -9 --patch-from` the previous file at their path | 470 MB | 73 MB | 34% | 21 |
+| The first build as one stream, `zstd -12 --long=30` | 339 MB | 156 MB | 31% | not measured |
+
+Even the last two together give 26%, so none was built into the registry. The best level saves 11% for ten times the CPU,
+and a collection would have to rewrite and replicate packs that hold no garbage. Deltas save 13%, but each read would
+follow a chain of bases, collection would have to keep or replace those, and one damaged base would lose many files. One
+stream has no random access. Wisp's own delta codecs were not measured here: with deltas of zero bytes, the share is 29%.
 
 ## Choices
 

@@ -21,6 +21,14 @@ The suite states the digest of zero bytes as every layer's diff ID, so the impor
 any mismatch would let a corrupt build move a tag. Only that one value is accepted, and the image is stored as an artifact
 that robots cannot run. The suite therefore does not show that images are imported; the tests with real clients do.
 
+## Findings of a review
+
+- An artifact could replace an image under a tag, with at most a `Warning` header, and robots would then stop updating. The
+  tag's transaction now refuses that, so the check also covers `wisp tag set`, rollouts and concurrent pushes.
+- BuildKit pushes a manifest by digest and then its index. The first commit released every pin, so retention could free
+  the manifest in between. It now stays pinned.
+- BuildKit's cache indexes list blobs, which were looked up as manifests and refused.
+
 ## Speed
 
 Target: `skopeo copy` of the 21 builds of the medium corpus in 1.5 times docker-registry's time. Measured by

@@ -233,8 +233,12 @@ func appendEntries(entries []manifest.Entry, currentPath string, current *node) 
 	entry := *current.inode.attributes
 	entry.Path, entry.HardlinkGroup, entry.Xattrs = currentPath, current.inode.hardlinkGroup, slices.Clone(entry.Xattrs)
 	entries = append(entries, entry)
+	if len(current.children) == 0 {
+		return entries
+	}
+	prefix := strings.TrimPrefix(currentPath+"/", manifest.RootPath+"/")
 	for _, name := range slices.Sorted(maps.Keys(current.children)) {
-		entries = appendEntries(entries, path.Join(currentPath, name), current.children[name])
+		entries = appendEntries(entries, prefix+name, current.children[name])
 	}
 	return entries
 }

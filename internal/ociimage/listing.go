@@ -82,9 +82,11 @@ func DecodeListing(data []byte) (*Listing, error) {
 	if !hasHeader {
 		return nil, fmt.Errorf("decode layer listing: expected header %q", listingHeader)
 	}
-	listing := &Listing{}
+	const typicalRecordSize = 80
+	listing := &Listing{Changes: make([]Change, 0, min(len(data)/typicalRecordSize, manifest.MaxEntryCount))}
+	var record changeRecord // It escapes to the heap, so all iterations share it.
 	for len(data) > 0 {
-		var record changeRecord
+		record = changeRecord{}
 		var err error
 		if data, err = cbor.UnmarshalFirst(data, &record); err != nil {
 			return nil, fmt.Errorf("decode layer listing: %w", err)

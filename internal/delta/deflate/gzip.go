@@ -69,7 +69,7 @@ func copyStream(output io.Writer, input *bufio.Reader, plain []byte) (size int64
 func (f *Inflater) consumeBlock(input *bufio.Reader) error {
 	for size := 0; ; size = min(2*input.Buffered()+gzipBatchSize, maxGzipBlockSize) {
 		data, readErr := input.Peek(max(size, input.Buffered()))
-		if readErr != nil && readErr != io.EOF { //nolint:errorlint // Only the bare io.EOF ends a stream.
+		if readErr != nil && readErr != io.EOF {
 			return readErr
 		}
 		switch err := f.ReadBlock(data, maxGzipPlainSize); {

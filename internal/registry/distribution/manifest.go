@@ -30,11 +30,12 @@ func (s *Service) putManifest(ctx context.Context, e exchange) error {
 		return err
 	}
 	limitation, err := s.commitDocument(ctx, pushed, e.Repository, tag)
-	if isUnknown(err) {
+	switch {
+	case isUnknown(err):
 		return ocihttp.Errorf(ocihttp.ManifestBlobUnknown, "%v: push it before the manifest", err)
-	} else if limitation != "" && protocol.HasCode(err, protocol.CodeConflict) {
+	case limitation != "" && protocol.HasCode(err, protocol.CodeConflict):
 		return ocihttp.Errorf(ocihttp.Conflict, "%v (%s)", err, limitation)
-	} else if err != nil {
+	case err != nil:
 		return err
 	}
 	if limitation != "" {
