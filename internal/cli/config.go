@@ -31,7 +31,7 @@ func applyConfigFile(command *cobra.Command, _ []string) error {
 		return nil
 	}
 	if err == nil {
-		err = applyConfig(command.Root(), content, filepath.Dir(path))
+		err = applyConfig(command, content, filepath.Dir(path))
 	}
 	if err != nil {
 		return fmt.Errorf("config file %s: %w", path, err)
@@ -39,7 +39,8 @@ func applyConfigFile(command *cobra.Command, _ []string) error {
 	return nil
 }
 
-func applyConfig(root *cobra.Command, content []byte, directory string) error {
+func applyConfig(command *cobra.Command, content []byte, directory string) error {
+	root := command.Root()
 	var table map[string]any
 	if err := toml.Unmarshal(content, &table); err != nil {
 		if syntaxError, found := errors.AsType[*toml.DecodeError](err); found {
@@ -52,9 +53,20 @@ func applyConfig(root *cobra.Command, content []byte, directory string) error {
 		if err := errors.Join(err, applyTable(agentCommand.LocalFlags(), agentTable, directory)); err != nil {
 			return fmt.Errorf("in [%s]: %w", agentTableName, err)
 		}
+		if command != agentCommand && command.Flag("peers") != nil {
+			if err := applyRobotKeys(command.LocalFlags(), agentTable, directory); err != nil {
+				return err
+			}
+		}
 		delete(table, agentTableName)
 	}
 	return applyTable(root.PersistentFlags(), table, directory, "["+agentTableName+"]")
+}
+
+// applyRobotKeys gives a command that joins the site in place of the agent the agent's name, platform and peers.
+func applyRobotKeys(flags *pflag.FlagSet, agentTable map[string]any, directory string) error {
+	maps.DeleteFunc(agentTable, func(key string, _ any) bool { return flags.Lookup(strings.ReplaceAll(key, "_", "-")) == nil })
+	return applyTable(flags, agentTable, directory)
 }
 
 func applyTable(flags *pflag.FlagSet, table map[string]any, directory string, otherKeys ...string) error {

@@ -9,11 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// parseAgentCommand returns the agent command with arguments and a config file applied.
-func parseAgentCommand(t *testing.T, config string, arguments ...string) (*cobra.Command, error) {
+// parseCommand returns the named command with arguments and a config file applied.
+func parseCommand(t *testing.T, name, config string, arguments ...string) (*cobra.Command, error) {
 	path := filepath.Join(t.TempDir(), "wisp.toml")
 	require.NoError(t, os.WriteFile(path, []byte(config), 0o600))
-	command, _, err := NewRootCommand().Find([]string{"agent"})
+	command, _, err := NewRootCommand().Find([]string{name})
 	require.NoError(t, err)
 	require.NoError(t, command.ParseFlags(append(arguments, "--config-file", path)))
 	return command, applyConfigFile(command, nil)
@@ -21,7 +21,7 @@ func parseAgentCommand(t *testing.T, config string, arguments ...string) (*cobra
 
 func TestConfigFileYieldsToFlagsAndEnvironment(t *testing.T) {
 	t.Setenv("WISP_DATA_DIR", "/environment")
-	command, err := parseAgentCommand(t, "\ufeffregistry = ['https://a:1', 'https://b:1']\r\ndata_dir = '/file'\r\nca_file = 'ca.pem'\r\n"+
+	command, err := parseCommand(t, "agent", "\ufeffregistry = ['https://a:1', 'https://b:1']\r\ndata_dir = '/file'\r\nca_file = 'ca.pem'\r\n"+
 		"[agent]\r\nfollow = ['app:stable', 'maps:stable']\r\nname = 'file'\r\n", "--name", "flag")
 	require.NoError(t, err)
 	require.Equal(t, "https://a:1,https://b:1", getSetting(command, "registry"))
@@ -41,8 +41,16 @@ func TestConfigErrorsNameKeyValueAndAlternatives(t *testing.T) {
 		"[agent]\nname = ['a', 'b']":   `name = \[a b\]: wrong type; expected type string`,
 		"[agent]\nfollow = app:stable": `(?s)invalid TOML.*2\| follow = app:stable`,
 	} {
-		_, err := parseAgentCommand(t, config)
+		_, err := parseCommand(t, "agent", config)
 		require.Error(t, err, config)
 		require.Regexp(t, expected, err.Error())
 	}
+}
+
+func TestPullWithoutAnAgentUsesTheAgentTable(t *testing.T) {
+	t.Parallel()
+	command, err := parseCommand(t, "pull", "[agent]\nname = 'picker'\nplatform = 'linux/arm/v7'\nfollow = ['app:stable']")
+	require.NoError(t, err)
+	require.Equal(t, "picker", getSetting(command, "name"))
+	require.Equal(t, "linux/arm/v7", getSetting(command, "platform"))
 }

@@ -46,7 +46,22 @@ func NewRootCommand() *cobra.Command {
 	for _, constructor := range commandConstructors {
 		root.AddCommand(constructor())
 	}
+	addUsageToArgumentErrors(root)
 	return root
+}
+
+func addUsageToArgumentErrors(command *cobra.Command) {
+	if checkArguments := command.Args; checkArguments != nil && !command.HasSubCommands() {
+		command.Args = func(command *cobra.Command, arguments []string) error {
+			if err := checkArguments(command, arguments); err != nil {
+				return fmt.Errorf("%w; usage: %s", err, command.UseLine())
+			}
+			return nil
+		}
+	}
+	for _, child := range command.Commands() {
+		addUsageToArgumentErrors(child)
+	}
 }
 
 // Main runs the command line of this process and returns its exit code. SIGINT and SIGTERM cancel the

@@ -66,6 +66,9 @@ func newUplinkSetCommand() *cobra.Command {
 		if err != nil || strings.Contains(budget, ",") {
 			return fmt.Errorf("invalid --monthly-budget %q: expected a size such as 1.5GB, or 0 for no limit", budget)
 		}
+		if megabitRate != 0 && !(megabitRate >= 0.064 && megabitRate <= 1e6) {
+			return fmt.Errorf("invalid --mbps %v: expected 0.064 to 1000000, or 0 for no limit", megabitRate)
+		}
 		change.BitsPerSecond = selectIfChanged(command, "mbps", int64(megabitRate*1e6))
 		change.Windows = selectIfChanged(command, "window", append([]string{}, windows...))
 		change.TimeZone = selectIfChanged(command, "time-zone", timeZone)
