@@ -67,3 +67,19 @@ func TestOutdatedArchiveIsTheBaseOfTheRunningUpdate(t *testing.T) {
 	s.requireImage(followedTag, digest, files, robots...)
 	s.requireUplinkBytes(mebibyte)
 }
+
+func TestArchiveDoesNotOverrideAPin(t *testing.T) {
+	s := startSite(t)
+	pinned := s.pushImage(followedTag, fileSizes{"pinned": 100})
+	s.runAdmin("rollout", "pin", followedTag, "--site", "depot")
+	robot := s.newRobot().startAgent("--follow", followedTag)
+	robot.pullImage(followedTag)
+	robot.stopAgent(syscall.SIGTERM)
+	robot.isUplinkDown.Store(true)
+	robot.startAgent("--follow", followedTag)
+
+	s.pushImage(followedTag, fileSizes{"newer": 100})
+	directory, _ := s.saveArchive()
+	s.runAdmin("archive", "load", directory, "--data-dir", robot.directory)
+	require.Equal(t, pinned, robot.getActiveDigest())
+}

@@ -26,7 +26,9 @@ func (u *Updater) LoadArchive(ctx context.Context, directory string) (status pro
 		return status, err
 	}
 	record, _ := release.Resolution.Record.DecodeUnverified() // A reference by digest has no record.
-	if record.Site != "" || u.coordinator.Snapshot().Tags[release.Reference].Sequence > release.Sequence {
+	known := u.coordinator.Snapshot().Tags[release.Reference]
+	knownRecord, _ := known.Resolution.Record.DecodeUnverified() // Only the registry can end a pin or a staged rollout.
+	if record.Site != "" || knownRecord.Site != "" || known.Sequence > release.Sequence {
 		// The tag names another version at this site. The image still serves as the base of that update.
 		release.Reference, release.Sequence = protocol.Reference{Repository: release.Reference.Repository, Digest: release.Digest}, 0
 	}
