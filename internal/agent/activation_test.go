@@ -97,3 +97,10 @@ func TestFailedHealthCheckRollsBackWithoutNetwork(t *testing.T) {
 	waitForHealthy(healthy, fixed)
 	require.Equal(t, fixed, robot.getActiveDigest())
 }
+
+func TestRolloutWaitsForTheHealthCheck(t *testing.T) {
+	s := startSite(t)
+	s.pushImage(followedTag, fileSizes{"broken": 100})
+	s.newRobot().startAgent("--follow", followedTag, "--hook-timeout", "3s", "--health-check", "false")
+	s.requireAdminError("failed on 1 of 1 robots", "rollout", "wait", followedTag)
+}

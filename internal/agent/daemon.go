@@ -78,18 +78,17 @@ func runDaemon(ctx context.Context, config Config) error {
 	if d.robot, err = newRobot(ctx, config, enrolled, false); err != nil {
 		return err
 	}
-	if err := d.robot.store.SetManualActivation(config.Activation.IsManual); err != nil {
+	supervisor := activation.Supervisor{Options: config.Activation, Store: d.robot.store, Followed: config.Followed, Logger: config.Logger}
+	if err := supervisor.ConfigureStore(); err != nil {
 		return err
 	}
 	close(d.started)
 	config.Logger.Info("agent started", "name", enrolled.Enrollment.Robot, "site", enrolled.Enrollment.Site, "addresses", d.robot.mesh.Addresses())
 	return d.robot.runTask(ctx, func(ctx context.Context) error {
 		go d.releaseIdleMemory(ctx)
-		var supervisor sync.WaitGroup
-		defer supervisor.Wait()
-		supervisor.Go(func() {
-			activation.Supervisor{Options: config.Activation, Store: d.robot.store, Followed: config.Followed, Logger: config.Logger}.Run(ctx)
-		})
+		var group sync.WaitGroup
+		defer group.Wait()
+		group.Go(func() { supervisor.Run(ctx) })
 		for notify.Sleep(ctx, scrubInterval) == nil {
 			_, err := d.robot.store.Verify(ctx)
 			if err = errors.Join(err, d.robot.updater.RepairImages(ctx)); err != nil {

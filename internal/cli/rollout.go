@@ -37,7 +37,7 @@ func defineRolloutCommand(usage, summary string, checkArguments cobra.Positional
 			command.Flags().StringSliceVar(&change.Sites, "site", nil, "comma-separated site names; may be repeated")
 		}
 		if slices.Contains(flagNames, "percent") {
-			command.Flags().IntVar(&change.Percent, "percent", 0, "share of all sites that should get the version, 1 to 100")
+			command.Flags().IntVar(&change.Percent, "percent", 0, "share of the sites that follow the tag, 1 to 100")
 		}
 		command.RunE = func(command *cobra.Command, arguments []string) error {
 			return runRolloutChange(command, change, arguments)
@@ -80,6 +80,9 @@ func printRolloutStatus(command *cobra.Command, status protocol.RolloutStatus) e
 	for _, site := range slices.Sorted(maps.Keys(rollout.Pins)) {
 		rows = append(rows, []any{"Pinned:", fmt.Sprint(site, " at ", rollout.Pins[site])})
 	}
+	if status.FailedCount > 0 {
+		rows = append(rows, []any{"Robots failed:", status.FailedCount})
+	}
 	return printResult(command, status, append(rows, []any{"Robots ready:", fmt.Sprint(status.ReadyCount, " of ", status.RobotCount)})...)
 }
 
@@ -112,6 +115,8 @@ func waitForRollout(command *cobra.Command, tag protocol.Reference, percent floa
 			return fmt.Errorf("version %s of %s was replaced by %s", expected, tag, status.Tag.GetNewestVersion())
 		case status.RobotCount > 0 && !status.Tag.Rollout.IsPaused && 100*float64(status.ReadyCount) >= percent*float64(status.RobotCount):
 			return printRolloutStatus(command, status)
+		case 100*float64(status.RobotCount-status.FailedCount) < percent*float64(status.RobotCount):
+			return fmt.Errorf("the health check of %s failed on %d of %d robots: see 'wisp fleet status'", tag, status.FailedCount, status.RobotCount)
 		case expected.IsZero() || status.ReadyCount != previous.ReadyCount:
 			fmt.Fprintf(command.ErrOrStderr(), "%d of %d robots are ready\n", status.ReadyCount, status.RobotCount)
 		}

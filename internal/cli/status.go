@@ -54,6 +54,9 @@ func formatImageRows(images []protocol.ImageStatus) [][]any {
 		if !image.ActiveDigest.IsZero() {
 			rows = append(rows, []any{"", "active:", image.ActiveDigest})
 		}
+		if image.IsHealthCheckPending {
+			rows = append(rows, []any{"", "health check:", "pending"})
+		}
 		if image.HealthFailure != "" {
 			rows = append(rows, []any{"", "failure:", image.HealthFailure})
 		}

@@ -60,6 +60,8 @@ type TagEvent struct {
 	UnixTime   int64   `cbor:"2,keyasint" json:"unix_time"`
 	IsDeletion bool    `cbor:"3,keyasint,omitempty" json:"is_deletion,omitempty"`
 	Rollout    Rollout `cbor:"4,keyasint,omitzero" json:"rollout,omitzero"`
+	// ReleaseSequence is the sequence at which GetNewestVersion last changed.
+	ReleaseSequence uint64 `cbor:"5,keyasint,omitempty" json:"-"`
 }
 
 // ImageInfo describes a committed version.

@@ -18,6 +18,13 @@ type ImageStatus struct {
 	ActiveDigest object.Digest `cbor:"4,keyasint,omitzero" json:"active_digest,omitzero"`
 	// HealthFailure says how Digest failed after its activation, or is empty.
 	HealthFailure string `cbor:"5,keyasint,omitempty" json:"health_failure,omitempty"`
+	// IsHealthCheckPending is set until the health check of Digest has a result, unless Digest awaits manual activation.
+	IsHealthCheckPending bool `cbor:"6,keyasint,omitempty" json:"is_health_check_pending,omitempty"`
+}
+
+// IsHealthyAt reports whether the image is version, and has neither failed a health check nor awaits one.
+func (s ImageStatus) IsHealthyAt(version object.Digest) bool {
+	return s.Digest == version && s.HealthFailure == "" && !s.IsHealthCheckPending
 }
 
 // RobotState is what a site leader reports about a robot.
@@ -31,6 +38,14 @@ type RobotState struct {
 	IsUpdating bool `cbor:"4,keyasint,omitempty" json:"is_updating"`
 	// IsOffline means that the leader does not reach the robot. The other fields are its last known state.
 	IsOffline bool `cbor:"5,keyasint,omitempty" json:"is_offline"`
+	// UnfollowedTags are in Images, but the robot does not update them.
+	UnfollowedTags []Reference `cbor:"6,keyasint,omitempty" json:"unfollowed_tags,omitempty"`
+}
+
+// IsFollowing reports whether the robot keeps tag up to date.
+func (s RobotState) IsFollowing(tag Reference) bool {
+	_, found := s.FindImage(tag)
+	return found && !slices.Contains(s.UnfollowedTags, tag) || slices.Contains(s.AwaitedTags, tag)
 }
 
 // FindImage returns the index of reference in Images.

@@ -106,10 +106,12 @@ func (e TagEvent) ListVersions() (references []Reference) {
 	return references
 }
 
-// RolloutStatus is the progress of the robots that hold a tag toward the version that their site should have.
+// RolloutStatus is the progress of the robots that follow a tag toward the version that their site should have.
 type RolloutStatus struct {
 	Tag TagEvent `cbor:"1,keyasint" json:"tag"`
 	// RobotCount counts the robots of the sites that the candidate goes to or, without one, of all unpinned sites.
 	RobotCount int `cbor:"2,keyasint" json:"robot_count"`
 	ReadyCount int `cbor:"3,keyasint" json:"ready_count"`
+	// FailedCount counts the robots on which the version failed its health check.
+	FailedCount int `cbor:"4,keyasint" json:"failed_count"`
 }

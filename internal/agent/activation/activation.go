@@ -14,10 +14,15 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-const pollInterval = time.Second
+const (
+	pollInterval = time.Second
+	// maxAttemptCount ends the loop of an image that reboots the robot before its hook or health check finishes.
+	maxAttemptCount = 3
+)
 
 // Options selects how images are activated. Commands are for sh -c; an empty one succeeds.
 type Options struct {
@@ -40,6 +45,17 @@ type Supervisor struct {
 	Logger   *slog.Logger
 }
 
+// ConfigureStore stores the options that other processes need. Call it before any image is installed.
+func (s Supervisor) ConfigureStore() error {
+	var checkedReferences []string
+	if s.HealthCheck != "" || s.ActivationHook != "" {
+		for _, reference := range s.Followed {
+			checkedReferences = append(checkedReferences, reference.String())
+		}
+	}
+	return s.Store.ConfigureActivation(s.IsManual, checkedReferences)
+}
+
 // Run supervises until ctx ends.
 func (s Supervisor) Run(ctx context.Context) {
 	for notify.Sleep(ctx, pollInterval) == nil {
@@ -52,7 +68,7 @@ func (s Supervisor) Run(ctx context.Context) {
 func (s Supervisor) advanceAll(ctx context.Context) error {
 	pointers, err := s.Store.ListPointers()
 	for _, reference := range s.Followed {
-		if pointer, found := pointers[reference.String()]; found {
+		if pointer, found := pointers[reference.String()]; found && ctx.Err() == nil {
 			err = errors.Join(err, s.advance(ctx, pointer))
 		}
 	}
@@ -67,12 +83,15 @@ func (s Supervisor) advanceAll(ctx context.Context) error {
 // advance performs the next step for one reference.
 func (s Supervisor) advance(ctx context.Context, pointer store.Pointer) error {
 	ready, active := pointer.Current, pointer.Active
+	isUnchecked := active.Version != pointer.Healthy.Version && active.Version != pointer.FailedVersion
 	switch {
 	case ready.Version != pointer.AnnouncedVersion:
 		if err := s.runHook(ctx, s.ReadyHook, ready); err != nil {
 			s.Logger.Warn("ready hook failed", "reference", ready.Reference, "error", err)
 		}
 		return s.recordStep(ctx, ready, nil, func(p *store.Pointer) { p.AnnouncedVersion = ready.Version })
+	case isUnchecked && pointer.AttemptCount >= maxAttemptCount:
+		return s.recordStep(ctx, active, fmt.Errorf("restarts interrupted %d attempts", pointer.AttemptCount), func(p *store.Pointer) { p.AttemptCount = 0 })
 	case active.Version != pointer.AppliedVersion:
 		if s.RegisterImage != nil {
 			if err := s.RegisterImage(ctx, active.Reference); err != nil {
@@ -80,16 +99,27 @@ func (s Supervisor) advance(ctx context.Context, pointer store.Pointer) error {
 			}
 		}
 		applyImage := func() error {
-			return s.recordStep(ctx, active, s.runHook(ctx, s.ActivationHook, active), func(p *store.Pointer) { p.AppliedVersion = active.Version })
+			return s.recordStep(ctx, active, s.runHook(ctx, s.ActivationHook, active), func(p *store.Pointer) { p.AppliedVersion, p.AttemptCount = active.Version, 0 })
 		}
 		if s.ActivationHook == "" { // Holding the lock would delay the activation of a concurrent update.
 			return applyImage()
 		}
-		return s.Store.RunUnlessLocked(applyImage)
-	case active.Version != pointer.Healthy.Version && active.Version != pointer.FailedVersion:
+		return s.Store.RunUnlessLocked(func() error {
+			// After an interrupted hook, it is unknown which version the application runs.
+			if err := s.recordAttempt(active, object.Digest{}); err != nil {
+				return err
+			}
+			return applyImage()
+		})
+	case isUnchecked:
+		if s.HealthCheck != "" {
+			if err := s.recordAttempt(active, active.Version); err != nil {
+				return err
+			}
+		}
 		failure := s.checkHealth(ctx, active)
 		return s.recordStep(ctx, active, failure, func(p *store.Pointer) {
-			if failure == nil {
+			if p.AttemptCount = 0; failure == nil {
 				p.Healthy = active
 			}
 		})
@@ -97,7 +127,11 @@ func (s Supervisor) advance(ctx context.Context, pointer store.Pointer) error {
 	return nil
 }
 
-// recordStep stores the result of a step, unless ctx has ended: stopping the agent is not a failure of image.
+func (s Supervisor) recordAttempt(image store.Image, appliedVersion object.Digest) error {
+	return s.Store.UpdatePointer(image.Reference, func(p *store.Pointer) { p.AttemptCount, p.AppliedVersion = p.AttemptCount+1, appliedVersion })
+}
+
+// recordStep stores the result of a step, unless ctx has ended: the step is then repeated.
 func (s Supervisor) recordStep(ctx context.Context, image store.Image, failure error, modify func(*store.Pointer)) error {
 	if err := ctx.Err(); err != nil {
 		return err

@@ -91,6 +91,9 @@ func buildRobotState(member site.Member, isDownloadReported bool) protocol.Robot
 	state := protocol.RobotState{StallReason: member.StallReason, IsUpdating: isDownloadReported && len(member.Requests) > 0}
 	for _, image := range member.Images {
 		state.Images, state.StallReason = append(state.Images, image.Status), cmp.Or(state.StallReason, image.Status.HealthFailure)
+		if reference := image.Status.Reference; reference.IsTag() && !slices.Contains(member.FollowedTags, reference) {
+			state.UnfollowedTags = append(state.UnfollowedTags, reference)
+		}
 	}
 	for _, tag := range member.FollowedTags {
 		if _, found := state.FindImage(tag); !found {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -19,7 +20,8 @@ var ErrUpdatesLocked = errors.New("an application holds the update lock")
 type Activation struct {
 	// Active is the image that OpenImage returns.
 	Active Image `json:"active,omitzero"`
-	// Healthy is the latest active image that passed its health check. Collection keeps it, and Active.
+	// Healthy is the latest active image that passed its health check or, if none did, the one that had not failed
+	// when the next became ready. Collection keeps it, and Active.
 	Healthy Image `json:"healthy,omitzero"`
 	// FailedVersion failed its health check with Failure. It is activated again only by Activate.
 	FailedVersion object.Digest `json:"failed_version,omitzero"`
@@ -27,6 +29,17 @@ type Activation struct {
 	// These are the latest versions for which the ready hook and the activation hook finished.
 	AnnouncedVersion object.Digest `json:"announced_version,omitzero"`
 	AppliedVersion   object.Digest `json:"applied_version,omitzero"`
+	// AttemptCount counts the steps for Active that started since one finished.
+	AttemptCount int `json:"attempt_count,omitempty"`
+	// IsHealthCheckPending is computed by ListPointers, as in protocol.ImageStatus.
+	IsHealthCheckPending bool `json:"-"`
+}
+
+func (a *Activation) setActive(image Image) {
+	if image.Version != a.Active.Version {
+		a.AttemptCount = 0
+	}
+	a.Active = image
 }
 
 // SelectActive returns the image that should be active once the update lock is free.
@@ -72,13 +85,21 @@ func (s *Store) ListPointers() (map[string]Pointer, error) {
 	if err != nil {
 		return nil, err
 	}
+	for reference, p := range current.Pointers {
+		version := p.Current.Version
+		p.IsHealthCheckPending = slices.Contains(current.CheckedReferences, reference) &&
+			version == p.SelectActive(current.IsActivationManual).Version && version != p.Healthy.Version && version != p.FailedVersion
+		current.Pointers[reference] = p
+	}
 	return current.Pointers, nil
 }
 
-// SetManualActivation durably selects whether an image that replaces another waits for Activate.
-func (s *Store) SetManualActivation(isManual bool) error {
+// ConfigureActivation durably selects whether an image that replaces another waits for Activate, and which
+// references have a hook or health check that can fail.
+func (s *Store) ConfigureActivation(isManual bool, checkedReferences []string) error {
 	return s.updateState(func(current *state) (isModified bool) {
-		isModified, current.IsActivationManual = current.IsActivationManual != isManual, isManual
+		isModified = current.IsActivationManual != isManual || !slices.Equal(current.CheckedReferences, checkedReferences)
+		current.IsActivationManual, current.CheckedReferences = isManual, checkedReferences
 		return isModified
 	})
 }
@@ -104,7 +125,8 @@ func (s *Store) UpdatePointer(reference string, modify func(*Pointer)) error {
 func (s *Store) Activate(reference string) (active Image, err error) {
 	err = s.RunUnlessLocked(func() error {
 		return s.UpdatePointer(reference, func(p *Pointer) {
-			active, p.Active, p.FailedVersion, p.Failure = p.Current, p.Current, object.Digest{}, ""
+			p.setActive(p.Current)
+			active, p.FailedVersion, p.Failure = p.Current, object.Digest{}, ""
 		})
 	})
 	return active, err
@@ -118,8 +140,8 @@ func (s *Store) ActivatePending() error {
 func (s *state) activatePending() (isModified bool) {
 	for reference, updated := range s.Pointers {
 		if selected := updated.SelectActive(s.IsActivationManual); selected != updated.Active {
-			updated.Active, isModified = selected, true
-			s.Pointers[reference] = updated
+			updated.setActive(selected)
+			s.Pointers[reference], isModified = updated, true
 		}
 	}
 	return isModified

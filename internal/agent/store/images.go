@@ -105,6 +105,8 @@ func (s *state) setPointer(image Image) {
 	updated.Current = image
 	if updated.Active.Version.IsZero() || updated.Active.Version == image.Version {
 		updated.Active = image
+	} else if updated.Healthy == (Image{}) && updated.Active.Version != updated.FailedVersion && slices.Contains(s.CheckedReferences, image.Reference) {
+		updated.Healthy = updated.Active
 	}
 	if image.Reference != "" {
 		s.Pointers[image.Reference] = updated

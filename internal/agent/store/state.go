@@ -28,6 +28,8 @@ type state struct {
 	// UnreferencedAge counts the new images that became ready since UnreferencedBytes last grew.
 	UnreferencedAge    int  `json:"unreferenced_age"`
 	IsActivationManual bool `json:"is_activation_manual,omitempty"`
+	// CheckedReferences have an activation hook or a health check.
+	CheckedReferences []string `json:"checked_references,omitempty"`
 	// RetainedVersions is the argument of the last SetRetainedVersions.
 	RetainedVersions []object.Digest `json:"retained_versions,omitempty"`
 }

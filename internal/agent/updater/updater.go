@@ -156,6 +156,7 @@ func ListImages(ctx context.Context, imageStore *store.Store) ([]site.Image, err
 		if pointer.Active.Version != pointer.Current.Version {
 			status.ActiveDigest = pointer.Active.Version
 		}
+		status.IsHealthCheckPending = pointer.IsHealthCheckPending
 		if pointer.FailedVersion == image.Version {
 			status.HealthFailure = pointer.Failure
 		}

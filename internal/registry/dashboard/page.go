@@ -90,7 +90,7 @@ func listTags(status protocol.FleetStatus) []protocol.Reference {
 func (p *page) addSites(status protocol.FleetStatus) {
 	readyCounts := map[string]int{}
 	for _, robot := range status.Robots {
-		if index, found := robot.FindImage(p.Tag.Reference()); found && robot.Images[index].Digest == p.Tag.GetSiteRecord(robot.Site).Version {
+		if index, found := robot.FindImage(p.Tag.Reference()); found && robot.Images[index].IsHealthyAt(p.Tag.GetSiteRecord(robot.Site).Version) {
 			readyCounts[robot.Site]++
 		}
 	}

@@ -2,14 +2,13 @@ package fleet
 
 import (
 	"context"
-	"slices"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 // RolloutProgress is how far the newest version of a tag has spread among the robots that should get it.
 type RolloutProgress struct {
-	RobotCount int
+	RobotCount, FailedCount int
 	// Ready is in the order of the fleet status.
 	Ready []ReadyRobot
 }
@@ -20,18 +19,22 @@ type ReadyRobot struct {
 	UnixTime int64
 }
 
-// MeasureRollout counts the robots that hold or await tag, at the sites that get its candidate or, without
+// MeasureRollout counts the robots that follow tag, at the sites that get its candidate or, without
 // one, its version.
 func MeasureRollout(tag protocol.TagEvent, status protocol.FleetStatus) (progress RolloutProgress) {
 	version, reference := tag.GetNewestVersion(), tag.Reference()
 	for _, robot := range status.Robots {
-		index, found := robot.FindImage(reference)
-		if !found && !slices.Contains(robot.AwaitedTags, reference) || tag.GetSiteRecord(robot.Site).Version != version {
+		if !robot.IsFollowing(reference) || tag.GetSiteRecord(robot.Site).Version != version {
 			continue
 		}
 		progress.RobotCount++
-		if found && robot.Images[index].Digest == version && robot.Images[index].HealthFailure == "" {
+		// After a rollback, a report from before ReleaseSequence names the version although the robot may have left it.
+		switch index, found := robot.FindImage(reference); {
+		case !found || robot.Images[index].Digest != version || robot.Images[index].Sequence < tag.ReleaseSequence:
+		case robot.Images[index].IsHealthyAt(version):
 			progress.Ready = append(progress.Ready, ReadyRobot{robot.Site, robot.ReadyTimes[index]})
+		case robot.Images[index].HealthFailure != "":
+			progress.FailedCount++
 		}
 	}
 	return progress
@@ -44,5 +47,5 @@ func (s *Service) getRolloutStatus(ctx context.Context, reference protocol.Refer
 	}
 	status, err := s.GetStatus(ctx)
 	progress := MeasureRollout(tag, status)
-	return protocol.RolloutStatus{Tag: tag, RobotCount: progress.RobotCount, ReadyCount: len(progress.Ready)}, err
+	return protocol.RolloutStatus{Tag: tag, RobotCount: progress.RobotCount, ReadyCount: len(progress.Ready), FailedCount: progress.FailedCount}, err
 }

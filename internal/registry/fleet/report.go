@@ -21,7 +21,7 @@ type robotRecord struct {
 	// OfflineTime is the Unix time at which State.IsOffline was set.
 	OfflineTime    int64 `cbor:"3,keyasint,omitempty"`
 	LayerPullBytes int64 `cbor:"4,keyasint,omitempty"`
-	// PreviousVersions were replaced by the latest update. A layer-based client would still hold their layers.
+	// PreviousVersions were replaced by the latest update of each repository. The robot still holds them.
 	PreviousVersions []protocol.Reference `cbor:"5,keyasint,omitempty"`
 	// IsReported is false only in the zero value.
 	IsReported bool `cbor:"6,keyasint"`
@@ -79,9 +79,16 @@ func (r robotRecord) applyState(state protocol.RobotState, now int64, findLayers
 	// The images of a first report may come from a seed archive, so they are not counted.
 	if before, after := listVersions(r.State), listVersions(state); r.IsReported && !slices.Equal(before, after) {
 		next.LayerPullBytes += measureLayerPull(slices.Concat(before, r.PreviousVersions), after, findLayers)
-		next.PreviousVersions = before
+		next.PreviousVersions = updatePreviousVersions(r.PreviousVersions, before, after)
 	}
 	return next
+}
+
+func updatePreviousVersions(previous, before, after []protocol.Reference) []protocol.Reference {
+	replaced := slices.DeleteFunc(slices.Clone(before), func(version protocol.Reference) bool { return slices.Contains(after, version) })
+	return append(slices.DeleteFunc(slices.Clone(previous), func(old protocol.Reference) bool {
+		return slices.ContainsFunc(replaced, func(version protocol.Reference) bool { return version.Repository == old.Repository })
+	}), replaced...)
 }
 
 func listVersions(state protocol.RobotState) (versions []protocol.Reference) {

@@ -71,23 +71,38 @@ func (c rolloutChange) expand(event *protocol.TagEvent) error {
 		return nil
 	}
 	rollout.Sites = slices.Compact(slices.Sorted(slices.Values(slices.Concat(rollout.Sites, c.Sites))))
-	others := slices.DeleteFunc(slices.Clone(c.allSites), func(site string) bool {
+	population := c.selectSites(func(robot protocol.RobotStatus) bool { return robot.IsFollowing(c.Tag) })
+	if len(population) == 0 {
+		population = c.allSites
+	}
+	others := slices.DeleteFunc(slices.Clone(population), func(site string) bool {
 		_, hasOverride := rollout.FindOverride(site)
 		return hasOverride
 	})
 	computeRank := func(site string) object.Digest { return object.ComputeDigest([]byte(rollout.Candidate.Hex() + site)) }
 	slices.SortFunc(others, func(left, right string) int { return computeRank(left).Compare(computeRank(right)) })
-	addedCount := (len(c.allSites)*c.Percent+99)/100 - len(rollout.Sites)
+	addedCount := (len(population)*c.Percent+99)/100 - len(rollout.Sites)
 	rollout.Sites = append(rollout.Sites, others[:max(0, min(addedCount, len(others)))]...)
 	slices.Sort(rollout.Sites)
 	return nil
 }
 
-func (c rolloutChange) listReachedSites(event protocol.TagEvent) (sites []string) {
-	for _, robot := range MeasureRollout(event, c.fleet).Ready {
-		sites = append(sites, robot.Site)
+// selectSites returns the sorted sites that have a matching robot.
+func (c rolloutChange) selectSites(matches func(protocol.RobotStatus) bool) (sites []string) {
+	for _, robot := range c.fleet.Robots {
+		if matches(robot) {
+			sites = append(sites, robot.Site)
+		}
 	}
 	return slices.Compact(sites) // The fleet status is sorted by site.
+}
+
+func (c rolloutChange) listReachedSites(event protocol.TagEvent) []string {
+	return c.selectSites(func(robot protocol.RobotStatus) bool {
+		index, found := robot.FindImage(c.Tag)
+		return found && robot.Images[index].Digest == event.Rollout.Candidate && robot.Images[index].HealthFailure == "" &&
+			slices.Contains(event.Rollout.Sites, robot.Site)
+	})
 }
 
 // rollBack withdraws the candidate or, without one, returns the tag to the version that it named before.
@@ -97,13 +112,19 @@ func (c rolloutChange) rollBack(event *protocol.TagEvent) error {
 		return nil
 	}
 	history, err := c.getHistory()
-	for _, earlier := range slices.Backward(history) {
-		if earlier.Version != event.Version {
-			event.Version = earlier.Version
-			return err
+	// A return to an earlier version withdraws the later ones, so a second rollback does not release them again.
+	var versions []object.Digest
+	for _, earlier := range append(history, *event) {
+		if index := slices.Index(versions, earlier.Version); index >= 0 {
+			versions = versions[:index]
 		}
+		versions = append(versions, earlier.Version)
 	}
-	return cmp.Or(err, protocol.Errorf(protocol.CodeConflict, "tag %s has no earlier version", c.Tag))
+	if len(versions) < 2 {
+		return cmp.Or(err, protocol.Errorf(protocol.CodeConflict, "tag %s has no earlier version: select one with 'wisp tag set'", c.Tag))
+	}
+	event.Version = versions[len(versions)-2]
+	return err
 }
 
 func (c rolloutChange) changePins(event *protocol.TagEvent, source object.Digest) error {

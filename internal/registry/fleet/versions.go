@@ -21,11 +21,16 @@ func (s *Service) ListSiteVersions(ctx context.Context) ([][]protocol.Reference,
 	return sites, err
 }
 
-// ListReportedVersions is the gc.VersionProtector of the versions that robots hold, which are their delta bases.
+// ListReportedVersions is the gc.VersionProtector of the robots' versions, which are their delta bases, and of the
+// previous ones, which a rollback needs.
 func (s *Service) ListReportedVersions(ctx context.Context) (digests []object.Digest, err error) {
-	sites, err := s.ListSiteVersions(ctx)
-	for _, version := range slices.Concat(sites...) {
-		digests = append(digests, version.Digest)
+	err = s.sites.mirror.Sync(ctx)
+	for _, record := range s.sites.mirror.List() {
+		for _, robot := range record.Value.Robots {
+			for _, version := range slices.Concat(listVersions(robot.State), robot.PreviousVersions) {
+				digests = append(digests, version.Digest)
+			}
+		}
 	}
 	return digests, err
 }

@@ -64,11 +64,15 @@ func (s *Store) ChangeRollout(ctx context.Context, change protocol.RolloutChange
 		}
 		event := current.Event
 		event.Sequence = event.GetLastSequence() + 1
-		if change.Action == protocol.RolloutRollBack || change.Action == protocol.RolloutPause || change.Action == protocol.RolloutPin {
-			event.RollbackSequence = event.Sequence
-		}
 		if err = modify(&event, record.Version); err == nil && contents[event.Version.Hex()] == nil {
 			_, err = addVersion(protocol.Reference{Repository: event.Repository, Digest: event.Version})
+			if protocol.HasCode(err, protocol.CodeNotFound) {
+				return record, protocol.Errorf(protocol.CodeNotFound, "the previous version %s of %s was deleted: push it again, or select another with 'wisp tag set'", event.Version, change.Tag)
+			}
+		}
+		event = current.deriveSequences(event)
+		if change.Action == protocol.RolloutRollBack || change.Action == protocol.RolloutPause || change.Action == protocol.RolloutPin {
+			event.RollbackSequence = event.Sequence
 		}
 		resolution := protocol.Resolution{Record: protocol.Sign(s.signer, event.TagRecord), Version: contents[event.Version.Hex()]}
 		overrides := event.Rollout.ListVersions()

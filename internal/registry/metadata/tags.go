@@ -34,6 +34,20 @@ func (t tagState) listNamedVersions() []versionPrefix {
 	return versions[max(len(versions)-maxEarlierVersions, 0):]
 }
 
+// deriveSequences sets the RollbackSequence and ReleaseSequence of next, the event that follows t.
+func (t tagState) deriveSequences(next protocol.TagEvent) protocol.TagEvent {
+	next.RollbackSequence, next.ReleaseSequence = t.Event.RollbackSequence, t.Event.ReleaseSequence
+	if next.GetNewestVersion() != t.Event.GetNewestVersion() {
+		next.ReleaseSequence = next.Sequence
+	}
+	isMoved := next.Version != t.Event.Version
+	isCandidateWithdrawn := !t.Event.Rollout.Candidate.IsZero() && t.Event.Rollout.Candidate != next.Rollout.Candidate
+	if isMoved && slices.Contains(t.EarlierVersions, versionPrefix(next.Version[:])) || !isMoved && isCandidateWithdrawn {
+		next.RollbackSequence = next.Sequence
+	}
+	return next
+}
+
 func (t tagState) isLive() bool { return !t.Resolution.Record.IsZero() }
 
 // Resolve makes a linearizable read of a tag or version, or fails with protocol.CodeNotFound.
@@ -151,13 +165,11 @@ func (s *Store) prepareTagUpdate(ctx context.Context, transaction *Transaction, 
 		return record, err
 	}
 	record.Sequence = max(current.Value.Event.GetLastSequence(), floor.Value) + 1
-	record.RollbackSequence = current.Value.Event.RollbackSequence
-	if slices.Contains(current.Value.EarlierVersions, versionPrefix(record.Version[:])) && record.Version != current.Value.Event.Version {
-		record.RollbackSequence = record.Sequence
-	}
+	event := current.Value.deriveSequences(protocol.TagEvent{TagRecord: record, Rollout: protocol.Rollout{Pins: current.Value.Event.Rollout.Pins}})
+	record = event.TagRecord
 	s.appendTagWrites(transaction, tagState{
 		EarlierVersions:  current.Value.listNamedVersions(),
-		Event:            protocol.TagEvent{TagRecord: record, Rollout: protocol.Rollout{Pins: current.Value.Event.Rollout.Pins}},
+		Event:            event,
 		OverrideVersions: current.Value.OverrideVersions,
 		Resolution:       protocol.Resolution{Record: protocol.Sign(s.signer, record), Version: commit.Content},
 	})

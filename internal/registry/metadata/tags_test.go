@@ -192,3 +192,28 @@ func TestWatchTagReportsWritesOfOtherNodes(t *testing.T) {
 	cancel()
 	require.ErrorIs(t, watch.Wait(), context.Canceled)
 }
+
+func TestReplacingACandidateCancelsUpdatesToIt(t *testing.T) {
+	t.Parallel()
+	store := metadatatest.NewStore(t)
+	commitVersion(t, store, "one", "stable")
+	startRollout := func(content string) protocol.TagRecord {
+		commitVersion(t, store, content, "")
+		change := protocol.RolloutChange{RequestID: protocol.GenerateRequestID(), Tag: stableTag, Source: getVersionReference(content)}
+		record, err := store.ChangeRollout(t.Context(), change, func(event *protocol.TagEvent, source object.Digest) error {
+			event.Rollout.Candidate = source
+			return nil
+		})
+		require.NoError(t, err)
+		return record
+	}
+	require.Zero(t, startRollout("two").RollbackSequence)
+	replaced := startRollout("three")
+	require.Equal(t, replaced.Sequence, replaced.RollbackSequence)
+
+	ended, err := store.SetTag(t.Context(), newSetTagRequest("one", nil))
+	require.NoError(t, err)
+	actual, err := store.GetTag(t.Context(), stableTag)
+	require.NoError(t, err)
+	require.Equal(t, []uint64{ended.Sequence, ended.Sequence}, []uint64{actual.RollbackSequence, actual.ReleaseSequence})
+}
