@@ -104,3 +104,17 @@ func TestRolloutWaitsForTheHealthCheck(t *testing.T) {
 	s.newRobot().startAgent("--follow", followedTag, "--hook-timeout", "3s", "--health-check", "false")
 	s.requireAdminError("failed on 1 of 1 robots", "rollout", "wait", followedTag)
 }
+
+func TestVerifyRepairsAnActiveImageThatIsNoLongerTheReadyOne(t *testing.T) {
+	s := startSite(t)
+	active := s.pushImage(followedTag, fileSizes{"first": mebibyte})
+	robot := s.newRobot().startAgent("--follow", followedTag, "--manual-activation")
+	robot.pullImage(followedTag)
+	ready := s.pushImage(followedTag, fileSizes{"second": 100})
+	robot.pullImage(followedTag)
+	robot.corruptFile("first", mebibyte)
+	_, err := robot.runCommand("verify")
+	require.NoError(t, err)
+	require.Equal(t, active, robot.getActiveDigest())
+	require.Equal(t, ready, robot.getStatus().Images[0].Digest)
+}

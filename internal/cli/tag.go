@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -76,6 +77,9 @@ func runTagHistory(command *cobra.Command, reference protocol.Reference) error {
 		change := "set"
 		if event.IsDeletion {
 			change = "delete"
+		}
+		if rollout := event.Rollout; !rollout.Candidate.IsZero() {
+			change = fmt.Sprintf("rollout:%.12s", rollout.Candidate.Hex())
 		}
 		return []any{event.Sequence, change, event.Version, formatUnixTime(event.UnixTime)}
 	})

@@ -101,7 +101,7 @@ func TestOnlyCompleteActiveImagesAreServed(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	firstPath := f.getLayerPath()
-	require.NoError(t, f.Store.SetManualActivation(true))
+	require.NoError(t, f.Store.ConfigureActivation(true, nil))
 	storetest.NewImage("second").MakeReady(t, f.Store, "team/app:stable", 2)
 	require.Equal(t, firstPath, f.getLayerPath())
 

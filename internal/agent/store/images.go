@@ -130,6 +130,17 @@ func (s *state) listCurrentImages() []Image {
 	return images
 }
 
+// listRequiredImages returns the ready images and the active images that differ from them.
+func (s *state) listRequiredImages() []Image {
+	images := s.listCurrentImages()
+	for _, ready := range images {
+		if active := s.Pointers[ready.Reference].Active; active.Version != ready.Version {
+			images = append(images, active)
+		}
+	}
+	return images
+}
+
 // resolveImage also resolves a digest reference to any held version, such as a tag's previous image.
 func (s *state) resolveImage(reference string) (Image, error) {
 	if existing, found := s.Pointers[reference]; found {

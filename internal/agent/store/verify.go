@@ -17,7 +17,7 @@ import (
 // Damage lists what an image lacks. To repair the image, commit those objects and call CheckImages.
 type Damage struct {
 	HeldManifest
-	// Images lists the references that point to the image. It is empty for a previous or older image.
+	// Images lists the references whose ready or active image this is.
 	Images []Image
 	// MissingPages lists the version object and the manifest pages that are missing or corrupt. Objects
 	// below a missing page are unknown, so a check after their repair may report more.
@@ -109,7 +109,7 @@ func (s *Store) findDamagedImages(ctx context.Context) ([]Damage, error) {
 			return nil, err
 		}
 		if damage.countMissing() > 0 {
-			damage.Images = slices.DeleteFunc(current.listCurrentImages(), func(image Image) bool {
+			damage.Images = slices.DeleteFunc(current.listRequiredImages(), func(image Image) bool {
 				return image.getHeldManifest() != record.HeldManifest
 			})
 			damaged = append(damaged, damage)

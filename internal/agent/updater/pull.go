@@ -25,7 +25,7 @@ func (u *Updater) Pull(ctx context.Context, reference protocol.Reference) (proto
 	if err != nil {
 		return protocol.ImageStatus{}, err
 	}
-	if err := u.installOnce(ctx, image); err != nil {
+	if err := u.installOnce(ctx, image, image.Status.Sequence); err != nil {
 		return protocol.ImageStatus{}, err
 	}
 	status, isReady := findReadyImage(u.coordinator.Snapshot(), image.Status)
@@ -35,10 +35,11 @@ func (u *Updater) Pull(ctx context.Context, reference protocol.Reference) (proto
 	return status, nil
 }
 
-// installOnce is installImage for a caller that waits: it returns the failures that need an operator.
-func (u *Updater) installOnce(ctx context.Context, image target) error {
+// installOnce is installImage for a caller that waits: it returns the failures that need an operator. It returns
+// nil once the reference is ready at a sequence above maxSequence.
+func (u *Updater) installOnce(ctx context.Context, image target, maxSequence uint64) error {
 	ctx, cancel := u.coordinator.CancelWhen(ctx, func(snapshot coordinator.Snapshot) error {
-		if ready, _ := findReadyImage(snapshot, image.Status); ready.Sequence > image.Status.Sequence {
+		if ready, _ := findReadyImage(snapshot, image.Status); ready.Sequence > maxSequence {
 			return errSuperseded
 		}
 		for _, request := range snapshot.View[:1].ListRequests(image.Manifest) {
@@ -110,7 +111,8 @@ func (u *Updater) repairFromRegistry(ctx context.Context, damaged store.Image) e
 	if err != nil {
 		return err
 	}
-	return u.installOnce(ctx, target{Image: image, encodedVersion: release.Resolution.Version})
+	ready, _ := findReadyImage(u.coordinator.Snapshot(), image.Status) // An active image may be older than the ready one.
+	return u.installOnce(ctx, target{Image: image, encodedVersion: release.Resolution.Version}, max(ready.Sequence, damaged.Sequence))
 }
 
 // Progress describes a running update.
