@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -178,4 +179,15 @@ func TestFleetStatusPageAndMetrics(t *testing.T) {
 
 	pageURL := strings.Replace(registryURL, "//", "//operator:"+s.cluster.AdminToken+"@", 1) + "/fleet?site=depot"
 	require.Regexp(t, `(?s)1 of 1.*picker.*`+digest.Hex()[:12], testenv.RenderPage(t, pageURL, "--ignore-certificate-errors"))
+}
+
+func TestNewLeaderClearsTheProgressOfItsPredecessor(t *testing.T) {
+	s := startSite(t)
+	s.runAdmin("uplink", "set", "depot", "--mbps", "0.064")
+	s.pushImage(followedTag, fileSizes{"map": 2 * mebibyte})
+	robot := s.newRobot().startAgent("--follow", followedTag)
+	s.waitUntil("progress is reported", func() bool { return s.getFleetStatus().Sites[0].Download != nil })
+	robot.stopAgent(syscall.SIGKILL)
+	robot.startAgent()
+	s.waitUntil("no progress is shown", func() bool { return s.getFleetStatus().Sites[0].Download == nil })
 }

@@ -141,13 +141,16 @@ func (s *session) handleMessage(ctx context.Context, group *errgroup.Group, mess
 			return err
 		}
 	}
+	if message.Yield || len(message.Status) > 0 && !s.hasStatus { // Progress ends with the leader that reported it.
+		s.service.config.Fleet.ReportProgress(s.caller.Site, protocol.DownloadProgress{})
+	}
 	if len(message.Status) > 0 {
 		if err := s.service.config.Fleet.ReportStatus(ctx, s.caller.Site, message.Status, !s.hasStatus && !s.isIsolated); err != nil {
 			return err
 		}
 		s.hasStatus = true
 	}
-	if message.Progress != nil {
+	if message.Progress != nil && !message.Yield {
 		s.service.config.Fleet.ReportProgress(s.caller.Site, *message.Progress)
 	}
 	if message.Yield {
