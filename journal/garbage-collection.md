@@ -49,5 +49,45 @@ Attempts that gave no result:
 
 Marking and planning took 110 s of the first collection, and repacking 100 s. During repacking, index seeks were 54% of
 the nodes' CPU time, mostly for the large lookups of pushes. The collector is far below its CPU limit: it reads 64 pages or
-objects at a time, each after its own index lookup, and waits for the slowest. Not tried: repacking from the entries of the
+objects at a time, each after its own index lookup, and waits for the slowest. Not tried at that point: repacking from the entries of the
 condemned pack's table without lookups, overlapping page reads with marking, and caching locations for pushes.
+
+## Faster repacking
+
+A profile with `--versions 4000 --repositories 20 --sites 1 --baseline 10s` attributed 38% of the nodes' 176 CPU seconds
+to index seeks. Repacking looked each object up twice and opened a file for it, on 4 goroutines. Each row adds one change
+to the row above. There is one run of each, on an idle 32-core machine. With 42 to 110 pushes, p99 is the slowest or second
+slowest push. Without a collection it was 0.25 to 0.27 s.
+
+| Change | Keep all: time | Push p99 | Delete half: time | Push p99 |
+|---|---|---|---|---|
+| None (101b51e) | 12.3 s | 0.73 s | 7.7 s | 0.68 s |
+| Repack on one goroutine, with one lookup, 256 KiB read-ahead and a commit every 16,384 objects (c8864e4) | 7.7 s | 0.48 s | 4.7 s | 0.52 s |
+| Delete index entries in the background, so that pushes do not wait for it (331165a) | 7.5 s | 0.57 s | 4.9 s | 0.41 s |
+| Bloom filters on digests (e50b20c) | 6.8 s | 0.42 s | 4.8 s | 0.36 s |
+
+The first change reduced the CPU time of repacking from 19.5 s to 4.0 s; its parts were not measured separately. The gains
+of the other two may be noise. Bloom filters were expected to reduce the CPU share of seeks, and did not: it was 37%
+before and 39% after, on a loaded machine. Overlapping page reads and a location cache remain untried.
+
+The full-size command above, with all three changes, in one run on the idle machine:
+
+| Phase | Time | Pushes | Push p50 | Push p99 | Slowest release | Freed | Copied |
+|---|---|---|---|---|---|---|---|
+| No collection | 25 s | 222 | 0.24 s | 0.67 s | 1.7 s | | |
+| Collect, keeping all 40,880 versions | 71 s | 634 | 0.26 s | 0.69 s (1.03x) | 1.6 s | 222 MB | 105 MB |
+| Collect, deleting 20,025 versions | 61 s | 539 | 0.23 s | 0.75 s (1.12x) | 1.8 s | 743 MB | 638 MB |
+
+Both targets are met. The old code has no idle full-size run. The smaller runs suggest that the changes gain a factor of
+1.6 to 1.8, and that most of the earlier 477 s was unrelated load.
+
+## Test failures under load
+
+Two pack store tests timed out waiting for full replication at a load average of 300. Suspending the test process for 0.6
+to 2.6 s at random reproduced both. A ping timeout cancels the third replica write, and these tests ran no repair, which
+every real node does. Answering pings of healthy test nodes in memory left one such failure in about 200 suspended tests,
+whose trigger was not identified. Test setup now also runs a repair pass after a failed write, and a separate test covers
+the background write.
+
+One failure of `TestCollectionFinishesInterruptedOneWithNodeDown` did not recur in 230 runs with suspensions. Its direct
+calls to nodes now retry after an unavailability error, as clients do. That is a possible cause, not a confirmed one.

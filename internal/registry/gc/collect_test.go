@@ -66,8 +66,10 @@ func TestCollectionFinishesInterruptedOneWithNodeDown(t *testing.T) {
 	f.pushImage(f.newImage(1))
 	f.waitForReplication()
 	original := f.listReplicaFiles()
-	records, err := f.Nodes[2].Packs.ListPacks(t.Context())
-	require.NoError(t, errors.Join(err, f.Nodes[2].Packs.Catalog().Condemn(t.Context(), catalog.ListIDs(records))))
+	f.retryOperation(func() error {
+		records, err := f.Nodes[2].Packs.ListPacks(t.Context())
+		return errors.Join(err, f.Nodes[2].Packs.Catalog().Condemn(t.Context(), catalog.ListIDs(records)))
+	})
 	f.StopNode(2)
 	f.collectGarbage()
 	f.requireIntact(1)

@@ -59,8 +59,20 @@ func (f fixture) tryPush(image gctest.Image, target protocol.Reference) error {
 // pushImage commits image to testRepository without a tag.
 func (f fixture) pushImage(image gctest.Image) gctest.Image {
 	f.t.Helper()
-	require.NoError(f.t, f.tryPush(image, image.Reference(testRepository)))
+	f.retryOperation(func() error { return f.tryPush(image, image.Reference(testRepository)) })
 	return image
+}
+
+// retryOperation repeats a direct call to a node after protocol.CodeUnavailable, as a client does. On a loaded machine,
+// pings and leader elections can time out at any moment.
+func (f fixture) retryOperation(operation func() error) {
+	f.t.Helper()
+	var err error
+	f.waitUntil(func() bool {
+		err = operation()
+		return !protocol.HasCode(err, protocol.CodeUnavailable)
+	})
+	require.NoError(f.t, err)
 }
 
 func (f fixture) deleteImage(image gctest.Image) {

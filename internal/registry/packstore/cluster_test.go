@@ -210,6 +210,21 @@ func (n *testNode) waitForReplication(t testing.TB) {
 	waitUntil(t, func() bool { return n.getSummary(t).UnderReplicatedCount == 0 })
 }
 
+// completeReplication is waitForReplication for nodes that run no maintenance. A background write is attempted only
+// once, so it runs a repair pass if one failed.
+func completeReplication(t testing.TB, nodes []*testNode) {
+	for _, node := range nodes {
+		require.NoError(t, node.backgroundBytes.Acquire(t.Context(), maxBackgroundBytes))
+		node.backgroundBytes.Release(maxBackgroundBytes)
+	}
+	if nodes[0].getSummary(t).UnderReplicatedCount > 0 {
+		for _, node := range nodes {
+			require.NoError(t, node.ScanPacks(t.Context()))
+		}
+	}
+	nodes[0].waitForReplication(t)
+}
+
 func waitUntil(t testing.TB, condition func() bool) {
 	t.Helper()
 	require.Eventually(t, condition, time.Minute, 10*time.Millisecond)

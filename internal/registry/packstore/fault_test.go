@@ -21,7 +21,7 @@ var testContent = generateContent(1, 10_000)
 func startClusterWithPack(t *testing.T) ([]*testNode, []object.Digest) {
 	nodes := startCluster(t, 3)
 	digests := nodes[0].commitObjects(t, testContent)
-	nodes[0].waitForReplication(t)
+	completeReplication(t, nodes)
 	for _, node := range nodes {
 		node.requireObjects(t, testContent)
 	}
@@ -101,6 +101,21 @@ func TestPlacementFallsBackToRemainingNodes(t *testing.T) {
 	}
 	require.Len(t, nodes[0].listFiles(t, "replicas/*"), 10)
 	require.Len(t, nodes[1].listFiles(t, "replicas/*"), 10)
+}
+
+func TestThirdWriteCompletesAfterCommitWithoutRepair(t *testing.T) {
+	t.Parallel()
+	nodes, _ := startClusterWithPack(t)
+	committed := make(chan struct{})
+	nodes[2].interceptRequests(func(request *http.Request) {
+		select {
+		case <-committed:
+		case <-request.Context().Done():
+		}
+	})
+	nodes[0].commitObjects(t, generateContent(2, 100))
+	close(committed)
+	nodes[0].waitForReplication(t)
 }
 
 func TestPausedNodeIsBypassedUntilItAnswers(t *testing.T) {

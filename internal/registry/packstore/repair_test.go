@@ -25,7 +25,7 @@ func startMaintainedCluster(t *testing.T, nodeCount int) (nodes []*testNode, con
 	for _, content := range contents {
 		nodes[0].commitObjects(t, content)
 	}
-	nodes[0].waitForReplication(t)
+	completeReplication(t, nodes)
 	startMaintenance(nodes...)
 	return nodes, contents
 }

@@ -35,7 +35,7 @@ func TestObjectsAreImmediatelyReadableThroughEveryNode(t *testing.T) {
 			require.Zero(t, confirmation.Generation)
 			require.Equal(t, sizes, confirmation.Sizes)
 
-			nodes[0].waitForReplication(t)
+			completeReplication(t, nodes)
 			fileCount := 0
 			for _, node := range nodes {
 				fileCount += len(node.listFiles(t, "replicas/*"))
