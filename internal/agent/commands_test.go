@@ -11,6 +11,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func (s *testSite) newDirectRobot() *testRobot {
@@ -95,7 +96,7 @@ func (r *testRobot) corruptFile(path string, size int) {
 	t.Helper()
 	imageStore, err := store.OpenExisting(r.directory)
 	require.NoError(t, err)
-	objectPath := imageStore.GetObjectPath(object.ComputeDigest(generateContent(path, size)))
+	objectPath := imageStore.GetObjectPath(object.ComputeDigest(testenv.GenerateContent(path, size)))
 	info, err := os.Stat(objectPath)
 	require.NoError(t, err)
 	require.NoError(t, os.Chmod(objectPath, 0o644))

@@ -146,7 +146,7 @@ func TestFleetStatusPageAndMetrics(t *testing.T) {
 	code, _ := s.fetchURL(agentURL+"/readyz", "")
 	require.Equal(t, http.StatusServiceUnavailable, code)
 
-	layer := ocitest.BuildLayer(t, ocitest.NewFile("map", string(generateContent("map", mebibyte))))
+	layer := ocitest.BuildLayer(t, ocitest.NewFile("map", string(testenv.GenerateContent("map", mebibyte))))
 	digest := s.pushSource(ocitest.BuildSource(t, layer), followedTag)
 	s.runAdmin("rollout", "wait", followedTag)
 	s.waitUntil("the download is metered", func() bool { return s.getFleetStatus().Sites[0].UplinkBytes >= s.uplinkBytes.Load() })

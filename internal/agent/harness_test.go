@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -40,12 +39,6 @@ const (
 
 // fileSizes describes an image by path. Each file's content is incompressible and depends only on its path.
 type fileSizes map[string]int
-
-func generateContent(path string, size int) []byte {
-	content := make([]byte, size)
-	_, _ = rand.NewChaCha8(object.ComputeDigest([]byte(path))).Read(content) // It never fails.
-	return content
-}
 
 // testSite is a registry process and the robots of one site, all on loopback.
 type testSite struct {
@@ -112,7 +105,7 @@ func (s *testSite) pushImage(reference string, files fileSizes) object.Digest {
 	s.Helper()
 	directory := s.TempDir()
 	for path, size := range files {
-		require.NoError(s, os.WriteFile(filepath.Join(directory, path), generateContent(path, size), 0o644))
+		require.NoError(s, os.WriteFile(filepath.Join(directory, path), testenv.GenerateContent(path, size), 0o644))
 	}
 	return s.pushSource("rootfs:"+directory, reference)
 }
@@ -295,7 +288,7 @@ func (s *testSite) requireImage(reference string, digest object.Digest, expected
 		for path, size := range expected {
 			actual, err := os.ReadFile(filepath.Join(outputDirectory, path))
 			require.NoError(s, err)
-			require.True(s, bytes.Equal(generateContent(path, size), actual), "content of %s differs", path)
+			require.True(s, bytes.Equal(testenv.GenerateContent(path, size), actual), "content of %s differs", path)
 		}
 		require.NoError(s, os.RemoveAll(outputDirectory))
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 var (
@@ -183,7 +184,7 @@ func writeLayout(t *testing.T, builds map[string]fileSizes) string {
 	for architecture, files := range builds {
 		contents := fstest.MapFS{}
 		for path, size := range files {
-			contents[path] = &fstest.MapFile{Data: generateContent(path, size), Mode: 0o644}
+			contents[path] = &fstest.MapFile{Data: testenv.GenerateContent(path, size), Mode: 0o644}
 		}
 		var archive bytes.Buffer
 		writer := tar.NewWriter(&archive)

@@ -12,6 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/localcluster"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
@@ -53,7 +54,5 @@ func callRoute[Request, Response any](b *testing.B, config client.Config, route 
 	registry, err := client.New(config)
 	require.NoError(b, err)
 	defer registry.Close()
-	response, err := client.Call(b.Context(), registry, route, request)
-	require.NoError(b, err)
-	return response
+	return servertest.CallRoute(b, registry, route, request)
 }

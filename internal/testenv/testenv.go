@@ -1,4 +1,4 @@
-// Package testenv states what a test needs from its machine, and builds the binaries that tests run.
+// Package testenv states what a test needs from its machine, builds and runs programs, and generates test data.
 package testenv
 
 import (

@@ -62,8 +62,7 @@ func buildDefectiveWisp(t testing.TB) string {
 		require.NoError(t, os.WriteFile(overlayPath, overlay, 0o644))
 		build := exec.Command("go", "build", "-overlay", overlayPath, "-o", executable, "github.com/wisp-registry/wisp/cmd/wisp")
 		build.Env = append(os.Environ(), "CGO_ENABLED=0")
-		output, err := build.CombinedOutput()
-		require.NoError(t, err, "%s", output)
+		testenv.RunCommand(t, build)
 	})
 	return executable
 }

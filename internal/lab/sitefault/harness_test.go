@@ -3,7 +3,6 @@ package sitefault_test
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -41,12 +40,6 @@ var (
 	newBuild         = fileSizes{"library": 5 * mebibyte, "model": changeBytes - mebibyte}
 	uplinkConditions = link.Conditions{BitsPerSecond: 16e6, Delay: 10 * time.Millisecond}
 )
-
-func generateContent(path string, size int) []byte {
-	content := make([]byte, size)
-	_, _ = rand.NewChaCha8(object.ComputeDigest([]byte(path))).Read(content) // It never fails.
-	return content
-}
 
 type testSite struct {
 	*testing.T
@@ -143,7 +136,7 @@ func (s *testSite) releaseImage(files fileSizes) {
 	s.Helper()
 	directory := s.TempDir()
 	for path, size := range files {
-		require.NoError(s, os.WriteFile(filepath.Join(directory, path), generateContent(path, size), 0o644))
+		require.NoError(s, os.WriteFile(filepath.Join(directory, path), testenv.GenerateContent(path, size), 0o644))
 	}
 	s.initialPayload += s.countPayload()
 	tag, err := testbed.RunJSON[testbed.Tag](s.lifetime, s.testbed.Admin, "push", "rootfs:"+directory, followedTag)
@@ -235,7 +228,7 @@ func (s *testSite) requireFiles(r *testRobot, expected fileSizes) {
 	for path, size := range expected {
 		actual, err := os.ReadFile(filepath.Join(outputDirectory, path))
 		require.NoError(s, err)
-		require.Equal(s, object.ComputeDigest(generateContent(path, size)), object.ComputeDigest(actual), path)
+		require.Equal(s, object.ComputeDigest(testenv.GenerateContent(path, size)), object.ComputeDigest(actual), path)
 	}
 	require.NoError(s, os.RemoveAll(outputDirectory))
 }

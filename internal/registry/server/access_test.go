@@ -20,13 +20,6 @@ func requireCode(t *testing.T, expected protocol.Code, err error) {
 	require.True(t, protocol.HasCode(err, expected), "expected code %s, actual error %v", expected, err)
 }
 
-func callRoute[Request, Response any](t testing.TB, registry *client.Client, route protocol.Route[Request, Response], request Request) Response {
-	t.Helper()
-	response, err := client.Call(t.Context(), registry, route, request)
-	require.NoError(t, err)
-	return response
-}
-
 func newEnrollRequest(t *testing.T, name string) (protocol.EnrollRequest, ed25519.PrivateKey) {
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)
@@ -80,13 +73,13 @@ func TestRevokedAdminTokenStaysRevokedAfterRestart(t *testing.T) {
 	_, err := client.Call(t.Context(), admin, protocol.RevokeToken, newRevokeRequest(cluster.AdminToken))
 	require.ErrorContains(t, err, "last admin token")
 	successor := cluster.CreateToken(protocol.ScopeAdmin, "")
-	callRoute(t, admin, protocol.RevokeToken, newRevokeRequest(cluster.AdminToken))
+	servertest.CallRoute(t, admin, protocol.RevokeToken, newRevokeRequest(cluster.AdminToken))
 
 	cluster.StopNode(0)
 	cluster.StartStoppedNodes()
 	_, err = client.Call(t.Context(), admin, protocol.ListTokens, protocol.Empty{})
 	require.ErrorContains(t, err, "is revoked")
-	require.Len(t, callRoute(t, cluster.NewClient(successor), protocol.ListTokens, protocol.Empty{}), 2)
+	require.Len(t, servertest.CallRoute(t, cluster.NewClient(successor), protocol.ListTokens, protocol.Empty{}), 2)
 }
 
 func TestEnrollmentGivesEachKeyItsOwnIdentity(t *testing.T) {
@@ -95,28 +88,28 @@ func TestEnrollmentGivesEachKeyItsOwnIdentity(t *testing.T) {
 	site := cluster.NewClient(cluster.CreateToken(protocol.ScopeSite, "depot"))
 	firstRequest, _ := newEnrollRequest(t, "robot")
 	secondRequest, _ := newEnrollRequest(t, "robot")
-	first, second := callRoute(t, site, protocol.Enroll, firstRequest), callRoute(t, site, protocol.Enroll, secondRequest)
+	first, second := servertest.CallRoute(t, site, protocol.Enroll, firstRequest), servertest.CallRoute(t, site, protocol.Enroll, secondRequest)
 	require.Equal(t, "robot", first.Robot)
 	require.Regexp(t, "^robot-[0-9a-f]{8}$", second.Robot)
 	require.Equal(t, []string{firstRequest.Address}, second.PeerAddresses)
-	require.Equal(t, first.Token, callRoute(t, site, protocol.Enroll, firstRequest).Token)
-	require.Empty(t, callRoute(t, cluster.NewClient(cluster.CreateToken(protocol.ScopeSite, "dep")), protocol.Enroll, firstRequest).PeerAddresses)
+	require.Equal(t, first.Token, servertest.CallRoute(t, site, protocol.Enroll, firstRequest).Token)
+	require.Empty(t, servertest.CallRoute(t, cluster.NewClient(cluster.CreateToken(protocol.ScopeSite, "dep")), protocol.Enroll, firstRequest).PeerAddresses)
 
 	_, err := client.Call(t.Context(), cluster.NewClient(first.Token), protocol.Enroll, secondRequest)
 	requireCode(t, protocol.CodeForbidden, err)
 
-	callRoute(t, cluster.NewClient(cluster.AdminToken), protocol.RevokeToken, newRevokeRequest(first.Token))
+	servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.RevokeToken, newRevokeRequest(first.Token))
 	_, err = client.Call(t.Context(), site, protocol.Enroll, firstRequest)
 	require.ErrorContains(t, err, "robot robot of site depot is revoked")
-	require.Equal(t, second.Token, callRoute(t, site, protocol.Enroll, secondRequest).Token)
-	require.Equal(t, second.Trust, callRoute(t, cluster.NewClient(second.Token), protocol.GetTrust, protocol.Empty{}))
+	require.Equal(t, second.Token, servertest.CallRoute(t, site, protocol.Enroll, secondRequest).Token)
+	require.Equal(t, second.Trust, servertest.CallRoute(t, cluster.NewClient(second.Token), protocol.GetTrust, protocol.Empty{}))
 }
 
 func TestRobotCertificateDoesNotPassAsNode(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 1)
 	request, key := newEnrollRequest(t, "localhost")
-	enrollment := callRoute(t, cluster.NewClient(cluster.CreateToken(protocol.ScopeSite, "depot")), protocol.Enroll, request)
+	enrollment := servertest.CallRoute(t, cluster.NewClient(cluster.CreateToken(protocol.ScopeSite, "depot")), protocol.Enroll, request)
 	leaf, err := x509.ParseCertificate(enrollment.Certificate)
 	require.NoError(t, err)
 	require.Equal(t, "CN=localhost,OU=depot", leaf.Subject.String())
@@ -143,13 +136,13 @@ func TestRevocationEndsRunningSession(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 1)
 	request, _ := newEnrollRequest(t, "robot")
-	enrollment := callRoute(t, cluster.NewClient(cluster.CreateToken(protocol.ScopeSite, "depot")), protocol.Enroll, request)
+	enrollment := servertest.CallRoute(t, cluster.NewClient(cluster.CreateToken(protocol.ScopeSite, "depot")), protocol.Enroll, request)
 	session, err := cluster.NewClient(enrollment.Token).OpenSession(t.Context(), protocol.LeaseRequest{})
 	require.NoError(t, err)
 	defer session.Close()
 	require.True(t, session.Decision.IsGranted)
 
-	callRoute(t, cluster.NewClient(cluster.AdminToken), protocol.RevokeToken, newRevokeRequest(enrollment.Token))
+	servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.RevokeToken, newRevokeRequest(enrollment.Token))
 	require.Eventually(t, func() bool {
 		_, err := session.Receive()
 		return err != nil

@@ -31,7 +31,7 @@ func createTag(t testing.TB, cluster *servertest.Cluster) *client.Client {
 
 func advanceTag(t *testing.T, registry *client.Client) uint64 {
 	t.Helper()
-	return callRoute(t, registry, protocol.SetTag, protocol.SetTagRequest{RequestID: protocol.GenerateRequestID(), Source: stableTag, Target: stableTag}).Sequence
+	return servertest.CallRoute(t, registry, protocol.SetTag, protocol.SetTagRequest{RequestID: protocol.GenerateRequestID(), Source: stableTag, Target: stableTag}).Sequence
 }
 
 func TestTagsWorkWithAnyOneNodeDown(t *testing.T) {
@@ -78,7 +78,7 @@ func TestRequestsAreRefusedWithoutQuorum(t *testing.T) {
 	_, err := cluster.Nodes[0].Metadata.Resolve(t.Context(), stableTag)
 	requireCode(t, protocol.CodeUnavailable, err)
 	require.ErrorContains(t, err, "no quorum")
-	status := callRoute(t, registry, protocol.GetClusterStatus, protocol.Empty{})
+	status := servertest.CallRoute(t, registry, protocol.GetClusterStatus, protocol.Empty{})
 	require.False(t, status.HasQuorum)
 	require.Equal(t, protocol.NodeNoQuorum, status.Nodes[0].State)
 	require.Equal(t, protocol.NodeUnreachable, status.Nodes[1].State)
@@ -142,14 +142,14 @@ func BenchmarkResolve(b *testing.B) {
 	registry := createTag(b, cluster)
 	b.Run("sequential", func(b *testing.B) {
 		for b.Loop() {
-			callRoute(b, registry, protocol.Resolve, stableTag)
+			servertest.CallRoute(b, registry, protocol.Resolve, stableTag)
 		}
 	})
 	b.Run("parallel", func(b *testing.B) {
 		b.SetParallelism(4)
 		b.RunParallel(func(iterations *testing.PB) {
 			for iterations.Next() {
-				callRoute(b, registry, protocol.Resolve, stableTag)
+				servertest.CallRoute(b, registry, protocol.Resolve, stableTag)
 			}
 		})
 	})

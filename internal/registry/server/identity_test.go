@@ -20,7 +20,7 @@ func TestRenewalNeedsKeyAndCertificate(t *testing.T) {
 	encodedKey, err := x509.MarshalPKIXPublicKey(publicKey)
 	require.NoError(t, err)
 	enroll := func(cluster *servertest.Cluster) protocol.Enrollment {
-		return callRoute(t, cluster.NewClient(cluster.CreateToken(protocol.ScopeSite, "depot")), protocol.Enroll, protocol.EnrollRequest{Robot: "robot", PublicKey: encodedKey})
+		return servertest.CallRoute(t, cluster.NewClient(cluster.CreateToken(protocol.ScopeSite, "depot")), protocol.Enroll, protocol.EnrollRequest{Robot: "robot", PublicKey: encodedKey})
 	}
 	enrollment, foreign := enroll(cluster), enroll(servertest.Start(t, 1))
 	renew := func(key ed25519.PrivateKey, certificate []byte, token string) error {
@@ -45,8 +45,8 @@ func TestRenewalNeedsKeyAndCertificate(t *testing.T) {
 	require.Nil(t, session.Decision.TrustUpdate)
 
 	admin, revocation := cluster.NewClient(cluster.AdminToken), protocol.RevokeRobotRequest{Site: "depot", Robot: "robot"}
-	require.Len(t, callRoute(t, admin, protocol.RevokeRobot, revocation), 3)
+	require.Len(t, servertest.CallRoute(t, admin, protocol.RevokeRobot, revocation), 3)
 	require.ErrorContains(t, renew(key, enrollment.Certificate, "another"), "is revoked")
 	cluster.CreateToken(protocol.ScopeSite, "depot")
-	require.Empty(t, callRoute(t, admin, protocol.RevokeRobot, revocation))
+	require.Empty(t, servertest.CallRoute(t, admin, protocol.RevokeRobot, revocation))
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/lab/fault"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 const moduleDirectory = "../../../.."
@@ -20,8 +21,7 @@ func TestEveryMutationMatchesAndCompiles(t *testing.T) {
 			require.Contains(t, fault.ListSchedules(), mutation.Schedule)
 			overlayPath, err := mutation.writeOverlay(moduleDirectory, t.TempDir())
 			require.NoError(t, err)
-			output, err := exec.CommandContext(t.Context(), "go", "build", "-C", moduleDirectory, "-overlay", overlayPath, "./"+mutation.directory).CombinedOutput()
-			require.NoError(t, err, "%s", output)
+			testenv.RunCommand(t, exec.CommandContext(t.Context(), "go", "build", "-C", moduleDirectory, "-overlay", overlayPath, "./"+mutation.directory))
 		})
 	}
 }

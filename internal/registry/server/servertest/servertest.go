@@ -127,3 +127,11 @@ func (c *Cluster) CreateToken(scope protocol.Scope, site string) string {
 	require.NoError(c.t, err)
 	return token
 }
+
+// CallRoute requires that a call of route succeeds, and returns its response.
+func CallRoute[Request, Response any](t testing.TB, registry *client.Client, route protocol.Route[Request, Response], request Request) Response {
+	t.Helper()
+	response, err := client.Call(t.Context(), registry, route, request)
+	require.NoError(t, err)
+	return response
+}

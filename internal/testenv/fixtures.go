@@ -1,0 +1,26 @@
+package testenv
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// GenerateContent returns size incompressible bytes that seed determines.
+func GenerateContent[Seed int | string](seed Seed, size int) []byte {
+	content := make([]byte, size)
+	_, _ = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, seed))).Read(content) // It never fails.
+	return content
+}
+
+// RunCommand requires that command succeeds, and returns its standard output and standard error.
+func RunCommand(t testing.TB, command *exec.Cmd) string {
+	t.Helper()
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s: %s", command, output)
+	return string(output)
+}
