@@ -4,14 +4,12 @@ import (
 	"bytes"
 	"debug/elf"
 	"encoding/binary"
-	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -19,6 +17,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/lab/buildoverlay"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
@@ -45,21 +44,17 @@ func buildDefectiveWisp(t testing.TB) string {
 	t.Helper()
 	executable := testenv.BuildWisp(t) + "-defective"
 	defectiveBuild.Do(func() {
-		directory, replacements := t.TempDir(), map[string]string{}
-		for index, defect := range defects {
+		replacements := map[string]string{}
+		for _, defect := range defects {
 			source, err := os.ReadFile(defect.path)
 			require.NoError(t, err)
 			require.Equal(t, 1, strings.Count(string(source), defect.anchor), "occurrences of %q in %s", defect.anchor, defect.path)
-			modified := strings.NewReplacer("import (", `import (overlayos "os"; overlaystrings "strings"`, defect.anchor, fmt.Sprintf(
+			replacements[defect.path] = strings.NewReplacer("import (", `import (overlayos "os"; overlaystrings "strings"`, defect.anchor, fmt.Sprintf(
 				"%s\nif overlaystrings.Contains(overlayos.Getenv(%q), %q) { %s }", defect.anchor, defectVariable, defect.name, defect.statement,
 			)).Replace(string(source))
-			replacements[defect.path] = filepath.Join(directory, strconv.Itoa(index))
-			require.NoError(t, os.WriteFile(replacements[defect.path], []byte(modified), 0o644))
 		}
-		overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+		overlayPath, err := buildoverlay.WriteFiles(t.TempDir(), replacements)
 		require.NoError(t, err)
-		overlayPath := filepath.Join(directory, "overlay.json")
-		require.NoError(t, os.WriteFile(overlayPath, overlay, 0o644))
 		build := exec.Command("go", "build", "-overlay", overlayPath, "-o", executable, "github.com/wisp-registry/wisp/cmd/wisp")
 		build.Env = append(os.Environ(), "CGO_ENABLED=0")
 		testenv.RunCommand(t, build)

@@ -2,13 +2,14 @@ package mutation
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
+
+	"github.com/wisp-registry/wisp/internal/lab/buildoverlay"
 )
 
 func (m Mutation) buildBinary(ctx context.Context, temporaryDirectory, executable string) error {
@@ -33,21 +34,15 @@ func (m Mutation) writeOverlay(moduleDirectory, outputDirectory string) (string,
 	pattern, replacements := regexp.MustCompile(m.pattern), map[string]string{}
 	for _, path := range paths {
 		source, err := os.ReadFile(path)
-		if pattern.Match(source) && !strings.HasSuffix(path, "_test.go") {
-			replacements[path] = filepath.Join(outputDirectory, filepath.Base(path))
-			err = os.WriteFile(replacements[path], pattern.ReplaceAll(source, []byte(m.replacement)), 0o644)
-		}
 		if err != nil {
 			return "", err
+		}
+		if pattern.Match(source) && !strings.HasSuffix(path, "_test.go") {
+			replacements[path] = pattern.ReplaceAllString(string(source), m.replacement)
 		}
 	}
 	if len(replacements) == 0 {
 		return "", fmt.Errorf("no file in %s matches %s, the pattern of guard %s", m.directory, m.pattern, m.Guard)
 	}
-	encoded, err := json.Marshal(map[string]any{"Replace": replacements})
-	if err != nil {
-		return "", err
-	}
-	overlayPath := filepath.Join(outputDirectory, "overlay.json")
-	return overlayPath, os.WriteFile(overlayPath, encoded, 0o644)
+	return buildoverlay.WriteFiles(outputDirectory, replacements)
 }
