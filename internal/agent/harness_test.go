@@ -23,6 +23,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/localcluster"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/relay"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
@@ -152,22 +153,16 @@ type testRobot struct {
 
 func (s *testSite) newRobot() *testRobot {
 	s.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(s, err)
 	parent := s.TempDir()
 	// The path exceeds the size of a Unix socket address.
 	r := &testRobot{
-		site: s, directory: filepath.Join(parent, strings.Repeat("d", 120)), logPath: filepath.Join(parent, "log"),
-		endpoint: "https://" + listener.Addr().String(), token: s.siteToken,
+		site: s, directory: filepath.Join(parent, strings.Repeat("d", 120)), logPath: filepath.Join(parent, "log"), token: s.siteToken,
 	}
 	require.NoError(s, os.Mkdir(r.directory, 0o755))
-	go func() {
-		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
-			go r.proxyConnection(connection)
-		}
-	}()
+	var err error
+	r.endpoint, err = relay.Listen(s.Context(), "127.0.0.1:0", r.proxyConnection)
+	require.NoError(s, err)
 	s.Cleanup(func() {
-		require.NoError(s, listener.Close())
 		r.stopAgent(syscall.SIGKILL)
 		if log, err := os.ReadFile(r.logPath); err == nil && s.Failed() {
 			s.Logf("agent log:\n%s", log)
@@ -177,22 +172,12 @@ func (s *testSite) newRobot() *testRobot {
 }
 
 func (r *testRobot) proxyConnection(robot net.Conn) {
-	defer robot.Close()
 	if r.isUplinkDown.Load() {
 		return
 	}
 	r.openConnectionCount.Add(1)
 	defer r.openConnectionCount.Add(-1)
-	s := r.site
-	registry, err := net.Dial("tcp", strings.TrimPrefix(s.cluster.Nodes[0].Endpoint, "https://"))
-	if err != nil {
-		return
-	}
-	go func() {
-		defer registry.Close()
-		r.forwardBytes(registry, robot)
-	}()
-	r.forwardBytes(robot, registry)
+	relay.ForwardConnection(robot, r.site.cluster.Nodes[0].Endpoint, r.forwardBytes, r.forwardBytes)
 }
 
 func (r *testRobot) forwardBytes(output io.Writer, input io.Reader) {

@@ -18,6 +18,10 @@ func (c *Counter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+func (c *Counter) copyBytes(output io.Writer, input io.Reader) {
+	_, _ = io.Copy(output, io.TeeReader(input, c)) // Both sides detect a failure when their connections close.
+}
+
 // Uplink sums the payload of all its endpoints. Down is the direction toward the site. The zero value is ready.
 type Uplink struct{ Down, Up Counter }
 
@@ -26,6 +30,12 @@ func (u *Uplink) CountBytes() int64 { return u.Down.Load() + u.Up.Load() }
 
 // AddEndpoint returns an endpoint at listenAddress that leads to endpoint until ctx ends.
 func (u *Uplink) AddEndpoint(ctx context.Context, listenAddress, endpoint string) (string, error) {
+	return Listen(ctx, listenAddress, func(robot net.Conn) { ForwardConnection(robot, endpoint, u.Up.copyBytes, u.Down.copyBytes) })
+}
+
+// Listen returns an endpoint at listenAddress that accepts connections until ctx ends. It calls handle on a new
+// goroutine for each connection, and closes the connection when handle returns.
+func Listen(ctx context.Context, listenAddress string, handle func(robot net.Conn)) (string, error) {
 	listener, err := net.Listen("tcp", listenAddress)
 	if err != nil {
 		return "", err
@@ -37,22 +47,25 @@ func (u *Uplink) AddEndpoint(ctx context.Context, listenAddress, endpoint string
 			if err != nil {
 				return
 			}
-			go u.relayConnection(robot, strings.TrimPrefix(endpoint, "https://"))
+			go func() {
+				defer robot.Close()
+				handle(robot)
+			}()
 		}
 	}()
 	return "https://" + listener.Addr().String(), nil
 }
 
-// relayConnection closes both sides when either fails, which is how they learn of the failure.
-func (u *Uplink) relayConnection(robot net.Conn, address string) {
-	defer robot.Close()
-	node, err := net.Dial("tcp", address)
+// ForwardConnection connects robot to endpoint, with one copy function for each direction. It returns when
+// copyDown does. The caller then closes robot, which also closes the connection to endpoint.
+func ForwardConnection(robot net.Conn, endpoint string, copyUp, copyDown func(io.Writer, io.Reader)) {
+	node, err := net.Dial("tcp", strings.TrimPrefix(endpoint, "https://"))
 	if err != nil {
 		return
 	}
 	go func() {
 		defer node.Close()
-		_, _ = io.Copy(node, io.TeeReader(robot, &u.Up))
+		copyUp(node, robot)
 	}()
-	_, _ = io.Copy(robot, io.TeeReader(node, &u.Down))
+	copyDown(robot, node)
 }

@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/lab/testbed"
 	"github.com/wisp-registry/wisp/internal/localcluster"
-	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/credentials"
 	"github.com/wisp-registry/wisp/internal/registry/server"
@@ -94,14 +94,13 @@ func startBaseline(ctx context.Context, _ Options, directory string) (*registry,
 func waitUntilListening(ctx context.Context, address string) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	for {
-		if connection, err := net.Dial("tcp", address); err == nil {
-			return connection.Close()
-		}
-		if err := notify.Sleep(ctx, 20*time.Millisecond); err != nil {
+	return testbed.WaitUntil(ctx, 20*time.Millisecond, func() error {
+		connection, err := net.Dial("tcp", address)
+		if err != nil {
 			return err
 		}
-	}
+		return connection.Close()
+	})
 }
 
 // measureDiskUse returns the allocated bytes of one replica. It skips files that are deleted during the call.
