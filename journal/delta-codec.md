@@ -82,3 +82,40 @@ of bsdiff, zstd --patch-from and HDiffPatch, the default level's worst result wa
 On an idle core, the default level decodes the tuning Go pairs at 73-76 MB/s and the held-out C++ pairs at 22-39 MB/s
 (medians of 3 runs). It misses 20 MB/s on the 0.5 MB tuning libraries (14-15) and on the held-out Go pairs (10).
 `EstimateCost` returned 0.4 to 1.4 times the measured time, and was lowest on those Go pairs.
+
+## Large Go changes, second attempt
+
+New tuning pairs, stripped: esbuild 0.27.2 to 0.28.2 (108,786 bytes) and gopls 0.21.1 to 0.22.0 (567,574). In esbuild's profile,
+the flag mixer took 24% and slot lookups 19%. Changed instructions were 1.7 of 2.9 million symbol bits, and three quarters of
+those had a probability above 0.995.
+
+Speeds are from thread CPU time on a loaded machine, where the unchanged decoder varied from 8.5 to 11.8 MB/s between rounds.
+In one round it ran at 10.0 MB/s; with huge pages at 10.2; also loading all flag counters first at 10.6; and also without
+temporary arrays in the instruction loop at 11.8. The other changes were too small to time separately:
+
+| Change | esbuild bytes | Kept |
+|---|--:|---|
+| A flag for a symbol that equals the aligned one or its substitution | -1.0% | Yes |
+| The latest difference as a hint for constants | -1.8% | Yes |
+| The carry as a context for upper bytes | -0.6% | Yes |
+| No update after a well-predicted flag | -0.2% | Yes |
+| Magnitudes of the last 3 bytes as a context for new binary bytes | -0.4% | Yes |
+| The old byte as a context for its difference | -0.6% | Yes |
+| About half the contexts for matched content | +0.7% | 6 of 9 or 10, below the best level |
+| Gate period 40 instead of 100 | +0.7% | No |
+| A quarter of the symbol table | +1.0% | No |
+| A sixteenth of the priming | +0.2% | No |
+| No index of base instructions | +0.3% | No |
+| New flag counters start from the mixer's output | +0.4% | No |
+| A higher cost for consecutive mismatches | -1.5%, but gopls +0.7% | No |
+
+Together, in one round: 104,560 bytes, and 10.4 against 8.5 MB/s; at the best level 8.8 against 6.4. The small C++ library went
+from 14.5 to 17.2 MB/s, but from 14.3 to 10.9 at the best level. 20 MB/s is still missed. Assembly was not tried: the
+mixers are about half of the time, including their cache misses.
+
+## Reordered text
+
+Two source texts with shuffled lines took 1.03 and 1.07 times `zstd --patch-from`. On the second (294,405 bytes), a lower
+cost per match gained 2.0% and dearer mismatches a further 1.2%. From there, always searching the whole base gained 0.8%,
+and three times the candidates 0.6%. The matcher uses such parameters in text after 12 distant jumps within 4 KiB.
+The results are 0.98 and 1.023 (281,332 against 274,979), the latter within 1.02 plus 1 KiB by 170 bytes.

@@ -77,3 +77,34 @@ Windows share no state: 2 MiB of new random bytes repeated 20 times cost 6,295,5
 The expanded base and target of an 88 MB Go executable are 119 MB each, which with the model exceeds 256 MiB. Splitting it
 would lose the prediction of references, so the decoder keeps the expanded target in a temporary file until the base is
 freed. The peak RSS of that pull was 330 MiB.
+
+## Time to ready for new files, second attempt
+
+Same set-up, at load averages of 45 to 145, so the robot shared its cores. Each cell lists all runs, in seconds.
+The `baseline` tag itself varies by a second.
+
+| Variant | Installed strace | Bytes | New headers | Bytes |
+|---|--:|--:|--:|--:|
+| `baseline` (range of 10 runs) | 4.3 to 5.4 | 1.457 MB | 4.3 to 5.4 | 1.429 MB |
+| Before | 5.7, 5.7, 6.0, 6.3, 6.4 | 1.343 MB | 5.2, 5.6, 6.0, 6.2, 8.0 | 1.267 MB |
+| Only zstd | 4.5, 4.6, 5.1 | 1.437 MB | 4.7, 4.8, 6.0 | 1.505 MB |
+| 512 KiB that need no modelling first (`leadSize`) | 5.9, 5.9, 6.9 | 1.343 MB | 6.8, 6.9, 8.0 | 1.267 MB |
+| 1 MiB first | 4.6, 4.8, 5.1 | 1.433 MB | 5.5, 6.0, 6.8 | 1.267 MB |
+| 512 KiB first, a prototype of concurrent verification, the faster codec | 5.1, 5.3, 5.4, 5.4 | 1.343 MB | 4.8, 4.9, 5.6, 5.7 | 1.266 MB |
+| The same as committed (23683aa), beside other benchmarks | 5.8, 6.2, 6.7 | 1.343 MB | 6.6, 7.1, 9.0 | 1.266 MB |
+
+Sending cheap bundles first was expected to hide the encoder's latency. By itself it showed no gain: one 1 MiB bundle took
+2.5 s to encode and verify, and the first 3 MB of the headers already used zstd.
+
+HDiffPatch needs 1,315,236 and 1,113,488 bytes. Modelling sends 1.01 and 1.13 times that, and zstd about 1.09 and 1.3.
+Only zstd matched the baseline's time under load. The default keeps modelling: every site saves the bytes, and only
+sites that ask before precomputation ends wait for the encoder. The time target remains missed.
+
+The timing log also showed a file of the installed package being taken for weights (260,009 bytes against 78,104 with
+zstd), which bypassed the delta codec. Executables are now excluded from that codec. That update's size did not change.
+
+## Repeats within a file
+
+Bundles of new files start at 512 KiB, so repeats were lost in small files too. A run of chunks that occurred earlier in
+the same file is now a copied item, which the robot reads from a sparse temporary file. 2 MiB of random bytes repeated 20
+times cost at most 2,109,009 bytes instead of 6,295,548.
