@@ -25,18 +25,23 @@ import (
 var gateRoundCount = flag.Int("gate-rounds", 2, "rounds of four crashes in the tests of the start-up gate")
 
 // startTokenWriter creates tokens until stop is called, which returns the IDs of those that were acknowledged.
+// It waits for the first, because every later attempt may coincide with a crash.
 func startTokenWriter(t *testing.T, registry *client.Client) (stop func() []string) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var writer sync.WaitGroup
 	var acknowledged []string
+	firstWrite := make(chan struct{})
 	writer.Go(func() {
 		for ctx.Err() == nil {
 			request := protocol.CreateTokenRequest{Hash: protocol.HashToken(protocol.GenerateToken()), Scope: protocol.ScopePull}
 			if info, err := client.Call(ctx, registry, protocol.CreateToken, request); err == nil {
-				acknowledged = append(acknowledged, info.ID)
+				if acknowledged = append(acknowledged, info.ID); len(acknowledged) == 1 {
+					close(firstWrite)
+				}
 			}
 		}
 	})
+	<-firstWrite
 	return func() []string { cancel(); writer.Wait(); return acknowledged }
 }
 
