@@ -138,3 +138,11 @@ type PartRequest struct {
 	Offset int64         `cbor:"3,keyasint"`
 	Length int64         `cbor:"4,keyasint"`
 }
+
+// ListCodecIDs converts bundle codecs to the IDs of PlanRequest.Codecs and Plan.Codecs.
+func ListCodecIDs[Codec ~uint8](codecs []Codec) (ids []uint8) {
+	for _, codec := range codecs {
+		ids = append(ids, uint8(codec))
+	}
+	return ids
+}

@@ -73,9 +73,7 @@ func (s Saver) requestPlan(ctx context.Context, stored *index) (_ protocol.Plan,
 			return protocol.Plan{}, err
 		}
 	}
-	for _, codec := range bundle.SupportedCodecs() {
-		request.Codecs = append(request.Codecs, uint8(codec))
-	}
+	request.Codecs = protocol.ListCodecIDs(bundle.SupportedCodecs())
 	response, err := client.Call(ctx, s.Registry, protocol.CreatePlan, request)
 	if err != nil {
 		return protocol.Plan{}, err

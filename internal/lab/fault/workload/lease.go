@@ -62,9 +62,7 @@ func (w *worker) enrollRobot(ctx context.Context) (robotToken string, err error)
 
 func (w *worker) buildPlanRequest(ctx context.Context, reference protocol.Reference) (protocol.PlanRequest, error) {
 	request := protocol.PlanRequest{Repository: reference.Repository, Version: reference.Digest}
-	for _, codec := range bundle.SupportedCodecs() {
-		request.Codecs = append(request.Codecs, uint8(codec))
-	}
+	request.Codecs = protocol.ListCodecIDs(bundle.SupportedCodecs())
 	resolution, err := invokeUntilAnswered(ctx, w, protocol.Resolve, reference)
 	if err != nil {
 		return request, err
