@@ -54,7 +54,7 @@ func loadIdentity(path string) (*identity, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		created := &identity{FormatVersion: identityFormatVersion, KeySeed: make([]byte, ed25519.SeedSize)}
 		rand.Read(created.KeySeed)
-		return created, created.save(path)
+		return created, created.writeFile(path)
 	}
 	if err != nil {
 		return nil, err
@@ -79,7 +79,7 @@ func decodeIdentity(data []byte) (*identity, error) {
 	return &decoded, nil
 }
 
-func (i *identity) save(path string) error {
+func (i *identity) writeFile(path string) error {
 	return durable.WriteFile(path, protocol.Marshal(i), 0o600)
 }
 
@@ -108,7 +108,7 @@ func establishIdentity(ctx context.Context, config Config) (*identity, error) {
 	}
 	current.Enrollment, current.SettingsDigest = enrollment, settingsDigest
 	current.applyUpdate(enrollment.Update, true)
-	return current, current.save(path)
+	return current, current.writeFile(path)
 }
 
 func (i *identity) requestEnrollment(ctx context.Context, config Config) (protocol.Enrollment, error) {

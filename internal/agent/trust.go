@@ -107,7 +107,7 @@ func (k *trustKeeper) modifyIdentity(modify func(*identity)) error {
 	if modify(&next); slices.Equal(protocol.Marshal(next), protocol.Marshal(previous)) {
 		return nil
 	}
-	err := next.save(getIdentityPath(k.config.DataDirectory))
+	err := next.writeFile(getIdentityPath(k.config.DataDirectory))
 	if err == nil || next.Enrollment.Trust.Number == previous.Enrollment.Trust.Number {
 		k.current.Store(&next)
 		k.publishIdentity()

@@ -30,7 +30,7 @@ func Call[Request, Response any](ctx context.Context, client *Client, route prot
 // Do is Call for streamed bodies. Each attempt sends a new openBody() and passes the response to consume.
 // An error of either is retried like a network failure unless it is marked with Permanent.
 func (c *Client) Do(ctx context.Context, path string, openBody func() io.Reader, consume func(io.Reader) error) error {
-	return c.retry(ctx, func(current *connection) error {
+	return c.retryCall(ctx, func(current *connection) error {
 		body, err := protocol.Post(ctx, current, current.baseURL+path, openBody())
 		if err != nil {
 			return err
@@ -43,9 +43,9 @@ func (c *Client) Do(ctx context.Context, path string, openBody func() io.Reader,
 // Permanent marks a local failure that another attempt cannot fix.
 func Permanent(err error) error { return backoff.Permanent(err) }
 
-// retry runs attempt until it succeeds, fails permanently, or has failed for Config.RetryTimeout. An overloaded
+// retryCall runs attempt until it succeeds, fails permanently, or has failed for Config.RetryTimeout. An overloaded
 // registry is alive, so its delays do not count toward that timeout.
-func (c *Client) retry(ctx context.Context, attempt func(*connection) error) error {
+func (c *Client) retryCall(ctx context.Context, attempt func(*connection) error) error {
 	delays := backoff.ExponentialBackOff{InitialInterval: 20 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 2, MaxInterval: time.Second}
 	var deadline time.Time
 	for {

@@ -24,7 +24,7 @@ type Session struct {
 // OpenSession requests the site lease. The session lasts until ctx ends or Close is called.
 func (c *Client) OpenSession(ctx context.Context, request protocol.LeaseRequest) (*Session, error) {
 	var session *Session
-	err := c.retry(ctx, func(current *connection) (err error) {
+	err := c.retryCall(ctx, func(current *connection) (err error) {
 		session, err = openSession(ctx, current, request)
 		return err
 	})

@@ -59,7 +59,7 @@ func newDownloadHandler(next http.Handler) http.Handler {
 		case request.URL.Path != ReadPart.Path || socket == nil || !IsUplink(socket.TCPConn):
 		case hasBBR(socket.TCPConn):
 			expectedRate, _ := strconv.ParseUint(request.Header.Get(ExpectedRateHeader), 10, 32) // It is only a hint.
-			pacers.activate(request.Context(), socket.TCPConn, expectedRate)
+			pacers.activatePacer(request.Context(), socket.TCPConn, expectedRate)
 		default:
 			writer.Header().Set(ParallelHeader, "1")
 		}

@@ -42,9 +42,9 @@ const (
 // pacerSet maps each paced *net.TCPConn to the channel that wakes its goroutine. The zero value is ready.
 type pacerSet struct{ wakeups sync.Map }
 
-// activate paces connection, which carries the request of ctx, until it is idle. expectedRate, unless zero,
+// activatePacer paces connection, which carries the request of ctx, until it is idle. expectedRate, unless zero,
 // shortens the startup of a new connection.
-func (s *pacerSet) activate(ctx context.Context, connection *net.TCPConn, expectedRate uint64) {
+func (s *pacerSet) activatePacer(ctx context.Context, connection *net.TCPConn, expectedRate uint64) {
 	value, isRunning := s.wakeups.LoadOrStore(connection, make(chan struct{}, 1))
 	wakeup := value.(chan struct{})
 	select {

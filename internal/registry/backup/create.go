@@ -51,7 +51,7 @@ func (d Directory) CreateSnapshot(ctx context.Context, registry *client.Client) 
 	if err := durable.MakeDirectory(string(d), 0o700); err != nil {
 		return Result{}, err
 	}
-	lock, err := d.lock()
+	lock, err := d.acquireLock()
 	if err != nil {
 		return Result{}, err
 	}
@@ -59,7 +59,7 @@ func (d Directory) CreateSnapshot(ctx context.Context, registry *client.Client) 
 	if err := d.initializeIfEmpty(); err != nil {
 		return Result{}, err
 	}
-	if err := errors.Join(os.RemoveAll(d.join(temporaryDirectoryName)), os.Mkdir(d.join(temporaryDirectoryName), 0o700)); err != nil {
+	if err := errors.Join(os.RemoveAll(d.getPath(temporaryDirectoryName)), os.Mkdir(d.getPath(temporaryDirectoryName), 0o700)); err != nil {
 		return Result{}, err
 	}
 	source, isIntact := &downloader{directory: d, registry: registry}, map[object.Digest]bool{}

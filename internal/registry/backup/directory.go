@@ -47,12 +47,12 @@ type index struct {
 	Snapshots    []Snapshot `json:"snapshots"`
 }
 
-func (d Directory) join(elements ...string) string {
+func (d Directory) getPath(elements ...string) string {
 	return filepath.Join(string(d), filepath.Join(elements...))
 }
 
 func (d Directory) readIndex() (result index, err error) {
-	content, err := os.ReadFile(d.join(indexFileName))
+	content, err := os.ReadFile(d.getPath(indexFileName))
 	if err == nil {
 		err = json.Unmarshal(content, &result)
 	}
@@ -70,7 +70,7 @@ func (d Directory) writeIndex(content index) error {
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(d.join(indexFileName), encoded, 0o600)
+	return durable.WriteFile(d.getPath(indexFileName), encoded, 0o600)
 }
 
 // initializeIfEmpty refuses a directory that has other content than a backup.
@@ -85,8 +85,8 @@ func (d Directory) initializeIfEmpty() error {
 	return d.writeIndex(index{FormatVersion: formatVersion})
 }
 
-// lock excludes other writers until the result is closed.
-func (d Directory) lock() (io.Closer, error) {
+// acquireLock excludes other writers until the result is closed.
+func (d Directory) acquireLock() (io.Closer, error) {
 	lock := flock.New(string(d), flock.SetFlag(os.O_RDONLY))
 	isLocked, err := lock.TryLock()
 	if !isLocked {

@@ -36,12 +36,12 @@ var (
 // getObjectPath names a file that holds a zstd-compressed object stream of one object. Concatenated files are
 // therefore a request body of protocol.UploadObjects.
 func (d Directory) getObjectPath(digest object.Digest) string {
-	return d.join("objects", digest.Hex()[:2], digest.Hex())
+	return d.getPath("objects", digest.Hex()[:2], digest.Hex())
 }
 
 // writeObject does not sync: a file that a power loss truncates fails verification and is copied again.
 func (d Directory) writeObject(info object.Info, content io.Reader) error {
-	file, err := os.CreateTemp(d.join(temporaryDirectoryName), "")
+	file, err := os.CreateTemp(d.getPath(temporaryDirectoryName), "")
 	if err != nil {
 		return err
 	}

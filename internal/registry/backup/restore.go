@@ -51,7 +51,7 @@ func (d Directory) Restore(ctx context.Context, config client.Config, number int
 
 // reserveCounterFloor durably records the floor of a new restore.
 func (d Directory) reserveCounterFloor() (uint64, error) {
-	lock, err := d.lock()
+	lock, err := d.acquireLock()
 	if err != nil {
 		return 0, err
 	}

@@ -60,7 +60,7 @@ type encodedKeyPair struct {
 	Key         []byte `cbor:"2,keyasint"`
 }
 
-func (p encodedKeyPair) decode() (tls.Certificate, error) {
+func (p encodedKeyPair) decodeKeyPair() (tls.Certificate, error) {
 	return tls.X509KeyPair(p.Certificate, p.Key)
 }
 
@@ -96,8 +96,8 @@ func (c *Cluster) RotateKeys() error {
 	if err != nil {
 		return err
 	}
-	issuer, issuerErr := c.RegistryCA.decode()
-	subject, subjectErr := next.RegistryCA.decode()
+	issuer, issuerErr := c.RegistryCA.decodeKeyPair()
+	subject, subjectErr := next.RegistryCA.decodeKeyPair()
 	if err := errors.Join(issuerErr, subjectErr); err != nil {
 		return err
 	}
@@ -136,7 +136,7 @@ func (c *Cluster) WriteAuthority(directory string) error {
 // WriteNode durably writes what LoadNode reads to an existing directory, with a new certificate for hosts,
 // which are DNS names or IP addresses.
 func (c *Cluster) WriteNode(directory, name string, hosts []string) error {
-	issuer, err := c.RegistryCA.decode()
+	issuer, err := c.RegistryCA.decodeKeyPair()
 	if err != nil {
 		return err
 	}

@@ -56,7 +56,7 @@ func (m *EmbeddedMember) recoverQuorum(ctx context.Context, states []memberState
 	}
 	ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
 	defer cancel()
-	states = collectStates(ctx, m, listReportingNodes(states), fenceMember, m.fence, fenceRequest{Sender: m.config.Self, Generation: generation})
+	states = collectStates(ctx, m, listReportingNodes(states), fenceMember, m.fenceMember, fenceRequest{Sender: m.config.Self, Generation: generation})
 	return m.startGeneration(rule, states, generation)
 }
 
@@ -77,8 +77,8 @@ func (m *EmbeddedMember) startGeneration(rule recoveryRule, fenced []memberState
 	return m.startStagedInstance(false)
 }
 
-// fence stops the member, unless it is serving, and promises not to help establish an earlier generation.
-func (m *EmbeddedMember) fence(ctx context.Context, request fenceRequest) (memberState, error) {
+// fenceMember stops the member, unless it is serving, and promises not to help establish an earlier generation.
+func (m *EmbeddedMember) fenceMember(ctx context.Context, request fenceRequest) (memberState, error) {
 	if state, _ := m.getState(ctx, protocol.Empty{}); state.isServing() {
 		return memberState{}, protocol.Errorf(protocol.CodeConflict, "node %s has a quorum", m.config.Self.Name)
 	}

@@ -56,7 +56,7 @@ func getHighestPromise(states []memberState) (generation uint64) {
 // RegisterRoutes serves the routes that other members call. They work before Start returns.
 func (m *EmbeddedMember) RegisterRoutes(router *access.Router) {
 	access.Register(router, getMemberState, m.getState)
-	access.Register(router, fenceMember, m.fence)
+	access.Register(router, fenceMember, m.fenceMember)
 	access.Register(router, allowRecovery, m.allowRecovery)
 	router.Handle(admitLearner.Pattern(), admitLearner.Scope, admitLearner.NewStreamHandler(m.admitLearner))
 }

@@ -36,7 +36,7 @@ func (m *EmbeddedMember) runMaintenance(ctx context.Context) {
 				m.config.Logger.Warn("the metadata database has reached its quota; compacting it", "size", instance.Backend().Size())
 				err, quotaCheckTime = instance.recoverFromQuota(ctx), time.Now().Add(quotaRetryInterval)
 			} else if time.Now().After(defragmentationTime) {
-				err = instance.defragment(max(minReclaimableBytes, instance.Backend().SizeInUse()))
+				err = instance.defragmentDatabase(max(minReclaimableBytes, instance.Backend().SizeInUse()))
 				defragmentationTime = time.Now().Add(rand.N(maxDefragmentationInterval))
 			}
 			return struct{}{}, errors.Join(err, m.evictRemovedNodes(ctx, instance))
@@ -62,8 +62,8 @@ func (m *EmbeddedMember) evictRemovedNodes(ctx context.Context, instance *etcdIn
 	return nil
 }
 
-// defragment rewrites the database file if that frees more than minFreedBytes.
-func (i *etcdInstance) defragment(minFreedBytes int64) error {
+// defragmentDatabase rewrites the database file if that frees more than minFreedBytes.
+func (i *etcdInstance) defragmentDatabase(minFreedBytes int64) error {
 	if database := i.Backend(); database.Size()-database.SizeInUse() > minFreedBytes {
 		return database.Defrag()
 	}

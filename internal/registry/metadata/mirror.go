@@ -38,7 +38,7 @@ func NewMirror[V any](ctx context.Context, table *Table[V]) (*Mirror[V], error) 
 	m.syncs = batch.NewReader(func(ctx context.Context, key struct{}) (struct{}, error) {
 		return key, m.waitForCurrentRevision(ctx)
 	})
-	if err := m.reload(ctx); err != nil {
+	if err := m.reloadTable(ctx); err != nil {
 		return nil, err
 	}
 	table.store.background.Go(m.followTable)
@@ -130,7 +130,7 @@ func (m *Mirror[V]) followTable() {
 		if ctx.Err() == nil {
 			m.table.store.logger.Warn("metadata watch failed; reloading the table", "error", err)
 		}
-		for ; err != nil; err = m.reload(ctx) {
+		for ; err != nil; err = m.reloadTable(ctx) {
 			select {
 			case <-ctx.Done():
 				return
@@ -140,7 +140,7 @@ func (m *Mirror[V]) followTable() {
 	}
 }
 
-func (m *Mirror[V]) reload(ctx context.Context) error {
+func (m *Mirror[V]) reloadTable(ctx context.Context) error {
 	snapshot, revision, err := m.table.List(ctx, "")
 	if err != nil {
 		return err
