@@ -27,6 +27,8 @@ const (
 	DefaultNodeCount = 3
 	// DescriptionFileName is the file in Options.Directory that holds the Description of a ready cluster.
 	DescriptionFileName = "cluster.json"
+
+	descriptionFormatVersion = 1
 )
 
 // Options configures Start.
@@ -43,6 +45,7 @@ type Options struct {
 
 // Description is the content of cluster.json.
 type Description struct {
+	FormatVersion  int     `json:"format_version"`
 	CAFile         string  `json:"ca_file"`
 	AdminToken     string  `json:"admin_token"`
 	AdminTokenFile string  `json:"admin_token_file"`
@@ -100,6 +103,7 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	if err := starts.Wait(); err != nil {
 		return err
 	}
+	c.FormatVersion = descriptionFormatVersion
 	content, err := json.MarshalIndent(c.Description, "", "  ")
 	if err != nil {
 		return err

@@ -52,6 +52,7 @@ func startCluster(t *testing.T, directory string, flags ...string) *clusterProce
 		content, err := os.ReadFile(filepath.Join(directory, localcluster.DescriptionFileName))
 		return err == nil && json.Unmarshal(content, &cluster.Description) == nil && isRunning(cluster.Nodes[0].PID)
 	}, waitTimeout, pollInterval)
+	require.Equal(t, 1, cluster.FormatVersion)
 	return cluster
 }
 
