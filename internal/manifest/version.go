@@ -13,7 +13,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
-// ArtifactPlatform, with an empty file list, is the only platform of a version that robots cannot run.
+// ArtifactPlatform is the only platform of a version that robots cannot run. Its file list is empty.
 const ArtifactPlatform = "unknown/unknown"
 
 const (
