@@ -24,24 +24,23 @@ import (
 
 var gateRoundCount = flag.Int("gate-rounds", 2, "rounds of four crashes in the tests of the start-up gate")
 
+func createPullToken(ctx context.Context, registry *client.Client) (protocol.TokenInfo, error) {
+	request := protocol.CreateTokenRequest{Hash: protocol.HashToken(protocol.GenerateToken()), Scope: protocol.ScopePull}
+	return client.Call(ctx, registry, protocol.CreateToken, request)
+}
+
 // startTokenWriter creates tokens until stop is called, which returns the IDs of those that were acknowledged.
-// It waits for the first, because every later attempt may coincide with a crash.
 func startTokenWriter(t *testing.T, registry *client.Client) (stop func() []string) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var writer sync.WaitGroup
 	var acknowledged []string
-	firstWrite := make(chan struct{})
 	writer.Go(func() {
 		for ctx.Err() == nil {
-			request := protocol.CreateTokenRequest{Hash: protocol.HashToken(protocol.GenerateToken()), Scope: protocol.ScopePull}
-			if info, err := client.Call(ctx, registry, protocol.CreateToken, request); err == nil {
-				if acknowledged = append(acknowledged, info.ID); len(acknowledged) == 1 {
-					close(firstWrite)
-				}
+			if info, err := createPullToken(ctx, registry); err == nil {
+				acknowledged = append(acknowledged, info.ID)
 			}
 		}
 	})
-	<-firstWrite
 	return func() []string { cancel(); writer.Wait(); return acknowledged }
 }
 
@@ -100,6 +99,9 @@ func runCrashRounds(t *testing.T, directory string, nodeCount int, damageDisks d
 		processes[index] = startProcess(t, node.Command...)
 	}
 	registry := cluster.newClient()
+	cluster.waitUntilHealthy()
+	firstToken, err := createPullToken(t.Context(), registry) // Every attempt of the writer may coincide with a crash.
+	require.NoError(t, err)
 	stopWriter := startTokenWriter(t, registry)
 	random := rand.New(rand.NewPCG(1, uint64(nodeCount)))
 	for range *gateRoundCount {
@@ -107,7 +109,7 @@ func runCrashRounds(t *testing.T, directory string, nodeCount int, damageDisks d
 		runCrashRound(t, random, cluster.Nodes, processes, damageDisks)
 	}
 	cluster.waitUntilHealthy()
-	requireTokens(t, registry, stopWriter())
+	requireTokens(t, registry, append(stopWriter(), firstToken.ID))
 }
 
 func runCrashRound(t *testing.T, random *rand.Rand, nodes []*localcluster.Node, processes []*exec.Cmd, damageDisks diskFault) {
