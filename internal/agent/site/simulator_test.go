@@ -17,6 +17,8 @@ const (
 	// The second version of the tag consists of segmentCount segments, and the first of a prefix of them.
 	segmentCount, firstSegmentCount = 400, 150
 	windowSegments                  = site.WindowSize / protocol.SegmentSize
+	// maxHolderLagSegments models MaxHolderLag of package transfer.
+	maxHolderLagSegments = 6
 	// leaseLatency is two handshakes and a request, and probeLatency the wait for a holder that does not answer.
 	leaseLatency, probeLatency = 2 * time.Second, 2500 * time.Millisecond
 	// detectionLatency is the time for which a peer's last state outlives its reachability.
@@ -40,14 +42,12 @@ type faultState struct {
 
 // simulatedRobot holds a prefix of the segments. Its machine is nil while it is powered off.
 type simulatedRobot struct {
-	name       string
-	machine    *site.Machine
-	startTime  time.Duration
-	published  site.Member
-	viewBuffer site.View
-	contacts   []contact
-	// leaseEpoch is the epoch of the robot's latest request for segments.
-	leaseEpoch     uint64
+	name           string
+	machine        *site.Machine
+	startTime      time.Duration
+	published      site.Member
+	viewBuffer     site.View
+	contacts       []contact
 	answerTime     time.Duration
 	storedCount    int
 	requestedCount int
@@ -78,8 +78,6 @@ type simulation struct {
 	lease           lease.Record
 	downloadedCount int
 	faultCount      int
-	// holderLagCount counts the repeated segments that an unreachable robot had synced.
-	holderLagCount int
 	// tagMoveTime is when the second version is released.
 	tagMoveTime time.Duration
 }
@@ -209,19 +207,9 @@ func (s *simulation) stepDownload(r *simulatedRobot, view site.View, replicatedC
 	}
 	requestable := site.CountRequestableSegments(int64(r.inFlightCount)*protocol.SegmentSize, int64(max(r.storedCount-replicatedCount, 0))*protocol.SegmentSize)
 	requestedCount := max(min(requestable, simulatedSizes[version]-r.requestedCount), 0)
-	if requestedCount > 0 && r.inFlightCount == 0 && r.leaseEpoch != s.lease.Epoch {
-		r.leaseEpoch = s.lease.Epoch
-		s.recordHolderLag(r)
-	}
 	r.inFlightCount += requestedCount
 	r.requestedCount += requestedCount
 	s.downloadedCount += requestedCount
-}
-
-// recordHolderLag accounts for the limit of a holder: it may lack one window of what the newest replica has.
-func (s *simulation) recordHolderLag(leader *simulatedRobot) {
-	newest := slices.MaxFunc(s.robots, func(left, right *simulatedRobot) int { return left.syncedCount - right.syncedCount })
-	s.holderLagCount += min(max(newest.syncedCount-leader.storedCount, 0), windowSegments)
 }
 
 // exchangeWithPeers copies segments and states from reachable robots, and returns the resulting view.
@@ -240,13 +228,16 @@ func (s *simulation) exchangeWithPeers(r *simulatedRobot) (view site.View, repli
 	for _, peer := range r.contacts {
 		if s.now < peer.expiryTime {
 			view, replicatedCount = append(view, peer.member), max(replicatedCount, peer.syncedCount)
-			if peer.syncedCount+windowSegments >= r.storedCount && !peer.member.IsStalled() {
-				holders = append(holders, peer.member.Name)
-			}
 		}
 	}
 	if !slices.ContainsFunc(view[1:], func(peer site.Member) bool { return !peer.IsStalled() }) {
 		replicatedCount = r.syncedCount
+	}
+	minHolderCount := replicatedCount - maxHolderLagSegments
+	for _, peer := range r.contacts {
+		if s.now < peer.expiryTime && peer.syncedCount >= minHolderCount && !peer.member.IsStalled() {
+			holders, replicatedCount = append(holders, peer.member.Name), min(replicatedCount, peer.syncedCount)
+		}
 	}
 	r.describeContent(&view[0], holders)
 	r.viewBuffer = view
@@ -324,5 +315,5 @@ func (s *simulation) findHolder() *simulatedRobot {
 }
 
 func (s *simulation) violatesSingleTransfer() bool {
-	return s.downloadedCount > segmentCount+s.faultCount*windowSegments+s.holderLagCount
+	return s.downloadedCount > segmentCount+s.faultCount*windowSegments
 }

@@ -7,9 +7,9 @@ import (
 	"github.com/bits-and-blooms/bitset"
 )
 
-// maxHolderLag is how many of this robot's bytes a holder may lack: the download window, and as much again
-// for delayed announcements.
-const maxHolderLag = 2 << 20
+// MaxHolderLag is how many replicated bytes a holder may lack. The download window waits for every holder, so
+// this is the most that a slow peer can take from it.
+const MaxHolderLag = 384 << 10
 
 // replicationTimeout is how long the download window waits for peers of which none makes progress.
 const replicationTimeout = 5 * time.Second
@@ -24,8 +24,11 @@ type Progress struct {
 	// UnreplicatedBytes is the part of LocalBytes that no live peer has synced to disk. If no peer is able to
 	// store the transfer, or none has made progress for 5 s, it is the part that this robot has not synced.
 	UnreplicatedBytes int64
-	// Holders names the live peers that have synced all but at most 2 MiB of LocalBytes, sorted.
+	// Holders names the live peers that lack at most MaxHolderLag more than UnreplicatedBytes, sorted.
 	Holders []string
+	// WindowBytes counts against the download window: the most bytes that one of Holders has not synced, and at
+	// least UnreplicatedBytes. Any holder may be the only one that survives a failure.
+	WindowBytes int64
 	// ServedBytes is the size of the segments that this process has sent to peers.
 	ServedBytes int64
 	// IsComplete reports that this robot holds every segment of every part.
@@ -73,9 +76,11 @@ func (t *Transfer) Progress() Progress {
 	if !t.expectsReplicaLocked(replicas) || t.replicationTimer.checkTimeout(progress, t.store.changed.Broadcast) {
 		progress.UnreplicatedBytes = progress.LocalBytes - syncedBytes
 	}
+	progress.WindowBytes = progress.UnreplicatedBytes
 	for _, other := range replicas {
-		if !other.HasWriteFailure && t.countUnreplicatedLocked(other) <= maxHolderLag {
+		if lag := t.countUnreplicatedLocked(other); !other.HasWriteFailure && lag <= progress.UnreplicatedBytes+MaxHolderLag {
 			progress.Holders = append(progress.Holders, other.name)
+			progress.WindowBytes = max(progress.WindowBytes, lag)
 		}
 	}
 	return progress

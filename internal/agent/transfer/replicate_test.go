@@ -281,3 +281,26 @@ func measureDownload(b *testing.B, robots []testRobot, plan testPlan, uplink *ra
 	b.ReportMetric(float64(progress.ServedBytes)/float64(progress.LocalBytes), "origin-copies")
 	b.ReportMetric(float64(maxUnreplicatedBytes>>10), "max-unreplicated-KiB")
 }
+
+func TestWindowCountsTheLagOfEveryHolder(t *testing.T) {
+	t.Parallel()
+	robots, meshes := startRobots(t, 1)
+	plan := newTestPlan("plan", 40*segmentSize)
+	origin := robots[0].startDownload(t, plan)
+	plan.putSegments(t, origin, 0, Range{0, 20})
+	for name, syncedCount := range map[string]uint32{"newest": 20, "lagging": 16, "slow": 10} {
+		other, _ := startMesh(t, name)
+		synced := inventory{Partial: map[int]protocol.IndexSet{0: {0, syncedCount}}}
+		other.SetState(stateTopic, protocol.Marshal([]announcement{{Plan: plan.id, Present: synced, Synced: synced}}))
+		meshes = append(meshes, other)
+	}
+	peertest.Connect(t, meshes...)
+	peertest.WaitUntil(t, func() bool {
+		origin.store.mutex.Lock()
+		defer origin.store.mutex.Unlock()
+		origin.store.refreshMembersLocked()
+		return len(origin.listReplicasLocked()) == 3
+	})
+	require.Equal(t, []string{"lagging", "newest"}, origin.Progress().Holders)
+	require.EqualValues(t, 4*segmentSize, origin.Progress().WindowBytes)
+}

@@ -155,7 +155,7 @@ func (p *pipeline) requestSegments(ctx context.Context, descriptor protocol.Desc
 		err := p.waitUntil(ctx, func() bool {
 			next = findNextRange(p.transfer.FindMissing(descriptor.Index), nextSegment)
 			// A segment is stored before it leaves inFlightBytes, so this order of reads never undercounts.
-			maxSegmentCount = site.CountRequestableSegments(p.inFlightBytes.Load(), p.transfer.Progress().UnreplicatedBytes)
+			maxSegmentCount = site.CountRequestableSegments(p.inFlightBytes.Load(), p.transfer.Progress().WindowBytes)
 			return next.SegmentCount == 0 || maxSegmentCount > 0
 		})
 		if err != nil || next.SegmentCount == 0 {

@@ -201,9 +201,9 @@ func (u *Updater) publishTransfers() {
 		plan, progress := stored.Plan(), stored.Progress()
 		plans = append(plans, site.Plan{ID: plan.ID, Manifest: plan.Manifest, Mode: plan.Mode, IsComplete: progress.IsComplete, StoredMebibytes: progress.LocalBytes >> 20})
 		if stored == u.origin {
-			// Until the window is exceeded, every member holds all bytes except for the window.
+			// At first no member lags by more than MaxHolderLag, even if it has not adopted the plan yet.
 			download = site.Download{Manifest: plan.Manifest, Plan: plan.ID, Holders: u.coordinator.Snapshot().View.ListNames()}
-			if progress.LocalBytes > site.WindowSize {
+			if progress.LocalBytes > transfer.MaxHolderLag {
 				download.Holders = append(download.Holders[:1], progress.Holders...)
 			}
 		}
