@@ -133,7 +133,9 @@ func (c *pacingController) computeRate(now time.Time, info *unix.TCPInfo) float6
 	}
 	c.isLinkRateMeasured = linkRate > minLinkRate
 	queueDelay := latest.roundTripTime - baseRoundTrip
-	if queueDelay > fullQueueDelay {
+	// A delay spike during slow start must not end the startup far below the rate that the site had before.
+	isBelowExpectedRate := len(c.samples) < rateSampleCount && linkRate < c.expectedRate
+	if queueDelay > fullQueueDelay && !isBelowExpectedRate {
 		// The link is busy, so the current rate is its rate. A burst of acknowledgments inflates the maximum.
 		linkRate, c.hasFilledLink = max(minLinkRate, latest.deliveryRate), true
 	}
@@ -143,7 +145,7 @@ func (c *pacingController) computeRate(now time.Time, info *unix.TCPInfo) float6
 		}
 		return linkRate * max(1+steadyResponse*(targetQueueDelay-queueDelay).Seconds()/baseRoundTrip.Seconds(), minPacingGain)
 	}
-	return max(linkRate, c.expectedRate/startupGain) * (startupGain - (startupGain-1)*queueDelay.Seconds()/fullQueueDelay.Seconds())
+	return max(linkRate, c.expectedRate/startupGain) * max(startupGain-(startupGain-1)*queueDelay.Seconds()/fullQueueDelay.Seconds(), minPacingGain)
 }
 
 func (c *pacingController) addSample(now time.Time, info *unix.TCPInfo) pacingSample {
