@@ -172,7 +172,9 @@ func TestNodeRecoversFromFullDisk(t *testing.T) {
 	require.NoError(t, filesystem.ReleaseSpace())
 
 	cluster.waitUntilHealthy()
-	requireTokens(t, cluster.newClient(), stopWriter())
+	lastToken, err := createPullToken(t.Context(), cluster.newClient()) // The writer may still be in its backoff.
+	require.NoError(t, err)
+	requireTokens(t, cluster.newClient(), append(stopWriter(), lastToken.ID))
 	require.Equal(t, expected.Sequence+1, cluster.pushFile("two", "app:stable").Sequence)
 	cluster.requireSuccess("fsck")
 }
