@@ -133,9 +133,7 @@ func (c *pacingController) computeRate(now time.Time, info *unix.TCPInfo) float6
 	}
 	c.isLinkRateMeasured = linkRate > minLinkRate
 	queueDelay := latest.roundTripTime - baseRoundTrip
-	// A delay spike during slow start must not end the startup far below the rate that the site had before.
-	isBelowExpectedRate := len(c.samples) < rateSampleCount && linkRate < c.expectedRate
-	if queueDelay > fullQueueDelay && !isBelowExpectedRate {
+	if queueDelay > fullQueueDelay {
 		// The link is busy, so the current rate is its rate. A burst of acknowledgments inflates the maximum.
 		linkRate, c.hasFilledLink = max(minLinkRate, latest.deliveryRate), true
 	}
@@ -145,7 +143,7 @@ func (c *pacingController) computeRate(now time.Time, info *unix.TCPInfo) float6
 		}
 		return linkRate * max(1+steadyResponse*(targetQueueDelay-queueDelay).Seconds()/baseRoundTrip.Seconds(), minPacingGain)
 	}
-	return max(linkRate, c.expectedRate/startupGain) * max(startupGain-(startupGain-1)*queueDelay.Seconds()/fullQueueDelay.Seconds(), minPacingGain)
+	return max(linkRate, c.expectedRate/startupGain) * (startupGain - (startupGain-1)*queueDelay.Seconds()/fullQueueDelay.Seconds())
 }
 
 func (c *pacingController) addSample(now time.Time, info *unix.TCPInfo) pacingSample {

@@ -39,14 +39,3 @@ func TestPacingFillsLinkWithShortQueue(t *testing.T) {
 		}
 	}
 }
-
-func TestDelaySpikeBelowExpectedRateDoesNotEndStartup(t *testing.T) {
-	t.Parallel()
-	controller := pacingController{expectedRate: 240e3}
-	var actual float64
-	for step, roundTrip := range []uint32{600e3, 950e3, 600e3} {
-		actual = controller.computeRate(time.Time{}.Add(time.Duration(step)*pacingInterval), &unix.TCPInfo{Rtt: roundTrip, Min_rtt: 600e3})
-		require.Positive(t, actual)
-	}
-	require.InDelta(t, controller.expectedRate, actual, 1)
-}
