@@ -13,14 +13,13 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/gc/gctest"
 	"github.com/wisp-registry/wisp/internal/registry/lease"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 // createPlan returns the ID of the plan for image, followed by the digests of its parts.
 func (f fixture) createPlan(image gctest.Image, bases ...object.Digest) []object.Digest {
 	request := protocol.PlanRequest{Repository: testRepository, Version: image.Version, Manifest: image.Manifest, Bases: bases}
-	for _, codec := range bundle.SupportedCodecs() {
-		request.Codecs = append(request.Codecs, uint8(codec))
-	}
+	request.Codecs = protocol.ListCodecIDs(bundle.SupportedCodecs())
 	trust := callRoute(f, protocol.GetTrust, protocol.Empty{})
 	plan, err := callRoute(f, protocol.CreatePlan, request).Plan.Verify(trust)
 	require.NoError(f.t, err)
@@ -66,7 +65,7 @@ func TestPlanOutlivesItsVersionOnlyWhilePinned(t *testing.T) {
 
 func TestPlanSucceedsWithPartlyCollectedBase(t *testing.T) {
 	f := newFixture(t, 1)
-	content := gctest.GenerateContent(1, fileSize)
+	content := testenv.GenerateContent(1, fileSize)
 	base := gctest.NewImage(t, nil, content)
 	require.NoError(t, base.StoreObjects(t.Context(), f.Nodes[0].Packs, base.Digests[1:]))
 	target := f.pushImage(gctest.NewImage(t, nil, content[1:]))

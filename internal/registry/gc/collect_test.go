@@ -19,6 +19,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/gc/gctest"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestCollectionFreesOnlyUnsharedFiles(t *testing.T) {
@@ -43,7 +44,7 @@ func TestCollectionFreesOnlyUnsharedFiles(t *testing.T) {
 
 func TestChunksOfLargeFilesAndConfigsSurvive(t *testing.T) {
 	f := newFixture(t, 1)
-	config, large := gctest.GenerateContent(1, 2*pack.ChunkSize+1), gctest.GenerateContent(2, 20*pack.ChunkSize)
+	config, large := testenv.GenerateContent(1, 2*pack.ChunkSize+1), testenv.GenerateContent(2, 20*pack.ChunkSize)
 	deleted := f.pushImage(gctest.NewImage(t, config, large))
 	f.pushImage(gctest.NewImage(t, config, large[:5*pack.ChunkSize+1]))
 	f.deleteImage(deleted)
@@ -168,7 +169,7 @@ func (r *fixedRoots) ListRoots(context.Context) (gc.Roots, error) { return gc.Ro
 
 func TestProviderRootsAreKeptAndChecked(t *testing.T) {
 	f := newFixture(t, 1)
-	node, image := f.Nodes[0], gctest.NewImage(t, nil, gctest.GenerateContent(1, 3*pack.ChunkSize))
+	node, image := f.Nodes[0], gctest.NewImage(t, nil, testenv.GenerateContent(1, 3*pack.ChunkSize))
 	require.NoError(t, image.StoreObjects(t.Context(), node.Packs, image.Digests))
 	roots := &fixedRoots{Objects: []object.Digest{image.Digests[0]}, CachedObjects: []object.Digest{object.ComputeDigest([]byte("absent"))}}
 	collector := gc.NewService(node.Metadata, node.Packs, nil)

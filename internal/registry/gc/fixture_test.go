@@ -13,6 +13,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/gc/gctest"
 	"github.com/wisp-registry/wisp/internal/registry/ingest"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 const (
@@ -37,16 +38,14 @@ func wrapCluster(t *testing.T, cluster *servertest.Cluster) fixture {
 
 func callRoute[Request, Response any](f fixture, route protocol.Route[Request, Response], request Request) Response {
 	f.t.Helper()
-	response, err := client.Call(f.t.Context(), f.admin, route, request)
-	require.NoError(f.t, err)
-	return response
+	return servertest.CallRoute(f.t, f.admin, route, request)
 }
 
 // newImage returns an image with one file of fileSize bytes for each of seeds.
 func (f fixture) newImage(seeds ...int) gctest.Image {
 	var contents [][]byte
 	for _, seed := range seeds {
-		contents = append(contents, gctest.GenerateContent(seed, fileSize))
+		contents = append(contents, testenv.GenerateContent(seed, fileSize))
 	}
 	return gctest.NewImage(f.t, nil, contents...)
 }

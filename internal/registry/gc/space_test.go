@@ -36,8 +36,8 @@ func TestCollectionRepacksOnFullDisk(t *testing.T) {
 	var images []gctest.Image
 	var err error
 	for seed := 0; err == nil; seed += 2 {
-		shared = append(shared, gctest.GenerateContent(seed, 1<<20))
-		image := gctest.NewImage(t, nil, append(shared, gctest.GenerateContent(seed+1, 7<<20))...)
+		shared = append(shared, testenv.GenerateContent(seed, 1<<20))
+		image := gctest.NewImage(t, nil, append(shared, testenv.GenerateContent(seed+1, 7<<20))...)
 		images, err = append(images, image), f.tryPush(image, image.Reference(testRepository))
 	}
 	require.ErrorContains(t, err, "disk is full")

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 // readGoDistribution returns real software: the sources and binaries of the Go installation.
@@ -26,7 +28,7 @@ func readGoDistribution(b *testing.B) (contents [][]byte) {
 
 func generateContents(count, size int) (contents [][]byte) {
 	for seed := range count {
-		contents = append(contents, generateContent(seed, size))
+		contents = append(contents, testenv.GenerateContent(seed, size))
 	}
 	return contents
 }
@@ -65,7 +67,7 @@ func BenchmarkThroughput(b *testing.B) {
 func BenchmarkSmallCommit(b *testing.B) {
 	nodes := startCluster(b, 3)
 	for seed := 0; b.Loop(); seed++ {
-		content := generateContent(seed, 64<<10)
+		content := testenv.GenerateContent(seed, 64<<10)
 		nodes[0].commitObjects(b, content)
 		nodes[1].requireObjects(b, content)
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -228,10 +227,4 @@ func completeReplication(t testing.TB, nodes []*testNode) {
 func waitUntil(t testing.TB, condition func() bool) {
 	t.Helper()
 	require.Eventually(t, condition, time.Minute, 10*time.Millisecond)
-}
-
-func generateContent(seed, size int) []byte {
-	content := make([]byte, size)
-	_, _ = rand.NewChaCha8(object.ComputeDigest(fmt.Append(nil, seed))).Read(content)
-	return content
 }

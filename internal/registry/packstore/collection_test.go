@@ -14,6 +14,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestCondemnedPackIsReadableButMissing(t *testing.T) {
@@ -36,7 +37,7 @@ func TestCondemnedPackIsReadableButMissing(t *testing.T) {
 func TestLargeObjectIsMissingIfAnyChunkIsCondemned(t *testing.T) {
 	t.Parallel()
 	node := startCluster(t, 1)[0]
-	digests := node.commitObjects(t, generateContent(1, 2*targetPackSize))
+	digests := node.commitObjects(t, testenv.GenerateContent(1, 2*targetPackSize))
 	node.requireMissing(t, digests)
 	locations, err := node.findLocations(digests...)
 	require.NoError(t, err)
@@ -51,7 +52,7 @@ func TestLargeObjectIsMissingIfAnyChunkIsCondemned(t *testing.T) {
 func TestOpenReaderFollowsRepackedObject(t *testing.T) {
 	t.Parallel()
 	nodes := startCluster(t, 3)
-	expected := generateContent(1, 2*pack.ChunkSize)
+	expected := testenv.GenerateContent(1, 2*pack.ChunkSize)
 	digests := nodes[0].commitObjects(t, expected)
 	reader, err := nodes[1].OpenObject(t.Context(), digests[0])
 	require.NoError(t, err)

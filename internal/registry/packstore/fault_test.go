@@ -13,9 +13,10 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
-var testContent = generateContent(1, 10_000)
+var testContent = testenv.GenerateContent(1, 10_000)
 
 // startClusterWithPack returns 3 nodes that each hold and have indexed one pack with testContent.
 func startClusterWithPack(t *testing.T) ([]*testNode, []object.Digest) {
@@ -97,7 +98,7 @@ func TestPlacementFallsBackToRemainingNodes(t *testing.T) {
 		node.stopStore(t)
 	}
 	for seed := range 10 {
-		nodes[0].commitObjects(t, generateContent(seed, 100))
+		nodes[0].commitObjects(t, testenv.GenerateContent(seed, 100))
 	}
 	require.Len(t, nodes[0].listFiles(t, "replicas/*"), 10)
 	require.Len(t, nodes[1].listFiles(t, "replicas/*"), 10)
@@ -113,7 +114,7 @@ func TestThirdWriteCompletesAfterCommitWithoutRepair(t *testing.T) {
 		case <-request.Context().Done():
 		}
 	})
-	nodes[0].commitObjects(t, generateContent(2, 100))
+	nodes[0].commitObjects(t, testenv.GenerateContent(2, 100))
 	close(committed)
 	nodes[0].waitForReplication(t)
 }
@@ -135,7 +136,7 @@ func TestPausedNodeIsBypassedUntilItAnswers(t *testing.T) {
 	})
 	for seed := range 10 {
 		nodes[0].requireObjects(t, testContent)
-		digests = append(digests, nodes[0].commitObjects(t, generateContent(seed, 100))...)
+		digests = append(digests, nodes[0].commitObjects(t, testenv.GenerateContent(seed, 100))...)
 	}
 	nodes[0].requireMissing(t, digests)
 	require.Zero(t, requestCount.Load())

@@ -7,12 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestRepackingSpansBuffersAndPacksAndSkipsCorruptReplica(t *testing.T) {
 	t.Parallel()
 	node := startCluster(t, 2)[0]
-	contents := append(generateContents(maxUnindexedCopies+10, 50), generateContent(-1, 2*readAheadSize))
+	contents := append(generateContents(maxUnindexedCopies+10, 50), testenv.GenerateContent(-1, 2*readAheadSize))
 	digests := node.commitObjects(t, contents...)
 	condemned := node.listPacks(t)
 	node.condemnPacks(t, condemned...)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestObjectsAreImmediatelyReadableThroughEveryNode(t *testing.T) {
@@ -20,7 +21,7 @@ func TestObjectsAreImmediatelyReadableThroughEveryNode(t *testing.T) {
 	sizes := []int64{0, 1, 5000, pack.ChunkSize - 1, pack.ChunkSize, pack.ChunkSize + 1, 2 * pack.ChunkSize, targetPackSize + 12345}
 	var contents [][]byte
 	for seed, size := range sizes {
-		contents = append(contents, generateContent(seed, int(size)))
+		contents = append(contents, testenv.GenerateContent(seed, int(size)))
 	}
 	for _, nodeCount := range []int{1, 2, 5} {
 		t.Run(fmt.Sprintf("%d nodes", nodeCount), func(t *testing.T) {
@@ -63,7 +64,7 @@ func TestAbsentObjectsAreReported(t *testing.T) {
 func TestRepeatedChunksAreCompressedAndStoredOnce(t *testing.T) {
 	t.Parallel()
 	node := startCluster(t, 1)[0]
-	content := bytes.Repeat(generateContent(1, 8192), 20*pack.ChunkSize/8192)
+	content := bytes.Repeat(testenv.GenerateContent(1, 8192), 20*pack.ChunkSize/8192)
 	node.commitObjects(t, content)
 	node.requireObjects(t, content)
 	require.Less(t, node.getSummary(t).PackBytes, int64(2*8192))
@@ -76,7 +77,7 @@ func TestReadErrorStoresNoObjectAndKeepsWriterUsable(t *testing.T) {
 	defer writer.Close()
 	var truncated []object.Digest
 	for _, size := range []int{100, 2 * pack.ChunkSize, 2*pack.ChunkSize + 100} {
-		content := generateContent(size, size)
+		content := testenv.GenerateContent(size, size)
 		truncated = append(truncated, object.ComputeDigest(content))
 		_, err := writer.PutObject(t.Context(), io.MultiReader(bytes.NewReader(content), iotest.ErrReader(io.ErrUnexpectedEOF)))
 		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
@@ -97,7 +98,7 @@ func TestConcurrentCommitsOnOneWriter(t *testing.T) {
 	group.SetLimit(8)
 	for seed := range 40 {
 		group.Go(func() error {
-			info, putError := writer.PutObject(t.Context(), bytes.NewReader(generateContent(seed, seed*40_000)))
+			info, putError := writer.PutObject(t.Context(), bytes.NewReader(testenv.GenerateContent(seed, seed*40_000)))
 			commitError := writer.Commit(t.Context())
 			_, readError := object.ReadAll(t.Context(), nodes[seed%3], info.Digest, info.Size)
 			return errors.Join(putError, commitError, readError)

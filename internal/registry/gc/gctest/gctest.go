@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/stretchr/testify/require"
@@ -25,13 +24,6 @@ type Image struct {
 	// Digests lists the pages and files in order.
 	Digests []object.Digest
 	Objects *object.MemoryStore
-}
-
-// GenerateContent returns size incompressible bytes that seed determines.
-func GenerateContent(seed, size int) []byte {
-	content := make([]byte, size)
-	_, _ = rand.NewChaCha8(object.ComputeDigest(fmt.Append(nil, seed))).Read(content) // It never fails.
-	return content
 }
 
 // NewImage returns an image with the given OCI config and one file for each of contents.

@@ -24,6 +24,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/gc/gctest"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 var (
@@ -43,8 +44,8 @@ func TestSchedulesKeepEveryCommittedObject(t *testing.T) {
 	zeros := make([]byte, pack.ChunkSize+1)
 	_, err := pack.Entry{Digest: object.ComputeDigest(zeros[:100]), Size: 100}.DecodeChunk(pack.EncodeChunk(zeros[:100]))
 	require.NoError(t, err)
-	small := newWorkload(t, [3][]byte{gctest.GenerateContent(1, 100), gctest.GenerateContent(2, 200), gctest.GenerateContent(3, 300)})
-	chunked := newWorkload(t, [3][]byte{gctest.GenerateContent(1, 100), gctest.GenerateContent(2, 200), zeros})
+	small := newWorkload(t, [3][]byte{testenv.GenerateContent(1, 100), testenv.GenerateContent(2, 200), testenv.GenerateContent(3, 300)})
+	chunked := newWorkload(t, [3][]byte{testenv.GenerateContent(1, 100), testenv.GenerateContent(2, 200), zeros})
 	for seed := *firstSeed; seed < *firstSeed+*scheduleCount; seed++ {
 		images := small
 		if seed%25 == 0 {
