@@ -233,7 +233,7 @@ func (s *simulation) exchangeWithPeers(r *simulatedRobot) (view site.View, repli
 	if !slices.ContainsFunc(view[1:], func(peer site.Member) bool { return !peer.IsStalled() }) {
 		replicatedCount = r.syncedCount
 	}
-	minHolderCount := replicatedCount - maxHolderLagSegments
+	minHolderCount := max(replicatedCount-maxHolderLagSegments, r.storedCount-windowSegments)
 	for _, peer := range r.contacts {
 		if s.now < peer.expiryTime && peer.syncedCount >= minHolderCount && !peer.member.IsStalled() {
 			holders, replicatedCount = append(holders, peer.member.Name), min(replicatedCount, peer.syncedCount)

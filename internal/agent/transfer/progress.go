@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
+
+	"github.com/wisp-registry/wisp/internal/agent/site"
 )
 
 // MaxHolderLag is how many replicated bytes a holder may lack. The download window waits for every holder, so
@@ -24,7 +26,8 @@ type Progress struct {
 	// UnreplicatedBytes is the part of LocalBytes that no live peer has synced to disk. If no peer is able to
 	// store the transfer, or none has made progress for 5 s, it is the part that this robot has not synced.
 	UnreplicatedBytes int64
-	// Holders names the live peers that lack at most MaxHolderLag more than UnreplicatedBytes, sorted.
+	// Holders names the live peers that lack at most MaxHolderLag more than UnreplicatedBytes, and at most one
+	// download window, sorted.
 	Holders []string
 	// WindowBytes counts against the download window: the most bytes that one of Holders has not synced, and at
 	// least UnreplicatedBytes. Any holder may be the only one that survives a failure.
@@ -78,7 +81,7 @@ func (t *Transfer) Progress() Progress {
 	}
 	progress.WindowBytes = progress.UnreplicatedBytes
 	for _, other := range replicas {
-		if lag := t.countUnreplicatedLocked(other); !other.HasWriteFailure && lag <= progress.UnreplicatedBytes+MaxHolderLag {
+		if lag := t.countUnreplicatedLocked(other); !other.HasWriteFailure && lag <= min(progress.UnreplicatedBytes+MaxHolderLag, site.WindowSize) {
 			progress.Holders = append(progress.Holders, other.name)
 			progress.WindowBytes = max(progress.WindowBytes, lag)
 		}
