@@ -39,9 +39,60 @@ slow leader, dropped connection and missed probe.
 
 Seeds 0 to 99,999 then passed (`go test ./internal/agent/site -run CostOneWindow -schedules 100000 -timeout 0`).
 
-The check allows one window for each fault. Unsynced writes showed that this bound is too low when a leader and its newest
-replica fail together: a robot counts as a holder although it may lag. The check therefore also allows the measured lag at
-each takeover, up to one window. Waiting for every holder instead would let the slowest robot set the download's rate.
+## Review of the widened check
+
+Those seeds passed only because commit 632156a allowed a holder's lag in addition to one window for each fault. An independent
+review found that this was a loosening: the original check states the promise, and the system broke it (seeds 1185, 1269, 2418,
+10551 and 10835 in a partial run). The model also limited the lag to 960 KiB, whereas the agent allowed 2 MiB.
+
+The original check is restored. The window now counts what the slowest holder lacks, and a peer that lags 384 KiB behind the
+others is no holder, so it cannot set the download's rate. Two concurrent pairs of 8 MB downloads, before and after:
+
+| Site | Load average above 200 | Lower load |
+|---|---|---|
+| 30 robots, 2/600/1% | 49.0 and 52.5 s | 39.4 and 39.7 s |
+| 12 robots, 5/800/0% | 29.0 and 32.8 s | 21.8 and 23.1 s |
+
+The first version limited only the relative lag. After a split ended, all peers were equally far behind and counted as holders
+(seeds 27808 and 32057), so a holder must also be within one window of the leader.
+
+**Open.** Of seeds 0 to 99,999, four still fail: 44674, 55019, 57354 and 90639 repeat 16 segments (1 MiB) where the check allows
+15. Only 44674 was traced: the site loses power, and the leader returns first with one segment less than its peer had synced.
+The leader is a holder too, but the window ignores its own unsynced bytes. Counting them is the likely fix, and is untested.
+
+**The fallback to the leader's disk after 5 s is sound**, judging by the code: peers that do not sync leave the holders, so a
+successor waits for the holder timeout instead of repeating bytes. Without it, one hung disk would stop a site of two robots.
+The simulation does not model this timer.
+
+## Where a takeover's time goes
+
+`scenarios/leader-takeover.toml` with one random 8 MB file (`change_bytes = 8_000_000`), at 2/600/1%, 3 robots a site, on a
+shared 32-core machine with a load average of up to 290. Figures are seconds more than control site 17.
+
+| Build | Control | Paused | Killed without a TCP reset | Over 10 s |
+|---|---|---|---|---|
+| Before the holder change | 43.2 | 10.4, 8.0, 6.6, 10.7, 6.7, 7.2, 7.6, 11.6 | 6.1, 7.2, 9.5, 7.8, 11.0, 14.0, 9.4, 14.0 | 6 |
+| Holder change, pacing exception | 39.2 | 7.0, 7.8, 7.0, 8.4, 7.1, 7.2, 7.5, 9.0 | 9.1, 7.6, 10.7, 6.9, 11.8, 8.3, 7.2, 10.7 | 3 |
+| Holder change, pair A | 41.9 | 11.4, 16.9, 16.2, 16.9, 16.5, 7.1, 11.4, 16.1 | 16.1, 20.9, 21.0, 16.9, 16.2, 16.9, 16.9, 20.9 | 15 |
+| With pacing exception, pair A | 41.5 | 9.0, 9.0, 9.0, 9.1, 8.7, 9.0, 9.0, 9.7 | 9.0, 9.0, 22.8, 9.6, 18.3, 18.7, 18.7, 9.7 | 4 |
+| **Holder change (kept)**, pair B | 39.5 | 5.8, 7.1, 9.2, 12.4, 6.7, 5.8, 5.8, 8.4 | 7.7, 7.1, 12.4, 9.0, 12.4, 9.6, 12.4, 7.7 | 4 |
+| With pacing exception, pair B | 38.8 | 8.2, 7.7, 7.1, 12.4, 6.5, 7.7, 6.8, 7.9 | 9.0, 12.3, 8.1, 9.6, 12.3, 7.7, 7.7, 12.4 | 4 |
+
+The 10 s target is still missed. The runs of a pair were concurrent. Pair A shared its disk with a test suite, and its sites
+finished in groups, which suggests stalled syncs. The extra payload was at most 991 KB. All runs precede two small
+corrections of who counts as a holder (at the start of a download, and after a split).
+
+A registry node's failure, with 9 sites of 2 robots and 3 nodes, before the holder change: a pause made five sites take
+48.8-49.9 s and left four at 40.2-41.2 s; a kill without a reset gave 47.5-48.9 s against 39.2-39.6 s. That is at most 9.7 s
+and 209 KB more, so no download restarted.
+
+In the second run's logs the lease is granted 4.0-4.5 s after the fault. By the constants, that is up to 1.5 s of detection,
+1.5 s for the handshakes and the request, and 1.2 s for the probe. The successor resumes within 1 ms of receiving the grant.
+The remaining 3-8 s, and nearly all the variance, follow the grant.
+
+A wrong guess: a delay spike in slow start ends the pacing startup too early. Ignoring spikes below the expected rate (commit
+d6a4407) gained nothing in pair B, and was removed. Next to try: a TCP trace of the successor's first 10 s, and dialing while
+the leader is only suspect, which can save at most 1.2 s.
 
 ## Other decisions
 
