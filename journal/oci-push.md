@@ -43,9 +43,31 @@ The first design assumed that clients upload layers in parallel. A block profile
 an OCI layout one at a time, so the scans ran in series. A scan now never delays its upload: when it is 32 MiB behind, it
 continues from the stored blob.
 
-**The target is missed: the median ratio is 1.59.** What remains:
+That design missed the target, with a median ratio of 1.59:
 
 - A build that changes one large layer takes about 2 s instead of 0.6 to 1.1 s. One core inflates 150 to 185 MB/s. The
   inflater of `internal/delta/deflate` reached 190 to 210 MB/s on the same layer, too little gain for a second gzip reader.
   Speculative parallel inflation was not tried.
 - A tiny change takes about 0.15 s longer, because each manifest flattens and confirms all 18,000 files.
+
+### A faster inflater
+
+A profile showed inflation as the largest cost, and it runs on one core. `deflate.CopyGzip` keeps its bits in a register and
+decodes a length or distance with one lookup. On five layers of 15 to 135 MB, three runs each, it yields 343 to 428 MB per
+CPU second, and klauspost's reader 166 to 230. It is slower on incompressible data. It limits the size of a block, so only
+the background scan uses it; after a failure, the manifest push scans again with the library.
+
+The queue lets the inflater continue while a large file is hashed. Decoding and flattening 18,000 cached entries now
+allocates 17 MB instead of 33. Neither gain could be told from noise by itself. These runs alternated on a machine with
+a load average of 60 to 220, with the data on tmpfs:
+
+| Design | Wisp, s | docker-registry, s | Ratio | CPU of both registries and skopeo, s |
+|---|---|---|---|---|
+| Library inflater | 21.7, 35.9, 24.4 | 13.0, 15.5, 13.7 | 1.67, 2.32, 1.79 | 148, 152, 167 |
+| Only a queue of 16 MiB after the inflater | 31.3 | 14.6 | 2.14 | 160 |
+| Queue, table-driven inflater, fewer allocations (current) | 42.4, 17.9, 21.7, 19.0 | 32.3, 11.5, 14.7, 13.7 | 1.31, 1.56, 1.48, 1.39 | 138, 122, 138, 139 |
+
+**The target is not shown to be met:** the ratios lie on both sides of 1.5, and no run on an idle machine was made. In the
+quieter runs, a build that changes one large layer takes 0.3 to 0.5 s longer than on docker-registry, instead of 1.0 to
+1.7 s. Most of the remaining difference is about 0.2 s for each push. Of that, flattening takes 40 ms, confirming 30 ms,
+decoding listings 20 ms, and pinning each existing layer 4 ms.
