@@ -9,20 +9,28 @@ import (
 
 func FuzzDecodeState(f *testing.F) {
 	image := Image{Reference: "robot:stable", Version: [32]byte{1}, Manifest: [32]byte{2}, Sequence: 3}
-	valid := newState()
-	valid.setPointer(image)
-	seed, err := json.Marshal(valid)
-	require.NoError(f, err)
-	f.Add(seed)
+	for _, active := range []Image{image, {Reference: image.Reference, Version: [32]byte{4}, Manifest: [32]byte{5}}} {
+		valid := newState()
+		valid.setPointer(active)
+		seed, err := json.Marshal(valid)
+		require.NoError(f, err)
+		f.Add(seed)
+	}
 	f.Add([]byte(`{"format_version": 1, "pointers": null}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		decoded, err := decodeState(data)
 		if err != nil {
 			return
 		}
+		// Another version stays active until an activation replaces it.
+		expected := image
+		if active := decoded.Pointers[image.Reference].Active; !active.Version.IsZero() && active.Version != image.Version {
+			expected = active
+		}
 		decoded.setPointer(image)
+		require.Equal(t, image, decoded.Pointers[image.Reference].Current)
 		actual, err := decoded.resolveImage(image.Reference)
 		require.NoError(t, err)
-		require.Equal(t, image, actual)
+		require.Equal(t, expected, actual)
 	})
 }
