@@ -134,6 +134,7 @@ func TestScanEnforcesLimits(t *testing.T) {
 
 func FuzzScanLayer(f *testing.F) {
 	f.Add(buildSampleArchive(f))
+	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, archive []byte) {
 		listing, err := ScanLayer(t.Context(), newMemoryLayer(archive, archive), hashingSink{})
 		if err != nil {

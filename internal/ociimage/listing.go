@@ -3,6 +3,7 @@ package ociimage
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -83,7 +84,7 @@ func DecodeListing(data []byte) (*Listing, error) {
 		return nil, fmt.Errorf("decode layer listing: expected header %q", listingHeader)
 	}
 	const typicalRecordSize = 80
-	listing := &Listing{Changes: make([]Change, 0, min(len(data)/typicalRecordSize, manifest.MaxEntryCount))}
+	listing := &Listing{Changes: slices.Grow([]Change(nil), min(len(data)/typicalRecordSize, manifest.MaxEntryCount))}
 	var record changeRecord // It escapes to the heap, so all iterations share it.
 	for len(data) > 0 {
 		record = changeRecord{}
