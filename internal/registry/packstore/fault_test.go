@@ -3,6 +3,7 @@ package packstore
 import (
 	"bytes"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
@@ -112,11 +114,25 @@ func TestThirdWriteCompletesAfterCommitWithoutRepair(t *testing.T) {
 		select {
 		case <-committed:
 		case <-request.Context().Done():
+			// The server may have buffered the whole body of a canceled write.
+			panic(http.ErrAbortHandler)
 		}
 	})
-	nodes[0].commitObjects(t, testenv.GenerateContent(2, 100))
+	nodes[0].commitObjects(t, testenv.GenerateContent(2, targetPackSize+12345))
 	close(committed)
 	nodes[0].waitForReplication(t)
+}
+
+// pingTransport bypasses the ping route in all other tests.
+func TestServerAnswersPingUntilStoreStops(t *testing.T) {
+	t.Parallel()
+	node := startCluster(t, 1)[0]
+	server := httptest.NewServer(node)
+	defer server.Close()
+	client := replica.NewClient(t.Context(), server.Client().Transport, server.URL)
+	waitUntil(t, func() bool { return client.Ping(t.Context()) == nil })
+	node.stopStore(t)
+	require.Error(t, client.Ping(t.Context()))
 }
 
 func TestPausedNodeIsBypassedUntilItAnswers(t *testing.T) {
