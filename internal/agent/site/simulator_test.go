@@ -241,7 +241,7 @@ func (s *simulation) exchangeWithPeers(r *simulatedRobot) (view site.View, repli
 	}
 	r.describeContent(&view[0], holders)
 	r.viewBuffer = view
-	return view, replicatedCount
+	return view, min(replicatedCount, r.syncedCount)
 }
 
 func (r *simulatedRobot) describeContent(self *site.Member, holders []string) {

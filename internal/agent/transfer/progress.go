@@ -29,8 +29,8 @@ type Progress struct {
 	// Holders names the live peers that lack at most MaxHolderLag more than UnreplicatedBytes, and at most one
 	// download window, sorted.
 	Holders []string
-	// WindowBytes counts against the download window: the most bytes that one of Holders has not synced, and at
-	// least UnreplicatedBytes. Any holder may be the only one that survives a failure.
+	// WindowBytes counts against the download window: the most bytes that this robot or one of Holders has not
+	// synced, and at least UnreplicatedBytes. Any of them may be the only one that survives a failure.
 	WindowBytes int64
 	// ServedBytes is the size of the segments that this process has sent to peers.
 	ServedBytes int64
@@ -79,7 +79,7 @@ func (t *Transfer) Progress() Progress {
 	if !t.expectsReplicaLocked(replicas) || t.replicationTimer.checkTimeout(progress, t.store.changed.Broadcast) {
 		progress.UnreplicatedBytes = progress.LocalBytes - syncedBytes
 	}
-	progress.WindowBytes = progress.UnreplicatedBytes
+	progress.WindowBytes = max(progress.UnreplicatedBytes, progress.LocalBytes-syncedBytes)
 	for _, other := range replicas {
 		if lag := t.countUnreplicatedLocked(other); !other.HasWriteFailure && lag <= min(progress.UnreplicatedBytes+MaxHolderLag, site.WindowSize) {
 			progress.Holders = append(progress.Holders, other.name)

@@ -299,8 +299,14 @@ func TestWindowCountsTheLagOfEveryHolder(t *testing.T) {
 		origin.store.mutex.Lock()
 		defer origin.store.mutex.Unlock()
 		origin.store.refreshMembersLocked()
-		return len(origin.listReplicasLocked()) == 3
+		return len(origin.listReplicasLocked()) == 3 && origin.parts[0].synced.Count() == 20
 	})
 	require.Equal(t, []string{"lagging", "newest"}, origin.Progress().Holders)
 	require.EqualValues(t, 4*segmentSize, origin.Progress().WindowBytes)
+
+	// The origin is a holder too, and its disk may be the slowest.
+	origin.store.mutex.Lock()
+	origin.parts[0].synced.FlipRange(15, 20)
+	origin.store.mutex.Unlock()
+	require.EqualValues(t, 5*segmentSize, origin.Progress().WindowBytes)
 }
