@@ -239,9 +239,12 @@ func (s *simulation) exchangeWithPeers(r *simulatedRobot) (view site.View, repli
 			holders, replicatedCount = append(holders, peer.member.Name), min(replicatedCount, peer.syncedCount)
 		}
 	}
+	if r.syncedCount >= minHolderCount {
+		replicatedCount = min(replicatedCount, r.syncedCount)
+	}
 	r.describeContent(&view[0], holders)
 	r.viewBuffer = view
-	return view, min(replicatedCount, r.syncedCount)
+	return view, replicatedCount
 }
 
 func (r *simulatedRobot) describeContent(self *site.Member, holders []string) {

@@ -30,7 +30,7 @@ type Progress struct {
 	// download window, sorted.
 	Holders []string
 	// WindowBytes counts against the download window: the most bytes that this robot or one of Holders has not
-	// synced, and at least UnreplicatedBytes. Any of them may be the only one that survives a failure.
+	// synced, and at least UnreplicatedBytes. Any holder may be the only one that survives a failure.
 	WindowBytes int64
 	// ServedBytes is the size of the segments that this process has sent to peers.
 	ServedBytes int64
@@ -79,9 +79,15 @@ func (t *Transfer) Progress() Progress {
 	if !t.expectsReplicaLocked(replicas) || t.replicationTimer.checkTimeout(progress, t.store.changed.Broadcast) {
 		progress.UnreplicatedBytes = progress.LocalBytes - syncedBytes
 	}
-	progress.WindowBytes = max(progress.UnreplicatedBytes, progress.LocalBytes-syncedBytes)
+	progress.WindowBytes = progress.UnreplicatedBytes
+	maxLag := min(progress.UnreplicatedBytes+MaxHolderLag, site.WindowSize)
+	// After a site-wide power loss this robot may be the first to return. A larger lag means that its disk hangs,
+	// which must not stop the site.
+	if ownLag := progress.LocalBytes - syncedBytes; ownLag <= maxLag {
+		progress.WindowBytes = max(progress.WindowBytes, ownLag)
+	}
 	for _, other := range replicas {
-		if lag := t.countUnreplicatedLocked(other); !other.HasWriteFailure && lag <= min(progress.UnreplicatedBytes+MaxHolderLag, site.WindowSize) {
+		if lag := t.countUnreplicatedLocked(other); !other.HasWriteFailure && lag <= maxLag {
 			progress.Holders = append(progress.Holders, other.name)
 			progress.WindowBytes = max(progress.WindowBytes, lag)
 		}
