@@ -94,15 +94,20 @@ func (m *EmbeddedMember) admitLearner(ctx context.Context, request admissionRequ
 	go func() {
 		_, err := callEtcd(ctx, instance, func(ctx context.Context) (int64, error) {
 			defer context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })()
-			instance.KV().Commit()
-			snapshot := instance.Backend().Snapshot()
-			defer snapshot.Close()
-			return snapshot.WriteTo(writer)
+			return instance.copyDatabase(writer)
 		})
 		writer.CloseWithError(err)
 	}()
 	_, err := io.Copy(output, reader)
 	return err
+}
+
+// copyDatabase writes the database with every applied entry: Backend.Snapshot commits them. It must not call
+// KV.Commit, whose exclusive lock deadlocks with a concurrent write and watch progress request.
+func (i *etcdInstance) copyDatabase(output io.Writer) (int64, error) {
+	snapshot := i.Backend().Snapshot()
+	defer snapshot.Close()
+	return snapshot.WriteTo(output)
 }
 
 func (m *EmbeddedMember) replaceMember(ctx context.Context, instance *etcdInstance, previousID uint64, learner membership.Member) error {

@@ -1,0 +1,54 @@
+package metadata
+
+import (
+	"io"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+)
+
+func TestDatabaseCopyDoesNotDeadlockWithWritesAndProgressRequests(t *testing.T) {
+	t.Parallel()
+	member, err := NewEmbeddedMember(EmbeddedConfig{
+		Directory: t.TempDir(), Self: Node{Name: "member", RaftAddress: "127.0.0.1:0"}, Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	require.NoError(t, member.Start(t.Context()))
+	instance := member.instance.Load()
+	responses := instance.client.Watch(t.Context(), "key", clientv3.WithCreatedNotify())
+	require.True(t, (<-responses).Created)
+
+	var group errgroup.Group
+	written, finished := make(chan struct{}), make(chan error, 1)
+	group.Go(func() (err error) {
+		defer close(written)
+		for index := 0; index < 300 && err == nil; index++ {
+			_, err = instance.client.Put(t.Context(), "key", "value")
+		}
+		return err
+	})
+	group.Go(func() (err error) {
+		for err == nil && !isClosed(written) {
+			err = instance.client.RequestProgress(t.Context())
+		}
+		return err
+	})
+	group.Go(func() (err error) {
+		for err == nil && !isClosed(written) {
+			_, err = instance.copyDatabase(io.Discard)
+		}
+		return err
+	})
+	go func() { finished <- group.Wait() }()
+	select {
+	case err := <-finished:
+		member.Close() // After a deadlock, Close would block too.
+		require.NoError(t, err)
+	case <-time.After(2 * time.Minute):
+		t.Fatal("the writes, progress requests and database copies did not finish")
+	}
+}
