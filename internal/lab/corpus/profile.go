@@ -1,6 +1,9 @@
 package corpus
 
-import "slices"
+import (
+	"runtime"
+	"slices"
+)
 
 // profile describes one size of image.
 type profile struct {
@@ -31,6 +34,7 @@ var (
 		"g++-aarch64-linux-gnu", "gcc-arm-none-eabi", "libstdc++-arm-none-eabi-newlib", "gcc-riscv64-unknown-elf", "openjdk-17-jdk",
 		"freecad", "gstreamer1.0-plugins-bad", "libceres-dev", "libompl-dev", "libdart-all-dev", "libmrpt-dev", "rustc", "golang-go",
 		"libmlir-16-dev", "libqt5webenginecore5", "libqt6webenginecore6", "blender", "qemu-system-arm", "octave", "colmap",
+		"ansible", "linux-headers-" + runtime.GOARCH, "libcgal-dev", "libocct-visualization-dev", "python3-plotly", "python3-azure", "python3-django",
 	}
 )
 
