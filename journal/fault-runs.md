@@ -59,6 +59,50 @@ acknowledged pushes disappeared.
 | 4 | 7 of 61 OCI pushes were refused with `MANIFEST_BLOB_UNKNOWN` during collections | By the code, a blob's object in a condemned pack counts as missing and is then sought among the layer's files | Fixed. The same seeds gave no refusal in 70 pushes |
 | 5 | After fix 2, a node with a full disk exited in 1 of 6 runs | Pebble treats a failed write of its manifest as fatal | Fixed in the same way. The seed then passed once, which is weak evidence for so rare a failure |
 
+## Independent repetition
+
+New seeds, on 8-core virtual machines. Each cell gives runs, faults, power losses and failed runs.
+
+| Commit | The default list | `full-disks` | `failover`, otherwise idle | Longest stall |
+|---|---|---|---|---|
+| 0242ead | 84, 2,241, 793, **1** (defect 6) | 24, 980, 0, 0 | 6, 39, 12, 0 | 3.4 s |
+| a174b39 | 84, 2,244, 830, 0 | 24, 915, 0, **1** (defect 6) | 6, 40, 9, 0 | 3.4 s |
+| 1cc5152 | 84, 2,125, 776, **1** (defect 7) | 80, 2,894, 0, 0 | 6, 40, 9, 0 | 3.3 s |
+
+**Defect 6, fixed in 1cc5152.** In `full-disks` seeds 21013 and 32004, one node's metadata store hung while another node rejoined,
+and pulls failed until the run ended. Admission called etcd's `KV.Commit`, which waits for a write transaction. That waits for a
+watch progress request, whose read lock queues behind `KV.Commit`. The call was redundant. The regression test deadlocks with
+exactly those three stacks without the fix. The failed runs left no stacks, so their cause is inferred. Both seeds then passed.
+
+**Defect 7, open.** In `mixed` seed 51400, a site did not update within the checker's 2 minutes. Its connections were silently
+dropped 5 ms after the tag write, and the leader logged nothing more. By the code, an idle leader pings after 150 s and waits
+30 s more, so the site would recover in 3 minutes; the run ended before that. Shorter timers would cost idle traffic.
+
+**Slow recovery, open.** When a second node restarted just after another, the registry had no quorum for 10 s or more in four runs,
+probably because of the gate's `stallTimeout`. Those runs were made to capture stacks and were killed then, so the table omits them.
+
+**Simulations**, seeds 1,000,000 to 1,099,999 at 0242ead. The collection simulation had no violation in 553,189 pushes and 551,174
+collections. The site simulation violated single transfer in 16 schedules. Counting the leader's own unsynced bytes against the
+window (a174b39) fixed 12, and seeds 0 to 99,999 then all passed. Four still failed at that commit:
+
+| Seed | Segments repeated (allowed) | Trace |
+|---|---|---|
+| 1020274, 1038809 | 51 (45) | A new leader downloads before it is recorded as a holder. The recorded holder then regains the lease across a split |
+| 1027358 | 35 (30) | A returning peer becomes a holder although its lag plus the bytes in flight exceed the window |
+| 1083559 | 75 (60) | The only holder of the base leaves just as the download starts. This may be an artifact of the model |
+
+**Fuzzing.** Each of the 39 targets ran for 10 minutes on two workers at b478db0, for 186 million executions. Set
+`-fuzzminimizetime 20x`: with the default, many targets spent their first minute minimizing. `FuzzRoundTrip` of package `delta`
+still made only 5,917 executions. Two targets failed:
+
+- `FuzzScanLayer`: an empty listing decoded to an empty slice instead of nil. After the fix it passed 10 minutes.
+- `FuzzDecodeState`: the test predated activation, and now checks the ready and the active image separately. It then found
+  nothing in 7.5 minutes, in two parts because its directory was deleted by mistake.
+
+**Review of two test changes.** Neither was as strict as before. After f7b58ce, the pack store's tests passed without the ping
+route. After 449649b, they passed with every third replica write canceled, because the new test served the canceled request.
+The earlier tests caught both mutations, and fd7e4da catches them again.
+
 ## Mistakes in the harness
 
 - Runs passed while every OCI push failed with 404, because a failed write violates nothing. OCI pushers, collectors and lease clients must now
