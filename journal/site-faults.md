@@ -56,9 +56,18 @@ others is no holder, so it cannot set the download's rate. Two concurrent pairs 
 The first version limited only the relative lag. After a split ended, all peers were equally far behind and counted as holders
 (seeds 27808 and 32057), so a holder must also be within one window of the leader.
 
-**Open.** Of seeds 0 to 99,999, four still fail: 44674, 55019, 57354 and 90639 repeat 16 segments (1 MiB) where the check allows
-15. Only 44674 was traced: the site loses power, and the leader returns first with one segment less than its peer had synced.
-The leader is a holder too, but the window ignores its own unsynced bytes. Counting them is the likely fix, and is untested.
+Seeds 44674, 55019, 57354 and 90639 then still repeated 16 segments where the check allows 15: the site loses power, and the
+leader returns first with one segment less than its peer had synced. The window now counts the leader's own unsynced bytes, up to
+the same 384 KiB as a holder's; without that bound, a leader whose fsync hangs would close the window with no request to time out.
+Seeds 0 to 99,999 pass.
+
+**Open.** Four of the seeds from 1,000,000 fail ([fault-runs.md](fault-runs.md)). In 1020274 and 1038809, a new leader downloads
+during the 4 s in which it does not yet record itself as a holder, and the LAN then separates it from the recorded one. Not
+downloading in that period should fix both, but adds up to 4 s to an ordinary takeover, which is already near its limit; it was
+not tried. Recording old and new holders together is the next option.
+
+On a lightly loaded machine, `scenarios/leader-takeover.toml` gave 6.2 to 7.7 s for a pause and 7.1 to 11.0 s for a silent death:
+one of 16 sites is over 10 s, so most of the earlier spread was the host's load.
 
 **The fallback to the leader's disk after 5 s is sound**, judging by the code: peers that do not sync leave the holders, so a
 successor waits for the holder timeout instead of repeating bytes. Without it, one hung disk would stop a site of two robots.
