@@ -7,6 +7,7 @@ import (
 	"net"
 	"strconv"
 	"sync"
+	"syscall"
 )
 
 // Loopback ports lie below Linux's ephemeral range, so no outgoing connection takes the port of a stopped node.
@@ -56,7 +57,7 @@ func FindFreeAddresses(addressCount int) ([]string, error) {
 	var addresses []string
 	for _, offset := range rand.Perm(loopbackPortCount) {
 		address := fmt.Sprintf("127.0.0.1:%d", firstLoopbackPort+offset)
-		if listener, err := net.Listen("tcp", address); err == nil && listener.Close() == nil && reserveAddress(address) {
+		if reserveAddress(address) && canListen(address) {
 			addresses = append(addresses, address)
 		}
 		if len(addresses) == addressCount {
@@ -64,4 +65,12 @@ func FindFreeAddresses(addressCount int) ([]string, error) {
 		}
 	}
 	return nil, errors.New("no free TCP port on 127.0.0.1")
+}
+
+// canListen excludes forks, because a child would keep the listener's port bound until its exec.
+func canListen(address string) bool {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	listener, err := net.Listen("tcp", address)
+	return err == nil && listener.Close() == nil
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -101,7 +102,14 @@ func (c *Cluster) StopNode(index int) {
 	if node := c.Nodes[index]; node != nil {
 		c.Nodes[index] = nil
 		require.NoError(c.t, node.Close())
+		waitForForks()
 	}
+}
+
+// waitForForks waits for the children of parallel tests, which hold copies of closed listeners until their exec.
+func waitForForks() {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 }
 
 // NewClientConfig returns the settings of a client that uses all nodes.
