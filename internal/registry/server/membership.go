@@ -85,8 +85,16 @@ func (n *Node) drainNode(ctx context.Context, request protocol.DrainNodeRequest)
 	})
 }
 
-// removeNode deletes the node's record. The Raft leader then removes its member.
+// removeNode deletes the node's record and waits until the Raft leader has removed its member. The removed node
+// cannot observe that, so it answers with protocol.CodeUnavailable and the client asks another.
 func (n *Node) removeNode(ctx context.Context, request protocol.RemoveNodeRequest) error {
+	if err := n.deleteNodeRecord(ctx, request); err != nil || n.member == nil {
+		return err
+	}
+	return n.member.WaitForEviction(ctx, request.Name)
+}
+
+func (n *Node) deleteNodeRecord(ctx context.Context, request protocol.RemoveNodeRequest) error {
 	return n.updateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
 		if _, isFound := metadata.FindNode(nodes, request.Name); !isFound {
 			return nodes, nil

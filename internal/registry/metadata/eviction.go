@@ -1,0 +1,25 @@
+package metadata
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+)
+
+// WaitForEviction returns once the Raft leader has removed the member of a node whose record is deleted. Until
+// then, a restart of all nodes would wait for that node.
+func (m *EmbeddedMember) WaitForEviction(ctx context.Context, nodeName string) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, operationTimeout, ErrUnavailable)
+	defer cancel()
+	for {
+		if instance := m.instance.Load(); instance != nil {
+			if memberIDs, err := instance.readMemberIDs(ctx); err == nil && memberIDs[nodeName] == 0 {
+				return nil
+			}
+		}
+		if err := notify.Sleep(ctx, retryInterval); err != nil {
+			return fmt.Errorf("wait for the removal of member %s: %w", nodeName, err)
+		}
+	}
+}
