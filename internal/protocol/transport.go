@@ -16,8 +16,10 @@ const (
 	// IdlePingInterval is how long a client lets a connection stay silent before it sends an HTTP/2 PING. It
 	// keeps carrier NAT mappings open and bounds how long a dead idle connection goes unnoticed.
 	IdlePingInterval = 150 * time.Second
-	pingTimeout      = 30 * time.Second
-	receiveWindow    = 4<<20 - 1
+	// heartbeatInterval is the longest time for which a registry sends nothing to a site leader.
+	heartbeatInterval = 75 * time.Second
+	pingTimeout       = 30 * time.Second
+	receiveWindow     = 4<<20 - 1
 )
 
 // Listen opens a registry's TCP listener with BBR, which fills a lossy link where cubic does not, and without
