@@ -191,7 +191,14 @@ func (i *importSession) attemptCommit(ctx context.Context, commit metadata.Versi
 	if len(confirmation.Missing) > 0 {
 		return cmp.Or(i.writeObjects(ctx, confirmation.Missing), metadata.ErrGenerationChanged)
 	}
-	return i.commitConfirmed(ctx, commit, confirmation)
+	return i.Packs.CommitConfirmed(ctx, confirmation, func(generation metadata.Generation) error {
+		if err := i.renewRecords(ctx, i.document, i.children); err != nil {
+			return err
+		}
+		commit.Generation = generation
+		_, err := i.Metadata.CommitVersion(ctx, commit)
+		return err
+	})
 }
 
 // reloadChildren succeeds if a blob has changed its stored form, which may explain readErr.
@@ -202,21 +209,4 @@ func (i *importSession) reloadChildren(ctx context.Context, readErr error) error
 	}
 	i.children = current
 	return err
-}
-
-// commitConfirmed fails with metadata.ErrGenerationChanged only if a pack of confirmation was condemned.
-func (i *importSession) commitConfirmed(ctx context.Context, commit metadata.VersionCommit, confirmation packstore.Confirmation) (err error) {
-	commit.Generation = confirmation.Generation
-	for isValid := true; isValid; {
-		if err := i.renewRecords(ctx, i.document, i.children); err != nil {
-			return err
-		}
-		if _, err := i.Metadata.CommitVersion(ctx, commit); !errors.Is(err, metadata.ErrGenerationChanged) {
-			return err
-		}
-		if commit.Generation, isValid, err = i.Packs.RenewConfirmation(ctx, confirmation); err != nil {
-			return err
-		}
-	}
-	return metadata.ErrGenerationChanged
 }

@@ -45,24 +45,15 @@ func (s *Service) validateAndCommit(ctx context.Context, request protocol.Commit
 		if err != nil {
 			return record, err
 		}
-		if record, err = s.commitConfirmed(ctx, commit, confirmation); !errors.Is(err, metadata.ErrGenerationChanged) {
+		err = s.packs.CommitConfirmed(ctx, confirmation, func(generation metadata.Generation) (err error) {
+			commit.Generation = generation
+			record, err = s.metadata.CommitVersion(ctx, commit)
+			return err
+		})
+		if !errors.Is(err, metadata.ErrGenerationChanged) {
 			return record, err
 		}
 	}
-}
-
-// commitConfirmed fails with metadata.ErrGenerationChanged only if a pack of confirmation was condemned.
-func (s *Service) commitConfirmed(ctx context.Context, commit metadata.VersionCommit, confirmation packstore.Confirmation) (record protocol.TagRecord, err error) {
-	commit.Generation = confirmation.Generation
-	for isValid := true; isValid; {
-		if record, err = s.metadata.CommitVersion(ctx, commit); !errors.Is(err, metadata.ErrGenerationChanged) {
-			return record, err
-		}
-		if commit.Generation, isValid, err = s.packs.RenewConfirmation(ctx, confirmation); err != nil {
-			return record, err
-		}
-	}
-	return record, metadata.ErrGenerationChanged
 }
 
 // validVersion is a version whose manifests are valid. Its files may be missing.

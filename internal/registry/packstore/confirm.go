@@ -44,21 +44,32 @@ func (s *Store) Confirm(ctx context.Context, digests []object.Digest) (Confirmat
 	return retryWhileUnavailable(ctx, func() (Confirmation, error) { return s.confirmOnce(ctx, digests, s.findLocationsWithChunks) })
 }
 
-// RenewConfirmation returns the current generation, at which previous holds again if isValid. Unlike Confirm, it
-// takes time by the number of packs, not objects, so frequent collections cannot starve the commit of a large image.
-func (s *Store) RenewConfirmation(ctx context.Context, previous Confirmation) (current metadata.Generation, isValid bool, err error) {
+// CommitConfirmed calls commit with a generation at which confirmation holds, and again whenever commit fails with
+// metadata.ErrGenerationChanged. It returns that error only if a pack of confirmation was condemned. Unlike Confirm,
+// a repetition takes time by the number of packs, not objects, so frequent collections cannot starve a large image.
+func (s *Store) CommitConfirmed(ctx context.Context, confirmation Confirmation, commit func(metadata.Generation) error) (err error) {
+	for generation := confirmation.Generation; err == nil; generation, err = s.renewConfirmation(ctx, confirmation) {
+		if err := commit(generation); !errors.Is(err, metadata.ErrGenerationChanged) {
+			return err
+		}
+	}
+	return err
+}
+
+// renewConfirmation returns the current generation if previous holds at it.
+func (s *Store) renewConfirmation(ctx context.Context, previous Confirmation) (current metadata.Generation, err error) {
 	if current, err = s.metadata.GetGeneration(ctx); err != nil {
-		return current, false, err
+		return current, err
 	}
 	if err := s.catalog.Sync(ctx); err != nil {
-		return current, false, err
+		return current, err
 	}
 	for packID := range previous.packIDs {
 		if s.catalog.GetPack(packID).Value.State != catalog.Live {
-			return current, false, nil
+			return current, metadata.ErrGenerationChanged
 		}
 	}
-	return current, true, nil
+	return current, nil
 }
 
 func (s *Store) confirmOnce(ctx context.Context, digests []object.Digest, locate locator) (Confirmation, error) {
