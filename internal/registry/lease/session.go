@@ -88,6 +88,9 @@ func (s *session) run(ctx context.Context, first protocol.LeaderMessage, input *
 	group.Go(func() error { return s.waitForRevocation(ctx) })
 	group.Go(func() error { return s.followPolicy(ctx) })
 	group.Go(func() error { return s.endOnTrustChange(ctx, s.trustVersion) })
+	group.Go(func() error {
+		return protocol.SendHeartbeats(ctx, func() error { return s.send(ctx, protocol.RegistryMessage{}) })
+	})
 	// This goroutine may be blocked in a read that only the handler's return ends, so run does not wait for the group.
 	group.Go(func() error {
 		for message := first; ; {
