@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/wisp-registry/wisp/internal/delta/deflate"
+	"github.com/wisp-registry/wisp/internal/delta/executable"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
@@ -107,7 +108,7 @@ func selectStreams(base, target *side) (decodeTime time.Duration) {
 		}
 		baseHashes, targetHashes, changedBaseCount := base.hashStreams(), target.hashStreams(), 0
 		base.retainStreams(func(data []byte, found *stream) bool {
-			if targetHashes[found.computeHash(data)] {
+			if targetHashes[found.computeHash(data)] && !found.isAbbreviationTable(data) {
 				return false
 			}
 			changedBaseCount++
@@ -115,7 +116,8 @@ func selectStreams(base, target *side) (decodeTime time.Duration) {
 			return true
 		})
 		target.retainStreams(func(data []byte, found *stream) bool {
-			if baseHashes[found.computeHash(data)] || !found.computeRecord(&analyzer, data, changedBaseCount > 0) {
+			isShared := baseHashes[found.computeHash(data)] && !found.isAbbreviationTable(data)
+			if isShared || !found.computeRecord(&analyzer, data, changedBaseCount > 0) {
 				return false
 			}
 			decodeTime += deflate.EstimateRebuildTime(found.record, len(found.content.data))
@@ -135,6 +137,13 @@ func (s *stream) computeRecord(analyzer *deflate.Analyzer, data []byte, hasBase 
 	var err error
 	s.record, err = analyzer.Analyze(data, s.startBit, s.endBit, s.content.data[:s.historySize], len(s.content.data))
 	return err == nil && len(s.record) <= maxRecordSize
+}
+
+// isAbbreviationTable reports whether s is the .debug_abbrev section of data. It is expanded even if it is
+// unchanged, because the delta codec needs it to find the references in .debug_info.
+func (s *stream) isAbbreviationTable(data []byte) bool {
+	start, end := executable.LocateSection(data, ".debug_abbrev")
+	return start != end && int(start)+elfStreamPrefixSize == s.start()
 }
 
 // computeHash identifies the compressed bytes of s. A collision only leaves a stream unexpanded.
