@@ -19,6 +19,9 @@ import (
 const (
 	defaultConfigPath = "/etc/wisp/wisp.toml"
 	agentTableName    = "agent"
+	versionKey        = "version"
+	// configVersion is the format version of the config file, and of any file without versionKey.
+	configVersion int64 = 1
 )
 
 // applyConfigFile gives flags the values of the config file, unless the command line or environment sets them.
@@ -48,6 +51,10 @@ func applyConfig(command *cobra.Command, content []byte, directory string) error
 		}
 		return err
 	}
+	if version, found := table[versionKey]; found && version != configVersion {
+		return fmt.Errorf("invalid value %s = %#v: expected %d", versionKey, version, configVersion)
+	}
+	delete(table, versionKey)
 	if agentTable, found := table[agentTableName].(map[string]any); found {
 		agentCommand, _, err := root.Find([]string{agentTableName})
 		if err := errors.Join(err, applyTable(agentCommand.LocalFlags(), agentTable, directory)); err != nil {
@@ -60,7 +67,7 @@ func applyConfig(command *cobra.Command, content []byte, directory string) error
 		}
 		delete(table, agentTableName)
 	}
-	return applyTable(root.PersistentFlags(), table, directory, "["+agentTableName+"]")
+	return applyTable(root.PersistentFlags(), table, directory, versionKey, "["+agentTableName+"]")
 }
 
 // applyRobotKeys gives a command that joins the site in place of the agent the agent's name, platform and peers.

@@ -35,6 +35,7 @@ func TestConfigErrorsNameKeyValueAndAlternatives(t *testing.T) {
 	t.Parallel()
 	for config, expected := range map[string]string{
 		"servers = 'a'":                `unknown key servers = a: expected one of .*registry.*\[agent\]`,
+		"version = 2":                  `invalid value version = 2: expected 1`,
 		"[agent]\nfolow = 'a'":         `in \[agent\]: unknown key folow = a: expected one of .*follow`,
 		"[agent]\nholder_timeout = 5":  `holder_timeout = 5: .*expected type duration`,
 		"[agent]\nlog_level = 'loud'":  `log_level = loud: .*debug, info, warn or error`,
@@ -49,7 +50,7 @@ func TestConfigErrorsNameKeyValueAndAlternatives(t *testing.T) {
 
 func TestPullWithoutAnAgentUsesTheAgentTable(t *testing.T) {
 	t.Parallel()
-	command, err := parseCommand(t, "pull", "[agent]\nname = 'picker'\nplatform = 'linux/arm/v7'\nfollow = ['app:stable']")
+	command, err := parseCommand(t, "pull", "version = 1\n[agent]\nname = 'picker'\nplatform = 'linux/arm/v7'\nfollow = ['app:stable']")
 	require.NoError(t, err)
 	require.Equal(t, "picker", getSetting(command, "name"))
 	require.Equal(t, "linux/arm/v7", getSetting(command, "platform"))
