@@ -3,6 +3,7 @@ package manifest
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -65,17 +66,35 @@ func (d *Diff) KnownObjects() []object.Info {
 // Complete returns the validated target manifest, given the digests of the omitted objects. If its root
 // digest differs from root, the error wraps object.ErrCorrupt.
 func (d *Diff) Complete(root object.Digest, omitted []object.Digest) (*Manifest, error) {
+	target, _, err := d.encodeTarget(root, omitted)
+	return target, err
+}
+
+// StoreTarget is Complete followed by Store, with one encoding.
+func (d *Diff) StoreTarget(ctx context.Context, sink object.Sink, root object.Digest, omitted []object.Digest) (*Manifest, error) {
+	target, encoded, err := d.encodeTarget(root, omitted)
+	if err != nil {
+		return nil, err
+	}
+	return target, encoded.storePages(ctx, sink)
+}
+
+func (d *Diff) encodeTarget(root object.Digest, omitted []object.Digest) (*Manifest, *encodedManifest, error) {
 	if len(omitted) != len(d.omittedSizes) {
-		return nil, fmt.Errorf("complete manifest diff: expected %d digests, actual %d", len(d.omittedSizes), len(omitted))
+		return nil, nil, fmt.Errorf("complete manifest diff: expected %d digests, actual %d", len(d.omittedSizes), len(omitted))
 	}
 	target := &Manifest{Config: d.target.Config, Entries: slices.Clone(d.target.Entries)}
 	for entryIndex, omittedIndex := range d.omittedIndexes {
 		target.Entries[entryIndex].Digest = omitted[omittedIndex]
 	}
-	if err := target.verifyRoot(root, object.ErrCorrupt); err != nil {
-		return nil, fmt.Errorf("complete manifest diff: %w", err)
+	encoded, err := encodeManifest(target)
+	if err == nil {
+		err = compareRoots(root, encoded.root, object.ErrCorrupt)
 	}
-	return target, nil
+	if err != nil {
+		return nil, nil, fmt.Errorf("complete manifest diff: %w", err)
+	}
+	return target, encoded, nil
 }
 
 // diffDecoder mirrors diffEncoder. Its methods record format errors in the column that caused them.

@@ -94,6 +94,27 @@ func readEntries(input *wire.Reader, entries []Entry, budget *sizeBudget) error 
 	return input.CheckEnd()
 }
 
+// appendEntryObjects is readEntries for a caller that needs only the contents. It allocates no path.
+func appendEntryObjects(objects []object.Info, input *wire.Reader, entryCount int) []object.Info {
+	var previous Entry
+	pathLength := 0
+	for range entryCount {
+		readAttributes(input, &previous)
+		pathLength = skipPath(input, pathLength)
+		skipPath(input, pathLength)
+		if size := input.ReadUnsigned(object.MaxSize); size > 0 {
+			objects = append(objects, object.Info{Digest: input.ReadDigest(), Size: size})
+		}
+	}
+	return objects
+}
+
+// skipPath returns the length of the result of readPath.
+func skipPath(input *wire.Reader, referenceLength int) int {
+	prefixLength := input.ReadCount(referenceLength)
+	return prefixLength + len(input.ReadRaw(input.ReadCount(MaxPathLength-prefixLength)))
+}
+
 // encodeModTimePage encodes the mtimes of entries as runs of equal values.
 func encodeModTimePage(entries []Entry) []byte {
 	page := newPage(kindModTimes)

@@ -3,6 +3,7 @@ package manifest
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/wire"
@@ -19,9 +20,13 @@ const (
 // Load reads, verifies and validates the manifest with the given root digest. It rejects pages that are
 // not the canonical encoding, so Store of the result returns root. It does not read file contents.
 func Load(ctx context.Context, source object.Source, root object.Digest) (*Manifest, error) {
-	m, err := loadPages(ctx, source, root)
+	m, err := Loader{Source: source}.loadPages(ctx, root)
+	var actual object.Digest
 	if err == nil {
-		err = m.verifyRoot(root, ErrInvalid)
+		actual, err = m.ComputeRoot()
+	}
+	if err == nil {
+		err = compareRoots(root, actual, ErrInvalid)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("load manifest %s: %w", root, err)
@@ -29,18 +34,46 @@ func Load(ctx context.Context, source object.Source, root object.Digest) (*Manif
 	return m, nil
 }
 
-// verifyRoot validates m and returns an error that wraps mismatchError if its root digest is not expected.
-func (m *Manifest) verifyRoot(expected object.Digest, mismatchError error) error {
-	actual, err := m.ComputeRoot()
-	if err == nil && actual != expected {
-		return fmt.Errorf("%w: expected root digest %s, actual canonical root digest %s", mismatchError, expected, actual)
-	}
-	return err
+// Loader reads manifests that a registry has accepted. It verifies and validates them as Load does, but does not
+// encode them again to check that their pages are canonical.
+type Loader struct {
+	Source object.Source
+	// VisitPages is optional. It receives the distinct pages of each tree level before they are read, so it may fetch them.
+	VisitPages func(ctx context.Context, pages []object.Digest) error
 }
 
-func loadPages(ctx context.Context, source object.Source, root object.Digest) (*Manifest, error) {
+// Load returns the manifest with the given root digest.
+func (l Loader) Load(ctx context.Context, root object.Digest) (*Manifest, error) {
+	m, err := l.loadPages(ctx, root)
+	if err == nil {
+		err = m.Validate()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load manifest %s: %w", root, err)
+	}
+	return m, nil
+}
+
+func (l Loader) readPages(ctx context.Context, digests []object.Digest, maxSize int64, visit pageVisitor) error {
+	if l.VisitPages != nil {
+		if err := l.VisitPages(ctx, slices.Compact(slices.SortedFunc(slices.Values(digests), object.Digest.Compare))); err != nil {
+			return err
+		}
+	}
+	return readPages(ctx, l.Source, digests, maxSize, visit)
+}
+
+// compareRoots returns an error that wraps mismatchError if the root digests differ.
+func compareRoots(expected, actual object.Digest, mismatchError error) error {
+	if actual != expected {
+		return fmt.Errorf("%w: expected root digest %s, actual canonical root digest %s", mismatchError, expected, actual)
+	}
+	return nil
+}
+
+func (l Loader) loadPages(ctx context.Context, root object.Digest) (*Manifest, error) {
 	var configPage, entryTree, modTimeTree object.Digest
-	err := readPages(ctx, source, []object.Digest{root}, maxTreePageSize, func(kind pageKind, body *wire.Reader) {
+	err := l.readPages(ctx, []object.Digest{root}, maxTreePageSize, func(kind pageKind, body *wire.Reader) {
 		checkKind(body, kindRoot, kind)
 		configPage, entryTree, modTimeTree = body.ReadDigest(), body.ReadDigest(), body.ReadDigest()
 	})
@@ -48,31 +81,31 @@ func loadPages(ctx context.Context, source object.Source, root object.Digest) (*
 		return nil, err
 	}
 	m := &Manifest{}
-	err = readPages(ctx, source, []object.Digest{configPage}, maxPageSize, func(kind pageKind, body *wire.Reader) {
+	err = l.readPages(ctx, []object.Digest{configPage}, maxPageSize, func(kind pageKind, body *wire.Reader) {
 		checkKind(body, kindConfig, kind)
 		m.Config = append(m.Config, body.ReadRaw(body.Len())...)
 	})
 	if err != nil {
 		return nil, err
 	}
-	if m.Entries, err = loadEntries(ctx, source, entryTree); err != nil {
+	if m.Entries, err = l.loadEntries(ctx, entryTree); err != nil {
 		return nil, err
 	}
 	remaining := m.Entries
-	modTimes := treeReader{source: source, leafKind: kindModTimes, maxLevelLength: len(m.Entries)}
+	modTimes := treeReader{loader: l, leafKind: kindModTimes, maxLevelLength: len(m.Entries)}
 	return m, modTimes.readLeaves(ctx, modTimeTree, func(body *wire.Reader) { remaining = readModTimes(body, remaining) })
 }
 
 // loadEntries reads all entry pages before it decodes them. The result is then allocated once, with a
 // length that is proportional to the bytes read.
-func loadEntries(ctx context.Context, source object.Source, tree object.Digest) ([]Entry, error) {
+func (l Loader) loadEntries(ctx context.Context, tree object.Digest) ([]Entry, error) {
 	type entryPage struct {
 		entryCount int
 		data       []byte
 	}
 	var pages []entryPage
 	entryCount, totalSize := 0, 0
-	reader := treeReader{source: source, leafKind: kindEntries, maxLevelLength: MaxEntryCount, seen: map[object.Digest]bool{}}
+	reader := treeReader{loader: l, leafKind: kindEntries, maxLevelLength: MaxEntryCount, seen: map[object.Digest]bool{}}
 	err := reader.readLeaves(ctx, tree, func(body *wire.Reader) {
 		count := body.ReadCount(min(MaxEntryCount-entryCount, body.Len()/minEncodedEntrySize))
 		entryCount += count
@@ -98,7 +131,7 @@ func loadEntries(ctx context.Context, source object.Source, tree object.Digest) 
 
 // treeReader reads one tree. It bounds the expansion of index pages that reference a child repeatedly.
 type treeReader struct {
-	source         object.Source
+	loader         Loader
 	leafKind       pageKind
 	maxLevelLength int
 	// seen holds the referenced pages. It is nil if pages may repeat.
@@ -110,7 +143,7 @@ func (r *treeReader) readLeaves(ctx context.Context, top object.Digest, visitLea
 	level := []object.Digest{top}
 	for range maxTreeDepth {
 		var nextLevel []object.Digest
-		err := readPages(ctx, r.source, level, maxTreePageSize, func(kind pageKind, body *wire.Reader) {
+		err := r.loader.readPages(ctx, level, maxTreePageSize, func(kind pageKind, body *wire.Reader) {
 			if kind == kindIndex {
 				nextLevel = r.appendChildren(nextLevel, body)
 				return

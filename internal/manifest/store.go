@@ -25,24 +25,68 @@ const (
 	maxIndexPageLength   = 1024
 )
 
+// Reserver is implemented by a sink that may already hold most pages. Store puts only the missing ones into it.
+type Reserver interface {
+	// Reserve keeps the held objects among digests, as if they had been put, and returns the others.
+	Reserve(ctx context.Context, digests []object.Digest) (missing []object.Digest, err error)
+}
+
 // Store validates m, puts its pages into sink concurrently, and returns the root digest. It puts the root
 // page only after all other pages have succeeded.
 func Store(ctx context.Context, sink object.Sink, m *Manifest) (object.Digest, error) {
-	if err := m.Validate(); err != nil {
+	encoded, err := encodeManifest(m)
+	if err == nil {
+		err = encoded.storePages(ctx, sink)
+	}
+	if err != nil {
 		return object.Digest{}, err
+	}
+	return encoded.root, nil
+}
+
+// encodedManifest holds the distinct pages of a manifest.
+type encodedManifest struct {
+	root object.Digest
+	// digests is in encoding order and excludes root.
+	digests []object.Digest
+	pages   map[object.Digest][]byte
+}
+
+func encodeManifest(m *Manifest) (*encodedManifest, error) {
+	if err := m.Validate(); err != nil {
+		return nil, err
+	}
+	encoded := &encodedManifest{pages: map[object.Digest][]byte{}}
+	rootPage := encodePages(m, func(digest object.Digest, page []byte) {
+		if encoded.pages[digest] == nil {
+			encoded.digests, encoded.pages[digest] = append(encoded.digests, digest), page
+		}
+	})
+	encoded.root = object.ComputeDigest(rootPage)
+	encoded.pages[encoded.root] = rootPage
+	return encoded, nil
+}
+
+func (e *encodedManifest) storePages(ctx context.Context, sink object.Sink) (err error) {
+	missing := e.digests
+	if reserver, isReserver := sink.(Reserver); isReserver {
+		if missing, err = reserver.Reserve(ctx, e.digests); err != nil {
+			return err
+		}
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(pageConcurrency)
-	rootPage := encodePages(m, func(page []byte) {
+	for _, digest := range missing {
 		group.Go(func() error {
-			_, err := putPage(groupCtx, sink, page)
+			_, err := putPage(groupCtx, sink, e.pages[digest])
 			return err
 		})
-	})
-	if err := group.Wait(); err != nil {
-		return object.Digest{}, err
 	}
-	return putPage(ctx, sink, rootPage)
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	_, err = putPage(ctx, sink, e.pages[e.root])
+	return err
 }
 
 func putPage(ctx context.Context, sink object.Sink, page []byte) (object.Digest, error) {
@@ -61,11 +105,11 @@ func (m *Manifest) ComputeRoot() (object.Digest, error) {
 	if err := m.Validate(); err != nil {
 		return object.Digest{}, err
 	}
-	return object.ComputeDigest(encodePages(m, func([]byte) {})), nil
+	return object.ComputeDigest(encodePages(m, func(object.Digest, []byte) {})), nil
 }
 
 // encodePages returns the root page of the valid manifest m and passes every other page to emitPage.
-func encodePages(m *Manifest, emitPage func(page []byte)) []byte {
+func encodePages(m *Manifest, emitPage func(digest object.Digest, page []byte)) []byte {
 	builder := treeBuilder{entries: m.Entries, ranks: computeRanks(m.Entries), emitPage: emitPage}
 	root := newPage(kindRoot)
 	root.WriteDigest(builder.addPage(append(newPage(kindConfig), m.Config...), 0).digest)
@@ -88,7 +132,7 @@ func computeRanks(entries []Entry) []uint8 {
 type treeBuilder struct {
 	entries  []Entry
 	ranks    []uint8
-	emitPage func(page []byte)
+	emitPage func(digest object.Digest, page []byte)
 }
 
 // treeNode is a page and the rank of the last path that it covers.
@@ -98,8 +142,9 @@ type treeNode struct {
 }
 
 func (b *treeBuilder) addPage(page []byte, rank uint8) treeNode {
-	b.emitPage(page)
-	return treeNode{object.ComputeDigest(page), rank}
+	digest := object.ComputeDigest(page)
+	b.emitPage(digest, page)
+	return treeNode{digest, rank}
 }
 
 func (b *treeBuilder) buildEntryPages() (nodes []treeNode) {

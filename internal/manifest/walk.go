@@ -91,15 +91,7 @@ func (r *pageReferences) addPage(kind pageKind, body *wire.Reader) {
 	case kindRoot, kindIndex:
 		r.pages = append(r.pages, readChildren(body)...)
 	case kindEntries:
-		entries := make([]Entry, body.ReadCount(min(body.Len(), maxTreePageSize)/minEncodedEntrySize))
-		if err := readEntries(body, entries, new(sizeBudget)); err != nil {
-			body.SetError(err)
-		}
-		for index := range entries {
-			if entry := &entries[index]; entry.HasObject() {
-				r.objects = append(r.objects, entry.Object())
-			}
-		}
+		r.objects = appendEntryObjects(r.objects, body, body.ReadCount(min(body.Len(), maxTreePageSize)/minEncodedEntrySize))
 	case kindConfig, kindModTimes:
 		body.ReadRaw(body.Len())
 	default:

@@ -68,10 +68,18 @@ func (b *Batch) SpoolDirectory() string { return b.directory.Name() }
 // Reserve protects digests from collection, and then returns those that the store does not hold, as
 // Store.FindMissing does. Objects that are staged but not committed count as missing.
 func (b *Batch) Reserve(ctx context.Context, digests []object.Digest) ([]object.Digest, error) {
-	if err := b.appendReservations(digests); err != nil {
-		return nil, fmt.Errorf("reserve %d objects: %w", len(digests), err)
+	if err := b.ProtectObjects(digests); err != nil {
+		return nil, err
 	}
 	return b.store.FindMissing(ctx, digests)
+}
+
+// ProtectObjects is Reserve without the lookups.
+func (b *Batch) ProtectObjects(digests []object.Digest) error {
+	if err := b.appendReservations(digests); err != nil {
+		return fmt.Errorf("reserve %d objects: %w", len(digests), err)
+	}
+	return nil
 }
 
 func (b *Batch) appendReservations(digests []object.Digest) error {

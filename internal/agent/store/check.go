@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -74,29 +74,21 @@ type checkResult struct {
 
 // checkObjects rehashes the objects that isTrusted rejects, or all objects if isTrusted is nil.
 func (s *Store) checkObjects(ctx context.Context, digests []object.Digest, isTrusted trustFunc) (checkResult, error) {
-	var indexesByShard [shardCount][]int
-	for index, digest := range digests {
-		indexesByShard[digest[0]] = append(indexesByShard[digest[0]], index)
-	}
 	statuses := make([]objectStatus, len(digests))
-	// A worker takes a whole shard, so that a lookup resolves one name in a directory that no other worker uses.
-	err := runInParallel(ctx, shardCount, func(shard int) error {
-		directory := shardDirectory{store: s, shard: shard}
-		defer directory.close()
-		for _, index := range indexesByShard[shard] {
-			var err error
-			if statuses[index], err = s.checkObject(ctx, &directory, digests[index], isTrusted); err != nil {
-				return err
-			}
+	err := s.statObjects(ctx, digests, func(index int, stat *unix.Stat_t) (err error) {
+		status, digest := &statuses[index], digests[index]
+		if isTrusted == nil || !isTrusted(digest, stat) {
+			status.fingerprint, err = s.rehashObject(ctx, digest)
 		}
-		return nil
+		status.isIntact, status.isCorrupt = err == nil, errors.Is(err, object.ErrCorrupt)
+		return err
 	})
 	if err != nil {
 		return checkResult{}, err
 	}
 	var result checkResult
 	for index, status := range statuses {
-		if status.isMissing {
+		if !status.isIntact {
 			result.missing = append(result.missing, digests[index])
 		}
 		if status.isCorrupt {
@@ -109,44 +101,51 @@ func (s *Store) checkObjects(ctx context.Context, digests []object.Digest, isTru
 	return result, nil
 }
 
-// shardDirectory is opened by its first lookup.
-type shardDirectory struct {
-	store *Store
-	shard int
-	file  *os.File
-}
-
-func (d *shardDirectory) statObject(digest object.Digest, stat *unix.Stat_t) (err error) {
-	if d.file == nil {
-		if d.file, err = os.Open(d.store.getPath(formatShardPath(d.shard))); err != nil {
-			return err
-		}
-	}
-	return unix.Fstatat(int(d.file.Fd()), digest.Hex(), stat, 0)
-}
-
-func (d *shardDirectory) close() { d.file.Close() } // Closing a nil file only returns an error.
-
 type objectStatus struct {
-	isMissing, isCorrupt bool
+	isIntact, isCorrupt bool
 	// fingerprint is zero unless the object was rehashed and is intact.
 	fingerprint fingerprint
 }
 
-func (s *Store) checkObject(ctx context.Context, directory *shardDirectory, digest object.Digest, isTrusted trustFunc) (objectStatus, error) {
-	var stat unix.Stat_t
-	var status objectStatus
-	err := directory.statObject(digest, &stat)
-	if err == nil && (isTrusted == nil || !isTrusted(digest, &stat)) {
-		status.fingerprint, err = s.rehashObject(ctx, digest)
+// statVisitor receives the index of an object and its inode state, which is valid during the call.
+type statVisitor func(index int, stat *unix.Stat_t) error
+
+// statObjects calls visit concurrently for each stored object among digests. It ignores an error of visit that
+// reports an absent object.
+func (s *Store) statObjects(ctx context.Context, digests []object.Digest, visit statVisitor) error {
+	var indexesByShard [shardCount][]int
+	for index, digest := range digests {
+		indexesByShard[digest[0]] = append(indexesByShard[digest[0]], index)
 	}
+	// A worker takes a whole shard, so that a lookup resolves one name in a directory that no other worker uses.
+	return runInParallel(ctx, shardCount, func(shard int) error {
+		if len(indexesByShard[shard]) == 0 {
+			return nil
+		}
+		directory, err := openUnpolled(s.getPath(formatShardPath(shard)))
+		if err != nil {
+			return ignoreAbsence(err)
+		}
+		defer directory.Close()
+		var stat unix.Stat_t
+		for _, index := range indexesByShard[shard] {
+			err := unix.Fstatat(int(directory.Fd()), digests[index].Hex(), &stat, 0)
+			if err == nil {
+				err = visit(index, &stat)
+			}
+			if ignoreAbsence(err) != nil {
+				return fmt.Errorf("check object %s: %w", digests[index], err)
+			}
+		}
+		return nil
+	})
+}
+
+func ignoreAbsence(err error) error {
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, object.ErrNotFound) {
-		return objectStatus{isMissing: true, isCorrupt: errors.Is(err, object.ErrCorrupt)}, nil
+		return nil
 	}
-	if err != nil {
-		return objectStatus{}, fmt.Errorf("check object %s: %w", digest, err)
-	}
-	return status, nil
+	return err
 }
 
 // rehashObject verifies an object, restores its mtime if necessary and returns its fingerprint.
@@ -176,18 +175,18 @@ func (s *Store) rehashObject(ctx context.Context, digest object.Digest) (fingerp
 }
 
 // listObjects returns the digests of all stored objects. It ignores files with other names.
-func (s *Store) listObjects() ([]object.Digest, error) {
-	var digests []object.Digest
-	for shard := range shardCount {
+func (s *Store) listObjects(ctx context.Context) ([]object.Digest, error) {
+	var digestsByShard [shardCount][]object.Digest
+	err := runInParallel(ctx, shardCount, func(shard int) error {
 		names, err := s.listNames(formatShardPath(shard))
-		if err != nil {
-			return nil, err
-		}
+		digests := make([]object.Digest, 0, len(names))
 		for _, name := range names {
 			if digest, err := parseHexDigest(name); err == nil && int(digest[0]) == shard {
 				digests = append(digests, digest)
 			}
 		}
-	}
-	return digests, nil
+		digestsByShard[shard] = digests
+		return err
+	})
+	return slices.Concat(digestsByShard[:]...), err
 }

@@ -31,7 +31,7 @@ func (s *Store) Clone(ctx context.Context, dataDirectory string) (*Store, error)
 	if err != nil {
 		return nil, err
 	}
-	digests, err := s.listObjects()
+	digests, err := s.listObjects(ctx)
 	if err != nil {
 		return nil, err
 	}

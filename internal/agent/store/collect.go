@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
+	"maps"
 	"os"
 	"slices"
 
@@ -71,7 +71,7 @@ func (s *Store) executeCollection(ctx context.Context, plan *collectionPlan) (Co
 	garbage := newMarker(s, plan.garbage)
 	for _, held := range plan.evicted {
 		if slices.Contains(pinnedRoots, held.Manifest) {
-			if _, err := garbage.markImage(ctx, held); err != nil {
+			if err := garbage.markImage(ctx, held, nil); err != nil {
 				return CollectResult{}, err
 			}
 		}
@@ -86,32 +86,46 @@ func (s *Store) executeCollection(ctx context.Context, plan *collectionPlan) (Co
 	return result, errors.Join(err, s.removeEntries(quarantineDirectory, quarantined))
 }
 
-// scanObjects returns the disk usage of every object, and compacts the fingerprint file if more than
-// half of it is obsolete.
+// scanObjects returns every object with a size of zero, and compacts the fingerprint file.
 func (s *Store) scanObjects(ctx context.Context) (objectSizes, error) {
-	digests, err := s.listObjects()
+	digests, err := s.listObjects(ctx)
 	if err != nil {
 		return nil, err
 	}
-	diskSizes, fingerprints := make([]int64, len(digests)), make([]fingerprint, len(digests))
-	err = runInParallel(ctx, len(digests), func(index int) error {
-		var stat unix.Stat_t
-		if err := unix.Stat(s.GetObjectPath(digests[index]), &stat); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("stat object %s: %w", digests[index], err)
-		}
-		diskSizes[index], fingerprints[index] = stat.Blocks*unix.S_BLKSIZE, computeFingerprint(digests[index], &stat)
+	objects := make(objectSizes, len(digests))
+	for _, digest := range digests {
+		objects[digest] = 0
+	}
+	return objects, s.compactFingerprints(ctx, digests)
+}
+
+// measureObjects sets the disk usage of each object in objects.
+func (s *Store) measureObjects(ctx context.Context, objects objectSizes) error {
+	digests := slices.Collect(maps.Keys(objects))
+	diskSizes := make([]int64, len(digests))
+	err := s.statObjects(ctx, digests, func(index int, stat *unix.Stat_t) error {
+		diskSizes[index] = stat.Blocks * unix.S_BLKSIZE
 		return nil
 	})
-	if err != nil {
-		return nil, err
+	for index, digest := range digests {
+		objects[digest] = diskSizes[index]
 	}
-	if info, err := os.Stat(s.getPath(fingerprintFile)); err == nil && info.Size() > int64(2*len(digests)*fingerprintSize) {
+	return err
+}
+
+// compactFingerprints rewrites the fingerprint file if more than half of it is obsolete. digests lists all objects.
+func (s *Store) compactFingerprints(ctx context.Context, digests []object.Digest) error {
+	if info, _ := os.Stat(s.getPath(fingerprintFile)); info == nil || info.Size() <= int64(2*len(digests)*fingerprintSize) {
+		return nil
+	}
+	fingerprints := make([]fingerprint, len(digests))
+	err := s.statObjects(ctx, digests, func(index int, stat *unix.Stat_t) error {
+		fingerprints[index] = computeFingerprint(digests[index], stat)
+		return nil
+	})
+	if err == nil {
 		isRecorded := s.readFingerprints()
 		s.replaceFingerprints(slices.DeleteFunc(fingerprints, func(value fingerprint) bool { return !isRecorded[value] }))
 	}
-	sizes := make(objectSizes, len(digests))
-	for index, digest := range digests {
-		sizes[digest] = diskSizes[index]
-	}
-	return sizes, nil
+	return err
 }

@@ -30,23 +30,23 @@ func (o objectSizes) sumBytes() (total int64) {
 
 // marker removes the objects of images from a set of unmarked objects.
 type marker struct {
+	store    *Store
 	walker   manifest.Walker
 	unmarked objectSizes
 }
 
-func newMarker(source object.Source, unmarked objectSizes) *marker {
-	return &marker{walker: manifest.Walker{Source: source}, unmarked: unmarked}
+func newMarker(source *Store, unmarked objectSizes) *marker {
+	return &marker{store: source, walker: manifest.Walker{Source: source}, unmarked: unmarked}
 }
 
-// markImage returns the objects of an image that no earlier call marked, even after an error.
-func (m *marker) markImage(ctx context.Context, held HeldManifest) (objectSizes, error) {
-	marked := objectSizes{}
+// markImage adds the objects of an image that no earlier call marked to marked, unless that is nil.
+func (m *marker) markImage(ctx context.Context, held HeldManifest, marked objectSizes) error {
 	markDigests := func(digests ...object.Digest) {
 		for _, digest := range digests {
-			if size, found := m.unmarked[digest]; found {
+			if size, found := m.unmarked[digest]; found && marked != nil {
 				marked[digest] = size
-				delete(m.unmarked, digest)
 			}
+			delete(m.unmarked, digest)
 		}
 	}
 	m.walker.VisitPages = func(_ context.Context, pages []object.Digest) error {
@@ -59,9 +59,9 @@ func (m *marker) markImage(ctx context.Context, held HeldManifest) (objectSizes,
 	}
 	markDigests(held.Version)
 	if err := m.walker.Walk(ctx, held.Manifest); err != nil {
-		return marked, fmt.Errorf("mark manifest %s: %w", held.Manifest, err)
+		return fmt.Errorf("mark manifest %s: %w", held.Manifest, err)
 	}
-	return marked, nil
+	return nil
 }
 
 // olderImage is an image that may be evicted, with the objects that no retained or newer image uses.
@@ -70,7 +70,8 @@ type olderImage struct {
 	objects objectSizes
 }
 
-// markImages marks the current, pinned and previous images, and then returns the others, newest first.
+// markImages marks the current, pinned and previous images, and then returns the others, newest first. It
+// measures only the objects that the former do not use.
 func (m *marker) markImages(ctx context.Context, current *state, pinnedRoots []object.Digest) ([]olderImage, error) {
 	requiredRoots, previousRoots := slices.Clone(pinnedRoots), []object.Digest{}
 	for _, existing := range current.Pointers {
@@ -78,7 +79,7 @@ func (m *marker) markImages(ctx context.Context, current *state, pinnedRoots []o
 		previousRoots = append(previousRoots, existing.Previous.Manifest, existing.Active.Manifest, existing.Healthy.Manifest)
 	}
 	for _, root := range requiredRoots {
-		if _, err := m.markImage(ctx, HeldManifest{Manifest: root}); err != nil {
+		if err := m.markImage(ctx, HeldManifest{Manifest: root}, nil); err != nil {
 			return nil, err
 		}
 	}
@@ -87,17 +88,18 @@ func (m *marker) markImages(ctx context.Context, current *state, pinnedRoots []o
 	for _, record := range current.Manifests {
 		if !slices.Contains(requiredRoots, record.Manifest) && !slices.Contains(previousRoots, record.Manifest) &&
 			!slices.Contains(current.RetainedVersions, record.Version) {
-			olderImages = append(olderImages, olderImage{HeldManifest: record.HeldManifest})
-		} else if _, err := m.markImage(ctx, record.HeldManifest); err != nil && !errors.Is(err, object.ErrNotFound) {
+			olderImages = append(olderImages, olderImage{record.HeldManifest, objectSizes{}})
+		} else if err := m.markImage(ctx, record.HeldManifest, nil); err != nil && !errors.Is(err, object.ErrNotFound) {
 			return nil, err
 		}
 	}
-	for index, image := range olderImages {
-		objects, err := m.markImage(ctx, image.HeldManifest)
-		if err != nil && !errors.Is(err, object.ErrNotFound) {
+	if err := m.store.measureObjects(ctx, m.unmarked); err != nil {
+		return nil, err
+	}
+	for _, image := range olderImages {
+		if err := m.markImage(ctx, image.HeldManifest, image.objects); err != nil && !errors.Is(err, object.ErrNotFound) {
 			return nil, err
 		}
-		olderImages[index].objects = objects
 	}
 	return olderImages, nil
 }

@@ -43,7 +43,7 @@ func (s *Store) OpenObject(ctx context.Context, digest object.Digest) (object.Re
 }
 
 func (s *Store) openFile(path string, digest object.Digest) (*objectFile, error) {
-	file, err := os.Open(path)
+	file, err := openUnpolled(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w: %s", object.ErrNotFound, digest)
 	}

@@ -15,6 +15,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/object"
 )
@@ -155,9 +157,18 @@ func (s *Store) getPath(elements ...string) string {
 	return filepath.Join(s.directory, filepath.Join(elements...))
 }
 
+// openUnpolled is os.Open without the five system calls that try to register a file with the runtime's poller.
+func openUnpolled(path string) (*os.File, error) {
+	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
+	}
+	return os.NewFile(uintptr(descriptor), path), nil
+}
+
 // listNames returns the unsorted entry names of a directory, given relative to the store directory.
 func (s *Store) listNames(directory string) ([]string, error) {
-	file, err := os.Open(s.getPath(directory))
+	file, err := openUnpolled(s.getPath(directory))
 	if err != nil {
 		return nil, err
 	}

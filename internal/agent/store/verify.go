@@ -41,7 +41,7 @@ type VerifyReport struct {
 // Verify rehashes every object, quarantines the corrupt ones and then calls CheckImages. It holds no
 // lock while it hashes.
 func (s *Store) Verify(ctx context.Context) (VerifyReport, error) {
-	digests, err := s.listObjects()
+	digests, err := s.listObjects(ctx)
 	if err != nil {
 		return VerifyReport{}, err
 	}
