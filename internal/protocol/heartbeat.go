@@ -16,7 +16,7 @@ func SendHeartbeats(ctx context.Context, send func() error) error {
 		if err := notify.Sleep(ctx, delay); err != nil {
 			return err
 		}
-		if delay = heartbeatInterval - getSendIdleTime(GetSocket(ctx)); delay > 0 {
+		if delay = heartbeatInterval - getSendIdleTime(ctx); delay > 0 {
 			continue
 		}
 		if err := send(); err != nil {
@@ -26,12 +26,21 @@ func SendHeartbeats(ctx context.Context, send func() error) error {
 	}
 }
 
-// getSendIdleTime returns the time since socket last sent data, or heartbeatInterval if that is unknown.
-func getSendIdleTime(socket *Socket) time.Duration {
-	if socket != nil {
-		if info, err := ReadTCPInfo(socket.TCPConn); err == nil {
-			return time.Duration(info.Last_data_sent) * time.Millisecond
-		}
+// idleTimer is a connection that knows the time since it last sent data.
+type idleTimer interface{ getSendIdleTime() time.Duration }
+
+// getSendIdleTime returns heartbeatInterval if the connection of ctx is no idleTimer.
+func getSendIdleTime(ctx context.Context) time.Duration {
+	if connection, found := ctx.Value(socketKey{}).(idleTimer); found {
+		return connection.getSendIdleTime()
 	}
 	return heartbeatInterval
+}
+
+func (s *Socket) getSendIdleTime() time.Duration {
+	info, err := ReadTCPInfo(s.TCPConn)
+	if err != nil {
+		return 0 // The socket is closed.
+	}
+	return time.Duration(info.Last_data_sent) * time.Millisecond
 }

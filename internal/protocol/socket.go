@@ -46,13 +46,14 @@ func (s *Socket) CountIPBytes() (byteCount int64, isOpen bool) {
 	defer s.mutex.Unlock()
 	info, err := ReadTCPInfo(s.TCPConn)
 	if err == nil {
-		s.receiveTime = time.Now().Add(-time.Duration(info.Last_ack_recv) * time.Millisecond)
+		s.receiveTime = time.Now().Add(-time.Duration(info.Last_data_recv) * time.Millisecond)
 		s.ipByteCount = int64(info.Bytes_sent+info.Bytes_received) + packetHeaderSize*(int64(info.Segs_in)+int64(info.Segs_out))
 	}
 	return s.ipByteCount, err == nil
 }
 
-// GetLastReceiveTime returns when the last packet before the latest CountIPBytes arrived.
+// GetLastReceiveTime returns when the last data before the latest CountIPBytes arrived. An acknowledgment does not
+// count, because it may come from a proxy.
 func (s *Socket) GetLastReceiveTime() time.Time {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

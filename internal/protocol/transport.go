@@ -12,14 +12,20 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// An idle site receives three heartbeats and one ping in every ServerPingInterval, which costs 8 KB an hour and
+// keeps carrier NAT mappings open. journal/idle-connections.md has the alternatives.
 const (
-	// IdlePingInterval is how long a client lets a connection stay silent before it sends an HTTP/2 PING. It
-	// keeps carrier NAT mappings open and bounds how long a dead idle connection goes unnoticed.
-	IdlePingInterval = 150 * time.Second
 	// heartbeatInterval is the longest time for which a registry sends nothing to a site leader.
 	heartbeatInterval = 75 * time.Second
-	pingTimeout       = 30 * time.Second
-	receiveWindow     = 4<<20 - 1
+	// A client that has received nothing for clientPingInterval sends an HTTP/2 PING, and closes the connection
+	// after clientPingTimeout without a reply.
+	clientPingInterval = heartbeatInterval + 5*time.Second
+	clientPingTimeout  = 10 * time.Second
+	// ServerPingInterval is the longest time for which a connected client sends nothing.
+	ServerPingInterval = 4*heartbeatInterval - 5*time.Second
+	serverPingTimeout  = 30 * time.Second
+	handshakeTimeout   = 30 * time.Second
+	receiveWindow      = 4<<20 - 1
 )
 
 // Listen opens a registry's TCP listener with BBR, which fills a lossy link where cubic does not, and without
@@ -58,9 +64,8 @@ func NewServer(handler http.Handler, tlsConfig *tls.Config) *http.Server {
 		MaxHeaderBytes:    64 << 10,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 		HTTP2: &http.HTTP2Config{
-			// The server only pings a client that has missed its own pings.
-			SendPingTimeout:               2*IdlePingInterval + pingTimeout,
-			PingTimeout:                   pingTimeout,
+			SendPingTimeout:               ServerPingInterval,
+			PingTimeout:                   serverPingTimeout,
 			MaxReceiveBufferPerConnection: receiveWindow,
 			MaxReceiveBufferPerStream:     receiveWindow,
 		},
@@ -72,11 +77,11 @@ func NewTransport(tlsConfig *tls.Config) *http.Transport {
 	protocols := &http.Protocols{}
 	protocols.SetHTTP2(true)
 	return &http.Transport{
-		DialContext:         (&net.Dialer{KeepAlive: -1, Timeout: pingTimeout}).DialContext,
+		DialContext:         (&net.Dialer{KeepAlive: -1, Timeout: handshakeTimeout}).DialContext,
 		TLSClientConfig:     tlsConfig,
-		TLSHandshakeTimeout: pingTimeout,
+		TLSHandshakeTimeout: handshakeTimeout,
 		DisableCompression:  true,
 		Protocols:           protocols,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: IdlePingInterval, PingTimeout: pingTimeout},
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: clientPingInterval, PingTimeout: clientPingTimeout},
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // contactTimeout exceeds the longest silence of a connected site.
-const contactTimeout = 2*protocol.IdlePingInterval + idleSaveInterval
+const contactTimeout = protocol.ServerPingInterval + 2*idleSaveInterval
 
 // GetStatus returns the state of every site and of every robot that is enrolled and not revoked.
 func (s *Service) GetStatus(ctx context.Context) (protocol.FleetStatus, error) {

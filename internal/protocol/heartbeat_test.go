@@ -1,0 +1,113 @@
+package protocol
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/test/bufconn"
+)
+
+// tlsRecordOverhead is what TLS 1.3 adds to each write.
+const tlsRecordOverhead = 22
+
+// modelUplink is an in-memory listener with fault injection and a traffic counter.
+type modelUplink struct {
+	*bufconn.Listener
+	// isDropped discards all data without an error, as a NAT, a stalled proxy or a paused node does.
+	isDropped atomic.Bool
+	// ipByteCount counts each write as a TLS record in one packet, and a separate acknowledgment.
+	ipByteCount atomic.Int64
+}
+
+func (u *modelUplink) Accept() (net.Conn, error) {
+	connection, err := u.Listener.Accept()
+	return &modelConnection{Conn: connection, uplink: u}, err
+}
+
+func (u *modelUplink) dialConnection(ctx context.Context, _, _ string) (net.Conn, error) {
+	connection, err := u.DialContext(ctx)
+	return &modelConnection{Conn: connection, uplink: u}, err
+}
+
+type modelConnection struct {
+	net.Conn
+	uplink   *modelUplink
+	sendTime atomic.Pointer[time.Time]
+}
+
+func (c *modelConnection) Write(data []byte) (int, error) {
+	c.sendTime.Store(new(time.Now()))
+	if c.uplink.isDropped.Load() {
+		return len(data), nil
+	}
+	c.uplink.ipByteCount.Add(int64(len(data) + tlsRecordOverhead + 2*packetHeaderSize))
+	return c.Conn.Write(data)
+}
+
+func (c *modelConnection) getSendIdleTime() time.Duration { return time.Since(*c.sendTime.Load()) }
+
+// openIdleSession opens a stream that carries only heartbeats. ended is closed when the client's read fails.
+func openIdleSession(t *testing.T) (uplink *modelUplink, ended chan struct{}) {
+	protocols := &http.Protocols{}
+	protocols.SetUnencryptedHTTP2(true)
+	uplink, ended = &modelUplink{Listener: bufconn.Listen(1 << 16)}, make(chan struct{})
+	transport := NewTransport(nil)
+	server := NewServer(NewRawHandler(func(ctx context.Context, _ io.Reader, output *ResponseStream) error {
+		send := func() error { return output.SendFrame(RegistryMessage{}) }
+		if err := send(); err != nil {
+			return err
+		}
+		return SendHeartbeats(ctx, send)
+	}), nil)
+	server.Protocols, transport.Protocols = protocols, protocols
+	go func() { _ = server.Serve(uplink) }() // Post reports a failure.
+	t.Cleanup(func() { require.NoError(t, server.Close()) })
+
+	transport.DialContext = uplink.dialConnection
+	body, err := Post(t.Context(), transport, "http://registry"+OpenSession.Path, nil)
+	require.NoError(t, err)
+	go func() {
+		defer close(ended)
+		defer body.Close()
+		for input := bufio.NewReader(body); err == nil; {
+			err = ReadFrame(input, &RegistryMessage{})
+		}
+	}()
+	return uplink, ended
+}
+
+func TestIdleSessionStaysOpenWithinTrafficBudget(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const hourCount = 24
+		uplink, ended := openIdleSession(t)
+		select {
+		case <-ended:
+			require.Fail(t, "the idle session ended")
+		case <-time.After(hourCount * time.Hour):
+		}
+		require.Less(t, uplink.ipByteCount.Load()/hourCount, int64(9000))
+	})
+}
+
+func TestIdleSessionDetectsDroppedConnection(t *testing.T) {
+	t.Parallel()
+	for idleTime := time.Millisecond; idleTime < 2*ServerPingInterval; idleTime += 5 * time.Second {
+		synctest.Test(t, func(t *testing.T) {
+			uplink, ended := openIdleSession(t)
+			time.Sleep(idleTime)
+			uplink.isDropped.Store(true)
+			dropTime := time.Now()
+			<-ended
+			require.LessOrEqual(t, time.Since(dropTime), 90*time.Second, "dropped after %s", idleTime)
+		})
+	}
+}
