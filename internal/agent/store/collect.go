@@ -9,6 +9,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/object"
 )
 
 // DefaultBudgetBytes is the default of CollectOptions.BudgetBytes.
