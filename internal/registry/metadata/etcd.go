@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -135,6 +136,15 @@ func isClosed(channel <-chan struct{}) bool {
 // hasLeader is false for a nil instance, and for one that stopped because the others removed it.
 func (i *etcdInstance) hasLeader() bool {
 	return i != nil && i.Lead() != 0 && !isClosed(i.StoppingNotify())
+}
+
+func (i *etcdInstance) listVoterIDs() (voterIDs []types.ID) {
+	for _, member := range i.Cluster().Members() {
+		if !member.IsLearner {
+			voterIDs = append(voterIDs, member.ID)
+		}
+	}
+	return voterIDs
 }
 
 // isVoter avoids EtcdServer.IsLearner, which panics once the member is removed.

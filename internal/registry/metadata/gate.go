@@ -12,7 +12,6 @@ package metadata
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -131,6 +130,5 @@ func (m *EmbeddedMember) completeJoin(ctx context.Context, instance *etcdInstanc
 	if len(m.forcedNodeNames) > 0 {
 		requiredCount = min(requiredCount, len(m.forcedNodeNames))
 	}
-	voters := slices.DeleteFunc(instance.Cluster().Members(), isLearner)
-	instance.isEstablished.Store(len(voters) >= requiredCount)
+	instance.isEstablished.Store(len(instance.listVoterIDs()) >= requiredCount)
 }

@@ -39,8 +39,6 @@ func (n Node) toRaftMember(memberID uint64, isLearner bool) membership.Member {
 	}
 }
 
-func isLearner(member *membership.Member) bool { return member.IsLearner }
-
 // joinAsLearner keeps the previous log on disk until the copy from source is durable.
 func (m *EmbeddedMember) joinAsLearner(ctx context.Context, source memberState) error {
 	m.mutex.Lock()

@@ -46,7 +46,7 @@ func (m *EmbeddedMember) recoverQuorum(ctx context.Context, states []memberState
 		*timer = stallTimer{}
 		return err
 	}
-	if rule.isElectionPossible(states) && !timer.isExpired() {
+	if isElectionPossible(states) && !timer.isExpired() {
 		return errWaitingForRaft
 	}
 	*timer = stallTimer{}
@@ -177,19 +177,28 @@ func checkVoterReports(states []memberState, log raftlog.Log) error {
 	return nil
 }
 
-// isElectionPossible reports whether Raft may get a quorum by itself: the latest generation is still forming, or
-// most nodes run members of the newest one.
-func (r recoveryRule) isElectionPossible(states []memberState) bool {
-	generation, runningCount := findNewestState(states).Position.Generation, 0
-	for _, state := range states {
-		if state.IsRunning && state.Position.Generation == generation {
-			if !state.IsEstablished && generation == getHighestPromise(states) {
-				return true
+// isElectionPossible reports whether Raft may get a quorum by itself: the newest generation is established or can
+// still become so, and each of its running members finds a majority of its voters running. Counting running nodes is
+// not enough, because a learner has no vote and the voter of a restarted node never returns.
+func isElectionPossible(states []memberState) bool {
+	generation := findNewestState(states).Position.Generation
+	running := slices.DeleteFunc(slices.Clone(states), func(state memberState) bool {
+		return state.RunningID == 0 || state.Position.Generation != generation
+	})
+	canServe := false
+	for _, state := range running {
+		voteCount := 0
+		for _, other := range running {
+			if slices.Contains(state.VoterIDs, other.RunningID) {
+				voteCount++
 			}
-			runningCount++
 		}
+		if voteCount <= len(state.VoterIDs)/2 {
+			return false
+		}
+		canServe = canServe || state.IsEstablished || generation == getHighestPromise(states)
 	}
-	return runningCount > len(r.nodeNames)/2
+	return canServe
 }
 
 // getSpareCount returns by how many members a majority of memberCount exceeds two.

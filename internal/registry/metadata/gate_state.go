@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
+
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
@@ -34,12 +36,15 @@ type memberState struct {
 	Position           raftlog.Position `cbor:"2,keyasint"`
 	PromisedGeneration uint64           `cbor:"3,keyasint"`
 	// LogError is set, and Position is zero, if the log exists but is unreadable.
-	LogError      string `cbor:"4,keyasint,omitempty"`
-	IsRunning     bool   `cbor:"5,keyasint,omitempty"`
-	IsEstablished bool   `cbor:"6,keyasint,omitempty"`
+	LogError string `cbor:"4,keyasint,omitempty"`
+	// RunningID is the Raft ID of the running member, or 0.
+	RunningID     types.ID `cbor:"5,keyasint,omitempty"`
+	IsEstablished bool     `cbor:"6,keyasint,omitempty"`
 	// MemberIDs maps node names to current Raft IDs. It is empty unless the member has a quorum.
 	MemberIDs map[string]uint64 `cbor:"7,keyasint,omitempty"`
 	Nodes     []Node            `cbor:"8,keyasint"`
+	// VoterIDs is the running member's view of the voters, which may be outdated.
+	VoterIDs []types.ID `cbor:"9,keyasint,omitempty"`
 }
 
 func (s memberState) hasQuorum() bool { return len(s.MemberIDs) > 0 }
@@ -120,7 +125,10 @@ func (m *EmbeddedMember) getState(ctx context.Context, _ protocol.Empty) (member
 func (m *EmbeddedMember) getLocalState() memberState {
 	state := memberState{Node: m.config.Self, PromisedGeneration: m.stored.PromisedGeneration, Nodes: m.stored.Nodes}
 	if instance := m.instance.Load(); instance != nil {
-		state.IsRunning, state.IsEstablished = true, instance.isEstablished.Load()
+		if !isClosed(instance.StoppingNotify()) {
+			state.RunningID, state.VoterIDs = instance.MemberID(), instance.listVoterIDs()
+		}
+		state.IsEstablished = instance.isEstablished.Load()
 		state.Position = raftlog.Position{Generation: instance.generation, Term: instance.Term(), Index: instance.AppliedIndex()}
 	} else if log, err := m.stoppedLog(); err != nil {
 		state.LogError = err.Error()
