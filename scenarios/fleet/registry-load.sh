@@ -29,13 +29,28 @@ sum_metric() {
 		awk "/$1/"' {sum += $NF} END {print sum + 0}'
 }
 
+# run_downloads is run_load for 1,250 sites. It also prints how many tag reads were within each limit at the server.
+run_downloads() {
+	local -A initial_counts
+	local limits=(0.01 0.025 0.05 .Inf)
+	for limit in "${limits[@]}"; do
+		initial_counts[$limit]=$(count_tag_reads "$limit")
+	done
+	run_load "$1" --clients 1250 --content-bytes 30000000 "${@:2}"
+	echo -n ' tag reads within 10, 25 and 50 ms, and in total:'
+	for limit in "${limits[@]}"; do
+		echo -n " $(($(count_tag_reads "$limit") - ${initial_counts[$limit]}))"
+	done
+	echo
+}
+
+count_tag_reads() { sum_metric "_bucket.*resolve\".*le=\"$1\""; }
+
 run_load manifests --clients 2400
 kill -KILL "${pids[2]}"
 unset 'pids[2]'
-run_load 'one node down, unlimited clients' --clients 1250 --content-bytes 30000000
-all_reads='_count.*resolve"' fast_reads='_bucket.*resolve".*le="0.05"'
-initial_count=$(sum_metric "$all_reads") initial_fast_count=$(sum_metric "$fast_reads")
-run_load 'one node down, paced clients' --clients 1250 --content-bytes 30000000 --client-mbps 3.5
-echo "$(($(sum_metric "$fast_reads") - initial_fast_count)) of $(($(sum_metric "$all_reads") - initial_count)) tag reads took at most 50 ms at the server"
+wisp tag get lab/app:load "${flags[@]}" > /dev/null # Waits for the election, if that node was the leader.
+run_downloads 'one node down, unlimited clients'
+run_downloads 'one node down, paced clients' --client-mbps 3.5
 run_load overload --clients 19000
 echo "$(sum_metric '_count.*code="(429|503)"') requests were refused"
