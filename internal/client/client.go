@@ -45,6 +45,7 @@ type Client struct {
 
 	mutex   sync.Mutex
 	current *connection
+	standby *standbyDial
 	// addressIndex selects the endpoint of the latest dial.
 	addressIndex int
 	// dialCount counts the dials since the last response.
@@ -74,6 +75,7 @@ func (c *Client) Close() {
 	c.downloads.closeIdleConnections()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.closeStandbyLocked()
 	if c.current != nil {
 		c.current.close(net.ErrClosed)
 	}
@@ -100,22 +102,56 @@ func (c *Client) reuseOrDial(ctx context.Context) (*connection, error) {
 		c.mutex.Unlock()
 		return current, nil
 	}
-	c.addressIndex = selectEndpoint(c.addresses, c.addressIndex, c.dialCount == 0 && !c.hasConnected)
-	address := c.addresses[c.addressIndex]
-	// When every endpoint has timed out, the cause is more likely a congested link than the nodes.
-	timeoutScale := 1 << min(c.dialCount/len(c.addresses), 3)
-	c.dialCount++
 	c.mutex.Unlock()
-
-	dialed, err := dialConnection(ctx, address, c.config, timeoutScale)
-	if err != nil {
-		return nil, fmt.Errorf("connect to %s: %w", address, err)
+	result, isStandby := c.takeStandby()
+	if addressIndex, timeoutScale := c.countDial(); !isStandby {
+		result = c.dialEndpoint(ctx, addressIndex, timeoutScale)
 	}
+	if result.err != nil {
+		return nil, result.err
+	}
+	dialed := result.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.addressIndex = result.addressIndex
+	dialed.owner.Store(c)
 	dialed.expectedRate = strconv.FormatInt(c.expectedRate.Load(), 10)
 	c.current, c.hasConnected = dialed, true
 	return dialed, nil
+}
+
+// countDial advances to the next endpoint.
+func (c *Client) countDial() (addressIndex, timeoutScale int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.addressIndex = selectEndpoint(c.addresses, c.addressIndex, c.dialCount == 0 && !c.hasConnected)
+	timeoutScale = c.computeTimeoutScaleLocked()
+	c.dialCount++
+	return c.addressIndex, timeoutScale
+}
+
+// computeTimeoutScaleLocked grows once every endpoint has timed out: the cause is then more likely a congested link
+// than the nodes.
+func (c *Client) computeTimeoutScaleLocked() int { return 1 << min(c.dialCount/len(c.addresses), 3) }
+
+type dialResult struct {
+	connection   *connection
+	addressIndex int
+	err          error
+}
+
+func (r dialResult) closeConnection() {
+	if r.connection != nil {
+		r.connection.close(net.ErrClosed)
+	}
+}
+
+func (c *Client) dialEndpoint(ctx context.Context, addressIndex, timeoutScale int) dialResult {
+	dialed, err := dialConnection(ctx, c.addresses[addressIndex], c.config, timeoutScale)
+	if err != nil {
+		return dialResult{err: fmt.Errorf("connect to %s: %w", c.addresses[addressIndex], err)}
+	}
+	return dialResult{connection: dialed, addressIndex: addressIndex}
 }
 
 func (c *Client) recordResponse() {

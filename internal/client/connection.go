@@ -30,6 +30,8 @@ type connection struct {
 	timeoutScale time.Duration
 	callCount    atomic.Int64
 	callStarted  notify.Signal
+	// owner is the Client whose current connection this has become, or nil.
+	owner atomic.Pointer[Client]
 	// expectedRate is constant, so that it costs one byte after its first use.
 	expectedRate string
 	// needsParallelism reports that a response had protocol.ParallelHeader.
@@ -43,7 +45,9 @@ func dialConnection(ctx context.Context, address string, config Config, timeoutS
 	dialer := net.Dialer{KeepAlive: -1, Timeout: connectTimeout * time.Duration(timeoutScale)}
 	socket, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
-		recordEndpointFailure(address)
+		if ctx.Err() == nil {
+			recordEndpointFailure(address)
+		}
 		return nil, err
 	}
 	c := &connection{address: address, baseURL: "https://" + address, token: config.Token, socket: socket.(*net.TCPConn), timeoutScale: time.Duration(timeoutScale)}
@@ -148,6 +152,11 @@ func (c *connection) watchCalls() error {
 		case silence > (time.Second+roundTripTime/2)*c.timeoutScale && !hasPinged && c.http.Load() != nil:
 			hasPinged = true
 			go func() { _, _ = protocol.Ping.Invoke(c.lifetime, c, c.baseURL, protocol.Empty{}) }() // Any reply is progress.
+		case silence > (time.Second+2*roundTripTime)*c.timeoutScale && protocol.IsUplink(c.socket):
+			// The reply is overdue. The handshakes of the next connection overlap with the rest of the timeout.
+			if owner := c.owner.Load(); owner != nil {
+				owner.PrepareFailover()
+			}
 		}
 	}
 	return nil

@@ -221,7 +221,11 @@ func (c *Coordinator) watchPeers(ctx context.Context) {
 	for ctx.Err() == nil {
 		// A relayed record may arrive before the key that verifies it.
 		changed, trustChanged := c.config.Mesh.Changed(stateTopic), c.config.TrustKeeper.Changed()
-		peers, tags := c.readPeers(states)
+		members := c.config.Mesh.Members()
+		if expectsTakeover(c.Snapshot().View, members) {
+			c.config.Registry.PrepareFailover()
+		}
+		peers, tags := c.readPeers(members, states)
 		c.applyEvent(func() { c.peers = peers })
 		c.queueTags(tags...)
 		select {
@@ -233,8 +237,8 @@ func (c *Coordinator) watchPeers(ctx context.Context) {
 }
 
 // readPeers returns the members that have published a valid state, and updates the cache states.
-func (c *Coordinator) readPeers(states map[string]peerState) (peers []site.Member, tags []protocol.Resolution) {
-	for _, member := range c.config.Mesh.Members() {
+func (c *Coordinator) readPeers(members []peer.Member, states map[string]peerState) (peers []site.Member, tags []protocol.Resolution) {
+	for _, member := range members {
 		encoded, state := member.States[stateTopic], states[member.Name]
 		if len(encoded) == 0 {
 			continue

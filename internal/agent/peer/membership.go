@@ -14,7 +14,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// membershipTopic has no state, so its signal reports only joins and departures.
+// membershipTopic has no state, so its signal reports only changes of membership.
 const membershipTopic = ""
 
 const maxInvalidFetchCount = 3
@@ -32,6 +32,8 @@ type Member struct {
 	Address string
 	// States holds the last value that the member published for each topic. It must not be modified.
 	States map[string][]byte
+	// IsSuspect reports that a heartbeat is overdue.
+	IsSuspect bool
 	// invalidFetchCount counts the calls of FetchObjects in which the member sent invalid data.
 	invalidFetchCount int
 }
@@ -41,7 +43,7 @@ type Member struct {
 func (m Member) IsDistrusted() bool { return m.invalidFetchCount >= maxInvalidFetchCount }
 
 // liveMember is an agent to which this agent has a subscription. Mesh.mutex guards States, which is
-// replaced and never modified, invalidFetchCount and demotedUntil.
+// replaced and never modified, IsSuspect, invalidFetchCount and demotedUntil.
 type liveMember struct {
 	Member
 	instance     string          // differs for each process
@@ -63,8 +65,8 @@ func (m *Mesh) Members() []Member {
 	return members
 }
 
-// Changed returns a channel that is closed when a member next joins, leaves or changes its state for
-// topic. Call it before Members.
+// Changed returns a channel that is closed when a member next joins, leaves, becomes suspect or changes
+// its state for topic. Call it before Members.
 func (m *Mesh) Changed(topic string) <-chan struct{} {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -113,8 +115,13 @@ func (m *Mesh) subscribe(ctx context.Context, address string) (wasConnected bool
 		<-existing.lifetime.Done()
 		return true, fmt.Errorf("robot %q was a member at address %s", name, existing.Address)
 	}
+	timeout.Stop()
+	detector := failureDetector{
+		setSuspect:    func(isSuspect bool) { m.setSuspect(member, isSuspect) },
+		reportFailure: func() { cancel(errHeartbeatTimeout) },
+	}
 	for ; err == nil; next, err = readUpdate(input) {
-		timeout.Reset(min(next.Timeout, idleHeartbeat.timeout))
+		detector.recordHeartbeat(min(next.Timeout, idleHeartbeat.timeout))
 		m.applyStates(member, next.States)
 		m.AddAddresses(next.Addresses...)
 	}
@@ -153,6 +160,18 @@ func (m *Mesh) notifyMembershipLocked() {
 		m.memberAddresses = append(m.memberAddresses, member.Address)
 	}
 	m.recordActivityLocked()
+	m.notifyTopicsLocked()
+}
+
+func (m *Mesh) setSuspect(member *liveMember, isSuspect bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if member.IsSuspect = isSuspect; isSuspect && m.members[member.Name] == member {
+		m.notifyTopicsLocked()
+	}
+}
+
+func (m *Mesh) notifyTopicsLocked() {
 	for _, signal := range m.signals {
 		signal.Broadcast()
 	}

@@ -213,6 +213,11 @@ func (m *Machine) computeBackoff(retryCount int, limit time.Duration) time.Durat
 	return delay - time.Duration(m.config.Random.Int64N(int64(delay/2)))
 }
 
+// IsSuccessor reports whether this robot is the first to request the lease if the named peer leaves.
+func (v View) IsSuccessor(peerName string) bool {
+	return v[0].Name != peerName && computeRank(slices.DeleteFunc(slices.Clone(v), func(member Member) bool { return member.Name == peerName })) == 0
+}
+
 // computeRank returns the number of peers that request the lease before view[0]. Download progress is no
 // criterion: a leader uses the segments of all its peers, and the registry compares the sides of a split LAN.
 func computeRank(view View) int {

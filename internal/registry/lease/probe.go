@@ -12,6 +12,9 @@ import (
 const (
 	// minProbeTimeout covers a round trip on an idle satellite link.
 	minProbeTimeout = 1200 * time.Millisecond
+	// idleProbeTimeout also covers one retransmission. It applies to a holder that has requested nothing for
+	// maxProbeTimeout, because the missing reply is then the only evidence of a failure.
+	idleProbeTimeout = 2500 * time.Millisecond
 	// requestTimeout extends a probe beyond the holder's latest download request. The probe queues behind the
 	// download, whereas the requests travel in the other direction and show that the holder is alive.
 	requestTimeout = 3500 * time.Millisecond
@@ -28,11 +31,13 @@ type probeRequest struct {
 	ChallengerAddress string  `cbor:"2,keyasint,omitempty"`
 	// Timeout is how long the node waits for the holder's reply.
 	Timeout time.Duration `cbor:"3,keyasint"`
+	// Elapsed is the duration of the earlier rounds.
+	Elapsed time.Duration `cbor:"4,keyasint,omitempty"`
 }
 
 type probeResult struct {
 	Reply *protocol.ProbeReply `cbor:"1,keyasint,omitempty"`
-	// Extension is what remains of requestTimeout, if there is no Reply.
+	// Extension is the duration of the next round, if there is no Reply.
 	Extension time.Duration `cbor:"2,keyasint,omitempty"`
 }
 
@@ -45,7 +50,7 @@ func (s *Service) probeHolder(ctx context.Context, request probeRequest) (*proto
 		if err != nil || result.Reply != nil {
 			return result.Reply, err
 		}
-		request.Timeout = result.Extension
+		request.Timeout, request.Elapsed = result.Extension, time.Since(startTime)
 	}
 	return nil, ctx.Err()
 }
@@ -85,7 +90,7 @@ func (s *Service) probeLocalSession(ctx context.Context, request probeRequest) (
 	if reply, err := current.(*session).probe(probeContext, request.ChallengerAddress); err == nil || ctx.Err() != nil {
 		return probeResult{Reply: &reply}, err
 	}
-	return probeResult{Extension: s.getDownloadActivity(request.Holder).abortIfSilent()}, nil
+	return probeResult{Extension: s.getDownloadActivity(request.Holder).abortIfSilent(request.Elapsed + request.Timeout)}, nil
 }
 
 // downloadActivity describes one robot's download requests. It is safe for concurrent use.
@@ -113,13 +118,17 @@ func (a *downloadActivity) recordRequest(ctx context.Context) {
 	}
 }
 
-// abortIfSilent returns what remains of requestTimeout. If that is nothing, it resets the robot's connections:
-// the kernel of a paused robot would receive their buffered data, and fill the uplink that its successor needs.
-func (a *downloadActivity) abortIfSilent() time.Duration {
+// abortIfSilent returns how much longer a probe that has lasted probeDuration must wait. If that is nothing, it resets
+// the robot's connections: the kernel of a paused robot would receive their buffered data, and fill the uplink that
+// its successor needs.
+func (a *downloadActivity) abortIfSilent(probeDuration time.Duration) time.Duration {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if silence := time.Since(a.requestTime); silence < requestTimeout {
+	switch silence := time.Since(a.requestTime); {
+	case silence < requestTimeout:
 		return requestTimeout - silence
+	case silence > maxProbeTimeout && probeDuration < idleProbeTimeout:
+		return idleProbeTimeout - probeDuration
 	}
 	for key := range a.sockets.Range {
 		socket := key.(*protocol.Socket)

@@ -1,0 +1,34 @@
+package peer
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSilentLeaderIsSuspectBeforeItFails(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var isSuspect, hasFailed atomic.Bool
+		detector := failureDetector{setSuspect: isSuspect.Store, reportFailure: func() { hasFailed.Store(true) }}
+		for _, expected := range []struct {
+			silence              time.Duration
+			isSuspect, hasFailed bool
+		}{
+			{599 * time.Millisecond, false, false},
+			{600 * time.Millisecond, true, false},
+			{1499 * time.Millisecond, true, false},
+			{leaderHeartbeat.interval, false, false},
+			{1500 * time.Millisecond, true, true},
+		} {
+			detector.recordHeartbeat(leaderHeartbeat.timeout)
+			time.Sleep(expected.silence)
+			synctest.Wait()
+			require.Equal(t, expected.isSuspect, isSuspect.Load(), expected.silence)
+			require.Equal(t, expected.hasFailed, hasFailed.Load(), expected.silence)
+		}
+	})
+}
