@@ -69,10 +69,7 @@ func (u *Update) Apply(ctx context.Context, openBundle OpenBundleFunc, source ob
 	if err := workers.Wait(); err != nil {
 		return nil, fmt.Errorf("apply recipe: %w", err)
 	}
-	target, err := u.diff.Complete(u.root, extractor.digests)
-	if err == nil {
-		_, err = manifest.Store(ctx, sink, target)
-	}
+	target, err := u.diff.StoreTarget(ctx, sink, u.root, extractor.digests)
 	if err != nil {
 		return nil, fmt.Errorf("apply recipe: %w", err)
 	}

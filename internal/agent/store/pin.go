@@ -39,7 +39,7 @@ func (s *Store) PrepareImage(ctx context.Context, reference string, prepare func
 	if err != nil {
 		return nil, err
 	}
-	if pinned.Manifest, err = manifest.Load(ctx, s, pinned.Image.Manifest); err == nil {
+	if pinned.Manifest, err = (manifest.Loader{Source: s}).Load(ctx, pinned.Image.Manifest); err == nil {
 		var group errgroup.Group
 		group.Go(func() error { return prepare(pinned) })
 		err = errors.Join(s.verifyFiles(ctx, pinned.Manifest), group.Wait())

@@ -2,6 +2,7 @@ package updater
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/transfer"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 // maxFailureInterval bounds the recovery time after a local failure, such as a full disk.
@@ -166,14 +168,46 @@ func (i *installation) attemptInstall(ctx context.Context, view site.View) error
 		return err
 	}
 	defer output.Close()
-	if err = i.obtainContent(ctx, view, output); err == nil {
-		_, err = output.PutObject(ctx, bytes.NewReader(i.target.encodedVersion))
+	if err = i.installContent(ctx, view, output); err != nil {
+		return cmp.Or(i.commitObjects(ctx, output), err)
 	}
-	if err := output.Commit(context.WithoutCancel(ctx)); err != nil {
-		i.appliedPlans = nil
+	return nil
+}
+
+// installContent makes the target ready, with pages and files from peers and from the usable plans.
+func (i *installation) installContent(ctx context.Context, view site.View, output *workspace) error {
+	root, err := i.target.Manifest, errNotAtSite
+	if len(i.appliedPlans) > 0 || view.MayHoldPages(root) {
+		err = i.installFromSite(ctx, output)
+	}
+	for _, planID := range view.ListUsablePlans(root) {
+		if !isContentUnavailable(err) || slices.Contains(i.appliedPlans, planID) {
+			continue
+		}
+		if err = i.applyPlan(ctx, planID, output); err != nil {
+			continue
+		}
+		i.appliedPlans = append(i.appliedPlans, planID)
+		// A plan normally completes the image, and the store looks up every file in any case.
+		if err = i.setReady(ctx, output); errors.Is(err, store.ErrIncomplete) {
+			err = i.installFromSite(ctx, output)
+		}
+	}
+	return err
+}
+
+func (i *installation) installFromSite(ctx context.Context, output *workspace) error {
+	if err := output.obtainImage(ctx, i.target.Manifest); err != nil {
 		return err
 	}
-	if err != nil {
+	return i.setReady(ctx, output)
+}
+
+func (i *installation) setReady(ctx context.Context, output *workspace) error {
+	if _, err := output.PutObject(ctx, bytes.NewReader(i.target.encodedVersion)); err != nil {
+		return err
+	}
+	if err := i.commitObjects(ctx, output); err != nil {
 		return err
 	}
 	status := i.target.Status
@@ -182,20 +216,10 @@ func (i *installation) attemptInstall(ctx context.Context, view site.View) error
 	})
 }
 
-// obtainContent puts the pages and files of the target into output, from peers and from the usable plans.
-func (i *installation) obtainContent(ctx context.Context, view site.View, output *workspace) error {
-	root, err := i.target.Manifest, errNotAtSite
-	if len(i.appliedPlans) > 0 || view.MayHoldPages(root) {
-		err = output.obtainImage(ctx, root)
-	}
-	for _, planID := range view.ListUsablePlans(root) {
-		if !isContentUnavailable(err) || slices.Contains(i.appliedPlans, planID) {
-			continue
-		}
-		if err = i.applyPlan(ctx, planID, output); err == nil {
-			i.appliedPlans = append(i.appliedPlans, planID)
-			err = output.obtainImage(ctx, root)
-		}
+func (i *installation) commitObjects(ctx context.Context, output *workspace) error {
+	err := output.Commit(context.WithoutCancel(ctx))
+	if err != nil {
+		i.appliedPlans = nil
 	}
 	return err
 }
@@ -237,7 +261,7 @@ func (i *installation) decodePlan(ctx context.Context, source *transfer.Transfer
 	if err != nil {
 		return err
 	}
-	missing, err := output.reserveObjects(ctx, update.ReusedObjects())
+	missing, err := i.reserveReusedObjects(ctx, source.Plan(), update.ReusedObjects(), output)
 	if err != nil {
 		return err
 	}
@@ -254,4 +278,13 @@ func (i *installation) decodePlan(ctx context.Context, source *transfer.Transfer
 		return nil // The decoded files are still useful, and obtainImage reports what is missing.
 	})
 	return group.Wait()
+}
+
+// reserveReusedObjects is workspace.reserveObjects, without lookups if the objects are in this robot's images.
+func (i *installation) reserveReusedObjects(ctx context.Context, plan protocol.Plan, objects []object.Info, output *workspace) ([]object.Info, error) {
+	self := i.coordinator.Snapshot().View[0]
+	if plan.Mode != protocol.PlanComplete || slices.ContainsFunc(plan.Bases, func(base object.Digest) bool { return !self.HasManifest(base) }) {
+		return output.reserveObjects(ctx, objects)
+	}
+	return nil, output.ProtectObjects(store.ListDigests(objects))
 }

@@ -89,11 +89,7 @@ func (w *workspace) obtainPages(ctx context.Context, pages []object.Digest) erro
 }
 
 func (w *workspace) obtainManifest(ctx context.Context, root object.Digest) (*manifest.Manifest, error) {
-	walker := manifest.Walker{Source: w, VisitPages: w.obtainPages}
-	if err := walker.Walk(ctx, root); err != nil {
-		return nil, err
-	}
-	return manifest.Load(ctx, w, root)
+	return manifest.Loader{Source: w, VisitPages: w.obtainPages}.Load(ctx, root)
 }
 
 // obtainImage obtains the pages and files of a manifest, without loading its entries into memory.
