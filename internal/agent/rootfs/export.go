@@ -69,7 +69,7 @@ func exportInPlace(ctx context.Context, source object.Source, image *manifest.Ma
 		return err
 	}
 	defer root.Close()
-	writer := treeWriter{root: root, source: source, isExact: os.Geteuid() == 0}
+	writer := treeWriter{root: root, isExact: os.Geteuid() == 0, createInode: objectCopier{source}.createInode}
 	restoreAccess, err := restrictAccess(root)
 	if err != nil {
 		return fmt.Errorf("take ownership of %s: %w", directory, err)
@@ -97,8 +97,9 @@ func restrictAccess(root *os.Root) (restoreAccess func() error, err error) {
 
 type treeWriter struct {
 	root    *os.Root
-	source  object.Source
 	isExact bool
+	// createInode creates entry at targetPath, unless it is a directory, which exists.
+	createInode func(ctx context.Context, entry *manifest.Entry, targetPath string) error
 }
 
 // writeTree sets the attributes of directories last, children first: creating an entry changes its
@@ -154,25 +155,34 @@ func (w *treeWriter) writeEntry(ctx context.Context, entry *manifest.Entry) erro
 	}
 	defer parent.Close()
 	targetPath := getDescriptorPath(parent) + "/" + path.Base(entry.Path)
-	switch {
-	case entry.HasObject():
-		err = w.copyObject(ctx, entry.Digest, targetPath)
-	case entry.Type == manifest.TypeSymlink:
-		err = unix.Symlink(entry.LinkTarget, targetPath)
-	case entry.Type != manifest.TypeDirectory:
-		err = unix.Mknod(targetPath, erofs.GetUnixMode(entry)&unix.S_IFMT|0o600, int(unix.Mkdev(entry.DeviceMajor, entry.DeviceMinor)))
-	}
-	if err == nil {
+	if err = w.createInode(ctx, entry, targetPath); err == nil {
 		err = applyAttributes(targetPath, entry, w.isExact)
 	}
 	if err != nil {
-		return fmt.Errorf("export %q: %w", entry.Path, err)
+		return fmt.Errorf("create %q: %w", entry.Path, err)
 	}
 	return nil
 }
 
-func (w *treeWriter) copyObject(ctx context.Context, digest object.Digest, targetPath string) error {
-	content, err := w.source.OpenObject(ctx, digest)
+func createEmptyInode(entry *manifest.Entry, targetPath string) error {
+	switch entry.Type {
+	case manifest.TypeDirectory:
+		return nil
+	case manifest.TypeSymlink:
+		return unix.Symlink(entry.LinkTarget, targetPath)
+	default:
+		return unix.Mknod(targetPath, erofs.GetUnixMode(entry)&unix.S_IFMT|0o600, int(unix.Mkdev(entry.DeviceMajor, entry.DeviceMinor)))
+	}
+}
+
+// objectCopier creates files with their content.
+type objectCopier struct{ source object.Source }
+
+func (c objectCopier) createInode(ctx context.Context, entry *manifest.Entry, targetPath string) error {
+	if !entry.HasObject() {
+		return createEmptyInode(entry, targetPath)
+	}
+	content, err := c.source.OpenObject(ctx, entry.Digest)
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/agent/erofs"
@@ -23,7 +22,10 @@ func BenchmarkMetadataLayer(b *testing.B) {
 	image := storetest.NewImage()
 	image.AddSourceFiles(0, 180_000)
 	entries := buildMetadataLayer(image.BuildManifest(b))
-	for name, writeLayer := range map[string]func(string, []manifest.Entry) error{"EROFS": writeEROFS, "StubTree": writeStubTree} {
+	writeStubs := func(directory string, entries []manifest.Entry) error {
+		return writeStubTree(b.Context(), directory, entries)
+	}
+	for name, writeLayer := range map[string]func(string, []manifest.Entry) error{"EROFS": writeEROFS, "StubTree": writeStubs} {
 		b.Run(name, func(b *testing.B) {
 			var directory string
 			for b.Loop() {
@@ -48,25 +50,4 @@ func writeEROFS(directory string, entries []manifest.Entry) error {
 		return err
 	}
 	return errors.Join(erofs.Write(file, entries), file.Close())
-}
-
-// writeStubTree omits the attributes of directories, so its time is a lower bound.
-func writeStubTree(directory string, entries []manifest.Entry) (err error) {
-	var group errgroup.Group
-	group.SetLimit(4)
-	for _, entry := range entries[1:] {
-		path := filepath.Join(directory, entry.Path)
-		if entry.Type == manifest.TypeDirectory {
-			err = errors.Join(err, os.Mkdir(path, 0o755))
-			continue
-		}
-		group.Go(func() error {
-			err := errors.Join(unix.Mknod(path, unix.S_IFREG, 0), unix.Truncate(path, entry.Size), applyAttributes(path, &entry, true))
-			for _, xattr := range entry.Xattrs {
-				err = errors.Join(err, unix.Setxattr(path, xattr.Name, []byte(xattr.Value), 0))
-			}
-			return err
-		})
-	}
-	return errors.Join(err, group.Wait())
 }

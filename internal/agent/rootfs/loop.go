@@ -39,14 +39,16 @@ func attachLoopDevice(file *os.File) (*os.File, error) {
 	}
 }
 
-func mountEROFS(image *os.File, mountPoint string) error {
-	device, err := attachLoopDevice(image)
+// mountEROFS mounts the metadata image. An overlay holds that filesystem, which holds the loop device, which
+// holds the pin file. So the overlay's lifetime is the pin's lifetime.
+func (i *instance) mountEROFS(mountPoint string) error {
+	device, err := attachLoopDevice(i.PinFile)
 	if err != nil {
-		return fmt.Errorf("attach a loop device (needs CONFIG_BLK_DEV_LOOP): %w", err)
+		return fmt.Errorf("attach a loop device (needs CONFIG_BLK_DEV_LOOP and access to /dev/loop*): %w", err)
 	}
 	defer device.Close()
 	if err := unix.Mount(device.Name(), mountPoint, "erofs", unix.MS_RDONLY, ""); err != nil {
-		return fmt.Errorf("mount the metadata image (needs CONFIG_EROFS_FS; \"wisp export\" does not): %w", err)
+		return fmt.Errorf("mount the metadata image (needs CONFIG_EROFS_FS): %w", err)
 	}
 	return nil
 }

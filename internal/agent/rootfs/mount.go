@@ -37,7 +37,7 @@ func (m *Manager) Mount(ctx context.Context, reference, directory string, option
 	if err := requireEmptyDirectory(directory); err != nil {
 		return store.Image{}, err
 	}
-	return opened.Image, opened.mountImage(directory, options)
+	return opened.Image, opened.mountImage(directory, options, opened.mountEROFS)
 }
 
 // Unmount removes a mount made by Mount, and what was written to it. It refuses any other mount.
@@ -66,18 +66,41 @@ func (m *Manager) Unmount(directory string) error {
 	return nil
 }
 
-// mountImage mounts the overlay. The overlay holds its own reference to the metadata filesystem, which
-// holds the loop device, which holds the pin file. So the overlay's lifetime is the pin's lifetime.
-func (i *instance) mountImage(mountPoint string, options MountOptions) error {
-	metadataDirectory := filepath.Join(i.directory, "metadata")
-	if err := os.Mkdir(metadataDirectory, 0o700); err != nil {
+// mountImage mounts the overlay above the filesystem that mountMetadata mounts.
+func (i *instance) mountImage(mountPoint string, options MountOptions, mountMetadata func(directory string) error) error {
+	var filesystem unix.Statfs_t
+	if err := unix.Statfs(i.directory, &filesystem); err != nil {
+		return fmt.Errorf("get the filesystem type of %s: %w", i.directory, err)
+	}
+	return i.useTemporaryMount("metadata", mountMetadata, func(metadataDirectory string) error {
+		mountOverlay := func(writableDirectory string) error {
+			return i.mountOverlay(metadataDirectory, writableDirectory, mountPoint, options)
+		}
+		if filesystem.Type == unix.OVERLAYFS_SUPER_MAGIC { // An overlay can be a lower layer, but not an upper one.
+			return i.useTemporaryMount("writable", mountTmpfs, mountOverlay)
+		}
+		return mountOverlay(i.directory)
+	})
+}
+
+// useTemporaryMount calls mount and use with a new subdirectory, and then removes it. An overlay holds its own
+// references to the filesystems of its layers.
+func (i *instance) useTemporaryMount(name string, mount, use func(directory string) error) error {
+	directory := filepath.Join(i.directory, name)
+	if err := os.Mkdir(directory, 0o700); err != nil {
 		return err
 	}
-	if err := mountEROFS(i.PinFile, metadataDirectory); err != nil {
+	if err := mount(directory); err != nil {
 		return err
 	}
-	err := i.mountOverlay(metadataDirectory, mountPoint, options)
-	return errors.Join(err, unix.Unmount(metadataDirectory, unix.MNT_DETACH), os.Remove(metadataDirectory))
+	return errors.Join(use(directory), unix.Unmount(directory, unix.MNT_DETACH), os.Remove(directory))
+}
+
+func mountTmpfs(directory string) error {
+	if err := unix.Mount("tmpfs", directory, "tmpfs", 0, "mode=700,nr_inodes=0"); err != nil {
+		return fmt.Errorf("mount tmpfs on %s (needs CONFIG_TMPFS): %w", directory, err)
+	}
+	return nil
 }
 
 func writeMetadataImage(image *store.PinnedImage) error {
@@ -91,7 +114,7 @@ func writeMetadataImage(image *store.PinnedImage) error {
 	return nil
 }
 
-func (i *instance) mountOverlay(metadataDirectory, mountPoint string, options MountOptions) error {
+func (i *instance) mountOverlay(metadataDirectory, writableDirectory, mountPoint string, options MountOptions) error {
 	// A driver without xattr support would ignore the redirects and show wrong content.
 	if _, err := unix.Getxattr(metadataDirectory, overlayXattrPrefix+"redirect", nil); errors.Is(err, unix.EOPNOTSUPP) {
 		return fmt.Errorf("read the metadata image (needs CONFIG_EROFS_FS_XATTR): %w", err)
@@ -102,7 +125,7 @@ func (i *instance) mountOverlay(metadataDirectory, mountPoint string, options Mo
 	if options.IsReadOnly {
 		flags |= unix.MS_RDONLY
 	} else {
-		upperDirectory, workDirectory, err := i.createWritableLayer()
+		upperDirectory, workDirectory, err := i.createWritableLayer(writableDirectory)
 		if err != nil {
 			return err
 		}
@@ -126,8 +149,8 @@ func (i *instance) mountOverlay(metadataDirectory, mountPoint string, options Mo
 
 // createWritableLayer gives the upper directory the attributes of the image's root, because overlayfs
 // shows the former in place of the latter.
-func (i *instance) createWritableLayer() (upperDirectory, workDirectory string, err error) {
-	upperDirectory, workDirectory = filepath.Join(i.directory, "upper"), filepath.Join(i.directory, "work")
+func (i *instance) createWritableLayer(directory string) (upperDirectory, workDirectory string, err error) {
+	upperDirectory, workDirectory = filepath.Join(directory, "upper"), filepath.Join(directory, "work")
 	if err := errors.Join(os.Mkdir(upperDirectory, 0o700), os.Mkdir(workDirectory, 0o700)); err != nil {
 		return "", "", err
 	}

@@ -36,10 +36,15 @@ type fixture struct {
 	*rootfs.Manager
 	dataDirectory string
 	store         *store.Store
+	// lacksLoopDevices hides the loop driver from "wisp run".
+	lacksLoopDevices bool
 }
 
 func newFixture(t testing.TB, image *storetest.Image) *fixture {
-	dataDirectory := filepath.Join(t.TempDir(), `data, with: separators\`)
+	return newFixtureAt(t, filepath.Join(t.TempDir(), `data, with: separators\`), image)
+}
+
+func newFixtureAt(t testing.TB, dataDirectory string, image *storetest.Image) *fixture {
 	imageStore, err := store.Open(dataDirectory)
 	require.NoError(t, err)
 	image.MakeReady(t, imageStore, reference, 1)

@@ -107,8 +107,9 @@ func (i *instance) runContainer(ctx context.Context, options RunOptions) (exitCo
 	if err := os.Mkdir(mountPoint, 0o700); err != nil {
 		return 0, err
 	}
+	mountMetadata := func(directory string) error { return i.mountContainerMetadata(ctx, directory) }
 	// runc creates mount points in the root filesystem before it makes it read-only.
-	if err := i.mountImage(mountPoint, MountOptions{}); err != nil {
+	if err := i.mountImage(mountPoint, MountOptions{}, mountMetadata); err != nil {
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, unix.Unmount(mountPoint, unix.MNT_DETACH), os.Remove(mountPoint)) }()
@@ -125,13 +126,14 @@ func (i *instance) runContainer(ctx context.Context, options RunOptions) (exitCo
 	// This process lives as long as the container, and the manifest is most of its memory.
 	i.Manifest = nil
 	go debug.FreeOSMemory()
-	exitCode, err = runBundle(ctx, i.directory, config.stopSignal, options)
+	exitCode, err = i.runBundle(ctx, config.stopSignal, options)
 	return exitCode, errors.Join(err, deleteContainer(i.directory)) // The container outlives a killed runc.
 }
 
-func runBundle(ctx context.Context, directory string, stopSignal os.Signal, options RunOptions) (int, error) {
-	containerID := getContainerID(directory)
-	command := exec.Command(runtimeProgram, "run", "--bundle", directory, containerID)
+func (i *instance) runBundle(ctx context.Context, stopSignal os.Signal, options RunOptions) (int, error) {
+	containerID := getContainerID(i.directory)
+	command := exec.Command(runtimeProgram, "run", "--bundle", i.directory, containerID)
+	command.ExtraFiles = []*os.File{i.PinFile} // runc holds the pin, and does not pass it to the container.
 	command.Stdin, command.Stdout, command.Stderr = options.Stdin, options.Stdout, options.Stderr
 	// In a session of its own, runc receives a terminal's signals only once, through this process.
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: unix.SIGTERM}

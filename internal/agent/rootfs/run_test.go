@@ -2,6 +2,7 @@ package rootfs_test
 
 import (
 	"bufio"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -36,8 +37,12 @@ func buildBusyboxImage(t testing.TB, processConfig string) *storetest.Image {
 }
 
 func (f *fixture) newRunCommand(t testing.TB, arguments ...string) *exec.Cmd {
-	return exec.CommandContext(t.Context(), testenv.BuildWisp(t),
-		append([]string{"run", reference, "--data-dir", f.dataDirectory, "--network", "none"}, arguments...)...)
+	arguments = append([]string{testenv.BuildWisp(t), "run", reference, "--data-dir", f.dataDirectory, "--network", "none"}, arguments...)
+	if f.lacksLoopDevices {
+		const script = `mount --bind /dev/null /dev/loop-control && exec "$0" "$@"`
+		arguments = append([]string{testenv.RequireProgram(t, "unshare"), "--mount", "sh", "-c", script}, arguments...)
+	}
+	return exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
 }
 
 // startScript runs a shell script in a container and returns once waitScript has started.
@@ -117,7 +122,11 @@ func TestRunKillsContainerAfterStopTimeout(t *testing.T) {
 
 func TestContainerKeepsImageAfterWispIsKilled(t *testing.T) {
 	t.Parallel()
-	f, volume := newFixture(t, buildBusyboxImage(t, `{}`)), t.TempDir()
+	requireImageKeptAfterKill(t, newFixture(t, buildBusyboxImage(t, `{}`)))
+}
+
+func requireImageKeptAfterKill(t *testing.T, f *fixture) {
+	volume := t.TempDir()
 	command := f.startScript(t, `trap "while test -e /data/hold; do sleep 0.02; done; cat /first /written > /data/result" TERM;
 		echo > /data/hold; echo " and written" > /written; `+waitScript, "--volume", volume+":/data")
 	require.NoError(t, command.Process.Kill())
@@ -128,4 +137,23 @@ func TestContainerKeepsImageAfterWispIsKilled(t *testing.T) {
 	require.NoError(t, os.Remove(filepath.Join(volume, "hold")))
 	f.waitUntilReleased(t)
 	require.Equal(t, "first and written\n", readText(t, volume, "result"))
+}
+
+func TestRunWorksOnOverlayfsAndWithoutLoopDevices(t *testing.T) {
+	t.Parallel()
+	image, mountPoint := buildBusyboxImage(t, `{}`), t.TempDir()
+	for _, name := range []string{"objects/file", "objects/link"} {
+		image.AddFile(manifest.Entry{Path: name, Mode: 0o4750, UID: 7, HardlinkGroup: "group"}, "content")
+	}
+	options := fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s", t.TempDir(), t.TempDir(), t.TempDir())
+	require.NoError(t, unix.Mount("overlay", mountPoint, "overlay", 0, options))
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH)) })
+	f := newFixtureAt(t, mountPoint, image)
+	for _, f.lacksLoopDevices = range []bool{false, true} {
+		output, err := f.newRunCommand(t, "--", "sh", "-c", `echo +more >> /first; cat /first /objects/link;
+			busybox stat -c " %a %u %h %s %Y" /objects/file; echo /objects/*; test ! -e /proc/1/fd/3`).Output()
+		require.NoError(t, err)
+		require.Equal(t, "first+more\ncontent 4750 7 2 7 1700000000\n/objects/file /objects/link\n", string(output))
+	}
+	requireImageKeptAfterKill(t, f)
 }
