@@ -82,7 +82,7 @@ func (a *archive) Open(name string) (fs.File, error) {
 }
 
 type archiveFile struct {
-	io.Reader
+	io.ReadSeeker
 	header *tar.Header
 }
 

@@ -25,6 +25,8 @@ var (
 	zstdSkippableMagic = []byte{0x2a, 0x4d, 0x18}
 )
 
+var errLayerTooLarge = newInvalidError("decompressed size exceeds the limit of %d bytes", int64(maxLayerSize))
+
 // decompressor decodes all members or frames of its input.
 type decompressor func(io.Reader) (io.ReadCloser, error)
 
@@ -77,6 +79,15 @@ func copyDecompressedFast(output io.Writer, input io.Reader) error {
 	return copyDecompressed(output, buffered)
 }
 
+// copyUncompressed copies a blob whose digest is also stated as its diff ID.
+func copyUncompressed(output io.Writer, input io.Reader) error {
+	buffered := bufio.NewReader(input)
+	if DetectCompression(buffered) != CompressionNone {
+		return newInvalidError("the diff ID is the digest of the compressed blob, not of its content")
+	}
+	return copyDecompressed(output, buffered)
+}
+
 // copyDecompressed copies input to output, decompressing it if it is compressed.
 func copyDecompressed(output io.Writer, input io.Reader) error {
 	buffered := bufio.NewReaderSize(input, streamBufferSize)
@@ -95,7 +106,7 @@ func copyDecompressed(output io.Writer, input io.Reader) error {
 		return err
 	}
 	if size > maxLayerSize {
-		return newInvalidError("decompressed size exceeds the limit of %d bytes", int64(maxLayerSize))
+		return errLayerTooLarge
 	}
 	return bufferedOutput.Flush()
 }

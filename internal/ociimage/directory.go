@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 
 	"github.com/opencontainers/go-digest"
@@ -148,16 +149,21 @@ func readXattrs(filePath string, fileType manifest.Type) ([]manifest.Xattr, erro
 }
 
 func (d directoryLayer) readFiles(ctx context.Context, listing *Listing, indexes []int, visit FileVisitor) error {
-	for _, index := range indexes {
-		entry := &listing.Changes[index].Entry
-		err := d.readFile(entry.Path, func(content io.Reader) error { return visitFile(ctx, entry.Object(), content, visit) })
-		if errors.Is(err, object.ErrCorrupt) {
-			return fmt.Errorf("directory changed after it was scanned: %w", err)
-		} else if err != nil {
+	group, ctx := errgroup.WithContext(ctx)
+	for chunk := range slices.Chunk(indexes, len(indexes)/getConcurrency()+1) {
+		group.Go(func() (err error) {
+			for ; len(chunk) > 0 && err == nil; chunk = chunk[1:] {
+				entry := &listing.Changes[chunk[0]].Entry
+				err = d.readFile(entry.Path, func(content io.Reader) error { return visitFile(ctx, entry.Object(), content, visit) })
+			}
 			return err
-		}
+		})
 	}
-	return nil
+	err := group.Wait()
+	if errors.Is(err, object.ErrCorrupt) {
+		return fmt.Errorf("directory changed after it was scanned: %w", err)
+	}
+	return err
 }
 
 func (d directoryLayer) readFile(entryPath string, consume func(io.Reader) error) error {

@@ -1,10 +1,12 @@
 package ociimage
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"runtime"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -117,7 +119,8 @@ func (i Importer) scanLayers(ctx context.Context, layers []*scannedLayer) error 
 	var budget metadataBudget
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(getConcurrency())
-	for _, layer := range layers {
+	// A large layer that started last would leave the other cores idle.
+	for _, layer := range slices.SortedStableFunc(slices.Values(layers), func(left, right *scannedLayer) int { return cmp.Compare(right.getSize(), left.getSize()) }) {
 		group.Go(func() (err error) {
 			layer.listing, err = i.loadListing(ctx, layer, &budget)
 			return err

@@ -2,13 +2,16 @@ package ociimage
 
 import (
 	"archive/tar"
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"sync"
 
+	"github.com/wisp-registry/wisp/internal/delta/deflate"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
@@ -23,8 +26,8 @@ type BlobLayer struct {
 	IsRemote bool
 	// LimitsExpansion refuses decompression bombs.
 	LimitsExpansion bool
-	// usesFastGzip selects copyDecompressedFast.
-	usesFastGzip bool
+	// isStream means that Open may be called only once.
+	isStream bool
 }
 
 // ScanLayer lists layer and puts the content of each non-empty file into sink. It verifies the blob digest and
@@ -34,9 +37,9 @@ func ScanLayer(ctx context.Context, layer *BlobLayer, sink object.Sink) (*Listin
 }
 
 // ScanStream is ScanLayer with LimitsExpansion, for a blob whose digests are not known yet. It returns the diff ID.
-// It is faster, but fails on a valid layer with a very large deflate block, which ScanLayer accepts.
+// It fails on a valid layer with a very large deflate block, which ScanLayer accepts.
 func ScanStream(ctx context.Context, blob io.Reader, sink object.Sink) (*Listing, object.Digest, error) {
-	layer := &BlobLayer{LimitsExpansion: true, usesFastGzip: true, Open: func(context.Context) (io.ReadCloser, error) { return io.NopCloser(blob), nil }}
+	layer := &BlobLayer{LimitsExpansion: true, isStream: true, Open: func(context.Context) (io.ReadCloser, error) { return io.NopCloser(blob), nil }}
 	return layer.listArchive(ctx, sink, &metadataBudget{}, discardProgress)
 }
 
@@ -71,8 +74,12 @@ func (l *BlobLayer) listArchive(ctx context.Context, sink object.Sink, budget *m
 		limit.readSize.Add(byteCount)
 		meter(byteCount)
 	}
+	observer := io.MultiWriter(hasher, limit)
+	if l.isUncompressed() {
+		observer = limit // The blob's verification covers the diff ID.
+	}
 	err := l.readArchive(ctx, countBlobBytes, func(archive io.Reader) error {
-		archive = io.TeeReader(archive, io.MultiWriter(hasher, limit))
+		archive = io.TeeReader(archive, observer)
 		err := readChanges(archive, func(change Change, content io.Reader) error {
 			if err := errors.Join(budget.addEntry(&change.Entry, len(change.Entry.Path)), limit.addFile(change.Entry.Size)); err != nil {
 				return err
@@ -96,8 +103,14 @@ func (l *BlobLayer) listArchive(ctx context.Context, sink object.Sink, budget *m
 	if err != nil {
 		return nil, object.Digest{}, err
 	}
+	if l.isUncompressed() {
+		return listing, l.DiffID, nil
+	}
 	return listing, hasher.Info().Digest, nil
 }
+
+// isUncompressed reports whether the digests of l state that the blob is the archive.
+func (l *BlobLayer) isUncompressed() bool { return l.Blob.Digest == l.DiffID && !l.DiffID.IsZero() }
 
 func (l *BlobLayer) getName() object.Digest { return cmp.Or(l.Blob.Digest, l.DiffID) }
 
@@ -106,17 +119,20 @@ func (l *BlobLayer) verify(ctx context.Context, meter Meter) error {
 		meter(l.Blob.Size)
 		return nil
 	}
-	return l.readBlob(ctx, meter, func(blob io.Reader) error {
-		_, err := io.Copy(io.Discard, blob)
+	return l.wrapError(l.readBlob(ctx, meter, func(blob io.Reader) error {
+		_, err := bufio.NewReaderSize(blob, streamBufferSize).Discard(math.MaxInt)
+		if err == io.EOF { //nolint:errorlint // Only the bare io.EOF ends a stream.
+			return nil
+		}
 		return err
-	})
+	}))
 }
 
 // errAllFilesRead stops readChanges early.
 var errAllFilesRead = errors.New("all requested files were read")
 
 func (l *BlobLayer) readFiles(ctx context.Context, listing *Listing, indexes []int, visit FileVisitor) error {
-	return l.readArchive(ctx, discardProgress, func(archive io.Reader) error {
+	return l.rereadArchive(ctx, func(archive io.Reader) error {
 		index := -1
 		err := readChanges(archive, func(_ Change, content io.Reader) error {
 			if index++; index != indexes[0] {
@@ -140,34 +156,62 @@ func (l *BlobLayer) readFiles(ctx context.Context, listing *Listing, indexes []i
 
 // readBlob passes the blob to consume. The reader verifies the blob digest at its end.
 func (l *BlobLayer) readBlob(ctx context.Context, meter Meter, consume func(io.Reader) error) error {
-	name := l.getName()
 	blob, err := l.Open(ctx)
 	if err != nil {
-		return fmt.Errorf("open layer %s: %w", name, err)
+		return inputError{err}
 	}
 	defer blob.Close()
-	if err := consume(newBlobVerifier(meteredReader{ctx, blob, meter}, l.Blob)); err != nil {
-		return fmt.Errorf("layer %s: %w", name, err)
+	return consume(newBlobVerifier(meteredReader{ctx, blob, meter}, l.Blob))
+}
+
+func (l *BlobLayer) wrapError(err error) error {
+	if err == nil {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("layer %s: %w", l.getName(), err)
 }
 
 // readArchive passes the uncompressed archive to consume. Decompression runs ahead in a second goroutine.
 func (l *BlobLayer) readArchive(ctx context.Context, meter Meter, consume func(io.Reader) error) error {
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	return l.readBlob(ctx, meter, func(blob io.Reader) error {
-		pipe, decompress := newBufferedPipe(ctx), copyDecompressed
-		if l.usesFastGzip {
-			decompress = copyDecompressedFast
-		}
-		var decompression sync.WaitGroup
-		decompression.Go(func() { pipe.closeWriter(classifyDecodingError(decompress(pipe, blob))) })
-		err := consume(pipe)
-		cancel()
-		decompression.Wait()
-		return err
-	})
+	pipe := newBufferedPipe(ctx)
+	var decompression sync.WaitGroup
+	decompression.Go(func() { pipe.closeWriter(l.decompressBlob(ctx, meter, pipe)) })
+	err := consume(pipe)
+	cancel()
+	decompression.Wait()
+	return l.wrapError(err)
+}
+
+// decompressBlob starts again with the library's decoder if the faster one meets a block that is too large for it.
+func (l *BlobLayer) decompressBlob(ctx context.Context, meter Meter, output *bufferedPipe) error {
+	decompress := copyDecompressedFast
+	if l.isUncompressed() {
+		decompress = copyUncompressed
+	}
+	copyBlob := func(blob io.Reader) error { return classifyDecodingError(decompress(output, blob)) }
+	err := l.readBlob(ctx, meter, copyBlob)
+	if errors.Is(err, deflate.ErrTooLarge) && !l.isStream {
+		decompress = copyDecompressed
+		output.rewindWriter()
+		return l.readBlob(ctx, discardProgress, copyBlob)
+	}
+	return err
+}
+
+// rereadArchive is readArchive without verification, for a caller that verifies what it uses. The archive of an
+// uncompressed local blob is an io.Seeker, so a tar.Reader skips the other members.
+func (l *BlobLayer) rereadArchive(ctx context.Context, consume func(io.Reader) error) error {
+	if !l.isUncompressed() || l.IsRemote {
+		unverified := BlobLayer{DiffID: l.getName(), Open: l.Open}
+		return unverified.readArchive(ctx, discardProgress, consume)
+	}
+	blob, err := l.Open(ctx)
+	if err != nil {
+		return l.wrapError(err)
+	}
+	defer blob.Close()
+	return l.wrapError(consume(blob))
 }
 
 // readChanges calls visit for each member of a layer's tar archive.

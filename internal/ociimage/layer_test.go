@@ -4,8 +4,11 @@ import (
 	"archive/tar"
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"io"
+	"math/bits"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +21,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/delta/deflate"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocitest"
@@ -59,6 +63,31 @@ func TestScanLayerDecodesEveryCompression(t *testing.T) {
 		require.Len(t, listing.Changes, 5, name)
 		require.Equal(t, expected, listing.Changes[0].Entry, name)
 	}
+}
+
+// buildSingleBlockGzip encodes data, whose bytes are below 144, as the literals of one block with fixed codes.
+func buildSingleBlockGzip(data []byte) []byte {
+	member := []byte{0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0}
+	pendingBits := byte(0b011)
+	for _, literal := range data {
+		code := bits.Reverse8(0x30 + literal)
+		member, pendingBits = append(member, pendingBits|code<<3), code>>5
+	}
+	member = binary.LittleEndian.AppendUint32(append(member, pendingBits, 0), crc32.ChecksumIEEE(data))
+	return binary.LittleEndian.AppendUint32(member, uint32(len(data)))
+}
+
+func TestScanLayerDecodesVeryLargeDeflateBlock(t *testing.T) {
+	t.Parallel()
+	archive := ocitest.BuildArchive(t, newFile("large", strings.Repeat("123456789", 1<<20)))
+	blob := slices.Concat(ocitest.CompressGzip(t, archive[:3000]), buildSingleBlockGzip(archive[3000:]))
+	require.ErrorIs(t, copyDecompressedFast(io.Discard, bytes.NewReader(blob)), deflate.ErrTooLarge)
+	listing, err := ScanLayer(t.Context(), newMemoryLayer(archive, blob), hashingSink{})
+	require.NoError(t, err)
+	require.Len(t, listing.Changes, 1)
+
+	_, err = ScanLayer(t.Context(), newMemoryLayer(blob, blob), hashingSink{})
+	require.ErrorContains(t, err, "the diff ID is the digest of the compressed blob")
 }
 
 func TestScanLayerExpandsSparseFiles(t *testing.T) {

@@ -17,6 +17,8 @@ type bufferedPipe struct {
 	err error
 	// unread is a suffix of current.
 	current, unread []byte
+	// queuedSize counts the bytes ever queued. writeOffset is lower after rewindWriter.
+	queuedSize, writeOffset int64
 }
 
 func newBufferedPipe(ctx context.Context) *bufferedPipe {
@@ -24,7 +26,12 @@ func newBufferedPipe(ctx context.Context) *bufferedPipe {
 }
 
 func (p *bufferedPipe) Write(data []byte) (int, error) {
-	for offset := 0; offset < len(data); offset += streamBufferSize {
+	repeatedSize := p.queuedSize - p.writeOffset
+	p.writeOffset += int64(len(data))
+	if p.queuedSize = max(p.queuedSize, p.writeOffset); p.queuedSize > maxLayerSize {
+		return 0, errLayerTooLarge
+	}
+	for offset := int(repeatedSize); offset < len(data); offset += streamBufferSize {
 		var block []byte
 		select {
 		case block = <-p.free:
@@ -38,6 +45,9 @@ func (p *bufferedPipe) Write(data []byte) (int, error) {
 	}
 	return len(data), nil
 }
+
+// rewindWriter lets the writer start again. The reader does not receive the bytes that it repeats.
+func (p *bufferedPipe) rewindWriter() { p.writeOffset = 0 }
 
 // closeWriter makes Read return err, or io.EOF if that is nil, after the queued data.
 func (p *bufferedPipe) closeWriter(err error) {

@@ -120,7 +120,7 @@ func (s *Source) checkLocalLayers(ctx context.Context) error {
 		for _, layer := range image.Layers {
 			if blob, isBlob := layer.(*BlobLayer); isBlob && !blob.IsRemote {
 				if err := blob.readBlob(ctx, discardProgress, func(io.Reader) error { return nil }); err != nil {
-					return err
+					return fmt.Errorf("open %w", blob.wrapError(err))
 				}
 			}
 		}
