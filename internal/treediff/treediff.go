@@ -115,7 +115,7 @@ func (r *fileReader) readFile(path, relativePath string) (file File, err error) 
 	file.Size, file.LinkCount = stat.Size, uint64(stat.Nlink) //nolint:unconvert // Nlink has 32 bits on arm64.
 	switch stat.Mode & unix.S_IFMT {
 	case unix.S_IFREG:
-		file.ContentHash, err = hashFile(path)
+		file.ContentHash, err = HashFile(path)
 	case unix.S_IFLNK:
 		file.LinkTarget, err = os.Readlink(path)
 	}
@@ -138,7 +138,8 @@ func (r *fileReader) readXattrs(path string) (string, error) {
 	return strings.Join(pairs, " "), nil
 }
 
-func hashFile(path string) (string, error) {
+// HashFile returns the SHA-256 of a file in hexadecimal.
+func HashFile(path string) (string, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return "", err

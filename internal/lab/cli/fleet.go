@@ -96,20 +96,22 @@ func newGatewayCommand() *cobra.Command {
 func newControllerCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "controller FLEET_FILE OCI_LAYOUT",
-		Short: "Push and release the images, and print the merged results of the shards as JSON (requires root and umoci)",
+		Short: "Push and release the images, and merge the results of the shards (requires root and umoci)",
 		Args:  cobra.ExactArgs(2),
 	}
-	var nodeCommands scenario.NodeCommands
-	command.Flags().StringVar(&nodeCommands.Kill, "kill-node", "", "shell command that kills one registry node")
-	command.Flags().StringVar(&nodeCommands.Restart, "restart-node", "", "shell command that restarts that node in the background")
+	var controllerOptions scenario.ControllerOptions
+	command.Flags().StringVar(&controllerOptions.ReportPath, "report", "", "JSON file that is replaced with the results after every step")
+	markFlagsRequired(command, "report")
+	command.Flags().StringVar(&controllerOptions.KillCommand, "kill-node", "", "shell command that kills one registry node")
+	command.Flags().StringVar(&controllerOptions.RestartCommand, "restart-node", "", "shell command that restarts that node in the background")
 	return configureFleetCommand(command, func(fleet *scenario.Fleet, options scenario.FleetOptions) error {
 		options.Layout = command.Flags().Arg(1)
 		listener, err := net.Listen("tcp", options.ControllerAddress)
 		if err != nil {
 			return err
 		}
-		report, err := scenario.RunController(command.Context(), fleet, options, listener, nodeCommands)
-		return errors.Join(err, json.NewEncoder(command.OutOrStdout()).Encode(report), report.WriteTable(command.ErrOrStderr()))
+		report, err := scenario.RunController(command.Context(), fleet, options, listener, controllerOptions)
+		return errors.Join(err, report.WriteTable(command.OutOrStdout()))
 	})
 }
 

@@ -33,6 +33,9 @@ type Fleet struct {
 	RTTMilliseconds [2]float64 `toml:"rtt_ms"`
 	LossPercent     [2]float64 `toml:"loss_percent"`
 	LANMbps         [2]float64 `toml:"lan_mbps"`
+	LANMTU          int        `toml:"lan_mtu"`
+	// DedicatedSiteCount of the smallest sites each get one of the last shards, so their robots do not compete for CPU.
+	DedicatedSiteCount int `toml:"dedicated_sites"`
 	// TagCount is the number of followed tags. Their popularity, and that of InitialTags, follows Zipf's law.
 	TagCount    int         `toml:"followed_tags"`
 	InitialTags []string    `toml:"initial_tags"`
@@ -63,7 +66,7 @@ type FleetFault struct {
 func ParseFleet(data []byte) (*Fleet, error) {
 	fleet := &Fleet{
 		Seed: 1, StepTimeoutSeconds: 900, TagCount: 1, SiteSize: [2]int{4, 30}, UplinkMbps: [2]float64{1, 5},
-		RTTMilliseconds: [2]float64{300, 800}, LossPercent: [2]float64{0, 3}, LANMbps: [2]float64{50, 100},
+		RTTMilliseconds: [2]float64{300, 800}, LossPercent: [2]float64{0, 3}, LANMbps: [2]float64{50, 100}, LANMTU: ethernetMTU,
 	}
 	if err := decodeTOML(data, fleet); err != nil {
 		return nil, err
@@ -87,6 +90,8 @@ func (f *Fleet) validate() error {
 		checkInterval("rtt_ms", f.RTTMilliseconds, 0, 1e4),
 		checkInterval("loss_percent", f.LossPercent, 0, 100),
 		checkInterval("lan_mbps", f.LANMbps, 0.01, 1e5),
+		link.LANConfig{MTU: f.LANMTU}.Validate(),
+		checkRange("dedicated_sites", f.DedicatedSiteCount, 0, f.SiteCount-1),
 		checkRange("followed_tags", f.TagCount, 1, maxTagCount),
 		checkRange("the number of initial_tags", len(f.InitialTags), 1, maxTagCount),
 		checkRange("the number of steps", len(f.Steps), 1, math.MaxInt16),
@@ -145,15 +150,19 @@ type fleetSite struct {
 const outlierFraction = 0.1
 
 // drawSites returns the same sites for every shardCount, and balances their robots over the shards.
+// shardCount must exceed DedicatedSiteCount.
 func (f *Fleet) drawSites(shardCount int) []fleetSite {
 	random := rand.New(rand.NewPCG(f.Seed, 0))
 	drawUniform := func(interval [2]float64) float64 { return interval[0] + random.Float64()*(interval[1]-interval[0]) }
 	sites := make([]fleetSite, f.SiteCount)
-	shardSizes := make([]int, shardCount)
+	shardSizes := make([]int, shardCount-f.DedicatedSiteCount)
 	for index, size := range f.drawSiteSizes(random) {
 		s := fleetSite{index: index, shard: slices.Index(shardSizes, slices.Min(shardSizes)), tagIndex: drawZipf(random, f.TagCount)}
 		shardSizes[s.shard] += size
-		s.RobotCount, s.LAN.Mbps, s.LAN.MTU = size, drawUniform(f.LANMbps), ethernetMTU
+		if remainingCount := f.SiteCount - index; remainingCount <= f.DedicatedSiteCount {
+			s.shard = shardCount - remainingCount
+		}
+		s.RobotCount, s.LAN.Mbps, s.LAN.MTU = size, drawUniform(f.LANMbps), f.LANMTU
 		s.Uplink.LinkSettings = LinkSettings{
 			Mbps: drawUniform(f.UplinkMbps), RTTMilliseconds: drawUniform(f.RTTMilliseconds), LossPercent: drawUniform(f.LossPercent),
 		}
@@ -168,12 +177,18 @@ func (f *Fleet) drawSites(shardCount int) []fleetSite {
 	return sites
 }
 
-// drawSiteSizes returns sizes in descending order that sum to RobotCount. Preferential attachment makes
-// their distribution geometric: many small sites and a few large ones.
+// drawSiteSizes returns sizes in descending order that sum to RobotCount. One site in 100 has the maximum size,
+// if RobotCount allows it. Preferential attachment makes the other sizes geometric: many small and a few large.
 func (f *Fleet) drawSiteSizes(random *rand.Rand) []int {
 	sizes := slices.Repeat([]int{f.SiteSize[0]}, f.SiteCount)
 	candidates := random.Perm(f.SiteCount)
-	for remaining := f.RobotCount - f.SiteCount*f.SiteSize[0]; remaining > 0; {
+	remaining := f.RobotCount - f.SiteCount*f.SiteSize[0]
+	for index := range f.SiteCount / 100 {
+		addedCount := min(remaining, f.SiteSize[1]-f.SiteSize[0])
+		sizes[index] += addedCount
+		remaining -= addedCount
+	}
+	for remaining > 0 {
 		position := random.IntN(len(candidates))
 		if index := candidates[position]; sizes[index] < f.SiteSize[1] {
 			sizes[index]++

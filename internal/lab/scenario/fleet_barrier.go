@@ -25,8 +25,11 @@ type shardMessage struct {
 	Shard      int    `json:"shard"`
 	ShardCount int    `json:"shard_count"`
 	Error      string `json:"error,omitempty"`
-	// Result and TreeDigests, which counts the robots that have each digest, describe the previous step.
-	Result      StepResult     `json:"result"`
+	// The remaining fields describe the previous step.
+	Sites  []FleetSiteResult `json:"sites,omitempty"`
+	Faults []FaultResult     `json:"faults,omitempty"`
+	Host   HostResult        `json:"host"`
+	// TreeDigests counts the robots that have each digest.
 	TreeDigests map[string]int `json:"tree_digests,omitempty"`
 }
 
@@ -67,7 +70,7 @@ func (b *barrier) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 }
 
-// waitForShards returns the message of every shard, or the first failure of one.
+// waitForShards returns the message of every shard, or the first failure of one and the messages before it.
 func (b *barrier) waitForShards(ctx context.Context) ([]shardMessage, error) {
 	b.waiting = map[int]barrierArrival{}
 	var messages []shardMessage
@@ -76,15 +79,15 @@ func (b *barrier) waitForShards(ctx context.Context) ([]shardMessage, error) {
 		case arrival := <-b.arrivals:
 			message := arrival.message
 			if message.Error != "" {
-				return nil, fmt.Errorf("shard %d: %s", message.Shard, message.Error)
+				return messages, fmt.Errorf("shard %d: %s", message.Shard, message.Error)
 			}
 			if _, isDuplicate := b.waiting[message.Shard]; isDuplicate || message.ShardCount != b.shardCount {
-				return nil, fmt.Errorf("shard %d of %d: expected %d distinct shards", message.Shard, message.ShardCount, b.shardCount)
+				return messages, fmt.Errorf("shard %d of %d: expected %d distinct shards", message.Shard, message.ShardCount, b.shardCount)
 			}
 			b.waiting[message.Shard] = arrival
 			messages = append(messages, message)
 		case <-ctx.Done():
-			return nil, fmt.Errorf("%d of %d shards reported: %w", len(messages), b.shardCount, context.Cause(ctx))
+			return messages, fmt.Errorf("%d of %d shards reported: %w", len(messages), b.shardCount, context.Cause(ctx))
 		}
 	}
 	return messages, nil

@@ -3,40 +3,49 @@ package scenario
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/lab/testbed"
 )
 
 // unpackConcurrency limits the unpacked images on the controller's disk.
 const unpackConcurrency = 3
 
-// NodeCommands are the shell commands that inject and undo the kill-node fault.
-type NodeCommands struct{ Kill, Restart string }
+// ControllerOptions are the inputs that only the controller has.
+type ControllerOptions struct {
+	// KillCommand and RestartCommand are the shell commands that inject and undo the kill-node fault.
+	KillCommand, RestartCommand string
+	// ReportPath is the JSON file that is replaced after every step and after a failure.
+	ReportPath string
+}
 
 // controller pushes the images, moves the tags and merges the results of the shards.
 type controller struct {
 	runner
 	barrier
-	fleet        *Fleet
-	nodeCommands NodeCommands
+	fleet *Fleet
+	ControllerOptions
 	// treeDigests maps each step's layout tag to the digest of umoci's tree.
 	treeDigests sync.Map
 }
 
 // RunController runs fleet with the shards that connect to listener. The registry must be new. The report
-// always holds the completed steps; the error is nil only if every robot's result was correct.
-func RunController(ctx context.Context, fleet *Fleet, options FleetOptions, listener net.Listener, nodeCommands NodeCommands) (*FleetReport, error) {
+// holds the completed steps and the shards that completed a failed one.
+// The error is nil only if every robot's result was correct.
+func RunController(ctx context.Context, fleet *Fleet, options FleetOptions, listener net.Listener, controllerOptions ControllerOptions) (*FleetReport, error) {
 	c := &controller{
 		runner: runner{
 			Options: options.Options, scenario: &Scenario{StepTimeoutSeconds: fleet.StepTimeoutSeconds},
@@ -44,7 +53,7 @@ func RunController(ctx context.Context, fleet *Fleet, options FleetOptions, list
 			pushedDigests: map[string]string{},
 		},
 		barrier: barrier{shardCount: options.ShardCount, arrivals: make(chan barrierArrival)},
-		fleet:   fleet, nodeCommands: nodeCommands,
+		fleet:   fleet, ControllerOptions: controllerOptions,
 	}
 	mux := http.NewServeMux()
 	mux.Handle("POST "+barrierPath, &c.barrier)
@@ -53,12 +62,23 @@ func RunController(ctx context.Context, fleet *Fleet, options FleetOptions, list
 	report := &FleetReport{Version: reportVersion}
 	if err := c.runSteps(ctx, report); err != nil {
 		report.Error = err.Error()
-		return report, errors.Join(err, server.Close())
+		return report, errors.Join(err, c.writeReport(report), server.Close())
 	}
 	return report, server.Shutdown(ctx)
 }
 
+func (c *controller) writeReport(report *FleetReport) error {
+	content, err := json.Marshal(report)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(c.ReportPath, content, 0o644)
+}
+
 func (c *controller) runSteps(ctx context.Context, report *FleetReport) error {
+	if err := c.writeReport(report); err != nil {
+		return err
+	}
 	if err := c.startShards(ctx); err != nil {
 		return fmt.Errorf("start the shards: %w", err)
 	}
@@ -74,12 +94,13 @@ func (c *controller) runSteps(ctx context.Context, report *FleetReport) error {
 
 func isNodeFault(fault FleetFault) bool { return fault.Action == faultKillNode }
 
-// startShards pushes the initial images, and unpacks the expected trees while the shards start their sites.
+// startShards pushes the initial images and unpacks the expected trees before it needs any shard,
+// so the machines of the shards may start afterward.
 func (c *controller) startShards(ctx context.Context) error {
 	ctx, cancel := c.withStepTimeout(ctx)
 	defer cancel()
 	for _, step := range c.fleet.Steps {
-		if slices.ContainsFunc(step.Faults, isNodeFault) && (c.nodeCommands.Kill == "" || c.nodeCommands.Restart == "") {
+		if slices.ContainsFunc(step.Faults, isNodeFault) && (c.KillCommand == "" || c.RestartCommand == "") {
 			return errors.New("fault kill-node requires the commands that kill and restart a node")
 		}
 	}
@@ -91,10 +112,6 @@ func (c *controller) startShards(ctx context.Context) error {
 			return err
 		}
 	}
-	if _, err := c.waitForShards(ctx); err != nil {
-		return err
-	}
-	c.releaseShards(nil)
 	err := testbed.RunForEach(ctx, unpackConcurrency, c.fleet.Steps, func(ctx context.Context, step FleetStep) error {
 		if step.Action == actionIdle {
 			return nil
@@ -106,6 +123,14 @@ func (c *controller) startShards(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := c.pullInitialImages(ctx, c.fleet, filepath.Join(c.Directory, "pulled")); err != nil { // The registry encodes the seeds now.
+		return err
+	}
+	c.Logger.Info("waiting for the shards")
+	if _, err := c.waitForShards(ctx); err != nil {
+		return err
+	}
+	c.releaseShards(nil)
 	c.Logger.Info("waiting for the sites to start")
 	_, err = c.waitForShards(ctx)
 	return err
@@ -133,22 +158,23 @@ func (c *controller) runFleetStep(ctx context.Context, step FleetStep, report *F
 	}
 	c.releaseShards(moves)
 	c.Logger.Info("waiting for the results")
-	messages, err := c.waitForResults(ctx, step)
-	if err != nil {
+	var messages []shardMessage
+	host, err := measureHost(ctx, func() (err error) {
+		messages, err = c.waitForResults(ctx, step)
 		return err
-	}
+	})
 	result := mergeResults(cmp.Or(step.Name, step.buildStep().formatName()), messages)
-	result.IdleSeconds = step.Seconds
-	if step.Action != actionIdle {
+	result.IdleSeconds, result.ControllerHost = step.Seconds, host
+	if err == nil && step.Action != actionIdle {
 		expectedDigest, _ := c.treeDigests.Load(step.Tag)
 		result.VerifiedRobotCount, err = verifyTreeDigests(messages, expectedDigest.(string), c.fleet.RobotCount)
 	}
 	report.Steps = append(report.Steps, result)
 	c.Logger.Info("finished a step", "name", result.Name, "verified_robots", result.VerifiedRobotCount, "summary", fmt.Sprintf("%+v", result.Summary))
-	if err != nil || !slices.ContainsFunc(step.Faults, isNodeFault) {
+	if err := errors.Join(err, c.writeReport(report)); err != nil || !slices.ContainsFunc(step.Faults, isNodeFault) {
 		return err
 	}
-	if err := runShellCommand(ctx, c.nodeCommands.Restart); err != nil {
+	if err := runShellCommand(ctx, c.RestartCommand); err != nil {
 		return err
 	}
 	return c.testbed.WaitForRegistry(ctx)
@@ -189,7 +215,7 @@ func (c *controller) waitForResults(ctx context.Context, step FleetStep) ([]shar
 		if err := sleepSeconds(ctx, step.Faults[index].AfterSeconds); err != nil {
 			return nil, err
 		}
-		if err := runShellCommand(ctx, c.nodeCommands.Kill); err != nil {
+		if err := runShellCommand(ctx, c.KillCommand); err != nil {
 			return nil, err
 		}
 	}

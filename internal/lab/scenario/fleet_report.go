@@ -28,15 +28,27 @@ type FleetReport struct {
 
 // FleetStepResult is the measurement of one step at all sites.
 type FleetStepResult struct {
-	Name               string        `json:"name"`
-	IdleSeconds        float64       `json:"idle_seconds,omitempty"`
-	VerifiedRobotCount int           `json:"verified_robots"`
-	Summary            FleetSummary  `json:"summary"`
-	Faults             []FaultResult `json:"faults,omitempty"`
-	Sites              []SiteResult  `json:"sites"`
+	Name               string            `json:"name"`
+	IdleSeconds        float64           `json:"idle_seconds,omitempty"`
+	VerifiedRobotCount int               `json:"verified_robots"`
+	Summary            FleetSummary      `json:"summary"`
+	Faults             []FaultResult     `json:"faults,omitempty"`
+	Sites              []FleetSiteResult `json:"sites"`
+	// Hosts is keyed by shard index.
+	Hosts          map[int]HostResult `json:"hosts"`
+	ControllerHost HostResult         `json:"controller_host"`
 }
 
-// FleetSummary holds distributions over robots (times) and over sites (the rest).
+// FleetSiteResult is a site's result and the conditions that were drawn for it.
+type FleetSiteResult struct {
+	SiteResult
+	Shard           int     `json:"shard"`
+	UplinkMbps      float64 `json:"uplink_mbps"`
+	RTTMilliseconds float64 `json:"rtt_ms"`
+	LossPercent     float64 `json:"loss_percent"`
+}
+
+// FleetSummary holds distributions over robots (times), shards (saturation) and sites (the rest).
 type FleetSummary struct {
 	ReadySeconds Distribution `json:"ready_seconds"`
 	// ExcessSeconds is the time to ready minus floorFactor times the site's floor.
@@ -45,6 +57,7 @@ type FleetSummary struct {
 	IPBytes                Distribution `json:"ip_bytes"`
 	IPToPayloadRatio       Distribution `json:"ip_to_payload_ratio"`
 	AddedDelayMilliseconds Distribution `json:"added_delay_ms"`
+	SaturatedSeconds       Distribution `json:"saturated_seconds"`
 }
 
 // Distribution holds nearest-rank percentiles.
@@ -69,12 +82,15 @@ func (d Distribution) formatValues(decimals int) string {
 }
 
 func mergeResults(name string, messages []shardMessage) FleetStepResult {
-	result := FleetStepResult{Name: name}
+	result := FleetStepResult{Name: name, Hosts: map[int]HostResult{}}
+	var saturated []float64
 	for _, message := range messages {
-		result.Sites = append(result.Sites, message.Result.Sites...)
-		result.Faults = append(result.Faults, message.Result.Faults...)
+		result.Sites = append(result.Sites, message.Sites...)
+		result.Faults = append(result.Faults, message.Faults...)
+		result.Hosts[message.Shard] = message.Host
+		saturated = append(saturated, float64(message.Host.countSaturatedSeconds()))
 	}
-	slices.SortFunc(result.Sites, func(a, b SiteResult) int { return strings.Compare(a.Name, b.Name) })
+	slices.SortFunc(result.Sites, func(a, b FleetSiteResult) int { return strings.Compare(a.Name, b.Name) })
 	var ready, excess, payload, ip, ratios, delays []float64
 	for _, site := range result.Sites {
 		for _, seconds := range site.ReadySeconds {
@@ -88,6 +104,7 @@ func mergeResults(name string, messages []shardMessage) FleetStepResult {
 	}
 	result.Summary = FleetSummary{
 		NewDistribution(ready), NewDistribution(excess), NewDistribution(payload), NewDistribution(ip), NewDistribution(ratios), NewDistribution(delays),
+		NewDistribution(saturated),
 	}
 	return result
 }
@@ -125,12 +142,13 @@ func verifyTreeDigests(messages []shardMessage, expectedDigest string, expectedC
 // WriteTable writes one row per step.
 func (r *FleetReport) WriteTable(w io.Writer) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "STEP\tVERIFIED\tREADY, S\tOVER %g x FLOOR, S\tPAYLOAD BYTES\tIP BYTES\tIP/PAYLOAD\tP95 DELAY, MS\n", floorFactor)
+	fmt.Fprintf(table, "STEP\tVERIFIED\tREADY, S\tOVER %g x FLOOR, S\tPAYLOAD BYTES\tIP BYTES\tIP/PAYLOAD\tP95 DELAY, MS\tCPU SATURATED, S\n", floorFactor)
 	for _, step := range r.Steps {
 		s := step.Summary
-		fmt.Fprintf(table, "%q\t%d\t%s\t%s\t%s\t%s\t%s\t%s\n", step.Name, step.VerifiedRobotCount, s.ReadySeconds.formatValues(1), s.ExcessSeconds.formatValues(1),
-			s.PayloadBytes.formatValues(0), s.IPBytes.formatValues(0), s.IPToPayloadRatio.formatValues(3), s.AddedDelayMilliseconds.formatValues(0))
+		fmt.Fprintf(table, "%q\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", step.Name, step.VerifiedRobotCount, s.ReadySeconds.formatValues(1), s.ExcessSeconds.formatValues(1),
+			s.PayloadBytes.formatValues(0), s.IPBytes.formatValues(0), s.IPToPayloadRatio.formatValues(3), s.AddedDelayMilliseconds.formatValues(0),
+			s.SaturatedSeconds.formatValues(0))
 	}
-	fmt.Fprintln(table, "\nEach cell is p50 / p99 / maximum: over robots for times, otherwise over sites.")
+	fmt.Fprintln(table, "\nEach cell is p50 / p99 / maximum: over robots for times, over shards for saturation, otherwise over sites.")
 	return table.Flush()
 }

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"encoding/json"
 	"fmt"
 	"log/slog"
 	"net"
@@ -55,11 +56,18 @@ func TestFleetRunsThroughAGateway(t *testing.T) {
 		shards.Go(func() error { return RunShard(t.Context(), fleet, options, index) })
 	}
 
-	report, err := RunController(t.Context(), fleet, options, listener, NodeCommands{})
+	reportPath := filepath.Join(t.TempDir(), "report.json")
+	report, err := RunController(t.Context(), fleet, options, listener, ControllerOptions{ReportPath: reportPath})
 
 	require.NoError(t, err)
 	require.NoError(t, shards.Wait())
+	content, err = os.ReadFile(reportPath)
+	require.NoError(t, err)
+	var stored FleetReport
+	require.NoError(t, json.Unmarshal(content, &stored))
+	require.Equal(t, *report, stored)
 	update := report.Steps[0]
+	require.NotEmpty(t, update.Hosts[1].BusyPercents)
 	require.Equal(t, fleet.RobotCount, update.VerifiedRobotCount)
 	require.Len(t, update.Sites, fleet.SiteCount)
 	require.Len(t, update.Faults, 1)

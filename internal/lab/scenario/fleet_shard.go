@@ -6,9 +6,13 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/wisp-registry/wisp/internal/lab/testbed"
+	"github.com/wisp-registry/wisp/internal/object"
 )
 
 // failureReportTimeout limits a shard's attempt to tell the controller why it failed.
@@ -33,11 +37,12 @@ type shard struct {
 	// message is sent at the next barrier.
 	message shardMessage
 	disks   robotDisks
+	stores  storeVerifier
 }
 
 // RunShard runs the sites of the shard with the given index, counted from zero, in step with RunController.
 func RunShard(ctx context.Context, fleet *Fleet, options FleetOptions, index int) (err error) {
-	if err := errors.Join(checkRange("the number of shards", options.ShardCount, 1, fleet.SiteCount), checkRange("the shard index", index, 0, options.ShardCount-1)); err != nil {
+	if err := errors.Join(checkRange("the number of shards", options.ShardCount, fleet.DedicatedSiteCount+1, fleet.SiteCount), checkRange("the shard index", index, 0, options.ShardCount-1)); err != nil {
 		return err
 	}
 	s := &shard{
@@ -114,7 +119,7 @@ func (s *shard) startDrawnSites(ctx context.Context) error {
 	return s.waitForIdleUplinks(ctx)
 }
 
-func (s *shard) runFleetStep(ctx context.Context, fleetStep FleetStep) (err error) {
+func (s *shard) runFleetStep(ctx context.Context, fleetStep FleetStep) error {
 	ctx, cancel := s.withStepTimeout(ctx)
 	defer cancel()
 	step := fleetStep.buildStep()
@@ -126,7 +131,7 @@ func (s *shard) runFleetStep(ctx context.Context, fleetStep FleetStep) (err erro
 		}
 	}
 	expected := map[*testbed.Robot]tagMove{}
-	s.message.Result, err = s.measureStep(ctx, step, func(ctx context.Context, step Step, result *StepResult) (*readiness, error) {
+	result, err := s.measureStep(ctx, step, func(ctx context.Context, step Step, result *StepResult) (timings *readiness, err error) {
 		moves, err := s.waitAtBarrier(ctx)
 		if err != nil {
 			return nil, err
@@ -138,13 +143,25 @@ func (s *shard) runFleetStep(ctx context.Context, fleetStep FleetStep) (err erro
 				}
 			}
 		}
-		return s.waitForRobots(ctx, step, expected, result)
+		s.message.Host, err = measureHost(ctx, func() (err error) {
+			timings, err = s.waitForRobots(ctx, step, expected, result)
+			return err
+		})
+		return timings, err
 	})
-	s.message.TreeDigests = map[string]int{}
+	s.recordResult(result)
 	if err != nil || step.Action == actionIdle {
 		return err
 	}
 	return s.recordTreeDigests(ctx, expected)
+}
+
+func (s *shard) recordResult(result StepResult) {
+	s.message.Sites, s.message.Faults, s.message.TreeDigests = nil, result.Faults, map[string]int{}
+	for index, siteResult := range result.Sites {
+		uplink := s.drawnSites[index].Uplink
+		s.message.Sites = append(s.message.Sites, FleetSiteResult{siteResult, s.message.Shard, uplink.Mbps, uplink.RTTMilliseconds, uplink.LossPercent})
+	}
 }
 
 // waitForRobots returns once the faults are undone and all robots, interrupted ones included, are ready.
@@ -169,23 +186,42 @@ func (s *shard) waitForRobots(ctx context.Context, step Step, expected map[*test
 	})
 }
 
-// recordTreeDigests checks every robot's status and hashes its mounted tree.
+// recordTreeDigests verifies every site and counts its robots under the digest of its tree.
 func (s *shard) recordTreeDigests(ctx context.Context, expected map[*testbed.Robot]tagMove) error {
 	s.Logger.Info("verifying the robots")
 	var mutex sync.Mutex
-	return testbed.RunForEach(ctx, runtime.GOMAXPROCS(0), s.listRobots(), func(ctx context.Context, robot *testbed.Robot) error {
-		image := expected[robot].Image
-		if err := verifyStatus(ctx, robot, image); err != nil {
-			return err
-		}
-		tree, err := robot.ReadMountedTree(ctx, image.Reference)
-		if err != nil {
-			return fmt.Errorf("%s: %w", robot.Name, err)
+	return testbed.RunForEach(ctx, runtime.GOMAXPROCS(0), s.sites, func(ctx context.Context, target *site) error {
+		mounted := target.getNewestRobot()
+		image := expected[mounted].Image
+		var group errgroup.Group
+		group.Go(func() error { return s.verifyEqualStores(ctx, target.Robots(), image) })
+		tree, err := mounted.ReadMountedTree(ctx, image.Reference)
+		if err := errors.Join(err, group.Wait()); err != nil {
+			return fmt.Errorf("%s: %w", target.Name, err)
 		}
 		digest := ComputeTreeDigest(tree)
 		mutex.Lock()
 		defer mutex.Unlock()
-		s.message.TreeDigests[digest]++
+		s.message.TreeDigests[digest] += len(target.Robots())
+		return nil
+	})
+}
+
+// verifyEqualStores checks that all robots report image and hold the same complete, intact manifest for it.
+func (s *shard) verifyEqualStores(ctx context.Context, robots []*testbed.Robot, image testbed.Image) error {
+	var firstManifest atomic.Pointer[object.Digest]
+	return testbed.RunForEach(ctx, runtime.GOMAXPROCS(0), robots, func(ctx context.Context, robot *testbed.Robot) error {
+		if err := verifyStatus(ctx, robot, image); err != nil {
+			return err
+		}
+		actual, err := s.stores.verifyImage(ctx, robot.DataDirectory, image.Reference)
+		if err != nil {
+			return fmt.Errorf("%s: %w", robot.Name, err)
+		}
+		firstManifest.CompareAndSwap(nil, &actual)
+		if expected := *firstManifest.Load(); actual != expected {
+			return fmt.Errorf("%s: expected its peers' manifest %s, actual manifest %s", robot.Name, expected, actual)
+		}
 		return nil
 	})
 }

@@ -48,8 +48,8 @@ func FuzzParseFleet(f *testing.F) {
 		if err != nil {
 			return
 		}
-		robotCount, unsharded := 0, fleet.drawSites(1)
-		for index, actual := range fleet.drawSites(7) {
+		robotCount, unsharded := 0, fleet.drawSites(fleet.DedicatedSiteCount+1)
+		for index, actual := range fleet.drawSites(fleet.DedicatedSiteCount + 7) {
 			require.NoError(t, checkRange("site size", actual.RobotCount, fleet.SiteSize[0], fleet.SiteSize[1]))
 			require.NoError(t, actual.validate())
 			robotCount, actual.shard = robotCount+actual.RobotCount, 0
@@ -57,6 +57,20 @@ func FuzzParseFleet(f *testing.F) {
 		}
 		require.Equal(t, fleet.RobotCount, robotCount)
 	})
+}
+
+func TestDrawnSitesSpanTheSizeRangeAndKeepDedicatedShards(t *testing.T) {
+	t.Parallel()
+	fleet, err := ParseFleet([]byte("dedicated_sites = 2\n" + minimalFleet))
+	require.NoError(t, err)
+	siteCounts, robotCounts := map[int]int{}, make([]int, 6)
+	for _, site := range fleet.drawSites(len(robotCounts)) {
+		siteCounts[site.RobotCount]++
+		robotCounts[site.shard] += site.RobotCount
+	}
+	require.GreaterOrEqual(t, siteCounts[30], 3)
+	require.Equal(t, []int{4, 4}, robotCounts[4:])
+	require.InDeltaSlice(t, []int{598, 598, 598, 598}, robotCounts[:4], 4)
 }
 
 func TestVerificationDetectsOneWrongOrMissingTree(t *testing.T) {
@@ -73,11 +87,12 @@ func TestVerificationDetectsOneWrongOrMissingTree(t *testing.T) {
 func TestMergedResultsHavePercentilesAndAPlot(t *testing.T) {
 	t.Parallel()
 	actual := mergeResults("a < b", []shardMessage{
-		{Result: StepResult{Sites: []SiteResult{{ReadySeconds: []float64{11, 12, 13}, FloorSeconds: 8}}}},
-		{Result: StepResult{Sites: []SiteResult{{ReadySeconds: []float64{9}}}}},
+		{Sites: []FleetSiteResult{{SiteResult: SiteResult{ReadySeconds: []float64{11, 12, 13}, FloorSeconds: 8}}}},
+		{Sites: []FleetSiteResult{{SiteResult: SiteResult{ReadySeconds: []float64{9}}}}, Host: HostResult{[]float64{89, 90, 100}}},
 	})
 	require.Equal(t, Distribution{Median: 11, P99: 13, Max: 13}, actual.Summary.ReadySeconds)
 	require.Equal(t, Distribution{Median: 2, P99: 9, Max: 9}, actual.Summary.ExcessSeconds)
+	require.Equal(t, Distribution{Median: 0, P99: 2, Max: 2}, actual.Summary.SaturatedSeconds)
 	var plot struct {
 		Texts []string `xml:"text"`
 	}
