@@ -109,7 +109,8 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 	r.coordinator.Publish(func(self *site.Member) { self.IsTransient = isTransient })
 	r.updater, err = updater.New(ctx, updater.Config{
 		Coordinator: r.coordinator, Mesh: r.mesh, Registry: r.registry, Objects: objects, Transfers: r.transfers, Trust: trust,
-		Platform: config.Platform, Followed: config.Followed, PendingDirectory: filepath.Join(directory, pendingDirectory), Logger: config.Logger,
+		HolderTimeout: config.HolderTimeout,
+		Platform:      config.Platform, Followed: config.Followed, PendingDirectory: filepath.Join(directory, pendingDirectory), Logger: config.Logger,
 		DiskProbePath: filepath.Join(directory, diskProbeFile),
 	})
 	return r, err

@@ -107,7 +107,7 @@ type Transfer struct {
 	Manifest object.Digest `cbor:"1,keyasint"`
 	// Plan pins the plan's parts in the registry. It is zero once the download is finished.
 	Plan object.Digest `cbor:"2,keyasint,omitzero"`
-	// Holders names robots that hold all bytes received so far, except for the download window. A few suffice.
+	// Holders names robots that have each synced all bytes requested so far, except for the download window.
 	Holders []string `cbor:"3,keyasint,omitempty"`
 	// Lineage identifies the manifest's repository and platform if this is the site's latest download for them.
 	Lineage uint32 `cbor:"4,keyasint,omitempty"`

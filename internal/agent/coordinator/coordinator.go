@@ -169,6 +169,11 @@ func (c *Coordinator) ReportMissingBases(manifest object.Digest, bases []object.
 	c.applyEvent(func() { c.machine.HandleMissingBases(manifest, bases) })
 }
 
+// ReportRequest counts a range request against the download window. Call it before the request is sent.
+func (c *Coordinator) ReportRequest(byteCount int64) {
+	c.applyEvent(func() { c.machine.HandleRequest(byteCount) })
+}
+
 // YieldLease gives up the lease, or the request for it, because of a failure of this robot.
 func (c *Coordinator) YieldLease(cause error) {
 	c.applyEvent(func() { c.machine.HandleFailure(cause.Error()) })

@@ -61,7 +61,7 @@ func TestTagsOnlyMoveForwardAcrossRestarts(t *testing.T) {
 
 func TestReporterSendsOnlyChangesInGroups(t *testing.T) {
 	t.Parallel()
-	reporter, followed := newReporter(nil), []protocol.Reference{testTag}
+	reporter, followed := newReporter(), []protocol.Reference{testTag}
 	snapshot := Snapshot{View: site.View{{Name: "a", FollowedTags: followed}, {Name: "b", FollowedTags: followed}}}
 	actual, _ := reporter.buildMessage(snapshot, true)
 	expected := protocol.LeaderMessage{Watch: []protocol.TagWatch{{Reference: testTag}}, Status: []protocol.StatusGroup{{Robots: []string{"a", "b"}, State: protocol.RobotState{AwaitedTags: followed}}}}

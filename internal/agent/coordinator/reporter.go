@@ -1,26 +1,19 @@
 package coordinator
 
 import (
-	"slices"
-
-	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 // reporter holds what the registry has received in one session, so that only changes cross the uplink.
 type reporter struct {
-	isWatched   map[protocol.Reference]bool
-	transfers   []protocol.Transfer
-	updateCount uint64
-	status      statusReporter
-	progress    progressReporter
+	isWatched map[protocol.Reference]bool
+	updateID  uint64
+	status    statusReporter
+	progress  progressReporter
 }
 
-func newReporter(transfers []protocol.Transfer) *reporter {
-	return &reporter{
-		isWatched: map[protocol.Reference]bool{}, transfers: transfers,
-		status: statusReporter{},
-	}
+func newReporter() *reporter {
+	return &reporter{isWatched: map[protocol.Reference]bool{}, status: statusReporter{}}
 }
 
 // buildMessage returns the changes since the previous call, and records them as sent.
@@ -31,10 +24,9 @@ func (r *reporter) buildMessage(snapshot Snapshot, includeStatus bool) (message 
 			message.Watch = append(message.Watch, protocol.TagWatch{Reference: reference, Sequence: snapshot.Tags[reference].Sequence})
 		}
 	}
-	if decision := snapshot.Decision; decision.Lease.Role == site.RoleLeader && !slices.EqualFunc(r.transfers, decision.Transfers, protocol.Transfer.Equal) {
-		r.transfers = decision.Transfers
-		r.updateCount++
-		message.Transfers = &protocol.TransferUpdate{ID: r.updateCount, Transfers: r.transfers}
+	if decision := snapshot.Decision; decision.UpdateID > r.updateID {
+		r.updateID = decision.UpdateID
+		message.Transfers = &protocol.TransferUpdate{ID: decision.UpdateID, Transfers: decision.Transfers}
 	}
 	if includeStatus {
 		message.Status = r.status.buildGroups(r.listStatusChanges(snapshot))

@@ -116,6 +116,9 @@ func (c *Coordinator) receiveMessages(session *client.Session) error {
 		if message.Uplink != nil {
 			c.applyUplinkPolicy(*message.Uplink)
 		}
+		if message.TransfersSaved != 0 {
+			c.applyEvent(func() { c.machine.HandleTransfersSaved(message.TransfersSaved) })
+		}
 		if message.Tag != nil {
 			c.queueTags(*message.Tag)
 		}
@@ -128,7 +131,7 @@ func (c *Coordinator) receiveMessages(session *client.Session) error {
 // sendReports sends the changes of the site's state until ctx ends, and yields when leaseEnded is closed.
 // receiveMessages detects the failure of a Send.
 func (c *Coordinator) sendReports(ctx context.Context, leaseEnded <-chan struct{}, session *client.Session) {
-	reporter := newReporter(session.Decision.Transfers)
+	reporter := newReporter()
 	var statusTimer <-chan time.Time
 	var isStatusDue, isYielding bool
 	for {

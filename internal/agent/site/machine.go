@@ -50,6 +50,8 @@ type Decision struct {
 	IsRepeated bool
 	// Transfers is what a leader records with the lease.
 	Transfers []protocol.Transfer
+	// UpdateID is the protocol.TransferUpdate.ID of Transfers, or zero once the registry has confirmed them.
+	UpdateID uint64
 	// UnreachableManifests are held only by robots that became unreachable less than HolderTimeout ago.
 	UnreachableManifests []object.Digest
 	// StallReason says why this robot cannot update, or is empty.
@@ -58,6 +60,10 @@ type Decision struct {
 	AttemptCount int
 	// Deadline is the latest time for the next Step, or zero if only an event requires one.
 	Deadline time.Duration
+
+	// possibleRecords and maxExposedBytes repeat the Machine's fields for its Window.
+	possibleRecords []protocol.TransferUpdate
+	maxExposedBytes int64
 }
 
 func (d *Decision) limitDeadline(deadline time.Duration) {
@@ -70,8 +76,9 @@ func (d *Decision) limitDeadline(deadline time.Duration) {
 // only liveness and cost: the registry's epoch check is what excludes a second downloader. Call Step after
 // each Handle method. A Machine is not safe for concurrent use.
 type Machine struct {
-	config Config
-	lease  LeaseState
+	config        Config
+	lease         LeaseState
+	observedEpoch uint64
 
 	// electionTime is when the robot of rank 0 requests the lease.
 	electionTime time.Duration
@@ -86,6 +93,11 @@ type Machine struct {
 	failures          map[object.Digest]downloadFailure
 	transfers         []protocol.Transfer
 	holderDeadlines   map[object.Digest]time.Duration
+	// possibleRecords lists what the registry's record may be: the latest confirmed update, then all later ones.
+	possibleRecords []protocol.TransferUpdate
+	updateCount     uint64
+	// maxExposedBytes bounds what any holder lacks because of the current lease: its initial lag and all later requests.
+	maxExposedBytes int64
 	// grantTime is the time of the first Step with the current lease, or zero before it.
 	grantTime time.Duration
 	// expiredTransfers are the latest records whose holder timeout has ended, oldest first.
@@ -116,8 +128,11 @@ func (m *Machine) HandleDecision(decision protocol.LeaseDecision) {
 	}
 	if m.lease.Role != RoleLeader || m.lease.Epoch != decision.Epoch {
 		m.download, m.transfers, m.holderDeadlines, m.grantTime = Target{}, decision.Transfers, nil, 0
+		m.maxExposedBytes = 0
 		clear(m.failures)
 	}
+	m.possibleRecords = nil // The registry refuses the updates of earlier sessions.
+	m.appendPossibleRecord(decision.Transfers)
 	m.lease.Role, m.lease.Epoch = RoleLeader, decision.Epoch
 }
 
@@ -133,18 +148,23 @@ func (m *Machine) endAttempt(isRefused bool, reason string) {
 	m.lease.LastAttempt = Attempt{Number: m.lease.LastAttempt.Number + 1, IsRefused: isRefused, Reason: reason}
 }
 
-// Step returns the decision for view at time now, and copies its Lease and StallReason to view[0].
+// Step returns the decision for view at time now, and sets Lease, ObservedEpoch and StallReason of view[0].
 func (m *Machine) Step(now time.Duration, view View) Decision {
 	var decision Decision
 	if m.lease.Role == RoleLeader {
 		m.stepLeader(view)
 	}
 	view[0].Lease = m.lease
+	if leader, found := view.FindLeader(); found {
+		m.observedEpoch = leader.Lease.Epoch
+	}
+	view[0].ObservedEpoch = m.observedEpoch
 	m.stepElection(now, view, &decision)
 	decision.Lease, decision.AttemptCount = m.lease, m.attemptCount
 	if m.isAwaitingHolders = false; m.lease.Role == RoleLeader {
 		m.updateTransfers(now, view, &decision)
 		m.selectDownload(now, view, &decision)
+		m.proposeTransfers(&decision)
 	}
 	view[0].Lease = decision.Lease
 	decision.StallReason = cmp.Or(view[0].TagFailure, findRequestStallReason(view), view[0].DiskFailure, m.attemptReason)

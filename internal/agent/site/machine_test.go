@@ -180,16 +180,3 @@ func TestEvictingExcessManifestsMakesBasesExhaustive(t *testing.T) {
 	require.True(t, isExhaustive)
 	require.Zero(t, view.CountExcessManifests())
 }
-
-func TestSuccessorWaitsForHolderThatLeavesBeforeItsBytesAreCopied(t *testing.T) {
-	t.Parallel()
-	for storedCount, expected := range map[int64]site.Target{1: {}, 9: testTarget} {
-		machine := newLeader(protocol.Transfer{Manifest: testTarget.Manifest, Plan: testPlan.ID, Holders: []string{"b"}})
-		view := site.View{newRequester("a", testTarget), {Name: "b", Plans: []site.Plan{{Manifest: testTarget.Manifest, StoredMebibytes: 9}}}}
-		view[0].Plans = []site.Plan{{Manifest: testTarget.Manifest, StoredMebibytes: storedCount}}
-		view[0].Download = site.Download{Manifest: testTarget.Manifest, Plan: testPlan.ID, Holders: view.ListNames()}
-		require.Equal(t, testTarget, machine.Step(time.Second, view).Download)
-		machine.Step(time.Minute, view)
-		require.Equal(t, expected, machine.Step(time.Minute, view[:1]).Download)
-	}
-}

@@ -1,10 +1,13 @@
 package site_test
 
 import (
+	"errors"
 	"flag"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
@@ -18,11 +21,29 @@ var (
 func TestSimulatedFaultsCostOneWindowEach(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*scheduleCount; seed++ {
-		s := newSimulation(seed, site.DefaultHolderTimeout)
-		if isComplete := s.runSchedule(); !isComplete || s.violatesSingleTransfer() {
-			t.Errorf("seed %d: isComplete is %t, and %d segments crossed the uplink with %d faults", seed, isComplete, s.downloadedCount, s.faultCount)
-		}
+		assert.NoError(t, checkSchedule(seed, seed%2 == 1), "seed %d", seed)
 	}
+}
+
+// Each of these seeds has exposed a defect.
+func TestSimulatedRegressions(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{1020274, 1027358, 1038809, 1083559} {
+		assert.NoError(t, checkSchedule(seed, false), "seed %d", seed)
+		assert.NoError(t, checkSchedule(seed, true), "seed %d with delays", seed)
+	}
+}
+
+func checkSchedule(seed uint64, hasDelays bool) error {
+	s := newSimulation(seed, site.DefaultHolderTimeout)
+	if hasDelays {
+		s.enableDelays(seed)
+	}
+	if isComplete := s.runSchedule(); !isComplete || s.violatesSingleTransfer() {
+		return errors.Join(s.violation, fmt.Errorf("isComplete is %t, and %d segments crossed the uplink with %d faults and %d attempts",
+			isComplete, s.downloadedCount, s.faultCount, s.attemptCount))
+	}
+	return s.violation
 }
 
 func TestSimulationDetectsMissingHolderTimeout(t *testing.T) {
@@ -66,7 +87,7 @@ func TestSimulatedHolderRegainsLeaseAcrossSplit(t *testing.T) {
 		s.advanceTo(100 * time.Second)
 		holder.isPaused = false
 		s.advanceTo(100*time.Second + 2*site.DefaultHolderTimeout)
-		require.Equal(t, segmentCount, holder.storedCount, "seed %d", seed)
+		require.Equal(t, segmentCount, holder.stored.count(), "seed %d", seed)
 		require.LessOrEqual(t, s.downloadedCount, segmentCount+windowSegments, "seed %d", seed)
 	}
 }

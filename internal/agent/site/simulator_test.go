@@ -17,8 +17,6 @@ const (
 	// The second version of the tag consists of segmentCount segments, and the first of a prefix of them.
 	segmentCount, firstSegmentCount = 400, 150
 	windowSegments                  = site.WindowSize / protocol.SegmentSize
-	// maxHolderLagSegments models MaxHolderLag of package transfer.
-	maxHolderLagSegments = 6
 	// leaseLatency is two handshakes and a request, and probeLatency the wait for a holder that does not answer.
 	leaseLatency, probeLatency = 2 * time.Second, 2500 * time.Millisecond
 	// detectionLatency is the time for which a peer's last state outlives its reachability.
@@ -26,8 +24,8 @@ const (
 )
 
 var (
-	simulatedTargets = [2]site.Target{testTarget, {Repository: "app", Version: object.Digest{6}, Manifest: object.Digest{7}}}
-	simulatedSizes   = [2]int{firstSegmentCount, segmentCount}
+	simulatedTargets  = [2]site.Target{testTarget, {Repository: "app", Version: object.Digest{6}, Manifest: object.Digest{7}}}
+	simulatedSegments = [2]segmentSet{newPrefixSet(firstSegmentCount), newPrefixSet(segmentCount)}
 )
 
 // faultState is what a fault changes on a robot until it ends.
@@ -40,36 +38,39 @@ type faultState struct {
 	missesProbes bool
 }
 
-// simulatedRobot holds a prefix of the segments. Its machine is nil while it is powered off.
+// simulatedRobot is a robot, whose machine is nil while it is powered off.
 type simulatedRobot struct {
-	name           string
-	machine        *site.Machine
-	startTime      time.Duration
-	published      site.Member
-	viewBuffer     site.View
-	contacts       []contact
-	answerTime     time.Duration
-	storedCount    int
-	requestedCount int
-	inFlightCount  int
-	// syncedCount is the part of storedCount that survives a power loss.
-	syncedCount int
+	name       string
+	machine    *site.Machine
+	startTime  time.Duration
+	published  site.Member
+	viewBuffer site.View
+	contacts   []contact
+	answerTime time.Duration
+	session    *simulatedSession
+	// synced is the part of stored that survives a power loss.
+	stored, synced segmentSet
 	// version indexes simulatedTargets, as does hasPlan.
 	version      int
 	hasPlan      [2]bool
-	download     site.Target
+	download     simulatedDownload
 	wasSlow      bool
 	faultEndTime time.Duration
 	faultState
+	delayState
 }
+
+// delayState has the times until which a robot does not sync, does not copy segments, and receives only
+// heartbeats. These are not faults: they may cost no byte.
+type delayState struct{ syncTime, copyTime, stateTime time.Duration }
 
 type contact struct {
-	member      site.Member
-	syncedCount int
-	expiryTime  time.Duration
+	member         site.Member
+	stored, synced segmentSet
+	expiryTime     time.Duration
 }
 
-// simulation drives the production Machine and lease.Record with a model of the LAN, the uplink and the disks.
+// simulation drives the production Machine, Window and lease.Record with a model of the LAN, the uplink and the disks.
 type simulation struct {
 	random          *rand.Rand
 	now             time.Duration
@@ -80,6 +81,15 @@ type simulation struct {
 	faultCount      int
 	// tagMoveTime is when the second version is released.
 	tagMoveTime time.Duration
+	// delayRandom is nil unless enableDelays was called. maxControlDelay limits the transit of a session's messages.
+	delayRandom     *rand.Rand
+	maxControlDelay time.Duration
+	updates         []simulatedUpdate
+	// attemptCount counts the uninterrupted periods of downloading, and attempt has the requests of the latest.
+	attemptCount int
+	attempt      segmentSet
+	// violation is the first violation of the invariant.
+	violation error
 }
 
 func newSimulation(seed uint64, holderTimeout time.Duration) *simulation {
@@ -92,14 +102,35 @@ func newSimulation(seed uint64, holderTimeout time.Duration) *simulation {
 	return s
 }
 
+// enableDelays adds hung disks, slow peers, stale states, slow lease writes and segments that arrive out of order.
+func (s *simulation) enableDelays(seed uint64) {
+	s.delayRandom = rand.New(rand.NewPCG(seed, 1))
+	s.maxControlDelay = 500 * time.Millisecond << s.delayRandom.IntN(6)
+}
+
+func (s *simulation) drawDelay(limit time.Duration) time.Duration {
+	if s.delayRandom == nil {
+		return 0
+	}
+	return time.Duration(s.delayRandom.Int64N(int64(limit)))
+}
+
+func (s *simulation) injectDelay() {
+	r := s.robots[s.delayRandom.IntN(len(s.robots))]
+	*[]*time.Duration{&r.syncTime, &r.copyTime, &r.stateTime}[s.delayRandom.IntN(3)] = s.now + s.drawDelay(2*time.Second<<s.delayRandom.IntN(5))
+}
+
 // runSchedule injects faults during the first 100 s, and reports whether every robot then obtains the image.
 func (s *simulation) runSchedule() (isComplete bool) {
 	for s.now < 15*time.Minute {
 		if s.now < 100*time.Second && s.random.IntN(100) == 0 {
 			s.injectFault()
 		}
+		if s.now < 100*time.Second && s.delayRandom != nil && s.delayRandom.IntN(20) == 0 {
+			s.injectDelay()
+		}
 		s.advanceTime()
-		if !slices.ContainsFunc(s.robots, func(r *simulatedRobot) bool { return r.storedCount < segmentCount }) {
+		if !slices.ContainsFunc(s.robots, func(r *simulatedRobot) bool { return r.stored.count() < segmentCount }) {
 			return true
 		}
 	}
@@ -116,6 +147,8 @@ func (s *simulation) advanceTime() {
 	s.now += tickDuration
 	for _, index := range s.random.Perm(len(s.robots)) {
 		s.stepRobot(s.robots[index])
+		s.deliverUpdates()
+		s.checkInvariant()
 	}
 }
 
@@ -136,7 +169,7 @@ func (s *simulation) injectFault() {
 		case 2:
 			r.hasFailedUplink = true
 		case 3:
-			r.machine, r.storedCount = nil, r.syncedCount
+			r.machine, r.stored = nil, r.synced
 		case 4:
 			r.isDiskFull = true
 		case 5:
@@ -158,7 +191,7 @@ func (s *simulation) stepRobot(r *simulatedRobot) {
 		r.faultState = faultState{}
 		if r.machine == nil {
 			*r = simulatedRobot{
-				name: r.name, storedCount: r.storedCount, syncedCount: r.storedCount, version: r.version, hasPlan: r.hasPlan,
+				name: r.name, stored: r.stored, synced: r.stored, version: r.version, hasPlan: r.hasPlan,
 				startTime: s.now, contacts: make([]contact, len(s.robots)),
 			}
 			r.machine = site.NewMachine(site.Config{HolderTimeout: s.holderTimeout, Random: s.random})
@@ -167,93 +200,59 @@ func (s *simulation) stepRobot(r *simulatedRobot) {
 	if !r.isRunning() {
 		return
 	}
-	view, replicatedCount := s.exchangeWithPeers(r)
+	view := s.exchangeWithPeers(r)
 	decision := r.machine.Step(s.now-r.startTime, view)
 	r.published = view[0]
-	if s.now%time.Second == 0 {
-		r.syncedCount = r.storedCount
+	if s.now%time.Second == 0 && s.now >= r.syncTime {
+		r.synced = r.stored
 	}
-	if s.now >= s.tagMoveTime && (r.storedCount >= firstSegmentCount || view.ShouldCancelUpdate(simulatedTargets[0].Manifest, simulatedTargets[1].Manifest)) {
+	if s.now >= s.tagMoveTime && (view[0].HasManifest(simulatedTargets[0].Manifest) || view.ShouldCancelUpdate(simulatedTargets[0].Manifest, simulatedTargets[1].Manifest)) {
 		r.version = 1
 	}
+	if r.hasDroppedConnection || r.hasFailedUplink || decision.Lease.Role != site.RoleLeader {
+		r.session = nil
+	}
 	if r.hasDroppedConnection || !s.maintainSession(r, view) {
-		r.requestedCount, r.inFlightCount, r.download = 0, 0, site.Target{}
+		r.download = simulatedDownload{}
 		return
 	}
-	s.lease.Transfers = decision.Transfers
-	r.download = decision.Download
-	s.stepDownload(r, view, replicatedCount)
-}
-
-// stepDownload stores the segment that arrives in one tick, and refills the window.
-func (s *simulation) stepDownload(r *simulatedRobot, view site.View, replicatedCount int) {
-	if r.isDiskFull {
-		r.requestedCount, r.inFlightCount, r.download = 0, 0, site.Target{}
-	}
-	if r.inFlightCount > 0 && (!r.isSlow || s.now%time.Second == 0) {
-		r.inFlightCount--
-		r.storedCount = max(r.storedCount, r.requestedCount-r.inFlightCount)
-	}
-	version := slices.Index(simulatedTargets[:], r.download)
-	if version < 0 {
-		return
-	}
-	r.requestedCount, r.hasPlan[version] = max(r.requestedCount, r.storedCount), true
-	if r.isSlow && view.ShouldSlowLeaderYield() {
-		if r.wasSlow = r.inFlightCount == 0; r.wasSlow {
-			r.machine.HandleFailure("the download is slow")
-		}
-		return
-	}
-	requestable := site.CountRequestableSegments(int64(r.inFlightCount)*protocol.SegmentSize, int64(max(r.storedCount-replicatedCount, 0))*protocol.SegmentSize)
-	requestedCount := max(min(requestable, simulatedSizes[version]-r.requestedCount), 0)
-	r.inFlightCount += requestedCount
-	r.requestedCount += requestedCount
-	s.downloadedCount += requestedCount
+	s.sendUpdate(r, decision)
+	s.stepDownload(r, view, decision)
 }
 
 // exchangeWithPeers copies segments and states from reachable robots, and returns the resulting view.
-func (s *simulation) exchangeWithPeers(r *simulatedRobot) (view site.View, replicatedCount int) {
+func (s *simulation) exchangeWithPeers(r *simulatedRobot) site.View {
+	view := append(r.viewBuffer[:0], site.Member{Name: r.name})
 	for index, other := range s.robots {
+		peer := &r.contacts[index]
 		if other != r && other.isRunning() && other.lanSide == r.lanSide && other.published.Name != "" {
-			r.contacts[index] = contact{other.published, other.syncedCount, s.now + detectionLatency}
-			if !r.isDiskFull {
-				r.storedCount, r.hasPlan = max(r.storedCount, other.storedCount), [2]bool{r.hasPlan[0] || other.hasPlan[0], r.hasPlan[1] || other.hasPlan[1]}
+			if s.now >= r.stateTime || s.now >= peer.expiryTime {
+				peer.member, peer.stored, peer.synced = other.published, other.stored, other.synced
+			}
+			if peer.expiryTime = s.now + detectionLatency; !r.isDiskFull && s.now >= r.copyTime {
+				r.stored, r.hasPlan = r.stored.union(other.stored), [2]bool{r.hasPlan[0] || other.hasPlan[0], r.hasPlan[1] || other.hasPlan[1]}
 			}
 		}
-	}
-	view = r.viewBuffer[:0]
-	view = append(view, site.Member{Name: r.name})
-	holders := append(make([]string, 0, len(s.robots)), r.name)
-	for _, peer := range r.contacts {
 		if s.now < peer.expiryTime {
-			view, replicatedCount = append(view, peer.member), max(replicatedCount, peer.syncedCount)
+			view = append(view, peer.member)
 		}
 	}
-	if !slices.ContainsFunc(view[1:], func(peer site.Member) bool { return !peer.IsStalled() }) {
-		replicatedCount = r.syncedCount
-	}
-	minHolderCount := max(replicatedCount-maxHolderLagSegments, r.storedCount-windowSegments)
-	for _, peer := range r.contacts {
-		if s.now < peer.expiryTime && peer.syncedCount >= minHolderCount && !peer.member.IsStalled() {
-			holders, replicatedCount = append(holders, peer.member.Name), min(replicatedCount, peer.syncedCount)
-		}
-	}
-	if r.syncedCount >= minHolderCount {
-		replicatedCount = min(replicatedCount, r.syncedCount)
-	}
-	r.describeContent(&view[0], holders)
+	s.describeContent(r, &view[0])
 	r.viewBuffer = view
-	return view, replicatedCount
+	return view
 }
 
-func (r *simulatedRobot) describeContent(self *site.Member, holders []string) {
-	self.Manifests, self.WasSlow = []object.Digest{otherTarget.Manifest}, r.wasSlow
+func (s *simulation) describeContent(r *simulatedRobot, self *site.Member) {
+	self.Manifests, self.WasSlow, self.Proposal = []object.Digest{otherTarget.Manifest}, r.wasSlow, r.download.proposal
 	if r.isDiskFull {
 		self.DiskFailure = "the disk is full"
 	}
 	for version, target := range simulatedTargets {
-		if r.storedCount >= simulatedSizes[version] {
+		segments := simulatedSegments[version]
+		if r.stored.includes(segments) && s.now >= r.syncTime { // An installation syncs the image.
+			r.synced = r.synced.union(segments)
+		}
+		if r.synced.includes(segments) {
 			self.Manifests = slices.Insert(self.Manifests, 0, target.Manifest)
 			continue
 		}
@@ -261,62 +260,11 @@ func (r *simulatedRobot) describeContent(self *site.Member, holders []string) {
 			self.Requests = []site.Request{{Target: target, Failure: self.DiskFailure}}
 		}
 		if r.hasPlan[version] {
-			self.Plans = append(self.Plans, site.Plan{ID: target.Version, Manifest: target.Manifest, StoredMebibytes: int64(r.storedCount) * protocol.SegmentSize >> 20})
+			self.Plans = append(self.Plans, site.Plan{ID: target.Version, Manifest: target.Manifest})
 		}
-		if r.download == target {
-			self.Download = site.Download{Manifest: target.Manifest, Plan: target.Version, Holders: holders}
+		if r.download.target == target {
+			self.Download = site.Download{Manifest: target.Manifest, Plan: target.Version}
 		}
 	}
 	self.Images = []site.Image{{Manifest: self.Manifests[0]}}
-}
-
-// maintainSession answers r's lease requests, and reports whether the registry accepts r's epoch.
-func (s *simulation) maintainSession(r *simulatedRobot, view site.View) bool {
-	state := view[0].Lease
-	switch {
-	case state.Role == site.RoleFollower || !r.hasFailedUplink && s.lease.IsHeldBy(r.name, state.Epoch):
-		r.answerTime = 0
-		return state.Role == site.RoleLeader
-	case state.Role == site.RoleLeader && !r.hasFailedUplink:
-		r.machine.HandleDecision(s.lease.Describe(""))
-	case r.answerTime == 0:
-		r.answerTime = s.now + leaseLatency
-		if s.lease.NeedsProbe(r.name) && s.probeHolder(r) == nil {
-			r.answerTime += probeLatency
-		}
-	case s.now < r.answerTime:
-	case r.hasFailedUplink:
-		r.machine.HandleFailure("registry is unreachable")
-	default:
-		holder := s.findHolder()
-		s.lease = s.lease.Decide(r.name, protocol.LeaseRequest{Peers: view.ListPeerNames(), IsStalled: view[0].IsStalled()}, s.probeHolder(r))
-		r.machine.HandleDecision(s.lease.Describe(r.name))
-		if holder != nil && holder != r && holder.missesProbes {
-			holder.missesProbes = false
-		}
-	}
-	return false
-}
-
-func (s *simulation) probeHolder(challenger *simulatedRobot) *protocol.ProbeReply {
-	holder := s.findHolder()
-	if holder == nil || holder == challenger || !holder.isRunning() || holder.hasFailedUplink || holder.hasDroppedConnection ||
-		holder.missesProbes || holder.published.Lease.Role == site.RoleFollower {
-		return nil
-	}
-	view, _ := s.exchangeWithPeers(holder)
-	return &protocol.ProbeReply{Peers: view.ListPeerNames(), IsStalled: view[0].IsStalled()}
-}
-
-func (s *simulation) findHolder() *simulatedRobot {
-	for _, r := range s.robots {
-		if r.name == s.lease.Holder {
-			return r
-		}
-	}
-	return nil
-}
-
-func (s *simulation) violatesSingleTransfer() bool {
-	return s.downloadedCount > segmentCount+s.faultCount*windowSegments
 }

@@ -42,6 +42,11 @@ type Member struct {
 	Plans                  []Plan    `cbor:"9,keyasint,omitempty"`
 	// Download is zero unless the robot is the leader and has a plan for its current download.
 	Download Download `cbor:"10,keyasint,omitzero"`
+	// Proposal comes from the Window of the current download, and is zero without one.
+	Proposal HolderProposal `cbor:"-"`
+	// ObservedEpoch is the epoch of the latest leader that the robot has seen. It shows that leader that this
+	// state, and the segment inventory sent with it, is newer than any that a previous leader relied on.
+	ObservedEpoch uint64 `cbor:"16,keyasint,omitempty"`
 	// TagFailure says why the robot cannot persist tag records. It does not lead until that ends.
 	TagFailure string `cbor:"12,keyasint,omitempty"`
 	// DiskFailure says why the robot cannot store a download. It leads only if no peer can.
@@ -131,12 +136,13 @@ type Plan struct {
 	Mode     protocol.PlanMode `cbor:"3,keyasint,omitempty"`
 	// IsComplete reports that the robot holds every segment.
 	IsComplete bool `cbor:"4,keyasint,omitempty"`
-	// StoredMebibytes is the size of the segments that the robot holds. It is coarse, so that it seldom changes.
-	StoredMebibytes int64 `cbor:"5,keyasint,omitempty"`
 }
 
-// Download is the plan that the leader is downloading, and the robots that hold the bytes received so far.
-type Download = protocol.Transfer
+// Download is the plan that the leader is downloading.
+type Download struct {
+	Manifest object.Digest `cbor:"1,keyasint"`
+	Plan     object.Digest `cbor:"2,keyasint"`
+}
 
 // HasManifest reports whether m holds manifest with all its files.
 func (m Member) HasManifest(manifest object.Digest) bool {
@@ -145,15 +151,6 @@ func (m Member) HasManifest(manifest object.Digest) bool {
 
 // IsStalled reports whether m cannot download because of its own disk.
 func (m Member) IsStalled() bool { return m.DiskFailure != "" || m.TagFailure != "" }
-
-func (m Member) countStoredMebibytes(manifest object.Digest) (count int64) {
-	for _, plan := range m.Plans {
-		if plan.Manifest == manifest {
-			count = max(count, plan.StoredMebibytes)
-		}
-	}
-	return count
-}
 
 func (m Member) hasPlanFor(manifest object.Digest) bool {
 	return slices.ContainsFunc(m.Plans, func(plan Plan) bool { return plan.Manifest == manifest })
@@ -200,6 +197,15 @@ func (v View) selectNames(isSelected func(Member) bool) []string {
 		}
 	}
 	return names
+}
+
+// selectCurrent returns the leader view[0] and the peers whose states are newer than its lease.
+func (v View) selectCurrent() View {
+	isStale := func(member Member) bool { return member.ObservedEpoch != v[0].ObservedEpoch }
+	if !slices.ContainsFunc(v, isStale) {
+		return v
+	}
+	return slices.DeleteFunc(slices.Clone(v), isStale)
 }
 
 // FindLeader returns the member that holds the lease with the highest epoch. Isolated robots have

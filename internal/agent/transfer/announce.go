@@ -7,6 +7,7 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
+	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -15,7 +16,7 @@ const (
 	// stateTopic is the mesh topic whose value is a list of announcements.
 	stateTopic = "transfers.v1"
 	// treeFanout is the number of robots to which one robot forwards each segment.
-	treeFanout = 3
+	treeFanout = site.ReplicaCount
 )
 
 // announcement states what a robot holds of one transfer.

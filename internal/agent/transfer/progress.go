@@ -5,13 +5,7 @@ import (
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
-
-	"github.com/wisp-registry/wisp/internal/agent/site"
 )
-
-// MaxHolderLag is how many replicated bytes a holder may lack. The download window waits for every holder, so
-// this is the most that a slow peer can take from it.
-const MaxHolderLag = 384 << 10
 
 // replicationTimeout is how long the download window waits for peers of which none makes progress.
 const replicationTimeout = 5 * time.Second
@@ -23,15 +17,11 @@ type Range struct{ FirstSegment, SegmentCount int }
 type Progress struct {
 	// LocalBytes is the size of the segments that this robot holds.
 	LocalBytes int64
+	// UnsyncedBytes is the part of LocalBytes that this robot has not synced.
+	UnsyncedBytes int64
 	// UnreplicatedBytes is the part of LocalBytes that no live peer has synced to disk. If no peer is able to
-	// store the transfer, or none has made progress for 5 s, it is the part that this robot has not synced.
+	// store the transfer, or none has made progress for 5 s, it is UnsyncedBytes.
 	UnreplicatedBytes int64
-	// Holders names the live peers that lack at most MaxHolderLag more than UnreplicatedBytes, and at most one
-	// download window, sorted.
-	Holders []string
-	// WindowBytes counts against the download window: the most bytes that this robot or one of Holders has not
-	// synced, and at least UnreplicatedBytes. Any holder may be the only one that survives a failure.
-	WindowBytes int64
 	// ServedBytes is the size of the segments that this process has sent to peers.
 	ServedBytes int64
 	// IsComplete reports that this robot holds every segment of every part.
@@ -63,10 +53,14 @@ func (t *Transfer) FindMissing(index int) []Range {
 	return ranges
 }
 
-// Progress returns the figures that bound the leader's download window.
+// Progress returns the current snapshot.
 func (t *Transfer) Progress() Progress {
 	t.store.mutex.Lock()
 	defer t.store.mutex.Unlock()
+	return t.measureProgressLocked()
+}
+
+func (t *Transfer) measureProgressLocked() Progress {
 	t.store.refreshMembersLocked()
 	progress := Progress{ServedBytes: t.servedBytes.Load(), IsComplete: t.isCompleteLocked()}
 	var syncedBytes int64
@@ -74,23 +68,11 @@ func (t *Transfer) Progress() Progress {
 		progress.LocalBytes += described.countBytes(described.present)
 		syncedBytes += described.countBytes(described.synced)
 	}
+	progress.UnsyncedBytes = progress.LocalBytes - syncedBytes
 	replicas := t.listReplicasLocked()
 	progress.UnreplicatedBytes = t.countUnreplicatedLocked(replicas...)
 	if !t.expectsReplicaLocked(replicas) || t.replicationTimer.checkTimeout(progress, t.store.changed.Broadcast) {
-		progress.UnreplicatedBytes = progress.LocalBytes - syncedBytes
-	}
-	progress.WindowBytes = progress.UnreplicatedBytes
-	maxLag := min(progress.UnreplicatedBytes+MaxHolderLag, site.WindowSize)
-	// After a site-wide power loss this robot may be the first to return. A larger lag means that its disk hangs,
-	// which must not stop the site.
-	if ownLag := progress.LocalBytes - syncedBytes; ownLag <= maxLag {
-		progress.WindowBytes = max(progress.WindowBytes, ownLag)
-	}
-	for _, other := range replicas {
-		if lag := t.countUnreplicatedLocked(other); !other.HasWriteFailure && lag <= maxLag {
-			progress.Holders = append(progress.Holders, other.name)
-			progress.WindowBytes = max(progress.WindowBytes, lag)
-		}
+		progress.UnreplicatedBytes = progress.UnsyncedBytes
 	}
 	return progress
 }

@@ -136,10 +136,13 @@ func (t *Transfer) finishRequest(finished *request, err error) {
 		health.demotedUntil = now.Add(failurePenalty)
 	case errors.Is(err, object.ErrCorrupt), errors.Is(err, protocol.ErrBadSignature):
 		s.logger.Warn("peer sent invalid data", "peer", finished.source, "error", err)
-		health.ignoredUntil = now.Add(corruptionPenalty)
+		health.ignoredUntil, health.firstFailureTime = now.Add(corruptionPenalty), time.Time{}
 	default:
 		s.logger.Debug("fetch segments from peer", "peer", finished.source, "error", err)
 		health.retryTime, health.demotedUntil = now.Add(tickInterval), now.Add(failurePenalty)
+		if health.failureCount == 0 {
+			health.firstFailureTime = now
+		}
 		if health.failureCount++; health.failureCount >= maxSourceFailures || errors.Is(err, peer.ErrStalled) {
 			health.ignoredUntil = now.Add(failurePenalty)
 		}

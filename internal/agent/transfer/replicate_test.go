@@ -14,6 +14,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/peer"
 	"github.com/wisp-registry/wisp/internal/agent/peer/peertest"
+	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -66,14 +67,14 @@ func TestEveryRobotReceivesTheOriginsTransfer(t *testing.T) {
 	for _, robot := range robots {
 		plan.requireContent(t, robot.waitForTransfer(t, plan))
 	}
-	peertest.WaitUntil(t, func() bool {
-		progress := origin.Progress()
-		return progress.UnreplicatedBytes == 0 && len(progress.Holders) == 7
-	})
+	for _, mesh := range meshes {
+		waitForReplica(t, origin, mesh.Name(), site.Replica{})
+	}
+	require.Zero(t, origin.Progress().UnreplicatedBytes)
 
 	// A robot that removes the transfer does not adopt it again.
 	require.NoError(t, robots[0].Remove(plan.id))
-	peertest.WaitUntil(t, func() bool { return !slices.Contains(origin.Progress().Holders, "robot-00") })
+	waitForReplica(t, origin, "robot-00", site.Replica{LagBytes: origin.Progress().LocalBytes})
 	nextPlan := newTestPlan("next", 1)
 	robots[5].startDownload(t, nextPlan)
 	robots[0].waitForTransfer(t, nextPlan)
@@ -114,10 +115,8 @@ func TestWindowCountsOnlySegmentsThatALivePeerHasSynced(t *testing.T) {
 		Present: inventory{Partial: map[int]protocol.IndexSet{0: {0, 8}}},
 		Synced:  inventory{Partial: map[int]protocol.IndexSet{0: {0, 4}}},
 	}}))
-	peertest.WaitUntil(t, func() bool {
-		progress := origin.Progress()
-		return progress.UnreplicatedBytes == 2*segmentSize && len(progress.Holders) == 1
-	})
+	waitForReplica(t, origin, "other", site.Replica{LagBytes: 2 * segmentSize})
+	require.EqualValues(t, 2*segmentSize, origin.Progress().UnreplicatedBytes)
 	require.Equal(t, []Range{{8, 2}}, origin.FindMissing(0))
 
 	stopOther()
@@ -193,10 +192,10 @@ func TestPeerThatCannotWriteDoesNotCloseTheWindowAndRecovers(t *testing.T) {
 	plan := newTestPlan("plan", 4*segmentSize)
 	origin, failing := robots[0].startDownload(t, plan), plan.addTo(t, robots[1].Store)
 	peertest.Connect(t, meshes...)
-	peertest.WaitUntil(t, func() bool { return len(origin.Progress().Holders) == 1 })
+	waitForReplica(t, origin, meshes[1].Name(), site.Replica{})
 	plan.putMissing(t, origin)
 	peertest.WaitUntil(t, func() bool { return origin.Progress().UnreplicatedBytes == 0 })
-	require.Empty(t, origin.Progress().Holders)
+	waitForReplica(t, origin, meshes[1].Name(), site.Replica{LagBytes: 4 * segmentSize, HasWriteFailure: true})
 
 	require.NoError(t, os.Mkdir(robots[1].partDirectory, 0o700))
 	plan.requireContent(t, failing)
@@ -280,33 +279,4 @@ func measureDownload(b *testing.B, robots []testRobot, plan testPlan, uplink *ra
 	b.ReportMetric(time.Since(end).Seconds(), "lag-s")
 	b.ReportMetric(float64(progress.ServedBytes)/float64(progress.LocalBytes), "origin-copies")
 	b.ReportMetric(float64(maxUnreplicatedBytes>>10), "max-unreplicated-KiB")
-}
-
-func TestWindowCountsTheLagOfEveryHolder(t *testing.T) {
-	t.Parallel()
-	robots, meshes := startRobots(t, 1)
-	plan := newTestPlan("plan", 40*segmentSize)
-	origin := robots[0].startDownload(t, plan)
-	plan.putSegments(t, origin, 0, Range{0, 20})
-	for name, syncedCount := range map[string]uint32{"newest": 20, "lagging": 16, "slow": 10} {
-		other, _ := startMesh(t, name)
-		synced := inventory{Partial: map[int]protocol.IndexSet{0: {0, syncedCount}}}
-		other.SetState(stateTopic, protocol.Marshal([]announcement{{Plan: plan.id, Present: synced, Synced: synced}}))
-		meshes = append(meshes, other)
-	}
-	peertest.Connect(t, meshes...)
-	peertest.WaitUntil(t, func() bool {
-		origin.store.mutex.Lock()
-		defer origin.store.mutex.Unlock()
-		origin.store.refreshMembersLocked()
-		return len(origin.listReplicasLocked()) == 3 && origin.parts[0].synced.Count() == 20
-	})
-	require.Equal(t, []string{"lagging", "newest"}, origin.Progress().Holders)
-	require.EqualValues(t, 4*segmentSize, origin.Progress().WindowBytes)
-
-	// The origin is a holder too, and its disk may be the slowest.
-	origin.store.mutex.Lock()
-	origin.parts[0].synced.FlipRange(15, 20)
-	origin.store.mutex.Unlock()
-	require.EqualValues(t, 5*segmentSize, origin.Progress().WindowBytes)
 }

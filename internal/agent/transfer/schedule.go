@@ -48,10 +48,11 @@ type request struct {
 
 // sourceHealth records the failures of a peer. The zero value is a healthy peer.
 type sourceHealth struct {
-	failureCount int
-	retryTime    time.Time // no request is sent before then
-	demotedUntil time.Time // other holders are preferred
-	ignoredUntil time.Time // the peer counts as holding nothing
+	failureCount     int
+	firstFailureTime time.Time // of failureCount consecutive ones; zero after invalid data
+	retryTime        time.Time // no request is sent before then
+	demotedUntil     time.Time // other holders are preferred
+	ignoredUntil     time.Time // the peer counts as holding nothing
 }
 
 type snapshot struct {

@@ -149,7 +149,7 @@ func TestRobotWithoutPeersCountsItsOwnSync(t *testing.T) {
 	store, plan := openStore(t, t.TempDir()), newTestPlan("plan", segmentSize+7, 0)
 	transfer := plan.addTo(t, store)
 	plan.putMissing(t, transfer)
-	require.Equal(t, Progress{LocalBytes: segmentSize + 7, UnreplicatedBytes: segmentSize + 7, WindowBytes: segmentSize + 7, IsComplete: true}, transfer.Progress())
+	require.Equal(t, Progress{LocalBytes: segmentSize + 7, UnreplicatedBytes: segmentSize + 7, UnsyncedBytes: segmentSize + 7, IsComplete: true}, transfer.Progress())
 	peertest.RunInBackground(t, store.Run)
 	peertest.WaitUntil(t, func() bool { return transfer.Progress().UnreplicatedBytes == 0 })
 	plan.requireContent(t, transfer)
@@ -166,7 +166,7 @@ func TestRestartKeepsOnlyValidData(t *testing.T) {
 
 	reopened := openStore(t, directory).List()[0]
 	require.Equal(t, []Range{{2, 1}, {6, 2}}, reopened.FindMissing(0))
-	require.Equal(t, Progress{LocalBytes: 5 * segmentSize, UnreplicatedBytes: 5 * segmentSize, WindowBytes: 5 * segmentSize}, reopened.Progress())
+	require.Equal(t, Progress{LocalBytes: 5 * segmentSize, UnreplicatedBytes: 5 * segmentSize, UnsyncedBytes: 5 * segmentSize}, reopened.Progress())
 	require.NoFileExists(t, transfer.parts[1].path)
 	plan.putMissing(t, plan.addTo(t, reopened.store))
 	plan.requireContent(t, openStore(t, directory).List()[0])

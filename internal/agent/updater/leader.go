@@ -62,7 +62,8 @@ type download struct {
 	// are stored even if the download is deselected.
 	leaseContext context.Context
 	// bases keeps the bases of the plan on this robot, in case their other holders leave.
-	bases *workspace
+	bases  *workspace
+	window *site.Window
 }
 
 // downloadTarget runs until the download fails, or is deselected, which includes its success.
@@ -85,7 +86,8 @@ func (u *Updater) downloadTarget(ctx context.Context, epoch uint64, selected sit
 	}
 	defer bases.Close()
 	defer u.setOrigin(nil)
-	d := &download{Updater: u, target: selected, epoch: epoch, leaseContext: leaseContext, bases: bases}
+	defer u.coordinator.Publish(func(self *site.Member) { self.Proposal = site.HolderProposal{} })
+	d := &download{Updater: u, target: selected, epoch: epoch, leaseContext: leaseContext, bases: bases, window: site.NewWindow(epoch, selected)}
 	if err := d.runPlans(ctx); ctx.Err() == nil {
 		return err
 	}

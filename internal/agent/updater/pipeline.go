@@ -81,6 +81,7 @@ func (d *download) runPipeline(ctx context.Context, current *transfer.Transfer, 
 		var isComplete bool
 		err := p.waitUntil(ctx, func() bool {
 			isComplete = current.Progress().IsComplete
+			p.stepWindow() // The holders also change while nothing is requested.
 			return isComplete || p.isDataMissing(partCount)
 		})
 		if err != nil || isComplete {
@@ -154,8 +155,8 @@ func (p *pipeline) requestSegments(ctx context.Context, descriptor protocol.Desc
 		var maxSegmentCount int
 		err := p.waitUntil(ctx, func() bool {
 			next = findNextRange(p.transfer.FindMissing(descriptor.Index), nextSegment)
-			// A segment is stored before it leaves inFlightBytes, so this order of reads never undercounts.
-			maxSegmentCount = site.CountRequestableSegments(p.inFlightBytes.Load(), p.transfer.Progress().WindowBytes)
+			// The window follows FindMissing, so it is closed if next is missing only because a holder has left.
+			maxSegmentCount = p.stepWindow()
 			return next.SegmentCount == 0 || maxSegmentCount > 0
 		})
 		if err != nil || next.SegmentCount == 0 {
@@ -190,6 +191,7 @@ func (p *pipeline) requestRange(ctx context.Context, descriptor protocol.Descrip
 	if err := p.coordinator.ReserveUplink(ctx, byteCount); err != nil {
 		return err
 	}
+	p.coordinator.ReportRequest(byteCount)
 	p.inFlightBytes.Add(byteCount)
 	p.startRequest(func() error {
 		defer time.AfterFunc(slowRequestTimeout, p.handleSlowRequest).Stop()
@@ -231,11 +233,12 @@ func (p *pipeline) startRequest(request func() error) {
 
 func (p *pipeline) waitUntil(ctx context.Context, condition func() bool) error {
 	for ctx.Err() == nil {
-		transferChanged, windowChanged := p.config.Transfers.Changed(), p.windowChanged.Wait()
+		siteChanged, transferChanged, windowChanged := p.coordinator.Changed(), p.config.Transfers.Changed(), p.windowChanged.Wait()
 		if condition() {
 			return nil
 		}
 		select {
+		case <-siteChanged:
 		case <-transferChanged:
 		case <-windowChanged:
 		case <-ctx.Done():

@@ -49,6 +49,8 @@ type Config struct {
 	PendingDirectory string
 	// DiskProbePath names a file on the store's filesystem that is written to test the disk.
 	DiskProbePath string
+	// HolderTimeout is as in site.Config.
+	HolderTimeout time.Duration
 	Logger        *slog.Logger
 }
 
@@ -199,13 +201,9 @@ func (u *Updater) publishTransfers() {
 	var download site.Download
 	for _, stored := range u.config.Transfers.List() {
 		plan, progress := stored.Plan(), stored.Progress()
-		plans = append(plans, site.Plan{ID: plan.ID, Manifest: plan.Manifest, Mode: plan.Mode, IsComplete: progress.IsComplete, StoredMebibytes: progress.LocalBytes >> 20})
+		plans = append(plans, site.Plan{ID: plan.ID, Manifest: plan.Manifest, Mode: plan.Mode, IsComplete: progress.IsComplete})
 		if stored == u.origin {
-			// At first no member lags by more than MaxHolderLag, even if it has not adopted the plan yet.
-			download = site.Download{Manifest: plan.Manifest, Plan: plan.ID, Holders: u.coordinator.Snapshot().View.ListNames()}
-			if progress.LocalBytes > transfer.MaxHolderLag {
-				download.Holders = append(download.Holders[:1], progress.Holders...)
-			}
+			download = site.Download{Manifest: plan.Manifest, Plan: plan.ID}
 		}
 	}
 	u.coordinator.Publish(func(self *site.Member) { self.Plans, self.Download = plans, download })

@@ -51,3 +51,21 @@ func TestSilentHolderLosesLeaseAndItsEpochIsRefused(t *testing.T) {
 	_, err = client.Call(t.Context(), challenger, protocol.ReadPart, protocol.PartRequest{Epoch: second.Decision.Epoch})
 	require.True(t, protocol.HasCode(err, protocol.CodeNotFound), err)
 }
+
+func TestEarlierSessionOfTheHolderCannotReplaceTransfers(t *testing.T) {
+	t.Parallel()
+	holder := enrollRobot(t, servertest.Start(t, 1), "holder")
+	earlier, err := holder.OpenSession(t.Context(), protocol.LeaseRequest{})
+	require.NoError(t, err)
+	_, err = holder.OpenSession(t.Context(), protocol.LeaseRequest{})
+	require.NoError(t, err)
+	update := protocol.TransferUpdate{ID: 1, Transfers: []protocol.Transfer{{Holders: []string{"outdated"}}}}
+	require.NoError(t, earlier.Send(protocol.LeaderMessage{Transfers: &update}))
+	for message, err := earlier.Receive(); err == nil; message, err = earlier.Receive() {
+		require.Zero(t, message.TransfersSaved)
+		require.Nil(t, message.Decision, "the robot keeps its lease")
+	}
+	latest, err := holder.OpenSession(t.Context(), protocol.LeaseRequest{})
+	require.NoError(t, err)
+	require.Equal(t, earlier.Decision, latest.Decision)
+}

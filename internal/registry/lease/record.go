@@ -14,6 +14,14 @@ type Record struct {
 	Holder        string              `cbor:"2,keyasint,omitempty"`
 	HolderAddress string              `cbor:"3,keyasint,omitempty"`
 	Transfers     []protocol.Transfer `cbor:"4,keyasint,omitempty"`
+	// SessionCount increases with every grant, also to the holder, and so identifies the latest session.
+	SessionCount uint64 `cbor:"5,keyasint,omitempty"`
+}
+
+// IsLatestGrant reports whether the session that obtained granted may still change r. A write that a paused node
+// delays must not replace the transfers that a later session relies on.
+func (r Record) IsLatestGrant(granted Record) bool {
+	return r.IsHeldBy(granted.Holder, granted.Epoch) && r.SessionCount == granted.SessionCount
 }
 
 // IsHeldBy reports whether robot holds the lease at epoch.
@@ -32,6 +40,7 @@ func (r Record) Decide(challenger string, request protocol.LeaseRequest, reply *
 	if r.Holder != challenger {
 		r.Epoch++
 	}
+	r.SessionCount++
 	r.Holder, r.HolderAddress = challenger, request.Address
 	return r
 }

@@ -23,7 +23,7 @@ var errSessionEnded = errors.New("session ended")
 type session struct {
 	service *Service
 	caller  access.Principal
-	epoch   uint64
+	granted Record
 	policy  policyState
 	// hasStatus is set by the first status report, which names every robot that the leader reaches.
 	hasStatus bool
@@ -75,7 +75,7 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 	if err := output.SendFrame(protocol.RegistryMessage{Decision: &decision, Uplink: &policy}); err != nil || !decision.IsGranted {
 		return err
 	}
-	current.epoch = record.Epoch
+	current.granted = record
 	s.config.Logger.Info("site session started", "site", caller.Site, "robot", caller.Robot, "epoch", record.Epoch)
 	if err := current.run(ctx, first, input, output); !errors.Is(err, errSessionEnded) {
 		return err
@@ -189,13 +189,16 @@ func (s *session) saveTransfers(ctx context.Context, update protocol.TransferUpd
 func (s *session) updateOwnLease(ctx context.Context, modify func(*Record)) error {
 	var isHeld bool
 	record, err := s.service.table.Update(ctx, getLeaseKey(s.caller, s.isIsolated), func(record Record) Record {
-		if isHeld = record.IsHeldBy(s.caller.Robot, s.epoch); isHeld {
+		if isHeld = record.IsLatestGrant(s.granted); isHeld {
 			modify(&record)
 		}
 		return record
 	})
 	if err != nil || isHeld {
 		return err
+	}
+	if record.IsHeldBy(s.caller.Robot, s.granted.Epoch) {
+		return errSessionEnded // The robot keeps its lease, and opens another session if this was its current one.
 	}
 	return s.revoke(ctx, record)
 }
@@ -207,7 +210,7 @@ func (s *session) waitForRevocation(ctx context.Context) error {
 	}
 	for {
 		changed := mirror.Changed()
-		if record := mirror.Get(getLeaseKey(s.caller, s.isIsolated)).Value; record.Epoch != s.epoch {
+		if record := mirror.Get(getLeaseKey(s.caller, s.isIsolated)).Value; record.Epoch != s.granted.Epoch {
 			return s.revoke(ctx, record)
 		}
 		select {

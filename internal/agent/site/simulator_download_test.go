@@ -1,0 +1,169 @@
+package site_test
+
+import (
+	"fmt"
+	"math/bits"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// replicationTimeout models the constant of package transfer.
+const replicationTimeout = 5 * time.Second
+
+// segmentSet is a bit set with value semantics, which keeps the simulation free of its allocations.
+type segmentSet [(segmentCount + 63) / 64]uint64
+
+func newPrefixSet(count int) (set segmentSet) {
+	for index := range count {
+		set.add(index)
+	}
+	return set
+}
+
+func (s *segmentSet) add(index int) { s[index/64] |= 1 << (index % 64) }
+
+func (s segmentSet) union(other segmentSet) segmentSet {
+	for index := range s {
+		s[index] |= other[index]
+	}
+	return s
+}
+
+func (s segmentSet) subtract(other segmentSet) segmentSet {
+	for index := range s {
+		s[index] &^= other[index]
+	}
+	return s
+}
+
+func (s segmentSet) includes(other segmentSet) bool { return other.subtract(s) == segmentSet{} }
+
+func (s segmentSet) count() (count int) {
+	for _, word := range s {
+		count += bits.OnesCount64(word)
+	}
+	return count
+}
+
+func (s segmentSet) countBytes() int64 { return int64(s.count()) * protocol.SegmentSize }
+
+func (s segmentSet) listFirst(maxCount int) (indexes []int) {
+	for wordIndex, word := range s {
+		for ; word != 0 && len(indexes) < maxCount; word &= word - 1 {
+			indexes = append(indexes, 64*wordIndex+bits.TrailingZeros64(word))
+		}
+	}
+	return indexes
+}
+
+// simulatedDownload is the state that a leader loses when its downloads are interrupted.
+type simulatedDownload struct {
+	target    site.Target
+	window    *site.Window
+	proposal  site.HolderProposal
+	isStarted bool
+	requested segmentSet
+	inFlight  []int
+	// replicationTime is when replicatedCount last changed, or nothing was unreplicated.
+	replicatedCount int
+	replicationTime time.Duration
+}
+
+// stepDownload stores the segment that arrives in one tick, and refills the window.
+func (s *simulation) stepDownload(r *simulatedRobot, view site.View, decision site.Decision) {
+	d := &r.download
+	if r.isDiskFull {
+		*d = simulatedDownload{}
+		return
+	}
+	if len(d.inFlight) > 0 && (!r.isSlow || s.now%time.Second == 0) {
+		index := 0
+		if s.delayRandom != nil {
+			index = s.delayRandom.IntN(len(d.inFlight))
+		}
+		r.stored.add(d.inFlight[index])
+		d.inFlight = slices.Delete(d.inFlight, index, index+1)
+	}
+	if d.target != decision.Download {
+		d.target, d.window, d.proposal = decision.Download, site.NewWindow(decision.Lease.Epoch, decision.Download), site.HolderProposal{}
+	}
+	version := slices.Index(simulatedTargets[:], d.target)
+	if version < 0 {
+		return
+	}
+	if r.hasPlan[version] = true; r.isSlow && view.ShouldSlowLeaderYield() {
+		if r.wasSlow = len(d.inFlight) == 0; r.wasSlow {
+			r.machine.HandleFailure("the download is slow")
+		}
+		return
+	}
+	state, held := s.measureReplication(r)
+	requestableCount, proposal := d.window.Step(view, decision, state)
+	if !reflect.DeepEqual(proposal, d.proposal) {
+		d.proposal, view[0].Proposal = proposal, proposal
+		r.machine.Step(s.now-r.startTime, view)
+	}
+	if !d.isStarted && len(proposal.Holders) > 0 {
+		d.isStarted, s.attempt = true, segmentSet{}
+		s.attemptCount++
+	}
+	for _, index := range simulatedSegments[version].subtract(held).subtract(d.requested).listFirst(requestableCount) {
+		r.machine.HandleRequest(protocol.SegmentSize)
+		d.requested.add(index)
+		d.inFlight, s.attempt = append(d.inFlight, index), d.requested
+		s.downloadedCount++
+	}
+}
+
+// measureReplication models package transfer. held has the segments that r stores or sees on a peer.
+func (s *simulation) measureReplication(r *simulatedRobot) (state site.Replication, held segmentSet) {
+	d, held := &r.download, r.stored
+	state = site.Replication{
+		InFlightBytes: int64(len(d.inFlight)) * protocol.SegmentSize, LocalBytes: r.stored.countBytes(),
+		Robots: map[string]site.Replica{r.name: {LagBytes: r.stored.subtract(r.synced).countBytes()}},
+		IsCopied: func(name string) bool {
+			return slices.ContainsFunc(r.contacts, func(peer contact) bool { return peer.member.Name == name && r.stored.includes(peer.synced) })
+		},
+	}
+	unreplicated, expectsReplica := r.stored, false
+	for index := range r.contacts {
+		if peer := &r.contacts[index]; s.now < peer.expiryTime {
+			state.Robots[peer.member.Name] = site.Replica{LagBytes: r.stored.subtract(peer.synced).countBytes(), HasWriteFailure: peer.member.IsStalled()}
+			held, unreplicated, expectsReplica = held.union(peer.stored), unreplicated.subtract(peer.synced), expectsReplica || !peer.member.IsStalled()
+		}
+	}
+	if count := r.stored.count() - unreplicated.count(); count != d.replicatedCount || unreplicated.count() == 0 {
+		d.replicatedCount, d.replicationTime = count, s.now
+	}
+	if state.UnreplicatedBytes = unreplicated.countBytes(); !expectsReplica || s.now >= d.replicationTime+replicationTimeout {
+		state.UnreplicatedBytes = state.Robots[r.name].LagBytes
+	}
+	return state, held
+}
+
+// checkInvariant asserts the invariant of site.Window on the registry's record and the robots' disks. A successor
+// needs one holder of each record with the lineage, so one such record must have only valid holders.
+func (s *simulation) checkInvariant() {
+	isSufficient := func(synced segmentSet) bool {
+		return s.attempt.subtract(synced).count() <= windowSegments && s.downloadedCount-synced.count() <= s.attemptCount*windowSegments
+	}
+	if s.violation != nil || isSufficient(segmentSet{}) {
+		return
+	}
+	for _, transfer := range s.lease.Transfers {
+		if transfer.Lineage != 0 && len(transfer.Holders) > 0 && !slices.ContainsFunc(s.robots, func(r *simulatedRobot) bool {
+			return slices.Contains(transfer.Holders, r.name) && !isSufficient(r.synced)
+		}) {
+			return
+		}
+	}
+	s.violation = fmt.Errorf("at %s, the recorded holders lack too many of the %d segments requested in %d attempts", s.now, s.downloadedCount, s.attemptCount)
+}
+
+func (s *simulation) violatesSingleTransfer() bool {
+	return s.downloadedCount > segmentCount+s.faultCount*windowSegments
+}
