@@ -79,7 +79,12 @@ func (m *Machine) updateTransfers(now time.Duration, view View, decision *Decisi
 		hasUnreachableHolder := slices.ContainsFunc(previous.Holders, func(name string) bool { return !slices.Contains(names, name) })
 		deadline := cmp.Or(m.holderDeadlines[manifest], now+m.config.HolderTimeout)
 		switch {
-		case !hasUnreachableHolder || current.HasManifest(manifest):
+		case current.HasManifest(manifest):
+		case !hasUnreachableHolder:
+			// In its first window, a download's holders may lack the plan. They still hold the previous version.
+			if index < activeCount && previous.Lineage != 0 && !previous.Plan.IsZero() {
+				decision.Transfers = append(decision.Transfers, previous)
+			}
 		case now >= deadline:
 			m.expiredTransfers = append(m.expiredTransfers[max(0, len(m.expiredTransfers)-protocol.MaxTransfers):], previous)
 		default:
