@@ -94,14 +94,18 @@ func TestCommandErrors(t *testing.T) {
 func (r *testRobot) corruptFile(path string, size int) {
 	t := r.site
 	t.Helper()
-	imageStore, err := store.OpenExisting(r.directory)
-	require.NoError(t, err)
-	objectPath := imageStore.GetObjectPath(object.ComputeDigest(testenv.GenerateContent(path, size)))
+	objectPath := r.getObjectPath(path, size)
 	info, err := os.Stat(objectPath)
 	require.NoError(t, err)
 	require.NoError(t, os.Chmod(objectPath, 0o644))
 	require.NoError(t, os.WriteFile(objectPath, make([]byte, size), 0))
 	require.NoError(t, os.Chtimes(objectPath, info.ModTime(), info.ModTime()))
+}
+
+func (r *testRobot) getObjectPath(path string, size int) string {
+	imageStore, err := store.OpenExisting(r.directory)
+	require.NoError(r.site, err)
+	return imageStore.GetObjectPath(object.ComputeDigest(testenv.GenerateContent(path, size)))
 }
 
 func TestVerifyRepairsFromPeerOrRegistry(t *testing.T) {

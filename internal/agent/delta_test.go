@@ -1,6 +1,8 @@
 package agent_test
 
 import (
+	"os"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,4 +42,18 @@ func TestUpdateSucceedsWhenTheOnlyBaseIsCorrupt(t *testing.T) {
 	s.requireImage(followedTag, s.pushImage(followedTag, extendedBuild), extendedBuild, robot)
 	// The repair of the old image and the new file may each need a download.
 	s.requireUplinkBytes(2 * mebibyte)
+}
+
+func TestUpdateRestoresReusedFileThatWasDeleted(t *testing.T) {
+	for robotCount, uplinkBytes := range map[int]int64{1: 3 * mebibyte, 2: mebibyte} {
+		t.Run(strconv.Itoa(robotCount), func(t *testing.T) {
+			s := startSite(t)
+			robots := s.startAgents(robotCount)
+			s.requireImage(followedTag, s.pushImage(followedTag, firstBuild), firstBuild, robots...)
+			require.NoError(t, os.Remove(robots[0].getObjectPath("base", 2*mebibyte)))
+			s.uplinkBytes.Store(0)
+			s.requireImage(followedTag, s.pushImage(followedTag, secondBuild), secondBuild, robots...)
+			s.requireUplinkBytes(uplinkBytes)
+		})
+	}
 }

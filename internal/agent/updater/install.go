@@ -129,7 +129,11 @@ func (i *installation) retryUntilReady(ctx context.Context) error {
 			return context.Cause(ctx)
 		case isContentUnavailable(err):
 			i.config.Logger.Debug("waiting for content", "reference", i.target.Status.Reference, "cause", err)
-			i.publishRequest("", slices.Concat(i.appliedPlans, i.failedPlans))
+			exhaustedPlans := slices.Concat(i.appliedPlans, i.failedPlans)
+			if len(exhaustedPlans) > 0 && errors.Is(err, errNotAtSite) {
+				i.withdrawDamagedImages(ctx)
+			}
+			i.publishRequest("", exhaustedPlans)
 		default:
 			i.publishRequest(fmt.Sprintf("install %s: %v", i.target.Status.Reference, err), nil)
 			delay = min(delay, maxFailureInterval)
@@ -137,6 +141,18 @@ func (i *installation) retryUntilReady(ctx context.Context) error {
 		if !i.waitForSourceChange(ctx, view, delay) {
 			i.appliedPlans = nil // Their files may have been quarantined since.
 		}
+	}
+}
+
+// withdrawDamagedImages keeps an image that has lost a file from being a base of the next plan, which would
+// then omit that file again.
+func (i *installation) withdrawDamagedImages(ctx context.Context) {
+	damaged, err := i.store.CheckImages(ctx)
+	if len(damaged) > 0 {
+		err = i.publishInventory(ctx, true)
+	}
+	if err != nil {
+		i.config.Logger.Warn("check the stored images", "error", err)
 	}
 }
 
