@@ -151,7 +151,7 @@ func (c *connection) watchCalls() error {
 			return fmt.Errorf("no response for %s", silence)
 		case silence > (time.Second+roundTripTime/2)*c.timeoutScale && !hasPinged && c.http.Load() != nil:
 			hasPinged = true
-			go func() { _, _ = protocol.Ping.Invoke(c.lifetime, c, c.baseURL, protocol.Empty{}) }() // Any reply is progress.
+			go c.sendPing()
 		case silence > (time.Second+2*roundTripTime)*c.timeoutScale && protocol.IsUplink(c.socket):
 			// The reply is overdue. The handshakes of the next connection overlap with the rest of the timeout.
 			if owner := c.owner.Load(); owner != nil {
@@ -160,6 +160,11 @@ func (c *connection) watchCalls() error {
 		}
 	}
 	return nil
+}
+
+// sendPing ignores the result: the watchdog counts any reply as progress.
+func (c *connection) sendPing() {
+	_, _ = protocol.Ping.Invoke(c.lifetime, c, c.baseURL, protocol.Empty{})
 }
 
 // readProgress returns a number that changes when data arrives or an upload advances. The kernel's counters

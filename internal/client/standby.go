@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"time"
+
+	"github.com/wisp-registry/wisp/internal/notify"
 )
 
 const (
@@ -10,6 +12,9 @@ const (
 	standbyDialCount = 2
 	// standbyTimeout closes a standby connection that was not needed. It also limits the rate of standby dials.
 	standbyTimeout = 10 * time.Second
+	// The first pings of a standby connection accompany the lease request, its reply and the first range requests.
+	startupPingCount    = 16
+	startupPingInterval = 250 * time.Millisecond
 )
 
 // standbyDial is a connection that is dialed before a call needs it.
@@ -85,5 +90,14 @@ func (c *Client) takeStandby() (result dialResult, found bool) {
 	if result = standby.waitForResult(); result.err != nil || !result.connection.isOpen() {
 		return dialResult{}, false
 	}
+	go result.connection.sendStartupPings()
 	return result, true
+}
+
+// sendStartupPings makes another packet follow each of the first messages, in both directions. TCP then detects
+// a loss after one round trip, instead of by a timeout, which lasts three round trips on a new connection.
+func (c *connection) sendStartupPings() {
+	for count := 0; count < startupPingCount && notify.Sleep(c.lifetime, startupPingInterval) == nil; count++ {
+		go c.sendPing()
+	}
 }
