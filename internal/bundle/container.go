@@ -2,6 +2,7 @@ package bundle
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -126,8 +127,18 @@ func newContainerInput(content []byte) container.Input {
 	return container.Input{File: object.NewBytesReader(content), Length: int64(len(content))}
 }
 
-// decodeExpanded writes the expanded form of item.
-func (d *decoder) decodeExpanded(ctx context.Context, stream *delta.Decoder, item Item, header itemHeader, output io.Writer) error {
+// decodeContainer decodes an expanded item in two buffers, each of which it uses twice.
+func (d *decoder) decodeContainer(ctx context.Context, stream *delta.Decoder, item Item, header itemHeader, output io.Writer) error {
+	buffers := container.Buffers{Result: make([]byte, 0, header.measureBaseBuffer(item)), Scratch: make([]byte, 0, header.expandedSize)}
+	expanded := bytes.NewBuffer(buffers.Scratch)
+	if err := d.decodeExpanded(ctx, stream, item, header, expanded, buffers); err != nil {
+		return err
+	}
+	return rebuildContainer(item, header, output, expanded.Bytes(), buffers)
+}
+
+// decodeExpanded writes the expanded form of item. output may overwrite buffers.Scratch.
+func (d *decoder) decodeExpanded(ctx context.Context, stream *delta.Decoder, item Item, header itemHeader, output io.Writer, buffers container.Buffers) error {
 	var baseInput container.Input
 	if base := selectBase(item, header.flags); len(base.Extents) > 1 {
 		content, err := ReadBase(ctx, d.source, base)
@@ -144,15 +155,15 @@ func (d *decoder) decodeExpanded(ctx context.Context, stream *delta.Decoder, ite
 		defer reader.Close()
 		baseInput = container.Input{File: reader, Offset: base.Extents[0].Offset, Length: base.Extents[0].Length}
 	}
-	expandedBase, err := container.ExpandBase(baseInput, header.record, header.expandedBaseSize)
+	expandedBase, err := buffers.ExpandBase(baseInput, header.record, header.expandedBaseSize)
 	if err != nil {
 		return err
 	}
 	return stream.Decode(ctx, output, expandedBase, header.expandedSize)
 }
 
-func rebuildContainer(item Item, header itemHeader, output io.Writer, expanded []byte) error {
-	content, err := container.Rebuild(expanded, header.record, int(item.Target.Length), header.expandedSize)
+func rebuildContainer(item Item, header itemHeader, output io.Writer, expanded []byte, buffers container.Buffers) error {
+	content, err := buffers.Rebuild(expanded, header.record, int(item.Target.Length), header.expandedSize)
 	if err != nil {
 		return err
 	}
@@ -161,12 +172,12 @@ func rebuildContainer(item Item, header itemHeader, output io.Writer, expanded [
 
 // decodeLargeContainer decodes a section of one item whose expanded base and target do not fit in memory
 // together. The expanded target is in a temporary file until the base and the model are freed.
-func (d *decoder) decodeLargeContainer(ctx context.Context, item Item, header itemHeader, output io.Writer, input *bufio.Reader) error {
+func (d *decoder) decodeLargeContainer(ctx context.Context, stream *delta.Decoder, item Item, header itemHeader, output io.Writer, input *bufio.Reader) error {
 	memory := max(delta.DecoderMemory+measureJoinedBase(item.Base)+int64(header.expandedBaseSize), int64(header.expandedSize)+item.Target.Length)
 	if err := d.reserveMemory(ctx, memory); err != nil {
 		return err
 	}
-	file, err := d.spoolExpanded(ctx, item, header, input)
+	file, err := d.spoolExpanded(ctx, stream, item, header)
 	if err != nil {
 		return err
 	}
@@ -179,21 +190,17 @@ func (d *decoder) decodeLargeContainer(ctx context.Context, item Item, header it
 	if _, err := io.ReadFull(file, expanded); err != nil {
 		return fmt.Errorf("%w: %w", errSpool, err)
 	}
-	return rebuildContainer(item, header, output, expanded)
+	return rebuildContainer(item, header, output, expanded, container.Buffers{})
 }
 
 // errSpool distinguishes a failure of the temporary file, such as a full disk, from a corrupt bundle.
 var errSpool = errors.New("temporary file failed")
 
-func (d *decoder) spoolExpanded(ctx context.Context, item Item, header itemHeader, input *bufio.Reader) (*os.File, error) {
-	stream, err := delta.NewDecoder(input)
-	if err != nil {
-		return nil, err
-	}
+func (d *decoder) spoolExpanded(ctx context.Context, stream *delta.Decoder, item Item, header itemHeader) (*os.File, error) {
 	var isDecoderError bool
 	file, err := spool.CreateIn(d.spoolDirectory, func(file io.Writer) error {
 		output := errorRecorder{Writer: file}
-		err := d.decodeExpanded(ctx, stream, item, header, &output)
+		err := d.decodeExpanded(ctx, stream, item, header, &output, container.Buffers{})
 		isDecoderError = err != nil && output.err == nil
 		return err
 	})

@@ -9,6 +9,7 @@ import (
 	"io"
 
 	"github.com/wisp-registry/wisp/internal/delta"
+	"github.com/wisp-registry/wisp/internal/delta/container"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
@@ -128,18 +129,18 @@ func (d *decoder) decodeDelta(ctx context.Context, codec Codec, items []Item, ou
 	if err != nil {
 		return fmt.Errorf("read item headers: %w", err)
 	}
-	var memory int64
-	for index, header := range headers {
-		memory = max(memory, header.measureDecoderMemory(items[index]))
-	}
-	if memory > DecoderMemory && len(items) == 1 && headers[0].flags&flagExpanded != 0 {
-		return d.decodeLargeContainer(ctx, items[0], headers[0], output, input)
-	}
-	if err := d.reserveMemory(ctx, memory); err != nil {
-		return err
-	}
 	stream, err := delta.NewDecoder(input)
 	if err != nil {
+		return err
+	}
+	var memory int64
+	for index, header := range headers {
+		memory = max(memory, header.measureDecoderMemory(stream, items[index]))
+	}
+	if memory > DecoderMemory && len(items) == 1 && headers[0].flags&flagExpanded != 0 {
+		return d.decodeLargeContainer(ctx, stream, items[0], headers[0], output, input)
+	}
+	if err := d.reserveMemory(ctx, memory); err != nil {
 		return err
 	}
 	for index, item := range items {
@@ -150,20 +151,22 @@ func (d *decoder) decodeDelta(ctx context.Context, codec Codec, items []Item, ou
 	return wire.ExpectEOF(input)
 }
 
-func (h itemHeader) measureDecoderMemory(item Item) int64 {
+func (h itemHeader) measureDecoderMemory(stream *delta.Decoder, item Item) int64 {
 	if h.flags&flagExpanded != 0 {
-		return delta.DecoderMemory + measureJoinedBase(item.Base) + int64(h.expandedBaseSize+h.expandedSize) + item.Target.Length
+		return int64(stream.MeasureMemory(h.expandedBaseSize, h.expandedSize)+h.expandedSize) + measureJoinedBase(item.Base) + h.measureBaseBuffer(item)
 	}
-	return delta.DecoderMemory + selectBase(item, h.flags).Size()
+	baseSize := selectBase(item, h.flags).Size()
+	return int64(stream.MeasureMemory(int(baseSize), int(item.Target.Length))) + baseSize
+}
+
+// measureBaseBuffer returns the size of the buffer that holds the expanded base and then the rebuilt target.
+func (h itemHeader) measureBaseBuffer(item Item) int64 {
+	return max(int64(h.expandedBaseSize), item.Target.Length+container.MaxOverhang)
 }
 
 func (d *decoder) decodeDeltaItem(ctx context.Context, stream *delta.Decoder, item Item, header itemHeader, output io.Writer) error {
 	if header.flags&flagExpanded != 0 {
-		expanded := bytes.NewBuffer(make([]byte, 0, header.expandedSize))
-		if err := d.decodeExpanded(ctx, stream, item, header, expanded); err != nil {
-			return err
-		}
-		return rebuildContainer(item, header, output, expanded.Bytes())
+		return d.decodeContainer(ctx, stream, item, header, output)
 	}
 	base, err := ReadBase(ctx, d.source, selectBase(item, header.flags))
 	if err != nil {

@@ -127,8 +127,11 @@ func (e *encoder) evaluateDelta(ctx context.Context, selected selection) (isAcce
 	return cost.Time <= selected.computeTimeBudget(cost, 1), nil
 }
 
-// selectLevel returns the strongest level within the budget.
+// selectLevel returns the level for sparse changes, or else the strongest one within the budget.
 func (e *encoder) selectLevel(selected selection) delta.Level {
+	if selected.estimateCost(delta.LevelSparse).IsSparse() {
+		return delta.LevelSparse
+	}
 	for level := delta.LevelBest; level > delta.LevelFast && e.effort == EffortFull; level-- {
 		if cost := selected.estimateCost(level); cost.Time <= selected.computeTimeBudget(cost, strongLevelDivisor) {
 			return level
@@ -146,6 +149,7 @@ func (r run) estimateCost(level delta.Level) (total delta.Cost) {
 		cost := current.alignment.EstimateCost(level)
 		total.MatchedBytes += cost.MatchedBytes
 		total.IncompressibleBytes += cost.IncompressibleBytes
+		total.SymbolCount += cost.SymbolCount
 		total.Time += cost.Time
 		if current.expansion != nil {
 			total.Time += current.expansion.DecodeTime

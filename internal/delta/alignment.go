@@ -7,6 +7,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/delta/executable"
 	"github.com/wisp-registry/wisp/internal/delta/match"
+	"github.com/wisp-registry/wisp/internal/delta/parallel"
 )
 
 // Alignment is a target with its approximate matches in a base. It retains both slices.
@@ -27,7 +28,7 @@ func Align(ctx context.Context, base, target []byte) (*Alignment, error) {
 	}
 	baseLayout := executable.ParseLayout(base)
 	if baseLayout.Architecture == a.targetLayout.Architecture {
-		base, target = baseLayout.Normalize(base), a.targetLayout.Normalize(target)
+		parallel.RunTasks(func() { base = baseLayout.Normalize(base) }, func() { target = a.targetLayout.Normalize(target) })
 	}
 	var err error
 	if a.matches, err = match.Find(ctx, base, target); err != nil {
@@ -50,6 +51,19 @@ type Cost struct {
 	IncompressibleBytes int
 	// Time is the CPU time of Encode, and equally of Decode, on one server core.
 	Time time.Duration
+	// SymbolCount approximates the symbols that the unmatched bytes and the list of matches need.
+	SymbolCount int
+}
+
+const (
+	symbolsPerMatch      = 4
+	maxSparseSymbolCount = 256 << 10
+	minSparsity          = 16
+)
+
+// IsSparse reports whether the changes of a stream, whose total cost is c, are few enough for LevelSparse.
+func (c Cost) IsSparse() bool {
+	return c.SymbolCount <= min(maxSparseSymbolCount, c.MatchedBytes/minSparsity)
 }
 
 // EstimateCost returns the cost of coding a at level, without coding it.
@@ -69,7 +83,8 @@ func (a *Alignment) EstimateCost(level Level) (cost Cost) {
 		changedBytes, modeledBytes = changedBytes+changed, modeledBytes+modeled
 		cost.MatchedBytes += int(m.Length)
 	}
-	settings := levelSettings[min(level, LevelBest)]
+	settings := levelSettings[level]
+	cost.SymbolCount = len(a.target) - cost.MatchedBytes + symbolsPerMatch*len(a.matches)
 	literalBytes += min(settings.primingFactor*literalBytes, settings.limitPriming(len(a.base)))
 	cost.Time = time.Duration(literalBytes)*settings.literalTime + time.Duration(matchedTime*cost.MatchedBytes+modeledTime*modeledBytes+
 		storedTime*cost.IncompressibleBytes+changedTime*changedBytes+matchTime*len(a.matches))

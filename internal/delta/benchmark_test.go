@@ -31,7 +31,7 @@ func BenchmarkPair(b *testing.B) {
 			require.NoError(b, err)
 		}
 	})
-	for level := range delta.LevelBest + 1 {
+	for level := range delta.LevelSparse + 1 {
 		b.Run(fmt.Sprintf("decode-level-%d", level), func(b *testing.B) {
 			encoder := delta.NewEncoder(level)
 			require.NoError(b, encoder.Encode(b.Context(), alignment))

@@ -89,7 +89,7 @@ func (f *fileCoder) codeMatchList() {
 	if len(f.base) == 0 {
 		return
 	}
-	count := f.codeCount(len(f.matches), min(maxMatchCount, f.size), fieldMatchCount, quantize(max(f.size-len(f.base), len(f.base)-f.size)))
+	count := f.codeCount(len(f.matches), min(f.maxMatchCount, f.size), fieldMatchCount, quantize(max(f.size-len(f.base), len(f.base)-f.size)))
 	if f.coder.Decoding() {
 		f.matches = make([]match.Match, count)
 	}

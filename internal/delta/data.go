@@ -13,7 +13,7 @@ import (
 const (
 	byteGroupSize = 16
 	// Like gatePeriod, for single bytes and for groups.
-	byteGatePeriod, groupGatePeriod = 160, 12
+	byteGatePeriod, groupGatePeriod = 160, 32
 )
 
 type dataState struct {
@@ -46,10 +46,14 @@ func (f *fileCoder) codeMatchedData(end int) {
 	end = min(end, int(regions[index].Start)-diagonal)
 	lastField := min(f.size, len(f.base)-diagonal) - 8
 	for f.offset < end {
-		fieldOffset, label := f.findField(f.offset+diagonal, min(end, lastField+1)+diagonal)
+		if f.canStartRun() && f.isExecutable() {
+			f.codeRun(end, f.region.Type, (*fileCoder).predictFields)
+		}
+		stepEnd := min(end, f.offset+byteGroupSize)
+		fieldOffset, label := f.findField(f.offset+diagonal, min(stepEnd, lastField+1)+diagonal)
 		if label == executable.LabelNone {
-			f.codeMatchedBytes(end)
-			return
+			f.codeMatchedBytes(stepEnd)
+			continue
 		}
 		f.codeMatchedBytes(fieldOffset - diagonal)
 		f.codeField(fieldOffset, label)
@@ -116,7 +120,7 @@ func (f *fileCoder) codeMatchedBytes(end int) {
 		isChanged := !f.coder.Decoding() && !bytes.HasPrefix(f.target[f.offset:], group)
 		groupEnd := f.offset + len(group)
 		switch {
-		case !gate.IsRare(groupGatePeriod):
+		case !gate.IsRare(groupGatePeriod) || f.isMissExpected():
 			for f.offset < groupEnd {
 				f.codeMatchedByte(0)
 			}
@@ -136,6 +140,9 @@ func (f *fileCoder) codeMatchedBytes(end int) {
 // A nonzero changeRange means that one of that many bytes is known to change.
 func (f *fileCoder) codeMatchedByte(changeRange int) bool {
 	baseOffset, known := f.getBaseOffset(), quantize(changeRange)
+	if f.isMissExpected() {
+		known = quantize(min(f.missEnd-f.offset, missRange))
+	}
 	value, preceding := f.base[baseOffset], loadWord(f.base, baseOffset-8)
 	isChanged, run := f.peekByte() != value, f.offset-f.lastChange
 	pair := uint32(preceding>>56)<<8 | uint32(value)
@@ -160,6 +167,7 @@ func (f *fileCoder) codeMatchedByte(changeRange int) bool {
 	if isChanged {
 		value += f.codeByteDifference(f.peekByte()-value, baseOffset)
 		f.lastByteChange = f.offset
+		f.recordMiss()
 	}
 	f.recordChanges(uint64(arith.ToBit(isChanged)), 1)
 	f.emitByte(value)

@@ -10,6 +10,7 @@ import (
 	"io"
 
 	"github.com/wisp-registry/wisp/internal/delta/arith"
+	"github.com/wisp-registry/wisp/internal/delta/executable"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 	DecoderMemory = 96 << 20
 
 	// formatVersion covers every model and constant that a Decoder uses.
-	formatVersion = 1
+	formatVersion = 2
 )
 
 // ErrCorrupt is wrapped by the errors for a stream that no Encoder produces for the given base and size.
@@ -28,19 +29,22 @@ var ErrCorrupt = errors.New("corrupt delta stream")
 // Level trades time for size on the bytes that the base does not predict. It is stored in the stream.
 type Level uint8
 
-// Levels, in order of increasing encode and decode time.
+// Levels. The first three are in order of increasing encode and decode time.
 const (
 	LevelFast Level = iota
 	LevelDefault
 	LevelBest
+	// LevelSparse is for streams for which Cost.IsSparse holds. Its tables are small, so that they fit in a CPU
+	// cache and several decoders fit in memory.
+	LevelSparse
 )
 
 // Encoder produces one stream. It is not safe for concurrent use, and is unusable after an error.
 type Encoder struct{ stream *stream }
 
-// NewEncoder starts a stream. A level above LevelBest means LevelBest.
+// NewEncoder starts a stream. level must be one of the constants.
 func NewEncoder(level Level) *Encoder {
-	coder, level := arith.NewEncoder(), min(level, LevelBest)
+	coder := arith.NewEncoder()
 	coder.CodeBits(formatVersion, 4)
 	coder.CodeBits(uint32(level), 2)
 	return &Encoder{newStream(coder, level)}
@@ -72,11 +76,15 @@ func NewDecoder(input io.ByteReader) (*Decoder, error) {
 	if err := coder.Err(); err != nil {
 		return nil, fmt.Errorf("read delta header: %w", err)
 	}
-	if version != formatVersion || level > LevelBest {
-		return nil, fmt.Errorf("%w: format version %d and level %d, expected version %d and a level up to %d",
-			ErrCorrupt, version, level, formatVersion, LevelBest)
+	if version != formatVersion {
+		return nil, fmt.Errorf("%w: format version %d, expected version %d", ErrCorrupt, version, formatVersion)
 	}
 	return &Decoder{newStream(coder, level)}, nil
+}
+
+// MeasureMemory bounds the memory of d, excluding the base, during one Decode. It is at most DecoderMemory.
+func (d *Decoder) MeasureMemory(baseSize, size int) int {
+	return d.stream.tableMemory + min(baseSize, d.stream.getLabelBudget()) + min(2*size, executable.MaxBufferSize)
 }
 
 // Decode writes the next target, exactly size bytes, to output as it is decoded, or fails.

@@ -96,7 +96,7 @@ func TestRoundTripWithinSize(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for level := range delta.LevelBest + 1 {
+			for level := range delta.LevelSparse + 1 {
 				stream := encodePairs(t, level, test.pair)
 				requireDecodes(t, stream, test.pair)
 				require.LessOrEqual(t, len(stream), test.maxSize, "level %d", level)
@@ -128,12 +128,14 @@ func TestFilesShareModelState(t *testing.T) {
 func TestGoldenStreams(t *testing.T) {
 	t.Parallel()
 	amd64, arm64, text, large := readPair(t, "amd64"), readPair(t, "arm64"), generateText(1, 300), generateRandom(2, 17<<20)
+	editedAMD64, _ := editSparsely(amd64.base)
+	editedARM64, _ := editSparsely(arm64.base)
 	pairs := []pair{
 		{text, slices.Concat(bytes.ReplaceAll(text, []byte("state 1"), []byte("state 7")), generateText(3, 40))},
-		amd64, arm64, {nil, amd64.target[:8<<10]}, {nil, arm64.target[:6<<10]},
+		amd64, arm64, editedAMD64, editedARM64, {nil, amd64.target[:8<<10]}, {nil, arm64.target[:6<<10]},
 		{large, slices.Concat(large[1000:], generateRandom(4, 600), large[:1000], text, bytes.Repeat([]byte("abc"), 1000))},
 	}
-	for level := range delta.LevelBest + 1 {
+	for level := range delta.LevelSparse + 1 {
 		path := fmt.Sprintf("testdata/level%d.golden", level)
 		if *shouldUpdate {
 			require.NoError(t, os.WriteFile(path, encodePairs(t, level, pairs...), 0o644))
@@ -180,12 +182,39 @@ func TestDecodeErrors(t *testing.T) {
 func TestDecoderStaysWithinMemoryLimit(t *testing.T) {
 	base := generateRandom(1, 1<<20)
 	target := append(bytes.Repeat(base, 128), generateRandom(2, 3<<20)...)
-	stream := encodePairs(t, delta.LevelBest, pair{base, target})
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	require.NoError(t, decodeStream(t.Context(), io.Discard, stream, base, len(target)))
-	runtime.ReadMemStats(&after)
-	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(delta.DecoderMemory))
+	for _, level := range []delta.Level{delta.LevelBest, delta.LevelSparse} {
+		stream := encodePairs(t, level, pair{base, target})
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		decoder, err := delta.NewDecoder(bytes.NewReader(stream))
+		require.NoError(t, err)
+		require.NoError(t, decoder.Decode(t.Context(), io.Discard, base, len(target)))
+		runtime.ReadMemStats(&after)
+		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(decoder.MeasureMemory(0, 0)), "level %d", level)
+		require.LessOrEqual(t, decoder.MeasureMemory(delta.MaxSize, delta.MaxSize), delta.DecoderMemory)
+	}
+}
+
+// editSparsely returns a pair whose edits are too close for copied ranges, and far enough apart that each is
+// the miss of a run. A replaced range in the middle divides it into two matches.
+func editSparsely(base []byte) (_ pair, editCount int) {
+	target := bytes.Clone(base)
+	for offset := 4 << 10; offset < len(target); offset += 1500 + editCount*337%9000 {
+		target[offset]++
+		editCount++
+	}
+	copy(target[len(target)/2:], generateRandom(1, 500))
+	return pair{base, target}, editCount
+}
+
+func TestSparseEditsOfExecutableRoundTrip(t *testing.T) {
+	t.Parallel()
+	base, err := os.ReadFile(os.Args[0])
+	require.NoError(t, err)
+	p, editCount := editSparsely(base)
+	stream := encodePairs(t, delta.LevelSparse, p)
+	requireDecodes(t, stream, p)
+	require.Less(t, len(stream), 12*editCount)
 }
 
 func TestEstimateCostClassifiesBytes(t *testing.T) {

@@ -56,6 +56,8 @@ type fieldState struct {
 	estimates, lastFieldError uint32
 	// objectOffset is the base offset to which the latest labeled address refers.
 	objectOffset uint32
+	// unitStart and unitEnd cache the result of findUnit.
+	unitStart, unitEnd uint32
 }
 
 // field is a 32-bit value of the base.
@@ -83,7 +85,9 @@ func classifyWord(value uint32) uint32 {
 	return uint32("\x00\x01\x01\x01\x01\x01\x01\x01\x01\x02\x02\x02\x02\x03\x03\x03\x03\x04\x04\x04\x04\x04\x04\x05\x05\x05\x05\x05\x06\x06\x06\x06\x06"[bits.Len32(value)])
 }
 
-func (f *fileCoder) codeField(baseOffset int, label executable.Label) {
+// predictField loads old. It returns the difference from the most reliable predictor of its class, and the gate
+// that counts that predictor's errors. isPartial means that the field extends beyond the match.
+func (f *fileCoder) predictField(old *field, baseOffset int, label executable.Label, isPartial bool) (uint32, *arith.Gate) {
 	words := binary.LittleEndian.Uint64(f.base[baseOffset:])
 	value, column := uint32(words), uint32(label)
 	if label == executable.LabelWord {
@@ -94,37 +98,59 @@ func (f *fileCoder) codeField(baseOffset int, label executable.Label) {
 		column |= 1 << 8
 	}
 	classKey := arith.Hash(f.region.Type, column)
-	difference := uint32(loadWord(f.target, f.offset)) - value
 	class := &f.classes[classKey>>20]
 	if class.fileNumber != f.fileNumber {
 		*class = fieldClass{fileNumber: f.fileNumber, votes: class.votes, reliable: class.reliable}
 	}
-	old := field{offset: uint32(baseOffset), value: value, label: label, classKey: classKey, class: class}
-	// While one predictor is nearly always correct, the others are not evaluated.
+	old.offset, old.value, old.label, old.classKey, old.class = uint32(baseOffset), value, label, classKey, class
+	var difference, confidence uint32
 	predictor := bits.TrailingZeros8(class.reliable)
-	expected, confidence, _ := f.predictDifference(&old, predictor)
-	gate := f.findGate(flagFieldCandidate, classKey+arith.ToBit(f.offset+4 > f.current.TargetEnd())+confidence<<1+uint32(predictor)<<3+quantize(int(class.hitCount))/2<<7)
+	if predictor != differenceZero {
+		difference, confidence, _ = f.predictDifference(old, predictor)
+	}
+	return difference, f.findGate(flagFieldCandidate, classKey+arith.ToBit(isPartial)+confidence<<1+uint32(predictor)<<3+quantize(int(class.hitCount))/2<<7)
+}
+
+func (f *fileCoder) codeField(baseOffset int, label executable.Label) {
+	var old field
+	// While one predictor is nearly always correct, the others are not evaluated.
+	expected, gate := f.predictField(&old, baseOffset, label, f.offset+4 > f.current.TargetEnd())
+	difference, isReliable := uint32(loadWord(f.target, f.offset))-old.value, gate.IsRare(gatePeriod)
 	switch {
-	case !gate.IsRare(gatePeriod):
+	case !isReliable || f.isMissExpected():
 		difference = f.codeFieldDifference(difference, &fieldModel{field: old}, nil)
 		gate.Update(difference != expected)
 	case gate.Code(f.coder, difference != expected):
 		difference = f.codeFieldDifference(difference, &fieldModel{field: old}, &expected)
 	default:
-		difference, class.hitCount = expected, min(class.hitCount+1, maxHitCount)
-		f.recordDifference(class, difference)
+		difference = expected
+		f.recordHit(old.class, difference)
 	}
-	f.lastClassKey, class.value, class.step = classKey, value+difference, value+difference-class.value
-	switch label {
-	case executable.LabelAddress:
-		f.objectOffset, _ = f.baseLayout.FindOffset(value)
-	case executable.LabelRelative:
-		f.objectOffset = uint32(baseOffset) + value
+	if difference != expected && (isReliable || f.isMissExpected()) {
+		f.recordMiss()
 	}
+	f.recordField(&old, difference)
 	f.recordChanges(uint64(arith.ToBit(difference != 0))<<3, 4)
 	var content [4]byte
-	binary.LittleEndian.PutUint32(content[:], value+difference)
+	binary.LittleEndian.PutUint32(content[:], old.value+difference)
 	f.emitBytes(content[:])
+}
+
+// recordHit records that the difference of predictField was correct.
+func (f *fileCoder) recordHit(class *fieldClass, difference uint32) {
+	class.hitCount = min(class.hitCount+1, maxHitCount)
+	f.recordDifference(class, difference)
+}
+
+func (f *fileCoder) recordField(old *field, difference uint32) {
+	value := old.value + difference
+	f.lastClassKey, old.class.value, old.class.step = old.classKey, value, value-old.class.value
+	switch old.label {
+	case executable.LabelAddress:
+		f.objectOffset, _ = f.baseLayout.FindOffset(old.value)
+	case executable.LabelRelative:
+		f.objectOffset = old.offset + old.value
+	}
 }
 
 // codeFieldDifference codes the change of old. excluded, unless nil, is a difference known to be wrong.
@@ -193,11 +219,21 @@ func (f *fileCoder) predictDifference(old *field, predictor int) (difference, co
 	case old.label == executable.LabelSize:
 		return f.predictOffsetChange(f.objectOffset, old.value-1)
 	case old.label == executable.LabelUnitOffset:
-		index, _ := slices.BinarySearch(f.structure.Units, old.offset)
-		return f.predictOffsetChange(f.structure.Units[max(index-1, 0)], old.value)
+		return f.predictOffsetChange(f.findUnit(old.offset), old.value)
 	default:
 		return f.predictOffsetChange(old.offset, old.value)
 	}
+}
+
+// findUnit returns the start of the DWARF unit that contains a base offset.
+func (f *fileCoder) findUnit(offset uint32) uint32 {
+	if units := f.structure.Units; offset <= f.unitStart || offset > f.unitEnd {
+		index, _ := slices.BinarySearch(units, offset)
+		if f.unitStart, f.unitEnd = units[max(index-1, 0)], MaxSize; index < len(units) {
+			f.unitEnd = units[index]
+		}
+	}
+	return f.unitStart
 }
 
 func (f *fileCoder) proposeDifferences(old *fieldModel) {
@@ -224,13 +260,14 @@ func (f *fileCoder) proposeDifferences(old *fieldModel) {
 // codeFieldFlag codes whether the proposed difference is wrong. remaining has the predictors not yet refuted.
 func (f *fileCoder) codeFieldFlag(isWrong bool, old *fieldModel, difference, votes, remaining uint32) bool {
 	isFirst := arith.ToBit(remaining == old.proposals.mask)
-	state := votes | isFirst<<12
+	isExpected := isFirst & arith.ToBit(f.isMissExpected())
+	state := votes | isFirst<<12 | isExpected<<31
 	classState := arith.Hash(old.classKey, state)
 	gate := f.findGate(flagFieldChanged, classState+remaining&^votes&(1<<differenceExact|1<<differenceOrigin)+old.confidence<<3+arith.ToBit(old.class.votes&votes == 0))
 	if gate.IsRare(gatePeriod) {
 		return gate.Code(f.coder, isWrong)
 	}
-	isWrong = f.codeMatchedFlag(isWrong, flagFieldChanged, votes&31|isFirst<<5,
+	isWrong = f.codeMatchedFlag(isWrong, flagFieldChanged+int(isExpected), votes&31|isFirst<<5,
 		state|remaining<<13|old.confidence<<25,
 		classState+old.confidence,
 		arith.Hash(state, f.fieldVotes&0xFFFFFF),

@@ -40,12 +40,13 @@ type fileCoder struct {
 	instructionState
 	dataState
 	primingState
+	runState
 }
 
 func (f *fileCoder) codeFile() error {
 	f.fileNumber++
 	f.reserveTables(f.size, f.size>>10, 0)
-	f.baseLayout, f.structure = executable.ParseLayout(f.base), executable.ParseStructure(f.base)
+	f.baseLayout, f.structure = executable.ParseLayout(f.base), executable.ParseStructure(f.base, f.getLabelBudget())
 	f.codeLayout()
 	if f.codeMatchList(); f.err != nil {
 		return f.err
@@ -60,6 +61,7 @@ func (f *fileCoder) codeFile() error {
 	for _, next := range f.matches {
 		f.codeUnmatched(int(next.TargetStart))
 		f.current = next
+		f.recordMiss()
 		f.codeMatched()
 	}
 	f.codeUnmatched(f.size)

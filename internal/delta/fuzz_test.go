@@ -33,11 +33,12 @@ func FuzzRoundTrip(f *testing.F) {
 	files := listFuzzFiles(f)
 	for index := range uint8(len(files)) {
 		f.Add(index, index+1, index, generateRandom(index, 600), generateRandom(index+1, 6000))
+		f.Add(index, index, index, generateRandom(index, 12), generateRandom(index+1, 60))
 	}
 	f.Fuzz(func(t *testing.T, baseIndex, targetIndex, level uint8, baseEdits, targetEdits []byte) {
 		base, target := applyEdits(files[int(baseIndex)%len(files)], baseEdits), applyEdits(files[int(targetIndex)%len(files)], targetEdits)
 		pairs := []pair{{base, target}, {target, base}}
-		requireDecodes(t, encodePairs(t, delta.Level(level%3), pairs...), pairs...)
+		requireDecodes(t, encodePairs(t, delta.Level(level%4), pairs...), pairs...)
 	})
 }
 
@@ -45,7 +46,7 @@ func FuzzDecode(f *testing.F) {
 	files := listFuzzFiles(f)
 	for index, base := range files {
 		target := files[(index+1)%len(files)]
-		f.Add(encodePairs(f, delta.Level(index%3), pair{base, target}), uint8(index), uint16(len(target)))
+		f.Add(encodePairs(f, delta.Level(index%4), pair{base, target}), uint8(index), uint16(len(target)))
 	}
 	f.Fuzz(func(t *testing.T, stream []byte, baseIndex uint8, size uint16) {
 		var output bytes.Buffer

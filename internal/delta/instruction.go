@@ -91,6 +91,13 @@ func (f *fileCoder) codeMatchedInstructions(end int) {
 	baseBias := f.baseLayout.FindAddress(uint32(f.getBaseOffset())) - uint32(f.offset)
 	targetBias := f.targetLayout.FindAddress(uint32(f.offset)) - uint32(f.offset)
 	for f.offset < end {
+		if start := f.offset; f.canStartRun() && f.codeRun(end, 0, (*fileCoder).predictReferences) {
+			f.unchangedCount += (f.offset - start) / 4
+			f.changeHistory <<= (f.offset - start) / 4
+			if f.offset == end {
+				return
+			}
+		}
 		address := uint32(f.offset) + targetBias
 		f.baseLayout.Decode(&aligned, f.base, f.getBaseOffset(), uint32(f.offset)+baseBias)
 		field, isChanged := uint32(0), false
@@ -107,6 +114,7 @@ func (f *fileCoder) codeMatchedInstructions(end int) {
 				f.predictors = [arith.HintCount]predictor{}
 			}
 			f.predictors[predictorAligned] = predictor{location: f.getBaseOffset(), misses: uint8(f.changeHistory)}
+			f.recordMiss()
 			f.codeInstruction(address, true)
 			continue
 		}
@@ -124,14 +132,14 @@ func (f *fileCoder) codeInstructionFlag(isChanged bool, aligned *executable.Inst
 	instructionChanges, operandChanges := &f.changes[hash>>16], &f.changes[operand>>16]
 	remaining := f.current.TargetEnd() - f.offset
 	boundary := arith.ToBit(remaining < int(aligned.Length))
-	run := quantize(f.unchangedCount)
+	run, isExpected := quantize(f.unchangedCount), arith.ToBit(f.isMissExpected())
 	summary := uint32(*instructionChanges&3) | uint32(*operandChanges&1)<<2 | boundary<<3
-	if gate := f.findGate(flagInstruction, summary|run<<4|min(quantize(remaining)/2, 6)<<10); gate.IsRare(gatePeriod) {
+	if gate := f.findGate(flagInstruction, summary|run<<4|min(quantize(remaining)/2, 6)<<10|isExpected<<13); gate.IsRare(gatePeriod) {
 		isChanged = gate.Code(f.coder, isChanged)
 	} else {
 		recent, form := f.changeHistory, uint32(aligned.Opcode)<<8|uint32(aligned.Bytes[aligned.ModRMOffset&15])
-		isChanged = f.codeMatchedFlag(isChanged, flagInstruction, summary|min(run/2, 3)<<4,
-			recent&0xFFF|boundary<<12,
+		isChanged = f.codeMatchedFlag(isChanged, flagInstruction+int(isExpected), summary|min(run/2, 3)<<4,
+			recent&0xFFF|boundary<<12|isExpected*(1+quantize(max(f.missEnd-f.offset-int(aligned.Length), 0)))<<13,
 			arith.Hash(hash, summary),
 			arith.Hash(form, uint32(f.offset>>9)+f.fileNumber<<20),
 			uint32(aligned.Opcode)|uint32(aligned.Length)<<10|recent&7<<14|boundary<<17,

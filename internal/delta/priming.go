@@ -35,7 +35,7 @@ func (f *fileCoder) indexBase() {
 	}
 	codeStart, codeEnd := int(f.baseLayout.CodeStart), int(f.baseLayout.CodeEnd)
 	dataSize := len(f.base) - max(codeEnd-codeStart, 0)
-	dataEntries, codeEntries := min((unmatchedBytes-unmatchedCode)*dataIndexFactor, dataSize, maxOccurrenceCount/4), 0
+	dataEntries, codeEntries := min((unmatchedBytes-unmatchedCode)*dataIndexFactor, dataSize, f.maxOccurrenceCount/4), 0
 	if unmatchedCode*codeIndexFactor > codeEnd-codeStart {
 		codeEntries = (len(f.base) - dataSize) / 4
 	}

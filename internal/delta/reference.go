@@ -62,6 +62,9 @@ func (f *fileCoder) codeMatchedReference(field uint32, aligned *executable.Instr
 	first := bits.TrailingZeros32(proposals.mask)
 	predictor := f.selectReference(field, &proposals, aligned, confidence)
 	f.referenceMisses = f.referenceMisses<<1 | arith.ToBit(predictor != first)
+	if predictor != first && (first == 0 || confidence >= minRunConfidence || f.isMissExpected()) {
+		f.recordMiss()
+	}
 	if predictor >= 0 {
 		field = proposals.values[predictor]
 	} else {
@@ -97,6 +100,7 @@ func (f *fileCoder) selectReference(field uint32, proposals *candidates, aligned
 		state := votes | remaining<<5 | proposals.mask<<10 | confidence<<15
 		isWrong := value != field
 		activity := min(quantize(f.unchangedCount)/3, 3) | min(uint32(bits.OnesCount32(f.referenceMisses)), 3)<<2
+		activity |= arith.ToBit(f.isMissExpected()) << 4
 		if gate := f.findGate(flagReference, state|kind<<17|activity<<21); gate.IsRare(gatePeriod) {
 			isWrong = gate.Code(f.coder, isWrong)
 		} else {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/delta/arith"
+	"github.com/wisp-registry/wisp/internal/delta/executable"
 )
 
 // Groups of the symbol model. An unsigned integer takes two and a signed integer three.
@@ -27,10 +28,12 @@ const (
 const (
 	flagControl = iota
 	flagInstruction
+	_ // flagInstruction where a miss is expected
 	flagReference
 	flagLiteralReference
 	flagByte
 	flagFieldChanged
+	_ // flagFieldChanged where a miss is expected
 	flagFieldCandidate
 	flagRepeat
 	flagLayout
@@ -39,10 +42,11 @@ const (
 	flagLongRepeat
 	flagEstimate
 	flagSymbol
+	flagRun
 )
 
 // A flag that is set less than once in gatePeriod times is coded without mixing.
-const gatePeriod = 100
+const gatePeriod = 128
 
 type settings struct {
 	// Numbers of contexts for the bytes of instructions and for other unmatched bytes.
@@ -55,23 +59,39 @@ type settings struct {
 	repeatLength int
 	// Each unmatched byte trains the model on primingFactor base bytes around it.
 	primingFactor int
-	maxModelSize  int
 	// literalTime estimates the time to code one unmatched byte.
 	literalTime time.Duration
+	tableLimits
 }
 
+type tableLimits struct {
+	maxModelSize, maxHistorySize, maxOccurrenceCount, maxMatchCount int
+	// tableMemory bounds the memory of these tables, including the smaller ones that they replace.
+	tableMemory int
+}
+
+// getLabelBudget returns what remains of DecoderMemory for the labels of a base.
+func (t *tableLimits) getLabelBudget() int {
+	return DecoderMemory - t.tableMemory - executable.MaxBufferSize
+}
+
+var (
+	largeTables = tableLimits{16 << 20, 16 << 20, 4 << 20, maxMatchCount, 64 << 20}
+	fastTables  = tableLimits{4 << 20, 16 << 20, 4 << 20, maxMatchCount, largeTables.tableMemory}
+	smallTables = tableLimits{8 << 20, 1 << 20, 512 << 10, maxSparseSymbolCount / symbolsPerMatch, 28 << 20}
+)
+
 var levelSettings = [...]settings{
-	LevelFast:    {instructionContexts: 3, literalContexts: 3, matchedContexts: 6, hintCount: 1, repeatLength: 6, primingFactor: 1, maxModelSize: 4 << 20, literalTime: 350},
-	LevelDefault: {instructionContexts: 5, literalContexts: 5, matchedContexts: 6, hintCount: 3, repeatLength: 16, primingFactor: 1, maxModelSize: 16 << 20, literalTime: 650},
-	LevelBest:    {instructionContexts: 11, literalContexts: 11, matchedContexts: 10, hintCount: 3, repeatLength: 64, primingFactor: 8, maxModelSize: 16 << 20, literalTime: 1100},
+	LevelFast:    {instructionContexts: 3, literalContexts: 3, matchedContexts: 6, hintCount: 1, repeatLength: 6, primingFactor: 1, literalTime: 350, tableLimits: fastTables},
+	LevelDefault: {instructionContexts: 5, literalContexts: 5, matchedContexts: 6, hintCount: 3, repeatLength: 16, primingFactor: 1, literalTime: 650, tableLimits: largeTables},
+	LevelBest:    {instructionContexts: 11, literalContexts: 11, matchedContexts: 10, hintCount: 3, repeatLength: 64, primingFactor: 8, literalTime: 1100, tableLimits: largeTables},
+	LevelSparse:  {instructionContexts: 8, literalContexts: 7, matchedContexts: 10, hintCount: 3, repeatLength: 16, primingFactor: 1, literalTime: 650, tableLimits: smallTables},
 }
 
 // limitPriming returns how many bytes of a base may train the model.
 func (s *settings) limitPriming(baseSize int) int { return min(baseSize, s.primingFactor<<18) }
 
 const (
-	maxHistorySize     = 16 << 20
-	maxOccurrenceCount = 4 << 20
 	// historyLocation marks a location as an index into the history instead of an offset in the base.
 	historyLocation = MaxSize
 	locationMask    = 2*historyLocation - 1
@@ -115,10 +135,10 @@ func (s *stream) reserveTables(fileSize, symbolCount, occurrenceCount int) {
 	if size := min(1<<quantize(s.symbolCount*modelBytesPerSymbol|1<<18), s.maxModelSize); size > s.modelSize {
 		s.modelSize = min(max(size, 16*s.modelSize), s.maxModelSize)
 		s.symbols.Resize(s.modelSize)
-		s.flags.Resize(min(s.modelSize/4, 2<<20))
-		s.shifts = arith.MakeTable[shiftEntry](min(s.modelSize/64, 1<<17))
+		s.flags.Resize(min(s.modelSize/4, 2048<<10))
+		s.shifts = arith.MakeTable[shiftEntry](min(s.modelSize/32, 1<<17))
 	}
-	if count := min(1<<quantize(2*(s.symbolCount+occurrenceCount)|1<<14), maxOccurrenceCount); count > len(s.occurrences) {
+	if count := min(1<<quantize(2*(s.symbolCount+occurrenceCount)|1<<14), s.maxOccurrenceCount); count > len(s.occurrences) {
 		// The index is taken from the low bits of a hash, so entries stay valid in every repetition.
 		grown := arith.MakeTable[uint32](count)
 		for offset := 0; offset < count && len(s.occurrences) > 0; {
@@ -126,8 +146,8 @@ func (s *stream) reserveTables(fileSize, symbolCount, occurrenceCount int) {
 		}
 		s.occurrences = grown
 	}
-	if size := min(1<<quantize((s.outputSize+fileSize)|1<<10), maxHistorySize); size > len(s.history) {
-		grown := arith.MakeTable[byte](min(max(size, 4*len(s.history)), maxHistorySize))
+	if size := min(1<<quantize((s.outputSize+fileSize)|1<<10), s.maxHistorySize); size > len(s.history) {
+		grown := arith.MakeTable[byte](min(max(size, 4*len(s.history)), s.maxHistorySize))
 		copy(grown, s.history)
 		s.history = grown
 	}

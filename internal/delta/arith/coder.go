@@ -91,6 +91,19 @@ func (c *Coder) CodeBits(value uint32, bitCount int) uint32 {
 	return result
 }
 
+// CodeIndex codes index, which is below count, with a uniform distribution. count is at most 65536.
+func (c *Coder) CodeIndex(index, count int) (result int) {
+	for count > 1 {
+		lowerCount := count / 2
+		if c.CodeBit(ToBit(index < result+lowerCount), uint32(lowerCount<<16/count)) == 1 {
+			count = lowerCount
+		} else {
+			result, count = result+lowerCount, count-lowerCount
+		}
+	}
+	return result
+}
+
 // shiftBytes removes the leading bytes on which low and high agree.
 func (c *Coder) shiftBytes() {
 	for c.low^c.high < 1<<24 {

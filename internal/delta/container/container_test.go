@@ -33,10 +33,10 @@ func newInput(file []byte) Input { return Input{File: bytes.NewReader(file), Len
 func requireDecodes(t testing.TB, expansion *Expansion, base Input, expected []byte) {
 	t.Helper()
 	base.Index = nil
-	expandedBase, err := ExpandBase(base, expansion.Record, len(expansion.Base))
+	expandedBase, err := new(Buffers).ExpandBase(base, expansion.Record, len(expansion.Base))
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(expansion.Base, expandedBase), "expanded base differs")
-	actual, err := Rebuild(expansion.Target, expansion.Record, len(expected), len(expansion.Target))
+	actual, err := new(Buffers).Rebuild(expansion.Target, expansion.Record, len(expected), len(expansion.Target))
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(expected, actual), "rebuilt target differs")
 }
@@ -159,11 +159,11 @@ func TestDecodersRejectOversizedAndUnknownInput(t *testing.T) {
 	t.Parallel()
 	base, target := buildNested(t, oldText), buildNested(t, newText)
 	expansion := expandFiles(t, base, target)
-	_, err := ExpandBase(newInput(base), expansion.Record, len(expansion.Base)-1)
+	_, err := new(Buffers).ExpandBase(newInput(base), expansion.Record, len(expansion.Base)-1)
 	require.ErrorContains(t, err, "size limit")
-	_, err = Rebuild(expansion.Target, expansion.Record, len(target)-1, testMaxSize)
+	_, err = new(Buffers).Rebuild(expansion.Target, expansion.Record, len(target)-1, testMaxSize)
 	require.ErrorContains(t, err, "expected size")
-	_, err = ExpandBase(newInput(base), []byte{formatVersion + 1}, testMaxSize)
+	_, err = new(Buffers).ExpandBase(newInput(base), []byte{formatVersion + 1}, testMaxSize)
 	require.ErrorContains(t, err, "version")
 }
 
@@ -260,10 +260,10 @@ func FuzzDecode(f *testing.F) {
 	f.Fuzz(func(t *testing.T, base []byte, offset uint8, expanded, record []byte, size int) {
 		const maxSize = 1 << 16
 		input := Input{File: bytes.NewReader(base), Offset: int64(offset), Length: int64(len(base) - int(offset))}
-		if expandedBase, err := ExpandBase(input, record, maxSize); err == nil {
+		if expandedBase, err := new(Buffers).ExpandBase(input, record, maxSize); err == nil {
 			require.LessOrEqual(t, len(expandedBase), maxSize)
 		}
-		if target, err := Rebuild(expanded, record, size, maxSize); err == nil {
+		if target, err := new(Buffers).Rebuild(expanded, record, size, maxSize); err == nil {
 			require.Len(t, target, size)
 		}
 	})

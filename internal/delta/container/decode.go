@@ -2,10 +2,20 @@ package container
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/wisp-registry/wisp/internal/delta/deflate"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
+
+// MaxOverhang is the number of bytes that Rebuild may write beyond its result.
+const MaxOverhang = 1
+
+// Buffers is memory that decoding overwrites instead of allocating. A buffer may be nil or too small.
+type Buffers struct {
+	// Result holds the result of the latest call. Scratch is used only during ExpandBase.
+	Result, Scratch []byte
+}
 
 // layoutReader decodes one side of a record. It reports errors through record.
 type layoutReader struct {
@@ -13,6 +23,8 @@ type layoutReader struct {
 	// growthBudget is what remains of the limit of the expanded size.
 	growthBudget int
 	streamBudget int
+	// scratch is the unused part of Buffers.Scratch.
+	scratch []byte
 }
 
 func splitRecord(record []byte, growthBudget int) (base, target layoutReader) {
@@ -22,7 +34,7 @@ func splitRecord(record []byte, growthBudget int) (base, target layoutReader) {
 	if reader.Err() != nil {
 		baseReader = reader
 	}
-	return layoutReader{baseReader, growthBudget, maxStreamCount}, layoutReader{reader, growthBudget, maxStreamCount}
+	return layoutReader{baseReader, growthBudget, maxStreamCount, nil}, layoutReader{reader, growthBudget, maxStreamCount, nil}
 }
 
 // readStreamCount reads the start of a layout at the given depth, where the outermost is 0.
@@ -50,12 +62,13 @@ func (r *layoutReader) chargeStream(size, plainSize int) bool {
 
 // ExpandBase returns Expansion.Base, in a buffer of maxSize bytes; its exact size suffices. Whatever record contains,
 // ExpandBase otherwise holds only the plain bytes of the streams: at most maxSize for each level of nesting.
-func ExpandBase(base Input, record []byte, maxSize int) ([]byte, error) {
-	data, err := base.readRange(maxSize)
+func (b Buffers) ExpandBase(base Input, record []byte, maxSize int) ([]byte, error) {
+	data, err := base.readRange(b.Result, maxSize)
 	if err != nil {
 		return nil, fmt.Errorf("expand base: %w", err)
 	}
 	reader, _ := splitRecord(record, maxSize-len(data))
+	reader.scratch = b.Scratch[:0]
 	var resumed deflate.Inflater
 	if lookback := reader.record.ReadUnsigned(base.Offset); lookback > 0 {
 		if resumed, err = resumeStream(base, lookback); err != nil {
@@ -80,11 +93,17 @@ func (r *layoutReader) readBaseLayout(data []byte, inflater deflate.Inflater, de
 		if streamFraming == framingPartial {
 			found.endBit = r.record.ReadCount(found.endBit)
 		}
+		if inflater.UsesRuns = true; inflater.Plain == nil {
+			inflater.Plain = r.scratch
+		}
 		for isComplete := false; !isComplete; isComplete = inflater.IsFinished || inflater.BitOffset >= found.endBit {
 			if err := inflater.ReadBlock(data, r.growthBudget+len(data)); err != nil {
 				r.record.SetError(fmt.Errorf("stream at offset %d: %w", found.start(), err))
 				return result
 			}
+		}
+		if size := len(inflater.Plain); size <= cap(r.scratch) {
+			r.scratch, inflater.Plain = r.scratch[size:size], slices.Clip(inflater.Plain)
 		}
 		found.endBit, found.content.data = inflater.BitOffset, inflater.Plain
 		if r.chargeStream(found.size(), len(inflater.Plain)) && isNested {
@@ -98,14 +117,14 @@ func (r *layoutReader) readBaseLayout(data []byte, inflater deflate.Inflater, de
 // Rebuild returns the size bytes of the target from Expansion.Target, which it does not modify and which has at most
 // maxSize bytes. Whatever record contains, Rebuild holds the result, at most len(expanded) bytes for each level of
 // nested archives, and the memory of deflate.Rebuild. A record has no checksum: callers verify the result.
-func Rebuild(expanded, record []byte, size, maxSize int) ([]byte, error) {
+func (b Buffers) Rebuild(expanded, record []byte, size, maxSize int) ([]byte, error) {
 	if size < 0 || size > len(expanded) || len(expanded) > maxSize {
 		return nil, fmt.Errorf("rebuild target: size %d, expanded size %d and limit %d are not ascending", size, len(expanded), maxSize)
 	}
 	_, reader := splitRecord(record, len(expanded)-size)
 	historySize, hasOverhang := readCountAndFlag(reader.record, len(expanded))
 	fullSize := size + packFlag(0, hasOverhang)
-	data := reader.rebuildLayout(make([]byte, 0, fullSize), expanded, historySize, fullSize, 0)
+	data := reader.rebuildLayout(ensureCapacity(b.Result, fullSize), expanded, historySize, fullSize, 0)
 	if len(data) != fullSize {
 		reader.record.SetError(fmt.Errorf("expected size %d, actual size %d", fullSize, len(data)))
 	}

@@ -2,6 +2,7 @@ package container
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/delta/deflate"
 	"github.com/wisp-registry/wisp/internal/delta/executable"
+	"github.com/wisp-registry/wisp/internal/delta/parallel"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
@@ -44,17 +46,15 @@ func Expand(base, target Input, maxSize int) (*Expansion, error) {
 	if max(base.Length, target.Length) > int64(maxSize) {
 		return nil, nil
 	}
-	targetSide, err := openSide(target, maxSize)
-	if err != nil || len(targetSide.root.streams) == 0 {
-		return nil, err
-	}
-	baseSide, err := openSide(base, maxSize)
-	if err != nil {
+	var baseSide, targetSide *side
+	var baseErr, targetErr error
+	parallel.RunTasks(func() { baseSide, baseErr = openSide(base, maxSize) }, func() { targetSide, targetErr = openSide(target, maxSize) })
+	if err := cmp.Or(targetErr, baseErr); err != nil || len(targetSide.root.streams) == 0 {
 		return nil, err
 	}
 	result := &Expansion{DecodeTime: selectStreams(baseSide, targetSide)}
-	baseSide.root.enableMasks()
-	if targetSide.root.enableMasks(); len(targetSide.root.streams) == 0 && !targetSide.root.isMasked {
+	parallel.RunTasks(baseSide.root.enableMasks, targetSide.root.enableMasks)
+	if len(targetSide.root.streams) == 0 && !targetSide.root.isMasked {
 		return nil, nil
 	}
 	record, lookback := wire.Writer{formatVersion}, int64(0)
@@ -67,7 +67,8 @@ func Expand(base, target Input, maxSize int) (*Expansion, error) {
 	record.WriteString(string(baseRecord))
 	record.WriteCount(packFlag(targetSide.root.getHistorySize(), hasOverhang))
 	targetSide.root.writeLayout(&record, true)
-	result.Base, result.Target, result.Record = baseSide.root.expandInPlace(), targetSide.root.expandInPlace(), record
+	result.Record = record
+	parallel.RunTasks(func() { result.Base = baseSide.root.expandInPlace() }, func() { result.Target = targetSide.root.expandInPlace() })
 	return result, nil
 }
 
@@ -81,7 +82,7 @@ func (l *layout) getHistorySize() int {
 
 // openSide reads input and finds its outermost streams.
 func openSide(input Input, maxSize int) (*side, error) {
-	data, err := input.readRange(int(input.Length))
+	data, err := input.readRange(nil, int(input.Length))
 	if err != nil {
 		return nil, err
 	}

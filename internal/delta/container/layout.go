@@ -28,16 +28,24 @@ type Input struct {
 	Index *Index
 }
 
-// readRange returns the range in a buffer of the given capacity.
-func (i Input) readRange(capacity int) ([]byte, error) {
+// readRange returns the range in buffer, or in a new one if buffer lacks the given capacity.
+func (i Input) readRange(buffer []byte, capacity int) ([]byte, error) {
 	if i.Offset < 0 || i.Length < 0 || i.Length > int64(capacity) {
 		return nil, fmt.Errorf("range of %d bytes at offset %d is invalid or exceeds %d bytes", i.Length, i.Offset, capacity)
 	}
-	data := make([]byte, i.Length, capacity)
+	data := ensureCapacity(buffer, capacity)[:i.Length]
 	if _, err := io.ReadFull(io.NewSectionReader(i.File, i.Offset, i.Length), data); err != nil {
 		return nil, fmt.Errorf("read %d bytes at offset %d: %w", i.Length, i.Offset, err)
 	}
 	return data, nil
+}
+
+// ensureCapacity returns an empty slice with at least the given capacity.
+func ensureCapacity(buffer []byte, capacity int) []byte {
+	if cap(buffer) < capacity {
+		return make([]byte, 0, capacity)
+	}
+	return buffer[:0]
 }
 
 // framing identifies the format around a stream. Its values are part of the record format.

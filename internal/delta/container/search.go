@@ -104,7 +104,7 @@ func (s *searcher) findStreams(parent *layout) {
 		if isELF && !hasSignature(parent.data, streamStart-elfStreamPrefixSize, "\x01\x00\x00\x00") {
 			minSize = minEmbeddedStreamSize
 		}
-		s.addStream(parent, deflate.Inflater{BitOffset: 8 * streamStart}, streamFraming, minSize)
+		s.addStream(parent, deflate.Inflater{BitOffset: 8 * streamStart, UsesRuns: true}, streamFraming, minSize)
 		position = headerStart + 1
 	}
 }

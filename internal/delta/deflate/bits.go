@@ -45,9 +45,15 @@ func (w *bitWriter) copyBits(source bitReader, count int) {
 // alignToByte fills the last byte with the low bits of padding, and moves all pending bits to data.
 func (w *bitWriter) alignToByte(padding int) {
 	w.pending |= uint64(padding) << w.pendingCount
-	for ; w.pendingCount > 0; w.pendingCount -= 8 {
+	w.pendingCount += 7
+	w.flushBytes()
+	w.pending, w.pendingCount = 0, 0
+}
+
+// flushBytes leaves fewer than 8 bits pending.
+func (w *bitWriter) flushBytes() {
+	for ; w.pendingCount >= 8; w.pendingCount -= 8 {
 		w.data = append(w.data, byte(w.pending))
 		w.pending >>= 8
 	}
-	w.pending, w.pendingCount = 0, 0
 }

@@ -48,7 +48,7 @@ func CopyGzip(output io.Writer, input io.Reader) error {
 
 // copyStream consumes one deflate stream, including its last partial byte. plain is an empty buffer.
 func copyStream(output io.Writer, input *bufio.Reader, plain []byte) (size int64, err error) {
-	inflater := Inflater{Plain: plain, usesRuns: true}
+	inflater := Inflater{Plain: plain, UsesRuns: true}
 	for !inflater.IsFinished {
 		if err := inflater.consumeBlock(input); err != nil {
 			return size, err

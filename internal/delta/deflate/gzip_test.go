@@ -67,7 +67,7 @@ func FuzzRunsMatchSingleTokens(f *testing.F) {
 	const headerSize = 15
 	f.Add(buildGzipMember(f, generateMatches(10_000), gzip.DefaultCompression)[headerSize:])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		expected, actual := Inflater{}, Inflater{Plain: make([]byte, 0, 8<<10), usesRuns: true}
+		expected, actual := Inflater{}, Inflater{Plain: make([]byte, 0, 8<<10), UsesRuns: true}
 		require.Equal(t, expected.ReadBlock(data, 1<<20) == nil, actual.ReadBlock(data, 1<<20) == nil)
 		require.Equal(t, expected.BitOffset, actual.BitOffset)
 		require.True(t, bytes.Equal(expected.Plain, actual.Plain))

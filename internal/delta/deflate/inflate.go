@@ -33,8 +33,8 @@ type Inflater struct {
 	IsFinished bool
 	// DiscardedSize counts the plain bytes of the blocks that failed, so that a search for streams can bound its time.
 	DiscardedSize int
-	// usesRuns selects the faster runDecoder, whose tokens do not count toward MaxBlockTokenCount.
-	usesRuns bool
+	// UsesRuns selects the faster runDecoder, whose tokens do not count toward MaxBlockTokenCount.
+	UsesRuns bool
 }
 
 // block describes a decoded block.
@@ -74,7 +74,7 @@ func (f *Inflater) ReadBlock(data []byte, maxSize int) error {
 // readBlock appends the block's tokens to tokens, unless that is nil.
 func (f *Inflater) readBlock(data []byte, maxSize int, tokens []token) (block, error) {
 	input := bitReader{data, f.BitOffset}
-	result := block{isFinal: input.readBits(1) == 1, blockType: input.readBits(2), start: len(f.Plain), tokens: tokens, usesRuns: f.usesRuns}
+	result := block{isFinal: input.readBits(1) == 1, blockType: input.readBits(2), start: len(f.Plain), tokens: tokens, usesRuns: f.UsesRuns}
 	plain, err := result.readContent(&input, f.Plain, f.HistorySize+maxSize)
 	if input.isPastEnd() {
 		err = ErrTruncated

@@ -31,8 +31,10 @@ func (p *goFastPredictor) startBlock(position int) {
 	p.chunkEnd, p.probe, p.searchStart = min(position+maxStoredSize, len(p.plain)), position, position
 }
 
+func hashGoFast(word uint32) uint32 { return word * 0x1e35a7bd >> 18 }
+
 func (p *goFastPredictor) replaceHead(position int) int {
-	return p.tables.replaceHead(load32(p.plain, position)*0x1e35a7bd>>18, position)
+	return p.tables.replaceHead(hashGoFast(load32(p.plain, position)), position)
 }
 
 func (p *goFastPredictor) predictToken(position int) token {
@@ -60,5 +62,32 @@ func (p *goFastPredictor) acceptToken(position int, actual token) {
 	if actual != literalToken {
 		p.probe = position + actual.length()
 		p.searchStart = p.probe + 1
+	}
+}
+
+// appendChunk appends the predicted tokens of the chunk that startBlock began at position. It equals a loop of
+// predictToken and acceptToken, at twice the speed.
+func (p *goFastPredictor) appendChunk(tokens []token, position int) []token {
+	plain, heads, count := p.plain[:p.chunkEnd], &p.tables.heads, len(tokens)
+	tokens = append(tokens, make([]token, len(plain)-position)...)
+	for probe, searchStart := position, position; ; {
+		next := probe + 1 + (probe-searchStart)/32
+		if next > len(plain)-goFastMargin {
+			return tokens[:count+len(plain)-position]
+		}
+		if probe < searchStart {
+			heads[hashGoFast(load32(plain, probe-1))] = int32(probe - 1 + positionBias)
+		}
+		word := load32(plain, probe)
+		head := &heads[hashGoFast(word)]
+		candidate := int(*head) - positionBias
+		if *head = int32(probe + positionBias); probe-candidate > windowSize || load32(plain, candidate) != word {
+			probe = next
+			continue
+		}
+		length := 4 + measureMatch(plain, candidate+4, probe+4, min(probe+maxMatchLength, len(plain)))
+		count += probe - position + 1
+		tokens[count-1], position = newMatch(length, probe-candidate), probe+length
+		probe, searchStart = position, position+1
 	}
 }

@@ -1,8 +1,10 @@
 package deflate
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/wire"
@@ -135,6 +137,9 @@ func (r *rebuilder) predictTokens(descriptor blockDescriptor) (err error) {
 		return nil
 	}
 	tokens := r.tokens[:0]
+	if fast, isFast := r.predictor.(*goFastPredictor); isFast && r.corrections.runLength < 0 && end >= fast.chunkEnd && tokenCount >= maxStoredSize {
+		tokens, position = fast.appendChunk(tokens, position), fast.chunkEnd
+	}
 	for position < end && len(tokens) < tokenCount {
 		current := r.predictor.predictToken(position)
 		if r.corrections.runLength != 0 {
@@ -156,19 +161,33 @@ func (r *rebuilder) writeTokens(lengths codeLengths, plain []byte) {
 	var distances [distanceSymbolCount]code
 	assignCodes(literals[:], lengths.literals[:])
 	assignCodes(distances[:], lengths.distances[:])
+	// A token has at most 48 bits. Each iteration stores a whole word, and keeps fewer than 8 bits pending.
+	const batchSize, maxTokenSize = 512, 6
+	var buffer [batchSize*maxTokenSize + 8]byte
 	output, position := &r.output, 0
-	for _, current := range r.tokens {
-		if current == literalToken {
-			literal := literals[plain[position]]
-			output.writeBits(int(literal.value), int(literal.length))
-			position++
-			continue
+	output.flushBytes()
+	pending, pendingCount := output.pending, output.pendingCount
+	for batch := range slices.Chunk(r.tokens, batchSize) {
+		size := 0
+		for _, current := range batch {
+			if current == literalToken {
+				literal := literals[plain[position]]
+				pending, pendingCount = pending|uint64(literal.value)<<(pendingCount&63), pendingCount+int(literal.length)
+				position++
+			} else {
+				symbol, extra, extraBitCount := current.splitLength()
+				pending |= uint64(int(literals[symbol].value)|extra<<(literals[symbol].length&15)) << (pendingCount & 63)
+				pendingCount += int(literals[symbol].length) + extraBitCount
+				symbol, extra, extraBitCount = current.splitDistance()
+				pending |= uint64(int(distances[symbol].value)|extra<<(distances[symbol].length&15)) << (pendingCount & 63)
+				pendingCount += int(distances[symbol].length) + extraBitCount
+				position += current.length()
+			}
+			binary.LittleEndian.PutUint64(buffer[size:], pending)
+			size, pending, pendingCount = size+pendingCount>>3, pending>>(pendingCount&56), pendingCount&7
 		}
-		symbol, extra, extraBitCount := current.splitLength()
-		output.writeBits(int(literals[symbol].value)|extra<<(literals[symbol].length&15), int(literals[symbol].length)+extraBitCount)
-		symbol, extra, extraBitCount = current.splitDistance()
-		output.writeBits(int(distances[symbol].value)|extra<<(distances[symbol].length&15), int(distances[symbol].length)+extraBitCount)
-		position += current.length()
+		output.data = append(output.data, buffer[:size]...)
 	}
+	output.pending, output.pendingCount = pending, pendingCount
 	output.writeBits(int(literals[endOfBlockSymbol].value), int(literals[endOfBlockSymbol].length))
 }

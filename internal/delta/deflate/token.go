@@ -45,14 +45,14 @@ func (t token) splitLength() (symbol, extra, extraBitCount int) {
 	if uint16(t) == maxMatchLength {
 		return 285, 0, 0
 	}
-	extraBitCount = max(bits.Len(uint(value))-3, 0)
+	extraBitCount = max(bits.Len(uint(value))-3, 0) & 7
 	return 257 + 4*extraBitCount + value>>extraBitCount, value & (1<<extraBitCount - 1), extraBitCount
 }
 
 // splitDistance is splitLength for the distance.
 func (t token) splitDistance() (symbol, extra, extraBitCount int) {
 	value := t.distance() - 1
-	extraBitCount = max(bits.Len(uint(value))-2, 0)
+	extraBitCount = max(bits.Len(uint(value))-2, 0) & 15
 	return 2*extraBitCount + value>>extraBitCount, value & (1<<extraBitCount - 1), extraBitCount
 }
 

@@ -9,7 +9,7 @@ import (
 // Limits on one derived table, and on the sources and pending bytes of all tables, which a decoder buffers.
 const (
 	maxTableSize  = 1 << 20
-	maxBufferSize = 8 << 20
+	MaxBufferSize = 8 << 20
 )
 
 const frameHeaderSize = 12
@@ -85,7 +85,7 @@ func CheckDerivations(derivations [DerivationCount]Derivation, fileSize int) boo
 			}
 		}
 	}
-	return bufferSize <= maxBufferSize
+	return bufferSize <= MaxBufferSize
 }
 
 // BuildTable returns the d.Size bytes of the table of kind for any source.

@@ -3,6 +3,7 @@ package executable
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"math/rand/v2"
 	"os"
 	"testing"
 
@@ -86,7 +87,7 @@ func buildGoTable() []byte {
 // The labels are part of the delta format, and no golden stream contains a Go executable.
 func TestGoFunctionLabels(t *testing.T) {
 	t.Parallel()
-	parser := structureParser{data: buildGoTable(), labelBudget: maxLabelBytes}
+	parser := structureParser{data: buildGoTable(), labelBudget: MaxLabelBytes}
 	labels := parser.parseRegion(section{name: ".gopclntab", end: uint32(len(parser.data))}).Labels
 	var actual []Label
 	for offset := 72; offset < len(labels); offset += 4 {
@@ -107,7 +108,7 @@ func FuzzParse(f *testing.F) {
 		layout := ParseLayout(data)
 		require.True(t, CheckDerivations(layout.Derivations, len(data)))
 		require.Len(t, layout.Normalize(data), len(data))
-		parser := structureParser{data: append(data[:len(data):len(data)], abbreviations...), labelBudget: maxLabelBytes}
+		parser := structureParser{data: append(data[:len(data):len(data)], abbreviations...), labelBudget: MaxLabelBytes}
 		parser.sections = []section{{name: ".debug_abbrev", start: uint32(len(data)), end: uint32(len(parser.data))}}
 		for _, name := range []string{".gopclntab", ".debug_info", ".eh_frame"} {
 			require.Len(t, parser.parseRegion(section{name: name, end: uint32(len(data))}).Labels, len(data))
@@ -116,4 +117,22 @@ func FuzzParse(f *testing.F) {
 			require.Len(t, Derivation{Size: uint32(len(abbreviations))}.BuildTable(kind, data), len(abbreviations))
 		}
 	})
+}
+
+func TestSkipPlainInstructionsAgreesWithDecode(t *testing.T) {
+	t.Parallel()
+	code := make([]byte, 4<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(code)
+	for _, absoluteSize := range []uint32{0, 1 << 31} {
+		disassembler, skippedSize := Disassembler{Architecture: ArchitectureAMD64, AbsoluteSize: absoluteSize}, 0
+		for offset := 0; offset < len(code); offset++ {
+			var instruction Instruction
+			end := disassembler.SkipPlainInstructions(code, offset, len(code))
+			for skippedSize += end - offset; offset < end && instruction.Kind == KindNone; offset += int(instruction.Length) {
+				disassembler.Decode(&instruction, code, offset, 0)
+			}
+			require.True(t, offset == end && instruction.Kind == KindNone, "instruction %x", instruction.Bytes)
+		}
+		require.Greater(t, skippedSize, len(code)/4)
+	}
 }

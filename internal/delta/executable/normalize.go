@@ -13,7 +13,7 @@ func (l *Layout) Normalize(data []byte) []byte {
 		return data
 	}
 	result := bytes.Clone(data)
-	regions := ParseStructure(data).Regions
+	regions := ParseStructure(data, MaxLabelBytes).Regions
 	for index, region := range regions {
 		if region.ascendingLabels != 0 {
 			region.subtractPreviousRows(result[region.Start:regions[index+1].Start])
@@ -26,6 +26,7 @@ func (l *Layout) Normalize(data []byte) []byte {
 	}
 	var instruction Instruction
 	for offset := int(l.CodeStart); offset < int(l.CodeEnd); offset += int(instruction.Length) {
+		offset = l.SkipPlainInstructions(data, offset, int(l.CodeEnd)-1)
 		if l.Decode(&instruction, data, offset, 0); instruction.Kind != KindNone {
 			instruction.SetField(0)
 			copy(result[offset:], instruction.Bytes[:instruction.Length])

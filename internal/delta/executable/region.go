@@ -4,8 +4,8 @@ import (
 	"slices"
 )
 
-// maxLabelBytes limits the memory of the labels of one file. Bytes beyond it get no labels.
-const maxLabelBytes = 24 << 20
+// MaxLabelBytes is the largest labelBudget in use.
+const MaxLabelBytes = 60 << 20
 
 // Label marks the first byte of a 32-bit field, and identifies the field's column in its table.
 type Label uint8
@@ -48,12 +48,15 @@ type Structure struct {
 var (
 	symbolLabels     = []Label{0: labelColumn, 4: labelColumn + 1, 8: LabelAddress, 16: LabelSize, 23: LabelNone}
 	relocationLabels = []Label{0: labelColumn, 8: labelColumn + 1, 12: labelColumn + 2, 16: LabelAddress, 23: LabelNone}
+	rangeLabels      = []Label{0: LabelAddress, 8: LabelSize, 15: LabelNone}
+	wordLabels       = []Label{0: LabelWord, 3: LabelNone}
 	pairLabels       = []Label{0: labelColumn, 4: labelColumn + 1, 7: LabelNone}
 )
 
 // ParseStructure finds the fields in the sections of data, which must be smaller than 4 GiB.
-func ParseStructure(data []byte) Structure {
-	parser := structureParser{data: data, sections: parseSections(data), labelBudget: maxLabelBytes}
+// labelBudget limits the memory of the labels. Bytes beyond it get none.
+func ParseStructure(data []byte, labelBudget int) Structure {
+	parser := structureParser{data: data, sections: parseSections(data), labelBudget: labelBudget}
 	parser.Regions = []Region{{IsAligned: isELF(data)}}
 	for _, section := range parser.sections {
 		if section.start >= parser.Regions[len(parser.Regions)-1].Start {
@@ -95,8 +98,14 @@ func (p *structureParser) parseRegion(s section) Region {
 		region.Labels, region.ascendingLabels = relocationLabels, 1<<labelColumn|1<<LabelAddress
 	case ".eh_frame_hdr":
 		region.Labels = pairLabels
-	case ".debug_frame", ".debug_aranges", ".debug_addr", ".debug_ranges", ".debug_str_offsets":
-		region.IsAligned = true
+	case ".debug_ranges", ".debug_str_offsets": // Debug sections start at any file offset.
+		region.Labels = wordLabels
+	case ".debug_addr":
+		region.Labels, region.ascendingLabels = rangeLabels[:8], 1<<LabelAddress
+	case ".debug_aranges":
+		region.Labels, region.ascendingLabels = rangeLabels, 1<<LabelAddress
+	case ".debug_frame":
+		labelFields, region.ascendingLabels = labelDebugFrames, 1<<LabelAddress
 	case ".gcc_except_table", ".dynstr", ".strtab", ".debug_str", ".gnu.version":
 		region.Labels = []Label{LabelNone}
 	case ".eh_frame":
@@ -151,6 +160,17 @@ func labelFrames(labels []Label, content []byte, _ uint32) {
 		setLabel(labels, offset+12, LabelSize)
 		if augmentationSize := readInteger(content, offset+16, 1); augmentationSize == 4 {
 			setLabel(labels, offset+17, labelColumn+2)
+		}
+	}
+}
+
+// labelDebugFrames labels the address range of each entry in .debug_frame.
+func labelDebugFrames(labels []Label, content []byte, _ uint32) {
+	const commonEntryID = 0xFFFFFFFF
+	for offset := uint64(0); offset < uint64(len(content)); offset += 4 + readInteger(content, offset, 4) {
+		if readInteger(content, offset+4, 4) != commonEntryID {
+			setLabel(labels, offset+8, LabelAddress)
+			setLabel(labels, offset+16, LabelSize)
 		}
 	}
 }

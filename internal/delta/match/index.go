@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+
+	"github.com/wisp-registry/wisp/internal/delta/arith"
 )
 
 const (
@@ -23,13 +25,13 @@ type index struct {
 func newIndex(base []byte) *index {
 	x := &index{stride: max(len(base)/maxIndexEntries+1, min(len(base)>>20, largeBaseStride)) | 1}
 	hashBits := max(bits.Len(uint(len(base)/x.stride))-2, 1)
-	x.hashShift, x.starts = 64-hashBits, make([]int32, 1<<hashBits+2)
+	x.hashShift, x.starts = 64-hashBits, arith.MakeTable[int32](1<<hashBits+2)
 	// A counting sort: the second pass moves each start to the preceding element of starts.
 	x.visitSeeds(base, func(hash uint64, _ int) { x.starts[hash+2]++ })
 	for hash := 2; hash < len(x.starts); hash++ {
 		x.starts[hash] += x.starts[hash-1]
 	}
-	x.offsets = make([]int32, x.starts[len(x.starts)-1])
+	x.offsets = arith.MakeTable[int32](int(x.starts[len(x.starts)-1]))
 	x.visitSeeds(base, func(hash uint64, offset int) {
 		x.offsets[x.starts[hash+1]] = int32(offset)
 		x.starts[hash+1]++

@@ -8,6 +8,8 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+
+	"github.com/wisp-registry/wisp/internal/delta/parallel"
 )
 
 // Match is a range of the target that resembles a range of the base. The ranges need not be equal.
@@ -45,6 +47,12 @@ const (
 	localRange    = 512 // Base bytes ahead of the current diagonal that are indexed with 4-byte seeds.
 	localBits     = 12
 	stableLength  = 48 // A match of this length sets the expected diagonal.
+)
+
+// A large target is searched in parts, concurrently. Their number depends only on its size.
+const (
+	minPartSize  = 6 << 20
+	maxPartCount = 4
 )
 
 // tuning holds the parameters that depend on the kind of change.
@@ -104,12 +112,40 @@ func Find(ctx context.Context, base, target []byte) ([]Match, error) {
 	if len(base) == 0 {
 		return nil, ctx.Err()
 	}
-	m := &matcher{base: base, target: target, index: newIndex(base), beam: make([]candidate, 0, beamWidth)}
-	m.addCandidate(0, 0)
-	m.beam[0].cost = 0
-	for offset, nextSearch, stepCount := 0, 0, 0; offset < len(target); offset, stepCount = offset+1, stepCount+1 {
+	baseIndex, partCount := newIndex(base), min(len(target)/minPartSize+1, maxPartCount)
+	parts, tasks := make([][]Match, partCount), make([]func(), partCount)
+	for part := range partCount {
+		tasks[part] = func() {
+			parts[part] = findInPart(ctx, baseIndex, base, target[:len(target)*(part+1)/partCount], len(target)*part/partCount)
+		}
+	}
+	parallel.RunTasks(tasks...)
+	return joinParts(parts), ctx.Err()
+}
+
+// joinParts concatenates parts, and merges the matches that continue across their boundaries.
+func joinParts(parts [][]Match) (matches []Match) {
+	for _, part := range parts {
+		if len(matches) > 0 && len(part) > 0 {
+			if last := &matches[len(matches)-1]; last.Diagonal() == part[0].Diagonal() && int(part[0].TargetStart)-last.TargetEnd() < historyLength {
+				last.Length, part = int32(part[0].TargetEnd())-last.TargetStart, part[1:]
+			}
+		}
+		matches = append(matches, part...)
+	}
+	return matches
+}
+
+// findInPart returns the matches of target[start:], or nil if ctx ends.
+func findInPart(ctx context.Context, baseIndex *index, base, target []byte, start int) []Match {
+	m := &matcher{base: base, target: target, index: baseIndex, beam: make([]candidate, 0, beamWidth), historyStart: start}
+	m.best.Match = Match{int32(start), int32(min(start, len(base)-1)), 0}
+	if m.addCandidate(start, m.best.Diagonal()); start == 0 {
+		m.beam[0].cost = 0
+	}
+	for offset, nextSearch, stepCount := start, 0, 0; offset < len(target); offset, stepCount = offset+1, stepCount+1 {
 		if stepCount&0xFFFF == 0 && ctx.Err() != nil {
-			return nil, ctx.Err()
+			return nil
 		}
 		m.history[offset%historyLength] = m.best
 		if offset >= m.literalCostEnd {
@@ -129,7 +165,7 @@ func Find(ctx context.Context, base, target []byte) ([]Match, error) {
 		}
 	}
 	slices.Reverse(matches)
-	return matches, nil
+	return matches
 }
 
 // selectTuning detects text whose latest matches are short and from distant parts of the base.

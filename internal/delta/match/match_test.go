@@ -23,3 +23,15 @@ func TestFindFollowsMovedRangesAcrossChangedBytes(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []match.Match{{BaseStart: 12_000, Length: 8000}, {TargetStart: 9000, Length: 12_000}}, actual)
 }
+
+func TestFindJoinsMatchesAcrossParts(t *testing.T) {
+	t.Parallel()
+	const size = 13 << 20
+	content := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	for _, expected := range []match.Match{{Length: size}, {TargetStart: 1000, Length: size - 1000}, {TargetStart: size - 1000, Length: 1000}} {
+		actual, err := match.Find(t.Context(), content[expected.TargetStart:], content)
+		require.NoError(t, err)
+		require.Equal(t, []match.Match{expected}, actual)
+	}
+}

@@ -1,0 +1,42 @@
+// Package parallel shortens the encoding of one large file, for which sites may be waiting.
+package parallel
+
+import "sync"
+
+// workerSlots limits the additional goroutines of the process, so that many encoders do not delay its requests.
+var workerSlots = make(chan struct{}, 3)
+
+// RunTasks calls all tasks, concurrently if there are free slots. It repeats a task's panic in the caller.
+func RunTasks(tasks ...func()) {
+	panics := make([]any, len(tasks))
+	var workers sync.WaitGroup
+	for index, task := range tasks {
+		runTask := func() {
+			defer func() { panics[index] = recover() }()
+			task()
+		}
+		if index < len(tasks)-1 && tryAcquireSlot() {
+			workers.Go(func() {
+				runTask()
+				<-workerSlots
+			})
+		} else {
+			runTask()
+		}
+	}
+	workers.Wait()
+	for _, value := range panics {
+		if value != nil {
+			panic(value)
+		}
+	}
+}
+
+func tryAcquireSlot() bool {
+	select {
+	case workerSlots <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
