@@ -113,12 +113,12 @@ func buildBundles(ctx context.Context, source object.Source, target *manifest.Ma
 	var group grouper
 	hasDelta := slices.Contains(codecs, bundle.CodecDelta)
 	if hasDelta {
-		selectFileBases(ctx, source, files, target, bases)
+		chunks := selectFileBases(ctx, source, files, target, bases)
 		// Bundles are sent in order. With large files last, robots decode the others while those are encoded.
 		ordered := slices.SortedStableFunc(slices.Values(files), func(left, right *file) int {
 			return cmp.Compare(min(left.Size/maxBundleCapacity, 1), min(right.Size/maxBundleCapacity, 1))
 		})
-		group.addDeltas(splitter{source, slices.Contains(codecs, bundle.CodecContainer)}.splitFiles(ctx, ordered))
+		group.addDeltas(splitter{source, slices.Contains(codecs, bundle.CodecContainer), chunks}.splitFiles(ctx, ordered))
 	}
 	files = slices.DeleteFunc(files, func(current *file) bool { return current.base.Size > 0 })
 	group.addNewFiles(splitNewFiles(ctx, source, files, hasDelta), len(bases) == 0)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -41,15 +42,51 @@ type chunk struct {
 	anchor uint64
 }
 
+// ambiguousAnchor is the index of an anchor that several chunks have.
+const ambiguousAnchor = -1
+
+// chunkList holds the chunks of an object, in order. It is safe for concurrent use.
+type chunkList struct {
+	chunks []chunk
+	// getIndexes maps digests to their first chunk, and anchors to their only chunk or to ambiguousAnchor.
+	getIndexes func() (map[object.Digest]int, map[uint64]int)
+}
+
+func newChunkList(chunks []chunk) *chunkList {
+	return &chunkList{chunks, sync.OnceValues(func() (map[object.Digest]int, map[uint64]int) {
+		byDigest, byAnchor := make(map[object.Digest]int, len(chunks)), make(map[uint64]int, len(chunks))
+		for index, current := range slices.Backward(chunks) {
+			byDigest[current.digest] = index
+			if _, found := byAnchor[current.anchor]; found {
+				index = ambiguousAnchor
+			}
+			byAnchor[current.anchor] = index
+		}
+		return byDigest, byAnchor
+	})}
+}
+
+// hasAnchor returns false if l is nil.
+func (l *chunkList) hasAnchor(anchor uint64) (found bool) {
+	if l != nil {
+		_, byAnchor := l.getIndexes()
+		_, found = byAnchor[anchor]
+	}
+	return found
+}
+
+func selectMeanChunkSize(size int64) int { return int(max(minMeanChunkSize, size/maxChunkCount)) }
+
 // readChunks splits an object into chunks of about meanSize bytes.
-func readChunks(ctx context.Context, source object.Source, digest object.Digest, meanSize int) (chunks []chunk, err error) {
+func readChunks(ctx context.Context, source object.Source, digest object.Digest, meanSize int) (*chunkList, error) {
 	reader, err := source.OpenObject(ctx, digest)
 	if err != nil {
 		return nil, err
 	}
 	defer reader.Close()
 	maxSize := 4 * meanSize
-	input := bufio.NewReaderSize(reader, 2*maxSize+1<<20)
+	input := bufio.NewReaderSize(reader, int(min(int64(2*maxSize+1<<20), reader.Size())))
+	var chunks []chunk
 	for offset := int64(0); offset < reader.Size(); {
 		data, err := input.Peek(int(min(int64(maxSize), reader.Size()-offset)))
 		if err = errors.Join(err, ctx.Err()); err != nil {
@@ -60,7 +97,7 @@ func readChunks(ctx context.Context, source object.Source, digest object.Digest,
 		offset += int64(length)
 		_, _ = input.Discard(length) // These bytes are buffered.
 	}
-	return chunks, nil
+	return newChunkList(chunks), nil
 }
 
 // findChunkEnd skips minSize bytes, and then ends the chunk with a probability of 1/minSize at each byte.
@@ -83,17 +120,10 @@ type alignedChunk struct {
 	isEqual, isRepeat bool
 }
 
-// alignChunks finds each chunk of target in base: at the current shift, by its digest, or by a unique anchor.
-func alignChunks(base, target []chunk) []alignedChunk {
-	const ambiguous = -1
-	byDigest, byAnchor := make(map[object.Digest]int, len(base)), make(map[uint64]int, len(base))
-	for index, current := range slices.Backward(base) {
-		byDigest[current.digest] = index
-		if _, found := byAnchor[current.anchor]; found {
-			index = ambiguous
-		}
-		byAnchor[current.anchor] = index
-	}
+// alignChunks finds each chunk of target in l: at the current shift, by its digest, or by a unique anchor.
+func (l *chunkList) alignChunks(target []chunk) []alignedChunk {
+	base := l.chunks
+	byDigest, byAnchor := l.getIndexes()
 	aligned := make([]alignedChunk, len(target))
 	var shift int64
 	firstUnmatched := 0
@@ -107,7 +137,7 @@ func alignChunks(base, target []chunk) []alignedChunk {
 			match, isMatched = byAnchor[current.anchor]
 		}
 		aligned[index] = alignedChunk{Extent: current.Extent, shifts: [2]int64{shift, shift}, isEqual: isEqual}
-		if isMatched && match != ambiguous {
+		if isMatched && match != ambiguousAnchor {
 			for shift = base[match].End() - current.End(); firstUnmatched <= index; firstUnmatched++ {
 				aligned[firstUnmatched].shifts[1] = shift
 			}
@@ -127,20 +157,20 @@ func countCopiedChunks(chunks []alignedChunk) (count int) {
 	return count
 }
 
-// listAlignedPieces returns copied items for the long unchanged ranges of current, and windows for the rest.
-func listAlignedPieces(current *file, chunks []alignedChunk) (pieces []piece) {
+// listAlignedPieces returns copied items for the long unchanged ranges of target, and windows for the rest.
+func listAlignedPieces(target, base object.Info, chunks []alignedChunk) (pieces []piece) {
 	for len(chunks) > 0 {
-		item, start, count := bundle.NewItem(current.Object(), current.base), chunks[0].Offset, countCopiedChunks(chunks)
+		item, start, count := bundle.NewItem(target, base), chunks[0].Offset, countCopiedChunks(chunks)
 		if count > 0 {
 			if item.Kind = bundle.KindCopied; chunks[0].isRepeat {
-				item.Base.Digest = current.Digest
+				item.Base.Digest = target.Digest
 			}
 			item.Base.Extents = []bundle.Extent{{Offset: start + chunks[0].shifts[1], Length: chunks[count-1].End() - start}}
 		} else {
 			for count = 1; count < len(chunks) && chunks[count].End()-start <= maxBundleCapacity && countCopiedChunks(chunks[count:]) == 0; {
 				count++
 			}
-			item.Base.Extents = selectWindow(chunks[:count], current.base.Size)
+			item.Base.Extents = selectWindow(chunks[:count], base.Size)
 		}
 		item.Target.Offset, item.Target.Length = start, chunks[count-1].End()-start
 		pieces, chunks = append(pieces, piece{Item: item, workSize: item.ContentSize()}), chunks[count:]

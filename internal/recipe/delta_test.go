@@ -22,7 +22,7 @@ import (
 
 type fileContents map[string][]byte
 
-func (f fileContents) storeImage(t testing.TB, registry *object.MemoryStore) *manifest.Manifest {
+func (f fileContents) storeImage(t require.TestingT, registry *object.MemoryStore) *manifest.Manifest {
 	var entries []manifest.Entry
 	isListed := map[string]bool{manifest.RootPath: true}
 	for name, content := range f {

@@ -23,6 +23,10 @@ type file struct {
 	isBaseUnique bool
 	// isBaseWeak means that neither path nor samples suggest that base predicts most of the file.
 	isBaseWeak bool
+	// isPredicted means that size and samples suggest that base has nearly all content of the file, and no other.
+	isPredicted bool
+	// regions covers the file if findMovedContent found content of it outside its first base.
+	regions []region
 	// nameMatches lists the base files that its name matches equally well.
 	nameMatches sizeIndex
 }

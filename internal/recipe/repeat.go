@@ -61,15 +61,18 @@ func splitNewFiles(ctx context.Context, source object.Source, files []*file, can
 			continue
 		}
 		group.Go(func() error {
-			chunks, err := readChunks(ctx, source, current.Digest, minMeanChunkSize)
-			if aligned := alignChunks(nil, chunks); markRepeats(chunks, aligned) {
-				pieces[index] = listAlignedPieces(current, aligned)
+			list, err := readChunks(ctx, source, current.Digest, minMeanChunkSize)
+			if err != nil {
+				return err
+			}
+			if aligned := newChunkList(nil).alignChunks(list.chunks); markRepeats(list.chunks, aligned) {
+				pieces[index] = listAlignedPieces(current.Object(), object.Info{}, aligned)
 			}
 			isIncompressible := hasIncompressibleSample(ctx, source, current)
 			for pieceIndex := range pieces[index] {
 				pieces[index][pieceIndex].isIncompressible = isIncompressible
 			}
-			return err
+			return nil
 		})
 	}
 	_ = group.Wait() // An unreadable file fails the encoding of its bundle.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"path"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,6 +20,9 @@ const (
 	minSimilarity = 6
 	// minStrongSimilarity is the number from which a base is expected to predict most of a file.
 	minStrongSimilarity = 32
+	// A base predicts a file from minPredictedSimilarity, if their sizes differ by at most an eighth and maxPredictedSizeChange.
+	minPredictedSimilarity = 48
+	maxPredictedSizeChange = 1 << 20
 	// minCommonNameCount is the number of base files from which a name says nothing about content.
 	minCommonNameCount = 4
 	// maxPostingCount limits the contents that one bucket value nominates.
@@ -95,7 +99,8 @@ func (s *sketchSet) measureSimilarity(left, right object.Info) int {
 }
 
 // selectFileBases sets the base of each file for which bases has a related content.
-func selectFileBases(ctx context.Context, source object.Source, files []*file, target *manifest.Manifest, bases []*manifest.Manifest) {
+// It returns the result of findMovedContent.
+func selectFileBases(ctx context.Context, source object.Source, files []*file, target *manifest.Manifest, bases []*manifest.Manifest) map[object.Digest]*chunkList {
 	var entries []*manifest.Entry
 	for _, base := range bases {
 		for index := range base.Entries {
@@ -105,16 +110,33 @@ func selectFileBases(ctx context.Context, source object.Source, files []*file, t
 		}
 	}
 	if len(entries) == 0 {
-		return
+		return nil
 	}
 	if unmatched := matchPaths(files, bases); len(unmatched) > 0 {
 		matchNames(unmatched, entries)
 	}
 	set := &sketchSet{source: source, sketches: map[object.Digest]*sketch{}, budget: maxReadBudget}
 	set.reads.SetLimit(readConcurrency)
+	listRemoved := sync.OnceValue(func() sizeIndex { return listRemovedContents(target, entries) })
 	if searched := set.findUncertainFiles(ctx, files); len(searched) > 0 {
-		set.matchContents(searched, set.addCandidates(ctx, searched, target, entries))
+		set.matchContents(searched, set.addCandidates(ctx, searched, listRemoved(), entries))
 	}
+	for _, current := range files {
+		sizeChange := max(current.Size-current.base.Size, current.base.Size-current.Size)
+		current.isPredicted = sizeChange <= min(current.base.Size/8, maxPredictedSizeChange) &&
+			(set.sketches[current.Digest] == nil && current.isBaseUnique || set.measureSimilarity(current.Object(), current.base) >= minPredictedSimilarity)
+	}
+	return findMovedContent(ctx, source, files, listRemoved)
+}
+
+// listRemovedContents returns the contents of the entries that target deletes or replaces.
+func listRemovedContents(target *manifest.Manifest, entries []*manifest.Entry) (removed sizeIndex) {
+	for _, entry := range entries {
+		if replacement := target.FindEntry(entry.Path); replacement == nil || replacement.Digest != entry.Digest {
+			removed = append(removed, entry.Object())
+		}
+	}
+	return newSizeIndex(removed)
 }
 
 // findUncertainFiles sketches and returns the files whose base is absent, ambiguous or dissimilar, largest first.
@@ -137,15 +159,14 @@ func (s *sketchSet) findUncertainFiles(ctx context.Context, files []*file) []*fi
 }
 
 // addCandidates sketches and returns the base contents that are closest in size to each file, among those with
-// a similar name, at a removed path, in the same directory and with the same extension.
-func (s *sketchSet) addCandidates(ctx context.Context, files []*file, target *manifest.Manifest, entries []*manifest.Entry) sizeIndex {
-	var removed, candidates sizeIndex
-	for _, entry := range entries {
-		if replacement := target.FindEntry(entry.Path); replacement == nil || replacement.Digest != entry.Digest {
-			removed = append(removed, entry.Object())
+// a similar name, at a removed path, in the same directory and with the same extension. The rest of the budget
+// goes to the other removed contents, because many files can have the same size.
+func (s *sketchSet) addCandidates(ctx context.Context, files []*file, removed sizeIndex, entries []*manifest.Entry) (candidates sizeIndex) {
+	addCandidate := func(candidate object.Info) {
+		if s.addObject(ctx, candidate) || s.sketches[candidate.Digest] != nil {
+			candidates = append(candidates, candidate)
 		}
 	}
-	removed = newSizeIndex(removed)
 	byDirectory, byType := indexByKey(files, entries, path.Dir), indexByKey(files, entries, getFileType)
 	s.budget = minReadBudget
 	for _, current := range files {
@@ -154,15 +175,16 @@ func (s *sketchSet) addCandidates(ctx context.Context, files []*file, target *ma
 	for rank := 0; rank < maxCandidateRank && s.budget > 0; rank++ {
 		for _, current := range files {
 			for _, index := range [...]sizeIndex{current.nameMatches, removed, byDirectory[path.Dir(current.Path)], byType[current.fileType]} {
-				if candidate := index.findNearest(current.Size, rank); s.addObject(ctx, candidate) || s.sketches[candidate.Digest] != nil {
-					candidates = append(candidates, candidate)
-				}
+				addCandidate(index.findNearest(current.Size, rank))
 			}
 		}
 		candidates = newSizeIndex(candidates)
 	}
+	for _, candidate := range removed {
+		addCandidate(candidate)
+	}
 	_ = s.reads.Wait() // No read returns an error.
-	return candidates
+	return newSizeIndex(candidates)
 }
 
 // matchContents replaces the base of each file by the most similar candidate, if that is clearly better.

@@ -45,6 +45,8 @@ type piece struct {
 type splitter struct {
 	source    object.Source
 	canExpand bool
+	// chunks is the result of findMovedContent.
+	chunks map[object.Digest]*chunkList
 }
 
 // splitFiles returns the pieces of files, in order. It clears the base of a file that it cannot read,
@@ -97,6 +99,13 @@ func (s splitter) splitFile(ctx context.Context, current *file) (pieces []piece,
 	}
 	isExecutable := bytes.Equal(signature, elfSignature)
 	isArchive := slices.ContainsFunc(archiveSignatures, func(prefix []byte) bool { return bytes.HasPrefix(signature, prefix) })
+	// The codecs of executables and archives need the whole file and one base.
+	if len(current.regions) > 1 && !isExecutable && !isArchive {
+		for _, next := range current.regions {
+			pieces = append(pieces, splitRegion(current, next, s.chunks[next.base.Digest])...)
+		}
+		return pieces, nil
+	}
 	if size <= maxWholeSize || isExecutable && size <= bundle.MaxBaseSize {
 		pieces = []piece{{Item: bundle.NewItem(current.Object(), current.base), workSize: current.estimateWorkSize()}}
 	} else if pieces, err = s.splitByChunks(ctx, current); err != nil {
@@ -149,14 +158,21 @@ func readBothSides[Result any](current *file, read func(object.Digest) (Result, 
 }
 
 func (s splitter) splitByChunks(ctx context.Context, current *file) (pieces []piece, err error) {
-	meanSize := int(max(minMeanChunkSize, current.Size/maxChunkCount, current.base.Size/maxChunkCount))
-	base, target, err := readBothSides(current, func(digest object.Digest) ([]chunk, error) { return readChunks(ctx, s.source, digest, meanSize) })
-	if err != nil {
-		return nil, err
+	base, target := s.chunks[current.base.Digest], s.chunks[current.Digest]
+	if base == nil || target == nil {
+		meanSize := selectMeanChunkSize(max(current.Size, current.base.Size))
+		base, target, err = readBothSides(current, func(digest object.Digest) (*chunkList, error) { return readChunks(ctx, s.source, digest, meanSize) })
+		if err != nil {
+			return nil, err
+		}
 	}
-	aligned := alignChunks(base, target)
-	markRepeats(target, aligned)
-	return listAlignedPieces(current, aligned), nil
+	return splitRegion(current, region{current.base, target.chunks}, base), nil
+}
+
+func splitRegion(current *file, part region, base *chunkList) []piece {
+	aligned := base.alignChunks(part.chunks)
+	markRepeats(part.chunks, aligned)
+	return listAlignedPieces(current.Object(), part.base, aligned)
 }
 
 // splitContainer returns pieces whose expanded forms fit a decoder, or plain if current has no deflate streams.

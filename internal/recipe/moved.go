@@ -1,0 +1,186 @@
+package recipe
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+// Samples miss content that shifted far or moved between files, as when a file is split, joined or sharded
+// again. The search in this file reads whole files and compares the anchors of their chunks.
+
+const (
+	// minMovedFileSize is the size from which files take part in the search, on either side.
+	minMovedFileSize = 64 << 10
+	// Besides its files and their bases, a search reads at most minMovedBudget plus movedBudgetFactor times their size.
+	// A content that is the base of a predicted file rarely helps, and counts accountedCostFactor times.
+	minMovedBudget      = 64 << 20
+	movedBudgetFactor   = 32
+	accountedCostFactor = 16
+	// minRegionAnchorCount is the number of anchors of another base, uninterrupted by those of the current one,
+	// that starts a region.
+	minRegionAnchorCount = 8
+	// Other bases must have 1/minMovedShare of the anchors that a file's own base lacks.
+	minMovedShare = 8
+)
+
+// region is a run of chunks of a file that are encoded against one base.
+type region struct {
+	base   object.Info
+	chunks []chunk
+}
+
+// movedContentSearch holds the chunks of the files and bases that it could read. All have the same mean size.
+type movedContentSearch struct {
+	chunks map[object.Digest]*chunkList
+	bases  []object.Info
+	// baseIndexes maps each anchor to the first of bases that has it.
+	baseIndexes map[uint64]int32
+}
+
+// findMovedContent sets the base and regions of each file that has much content of removed files other than its base.
+// It returns the chunks that it read.
+func findMovedContent(ctx context.Context, source object.Source, files []*file, listRemoved func() sizeIndex) map[object.Digest]*chunkList {
+	searched := slices.DeleteFunc(slices.Clone(files), func(current *file) bool { return current.isPredicted || current.Size < minMovedFileSize })
+	if len(searched) == 0 {
+		return nil
+	}
+	search := movedContentSearch{bases: selectMovedBases(files, searched, listRemoved())}
+	if len(search.bases) == 0 || len(searched) == 1 && slices.Equal(search.bases, []object.Info{searched[0].base}) {
+		return nil
+	}
+	search.readObjects(ctx, source, searched)
+	for _, current := range searched {
+		search.assignRegions(current)
+	}
+	return search.chunks
+}
+
+// selectMovedBases returns the bases of searched, and then the removed contents that fit the budget, largest first.
+// It prefers those that no file accounts for.
+func selectMovedBases(files, searched []*file, removed sizeIndex) (bases []object.Info) {
+	isSelected, isAccountedFor := map[object.Info]bool{{}: true}, map[object.Info]bool{}
+	budget := int64(minMovedBudget)
+	for _, current := range searched {
+		if budget += movedBudgetFactor * current.Size; !isSelected[current.base] {
+			bases, isSelected[current.base] = append(bases, current.base), true
+		}
+	}
+	for _, current := range files {
+		isAccountedFor[current.base] = isAccountedFor[current.base] || current.isPredicted
+	}
+	for _, costFactor := range [...]int64{1, accountedCostFactor} {
+		for _, info := range slices.Backward(removed) {
+			if isAccountedFor[info] == (costFactor > 1) && !isSelected[info] && info.Size >= minMovedFileSize && costFactor*info.Size <= budget {
+				bases, budget = append(bases, info), budget-costFactor*info.Size
+			}
+		}
+	}
+	return bases
+}
+
+func (s *movedContentSearch) readObjects(ctx context.Context, source object.Source, searched []*file) {
+	objects := slices.Clone(s.bases)
+	for _, current := range searched {
+		objects = append(objects, current.Object())
+	}
+	var totalSize int64
+	for _, info := range objects {
+		totalSize += info.Size
+	}
+	lists := make([]*chunkList, len(objects))
+	var reads errgroup.Group
+	reads.SetLimit(readConcurrency)
+	for index, info := range objects {
+		reads.Go(func() (err error) {
+			lists[index], err = readChunks(ctx, source, info.Digest, selectMeanChunkSize(totalSize/2))
+			return err
+		})
+	}
+	_ = reads.Wait() // An unreadable object matches nothing.
+	s.chunks, s.baseIndexes = map[object.Digest]*chunkList{}, map[uint64]int32{}
+	for index, list := range slices.Backward(lists) {
+		if s.chunks[objects[index].Digest] = list; list != nil && index < len(s.bases) {
+			for _, current := range list.chunks {
+				s.baseIndexes[current.anchor] = int32(index)
+			}
+		}
+	}
+}
+
+// assignRegions makes the base with the most anchors the base of current.
+func (s *movedContentSearch) assignRegions(current *file) {
+	target := s.chunks[current.Digest]
+	if target == nil {
+		return
+	}
+	regions := s.listRegions(target.chunks, current.base)
+	ownCount, totalCount := s.countAnchors(current.base, target.chunks), 0
+	counts := map[object.Info]int{}
+	best, bestCount := current.base, ownCount
+	for _, next := range regions {
+		count := s.countAnchors(next.base, next.chunks)
+		totalCount += count
+		if counts[next.base] += count; counts[next.base] > bestCount {
+			best, bestCount = next.base, counts[next.base]
+		}
+	}
+	if gain := totalCount - ownCount; gain >= minRegionAnchorCount && minMovedShare*gain >= len(target.chunks)-ownCount {
+		current.base, current.regions, current.isBaseWeak = best, regions, 2*bestCount < len(target.chunks)
+	}
+}
+
+// listRegions divides chunks into regions. Chunks that match nothing belong to the region before them.
+func (s *movedContentSearch) listRegions(chunks []chunk, ownBase object.Info) (regions []region) {
+	var base, candidate object.Info
+	var start, candidateStart, candidateCount int
+	for index, current := range chunks {
+		if index > 0 && current.anchor == chunks[index-1].anchor {
+			continue // Unrelated files share padding.
+		}
+		switch owner := s.findBase(current.anchor, base, ownBase, candidate); owner {
+		case object.Info{}:
+			continue
+		case base:
+			candidate, candidateCount = object.Info{}, 0
+		case candidate:
+			candidateCount++
+		default:
+			candidate, candidateStart, candidateCount = owner, index, 1
+		}
+		if candidateCount == minRegionAnchorCount {
+			if base.Size > 0 {
+				regions, start = append(regions, region{base, chunks[start:candidateStart]}), candidateStart
+			}
+			base, candidate, candidateCount = candidate, object.Info{}, 0
+		}
+	}
+	return append(regions, region{base, chunks[start:]})
+}
+
+// findBase returns the first of preferred that has anchor, or else any base that has it, or zero.
+func (s *movedContentSearch) findBase(anchor uint64, preferred ...object.Info) object.Info {
+	index, found := s.baseIndexes[anchor]
+	if !found {
+		return object.Info{}
+	}
+	for _, base := range preferred {
+		if s.chunks[base.Digest].hasAnchor(anchor) {
+			return base
+		}
+	}
+	return s.bases[index]
+}
+
+func (s *movedContentSearch) countAnchors(base object.Info, chunks []chunk) (count int) {
+	list := s.chunks[base.Digest]
+	for _, current := range chunks {
+		if list.hasAnchor(current.anchor) {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,73 @@
+package recipe_test
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/delta/archivetest"
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+func splitContent(content []byte, size int) fileContents {
+	files := fileContents{}
+	for part := range slices.Chunk(content, size) {
+		files[fmt.Sprintf("shard-%d", len(files))] = part
+	}
+	return files
+}
+
+func TestContentThatMovesBetweenFilesIsNotSent(t *testing.T) {
+	t.Parallel()
+	original := archivetest.GenerateNoise(1, 36<<20)
+	small := original[:6<<20]
+	scattered := bytes.Clone(small)
+	for offset := 0; offset < len(scattered); offset += 2000 {
+		scattered[offset]++
+	}
+	for name, images := range map[string][2]fileContents{
+		"renamed and rotated": {{"map": original}, {"world.bin": slices.Concat(original[7<<20:], original[:7<<20])}},
+		"split":               {{"map": original}, splitContent(original, 5<<20)},
+		"joined":              {splitContent(small, 1<<20), {"map": small}},
+		"joined and edited":   {splitContent(small, 1<<20), {"map": scattered}},
+		"sharded again":       {splitContent(original, 5<<20), splitContent(original, 7<<20)},
+		"appended":            {{"map": original[:33<<20], "tile": original[33<<20:]}, {"map": original}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			registry := &object.MemoryStore{}
+			built := buildRecipe(t, registry, images[1].storeImage(t, registry), images[0].storeImage(t, registry))
+			require.Less(t, measureDownload(t, built, registry), 48<<10)
+		})
+	}
+}
+
+func TestManyRenamedFilesOfOneSizeFindTheirBases(t *testing.T) {
+	t.Parallel()
+	const fileCount, fileSize = 300, 2000
+	registry, base, target := &object.MemoryStore{}, splitContent(archivetest.GenerateNoise(1, fileCount*fileSize), fileSize), fileContents{}
+	for _, content := range base {
+		target[fmt.Sprintf("%x", content[:4])] = editContent(content)
+	}
+	built := buildRecipe(t, registry, target.storeImage(t, registry), base.storeImage(t, registry))
+	require.Less(t, measureDownload(t, built, registry), 30*fileCount)
+}
+
+func TestRandomRangesOfRemovedFilesAreRebuilt(t *testing.T) {
+	t.Parallel()
+	const baseSize = 1 << 20
+	content, random := archivetest.GenerateNoise(1, baseSize+baseSize/8), rand.New(rand.NewPCG(1, 1))
+	for range 4 {
+		registry, files := &object.MemoryStore{}, fileContents{}
+		for range 30 {
+			name, start := fmt.Sprintf("shard-%d", random.IntN(12)), random.IntN(len(content))
+			files[name] = append(files[name], content[start:min(start+1+random.IntN(120_000), len(content))]...)
+		}
+		built := buildRecipe(t, registry, files.storeImage(t, registry), splitContent(content[:baseSize], baseSize/8).storeImage(t, registry))
+		require.Less(t, measureDownload(t, built, registry), int(built.Target.TotalSize()*2/3))
+	}
+}
