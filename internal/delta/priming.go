@@ -7,7 +7,11 @@ import (
 	"github.com/wisp-registry/wisp/internal/delta/executable"
 )
 
-const primingBlockSize = 32
+const (
+	primingBlockSize = 32
+	// A smaller sample does not justify the time of a whole block.
+	minPrimingSize = primingBlockSize / 2
+)
 
 // Each unmatched byte pays for indexing this many bytes of the base.
 const (
@@ -67,7 +71,7 @@ func (f *fileCoder) indexBytes(start, end, stride int) {
 // The content that they replace is the best available sample of them.
 func (f *fileCoder) primeModel(length int) {
 	size := min(length*f.primingFactor, f.primingBudget)
-	if size <= 0 {
+	if size < minPrimingSize {
 		return
 	}
 	start := max(f.getBaseOffset()-max(size-length, 0)/2, 0)

@@ -135,7 +135,7 @@ func (s *stream) reserveTables(fileSize, symbolCount, occurrenceCount int) {
 	if size := min(1<<quantize(s.symbolCount*modelBytesPerSymbol|1<<18), s.maxModelSize); size > s.modelSize {
 		s.modelSize = min(max(size, 16*s.modelSize), s.maxModelSize)
 		s.symbols.Resize(s.modelSize)
-		s.flags.Resize(min(s.modelSize/4, 2048<<10))
+		s.flags.Resize(min(s.modelSize/4, 2<<20))
 		s.shifts = arith.MakeTable[shiftEntry](min(s.modelSize/32, 1<<17))
 	}
 	if count := min(1<<quantize(2*(s.symbolCount+occurrenceCount)|1<<14), s.maxOccurrenceCount); count > len(s.occurrences) {
