@@ -13,6 +13,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/gc"
 	"github.com/wisp-registry/wisp/internal/registry/ingest"
 	"github.com/wisp-registry/wisp/internal/registry/lease"
+	"github.com/wisp-registry/wisp/internal/registry/listingcache"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 	"github.com/wisp-registry/wisp/internal/registry/planner"
@@ -40,6 +41,7 @@ func (n *Node) openServices(ctx context.Context, router *access.Router) error {
 	n.Collector.RegisterRoutes(router)
 	backup.Service{ClusterID: n.config.ClusterID, Metadata: n.Metadata, Packs: n.Packs, Collector: n.Collector}.RegisterRoutes(router)
 	ingest.New(n.Metadata, n.Packs).RegisterRoutes(router)
+	n.Collector.AddRootProvider(listingcache.Register(router, n.Metadata, n.Packs))
 	ociService := distribution.NewService(distribution.Config{Metadata: n.Metadata, Packs: n.Packs, Logger: n.logger, KeepsOriginalLayers: n.config.KeepsOriginalLayers})
 	n.deferStop(ociService.Close)
 	ociService.RegisterRoutes(router)

@@ -1,0 +1,45 @@
+package push
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/ociimage"
+	"github.com/wisp-registry/wisp/internal/ociimage/ocitest"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+)
+
+func TestListingsAreSharedOnlyWithinOneToken(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	owner, other := cluster.NewClient(cluster.CreateToken(protocol.ScopePush, "")), cluster.NewClient(cluster.AdminToken)
+	location := ocitest.BuildSource(t, buildRandomLayer(t, 1, 3, minSharedLayerSize/2))
+	source, err := ociimage.Open(t.Context(), location, "")
+	require.NoError(t, err)
+	key := source.Images[0].Layers[0].(*ociimage.BlobLayer).GetListingKey()
+	ownerCache, otherCache := newSharedCache(owner, nil, source.Images), newSharedCache(other, nil, source.Images)
+
+	expected := pushAndVerify(t, cluster, owner, location)
+	_, err = cluster.Nodes[0].Collector.CollectGarbage(t.Context(), protocol.CollectionRequest{})
+	require.NoError(t, err)
+	require.Len(t, ownerCache.GetListing(t.Context(), key).Changes, 3)
+	require.Equal(t, Result{Digest: expected.Digest, Sequence: 2}, pushAndVerify(t, cluster, owner, location))
+
+	// A push without new files shares a listing only once the layer recurs.
+	require.Zero(t, pushAndVerify(t, cluster, other, location).UploadedBytes)
+	require.Nil(t, otherCache.GetListing(t.Context(), key))
+	require.Positive(t, pushAndVerify(t, cluster, other, location).UploadedBytes)
+	require.NotNil(t, otherCache.GetListing(t.Context(), key))
+
+	foreign, err := otherCache.sealListing(key, &ociimage.Listing{})
+	require.NoError(t, err)
+	_, err = client.Call(t.Context(), other, protocol.PutListings, protocol.PutListingsRequest{
+		Listings: []protocol.NamedListing{{Name: ownerCache.deriveName(key), Content: foreign}},
+	})
+	require.NoError(t, err)
+	require.Equal(t, expected.Digest, pushAndVerify(t, cluster, owner, location).Digest)
+	require.Len(t, ownerCache.GetListing(t.Context(), key).Changes, 3)
+}
