@@ -157,6 +157,16 @@ func (i *etcdInstance) isServing() bool {
 	return i.hasLeader() && i.isEstablished.Load() && i.isVoter()
 }
 
+// hasCaughtUp reports whether the member has applied every entry that was committed before it started. etcd proves
+// that with a proposal, but repeats one that a leader change dropped only after 6 seconds. A read proves it too.
+func (i *etcdInstance) hasCaughtUp(ctx context.Context) bool {
+	if isClosed(i.ReadyNotify()) {
+		return true
+	}
+	_, err := i.readMemberIDs(ctx)
+	return err == nil
+}
+
 // readMemberIDs maps node names to Raft IDs. The read is linearizable, so its success proves a quorum.
 func (i *etcdInstance) readMemberIDs(ctx context.Context) (map[string]uint64, error) {
 	if !i.hasLeader() {

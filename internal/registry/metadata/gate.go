@@ -114,7 +114,7 @@ func chooseSource(states []memberState) (source memberState, isFound bool) {
 
 // completeJoin promotes a learner that has caught up, and notes when its generation is established.
 func (m *EmbeddedMember) completeJoin(ctx context.Context, instance *etcdInstance) {
-	if !isClosed(instance.ReadyNotify()) {
+	if !instance.hasCaughtUp(ctx) {
 		return
 	}
 	if !instance.isVoter() {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 
 	"github.com/wisp-registry/wisp/internal/registry/metadata/raftlog"
 )
@@ -41,5 +42,35 @@ func TestRecoveryRule(t *testing.T) {
 		} else {
 			require.ErrorContains(t, err, test.expected, test)
 		}
+	}
+}
+
+func TestElectionNeedsAMajorityOfRunningVoters(t *testing.T) {
+	t.Parallel()
+	// voterViews has the voters that each running member 1, 2, ... knows, or nil for a stopped member.
+	for name, test := range map[string]struct {
+		voterViews              [][]types.ID
+		isForming, isSuperseded bool
+		expected                bool
+	}{
+		"two of three voters":                   {voterViews: [][]types.ID{{1, 2, 3}, {1, 2, 3}, nil}, expected: true},
+		"a learner and one of two voters":       {voterViews: [][]types.ID{{2, 3}, {2, 3}, nil}},
+		"promotion that only its learner knows": {voterViews: [][]types.ID{{1, 2, 3}, {2, 3}, nil}},
+		"a learner and two of four voters":      {voterViews: [][]types.ID{{2, 3, 4, 5}, {2, 3, 4, 5}, {2, 3, 4, 5}, nil, nil}},
+		"no running member":                     {voterViews: [][]types.ID{nil, nil, nil}},
+		"new generation":                        {voterViews: [][]types.ID{{1}, nil, nil}, isForming: true, expected: true},
+		"new generation without its voter":      {voterViews: [][]types.ID{nil, {1}, {1}}, isForming: true},
+		"superseded new generation":             {voterViews: [][]types.ID{{1}, nil, nil}, isForming: true, isSuperseded: true},
+	} {
+		states := make([]memberState, len(test.voterViews))
+		for index, voterIDs := range test.voterViews {
+			state := &states[index]
+			if state.Position.Generation = 1; voterIDs != nil {
+				state.RunningID, state.VoterIDs, state.IsEstablished = types.ID(index+1), voterIDs, !test.isForming
+			} else if test.isSuperseded {
+				state.PromisedGeneration = 2
+			}
+		}
+		require.Equal(t, test.expected, isElectionPossible(states), name)
 	}
 }
