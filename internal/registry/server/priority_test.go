@@ -25,7 +25,7 @@ func TestOnlyDownloadsWaitAndOnlyWhileSaturated(t *testing.T) {
 		isSaturated   bool
 		expectedDelay time.Duration
 	}{
-		{protocol.ReadPart.Path, true, stepBurstCount * time.Second / minStepRate},
+		{protocol.ReadPart.Path, true, drainTimeout + stepBurstCount*time.Second/minStepRate},
 		{protocol.ReadPart.Path, false, 0},
 		{protocol.Resolve.Path, true, 0},
 	} {
