@@ -101,7 +101,7 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 		EstimateFraction: r.transfers.EstimateFraction,
 		Mesh:             r.mesh, Registry: r.registry, Store: imageStore, Trust: trust, HolderTimeout: config.HolderTimeout, Logger: config.Logger,
 		TrustKeeper: r.trustKeeper,
-		Site:        r.enrollment.Site, IsIsolated: config.IsIsolated,
+		Site:        r.enrollment.Site, IsIsolated: config.IsIsolated, FormerNames: r.enrollment.FormerNames,
 	})
 	if err != nil {
 		return nil, err

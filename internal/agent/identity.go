@@ -10,10 +10,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/durable"
@@ -120,6 +122,7 @@ func (i *identity) requestEnrollment(ctx context.Context, config Config) (protoc
 	if address, err := netip.ParseAddrPort(config.ListenAddress); err == nil && address.Port() != 0 && !address.Addr().IsUnspecified() {
 		request.Address = address.String()
 	}
+	request.StoreLocation = computeStoreLocation(config)
 	request.TokenSeed = object.ComputeDigest(append([]byte("wisp.token-seed.v1"), i.KeySeed...))
 	config.Registry.Roots = i.selectRegistryRoots(config.Registry.Roots)
 	registry, err := client.New(config.Registry)
@@ -128,6 +131,27 @@ func (i *identity) requestEnrollment(ctx context.Context, config Config) (protoc
 	}
 	defer registry.Close()
 	return client.Call(ctx, registry, protocol.Enroll, request)
+}
+
+// computeStoreLocation returns protocol.EnrollRequest.StoreLocation, or zero if it is unknown. Cloned system images
+// share host names and machine IDs, so it uses the globally unique MAC addresses or, without any, the boot ID.
+func computeStoreLocation(config Config) object.Digest {
+	directory, pathError := filepath.Abs(config.DataDirectory)
+	interfaces, listError := net.Interfaces()
+	bootID, readError := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if cmp.Or(pathError, listError, readError) != nil {
+		return object.Digest{}
+	}
+	const macSize, locallyAdministeredBit = 6, 2
+	var addresses []string
+	for _, adapter := range interfaces {
+		if address := adapter.HardwareAddr; len(address) == macSize && address[0]&locallyAdministeredBit == 0 {
+			addresses = append(addresses, address.String())
+		}
+	}
+	slices.Sort(addresses)
+	machine := cmp.Or(strings.Join(addresses, ","), string(bootID))
+	return object.ComputeDigest(protocol.Marshal([]string{machine, getDefaultName(), config.Name, directory}))
 }
 
 // getDefaultName returns the host name. The registry appends a suffix to a name that another robot holds.

@@ -51,6 +51,8 @@ type EnrollRequest struct {
 	Address string `cbor:"3,keyasint,omitempty"`
 	// TokenSeed is a secret of the robot, without which a leaked signing key would reveal its token.
 	TokenSeed object.Digest `cbor:"4,keyasint,omitzero"`
+	// StoreLocation identifies the machine and the data directory, and outlives the directory's content.
+	StoreLocation object.Digest `cbor:"5,keyasint,omitzero"`
 }
 
 // Enrollment is a robot's identity.
@@ -66,4 +68,6 @@ type Enrollment struct {
 	PeerAddresses []string `cbor:"6,keyasint,omitempty"`
 	// Update has the chain that leads to Trust, and the site's revoked robots.
 	Update TrustUpdate `cbor:"7,keyasint,omitzero"`
+	// FormerNames are the site's other enrollments with the same StoreLocation. Their stores no longer exist.
+	FormerNames []string `cbor:"8,keyasint,omitempty"`
 }

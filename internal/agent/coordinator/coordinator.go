@@ -40,6 +40,8 @@ type Config struct {
 	HolderTimeout time.Duration
 	// Site is the name of the robot's site, or empty.
 	Site string
+	// FormerNames is as in protocol.Enrollment.
+	FormerNames []string
 	// IsIsolated is as in protocol.LeaseRequest.
 	IsIsolated bool
 	// EstimateFraction returns the downloaded share of a plan.
@@ -83,6 +85,7 @@ func New(config Config) (*Coordinator, error) {
 	c := &Coordinator{config: config, startTime: time.Now(), stepTimer: time.NewTimer(0), snapshot: Snapshot{Tags: tags}}
 	c.machine = site.NewMachine(site.Config{
 		HolderTimeout: config.HolderTimeout,
+		FormerNames:   config.FormerNames,
 		IsStandalone:  config.Mesh == nil,
 		Random:        rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})

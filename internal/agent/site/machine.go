@@ -33,6 +33,8 @@ const (
 type Config struct {
 	// HolderTimeout is how long a leader waits for unreachable robots before it downloads their bytes again.
 	HolderTimeout time.Duration
+	// FormerNames are the names that this robot had before its store was deleted. It does not wait for them.
+	FormerNames []string
 	// IsStandalone makes the robot a permanent leader without a lease, for a pull outside of a site.
 	IsStandalone bool
 	// Random supplies the jitter of retries.

@@ -56,7 +56,7 @@ func (m *Machine) findTransfer(manifest object.Digest) protocol.Transfer {
 // whose holders are unreachable is kept unchanged until the holder timeout ends.
 func (m *Machine) updateTransfers(now time.Duration, view View, decision *Decision) {
 	current, proposal := view.selectCurrent(), view[0].Proposal
-	names := current.ListNames()
+	names := append(current.ListNames(), m.config.FormerNames...)
 	if proposal.Epoch != m.lease.Epoch || len(proposal.Holders) == 0 {
 		proposal = HolderProposal{}
 	}

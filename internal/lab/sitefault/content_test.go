@@ -126,3 +126,12 @@ func TestRobotsWithClockIn1970EnrollAndUpdate(t *testing.T) {
 	s.requirePayload(4 * mebibyte)
 	require.Contains(t, s.readLog(s.robots[0]), "1970-01-0")
 }
+
+func TestWipedRobotDoesNotWaitForItsFormerIdentity(t *testing.T) {
+	s := startSite(t, 1, "--holder-timeout", "1h")
+	r := s.robots[0]
+	s.cutPower(r)
+	require.NoError(t, r.disk.WipeFilesystem())
+	s.restorePower(r)
+	s.requireImage(r)
+}

@@ -27,6 +27,8 @@ type Robot struct {
 	// Address is the LAN host:port of the latest enrollment, or empty.
 	Address string `cbor:"4,keyasint,omitempty"`
 	TokenID string `cbor:"5,keyasint"`
+	// StoreLocation is as in protocol.EnrollRequest.
+	StoreLocation object.Digest `cbor:"6,keyasint,omitzero"`
 }
 
 // ListRobots returns the robots of site, or of all sites if it is empty, whose tokens are not revoked.
@@ -58,7 +60,7 @@ func (s *Store) EnrollRobot(ctx context.Context, site string, request protocol.E
 			return 0, err
 		}
 		token = s.deriveRobotToken(site, name, request)
-		robot = Robot{Site: site, Name: name, PublicKey: request.PublicKey, Address: request.Address}
+		robot = Robot{Site: site, Name: name, PublicKey: request.PublicKey, Address: request.Address, StoreLocation: request.StoreLocation}
 		if err := s.prepareRobotToken(ctx, &transaction, &robot, protocol.HashToken(token)); err != nil {
 			return 0, err
 		}

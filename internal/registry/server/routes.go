@@ -78,6 +78,9 @@ func (n *Node) enrollRobot(ctx context.Context, request protocol.EnrollRequest) 
 		if peer.Name != robot.Name && peer.Address != "" {
 			enrollment.PeerAddresses = append(enrollment.PeerAddresses, peer.Address)
 		}
+		if peer.Name != robot.Name && peer.StoreLocation == robot.StoreLocation && !robot.StoreLocation.IsZero() {
+			enrollment.FormerNames = append(enrollment.FormerNames, peer.Name)
+		}
 	}
 	return enrollment, err
 }
