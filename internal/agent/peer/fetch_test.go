@@ -110,7 +110,7 @@ func TestObjectsAreFoundAndFetchedAcrossPeers(t *testing.T) {
 	source, objects := generateObjects(300)
 	client := startSite(t, source.selectObjects(objects[:150]), testSource{}, source.selectObjects(objects[100:290]))[0]
 
-	actual, err := client.FindMissing(t.Context(), listDigests(objects))
+	actual, _, err := client.FindMissing(t.Context(), listDigests(objects))
 	require.NoError(t, err)
 	require.Equal(t, listDigests(objects[290:]), actual)
 	objects[0].Size = 0 // unknown

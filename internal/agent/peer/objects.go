@@ -26,9 +26,9 @@ var (
 	readObjectsRoute = protocol.NewRoute[[]object.Digest, protocol.Stream]("peer/read-objects", "")
 )
 
-// FindMissing returns the digests that no responsive, trusted member holds, in their original order. The error is
-// that of ctx.
-func (m *Mesh) FindMissing(ctx context.Context, digests []object.Digest) ([]object.Digest, error) {
+// FindMissing returns the digests that no responsive, trusted member holds, in their original order, and the
+// members whose answers are complete or are not needed. The error is that of ctx.
+func (m *Mesh) FindMissing(ctx context.Context, digests []object.Digest) (missing []object.Digest, searchedMembers []string, err error) {
 	queryContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	search := &objectSearch{missing: make(map[object.Digest]bool, len(digests))}
@@ -37,12 +37,18 @@ func (m *Mesh) FindMissing(ctx context.Context, digests []object.Digest) ([]obje
 	}
 	batches := slices.Collect(slices.Chunk(digests, findBatchCount))
 	var group sync.WaitGroup
-	for _, member := range slices.DeleteFunc(m.Members(), Member.IsDistrusted) {
+	members := m.Members()
+	hasFailed := make([]bool, len(members))
+	for memberIndex, member := range members {
+		if member.IsDistrusted() {
+			continue
+		}
 		group.Go(func() {
 			// Each member gets another order, so an object that many members hold is queried about once.
 			for _, index := range rand.Perm(len(batches)) {
 				if err := m.queryMember(queryContext, member.Name, search, batches[index]); err != nil {
 					m.logger.Debug("find objects", "peer", member.Name, "error", err)
+					hasFailed[memberIndex] = true
 					return
 				}
 			}
@@ -52,7 +58,12 @@ func (m *Mesh) FindMissing(ctx context.Context, digests []object.Digest) ([]obje
 		})
 	}
 	group.Wait()
-	return search.filterMissing(digests), ctx.Err()
+	for index, member := range members {
+		if !hasFailed[index] {
+			searchedMembers = append(searchedMembers, member.Name)
+		}
+	}
+	return search.filterMissing(digests), searchedMembers, ctx.Err()
 }
 
 func (m *Mesh) queryMember(ctx context.Context, member string, search *objectSearch, batch []object.Digest) error {

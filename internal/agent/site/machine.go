@@ -129,7 +129,7 @@ func (m *Machine) HandleDecision(decision protocol.LeaseDecision) {
 		return
 	}
 	if m.lease.Role != RoleLeader || m.lease.Epoch != decision.Epoch {
-		m.download, m.transfers, m.holderDeadlines, m.grantTime = Target{}, decision.Transfers, nil, 0
+		m.download, m.transfers, m.holderDeadlines, m.grantTime = Target{}, m.removeFormerNames(decision.Transfers), nil, 0
 		m.maxExposedBytes = 0
 		clear(m.failures)
 	}

@@ -180,3 +180,22 @@ func TestEvictingExcessManifestsMakesBasesExhaustive(t *testing.T) {
 	require.True(t, isExhaustive)
 	require.Zero(t, view.CountExcessManifests())
 }
+
+func TestLeaderWaitsForOtherHoldersButNotForItsFormerNames(t *testing.T) {
+	t.Parallel()
+	for holder, expected := range map[string]site.Target{"a-1": testTarget, "b": {}} {
+		machine := site.NewMachine(site.Config{HolderTimeout: time.Hour, FormerNames: []string{"a", "a-1"}})
+		machine.HandleDecision(protocol.LeaseDecision{IsGranted: true, Epoch: 1, Transfers: []protocol.Transfer{{Manifest: testTarget.Manifest, Holders: []string{"a", holder}}}})
+		require.Equal(t, expected, machine.Step(0, site.View{newRequester("a-2", testTarget)}).Download)
+	}
+}
+
+func TestPlanMustConsiderAHolderOfEachBase(t *testing.T) {
+	t.Parallel()
+	bases := []object.Digest{otherTarget.Manifest}
+	view, transfers := site.View{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d", Manifests: bases}}, []protocol.Transfer{{Manifest: bases[0], Holders: []string{"b"}}}
+	for peer, expected := range map[string]bool{"b": true, "c": false, "d": true} {
+		require.Equal(t, expected, view.CoversTransfers(transfers, testTarget, bases, []string{peer}), peer)
+	}
+	require.True(t, view.CoversTransfers(transfers, testTarget, nil, nil))
+}

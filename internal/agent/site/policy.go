@@ -105,6 +105,16 @@ func (v View) ListBases(repository string) (bases []object.Digest, isExhaustive 
 	return set.digests, isExhaustive
 }
 
+// CoversTransfers reports whether view[0] and peers include a holder of each of transfers that is the download
+// of target, of its previous version or of one of bases.
+func (v View) CoversTransfers(transfers []protocol.Transfer, target Target, bases []object.Digest, peers []string) bool {
+	isIncluded := func(name string) bool { return name == v[0].Name || slices.Contains(peers, name) }
+	return !slices.ContainsFunc(transfers, func(transfer protocol.Transfer) bool {
+		return (target.mayShareFiles(transfer) || slices.Contains(bases, transfer.Manifest)) &&
+			!slices.ContainsFunc(slices.Concat(transfer.Holders, v.ListHolders(transfer.Manifest)), isIncluded)
+	})
+}
+
 // ListCommonCodecs returns the codecs that every member decodes, so that any of them can take over.
 func (v View) ListCommonCodecs() []uint8 {
 	return slices.DeleteFunc(slices.Clone(v[0].Codecs), func(codec uint8) bool {

@@ -43,6 +43,15 @@ func (m *Machine) proposeTransfers(decision *Decision) {
 	decision.possibleRecords, decision.maxExposedBytes = m.possibleRecords, m.maxExposedBytes
 }
 
+// removeFormerNames returns a copy of transfers without the holders that Config.FormerNames lists.
+func (m *Machine) removeFormerNames(transfers []protocol.Transfer) []protocol.Transfer {
+	transfers = slices.Clone(transfers)
+	for index, transfer := range transfers {
+		transfers[index].Holders = slices.DeleteFunc(slices.Clone(transfer.Holders), func(name string) bool { return slices.Contains(m.config.FormerNames, name) })
+	}
+	return transfers
+}
+
 func (m *Machine) findTransfer(manifest object.Digest) protocol.Transfer {
 	for _, transfer := range m.transfers {
 		if transfer.Manifest == manifest {
@@ -56,7 +65,7 @@ func (m *Machine) findTransfer(manifest object.Digest) protocol.Transfer {
 // whose holders are unreachable is kept unchanged until the holder timeout ends.
 func (m *Machine) updateTransfers(now time.Duration, view View, decision *Decision) {
 	current, proposal := view.selectCurrent(), view[0].Proposal
-	names := append(current.ListNames(), m.config.FormerNames...)
+	names := current.ListNames()
 	if proposal.Epoch != m.lease.Epoch || len(proposal.Holders) == 0 {
 		proposal = HolderProposal{}
 	}

@@ -64,6 +64,10 @@ type download struct {
 	// bases keeps the bases of the plan on this robot, in case their other holders leave.
 	bases  *workspace
 	window *site.Window
+	// previousBases has the bases of the plans that were executed.
+	previousBases []object.Digest
+	// searchDeadline ends the wait for a holder that does not answer, or is zero.
+	searchDeadline time.Time
 }
 
 // downloadTarget runs until the download fails, or is deselected, which includes its success.
@@ -105,6 +109,9 @@ func (d *download) runPlans(ctx context.Context) error {
 		if err := d.executePlan(ctx, current); err != nil {
 			return err
 		}
+		d.previousBases = slices.Concat(d.previousBases, current.Plan().Bases)
+		slices.SortFunc(d.previousBases, object.Digest.Compare)
+		d.previousBases = slices.Compact(d.previousBases)
 		if planCount > 1 {
 			if err := notify.Sleep(ctx, delays.NextBackOff()); err != nil {
 				return err

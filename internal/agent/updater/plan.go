@@ -23,7 +23,10 @@ const (
 	maxSearchInterval = 30 * time.Second
 )
 
-var errNothingMissing = errors.New("the site holds every file")
+var (
+	errNothingMissing    = errors.New("the site holds every file")
+	errHolderNotSearched = errors.New("a robot that may hold files has not answered")
+)
 
 // resumePlan returns the plan that the lease records, or else the last one that a robot stores.
 func (d *download) resumePlan(ctx context.Context) (*transfer.Transfer, error) {
@@ -38,10 +41,10 @@ func (d *download) resumePlan(ctx context.Context) (*transfer.Transfer, error) {
 	return nil, transfer.ErrNotFound
 }
 
-// createPlan requests a plan for what no robot of the site holds. It waits while that is nothing.
+// createPlan requests a plan for what no robot of the site holds. It waits while that is nothing, or is unknown.
 func (d *download) createPlan(ctx context.Context, isFirst bool) (*transfer.Transfer, error) {
 	request, err := d.buildPlanRequest(ctx, isFirst)
-	for delays := newBackoff(maxSearchInterval); errors.Is(err, errNothingMissing); {
+	for delays := newBackoff(maxSearchInterval); errors.Is(err, errNothingMissing) || errors.Is(err, errHolderNotSearched); {
 		if err = notify.Sleep(ctx, delays.NextBackOff()); err == nil {
 			request, err = d.buildPlanRequest(ctx, false)
 		}
@@ -82,7 +85,7 @@ func (d *download) buildPlanRequest(ctx context.Context, isFirst bool) (protocol
 	// A superseded plan may have delivered files, and an identical request may yield that plan again.
 	isReplacement := slices.ContainsFunc(view[0].Plans, func(plan site.Plan) bool { return plan.Manifest == d.target.Manifest && view.IsPlanSuperseded(plan.ID) })
 	if isFirst && isExhaustive && !isReplacement {
-		return request, nil
+		return request, d.checkHoldersSearched(view.ListPeerNames())
 	}
 	request.Mode, request.Bases = protocol.PlanContentOnly, bases[:min(len(bases), maxDeltaBases)]
 	var err error
@@ -101,8 +104,9 @@ func (d *download) findSiteContent(ctx context.Context) (protocol.IndexSet, erro
 	objects := targetManifest.Objects()
 	missing, err := d.bases.Reserve(ctx, store.ListDigests(objects))
 	missing = slices.DeleteFunc(missing, d.config.Objects.HasObject)
+	var searchedPeers []string
 	if err == nil && d.config.Mesh != nil {
-		missing, err = d.config.Mesh.FindMissing(ctx, missing)
+		missing, searchedPeers, err = d.config.Mesh.FindMissing(ctx, missing)
 	}
 	if err != nil {
 		return nil, err
@@ -110,8 +114,28 @@ func (d *download) findSiteContent(ctx context.Context) (protocol.IndexSet, erro
 	if len(missing) == 0 {
 		return nil, errNothingMissing
 	}
+	if err := d.checkHoldersSearched(searchedPeers); err != nil {
+		return nil, err
+	}
 	isMissing := newDigestSet(missing)
 	return protocol.NewIndexSet(len(objects), func(index int) bool { return !isMissing[objects[index].Digest] }), nil
+}
+
+// checkHoldersSearched fails, for at most the holder timeout, if a plan that considers only this robot and
+// searchedPeers may repeat recorded bytes. A failed peer stays in the view until its heartbeat times out.
+func (d *download) checkHoldersSearched(searchedPeers []string) error {
+	snapshot := d.coordinator.Snapshot()
+	if snapshot.View.CoversTransfers(snapshot.Decision.Transfers, d.target, d.previousBases, searchedPeers) {
+		d.searchDeadline = time.Time{}
+		return nil
+	}
+	if d.searchDeadline.IsZero() {
+		d.searchDeadline = time.Now().Add(d.config.HolderTimeout)
+	} else if time.Now().After(d.searchDeadline) {
+		return nil
+	}
+	d.coordinator.ReportMissingBases(d.target.Manifest, d.previousBases)
+	return errHolderNotSearched
 }
 
 // obtainBases copies the bases of a plan to this robot. It yields the manifest of a PlanManifestOnly.
