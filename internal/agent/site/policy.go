@@ -10,9 +10,9 @@ import (
 const (
 	// WindowSize limits the bytes that the leader has requested and that no other robot has synced. The rest
 	// of the 1 MiB that a leader's failure may cost is for the successor's handshake and descriptors.
-	WindowSize = 15 * protocol.SegmentSize
+	WindowSize = 960 << 10
 	// MaxRequestSize limits one range request.
-	MaxRequestSize = 4 * protocol.SegmentSize
+	MaxRequestSize = 256 << 10
 	// maxSlowLeaderCount is the number of slow leaders after which the uplink itself is taken to be slow.
 	maxSlowLeaderCount = 2
 	// maxSiteManifestCount leaves room among the bases of a plan for updates that finish before a collection.

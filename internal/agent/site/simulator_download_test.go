@@ -49,7 +49,7 @@ func (s segmentSet) count() (count int) {
 	return count
 }
 
-func (s segmentSet) countBytes() int64 { return int64(s.count()) * protocol.SegmentSize }
+func (s segmentSet) countBytes() int64 { return int64(s.count()) * segmentSize }
 
 func (s segmentSet) listFirst(maxCount int) (indexes []int) {
 	for wordIndex, word := range s {
@@ -111,8 +111,8 @@ func (s *simulation) stepDownload(r *simulatedRobot, view site.View, decision si
 		d.isStarted, s.attempt = true, segmentSet{}
 		s.attemptCount++
 	}
-	for _, index := range simulatedSegments[version].subtract(held).subtract(d.requested).listFirst(requestableCount) {
-		r.machine.HandleRequest(protocol.SegmentSize)
+	for _, index := range simulatedSegments[version].subtract(held).subtract(d.requested).listFirst(requestableCount * protocol.SegmentSize / segmentSize) {
+		r.machine.HandleRequest(segmentSize)
 		d.requested.add(index)
 		d.inFlight, s.attempt = append(d.inFlight, index), d.requested
 		s.downloadedCount++
@@ -123,7 +123,7 @@ func (s *simulation) stepDownload(r *simulatedRobot, view site.View, decision si
 func (s *simulation) measureReplication(r *simulatedRobot) (state site.Replication, held segmentSet) {
 	d, held := &r.download, r.stored
 	state = site.Replication{
-		InFlightBytes: int64(len(d.inFlight)) * protocol.SegmentSize, LocalBytes: r.stored.countBytes(),
+		InFlightBytes: int64(len(d.inFlight)) * segmentSize, LocalBytes: r.stored.countBytes(),
 		Robots: map[string]site.Replica{r.name: {LagBytes: r.stored.subtract(r.synced).countBytes()}},
 		IsCopied: func(name string) bool {
 			return slices.ContainsFunc(r.contacts, func(peer contact) bool { return peer.member.Name == name && r.stored.includes(peer.synced) })

@@ -8,15 +8,16 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/object"
-	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/lease"
 )
 
 const (
 	tickDuration = 250 * time.Millisecond
+	// segmentSize is the unit of the tests, a multiple of protocol.SegmentSize.
+	segmentSize = 64 << 10
 	// The second version of the tag consists of segmentCount segments, and the first of a prefix of them.
 	segmentCount, firstSegmentCount = 400, 150
-	windowSegments                  = site.WindowSize / protocol.SegmentSize
+	windowSegments                  = site.WindowSize / segmentSize
 	// leaseLatency is two handshakes and a request, and probeLatency the wait for a holder that does not answer.
 	leaseLatency, probeLatency = 2 * time.Second, 2500 * time.Millisecond
 	// detectionLatency is the time for which a peer's last state outlives its reachability.

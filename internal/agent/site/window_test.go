@@ -35,18 +35,18 @@ func newTestLeader(lags map[string]int64, recordedHolders ...string) *testLeader
 // fillWindow requests as many segments as the window allows, and returns their number.
 func (l *testLeader) fillWindow() (requestedCount int) {
 	var view site.View
-	state := site.Replication{LocalBytes: l.storedCount * protocol.SegmentSize, Robots: map[string]site.Replica{}, IsCopied: func(string) bool { return l.isCopied }}
+	state := site.Replication{LocalBytes: l.storedCount * segmentSize, Robots: map[string]site.Replica{}, IsCopied: func(string) bool { return l.isCopied }}
 	for _, name := range slices.Sorted(maps.Keys(l.lags)) {
 		member := newRequester(name, testTarget)
 		member.Plans, member.ObservedEpoch, member.Proposal = []site.Plan{testPlan}, l.observedEpoch, l.proposal
-		view, state.Robots[name] = append(view, member), site.Replica{LagBytes: l.lags[name] * protocol.SegmentSize}
+		view, state.Robots[name] = append(view, member), site.Replica{LagBytes: l.lags[name] * segmentSize}
 	}
 	for count := -1; count != 0; requestedCount += count {
-		state.InFlightBytes = l.inFlightCount * protocol.SegmentSize
+		state.InFlightBytes = l.inFlightCount * segmentSize
 		count, l.proposal = l.window.Step(view, l.machine.Step(time.Second, view), state)
-		view[0].Proposal = l.proposal
+		view[0].Proposal, count = l.proposal, count*protocol.SegmentSize/segmentSize
 		l.decision = l.machine.Step(time.Second, view)
-		l.machine.HandleRequest(int64(count) * protocol.SegmentSize)
+		l.machine.HandleRequest(int64(count) * segmentSize)
 		l.inFlightCount += int64(count)
 	}
 	return requestedCount
