@@ -111,17 +111,22 @@ func buildBundles(ctx context.Context, source object.Source, target *manifest.Ma
 	files := listMissingFiles(target, bases, isExcluded)
 	slices.SortStableFunc(files, func(left, right *file) int { return cmp.Compare(left.fileType, right.fileType) })
 	var group grouper
+	var chunks map[object.Digest]*chunkList
+	var deltas, dependents []piece
 	hasDelta := slices.Contains(codecs, bundle.CodecDelta)
 	if hasDelta {
-		chunks := selectFileBases(ctx, source, files, target, bases)
+		chunks = selectFileBases(ctx, source, files, target, bases)
 		// Bundles are sent in order. With large files last, robots decode the others while those are encoded.
 		ordered := slices.SortedStableFunc(slices.Values(files), func(left, right *file) int {
 			return cmp.Compare(min(left.Size/maxBundleCapacity, 1), min(right.Size/maxBundleCapacity, 1))
 		})
-		group.addDeltas(splitter{source, slices.Contains(codecs, bundle.CodecContainer), chunks}.splitFiles(ctx, ordered))
+		pieces := splitter{source, slices.Contains(codecs, bundle.CodecContainer), chunks}.splitFiles(ctx, ordered)
+		deltas, dependents = separateDependents(files, pieces)
 	}
+	group.addDeltas(deltas)
 	files = slices.DeleteFunc(files, func(current *file) bool { return current.base.Size > 0 })
-	group.addNewFiles(splitNewFiles(ctx, source, files, hasDelta), len(bases) == 0)
+	group.addNewFiles(splitNewFiles(ctx, source, files, chunks, hasDelta), len(bases) == 0)
+	group.addDependents(dependents)
 	if len(group.bundles) > maxBundleCount {
 		return nil, fmt.Errorf("build recipe: the missing files exceed the limit of %d bundles", maxBundleCount)
 	}

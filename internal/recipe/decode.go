@@ -27,7 +27,7 @@ func computeTableLimit(objectCount, bundleCount int) int {
 // Decode parses an encoded recipe. root is the trusted root digest of the target manifest, and bases
 // corresponds to Recipe.Bases. The result does not retain data or the entry lists of bases.
 func Decode(data []byte, root object.Digest, bases []*manifest.Manifest) (*Update, error) {
-	update := &Update{root: root}
+	update := &Update{root: root, siblingExtents: map[object.Digest]bundle.Extent{}}
 	if err := update.decodeRecipe(wire.NewReader(data), bases); err != nil {
 		return nil, fmt.Errorf("decode recipe: %w", err)
 	}
@@ -49,7 +49,7 @@ func (u *Update) decodeRecipe(input *wire.Reader, bases manifest.Bases) (err err
 	if err := input.CheckEnd(); err != nil {
 		return err
 	}
-	decoder := itemDecoder{Update: u, table: table, bases: bases, objectIndex: -1, isStarted: make([]bool, objectCount), isBase: map[object.Digest]bool{}}
+	decoder := itemDecoder{Update: u, table: table, bases: bases, objectIndex: -1, groupCounts: make([]int, objectCount), isBase: map[object.Digest]bool{}}
 	for index := range bundleCount {
 		if err := decoder.decodeBundle(); err != nil {
 			return fmt.Errorf("bundle %d: %w", index, err)
@@ -71,8 +71,10 @@ type itemDecoder struct {
 	objectIndex   int
 	offset        int64
 	completeCount int
-	isStarted     []bool
-	isBase        map[object.Digest]bool
+	// groupCounts holds, for each object, the number of groups when it started, or zero.
+	groupCounts []int
+	isBase      map[object.Digest]bool
+	siblingSize int64
 }
 
 func (d *itemDecoder) decodeBundle() error {
@@ -97,17 +99,17 @@ func (d *itemDecoder) decodeBundle() error {
 
 func (d *itemDecoder) startObject(group *bundleGroup, flags int) error {
 	if d.objectIndex++; flags&flagSeek != 0 {
-		d.objectIndex = int(d.table.ReadRelative(int64(d.objectIndex), int64(len(d.isStarted)-1)))
-	} else if d.objectIndex == len(d.isStarted) {
+		d.objectIndex = int(d.table.ReadRelative(int64(d.objectIndex), int64(len(d.groupCounts)-1)))
+	} else if d.objectIndex == len(d.groupCounts) {
 		d.table.SetError(fmt.Errorf("object %d does not exist", d.objectIndex))
 	}
 	if err := d.table.Err(); err != nil {
 		return err
 	}
-	if d.isStarted[d.objectIndex] {
+	if d.groupCounts[d.objectIndex] > 0 {
 		return fmt.Errorf("object %d is bundled twice", d.objectIndex)
 	}
-	d.isStarted[d.objectIndex] = true
+	d.groupCounts[d.objectIndex] = len(d.groups)
 	group.objectIndexes = append(group.objectIndexes, d.objectIndex)
 	return nil
 }
@@ -118,9 +120,12 @@ func (d *itemDecoder) decodeItem(group *bundleGroup, flags int) bundle.Item {
 	if flags&flagPartial != 0 {
 		item.Target.Length = d.table.ReadUnsigned(item.Target.Length)
 	}
-	if flags&baseMask != 0 {
-		d.decodeBase(&item, flags)
-	} else if flags&flagRepeat != 0 {
+	switch {
+	case flags&baseMask != 0 && flags&flagSibling != 0:
+		d.decodeExtents(&item, d.decodeSibling(group), flags)
+	case flags&baseMask != 0:
+		d.decodeExtents(&item, d.decodeBaseObject(flags), flags)
+	case flags&flagRepeat != 0:
 		d.decodeRepeat(&item, group)
 	}
 	group.outputSize += item.Target.Length
@@ -142,7 +147,23 @@ func (d *itemDecoder) decodeRepeat(item *bundle.Item, group *bundleGroup) {
 	group.repeatedExtents = append(group.repeatedExtents, extent)
 }
 
-func (d *itemDecoder) decodeBase(item *bundle.Item, flags int) {
+func (d *itemDecoder) decodeSibling(group *bundleGroup) object.Info {
+	index := int(d.table.ReadRelative(int64(d.objectIndex), int64(len(d.groupCounts)-1)))
+	groupIndex := d.groupCounts[index] - 1
+	if groupIndex < 0 || groupIndex == len(d.groups)-1 {
+		d.table.SetError(fmt.Errorf("base object %d is in no earlier bundle group", index))
+		return object.Info{}
+	}
+	group.dependencies = append(group.dependencies, groupIndex)
+	base := object.Info{Digest: getSiblingDigest(index), Size: d.diff.OmittedSizes()[index]}
+	if _, found := d.siblingExtents[base.Digest]; !found {
+		d.siblingExtents[base.Digest] = bundle.Extent{Offset: d.siblingSize, Length: base.Size}
+		d.siblingSize += base.Size
+	}
+	return base
+}
+
+func (d *itemDecoder) decodeBaseObject(flags int) object.Info {
 	entryIndex := d.diff.OmittedReferences()[d.objectIndex]
 	if flags&flagOtherBase != 0 {
 		entryIndex = int(d.table.ReadRelative(int64(entryIndex), int64(d.bases.EntryCount()-1)))
@@ -150,27 +171,31 @@ func (d *itemDecoder) decodeBase(item *bundle.Item, flags int) {
 	entry := d.bases.EntryAt(entryIndex)
 	if entry == nil || !entry.HasObject() {
 		d.table.SetError(fmt.Errorf("base entry %d has no content", entryIndex))
-		return
+		return object.Info{}
 	}
-	item.Base.Digest = entry.Digest
+	if !d.isBase[entry.Digest] {
+		d.isBase[entry.Digest] = true
+		d.baseObjects = append(d.baseObjects, entry.Object())
+	}
+	return entry.Object()
+}
+
+func (d *itemDecoder) decodeExtents(item *bundle.Item, base object.Info, flags int) {
+	item.Base.Digest = base.Digest
 	offset := item.Target.Offset
 	readExtent := func(length int64) {
-		extent := bundle.Extent{Offset: d.table.ReadRelative(offset, entry.Size-length), Length: length}
+		extent := bundle.Extent{Offset: d.table.ReadRelative(offset, base.Size-length), Length: length}
 		item.Base.Extents, offset = append(item.Base.Extents, extent), extent.End()
 	}
 	switch flags & baseMask {
 	case baseWhole:
-		item.Base.Extents = []bundle.Extent{{Length: entry.Size}}
+		item.Base.Extents = []bundle.Extent{{Length: base.Size}}
 	case baseCopied:
 		item.Kind = bundle.KindCopied
 		readExtent(item.Target.Length)
 	default:
 		for range d.table.ReadCount(min(bundle.MaxExtentCount, d.table.Len())) {
-			readExtent(d.table.ReadUnsigned(entry.Size))
+			readExtent(d.table.ReadUnsigned(base.Size))
 		}
-	}
-	if !d.isBase[entry.Digest] {
-		d.isBase[entry.Digest] = true
-		d.baseObjects = append(d.baseObjects, entry.Object())
 	}
 }

@@ -29,7 +29,8 @@ const (
 	flagSeek      = 1 << 3 // the object does not follow that of the previous item
 	flagOtherBase = 1 << 4 // the base is not the reference of the object's entry in the manifest diff
 	flagRepeat    = 1 << 5 // the item has no base, and equals an earlier range of its object
-	allFlags      = 1<<6 - 1
+	flagSibling   = 1 << 6 // the base is an object that an earlier bundle group yields
+	allFlags      = 1<<7 - 1
 )
 
 // Encode returns the wire form of r: a manifest diff that omits the digests of bundled objects, and the
@@ -44,7 +45,7 @@ func (r *Recipe) Encode() ([]byte, error) {
 		return nil, fmt.Errorf("encode recipe: %w", err)
 	}
 	encoder := itemEncoder{
-		bases: r.Bases, references: references, objectIndexes: objectIndexes, objectIndex: -1,
+		bases: r.Bases, references: references, objects: bundled, objectIndexes: objectIndexes, objectIndex: -1,
 		getBaseIndexes: sync.OnceValue(manifest.Bases(r.Bases).IndexObjects),
 	}
 	for index, spec := range r.Bundles {
@@ -93,6 +94,7 @@ type itemEncoder struct {
 	bases manifest.Bases
 	// references holds the predicted base entry of each object.
 	references     []int
+	objects        []object.Info
 	objectIndexes  map[object.Digest]int
 	getBaseIndexes func() map[object.Digest]int
 	// objectIndex is the index of the previous item's object.
@@ -133,22 +135,16 @@ func (e *itemEncoder) encodeBase(fields *wire.Writer, item *bundle.Item) (flags 
 		fields.WriteUnsigned(item.Base.Extents[0].Offset)
 		return flagRepeat, nil
 	}
-	reference := e.references[e.objectIndex]
-	entry := e.bases.EntryAt(reference)
-	if entry == nil || entry.Digest != item.Base.Digest {
-		entryIndex, found := e.getBaseIndexes()[item.Base.Digest]
-		if !found {
-			return 0, fmt.Errorf("base object %s is in no base manifest", item.Base.Digest)
-		}
-		flags, entry = flagOtherBase, e.bases.EntryAt(entryIndex)
-		fields.WriteSigned(int64(entryIndex - reference))
+	flags, baseSize, err := e.encodeBaseObject(fields, item.Base.Digest)
+	if err != nil {
+		return 0, err
 	}
 	extents, offset := item.Base.Extents, item.Target.Offset
 	switch {
 	case item.Kind == bundle.KindCopied:
 		fields.WriteSigned(extents[0].Offset - offset)
 		return flags | baseCopied, nil
-	case len(extents) == 1 && extents[0] == bundle.Extent{Length: entry.Size}:
+	case len(extents) == 1 && extents[0] == bundle.Extent{Length: baseSize}:
 		return flags | baseWhole, nil
 	}
 	fields.WriteCount(len(extents))
@@ -158,4 +154,21 @@ func (e *itemEncoder) encodeBase(fields *wire.Writer, item *bundle.Item) (flags 
 		offset = extent.End()
 	}
 	return flags | baseExtents, nil
+}
+
+func (e *itemEncoder) encodeBaseObject(fields *wire.Writer, digest object.Digest) (flags int, size int64, err error) {
+	if index, found := e.objectIndexes[digest]; found {
+		fields.WriteSigned(int64(index - e.objectIndex))
+		return flagSibling, e.objects[index].Size, nil
+	}
+	reference := e.references[e.objectIndex]
+	if entry := e.bases.EntryAt(reference); entry != nil && entry.Digest == digest {
+		return 0, entry.Size, nil
+	}
+	entryIndex, found := e.getBaseIndexes()[digest]
+	if !found {
+		return 0, 0, fmt.Errorf("base object %s is in no base manifest", digest)
+	}
+	fields.WriteSigned(int64(entryIndex - reference))
+	return flagOtherBase, e.bases.EntryAt(entryIndex).Size, nil
 }

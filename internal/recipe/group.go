@@ -78,6 +78,13 @@ func (g *grouper) addDeltas(pieces []piece) {
 	}
 }
 
+// addDependents adds deltas whose bases the earlier bundles yield, starting with a new bundle.
+func (g *grouper) addDependents(pieces []piece) {
+	var later grouper
+	later.addDeltas(pieces)
+	g.bundles = append(g.bundles, later.bundles...)
+}
+
 // addNewFiles adds the pieces of files without a base.
 func (g *grouper) addNewFiles(pieces []piece, isFirstPull bool) {
 	totalSize := measureWork(pieces)

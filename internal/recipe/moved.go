@@ -25,6 +25,11 @@ const (
 	minRegionAnchorCount = 8
 	// Other bases must have 1/minMovedShare of the anchors that a file's own base lacks.
 	minMovedShare = 8
+	// A codec predicts more of a file from its previous version than anchors show, so another base replaces that
+	// only if it has minReplacementFactor times as many.
+	minReplacementFactor = 4
+	// maxSiblingSize limits the files of an update that can be bases of others, of which a robot keeps a temporary copy.
+	maxSiblingSize = 2 << 30
 )
 
 // region is a run of chunks of a file that are encoded against one base.
@@ -39,22 +44,31 @@ type movedContentSearch struct {
 	bases  []object.Info
 	// baseIndexes maps each anchor to the first of bases that has it.
 	baseIndexes map[uint64]int32
+	// isSibling marks the bases that are files of the update.
+	isSibling map[object.Info]bool
 }
 
-// findMovedContent sets the base and regions of each file that has much content of removed files other than its base.
-// It returns the chunks that it read.
+// findMovedContent sets the base and regions of each file that shares much content with removed files other than
+// its base, or with an earlier file. It returns the chunks that it read.
 func findMovedContent(ctx context.Context, source object.Source, files []*file, listRemoved func() sizeIndex) map[object.Digest]*chunkList {
 	searched := slices.DeleteFunc(slices.Clone(files), func(current *file) bool { return current.isPredicted || current.Size < minMovedFileSize })
 	if len(searched) == 0 {
 		return nil
 	}
-	search := movedContentSearch{bases: selectMovedBases(files, searched, listRemoved())}
-	if len(search.bases) == 0 || len(searched) == 1 && slices.Equal(search.bases, []object.Info{searched[0].base}) {
+	search := movedContentSearch{bases: selectMovedBases(files, searched, listRemoved()), isSibling: map[object.Info]bool{}}
+	if len(searched) == 1 && !slices.ContainsFunc(search.bases, func(base object.Info) bool { return base != searched[0].base }) {
 		return nil
 	}
 	search.readObjects(ctx, source, searched)
+	siblingBudget := int64(maxSiblingSize)
 	for _, current := range searched {
 		search.assignRegions(current)
+		// A file that uses a sibling cannot be one, so the order within each of the two sets is free.
+		if current.Size <= siblingBudget && !slices.ContainsFunc(current.regions, func(part region) bool { return search.isSibling[part.base] }) {
+			siblingBudget -= current.Size
+			search.bases, search.isSibling[current.Object()] = append(search.bases, current.Object()), true
+			search.indexBase(len(search.bases) - 1)
+		}
 	}
 	return search.chunks
 }
@@ -102,16 +116,27 @@ func (s *movedContentSearch) readObjects(ctx context.Context, source object.Sour
 	}
 	_ = reads.Wait() // An unreadable object matches nothing.
 	s.chunks, s.baseIndexes = map[object.Digest]*chunkList{}, map[uint64]int32{}
-	for index, list := range slices.Backward(lists) {
-		if s.chunks[objects[index].Digest] = list; list != nil && index < len(s.bases) {
-			for _, current := range list.chunks {
-				s.baseIndexes[current.anchor] = int32(index)
-			}
+	for index, list := range lists {
+		s.chunks[objects[index].Digest] = list
+	}
+	for index := range s.bases {
+		s.indexBase(index)
+	}
+}
+
+func (s *movedContentSearch) indexBase(index int) {
+	list := s.chunks[s.bases[index].Digest]
+	if list == nil {
+		return
+	}
+	for _, current := range list.chunks {
+		if _, found := s.baseIndexes[current.anchor]; !found {
+			s.baseIndexes[current.anchor] = int32(index)
 		}
 	}
 }
 
-// assignRegions makes the base with the most anchors the base of current.
+// assignRegions sets the regions of current if other bases add enough, and replaces its base by a far better one.
 func (s *movedContentSearch) assignRegions(current *file) {
 	target := s.chunks[current.Digest]
 	if target == nil {
@@ -120,7 +145,7 @@ func (s *movedContentSearch) assignRegions(current *file) {
 	regions := s.listRegions(target.chunks, current.base)
 	ownCount, totalCount := s.countAnchors(current.base, target.chunks), 0
 	counts := map[object.Info]int{}
-	best, bestCount := current.base, ownCount
+	best, bestCount := current.base, minReplacementFactor*ownCount
 	for _, next := range regions {
 		count := s.countAnchors(next.base, next.chunks)
 		totalCount += count
@@ -129,7 +154,9 @@ func (s *movedContentSearch) assignRegions(current *file) {
 		}
 	}
 	if gain := totalCount - ownCount; gain >= minRegionAnchorCount && minMovedShare*gain >= len(target.chunks)-ownCount {
-		current.base, current.regions, current.isBaseWeak = best, regions, 2*bestCount < len(target.chunks)
+		if current.regions = regions; best != current.base {
+			current.base, current.isBaseWeak = best, 2*bestCount < len(target.chunks)
+		}
 	}
 }
 

@@ -9,8 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/delta/archivetest"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/recipe"
 )
 
 func splitContent(content []byte, size int) fileContents {
@@ -69,5 +71,44 @@ func TestRandomRangesOfRemovedFilesAreRebuilt(t *testing.T) {
 		}
 		built := buildRecipe(t, registry, files.storeImage(t, registry), splitContent(content[:baseSize], baseSize/8).storeImage(t, registry))
 		require.Less(t, measureDownload(t, built, registry), int(built.Target.TotalSize()*2/3))
+	}
+}
+
+func TestContentThatNewFilesShareIsSentOnce(t *testing.T) {
+	t.Parallel()
+	shared, base := archivetest.GenerateNoise(1, 3<<20), splitContent(archivetest.GenerateNoise(2, 3<<20), 1<<20)
+	extended := fileContents{}
+	for name, content := range base {
+		extended[name] = slices.Concat(content[:500_000], shared, content[500_000:])
+	}
+	for name, files := range map[string]fileContents{
+		"similar new files": {"a": shared, "b": editContent(shared), "c": shared[1<<20:], "d": editContent(shared[1000:])},
+		"same insertion":    extended,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			registry := &object.MemoryStore{}
+			built := buildRecipe(t, registry, files.storeImage(t, registry), base.storeImage(t, registry))
+			require.Less(t, measureDownload(t, built, registry), len(shared)*102/100)
+		})
+	}
+}
+
+func TestSiblingMustPrecedeItsDependent(t *testing.T) {
+	t.Parallel()
+	registry, content := &object.MemoryStore{}, archivetest.GenerateNoise(1, 200_000)
+	built := buildRecipe(t, registry, fileContents{"a": content, "b": editContent(content)}.storeImage(t, registry), fileContents{"c": {1}}.storeImage(t, registry))
+	require.Len(t, built.Bundles, 2)
+	download := newDownload(t.Context(), t, built, registry)
+	download.bundles[0] = download.bundles[0][:1000]
+	_, err := download.Apply(t.Context(), download.openBundle, registry, &object.MemoryStore{})
+	require.Error(t, err, "a dependent does not wait for a sibling that failed")
+
+	for _, bundles := range [][]bundle.Spec{{built.Bundles[1], built.Bundles[0]}, {{Items: slices.Concat(built.Bundles[0].Items, built.Bundles[1].Items)}}} {
+		built.Bundles = bundles
+		encoded, err := built.Encode()
+		require.NoError(t, err)
+		_, err = recipe.Decode(encoded, download.root, built.Bases)
+		require.ErrorContains(t, err, "in no earlier bundle group")
 	}
 }

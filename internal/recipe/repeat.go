@@ -47,7 +47,7 @@ func markRepeats(target []chunk, aligned []alignedChunk) (hasRepeats bool) {
 }
 
 // splitNewFiles returns the pieces of files without a base. A file without repeats is one piece.
-func splitNewFiles(ctx context.Context, source object.Source, files []*file, canRepeat bool) []piece {
+func splitNewFiles(ctx context.Context, source object.Source, files []*file, chunks map[object.Digest]*chunkList, canRepeat bool) []piece {
 	pieces := make([][]piece, len(files))
 	var totalSize int64
 	for index, current := range files {
@@ -60,10 +60,12 @@ func splitNewFiles(ctx context.Context, source object.Source, files []*file, can
 		if !canRepeat || totalSize > maxRepeatSearchSize || current.Size < 2*minCopySize {
 			continue
 		}
-		group.Go(func() error {
-			list, err := readChunks(ctx, source, current.Digest, minMeanChunkSize)
-			if err != nil {
-				return err
+		group.Go(func() (err error) {
+			list := chunks[current.Digest]
+			if list == nil {
+				if list, err = readChunks(ctx, source, current.Digest, minMeanChunkSize); err != nil {
+					return err
+				}
 			}
 			if aligned := newChunkList(nil).alignChunks(list.chunks); markRepeats(list.chunks, aligned) {
 				pieces[index] = listAlignedPieces(current.Object(), object.Info{}, aligned)

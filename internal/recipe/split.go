@@ -91,7 +91,8 @@ func (s splitter) splitFile(ctx context.Context, current *file) (pieces []piece,
 	defer bundle.RecoverPanic(&err)
 	size := max(current.Size, current.base.Size)
 	var signature []byte
-	if size >= minIndexedSize {
+	hasOtherBases := slices.ContainsFunc(current.regions, func(part region) bool { return part.base != current.base })
+	if size >= minIndexedSize || hasOtherBases {
 		header := bundle.Base{Digest: current.Digest, Extents: []bundle.Extent{{Length: min(current.Size, int64(len(elfSignature)))}}}
 		if signature, err = bundle.ReadBase(ctx, s.source, header); err != nil {
 			return nil, err
@@ -100,7 +101,7 @@ func (s splitter) splitFile(ctx context.Context, current *file) (pieces []piece,
 	isExecutable := bytes.Equal(signature, elfSignature)
 	isArchive := slices.ContainsFunc(archiveSignatures, func(prefix []byte) bool { return bytes.HasPrefix(signature, prefix) })
 	// The codecs of executables and archives need the whole file and one base.
-	if len(current.regions) > 1 && !isExecutable && !isArchive {
+	if hasOtherBases && !isExecutable && !isArchive {
 		for _, next := range current.regions {
 			pieces = append(pieces, splitRegion(current, next, s.chunks[next.base.Digest])...)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -27,6 +28,8 @@ type Update struct {
 	groups      []bundleGroup
 	bundleCount int
 	baseObjects []object.Info
+	// siblingExtents is siblingSource.extents.
+	siblingExtents map[object.Digest]bundle.Extent
 }
 
 // bundleGroup is a minimal run of consecutive bundles that yields only whole objects.
@@ -38,6 +41,8 @@ type bundleGroup struct {
 	outputSize    int64
 	// repeatedExtents lists the ranges of the output that repeats read.
 	repeatedExtents []bundle.Extent
+	// dependencies lists the indexes of the earlier groups that yield bases of this one.
+	dependencies []int
 }
 
 // BundleCount returns the number of bundles.
@@ -60,13 +65,9 @@ type OpenBundleFunc func(ctx context.Context, index int) (io.ReadCloser, error)
 // from source what it put into sink. It may be called again after an error.
 func (u *Update) Apply(ctx context.Context, openBundle OpenBundleFunc, source object.Source, sink object.Sink) (*manifest.Manifest, error) {
 	sizes := u.diff.OmittedSizes()
-	extractor := extractor{openBundle, source, sink, sizes, make([]object.Digest, len(sizes)), u.SpoolDirectory}
-	workers, workerCtx := errgroup.WithContext(ctx)
-	workers.SetLimit(decodeConcurrency)
-	for _, group := range u.groups {
-		workers.Go(func() error { return extractor.extractGroup(workerCtx, group) })
-	}
-	if err := workers.Wait(); err != nil {
+	siblings := siblingSource{Source: source, extents: u.siblingExtents}
+	extractor := extractor{openBundle, siblings, sink, sizes, make([]object.Digest, len(sizes)), u.SpoolDirectory}
+	if err := extractor.extractGroups(ctx, u.groups); err != nil {
 		return nil, fmt.Errorf("apply recipe: %w", err)
 	}
 	target, err := u.diff.StoreTarget(ctx, sink, u.root, extractor.digests)
@@ -79,11 +80,46 @@ func (u *Update) Apply(ctx context.Context, openBundle OpenBundleFunc, source ob
 // extractor stores the objects of bundles and records their digests. Groups write disjoint digests.
 type extractor struct {
 	openBundle     OpenBundleFunc
-	source         object.Source
+	source         siblingSource
 	sink           object.Sink
 	sizes          []int64
 	digests        []object.Digest
 	spoolDirectory string
+}
+
+// extractGroups starts groups in order, each after its dependencies are complete.
+func (e *extractor) extractGroups(ctx context.Context, groups []bundleGroup) (err error) {
+	if len(e.source.extents) > 0 {
+		if e.source.file, err = e.createSpoolFile(); err != nil {
+			return err
+		}
+		defer e.source.file.Close()
+	}
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(decodeConcurrency)
+	completions := make([]chan struct{}, len(groups))
+	for index, group := range groups {
+		completions[index] = make(chan struct{})
+		workers.Go(func() error {
+			for _, dependency := range group.dependencies {
+				select {
+				case <-completions[dependency]:
+				case <-ctx.Done():
+					return ctx.Err()
+				}
+			}
+			if err := e.extractGroup(ctx, group); err != nil {
+				return err
+			}
+			close(completions[index])
+			return nil
+		})
+	}
+	return workers.Wait()
+}
+
+func (e *extractor) createSpoolFile() (*os.File, error) {
+	return spool.CreateIn(e.spoolDirectory, func(io.Writer) error { return nil })
 }
 
 // extractGroup decodes in one goroutine and stores in another. The pipe passes an error of either side to
@@ -105,9 +141,9 @@ func (e *extractor) extractGroup(ctx context.Context, group bundleGroup) error {
 }
 
 func (e *extractor) decodeBundles(ctx context.Context, output io.Writer, group bundleGroup) error {
-	source := e.source
+	var source object.Source = e.source
 	if len(group.repeatedExtents) > 0 {
-		file, err := spool.CreateIn(e.spoolDirectory, func(io.Writer) error { return nil })
+		file, err := e.createSpoolFile()
 		if err != nil {
 			return err
 		}
@@ -138,7 +174,7 @@ func (e *extractor) decodeBundle(ctx context.Context, output io.Writer, index in
 
 func (e *extractor) storeObjects(ctx context.Context, content io.Reader, group bundleGroup) error {
 	for _, index := range group.objectIndexes {
-		info, err := e.sink.PutObject(ctx, io.LimitReader(content, e.sizes[index]))
+		info, err := e.sink.PutObject(ctx, e.source.teeObject(index, io.LimitReader(content, e.sizes[index])))
 		if err != nil {
 			return fmt.Errorf("store object of %d bytes: %w", e.sizes[index], err)
 		}
