@@ -36,6 +36,8 @@ type Fleet struct {
 	LANMTU          int        `toml:"lan_mtu"`
 	// DedicatedSiteCount of the smallest sites each get one of the last shards, so their robots do not compete for CPU.
 	DedicatedSiteCount int `toml:"dedicated_sites"`
+	// RobotCoreCount is the GOMAXPROCS of each agent.
+	RobotCoreCount int `toml:"robot_cores"`
 	// TagCount is the number of followed tags. Their popularity, and that of InitialTags, follows Zipf's law.
 	TagCount    int         `toml:"followed_tags"`
 	InitialTags []string    `toml:"initial_tags"`
@@ -65,7 +67,7 @@ type FleetFault struct {
 // ParseFleet decodes and validates a fleet file. It refuses unknown keys.
 func ParseFleet(data []byte) (*Fleet, error) {
 	fleet := &Fleet{
-		Seed: 1, StepTimeoutSeconds: 900, TagCount: 1, SiteSize: [2]int{4, 30}, UplinkMbps: [2]float64{1, 5},
+		Seed: 1, StepTimeoutSeconds: 900, TagCount: 1, RobotCoreCount: 4, SiteSize: [2]int{4, 30}, UplinkMbps: [2]float64{1, 5},
 		RTTMilliseconds: [2]float64{300, 800}, LossPercent: [2]float64{0, 3}, LANMbps: [2]float64{50, 100}, LANMTU: ethernetMTU,
 	}
 	if err := decodeTOML(data, fleet); err != nil {
@@ -92,6 +94,7 @@ func (f *Fleet) validate() error {
 		checkInterval("lan_mbps", f.LANMbps, 0.01, 1e5),
 		link.LANConfig{MTU: f.LANMTU}.Validate(),
 		checkRange("dedicated_sites", f.DedicatedSiteCount, 0, f.SiteCount-1),
+		checkRange("robot_cores", f.RobotCoreCount, 1, math.MaxInt16),
 		checkRange("followed_tags", f.TagCount, 1, maxTagCount),
 		checkRange("the number of initial_tags", len(f.InitialTags), 1, maxTagCount),
 		checkRange("the number of steps", len(f.Steps), 1, math.MaxInt16),

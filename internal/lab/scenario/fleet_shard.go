@@ -18,6 +18,9 @@ import (
 // failureReportTimeout limits a shard's attempt to tell the controller why it failed.
 const failureReportTimeout = 5 * time.Second
 
+// agentNiceness lets the link emulator forward packets on time while agents saturate the CPU.
+const agentNiceness = 10
+
 // FleetOptions are the inputs of the controller and the shards of a fleet run.
 type FleetOptions struct {
 	Options
@@ -103,7 +106,8 @@ func (s *shard) startDrawnSites(ctx context.Context) error {
 			return err
 		}
 		for robotIndex, robot := range s.sites[index].Robots() {
-			robot.Client = s.options.Registry.Configure(robot.Client)
+			robot.Client = s.options.Registry.Configure(robot.Client).WithEnvironment(fmt.Sprint("GOMAXPROCS=", s.fleet.RobotCoreCount))
+			robot.Niceness = agentNiceness
 			tag := drawn.initialTags[robotIndex]
 			robotsByTag[tag] = append(robotsByTag[tag], robot)
 		}
@@ -113,10 +117,19 @@ func (s *shard) startDrawnSites(ctx context.Context) error {
 		return err
 	}
 	s.Logger.Info("starting the agents")
-	if err := testbed.RunForEach(ctx, -1, s.sites, startAgents); err != nil {
+	if err := testbed.RunForEach(ctx, -1, s.sites, startAgentsWithoutPolling); err != nil {
 		return err
 	}
 	return s.waitForIdleUplinks(ctx)
+}
+
+// startAgentsWithoutPolling waits for the end of the enrollment traffic before it checks the membership,
+// because each check starts a process for every robot.
+func startAgentsWithoutPolling(ctx context.Context, s *site) error {
+	if err := testbed.RunForEach(ctx, 1, s.Robots(), func(_ context.Context, robot *testbed.Robot) error { return robot.Start() }); err != nil {
+		return err
+	}
+	return errors.Join(s.WaitForIdleUplink(ctx, idleDuration/2), waitForMembership(ctx, s))
 }
 
 func (s *shard) runFleetStep(ctx context.Context, fleetStep FleetStep) error {

@@ -20,6 +20,8 @@ type Process struct {
 	Name          string
 	DataDirectory string
 	LogPath       string
+	// Niceness, unless zero, is the nice value of the process from its next start.
+	Niceness int
 
 	testbed   *Testbed
 	arguments []string
@@ -66,6 +68,11 @@ func (p *Process) Start() error {
 	started := make(chan error, 2)
 	p.testbed.processes.Go(func() {
 		started <- p.Host.Run(func() error {
+			if p.Niceness != 0 { // The child inherits it from this disposable thread.
+				if err := syscall.Setpriority(syscall.PRIO_PROCESS, 0, p.Niceness); err != nil {
+					return err
+				}
+			}
 			if err := run.command.Start(); err != nil {
 				return err
 			}
