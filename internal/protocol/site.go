@@ -13,6 +13,7 @@ import (
 // The lease outlives the stream and has no expiry. It changes owner, with a higher epoch, when the holder
 // yielded, or when a challenger arrives and the holder does not answer a probe or ranks lower. Robots rank by
 // the awaited transfers whose holders they reach, then the running ones, then not being stalled, then all.
+// A holder that is downloading and not stalled keeps the lease at any rank.
 var OpenSession = NewRoute[Stream, Stream]("session", ScopeSite)
 
 // LeaderMessage is one frame from a robot. Any combination of fields may be set.
@@ -43,6 +44,8 @@ type RegistryMessage struct {
 	TransfersSaved uint64 `cbor:"4,keyasint,omitempty"`
 	// PeerAddresses relays the LAN addresses of challengers.
 	PeerAddresses []string `cbor:"5,keyasint,omitempty"`
+	// LiveHolders comes with a Probe, and names the recorded holders that the challenger is or reaches.
+	LiveHolders []string `cbor:"6,keyasint,omitempty"`
 	// Uplink comes with a granted Decision, and again whenever it changes.
 	Uplink *UplinkPolicy `cbor:"16,keyasint,omitempty"`
 }
@@ -82,6 +85,8 @@ type ProbeReply struct {
 	IsStalled bool `cbor:"2,keyasint,omitempty"`
 	// Peers names the other robots that the holder reaches over the LAN.
 	Peers []string `cbor:"3,keyasint,omitempty"`
+	// IsDownloading reports a running download, whose bytes in flight a change of leader would repeat.
+	IsDownloading bool `cbor:"4,keyasint,omitempty"`
 }
 
 // TagWatch subscribes to a tag.

@@ -106,8 +106,8 @@ func (c *Coordinator) receiveMessages(session *client.Session) error {
 			return err
 		}
 		if message.Probe != 0 {
-			view := c.Snapshot().View
-			reply := protocol.ProbeReply{ID: message.Probe, Peers: view.ListPeerNames(), IsStalled: view[0].IsStalled()}
+			c.applyEvent(func() { c.machine.HandleLiveHolders(message.LiveHolders) })
+			reply := c.Snapshot().View.BuildProbeReply(message.Probe)
 			if err := session.Send(protocol.LeaderMessage{ProbeReply: &reply}); err != nil {
 				return err
 			}

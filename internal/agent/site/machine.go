@@ -63,9 +63,9 @@ type Decision struct {
 	// Deadline is the latest time for the next Step, or zero if only an event requires one.
 	Deadline time.Duration
 
-	// possibleRecords and maxExposedBytes repeat the Machine's fields for its Window.
-	possibleRecords []protocol.TransferUpdate
-	maxExposedBytes int64
+	// These repeat the Machine's fields for its Window.
+	possibleRecords                  []protocol.TransferUpdate
+	maxExposedBytes, unrecordedBytes int64
 }
 
 func (d *Decision) limitDeadline(deadline time.Duration) {
@@ -100,6 +100,8 @@ type Machine struct {
 	updateCount     uint64
 	// maxExposedBytes bounds what any holder lacks because of the current lease: its initial lag and all later requests.
 	maxExposedBytes int64
+	// unrecordedBytes were requested since the registry's record was last up to date.
+	unrecordedBytes int64
 	// grantTime is the time of the first Step with the current lease, or zero before it.
 	grantTime time.Duration
 	// expiredTransfers are the latest records whose holder timeout has ended, oldest first.

@@ -10,6 +10,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/lease"
 )
 
 var (
@@ -198,4 +199,16 @@ func TestPlanMustConsiderAHolderOfEachBase(t *testing.T) {
 		require.Equal(t, expected, view.CoversTransfers(transfers, testTarget, bases, []string{peer}), peer)
 	}
 	require.True(t, view.CoversTransfers(transfers, testTarget, nil, nil))
+}
+
+func TestHolderThatReachesTheRegistryDoesNotTimeOut(t *testing.T) {
+	t.Parallel()
+	record := lease.Record{Transfers: []protocol.Transfer{{Manifest: testTarget.Manifest, Holders: []string{"b"}}}}
+	for peer, expected := range map[string]site.Target{"b": {}, "d": testTarget} {
+		machine, idleView := newLeader(record.Transfers...), site.View{{Name: "a"}}
+		machine.Step(time.Second, idleView)
+		machine.HandleLiveHolders(record.ListLiveHolders("c", protocol.LeaseRequest{Peers: []string{peer}}))
+		machine.Step(4*time.Minute, idleView)
+		require.Equal(t, expected, machine.Step(6*time.Minute, site.View{newRequester("a", testTarget)}).Download)
+	}
 }

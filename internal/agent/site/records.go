@@ -19,8 +19,20 @@ func (m *Machine) HandleTransfersSaved(updateID uint64) {
 	}
 }
 
+// HandleLiveHolders restarts the holder timeout of the records that name one of holders, which the registry reaches.
+func (m *Machine) HandleLiveHolders(holders []string) {
+	for _, transfer := range m.transfers {
+		if slices.ContainsFunc(transfer.Holders, func(name string) bool { return slices.Contains(holders, name) }) {
+			delete(m.holderDeadlines, transfer.Manifest)
+		}
+	}
+}
+
 // HandleRequest reports a range request, before it is sent.
-func (m *Machine) HandleRequest(byteCount int64) { m.maxExposedBytes += byteCount }
+func (m *Machine) HandleRequest(byteCount int64) {
+	m.maxExposedBytes += byteCount
+	m.unrecordedBytes += byteCount
+}
 
 func (m *Machine) appendPossibleRecord(transfers []protocol.Transfer) {
 	m.updateCount++
@@ -37,10 +49,10 @@ func (m *Machine) proposeTransfers(decision *Decision) {
 	}
 	if len(m.possibleRecords) > 1 {
 		decision.UpdateID = m.updateCount
-	} else if !m.download.Manifest.IsZero() && !slices.ContainsFunc(decision.Transfers, m.download.mayShareFiles) {
-		m.maxExposedBytes = 0 // The first window of a new repository does not wait for its record.
+	} else {
+		m.unrecordedBytes = 0
 	}
-	decision.possibleRecords, decision.maxExposedBytes = m.possibleRecords, m.maxExposedBytes
+	decision.possibleRecords, decision.maxExposedBytes, decision.unrecordedBytes = m.possibleRecords, m.maxExposedBytes, m.unrecordedBytes
 }
 
 // removeFormerNames returns a copy of transfers without the holders that Config.FormerNames lists.

@@ -146,7 +146,7 @@ func (s *simulation) measureReplication(r *simulatedRobot) (state site.Replicati
 }
 
 // checkInvariant asserts the invariant of site.Window on the registry's record and the robots' disks. A successor
-// needs one holder of each record with the lineage, so one such record must have only valid holders.
+// needs one holder of each record with the lineage, or a robot with its image, so all of those must suffice for one record.
 func (s *simulation) checkInvariant() {
 	isSufficient := func(synced segmentSet) bool {
 		return s.attempt.subtract(synced).count() <= windowSegments && s.downloadedCount-synced.count() <= s.attemptCount*windowSegments
@@ -155,8 +155,9 @@ func (s *simulation) checkInvariant() {
 		return
 	}
 	for _, transfer := range s.lease.Transfers {
+		version := slices.IndexFunc(simulatedTargets[:], func(target site.Target) bool { return target.Manifest == transfer.Manifest })
 		if transfer.Lineage != 0 && len(transfer.Holders) > 0 && !slices.ContainsFunc(s.robots, func(r *simulatedRobot) bool {
-			return slices.Contains(transfer.Holders, r.name) && !isSufficient(r.synced)
+			return (slices.Contains(transfer.Holders, r.name) || r.synced.includes(simulatedSegments[version])) && !isSufficient(r.synced)
 		}) {
 			return
 		}

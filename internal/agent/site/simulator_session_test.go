@@ -25,7 +25,11 @@ type simulatedUpdate struct {
 }
 
 func (s *simulation) openSession(r *simulatedRobot, view site.View) {
-	s.lease = s.lease.Decide(r.name, protocol.LeaseRequest{Peers: view.ListPeerNames(), IsStalled: view[0].IsStalled()}, s.probeHolder(r))
+	request, reply := protocol.LeaseRequest{Peers: view.ListPeerNames(), IsStalled: view[0].IsStalled()}, s.probeHolder(r)
+	if reply != nil {
+		s.findHolder().machine.HandleLiveHolders(s.lease.ListLiveHolders(r.name, request))
+	}
+	s.lease = s.lease.Decide(r.name, request, reply)
 	r.session = &simulatedSession{granted: s.lease}
 	r.machine.HandleDecision(s.lease.Describe(r.name))
 }
@@ -95,8 +99,7 @@ func (s *simulation) probeHolder(challenger *simulatedRobot) *protocol.ProbeRepl
 		holder.missesProbes || holder.published.Lease.Role == site.RoleFollower {
 		return nil
 	}
-	view := s.exchangeWithPeers(holder)
-	return &protocol.ProbeReply{Peers: view.ListPeerNames(), IsStalled: view[0].IsStalled()}
+	return new(s.exchangeWithPeers(holder).BuildProbeReply(1))
 }
 
 func (s *simulation) findHolder() *simulatedRobot {

@@ -208,6 +208,11 @@ func (v View) selectCurrent() View {
 	return slices.DeleteFunc(slices.Clone(v), isStale)
 }
 
+// BuildProbeReply returns the answer of view[0] to a probe.
+func (v View) BuildProbeReply(probeID uint64) protocol.ProbeReply {
+	return protocol.ProbeReply{ID: probeID, Peers: v.ListPeerNames(), IsStalled: v[0].IsStalled(), IsDownloading: len(v[0].Proposal.Holders) > 0}
+}
+
 // FindLeader returns the member that holds the lease with the highest epoch. Isolated robots have
 // separate leases, so names break a tie.
 func (v View) FindLeader() (leader Member, found bool) {

@@ -67,6 +67,7 @@ type HolderProposal struct {
 //  2. A robot becomes a holder only after that copy, and only if its lag and the bytes in flight fit in the window.
 //  3. A holder limits the window from its proposal until the registry has confirmed its removal. An unreachable
 //     one lacks at most what this leader has requested, so a successor's first window needs no confirmation.
+//     Neither does the first window of a download that has no record yet.
 //
 // A Window is not safe for concurrent use.
 type Window struct {
@@ -102,31 +103,32 @@ func (w *Window) Step(view View, decision Decision, state Replication) (segmentC
 		usedBytes = max(usedBytes, state.InFlightBytes+state.Robots[name].LagBytes)
 	}
 	for _, update := range decision.possibleRecords {
-		usedBytes = max(usedBytes, w.countExposedBytes(update.Transfers, decision.maxExposedBytes, state))
+		usedBytes = max(usedBytes, w.countExposedBytes(update.Transfers, decision, state))
 	}
 	return CountRequestableSegments(state.InFlightBytes, usedBytes-state.InFlightBytes), w.proposal
 }
 
 // countExposedBytes returns how many bytes a successor that reads transfers might repeat.
-func (w *Window) countExposedBytes(transfers []protocol.Transfer, maxExposedBytes int64, state Replication) int64 {
-	var lagBytes int64
-	var isRecorded bool
+func (w *Window) countExposedBytes(transfers []protocol.Transfer, decision Decision, state Replication) int64 {
+	var exposedBytes int64
+	if !slices.ContainsFunc(transfers, func(transfer protocol.Transfer) bool {
+		return transfer.Manifest == w.target.Manifest && transfer.Lineage != 0
+	}) {
+		exposedBytes = decision.unrecordedBytes
+	}
 	for _, transfer := range transfers {
 		if !w.target.mayShareFiles(transfer) {
 			continue
 		}
 		for _, name := range transfer.Holders {
-			replica, isReachable := state.Robots[name]
-			if !isReachable {
-				return maxExposedBytes
+			lagBytes := decision.maxExposedBytes
+			if replica, isReachable := state.Robots[name]; isReachable {
+				lagBytes = min(lagBytes, state.InFlightBytes+replica.LagBytes)
 			}
-			lagBytes, isRecorded = max(lagBytes, replica.LagBytes), true
+			exposedBytes = max(exposedBytes, lagBytes)
 		}
 	}
-	if !isRecorded {
-		return maxExposedBytes
-	}
-	return min(state.InFlightBytes+lagBytes, maxExposedBytes)
+	return exposedBytes
 }
 
 // inheritHolders applies rule 1 to the records of the target and of its previous version.

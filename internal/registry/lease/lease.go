@@ -89,7 +89,10 @@ func (s *Service) acquireLease(ctx context.Context, caller access.Principal, req
 	}
 	var reply *protocol.ProbeReply
 	if probed.Value.NeedsProbe(caller.Robot) {
-		if reply, err = s.probeHolder(ctx, probeRequest{Holder: robotID{caller.Site, probed.Value.Holder}, ChallengerAddress: request.Address}); err != nil {
+		if reply, err = s.probeHolder(ctx, probeRequest{
+			Holder: robotID{caller.Site, probed.Value.Holder}, ChallengerAddress: request.Address,
+			LiveHolders: probed.Value.ListLiveHolders(caller.Robot, request),
+		}); err != nil {
 			return Record{}, err
 		}
 	}

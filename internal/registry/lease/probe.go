@@ -27,8 +27,9 @@ const (
 var probeRoute = protocol.NewRoute[probeRequest, probeResult]("node/probe", protocol.ScopeNode)
 
 type probeRequest struct {
-	Holder            robotID `cbor:"1,keyasint"`
-	ChallengerAddress string  `cbor:"2,keyasint,omitempty"`
+	Holder            robotID  `cbor:"1,keyasint"`
+	ChallengerAddress string   `cbor:"2,keyasint,omitempty"`
+	LiveHolders       []string `cbor:"4,keyasint,omitempty"`
 	// Timeout is how long the node waits for the holder's reply.
 	Timeout time.Duration `cbor:"3,keyasint"`
 	// Elapsed is the duration of the earlier rounds.
@@ -87,7 +88,7 @@ func (s *Service) probeLocalSession(ctx context.Context, request probeRequest) (
 	}
 	probeContext, cancel := context.WithTimeout(ctx, request.Timeout)
 	defer cancel()
-	if reply, err := current.(*session).probe(probeContext, request.ChallengerAddress); err == nil || ctx.Err() != nil {
+	if reply, err := current.(*session).probe(probeContext, request); err == nil || ctx.Err() != nil {
 		return probeResult{Reply: &reply}, err
 	}
 	return probeResult{Extension: s.getDownloadActivity(request.Holder).abortIfSilent(request.Elapsed + request.Timeout)}, nil

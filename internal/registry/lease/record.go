@@ -34,6 +34,9 @@ func (r Record) NeedsProbe(challenger string) bool { return r.Holder != "" && r.
 
 // Decide returns the lease after a request by challenger. reply is nil if the holder was not probed or did not answer.
 func (r Record) Decide(challenger string, request protocol.LeaseRequest, reply *protocol.ProbeReply) Record {
+	if reply != nil && reply.IsDownloading && !reply.IsStalled {
+		return r
+	}
 	if reply != nil && slices.Compare(r.rankRobot(r.Holder, reply.Peers, reply.IsStalled), r.rankRobot(challenger, request.Peers, request.IsStalled)) >= 0 {
 		return r
 	}
@@ -52,6 +55,13 @@ func (r Record) Describe(robot string) protocol.LeaseDecision {
 		decision.Transfers = r.Transfers
 	}
 	return decision
+}
+
+// ListLiveHolders returns the recorded holders among challenger and its peers.
+func (r Record) ListLiveHolders(challenger string, request protocol.LeaseRequest) []string {
+	return slices.DeleteFunc(append([]string{challenger}, request.Peers...), func(name string) bool {
+		return !slices.ContainsFunc(r.Transfers, func(transfer protocol.Transfer) bool { return slices.Contains(transfer.Holders, name) })
+	})
 }
 
 // rankRobot returns the criteria of protocol.OpenSession, most significant first. Higher values rank higher.

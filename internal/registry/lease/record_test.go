@@ -25,6 +25,8 @@ func TestDecide(t *testing.T) {
 		"holder answers":                   {"challenger", nil, &protocol.ProbeReply{}, "holder", 4},
 		"holder is stalled":                {"challenger", nil, &protocol.ProbeReply{IsStalled: true}, "challenger", 5},
 		"only challenger reaches the data": {"challenger", replica, &protocol.ProbeReply{}, "challenger", 5},
+		"holder downloads":                 {"challenger", replica, &protocol.ProbeReply{IsDownloading: true}, "holder", 4},
+		"downloading holder is stalled":    {"challenger", nil, &protocol.ProbeReply{IsDownloading: true, IsStalled: true}, "challenger", 5},
 		"both reach the data":              {"replica", nil, &protocol.ProbeReply{Peers: replica}, "holder", 4},
 		"stall outweighs a finished image": {"challenger", nil, &protocol.ProbeReply{Peers: replica, IsStalled: true}, "challenger", 5},
 	} {

@@ -225,11 +225,11 @@ func (s *session) revoke(ctx context.Context, record Record) error {
 	return errors.Join(s.send(ctx, protocol.RegistryMessage{Decision: new(record.Describe(""))}), errSessionEnded)
 }
 
-// probe asks the leader for a reply, and tells it the challenger's LAN address.
-func (s *session) probe(ctx context.Context, challengerAddress string) (protocol.ProbeReply, error) {
-	message := protocol.RegistryMessage{Probe: s.lastProbeID.Add(1)}
-	if challengerAddress != "" {
-		message.PeerAddresses = []string{challengerAddress}
+// probe asks the leader for a reply, and describes the challenger to it.
+func (s *session) probe(ctx context.Context, request probeRequest) (protocol.ProbeReply, error) {
+	message := protocol.RegistryMessage{Probe: s.lastProbeID.Add(1), LiveHolders: request.LiveHolders}
+	if request.ChallengerAddress != "" {
+		message.PeerAddresses = []string{request.ChallengerAddress}
 	}
 	previous := s.lastReply.Load()
 	if err := s.send(ctx, message); err != nil {
