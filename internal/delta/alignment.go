@@ -85,7 +85,7 @@ func (a *Alignment) EstimateCost(level Level) (cost Cost) {
 	}
 	settings := levelSettings[level]
 	cost.SymbolCount = len(a.target) - cost.MatchedBytes + symbolsPerMatch*len(a.matches)
-	literalBytes += min(settings.primingFactor*literalBytes, settings.limitPriming(len(a.base)))
+	literalBytes += settings.measurePriming(a, literalBytes)
 	cost.Time = time.Duration(literalBytes)*settings.literalTime + time.Duration(matchedTime*cost.MatchedBytes+modeledTime*modeledBytes+
 		storedTime*cost.IncompressibleBytes+changedTime*changedBytes+matchTime*len(a.matches))
 	return cost

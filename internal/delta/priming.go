@@ -27,7 +27,7 @@ type primingState struct {
 
 // indexBase records occurrences in the base, as densely as the number of unmatched bytes justifies.
 func (f *fileCoder) indexBase() {
-	f.primingBudget = f.limitPriming(len(f.base))
+	f.primingBudget = f.measurePriming(&f.Alignment, MaxSize)
 	f.isPrimed = make([]uint64, len(f.base)/primingBlockSize/64+1)
 	countCode := func(start, end int) int {
 		return max(min(end, int(f.targetLayout.CodeEnd))-max(start, int(f.targetLayout.CodeStart)), 0)
@@ -70,7 +70,7 @@ func (f *fileCoder) indexBytes(start, end, stride int) {
 // primeModel trains the model on the base around the counterpart of the next length bytes.
 // The content that they replace is the best available sample of them.
 func (f *fileCoder) primeModel(length int) {
-	size := min(length*f.primingFactor, f.primingBudget)
+	size := min(f.measurePriming(&f.Alignment, length), f.primingBudget)
 	if size < minPrimingSize {
 		return
 	}

@@ -88,8 +88,14 @@ var levelSettings = [...]settings{
 	LevelSparse:  {instructionContexts: 8, literalContexts: 7, matchedContexts: 10, hintCount: 3, repeatLength: 16, primingFactor: 1, literalTime: 650, tableLimits: smallTables},
 }
 
-// limitPriming returns how many bytes of a base may train the model.
-func (s *settings) limitPriming(baseSize int) int { return min(baseSize, s.primingFactor<<18) }
+// measurePriming returns how many bytes of the base of a may train the model for length unmatched bytes.
+func (s *settings) measurePriming(a *Alignment, length int) int {
+	factor := s.primingFactor
+	if a.isExecutable() { // A larger factor gains under 1% there.
+		factor = 1
+	}
+	return min(len(a.base), factor*min(length, 1<<18))
+}
 
 const (
 	// historyLocation marks a location as an index into the history instead of an offset in the base.
