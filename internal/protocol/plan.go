@@ -61,6 +61,8 @@ type PlanResponse struct {
 	Recipe Signed[Descriptor] `cbor:"2,keyasint"`
 	// UnknownBases are the requested bases whose manifests the registry does not hold.
 	UnknownBases []object.Digest `cbor:"3,keyasint,omitempty"`
+	// Bundles has the descriptors of some parts from 1 on, which saves the round trip of GetDescriptor.
+	Bundles []Signed[Descriptor] `cbor:"4,keyasint,omitempty"`
 }
 
 // Plan lists what a site downloads for one update. Part 0 is the recipe; part i is its bundle i-1.

@@ -66,7 +66,12 @@ func (d *download) createPlan(ctx context.Context, isFirst bool) (*transfer.Tran
 	if actual := created.Plan().Manifest; actual != d.target.Manifest {
 		return nil, fmt.Errorf("verify plan %s: expected manifest %s, actual manifest %s", created.ID(), d.target.Manifest, actual)
 	}
-	return created, created.PutDescriptor(0, response.Recipe)
+	for index, signed := range slices.Insert(response.Bundles, 0, response.Recipe) {
+		if err := created.PutDescriptor(index, signed); err != nil {
+			return nil, err
+		}
+	}
+	return created, nil
 }
 
 // buildPlanRequest describes the site's content by its manifests where that is exact. Otherwise it needs the

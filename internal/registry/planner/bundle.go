@@ -3,6 +3,7 @@ package planner
 import (
 	"bytes"
 	"context"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -28,11 +29,36 @@ func (s *Service) getDescriptor(ctx context.Context, request protocol.Descriptor
 		return signed, protocol.Errorf(protocol.CodeInvalid, "plan %s has no part %d", request.Plan, request.Index)
 	}
 	s.startBundles(stored, request.Index)
-	result, err := s.getArtifact(ctx, stored.newBundleJob(request.Index))
+	return s.getBundleDescriptor(ctx, stored, request.Index)
+}
+
+func (s *Service) getBundleDescriptor(ctx context.Context, stored *storedPlan, index int) (signed protocol.Signed[protocol.Descriptor], err error) {
+	result, err := s.getArtifact(ctx, stored.newBundleJob(index))
 	if err != nil {
 		return signed, err
 	}
-	return s.signDescriptor(ctx, result, request.Plan, request.Index)
+	return s.signDescriptor(ctx, result, stored.Plan.ID, index)
+}
+
+// listEncodedBundles returns the descriptors of the first bundles of stored, as far as they are known to be encoded.
+// Its limits keep it from delaying the plan, which should fit the initial congestion window.
+func (s *Service) listEncodedBundles(ctx context.Context, stored *storedPlan) (descriptors []protocol.Signed[protocol.Descriptor]) {
+	const maxBundleCount, maxTotalSize, timeout = 8, 8 << 20, 100 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var totalSize int64
+	for index := 1; index <= min(maxBundleCount, len(stored.Bundles)); index++ {
+		result, found := s.artifacts.lookup(stored.newBundleJob(index).Key)
+		if totalSize += result.Part.Size; !found || totalSize > maxTotalSize {
+			break
+		}
+		signed, err := s.getBundleDescriptor(ctx, stored, index)
+		if err != nil {
+			break // The client requests the remaining descriptors.
+		}
+		descriptors = append(descriptors, signed)
+	}
+	return descriptors
 }
 
 func (s *Service) signDescriptor(ctx context.Context, result artifact, plan object.Digest, index int) (signed protocol.Signed[protocol.Descriptor], err error) {

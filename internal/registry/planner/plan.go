@@ -66,6 +66,7 @@ func (s *Service) createPlan(ctx context.Context, request protocol.PlanRequest) 
 	}
 	s.startBundles(stored, 1)
 	response.Plan, response.UnknownBases = protocol.Sign(s.config.Signer, stored.Plan), stored.UnknownBases
+	response.Bundles = s.listEncodedBundles(ctx, stored)
 	response.Recipe, err = s.signDescriptor(ctx, result, stored.Plan.ID, 0)
 	return response, err
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
@@ -97,4 +98,18 @@ func TestPlanUsesOnlyTheCodecsOfTheAgent(t *testing.T) {
 	plan, bundleSize := f.requestPlan(request, base)
 	require.Equal(t, []uint8{uint8(bundle.CodecZstd)}, plan.Codecs)
 	require.Greater(t, bundleSize, int64(programSize))
+}
+
+func TestPlanIncludesDescriptorsOfEncodedBundles(t *testing.T) {
+	f := startFixture(t, 1)
+	request := f.pushBuild("stable", 1)
+	_, expectedSize := f.requestPlan(request)
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		response, err := client.Call(t.Context(), f.registry, protocol.CreatePlan, request)
+		require.NoError(collector, err)
+		require.Len(collector, response.Bundles, 1)
+		descriptor, err := response.Bundles[0].DecodeUnverified()
+		require.NoError(collector, err)
+		require.Equal(collector, expectedSize, descriptor.Part.Size)
+	}, time.Minute, 10*time.Millisecond)
 }
