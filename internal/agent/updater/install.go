@@ -52,6 +52,10 @@ type installation struct {
 	appliedPlans []object.Digest
 	// failedPlans lists the plans that the current attempt could not decode.
 	failedPlans []object.Digest
+	// latestPlan is the plan that was last decoded, successfully or not.
+	latestPlan protocol.Plan
+	// checkedPlanID was its ID at the last check of the stored images.
+	checkedPlanID object.Digest
 }
 
 // installImage returns nil once image is ready, and otherwise retries until ctx ends. It publishes a request
@@ -129,11 +133,10 @@ func (i *installation) retryUntilReady(ctx context.Context) error {
 			return context.Cause(ctx)
 		case isContentUnavailable(err):
 			i.config.Logger.Debug("waiting for content", "reference", i.target.Status.Reference, "cause", err)
-			exhaustedPlans := slices.Concat(i.appliedPlans, i.failedPlans)
-			if len(exhaustedPlans) > 0 && errors.Is(err, errNotAtSite) {
+			if errors.Is(err, errNotAtSite) {
 				i.withdrawDamagedImages(ctx)
 			}
-			i.publishRequest("", exhaustedPlans)
+			i.publishRequest("", slices.Concat(i.appliedPlans, i.failedPlans))
 		default:
 			i.publishRequest(fmt.Sprintf("install %s: %v", i.target.Status.Reference, err), nil)
 			delay = min(delay, maxFailureInterval)
@@ -147,6 +150,10 @@ func (i *installation) retryUntilReady(ctx context.Context) error {
 // withdrawDamagedImages keeps an image that has lost a file from being a base of the next plan, which would
 // then omit that file again.
 func (i *installation) withdrawDamagedImages(ctx context.Context) {
+	if i.latestPlan.ID == i.checkedPlanID || i.latestPlan.Mode == protocol.PlanManifestOnly {
+		return
+	}
+	i.checkedPlanID = i.latestPlan.ID
 	damaged, err := i.store.CheckImages(ctx)
 	if len(damaged) > 0 {
 		err = i.publishInventory(ctx, true)
@@ -204,8 +211,11 @@ func (i *installation) installContent(ctx context.Context, view site.View, outpu
 			continue
 		}
 		i.appliedPlans = append(i.appliedPlans, planID)
-		// A plan normally completes the image, and the store looks up every file in any case.
-		if err = i.setReady(ctx, output); errors.Is(err, store.ErrIncomplete) {
+		// A plan with content normally completes the image, and the store looks up every file in any case.
+		if err = store.ErrIncomplete; i.latestPlan.Mode != protocol.PlanManifestOnly {
+			err = i.setReady(ctx, output)
+		}
+		if errors.Is(err, store.ErrIncomplete) {
 			err = i.installFromSite(ctx, output)
 		}
 	}
@@ -253,6 +263,7 @@ func (i *installation) applyPlan(ctx context.Context, planID object.Digest, outp
 	if err != nil {
 		return err
 	}
+	i.latestPlan = source.Plan()
 	if err = i.decodePlan(ctx, source, output); err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
