@@ -93,9 +93,9 @@ func (n *Node) startComponents(ctx context.Context) error {
 	}
 	access.Register(startupRouter, getNodeStatus, n.getNodeStatus)
 	n.registerHealthRoutes(startupRouter)
-	startupRouter.Handle("/", protocol.ScopePublic, newCPUThrottle(isRunQueueLong).throttleDownloads(n.dispatchToServices))
+	startupRouter.Handle("/", protocol.ScopePublic, newCPUThrottle(downloadThreshold).throttleDownloads(n.dispatchToServices))
 	// Handshakes have their own queue, because a client cannot ping a node until its handshake ends.
-	n.server = protocol.NewServer(startupRouter, newCPUThrottle(isRunQueueLong).throttleHandshakes(n.credentials.NewServerTLSConfig()))
+	n.server = protocol.NewServer(startupRouter, newCPUThrottle(handshakeThreshold).throttleHandshakes(n.credentials.NewServerTLSConfig()))
 	go func() { n.serveErrors <- n.server.ServeTLS(listener, "", "") }()
 	n.deferStop(func() { _ = listener.Close() }) // The server closes it first, unless ServeTLS has not begun.
 	n.deferStop(n.transport.CloseIdleConnections)

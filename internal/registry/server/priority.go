@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -22,12 +21,17 @@ import (
 const (
 	stepSize               = 4 * protocol.SegmentSize
 	saturationPollInterval = 500 * time.Microsecond
-	// Saturation that outlasts drainTimeout is caused by other work, which must not starve the steps. They then
-	// start at minStepRate per core and second.
-	drainTimeout = 100 * time.Millisecond
-	minStepRate  = 500
-	// stepBurstCount, per core, makes up for timers that fire late.
-	stepBurstCount = 8
+	// minStepRate, per core and second, keeps other work from starving the steps.
+	minStepRate = 500
+	// maxDelayBudget is how far a burst of steps may fall behind minStepRate.
+	maxDelayBudget = 250 * time.Millisecond
+	// The budget is also refilled by the time between steps, divided by refillDivisor.
+	refillDivisor = 10
+
+	// The thresholds are runnable goroutines per core. That of handshakes is lower, because each is followed by
+	// requests that are not throttled.
+	handshakeThreshold = 0.25
+	downloadThreshold  = 1
 )
 
 var downloadPaths = []string{protocol.CreatePlan.Path, protocol.GetDescriptor.Path, protocol.ReadPart.Path}
@@ -35,23 +39,22 @@ var downloadPaths = []string{protocol.CreatePlan.Path, protocol.GetDescriptor.Pa
 // cpuThrottle starts steps in order of arrival, and delays them while the CPUs are saturated. A step holds
 // nothing once it has started, so a slow or silent client delays no other. It is safe for concurrent use.
 type cpuThrottle struct {
-	queue       *semaphore.Weighted
-	limiter     *rate.Limiter
 	isSaturated func() bool
-	// saturationTime is when the current saturation was first seen, or zero. queue guards it.
-	saturationTime time.Time
+	// queue guards the fields below.
+	queue        *semaphore.Weighted
+	delayBudget  time.Duration
+	lastStepTime time.Time
 }
 
-func newCPUThrottle(isSaturated func() bool) *cpuThrottle {
-	coreCount := runtime.GOMAXPROCS(0)
-	return &cpuThrottle{queue: semaphore.NewWeighted(1), limiter: rate.NewLimiter(rate.Limit(minStepRate*coreCount), stepBurstCount*coreCount), isSaturated: isSaturated}
+func newCPUThrottle(threshold float64) *cpuThrottle {
+	return &cpuThrottle{isSaturated: func() bool { return measureRunQueue() > threshold }, queue: semaphore.NewWeighted(1)}
 }
 
-// isRunQueueLong reports whether more goroutines wait for a CPU than there are CPUs.
-func isRunQueueLong() bool {
-	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/gomaxprocs:threads"}}
+// measureRunQueue returns the number of goroutines that wait for a CPU, per core.
+func measureRunQueue() float64 {
+	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	metrics.Read(samples)
-	return samples[0].Value.Uint64() > samples[1].Value.Uint64()
+	return float64(samples[0].Value.Uint64()) / float64(runtime.GOMAXPROCS(0))
 }
 
 func (t *cpuThrottle) waitForCPU(ctx context.Context) error {
@@ -59,14 +62,13 @@ func (t *cpuThrottle) waitForCPU(ctx context.Context) error {
 		return err
 	}
 	defer t.queue.Release(1)
-	for ; t.isSaturated(); time.Sleep(saturationPollInterval) {
-		if t.saturationTime.IsZero() {
-			t.saturationTime = time.Now()
-		} else if time.Since(t.saturationTime) >= drainTimeout {
-			return t.limiter.Wait(ctx)
-		}
+	refill := time.Second/time.Duration(minStepRate*runtime.GOMAXPROCS(0)) + time.Since(t.lastStepTime)/refillDivisor
+	deadline := time.Now().Add(min(t.delayBudget+refill, maxDelayBudget))
+	for time.Now().Before(deadline) && t.isSaturated() {
+		time.Sleep(saturationPollInterval)
 	}
-	t.saturationTime = time.Time{}
+	// After a late wakeup the budget is negative, and the next steps catch up.
+	t.delayBudget, t.lastStepTime = max(time.Until(deadline), -maxDelayBudget), time.Now()
 	return nil
 }
 

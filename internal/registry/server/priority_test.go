@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"runtime"
@@ -16,31 +17,34 @@ import (
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
-func TestOnlyDownloadsWaitAndOnlyWhileSaturated(t *testing.T) {
+func TestDownloadsWaitWhileSaturatedButKeepTheMinimumRate(t *testing.T) {
 	t.Parallel()
-	const stepsPerRequest = 2
+	const requestCount, stepCount = 10, 20
 	content := testenv.GenerateContent(1, stepSize+1)
-	for _, test := range []struct {
-		path          string
-		isSaturated   bool
-		expectedDelay time.Duration
+	maxDelay := maxDelayBudget + (stepCount-1)*time.Second/time.Duration(minStepRate*runtime.GOMAXPROCS(0))
+	for name, test := range map[string]struct {
+		path string
+		// The CPUs are saturated except at every idlePollPeriod-th poll.
+		idlePollPeriod int
+		expectedDelay  time.Duration
 	}{
-		{protocol.ReadPart.Path, true, drainTimeout + stepBurstCount*time.Second/minStepRate},
-		{protocol.ReadPart.Path, false, 0},
-		{protocol.Resolve.Path, true, 0},
+		"idle":                    {protocol.ReadPart.Path, 1, 0},
+		"briefly saturated":       {protocol.ReadPart.Path, 2, stepCount * saturationPollInterval},
+		"nearly always saturated": {protocol.ReadPart.Path, 100, maxDelay},
+		"always saturated":        {protocol.ReadPart.Path, math.MaxInt, maxDelay},
+		"tag read":                {protocol.Resolve.Path, math.MaxInt, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			handler := newCPUThrottle(func() bool { return test.isSaturated }).throttleDownloads(func(writer http.ResponseWriter, _ *http.Request) {
-				_, _ = writer.Write(content)
-			})
+			throttle, pollCount := newCPUThrottle(downloadThreshold), 0
+			throttle.isSaturated = func() bool { pollCount++; return pollCount%test.idlePollPeriod != 0 }
+			handler := throttle.throttleDownloads(func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(content) })
 			startTime := time.Now()
-			// The first half of the steps uses up the burst.
-			for range 2 * stepBurstCount * runtime.GOMAXPROCS(0) / stepsPerRequest {
+			for range requestCount {
 				response := httptest.NewRecorder()
 				handler(response, httptest.NewRequestWithContext(t.Context(), http.MethodPost, test.path, nil))
 				require.Equal(t, content, response.Body.Bytes())
 			}
-			require.InDelta(t, test.expectedDelay, time.Since(startTime), float64(10*time.Microsecond), test)
+			require.InDelta(t, test.expectedDelay, time.Since(startTime), float64(saturationPollInterval), name)
 		})
 	}
 }
@@ -57,7 +61,7 @@ func TestBusyGoroutinesMakeTheRunQueueLong(t *testing.T) {
 			}
 		})
 	}
-	for !isRunQueueLong() {
+	for measureRunQueue() <= downloadThreshold {
 		require.NoError(t, ctx.Err())
 	}
 	cancel()
