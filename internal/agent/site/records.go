@@ -92,7 +92,7 @@ func (m *Machine) updateTransfers(now time.Duration, view View, decision *Decisi
 			updated.Plan, updated.Holders = cmp.Or(view[0].Download.Plan, previous.Plan), proposal.Holders
 		}
 		if isProposed || slices.ContainsFunc(current, func(member Member) bool { return member.isHolderOf(previous) }) {
-			if index < activeCount || updated.Lineage != 0 {
+			if index < activeCount || updated.Lineage != 0 || !updated.Plan.IsZero() {
 				decision.Transfers = append(decision.Transfers, updated)
 			}
 			continue

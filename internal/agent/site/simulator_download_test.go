@@ -145,24 +145,28 @@ func (s *simulation) measureReplication(r *simulatedRobot) (state site.Replicati
 	return state, held
 }
 
-// checkInvariant asserts the invariant of site.Window on the registry's record and the robots' disks. A successor
-// needs one holder of each record with the lineage, or a robot with its image, so all of those must suffice for one record.
+// checkInvariant asserts the invariant of site.Window on the registry's record and the robots' disks.
 func (s *simulation) checkInvariant() {
-	isSufficient := func(synced segmentSet) bool {
-		return s.attempt.subtract(synced).count() <= windowSegments && s.downloadedCount-synced.count() <= s.attemptCount*windowSegments
+	if s.violation == nil && !s.isSufficient(segmentSet{}) && (!s.isSuccessorSafe(0) || !s.isSuccessorSafe(1)) {
+		s.violation = fmt.Errorf("at %s, the recorded holders lack too many of the %d segments requested in %d attempts", s.now, s.downloadedCount, s.attemptCount)
 	}
-	if s.violation != nil || isSufficient(segmentSet{}) {
-		return
-	}
-	for _, transfer := range s.lease.Transfers {
-		version := slices.IndexFunc(simulatedTargets[:], func(target site.Target) bool { return target.Manifest == transfer.Manifest })
-		if transfer.Lineage != 0 && len(transfer.Holders) > 0 && !slices.ContainsFunc(s.robots, func(r *simulatedRobot) bool {
-			return (slices.Contains(transfer.Holders, r.name) || r.synced.includes(simulatedSegments[version])) && !isSufficient(r.synced)
-		}) {
-			return
-		}
-	}
-	s.violation = fmt.Errorf("at %s, the recorded holders lack too many of the %d segments requested in %d attempts", s.now, s.downloadedCount, s.attemptCount)
+}
+
+// isSufficient reports whether synced lacks at most one window of the latest attempt, and one for each attempt in all.
+func (s *simulation) isSufficient(synced segmentSet) bool {
+	return s.attempt.subtract(synced).count() <= windowSegments && s.downloadedCount-synced.count() <= s.attemptCount*windowSegments
+}
+
+// isSuccessorSafe reports whether a new leader can download version only from a sufficient robot. It needs, for
+// that version's record and those with the lineage, any holder or any robot with the record's image.
+func (s *simulation) isSuccessorSafe(version int) bool {
+	return slices.ContainsFunc(s.lease.Transfers, func(transfer protocol.Transfer) bool {
+		recordedVersion := slices.IndexFunc(simulatedTargets[:], func(target site.Target) bool { return target.Manifest == transfer.Manifest })
+		return (recordedVersion == version || transfer.Lineage != 0) && len(transfer.Holders) > 0 && !slices.ContainsFunc(s.robots, func(r *simulatedRobot) bool {
+			hasBase := recordedVersion < version && r.synced.includes(simulatedSegments[recordedVersion])
+			return (hasBase || slices.Contains(transfer.Holders, r.name)) && !s.isSufficient(r.synced)
+		})
+	})
 }
 
 func (s *simulation) violatesSingleTransfer() bool {
