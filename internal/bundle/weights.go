@@ -18,9 +18,9 @@ func encodeWeights(ctx context.Context, current *input) (section, error) {
 	return section{codec: CodecWeights, payload: payload, costs: []ItemCost{{Codec: CodecWeights, Size: int64(len(payload)), UsesBase: current.base != nil}}}, err
 }
 
-// measureWeightsMemory counts the base, one copy of it, the payload and the output.
+// measureWeightsMemory bounds weights.Decoder.MeasureMemory: the base, one copy of it and the output.
 func measureWeightsMemory(item Item) int64 {
-	return delta.DecoderMemory + 2*(item.Base.Size()+item.Target.Length)
+	return delta.DecoderMemory + 2*item.Base.Size() + item.Target.Length
 }
 
 func (d *decoder) decodeWeights(ctx context.Context, items []Item, output io.Writer, payload io.Reader) error {
@@ -32,23 +32,19 @@ func (d *decoder) decodeWeights(ctx context.Context, items []Item, output io.Wri
 	if err != nil {
 		return err
 	}
-	if err := d.reserveMemory(ctx, measureWeightsMemory(item)); err != nil {
+	stream, err := weights.NewDecoder(input, int(selectBase(item, flags).Size()), int(item.Target.Length))
+	if err != nil {
 		return err
 	}
-	// The encoder stores an item whose payload would be longer than the item.
-	encoded, err := io.ReadAll(io.LimitReader(input, item.Target.Length))
-	if err != nil {
+	if err := d.reserveMemory(ctx, int64(stream.MeasureMemory())); err != nil {
 		return err
 	}
 	base, err := ReadBase(ctx, d.source, selectBase(item, flags))
 	if err != nil {
 		return err
 	}
-	content, err := weights.Decode(ctx, base, encoded, int(item.Target.Length))
+	content, err := stream.Decode(ctx, base)
 	if err != nil {
-		return err
-	}
-	if err := wire.ExpectEOF(input); err != nil {
 		return err
 	}
 	return wire.CopyExactly(output, bytes.NewReader(content), item.Target.Length)

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/delta/weights"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 )
@@ -116,11 +117,7 @@ func buildBundles(ctx context.Context, source object.Source, target *manifest.Ma
 	hasDelta := slices.Contains(codecs, bundle.CodecDelta)
 	if hasDelta {
 		chunks = selectFileBases(ctx, source, files, target, bases)
-		// Bundles are sent in order. With large files last, robots decode the others while those are encoded.
-		ordered := slices.SortedStableFunc(slices.Values(files), func(left, right *file) int {
-			return cmp.Compare(min(left.Size/maxBundleCapacity, 1), min(right.Size/maxBundleCapacity, 1))
-		})
-		pieces := splitter{source, slices.Contains(codecs, bundle.CodecContainer), chunks}.splitFiles(ctx, ordered)
+		pieces := splitter{source, slices.Contains(codecs, bundle.CodecContainer), chunks}.splitFiles(ctx, orderDeltas(ctx, source, files))
 		deltas, dependents = separateDependents(files, pieces)
 	}
 	group.addDeltas(deltas)
@@ -131,6 +128,29 @@ func buildBundles(ctx context.Context, source object.Source, target *manifest.Ma
 		return nil, fmt.Errorf("build recipe: the missing files exceed the limit of %d bundles", maxBundleCount)
 	}
 	return group.bundles, ctx.Err()
+}
+
+// orderDeltas returns files in the order of sending. Robots decode small files while large ones are encoded, and
+// both while the deltas of model weights, which have many times their bytes, are downloaded.
+func orderDeltas(ctx context.Context, source object.Source, files []*file) []*file {
+	const minWeightsSize, sampleSize = 1 << 20, 64 << 10
+	var small, large, models []*file
+	for _, current := range files {
+		var sample []byte
+		if current.Size >= minWeightsSize && current.base.Size > 0 && current.Mode&0o111 == 0 && current.fileType != ".so" {
+			// An unreadable file fails the encoding of its bundle.
+			sample, _ = bundle.ReadBase(ctx, source, bundle.Base{Digest: current.Digest, Extents: []bundle.Extent{{Offset: current.Size / 2, Length: sampleSize}}})
+		}
+		switch {
+		case weights.Detect(sample):
+			models = append(models, current)
+		case current.Size >= maxBundleCapacity:
+			large = append(large, current)
+		default:
+			small = append(small, current)
+		}
+	}
+	return slices.Concat(small, large, models)
 }
 
 func listMissingFiles(target *manifest.Manifest, bases []*manifest.Manifest, isExcluded func(object.Digest) bool) (files []*file) {

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/delta/archivetest"
+	"github.com/wisp-registry/wisp/internal/delta/executable"
 )
 
 const testMaxSize = 1 << 20
@@ -267,4 +268,17 @@ func FuzzDecode(f *testing.F) {
 			require.Len(t, target, size)
 		}
 	})
+}
+
+func TestExpandsUnchangedAbbreviations(t *testing.T) {
+	t.Parallel()
+	const name = ".debug_abbrev\x00"
+	unchanged := buildELF(t, sharedText[:len(sharedText)/2])
+	copy(unchanged[bytes.Index(unchanged, sharedText):], name)
+	unchanged[elfHeaderSize-2] = 2 // Section 2 holds the section names.
+	build := func(text []byte) []byte { return slices.Concat(unchanged, archivetest.BuildGzip(t, text)) }
+	expansion := expandFiles(t, build(oldText), build(newText))
+	require.NotNil(t, expansion)
+	start, end := executable.LocateSection(expansion.Base, ".debug_abbrev")
+	require.Equal(t, sharedText[:len(sharedText)/2], expansion.Base[start:end])
 }

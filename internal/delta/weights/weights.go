@@ -5,10 +5,13 @@
 package weights
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/delta"
@@ -17,10 +20,13 @@ import (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	// maxSegmentEntrySize is the encoded size of four varints of at most delta.MaxSize.
 	maxSegmentEntrySize = 20
 )
+
+// maxSparseSymbolCount limits the remainder that is coded at delta.LevelSparse, whose decoder needs less memory.
+const maxSparseSymbolCount = 64 << 10
 
 // Detect reports whether at least half of some samples of target are floating-point arrays.
 func Detect(target []byte) bool {
@@ -48,13 +54,17 @@ func Encode(ctx context.Context, base, target []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	remainder := delta.NewEncoder(delta.LevelFast)
+	level := delta.LevelFast
+	if alignment.EstimateCost(level).SymbolCount <= maxSparseSymbolCount {
+		level = delta.LevelSparse
+	}
+	remainder := delta.NewEncoder(level)
 	if err := remainder.Encode(ctx, alignment); err != nil {
 		return nil, err
 	}
 	header := wire.Writer{formatVersion}
 	header.WriteBlock(encodeSegments(segments), nil)
-	return slices.Concat(header, remainder.Finish(), encodeNumbers(segments, base, target)), nil
+	return slices.Concat(binary.AppendUvarint(nil, uint64(len(header))), header, remainder.Finish(), encodeNumbers(segments, base, target)), nil
 }
 
 func encodeNumbers(segments []segment, base, target []byte) []byte {
@@ -65,27 +75,50 @@ func encodeNumbers(segments []segment, base, target []byte) []byte {
 	return numbers.coder.Finish()
 }
 
-// Decode returns the size bytes that payload yields from base. Whatever payload contains, it holds the result,
-// a copy of part of base, and delta.DecoderMemory. A payload has no checksum: callers verify the result.
-func Decode(ctx context.Context, base, payload []byte, size int) ([]byte, error) {
+// Decoder decodes one payload while it arrives. A payload has no checksum: callers verify the result.
+type Decoder struct {
+	input                         *bufio.Reader
+	segments                      []segment
+	remainder                     *delta.Decoder
+	baseSize, size, remainderSize int
+}
+
+// NewDecoder reads the header of a payload that yields size bytes from a base of baseSize bytes.
+func NewDecoder(input *bufio.Reader, baseSize, size int) (*Decoder, error) {
 	if size < 0 || size > delta.MaxSize {
 		return nil, fmt.Errorf("decode weights: size %d is not from 0 to %d", size, delta.MaxSize)
 	}
-	header := wire.NewReader(payload)
+	maxTableSize := (size/blockSize + 1) * maxSegmentEntrySize
+	headerSize, sizeErr := binary.ReadUvarint(input)
+	encoded := make([]byte, min(headerSize, 2*uint64(maxTableSize)))
+	_, readErr := io.ReadFull(input, encoded)
+	header := wire.NewReader(encoded)
 	header.ReadFormatVersion(formatVersion)
-	segments, remainderSize, err := decodeSegments(header.ReadBlock((size/blockSize+1)*maxSegmentEntrySize, nil), len(base), size)
-	if err := cmp.Or(header.Err(), err); err != nil {
+	segments, remainderSize, err := decodeSegments(header.ReadBlock(maxTableSize, nil), baseSize, size)
+	if err := cmp.Or(sizeErr, readErr, header.CheckEnd(), err); err != nil {
 		return nil, fmt.Errorf("decode weights segments: %w", err)
 	}
-	input := bytes.NewReader(header.ReadRaw(header.Len()))
-	decoder, err := delta.NewDecoder(input)
-	if err != nil {
-		return nil, err
+	remainder, err := delta.NewDecoder(input)
+	return &Decoder{input, segments, remainder, baseSize, size, remainderSize}, err
+}
+
+// MeasureMemory bounds the memory of Decode, including the base and the result, whatever the payload contains.
+func (d *Decoder) MeasureMemory() int {
+	remainingSize, position := d.baseSize, 0
+	for _, current := range listBaseRanges(d.segments) {
+		remainingSize -= max(current.end-max(current.start, position), 0)
+		position = max(position, current.end)
 	}
+	return d.baseSize + d.size + remainingSize + d.remainder.MeasureMemory(remainingSize, d.remainderSize)
+}
+
+// Decode reads the input to its end and returns the target. base must have baseSize bytes.
+func (d *Decoder) Decode(ctx context.Context, base []byte) ([]byte, error) {
+	input, segments, size, remainderSize := d.input, d.segments, d.size, d.remainderSize
 	// The remainder is decoded into the end of target. Each part moves forward before a segment overwrites it.
 	target := make([]byte, size)
 	remainder := bytes.NewBuffer(target[size-remainderSize:][:0])
-	if err := decoder.Decode(ctx, remainder, removeSegments(base, listBaseRanges(segments)), remainderSize); err != nil {
+	if err := d.remainder.Decode(ctx, remainder, removeSegments(base, listBaseRanges(segments)), remainderSize); err != nil {
 		return nil, err
 	}
 	numbers, position := newSegmentCoder(arith.NewDecoder(input)), 0

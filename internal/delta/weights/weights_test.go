@@ -1,7 +1,9 @@
 package weights
 
 import (
+	"bufio"
 	"bytes"
+	"context"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -34,7 +36,7 @@ func requireRoundTrip(t testing.TB, base, expected []byte) (payload []byte) {
 	t.Helper()
 	payload, err := Encode(t.Context(), base, expected)
 	require.NoError(t, err)
-	actual, err := Decode(t.Context(), base, payload, len(expected))
+	actual, err := decodePayload(t.Context(), base, payload, len(expected))
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(expected, actual), "decoded target differs")
 	return payload
@@ -117,13 +119,13 @@ func TestRejectsInvalidPayloads(t *testing.T) {
 	t.Parallel()
 	base, target := generateModels(2048)
 	payload := requireRoundTrip(t, base, target)
-	for _, invalid := range [][]byte{nil, payload[:len(payload)-1], append(slices.Clone(payload), 0), append([]byte{formatVersion + 1}, payload[1:]...)} {
-		_, err := Decode(t.Context(), base, invalid, len(target))
+	for _, invalid := range [][]byte{nil, payload[:len(payload)-1], append(slices.Clone(payload), 0), append([]byte{payload[0], formatVersion + 1}, payload[2:]...)} {
+		_, err := decodePayload(t.Context(), base, invalid, len(target))
 		require.Error(t, err)
 	}
-	_, err := Decode(t.Context(), base[:100], payload, len(target))
+	_, err := decodePayload(t.Context(), base[:100], payload, len(target))
 	require.ErrorContains(t, err, "outside the base of 100 bytes")
-	_, err = Decode(t.Context(), base, payload, math.MaxInt)
+	_, err = decodePayload(t.Context(), base, payload, math.MaxInt)
 	require.ErrorContains(t, err, "is not from 0 to")
 }
 
@@ -138,7 +140,7 @@ func FuzzDecode(f *testing.F) {
 	base, target := generateModels(1024)
 	f.Add(requireRoundTrip(f, base, target), uint16(len(target)))
 	f.Fuzz(func(t *testing.T, payload []byte, size uint16) {
-		if actual, err := Decode(t.Context(), base, payload, int(size)); err == nil {
+		if actual, err := decodePayload(t.Context(), base, payload, int(size)); err == nil {
 			require.Len(t, actual, int(size))
 		}
 	})
@@ -151,9 +153,17 @@ func BenchmarkDecode(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			b.SetBytes(int64(len(target)))
 			for b.Loop() {
-				_, err := Decode(b.Context(), base, payload, len(target))
+				_, err := decodePayload(b.Context(), base, payload, len(target))
 				require.NoError(b, err)
 			}
 		})
 	}
+}
+
+func decodePayload(ctx context.Context, base, payload []byte, size int) ([]byte, error) {
+	decoder, err := NewDecoder(bufio.NewReader(bytes.NewReader(payload)), len(base), size)
+	if err != nil {
+		return nil, err
+	}
+	return decoder.Decode(ctx, base)
 }
