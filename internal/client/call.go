@@ -30,14 +30,16 @@ func Call[Request, Response any](ctx context.Context, client *Client, route prot
 // Do is Call for streamed bodies. Each attempt sends a new openBody() and passes the response to consume.
 // An error of either is retried like a network failure unless it is marked with Permanent.
 func (c *Client) Do(ctx context.Context, path string, openBody func() io.Reader, consume func(io.Reader) error) error {
-	return c.retryCall(ctx, func(current *connection) error {
-		body, err := protocol.Post(ctx, current, current.baseURL+path, openBody())
-		if err != nil {
-			return err
-		}
-		defer body.Close()
-		return consume(body)
-	})
+	return c.retryCall(ctx, func(current *connection) error { return current.postRequest(ctx, path, openBody(), consume) })
+}
+
+func (c *connection) postRequest(ctx context.Context, path string, requestBody io.Reader, consume func(io.Reader) error) error {
+	body, err := protocol.Post(ctx, c, c.baseURL+path, requestBody)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	return consume(body)
 }
 
 // Permanent marks a local failure that another attempt cannot fix.

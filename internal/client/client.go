@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"golang.org/x/sync/singleflight"
 )
 
@@ -40,7 +41,6 @@ type Client struct {
 	config       Config
 	addresses    []string
 	dials        singleflight.Group
-	downloads    downloadPool
 	expectedRate atomic.Int64
 
 	mutex   sync.Mutex
@@ -51,6 +51,8 @@ type Client struct {
 	// dialCount counts the dials since the last response.
 	dialCount    int
 	hasConnected bool
+	// remainingBytes is the argument of the latest PrepareDownload.
+	remainingBytes int64
 }
 
 // New validates config and returns a Client.
@@ -72,7 +74,6 @@ func New(config Config) (*Client, error) {
 
 // Close closes the current connection. Running calls retry and later calls reconnect, so cancel them first.
 func (c *Client) Close() {
-	c.downloads.closeIdleConnections()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.closeStandbyLocked()
@@ -81,7 +82,7 @@ func (c *Client) Close() {
 	}
 }
 
-// SetExpectedRate sets the value of protocol.ExpectedRateHeader for later connections.
+// SetExpectedRate sets the rate of the protocol.LinkHint for later connections.
 func (c *Client) SetExpectedRate(bytesPerSecond int64) { c.expectedRate.Store(bytesPerSecond) }
 
 // getConnection returns the open connection, or dials the next endpoint. Concurrent callers share one dial.
@@ -115,7 +116,11 @@ func (c *Client) reuseOrDial(ctx context.Context) (*connection, error) {
 	defer c.mutex.Unlock()
 	c.addressIndex = result.addressIndex
 	dialed.owner.Store(c)
-	dialed.expectedRate = strconv.FormatInt(c.expectedRate.Load(), 10)
+	dialed.linkHint = protocol.LinkHint{ExpectedRate: uint64(c.expectedRate.Load()), GroupID: strconv.FormatUint(rand.Uint64(), 36)}.String()
+	if isStandby && protocol.IsUplink(dialed.socket) {
+		// A download resumes: the handshakes overlap with the registry's probe, and the initial windows replace slow start.
+		dialed.stripes.Store(newStripeSet(dialed, c.config))
+	}
 	c.current, c.hasConnected = dialed, true
 	return dialed, nil
 }

@@ -8,12 +8,10 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -99,40 +97,6 @@ func TestReadSegmentsResumesInsideSegment(t *testing.T) {
 	}))
 	require.Equal(t, expected, actual)
 	require.EqualValues(t, len(expected), sentSize.Load())
-}
-
-func TestReadSegmentsUsesParallelConnectionsOnRequest(t *testing.T) {
-	t.Parallel()
-	const requestCount = 2 * maxDownloadConnections
-	for header, expectedCount := range map[string]int{"": 1, "1": maxDownloadConnections} {
-		var arrivals, requests sync.WaitGroup
-		addresses, content := make(chan string, requestCount+1), []byte("content")
-		client := startClient(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if request.URL.Path == protocol.ReadPart.Path {
-				addresses <- request.RemoteAddr
-				arrivals.Done()
-				arrivals.Wait()
-			}
-			writer.Header().Set(protocol.ParallelHeader, header)
-			_, _ = writer.Write(content) // ReadSegments reports a failure.
-		}))
-		for _, concurrency := range []int{1, requestCount} {
-			arrivals.Add(concurrency)
-			for range concurrency {
-				requests.Go(func() {
-					descriptor := protocol.NewDescriptor(object.Digest{}, 0, content)
-					assert.NoError(t, client.ReadSegments(t.Context(), 0, descriptor, 0, 1, func(int, []byte) error { return nil }))
-				})
-			}
-			requests.Wait()
-		}
-		close(addresses)
-		isUsed := map[string]bool{}
-		for address := range addresses {
-			isUsed[address] = true
-		}
-		require.Len(t, isUsed, expectedCount)
-	}
 }
 
 func TestFirstDialSkipsEndpointThatFailedForAnotherClient(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 )
 
 // coalescingDelay is how long a partial packet waits for further writes on an uplink.
-const coalescingDelay = 25 * time.Millisecond
+const coalescingDelay = 10 * time.Millisecond
 
 // coalescingConnection combines the small frames of HTTP/2 into fewer packets. Each packet costs its headers,
 // and its loss delays all later requests by at least a round trip.
@@ -25,6 +25,11 @@ type coalescingConnection struct {
 func coalesceWrites(socket *net.TCPConn) net.Conn {
 	if !protocol.IsUplink(socket) {
 		return socket
+	}
+	// An early loss delays the kernel's tuning of the receive buffer. A high watermark grows the buffer at once
+	// and, unlike SO_RCVBUF, is not limited to net.core.rmem_max.
+	for _, lowWatermark := range []int{2 << 20, 1} {
+		_ = protocol.SetSocketOption(socket, unix.SOL_SOCKET, unix.SO_RCVLOWAT, lowWatermark) // Write reports a closed socket.
 	}
 	return &coalescingConnection{TCPConn: socket}
 }

@@ -32,10 +32,11 @@ type connection struct {
 	callStarted  notify.Signal
 	// owner is the Client whose current connection this has become, or nil.
 	owner atomic.Pointer[Client]
-	// expectedRate is constant, so that it costs one byte after its first use.
-	expectedRate string
 	// needsParallelism reports that a response had protocol.ParallelHeader.
 	needsParallelism atomic.Bool
+	// linkHint is constant, so that it costs one byte after its first use.
+	linkHint string
+	stripes  atomic.Pointer[stripeSet]
 	// lifetime ends, with the reason as its cause, when close is called.
 	lifetime context.Context
 	close    context.CancelCauseFunc
@@ -79,7 +80,7 @@ func (c *connection) RoundTrip(request *http.Request) (*http.Response, error) {
 	request.Header.Set("Authorization", "Bearer "+c.token)
 	request.Header.Set("User-Agent", "wisp")
 	if request.URL.Path == protocol.ReadPart.Path {
-		request.Header.Set(protocol.ExpectedRateHeader, c.expectedRate)
+		request.Header.Set(protocol.LinkHeader, c.linkHint)
 	}
 	response, err := c.http.Load().RoundTrip(request)
 	if err == nil && response.Header.Get(protocol.ParallelHeader) != "" {
@@ -131,8 +132,8 @@ func (c *connection) runWatchdog() {
 
 // watchCalls returns nil when no call is waiting, and an error when the connection is dead.
 func (c *connection) watchCalls() error {
-	var lastProgress uint64
-	var silence time.Duration // Counted in polls, so that a pause of this process is not taken for silence.
+	lastProgress, _, _ := c.readProgress() // The next call reports a failure.
+	var silence time.Duration              // Counted in polls, so that a pause of this process is not taken for silence.
 	hasPinged := false
 	for c.callCount.Load() > 0 {
 		if err := notify.Sleep(c.lifetime, progressPollInterval); err != nil {
@@ -142,7 +143,12 @@ func (c *connection) watchCalls() error {
 		if err != nil {
 			return err
 		}
-		silence += progressPollInterval
+		// The registry sends one response at a time, so silence is weak evidence while other stripes receive data.
+		if c.shareProgress(progress != lastProgress) && !hasPinged {
+			silence += progressPollInterval / 8
+		} else {
+			silence += progressPollInterval
+		}
 		switch {
 		case progress != lastProgress:
 			lastProgress, silence, hasPinged = progress, 0, false

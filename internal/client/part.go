@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -26,9 +27,7 @@ func (c *Client) ReadSegments(ctx context.Context, epoch uint64, descriptor prot
 			Epoch: epoch, Part: descriptor.Part.Digest, Offset: offset, Length: end - offset,
 		}))
 	}
-	selected, release := c.downloads.acquireClient(c)
-	defer release()
-	return selected.Do(ctx, protocol.ReadPart.Path, openBody, func(input io.Reader) error {
+	consume := func(input io.Reader) error {
 		for ; index < endIndex; index, segment = index+1, nil {
 			if _, length := descriptor.SegmentRange(index); segment == nil {
 				segment = make([]byte, 0, length)
@@ -45,5 +44,20 @@ func (c *Client) ReadSegments(ctx context.Context, epoch uint64, descriptor prot
 			}
 		}
 		return nil
+	}
+	request := func(selected *connection) error {
+		startTime := time.Now()
+		return selected.postRequest(ctx, protocol.ReadPart.Path, openBody(), func(input io.Reader) error {
+			if stripes := selected.getStripes(); stripes != nil {
+				stripes.recordLatency(time.Since(startTime))
+			}
+			return consume(input)
+		})
+	}
+	return c.retryCall(ctx, func(primary *connection) error {
+		if stripes := c.openStripes(primary); stripes != nil {
+			return stripes.runRequest(ctx, int64(endIndex-index)*protocol.SegmentSize, request)
+		}
+		return request(primary)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -11,20 +12,46 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// minUplinkRoundTrip separates uplinks from local networks, which need no tuning.
-const minUplinkRoundTrip = 100 * time.Millisecond
+// MinUplinkRoundTrip separates uplinks from local networks, which need no tuning.
+const MinUplinkRoundTrip = 100 * time.Millisecond
 
-// ParallelHeader on a response asks the client to spread its range requests over several connections,
-// because the registry's congestion control takes random loss for congestion.
+// ParallelHeader on a response asks a client behind an uplink to use several connections, because the congestion
+// control of the registry, or of a proxy in front of it, may take random loss for congestion.
 const ParallelHeader = "Wisp-Parallel"
 
-// ExpectedRateHeader on a request states the bytes per second of the site's previous download, or zero.
-const ExpectedRateHeader = "Wisp-Rate"
+// LinkHeader on a ReadPart request carries a LinkHint.
+const LinkHeader = "Wisp-Link"
+
+// LinkHint describes the uplink of a client. It affects only the pacing of that client's downloads.
+type LinkHint struct {
+	// ExpectedRate is the bytes per second of the site's previous download, or zero.
+	ExpectedRate uint64
+	// GroupID is a random value that the connections of one download share.
+	GroupID string
+}
+
+// String returns the value of LinkHeader.
+func (h LinkHint) String() string { return strconv.FormatUint(h.ExpectedRate, 10) + " " + h.GroupID }
+
+// parseLinkHint ignores an invalid rate.
+func parseLinkHint(header string) LinkHint {
+	rateText, groupID, _ := strings.Cut(header, " ")
+	expectedRate, _ := strconv.ParseUint(rateText, 10, 32)
+	return LinkHint{ExpectedRate: expectedRate, GroupID: groupID}
+}
 
 // IsUplink reports whether connection has the round-trip time of a cellular or satellite link.
 func IsUplink(connection *net.TCPConn) bool {
+	return ReadMinRoundTrip(connection) >= MinUplinkRoundTrip
+}
+
+// ReadMinRoundTrip returns the round-trip time of connection without queueing, or zero if it is closed.
+func ReadMinRoundTrip(connection *net.TCPConn) time.Duration {
 	info, err := ReadTCPInfo(connection)
-	return err == nil && convertMicroseconds(info.Min_rtt) >= minUplinkRoundTrip
+	if err != nil {
+		return 0
+	}
+	return convertMicroseconds(info.Min_rtt)
 }
 
 // SetSocketOption sets an integer option of connection.
@@ -50,21 +77,47 @@ func hasBBR(connection *net.TCPConn) bool {
 	return err == nil && strings.HasPrefix(name, "bbr")
 }
 
-// newDownloadHandler adapts the connections on which next serves ReadPart to their uplinks: it paces them
-// under BBR, and otherwise sets ParallelHeader.
+// newDownloadHandler paces the ReadPart responses of next that cross an uplink. It sets ParallelHeader unless they
+// do so under BBR.
 func newDownloadHandler(next http.Handler) http.Handler {
 	var pacers pacerSet
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		switch socket := GetSocket(request.Context()); {
-		case request.URL.Path != ReadPart.Path || socket == nil || !IsUplink(socket.TCPConn):
-		case hasBBR(socket.TCPConn):
-			expectedRate, _ := strconv.ParseUint(request.Header.Get(ExpectedRateHeader), 10, 32) // It is only a hint.
-			pacers.activatePacer(request.Context(), socket.TCPConn, expectedRate)
-		default:
-			writer.Header().Set(ParallelHeader, "1")
+		ctx := request.Context()
+		if socket := GetSocket(ctx); request.URL.Path == ReadPart.Path && socket != nil {
+			isUplink := IsUplink(socket.TCPConn)
+			if !isUplink || !hasBBR(socket.TCPConn) {
+				writer.Header().Set(ParallelHeader, "1")
+			}
+			if isUplink {
+				pacer := pacers.getPacer(ctx, socket.TCPConn, parseLinkHint(request.Header.Get(LinkHeader)))
+				writer = &pacedWriter{writer, func(byteCount int) error { return pacer.waitForTurn(ctx, socket.TCPConn, byteCount) }}
+			}
 		}
 		next.ServeHTTP(writer, request)
 	})
 }
+
+// pacedWriter calls waitForTurn before it writes each pacedWriteSize bytes.
+type pacedWriter struct {
+	http.ResponseWriter
+	waitForTurn func(byteCount int) error
+}
+
+// Write implements io.Writer.
+func (w *pacedWriter) Write(data []byte) (writtenCount int, err error) {
+	for chunk := range slices.Chunk(data, pacedWriteSize) {
+		if err := w.waitForTurn(len(chunk)); err != nil {
+			return writtenCount, err
+		}
+		count, err := w.ResponseWriter.Write(chunk)
+		if writtenCount += count; err != nil {
+			return writtenCount, err
+		}
+	}
+	return writtenCount, nil
+}
+
+// Unwrap supports http.ResponseController.
+func (w *pacedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 func convertMicroseconds(count uint32) time.Duration { return time.Duration(count) * time.Microsecond }

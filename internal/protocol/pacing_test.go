@@ -6,24 +6,24 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 )
 
 // simulatePacing runs the controller for two minutes against a fluid model of a bottleneck queue.
 func simulatePacing(linkRate float64, roundTrip time.Duration) (utilization float64, p95Delay time.Duration) {
-	const segmentSize, stepCount = 1448, int(2 * time.Minute / pacingInterval)
+	const stepCount = int(2 * time.Minute / pacingInterval)
 	var controller pacingController
 	var queuedBytes, deliveredBytes float64
 	var delays []time.Duration
-	info := unix.TCPInfo{Rtt: uint32(roundTrip.Microseconds()), Min_rtt: uint32(roundTrip.Microseconds()), Snd_mss: segmentSize}
-	feedback := slices.Repeat([]unix.TCPInfo{info}, int(roundTrip/pacingInterval))
+	feedback := slices.Repeat([]linkSample{{roundTripTime: roundTrip}}, int(roundTrip/pacingInterval))
 	for step := range stepCount {
-		queuedBytes += controller.computeRate(time.Time{}.Add(time.Duration(step)*pacingInterval), &feedback[step]) * pacingInterval.Seconds()
+		sample := feedback[step]
+		sample.time, sample.minRoundTripTime = time.Time{}.Add(time.Duration(step)*pacingInterval), roundTrip
+		sample.inFlightBytes = deliveredBytes + queuedBytes - sample.deliveredBytes
+		queuedBytes += controller.computeRate(sample) * pacingInterval.Seconds()
 		sentBytes := min(queuedBytes, linkRate*pacingInterval.Seconds())
 		queuedBytes, deliveredBytes = queuedBytes-sentBytes, deliveredBytes+sentBytes
 		delay := time.Duration(queuedBytes / linkRate * float64(time.Second))
-		info.Rtt, info.Delivered = uint32((roundTrip + delay).Microseconds()), uint32(deliveredBytes/segmentSize)
-		feedback, delays = append(feedback, info), append(delays, delay)
+		feedback, delays = append(feedback, linkSample{deliveredBytes: deliveredBytes, roundTripTime: roundTrip + delay}), append(delays, delay)
 	}
 	slices.Sort(delays)
 	return deliveredBytes / linkRate / (float64(stepCount) * pacingInterval.Seconds()), delays[stepCount*95/100]

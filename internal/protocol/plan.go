@@ -9,7 +9,7 @@ import (
 
 const (
 	// SegmentSize is the unit of verification, sharing and resumption of a part.
-	SegmentSize = 64 << 10
+	SegmentSize = 32 << 10
 	// MaxPlanBases is the limit on PlanRequest.Bases.
 	MaxPlanBases = 32
 )

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	maxRequestItems = 8
+	maxRequestItems = 16
 	// maxActiveRequests excludes stalled requests; maxRequests includes them.
 	maxActiveRequests    = 4
 	maxRequests          = 8

@@ -28,8 +28,8 @@ type syncPolicy struct {
 
 var (
 	// promptSync applies to the origin and its children, for whose syncs the download window waits.
-	promptSync = syncPolicy{100 * time.Millisecond, 4}
-	lazySync   = syncPolicy{time.Second, 256}
+	promptSync = syncPolicy{0, 1}
+	lazySync   = syncPolicy{time.Second, 512}
 )
 
 // syncBatch is what was written since the last sync began.

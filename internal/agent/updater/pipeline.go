@@ -152,12 +152,13 @@ func (p *pipeline) requestDescriptor(ctx context.Context, index int) {
 func (p *pipeline) requestSegments(ctx context.Context, descriptor protocol.Descriptor) error {
 	for nextSegment := 0; ; {
 		var next transfer.Range
-		var maxSegmentCount int
+		var minSegmentCount, maxSegmentCount int
+		remainingBytes := p.estimateRemainingBytes(descriptor)
 		err := p.waitUntil(ctx, func() bool {
 			next = findNextRange(p.transfer.FindMissing(descriptor.Index), nextSegment)
 			// The window follows FindMissing, so it is closed if next is missing only because a holder has left.
-			maxSegmentCount = p.stepWindow()
-			return next.SegmentCount == 0 || maxSegmentCount > 0
+			minSegmentCount, maxSegmentCount = p.config.Registry.PrepareDownload(remainingBytes, p.stepWindow())
+			return maxSegmentCount >= min(minSegmentCount, next.SegmentCount)
 		})
 		if err != nil || next.SegmentCount == 0 {
 			return err
@@ -171,6 +172,20 @@ func (p *pipeline) requestSegments(ctx context.Context, descriptor protocol.Desc
 		}
 		nextSegment = next.FirstSegment + next.SegmentCount
 	}
+}
+
+// estimateRemainingBytes returns the size of the missing segments in the next parts, from current on. If the
+// window may be full before their descriptors arrive, it takes those parts to be as large as current.
+func (p *pipeline) estimateRemainingBytes(current protocol.Descriptor) (byteCount int64) {
+	for index := current.Index; index < min(current.Index+descriptorLookahead, p.transfer.Plan().PartCount); index++ {
+		if _, found := p.transfer.Descriptor(index); !found && current.Part.Size >= site.WindowSize/2 {
+			byteCount += current.Part.Size
+		}
+		for _, missing := range p.transfer.FindMissing(index) {
+			byteCount += int64(missing.SegmentCount) * protocol.SegmentSize
+		}
+	}
+	return byteCount - p.inFlightBytes.Load()
 }
 
 // findNextRange returns the first range of missing at or after nextSegment.

@@ -23,7 +23,7 @@ import (
 
 const (
 	tagReadInterval   = 10 * time.Millisecond
-	pacedSegmentCount = 2
+	pacedSegmentCount = 4
 	maxClientCount    = 100_000
 )
 

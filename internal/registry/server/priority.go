@@ -19,7 +19,7 @@ import (
 
 // A step is a handshake, or a download request with up to stepSize bytes of its response, or stepSize further bytes.
 const (
-	stepSize               = 4 * protocol.SegmentSize
+	stepSize               = 256 << 10
 	saturationPollInterval = 500 * time.Microsecond
 	// minStepRate, per core and second, keeps other work from starving the steps.
 	minStepRate = 500
