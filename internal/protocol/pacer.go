@@ -243,6 +243,9 @@ func (p *pacer) computeSocketRate(senderCount int) float64 {
 	if p.controller.isAboveTarget {
 		return p.rate / float64(max(senderCount, 1))
 	}
+	if len(p.sockets) > 1 && p.rate < drainGain*p.controller.linkRate {
+		return drainGain * p.controller.linkRate // A lower limit would last until the socket's next acknowledgment.
+	}
 	return min(p.rate, maxBurstGain*p.controller.linkRate)
 }
 

@@ -12,13 +12,13 @@ const (
 	// minLinkRate is just below the slowest supported uplink, 1 Mbit/s. It is the first estimate, and it keeps
 	// jitter and competing traffic from starving a download.
 	minLinkRate = 110e3
-	// The queue is drained during the last drainSampleCount of every cycleSampleCount samples. A standing queue
+	// A queue that has not been empty for drainStart is drained until drainEnd, and refilled until refillEnd. It
 	// would otherwise become part of the minimum round-trip time, and grow in every window.
-	drainSampleCount, cycleSampleCount = int(1200 * time.Millisecond / pacingInterval), int(12 * time.Second / pacingInterval)
-	// drainFraction is the share of the link that a drain leaves unused.
-	drainFraction = 0.25
+	drainStart, drainEnd, refillEnd = 10 * time.Second, 11600 * time.Millisecond, 13 * time.Second
+	// drainGain and refillGain limit the pacing rate in those phases, relative to the link's rate.
+	drainGain, refillGain = 0.7, 1.1
 	// minQueueAllowance is the queueing delay of a full link.
-	minQueueAllowance = 120 * time.Millisecond
+	minQueueAllowance = 100 * time.Millisecond
 	// growthFraction of the base round trip is the allowance of an empty queue. It falls by allowanceSlope times the
 	// queueing delay beyond delayNoise.
 	growthFraction, allowanceSlope, delayNoise = 0.55, 4, 40 * time.Millisecond
@@ -33,7 +33,7 @@ const (
 	// minPacingGain and maxPacingGain bound the pacing rate, relative to the link's rate.
 	minPacingGain, maxPacingGain = 0.3, 6
 	// rateSampleCount and delaySampleCount are the windows of the maximum delivery rate and the minimum
-	// round-trip time. The latter exceeds cycleSampleCount.
+	// round-trip time. The latter exceeds refillEnd.
 	rateSampleCount, delaySampleCount = int(4 * time.Second / pacingInterval), int(14 * time.Second / pacingInterval)
 )
 
@@ -57,8 +57,8 @@ type linkSample struct {
 type pacingController struct {
 	samples     []linkSample
 	sampleCount int
-	// cycleIndex counts the samples since the queue was last empty.
-	cycleIndex int
+	// cycleTime is the time since the queue was last empty or refilled.
+	cycleTime time.Duration
 	// lowestRoundTrip is the minimum of all samples.
 	lowestRoundTrip time.Duration
 	// expectedRate replaces lower measurements until the first rate window is full or a queue appears.
@@ -86,12 +86,22 @@ func (c *pacingController) computeRate(latest linkSample) float64 {
 	}
 	c.linkRate, c.isLinkRateMeasured = max(maxRate, c.expectedRate, minLinkRate), maxRate > minLinkRate
 	c.targetBytes = c.linkRate * (baseRoundTrip + jitter/2 + allowance).Seconds()
-	if c.cycleIndex >= cycleSampleCount-drainSampleCount {
-		c.targetBytes = c.linkRate * baseRoundTrip.Seconds() * (1 - drainFraction)
-	}
 	c.isAboveTarget = latest.inFlightBytes > c.targetBytes+c.linkRate*targetTolerance.Seconds()
 	rate := c.targetBytes/latest.roundTripTime.Seconds() + (c.targetBytes-latest.inFlightBytes)/correctionTime.Seconds()
-	return min(max(rate, c.linkRate*minPacingGain), c.linkRate*maxPacingGain)
+	return min(max(rate, c.linkRate*minPacingGain), c.linkRate*c.advanceCycle(latest.roundTripTime))
+}
+
+// advanceCycle returns the maximum gain of the current phase.
+func (c *pacingController) advanceCycle(roundTripTime time.Duration) float64 {
+	switch c.cycleTime = (c.cycleTime + pacingInterval) % refillEnd; {
+	case c.cycleTime >= drainEnd:
+		return refillGain
+	case c.cycleTime >= drainStart:
+		return drainGain
+	case roundTripTime < c.lowestRoundTrip+delayNoise/2:
+		c.cycleTime = 0
+	}
+	return maxPacingGain
 }
 
 // summarizeSamples returns the minimum round trip of the delay window, and the maxima of the rate window.
@@ -117,9 +127,6 @@ func (c *pacingController) addSample(latest linkSample) linkSample {
 		latest.deliveryRate = max(latest.deliveryRate, c.linkRate*0.9)
 	}
 	c.lowestRoundTrip = min(cmp.Or(c.lowestRoundTrip, latest.roundTripTime), latest.roundTripTime)
-	if c.cycleIndex = (c.cycleIndex + 1) % cycleSampleCount; latest.roundTripTime < c.lowestRoundTrip+delayNoise/2 {
-		c.cycleIndex = 0
-	}
 	c.sampleCount++
 	c.samples = append(c.samples[max(len(c.samples)+1-delaySampleCount, 0):], latest)
 	return latest
