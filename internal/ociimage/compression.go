@@ -71,10 +71,10 @@ func detectDecompressor(input *bufio.Reader) decompressor {
 }
 
 // copyDecompressedFast is copyDecompressed with the block size limit of deflate.CopyGzip. The caller limits the output.
-func copyDecompressedFast(output io.Writer, input io.Reader) error {
+func copyDecompressedFast(output io.Writer, input io.Reader, options deflate.GzipOptions) error {
 	buffered := bufio.NewReader(input)
 	if DetectCompression(buffered) == CompressionGzip {
-		return deflate.CopyGzip(output, buffered)
+		return deflate.CopyGzip(output, buffered, options)
 	}
 	return copyDecompressed(output, buffered)
 }

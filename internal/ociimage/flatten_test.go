@@ -135,8 +135,8 @@ func TestImplicitDirectoriesHaveFixedMetadata(t *testing.T) {
 
 func TestRepeatedListingCreatesSeparateInodes(t *testing.T) {
 	t.Parallel()
-	create := &Listing{[]Change{{OperationCreate, manifest.Entry{Path: "a", Type: manifest.TypeFIFO}}}}
-	link := &Listing{[]Change{{OperationLink, manifest.Entry{Path: "b", LinkTarget: "a"}}}}
+	create := &Listing{Changes: []Change{{OperationCreate, manifest.Entry{Path: "a", Type: manifest.TypeFIFO}}}}
+	link := &Listing{Changes: []Change{{OperationLink, manifest.Entry{Path: "b", LinkTarget: "a"}}}}
 	flattened, err := Flatten(nil, []*Listing{create, link, create})
 	require.NoError(t, err)
 	require.Equal(t, "a b", describeTree(t, nil, flattened))

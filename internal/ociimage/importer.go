@@ -149,7 +149,7 @@ func (i Importer) loadListing(ctx context.Context, layer Layer, budget *metadata
 	return listing, err
 }
 
-// ReadFiles calls visit once for each distinct digest, concurrently for files of different layers. It reads
+// ReadFiles calls visit once for each distinct digest, concurrently. It reads
 // only layers that hold one of the files, and each only up to the last of them.
 func (r *Result) ReadFiles(ctx context.Context, digests []object.Digest, visit FileVisitor) error {
 	isPending := make(map[object.Digest]bool, len(digests))
@@ -166,8 +166,8 @@ func (r *Result) ReadFiles(ctx context.Context, digests []object.Digest, visit F
 				indexes = append(indexes, index)
 			}
 		}
-		if len(indexes) > 0 {
-			group.Go(func() error { return layer.readFiles(ctx, layer.listing, indexes, visit) })
+		for _, part := range layer.listing.gzipIndex.splitIndexes(indexes) {
+			group.Go(func() error { return layer.readFiles(ctx, layer.listing, part, visit) })
 		}
 	}
 	if err := group.Wait(); err != nil || len(isPending) == 0 {

@@ -78,7 +78,8 @@ func (l *BlobLayer) listArchive(ctx context.Context, sink object.Sink, budget *m
 	if l.isUncompressed() {
 		observer = limit // The blob's verification covers the diff ID.
 	}
-	err := l.readArchive(ctx, countBlobBytes, func(archive io.Reader) error {
+	index := &gzipIndex{}
+	err := l.readArchive(ctx, countBlobBytes, index, func(archive io.Reader) error {
 		archive = io.TeeReader(archive, observer)
 		err := readChanges(archive, func(change Change, content io.Reader) error {
 			if err := errors.Join(budget.addEntry(&change.Entry, len(change.Entry.Path)), limit.addFile(change.Entry.Size)); err != nil {
@@ -90,6 +91,7 @@ func (l *BlobLayer) listArchive(ctx context.Context, sink object.Sink, budget *m
 					return err
 				}
 				change.Entry.Digest = info.Digest
+				index.addBoundary(len(listing.Changes)+1, limit.archiveSize)
 			}
 			listing.Changes = append(listing.Changes, change)
 			return nil
@@ -102,6 +104,9 @@ func (l *BlobLayer) listArchive(ctx context.Context, sink object.Sink, budget *m
 	})
 	if err != nil {
 		return nil, object.Digest{}, err
+	}
+	if len(index.points) > 0 && !l.IsRemote {
+		listing.gzipIndex = index
 	}
 	if l.isUncompressed() {
 		return listing, l.DiffID, nil
@@ -132,8 +137,8 @@ func (l *BlobLayer) verify(ctx context.Context, meter Meter) error {
 var errAllFilesRead = errors.New("all requested files were read")
 
 func (l *BlobLayer) readFiles(ctx context.Context, listing *Listing, indexes []int, visit FileVisitor) error {
-	return l.rereadArchive(ctx, func(archive io.Reader) error {
-		index := -1
+	index := -1
+	visitFiles := func(archive io.Reader) error {
 		err := readChanges(archive, func(_ Change, content io.Reader) error {
 			if index++; index != indexes[0] {
 				return nil
@@ -151,7 +156,15 @@ func (l *BlobLayer) readFiles(ctx context.Context, listing *Listing, indexes []i
 			return newInvalidError("truncated after it was scanned: %d files are missing", len(indexes))
 		}
 		return err
-	})
+	}
+	if listing.gzipIndex == nil {
+		return l.rereadArchive(ctx, visitFiles)
+	}
+	start, end := listing.gzipIndex.findBoundary(indexes[0]), listing.gzipIndex.findBoundary(indexes[len(indexes)-1]+1)
+	index += start.changeIndex
+	return l.runPipeline(ctx, func(ctx context.Context, output *bufferedPipe) error {
+		return l.inflateRange(ctx, listing.gzipIndex.findPoint(start.offset), start.offset, end.offset, output)
+	}, visitFiles)
 }
 
 // readBlob passes the blob to consume. The reader verifies the blob digest at its end.
@@ -171,12 +184,19 @@ func (l *BlobLayer) wrapError(err error) error {
 	return fmt.Errorf("layer %s: %w", l.getName(), err)
 }
 
-// readArchive passes the uncompressed archive to consume. Decompression runs ahead in a second goroutine.
-func (l *BlobLayer) readArchive(ctx context.Context, meter Meter, consume func(io.Reader) error) error {
+// readArchive passes the uncompressed archive to consume, and adds the access points of a gzip blob to index.
+func (l *BlobLayer) readArchive(ctx context.Context, meter Meter, index *gzipIndex, consume func(io.Reader) error) error {
+	return l.runPipeline(ctx, func(ctx context.Context, output *bufferedPipe) error {
+		return l.decompressBlob(ctx, meter, index, output)
+	}, consume)
+}
+
+// runPipeline runs decompress ahead of consume, in a second goroutine.
+func (l *BlobLayer) runPipeline(ctx context.Context, decompress func(context.Context, *bufferedPipe) error, consume func(io.Reader) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	pipe := newBufferedPipe(ctx)
 	var decompression sync.WaitGroup
-	decompression.Go(func() { pipe.closeWriter(l.decompressBlob(ctx, meter, pipe)) })
+	decompression.Go(func() { pipe.closeWriter(decompress(ctx, pipe)) })
 	err := consume(pipe)
 	cancel()
 	decompression.Wait()
@@ -184,15 +204,17 @@ func (l *BlobLayer) readArchive(ctx context.Context, meter Meter, consume func(i
 }
 
 // decompressBlob starts again with the library's decoder if the faster one meets a block that is too large for it.
-func (l *BlobLayer) decompressBlob(ctx context.Context, meter Meter, output *bufferedPipe) error {
-	decompress := copyDecompressedFast
+func (l *BlobLayer) decompressBlob(ctx context.Context, meter Meter, index *gzipIndex, output *bufferedPipe) error {
+	decompress := func(output io.Writer, input io.Reader) error {
+		return copyDecompressedFast(output, input, deflate.GzipOptions{RecordPoint: index.addPoint, PointInterval: accessPointInterval})
+	}
 	if l.isUncompressed() {
 		decompress = copyUncompressed
 	}
 	copyBlob := func(blob io.Reader) error { return classifyDecodingError(decompress(output, blob)) }
 	err := l.readBlob(ctx, meter, copyBlob)
 	if errors.Is(err, deflate.ErrTooLarge) && !l.isStream {
-		decompress = copyDecompressed
+		decompress, index.points = copyDecompressed, nil
 		output.rewindWriter()
 		return l.readBlob(ctx, discardProgress, copyBlob)
 	}
@@ -204,7 +226,7 @@ func (l *BlobLayer) decompressBlob(ctx context.Context, meter Meter, output *buf
 func (l *BlobLayer) rereadArchive(ctx context.Context, consume func(io.Reader) error) error {
 	if !l.isUncompressed() || l.IsRemote {
 		unverified := BlobLayer{DiffID: l.getName(), Open: l.Open}
-		return unverified.readArchive(ctx, discardProgress, consume)
+		return unverified.readArchive(ctx, discardProgress, &gzipIndex{}, consume)
 	}
 	blob, err := l.Open(ctx)
 	if err != nil {

@@ -81,7 +81,7 @@ func TestScanLayerDecodesVeryLargeDeflateBlock(t *testing.T) {
 	t.Parallel()
 	archive := ocitest.BuildArchive(t, newFile("large", strings.Repeat("123456789", 1<<20)))
 	blob := slices.Concat(ocitest.CompressGzip(t, archive[:3000]), buildSingleBlockGzip(archive[3000:]))
-	require.ErrorIs(t, copyDecompressedFast(io.Discard, bytes.NewReader(blob)), deflate.ErrTooLarge)
+	require.ErrorIs(t, copyDecompressedFast(io.Discard, bytes.NewReader(blob), deflate.GzipOptions{}), deflate.ErrTooLarge)
 	listing, err := ScanLayer(t.Context(), newMemoryLayer(archive, blob), hashingSink{})
 	require.NoError(t, err)
 	require.Len(t, listing.Changes, 1)
@@ -175,7 +175,7 @@ func FuzzScanLayer(f *testing.F) {
 }
 
 func FuzzDecodeListing(f *testing.F) {
-	seed, err := (&Listing{[]Change{{OperationCreate, manifest.Entry{Path: "a/b", Type: manifest.TypeFIFO}}}}).Encode()
+	seed, err := (&Listing{Changes: []Change{{OperationCreate, manifest.Entry{Path: "a/b", Type: manifest.TypeFIFO}}}}).Encode()
 	require.NoError(f, err)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -41,6 +41,8 @@ type Change struct {
 type Listing struct {
 	// Changes is in archive order.
 	Changes []Change
+	// gzipIndex is set by the scan of a large, local gzip layer. It is not encoded.
+	gzipIndex *gzipIndex
 }
 
 // changeRecord is the stored form of a Change.

@@ -48,18 +48,26 @@ func TestCopyGzipDecodesAllMembers(t *testing.T) {
 		}
 	}
 	var actual bytes.Buffer
-	require.NoError(t, CopyGzip(&actual, iotest.HalfReader(bytes.NewReader(compressed))))
+	var points []AccessPoint
+	options := GzipOptions{PointInterval: 2 * gzipBatchSize, RecordPoint: func(point AccessPoint) { points = append(points, point) }}
+	require.NoError(t, CopyGzip(&actual, iotest.HalfReader(bytes.NewReader(compressed)), options))
 	require.True(t, bytes.Equal(expected, actual.Bytes()))
+	require.Greater(t, len(points), 4)
+	for _, point := range points {
+		actual.Reset()
+		require.NoError(t, CopyGzip(&actual, bytes.NewReader(compressed[point.InputOffset:]), GzipOptions{Start: point}))
+		require.True(t, bytes.Equal(expected[point.PlainOffset:], actual.Bytes()))
+	}
 }
 
 func TestCopyGzipRefusesCorruptInput(t *testing.T) {
 	t.Parallel()
 	member := buildGzipMember(t, generateMatches(10_000), gzip.DefaultCompression)
 	for _, index := range []int{1, 20, len(member) / 2, len(member) - 8, len(member) - 1} {
-		require.Error(t, CopyGzip(io.Discard, bytes.NewReader(member[:index])))
+		require.Error(t, CopyGzip(io.Discard, bytes.NewReader(member[:index]), GzipOptions{}))
 		corrupt := slices.Clone(member)
 		corrupt[index] ^= 0xff
-		require.Error(t, CopyGzip(io.Discard, bytes.NewReader(corrupt)))
+		require.Error(t, CopyGzip(io.Discard, bytes.NewReader(corrupt), GzipOptions{}))
 	}
 }
 
