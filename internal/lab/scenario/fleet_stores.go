@@ -66,7 +66,7 @@ func (i *storedImage) linkToNewStore(ctx context.Context, dataDirectory string) 
 	return target.SetReady(ctx, i.Image)
 }
 
-// storeVerifier hashes the objects of robots whose stores are overlays of hardlinked seeds. It is safe for concurrent use.
+// storeVerifier hashes the objects of robots whose stores are overlays of seeds that share inodes. It is safe for concurrent use.
 type storeVerifier struct {
 	// verifiedSeedObjects is the set of digests whose one inode in the seeds was hashed.
 	verifiedSeedObjects sync.Map
