@@ -223,7 +223,7 @@ func (s *simulation) stepRobot(r *simulatedRobot) {
 
 // exchangeWithPeers copies segments and states from reachable robots, and returns the resulting view.
 func (s *simulation) exchangeWithPeers(r *simulatedRobot) site.View {
-	view := append(r.viewBuffer[:0], site.Member{Name: r.name})
+	view := append(r.viewBuffer[:0], site.Member{Name: r.name}) //nolint:gocritic // The result becomes the buffer below.
 	for index, other := range s.robots {
 		peer := &r.contacts[index]
 		if other != r && other.isRunning() && other.lanSide == r.lanSide && other.published.Name != "" {

@@ -146,3 +146,13 @@ func TestWindowIgnoresPeersThatSyncLazily(t *testing.T) {
 	require.Equal(t, windowSegments, leader.fillWindow())
 	require.Equal(t, []string{"a", "b", "c", "d"}, leader.listHolders())
 }
+
+func TestFirstWindowIncludesTheInitialLagOfANewHolder(t *testing.T) {
+	t.Parallel()
+	leader := newTestLeader(map[string]int64{"a": 0, "b": 4}, "a")
+	require.Equal(t, windowSegments-4, leader.fillWindow())
+	delete(leader.lags, "b")
+	require.Zero(t, leader.fillWindow())
+	leader.confirmRecord()
+	require.Equal(t, 4, leader.fillWindow())
+}
