@@ -1,7 +1,7 @@
 #!/bin/bash
 # Runs one image series through every command, checks the results, and prints time and memory. See docs/large-images.md.
 # Usage: measure-commands.sh WISP LAYOUT_DIRECTORY WORK_DIRECTORY [STAGE]...
-# Requires root, 12 cores, e2fsprogs, iproute2, jq, GNU time and runc.
+# Requires root, e2fsprogs, iproute2, jq, GNU time and runc.
 set -euo pipefail
 : "${3:?usage: $0 WISP LAYOUT_DIRECTORY WORK_DIRECTORY [STAGE]...}"
 # The namespaces remove every process, mount and traffic shaper when the script ends.
@@ -49,7 +49,6 @@ create_filesystem() {
 }
 
 start_cluster() {
-  local index
   "$wisp" cluster up --data-dir cluster &>cluster.log &
   cluster_pid=$!
   touch start-time
@@ -59,9 +58,6 @@ start_cluster() {
   WISP_CA_FILE=$(jq -r .ca_file cluster/cluster.json)
   export WISP_REGISTRY WISP_TOKEN WISP_CA_FILE
   mapfile -t nodes < <(jq -r '"/proc/\(.nodes[].pid)"' cluster/cluster.json)
-  for index in "${!nodes[@]}"; do
-    wait_until taskset -acp $((4 * index))-$((4 * index + 3)) "${nodes[index]#/proc/}"
-  done
   [[ -s site.token ]] || "$wisp" token create --site site1 >site.token
 }
 
@@ -112,9 +108,10 @@ measure_push() {
 
 run_push_stage() {
   measure_push "push, first" build-0
-  measure_push "push 3%, listing cache" build-1
   rm -r cache
-  measure_push "push 3%, no listing cache" incompressible
+  measure_push "push 3%, no local cache" build-1
+  rm -r cache
+  WISP_TOKEN=$("$wisp" token create --scope push) measure_push "push 3%, new token" incompressible
 }
 
 run_pull_stage() {
