@@ -13,7 +13,7 @@ const (
 	// standbyTimeout closes a standby connection that was not needed. It also limits the rate of standby dials.
 	standbyTimeout = 10 * time.Second
 	// The first pings of a standby connection accompany the lease request, its reply and the first range requests.
-	startupPingCount    = 16
+	startupPingCount    = 24
 	startupPingInterval = 250 * time.Millisecond
 )
 

@@ -18,6 +18,9 @@ const (
 	// requestTimeout extends a probe beyond the holder's latest download request. The probe queues behind the
 	// download, whereas the requests travel in the other direction and show that the holder is alive.
 	requestTimeout = 3500 * time.Millisecond
+	// maxLateRequestCount requests on parallel connections extend no probe: the kernel of a paused holder
+	// retransmits its lost requests, and on a connection without other traffic it does so seconds later.
+	maxLateRequestCount = 2
 	// maxProbeTimeout exceeds the transmission time of a download window at 1 Mbit/s.
 	maxProbeTimeout = 12 * time.Second
 	// nodeTimeout covers a request between nodes.
@@ -96,8 +99,9 @@ func (s *Service) probeLocalSession(ctx context.Context, request probeRequest) (
 
 // downloadActivity describes one robot's download requests. It is safe for concurrent use.
 type downloadActivity struct {
-	mutex       sync.Mutex
-	requestTime time.Time
+	mutex sync.Mutex
+	// requestTimes has the arrival times of the latest requests, newest first.
+	requestTimes [1 + maxLateRequestCount]time.Time
 	// sockets is the set of the open *protocol.Socket values that carried a request.
 	sockets sync.Map
 }
@@ -110,7 +114,8 @@ func (s *Service) getDownloadActivity(robot robotID) *downloadActivity {
 func (a *downloadActivity) recordRequest(ctx context.Context) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.requestTime = time.Now()
+	copy(a.requestTimes[1:], a.requestTimes[:])
+	a.requestTimes[0] = time.Now()
 	socket := protocol.GetSocket(ctx)
 	if lifetime, found := protocol.GetConnectionLifetime(ctx); found && socket != nil {
 		if _, isKnown := a.sockets.LoadOrStore(socket, true); !isKnown {
@@ -119,13 +124,25 @@ func (a *downloadActivity) recordRequest(ctx context.Context) {
 	}
 }
 
+// measureSilenceLocked returns the time since the latest request that shows a running process.
+func (a *downloadActivity) measureSilenceLocked() time.Duration {
+	socketCount := 0
+	for range a.sockets.Range {
+		socketCount++
+	}
+	if socketCount > 1 {
+		return time.Since(a.requestTimes[maxLateRequestCount])
+	}
+	return time.Since(a.requestTimes[0])
+}
+
 // abortIfSilent returns how much longer a probe that has lasted probeDuration must wait. If that is nothing, it resets
 // the robot's connections: the kernel of a paused robot would receive their buffered data, and fill the uplink that
 // its successor needs.
 func (a *downloadActivity) abortIfSilent(probeDuration time.Duration) time.Duration {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	switch silence := time.Since(a.requestTime); {
+	switch silence := a.measureSilenceLocked(); {
 	case silence < requestTimeout:
 		return requestTimeout - silence
 	case silence > maxProbeTimeout && probeDuration < idleProbeTimeout:

@@ -1,11 +1,14 @@
 package lease
 
 import (
+	"net"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 func TestProbeIsShortestAfterDownloadRequestsStop(t *testing.T) {
@@ -18,5 +21,24 @@ func TestProbeIsShortestAfterDownloadRequestsStop(t *testing.T) {
 		require.Equal(t, requestTimeout, activity.abortIfSilent(idleProbeTimeout))
 		time.Sleep(requestTimeout)
 		require.Zero(t, activity.abortIfSilent(minProbeTimeout))
+	})
+}
+
+func TestLateRequestsOnParallelConnectionsDoNotExtendProbe(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var activity downloadActivity
+		recordRequests := func(requestCount int) {
+			for range requestCount {
+				activity.sockets.Store(&protocol.Socket{TCPConn: &net.TCPConn{}}, true)
+				activity.recordRequest(t.Context())
+			}
+		}
+		recordRequests(5)
+		time.Sleep(requestTimeout)
+		recordRequests(maxLateRequestCount)
+		require.Equal(t, requestTimeout, activity.measureSilenceLocked())
+		recordRequests(1)
+		require.Zero(t, activity.measureSilenceLocked())
 	})
 }
