@@ -83,7 +83,8 @@ probably because of the gate's `stallTimeout`. Those runs were made to capture s
 
 **Simulations**, seeds 1,000,000 to 1,099,999 at 0242ead. The collection simulation had no violation in 553,189 pushes and 551,174
 collections. The site simulation violated single transfer in 16 schedules. Counting the leader's own unsynced bytes against the
-window (a174b39) fixed 12, and seeds 0 to 99,999 then all passed. Four still failed at that commit:
+window (a174b39) fixed 12, and seeds 0 to 99,999 then all passed. Four still failed at that commit, and are
+[since fixed](holder-invariant.md):
 
 | Seed | Segments repeated (allowed) | Trace |
 |---|---|---|

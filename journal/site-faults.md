@@ -61,7 +61,7 @@ leader returns first with one segment less than its peer had synced. The window 
 the same 384 KiB as a holder's; without that bound, a leader whose fsync hangs would close the window with no request to time out.
 Seeds 0 to 99,999 pass.
 
-**Open.** Four of the seeds from 1,000,000 fail ([fault-runs.md](fault-runs.md)). In 1020274 and 1038809, a new leader downloads
+**Since fixed** ([holder-invariant.md](holder-invariant.md)). Four of the seeds from 1,000,000 failed ([fault-runs.md](fault-runs.md)). In 1020274 and 1038809, a new leader downloads
 during the 4 s in which it does not yet record itself as a holder, and the LAN then separates it from the recorded one. Not
 downloading in that period should fix both, but adds up to 4 s to an ordinary takeover, which is already near its limit; it was
 not tried. Recording old and new holders together is the next option.
