@@ -55,7 +55,8 @@ func (c *Client) retryCall(ctx context.Context, attempt func(*connection) error)
 		if err == nil || isPermanent(err) {
 			return err
 		}
-		if deadline.IsZero() || protocol.HasCode(err, protocol.CodeOverloaded) {
+		isOverloaded := protocol.HasCode(err, protocol.CodeOverloaded)
+		if deadline.IsZero() || isOverloaded {
 			deadline = time.Now().Add(c.config.RetryTimeout)
 		}
 		if time.Now().After(deadline) || c.isUnreachable() {
@@ -64,6 +65,9 @@ func (c *Client) retryCall(ctx context.Context, attempt func(*connection) error)
 		delay := delays.NextBackOff()
 		if refusal, found := asRefusal(err); found && refusal.RetryAfter > 0 {
 			delay = refusal.RetryAfter + rand.N(refusal.RetryAfter)
+		}
+		if isOverloaded {
+			deadline = deadline.Add(delay)
 		}
 		if cause := notify.Sleep(ctx, delay); errors.Is(err, cause) {
 			return err

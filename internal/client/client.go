@@ -108,12 +108,14 @@ func (c *Client) reuseOrDial(ctx context.Context) (*connection, error) {
 	if addressIndex, timeoutScale := c.countDial(); !isStandby {
 		result = c.dialEndpoint(ctx, addressIndex, timeoutScale)
 	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if result.err != nil {
+		// An overloaded node accepts a connection long before it answers the handshake.
+		c.hasConnected = c.hasConnected || errors.Is(result.err, errNoResponse)
 		return nil, result.err
 	}
 	dialed := result.connection
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	c.addressIndex = result.addressIndex
 	dialed.owner.Store(c)
 	dialed.linkHint = protocol.LinkHint{ExpectedRate: uint64(c.expectedRate.Load()), GroupID: strconv.FormatUint(rand.Uint64(), 36)}.String()

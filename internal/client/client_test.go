@@ -79,6 +79,32 @@ func TestCallWaitsForRetryAfterAndStopsAtRefusal(t *testing.T) {
 	require.EqualValues(t, 2, callCount.Load())
 }
 
+func TestRetryAfterDoesNotCountTowardRetryTimeout(t *testing.T) {
+	t.Parallel()
+	failures := make(chan error, 2)
+	failures <- &protocol.Error{Code: protocol.CodeOverloaded, RetryAfter: 10 * time.Second}
+	failures <- protocol.Errorf(protocol.CodeUnavailable, "no quorum")
+	close(failures)
+	client := startClient(t, echoRoute.NewHandler(func(context.Context, string) (string, error) { return "", <-failures }))
+	client.config.RetryTimeout = 10 * time.Second
+	_, err := Call(t.Context(), client, echoRoute, "text")
+	require.NoError(t, err)
+}
+
+func TestEndpointWithSlowHandshakesIsNotUnreachable(t *testing.T) {
+	t.Parallel()
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer silent.Close()
+	client, err := New(Config{Endpoints: []string{"https://" + silent.Addr().String()}})
+	require.NoError(t, err)
+	for range 2 {
+		_, err := client.getConnection(t.Context())
+		require.Error(t, err)
+	}
+	require.False(t, client.isUnreachable())
+}
+
 func TestReadSegmentsResumesInsideSegment(t *testing.T) {
 	t.Parallel()
 	expected := bytes.Repeat([]byte("abcdefg"), 30_000)

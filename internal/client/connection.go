@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -17,6 +18,8 @@ const (
 	connectTimeout       = 3 * time.Second
 	progressPollInterval = 200 * time.Millisecond
 )
+
+var errNoResponse = errors.New("no response")
 
 // connection is one HTTP/2 connection with a watchdog. While a call is waiting, a connection that makes no
 // progress is pinged and then closed, which distinguishes a slow request from a paused node or a silently
@@ -154,7 +157,7 @@ func (c *connection) watchCalls() error {
 			lastProgress, silence, hasPinged = progress, 0, false
 		case silence > (2500*time.Millisecond+5*roundTripTime/2)*c.timeoutScale:
 			recordEndpointFailure(c.address)
-			return fmt.Errorf("no response for %s", silence)
+			return fmt.Errorf("%w for %s", errNoResponse, silence)
 		case silence > (time.Second+roundTripTime/2)*c.timeoutScale && !hasPinged && c.http.Load() != nil:
 			hasPinged = true
 			go c.sendPing()
