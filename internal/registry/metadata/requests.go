@@ -14,7 +14,15 @@ func (s *Store) applyOnce(ctx context.Context, requestID string, prepare func(*T
 	if requestID == "" || len(requestID) > maxRequestIDLength {
 		return protocol.TagRecord{}, protocol.Errorf(protocol.CodeInvalid, "request ID has %d bytes, expected 1 to %d", len(requestID), maxRequestIDLength)
 	}
+	attemptCount := 0
 	return RetryOnConflict(func() (protocol.TagRecord, error) {
+		// Of n concurrent writers of one record only one succeeds, so unordered retries would take n²/2 transactions.
+		if attemptCount++; attemptCount > 1 {
+			if err := s.conflictRetries.Acquire(ctx, 1); err != nil {
+				return protocol.TagRecord{}, err
+			}
+			defer s.conflictRetries.Release(1)
+		}
 		transaction := Transaction{If: []Condition{s.requests.IfRevision(requestID, 0)}}
 		result, prepareErr := prepare(&transaction)
 		if protocol.IsRetryable(prepareErr) {

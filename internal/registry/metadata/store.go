@@ -15,6 +15,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 
 	"github.com/wisp-registry/wisp/internal/batch"
@@ -65,6 +66,8 @@ type Store struct {
 	signer    protocol.Signer
 	keyPrefix string
 	receipts  chan *receipt
+	// conflictRetries lets one request at a time repeat its transaction after a conflict.
+	conflictRetries *semaphore.Weighted
 
 	// lifetime ends the goroutines counted by background.
 	lifetime   context.Context
@@ -96,6 +99,8 @@ func Open(ctx context.Context, backend Backend, options Options) (*Store, error)
 		logger:    options.Logger,
 		signer:    options.Signer,
 		keyPrefix: "/wisp/v1/" + options.Signer.ClusterID + "/",
+
+		conflictRetries: semaphore.NewWeighted(1),
 	}
 	s.lifetime, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	s.receipts = newReceiptPool(s.keyPrefix + "receipts/" + options.NodeName + "/")

@@ -152,6 +152,7 @@ func TestListSpansPages(t *testing.T) {
 	store := metadatatest.NewStore(t)
 	table := metadata.NewTable[int](store, "numbers")
 	var commits errgroup.Group
+	commits.SetLimit(4) // The timeout of a transaction includes its wait for the others.
 	for transactionIndex := range transactionCount {
 		var transaction metadata.Transaction
 		for index := range metadata.MaxTransactionSize {
