@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 )
 
 // MaxSize is the size limit of one object: 1 TiB.
@@ -46,11 +47,17 @@ func WriteStreamObject(output io.Writer, info Info, content io.Reader) error {
 	return err
 }
 
+// streamBuffers matters where each small object is a stream of its own.
+var streamBuffers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 64<<10) }}
+
 // ReadStream calls visit for each object of an object stream. content is a verifying reader that is valid
 // until visit returns; the part that visit leaves unread is verified and discarded. A truncated stream
 // gives io.ErrUnexpectedEOF, not ErrCorrupt.
 func ReadStream(input io.Reader, visit func(info Info, content io.Reader) error) error {
-	buffered := bufio.NewReaderSize(input, 64<<10)
+	buffered := streamBuffers.Get().(*bufio.Reader)
+	defer streamBuffers.Put(buffered)
+	buffered.Reset(input)
+	defer buffered.Reset(nil)
 	for {
 		info, err := readStreamHeader(buffered)
 		if errors.Is(err, io.EOF) {
