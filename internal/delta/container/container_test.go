@@ -274,7 +274,7 @@ func TestExpandsUnchangedAbbreviations(t *testing.T) {
 	t.Parallel()
 	const name = ".debug_abbrev\x00"
 	unchanged := buildELF(t, sharedText[:len(sharedText)/2])
-	copy(unchanged[bytes.Index(unchanged, sharedText):], name)
+	copy(unchanged[len(unchanged)-3*elfSectionHeaderSize-len(sharedText):], name)
 	unchanged[elfHeaderSize-2] = 2 // Section 2 holds the section names.
 	build := func(text []byte) []byte { return slices.Concat(unchanged, archivetest.BuildGzip(t, text)) }
 	expansion := expandFiles(t, build(oldText), build(newText))
