@@ -17,6 +17,8 @@ const (
 	maxArtifactSize = recipe.MaxEncodedSize
 	// jobTimeout includes the time in the queue. A node that stops answering pings is given up much earlier.
 	jobTimeout = 30 * time.Minute
+	// offerTimeout is longer than encoding one bundle takes.
+	offerTimeout = 2 * time.Minute
 )
 
 var computeRoute = protocol.NewRoute[job, artifact]("node/compute", protocol.ScopeNode)
@@ -30,6 +32,9 @@ type job struct {
 	Index   int                   `cbor:"4,keyasint,omitempty"`
 	// IsPrecomputed means that no client waits for the result.
 	IsPrecomputed bool `cbor:"5,keyasint,omitempty"`
+	// A positive LoadLimit makes the job an offer. It fails with protocol.CodeOverloaded unless it can start at
+	// once and scheduler.measureLoad is below the limit.
+	LoadLimit int64 `cbor:"6,keyasint,omitempty"`
 }
 
 // jobOutput is a recipe with its encoded storedPlan, or a bundle with its encoded bundle.Report.Costs.
@@ -62,21 +67,15 @@ func (s *Service) findOrAssign(ctx context.Context, job job) (artifact, error) {
 	if record, err := s.artifactTable.Get(ctx, job.Key.Hex()); err != nil || record.Exists() {
 		return record.Value, err
 	}
-	nodes, err := s.config.Metadata.ListNodes(ctx)
+	nodes, err := s.rankNodes(ctx, job)
 	if err != nil {
 		return artifact{}, err
 	}
-	computeRank := func(node metadata.Node) object.Digest { return object.ComputeDigest(append(job.Key[:], node.Name...)) }
-	slices.SortFunc(nodes, func(left, right metadata.Node) int { return computeRank(left).Compare(computeRank(right)) })
 	for _, node := range nodes {
 		if node.Name == s.config.NodeName {
 			break
 		}
-		var result artifact
-		err := s.config.Packs.CallNode(ctx, node.Name, jobTimeout, func(ctx context.Context) (err error) {
-			result, err = computeRoute.Invoke(ctx, s.config.Transport, node.Endpoint, job)
-			return err
-		})
+		result, err := s.computeOnNode(ctx, node, job, jobTimeout)
 		if err == nil || ctx.Err() != nil || isRefusal(err) {
 			return result, err
 		}
@@ -85,31 +84,75 @@ func (s *Service) findOrAssign(ctx context.Context, job job) (artifact, error) {
 	return s.computeForPeer(ctx, job)
 }
 
+func (s *Service) rankNodes(ctx context.Context, job job) ([]metadata.Node, error) {
+	nodes, err := s.config.Metadata.ListNodes(ctx)
+	computeRank := func(node metadata.Node) object.Digest { return object.ComputeDigest(append(job.Key[:], node.Name...)) }
+	slices.SortFunc(nodes, func(left, right metadata.Node) int { return computeRank(left).Compare(computeRank(right)) })
+	return nodes, err
+}
+
+func (s *Service) computeOnNode(ctx context.Context, node metadata.Node, job job, timeout time.Duration) (result artifact, err error) {
+	err = s.config.Packs.CallNode(ctx, node.Name, timeout, func(ctx context.Context) (err error) {
+		result, err = computeRoute.Invoke(ctx, s.config.Transport, node.Endpoint, job)
+		return err
+	})
+	return result, err
+}
+
 // isRefusal reports whether err is the answer of a working node, after which no other node should compute the job.
 func isRefusal(err error) bool {
 	return protocol.HasCode(err, protocol.CodeInvalid) || protocol.HasCode(err, protocol.CodeNotFound) || protocol.HasCode(err, protocol.CodeOverloaded)
 }
 
-// computeForPeer computes job on this node. Its cache key differs from that of getArtifact, whose load may be
-// waiting for the calling node.
+// computeForPeer computes a job that this node is responsible for, or is offered. Each of the two has its own cache
+// key, which differs from that of getArtifact, because the other loads may be waiting for the calling node.
 func (s *Service) computeForPeer(ctx context.Context, job job) (artifact, error) {
-	queue, encode := s.workers, s.encodeBundle
+	queue, compute, cacheKey := s.workers, s.computeOrOffer, object.ComputeDigest(job.Key[:])
 	if job.Request != nil {
-		queue, encode = s.planners, s.encodePlan
+		queue, compute = s.planners, s.computeLocally
+	} else if job.LoadLimit > 0 {
+		compute, cacheKey = s.computeLocally, object.ComputeDigest(cacheKey[:])
 	}
 	if !job.IsPrecomputed {
 		defer queue.addDemand(job.Key)()
 	}
-	return s.getRecordedArtifact(ctx, job.Key, object.ComputeDigest(job.Key[:]), func(ctx context.Context) (artifact, error) {
-		output, err := encode(ctx, job)
-		if errors.Is(err, object.ErrNotFound) {
-			err = protocol.Errorf(protocol.CodeNotFound, "the target version is no longer stored: %w", err)
+	return s.getRecordedArtifact(ctx, job.Key, cacheKey, func(ctx context.Context) (artifact, error) { return compute(ctx, job) })
+}
+
+// computeOrOffer computes a bundle on this node unless a node with less load can start it at once. A release
+// has few bundles, so hashing alone often assigns most of the work to one node.
+func (s *Service) computeOrOffer(ctx context.Context, job job) (artifact, error) {
+	offer := job
+	offer.LoadLimit = 1
+	if result, err := s.computeLocally(ctx, offer); !protocol.HasCode(err, protocol.CodeOverloaded) {
+		return result, err
+	}
+	nodes, err := s.rankNodes(ctx, job)
+	if err != nil {
+		return artifact{}, err
+	}
+	for _, node := range slices.DeleteFunc(nodes, func(node metadata.Node) bool { return node.Name == s.config.NodeName }) {
+		offer.LoadLimit = max(s.workers.measureLoad(), 1)
+		if result, err := s.computeOnNode(ctx, node, offer, offerTimeout); err == nil {
+			return result, nil
 		}
-		if err != nil {
-			return artifact{}, err
-		}
-		return s.saveArtifact(ctx, job.Key, output)
-	})
+	}
+	return s.computeLocally(ctx, job)
+}
+
+func (s *Service) computeLocally(ctx context.Context, job job) (artifact, error) {
+	encode := s.encodeBundle
+	if job.Request != nil {
+		encode = s.encodePlan
+	}
+	output, err := encode(ctx, job)
+	if errors.Is(err, object.ErrNotFound) {
+		err = protocol.Errorf(protocol.CodeNotFound, "the target version is no longer stored: %w", err)
+	}
+	if err != nil {
+		return artifact{}, err
+	}
+	return s.saveArtifact(ctx, job.Key, output)
 }
 
 // saveArtifact commits a result as a push commits a version: only at the generation at which its objects were confirmed.

@@ -3,6 +3,7 @@ package planner
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -71,7 +72,11 @@ func (s *scheduler) acquireWorker(ctx context.Context, job job, memory int64) (r
 		return nil, &protocol.Error{Code: protocol.CodeOverloaded, Message: fmt.Sprintf("%d jobs are queued", maxQueueLength), RetryAfter: overloadRetryDelay}
 	}
 	defer s.updateState(func() { s.queue = slices.DeleteFunc(s.queue, func(other *queuedJob) bool { return other == queued }) })
-	if err := s.changed.WaitUntil(ctx, func() bool { return s.tryStart(queued) }); err != nil {
+	if job.LoadLimit > 0 {
+		if !s.tryStart(queued, job.LoadLimit) {
+			return nil, protocol.Errorf(protocol.CodeOverloaded, "no worker is free, or the load is not below %d", job.LoadLimit)
+		}
+	} else if err := s.changed.WaitUntil(ctx, func() bool { return s.tryStart(queued, math.MaxInt64) }); err != nil {
 		return nil, err
 	}
 	return func() {
@@ -90,11 +95,18 @@ func (s *scheduler) enqueueJob(queued *queuedJob) bool {
 	return true
 }
 
-// tryStart takes the resources of queued if it has the highest priority and they are free.
-func (s *scheduler) tryStart(queued *queuedJob) bool {
+// measureLoad returns the memory of the running jobs, which grows with their CPU time.
+func (s *scheduler) measureLoad() int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.freeWorkers == 0 || s.freeMemory < queued.memory {
+	return s.memoryBudget - s.freeMemory
+}
+
+// tryStart takes the resources of queued if it has the highest priority and they are free.
+func (s *scheduler) tryStart(queued *queuedJob, loadLimit int64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.freeWorkers == 0 || s.freeMemory < queued.memory || s.memoryBudget-s.freeMemory >= loadLimit {
 		return false
 	}
 	firstDemanded := slices.IndexFunc(s.queue, func(other *queuedJob) bool { return s.demandCounts[other.key] > 0 })

@@ -73,3 +73,16 @@ func TestPanicInLoadIsAnError(t *testing.T) {
 	_, err := values.get(t.Context(), object.Digest{}, func(context.Context) (int, error) { panic("codec defect") })
 	require.ErrorContains(t, err, "codec defect")
 }
+
+func TestOfferedJobStartsAtOnceOrIsRefused(t *testing.T) {
+	t.Parallel()
+	s := newScheduler(2, 100)
+	offerJob := func(loadLimit int64) error {
+		_, err := s.acquireWorker(t.Context(), job{LoadLimit: loadLimit}, 10)
+		return err
+	}
+	require.NoError(t, offerJob(1))
+	require.True(t, protocol.HasCode(offerJob(10), protocol.CodeOverloaded), "the load is not below the limit")
+	require.NoError(t, offerJob(11))
+	require.True(t, protocol.HasCode(offerJob(100), protocol.CodeOverloaded), "no worker is free")
+}
