@@ -16,12 +16,16 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/transfer"
 	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 // maxFailureInterval bounds the recovery time after a local failure, such as a full disk.
 const maxFailureInterval = 15 * time.Second
+
+// abandonTimeout is how long a robot waits for a segment of a plan that is no longer downloaded.
+const abandonTimeout = time.Second
 
 var errPlanAbandoned = errors.New("the plan is no longer downloaded")
 
@@ -252,13 +256,9 @@ func (i *installation) commitObjects(ctx context.Context, output *workspace) err
 
 // applyPlan decodes a plan into output while its segments arrive.
 func (i *installation) applyPlan(ctx context.Context, planID object.Digest, output *workspace) error {
-	ctx, cancel := i.coordinator.CancelWhen(ctx, func(snapshot coordinator.Snapshot) error {
-		if snapshot.View.ShouldAbandonPlan(i.target.Manifest, planID) {
-			return errPlanAbandoned
-		}
-		return nil
-	})
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() { cancel(i.waitUntilAbandoned(ctx, planID)) }()
 	source, err := i.config.Transfers.Fetch(ctx, planID)
 	if err != nil {
 		return err
@@ -275,6 +275,27 @@ func (i *installation) applyPlan(ctx context.Context, planID object.Digest, outp
 		i.request.HasDecoderFailure = true
 	}
 	return err
+}
+
+// waitUntilAbandoned returns errPlanAbandoned once the site no longer needs a plan and its segments have stopped
+// arriving. The leader often finishes just before its last segments reach this robot, which would otherwise copy
+// a nearly decoded file again.
+func (i *installation) waitUntilAbandoned(ctx context.Context, planID object.Digest) error {
+	shouldAbandon := func(snapshot coordinator.Snapshot) bool {
+		return snapshot.View.ShouldAbandonPlan(i.target.Manifest, planID)
+	}
+	for {
+		if _, err := i.coordinator.WaitUntil(ctx, shouldAbandon); err != nil {
+			return err
+		}
+		storedFraction := i.config.Transfers.EstimateFraction(planID)
+		if err := notify.Sleep(ctx, abandonTimeout); err != nil {
+			return err
+		}
+		if shouldAbandon(i.coordinator.Snapshot()) && i.config.Transfers.EstimateFraction(planID) == storedFraction {
+			return errPlanAbandoned
+		}
+	}
 }
 
 func (i *installation) decodePlan(ctx context.Context, source *transfer.Transfer, output *workspace) error {
