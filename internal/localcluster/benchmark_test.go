@@ -1,7 +1,9 @@
 package localcluster_test
 
 import (
+	"context"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"syscall"
 	"testing"
@@ -20,20 +22,46 @@ import (
 func BenchmarkLeaderFailure(b *testing.B) {
 	for name, signal := range map[string]syscall.Signal{"kill": syscall.SIGKILL, "pause": syscall.SIGSTOP} {
 		b.Run(name, func(b *testing.B) {
-			cluster, err := localcluster.Start(b.Context(), localcluster.Options{
-				Executable: testenv.BuildWisp(b), Directory: b.TempDir(), Logger: slog.New(slog.DiscardHandler),
-			})
-			require.NoError(b, err)
-			defer cluster.Stop()
-			var stalls []float64
-			for b.Loop() {
-				stalls = append(stalls, measureStall(b, cluster, signal).Seconds())
-			}
-			slices.Sort(stalls)
-			b.ReportMetric(stalls[len(stalls)/2], "median-stall-s")
-			b.ReportMetric(slices.Max(stalls), "max-stall-s")
+			reportStalls(b, func(cluster *localcluster.Cluster) time.Duration { return measureStall(b, cluster, signal) })
 		})
 	}
+}
+
+// BenchmarkOverlappingRestarts restarts a second node while the first one rejoins, and measures the time until it serves.
+func BenchmarkOverlappingRestarts(b *testing.B) {
+	const maxOffset = 150 * time.Millisecond
+	random := rand.New(rand.NewPCG(1, 1))
+	restartNode := func(ctx context.Context, node *localcluster.Node) error {
+		require.NoError(b, syscall.Kill(node.PID, syscall.SIGKILL))
+		node.Stop()
+		return node.Start(ctx)
+	}
+	reportStalls(b, func(cluster *localcluster.Cluster) time.Duration {
+		order := random.Perm(len(cluster.Nodes))
+		ctx, cancel := context.WithTimeout(b.Context(), time.Duration(random.Int64N(int64(maxOffset))))
+		defer cancel()
+		if err := restartNode(ctx, cluster.Nodes[order[0]]); err != nil {
+			require.ErrorIs(b, err, context.DeadlineExceeded) // The process continues.
+		}
+		startTime := time.Now()
+		require.NoError(b, restartNode(b.Context(), cluster.Nodes[order[1]]))
+		return time.Since(startTime)
+	})
+}
+
+func reportStalls(b *testing.B, injectFault func(*localcluster.Cluster) (stall time.Duration)) {
+	cluster, err := localcluster.Start(b.Context(), localcluster.Options{
+		Executable: testenv.BuildWisp(b), Directory: b.TempDir(), Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(b, err)
+	defer cluster.Stop()
+	var stalls []float64
+	for b.Loop() {
+		stalls = append(stalls, injectFault(cluster).Seconds())
+	}
+	slices.Sort(stalls)
+	b.ReportMetric(stalls[len(stalls)/2], "median-stall-s")
+	b.ReportMetric(slices.Max(stalls), "max-stall-s")
 }
 
 func measureStall(b *testing.B, cluster *localcluster.Cluster, signal syscall.Signal) time.Duration {

@@ -2,11 +2,14 @@ package server_test
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"log/slog"
 	"net/url"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,6 +51,26 @@ func TestTagsWorkWithAnyOneNodeDown(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestUnfinishedHandshakesDelayNoOtherClient(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	for range 100 {
+		// The client receives the node's certificate and then stays silent.
+		received := make(chan error, 2)
+		dialer := tls.Dialer{Config: protocol.SetPeerVerifier(protocol.NewTLSConfig(), func([]*x509.Certificate) error {
+			received <- nil
+			<-t.Context().Done()
+			return t.Context().Err()
+		})}
+		go func() {
+			_, err := dialer.DialContext(t.Context(), "tcp", strings.TrimPrefix(cluster.Endpoints[0], "https://"))
+			received <- err
+		}()
+		require.NoError(t, <-received)
+	}
+	require.EqualValues(t, 2, advanceTag(t, createTag(t, cluster)))
 }
 
 func TestMetadataSurvivesEmptyingEveryDiskInTurn(t *testing.T) {
