@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
 	"github.com/spf13/cobra"
 
 	"github.com/wisp-registry/wisp/internal/notify"
@@ -73,13 +74,18 @@ func newDrainNodeCommand() *cobra.Command {
 	return command
 }
 
+// getNodeStatus waits through a short loss of quorum, which the client does not retry because it is a valid status.
 func getNodeStatus(command *cobra.Command, name string) (protocol.NodeStatus, error) {
-	status, err := callRegistry(command, protocol.GetClusterStatus, protocol.Empty{})
+	const quorumTimeout = 20 * time.Second
+	status, err := backoff.Retry(command.Context(), func() (protocol.ClusterStatus, error) {
+		status, err := callRegistry(command, protocol.GetClusterStatus, protocol.Empty{})
+		if err == nil && !status.HasQuorum {
+			return status, checkClusterHealth(status)
+		}
+		return status, backoff.Permanent(err)
+	}, backoff.WithMaxElapsedTime(quorumTimeout))
 	if err != nil {
 		return protocol.NodeStatus{}, err
-	}
-	if !status.HasQuorum {
-		return protocol.NodeStatus{}, checkClusterHealth(status)
 	}
 	for _, node := range status.Nodes {
 		if node.Name == name {
