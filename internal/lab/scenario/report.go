@@ -101,7 +101,7 @@ func (l Limits) listViolations(step StepResult) []string {
 		checkLimit("ip_bytes", float64(site.IPBytes), float64(l.IPBytes))
 		checkLimit("payload_bytes", float64(site.PayloadBytes), float64(l.PayloadBytes))
 		checkLimit("ip_ratio", site.IPRatio, l.IPRatio)
-		checkLimit("floor_ratio", site.FloorRatio, l.FloorRatio)
+		checkLimit("floor_ratio", site.FloorRatio-float64(l.FloorSlackSeconds)/cmp.Or(site.FloorSeconds, 1), l.FloorRatio)
 		checkLimit("added_delay_ms", float64(site.AddedDelayMilliseconds), float64(l.AddedDelayMilliseconds))
 		checkLimit("seconds", step.getSeconds(site), l.Seconds)
 		if l.ControlSite != 0 {

@@ -99,6 +99,8 @@ type Limits struct {
 	IPRatio      float64 `toml:"ip_ratio"`
 	FloorRatio   float64 `toml:"floor_ratio"`
 	Seconds      float64 `toml:"seconds"`
+	// FloorSlackSeconds is subtracted from the time that FloorRatio limits.
+	FloorSlackSeconds uint32 `toml:"floor_slack_seconds"`
 	// AddedDelayMilliseconds limits SiteResult.AddedDelayMilliseconds.
 	AddedDelayMilliseconds uint32 `toml:"added_delay_ms"`
 	// ExtraPayloadBytes and ExtraSeconds are relative to the result of ControlSite.

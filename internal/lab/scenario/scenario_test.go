@@ -110,3 +110,10 @@ func TestEachLimitIsEnforced(t *testing.T) {
 		"slow: extra_seconds is 9, the limit is 8",
 	}, limits.listViolations(step))
 }
+
+func TestFloorSlackIsSubtractedFromTheTime(t *testing.T) {
+	t.Parallel()
+	step := StepResult{Sites: []SiteResult{{FloorSeconds: 16, FloorRatio: 30.0 / 16}}}
+	require.Empty(t, Limits{FloorRatio: 1.25, FloorSlackSeconds: 10}.listViolations(step))
+	require.Len(t, Limits{FloorRatio: 1.25, FloorSlackSeconds: 9}.listViolations(step), 1)
+}
