@@ -60,3 +60,27 @@ a full disk, a recovery also waits for it; letting another node fetch that log i
 `go test ./internal/localcluster -run InsideTheGate -gate-rounds 12` killed random sets of nodes 240 times, three in four of
 them within 1.5 s of the previous start. 96 of the crashes also dropped unsynced writes, and 24 swapped a disk for an older or
 empty one. None of 2,798 acknowledged writes was lost, and every round recovered unaided.
+
+## Overlapping restarts
+
+Fault runs had lost the quorum for 10 s or more when one node restarted just after another. A script reproduced that on real
+processes: overlapping and rolling restarts, kills during a rejoin, and random sets of nodes, 0 to 1.2 s apart, with one
+disk wiped in 30% of the rounds. Three clusters of 3 nodes and two of 5 shared two cores, which slows every round. The time runs from
+the last start until all nodes are ready. The rows ran one after another, with the same seeds. No round failed to recover.
+
+| Version | Rounds | Median | p99 | Maximum | Over 10 s |
+|---|---|---|---|---|---|
+| Before | 163 | 1.8 s | 18.3 s | 19.8 s | 15 |
+| Count running voters | 342 | 1.9 s | 5.4 s | 6.4 s | 0 |
+| Also promote after a read | 558 | 2.1 s | 5.2 s | 6.7 s | 0 |
+
+- **Learners counted as votes.** With node 1 rejoining, the voters are 2 and 3. If 2 restarts, two of three nodes still run
+  etcd, so the gate gave Raft `stallTimeout` to hold an impossible election. It also waited for a new generation whose only voter had
+  been killed. Reports now carry the running Raft ID and the known voters. The gate waits only if every running member sees a
+  majority of its voters running. This changes when a recovery starts, not which reports it needs.
+- **A lost first proposal.** A learner waited for etcd's readiness, which is a proposal that etcd repeats only after 6 s. One node was
+  ready 6.2 s after it joined, while the cluster served, which fits that timer. A linearizable read now also proves that a learner has caught up.
+  The case is too rare to show in the table.
+
+What remains is mostly two or three quorum probes of 1 s, on members that still believe in a dead leader. Shorter probes would
+fence a slow but healthy cluster, and were not tried.
