@@ -28,7 +28,7 @@ func TestSimulatedFaultsCostOneWindowEach(t *testing.T) {
 // Each of these seeds has exposed a defect.
 func TestSimulatedRegressions(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{211, 2151, 9509, 106275, 154973, 157911, 186579, 204605, 346387, 403907, 415389, 538669, 1020274, 1027358, 1038809, 1083559} {
+	for _, seed := range []uint64{211, 2151, 9509, 106275, 154973, 157911, 186579, 204605, 346387, 403907, 415389, 538669, 1020274, 1027358, 1038809, 1083559, 5382411} {
 		assert.NoError(t, checkSchedule(seed, false), "seed %d", seed)
 		assert.NoError(t, checkSchedule(seed, true), "seed %d with delays", seed)
 	}

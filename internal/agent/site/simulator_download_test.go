@@ -163,6 +163,9 @@ func (s *simulation) isSuccessorSafe(version int) bool {
 	return slices.ContainsFunc(s.lease.Transfers, func(transfer protocol.Transfer) bool {
 		recordedVersion := slices.IndexFunc(simulatedTargets[:], func(target site.Target) bool { return target.Manifest == transfer.Manifest })
 		return (recordedVersion == version || transfer.Lineage != 0) && len(transfer.Holders) > 0 && !slices.ContainsFunc(s.robots, func(r *simulatedRobot) bool {
+			if version == 0 && r.synced.includes(simulatedSegments[0]) {
+				return false // The successor copies the whole image from r, so the second version's bytes are irrelevant.
+			}
 			hasBase := recordedVersion < version && r.synced.includes(simulatedSegments[recordedVersion])
 			return (hasBase || slices.Contains(transfer.Holders, r.name)) && !s.isSufficient(r.synced)
 		})
