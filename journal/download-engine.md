@@ -37,11 +37,79 @@ Mbps/RTT/loss. Each figure is one site; ranges cover two or three. The load aver
 
 These connections are not paced, and add 0.4 to 2 s of delay.
 
-## Open
+## The limit of one connection
 
-- At 5/800 a loss holds two bandwidth-delay products, 966 KB, in the window, so 1% loss is at the time target and 3% misses
-  it. A larger window would break the 1 MiB limit: the kernel of a paused leader receives everything that was requested.
-- The startup overshoot sets the p95 of a connection's first 3 MB: up to 380 ms. A lower gain would miss the time target.
-- Jitter looks like queueing. With 150 ms each way, 12 MB at 5/600/1% took 40 to 50 s against a target of 34 s.
-- A CPU-starved emulator delivers in bursts. Such runs showed p95 delays of 250 to 550 ms and times up to 50% longer, so
-  links that deliver in bursts may behave alike.
+At 5/800 the window is two bandwidth-delay products, and it cannot grow: the kernel of a paused leader receives everything
+that was requested. At 3% loss, in-order delivery kept each byte in it for about three round trips. The pacer also recovered
+too slowly from a low estimate: 10 MB at 5/800/1% took 50-55 s after a 3 MB update, and 41-50 s with 150 ms of jitter at 5/600.
+
+The following runs used 4 cores at raised priority, with a load average of 130 to 390 on 32 cores. Ranges cover 2 to 5 sites.
+Each table compares variants of one build.
+
+### Striping, 30 MB at 5/800/3% (target 70 s)
+
+| 64 KiB segments | Seconds |
+|---|---|
+| 5 connections | 77-86 |
+| 15 connections | 79-84 |
+| 15, with BBR restarted before each response (as in the first row) | 70-73 |
+| The same, with bursts at 3 times the link's rate instead of 1.6 | 71-73 |
+
+BBR paces each socket at its share of the link, so a segment took most of a round trip to send. A restart sets the rate from
+the congestion window instead. I had estimated 1.8 round trips in the window for a segment and measured about 2.6. Lost
+requests, tail losses and lost retransmissions hit a tenth of the responses, and each costs a timeout.
+
+| Segment, connections | Seconds | IP ratio |
+|---|---|---|
+| 64 KiB, 15 | 71-73 | 1.109 |
+| **32 KiB, 15 (chosen)** | 67-71 | 1.118 |
+| 32 KiB, 30 | 64-68 | 1.117 |
+
+Thirty handshakes by a successor would exceed the 1 MiB that a failure may cost. Twenty connections gained nothing over 15.
+One-segment requests cost 0.8% more bytes, so they are used only while responses start without waiting for the link.
+TLS resumption was not built: in an earlier prototype it saved about 200 bytes of a handshake, and no round trip.
+
+Striping saves acknowledgments, because a receiver acknowledges every packet while it has a gap. One connection had an
+IP ratio of 1.129 here.
+
+### Striping a first download of 3 MB (target 16 s)
+
+| Connections | 5/800/1% | 5/800/3% |
+|---|---|---|
+| **1 (chosen)** | 15.0-16.1 s; 1.086-1.100 | 15.8-19.8 s |
+| 6 with three requests each (an earlier run) | 16.7-17.9 s; 1.093-1.102 | 18.0-22.0 s |
+| 15 | 13.5-15.4 s; 1.095-1.103 | 14.5-18.2 s |
+
+On slow links, 15 connections raised the IP ratio from 1.085 to 1.10 and the delay above 250 ms, and the rate is unknown when
+the handshakes must start. Downloads under 5 MB are therefore striped only if the site has measured a fast link.
+
+### Pacing all connections of a site
+
+The registry now admits responses in turn, and steers the sum of the bytes in flight. Pacing by the receiver was not built:
+one 64 KiB response is a burst of 520 ms at 1 Mbit/s. It would be the only way to limit the delay behind a TCP proxy.
+
+| Change | Before | After |
+|---|---|---|
+| Allowance of an empty queue from 200 to 360 ms, and faster admission during slow start; 10 MB at 5/800/0%. The runs also got their raised priority | 31-33 s | 25 s |
+| Drain by pacing rate, refill gradually, allowance from 120 to 100 ms; 10 MB at 1/800/0% | 319-335 ms | 212-216 ms |
+
+- Draining by a lower target in flight failed with several sockets. Their lowered limits lasted until the next acknowledgment,
+  and the measured minimum round trip rose in every cycle.
+- Estimating jitter from that windowed minimum fed the same drift back: 294-571 ms of delay at 1 and 2 Mbit/s.
+- Counting delivered packets took handshakes and pings for full packets, and overestimated a 1 Mbit/s link by a third.
+- Growing the receive buffer at once had no measurable gain in an overloaded run. It stays because traces of a takeover showed
+  the receive window as the limit for 3 s.
+- The sync delay (100 ms to none) and the coalescing delay (25 to 10 ms) were not measured separately.
+
+### Followers copied a decoded file again
+
+With seven robots, 30 MB took 73-75 s although the leader was ready after 65 s. It finished a few milliseconds before its last
+segments reached the others. They abandoned the plan and copied the whole file, one at a time. Waiting while segments still
+arrive gave 65-67 s.
+
+### Behind a TCP proxy
+
+A proxy hides the uplink from the registry, which then neither paced nor asked for several connections. It now asks whenever
+it does not see an uplink under BBR. Behind a cubic proxy, 3 MB at 2/600/1% went from 21-69 s to 17-20 s, with 1.7 s of added
+delay, and at 5/300/1% from 18-46 s to 9-11 s. A proxy that shapes in user space hides the link from both ends, and one
+connection suffices: 10 MB took 20.2 s at 5/800 and 43.3 s at 2/600.

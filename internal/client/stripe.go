@@ -67,7 +67,10 @@ func (c *Client) PrepareDownload(remainingBytes int64, allowedCount int) (minCou
 	if c.current == nil {
 		return minCount, allowedCount
 	}
-	set := c.openStripesLocked(c.current, remainingBytes)
+	set := c.current.getStripes()
+	if allowedCount >= minCount { // A stalled download must not repeat the handshakes after each idle timeout.
+		set = c.openStripesLocked(c.current, remainingBytes)
+	}
 	if set == nil {
 		return minCount, allowedCount
 	}

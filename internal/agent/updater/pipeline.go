@@ -153,7 +153,10 @@ func (p *pipeline) requestSegments(ctx context.Context, descriptor protocol.Desc
 	for nextSegment := 0; ; {
 		var next transfer.Range
 		var minSegmentCount, maxSegmentCount int
-		remainingBytes := p.estimateRemainingBytes(descriptor)
+		var remainingBytes int64
+		if !p.coordinator.IsRateLimited() { // A limited download needs no additional connections.
+			remainingBytes = p.estimateRemainingBytes(descriptor)
+		}
 		err := p.waitUntil(ctx, func() bool {
 			next = findNextRange(p.transfer.FindMissing(descriptor.Index), nextSegment)
 			// The window follows FindMissing, so it is closed if next is missing only because a holder has left.
