@@ -135,12 +135,15 @@ func (m *EmbeddedMember) getEstablishedInstance() *etcdInstance {
 
 // BeginAttempt implements Backend. An attempt ends when the leader changes, because Raft silently
 // drops proposals that were forwarded to the previous leader.
-func (m *EmbeddedMember) BeginAttempt(ctx context.Context) (context.Context, context.CancelFunc, error) {
+func (m *EmbeddedMember) BeginAttempt(ctx context.Context, timeoutCount int) (context.Context, context.CancelFunc, error) {
 	current := m.leadership.Load()
-	if current.leaderID == 0 && time.Since(current.startTime) >= quorumTimeout {
-		return nil, nil, errNoQuorum
+	if current.leaderID == 0 {
+		if time.Since(current.startTime) >= quorumTimeout {
+			return nil, nil, errNoQuorum
+		}
+		timeoutCount = 0 // A longer attempt would only delay the refusal.
 	}
-	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout<<timeoutCount)
 	unregister := context.AfterFunc(current.lifetime, cancel)
 	return ctx, func() { unregister(); cancel() }, nil
 }

@@ -37,8 +37,8 @@ func ConnectExternal(endpoints []string, files TLSFiles) (Backend, error) {
 
 func (b externalBackend) Client() *clientv3.Client { return b.client }
 
-func (externalBackend) BeginAttempt(ctx context.Context) (context.Context, context.CancelFunc, error) {
-	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), externalAttemptTimeout)
+func (externalBackend) BeginAttempt(ctx context.Context, timeoutCount int) (context.Context, context.CancelFunc, error) {
+	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), externalAttemptTimeout<<timeoutCount)
 	return ctx, cancel, nil
 }
 

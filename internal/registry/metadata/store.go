@@ -40,9 +40,10 @@ var (
 type Backend interface {
 	// Client returns an etcd client that supports at least Do, Watch and RequestProgress.
 	Client() *clientv3.Client
-	// BeginAttempt returns a context that ends once an unanswered request should be sent again.
+	// BeginAttempt returns a context that ends once an unanswered request should be sent again. The timeout
+	// doubles with each of the timeoutCount earlier attempts that timed out, so that a slow request can finish.
 	// It returns an error if the cluster is known to have no quorum.
-	BeginAttempt(ctx context.Context) (context.Context, context.CancelFunc, error)
+	BeginAttempt(ctx context.Context, timeoutCount int) (context.Context, context.CancelFunc, error)
 	// IsLeader reports whether this process is the Raft leader.
 	IsLeader() bool
 	// Close releases the connection.
@@ -144,12 +145,15 @@ func (s *Store) ReadRevision(ctx context.Context) (int64, error) {
 // execute sends an idempotent operation until etcd answers it.
 func (s *Store) execute(ctx context.Context, operation clientv3.Op) (clientv3.OpResponse, error) {
 	deadline := time.Now().Add(operationTimeout)
-	for {
-		attemptContext, cancel, err := s.backend.BeginAttempt(ctx)
+	for timeoutCount := 0; ; {
+		attemptContext, cancel, err := s.backend.BeginAttempt(ctx, timeoutCount)
 		if err != nil {
 			return clientv3.OpResponse{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
 		response, err := s.client.Do(attemptContext, operation)
+		if errors.Is(attemptContext.Err(), context.DeadlineExceeded) {
+			timeoutCount++
+		}
 		cancel()
 		if err == nil || isPermanent(err) {
 			return response, err

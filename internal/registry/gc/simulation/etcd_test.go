@@ -106,7 +106,7 @@ func (b *backend) Client() *clientv3.Client { return &clientv3.Client{KV: b, Wat
 func (*backend) IsLeader() bool             { return false }
 func (*backend) Close()                     {}
 
-func (*backend) BeginAttempt(ctx context.Context) (context.Context, context.CancelFunc, error) {
+func (*backend) BeginAttempt(ctx context.Context, _ int) (context.Context, context.CancelFunc, error) {
 	return ctx, func() {}, nil
 }
 
