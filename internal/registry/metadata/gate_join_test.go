@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+// The test is not parallel, because its busy loops would make the requests of other tests time out.
 func TestDatabaseCopyDoesNotDeadlockWithWritesAndProgressRequests(t *testing.T) {
-	t.Parallel()
 	member, err := NewEmbeddedMember(EmbeddedConfig{
 		Directory: t.TempDir(), Self: Node{Name: "member", RaftAddress: "127.0.0.1:0"}, Logger: slog.New(slog.DiscardHandler),
 	})
@@ -44,6 +44,7 @@ func TestDatabaseCopyDoesNotDeadlockWithWritesAndProgressRequests(t *testing.T) 
 		return err
 	})
 	go func() { finished <- group.Wait() }()
+	<-written // After a deadlock, a write fails with etcd's request timeout.
 	select {
 	case err := <-finished:
 		member.Close() // After a deadlock, Close would block too.
