@@ -62,6 +62,14 @@ Removing one guard at a time at 467eaf3, in 2,000 schedules:
 
 Each guard also has a direct test.
 
+Of 500,000 schedules from seed 5,000,000, seed 5382411 failed the invariant, though not the final check. The assertion was wrong:
+it required a holder of the complete first version to have the second version's bytes. After that correction (7071fb7), the
+mutations above failed the invariant 946, 66, 11, 1, 0 and 0 times. The trace does show a limit: if a leader returns to an older
+version, a third version would not wait for the second one's holders.
+
+**At 7071fb7, all 500,000 schedules from seed 6,000,000 pass.** At b6cd473, the `sites` schedule on real processes had no violation
+in 263 faults and 194 updates (seeds from 770000).
+
 ## Review of commit 9eb0603
 
 It stopped counting the leader's own lag beyond 384 KiB, in the agent and in the model. The simulation stayed as strict: its check
