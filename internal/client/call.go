@@ -17,6 +17,9 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
+// followUpPingDelay is when a ping follows the only request on an uplink, for the same reason as sendStartupPings.
+const followUpPingDelay = 250 * time.Millisecond
+
 // Call invokes route with retries and failover, so the operation must be idempotent.
 func Call[Request, Response any](ctx context.Context, client *Client, route protocol.Route[Request, Response], request Request) (Response, error) {
 	var response Response
@@ -30,7 +33,12 @@ func Call[Request, Response any](ctx context.Context, client *Client, route prot
 // Do is Call for streamed bodies. Each attempt sends a new openBody() and passes the response to consume.
 // An error of either is retried like a network failure unless it is marked with Permanent.
 func (c *Client) Do(ctx context.Context, path string, openBody func() io.Reader, consume func(io.Reader) error) error {
-	return c.retryCall(ctx, func(current *connection) error { return current.postRequest(ctx, path, openBody(), consume) })
+	return c.retryCall(ctx, func(current *connection) error {
+		if current.callCount.Load() == 1 && protocol.IsUplink(current.socket) {
+			defer time.AfterFunc(followUpPingDelay, current.sendPing).Stop()
+		}
+		return current.postRequest(ctx, path, openBody(), consume)
+	})
 }
 
 func (c *connection) postRequest(ctx context.Context, path string, requestBody io.Reader, consume func(io.Reader) error) error {

@@ -119,7 +119,7 @@ func (c *Client) reuseOrDial(ctx context.Context) (*connection, error) {
 	c.addressIndex = result.addressIndex
 	dialed.owner.Store(c)
 	dialed.linkHint = protocol.LinkHint{ExpectedRate: uint64(c.expectedRate.Load()), GroupID: strconv.FormatUint(rand.Uint64(), 36)}.String()
-	if isStandby && protocol.IsUplink(dialed.socket) {
+	if result.needsStripes && protocol.IsUplink(dialed.socket) {
 		// A download resumes: the handshakes overlap with the registry's probe, and the initial windows replace slow start.
 		dialed.stripes.Store(newStripeSet(dialed, c.config))
 	}
@@ -144,6 +144,8 @@ func (c *Client) computeTimeoutScaleLocked() int { return 1 << min(c.dialCount/l
 type dialResult struct {
 	connection   *connection
 	addressIndex int
+	// needsStripes reports that the connection resumes a download.
+	needsStripes bool
 	err          error
 }
 

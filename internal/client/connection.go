@@ -164,7 +164,7 @@ func (c *connection) watchCalls() error {
 		case silence > (time.Second+2*roundTripTime)*c.timeoutScale && protocol.IsUplink(c.socket):
 			// The reply is overdue. The handshakes of the next connection overlap with the rest of the timeout.
 			if owner := c.owner.Load(); owner != nil {
-				owner.PrepareFailover()
+				owner.dialStandby(c.getStripes() != nil)
 			}
 		}
 	}

@@ -20,7 +20,8 @@ const (
 // standbyDial is a connection that is dialed before a call needs it.
 type standbyDial struct {
 	// cancel ends the dials. It does not close a connection.
-	cancel context.CancelFunc
+	cancel       context.CancelFunc
+	needsStripes bool
 	// done is closed when result is set.
 	done   chan struct{}
 	result dialResult
@@ -28,14 +29,16 @@ type standbyDial struct {
 
 // PrepareFailover dials in the background, because a download's leader or registry node seems to have failed.
 // The next call that needs a new connection uses the result. Repeating the call costs nothing.
-func (c *Client) PrepareFailover() {
+func (c *Client) PrepareFailover() { c.dialStandby(true) }
+
+func (c *Client) dialStandby(needsStripes bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.standby != nil {
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	standby := &standbyDial{cancel: cancel, done: make(chan struct{})}
+	standby := &standbyDial{cancel: cancel, done: make(chan struct{}), needsStripes: needsStripes || c.remainingBytes >= smallDownloadSize}
 	c.standby = standby
 	go c.raceDials(ctx, standby, c.addressIndex, c.computeTimeoutScaleLocked())
 	time.AfterFunc(standbyTimeout, func() {
@@ -90,6 +93,7 @@ func (c *Client) takeStandby() (result dialResult, found bool) {
 	if result = standby.waitForResult(); result.err != nil || !result.connection.isOpen() {
 		return dialResult{}, false
 	}
+	result.needsStripes = standby.needsStripes
 	go result.connection.sendStartupPings()
 	return result, true
 }
