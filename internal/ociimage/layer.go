@@ -126,7 +126,7 @@ func (l *BlobLayer) verify(ctx context.Context, meter Meter) error {
 	}
 	return l.wrapError(l.readBlob(ctx, meter, func(blob io.Reader) error {
 		_, err := bufio.NewReaderSize(blob, streamBufferSize).Discard(math.MaxInt)
-		if err == io.EOF { //nolint:errorlint // Only the bare io.EOF ends a stream.
+		if err == io.EOF {
 			return nil
 		}
 		return err

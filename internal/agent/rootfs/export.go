@@ -22,7 +22,12 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
-const exportWorkerCount = 8
+const (
+	exportWorkerCount = 8
+	// A worker writes consecutive entries of one directory, up to these limits.
+	maxSiblingCount = 256
+	maxSiblingBytes = 4 << 20
+)
 
 // Export copies the image that reference names into directory, hashing every file, and syncs the copy.
 // directory must be absent, in which case it appears atomically, or empty. A failed export is removed.
@@ -117,7 +122,7 @@ func (w *treeWriter) writeTree(ctx context.Context, entries []manifest.Entry) er
 	}
 	for _, entry := range slices.Backward(entries) {
 		if entry.Type == manifest.TypeDirectory {
-			if err := w.writeEntry(ctx, &entry); err != nil {
+			if err := w.writeSiblings(ctx, &entry); err != nil {
 				return err
 			}
 		}
@@ -128,6 +133,14 @@ func (w *treeWriter) writeTree(ctx context.Context, entries []manifest.Entry) er
 func (w *treeWriter) createInodes(ctx context.Context, entries []manifest.Entry) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(exportWorkerCount)
+	var siblings []*manifest.Entry
+	var siblingBytes int64
+	flushSiblings := func() {
+		if batch := siblings; len(batch) > 0 {
+			group.Go(func() error { return w.writeSiblings(groupContext, batch...) })
+		}
+		siblings, siblingBytes = nil, 0
+	}
 	var err error
 	for index := 0; index < len(entries) && err == nil && groupContext.Err() == nil; index++ {
 		switch entry := &entries[index]; {
@@ -136,9 +149,13 @@ func (w *treeWriter) createInodes(ctx context.Context, entries []manifest.Entry)
 		case w.isOmitted(entry):
 			slog.Warn("omitting a device node, which only root can create", "path", entry.Path)
 		case !entry.IsHardlink():
-			group.Go(func() error { return w.writeEntry(groupContext, entry) })
+			if len(siblings) == maxSiblingCount || siblingBytes >= maxSiblingBytes || len(siblings) > 0 && path.Dir(siblings[0].Path) != path.Dir(entry.Path) {
+				flushSiblings()
+			}
+			siblings, siblingBytes = append(siblings, entry), siblingBytes+entry.Size
 		}
 	}
+	flushSiblings()
 	return errors.Join(err, group.Wait(), ctx.Err())
 }
 
@@ -146,20 +163,22 @@ func (w *treeWriter) isOmitted(entry *manifest.Entry) bool {
 	return !w.isExact && (entry.Type == manifest.TypeCharDevice || entry.Type == manifest.TypeBlockDevice)
 }
 
-// writeEntry creates entry, unless it is a directory, and sets its attributes. os.Root has no mknod, xattr
+// writeSiblings creates entries, which have one parent, and sets their attributes. os.Root has no mknod, xattr
 // or symlink time operations, so it resolves only the parent directory.
-func (w *treeWriter) writeEntry(ctx context.Context, entry *manifest.Entry) error {
-	parent, err := w.root.Open(path.Dir(entry.Path))
+func (w *treeWriter) writeSiblings(ctx context.Context, entries ...*manifest.Entry) error {
+	parent, err := w.root.Open(path.Dir(entries[0].Path))
 	if err != nil {
 		return err
 	}
 	defer parent.Close()
-	targetPath := getDescriptorPath(parent) + "/" + path.Base(entry.Path)
-	if err = w.createInode(ctx, entry, targetPath); err == nil {
-		err = applyAttributes(targetPath, entry, w.isExact)
-	}
-	if err != nil {
-		return fmt.Errorf("create %q: %w", entry.Path, err)
+	for _, entry := range entries {
+		targetPath := getDescriptorPath(parent) + "/" + path.Base(entry.Path)
+		if err = w.createInode(ctx, entry, targetPath); err == nil {
+			err = applyAttributes(targetPath, entry, w.isExact)
+		}
+		if err != nil {
+			return fmt.Errorf("create %q: %w", entry.Path, err)
+		}
 	}
 	return nil
 }
