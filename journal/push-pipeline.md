@@ -35,7 +35,46 @@ a load average of 45 to 68. Sources were generated by `wisp-lab` and were probab
 | Highest peak RSS of a node | 731, 741, 696 MiB | 600 MiB |
 
 The cache by itself cuts scanning and flattening the 12 GB image from 17.4 s to 1.9 s, and from 102 to 9 CPU seconds.
-A build machine with few cores and no cache therefore cannot reach the 20 s target.
+
+## A build machine without a cache
+
+A fresh CI runner took 28 s and 103 CPU seconds for a 3% build. At 400 MB/s of inflation and 1.17 GB/s of SHA-256 per core,
+the bound is 30 s for inflating plus 24 s for hashing blobs, archives and files. The figures below are for the image of
+177,230 files on 8 cores that the registry shared. The load average was 130 to 360, and CPU times varied with it.
+
+| Change | Wall, s | CPU, s |
+|---|---|---|
+| `deflate.CopyGzip` instead of the library, and large layers first | 18.3 under `perf` | 87, of which 40% inflation and 35% SHA-256 |
+| The same with access points (below), later runs | 11.9-13.8 | 51-59 |
+| Listings from the registry | 3.2-5.2 | 8-12 |
+
+The scan is near its bound, which two cores cannot fit into 20 s. So the registry keeps listings. A forged listing would put
+foreign files into another pusher's image, and a listing names files that later layers delete.
+
+| Option | Consequence |
+|---|---|
+| The registry computes listings | It never receives the layers of a `wisp push` |
+| Any push token may store one | A developer's token could alter a release, even after its revocation |
+| References into an earlier manifest | Smaller uploads, but the client loads several manifests, which retention may delete |
+| Name and AES-GCM key derive from the token and the layer (chosen) | The registry stores opaque bytes; a new token starts without listings |
+
+A listing is about 0.2% of a layer, but a squashed image would upload all of it for a one-file change and never reuse it.
+So a listing above 5% of the push's upload waits until its layer is requested a second time.
+
+## Other sources
+
+One run each, one registry node, no local cache:
+
+| 12 GB source | New data | Wall, s | CPU, s |
+|---|---|--:|--:|
+| `oci-archive:` with the registry's listings | 46 MB | 3.2 | 8 |
+| `docker-archive:` of uncompressed layers, without listings | 300 MB | 9.6 | 28 |
+| `rootfs:`, a mounted image | 300 MB | 9.8 | 23 |
+| One gzip layer, inflated twice | 300 MB at its end | 61.4 | 82 |
+| One gzip layer, with access points | the same | 34.8 | 38 |
+
+The scan now records the inflater's state every 32 MiB, and the second pass resumes there. One gzip layer still misses the
+target, because its first inflation is serial. Speculative parallel inflation was not tried.
 
 ## Batches
 
@@ -45,6 +84,7 @@ of 2 to 32 MiB, with 6 in flight. These constants are reasoned, not tuned.
 
 ## Open
 
+- A zstd layer, or a gzip layer whose listing was cached, has no access points.
 - A large file is one request and restarts from its first byte.
 - `docker://` downloads a new layer twice. A bounded spool of missing files, filled through `Importer.Files`, would
   remove the second pass for ordinary builds.

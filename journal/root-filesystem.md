@@ -26,7 +26,6 @@ A stub's redirect does not fit in an ext4 inode, so each stub costs a block. An 
 
 An EROFS image from our own writer. It is cheap enough to generate at every start from the verified manifest, so there is
 no cached metadata to verify, sync or collect. The cost is a dependency on `CONFIG_EROFS_FS` and 44 MB written per start.
-A kernel without EROFS gets an error that names the option; there is no stub-tree fallback.
 
 For Linux 5.10 the design avoids data-only layers (the store is an ordinary lower layer, hidden by a whiteout), chunk-based
 EROFS files (stubs are plain files whose blocks are never read) and file-backed EROFS mounts (it uses a loop device).
@@ -41,6 +40,17 @@ bind mounts, a killed `wisp run` and reboots need no special case.
 
 `wisp run` mounts in a namespace of its own, so a crash leaks no mount. On a host whose mounts are not shared (systemd shares
 them), that namespace keeps other filesystems referenced until the container exits.
+
+## Without EROFS, and inside a container
+
+Vendor kernels may lack EROFS, and containers may lack loop devices. `wisp run` then builds the stub tree in a tmpfs, and runc
+inherits the pin's descriptor. With the 12 GB image on 4 cores, that start took 10.1, 10.1 and 10.4 s. Resolving a
+directory once for consecutive entries then cut a start with 180,000 small files from 11.5-13.4 s to 7.0-8.2 s.
+
+`wisp mount` has no such fallback, because nothing would hold its pin. A holder process that waits for inotify's unmount event
+was rejected: systemd kills what `ExecStartPre` leaves behind, and collection could then delete files in use.
+
+Overlayfs refuses an upper layer on overlayfs, so such a data directory gets its writable layer in a tmpfs.
 
 ## Result
 
