@@ -170,6 +170,8 @@ func checkVoterReports(states []memberState, log raftlog.Log) error {
 	if len(absent) > spareCount {
 		return fmt.Errorf("no node has a quorum, and the last commits may be only on nodes that do not answer: %s", strings.Join(absent, ", "))
 	}
+	// No commit depends on a learner, and its disk is empty from its first admission until it has copied the database.
+	empty = slices.DeleteFunc(empty, func(name string) bool { return !slices.Contains(log.VoterNames, name) })
 	if len(absent)+len(empty) > spareCount+1 {
 		return fmt.Errorf("the last commits may be lost, because these nodes have no readable metadata or do not answer: %s; "+
 			"to accept that, run \"wisp registry force-quorum\"", strings.Join(append(empty, absent...), ", "))

@@ -13,7 +13,8 @@ import (
 func TestRecoveryRule(t *testing.T) {
 	t.Parallel()
 	// reports has one character for each of the nodes a, b, ...: its last log index, or "-" for no answer.
-	for _, test := range []struct{ reports, voters, expected string }{
+	// members names the voters and, after "+", the learners.
+	for _, test := range []struct{ reports, members, expected string }{
 		{"0", "", ""},
 		{"000", "", ""},
 		{"0000-", "", "reports from 5 of 5"},
@@ -22,6 +23,10 @@ func TestRecoveryRule(t *testing.T) {
 		{"565", "abc", "waiting for node b"},
 		{"500", "abc", "force-quorum"},
 		{"500", "a", ""},
+		{"500", "a+bc", ""},
+		{"55000", "ab+cde", ""},
+		{"50000", "abc+de", "force-quorum"},
+		{"5555-", "abc+e", "only on nodes that do not answer: e"},
 		{"5550-", "abcde", ""},
 		{"555--", "abcde", "reports from 4 of 5"},
 		{"5500-", "abcde", "force-quorum"},
@@ -36,7 +41,8 @@ func TestRecoveryRule(t *testing.T) {
 				states = append(states, memberState{Node: Node{Name: rule.nodeNames[index]}, Position: raftlog.Position{Index: uint64(report - '0')}})
 			}
 		}
-		err := rule.checkReports(states, raftlog.Log{MemberNames: strings.Split(test.voters, ""), MinVoterCount: len(test.voters)})
+		voters, learners, _ := strings.Cut(test.members, "+")
+		err := rule.checkReports(states, raftlog.Log{MemberNames: strings.Split(voters+learners, ""), VoterNames: strings.Split(voters, ""), MinVoterCount: len(voters)})
 		if test.expected == "" {
 			require.NoError(t, err, test)
 		} else {

@@ -43,6 +43,8 @@ type Log struct {
 	Position Position
 	// MemberNames lists the nodes that are voters or learners at the end of the log, or were so since the database's last entry.
 	MemberNames []string
+	// VoterNames lists those of MemberNames that were voters in that period, or whose promotion is in the log.
+	VoterNames []string
 	// MinVoterCount is a lower bound of the number of voters in the same period.
 	MinVoterCount int
 
@@ -118,6 +120,7 @@ func (l *Log) load(path string) error {
 
 // summarizeEntries advances the position and the membership through the pending entries.
 func (l *Log) summarizeEntries(members []membership.Member) error {
+	isPromoted := map[uint64]bool{}
 	for _, entry := range l.pendingEntries {
 		l.Position.Term, l.Position.Index = entry.GetTerm(), entry.GetIndex()
 		if entry.GetType() != raftpb.EntryConfChange {
@@ -127,9 +130,13 @@ func (l *Log) summarizeEntries(members []membership.Member) error {
 		if err := proto.Unmarshal(entry.GetData(), &change); err != nil {
 			return err
 		}
-		if change.GetType() == raftpb.ConfChangeRemoveNode {
+		switch change.GetType() {
+		case raftpb.ConfChangeRemoveNode:
 			l.MinVoterCount--
-		} else if change.GetType() == raftpb.ConfChangeAddLearnerNode {
+		case raftpb.ConfChangeAddNode:
+			isPromoted[change.GetNodeId()] = true
+		case raftpb.ConfChangeUpdateNode:
+		case raftpb.ConfChangeAddLearnerNode:
 			var learner membership.Member
 			if err := json.Unmarshal(change.GetContext(), &learner); err != nil {
 				return err
@@ -139,6 +146,9 @@ func (l *Log) summarizeEntries(members []membership.Member) error {
 	}
 	for _, member := range members {
 		l.MemberNames = append(l.MemberNames, member.Name)
+		if !member.IsLearner || isPromoted[uint64(member.ID)] {
+			l.VoterNames = append(l.VoterNames, member.Name)
+		}
 		if !member.IsLearner {
 			l.MinVoterCount++
 		}
