@@ -77,7 +77,7 @@ func (e *encoder) encodeDelta(ctx context.Context, items run, level delta.Level)
 		result.codec, result.payload, result.isVerified = codec, payload.close(), true
 		err = cmp.Or(err, <-verification)
 	}()
-	stream := delta.NewEncoder(level, items.listAlignments()...)
+	stream := delta.NewEncoder(level)
 	stream.StreamOutput(payload.appendBytes)
 	for _, current := range items.inputs {
 		start := stream.Len()
@@ -93,13 +93,6 @@ func (e *encoder) encodeDelta(ctx context.Context, items run, level delta.Level)
 	}
 	payload.appendBytes(stream.Finish())
 	return result, nil
-}
-
-func (r run) listAlignments() (alignments []*delta.Alignment) {
-	for _, current := range r.inputs {
-		alignments = append(alignments, current.alignment)
-	}
-	return alignments
 }
 
 func readItemHeaders(input *bufio.Reader, codec Codec, itemCount int) ([]itemHeader, error) {
@@ -160,9 +153,10 @@ func (d *decoder) decodeDelta(ctx context.Context, codec Codec, items []Item, ou
 
 func (h itemHeader) measureDecoderMemory(stream *delta.Decoder, item Item) int64 {
 	if h.flags&flagExpanded != 0 {
-		return int64(stream.MeasureMemory()+h.expandedSize) + measureJoinedBase(item.Base) + h.measureBaseBuffer(item)
+		return int64(stream.MeasureMemory(h.expandedBaseSize, h.expandedSize)+h.expandedSize) + measureJoinedBase(item.Base) + h.measureBaseBuffer(item)
 	}
-	return int64(stream.MeasureMemory()) + selectBase(item, h.flags).Size()
+	baseSize := selectBase(item, h.flags).Size()
+	return int64(stream.MeasureMemory(int(baseSize), int(item.Target.Length))) + baseSize
 }
 
 // measureBaseBuffer returns the size of the buffer that holds the expanded base and then the rebuilt target.

@@ -43,19 +43,11 @@ const (
 type Encoder struct{ stream *stream }
 
 // NewEncoder starts a stream. level must be one of the constants.
-// Passing all alignments of the stream lowers Decoder.MeasureMemory.
-func NewEncoder(level Level, alignments ...*Alignment) *Encoder {
-	fileMemory := 0
-	for _, alignment := range alignments {
-		fileMemory = max(fileMemory, executable.ParseStructure(alignment.base, 0).RequiredLabelBytes+alignment.measureBuffers())
-	}
-	if len(alignments) == 0 {
-		fileMemory = DecoderMemory
-	}
+func NewEncoder(level Level) *Encoder {
 	coder := arith.NewEncoder()
 	coder.CodeBits(formatVersion, 4)
 	coder.CodeBits(uint32(level), 2)
-	return &Encoder{newStream(coder, level, fileMemory)}
+	return &Encoder{newStream(coder, level)}
 }
 
 // Encode appends the target of alignment to the stream. The stream does not store the target's size.
@@ -87,11 +79,13 @@ func NewDecoder(input io.ByteReader) (*Decoder, error) {
 	if version != formatVersion {
 		return nil, fmt.Errorf("%w: format version %d, expected version %d", ErrCorrupt, version, formatVersion)
 	}
-	return &Decoder{newStream(coder, level, 0)}, nil
+	return &Decoder{newStream(coder, level)}, nil
 }
 
-// MeasureMemory bounds the memory of d, excluding the base, whatever its input. It is at most DecoderMemory.
-func (d *Decoder) MeasureMemory() int { return d.stream.tableMemory + d.stream.fileMemory }
+// MeasureMemory bounds the memory of d, excluding the base, during one Decode. It is at most DecoderMemory.
+func (d *Decoder) MeasureMemory(baseSize, size int) int {
+	return d.stream.tableMemory + min(baseSize, d.stream.getLabelBudget()) + min(2*size, executable.MaxBufferSize)
+}
 
 // Decode writes the next target, exactly size bytes, to output as it is decoded, or fails.
 // It only reads base, which may be memory-mapped, and does not retain it.

@@ -49,14 +49,10 @@ func generateText(seed byte, lineCount int) (text []byte) {
 
 func encodePairs(t testing.TB, level delta.Level, pairs ...pair) []byte {
 	t.Helper()
-	var alignments []*delta.Alignment
+	encoder := delta.NewEncoder(level)
 	for _, p := range pairs {
 		alignment, err := delta.Align(t.Context(), p.base, p.target)
 		require.NoError(t, err)
-		alignments = append(alignments, alignment)
-	}
-	encoder := delta.NewEncoder(level, alignments...)
-	for _, alignment := range alignments {
 		require.NoError(t, encoder.Encode(t.Context(), alignment))
 	}
 	expectedSize := encoder.Len()
@@ -194,8 +190,8 @@ func TestDecoderStaysWithinMemoryLimit(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, decoder.Decode(t.Context(), io.Discard, base, len(target)))
 		runtime.ReadMemStats(&after)
-		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(decoder.MeasureMemory()), "level %d", level)
-		require.LessOrEqual(t, decoder.MeasureMemory(), delta.DecoderMemory)
+		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(decoder.MeasureMemory(0, 0)), "level %d", level)
+		require.LessOrEqual(t, decoder.MeasureMemory(delta.MaxSize, delta.MaxSize), delta.DecoderMemory)
 	}
 }
 

@@ -48,11 +48,3 @@ func (w *tableWriter) Write(data []byte) (int, error) {
 func (f *fileCoder) skipDerivedTable(end int) {
 	f.offset, f.outputSize = end, f.outputSize+end-f.offset
 }
-
-// measureBuffers returns the memory of the tableWriters of the target.
-func (a *Alignment) measureBuffers() (size int) {
-	for _, table := range a.targetLayout.Derivations {
-		size += int(table.SourceSize) + table.PendingSize()
-	}
-	return size
-}

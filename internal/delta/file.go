@@ -46,14 +46,11 @@ type fileCoder struct {
 func (f *fileCoder) codeFile() error {
 	f.fileNumber++
 	f.reserveTables(f.size, f.size>>10, 0)
-	f.baseLayout = executable.ParseLayout(f.base)
-	if f.codeLayout(); f.measureBuffers() > f.fileMemory {
-		f.failf("derived tables need %d bytes, expected at most %d", f.measureBuffers(), f.fileMemory)
-	}
+	f.baseLayout, f.structure = executable.ParseLayout(f.base), executable.ParseStructure(f.base, f.getLabelBudget())
+	f.codeLayout()
 	if f.codeMatchList(); f.err != nil {
 		return f.err
 	}
-	f.structure = executable.ParseStructure(f.base, f.fileMemory-f.measureBuffers())
 	for kind, table := range f.targetLayout.Derivations {
 		if table.Size != 0 && f.coder.Decoding() {
 			f.output = newTableWriter(f.output, kind, table)

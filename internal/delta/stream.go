@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/delta/arith"
+	"github.com/wisp-registry/wisp/internal/delta/executable"
 )
 
 // Groups of the symbol model. An unsigned integer takes two and a signed integer three.
@@ -69,6 +70,11 @@ type tableLimits struct {
 	tableMemory int
 }
 
+// getLabelBudget returns what remains of DecoderMemory for the labels of a base.
+func (t *tableLimits) getLabelBudget() int {
+	return DecoderMemory - t.tableMemory - executable.MaxBufferSize
+}
+
 var (
 	largeTables = tableLimits{16 << 20, 16 << 20, 4 << 20, maxMatchCount, 64 << 20}
 	fastTables  = tableLimits{4 << 20, 16 << 20, 4 << 20, maxMatchCount, largeTables.tableMemory}
@@ -102,8 +108,6 @@ const (
 type stream struct {
 	settings
 	coder *arith.Coder
-	// fileMemory limits the labels and the buffers of derived tables of each file.
-	fileMemory int
 	// history is a ring buffer of the latest target bytes.
 	history []byte
 	// occurrences maps the hash of a context to the location that followed it, below 3 bits of checksum.
@@ -123,11 +127,8 @@ type stream struct {
 	changes [1 << 16]uint8
 }
 
-// newStream codes fileMemory, which a decoder ignores.
-func newStream(coder *arith.Coder, level Level, fileMemory int) *stream {
-	limit := DecoderMemory - levelSettings[level].tableMemory
-	fileMemory = int(coder.CodeBits(uint32(min(fileMemory+1<<20-1, limit)>>20), 6)) << 20
-	return &stream{settings: levelSettings[level], coder: coder, fileMemory: min(fileMemory, limit)}
+func newStream(coder *arith.Coder, level Level) *stream {
+	return &stream{settings: levelSettings[level], coder: coder}
 }
 
 // modelBytesPerSymbol sizes the table of the symbol model.

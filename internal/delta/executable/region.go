@@ -43,8 +43,6 @@ type Structure struct {
 	Origins []uint32
 	// Units are the ascending file offsets of the DWARF units.
 	Units []uint32
-	// RequiredLabelBytes is the labelBudget that covers all sections.
-	RequiredLabelBytes int
 }
 
 var (
@@ -117,11 +115,7 @@ func (p *structureParser) parseRegion(s section) Region {
 	case ".debug_info":
 		labelFields = p.labelDebugInfo
 	}
-	if labelFields == nil {
-		return region
-	}
-	content := p.data[s.start:s.end]
-	if p.RequiredLabelBytes += len(content); p.labelBudget > 0 {
+	if content := p.data[s.start:s.end]; labelFields != nil && p.labelBudget > 0 {
 		content = content[:min(len(content), p.labelBudget)]
 		p.labelBudget, p.labelEnd = p.labelBudget-len(content), s.start+uint32(len(content))
 		region.Labels = make([]Label, len(content))

@@ -58,7 +58,7 @@ func Encode(ctx context.Context, base, target []byte) ([]byte, error) {
 	if alignment.EstimateCost(level).SymbolCount <= maxSparseSymbolCount {
 		level = delta.LevelSparse
 	}
-	remainder := delta.NewEncoder(level, alignment)
+	remainder := delta.NewEncoder(level)
 	if err := remainder.Encode(ctx, alignment); err != nil {
 		return nil, err
 	}
@@ -109,7 +109,7 @@ func (d *Decoder) MeasureMemory() int {
 		remainingSize -= max(current.end-max(current.start, position), 0)
 		position = max(position, current.end)
 	}
-	return d.baseSize + d.size + remainingSize + d.remainder.MeasureMemory()
+	return d.baseSize + d.size + remainingSize + d.remainder.MeasureMemory(remainingSize, d.remainderSize)
 }
 
 // Decode reads the input to its end and returns the target. base must have baseSize bytes.
