@@ -111,7 +111,9 @@ func (s *simulation) stepDownload(r *simulatedRobot, view site.View, decision si
 		d.isStarted, s.attempt = true, segmentSet{}
 		s.attemptCount++
 	}
-	for _, index := range simulatedSegments[version].subtract(held).subtract(d.requested).listFirst(requestableCount * protocol.SegmentSize / segmentSize) {
+	// Rounding down would hide a window that is too large by less than segmentSize.
+	requestedCount := (requestableCount*protocol.SegmentSize + segmentSize - 1) / segmentSize
+	for _, index := range simulatedSegments[version].subtract(held).subtract(d.requested).listFirst(requestedCount) {
 		r.machine.HandleRequest(segmentSize)
 		d.requested.add(index)
 		d.inFlight, s.attempt = append(d.inFlight, index), d.requested
