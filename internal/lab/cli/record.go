@@ -74,7 +74,7 @@ func (o *recordOptions) newClientsCommand() *cobra.Command {
 		}
 		admin := testbed.NewLocalClient(o.executable).WithEnvironment(
 			"WISP_REGISTRY="+*endpoints, "WISP_CA_FILE="+*caPath, "WISP_TOKEN="+strings.TrimSpace(string(token)))
-		deployment.Config = workload.Config{Admin: admin, Recorder: recorder, Directory: directory, Seed: o.seed, Mix: workload.DefaultMix}
+		deployment.Config = workload.Config{Admin: admin, Recorder: recorder, Directory: directory, Seed: o.seed, Mix: workload.DefaultMix, HasEdits: true}
 		return deployment.RecordWorkload(ctx)
 	})
 }

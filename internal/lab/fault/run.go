@@ -104,13 +104,15 @@ func (r *run) startWorkload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	config := workload.Config{Admin: r.testbed.Admin, Recorder: r.recorder, Directory: directory, Seed: r.Seed, Mix: r.schedule.mix}
+	config := workload.Config{
+		Admin: r.testbed.Admin, Recorder: r.recorder, Directory: directory, Seed: r.Seed, Mix: r.schedule.mix, HasEdits: r.schedule.hasEdits,
+	}
 	if r.registry, err = workload.NewRegistry(ctx, config); err != nil {
 		return err
 	}
 	r.cleanups = append(r.cleanups, func() error { r.registry.Close(); return nil })
 	for index := range r.schedule.siteCount {
-		added, err := r.addSite(ctx, fmt.Sprintf("site%d", index+1))
+		added, err := r.addSite(ctx, fmt.Sprintf("site%d", index+1), r.schedule.getUplinkConditions(index))
 		if err != nil {
 			return err
 		}

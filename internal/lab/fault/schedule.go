@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/lab/fault/workload"
+	"github.com/wisp-registry/wisp/internal/lab/link"
 )
 
 // MixedSchedule draws from all actions, for the registry and the sites at once.
@@ -18,6 +19,10 @@ const MixedSchedule = "mixed"
 type schedule struct {
 	mix       workload.Mix
 	siteCount int
+	// satelliteCount of the sites have a round-trip time at which downloads use several connections.
+	satelliteCount int
+	// hasEdits sets workload.Config.HasEdits.
+	hasEdits bool
 	// nodeCount defaults to defaultNodeCount.
 	nodeCount int
 	// These are keys of actions, for runRegistryFaults, runNodeFaults and runUpdates. Only one of the first two may be set.
@@ -48,6 +53,12 @@ var schedules = map[string]schedule{
 	"five-nodes":         {mix: workload.DefaultMix, nodeCount: 5, registryActions: allRegistryActions},
 	"full-disks":         {mix: workload.DefaultMix, siteCount: 2, registryActions: []string{"disk-full"}, siteActions: []string{"disk-full"}},
 	"sites":              {siteCount: 3, siteActions: allSiteActions},
+	"deltas": {
+		mix: workload.DefaultMix, siteCount: 3, satelliteCount: 1, hasEdits: true,
+		registryActions: allRegistryActions, siteActions: allSiteActions,
+	},
+	// Without faults of the registry, which each add a window, the limit of an update's payload is lower.
+	"delta-sites": {siteCount: 4, satelliteCount: 2, hasEdits: true, siteActions: allSiteActions},
 	"failover": {
 		mix: workload.Mix{Pushers: 4}, registryActions: []string{"kill", "pause", "power-loss"},
 		minDuration: 6 * time.Second, stallLimit: 5 * time.Second,
@@ -74,6 +85,13 @@ func getSchedule(name string) (schedule, error) {
 		return schedule{}, fmt.Errorf("unknown schedule %q: expected one of %s", name, strings.Join(ListSchedules(), ", "))
 	}
 	return selected, nil
+}
+
+func (s schedule) getUplinkConditions(siteIndex int) link.Conditions {
+	if siteIndex < s.satelliteCount {
+		return link.Conditions{BitsPerSecond: 8e6, Delay: 250 * time.Millisecond, Queue: time.Second, Loss: 0.01}
+	}
+	return link.Conditions{BitsPerSecond: 24e6, Delay: 20 * time.Millisecond, Queue: 200 * time.Millisecond, Loss: 0.002}
 }
 
 // drawInjection draws an action and a duration, which is on either side of the failure detectors' timeouts.

@@ -27,8 +27,6 @@ const (
 	planPayloadBytes = 16 << 10
 )
 
-var uplinkConditions = link.Conditions{BitsPerSecond: 24e6, Delay: 20 * time.Millisecond, Queue: 200 * time.Millisecond, Loss: 0.002}
-
 // updatePhase is the state of an update, as the uplink's counter and the target's store show it.
 type updatePhase int
 
@@ -66,8 +64,8 @@ type siteFault struct {
 	isLeaderTarget bool
 }
 
-func (r *run) addSite(ctx context.Context, name string) (*site, error) {
-	added, err := r.testbed.AddSite(ctx, name, link.UplinkConfig{Down: uplinkConditions, Up: uplinkConditions}, link.LANConfig{})
+func (r *run) addSite(ctx context.Context, name string, conditions link.Conditions) (*site, error) {
+	added, err := r.testbed.AddSite(ctx, name, link.UplinkConfig{Down: conditions, Up: conditions}, link.LANConfig{})
 	if err != nil {
 		return nil, err
 	}

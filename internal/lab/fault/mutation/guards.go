@@ -63,6 +63,11 @@ var mutations = []Mutation{
 		directory: "internal/agent/transfer", pattern: `func \(b syncBatch\) sync\(\) error {`, replacement: returnNil,
 	},
 	{
+		// A file's base is only ever the one that its path gives.
+		Guard: "base-search", Schedule: "delta-sites", Checker: history.SingleTransfer,
+		directory: "internal/recipe", pattern: `func selectFileBases\(.*{`, replacement: returnNil,
+	},
+	{
 		Guard: "segment-verification", Schedule: "corrupt-segments", Checker: history.Convergence,
 		directory: "internal/protocol", pattern: `func \(d Descriptor\) VerifySegment\(.*{`, replacement: returnNil,
 	},

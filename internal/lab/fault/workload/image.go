@@ -1,11 +1,13 @@
 package workload
 
 import (
+	"bytes"
 	"cmp"
+	"compress/gzip"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -24,32 +26,71 @@ const (
 
 var fileModTime = time.Unix(1_700_000_000, 0)
 
-// file describes incompressible content, so its size is also what it costs an uplink.
-type file struct {
+// extent describes incompressible content, so its size is also what it costs an uplink.
+type extent struct {
 	seed uint64
 	size int64
 }
 
-func drawFile(random *rand.Rand, meanSize int64) file {
-	return file{seed: random.Uint64(), size: meanSize*3/4 + random.Int64N(meanSize/2)}
+func drawExtents(random *rand.Rand, count int, meanSize int64) (extents []extent) {
+	for range count {
+		extents = append(extents, extent{seed: random.Uint64(), size: meanSize*3/4 + random.Int64N(meanSize/2)})
+	}
+	return extents
 }
 
-func (f file) generateContent() []byte {
+func (e extent) generateContent() []byte {
 	var key [32]byte
-	binary.BigEndian.PutUint64(key[:], f.seed)
-	content := make([]byte, f.size)
+	binary.BigEndian.PutUint64(key[:], e.seed)
+	content := make([]byte, e.size)
 	_, _ = rand.NewChaCha8(key).Read(content) // It never fails.
 	return content
+}
+
+// file is a concatenation of extents. It is immutable.
+type file struct {
+	extents []extent
+	// isGzip makes the content a compressed hexadecimal dump, in which an edit changes all later bytes.
+	isGzip bool
+}
+
+func drawFile(random *rand.Rand, meanSize int64) file {
+	return file{extents: drawExtents(random, 1, meanSize)}
+}
+
+func (f file) generateContent() (content []byte) {
+	for _, part := range f.extents {
+		content = append(content, part.generateContent()...)
+	}
+	if !f.isGzip {
+		return content
+	}
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	_, _ = writer.Write(hex.AppendEncode(nil, content)) // A bytes.Buffer never fails.
+	_ = writer.Close()
+	return compressed.Bytes()
 }
 
 // image maps the names in imageDirectory to their content.
 type image map[string]file
 
-func (i image) countBytesMissingFrom(base image) (byteCount int64) {
-	held := slices.Collect(maps.Values(base))
+func (i image) collectExtents() map[extent]bool {
+	isPresent := map[extent]bool{}
 	for _, content := range i {
-		if !slices.Contains(held, content) {
-			byteCount += content.size
+		for _, part := range content.extents {
+			isPresent[part] = true
+		}
+	}
+	return isPresent
+}
+
+// countBytesMissingFrom returns the size of the distinct extents that base lacks. No delta can be smaller.
+func (i image) countBytesMissingFrom(base image) (byteCount int64) {
+	isHeld := base.collectExtents()
+	for part := range i.collectExtents() {
+		if !isHeld[part] {
+			byteCount += part.size
 		}
 	}
 	return byteCount

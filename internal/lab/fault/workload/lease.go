@@ -50,7 +50,7 @@ func (w *worker) enrollRobot(ctx context.Context) (robotToken string, err error)
 	if _, err := invokeUntilAnswered(ctx, w, protocol.CreateToken, creation); err != nil {
 		return "", err
 	}
-	key := ed25519.NewKeyFromSeed(file{seed: w.random.Uint64(), size: ed25519.SeedSize}.generateContent())
+	key := ed25519.NewKeyFromSeed(file{extents: []extent{{seed: w.random.Uint64(), size: ed25519.SeedSize}}}.generateContent())
 	publicKey, err := x509.MarshalPKIXPublicKey(key.Public())
 	if err != nil {
 		return "", err

@@ -44,6 +44,8 @@ type Config struct {
 	Directory string
 	Seed      uint64
 	Mix       Mix
+	// HasEdits adds edited, renamed, similar and compressed files to the builds of each site.
+	HasEdits bool
 }
 
 // Registry is the workload of a cluster in which no other client writes. Histories name the nodes node1,
