@@ -212,7 +212,8 @@ func (p *pipeline) requestRange(ctx context.Context, descriptor protocol.Descrip
 	p.coordinator.ReportRequest(byteCount)
 	p.inFlightBytes.Add(byteCount)
 	p.startRequest(func() error {
-		defer time.AfterFunc(slowRequestTimeout, p.handleSlowRequest).Stop()
+		initialBytes := p.downloadedBytes.Load()
+		defer time.AfterFunc(slowRequestTimeout, func() { p.handleSlowRequest(p.downloadedBytes.Load() - initialBytes) }).Stop()
 		return p.config.Registry.ReadSegments(p.leaseContext, p.epoch, descriptor, segments.FirstSegment, segments.SegmentCount,
 			func(index int, data []byte) error { return p.storeSegment(descriptor.Index, index, data) })
 	})
@@ -220,8 +221,9 @@ func (p *pipeline) requestRange(ctx context.Context, descriptor protocol.Descrip
 }
 
 // handleSlowRequest ends the pipeline after its running requests, so the change of leader repeats no byte.
-func (p *pipeline) handleSlowRequest() {
-	if p.coordinator.Snapshot().View.ShouldSlowLeaderYield() {
+// receivedBytes arrived during the request. If they exceed two windows, only that request's connection is slow.
+func (p *pipeline) handleSlowRequest(receivedBytes int64) {
+	if receivedBytes <= 2*site.WindowSize && p.coordinator.Snapshot().View.ShouldSlowLeaderYield() {
 		p.fail(errSlowDownload)
 	}
 }
