@@ -50,7 +50,8 @@ explained the difference, which a CPU profile had not.
 
 Every decoder reserved 96 MiB plus three copies of its file, so at most two ran. A C++ library now reserves about 50 MiB.
 A 20 MB Go executable still needs about 120 MiB, so the large update uses only 2 to 2.5 of 4 cores. Declaring the exact
-memory in the stream would admit more, but leave less margin below the agent's 384 MiB. Not built.
+memory of labels and buffers in the stream (commit 18f9f33) admits more decoders. It was ready after 5.6 and 6.0 s instead of 4.6 to
+6.1 s, on cores that other jobs also used, and raised the agent's peak RSS from at most 272 to 303 and 329 MiB. Removed.
 
 The weights decoder held 224 MiB while it waited for its whole payload, which could block the decoders of executables until
 the last byte. It now decodes as bytes arrive, reserves what its header implies, and comes after other deltas.
@@ -59,7 +60,7 @@ Large targets are matched in up to 4 concurrent parts. The first version lost me
 started without a candidate. The bytes hardly changed, since the literal model predicted them, but decoding took 3 times as long.
 
 Rendezvous hashing put 28 of a release's 47 CPU seconds of encoding on one of 3 nodes. A node now offers a bundle to nodes with
-less load. The large update then took 19, 10 and 10 s on the nodes in one run and 16, 14 and 15 s in another, including the
+less load. The busiest node's share of the large update fell from 57% and 59% to between 36% and 49% in 5 runs, including the
 plan, which one node computes. The gain in time to ready was not measured by itself.
 
 ## Rejected
