@@ -18,10 +18,10 @@ func TestMissingBytesCountEachNewExtentOnce(t *testing.T) {
 func TestEditsLeaveThePreviousBuildUnchanged(t *testing.T) {
 	t.Parallel()
 	random, base := NewRandom(1, "site"), image{}
-	base.editFiles(random, 0)
+	base.editFiles(random)
 	expected, target := hashFiles(base.generateFiles(nil)), maps.Clone(base)
-	target.editFiles(random, 1)
+	target.editFiles(random)
 	require.Equal(t, expected, hashFiles(base.generateFiles(nil)))
-	require.NotContains(t, target, getRenamedFileName(0))
+	require.NotContains(t, target, renamedFileNames[0])
 	require.InEpsilon(t, 49*extentSize+2*gzipExtentSize, target.countBytesMissingFrom(base), 0.1)
 }

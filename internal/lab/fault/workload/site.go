@@ -51,9 +51,8 @@ type Site struct {
 	probe SiteProbe
 	shell []byte
 	// releases lists the undeleted versions in order of release. Every robot holds the last.
-	releases   []pushedVersion
-	buildCount int
-	rollout    rolloutModel
+	releases []pushedVersion
+	rollout  rolloutModel
 }
 
 // NewSite returns the workload of a site whose robots are empty. It needs a static busybox on PATH.
@@ -131,9 +130,8 @@ func (s *Site) pushBuild(ctx context.Context) (missingBytes int64, err error) {
 		files[fmt.Sprintf("library%d", s.random.IntN(releaseFileCount))] = drawFile(s.random, smallFileSize)
 	}
 	if s.HasEdits {
-		files.editFiles(s.random, s.buildCount)
+		files.editFiles(s.random)
 	}
-	s.buildCount++
 	reference, err := s.pushUntilAcknowledged(ctx, files, s.shell, protocol.Reference{Repository: GetFollowedTag(s.name).Repository, Tag: "candidate"})
 	s.releases = append(s.releases, pushedVersion{files, reference})
 	return missingBytes + files.countBytesMissingFrom(base), err
