@@ -34,3 +34,17 @@ a restore from another copy of the backup; only that case depends on a clock.
 
 Restored tags are published again above the floor, which rolls back robots that had a later release. Leaving the old sequences
 would spare them, but clients would see a sequence go back, and a site would relay a version that the registry no longer has.
+
+## Growth with the file count
+
+On an overloaded machine, ten times the files took 19 times the CPU in `backup verify`, and 16 times as long in `gc`. Neither recurred with
+`scripts/measure-maintenance.sh` pinned to four cores, with one node and the backup in memory. A backup on disk was not measured again.
+Ranges of three runs, with the two verifications alternating:
+
+| | 180,000 files | 1.8 million files | Ratio of medians |
+|---|---|---|---|
+| `gc` | 0.40-0.44 s | 3.4-4.1 s | 8.6 |
+| `backup verify`, CPU | 11.3-11.9 s | 91-93 s | 7.9 |
+| The same with a reused stream buffer | 5.9-6.1 s | 60 s | 10.0 |
+
+Each object is a stream of its own, and reading one allocated 64 KiB.

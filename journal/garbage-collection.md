@@ -91,3 +91,24 @@ the background write.
 
 One failure of `TestCollectionFinishesInterruptedOneWithNodeDown` did not recur in 230 runs with suspensions. Its direct
 calls to nodes now retry after an unavailability error, as clients do. That is a possible cause, not a confirmed one.
+
+A second search ran that test in many parallel copies on one to four cores:
+
+| Version | Conditions | Runs | Failures |
+|---|---|---|---|
+| Before the retries (parent of 449649b) | Memory-backed disk | 697 | 0 |
+| With the retries | The same; then with the race detector | 695; 88 | 0 |
+| Retries removed | Race detector; some runs on a filesystem frozen for up to 5 s at random | 255 | 1: the direct push got `no quorum` on that filesystem |
+
+So a stalled disk does fail the test without its retries. Whether it caused the first failure is unknown. At 28 copies on one core,
+clusters do not start within 2 minutes, which says nothing about this test.
+
+The same stress of the other packages found these:
+
+- 50 concurrent commits of one tag repeated their transactions quadratically, until one timed out. A node now repeats conflicting requests
+  one at a time. The test takes 1.4 to 2.0 s instead of 5.6 to 6.4 s (one core, race detector, three alternating runs).
+- A metadata operation that needed more than one attempt's 3 s could never finish. The timeout now doubles.
+- `wisp cluster drain` exited when a single poll found no quorum. It now retries for 20 s.
+
+Tests still fail if the disk stalls for longer than a client's 20 s. On a frozen filesystem with a small fraction of a core, one cluster
+start timed out, and the OCI conformance suite, which does not retry, failed on a 503.

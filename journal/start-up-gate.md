@@ -84,3 +84,15 @@ the last start until all nodes are ready. The rows ran one after another, with t
 
 What remains is mostly two or three quorum probes of 1 s, on members that still believe in a dead leader. Shorter probes would
 fence a slow but healthy cluster, and were not tried.
+
+`BenchmarkOverlappingRestarts` has a median of 1.2 s and a maximum of 3.3 s in 30 rounds on an idle machine. It gave the same with
+the voter count disabled, so its ten offsets miss the short learner period there. `TestElectionNeedsAMajorityOfRunningVoters` guards the fix.
+
+## An interrupted first start
+
+Two tests hung on a loaded machine, with nodes asking for `force-quorum`. The first generation had admitted several learners and was
+replaced before they had copied the database. The rule counted them as voters whose disks were lost. Now an empty disk counts only
+if its node is a voter or its promotion is in the log, because no commit depends on a learner. Absent learners count as before.
+
+Killing five real processes within 150 ms of their first generation hung 2 of 5 first starts before the change, and none of 57 after it.
+The script above then recovered in all of 133 further rounds, within 3.4 s (two clusters on three cores).
