@@ -113,3 +113,10 @@ A proxy hides the uplink from the registry, which then neither paced nor asked f
 it does not see an uplink under BBR. Behind a cubic proxy, 3 MB at 2/600/1% went from 21-69 s to 17-20 s, with 1.7 s of added
 delay, and at 5/300/1% from 18-46 s to 9-11 s. A proxy that shapes in user space hides the link from both ends, and one
 connection suffices: 10 MB took 20.2 s at 5/800 and 43.3 s at 2/600.
+
+## Open
+
+- A first download of 3 MB at 5/800/3% takes up to 18 s, much of it in slow start.
+- At 1% loss, 3 MB on one connection reaches an IP ratio of 1.105. With equal seeds, six sites at 2/600/1% averaged 1.096,
+  against 1.094 before. Larger frames, longer coalescing and the default receive buffer each recovered under 0.1%.
+- With 150 ms of jitter the link is now filled, but two of four 30 MB runs added 350 ms of delay.
