@@ -21,7 +21,8 @@ const podmanRecipe = `set -e
 "$1" mount app:stable "$2" --podman-arguments "$2.arguments" >/dev/null
 mapfile -d '' arguments < "$2.arguments"
 "${@:3}" "${arguments[@]}"
-"$1" unmount "$2"`
+"$1" unmount "$2"
+rmdir "$2"`
 
 // startEveryRuntime starts the active image in each documented way.
 func (f *fixture) startEveryRuntime() []*container {
