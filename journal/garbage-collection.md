@@ -100,8 +100,9 @@ A second search ran that test in many parallel copies on one to four cores:
 | With the retries | The same; then with the race detector | 695; 88 | 0 |
 | Retries removed | Race detector; some runs on a filesystem frozen for up to 5 s at random | 255 | 1: the direct push got `no quorum` on that filesystem |
 
-So a stalled disk does fail the test without its retries. Whether it caused the first failure is unknown. At 28 copies on one core,
-clusters do not start within 2 minutes, which says nothing about this test.
+So a stalled disk does fail the test without its retries. At 28 copies on one core, most clusters did not start within 2 minutes,
+and two copies never exited. The stacks of one showed [a deadlock in the gate](start-up-gate.md#a-deadlock-while-fencing). Which
+cause the first failure had is unknown.
 
 The same stress of the other packages found these:
 

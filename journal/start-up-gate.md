@@ -96,3 +96,10 @@ if its node is a voter or its promotion is in the log, because no commit depends
 
 Killing five real processes within 150 ms of their first generation hung 2 of 5 first starts before the change, and none of 57 after it.
 The script above then recovered in all of 133 further rounds, within 3.4 s (two clusters on three cores).
+
+## A deadlock while fencing
+
+A stressed test hung for 40 minutes, with the same stacks on all three nodes. A fence holds the member's mutex while it syncs its
+promise, and then waits for all users of etcd. Maintenance was such a user, and waited for that mutex to list the nodes. It runs every
+500 ms, so a slow sync made the deadlock nearly certain on a member that still knew a leader. It now lists the nodes first.
+The hang was nearly missed, because the stress script counted only runs that ended.

@@ -102,7 +102,7 @@ func newEtcdLogger(logger *slog.Logger, level zap.AtomicLevel) *zap.Logger {
 }
 
 // callEtcd runs call with a context that ends when instance stops, and delays the closing of the database
-// until it returns. instance may be nil.
+// until it returns. instance may be nil. call must not lock EmbeddedMember.mutex, under which stop waits for it.
 func callEtcd[T any](ctx context.Context, instance *etcdInstance, call func(context.Context) (T, error)) (result T, err error) {
 	if instance == nil || !instance.usage.TryRLock() {
 		return result, errNoQuorum

@@ -11,13 +11,32 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// The test is not parallel, because its busy loops would make the requests of other tests time out.
-func TestDatabaseCopyDoesNotDeadlockWithWritesAndProgressRequests(t *testing.T) {
+func startSingleMember(t *testing.T) *EmbeddedMember {
 	member, err := NewEmbeddedMember(EmbeddedConfig{
 		Directory: t.TempDir(), Self: Node{Name: "member", RaftAddress: "127.0.0.1:0"}, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
 	require.NoError(t, member.Start(t.Context()))
+	return member
+}
+
+func TestStopAfterSlowFenceDoesNotDeadlockWithMaintenance(t *testing.T) {
+	t.Parallel()
+	member, stopped := startSingleMember(t), make(chan struct{})
+	go func() {
+		defer close(stopped)
+		member.mutex.Lock()
+		defer member.mutex.Unlock()
+		time.Sleep(3 * maintenanceInterval) // Stands for a slow saveState in fenceMember.
+		member.stopInstance()
+	}()
+	require.Eventually(t, func() bool { return isClosed(stopped) }, 2*time.Minute, gateInterval)
+	member.Close()
+}
+
+// The test is not parallel, because its busy loops would make the requests of other tests time out.
+func TestDatabaseCopyDoesNotDeadlockWithWritesAndProgressRequests(t *testing.T) {
+	member := startSingleMember(t)
 	instance := member.instance.Load()
 	responses := instance.client.Watch(t.Context(), "key", clientv3.WithCreatedNotify())
 	require.True(t, (<-responses).Created)

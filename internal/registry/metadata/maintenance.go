@@ -31,6 +31,7 @@ func (m *EmbeddedMember) runMaintenance(ctx context.Context) {
 		if !instance.isServing() {
 			continue
 		}
+		nodes := m.ListNodes()
 		_, err := callEtcd(ctx, instance, func(ctx context.Context) (_ struct{}, err error) {
 			if len(instance.Alarms()) > 0 && time.Now().After(quotaCheckTime) {
 				m.config.Logger.Warn("the metadata database has reached its quota; compacting it", "size", instance.Backend().Size())
@@ -39,7 +40,7 @@ func (m *EmbeddedMember) runMaintenance(ctx context.Context) {
 				err = instance.defragmentDatabase(max(minReclaimableBytes, instance.Backend().SizeInUse()))
 				defragmentationTime = time.Now().Add(rand.N(maxDefragmentationInterval))
 			}
-			return struct{}{}, errors.Join(err, m.evictRemovedNodes(ctx, instance))
+			return struct{}{}, errors.Join(err, m.evictRemovedNodes(ctx, instance, nodes))
 		})
 		if err != nil && ctx.Err() == nil {
 			m.config.Logger.Warn("metadata maintenance failed and will be repeated", "error", err)
@@ -48,8 +49,7 @@ func (m *EmbeddedMember) runMaintenance(ctx context.Context) {
 }
 
 // evictRemovedNodes is safe with an outdated node list: a node that is wrongly evicted joins again.
-func (m *EmbeddedMember) evictRemovedNodes(ctx context.Context, instance *etcdInstance) error {
-	nodes := m.ListNodes()
+func (m *EmbeddedMember) evictRemovedNodes(ctx context.Context, instance *etcdInstance, nodes []Node) error {
 	for _, member := range instance.Cluster().Members() {
 		if _, isListed := FindNode(nodes, member.Name); isListed || !m.IsLeader() {
 			continue
