@@ -74,9 +74,9 @@ and pulls failed until the run ended. Admission called etcd's `KV.Commit`, which
 watch progress request, whose read lock queues behind `KV.Commit`. The call was redundant. The regression test deadlocks with
 exactly those three stacks without the fix. The failed runs left no stacks, so their cause is inferred. Both seeds then passed.
 
-**Defect 7, open.** In `mixed` seed 51400, a site did not update within the checker's 2 minutes. Its connections were silently
+**Defect 7, fixed ([idle-connections.md](idle-connections.md)).** In `mixed` seed 51400, a site did not update within the checker's 2 minutes. Its connections were silently
 dropped 5 ms after the tag write, and the leader logged nothing more. By the code, an idle leader pings after 150 s and waits
-30 s more, so the site would recover in 3 minutes; the run ended before that. Shorter timers would cost idle traffic.
+30 s more, so the site would recover in 3 minutes; the run ended before that.
 
 **Slow recovery, open.** When a second node restarted just after another, the registry had no quorum for 10 s or more in four runs,
 probably because of the gate's `stallTimeout`. Those runs were made to capture stacks and were killed then, so the table omits them.

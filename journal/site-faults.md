@@ -87,7 +87,7 @@ shared 32-core machine with a load average of up to 290. Figures are seconds mor
 | **Holder change (kept)**, pair B | 39.5 | 5.8, 7.1, 9.2, 12.4, 6.7, 5.8, 5.8, 8.4 | 7.7, 7.1, 12.4, 9.0, 12.4, 9.6, 12.4, 7.7 | 4 |
 | With pacing exception, pair B | 38.8 | 8.2, 7.7, 7.1, 12.4, 6.5, 7.7, 6.8, 7.9 | 9.0, 12.3, 8.1, 9.6, 12.3, 7.7, 7.7, 12.4 | 4 |
 
-The 10 s target is still missed. The runs of a pair were concurrent. Pair A shared its disk with a test suite, and its sites
+The 10 s target was still missed; [takeover.md](takeover.md) has the causes and their fixes. The runs of a pair were concurrent. Pair A shared its disk with a test suite, and its sites
 finished in groups, which suggests stalled syncs. The extra payload was at most 991 KB. All runs precede two small
 corrections of who counts as a holder (at the start of a download, and after a split).
 
