@@ -23,7 +23,7 @@ uses 90% of them, so they are inflated.
 | Startup pings, the BBR fix and a larger receive buffer (not measured separately) | 8.2, 11.4* | 10.1, 19.5* |
 | [Stripes](download-engine.md), dialed during the probe | 4.3, 5.5 | 5.1, 10.2; 5.8, 15.3 |
 | Two late requests extend no probe | | 4.9, 9.0; 4.8, 9.2 |
-| A ping follows a lone request | | LAST |
+| A ping follows a lone request | | 6.6, 8.6; 6.6, 8.4 |
 
 - **The BBR restart caused the long tail.** BBR enters PROBE_RTT 10 s after the SYN. The pacer restarted it 8 s after the first range
   request, which for a successor is just inside that phase, and the restart kept the window of 4 packets. That cost 5 to 7 s more.
@@ -46,3 +46,20 @@ on a LAN with 7% loss, part of it in bursts, had one false takeover before and n
 starved CPUs were not measured.
 
 Not tried: a shorter `requestTimeout`, which would gain at most 0.4 s and move more leases across a split LAN.
+
+## With 30 MB
+
+Seconds more than control site 17, in three runs of 16 takeovers each.
+
+| Commit and machine | Link | Ranges |
+|---|---|---|
+| 4f60e06, idle 32 cores, medium corpus | 2/600/1% | 2.8-5.8; 3.5-5.8; 3.0-7.0 |
+| The same | 2/800/3% | 4.2-7.0; 4.9-9.6; 5.3-**10.03** |
+| With the follow-up ping and ae418ab, 4 cores, one file | 2/800/3% | 4.0-7.1; 3.3-8.8; 3.6-**11.4** |
+
+The follow-up ping showed no clear gain: the 8 MB maxima fell, but their medians rose. In one of those runs a site without a fault was
+10.4 s late. One of its stripes stalled for 17 s while the others filled the link, and its leader yielded as too slow. Since ae418ab
+a leader yields only if the whole download is slow.
+
+**Open.** In the last row, no takeover lost more than 7.1 s of link time. The site with 11.4 s lost 4.7 s in its takeover, and 6 s
+waiting for the download's last request. Repeating a stalled request on another connection is the next option.
