@@ -50,7 +50,7 @@ The largest executable was encoded, then decoded for verification, then decoded 
 follows the encoder concurrently, and files of 16 MiB or more come last in a plan. The fleet's median did not improve,
 because its hosts were CPU-bound. The gain on idle robots was not measured.
 
-## Open: long, fast, lossy links
+## Long, fast, lossy links
 
 A 10 MB update exceeded 1.25 times the floor by 4.6 s at the median and 27.3 s at p99, with idle hosts and registry nodes.
 Single sites at 5 Mbit/s (floor 16 s) reproduce part of that:
@@ -60,10 +60,60 @@ Single sites at 5 Mbit/s (floor 16 s) reproduce part of that:
 | Seconds | 23.8 | 29.1 | 35.9 | 21.1 |
 
 The likely cause is the download window. It is under two bandwidth-delay products there, and each loss holds back
-in-order delivery for at least one more round trip. A larger window would raise the cost of a leader's failure. Not tried.
+in-order delivery for at least one more round trip. A larger window would raise the cost of a leader's failure.
+Striping a download over several connections came later; see the second run below.
 
 ## Admission control
 
 Only uploads and encoding jobs had limits, so connections could take the file descriptors that etcd needs. With the
 connection limit, 19,000 clients on two nodes with 8,192 descriptors all finished in 38 s, after 13,883 refusals. On a
 machine with a load average of 167, a client that had timed out while connecting gave up instead. No node exited.
+
+## Making the runs cheaper
+
+The first 2,400-robot run lost its report, had no site above 22 robots, and held its machines about as long for seeding and
+verification as for updates. The controller now writes its report after every step, with each host's CPU use.
+
+| Phase | Before | Change | After |
+|---|--:|---|--:|
+| Seeding and agent start | 178 s, 80 shards | Pull the four images into one store and hardlink the seeds; prepare the registry before the shards exist; no status polling during enrollment | About 90 s, 104 shards |
+| Verification of 30 robots | 40 to 60 s | Hash unmodified seed files once, and mount one tree a site | 5 to 7 s |
+
+A profile of 30 robots during a plain 10 MB update gave 1.4 CPU seconds a robot in the product and 0.6 in the emulator, at a LAN MTU
+of 9,000. I expected TLS and hashing to dominate. Scheduling and wake-ups did, and in a 30-robot site the largest part of the
+product, the replication loop, had 11%. An idle robot there used 0.6% of a core, and 0.06% after 30 s. Nothing was changed for it.
+
+Three hosts with 96 robots each used these CPU seconds for two 2 MB updates and one of 10 MB. Hosts differ in speed, so this is weak evidence.
+
+| Agents | CPU seconds |
+|---|---|
+| `GOMAXPROCS=4` | 75, 93, 206 |
+| `GOMAXPROCS=1` | 62, 55, 210 |
+| `GOMAXPROCS=1`, disks in memory (used for 10,000 robots) | 44, 46, 154 |
+
+More machines for the delta steps were considered and not used. A site cannot span machines, and the three sites of 30 robots
+hold more than 1% of the fleet, so they set the p99 whatever the number of hosts. Six small sites got a host each instead.
+
+## The second run
+
+Commit `220076b`, with the faster codec and striped downloads. The lab changed too: 23 robots on the median host instead of 30,
+larger sites, and the larger LAN MTU. The effects were not separated. Seconds over 1.25 times the floor, p50 / p99:
+
+| Update | First run | Second run |
+|---|--:|--:|
+| Real build, moved by the push | 41.7 / 53.0 | 17.4 / 31.0 |
+| Real build and model, promoted | 26.1 / 41.3 | 5.5 / 14.9 |
+| 10 MB | 4.6 / 27.3 | -1.0 / 5.8 |
+| 10 MB, a node and 10% of leaders killed | 4.1 / 27.7 | 0.9 / 12.3 |
+| 10 MB, every site reconnects | lost | 5.9 / 15.6 |
+| 10 MB to 10,000 robots (179, then 96 a host) | 22.1 / 91.0 | 2.0 / 16.7 |
+
+- The push's p99 is one site of 30 robots, whose host needed 219 CPU seconds. The two other such hosts needed 96 and 121.
+- Serving 12.6 GB to 1,250 sites took the nodes 507 CPU seconds, or 5 cores for each Gbit/s; for 300 sites it was 7. Load
+  generators on loopback had suggested 0.75, so the sizing guide was wrong. Small requests and paced 1,500-byte packets
+  are the likely cause. The nodes were not profiled.
+- All clients of a killed node moved to the next endpoint in their list. That node had 5,809 connections, and the others about 3,600.
+- In the 2,400-robot run, 25 healthy leaders yielded because one request took over 20 s; 23 did so in the reconnect step. Most had links under
+  2 Mbit/s. One yielded without any fault, which gave the promotion's maximum of 33.3 s. Commit `ae418ab` narrows that rule,
+  and was not measured on a fleet.
+- The slowest sites of the 2 MB updates often had an empty uplink queue, so they still leave a fast, long link partly idle.
