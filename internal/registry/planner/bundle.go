@@ -104,7 +104,9 @@ func (s *Service) encodeBundle(ctx context.Context, job job) (jobOutput, error) 
 	}
 	defer release()
 	var encoded bytes.Buffer
-	report, err := bundle.Encode(ctx, &encoded, spec, s.config.Packs, selectCodecs(stored.Plan.Codecs))
+	report, err := encodeFromSource(ctx, s.config.Packs, func(ctx context.Context, source object.Source) (bundle.Report, error) {
+		return bundle.Encode(ctx, &encoded, spec, source, selectCodecs(stored.Plan.Codecs))
+	})
 	if len(report.Fallbacks) > 0 {
 		s.config.Logger.Warn("bundle uses a fallback encoding", "plan", job.Plan, "part", job.Index, "count", len(report.Fallbacks), "first_cause", report.Fallbacks[0])
 	}

@@ -197,7 +197,9 @@ func (s *Service) encodePlan(ctx context.Context, job job) (output jobOutput, er
 	if request.Mode == protocol.PlanComplete && len(stored.UnknownBases) > 0 {
 		request.Mode = protocol.PlanManifestOnly
 	}
-	built, err := s.buildRecipe(ctx, request, target, bases)
+	built, err := encodeFromSource(ctx, s.config.Packs, func(ctx context.Context, source object.Source) (*recipe.Recipe, error) {
+		return buildRecipe(ctx, source, request, target, bases)
+	})
 	if err != nil {
 		return output, err
 	}
@@ -209,12 +211,12 @@ func (s *Service) encodePlan(ctx context.Context, job job) (output jobOutput, er
 	return output, nil
 }
 
-func (s *Service) buildRecipe(ctx context.Context, request protocol.PlanRequest, target *manifest.Manifest, bases []*manifest.Manifest) (*recipe.Recipe, error) {
+func buildRecipe(ctx context.Context, source object.Source, request protocol.PlanRequest, target *manifest.Manifest, bases []*manifest.Manifest) (*recipe.Recipe, error) {
 	switch request.Mode {
 	case protocol.PlanManifestOnly:
 		return recipe.BuildManifestOnly(target, bases), nil
 	case protocol.PlanComplete:
-		return recipe.Build(ctx, s.config.Packs, target, bases, nil, selectCodecs(request.Codecs))
+		return recipe.Build(ctx, source, target, bases, nil, selectCodecs(request.Codecs))
 	}
 	objects := target.Objects()
 	members, err := request.Excluded.Expand(len(objects))
@@ -225,7 +227,7 @@ func (s *Service) buildRecipe(ctx context.Context, request protocol.PlanRequest,
 	for index, info := range objects {
 		excluded[info.Digest] = members[index]
 	}
-	return recipe.BuildContentOnly(ctx, s.config.Packs, target, bases, func(digest object.Digest) bool { return excluded[digest] }, selectCodecs(request.Codecs))
+	return recipe.BuildContentOnly(ctx, source, target, bases, func(digest object.Digest) bool { return excluded[digest] }, selectCodecs(request.Codecs))
 }
 
 func describeRecipe(request protocol.PlanRequest, built *recipe.Recipe, roots map[*manifest.Manifest]object.Digest) protocol.Plan {
