@@ -111,8 +111,10 @@ larger sites, and the larger LAN MTU. The effects were not separated. Seconds ov
 - The push's p99 is one site of 30 robots, whose host needed 219 CPU seconds. The two other such hosts needed 96 and 121.
 - Serving 12.6 GB to 1,250 sites took the nodes 507 CPU seconds, or 5 cores for each Gbit/s; for 300 sites it was 7. Load
   generators on loopback had suggested 0.75, so the sizing guide was wrong. Small requests and paced 1,500-byte packets
-  are the likely cause. The nodes were not profiled.
+  are the likely cause. Those nodes were not profiled. With 16 local sites, the Go scheduler took 38% and Raft's streams 19%,
+  probably for the lease check of each request. Those reads are batched, so the shares may differ in a fleet.
 - All clients of a killed node moved to the next endpoint in their list. That node had 5,809 connections, and the others about 3,600.
+  Each client now shuffles its list. That was not measured on a fleet.
 - In the 2,400-robot run, 25 healthy leaders yielded because one request took over 20 s; 23 did so in the reconnect step. Most had links under
   2 Mbit/s. One yielded without any fault, which gave the promotion's maximum of 33.3 s. Commit `ae418ab` narrows that rule,
   and was not measured on a fleet.

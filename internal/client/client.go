@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/url"
+	"sort"
 	"strconv"
 	"strings"
 	"sync"
@@ -55,13 +56,22 @@ type Client struct {
 	remainingBytes int64
 }
 
-// New validates config and returns a Client.
+// New validates config and returns a Client. Each Client tries the endpoints in its own random order, which
+// spreads the clients of a failed node over all others.
 func New(config Config) (*Client, error) {
+	client, err := newOrderedClient(config)
+	if err == nil {
+		rand.Shuffle(len(client.addresses), sort.StringSlice(client.addresses).Swap)
+	}
+	return client, err
+}
+
+func newOrderedClient(config Config) (*Client, error) {
 	if len(config.Endpoints) == 0 {
 		return nil, errors.New("no registry endpoint is configured")
 	}
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, defaultRetryTimeout)
-	client := &Client{config: config, addressIndex: rand.IntN(len(config.Endpoints))}
+	client := &Client{config: config, addressIndex: len(config.Endpoints) - 1}
 	for _, endpoint := range config.Endpoints {
 		parsed, err := url.Parse(strings.TrimSpace(endpoint))
 		if err != nil || parsed.Scheme != "https" || parsed.Hostname() == "" || strings.Trim(parsed.Path, "/") != "" {

@@ -30,11 +30,21 @@ func startClient(t *testing.T, handler http.Handler, otherEndpoints ...string) *
 	t.Cleanup(server.Close)
 	roots := x509.NewCertPool()
 	roots.AddCert(server.Certificate())
-	client, err := New(Config{Endpoints: append(otherEndpoints, server.URL), Roots: roots})
+	client, err := newOrderedClient(Config{Endpoints: append(otherEndpoints, server.URL), Roots: roots})
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
-	client.addressIndex = -1
 	return client
+}
+
+func TestClientsOfOneNodeFailOverToDifferentNodes(t *testing.T) {
+	t.Parallel()
+	actual := map[[2]string]bool{}
+	for range 1000 {
+		client, err := New(Config{Endpoints: []string{"https://127.0.0.1:1", "https://127.0.0.1:2", "https://127.0.0.1:3"}})
+		require.NoError(t, err)
+		actual[[2]string(client.addresses)] = true
+	}
+	require.Len(t, actual, 6)
 }
 
 func TestCallLeavesClosedAndSilentEndpoints(t *testing.T) {
