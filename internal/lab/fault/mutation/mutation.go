@@ -19,6 +19,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/lab/fault"
 	"github.com/wisp-registry/wisp/internal/lab/fault/workload"
 	"github.com/wisp-registry/wisp/internal/lab/history"
+	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 // Options configure CheckGuards.
@@ -104,7 +105,11 @@ func (r *Result) runUntilDetected(ctx context.Context, options Options) error {
 func (r *Result) addRun(ctx context.Context, logger *slog.Logger, options fault.Options) error {
 	recorded, err := fault.RecordRun(ctx, options)
 	if err != nil && !errors.Is(err, workload.ErrViolation) {
-		return err
+		if !errors.As(err, new(*protocol.Error)) {
+			return err
+		}
+		// A missing guard can also break the setup, as when a stale read misses a token. That is no detection.
+		logger.Warn("the registry refused a request of the harness", "guard", r.Guard, "seed", options.Seed, "error", err)
 	}
 	report := history.NewReport()
 	report.AddHistory(recorded, recorded.RunCheckers(0))
