@@ -73,12 +73,23 @@ type encoder struct {
 // of whole targets, and relies on source for other ranges and on spec for copied items. One build always
 // produces the same bytes for the same arguments and readable objects.
 func Encode(ctx context.Context, output io.Writer, spec Spec, source object.Source, codecs []Codec) (Report, error) {
-	e := encoder{source: source, codecs: codecs, effort: min(spec.Effort, EffortLow)}
-	if err := e.encodeBundle(ctx, output, spec); err != nil {
-		return Report{}, fmt.Errorf("encode bundle: %w", err)
+	var err error
+	for range maxAttemptCount {
+		e := encoder{source: source, codecs: codecs, effort: min(spec.Effort, EffortLow)}
+		if err = e.encodeBundle(ctx, output, spec); err == nil {
+			return e.report, nil
+		} else if !errors.Is(err, errBaseDeleted) {
+			break
+		}
 	}
-	return e.report, nil
+	return Report{}, fmt.Errorf("encode bundle: %w", err)
 }
+
+// errBaseDeleted restarts an encoding. A base that is absent from the start costs only its own item's delta,
+// whereas one that disappears before the verification would cost those of the whole section.
+var errBaseDeleted = errors.New("a base was deleted during the encoding")
+
+const maxAttemptCount = 4
 
 func (e *encoder) encodeBundle(ctx context.Context, output io.Writer, spec Spec) error {
 	if err := spec.Validate(); err != nil {
@@ -95,7 +106,11 @@ func (e *encoder) encodeBundle(ctx context.Context, output io.Writer, spec Spec)
 	var encoded wire.Writer
 	encoded.WriteCount(formatVersion)
 	for _, selected := range e.selectCodecs(ctx, all) {
+		fallbackCount := len(e.report.Fallbacks)
 		result := e.encodeRun(ctx, selected)
+		if errors.Is(errors.Join(e.report.Fallbacks[fallbackCount:]...), object.ErrNotFound) {
+			return errBaseDeleted
+		}
 		for _, field := range [...]int{int(result.codec), len(selected.inputs), len(result.payload)} {
 			encoded.WriteCount(field)
 		}

@@ -150,6 +150,24 @@ func TestFailuresCostOnlyBytes(t *testing.T) {
 	}
 }
 
+func TestBaseCollectedDuringEncodingCostsOnlyItsOwnDelta(t *testing.T) {
+	t.Parallel()
+	var pairs []filePair
+	for _, base := range [][]byte{archivetest.GenerateNoise(1, 32<<10), archivetest.GenerateNoise(2, 64<<10)} {
+		pairs = append(pairs, filePair{base, slices.Concat(base, []byte("edit"))})
+	}
+	spec, store := newDeltaSpec(pairs...)
+	for intactOpenCount := range int64(2) {
+		source := &faultySource{
+			Source: store, digest: spec.Items[0].Base.Digest, intactOpenCount: intactOpenCount,
+			openFaulty: func() (object.Reader, error) { return nil, object.ErrNotFound },
+		}
+		encoded, report := checkRoundTrip(t, spec, source, bundle.SupportedCodecs(), slices.Concat(pairs[0].target, pairs[1].target))
+		require.True(t, report.Costs[1].UsesBase)
+		require.Less(t, len(encoded), 33<<10)
+	}
+}
+
 func TestCopiedItemsOccupyNoBytes(t *testing.T) {
 	t.Parallel()
 	copied, added := filePair{archivetest.GenerateNoise(0, 1<<20), archivetest.GenerateNoise(0, 1<<20)}, filePair{nil, []byte("new")}
