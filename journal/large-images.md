@@ -34,6 +34,9 @@ I/O, alternating binaries, load near 100:
 The guess that shorter paths would speed up warm lookups was wrong. Skipping the lookups was rejected: a container could
 then start with a missing file.
 
+Starting the lookups from a walk of the pages, while the manifest loads, gained nothing and was dropped. With 180,000 small
+files, cold starts took 1.77, 2.05 and 2.18 s without it, and 1.97, 2.22 and 2.03 s with it.
+
 ## Compression between peers
 
 A fill used 97% of the LAN, but at 100 Mbps that is still 16 minutes. Only fewer bytes can shorten it.
@@ -60,9 +63,6 @@ It then held 88 MiB after 30 s. The sample times differ, so this does not isolat
 
 ## Open
 
-- The delta update of all code (302 MB of files in 482 KB) is ready 12 s after its last byte, and 17 to 19 s after it
-  when cached bundles arrive at once. Decoding is 78% of the agent's 25 CPU seconds, mostly for files with
-  compressed sections. Each decoder reserves 96 MiB plus its inputs out of 256 MiB, so at most two run. Even four would need
-  5 s. Reaching the target needs a faster codec for these files, at a cost in uplink bytes.
+- A first pull of 180,000 small files over an unshaped link is ready 14 s after its last byte, at 26 CPU seconds.
 - Whole manifests are held in memory, at about 1.4 KB of peak RSS per file in a first pull or a start.
 - A push uploads whole manifest pages. Changing every 33rd of 1.8 million files uploads 65 MB for 6 MB of content.
