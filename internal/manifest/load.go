@@ -81,7 +81,7 @@ func (l Loader) loadPages(ctx context.Context, root object.Digest) (*Manifest, e
 		return nil, err
 	}
 	m := &Manifest{}
-	err = l.readPages(ctx, []object.Digest{configPage}, maxPageSize, func(kind pageKind, body *wire.Reader) {
+	err = l.readPages(ctx, []object.Digest{configPage}, MaxPageSize, func(kind pageKind, body *wire.Reader) {
 		checkKind(body, kindConfig, kind)
 		m.Config = append(m.Config, body.ReadRaw(body.Len())...)
 	})

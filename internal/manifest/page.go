@@ -15,8 +15,8 @@ const (
 	pageMagic         = "wisp"
 	pageFormatVersion = 1
 
-	// maxPageSize limits a page of any kind. The config page is the largest.
-	maxPageSize = MaxConfigSize + 16
+	// MaxPageSize limits a page of any kind. The config page is the largest.
+	MaxPageSize = MaxConfigSize + 16
 	// maxTreePageSize limits index, entry and mtime pages. It exceeds entryPageSplitSize plus the largest entry.
 	maxTreePageSize = 512 << 10
 

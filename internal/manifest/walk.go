@@ -59,7 +59,7 @@ func (w *Walker) visitLevel(ctx context.Context, level []object.Digest) (nextLev
 	}
 	for batch := range slices.Chunk(level, pageBatchLength) {
 		var references pageReferences
-		if err := readPages(ctx, w.Source, batch, maxPageSize, references.addPage); err != nil {
+		if err := readPages(ctx, w.Source, batch, MaxPageSize, references.addPage); err != nil {
 			return nil, err
 		}
 		nextLevel = w.appendUnvisited(nextLevel, references.pages)

@@ -22,6 +22,8 @@ var (
 	// GetDescriptor blocks until the part is encoded and replicated.
 	GetDescriptor = NewRoute[DescriptorRequest, Signed[Descriptor]]("descriptor", ScopePull)
 	ReadPart      = NewRoute[PartRequest, Stream]("part", ScopePull)
+	// ReadPage returns a page that a site has lost from one of its manifests.
+	ReadPage = NewRoute[PageRequest, []byte]("page", ScopePull)
 )
 
 // PlanMode says what a plan delivers.
@@ -43,14 +45,24 @@ type PlanRequest struct {
 	Version    object.Digest `cbor:"3,keyasint"`
 	// Manifest is the root digest of one platform's manifest in Version.
 	Manifest object.Digest `cbor:"4,keyasint"`
-	// Bases are root digests of manifests that the site holds with all their files, most similar first.
+	// Bases are root digests of manifests that the site holds, most similar first. For PlanComplete it must
+	// hold all their files.
 	Bases []object.Digest `cbor:"5,keyasint,omitempty"`
 	// Codecs are the IDs of the bundle codecs that the site can decode.
 	Codecs []uint8  `cbor:"6,keyasint"`
 	Mode   PlanMode `cbor:"7,keyasint,omitempty"`
-	// Excluded selects, among the target's Manifest.Objects(), those that the site holds outside Bases. It
-	// applies to PlanContentOnly.
+	// Excluded selects, among the target's Manifest.Objects(), those that the site holds. A PlanContentOnly yields
+	// all others, even if Bases list them.
 	Excluded IndexSet `cbor:"8,keyasint,omitempty"`
+	// Lost selects, by base and among its Manifest.Objects(), those that neither the site nor the target has. A
+	// PlanContentOnly has no delta against them.
+	Lost map[object.Digest]IndexSet `cbor:"9,keyasint,omitempty"`
+}
+
+// PageRequest names a manifest page.
+type PageRequest struct {
+	Epoch uint64        `cbor:"1,keyasint,omitempty"`
+	Page  object.Digest `cbor:"2,keyasint"`
 }
 
 // PlanResponse answers a PlanRequest.

@@ -46,12 +46,26 @@ func Build(ctx context.Context, source object.Source, target *manifest.Manifest,
 }
 
 // BuildContentOnly is Build for a site that holds the target manifest but not all its files. The target is
-// the base of the manifest diff, but not a source of content.
+// the base of the manifest diff, but not a source of content. The bundles yield each object of target outside
+// isExcluded, even if one of bases lists it, and need neither those objects nor the ones in isLost.
 func BuildContentOnly(ctx context.Context, source object.Source, target *manifest.Manifest, bases []*manifest.Manifest,
-	isExcluded func(object.Digest) bool, codecs []bundle.Codec,
+	isExcluded, isLost map[object.Digest]bool, codecs []bundle.Codec,
 ) (*Recipe, error) {
+	isMissing := map[object.Digest]bool{}
+	for _, info := range target.Objects() {
+		if !isExcluded[info.Digest] {
+			isMissing[info.Digest] = true
+		}
+	}
+	isAbsent := func(entry manifest.Entry) bool { return isMissing[entry.Digest] || isLost[entry.Digest] }
 	bases = selectManifests(target, bases)
-	bundles, err := buildBundles(ctx, source, target, bases, isExcluded, codecs)
+	available := slices.Clone(bases)
+	for index, base := range bases {
+		if slices.ContainsFunc(base.Entries, isAbsent) {
+			available[index] = &manifest.Manifest{Entries: slices.DeleteFunc(slices.Clone(base.Entries), isAbsent)}
+		}
+	}
+	bundles, err := buildBundles(ctx, source, target, available, func(digest object.Digest) bool { return isExcluded[digest] }, codecs)
 	if err != nil {
 		return nil, err
 	}

@@ -70,7 +70,9 @@ func TestEditedFileFindsItsBase(t *testing.T) {
 				manifests = append(manifests, files.storeImage(t, registry))
 			}
 			require.Less(t, measureDownload(t, buildRecipe(t, registry, manifests[0], manifests[1:]...), registry), 300)
-			contentOnly, err := recipe.BuildContentOnly(t.Context(), registry, manifests[0], manifests[1:], nil, bundle.SupportedCodecs())
+			contentOnly, err := recipe.BuildContentOnly(t.Context(), registry, manifests[0], manifests[1:], map[object.Digest]bool{
+				object.ComputeDigest(original): true, object.ComputeDigest(unrelated): true,
+			}, nil, bundle.SupportedCodecs())
 			require.NoError(t, err)
 			require.Less(t, measureDownload(t, contentOnly, registry), 300)
 		})

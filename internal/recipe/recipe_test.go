@@ -114,10 +114,15 @@ func TestBundlesYieldExactlyTheMissingObjects(t *testing.T) {
 
 		full, err := recipe.Build(t.Context(), registry, target, bases, isExcluded, bundle.SupportedCodecs())
 		require.NoError(t, err)
-		contentOnly, err := recipe.BuildContentOnly(t.Context(), registry, target, bases, isExcluded, bundle.SupportedCodecs())
+		isHeld := map[object.Digest]bool{}
+		missing := slices.DeleteFunc(target.Objects(), func(info object.Info) bool {
+			isHeld[info.Digest] = isExcluded(info.Digest)
+			return isHeld[info.Digest]
+		})
+		contentOnly, err := recipe.BuildContentOnly(t.Context(), registry, target, bases, isHeld, nil, bundle.SupportedCodecs())
 		require.NoError(t, err)
 		require.Same(t, target, contentOnly.Bases[0])
-		for built, expected := range map[*recipe.Recipe][]object.Info{full: expected, contentOnly: expected, recipe.BuildManifestOnly(target, bases): nil} {
+		for built, expected := range map[*recipe.Recipe][]object.Info{full: expected, contentOnly: missing, recipe.BuildManifestOnly(target, bases): nil} {
 			require.ElementsMatch(t, expected, newDownload(t.Context(), t, built, registry).checkApply(t.Context(), t, target))
 		}
 	})

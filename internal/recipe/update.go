@@ -2,10 +2,12 @@ package recipe
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -61,12 +63,15 @@ type OpenBundleFunc func(ctx context.Context, index int) (io.ReadCloser, error)
 
 // Apply decodes the bundles as they arrive, puts their files into sink, checks the root digest and then puts
 // the manifest's pages into sink. The root digest verifies the decoded files; on a mismatch the error wraps
-// object.ErrCorrupt and no page is stored. Apply does not check that ReusedObjects exist, and never reads
+// object.ErrCorrupt and no page is stored. It also does if a bundle cannot be decoded, as when it lacks a base, but
+// Apply first stores the files of all other bundles. Apply does not check that ReusedObjects exist, and never reads
 // from source what it put into sink. It may be called again after an error.
 func (u *Update) Apply(ctx context.Context, openBundle OpenBundleFunc, source object.Source, sink object.Sink) (*manifest.Manifest, error) {
 	sizes := u.diff.OmittedSizes()
 	siblings := siblingSource{Source: source, extents: u.siblingExtents}
-	extractor := extractor{openBundle, siblings, sink, sizes, make([]object.Digest, len(sizes)), u.SpoolDirectory}
+	extractor := extractor{
+		openBundle: openBundle, source: siblings, sink: sink, sizes: sizes, digests: make([]object.Digest, len(sizes)), spoolDirectory: u.SpoolDirectory,
+	}
 	if err := extractor.extractGroups(ctx, u.groups); err != nil {
 		return nil, fmt.Errorf("apply recipe: %w", err)
 	}
@@ -85,6 +90,8 @@ type extractor struct {
 	sizes          []int64
 	digests        []object.Digest
 	spoolDirectory string
+	// decodeErr is the error of the first bundle that could not be decoded.
+	decodeErr atomic.Pointer[error]
 }
 
 // extractGroups starts groups in order, each after its dependencies are complete.
@@ -115,7 +122,10 @@ func (e *extractor) extractGroups(ctx context.Context, groups []bundleGroup) (er
 			return nil
 		})
 	}
-	return workers.Wait()
+	if err = workers.Wait(); err == nil && e.decodeErr.Load() != nil {
+		return *e.decodeErr.Load()
+	}
+	return err
 }
 
 func (e *extractor) createSpoolFile() (*os.File, error) {
@@ -126,21 +136,23 @@ func (e *extractor) createSpoolFile() (*os.File, error) {
 // the other, so a truncated object ends with a read error and is not stored.
 func (e *extractor) extractGroup(ctx context.Context, group bundleGroup) error {
 	reader, writer := io.Pipe()
+	pipe := &groupPipe{reader: reader, writer: writer}
 	stages, ctx := errgroup.WithContext(ctx)
 	stages.Go(func() error {
-		err := e.decodeBundles(ctx, writer, group)
+		err := e.decodeBundles(ctx, pipe, group)
 		writer.CloseWithError(err)
 		return err
 	})
 	stages.Go(func() error {
-		err := e.storeObjects(ctx, reader, group)
+		err := e.storeObjects(ctx, pipe, group)
 		reader.CloseWithError(err)
 		return err
 	})
 	return stages.Wait()
 }
 
-func (e *extractor) decodeBundles(ctx context.Context, output io.Writer, group bundleGroup) error {
+func (e *extractor) decodeBundles(ctx context.Context, pipe *groupPipe, group bundleGroup) error {
+	var output io.Writer = pipe
 	var source object.Source = e.source
 	if len(group.repeatedExtents) > 0 {
 		file, err := e.createSpoolFile()
@@ -152,9 +164,17 @@ func (e *extractor) decodeBundles(ctx context.Context, output io.Writer, group b
 		source, output = repeats, io.MultiWriter(repeats, output)
 	}
 	for offset, spec := range group.specs {
-		index := group.firstBundleIndex + offset
-		if err := e.decodeBundle(ctx, output, index, spec, source); err != nil {
-			return fmt.Errorf("bundle %d: %w", index, err)
+		index, end := group.firstBundleIndex+offset, pipe.writeOffset+spec.DecodedSize()
+		err := e.decodeBundle(ctx, output, index, spec, source)
+		if err == nil {
+			continue
+		}
+		if err = fmt.Errorf("bundle %d: %w", index, err); !errors.Is(err, object.ErrCorrupt) {
+			return err
+		}
+		e.decodeErr.CompareAndSwap(nil, &err)
+		if err := pipe.skipOutput(output, end); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -172,10 +192,10 @@ func (e *extractor) decodeBundle(ctx context.Context, output io.Writer, index in
 	return bundle.Decode(ctx, output, input, spec, source, e.spoolDirectory)
 }
 
-func (e *extractor) storeObjects(ctx context.Context, content io.Reader, group bundleGroup) error {
+func (e *extractor) storeObjects(ctx context.Context, pipe *groupPipe, group bundleGroup) error {
 	for _, index := range group.objectIndexes {
-		info, err := e.sink.PutObject(ctx, e.source.teeObject(index, io.LimitReader(content, e.sizes[index])))
-		if err != nil {
+		info, err := e.sink.PutObject(ctx, e.source.teeObject(index, pipe.openNextObject(e.sizes[index])))
+		if err != nil && !errors.Is(err, errSkipped) {
 			return fmt.Errorf("store object of %d bytes: %w", e.sizes[index], err)
 		}
 		e.digests[index] = info.Digest

@@ -17,6 +17,8 @@ const (
 	maxSlowLeaderCount = 2
 	// maxSiteManifestCount leaves room among the bases of a plan for updates that finish before a collection.
 	maxSiteManifestCount = protocol.MaxPlanBases - 4
+	// maxDeltaBaseCount limits the complete bases of a request that needs them only for diffs and deltas.
+	maxDeltaBaseCount = 4
 )
 
 // CountRequestableSegments returns the size of the largest range request that the window allows.
@@ -103,6 +105,33 @@ func (v View) ListBases(repository string) (bases []object.Digest, isExhaustive 
 		return set.digests[:protocol.MaxPlanBases], false
 	}
 	return set.digests, isExhaustive
+}
+
+// ListDeltaBases returns the first results of ListBases, and some damaged manifests: their other files are still bases.
+func (v View) ListDeltaBases(target Target) []object.Digest {
+	var set orderedSet
+	complete, _ := v.ListBases(target.Repository)
+	set.add(complete[:min(len(complete), maxDeltaBaseCount)]...)
+	for rank := range maxDeltaBaseCount {
+		for _, member := range v {
+			if rank < len(member.DamagedManifests) && member.DamagedManifests[rank] != target.Manifest {
+				set.add(member.DamagedManifests[rank])
+			}
+		}
+	}
+	return set.digests[:min(len(set.digests), 2*maxDeltaBaseCount)]
+}
+
+// ListSuspectObjects returns the objects that members cannot obtain for manifests that view[0] lists as complete.
+func (v View) ListSuspectObjects() (digests []object.Digest) {
+	for _, member := range v {
+		for _, request := range member.Requests {
+			if !request.MissingObject.IsZero() && v[0].HasManifest(request.Target.Manifest) {
+				digests = append(digests, request.MissingObject)
+			}
+		}
+	}
+	return digests
 }
 
 // CoversTransfers reports whether view[0] and peers include a holder of each of transfers that is the download

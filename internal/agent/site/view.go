@@ -36,6 +36,8 @@ type Member struct {
 	Images       []Image              `cbor:"5,keyasint,omitempty"`
 	// Manifests lists the manifests that the robot holds with all their files, newest first.
 	Manifests []object.Digest `cbor:"6,keyasint,omitempty"`
+	// DamagedManifests lists the manifests of which the robot has lost a file or page, newest first.
+	DamagedManifests []object.Digest `cbor:"17,keyasint,omitempty"`
 	// HasUnreferencedContent reports that the robot may hold files outside of Manifests.
 	HasUnreferencedContent bool      `cbor:"7,keyasint,omitempty"`
 	Requests               []Request `cbor:"8,keyasint,omitempty"`
@@ -127,6 +129,8 @@ type Request struct {
 	Failure string `cbor:"3,keyasint,omitempty"`
 	// HasDecoderFailure reports that the robot could not decode a plan although its segments and bases were intact.
 	HasDecoderFailure bool `cbor:"4,keyasint,omitempty"`
+	// MissingObject is an object that no peer supplied, or zero. Each holder of the target checks that it has it.
+	MissingObject object.Digest `cbor:"5,keyasint,omitzero"`
 }
 
 // Plan is a plan that a robot stores.
@@ -165,7 +169,7 @@ func NewView(self Member, peers []Member) View {
 	for index := range view {
 		if member := &view[index]; member.IsDistrusted {
 			view[0].DistrustedPeers = append(view[0].DistrustedPeers, member.Name)
-			member.Manifests, member.Plans = nil, nil
+			member.Manifests, member.DamagedManifests, member.Plans = nil, nil, nil
 		}
 	}
 	return view

@@ -49,6 +49,8 @@ func (i Image) getHeldManifest() HeldManifest {
 type Inventory struct {
 	// Manifests lists the complete images, newest first. Two versions may share a manifest.
 	Manifests []HeldManifest
+	// DamagedManifests lists the root digests of the incomplete images, newest first.
+	DamagedManifests []object.Digest
 	// HasUnreferencedContent reports that the store may hold objects outside of Manifests, from an
 	// interrupted update or a damaged image. Every Batch sets it; Collect recomputes it.
 	HasUnreferencedContent bool
@@ -177,7 +179,7 @@ func (s *Store) GetInventory(ctx context.Context) (Inventory, error) {
 	inventory := Inventory{HasUnreferencedContent: current.HasUnreferencedContent}
 	for _, record := range current.Manifests {
 		if record.IsDamaged {
-			inventory.HasUnreferencedContent = true
+			inventory.HasUnreferencedContent, inventory.DamagedManifests = true, append(inventory.DamagedManifests, record.Manifest)
 		} else {
 			inventory.Manifests = append(inventory.Manifests, record.HeldManifest)
 		}

@@ -54,12 +54,12 @@ type installation struct {
 	request site.Request
 	// appliedPlans lists the plans whose files are in the store.
 	appliedPlans []object.Digest
+	// partialPlans lists the plans whose files are in the store, except those of bundles that lack a base.
+	partialPlans []object.Digest
 	// failedPlans lists the plans that the current attempt could not decode.
 	failedPlans []object.Digest
 	// latestPlan is the plan that was last decoded, successfully or not.
 	latestPlan protocol.Plan
-	// checkedPlanID was its ID at the last check of the stored images.
-	checkedPlanID object.Digest
 }
 
 // installImage returns nil once image is ready, and otherwise retries until ctx ends. It publishes a request
@@ -137,8 +137,8 @@ func (i *installation) retryUntilReady(ctx context.Context) error {
 			return context.Cause(ctx)
 		case isContentUnavailable(err):
 			i.config.Logger.Debug("waiting for content", "reference", i.target.Status.Reference, "cause", err)
-			if errors.Is(err, errNotAtSite) {
-				i.withdrawDamagedImages(ctx)
+			if missing := new(missingObjectsError); errors.As(err, missing) {
+				i.request.MissingObject = missing.first
 			}
 			i.publishRequest("", slices.Concat(i.appliedPlans, i.failedPlans))
 		default:
@@ -148,22 +148,6 @@ func (i *installation) retryUntilReady(ctx context.Context) error {
 		if !i.waitForSourceChange(ctx, view, delay) {
 			i.appliedPlans = nil // Their files may have been quarantined since.
 		}
-	}
-}
-
-// withdrawDamagedImages keeps an image that has lost a file from being a base of the next plan, which would
-// then omit that file again.
-func (i *installation) withdrawDamagedImages(ctx context.Context) {
-	if i.latestPlan.ID == i.checkedPlanID || i.latestPlan.Mode == protocol.PlanManifestOnly {
-		return
-	}
-	i.checkedPlanID = i.latestPlan.ID
-	damaged, err := i.store.CheckImages(ctx)
-	if len(damaged) > 0 {
-		err = i.publishInventory(ctx, true)
-	}
-	if err != nil {
-		i.config.Logger.Warn("check the stored images", "error", err)
 	}
 }
 
@@ -249,7 +233,7 @@ func (i *installation) setReady(ctx context.Context, output *workspace) error {
 func (i *installation) commitObjects(ctx context.Context, output *workspace) error {
 	err := output.Commit(context.WithoutCancel(ctx))
 	if err != nil {
-		i.appliedPlans = nil
+		i.appliedPlans, i.partialPlans = nil, nil
 	}
 	return err
 }
@@ -305,8 +289,12 @@ func (i *installation) decodePlan(ctx context.Context, source *transfer.Transfer
 		return err
 	}
 	defer bases.Close()
-	update, err := bases.prepareUpdate(ctx, source)
+	update, err := bases.decodeRecipe(ctx, source)
 	if err != nil {
+		return err
+	}
+	// If a base is lost, the other bundles are decoded once, so that the next plan omits their files.
+	if err := bases.obtainObjects(ctx, update.BaseObjects()); err != nil && (!errors.Is(err, errNotAtSite) || slices.Contains(i.partialPlans, source.ID())) {
 		return err
 	}
 	missing, err := i.reserveReusedObjects(ctx, source.Plan(), update.ReusedObjects(), output)
@@ -318,7 +306,13 @@ func (i *installation) decodePlan(ctx context.Context, source *transfer.Transfer
 	}
 	i.publishRequest("", nil)
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return bases.decodeBundles(ctx, update, source, output) })
+	group.Go(func() error {
+		err := bases.decodeBundles(ctx, update, source, output)
+		if errors.Is(err, errNotAtSite) {
+			i.partialPlans = append(i.partialPlans, source.ID())
+		}
+		return err
+	})
 	group.Go(func() error {
 		if err := output.obtainObjects(ctx, missing); !errors.Is(err, errNotAtSite) {
 			return err

@@ -68,6 +68,8 @@ type download struct {
 	previousBases []object.Digest
 	// searchDeadline ends the wait for a holder that does not answer, or is zero.
 	searchDeadline time.Time
+	// restoredPageCount is the number of manifest pages that were requested singly.
+	restoredPageCount int
 }
 
 // downloadTarget runs until the download fails, or is deselected, which includes its success.
@@ -144,7 +146,8 @@ func (d *download) executePlan(ctx context.Context, current *transfer.Transfer) 
 		d.config.Logger.Warn("plan is unusable", "plan", plan.ID, "error", err)
 		return nil
 	}
-	if err != nil || plan.Mode == protocol.PlanManifestOnly {
+	// Robots retry an earlier plan before they apply a PlanManifestOnly, and succeed if it lacked only restored pages.
+	if err != nil || plan.Mode == protocol.PlanManifestOnly && len(d.coordinator.Snapshot().View.ListUsablePlans(plan.Manifest)) <= 1 {
 		return err
 	}
 	_, err = d.coordinator.WaitUntil(ctx, func(snapshot coordinator.Snapshot) bool {

@@ -13,15 +13,12 @@ import (
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-const (
-	// maxDeltaBases limits the bases of a request that needs them only for diffs and deltas.
-	maxDeltaBases = 4
-	// maxSearchInterval bounds how long the loss of a file's last holder goes unnoticed.
-	maxSearchInterval = 30 * time.Second
-)
+// maxSearchInterval bounds how long the loss of a file's last holder goes unnoticed.
+const maxSearchInterval = 30 * time.Second
 
 var (
 	errNothingMissing    = errors.New("the site holds every file")
@@ -92,38 +89,46 @@ func (d *download) buildPlanRequest(ctx context.Context, isFirst bool) (protocol
 	if isFirst && isExhaustive && !isReplacement {
 		return request, d.checkHoldersSearched(view.ListPeerNames())
 	}
-	request.Mode, request.Bases = protocol.PlanContentOnly, bases[:min(len(bases), maxDeltaBases)]
-	var err error
-	if request.Excluded, err = d.findSiteContent(ctx); isContentUnavailable(err) {
+	request.Mode, request.Bases = protocol.PlanContentOnly, view.ListDeltaBases(d.target)
+	loadManifest := d.bases.obtainManifest
+	if slices.ContainsFunc(view, func(member site.Member) bool { return slices.Contains(member.DamagedManifests, d.target.Manifest) }) {
+		loadManifest = d.restoreManifest
+	}
+	var objects []object.Digest
+	targetManifest, err := loadManifest(ctx, d.target.Manifest)
+	if isContentUnavailable(err) {
 		request.Mode, err = protocol.PlanManifestOnly, nil
+	} else if err == nil {
+		objects = store.ListDigests(targetManifest.Objects())
+		request.Excluded, err = d.findSiteContent(ctx, objects)
+	}
+	if err == nil {
+		err = d.checkBases(ctx, &request, objects)
 	}
 	return request, err
 }
 
 // findSiteContent returns the indexes of the target's objects that some robot holds.
-func (d *download) findSiteContent(ctx context.Context) (protocol.IndexSet, error) {
-	targetManifest, err := d.bases.obtainManifest(ctx, d.target.Manifest)
-	if err != nil {
-		return nil, err
+func (d *download) findSiteContent(ctx context.Context, objects []object.Digest) (protocol.IndexSet, error) {
+	isMissing, err := d.searchSite(ctx, objects)
+	if err == nil && len(isMissing) == 0 {
+		err = errNothingMissing
 	}
-	objects := targetManifest.Objects()
-	missing, err := d.bases.Reserve(ctx, store.ListDigests(objects))
+	return protocol.NewIndexSet(len(objects), func(index int) bool { return !isMissing[objects[index]] }), err
+}
+
+// searchSite returns the set of the digests that no robot holds.
+func (d *download) searchSite(ctx context.Context, digests []object.Digest) (map[object.Digest]bool, error) {
+	missing, err := d.bases.Reserve(ctx, digests)
 	missing = slices.DeleteFunc(missing, d.config.Objects.HasObject)
 	var searchedPeers []string
 	if err == nil && d.config.Mesh != nil {
 		missing, searchedPeers, err = d.config.Mesh.FindMissing(ctx, missing)
 	}
-	if err != nil {
+	if err != nil || len(missing) == 0 {
 		return nil, err
 	}
-	if len(missing) == 0 {
-		return nil, errNothingMissing
-	}
-	if err := d.checkHoldersSearched(searchedPeers); err != nil {
-		return nil, err
-	}
-	isMissing := newDigestSet(missing)
-	return protocol.NewIndexSet(len(objects), func(index int) bool { return !isMissing[objects[index].Digest] }), nil
+	return newDigestSet(missing), d.checkHoldersSearched(searchedPeers)
 }
 
 // checkHoldersSearched fails, for at most the holder timeout, if a plan that considers only this robot and

@@ -90,6 +90,7 @@ func (u *Updater) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	group.Go(func() { u.runDownloads(ctx) })
 	group.Go(func() { u.watchInventory(ctx) })
+	group.Go(func() { u.watchSuspectObjects(ctx) })
 	group.Go(func() { u.watchDisk(ctx) })
 	group.Go(func() { u.watchTransfers(ctx) })
 	for _, reference := range u.config.Followed {
@@ -131,7 +132,7 @@ func (u *Updater) publishInventory(ctx context.Context, includeUnreferenced bool
 		manifests[index] = held.Manifest
 	}
 	u.coordinator.Publish(func(self *site.Member) {
-		self.Images, self.Manifests = images, manifests
+		self.Images, self.Manifests, self.DamagedManifests = images, manifests, inventory.DamagedManifests
 		if includeUnreferenced {
 			self.HasUnreferencedContent = inventory.HasUnreferencedContent
 		}

@@ -18,6 +18,18 @@ import (
 // errNotAtSite reports objects that neither this robot nor a reachable peer holds.
 var errNotAtSite = errors.New("no reachable robot holds the content")
 
+// missingObjectsError wraps errNotAtSite.
+type missingObjectsError struct {
+	count int
+	first object.Digest
+}
+
+func (e missingObjectsError) Error() string {
+	return fmt.Sprintf("%v: %d objects, including %s", errNotAtSite, e.count, e.first)
+}
+
+func (missingObjectsError) Unwrap() error { return errNotAtSite }
+
 // errDecoder reports a bundle that cannot be decoded although it and its bases are verified.
 var errDecoder = errors.New("decoder failure")
 
@@ -63,7 +75,7 @@ func (w *workspace) obtainObjects(ctx context.Context, objects []object.Info) er
 		}
 	}
 	if err == nil && len(missing) > 0 {
-		return fmt.Errorf("%w: %d objects, including %s", errNotAtSite, len(missing), missing[0].Digest)
+		return missingObjectsError{len(missing), missing[0].Digest}
 	}
 	return err
 }
@@ -114,6 +126,14 @@ type planSource interface {
 
 // prepareUpdate decodes the recipe of a plan, once it has arrived, and obtains the bases of its bundles.
 func (w *workspace) prepareUpdate(ctx context.Context, source planSource) (*recipe.Update, error) {
+	update, err := w.decodeRecipe(ctx, source)
+	if err != nil {
+		return nil, err
+	}
+	return update, w.obtainObjects(ctx, update.BaseObjects())
+}
+
+func (w *workspace) decodeRecipe(ctx context.Context, source planSource) (*recipe.Update, error) {
 	plan := source.Plan()
 	bases := make([]*manifest.Manifest, len(plan.Bases))
 	for index, root := range plan.Bases {
@@ -136,19 +156,36 @@ func (w *workspace) prepareUpdate(ctx context.Context, source planSource) (*reci
 		return nil, err
 	}
 	update.SpoolDirectory = w.SpoolDirectory()
-	return update, w.obtainObjects(ctx, update.BaseObjects())
+	return update, nil
 }
 
-// decodeBundles applies update as the bundles of source arrive. w supplies the bases.
+// decodeBundles applies update as the bundles of source arrive. w supplies the bases. If the error wraps
+// errNotAtSite, sink has the files of the bundles whose bases are intact.
 func (w *workspace) decodeBundles(ctx context.Context, update *recipe.Update, source planSource, sink object.Sink) error {
-	_, err := update.Apply(ctx, func(ctx context.Context, index int) (io.ReadCloser, error) { return source.OpenPart(ctx, index+1) }, w, sink)
-	if err == nil || ctx.Err() != nil {
+	applyUpdate := func() error {
+		_, err := update.Apply(ctx, func(ctx context.Context, index int) (io.ReadCloser, error) { return source.OpenPart(ctx, index+1) }, w, sink)
 		return err
 	}
+	applyErr := applyUpdate()
+	if !errors.Is(applyErr, object.ErrCorrupt) || ctx.Err() != nil {
+		return applyErr
+	}
 	// Bases are read at offsets, without verification. A corrupt one is quarantined here and fetched again.
-	if missing, _ := w.objects.store.VerifyObjects(ctx, store.ListDigests(update.BaseObjects())); len(missing) > 0 {
-		w.objects.ReportCorrupt(missing[0])
-	} else if errors.Is(err, object.ErrCorrupt) {
+	if _, err := w.objects.store.VerifyObjects(ctx, store.ListDigests(update.BaseObjects())); err != nil {
+		return err
+	}
+	missing, err := w.reserveObjects(ctx, update.BaseObjects())
+	if err != nil {
+		return err
+	}
+	if len(missing) > 0 {
+		w.objects.ReportCorrupt(missing[0].Digest)
+		if err := w.obtainObjects(ctx, missing); err != nil {
+			return err
+		}
+	}
+	// Even if none is missing, another update may have repaired one since the first attempt.
+	if err = applyUpdate(); errors.Is(err, object.ErrCorrupt) {
 		return fmt.Errorf("%w: %w", errDecoder, err)
 	}
 	return err

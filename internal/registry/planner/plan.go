@@ -198,7 +198,7 @@ func (s *Service) encodePlan(ctx context.Context, job job) (output jobOutput, er
 		request.Mode = protocol.PlanManifestOnly
 	}
 	built, err := encodeFromSource(ctx, s.config.Packs, func(ctx context.Context, source object.Source) (*recipe.Recipe, error) {
-		return buildRecipe(ctx, source, request, target, bases)
+		return buildRecipe(ctx, source, request, target, bases, roots)
 	})
 	if err != nil {
 		return output, err
@@ -211,23 +211,38 @@ func (s *Service) encodePlan(ctx context.Context, job job) (output jobOutput, er
 	return output, nil
 }
 
-func buildRecipe(ctx context.Context, source object.Source, request protocol.PlanRequest, target *manifest.Manifest, bases []*manifest.Manifest) (*recipe.Recipe, error) {
+func buildRecipe(ctx context.Context, source object.Source, request protocol.PlanRequest, target *manifest.Manifest, bases []*manifest.Manifest,
+	roots map[*manifest.Manifest]object.Digest,
+) (*recipe.Recipe, error) {
 	switch request.Mode {
 	case protocol.PlanManifestOnly:
 		return recipe.BuildManifestOnly(target, bases), nil
 	case protocol.PlanComplete:
 		return recipe.Build(ctx, source, target, bases, nil, selectCodecs(request.Codecs))
 	}
-	objects := target.Objects()
-	members, err := request.Excluded.Expand(len(objects))
+	isExcluded, isLost := map[object.Digest]bool{}, map[object.Digest]bool{}
+	err := markObjects(isExcluded, target, request.Excluded)
+	for _, base := range bases {
+		if lost, found := request.Lost[roots[base]]; found && err == nil {
+			err = markObjects(isLost, base, lost)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
-	excluded := make(map[object.Digest]bool, len(objects))
-	for index, info := range objects {
-		excluded[info.Digest] = members[index]
+	return recipe.BuildContentOnly(ctx, source, target, bases, isExcluded, isLost, selectCodecs(request.Codecs))
+}
+
+// markObjects adds to set the objects of image that indexes selects.
+func markObjects(set map[object.Digest]bool, image *manifest.Manifest, indexes protocol.IndexSet) error {
+	objects := image.Objects()
+	members, err := indexes.Expand(len(objects))
+	for index, isMember := range members {
+		if isMember {
+			set[objects[index].Digest] = true
+		}
 	}
-	return recipe.BuildContentOnly(ctx, source, target, bases, func(digest object.Digest) bool { return excluded[digest] }, selectCodecs(request.Codecs))
+	return err
 }
 
 func describeRecipe(request protocol.PlanRequest, built *recipe.Recipe, roots map[*manifest.Manifest]object.Digest) protocol.Plan {

@@ -86,6 +86,7 @@ func (s *Service) Close() { s.tasks.close() }
 func (s *Service) RegisterRoutes(router *access.Router) {
 	access.Register(router, protocol.CreatePlan, s.createPlan)
 	access.Register(router, protocol.GetDescriptor, s.getDescriptor)
+	access.Register(router, protocol.ReadPage, s.readPage)
 	access.Register(router, protocol.DiffImages, s.diffImages)
 	access.Register(router, computeRoute, s.computeForPeer)
 	router.Handle(protocol.ReadPart.Pattern(), protocol.ReadPart.Scope, protocol.ReadPart.NewStreamHandler(s.readPart))
@@ -104,6 +105,17 @@ func (s *Service) readPart(ctx context.Context, request protocol.PartRequest, ou
 	}
 	_, err = output.Write(content[request.Offset:][:request.Length])
 	return err
+}
+
+func (s *Service) readPage(ctx context.Context, request protocol.PageRequest) ([]byte, error) {
+	if err := s.config.CheckEpoch(ctx, request.Epoch); err != nil {
+		return nil, err
+	}
+	content, err := object.ReadAll(ctx, s.config.Packs, request.Page, manifest.MaxPageSize)
+	if errors.Is(err, object.ErrNotFound) {
+		return nil, protocol.Errorf(protocol.CodeNotFound, "read manifest page: %w", err)
+	}
+	return content, err
 }
 
 // loadObject returns the verified content of an artifact's object.

@@ -1,0 +1,81 @@
+package agent_test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/agent/store"
+)
+
+const otherTag = "app:other"
+
+var damageFunctions = map[string]func(r *testRobot, path string, size int){
+	"corrupt": (*testRobot).corruptFile,
+	"deleted": func(r *testRobot, path string, size int) {
+		require.NoError(r.site, os.Remove(r.getObjectPath(path, size)))
+	},
+}
+
+func TestUpdateSucceedsWhenAnIdlePeerHasLostAFile(t *testing.T) {
+	t.Parallel()
+	reusingBuild := fileSizes{"base": 2*mebibyte + 1000, "first": mebibyte}
+	for role, files := range map[string]fileSizes{"reused file": reusingBuild, "delta base": extendedBuild, "same image": nil} {
+		for damage, damageFile := range damageFunctions {
+			t.Run(role+" "+damage, func(t *testing.T) {
+				s := startSite(t)
+				robot := s.startAgents(1)[0]
+				idle := s.newRobot().startAgent("--follow", otherTag, robot.formatPeersFlag())
+				other := s.pushImage(otherTag, firstBuild)
+				s.requireImage(otherTag, other, firstBuild, idle)
+				damageFile(idle, "first", mebibyte)
+				s.uplinkBytes.Store(0)
+				if files == nil {
+					s.moveTag(other)
+					s.requireImage(followedTag, other, firstBuild, robot)
+				} else {
+					s.requireImage(followedTag, s.pushImage(followedTag, files), files, robot)
+				}
+				if role == "delta base" && damage == "corrupt" {
+					s.requireUplinkBytes(2 * mebibyte) // The idle peer detects the damage and repairs its own image too.
+				} else {
+					s.requireUplinkBytes(mebibyte)
+				}
+			})
+		}
+	}
+}
+
+func TestLostBaseCostsNoOtherFile(t *testing.T) {
+	t.Parallel()
+	next := fileSizes{"base": 2*mebibyte + 1000, "first": mebibyte + 1000, "added": 3 * mebibyte}
+	for damage, damageFile := range damageFunctions {
+		t.Run(damage, func(t *testing.T) {
+			s := startSite(t)
+			robots := s.startAgents(2)
+			s.requireImage(followedTag, s.pushImage(followedTag, firstBuild), firstBuild, robots...)
+			for _, r := range robots {
+				damageFile(r, "first", mebibyte)
+			}
+			s.uplinkBytes.Store(0)
+			s.requireImage(followedTag, s.pushImage(followedTag, next), next, robots...)
+			s.requireUplinkBytes(4 * mebibyte)
+		})
+	}
+}
+
+func TestLostManifestPageCostsNoFile(t *testing.T) {
+	s := startSite(t)
+	robot := s.startAgents(1)[0]
+	s.requireImage(followedTag, s.pushImage(followedTag, firstBuild), firstBuild, robot)
+	imageStore, err := store.OpenExisting(robot.directory)
+	require.NoError(t, err)
+	images, err := imageStore.ListImages(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(imageStore.GetObjectPath(images[0].Manifest)))
+	s.uplinkBytes.Store(0)
+	next := fileSizes{"base": 2*mebibyte + 1000, "added": mebibyte}
+	s.requireImage(followedTag, s.pushImage(followedTag, next), next, robot)
+	s.requireUplinkBytes(mebibyte)
+}
