@@ -48,5 +48,7 @@ func newLoadCommand() *cobra.Command {
 	command.Flags().IntVar(&config.ClientCount, "clients", 100, "number of clients, each with its own connection")
 	command.Flags().Int64Var(&config.ContentBytes, "content-bytes", 0, "bytes of bundles that each client downloads (default: the whole manifest instead)")
 	command.Flags().Float64Var(&config.ClientMbps, "client-mbps", 0, "rate of each client (default: unlimited)")
+	command.Flags().BoolVar(&config.HasSiteLeaders, "site-leaders", false, "enroll each client in a new, permanent site and download as its leader (needs an admin token)")
+	command.MarkFlagsMutuallyExclusive("client-mbps", "site-leaders")
 	return command
 }

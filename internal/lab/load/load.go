@@ -35,8 +35,11 @@ type Config struct {
 	// ContentBytes is how much of the image's bundles each client downloads, rounded up to whole bundles.
 	// If it is zero, each client downloads the whole manifest instead.
 	ContentBytes int64
-	// ClientMbps, if positive, paces each client, which then requests small ranges as a site leader does.
+	// ClientMbps, if positive, paces each client, which then requests one range of pacedSegmentCount segments at a time.
 	ClientMbps float64
+	// HasSiteLeaders makes each client the leader of a new site, which stays enrolled. It needs an admin token.
+	// Only the link then limits a client's rate.
+	HasSiteLeaders bool
 }
 
 // Result is the measurement of one run.
@@ -67,13 +70,13 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	for index := range clientSeconds {
 		group.Go(func() error {
 			defer finishedCount.Add(1)
-			err := g.runClient(func(registry *client.Client) error { return g.downloadPlan(ctx, registry) })
+			err := g.runDownload(ctx)
 			clientSeconds[index] = time.Since(start).Seconds()
 			return err
 		})
 	}
 	group.Go(func() error {
-		return g.runClient(func(registry *client.Client) (err error) {
+		return runClient(g.Client, func(registry *client.Client) (err error) {
 			for ; err == nil && finishedCount.Load() < int64(config.ClientCount); err = notify.Sleep(ctx, tagReadInterval) {
 				readStart := time.Now()
 				if _, err := client.Call(ctx, registry, protocol.Resolve, config.Reference); err != nil {
@@ -91,8 +94,15 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	return Result{seconds, payloadBytes, 8e-9 * float64(payloadBytes) / seconds, scenario.NewDistribution(clientSeconds), scenario.NewDistribution(readMilliseconds)}, nil
 }
 
-func (g *generator) runClient(run func(*client.Client) error) error {
-	registry, err := client.New(g.Client)
+func (g *generator) runDownload(ctx context.Context) error {
+	if g.HasSiteLeaders {
+		return g.runSiteLeader(ctx)
+	}
+	return runClient(g.Client, func(registry *client.Client) error { return g.downloadPlan(ctx, registry, 0) })
+}
+
+func runClient(config client.Config, run func(*client.Client) error) error {
+	registry, err := client.New(config)
 	if err != nil {
 		return err
 	}
@@ -101,7 +111,7 @@ func (g *generator) runClient(run func(*client.Client) error) error {
 }
 
 // requestPlan asks for the version's first platform, as a robot without any image does.
-func (g *generator) requestPlan(ctx context.Context, registry *client.Client) (response protocol.PlanResponse, err error) {
+func (g *generator) requestPlan(ctx context.Context, registry *client.Client, epoch uint64) (response protocol.PlanResponse, err error) {
 	resolution, err := client.Call(ctx, registry, protocol.Resolve, g.Reference)
 	if err != nil {
 		return response, err
@@ -110,7 +120,7 @@ func (g *generator) requestPlan(ctx context.Context, registry *client.Client) (r
 	if err != nil {
 		return response, err
 	}
-	request := protocol.PlanRequest{Repository: g.Reference.Repository, Version: object.ComputeDigest(resolution.Version), Manifest: version.Platforms[0].Manifest}
+	request := protocol.PlanRequest{Epoch: epoch, Repository: g.Reference.Repository, Version: object.ComputeDigest(resolution.Version), Manifest: version.Platforms[0].Manifest}
 	if g.ContentBytes == 0 {
 		request.Mode = protocol.PlanManifestOnly
 	}
@@ -120,8 +130,8 @@ func (g *generator) requestPlan(ctx context.Context, registry *client.Client) (r
 	return client.Call(ctx, registry, protocol.CreatePlan, request)
 }
 
-func (g *generator) downloadPlan(ctx context.Context, registry *client.Client) error {
-	response, err := g.requestPlan(ctx, registry)
+func (g *generator) downloadPlan(ctx context.Context, registry *client.Client, epoch uint64) error {
+	response, err := g.requestPlan(ctx, registry, epoch)
 	if err != nil {
 		return err
 	}
@@ -129,13 +139,13 @@ func (g *generator) downloadPlan(ctx context.Context, registry *client.Client) e
 	if err != nil {
 		return err
 	}
-	_, err = g.downloadPart(ctx, registry, response.Recipe)
+	_, err = g.downloadPart(ctx, registry, epoch, response.Recipe)
 	for index, remainingBytes := 1, g.ContentBytes; err == nil && index < plan.PartCount && remainingBytes > 0; index++ {
-		descriptor, err := client.Call(ctx, registry, protocol.GetDescriptor, protocol.DescriptorRequest{Plan: plan.ID, Index: index})
+		descriptor, err := client.Call(ctx, registry, protocol.GetDescriptor, protocol.DescriptorRequest{Epoch: epoch, Plan: plan.ID, Index: index})
 		if err != nil {
 			return err
 		}
-		size, err := g.downloadPart(ctx, registry, descriptor)
+		size, err := g.downloadPart(ctx, registry, epoch, descriptor)
 		if err != nil {
 			return err
 		}
@@ -144,25 +154,29 @@ func (g *generator) downloadPlan(ctx context.Context, registry *client.Client) e
 	return err
 }
 
-func (g *generator) downloadPart(ctx context.Context, registry *client.Client, signed protocol.Signed[protocol.Descriptor]) (size int64, err error) {
+func (g *generator) downloadPart(ctx context.Context, registry *client.Client, epoch uint64, signed protocol.Signed[protocol.Descriptor]) (size int64, err error) {
 	descriptor, err := signed.DecodeUnverified()
 	if err != nil {
 		return 0, err
+	}
+	if g.HasSiteLeaders {
+		return descriptor.Part.Size, g.downloadInWindow(ctx, registry, epoch, descriptor)
 	}
 	rangeLength, interval := descriptor.SegmentCount(), time.Duration(0)
 	if g.ClientMbps > 0 {
 		rangeLength = pacedSegmentCount
 		interval = link.Conditions{BitsPerSecond: 1e6 * g.ClientMbps}.TransmissionTime(pacedSegmentCount * protocol.SegmentSize)
 	}
-	countSegment := func(_ int, data []byte) error {
-		g.payloadBytes.Add(int64(len(data)))
-		return nil
-	}
 	for first, dueTime := 0, time.Now(); err == nil && first < descriptor.SegmentCount(); first += rangeLength {
 		if err = notify.Sleep(ctx, time.Until(dueTime)); err == nil {
-			err = registry.ReadSegments(ctx, 0, descriptor, first, min(rangeLength, descriptor.SegmentCount()-first), countSegment)
+			err = registry.ReadSegments(ctx, epoch, descriptor, first, min(rangeLength, descriptor.SegmentCount()-first), g.countSegment)
 		}
 		dueTime = dueTime.Add(interval)
 	}
 	return descriptor.Part.Size, err
+}
+
+func (g *generator) countSegment(_ int, data []byte) error {
+	g.payloadBytes.Add(int64(len(data)))
+	return nil
 }
