@@ -84,6 +84,7 @@ type pacer struct {
 	controller  pacingController
 	latest      linkSample
 	rate        float64
+	socketRate  float64
 	isSampling  bool
 	unsentBytes float64
 	// activeTime is when data was last admitted or in flight.
@@ -96,6 +97,36 @@ type pacer struct {
 type pacedSocket struct {
 	deliveredBytes uint64
 	restartTime    time.Time
+	// info is the result of the last sample, or nil if that failed or a write was admitted since.
+	info *unix.TCPInfo
+	// countWrittenBytes reaches admittedBytes when all admitted writes are in the kernel.
+	admittedBytes uint64
+	// firstAckTime is the earliest time at which the socket can receive an acknowledgment after it was idle.
+	firstAckTime time.Time
+}
+
+// recordWrite takes the socket's counters before a write of byteCount bytes.
+func (s *pacedSocket) recordWrite(info *unix.TCPInfo, byteCount int, now time.Time) {
+	s.info, s.admittedBytes = nil, max(s.admittedBytes, countWrittenBytes(info))+uint64(byteCount)
+	if info.Unacked == 0 {
+		s.firstAckTime = now.Add(convertMicroseconds(info.Min_rtt))
+	}
+}
+
+// isInfoCurrent reports that the socket has sent all admitted writes, and is idle or cannot have been acknowledged
+// yet. It then needs no system call.
+func (s *pacedSocket) isInfoCurrent(now time.Time) bool {
+	return s.info != nil && s.info.Notsent_bytes == 0 && countWrittenBytes(s.info) >= s.admittedBytes &&
+		(s.info.Unacked == 0 || now.Before(s.firstAckTime))
+}
+
+func countWrittenBytes(info *unix.TCPInfo) uint64 {
+	return info.Bytes_sent - info.Bytes_retrans + uint64(info.Notsent_bytes)
+}
+
+// needsSample is always true for a single socket, on which responses that are not paced matter most.
+func (p *pacer) needsSample(socket *pacedSocket, now time.Time) bool {
+	return len(p.sockets) == 1 || !socket.isInfoCurrent(now)
 }
 
 func (p *pacer) addSocket(connection *net.TCPConn) {
@@ -152,11 +183,19 @@ func (p *pacer) admitWrite(connection *net.TCPConn, byteCount int) (delay time.D
 		return delay
 	}
 	p.busyUntil, p.lastSocket = now.Add(backlog+p.computeSendTime(float64(byteCount))), connection
-	// BBR paces a socket at its share of the link. After a restart it can send a segment at the whole link's rate.
-	if info, err := ReadTCPInfo(connection); err == nil && info.Unacked == 0 && len(p.sockets) > 1 && p.sockets[connection] != nil {
-		limitSocketRate(connection, p.computeSocketRate(1))
-		p.sockets[connection].restartBBR(connection)
+	socket := p.sockets[connection]
+	info, err := ReadTCPInfo(connection)
+	if err != nil || socket == nil {
+		return 0
 	}
+	// BBR paces a socket at its share of the link. After a restart it can send a segment at the whole link's rate.
+	if info.Unacked == 0 && len(p.sockets) > 1 {
+		limitSocketRate(connection, p.computeSocketRate(1))
+		socket.restartBBR(connection)
+	} else if socket.info != nil {
+		limitSocketRate(connection, p.socketRate) // updateRate may have skipped the socket.
+	}
+	socket.recordWrite(info, byteCount, now)
 	return 0
 }
 
@@ -185,9 +224,12 @@ func (p *pacer) updateRate() bool {
 	}
 	p.rate = p.controller.computeRate(p.latest)
 	p.busyUntil = now.Add(p.computeSendTime(max(unsentBytes, 0)))
-	socketRate := p.computeSocketRate(senderCount)
+	p.socketRate = p.computeSocketRate(senderCount)
 	for connection, socket := range p.sockets {
-		limitSocketRate(connection, socketRate)
+		if !p.needsSample(socket, now) {
+			continue
+		}
+		limitSocketRate(connection, p.socketRate)
 		if socket.restartTime.IsZero() || now.Sub(socket.restartTime) > restartInterval && p.controller.isLinkRateMeasured {
 			socket.restartBBR(connection)
 		}
@@ -202,8 +244,11 @@ func (p *pacer) readSample(now time.Time) (unsentBytes float64, senderCount int)
 	var deliveredBytes, weightedRoundTrip float64
 	p.latest.time, p.latest.inFlightBytes = now, 0
 	for connection, socket := range p.sockets {
-		info, err := ReadTCPInfo(connection)
-		if err != nil || info.Backoff > 0 {
+		if p.needsSample(socket, now) {
+			socket.info, _ = ReadTCPInfo(connection) // It fails only if the socket is closed.
+		}
+		info := socket.info
+		if info == nil || info.Backoff > 0 {
 			continue // A closed or unresponsive socket must not hold back the others.
 		}
 		totalBytes := max(info.Bytes_acked+uint64(info.Sacked)*uint64(info.Snd_mss), socket.deliveredBytes)
