@@ -63,6 +63,17 @@ func TestPlanOutlivesItsVersionOnlyWhilePinned(t *testing.T) {
 	require.Empty(t, f.findMissingAfterCollection(f.createPlan(f.pushImage(image))))
 }
 
+func TestPinnedPlanKeepsTheBasesOfADeletedVersion(t *testing.T) {
+	f := newFixture(t, 1)
+	content := testenv.GenerateContent(1, fileSize)
+	base, baseFiles := f.pushImage(gctest.NewImage(t, nil, content)), []object.Digest{object.ComputeDigest(content)}
+	f.pinPlan(f.createPlan(f.pushImage(gctest.NewImage(t, nil, content[1:])), base.Manifest)[0])
+	f.deleteImage(base)
+	require.Empty(t, f.findMissingAfterCollection(baseFiles))
+	f.pinPlan(object.Digest{})
+	require.Equal(t, baseFiles, f.findMissingAfterCollection(baseFiles))
+}
+
 func TestPlanSucceedsWithPartlyCollectedBase(t *testing.T) {
 	f := newFixture(t, 1)
 	content := testenv.GenerateContent(1, fileSize)

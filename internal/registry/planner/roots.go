@@ -40,6 +40,8 @@ func (r ArtifactRoots) ListRoots(ctx context.Context) (roots gc.Roots, err error
 	pinnedPlans, err := r.loadPlans(ctx, nil)
 	for _, stored := range pinnedPlans {
 		roots.CachedObjects = append(roots.CachedObjects, stored.Plan.ID, stored.Recipe)
+		// Bundles are encoded on demand, and would lose their deltas with the version that has their bases.
+		roots.CachedObjects = append(roots.CachedObjects, stored.listBaseObjects()...)
 	}
 	return roots, err
 }
