@@ -47,6 +47,9 @@ func FuzzDecode(f *testing.F) {
 	for index, base := range files {
 		target := files[(index+1)%len(files)]
 		f.Add(encodePairs(f, delta.Level(index%4), pair{base, target}), uint8(index), uint16(len(target)))
+		// A file with few changes is coded as runs.
+		edited := applyEdits(base, generateRandom(uint8(index), 12))
+		f.Add(encodePairs(f, delta.Level(index%4), pair{base, edited}), uint8(index), uint16(len(edited)))
 	}
 	f.Fuzz(func(t *testing.T, stream []byte, baseIndex uint8, size uint16) {
 		var output bytes.Buffer

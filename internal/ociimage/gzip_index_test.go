@@ -2,8 +2,10 @@ package ociimage
 
 import (
 	"archive/tar"
+	"bytes"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -44,4 +46,31 @@ func TestReadFilesResumesAtAccessPoints(t *testing.T) {
 		}))
 		require.Zero(t, unreadSize.Load())
 	}
+}
+
+// FuzzReadFilesAfterAccessPoint requires that each scanned file can be read again from its member boundary.
+func FuzzReadFilesAfterAccessPoint(f *testing.F) {
+	padding := ocitest.BuildArchive(f, newFile(".wh.padding", strings.Repeat("\x00", accessPointInterval)))
+	firstMember := ocitest.CompressGzip(f, padding[:len(padding)-2*tarBlockSize])
+	f.Add(buildSampleArchive(f))
+	f.Add(ocitest.BuildArchive(f, newFile("a", "first"), newFile(".wh.b", "unread"), newFile(strings.Repeat("c", 200), "last")))
+	f.Fuzz(func(t *testing.T, archive []byte) {
+		if _, _, err := ScanStream(t.Context(), bytes.NewReader(archive), hashingSink{}); err != nil {
+			return
+		}
+		layer := newMemoryLayer(nil, slices.Concat(firstMember, ocitest.CompressGzip(t, archive)))
+		listing, _, err := layer.listArchive(t.Context(), hashingSink{}, &metadataBudget{}, discardProgress)
+		if err != nil {
+			return // archive is itself compressed.
+		}
+		require.NotNil(t, listing.gzipIndex)
+		for index, change := range listing.Changes {
+			if change.Entry.Size > 0 {
+				require.NoError(t, layer.readFiles(t.Context(), listing, []int{index}, func(_ object.Info, content io.Reader) error {
+					_, err := io.Copy(io.Discard, content) // content verifies its digest.
+					return err
+				}))
+			}
+		}
+	})
 }

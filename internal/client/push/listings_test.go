@@ -3,9 +3,12 @@ package push
 import (
 	"testing"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocitest"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -42,4 +45,27 @@ func TestListingsAreSharedOnlyWithinOneToken(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected.Digest, pushAndVerify(t, cluster, owner, location).Digest)
 	require.Len(t, ownerCache.GetListing(t.Context(), key).Changes, 3)
+}
+
+func FuzzOpenListing(f *testing.F) {
+	cache, key := &sharedCache{registry: &client.Client{}}, object.Digest{}
+	entry := manifest.Entry{Path: "a/b", Type: manifest.TypeFIFO}
+	encoded, err := (&ociimage.Listing{Changes: []ociimage.Change{{Operation: ociimage.OperationCreate, Entry: entry}}}).Encode()
+	require.NoError(f, err)
+	sealer, err := cache.newCipher(key)
+	require.NoError(f, err)
+	f.Add(zstd.EncodeTo(nil, encoded))
+	f.Fuzz(func(t *testing.T, plaintext []byte) {
+		_, err := cache.openListing(key, plaintext)
+		require.Error(t, err, "unauthenticated content")
+		expected, err := cache.openListing(key, sealer.Seal(nil, nil, plaintext, nil))
+		if err != nil {
+			return
+		}
+		sealed, err := cache.sealListing(key, expected)
+		require.NoError(t, err)
+		actual, err := cache.openListing(key, sealed)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	})
 }

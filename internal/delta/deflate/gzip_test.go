@@ -81,3 +81,32 @@ func FuzzRunsMatchSingleTokens(f *testing.F) {
 		require.True(t, bytes.Equal(expected.Plain, actual.Plain))
 	})
 }
+
+func FuzzCopyGzip(f *testing.F) {
+	small := buildGzipMember(f, generateMatches(300), gzip.DefaultCompression)
+	f.Add(slices.Concat(small, buildGzipMember(f, nil, gzip.NoCompression), small))
+	// This member has access points between its blocks.
+	f.Add(buildGzipMember(f, bytes.Repeat([]byte("pattern"), gzipBatchSize/6), gzip.BestSpeed))
+	f.Fuzz(func(t *testing.T, compressed []byte) {
+		if len(compressed) == 0 || len(compressed) > 8<<10 {
+			t.Skip()
+		}
+		var expected, actual bytes.Buffer
+		reader, expectedErr := gzip.NewReader(bytes.NewReader(compressed))
+		if expectedErr == nil {
+			_, expectedErr = expected.ReadFrom(reader)
+		}
+		var points []AccessPoint
+		options := GzipOptions{PointInterval: 1, RecordPoint: func(point AccessPoint) { points = append(points, point) }}
+		if err := CopyGzip(&actual, bytes.NewReader(compressed), options); err != nil {
+			require.Error(t, expectedErr, "CopyGzip: %v", err)
+			return
+		}
+		require.True(t, expectedErr != nil || bytes.Equal(expected.Bytes(), actual.Bytes()))
+		for _, point := range points {
+			var resumed bytes.Buffer
+			require.NoError(t, CopyGzip(&resumed, bytes.NewReader(compressed[point.InputOffset:]), GzipOptions{Start: point}))
+			require.True(t, bytes.Equal(actual.Bytes()[point.PlainOffset:], resumed.Bytes()))
+		}
+	})
+}

@@ -138,7 +138,9 @@ func FuzzEncode(f *testing.F) {
 
 func FuzzDecode(f *testing.F) {
 	base, target := generateModels(1024)
-	f.Add(requireRoundTrip(f, base, target), uint16(len(target)))
+	for _, seed := range [][]byte{target, base, target[:len(target)/2], []byte("no floats")} {
+		f.Add(requireRoundTrip(f, base, seed), uint16(len(seed)))
+	}
 	f.Fuzz(func(t *testing.T, payload []byte, size uint16) {
 		if actual, err := decodePayload(t.Context(), base, payload, int(size)); err == nil {
 			require.Len(t, actual, int(size))

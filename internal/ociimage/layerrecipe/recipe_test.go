@@ -127,3 +127,33 @@ func FuzzOpen(f *testing.F) {
 		require.Error(t, Verify(t.Context(), store, store.Add(data).Digest, object.Info{}))
 	})
 }
+
+// FuzzBuild requires that every recipe yields its layer, for damaged archives and for damaged gzip streams.
+func FuzzBuild(f *testing.F) {
+	archive := generateArchive(f, 3)
+	f.Add(archive, false)
+	f.Add(archive, true)
+	f.Add(ocitest.CompressGzip(f, archive), false)
+	f.Fuzz(func(t *testing.T, layer []byte, needsCompression bool) {
+		if needsCompression {
+			layer = ocitest.CompressGzip(t, layer)
+		}
+		store := &object.MemoryStore{}
+		if root, err := buildRecipe(t, layer, store); err == nil {
+			require.NoError(t, Verify(t.Context(), store, root, object.ComputeInfo(layer)))
+		}
+	})
+}
+
+func FuzzVisitPage(f *testing.F) {
+	f.Add(encodePage([]member{{512, object.ComputeInfo([]byte("content"))}}))
+	f.Fuzz(func(t *testing.T, page []byte) {
+		var expected, actual []member
+		store := &object.MemoryStore{}
+		if visitPage(t.Context(), store, store.Add(page).Digest, func(current member) { expected = append(expected, current) }) == nil {
+			encoded := store.Add(encodePage(expected))
+			require.NoError(t, visitPage(t.Context(), store, encoded.Digest, func(current member) { actual = append(actual, current) }))
+			require.Equal(t, expected, actual)
+		}
+	})
+}
