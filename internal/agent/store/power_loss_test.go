@@ -2,39 +2,25 @@ package store_test
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/lab/fault/disk"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
-func runProgram(t *testing.T, name string, arguments ...string) {
-	t.Helper()
-	output, err := exec.Command(testenv.RequireProgram(t, name), arguments...).CombinedOutput()
-	require.NoError(t, err, "%s %s: %s", name, strings.Join(arguments, " "), output)
-}
-
-func mountDisk(t *testing.T, diskPath string) string {
-	mountPoint := t.TempDir()
-	// Without periodic commits, the disk changes only when the store syncs.
-	runProgram(t, "mount", "-o", "loop,commit=3600,noauto_da_alloc,noinit_itable", diskPath, mountPoint)
-	t.Cleanup(func() { require.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH)) })
-	return mountPoint
-}
-
 // openAfterPowerLoss opens a copy of a mounted disk, which lacks the writes that were not synced, and
 // requires every object in it to be intact.
-func openAfterPowerLoss(t *testing.T, diskPath string) *store.Store {
-	copyPath := filepath.Join(t.TempDir(), "disk")
-	runProgram(t, "cp", "--sparse=always", diskPath, copyPath)
-	recovered, err := store.OpenExisting(mountDisk(t, copyPath))
+func openAfterPowerLoss(t *testing.T, mounted *disk.Disk) *store.Store {
+	mountPoint := filepath.Join(t.TempDir(), "disk")
+	copied, err := mounted.CopySyncedWrites(mountPoint)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, copied.Close()) })
+	recovered, err := store.OpenExisting(mountPoint)
 	require.NoError(t, err)
 	report, err := recovered.Verify(t.Context())
 	require.NoError(t, err)
@@ -43,17 +29,19 @@ func openAfterPowerLoss(t *testing.T, diskPath string) *store.Store {
 	return recovered
 }
 
-func createDisk(t *testing.T) string {
+func createDisk(t *testing.T) (mounted *disk.Disk, mountPoint string) {
 	testenv.RequireRoot(t)
-	diskPath := filepath.Join(t.TempDir(), "disk")
-	runProgram(t, "mkfs.ext4", "-q", diskPath, "32M")
-	return diskPath
+	testenv.RequireProgram(t, "mkfs.ext4")
+	mountPoint = filepath.Join(t.TempDir(), "disk")
+	mounted, err := disk.Create(mountPoint)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, mounted.Close()) })
+	return mounted, mountPoint
 }
 
 func TestPowerLossKeepsStateThatWasRead(t *testing.T) {
 	t.Parallel()
-	diskPath := createDisk(t)
-	dataDirectory := mountDisk(t, diskPath)
+	mounted, dataDirectory := createDisk(t)
 	s, directory := openStore(t, dataDirectory), store.GetDirectory(dataDirectory)
 
 	// These are the steps of a writer that crashes before its directory sync.
@@ -69,35 +57,35 @@ func TestPowerLossKeepsStateThatWasRead(t *testing.T) {
 	expected, err := s.ListTags()
 	require.NoError(t, err)
 	require.EqualValues(t, 7, expected[reference].Sequence)
-	actual, err := openAfterPowerLoss(t, diskPath).ListTags()
+	actual, err := openAfterPowerLoss(t, mounted).ListTags()
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 }
 
 func TestPowerLossLeavesOldOrNewImage(t *testing.T) {
 	t.Parallel()
-	diskPath := createDisk(t)
-	s := openStore(t, mountDisk(t, diskPath))
+	mounted, dataDirectory := createDisk(t)
+	s := openStore(t, dataDirectory)
 	oldImage := storetest.NewImage("base", "old").MakeReady(t, s, reference, 1)
 
 	batch := newBatch(t, s)
 	newImage := storetest.NewImage("base", "new").PutObjects(t, batch, reference, 2)
-	require.Equal(t, []store.Image{oldImage}, listImages(t, openAfterPowerLoss(t, diskPath)))
+	require.Equal(t, []store.Image{oldImage}, listImages(t, openAfterPowerLoss(t, mounted)))
 
 	require.NoError(t, batch.Commit(t.Context()))
-	require.Equal(t, []store.Image{oldImage}, listImages(t, openAfterPowerLoss(t, diskPath)))
+	require.Equal(t, []store.Image{oldImage}, listImages(t, openAfterPowerLoss(t, mounted)))
 
 	// This sync also commits the renames to the journal, whether or not the objects' content is on disk.
 	record, err := s.RecordTag(reference, store.TagRecord{Sequence: 3})
 	require.NoError(t, err)
-	recovered := openAfterPowerLoss(t, diskPath)
+	recovered := openAfterPowerLoss(t, mounted)
 	require.Equal(t, []store.Image{oldImage}, listImages(t, recovered))
 	tags, err := recovered.ListTags()
 	require.NoError(t, err)
 	require.Equal(t, record, tags[reference])
 
 	require.NoError(t, s.SetReady(t.Context(), newImage))
-	recovered = openAfterPowerLoss(t, diskPath)
+	recovered = openAfterPowerLoss(t, mounted)
 	require.Equal(t, []store.Image{newImage}, listImages(t, recovered))
 	requireStartable(t, recovered, reference)
 }

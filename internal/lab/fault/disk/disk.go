@@ -33,11 +33,20 @@ type Disk struct {
 
 // Create mounts an empty filesystem on mountPoint, with its image files beside it. The caller must call Close.
 func Create(mountPoint string) (*Disk, error) {
+	return mountDisk(mountPoint, (*Disk).mountEmptyImage)
+}
+
+// CopySyncedWrites is Create with a copy of d that lacks its unsynced writes. d stays mounted and unchanged.
+func (d *Disk) CopySyncedWrites(mountPoint string) (*Disk, error) {
+	return mountDisk(mountPoint, func(copied *Disk) error { return copied.mountImageCopy(d.imagePath) })
+}
+
+func mountDisk(mountPoint string, mountImage func(*Disk) error) (*Disk, error) {
 	if err := os.MkdirAll(mountPoint, 0o755); err != nil {
 		return nil, err
 	}
 	d := &Disk{mountPoint: mountPoint, imagePath: mountPoint + ".ext4", snapshotPath: mountPoint + ".snapshot.ext4"}
-	return d, d.mountEmptyImage()
+	return d, mountImage(d)
 }
 
 // DropUnsyncedWrites leaves the filesystem as a power loss would. That state also becomes the snapshot.
@@ -51,7 +60,7 @@ func (d *Disk) DropUnsyncedWrites() error {
 	if err := os.Rename(d.imagePath, d.snapshotPath); err != nil {
 		return err
 	}
-	return d.mountSnapshotCopy()
+	return d.mountImageCopy(d.snapshotPath)
 }
 
 // RestoreSnapshot rolls the filesystem back to its state after the last DropUnsyncedWrites.
@@ -59,7 +68,7 @@ func (d *Disk) RestoreSnapshot() error {
 	if err := d.removeImage(); err != nil {
 		return err
 	}
-	return d.mountSnapshotCopy()
+	return d.mountImageCopy(d.snapshotPath)
 }
 
 // WipeFilesystem replaces the filesystem with an empty one.
@@ -107,9 +116,9 @@ func (d *Disk) mountEmptyImage() error {
 	return d.mountImage()
 }
 
-// mountSnapshotCopy mounts a new file, because another mount namespace may keep the previous filesystem alive.
-func (d *Disk) mountSnapshotCopy() error {
-	if err := runProgram("cp", "--sparse=always", d.snapshotPath, d.imagePath); err != nil {
+// mountImageCopy mounts a new file, because another mount namespace may keep the previous filesystem alive.
+func (d *Disk) mountImageCopy(sourcePath string) error {
+	if err := runProgram("cp", "--sparse=always", sourcePath, d.imagePath); err != nil {
 		return err
 	}
 	return d.mountImage()
