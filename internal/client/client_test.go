@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/x509"
-	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -119,7 +118,7 @@ func TestReadSegmentsResumesInsideSegment(t *testing.T) {
 	t.Parallel()
 	expected := bytes.Repeat([]byte("abcdefg"), 30_000)
 	var sentSize atomic.Int64
-	client := startClient(t, protocol.ReadPart.NewStreamHandler(func(_ context.Context, request protocol.PartRequest, output io.Writer) error {
+	client := startClient(t, protocol.ReadPart.NewStreamHandler(func(_ context.Context, request protocol.PartRequest, output *protocol.ResponseStream) error {
 		length := min(request.Length, 50_000) // Every longer response is truncated.
 		sentSize.Add(length)
 		_, err := output.Write(expected[request.Offset:][:length])

@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"io"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -76,7 +75,7 @@ func TestFailedStripeResumesOnPrimaryWithoutRepeatingBytes(t *testing.T) {
 	var primaryAddress atomic.Value
 	var sentBytes atomic.Int64
 	client := startClient(t, waitForAllStripes(func(writer http.ResponseWriter, request *http.Request) {
-		protocol.ReadPart.NewStreamHandler(func(_ context.Context, part protocol.PartRequest, output io.Writer) error {
+		protocol.ReadPart.NewStreamHandler(func(_ context.Context, part protocol.PartRequest, output *protocol.ResponseStream) error {
 			if request.RemoteAddr != primaryAddress.Load() {
 				part.Length = 50_000
 			}

@@ -22,6 +22,15 @@ type Info struct {
 	Size   int64    `json:"size"`
 }
 
+// ListDigests returns the digest of each element of objects.
+func ListDigests(objects []Info) []Digest {
+	digests := make([]Digest, len(objects))
+	for index, info := range objects {
+		digests[index] = info.Digest
+	}
+	return digests
+}
+
 // ComputeInfo returns the Info of content.
 func ComputeInfo(content []byte) Info {
 	return Info{Digest: ComputeDigest(content), Size: int64(len(content))}

@@ -36,7 +36,7 @@ func (r Route[Request, Response]) Pattern() string { return http.MethodPost + " 
 
 // NewHandler adapts handle to HTTP.
 func (r Route[Request, Response]) NewHandler(handle func(context.Context, Request) (Response, error)) http.Handler {
-	return r.NewStreamHandler(func(ctx context.Context, request Request, output io.Writer) error {
+	return r.NewStreamHandler(func(ctx context.Context, request Request, output *ResponseStream) error {
 		response, err := handle(ctx, request)
 		if err != nil {
 			return err
@@ -47,7 +47,7 @@ func (r Route[Request, Response]) NewHandler(handle func(context.Context, Reques
 }
 
 // NewStreamHandler adapts a function that reads one message and writes a byte stream.
-func (r Route[Request, Response]) NewStreamHandler(handle func(context.Context, Request, io.Writer) error) http.Handler {
+func (r Route[Request, Response]) NewStreamHandler(handle func(context.Context, Request, *ResponseStream) error) http.Handler {
 	return NewRawHandler(func(ctx context.Context, input io.Reader, output *ResponseStream) error {
 		var request Request
 		if err := ReadMessage(input, &request); err != nil {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os/exec"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -23,4 +24,10 @@ func RunCommand(t testing.TB, command *exec.Cmd) string {
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s: %s", command, output)
 	return string(output)
+}
+
+// WaitUntil fails the test unless condition holds within a minute.
+func WaitUntil(t testing.TB, condition func() bool) {
+	t.Helper()
+	require.Eventually(t, condition, time.Minute, 5*time.Millisecond)
 }

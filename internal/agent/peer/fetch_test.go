@@ -71,13 +71,6 @@ func generateObjects(count int) (testSource, []object.Info) {
 	return source, objects
 }
 
-func listDigests(objects []object.Info) (digests []object.Digest) {
-	for _, info := range objects {
-		digests = append(digests, info.Digest)
-	}
-	return digests
-}
-
 // startSite returns an empty robot, followed by one for each source.
 func startSite(t testing.TB, sources ...testSource) []*peer.Mesh {
 	meshes := []*peer.Mesh{startMesh(t, "empty")}
@@ -110,9 +103,9 @@ func TestObjectsAreFoundAndFetchedAcrossPeers(t *testing.T) {
 	source, objects := generateObjects(300)
 	client := startSite(t, source.selectObjects(objects[:150]), testSource{}, source.selectObjects(objects[100:290]))[0]
 
-	actual, _, err := client.FindMissing(t.Context(), listDigests(objects))
+	actual, _, err := client.FindMissing(t.Context(), object.ListDigests(objects))
 	require.NoError(t, err)
-	require.Equal(t, listDigests(objects[290:]), actual)
+	require.Equal(t, object.ListDigests(objects[290:]), actual)
 	objects[0].Size = 0 // unknown
 	requireFetch(t, client, objects, objects[290:])
 }
@@ -153,7 +146,7 @@ func TestCorruptObjectIsReportedAndNeverServedWhole(t *testing.T) {
 	config.Objects, config.ReportCorrupt = source, func(digest object.Digest) { reports <- digest }
 	server, _ := peertest.Start(t, config)
 
-	response, err := peer.ReadObjectsRoute.Open(t.Context(), newTransport(t, config), "https://"+server.Addresses()[0], listDigests(objects))
+	response, err := peer.ReadObjectsRoute.Open(t.Context(), newTransport(t, config), "https://"+server.Addresses()[0], object.ListDigests(objects))
 	require.NoError(t, err)
 	defer response.Close()
 	require.ErrorIs(t, object.ReadStream(peer.NewDecompressingReader(response), func(object.Info, io.Reader) error { return nil }), io.ErrUnexpectedEOF)

@@ -11,6 +11,7 @@ import (
 	"github.com/hashicorp/mdns"
 	"github.com/miekg/dns"
 
+	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
@@ -32,9 +33,7 @@ func (m *Mesh) runMDNS(ctx context.Context) {
 				m.logger.Debug("send mDNS query", "address", local.address, "error", err)
 			}
 		}
-		select {
-		case <-time.After(interval):
-		case <-ctx.Done():
+		if notify.Sleep(ctx, interval) != nil {
 			return
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/peer"
 	"github.com/wisp-registry/wisp/internal/agent/peer/peertest"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 var echoRoute = protocol.NewRoute[string, string]("test/echo", "")
@@ -57,7 +58,7 @@ func TestOneAddressConnectsWholeSiteAndStateReachesEveryMember(t *testing.T) {
 	meshes[0].SetStateLazily("lazy", []byte("second"), func(string) bool { return false })
 	for _, mesh := range meshes[1:] {
 		var states map[string][]byte
-		peertest.WaitUntil(t, func() bool {
+		testenv.WaitUntil(t, func() bool {
 			if members := mesh.Members(); len(members) > 0 {
 				states = members[0].States
 			}
@@ -90,7 +91,7 @@ func TestRestartedAgentDialsPersistedPeers(t *testing.T) {
 	require.NoError(t, os.WriteFile(config.AddressFile, []byte("corrupt"), 0o600))
 	second, stop := peertest.Start(t, config)
 	peertest.Connect(t, first, second)
-	peertest.WaitUntil(t, func() bool {
+	testenv.WaitUntil(t, func() bool {
 		content, _ := os.ReadFile(config.AddressFile)
 		return strings.Contains(string(content), first.Addresses()[0])
 	})

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/netip"
@@ -43,13 +42,7 @@ func Handle[Request, Response any](m *Mesh, route protocol.Route[Request, Respon
 
 // HandleStream is Handle for a route whose response is a byte stream.
 func HandleStream[Request any](m *Mesh, route protocol.Route[Request, protocol.Stream], handle func(context.Context, Request, *protocol.ResponseStream) error) {
-	m.routes.Handle(route.Pattern(), protocol.NewRawHandler(func(ctx context.Context, input io.Reader, output *protocol.ResponseStream) error {
-		var request Request
-		if err := protocol.ReadMessage(input, &request); err != nil {
-			return err
-		}
-		return handle(ctx, request, output)
-	}))
+	m.routes.Handle(route.Pattern(), route.NewStreamHandler(handle))
 }
 
 // Call invokes route on the named member, without retries. It fails when ctx ends, and with ErrNotMember

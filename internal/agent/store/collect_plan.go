@@ -54,7 +54,7 @@ func (m *marker) markImage(ctx context.Context, held HeldManifest, marked object
 		return nil
 	}
 	m.walker.VisitObjects = func(_ context.Context, objects []object.Info) error {
-		markDigests(ListDigests(objects)...)
+		markDigests(object.ListDigests(objects)...)
 		return nil
 	}
 	markDigests(held.Version)

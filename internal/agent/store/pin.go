@@ -55,7 +55,7 @@ func (s *Store) PrepareImage(ctx context.Context, reference string, prepare func
 
 func (s *Store) verifyFiles(ctx context.Context, image *manifest.Manifest) error {
 	isRecorded := s.readFingerprints()
-	result, err := s.checkObjects(ctx, ListDigests(image.Objects()), func(digest object.Digest, stat *unix.Stat_t) bool {
+	result, err := s.checkObjects(ctx, object.ListDigests(image.Objects()), func(digest object.Digest, stat *unix.Stat_t) bool {
 		return isRecorded[computeFingerprint(digest, stat)]
 	})
 	if err != nil {

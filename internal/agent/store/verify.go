@@ -149,7 +149,7 @@ func (s *Store) findDamage(ctx context.Context, held HeldManifest, isPresent map
 	if err := walker.Walk(ctx, held.Manifest); err != nil && !errors.Is(err, ErrIncomplete) {
 		return Damage{}, fmt.Errorf("check manifest %s: %w", held.Manifest, err)
 	}
-	missing, err := s.FindMissing(ctx, ListDigests(unchecked))
+	missing, err := s.FindMissing(ctx, object.ListDigests(unchecked))
 	for _, digest := range missing {
 		delete(isPresent, digest)
 	}
@@ -159,15 +159,6 @@ func (s *Store) findDamage(ctx context.Context, held HeldManifest, isPresent map
 		}
 	}
 	return damage, err
-}
-
-// ListDigests returns the digest of each element of objects.
-func ListDigests(objects []object.Info) []object.Digest {
-	digests := make([]object.Digest, len(objects))
-	for index, info := range objects {
-		digests[index] = info.Digest
-	}
-	return digests
 }
 
 // requestRecheck makes the next readCheckedState, in any process, call CheckImages. It takes no lock.

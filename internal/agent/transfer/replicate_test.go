@@ -16,6 +16,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/peer/peertest"
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 type testRobot struct{ *Store }
@@ -38,7 +39,7 @@ func startRobots(t testing.TB, count int) (robots []testRobot, meshes []*peer.Me
 }
 
 func (r testRobot) waitForTransfer(t testing.TB, plan testPlan) *Transfer {
-	peertest.WaitUntil(t, func() bool { return r.findTransfer(plan.id) != nil })
+	testenv.WaitUntil(t, func() bool { return r.findTransfer(plan.id) != nil })
 	return r.findTransfer(plan.id)
 }
 
@@ -92,7 +93,7 @@ func TestSuccessorDownloadsOnlyWhatNoLiveRobotHolds(t *testing.T) {
 	successor, err := robots[2].Fetch(t.Context(), plan.id)
 	require.NoError(t, err)
 	require.NoError(t, successor.PutDescriptor(0, plan.descriptors[0]))
-	peertest.WaitUntil(t, func() bool { return successor.Progress().LocalBytes == 9*segmentSize })
+	testenv.WaitUntil(t, func() bool { return successor.Progress().LocalBytes == 9*segmentSize })
 	require.Equal(t, []Range{{7, 2}, {11, 9}}, successor.FindMissing(0))
 	successor.SetOrigin(true)
 	plan.putMissing(t, successor)
@@ -120,7 +121,7 @@ func TestWindowCountsOnlySegmentsThatALivePeerHasSynced(t *testing.T) {
 	require.Equal(t, []Range{{8, 2}}, origin.FindMissing(0))
 
 	stopOther()
-	peertest.WaitUntil(t, func() bool { return origin.Progress().UnreplicatedBytes == 0 })
+	testenv.WaitUntil(t, func() bool { return origin.Progress().UnreplicatedBytes == 0 })
 	require.Equal(t, []Range{{6, 4}}, origin.FindMissing(0))
 }
 
@@ -166,7 +167,7 @@ func TestSegmentsOfACorruptPeerAreMissing(t *testing.T) {
 	plan := newTestPlan("plan", 4*segmentSize)
 	transfer := plan.addTo(t, robots[0].Store)
 	peertest.Connect(t, meshes[0], startFaultyPeer(t, "corrupt", plan, sendCorruptSegment))
-	peertest.WaitUntil(t, func() bool { return slices.Equal([]Range{{0, 4}}, transfer.FindMissing(0)) })
+	testenv.WaitUntil(t, func() bool { return slices.Equal([]Range{{0, 4}}, transfer.FindMissing(0)) })
 }
 
 func TestCorruptStoredSegmentIsRepairedFromAPeer(t *testing.T) {
@@ -194,7 +195,7 @@ func TestPeerThatCannotWriteDoesNotCloseTheWindowAndRecovers(t *testing.T) {
 	peertest.Connect(t, meshes...)
 	waitForReplica(t, origin, meshes[1].Name(), site.Replica{})
 	plan.putMissing(t, origin)
-	peertest.WaitUntil(t, func() bool { return origin.Progress().UnreplicatedBytes == 0 })
+	testenv.WaitUntil(t, func() bool { return origin.Progress().UnreplicatedBytes == 0 })
 	waitForReplica(t, origin, meshes[1].Name(), site.Replica{LagBytes: 4 * segmentSize, HasWriteFailure: true})
 
 	require.NoError(t, os.Mkdir(robots[1].partDirectory, 0o700))
@@ -273,7 +274,7 @@ func measureDownload(b *testing.B, robots []testRobot, plan testPlan, uplink *ra
 	end := time.Now()
 	for _, robot := range robots {
 		transfer := robot.waitForTransfer(b, plan)
-		peertest.WaitUntil(b, func() bool { return transfer.Progress().IsComplete })
+		testenv.WaitUntil(b, func() bool { return transfer.Progress().IsComplete })
 	}
 	progress := origin.Progress()
 	b.ReportMetric(time.Since(end).Seconds(), "lag-s")

@@ -11,11 +11,12 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func waitForReplica(t *testing.T, origin *Transfer, name string, expected site.Replica) {
 	t.Helper()
-	peertest.WaitUntil(t, func() bool {
+	testenv.WaitUntil(t, func() bool {
 		actual, found := origin.MeasureReplication(time.Hour).Robots[name]
 		return found && actual == expected
 	})

@@ -17,6 +17,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/peer/peertest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 const segmentSize = protocol.SegmentSize
@@ -151,7 +152,7 @@ func TestRobotWithoutPeersCountsItsOwnSync(t *testing.T) {
 	plan.putMissing(t, transfer)
 	require.Equal(t, Progress{LocalBytes: segmentSize + 7, UnreplicatedBytes: segmentSize + 7, UnsyncedBytes: segmentSize + 7, IsComplete: true}, transfer.Progress())
 	peertest.RunInBackground(t, store.Run)
-	peertest.WaitUntil(t, func() bool { return transfer.Progress().UnreplicatedBytes == 0 })
+	testenv.WaitUntil(t, func() bool { return transfer.Progress().UnreplicatedBytes == 0 })
 	plan.requireContent(t, transfer)
 }
 

@@ -55,9 +55,6 @@ func (t *Transfer) ID() object.Digest { return t.plan.ID }
 // Plan returns the verified plan.
 func (t *Transfer) Plan() protocol.Plan { return t.plan }
 
-// SignedPlan returns the plan as the registry signed it.
-func (t *Transfer) SignedPlan() protocol.Signed[protocol.Plan] { return t.signedPlan }
-
 // SetOrigin states whether this robot downloads the transfer from the registry. While it does, every peer
 // adopts the plan, and segments spread along a tree with this robot as its root.
 func (t *Transfer) SetOrigin(isOrigin bool) {

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
-	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/notify"
@@ -70,7 +69,7 @@ func (d *download) checkBases(ctx context.Context, request *protocol.PlanRequest
 		if request.Bases = append(request.Bases, root); request.Mode != protocol.PlanContentOnly {
 			continue
 		}
-		objects := store.ListDigests(base.Objects())
+		objects := object.ListDigests(base.Objects())
 		isLost, err := d.searchSite(ctx, slices.DeleteFunc(slices.Clone(objects), func(digest object.Digest) bool { return isInTarget[digest] }))
 		if err != nil {
 			return err

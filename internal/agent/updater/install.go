@@ -328,5 +328,5 @@ func (i *installation) reserveReusedObjects(ctx context.Context, plan protocol.P
 	if plan.Mode != protocol.PlanComplete || slices.ContainsFunc(plan.Bases, func(base object.Digest) bool { return !self.HasManifest(base) }) {
 		return output.reserveObjects(ctx, objects)
 	}
-	return nil, output.ProtectObjects(store.ListDigests(objects))
+	return nil, output.ProtectObjects(object.ListDigests(objects))
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
-	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/transfer"
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/client"
@@ -99,7 +98,7 @@ func (d *download) buildPlanRequest(ctx context.Context, isFirst bool) (protocol
 	if isContentUnavailable(err) {
 		request.Mode, err = protocol.PlanManifestOnly, nil
 	} else if err == nil {
-		objects = store.ListDigests(targetManifest.Objects())
+		objects = object.ListDigests(targetManifest.Objects())
 		request.Excluded, err = d.findSiteContent(ctx, objects)
 	}
 	if err == nil {

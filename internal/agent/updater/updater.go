@@ -77,9 +77,7 @@ func New(ctx context.Context, config Config) (*Updater, error) {
 	u := &Updater{config: config, coordinator: config.Coordinator, store: config.Objects.store}
 	u.coordinator.Publish(func(self *site.Member) {
 		self.FollowedTags = slices.DeleteFunc(slices.Clone(config.Followed), func(reference protocol.Reference) bool { return !reference.IsTag() })
-		for _, codec := range bundle.SupportedCodecs() {
-			self.Codecs = append(self.Codecs, uint8(codec))
-		}
+		self.Codecs = protocol.ListCodecIDs(bundle.SupportedCodecs())
 	})
 	u.publishTransfers()
 	return u, u.publishInventory(ctx, true)

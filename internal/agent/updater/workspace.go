@@ -50,7 +50,7 @@ func (w *workspace) Close() error { return w.objects.closeBatch(w.Batch) }
 
 // reserveObjects protects objects from collection and returns those that are neither stored nor staged.
 func (w *workspace) reserveObjects(ctx context.Context, objects []object.Info) ([]object.Info, error) {
-	unstored, err := w.Reserve(ctx, store.ListDigests(objects))
+	unstored, err := w.Reserve(ctx, object.ListDigests(objects))
 	isUnstored := newDigestSet(unstored)
 	var missing []object.Info
 	for _, info := range objects {
@@ -171,7 +171,7 @@ func (w *workspace) decodeBundles(ctx context.Context, update *recipe.Update, so
 		return applyErr
 	}
 	// Bases are read at offsets, without verification. A corrupt one is quarantined here and fetched again.
-	if _, err := w.objects.store.VerifyObjects(ctx, store.ListDigests(update.BaseObjects())); err != nil {
+	if _, err := w.objects.store.VerifyObjects(ctx, object.ListDigests(update.BaseObjects())); err != nil {
 		return err
 	}
 	missing, err := w.reserveObjects(ctx, update.BaseObjects())

@@ -124,9 +124,7 @@ func (g *generator) requestPlan(ctx context.Context, registry *client.Client, ep
 	if g.ContentBytes == 0 {
 		request.Mode = protocol.PlanManifestOnly
 	}
-	for _, codec := range bundle.SupportedCodecs() {
-		request.Codecs = append(request.Codecs, uint8(codec))
-	}
+	request.Codecs = protocol.ListCodecIDs(bundle.SupportedCodecs())
 	return client.Call(ctx, registry, protocol.CreatePlan, request)
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/lab/testbed"
+	"github.com/wisp-registry/wisp/internal/notify"
 )
 
 // stepAction defines one value of a step's action key.
@@ -114,14 +115,5 @@ func (s Step) checkOutput(output string) error {
 }
 
 func (*runner) waitForStepDuration(ctx context.Context, step Step) (string, error) {
-	return "", sleepSeconds(ctx, step.Seconds)
-}
-
-func sleepSeconds(ctx context.Context, seconds float64) error {
-	select {
-	case <-time.After(convertSeconds(seconds)):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
+	return "", notify.Sleep(ctx, convertSeconds(step.Seconds))
 }

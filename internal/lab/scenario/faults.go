@@ -11,6 +11,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/lab/link"
 	"github.com/wisp-registry/wisp/internal/lab/testbed"
+	"github.com/wisp-registry/wisp/internal/notify"
 )
 
 const triggerPollInterval = 10 * time.Millisecond
@@ -84,11 +85,11 @@ func (i *faultInjector) countReceivedPayload() int64 {
 
 func (i *faultInjector) waitForTrigger(ctx context.Context, changeBytes int64) error {
 	for float64(i.countReceivedPayload()) < i.fault.AtFraction*float64(changeBytes) {
-		if err := sleepSeconds(ctx, triggerPollInterval.Seconds()); err != nil {
+		if err := notify.Sleep(ctx, triggerPollInterval); err != nil {
 			return err
 		}
 	}
-	return sleepSeconds(ctx, i.fault.AfterSeconds)
+	return notify.Sleep(ctx, convertSeconds(i.fault.AfterSeconds))
 }
 
 func (i *faultInjector) injectAndUndo(ctx context.Context, stepFinished <-chan struct{}) (err error) {

@@ -11,12 +11,13 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/lab/testbed"
+	"github.com/wisp-registry/wisp/internal/notify"
 )
 
 const (
-	barrierPath           = "/v1/barrier"
-	maxShardMessageSize   = 64 << 20
-	controllerDialSeconds = 0.5
+	barrierPath            = "/v1/barrier"
+	maxShardMessageSize    = 64 << 20
+	controllerDialInterval = 500 * time.Millisecond
 )
 
 // shardMessage is what a shard sends when it reaches a barrier. Each step has two: before the shard reads
@@ -124,7 +125,7 @@ func postMessage(ctx context.Context, address string, message shardMessage) (mov
 func postFirstMessage(ctx context.Context, address string, message shardMessage) error {
 	for {
 		_, err := postMessage(ctx, address, message)
-		if !errors.Is(err, syscall.ECONNREFUSED) || sleepSeconds(ctx, controllerDialSeconds) != nil {
+		if !errors.Is(err, syscall.ECONNREFUSED) || notify.Sleep(ctx, controllerDialInterval) != nil {
 			return err
 		}
 	}

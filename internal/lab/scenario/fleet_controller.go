@@ -19,6 +19,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/lab/testbed"
+	"github.com/wisp-registry/wisp/internal/notify"
 )
 
 // unpackConcurrency limits the unpacked images on the controller's disk.
@@ -144,7 +145,7 @@ func (c *controller) runFleetStep(ctx context.Context, step FleetStep, report *F
 		if err != nil {
 			return err
 		}
-		if err := sleepSeconds(ctx, step.StagingSeconds); err != nil {
+		if err := notify.Sleep(ctx, convertSeconds(step.StagingSeconds)); err != nil {
 			return err
 		}
 	}
@@ -212,7 +213,7 @@ func (c *controller) moveTags(ctx context.Context, step FleetStep) ([]tagMove, e
 
 func (c *controller) waitForResults(ctx context.Context, step FleetStep) ([]shardMessage, error) {
 	if index := slices.IndexFunc(step.Faults, isNodeFault); index >= 0 {
-		if err := sleepSeconds(ctx, step.Faults[index].AfterSeconds); err != nil {
+		if err := notify.Sleep(ctx, convertSeconds(step.Faults[index].AfterSeconds)); err != nil {
 			return nil, err
 		}
 		if err := runShellCommand(ctx, c.KillCommand); err != nil {

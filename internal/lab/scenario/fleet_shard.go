@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/lab/testbed"
+	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
@@ -182,7 +183,7 @@ func (s *shard) waitForRobots(ctx context.Context, step Step, expected map[*test
 	timings := &readiness{start: time.Now(), readyTimes: map[*testbed.Robot]time.Time{}}
 	result.Faults, err = s.runWithFaults(ctx, step, func(ctx context.Context) error {
 		if step.Action == actionIdle {
-			return sleepSeconds(ctx, step.Seconds)
+			return notify.Sleep(ctx, convertSeconds(step.Seconds))
 		}
 		return testbed.RunForEach(ctx, -1, s.sites, func(ctx context.Context, target *site) error {
 			return timings.waitForActiveRobots(ctx, target.Robots(), expected[target.getNewestRobot()].Image)

@@ -45,7 +45,7 @@ func readStoredImage(ctx context.Context, dataDirectory, reference string) (*sto
 			return nil
 		},
 		VisitObjects: func(_ context.Context, objects []object.Info) error {
-			image.digests = append(image.digests, store.ListDigests(objects)...)
+			image.digests = append(image.digests, object.ListDigests(objects)...)
 			return nil
 		},
 	}

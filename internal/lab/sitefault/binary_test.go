@@ -33,7 +33,7 @@ const (
 var defects = []struct{ name, path, anchor, statement string }{
 	{corruptResponses, "../../agent/transfer/exchange.go", "t.servedBytes.Add(int64(len(data)))", "clear(data)"},
 	{corruptResponses, "../../agent/peer/objects.go", "count, err := r.verifier.Read(buffer)", "clear(buffer[:count])"},
-	{olderCodecs, "../../agent/updater/updater.go", "range bundle.SupportedCodecs() {", "if codec > bundle.CodecZstd { continue }"},
+	{olderCodecs, "../../agent/updater/updater.go", "ListCodecIDs(bundle.SupportedCodecs())", "self.Codecs = protocol.ListCodecIDs([]bundle.Codec{bundle.CodecStored, bundle.CodecZstd})"},
 	{failingDeltaDecoder, "../../bundle/codec.go", "payload io.Reader) (err error) {", `if codec > CodecZstd { return fmt.Errorf("defect in %s", codec) }`},
 }
 

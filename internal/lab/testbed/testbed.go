@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/lab/link"
+	"github.com/wisp-registry/wisp/internal/notify"
 )
 
 // LogDirectory is the subdirectory of Config.Directory that holds NAME.log for each Process.
@@ -95,10 +96,8 @@ func WaitUntil(ctx context.Context, interval time.Duration, check func() error) 
 		if ctx.Err() == nil {
 			lastError = err
 		}
-		select {
-		case <-ctx.Done():
-			return errors.Join(context.Cause(ctx), lastError)
-		case <-time.After(interval):
+		if err := notify.Sleep(ctx, interval); err != nil {
+			return errors.Join(err, lastError)
 		}
 	}
 }

@@ -7,7 +7,6 @@ package backup
 import (
 	"context"
 	"errors"
-	"io"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -35,7 +34,7 @@ func (s Service) RegisterRoutes(router *access.Router) {
 	})
 }
 
-func (s Service) exportMetadata(ctx context.Context, _ protocol.Empty, output io.Writer) error {
+func (s Service) exportMetadata(ctx context.Context, _ protocol.Empty, output *protocol.ResponseStream) error {
 	revision, err := s.Metadata.ReadRevision(ctx)
 	if err != nil {
 		return err
@@ -87,7 +86,7 @@ func splitBySize[T any](elements []T, maxCount int, maxBytes int64, getSize func
 	return batches
 }
 
-func (s Service) exportObjects(ctx context.Context, request protocol.DigestList, output io.Writer) error {
+func (s Service) exportObjects(ctx context.Context, request protocol.DigestList, output *protocol.ResponseStream) error {
 	missing, err := s.Packs.FindMissing(ctx, request.Digests)
 	for _, digest := range request.Digests {
 		if len(missing) > 0 && missing[0] == digest {

@@ -184,7 +184,7 @@ func (i *importSession) attemptCommit(ctx context.Context, commit metadata.Versi
 	if err != nil {
 		return err
 	}
-	confirmation, err := i.Packs.Confirm(ctx, slices.Concat(blobObjects, i.pages.ListDigests(), listDigests(i.imported.Files)))
+	confirmation, err := i.Packs.Confirm(ctx, slices.Concat(blobObjects, i.pages.ListDigests(), object.ListDigests(i.imported.Files)))
 	if err != nil {
 		return err
 	}

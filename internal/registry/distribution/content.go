@@ -78,20 +78,12 @@ func (s *Service) openParts(ctx context.Context, parts []object.Info) io.ReadSee
 	return object.Concatenate(extents, func(index int) (io.ReaderAt, error) { return s.Packs.OpenObject(ctx, parts[index].Digest) })
 }
 
-func listDigests(infos []object.Info) []object.Digest {
-	digests := make([]object.Digest, len(infos))
-	for index, info := range infos {
-		digests[index] = info.Digest
-	}
-	return digests
-}
-
 // listObjects returns the objects that the content of records needs, possibly with duplicates.
 func (s *Service) listObjects(ctx context.Context, records closure) ([]object.Digest, error) {
 	lister := layerrecipe.Lister{Source: s.Packs}
 	for _, value := range records {
 		if value.Recipe.IsZero() {
-			lister.Objects = append(lister.Objects, listDigests(value.Parts)...)
+			lister.Objects = append(lister.Objects, object.ListDigests(value.Parts)...)
 		} else if err := lister.AddRecipe(ctx, value.Recipe); err != nil {
 			return nil, err
 		}

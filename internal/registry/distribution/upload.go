@@ -115,7 +115,7 @@ func (s *Service) receiveChunk(ctx context.Context, e exchange, previous upload)
 		return s.finishUpload(ctx, e, previous, state, expected)
 	}
 	state.addPin()
-	err = s.storeRecord(ctx, previous.Key, listDigests(state.Parts), func(stored *upload, _ *metadata.Transaction) error {
+	err = s.storeRecord(ctx, previous.Key, object.ListDigests(state.Parts), func(stored *upload, _ *metadata.Transaction) error {
 		stored.Value = state
 		return checkUploadUnchanged(previous, *stored)
 	})
@@ -136,7 +136,7 @@ func (s *Service) finishUpload(ctx context.Context, e exchange, previous upload,
 	if state.Content, err = s.verifyParts(ctx, state.Parts, expected); err != nil {
 		return err
 	}
-	err = s.storeRecord(ctx, getBlobKey(expected), listDigests(state.Parts), func(stored *metadata.Record[record], transaction *metadata.Transaction) error {
+	err = s.storeRecord(ctx, getBlobKey(expected), object.ListDigests(state.Parts), func(stored *metadata.Record[record], transaction *metadata.Transaction) error {
 		// The new parts replace a recipe too, which repairs a damaged blob.
 		blob := &stored.Value
 		blob.Content, blob.Parts, blob.Recipe = state.Content, state.Parts, object.Digest{}

@@ -34,12 +34,12 @@ func TestCollectionFreesOnlyUnsharedFiles(t *testing.T) {
 	actual := f.collectGarbage()
 	require.InEpsilon(t, 2*fileSize, actual.FreedBytes, 0.02)
 	require.Equal(t, predicted.FreedBytes, actual.FreedBytes)
-	f.waitUntil(func() bool { return f.measureReplicaBytes() < 3*2.1*fileSize })
+	testenv.WaitUntil(f.t, func() bool { return f.measureReplicaBytes() < 3*2.1*fileSize })
 	f.requireIntact(1)
 
 	f.deleteImage(kept)
 	f.collectGarbage()
-	f.waitUntil(func() bool { return len(f.listReplicaFiles()) == 0 })
+	testenv.WaitUntil(f.t, func() bool { return len(f.listReplicaFiles()) == 0 })
 }
 
 func TestChunksOfLargeFilesAndConfigsSurvive(t *testing.T) {
@@ -76,7 +76,7 @@ func TestCollectionFinishesInterruptedOneWithNodeDown(t *testing.T) {
 	f.requireIntact(1)
 	f.StartStoppedNodes()
 	f.waitForReplication()
-	f.waitUntil(func() bool {
+	testenv.WaitUntil(f.t, func() bool {
 		return !slices.ContainsFunc(f.listReplicaFiles(), func(path string) bool { return slices.Contains(original, path) })
 	})
 }
@@ -92,7 +92,7 @@ func TestUploadIsKeptUntilItsConnectionCloses(t *testing.T) {
 	require.NoError(t, pusher.Do(t.Context(), protocol.UploadObjects.Path, openBody, func(io.Reader) error { return nil }))
 	require.Zero(t, f.collectGarbage().RemovedPackCount)
 	pusher.Close()
-	f.waitUntil(func() bool { return f.collectGarbage().RemovedPackCount == 1 })
+	testenv.WaitUntil(f.t, func() bool { return f.collectGarbage().RemovedPackCount == 1 })
 }
 
 func TestPushesThatReuseDeletedFilesSurviveTwoCollectors(t *testing.T) {
@@ -112,7 +112,7 @@ func TestPushesThatReuseDeletedFilesSurviveTwoCollectors(t *testing.T) {
 	previous := f.pushImage(f.newImage(0))
 	for round := range 12 {
 		next := f.newImage(round%4, (round+1)%4, 100+round)
-		f.waitUntil(func() bool { return f.tryPush(next, next.Reference(testRepository)) == nil })
+		testenv.WaitUntil(f.t, func() bool { return f.tryPush(next, next.Reference(testRepository)) == nil })
 		f.deleteImage(previous)
 		f.requireIntact(1)
 		previous = next

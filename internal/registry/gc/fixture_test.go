@@ -4,7 +4,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -67,7 +66,7 @@ func (f fixture) pushImage(image gctest.Image) gctest.Image {
 func (f fixture) retryOperation(operation func() error) {
 	f.t.Helper()
 	var err error
-	f.waitUntil(func() bool {
+	testenv.WaitUntil(f.t, func() bool {
 		err = operation()
 		return !protocol.HasCode(err, protocol.CodeUnavailable)
 	})
@@ -112,13 +111,8 @@ func (f fixture) measureReplicaBytes() (total int64) {
 
 func (f fixture) waitForReplication() {
 	f.t.Helper()
-	f.waitUntil(func() bool {
+	testenv.WaitUntil(f.t, func() bool {
 		summary, err := f.Nodes[0].Packs.SummarizeReplication(f.t.Context())
 		return err == nil && summary.UnderReplicatedCount == 0
 	})
-}
-
-func (f fixture) waitUntil(condition func() bool) {
-	f.t.Helper()
-	require.Eventually(f.t, condition, time.Minute, 20*time.Millisecond)
 }

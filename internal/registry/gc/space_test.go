@@ -59,7 +59,7 @@ func TestFullNodeCatchesUpOnceSpaceIsFreed(t *testing.T) {
 	fillerPath := filepath.Join(filepath.Dir(f.DataDirectories[2]), "filler")
 	require.NoError(t, os.WriteFile(fillerPath, make([]byte, int64(usage.Bavail)*usage.Frsize-32<<20), 0o600))
 	f.pushImage(f.newImage(1))
-	f.waitUntil(func() bool {
+	testenv.WaitUntil(f.t, func() bool {
 		summary, err := f.Nodes[0].Packs.SummarizeReplication(t.Context())
 		return err == nil && len(summary.FullNodes) == 1 && summary.UnderReplicatedCount > 0
 	})

@@ -74,7 +74,7 @@ func (m *EmbeddedMember) joinAsLearner(ctx context.Context, source memberState) 
 	return m.startStagedInstance(source.IsEstablished)
 }
 
-func (m *EmbeddedMember) admitLearner(ctx context.Context, request admissionRequest, output io.Writer) error {
+func (m *EmbeddedMember) admitLearner(ctx context.Context, request admissionRequest, output *protocol.ResponseStream) error {
 	node, isListed := FindNode(m.ListNodes(), request.Name)
 	if !isListed {
 		return protocol.Errorf(protocol.CodeForbidden, "node %q is not a node of this cluster: it was removed, or never added", request.Name)

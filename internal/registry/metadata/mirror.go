@@ -131,10 +131,8 @@ func (m *Mirror[V]) followTable() {
 			m.table.store.logger.Warn("metadata watch failed; reloading the table", "error", err)
 		}
 		for ; err != nil; err = m.reloadTable(ctx) {
-			select {
-			case <-ctx.Done():
+			if notify.Sleep(ctx, mirrorReloadInterval) != nil {
 				return
-			case <-time.After(mirrorReloadInterval):
 			}
 		}
 	}

@@ -47,14 +47,6 @@ func (s *Store) ListNodes(ctx context.Context) ([]Node, error) {
 	return listValues(ctx, s.nodes, "")
 }
 
-// AddNode records node unless a node with its name exists.
-func (s *Store) AddNode(ctx context.Context, node Node) error {
-	if _, err := s.nodes.CompareAndPut(ctx, node.Name, 0, node); !errors.Is(err, ErrConflict) {
-		return err
-	}
-	return nil
-}
-
 // UpdateNodes atomically replaces the list of nodes with the result of modify, which may be called several times.
 func (s *Store) UpdateNodes(ctx context.Context, modify func([]Node) ([]Node, error)) error {
 	const changeCountKey = "node-changes"

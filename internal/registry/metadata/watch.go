@@ -10,14 +10,10 @@ import (
 	grpcmetadata "google.golang.org/grpc/metadata"
 )
 
-// Watch calls apply with every change after afterRevision, in order, until ctx ends or the watch
+// watchWithProgress calls apply with every change after afterRevision, in order, until ctx ends or the watch
 // fails, for example because etcd compacted afterRevision. A deletion is a record that does not
 // exist. After a call of apply, all changes up to its revision argument have been delivered;
-// changes may be empty. Watch always returns an error. Mirror recovers from such errors.
-func (t *Table[V]) Watch(ctx context.Context, afterRevision int64, apply func(changes []Record[V], revision int64)) error {
-	return t.watchWithProgress(ctx, afterRevision, nil, apply)
-}
-
+// changes may be empty. It always returns an error. Mirror recovers from such errors.
 func (t *Table[V]) watchWithProgress(ctx context.Context, revision int64, progressRequests <-chan struct{}, apply func([]Record[V], int64)) error {
 	// Unique gRPC metadata gives the watch its own stream. On a shared stream, it could receive a progress
 	// notification that was computed before it existed.

@@ -12,7 +12,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,6 +21,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 // testNode is a Store behind a loopback HTTP/2 server. The nodes of a test share one etcd member.
@@ -206,7 +206,7 @@ func (n *testNode) getSummary(t testing.TB) ReplicationSummary {
 }
 
 func (n *testNode) waitForReplication(t testing.TB) {
-	waitUntil(t, func() bool { return n.getSummary(t).UnderReplicatedCount == 0 })
+	testenv.WaitUntil(t, func() bool { return n.getSummary(t).UnderReplicatedCount == 0 })
 }
 
 // completeReplication is waitForReplication for nodes that run no maintenance. A background write is attempted only
@@ -222,9 +222,4 @@ func completeReplication(t testing.TB, nodes []*testNode) {
 		}
 	}
 	nodes[0].waitForReplication(t)
-}
-
-func waitUntil(t testing.TB, condition func() bool) {
-	t.Helper()
-	require.Eventually(t, condition, time.Minute, 10*time.Millisecond)
 }

@@ -71,7 +71,7 @@ func TestOpenReaderFollowsRepackedObject(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, digests[0], object.ComputeDigest(actual))
 	nodes[1].requireMissing(t, digests)
-	waitUntil(t, func() bool {
+	testenv.WaitUntil(t, func() bool {
 		locations, err := nodes[1].findLocations(digests...)
 		return err == nil && len(locations) == 1
 	})

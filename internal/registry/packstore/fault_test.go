@@ -75,7 +75,7 @@ func TestOneReachableNodeAcknowledgesNothing(t *testing.T) {
 		require.ErrorContains(t, err, "stored on 1 of the 2 required nodes")
 		require.True(t, protocol.HasCode(err, protocol.CodeUnavailable))
 	}
-	waitUntil(t, func() bool { return len(nodes[0].listPacks(t)) == 1 })
+	testenv.WaitUntil(t, func() bool { return len(nodes[0].listPacks(t)) == 1 })
 	remaining := nodes[0].listPacks(t)[0].Value
 	require.Equal(t, catalog.Live, remaining.State)
 	require.Len(t, remaining.Replicas, 3)
@@ -86,7 +86,7 @@ func TestFailedDisksRefuseCommitAndRecover(t *testing.T) {
 	nodes := startCluster(t, 2)
 	nodes[1].deleteFiles(t, "replicas")
 	require.ErrorContains(t, tryCommit(t, nodes[0]), "node node1: write replica of pack")
-	waitUntil(t, func() bool { return len(nodes[0].listPacks(t)) == 0 })
+	testenv.WaitUntil(t, func() bool { return len(nodes[0].listPacks(t)) == 0 })
 	require.Empty(t, nodes[1].listFiles(t, "temporary/*"))
 	nodes[1].stopStore(t)
 	nodes[1].startStore(t)
@@ -130,7 +130,7 @@ func TestServerAnswersPingUntilStoreStops(t *testing.T) {
 	server := httptest.NewServer(node)
 	defer server.Close()
 	client := replica.NewClient(t.Context(), server.Client().Transport, server.URL)
-	waitUntil(t, func() bool { return client.Ping(t.Context()) == nil })
+	testenv.WaitUntil(t, func() bool { return client.Ping(t.Context()) == nil })
 	node.stopStore(t)
 	require.Error(t, client.Ping(t.Context()))
 }
@@ -158,7 +158,7 @@ func TestPausedNodeIsBypassedUntilItAnswers(t *testing.T) {
 	require.Zero(t, requestCount.Load())
 
 	nodes[2].resumeServer()
-	waitUntil(t, func() bool { return len(nodes[0].getSummary(t).UnreachableNodes) == 0 })
+	testenv.WaitUntil(t, func() bool { return len(nodes[0].getSummary(t).UnreachableNodes) == 0 })
 }
 
 func TestReadsSkipCorruptReplicas(t *testing.T) {

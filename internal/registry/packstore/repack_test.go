@@ -25,7 +25,7 @@ func TestRepackingSpansBuffersAndPacksAndSkipsCorruptReplica(t *testing.T) {
 	require.NoError(t, node.catalog.RemoveCondemned(t.Context(), catalog.ListIDs(condemned)))
 	require.Len(t, node.listPacks(t), 2)
 	node.requireObjects(t, contents...)
-	waitUntil(t, func() bool {
+	testenv.WaitUntil(t, func() bool {
 		indexed, err := node.index.ListPacks()
 		return err == nil && !slices.Contains(indexed, condemned[0].Value.ID)
 	})

@@ -15,6 +15,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 const testPackCount = 40
@@ -45,7 +46,7 @@ func listReplicaFiles(t *testing.T, nodes ...*testNode) (paths []string) {
 
 // waitForReplacement waits until the files at paths are deleted and every pack is fully replicated.
 func waitForReplacement(t *testing.T, nodes []*testNode, paths []string) {
-	waitUntil(t, func() bool {
+	testenv.WaitUntil(t, func() bool {
 		return !slices.ContainsFunc(listReplicaFiles(t, nodes...), func(path string) bool { return slices.Contains(paths, path) })
 	})
 	nodes[0].waitForReplication(t)
@@ -72,7 +73,7 @@ func TestPausedNodeFetchesMissedPacks(t *testing.T) {
 	nodes[0].commitObjects(t, testContent)
 	nodes[2].resumeServer()
 	nodes[0].waitForReplication(t)
-	waitUntil(t, func() bool { return len(listReplicaFiles(t, nodes[2])) == testPackCount+1 })
+	testenv.WaitUntil(t, func() bool { return len(listReplicaFiles(t, nodes[2])) == testPackCount+1 })
 }
 
 func TestAddedNodeReceivesItsShare(t *testing.T) {
@@ -81,7 +82,7 @@ func TestAddedNodeReceivesItsShare(t *testing.T) {
 	added := addNode(t, nodes[0].backend, 3)
 	added.startStore(t)
 	startMaintenance(added)
-	waitUntil(t, func() bool {
+	testenv.WaitUntil(t, func() bool {
 		addedCount := len(listReplicaFiles(t, added))
 		return addedCount > testPackCount/4 && addedCount+len(listReplicaFiles(t, nodes...)) == 3*testPackCount
 	})
@@ -98,8 +99,8 @@ func TestDrainingNodeBecomesUnneeded(t *testing.T) {
 		return node
 	})
 	require.NoError(t, err)
-	waitUntil(t, func() bool { return nodes[3].getSummary(t).NeededPackCounts["node3"] == 0 })
-	waitUntil(t, func() bool { return len(listReplicaFiles(t, nodes[3])) == 0 })
+	testenv.WaitUntil(t, func() bool { return nodes[3].getSummary(t).NeededPackCounts["node3"] == 0 })
+	testenv.WaitUntil(t, func() bool { return len(listReplicaFiles(t, nodes[3])) == 0 })
 	require.Zero(t, nodes[0].getSummary(t).UnderReplicatedCount)
 	nodes[3].commitObjects(t, testContent)
 	nodes[3].waitForReplication(t)

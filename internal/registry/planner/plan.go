@@ -49,13 +49,6 @@ func selectCodecs(ids []uint8) []bundle.Codec {
 	return slices.DeleteFunc(bundle.SupportedCodecs(), func(codec bundle.Codec) bool { return !slices.Contains(ids, uint8(codec)) })
 }
 
-func listCodecIDs(codecs []bundle.Codec) (ids []uint8) {
-	for _, codec := range codecs {
-		ids = append(ids, uint8(codec))
-	}
-	return ids
-}
-
 func (s *Service) createPlan(ctx context.Context, request protocol.PlanRequest) (response protocol.PlanResponse, err error) {
 	if err := s.config.CheckEpoch(ctx, request.Epoch); err != nil {
 		return response, err
@@ -111,7 +104,7 @@ func (s *Service) resolveVersion(ctx context.Context, reference protocol.Referen
 
 // newPlanJob removes from request what does not affect its plan, so that sites with different histories share one.
 func (s *Service) newPlanJob(ctx context.Context, request protocol.PlanRequest) (_ job, err error) {
-	request.Epoch, request.Repository, request.Version, request.Codecs = 0, "", object.Digest{}, listCodecIDs(selectCodecs(request.Codecs))
+	request.Epoch, request.Repository, request.Version, request.Codecs = 0, "", object.Digest{}, protocol.ListCodecIDs(selectCodecs(request.Codecs))
 	if len(request.Bases) > 1 {
 		request.Bases, err = s.selectBases(ctx, request.Manifest, request.Bases)
 	}

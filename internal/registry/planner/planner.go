@@ -4,7 +4,6 @@ package planner
 import (
 	"context"
 	"errors"
-	"io"
 	"log/slog"
 	"net/http"
 	"runtime"
@@ -92,7 +91,7 @@ func (s *Service) RegisterRoutes(router *access.Router) {
 	router.Handle(protocol.ReadPart.Pattern(), protocol.ReadPart.Scope, protocol.ReadPart.NewStreamHandler(s.readPart))
 }
 
-func (s *Service) readPart(ctx context.Context, request protocol.PartRequest, output io.Writer) error {
+func (s *Service) readPart(ctx context.Context, request protocol.PartRequest, output *protocol.ResponseStream) error {
 	if err := s.config.CheckEpoch(ctx, request.Epoch); err != nil {
 		return err
 	}

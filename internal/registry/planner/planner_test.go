@@ -49,9 +49,7 @@ func (f fixture) pushBuild(tag string, buildNumber int) protocol.PlanRequest {
 	version, err := manifest.LoadVersion(f.Context(), f.cluster.Nodes[0].Packs, result.Digest)
 	require.NoError(f, err)
 	request := protocol.PlanRequest{Repository: "app", Version: result.Digest, Manifest: version.Platforms[0].Manifest}
-	for _, codec := range bundle.SupportedCodecs() {
-		request.Codecs = append(request.Codecs, uint8(codec))
-	}
+	request.Codecs = protocol.ListCodecIDs(bundle.SupportedCodecs())
 	return request
 }
 

@@ -135,7 +135,7 @@ func (s *Service) listManifests(ctx context.Context, versions []protocol.Referen
 
 // newPlanRequest returns the request of a site whose agents have this build's codecs.
 func newPlanRequest(target object.Digest, bases []object.Digest) protocol.PlanRequest {
-	return protocol.PlanRequest{Manifest: target, Bases: bases, Codecs: listCodecIDs(bundle.SupportedCodecs())}
+	return protocol.PlanRequest{Manifest: target, Bases: bases, Codecs: protocol.ListCodecIDs(bundle.SupportedCodecs())}
 }
 
 // computeAllParts returns the plan of planJob and the artifact of each of its parts.

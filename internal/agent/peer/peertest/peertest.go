@@ -16,6 +16,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/peer"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 // NewConfig returns the configuration of a robot on a free loopback port. The authority's key derives from
@@ -61,17 +62,11 @@ func RunInBackground(t testing.TB, run func(context.Context) error) (stop func()
 	return stop
 }
 
-// WaitUntil fails the test unless condition holds within a minute.
-func WaitUntil(t testing.TB, condition func() bool) {
-	t.Helper()
-	require.Eventually(t, condition, time.Minute, 5*time.Millisecond)
-}
-
 // WaitForMembers waits until each of meshes has exactly memberCount members.
 func WaitForMembers(t testing.TB, memberCount int, meshes ...*peer.Mesh) {
 	t.Helper()
 	for _, mesh := range meshes {
-		WaitUntil(t, func() bool { return len(mesh.Members()) == memberCount })
+		testenv.WaitUntil(t, func() bool { return len(mesh.Members()) == memberCount })
 	}
 }
 

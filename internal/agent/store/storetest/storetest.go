@@ -77,7 +77,7 @@ func (i *Image) BuildManifest(t testing.TB) *manifest.Manifest {
 func (i *Image) PutObjects(t testing.TB, batch *store.Batch, reference string, sequence uint64) store.Image {
 	t.Helper()
 	built := i.BuildManifest(t)
-	missing, err := batch.Reserve(t.Context(), store.ListDigests(built.Objects()))
+	missing, err := batch.Reserve(t.Context(), object.ListDigests(built.Objects()))
 	require.NoError(t, err)
 	for _, digest := range missing {
 		_, err := batch.PutObject(t.Context(), strings.NewReader(i.Contents[digest]))

@@ -52,7 +52,7 @@ func (d *Directory) handleWrite(ctx context.Context, input io.Reader, _ *protoco
 	return d.WriteFile(ctx, header, buffered)
 }
 
-func (d *Directory) handleRead(ctx context.Context, selected Range, output io.Writer) error {
+func (d *Directory) handleRead(ctx context.Context, selected Range, output *protocol.ResponseStream) error {
 	content, err := d.ReadRange(ctx, selected)
 	if err == nil {
 		_, err = output.Write(content)
