@@ -20,8 +20,6 @@ import (
 
 const (
 	maxEnrollmentInterval = 10 * time.Second
-	// scrubInterval separates the rehashes of the whole store.
-	scrubInterval = 24 * time.Hour
 	// memoryReleaseDelay lets the collection that follows an update start first.
 	memoryReleaseDelay = 5 * time.Second
 )
@@ -89,12 +87,12 @@ func runDaemon(ctx context.Context, config Config) error {
 		var group sync.WaitGroup
 		defer group.Wait()
 		group.Go(func() { supervisor.Run(ctx) })
-		for notify.Sleep(ctx, scrubInterval) == nil {
+		runScrubs(ctx, func() {
 			_, err := d.robot.store.Verify(ctx)
 			if err = errors.Join(err, d.robot.updater.RepairImages(ctx)); err != nil {
 				config.Logger.Warn("scrub the store", "error", err)
 			}
-		}
+		})
 		return nil
 	})
 }
