@@ -94,6 +94,10 @@ func (v *storeVerifier) verifyImage(ctx context.Context, dataDirectory, referenc
 		expected := digest.Hex()
 		if !isInUpperLayer[expected] {
 			if _, isVerified := v.verifiedSeedObjects.LoadOrStore(digest, nil); isVerified {
+				// The inode may have been hashed through another seed.
+				if _, err := os.Stat(image.store.GetObjectPath(digest)); err != nil {
+					return object.Digest{}, err
+				}
 				continue
 			}
 		}

@@ -46,4 +46,9 @@ func TestSeededStoresHoldOneImageAndFailVerificationWhenDamaged(t *testing.T) {
 		_, err = verifier.verifyImage(t.Context(), dataDirectory, expected.Reference)
 		require.ErrorContains(t, err, digest.Hex())
 	}
+
+	// This store lacks an object that was hashed in the seed, and has no upper layer to record that.
+	require.NoError(t, os.Remove(pulled.GetObjectPath(digest)))
+	_, err = verifier.verifyImage(t.Context(), pulledDirectory, expected.Reference)
+	require.ErrorIs(t, err, os.ErrNotExist)
 }
