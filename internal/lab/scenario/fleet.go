@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
-	"slices"
 
 	"github.com/wisp-registry/wisp/internal/lab/link"
 )
@@ -139,77 +137,6 @@ func (f FleetFault) buildFault(siteNumber int) Fault {
 // affectsSite selects evenly spaced sites.
 func (f FleetFault) affectsSite(index int) bool {
 	return index*f.SitePercent/100 != (index+1)*f.SitePercent/100
-}
-
-// fleetSite is one drawn site.
-type fleetSite struct {
-	SiteGroup
-	index, shard, tagIndex int
-	// initialTags has one layout tag for each robot.
-	initialTags []string
-}
-
-// outlierFraction is the share of robots whose initial image is drawn independently of their site's.
-const outlierFraction = 0.1
-
-// drawSites returns the same sites for every shardCount, and balances their robots over the shards.
-// shardCount must exceed DedicatedSiteCount.
-func (f *Fleet) drawSites(shardCount int) []fleetSite {
-	random := rand.New(rand.NewPCG(f.Seed, 0))
-	drawUniform := func(interval [2]float64) float64 { return interval[0] + random.Float64()*(interval[1]-interval[0]) }
-	sites := make([]fleetSite, f.SiteCount)
-	shardSizes := make([]int, shardCount-f.DedicatedSiteCount)
-	for index, size := range f.drawSiteSizes(random) {
-		s := fleetSite{index: index, shard: slices.Index(shardSizes, slices.Min(shardSizes)), tagIndex: drawZipf(random, f.TagCount)}
-		shardSizes[s.shard] += size
-		if remainingCount := f.SiteCount - index; remainingCount <= f.DedicatedSiteCount {
-			s.shard = shardCount - remainingCount
-		}
-		s.RobotCount, s.LAN.Mbps, s.LAN.MTU = size, drawUniform(f.LANMbps), f.LANMTU
-		s.Uplink.LinkSettings = LinkSettings{
-			Mbps: drawUniform(f.UplinkMbps), RTTMilliseconds: drawUniform(f.RTTMilliseconds), LossPercent: drawUniform(f.LossPercent),
-		}
-		s.initialTags = slices.Repeat([]string{f.InitialTags[drawZipf(random, len(f.InitialTags))]}, size)
-		for robot := range size {
-			if random.Float64() < outlierFraction {
-				s.initialTags[robot] = f.InitialTags[random.IntN(len(f.InitialTags))]
-			}
-		}
-		sites[index] = s
-	}
-	return sites
-}
-
-// drawSiteSizes returns sizes in descending order that sum to RobotCount. One site in 100 has the maximum size,
-// if RobotCount allows it. Preferential attachment makes the other sizes geometric: many small and a few large.
-func (f *Fleet) drawSiteSizes(random *rand.Rand) []int {
-	sizes := slices.Repeat([]int{f.SiteSize[0]}, f.SiteCount)
-	candidates := random.Perm(f.SiteCount)
-	remaining := f.RobotCount - f.SiteCount*f.SiteSize[0]
-	for index := range f.SiteCount / 100 {
-		addedCount := min(remaining, f.SiteSize[1]-f.SiteSize[0])
-		sizes[index] += addedCount
-		remaining -= addedCount
-	}
-	for remaining > 0 {
-		position := random.IntN(len(candidates))
-		if index := candidates[position]; sizes[index] < f.SiteSize[1] {
-			sizes[index]++
-			remaining--
-			candidates = append(candidates, index)
-		} else {
-			candidates[position] = candidates[len(candidates)-1]
-			candidates = candidates[:len(candidates)-1]
-		}
-	}
-	slices.Sort(sizes)
-	slices.Reverse(sizes)
-	return sizes
-}
-
-func drawZipf(random *rand.Rand, count int) int {
-	const exponent = 1.1
-	return int(rand.NewZipf(random, exponent, 1, uint64(count-1)).Uint64())
 }
 
 func formatFleetReference(tagIndex int) string {

@@ -21,12 +21,23 @@ import (
 
 // openServices opens every service in dependency order and registers its routes. ctx bounds only the call.
 func (n *Node) openServices(ctx context.Context, router *access.Router) error {
-	err := n.openMetadata(ctx)
-	if err != nil {
+	if err := n.openMetadata(ctx); err != nil {
 		return err
 	}
 	n.registerRoutes(router)
+	if err := n.openStorageServices(ctx, router); err != nil {
+		return err
+	}
+	if err := n.openSiteServices(ctx, router); err != nil {
+		return err
+	}
+	// Collections start only after every root provider is added.
+	n.deferStop(n.Collector.StartScheduler())
+	return nil
+}
 
+// openStorageServices opens the pack store and the services that write, export and collect its objects.
+func (n *Node) openStorageServices(ctx context.Context, router *access.Router) (err error) {
 	n.Packs, err = packstore.Open(ctx, packstore.Config{
 		Directory: filepath.Join(n.dataDirectory, "packs"), HandleFatalError: n.config.HandleFatalError,
 		NodeName: n.config.Name, Metadata: n.Metadata, Transport: n.transport, Logger: n.logger,
@@ -47,7 +58,11 @@ func (n *Node) openServices(ctx context.Context, router *access.Router) error {
 	ociService.RegisterRoutes(router)
 	n.Collector.AddRootProvider(ociService)
 	n.Collector.AddVersionProtector(ociService.ListDependentVersions)
+	return nil
+}
 
+// openSiteServices opens the services that deliver updates to sites.
+func (n *Node) openSiteServices(ctx context.Context, router *access.Router) error {
 	fleetService, err := fleet.NewService(ctx, n.Metadata, n.config.Name, n.logger)
 	if err != nil {
 		return err
@@ -73,9 +88,6 @@ func (n *Node) openServices(ctx context.Context, router *access.Router) error {
 	plannerService.RegisterRoutes(router)
 	plannerService.StartPrecomputation(fleetService.ListSiteVersions)
 	n.Collector.AddRootProvider(planner.ArtifactRoots{Planner: plannerService, ListPinnedPlans: leaseService.ListPinnedPlans})
-
-	// Collections start only after every root provider is added.
-	n.deferStop(n.Collector.StartScheduler())
 	return nil
 }
 

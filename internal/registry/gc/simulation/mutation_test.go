@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"encoding/json"
 	"flag"
 	"os"
 	"os/exec"
@@ -11,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/lab/buildoverlay"
 )
 
 var runsMutations = flag.Bool("mutations", false, "rebuild the simulation without each guard, and expect a violation")
@@ -48,11 +49,8 @@ func TestRemovingAnyGuardViolatesAnInvariant(t *testing.T) {
 			source, err := os.ReadFile(path)
 			require.NoError(t, err)
 			require.Equal(t, 1, strings.Count(string(source), mutation.original))
-			mutatedPath, overlayPath := filepath.Join(t.TempDir(), "mutated.go"), filepath.Join(t.TempDir(), "overlay.json")
-			require.NoError(t, os.WriteFile(mutatedPath, []byte(strings.Replace(string(source), mutation.original, mutation.replacement, 1)), 0o600))
-			overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: mutatedPath}})
+			overlayPath, err := buildoverlay.WriteFiles(t.TempDir(), map[string]string{path: strings.Replace(string(source), mutation.original, mutation.replacement, 1)})
 			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
 
 			output, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "TestSchedules", ".", "-schedules", "10000").CombinedOutput()
 			require.Error(t, err, "no schedule failed")

@@ -1,0 +1,69 @@
+package recipe
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+const (
+	sketchBits       = 7
+	sketchSampleSize = 256 << 10
+)
+
+// sketch is a one-permutation MinHash of the 16-byte substrings of samples of a file. Zero is an empty bucket.
+type sketch [1 << sketchBits]uint32
+
+func (s *sketch) measureSimilarity(other *sketch) (count int) {
+	for index := 0; s != nil && other != nil && index < len(s); index++ {
+		if s[index] != 0 && s[index] == other[index] {
+			count++
+		}
+	}
+	return count
+}
+
+// readSketch leaves s empty if info is unreadable, so that it is similar to nothing.
+func (s *sketch) readSketch(ctx context.Context, source object.Source, info object.Info) {
+	extents := []bundle.Extent{{Length: info.Size}}
+	if last := info.Size - sketchSampleSize; last > 2*sketchSampleSize {
+		extents = []bundle.Extent{{Length: sketchSampleSize}, {Offset: last / 2, Length: sketchSampleSize}, {Offset: last, Length: sketchSampleSize}}
+	}
+	content, _ := bundle.ReadBase(ctx, source, bundle.Base{Digest: info.Digest, Extents: extents})
+	var hash uint64
+	for _, value := range content {
+		hash = hash<<4 + gearTable[value]
+		bucket := &s[hash>>(64-sketchBits)]
+		*bucket = max(*bucket, uint32(hash>>(32-sketchBits)))
+	}
+}
+
+// sketchSet reads sketches concurrently, within a budget. They are valid after reads.Wait.
+type sketchSet struct {
+	source   object.Source
+	sketches map[object.Digest]*sketch
+	budget   int64
+	reads    errgroup.Group
+}
+
+// addObject reports whether info is new to s and within its budget.
+func (s *sketchSet) addObject(ctx context.Context, info object.Info) bool {
+	if info.Size == 0 || s.budget <= 0 || s.sketches[info.Digest] != nil {
+		return false
+	}
+	s.budget -= min(max(info.Size, minReadCost), maxReadCost)
+	result := new(sketch)
+	s.sketches[info.Digest] = result
+	s.reads.Go(func() error {
+		result.readSketch(ctx, s.source, info)
+		return nil
+	})
+	return true
+}
+
+func (s *sketchSet) measureSimilarity(left, right object.Info) int {
+	return s.sketches[left.Digest].measureSimilarity(s.sketches[right.Digest])
+}
