@@ -62,10 +62,11 @@ func (m *EmbeddedMember) evictRemovedNodes(ctx context.Context, instance *etcdIn
 	return nil
 }
 
-// defragmentDatabase rewrites the database file if that frees more than minFreedBytes.
+// defragmentDatabase rewrites the database file if that frees more than minFreedBytes. It must not call
+// Backend.Defrag, which can overwrite a snapshot that the member receives from the leader meanwhile.
 func (i *etcdInstance) defragmentDatabase(minFreedBytes int64) error {
 	if database := i.Backend(); database.Size()-database.SizeInUse() > minFreedBytes {
-		return database.Defrag()
+		return i.Defragment()
 	}
 	return nil
 }
@@ -78,7 +79,7 @@ func (i *etcdInstance) recoverFromQuota(ctx context.Context) error {
 	if _, err := i.Compact(ctx, &etcdserverpb.CompactionRequest{Revision: i.KV().Rev(), Physical: true}); err != nil && !errors.Is(err, mvcc.ErrCompacted) {
 		return err
 	}
-	if err := i.Backend().Defrag(); err != nil {
+	if err := i.Defragment(); err != nil {
 		return err
 	}
 	for _, alarm := range i.Alarms() {

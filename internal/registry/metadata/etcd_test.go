@@ -1,0 +1,39 @@
+package metadata
+
+import (
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// A defragmentation renames its result to the database file, and so does the installation of a leader's snapshot.
+// Only the lock behind EtcdServer.Backend keeps the former from replacing the latter.
+func TestDefragmentationLocksBackend(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	member, err := NewEmbeddedMember(EmbeddedConfig{
+		Directory: directory, Self: Node{Name: "member", RaftAddress: "127.0.0.1:0"}, Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	require.NoError(t, member.Start(t.Context()))
+	defer member.Close()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+
+	instance := member.instance.Load()
+	defer instance.Backend().Snapshot().Close() // The defragmentation waits for this read transaction.
+	tasks.Go(func() { assert.NoError(t, instance.defragmentDatabase(-1)) })
+	require.Eventually(t, func() bool {
+		temporaryPaths, _ := filepath.Glob(filepath.Join(directory, "*/member/snap/db.tmp.*"))
+		return len(temporaryPaths) > 0
+	}, time.Minute, time.Millisecond)
+
+	lockAcquired := make(chan struct{})
+	tasks.Go(func() { instance.Backend(); close(lockAcquired) })
+	require.Never(t, func() bool { return isClosed(lockAcquired) }, 100*time.Millisecond, time.Millisecond)
+}
