@@ -15,9 +15,9 @@ import (
 
 const mirrorReloadInterval = 250 * time.Millisecond
 
-// Mirror is an in-memory copy of a table, fed by a watch. It is always a consistent snapshot, never
-// moves backward, and may be stale: call Sync or WaitForRevision first where that matters. Values
-// are shared, so callers must not modify them. It is safe for concurrent use.
+// Mirror is an in-memory copy of a table, fed by a watch. It is always a consistent snapshot, moves backward
+// only if the cluster loses writes, and may be stale: call Sync or WaitForRevision first where that matters.
+// Values are shared, so callers must not modify them. It is safe for concurrent use.
 type Mirror[V any] struct {
 	table    *Table[V]
 	changed  notify.Signal
@@ -143,12 +143,13 @@ func (m *Mirror[V]) reloadTable(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// Only the calling goroutine writes m.records, so it may read without the lock.
+	// Only the calling goroutine writes m.records and m.revision, so it may read without the lock.
 	deleted := maps.Clone(m.records)
 	var changes []Record[V]
 	for _, record := range snapshot {
 		delete(deleted, record.Key)
-		if record.Revision != m.records[record.Key].Revision {
+		// A cluster that has lost writes assigns their revisions again.
+		if record.Revision != m.records[record.Key].Revision || revision < m.revision {
 			changes = append(changes, record)
 		}
 	}
@@ -175,7 +176,7 @@ func (m *Mirror[V]) applyChanges(changes []Record[V], revision int64) {
 	if len(changes) > 0 {
 		m.changed.Broadcast()
 	}
-	if revision > m.revision {
+	if revision != m.revision {
 		m.revision = revision
 		m.advanced.Broadcast()
 	}
