@@ -2,11 +2,16 @@ package metadata
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"golang.org/x/mod/semver"
 )
 
 const (
@@ -14,7 +19,17 @@ const (
 	externalKeepaliveInterval = 10 * time.Second
 )
 
-type externalBackend struct{ client *clientv3.Client }
+// Earlier releases answer linearizable reads with stale data after a pause. Some also report the
+// progress of a watch ahead of its events, which a Mirror then never applies.
+const (
+	minEtcd35Version = "v3.5.28"
+	minEtcdVersion   = "v3.6.9"
+)
+
+type externalBackend struct {
+	client           *clientv3.Client
+	isVersionChecked atomic.Bool
+}
 
 // ConnectExternal returns a Backend for a separately operated etcd cluster. files applies to https endpoints.
 func ConnectExternal(endpoints []string, files TLSFiles) (Backend, error) {
@@ -32,18 +47,56 @@ func ConnectExternal(endpoints []string, files TLSFiles) (Backend, error) {
 	if err != nil {
 		return nil, fmt.Errorf("connect to external etcd at %v: %w", endpoints, err)
 	}
-	return externalBackend{client}, nil
+	return &externalBackend{client: client}, nil
 }
 
-func (b externalBackend) Client() *clientv3.Client { return b.client }
+func (b *externalBackend) Client() *clientv3.Client { return b.client }
 
-func (externalBackend) BeginAttempt(ctx context.Context, timeoutCount int) (context.Context, context.CancelFunc, error) {
-	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), externalAttemptTimeout<<timeoutCount)
+func (b *externalBackend) BeginAttempt(ctx context.Context, timeoutCount int) (context.Context, context.CancelFunc, error) {
+	timeout := externalAttemptTimeout << timeoutCount
+	if !b.isVersionChecked.Load() {
+		if err := b.checkVersions(ctx, timeout); err != nil {
+			return nil, nil, err
+		}
+		b.isVersionChecked.Store(true)
+	}
+	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), timeout)
 	return ctx, cancel, nil
 }
 
-func (externalBackend) IsLeader() bool { return false }
+// checkVersions succeeds if at least one endpoint answers, and each one that does has a supported version.
+func (b *externalBackend) checkVersions(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	endpoints := b.client.Endpoints()
+	statusErrors, versionErrors := make([]error, len(endpoints)), make([]error, len(endpoints))
+	var requests sync.WaitGroup
+	for index, endpoint := range endpoints {
+		requests.Go(func() {
+			if status, err := b.client.Status(ctx, endpoint); err != nil {
+				statusErrors[index] = fmt.Errorf("get the version of etcd at %s: %s", endpoint, err.Error()) // The timeout is not the caller's.
+			} else if !isSupportedEtcdVersion("v" + status.Version) {
+				versionErrors[index] = fmt.Errorf("etcd at %s has version %s: expected at least %s, or %s in the 3.5 series",
+					endpoint, status.Version, minEtcdVersion, minEtcd35Version)
+			}
+		})
+	}
+	requests.Wait()
+	if !slices.Contains(statusErrors, nil) {
+		return errors.Join(statusErrors...)
+	}
+	return errors.Join(versionErrors...)
+}
 
-func (b externalBackend) Close() {
+func isSupportedEtcdVersion(version string) bool {
+	if semver.MajorMinor(version) == semver.MajorMinor(minEtcd35Version) {
+		return semver.Compare(version, minEtcd35Version) >= 0
+	}
+	return semver.Compare(version, minEtcdVersion) >= 0
+}
+
+func (*externalBackend) IsLeader() bool { return false }
+
+func (b *externalBackend) Close() {
 	_ = b.client.Close() // Nothing is buffered, so a failure loses nothing.
 }
