@@ -52,6 +52,25 @@ func TestSilentHolderLosesLeaseAndItsEpochIsRefused(t *testing.T) {
 	require.True(t, protocol.HasCode(err, protocol.CodeNotFound), err)
 }
 
+func TestProbeNamesTheHoldersThatTheChallengerReaches(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	leader, err := enrollRobot(t, cluster, "leader").OpenSession(t.Context(), protocol.LeaseRequest{})
+	require.NoError(t, err)
+	transfers := []protocol.Transfer{{Holders: []string{"absent", "challenger", "peer"}}}
+	require.NoError(t, leader.Send(protocol.LeaderMessage{Transfers: &protocol.TransferUpdate{ID: 1, Transfers: transfers}}))
+	message, err := leader.Receive()
+	require.NoError(t, err)
+	require.EqualValues(t, 1, message.TransfersSaved)
+
+	_, err = enrollRobot(t, cluster, "challenger").OpenSession(t.Context(), protocol.LeaseRequest{Peers: []string{"peer"}})
+	for err == nil && message.Probe == 0 {
+		message, err = leader.Receive()
+	}
+	require.NoError(t, err)
+	require.ElementsMatch(t, []string{"challenger", "peer"}, message.LiveHolders)
+}
+
 func TestEarlierSessionOfTheHolderCannotReplaceTransfers(t *testing.T) {
 	t.Parallel()
 	holder := enrollRobot(t, servertest.Start(t, 1), "holder")

@@ -36,7 +36,7 @@ type probeRequest struct {
 	// Timeout is how long the node waits for the holder's reply.
 	Timeout time.Duration `cbor:"3,keyasint"`
 	// Elapsed is the duration of the earlier rounds.
-	Elapsed time.Duration `cbor:"4,keyasint,omitempty"`
+	Elapsed time.Duration `cbor:"5,keyasint,omitempty"`
 }
 
 type probeResult struct {

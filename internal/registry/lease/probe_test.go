@@ -11,6 +11,14 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
+func TestProbeRequestKeepsEveryFieldOnTheWire(t *testing.T) {
+	t.Parallel()
+	expected := probeRequest{ChallengerAddress: "address", LiveHolders: []string{"robot"}, Timeout: time.Second, Elapsed: time.Minute}
+	var actual probeRequest
+	require.NoError(t, protocol.Unmarshal(protocol.Marshal(expected), &actual))
+	require.Equal(t, expected, actual)
+}
+
 func TestProbeIsShortestAfterDownloadRequestsStop(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
