@@ -58,8 +58,10 @@ func newSharedCache(registry *client.Client, local ociimage.ListingCache, images
 
 func (c *sharedCache) GetListing(ctx context.Context, key object.Digest) *ociimage.Listing {
 	if c.local != nil {
-		if listing := c.local.GetListing(ctx, key); listing != nil {
-			return listing
+		for _, localKey := range []object.Digest{key, c.deriveName(key)} {
+			if listing := c.local.GetListing(ctx, localKey); listing != nil {
+				return listing
+			}
 		}
 	}
 	if c.layers[key] == nil || c.hasFailed.Load() {
@@ -77,7 +79,8 @@ func (c *sharedCache) GetListing(ctx context.Context, key object.Digest) *ociima
 	if err != nil {
 		slog.WarnContext(ctx, "ignoring an invalid layer listing from the registry", "error", err)
 	} else if c.local != nil {
-		c.local.PutListing(ctx, key, listing)
+		// Any holder of the token may have written the listing, so a push with another token must not find it.
+		c.local.PutListing(ctx, c.deriveName(key), listing)
 	}
 	return listing
 }

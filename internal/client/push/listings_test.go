@@ -69,3 +69,23 @@ func FuzzOpenListing(f *testing.F) {
 		require.Equal(t, expected, actual)
 	})
 }
+
+func TestDownloadedListingDoesNotReachOtherTokensThroughLocalCache(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	owner, other := cluster.NewClient(cluster.CreateToken(protocol.ScopePush, "")), cluster.NewClient(cluster.AdminToken)
+	layer := &ociimage.BlobLayer{Blob: object.Info{Digest: object.Digest{1}, Size: minSharedLayerSize}}
+	images, key := []ociimage.Image{{Layers: []ociimage.Layer{layer}}}, layer.GetListingKey()
+	writer := newSharedCache(owner, nil, images)
+	writer.PutListing(t.Context(), key, &ociimage.Listing{})
+	_, err := writer.uploadListings(t.Context(), 0)
+	require.NoError(t, err)
+
+	local, err := ociimage.OpenDiskCache(t.TempDir())
+	require.NoError(t, err)
+	reader := newSharedCache(owner, local, images)
+	require.NotNil(t, reader.GetListing(t.Context(), key))
+	require.Nil(t, newSharedCache(other, local, images).GetListing(t.Context(), key))
+	reader.hasFailed.Store(true)
+	require.NotNil(t, reader.GetListing(t.Context(), key), "expected the local copy")
+}
