@@ -26,6 +26,7 @@ func Flatten(config []byte, listings []*Listing) (*manifest.Manifest, error) {
 				return nil, fmt.Errorf("layer %d of %d: entry %q: %w", layerIndex+1, len(listings), change.Entry.Path, err)
 			}
 		}
+		filesystem.removeWhiteoutDirectories()
 	}
 	flattened, err := manifest.New(config, filesystem.listEntries())
 	if err != nil {
@@ -79,6 +80,21 @@ type tree struct {
 	layerNumber int
 	linkCount   int
 	budget      metadataBudget
+	// whiteoutDirectories has the implicit directories of the current layer whose names are whiteouts.
+	whiteoutDirectories []childReference
+}
+
+type childReference struct {
+	parent *node
+	name   string
+}
+
+// removeWhiteoutDirectories ends a layer. Until then, hardlinks may name their files, as in ".wh..wh.plnk" of AUFS.
+func (t *tree) removeWhiteoutDirectories() {
+	for _, directory := range t.whiteoutDirectories {
+		delete(directory.parent.children, directory.name)
+	}
+	t.whiteoutDirectories = nil
 }
 
 // component is one step of a resolved path.
@@ -179,6 +195,9 @@ func (t *tree) writeNode(directory resolvedPath, name string, content *inode) er
 			step.node = t.setChild(parent, step.name, newImplicitDirectory(parent.inode.attributes))
 			if err := t.budget.addEntry(step.node.inode.attributes, pathLength); err != nil {
 				return err
+			}
+			if strings.HasPrefix(step.name, whiteoutPrefix) {
+				t.whiteoutDirectories = append(t.whiteoutDirectories, childReference{parent, step.name})
 			}
 		}
 		parent = step.node

@@ -80,6 +80,7 @@ func TestFlattenAppliesLayerSemantics(t *testing.T) {
 		"opaque marker before siblings":   {layerStack{{newFile("a/b/old", "1")}, {newFile("a/.wh..wh..opq", ""), newFile("a/b/new", "2")}}, "a/ a/b/ a/b/new=2"},
 		"opaque marker after siblings":    {layerStack{{newFile("a/b/old", "1")}, {newFile("a/b/new", "2"), newFile("a/.wh..wh..opq", "")}}, "a/ a/b/ a/b/new=2"},
 		"opaque root":                     {layerStack{{newFile("a", "1")}, {newFile("b", "2"), newFile(".wh..wh..opq", "")}}, "b=2"},
+		"members below a whiteout":        {layerStack{{newDirectory(".wh..wh.plnk"), newFile(".wh..wh.plnk/1.2", "1"), newHardlink("a", ".wh..wh.plnk/1.2")}}, "a=1"},
 		"directory removed and recreated": {layerStack{{newFile("a/old", "1")}, {newFile(".wh.a", "")}, {newDirectory("a")}}, "a/"},
 		"directories merge":               {layerStack{{newFile("a/old", "1")}, {newDirectory("a/")}}, "a/ a/old=1"},
 		"file replaces directory":         {layerStack{{newFile("a/old", "1")}, {newFile("a", "2")}}, "a=2"},

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/google/go-containerregistry/pkg/v1/types"
+	"github.com/opencontainers/go-digest"
 	v1 "github.com/opencontainers/image-spec/specs-go/v1"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -131,22 +132,23 @@ func readDocument(input io.Reader, document any) ([]byte, error) {
 }
 
 func parseDescriptor(descriptor v1.Descriptor) (object.Info, error) {
-	digest, err := object.ParseDigest(string(descriptor.Digest))
+	parsed, err := object.ParseDigest(string(descriptor.Digest))
 	if err != nil && descriptor.Digest.Validate() == nil {
 		return object.Info{}, fmt.Errorf("%w: expected a SHA-256, actual algorithm %s", ErrUnsupported, descriptor.Digest.Algorithm())
 	}
-	if err != nil || digest.IsZero() || descriptor.Size < 0 || descriptor.Size > maxLayerSize {
+	if err != nil || parsed.IsZero() || descriptor.Size < 0 || descriptor.Size > maxLayerSize {
 		return object.Info{}, newInvalidError("descriptor with digest %q and size %d: expected a SHA-256 and at most %d bytes",
 			descriptor.Digest, descriptor.Size, int64(maxLayerSize))
 	}
-	return object.Info{Digest: digest, Size: descriptor.Size}, nil
+	return object.Info{Digest: parsed, Size: descriptor.Size}, nil
 }
 
 // imageConfig is the part of an OCI config that the importer interprets.
 type imageConfig struct {
 	v1.Platform
 	RootFS struct {
-		DiffIDs []object.Digest `json:"diff_ids"`
+		Type    string          `json:"type"`
+		DiffIDs []digest.Digest `json:"diff_ids"`
 	} `json:"rootfs"`
 }
 
@@ -156,13 +158,19 @@ func (c *imageConfig) newImage(rawConfig []byte, layerCount int, locateLayer fun
 	switch _, err := parsePlatform(image.Platform); {
 	case err != nil:
 		return image, fmt.Errorf("%w: config: %w", ErrUnsupported, err)
+	case c.RootFS.Type != "" && c.RootFS.Type != "layers":
+		return image, fmt.Errorf("%w: config: expected rootfs type \"layers\", actual type %.100q", ErrUnsupported, c.RootFS.Type)
 	case layerCount > maxLayerCount:
 		return image, newInvalidError("layer count %d exceeds the limit of %d", layerCount, maxLayerCount)
 	case layerCount != len(c.RootFS.DiffIDs):
 		return image, newInvalidError("the manifest has %d layers, but the config has %d diff IDs", layerCount, len(c.RootFS.DiffIDs))
 	}
 	for index, diffID := range c.RootFS.DiffIDs {
-		layer := &BlobLayer{DiffID: diffID}
+		archive, err := parseDescriptor(v1.Descriptor{Digest: diffID})
+		if err != nil {
+			return image, fmt.Errorf("diff ID %d of %d: %w", index+1, layerCount, err)
+		}
+		layer := &BlobLayer{DiffID: archive.Digest}
 		if err := locateLayer(index, layer); err != nil {
 			return image, fmt.Errorf("layer %d of %d: %w", index+1, layerCount, err)
 		}

@@ -1,6 +1,7 @@
 package ociimage
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -45,13 +46,27 @@ func resolveLayout(ctx context.Context, files fs.FS, tag string) ([]Image, error
 	if err != nil {
 		return nil, err
 	}
-	var images []Image
+	return layout{files}.resolveDescriptors(ctx, descriptors)
+}
+
+// resolveDescriptors returns the images of descriptors, which must all have the same tag or none. A tool that moves
+// a tag leaves the previous image in the index without one, and it must not become a platform of the new image.
+func (l layout) resolveDescriptors(ctx context.Context, descriptors []v1.Descriptor) (images []Image, err error) {
+	var previousTag string
 	for _, descriptor := range descriptors {
-		resolved, err := ResolveImages(ctx, layout{files}, descriptor)
-		if err != nil {
-			return nil, err
+		if !IsManifest(descriptor) {
+			continue
 		}
-		images = append(images, resolved...)
+		resolved, err := ResolveImages(ctx, l, descriptor)
+		switch tag := descriptor.Annotations[v1.AnnotationRefName]; {
+		case err != nil:
+			return nil, err
+		case len(resolved) == 0:
+		case len(images) > 0 && tag != previousTag:
+			return nil, fmt.Errorf("the source has tagged and untagged images: append %q", ":"+cmp.Or(tag, previousTag))
+		default:
+			images, previousTag = append(images, resolved...), tag
+		}
 	}
 	return images, nil
 }
