@@ -49,8 +49,8 @@ func (s *Service) commitDocument(ctx context.Context, pushed *document, reposito
 		RequestID: protocol.GenerateRequestID(), Repository: repository, Tag: tag, Content: version, Layers: session.layerSizes,
 	})
 	var pinnedKeys []string
-	// A manifest without a tag or subject stays pinned for its index, because retention may delete its version.
-	if err != nil || tag != "" || pushed.Subject != nil {
+	// A manifest without a tag stays pinned for its index or subject, because retention may delete its version.
+	if err != nil || tag != "" || s.hasSubject(ctx, repository, pushed) {
 		pinnedKeys = append(pinnedKeys, getManifestKey(pushed.digest))
 	}
 	// A client that only adds a tag has pinned nothing, and must not release the pins of others.
@@ -59,6 +59,15 @@ func (s *Service) commitDocument(ctx context.Context, pushed *document, reposito
 	}
 	s.releasePins(ctx, pinnedKeys)
 	return session.limitation, err
+}
+
+// hasSubject reports whether referrer has a subject that is known to be in repository.
+func (s *Service) hasSubject(ctx context.Context, repository string, referrer *document) bool {
+	if referrer.Subject == nil {
+		return false
+	}
+	_, err := s.findManifest(ctx, repository, referrer.Subject.Digest.String())
+	return err == nil
 }
 
 // loadChildren returns the keys of the stored direct children of parent, and the closure of those.

@@ -39,7 +39,8 @@ func (s *Service) putManifest(ctx context.Context, e exchange) error {
 		return err
 	}
 	if limitation != "" {
-		e.writer.Header().Set("Warning", fmt.Sprintf("299 - %+.500q", "robots cannot run this image: "+limitation))
+		// The specification allows 4,096 bytes, and an escaped character takes up to 10.
+		e.writer.Header().Set("Warning", fmt.Sprintf("299 - %+.400q", "robots cannot run this image: "+limitation))
 	}
 	if pushed.Subject != nil {
 		e.writer.Header().Set("OCI-Subject", pushed.Subject.Digest.String())

@@ -122,19 +122,20 @@ func (s *Service) markRecords(ctx context.Context, versionPrefix string, isRoot 
 }
 
 // ListDependentVersions is a gc.VersionProtector for the children of live indexes and the referrers of live manifests.
+// It also protects pinned referrers, because a client may push a referrer before its subject.
 func (s *Service) ListDependentVersions(ctx context.Context) (versions []object.Digest, err error) {
 	records, isLive, err := s.markRecords(ctx, "", (*record).isPinned)
-	isDependent := map[string]bool{}
+	isDependent, isReferrer := map[string]bool{}, map[string]bool{}
 	for _, stored := range records {
 		target, source := getManifestKey(getKeyDigest(path.Dir(stored.Key))), getManifestKey(getKeyDigest(stored.Key))
 		if strings.HasPrefix(stored.Key, parentPrefix) && isLive[source] {
 			isDependent[target] = true
-		} else if strings.HasPrefix(stored.Key, referrerPrefix) && isLive[target] {
-			isDependent[source] = true
+		} else if strings.HasPrefix(stored.Key, referrerPrefix) {
+			isReferrer[source], isDependent[source] = true, isDependent[source] || isLive[target]
 		}
 	}
 	for _, stored := range records {
-		if isDependent[stored.Key] {
+		if isDependent[stored.Key] || isReferrer[stored.Key] && stored.Value.isPinned() {
 			versions = append(versions, stored.Value.Versions...)
 		}
 	}

@@ -2,11 +2,11 @@ package distribution
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"io"
 	"net/http"
 
+	"github.com/google/uuid"
 	"github.com/opencontainers/go-digest"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -30,7 +30,7 @@ func (s *Service) startUpload(ctx context.Context, e exchange) error {
 	}
 	var created record
 	created.addPin()
-	e.Reference = rand.Text()
+	e.Reference = uuid.NewString()
 	if _, err := s.records.CompareAndPut(ctx, getUploadKey(e), 0, created); err != nil {
 		return err
 	}
