@@ -84,6 +84,11 @@ func (s *Service) createImage(ctx context.Context, image store.Image) (err error
 		_, deleteErr := leases.Delete(ctx, &leasesapi.DeleteRequest{ID: leaseID})
 		err = errors.Join(err, deleteErr)
 	}()
+	// containerd adds only a new snapshot to the lease by itself, and could collect an existing one.
+	snapshot := &leasesapi.Resource{Type: "snapshots/" + pluginName, ID: image.Version.String()}
+	if _, err := leases.AddResource(ctx, &leasesapi.AddResourceRequest{ID: leaseID, Resource: snapshot}); err != nil {
+		return fmt.Errorf("add snapshot to lease: %w", err)
+	}
 	leaseContext := metadata.AppendToOutgoingContext(ctx, "containerd-lease", leaseID)
 	if err := s.createSnapshot(leaseContext, image.Version); err != nil {
 		return fmt.Errorf("create snapshot with the proxy plugin %q: %w", pluginName, err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"runtime/debug"
 	"sync"
@@ -87,7 +88,8 @@ func (s *snapshotter) mountBaseImage(ctx context.Context, key string) error {
 		if err != nil {
 			return err
 		}
-		if version := info.Labels[versionLabel]; version != "" {
+		// The annotations of a pulled layer can set the label, but not the name, which containerd puts last in key.
+		if version := info.Labels[versionLabel]; version == path.Base(key) {
 			return s.mountImage(ctx, "snapshot@"+version, info.Labels[directoryLabel])
 		}
 		key = info.Parent

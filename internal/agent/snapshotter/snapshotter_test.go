@@ -1,0 +1,61 @@
+package snapshotter
+
+import (
+	"context"
+	"path/filepath"
+	"testing"
+
+	leasesapi "github.com/containerd/containerd/api/services/leases/v1"
+	snapshotsapi "github.com/containerd/containerd/api/services/snapshots/v1"
+	"github.com/containerd/containerd/v2/core/snapshots"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+func newTestSnapshotter(t *testing.T) *snapshotter {
+	dataDirectory := t.TempDir()
+	opened, err := openSnapshotter(dataDirectory, filepath.Join(dataDirectory, "containerd"))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, opened.Close()) })
+	return opened
+}
+
+// containerd turns the annotations of a pulled layer into labels of its snapshot.
+func TestLabelDoesNotReplaceOrdinaryLayer(t *testing.T) {
+	t.Parallel()
+	s := newTestSnapshotter(t)
+	labels := snapshots.WithLabels(map[string]string{versionLabel: object.ComputeDigest([]byte("absent")).String()})
+	_, err := s.Prepare(t.Context(), "default/1/extract", "", labels)
+	require.NoError(t, err)
+	require.NoError(t, s.Commit(t.Context(), "default/2/layer", "default/1/extract", labels))
+	_, err = s.Prepare(t.Context(), "default/3/container", "default/2/layer")
+	require.NoError(t, err)
+}
+
+// After a rollback, the snapshot may still exist although nothing keeps it from containerd's garbage collector.
+func TestRegistrationLeasesSnapshotBeforeLookup(t *testing.T) {
+	t.Parallel()
+	var leasedResources []string
+	handleRequest := func(_ context.Context, _ string, request, _ any, _ *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) error {
+		switch request := request.(type) {
+		case *leasesapi.AddResourceRequest:
+			leasedResources = append(leasedResources, request.Resource.Type+" "+request.Resource.ID)
+		case *snapshotsapi.StatSnapshotRequest:
+			return assert.AnError
+		}
+		return nil
+	}
+	connection, err := grpc.NewClient("unix:"+filepath.Join(t.TempDir(), "absent.sock"),
+		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithUnaryInterceptor(handleRequest))
+	require.NoError(t, err)
+	defer connection.Close()
+	service := &Service{snapshotter: newTestSnapshotter(t), containerd: connection}
+	image := storetest.NewImage("file").MakeReady(t, service.snapshotter.store, "app:stable", 1)
+	require.ErrorIs(t, service.createImage(t.Context(), image), assert.AnError)
+	require.Equal(t, []string{"snapshots/wisp " + image.Version.String()}, leasedResources)
+}
