@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/containerd/containerd/v2/pkg/kernelversion"
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
@@ -73,14 +74,31 @@ func (i *instance) mountImage(mountPoint string, options MountOptions, mountMeta
 		return fmt.Errorf("get the filesystem type of %s: %w", i.directory, err)
 	}
 	return i.useTemporaryMount("metadata", mountMetadata, func(metadataDirectory string) error {
-		mountOverlay := func(writableDirectory string) error {
-			return i.mountOverlay(metadataDirectory, writableDirectory, mountPoint, options)
+		// A driver without xattr support would ignore the redirects and show wrong content.
+		if _, err := unix.Getxattr(metadataDirectory, overlayXattrPrefix+"redirect", nil); errors.Is(err, unix.EOPNOTSUPP) {
+			return fmt.Errorf("read the metadata image (needs CONFIG_EROFS_FS_XATTR): %w", err)
 		}
-		if filesystem.Type == unix.OVERLAYFS_SUPER_MAGIC { // An overlay can be a lower layer, but not an upper one.
-			return i.useTemporaryMount("writable", mountTmpfs, mountOverlay)
+		image := overlay{features: imageFeatures, lowerDirectories: []string{metadataDirectory, i.layerDirectory}}
+		switch {
+		case options.IsReadOnly:
+			return image.mountOn(mountPoint)
+		case filesystem.Type == unix.OVERLAYFS_SUPER_MAGIC: // An overlay can be a lower layer, but not an upper one.
+			return i.useTemporaryMount("writable", mountTmpfs, func(directory string) error { return i.mountWritable(image, directory, mountPoint) })
+		case reportsMetacopyExtents():
+			return i.mountWritable(image, i.directory, mountPoint)
+		default:
+			return i.useTemporaryMount("image", image.mountOn, func(directory string) error {
+				return i.mountWritable(overlay{features: stackedFeatures, lowerDirectories: []string{directory}}, i.directory, mountPoint)
+			})
 		}
-		return mountOverlay(i.directory)
 	})
+}
+
+// reportsMetacopyExtents is false before Linux 5.11. There, FIEMAP finds no extent in a file of which only the
+// metadata was copied up to a disk, as by chmod or rename, and cp before coreutils 9 then copies a sparse file as zeros.
+func reportsMetacopyExtents() bool {
+	isFixed, err := kernelversion.GreaterEqualThan(kernelversion.KernelVersion{Kernel: 5, Major: 11})
+	return isFixed && err == nil
 }
 
 // useTemporaryMount calls mount and use with a new subdirectory, and then removes it. An overlay holds its own
@@ -114,45 +132,15 @@ func writeMetadataImage(image *store.PinnedImage) error {
 	return nil
 }
 
-func (i *instance) mountOverlay(metadataDirectory, writableDirectory, mountPoint string, options MountOptions) error {
-	// A driver without xattr support would ignore the redirects and show wrong content.
-	if _, err := unix.Getxattr(metadataDirectory, overlayXattrPrefix+"redirect", nil); errors.Is(err, unix.EOPNOTSUPP) {
-		return fmt.Errorf("read the metadata image (needs CONFIG_EROFS_FS_XATTR): %w", err)
+// mountWritable mounts layers below a writable layer that it creates in directory. The upper directory gets the
+// attributes of the image's root, because overlayfs shows the former in place of the latter.
+func (i *instance) mountWritable(layers overlay, directory, mountPoint string) error {
+	layers.upperDirectory, layers.workDirectory = filepath.Join(directory, "upper"), filepath.Join(directory, "work")
+	if err := errors.Join(os.Mkdir(layers.upperDirectory, 0o700), os.Mkdir(layers.workDirectory, 0o700)); err != nil {
+		return err
 	}
-	// xino=on gives all files one st_dev. MS_NODEV keeps the image's device nodes from granting access.
-	format, flags := "metacopy=on,redirect_dir=on,index=off,xino=on,lowerdir=%s:%s", uintptr(unix.MS_NODEV)
-	directories := []string{metadataDirectory, i.layerDirectory}
-	if options.IsReadOnly {
-		flags |= unix.MS_RDONLY
-	} else {
-		upperDirectory, workDirectory, err := i.createWritableLayer(writableDirectory)
-		if err != nil {
-			return err
-		}
-		format += ",upperdir=%s,workdir=%s"
-		directories = append(directories, upperDirectory, workDirectory)
+	if err := applyAttributes(layers.upperDirectory, &i.Manifest.Entries[0], true); err != nil {
+		return err
 	}
-	var paths []any // Descriptor paths need no escaping of "," and ":".
-	for _, directory := range directories {
-		file, err := os.Open(directory)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		paths = append(paths, getDescriptorPath(file))
-	}
-	if err := unix.Mount(mountSource, mountPoint, "overlay", flags, fmt.Sprintf(format, paths...)); err != nil {
-		return fmt.Errorf("mount overlayfs on %s (needs CONFIG_OVERLAY_FS and a data directory on a local filesystem): %w", mountPoint, err)
-	}
-	return nil
-}
-
-// createWritableLayer gives the upper directory the attributes of the image's root, because overlayfs
-// shows the former in place of the latter.
-func (i *instance) createWritableLayer(directory string) (upperDirectory, workDirectory string, err error) {
-	upperDirectory, workDirectory = filepath.Join(directory, "upper"), filepath.Join(directory, "work")
-	if err := errors.Join(os.Mkdir(upperDirectory, 0o700), os.Mkdir(workDirectory, 0o700)); err != nil {
-		return "", "", err
-	}
-	return upperDirectory, workDirectory, applyAttributes(upperDirectory, &i.Manifest.Entries[0], true)
+	return layers.mountOn(mountPoint)
 }
