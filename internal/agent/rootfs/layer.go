@@ -10,7 +10,12 @@ import (
 	"github.com/wisp-registry/wisp/internal/manifest"
 )
 
-const overlayXattrPrefix = "trusted.overlay."
+const (
+	overlayXattrPrefix = "trusted.overlay."
+	userXattrPrefix    = "user."
+)
+
+func isUserXattr(xattr manifest.Xattr) bool { return strings.HasPrefix(xattr.Name, userXattrPrefix) }
 
 // buildMetadataLayer returns the entries of the overlay layer above the store. Each file is a stub that
 // redirects reads to its object. A whiteout hides the object directory, which redirects still reach; this
@@ -49,6 +54,6 @@ func selectXattrs(entry *manifest.Entry) []manifest.Xattr {
 	allowsUserXattrs := entry.Type == manifest.TypeRegular || entry.Type == manifest.TypeDirectory
 	return slices.DeleteFunc(slices.Clone(entry.Xattrs), func(xattr manifest.Xattr) bool {
 		return strings.HasPrefix(xattr.Name, overlayXattrPrefix) || xattr.Name == "security.selinux" ||
-			!erofs.SupportsXattr(xattr.Name) || strings.HasPrefix(xattr.Name, "user.") && !allowsUserXattrs
+			!erofs.SupportsXattr(xattr.Name) || isUserXattr(xattr) && !allowsUserXattrs
 	})
 }

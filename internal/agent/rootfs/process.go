@@ -49,6 +49,9 @@ func parseImageConfig(data []byte) (config imageConfig, err error) {
 	if err != nil {
 		return imageConfig{}, fmt.Errorf("parse image config: %w", err)
 	}
+	if slices.Equal(config.Entrypoint, []string{""}) { // As in Docker, this value clears the Entrypoint of a base image.
+		config.Entrypoint = nil
+	}
 	return config, nil
 }
 

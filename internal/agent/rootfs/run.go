@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -130,7 +131,7 @@ func (i *instance) runContainer(ctx context.Context, options RunOptions) (exitCo
 	return exitCode, errors.Join(err, deleteContainer(i.directory)) // The container outlives a killed runc.
 }
 
-func (i *instance) runBundle(ctx context.Context, stopSignal os.Signal, options RunOptions) (int, error) {
+func (i *instance) runBundle(ctx context.Context, stopSignal syscall.Signal, options RunOptions) (int, error) {
 	containerID := getContainerID(i.directory)
 	command := exec.Command(runtimeProgram, "run", "--bundle", i.directory, containerID)
 	command.ExtraFiles = []*os.File{i.PinFile} // runc holds the pin, and does not pass it to the container.
@@ -147,10 +148,10 @@ func (i *instance) runBundle(ctx context.Context, stopSignal os.Signal, options 
 	for {
 		select {
 		case received := <-options.Signals:
-			if received == unix.SIGTERM {
-				received = stopSignal
+			// "runc run" does not forward every possible stopSignal. "runc kill" fails while the container is created.
+			if received != unix.SIGTERM || callRuntime("kill", containerID, strconv.Itoa(int(stopSignal))) != nil {
+				_ = command.Process.Signal(received) // It fails only if runc has exited.
 			}
-			_ = command.Process.Signal(received) // It fails only if runc has exited.
 		case <-cancellation:
 			cancellation, killTimer = nil, time.After(options.StopTimeout)
 		case <-killTimer:

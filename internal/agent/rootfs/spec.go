@@ -39,12 +39,18 @@ func writeSpec(directory string, config imageConfig, options RunOptions) error {
 	}
 	spec := newSpec(process)
 	spec.Root.Readonly = options.IsReadOnly
-	configureNetwork(spec, options.UsesHostNetwork)
+	if err := configureNetwork(spec, directory, options.UsesHostNetwork); err != nil {
+		return err
+	}
 	for _, volume := range options.Volumes {
 		if err := addVolume(spec, volume); err != nil {
 			return fmt.Errorf("invalid volume %q: %w", volume, err)
 		}
 	}
+	// runc mounts in this order, and a later mount of a parent directory would hide an earlier one.
+	slices.SortStableFunc(spec.Mounts[len(defaultMounts):], func(left, right specs.Mount) int {
+		return strings.Compare(path.Clean(left.Destination), path.Clean(right.Destination))
+	})
 	for _, device := range options.Devices {
 		if err := addDevice(spec, device); err != nil {
 			return fmt.Errorf("invalid device %q: %w", device, err)
@@ -78,16 +84,29 @@ func newSpec(process *specs.Process) *specs.Spec {
 	}
 }
 
-func configureNetwork(spec *specs.Spec, usesHostNetwork bool) {
+func configureNetwork(spec *specs.Spec, directory string, usesHostNetwork bool) error {
 	if !usesHostNetwork {
 		spec.Linux.Namespaces = append(spec.Linux.Namespaces, specs.LinuxNamespace{Type: specs.NetworkNamespace})
-		return
+		hostsPath := filepath.Join(directory, "hosts")
+		addBindMount(spec, hostsPath, "/etc/hosts", "ro")
+		return writeLoopbackHosts(hostsPath)
 	}
 	for _, name := range []string{"/etc/hosts", "/etc/resolv.conf"} {
 		if _, err := os.Stat(name); err == nil {
 			addBindMount(spec, name, name, "ro")
 		}
 	}
+	return nil
+}
+
+// writeLoopbackHosts writes a hosts file for "localhost" and the hostname, which a container inherits.
+func writeLoopbackHosts(hostsPath string) error {
+	hostname, err := os.Hostname()
+	if err != nil {
+		return err
+	}
+	content := fmt.Appendf(nil, "127.0.0.1 localhost %s\n::1 localhost\n", hostname)
+	return errors.Join(os.WriteFile(hostsPath, content, 0o600), os.Chmod(hostsPath, 0o644)) // Chmod ignores the umask.
 }
 
 func addBindMount(spec *specs.Spec, source, destination, access string) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -30,13 +31,19 @@ func (i *instance) mountContainerMetadata(ctx context.Context, directory string)
 	return nil
 }
 
-// writeStubTree creates the result of buildMetadataLayer in the empty directory.
+// writeStubTree creates the result of buildMetadataLayer in the empty directory. It removes user xattrs from
+// entries if the filesystem cannot store them.
 func writeStubTree(ctx context.Context, directory string, entries []manifest.Entry) error {
 	root, err := os.OpenRoot(directory)
 	if err != nil {
 		return err
 	}
 	defer root.Close()
+	if _, err := unix.Getxattr(directory, userXattrPrefix+"name", nil); errors.Is(err, unix.EOPNOTSUPP) { // tmpfs before Linux 6.6.
+		for index := range entries {
+			entries[index].Xattrs = slices.DeleteFunc(entries[index].Xattrs, isUserXattr)
+		}
+	}
 	writer := treeWriter{root: root, isExact: true, createInode: createStub}
 	return writer.writeTree(ctx, entries)
 }
