@@ -74,7 +74,6 @@ type itemDecoder struct {
 	// groupCounts holds, for each object, the number of groups when it started, or zero.
 	groupCounts []int
 	isBase      map[object.Digest]bool
-	siblingSize int64
 }
 
 func (d *itemDecoder) decodeBundle() error {

@@ -100,6 +100,7 @@ func TestSiblingMustPrecedeItsDependent(t *testing.T) {
 	built := buildRecipe(t, registry, fileContents{"a": content, "b": editContent(content)}.storeImage(t, registry), fileContents{"c": {1}}.storeImage(t, registry))
 	require.Len(t, built.Bundles, 2)
 	download := newDownload(t.Context(), t, built, registry)
+	require.EqualValues(t, len(content), download.SiblingSize())
 	download.bundles[0] = download.bundles[0][:1000]
 	_, err := download.Apply(t.Context(), download.openBundle, registry, &object.MemoryStore{})
 	require.Error(t, err, "a dependent does not wait for a sibling that failed")

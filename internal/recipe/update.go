@@ -32,6 +32,7 @@ type Update struct {
 	baseObjects []object.Info
 	// siblingExtents is siblingSource.extents.
 	siblingExtents map[object.Digest]bundle.Extent
+	siblingSize    int64
 }
 
 // bundleGroup is a minimal run of consecutive bundles that yields only whole objects.
@@ -49,6 +50,9 @@ type bundleGroup struct {
 
 // BundleCount returns the number of bundles.
 func (u *Update) BundleCount() int { return u.bundleCount }
+
+// SiblingSize returns the size of the copies of decoded files that Apply keeps in SpoolDirectory.
+func (u *Update) SiblingSize() int64 { return u.siblingSize }
 
 // BaseObjects returns the distinct objects that Apply may read from its source.
 func (u *Update) BaseObjects() []object.Info { return slices.Clone(u.baseObjects) }

@@ -10,7 +10,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/manifest"
-	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -21,23 +20,17 @@ const maxRestoredPageCount = 64
 // watchSuspectObjects withdraws an image that has lost an object that the site needs. The leader downloads nothing
 // for a manifest that a robot lists as complete.
 func (u *Updater) watchSuspectObjects(ctx context.Context) {
-	for delays := newBackoff(maxRetryInterval); ; {
-		snapshot, err := u.coordinator.WaitUntil(ctx, func(snapshot coordinator.Snapshot) bool {
-			isIdle := len(snapshot.View.ListSuspectObjects()) == 0
-			if isIdle {
-				delays.Reset()
-			}
-			return !isIdle
-		})
-		if err != nil {
-			return
-		}
-		if len(slices.DeleteFunc(snapshot.View.ListSuspectObjects(), u.config.Objects.HasObject)) > 0 {
+	for suspects := []object.Digest(nil); ctx.Err() == nil; {
+		if slices.ContainsFunc(suspects, func(digest object.Digest) bool { return !u.config.Objects.HasObject(digest) }) {
 			u.withdrawDamagedImages(ctx)
 		}
-		if notify.Sleep(ctx, delays.NextBackOff()) != nil {
-			return
-		}
+		waitContext, cancel := context.WithTimeout(ctx, maxRetryInterval)
+		// A timeout repeats the check, because an object may have been lost since.
+		_, _ = u.coordinator.WaitUntil(waitContext, func(snapshot coordinator.Snapshot) bool {
+			return !slices.Equal(suspects, snapshot.View.ListSuspectObjects())
+		})
+		cancel()
+		suspects = u.coordinator.Snapshot().View.ListSuspectObjects()
 	}
 }
 

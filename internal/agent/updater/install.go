@@ -301,7 +301,7 @@ func (i *installation) decodePlan(ctx context.Context, source *transfer.Transfer
 	if err != nil {
 		return err
 	}
-	if err := i.store.EnsureFreeSpace(ctx, source.Plan().OutputSize); err != nil {
+	if err := i.store.EnsureFreeSpace(ctx, source.Plan().OutputSize+update.SiblingSize()); err != nil {
 		return err
 	}
 	i.publishRequest("", nil)
