@@ -68,7 +68,7 @@ func (e *encoder) expandInputs(ctx context.Context, inputs []*input) (isExpanded
 		expansion, err := e.expandInput(ctx, current, maxSize)
 		if err != nil {
 			e.recordFallback(fmt.Errorf("expand object %s: %w", current.Target.Digest, err))
-		} else if expansion != nil && len(expansion.Target)+len(current.target) <= DecoderMemory && isRecordWorthwhile(ctx, current, expansion) {
+		} else if expansion != nil && len(expansion.Target)+len(current.target) <= DecoderMemory && isRecordSizeAcceptable(ctx, current, expansion) {
 			current.expansion, isExpanded = expansion, true
 			e.expansionBudget -= max(len(expansion.Base), len(expansion.Target))
 		}
@@ -76,9 +76,9 @@ func (e *encoder) expandInputs(ctx context.Context, inputs []*input) (isExpanded
 	return isExpanded
 }
 
-// isRecordWorthwhile rejects an expansion whose record, which is large for an unknown compressor, exceeds the
+// isRecordSizeAcceptable rejects an expansion whose record, which is large for an unknown compressor, exceeds the
 // bytes that a delta of the compressed forms leaves unmatched.
-func isRecordWorthwhile(ctx context.Context, current *input, expansion *container.Expansion) bool {
+func isRecordSizeAcceptable(ctx context.Context, current *input, expansion *container.Expansion) bool {
 	const smallRecordDivisor = 50
 	if len(expansion.Record) <= len(current.target)/smallRecordDivisor {
 		return true

@@ -31,7 +31,7 @@ func Decode(ctx context.Context, output io.Writer, input io.Reader, spec Spec, s
 	memory := &reservation{budget: decoderBudget, input: input}
 	writer := &itemWriter{output: errorRecorder{Writer: output}, items: spec.Items}
 	writer.copyItem = func(item Item) error { return copyBase(ctx, &writer.output, source, item.Base) }
-	d := decoder{source, memory.acquire, spoolDirectory}
+	d := decoder{source, memory.acquireMemory, spoolDirectory}
 	switch err := d.decodeBundle(ctx, writer, memory, spec); {
 	case err == nil:
 		return nil
@@ -55,7 +55,7 @@ func (d *decoder) decodeBundle(ctx context.Context, writer *itemWriter, memory *
 	}
 	for items := spec.listEncodedItems(); len(items) > 0; {
 		itemCount, err := d.decodeNextSection(ctx, writer, buffered, items)
-		memory.release()
+		memory.releaseMemory()
 		if err != nil {
 			return err
 		}

@@ -22,7 +22,7 @@ const (
 // maxHeaderTableSize limits the item headers of one section.
 const maxHeaderTableSize = 8 << 20
 
-// itemHeader says how to decode one item of a delta section.
+// itemHeader states how to decode one item of a delta section.
 type itemHeader struct {
 	flags int
 	// expandedBaseSize, expandedSize and record describe a container.Expansion.
@@ -74,7 +74,7 @@ func (e *encoder) encodeDelta(ctx context.Context, items run, level delta.Level)
 	payload, verification := &growingPayload{content: headers}, make(chan error)
 	go func() { verification <- e.verifyPayload(ctx, codec, payload, items) }()
 	defer func() {
-		result.codec, result.payload, result.isVerified = codec, payload.close(), true
+		result.codec, result.payload, result.isVerified = codec, payload.closePayload(), true
 		err = cmp.Or(err, <-verification)
 	}()
 	stream := delta.NewEncoder(level)
@@ -161,7 +161,7 @@ func (h itemHeader) measureDecoderMemory(stream *delta.Decoder, item Item) int64
 
 // measureBaseBuffer returns the size of the buffer that holds the expanded base and then the rebuilt target.
 func (h itemHeader) measureBaseBuffer(item Item) int64 {
-	return max(int64(h.expandedBaseSize), item.Target.Length+container.MaxOverhang)
+	return max(int64(h.expandedBaseSize), item.Target.Length+container.MaxTrailingBytes)
 }
 
 func (d *decoder) decodeDeltaItem(ctx context.Context, stream *delta.Decoder, item Item, header itemHeader, output io.Writer) error {

@@ -15,7 +15,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
-// ItemCost says how one item was encoded.
+// ItemCost states how one item was encoded.
 type ItemCost struct {
 	_     struct{} `cbor:",toarray"`
 	Codec Codec

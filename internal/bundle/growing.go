@@ -24,8 +24,8 @@ func (p *growingPayload) appendBytes(data []byte) {
 	p.changed.Broadcast()
 }
 
-// close returns the whole content.
-func (p *growingPayload) close() []byte {
+// closePayload returns the whole content.
+func (p *growingPayload) closePayload() []byte {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isClosed = true

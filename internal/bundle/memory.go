@@ -40,7 +40,7 @@ func checkDecoderMemory(_ context.Context, size int64) error {
 	return nil
 }
 
-func (r *reservation) acquire(ctx context.Context, size int64) error {
+func (r *reservation) acquireMemory(ctx context.Context, size int64) error {
 	if err := checkDecoderMemory(ctx, size); err != nil {
 		return err
 	}
@@ -51,8 +51,8 @@ func (r *reservation) acquire(ctx context.Context, size int64) error {
 	return nil
 }
 
-// release collects large buffers before another decoder may allocate. The runtime would let the heap double.
-func (r *reservation) release() {
+// releaseMemory collects large buffers before another decoder may allocate. The runtime would let the heap double.
+func (r *reservation) releaseMemory() {
 	size := r.size.Swap(0)
 	if size > zstdDecoderMemory {
 		runtime.GC()
@@ -61,7 +61,7 @@ func (r *reservation) release() {
 }
 
 func (r *reservation) Read(buffer []byte) (int, error) {
-	defer time.AfterFunc(inputStallTimeout, r.release).Stop()
+	defer time.AfterFunc(inputStallTimeout, r.releaseMemory).Stop()
 	count, err := r.input.Read(buffer)
 	if err != nil && !errors.Is(err, io.EOF) {
 		r.inputErr = err

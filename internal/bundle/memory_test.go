@@ -17,13 +17,13 @@ func TestDecoderWaitsForMemoryUntilItsHolderStalls(t *testing.T) {
 		defer writer.Close()
 		budget := semaphore.NewWeighted(DecoderMemory)
 		stalled, waiting := &reservation{budget: budget, input: input}, &reservation{budget: budget}
-		require.ErrorContains(t, stalled.acquire(t.Context(), DecoderMemory+1), "exceeds the limit")
-		require.NoError(t, stalled.acquire(t.Context(), DecoderMemory))
+		require.ErrorContains(t, stalled.acquireMemory(t.Context(), DecoderMemory+1), "exceeds the limit")
+		require.NoError(t, stalled.acquireMemory(t.Context(), DecoderMemory))
 		go func() { _, _ = io.Copy(io.Discard, stalled) }()
 		startTime := time.Now()
-		require.NoError(t, waiting.acquire(t.Context(), 1))
+		require.NoError(t, waiting.acquireMemory(t.Context(), 1))
 		require.Equal(t, inputStallTimeout, time.Since(startTime))
-		stalled.release()
+		stalled.releaseMemory()
 		require.False(t, budget.TryAcquire(DecoderMemory), "the stalled reservation was released twice")
 	})
 }

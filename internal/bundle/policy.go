@@ -20,9 +20,9 @@ const (
 	matchedTimePerByte = 200 * time.Nanosecond
 	// minTimeBudget is below one round trip of an uplink.
 	minTimeBudget = 100 * time.Millisecond
-	// strongLevelDivisor reduces the budget of the levels above delta.LevelFast. They save a few percent, and a
+	// highLevelDivisor reduces the budget of the levels above delta.LevelFast. They save a few percent, and a
 	// site may have to wait for encoding and verification as well as for decoding.
-	strongLevelDivisor = 4
+	highLevelDivisor = 4
 	// minMatchedDivisor gives the fraction of its content that a base must predict below EffortFull.
 	minMatchedDivisor = 8
 
@@ -133,7 +133,7 @@ func (e *encoder) selectLevel(selected selection) delta.Level {
 		return delta.LevelSparse
 	}
 	for level := delta.LevelBest; level > delta.LevelFast && e.effort == EffortFull; level-- {
-		if cost := selected.estimateCost(level); cost.Time <= selected.computeTimeBudget(cost, strongLevelDivisor) {
+		if cost := selected.estimateCost(level); cost.Time <= selected.computeTimeBudget(cost, highLevelDivisor) {
 			return level
 		}
 	}

@@ -62,7 +62,7 @@ func (b Base) Size() (size int64) {
 	return size
 }
 
-// Kind says how an item relates to its base.
+// Kind states how an item relates to its base.
 type Kind uint8
 
 const (

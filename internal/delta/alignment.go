@@ -75,7 +75,7 @@ func (a *Alignment) EstimateCost(level Level) (cost Cost) {
 			if len(block) >= minStoredSize && match.IsIncompressible(block) {
 				cost.IncompressibleBytes += len(block)
 			} else { // Long repeats are several times faster than other bytes.
-				literalBytes += min(len(block), 2*match.EstimateNovelBytes(block)+len(block)/8)
+				literalBytes += min(len(block), 2*match.EstimateLiteralBytes(block)+len(block)/8)
 			}
 		}
 		offset = m.TargetEnd()

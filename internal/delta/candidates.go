@@ -9,7 +9,7 @@ type candidates struct {
 	mask uint32
 }
 
-func (c *candidates) propose(predictor int, value uint32, isValid bool) {
+func (c *candidates) proposeValue(predictor int, value uint32, isValid bool) {
 	c.values[predictor] = value
 	c.mask |= arith.ToBit(isValid) << predictor
 }

@@ -82,23 +82,23 @@ func (f *fileCoder) findUnit(offset uint32) uint32 {
 
 func (f *fileCoder) proposeDifferences(old *fieldModel) {
 	proposals := &old.proposals
-	proposals.propose(differenceZero, 0, true)
+	proposals.proposeValue(differenceZero, 0, true)
 	scope := f.fileNumber<<10 + f.region.Type + uint32(old.label)<<2
 	old.keys = [...]uint32{arith.Hash(scope, old.value), arith.Hash(scope+1, old.value>>6), arith.Hash(scope+2, old.value>>12)}
 	for index, predictor := range [...]int{differenceExact, differenceNear, differenceFar} {
 		shift, found := f.findShift(old.keys[index])
-		proposals.propose(predictor, shift, found)
+		proposals.proposeValue(predictor, shift, found)
 	}
 	for _, predictor := range [...]int{differenceOrigin, differenceAddress, differenceRelative} {
 		difference, confidence, isValid := f.predictDifference(&old.field, predictor)
-		proposals.propose(predictor, difference, isValid)
+		proposals.proposeValue(predictor, difference, isValid)
 		old.confidence = old.confidence<<1 | confidence>>1
 	}
-	proposals.propose(differenceClass, old.class.difference, true)
-	proposals.propose(differenceLatest, f.fieldDifferences[0], true)
-	proposals.propose(differenceSecond, f.fieldDifferences[1], true)
-	proposals.propose(differenceRepeat, old.class.value-old.value, true)
-	proposals.propose(differenceStep, old.class.value+old.class.step-old.value, true)
+	proposals.proposeValue(differenceClass, old.class.difference, true)
+	proposals.proposeValue(differenceLatest, f.fieldDifferences[0], true)
+	proposals.proposeValue(differenceSecond, f.fieldDifferences[1], true)
+	proposals.proposeValue(differenceRepeat, old.class.value-old.value, true)
+	proposals.proposeValue(differenceStep, old.class.value+old.class.step-old.value, true)
 }
 
 func (f *fileCoder) recordDifference(class *fieldClass, difference uint32) {

@@ -234,12 +234,12 @@ func (f *fileCoder) chooseRangeLengths(remaining int) (copyLength, modelLength i
 
 // codeLength codes a length from 0 to limit. limit itself is cheap.
 func (f *fileCoder) codeLength(length, limit int, field uint32) int {
-	context := quantize(limit)<<2 | uint32(f.targetLayout.Architecture)
+	context := getBitLength(limit)<<2 | uint32(f.targetLayout.Architecture)
 	if f.codeControlFlag(length == limit, field, context) {
 		return limit
 	}
 	return f.codeCount(length, limit, field, context)
 }
 
-// quantize returns the bit length of value, which must not be negative.
-func quantize(value int) uint32 { return uint32(bits.Len(uint(value))) }
+// getBitLength returns the bit length of value, which must not be negative.
+func getBitLength(value int) uint32 { return uint32(bits.Len(uint(value))) }

@@ -25,8 +25,8 @@ type predictor struct {
 	misses uint8
 }
 
-// advance moves past size bytes.
-func (p *predictor) advance(size int, isCorrect bool) {
+// advanceLocation moves past size bytes.
+func (p *predictor) advanceLocation(size int, isCorrect bool) {
 	if p.location != 0 {
 		p.location += size
 		p.length = (p.length + size) * int(arith.ToBit(isCorrect))
@@ -39,7 +39,7 @@ func (p *predictor) getHintContext() uint8 {
 	if p.location == 0 {
 		return 0
 	}
-	return 1 + uint8(min(quantize(p.length), 6))<<2 + uint8(min(bits.OnesCount8(p.misses), 5)+1)/2
+	return 1 + uint8(min(getBitLength(p.length), 6))<<2 + uint8(min(bits.OnesCount8(p.misses), 5)+1)/2
 }
 
 // resolveLocation returns the buffer of location and the offset in it, which may be out of range.
@@ -57,7 +57,7 @@ type trace struct {
 	registers uint32
 }
 
-func (t *trace) append(instruction *executable.Instruction, hash uint32) {
+func (t *trace) appendInstruction(instruction *executable.Instruction, hash uint32) {
 	t.hashes[0], t.hashes[1], t.hashes[2] = hash, t.hashes[0], t.hashes[1]
 	t.opcodes = t.opcodes<<8 | uint64(instruction.Opcode&0xFF)
 	t.registers = t.registers<<8 | uint32(instruction.Bytes[instruction.ModRMOffset&15])
@@ -121,7 +121,7 @@ func (f *fileCoder) codeMatchedInstructions(end int) {
 		if aligned.Kind != executable.KindNone {
 			aligned.SetField(f.codeMatchedReference(field, &aligned, address))
 		}
-		f.append(&aligned, hash)
+		f.appendInstruction(&aligned, hash)
 		f.emitBytes(aligned.Bytes[:aligned.Length])
 	}
 }
@@ -132,14 +132,14 @@ func (f *fileCoder) codeInstructionFlag(isChanged bool, aligned *executable.Inst
 	instructionChanges, operandChanges := &f.changes[hash>>16], &f.changes[operand>>16]
 	remaining := f.current.TargetEnd() - f.offset
 	boundary := arith.ToBit(remaining < int(aligned.Length))
-	run, isExpected := quantize(f.unchangedCount), arith.ToBit(f.isMissExpected())
+	run, isExpected := getBitLength(f.unchangedCount), arith.ToBit(f.isMissExpected())
 	summary := uint32(*instructionChanges&3) | uint32(*operandChanges&1)<<2 | boundary<<3
-	if gate := f.findGate(flagInstruction, summary|run<<4|min(quantize(remaining)/2, 6)<<10|isExpected<<13); gate.IsRare(gatePeriod) {
+	if gate := f.findGate(flagInstruction, summary|run<<4|min(getBitLength(remaining)/2, 6)<<10|isExpected<<13); gate.IsRare(gatePeriod) {
 		isChanged = gate.Code(f.coder, isChanged)
 	} else {
 		recent, form := f.changeHistory, uint32(aligned.Opcode)<<8|uint32(aligned.Bytes[aligned.ModRMOffset&15])
 		isChanged = f.codeMatchedFlag(isChanged, flagInstruction+int(isExpected), summary|min(run/2, 3)<<4,
-			recent&0xFFF|boundary<<12|isExpected*(1+quantize(max(f.missEnd-f.offset-int(aligned.Length), 0)))<<13,
+			recent&0xFFF|boundary<<12|isExpected*(1+getBitLength(max(f.missEnd-f.offset-int(aligned.Length), 0)))<<13,
 			arith.Hash(hash, summary),
 			arith.Hash(form, uint32(f.offset>>9)+f.fileNumber<<20),
 			uint32(aligned.Opcode)|uint32(aligned.Length)<<10|recent&7<<14|boundary<<17,
@@ -147,7 +147,7 @@ func (f *fileCoder) codeInstructionFlag(isChanged bool, aligned *executable.Inst
 			f.findRenamedParts(aligned)|summary<<8|min(run, 6)<<12,
 			arith.Hash(hash, f.hashes[0]),
 			uint32(*instructionChanges)|uint32(*operandChanges&15)<<8|min(run, 3)<<12,
-			run|uint32(bits.OnesCount32(recent)+1)/2<<5|quantize(remaining)<<10|min(quantize(f.offset-int(f.current.TargetStart)), 5)<<16)
+			run|uint32(bits.OnesCount32(recent)+1)/2<<5|getBitLength(remaining)<<10|min(getBitLength(f.offset-int(f.current.TargetStart)), 5)<<16)
 		gate.Update(isChanged)
 		if !isChanged {
 			f.clearSubstitutions(aligned)
@@ -210,9 +210,9 @@ func (f *fileCoder) codeInstruction(address uint32, isMatched bool) {
 	hash := actual.Hash()
 	for index := range f.hintCount {
 		expected := &model.expected[index]
-		f.predictors[index].advance(int(expected.Length), expected.hash == hash)
+		f.predictors[index].advanceLocation(int(expected.Length), expected.hash == hash)
 	}
-	f.append(&actual, hash)
+	f.appendInstruction(&actual, hash)
 	f.emitBytes(actual.Bytes[:actual.Length])
 }
 

@@ -7,8 +7,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/delta/executable"
 )
 
-// refutedContext is the hint context of a prediction that is known to be wrong.
-const refutedContext = 31
+// mispredictedContext is the hint context of a prediction that is known to be wrong.
+const mispredictedContext = 31
 
 // Parts of an x86-64 instruction. An arm64 instruction has as many.
 const (
@@ -34,7 +34,7 @@ type instructionModel struct {
 	prefix, lastSymbol uint32
 	// misses has one bit for each hint that was wrong about one of those symbols.
 	misses uint8
-	// carry says whether the latest symbol is below or above the aligned one, and the sign of their difference.
+	// carry states whether the latest symbol is below or above the aligned one, and the sign of their difference.
 	carry uint32
 }
 
@@ -74,8 +74,8 @@ func (m *instructionModel) codeRepeat(actual *executable.Instruction) bool {
 	m.decodeTemplate(&template, expected.Bytes)
 	m.decodeTemplate(actual, actual.Bytes)
 	agreement := arith.ToBit(expected.hash == m.expected[predictorSecondary].hash)
-	if m.flags.Code(m.coder, actual.Bytes != template.Bytes, flagRepeat, agreement, quantize(length)<<1|agreement, expected.hash, arith.Hash(expected.hash, m.hashes[0])) {
-		m.expected[predictorPrimary].hintContext = refutedContext
+	if m.flags.Code(m.coder, actual.Bytes != template.Bytes, flagRepeat, agreement, getBitLength(length)<<1|agreement, expected.hash, arith.Hash(expected.hash, m.hashes[0])) {
+		m.expected[predictorPrimary].hintContext = mispredictedContext
 		return false
 	}
 	*actual = template
@@ -168,7 +168,7 @@ func (m *instructionModel) codeSymbol(symbol uint32, width, part, table int, ind
 		substitution = &m.carries[index&3][m.carry]
 	} else if part >= partDisplacement && m.isMatched { // The offsets in a stack frame or structure change equally.
 		last := uint8(m.lastDifferences)
-		context := (refutedContext - 2 + arith.ToBit(last == uint8(m.lastDifferences>>8))) | arith.ToBit(*substitution == 0)<<5
+		context := (mispredictedContext - 2 + arith.ToBit(last == uint8(m.lastDifferences>>8))) | arith.ToBit(*substitution == 0)<<5
 		m.hints[predictorSecondary] = arith.Hint{Symbol: (aligned + last) & (1<<width - 1), Context: uint8(context)}
 	}
 	contexts := [...]uint32{

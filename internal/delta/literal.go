@@ -24,7 +24,7 @@ type byteContext struct {
 	word, previousWord uint32
 }
 
-func (c *byteContext) append(value byte) {
+func (c *byteContext) appendByte(value byte) {
 	c.recent, c.older, c.oldest = c.recent<<8|uint64(value), c.older<<8|c.recent>>56, c.oldest<<8|c.older>>56
 	if value|0x20-'a' < 26 || value == '_' {
 		c.word = (c.word + uint32(value)) * 0x2F0B4C47
@@ -103,7 +103,7 @@ func (f *fileCoder) codeLiterals(end int) {
 		if primary.length >= longRepeatLength && primary.length%repeatGroupSize == 0 && end-f.offset >= repeatGroupSize &&
 			f.codeRepeatedGroup(primary, &context) {
 			for index := range f.hintCount {
-				predictors[index].advance(repeatGroupSize, index == predictorPrimary)
+				predictors[index].advanceLocation(repeatGroupSize, index == predictorPrimary)
 			}
 			continue
 		}
@@ -121,13 +121,13 @@ func (f *fileCoder) codeLiterals(end int) {
 		if primary.length < f.repeatLength {
 			value = f.codeLiteral(f.coder, f.peekByte(), &context, &hints)
 		} else if f.codeRepeatFlag(f.peekByte() != value, primary, uint32(context.recent), &hints) {
-			hints[predictorPrimary].Context = refutedContext
+			hints[predictorPrimary].Context = mispredictedContext
 			value = f.codeLiteral(f.coder, f.peekByte(), &context, &hints)
 		}
 		for index := range f.hintCount {
-			predictors[index].advance(1, hints[index].Symbol == value)
+			predictors[index].advanceLocation(1, hints[index].Symbol == value)
 		}
-		context.append(value)
+		context.appendByte(value)
 		f.emitByte(value)
 	}
 }
@@ -144,7 +144,7 @@ func (f *fileCoder) codeRepeatedGroup(primary *predictor, context *byteContext) 
 		}
 	}
 	isWrong := !f.coder.Decoding() && !bytes.HasPrefix(f.target[f.offset:], group[:])
-	if f.findGate(flagLongRepeat, quantize(primary.length)).Code(f.coder, isWrong) {
+	if f.findGate(flagLongRepeat, getBitLength(primary.length)).Code(f.coder, isWrong) {
 		return false
 	}
 	for _, value := range group {
@@ -156,7 +156,7 @@ func (f *fileCoder) codeRepeatedGroup(primary *predictor, context *byteContext) 
 // codeRepeatFlag codes whether the primary hint is wrong.
 func (f *fileCoder) codeRepeatFlag(isWrong bool, primary *predictor, recent uint32, hints *[arith.HintCount]arith.Hint) bool {
 	value, secondary := hints[predictorPrimary].Symbol, hints[predictorSecondary]
-	state, text := min(quantize(primary.length), 16)<<1|arith.ToBit(value == secondary.Symbol), recent<<8|uint32(value)
+	state, text := min(getBitLength(primary.length), 16)<<1|arith.ToBit(value == secondary.Symbol), recent<<8|uint32(value)
 	contexts := [...]uint32{
 		1<<31 | state | uint32(primary.misses)<<8 | uint32(secondary.Context)<<16,
 		text & 0xFFFF,
@@ -201,7 +201,7 @@ func (f *fileCoder) codeLiteral(coder *arith.Coder, value byte, c *byteContext, 
 		contexts[7] = uint32(c.oldest>>56) | uint32(c.older>>56)<<8 | recent&0xFF<<16
 		if f.isExecutable() && len(f.matches) > 0 { // The new bytes of a recompiled file are mostly varints.
 			index := 2 + 7*arith.ToBit(f.literalContexts == len(contexts))
-			contexts[index] = 1<<31 | quantize(int(recent&0xFF)) | quantize(int(recent>>8&0xFF))<<4 | quantize(int(recent>>16&0xFF))<<8
+			contexts[index] = 1<<31 | getBitLength(int(recent&0xFF)) | getBitLength(int(recent>>8&0xFF))<<4 | getBitLength(int(recent>>16&0xFF))<<8
 		}
 	}
 	return byte(f.symbols.Code(coder, uint32(value), 8, group, contexts[:f.literalContexts], hints[:f.hintCount]))

@@ -13,7 +13,7 @@ const (
 	minPrimingSize = primingBlockSize / 2
 )
 
-// Each unmatched byte pays for indexing this many bytes of the base.
+// Each unmatched byte allows indexing this many bytes of the base.
 const (
 	codeIndexFactor = 128
 	dataIndexFactor = 32
@@ -92,7 +92,7 @@ func (f *fileCoder) trainBytes(start, end int) {
 	context := f.loadBaseContext(start)
 	for _, value := range f.base[start:end] {
 		f.codeLiteral(nil, value, &context, new([arith.HintCount]arith.Hint))
-		context.append(value)
+		context.appendByte(value)
 	}
 }
 
@@ -106,6 +106,6 @@ func (f *fileCoder) indexInstructions(start, end int) {
 			f.recordOccurrence(secondary, offset)
 		}
 		f.baseLayout.Decode(&instruction, f.base[offset:], 0, 0)
-		preceding.append(&instruction, instruction.Hash())
+		preceding.appendInstruction(&instruction, instruction.Hash())
 	}
 }

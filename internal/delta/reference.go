@@ -51,11 +51,11 @@ func (f *fileCoder) codeMatchedReference(field uint32, aligned *executable.Instr
 		}
 		if found {
 			targets[predictor] = aligned.Target + shift
-			proposals.propose(predictor, aligned.EncodeTarget(targets[predictor], address), true)
+			proposals.proposeValue(predictor, aligned.EncodeTarget(targets[predictor], address), true)
 		}
 	}
 	targets[unchangedPredictor] = mapped
-	proposals.propose(unchangedPredictor, aligned.Field(), true)
+	proposals.proposeValue(unchangedPredictor, aligned.Field(), true)
 	if aligned.Kind == executable.KindPage { // The offset in the page is not known yet.
 		keys[2], keys[3] = keys[0], keys[0]
 	}
@@ -99,7 +99,7 @@ func (f *fileCoder) selectReference(field uint32, proposals *candidates, aligned
 		votes := proposals.findVotes(value)
 		state := votes | remaining<<5 | proposals.mask<<10 | confidence<<15
 		isWrong := value != field
-		activity := min(quantize(f.unchangedCount)/3, 3) | min(uint32(bits.OnesCount32(f.referenceMisses)), 3)<<2
+		activity := min(getBitLength(f.unchangedCount)/3, 3) | min(uint32(bits.OnesCount32(f.referenceMisses)), 3)<<2
 		activity |= arith.ToBit(f.isMissExpected()) << 4
 		if gate := f.findGate(flagReference, state|kind<<17|activity<<21); gate.IsRare(gatePeriod) {
 			isWrong = gate.Code(f.coder, isWrong)
@@ -111,7 +111,7 @@ func (f *fileCoder) selectReference(field uint32, proposals *candidates, aligned
 				state|f.referenceMisses&0x3F<<17,
 				arith.Hash(votes|f.fileNumber<<5, aligned.Target),
 				arith.Hash(votes|remaining<<5|f.fileNumber<<10, aligned.Target>>10),
-				votes|confidence<<5|kind<<7|quantize(int(uint32(max(change, -change))))<<11|remaining<<17)
+				votes|confidence<<5|kind<<7|getBitLength(int(uint32(max(change, -change))))<<11|remaining<<17)
 			gate.Update(isWrong)
 		}
 		if !isWrong {
@@ -143,13 +143,13 @@ func (m *instructionModel) codeUnmatchedReference(field uint32, actual *executab
 	for index := range m.expected {
 		if expected := &m.expected[index]; expected.Kind == actual.Kind && expected.FieldWidth == actual.FieldWidth {
 			isReachable := !isJump || actual.DecodeTarget(expected.Field(), address, 0) == expected.Target
-			proposals.propose(index, expected.Field(), isReachable)
-			proposals.propose(arith.HintCount+index, expected.originalField, isJump)
+			proposals.proposeValue(index, expected.Field(), isReachable)
+			proposals.proposeValue(arith.HintCount+index, expected.originalField, isJump)
 		}
 	}
 	for index, target := range m.jumpTargets {
 		value := actual.EncodeTarget(target, address)
-		proposals.propose(2*arith.HintCount+index, value, isJump && actual.DecodeTarget(value, address, 0) == target)
+		proposals.proposeValue(2*arith.HintCount+index, value, isJump && actual.DecodeTarget(value, address, 0) == target)
 	}
 	kind, votes := uint32(actual.Kind), uint32(0)
 	for remaining := proposals.mask; remaining != 0; remaining, votes = remaining&^votes, 0 {
@@ -164,7 +164,7 @@ func (m *instructionModel) codeUnmatchedReference(field uint32, actual *executab
 			arith.Hash(hash+uint32(predictor), m.hashes[0]),
 			arith.Hash(m.fileNumber, target),
 			arith.Hash(m.hashes[0], target),
-			uint32(predictor)|kind<<4|quantize(int(uint32(max(distance, -distance))))<<8|uint32(distance)>>31<<16|arith.ToBit(m.isMatched)<<17) {
+			uint32(predictor)|kind<<4|getBitLength(int(uint32(max(distance, -distance))))<<8|uint32(distance)>>31<<16|arith.ToBit(m.isMatched)<<17) {
 			field = value
 			break
 		}

@@ -13,8 +13,8 @@ const (
 	maxRunLength = 4 << 10
 	// The first wrong byte of a run is located to within missRange bytes.
 	missRange = 16
-	// A run starts at least minQuietLength bytes after the latest miss.
-	minQuietLength = 1024
+	// A run starts at least minMissDistance bytes after the latest miss.
+	minMissDistance = 1024
 	// runMargin bytes at the end of a match belong to no run, because changes are frequent there.
 	runMargin = 32
 	// A run includes the references whose targets the offset map translates with minRunConfidence.
@@ -40,14 +40,14 @@ func (f *fileCoder) recordMiss() { f.lastMiss, f.missEnd = f.offset, 0 }
 
 // canStartRun is the inlined precondition of codeRun.
 func (f *fileCoder) canStartRun() bool {
-	return f.offset >= max(f.lastMiss+minQuietLength, f.missEnd)
+	return f.offset >= max(f.lastMiss+minMissDistance, f.missEnd)
 }
 
 // codeRun codes a run that ends by end, and reports whether it advanced. predictRun appends to f.patches for the
 // base offsets from start up to at most limit, and returns the offset at which it stopped.
 func (f *fileCoder) codeRun(end int, context uint32, predictRun func(f *fileCoder, start, limit int) int) bool {
-	quietLength, start, objectOffset := f.offset-f.lastMiss, f.getBaseOffset(), f.objectOffset
-	maxLength := min(min(end, f.current.TargetEnd()-runMargin)-f.offset, quietLength, maxRunLength)
+	missDistance, start, objectOffset := f.offset-f.lastMiss, f.getBaseOffset(), f.objectOffset
+	maxLength := min(min(end, f.current.TargetEnd()-runMargin)-f.offset, missDistance, maxRunLength)
 	if maxLength < missRange {
 		return false
 	}
@@ -59,7 +59,7 @@ func (f *fileCoder) codeRun(end int, context uint32, predictRun func(f *fileCode
 	if !f.coder.Decoding() {
 		equalLength = match.CountEqual(run, f.target[f.offset:])
 	}
-	if f.findGate(flagRun, context+quantize(len(run))+quantize(quietLength)/2<<4).Code(f.coder, equalLength < len(run)) {
+	if f.findGate(flagRun, context+getBitLength(len(run))+getBitLength(missDistance)/2<<4).Code(f.coder, equalLength < len(run)) {
 		length := missRange * f.coder.CodeIndex(equalLength/missRange, (len(run)+missRange-1)/missRange)
 		f.missEnd, f.objectOffset = f.offset+min(length+missRange, len(run)), objectOffset
 		run = f.buildRun(start, predictRun(f, start, start+length))

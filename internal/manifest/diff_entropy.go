@@ -6,7 +6,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/delta/arith"
 )
 
-// These models never forget, unlike those for file content, so their cost converges to the entropy of a
+// These models never decay their counts, unlike those for file content, so their cost converges to the entropy of a
 // stationary source. Their constants are part of the wire format.
 
 const (

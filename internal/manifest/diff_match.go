@@ -121,7 +121,7 @@ func (s *referenceSearch) compareCandidate(index int, found bool) {
 
 func estimateCost(entry, reference *Entry) (cost int) {
 	if name, referenceName := entry.getName(), reference.getName(); name != referenceName {
-		// An equal mtime under another name is a coincidence that says nothing about the following entries.
+		// An equal mtime under another name is a coincidence that gives no information about the following entries.
 		prefixLength, suffixLength := countCommonAffixes(name, referenceName)
 		cost += nameCost + len(name) - prefixLength - suffixLength + modTimeCost
 	} else if !entry.ModTime.Equal(reference.ModTime) {

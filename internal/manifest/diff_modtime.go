@@ -7,7 +7,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/delta/arith"
 )
 
-// A diff has one arithmetic-coded stream of mtimes. For each entry, it says whether the mtime equals each of
+// A diff has one arithmetic-coded stream of mtimes. For each entry, it states whether the mtime equals each of
 // a few candidates in turn. If none does, a difference from an origin follows. All of it is part of the wire format.
 
 // modTimeClassCount counts one class for each Type, one for inserted entries and one for changed content.
@@ -120,7 +120,7 @@ func (m *modTimeModel) codeModTime(sample modTimeSample) timestamp {
 	}
 	candidates := [candidateCount]timestamp{
 		candidateReplaced: replacement, candidateUnchanged: sample.reference,
-		candidateRepeated: class.explicit, candidateShifted: sample.reference.add(class.shift),
+		candidateRepeated: class.explicit, candidateShifted: sample.reference.addOffset(class.shift),
 	}
 	if class.outcome = m.codeCandidate(class, &candidates, sample.actual); class.outcome < candidateCount {
 		sample.actual = candidates[class.outcome]
@@ -160,11 +160,11 @@ func (m *modTimeModel) codeExplicit(class *modTimeClass, sample modTimeSample) t
 	if class.hasExplicit {
 		origin = [originCount]timestamp{
 			originClass: class.explicit, originPrevious: m.previous,
-			originFixed: class.firstExplicit, originReference: sample.reference.add(class.firstShift),
+			originFixed: class.firstExplicit, originReference: sample.reference.addOffset(class.firstShift),
 		}[m.origin]
 	}
 	class.explicit = m.codeDifference(origin, sample.actual)
-	class.shift = class.explicit.subtract(sample.reference)
+	class.shift = class.explicit.computeDifference(sample.reference)
 	if !class.hasExplicit {
 		class.firstExplicit, class.firstShift, class.hasExplicit = class.explicit, class.shift, true
 	}
@@ -185,13 +185,13 @@ func (m *modTimeModel) codeDifference(origin, actual timestamp) timestamp {
 	model := &m.differences[unitIndex]
 	switch unitIndex {
 	case unitEqualNanoseconds:
-		return origin.add(timestamp{seconds: model.codeSigned(m.coder, seconds)})
+		return origin.addOffset(timestamp{seconds: model.codeSigned(m.coder, seconds)})
 	case unitRawNanoseconds:
 		whole := timestamp{seconds: origin.seconds + model.codeSigned(m.coder, seconds)}
-		return whole.add(timestamp{nanoseconds: int64(m.coder.CodeBits(uint32(actual.nanoseconds), bits.Len64(uint64(nanosecondsPerSecond))))})
+		return whole.addOffset(timestamp{nanoseconds: int64(m.coder.CodeBits(uint32(actual.nanoseconds), bits.Len64(uint64(nanosecondsPerSecond))))})
 	}
 	unit := modTimeUnits[unitIndex]
 	unitsPerSecond, originUnits := nanosecondsPerSecond/unit, origin.nanoseconds/unit
 	units := originUnits + model.codeSigned(m.coder, seconds*unitsPerSecond+actual.nanoseconds/unit-originUnits)
-	return timestamp{seconds: origin.seconds + units/unitsPerSecond - 1}.add(timestamp{nanoseconds: nanosecondsPerSecond + units%unitsPerSecond*unit})
+	return timestamp{seconds: origin.seconds + units/unitsPerSecond - 1}.addOffset(timestamp{nanoseconds: nanosecondsPerSecond + units%unitsPerSecond*unit})
 }

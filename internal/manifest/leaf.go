@@ -32,7 +32,7 @@ func writeAttributes(output *wire.Writer, entry *Entry) {
 }
 
 // readAttributes returns an entry with the fields that writeAttributes wrote. It shares the xattrs of
-// previous if they are equal, because some images label every file alike.
+// previous if they are equal, because some images label every file identically.
 func readAttributes(input *wire.Reader, previous *Entry) Entry {
 	readUint32 := func() uint32 { return uint32(input.ReadUnsigned(math.MaxUint32)) }
 	entry := Entry{Type: Type(input.ReadCount(int(TypeFIFO))), Mode: readUint32(), UID: readUint32(), GID: readUint32()}
@@ -126,7 +126,7 @@ func encodeModTimePage(entries []Entry) []byte {
 			runLength++
 		}
 		page.WriteCount(runLength - 1)
-		writeTimestamp(&page, current.subtract(previous))
+		writeTimestamp(&page, current.computeDifference(previous))
 		previous, entries = current, entries[runLength:]
 	}
 	return page
@@ -140,7 +140,7 @@ func readModTimes(body *wire.Reader, entries []Entry) []Entry {
 	var current timestamp
 	for body.Len() > 0 && len(entries) > 0 {
 		runLength := body.ReadCount(len(entries)-1) + 1
-		current = current.add(readTimestamp(body))
+		current = current.addOffset(readTimestamp(body))
 		for index := range runLength {
 			entries[index].ModTime = current.toTime()
 		}

@@ -20,13 +20,13 @@ func newTimestamp(value time.Time) timestamp {
 
 func (t timestamp) toTime() time.Time { return time.Unix(t.seconds, t.nanoseconds).UTC() }
 
-func (t timestamp) add(other timestamp) timestamp {
+func (t timestamp) addOffset(other timestamp) timestamp {
 	sum := t.nanoseconds + other.nanoseconds
 	return timestamp{t.seconds + other.seconds + sum/nanosecondsPerSecond, sum % nanosecondsPerSecond}
 }
 
-func (t timestamp) subtract(other timestamp) timestamp {
-	return t.add(timestamp{-other.seconds - 1, nanosecondsPerSecond - other.nanoseconds})
+func (t timestamp) computeDifference(other timestamp) timestamp {
+	return t.addOffset(timestamp{-other.seconds - 1, nanosecondsPerSecond - other.nanoseconds})
 }
 
 func writeTimestamp(output *wire.Writer, value timestamp) {

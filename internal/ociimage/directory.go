@@ -49,9 +49,9 @@ func (directoryLayer) getKey() object.Digest { return object.Digest{} }
 
 func (directoryLayer) getSize() int64 { return 0 }
 
-func (directoryLayer) verify(context.Context, Meter) error { return nil }
+func (directoryLayer) verifyContent(context.Context, Meter) error { return nil }
 
-func (d directoryLayer) scan(ctx context.Context, sink object.Sink, budget *metadataBudget, meter Meter) (*Listing, error) {
+func (d directoryLayer) scanEntries(ctx context.Context, sink object.Sink, budget *metadataBudget, meter Meter) (*Listing, error) {
 	listing, err := d.listChanges(ctx, budget)
 	if err != nil {
 		return nil, err

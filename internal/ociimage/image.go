@@ -58,10 +58,10 @@ type Layer interface {
 	getKey() object.Digest
 	// getSize returns the bytes that scan reports to its Meter, or zero if that is unknown.
 	getSize() int64
-	// scan lists the layer and puts the content of each non-empty file into sink.
-	scan(ctx context.Context, sink object.Sink, budget *metadataBudget, meter Meter) (*Listing, error)
-	// verify detects damage to a layer whose listing is cached.
-	verify(ctx context.Context, meter Meter) error
+	// scanEntries lists the layer and puts the content of each non-empty file into sink.
+	scanEntries(ctx context.Context, sink object.Sink, budget *metadataBudget, meter Meter) (*Listing, error)
+	// verifyContent detects damage to a layer whose listing is cached.
+	verifyContent(ctx context.Context, meter Meter) error
 	// readFiles visits the content of listing.Changes[index] for each of the ascending indexes.
 	readFiles(ctx context.Context, listing *Listing, indexes []int, visit FileVisitor) error
 }

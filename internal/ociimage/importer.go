@@ -132,7 +132,7 @@ func (i Importer) scanLayers(ctx context.Context, layers []*scannedLayer) error 
 func (i Importer) loadListing(ctx context.Context, layer Layer, budget *metadataBudget) (*Listing, error) {
 	key := layer.getKey()
 	if i.Cache == nil || key.IsZero() {
-		return layer.scan(ctx, i.Files, budget, i.Meter)
+		return layer.scanEntries(ctx, i.Files, budget, i.Meter)
 	}
 	if listing := i.Cache.GetListing(ctx, key); listing != nil {
 		for _, change := range listing.Changes {
@@ -140,9 +140,9 @@ func (i Importer) loadListing(ctx context.Context, layer Layer, budget *metadata
 				return nil, err
 			}
 		}
-		return listing, layer.verify(ctx, i.Meter)
+		return listing, layer.verifyContent(ctx, i.Meter)
 	}
-	listing, err := layer.scan(ctx, i.Files, budget, i.Meter)
+	listing, err := layer.scanEntries(ctx, i.Files, budget, i.Meter)
 	if err == nil {
 		i.Cache.PutListing(ctx, key, listing)
 	}

@@ -33,7 +33,7 @@ type BlobLayer struct {
 // ScanLayer lists layer and puts the content of each non-empty file into sink. It verifies the blob digest and
 // the diff ID, but only after sink has received the content.
 func ScanLayer(ctx context.Context, layer *BlobLayer, sink object.Sink) (*Listing, error) {
-	return layer.scan(ctx, sink, &metadataBudget{}, discardProgress)
+	return layer.scanEntries(ctx, sink, &metadataBudget{}, discardProgress)
 }
 
 // ScanStream is ScanLayer with LimitsExpansion, for a blob whose digests are not known yet. It returns the diff ID.
@@ -55,7 +55,7 @@ func (l *BlobLayer) getKey() object.Digest {
 
 func (l *BlobLayer) getSize() int64 { return l.Blob.Size }
 
-func (l *BlobLayer) scan(ctx context.Context, sink object.Sink, budget *metadataBudget, meter Meter) (*Listing, error) {
+func (l *BlobLayer) scanEntries(ctx context.Context, sink object.Sink, budget *metadataBudget, meter Meter) (*Listing, error) {
 	listing, actual, err := l.listArchive(ctx, sink, budget, meter)
 	switch {
 	case err != nil || actual == l.DiffID:
@@ -119,7 +119,7 @@ func (l *BlobLayer) isUncompressed() bool { return l.Blob.Digest == l.DiffID && 
 
 func (l *BlobLayer) getName() object.Digest { return cmp.Or(l.Blob.Digest, l.DiffID) }
 
-func (l *BlobLayer) verify(ctx context.Context, meter Meter) error {
+func (l *BlobLayer) verifyContent(ctx context.Context, meter Meter) error {
 	if l.IsRemote {
 		meter(l.Blob.Size)
 		return nil

@@ -154,7 +154,7 @@ func TestScanEnforcesLimits(t *testing.T) {
 	fullCount.entryCount.Store(maxChangeCount)
 	fullSize.size.Store(maxMetadataSize)
 	for expected, budget := range map[string]*metadataBudget{"layers exceed the limit": &fullCount, "xattrs exceed the limit": &fullSize} {
-		_, err := newMemoryLayer(nil, buildSampleArchive(t)).scan(t.Context(), hashingSink{}, budget, discardProgress)
+		_, err := newMemoryLayer(nil, buildSampleArchive(t)).scanEntries(t.Context(), hashingSink{}, budget, discardProgress)
 		require.ErrorContains(t, err, expected)
 	}
 	_, err := ScanLayer(t.Context(), newMemoryLayer(nil, oversized.Bytes()), hashingSink{})

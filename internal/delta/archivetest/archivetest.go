@@ -19,7 +19,7 @@ import (
 var isAddingGolden = flag.Bool("add-golden", false, "create the golden files that do not exist")
 
 // ReadGolden returns the file name of testdata. With -add-golden, create supplies a missing file.
-// An existing file is never replaced, because it stands for data that decoders must always accept.
+// An existing file is never replaced, because it represents data that decoders must always accept.
 func ReadGolden(t testing.TB, name string, create func() []byte) []byte {
 	t.Helper()
 	path := filepath.Join("testdata", name)

@@ -21,7 +21,7 @@ type Coder struct {
 	streamedSize  int
 }
 
-// streamChunkSize is small because one output byte can stand for kilobytes of input.
+// streamChunkSize is small because one output byte can represent kilobytes of input.
 const streamChunkSize = 64
 
 // StreamOutput makes an encoder pass its bytes to receive as they become final. receive must copy them.

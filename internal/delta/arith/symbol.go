@@ -169,12 +169,12 @@ func (m *SymbolModel) codeNibble(coder *Coder, g *symbolGroup, symbol, prefix ui
 			inputs.counters[index&15], state = &m.selected[index&15][(vote+4*ToBit(prefix == 1))&15], 3*state+vote
 		}
 		weights, bit := &g.stateWeights[state], symbol>>(remaining&7)&1
-		probability := inputs.predict(g, weights, m.inputCount)
+		probability := inputs.predictBit(g, weights, m.inputCount)
 		if coder != nil {
 			bit = coder.CodeBit(bit, probability)
 		}
 		if residual := int32(bit<<16) - int32(probability); uint32(residual+minResidual) >= 2*minResidual {
-			inputs.update(g, weights, m.inputCount, int64(residual)*m.rate, &counterSteps[bit&1])
+			inputs.updateModel(g, weights, m.inputCount, int64(residual)*m.rate, &counterSteps[bit&1])
 		}
 		node, prefix = node<<1|bit, prefix<<1|bit
 	}
@@ -186,7 +186,7 @@ type mixerInputs struct {
 	logits   [maxInputs]int64
 }
 
-func (m *mixerInputs) predict(g *symbolGroup, weights *[maxInputs]int32, count int) uint32 {
+func (m *mixerInputs) predictBit(g *symbolGroup, weights *[maxInputs]int32, count int) uint32 {
 	var sum int64
 	for index := range min(count, maxInputs) {
 		value := *m.counters[index]
@@ -198,7 +198,7 @@ func (m *mixerInputs) predict(g *symbolGroup, weights *[maxInputs]int32, count i
 }
 
 //go:noinline
-func (m *mixerInputs) update(g *symbolGroup, weights *[maxInputs]int32, count int, residual int64, steps *[16]counterStep) {
+func (m *mixerInputs) updateModel(g *symbolGroup, weights *[maxInputs]int32, count int, residual int64, steps *[16]counterStep) {
 	for index := range min(count, maxInputs) {
 		source, change := m.counters[index], int32((m.logits[index]*residual+1<<17)>>18)
 		value := int32(*source)

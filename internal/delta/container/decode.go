@@ -8,8 +8,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
-// MaxOverhang is the number of bytes that Rebuild may write beyond its result.
-const MaxOverhang = 1
+// MaxTrailingBytes is the number of bytes that Rebuild may write beyond its result.
+const MaxTrailingBytes = 1
 
 // Buffers is memory that decoding overwrites instead of allocating. A buffer may be nil or too small.
 type Buffers struct {
@@ -98,7 +98,7 @@ func (r *layoutReader) readBaseLayout(data []byte, inflater deflate.Inflater, de
 		}
 		for isComplete := false; !isComplete; isComplete = inflater.IsFinished || inflater.BitOffset >= found.endBit {
 			if err := inflater.ReadBlock(data, r.growthBudget+len(data)); err != nil {
-				r.record.SetError(fmt.Errorf("stream at offset %d: %w", found.start(), err))
+				r.record.SetError(fmt.Errorf("stream at offset %d: %w", found.getStartOffset(), err))
 				return result
 			}
 		}
@@ -106,10 +106,10 @@ func (r *layoutReader) readBaseLayout(data []byte, inflater deflate.Inflater, de
 			r.scratch, inflater.Plain = r.scratch[size:size], slices.Clip(inflater.Plain)
 		}
 		found.endBit, found.content.data = inflater.BitOffset, inflater.Plain
-		if r.chargeStream(found.size(), len(inflater.Plain)) && isNested {
+		if r.chargeStream(found.getSize(), len(inflater.Plain)) && isNested {
 			found.content = r.readBaseLayout(inflater.Plain, deflate.Inflater{}, depth+1)
 		}
-		result.streams, position, inflater = append(result.streams, found), found.end(), deflate.Inflater{}
+		result.streams, position, inflater = append(result.streams, found), found.getEndOffset(), deflate.Inflater{}
 	}
 	return result
 }
@@ -122,8 +122,8 @@ func (b Buffers) Rebuild(expanded, record []byte, size, maxSize int) ([]byte, er
 		return nil, fmt.Errorf("rebuild target: size %d, expanded size %d and limit %d are not ascending", size, len(expanded), maxSize)
 	}
 	_, reader := splitRecord(record, len(expanded)-size)
-	historySize, hasOverhang := readCountAndFlag(reader.record, len(expanded))
-	fullSize := size + packFlag(0, hasOverhang)
+	historySize, hasTrailingByte := readCountAndFlag(reader.record, len(expanded))
+	fullSize := size + packFlag(0, hasTrailingByte)
 	data := reader.rebuildLayout(ensureCapacity(b.Result, fullSize), expanded, historySize, fullSize, 0)
 	if len(data) != fullSize {
 		reader.record.SetError(fmt.Errorf("expected size %d, actual size %d", fullSize, len(data)))

@@ -39,8 +39,8 @@ type side struct {
 // would not change target. It depends only on the arguments.
 func Expand(base, target Input, maxSize int) (*Expansion, error) {
 	// A range that ends within a stream shares the last byte of its last block with the next range.
-	hasOverhang := target.Index.findLookback(target.Offset+target.Length) > 0
-	if hasOverhang {
+	hasTrailingByte := target.Index.findLookback(target.Offset+target.Length) > 0
+	if hasTrailingByte {
 		target.Length++
 	}
 	if max(base.Length, target.Length) > int64(maxSize) {
@@ -65,7 +65,7 @@ func Expand(base, target Input, maxSize int) (*Expansion, error) {
 	baseRecord.WriteUnsigned(lookback)
 	baseSide.root.writeLayout(&baseRecord, false)
 	record.WriteString(string(baseRecord))
-	record.WriteCount(packFlag(targetSide.root.getHistorySize(), hasOverhang))
+	record.WriteCount(packFlag(targetSide.root.getHistorySize(), hasTrailingByte))
 	targetSide.root.writeLayout(&record, true)
 	result.Record = record
 	parallel.RunTasks(func() { result.Base = baseSide.root.expandInPlace() }, func() { result.Target = targetSide.root.expandInPlace() })
@@ -131,7 +131,7 @@ func selectStreams(base, target *side) (decodeTime time.Duration) {
 // computeRecord sets s.record and reports whether it is small enough for expansion to save bytes. Without
 // a base, the only gain is that of a stronger compressor.
 func (s *stream) computeRecord(analyzer *deflate.Analyzer, data []byte, hasBase bool) bool {
-	maxRecordSize := s.size() / 8
+	maxRecordSize := s.getSize() / 8
 	if hasBase {
 		maxRecordSize *= 8
 	}
@@ -144,11 +144,13 @@ func (s *stream) computeRecord(analyzer *deflate.Analyzer, data []byte, hasBase 
 // unchanged, because the delta codec needs it to find the references in .debug_info.
 func (s *stream) isAbbreviationTable(data []byte) bool {
 	start, end := executable.LocateSection(data, ".debug_abbrev")
-	return start != end && int(start)+elfStreamPrefixSize == s.start()
+	return start != end && int(start)+elfStreamPrefixSize == s.getStartOffset()
 }
 
 // computeHash identifies the compressed bytes of s. A collision only leaves a stream unexpanded.
-func (s *stream) computeHash(data []byte) uint64 { return xxhash.Sum64(data[s.start():s.end()]) }
+func (s *stream) computeHash(data []byte) uint64 {
+	return xxhash.Sum64(data[s.getStartOffset():s.getEndOffset()])
+}
 
 func (s *side) hashStreams() map[uint64]bool {
 	hashes := map[uint64]bool{}

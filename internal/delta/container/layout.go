@@ -74,9 +74,9 @@ type stream struct {
 	record []byte
 }
 
-func (s *stream) start() int { return s.startBit / 8 }
-func (s *stream) end() int   { return (s.endBit + 7) / 8 }
-func (s *stream) size() int  { return s.end() - s.start() }
+func (s *stream) getStartOffset() int { return s.startBit / 8 }
+func (s *stream) getEndOffset() int   { return (s.endBit + 7) / 8 }
+func (s *stream) getSize() int        { return s.getEndOffset() - s.getStartOffset() }
 
 // layout is a file range, or the plain bytes of a stream, with the streams in it that are expanded.
 type layout struct {
@@ -89,7 +89,7 @@ type layout struct {
 func (l *layout) measureExpandedSize() int {
 	size := len(l.data)
 	for index := range l.streams {
-		size += l.streams[index].content.measureExpandedSize() - l.streams[index].size()
+		size += l.streams[index].content.measureExpandedSize() - l.streams[index].getSize()
 	}
 	return size
 }
@@ -107,10 +107,10 @@ func (l *layout) expandInPlace() []byte {
 	output = output[:position]
 	for index := len(l.streams) - 1; index >= 0; index-- {
 		current := &l.streams[index]
-		for _, part := range [][]byte{remaining[current.end():], current.content.expandInPlace()} {
+		for _, part := range [][]byte{remaining[current.getEndOffset():], current.content.expandInPlace()} {
 			position -= copy(output[position-len(part):], part)
 		}
-		remaining = remaining[:current.start()]
+		remaining = remaining[:current.getStartOffset()]
 	}
 	copy(output, remaining)
 	return output
@@ -120,7 +120,7 @@ func (l *layout) listSpans() []span {
 	spans := make([]span, len(l.streams))
 	for index := range l.streams {
 		current := &l.streams[index]
-		spans[index] = newSpan(current.framing, current.start(), current.end(), current.content.data, current.content.measureExpandedSize())
+		spans[index] = newSpan(current.framing, current.getStartOffset(), current.getEndOffset(), current.content.data, current.content.measureExpandedSize())
 	}
 	return spans
 }
@@ -132,7 +132,7 @@ func (l *layout) writeLayout(record *wire.Writer, isTarget bool) {
 	for index := range l.streams {
 		current := &l.streams[index]
 		isNested := current.content.isMasked || len(current.content.streams) > 0
-		record.WriteCount(current.start() - position)
+		record.WriteCount(current.getStartOffset() - position)
 		record.WriteCount(packFlag(int(current.framing), isNested))
 		if isTarget {
 			record.WriteCount(current.content.measureExpandedSize())
@@ -143,7 +143,7 @@ func (l *layout) writeLayout(record *wire.Writer, isTarget bool) {
 		if isNested {
 			current.content.writeLayout(record, isTarget)
 		}
-		position = current.end()
+		position = current.getEndOffset()
 	}
 }
 

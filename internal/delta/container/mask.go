@@ -78,15 +78,15 @@ func hasSignature(data []byte, offset int, signature string) bool {
 	return offset >= 0 && offset+len(signature) <= len(data) && string(data[offset:offset+len(signature)]) == signature
 }
 
-func load16(data []byte, offset int) int    { return int(binary.LittleEndian.Uint16(data[offset:])) }
-func load32(data []byte, offset int) uint32 { return binary.LittleEndian.Uint32(data[offset:]) }
+func loadUint16(data []byte, offset int) int    { return int(binary.LittleEndian.Uint16(data[offset:])) }
+func loadUint32(data []byte, offset int) uint32 { return binary.LittleEndian.Uint32(data[offset:]) }
 
 // maskField XORs the 32-bit field at offset, if it exists, with predicted and returns its unmasked value.
 func (m masker) maskField(offset int, predicted uint32) uint32 {
 	if offset+4 > len(m.data) {
 		return 0
 	}
-	value := load32(m.data, offset)
+	value := loadUint32(m.data, offset)
 	if binary.LittleEndian.PutUint32(m.data[offset:], value^predicted); m.isInverse {
 		return value ^ predicted
 	}
@@ -124,8 +124,8 @@ func findZipDirectory(data []byte) (start, end, origin int, exists bool) {
 	if end = searchStart + index; index < 0 || end+zipEndSize > len(data) {
 		return 0, 0, 0, false
 	}
-	start = end - int(load32(data, end+12))
-	return start, end, start - int(load32(data, end+16)), hasSignature(data, start, zipEntrySignature)
+	start = end - int(loadUint32(data, end+12))
+	return start, end, start - int(loadUint32(data, end+16)), hasSignature(data, start, zipEntrySignature)
 }
 
 // maskZipDirectory predicts each entry of the central directory from its member, and each member's offset
@@ -133,15 +133,15 @@ func findZipDirectory(data []byte) (start, end, origin int, exists bool) {
 func (m masker) maskZipDirectory() {
 	start, end, origin, exists := findZipDirectory(m.data)
 	memberEnd, modTime := 0, uint32(0)
-	for entry := start; exists && entry+zipEntrySize <= end; entry += zipEntrySize + load16(m.data, entry+28) + load16(m.data, entry+30) + load16(m.data, entry+32) {
+	for entry := start; exists && entry+zipEntrySize <= end; entry += zipEntrySize + loadUint16(m.data, entry+28) + loadUint16(m.data, entry+30) + loadUint16(m.data, entry+32) {
 		local := origin + int(m.maskField(entry+42, uint32(memberEnd-origin)))
 		if local < memberEnd || local+zipLocalSize > start {
 			continue
 		}
 		modTime = m.maskField(local+10, modTime)
 		m.maskField(entry+12, modTime)
-		fields, contentStart := local+14, min(local+zipLocalSize+load16(m.data, local+26)+load16(m.data, local+28), start)
-		if memberEnd = contentStart + int(load32(m.data, fields+4)); hasZipDescriptor(m.data[local:]) {
+		fields, contentStart := local+14, min(local+zipLocalSize+loadUint16(m.data, local+26)+loadUint16(m.data, local+28), start)
+		if memberEnd = contentStart + int(loadUint32(m.data, fields+4)); hasZipDescriptor(m.data[local:]) {
 			size := bytes.Index(m.data[contentStart:start], []byte(zipDescriptorSignature))
 			if size < 0 {
 				return
@@ -149,7 +149,7 @@ func (m masker) maskZipDirectory() {
 			fields, memberEnd = contentStart+size+len(zipDescriptorSignature), contentStart+size+zipDescriptorSize
 		}
 		for offset := 0; offset < 12; offset += 4 {
-			m.maskField(entry+16+offset, load32(m.data, fields+offset))
+			m.maskField(entry+16+offset, loadUint32(m.data, fields+offset))
 		}
 	}
 }
@@ -185,10 +185,10 @@ func (m masker) moveELFSections(spans []span) {
 		tableOffset = binary.LittleEndian.Uint64(m.data[tableOffsetField:])
 	}
 	table := m.data[min(tableOffset, uint64(len(m.data))):]
-	for index := range min(load16(m.data, sectionCountField), len(table)/elfSectionHeaderSize) {
+	for index := range min(loadUint16(m.data, sectionCountField), len(table)/elfSectionHeaderSize) {
 		header := table[index*elfSectionHeaderSize:]
 		if move := moveOffset(header[offsetField:], moves); move != nil {
-			binary.LittleEndian.PutUint32(header[flagsField:], load32(header, flagsField)^elfCompressedFlag)
+			binary.LittleEndian.PutUint32(header[flagsField:], loadUint32(header, flagsField)^elfCompressedFlag)
 			binary.LittleEndian.PutUint64(header[sizeField:], uint64(move.newSize))
 		}
 	}

@@ -43,10 +43,10 @@ func measureHeader(data []byte) (int, framing) {
 		return 2, framingZlib
 	case data[0] == 0x1f && data[2] == deflateMethod:
 		return measureGzipHeader(data), framingGzip
-	case !hasSignature(data, 0, zipLocalSignature) || load16(data, 8) != deflateMethod:
+	case !hasSignature(data, 0, zipLocalSignature) || loadUint16(data, 8) != deflateMethod:
 		return 0, framingPartial
 	}
-	size := zipLocalSize + load16(data, 26) + load16(data, 28)
+	size := zipLocalSize + loadUint16(data, 26) + loadUint16(data, 28)
 	if hasZipDescriptor(data) {
 		return size, framingZipDescriptor
 	}
@@ -57,7 +57,7 @@ func measureGzipHeader(data []byte) int {
 	const hasChecksum, hasExtra, hasName, hasComment = 2, 4, 8, 16
 	flags, size := data[3], 10
 	if flags&hasExtra != 0 {
-		size += 2 + load16(data, size)
+		size += 2 + loadUint16(data, size)
 	}
 	for _, flag := range []byte{hasName, hasComment} {
 		if flags&flag != 0 && size < len(data) {
@@ -83,9 +83,9 @@ func newSearcher(dataSize, maxSize int) searcher {
 	return searcher{growthBudget: maxSize - dataSize, discardBudget: 3 * maxSize}
 }
 
-// chargeStream deducts found from the budgets if sign is 1, and refunds it if sign is -1.
+// chargeStream deducts found from the budgets if sign is 1, and adds it back if sign is -1.
 func (s *searcher) chargeStream(found *stream, sign int) {
-	s.growthBudget -= sign * (len(found.content.data) - found.size())
+	s.growthBudget -= sign * (len(found.content.data) - found.getSize())
 	s.streamCount += sign
 }
 
@@ -94,7 +94,7 @@ func (s *searcher) findStreams(parent *layout) {
 	position, isELF := 0, hasSignature(parent.data, 0, elfSignature)
 	for s.discardBudget > 0 && s.streamCount < maxStreamCount {
 		if count := len(parent.streams); count > 0 {
-			position = max(position, parent.streams[count-1].end())
+			position = max(position, parent.streams[count-1].getEndOffset())
 		}
 		headerStart, streamStart, streamFraming := findHeader(parent.data, position, len(parent.data))
 		if headerStart == len(parent.data) {
@@ -122,7 +122,7 @@ func (s *searcher) addStream(parent *layout, inflater deflate.Inflater, streamFr
 	}
 	s.discardBudget -= inflater.DiscardedSize
 	s.chargeStream(&found, 1)
-	if size := found.size(); size < minSize || size > len(inflater.Plain) || errors.Is(err, deflate.ErrTooLarge) || s.growthBudget < 0 {
+	if size := found.getSize(); size < minSize || size > len(inflater.Plain) || errors.Is(err, deflate.ErrTooLarge) || s.growthBudget < 0 {
 		s.chargeStream(&found, -1)
 		s.discardBudget -= size + len(inflater.Plain)
 		return

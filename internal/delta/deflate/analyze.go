@@ -136,7 +136,7 @@ func (f *fragment) compareTokens(modelID int, tables *hashTables, maxTokenCount,
 				return errorCount, tokenCount
 			}
 			predictor.acceptToken(position, actual)
-			position += actual.plainSize()
+			position += actual.getPlainSize()
 		}
 	}
 	return errorCount, tokenCount
@@ -173,7 +173,7 @@ func (f *fragment) describeBlocks(record *wire.Writer) {
 			style = current.describeHeader(&fields, f.Plain[current.start:current.end], style)
 			descriptor.style = style
 		}
-		*record = append(append(*record, descriptor.encode()), fields...)
+		*record = append(append(*record, descriptor.encodeByte()), fields...)
 	}
 }
 

@@ -112,10 +112,10 @@ func TestModelsAndHeaderStylesAreFrozen(t *testing.T) {
 		record.WriteCount(modelID << recordFlagCount)
 		descriptor := blockDescriptor{blockType: blockDynamic, hasMatches: true, sizeRule: sizeExplicitTokenCount}
 		for descriptor.style = range predictedStyleCount {
-			record = append(record, descriptor.encode())
+			record = append(record, descriptor.encodeByte())
 			record.WriteCount(30_000)
 		}
-		record = append(record, blockDescriptor{blockType: blockFixed, isFinal: true}.encode())
+		record = append(record, blockDescriptor{blockType: blockFixed, isFinal: true}.encodeByte())
 		stream, err := Rebuild(nil, mixedPlain, 0, record, testMaxSize)
 		require.NoError(t, err)
 		plain, err := io.ReadAll(flate.NewReader(bytes.NewReader(stream)))

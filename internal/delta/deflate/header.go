@@ -134,7 +134,7 @@ func countSymbols(tokens []token, plain []byte) (literals [literalSymbolCount]in
 		distanceSymbol, _, _ := current.splitDistance()
 		literals[lengthSymbol]++
 		distances[distanceSymbol]++
-		position += current.length()
+		position += current.getLength()
 	}
 	literals[endOfBlockSymbol] = 1
 	return literals, distances

@@ -155,10 +155,10 @@ func (b *block) readTokens(input *bitReader, decoder *blockDecoder, runs *runDec
 			return plain, nil
 		default:
 			current = decoder.readMatch(input, symbol, pending>>(entry&15))
-			if current == literalToken || current.distance() > len(plain) {
+			if current == literalToken || current.getDistance() > len(plain) {
 				return plain, ErrInvalid
 			}
-			plain = appendMatch(plain, current.length(), current.distance())
+			plain = appendMatch(plain, current.getLength(), current.getDistance())
 		}
 		if b.tokens != nil {
 			b.tokens = append(b.tokens, current)
@@ -200,7 +200,7 @@ func appendMatch(plain []byte, length, distance int) []byte {
 	plain = plain[:end+8]
 	if distance >= 8 {
 		for position := start; position < end; position += 8 {
-			binary.LittleEndian.PutUint64(plain[position:], load64(plain, position-distance))
+			binary.LittleEndian.PutUint64(plain[position:], loadUint64(plain, position-distance))
 		}
 	} else {
 		for position := start; position < end; {

@@ -38,11 +38,11 @@ var models = slices.Concat(
 func skipBytes(p predictor, position, end int) {
 	for position < end {
 		predicted := p.predictToken(position)
-		if position+predicted.length() > end {
+		if position+predicted.getLength() > end {
 			predicted = literalToken
 		}
 		p.acceptToken(position, predicted)
-		position += predicted.plainSize()
+		position += predicted.getPlainSize()
 	}
 }
 

@@ -109,8 +109,8 @@ func (p *chainPredictor) predictToken(position int) token {
 		match = p.findMatch(position, minMatchLength-1)
 	}
 	p.deferred = literalToken
-	if match != literalToken && match.length() < p.lazyLength {
-		if p.deferred = p.findMatch(position+1, match.length()); p.deferred != literalToken {
+	if match != literalToken && match.getLength() < p.lazyLength {
+		if p.deferred = p.findMatch(position+1, match.getLength()); p.deferred != literalToken {
 			return literalToken
 		}
 	}
@@ -121,8 +121,8 @@ func (p *chainPredictor) acceptToken(position int, actual token) {
 	if actual != literalToken {
 		p.deferred = literalToken
 	}
-	if actual.length() > p.maxInsertLength {
-		end := position + actual.length()
+	if actual.getLength() > p.maxInsertLength {
+		end := position + actual.getLength()
 		if p.hash == hashZlibNG && p.maxInsertLength > 0 {
 			end-- // zlib-ng inserts the last position of a long match.
 		}
@@ -164,7 +164,7 @@ func (p *chainPredictor) findMatch(position, minLength int) token {
 }
 
 func dropDistantMatch(match token, shortLength int) token {
-	if match.length() == shortLength && match.distance() > maxShortMatchDistance {
+	if match.getLength() == shortLength && match.getDistance() > maxShortMatchDistance {
 		return literalToken
 	}
 	return match
@@ -175,7 +175,7 @@ func (p *chainPredictor) searchChain(position, lowest, bestLength, candidateCoun
 	plain, tables := p.plain, p.tables
 	end := min(position+maxMatchLength, len(plain))
 	for candidate := tables.getPrevious(position); candidate >= lowest && position+bestLength < end; candidate = tables.getPrevious(candidate) {
-		candidate, candidateCount = tables.findSuffix(plain[bestLength-1:], load16(plain, position+bestLength-1), candidate, lowest, candidateCount)
+		candidate, candidateCount = tables.findSuffix(plain[bestLength-1:], loadUint16(plain, position+bestLength-1), candidate, lowest, candidateCount)
 		if candidateCount < 0 {
 			break
 		}
@@ -195,7 +195,7 @@ func (p *chainPredictor) searchChain(position, lowest, bestLength, candidateCoun
 //go:noinline
 func (t *hashTables) findSuffix(shifted []byte, suffix uint16, candidate, lowest, candidateCount int) (int, int) {
 	for ; candidate >= lowest; candidate = t.getPrevious(candidate) {
-		if candidateCount--; candidateCount < 0 || load16(shifted, candidate) == suffix {
+		if candidateCount--; candidateCount < 0 || loadUint16(shifted, candidate) == suffix {
 			return candidate, candidateCount
 		}
 	}

@@ -34,7 +34,7 @@ func (p *goFastPredictor) startBlock(position int) {
 func hashGoFast(word uint32) uint32 { return word * 0x1e35a7bd >> 18 }
 
 func (p *goFastPredictor) replaceHead(position int) int {
-	return p.tables.replaceHead(hashGoFast(load32(p.plain, position)), position)
+	return p.tables.replaceHead(hashGoFast(loadUint32(p.plain, position)), position)
 }
 
 func (p *goFastPredictor) predictToken(position int) token {
@@ -52,7 +52,7 @@ func (p *goFastPredictor) predictToken(position int) token {
 		p.replaceHead(position - 1)
 	}
 	candidate := p.replaceHead(position)
-	if position-candidate > windowSize || load32(p.plain, candidate) != load32(p.plain, position) {
+	if position-candidate > windowSize || loadUint32(p.plain, candidate) != loadUint32(p.plain, position) {
 		return literalToken
 	}
 	return newMatch(4+measureMatch(p.plain, candidate+4, position+4, min(position+maxMatchLength, p.chunkEnd)), position-candidate)
@@ -60,7 +60,7 @@ func (p *goFastPredictor) predictToken(position int) token {
 
 func (p *goFastPredictor) acceptToken(position int, actual token) {
 	if actual != literalToken {
-		p.probe = position + actual.length()
+		p.probe = position + actual.getLength()
 		p.searchStart = p.probe + 1
 	}
 }
@@ -76,12 +76,12 @@ func (p *goFastPredictor) appendChunk(tokens []token, position int) []token {
 			return tokens[:count+len(plain)-position]
 		}
 		if probe < searchStart {
-			heads[hashGoFast(load32(plain, probe-1))] = int32(probe - 1 + positionBias)
+			heads[hashGoFast(loadUint32(plain, probe-1))] = int32(probe - 1 + positionBias)
 		}
-		word := load32(plain, probe)
+		word := loadUint32(plain, probe)
 		head := &heads[hashGoFast(word)]
 		candidate := int(*head) - positionBias
-		if *head = int32(probe + positionBias); probe-candidate > windowSize || load32(plain, candidate) != word {
+		if *head = int32(probe + positionBias); probe-candidate > windowSize || loadUint32(plain, candidate) != word {
 			probe = next
 			continue
 		}

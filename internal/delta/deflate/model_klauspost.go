@@ -17,7 +17,7 @@ const (
 // longMatch is a match of any length. An empty one marks the end of a run of literals.
 type longMatch struct{ start, end, distance int }
 
-func (m longMatch) length() int { return m.end - m.start }
+func (m longMatch) getLength() int { return m.end - m.start }
 
 type klauspostPredictor struct {
 	klauspostModel
@@ -62,13 +62,13 @@ func (p *klauspostPredictor) predictToken(position int) token {
 
 func (p *klauspostPredictor) acceptToken(position int, actual token) {
 	if actual != p.predicted && actual != literalToken {
-		p.match, p.nextProbe = p.extendForward(position-actual.distance(), position, p.chunkEnd), position
+		p.match, p.nextProbe = p.extendForward(position-actual.getDistance(), position, p.chunkEnd), position
 	}
 }
 
 // findMatch returns the next match at or after literalStart, which is where p.match ends.
 func (p *klauspostPredictor) findMatch(literalStart int) (match longMatch) {
-	probe, isAfterMatch := literalStart, p.match.length() > 0
+	probe, isAfterMatch := literalStart, p.match.getLength() > 0
 	if isAfterMatch {
 		probe = max(probe, p.nextProbe+1)
 	}
@@ -78,11 +78,11 @@ func (p *klauspostPredictor) findMatch(literalStart int) (match longMatch) {
 		match = p.searchLevel1(literalStart, probe, isAfterMatch)
 	default:
 		if isAfterMatch {
-			p.indexMatch(probe-p.match.length(), probe)
+			p.indexMatch(probe-p.match.getLength(), probe)
 		}
 		match = p.improveMatch(p.searchLevel5(literalStart, probe))
 	}
-	if match.length() == 0 {
+	if match.getLength() == 0 {
 		return longMatch{p.chunkEnd, p.chunkEnd, 0}
 	}
 	for match.start > max(literalStart, match.distance) && p.plain[match.start-1] == p.plain[match.start-1-match.distance] {
@@ -97,14 +97,14 @@ func (p *klauspostPredictor) extendForward(source, position, end int) longMatch 
 
 // checkCandidate returns the match of source at position, of 4 to maxLength bytes, or an empty one.
 func (p *klauspostPredictor) checkCandidate(source, position, maxLength int) longMatch {
-	if source >= position || position-source >= windowSize || source < 0 || load32(p.plain, source) != load32(p.plain, position) {
+	if source >= position || position-source >= windowSize || source < 0 || loadUint32(p.plain, source) != loadUint32(p.plain, position) {
 		return longMatch{}
 	}
 	return p.extendForward(source, position, min(position+maxLength, p.chunkEnd))
 }
 
 func (p *klauspostPredictor) hashFiveBytes(position int) uint32 {
-	return uint32(load64(p.plain, position) << 24 * 889523592379 >> 49)
+	return uint32(loadUint64(p.plain, position) << 24 * 889523592379 >> 49)
 }
 
 func (p *klauspostPredictor) probeLevel1(position int) longMatch {
@@ -114,7 +114,7 @@ func (p *klauspostPredictor) probeLevel1(position int) longMatch {
 func (p *klauspostPredictor) searchLevel1(literalStart, probe int, isAfterMatch bool) longMatch {
 	if isAfterMatch {
 		p.tables.replaceHead(p.hashFiveBytes(probe-2), probe-2)
-		if match := p.probeLevel1(probe); match.length() > 0 {
+		if match := p.probeLevel1(probe); match.getLength() > 0 {
 			return match
 		}
 		probe++
@@ -125,11 +125,11 @@ func (p *klauspostPredictor) searchLevel1(literalStart, probe int, isAfterMatch 
 			return longMatch{}
 		}
 		match := p.probeLevel1(probe)
-		if p.nextProbe = second; match.length() == 0 {
+		if p.nextProbe = second; match.getLength() == 0 {
 			match = p.probeLevel1(second)
 			p.nextProbe++
 		}
-		if match.length() > 0 {
+		if match.getLength() > 0 {
 			p.tables.replaceHead(p.hashFiveBytes(second), p.nextProbe)
 			return match
 		}
@@ -137,11 +137,11 @@ func (p *klauspostPredictor) searchLevel1(literalStart, probe int, isAfterMatch 
 }
 
 func (p *klauspostPredictor) hashSevenBytes(position int) uint32 {
-	return longTableOffset + uint32(load64(p.plain, position)<<8*58295818150454627>>49)
+	return longTableOffset + uint32(loadUint64(p.plain, position)<<8*58295818150454627>>49)
 }
 
 func (p *klauspostPredictor) insertShort(position int) int {
-	return p.tables.replaceHead(load32(p.plain, position)*2654435761>>17, position)
+	return p.tables.replaceHead(loadUint32(p.plain, position)*2654435761>>17, position)
 }
 
 func (p *klauspostPredictor) insertLong(position int) [2]int {
@@ -151,7 +151,7 @@ func (p *klauspostPredictor) insertLong(position int) [2]int {
 }
 
 func chooseLonger(preferred, other longMatch) longMatch {
-	if other.length() > preferred.length() {
+	if other.getLength() > preferred.getLength() {
 		return other
 	}
 	return preferred
@@ -167,12 +167,12 @@ func (p *klauspostPredictor) searchLevel5(literalStart, probe int) longMatch {
 			return longMatch{}
 		}
 		shortSource := p.insertShort(probe)
-		if match := p.checkCandidates(p.insertLong(probe), probe); match.length() > 0 {
+		if match := p.checkCandidates(p.insertLong(probe), probe); match.getLength() > 0 {
 			p.insertShort(p.nextProbe)
 			p.insertLong(p.nextProbe)
 			return match
 		}
-		if match := p.checkCandidate(shortSource, probe, maxMatchLength); match.length() > 0 {
+		if match := p.checkCandidate(shortSource, probe, maxMatchLength); match.getLength() > 0 {
 			p.insertShort(p.nextProbe)
 			return chooseLonger(match, p.checkCandidates(p.insertLong(p.nextProbe), p.nextProbe))
 		}
@@ -182,7 +182,7 @@ func (p *klauspostPredictor) searchLevel5(literalStart, probe int) longMatch {
 // improveMatch extends a match of the maximum token length. For a short match, it tries the source
 // that the bytes after the match suggest, starting two bytes later.
 func (p *klauspostPredictor) improveMatch(match longMatch) longMatch {
-	switch length := match.length(); {
+	switch length := match.getLength(); {
 	case length == maxMatchLength:
 		return p.extendForward(match.start-match.distance, match.start, p.chunkEnd)
 	case length > 0 && length < 30 && match.end < p.chunkEnd-klauspostMargin:

@@ -30,17 +30,17 @@ func (m absorbingModel) newPredictor(plain []byte, tables *hashTables) predictor
 
 func (p absorbingPredictor) predictToken(position int) token {
 	match := p.chainPredictor.predictToken(position)
-	for match != literalToken && match.length() < maxAbsorbingLength {
-		end := position + match.length()
+	for match != literalToken && match.getLength() < maxAbsorbingLength {
+		end := position + match.getLength()
 		next, start := p.findMatch(end, minMatchLength), end
-		lowest := max(position, end+next.length()-maxAbsorbingLength, next.distance()+1)
-		for next != literalToken && start > lowest && p.plain[start-1] == p.plain[start-1-next.distance()] {
+		lowest := max(position, end+next.getLength()-maxAbsorbingLength, next.getDistance()+1)
+		for next != literalToken && start > lowest && p.plain[start-1] == p.plain[start-1-next.getDistance()] {
 			start--
 		}
 		if start > position+1 {
 			break
 		}
-		if match = newMatch(end+next.length()-start, next.distance()); start > position {
+		if match = newMatch(end+next.getLength()-start, next.getDistance()); start > position {
 			p.deferred = match
 			return literalToken
 		}

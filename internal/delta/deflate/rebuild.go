@@ -149,7 +149,7 @@ func (r *rebuilder) predictTokens(descriptor blockDescriptor) (err error) {
 		}
 		r.predictor.acceptToken(position, current)
 		tokens = append(tokens, current)
-		position += current.plainSize()
+		position += current.getPlainSize()
 	}
 	r.tokens, r.position = tokens, position
 	return nil
@@ -181,7 +181,7 @@ func (r *rebuilder) writeTokens(lengths codeLengths, plain []byte) {
 				symbol, extra, extraBitCount = current.splitDistance()
 				pending |= uint64(int(distances[symbol].value)|extra<<(distances[symbol].length&15)) << (pendingCount & 63)
 				pendingCount += int(distances[symbol].length) + extraBitCount
-				position += current.length()
+				position += current.getLength()
 			}
 			binary.LittleEndian.PutUint64(buffer[size:], pending)
 			size, pending, pendingCount = size+pendingCount>>3, pending>>(pendingCount&56), pendingCount&7

@@ -46,7 +46,7 @@ type blockDescriptor struct {
 // blockLiterals is the encoded type of a dynamic block without matches.
 const blockLiterals = 3
 
-func (d blockDescriptor) encode() byte {
+func (d blockDescriptor) encodeByte() byte {
 	value := byte(d.blockType) | byte(d.sizeRule)<<2 | byte(d.style)<<4
 	if d.blockType == blockDynamic && !d.hasMatches {
 		value |= blockLiterals
@@ -109,20 +109,20 @@ func (r *sourceRanker) findMatch(position, length, expectedRank int, expected to
 		minLength, end = minMatchLength, min(position+maxMatchLength, len(plain))
 	}
 	for candidate, candidateCount := position, maxRankedCandidates; position+minLength <= end; {
-		candidate, candidateCount = chains.tables.findSuffix(plain[minLength-2:], load16(plain, position+minLength-2),
+		candidate, candidateCount = chains.tables.findSuffix(plain[minLength-2:], loadUint16(plain, position+minLength-2),
 			chains.tables.getPrevious(candidate), max(position-windowSize, 0), candidateCount)
 		if candidateCount < 0 {
 			break
 		}
 		match = newMatch(measureMatch(plain, candidate, position, end), position-candidate)
-		if match.length() < minLength {
+		if match.getLength() < minLength {
 			continue
 		}
 		if rank++; rank == expectedRank || match == expected {
 			return match, rank
 		}
 		if length == lengthMaximal {
-			minLength = match.length() + 1
+			minLength = match.getLength() + 1
 		}
 	}
 	return literalToken, 0
@@ -146,16 +146,16 @@ func (w *correctionWriter) writeCorrection(runLength, position int, predicted, a
 	lengthCode := lengthMaximal
 	_, rank := w.ranker.findMatch(position, lengthMaximal, 0, actual)
 	if rank == 0 {
-		_, rank = w.ranker.findMatch(position, actual.length(), 0, actual&^irregularFlag)
-		if lengthCode = actual.length(); actual&irregularFlag != 0 {
+		_, rank = w.ranker.findMatch(position, actual.getLength(), 0, actual&^irregularFlag)
+		if lengthCode = actual.getLength(); actual&irregularFlag != 0 {
 			lengthCode = lengthIrregular
-		} else if lengthCode == predicted.length() {
+		} else if lengthCode == predicted.getLength() {
 			lengthCode = lengthPredicted
 		}
 	}
 	w.lengths.WriteCount(lengthCode)
 	if w.sources.WriteCount(rank); rank == 0 {
-		w.sources.WriteCount(actual.distance() - 1)
+		w.sources.WriteCount(actual.getDistance() - 1)
 	}
 }
 
@@ -181,7 +181,7 @@ func (r *correctionReader) readCorrection(position int, predicted token) (token,
 	case lengthLiteral:
 		return literalToken, r.lengths.Err()
 	case lengthPredicted:
-		length = max(predicted.length(), minMatchLength)
+		length = max(predicted.getLength(), minMatchLength)
 	case lengthIrregular:
 		length, flag = maxMatchLength, irregularFlag
 	}
@@ -191,7 +191,7 @@ func (r *correctionReader) readCorrection(position int, predicted token) (token,
 	} else {
 		match = newMatch(length, r.sources.ReadCount(windowSize-1)+1)
 	}
-	if match.length() < minMatchLength || match.distance() > position || position+match.length() > len(r.ranker.chains.plain) {
+	if match.getLength() < minMatchLength || match.getDistance() > position || position+match.getLength() > len(r.ranker.chains.plain) {
 		return literalToken, fmt.Errorf("correction at position %d names no match", position)
 	}
 	return match | flag, r.sources.Err()

@@ -89,11 +89,11 @@ func (d *runDecoder) appendRun(input *bitReader, plain []byte) []byte {
 		entry = d.literals[pending%literalTableSize]
 		// Of each 16 bytes, only those within the distance are final. The source stays, so the distance doubles.
 		for position-source < 16 && position < end {
-			*(*[16]byte)(output[position : position+16 : position+16]) = load128(output, source)
+			*(*[16]byte)(output[position : position+16 : position+16]) = load16Bytes(output, source)
 			position += position - source
 		}
 		for ; position < end; position, source = position+16, source+16 {
-			*(*[16]byte)(output[position : position+16 : position+16]) = load128(output, source)
+			*(*[16]byte)(output[position : position+16 : position+16]) = load16Bytes(output, source)
 		}
 		position = end
 	}
@@ -101,4 +101,4 @@ func (d *runDecoder) appendRun(input *bitReader, plain []byte) []byte {
 	return output[:position]
 }
 
-func load128(data []byte, index int) [16]byte { return [16]byte(data[index : index+16 : index+16]) }
+func load16Bytes(data []byte, index int) [16]byte { return [16]byte(data[index : index+16 : index+16]) }

@@ -32,16 +32,16 @@ const (
 
 func newMatch(length, distance int) token { return token(distance<<16 | length) }
 
-// length is zero for a literal.
-func (t token) length() int   { return int(t & (irregularFlag - 1)) }
-func (t token) distance() int { return int(t >> 16) }
+// getLength is zero for a literal.
+func (t token) getLength() int   { return int(t & (irregularFlag - 1)) }
+func (t token) getDistance() int { return int(t >> 16) }
 
-// plainSize is the number of plain bytes that t yields.
-func (t token) plainSize() int { return max(t.length(), 1) }
+// getPlainSize is the number of plain bytes that t yields.
+func (t token) getPlainSize() int { return max(t.getLength(), 1) }
 
 // splitLength returns the length symbol of a match, and the value and count of its extra bits.
 func (t token) splitLength() (symbol, extra, extraBitCount int) {
-	value := t.length() - minMatchLength
+	value := t.getLength() - minMatchLength
 	if uint16(t) == maxMatchLength {
 		return 285, 0, 0
 	}
@@ -51,7 +51,7 @@ func (t token) splitLength() (symbol, extra, extraBitCount int) {
 
 // splitDistance is splitLength for the distance.
 func (t token) splitDistance() (symbol, extra, extraBitCount int) {
-	value := t.distance() - 1
+	value := t.getDistance() - 1
 	extraBitCount = max(bits.Len(uint(value))-2, 0) & 15
 	return 2*extraBitCount + value>>extraBitCount, value & (1<<extraBitCount - 1), extraBitCount
 }
@@ -60,7 +60,7 @@ func (t token) splitDistance() (symbol, extra, extraBitCount int) {
 func measureMatch(plain []byte, source, position, end int) int {
 	length := 0
 	for ; position+length+8 <= end; length += 8 {
-		if difference := load64(plain, source+length) ^ load64(plain, position+length); difference != 0 {
+		if difference := loadUint64(plain, source+length) ^ loadUint64(plain, position+length); difference != 0 {
 			return length + bits.TrailingZeros64(difference)/8
 		}
 	}
@@ -70,20 +70,20 @@ func measureMatch(plain []byte, source, position, end int) int {
 	return length
 }
 
-func load16(data []byte, offset int) uint16 {
+func loadUint16(data []byte, offset int) uint16 {
 	return binary.LittleEndian.Uint16(data[offset : offset+2])
 }
-func load32(data []byte, offset int) uint32 {
+func loadUint32(data []byte, offset int) uint32 {
 	return binary.LittleEndian.Uint32(data[offset : offset+4])
 }
-func load64(data []byte, offset int) uint64 {
+func loadUint64(data []byte, offset int) uint64 {
 	return binary.LittleEndian.Uint64(data[offset : offset+8])
 }
 
-// loadPadded is load64 with zeros in place of the bytes past len(data).
+// loadPadded is loadUint64 with zeros in place of the bytes past len(data).
 func loadPadded(data []byte, offset int) (value uint64) {
 	if offset+8 <= len(data) {
-		return load64(data, offset)
+		return loadUint64(data, offset)
 	}
 	for index := len(data) - 1; index >= offset; index-- {
 		value = value<<8 | uint64(data[index])

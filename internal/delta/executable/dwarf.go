@@ -27,7 +27,7 @@ type cursor struct {
 	offset uint64
 }
 
-func (c *cursor) remainder() []byte { return c.data[min(c.offset, uint64(len(c.data))):] }
+func (c *cursor) getRemainingBytes() []byte { return c.data[min(c.offset, uint64(len(c.data))):] }
 
 func (c *cursor) readFixed(size int) uint64 {
 	c.offset += uint64(size)
@@ -35,7 +35,7 @@ func (c *cursor) readFixed(size int) uint64 {
 }
 
 func (c *cursor) readLEB128() uint64 {
-	value, size := binary.Uvarint(c.remainder())
+	value, size := binary.Uvarint(c.getRemainingBytes())
 	c.offset += uint64(max(size, -size, 1))
 	return value
 }
@@ -113,7 +113,7 @@ func (c *cursor) labelAttribute(labels []Label, a attribute) bool {
 	case 'u':
 		c.readLEB128()
 	case 's':
-		length := bytes.IndexByte(c.remainder(), 0)
+		length := bytes.IndexByte(c.getRemainingBytes(), 0)
 		c.offset += uint64(length + 1)
 		return length >= 0
 	case 'A', 'B', 'D':

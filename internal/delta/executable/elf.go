@@ -1,5 +1,5 @@
 // Package executable locates the references in x86-64 and arm64 ELF files: in instructions, tables and
-// debug information. It accepts any bytes, because its results only steer prediction. Encoder and decoder
+// debug information. It accepts any bytes, because its results only affect prediction. Encoder and decoder
 // must obtain the same results, so its behavior is part of the delta format, and it does not use debug/elf.
 package executable
 

@@ -124,7 +124,7 @@ func (m *matcher) advanceStates(offset int) {
 	}
 }
 
-// restartCandidate starts c's match anew at offset if that is cheaper. It returns false if c has expired.
+// restartCandidate restarts c's match at offset if that is cheaper. It returns false if c has expired.
 func (m *matcher) restartCandidate(c *candidate, offset int) bool {
 	if cost := m.best.cost + m.estimateSwitchCost(&m.best, c.Diagonal()); cost < c.cost {
 		c.state = state{path{Match{int32(offset), int32(offset + c.Diagonal()), 0}, m.retainPath(&m.best)}, cost}

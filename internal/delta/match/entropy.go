@@ -6,8 +6,8 @@ import (
 	"github.com/klauspost/compress/s2"
 )
 
-// EstimateNovelBytes returns roughly how many bytes of block do not repeat earlier strings of block.
-func EstimateNovelBytes(block []byte) int {
+// EstimateLiteralBytes returns roughly how many bytes of block do not repeat earlier strings of block.
+func EstimateLiteralBytes(block []byte) int {
 	if size := s2.EstimateBlockSize(block); size >= 0 {
 		return size
 	}
@@ -27,12 +27,12 @@ func countEqualPairs(block []byte) (pairCount int) {
 // IsIncompressible reports whether block has nearly uniform bytes and no repeated strings.
 func IsIncompressible(block []byte) bool {
 	uniformPairs := len(block) * (len(block) - 1) / 512
-	return countEqualPairs(block) < uniformPairs+uniformPairs/32+len(block)/8 && EstimateNovelBytes(block) == len(block)
+	return countEqualPairs(block) < uniformPairs+uniformPairs/32+len(block)/8 && EstimateLiteralBytes(block) == len(block)
 }
 
 // estimateLiteralCost returns the cost of one unmatched byte of block, from its collision entropy.
 func estimateLiteralCost(block []byte) int {
-	if EstimateNovelBytes(block) < len(block)*7/8 {
+	if EstimateLiteralBytes(block) < len(block)*7/8 {
 		return minLiteralCost
 	}
 	alphabetSize := 8 * len(block) * len(block) / (2*countEqualPairs(block) + len(block)) // in units of 1/8

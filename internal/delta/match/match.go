@@ -240,7 +240,7 @@ func (m *matcher) findLocalOffset(seed uint32, center int) int {
 	if m.localEnd > end+localRange || m.localEnd < center {
 		m.localEnd = max(center, 0)
 	}
-	for baseOffset := end - 1; baseOffset >= m.localEnd; baseOffset-- { // The nearest offset wins.
+	for baseOffset := end - 1; baseOffset >= m.localEnd; baseOffset-- { // The nearest offset takes precedence.
 		m.local[hashSeed(binary.LittleEndian.Uint32(m.base[baseOffset:]))] = int32(baseOffset)
 	}
 	m.localEnd = max(m.localEnd, end)

@@ -18,8 +18,8 @@ type segment struct {
 // Results of estimateCost: the bits of a difference beyond those of a mantissa, times costSampleCount.
 const (
 	costSampleCount = 64
-	// goodCost ends the search for a better shift.
-	goodCost = -costSampleCount / 2
+	// acceptableCost ends the search for a better shift.
+	acceptableCost = -costSampleCount / 2
 	// maxUsefulCost is about the cost of a number without a base.
 	maxUsefulCost = costSampleCount * 3 / 4
 )
@@ -70,7 +70,7 @@ func (s *segmenter) describeBlock(position int, previous segment) (block segment
 	block = segment{start: position + offset, end: position + offset + size}
 	block.formatID = narrowFormat(id, s.target[block.start:block.end])
 	cost := s.estimateCost(block, previous.shift)
-	if block.shift = previous.shift; cost > goodCost {
+	if block.shift = previous.shift; cost > acceptableCost {
 		if !isClassified {
 			return segment{}, false
 		}

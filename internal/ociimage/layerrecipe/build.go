@@ -56,7 +56,7 @@ func Build(ctx context.Context, openLayer func() io.ReadCloser, sink object.Sink
 	if err := passes.Wait(); err != nil {
 		return object.Digest{}, err
 	}
-	root, err := sink.PutObject(ctx, bytes.NewReader(r.encode()))
+	root, err := sink.PutObject(ctx, bytes.NewReader(r.encodeRecipe()))
 	return root.Digest, err
 }
 

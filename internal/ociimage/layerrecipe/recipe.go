@@ -61,7 +61,7 @@ func readInfo(input *wire.Reader, maxSize int64) object.Info {
 	return object.Info{Digest: input.ReadDigest(), Size: input.ReadUnsigned(maxSize)}
 }
 
-func (r *recipe) encode() []byte {
+func (r *recipe) encodeRecipe() []byte {
 	var output wire.Writer
 	output.WriteCount(formatVersion)
 	writeInfo(&output, r.framing)
