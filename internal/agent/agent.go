@@ -51,7 +51,7 @@ type Config struct {
 	Followed      []protocol.Reference
 	Platform      string
 	HolderTimeout time.Duration
-	// IsIsolated makes the robot download for itself when it reaches no leader, whoever holds the lease of its site.
+	// IsIsolated makes the robot download for itself when it reaches no leader, whichever robot holds the lease of its site.
 	IsIsolated bool
 	Logger     *slog.Logger
 }
@@ -62,10 +62,10 @@ func getStateDirectory(dataDirectory string) string { return filepath.Join(dataD
 type robot struct {
 	store    *store.Store
 	registry *client.Client
-	// mesh and trustKeeper are nil, and enrollment has only its Trust, outside of a site.
+	// mesh and trustStore are nil, and enrollment has only its Trust, outside of a site.
 	mesh        *peer.Mesh
 	enrollment  protocol.Enrollment
-	trustKeeper *trustKeeper
+	trustStore  *trustStore
 	transfers   *transfer.Store
 	coordinator *coordinator.Coordinator
 	updater     *updater.Updater
@@ -91,7 +91,7 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 	}
 	directory, trust := getStateDirectory(config.DataDirectory), protocol.TrustSource(r.enrollment.Trust)
 	if enrolled != nil {
-		trust = r.trustKeeper
+		trust = r.trustStore
 	}
 	r.transfers, err = transfer.Open(transfer.Config{Directory: filepath.Join(directory, transferDirectory), Trust: trust, Mesh: r.mesh, Logger: config.Logger})
 	if err != nil {
@@ -100,8 +100,8 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 	r.coordinator, err = coordinator.New(coordinator.Config{
 		EstimateFraction: r.transfers.EstimateFraction,
 		Mesh:             r.mesh, Registry: r.registry, Store: imageStore, Trust: trust, HolderTimeout: config.HolderTimeout, Logger: config.Logger,
-		TrustKeeper: r.trustKeeper,
-		Site:        r.enrollment.Site, IsIsolated: config.IsIsolated, FormerNames: r.enrollment.FormerNames,
+		TrustStore: r.trustStore,
+		Site:       r.enrollment.Site, IsIsolated: config.IsIsolated, FormerNames: r.enrollment.FormerNames,
 	})
 	if err != nil {
 		return nil, err
@@ -122,8 +122,8 @@ func (r *robot) joinSite(config Config, enrolled *identity, objects *updater.Obj
 	if err != nil {
 		return err
 	}
-	r.trustKeeper = newTrustKeeper(config, enrolled)
-	if r.registry, err = client.New(r.trustKeeper.config.Registry); err != nil {
+	r.trustStore = newTrustStore(config, enrolled)
+	if r.registry, err = client.New(r.trustStore.config.Registry); err != nil {
 		return err
 	}
 	r.mesh, err = peer.Listen(peer.Config{
@@ -132,8 +132,8 @@ func (r *robot) joinSite(config Config, enrolled *identity, objects *updater.Obj
 		Objects: objects, HasObject: objects.HasObject, ReportCorrupt: objects.ReportCorrupt,
 	})
 	if err == nil {
-		r.trustKeeper.mesh = r.mesh
-		r.trustKeeper.publishIdentity()
+		r.trustStore.mesh = r.mesh
+		r.trustStore.publishIdentity()
 		r.mesh.AddAddresses(r.enrollment.PeerAddresses...)
 	}
 	return err
@@ -147,8 +147,8 @@ func (r *robot) runTask(ctx context.Context, task func(context.Context) error) e
 	var meshErr, transferErr error
 	if r.mesh != nil {
 		group.Go(func() { defer cancel(); meshErr = r.mesh.Run(ctx) })
-		group.Go(func() { r.trustKeeper.followPeers(ctx) })
-		group.Go(func() { r.trustKeeper.renewWhenNeeded(ctx) })
+		group.Go(func() { r.trustStore.followPeers(ctx) })
+		group.Go(func() { r.trustStore.renewWhenNeeded(ctx) })
 	}
 	group.Go(func() { defer cancel(); transferErr = r.transfers.Run(ctx) })
 	group.Go(func() { r.coordinator.Run(ctx) })

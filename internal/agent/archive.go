@@ -15,5 +15,5 @@ var loadOperation = operation[string, protocol.ImageStatus]{
 
 // LoadArchive installs the archive at an absolute path. An enrolled robot needs no uplink for it.
 func (c Command) LoadArchive(ctx context.Context, directory string) (protocol.ImageStatus, error) {
-	return loadOperation.execute(ctx, c, directory)
+	return loadOperation.executeCommand(ctx, c, directory)
 }

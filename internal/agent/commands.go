@@ -46,12 +46,12 @@ type Command struct {
 
 // Pull makes a linearizable read of reference and waits until the image is ready.
 func (c Command) Pull(ctx context.Context, reference protocol.Reference) (protocol.ImageStatus, error) {
-	return pullOperation.execute(ctx, c, reference)
+	return pullOperation.executeCommand(ctx, c, reference)
 }
 
 // RepairImages restores the missing objects of damaged images.
 func (c Command) RepairImages(ctx context.Context) error {
-	_, err := repairOperation.execute(ctx, c, protocol.Empty{})
+	_, err := repairOperation.executeCommand(ctx, c, protocol.Empty{})
 	return err
 }
 
@@ -65,7 +65,7 @@ func (o operation[Request, Response]) register(mux *http.ServeMux, d *daemon) {
 	}))
 }
 
-func (o operation[Request, Response]) execute(ctx context.Context, command Command, request Request) (response Response, err error) {
+func (o operation[Request, Response]) executeCommand(ctx context.Context, command Command, request Request) (response Response, err error) {
 	lock, err := lockDataDirectory(ctx, command.DataDirectory)
 	if errors.Is(err, errAgentRunning) {
 		defer command.startProgress(ctx, func(ctx context.Context) Status { return queryAgentStatus(ctx, command.DataDirectory) })()

@@ -28,9 +28,9 @@ const (
 	maxRenewalInterval = time.Hour
 )
 
-// trustKeeper applies key rotations and revocations to an enrolled robot's identity, relays them to its peers,
-// and renews its certificate. It implements coordinator.TrustKeeper and is safe for concurrent use.
-type trustKeeper struct {
+// trustStore applies key rotations and revocations to an enrolled robot's identity, relays them to its peers,
+// and renews its certificate. It implements coordinator.TrustStore and is safe for concurrent use.
+type trustStore struct {
 	config Config
 	// mesh is set before any update is applied.
 	mesh *peer.Mesh
@@ -42,8 +42,8 @@ type trustKeeper struct {
 	isTokenUnknown atomic.Bool
 }
 
-func newTrustKeeper(config Config, enrolled *identity) *trustKeeper {
-	k := &trustKeeper{config: config}
+func newTrustStore(config Config, enrolled *identity) *trustStore {
+	k := &trustStore{config: config}
 	k.current.Store(enrolled)
 	k.config.Registry.GetRoots = func() *x509.CertPool { return k.current.Load().selectRegistryRoots(config.Registry.Roots) }
 	return k
@@ -64,18 +64,18 @@ func newCertificatePool(authorities []byte) *x509.CertPool {
 	return pool
 }
 
-func (k *trustKeeper) GetTrust() protocol.Trust { return k.current.Load().Enrollment.Trust }
+func (k *trustStore) GetTrust() protocol.Trust { return k.current.Load().Enrollment.Trust }
 
-func (k *trustKeeper) GetUpdate() protocol.TrustUpdate { return k.current.Load().Enrollment.Update }
+func (k *trustStore) GetUpdate() protocol.TrustUpdate { return k.current.Load().Enrollment.Update }
 
-func (k *trustKeeper) Changed() <-chan struct{} { return k.changed.Wait() }
+func (k *trustStore) Changed() <-chan struct{} { return k.changed.Wait() }
 
-func (k *trustKeeper) ReportUnknownToken() {
+func (k *trustStore) ReportUnknownToken() {
 	k.isTokenUnknown.Store(true)
 	k.changed.Broadcast()
 }
 
-func (k *trustKeeper) ApplyUpdate(update protocol.TrustUpdate) error {
+func (k *trustStore) ApplyUpdate(update protocol.TrustUpdate) error {
 	return k.modifyIdentity(func(next *identity) { next.applyUpdate(update, true) })
 }
 
@@ -99,7 +99,7 @@ func (i *identity) applyUpdate(update protocol.TrustUpdate, isFromRegistry bool)
 
 // modifyIdentity persists new keys before they are used, because records that they verify are persisted too.
 // Other changes apply even if the disk is full.
-func (k *trustKeeper) modifyIdentity(modify func(*identity)) error {
+func (k *trustStore) modifyIdentity(modify func(*identity)) error {
 	k.writeLock.Lock()
 	defer k.writeLock.Unlock()
 	previous := k.current.Load()
@@ -116,7 +116,7 @@ func (k *trustKeeper) modifyIdentity(modify func(*identity)) error {
 	return err
 }
 
-func (k *trustKeeper) publishIdentity() {
+func (k *trustStore) publishIdentity() {
 	current := k.current.Load()
 	k.mesh.SetCredentials(current.buildCertificate(), newCertificatePool(current.Enrollment.Trust.Authorities), current.RevokedKeys)
 	k.mesh.SetState(trustTopic, protocol.Marshal(current.Enrollment.Update))
@@ -124,7 +124,7 @@ func (k *trustKeeper) publishIdentity() {
 }
 
 // followPeers applies the updates that peers publish, until ctx ends.
-func (k *trustKeeper) followPeers(ctx context.Context) {
+func (k *trustStore) followPeers(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := k.mesh.Changed(trustTopic)
 		var retry <-chan time.Time
@@ -148,7 +148,7 @@ func (k *trustKeeper) followPeers(ctx context.Context) {
 
 // renewWhenNeeded contacts the registry after a rotation of the robot CA, and when the registry does not know
 // the robot's token. It returns when ctx ends.
-func (k *trustKeeper) renewWhenNeeded(ctx context.Context) {
+func (k *trustStore) renewWhenNeeded(ctx context.Context) {
 	delays := backoff.NewExponentialBackOff()
 	delays.MaxInterval = maxRenewalInterval
 	isNeeded := func() bool { return k.isTokenUnknown.Swap(false) || !k.current.Load().hasNewestCertificate() }
@@ -173,7 +173,7 @@ func (i *identity) hasNewestCertificate() bool {
 	return err == nil && protocol.VerifyChain(chain, newCertificatePool(newestAuthority)) == nil
 }
 
-func (k *trustKeeper) renewIdentity(ctx context.Context) error {
+func (k *trustStore) renewIdentity(ctx context.Context) error {
 	registry, err := client.New(k.config.Registry)
 	if err != nil {
 		return err

@@ -136,7 +136,7 @@ func (c *connection) runWatchdog() {
 // watchCalls returns nil when no call is waiting, and an error when the connection is dead.
 func (c *connection) watchCalls() error {
 	lastProgress, _, _ := c.readProgress() // The next call reports a failure.
-	var silence time.Duration              // Counted in polls, so that a pause of this process is not taken for silence.
+	var idleTime time.Duration             // Counted in polls, so that a pause of this process is not taken for silence.
 	hasPinged := false
 	for c.callCount.Load() > 0 {
 		if err := notify.Sleep(c.lifetime, progressPollInterval); err != nil {
@@ -148,20 +148,20 @@ func (c *connection) watchCalls() error {
 		}
 		// The registry sends one response at a time, so silence is weak evidence while other stripes receive data.
 		if c.shareProgress(progress != lastProgress) && !hasPinged {
-			silence += progressPollInterval / 8
+			idleTime += progressPollInterval / 8
 		} else {
-			silence += progressPollInterval
+			idleTime += progressPollInterval
 		}
 		switch {
 		case progress != lastProgress:
-			lastProgress, silence, hasPinged = progress, 0, false
-		case silence > (2500*time.Millisecond+5*roundTripTime/2)*c.timeoutScale:
+			lastProgress, idleTime, hasPinged = progress, 0, false
+		case idleTime > (2500*time.Millisecond+5*roundTripTime/2)*c.timeoutScale:
 			recordEndpointFailure(c.address)
-			return fmt.Errorf("%w for %s", errNoResponse, silence)
-		case silence > (time.Second+roundTripTime/2)*c.timeoutScale && !hasPinged && c.http.Load() != nil:
+			return fmt.Errorf("%w for %s", errNoResponse, idleTime)
+		case idleTime > (time.Second+roundTripTime/2)*c.timeoutScale && !hasPinged && c.http.Load() != nil:
 			hasPinged = true
 			go c.sendPing()
-		case silence > (time.Second+2*roundTripTime)*c.timeoutScale && protocol.IsUplink(c.socket):
+		case idleTime > (time.Second+2*roundTripTime)*c.timeoutScale && protocol.IsUplink(c.socket):
 			// The reply is overdue. The handshakes of the next connection overlap with the rest of the timeout.
 			if owner := c.owner.Load(); owner != nil {
 				owner.dialStandby(c.getStripes() != nil)

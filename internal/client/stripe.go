@@ -17,7 +17,7 @@ const (
 	stripeCount, stripeSize = 15, 2 * protocol.SegmentSize
 	// Below minStripedRoundTrip, the download window lets one BBR connection fill a lossy 5 Mbit/s link.
 	minStripedRoundTrip = 450 * time.Millisecond
-	// Striping saves acknowledgments, which pay for its handshakes in a download of largeDownloadSize. From
+	// Striping saves acknowledgments, which offset its handshakes in a download of largeDownloadSize. From
 	// smallDownloadSize on, it is used only if one connection is known to be slow.
 	largeDownloadSize, smallDownloadSize = 5e6, 1.5e6
 	// maxSingleConnectionBytes is what one lossy connection delivers in a round trip.
@@ -210,7 +210,7 @@ func (s *stripeSet) isWindowLimited() bool {
 	return time.Since(s.promptTime) < 3*time.Second
 }
 
-// shareProgress tells the set of c, if any, whether c has received data. It reports whether any of the set's
+// shareProgress records in the set of c, if any, whether c has received data. It reports whether any of the set's
 // connections has just done so.
 func (c *connection) shareProgress(hasProgressed bool) bool {
 	set := c.getStripes()

@@ -99,6 +99,6 @@ func TestShouldStripe(t *testing.T) {
 	require.False(t, shouldStripe(3e6, satellite, 0, false))
 	require.True(t, shouldStripe(3e6, satellite, 600e3, false))
 	require.True(t, shouldStripe(3e6, cellular, 0, true))
-	require.False(t, shouldStripe(200e3, satellite, 600e3, true), "a small update pays for no handshake")
+	require.False(t, shouldStripe(200e3, satellite, 600e3, true), "a small update justifies no handshake")
 	require.False(t, shouldStripe(10e6, time.Millisecond, 0, true), "a LAN needs one connection")
 }

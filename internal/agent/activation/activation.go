@@ -69,7 +69,7 @@ func (s Supervisor) advanceAll(ctx context.Context) error {
 	pointers, err := s.Store.ListPointers()
 	for _, reference := range s.Followed {
 		if pointer, found := pointers[reference.String()]; found && ctx.Err() == nil {
-			err = errors.Join(err, s.advance(ctx, pointer))
+			err = errors.Join(err, s.advancePointer(ctx, pointer))
 		}
 	}
 	for _, pointer := range pointers {
@@ -80,8 +80,8 @@ func (s Supervisor) advanceAll(ctx context.Context) error {
 	return err
 }
 
-// advance performs the next step for one reference.
-func (s Supervisor) advance(ctx context.Context, pointer store.Pointer) error {
+// advancePointer performs the next step for one reference.
+func (s Supervisor) advancePointer(ctx context.Context, pointer store.Pointer) error {
 	ready, active := pointer.Current, pointer.Active
 	isUnchecked := active.Version != pointer.Healthy.Version && active.Version != pointer.FailedVersion
 	switch {

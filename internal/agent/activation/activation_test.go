@@ -41,7 +41,7 @@ func interruptStep(t *testing.T, s Supervisor) {
 	t.Helper()
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	require.ErrorIs(t, s.advance(ctx, runSteps(t, s, 0)), context.Canceled)
+	require.ErrorIs(t, s.advancePointer(ctx, runSteps(t, s, 0)), context.Canceled)
 }
 
 func TestHealthCheckIsPendingUntilItPasses(t *testing.T) {

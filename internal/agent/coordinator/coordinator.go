@@ -36,7 +36,7 @@ type Config struct {
 	Registry      *client.Client
 	Store         *store.Store
 	Trust         protocol.TrustSource
-	TrustKeeper   TrustKeeper // required with Mesh
+	TrustStore    TrustStore // required with Mesh
 	HolderTimeout time.Duration
 	// Site is the name of the robot's site, or empty.
 	Site string
@@ -228,7 +228,7 @@ func (c *Coordinator) watchPeers(ctx context.Context) {
 	states := map[string]peerState{}
 	for ctx.Err() == nil {
 		// A relayed record may arrive before the key that verifies it.
-		changed, trustChanged := c.config.Mesh.Changed(stateTopic), c.config.TrustKeeper.Changed()
+		changed, trustChanged := c.config.Mesh.Changed(stateTopic), c.config.TrustStore.Changed()
 		members := c.config.Mesh.Members()
 		if expectsTakeover(c.Snapshot().View, members) {
 			c.config.Registry.PrepareFailover()

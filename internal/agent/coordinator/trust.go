@@ -7,8 +7,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// TrustKeeper holds a site robot's trust, which changes when keys are rotated or robots are revoked.
-type TrustKeeper interface {
+// TrustStore holds a site robot's trust, which changes when keys are rotated or robots are revoked.
+type TrustStore interface {
 	// GetUpdate returns what the robot has applied.
 	GetUpdate() protocol.TrustUpdate
 	// ApplyUpdate durably applies the valid parts of update.
@@ -22,16 +22,16 @@ type TrustKeeper interface {
 // openSession requests the lease, and applies the trust update that comes with a grant or a refusal. The registry
 // ends a session when the trust changes, so no other message carries updates.
 func (c *Coordinator) openSession(ctx context.Context, request protocol.LeaseRequest) (*client.Session, error) {
-	keeper := c.config.TrustKeeper
-	request.TrustVersion = keeper.GetUpdate().Version()
+	trustStore := c.config.TrustStore
+	request.TrustVersion = trustStore.GetUpdate().Version()
 	session, err := c.config.Registry.OpenSession(ctx, request)
 	if protocol.HasCode(err, protocol.CodeUnauthenticated) {
-		keeper.ReportUnknownToken()
+		trustStore.ReportUnknownToken()
 	}
 	if err != nil || session.Decision.TrustUpdate == nil {
 		return session, err
 	}
-	if err := keeper.ApplyUpdate(*session.Decision.TrustUpdate); err != nil {
+	if err := trustStore.ApplyUpdate(*session.Decision.TrustUpdate); err != nil {
 		session.Close()
 		return nil, err
 	}

@@ -54,7 +54,7 @@ func (c *credentials) checkCertificate(leaf *x509.Certificate, site string) erro
 
 // newTLSConfig accepts the robots that the current credentials accept and whose certificate passes checkLeaf.
 //
-// Peers speak HTTP/1.1, so that each request has its own TCP connection: heartbeats never queue behind bulk
+// Peers use HTTP/1.1, so that each request has its own TCP connection: heartbeats never queue behind bulk
 // data, and canceling a request discards a connection that may be dead.
 func (m *Mesh) newTLSConfig(checkLeaf func(*x509.Certificate) error) *tls.Config {
 	config := protocol.NewTLSConfig()

@@ -16,20 +16,20 @@ type failureDetector struct {
 	setSuspect    func(isSuspect bool)
 	reportFailure func()
 
-	mutex           sync.Mutex
-	timer           *time.Timer
-	stepDuration    time.Duration
-	silentStepCount int
+	mutex         sync.Mutex
+	timer         *time.Timer
+	stepDuration  time.Duration
+	idleStepCount int
 }
 
 // recordHeartbeat restarts the detector with a new timeout.
 func (d *failureDetector) recordHeartbeat(timeout time.Duration) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.silentStepCount > 0 {
+	if d.idleStepCount > 0 {
 		d.setSuspect(false)
 	}
-	d.stepDuration, d.silentStepCount = timeout/stepCount, 0
+	d.stepDuration, d.idleStepCount = timeout/stepCount, 0
 	if d.timer == nil {
 		d.timer = time.AfterFunc(suspectStepCount*d.stepDuration, d.countStep)
 	} else {
@@ -40,7 +40,7 @@ func (d *failureDetector) recordHeartbeat(timeout time.Duration) {
 func (d *failureDetector) countStep() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	switch d.silentStepCount = max(d.silentStepCount+1, suspectStepCount); d.silentStepCount {
+	switch d.idleStepCount = max(d.idleStepCount+1, suspectStepCount); d.idleStepCount {
 	case stepCount:
 		d.reportFailure()
 		return

@@ -15,7 +15,7 @@ func TestSilentLeaderIsSuspectBeforeItFails(t *testing.T) {
 		var isSuspect, hasFailed atomic.Bool
 		detector := failureDetector{setSuspect: isSuspect.Store, reportFailure: func() { hasFailed.Store(true) }}
 		for _, expected := range []struct {
-			silence              time.Duration
+			idleTime             time.Duration
 			isSuspect, hasFailed bool
 		}{
 			{599 * time.Millisecond, false, false},
@@ -25,10 +25,10 @@ func TestSilentLeaderIsSuspectBeforeItFails(t *testing.T) {
 			{1500 * time.Millisecond, true, true},
 		} {
 			detector.recordHeartbeat(leaderHeartbeat.timeout)
-			time.Sleep(expected.silence)
+			time.Sleep(expected.idleTime)
 			synctest.Wait()
-			require.Equal(t, expected.isSuspect, isSuspect.Load(), expected.silence)
-			require.Equal(t, expected.hasFailed, hasFailed.Load(), expected.silence)
+			require.Equal(t, expected.isSuspect, isSuspect.Load(), expected.idleTime)
+			require.Equal(t, expected.hasFailed, hasFailed.Load(), expected.idleTime)
 		}
 	})
 }

@@ -77,7 +77,7 @@ func (m *Mesh) dialCandidate(ctx context.Context, target *candidate) {
 	delays := backoff.NewExponentialBackOff()
 	delays.InitialInterval, delays.MaxInterval = 100*time.Millisecond, maxRedialInterval
 	for failureCount := 0; target.isStatic || failureCount < maxDialFailures; failureCount++ {
-		wasConnected, err := m.subscribe(ctx, target.address)
+		wasConnected, err := m.runSubscription(ctx, target.address)
 		m.logger.Debug("peer subscription ended", "address", target.address, "error", err)
 		if wasConnected {
 			failureCount = 0

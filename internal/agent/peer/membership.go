@@ -82,9 +82,9 @@ func (m *Mesh) findMember(name string) *liveMember {
 	return m.members[name]
 }
 
-// subscribe receives the updates of the agent at address, which is a member for as long as they arrive.
+// runSubscription receives the updates of the agent at address, which is a member for as long as they arrive.
 // It always returns an error.
-func (m *Mesh) subscribe(ctx context.Context, address string) (wasConnected bool, err error) {
+func (m *Mesh) runSubscription(ctx context.Context, address string) (wasConnected bool, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timeout := time.AfterFunc(connectTimeout, func() { cancel(errHeartbeatTimeout) })

@@ -72,7 +72,7 @@ type Mesh struct {
 
 // Listen binds the listen address. Register routes and set the initial state, then call Run.
 func Listen(config Config) (*Mesh, error) {
-	name, site, err := config.validate()
+	name, site, err := config.validateConfig()
 	if err != nil {
 		return nil, err
 	}
@@ -100,8 +100,8 @@ func Listen(config Config) (*Mesh, error) {
 	return m, nil
 }
 
-// validate returns the identity that the certificate states.
-func (c Config) validate() (name, site string, err error) {
+// validateConfig returns the identity that the certificate states.
+func (c Config) validateConfig() (name, site string, err error) {
 	for _, address := range c.StaticPeers {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return "", "", fmt.Errorf("invalid peer %q: expected HOST:PORT", address)
@@ -128,7 +128,7 @@ func (m *Mesh) Run(ctx context.Context) error {
 	if !m.listenAddress.Addr().IsLoopback() {
 		group.Go(func() { m.runMDNS(runContext) })
 	}
-	err := m.serve(runContext)
+	err := m.serveRequests(runContext)
 	cancel()
 	group.Wait()
 	m.handlers.Lock() // Never unlocked: no handler starts after this.

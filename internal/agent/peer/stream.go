@@ -38,7 +38,7 @@ func OpenStream[Request any](ctx context.Context, m *Mesh, member string, route 
 func (m *Mesh) openMonitoredStream(ctx context.Context, member, path string, request any, minimumRate func() float64) (*responseStream, error) {
 	response := newResponseStream(ctx)
 	go response.monitorRate(minimumRate)
-	if err := response.open(m, member, path, request); err != nil {
+	if err := response.sendRequest(m, member, path, request); err != nil {
 		return nil, err
 	}
 	return response, nil
@@ -60,8 +60,8 @@ func newResponseStream(ctx context.Context) *responseStream {
 	return stream
 }
 
-// open sends the request. After an error, the stream needs no Close.
-func (s *responseStream) open(m *Mesh, name, path string, request any) (err error) {
+// sendRequest sends the request. After an error, the stream needs no Close.
+func (s *responseStream) sendRequest(m *Mesh, name, path string, request any) (err error) {
 	defer func() {
 		if err != nil {
 			s.cancel(err)
@@ -101,7 +101,7 @@ func (s *responseStream) Close() error {
 func (s *responseStream) monitorRate(minimumRate func() float64) {
 	ticker := time.NewTicker(time.Second / samplesPerSecond)
 	defer ticker.Stop()
-	for silence := time.Duration(0); silence < stallTimeout; {
+	for idleTime := time.Duration(0); idleTime < stallTimeout; {
 		for sampleCount := 0; sampleCount < samplesPerSecond; {
 			select {
 			case <-ticker.C:
@@ -116,8 +116,8 @@ func (s *responseStream) monitorRate(minimumRate func() float64) {
 		if minimumRate != nil && float64(byteCount) < minimumRate() {
 			s.cancel(errSlowMember)
 		}
-		if silence += time.Second; byteCount > 0 {
-			silence = 0
+		if idleTime += time.Second; byteCount > 0 {
+			idleTime = 0
 		}
 	}
 	s.cancel(ErrStalled)

@@ -50,7 +50,7 @@ func HandleStream[Request any](m *Mesh, route protocol.Route[Request, protocol.S
 func Call[Request, Response any](ctx context.Context, m *Mesh, member string, route protocol.Route[Request, Response], request Request) (Response, error) {
 	var response Response
 	stream := newResponseStream(ctx)
-	if err := stream.open(m, member, route.Path, request); err != nil {
+	if err := stream.sendRequest(m, member, route.Path, request); err != nil {
 		return response, err
 	}
 	defer stream.Close()
@@ -96,8 +96,8 @@ func (t *robotTransport) checkRobot(leaf *x509.Certificate) error {
 	return nil
 }
 
-// serve answers requests until ctx ends or the listener fails.
-func (m *Mesh) serve(ctx context.Context) error {
+// serveRequests answers requests until ctx ends or the listener fails.
+func (m *Mesh) serveRequests(ctx context.Context) error {
 	server := &http.Server{
 		Handler:           http.HandlerFunc(m.serveRequest),
 		BaseContext:       func(net.Listener) context.Context { return ctx },

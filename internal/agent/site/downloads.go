@@ -127,7 +127,7 @@ type orderedSet struct {
 	isListed map[object.Digest]bool
 }
 
-func (s *orderedSet) add(digests ...object.Digest) {
+func (s *orderedSet) addDigests(digests ...object.Digest) {
 	if s.isListed == nil {
 		s.isListed = map[object.Digest]bool{}
 	}

@@ -38,7 +38,7 @@ func (v View) ShouldSlowLeaderYield() bool {
 func (v View) CountExcessManifests() int {
 	var set orderedSet
 	for _, member := range v {
-		set.add(member.Manifests...)
+		set.addDigests(member.Manifests...)
 	}
 	return max(len(set.digests)-maxSiteManifestCount, 0)
 }
@@ -92,14 +92,14 @@ func (v View) ListBases(repository string) (bases []object.Digest, isExhaustive 
 	for _, member := range v {
 		for _, image := range member.Images {
 			if image.Status.Reference.Repository == repository && !member.IsDistrusted {
-				set.add(image.Manifest)
+				set.addDigests(image.Manifest)
 			}
 		}
 	}
 	isExhaustive = true
 	for _, member := range v {
 		isExhaustive = isExhaustive && !member.HasUnreferencedContent
-		set.add(member.Manifests...)
+		set.addDigests(member.Manifests...)
 	}
 	if len(set.digests) > protocol.MaxPlanBases {
 		return set.digests[:protocol.MaxPlanBases], false
@@ -111,11 +111,11 @@ func (v View) ListBases(repository string) (bases []object.Digest, isExhaustive 
 func (v View) ListDeltaBases(target Target) []object.Digest {
 	var set orderedSet
 	complete, _ := v.ListBases(target.Repository)
-	set.add(complete[:min(len(complete), maxDeltaBaseCount)]...)
+	set.addDigests(complete[:min(len(complete), maxDeltaBaseCount)]...)
 	for rank := range maxDeltaBaseCount {
 		for _, member := range v {
 			if rank < len(member.DamagedManifests) && member.DamagedManifests[rank] != target.Manifest {
-				set.add(member.DamagedManifests[rank])
+				set.addDigests(member.DamagedManifests[rank])
 			}
 		}
 	}

@@ -144,17 +144,17 @@ func (m *Machine) listRecordableManifests(view View) (manifests []object.Digest,
 	var set orderedSet
 	for _, member := range view {
 		for _, request := range member.Requests {
-			set.add(request.Target.Manifest)
+			set.addDigests(request.Target.Manifest)
 		}
 	}
 	for _, member := range view {
 		for _, image := range member.Images {
-			set.add(image.Manifest)
+			set.addDigests(image.Manifest)
 		}
 	}
 	activeCount = len(set.digests)
 	for _, transfer := range m.transfers {
-		set.add(transfer.Manifest)
+		set.addDigests(transfer.Manifest)
 	}
 	return set.digests, activeCount
 }

@@ -87,7 +87,7 @@ func TestSimulatedHolderRegainsLeaseAcrossSplit(t *testing.T) {
 		s.advanceTo(100 * time.Second)
 		holder.isPaused = false
 		s.advanceTo(100*time.Second + 2*site.DefaultHolderTimeout)
-		require.Equal(t, segmentCount, holder.stored.count(), "seed %d", seed)
+		require.Equal(t, segmentCount, holder.stored.countSegments(), "seed %d", seed)
 		require.LessOrEqual(t, s.downloadedCount, segmentCount+windowSegments, "seed %d", seed)
 	}
 }

@@ -19,37 +19,39 @@ type segmentSet [(segmentCount + 63) / 64]uint64
 
 func newPrefixSet(count int) (set segmentSet) {
 	for index := range count {
-		set.add(index)
+		set.addSegment(index)
 	}
 	return set
 }
 
-func (s *segmentSet) add(index int) { s[index/64] |= 1 << (index % 64) }
+func (s *segmentSet) addSegment(index int) { s[index/64] |= 1 << (index % 64) }
 
-func (s segmentSet) union(other segmentSet) segmentSet {
+func (s segmentSet) computeUnion(other segmentSet) segmentSet {
 	for index := range s {
 		s[index] |= other[index]
 	}
 	return s
 }
 
-func (s segmentSet) subtract(other segmentSet) segmentSet {
+func (s segmentSet) computeDifference(other segmentSet) segmentSet {
 	for index := range s {
 		s[index] &^= other[index]
 	}
 	return s
 }
 
-func (s segmentSet) includes(other segmentSet) bool { return other.subtract(s) == segmentSet{} }
+func (s segmentSet) containsAll(other segmentSet) bool {
+	return other.computeDifference(s) == segmentSet{}
+}
 
-func (s segmentSet) count() (count int) {
+func (s segmentSet) countSegments() (count int) {
 	for _, word := range s {
 		count += bits.OnesCount64(word)
 	}
 	return count
 }
 
-func (s segmentSet) countBytes() int64 { return int64(s.count()) * segmentSize }
+func (s segmentSet) countBytes() int64 { return int64(s.countSegments()) * segmentSize }
 
 func (s segmentSet) listFirst(maxCount int) (indexes []int) {
 	for wordIndex, word := range s {
@@ -85,7 +87,7 @@ func (s *simulation) stepDownload(r *simulatedRobot, view site.View, decision si
 		if s.delayRandom != nil {
 			index = s.delayRandom.IntN(len(d.inFlight))
 		}
-		r.stored.add(d.inFlight[index])
+		r.stored.addSegment(d.inFlight[index])
 		d.inFlight = slices.Delete(d.inFlight, index, index+1)
 	}
 	if d.target != decision.Download {
@@ -113,9 +115,9 @@ func (s *simulation) stepDownload(r *simulatedRobot, view site.View, decision si
 	}
 	// Rounding down would hide a window that is too large by less than segmentSize.
 	requestedCount := (requestableCount*protocol.SegmentSize + segmentSize - 1) / segmentSize
-	for _, index := range simulatedSegments[version].subtract(held).subtract(d.requested).listFirst(requestedCount) {
+	for _, index := range simulatedSegments[version].computeDifference(held).computeDifference(d.requested).listFirst(requestedCount) {
 		r.machine.HandleRequest(segmentSize)
-		d.requested.add(index)
+		d.requested.addSegment(index)
 		d.inFlight, s.attempt = append(d.inFlight, index), d.requested
 		s.downloadedCount++
 	}
@@ -126,19 +128,19 @@ func (s *simulation) measureReplication(r *simulatedRobot) (state site.Replicati
 	d, held := &r.download, r.stored
 	state = site.Replication{
 		InFlightBytes: int64(len(d.inFlight)) * segmentSize, LocalBytes: r.stored.countBytes(),
-		Robots: map[string]site.Replica{r.name: {LagBytes: r.stored.subtract(r.synced).countBytes()}},
+		Robots: map[string]site.Replica{r.name: {LagBytes: r.stored.computeDifference(r.synced).countBytes()}},
 		IsCopied: func(name string) bool {
-			return slices.ContainsFunc(r.contacts, func(peer contact) bool { return peer.member.Name == name && r.stored.includes(peer.synced) })
+			return slices.ContainsFunc(r.contacts, func(peer contact) bool { return peer.member.Name == name && r.stored.containsAll(peer.synced) })
 		},
 	}
 	unreplicated, expectsReplica := r.stored, false
 	for index := range r.contacts {
 		if peer := &r.contacts[index]; s.now < peer.expiryTime {
-			state.Robots[peer.member.Name] = site.Replica{LagBytes: r.stored.subtract(peer.synced).countBytes(), HasWriteFailure: peer.member.IsStalled()}
-			held, unreplicated, expectsReplica = held.union(peer.stored), unreplicated.subtract(peer.synced), expectsReplica || !peer.member.IsStalled()
+			state.Robots[peer.member.Name] = site.Replica{LagBytes: r.stored.computeDifference(peer.synced).countBytes(), HasWriteFailure: peer.member.IsStalled()}
+			held, unreplicated, expectsReplica = held.computeUnion(peer.stored), unreplicated.computeDifference(peer.synced), expectsReplica || !peer.member.IsStalled()
 		}
 	}
-	if count := r.stored.count() - unreplicated.count(); count != d.replicatedCount || unreplicated.count() == 0 {
+	if count := r.stored.countSegments() - unreplicated.countSegments(); count != d.replicatedCount || unreplicated.countSegments() == 0 {
 		d.replicatedCount, d.replicationTime = count, s.now
 	}
 	if state.UnreplicatedBytes = unreplicated.countBytes(); !expectsReplica || s.now >= d.replicationTime+replicationTimeout {
@@ -156,7 +158,7 @@ func (s *simulation) checkInvariant() {
 
 // isSufficient reports whether synced lacks at most one window of the latest attempt, and one for each attempt in all.
 func (s *simulation) isSufficient(synced segmentSet) bool {
-	return s.attempt.subtract(synced).count() <= windowSegments && s.downloadedCount-synced.count() <= s.attemptCount*windowSegments
+	return s.attempt.computeDifference(synced).countSegments() <= windowSegments && s.downloadedCount-synced.countSegments() <= s.attemptCount*windowSegments
 }
 
 // isSuccessorSafe reports whether a new leader can download version only from a sufficient robot. It needs, for
@@ -165,10 +167,10 @@ func (s *simulation) isSuccessorSafe(version int) bool {
 	return slices.ContainsFunc(s.lease.Transfers, func(transfer protocol.Transfer) bool {
 		recordedVersion := slices.IndexFunc(simulatedTargets[:], func(target site.Target) bool { return target.Manifest == transfer.Manifest })
 		return (recordedVersion == version || transfer.Lineage != 0) && len(transfer.Holders) > 0 && !slices.ContainsFunc(s.robots, func(r *simulatedRobot) bool {
-			if version == 0 && r.synced.includes(simulatedSegments[0]) {
+			if version == 0 && r.synced.containsAll(simulatedSegments[0]) {
 				return false // The successor copies the whole image from r, so the second version's bytes are irrelevant.
 			}
-			hasBase := recordedVersion < version && r.synced.includes(simulatedSegments[recordedVersion])
+			hasBase := recordedVersion < version && r.synced.containsAll(simulatedSegments[recordedVersion])
 			return (hasBase || slices.Contains(transfer.Holders, r.name)) && !s.isSufficient(r.synced)
 		})
 	})

@@ -68,19 +68,19 @@ func (s *simulation) maintainSession(r *simulatedRobot, view site.View) bool {
 	state := view[0].Lease
 	switch {
 	case state.Role == site.RoleFollower || !r.hasFailedUplink && s.lease.IsHeldBy(r.name, state.Epoch):
-		if r.answerTime = 0; state.Role == site.RoleLeader && r.session == nil {
+		if r.responseTime = 0; state.Role == site.RoleLeader && r.session == nil {
 			s.openSession(r, view)
 			return false
 		}
 		return state.Role == site.RoleLeader
 	case state.Role == site.RoleLeader && !r.hasFailedUplink:
 		r.machine.HandleDecision(s.lease.Describe(""))
-	case r.answerTime == 0:
-		r.answerTime = s.now + leaseLatency
+	case r.responseTime == 0:
+		r.responseTime = s.now + leaseLatency
 		if s.lease.NeedsProbe(r.name) && s.probeHolder(r) == nil {
-			r.answerTime += probeLatency
+			r.responseTime += probeLatency
 		}
-	case s.now < r.answerTime:
+	case s.now < r.responseTime:
 	case r.hasFailedUplink:
 		r.machine.HandleFailure("registry is unreachable")
 	default:

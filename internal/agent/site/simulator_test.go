@@ -41,14 +41,14 @@ type faultState struct {
 
 // simulatedRobot is a robot, whose machine is nil while it is powered off.
 type simulatedRobot struct {
-	name       string
-	machine    *site.Machine
-	startTime  time.Duration
-	published  site.Member
-	viewBuffer site.View
-	contacts   []contact
-	answerTime time.Duration
-	session    *simulatedSession
+	name         string
+	machine      *site.Machine
+	startTime    time.Duration
+	published    site.Member
+	viewBuffer   site.View
+	contacts     []contact
+	responseTime time.Duration
+	session      *simulatedSession
 	// synced is the part of stored that survives a power loss.
 	stored, synced segmentSet
 	// version indexes simulatedTargets, as does hasPlan.
@@ -131,7 +131,7 @@ func (s *simulation) runSchedule() (isComplete bool) {
 			s.injectDelay()
 		}
 		s.advanceTime()
-		if !slices.ContainsFunc(s.robots, func(r *simulatedRobot) bool { return r.stored.count() < segmentCount }) {
+		if !slices.ContainsFunc(s.robots, func(r *simulatedRobot) bool { return r.stored.countSegments() < segmentCount }) {
 			return true
 		}
 	}
@@ -231,7 +231,7 @@ func (s *simulation) exchangeWithPeers(r *simulatedRobot) site.View {
 				peer.member, peer.stored, peer.synced = other.published, other.stored, other.synced
 			}
 			if peer.expiryTime = s.now + detectionLatency; !r.isDiskFull && s.now >= r.copyTime {
-				r.stored, r.hasPlan = r.stored.union(other.stored), [2]bool{r.hasPlan[0] || other.hasPlan[0], r.hasPlan[1] || other.hasPlan[1]}
+				r.stored, r.hasPlan = r.stored.computeUnion(other.stored), [2]bool{r.hasPlan[0] || other.hasPlan[0], r.hasPlan[1] || other.hasPlan[1]}
 			}
 		}
 		if s.now < peer.expiryTime {
@@ -250,10 +250,10 @@ func (s *simulation) describeContent(r *simulatedRobot, self *site.Member) {
 	}
 	for version, target := range simulatedTargets {
 		segments := simulatedSegments[version]
-		if r.stored.includes(segments) && s.now >= r.syncTime { // An installation syncs the image.
-			r.synced = r.synced.union(segments)
+		if r.stored.containsAll(segments) && s.now >= r.syncTime { // An installation syncs the image.
+			r.synced = r.synced.computeUnion(segments)
 		}
-		if r.synced.includes(segments) {
+		if r.synced.containsAll(segments) {
 			self.Manifests = slices.Insert(self.Manifests, 0, target.Manifest)
 			continue
 		}

@@ -137,12 +137,12 @@ func (s *Store) planCollection(ctx context.Context, options CollectOptions) (*co
 	if err != nil {
 		return nil, err
 	}
-	shortageBytes := options.MinFreeBytes - freeBytes
+	bytesToFree := options.MinFreeBytes - freeBytes
 	if current.UnreferencedAge >= maxUnreferencedAge && plan.unreferenced.sumBytes() <= current.UnreferencedBytes {
-		shortageBytes -= plan.discardObjects(plan.selectUnreserved(plan.unreferenced))
+		bytesToFree -= plan.discardObjects(plan.selectUnreserved(plan.unreferenced))
 	}
-	shortageBytes -= plan.evictImages(olderImages, options, shortageBytes)
-	if candidates := plan.selectUnreserved(plan.unreferenced); shortageBytes > 0 && candidates.sumBytes() >= shortageBytes {
+	bytesToFree -= plan.evictImages(olderImages, options, bytesToFree)
+	if candidates := plan.selectUnreserved(plan.unreferenced); bytesToFree > 0 && candidates.sumBytes() >= bytesToFree {
 		plan.discardObjects(candidates)
 	}
 	return plan, nil
@@ -150,13 +150,13 @@ func (s *Store) planCollection(ctx context.Context, options CollectOptions) (*co
 
 // evictImages evicts the oldest images until the rest fit the limits, and returns the freed bytes. The
 // order matters: an image may use objects that are attributed to a newer one.
-func (p *collectionPlan) evictImages(images []olderImage, options CollectOptions, shortageBytes int64) (freedBytes int64) {
+func (p *collectionPlan) evictImages(images []olderImage, options CollectOptions, bytesToFree int64) (freedBytes int64) {
 	var usedBytes int64
 	for _, image := range images {
 		usedBytes += image.objects.sumBytes()
 	}
 	for index, image := range slices.Backward(images) {
-		if index < min(maxOlderImageCount, len(images)-options.ExcessImageCount) && usedBytes <= options.BudgetBytes && freedBytes >= shortageBytes {
+		if index < min(maxOlderImageCount, len(images)-options.ExcessImageCount) && usedBytes <= options.BudgetBytes && freedBytes >= bytesToFree {
 			break
 		}
 		p.evicted = append(p.evicted, image.HeldManifest)

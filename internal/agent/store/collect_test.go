@@ -136,7 +136,7 @@ func TestCollectRemovesBatchOfCrashedProcess(t *testing.T) {
 	require.NotEmpty(t, selectStored(t, s, "staged"))
 }
 
-func TestEnsureFreeSpaceEvictsOlderImagesAndReportsShortage(t *testing.T) {
+func TestEnsureFreeSpaceEvictsOlderImagesAndReportsMissingBytes(t *testing.T) {
 	t.Parallel()
 	s := openStore(t, t.TempDir())
 	addBuilds(t, s, "older", "previous", "current")

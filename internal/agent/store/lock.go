@@ -54,7 +54,7 @@ func createLockedEntry(pathPrefix string, create func(path string) error) (*os.F
 	}
 }
 
-// pruneUnlockedEntries removes the entries of directory whose owner is gone and returns the names of
+// pruneUnlockedEntries removes the entries of directory whose owner has exited and returns the names of
 // the others. An entry that this user may not open counts as locked.
 func (s *Store) pruneUnlockedEntries(directory string) ([]string, error) {
 	names, err := s.listNames(directory)

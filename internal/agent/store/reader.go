@@ -76,16 +76,16 @@ func (f *objectFile) Read(buffer []byte) (int, error) {
 		return count, err
 	}
 	if f.hasher.Info().Digest != f.digest {
-		f.readErr = f.quarantine()
+		f.readErr = f.quarantineFile()
 		return 0, f.readErr
 	}
 	f.readErr = io.EOF
 	return count, nil
 }
 
-// quarantine moves the file out of the object directory, unless a repaired copy has replaced it. On
+// quarantineFile moves the file out of the object directory, unless a repaired copy has replaced it. On
 // success the returned error wraps both object.ErrCorrupt and object.ErrNotFound.
-func (f *objectFile) quarantine() error {
+func (f *objectFile) quarantineFile() error {
 	var current unix.Stat_t
 	err := unix.Stat(f.file.Name(), &current)
 	if err == nil && current.Ino == f.stat.Ino {

@@ -57,7 +57,7 @@ func Open(dataDirectory string) (*Store, error) {
 		return nil, err
 	}
 	if _, err = s.readState(); errors.Is(err, fs.ErrNotExist) {
-		err = s.initialize()
+		err = s.initializeDirectory()
 	} else if err == nil {
 		err = s.createLayout() // Restores deleted directories, so that their objects can be repaired.
 	}
@@ -88,8 +88,8 @@ func newStore(dataDirectory string) (*Store, error) {
 	return &Store{directory: directory}, err
 }
 
-// initialize writes the state file last, so the next Open repeats an interrupted initialization.
-func (s *Store) initialize() error {
+// initializeDirectory writes the state file last, so the next Open repeats an interrupted initialization.
+func (s *Store) initializeDirectory() error {
 	if err := s.createLayout(); err != nil {
 		return err
 	}
@@ -123,7 +123,7 @@ func (s *Store) createLayout() error {
 	return s.ensureFile(fingerprintFile)
 }
 
-// ensureFile creates an empty file in the store directory unless it exists, whoever owns it.
+// ensureFile creates an empty file in the store directory unless it exists, regardless of its owner.
 func (s *Store) ensureFile(name string) error {
 	file, err := os.OpenFile(s.getPath(name), os.O_CREATE|os.O_EXCL, sharedFileMode)
 	if errors.Is(err, fs.ErrExist) {

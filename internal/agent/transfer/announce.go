@@ -127,7 +127,7 @@ func (t *Transfer) updateTreeLocked() {
 }
 
 // announceLocked publishes what this robot holds. During a download only the origin and this robot's children
-// need that at once. When the origin leaves, the announcement changes and goes to everyone at once, so that a
+// need that at once. When the origin leaves, the announcement changes and goes to all peers at once, so that a
 // successor knows what the site holds.
 func (s *Store) announceLocked() {
 	var announcements []announcement

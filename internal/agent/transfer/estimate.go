@@ -14,7 +14,7 @@ func (s *Store) EstimateFraction(plan object.Digest) float64 {
 			if descriptor, found := stored.Descriptor(index); found {
 				partSize = descriptor.Part.Size
 			} else if index == 1 {
-				return 0 // The recipe's size says nothing about the bundles.
+				return 0 // The recipe's size gives no information about the bundles.
 			}
 			totalSize += partSize
 		}

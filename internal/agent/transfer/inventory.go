@@ -42,7 +42,7 @@ func (t *Transfer) buildInventoryLocked(selectSegments func(*part) *bitset.BitSe
 	return inventory{complete, partial}
 }
 
-func (v inventory) contains(key item) bool {
+func (v inventory) containsItem(key item) bool {
 	if segments, isPartial := v.Partial[key.Part]; isPartial {
 		return key.Segment == descriptorSegment || containsIndex(segments, key.Segment)
 	}

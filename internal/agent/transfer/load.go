@@ -15,9 +15,9 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// load reads every log and verifies every segment. It deletes files that belong to no valid plan. What it
+// loadTransfers reads every log and verifies every segment. It deletes files that belong to no valid plan. What it
 // finds counts as unsynced, because the previous process may have left it in the page cache.
-func (s *Store) load() error {
+func (s *Store) loadTransfers() error {
 	if err := visitFiles(s.planDirectory, func(path string) error {
 		if err := s.loadLog(path); err != nil {
 			s.logger.Warn("discard stored plan", "path", path, "error", err)

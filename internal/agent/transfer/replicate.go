@@ -34,8 +34,8 @@ type replicator struct {
 	adopting map[object.Digest]bool
 }
 
-// replicate announces this robot's transfers and copies what peers announce, until ctx ends.
-func (s *Store) replicate(ctx context.Context) {
+// runReplication announces this robot's transfers and copies what peers announce, until ctx ends.
+func (s *Store) runReplication(ctx context.Context) {
 	r := &replicator{store: s, adopting: map[object.Digest]bool{}}
 	defer r.group.Wait()
 	for {

@@ -53,8 +53,8 @@ func (r testRobot) startDownload(t testing.TB, plan testPlan) *Transfer {
 func startFaultyPeer(t testing.TB, name string, plan testPlan, handle func(context.Context, itemsRequest, *protocol.ResponseStream) error) *peer.Mesh {
 	mesh, _ := startMesh(t, name)
 	peer.HandleStream(mesh, itemsRoute, handle)
-	everything := inventory{Complete: protocol.IndexSet{0, uint32(len(plan.contents))}}
-	mesh.SetState(stateTopic, protocol.Marshal([]announcement{{Plan: plan.id, Present: everything}}))
+	fullInventory := inventory{Complete: protocol.IndexSet{0, uint32(len(plan.contents))}}
+	mesh.SetState(stateTopic, protocol.Marshal([]announcement{{Plan: plan.id, Present: fullInventory}}))
 	return mesh
 }
 

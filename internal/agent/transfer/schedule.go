@@ -98,7 +98,7 @@ func (s *scheduler) recordHistory(now time.Time, replicas []replica) {
 func (s *scheduler) wasObtainable(key item, then time.Time) bool {
 	for _, past := range slices.Backward(s.history) {
 		if !past.time.After(then) {
-			return slices.ContainsFunc(past.replicas, func(other replica) bool { return other.Present.contains(key) })
+			return slices.ContainsFunc(past.replicas, func(other replica) bool { return other.Present.containsItem(key) })
 		}
 	}
 	return false
@@ -127,7 +127,7 @@ func (t *Transfer) iterateObtainableLocked(replicas []replica) iter.Seq2[item, [
 
 func listHolders(replicas []replica, key item) (names []string) {
 	for _, other := range replicas {
-		if other.Present.contains(key) {
+		if other.Present.containsItem(key) {
 			names = append(names, other.name)
 		}
 	}

@@ -67,7 +67,7 @@ func Open(config Config) (*Store, error) {
 		transfers: map[object.Digest]*Transfer{}, parts: map[object.Digest]*part{}, removed: map[object.Digest]bool{},
 		unsynced: newSyncBatch(),
 	}
-	if err := s.load(); err != nil {
+	if err := s.loadTransfers(); err != nil {
 		return nil, fmt.Errorf("open transfers in %s: %w", config.Directory, err)
 	}
 	if s.mesh != nil {
@@ -83,7 +83,7 @@ func (s *Store) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	defer group.Wait()
 	if s.mesh != nil {
-		group.Go(func() { s.replicate(ctx) })
+		group.Go(func() { s.runReplication(ctx) })
 	}
 	s.syncBatches(ctx)
 	return nil

@@ -65,7 +65,7 @@ func (s *Store) syncBatches(ctx context.Context) {
 		s.unsynced = newSyncBatch()
 		s.mutex.Unlock()
 
-		err := batch.sync()
+		err := batch.syncFiles()
 		s.finishBatch(batch, err)
 		if err != nil {
 			s.logger.Warn("sync transfers", "error", err)
@@ -110,8 +110,8 @@ func (s *Store) selectSyncPolicyLocked() syncPolicy {
 	return policy
 }
 
-// sync issues its calls concurrently, so that they share journal commits.
-func (b syncBatch) sync() error {
+// syncFiles issues its calls concurrently, so that they share journal commits.
+func (b syncBatch) syncFiles() error {
 	var group errgroup.Group
 	group.SetLimit(syncConcurrency)
 	for path := range b.paths {

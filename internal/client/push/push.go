@@ -130,8 +130,8 @@ func (s *session) uploadObjects(ctx context.Context, digests []object.Digest) er
 	for _, digest := range digests {
 		isPending[digest] = true
 	}
-	files, fileSize := takePending(s.imported.Files, isPending)
-	pages, pageSize := takePending(s.pages.infos, isPending)
+	files, fileSize := takePendingObjects(s.imported.Files, isPending)
+	pages, pageSize := takePendingObjects(s.pages.infos, isPending)
 	uploader := newUploader(ctx, s.registry, fileSize+pageSize, s.options.BeginPhase("upload", fileSize+pageSize), &s.uploadedBytes)
 	return uploader.runProducer(func(ctx context.Context) error {
 		for _, digest := range pages {
@@ -147,8 +147,8 @@ func (s *session) uploadObjects(ctx context.Context, digests []object.Digest) er
 	})
 }
 
-// takePending removes the pending objects among candidates from isPending, and returns them with their total size.
-func takePending(candidates []object.Info, isPending map[object.Digest]bool) (digests []object.Digest, size int64) {
+// takePendingObjects removes the pending objects among candidates from isPending, and returns them with their total size.
+func takePendingObjects(candidates []object.Info, isPending map[object.Digest]bool) (digests []object.Digest, size int64) {
 	for _, info := range candidates {
 		if isPending[info.Digest] {
 			delete(isPending, info.Digest)

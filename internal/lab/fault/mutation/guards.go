@@ -60,7 +60,7 @@ var mutations = []Mutation{
 	},
 	{
 		Guard: "segment-fsync", Schedule: "site-power-loss", Checker: history.SingleTransfer,
-		directory: "internal/agent/transfer", pattern: `func \(b syncBatch\) sync\(\) error {`, replacement: returnNil,
+		directory: "internal/agent/transfer", pattern: `func \(b syncBatch\) syncFiles\(\) error {`, replacement: returnNil,
 	},
 	{
 		// A file's base is only ever the one that its path gives.
