@@ -65,7 +65,7 @@ func (s Service) exportMetadata(ctx context.Context, _ protocol.Empty, output *p
 	return nil
 }
 
-// splitRecords returns batches that each fit one etcd transaction, with room for one more operation.
+// splitRecords returns batches that each fit one etcd transaction, with capacity for one more operation.
 func splitRecords(records []protocol.MetadataRecord) [][]protocol.MetadataRecord {
 	const maxBatchBytes = 512 << 10
 	return splitBySize(records, metadata.MaxTransactionSize-1, maxBatchBytes, func(record protocol.MetadataRecord) int64 {

@@ -53,5 +53,5 @@ func (h Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("Content-Type", "text/html; charset=utf-8")
 	writer.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'")
 	writer.Header().Set("Cache-Control", "no-store")
-	_, _ = body.WriteTo(writer) // A failure means that the browser is gone.
+	_, _ = body.WriteTo(writer) // A failure means that the browser has disconnected.
 }

@@ -67,7 +67,7 @@ func renderPage(t *testing.T, handler Handler, query, screenshotName string) str
 	return testenv.RenderPage(t, server.URL+query)
 }
 
-func TestOverviewListsSitesThatNeedAttentionFirst(t *testing.T) {
+func TestOverviewListsUnhealthySitesFirst(t *testing.T) {
 	t.Parallel()
 	document := renderPage(t, newSyntheticHandler(300, "the monthly uplink budget is used up"), "/", "fleet.png")
 	require.Regexp(t, `(?s)2,352 of 2,400.*<polyline.*depot-007.*budget is used up.*depot-090.*offline.*depot-000.*from now.*depot-001.*8 / 8`, document)

@@ -39,8 +39,8 @@ type siteRow struct {
 	IsPinned   bool
 }
 
-// getUrgency orders the sites that need attention first.
-func (r siteRow) getUrgency() int {
+// getSortRank orders the sites that need attention first.
+func (r siteRow) getSortRank() int {
 	return slices.Index([]bool{r.StallReason != "", r.IsOffline, r.Download != nil, r.ReadyCount < r.RobotCount, true}, true)
 }
 
@@ -105,7 +105,7 @@ func (p *page) addSites(status protocol.FleetStatus) {
 			p.StalledCount++
 		}
 	}
-	slices.SortStableFunc(p.Sites, func(left, right siteRow) int { return left.getUrgency() - right.getUrgency() })
+	slices.SortStableFunc(p.Sites, func(left, right siteRow) int { return left.getSortRank() - right.getSortRank() })
 }
 
 // plot is the share of ready robots over time.

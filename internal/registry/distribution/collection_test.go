@@ -24,7 +24,7 @@ func TestBlobReportedPresentSurvivesCollection(t *testing.T) {
 	previous, next := f.buildImage("amd64", shared), f.buildImage("amd64", shared, ocitest.BuildLayer(t, ocitest.NewFile("small", "1")))
 	f.pushImage("app", "previous", previous)
 	f.pushChildren("app", next)
-	f.send(http.MethodDelete, previous.getPath("app"), nil).requireStatus(http.StatusAccepted)
+	f.sendRequest(http.MethodDelete, previous.getPath("app"), nil).requireStatus(http.StatusAccepted)
 	require.Positive(t, f.collectGarbage().RemovedPackCount)
 	f.collectGarbage()
 
@@ -39,7 +39,7 @@ func TestManifestReportedPresentSurvivesCollection(t *testing.T) {
 	index := f.buildIndex(f.buildSimpleImage(1))
 	f.pushImage("app", "", index.children[0])
 	f.pushChildren("app", index)
-	f.send(http.MethodDelete, index.children[0].getPath("app"), nil).requireStatus(http.StatusAccepted)
+	f.sendRequest(http.MethodDelete, index.children[0].getPath("app"), nil).requireStatus(http.StatusAccepted)
 	f.collectGarbage()
 
 	f.putManifest("app", "latest", index).requireStatus(http.StatusCreated)
@@ -52,12 +52,12 @@ func TestPushThatOutlivesItsPinsIsRefused(t *testing.T) {
 	f := newFixture(t, 1)
 	image, abandoned := f.buildSimpleImage(1), f.startUpload("app")
 	f.pushChildren("app", image)
-	f.send(http.MethodPatch, abandoned, []byte("chunk")).requireStatus(http.StatusAccepted)
+	f.sendRequest(http.MethodPatch, abandoned, []byte("chunk")).requireStatus(http.StatusAccepted)
 	require.NoError(t, distribution.ExpirePins(t.Context(), f.Nodes[0].Metadata))
 	f.collectGarbage()
 	require.Zero(t, f.getStoredSize())
 
-	f.send(http.MethodGet, abandoned, nil).requireError(ocihttp.BlobUploadUnknown, "")
+	f.sendRequest(http.MethodGet, abandoned, nil).requireError(ocihttp.BlobUploadUnknown, "")
 	f.putManifest("app", "latest", image).requireError(ocihttp.ManifestBlobUnknown, "")
 	f.pushImage("app", "latest", image)
 	f.requireTagged("app", "latest", image)
@@ -80,9 +80,9 @@ func TestCollectionReplacesLayersWithRecipes(t *testing.T) {
 
 	for _, image := range images {
 		f.requirePullable("app", image)
-		actual := f.send(http.MethodGet, image.children[0].getPath("app"), nil, "Range", "bytes=5-20000").requireStatus(http.StatusPartialContent)
+		actual := f.sendRequest(http.MethodGet, image.children[0].getPath("app"), nil, "Range", "bytes=5-20000").requireStatus(http.StatusPartialContent)
 		require.Equal(t, image.children[0].data[5:20001], actual.body)
-		f.send(http.MethodDelete, image.getPath("app"), nil).requireStatus(http.StatusAccepted)
+		f.sendRequest(http.MethodDelete, image.getPath("app"), nil).requireStatus(http.StatusAccepted)
 		f.collectGarbage()
 	}
 	require.Zero(t, f.getStoredSize())
@@ -135,6 +135,6 @@ func (f fixture) pushAndDeleteRepeatedly(seed uint64, hasPins bool) {
 		f.collectGarbage()
 		f.requireTagged(repository, "latest", image)
 		require.Equal(f.t, map[string]string{"base": generateText(100), "file": generateText(seed)}, f.readFiles(repository+":latest", "amd64"))
-		f.send(http.MethodDelete, image.getPath(repository), nil).requireStatus(http.StatusAccepted)
+		f.sendRequest(http.MethodDelete, image.getPath(repository), nil).requireStatus(http.StatusAccepted)
 	}
 }

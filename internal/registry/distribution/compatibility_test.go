@@ -31,7 +31,7 @@ func TestArtifactCannotReplaceImage(t *testing.T) {
 		require.ErrorContains(t, err, "robots cannot run")
 		f.requireTagged("app", "stable", image)
 	}
-	f.send(http.MethodDelete, "/v2/app/manifests/stable", nil).requireStatus(http.StatusAccepted)
+	f.sendRequest(http.MethodDelete, "/v2/app/manifests/stable", nil).requireStatus(http.StatusAccepted)
 	f.setTag("app:artifact", "app:stable")
 }
 
@@ -97,7 +97,7 @@ func TestRestoreKeepsPushedImages(t *testing.T) {
 		f.requireTagged("app", "converted", converted)
 		f.requireTagged("app", "original", original)
 		f.requirePullable("app", signature)
-		require.Contains(t, string(f.send(http.MethodGet, "/v2/app/referrers/"+converted.Digest.String(), nil).body), signature.Digest.String())
+		require.Contains(t, string(f.sendRequest(http.MethodGet, "/v2/app/referrers/"+converted.Digest.String(), nil).body), signature.Digest.String())
 		require.Equal(t, map[string]string{"base": generateText(1), "file": generateText(3)}, f.readFiles("app:derived", "amd64"))
 		f.collectGarbage()
 	}

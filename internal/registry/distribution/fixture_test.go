@@ -61,8 +61,8 @@ type response struct {
 	body   []byte
 }
 
-// send takes headers as pairs of name and value.
-func (f fixture) send(method, path string, body []byte, headers ...string) response {
+// sendRequest takes headers as pairs of name and value.
+func (f fixture) sendRequest(method, path string, body []byte, headers ...string) response {
 	f.t.Helper()
 	index := int(f.requestCount.Add(1)) % len(f.Nodes)
 	for f.Nodes[index] == nil {
@@ -176,7 +176,7 @@ func generateText(seed uint64) string {
 
 func (f fixture) startUpload(repository string) string {
 	f.t.Helper()
-	return f.send(http.MethodPost, "/v2/"+repository+"/blobs/uploads/", nil).requireStatus(http.StatusAccepted).header.Get("Location")
+	return f.sendRequest(http.MethodPost, "/v2/"+repository+"/blobs/uploads/", nil).requireStatus(http.StatusAccepted).header.Get("Location")
 }
 
 // pushChildren uploads the children that the registry does not report as present, as standard clients do.
@@ -184,13 +184,13 @@ func (f fixture) pushChildren(repository string, parent content) {
 	f.t.Helper()
 	for _, child := range parent.children {
 		switch {
-		case f.send(http.MethodHead, child.getPath(repository), nil).status == http.StatusOK:
+		case f.sendRequest(http.MethodHead, child.getPath(repository), nil).status == http.StatusOK:
 		case len(child.children) > 0:
 			f.pushImage(repository, "", child)
 		default:
 			location := f.startUpload(repository)
-			f.send(http.MethodPatch, location, child.data).requireStatus(http.StatusAccepted)
-			f.send(http.MethodPut, location+"?digest="+child.Digest.String(), nil).requireStatus(http.StatusCreated)
+			f.sendRequest(http.MethodPatch, location, child.data).requireStatus(http.StatusAccepted)
+			f.sendRequest(http.MethodPut, location+"?digest="+child.Digest.String(), nil).requireStatus(http.StatusCreated)
 		}
 	}
 }
@@ -198,7 +198,7 @@ func (f fixture) pushChildren(repository string, parent content) {
 // putManifest pushes by digest if tag is empty.
 func (f fixture) putManifest(repository, tag string, pushed content) response {
 	f.t.Helper()
-	return f.send(http.MethodPut, "/v2/"+repository+"/manifests/"+cmp.Or(tag, pushed.Digest.String()), pushed.data, "Content-Type", pushed.MediaType)
+	return f.sendRequest(http.MethodPut, "/v2/"+repository+"/manifests/"+cmp.Or(tag, pushed.Digest.String()), pushed.data, "Content-Type", pushed.MediaType)
 }
 
 func (f fixture) pushImage(repository, tag string, pushed content) {
@@ -210,7 +210,7 @@ func (f fixture) pushImage(repository, tag string, pushed content) {
 // requirePullable pulls expected and its descendants by digest.
 func (f fixture) requirePullable(repository string, expected content) {
 	f.t.Helper()
-	actual := f.send(http.MethodGet, expected.getPath(repository), nil).requireStatus(http.StatusOK)
+	actual := f.sendRequest(http.MethodGet, expected.getPath(repository), nil).requireStatus(http.StatusOK)
 	require.Equal(f.t, expected.Digest, digest.FromBytes(actual.body))
 	for _, child := range expected.children {
 		f.requirePullable(repository, child)
@@ -220,7 +220,7 @@ func (f fixture) requirePullable(repository string, expected content) {
 func (f fixture) requireTagged(repository, tag string, expected content) {
 	f.t.Helper()
 	f.requirePullable(repository, expected)
-	actual := f.send(http.MethodGet, "/v2/"+repository+"/manifests/"+tag, nil).requireStatus(http.StatusOK)
+	actual := f.sendRequest(http.MethodGet, "/v2/"+repository+"/manifests/"+tag, nil).requireStatus(http.StatusOK)
 	require.Equal(f.t, string(expected.data), string(actual.body))
 	require.Equal(f.t, expected.MediaType, actual.header.Get("Content-Type"))
 	require.Equal(f.t, expected.Digest.String(), actual.header.Get(ocihttp.DigestHeader))

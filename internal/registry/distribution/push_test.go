@@ -47,20 +47,20 @@ func TestTagSetKeepsPushedBytes(t *testing.T) {
 	first := f.buildIndex(f.buildImage("amd64", layer))
 	second := f.buildImage("amd64", ocitest.Layer{Archive: layer.Archive, Blob: layer.Archive, MediaType: v1.MediaTypeImageLayer})
 	f.pushImage("app", "latest", first)
-	f.send(http.MethodGet, first.getPath("production"), nil).requireError(ocihttp.ManifestUnknown, "")
+	f.sendRequest(http.MethodGet, first.getPath("production"), nil).requireError(ocihttp.ManifestUnknown, "")
 	promoted := f.setTag("app:latest", "production:stable")
 	f.pushImage("app", "latest", second)
 	f.requireTagged("app", "latest", second)
 	require.EqualValues(t, 3, f.setTag("app@"+promoted.Version.String(), "app:latest").Sequence)
 	f.requireTagged("app", "latest", first)
 
-	f.send(http.MethodDelete, first.children[0].getPath("app"), nil).requireError(ocihttp.Conflict, "delete the index first")
-	f.send(http.MethodDelete, first.children[0].children[0].getPath("app"), nil).requireError(ocihttp.Unsupported, "delete the manifest first")
+	f.sendRequest(http.MethodDelete, first.children[0].getPath("app"), nil).requireError(ocihttp.Conflict, "delete the index first")
+	f.sendRequest(http.MethodDelete, first.children[0].children[0].getPath("app"), nil).requireError(ocihttp.Unsupported, "delete the manifest first")
 	for _, deleted := range []content{first, first.children[0], first.children[0].children[0]} {
-		f.send(http.MethodDelete, deleted.getPath("app"), nil).requireStatus(http.StatusAccepted)
-		f.send(http.MethodGet, deleted.getPath("app"), nil).requireStatus(http.StatusNotFound)
+		f.sendRequest(http.MethodDelete, deleted.getPath("app"), nil).requireStatus(http.StatusAccepted)
+		f.sendRequest(http.MethodGet, deleted.getPath("app"), nil).requireStatus(http.StatusNotFound)
 	}
-	f.send(http.MethodGet, "/v2/app/manifests/latest", nil).requireError(ocihttp.ManifestUnknown, "")
+	f.sendRequest(http.MethodGet, "/v2/app/manifests/latest", nil).requireError(ocihttp.ManifestUnknown, "")
 	f.collectGarbage()
 	f.requireTagged("production", "stable", first)
 }
@@ -72,17 +72,17 @@ func TestChunkedUploadResumesOnAnyNode(t *testing.T) {
 	for index, chunk := range slices.Collect(slices.Chunk(layer.data, len(layer.data)/70)) {
 		contentRange := fmt.Sprintf("%d-%d", offset, offset+len(chunk)-1)
 		if index == 10 {
-			f.send(http.MethodPatch, location, chunk[1:], "Content-Range", contentRange).requireError(ocihttp.SizeInvalid, "expected the chunk to end")
-			f.send(http.MethodPatch, location, chunk, "Content-Range", "0-9").requireError(ocihttp.RangeInvalid, fmt.Sprint("offset ", offset))
+			f.sendRequest(http.MethodPatch, location, chunk[1:], "Content-Range", contentRange).requireError(ocihttp.SizeInvalid, "expected the chunk to end")
+			f.sendRequest(http.MethodPatch, location, chunk, "Content-Range", "0-9").requireError(ocihttp.RangeInvalid, fmt.Sprint("offset ", offset))
 			f.collectGarbage()
 			f.StopNode(1)
-			require.Equal(t, fmt.Sprint("0-", offset-1), f.send(http.MethodGet, location, nil).requireStatus(http.StatusNoContent).header.Get("Range"))
+			require.Equal(t, fmt.Sprint("0-", offset-1), f.sendRequest(http.MethodGet, location, nil).requireStatus(http.StatusNoContent).header.Get("Range"))
 		}
-		f.send(http.MethodPatch, location, chunk, "Content-Range", contentRange).requireStatus(http.StatusAccepted)
+		f.sendRequest(http.MethodPatch, location, chunk, "Content-Range", contentRange).requireStatus(http.StatusAccepted)
 		offset += len(chunk)
 	}
-	f.send(http.MethodPut, location+"?digest="+layer.Digest.String(), nil).requireStatus(http.StatusCreated)
-	f.send(http.MethodGet, location, nil).requireError(ocihttp.BlobUploadUnknown, "")
+	f.sendRequest(http.MethodPut, location+"?digest="+layer.Digest.String(), nil).requireStatus(http.StatusCreated)
+	f.sendRequest(http.MethodGet, location, nil).requireError(ocihttp.BlobUploadUnknown, "")
 	f.pushImage("app", "latest", image)
 	f.requireTagged("app", "latest", image)
 	require.Equal(t, map[string]string{"file": generateText(1)}, f.readFiles("app:latest", runtime.GOARCH))
@@ -115,17 +115,17 @@ func TestListingsArePaginated(t *testing.T) {
 		f.pushImage("app", "", f.buildReferrer(image, "application/"+name, strings.Repeat(name, 900<<10)))
 	}
 	f.pushImage("other", "", f.buildReferrer(image, "application/a", ""))
-	first := f.send(http.MethodGet, "/v2/app/tags/list?n=2", nil)
+	first := f.sendRequest(http.MethodGet, "/v2/app/tags/list?n=2", nil)
 	require.JSONEq(t, `{"name":"app","tags":["a","b"]}`, string(first.body))
-	require.JSONEq(t, `{"name":"app","tags":["c"]}`, string(f.send(http.MethodGet, getNextPage(first), nil).body))
-	require.JSONEq(t, `{"repositories":["app","other"]}`, string(f.send(http.MethodGet, "/v2/_catalog", nil).body))
-	f.send(http.MethodGet, "/v2/absent/tags/list", nil).requireError(ocihttp.NameUnknown, "absent")
+	require.JSONEq(t, `{"name":"app","tags":["c"]}`, string(f.sendRequest(http.MethodGet, getNextPage(first), nil).body))
+	require.JSONEq(t, `{"repositories":["app","other"]}`, string(f.sendRequest(http.MethodGet, "/v2/_catalog", nil).body))
+	f.sendRequest(http.MethodGet, "/v2/absent/tags/list", nil).requireError(ocihttp.NameUnknown, "absent")
 
 	for query, expectedLengths := range map[string][]int{"": {2, 1}, "?artifactType=application/a": {1}} {
 		var actualLengths []int
 		for path := "/v2/app/referrers/" + image.Digest.String() + query; path != ""; {
 			var page v1.Index
-			received := f.send(http.MethodGet, path, nil).requireStatus(http.StatusOK)
+			received := f.sendRequest(http.MethodGet, path, nil).requireStatus(http.StatusOK)
 			require.NoError(t, json.Unmarshal(received.body, &page))
 			actualLengths, path = append(actualLengths, len(page.Manifests)), getNextPage(received)
 		}
@@ -157,7 +157,7 @@ func (f fixture) pushNatively(location, target string) push.Result {
 
 // pullManifest downloads a manifest and its descendants.
 func (f fixture) pullManifest(repository, reference string) content {
-	received := f.send(http.MethodGet, "/v2/"+repository+"/manifests/"+reference, nil).requireStatus(http.StatusOK)
+	received := f.sendRequest(http.MethodGet, "/v2/"+repository+"/manifests/"+reference, nil).requireStatus(http.StatusOK)
 	pulled := newContent(received.header.Get("Content-Type"), received.body)
 	var document struct {
 		Config            *v1.Descriptor
@@ -169,7 +169,7 @@ func (f fixture) pullManifest(repository, reference string) content {
 	}
 	if document.Config != nil {
 		for _, descriptor := range append(document.Layers, *document.Config) {
-			blob := newContent(descriptor.MediaType, f.send(http.MethodGet, content{Descriptor: descriptor}.getPath(repository), nil).body)
+			blob := newContent(descriptor.MediaType, f.sendRequest(http.MethodGet, content{Descriptor: descriptor}.getPath(repository), nil).body)
 			require.Equal(f.t, descriptor, blob.Descriptor)
 			pulled.children = append(pulled.children, blob)
 		}
@@ -187,7 +187,7 @@ func TestNativeVersionHasStableOCIImage(t *testing.T) {
 	f.collectGarbage()
 	f.requireTagged("app", "latest", generated)
 
-	f.send(http.MethodDelete, generated.getPath("app"), nil).requireStatus(http.StatusAccepted)
+	f.sendRequest(http.MethodDelete, generated.getPath("app"), nil).requireStatus(http.StatusAccepted)
 	f.collectGarbage()
 	require.Zero(t, f.getStoredSize())
 	version := f.pushNatively(location, "app:latest").Digest

@@ -38,15 +38,15 @@ func TestInvalidPushCommitsNothing(t *testing.T) {
 		image := f.buildImage("amd64", layer)
 		f.pushChildren("app", image)
 		f.putManifest("app", "latest", image).requireError(ocihttp.ManifestInvalid, expectedText)
-		f.send(http.MethodGet, image.getPath("app"), nil).requireError(ocihttp.ManifestUnknown, "")
+		f.sendRequest(http.MethodGet, image.getPath("app"), nil).requireError(ocihttp.ManifestUnknown, "")
 	}
 
 	image, wrongDigest := f.buildSimpleImage(2), digest.FromString("other").String()
 	f.putManifest("app", "latest", image).requireError(ocihttp.ManifestBlobUnknown, "blob sha256:")
 	f.putManifest("app", "latest", f.buildIndex(image)).requireError(ocihttp.ManifestBlobUnknown, image.Digest.String())
-	f.send(http.MethodPut, f.startUpload("app")+"?digest="+wrongDigest, image.children[0].data).requireError(ocihttp.DigestInvalid, wrongDigest)
-	f.send(http.MethodGet, "/v2/app/blobs/"+wrongDigest, nil).requireError(ocihttp.BlobUnknown, "")
-	f.send(http.MethodGet, image.children[0].getPath("app"), nil).requireError(ocihttp.BlobUnknown, "")
+	f.sendRequest(http.MethodPut, f.startUpload("app")+"?digest="+wrongDigest, image.children[0].data).requireError(ocihttp.DigestInvalid, wrongDigest)
+	f.sendRequest(http.MethodGet, "/v2/app/blobs/"+wrongDigest, nil).requireError(ocihttp.BlobUnknown, "")
+	f.sendRequest(http.MethodGet, image.children[0].getPath("app"), nil).requireError(ocihttp.BlobUnknown, "")
 
 	f.pushChildren("app", image)
 	layer, config := image.children[0], image.children[1]
@@ -106,7 +106,7 @@ func TestEveryEndpointAgainstEveryScope(t *testing.T) {
 				{push, http.MethodDelete, image.getPath("app"), nil},
 				{push, http.MethodDelete, image.children[0].getPath("app"), nil},
 			} {
-				actual := f.send(request.method, request.path, request.body)
+				actual := f.sendRequest(request.method, request.path, request.body)
 				if request.refusal == (ocihttp.Code{}) {
 					require.Less(f.t, actual.status, http.StatusMultipleChoices, "%s %s: %s", request.method, request.path, actual.body)
 				} else if actual.requireStatus(request.refusal.Status); request.method != http.MethodHead {

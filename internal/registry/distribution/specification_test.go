@@ -28,9 +28,9 @@ func TestReferrerOutlivesRetentionUntilItsSubjectIsPushed(t *testing.T) {
 	require.NoError(t, distribution.ExpirePins(t.Context(), f.Nodes[0].Metadata))
 	f.collectGarbage()
 
-	require.Contains(t, string(f.send(http.MethodGet, "/v2/app/referrers/"+image.Digest.String(), nil).body), signature.Digest.String())
+	require.Contains(t, string(f.sendRequest(http.MethodGet, "/v2/app/referrers/"+image.Digest.String(), nil).body), signature.Digest.String())
 	f.requirePullable("app", signature)
-	f.send(http.MethodGet, orphan.getPath("app"), nil).requireError(ocihttp.ManifestUnknown, "")
+	f.sendRequest(http.MethodGet, orphan.getPath("app"), nil).requireError(ocihttp.ManifestUnknown, "")
 }
 
 func TestUnsupportedConfigIsStoredWithWarning(t *testing.T) {
@@ -64,6 +64,6 @@ func TestUploadLocationContainsUUID(t *testing.T) {
 func TestInvalidTagIsUnknownManifest(t *testing.T) {
 	f := newFixture(t, 1)
 	for _, method := range []string{http.MethodGet, http.MethodDelete} {
-		f.send(method, "/v2/app/manifests/-tag", nil).requireError(ocihttp.ManifestUnknown, "")
+		f.sendRequest(method, "/v2/app/manifests/-tag", nil).requireError(ocihttp.ManifestUnknown, "")
 	}
 }

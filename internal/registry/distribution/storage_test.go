@@ -71,9 +71,9 @@ func TestRetentionKeepsReferrersWithTheirSubject(t *testing.T) {
 	f.requireTagged("app", "latest", index)
 	f.requirePullable("app", signature)
 
-	f.send(http.MethodDelete, "/v2/app/manifests/latest", nil).requireStatus(http.StatusAccepted)
+	f.sendRequest(http.MethodDelete, "/v2/app/manifests/latest", nil).requireStatus(http.StatusAccepted)
 	for _, expired := range []content{index, index.children[0], signature} {
 		f.collectGarbage()
-		f.send(http.MethodGet, expired.getPath("app"), nil).requireStatus(http.StatusNotFound)
+		f.sendRequest(http.MethodGet, expired.getPath("app"), nil).requireStatus(http.StatusNotFound)
 	}
 }

@@ -30,7 +30,7 @@ type mirroredTable[Value any] struct {
 	mirror *metadata.Mirror[Value]
 }
 
-func (t *mirroredTable[Value]) open(ctx context.Context, store *metadata.Store, name string) (err error) {
+func (t *mirroredTable[Value]) openTable(ctx context.Context, store *metadata.Store, name string) (err error) {
 	t.table = metadata.NewTable[Value](store, name)
 	t.mirror, err = metadata.NewMirror(ctx, t.table)
 	return err
@@ -39,7 +39,7 @@ func (t *mirroredTable[Value]) open(ctx context.Context, store *metadata.Store, 
 // NewService returns the Service of one node. ctx bounds only the call.
 func NewService(ctx context.Context, store *metadata.Store, nodeName string, logger *slog.Logger) (*Service, error) {
 	s := &Service{store: store, nodeName: nodeName, logger: logger}
-	if err := errors.Join(s.sites.open(ctx, store, "site-status"), s.settings.open(ctx, store, "site-uplinks"), s.activity.open(ctx, store, "site-activity")); err != nil {
+	if err := errors.Join(s.sites.openTable(ctx, store, "site-status"), s.settings.openTable(ctx, store, "site-uplinks"), s.activity.openTable(ctx, store, "site-activity")); err != nil {
 		return nil, err
 	}
 	s.meter = newMeter(s.activity.mirror.Get(nodeName).Value)

@@ -25,7 +25,7 @@ func TestWindowsUseTheSiteTimeZoneAndSpanMidnight(t *testing.T) {
 
 func TestMonthlyUsageExcludesEarlierMonths(t *testing.T) {
 	t.Parallel()
-	actual := siteActivity{Month: "2027-02", MonthBytes: 1, TotalBytes: 1}.add(siteActivity{Month: "2027-01", MonthBytes: 50, TotalBytes: 70})
+	actual := siteActivity{Month: "2027-02", MonthBytes: 1, TotalBytes: 1}.addActivity(siteActivity{Month: "2027-01", MonthBytes: 50, TotalBytes: 70})
 	require.Equal(t, siteActivity{Month: "2027-02", MonthBytes: 1, TotalBytes: 71}, actual)
 }
 
@@ -38,7 +38,7 @@ func TestExpansionKeepsSitesAndPauseWithholdsTheCandidate(t *testing.T) {
 	event, candidate := protocol.TagEvent{TagRecord: protocol.TagRecord{Version: object.Digest{1}}}, object.Digest{2}
 	applyAction := func(action protocol.RolloutAction, percent int) []string {
 		change.Action, change.Percent = action, percent
-		require.NoError(t, change.apply(&event, candidate))
+		require.NoError(t, change.applyChange(&event, candidate))
 		return event.Rollout.Sites
 	}
 	first := applyAction(protocol.RolloutStart, 1)
@@ -75,7 +75,7 @@ func TestPercentSelectsOnlySitesThatFollowTheTag(t *testing.T) {
 	}
 	change.fleet.Robots = []protocol.RobotStatus{{Site: "site-1"}, {Site: "site-7", RobotState: protocol.RobotState{AwaitedTags: []protocol.Reference{change.Tag}}}}
 	var event protocol.TagEvent
-	require.NoError(t, change.apply(&event, object.Digest{1}))
+	require.NoError(t, change.applyChange(&event, object.Digest{1}))
 	require.Equal(t, []string{"site-7"}, event.Rollout.Sites)
 }
 

@@ -33,8 +33,8 @@ type siteActivity struct {
 	ProgressTime int64 `cbor:"6,keyasint,omitempty"`
 }
 
-// add merges other into a, whose Month it keeps.
-func (a siteActivity) add(other siteActivity) siteActivity {
+// addActivity merges other into a, whose Month it keeps.
+func (a siteActivity) addActivity(other siteActivity) siteActivity {
 	a.TotalBytes += other.TotalBytes
 	a.ContactTime = max(a.ContactTime, other.ContactTime)
 	if other.Month == a.Month {
@@ -52,7 +52,7 @@ func formatMonth(now time.Time) string { return now.UTC().Format(monthLayout) }
 func (s *Service) sumActivity(site string, now time.Time) siteActivity {
 	sum := siteActivity{Month: formatMonth(now)}
 	for _, node := range s.activity.mirror.List() {
-		sum = sum.add(node.Value[site])
+		sum = sum.addActivity(node.Value[site])
 	}
 	return sum
 }
@@ -85,15 +85,15 @@ func (m *meter) addSocket(site string, socket *protocol.Socket) {
 	}
 }
 
-// poll counts the traffic since the previous call and returns a copy of all activity.
-func (m *meter) poll(now time.Time) (sites map[string]siteActivity, isActive bool) {
+// pollSockets counts the traffic since the previous call and returns a copy of all activity.
+func (m *meter) pollSockets(now time.Time) (sites map[string]siteActivity, isActive bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for socket, metered := range m.sockets {
 		byteCount, isOpen := socket.CountIPBytes()
 		if added := byteCount - metered.byteCount; added > 0 {
 			change := siteActivity{TotalBytes: added, MonthBytes: added, Month: formatMonth(now), ContactTime: socket.GetLastReceiveTime().Unix()}
-			m.sites[metered.site], metered.byteCount = change.add(m.sites[metered.site]), byteCount
+			m.sites[metered.site], metered.byteCount = change.addActivity(m.sites[metered.site]), byteCount
 			uplinkByteCounter.WithLabelValues(metered.site).Add(float64(added))
 			m.isActive = m.isActive || added > idleByteCount
 		}
@@ -122,7 +122,7 @@ func (s *Service) StartMeter() (stop func()) {
 		var saveTime time.Time
 		for isStopping := false; !isStopping; {
 			isStopping = notify.Sleep(ctx, saveInterval) != nil
-			if sites, isActive := s.meter.poll(time.Now()); isActive || isStopping || time.Since(saveTime) > idleSaveInterval {
+			if sites, isActive := s.meter.pollSockets(time.Now()); isActive || isStopping || time.Since(saveTime) > idleSaveInterval {
 				saveTime = time.Now()
 				s.saveActivity(sites)
 			}

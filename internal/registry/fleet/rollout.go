@@ -21,7 +21,7 @@ func (s *Service) changeRollout(ctx context.Context, request protocol.RolloutCha
 		return record, err
 	}
 	change.getHistory = func() ([]protocol.TagEvent, error) { return s.store.GetTagHistory(ctx, request.Tag) }
-	return s.store.ChangeRollout(ctx, request, change.apply)
+	return s.store.ChangeRollout(ctx, request, change.applyChange)
 }
 
 // rolloutChange is a request with the facts that deciding it needs.
@@ -32,7 +32,7 @@ type rolloutChange struct {
 	getHistory func() ([]protocol.TagEvent, error)
 }
 
-func (c rolloutChange) apply(event *protocol.TagEvent, source object.Digest) error {
+func (c rolloutChange) applyChange(event *protocol.TagEvent, source object.Digest) error {
 	rollout := &event.Rollout
 	switch c.Action {
 	case protocol.RolloutStart:
@@ -47,7 +47,7 @@ func (c rolloutChange) apply(event *protocol.TagEvent, source object.Digest) err
 	}
 	switch c.Action {
 	case protocol.RolloutStart, protocol.RolloutExpand:
-		return c.expand(event)
+		return c.expandRollout(event)
 	case protocol.RolloutPause:
 		rollout.ReachedSites, rollout.IsPaused = c.listReachedSites(*event), true
 	case protocol.RolloutResume:
@@ -58,8 +58,8 @@ func (c rolloutChange) apply(event *protocol.TagEvent, source object.Digest) err
 	return nil
 }
 
-// expand adds the named sites, then others in an order that depends on the candidate, until Percent is reached.
-func (c rolloutChange) expand(event *protocol.TagEvent) error {
+// expandRollout adds the named sites, then others in an order that depends on the candidate, until Percent is reached.
+func (c rolloutChange) expandRollout(event *protocol.TagEvent) error {
 	rollout := &event.Rollout
 	switch {
 	case c.Percent < 0 || c.Percent > 100 || c.Percent == 0 && len(c.Sites) == 0:

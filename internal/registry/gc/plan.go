@@ -50,8 +50,8 @@ func (c *collection) selectCandidates(ctx context.Context, records []catalog.Rec
 	slices.SortStableFunc(records, func(left, right catalog.Record) int { return cmp.Compare(getPriority(right), getPriority(left)) })
 	err = c.visitTables(ctx, records, func(record catalog.Record, table packTable) {
 		liveBytes, garbageBytes := c.measureUsage(table.entries)
-		hasEnoughGarbage := garbageBytes > 0 && garbageBytes*100 >= (liveBytes+garbageBytes)*int64(c.request.MinGarbagePercent)
-		if hasEnoughGarbage || liveBytes == 0 || mustRemove(record.Value) {
+		meetsGarbageThreshold := garbageBytes > 0 && garbageBytes*100 >= (liveBytes+garbageBytes)*int64(c.request.MinGarbagePercent)
+		if meetsGarbageThreshold || liveBytes == 0 || mustRemove(record.Value) {
 			candidates = append(candidates, candidate{record, liveBytes})
 		} else {
 			c.report.RemainingGarbageBytes += garbageBytes

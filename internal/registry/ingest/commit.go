@@ -133,7 +133,7 @@ func (s pageSource) OpenObject(ctx context.Context, digest object.Digest) (objec
 	if errors.Is(err, object.ErrNotFound) || errors.Is(err, object.ErrCorrupt) {
 		return nil, missingObjectsError{digest}
 	}
-	// With a node down, OpenObject cannot always tell an absent object from an unreachable one.
+	// With a node down, OpenObject cannot always distinguish an absent object from an unreachable one.
 	if missing, findErr := s.packs.FindMissing(ctx, []object.Digest{digest}); findErr == nil && len(missing) > 0 {
 		return nil, missingObjectsError(missing)
 	}

@@ -91,7 +91,7 @@ func (s *Service) probeLocalSession(ctx context.Context, request probeRequest) (
 	}
 	probeContext, cancel := context.WithTimeout(ctx, request.Timeout)
 	defer cancel()
-	if reply, err := current.(*session).probe(probeContext, request); err == nil || ctx.Err() != nil {
+	if reply, err := current.(*session).sendProbe(probeContext, request); err == nil || ctx.Err() != nil {
 		return probeResult{Reply: &reply}, err
 	}
 	return probeResult{Extension: s.getDownloadActivity(request.Holder).abortIfSilent(request.Elapsed + request.Timeout)}, nil

@@ -77,19 +77,19 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 	}
 	current.granted = record
 	s.config.Logger.Info("site session started", "site", caller.Site, "robot", caller.Robot, "epoch", record.Epoch)
-	if err := current.run(ctx, first, input, output); !errors.Is(err, errSessionEnded) {
+	if err := current.runSession(ctx, first, input, output); !errors.Is(err, errSessionEnded) {
 		return err
 	}
 	return nil
 }
 
-func (s *session) run(ctx context.Context, first protocol.LeaderMessage, input *bufio.Reader, output *protocol.ResponseStream) error {
+func (s *session) runSession(ctx context.Context, first protocol.LeaderMessage, input *bufio.Reader, output *protocol.ResponseStream) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.waitForRevocation(ctx) })
 	group.Go(func() error { return s.followPolicy(ctx) })
 	group.Go(func() error { return s.endOnTrustChange(ctx, s.trustVersion) })
 	group.Go(func() error {
-		return protocol.SendHeartbeats(ctx, func() error { return s.send(ctx, protocol.RegistryMessage{}) })
+		return protocol.SendHeartbeats(ctx, func() error { return s.sendMessage(ctx, protocol.RegistryMessage{}) })
 	})
 	// This goroutine may be blocked in a read that only the handler's return ends, so run does not wait for the group.
 	group.Go(func() error {
@@ -115,7 +115,7 @@ func (s *session) run(ctx context.Context, first protocol.LeaderMessage, input *
 	}
 }
 
-func (s *session) send(ctx context.Context, message protocol.RegistryMessage) error {
+func (s *session) sendMessage(ctx context.Context, message protocol.RegistryMessage) error {
 	select {
 	case s.outgoing <- message:
 		return nil
@@ -182,7 +182,7 @@ func (s *session) saveTransfers(ctx context.Context, update protocol.TransferUpd
 	if err := s.updateOwnLease(ctx, func(record *Record) { record.Transfers = update.Transfers }); err != nil {
 		return err
 	}
-	return s.send(ctx, protocol.RegistryMessage{TransfersSaved: update.ID})
+	return s.sendMessage(ctx, protocol.RegistryMessage{TransfersSaved: update.ID})
 }
 
 // updateOwnLease applies modify if this session still holds the lease, and otherwise ends the session.
@@ -200,7 +200,7 @@ func (s *session) updateOwnLease(ctx context.Context, modify func(*Record)) erro
 	if record.IsHeldBy(s.caller.Robot, s.granted.Epoch) {
 		return errSessionEnded // The robot keeps its lease, and opens another session if this was its current one.
 	}
-	return s.revoke(ctx, record)
+	return s.sendRevocation(ctx, record)
 }
 
 func (s *session) waitForRevocation(ctx context.Context) error {
@@ -211,7 +211,7 @@ func (s *session) waitForRevocation(ctx context.Context) error {
 	for {
 		changed := mirror.Changed()
 		if record := mirror.Get(getLeaseKey(s.caller, s.isIsolated)).Value; record.Epoch != s.granted.Epoch {
-			return s.revoke(ctx, record)
+			return s.sendRevocation(ctx, record)
 		}
 		select {
 		case <-changed:
@@ -221,18 +221,18 @@ func (s *session) waitForRevocation(ctx context.Context) error {
 	}
 }
 
-func (s *session) revoke(ctx context.Context, record Record) error {
-	return errors.Join(s.send(ctx, protocol.RegistryMessage{Decision: new(record.Describe(""))}), errSessionEnded)
+func (s *session) sendRevocation(ctx context.Context, record Record) error {
+	return errors.Join(s.sendMessage(ctx, protocol.RegistryMessage{Decision: new(record.Describe(""))}), errSessionEnded)
 }
 
-// probe asks the leader for a reply, and describes the challenger to it.
-func (s *session) probe(ctx context.Context, request probeRequest) (protocol.ProbeReply, error) {
+// sendProbe asks the leader for a reply, and describes the challenger to it.
+func (s *session) sendProbe(ctx context.Context, request probeRequest) (protocol.ProbeReply, error) {
 	message := protocol.RegistryMessage{Probe: s.lastProbeID.Add(1), LiveHolders: request.LiveHolders}
 	if request.ChallengerAddress != "" {
 		message.PeerAddresses = []string{request.ChallengerAddress}
 	}
 	previous := s.lastReply.Load()
-	if err := s.send(ctx, message); err != nil {
+	if err := s.sendMessage(ctx, message); err != nil {
 		return protocol.ProbeReply{}, err
 	}
 	// The reply to a concurrent probe shows equally well that the leader is alive.

@@ -40,7 +40,7 @@ func (s *session) sendPolicyChange(ctx context.Context) error {
 		return nil
 	}
 	state.sent = policy
-	return s.send(ctx, protocol.RegistryMessage{Uplink: &policy})
+	return s.sendMessage(ctx, protocol.RegistryMessage{Uplink: &policy})
 }
 
 // sendTag sends the current policy first, so that a limit set before a release applies to all of it.
@@ -51,5 +51,5 @@ func (s *session) sendTag(ctx context.Context, resolution protocol.Resolution) e
 	if err := s.sendPolicyChange(ctx); err != nil {
 		return err
 	}
-	return s.send(ctx, protocol.RegistryMessage{Tag: &resolution})
+	return s.sendMessage(ctx, protocol.RegistryMessage{Tag: &resolution})
 }

@@ -166,7 +166,7 @@ func (m *EmbeddedMember) Close() {
 // stopInstance needs m.mutex.
 func (m *EmbeddedMember) stopInstance() {
 	if instance := m.instance.Swap(nil); instance != nil {
-		instance.stop()
+		instance.stopServer()
 	}
 }
 

@@ -114,8 +114,8 @@ func callEtcd[T any](ctx context.Context, instance *etcdInstance, call func(cont
 	return call(ctx)
 }
 
-// stop bounds the leadership transfer, which cannot succeed if the other members are stopping too.
-func (i *etcdInstance) stop() {
+// stopServer bounds the leadership transfer, which cannot succeed if the other members are stopping too.
+func (i *etcdInstance) stopServer() {
 	i.end()
 	i.usage.Lock()
 	_ = i.client.Close()                // Reports only the cancellation of its own context.

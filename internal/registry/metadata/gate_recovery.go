@@ -105,8 +105,8 @@ func (m *EmbeddedMember) ForceQuorum(ctx context.Context) ([]string, error) {
 	}
 	nodes := listReportingNodes(states)
 	names := listNodeNames(nodes)
-	if answers := collectStates(ctx, m, nodes, allowRecovery, m.allowRecovery, names); len(answers) < len(nodes) {
-		return nil, protocol.Errorf(protocol.CodeUnavailable, "only %d of the nodes %v accepted the override: repeat it", len(answers), names)
+	if responses := collectStates(ctx, m, nodes, allowRecovery, m.allowRecovery, names); len(responses) < len(nodes) {
+		return nil, protocol.Errorf(protocol.CodeUnavailable, "only %d of the nodes %v accepted the override: repeat it", len(responses), names)
 	}
 	return names, nil
 }

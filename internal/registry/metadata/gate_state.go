@@ -157,7 +157,7 @@ func (m *EmbeddedMember) queryStates(ctx context.Context) []memberState {
 func collectStates[Request any](ctx context.Context, m *EmbeddedMember, nodes []Node, route protocol.Route[Request, memberState],
 	handle func(context.Context, Request) (memberState, error), request Request,
 ) (states []memberState) {
-	answers := make(chan *memberState, len(nodes))
+	responses := make(chan *memberState, len(nodes))
 	for _, node := range nodes {
 		go func() {
 			var state memberState
@@ -168,14 +168,14 @@ func collectStates[Request any](ctx context.Context, m *EmbeddedMember, nodes []
 				state, err = route.Invoke(ctx, m.config.Transport, node.Endpoint, request)
 			}
 			if err != nil || state.Node.Name != node.Name {
-				answers <- nil
+				responses <- nil
 			} else {
-				answers <- &state
+				responses <- &state
 			}
 		}()
 	}
 	for range nodes {
-		if state := <-answers; state != nil {
+		if state := <-responses; state != nil {
 			if states = append(states, *state); state.isServing() {
 				break
 			}

@@ -58,7 +58,7 @@ func (s *Store) ChangeRollout(ctx context.Context, change protocol.RolloutChange
 			if record, err = addVersion(change.Source); err != nil {
 				return record, err
 			}
-			if err := checkStaysRunnable(change.Tag, current, contents[record.Version.Hex()]); err != nil {
+			if err := checkReplacementIsRunnable(change.Tag, current, contents[record.Version.Hex()]); err != nil {
 				return record, err
 			}
 		}

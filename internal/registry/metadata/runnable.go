@@ -5,8 +5,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// checkStaysRunnable refuses to give an artifact to the robots that follow tag. replacement is an encoded version.
-func checkStaysRunnable(tag protocol.Reference, current tagState, replacement []byte) error {
+// checkReplacementIsRunnable refuses to give an artifact to the robots that follow tag. replacement is an encoded version.
+func checkReplacementIsRunnable(tag protocol.Reference, current tagState, replacement []byte) error {
 	if current.isLive() && isArtifact(replacement) && !isArtifact(current.Resolution.Version) {
 		return protocol.Errorf(protocol.CodeConflict, "tag %s names an image, and robots cannot run its replacement: use another tag, or delete the tag first", tag)
 	}

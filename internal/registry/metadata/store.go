@@ -135,15 +135,15 @@ func (s *Store) Close() {
 
 // ReadRevision returns a revision that includes every write completed before the call.
 func (s *Store) ReadRevision(ctx context.Context) (int64, error) {
-	response, err := s.execute(ctx, clientv3.OpGet(s.keyPrefix, clientv3.WithCountOnly()))
+	response, err := s.executeOperation(ctx, clientv3.OpGet(s.keyPrefix, clientv3.WithCountOnly()))
 	if err != nil {
 		return 0, err
 	}
 	return response.Get().Header.Revision, nil
 }
 
-// execute sends an idempotent operation until etcd answers it.
-func (s *Store) execute(ctx context.Context, operation clientv3.Op) (clientv3.OpResponse, error) {
+// executeOperation sends an idempotent operation until etcd answers it.
+func (s *Store) executeOperation(ctx context.Context, operation clientv3.Op) (clientv3.OpResponse, error) {
 	deadline := time.Now().Add(operationTimeout)
 	for timeoutCount := 0; ; {
 		attemptContext, cancel, err := s.backend.BeginAttempt(ctx, timeoutCount)

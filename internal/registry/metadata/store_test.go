@@ -24,7 +24,7 @@ func TestOperationSlowerThanOneAttemptFinishes(t *testing.T) {
 		member := &EmbeddedMember{}
 		member.leadership.Store(&leadership{leaderID: 1, lifetime: t.Context()})
 		store := &Store{backend: member, client: &clientv3.Client{KV: slowKV{}}, lifetime: t.Context()}
-		_, err := store.execute(t.Context(), clientv3.OpGet("key"))
+		_, err := store.executeOperation(t.Context(), clientv3.OpGet("key"))
 		require.NoError(t, err)
 	})
 }

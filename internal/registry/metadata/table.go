@@ -37,7 +37,7 @@ func NewTable[V any](store *Store, name string) *Table[V] {
 
 // Get reads one record. An absent record is not an error: it has Revision 0.
 func (t *Table[V]) Get(ctx context.Context, key string) (Record[V], error) {
-	response, err := t.store.execute(ctx, clientv3.OpGet(t.keyPrefix+key, clientv3.WithRev(getReadRevision(ctx))))
+	response, err := t.store.executeOperation(ctx, clientv3.OpGet(t.keyPrefix+key, clientv3.WithRev(getReadRevision(ctx))))
 	if err != nil || len(response.Get().Kvs) == 0 {
 		return Record[V]{Key: key}, err
 	}
@@ -49,7 +49,7 @@ func (t *Table[V]) List(ctx context.Context, prefix string) (records []Record[V]
 	startKey, revision := t.keyPrefix+prefix, getReadRevision(ctx)
 	endKey := clientv3.GetPrefixRangeEnd(startKey)
 	for hasMore := true; hasMore; {
-		response, err := t.store.execute(ctx, clientv3.OpGet(startKey,
+		response, err := t.store.executeOperation(ctx, clientv3.OpGet(startKey,
 			clientv3.WithRange(endKey), clientv3.WithLimit(listPageSize), clientv3.WithRev(revision)))
 		if err != nil {
 			return nil, 0, err

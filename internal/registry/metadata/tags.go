@@ -157,7 +157,7 @@ func (s *Store) prepareTagUpdate(ctx context.Context, transaction *Transaction, 
 		return record, protocol.Errorf(protocol.CodeConflict, "tag %s: expected sequence %d, actual sequence %d",
 			record.Reference(), *commit.IfSequence, visibleSequence)
 	}
-	if err := checkStaysRunnable(record.Reference(), current.Value, commit.Content); err != nil {
+	if err := checkReplacementIsRunnable(record.Reference(), current.Value, commit.Content); err != nil {
 		return record, err
 	}
 	floor, err := getForUpdate(ctx, transaction, s.counters, counterFloorKey)

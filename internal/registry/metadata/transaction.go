@@ -84,7 +84,7 @@ func (s *Store) commitWithReceipt(ctx context.Context, receipt *receipt, compari
 		[]clientv3.Op{clientv3.OpPut(receipt.key, rejected)})
 	readReceipt := clientv3.OpGet(receipt.key)
 	for {
-		response, err := s.execute(ctx, clientv3.OpTxn(
+		response, err := s.executeOperation(ctx, clientv3.OpTxn(
 			[]clientv3.Cmp{Condition(*receipt).toComparison()},
 			[]clientv3.Op{guarded, readReceipt},
 			[]clientv3.Op{readReceipt}))

@@ -29,7 +29,7 @@ type Confirmation struct {
 // FindMissing returns, in order, the digests that are not completely in live packs that a reachable node holds.
 func (s *Store) FindMissing(ctx context.Context, digests []object.Digest) ([]object.Digest, error) {
 	return retryWhileUnavailable(ctx, func() ([]object.Digest, error) {
-		found, err := s.takeInventory(ctx, digests, s.findLocationsWithChunks, 1)
+		found, err := s.buildInventory(ctx, digests, s.findLocationsWithChunks, 1)
 		if err != nil {
 			return nil, err
 		}
@@ -82,7 +82,7 @@ func (s *Store) confirmOnce(ctx context.Context, digests []object.Digest, locate
 		return Confirmation{}, err
 	}
 	quorum := s.cluster.limitToNodeCount(writeQuorum)
-	found, err := s.takeInventory(ctx, digests, locate, quorum)
+	found, err := s.buildInventory(ctx, digests, locate, quorum)
 	if err != nil {
 		return Confirmation{}, err
 	}

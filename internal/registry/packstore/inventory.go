@@ -28,9 +28,9 @@ type selection struct {
 // locator returns the locations that an inventory of digests needs.
 type locator func(digests []object.Digest) ([]index.Location, error)
 
-// takeInventory locates digests in a catalog at least as new as the call, and calls checkPresence for the
+// buildInventory locates digests in a catalog at least as new as the call, and calls checkPresence for the
 // live packs among the results.
-func (s *Store) takeInventory(ctx context.Context, digests []object.Digest, locate locator, sufficientCount int) (*inventory, error) {
+func (s *Store) buildInventory(ctx context.Context, digests []object.Digest, locate locator, sufficientCount int) (*inventory, error) {
 	// A pack that cannot be indexed is ignored, which at worst makes the caller write its objects again.
 	if _, err := s.indexer.catchUp(ctx); err != nil {
 		return nil, err

@@ -18,7 +18,7 @@ import (
 
 const (
 	repairInterval = time.Second
-	// A scan of all packs finds files that vanished from a running node. Its interval grows with the catalog.
+	// A scan of all packs finds files that are missing from a running node. Its interval grows with the catalog.
 	minScanInterval     = 10 * time.Second
 	scanIntervalPerPack = 5 * time.Millisecond
 	// maxRepairsPerPass bounds the age of the node conditions and priorities that a pass acts on.

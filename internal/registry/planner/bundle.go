@@ -48,7 +48,7 @@ func (s *Service) listEncodedBundles(ctx context.Context, stored *storedPlan) (d
 	defer cancel()
 	var totalSize int64
 	for index := 1; index <= min(maxBundleCount, len(stored.Bundles)); index++ {
-		result, found := s.artifacts.lookup(stored.newBundleJob(index).Key)
+		result, found := s.artifacts.findValue(stored.newBundleJob(index).Key)
 		if totalSize += result.Part.Size; !found || totalSize > maxTotalSize {
 			break
 		}
@@ -86,8 +86,8 @@ func (p *storedPlan) newBundleJob(partIndex int) job {
 func (s *Service) startBundles(stored *storedPlan, firstIndex int) {
 	for index := firstIndex; index <= min(firstIndex+encodeAheadCount, len(stored.Bundles)); index++ {
 		job := stored.newBundleJob(index)
-		if _, found := s.artifacts.lookup(job.Key); !found {
-			s.artifacts.start(job.Key, func(ctx context.Context) (artifact, error) { return s.findOrAssign(ctx, job) })
+		if _, found := s.artifacts.findValue(job.Key); !found {
+			s.artifacts.startLoad(job.Key, func(ctx context.Context) (artifact, error) { return s.findOrAssign(ctx, job) })
 		}
 	}
 }

@@ -25,8 +25,8 @@ func newTaskGroup() *taskGroup {
 	return &taskGroup{lifetime: lifetime, cancel: cancel}
 }
 
-// run returns a panic of task as an error, because singleflight would end the process.
-func (g *taskGroup) run(task func(context.Context) (any, error)) (_ any, err error) {
+// runTask returns a panic of task as an error, because singleflight would end the process.
+func (g *taskGroup) runTask(task func(context.Context) (any, error)) (_ any, err error) {
 	defer bundle.RecoverPanic(&err)
 	if !g.running.TryRLock() {
 		return nil, context.Canceled
@@ -35,8 +35,8 @@ func (g *taskGroup) run(task func(context.Context) (any, error)) (_ any, err err
 	return task(g.lifetime)
 }
 
-// close keeps the write lock, so that no later task starts.
-func (g *taskGroup) close() {
+// stopTasks keeps the write lock, so that no later task starts.
+func (g *taskGroup) stopTasks() {
 	g.cancel()
 	g.running.Lock()
 }
@@ -59,12 +59,12 @@ func newCache[Value any](tasks *taskGroup, capacity int, measureSize func(Value)
 }
 
 func (c *cache[Value]) get(ctx context.Context, key object.Digest, load func(context.Context) (Value, error)) (Value, error) {
-	value, found := c.lookup(key)
+	value, found := c.findValue(key)
 	if found {
 		return value, nil
 	}
 	select {
-	case result := <-c.start(key, load):
+	case result := <-c.startLoad(key, load):
 		value, _ = result.Val.(Value)
 		return value, result.Err
 	case <-ctx.Done():
@@ -72,29 +72,29 @@ func (c *cache[Value]) get(ctx context.Context, key object.Digest, load func(con
 	}
 }
 
-// start loads key in the background unless it is cached or loading.
-func (c *cache[Value]) start(key object.Digest, load func(context.Context) (Value, error)) <-chan singleflight.Result {
+// startLoad loads key in the background unless it is cached or loading.
+func (c *cache[Value]) startLoad(key object.Digest, load func(context.Context) (Value, error)) <-chan singleflight.Result {
 	return c.loads.DoChan(string(key[:]), func() (any, error) {
-		if value, found := c.lookup(key); found {
+		if value, found := c.findValue(key); found {
 			return value, nil
 		}
-		return c.tasks.run(func(ctx context.Context) (any, error) {
+		return c.tasks.runTask(func(ctx context.Context) (any, error) {
 			value, err := load(ctx)
 			if err == nil {
-				c.add(key, value)
+				c.addValue(key, value)
 			}
 			return value, err
 		})
 	})
 }
 
-func (c *cache[Value]) lookup(key object.Digest) (Value, bool) {
+func (c *cache[Value]) findValue(key object.Digest) (Value, bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.values.Get(key)
 }
 
-func (c *cache[Value]) add(key object.Digest, value Value) {
+func (c *cache[Value]) addValue(key object.Digest, value Value) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for c.freeSize -= c.measureSize(value); c.freeSize < 0 && c.values.Len() > 0; {

@@ -79,7 +79,7 @@ func NewService(config Config) *Service {
 }
 
 // Close cancels running computations and waits for them.
-func (s *Service) Close() { s.tasks.close() }
+func (s *Service) Close() { s.tasks.stopTasks() }
 
 // RegisterRoutes serves plans, descriptors and parts.
 func (s *Service) RegisterRoutes(router *access.Router) {

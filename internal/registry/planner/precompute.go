@@ -26,7 +26,7 @@ const (
 // no failure prevents it, and each job still runs on one node.
 func (s *Service) StartPrecomputation(listSiteVersions func(context.Context) ([][]protocol.Reference, error)) {
 	waitForTagUpdate := s.config.Metadata.SubscribeToTags()
-	go s.tasks.run(func(ctx context.Context) (any, error) { //nolint:errcheck // It ends only with the service.
+	go s.tasks.runTask(func(ctx context.Context) (any, error) { //nolint:errcheck // It ends only with the service.
 		for {
 			event, err := waitForTagUpdate(ctx)
 			if err != nil {

@@ -54,7 +54,7 @@ func TestJobAboveTheMemoryBudgetRunsAlone(t *testing.T) {
 	})
 }
 
-func TestFullQueueAnswersRetryAfter(t *testing.T) {
+func TestFullQueueReturnsRetryAfter(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s := newScheduler(1, 0)

@@ -36,8 +36,8 @@ func stopNodes(cluster *servertest.Cluster, indexes ...int) {
 	}
 }
 
-// requireNoAnswer fails if the cluster resolves stableTag within several election timeouts.
-func requireNoAnswer(t *testing.T, registry *client.Client) {
+// requireNoResponse fails if the cluster resolves stableTag within several election timeouts.
+func requireNoResponse(t *testing.T, registry *client.Client) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
@@ -59,7 +59,7 @@ func TestRolledBackDiskDoesNotVote(t *testing.T) {
 	rollBack()
 
 	waitUntilServing := cluster.LaunchNodes(1, 2)
-	requireNoAnswer(t, registry)
+	requireNoResponse(t, registry)
 	cluster.LaunchNodes(0)()
 	waitUntilServing()
 	require.EqualValues(t, 3, advanceTag(t, registry))
@@ -76,7 +76,7 @@ func TestFourOfFiveNodesRecoverDespiteRolledBackDisk(t *testing.T) {
 	rollBack()
 
 	waitUntilServing := cluster.LaunchNodes(0, 1, 2)
-	requireNoAnswer(t, registry)
+	requireNoResponse(t, registry)
 	cluster.LaunchNodes(3)()
 	waitUntilServing()
 	require.EqualValues(t, 3, advanceTag(t, registry))

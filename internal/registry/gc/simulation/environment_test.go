@@ -27,14 +27,14 @@ var errMessageLost = errors.New("simulated message loss")
 
 // transmitMessage waits, in virtual time, for the delivery of one message, and reports whether it is lost.
 // The outcome depends only on the seed, the time and label, not on the order in which goroutines ask.
-func (w *world) transmitMessage(label string) (isLost bool) {
+func (s *simulation) transmitMessage(label string) (isLost bool) {
 	hash := fnv.New64a()
 	hash.Write(binary.LittleEndian.AppendUint64([]byte(label), uint64(time.Now().UnixNano())))
-	random := rand.New(rand.NewPCG(w.seed, hash.Sum64()))
+	random := rand.New(rand.NewPCG(s.seed, hash.Sum64()))
 	maxDelay, draw := time.Millisecond, random.IntN(10_000)
-	if w.hasFaults.Load() {
-		w.delayedMessageCount.Add(1)
-		defer w.delayedMessageCount.Add(-1)
+	if s.hasFaults.Load() {
+		s.delayedMessageCount.Add(1)
+		defer s.delayedMessageCount.Add(-1)
 		switch {
 		case draw < 1:
 			maxDelay = 30 * time.Second // Exceeds the timeouts of reads and metadata operations.
@@ -46,7 +46,7 @@ func (w *world) transmitMessage(label string) (isLost bool) {
 			isLost = true
 		}
 	}
-	_ = notify.Sleep(w.lifetime, time.Duration(1+random.Int64N(int64(maxDelay))))
+	_ = notify.Sleep(s.lifetime, time.Duration(1+random.Int64N(int64(maxDelay))))
 	return isLost
 }
 
@@ -55,8 +55,8 @@ type transport struct{ sender *node }
 
 // RoundTrip delivers the request even if the caller has stopped waiting, as a network may.
 func (t transport) RoundTrip(request *http.Request) (*http.Response, error) {
-	w := t.sender.world
-	receiver := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.name == request.URL.Host })]
+	s := t.sender.simulation
+	receiver := s.nodes[slices.IndexFunc(s.nodes, func(n *node) bool { return n.name == request.URL.Host })]
 	if t.sender.isIsolated.Load() || receiver.isIsolated.Load() {
 		return nil, errMessageLost
 	}
@@ -70,17 +70,17 @@ func (t transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	// The start of a body names the file and the range. The rest depends on the order of a pack's chunks.
 	label := t.sender.name + request.URL.String() + string(body[:min(len(body), 40)])
 	return runDetached(request.Context(), func() (*http.Response, error) {
-		if w.transmitMessage(label) || w.lifetime.Err() != nil {
+		if s.transmitMessage(label) || s.lifetime.Err() != nil {
 			return nil, errMessageLost
 		}
-		delivered, recorder := request.WithContext(w.lifetime), httptest.NewRecorder()
+		delivered, recorder := request.WithContext(s.lifetime), httptest.NewRecorder()
 		delivered.Body = io.NopCloser(bytes.NewReader(body))
 		receiver.router.ServeHTTP(recorder, delivered)
 		content := recorder.Body.Bytes()
-		if isRead := strings.HasSuffix(request.URL.Path, "/read"); isRead && w.corruptsReads.Load() && len(content)%3 == 1 {
+		if isRead := strings.HasSuffix(request.URL.Path, "/read"); isRead && s.corruptsReads.Load() && len(content)%3 == 1 {
 			clear(content)
 		}
-		if w.transmitMessage(label) {
+		if s.transmitMessage(label) {
 			return nil, errMessageLost
 		}
 		return &http.Response{StatusCode: recorder.Code, Body: io.NopCloser(recorder.Body)}, nil

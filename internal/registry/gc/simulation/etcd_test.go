@@ -112,17 +112,17 @@ func (*backend) BeginAttempt(ctx context.Context, _ int) (context.Context, conte
 
 // Do has no timeout, so a long delay acts as a pause of the caller just before or after the operation.
 func (b *backend) Do(ctx context.Context, operation clientv3.Op) (clientv3.OpResponse, error) {
-	w := b.node.world
+	s := b.node.simulation
 	label, _, _ := strings.Cut(b.node.name+string(operation.KeyBytes()), "requests/") // Request IDs are not seeded.
 	if comparisons, _, _ := operation.Txn(); len(comparisons) > 0 {
 		label += string(comparisons[0].KeyBytes())
 	}
 	return runDetached(ctx, func() (clientv3.OpResponse, error) {
-		if w.transmitMessage(label) {
+		if s.transmitMessage(label) {
 			return clientv3.OpResponse{}, errMessageLost
 		}
-		response := w.etcd.executeOperation(operation)
-		if w.transmitMessage(label) {
+		response := s.etcd.executeOperation(operation)
+		if s.transmitMessage(label) {
 			return clientv3.OpResponse{}, errMessageLost
 		}
 		return response, nil
@@ -134,8 +134,8 @@ type watcher struct{ backend *backend }
 
 func (watcher) Close() error { return nil }
 
-func (w watcher) RequestProgress(ctx context.Context) error {
-	requests, _ := w.backend.progressRequests.Load(ctx)
+func (s watcher) RequestProgress(ctx context.Context) error {
+	requests, _ := s.backend.progressRequests.Load(ctx)
 	select {
 	case requests.(chan struct{}) <- struct{}{}:
 	default:
@@ -143,19 +143,19 @@ func (w watcher) RequestProgress(ctx context.Context) error {
 	return nil
 }
 
-func (w watcher) Watch(ctx context.Context, prefix string, options ...clientv3.OpOption) clientv3.WatchChan {
+func (s watcher) Watch(ctx context.Context, prefix string, options ...clientv3.OpOption) clientv3.WatchChan {
 	requests, responses := make(chan struct{}, 1), make(chan clientv3.WatchResponse, 8)
-	w.backend.progressRequests.Store(ctx, requests)
+	s.backend.progressRequests.Store(ctx, requests)
 	go func() {
 		defer close(responses)
-		for n, nextRevision := w.backend.node, clientv3.OpGet(prefix, options...).Rev(); ; {
+		for n, nextRevision := s.backend.node, clientv3.OpGet(prefix, options...).Rev(); ; {
 			select {
 			case <-ctx.Done():
 				return
 			case <-requests:
 			}
-			events, revision := n.world.etcd.readEvents(prefix, nextRevision)
-			n.world.transmitMessage(n.name + prefix + " watch")
+			events, revision := n.simulation.etcd.readEvents(prefix, nextRevision)
+			n.simulation.transmitMessage(n.name + prefix + " watch")
 			header := &etcdserverpb.ResponseHeader{Revision: revision}
 			responses <- clientv3.WatchResponse{Header: header, Events: events}
 			responses <- clientv3.WatchResponse{Header: header}

@@ -31,44 +31,44 @@ type tagState struct {
 	Event protocol.TagEvent `cbor:"1,keyasint"`
 }
 
-func listTable[Value any](w *world, name string) (values []Value) {
-	for _, stored := range w.etcd.readRange(clientv3.OpGet(tablePrefix+name+"/", clientv3.WithPrefix())).Kvs {
-		if w.decodedValues[stored] == nil {
+func listTable[Value any](s *simulation, name string) (values []Value) {
+	for _, stored := range s.etcd.readRange(clientv3.OpGet(tablePrefix+name+"/", clientv3.WithPrefix())).Kvs {
+		if s.decodedValues[stored] == nil {
 			var value Value
-			assert.NoError(w.t, protocol.Unmarshal(stored.Value, &value))
-			w.decodedValues[stored] = value
+			assert.NoError(s.t, protocol.Unmarshal(stored.Value, &value))
+			s.decodedValues[stored] = value
 		}
-		values = append(values, w.decodedValues[stored].(Value))
+		values = append(values, s.decodedValues[stored].(Value))
 	}
 	return values
 }
 
 // checkWrites checks the invariants on the true state of etcd and the disks, after every transaction.
-func (w *world) checkWrites(events []*clientv3.Event) {
+func (s *simulation) checkWrites(events []*clientv3.Event) {
 	for _, event := range events {
 		if key, isTable := bytes.CutPrefix(event.Kv.Key, []byte(tablePrefix)); isTable && !bytes.HasPrefix(key, []byte("requests/")) {
-			w.trace = append(w.trace, fmt.Sprintf("%s %s %s", time.Now().Format("04:05.000000"), event.Type, key))
+			s.trace = append(s.trace, fmt.Sprintf("%s %s %s", time.Now().Format("04:05.000000"), event.Type, key))
 		}
 	}
-	if violation := w.findViolation(); violation != "" && !w.t.Failed() {
-		w.t.Errorf("%s with seed %d: %s\n%s", violationPrefix, w.seed, violation, strings.Join(w.trace, "\n"))
-		w.stopActors()
+	if violation := s.findViolation(); violation != "" && !s.t.Failed() {
+		s.t.Errorf("%s with seed %d: %s\n%s", violationPrefix, s.seed, violation, strings.Join(s.trace, "\n"))
+		s.stopActors()
 	}
 }
 
 // findViolation requires that every tag names a version, and that every object of every version is in listed
 // replicas of readable packs on 2 nodes, or on 1 node after the loss of a disk.
-func (w *world) findViolation() string {
-	for _, tag := range listTable[tagState](w, "tags") {
+func (s *simulation) findViolation() string {
+	for _, tag := range listTable[tagState](s, "tags") {
 		version := protocol.Reference{Repository: tag.Event.Repository, Digest: tag.Event.Version}
-		if !tag.Event.IsDeletion && w.etcd.values[tablePrefix+"versions/"+version.String()] == nil {
+		if !tag.Event.IsDeletion && s.etcd.values[tablePrefix+"versions/"+version.String()] == nil {
 			return fmt.Sprintf("tagged version %s was deleted", version)
 		}
 	}
-	holders := w.findHolders()
-	for _, version := range listTable[metadata.Version](w, "versions") {
-		for _, digest := range w.workload.storedObjects[version.Reference().Digest] {
-			if len(holders[digest]) < 2-w.lostDiskCount {
+	holders := s.findHolders()
+	for _, version := range listTable[metadata.Version](s, "versions") {
+		for _, digest := range s.workload.storedObjects[version.Reference().Digest] {
+			if len(holders[digest]) < 2-s.lostDiskCount {
 				return fmt.Sprintf("object %s of version %s is on nodes %v", digest, version.Reference(), holders[digest])
 			}
 		}
@@ -76,14 +76,14 @@ func (w *world) findViolation() string {
 	return ""
 }
 
-func (w *world) findHolders() map[object.Digest][]string {
+func (s *simulation) findHolders() map[object.Digest][]string {
 	holders := map[object.Digest][]string{}
-	for _, value := range listTable[catalog.Pack](w, "packs") {
+	for _, value := range listTable[catalog.Pack](s, "packs") {
 		for _, listed := range value.Replicas {
 			if !value.State.IsReadable() {
 				continue
 			}
-			for _, entry := range w.readEntries(value, listed) {
+			for _, entry := range s.readEntries(value, listed) {
 				if !slices.Contains(holders[entry.Digest], listed.Node) {
 					holders[entry.Digest] = append(holders[entry.Digest], listed.Node)
 				}
@@ -94,18 +94,18 @@ func (w *world) findHolders() map[object.Digest][]string {
 }
 
 // readEntries returns the entries of a replica, or none if its file is absent.
-func (w *world) readEntries(value catalog.Pack, listed catalog.Replica) []pack.Entry {
-	path := filepath.Join(w.directory, listed.Node, "replicas", value.GetFile(listed).Name())
+func (s *simulation) readEntries(value catalog.Pack, listed catalog.Replica) []pack.Entry {
+	path := filepath.Join(s.directory, listed.Node, "replicas", value.GetFile(listed).Name())
 	if _, err := os.Stat(path); err != nil {
 		return nil
 	}
-	if w.packEntries[value.ID] == nil {
+	if s.packEntries[value.ID] == nil {
 		content, err := os.ReadFile(path)
 		if err != nil {
 			return nil
 		}
-		w.packEntries[value.ID], err = value.Summary.DecodeTable(content[value.Summary.TableOffset:][:value.Summary.TableSize()])
-		assert.NoError(w.t, err)
+		s.packEntries[value.ID], err = value.Summary.DecodeTable(content[value.Summary.TableOffset:][:value.Summary.TableSize()])
+		assert.NoError(s.t, err)
 	}
-	return w.packEntries[value.ID]
+	return s.packEntries[value.ID]
 }

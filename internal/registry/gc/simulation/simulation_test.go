@@ -60,34 +60,34 @@ func TestSchedulesKeepEveryCommittedObject(t *testing.T) {
 func runSchedule(t *testing.T, seed uint64, images *workload) {
 	// Shared reads outlive their callers until their own timeout, and the bubble must outlive them.
 	t.Cleanup(func() { time.Sleep(time.Minute) })
-	w := newWorld(t, seed, images, 3+int(seed%2))
-	_, err := w.nodes[0].collector.SetPolicy(t.Context(), protocol.RetentionPolicy{Pattern: "*", KeepLast: uint32(seed / 2 % 2)})
+	s := newSimulation(t, seed, images, 3+int(seed%2))
+	_, err := s.nodes[0].collector.SetPolicy(t.Context(), protocol.RetentionPolicy{Pattern: "*", KeepLast: uint32(seed / 2 % 2)})
 	require.NoError(t, err)
-	w.summarizeOnEachNode()
+	s.summarizeOnEachNode()
 
 	var ctx context.Context
-	ctx, w.stopActors = context.WithTimeout(t.Context(), 10*time.Minute)
-	defer w.stopActors()
-	w.hasFaults.Store(true)
+	ctx, s.stopActors = context.WithTimeout(t.Context(), 10*time.Minute)
+	defer s.stopActors()
+	s.hasFaults.Store(true)
 	var actors sync.WaitGroup
 	for index, act := range []action{pushVersion, pushVersion, moveTag, collectGarbage, collectGarbage, repairPacks, repairPacks, injectFault} {
-		actors.Go(func() { w.runActor(ctx, rand.New(rand.NewPCG(seed, uint64(index))), act) })
+		actors.Go(func() { s.runActor(ctx, rand.New(rand.NewPCG(seed, uint64(index))), act) })
 	}
 	actors.Wait()
-	w.hasFaults.Store(false)
+	s.hasFaults.Store(false)
 	if !t.Failed() {
 		require.NoError(t, ctx.Err(), "seed %d: the actors did not finish", seed)
-		w.requireConvergence()
+		s.requireConvergence()
 	}
 	if *printsTraces {
-		t.Log(seed, w.trace)
+		t.Log(seed, s.trace)
 	}
 }
 
 // action is one operation through a node. It may fail, because the invariants must hold regardless.
 type action func(ctx context.Context, n *node, random *rand.Rand)
 
-func (w *world) runActor(ctx context.Context, random *rand.Rand, act action) {
+func (s *simulation) runActor(ctx context.Context, random *rand.Rand, act action) {
 	for range 3 {
 		time.Sleep(drawDuration(random, 500*time.Millisecond))
 		timeout := time.Hour
@@ -95,7 +95,7 @@ func (w *world) runActor(ctx context.Context, random *rand.Rand, act action) {
 			timeout = drawDuration(random, 500*time.Millisecond)
 		}
 		actionContext, cancel := context.WithTimeout(ctx, timeout)
-		act(actionContext, w.nodes[random.IntN(len(w.nodes))], random)
+		act(actionContext, s.nodes[random.IntN(len(s.nodes))], random)
 		cancel()
 	}
 }
@@ -104,8 +104,8 @@ func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
 	return time.Duration(random.Int64N(int64(limit)))
 }
 
-func (w *world) drawVersion(random *rand.Rand) (gctest.Image, protocol.Reference) {
-	image := w.workload.images[random.IntN(len(w.workload.images))]
+func (s *simulation) drawVersion(random *rand.Rand) (gctest.Image, protocol.Reference) {
+	image := s.workload.images[random.IntN(len(s.workload.images))]
 	return image, image.Reference(repositories[0])
 }
 
@@ -114,7 +114,7 @@ func drawTag(random *rand.Rand) protocol.Reference {
 }
 
 func pushVersion(ctx context.Context, n *node, random *rand.Rand) {
-	image, target := n.world.drawVersion(random)
+	image, target := n.simulation.drawVersion(random)
 	if random.IntN(3) == 0 {
 		target = drawTag(random)
 	}
@@ -154,7 +154,7 @@ func injectFault(ctx context.Context, n *node, random *rand.Rand) {
 	case 1, 2:
 		enableFault(&n.isIsolated)
 	case 3:
-		enableFault(&n.world.corruptsReads)
+		enableFault(&n.simulation.corruptsReads)
 	default:
 		_, _ = n.metadata.Nodes().Update(ctx, "node0", func(member metadata.Node) metadata.Node {
 			member.IsDraining = !member.IsDraining
@@ -165,51 +165,51 @@ func injectFault(ctx context.Context, n *node, random *rand.Rand) {
 
 // eraseDisk deletes all replicas of the node, unless the schedule has already lost a disk.
 func (n *node) eraseDisk() {
-	w := n.world
-	w.etcd.mutex.Lock()
-	defer w.etcd.mutex.Unlock()
-	if w.lostDiskCount == 0 {
-		w.lostDiskCount++
-		for _, path := range w.listReplicaFiles(n.name) {
+	s := n.simulation
+	s.etcd.mutex.Lock()
+	defer s.etcd.mutex.Unlock()
+	if s.lostDiskCount == 0 {
+		s.lostDiskCount++
+		for _, path := range s.listReplicaFiles(n.name) {
 			_ = os.Remove(path) // Orphan cleanup may have been faster.
 		}
 	}
 }
 
-func (w *world) listReplicaFiles(nodePattern string) []string {
-	paths, _ := filepath.Glob(filepath.Join(w.directory, nodePattern, "replicas", "*")) // The pattern is valid.
+func (s *simulation) listReplicaFiles(nodePattern string) []string {
+	paths, _ := filepath.Glob(filepath.Join(s.directory, nodePattern, "replicas", "*")) // The pattern is valid.
 	return paths
 }
 
 // summarizeOnEachNode also brings the mirrors of all nodes up to date.
-func (w *world) summarizeOnEachNode() (underReplicatedCount, packCount int) {
-	for _, n := range w.nodes {
-		summary, err := n.packs.SummarizeReplication(w.lifetime)
-		require.NoError(w.t, err, "seed %d", w.seed)
+func (s *simulation) summarizeOnEachNode() (underReplicatedCount, packCount int) {
+	for _, n := range s.nodes {
+		summary, err := n.packs.SummarizeReplication(s.lifetime)
+		require.NoError(s.t, err, "seed %d", s.seed)
 		underReplicatedCount, packCount = summary.UnderReplicatedCount, summary.PackCount
 	}
 	return underReplicatedCount, packCount
 }
 
 // requireConvergence checks that, without faults, collection frees all garbage and repair restores all replicas.
-func (w *world) requireConvergence() {
-	t, ctx, first := w.t, w.lifetime, w.nodes[0]
-	for w.delayedMessageCount.Load() > 0 {
+func (s *simulation) requireConvergence() {
+	t, ctx, first := s.t, s.lifetime, s.nodes[0]
+	for s.delayedMessageCount.Load() > 0 {
 		time.Sleep(time.Second)
 	}
 	_, err := first.collector.CollectGarbage(ctx, protocol.CollectionRequest{})
-	require.NoError(t, err, "seed %d", w.seed)
+	require.NoError(t, err, "seed %d", s.seed)
 	remaining, err := first.collector.CollectGarbage(ctx, protocol.CollectionRequest{IsDryRun: true})
-	require.NoError(t, err, "seed %d", w.seed)
-	require.Zero(t, remaining.RemovedPackCount, "seed %d", w.seed)
-	w.summarizeOnEachNode()
-	for _, n := range slices.Repeat(w.nodes, 3) { // The passes copy, unlist and delete replicas.
-		require.NoError(t, n.packs.ScanPacks(ctx), "seed %d", w.seed)
+	require.NoError(t, err, "seed %d", s.seed)
+	require.Zero(t, remaining.RemovedPackCount, "seed %d", s.seed)
+	s.summarizeOnEachNode()
+	for _, n := range slices.Repeat(s.nodes, 3) { // The passes copy, unlist and delete replicas.
+		require.NoError(t, n.packs.ScanPacks(ctx), "seed %d", s.seed)
 	}
-	underReplicatedCount, packCount := w.summarizeOnEachNode()
-	require.Zero(t, underReplicatedCount, "seed %d", w.seed)
-	require.LessOrEqual(t, len(w.listReplicaFiles("*")), 3*packCount, "seed %d", w.seed)
+	underReplicatedCount, packCount := s.summarizeOnEachNode()
+	require.Zero(t, underReplicatedCount, "seed %d", s.seed)
+	require.LessOrEqual(t, len(s.listReplicaFiles("*")), 3*packCount, "seed %d", s.seed)
 	check, err := first.collector.CheckStorage(ctx, protocol.Empty{})
-	require.NoError(t, err, "seed %d", w.seed)
-	require.Empty(t, check.DamagedVersions, "%s with seed %d", violationPrefix, w.seed)
+	require.NoError(t, err, "seed %d", s.seed)
+	require.Empty(t, check.DamagedVersions, "%s with seed %d", violationPrefix, s.seed)
 }

@@ -65,7 +65,7 @@ func (d Directory) ReadLog() (log Log, err error) {
 	if number == 0 || err != nil {
 		return Log{}, err
 	}
-	if err := convertPanic(func() error { return log.load(d.getMemberPath(number)) }); err != nil {
+	if err := convertPanic(func() error { return log.loadDirectory(d.getMemberPath(number)) }); err != nil {
 		return Log{}, fmt.Errorf("read metadata log in %s: %w", d.getMemberPath(number), err)
 	}
 	return log, nil
@@ -82,7 +82,7 @@ func convertPanic(run func() error) (err error) {
 	return run()
 }
 
-func (l *Log) load(path string) error {
+func (l *Log) loadDirectory(path string) error {
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), datadir.ToWALDir(path))
 	if len(snapshots) == 0 {
 		return cmp.Or(err, wal.ErrSnapshotNotFound)

@@ -125,7 +125,7 @@ func (c *Catalog) CompleteReplica(ctx context.Context, record Record, written Re
 	})
 }
 
-// CancelReplica unlists a replica that its node refused to store, so that nobody can have counted it.
+// CancelReplica unlists a replica that its node refused to store, so that no node can have counted it.
 func (c *Catalog) CancelReplica(ctx context.Context, record Record, refused Replica) (Record, error) {
 	return c.updatePack(ctx, record, func(value *Pack) error {
 		value.Replicas = slices.DeleteFunc(value.Replicas, func(other Replica) bool { return other == refused })
@@ -142,7 +142,7 @@ func (c *Catalog) TrimReplicas(ctx context.Context, record Record, kept []Replic
 }
 
 // Condemn irreversibly condemns the live packs among packIDs and then increments the generation. After it
-// returns, no reference that was confirmed in one of packIDs can be committed, whoever condemned the pack.
+// returns, no reference that was confirmed in one of packIDs can be committed, whichever node condemned the pack.
 func (c *Catalog) Condemn(ctx context.Context, packIDs []uuid.UUID) error {
 	err := c.advanceState(ctx, packIDs, Live, func(record Record) metadata.Operation {
 		record.Value.State = Condemned

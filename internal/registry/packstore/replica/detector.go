@@ -19,7 +19,7 @@ var errUnresponsive = errors.New("the node does not answer pings")
 // failureDetector distinguishes a slow request from a paused or partitioned node. It pings the node continuously.
 // If a ping times out, it cancels all requests, and refuses new ones until a ping succeeds. An outage thus delays
 // callers until at most pingInterval + pingTimeout after its start, however many nodes a request passes through.
-// A node that refuses connections delays nobody, so it is tried by every request and used as soon as it returns.
+// A node that refuses connections delays no request, so it is tried by every request and used as soon as it returns.
 type failureDetector struct {
 	lifetime context.Context
 	ping     func(context.Context) error

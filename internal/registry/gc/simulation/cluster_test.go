@@ -57,7 +57,7 @@ func newWorkload(t *testing.T, files [3][]byte) *workload {
 
 // node runs the production services of one registry node.
 type node struct {
-	world      *world
+	simulation *simulation
 	name       string
 	router     *access.Router
 	metadata   *metadata.Store
@@ -67,8 +67,8 @@ type node struct {
 	isIsolated atomic.Bool
 }
 
-// world is the state of one schedule.
-type world struct {
+// simulation is the state of one schedule.
+type simulation struct {
 	t          *testing.T
 	seed       uint64
 	directory  string
@@ -90,24 +90,24 @@ type world struct {
 	packEntries   map[uuid.UUID][]pack.Entry
 }
 
-func newWorld(t *testing.T, seed uint64, images *workload, nodeCount int) *world {
+func newSimulation(t *testing.T, seed uint64, images *workload, nodeCount int) *simulation {
 	// A memory filesystem makes the replicas' fsync calls free.
 	directory, err := os.MkdirTemp("/dev/shm", "wisp-simulation-")
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
-	w := &world{
+	s := &simulation{
 		t: t, seed: seed, directory: directory, workload: images, lifetime: t.Context(),
 		decodedValues: map[*mvccpb.KeyValue]any{}, packEntries: map[uuid.UUID][]pack.Entry{},
 	}
-	w.etcd.revision, w.etcd.values, w.etcd.checkWrites = 1, map[string]*mvccpb.KeyValue{}, w.checkWrites
+	s.etcd.revision, s.etcd.values, s.etcd.checkWrites = 1, map[string]*mvccpb.KeyValue{}, s.checkWrites
 	uuid.SetRand(&lockedRandom{source: rand.NewChaCha8(object.ComputeDigest(fmt.Append(nil, seed)))})
 	for index := range nodeCount {
-		w.nodes = append(w.nodes, &node{world: w, name: fmt.Sprint("node", index)})
+		s.nodes = append(s.nodes, &node{simulation: s, name: fmt.Sprint("node", index)})
 	}
-	for _, n := range w.nodes {
+	for _, n := range s.nodes {
 		n.startServices(t)
 	}
-	return w
+	return s
 }
 
 func (n *node) startServices(t *testing.T) {
@@ -119,7 +119,7 @@ func (n *node) startServices(t *testing.T) {
 	_, err = n.metadata.Nodes().CompareAndPut(ctx, n.name, 0, metadata.Node{Name: n.name, Endpoint: "https://" + n.name})
 	require.NoError(t, err)
 	n.packs, err = packstore.Open(ctx, packstore.Config{
-		Directory: filepath.Join(n.world.directory, n.name), NodeName: n.name, Metadata: n.metadata,
+		Directory: filepath.Join(n.simulation.directory, n.name), NodeName: n.name, Metadata: n.metadata,
 		Transport: transport{n}, Logger: logger, Index: &memoryIndex{},
 	})
 	require.NoError(t, err)
