@@ -11,7 +11,7 @@ import (
 type Reader[Key comparable, Value any] struct {
 	read  func(context.Context, Key) (Value, error)
 	mutex sync.Mutex
-	// queued has an entry for each key with a running read: the next read, or nil if nobody waits for one.
+	// queued has an entry for each key with a running read: the next read, or nil if no caller waits for one.
 	queued map[Key]*pendingRead[Value]
 }
 

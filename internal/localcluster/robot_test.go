@@ -47,11 +47,11 @@ func (c *clusterProcess) startRobot(name, siteToken string, peers ...*robotProce
 		testenv.BuildWisp(c.t), "agent", "--data-dir", robot.dataDirectory, "--name", name, "--follow", "app:stable", "--listen", "127.0.0.1:0",
 		"--registry", c.joinEndpoints(), "--ca-file", copyFile(c.t, c.CAFile), "--token-file", writeFile(c.t, []byte(siteToken)),
 	}
-	robot.start(peers...)
+	robot.startAgent(peers...)
 	return robot
 }
 
-func (r *robotProcess) start(peers ...*robotProcess) {
+func (r *robotProcess) startAgent(peers ...*robotProcess) {
 	var addresses []string
 	for _, peer := range peers {
 		addresses = append(addresses, peer.waitForStatus(func(status robotStatus) bool { return len(status.Addresses) > 0 }).Addresses...)
@@ -96,12 +96,12 @@ func TestRevokedRobotLosesRegistryAndPeers(t *testing.T) {
 	cluster.requireFailure("not found", "robot", "revoke", "lost", "--site", "other")
 	cluster.requireSuccess("robot", "revoke", "lost", "--site", "depot")
 	waitForPeerCount(0, follower, leader)
-	poweredOff.start(leader, follower)
+	poweredOff.startAgent(leader, follower)
 	waitForImage(cluster.pushFile("two", "app:stable"), follower, poweredOff)
 	waitForPeerCount(1, follower, poweredOff)
 
 	stopProcess(t, leader.command)
-	leader.start(follower, poweredOff)
+	leader.startAgent(follower, poweredOff)
 	replacement := cluster.startRobot("lost", cluster.requireSuccess("token", "create", "--site", "depot"), follower)
 	waitForImage(cluster.pushFile("three", "app:stable"), follower, poweredOff, replacement)
 	waitForPeerCount(2, follower, poweredOff, replacement)
@@ -143,11 +143,11 @@ func TestRobotsFollowKeyRotations(t *testing.T) {
 	stopLoad()
 
 	// The leader received release with a signature that is now retired.
-	poweredOff.start(leader)
-	alone.start()
+	poweredOff.startAgent(leader)
+	alone.startAgent()
 	waitForImage(release, poweredOff, alone)
 	stopProcess(t, follower.command)
-	follower.start(leader)
+	follower.startAgent(leader)
 	waitForImage(cluster.pushFile("four", "app:stable"), leader, follower, poweredOff, alone)
 	waitForPeerCount(2, leader, follower, poweredOff)
 

@@ -16,7 +16,7 @@ type ImageStatus struct {
 	Sequence  uint64        `cbor:"3,keyasint,omitempty" json:"sequence"`
 	// ActiveDigest is set while starts use another version than Digest.
 	ActiveDigest object.Digest `cbor:"4,keyasint,omitzero" json:"active_digest,omitzero"`
-	// HealthFailure says how Digest failed after its activation, or is empty.
+	// HealthFailure states how Digest failed after its activation, or is empty.
 	HealthFailure string `cbor:"5,keyasint,omitempty" json:"health_failure,omitempty"`
 	// IsHealthCheckPending is set until the health check of Digest has a result, unless Digest awaits manual activation.
 	IsHealthCheckPending bool `cbor:"6,keyasint,omitempty" json:"is_health_check_pending,omitempty"`
@@ -30,7 +30,7 @@ func (s ImageStatus) IsHealthyAt(version object.Digest) bool {
 // RobotState is what a site leader reports about a robot.
 type RobotState struct {
 	Images []ImageStatus `cbor:"1,keyasint,omitempty" json:"images"`
-	// StallReason says why an update makes no progress, or is empty.
+	// StallReason states why an update makes no progress, or is empty.
 	StallReason string `cbor:"2,keyasint,omitempty" json:"stall_reason,omitempty"`
 	// AwaitedTags are followed but not yet in Images.
 	AwaitedTags []Reference `cbor:"3,keyasint,omitempty" json:"awaited_tags,omitempty"`

@@ -32,7 +32,7 @@ func computeConnectionLimit() (uint64, error) {
 	return min(limit.Cur/2, maxConnectionCount), err
 }
 
-// Accept reserves the last eighth of the slots for connections that are told to retry.
+// Accept reserves the last eighth of the slots for connections that receive a retry response.
 func (l socketListener) Accept() (net.Conn, error) {
 	select {
 	case l.slots <- struct{}{}:

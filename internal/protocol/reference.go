@@ -62,7 +62,7 @@ func ValidateTag(tag string) error {
 	return nil
 }
 
-// ValidateName checks the name of a site, robot or node; kind says which, for the error message.
+// ValidateName checks the name of a site, robot or node; kind states which, for the error message.
 func ValidateName(kind, name string) error {
 	if !namePattern.MatchString(name) {
 		return Errorf(CodeInvalid, "invalid %s name %q: expected 1 to 64 letters, digits, '_', '.' or '-', starting with a letter or digit", kind, name)

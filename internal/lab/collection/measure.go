@@ -90,7 +90,7 @@ func (r *run) measurePushes(ctx, phaseLifetime context.Context, index int) (seco
 			return nil, err
 		}
 		digests, startTime := next.listObjects(next.history.listFiles()), time.Now()
-		if err := next.push(ctx, registry, digests); err != nil {
+		if err := next.pushImage(ctx, registry, digests); err != nil {
 			return nil, fmt.Errorf("push to %s: %w", next.history.repository, err)
 		}
 		seconds, delay = append(seconds, time.Since(startTime).Seconds()), pushInterval-time.Since(startTime)
@@ -108,7 +108,7 @@ func (r *run) releaseBuild(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := next.push(ctx, registry, next.listObjects(r.released.listFiles())); err != nil {
+	if err := next.pushImage(ctx, registry, next.listObjects(r.released.listFiles())); err != nil {
 		return err
 	}
 	return testbed.RunForEach(ctx, -1, r.robots, func(ctx context.Context, robot testbed.Client) error {

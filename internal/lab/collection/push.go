@@ -66,8 +66,8 @@ func (b *build) listObjects(entryIndexes []int) []object.Digest {
 	return digests
 }
 
-// push uploads those of candidates that the registry lacks, and moves latestTag to the build.
-func (b *build) push(ctx context.Context, registry *client.Client, candidates []object.Digest) error {
+// pushImage uploads those of candidates that the registry lacks, and moves latestTag to the build.
+func (b *build) pushImage(ctx context.Context, registry *client.Client, candidates []object.Digest) error {
 	target := protocol.Reference{Repository: b.history.repository, Tag: latestTag}
 	request := protocol.CommitRequest{RequestID: protocol.GenerateRequestID(), Target: target, Version: b.version}
 	missing, err := client.Call(ctx, registry, protocol.FindMissing, protocol.DigestList{Digests: candidates})

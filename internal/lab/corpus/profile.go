@@ -12,7 +12,7 @@ type profile struct {
 	fileCount int
 	// packages are the Debian packages from whose dependency closure the base layers are chosen.
 	packages []string
-	// goPrograms are commands of the Go distribution that stand in for the team's Go services.
+	// goPrograms are commands of the Go distribution that substitute for the team's Go services.
 	goPrograms []string
 	// cxxLibraryCount is the number of differently optimized builds of the C++ library.
 	cxxLibraryCount    int

@@ -55,7 +55,7 @@ func (l *LAN) AddHost() (*Host, error) {
 		host.egress = l.network.newShaper(l.config.Conditions)
 		host.ingress = l.network.newShaper(Conditions{BitsPerSecond: l.config.BitsPerSecond, Queue: l.config.getQueueDepth()})
 	}
-	if err := runOnDisposableThread(host.createNamespace); err != nil {
+	if err := runOnDedicatedThread(host.createNamespace); err != nil {
 		_ = host.closeFiles() // Reports an error for the files that were never opened.
 		return nil, fmt.Errorf("add host %s: %w", host.address, err)
 	}

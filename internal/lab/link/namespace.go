@@ -22,7 +22,7 @@ const deviceQueueLength = 10000
 // the host; those of goroutines that it starts do not. The thread exits when
 // function returns, which sends each such child its Pdeathsig.
 func (h *Host) Run(function func() error) error {
-	return runOnDisposableThread(func() error {
+	return runOnDedicatedThread(func() error {
 		if err := unix.Setns(int(h.namespace.Fd()), unix.CLONE_NEWNET); err != nil {
 			return fmt.Errorf("enter the network namespace of host %s: %w", h.address, err)
 		}
@@ -30,16 +30,16 @@ func (h *Host) Run(function func() error) error {
 	})
 }
 
-// runOnDisposableThread lets function change its thread's namespaces: the runtime
+// runOnDedicatedThread lets function change its thread's namespaces: the runtime
 // never reuses the thread of a goroutine that exits while locked to it.
-func runOnDisposableThread(function func() error) error {
+func runOnDedicatedThread(function func() error) error {
 	result := make(chan error)
 	go func() {
 		runtime.LockOSThread()
 		if unix.Gettid() == unix.Getpid() {
 			// The main thread cannot exit. Holding it forces the next attempt onto another thread.
 			defer runtime.UnlockOSThread()
-			result <- runOnDisposableThread(function)
+			result <- runOnDedicatedThread(function)
 			return
 		}
 		result <- function()

@@ -94,7 +94,7 @@ func (n *Network) HealPartitions() {
 	clear(n.blocked)
 }
 
-// Close removes all TUN devices. A namespace remains until its last process and socket are gone.
+// Close removes all TUN devices. A namespace remains until its last process has exited and its last socket is closed.
 func (n *Network) Close() error {
 	n.mutex.Lock()
 	hosts := n.hosts

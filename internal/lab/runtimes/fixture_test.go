@@ -200,7 +200,7 @@ func (f *fixture) startContainer(program string, arguments ...string) *container
 	require.NoError(f.t, err)
 	require.NoError(f.t, command.Start())
 	started := &container{command: command, input: input, output: bufio.NewReader(output)}
-	f.t.Cleanup(func() { _ = started.stop() }) // It fails if the test has stopped the container.
+	f.t.Cleanup(func() { _ = started.stopContainer() }) // It fails if the test has stopped the container.
 	return started
 }
 
@@ -217,7 +217,7 @@ func (c *container) requireVersion(t *testing.T, expected string) {
 	require.Equal(t, expected+configOutput+"\n", actual, c.command.Args)
 }
 
-func (c *container) stop() error {
+func (c *container) stopContainer() error {
 	_, err := io.WriteString(c.input, "exit\n")
 	return errors.Join(err, c.command.Wait())
 }

@@ -64,7 +64,7 @@ func TestEveryRuntimeKeepsRunningDuringUpdates(t *testing.T) {
 	requireVersions(t, "first", oldContainers)
 
 	for _, running := range append(oldContainers, newContainers...) {
-		require.NoError(t, running.stop(), running.command.Args)
+		require.NoError(t, running.stopContainer(), running.command.Args)
 	}
 	f.waitUntil(func(t *assert.CollectT) {
 		f.collectStore(t)

@@ -71,12 +71,12 @@ func ParseFleet(data []byte) (*Fleet, error) {
 	if err := decodeTOML(data, fleet); err != nil {
 		return nil, err
 	}
-	return fleet, fleet.validate()
+	return fleet, fleet.validateFleet()
 }
 
-func (f *Fleet) validate() error {
+func (f *Fleet) validateFleet() error {
 	for index, step := range f.Steps {
-		if err := step.validate(); err != nil {
+		if err := step.validateStep(); err != nil {
 			return fmt.Errorf("step %d: %w", index+1, err)
 		}
 	}
@@ -103,11 +103,11 @@ func checkInterval[T cmp.Ordered](key string, interval [2]T, low, high T) error 
 	return cmp.Or(checkRange("the minimum of "+key, interval[0], low, high), checkRange("the maximum of "+key, interval[1], interval[0], high))
 }
 
-func (s FleetStep) validate() error {
+func (s FleetStep) validateStep() error {
 	step := s.buildStep()
 	err := cmp.Or(
 		checkName("action", s.Action, map[string]bool{actionPush: true, actionRelease: true, actionIdle: true}),
-		step.validate(0),
+		step.validateStep(0),
 		checkRange("staging_seconds", s.StagingSeconds, 0, maxSeconds),
 	)
 	for _, fault := range s.Faults {
@@ -115,7 +115,7 @@ func (s FleetStep) validate() error {
 			faultKillNode: false, "kill-leader": true, "kill-leader-silently": true, "pause-leader": true,
 			"drop-connections": true, "outage": true, "split-lan": true,
 		}
-		err = cmp.Or(err, checkName("faults.action", fault.Action, isSiteFault), fault.buildFault(0).validate(step, 0, 0))
+		err = cmp.Or(err, checkName("faults.action", fault.Action, isSiteFault), fault.buildFault(0).validateFault(step, 0, 0))
 		if isSiteFault[fault.Action] {
 			err = cmp.Or(err, checkRange("faults.site_percent", fault.SitePercent, 1, 100))
 		} else if fault.SitePercent != 0 || fault.DurationSeconds != 0 {

@@ -16,7 +16,7 @@ const saturationPercent = 90
 
 // HostResult is the CPU use of one machine from the move of the tags until its last robot was ready.
 type HostResult struct {
-	// BusyPercents has one value for each second, over all cores. Time that the hypervisor stole counts as busy.
+	// BusyPercents has one value for each second, over all cores. Steal time counts as busy.
 	BusyPercents []float64 `json:"busy_percents"`
 }
 

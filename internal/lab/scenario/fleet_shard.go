@@ -16,7 +16,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
-// failureReportTimeout limits a shard's attempt to tell the controller why it failed.
+// failureReportTimeout limits a shard's attempt to report to the controller why it failed.
 const failureReportTimeout = 5 * time.Second
 
 // agentNiceness lets the link emulator forward packets on time while agents saturate the CPU.

@@ -24,7 +24,7 @@ func (f *Fleet) drawSites(shardCount int) []fleetSite {
 	sites := make([]fleetSite, f.SiteCount)
 	shardSizes := make([]int, shardCount-f.DedicatedSiteCount)
 	for index, size := range f.drawSiteSizes(random) {
-		s := fleetSite{index: index, shard: slices.Index(shardSizes, slices.Min(shardSizes)), tagIndex: drawZipf(random, f.TagCount)}
+		s := fleetSite{index: index, shard: slices.Index(shardSizes, slices.Min(shardSizes)), tagIndex: drawZipfIndex(random, f.TagCount)}
 		shardSizes[s.shard] += size
 		if remainingCount := f.SiteCount - index; remainingCount <= f.DedicatedSiteCount {
 			s.shard = shardCount - remainingCount
@@ -33,7 +33,7 @@ func (f *Fleet) drawSites(shardCount int) []fleetSite {
 		s.Uplink.LinkSettings = LinkSettings{
 			Mbps: drawUniform(f.UplinkMbps), RTTMilliseconds: drawUniform(f.RTTMilliseconds), LossPercent: drawUniform(f.LossPercent),
 		}
-		s.initialTags = slices.Repeat([]string{f.InitialTags[drawZipf(random, len(f.InitialTags))]}, size)
+		s.initialTags = slices.Repeat([]string{f.InitialTags[drawZipfIndex(random, len(f.InitialTags))]}, size)
 		for robot := range size {
 			if random.Float64() < outlierFraction {
 				s.initialTags[robot] = f.InitialTags[random.IntN(len(f.InitialTags))]
@@ -71,7 +71,7 @@ func (f *Fleet) drawSiteSizes(random *rand.Rand) []int {
 	return sizes
 }
 
-func drawZipf(random *rand.Rand, count int) int {
+func drawZipfIndex(random *rand.Rand, count int) int {
 	const exponent = 1.1
 	return int(rand.NewZipf(random, exponent, 1, uint64(count-1)).Uint64())
 }

@@ -51,7 +51,7 @@ func FuzzParseFleet(f *testing.F) {
 		robotCount, unsharded := 0, fleet.drawSites(fleet.DedicatedSiteCount+1)
 		for index, actual := range fleet.drawSites(fleet.DedicatedSiteCount + 7) {
 			require.NoError(t, checkRange("site size", actual.RobotCount, fleet.SiteSize[0], fleet.SiteSize[1]))
-			require.NoError(t, actual.validate())
+			require.NoError(t, actual.validateGroup())
 			robotCount, actual.shard = robotCount+actual.RobotCount, 0
 			require.Equal(t, unsharded[index], actual)
 		}

@@ -115,7 +115,7 @@ func Parse(data []byte) (*Scenario, error) {
 	if err := decodeTOML(data, scenario); err != nil {
 		return nil, err
 	}
-	return scenario, scenario.validate()
+	return scenario, scenario.validateScenario()
 }
 
 func decodeTOML(data []byte, target any) error {

@@ -19,13 +19,13 @@ const (
 	maxSeconds   = 7 * 24 * 3600
 )
 
-func (s *Scenario) validate() error {
+func (s *Scenario) validateScenario() error {
 	if s.Version != formatVersion {
 		return fmt.Errorf("expected version = %d, actual version = %d", formatVersion, s.Version)
 	}
 	siteCount := 0
 	for index, group := range s.Sites {
-		if err := group.validate(); err != nil {
+		if err := group.validateGroup(); err != nil {
 			return fmt.Errorf("[[sites]] entry %d: %w", index+1, err)
 		}
 		siteCount += max(group.Count, 1)
@@ -39,7 +39,7 @@ func (s *Scenario) validate() error {
 	)
 }
 
-func (g SiteGroup) validate() error {
+func (g SiteGroup) validateGroup() error {
 	return cmp.Or(
 		checkRange("count", g.Count, 0, maxSiteCount),
 		checkRange("robots", g.RobotCount, 1, link.MaxHostsPerLAN),
@@ -57,9 +57,9 @@ func (s *Scenario) validateSteps(siteCount int) error {
 		releaseCount++
 	}
 	for index, step := range s.Steps {
-		err := cmp.Or(step.validate(releaseCount), step.validateLimits(siteCount))
+		err := cmp.Or(step.validateStep(releaseCount), step.validateLimits(siteCount))
 		for _, fault := range step.Faults {
-			err = cmp.Or(err, fault.validate(step, siteCount, s.NodeCount))
+			err = cmp.Or(err, fault.validateFault(step, siteCount, s.NodeCount))
 		}
 		if err != nil {
 			return fmt.Errorf("step %d: %w", index+1, err)
@@ -71,7 +71,7 @@ func (s *Scenario) validateSteps(siteCount int) error {
 	return nil
 }
 
-func (s Step) validate(releaseCount int) error {
+func (s Step) validateStep(releaseCount int) error {
 	if err := checkName("action", s.Action, stepActions); err != nil {
 		return err
 	}
@@ -120,7 +120,7 @@ func (s Step) validateLimits(siteCount int) error {
 	return checkRange("limits.control_site", s.Limits.ControlSite, 0, siteCount)
 }
 
-func (f Fault) validate(step Step, siteCount, nodeCount int) error {
+func (f Fault) validateFault(step Step, siteCount, nodeCount int) error {
 	if f.AtFraction != 0 && step.ChangeBytes == 0 {
 		return errors.New("faults.at_fraction requires change_bytes")
 	}

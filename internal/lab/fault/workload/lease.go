@@ -47,7 +47,7 @@ func (w *worker) runLeaseClient(ctx, load context.Context) error {
 func (w *worker) enrollRobot(ctx context.Context) (robotToken string, err error) {
 	siteToken := protocol.GenerateToken()
 	creation := protocol.CreateTokenRequest{Hash: protocol.HashToken(siteToken), Scope: protocol.ScopeSite, Site: leaseSite}
-	if _, err := invokeUntilAnswered(ctx, w, protocol.CreateToken, creation); err != nil {
+	if _, err := invokeUntilDefinite(ctx, w, protocol.CreateToken, creation); err != nil {
 		return "", err
 	}
 	key := ed25519.NewKeyFromSeed(file{extents: []extent{{seed: w.random.Uint64(), size: ed25519.SeedSize}}}.generateContent())
@@ -56,14 +56,14 @@ func (w *worker) enrollRobot(ctx context.Context) (robotToken string, err error)
 		return "", err
 	}
 	ctx = context.WithValue(ctx, tokenKey{}, siteToken)
-	enrollment, err := invokeUntilAnswered(ctx, w, protocol.Enroll, protocol.EnrollRequest{Robot: w.name, PublicKey: publicKey})
+	enrollment, err := invokeUntilDefinite(ctx, w, protocol.Enroll, protocol.EnrollRequest{Robot: w.name, PublicKey: publicKey})
 	return enrollment.Token, err
 }
 
 func (w *worker) buildPlanRequest(ctx context.Context, reference protocol.Reference) (protocol.PlanRequest, error) {
 	request := protocol.PlanRequest{Repository: reference.Repository, Version: reference.Digest}
 	request.Codecs = protocol.ListCodecIDs(bundle.SupportedCodecs())
-	resolution, err := invokeUntilAnswered(ctx, w, protocol.Resolve, reference)
+	resolution, err := invokeUntilDefinite(ctx, w, protocol.Resolve, reference)
 	if err != nil {
 		return request, err
 	}

@@ -147,8 +147,8 @@ func invokeOnce[Request, Response any](ctx context.Context, w *worker, route pro
 	return route.Invoke(ctx, w.Registry, w.endpoints[w.nodeIndex], request)
 }
 
-// invokeUntilAnswered repeats a request on one node after another until its outcome is definite.
-func invokeUntilAnswered[Request, Response any](ctx context.Context, w *worker, route protocol.Route[Request, Response], request Request) (response Response, err error) {
+// invokeUntilDefinite repeats a request on one node after another until its outcome is definite.
+func invokeUntilDefinite[Request, Response any](ctx context.Context, w *worker, route protocol.Route[Request, Response], request Request) (response Response, err error) {
 	waitErr := waitForRecovery(ctx, func(ctx context.Context) error {
 		w.selectNextNode()
 		response, err = invokeOnce(ctx, w, route, request)

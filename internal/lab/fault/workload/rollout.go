@@ -85,11 +85,11 @@ func (s *Site) sendAction(ctx context.Context, action protocol.RolloutAction, ta
 	change := protocol.RolloutChange{RequestID: protocol.GenerateRequestID(), Action: action, Tag: GetFollowedTag(s.name), Sites: []string{s.name}}
 	switch action {
 	case actionSetTag:
-		return invokeUntilAnswered(ctx, s.worker, protocol.SetTag, protocol.SetTagRequest{RequestID: change.RequestID, Source: target, Target: change.Tag})
+		return invokeUntilDefinite(ctx, s.worker, protocol.SetTag, protocol.SetTagRequest{RequestID: change.RequestID, Source: target, Target: change.Tag})
 	case protocol.RolloutStart, protocol.RolloutPin:
 		change.Source = target
 	case protocol.RolloutExpand:
 		change.Percent = 100
 	}
-	return invokeUntilAnswered(ctx, s.worker, protocol.ChangeRollout, change)
+	return invokeUntilDefinite(ctx, s.worker, protocol.ChangeRollout, change)
 }

@@ -96,7 +96,7 @@ func (w *worker) setTag(ctx context.Context, version, tag protocol.Reference, if
 	operation := history.Operation{Kind: history.KindSetTag, Reference: tag.String(), Digest: version.Digest.String(), IfSequence: ifSequence}
 	return w.recordRequest(operation, func(operation *history.Operation) error {
 		request := protocol.SetTagRequest{RequestID: protocol.GenerateRequestID(), Source: version, Target: tag, IfSequence: ifSequence}
-		record, err := invokeUntilAnswered(ctx, w, protocol.SetTag, request)
+		record, err := invokeUntilDefinite(ctx, w, protocol.SetTag, request)
 		operation.Sequence = record.Sequence
 		return err
 	})
@@ -109,7 +109,7 @@ func (w *worker) deleteReference(ctx context.Context, reference protocol.Referen
 		kind, route = history.KindDeleteTag, protocol.DeleteTag
 	}
 	return w.recordRequest(history.Operation{Kind: kind, Reference: reference.String()}, func(*history.Operation) error {
-		_, err := invokeUntilAnswered(ctx, w, route, protocol.DeleteRequest{RequestID: protocol.GenerateRequestID(), Reference: reference})
+		_, err := invokeUntilDefinite(ctx, w, route, protocol.DeleteRequest{RequestID: protocol.GenerateRequestID(), Reference: reference})
 		return err
 	})
 }
