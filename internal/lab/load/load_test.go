@@ -35,4 +35,11 @@ func TestEveryClientDownloadsTheContentAtItsRate(t *testing.T) {
 	require.NoError(t, err)
 	require.InEpsilon(t, 3e6, actual.PayloadBytes, 0.01)
 	require.Greater(t, actual.Seconds, 0.5)
+
+	actual, err = load.Run(t.Context(), load.Config{
+		Client: cluster.ClientConfig, Reference: protocol.Reference{Repository: "app", Tag: "stable"}, ClientCount: 3, ContentBytes: 2e6, HasSiteLeaders: true,
+	})
+
+	require.NoError(t, err)
+	require.InEpsilon(t, 3e6, actual.PayloadBytes, 0.01)
 }
