@@ -21,6 +21,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/wire"
 )
 
 const identityFormatVersion = 1
@@ -62,6 +63,9 @@ func loadIdentity(path string) (*identity, error) {
 		return nil, err
 	}
 	loaded, err := decodeIdentity(data)
+	if errors.Is(err, wire.ErrUnsupportedVersion) {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read %s (delete it to enroll again): %w", path, err)
 	}
@@ -70,12 +74,11 @@ func loadIdentity(path string) (*identity, error) {
 
 func decodeIdentity(data []byte) (*identity, error) {
 	var decoded identity
-	switch err := protocol.Unmarshal(data, &decoded); {
-	case err != nil:
+	err := protocol.Unmarshal(data, &decoded)
+	if err := wire.CheckFormatVersion(identityFormatVersion, decoded.FormatVersion, err); err != nil {
 		return nil, err
-	case decoded.FormatVersion != identityFormatVersion:
-		return nil, fmt.Errorf("expected format version %d, actual format version %d", identityFormatVersion, decoded.FormatVersion)
-	case len(decoded.KeySeed) != ed25519.SeedSize:
+	}
+	if len(decoded.KeySeed) != ed25519.SeedSize {
 		return nil, fmt.Errorf("expected key size %d, actual key size %d", ed25519.SeedSize, len(decoded.KeySeed))
 	}
 	return &decoded, nil

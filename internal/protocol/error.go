@@ -117,6 +117,8 @@ func readError(response *http.Response) error {
 		wireError = &Error{Code: CodeInvalid, Message: fmt.Sprintf("unexpected HTTP status %d", response.StatusCode)}
 		if response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusTooManyRequests {
 			wireError.Code = CodeUnavailable
+		} else if response.StatusCode == http.StatusNotFound {
+			wireError.Message += ": the server lacks this route below " + PathPrefix + ", so it is another release or not Wisp"
 		}
 	}
 	if seconds, err := strconv.Atoi(response.Header.Get("Retry-After")); err == nil {

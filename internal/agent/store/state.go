@@ -9,6 +9,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/wire"
 )
 
 // formatVersion covers the state file and the layout of the store directory.
@@ -52,11 +53,9 @@ func newState() *state {
 
 func decodeState(data []byte) (*state, error) {
 	var decoded state
-	if err := json.Unmarshal(data, &decoded); err != nil {
+	err := json.Unmarshal(data, &decoded)
+	if err := wire.CheckFormatVersion(formatVersion, decoded.FormatVersion, err); err != nil {
 		return nil, err
-	}
-	if decoded.FormatVersion != formatVersion {
-		return nil, fmt.Errorf("expected format version %d, actual format version %d", formatVersion, decoded.FormatVersion)
 	}
 	if decoded.Tags == nil || decoded.Pointers == nil {
 		return nil, fmt.Errorf("expected the fields %q and %q", "tags", "pointers")

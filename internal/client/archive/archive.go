@@ -14,6 +14,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/wire"
 )
 
 const (
@@ -47,7 +48,8 @@ func Open(directory string, trust protocol.Trust) (*Archive, error) {
 	}
 	defer file.Close()
 	var stored index
-	if err := protocol.ReadMessage(file, &stored); err != nil {
+	err = protocol.ReadMessage(file, &stored)
+	if err := wire.CheckFormatVersion(formatVersion, stored.FormatVersion, err); err != nil {
 		return nil, fmt.Errorf("read %s: %w", file.Name(), err)
 	}
 	opened := &Archive{Reference: stored.Reference, Resolution: stored.Resolution, directory: directory}
@@ -58,9 +60,6 @@ func Open(directory string, trust protocol.Trust) (*Archive, error) {
 }
 
 func (a *Archive) verifyIndex(stored index, trust protocol.Trust) (err error) {
-	if stored.FormatVersion != formatVersion {
-		return fmt.Errorf("expected format version %d, actual format version %d", formatVersion, stored.FormatVersion)
-	}
 	if a.plan, err = stored.Plan.Verify(trust); err != nil {
 		return err
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/wire"
 )
 
 const (
@@ -56,10 +57,7 @@ func (d Directory) readIndex() (result index, err error) {
 	if err == nil {
 		err = json.Unmarshal(content, &result)
 	}
-	if err == nil && result.FormatVersion != formatVersion {
-		err = fmt.Errorf("expected format version %d, actual format version %d", formatVersion, result.FormatVersion)
-	}
-	if err != nil {
+	if err := wire.CheckFormatVersion(formatVersion, result.FormatVersion, err); err != nil {
 		return result, fmt.Errorf("read backup %s: %w", d, err)
 	}
 	return result, nil

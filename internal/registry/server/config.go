@@ -17,6 +17,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/wire"
 )
 
 const (
@@ -84,7 +85,7 @@ func LoadConfig(path string) (Config, error) {
 	} else if err == nil {
 		err = config.validateValues()
 	}
-	if err != nil {
+	if err := wire.CheckFormatVersion(configVersion, config.Version, err); err != nil {
 		return Config{}, fmt.Errorf("node configuration %s: %w", path, err)
 	}
 	return config, nil
@@ -92,8 +93,6 @@ func LoadConfig(path string) (Config, error) {
 
 func (c Config) validateValues() error {
 	switch {
-	case c.Version != configVersion:
-		return fmt.Errorf("unsupported version %d: expected %d", c.Version, configVersion)
 	case !slices.ContainsFunc(c.Nodes, func(node NodeAddress) bool { return node.Name == c.Name }):
 		return fmt.Errorf("name %q is not listed in nodes", c.Name)
 	case c.ExternalEtcd != nil && len(c.ExternalEtcd.Endpoints) == 0:

@@ -76,7 +76,7 @@ func TestLoadConfigNamesTheInvalidKey(t *testing.T) {
 	require.Equal(t, "127.0.0.1:7444", config.RaftListen)
 	for _, testCase := range []struct{ original, replacement, expected string }{
 		{"raft_listen", "raft_lisen", "raft_lisen"},
-		{"version = 1", "version = 2", "unsupported version 2"},
+		{"version = 1", "version = 2", "actual format version 2"},
 		{"version = 1", "version = 'one'", "version = 'one'"},
 		{"127.0.0.1:7443", "7443", `invalid listen "7443"`},
 		{"name = 'a'", "name = 'b'", `name "b" is not listed`},
