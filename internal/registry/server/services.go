@@ -98,6 +98,9 @@ func (n *Node) openMetadata(ctx context.Context) (err error) {
 		return err
 	}
 	n.deferStop(n.Metadata.Close)
+	if err := n.checkMetadataVersion(ctx); err != nil {
+		return err
+	}
 	err = n.Metadata.UpdateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
 		if len(nodes) == 0 {
 			nodes = n.config.listNodes()

@@ -1,0 +1,22 @@
+package server_test
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/server"
+	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+)
+
+func TestNodeRefusesMetadataOfLaterVersion(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	_, err := metadata.NewTable[int](cluster.Nodes[0].Metadata, "format").CompareAndPut(t.Context(), "version", 0, 2)
+	require.NoError(t, err)
+	cluster.StopNode(0)
+	_, err = server.Start(t.Context(), cluster.Configs[0], cluster.DataDirectories[0], slog.Default())
+	require.ErrorContains(t, err, "expected format version 1, actual format version 2")
+}
