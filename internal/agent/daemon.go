@@ -43,6 +43,7 @@ func Run(ctx context.Context, config Config) error {
 	return err
 }
 
+// runDaemon locks the data directory and starts the local servers before the robot, whose enrollment may wait.
 func runDaemon(ctx context.Context, config Config) error {
 	lock, err := lockDataDirectory(ctx, config.DataDirectory)
 	if err != nil {
@@ -68,7 +69,11 @@ func runDaemon(ctx context.Context, config Config) error {
 		return err
 	}
 	defer services.Close()
+	return d.runRobot(ctx, config)
+}
 
+// runRobot enrolls the robot, and then updates, activates and scrubs its images until ctx ends.
+func (d *daemon) runRobot(ctx context.Context, config Config) error {
 	enrolled, err := d.waitForEnrollment(ctx, config)
 	if err != nil {
 		return fmt.Errorf("enroll with a site token: %w", err)

@@ -15,49 +15,63 @@ import (
 func (c *Client) ReadSegments(ctx context.Context, epoch uint64, descriptor protocol.Descriptor, firstSegment, segmentCount int,
 	receive func(index int, data []byte) error,
 ) error {
-	index, endIndex := firstSegment, min(firstSegment+segmentCount, descriptor.SegmentCount())
-	if index >= endIndex {
-		return nil
+	download := segmentDownload{
+		descriptor: descriptor, receive: receive,
+		index: firstSegment, endIndex: min(firstSegment+segmentCount, descriptor.SegmentCount()),
 	}
-	var segment []byte // The received prefix of the segment at index.
-	openBody := func() io.Reader {
-		offset := int64(index)*protocol.SegmentSize + int64(len(segment))
-		end := min(int64(endIndex)*protocol.SegmentSize, descriptor.Part.Size)
-		return bytes.NewReader(protocol.Marshal(protocol.PartRequest{
-			Epoch: epoch, Part: descriptor.Part.Digest, Offset: offset, Length: end - offset,
-		}))
-	}
-	consume := func(input io.Reader) error {
-		for ; index < endIndex; index, segment = index+1, nil {
-			if _, length := descriptor.SegmentRange(index); segment == nil {
-				segment = make([]byte, 0, length)
-			}
-			count, err := io.ReadFull(input, segment[len(segment):cap(segment)])
-			if segment = segment[:len(segment)+count]; err != nil {
-				return err
-			}
-			if err := descriptor.VerifySegment(index, segment); err != nil {
-				return Permanent(err)
-			}
-			if err := receive(index, segment); err != nil {
-				return Permanent(err)
-			}
-		}
+	if download.index >= download.endIndex {
 		return nil
 	}
 	request := func(selected *connection) error {
 		startTime := time.Now()
-		return selected.postRequest(ctx, protocol.ReadPart.Path, openBody(), func(input io.Reader) error {
+		body := bytes.NewReader(protocol.Marshal(download.buildRequest(epoch)))
+		return selected.postRequest(ctx, protocol.ReadPart.Path, body, func(input io.Reader) error {
 			if stripes := selected.getStripes(); stripes != nil {
 				stripes.recordLatency(time.Since(startTime))
 			}
-			return consume(input)
+			return download.receiveSegments(input)
 		})
 	}
 	return c.retryCall(ctx, func(primary *connection) error {
 		if stripes := c.openStripes(primary); stripes != nil {
-			return stripes.runRequest(ctx, int64(endIndex-index)*protocol.SegmentSize, request)
+			return stripes.runRequest(ctx, int64(download.endIndex-download.index)*protocol.SegmentSize, request)
 		}
 		return request(primary)
 	})
+}
+
+// segmentDownload is the progress of one ReadSegments call, which persists across its attempts.
+type segmentDownload struct {
+	descriptor      protocol.Descriptor
+	receive         func(index int, data []byte) error
+	index, endIndex int
+	// segment is the received prefix of the segment at index.
+	segment []byte
+}
+
+// buildRequest returns a request for the bytes that have not arrived.
+func (d *segmentDownload) buildRequest(epoch uint64) protocol.PartRequest {
+	offset := int64(d.index)*protocol.SegmentSize + int64(len(d.segment))
+	end := min(int64(d.endIndex)*protocol.SegmentSize, d.descriptor.Part.Size)
+	return protocol.PartRequest{Epoch: epoch, Part: d.descriptor.Part.Digest, Offset: offset, Length: end - offset}
+}
+
+// receiveSegments consumes the response to buildRequest. Only an error of input is retryable.
+func (d *segmentDownload) receiveSegments(input io.Reader) error {
+	for ; d.index < d.endIndex; d.index, d.segment = d.index+1, nil {
+		if _, length := d.descriptor.SegmentRange(d.index); d.segment == nil {
+			d.segment = make([]byte, 0, length)
+		}
+		count, err := io.ReadFull(input, d.segment[len(d.segment):cap(d.segment)])
+		if d.segment = d.segment[:len(d.segment)+count]; err != nil {
+			return err
+		}
+		if err := d.descriptor.VerifySegment(d.index, d.segment); err != nil {
+			return Permanent(err)
+		}
+		if err := d.receive(d.index, d.segment); err != nil {
+			return Permanent(err)
+		}
+	}
+	return nil
 }

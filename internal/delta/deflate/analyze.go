@@ -142,6 +142,7 @@ func (f *fragment) compareTokens(modelID int, tables *hashTables, maxTokenCount,
 	return errorCount, tokenCount
 }
 
+// describeBlocks appends a descriptor for each block to record, followed by the fields that cannot be predicted.
 func (f *fragment) describeBlocks(record *wire.Writer) {
 	previous, style := initialBlockSize, headerZlib
 	for index := range f.blocks {

@@ -79,6 +79,7 @@ func (r *rebuilder) readPreamble() (modelID, trailingBits int) {
 	return flags >> recordFlagCount, int(edges[2])
 }
 
+// writeBlock appends the block at r.position to r.output. It reads the fields that describeBlocks wrote to r.record.
 func (r *rebuilder) writeBlock(descriptor blockDescriptor) error {
 	start := r.position
 	if err := r.predictTokens(descriptor); err != nil {

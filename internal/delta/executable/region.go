@@ -82,6 +82,7 @@ type structureParser struct {
 	labelEnd uint32
 }
 
+// parseRegion labels the fields of s according to its name. Labels that depend on the content consume p.labelBudget.
 func (p *structureParser) parseRegion(s section) Region {
 	region := Region{Start: s.start, IsAligned: s.flags&sectionFlagAllocated != 0}
 	for _, character := range []byte(s.name) {

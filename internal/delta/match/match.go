@@ -191,6 +191,7 @@ func (m *matcher) skipEqualRun(offset, length int) {
 	m.history[m.historyStart%historyLength] = m.best
 }
 
+// proposeDiagonals adds at most two candidates at offset: the best recent or nearby diagonal, and the best of the whole base.
 func (m *matcher) proposeDiagonals(offset int) {
 	if diagonal := m.best.Diagonal(); m.best.Length >= stableLength && diagonal != m.stable[0] {
 		copy(m.stable[1:], m.stable[:])

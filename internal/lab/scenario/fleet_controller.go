@@ -137,15 +137,20 @@ func (c *controller) startShards(ctx context.Context) error {
 	return err
 }
 
+// stageRelease pushes the image of step under a tag that no robot follows, and waits for step.StagingSeconds.
+func (c *controller) stageRelease(ctx context.Context, step FleetStep) error {
+	if _, err := c.pushImage(ctx, step.Tag, formatStagedReference(step.Tag)); err != nil {
+		return err
+	}
+	return notify.Sleep(ctx, convertSeconds(step.StagingSeconds))
+}
+
+// runFleetStep runs step on all shards, appends its result to report, and restarts the nodes that step killed.
 func (c *controller) runFleetStep(ctx context.Context, step FleetStep, report *FleetReport) error {
 	ctx, cancel := c.withStepTimeout(ctx)
 	defer cancel()
 	if step.Action == actionRelease {
-		_, err := c.pushImage(ctx, step.Tag, formatStagedReference(step.Tag))
-		if err != nil {
-			return err
-		}
-		if err := notify.Sleep(ctx, convertSeconds(step.StagingSeconds)); err != nil {
+		if err := c.stageRelease(ctx, step); err != nil {
 			return err
 		}
 	}

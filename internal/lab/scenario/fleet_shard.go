@@ -88,12 +88,8 @@ func (s *shard) runSteps(ctx context.Context) error {
 	return err
 }
 
-func (s *shard) startDrawnSites(ctx context.Context) error {
-	ctx, cancel := s.withStepTimeout(ctx)
-	defer cancel()
-	if err := postFirstMessage(ctx, s.options.ControllerAddress, s.message); err != nil {
-		return err
-	}
+// selectSites sets s.drawnSites, and skips the subnets of the sites of lower shards.
+func (s *shard) selectSites() {
 	for _, drawn := range s.fleet.drawSites(s.options.ShardCount) {
 		if drawn.shard < s.message.Shard {
 			s.testbed.Network.SkipSubnets(1)
@@ -101,6 +97,15 @@ func (s *shard) startDrawnSites(ctx context.Context) error {
 			s.drawnSites = append(s.drawnSites, drawn)
 		}
 	}
+}
+
+func (s *shard) startDrawnSites(ctx context.Context) error {
+	ctx, cancel := s.withStepTimeout(ctx)
+	defer cancel()
+	if err := postFirstMessage(ctx, s.options.ControllerAddress, s.message); err != nil {
+		return err
+	}
+	s.selectSites()
 	robotsByTag := map[string][]*testbed.Robot{}
 	for index, drawn := range s.drawnSites {
 		if err := s.addSite(ctx, fmt.Sprintf("site%04d", drawn.index+1), formatFleetReference(drawn.tagIndex), drawn.SiteGroup); err != nil {
@@ -133,6 +138,7 @@ func startAgentsWithoutPolling(ctx context.Context, s *site) error {
 	return errors.Join(s.WaitForIdleUplink(ctx, idleDuration/2), waitForMembership(ctx, s))
 }
 
+// runFleetStep measures fleetStep on this shard's sites, and stores the result in s.message.
 func (s *shard) runFleetStep(ctx context.Context, fleetStep FleetStep) error {
 	ctx, cancel := s.withStepTimeout(ctx)
 	defer cancel()
