@@ -29,7 +29,8 @@ no cached metadata to verify, sync or collect. The cost is a dependency on `CONF
 
 For Linux 5.10 the design avoids data-only layers (the store is an ordinary lower layer, hidden by a whiteout), chunk-based
 EROFS files (stubs are plain files whose blocks are never read) and file-backed EROFS mounts (it uses a loop device).
-The mount tests, including the comparison with `umoci unpack`, pass on 7.3 and on Debian's 6.1 in QEMU. 5.10 itself is untested.
+The mount tests, including the comparison with `umoci unpack`, pass on 7.3 and on Debian's 5.10 and 6.1 in QEMU.
+5.10 needs [a second overlay](system-dependencies.md#overlayfs-and-erofs) for writes.
 
 ## Pins
 

@@ -1,6 +1,7 @@
 package rootfs_test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -88,4 +89,20 @@ func TestSparseFileHasExtentsAfterChmod(t *testing.T) {
 	pins, err := f.store.ListPins()
 	require.NoError(t, err)
 	require.Len(t, pins, len(mountPoints))
+}
+
+func TestRunWithoutLoopDevicesKeepsEveryAttribute(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, addBusybox(t, buildVariedImage(), `{}`))
+	f.lacksLoopDevices = true
+	expectedDirectory, command := f.exportImage(t), f.startScript(t, `trap "exit 0" TERM; `+waitScript, "--stop-timeout", "1m")
+	// Only one thread of the command has the mount in its namespace.
+	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/root%s/*/instances/*/rootfs/empty", command.Process.Pid, filepath.Dir(f.dataDirectory)))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, name := range []string{"acl", "bin", "links", "names", "tmp"} {
+		requireEqualTrees(t, filepath.Join(expectedDirectory, name), filepath.Join(filepath.Dir(paths[0]), name))
+	}
+	require.NoError(t, command.Process.Signal(unix.SIGTERM))
+	require.NoError(t, command.Wait())
 }

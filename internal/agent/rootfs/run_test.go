@@ -21,9 +21,12 @@ import (
 const waitScript = "echo started; sleep 300 & wait"
 
 func buildBusyboxImage(t testing.TB, processConfig string) *storetest.Image {
+	return addBusybox(t, storetest.NewImage("first"), processConfig)
+}
+
+func addBusybox(t testing.TB, image *storetest.Image, processConfig string) *storetest.Image {
 	testenv.RequireRoot(t)
 	testenv.RequireProgram(t, "runc")
-	image := storetest.NewImage("first")
 	image.Config = `{"config": ` + processConfig + `}`
 	image.AddFile(manifest.Entry{Path: "bin/busybox", Mode: 0o755}, readText(t, testenv.RequireProgram(t, "busybox")))
 	for _, name := range []string{"cat", "echo", "id", "sh", "sleep"} {
