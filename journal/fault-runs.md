@@ -104,6 +104,51 @@ still made only 5,917 executions. Two targets failed:
 route. After 449649b, they passed with every third replica write canceled, because the new test served the canceled request.
 The earlier tests caught both mutations, and fd7e4da catches them again.
 
+## Deltas, striping and the final check
+
+Sites rolled out only random bytes over a 40 ms link, so no fault had met a delta or a striped download. Real software would need
+the product's own estimate as the bound. Instead, files are lists of random extents, and the missing bytes are the new extents.
+An update of 8 MB without repeated bytes exceeds them by about 40 KB. The new schedules leave the draws of the old ones unchanged.
+Seed 51400 passed at 220076b, with its connections again dropped in the plan phase.
+
+| Commit | Schedules, first seed | Runs | Faults | Power losses | Failed runs |
+|---|---|---|---|---|---|
+| 00cd83e | The default list, 9300000 | 44 | 1,286 | 443 | **1** (defect 8) |
+| 00cd83e | `delta-sites`, 9100100 | 8 | 255 | 77 | 0 |
+| 00cd83e | `failover`, 9400000; longest stall 3.9 s | 6 | 25 | 10 | 0 |
+| ef5a0d2 | `deltas`, always 9300032, with the workload of 00cd83e | 12 | | | **1** (defect 9) |
+| ef5a0d2 | The default list, 9300000 | 45 | 1,193 | 408 | 0 |
+| dac2372 | `deltas`, `delta-sites`, 9607000 | 57 | 1,409 | 377 | 0 |
+| dac2372 | Seven separate machines, 9600000; 11 partitions, 55 updates | 1 | 54 | 23 | 0 |
+
+**Defect 8, fixed.** In `deltas` seed 9300032, an update cost 4.2 MB too much. A collection removed one base, which belonged to a
+deleted version, between a bundle's encoding and its verification. Every file of that section then lost its delta, and the result
+was cached. The encoder now starts again. The first run left no logs; one of three later runs of its seed showed this, with 4.5 MB.
+
+The first guess was wrong: that a read without a quorum had hidden a base. Five directed runs did not show it. The code allowed
+it, though, so such an error now fails the job.
+
+**Defect 9, narrowed.** A base was collected in the 6 s between a plan and its bundle, and the update exceeded its limit by 53 KB.
+A plan that a site downloads now keeps its bases. One that is collected before the lease records the plan still costs its file's
+delta. The workload changed too: its renamed file reused three names, so the base at the same path was three builds old, and cost
+about 200 KB more than the bound assumes even without a fault. Names are now unique, which also makes this race rarer.
+
+**Guards.** `wisp-lab mutate --seed 9200000` detected all 12 removals, including the new `base-search`. `quorum-read` needed a
+second attempt, because the mutant refused the admin token during the setup.
+
+**Simulations**, seeds 9,000,000 to 9,099,999 at 1ca5ec7: no violation at sites, or in 553,027 pushes and 550,819 collections.
+To review the [rewritten site model](holder-invariant.md), both models ran 500 schedules with each of these defects:
+
+| Defect | Failures at 4c3df2c | At 220076b (of the final check) |
+|---|---|---|
+| No holder timeout | 35 | 205 (28) |
+| Probe replies ignored | 21 | 35 (35) |
+| Unreplicated bytes ignored | 10 | 500 (16) |
+| Window 64 KiB too large | 0 | 500 (1) |
+| Window 32 KiB too large | 0 | 0; 500 (1) since the model rounds requests up |
+
+The faults and the final bound are unchanged, so the three relaxations of the new assertion took nothing from the old test.
+
 ## Mistakes in the harness
 
 - Runs passed while every OCI push failed with 404, because a failed write violates nothing. OCI pushers, collectors and lease clients must now
@@ -119,5 +164,5 @@ The earlier tests caught both mutations, and fd7e4da catches them again.
 ## Not covered
 
 Torn sectors, clock changes, mixed versions, corrupt packs or robot objects, node additions and removals, backups, key rotation,
-activation hooks, uplink limits, paused rollouts and the snapshotter. Sites have three robots, and images are about 7 MB. A
+activation hooks, uplink limits, paused rollouts and the snapshotter. Sites have three robots, and images are 7 to 16 MB. A
 rollback's payload is bounded like a new build's, so these runs do not show that it is free.
