@@ -33,7 +33,7 @@ func (f *fileCoder) codeControlFlag(flag bool, field, context uint32) bool {
 func (f *fileCoder) codeCount(value, limit int, field, context uint32) int {
 	value = int(f.symbols.CodeUnsigned(f.coder, uint32(value), groupUnsigned, field, arith.Hash(field, context&0xFF), arith.Hash(field, context)))
 	if value > limit {
-		f.failf("field %d has value %d, expected at most %d", field, value, limit)
+		f.setErrorf("field %d has value %d, expected at most %d", field, value, limit)
 		return 0
 	}
 	return value
@@ -80,7 +80,7 @@ func (f *fileCoder) codeLayout() {
 		}
 	}
 	if *target = layout; !executable.CheckDerivations(layout.Derivations, f.size) {
-		f.failf("derived tables %v overlap or are out of range", layout.Derivations)
+		f.setErrorf("derived tables %v overlap or are out of range", layout.Derivations)
 	}
 }
 
@@ -103,7 +103,7 @@ func (f *fileCoder) codeMatchList() {
 		baseStart := start + f.codeDiagonal(&diagonals, m.Diagonal(), gap, area)
 		limit := min(f.size-start, len(f.base)-baseStart)
 		if baseStart < 0 || limit <= 0 {
-			f.failf("match %d at base offset %d and target offset %d is out of range", index, baseStart, start)
+			f.setErrorf("match %d at base offset %d and target offset %d is out of range", index, baseStart, start)
 		}
 		if f.err != nil {
 			return

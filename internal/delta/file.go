@@ -69,7 +69,7 @@ func (f *fileCoder) codeFile() error {
 	return f.err
 }
 
-func (f *fileCoder) failf(format string, arguments ...any) {
+func (f *fileCoder) setErrorf(format string, arguments ...any) {
 	if f.flushOutput(flushSize) {
 		f.err = fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, arguments...))
 	}
@@ -204,7 +204,7 @@ func (f *fileCoder) codeRangeLengths(remaining int) (copyLength, modelLength int
 		return copyLength, 0
 	}
 	if modelLength = f.codeLength(modelLength, remaining, fieldModelLength); modelLength == 0 {
-		f.failf("empty range at offset %d", f.offset+copyLength)
+		f.setErrorf("empty range at offset %d", f.offset+copyLength)
 	}
 	return copyLength, modelLength
 }

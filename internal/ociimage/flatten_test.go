@@ -32,7 +32,7 @@ func flattenStack(t *testing.T, files object.Sink, stack layerStack) (*manifest.
 	var listings []*Listing
 	for _, members := range stack {
 		archive := ocitest.BuildArchive(t, members...)
-		listing, err := ScanLayer(t.Context(), newMemoryLayer(archive, archive), files)
+		listing, err := scanLayer(t.Context(), newMemoryLayer(archive, archive), files)
 		if err != nil {
 			return nil, err
 		}

@@ -30,12 +30,6 @@ type BlobLayer struct {
 	isStream bool
 }
 
-// ScanLayer lists layer and puts the content of each non-empty file into sink. It verifies the blob digest and
-// the diff ID, but only after sink has received the content.
-func ScanLayer(ctx context.Context, layer *BlobLayer, sink object.Sink) (*Listing, error) {
-	return layer.scanEntries(ctx, sink, &metadataBudget{}, discardProgress)
-}
-
 // ScanStream is ScanLayer with LimitsExpansion, for a blob whose digests are not known yet. It returns the diff ID.
 // It fails on a valid layer with a very large deflate block, which ScanLayer accepts.
 func ScanStream(ctx context.Context, blob io.Reader, sink object.Sink) (*Listing, object.Digest, error) {
@@ -268,40 +262,4 @@ func readMembers(archive *tar.Reader, visit func(*tar.Header) error) error {
 			return fmt.Errorf("entry %.200q: %w", header.Name, err)
 		}
 	}
-}
-
-// newBlobVerifier returns a reader that ends with ErrInvalid unless blob matches expected or its digest is zero.
-func newBlobVerifier(blob io.Reader, expected object.Info) io.Reader {
-	blob = errorMappingReader{blob, func(err error) error { return inputError{err} }}
-	if expected.Digest.IsZero() {
-		return blob
-	}
-	return errorMappingReader{object.NewVerifyingReader(blob, expected), classifyDecodingError}
-}
-
-// inputError is a failure to read a blob, which says nothing about the blob's validity.
-type inputError struct{ error }
-
-func (e inputError) Unwrap() error { return e.error }
-
-// classifyDecodingError wraps the error of a decoder or verifier in ErrInvalid, unless its input failed.
-func classifyDecodingError(err error) error {
-	if _, isInputError := errors.AsType[inputError](err); err == nil || isInputError || errors.Is(err, ErrInvalid) {
-		return err
-	}
-	return newInvalidError("truncated or corrupt data: %w", err)
-}
-
-// errorMappingReader applies mapError to every error of input but io.EOF.
-type errorMappingReader struct {
-	input    io.Reader
-	mapError func(error) error
-}
-
-func (r errorMappingReader) Read(buffer []byte) (int, error) {
-	count, err := r.input.Read(buffer)
-	if err != nil && err != io.EOF { //nolint:errorlint // Only the bare io.EOF ends a stream.
-		err = r.mapError(err)
-	}
-	return count, err
 }

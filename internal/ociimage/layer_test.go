@@ -58,7 +58,7 @@ func TestScanLayerDecodesEveryCompression(t *testing.T) {
 		"multi-member gzip": slices.Concat(ocitest.CompressGzip(t, archive[:3000]), ocitest.CompressGzip(t, archive[3000:])),
 		"multi-frame zstd":  slices.Concat(skippableFrame, compressZstd(t, archive[:3000]), compressZstd(t, archive[3000:]), skippableFrame),
 	} {
-		listing, err := ScanLayer(t.Context(), newMemoryLayer(archive, blob), hashingSink{})
+		listing, err := scanLayer(t.Context(), newMemoryLayer(archive, blob), hashingSink{})
 		require.NoError(t, err, name)
 		require.Len(t, listing.Changes, 5, name)
 		require.Equal(t, expected, listing.Changes[0].Entry, name)
@@ -82,11 +82,11 @@ func TestScanLayerDecodesVeryLargeDeflateBlock(t *testing.T) {
 	archive := ocitest.BuildArchive(t, newFile("large", strings.Repeat("123456789", 1<<20)))
 	blob := slices.Concat(ocitest.CompressGzip(t, archive[:3000]), buildSingleBlockGzip(archive[3000:]))
 	require.ErrorIs(t, copyDecompressedFast(io.Discard, bytes.NewReader(blob), deflate.GzipOptions{}), deflate.ErrTooLarge)
-	listing, err := ScanLayer(t.Context(), newMemoryLayer(archive, blob), hashingSink{})
+	listing, err := scanLayer(t.Context(), newMemoryLayer(archive, blob), hashingSink{})
 	require.NoError(t, err)
 	require.Len(t, listing.Changes, 1)
 
-	_, err = ScanLayer(t.Context(), newMemoryLayer(blob, blob), hashingSink{})
+	_, err = scanLayer(t.Context(), newMemoryLayer(blob, blob), hashingSink{})
 	require.ErrorContains(t, err, "the diff ID is the digest of the compressed blob")
 }
 
@@ -102,7 +102,7 @@ func TestScanLayerExpandsSparseFiles(t *testing.T) {
 		archive, err := exec.CommandContext(t.Context(), program, "-cSf-", "--format", format, "-C", directory, "lastlog").Output()
 		require.NoError(t, err)
 		require.Less(t, len(archive), len(content)/10)
-		listing, err := ScanLayer(t.Context(), newMemoryLayer(archive, archive), hashingSink{})
+		listing, err := scanLayer(t.Context(), newMemoryLayer(archive, archive), hashingSink{})
 		require.NoError(t, err)
 		require.Equal(t, "lastlog", listing.Changes[0].Entry.Path)
 		require.Equal(t, object.ComputeInfo(content), listing.Changes[0].Entry.Object())
@@ -119,7 +119,7 @@ func TestScanLayerDetectsDamageAtAnyOffset(t *testing.T) {
 			for _, damaged := range [][]byte{blob[:offset], corrupted} {
 				layer := newMemoryLayer(archive, damaged)
 				layer.Blob = object.ComputeInfo(blob)
-				_, err := ScanLayer(t.Context(), layer, hashingSink{})
+				_, err := scanLayer(t.Context(), layer, hashingSink{})
 				require.ErrorIs(t, err, ErrInvalid, "offset %d", offset)
 			}
 		}
@@ -128,7 +128,7 @@ func TestScanLayerDetectsDamageAtAnyOffset(t *testing.T) {
 
 func TestScanLayerVerifiesDiffID(t *testing.T) {
 	t.Parallel()
-	_, err := ScanLayer(t.Context(), newMemoryLayer([]byte("other"), buildSampleArchive(t)), hashingSink{})
+	_, err := scanLayer(t.Context(), newMemoryLayer([]byte("other"), buildSampleArchive(t)), hashingSink{})
 	require.ErrorIs(t, err, ErrInvalid)
 	require.ErrorContains(t, err, "expected diff ID")
 }
@@ -141,7 +141,7 @@ func TestReadFailureDoesNotInvalidateLayer(t *testing.T) {
 	layer.Open = func(context.Context) (io.ReadCloser, error) {
 		return io.NopCloser(io.MultiReader(bytes.NewReader(blob[:100]), iotest.ErrReader(expected))), nil
 	}
-	_, err := ScanLayer(t.Context(), layer, hashingSink{})
+	_, err := scanLayer(t.Context(), layer, hashingSink{})
 	require.ErrorIs(t, err, expected)
 	require.NotErrorIs(t, err, ErrInvalid)
 }
@@ -157,7 +157,7 @@ func TestScanEnforcesLimits(t *testing.T) {
 		_, err := newMemoryLayer(nil, buildSampleArchive(t)).scanEntries(t.Context(), hashingSink{}, budget, discardProgress)
 		require.ErrorContains(t, err, expected)
 	}
-	_, err := ScanLayer(t.Context(), newMemoryLayer(nil, oversized.Bytes()), hashingSink{})
+	_, err := scanLayer(t.Context(), newMemoryLayer(nil, oversized.Bytes()), hashingSink{})
 	require.ErrorContains(t, err, "total file size exceeds the limit")
 }
 
@@ -165,7 +165,7 @@ func FuzzScanLayer(f *testing.F) {
 	f.Add(buildSampleArchive(f))
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, archive []byte) {
-		listing, err := ScanLayer(t.Context(), newMemoryLayer(archive, archive), hashingSink{})
+		listing, err := scanLayer(t.Context(), newMemoryLayer(archive, archive), hashingSink{})
 		if err != nil {
 			require.ErrorIs(t, err, ErrInvalid)
 			return
@@ -194,4 +194,8 @@ func requireListingRoundTrip(t *testing.T, expected *Listing) {
 	if _, err := Flatten(nil, []*Listing{expected, actual}); err != nil {
 		require.ErrorIs(t, err, ErrInvalid)
 	}
+}
+
+func scanLayer(ctx context.Context, layer *BlobLayer, sink object.Sink) (*Listing, error) {
+	return layer.scanEntries(ctx, sink, &metadataBudget{}, discardProgress)
 }

@@ -107,7 +107,7 @@ func WriteError(writer http.ResponseWriter, err error) {
 	}
 	writer.Header().Set("Content-Type", "application/json")
 	writer.WriteHeader(wireError.Status())
-	_ = json.NewEncoder(writer).Encode(wireError) // A failure means that the client is gone.
+	_ = json.NewEncoder(writer).Encode(wireError) // A failure means that the client has disconnected.
 }
 
 // readError converts a failed response. One without a Wisp error body comes from a proxy or another server.

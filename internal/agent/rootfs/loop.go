@@ -12,7 +12,7 @@ import (
 const maxAttachAttempts = 1000
 
 // attachLoopDevice returns a read-only loop device that keeps file open. The device detaches itself when
-// its last descriptor and mount are gone.
+// its last descriptor and mount are released.
 func attachLoopDevice(file *os.File) (*os.File, error) {
 	control, err := os.Open("/dev/loop-control")
 	if err != nil {

@@ -25,7 +25,7 @@ type MountOptions struct {
 }
 
 // Mount mounts the image that reference names on directory, which must be empty or absent. It needs root.
-// The image stays pinned until the mount is gone from every mount namespace, whichever way it is removed.
+// The image stays pinned until the mount is removed from every mount namespace, by any means.
 func (m *Manager) Mount(ctx context.Context, reference, directory string, options MountOptions) (store.Image, error) {
 	opened, err := m.openInstance(ctx, reference)
 	if err != nil {

@@ -11,7 +11,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"runtime/debug"
 	"strconv"
 	"strings"
@@ -19,6 +18,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/osthread"
 )
 
 const (
@@ -81,26 +82,16 @@ func (m *Manager) Run(ctx context.Context, reference string, options RunOptions)
 // runInMountNamespace calls function on a thread with a mount namespace of its own. The kernel removes the
 // mounts of that namespace when the thread and its child processes have ended, so a crash leaks none.
 func runInMountNamespace(function func() error) error {
-	result := make(chan error, 1)
-	go func() {
-		runtime.LockOSThread() // The thread stays locked, so it ends with the goroutine.
-		if unix.Gettid() == unix.Getpid() {
-			// The main thread cannot end, and /proc/self describes its namespace.
-			defer runtime.UnlockOSThread()
-			result <- runInMountNamespace(function)
-			return
-		}
+	return osthread.RunDedicated(func() error {
 		err := unix.Unshare(unix.CLONE_NEWNS)
 		if err == nil {
 			err = unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, "")
 		}
 		if err != nil {
-			result <- fmt.Errorf("create mount namespace: %w", err)
-			return
+			return fmt.Errorf("create mount namespace: %w", err)
 		}
-		result <- function()
-	}()
-	return <-result
+		return function()
+	})
 }
 
 func (i *instance) runContainer(ctx context.Context, options RunOptions) (exitCode int, err error) {

@@ -19,7 +19,7 @@ import (
 const (
 	// minSharedLayerSize is the blob size from which a scan takes longer than a request.
 	minSharedLayerSize = 8 << 20
-	// minLayerToListingRatio excludes layers of tiny files, whose listing is not much smaller than the layer.
+	// minLayerToListingRatio excludes layers of very small files, whose listing is not much smaller than the layer.
 	minLayerToListingRatio = 20
 	// minUploadToListingRatio limits what a push spends on layers that may never recur, such as a squashed image.
 	minUploadToListingRatio = 20
@@ -98,7 +98,7 @@ func (c *sharedCache) PutListing(ctx context.Context, key object.Digest, listing
 func (c *sharedCache) uploadListings(ctx context.Context, pushedBytes int64) (totalSize int64, err error) {
 	var request protocol.PutListingsRequest
 	for key, layer := range c.layers {
-		if !layer.isWorthSharing(pushedBytes/minUploadToListingRatio-totalSize) || len(request.Listings) == protocol.MaxListingCount {
+		if !layer.shouldShareListing(pushedBytes/minUploadToListingRatio-totalSize) || len(request.Listings) == protocol.MaxListingCount {
 			continue
 		}
 		content, err := c.sealListing(key, layer.scanned)
@@ -118,7 +118,7 @@ func (c *sharedCache) uploadListings(ctx context.Context, pushedBytes int64) (to
 	return totalSize, nil
 }
 
-func (l *sharedLayer) isWorthSharing(budgetBytes int64) bool {
+func (l *sharedLayer) shouldShareListing(budgetBytes int64) bool {
 	if l.scanned == nil {
 		return false
 	}

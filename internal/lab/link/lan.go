@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"slices"
 	"sync/atomic"
+
+	"github.com/wisp-registry/wisp/internal/osthread"
 )
 
 // MaxHostsPerLAN is the number of host addresses in a /24 subnet.
@@ -55,7 +57,7 @@ func (l *LAN) AddHost() (*Host, error) {
 		host.egress = l.network.newShaper(l.config.Conditions)
 		host.ingress = l.network.newShaper(Conditions{BitsPerSecond: l.config.BitsPerSecond, Queue: l.config.getQueueDepth()})
 	}
-	if err := runOnDedicatedThread(host.createNamespace); err != nil {
+	if err := osthread.RunDedicated(host.createNamespace); err != nil {
 		_ = host.closeFiles() // Reports an error for the files that were never opened.
 		return nil, fmt.Errorf("add host %s: %w", host.address, err)
 	}

@@ -5,10 +5,11 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"runtime"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/osthread"
 )
 
 // DeviceName is the name of every host's network interface.
@@ -22,29 +23,12 @@ const deviceQueueLength = 10000
 // the host; those of goroutines that it starts do not. The thread exits when
 // function returns, which sends each such child its Pdeathsig.
 func (h *Host) Run(function func() error) error {
-	return runOnDedicatedThread(func() error {
+	return osthread.RunDedicated(func() error {
 		if err := unix.Setns(int(h.namespace.Fd()), unix.CLONE_NEWNET); err != nil {
 			return fmt.Errorf("enter the network namespace of host %s: %w", h.address, err)
 		}
 		return function()
 	})
-}
-
-// runOnDedicatedThread lets function change its thread's namespaces: the runtime
-// never reuses the thread of a goroutine that exits while locked to it.
-func runOnDedicatedThread(function func() error) error {
-	result := make(chan error)
-	go func() {
-		runtime.LockOSThread()
-		if unix.Gettid() == unix.Getpid() {
-			// The main thread cannot exit. Holding it forces the next attempt onto another thread.
-			defer runtime.UnlockOSThread()
-			result <- runOnDedicatedThread(function)
-			return
-		}
-		result <- function()
-	}()
-	return <-result
 }
 
 // createNamespace moves the calling thread to a new network namespace and sets h.namespace and h.device.

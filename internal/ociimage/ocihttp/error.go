@@ -67,5 +67,5 @@ func WriteError(writer http.ResponseWriter, err error) {
 	writer.Header().Set("Content-Type", "application/json")
 	writer.WriteHeader(code.Status)
 	entry := map[string]string{"code": code.Name, "message": fmt.Sprintf("%.2000s", err)}
-	_ = json.NewEncoder(writer).Encode(map[string]any{"errors": []any{entry}}) // A failure means that the client is gone.
+	_ = json.NewEncoder(writer).Encode(map[string]any{"errors": []any{entry}}) // A failure means that the client has disconnected.
 }

@@ -42,7 +42,7 @@ func ServeContent(writer http.ResponseWriter, request *http.Request, descriptor 
 // WriteJSON sends value with status 200.
 func WriteJSON(writer http.ResponseWriter, mediaType string, value any) {
 	writer.Header().Set("Content-Type", mediaType)
-	_ = json.NewEncoder(writer).Encode(value) // A failure means that the client is gone.
+	_ = json.NewEncoder(writer).Encode(value) // A failure means that the client has disconnected.
 }
 
 // ServeNames answers EndpointTags or EndpointCatalog with the page of names that the parameters n and last select.

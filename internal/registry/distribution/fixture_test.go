@@ -228,9 +228,7 @@ func (f fixture) requireTagged(repository, tag string, expected content) {
 
 func callRoute[Request, Response any](f fixture, route protocol.Route[Request, Response], request Request) Response {
 	f.t.Helper()
-	result, err := client.Call(f.t.Context(), f.admin, route, request)
-	require.NoError(f.t, err)
-	return result
+	return servertest.CallRoute(f.t, f.admin, route, request)
 }
 
 func (f fixture) parseReference(text string) protocol.Reference {

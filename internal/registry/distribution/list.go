@@ -51,6 +51,7 @@ func (s *Service) serveTags(ctx context.Context, e exchange) error {
 	return ocihttp.ServeNames(e.writer, e.request, e.Route, names)
 }
 
+// serveReferrers responds with one page of the manifests whose subject is e.Reference, after the digest in the parameter "last".
 func (s *Service) serveReferrers(ctx context.Context, e exchange) error {
 	subject, err := ocihttp.ParseDigest(e.Reference)
 	if err != nil {

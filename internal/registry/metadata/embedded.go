@@ -118,7 +118,7 @@ func (m *EmbeddedMember) Start(ctx context.Context) error {
 	}
 }
 
-// GetWaitReason explains why the member does not serve. It returns nil if there is no known obstacle.
+// GetWaitReason explains why the member does not serve. It returns nil if there is no known cause.
 func (m *EmbeddedMember) GetWaitReason() error {
 	if reason := m.waitReason.Load(); reason != nil {
 		return *reason

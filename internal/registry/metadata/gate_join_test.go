@@ -27,7 +27,7 @@ func TestStopAfterSlowFenceDoesNotDeadlockWithMaintenance(t *testing.T) {
 		defer close(stopped)
 		member.mutex.Lock()
 		defer member.mutex.Unlock()
-		time.Sleep(3 * maintenanceInterval) // Stands for a slow saveState in fenceMember.
+		time.Sleep(3 * maintenanceInterval) // Simulates a slow saveState in fenceMember.
 		member.stopInstance()
 	}()
 	require.Eventually(t, func() bool { return isClosed(stopped) }, 2*time.Minute, gateInterval)

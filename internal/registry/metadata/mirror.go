@@ -15,7 +15,7 @@ import (
 
 const mirrorReloadInterval = 250 * time.Millisecond
 
-// Mirror is an in-memory copy of a table, fed by a watch. It is always a consistent snapshot, moves backward
+// Mirror is an in-memory copy of a table, updated by a watch. It is always a consistent snapshot, moves backward
 // only if the cluster loses writes, and may be stale: call Sync or WaitForRevision first where that matters.
 // Values are shared, so callers must not modify them. It is safe for concurrent use.
 type Mirror[V any] struct {

@@ -72,7 +72,7 @@ func (s *Store) prepareRobotToken(ctx context.Context, transaction *Transaction,
 }
 
 // ConfirmRobot succeeds if the token is registered for robot and is not revoked. If isCertified, meaning that a
-// trusted robot CA vouches for robot, and the cluster has lost writes, it registers a token that is unknown.
+// trusted robot CA has certified robot, and the cluster has lost writes, it registers a token that is unknown.
 func (s *Store) ConfirmRobot(ctx context.Context, robot Robot, tokenHash object.Digest, isCertified bool) error {
 	_, err := RetryOnConflict(func() (int64, error) {
 		// This read comes first, so that the following ones see all restored revocations.

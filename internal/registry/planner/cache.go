@@ -58,7 +58,7 @@ func newCache[Value any](tasks *taskGroup, capacity int, measureSize func(Value)
 	return &cache[Value]{tasks: tasks, measureSize: measureSize, values: values, freeSize: capacity}
 }
 
-func (c *cache[Value]) get(ctx context.Context, key object.Digest, load func(context.Context) (Value, error)) (Value, error) {
+func (c *cache[Value]) getValue(ctx context.Context, key object.Digest, load func(context.Context) (Value, error)) (Value, error) {
 	value, found := c.findValue(key)
 	if found {
 		return value, nil

@@ -133,7 +133,7 @@ func (s *Service) selectBases(ctx context.Context, target object.Digest, bases [
 
 func (s *Service) compareManifests(ctx context.Context, targetRoot, baseRoot object.Digest) (*recipe.Comparison, error) {
 	key := object.ComputeDigest(slices.Concat(targetRoot[:], baseRoot[:]))
-	return s.comparisons.get(ctx, key, func(ctx context.Context) (*recipe.Comparison, error) {
+	return s.comparisons.getValue(ctx, key, func(ctx context.Context) (*recipe.Comparison, error) {
 		defer s.planners.addDemand(key)()
 		release, err := s.planners.acquireWorker(ctx, job{Key: key}, 0)
 		if err != nil {
@@ -153,7 +153,7 @@ func (s *Service) compareManifests(ctx context.Context, targetRoot, baseRoot obj
 }
 
 func (s *Service) loadPlan(ctx context.Context, id object.Digest) (*storedPlan, error) {
-	return s.plans.get(ctx, id, func(ctx context.Context) (*storedPlan, error) {
+	return s.plans.getValue(ctx, id, func(ctx context.Context) (*storedPlan, error) {
 		content, err := s.loadObject(ctx, id)
 		if err != nil {
 			return nil, err
@@ -171,7 +171,7 @@ func (s *Service) loadPlan(ctx context.Context, id object.Digest) (*storedPlan, 
 }
 
 func (s *Service) loadManifest(ctx context.Context, root object.Digest) (*manifest.Manifest, error) {
-	return s.manifests.get(ctx, root, func(ctx context.Context) (*manifest.Manifest, error) { return manifest.Load(ctx, s.config.Packs, root) })
+	return s.manifests.getValue(ctx, root, func(ctx context.Context) (*manifest.Manifest, error) { return manifest.Load(ctx, s.config.Packs, root) })
 }
 
 func (s *Service) encodePlan(ctx context.Context, job job) (output jobOutput, err error) {

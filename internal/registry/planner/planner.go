@@ -119,7 +119,7 @@ func (s *Service) readPage(ctx context.Context, request protocol.PageRequest) ([
 
 // loadObject returns the verified content of an artifact's object.
 func (s *Service) loadObject(ctx context.Context, digest object.Digest) ([]byte, error) {
-	return s.objects.get(ctx, digest, func(ctx context.Context) ([]byte, error) {
+	return s.objects.getValue(ctx, digest, func(ctx context.Context) ([]byte, error) {
 		content, err := object.ReadAll(ctx, s.config.Packs, digest, maxArtifactSize)
 		if errors.Is(err, object.ErrNotFound) {
 			return nil, protocol.Errorf(protocol.CodeNotFound, "plan has expired: %w", err)

@@ -212,7 +212,7 @@ func (s *Service) newArtifactWrites(key string, result artifact) []metadata.Oper
 // at some time during the call. The objects of an expired record may have been collected.
 func (s *Service) getRecordedArtifact(ctx context.Context, jobKey, cacheKey object.Digest, load func(context.Context) (artifact, error)) (artifact, error) {
 	for {
-		if _, err := s.artifacts.get(ctx, cacheKey, load); err != nil {
+		if _, err := s.artifacts.getValue(ctx, cacheKey, load); err != nil {
 			return artifact{}, err
 		}
 		if record, err := s.artifactTable.Get(ctx, jobKey.Hex()); err != nil || record.Exists() {

@@ -70,7 +70,7 @@ func TestFullQueueReturnsRetryAfter(t *testing.T) {
 func TestPanicInLoadIsAnError(t *testing.T) {
 	t.Parallel()
 	values := newCache(newTaskGroup(), 1, func(int) int { return 1 })
-	_, err := values.get(t.Context(), object.Digest{}, func(context.Context) (int, error) { panic("codec defect") })
+	_, err := values.getValue(t.Context(), object.Digest{}, func(context.Context) (int, error) { panic("codec defect") })
 	require.ErrorContains(t, err, "codec defect")
 }
 

@@ -82,6 +82,7 @@ func convertPanic(run func() error) (err error) {
 	return run()
 }
 
+// loadDirectory reads the database in etcd's data directory path, and the log entries that it has not applied.
 func (l *Log) loadDirectory(path string) error {
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), datadir.ToWALDir(path))
 	if len(snapshots) == 0 {
