@@ -58,17 +58,21 @@ func Permanent(err error) error { return backoff.Permanent(err) }
 func (c *Client) retryCall(ctx context.Context, attempt func(*connection) error) error {
 	delays := backoff.ExponentialBackOff{InitialInterval: 20 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 2, MaxInterval: time.Second}
 	var deadline time.Time
+	var lastRefusal error
 	for {
 		err := c.runAttempt(ctx, attempt)
 		if err == nil || isPermanent(err) {
 			return err
+		}
+		if _, isRefusal := asRefusal(err); isRefusal {
+			lastRefusal = err
 		}
 		isOverloaded := protocol.HasCode(err, protocol.CodeOverloaded)
 		if deadline.IsZero() || isOverloaded {
 			deadline = time.Now().Add(c.config.RetryTimeout)
 		}
 		if time.Now().After(deadline) || c.isUnreachable() {
-			return c.describeFailure(err)
+			return c.describeFailure(err, lastRefusal)
 		}
 		delay := delays.NextBackOff()
 		if refusal, found := asRefusal(err); found && refusal.RetryAfter > 0 {
@@ -80,7 +84,7 @@ func (c *Client) retryCall(ctx context.Context, attempt func(*connection) error)
 		if cause := notify.Sleep(ctx, delay); errors.Is(err, cause) {
 			return err
 		} else if cause != nil {
-			return fmt.Errorf("%w (%w)", cause, c.describeFailure(err))
+			return fmt.Errorf("%w (%w)", cause, c.describeFailure(err, lastRefusal))
 		}
 	}
 }
@@ -101,9 +105,13 @@ func (c *Client) runAttempt(ctx context.Context, attempt func(*connection) error
 	return current.handleFailure(err)
 }
 
-func (c *Client) describeFailure(err error) error {
+// describeFailure includes lastRefusal, if any, because the last attempt may have dialed a stopped node.
+func (c *Client) describeFailure(err, lastRefusal error) error {
 	if _, isRefusal := asRefusal(err); isRefusal {
 		return fmt.Errorf("registry is unavailable: %w", err)
+	}
+	if lastRefusal != nil {
+		return protocol.Errorf(protocol.CodeUnavailable, "registry is unavailable: %s; last attempt: %w", lastRefusal.Error(), err)
 	}
 	return protocol.Errorf(protocol.CodeUnavailable, "registry is unreachable at %s: %w", strings.Join(c.config.Endpoints, ", "), err)
 }

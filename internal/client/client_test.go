@@ -64,6 +64,20 @@ func TestCallReportsUnreachableRegistry(t *testing.T) {
 	require.ErrorContains(t, err, "registry is unreachable at https://127.0.0.1:1")
 }
 
+func TestCallReportsRefusalIfLastAttemptGetsNoAnswer(t *testing.T) {
+	t.Parallel()
+	var hasRefused atomic.Bool
+	client := startClient(t, echoRoute.NewHandler(func(context.Context, string) (string, error) {
+		if hasRefused.Swap(true) {
+			panic(http.ErrAbortHandler)
+		}
+		return "", protocol.Errorf(protocol.CodeUnavailable, "no quorum")
+	}))
+	client.config.RetryTimeout = 5 * time.Second
+	_, err := Call(t.Context(), client, echoRoute, "text")
+	require.ErrorContains(t, err, "registry is unavailable: no quorum")
+}
+
 func TestCallRefusesUntrustedCertificate(t *testing.T) {
 	t.Parallel()
 	client := startClient(t, echoHandler)
