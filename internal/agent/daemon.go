@@ -154,6 +154,7 @@ func (d *daemon) newHandler() http.Handler {
 	pullOperation.register(mux, d)
 	repairOperation.register(mux, d)
 	loadOperation.register(mux, d)
+	removeOperation.register(mux, d)
 	return mux
 }
 

@@ -17,7 +17,7 @@ const referencePath = "../../docs/commands.md"
 var shouldUpdateReference = flag.Bool("update-reference", false, "rewrite "+referencePath)
 
 func writeCommandReference(output *strings.Builder, command *cobra.Command) {
-	if command.IsAvailableCommand() && !command.HasSubCommands() {
+	if command.IsAvailableCommand() && command.HasParent() && (!command.HasSubCommands() || command.HasAvailableLocalFlags()) {
 		fmt.Fprintf(output, "\n## %s\n\n%s.\n\n```\n%s\n", command.CommandPath(), command.Short, command.UseLine())
 		if flags := command.LocalFlags(); flags.HasAvailableFlags() {
 			fmt.Fprintf(output, "\n%s", strings.ReplaceAll(flags.FlagUsages(), `"linux/`+runtime.GOARCH+`"`, "this machine's"))
