@@ -1,0 +1,59 @@
+# The CPU cost of serving sites
+
+Loopback load generators cost a node 0.75 cores for each Gbit/s, and a fleet cost 5. Two 4-core nodes send 4 Gbit/s only
+at 2 or less. **That target was not reached.**
+
+## Reproducing the cost
+
+`wisp-lab load --site-leaders` takes a lease and requests ranges as an agent does. `BenchmarkSiteDownloads` runs one such client
+behind each emulated uplink (5 Mbit/s, 300 to 800 ms, 0 to 3% loss), against two nodes of three. With 100 sites it reproduces the fleet's figure.
+
+The machine had a load average of 150 to 230, and the 100-site runs shared 8 cores between nodes, emulator and clients.
+The table has shares of `perf` samples of the two nodes. Soft interrupts overlap with the other rows, and include some of
+other processes. Those that interrupt other processes are missing.
+
+| Share | 100 sites: 0.32 Gbit/s, 4.9 cores for each | 500 sites: 1.04 Gbit/s, 2.3 cores for each |
+|---|--:|--:|
+| HTTP/2 with handlers, TLS and socket calls | 35% | about 50% |
+| Raft reads for the token and lease checks | 24% | no goroutine above 2% |
+| Go scheduler | 19% | 10% |
+| Pacer's sampling | 9% | 25% |
+| Soft interrupts | 18% | 33% |
+| Encryption alone | 2% | 3% |
+
+The 500-site run was starved of CPU, and tag reads took seconds. It shows only that reads and wake-ups are shared under load.
+I expected repeated reading or verification of chunks. There is none: a range is a slice of a cached, verified part.
+
+## Roofline
+
+One Gbit/s is 86,000 packets and 1,900 requests of 64 KiB a second. AES-GCM runs at 3.4 GB/s (`openssl speed`), which
+is 0.04 cores. In the 500-site profile, `write` calls with their copies took 0.12 cores for each Gbit/s, and soft interrupts, mostly paced
+transmission and acknowledgments, up to 0.8. The floor is therefore about 1 core for each Gbit/s, on a TUN device without offloads.
+
+## Attempts
+
+Three alternating runs with 100 sites:
+
+| Version | Cores for each Gbit/s | Pacer's sampling |
+|---|---|--:|
+| Before | 4.92, 4.88, 4.79 | 8.8% |
+| No system calls for idle sockets, or before an acknowledgment can arrive (kept) | 5.06, 4.75, 4.54 | 5.2% |
+| Also starting requests at multiples of 10 ms, to share Raft reads (not kept) | 4.92, 4.44, 4.50 | 5.7% |
+
+Both changes of the total are within the noise. The second was one `time.Sleep` before the handler. It left Raft's share at 25%:
+a node gets about three requests in 10 ms, and the first starts a read that the others may not join.
+
+The kept change does not affect the link. Real agents downloaded 30 MB:
+
+| Link | Sites | Seconds before; after | Added p95 delay in ms before; after |
+|---|--:|---|---|
+| 5 Mbit/s, 800 ms, 3% | 14 | 62.8 to 68.0, mean 64.7; 63.0 to 67.4, mean 64.9 | 174 to 231; 165 to 226 |
+| 2 Mbit/s, 600 ms, 1% | 2 | 134.2, 133.3; 133.3, 134.1 | 161, 158; 168, 157 |
+| 5 Mbit/s, 600 ms, 1%, 150 ms of jitter | 2 | 60.7, 60.8; 59.8, 62.7 | 320, 304; 269, 306 |
+
+With jitter, both versions exceeded the 250 ms limit on that overloaded machine.
+
+## Not tried
+
+- One linearizable read for both checks of a request, with a minimum interval between the reads of downloads. That keeps fencing exact.
+- Fewer writes for each response. Go's HTTP/2 server writes the headers, each TLS record and the end of the stream separately.
