@@ -26,7 +26,7 @@ var (
 	ReadPage = NewRoute[PageRequest, []byte]("page", ScopePull)
 )
 
-// PlanMode says what a plan delivers.
+// PlanMode states what a plan delivers.
 type PlanMode uint8
 
 // A site whose content is all described by bases that the registry knows needs one PlanComplete. A site with

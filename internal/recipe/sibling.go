@@ -14,7 +14,7 @@ import (
 // A sibling is a file of an update that is the base of an item in a later bundle group. Bundles share no state,
 // so without siblings the content that several new files have in common would be sent for each.
 
-// getSiblingDigest returns the base digest that stands for the omitted object objectIndex, whose own digest
+// getSiblingDigest returns the base digest that represents the omitted object objectIndex, whose own digest
 // a robot learns only by decoding.
 func getSiblingDigest(objectIndex int) (digest object.Digest) {
 	binary.BigEndian.PutUint64(digest[:], uint64(objectIndex)+1)

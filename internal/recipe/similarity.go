@@ -18,7 +18,7 @@ const (
 	// A base predicts a file from minPredictedSimilarity, if their sizes differ by at most an eighth and maxPredictedSizeChange.
 	minPredictedSimilarity = 48
 	maxPredictedSizeChange = 1 << 20
-	// minCommonNameCount is the number of base files from which a name says nothing about content.
+	// minCommonNameCount is the number of base files from which a name gives no information about content.
 	minCommonNameCount = 4
 	// maxPostingCount limits the contents that one bucket value nominates.
 	maxPostingCount = 8
@@ -151,7 +151,7 @@ func (s *sketchSet) matchContents(files []*file, candidates sizeIndex) {
 			}
 		}
 		current.isBaseWeak = !current.isBaseUnique && required < minStrongSimilarity
-		// A name as common as "changelog.gz" is no evidence by itself, and expanding a large file in vain delays its bundle.
+		// A name as common as "changelog.gz" is no evidence by itself, and expanding a large file unnecessarily delays its bundle.
 		isSizeSimilar := 4*min(current.Size, current.base.Size) >= 3*max(current.Size, current.base.Size)
 		if len(current.nameMatches) >= minCommonNameCount && required < 2*minSimilarity && current.Size >= minCheckedSize && !isSizeSimilar {
 			current.base = object.Info{}

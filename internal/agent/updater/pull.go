@@ -11,7 +11,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// maxRepairAttempts is the number of unsuccessful lease requests after which a repair gives up on the uplink.
+// maxRepairAttempts is the number of unsuccessful lease requests after which a repair stops using the uplink.
 const maxRepairAttempts = 3
 
 // Pull makes a linearizable read of reference and waits until that image, or a later one of the same tag, is

@@ -1,0 +1,112 @@
+package updater
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wisp-registry/wisp/internal/agent/coordinator"
+	"github.com/wisp-registry/wisp/internal/agent/transfer"
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// abandonTimeout is how long a robot waits for a segment of a plan that is no longer downloaded.
+const abandonTimeout = time.Second
+
+// applyPlan decodes a plan into output while its segments arrive.
+func (i *installation) applyPlan(ctx context.Context, planID object.Digest, output *workspace) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() { cancel(i.waitUntilAbandoned(ctx, planID)) }()
+	source, err := i.config.Transfers.Fetch(ctx, planID)
+	if err != nil {
+		return err
+	}
+	i.latestPlan = source.Plan()
+	if err = i.decodePlan(ctx, source, output); err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	if err != nil && !errors.Is(err, transfer.ErrRemoved) {
+		i.failedPlans = append(i.failedPlans, planID)
+	}
+	if errors.Is(err, errDecoder) {
+		i.config.Logger.Warn("decode plan", "plan", planID, "error", err)
+		i.request.HasDecoderFailure = true
+	}
+	return err
+}
+
+// waitUntilAbandoned returns errPlanAbandoned once the site no longer needs a plan and its segments have stopped
+// arriving. The leader often finishes just before its last segments reach this robot, which would otherwise copy
+// a nearly decoded file again.
+func (i *installation) waitUntilAbandoned(ctx context.Context, planID object.Digest) error {
+	shouldAbandon := func(snapshot coordinator.Snapshot) bool {
+		return snapshot.View.ShouldAbandonPlan(i.target.Manifest, planID)
+	}
+	for {
+		if _, err := i.coordinator.WaitUntil(ctx, shouldAbandon); err != nil {
+			return err
+		}
+		storedFraction := i.config.Transfers.EstimateFraction(planID)
+		if err := notify.Sleep(ctx, abandonTimeout); err != nil {
+			return err
+		}
+		if shouldAbandon(i.coordinator.Snapshot()) && i.config.Transfers.EstimateFraction(planID) == storedFraction {
+			return errPlanAbandoned
+		}
+	}
+}
+
+func (i *installation) decodePlan(ctx context.Context, source *transfer.Transfer, output *workspace) error {
+	// Bases from peers belong to no image of this robot, so they get a workspace that is not committed.
+	bases, err := i.openWorkspace()
+	if err != nil {
+		return err
+	}
+	defer bases.Close()
+	update, err := bases.decodeRecipe(ctx, source)
+	if err != nil {
+		return err
+	}
+	// If a base is lost, the other bundles are decoded once, so that the next plan omits their files.
+	if err := bases.obtainObjects(ctx, update.BaseObjects()); err != nil && (!errors.Is(err, errNotAtSite) || slices.Contains(i.partialPlans, source.ID())) {
+		return err
+	}
+	missing, err := i.reserveReusedObjects(ctx, source.Plan(), update.ReusedObjects(), output)
+	if err != nil {
+		return err
+	}
+	if err := i.store.EnsureFreeSpace(ctx, source.Plan().OutputSize+update.SiblingSize()); err != nil {
+		return err
+	}
+	i.publishRequest("", nil)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		err := bases.decodeBundles(ctx, update, source, output)
+		if errors.Is(err, errNotAtSite) {
+			i.partialPlans = append(i.partialPlans, source.ID())
+		}
+		return err
+	})
+	group.Go(func() error {
+		if err := output.obtainObjects(ctx, missing); !errors.Is(err, errNotAtSite) {
+			return err
+		}
+		return nil // The decoded files are still useful, and obtainImage reports what is missing.
+	})
+	return group.Wait()
+}
+
+// reserveReusedObjects is workspace.reserveObjects, without lookups if the objects are in this robot's images.
+func (i *installation) reserveReusedObjects(ctx context.Context, plan protocol.Plan, objects []object.Info, output *workspace) ([]object.Info, error) {
+	self := i.coordinator.Snapshot().View[0]
+	if plan.Mode != protocol.PlanComplete || slices.ContainsFunc(plan.Bases, func(base object.Digest) bool { return !self.HasManifest(base) }) {
+		return output.reserveObjects(ctx, objects)
+	}
+	return nil, output.ProtectObjects(object.ListDigests(objects))
+}
