@@ -1,6 +1,6 @@
 # Review of duplication, dead code and names
 
-Problem: the packages were written in parallel, so helpers could exist twice or have lost their last caller.
+Problem: in 92,000 lines of Go, a function can exist twice or have lost its last caller.
 
 | Method | Result |
 |---|---|

@@ -50,7 +50,7 @@ type linkSample struct {
 	deliveryRate float64
 }
 
-// pacingController limits BBR, which by itself queues up to two round trips of data at the bottleneck. It steers
+// pacingController limits BBR, which by itself queues up to two round trips of data at the bottleneck. It adjusts
 // the bytes in flight to what the link delivers in its base round-trip time plus a queue allowance. On a full link
 // that allowance is the queueing delay; on any other, it raises the rate in each round trip. The estimates
 // outlast idle periods, so a later download starts at the link's rate.
@@ -123,7 +123,7 @@ func (c *pacingController) addSample(latest linkSample) linkSample {
 			break
 		}
 	}
-	if latest.inFlightBytes < c.targetBytes/4 { // A nearly idle link says nothing about its rate.
+	if latest.inFlightBytes < c.targetBytes/4 { // A nearly idle link gives no information about its rate.
 		latest.deliveryRate = max(latest.deliveryRate, c.linkRate*0.9)
 	}
 	c.lowestRoundTrip = min(cmp.Or(c.lowestRoundTrip, latest.roundTripTime), latest.roundTripTime)

@@ -1,4 +1,4 @@
-// Package load loads a registry with many clients that speak the real protocol, each on its own connection.
+// Package load loads a registry with many clients that use the real protocol, each on its own connection.
 // They verify every segment, and neither decode nor store it.
 package load
 

@@ -42,7 +42,7 @@ func (g *taskGroup) stopTasks() {
 }
 
 // cache holds immutable values up to a total size, and loads each missing value once for all callers. A load
-// continues when its callers give up, so that a retry finds its result.
+// continues when its callers cancel, so that a retry finds its result.
 type cache[Value any] struct {
 	tasks       *taskGroup
 	loads       singleflight.Group

@@ -174,6 +174,7 @@ func (s *Service) loadManifest(ctx context.Context, root object.Digest) (*manife
 	return s.manifests.getValue(ctx, root, func(ctx context.Context) (*manifest.Manifest, error) { return manifest.Load(ctx, s.config.Packs, root) })
 }
 
+// encodePlan builds the recipe for job.Request. A complete plan with an unknown base becomes a manifest-only plan.
 func (s *Service) encodePlan(ctx context.Context, job job) (output jobOutput, err error) {
 	release, err := s.planners.acquireWorker(ctx, job, 0)
 	if err != nil {

@@ -1,0 +1,57 @@
+package protocol
+
+import (
+	"errors"
+	"math"
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+type pacedSocket struct {
+	deliveredBytes uint64
+	restartTime    time.Time
+	// info is the result of the last sample, or nil if that failed or a write was admitted since.
+	info *unix.TCPInfo
+	// countWrittenBytes reaches admittedBytes when all admitted writes are in the kernel.
+	admittedBytes uint64
+	// firstAckTime is the earliest time at which the socket can receive an acknowledgment after it was idle.
+	firstAckTime time.Time
+}
+
+// recordWrite takes the socket's counters before a write of byteCount bytes.
+func (s *pacedSocket) recordWrite(info *unix.TCPInfo, byteCount int, now time.Time) {
+	s.info, s.admittedBytes = nil, max(s.admittedBytes, countWrittenBytes(info))+uint64(byteCount)
+	if info.Unacked == 0 {
+		s.firstAckTime = now.Add(convertMicroseconds(info.Min_rtt))
+	}
+}
+
+// isInfoCurrent reports that the socket has sent all admitted writes, and is idle or cannot have been acknowledged
+// yet. It then needs no system call.
+func (s *pacedSocket) isInfoCurrent(now time.Time) bool {
+	return s.info != nil && s.info.Notsent_bytes == 0 && countWrittenBytes(s.info) >= s.admittedBytes &&
+		(s.info.Unacked == 0 || now.Before(s.firstAckTime))
+}
+
+func countWrittenBytes(info *unix.TCPInfo) uint64 {
+	return info.Bytes_sent - info.Bytes_retrans + uint64(info.Notsent_bytes)
+}
+
+// restartBBR resets the state of BBR and keeps the congestion window. Selecting the same algorithm has no effect.
+func (s *pacedSocket) restartBBR(connection *net.TCPConn) {
+	if info, err := ReadTCPInfo(connection); err != nil || info.Snd_cwnd <= probeWindowPackets || !hasBBR(connection) {
+		return
+	}
+	s.restartTime = time.Now()
+	_ = controlSocket(connection, func(descriptor int) error { // A failure costs only throughput.
+		return errors.Join(
+			unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno"),
+			unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr"))
+	})
+}
+
+func limitSocketRate(connection *net.TCPConn, rate float64) {
+	_ = SetSocketOption(connection, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, int(min(rate, math.MaxInt32))) // It fails only if the socket is closed.
+}
