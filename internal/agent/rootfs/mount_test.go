@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -138,4 +139,24 @@ func TestUnmountRefusesOtherMounts(t *testing.T) {
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
 	require.ErrorContains(t, f.Unmount(directory), "no image is mounted")
 	require.ErrorIs(t, f.Unmount(filepath.Join(directory, "absent")), fs.ErrNotExist)
+}
+
+func TestMountOnNearlyFullDiskIsWritableOrNamesTheCause(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	f, mountPoint := newFixture(t, storetest.NewImage("file")), t.TempDir()
+	instances := filepath.Join(f.dataDirectory, "instances")
+	require.NoError(t, os.Mkdir(instances, 0o700))
+	for inodeCount := 1; inodeCount < 100; inodeCount++ {
+		require.NoError(t, unix.Mount("tmpfs", instances, "tmpfs", 0, "nr_inodes="+strconv.Itoa(inodeCount)))
+		_, err := f.Mount(t.Context(), reference, mountPoint, rootfs.MountOptions{})
+		require.NoError(t, unix.Unmount(instances, unix.MNT_DETACH))
+		if err == nil {
+			break
+		}
+		require.ErrorContains(t, err, "space")
+	}
+	accessErr := unix.Access(mountPoint, unix.W_OK)
+	require.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH))
+	require.NoError(t, accessErr)
 }

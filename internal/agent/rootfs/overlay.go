@@ -1,6 +1,7 @@
 package rootfs
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -44,6 +45,11 @@ func (o overlay) mountOn(mountPoint string) error {
 	}
 	if err := unix.Mount(mountSource, mountPoint, "overlay", flags, fmt.Sprintf(format, paths...)); err != nil {
 		return fmt.Errorf("mount overlayfs on %s (needs CONFIG_OVERLAY_FS and a data directory on a local filesystem): %w", mountPoint, err)
+	}
+	// If overlayfs cannot write to the work directory, it mounts read-only instead of failing.
+	if o.upperDirectory != "" && errors.Is(unix.Access(mountPoint, unix.W_OK), unix.EROFS) {
+		err := fmt.Errorf("mount overlayfs on %s: the kernel cannot write to %s; check its free space", mountPoint, o.workDirectory)
+		return errors.Join(err, unix.Unmount(mountPoint, unix.MNT_DETACH))
 	}
 	return nil
 }
