@@ -55,7 +55,7 @@ func (c Command) RepairImages(ctx context.Context) error {
 	return err
 }
 
-func (o operation[Request, Response]) register(mux *http.ServeMux, d *daemon) {
+func (o operation[Request, Response]) registerRoute(mux *http.ServeMux, d *daemon) {
 	mux.Handle(o.route.Pattern(), o.route.NewHandler(func(ctx context.Context, request Request) (response Response, err error) {
 		r, err := d.waitForRobot(ctx)
 		if err != nil {

@@ -151,10 +151,10 @@ func (d *daemon) waitForRobot(ctx context.Context) (*robot, error) {
 func (d *daemon) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(statusRoute.Pattern(), statusRoute.NewHandler(d.serveStatus))
-	pullOperation.register(mux, d)
-	repairOperation.register(mux, d)
-	loadOperation.register(mux, d)
-	removeOperation.register(mux, d)
+	pullOperation.registerRoute(mux, d)
+	repairOperation.registerRoute(mux, d)
+	loadOperation.registerRoute(mux, d)
+	removeOperation.registerRoute(mux, d)
 	return mux
 }
 

@@ -64,7 +64,7 @@ func (c *Client) retryCall(ctx context.Context, attempt func(*connection) error)
 		if err == nil || isPermanent(err) {
 			return err
 		}
-		if _, isRefusal := asRefusal(err); isRefusal {
+		if _, isRefusal := findRefusal(err); isRefusal {
 			lastRefusal = err
 		}
 		isOverloaded := protocol.HasCode(err, protocol.CodeOverloaded)
@@ -75,7 +75,7 @@ func (c *Client) retryCall(ctx context.Context, attempt func(*connection) error)
 			return c.describeFailure(err, lastRefusal)
 		}
 		delay := delays.NextBackOff()
-		if refusal, found := asRefusal(err); found && refusal.RetryAfter > 0 {
+		if refusal, found := findRefusal(err); found && refusal.RetryAfter > 0 {
 			delay = refusal.RetryAfter + rand.N(refusal.RetryAfter)
 		}
 		if isOverloaded {
@@ -96,7 +96,7 @@ func (c *Client) runAttempt(ctx context.Context, attempt func(*connection) error
 	}
 	defer current.beginCall()()
 	err = attempt(current)
-	if _, isRefusal := asRefusal(err); err == nil || isRefusal {
+	if _, isRefusal := findRefusal(err); err == nil || isRefusal {
 		c.recordResponse()
 	}
 	if err == nil || ctx.Err() != nil || isPermanent(err) {
@@ -107,7 +107,7 @@ func (c *Client) runAttempt(ctx context.Context, attempt func(*connection) error
 
 // describeFailure includes lastRefusal, if any, because the last attempt may have dialed a stopped node.
 func (c *Client) describeFailure(err, lastRefusal error) error {
-	if _, isRefusal := asRefusal(err); isRefusal {
+	if _, isRefusal := findRefusal(err); isRefusal {
 		return fmt.Errorf("registry is unavailable: %w", err)
 	}
 	if lastRefusal != nil {
@@ -116,11 +116,11 @@ func (c *Client) describeFailure(err, lastRefusal error) error {
 	return protocol.Errorf(protocol.CodeUnavailable, "registry is unreachable at %s: %w", strings.Join(c.config.Endpoints, ", "), err)
 }
 
-func asRefusal(err error) (*protocol.Error, bool) { return errors.AsType[*protocol.Error](err) }
+func findRefusal(err error) (*protocol.Error, bool) { return errors.AsType[*protocol.Error](err) }
 
 func isPermanent(err error) bool {
 	_, isMarked := errors.AsType[*backoff.PermanentError](err)
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	_, isRefusal := asRefusal(err)
+	_, isRefusal := findRefusal(err)
 	return isMarked || isUntrusted || isRefusal && !protocol.IsRetryable(err)
 }

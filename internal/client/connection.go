@@ -109,7 +109,7 @@ func (c *connection) beginCall() (endCall func()) {
 // handleFailure closes the connection if err shows that its node cannot serve, and returns the best
 // description of the failure.
 func (c *connection) handleFailure(err error) error {
-	if _, isRefusal := asRefusal(err); !isRefusal && c.lifetime.Err() != nil {
+	if _, isRefusal := findRefusal(err); !isRefusal && c.lifetime.Err() != nil {
 		return fmt.Errorf("connection to %s: %w", c.baseURL, &closedError{context.Cause(c.lifetime)})
 	}
 	// A node that is shutting down keeps the connection open but accepts no stream.
