@@ -57,3 +57,10 @@ With jitter, both versions exceeded the 250 ms limit on that overloaded machine.
 
 - One linearizable read for both checks of a request, with a minimum interval between the reads of downloads. That keeps fencing exact.
 - Fewer writes for each response. Go's HTTP/2 server writes the headers, each TLS record and the end of the stream separately.
+
+## At saturation
+
+On an idle 32-core machine, 950 sites received 1.17, 1.25 and 1.25 Gbit/s from two nodes, with 6 of their 8 cores busy. That equals the
+throttle's minimum of 500 steps a second and core, at about 40 KB a request, so I took the throttle for the limit. It is not. With 600 sites,
+in alternating runs, a minimum of 500 gave 1.24, 1.22 and 1.32 Gbit/s, and one of 2,000 gave 1.22, 1.35 and 1.25. The value stays.
+The machine averaged 21 to 24 busy cores, so the clients and the emulator may be part of the limit.
