@@ -27,13 +27,14 @@ floats that have no long repeats, it does. The data has no interrupted transfer,
 
 ## Fuzzing
 
-`scripts/fuzz.sh` ran 40 targets for 10 minutes each, with one worker at idle priority on a busy machine: 95,384,935
+`scripts/fuzz.sh` ran 51 targets for 10 minutes each, with one worker at idle priority on a busy machine: 123,223,403
 executions and no failure. The old recipe seed had no sibling base or repeat, so the new DecodeItemTable has both, and mutates
 the table before compression. The delta and weights decoders got seeds with few changes.
-RoundTrip is the weakest result, because each execution encodes two files of up to 48 kB.
+RoundTrip is the weakest result, because each execution encodes two files of up to 48 kB. A second run with 4 workers added 12,940.
 
 | Package | Executions of each target, named without `Fuzz` |
 |---|---|
+| `agent` | DecodeIdentity 877,937 |
 | `agent/peer` | CompressedStream 1,544,535 |
 | `agent/store` | DecodeState 2,637,454 |
 | `agent/transfer` | ContainsIndex 1,882,852; LoadLog 230,194 |
@@ -50,9 +51,13 @@ RoundTrip is the weakest result, because each execution encodes two files of up 
 | `lab/scenario` | Parse 2,004,843; ParseFleet 1,969,480 |
 | `manifest` | DecodeDiff 1,790,213; DecodeVersion 3,984,261; Load 2,955,018 |
 | `object` | ReadStream 8,530,135 |
-| `ociimage` | DecodeListing 2,477,122; OpenArchive (new) 1,259,545; ReadFilesAfterAccessPoint (new) 167,479; ScanLayer 971,649 |
-| `ociimage/layerrecipe` | Build (new) 81,215; Open 3,335,968 |
-| `protocol` | ParseLinkHint 3,038,123; ReadFrame 2,847,575 |
+| `ociimage` | DecodeListing 2,477,122; OpenArchive (new) 1,259,545; ParsePlatform (new) 2,269,768; ReadFilesAfterAccessPoint (new) 167,479; ScanLayer 971,649 |
+| `ociimage/layerrecipe` | Build (new) 81,215; Open 3,335,968; VisitPage (new) 5,483,354 |
+| `ociimage/ocihttp` | ParseRoute 6,270,984 |
+| `protocol` | GetRequestTime 3,034,548; ParseLinkHint 3,038,123; ParseReference 2,688,222; ReadFrame 2,847,575 |
 | `recipe` | Decode 2,707,669; DecodeItemTable (new) 1,477,997 |
-| `registry/distribution` | ParseDocument 725,422 |
+| `registry/distribution` | ChunkReader (new) 684,960; ParseDocument 725,422 |
+| `registry/fleet` | ParseWindow (new) 1,160,030 |
 | `registry/packstore/pack` | DecodeEntry 4,764,640; Pack 4,820,468 |
+| `registry/server` | LoadConfig 567,850; ParseNodeAddress 738,620 |
+| `wire` | ReadBlock 4,062,195 |
