@@ -177,7 +177,7 @@ func (c *Coordinator) ReportRequest(byteCount int64) {
 	c.applyEvent(func() { c.machine.HandleRequest(byteCount) })
 }
 
-// YieldLease gives up the lease, or the request for it, because of a failure of this robot.
+// YieldLease releases the lease, or the request for it, because of a failure of this robot.
 func (c *Coordinator) YieldLease(cause error) {
 	c.applyEvent(func() { c.machine.HandleFailure(cause.Error()) })
 }

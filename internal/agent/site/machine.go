@@ -56,7 +56,7 @@ type Decision struct {
 	UpdateID uint64
 	// UnreachableManifests are held only by robots that became unreachable less than HolderTimeout ago.
 	UnreachableManifests []object.Digest
-	// StallReason says why this robot cannot update, or is empty.
+	// StallReason is the reason why this robot cannot update, or is empty.
 	StallReason string
 	// AttemptCount counts the unsuccessful lease requests of all members since there was a leader.
 	AttemptCount int
@@ -176,7 +176,7 @@ func (m *Machine) Step(now time.Duration, view View) Decision {
 	return decision
 }
 
-// stepLeader gives up the lease if another robot has it, or is better able to download.
+// stepLeader releases the lease if another robot has it, or is better able to download.
 func (m *Machine) stepLeader(view View) {
 	view[0].Lease = m.lease
 	switch leader, _ := view.FindLeader(); {

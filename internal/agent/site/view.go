@@ -49,9 +49,9 @@ type Member struct {
 	// ObservedEpoch is the epoch of the latest leader that the robot has seen. It shows that leader that this
 	// state, and the segment inventory sent with it, is newer than any that a previous leader relied on.
 	ObservedEpoch uint64 `cbor:"16,keyasint,omitempty"`
-	// TagFailure says why the robot cannot persist tag records. It does not lead until that ends.
+	// TagFailure is the reason why the robot cannot persist tag records. It does not lead until that ends.
 	TagFailure string `cbor:"12,keyasint,omitempty"`
-	// DiskFailure says why the robot cannot store a download. It leads only if no peer can.
+	// DiskFailure is the reason why the robot cannot store a download. It leads only if no peer can.
 	DiskFailure string `cbor:"13,keyasint,omitempty"`
 	// WasSlow reports that the robot recently gave up the lease because its download was slow.
 	WasSlow bool `cbor:"14,keyasint,omitempty"`
@@ -91,7 +91,7 @@ type Attempt struct {
 	IsPreempted bool `cbor:"4,keyasint,omitempty"`
 }
 
-// Stall says why the leader does not download a manifest.
+// Stall is the reason why the leader does not download a manifest.
 type Stall struct {
 	Manifest object.Digest `cbor:"1,keyasint"`
 	Reason   string        `cbor:"2,keyasint"`
