@@ -120,6 +120,12 @@ Seed 51400 passed at 220076b, with its connections again dropped in the plan pha
 | ef5a0d2 | The default list, 9300000 | 45 | 1,193 | 408 | 0 |
 | dac2372 | `deltas`, `delta-sites`, 9607000 | 57 | 1,409 | 377 | 0 |
 | dac2372 | Seven separate machines, 9600000; 11 partitions, 55 updates | 1 | 54 | 23 | 0 |
+| 11a24cc | The default schedules, 9700000 | 97 | 2,946 | 877 | **1** (defect 10) |
+| fca53fb | The default schedules and `failover`, 9800000 | 96 | 2,866 | 942 | 0 |
+| e7ca463 | The default schedules, 10007000 | 101 | 3,080 | 990 | 0 |
+| e7ca463 | `failover`, 10018000; longest stall 3.6 s | 9 | 36 | 12 | 0 |
+| e7ca463 | Seven separate machines, 10000000 | 1 | 39 | 19 | **1** (invalid, see below) |
+| e7ca463 | The same seed, with a shorter fault plan; 8 partitions, 17 updates | 1 | 28 | 17 | 0 |
 
 **Defect 8, fixed.** In `deltas` seed 9300032, an update cost 4.2 MB too much. A collection removed one base, which belonged to a
 deleted version, between a bundle's encoding and its verification. Every file of that section then lost its delta, and the result
@@ -133,8 +139,16 @@ A plan that a site downloads now keeps its bases. One that is collected before t
 delta. The workload changed too: its renamed file reused three names, so the base at the same path was three builds old, and cost
 about 200 KB more than the bound assumes even without a fault. Names are now unique, which also makes this race rarer.
 
+**Defect 10, fixed.** In `mixed` seed 9703006, a container on a full disk failed with `read-only file system`. Overlayfs mounts
+read-only if it cannot create its work directory. Such a mount is now refused, with an error that mentions free space.
+
+**The invalid run.** Three power losses of robots did not finish, and left their filesystems shut down. The injector does not kill
+containers, which keep the filesystem busy. The checkers reported 428 I/O errors, and one update that timed out because an agent
+could not start. The repetition cut each robot's power a second time, after its container had exited.
+
 **Guards.** `wisp-lab mutate --seed 9200000` detected all 12 removals, including the new `base-search`. `quorum-read` needed a
-second attempt, because the mutant refused the admin token during the setup.
+second attempt, because the mutant refused the admin token during the setup. At 826396b, seed 9250000 detected all 12 in
+their first run, and 100,000 site schedules from seed 9,900,000 passed.
 
 **Simulations**, seeds 9,000,000 to 9,099,999 at 1ca5ec7: no violation at sites, or in 553,027 pushes and 550,819 collections.
 To review the [rewritten site model](holder-invariant.md), both models ran 500 schedules with each of these defects:
