@@ -30,8 +30,8 @@ type BlobLayer struct {
 	isStream bool
 }
 
-// ScanStream is ScanLayer with LimitsExpansion, for a blob whose digests are not known yet. It returns the diff ID.
-// It fails on a valid layer with a very large deflate block, which ScanLayer accepts.
+// ScanStream lists a blob whose digests are not known yet, with LimitsExpansion. It returns the diff ID.
+// It fails on a valid layer with a very large deflate block, which an Importer accepts.
 func ScanStream(ctx context.Context, blob io.Reader, sink object.Sink) (*Listing, object.Digest, error) {
 	layer := &BlobLayer{LimitsExpansion: true, isStream: true, Open: func(context.Context) (io.ReadCloser, error) { return io.NopCloser(blob), nil }}
 	return layer.listArchive(ctx, sink, &metadataBudget{}, discardProgress)
