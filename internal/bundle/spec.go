@@ -166,6 +166,18 @@ func (s Spec) Key(codecs []Codec) object.Digest {
 	return object.ComputeDigest(input)
 }
 
+// ListBaseDigests returns the bases of the items of specs, without consecutive duplicates.
+func ListBaseDigests(specs []Spec) (digests []object.Digest) {
+	for _, spec := range specs {
+		for _, item := range spec.Items {
+			if item.HasBase() {
+				digests = append(digests, item.Base.Digest)
+			}
+		}
+	}
+	return slices.Compact(digests)
+}
+
 // DecodedSize returns the sum of the lengths of the target ranges.
 func (s Spec) DecodedSize() (size int64) {
 	for index := range s.Items {

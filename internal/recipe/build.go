@@ -93,12 +93,8 @@ func selectManifests(target *manifest.Manifest, bases []*manifest.Manifest) (sel
 
 func listBaseDigests(bundles []bundle.Spec) map[object.Digest]bool {
 	digests := map[object.Digest]bool{}
-	for _, spec := range bundles {
-		for _, item := range spec.Items {
-			if item.HasBase() {
-				digests[item.Base.Digest] = true
-			}
-		}
+	for _, digest := range bundle.ListBaseDigests(bundles) {
+		digests[digest] = true
 	}
 	return digests
 }

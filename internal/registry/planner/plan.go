@@ -33,17 +33,6 @@ func (p *storedPlan) countItems() (itemCount int) {
 	return itemCount
 }
 
-func (p *storedPlan) listBaseObjects() (digests []object.Digest) {
-	for _, spec := range p.Bundles {
-		for _, item := range spec.Items {
-			if item.HasBase() {
-				digests = append(digests, item.Base.Digest)
-			}
-		}
-	}
-	return slices.Compact(digests)
-}
-
 // selectCodecs returns the supported codecs among ids.
 func selectCodecs(ids []uint8) []bundle.Codec {
 	return slices.DeleteFunc(bundle.SupportedCodecs(), func(codec bundle.Codec) bool { return !slices.Contains(ids, uint8(codec)) })

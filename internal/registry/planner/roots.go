@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -41,7 +42,7 @@ func (r ArtifactRoots) ListRoots(ctx context.Context) (roots gc.Roots, err error
 	for _, stored := range pinnedPlans {
 		roots.CachedObjects = append(roots.CachedObjects, stored.Plan.ID, stored.Recipe)
 		// Bundles are encoded on demand, and would lose their deltas with the version that has their bases.
-		roots.CachedObjects = append(roots.CachedObjects, stored.listBaseObjects()...)
+		roots.CachedObjects = append(roots.CachedObjects, bundle.ListBaseDigests(stored.Bundles)...)
 	}
 	return roots, err
 }
