@@ -5,7 +5,7 @@ linters:
   settings:
     nolintlint: {require-explanation: true, require-specific: true}
     depguard:
-      # Imports point downward: cli, lab, registry and agent, client, protocol, formats.
+      # Imports point downward: cli, lab, registry and agent, client, transport, protocol, formats.
       rules:
         product:
           files: ["**/internal/registry/**", "**/internal/agent/**", "!$test"]
@@ -19,20 +19,26 @@ linters:
           files: ["**/internal/agent/**", "!$test"]
           deny: [{pkg: github.com/wisp-registry/wisp/internal/registry}]
         libraries:
-          files: ["**/internal/{client,protocol,recipe,bundle,ociimage,manifest,delta,object,wire}/**", "!$test"]
+          files: ["**/internal/{client,transport,protocol,recipe,bundle,ociimage,manifest,delta,object,wire}/**", "!$test"]
           deny:
             - {pkg: github.com/wisp-registry/wisp/internal/cli$}
             - {pkg: github.com/wisp-registry/wisp/internal/lab}
             - {pkg: github.com/wisp-registry/wisp/internal/registry}
             - {pkg: github.com/wisp-registry/wisp/internal/agent}
+        transport:
+          files: ["**/internal/transport/**"]
+          deny: [{pkg: github.com/wisp-registry/wisp/internal/client}]
         protocol:
           files: ["**/internal/protocol/**"]
-          deny: [{pkg: github.com/wisp-registry/wisp/internal/client}]
+          deny:
+            - {pkg: github.com/wisp-registry/wisp/internal/client}
+            - {pkg: github.com/wisp-registry/wisp/internal/transport}
         formats:
           files: ["**/internal/{recipe,bundle,ociimage,manifest,delta,object,wire}/**", "!$test"]
           deny:
             - {pkg: github.com/wisp-registry/wisp/internal/client}
             - {pkg: github.com/wisp-registry/wisp/internal/protocol}
+            - {pkg: github.com/wisp-registry/wisp/internal/transport}
         codecs:
           files: ["**/internal/{manifest,delta,object,wire}/**", "!$test"]
           deny:

@@ -19,6 +19,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/updater"
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 // Entries of the state directory.
@@ -118,7 +119,7 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 
 func (r *robot) joinSite(config Config, enrolled *identity, objects *updater.Objects) error {
 	r.enrollment, config.Registry.Token, config.Registry.RetryTimeout = enrolled.Enrollment, enrolled.Enrollment.Token, leaderRetryTimeout
-	roots, err := protocol.ParseAuthorities(r.enrollment.Trust.Authorities)
+	roots, err := transport.ParseAuthorities(r.enrollment.Trust.Authorities)
 	if err != nil {
 		return err
 	}

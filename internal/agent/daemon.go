@@ -16,6 +16,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 const (
@@ -55,7 +56,7 @@ func runDaemon(ctx context.Context, config Config) error {
 		return err
 	}
 	d := &daemon{started: make(chan struct{})}
-	server := protocol.NewServer(d.newHandler(), nil)
+	server := transport.NewServer(d.newHandler(), nil)
 	defer server.Close()
 	go func() { _ = server.Serve(listener) }() // It returns when the server is closed.
 

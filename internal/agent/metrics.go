@@ -11,12 +11,13 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/telemetry"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 // startTelemetry serves metrics and health endpoints over plain HTTP at config.MetricsAddress, if it is set.
 func startTelemetry(config Config) (*http.Server, error) {
 	mux := http.NewServeMux()
-	server := protocol.NewServer(mux, nil)
+	server := transport.NewServer(mux, nil)
 	if config.MetricsAddress == "" {
 		return server, nil
 	}

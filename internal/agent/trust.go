@@ -18,6 +18,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 const (
@@ -170,7 +171,7 @@ func (i *identity) hasNewestCertificate() bool {
 		newestAuthority = pem.EncodeToMemory(block)
 	}
 	chain, err := x509.ParseCertificates(i.Enrollment.Certificate)
-	return err == nil && protocol.VerifyChain(chain, newCertificatePool(newestAuthority)) == nil
+	return err == nil && transport.VerifyChain(chain, newCertificatePool(newestAuthority)) == nil
 }
 
 func (k *trustStore) renewIdentity(ctx context.Context) error {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 // variablesByFlag names the environment variable that each global flag overrides.
@@ -64,7 +65,7 @@ func loadClientConfig(command *cobra.Command) (client.Config, error) {
 	if path := getSetting(command, "ca-file"); path != "" {
 		content, err := readTextFile(path)
 		if err == nil {
-			config.Roots, err = protocol.ParseAuthorities(content)
+			config.Roots, err = transport.ParseAuthorities(content)
 		}
 		if err != nil {
 			return client.Config{}, fmt.Errorf("read CA file %s: %w", path, err)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 // followUpPingDelay is when a ping follows the only request on an uplink, for the same reason as sendStartupPings.
@@ -34,7 +35,7 @@ func Call[Request, Response any](ctx context.Context, client *Client, route prot
 // An error of either is retried like a network failure unless it is marked with Permanent.
 func (c *Client) Do(ctx context.Context, path string, openBody func() io.Reader, consume func(io.Reader) error) error {
 	return c.retryCall(ctx, func(current *connection) error {
-		if current.callCount.Load() == 1 && protocol.IsUplink(current.socket) {
+		if current.callCount.Load() == 1 && transport.IsUplink(current.socket) {
 			defer time.AfterFunc(followUpPingDelay, current.sendPing).Stop()
 		}
 		return current.postRequest(ctx, path, openBody(), consume)

@@ -18,7 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/transport"
 	"golang.org/x/sync/singleflight"
 )
 
@@ -92,7 +92,7 @@ func (c *Client) Close() {
 	}
 }
 
-// SetExpectedRate sets the rate of the protocol.LinkHint for later connections.
+// SetExpectedRate sets the rate of the transport.LinkHint for later connections.
 func (c *Client) SetExpectedRate(bytesPerSecond int64) { c.expectedRate.Store(bytesPerSecond) }
 
 // getConnection returns the open connection, or dials the next endpoint. Concurrent callers share one dial.
@@ -128,8 +128,8 @@ func (c *Client) reuseOrDial(ctx context.Context) (*connection, error) {
 	dialed := result.connection
 	c.addressIndex = result.addressIndex
 	dialed.owner.Store(c)
-	dialed.linkHint = protocol.LinkHint{ExpectedRate: uint64(c.expectedRate.Load()), GroupID: strconv.FormatUint(rand.Uint64(), 36)}.String()
-	if result.needsStripes && protocol.IsUplink(dialed.socket) {
+	dialed.linkHint = transport.LinkHint{ExpectedRate: uint64(c.expectedRate.Load()), GroupID: strconv.FormatUint(rand.Uint64(), 36)}.String()
+	if result.needsStripes && transport.IsUplink(dialed.socket) {
 		// A download resumes: the handshakes overlap with the registry's probe, and the initial windows replace slow start.
 		dialed.stripes.Store(newStripeSet(dialed, c.config))
 	}

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 // coalescingDelay is how long a partial packet waits for further writes on an uplink.
@@ -23,13 +23,13 @@ type coalescingConnection struct {
 
 // coalesceWrites returns socket itself unless it crosses an uplink.
 func coalesceWrites(socket *net.TCPConn) net.Conn {
-	if !protocol.IsUplink(socket) {
+	if !transport.IsUplink(socket) {
 		return socket
 	}
 	// An early loss delays the kernel's tuning of the receive buffer. A high watermark grows the buffer at once
 	// and, unlike SO_RCVBUF, is not limited to net.core.rmem_max.
 	for _, lowWatermark := range []int{2 << 20, 1} {
-		_ = protocol.SetSocketOption(socket, unix.SOL_SOCKET, unix.SO_RCVLOWAT, lowWatermark) // Write reports a closed socket.
+		_ = transport.SetSocketOption(socket, unix.SOL_SOCKET, unix.SO_RCVLOWAT, lowWatermark) // Write reports a closed socket.
 	}
 	return &coalescingConnection{TCPConn: socket}
 }
@@ -52,6 +52,6 @@ func (c *coalescingConnection) setCork(isCorked bool) (isChanged bool) {
 	if c.isCorked = isCorked; isCorked {
 		value = 1
 	}
-	_ = protocol.SetSocketOption(c.TCPConn, unix.IPPROTO_TCP, unix.TCP_CORK, value) // Write reports a closed socket.
+	_ = transport.SetSocketOption(c.TCPConn, unix.IPPROTO_TCP, unix.TCP_CORK, value) // Write reports a closed socket.
 	return true
 }

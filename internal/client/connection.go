@@ -12,6 +12,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 const (
@@ -35,7 +36,7 @@ type connection struct {
 	callStarted  notify.Signal
 	// owner is the Client whose current connection this has become, or nil.
 	owner atomic.Pointer[Client]
-	// needsParallelism reports that a response had protocol.ParallelHeader.
+	// needsParallelism reports that a response had transport.ParallelHeader.
 	needsParallelism atomic.Bool
 	// linkHint is constant, so that it costs one byte after its first use.
 	linkHint string
@@ -64,7 +65,7 @@ func dialConnection(ctx context.Context, address string, config Config, timeoutS
 		config.Roots = config.GetRoots()
 	}
 	host, _, _ := net.SplitHostPort(address) // New joined the address.
-	transport := protocol.NewTransport(protocol.RequirePeer(protocol.NewTLSConfig(), config.Roots,
+	transport := transport.NewTransport(transport.RequirePeer(transport.NewTLSConfig(), config.Roots,
 		func(leaf *x509.Certificate) error { return leaf.VerifyHostname(host) }))
 	transport.DialContext = func(context.Context, string, string) (net.Conn, error) { return coalesceWrites(c.socket), nil }
 	// A frame is delivered only when it is complete, so a larger one would delay its first segment.
@@ -83,10 +84,10 @@ func (c *connection) RoundTrip(request *http.Request) (*http.Response, error) {
 	request.Header.Set("Authorization", "Bearer "+c.token)
 	request.Header.Set("User-Agent", "wisp")
 	if request.URL.Path == protocol.ReadPart.Path {
-		request.Header.Set(protocol.LinkHeader, c.linkHint)
+		request.Header.Set(transport.LinkHeader, c.linkHint)
 	}
 	response, err := c.http.Load().RoundTrip(request)
-	if err == nil && response.Header.Get(protocol.ParallelHeader) != "" {
+	if err == nil && response.Header.Get(transport.ParallelHeader) != "" {
 		c.needsParallelism.Store(true)
 	}
 	return response, err
@@ -161,7 +162,7 @@ func (c *connection) watchCalls() error {
 		case idleTime > (time.Second+roundTripTime/2)*c.timeoutScale && !hasPinged && c.http.Load() != nil:
 			hasPinged = true
 			go c.sendPing()
-		case idleTime > (time.Second+2*roundTripTime)*c.timeoutScale && protocol.IsUplink(c.socket):
+		case idleTime > (time.Second+2*roundTripTime)*c.timeoutScale && transport.IsUplink(c.socket):
 			// The reply is overdue. The handshakes of the next connection overlap with the rest of the timeout.
 			if owner := c.owner.Load(); owner != nil {
 				owner.dialStandby(c.getStripes() != nil)
@@ -179,7 +180,7 @@ func (c *connection) sendPing() {
 // readProgress returns a number that changes when data arrives or an upload advances. The kernel's counters
 // include out-of-order segments, so loss recovery on a slow link is not mistaken for silence.
 func (c *connection) readProgress() (progress uint64, roundTripTime time.Duration, err error) {
-	info, err := protocol.ReadTCPInfo(c.socket)
+	info, err := transport.ReadTCPInfo(c.socket)
 	if err != nil {
 		return 0, 0, err
 	}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 // journal/download-engine.md has the measurements behind these values.
@@ -90,7 +91,7 @@ func (c *Client) openStripes(primary *connection) *stripeSet {
 // It does not wait for a dial.
 func (c *Client) openStripesLocked(primary *connection, remainingBytes int64) *stripeSet {
 	if primary.getStripes() == nil &&
-		shouldStripe(remainingBytes, protocol.ReadMinRoundTrip(primary.socket), c.expectedRate.Load(), primary.needsParallelism.Load()) {
+		shouldStripe(remainingBytes, transport.ReadMinRoundTrip(primary.socket), c.expectedRate.Load(), primary.needsParallelism.Load()) {
 		primary.stripes.Store(newStripeSet(primary, c.config))
 	}
 	return primary.getStripes()
@@ -99,7 +100,7 @@ func (c *Client) openStripesLocked(primary *connection, remainingBytes int64) *s
 func shouldStripe(remainingBytes int64, roundTrip time.Duration, expectedRate int64, needsParallelism bool) bool {
 	switch {
 	case needsParallelism:
-		return remainingBytes >= smallDownloadSize/3 && roundTrip >= protocol.MinUplinkRoundTrip
+		return remainingBytes >= smallDownloadSize/3 && roundTrip >= transport.MinUplinkRoundTrip
 	case float64(expectedRate)*roundTrip.Seconds() >= maxSingleConnectionBytes:
 		return remainingBytes >= smallDownloadSize && roundTrip >= minStripedRoundTrip
 	default:
@@ -198,7 +199,7 @@ func (s *stripeSet) acquireConnection(byteCount int64) (selected *connection, re
 func (s *stripeSet) recordLatency(latency time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if latency < protocol.ReadMinRoundTrip(s.primary.socket)+maxPromptDelay {
+	if latency < transport.ReadMinRoundTrip(s.primary.socket)+maxPromptDelay {
 		s.promptTime = time.Now()
 	}
 }

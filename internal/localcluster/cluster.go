@@ -18,8 +18,8 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/durable"
-	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/server"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 const (
@@ -135,7 +135,7 @@ func (c *Cluster) loadCredentials(directory server.ClusterDirectory) (err error)
 	c.CAFile, c.AdminTokenFile, c.ClientConfig.Token = directory.CAPath(), directory.AdminTokenPath(), c.AdminToken
 	authority, err := os.ReadFile(c.CAFile)
 	if err == nil {
-		c.ClientConfig.Roots, err = protocol.ParseAuthorities(authority)
+		c.ClientConfig.Roots, err = transport.ParseAuthorities(authority)
 	}
 	return err
 }

@@ -16,8 +16,8 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/localcluster"
-	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/testenv"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 const (
@@ -67,7 +67,7 @@ func stopProcess(t *testing.T, command *exec.Cmd) {
 func (c *clusterProcess) newClient() *client.Client {
 	authorities, err := os.ReadFile(c.CAFile)
 	require.NoError(c.t, err)
-	roots, err := protocol.ParseAuthorities(authorities)
+	roots, err := transport.ParseAuthorities(authorities)
 	require.NoError(c.t, err)
 	registry, err := client.New(client.Config{Endpoints: strings.Split(c.joinEndpoints(), ","), Token: c.AdminToken, Roots: roots})
 	require.NoError(c.t, err)

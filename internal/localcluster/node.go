@@ -13,6 +13,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/server"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 const (
@@ -89,9 +90,9 @@ func (n *Node) Stop() {
 func (n *Node) waitUntilReady(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()
-	tlsConfig := protocol.NewTLSConfig()
+	tlsConfig := transport.NewTLSConfig()
 	tlsConfig.RootCAs = n.cluster.ClientConfig.Roots
-	transport := protocol.NewTransport(tlsConfig)
+	transport := transport.NewTransport(tlsConfig)
 	defer transport.CloseIdleConnections()
 	for {
 		// The process ID distinguishes this process from one that was started separately with Command.

@@ -1,5 +1,4 @@
-// Package protocol defines what clients, robots and registry nodes exchange: routes, messages, signatures
-// and transport settings.
+// Package protocol defines what clients, robots and registry nodes exchange: routes, messages and signatures.
 //
 // Every operation is an HTTP/2 POST below /wisp/v1/. Messages are CBOR maps with integer keys. A receiver
 // ignores unknown keys, so fields may be added within version 1; a key is never reused.

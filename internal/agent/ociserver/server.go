@@ -22,6 +22,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 // Config configures the endpoint.
@@ -53,7 +54,7 @@ func Start(ctx context.Context, config Config) (*http.Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	server := protocol.NewServer(&handler{Config: config, password: password, documents: newDocumentCache(ctx, config.Store)}, nil)
+	server := transport.NewServer(&handler{Config: config, password: password, documents: newDocumentCache(ctx, config.Store)}, nil)
 	go func() { _ = server.Serve(listener) }() // It returns when the server is closed.
 	config.Logger.Info("OCI endpoint started", "address", listener.Addr())
 	return server, nil

@@ -9,7 +9,7 @@ import (
 	"sync"
 
 	"github.com/wisp-registry/wisp/internal/object"
-	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 // credentials determine how this robot authenticates, and whom it accepts, until replaced is closed.
@@ -37,7 +37,7 @@ func (c *credentials) checkCertificate(leaf *x509.Certificate, site string) erro
 	if _, isAccepted := c.accepted.Load(digest); isAccepted {
 		return nil
 	}
-	if err := protocol.VerifyChain([]*x509.Certificate{leaf}, c.roots); err != nil {
+	if err := transport.VerifyChain([]*x509.Certificate{leaf}, c.roots); err != nil {
 		return err
 	}
 	switch name, actualSite, err := parseIdentity(leaf); {
@@ -57,11 +57,11 @@ func (c *credentials) checkCertificate(leaf *x509.Certificate, site string) erro
 // Peers use HTTP/1.1, so that each request has its own TCP connection: heartbeats never queue behind bulk
 // data, and canceling a request discards a connection that may be dead.
 func (m *Mesh) newTLSConfig(checkLeaf func(*x509.Certificate) error) *tls.Config {
-	config := protocol.NewTLSConfig()
+	config := transport.NewTLSConfig()
 	config.NextProtos, config.SessionTicketsDisabled = []string{"http/1.1"}, true
 	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &m.credentials.Load().certificate, nil }
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return config.GetCertificate(nil) }
-	return protocol.SetPeerVerifier(config, func(chain []*x509.Certificate) error {
+	return transport.SetPeerVerifier(config, func(chain []*x509.Certificate) error {
 		if err := m.credentials.Load().checkCertificate(chain[0], m.site); err != nil {
 			return err
 		}

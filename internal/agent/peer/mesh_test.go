@@ -16,6 +16,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/peer/peertest"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/testenv"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 var echoRoute = protocol.NewRoute[string, string]("test/echo", "")
@@ -39,7 +40,7 @@ func serveEcho(ctx context.Context, text string) (string, error) {
 
 // newTransport returns a client that presents the certificate of config and accepts any robot of "cluster".
 func newTransport(t *testing.T, config peer.Config) *http.Transport {
-	tlsConfig := protocol.RequirePeer(protocol.NewTLSConfig(config.Certificate), newConfig(t, "any").Roots, func(*x509.Certificate) error { return nil })
+	tlsConfig := transport.RequirePeer(transport.NewTLSConfig(config.Certificate), newConfig(t, "any").Roots, func(*x509.Certificate) error { return nil })
 	tlsConfig.NextProtos = nil
 	return &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}
 }

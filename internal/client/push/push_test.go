@@ -25,6 +25,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/ociimage/ocitest"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 // metadataAllowance exceeds the size of the manifest pages and framing of every test image.
@@ -97,10 +98,10 @@ func requireNoTag(t *testing.T, cluster *servertest.Cluster) {
 func interceptRoute(t *testing.T, cluster *servertest.Cluster, routePath string, intercept func(requestNumber int32, writer http.ResponseWriter, forward func(http.ResponseWriter))) *client.Client {
 	endpoint, err := url.Parse(cluster.Endpoints[0])
 	require.NoError(t, err)
-	tlsConfig := protocol.NewTLSConfig()
+	tlsConfig := transport.NewTLSConfig()
 	tlsConfig.RootCAs = cluster.Roots
 	proxy := httputil.NewSingleHostReverseProxy(endpoint)
-	proxy.Transport = protocol.NewTransport(tlsConfig)
+	proxy.Transport = transport.NewTransport(tlsConfig)
 	var requestCount atomic.Int32
 	router := http.NewServeMux()
 	router.Handle("/", proxy)

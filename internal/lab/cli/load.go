@@ -11,6 +11,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/lab/load"
 	"github.com/wisp-registry/wisp/internal/lab/testbed"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 // loadRetryTimeout lets clients outlast an overload, as agents do.
@@ -34,7 +35,7 @@ func newLoadCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if config.Client.Roots, err = protocol.ParseAuthorities(authorities); err != nil {
+			if config.Client.Roots, err = transport.ParseAuthorities(authorities); err != nil {
 				return err
 			}
 			result, err := load.Run(command.Context(), config)

@@ -23,9 +23,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/localcluster"
-	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/server"
 	"github.com/wisp-registry/wisp/internal/testenv"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 const (
@@ -180,7 +180,7 @@ func (d *deployment) runOnRobot(arguments string) string {
 func (d *deployment) connectOCI(token string) (name.Repository, []remote.Option) {
 	repository, err := name.NewRepository(strings.TrimPrefix(d.endpoint, "https://") + "/tools")
 	require.NoError(d.t, err)
-	transport := &http.Transport{TLSClientConfig: protocol.NewTLSConfig(), ForceAttemptHTTP2: true}
+	transport := &http.Transport{TLSClientConfig: transport.NewTLSConfig(), ForceAttemptHTTP2: true}
 	transport.TLSClientConfig.RootCAs = d.cluster.ClientConfig.Roots
 	d.t.Cleanup(transport.CloseIdleConnections)
 	return repository, []remote.Option{

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 const (
@@ -31,7 +32,7 @@ func (a *admission) serveRequest(writer http.ResponseWriter, request *http.Reque
 	runningCount := a.runningCount.Add(1)
 	defer a.runningCount.Add(-1)
 	refusal := &protocol.Error{Code: protocol.CodeOverloaded, RetryAfter: overloadRetryDelay}
-	switch socket := protocol.GetSocket(request.Context()); {
+	switch socket := transport.GetSocket(request.Context()); {
 	case socket != nil && socket.IsOverLimit:
 		writer.Header().Set("Connection", "close")
 		refusal.Message = "node is at its connection limit"

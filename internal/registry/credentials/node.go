@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 const maxRobotKeySize = 256
@@ -41,7 +42,7 @@ func (n *Node) loadFiles(directory string) error {
 	if err != nil {
 		return err
 	}
-	if n.Roots, err = protocol.ParseAuthorities(registryCA); err != nil {
+	if n.Roots, err = transport.ParseAuthorities(registryCA); err != nil {
 		return fmt.Errorf("%s: %w", CAFileName, err)
 	}
 	if n.certificate, err = loadKeyPair(directory, NodeCertificateFileName, NodeKeyFileName); err != nil {
@@ -65,10 +66,10 @@ func (n *Node) loadFiles(directory string) error {
 
 // checkConsistency detects a directory that was copied only in part after a rotation.
 func (n *Node) checkConsistency() error {
-	expectedRoots, _ := protocol.ParseAuthorities(n.Trust.RegistryAuthorities) // On failure, the pools differ.
+	expectedRoots, _ := transport.ParseAuthorities(n.Trust.RegistryAuthorities) // On failure, the pools differ.
 	if len(n.Trust.SigningKeys) == 0 || !n.Trust.SigningKeys[0].Equal(n.Signer.Key.Public()) || !n.Roots.Equal(expectedRoots) ||
 		!bytes.HasSuffix(n.Trust.Authorities, encodeCertificate(n.robotCA.Leaf.Raw)) ||
-		protocol.VerifyChain([]*x509.Certificate{n.certificate.Leaf}, n.Roots) != nil {
+		transport.VerifyChain([]*x509.Certificate{n.certificate.Leaf}, n.Roots) != nil {
 		return fmt.Errorf("the keys do not match %s: copy all files of the node's directory", trustFileName)
 	}
 	return nil
@@ -99,14 +100,14 @@ func loadSigningKey(path string) (ed25519.PrivateKey, error) {
 // NewServerTLSConfig accepts clients without a certificate. A connection has verified chains only if its
 // client is a node of this cluster.
 func (n *Node) NewServerTLSConfig() *tls.Config {
-	config := protocol.NewTLSConfig(n.certificate)
+	config := transport.NewTLSConfig(n.certificate)
 	config.ClientAuth, config.ClientCAs = tls.VerifyClientCertIfGiven, n.Roots
 	return config
 }
 
 // NewClientTLSConfig authenticates this node to other nodes, and accepts only nodes as servers.
 func (n *Node) NewClientTLSConfig() *tls.Config {
-	config := protocol.NewTLSConfig(n.certificate)
+	config := transport.NewTLSConfig(n.certificate)
 	config.RootCAs = n.Roots
 	return config
 }

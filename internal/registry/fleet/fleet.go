@@ -11,6 +11,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/telemetry"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 // Service is safe for concurrent use.
@@ -54,7 +55,7 @@ func (s *Service) RegisterRoutes(router *access.Router) {
 	access.Register(router, protocol.ChangeUplinkSettings, s.changeUplinkSettings)
 	router.Handle(telemetry.MetricsPattern, protocol.ScopeFleet, telemetry.NewMetricsHandler(s.readGauges))
 	router.ObserveRequests(func(ctx context.Context) {
-		if site, socket := access.GetPrincipal(ctx).Site, protocol.GetSocket(ctx); site != "" && socket != nil {
+		if site, socket := access.GetPrincipal(ctx).Site, transport.GetSocket(ctx); site != "" && socket != nil {
 			s.meter.addSocket(site, socket)
 		}
 	})

@@ -9,6 +9,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 const (
@@ -65,19 +66,19 @@ type meteredSocket struct {
 // meter attributes the kernel's byte counts of this node's connections to sites.
 type meter struct {
 	mutex   sync.Mutex
-	sockets map[*protocol.Socket]*meteredSocket
+	sockets map[*transport.Socket]*meteredSocket
 	sites   map[string]siteActivity
 	// isActive reports a change, other than idle traffic, since the previous poll.
 	isActive bool
 }
 
 func newMeter(saved map[string]siteActivity) *meter {
-	m := &meter{sockets: map[*protocol.Socket]*meteredSocket{}, sites: map[string]siteActivity{}}
+	m := &meter{sockets: map[*transport.Socket]*meteredSocket{}, sites: map[string]siteActivity{}}
 	maps.Copy(m.sites, saved)
 	return m
 }
 
-func (m *meter) addSocket(site string, socket *protocol.Socket) {
+func (m *meter) addSocket(site string, socket *transport.Socket) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.sockets[socket] == nil {

@@ -9,10 +9,11 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 // contactTimeout exceeds the longest silence of a connected site.
-const contactTimeout = protocol.ServerPingInterval + 2*idleSaveInterval
+const contactTimeout = transport.ServerPingInterval + 2*idleSaveInterval
 
 // GetStatus returns the state of every site and of every robot that is enrolled and not revoked.
 func (s *Service) GetStatus(ctx context.Context) (protocol.FleetStatus, error) {

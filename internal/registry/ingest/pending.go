@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 // maxPendingTime limits how long the uploads of a connection that neither commits nor closes are held.
@@ -17,7 +17,7 @@ const maxPendingTime = 6 * time.Hour
 // therefore skip a push in progress, and free an abandoned one at once. This affects only efficiency.
 type pendingUploads struct {
 	mutex sync.Mutex
-	// pushes is keyed by the result of protocol.GetConnectionLifetime.
+	// pushes is keyed by the result of transport.GetConnectionLifetime.
 	pushes map[context.Context]*pendingPush
 }
 
@@ -29,7 +29,7 @@ type pendingPush struct {
 
 // holdWriter takes ownership of writer.
 func (p *pendingUploads) holdWriter(ctx context.Context, writer *packstore.Writer) {
-	connection, found := protocol.GetConnectionLifetime(ctx)
+	connection, found := transport.GetConnectionLifetime(ctx)
 	if !found {
 		writer.Close()
 		return
@@ -48,7 +48,7 @@ func (p *pendingUploads) holdWriter(ctx context.Context, writer *packstore.Write
 
 // releaseWriters closes the Writers of the connection of ctx before it returns.
 func (p *pendingUploads) releaseWriters(ctx context.Context) {
-	connection, _ := protocol.GetConnectionLifetime(ctx)
+	connection, _ := transport.GetConnectionLifetime(ctx)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if push := p.pushes[connection]; push != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 // A wrong result of a probe costs a takeover, not safety: the old epoch is refused from then on.
@@ -102,7 +103,7 @@ type downloadActivity struct {
 	mutex sync.Mutex
 	// requestTimes has the arrival times of the latest requests, newest first.
 	requestTimes [1 + maxLateRequestCount]time.Time
-	// sockets is the set of the open *protocol.Socket values that carried a request.
+	// sockets is the set of the open *transport.Socket values that carried a request.
 	sockets sync.Map
 }
 
@@ -116,8 +117,8 @@ func (a *downloadActivity) recordRequest(ctx context.Context) {
 	defer a.mutex.Unlock()
 	copy(a.requestTimes[1:], a.requestTimes[:])
 	a.requestTimes[0] = time.Now()
-	socket := protocol.GetSocket(ctx)
-	if lifetime, found := protocol.GetConnectionLifetime(ctx); found && socket != nil {
+	socket := transport.GetSocket(ctx)
+	if lifetime, found := transport.GetConnectionLifetime(ctx); found && socket != nil {
 		if _, isKnown := a.sockets.LoadOrStore(socket, true); !isKnown {
 			context.AfterFunc(lifetime, func() { a.sockets.Delete(socket) })
 		}
@@ -149,7 +150,7 @@ func (a *downloadActivity) abortIfSilent(probeDuration time.Duration) time.Durat
 		return idleProbeTimeout - probeDuration
 	}
 	for key := range a.sockets.Range {
-		socket := key.(*protocol.Socket)
+		socket := key.(*transport.Socket)
 		_, _ = socket.SetLinger(0), socket.Close() // They fail only if the socket is closed.
 	}
 	return 0

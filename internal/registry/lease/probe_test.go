@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 func TestProbeRequestKeepsEveryFieldOnTheWire(t *testing.T) {
@@ -38,7 +39,7 @@ func TestLateRequestsOnParallelConnectionsDoNotExtendProbe(t *testing.T) {
 		var activity downloadActivity
 		recordRequests := func(requestCount int) {
 			for range requestCount {
-				activity.sockets.Store(&protocol.Socket{TCPConn: &net.TCPConn{}}, true)
+				activity.sockets.Store(&transport.Socket{TCPConn: &net.TCPConn{}}, true)
 				activity.recordRequest(t.Context())
 			}
 		}

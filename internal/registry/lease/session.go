@@ -12,6 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 const maxWatchCount = 1024
@@ -89,7 +90,7 @@ func (s *session) runSession(ctx context.Context, first protocol.LeaderMessage, 
 	group.Go(func() error { return s.followPolicy(ctx) })
 	group.Go(func() error { return s.endOnTrustChange(ctx, s.trustVersion) })
 	group.Go(func() error {
-		return protocol.SendHeartbeats(ctx, func() error { return s.sendMessage(ctx, protocol.RegistryMessage{}) })
+		return transport.SendHeartbeats(ctx, func() error { return s.sendMessage(ctx, protocol.RegistryMessage{}) })
 	})
 	// This goroutine may be blocked in a read that only the handler's return ends, so run does not wait for the group.
 	group.Go(func() error {

@@ -22,6 +22,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 	"github.com/wisp-registry/wisp/internal/testenv"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 // testNode is a Store behind a loopback HTTP/2 server. The nodes of a test share one etcd member.
@@ -76,13 +77,13 @@ func addNode(t testing.TB, backend metadata.Backend, index int) *testNode {
 		Logger:    slog.New(slog.DiscardHandler),
 	}
 	server := httptest.NewUnstartedServer(nil)
-	server.Config, server.EnableHTTP2 = protocol.NewServer(node, nil), true
+	server.Config, server.EnableHTTP2 = transport.NewServer(node, nil), true
 	server.StartTLS()
 	t.Cleanup(func() {
 		server.CloseClientConnections()
 		server.Close()
 	})
-	node.config.Transport = pingTransport{protocol.NewTransport(server.Client().Transport.(*http.Transport).TLSClientConfig)}
+	node.config.Transport = pingTransport{transport.NewTransport(server.Client().Transport.(*http.Transport).TLSClientConfig)}
 	nodesByAddress.Store(server.Listener.Addr().String(), node)
 	_, err := node.config.Metadata.Nodes().CompareAndPut(t.Context(), name, 0, metadata.Node{Name: name, Endpoint: server.URL})
 	require.NoError(t, err)

@@ -13,6 +13,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 func requireCode(t *testing.T, expected protocol.Code, err error) {
@@ -113,10 +114,10 @@ func TestRobotCertificateDoesNotPassAsNode(t *testing.T) {
 	leaf, err := x509.ParseCertificate(enrollment.Certificate)
 	require.NoError(t, err)
 	require.Equal(t, "CN=localhost,OU=depot", leaf.Subject.String())
-	peerRoots, err := protocol.ParseAuthorities(enrollment.Trust.Authorities)
+	peerRoots, err := transport.ParseAuthorities(enrollment.Trust.Authorities)
 	require.NoError(t, err)
-	require.NoError(t, protocol.VerifyChain([]*x509.Certificate{leaf}, peerRoots))
-	require.ErrorContains(t, protocol.VerifyChain([]*x509.Certificate{leaf}, cluster.Roots), "unknown authority")
+	require.NoError(t, transport.VerifyChain([]*x509.Certificate{leaf}, peerRoots))
+	require.ErrorContains(t, transport.VerifyChain([]*x509.Certificate{leaf}, cluster.Roots), "unknown authority")
 	require.Error(t, leaf.VerifyHostname("localhost"))
 
 	dialer := tls.Dialer{Config: &tls.Config{RootCAs: cluster.Roots}}

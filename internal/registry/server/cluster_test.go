@@ -21,6 +21,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/server"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 var stableTag = protocol.Reference{Repository: "app", Tag: "stable"}
@@ -59,7 +60,7 @@ func TestUnfinishedHandshakesDelayNoOtherClient(t *testing.T) {
 	for range 100 {
 		// The client receives the node's certificate and then stays silent.
 		received := make(chan error, 2)
-		dialer := tls.Dialer{Config: protocol.SetPeerVerifier(protocol.NewTLSConfig(), func([]*x509.Certificate) error {
+		dialer := tls.Dialer{Config: transport.SetPeerVerifier(transport.NewTLSConfig(), func([]*x509.Certificate) error {
 			received <- nil
 			<-t.Context().Done()
 			return t.Context().Err()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 // getTrust includes rotations with which only other nodes have been restarted.
@@ -23,12 +24,12 @@ func (n *Node) renewIdentity(ctx context.Context, signed protocol.Signed[protoco
 	if !trust.UpdateKey.Equal(n.credentials.Trust.UpdateKey) {
 		return renewal, protocol.Errorf(protocol.CodeUnavailable, "node %s has not been restarted with the newest keys", n.config.Name)
 	}
-	roots, err := protocol.ParseAuthorities(trust.Authorities)
+	roots, err := transport.ParseAuthorities(trust.Authorities)
 	if err != nil {
 		return renewal, err
 	}
 	// A registered robot needs no valid certificate: its CA may have been retired while it was powered off.
-	isCertified := protocol.VerifyChain([]*x509.Certificate{leaf}, roots) == nil
+	isCertified := transport.VerifyChain([]*x509.Certificate{leaf}, roots) == nil
 	robot := metadata.Robot{Site: leaf.Subject.OrganizationalUnit[0], Name: leaf.Subject.CommonName, PublicKey: leaf.RawSubjectPublicKeyInfo}
 	if err := n.Metadata.ConfirmRobot(ctx, robot, request.TokenHash, isCertified); err != nil {
 		return renewal, err

@@ -20,6 +20,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/gc"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 const (
@@ -67,7 +68,7 @@ func Start(ctx context.Context, config Config, dataDirectory string, logger *slo
 		dataDirectory: dataDirectory,
 		logger:        logger.With("node", config.Name),
 		credentials:   nodeCredentials,
-		transport:     protocol.NewTransport(nodeCredentials.NewClientTLSConfig()),
+		transport:     transport.NewTransport(nodeCredentials.NewClientTLSConfig()),
 		serveErrors:   make(chan error, 1),
 	}
 	// Traffic between nodes is not metered, so a dead connection is detected in seconds.
@@ -87,7 +88,7 @@ func (n *Node) startComponents(ctx context.Context) error {
 	if err := n.createMember(startupRouter); err != nil {
 		return err
 	}
-	listener, err := protocol.Listen(ctx, n.config.Listen)
+	listener, err := transport.Listen(ctx, n.config.Listen)
 	if err != nil {
 		return err
 	}
@@ -95,7 +96,7 @@ func (n *Node) startComponents(ctx context.Context) error {
 	n.registerHealthRoutes(startupRouter)
 	startupRouter.Handle("/", protocol.ScopePublic, newCPUThrottle(downloadThreshold).throttleDownloads(n.dispatchToServices))
 	// Handshakes have their own queue, because a client cannot ping a node until its handshake ends.
-	n.server = protocol.NewServer(startupRouter, newCPUThrottle(handshakeThreshold).throttleHandshakes(n.credentials.NewServerTLSConfig()))
+	n.server = transport.NewServer(startupRouter, newCPUThrottle(handshakeThreshold).throttleHandshakes(n.credentials.NewServerTLSConfig()))
 	go func() { n.serveErrors <- n.server.ServeTLS(listener, "", "") }()
 	n.deferStop(func() { _ = listener.Close() }) // The server closes it first, unless ServeTLS has not begun.
 	n.deferStop(n.transport.CloseIdleConnections)

@@ -9,6 +9,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/credentials"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 const overridePollInterval = 10 * time.Millisecond
@@ -52,7 +53,7 @@ func ForceQuorum(ctx context.Context, config Config) (nodeNames []string, err er
 	if err != nil {
 		return nil, err
 	}
-	transport := protocol.NewTransport(nodeCredentials.NewClientTLSConfig())
+	transport := transport.NewTransport(nodeCredentials.NewClientTLSConfig())
 	defer transport.CloseIdleConnections()
 	self, _ := metadata.FindNode(config.listNodes(), config.Name)
 	if nodeNames, err = forceQuorum.Invoke(ctx, transport, self.Endpoint, protocol.Empty{}); err != nil {

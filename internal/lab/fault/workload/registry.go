@@ -15,6 +15,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/lab/history"
 	"github.com/wisp-registry/wisp/internal/lab/testbed"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 // attemptTimeout bounds one request to one node.
@@ -66,7 +67,7 @@ func NewRegistry(ctx context.Context, config Config) (*Registry, error) {
 	if err != nil {
 		return nil, err
 	}
-	roots, err := protocol.ParseAuthorities(authorities)
+	roots, err := transport.ParseAuthorities(authorities)
 	if err != nil {
 		return nil, err
 	}

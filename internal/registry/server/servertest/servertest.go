@@ -17,6 +17,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/server"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 const startTimeout = 2 * time.Minute
@@ -50,7 +51,7 @@ func New(t testing.TB, nodeCount int) *Cluster {
 	require.NoError(t, c.Directory.InitializeOnLoopback(nodeCount))
 	authority, err := os.ReadFile(c.Directory.CAPath())
 	require.NoError(t, err)
-	c.Roots, err = protocol.ParseAuthorities(authority)
+	c.Roots, err = transport.ParseAuthorities(authority)
 	require.NoError(t, err)
 	c.AdminToken, err = c.Directory.ReadAdminToken()
 	require.NoError(t, err)

@@ -1,4 +1,6 @@
-package protocol
+// Package transport holds the settings of sockets, TLS and HTTP/2 that all Wisp connections share, and paces
+// downloads over uplinks.
+package transport
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package protocol
+package transport
 
 import (
 	"bufio"
@@ -13,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 // tlsRecordOverhead is what TLS 1.3 adds to each write.
@@ -60,8 +62,8 @@ func openIdleSession(t *testing.T) (uplink *modelUplink, ended chan struct{}) {
 	protocols.SetUnencryptedHTTP2(true)
 	uplink, ended = &modelUplink{Listener: bufconn.Listen(1 << 16)}, make(chan struct{})
 	transport := NewTransport(nil)
-	server := NewServer(NewRawHandler(func(ctx context.Context, _ io.Reader, output *ResponseStream) error {
-		send := func() error { return output.SendFrame(RegistryMessage{}) }
+	server := NewServer(protocol.NewRawHandler(func(ctx context.Context, _ io.Reader, output *protocol.ResponseStream) error {
+		send := func() error { return output.SendFrame(protocol.RegistryMessage{}) }
 		if err := send(); err != nil {
 			return err
 		}
@@ -72,13 +74,13 @@ func openIdleSession(t *testing.T) (uplink *modelUplink, ended chan struct{}) {
 	t.Cleanup(func() { require.NoError(t, server.Close()) })
 
 	transport.DialContext = uplink.dialConnection
-	body, err := Post(t.Context(), transport, "http://registry"+OpenSession.Path, nil)
+	body, err := protocol.Post(t.Context(), transport, "http://registry"+protocol.OpenSession.Path, nil)
 	require.NoError(t, err)
 	go func() {
 		defer close(ended)
 		defer body.Close()
 		for input := bufio.NewReader(body); err == nil; {
-			err = ReadFrame(input, &RegistryMessage{})
+			err = protocol.ReadFrame(input, &protocol.RegistryMessage{})
 		}
 	}()
 	return uplink, ended

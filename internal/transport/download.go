@@ -1,4 +1,4 @@
-package protocol
+package transport
 
 import (
 	"errors"
@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 // MinUplinkRoundTrip separates uplinks from local networks, which need no tuning.
@@ -83,7 +85,7 @@ func newDownloadHandler(next http.Handler) http.Handler {
 	var pacers pacerSet
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		ctx := request.Context()
-		if socket := GetSocket(ctx); request.URL.Path == ReadPart.Path && socket != nil {
+		if socket := GetSocket(ctx); request.URL.Path == protocol.ReadPart.Path && socket != nil {
 			isUplink := IsUplink(socket.TCPConn)
 			if !isUplink || !hasBBR(socket.TCPConn) {
 				writer.Header().Set(ParallelHeader, "1")
