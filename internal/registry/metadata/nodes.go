@@ -31,7 +31,8 @@ func FindNode(nodes []Node, name string) (Node, bool) {
 	return Node{}, false
 }
 
-func listNodeNames(nodes []Node) (names []string) {
+// ListNodeNames returns the sorted names of nodes.
+func ListNodeNames(nodes []Node) (names []string) {
 	for _, node := range nodes {
 		names = append(names, node.Name)
 	}

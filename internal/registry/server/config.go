@@ -16,6 +16,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/cluster"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
@@ -41,7 +42,7 @@ type Config struct {
 	ExternalEtcd        *ExternalEtcd `toml:"external_etcd,omitempty"`
 	Nodes               []NodeAddress `toml:"nodes"`
 
-	// HandleFatalError is as in metadata.EmbeddedConfig.
+	// HandleFatalError is as in cluster.Config.
 	HandleFatalError func() `toml:"-"`
 
 	// directory holds the configuration file and the node's credentials.
@@ -116,8 +117,8 @@ func (c Config) resolvePath(path string) string {
 	return filepath.Join(c.directory, path)
 }
 
-func (c Config) resolveTLSFiles(caFile, certificateFile, keyFile string) metadata.TLSFiles {
-	return metadata.TLSFiles{CAFile: c.resolvePath(caFile), CertificateFile: c.resolvePath(certificateFile), KeyFile: c.resolvePath(keyFile)}
+func (c Config) resolveTLSFiles(caFile, certificateFile, keyFile string) cluster.TLSFiles {
+	return cluster.TLSFiles{CAFile: c.resolvePath(caFile), CertificateFile: c.resolvePath(certificateFile), KeyFile: c.resolvePath(keyFile)}
 }
 
 // ValidateNodeCount checks the size of a cluster.

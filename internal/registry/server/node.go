@@ -16,6 +16,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/cluster"
 	"github.com/wisp-registry/wisp/internal/registry/credentials"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
@@ -45,7 +46,7 @@ type Node struct {
 	transport     *http.Transport
 	backend       metadata.Backend
 	// member is nil with external etcd.
-	member      *metadata.EmbeddedMember
+	member      *cluster.Member
 	server      *http.Server
 	serveErrors chan error
 	closers     []func() error
@@ -110,7 +111,7 @@ func (n *Node) startComponents(ctx context.Context) error {
 
 func (n *Node) startBackend(ctx context.Context) (metadata.Backend, error) {
 	if external := n.config.ExternalEtcd; external != nil {
-		return metadata.ConnectExternal(external.Endpoints, n.config.resolveTLSFiles(external.CAFile, external.CertificateFile, external.KeyFile))
+		return cluster.ConnectExternal(external.Endpoints, n.config.resolveTLSFiles(external.CAFile, external.CertificateFile, external.KeyFile))
 	}
 	return n.member, n.member.Start(ctx)
 }
@@ -119,7 +120,7 @@ func (n *Node) createMember(router *access.Router) (err error) {
 	if n.config.ExternalEtcd != nil {
 		return nil
 	}
-	config := metadata.EmbeddedConfig{
+	config := cluster.Config{
 		Directory:     filepath.Join(n.dataDirectory, "etcd"),
 		ListenAddress: n.config.RaftListen,
 		TLS:           n.config.resolveTLSFiles(credentials.CAFileName, credentials.NodeCertificateFileName, credentials.NodeKeyFileName),
@@ -135,7 +136,7 @@ func (n *Node) createMember(router *access.Router) (err error) {
 			config.Peers = append(config.Peers, node.toNode())
 		}
 	}
-	if n.member, err = metadata.NewEmbeddedMember(config); err == nil {
+	if n.member, err = cluster.NewMember(config); err == nil {
 		n.member.RegisterRoutes(router)
 		access.Register(router, forceQuorum, n.forceQuorum)
 	}

@@ -46,7 +46,7 @@ func (n *Node) advanceCounters(ctx context.Context) error {
 	return n.Metadata.AdvanceCounters(ctx, metadata.ComputeCounterFloor(floor))
 }
 
-// ForceQuorum overrides the start-up gate of the running node of config, and waits until it serves. It
+// ForceQuorum overrides the recovery rule of the running node of config, and waits until it serves. It
 // authenticates with the node's own certificate, because no token can be checked without a quorum.
 func ForceQuorum(ctx context.Context, config Config) (nodeNames []string, err error) {
 	nodeCredentials, err := credentials.LoadNode(config.directory, config.ClusterID)
@@ -57,7 +57,7 @@ func ForceQuorum(ctx context.Context, config Config) (nodeNames []string, err er
 	defer transport.CloseIdleConnections()
 	self, _ := metadata.FindNode(config.listNodes(), config.Name)
 	if nodeNames, err = forceQuorum.Invoke(ctx, transport, self.Endpoint, protocol.Empty{}); err != nil {
-		return nil, fmt.Errorf("override the start-up gate of node %s: %w", config.Name, err)
+		return nil, fmt.Errorf("override the recovery rule of node %s: %w", config.Name, err)
 	}
 	return nodeNames, nil
 }

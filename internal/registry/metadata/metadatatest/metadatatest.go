@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/cluster"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -34,10 +35,10 @@ func StartBackend(t testing.TB) metadata.Backend {
 	return StartBackendWithQuota(t, 0)
 }
 
-// StartBackendWithQuota is StartBackend with metadata.EmbeddedConfig.QuotaBytes.
+// StartBackendWithQuota is StartBackend with cluster.Config.QuotaBytes.
 func StartBackendWithQuota(t testing.TB, quotaBytes int64) metadata.Backend {
 	t.Helper()
-	member, err := metadata.NewEmbeddedMember(metadata.EmbeddedConfig{
+	member, err := cluster.NewMember(cluster.Config{
 		Directory:  filepath.Join(t.TempDir(), "etcd"),
 		Self:       metadata.Node{Name: "member", RaftAddress: "127.0.0.1:0"},
 		Logger:     slog.New(slog.DiscardHandler),

@@ -1,4 +1,4 @@
-package metadata
+package cluster
 
 import (
 	"context"
@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 // admitLearner replaces a stopped node's Raft identity with a new learner, and returns a copy of the database
@@ -31,16 +32,16 @@ type admissionRequest struct {
 // generateMemberID avoids 0 and the highest values, which Raft reserves.
 func generateMemberID() uint64 { return 1 + rand.Uint64N(math.MaxInt64) }
 
-func (n Node) toRaftMember(memberID uint64, isLearner bool) membership.Member {
+func newRaftMember(n metadata.Node, memberID uint64, isLearner bool) membership.Member {
 	return membership.Member{
 		ID:             types.ID(memberID),
-		RaftAttributes: membership.RaftAttributes{PeerURLs: []string{n.getRaftURL().String()}, IsLearner: isLearner},
+		RaftAttributes: membership.RaftAttributes{PeerURLs: []string{getRaftURL(n).String()}, IsLearner: isLearner},
 		Attributes:     membership.Attributes{Name: n.Name},
 	}
 }
 
 // joinAsLearner keeps the previous log on disk until the copy from source is durable.
-func (m *EmbeddedMember) joinAsLearner(ctx context.Context, source memberState) error {
+func (m *Member) joinAsLearner(ctx context.Context, source memberState) error {
 	m.mutex.Lock()
 	m.stopInstance()
 	promised := m.stored.PromisedGeneration
@@ -74,16 +75,16 @@ func (m *EmbeddedMember) joinAsLearner(ctx context.Context, source memberState) 
 	return m.startStagedInstance(source.IsEstablished)
 }
 
-func (m *EmbeddedMember) admitLearner(ctx context.Context, request admissionRequest, output *protocol.ResponseStream) error {
-	node, isListed := FindNode(m.ListNodes(), request.Name)
+func (m *Member) admitLearner(ctx context.Context, request admissionRequest, output *protocol.ResponseStream) error {
+	node, isListed := metadata.FindNode(m.ListNodes(), request.Name)
 	if !isListed {
 		return protocol.Errorf(protocol.CodeForbidden, "node %q is not a node of this cluster: it was removed, or never added", request.Name)
 	}
 	instance := m.instance.Load()
 	if instance == nil || instance.generation != request.Generation {
-		return ErrUnavailable
+		return metadata.ErrUnavailable
 	}
-	if err := m.replaceMember(ctx, instance, request.PreviousID, node.toRaftMember(request.MemberID, true)); err != nil {
+	if err := m.replaceMember(ctx, instance, request.PreviousID, newRaftMember(node, request.MemberID, true)); err != nil {
 		return err
 	}
 	// The pipe lets etcd stop even if the receiver does not read.
@@ -108,13 +109,13 @@ func (i *etcdInstance) copyDatabase(output io.Writer) (int64, error) {
 	return snapshot.WriteTo(output)
 }
 
-func (m *EmbeddedMember) replaceMember(ctx context.Context, instance *etcdInstance, previousID uint64, learner membership.Member) error {
+func (m *Member) replaceMember(ctx context.Context, instance *etcdInstance, previousID uint64, learner membership.Member) error {
 	m.admissionLock.Lock()
 	defer m.admissionLock.Unlock()
 	for {
 		memberIDs, err := instance.readMemberIDs(ctx)
 		if err != nil {
-			return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
+			return fmt.Errorf("%w: %s", metadata.ErrUnavailable, err.Error())
 		}
 		switch actualID := memberIDs[learner.Name]; actualID {
 		case uint64(learner.ID):

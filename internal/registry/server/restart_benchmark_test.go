@@ -11,8 +11,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 )
 
-// BenchmarkGate measures the time until stopped nodes of a cluster of 3 serve again.
-func BenchmarkGate(b *testing.B) {
+// BenchmarkRestart measures the time until stopped nodes of a cluster of 3 serve again.
+func BenchmarkRestart(b *testing.B) {
 	for _, megabyteCount := range []int{0, 200} {
 		for _, indexes := range [][]int{{0}, {0, 1, 2}} {
 			b.Run(fmt.Sprintf("%dMB/%d-nodes", megabyteCount, len(indexes)), func(b *testing.B) {

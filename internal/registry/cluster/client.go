@@ -1,4 +1,4 @@
-package metadata
+package cluster
 
 import (
 	"context"
@@ -6,20 +6,20 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// Client returns a client that calls the member without a socket. It stays valid when the gate replaces etcd.
-func (m *EmbeddedMember) Client() *clientv3.Client {
+// Client returns a client that calls the member without a socket. It stays valid when the member replaces etcd.
+func (m *Member) Client() *clientv3.Client {
 	return &clientv3.Client{KV: currentKV{member: m}, Watcher: currentWatcher{member: m}}
 }
 
 // currentKV and currentWatcher forward to the established etcd instance. Their embedded interfaces are nil.
 type currentKV struct {
 	clientv3.KV
-	member *EmbeddedMember
+	member *Member
 }
 
 type currentWatcher struct {
 	clientv3.Watcher
-	member *EmbeddedMember
+	member *Member
 }
 
 func (c currentKV) Do(ctx context.Context, operation clientv3.Op) (clientv3.OpResponse, error) {

@@ -1,4 +1,4 @@
-package metadata
+package cluster
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 )
 
 // runMaintenance evicts the members of removed nodes and bounds the database file, until ctx ends.
-func (m *EmbeddedMember) runMaintenance(ctx context.Context) {
+func (m *Member) runMaintenance(ctx context.Context) {
 	var quotaCheckTime time.Time
 	defragmentationTime := time.Now().Add(rand.N(maxDefragmentationInterval))
 	for notify.Sleep(ctx, maintenanceInterval) == nil {
@@ -49,9 +50,9 @@ func (m *EmbeddedMember) runMaintenance(ctx context.Context) {
 }
 
 // evictRemovedNodes is safe with an outdated node list: a node that is wrongly evicted joins again.
-func (m *EmbeddedMember) evictRemovedNodes(ctx context.Context, instance *etcdInstance, nodes []Node) error {
+func (m *Member) evictRemovedNodes(ctx context.Context, instance *etcdInstance, nodes []metadata.Node) error {
 	for _, member := range instance.Cluster().Members() {
-		if _, isListed := FindNode(nodes, member.Name); isListed || !m.IsLeader() {
+		if _, isListed := metadata.FindNode(nodes, member.Name); isListed || !m.IsLeader() {
 			continue
 		}
 		if member.ID == instance.MemberID() {

@@ -1,4 +1,4 @@
-package metadata
+package cluster
 
 import (
 	"io"
@@ -9,11 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
-func startSingleMember(t *testing.T) *EmbeddedMember {
-	member, err := NewEmbeddedMember(EmbeddedConfig{
-		Directory: t.TempDir(), Self: Node{Name: "member", RaftAddress: "127.0.0.1:0"}, Logger: slog.New(slog.DiscardHandler),
+func startSingleMember(t *testing.T) *Member {
+	member, err := NewMember(Config{
+		Directory: t.TempDir(), Self: metadata.Node{Name: "member", RaftAddress: "127.0.0.1:0"}, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
 	require.NoError(t, member.Start(t.Context()))
@@ -30,7 +32,7 @@ func TestStopAfterSlowFenceDoesNotDeadlockWithMaintenance(t *testing.T) {
 		time.Sleep(3 * maintenanceInterval) // Simulates a slow saveState in fenceMember.
 		member.stopInstance()
 	}()
-	require.Eventually(t, func() bool { return isClosed(stopped) }, 2*time.Minute, gateInterval)
+	require.Eventually(t, func() bool { return isClosed(stopped) }, 2*time.Minute, stepInterval)
 	member.Close()
 }
 

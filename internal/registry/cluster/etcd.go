@@ -1,4 +1,4 @@
-package metadata
+package cluster
 
 import (
 	"cmp"
@@ -18,6 +18,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
+
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 const (
@@ -44,10 +46,10 @@ type etcdInstance struct {
 	usage    sync.RWMutex
 }
 
-func (n Node) getRaftURL() *url.URL { return &url.URL{Scheme: "https", Host: n.RaftAddress} }
+func getRaftURL(n metadata.Node) *url.URL { return &url.URL{Scheme: "https", Host: n.RaftAddress} }
 
 // startEtcd runs the member that package raftlog installed in path.
-func startEtcd(config EmbeddedConfig, path string) (*etcdInstance, error) {
+func startEtcd(config Config, path string) (*etcdInstance, error) {
 	instance := &etcdInstance{logLevel: zap.NewAtomicLevelAt(zap.ErrorLevel)}
 	settings := buildEtcdConfig(config, path)
 	logger := newEtcdLogger(config.Logger, instance.logLevel)
@@ -69,11 +71,11 @@ func startEtcd(config EmbeddedConfig, path string) (*etcdInstance, error) {
 	return instance, nil
 }
 
-func buildEtcdConfig(config EmbeddedConfig, path string) *embed.Config {
+func buildEtcdConfig(config Config, path string) *embed.Config {
 	result := embed.NewConfig()
 	result.Name, result.Dir = config.Self.Name, path
-	result.InitialCluster = config.Self.Name + "=" + config.Self.getRaftURL().String()
-	result.AdvertisePeerUrls = []url.URL{*config.Self.getRaftURL()}
+	result.InitialCluster = config.Self.Name + "=" + getRaftURL(config.Self).String()
+	result.AdvertisePeerUrls = []url.URL{*getRaftURL(config.Self)}
 	result.ListenPeerUrls, result.ListenClientUrls, result.AdvertiseClientUrls = nil, nil, nil
 	if config.ListenAddress != "" {
 		result.ListenPeerUrls = []url.URL{{Scheme: "https", Host: config.ListenAddress}}
@@ -87,7 +89,7 @@ func buildEtcdConfig(config EmbeddedConfig, path string) *embed.Config {
 	result.AutoCompactionMode, result.AutoCompactionRetention = embed.CompactorModePeriodic, compactionRetention
 	result.QuotaBackendBytes = cmp.Or(config.QuotaBytes, backendQuotaBytes)
 	// Only stopped members are removed, so the check would merely delay a rejoin by 5 seconds.
-	result.StrictReconfigCheck, result.MaxLearners = false, MaxNodeCount
+	result.StrictReconfigCheck, result.MaxLearners = false, metadata.MaxNodeCount
 	return result
 }
 
@@ -102,7 +104,7 @@ func newEtcdLogger(logger *slog.Logger, level zap.AtomicLevel) *zap.Logger {
 }
 
 // callEtcd runs call with a context that ends when instance stops, and delays the closing of the database
-// until it returns. instance may be nil. call must not lock EmbeddedMember.mutex, under which stop waits for it.
+// until it returns. instance may be nil. call must not lock Member.mutex, under which stop waits for it.
 func callEtcd[T any](ctx context.Context, instance *etcdInstance, call func(context.Context) (T, error)) (result T, err error) {
 	if instance == nil || !instance.usage.TryRLock() {
 		return result, errNoQuorum

@@ -1,16 +1,20 @@
-package metadata
+package cluster
 
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
+
+const evictionTimeout = 15 * time.Second
 
 // WaitForEviction returns once the Raft leader has removed the member of a node whose record is deleted. Until
 // then, a restart of all nodes would wait for that node.
-func (m *EmbeddedMember) WaitForEviction(ctx context.Context, nodeName string) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, operationTimeout, ErrUnavailable)
+func (m *Member) WaitForEviction(ctx context.Context, nodeName string) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, evictionTimeout, metadata.ErrUnavailable)
 	defer cancel()
 	for {
 		if instance := m.instance.Load(); instance != nil {
@@ -18,7 +22,7 @@ func (m *EmbeddedMember) WaitForEviction(ctx context.Context, nodeName string) e
 				return nil
 			}
 		}
-		if err := notify.Sleep(ctx, retryInterval); err != nil {
+		if err := notify.Sleep(ctx, stepInterval); err != nil {
 			return fmt.Errorf("wait for the removal of member %s: %w", nodeName, err)
 		}
 	}

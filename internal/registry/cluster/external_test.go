@@ -1,4 +1,4 @@
-package metadata_test
+package cluster_test
 
 import (
 	"context"
@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/cluster"
 )
 
 // versionServer reports an etcd version, or an error if version is empty.
@@ -42,7 +42,7 @@ func TestExternalEtcdNeedsSupportedVersion(t *testing.T) {
 		for _, version := range versions {
 			endpoints = append(endpoints, startVersionServer(t, version))
 		}
-		backend, err := metadata.ConnectExternal(endpoints, metadata.TLSFiles{})
+		backend, err := cluster.ConnectExternal(endpoints, cluster.TLSFiles{})
 		require.NoError(t, err)
 		defer backend.Close()
 		const timeoutCount = 5 // It selects a timeout of about one minute.

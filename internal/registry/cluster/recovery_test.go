@@ -1,4 +1,4 @@
-package metadata
+package cluster
 
 import (
 	"strings"
@@ -7,7 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 
-	"github.com/wisp-registry/wisp/internal/registry/metadata/raftlog"
+	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 func TestRecoveryRule(t *testing.T) {
@@ -38,7 +39,7 @@ func TestRecoveryRule(t *testing.T) {
 		var states []memberState
 		for index, report := range test.reports {
 			if report != '-' {
-				states = append(states, memberState{Node: Node{Name: rule.nodeNames[index]}, Position: raftlog.Position{Index: uint64(report - '0')}})
+				states = append(states, memberState{Node: metadata.Node{Name: rule.nodeNames[index]}, Position: raftlog.Position{Index: uint64(report - '0')}})
 			}
 		}
 		voters, learners, _ := strings.Cut(test.members, "+")

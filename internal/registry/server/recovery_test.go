@@ -47,7 +47,7 @@ func requireNoResponse(t *testing.T, registry *client.Client) {
 	}
 }
 
-// Nodes 0 and 1 commit. Without the gate, the rolled-back node 1 and node 2 elect a leader that lacks the commit.
+// Nodes 0 and 1 commit. With plain Raft, the rolled-back node 1 and node 2 elect a leader that lacks the commit.
 func TestRolledBackDiskDoesNotVote(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 3)
@@ -122,7 +122,7 @@ func TestWholeClusterRestarts(t *testing.T) {
 	}
 }
 
-func TestOperatorOverridesGate(t *testing.T) {
+func TestOperatorOverridesRecoveryRule(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 3)
 	registry := createTag(t, cluster)

@@ -1,11 +1,11 @@
-package metadata
+package cluster
 
-// The start-up gate.
+// Membership of a node that starts.
 //
-// A node cannot detect that its disk was rolled back, so it never votes on the strength of what it finds there:
+// A node cannot detect that its disk was rolled back, so it never votes with the log that it finds there:
 // a Raft identity runs once. If the other nodes have a quorum, the node copies their database, joins as a new
-// learner and is promoted (gate_join.go). Otherwise enough nodes stop and report their logs, and the node with the
-// newest log starts a new generation, a Raft cluster that the others then join (gate_recovery.go).
+// learner and is promoted (join.go). Otherwise enough nodes stop and report their logs, and the node with the
+// newest log starts a new generation, a Raft cluster that the others then join (recovery.go).
 //
 // Timeouts here decide only when a step is tried. Every step is safe at any time.
 
@@ -20,13 +20,13 @@ import (
 )
 
 const (
-	gateInterval         = 20 * time.Millisecond
-	gateRetryInterval    = 80 * time.Millisecond
+	stepInterval         = 20 * time.Millisecond
+	stepRetryInterval    = 80 * time.Millisecond
 	stagingRetryInterval = time.Second
-	gateLogInterval      = 5 * time.Second
+	waitLogInterval      = 5 * time.Second
 	quorumProbeTimeout   = time.Second
 	stateQueryTimeout    = 2 * time.Second
-	// stallTimeout is how long Raft gets to restore a quorum that appears possible before the gate replaces members.
+	// stallTimeout is how long Raft gets to restore a quorum that appears possible before members are replaced.
 	stallTimeout = 10 * time.Second
 )
 
@@ -35,7 +35,7 @@ var (
 	errStaging        = errors.New("cannot write a copy of the metadata database")
 )
 
-// stallTimer measures for how many consecutive gate steps, and how long, a condition has held.
+// stallTimer measures for how many consecutive steps, and how long, a condition has held.
 type stallTimer struct {
 	startTime time.Time
 	stepCount int
@@ -50,19 +50,19 @@ func (t *stallTimer) isExpired() bool {
 	return time.Since(t.startTime) > stallTimeout
 }
 
-// gateTimers belong to the goroutine of runGate.
-type gateTimers struct{ withoutLeader, withoutQuorum stallTimer }
+// stallTimers belong to the goroutine of maintainMembership.
+type stallTimers struct{ withoutLeader, withoutQuorum stallTimer }
 
-// runGate makes the member a voter of an established generation, at the start and whenever it ceases to be one.
-func (m *EmbeddedMember) runGate(ctx context.Context) {
-	logLimit := rate.Sometimes{Interval: gateLogInterval}
-	for timers := (gateTimers{}); ctx.Err() == nil; {
-		err := m.advanceGate(ctx, &timers)
+// maintainMembership makes the member a voter of an established generation, at the start and whenever it ceases to be one.
+func (m *Member) maintainMembership(ctx context.Context) {
+	logLimit := rate.Sometimes{Interval: waitLogInterval}
+	for timers := (stallTimers{}); ctx.Err() == nil; {
+		err := m.advanceMembership(ctx, &timers)
 		m.waitReason.Store(&err)
-		delay := gateInterval
+		delay := stepInterval
 		if err != nil && !errors.Is(err, errWaitingForRaft) && ctx.Err() == nil {
 			logLimit.Do(func() { m.config.Logger.Info("waiting for a metadata quorum", "reason", err) })
-			delay = gateRetryInterval
+			delay = stepRetryInterval
 		}
 		if errors.Is(err, errStaging) {
 			delay = stagingRetryInterval
@@ -71,14 +71,14 @@ func (m *EmbeddedMember) runGate(ctx context.Context) {
 	}
 }
 
-func (m *EmbeddedMember) advanceGate(ctx context.Context, timers *gateTimers) error {
+func (m *Member) advanceMembership(ctx context.Context, timers *stallTimers) error {
 	instance := m.instance.Load()
 	if instance.hasLeader() {
 		m.completeJoin(ctx, instance)
 		timers.withoutLeader = stallTimer{}
 	}
 	if instance.isServing() {
-		*timers = gateTimers{}
+		*timers = stallTimers{}
 		return nil
 	}
 	states := m.queryStates(ctx)
@@ -113,7 +113,7 @@ func chooseSource(states []memberState) (source memberState, isFound bool) {
 }
 
 // completeJoin promotes a learner that has caught up, and notes when its generation is established.
-func (m *EmbeddedMember) completeJoin(ctx context.Context, instance *etcdInstance) {
+func (m *Member) completeJoin(ctx context.Context, instance *etcdInstance) {
 	if !instance.hasCaughtUp(ctx) {
 		return
 	}

@@ -1,4 +1,4 @@
-package metadata
+package cluster
 
 import (
 	"cmp"
@@ -11,7 +11,8 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/metadata/raftlog"
+	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 const (
@@ -28,15 +29,15 @@ var (
 )
 
 type fenceRequest struct {
-	Sender     Node   `cbor:"1,keyasint"`
-	Generation uint64 `cbor:"2,keyasint"`
+	Sender     metadata.Node `cbor:"1,keyasint"`
+	Generation uint64        `cbor:"2,keyasint"`
 }
 
-// recoverQuorum starts a new generation if this node has the newest log. states are only a forecast: the
+// recoverQuorum starts a new generation if this node has the newest log. states are only an estimate: the
 // decision rests on the reports of fenced members, whose logs can no longer grow.
-func (m *EmbeddedMember) recoverQuorum(ctx context.Context, states []memberState, timer *stallTimer) error {
+func (m *Member) recoverQuorum(ctx context.Context, states []memberState, timer *stallTimer) error {
 	m.mutex.Lock()
-	rule := recoveryRule{selfName: m.config.Self.Name, nodeNames: listNodeNames(m.stored.Nodes), forcedNodeNames: m.forcedNodeNames}
+	rule := recoveryRule{selfName: m.config.Self.Name, nodeNames: metadata.ListNodeNames(m.stored.Nodes), forcedNodeNames: m.forcedNodeNames}
 	var log raftlog.Log
 	if m.instance.Load() == nil {
 		log, _ = m.stoppedLog() // states has the error.
@@ -60,7 +61,7 @@ func (m *EmbeddedMember) recoverQuorum(ctx context.Context, states []memberState
 	return m.startGeneration(rule, states, generation)
 }
 
-func (m *EmbeddedMember) startGeneration(rule recoveryRule, fenced []memberState, generation uint64) error {
+func (m *Member) startGeneration(rule recoveryRule, fenced []memberState, generation uint64) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.stored.PromisedGeneration != generation {
@@ -70,7 +71,7 @@ func (m *EmbeddedMember) startGeneration(rule recoveryRule, fenced []memberState
 	if err := cmp.Or(err, rule.checkReports(fenced, log)); err != nil {
 		return err
 	}
-	if err := m.directory.StageGeneration(log, generation, m.config.Self.toRaftMember(generateMemberID(), false)); err != nil {
+	if err := m.directory.StageGeneration(log, generation, newRaftMember(m.config.Self, generateMemberID(), false)); err != nil {
 		return fmt.Errorf("%w: %w", errStaging, err)
 	}
 	m.config.Logger.Info("starting a metadata generation from this node's log", "generation", generation, "position", log.Position)
@@ -78,7 +79,7 @@ func (m *EmbeddedMember) startGeneration(rule recoveryRule, fenced []memberState
 }
 
 // fenceMember stops the member, unless it is serving, and promises not to help establish an earlier generation.
-func (m *EmbeddedMember) fenceMember(ctx context.Context, request fenceRequest) (memberState, error) {
+func (m *Member) fenceMember(ctx context.Context, request fenceRequest) (memberState, error) {
 	if state, _ := m.getState(ctx, protocol.Empty{}); state.isServing() {
 		return memberState{}, protocol.Errorf(protocol.CodeConflict, "node %s has a quorum", m.config.Self.Name)
 	}
@@ -93,9 +94,9 @@ func (m *EmbeddedMember) fenceMember(ctx context.Context, request fenceRequest) 
 	return m.getLocalState(), nil
 }
 
-// ForceQuorum overrides the start-up gate once: the nodes that this one reaches, whose names it returns,
+// ForceQuorum overrides the recovery rule once: the nodes that this one reaches, whose names it returns,
 // continue from the newest log among them. Commits that only other nodes hold are lost.
-func (m *EmbeddedMember) ForceQuorum(ctx context.Context) ([]string, error) {
+func (m *Member) ForceQuorum(ctx context.Context) ([]string, error) {
 	states := m.queryStates(ctx)
 	if index := slices.IndexFunc(states, memberState.isServing); index >= 0 {
 		return nil, protocol.Errorf(protocol.CodeConflict, "node %s has a quorum: no override is needed", states[index].Node.Name)
@@ -104,17 +105,17 @@ func (m *EmbeddedMember) ForceQuorum(ctx context.Context) ([]string, error) {
 		return nil, protocol.Errorf(protocol.CodeConflict, "no reachable node has readable metadata: start one that has, or restore a backup")
 	}
 	nodes := listReportingNodes(states)
-	names := listNodeNames(nodes)
+	names := metadata.ListNodeNames(nodes)
 	if responses := collectStates(ctx, m, nodes, allowRecovery, m.allowRecovery, names); len(responses) < len(nodes) {
 		return nil, protocol.Errorf(protocol.CodeUnavailable, "only %d of the nodes %v accepted the override: repeat it", len(responses), names)
 	}
 	return names, nil
 }
 
-func (m *EmbeddedMember) allowRecovery(_ context.Context, nodeNames []string) (memberState, error) {
+func (m *Member) allowRecovery(_ context.Context, nodeNames []string) (memberState, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.config.Logger.Warn("the operator has overridden the start-up gate", "nodes", nodeNames)
+	m.config.Logger.Warn("the operator has overridden the recovery rule", "nodes", nodeNames)
 	m.stopInstance()
 	m.forcedNodeNames = nodeNames
 	return m.getLocalState(), nil

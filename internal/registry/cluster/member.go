@@ -1,4 +1,6 @@
-package metadata
+// Package cluster runs the etcd cluster that holds the metadata: a member inside each node, with the rules by which
+// it joins and recovers, or a connection to an external etcd.
+package cluster
 
 import (
 	"context"
@@ -13,7 +15,8 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
 	"github.com/wisp-registry/wisp/internal/notify"
-	"github.com/wisp-registry/wisp/internal/registry/metadata/raftlog"
+	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 // quorumTimeout is how long requests wait for a leader before they are refused.
@@ -32,12 +35,12 @@ func (f TLSFiles) toTLSInfo() transport.TLSInfo {
 	return transport.TLSInfo{TrustedCAFile: f.CAFile, CertFile: f.CertificateFile, KeyFile: f.KeyFile}
 }
 
-// EmbeddedConfig configures the etcd member inside a node's process.
-type EmbeddedConfig struct {
+// Config configures the etcd member inside a node's process.
+type Config struct {
 	Directory string
-	Self      Node
+	Self      metadata.Node
 	// Peers applies until the member has learned the cluster's current nodes.
-	Peers []Node
+	Peers []metadata.Node
 	// Transport carries requests to the endpoints of other nodes, with protocol.ScopeNode.
 	Transport http.RoundTripper
 	Logger    *slog.Logger
@@ -51,9 +54,9 @@ type EmbeddedConfig struct {
 	HandleFatalError func()
 }
 
-// EmbeddedMember runs etcd in this process, behind the start-up gate (see gate.go). It has no client port.
-type EmbeddedMember struct {
-	config    EmbeddedConfig
+// Member runs etcd in this process (see startup.go). It has no client port.
+type Member struct {
+	config    Config
 	directory raftlog.Directory
 	// instance is nil while etcd is stopped. It is written under mutex.
 	instance   atomic.Pointer[etcdInstance]
@@ -68,7 +71,7 @@ type EmbeddedMember struct {
 	// stoppedLog returns the log on disk. It is valid only while instance is nil.
 	stoppedLog func() (raftlog.Log, error)
 	// recoveryNode fenced this member last. An outdated node list may lack it.
-	recoveryNode Node
+	recoveryNode metadata.Node
 	// forcedNodeNames, if not empty, are the nodes with which the operator allowed a recovery.
 	forcedNodeNames []string
 	// hasNodeSource is set once SetNodes is called. Until then, the list of the node through which this one joins is newer.
@@ -87,24 +90,24 @@ type leadership struct {
 	end       context.CancelFunc
 }
 
-// NewEmbeddedMember returns a member that is not running. Serve its routes, then call Start.
-func NewEmbeddedMember(config EmbeddedConfig) (*EmbeddedMember, error) {
-	m := &EmbeddedMember{config: config, directory: raftlog.Directory(config.Directory)}
+// NewMember returns a member that is not running. Serve its routes, then call Start.
+func NewMember(config Config) (*Member, error) {
+	m := &Member{config: config, directory: raftlog.Directory(config.Directory)}
 	m.stoppedLog = sync.OnceValues(m.directory.ReadLog)
 	m.updateLeadership()
 	return m, m.loadState()
 }
 
 // Start returns once the member is a voter in a quorum, or ctx ends. Call Close only after a success.
-func (m *EmbeddedMember) Start(ctx context.Context) error {
+func (m *Member) Start(ctx context.Context) error {
 	var lifetime context.Context
 	lifetime, m.stop = context.WithCancel(context.WithoutCancel(ctx))
 	starting := m.leadership.Load()
-	m.background.Go(func() { m.runGate(lifetime) })
+	m.background.Go(func() { m.maintainMembership(lifetime) })
 	m.background.Go(func() { m.runMaintenance(lifetime) })
 	m.background.Go(func() {
 		// etcd has no notification for the loss of a leader.
-		for notify.Sleep(lifetime, gateInterval) == nil {
+		for notify.Sleep(lifetime, stepInterval) == nil {
 			m.updateLeadership()
 		}
 	})
@@ -119,14 +122,14 @@ func (m *EmbeddedMember) Start(ctx context.Context) error {
 }
 
 // GetWaitReason explains why the member does not serve. It returns nil if there is no known cause.
-func (m *EmbeddedMember) GetWaitReason() error {
+func (m *Member) GetWaitReason() error {
 	if reason := m.waitReason.Load(); reason != nil {
 		return *reason
 	}
 	return nil
 }
 
-func (m *EmbeddedMember) getEstablishedInstance() *etcdInstance {
+func (m *Member) getEstablishedInstance() *etcdInstance {
 	if instance := m.instance.Load(); instance != nil && instance.isEstablished.Load() {
 		return instance
 	}
@@ -135,7 +138,7 @@ func (m *EmbeddedMember) getEstablishedInstance() *etcdInstance {
 
 // BeginAttempt implements Backend. An attempt ends when the leader changes, because Raft silently
 // drops proposals that were forwarded to the previous leader.
-func (m *EmbeddedMember) BeginAttempt(ctx context.Context, timeoutCount int) (context.Context, context.CancelFunc, error) {
+func (m *Member) BeginAttempt(ctx context.Context, timeoutCount int) (context.Context, context.CancelFunc, error) {
 	current := m.leadership.Load()
 	if current.leaderID == 0 {
 		if time.Since(current.startTime) >= quorumTimeout {
@@ -149,13 +152,13 @@ func (m *EmbeddedMember) BeginAttempt(ctx context.Context, timeoutCount int) (co
 }
 
 // IsLeader reports whether this member is the Raft leader.
-func (m *EmbeddedMember) IsLeader() bool {
+func (m *Member) IsLeader() bool {
 	instance := m.getEstablishedInstance()
 	return instance != nil && instance.Leader() == instance.MemberID()
 }
 
 // Close transfers leadership if this member has it, and stops the member.
-func (m *EmbeddedMember) Close() {
+func (m *Member) Close() {
 	m.stop()
 	m.background.Wait()
 	m.mutex.Lock()
@@ -164,14 +167,14 @@ func (m *EmbeddedMember) Close() {
 }
 
 // stopInstance needs m.mutex.
-func (m *EmbeddedMember) stopInstance() {
+func (m *Member) stopInstance() {
 	if instance := m.instance.Swap(nil); instance != nil {
 		instance.stopServer()
 	}
 }
 
 // startStagedInstance replaces the log on disk with the staged one and runs it. It needs m.mutex.
-func (m *EmbeddedMember) startStagedInstance(isEstablished bool) error {
+func (m *Member) startStagedInstance(isEstablished bool) error {
 	m.stoppedLog = sync.OnceValues(m.directory.ReadLog)
 	path, err := m.directory.InstallStaged()
 	if err != nil {
@@ -186,7 +189,7 @@ func (m *EmbeddedMember) startStagedInstance(isEstablished bool) error {
 	return nil
 }
 
-func (m *EmbeddedMember) updateLeadership() {
+func (m *Member) updateLeadership() {
 	previous, next := m.leadership.Load(), &leadership{startTime: time.Now()}
 	if instance := m.instance.Load(); instance.isServing() {
 		next.leaderID, next.term = instance.Lead(), instance.Term()

@@ -1,4 +1,4 @@
-package metadata
+package cluster
 
 import (
 	"log/slog"
@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 // A defragmentation renames its result to the database file, and so does the installation of a leader's snapshot.
@@ -16,8 +18,8 @@ import (
 func TestDefragmentationLocksBackend(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	member, err := NewEmbeddedMember(EmbeddedConfig{
-		Directory: directory, Self: Node{Name: "member", RaftAddress: "127.0.0.1:0"}, Logger: slog.New(slog.DiscardHandler),
+	member, err := NewMember(Config{
+		Directory: directory, Self: metadata.Node{Name: "member", RaftAddress: "127.0.0.1:0"}, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
 	require.NoError(t, member.Start(t.Context()))

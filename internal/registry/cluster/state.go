@@ -1,4 +1,4 @@
-package metadata
+package cluster
 
 import (
 	"context"
@@ -14,24 +14,25 @@ import (
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
-	"github.com/wisp-registry/wisp/internal/registry/metadata/raftlog"
+	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 const stateFileName = "gate-state.v1"
 
 var getMemberState = protocol.NewRoute[protocol.Empty, memberState]("members/state", protocol.ScopeNode)
 
-// storedState is what the gate keeps on disk beside the log.
+// storedState is what a member keeps on disk beside the log.
 type storedState struct {
 	// PromisedGeneration is the lowest generation that this node still helps to establish.
 	PromisedGeneration uint64 `cbor:"1,keyasint"`
 	// Nodes is the last known list of the cluster's nodes.
-	Nodes []Node `cbor:"2,keyasint"`
+	Nodes []metadata.Node `cbor:"2,keyasint"`
 }
 
-// memberState is a node's report to the gate of another node.
+// memberState is a node's report to another node.
 type memberState struct {
-	Node Node `cbor:"1,keyasint"`
+	Node metadata.Node `cbor:"1,keyasint"`
 	// Position is exact for a stopped member, and approximate for a running one.
 	Position           raftlog.Position `cbor:"2,keyasint"`
 	PromisedGeneration uint64           `cbor:"3,keyasint"`
@@ -42,7 +43,7 @@ type memberState struct {
 	IsEstablished bool     `cbor:"6,keyasint,omitempty"`
 	// MemberIDs maps node names to current Raft IDs. It is empty unless the member has a quorum.
 	MemberIDs map[string]uint64 `cbor:"7,keyasint,omitempty"`
-	Nodes     []Node            `cbor:"8,keyasint"`
+	Nodes     []metadata.Node   `cbor:"8,keyasint"`
 	// VoterIDs is the running member's view of the voters, which may be outdated.
 	VoterIDs []types.ID `cbor:"9,keyasint,omitempty"`
 }
@@ -59,14 +60,14 @@ func getHighestPromise(states []memberState) (generation uint64) {
 }
 
 // RegisterRoutes serves the routes that other members call. They work before Start returns.
-func (m *EmbeddedMember) RegisterRoutes(router *access.Router) {
+func (m *Member) RegisterRoutes(router *access.Router) {
 	access.Register(router, getMemberState, m.getState)
 	access.Register(router, fenceMember, m.fenceMember)
 	access.Register(router, allowRecovery, m.allowRecovery)
 	router.Handle(admitLearner.Pattern(), admitLearner.Scope, admitLearner.NewStreamHandler(m.admitLearner))
 }
 
-func (m *EmbeddedMember) loadState() error {
+func (m *Member) loadState() error {
 	if err := durable.MakeDirectory(m.config.Directory, 0o700); err != nil {
 		return err
 	}
@@ -77,28 +78,28 @@ func (m *EmbeddedMember) loadState() error {
 	}
 	// A corrupt file is treated like a rolled-back one.
 	if protocol.Unmarshal(content, &m.stored) != nil || len(m.stored.Nodes) == 0 {
-		m.stored = storedState{Nodes: append([]Node{m.config.Self}, m.config.Peers...)}
+		m.stored = storedState{Nodes: append([]metadata.Node{m.config.Self}, m.config.Peers...)}
 	}
 	return nil
 }
 
 // saveState needs m.mutex. It tolerates a failure, so that one full disk does not block a recovery: the state
 // then lasts until the process ends, after which the node counts as one with a rolled-back disk.
-func (m *EmbeddedMember) saveState() {
+func (m *Member) saveState() {
 	if err := durable.WriteFile(filepath.Join(m.config.Directory, stateFileName), protocol.Marshal(m.stored), 0o600); err != nil {
-		m.config.Logger.Warn("cannot save the state of the start-up gate", "error", err)
+		m.config.Logger.Warn("cannot save the recovery state", "error", err)
 	}
 }
 
 // ListNodes returns the last known nodes of the cluster. It needs no quorum.
-func (m *EmbeddedMember) ListNodes() []Node {
+func (m *Member) ListNodes() []metadata.Node {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return slices.Clone(m.stored.Nodes)
 }
 
 // SetNodes records the current nodes of the cluster. Only they are admitted, and a recovery waits for them.
-func (m *EmbeddedMember) SetNodes(nodes []Node) {
+func (m *Member) SetNodes(nodes []metadata.Node) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.hasNodeSource = true
@@ -106,14 +107,14 @@ func (m *EmbeddedMember) SetNodes(nodes []Node) {
 }
 
 // storeNodes needs m.mutex.
-func (m *EmbeddedMember) storeNodes(nodes []Node) {
+func (m *Member) storeNodes(nodes []metadata.Node) {
 	if !slices.Equal(nodes, m.stored.Nodes) {
 		m.stored.Nodes = nodes
 		m.saveState()
 	}
 }
 
-func (m *EmbeddedMember) getState(ctx context.Context, _ protocol.Empty) (memberState, error) {
+func (m *Member) getState(ctx context.Context, _ protocol.Empty) (memberState, error) {
 	m.mutex.Lock()
 	instance, state := m.instance.Load(), m.getLocalState()
 	m.mutex.Unlock()
@@ -122,7 +123,7 @@ func (m *EmbeddedMember) getState(ctx context.Context, _ protocol.Empty) (member
 }
 
 // getLocalState needs m.mutex.
-func (m *EmbeddedMember) getLocalState() memberState {
+func (m *Member) getLocalState() memberState {
 	state := memberState{Node: m.config.Self, PromisedGeneration: m.stored.PromisedGeneration, Nodes: m.stored.Nodes}
 	if instance := m.instance.Load(); instance != nil {
 		if !isClosed(instance.StoppingNotify()) {
@@ -138,11 +139,11 @@ func (m *EmbeddedMember) getLocalState() memberState {
 	return state
 }
 
-func (m *EmbeddedMember) queryStates(ctx context.Context) []memberState {
+func (m *Member) queryStates(ctx context.Context) []memberState {
 	m.mutex.Lock()
 	nodes := slices.Clone(m.stored.Nodes)
-	for _, node := range []Node{m.config.Self, m.recoveryNode} {
-		if _, isListed := FindNode(nodes, node.Name); !isListed && node.Name != "" {
+	for _, node := range []metadata.Node{m.config.Self, m.recoveryNode} {
+		if _, isListed := metadata.FindNode(nodes, node.Name); !isListed && node.Name != "" {
 			nodes = append(nodes, node)
 		}
 	}
@@ -154,7 +155,7 @@ func (m *EmbeddedMember) queryStates(ctx context.Context) []memberState {
 
 // collectStates sends request to nodes concurrently and returns the answers, in order of arrival. It returns early
 // once a node is serving. This node's own answer comes from handle.
-func collectStates[Request any](ctx context.Context, m *EmbeddedMember, nodes []Node, route protocol.Route[Request, memberState],
+func collectStates[Request any](ctx context.Context, m *Member, nodes []metadata.Node, route protocol.Route[Request, memberState],
 	handle func(context.Context, Request) (memberState, error), request Request,
 ) (states []memberState) {
 	responses := make(chan *memberState, len(nodes))
@@ -184,7 +185,7 @@ func collectStates[Request any](ctx context.Context, m *EmbeddedMember, nodes []
 	return states
 }
 
-func listReportingNodes(states []memberState) (nodes []Node) {
+func listReportingNodes(states []memberState) (nodes []metadata.Node) {
 	for _, state := range states {
 		nodes = append(nodes, state.Node)
 	}

@@ -1,4 +1,4 @@
-package metadata
+package cluster
 
 import (
 	"context"
@@ -12,6 +12,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"golang.org/x/mod/semver"
+
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 const (
@@ -32,7 +34,7 @@ type externalBackend struct {
 }
 
 // ConnectExternal returns a Backend for a separately operated etcd cluster. files applies to https endpoints.
-func ConnectExternal(endpoints []string, files TLSFiles) (Backend, error) {
+func ConnectExternal(endpoints []string, files TLSFiles) (metadata.Backend, error) {
 	tlsConfig, err := files.toTLSInfo().ClientConfig()
 	if err != nil {
 		return nil, fmt.Errorf("load TLS files for external etcd: %w", err)
