@@ -40,6 +40,21 @@ func (c *Client) ReadSegments(ctx context.Context, epoch uint64, descriptor prot
 	})
 }
 
+// Credit allows the registry to send a range of segments.
+type Credit struct {
+	// Epoch is the site's lease epoch, or zero outside a site.
+	Epoch                      uint64
+	Descriptor                 protocol.Descriptor
+	FirstSegment, SegmentCount int
+	// Priority orders the credits of one Client. The lowest value is served first.
+	Priority uint64
+}
+
+// ReadCredit is ReadSegments for the range of credit.
+func (c *Client) ReadCredit(ctx context.Context, credit Credit, receive func(index int, data []byte) error) error {
+	return c.ReadSegments(ctx, credit.Epoch, credit.Descriptor, credit.FirstSegment, credit.SegmentCount, receive)
+}
+
 // segmentDownload is the progress of one ReadSegments call, which persists across its attempts.
 type segmentDownload struct {
 	descriptor      protocol.Descriptor

@@ -7,11 +7,11 @@ var (
 	// ExportMetadata responds with MetadataSnapshot frames, whose lists are to be concatenated.
 	ExportMetadata = NewRoute[Empty, Stream]("backup/metadata", ScopeAdmin)
 	// ExportObjects responds with an object stream. It leaves out objects that the registry does not hold.
-	ExportObjects = NewRoute[DigestList, Stream]("backup/objects", ScopeAdmin)
+	ExportObjects = NewRoute[DigestList, Stream]("backup/objects", ScopeAdmin).WithRequestLimit(MaxDigestListSize)
 	// ConfirmObjects returns those of the given objects that are not durable in live packs.
-	ConfirmObjects = NewRoute[DigestList, DigestList]("backup/confirm", ScopeAdmin)
+	ConfirmObjects = NewRoute[DigestList, DigestList]("backup/confirm", ScopeAdmin).WithRequestLimit(MaxDigestListSize)
 	// ApplyRestoreStep fails with CodeConflict unless the cluster is empty or has an unfinished restore.
-	ApplyRestoreStep = NewRoute[RestoreStep, Empty]("backup/restore", ScopeAdmin)
+	ApplyRestoreStep = NewRoute[RestoreStep, Empty]("backup/restore", ScopeAdmin).WithRequestLimit(MaxMessageSize)
 )
 
 // MetadataRecord is one encoded record.

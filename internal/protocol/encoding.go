@@ -47,11 +47,15 @@ func Unmarshal(data []byte, message any) error {
 
 // ReadMessage decodes all of input, which may hold at most MaxMessageSize bytes.
 func ReadMessage(input io.Reader, message any) error {
-	data, err := io.ReadAll(io.LimitReader(input, MaxMessageSize+1))
+	return readLimitedMessage(input, message, MaxMessageSize)
+}
+
+func readLimitedMessage(input io.Reader, message any, maxSize int) error {
+	data, err := io.ReadAll(io.LimitReader(input, int64(maxSize)+1))
 	if err != nil {
 		return err
 	}
-	if err := checkMessageSize(uint64(len(data))); err != nil {
+	if err := checkMessageSize(uint64(len(data)), maxSize); err != nil {
 		return err
 	}
 	return Unmarshal(data, message)
@@ -66,11 +70,16 @@ func WriteFrame(output io.Writer, message any) error {
 
 // ReadFrame reads a message that WriteFrame wrote. It returns io.EOF at the end of the stream.
 func ReadFrame(input *bufio.Reader, message any) error {
+	return ReadLimitedFrame(input, message, MaxMessageSize)
+}
+
+// ReadLimitedFrame is ReadFrame for a message of at most maxSize bytes, such as Route.MaxRequestSize.
+func ReadLimitedFrame(input *bufio.Reader, message any, maxSize int) error {
 	size, err := binary.ReadUvarint(input)
 	if err != nil {
 		return err
 	}
-	if err := checkMessageSize(size); err != nil {
+	if err := checkMessageSize(size, maxSize); err != nil {
 		return err
 	}
 	data, err := io.ReadAll(io.LimitReader(input, int64(size)))
@@ -83,9 +92,9 @@ func ReadFrame(input *bufio.Reader, message any) error {
 	return Unmarshal(data, message)
 }
 
-func checkMessageSize(size uint64) error {
-	if size > MaxMessageSize {
-		return Errorf(CodeInvalid, "message exceeds the limit of %d bytes", MaxMessageSize)
+func checkMessageSize(size uint64, maxSize int) error {
+	if size > uint64(maxSize) {
+		return Errorf(CodeInvalid, "message exceeds the limit of %d bytes", maxSize)
 	}
 	return nil
 }

@@ -14,7 +14,7 @@ var (
 	// GetListing also records the request, and postpones the expiry of the listing.
 	GetListing = NewRoute[GetListingRequest, GetListingResponse]("push/get-listing", ScopePush)
 	// PutListings adds or replaces listings.
-	PutListings = NewRoute[PutListingsRequest, Empty]("push/put-listings", ScopePush)
+	PutListings = NewRoute[PutListingsRequest, Empty]("push/put-listings", ScopePush).WithRequestLimit(MaxListingBytes + defaultMaxRequestSize)
 )
 
 // GetListingRequest names a listing.

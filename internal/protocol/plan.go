@@ -18,7 +18,7 @@ const (
 // is refused with CodeStaleEpoch; other callers leave it zero. GetDescriptor and ReadPart fail with
 // CodeNotFound once a plan has expired; the client then requests a new plan.
 var (
-	CreatePlan = NewRoute[PlanRequest, PlanResponse]("plan", ScopePull)
+	CreatePlan = NewRoute[PlanRequest, PlanResponse]("plan", ScopePull).WithRequestLimit(8 << 20)
 	// GetDescriptor blocks until the part is encoded and replicated.
 	GetDescriptor = NewRoute[DescriptorRequest, Signed[Descriptor]]("descriptor", ScopePull)
 	ReadPart      = NewRoute[PartRequest, Stream]("part", ScopePull)

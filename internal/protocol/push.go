@@ -5,6 +5,8 @@ import "github.com/wisp-registry/wisp/internal/object"
 const (
 	// MaxDigestCount is the limit on DigestList.Digests and CommitResponse.Missing.
 	MaxDigestCount = 1 << 16
+	// MaxDigestListSize is the limit on the encoding of MaxDigestCount digests.
+	MaxDigestListSize = 40 * MaxDigestCount
 	// MaxUploadWindow is the limit on the zstd window of an upload.
 	MaxUploadWindow = 8 << 20
 )
@@ -12,12 +14,12 @@ const (
 // Routes of a push. All are idempotent and keep no session, so each call may go to any node.
 var (
 	// FindMissing returns those of the given objects that a push must upload.
-	FindMissing = NewRoute[DigestList, DigestList]("push/missing", ScopePush)
+	FindMissing = NewRoute[DigestList, DigestList]("push/missing", ScopePush).WithRequestLimit(MaxDigestListSize)
 	// UploadObjects takes a zstd-compressed object stream. Once it succeeds, the objects are durable, but
 	// garbage collection may remove them until a version references them.
 	UploadObjects = NewRoute[Stream, Empty]("push/upload", ScopePush)
 	// CommitVersion atomically adds a version to a repository and moves a tag to it.
-	CommitVersion = NewRoute[CommitRequest, CommitResponse]("push/commit", ScopePush)
+	CommitVersion = NewRoute[CommitRequest, CommitResponse]("push/commit", ScopePush).WithRequestLimit(1 << 20)
 )
 
 // DigestList names objects.

@@ -15,11 +15,33 @@ const PathPrefix = "/wisp/v1/"
 type Route[Request, Response any] struct {
 	Path  string
 	Scope Scope
+	// MaxRequestSize limits the encoded request. A larger one is refused with CodeInvalid.
+	MaxRequestSize int
 }
 
-// NewRoute returns the route at PathPrefix + name.
+const (
+	defaultMaxRequestSize = 64 << 10
+	// maxPublicRequestSize limits what a caller without a token can make a node read.
+	maxPublicRequestSize = 8 << 10
+)
+
+// NewRoute returns the route at PathPrefix + name. Its request limit is small, unless only nodes can call it.
 func NewRoute[Request, Response any](name string, scope Scope) Route[Request, Response] {
-	return Route[Request, Response]{Path: PathPrefix + name, Scope: scope}
+	route := Route[Request, Response]{Path: PathPrefix + name, Scope: scope, MaxRequestSize: defaultMaxRequestSize}
+	switch scope {
+	case ScopePublic:
+		return route.WithRequestLimit(maxPublicRequestSize)
+	case ScopeNode:
+		return route.WithRequestLimit(MaxMessageSize)
+	default:
+		return route
+	}
+}
+
+// WithRequestLimit returns r with another MaxRequestSize.
+func (r Route[Request, Response]) WithRequestLimit(maxRequestSize int) Route[Request, Response] {
+	r.MaxRequestSize = maxRequestSize
+	return r
 }
 
 // Empty is the message of a route without parameters or without a result.
@@ -50,7 +72,10 @@ func (r Route[Request, Response]) NewHandler(handle func(context.Context, Reques
 func (r Route[Request, Response]) NewStreamHandler(handle func(context.Context, Request, *ResponseStream) error) http.Handler {
 	return NewRawHandler(func(ctx context.Context, input io.Reader, output *ResponseStream) error {
 		var request Request
-		if err := ReadMessage(input, &request); err != nil {
+		if _, isEmpty := any(request).(Empty); isEmpty {
+			return handle(ctx, request, output) // An unfinished body must not hold a handler.
+		}
+		if err := readLimitedMessage(input, &request, r.MaxRequestSize); err != nil {
 			return err
 		}
 		return handle(ctx, request, output)

@@ -22,7 +22,7 @@ const (
 )
 
 var (
-	findObjectsRoute = protocol.NewRoute[[]object.Digest, protocol.IndexSet]("peer/find-objects", "")
+	findObjectsRoute = protocol.NewRoute[[]object.Digest, protocol.IndexSet]("peer/find-objects", "").WithRequestLimit(40 * findBatchCount)
 	readObjectsRoute = protocol.NewRoute[[]object.Digest, protocol.Stream]("peer/read-objects", "")
 )
 

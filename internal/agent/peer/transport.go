@@ -12,13 +12,12 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 const (
 	connectTimeout        = 5 * time.Second
 	idleConnectionTimeout = 30 * time.Second
-	// writeTimeout ends a response whose receiver reads nothing. It allows for a receiver's slow disk.
-	writeTimeout = time.Minute
 )
 
 // Caller is the authenticated sender of a request.
@@ -123,17 +122,5 @@ func (m *Mesh) serveRequest(writer http.ResponseWriter, request *http.Request) {
 	defer cancel(nil)
 	go m.cancelWhenRefused(ctx, cancel, leaf)
 	caller := Caller{leaf.Subject.CommonName, netip.MustParseAddrPort(request.RemoteAddr).Addr()}
-	m.routes.ServeHTTP(deadlineWriter{writer}, request.WithContext(context.WithValue(ctx, callerKey{}, caller)))
+	transport.RequireProgress(m.routes).ServeHTTP(writer, request.WithContext(context.WithValue(ctx, callerKey{}, caller)))
 }
-
-// deadlineWriter applies writeTimeout to each write.
-type deadlineWriter struct{ http.ResponseWriter }
-
-func (w deadlineWriter) Write(data []byte) (int, error) {
-	if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
-		return 0, err
-	}
-	return w.ResponseWriter.Write(data)
-}
-
-func (w deadlineWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

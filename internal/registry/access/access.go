@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 // Principal is an authenticated caller.
@@ -54,6 +55,9 @@ func Register[Request, Response any](router *Router, route protocol.Route[Reques
 
 // Handle serves an http.ServeMux pattern to callers whose scope includes the given one.
 func (r *Router) Handle(pattern string, scope protocol.Scope, handler http.Handler) {
+	if pattern != "/" && scope != protocol.ScopeNode { // A node's stream is as slow as the client that feeds it.
+		handler = transport.RequireProgress(handler)
+	}
 	r.mux.Handle(pattern, measureRequests(pattern, func(writer http.ResponseWriter, request *http.Request) {
 		principal, err := r.Authorize(request, scope)
 		if protocol.HasCode(err, protocol.CodeUnauthenticated) {

@@ -3,18 +3,13 @@ package server
 import (
 	"context"
 	"net"
-	"net/http"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/credentials"
 )
 
-const (
-	maxRobotAddressLength = 300
-	// maxRenewalRequestSize limits what a caller without a token can make a node read.
-	maxRenewalRequestSize = 8 << 10
-)
+const maxRobotAddressLength = 300
 
 // registerRoutes serves tags, versions, tokens, enrollment and the cluster status.
 func (n *Node) registerRoutes(router *access.Router) {
@@ -38,7 +33,7 @@ func (n *Node) registerRoutes(router *access.Router) {
 		return store.ListTokens(ctx)
 	})
 	access.Register(router, protocol.GetTrust, n.getTrust)
-	router.Handle(protocol.RenewIdentity.Pattern(), protocol.RenewIdentity.Scope, http.MaxBytesHandler(protocol.RenewIdentity.NewHandler(n.renewIdentity), maxRenewalRequestSize))
+	access.Register(router, protocol.RenewIdentity, n.renewIdentity)
 	access.Register(router, protocol.RevokeRobot, store.RevokeRobot)
 	access.Register(router, protocol.AddNode, withEmptyResponse(n.addNode))
 	access.Register(router, protocol.DrainNode, withEmptyResponse(n.drainNode))
