@@ -40,6 +40,8 @@ const leaderRetryTimeout = 8 * time.Second
 type Config struct {
 	DataDirectory string
 	Registry      client.Config
+	// TokenError is the reason why Registry has no token, or nil. An enrolled robot needs none.
+	TokenError error
 	// Name is the requested robot name. Empty selects the enrolled name, or else the host name.
 	Name          string
 	ListenAddress string
@@ -118,19 +120,20 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 }
 
 func (r *robot) joinSite(config Config, enrolled *identity, objects *updater.Objects) error {
-	r.enrollment, config.Registry.Token, config.Registry.RetryTimeout = enrolled.Enrollment, enrolled.Enrollment.Token, leaderRetryTimeout
+	r.enrollment, config.Registry.RetryTimeout = enrolled.Enrollment, leaderRetryTimeout
 	roots, err := transport.ParseAuthorities(r.enrollment.Trust.Authorities)
 	if err != nil {
 		return err
 	}
 	r.trustStore = newTrustStore(config, enrolled)
-	if r.registry, err = client.New(r.trustStore.config.Registry); err != nil {
+	config.Registry.Token, config.Registry.GetRoots = r.enrollment.Token, r.trustStore.config.Registry.GetRoots
+	if r.registry, err = client.New(config.Registry); err != nil {
 		return err
 	}
 	r.mesh, err = peer.Listen(peer.Config{
 		ListenAddress: config.ListenAddress, Certificate: enrolled.buildCertificate(), Roots: roots, StaticPeers: config.Peers,
 		AddressFile: filepath.Join(getStateDirectory(config.DataDirectory), peerAddressFile), Logger: config.Logger,
-		Objects: objects, HasObject: objects.HasObject, ReportCorrupt: objects.ReportCorrupt,
+		Objects: objects, HasObject: objects.HasObject, ReportCorrupt: objects.ReportCorrupt, HandleNamesake: r.trustStore.handleNamesake,
 	})
 	if err == nil {
 		r.trustStore.mesh = r.mesh
@@ -145,11 +148,11 @@ func (r *robot) runTask(ctx context.Context, task func(context.Context) error) e
 	defer r.registry.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
-	var meshErr, transferErr error
+	var meshErr, transferErr, identityErr error
 	if r.mesh != nil {
 		group.Go(func() { defer cancel(); meshErr = r.mesh.Run(ctx) })
 		group.Go(func() { r.trustStore.followPeers(ctx) })
-		group.Go(func() { r.trustStore.renewWhenNeeded(ctx) })
+		group.Go(func() { defer cancel(); identityErr = r.trustStore.maintainIdentity(ctx) })
 	}
 	group.Go(func() { defer cancel(); transferErr = r.transfers.Run(ctx) })
 	group.Go(func() { r.coordinator.Run(ctx) })
@@ -157,5 +160,5 @@ func (r *robot) runTask(ctx context.Context, task func(context.Context) error) e
 	err := task(ctx)
 	cancel()
 	group.Wait()
-	return errors.Join(err, meshErr, transferErr)
+	return errors.Join(err, meshErr, transferErr, identityErr)
 }

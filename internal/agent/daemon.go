@@ -38,6 +38,9 @@ type daemon struct {
 // Run runs the agent of config.DataDirectory until ctx ends. An enrolled agent needs no registry to start.
 func Run(ctx context.Context, config Config) error {
 	err := runDaemon(ctx, config)
+	for errors.Is(err, errIdentityChanged) {
+		err = runDaemon(ctx, config)
+	}
 	if ctx.Err() != nil {
 		return nil //nolint:nilerr // Cancellation is how an agent is stopped.
 	}

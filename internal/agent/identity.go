@@ -1,8 +1,6 @@
 package agent
 
 import (
-	"cmp"
-	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -10,21 +8,22 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
-	"net/netip"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
-	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
-const identityFormatVersion = 1
+const (
+	identityFormatVersion = 1
+	// identityCopySuffix names the second copy of the identity file, which replaces a damaged one.
+	identityCopySuffix = ".copy"
+)
 
 // identity is the content of the identity file.
 type identity struct {
@@ -36,40 +35,65 @@ type identity struct {
 	SettingsDigest object.Digest `cbor:"4,keyasint"`
 	// RevokedKeys is the union of all revocation lists that the robot has verified.
 	RevokedKeys []object.Digest `cbor:"5,keyasint,omitempty"`
+	// Installation is where the file was last used.
+	Installation installation `cbor:"6,keyasint,omitzero"`
+	// NextKeySeed is set while another robot has KeySeed too. It is the key of the next enrollment.
+	NextKeySeed []byte `cbor:"7,keyasint,omitempty"`
+	// ConfirmedFloor is the latest protocol.Renewal.CounterFloor.
+	ConfirmedFloor uint64 `cbor:"8,keyasint,omitempty"`
+	// EarlierRevocations are the last lists from before restores, until the registry has received them.
+	EarlierRevocations []protocol.Signed[protocol.RevocationList] `cbor:"9,keyasint,omitempty"`
 }
 
 func getIdentityPath(dataDirectory string) string {
 	return filepath.Join(getStateDirectory(dataDirectory), identityFile)
 }
 
+func generateKeySeed() []byte {
+	seed := make([]byte, ed25519.SeedSize)
+	rand.Read(seed)
+	return seed
+}
+
+func (i *identity) getKey() ed25519.PrivateKey { return ed25519.NewKeyFromSeed(i.KeySeed) }
+
 func (i *identity) isRevoked(key object.Digest) bool { return slices.Contains(i.RevokedKeys, key) }
 
 func (i *identity) isEnrolled() bool { return i.Enrollment.Robot != "" }
 
+func (i *identity) isDuplicate() bool { return len(i.NextKeySeed) > 0 }
+
 func (i *identity) buildCertificate() tls.Certificate {
-	return tls.Certificate{Certificate: [][]byte{i.Enrollment.Certificate}, PrivateKey: ed25519.NewKeyFromSeed(i.KeySeed)}
+	return tls.Certificate{Certificate: [][]byte{i.Enrollment.Certificate}, PrivateKey: i.getKey()}
 }
 
-// loadIdentity creates the key on first use, and persists it before it is enrolled, so an interrupted
-// enrollment is repeated with the same key.
-func loadIdentity(path string) (*identity, error) {
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		created := &identity{FormatVersion: identityFormatVersion, KeySeed: make([]byte, ed25519.SeedSize)}
-		rand.Read(created.KeySeed)
-		return created, created.writeFile(path)
+// loadIdentity returns the stored identity, or a new one if it is absent or both of its copies are damaged.
+// isStored is false if the result differs from the file.
+func loadIdentity(path string, logger *slog.Logger) (loaded *identity, isStored bool, err error) {
+	loaded, err = readIdentity(path)
+	if err == nil || errors.Is(err, wire.ErrUnsupportedVersion) {
+		return loaded, true, err
 	}
-	if err != nil {
-		return nil, err
+
+	if !errors.Is(err, fs.ErrNotExist) {
+		if loaded, copyErr := readIdentity(path + identityCopySuffix); copyErr == nil {
+			logger.Warn("using the second copy of the robot's identity", "error", err)
+			return loaded, false, nil
+		}
+		if !errors.Is(err, durable.ErrDamaged) {
+			return nil, false, err
+		}
+		logger.Warn("enrolling again, because the robot's identity is damaged", "error", err)
 	}
-	loaded, err := decodeIdentity(data)
-	if errors.Is(err, wire.ErrUnsupportedVersion) {
-		return nil, fmt.Errorf("read %s: %w", path, err)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read %s (delete it to enroll again): %w", path, err)
-	}
-	return loaded, nil
+	return &identity{FormatVersion: identityFormatVersion, KeySeed: generateKeySeed()}, false, nil
+}
+
+func readIdentity(path string) (loaded *identity, err error) {
+	err = durable.ReadChecksummed(path, func(content []byte) (err error) {
+		loaded, err = decodeIdentity(content)
+		return err
+	})
+	return loaded, err
 }
 
 func decodeIdentity(data []byte) (*identity, error) {
@@ -78,89 +102,31 @@ func decodeIdentity(data []byte) (*identity, error) {
 	if err := wire.CheckFormatVersion(identityFormatVersion, decoded.FormatVersion, err); err != nil {
 		return nil, err
 	}
-	if len(decoded.KeySeed) != ed25519.SeedSize {
-		return nil, fmt.Errorf("expected key size %d, actual key size %d", ed25519.SeedSize, len(decoded.KeySeed))
+	if len(decoded.KeySeed) != ed25519.SeedSize || decoded.isDuplicate() && len(decoded.NextKeySeed) != ed25519.SeedSize {
+		return nil, fmt.Errorf("expected key size %d, actual key sizes %d and %d", ed25519.SeedSize, len(decoded.KeySeed), len(decoded.NextKeySeed))
+	}
+
+	// A file of release 1 has no checksum.
+	if decoded.isEnrolled() {
+		leaf, err := x509.ParseCertificate(decoded.Enrollment.Certificate)
+		if err != nil || !slices.Equal(leaf.RawSubjectPublicKeyInfo, protocol.EncodeRobotKey(decoded.getKey())) {
+			return nil, errors.New("the certificate does not match the key")
+		}
 	}
 	return &decoded, nil
 }
 
+// writeFile replaces both copies. After a crash the second may be outdated, but never holds an earlier key.
 func (i *identity) writeFile(path string) error {
-	return durable.WriteFile(path, protocol.Marshal(i), 0o600)
-}
-
-// establishIdentity returns an enrolled identity. It contacts the registry only at the first start and after
-// a change of the token or name. The error has CodeForbidden if the token is not a site token.
-func establishIdentity(ctx context.Context, config Config) (*identity, error) {
-	path := getIdentityPath(config.DataDirectory)
-	current, err := loadIdentity(path)
-	if err != nil {
-		return nil, err
-	}
-	settingsDigest := object.ComputeDigest(protocol.Marshal([]string{config.Registry.Token, config.Name}))
-	if current.SettingsDigest == settingsDigest {
-		return current, nil
-	}
-	enrollment, err := current.requestEnrollment(ctx, config)
-	if protocol.IsRetryable(err) && current.isEnrolled() {
-		config.Logger.Warn("the token or name has changed, but the previous enrollment applies until the next start", "error", err)
-		return current, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	if expected, actual := current.Enrollment.Trust.ClusterID, enrollment.Trust.ClusterID; current.isEnrolled() && expected != actual {
-		return nil, fmt.Errorf("data directory %s belongs to registry cluster %s, not to cluster %s", config.DataDirectory, expected, actual)
-	}
-	current.Enrollment, current.SettingsDigest = enrollment, settingsDigest
-	current.applyUpdate(enrollment.Update, true)
-	return current, current.writeFile(path)
-}
-
-func (i *identity) requestEnrollment(ctx context.Context, config Config) (protocol.Enrollment, error) {
-	publicKey, err := x509.MarshalPKIXPublicKey(ed25519.NewKeyFromSeed(i.KeySeed).Public())
-	if err != nil {
-		return protocol.Enrollment{}, err
-	}
-	request := protocol.EnrollRequest{Robot: cmp.Or(config.Name, i.Enrollment.Robot, getDefaultName()), PublicKey: publicKey}
-	if address, err := netip.ParseAddrPort(config.ListenAddress); err == nil && address.Port() != 0 && !address.Addr().IsUnspecified() {
-		request.Address = address.String()
-	}
-	request.StoreLocation = computeStoreLocation(config)
-	request.TokenSeed = object.ComputeDigest(append([]byte("wisp.token-seed.v1"), i.KeySeed...))
-	config.Registry.Roots = i.selectRegistryRoots(config.Registry.Roots)
-	registry, err := client.New(config.Registry)
-	if err != nil {
-		return protocol.Enrollment{}, err
-	}
-	defer registry.Close()
-	return client.Call(ctx, registry, protocol.Enroll, request)
-}
-
-// computeStoreLocation returns protocol.EnrollRequest.StoreLocation, or zero if it is unknown. Cloned system images
-// share host names and machine IDs, so it uses the globally unique MAC addresses or, without any, the boot ID.
-func computeStoreLocation(config Config) object.Digest {
-	directory, pathError := filepath.Abs(config.DataDirectory)
-	interfaces, listError := net.Interfaces()
-	bootID, readError := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	if cmp.Or(pathError, listError, readError) != nil {
-		return object.Digest{}
-	}
-	const macSize, locallyAdministeredBit = 6, 2
-	var addresses []string
-	for _, adapter := range interfaces {
-		if address := adapter.HardwareAddr; len(address) == macSize && address[0]&locallyAdministeredBit == 0 {
-			addresses = append(addresses, address.String())
+	copyPath, content := path+identityCopySuffix, protocol.Marshal(i)
+	if previous, err := readIdentity(copyPath); err == nil && !slices.Equal(previous.KeySeed, i.KeySeed) {
+		if err := os.Remove(copyPath); err != nil {
+			return err
 		}
 	}
-	slices.Sort(addresses)
-	machine := cmp.Or(strings.Join(addresses, ","), string(bootID))
-	return object.ComputeDigest(protocol.Marshal([]string{machine, getDefaultName(), config.Name, directory}))
-}
 
-// getDefaultName returns the host name. The registry appends a suffix to a name that another robot holds.
-func getDefaultName() string {
-	if name, err := os.Hostname(); err == nil && protocol.ValidateName("robot", name) == nil {
-		return name
+	if err := durable.WriteChecksummed(path, content, 0o600); err != nil {
+		return err
 	}
-	return "robot"
+	return durable.WriteChecksummed(copyPath, content, 0o600)
 }

@@ -2,6 +2,9 @@ package agent
 
 import (
 	"crypto/ed25519"
+	"log/slog"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,4 +20,48 @@ func FuzzDecodeIdentity(f *testing.F) {
 			require.NotPanics(t, func() { decoded.buildCertificate() })
 		}
 	})
+}
+
+func TestIdentityIsADuplicateOnlyOnAnotherMachine(t *testing.T) {
+	t.Parallel()
+	robot := identity{Enrollment: protocol.Enrollment{Robot: "robot"}}
+	directory := t.TempDir()
+	for _, addresses := range [][]string{{"ethernet"}, {"ethernet", "wifi"}, nil, {"wifi"}, {"ethernet"}} {
+		robot.updateInstallation(installation{directory, addresses})
+		require.False(t, robot.isDuplicate(), addresses)
+	}
+
+	robot.updateInstallation(installation{t.TempDir(), []string{"wifi"}})
+	require.False(t, robot.isDuplicate(), "the data directory has moved")
+
+	robot.updateInstallation(installation{directory, []string{"second machine"}})
+	require.True(t, robot.isDuplicate())
+	secondKey := robot.NextKeySeed
+	robot.updateInstallation(installation{directory, []string{"third machine"}})
+	require.NotEqual(t, secondKey, robot.NextKeySeed, "a copy of a copy needs a third key")
+}
+
+func TestDamagedIdentityIsReplaced(t *testing.T) {
+	t.Parallel()
+	config := Config{DataDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
+	path := getIdentityPath(config.DataDirectory)
+	require.NoError(t, os.Mkdir(filepath.Dir(path), 0o700))
+	original, err := openIdentity(config)
+	require.NoError(t, err)
+	damageAndOpen := func(paths ...string) []byte {
+		for _, path := range paths {
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			content[len(content)/2] ^= 1
+			require.NoError(t, os.WriteFile(path, content, 0o600))
+		}
+		opened, err := openIdentity(config)
+		require.NoError(t, err)
+		return opened.KeySeed
+	}
+
+	for range 2 {
+		require.Equal(t, original.KeySeed, damageAndOpen(path))
+	}
+	require.NotEqual(t, original.KeySeed, damageAndOpen(path, path+identityCopySuffix))
 }

@@ -2,35 +2,25 @@ package agent
 
 import (
 	"context"
-	"crypto/ed25519"
 	"crypto/x509"
-	"encoding/pem"
-	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/cenkalti/backoff/v5"
-
 	"github.com/wisp-registry/wisp/internal/agent/peer"
-	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 const (
 	// trustTopic carries a protocol.TrustUpdate. Its name includes the format version.
 	trustTopic         = "trust/v1"
 	trustRetryInterval = 5 * time.Second
-	// maxRenewalInterval limits the uplink traffic of a robot whose renewal keeps failing.
-	maxRenewalInterval = time.Hour
 )
 
 // trustStore applies key rotations and revocations to an enrolled robot's identity, relays them to its peers,
-// and renews its certificate. It implements coordinator.TrustStore and is safe for concurrent use.
+// and keeps its enrollment valid. It implements coordinator.TrustStore and is safe for concurrent use.
 type trustStore struct {
 	config Config
 	// mesh is set before any update is applied.
@@ -40,9 +30,15 @@ type trustStore struct {
 	writeLock sync.Mutex
 	changed   notify.Signal
 
-	isTokenUnknown atomic.Bool
+	// isReplaced, under writeLock, reports that the identity file holds a later enrollment than current.
+	isReplaced bool
+	// isUnconfirmed reports that the registry may not know the enrollment.
+	isUnconfirmed atomic.Bool
+	// isSiteTokenRefused reports that the configured token cannot enroll this robot.
+	isSiteTokenRefused atomic.Bool
 }
 
+// newTrustStore takes a config with the site token.
 func newTrustStore(config Config, enrolled *identity) *trustStore {
 	k := &trustStore{config: config}
 	k.current.Store(enrolled)
@@ -71,17 +67,18 @@ func (k *trustStore) GetUpdate() protocol.TrustUpdate { return k.current.Load().
 
 func (k *trustStore) Changed() <-chan struct{} { return k.changed.Wait() }
 
-func (k *trustStore) ReportUnknownToken() {
-	k.isTokenUnknown.Store(true)
-	k.changed.Broadcast()
-}
-
 func (k *trustStore) ApplyUpdate(update protocol.TrustUpdate) error {
 	return k.modifyIdentity(func(next *identity) { next.applyUpdate(update, true) })
 }
 
-// applyUpdate does not modify the slices of i. A list that revokes no further robot replaces the relayed one
-// only if it is from the registry, so that robots do not pass lists back and forth.
+// getRevocationList returns the list that the robot relays, which was verified before it was stored.
+func (i *identity) getRevocationList() protocol.RevocationList {
+	list, _ := i.Enrollment.Update.Revocations.DecodeUnverified() // It fails only without a list.
+	return list
+}
+
+// applyUpdate does not modify the slices of i. A list replaces the relayed one only if it is newer or from the
+// registry, so that robots do not pass lists back and forth.
 func (i *identity) applyUpdate(update protocol.TrustUpdate, isFromRegistry bool) {
 	enrollment := &i.Enrollment
 	previousNumber := enrollment.Trust.Number
@@ -92,9 +89,15 @@ func (i *identity) applyUpdate(update protocol.TrustUpdate, isFromRegistry bool)
 	if err != nil || list.Site != enrollment.Site {
 		return
 	}
-	added := slices.DeleteFunc(list.Keys, i.isRevoked)
-	if len(added) > 0 || isFromRegistry {
-		i.RevokedKeys, enrollment.Update.Revocations = slices.Concat(i.RevokedKeys, added), update.Revocations
+
+	i.RevokedKeys = slices.Concat(i.RevokedKeys, slices.DeleteFunc(list.Keys, i.isRevoked))
+	relayed := i.getRevocationList()
+	if list.CounterFloor > relayed.CounterFloor && !enrollment.Update.Revocations.IsZero() {
+		earlier := append(slices.Clone(i.EarlierRevocations), enrollment.Update.Revocations)
+		i.EarlierRevocations = earlier[:min(len(earlier), protocol.MaxRevocationListCount-1)]
+	}
+	if list.IsNewerThan(relayed) || isFromRegistry {
+		enrollment.Update.Revocations = update.Revocations
 	}
 }
 
@@ -105,7 +108,7 @@ func (k *trustStore) modifyIdentity(modify func(*identity)) error {
 	defer k.writeLock.Unlock()
 	previous := k.current.Load()
 	next := *previous
-	if modify(&next); slices.Equal(protocol.Marshal(next), protocol.Marshal(previous)) {
+	if modify(&next); k.isReplaced || slices.Equal(protocol.Marshal(next), protocol.Marshal(previous)) {
 		return nil
 	}
 	err := next.writeFile(getIdentityPath(k.config.DataDirectory))
@@ -145,47 +148,4 @@ func (k *trustStore) followPeers(ctx context.Context) {
 		case <-retry:
 		}
 	}
-}
-
-// renewWhenNeeded contacts the registry after a rotation of the robot CA, and when the registry does not know
-// the robot's token. It returns when ctx ends.
-func (k *trustStore) renewWhenNeeded(ctx context.Context) {
-	delays := backoff.NewExponentialBackOff()
-	delays.MaxInterval = maxRenewalInterval
-	isNeeded := func() bool { return k.isTokenUnknown.Swap(false) || !k.current.Load().hasNewestCertificate() }
-	for k.changed.WaitUntil(ctx, isNeeded) == nil {
-		if err := k.renewIdentity(ctx); err == nil && k.current.Load().hasNewestCertificate() {
-			delays.Reset()
-		} else if err != nil && !errors.Is(err, context.Canceled) {
-			k.config.Logger.Warn("renew the robot's identity", "error", err)
-		}
-		if notify.Sleep(ctx, delays.NextBackOff()) != nil {
-			return
-		}
-	}
-}
-
-func (i *identity) hasNewestCertificate() bool {
-	var newestAuthority []byte
-	for block, remainder := pem.Decode(i.Enrollment.Trust.Authorities); block != nil; block, remainder = pem.Decode(remainder) {
-		newestAuthority = pem.EncodeToMemory(block)
-	}
-	chain, err := x509.ParseCertificates(i.Enrollment.Certificate)
-	return err == nil && transport.VerifyChain(chain, newCertificatePool(newestAuthority)) == nil
-}
-
-func (k *trustStore) renewIdentity(ctx context.Context) error {
-	registry, err := client.New(k.config.Registry)
-	if err != nil {
-		return err
-	}
-	defer registry.Close()
-	current := k.current.Load()
-	signer := protocol.Signer{ClusterID: current.Enrollment.Trust.ClusterID, Key: ed25519.NewKeyFromSeed(current.KeySeed)}
-	request := protocol.RenewalRequest{Certificate: current.Enrollment.Certificate, TokenHash: protocol.HashToken(current.Enrollment.Token)}
-	renewal, err := client.Call(ctx, registry, protocol.RenewIdentity, protocol.Sign(signer, request))
-	if err != nil {
-		return fmt.Errorf("request a certificate: %w", err)
-	}
-	return k.modifyIdentity(func(next *identity) { next.Enrollment.Certificate = renewal.Certificate })
 }

@@ -73,8 +73,9 @@ func addRobotFlags(command *cobra.Command, listenAddress string, logLevel slog.L
 			return config, err
 		}
 		if config.DataDirectory, err = getDataDirectory(command); err == nil {
-			config.Registry, err = loadClientConfig(command)
+			config.Registry, err = loadRegistryConfig(command)
 		}
+		config.Registry.Token, config.TokenError = loadToken(command)
 		return config, err
 	}
 }

@@ -53,15 +53,20 @@ func getDataDirectory(command *cobra.Command) (string, error) {
 
 // loadClientConfig reads --registry, --token-file and --ca-file.
 func loadClientConfig(command *cobra.Command) (client.Config, error) {
+	config, err := loadRegistryConfig(command)
+	if err == nil {
+		config.Token, err = loadToken(command)
+	}
+	return config, err
+}
+
+// loadRegistryConfig reads --registry and --ca-file.
+func loadRegistryConfig(command *cobra.Command) (client.Config, error) {
 	endpoints := strings.Fields(strings.ReplaceAll(getSetting(command, "registry"), ",", " "))
 	if len(endpoints) == 0 {
 		return client.Config{}, errors.New("no registry: set --registry or WISP_REGISTRY")
 	}
-	token, err := loadToken(command)
-	if err != nil {
-		return client.Config{}, err
-	}
-	config := client.Config{Endpoints: endpoints, Token: token}
+	config := client.Config{Endpoints: endpoints}
 	if path := getSetting(command, "ca-file"); path != "" {
 		content, err := readTextFile(path)
 		if err == nil {

@@ -33,6 +33,12 @@ func GenerateToken() string { return TokenPrefix + rand.Text() }
 // HashToken returns the form in which the registry stores token.
 func HashToken(token string) object.Digest { return object.ComputeDigest([]byte(token)) }
 
+// TokenIDLength is the number of hexadecimal digits of a TokenInfo.ID.
+const TokenIDLength = 16
+
+// ComputeTokenID returns the TokenInfo.ID of the token with the given hash.
+func ComputeTokenID(hash object.Digest) string { return hash.Hex()[:TokenIDLength] }
+
 // SetTagRequest atomically points Target at the version that Source names, in any repository.
 type SetTagRequest struct {
 	RequestID string    `cbor:"1,keyasint"`

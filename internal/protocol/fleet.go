@@ -9,6 +9,9 @@ import (
 // GetFleetStatus returns what site leaders last reported.
 var GetFleetStatus = NewRoute[Empty, FleetStatus]("fleet/status", ScopeFleet)
 
+// MaxRobotImageCount limits the tags that a robot follows, and the images that a report lists for it.
+const MaxRobotImageCount = 64
+
 // ImageStatus is one ready image of a robot.
 type ImageStatus struct {
 	Reference Reference     `cbor:"1,keyasint" json:"reference"`
@@ -20,6 +23,8 @@ type ImageStatus struct {
 	HealthFailure string `cbor:"5,keyasint,omitempty" json:"health_failure,omitempty"`
 	// IsHealthCheckPending is set until the health check of Digest has a result, unless Digest awaits manual activation.
 	IsHealthCheckPending bool `cbor:"6,keyasint,omitempty" json:"is_health_check_pending,omitempty"`
+	// IsUpdateLocked reports that an application holds the update lock, so the active image cannot change.
+	IsUpdateLocked bool `cbor:"7,keyasint,omitempty" json:"is_update_locked,omitempty"`
 }
 
 // IsHealthyAt reports whether the image is version, and has neither failed a health check nor awaits one.

@@ -1,6 +1,12 @@
 package protocol
 
-import "github.com/wisp-registry/wisp/internal/object"
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/binary"
+
+	"github.com/wisp-registry/wisp/internal/object"
+)
 
 // Scope is a token's authority, or the authority that a route requires.
 type Scope string
@@ -37,7 +43,7 @@ func (s Scope) Includes(required Scope) bool {
 
 // Routes that establish a robot's identity and trust.
 var (
-	// Enroll takes a site token. Repeating it with the same public key is safe.
+	// Enroll takes a site token. A key has one enrollment, so a request with another name or site replaces the last.
 	Enroll   = NewRoute[EnrollRequest, Enrollment]("enroll", ScopeSite)
 	GetTrust = NewRoute[Empty, Trust]("trust", ScopePull)
 )
@@ -45,7 +51,7 @@ var (
 // EnrollRequest registers a robot at the site of the caller's token.
 type EnrollRequest struct {
 	Robot string `cbor:"1,keyasint"`
-	// PublicKey is in PKIX DER form.
+	// PublicKey is an Ed25519 key in PKIX DER form.
 	PublicKey []byte `cbor:"2,keyasint"`
 	// Address is the host:port at which peers reach the robot.
 	Address string `cbor:"3,keyasint,omitempty"`
@@ -53,6 +59,55 @@ type EnrollRequest struct {
 	TokenSeed object.Digest `cbor:"4,keyasint,omitzero"`
 	// StoreLocation identifies the machine and the data directory, and outlives the directory's content.
 	StoreLocation object.Digest `cbor:"5,keyasint,omitzero"`
+	// IsNewStore reports that the data directory has never been enrolled, so that the store of another robot with
+	// the same StoreLocation no longer exists.
+	IsNewStore bool `cbor:"6,keyasint,omitempty"`
+	// FollowedTags count the robot in rollouts until its first status report.
+	FollowedTags []Reference `cbor:"7,keyasint,omitempty"`
+	// Signature proves that the sender holds the private key. Sign sets it.
+	Signature []byte `cbor:"8,keyasint,omitempty"`
+}
+
+// Sign returns r with the public key of key, and with a signature that is valid only together with siteToken.
+func (r EnrollRequest) Sign(key ed25519.PrivateKey, siteToken string) EnrollRequest {
+	r.PublicKey = EncodeRobotKey(key)
+	r.Signature = ed25519.Sign(key, r.buildMessage(ComputeTokenID(HashToken(siteToken))))
+	return r
+}
+
+// Verify returns the public key of r if its holder signed r for the site token with the ID siteTokenID.
+func (r EnrollRequest) Verify(siteTokenID string) (ed25519.PublicKey, error) {
+	parsed, _ := x509.ParsePKIXPublicKey(r.PublicKey) // On failure, parsed is nil.
+	key, isEd25519 := parsed.(ed25519.PublicKey)
+	switch {
+	case !isEd25519:
+		return nil, Errorf(CodeInvalid, "invalid robot public key: expected Ed25519 in PKIX DER form")
+	case len(r.Signature) == 0:
+		return nil, Errorf(CodeInvalid, "the enrollment request has no signature: upgrade the agent to the registry's release")
+	case !ed25519.Verify(key, r.buildMessage(siteTokenID), r.Signature):
+		return nil, Errorf(CodeInvalid, "the enrollment request is not signed with its key for token %s", siteTokenID)
+	}
+	return key, nil
+}
+
+// buildMessage lists its fields, so that a release that knows more fields verifies the same bytes.
+func (r EnrollRequest) buildMessage(siteTokenID string) []byte {
+	return Marshal([]any{"wisp.enrollment.v1", siteTokenID, r.Robot, r.PublicKey, r.TokenSeed})
+}
+
+// EncodeRobotKey returns the public key of key in PKIX DER form.
+func EncodeRobotKey(key ed25519.PrivateKey) []byte {
+	encoded, _ := x509.MarshalPKIXPublicKey(key.Public()) // It fails only for an unsupported type of key.
+	return encoded
+}
+
+// KeyID abbreviates a robot's public key in status reports. It is zero in the reports of release 1.
+type KeyID uint32
+
+// ComputeKeyID returns the nonzero ID of a public key in PKIX DER form.
+func ComputeKeyID(publicKey []byte) KeyID {
+	digest := object.ComputeDigest(publicKey)
+	return max(1, KeyID(binary.BigEndian.Uint32(digest[:])))
 }
 
 // Enrollment is a robot's identity.
@@ -68,6 +123,6 @@ type Enrollment struct {
 	PeerAddresses []string `cbor:"6,keyasint,omitempty"`
 	// Update has the chain that leads to Trust, and the site's revoked robots.
 	Update TrustUpdate `cbor:"7,keyasint,omitzero"`
-	// FormerNames are the site's other enrollments with the same StoreLocation. Their stores no longer exist.
+	// FormerNames are the other names at this site whose enrollments this one has replaced.
 	FormerNames []string `cbor:"8,keyasint,omitempty"`
 }

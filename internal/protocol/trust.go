@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"slices"
 
@@ -8,11 +9,13 @@ import (
 )
 
 var (
-	// RenewIdentity gives an enrolled robot a certificate from the newest robot CA. After a restore, it also
-	// registers a robot that the backup lacks. The robot's key authenticates it, and the response holds no secret.
-	RenewIdentity = NewRoute[Signed[RenewalRequest], Renewal]("identity/renew", ScopePublic)
+	// RenewIdentity gives an enrolled robot a certificate from the newest robot CA. It also registers a robot that
+	// was removed, or that a restored backup lacks. The robot's key authenticates it, and the response holds no secret.
+	RenewIdentity = NewRoute[Signed[RenewalRequest], Renewal]("identity/renew", ScopePublic).WithRequestLimit(64 << 10)
 	// RevokeRobot revokes a robot, and the site tokens of its site, because its disk holds one. It returns them all.
-	RevokeRobot = NewRoute[RevokeRobotRequest, []TokenInfo]("robots/revoke", ScopeAdmin)
+	RevokeRobot = NewRoute[RobotRequest, []TokenInfo]("robots/revoke", ScopeAdmin)
+	// RemoveRobot excludes a robot from fleet status and rollouts until it returns. Repeating it is safe.
+	RemoveRobot = NewRoute[RobotRequest, Empty]("robots/remove", ScopeAdmin)
 )
 
 // TrustSource returns the Trust that currently applies.
@@ -45,11 +48,22 @@ func (t Trust) ApplyChain(chain TrustChain) Trust {
 }
 
 // RevocationList names the revoked robots of a site. A robot adds them to those that it knows, so neither an
-// outdated list nor a restored registry readmits one.
+// outdated list nor a restored registry readmits one. After a restore, robots return their lists to the registry.
 type RevocationList struct {
 	Site string `cbor:"1,keyasint"`
 	// Keys are the digests of public keys in PKIX DER form.
 	Keys []object.Digest `cbor:"2,keyasint"`
+	// CounterFloor increases whenever the cluster has lost writes. Each robot then renews its identity.
+	CounterFloor uint64 `cbor:"3,keyasint,omitempty"`
+	// Revision orders the lists of one CounterFloor.
+	Revision int64 `cbor:"4,keyasint,omitempty"`
+	// TokenIDs are the binary IDs of the cluster's most recently revoked tokens, which a backup may lack.
+	TokenIDs [][TokenIDLength / 2]byte `cbor:"5,keyasint,omitempty"`
+}
+
+// IsNewerThan reports whether the registry issued l after other.
+func (l RevocationList) IsNewerThan(other RevocationList) bool {
+	return cmp.Or(cmp.Compare(l.CounterFloor, other.CounterFloor), cmp.Compare(l.Revision, other.Revision)) > 0
 }
 
 // SignatureDomain implements Signable.
@@ -61,7 +75,7 @@ type TrustUpdate struct {
 	Revocations Signed[RevocationList] `cbor:"2,keyasint,omitzero"`
 }
 
-// TrustVersion identifies a TrustUpdate in a few bytes. It is zero until the first rotation or revocation.
+// TrustVersion identifies a TrustUpdate in a few bytes. It is zero until the first rotation, revocation or restore.
 type TrustVersion struct {
 	ChainLength         int     `cbor:"1,keyasint,omitempty"`
 	RevocationSignature [8]byte `cbor:"2,keyasint,omitzero"`
@@ -92,11 +106,19 @@ func (u TrustUpdate) Subtract(known TrustVersion) *TrustUpdate {
 	return &u
 }
 
+// MaxRevocationListCount is the limit on RenewalRequest.Revocations.
+const MaxRevocationListCount = 4
+
 // RenewalRequest is signed with the Ed25519 key of Certificate.
 type RenewalRequest struct {
 	// Certificate is the robot's current one, in DER form.
 	Certificate []byte        `cbor:"1,keyasint"`
 	TokenHash   object.Digest `cbor:"2,keyasint"`
+	// StoreLocation and FollowedTags are as in EnrollRequest.
+	StoreLocation object.Digest `cbor:"3,keyasint,omitzero"`
+	FollowedTags  []Reference   `cbor:"4,keyasint,omitempty"`
+	// Revocations are the lists that the robot holds.
+	Revocations []Signed[RevocationList] `cbor:"5,keyasint,omitempty"`
 }
 
 // SignatureDomain implements Signable.
@@ -105,10 +127,12 @@ func (RenewalRequest) SignatureDomain() string { return "wisp.renewal.v1" }
 // Renewal answers a RenewalRequest.
 type Renewal struct {
 	Certificate []byte `cbor:"1,keyasint"`
+	// CounterFloor is the RevocationList.CounterFloor at which the registry has confirmed the robot.
+	CounterFloor uint64 `cbor:"2,keyasint,omitempty"`
 }
 
-// RevokeRobotRequest names a robot.
-type RevokeRobotRequest struct {
+// RobotRequest names a robot.
+type RobotRequest struct {
 	Site  string `cbor:"1,keyasint"`
 	Robot string `cbor:"2,keyasint"`
 }

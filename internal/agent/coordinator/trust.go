@@ -15,6 +15,10 @@ type TrustStore interface {
 	ApplyUpdate(update protocol.TrustUpdate) error
 	// ReportUnknownToken reports that the registry has refused the robot's token.
 	ReportUnknownToken()
+	// ReportDuplicate reports that another running robot has the same key.
+	ReportDuplicate()
+	// GetIdentityWarning returns what an operator must know about the robot's enrollment, or "".
+	GetIdentityWarning() string
 	// Changed returns a channel that is closed when the trust next changes.
 	Changed() <-chan struct{}
 }

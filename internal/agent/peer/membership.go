@@ -107,6 +107,9 @@ func (m *Mesh) runSubscription(ctx context.Context, address string) (wasConnecte
 		return false, errOwnAddress
 	case name == m.name:
 		m.logger.Warn("another agent has this robot's name, so the two cannot share data", "name", name, "address", address)
+		if m.config.HandleNamesake != nil {
+			m.config.HandleNamesake(transport.certificate.Load().RawSubjectPublicKeyInfo, m.instance < next.Instance)
+		}
 		return false, errOwnAddress
 	}
 	member := &liveMember{Member: Member{Name: name, Address: address, States: next.States}, instance: next.Instance, lifetime: ctx, transport: transport, evict: cancel}

@@ -42,6 +42,9 @@ type Config struct {
 	HasObject func(object.Digest) bool
 	// ReportCorrupt, if not nil, is called when an object fails verification while it is served.
 	ReportCorrupt func(object.Digest)
+	// HandleNamesake, if not nil, is called when another agent has this robot's name. publicKey is that agent's, in
+	// PKIX DER form. isFirst is true for exactly one of the two agents.
+	HandleNamesake func(publicKey []byte, isFirst bool)
 }
 
 // Mesh is this agent's view of its site. Its methods are safe for concurrent use.

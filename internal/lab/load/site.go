@@ -3,7 +3,6 @@ package load
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/x509"
 	"errors"
 
 	"golang.org/x/sync/errgroup"
@@ -42,16 +41,12 @@ func (g *generator) runSiteLeader(ctx context.Context) error {
 }
 
 func enrollRobot(ctx context.Context, config client.Config) (robotToken string, err error) {
-	key, _, err := ed25519.GenerateKey(nil)
-	if err != nil {
-		return "", err
-	}
-	publicKey, err := x509.MarshalPKIXPublicKey(key)
+	_, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return "", err
 	}
 	err = runClient(config, func(registry *client.Client) error {
-		enrollment, err := client.Call(ctx, registry, protocol.Enroll, protocol.EnrollRequest{Robot: "leader", PublicKey: publicKey})
+		enrollment, err := client.Call(ctx, registry, protocol.Enroll, protocol.EnrollRequest{Robot: "leader"}.Sign(key, config.Token))
 		robotToken = enrollment.Token
 		return err
 	})

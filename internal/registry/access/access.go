@@ -15,6 +15,8 @@ type Principal struct {
 	// Site is set for site scope. Robot is set too if the token came from enrollment.
 	Site  string
 	Robot string
+	// TokenID is empty for a node.
+	TokenID string
 }
 
 type principalKey struct{}

@@ -2,7 +2,6 @@ package credentials
 
 import (
 	"bytes"
-	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
@@ -15,8 +14,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
-
-const maxRobotKeySize = 256
 
 // Node holds the credentials of one registry node. It is immutable.
 type Node struct {
@@ -110,17 +107,6 @@ func (n *Node) NewClientTLSConfig() *tls.Config {
 	config := transport.NewTLSConfig(n.certificate)
 	config.RootCAs = n.Roots
 	return config
-}
-
-// ParseRobotKey parses an ECDSA or Ed25519 public key in PKIX DER form.
-func ParseRobotKey(encoded []byte) (any, error) {
-	if key, err := x509.ParsePKIXPublicKey(encoded); err == nil && len(encoded) <= maxRobotKeySize {
-		switch key.(type) {
-		case *ecdsa.PublicKey, ed25519.PublicKey:
-			return key, nil
-		}
-	}
-	return nil, protocol.Errorf(protocol.CodeInvalid, "invalid robot public key: expected ECDSA or Ed25519 in PKIX DER form")
 }
 
 // IssueRobotCertificate returns the DER certificate with which a robot authenticates to its peers. It names no host.

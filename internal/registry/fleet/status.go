@@ -18,7 +18,7 @@ const contactTimeout = transport.ServerPingInterval + 2*idleSaveInterval
 // GetStatus returns the state of every site and of every robot that is enrolled and not revoked.
 func (s *Service) GetStatus(ctx context.Context) (protocol.FleetStatus, error) {
 	status := protocol.FleetStatus{Robots: []protocol.RobotStatus{}, Sites: []protocol.SiteStatus{}}
-	robotsBySite, err := s.store.ListRobotNames(ctx)
+	robotsBySite, err := s.listRobotNames(ctx)
 	if err = errors.Join(err, s.sites.mirror.Sync(ctx), s.activity.mirror.Sync(ctx)); err != nil {
 		return status, err
 	}
@@ -73,7 +73,7 @@ func describeRobot(name string, record robotRecord, site protocol.SiteStatus) pr
 
 // listSites returns the sorted names of the sites that have a token, and fails unless they include required.
 func (s *Service) listSites(ctx context.Context, required ...string) ([]string, error) {
-	robotsBySite, err := s.store.ListRobotNames(ctx)
+	robotsBySite, err := s.listRobotNames(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -83,4 +83,18 @@ func (s *Service) listSites(ctx context.Context, required ...string) ([]string, 
 		}
 	}
 	return slices.Sorted(maps.Keys(robotsBySite)), nil
+}
+
+func (s *Service) listRobotNames(ctx context.Context) (map[string][]string, error) {
+	err := s.store.SyncRobots(ctx)
+	namesBySite := map[string][]string{}
+	for _, site := range s.store.ListSites() {
+		namesBySite[site] = nil
+		for _, robot := range s.store.ListRobots(site) {
+			if robot.IsActive() {
+				namesBySite[site] = append(namesBySite[site], robot.Name)
+			}
+		}
+	}
+	return namesBySite, err
 }

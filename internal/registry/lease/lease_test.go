@@ -1,10 +1,6 @@
 package lease_test
 
 import (
-	"crypto/ecdsa"
-	"crypto/elliptic"
-	"crypto/rand"
-	"crypto/x509"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,21 +10,15 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 )
 
-func enrollRobot(t *testing.T, cluster *servertest.Cluster, name string) *client.Client {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	require.NoError(t, err)
-	publicKey, err := x509.MarshalPKIXPublicKey(key.Public())
-	require.NoError(t, err)
-	site := cluster.NewClient(cluster.CreateToken(protocol.ScopeSite, "warehouse"))
-	enrollment, err := client.Call(t.Context(), site, protocol.Enroll, protocol.EnrollRequest{Robot: name, PublicKey: publicKey})
-	require.NoError(t, err)
+func enrollRobot(cluster *servertest.Cluster, name string) *client.Client {
+	enrollment := cluster.EnrollRobot("warehouse", name)
 	return cluster.NewClient(enrollment.Token)
 }
 
 func TestSilentHolderLosesLeaseAndItsEpochIsRefused(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 3)
-	holder, challenger := enrollRobot(t, cluster, "holder"), enrollRobot(t, cluster, "challenger")
+	holder, challenger := enrollRobot(cluster, "holder"), enrollRobot(cluster, "challenger")
 	first, err := holder.OpenSession(t.Context(), protocol.LeaseRequest{})
 	require.NoError(t, err)
 	expectedTransfers := []protocol.Transfer{{Holders: []string{"holder"}}}
@@ -55,7 +45,7 @@ func TestSilentHolderLosesLeaseAndItsEpochIsRefused(t *testing.T) {
 func TestProbeNamesTheHoldersThatTheChallengerReaches(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 1)
-	leader, err := enrollRobot(t, cluster, "leader").OpenSession(t.Context(), protocol.LeaseRequest{})
+	leader, err := enrollRobot(cluster, "leader").OpenSession(t.Context(), protocol.LeaseRequest{})
 	require.NoError(t, err)
 	transfers := []protocol.Transfer{{Holders: []string{"absent", "challenger", "peer"}}}
 	require.NoError(t, leader.Send(protocol.LeaderMessage{Transfers: &protocol.TransferUpdate{ID: 1, Transfers: transfers}}))
@@ -63,7 +53,7 @@ func TestProbeNamesTheHoldersThatTheChallengerReaches(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1, message.TransfersSaved)
 
-	_, err = enrollRobot(t, cluster, "challenger").OpenSession(t.Context(), protocol.LeaseRequest{Peers: []string{"peer"}})
+	_, err = enrollRobot(cluster, "challenger").OpenSession(t.Context(), protocol.LeaseRequest{Peers: []string{"peer"}})
 	for err == nil && message.Probe == 0 {
 		message, err = leader.Receive()
 	}
@@ -73,7 +63,7 @@ func TestProbeNamesTheHoldersThatTheChallengerReaches(t *testing.T) {
 
 func TestEarlierSessionOfTheHolderCannotReplaceTransfers(t *testing.T) {
 	t.Parallel()
-	holder := enrollRobot(t, servertest.Start(t, 1), "holder")
+	holder := enrollRobot(servertest.Start(t, 1), "holder")
 	earlier, err := holder.OpenSession(t.Context(), protocol.LeaseRequest{})
 	require.NoError(t, err)
 	_, err = holder.OpenSession(t.Context(), protocol.LeaseRequest{})

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"encoding/hex"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -10,19 +11,13 @@ import (
 
 // RevokeRobot implements protocol.RevokeRobot. Repeating it is safe: site tokens are revoked only together with
 // the robot, so those that were created afterwards stay valid.
-func (s *Store) RevokeRobot(ctx context.Context, request protocol.RevokeRobotRequest) ([]protocol.TokenInfo, error) {
-	robot, err := s.robots.Get(ctx, request.Site+"/"+request.Robot)
+func (s *Store) RevokeRobot(ctx context.Context, request protocol.RobotRequest) ([]protocol.TokenInfo, error) {
+	robot, err := s.getRobotForUpdate(ctx, &Transaction{}, request)
 	if err != nil {
 		return nil, err
 	}
-	if !robot.Exists() {
-		return nil, protocol.Errorf(protocol.CodeNotFound, "robot %q of site %q not found", request.Robot, request.Site)
-	}
-	tokens, err := listValues(ctx, s.tokens, "")
-	if err != nil {
-		return nil, err
-	}
-	revoked := selectTokensToRevoke(tokens, robot.Value)
+
+	revoked := selectTokensToRevoke(s.tokenMirror.List(), robot.Value)
 	for index, token := range revoked {
 		if err := s.RevokeToken(ctx, protocol.RevokeTokenRequest{ID: token.ID}); err != nil {
 			return nil, err
@@ -33,69 +28,86 @@ func (s *Store) RevokeRobot(ctx context.Context, request protocol.RevokeRobotReq
 }
 
 // selectTokensToRevoke puts the robot's own tokens last, so that an interrupted revocation is completed by a retry.
-func selectTokensToRevoke(tokens []tokenState, robot Robot) []protocol.TokenInfo {
+// They include retired ones, so that the robot's former sites refuse its certificates too.
+func selectTokensToRevoke(tokens []Record[tokenState], robot Robot) []protocol.TokenInfo {
 	var siteTokens, robotTokens []protocol.TokenInfo
-	for _, token := range tokens {
-		switch {
-		case token.Info.IsRevoked || token.Info.Site != robot.Site:
-		case token.Info.Robot == "":
-			siteTokens = append(siteTokens, token.Info)
-		case token.RobotKey == object.ComputeDigest(robot.PublicKey):
+	key := object.ComputeDigest(robot.PublicKey)
+	for _, record := range tokens {
+		switch token := record.Value; {
+		case token.Info.IsRevoked:
+		case token.RobotKey == key:
 			robotTokens = append(robotTokens, token.Info)
+		case token.RobotKey.IsZero() && token.Info.Site == robot.Site:
+			siteTokens = append(siteTokens, token.Info)
 		}
 	}
+
 	if len(robotTokens) == 0 {
 		return []protocol.TokenInfo{}
 	}
 	return append(siteTokens, robotTokens...)
 }
 
-// prepareRobotToken adds the writes that register robot with a token to transaction, unless its key is revoked.
-func (s *Store) prepareRobotToken(ctx context.Context, transaction *Transaction, robot *Robot, tokenHash object.Digest) error {
-	state := newTokenState(tokenHash, protocol.TokenInfo{Scope: protocol.ScopeSite, Site: robot.Site, Robot: robot.Name})
-	state.RobotKey, robot.TokenID = object.ComputeDigest(robot.PublicKey), state.Info.ID
-	existing, err := getForUpdate(ctx, transaction, s.tokens, state.Info.ID)
-	if err == nil {
+// RecoverRevocations repeats the revocations of those verified lists that precede the cluster's latest loss of writes.
+// It returns the counter floor of that loss, or 0 if there is none or its restore is unfinished.
+func (s *Store) RecoverRevocations(ctx context.Context, lists []protocol.RevocationList) (counterFloor uint64, err error) {
+	if hasLostWrites, err := s.hasLostWrites(ctx); err != nil || !hasLostWrites {
+		return 0, err
+	}
+	if counterFloor, err = s.GetCounterFloor(ctx); err == nil {
 		err = s.tokenMirror.Sync(ctx)
 	}
-	switch {
-	case err != nil:
-		return err
-	case existing.Value.Info.IsRevoked || slices.Contains(s.trust.listRevokedKeys(robot.Site), state.RobotKey):
-		return protocol.Errorf(protocol.CodeForbidden, "robot %s of site %s is revoked", robot.Name, robot.Site)
-	case !existing.Exists():
-		transaction.Then = append(transaction.Then, s.tokens.Put(state.Info.ID, state))
-	case existing.Value.RobotKey != state.RobotKey || existing.Value.Info.Site != robot.Site || existing.Value.Info.Robot != robot.Name:
-		return protocol.Errorf(protocol.CodeForbidden, "token %s does not belong to robot %s of site %s", state.Info.ID, robot.Name, robot.Site)
+
+	for _, list := range lists {
+		if err == nil && list.CounterFloor < counterFloor {
+			err = s.recoverRevocationList(ctx, list)
+		}
+	}
+	return counterFloor, err
+}
+
+func (s *Store) recoverRevocationList(ctx context.Context, list protocol.RevocationList) error {
+	var revocations []tokenState
+	for _, id := range list.TokenIDs {
+		revocations = append(revocations, tokenState{Info: protocol.TokenInfo{ID: hex.EncodeToString(id[:])}})
+	}
+
+	known := s.identities.buildRevocationList(list.Site).Keys
+	for _, key := range slices.DeleteFunc(list.Keys, func(key object.Digest) bool { return slices.Contains(known, key) }) {
+		id := getTokenID(object.ComputeDigest([]byte(list.Site + "/" + key.Hex())))
+		for _, token := range s.tokenMirror.List() {
+			if token.Value.RobotKey == key {
+				revocations = append(revocations, token.Value)
+			}
+		}
+		revocations = append(revocations, tokenState{Info: protocol.TokenInfo{ID: id, Site: list.Site}, RobotKey: key})
+	}
+
+	for _, revocation := range revocations {
+		if err := s.repeatRevocation(ctx, revocation); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-// ConfirmRobot succeeds if the token is registered for robot and is not revoked. If isCertified, meaning that a
-// trusted robot CA has certified robot, and the cluster has lost writes, it registers a token that is unknown.
-func (s *Store) ConfirmRobot(ctx context.Context, robot Robot, tokenHash object.Digest, isCertified bool) error {
+// repeatRevocation revokes a token, or records its revocation if the restored backup lacks it. The last admin token
+// stays valid, because its successor was lost.
+func (s *Store) repeatRevocation(ctx context.Context, token tokenState) error {
+	if s.isRevoked(token.Info.ID) {
+		return nil
+	}
+
+	token.Info.IsRevoked = true
 	_, err := RetryOnConflict(func() (int64, error) {
-		// This read comes first, so that the following ones see all restored revocations.
-		hasLostWrites, err := s.hasLostWrites(ctx)
-		if err != nil {
+		if err := s.RevokeToken(ctx, protocol.RevokeTokenRequest{ID: token.Info.ID}); !protocol.HasCode(err, protocol.CodeNotFound) {
 			return 0, err
 		}
-		var transaction Transaction
-		if err := s.prepareRobotToken(ctx, &transaction, &robot, tokenHash); err != nil || len(transaction.Then) == 0 {
-			return 0, err
-		}
-		if !isCertified || !hasLostWrites {
-			return 0, protocol.Errorf(protocol.CodeForbidden, "robot %s of site %s is not enrolled in this registry", robot.Name, robot.Site)
-		}
-		holder, err := getForUpdate(ctx, &transaction, s.robots, robot.Site+"/"+robot.Name)
-		if err != nil {
-			return 0, err
-		}
-		if holder.Exists() && !slices.Equal(holder.Value.PublicKey, robot.PublicKey) && !s.isRevoked(holder.Value.TokenID) {
-			return 0, protocol.Errorf(protocol.CodeConflict, "another robot of site %s has the name %s: revoke that one", robot.Site, robot.Name)
-		}
-		transaction.Then = append(transaction.Then, s.robots.Put(holder.Key, robot))
-		return s.Commit(ctx, transaction)
+		return s.tokens.CompareAndPut(ctx, token.Info.ID, 0, token)
 	})
+	if protocol.HasCode(err, protocol.CodeConflict) {
+		s.logger.Warn("a revoked admin token is valid again because the backup has no other: create one, and revoke this one", "token_id", token.Info.ID)
+		return nil
+	}
 	return err
 }

@@ -7,18 +7,21 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
+	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// A disambiguated robot name is a prefix of the requested name, a hyphen and digits of the key's digest.
 const (
+	// A disambiguated robot name is a prefix of the requested name, a hyphen and digits of the key's digest.
 	robotNamePrefixLength = 55
 	robotNameSuffixLength = 8
+	// maxPredecessorCount keeps an enrollment within MaxTransactionSize.
+	maxPredecessorCount = 32
 )
 
-// Robot is the enrollment record of a robot.
+// Robot is the enrollment record of a robot. Its identity is PublicKey; its site and name may change.
 type Robot struct {
 	Site string `cbor:"1,keyasint"`
 	Name string `cbor:"2,keyasint"`
@@ -29,70 +32,240 @@ type Robot struct {
 	TokenID string `cbor:"5,keyasint"`
 	// StoreLocation is as in protocol.EnrollRequest.
 	StoreLocation object.Digest `cbor:"6,keyasint,omitzero"`
+	// IsRemoved is set by RemoveRobot, until the robot returns.
+	IsRemoved bool `cbor:"7,keyasint,omitempty"`
+	// FollowedTags is as in protocol.EnrollRequest. It is nil in a record of release 1, whose robot may follow any tag.
+	FollowedTags *[]protocol.Reference `cbor:"8,keyasint,omitempty"`
+	// FormerNames is as in protocol.Enrollment.
+	FormerNames []string `cbor:"9,keyasint,omitempty"`
+
+	// KeyID and IsRevoked are set only by ListRobots.
+	KeyID     protocol.KeyID `cbor:"-"`
+	IsRevoked bool           `cbor:"-"`
 }
 
-// ListRobots returns the robots of site, or of all sites if it is empty, whose tokens are not revoked.
-func (s *Store) ListRobots(ctx context.Context, site string) ([]Robot, error) {
-	if site != "" {
-		site += "/"
+// NewRobot returns the record that request asks for at site.
+func NewRobot(site string, request protocol.EnrollRequest) Robot {
+	return Robot{
+		Site: site, Name: request.Robot, PublicKey: request.PublicKey, Address: request.Address, StoreLocation: request.StoreLocation,
+		FollowedTags: new(append([]protocol.Reference{}, request.FollowedTags...)),
 	}
-	robots, revision, err := s.robots.List(ctx, site)
-	if err == nil {
-		err = s.tokenMirror.WaitForRevision(ctx, revision)
-	}
-	var active []Robot
-	for _, robot := range robots {
-		if !s.isRevoked(robot.Value.TokenID) {
-			active = append(active, robot.Value)
-		}
-	}
-	return active, err
 }
 
-// EnrollRobot records a robot and returns it with its token. The same name and public key yield the same
-// result. If a robot with another key holds the name and is not revoked, the name gets a suffix, so two
-// robots never share an identity.
-func (s *Store) EnrollRobot(ctx context.Context, site string, request protocol.EnrollRequest) (robot Robot, token string, err error) {
+// IsActive reports whether a result of ListRobots is a member of the fleet.
+func (r Robot) IsActive() bool { return !r.IsRemoved && !r.IsRevoked }
+
+func (r Robot) hasKeyOf(other Robot) bool { return bytes.Equal(r.PublicKey, other.PublicKey) }
+
+func formatRobotKey(site, name string) string { return site + "/" + name }
+
+// EnrollRobot records a robot and returns it with its token. The same request yields the same result. The record
+// replaces those with the same key and, for a new store, those with the same store location. If another active
+// robot holds the name, the name gets a suffix.
+func (s *Store) EnrollRobot(ctx context.Context, siteToken protocol.TokenInfo, request protocol.EnrollRequest) (robot Robot, token string, err error) {
 	_, err = RetryOnConflict(func() (int64, error) {
 		var transaction Transaction
-		name, err := s.chooseRobotName(ctx, &transaction, site, request)
+		robot = NewRobot(siteToken.Site, request)
+		predecessors, err := s.listPredecessors(ctx, robot, request.IsNewStore)
 		if err != nil {
 			return 0, err
 		}
-		token = s.deriveRobotToken(site, name, request)
-		robot = Robot{Site: site, Name: name, PublicKey: request.PublicKey, Address: request.Address, StoreLocation: request.StoreLocation}
-		if err := s.prepareRobotToken(ctx, &transaction, &robot, protocol.HashToken(token)); err != nil {
+		if robot.Name, err = s.chooseRobotName(ctx, &transaction, robot, predecessors); err != nil {
 			return 0, err
 		}
-		transaction.Then = append(transaction.Then, s.robots.Put(site+"/"+name, robot))
-		return s.Commit(ctx, transaction)
+
+		token = s.deriveRobotToken(robot, request.TokenSeed)
+		state, err := s.getRobotToken(ctx, &transaction, robot, protocol.HashToken(token))
+		if err != nil {
+			return 0, err
+		}
+		return s.commitEnrollment(ctx, transaction, &robot, state.Value, predecessors)
 	})
 	return robot, token, err
 }
 
-// chooseRobotName returns the name that the public key already holds, or else the first available one.
-func (s *Store) chooseRobotName(ctx context.Context, transaction *Transaction, site string, request protocol.EnrollRequest) (string, error) {
-	suffixedName := request.Robot[:min(len(request.Robot), robotNamePrefixLength)] + "-" +
-		object.ComputeDigest(request.PublicKey).Hex()[:robotNameSuffixLength]
+// listPredecessors returns the records that an enrollment of robot replaces. It fails if the key of robot is revoked.
+func (s *Store) listPredecessors(ctx context.Context, robot Robot, isNewStore bool) ([]Record[Robot], error) {
+	if err := s.SyncRobots(ctx); err != nil {
+		return nil, err
+	}
+	if s.identities.isKeyRevoked(object.ComputeDigest(robot.PublicKey)) {
+		return nil, newRevokedError(robot)
+	}
+	records := s.identities.listPredecessors(robot, isNewStore)
+	return records[:min(len(records), maxPredecessorCount)], nil
+}
+
+func newRevokedError(robot Robot) error {
+	return protocol.Errorf(protocol.CodeForbidden, "robot %s of site %s is revoked", robot.Name, robot.Site)
+}
+
+// chooseRobotName returns the name that the key of robot already holds, or else the first available one.
+func (s *Store) chooseRobotName(ctx context.Context, transaction *Transaction, robot Robot, predecessors []Record[Robot]) (string, error) {
+	suffixedName := robot.Name[:min(len(robot.Name), robotNamePrefixLength)] + "-" + object.ComputeDigest(robot.PublicKey).Hex()[:robotNameSuffixLength]
 	var availableName string
-	for _, name := range []string{request.Robot, suffixedName} {
-		holder, err := getForUpdate(ctx, transaction, s.robots, site+"/"+name)
-		if err != nil || bytes.Equal(holder.Value.PublicKey, request.PublicKey) {
+	for _, name := range []string{robot.Name, suffixedName} {
+		holder, err := getForUpdate(ctx, transaction, s.robots, formatRobotKey(robot.Site, name))
+		if err != nil || holder.Value.hasKeyOf(robot) {
 			return name, err
 		}
-		if !holder.Exists() || s.isRevoked(holder.Value.TokenID) {
+		if s.isNameAvailable(holder) || slices.ContainsFunc(predecessors, func(record Record[Robot]) bool { return record.Key == holder.Key }) {
 			availableName = cmp.Or(availableName, name)
 		}
 	}
+
 	if availableName == "" {
-		return "", protocol.Errorf(protocol.CodeConflict, "robot names %s and %s are in use at site %s", request.Robot, suffixedName, site)
+		return "", protocol.Errorf(protocol.CodeConflict, "robot names %s and %s are in use at site %s", robot.Name, suffixedName, robot.Site)
 	}
 	return availableName, nil
 }
 
+func (s *Store) isNameAvailable(holder Record[Robot]) bool {
+	return !holder.Exists() || holder.Value.IsRemoved || s.isRevoked(holder.Value.TokenID)
+}
+
 // deriveRobotToken is deterministic, so that a repeated enrollment returns a token that is not stored.
-func (s *Store) deriveRobotToken(site, name string, request protocol.EnrollRequest) string {
+func (s *Store) deriveRobotToken(robot Robot, seed object.Digest) string {
 	mac := hmac.New(sha256.New, s.signer.Key.Seed())
-	mac.Write(protocol.Marshal([]any{"wisp.robot-token.v1", site, name, request.PublicKey, request.TokenSeed}))
+	mac.Write(protocol.Marshal([]any{"wisp.robot-token.v1", robot.Site, robot.Name, robot.PublicKey, seed}))
 	return protocol.TokenPrefix + hex.EncodeToString(mac.Sum(nil)[:16])
+}
+
+// getRobotToken reads the record of a token of robot for transaction. If the record is absent, its value is a new one.
+func (s *Store) getRobotToken(ctx context.Context, transaction *Transaction, robot Robot, hash object.Digest) (Record[tokenState], error) {
+	key := object.ComputeDigest(robot.PublicKey)
+	record, err := getForUpdate(ctx, transaction, s.tokens, getTokenID(hash))
+	switch info := record.Value.Info; {
+	case err != nil:
+		return record, err
+	case !record.Exists():
+		record.Value = newTokenState(hash, protocol.TokenInfo{Scope: protocol.ScopeSite, Site: robot.Site, Robot: robot.Name})
+		record.Value.RobotKey = key
+	case info.IsRevoked:
+		return record, newRevokedError(robot)
+	case record.Value.RobotKey != key || info.Site != robot.Site || info.Robot != robot.Name:
+		return record, protocol.Errorf(protocol.CodeForbidden, "token %s does not belong to robot %s of site %s", info.ID, robot.Name, robot.Site)
+	}
+	return record, nil
+}
+
+// commitEnrollment commits transaction with the writes that make robot and token replace predecessors.
+func (s *Store) commitEnrollment(ctx context.Context, transaction Transaction, robot *Robot, token tokenState, predecessors []Record[Robot]) (int64, error) {
+	key := formatRobotKey(robot.Site, robot.Name)
+	robot.TokenID, token.IsRetired = token.Info.ID, false
+
+	for _, predecessor := range predecessors {
+		transaction.If = append(transaction.If, s.robots.IfUnchanged(predecessor))
+		switch previous := predecessor.Value; {
+		case predecessor.Key == key: // A repeated request returns the same names.
+			robot.FormerNames = append(robot.FormerNames, previous.FormerNames...)
+		case previous.Site == robot.Site:
+			robot.FormerNames = append(robot.FormerNames, previous.Name)
+			fallthrough
+		default:
+			transaction.Then = append(transaction.Then, s.robots.Delete(predecessor.Key))
+		}
+		if predecessor.Value.TokenID != robot.TokenID {
+			if err := s.retireToken(ctx, &transaction, predecessor.Value.TokenID); err != nil {
+				return 0, err
+			}
+		}
+	}
+
+	transaction.Then = append(transaction.Then, s.tokens.Put(robot.TokenID, token), s.robots.Put(key, *robot))
+	return s.Commit(ctx, transaction)
+}
+
+func (s *Store) retireToken(ctx context.Context, transaction *Transaction, id string) error {
+	token, err := getForUpdate(ctx, transaction, s.tokens, id)
+	if token.Exists() && !token.Value.isDisabled() {
+		token.Value.IsRetired = true
+		transaction.Then = append(transaction.Then, s.tokens.Put(id, token.Value))
+	}
+	return err
+}
+
+// ConfirmRobot makes robot and its token the only enrollment of its key, and returns the token's description. The key
+// must hold the name already, unless the cluster has lost writes and certified is the description of a token that a
+// trusted robot CA has certified for robot.
+func (s *Store) ConfirmRobot(ctx context.Context, robot Robot, tokenHash object.Digest, certified *protocol.TokenInfo) (protocol.TokenInfo, error) {
+	return RetryOnConflict(func() (info protocol.TokenInfo, err error) {
+		// This read comes first, so that the following ones see all restored revocations.
+		hasLostWrites, err := s.hasLostWrites(ctx)
+		if err != nil {
+			return info, err
+		}
+		predecessors, err := s.listPredecessors(ctx, robot, false)
+		if err != nil {
+			return info, err
+		}
+		var transaction Transaction
+		token, err := s.getRobotToken(ctx, &transaction, robot, tokenHash)
+		if err != nil {
+			return info, err
+		}
+		holder, err := getForUpdate(ctx, &transaction, s.robots, formatRobotKey(robot.Site, robot.Name))
+		if err != nil {
+			return info, err
+		}
+
+		confirmed, isRegistered := robot, token.Exists() && holder.Value.hasKeyOf(robot)
+		switch {
+		case isRegistered && !token.Value.IsRetired && !holder.Value.IsRemoved && len(predecessors) == 1:
+			return token.Value.Info, nil
+		case isRegistered:
+			confirmed.Address = holder.Value.Address
+		case certified == nil || !hasLostWrites:
+			return info, protocol.Errorf(protocol.CodeUnauthenticated, "robot %s of site %s is not enrolled in this registry", robot.Name, robot.Site)
+		case s.isNameAvailable(holder) || holder.Value.hasKeyOf(robot):
+		case holder.Value.StoreLocation == robot.StoreLocation && !robot.StoreLocation.IsZero():
+			predecessors = append(predecessors, holder) // The robot was wiped after the backup.
+		default:
+			return info, protocol.Errorf(protocol.CodeConflict, "another robot of site %s has the name %s", robot.Site, robot.Name)
+		}
+		_, err = s.commitEnrollment(ctx, transaction, &confirmed, token.Value, predecessors)
+		return token.Value.Info, err
+	})
+}
+
+// RemoveRobot implements protocol.RemoveRobot.
+func (s *Store) RemoveRobot(ctx context.Context, request protocol.RobotRequest) error {
+	return s.setRobotRemoved(ctx, request, true)
+}
+
+// ReadmitRobot lists a removed robot again, because its site has reported it. The robot renews its token itself.
+func (s *Store) ReadmitRobot(ctx context.Context, request protocol.RobotRequest) error {
+	return s.setRobotRemoved(ctx, request, false)
+}
+
+func (s *Store) setRobotRemoved(ctx context.Context, request protocol.RobotRequest, isRemoved bool) error {
+	_, err := RetryOnConflict(func() (int64, error) {
+		var transaction Transaction
+		robot, err := s.getRobotForUpdate(ctx, &transaction, request)
+		if err != nil || robot.Value.IsRemoved == isRemoved {
+			return 0, err
+		}
+		if isRemoved {
+			if err := s.retireToken(ctx, &transaction, robot.Value.TokenID); err != nil {
+				return 0, err
+			}
+		}
+
+		robot.Value.IsRemoved = isRemoved
+		transaction.Then = append(transaction.Then, s.robots.Put(robot.Key, robot.Value))
+		return s.Commit(ctx, transaction)
+	})
+	return err
+}
+
+// getRobotForUpdate fails with protocol.CodeNotFound unless request names the latest enrollment of a key.
+func (s *Store) getRobotForUpdate(ctx context.Context, transaction *Transaction, request protocol.RobotRequest) (Record[Robot], error) {
+	robot, err := getForUpdate(ctx, transaction, s.robots, formatRobotKey(request.Site, request.Robot))
+	if err == nil {
+		err = s.SyncRobots(ctx)
+	}
+	if err == nil && !(robot.Exists() && slices.ContainsFunc(s.ListRobots(request.Site), func(other Robot) bool { return other.Name == request.Robot })) {
+		err = protocol.Errorf(protocol.CodeNotFound, "robot %q of site %q not found", request.Robot, request.Site)
+	}
+	return robot, err
 }

@@ -86,7 +86,9 @@ type Store struct {
 	counters   *Table[uint64]
 	restores   *Table[restoreState]
 
-	trust       trustIndex
+	identities  *identityIndex
+	trustMirror *Mirror[protocol.TrustChain]
+	robotMirror *Mirror[Robot]
 	tagMirror   *Mirror[tagState]
 	tokenMirror *Mirror[tokenState]
 	resolutions *batch.Reader[protocol.Reference, tagState]
@@ -118,7 +120,7 @@ func Open(ctx context.Context, backend Backend, options Options) (*Store, error)
 	s.resolutions = batch.NewReader(s.readResolution)
 	var err error
 	if s.tagMirror, err = NewMirror(ctx, s.tags); err == nil {
-		s.tokenMirror, err = NewMirror(ctx, s.tokens)
+		err = s.openIdentityIndex(ctx)
 	}
 	if err != nil {
 		s.Close()

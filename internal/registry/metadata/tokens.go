@@ -10,20 +10,22 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-const (
-	tokenIDLength        = 16
-	maxDescriptionLength = 256
-)
+const maxDescriptionLength = 256
 
 // tokenState outlives revocation, so that a repeated creation cannot restore a token.
 type tokenState struct {
 	Info protocol.TokenInfo `cbor:"1,keyasint"`
-	Hash object.Digest      `cbor:"2,keyasint"`
+	// Hash is zero in a record that only holds a revocation which robots returned after a restore.
+	Hash object.Digest `cbor:"2,keyasint"`
 	// RobotKey is the digest of the public key of Info.Robot.
 	RobotKey object.Digest `cbor:"3,keyasint,omitzero"`
+	// IsRetired disables the token of an enrollment that was replaced or removed. Its key is not revoked.
+	IsRetired bool `cbor:"4,keyasint,omitempty"`
 }
 
-func getTokenID(hash object.Digest) string { return hash.Hex()[:tokenIDLength] }
+func (t tokenState) isDisabled() bool { return t.Info.IsRevoked || t.IsRetired }
+
+func getTokenID(hash object.Digest) string { return protocol.ComputeTokenID(hash) }
 
 func newTokenState(hash object.Digest, info protocol.TokenInfo) tokenState {
 	info.ID, info.UnixTime = getTokenID(hash), time.Now().Unix()
@@ -76,15 +78,17 @@ func (s *Store) AuthenticateCachedToken(token string) (protocol.TokenInfo, error
 		return protocol.TokenInfo{}, protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: the token is not valid for this registry")
 	case state.Info.IsRevoked:
 		return protocol.TokenInfo{}, protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: token %s is revoked", state.Info.ID)
+	case state.IsRetired:
+		return protocol.TokenInfo{}, protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: robot %s of site %s was removed or enrolled again", state.Info.Robot, state.Info.Site)
 	default:
 		return state.Info, nil
 	}
 }
 
-// WaitForRevocation returns once token is revoked or ctx ends.
+// WaitForRevocation returns once token is disabled or ctx ends.
 func (s *Store) WaitForRevocation(ctx context.Context, token string) {
 	id := getTokenID(protocol.HashToken(token))
-	_ = s.tokenMirror.changed.WaitUntil(ctx, func() bool { return s.isRevoked(id) }) // The only error is that of ctx.
+	_ = s.identities.tokenDisabled.WaitUntil(ctx, func() bool { return s.tokenMirror.Get(id).Value.isDisabled() }) // The only error is that of ctx.
 }
 
 func (s *Store) isRevoked(tokenID string) bool {
@@ -94,9 +98,11 @@ func (s *Store) isRevoked(tokenID string) bool {
 // ListTokens returns all tokens, including revoked ones, in ID order.
 func (s *Store) ListTokens(ctx context.Context) ([]protocol.TokenInfo, error) {
 	states, err := listValues(ctx, s.tokens, "")
-	infos := make([]protocol.TokenInfo, len(states))
-	for index, state := range states {
-		infos[index] = state.Info
+	infos := []protocol.TokenInfo{}
+	for _, state := range states {
+		if !state.Hash.IsZero() && !state.IsRetired {
+			infos = append(infos, state.Info)
+		}
 	}
 	return infos, err
 }
@@ -111,7 +117,7 @@ func (s *Store) RevokeToken(ctx context.Context, request protocol.RevokeTokenReq
 		}
 		if !token.Exists() {
 			// The argument is truncated because it may be a token that was passed instead of its ID.
-			return 0, protocol.Errorf(protocol.CodeNotFound, "token with ID %.*q not found", tokenIDLength, request.ID)
+			return 0, protocol.Errorf(protocol.CodeNotFound, "token with ID %.*q not found", protocol.TokenIDLength, request.ID)
 		}
 		if token.Value.Info.Scope == protocol.ScopeAdmin {
 			if err := s.requireOtherAdminToken(ctx, &transaction, request.ID); err != nil {

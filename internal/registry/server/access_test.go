@@ -2,7 +2,6 @@ package server_test
 
 import (
 	"context"
-	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
 	"testing"
@@ -19,14 +18,6 @@ import (
 func requireCode(t *testing.T, expected protocol.Code, err error) {
 	t.Helper()
 	require.True(t, protocol.HasCode(err, expected), "expected code %s, actual error %v", expected, err)
-}
-
-func newEnrollRequest(t *testing.T, name string) (protocol.EnrollRequest, ed25519.PrivateKey) {
-	publicKey, privateKey, err := ed25519.GenerateKey(nil)
-	require.NoError(t, err)
-	encoded, err := x509.MarshalPKIXPublicKey(publicKey)
-	require.NoError(t, err)
-	return protocol.EnrollRequest{Robot: name, PublicKey: encoded, Address: "127.0.0.1:1"}, privateKey
 }
 
 func newRevokeRequest(token string) protocol.RevokeTokenRequest {
@@ -83,34 +74,11 @@ func TestRevokedAdminTokenStaysRevokedAfterRestart(t *testing.T) {
 	require.Len(t, servertest.CallRoute(t, cluster.NewClient(successor), protocol.ListTokens, protocol.Empty{}), 2)
 }
 
-func TestEnrollmentGivesEachKeyItsOwnIdentity(t *testing.T) {
-	t.Parallel()
-	cluster := servertest.Start(t, 1)
-	site := cluster.NewClient(cluster.CreateToken(protocol.ScopeSite, "depot"))
-	firstRequest, _ := newEnrollRequest(t, "robot")
-	secondRequest, _ := newEnrollRequest(t, "robot")
-	first, second := servertest.CallRoute(t, site, protocol.Enroll, firstRequest), servertest.CallRoute(t, site, protocol.Enroll, secondRequest)
-	require.Equal(t, "robot", first.Robot)
-	require.Regexp(t, "^robot-[0-9a-f]{8}$", second.Robot)
-	require.Equal(t, []string{firstRequest.Address}, second.PeerAddresses)
-	require.Equal(t, first.Token, servertest.CallRoute(t, site, protocol.Enroll, firstRequest).Token)
-	require.Empty(t, servertest.CallRoute(t, cluster.NewClient(cluster.CreateToken(protocol.ScopeSite, "dep")), protocol.Enroll, firstRequest).PeerAddresses)
-
-	_, err := client.Call(t.Context(), cluster.NewClient(first.Token), protocol.Enroll, secondRequest)
-	requireCode(t, protocol.CodeForbidden, err)
-
-	servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.RevokeToken, newRevokeRequest(first.Token))
-	_, err = client.Call(t.Context(), site, protocol.Enroll, firstRequest)
-	require.ErrorContains(t, err, "robot robot of site depot is revoked")
-	require.Equal(t, second.Token, servertest.CallRoute(t, site, protocol.Enroll, secondRequest).Token)
-	require.Equal(t, second.Trust, servertest.CallRoute(t, cluster.NewClient(second.Token), protocol.GetTrust, protocol.Empty{}))
-}
-
 func TestRobotCertificateDoesNotPassAsNode(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 1)
-	request, key := newEnrollRequest(t, "localhost")
-	enrollment := servertest.CallRoute(t, cluster.NewClient(cluster.CreateToken(protocol.ScopeSite, "depot")), protocol.Enroll, request)
+	key := generateKey(t)
+	enrollment := newEnroller(t, cluster, "depot").enrollRobot(key, protocol.EnrollRequest{Robot: "localhost"})
 	leaf, err := x509.ParseCertificate(enrollment.Certificate)
 	require.NoError(t, err)
 	require.Equal(t, "CN=localhost,OU=depot", leaf.Subject.String())
@@ -136,8 +104,7 @@ func TestRobotCertificateDoesNotPassAsNode(t *testing.T) {
 func TestRevocationEndsRunningSession(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 1)
-	request, _ := newEnrollRequest(t, "robot")
-	enrollment := servertest.CallRoute(t, cluster.NewClient(cluster.CreateToken(protocol.ScopeSite, "depot")), protocol.Enroll, request)
+	enrollment := cluster.EnrollRobot("depot", "robot")
 	session, err := cluster.NewClient(enrollment.Token).OpenSession(t.Context(), protocol.LeaseRequest{})
 	require.NoError(t, err)
 	defer session.Close()

@@ -4,15 +4,67 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/x509"
+	"net"
+	"slices"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
 
+const maxRobotAddressLength = 300
+
 // getTrust includes rotations with which only other nodes have been restarted.
 func (n *Node) getTrust(context.Context, protocol.Empty) (protocol.Trust, error) {
 	return n.credentials.Trust.ApplyChain(n.Metadata.GetTrustUpdate("").Chain), nil
+}
+
+func (n *Node) enrollRobot(ctx context.Context, request protocol.EnrollRequest) (enrollment protocol.Enrollment, err error) {
+	caller := access.GetPrincipal(ctx)
+	if err := validateEnrollRequest(caller, request); err != nil {
+		return enrollment, err
+	}
+	publicKey, err := request.Verify(caller.TokenID)
+	if err != nil {
+		return enrollment, err
+	}
+
+	robot, token, err := n.Metadata.EnrollRobot(ctx, protocol.TokenInfo{Site: caller.Site}, request)
+	if err != nil {
+		return enrollment, err
+	}
+	enrollment = protocol.Enrollment{Site: robot.Site, Robot: robot.Name, Token: token, FormerNames: robot.FormerNames, Update: n.Metadata.GetTrustUpdate(robot.Site)}
+	enrollment.Trust = n.credentials.Trust.ApplyChain(enrollment.Update.Chain)
+	for _, peer := range n.Metadata.ListRobots(robot.Site) {
+		if peer.IsActive() && peer.Address != "" && peer.Name != robot.Name && !slices.Contains(robot.FormerNames, peer.Name) {
+			enrollment.PeerAddresses = append(enrollment.PeerAddresses, peer.Address)
+		}
+	}
+
+	enrollment.Certificate, err = n.credentials.IssueRobotCertificate(robot.Site, robot.Name, publicKey)
+	return enrollment, err
+}
+
+func validateEnrollRequest(caller access.Principal, request protocol.EnrollRequest) error {
+	if caller.Robot != "" {
+		// Otherwise a robot could create identities that outlive its revocation.
+		return protocol.Errorf(protocol.CodeForbidden, "enrollment needs a site token, but this token belongs to robot %s", caller.Robot)
+	}
+	if _, _, err := net.SplitHostPort(request.Address); request.Address != "" && (err != nil || len(request.Address) > maxRobotAddressLength) {
+		return protocol.Errorf(protocol.CodeInvalid, "invalid robot address %.*q: expected HOST:PORT", maxRobotAddressLength, request.Address)
+	}
+	if err := validateFollowedTags(request.FollowedTags); err != nil {
+		return err
+	}
+	return protocol.ValidateName("robot", request.Robot)
+}
+
+func validateFollowedTags(tags []protocol.Reference) error {
+	if len(tags) > protocol.MaxRobotImageCount {
+		return protocol.Errorf(protocol.CodeInvalid, "%d followed tags exceed the limit of %d", len(tags), protocol.MaxRobotImageCount)
+	}
+	return nil
 }
 
 func (n *Node) renewIdentity(ctx context.Context, signed protocol.Signed[protocol.RenewalRequest]) (renewal protocol.Renewal, err error) {
@@ -24,18 +76,38 @@ func (n *Node) renewIdentity(ctx context.Context, signed protocol.Signed[protoco
 	if !trust.UpdateKey.Equal(n.credentials.Trust.UpdateKey) {
 		return renewal, protocol.Errorf(protocol.CodeUnavailable, "node %s has not been restarted with the newest keys", n.config.Name)
 	}
+	if renewal.CounterFloor, err = n.Metadata.RecoverRevocations(ctx, selectValidLists(request.Revocations, trust)); err != nil {
+		return renewal, err
+	}
+
 	roots, err := transport.ParseAuthorities(trust.Authorities)
 	if err != nil {
 		return renewal, err
 	}
 	// A registered robot needs no valid certificate: its CA may have been retired while it was powered off.
-	isCertified := transport.VerifyChain([]*x509.Certificate{leaf}, roots) == nil
-	robot := metadata.Robot{Site: leaf.Subject.OrganizationalUnit[0], Name: leaf.Subject.CommonName, PublicKey: leaf.RawSubjectPublicKeyInfo}
-	if err := n.Metadata.ConfirmRobot(ctx, robot, request.TokenHash, isCertified); err != nil {
+	var certified *protocol.TokenInfo
+	if transport.VerifyChain([]*x509.Certificate{leaf}, roots) == nil {
+		certified = &protocol.TokenInfo{}
+	}
+	robot := metadata.NewRobot(leaf.Subject.OrganizationalUnit[0], protocol.EnrollRequest{
+		Robot: leaf.Subject.CommonName, PublicKey: leaf.RawSubjectPublicKeyInfo, StoreLocation: request.StoreLocation, FollowedTags: request.FollowedTags,
+	})
+	if _, err := n.Metadata.ConfirmRobot(ctx, robot, request.TokenHash, certified); err != nil {
 		return renewal, err
 	}
+
 	renewal.Certificate, err = n.credentials.IssueRobotCertificate(robot.Site, robot.Name, leaf.PublicKey)
 	return renewal, err
+}
+
+// selectValidLists omits lists with the signature of a retired key, which may have been stolen.
+func selectValidLists(signedLists []protocol.Signed[protocol.RevocationList], trust protocol.Trust) (lists []protocol.RevocationList) {
+	for _, signed := range signedLists {
+		if list, err := signed.Verify(trust); err == nil {
+			lists = append(lists, list)
+		}
+	}
+	return lists
 }
 
 // verifyRenewalRequest checks that the sender holds the key of its certificate, but not who issued that.
@@ -45,9 +117,13 @@ func verifyRenewalRequest(signed protocol.Signed[protocol.RenewalRequest], clust
 	if err != nil || len(leaf.Subject.OrganizationalUnit) != 1 {
 		return request, nil, protocol.Errorf(protocol.CodeInvalid, "invalid renewal request: expected a robot certificate")
 	}
+
 	key, _ := leaf.PublicKey.(ed25519.PublicKey)
 	if _, err := signed.Verify(protocol.Trust{ClusterID: clusterID, SigningKeys: []ed25519.PublicKey{key}}); err != nil {
 		return request, nil, protocol.Errorf(protocol.CodeForbidden, "the renewal request is not signed with the key of its certificate for cluster %s", clusterID)
 	}
-	return request, leaf, nil
+	if len(request.Revocations) > protocol.MaxRevocationListCount {
+		return request, nil, protocol.Errorf(protocol.CodeInvalid, "%d revocation lists exceed the limit of %d", len(request.Revocations), protocol.MaxRevocationListCount)
+	}
+	return request, leaf, validateFollowedTags(request.FollowedTags)
 }

@@ -2,14 +2,10 @@ package server
 
 import (
 	"context"
-	"net"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
-	"github.com/wisp-registry/wisp/internal/registry/credentials"
 )
-
-const maxRobotAddressLength = 300
 
 // registerRoutes serves tags, versions, tokens, enrollment and the cluster status.
 func (n *Node) registerRoutes(router *access.Router) {
@@ -35,6 +31,7 @@ func (n *Node) registerRoutes(router *access.Router) {
 	access.Register(router, protocol.GetTrust, n.getTrust)
 	access.Register(router, protocol.RenewIdentity, n.renewIdentity)
 	access.Register(router, protocol.RevokeRobot, store.RevokeRobot)
+	access.Register(router, protocol.RemoveRobot, withEmptyResponse(store.RemoveRobot))
 	access.Register(router, protocol.AddNode, withEmptyResponse(n.addNode))
 	access.Register(router, protocol.DrainNode, withEmptyResponse(n.drainNode))
 	access.Register(router, protocol.RemoveNode, withEmptyResponse(n.removeNode))
@@ -48,45 +45,4 @@ func withEmptyResponse[Request any](handle func(context.Context, Request) error)
 	return func(ctx context.Context, request Request) (protocol.Empty, error) {
 		return protocol.Empty{}, handle(ctx, request)
 	}
-}
-
-func (n *Node) enrollRobot(ctx context.Context, request protocol.EnrollRequest) (protocol.Enrollment, error) {
-	principal := access.GetPrincipal(ctx)
-	if err := validateEnrollRequest(principal, request); err != nil {
-		return protocol.Enrollment{}, err
-	}
-	publicKey, err := credentials.ParseRobotKey(request.PublicKey)
-	if err != nil {
-		return protocol.Enrollment{}, err
-	}
-	robot, token, err := n.Metadata.EnrollRobot(ctx, principal.Site, request)
-	if err != nil {
-		return protocol.Enrollment{}, err
-	}
-	enrollment := protocol.Enrollment{Site: robot.Site, Robot: robot.Name, Token: token, Update: n.Metadata.GetTrustUpdate(robot.Site)}
-	enrollment.Trust = n.credentials.Trust.ApplyChain(enrollment.Update.Chain)
-	if enrollment.Certificate, err = n.credentials.IssueRobotCertificate(robot.Site, robot.Name, publicKey); err != nil {
-		return protocol.Enrollment{}, err
-	}
-	peers, err := n.Metadata.ListRobots(ctx, robot.Site)
-	for _, peer := range peers {
-		if peer.Name != robot.Name && peer.Address != "" {
-			enrollment.PeerAddresses = append(enrollment.PeerAddresses, peer.Address)
-		}
-		if peer.Name != robot.Name && peer.StoreLocation == robot.StoreLocation && !robot.StoreLocation.IsZero() {
-			enrollment.FormerNames = append(enrollment.FormerNames, peer.Name)
-		}
-	}
-	return enrollment, err
-}
-
-func validateEnrollRequest(principal access.Principal, request protocol.EnrollRequest) error {
-	if principal.Robot != "" {
-		// Otherwise a robot could create identities that outlive its revocation.
-		return protocol.Errorf(protocol.CodeForbidden, "enrollment needs a site token, but this token belongs to robot %s", principal.Robot)
-	}
-	if _, _, err := net.SplitHostPort(request.Address); request.Address != "" && (err != nil || len(request.Address) > maxRobotAddressLength) {
-		return protocol.Errorf(protocol.CodeInvalid, "invalid robot address %.*q: expected HOST:PORT", maxRobotAddressLength, request.Address)
-	}
-	return protocol.ValidateName("robot", request.Robot)
 }

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"crypto/x509"
 	"errors"
 	"time"
 
@@ -51,12 +50,8 @@ func (w *worker) enrollRobot(ctx context.Context) (robotToken string, err error)
 		return "", err
 	}
 	key := ed25519.NewKeyFromSeed(file{extents: []extent{{seed: w.random.Uint64(), size: ed25519.SeedSize}}}.generateContent())
-	publicKey, err := x509.MarshalPKIXPublicKey(key.Public())
-	if err != nil {
-		return "", err
-	}
 	ctx = context.WithValue(ctx, tokenKey{}, siteToken)
-	enrollment, err := invokeUntilDefinite(ctx, w, protocol.Enroll, protocol.EnrollRequest{Robot: w.name, PublicKey: publicKey})
+	enrollment, err := invokeUntilDefinite(ctx, w, protocol.Enroll, protocol.EnrollRequest{Robot: w.name}.Sign(key, siteToken))
 	return enrollment.Token, err
 }
 

@@ -3,6 +3,7 @@ package servertest
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/x509"
 	"log/slog"
 	"os"
@@ -143,4 +144,13 @@ func CallRoute[Request, Response any](t testing.TB, registry *client.Client, rou
 	response, err := client.Call(t.Context(), registry, route, request)
 	require.NoError(t, err)
 	return response
+}
+
+// EnrollRobot enrolls a robot with a new key and a new site token.
+func (c *Cluster) EnrollRobot(site, name string) protocol.Enrollment {
+	c.t.Helper()
+	_, key, err := ed25519.GenerateKey(nil)
+	require.NoError(c.t, err)
+	token := c.CreateToken(protocol.ScopeSite, site)
+	return CallRoute(c.t, c.NewClient(token), protocol.Enroll, protocol.EnrollRequest{Robot: name}.Sign(key, token))
 }

@@ -1,0 +1,244 @@
+package metadata
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// maxListedTokenCount limits protocol.RevocationList.TokenIDs, which every site downloads after each revocation.
+const maxListedTokenCount = 64
+
+// multimap maps a key to a set of values.
+type multimap[Key, Value comparable] map[Key][]Value
+
+// setMember adds value to the set of key, or removes it. It never modifies a slice that a reader may hold.
+func (m multimap[Key, Value]) setMember(key Key, value Value, isMember bool) {
+	switch index := slices.Index(m[key], value); {
+	case isMember && index < 0:
+		m[key] = append(m[key], value)
+	case !isMember && index >= 0 && len(m[key]) == 1:
+		delete(m, key)
+	case !isMember && index >= 0:
+		m[key] = slices.Delete(slices.Clone(m[key]), index, index+1)
+	}
+}
+
+// identityIndex indexes the mirrors of tokens and robots. It is safe for concurrent use.
+type identityIndex struct {
+	tokenDisabled, trustChanged notify.Signal
+
+	mutex sync.RWMutex
+	// robots is keyed like the table, and the multimaps hold its keys.
+	robots           map[string]Record[Robot]
+	robotsBySite     multimap[string, string]
+	robotsByKeyID    multimap[protocol.KeyID, string]
+	robotsByLocation multimap[object.Digest, string]
+	// siteTokens maps the IDs of the unrevoked tokens that enroll robots to their sites.
+	siteTokens map[string]string
+	// revokedTokens maps token IDs to the revisions of their revocations. latestRevoked has the latest IDs, oldest first.
+	revokedTokens     map[string]int64
+	latestRevoked     []string
+	revokedKeys       map[object.Digest]bool
+	revokedKeysBySite multimap[string, object.Digest]
+	counterFloor      uint64
+}
+
+func (s *Store) openIdentityIndex(ctx context.Context) (err error) {
+	s.identities = &identityIndex{
+		robots: map[string]Record[Robot]{}, robotsBySite: multimap[string, string]{}, robotsByKeyID: multimap[protocol.KeyID, string]{},
+		robotsByLocation: multimap[object.Digest, string]{}, siteTokens: map[string]string{}, revokedTokens: map[string]int64{},
+		revokedKeys: map[object.Digest]bool{}, revokedKeysBySite: multimap[string, object.Digest]{},
+	}
+	if s.tokenMirror, err = NewMirror(ctx, s.tokens); err != nil {
+		return err
+	}
+	if s.robotMirror, err = NewMirror(ctx, s.robots); err != nil {
+		return err
+	}
+	counterMirror, err := NewMirror(ctx, s.counters)
+	if err != nil {
+		return err
+	}
+
+	s.tokenMirror.Observe(s.identities.observeToken)
+	s.robotMirror.Observe(s.identities.observeRobot)
+	counterMirror.Observe(s.identities.observeCounter)
+	return nil
+}
+
+func (x *identityIndex) observeRobot(record Record[Robot]) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+
+	if previous, found := x.robots[record.Key]; found {
+		x.indexRobotLocked(previous, false)
+		delete(x.robots, record.Key)
+	}
+	if record.Exists() {
+		record.Value.KeyID = protocol.ComputeKeyID(record.Value.PublicKey)
+		x.indexRobotLocked(record, true)
+		x.robots[record.Key] = record
+	}
+}
+
+func (x *identityIndex) indexRobotLocked(record Record[Robot], isMember bool) {
+	robot := record.Value
+	x.robotsBySite.setMember(robot.Site, record.Key, isMember)
+	x.robotsByKeyID.setMember(robot.KeyID, record.Key, isMember)
+	if !robot.StoreLocation.IsZero() {
+		x.robotsByLocation.setMember(robot.StoreLocation, record.Key, isMember)
+	}
+}
+
+func (x *identityIndex) observeToken(record Record[tokenState]) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+
+	token := record.Value
+	delete(x.siteTokens, record.Key)
+	if token.Info.Site != "" && token.RobotKey.IsZero() && !token.Info.IsRevoked {
+		x.siteTokens[record.Key] = token.Info.Site
+	}
+	if token.isDisabled() {
+		x.tokenDisabled.Broadcast()
+	}
+	if token.Info.IsRevoked {
+		x.addRevocationLocked(record)
+	}
+}
+
+func (x *identityIndex) addRevocationLocked(record Record[tokenState]) {
+	if token := record.Value; !token.RobotKey.IsZero() {
+		x.revokedKeys[token.RobotKey] = true
+		x.revokedKeysBySite.setMember(token.Info.Site, token.RobotKey, true)
+	}
+
+	x.revokedTokens[record.Key] = record.Revision
+	latest := append(x.latestRevoked, record.Key) //nolint:gocritic // The result is stored below.
+	slices.SortFunc(latest, func(left, right string) int {
+		return cmp.Or(cmp.Compare(x.revokedTokens[left], x.revokedTokens[right]), cmp.Compare(left, right))
+	})
+	latest = slices.Compact(latest)
+	x.latestRevoked = latest[max(0, len(latest)-maxListedTokenCount):]
+	x.trustChanged.Broadcast()
+}
+
+func (x *identityIndex) observeCounter(record Record[uint64]) {
+	if record.Key == counterFloorKey {
+		x.mutex.Lock()
+		defer x.mutex.Unlock()
+		x.counterFloor = record.Value
+		x.trustChanged.Broadcast()
+	}
+}
+
+func (x *identityIndex) buildRevocationList(site string) protocol.RevocationList {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+
+	list := protocol.RevocationList{Site: site, CounterFloor: x.counterFloor}
+	list.Keys = slices.SortedFunc(slices.Values(x.revokedKeysBySite[site]), object.Digest.Compare)
+	for _, id := range x.latestRevoked {
+		if decoded, err := hex.DecodeString(id); err == nil && len(id) == protocol.TokenIDLength {
+			list.TokenIDs, list.Revision = append(list.TokenIDs, [protocol.TokenIDLength / 2]byte(decoded)), x.revokedTokens[id]
+		}
+	}
+	return list
+}
+
+func (x *identityIndex) isKeyRevoked(key object.Digest) bool {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return x.revokedKeys[key]
+}
+
+// listByKeyLocked returns the enrollments of the key of robot. Release 1 left one for each of a key's names.
+func (x *identityIndex) listByKeyLocked(robot Robot) (records []Record[Robot]) {
+	for _, key := range x.robotsByKeyID[robot.KeyID] {
+		if record := x.robots[key]; record.Value.hasKeyOf(robot) {
+			records = append(records, record)
+		}
+	}
+	return records
+}
+
+// listPredecessors returns the enrollments with the key of robot and, if isNewStore, those with its store location.
+func (x *identityIndex) listPredecessors(robot Robot, isNewStore bool) []Record[Robot] {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+
+	robot.KeyID = protocol.ComputeKeyID(robot.PublicKey)
+	records := x.listByKeyLocked(robot)
+	for _, key := range x.robotsByLocation[robot.StoreLocation] {
+		if record := x.robots[key]; isNewStore && !record.Value.hasKeyOf(robot) {
+			records = append(records, record)
+		}
+	}
+	return records
+}
+
+// listRobots returns the enrollments of site, sorted by name, that are the latest of their keys.
+func (x *identityIndex) listRobots(site string) []Robot {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+
+	robots := make([]Robot, 0, len(x.robotsBySite[site]))
+	for _, key := range x.robotsBySite[site] {
+		record := x.robots[key]
+		isNewer := func(other Record[Robot]) bool { return other.Revision > record.Revision }
+		if len(x.robotsByKeyID[record.Value.KeyID]) == 1 || !slices.ContainsFunc(x.listByKeyLocked(record.Value), isNewer) {
+			_, record.Value.IsRevoked = x.revokedTokens[record.Value.TokenID]
+			robots = append(robots, record.Value)
+		}
+	}
+	slices.SortFunc(robots, func(left, right Robot) int { return cmp.Compare(left.Name, right.Name) })
+	return robots
+}
+
+// SyncRobots makes ListSites, ListRobots and IsKeyEnrolled reflect every change that completed before the call.
+func (s *Store) SyncRobots(ctx context.Context) error {
+	if err := s.robotMirror.Sync(ctx); err != nil {
+		return err
+	}
+	return s.tokenMirror.Sync(ctx)
+}
+
+// ListRobots returns the latest enrollments at site, sorted by name, including removed and revoked ones.
+func (s *Store) ListRobots(site string) []Robot { return s.identities.listRobots(site) }
+
+// IsKeyEnrolled reports whether any site has an enrollment, in any state, of a key with the given ID.
+func (s *Store) IsKeyEnrolled(id protocol.KeyID) bool {
+	s.identities.mutex.RLock()
+	defer s.identities.mutex.RUnlock()
+	return len(s.identities.robotsByKeyID[id]) > 0
+}
+
+// ListSites returns the sorted names of the sites that have an active robot or an unrevoked site token.
+func (s *Store) ListSites() []string {
+	x := s.identities
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+
+	sites := slices.Collect(maps.Values(x.siteTokens))
+	for site, keys := range x.robotsBySite {
+		if slices.ContainsFunc(keys, x.isActiveLocked) {
+			sites = append(sites, site)
+		}
+	}
+	slices.Sort(sites)
+	return slices.Compact(sites)
+}
+
+func (x *identityIndex) isActiveLocked(key string) bool {
+	robot := x.robots[key].Value
+	_, robot.IsRevoked = x.revokedTokens[robot.TokenID]
+	return robot.IsActive()
+}
