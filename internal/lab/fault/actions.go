@@ -3,6 +3,7 @@ package fault
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -29,10 +30,11 @@ type action struct {
 const allPeers = 1 << 10
 
 var (
-	powerLoss = history.Effects{IsPowerLoss: true}
-	diskLoss  = history.Effects{IsDiskLoss: true}
-	partition = history.Effects{IsPartition: true}
-	isolation = history.Effects{IsPartition: true, IsIsolation: true}
+	powerLoss  = history.Effects{IsPowerLoss: true}
+	diskLoss   = history.Effects{IsDiskLoss: true}
+	diskDamage = history.Effects{IsDamage: true}
+	partition  = history.Effects{IsPartition: true}
+	isolation  = history.Effects{IsPartition: true, IsIsolation: true}
 )
 
 var actions = map[string]action{
@@ -55,6 +57,13 @@ var actions = map[string]action{
 	"delay":            {inject: (*injection).delayPackets},
 	"uplink-outage":    {Effects: partition, inject: (*injection).interruptUplink, targetCount: allPeers},
 	"drop-connections": {Effects: partition, inject: (*injection).dropConnections, targetCount: allPeers},
+	"clock-jump":       {inject: (*injection).shiftClock},
+	"flip-bits":        {Effects: diskDamage, inject: (*injection).corruptFile},
+	"truncate-file":    {Effects: diskDamage, inject: (*injection).corruptFile},
+	"remove-file":      {Effects: diskDamage, inject: (*injection).corruptFile},
+	"fail-reads":       {Effects: diskDamage, inject: (*injection).failAccess},
+	"fail-writes":      {Effects: diskDamage, inject: (*injection).failAccess},
+	"fail-syncs":       {Effects: diskDamage, inject: (*injection).failAccess},
 }
 
 // injection is one occurrence of an action.
@@ -65,6 +74,11 @@ type injection struct {
 	targets, others machines
 	duration        time.Duration
 	operation       history.Operation
+	random          *rand.Rand
+	// waitForPeers, unless nil, returns when the machines without damage have finished their work.
+	waitForPeers func(context.Context) error
+	// waitForRepair returns when a damaged target works again.
+	waitForRepair func(context.Context) error
 }
 
 // injectFault runs the action that i.operation names on peers[firstIndex] and its successors, and records it.
@@ -172,12 +186,31 @@ func (i *injection) dropConnections(context.Context) error {
 	return nil
 }
 
+func drawClockOffset(random *rand.Rand) time.Duration {
+	const day = 24 * time.Hour
+	return drawElement(random, []time.Duration{time.Minute, 7 * time.Hour, 2 * day, 40 * day, 365 * day}) * time.Duration(1-2*random.IntN(2))
+}
+
+// shiftClock moves the target's clock by up to a year in either direction. Half of the targets also restart with it.
+func (i *injection) shiftClock(ctx context.Context) error {
+	target := i.targets[0]
+	if err := target.clock.SetOffset(drawClockOffset(i.random)); err != nil {
+		return err
+	}
+
+	var err error
+	if i.random.IntN(2) == 0 {
+		err = runSteps(ctx, target.Stop, target.restartDaemon)
+	}
+	return errors.Join(err, i.holdFault(ctx), target.clock.SetOffset(0))
+}
+
 // corruptSegments kills the agent and inverts the middle byte of each part that it has stored.
 func (m *machine) corruptSegments(ctx context.Context) error {
 	if err := m.Kill(ctx); err != nil {
 		return err
 	}
-	paths, err := filepath.Glob(filepath.Join(m.DataDirectory, "agent", "*", "*", "parts", "*"))
+	paths, err := filepath.Glob(filepath.Join(m.diskDirectory, "agent", "*", "*", "parts", "*"))
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ import (
 var DefaultSchedules = []string{
 	MixedSchedule, "sites", MixedSchedule, "registry", "robot-power-loss", "slow-commits", "overlapping-faults",
 	MixedSchedule, "sites", "concurrent-pulls", "five-nodes", "registry-power-loss", "stale-majority", "full-disks",
-	"deltas", "delta-sites", "deltas", "delta-sites",
+	"deltas", "delta-sites", "deltas", "delta-sites", "node-damage", "robot-damage", "backup-damage", "clock-jumps", "retention", "fleet",
 }
 
 // Campaign is a series of runs with consecutive seeds.

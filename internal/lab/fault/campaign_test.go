@@ -2,6 +2,7 @@ package fault
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -27,10 +28,11 @@ func TestPromisesHoldUnderSeededFaults(t *testing.T) {
 
 	require.NoError(t, report.WriteTable(t.Output()))
 	require.NoError(t, err)
+	conditionalCheckers := []string{history.BoundedStall, history.PartitionSafety, history.ContainedDamage, history.TruthfulFleet, history.RestorableBackup}
 	for _, verdict := range report.Verdicts {
-		// These two examine only operations that overlap a particular type of fault. For each other checker,
+		// These examine only operations that overlap a particular type of fault. For each other checker,
 		// a run waits until one of its operations has succeeded, however slow the machine is.
-		if verdict.Checker != history.BoundedStall && verdict.Checker != history.PartitionSafety {
+		if !slices.Contains(conditionalCheckers, verdict.Checker) {
 			require.Positive(t, verdict.CheckedCount, verdict.Checker)
 		}
 	}

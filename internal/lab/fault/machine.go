@@ -5,6 +5,9 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/lab/fault/clock"
+	"github.com/wisp-registry/wisp/internal/lab/fault/damage"
 	"github.com/wisp-registry/wisp/internal/lab/fault/disk"
 	"github.com/wisp-registry/wisp/internal/lab/fault/workload"
 	"github.com/wisp-registry/wisp/internal/lab/link"
@@ -16,6 +19,14 @@ import (
 type machine struct {
 	*testbed.Process
 	disk *disk.Disk
+	// diskDirectory is the mount point of disk. It differs from DataDirectory if the machine has a filesystem.
+	diskDirectory string
+	// filesystem is nil unless the machine is the one of its peers that gets damaged.
+	filesystem *damage.Filesystem
+	// damageCounts is keyed by action and kind of file.
+	damageCounts map[[2]string]int
+	// clock is empty for a robot.
+	clock clock.Clock
 	// observer is nil for a registry node.
 	observer *workload.Robot
 
@@ -26,15 +37,34 @@ type machine struct {
 	cutPower context.CancelFunc
 }
 
-func (r *run) addMachine(process *testbed.Process) (*machine, error) {
-	mounted, err := disk.Create(process.DataDirectory)
-	if err != nil {
+func (r *run) addMachine(process *testbed.Process, canBeDamaged bool) (m *machine, err error) {
+	m = &machine{Process: process, diskDirectory: process.DataDirectory, damageCounts: map[[2]string]int{}}
+	m.power, m.cutPower = context.WithCancel(context.Background())
+	if canBeDamaged {
+		m.diskDirectory, m.IsSupervised = m.diskDirectory+"-disk", true
+	}
+	if m.disk, err = disk.Create(m.diskDirectory); err != nil {
 		return nil, err
 	}
-	r.cleanups = append(r.cleanups, mounted.Close)
-	m := &machine{Process: process, disk: mounted}
-	m.power, m.cutPower = context.WithCancel(context.Background())
-	return m, nil
+	r.cleanups = append(r.cleanups, m.disk.Close)
+
+	if canBeDamaged {
+		r.cleanups = append(r.cleanups, func() error { return m.filesystem.Unmount() })
+		m.filesystem, err = damage.Mount(m.diskDirectory, m.DataDirectory)
+	}
+	return m, err
+}
+
+func (r *run) addNode(process *testbed.Process) error {
+	node, err := r.addMachine(process, len(r.nodes) == 0 && hasDamage(r.schedule.registryActions))
+	if err != nil {
+		return err
+	}
+	r.nodes = append(r.nodes, node)
+
+	node.clock, err = clock.Create(process.DataDirectory + ".clock")
+	process.Client = process.WithEnvironment(node.clock.FormatVariable())
+	return err
 }
 
 // RunCommand implements testbed.Runner. The command has no credentials, so it never replaces a stopped agent.
@@ -57,7 +87,16 @@ func (m *machine) powerOff(ctx context.Context, changeDisk func(*disk.Disk) erro
 	m.commandLock.Lock()
 	defer m.commandLock.Unlock()
 	m.power, m.cutPower = context.WithCancel(context.Background())
-	return changeDisk(m.disk)
+	if m.filesystem == nil {
+		return changeDisk(m.disk)
+	}
+
+	// FUSE does not forward syncfs, so this machine must lose no write.
+	err := errors.Join(m.filesystem.Unmount(), durable.SyncFilesystem(m.diskDirectory), changeDisk(m.disk))
+	if err == nil {
+		m.filesystem, err = damage.Mount(m.diskDirectory, m.DataDirectory)
+	}
+	return err
 }
 
 // restartDaemon records what a robot holds before its agent can repair anything, and starts the daemon.

@@ -17,13 +17,17 @@ const (
 
 // runRegistryFaults injects one fault after another until load ends. Most start in a drawn phase of a push;
 // the others do not wait, so they also hit a cluster that is still recovering. A second node loses its disk
-// only after the first is repaired, which is the fault model of Durable push.
+// only after the first is repaired, which is the fault model of Durable push. Damage can stay unnoticed, so only
+// the first node ever gets any.
 func (r *run) runRegistryFaults(ctx, load context.Context) error {
 	random := workload.NewRandom(r.Seed, "registry-faults")
 	var lastDiskLoss *machine
 	return workload.RepeatUntilDone(load, random, 2*time.Second, func() error {
 		drawn := r.schedule.drawInjection(random, r.schedule.registryActions)
 		phase, nodeIndex := workload.PushPhase(random.IntN(int(workload.PushPhaseCount)+1)), random.IntN(len(r.nodes))
+		if actions[drawn.operation.Fault.Action].IsDamage {
+			nodeIndex, drawn.waitForRepair = 0, r.registry.WaitUntilHealthy
+		}
 		isDiskLoss := actions[drawn.operation.Fault.Action].IsDiskLoss
 		if isDiskLoss && lastDiskLoss != nil && lastDiskLoss != r.nodes[nodeIndex] || r.schedule.stallLimit > 0 {
 			if err := r.registry.WaitUntilHealthy(ctx); err != nil {

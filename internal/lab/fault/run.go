@@ -78,11 +78,7 @@ func RecordRun(ctx context.Context, options Options) (_ history.History, err err
 func (r *run) runOnTestbed(ctx context.Context) (err error) {
 	r.testbed, err = testbed.Start(ctx, testbed.Config{
 		Executable: r.Executable, Directory: r.Directory, NodeCount: cmp.Or(r.schedule.nodeCount, defaultNodeCount), Seed: r.Seed,
-		PrepareNode: func(process *testbed.Process) error {
-			node, err := r.addMachine(process)
-			r.nodes = append(r.nodes, node)
-			return err
-		},
+		PrepareNode: r.addNode,
 	})
 	if err != nil {
 		return err
@@ -106,6 +102,7 @@ func (r *run) startWorkload(ctx context.Context) error {
 	}
 	config := workload.Config{
 		Admin: r.testbed.Admin, Recorder: r.recorder, Directory: directory, Seed: r.Seed, Mix: r.schedule.mix, HasEdits: r.schedule.hasEdits,
+		HasRetention: r.schedule.hasRetention,
 	}
 	if r.registry, err = workload.NewRegistry(ctx, config); err != nil {
 		return err
@@ -161,6 +158,9 @@ func (r *run) runLoad(ctx context.Context) error {
 		for nodeIndex := range r.nodes {
 			group.Go(func() error { return r.runNodeFaults(ctx, load, nodeIndex) })
 		}
+	}
+	if r.schedule.runOperator != nil {
+		group.Go(func() error { return r.schedule.runOperator(r, ctx, load) })
 	}
 	for _, s := range r.sites {
 		group.Go(func() error { return s.runUpdates(ctx, load) })

@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -23,6 +24,8 @@ type schedule struct {
 	satelliteCount int
 	// hasEdits sets workload.Config.HasEdits.
 	hasEdits bool
+	// hasRetention sets workload.Config.HasRetention.
+	hasRetention bool
 	// nodeCount defaults to defaultNodeCount.
 	nodeCount int
 	// These are keys of actions, for runRegistryFaults, runNodeFaults and runUpdates. Only one of the first two may be set.
@@ -31,6 +34,8 @@ type schedule struct {
 	updatePhases []updatePhase
 	// hasPullers makes each robot also run workload.Robot.RunPuller.
 	hasPullers bool
+	// runOperator, unless nil, is a sequential client that brings its own robots and faults.
+	runOperator func(r *run, ctx, load context.Context) error
 	// minDuration is added to the random duration of each fault.
 	minDuration time.Duration
 	// stallLimit, unless zero, makes each fault wait for a healthy registry, and bounds the stall that it causes.
@@ -42,6 +47,7 @@ var (
 	commonActions        = slices.Concat(singleMachineActions, strings.Fields("power-loss-two power-loss-all partition partition-pair block-inbound block-outbound"))
 	allRegistryActions   = slices.Concat(commonActions, []string{"delay", "stale-majority"})
 	allSiteActions       = slices.Concat(commonActions, []string{"uplink-outage", "drop-connections", "disk-full", "corrupt-segments"})
+	damageActions        = strings.Fields("flip-bits truncate-file remove-file fail-reads fail-writes fail-syncs")
 
 	tagMix = workload.Mix{TagReadersPerNode: 3, TagWriters: 3, Pushers: 1, LeaseClients: 2}
 )
@@ -59,6 +65,21 @@ var schedules = map[string]schedule{
 	},
 	// Without faults of the registry, which each add a window, the limit of an update's payload is lower.
 	"delta-sites": {siteCount: 4, satelliteCount: 2, hasEdits: true, siteActions: allSiteActions},
+	"node-damage": {
+		mix: workload.Mix{TagReadersPerNode: 1, TagWriters: 1, Pushers: 2, OCIPushers: 1, Collectors: 1}, siteCount: 1,
+		registryActions: slices.Concat(damageActions, damageActions, []string{"kill", "power-loss-all"}),
+	},
+	"robot-damage": {siteCount: 3, hasEdits: true, siteActions: damageActions},
+	"clock-jumps": {
+		mix: workload.DefaultMix, siteCount: 1, hasRetention: true, minDuration: 2 * time.Second,
+		registryActions: []string{"clock-jump", "clock-jump", "clock-jump", "kill"},
+	},
+	"retention": {
+		siteCount: 3, satelliteCount: 3, hasEdits: true, hasRetention: true,
+		siteActions: []string{"uplink-outage", "power-loss-all"}, updatePhases: []updatePhase{phaseLateDownload},
+	},
+	"fleet":         {runOperator: (*run).runFleetOperator},
+	"backup-damage": {nodeCount: 1, runOperator: (*run).runBackupOperator},
 	"failover": {
 		mix: workload.Mix{Pushers: 4}, registryActions: []string{"kill", "pause", "power-loss"},
 		minDuration: 6 * time.Second, stallLimit: 5 * time.Second,
@@ -97,6 +118,7 @@ func (s schedule) getUplinkConditions(siteIndex int) link.Conditions {
 // drawInjection draws an action and a duration, which is on either side of the failure detectors' timeouts.
 func (s schedule) drawInjection(random *rand.Rand, actionNames []string) *injection {
 	drawn := &injection{duration: s.minDuration + workload.DrawDuration(random, drawElement(random, []time.Duration{time.Second, 3 * time.Second, 8 * time.Second}))}
+	drawn.random = rand.New(rand.NewPCG(random.Uint64(), 0))
 	drawn.operation.Fault.Action, drawn.operation.Fault.StallLimit = drawElement(random, actionNames), s.stallLimit
 	return drawn
 }

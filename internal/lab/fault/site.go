@@ -70,16 +70,16 @@ func (r *run) addSite(ctx context.Context, name string, conditions link.Conditio
 		return nil, err
 	}
 	s := &site{Site: added, run: r, random: workload.NewRandom(r.Seed, name+"-faults")}
-	for range robotsPerSite {
+	for index := range robotsPerSite {
 		robot, err := added.AddRobot("--follow", workload.GetFollowedTag(name).String(), "--holder-timeout", holderTimeout.String())
 		if err != nil {
 			return nil, err
 		}
-		m, err := r.addMachine(robot.Process)
+		m, err := r.addMachine(robot.Process, index == 0 && hasDamage(r.schedule.siteActions))
 		if err != nil {
 			return nil, err
 		}
-		m.observer = &workload.Robot{Name: m.Name, Site: name, Runner: m, Recorder: r.recorder, Directory: r.registry.Directory}
+		m.observer = &workload.Robot{Name: m.Name, Site: name, Runner: m, Recorder: r.recorder, Directory: r.registry.Directory, CanOnlyExport: m.filesystem != nil}
 		s.robots = append(s.robots, m)
 	}
 	s.workload, err = r.registry.NewSite(name, s)
@@ -97,7 +97,11 @@ func (s *site) startRobots(ctx context.Context) error {
 func (s *site) CountPayload() int64 { return s.Uplink().Traffic().Down.PayloadBytes }
 
 func (s *site) CheckReadiness(ctx context.Context, sequence uint64) error {
-	return s.robots.applyConcurrently(ctx, func(robot *machine, ctx context.Context) error {
+	return s.robots.checkReadiness(ctx, sequence)
+}
+
+func (group machines) checkReadiness(ctx context.Context, sequence uint64) error {
+	return group.applyConcurrently(ctx, func(robot *machine, ctx context.Context) error {
 		if !robot.hasImage(sequence) || robot.observer.RecordStatus(ctx).Sequence < sequence {
 			return fmt.Errorf("%s does not have sequence %d", robot.Name, sequence)
 		}
@@ -110,14 +114,20 @@ func (m *machine) hasImage(sequence uint64) bool {
 	var state struct {
 		Pointers map[string]struct{ Current testbed.Tag }
 	}
-	content, err := os.ReadFile(filepath.Join(store.GetDirectory(m.DataDirectory), "state.json"))
+	content, err := os.ReadFile(filepath.Join(store.GetDirectory(m.diskDirectory), "state.json"))
 	return err == nil && json.Unmarshal(content, &state) == nil &&
 		state.Pointers[workload.GetFollowedTag(m.observer.Site).String()].Current.Sequence >= sequence
 }
 
 func (s *site) runUpdates(ctx, load context.Context) error {
 	return workload.RepeatUntilDone(load, s.random, 200*time.Millisecond, func() error {
+		if len(s.run.schedule.siteActions) == 0 {
+			return s.workload.RunPlainUpdate(ctx)
+		}
 		faults := s.drawFaults()
+		if hasDamage(s.run.schedule.siteActions) {
+			return s.runUpdateWithDamage(ctx, faults[0])
+		}
 		s.resolveLeader(ctx, &faults[0])
 		return s.workload.RunUpdate(ctx, func(ctx context.Context, update *workload.Update) error {
 			for index, drawn := range faults {

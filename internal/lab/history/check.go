@@ -33,6 +33,9 @@ const (
 	LeaseFencing     = "lease-fencing"
 	BoundedStall     = "bounded-stall"
 	Convergence      = "convergence"
+	ContainedDamage  = "contained-damage"
+	TruthfulFleet    = "truthful-fleet"
+	RestorableBackup = "restorable-backup"
 )
 
 var checkers = []struct {
@@ -48,6 +51,9 @@ var checkers = []struct {
 	{LeaseFencing, checkLeaseFencing},
 	{BoundedStall, checkBoundedStall},
 	{Convergence, checkConvergence},
+	{ContainedDamage, checkContainedDamage},
+	{TruthfulFleet, checkTruthfulFleet},
+	{RestorableBackup, checkRestorableBackup},
 }
 
 // RunCheckers returns the verdict of every checker, always in the same order. clockSkew bounds the difference

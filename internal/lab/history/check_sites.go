@@ -19,9 +19,9 @@ type imageStart struct {
 	isIntact bool
 }
 
-// listImageStarts judges each start. It is intact if it yields exactly the files of one pushed image and,
+// newContentCheck returns a function that reports whether a start yields exactly the files of one pushed image and,
 // if it names a digest, the files that were pushed with that digest.
-func (h History) listImageStarts() (starts []imageStart) {
+func (h History) newContentCheck() (isIntact func(start Operation) bool) {
 	isPushed, contentByDigest := map[string]bool{}, map[string]string{}
 	for _, push := range h.selectKinds(KindPush) {
 		isPushed[push.Content] = true
@@ -29,6 +29,14 @@ func (h History) listImageStarts() (starts []imageStart) {
 			contentByDigest[push.Digest] = push.Content
 		}
 	}
+	return func(start Operation) bool {
+		expected, isKnown := contentByDigest[start.Digest]
+		return start.Outcome == OutcomeOK && isPushed[start.Content] && (!isKnown || start.Content == expected)
+	}
+}
+
+func (h History) listImageStarts() (starts []imageStart) {
+	isIntact := h.newContentCheck()
 	fullDisks := h.selectWhere(func(operation Operation) bool { return operation.Fault.IsDiskFull })
 	for _, operations := range h.groupRobotOperations() {
 		for operation, predecessor := range operations.pairWithPredecessors() {
@@ -37,9 +45,7 @@ func (h History) listImageStarts() (starts []imageStart) {
 			}
 			isStart := operation.Kind == KindExport || operation.Kind == KindRun
 			if isStart && (predecessor.Sequence > 0 || operation.Outcome == OutcomeOK) {
-				expected, isKnown := contentByDigest[operation.Digest]
-				isIntact := operation.Outcome == OutcomeOK && isPushed[operation.Content] && (!isKnown || operation.Content == expected)
-				starts = append(starts, imageStart{operation, isIntact})
+				starts = append(starts, imageStart{operation, isIntact(operation)})
 			}
 		}
 	}

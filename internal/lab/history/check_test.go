@@ -60,6 +60,14 @@ func TestCheckersClassifyHistories(t *testing.T) {
 	ready, failedRun := newResponse(5, 6, KindStatus, 2, "b"), withInterval(11, 12, Operation{Kind: KindRun, Client: "robot1", Outcome: OutcomeFailed})
 	repeatedWindow := withInterval(5, 30, Operation{Kind: KindUpdate, Site: "site1", MissingBytes: 4 * mebibytes, PayloadBytes: 5 * mebibytes})
 	nodeFailure := withInterval(10, 30, Operation{Kind: KindFault, Fault: Fault{StallLimit: 5 * time.Second}})
+	damage, current, behind := newFault(10, 20, "robot1", Effects{IsDamage: true}), RobotState{Digest: "b"}, RobotState{Digest: "a", Reason: "offline"}
+	newPeerUpdate := func(seconds int64) Operation { return withInterval(5, 5+seconds, Operation{Kind: KindPeerUpdate}) }
+	newComparison := func(kind Kind, listed []RobotState, actual ...RobotState) Operation {
+		return withInterval(5, 6, Operation{Kind: kind, Digest: "b", Listed: listed, Actual: actual})
+	}
+	newRestore := func(outcome Outcome, restore Restore) Operation {
+		return withInterval(5, 6, Operation{Kind: KindRestore, Outcome: outcome, Restore: restore})
+	}
 	for name, testCase := range map[string]struct {
 		operations History
 		expected   []string
@@ -100,6 +108,20 @@ func TestCheckersClassifyHistories(t *testing.T) {
 		"push stalls for 5 s":               {operations: History{nodeFailure, newResponse(10, 16, KindPush, 3, "c")}},
 		"push stalls for 6 s":               {History{nodeFailure, newResponse(10, 17, KindPush, 3, "c")}, []string{BoundedStall}},
 		"robot stays behind":                {History{newResponse(5, 6, KindStatus, 1, "a")}, []string{Convergence}},
+		"damaged robot cannot start":        {operations: History{ready, damage, failedRun}},
+		"damaged robot exports other files": {History{damage, withInterval(11, 12, Operation{Kind: KindExport, Client: "robot1", Content: "corrupt"})}, []string{ContainedDamage}},
+		"peers wait for 15 s":               {operations: History{newPeerUpdate(2), newPeerUpdate(17)}},
+		"peers wait for 16 s":               {History{newPeerUpdate(2), newPeerUpdate(18), newPeerUpdate(18)}, []string{ContainedDamage}},
+		"wait ignores a robot":              {History{newComparison(KindRolloutWait, nil, current, behind)}, []string{TruthfulFleet}},
+		"wait ignores an unknown robot":     {operations: History{newComparison(KindRolloutWait, nil, current, RobotState{IsUnknown: true})}},
+		"status lags":                       {operations: History{newComparison(KindFleetStatus, []RobotState{behind}, current)}},
+		"status is ahead":                   {History{newComparison(KindFleetStatus, []RobotState{current, current, behind}, current, behind)}, []string{TruthfulFleet}},
+		"status omits a robot":              {History{newComparison(KindFleetStatus, []RobotState{current}, current, behind)}, []string{TruthfulFleet}},
+		"status has no reason":              {History{newComparison(KindFleetStatus, []RobotState{{Digest: "a"}}, behind)}, []string{TruthfulFleet}},
+		"restore names its loss":            {operations: History{newRestore(OutcomeFailed, Restore{IsDamaged: true, LostVersions: []string{"a"}, Output: "lost a"})}},
+		"restore hides its loss":            {History{newRestore(OutcomeOK, Restore{IsDamaged: true, LostVersions: []string{"a"}})}, []string{RestorableBackup}},
+		"restore loses more than it names":  {History{newRestore(OutcomeFailed, Restore{IsDamaged: true, LostVersions: []string{"a", "b"}, Output: "lost a"})}, []string{RestorableBackup}},
+		"verified backup is not restored":   {History{newRestore(OutcomeFailed, Restore{IsDamaged: true, IsVerified: true})}, []string{RestorableBackup}},
 		"daemon crashes":                    {History{withInterval(5, 6, Operation{Kind: KindCrash, Outcome: OutcomeFailed})}, []string{Convergence}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -45,11 +45,22 @@ const (
 	KindRun    Kind = "run"
 )
 
+// Operations of an operator.
+const (
+	// KindFleetStatus and KindRolloutWait fill Listed and Actual for the version Digest of the tag Reference.
+	KindFleetStatus Kind = "fleet-status"
+	KindRolloutWait Kind = "rollout-wait"
+	// KindRestore restores a backup into a new cluster, and fills Restore.
+	KindRestore Kind = "restore"
+)
+
 // Operations of the test harness.
 const (
 	KindFault Kind = "fault"
 	// KindUpdate lasts from a tag move until every robot of Site has the image.
 	KindUpdate Kind = "update"
+	// KindPeerUpdate lasts from a tag move until the robots of Site that have no damage have the image.
+	KindPeerUpdate Kind = "peer-update"
 	// KindRecovery waits for a condition that must hold within the recovery timeout.
 	KindRecovery Kind = "recovery"
 	// KindCrash is the exit of a daemon that no fault stopped.
@@ -96,13 +107,42 @@ type Operation struct {
 	MissingBytes int64 `json:"missing_bytes,omitempty"`
 	// PayloadBytes is the TCP payload that the uplink carried to Site during an update.
 	PayloadBytes int64 `json:"payload_bytes,omitempty"`
-	Fault        Fault `json:"fault,omitzero"`
+	// Listed is what the registry says about the robots. Actual is what their own stores held afterward.
+	Listed  []RobotState `json:"listed,omitempty"`
+	Actual  []RobotState `json:"actual,omitempty"`
+	Restore Restore      `json:"restore,omitzero"`
+	Fault   Fault        `json:"fault,omitzero"`
+}
+
+// RobotState describes one robot for one tag.
+type RobotState struct {
+	Name   string `json:"name"`
+	Site   string `json:"site"`
+	Digest string `json:"digest,omitempty"`
+	// Reason is why a listed robot is behind.
+	Reason string `json:"reason,omitempty"`
+	// IsUnknown is set for an actual robot of which the registry may have no record yet.
+	IsUnknown bool `json:"is_unknown,omitempty"`
+}
+
+// Restore holds the details of an Operation of KindRestore.
+type Restore struct {
+	// IsDamaged means that a stored file was corrupted after the last successful backup.
+	IsDamaged bool `json:"is_damaged,omitempty"`
+	// IsVerified means that "wisp backup verify" accepted the snapshot.
+	IsVerified bool `json:"is_verified,omitempty"`
+	// LostVersions are in the snapshot, but not retrievable from the new cluster.
+	LostVersions []string `json:"lost_versions,omitempty"`
+	// Output is what the command printed.
+	Output string `json:"output,omitempty"`
 }
 
 // Fault holds the details of an Operation of KindFault.
 type Fault struct {
 	Action  string   `json:"action"`
 	Targets []string `json:"targets,omitempty"`
+	// FileKind is the kind of file that the fault damaged, or failed to access.
+	FileKind string `json:"file_kind,omitempty"`
 	// Phase is the phase of a push or an update in which the fault started.
 	Phase string `json:"phase,omitempty"`
 	// The fault was fully in effect between ActiveStart and ActiveEnd.
@@ -122,6 +162,8 @@ type Effects struct {
 	// IsDiskLoss means that the targets lost synced writes.
 	IsDiskLoss bool `json:"is_disk_loss,omitempty"`
 	IsDiskFull bool `json:"is_disk_full,omitempty"`
+	// IsDamage means that the target's disk returned errors or wrong bytes. The fault lasts until its repair.
+	IsDamage bool `json:"is_damage,omitempty"`
 }
 
 // String returns the operation as it appears in a history file.

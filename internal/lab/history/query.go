@@ -68,9 +68,9 @@ type diskLifetime struct {
 	lossCount        int
 }
 
-// groupRobotOperations omits interrupted operations and those that overlap the loss of their robot's disk.
+// groupRobotOperations omits interrupted operations and those that overlap the loss of, or damage to, their robot's disk.
 func (h History) groupRobotOperations() map[diskLifetime]History {
-	losses := h.selectWhere(func(operation Operation) bool { return operation.Fault.IsDiskLoss })
+	losses := h.selectWhere(func(operation Operation) bool { return operation.Fault.IsDiskLoss || operation.Fault.IsDamage })
 	groups := map[diskLifetime]History{}
 	for _, operation := range h.selectKinds(KindStatus, KindPull, KindExport, KindRun).selectUninterrupted() {
 		started := losses.selectWhere(func(loss Operation) bool {

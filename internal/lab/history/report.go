@@ -20,6 +20,8 @@ type Report struct {
 	// OperationCounts is keyed by kind and outcome, and FaultCounts by target type and action.
 	OperationCounts map[string]int `json:"operation_counts"`
 	FaultCounts     map[string]int `json:"fault_counts"`
+	// DamageCounts is keyed by target type and kind of file, and then by action.
+	DamageCounts map[string]map[string]int `json:"damage_counts"`
 	// PowerLossCounts is keyed by phase. A simultaneous power loss of several machines counts once.
 	PowerLossCounts map[string]int `json:"power_loss_counts"`
 	FaultCount      int            `json:"fault_count"`
@@ -35,7 +37,7 @@ type Report struct {
 func NewReport() *Report {
 	return &Report{
 		Verdicts: History{}.RunCheckers(0), OperationCounts: map[string]int{}, FaultCounts: map[string]int{},
-		PowerLossCounts: map[string]int{}, MaxStalls: map[string]time.Duration{},
+		DamageCounts: map[string]map[string]int{}, PowerLossCounts: map[string]int{}, MaxStalls: map[string]time.Duration{},
 	}
 }
 
@@ -70,6 +72,13 @@ func (r *Report) addFault(operation Operation) {
 	}
 	r.FaultCount++
 	r.FaultCounts[targetType+" "+operation.Fault.Action]++
+	if operation.Fault.FileKind != "" {
+		key := targetType + " " + operation.Fault.FileKind
+		if r.DamageCounts[key] == nil {
+			r.DamageCounts[key] = map[string]int{}
+		}
+		r.DamageCounts[key][operation.Fault.Action]++
+	}
 	if operation.Fault.IsPowerLoss {
 		r.PowerLossCount++
 		r.PowerLossCounts[cmp.Or(operation.Fault.Phase, "unknown")]++
@@ -91,6 +100,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	writeSection(table, "OPERATION\tCOUNT", r.OperationCounts)
 	writeSection(table, "FAULT\tCOUNT", r.FaultCounts)
+	writeSection(table, "DAMAGED FILES\tCOUNTS", r.DamageCounts)
 	writeSection(table, "PHASE\tPOWER LOSSES", r.PowerLossCounts)
 	writeSection(table, "NODE FAILURE\tLONGEST STALL", r.MaxStalls)
 	fmt.Fprintln(table, "CHECKER\tCHECKS\tVIOLATIONS")

@@ -3,15 +3,23 @@ package testbed
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/notify"
 )
 
-const logTailSize = 2000
+const (
+	logTailSize = 2000
+	// restartDelay is RestartSec of the packaged systemd units.
+	restartDelay = 2 * time.Second
+)
 
 // Process is a restartable daemon, either a registry node or an agent. Its
 // Client runs commands on the same host and data directory. It is safe for concurrent use.
@@ -22,6 +30,8 @@ type Process struct {
 	LogPath       string
 	// Niceness, unless zero, is the nice value of the process from its next start.
 	Niceness int
+	// IsSupervised makes the process restart after it exits by itself, instead of failing the testbed.
+	IsSupervised bool
 
 	testbed   *Testbed
 	arguments []string
@@ -50,6 +60,9 @@ func (t *Testbed) newProcess(client Client, name string, arguments ...string) *P
 	}
 }
 
+// SetFlag overrides a flag from the next start of a stopped process.
+func (p *Process) SetFlag(name, value string) { p.arguments = append(p.arguments, name, value) }
+
 // Start starts the process, or restarts it after Kill or Stop. It does not wait for readiness.
 func (p *Process) Start() error {
 	p.mutex.Lock()
@@ -57,6 +70,10 @@ func (p *Process) Start() error {
 	if p.running != nil {
 		return fmt.Errorf("start %s: already running", p.Name)
 	}
+	return p.startExecution()
+}
+
+func (p *Process) startExecution() error {
 	logFile, err := os.OpenFile(p.LogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
@@ -91,11 +108,37 @@ func (p *Process) Start() error {
 func (p *Process) waitForExit(run *execution) {
 	defer close(run.exited)
 	_ = run.command.Wait() // ProcessState has the result.
-	if !run.isExitExpected.Load() && p.testbed.lifetime.Err() == nil {
+	switch {
+	case run.isExitExpected.Load() || p.testbed.lifetime.Err() != nil:
+	case p.IsSupervised:
+		p.testbed.processes.Go(func() { p.restartExecution(run) })
+	default:
 		log, _ := os.ReadFile(p.LogPath) // The exit is reported even without a log.
 		p.testbed.cancel(fmt.Errorf("%s exited unexpectedly (%s); its log ends with:\n%s",
 			p.Name, run.command.ProcessState, log[max(0, len(log)-logTailSize):]))
 	}
+}
+
+func (p *Process) restartExecution(exited *execution) {
+	if notify.Sleep(p.testbed.lifetime, restartDelay) != nil {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.running != exited {
+		return
+	}
+	if err := p.startExecution(); err != nil {
+		p.testbed.cancel(err)
+	}
+}
+
+// sendSignal ignores that a supervised process awaits its restart.
+func (e *execution) sendSignal(signal syscall.Signal) error {
+	if err := e.command.Process.Signal(signal); !errors.Is(err, os.ErrProcessDone) {
+		return err
+	}
+	return nil
 }
 
 // Kill sends SIGKILL and waits for the exit. Unlike a power loss, it keeps unsynced writes.
@@ -117,7 +160,7 @@ func (p *Process) sendSignal(signal syscall.Signal) error {
 		return fmt.Errorf("send signal %d to %s: not running", signal, p.Name)
 	}
 	p.running.isPaused = signal == syscall.SIGSTOP
-	return p.running.command.Process.Signal(signal)
+	return p.running.sendSignal(signal)
 }
 
 // IsActive reports whether the process is started and not paused.
@@ -134,7 +177,7 @@ func (p *Process) terminateProcess(ctx context.Context, signal syscall.Signal) e
 		return fmt.Errorf("terminate %s: not running", p.Name)
 	}
 	p.running.isExitExpected.Store(true)
-	if err := p.running.command.Process.Signal(signal); err != nil {
+	if err := p.running.sendSignal(signal); err != nil {
 		return fmt.Errorf("terminate %s: %w", p.Name, err)
 	}
 	select {

@@ -2,6 +2,7 @@ package testbed
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
 	"os"
@@ -40,20 +41,25 @@ func (t *Testbed) startRegistry(ctx context.Context) error {
 
 // initializeCluster creates the data center's hosts and the credentials, and sets t.Nodes and t.Admin.
 func (t *Testbed) initializeCluster(ctx context.Context) error {
-	arguments := []string{"registry", "init", "--output-dir", t.getPath(credentialsDirectory)}
 	for index := range t.config.NodeCount {
 		client, err := t.addHost(t.Network.DataCenter())
 		if err != nil {
 			return err
 		}
 		name := fmt.Sprintf("node%d", index+1)
-		node := t.newProcess(client, name, "registry", "serve", "--config", t.getPath(credentialsDirectory, name, "config.toml"))
-		t.Nodes = append(t.Nodes, node)
-		arguments = append(arguments, "--node", name+"="+getNodeAddress(node))
+		t.Nodes = append(t.Nodes, t.newProcess(client, name, "registry", "serve", "--config", t.getPath(credentialsDirectory, name, "config.toml")))
 	}
 	client, err := t.addHost(t.Network.DataCenter())
 	if err != nil {
 		return err
+	}
+	return t.createCredentials(ctx, client)
+}
+
+func (t *Testbed) createCredentials(ctx context.Context, client Client, flags ...string) error {
+	arguments := append([]string{"registry", "init", "--output-dir", t.getPath(credentialsDirectory)}, flags...)
+	for _, node := range t.Nodes {
+		arguments = append(arguments, "--node", node.Name+"="+getNodeAddress(node))
 	}
 	if _, err := client.RunCommand(ctx, arguments...); err != nil {
 		return err
@@ -65,6 +71,16 @@ func (t *Testbed) initializeCluster(ctx context.Context) error {
 	t.AdminToken = strings.TrimSpace(string(token))
 	t.Admin = t.NewClient(client.Host, t.AdminToken)
 	return nil
+}
+
+// ReplaceCredentials prepares the stopped nodes for a restore: a new cluster with the same keys and addresses.
+// It replaces t.Admin, so it must not run concurrently with other methods. The caller empties the data directories.
+func (t *Testbed) ReplaceCredentials(ctx context.Context) error {
+	previous := t.getPath(credentialsDirectory + "-previous")
+	if err := errors.Join(os.RemoveAll(previous), os.Rename(t.getPath(credentialsDirectory), previous)); err != nil {
+		return err
+	}
+	return t.createCredentials(ctx, Client{Host: t.Admin.Host, executable: t.config.Executable}, "--keys-from", previous)
 }
 
 // addHost returns a client without credentials on a new host.

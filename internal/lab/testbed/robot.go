@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"slices"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/lab/link"
 	"github.com/wisp-registry/wisp/internal/treediff"
 )
 
@@ -40,6 +42,14 @@ type Status struct {
 type Image struct {
 	Reference string `json:"reference"`
 	Tag
+}
+
+// ConnectTo gives a stopped robot a new address on lan. It keeps its token and its data.
+func (r *Robot) ConnectTo(lan *link.LAN) (err error) {
+	if r.Host, err = lan.AddHost(); err == nil {
+		r.SetFlag("--listen", netip.AddrPortFrom(r.Host.Address(), agentPort).String())
+	}
+	return err
 }
 
 // GetStatus runs "wisp status".
@@ -140,4 +150,12 @@ func (t *Testbed) SeedRobots(ctx context.Context, reference string, robots []*Ro
 		return err
 	})
 	return errors.Join(err, durable.SyncFilesystem(directory))
+}
+
+// GetDigest returns the digest of the ready image of reference, or "".
+func (s Status) GetDigest(reference string) string {
+	if index := slices.IndexFunc(s.Images, func(image Image) bool { return image.Reference == reference }); index >= 0 {
+		return s.Images[index].Digest
+	}
+	return ""
 }

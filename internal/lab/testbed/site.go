@@ -3,7 +3,6 @@ package testbed
 import (
 	"context"
 	"fmt"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -46,16 +45,17 @@ func (t *Testbed) AddSite(ctx context.Context, name string, uplink link.UplinkCo
 func (s *Site) AddRobot(agentArguments ...string) (*Robot, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	host, err := s.AddHost()
-	if err != nil {
+	name := fmt.Sprintf("%s-robot%d", s.Name, len(s.robots)+1)
+	robot := &Robot{s.testbed.newProcess(s.testbed.NewClient(nil, s.token), name, append([]string{"agent", "--name", name}, agentArguments...)...)}
+	if err := robot.ConnectTo(s.LAN); err != nil {
 		return nil, err
 	}
-	name := fmt.Sprintf("%s-robot%d", s.Name, len(s.robots)+1)
-	arguments := append([]string{"agent", "--name", name, "--listen", netip.AddrPortFrom(host.Address(), agentPort).String()}, agentArguments...)
-	robot := &Robot{s.testbed.newProcess(s.testbed.NewClient(host, s.token), name, arguments...)}
 	s.robots = append(s.robots, robot)
 	return robot, nil
 }
+
+// Token returns the token that enrolls robots at the site.
+func (s *Site) Token() string { return s.token }
 
 // Robots returns the robots in the order in which they were added.
 func (s *Site) Robots() []*Robot {

@@ -47,6 +47,9 @@ type Config struct {
 	Mix       Mix
 	// HasEdits adds edited, renamed, similar and compressed files to the builds of each site.
 	HasEdits bool
+	// HasRetention sets a policy that keeps every version for 90 days. Sites also supersede builds that they are
+	// downloading, and collect under a policy that keeps only one unused version.
+	HasRetention bool
 }
 
 // Registry is the workload of a cluster in which no other client writes. Histories name the nodes node1,
@@ -77,7 +80,17 @@ func NewRegistry(ctx context.Context, config Config) (*Registry, error) {
 		DialContext: config.Admin.DialContext, TLSClientConfig: &tls.Config{RootCAs: roots}, TLSHandshakeTimeout: attemptTimeout,
 		ForceAttemptHTTP2: true, HTTP2: &http.HTTP2Config{SendPingTimeout: attemptTimeout, PingTimeout: attemptTimeout},
 	}
+	if r.HasRetention {
+		if _, err := r.Admin.RunCommand(ctx, "retention", "set", "*", "--keep-days", "90"); err != nil {
+			return r, err
+		}
+	}
 	return r, r.pushAnchors(ctx)
+}
+
+// ReplaceToken sets the admin token of a new cluster. No client may run meanwhile.
+func (r *Registry) ReplaceToken(token string) {
+	r.Admin = r.Admin.WithEnvironment("WISP_TOKEN=" + token)
 }
 
 // Close closes the connections to the registry.

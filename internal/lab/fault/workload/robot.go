@@ -31,13 +31,18 @@ type Robot struct {
 	Recorder *history.Recorder
 	// Directory receives temporary exports. It must be outside the robot's filesystem, which an export syncs.
 	Directory string
+	// CanOnlyExport is set if the robot's filesystem cannot hold the writable layer of a container.
+	CanOnlyExport bool
 }
 
 // RunObserver reads the status, pulls, exports and starts containers until load ends.
 func (r Robot) RunObserver(ctx, load context.Context, seed uint64) error {
 	random := NewRandom(seed, r.Name)
 	pull := func(ctx context.Context) history.Operation { return r.recordPull(ctx, GetFollowedTag(r.Site)) }
-	observations := []func(context.Context) history.Operation{r.RecordStatus, r.RecordStatus, pull, r.recordExport, r.recordRun}
+	observations := []func(context.Context) history.Operation{r.RecordStatus, r.RecordStatus, pull, r.recordExport}
+	if !r.CanOnlyExport {
+		observations = append(observations, r.recordRun)
+	}
 	return RepeatUntilDone(load, random, 1500*time.Millisecond, func() error {
 		observations[random.IntN(len(observations))](ctx)
 		return nil
@@ -56,6 +61,18 @@ func (r Robot) RunPuller(ctx, load context.Context, seed uint64) error {
 func (r Robot) RecordLocalState(ctx context.Context) {
 	r.RecordStatus(ctx)
 	r.recordExport(ctx)
+}
+
+// WaitForRepair records a recovery that ends when the robot's store is intact and its image can be exported.
+// "wisp verify" takes the place of the agent's daily scrub.
+func (r Robot) WaitForRepair(ctx context.Context) error {
+	recovery := history.Operation{Kind: history.KindRecovery, Client: r.Name, Site: r.Site}
+	return RecordWait(ctx, r.Recorder, recovery, func(ctx context.Context) error {
+		if _, err := r.Runner.RunCommand(ctx, "verify"); err != nil {
+			return err
+		}
+		return getFailure(r.recordExport(ctx))
+	})
 }
 
 func (r Robot) recordCall(kind history.Kind, call func(*history.Operation) error) history.Operation {

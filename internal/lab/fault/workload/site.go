@@ -93,6 +93,8 @@ func (s *Site) rollOutTargets(ctx context.Context, targets []pushedVersion, upda
 	faults.Go(func() error { return injectFaults(ctx, update) })
 	if len(targets) > 1 && notify.Sleep(ctx, DrawDuration(s.random, 2*time.Second)) == nil {
 		sequence, err = s.releaseVersion(ctx, targets[1].reference)
+	} else if s.HasRetention && len(s.releases) > 1 && s.waitForPayload(ctx, update, s.random.Int64N(update.MissingBytes+1)) == nil {
+		sequence, err = s.supersedeAndCollect(ctx)
 	}
 	update.Sequence.Store(sequence)
 	if err := errors.Join(err, faults.Wait()); err != nil {
@@ -104,7 +106,7 @@ func (s *Site) rollOutTargets(ctx context.Context, targets []pushedVersion, upda
 // prepareTargets draws a rollback, one new build, or two builds of which the second is released mid-update.
 func (s *Site) prepareTargets(ctx context.Context) (targets []pushedVersion, missingBytes int64, err error) {
 	choice, count := s.random.IntN(10), len(s.releases)
-	if choice == 0 && count == 2 {
+	if choice == 0 && count == 2 && !s.HasRetention {
 		s.releases[0], s.releases[1] = s.releases[1], s.releases[0]
 		return s.releases[1:], s.releases[1].files.countBytesMissingFrom(s.releases[0].files), nil
 	}
@@ -132,9 +134,13 @@ func (s *Site) pushBuild(ctx context.Context) (missingBytes int64, err error) {
 	if s.HasEdits {
 		files.editFiles(s.random)
 	}
+	return missingBytes + files.countBytesMissingFrom(base), s.pushCandidate(ctx, files)
+}
+
+func (s *Site) pushCandidate(ctx context.Context, files image) error {
 	reference, err := s.pushUntilAcknowledged(ctx, files, s.shell, protocol.Reference{Repository: GetFollowedTag(s.name).Repository, Tag: "candidate"})
 	s.releases = append(s.releases, pushedVersion{files, reference})
-	return missingBytes + files.countBytesMissingFrom(base), err
+	return err
 }
 
 // RunPlainUpdate is RunUpdate without a fault of its own.

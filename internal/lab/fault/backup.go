@@ -1,0 +1,156 @@
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/lab/fault/damage"
+	"github.com/wisp-registry/wisp/internal/lab/fault/disk"
+	"github.com/wisp-registry/wisp/internal/lab/fault/workload"
+	"github.com/wisp-registry/wisp/internal/lab/history"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// replaceCluster starts an empty cluster with the old keys and addresses.
+func (r *run) replaceCluster(ctx context.Context) error {
+	wipeDisk := func(m *machine, ctx context.Context) error { return m.powerOff(ctx, (*disk.Disk).WipeFilesystem) }
+	err := runSteps(ctx, r.nodes.bindStep(wipeDisk), r.testbed.ReplaceCredentials, r.nodes.bindStep((*machine).restartDaemon), r.testbed.WaitForRegistry)
+	r.registry.ReplaceToken(r.testbed.AdminToken)
+	return err
+}
+
+// backupCase is one backup directory with one fault. It ends with a restore.
+type backupCase struct {
+	*run
+	*injection
+	operator *workload.Operator
+	// storage holds the backup directory. It runs no daemon.
+	storage *machine
+	// versions are those that the latest successful backup has added to the anchors.
+	versions []protocol.Reference
+}
+
+// runBackupOperator makes two snapshots in a new directory, damages it during or after the second, and restores it.
+func (r *run) runBackupOperator(ctx, load context.Context) error {
+	random := workload.NewRandom(r.Seed, "backup-faults")
+	storage := &machine{diskDirectory: filepath.Join(r.registry.Directory, "backup-disk"), damageCounts: map[[2]string]int{}}
+	mountPoint := filepath.Join(r.Directory, "backup")
+	err := os.Mkdir(storage.diskDirectory, 0o755)
+	if err == nil {
+		storage.filesystem, err = damage.Mount(storage.diskDirectory, mountPoint)
+	}
+	if err != nil {
+		return err
+	}
+	r.cleanups = append(r.cleanups, storage.filesystem.Unmount)
+
+	operator := r.registry.NewOperator("backup")
+	return workload.RepeatUntilDone(load, random, time.Millisecond, func() error {
+		c := &backupCase{run: r, injection: r.schedule.drawInjection(random, damageActions), operator: operator, storage: storage}
+		c.targets = machines{storage}
+		return c.runCase(ctx, mountPoint)
+	})
+}
+
+func (c *backupCase) runCase(ctx context.Context, mountPoint string) error {
+	directory, intactDirectory := filepath.Join(mountPoint, "wisp"), filepath.Join(c.registry.Directory, "intact-backup")
+	if err := errors.Join(os.RemoveAll(filepath.Join(c.storage.diskDirectory, "wisp")), os.RemoveAll(intactDirectory)); err != nil {
+		return err
+	}
+	createBackup := func(ctx context.Context) error {
+		_, err := c.registry.Admin.RunCommand(ctx, "backup", "create", directory)
+		if err == nil && !slices.Contains(c.versions, c.operator.Version) {
+			c.versions = append(c.versions, c.operator.Version)
+		}
+		return err
+	}
+	if err := runSteps(ctx, c.operator.ReleaseBuild, createBackup, c.operator.ReleaseBuild); err != nil {
+		return err
+	}
+	if _, err := c.registry.Admin.RunCommand(ctx, "backup", "create", intactDirectory); err != nil {
+		return err
+	}
+
+	isDamaged, err := c.damageBackup(ctx, createBackup)
+	if err != nil {
+		return err
+	}
+	if err := runSteps(ctx, c.replaceCluster, func(ctx context.Context) error { return c.recordRestore(ctx, directory, isDamaged) }); err != nil {
+		return err
+	}
+
+	// The next case and the final audit need every acknowledged version.
+	if err := c.replaceCluster(ctx); err != nil {
+		return err
+	}
+	if _, err := c.registry.Admin.RunCommand(ctx, "backup", "restore", intactDirectory); err != nil {
+		return err
+	}
+	return c.operator.RecordRestoredTags(ctx, c.operator.Version)
+}
+
+// damageBackup reports whether a file was corrupted after the last successful backup.
+func (c *backupCase) damageBackup(ctx context.Context, createBackup func(context.Context) error) (isDamaged bool, err error) {
+	c.operation.Kind, c.operation.Outcome, c.operation.Start = history.KindFault, history.OutcomeOK, time.Now()
+	defer func() { c.recorder.RecordOperation(c.operation) }()
+
+	name := c.operation.Fault.Action
+	if operation, found := failingOperations[name]; found {
+		startFailing, stopFailing := c.drawFailure(operation)
+		startFailing()
+		_ = createBackup(ctx) // The previous snapshot must survive a failure.
+		stopFailing()
+	} else {
+		if err := createBackup(ctx); err != nil {
+			return false, err
+		}
+		if err := c.corruptDrawnFile(corruptions[name]); err != nil {
+			return false, err
+		}
+		isDamaged = true
+	}
+
+	if c.random.IntN(2) == 0 {
+		return false, createBackup(ctx) // A further backup must repair the directory.
+	}
+	return isDamaged, nil
+}
+
+// recordRestore falls back to the first snapshot if the damage has destroyed the second one's own file.
+func (c *backupCase) recordRestore(ctx context.Context, directory string, isDamaged bool) error {
+	arguments := []string{directory}
+	if isDamaged && strings.Contains(c.operation.Fault.FileKind, "snapshot") && c.runBackupCommand(ctx, "verify", directory, "--snapshot", "2") != nil {
+		arguments, c.versions = append(arguments, "--snapshot", "1"), c.versions[:1]
+	}
+
+	operation := history.Operation{Kind: history.KindRestore, Start: time.Now(), Outcome: history.OutcomeOK}
+	operation.Restore = history.Restore{IsDamaged: isDamaged, IsVerified: c.runBackupCommand(ctx, "verify", arguments...) == nil}
+	if err := c.runBackupCommand(ctx, "restore", arguments...); err != nil {
+		operation.Outcome, operation.Restore.Output = history.OutcomeFailed, err.Error()
+	}
+
+	listing, err := c.registry.Admin.RunCommand(ctx, "image", "list", "--json")
+	if err != nil {
+		return fmt.Errorf("list the restored versions: %w", err)
+	}
+	for _, version := range c.versions {
+		if !strings.Contains(listing, version.Digest.String()) {
+			operation.Restore.LostVersions = append(operation.Restore.LostVersions, version.Digest.String())
+		} else if err := c.operator.AuditVersion(ctx, version); err != nil {
+			return err
+		}
+	}
+	c.recorder.RecordOperation(operation)
+	return nil
+}
+
+func (c *backupCase) runBackupCommand(ctx context.Context, name string, arguments ...string) error {
+	_, err := c.registry.Admin.RunCommand(ctx, append([]string{"backup", name}, arguments...)...)
+	return err
+}
