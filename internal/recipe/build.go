@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
@@ -24,25 +25,42 @@ type Recipe struct {
 	Bundles []bundle.Spec
 }
 
-// Build returns a recipe whose bundles yield each object of target that is in none of bases and for which
-// isExcluded, which may be nil, returns false. If codecs has a delta codec, Build reads samples of files from
-// source to select their bases, and reads large files whole to align them. The result depends only on the
-// arguments and on which objects are readable.
+// Build returns a recipe whose bundles yield each object of target that is in none of bases, and have no delta
+// against the objects in isLost. If codecs has a delta codec, Build reads samples of files from source to select
+// their bases, and reads large files whole to align them. The result depends only on the arguments and on which
+// objects are readable.
 func Build(ctx context.Context, source object.Source, target *manifest.Manifest, bases []*manifest.Manifest,
-	isExcluded func(object.Digest) bool, codecs []bundle.Codec,
+	isLost map[object.Digest]bool, codecs []bundle.Codec,
 ) (*Recipe, error) {
 	bases = selectManifests(target, bases)
-	bundles, err := buildBundles(ctx, source, target, bases, isExcluded, codecs)
+	bundles, err := buildBundles(ctx, source, listMissingFiles(target, bases, nil), target, removeObjects(bases, isLost), codecs)
 	if err != nil {
 		return nil, err
 	}
+	return newRecipe(target, bases, bundles), nil
+}
+
+// newRecipe omits the bases that neither bundles nor the other files of target need.
+func newRecipe(target *manifest.Manifest, bases []*manifest.Manifest, bundles []bundle.Spec) *Recipe {
 	isNeeded := listBaseDigests(bundles)
 	if len(bases) > 1 {
 		for _, info := range target.Objects() {
 			isNeeded[info.Digest] = true
 		}
 	}
-	return &Recipe{Target: target, Bases: removeUnusedBases(bases, isNeeded), Bundles: bundles}, nil
+	return &Recipe{Target: target, Bases: removeUnusedBases(bases, isNeeded), Bundles: bundles}
+}
+
+// removeObjects returns bases without the entries whose content is in isRemoved.
+func removeObjects(bases []*manifest.Manifest, isRemoved map[object.Digest]bool) []*manifest.Manifest {
+	hasRemovedContent := func(entry manifest.Entry) bool { return isRemoved[entry.Digest] }
+	remaining := slices.Clone(bases)
+	for index, base := range bases {
+		if len(isRemoved) > 0 && slices.ContainsFunc(base.Entries, hasRemovedContent) {
+			remaining[index] = &manifest.Manifest{Entries: slices.DeleteFunc(slices.Clone(base.Entries), hasRemovedContent)}
+		}
+	}
+	return remaining
 }
 
 // BuildContentOnly is Build for a site that holds the target manifest but not all its files. The target is
@@ -51,21 +69,14 @@ func Build(ctx context.Context, source object.Source, target *manifest.Manifest,
 func BuildContentOnly(ctx context.Context, source object.Source, target *manifest.Manifest, bases []*manifest.Manifest,
 	isExcluded, isLost map[object.Digest]bool, codecs []bundle.Codec,
 ) (*Recipe, error) {
-	isMissing := map[object.Digest]bool{}
-	for _, info := range target.Objects() {
-		if !isExcluded[info.Digest] {
-			isMissing[info.Digest] = true
-		}
+	files, isAbsent := listMissingFiles(target, nil, isExcluded), map[object.Digest]bool{}
+	maps.Copy(isAbsent, isLost)
+	for _, current := range files {
+		isAbsent[current.Digest] = true
 	}
-	isAbsent := func(entry manifest.Entry) bool { return isMissing[entry.Digest] || isLost[entry.Digest] }
+
 	bases = selectManifests(target, bases)
-	available := slices.Clone(bases)
-	for index, base := range bases {
-		if slices.ContainsFunc(base.Entries, isAbsent) {
-			available[index] = &manifest.Manifest{Entries: slices.DeleteFunc(slices.Clone(base.Entries), isAbsent)}
-		}
-	}
-	bundles, err := buildBundles(ctx, source, target, available, func(digest object.Digest) bool { return isExcluded[digest] }, codecs)
+	bundles, err := buildBundles(ctx, source, files, target, removeObjects(bases, isAbsent), codecs)
 	if err != nil {
 		return nil, err
 	}
@@ -74,9 +85,7 @@ func BuildContentOnly(ctx context.Context, source object.Source, target *manifes
 
 // BuildManifestOnly returns a recipe without bundles, which yields only the target manifest.
 func BuildManifestOnly(target *manifest.Manifest, bases []*manifest.Manifest) *Recipe {
-	// Without files, Build reads nothing and cannot fail.
-	built, _ := Build(context.Background(), nil, target, bases, func(object.Digest) bool { return true }, nil)
-	return built
+	return newRecipe(target, selectManifests(target, bases), nil)
 }
 
 // selectManifests returns the result of SelectBases as a new slice.
@@ -116,10 +125,9 @@ func removeUnusedBases(bases []*manifest.Manifest, isNeeded map[object.Digest]bo
 
 // buildBundles puts deltas first: they take the most CPU time for each byte, and are then decoded while the
 // other bundles are downloaded.
-func buildBundles(ctx context.Context, source object.Source, target *manifest.Manifest, bases []*manifest.Manifest,
-	isExcluded func(object.Digest) bool, codecs []bundle.Codec,
+func buildBundles(ctx context.Context, source object.Source, files []*file, target *manifest.Manifest, bases []*manifest.Manifest,
+	codecs []bundle.Codec,
 ) ([]bundle.Spec, error) {
-	files := listMissingFiles(target, bases, isExcluded)
 	slices.SortStableFunc(files, func(left, right *file) int { return cmp.Compare(left.fileType, right.fileType) })
 	var group grouper
 	var chunks map[object.Digest]*chunkList
@@ -163,7 +171,7 @@ func orderDeltas(ctx context.Context, source object.Source, files []*file) []*fi
 	return slices.Concat(small, large, models)
 }
 
-func listMissingFiles(target *manifest.Manifest, bases []*manifest.Manifest, isExcluded func(object.Digest) bool) (files []*file) {
+func listMissingFiles(target *manifest.Manifest, bases []*manifest.Manifest, isExcluded map[object.Digest]bool) (files []*file) {
 	isPresent := make(map[object.Digest]bool, len(target.Entries))
 	for _, base := range bases {
 		for index := range base.Entries {
@@ -171,7 +179,7 @@ func listMissingFiles(target *manifest.Manifest, bases []*manifest.Manifest, isE
 		}
 	}
 	for index := range target.Entries {
-		if entry := &target.Entries[index]; entry.HasObject() && !isPresent[entry.Digest] && (isExcluded == nil || !isExcluded(entry.Digest)) {
+		if entry := &target.Entries[index]; entry.HasObject() && !isPresent[entry.Digest] && !isExcluded[entry.Digest] {
 			isPresent[entry.Digest] = true
 			files = append(files, &file{Entry: entry, fileType: getFileType(entry.Path)})
 		}

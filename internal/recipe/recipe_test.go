@@ -109,10 +109,14 @@ func TestBundlesYieldExactlyTheMissingObjects(t *testing.T) {
 		baseIndexes := manifest.Bases(bases).IndexObjects()
 		expected := slices.DeleteFunc(target.Objects(), func(info object.Info) bool {
 			_, isInBase := baseIndexes[info.Digest]
-			return isInBase || isExcluded(info.Digest)
+			return isInBase
 		})
 
-		full, err := recipe.Build(t.Context(), registry, target, bases, isExcluded, bundle.SupportedCodecs())
+		isLost := map[object.Digest]bool{}
+		for digest := range baseIndexes {
+			isLost[digest] = isExcluded(digest)
+		}
+		full, err := recipe.Build(t.Context(), registry, target, bases, isLost, bundle.SupportedCodecs())
 		require.NoError(t, err)
 		isHeld := map[object.Digest]bool{}
 		missing := slices.DeleteFunc(target.Objects(), func(info object.Info) bool {

@@ -35,7 +35,11 @@ func (s *Service) isUsedInRepository(ctx context.Context, repository, key string
 
 // pinBlob keeps a blob for a client that will not upload it.
 func (s *Service) pinBlob(ctx context.Context, repository, key string) error {
-	pinned, err := s.rewriteRecord(ctx, key, func(blob *record) { blob.pinForRepository(repository) })
+	pin, err := s.preparePin(ctx, repository)
+	if err != nil {
+		return err
+	}
+	pinned, err := s.rewriteRecord(ctx, key, pin)
 	if err != nil {
 		return err
 	}

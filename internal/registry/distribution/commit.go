@@ -95,6 +95,10 @@ func (s *Service) loadChildren(ctx context.Context, parent *document) (keys []st
 
 // recordDocument stores and pins the record of a document whose content is in a pack. version may be zero.
 func (s *Service) recordDocument(ctx context.Context, added *document, childKeys []string, version object.Digest) error {
+	pin, err := s.preparePin(ctx, "")
+	if err != nil {
+		return err
+	}
 	content := object.ComputeInfo(added.content)
 	return s.storeRecord(ctx, getManifestKey(added.digest), []object.Digest{content.Digest}, func(stored *metadata.Record[record], _ *metadata.Transaction) error {
 		value := &stored.Value
@@ -106,7 +110,7 @@ func (s *Service) recordDocument(ctx context.Context, added *document, childKeys
 		if !version.IsZero() && !slices.Contains(value.Versions, version) {
 			value.Versions = append(value.Versions, version)
 		}
-		value.addPin()
+		pin(value)
 		return nil
 	})
 }

@@ -109,9 +109,13 @@ func (x *exportSession) storeLayer(ctx context.Context, files *manifest.Manifest
 	if err != nil {
 		return object.Info{}, err
 	}
+	pin, err := x.preparePin(ctx, "")
+	if err != nil {
+		return object.Info{}, err
+	}
 	key := blobPrefix + hasher.Info().Digest.String()
 	x.pinnedKeys = append(x.pinnedKeys, key)
-	return hasher.Info(), x.recordRecipe(ctx, key, hasher.Info(), root, (*record).addPin)
+	return hasher.Info(), x.recordRecipe(ctx, key, hasher.Info(), root, pin)
 }
 
 func (x *exportSession) storeContent(ctx context.Context, content []byte) (object.Info, error) {
@@ -127,10 +131,14 @@ func (x *exportSession) storeConfig(ctx context.Context, config flatimage.Docume
 	if err != nil {
 		return err
 	}
+	pin, err := x.preparePin(ctx, "")
+	if err != nil {
+		return err
+	}
 	x.pinnedKeys = append(x.pinnedKeys, getBlobKey(config.Digest))
 	return x.storeRecord(ctx, getBlobKey(config.Digest), []object.Digest{info.Digest}, func(stored *metadata.Record[record], _ *metadata.Transaction) error {
 		stored.Value.Content, stored.Value.Parts = info, []object.Info{info}
-		stored.Value.addPin()
+		pin(&stored.Value)
 		return nil
 	})
 }

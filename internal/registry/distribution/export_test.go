@@ -17,7 +17,7 @@ func ExpirePins(ctx context.Context, store *metadata.Store, digests ...digest.Di
 	records, _, err := service.records.List(ctx, "")
 	for ; err == nil && len(records) > 0; records = records[1:] {
 		if len(digests) == 0 || slices.Contains(digests, getKeyDigest(records[0].Key)) {
-			_, err = service.rewriteRecord(ctx, records[0].Key, func(value *record) { value.PinUnixTime = 0 })
+			_, err = service.rewriteRecord(ctx, records[0].Key, func(value *record) { value.PinUptime = -pinDuration })
 		}
 	}
 	return err

@@ -94,7 +94,11 @@ func (s *Service) serveManifest(ctx context.Context, e exchange) error {
 
 // pinManifest keeps a manifest and its blobs for a client that will push only an index of it.
 func (s *Service) pinManifest(ctx context.Context, key string) error {
-	if _, err := s.rewriteRecord(ctx, key, (*record).addPin); err != nil {
+	pin, err := s.preparePin(ctx, "")
+	if err != nil {
+		return err
+	}
+	if _, err := s.rewriteRecord(ctx, key, pin); err != nil {
 		return err
 	}
 	records, err := s.loadClosure(ctx, []string{key})

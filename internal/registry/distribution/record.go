@@ -57,9 +57,10 @@ type record struct {
 	Versions   []object.Digest `cbor:"8,keyasint,omitempty"`
 	References []string        `cbor:"9,keyasint,omitempty"`
 
-	// PinCount estimates the unfinished pushes that rely on the record. PinUnixTime is the time of the last pin.
-	PinCount    int   `cbor:"10,keyasint,omitempty"`
-	PinUnixTime int64 `cbor:"11,keyasint,omitempty"`
+	// PinCount estimates the unfinished pushes that rely on the record. PinUptime is the cluster's uptime at the
+	// last pin. Key 11 held a wall-clock time in release 1.
+	PinCount  int           `cbor:"10,keyasint,omitempty"`
+	PinUptime time.Duration `cbor:"13,keyasint,omitempty"`
 
 	// ChunkCount is the number of non-empty chunks of an upload.
 	ChunkCount int `cbor:"12,keyasint,omitempty"`
@@ -72,21 +73,20 @@ type layerScan struct {
 	Listing object.Digest
 }
 
-func (r *record) isPinned() bool {
-	return r.PinCount > 0 && time.Since(time.Unix(r.PinUnixTime, 0)) < pinDuration
+func (r *record) isPinned(uptime time.Duration) bool {
+	return r.PinCount > 0 && uptime-r.PinUptime < pinDuration
 }
 
-func (r *record) addPin() {
-	if !r.isPinned() {
-		r.PinCount = 0
-	}
-	r.PinCount, r.PinUnixTime = r.PinCount+1, time.Now().Unix()
-}
-
-// pinForRepository also reverts a deletion from repository.
-func (r *record) pinForRepository(repository string) {
-	r.addPin()
-	r.DeletedFrom = slices.DeleteFunc(r.DeletedFrom, func(name string) bool { return name == repository })
+// preparePin returns the modification that pins a record now. It also reverts a deletion from repository, if that is set.
+func (s *Service) preparePin(ctx context.Context, repository string) (pin func(*record), err error) {
+	uptime, err := s.Metadata.GetUptime(ctx)
+	return func(r *record) {
+		if !r.isPinned(uptime) {
+			r.PinCount = 0
+		}
+		r.PinCount, r.PinUptime = r.PinCount+1, uptime
+		r.DeletedFrom = slices.DeleteFunc(r.DeletedFrom, func(name string) bool { return name == repository })
+	}, err
 }
 
 func hasSameObjects(left, right record) bool {

@@ -2,10 +2,10 @@ package distribution
 
 import (
 	"context"
-	"errors"
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
@@ -14,10 +14,16 @@ import (
 
 // ListRoots implements gc.RootProvider.
 func (s *Service) ListRoots(ctx context.Context) (roots gc.Roots, err error) {
-	records, _, err := s.records.List(ctx, "")
+	uptime, err := s.Metadata.GetUptime(ctx)
 	if err != nil {
 		return roots, err
 	}
+	records, isLive, err := s.markRecords(ctx, "", func(value *record) bool { return value.isPinned(uptime) })
+	if err != nil {
+		return roots, err
+	}
+
+	roots.Images = listDependentVersions(records, isLive, uptime)
 	all := closure{}
 	for _, stored := range records {
 		if all[stored.Key] = stored.Value; !stored.Value.Scan.Listing.IsZero() {
@@ -41,32 +47,24 @@ func (s *Service) ExpireRoots(ctx context.Context) error {
 // commits before the increment, the second listing sees its version. If it reads the generation after the
 // increment, its renewal follows the first listing, so either the deletion or the renewal fails.
 func (s *Service) deleteDeadRecords(ctx context.Context) error {
-	candidates, err := s.listDeadRevisions(ctx)
+	candidates, err := s.listDeadRecords(ctx)
 	if err != nil || len(candidates) == 0 {
 		return err
 	}
 	if _, err := metadata.RetryOnConflict(func() (int64, error) { return s.incrementGeneration(ctx) }); err != nil {
 		return err
 	}
-	confirmed, err := s.listDeadRevisions(ctx)
+	confirmed, err := s.listDeadRecords(ctx)
 	if err != nil {
 		return err
 	}
-	var keys []string
-	for key, revision := range candidates {
-		if confirmed[key] == revision {
-			keys = append(keys, key)
+	var dead []metadata.Record[record]
+	for key, candidate := range candidates {
+		if confirmed[key].Revision == candidate.Revision {
+			dead = append(dead, candidate)
 		}
 	}
-	_, err = mapRecords(ctx, keys, func(ctx context.Context, key string) (record, error) {
-		_, err := s.Metadata.Commit(ctx, metadata.Transaction{
-			If: []metadata.Condition{s.records.IfRevision(key, candidates[key])}, Then: []metadata.Operation{s.records.Delete(key)},
-		})
-		if errors.Is(err, metadata.ErrConflict) {
-			err = nil
-		}
-		return record{}, err
-	})
+	_, err = gc.DeleteUnchanged(ctx, s.Metadata, s.records, dead)
 	return err
 }
 
@@ -80,16 +78,21 @@ func (s *Service) incrementGeneration(ctx context.Context) (int64, error) {
 	})
 }
 
-// listDeadRevisions returns the revision of each record that is not live, by key.
-func (s *Service) listDeadRevisions(ctx context.Context) (map[string]int64, error) {
-	records, isLive, err := s.markRecords(ctx, "", (*record).isPinned)
-	revisions := map[string]int64{}
+// listDeadRecords returns the records that are not live, by key.
+func (s *Service) listDeadRecords(ctx context.Context) (map[string]metadata.Record[record], error) {
+	uptime, err := s.Metadata.GetUptime(ctx)
+	if err != nil {
+		return nil, err
+	}
+
+	records, isLive, err := s.markRecords(ctx, "", func(value *record) bool { return value.isPinned(uptime) })
+	dead := map[string]metadata.Record[record]{}
 	for _, stored := range records {
 		if !isLive[stored.Key] {
-			revisions[stored.Key] = stored.Revision
+			dead[stored.Key] = stored
 		}
 	}
-	return revisions, err
+	return dead, err
 }
 
 // markRecords returns all records, and the keys that are reachable from the records that satisfy isRoot or have
@@ -121,10 +124,9 @@ func (s *Service) markRecords(ctx context.Context, versionPrefix string, isRoot 
 	return records, isLive, err
 }
 
-// ListDependentVersions is a gc.VersionProtector for the children of live indexes and the referrers of live manifests.
-// It also protects pinned referrers, because a client may push a referrer before its subject.
-func (s *Service) ListDependentVersions(ctx context.Context) (versions []object.Digest, err error) {
-	records, isLive, err := s.markRecords(ctx, "", (*record).isPinned)
+// listDependentVersions returns the versions of the children of live indexes and of the referrers of live manifests.
+// It includes pinned referrers, because a client may push a referrer before its subject.
+func listDependentVersions(records []metadata.Record[record], isLive map[string]bool, uptime time.Duration) (versions []object.Digest) {
 	isDependent, isReferrer := map[string]bool{}, map[string]bool{}
 	for _, stored := range records {
 		target, source := getManifestKey(getKeyDigest(path.Dir(stored.Key))), getManifestKey(getKeyDigest(stored.Key))
@@ -135,9 +137,9 @@ func (s *Service) ListDependentVersions(ctx context.Context) (versions []object.
 		}
 	}
 	for _, stored := range records {
-		if isDependent[stored.Key] || isReferrer[stored.Key] && stored.Value.isPinned() {
+		if isDependent[stored.Key] || isReferrer[stored.Key] && stored.Value.isPinned(uptime) {
 			versions = append(versions, stored.Value.Versions...)
 		}
 	}
-	return versions, err
+	return versions
 }

@@ -28,8 +28,12 @@ func (s *Service) startUpload(ctx context.Context, e exchange) error {
 	case query.Has("digest"):
 		return s.receiveChunk(ctx, e, upload{})
 	}
+	pin, err := s.preparePin(ctx, "")
+	if err != nil {
+		return err
+	}
 	var created record
-	created.addPin()
+	pin(&created)
 	e.Reference = uuid.NewString()
 	if _, err := s.records.CompareAndPut(ctx, getUploadKey(e), 0, created); err != nil {
 		return err
@@ -114,7 +118,11 @@ func (s *Service) receiveChunk(ctx context.Context, e exchange, previous upload)
 	if isFinal {
 		return s.finishUpload(ctx, e, previous, state, expected)
 	}
-	state.addPin()
+	pin, err := s.preparePin(ctx, "")
+	if err != nil {
+		return err
+	}
+	pin(&state)
 	err = s.storeRecord(ctx, previous.Key, object.ListDigests(state.Parts), func(stored *upload, _ *metadata.Transaction) error {
 		stored.Value = state
 		return checkUploadUnchanged(previous, *stored)
@@ -136,11 +144,15 @@ func (s *Service) finishUpload(ctx context.Context, e exchange, previous upload,
 	if state.Content, err = s.verifyParts(ctx, state.Parts, expected); err != nil {
 		return err
 	}
+	pin, err := s.preparePin(ctx, e.Repository)
+	if err != nil {
+		return err
+	}
 	err = s.storeRecord(ctx, getBlobKey(expected), object.ListDigests(state.Parts), func(stored *metadata.Record[record], transaction *metadata.Transaction) error {
 		// The new parts replace a recipe too, which repairs a damaged blob.
 		blob := &stored.Value
 		blob.Content, blob.Parts, blob.Recipe = state.Content, state.Parts, object.Digest{}
-		blob.pinForRepository(e.Repository)
+		pin(blob)
 		if previous.Exists() {
 			transaction.Then = append(transaction.Then, s.records.Delete(previous.Key))
 		}

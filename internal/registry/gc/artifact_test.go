@@ -32,9 +32,11 @@ func (f fixture) createPlan(image gctest.Image, bases ...object.Digest) []object
 	return digests
 }
 
-func (f fixture) pinPlan(planID object.Digest) {
+func (f fixture) pinPlan(planID object.Digest) { f.recordTransfer(protocol.Transfer{Plan: planID}) }
+
+func (f fixture) recordTransfer(transfer protocol.Transfer) {
 	_, err := metadata.NewTable[lease.Record](f.Nodes[0].Metadata, "leases").Update(f.t.Context(), "site1", func(record lease.Record) lease.Record {
-		record.Transfers = []protocol.Transfer{{Plan: planID}}
+		record.Transfers = []protocol.Transfer{transfer}
 		return record
 	})
 	require.NoError(f.t, err)

@@ -189,12 +189,12 @@ func TestRetentionKeepsReportedVersionAndOneTaggedDuringTheRun(t *testing.T) {
 	expired, reported, tagged := f.pushImage(f.newImage(1)), f.pushImage(f.newImage(2)), f.pushImage(f.newImage(3))
 	callRoute(f, protocol.SetRetentionPolicy, protocol.RetentionPolicy{Pattern: "*"})
 	collector := gc.NewService(node.Metadata, node.Packs, nil)
-	collector.AddVersionProtector(func(ctx context.Context) ([]object.Digest, error) {
+	collector.AddRootProvider(gc.ImageLister(func(ctx context.Context) ([]object.Digest, error) {
 		_, err := node.Metadata.SetTag(ctx, protocol.SetTagRequest{
 			RequestID: protocol.GenerateRequestID(), Source: tagged.Reference(testRepository), Target: protocol.Reference{Repository: testRepository, Tag: "stable"},
 		})
 		return []object.Digest{reported.Version}, err
-	})
+	}))
 	report, err := collector.CollectGarbage(t.Context(), protocol.CollectionRequest{})
 	require.NoError(t, err)
 	require.Equal(t, []protocol.Reference{expired.Reference(testRepository)}, report.DeletedVersions)

@@ -1,4 +1,4 @@
 package gc
 
-// CollectIfDue lets tests choose the time.
+// CollectIfDue lets tests skip the poll interval.
 var CollectIfDue = (*Service).collectIfDue

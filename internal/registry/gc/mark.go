@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -19,7 +20,7 @@ const maxMarkAttempts = 5
 type markFlags uint8
 
 const (
-	// flagRequired is set for objects that cannot be recomputed, and flagCached for Roots.CachedObjects.
+	// flagRequired is set for objects that cannot be recomputed, and flagCached for Roots.CachedObjects and Roots.Images.
 	flagRequired markFlags = 1 << iota
 	flagCached
 	// flagCounted is set once a pack's usage includes the object. Further copies are garbage.
@@ -29,8 +30,9 @@ const (
 // marker accumulates the objects that are reachable from roots. It never unmarks, and reads each page once.
 type marker struct {
 	service *Service
-	walker  manifest.Walker
-	marks   map[object.Digest]markFlags
+	// versions walks committed versions, and images the other Roots.Images.
+	versions, images manifest.Walker
+	marks            map[object.Digest]markFlags
 	// marksLock protects marks during a walk.
 	marksLock *semaphore.Weighted
 	// isExcluded has the keys of the versions that a dry run treats as deleted.
@@ -41,7 +43,9 @@ type marker struct {
 
 func newMarker(service *Service) *marker {
 	m := &marker{service: service, marks: map[object.Digest]markFlags{}, marksLock: semaphore.NewWeighted(1), isExcluded: map[string]bool{}}
-	m.walker = manifest.Walker{Source: m, VisitObjects: m.markObjects}
+	required, cached := treeMarker{m, flagRequired}, treeMarker{m, flagCached}
+	m.versions = manifest.Walker{Source: required, VisitObjects: required.markObjects}
+	m.images = manifest.Walker{Source: cached, VisitObjects: cached.markObjects}
 	return m
 }
 
@@ -71,7 +75,7 @@ func (m *marker) markVersions(ctx context.Context) error {
 		}
 	}
 	m.versionCount = len(versions)
-	return m.walker.Walk(ctx, versions...)
+	return m.versions.Walk(ctx, versions...)
 }
 
 func (m *marker) markProviderRoots(ctx context.Context) error {
@@ -89,11 +93,30 @@ func (m *marker) markProviderRoots(ctx context.Context) error {
 			return err
 		}
 	}
+	return m.markImages(ctx, roots.Images)
+}
+
+// markImages marks what remains of the images whose versions were deleted. Robots may report any digest.
+func (m *marker) markImages(ctx context.Context, images []object.Digest) error {
+	for _, image := range images {
+		if m.marks[image]&flagRequired != 0 {
+			continue
+		}
+		if err := m.images.Walk(ctx, image); protocol.HasCode(err, protocol.CodeUnavailable) || ctx.Err() != nil {
+			return cmp.Or(err, ctx.Err())
+		}
+	}
 	return nil
 }
 
+// treeMarker sets flag for the pages and objects of a walk.
+type treeMarker struct {
+	*marker
+	flag markFlags
+}
+
 // OpenObject marks each page that the walker reads. Only then is its size known, and a config may have chunks.
-func (m *marker) OpenObject(ctx context.Context, page object.Digest) (object.Reader, error) {
+func (m treeMarker) OpenObject(ctx context.Context, page object.Digest) (object.Reader, error) {
 	reader, err := m.service.packs.OpenObject(ctx, page)
 	if err != nil {
 		return nil, err
@@ -105,15 +128,15 @@ func (m *marker) OpenObject(ctx context.Context, page object.Digest) (object.Rea
 }
 
 // markObjects is safe for concurrent use. A commit has checked the sizes of objects.
-func (m *marker) markObjects(ctx context.Context, objects []object.Info) error {
+func (m treeMarker) markObjects(ctx context.Context, objects []object.Info) error {
 	if err := m.marksLock.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer m.marksLock.Release(1)
 	for _, info := range objects {
 		if info.Size <= pack.ChunkSize {
-			m.marks[info.Digest] |= flagRequired
-		} else if err := m.markWithChunks(ctx, info.Digest, flagRequired); err != nil {
+			m.marks[info.Digest] |= m.flag
+		} else if err := m.markWithChunks(ctx, info.Digest, m.flag); err != nil && (m.flag == flagRequired || !packstore.IsDataLoss(err)) {
 			return err
 		}
 	}

@@ -3,18 +3,19 @@ package gc
 import (
 	"cmp"
 	"context"
-	"errors"
+	"fmt"
 	"path"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
-const secondsPerDay = 24 * 60 * 60
+const day = 24 * time.Hour
 
 type versionRecord = metadata.Record[metadata.Version]
 
@@ -50,32 +51,51 @@ func (s *Service) listPolicies(ctx context.Context, _ protocol.Empty) ([]protoco
 
 // retentionInput is everything that decides which versions expire.
 type retentionInput struct {
-	policies    map[string]protocol.RetentionPolicy
-	versions    []versionRecord
-	isTagged    map[protocol.Reference]bool
-	isProtected map[object.Digest]bool
-	unixTime    int64
+	policies map[string]protocol.RetentionPolicy
+	versions []versionRecord
+	isTagged map[protocol.Reference]bool
+	// isInUse has Roots.Images.
+	isInUse map[object.Digest]bool
+	uptime  time.Duration
+}
+
+// retentionGroup is a set of versions that share one RetentionPolicy.KeepLast. Artifacts, such as build caches,
+// have their own, so that they displace no image.
+type retentionGroup struct {
+	repository string
+	isArtifact bool
 }
 
 // selectExpired returns the versions that their repository's policy does not keep, newest first.
-func (r retentionInput) selectExpired() (expired []versionRecord) {
+func (r retentionInput) selectExpired() (expired []versionRecord, err error) {
 	slices.SortFunc(r.versions, func(left, right versionRecord) int {
-		return cmp.Or(cmp.Compare(right.Value.UnixTime, left.Value.UnixTime), cmp.Compare(right.Revision, left.Revision))
+		return cmp.Or(right.Value.CompareCreation(left.Value), cmp.Compare(right.Revision, left.Revision))
 	})
-	untaggedCounts := map[string]uint32{}
+
+	unusedCounts := map[retentionGroup]uint32{}
 	for _, record := range r.versions {
 		reference := record.Value.Reference()
 		policy, found := r.findPolicy(reference.Repository)
-		if !found || r.isTagged[reference] || r.isProtected[reference.Digest] {
+		if !found || r.isTagged[reference] || r.isInUse[reference.Digest] {
 			continue
 		}
-		untaggedCounts[reference.Repository]++
-		isRecent := max(r.unixTime-record.Value.UnixTime, 0) < int64(policy.KeepDays)*secondsPerDay
-		if untaggedCounts[reference.Repository] > policy.KeepLast && !isRecent {
+		version, err := manifest.DecodeVersion(record.Value.Content)
+		if err != nil {
+			return nil, fmt.Errorf("decode version %s: %w", record.Key, err)
+		}
+
+		// All artifacts have the same empty manifest.
+		group := retentionGroup{reference.Repository, version.Platforms[0].Platform == manifest.ArtifactPlatform && len(version.Platforms) == 1}
+		if !group.isArtifact && slices.ContainsFunc(version.Platforms, func(platform manifest.PlatformManifest) bool { return r.isInUse[platform.Manifest] }) {
+			continue
+		}
+		unusedCounts[group]++
+		ageDays := max(r.uptime-record.Value.Creation.Uptime, 0) / day
+		if unusedCounts[group] > policy.KeepLast && int64(ageDays) >= int64(policy.KeepDays) {
 			expired = append(expired, record)
 		}
 	}
-	return expired
+	return expired, nil
 }
 
 // findPolicy tries, for repository "a/b/c", the patterns "a/b/c", "a/b/*", "a/*" and "*".
@@ -89,10 +109,7 @@ func (r retentionInput) findPolicy(repository string) (protocol.RetentionPolicy,
 }
 
 func (s *Service) readRetentionInput(ctx context.Context) (retentionInput, error) {
-	input := retentionInput{
-		policies: map[string]protocol.RetentionPolicy{}, isTagged: map[protocol.Reference]bool{},
-		isProtected: map[object.Digest]bool{}, unixTime: time.Now().Unix(),
-	}
+	input := retentionInput{policies: map[string]protocol.RetentionPolicy{}, isTagged: map[protocol.Reference]bool{}, isInUse: map[object.Digest]bool{}}
 	policies, err := s.listPolicies(ctx, protocol.Empty{})
 	if err != nil || len(policies) == 0 {
 		return input, err
@@ -100,24 +117,28 @@ func (s *Service) readRetentionInput(ctx context.Context) (retentionInput, error
 	for _, policy := range policies {
 		input.policies[policy.Pattern] = policy
 	}
-	// Versions are read first: a tag or protection that the later reads miss has changed the version's revision.
+	if input.uptime, err = s.metadata.GetUptime(ctx); err != nil {
+		return input, err
+	}
+
+	// Versions are read first: a tag that the later read misses has changed its version's revision.
 	if input.versions, _, err = s.metadata.Versions().List(ctx, ""); err != nil {
 		return input, err
 	}
-	for _, listProtected := range s.protectors {
-		digests, err := listProtected(ctx)
-		if err != nil {
-			return input, err
-		}
-		for _, digest := range digests {
-			input.isProtected[digest] = true
-		}
-	}
 	tags, err := s.metadata.ListTags(ctx, "")
+	if err != nil {
+		return input, err
+	}
 	for _, tag := range tags {
 		for _, version := range tag.ListVersions() {
 			input.isTagged[version] = true
 		}
+	}
+
+	// Roots are read last: a site starts a download while a tag names its version.
+	roots, err := s.ListProviderRoots(ctx)
+	for _, digest := range roots.Images {
+		input.isInUse[digest] = true
 	}
 	return input, err
 }
@@ -127,43 +148,14 @@ func (c *collection) applyRetention(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for batch := range slices.Chunk(input.selectExpired(), metadata.MaxTransactionSize) {
-		if err := c.deleteVersions(ctx, batch); err != nil {
-			return err
-		}
+	expired, err := input.selectExpired()
+	if err == nil && !c.request.IsDryRun {
+		expired, err = DeleteUnchanged(ctx, c.metadata, c.metadata.Versions(), expired)
 	}
-	return nil
-}
 
-// deleteVersions deletes those of records that are unchanged.
-func (c *collection) deleteVersions(ctx context.Context, records []versionRecord) error {
-	switch err := c.commitDeletions(ctx, records); {
-	case errors.Is(err, metadata.ErrConflict) && len(records) == 1:
-		return nil
-	case errors.Is(err, metadata.ErrConflict):
-		middle := len(records) / 2
-		return errors.Join(c.deleteVersions(ctx, records[:middle]), c.deleteVersions(ctx, records[middle:]))
-	case err != nil:
-		return err
-	}
-	for _, record := range records {
+	for _, record := range expired {
 		c.report.DeletedVersions = append(c.report.DeletedVersions, record.Value.Reference())
+		c.marker.isExcluded[record.Key] = c.request.IsDryRun
 	}
-	return nil
-}
-
-func (c *collection) commitDeletions(ctx context.Context, records []versionRecord) error {
-	if c.request.IsDryRun {
-		for _, record := range records {
-			c.marker.isExcluded[record.Key] = true
-		}
-		return nil
-	}
-	var transaction metadata.Transaction
-	for _, record := range records {
-		transaction.If = append(transaction.If, c.metadata.Versions().IfUnchanged(record))
-		transaction.Then = append(transaction.Then, c.metadata.Versions().Delete(record.Key))
-	}
-	_, err := c.metadata.Commit(ctx, transaction)
 	return err
 }

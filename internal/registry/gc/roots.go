@@ -2,15 +2,22 @@ package gc
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
-// Roots are objects that a collection keeps in addition to the objects of versions.
+// Roots is the table of everything that is in use besides the committed versions. Retention, marking, checks and
+// backups all read it, and have no other rule.
 type Roots struct {
+	// Images are digests of versions or of manifests. Retention keeps each version that is or contains one, in every
+	// repository. If its version is deleted by hand, an image's readable files are kept like CachedObjects.
+	Images []object.Digest
 	// Objects are kept with their chunks. They are not parsed as manifest pages.
 	Objects []object.Digest
-	// CachedObjects are kept like Objects, but can be recomputed, so their absence is not an error.
+	// CachedObjects are kept like Objects, but their absence costs only time or bytes, and is not an error.
 	CachedObjects []object.Digest
 }
 
@@ -18,33 +25,65 @@ type Roots struct {
 // condition metadata.Store.IfGeneration, with the generation at which packstore.Store.Confirm found the object.
 type RootProvider interface {
 	// ExpireRoots deletes the records that are no longer needed. Each collection starts with it, except a dry run.
+	// It measures ages by metadata.Store.GetUptime.
 	ExpireRoots(ctx context.Context) error
-	// ListRoots returns the objects of every record committed before the call. It must read linearizably.
+	// ListRoots returns the roots of every record committed before the call. It must read linearizably.
 	ListRoots(ctx context.Context) (Roots, error)
 }
 
-// VersionProtector returns digests of versions that retention must keep, in every repository. To exclude a
-// deletion that is in progress, the transaction that creates a protection also rewrites the version's record
-// in metadata.Store.Versions, on the condition that the record is unchanged.
-type VersionProtector func(ctx context.Context) ([]object.Digest, error)
+// ImageLister is a RootProvider that has only Roots.Images, which do not expire.
+type ImageLister func(ctx context.Context) ([]object.Digest, error)
+
+// ExpireRoots implements RootProvider.
+func (ImageLister) ExpireRoots(context.Context) error { return nil }
+
+// ListRoots implements RootProvider.
+func (list ImageLister) ListRoots(ctx context.Context) (Roots, error) {
+	images, err := list(ctx)
+	return Roots{Images: images}, err
+}
 
 // AddRootProvider must be called before StartScheduler and before any request is served.
 func (s *Service) AddRootProvider(provider RootProvider) { s.providers = append(s.providers, provider) }
 
-// AddVersionProtector must be called before StartScheduler and before any request is served.
-func (s *Service) AddVersionProtector(protector VersionProtector) {
-	s.protectors = append(s.protectors, protector)
-}
-
-// ListProviderRoots returns the roots of all providers.
+// ListProviderRoots returns the roots of all providers. Images are sorted and distinct.
 func (s *Service) ListProviderRoots(ctx context.Context) (all Roots, err error) {
 	for _, provider := range s.providers {
 		roots, err := provider.ListRoots(ctx)
 		if err != nil {
 			return Roots{}, err
 		}
+		all.Images = append(all.Images, roots.Images...)
 		all.Objects = append(all.Objects, roots.Objects...)
 		all.CachedObjects = append(all.CachedObjects, roots.CachedObjects...)
 	}
+
+	slices.SortFunc(all.Images, object.Digest.Compare)
+	all.Images = slices.DeleteFunc(slices.Compact(all.Images), object.Digest.IsZero)
 	return all, nil
+}
+
+// DeleteUnchanged deletes those of records that have not been written since they were read, and returns them. A
+// service keeps a root from expiring by rewriting its record. With conditions, any conflict is metadata.ErrConflict.
+func DeleteUnchanged[V any](ctx context.Context, store *metadata.Store, table *metadata.Table[V], records []metadata.Record[V],
+	conditions ...metadata.Condition,
+) (deleted []metadata.Record[V], err error) {
+	pending := slices.Collect(slices.Chunk(records, metadata.MaxTransactionSize-len(conditions)))
+	for ; len(pending) > 0; pending = pending[1:] {
+		batch, transaction := pending[0], metadata.Transaction{If: slices.Clone(conditions)}
+		for _, record := range batch {
+			transaction.If = append(transaction.If, table.IfUnchanged(record))
+			transaction.Then = append(transaction.Then, table.Delete(record.Key))
+		}
+
+		switch _, err := store.Commit(ctx, transaction); {
+		case err == nil:
+			deleted = append(deleted, batch...)
+		case !errors.Is(err, metadata.ErrConflict) || len(conditions) > 0:
+			return deleted, err
+		case len(batch) > 1:
+			pending = slices.Insert(pending, 1, batch[:len(batch)/2], batch[len(batch)/2:])
+		}
+	}
+	return deleted, nil
 }

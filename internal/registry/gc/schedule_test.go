@@ -8,22 +8,28 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
+	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestScheduledCollectionRunsDailyUnlessDisabled(t *testing.T) {
 	f := newFixture(t, 1)
 	countFilesAfter := func(delay time.Duration) int {
-		require.NoError(t, gc.CollectIfDue(f.Nodes[0].Collector, t.Context(), time.Now().Add(delay)))
+		metadatatest.AdvanceUptime(t, f.Nodes[0].Metadata, delay)
+		require.NoError(t, gc.CollectIfDue(f.Nodes[0].Collector, t.Context()))
 		return len(f.listReplicaFiles())
 	}
 	f.deleteImage(f.pushImage(f.newImage(1)))
 	require.Equal(t, 1, countFilesAfter(0))
 	require.Equal(t, 1, countFilesAfter(23*time.Hour))
-	require.Equal(t, 0, countFilesAfter(25*time.Hour))
-	require.Greater(t, callRoute(f, protocol.UpdateCollectionSchedule, nil).LastFreedBytes, int64(fileSize))
+	countFilesAfter(2 * time.Hour)
+	// The node's own scheduler may be the one that collects.
+	testenv.WaitUntil(t, func() bool { return callRoute(f, protocol.UpdateCollectionSchedule, nil).LastFreedBytes > fileSize })
+	require.Empty(t, f.listReplicaFiles())
+	require.InDelta(t, time.Now().Add(24*time.Hour).Unix(), callRoute(f, protocol.UpdateCollectionSchedule, nil).NextUnixTime, 600)
 
 	f.deleteImage(f.pushImage(f.newImage(1)))
-	require.Equal(t, 1, countFilesAfter(26*time.Hour))
+	require.Equal(t, 1, countFilesAfter(time.Hour))
 	callRoute(f, protocol.UpdateCollectionSchedule, new(time.Duration))
 	require.Zero(t, callRoute(f, protocol.UpdateCollectionSchedule, nil).Interval)
 	require.Equal(t, 1, countFilesAfter(100*time.Hour))

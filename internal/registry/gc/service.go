@@ -18,13 +18,12 @@ import (
 
 // Service is one node's garbage collector. It is safe for concurrent use.
 type Service struct {
-	metadata   *metadata.Store
-	packs      *packstore.Store
-	logger     *slog.Logger
-	policies   *metadata.Table[protocol.RetentionPolicy]
-	schedules  *metadata.Table[protocol.CollectionSchedule]
-	providers  []RootProvider
-	protectors []VersionProtector
+	metadata  *metadata.Store
+	packs     *packstore.Store
+	logger    *slog.Logger
+	policies  *metadata.Table[protocol.RetentionPolicy]
+	schedules *metadata.Table[schedule]
+	providers []RootProvider
 	// collectionSlot limits this node's memory to that of one collection.
 	collectionSlot *semaphore.Weighted
 }
@@ -36,7 +35,7 @@ func NewService(metadataStore *metadata.Store, packs *packstore.Store, logger *s
 		packs:          packs,
 		logger:         cmp.Or(logger, slog.Default()),
 		policies:       metadata.NewTable[protocol.RetentionPolicy](metadataStore, "retention"),
-		schedules:      metadata.NewTable[protocol.CollectionSchedule](metadataStore, "collection-schedule"),
+		schedules:      metadata.NewTable[schedule](metadataStore, "collection-schedule"),
 		collectionSlot: semaphore.NewWeighted(1),
 	}
 }

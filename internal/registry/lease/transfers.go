@@ -2,20 +2,34 @@ package lease
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 // ListPinnedPlans returns, by a linearizable read, the IDs of the plans that sites are downloading.
-func (s *Service) ListPinnedPlans(ctx context.Context) (map[object.Digest]bool, error) {
+func (s *Service) ListPinnedPlans(ctx context.Context) ([]object.Digest, error) {
+	return s.listTransferFields(ctx, func(transfer protocol.Transfer) object.Digest { return transfer.Plan })
+}
+
+// ListTransferredManifests is the gc.ImageLister of the manifests that sites are downloading or have downloaded
+// last. A lease does not expire, so it includes those of a site that is paused or off.
+func (s *Service) ListTransferredManifests(ctx context.Context) ([]object.Digest, error) {
+	return s.listTransferFields(ctx, func(transfer protocol.Transfer) object.Digest { return transfer.Manifest })
+}
+
+// listTransferFields returns the distinct nonzero results of getField for the transfers of all leases.
+func (s *Service) listTransferFields(ctx context.Context, getField func(protocol.Transfer) object.Digest) ([]object.Digest, error) {
 	records, _, err := s.table.List(ctx, "")
-	planIDs := map[object.Digest]bool{}
+	isListed := map[object.Digest]bool{}
 	for _, record := range records {
 		for _, transfer := range record.Value.Transfers {
-			if !transfer.Plan.IsZero() {
-				planIDs[transfer.Plan] = true
-			}
+			isListed[getField(transfer)] = true
 		}
 	}
-	return planIDs, err
+
+	delete(isListed, object.Digest{})
+	return slices.Collect(maps.Keys(isListed)), err
 }

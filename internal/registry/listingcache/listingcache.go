@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -18,7 +19,7 @@ import (
 )
 
 const (
-	// entryLifetime is how long an unused entry is kept. A wrong clock costs only a scan.
+	// entryLifetime is how long an unused entry is kept.
 	entryLifetime = 7 * 24 * time.Hour
 	// refreshInterval limits the metadata writes that record an entry's use.
 	refreshInterval = 24 * time.Hour
@@ -26,11 +27,10 @@ const (
 
 type entry struct {
 	// Content is zero if the listing was only requested.
-	Content  object.Digest `cbor:"1,keyasint"`
-	UnixTime int64         `cbor:"2,keyasint"`
+	Content object.Digest `cbor:"1,keyasint"`
+	// Uptime is that of the last recorded use. Key 2 held a wall-clock time in release 1.
+	Uptime time.Duration `cbor:"3,keyasint"`
 }
-
-func (e entry) getAge() time.Duration { return time.Since(time.Unix(e.UnixTime, 0)) }
 
 // Service is a gc.RootProvider, and is safe for concurrent use.
 type Service struct {
@@ -52,9 +52,13 @@ func newService(metadataStore *metadata.Store, packs *packstore.Store) *Service 
 }
 
 func (s *Service) getListing(ctx context.Context, request protocol.GetListingRequest) (response protocol.GetListingResponse, err error) {
+	uptime, err := s.metadata.GetUptime(ctx)
+	if err != nil {
+		return response, err
+	}
 	record, err := s.entries.Get(ctx, request.Name.Hex())
-	if err == nil && record.Value.getAge() > refreshInterval {
-		_, err = s.entries.CompareAndPut(ctx, record.Key, record.Revision, entry{record.Value.Content, time.Now().Unix()})
+	if err == nil && (!record.Exists() || uptime-record.Value.Uptime > refreshInterval) {
+		_, err = s.entries.CompareAndPut(ctx, record.Key, record.Revision, entry{record.Value.Content, uptime})
 	}
 	if err != nil && !errors.Is(err, metadata.ErrConflict) {
 		return response, err
@@ -77,6 +81,10 @@ func (s *Service) putListings(ctx context.Context, request protocol.PutListingsR
 		return response, protocol.Errorf(protocol.CodeInvalid, "%d listings of %d bytes exceed the limit of %d listings or %d bytes",
 			len(request.Listings), totalSize, protocol.MaxListingCount, protocol.MaxListingBytes)
 	}
+	uptime, err := s.metadata.GetUptime(ctx)
+	if err != nil {
+		return response, err
+	}
 	writer := s.packs.NewWriter()
 	defer writer.Close()
 	var digests []object.Digest
@@ -86,7 +94,7 @@ func (s *Service) putListings(ctx context.Context, request protocol.PutListingsR
 		if err != nil {
 			return response, err
 		}
-		digests, writes = append(digests, info.Digest), append(writes, s.entries.Put(listing.Name.Hex(), entry{info.Digest, time.Now().Unix()}))
+		digests, writes = append(digests, info.Digest), append(writes, s.entries.Put(listing.Name.Hex(), entry{info.Digest, uptime}))
 	}
 	if err := writer.Commit(ctx); err != nil {
 		return response, err
@@ -123,17 +131,13 @@ func (s *Service) ListRoots(ctx context.Context) (roots gc.Roots, err error) {
 
 // ExpireRoots implements gc.RootProvider.
 func (s *Service) ExpireRoots(ctx context.Context) error {
-	records, _, err := s.entries.List(ctx, "")
-	for _, record := range records {
-		if record.Value.getAge() <= entryLifetime {
-			continue
-		}
-		_, err := s.metadata.Commit(ctx, metadata.Transaction{
-			If: []metadata.Condition{s.entries.IfUnchanged(record)}, Then: []metadata.Operation{s.entries.Delete(record.Key)},
-		})
-		if err != nil && !errors.Is(err, metadata.ErrConflict) {
-			return err
-		}
+	uptime, uptimeErr := s.metadata.GetUptime(ctx)
+	records, _, listErr := s.entries.List(ctx, "")
+	if err := errors.Join(uptimeErr, listErr); err != nil {
+		return err
 	}
+
+	records = slices.DeleteFunc(records, func(record metadata.Record[entry]) bool { return uptime-record.Value.Uptime <= entryLifetime })
+	_, err := gc.DeleteUnchanged(ctx, s.metadata, s.entries, records)
 	return err
 }

@@ -2,7 +2,6 @@ package listingcache
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,9 +13,9 @@ import (
 func TestOnlyUnusedEntriesExpire(t *testing.T) {
 	t.Parallel()
 	s := newService(metadatatest.NewStore(t), nil)
-	oldTime := time.Now().Add(-2 * entryLifetime).Unix()
+	metadatatest.AdvanceUptime(t, s.metadata, 2*entryLifetime)
 	recent, unused, requested := object.Digest{1}, object.Digest{2}, object.Digest{3}
-	for name, value := range map[object.Digest]entry{recent: {recent, time.Now().Unix()}, unused: {unused, oldTime}, requested: {UnixTime: oldTime}} {
+	for name, value := range map[object.Digest]entry{recent: {recent, 2 * entryLifetime}, unused: {unused, 0}, requested: {}} {
 		_, err := s.entries.CompareAndPut(t.Context(), name.Hex(), 0, value)
 		require.NoError(t, err)
 	}

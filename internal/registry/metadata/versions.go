@@ -27,10 +27,18 @@ type Version struct {
 	Repository string `cbor:"1,keyasint"`
 	// Content is the encoded version object, so that resolving a reference reads no pack.
 	Content []byte `cbor:"2,keyasint"`
-	// UnixTime is when the version was first committed to Repository.
+	// UnixTime is when the version was first committed to Repository, by one node's clock. It is only displayed.
 	UnixTime int64 `cbor:"3,keyasint"`
 	// Layers is as in protocol.CommitRequest.
 	Layers []object.Info `cbor:"4,keyasint,omitempty"`
+	// Creation is the instant of the first commit, or zero if release 1 made it.
+	Creation Instant `cbor:"5,keyasint,omitzero"`
+}
+
+// CompareCreation orders versions from the oldest to the newest.
+func (v Version) CompareCreation(other Version) int {
+	return cmp.Or(cmp.Compare(v.Creation.Uptime, other.Creation.Uptime), cmp.Compare(v.Creation.Revision, other.Creation.Revision),
+		cmp.Compare(v.UnixTime, other.UnixTime))
 }
 
 // Reference returns the reference by digest to v.
@@ -86,7 +94,13 @@ func (s *Store) prepareVersionCommit(ctx context.Context, transaction *Transacti
 	if err != nil {
 		return record, err
 	}
-	version.UnixTime = cmp.Or(existing.Value.UnixTime, time.Now().Unix())
+	version.UnixTime, version.Creation = existing.Value.UnixTime, existing.Value.Creation
+	if !existing.Exists() {
+		version.UnixTime = time.Now().Unix()
+		if version.Creation, err = s.getInstant(ctx); err != nil {
+			return record, err
+		}
+	}
 	if len(version.Layers) == 0 {
 		version.Layers = existing.Value.Layers
 	}
@@ -132,6 +146,7 @@ func (s *Store) ListImages(ctx context.Context, repository string) ([]protocol.I
 	if err != nil {
 		return nil, err
 	}
+	slices.SortStableFunc(versions, Version.CompareCreation)
 	images := make([]protocol.ImageInfo, len(versions))
 	for index, version := range versions {
 		reference := version.Reference()
@@ -140,7 +155,6 @@ func (s *Store) ListImages(ctx context.Context, repository string) ([]protocol.I
 			Tags: append([]string{}, tagsByVersion[reference]...),
 		}
 	}
-	slices.SortStableFunc(images, func(a, b protocol.ImageInfo) int { return cmp.Compare(a.UnixTime, b.UnixTime) })
 	return images, nil
 }
 

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -38,7 +39,11 @@ type job struct {
 }
 
 // jobOutput is a recipe with its encoded storedPlan, or a bundle with its encoded bundle.Report.Costs.
-type jobOutput struct{ part, plan, costs []byte }
+type jobOutput struct {
+	part, plan, costs []byte
+	// bases lists the objects that the bundles of a plan will read.
+	bases []object.Digest
+}
 
 // storedDescriptor is the descriptor of a part, without plan and index.
 type storedDescriptor struct {
@@ -53,8 +58,9 @@ type artifact struct {
 	// Descriptor names the encoded storedDescriptor of Part.
 	Descriptor object.Digest `cbor:"2,keyasint"`
 	// Plan names the encoded storedPlan if Part is a recipe.
-	Plan     object.Digest `cbor:"3,keyasint,omitzero"`
-	UnixTime int64         `cbor:"4,keyasint"`
+	Plan object.Digest `cbor:"3,keyasint,omitzero"`
+	// Uptime is that of the commit. Key 4 held a wall-clock time in release 1.
+	Uptime time.Duration `cbor:"5,keyasint"`
 }
 
 func (s *Service) getArtifact(ctx context.Context, job job) (artifact, error) {
@@ -140,26 +146,47 @@ func (s *Service) computeOrOffer(ctx context.Context, job job) (artifact, error)
 	return s.computeLocally(ctx, job)
 }
 
+// computeLocally plans again if bases are collected before the plan is recorded, because other files may replace them.
 func (s *Service) computeLocally(ctx context.Context, job job) (artifact, error) {
-	encode := s.encodeBundle
-	if job.Request != nil {
-		encode = s.encodePlan
+	isLost := map[object.Digest]bool{}
+	encode := func() (jobOutput, error) {
+		if job.Request != nil {
+			return s.encodePlan(ctx, job, isLost)
+		}
+		return s.encodeBundle(ctx, job)
 	}
-	output, err := encode(ctx, job)
-	if errors.Is(err, object.ErrNotFound) {
-		err = protocol.Errorf(protocol.CodeNotFound, "the target version is no longer stored: %w", err)
+
+	for attemptCount := 1; ; attemptCount++ {
+		output, err := encode()
+		if errors.Is(err, object.ErrNotFound) {
+			err = protocol.Errorf(protocol.CodeNotFound, "the target version is no longer stored: %w", err)
+		}
+		if err != nil {
+			return artifact{}, err
+		}
+		if attemptCount == maxPlanAttempts {
+			output.bases = nil // A missing base costs bytes, never availability.
+		}
+
+		result, err := s.saveArtifact(ctx, job.Key, output)
+		if !errors.Is(err, errBaseLost) {
+			return result, err
+		}
+		if err := s.findLostObjects(ctx, job.Request.Bases, isLost); err != nil {
+			return artifact{}, err
+		}
 	}
-	if err != nil {
-		return artifact{}, err
-	}
-	return s.saveArtifact(ctx, job.Key, output)
 }
 
 // saveArtifact commits a result as a push commits a version: only at the generation at which its objects were confirmed.
 func (s *Service) saveArtifact(ctx context.Context, key object.Digest, output jobOutput) (artifact, error) {
+	uptime, err := s.config.Metadata.GetUptime(ctx)
+	if err != nil {
+		return artifact{}, err
+	}
 	descriptor := storedDescriptor{protocol.NewDescriptor(object.Digest{}, 0, output.part), output.costs}
 	contents := [][]byte{output.part, protocol.Marshal(descriptor)}
-	result := artifact{Part: descriptor.Part, Descriptor: object.ComputeDigest(contents[1]), UnixTime: time.Now().Unix()}
+	result := artifact{Part: descriptor.Part, Descriptor: object.ComputeDigest(contents[1]), Uptime: uptime}
 	if output.plan != nil {
 		contents, result.Plan = append(contents, output.plan), object.ComputeDigest(output.plan)
 	}
@@ -168,7 +195,7 @@ func (s *Service) saveArtifact(ctx context.Context, key object.Digest, output jo
 		if err != nil || record.Exists() {
 			return record.Value, err
 		}
-		generation, err := s.storeObjects(ctx, contents)
+		generation, err := s.storeObjects(ctx, contents, output.bases)
 		if err != nil {
 			return artifact{}, err
 		}
@@ -180,7 +207,8 @@ func (s *Service) saveArtifact(ctx context.Context, key object.Digest, output jo
 	})
 }
 
-func (s *Service) storeObjects(ctx context.Context, contents [][]byte) (metadata.Generation, error) {
+// storeObjects returns a generation at which contents and bases are in live packs.
+func (s *Service) storeObjects(ctx context.Context, contents [][]byte, bases []object.Digest) (metadata.Generation, error) {
 	writer := s.config.Packs.NewWriter()
 	defer writer.Close()
 	digests := make([]object.Digest, len(contents))
@@ -194,9 +222,10 @@ func (s *Service) storeObjects(ctx context.Context, contents [][]byte) (metadata
 	if err := writer.Commit(ctx); err != nil {
 		return metadata.Generation{}, err
 	}
-	confirmation, err := s.config.Packs.Confirm(ctx, digests)
-	if len(confirmation.Missing) > 0 {
-		err = errors.Join(err, metadata.ErrConflict)
+	confirmation, err := s.config.Packs.Confirm(ctx, append(digests, bases...))
+	if err == nil && len(confirmation.Missing) > 0 {
+		missingBases := slices.DeleteFunc(confirmation.Missing, func(digest object.Digest) bool { return slices.Contains(digests, digest) })
+		err = cmp.Or(s.rescueBases(ctx, missingBases), metadata.ErrConflict)
 	}
 	return confirmation.Generation, err
 }

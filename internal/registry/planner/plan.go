@@ -164,7 +164,8 @@ func (s *Service) loadManifest(ctx context.Context, root object.Digest) (*manife
 }
 
 // encodePlan builds the recipe for job.Request. A complete plan with an unknown base becomes a manifest-only plan.
-func (s *Service) encodePlan(ctx context.Context, job job) (output jobOutput, err error) {
+// The objects in isLost are no bases.
+func (s *Service) encodePlan(ctx context.Context, job job, isLost map[object.Digest]bool) (output jobOutput, err error) {
 	release, err := s.planners.acquireWorker(ctx, job, 0)
 	if err != nil {
 		return output, err
@@ -192,7 +193,7 @@ func (s *Service) encodePlan(ctx context.Context, job job) (output jobOutput, er
 		request.Mode = protocol.PlanManifestOnly
 	}
 	built, err := encodeFromSource(ctx, s.config.Packs, func(ctx context.Context, source object.Source) (*recipe.Recipe, error) {
-		return buildRecipe(ctx, source, request, target, bases, roots)
+		return buildRecipe(ctx, source, request, target, bases, roots, isLost)
 	})
 	if err != nil {
 		return output, err
@@ -201,20 +202,20 @@ func (s *Service) encodePlan(ctx context.Context, job job) (output jobOutput, er
 		return output, err
 	}
 	stored.Plan, stored.Recipe, stored.Bundles = describeRecipe(request, built, roots), object.ComputeDigest(output.part), built.Bundles
-	output.plan = protocol.Marshal(stored)
+	output.plan, output.bases = protocol.Marshal(stored), bundle.ListBaseDigests(built.Bundles)
 	return output, nil
 }
 
 func buildRecipe(ctx context.Context, source object.Source, request protocol.PlanRequest, target *manifest.Manifest, bases []*manifest.Manifest,
-	roots map[*manifest.Manifest]object.Digest,
+	roots map[*manifest.Manifest]object.Digest, isLost map[object.Digest]bool,
 ) (*recipe.Recipe, error) {
 	switch request.Mode {
 	case protocol.PlanManifestOnly:
 		return recipe.BuildManifestOnly(target, bases), nil
 	case protocol.PlanComplete:
-		return recipe.Build(ctx, source, target, bases, nil, selectCodecs(request.Codecs))
+		return recipe.Build(ctx, source, target, bases, isLost, selectCodecs(request.Codecs))
 	}
-	isExcluded, isLost := map[object.Digest]bool{}, map[object.Digest]bool{}
+	isExcluded := map[object.Digest]bool{}
 	err := markObjects(isExcluded, target, request.Excluded)
 	for _, base := range bases {
 		if lost, found := request.Lost[roots[base]]; found && err == nil {

@@ -27,23 +27,33 @@ const (
 type ArtifactRoots struct {
 	Planner *Service
 	// ListPinnedPlans returns the IDs of the plans that sites are downloading.
-	ListPinnedPlans func(context.Context) (map[object.Digest]bool, error)
+	ListPinnedPlans func(context.Context) ([]object.Digest, error)
 }
 
-// ListRoots implements gc.RootProvider.
+// ListRoots implements gc.RootProvider. Bundles are encoded on demand, and would lose their deltas with the version
+// that has their bases. So a plan keeps those bases from its commit until the bundle is recorded, and while it is pinned.
 func (r ArtifactRoots) ListRoots(ctx context.Context) (roots gc.Roots, err error) {
-	records, _, err := r.Planner.artifactTable.List(ctx, "")
-	if err != nil {
+	records, _, recordsErr := r.Planner.artifactTable.List(ctx, "")
+	pinnedIDs, pinsErr := r.ListPinnedPlans(ctx)
+	if err := errors.Join(recordsErr, pinsErr); err != nil {
 		return roots, err
 	}
+
 	roots.CachedObjects = listArtifactObjects(records...)
-	// A site may pin a plan just after its record expired.
-	pinnedPlans, err := r.loadPlans(ctx, nil)
-	for _, stored := range pinnedPlans {
-		roots.CachedObjects = append(roots.CachedObjects, stored.Plan.ID, stored.Recipe)
-		// Bundles are encoded on demand, and would lose their deltas with the version that has their bases.
-		roots.CachedObjects = append(roots.CachedObjects, bundle.ListBaseDigests(stored.Bundles)...)
+	isRecorded := map[string]bool{}
+	for _, record := range records {
+		isRecorded[record.Key] = true
 	}
+	// A site may pin a plan just after its record expired.
+	err = r.Planner.visitPlans(ctx, records, pinnedIDs, func(stored *storedPlan) {
+		roots.CachedObjects = append(roots.CachedObjects, stored.Plan.ID, stored.Recipe)
+		isPinned := slices.Contains(pinnedIDs, stored.Plan.ID)
+		for index, key := range stored.bundleKeys {
+			if isPinned || !isRecorded[key.Hex()] {
+				roots.CachedObjects = append(roots.CachedObjects, bundle.ListBaseDigests(stored.Bundles[index:index+1])...)
+			}
+		}
+	})
 	return roots, err
 }
 
@@ -51,7 +61,7 @@ func (r ArtifactRoots) ListRoots(ctx context.Context) (roots gc.Roots, err error
 // or its version was deleted. A bundle expires with the last plan that contains it.
 func (r ArtifactRoots) ExpireRoots(ctx context.Context) error {
 	for _, expire := range []func(context.Context) error{r.expireLostArtifacts, r.expirePlans} {
-		if err := expire(ctx); err != nil && !errors.Is(err, metadata.ErrConflict) {
+		if err := expire(ctx); err != nil {
 			return err
 		}
 	}
@@ -69,18 +79,16 @@ func (r ArtifactRoots) expireLostArtifacts(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	packs := r.Planner.config.Packs
-	missing, err := packs.FindMissing(ctx, listArtifactObjects(records...))
+	missing, err := r.Planner.config.Packs.FindMissing(ctx, listArtifactObjects(records...))
 	if err != nil {
 		return err
 	}
 	// A missing object may only be in a condemned pack, or on an unreachable node.
 	isLost := map[object.Digest]bool{}
 	for _, digest := range missing {
-		_, err := object.ReadAll(ctx, packs, digest, maxArtifactSize)
-		isLost[digest] = packstore.IsDataLoss(err)
+		isLost[digest] = packstore.IsDataLoss(r.Planner.readObject(ctx, digest))
 	}
-	return r.deleteRecords(ctx, slices.DeleteFunc(records, func(record metadata.Record[artifact]) bool {
+	return r.Planner.deleteRecords(ctx, slices.DeleteFunc(records, func(record metadata.Record[artifact]) bool {
 		return !slices.ContainsFunc(listArtifactObjects(record), func(digest object.Digest) bool { return isLost[digest] })
 	}))
 }
@@ -95,24 +103,25 @@ func listArtifactObjects(records ...metadata.Record[artifact]) (digests []object
 func (r ArtifactRoots) expirePlans(ctx context.Context) error {
 	records, _, recordsErr := r.Planner.artifactTable.List(ctx, "")
 	isCommitted, manifestsErr := r.listCommittedManifests(ctx)
-	isPinned, pinsErr := r.ListPinnedPlans(ctx)
-	if err := errors.Join(recordsErr, manifestsErr, pinsErr); err != nil {
+	pinnedIDs, pinsErr := r.ListPinnedPlans(ctx)
+	uptime, uptimeErr := r.Planner.config.Metadata.GetUptime(ctx)
+	if err := errors.Join(recordsErr, manifestsErr, pinsErr, uptimeErr); err != nil {
 		return err
 	}
 	var expired []metadata.Record[artifact]
 	for _, record := range records {
-		if record.Value.Plan.IsZero() || isPinned[record.Value.Plan] {
+		if record.Value.Plan.IsZero() || slices.Contains(pinnedIDs, record.Value.Plan) {
 			continue
 		}
 		stored, err := r.Planner.loadPlan(ctx, record.Value.Plan)
 		if err != nil && !isPlanLost(err) {
 			return err
 		}
-		if err != nil || !isCommitted[stored.Plan.Manifest] || time.Since(time.Unix(record.Value.UnixTime, 0)) > planLifetime {
+		if err != nil || !isCommitted[stored.Plan.Manifest] || uptime-record.Value.Uptime > planLifetime {
 			expired = append(expired, record)
 		}
 	}
-	return r.deleteRecords(ctx, expired)
+	return r.Planner.deleteRecords(ctx, expired)
 }
 
 // expireBundles fails with metadata.ErrConflict if a plan, which may contain any bundle, is recorded meanwhile.
@@ -126,40 +135,42 @@ func (r ArtifactRoots) expireBundles(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	plans, err := r.loadPlans(ctx, records)
+	pinnedIDs, err := r.ListPinnedPlans(ctx)
 	if err != nil {
 		return err
 	}
+
 	isUsed := map[string]bool{}
-	for _, stored := range plans {
+	err = r.Planner.visitPlans(ctx, records, pinnedIDs, func(stored *storedPlan) {
 		for _, key := range stored.bundleKeys {
 			isUsed[key.Hex()] = true
 		}
+	})
+	if err != nil {
+		return err
 	}
 	unused := slices.DeleteFunc(records, func(record metadata.Record[artifact]) bool {
 		return !record.Value.Plan.IsZero() || isUsed[record.Key]
 	})
-	return r.deleteRecords(ctx, unused, latestPlanTable.IfUnchanged(latestPlan))
+	return r.Planner.deleteRecords(ctx, unused, latestPlanTable.IfUnchanged(latestPlan))
 }
 
-// loadPlans returns the pinned plans and the plans of records, except those that are no longer stored.
-func (r ArtifactRoots) loadPlans(ctx context.Context, records []metadata.Record[artifact]) (plans []*storedPlan, err error) {
-	planIDs, err := r.ListPinnedPlans(ctx)
-	if err != nil {
-		return nil, err
-	}
+// visitPlans visits the plans of records and of otherIDs once each, except those that are no longer stored.
+func (s *Service) visitPlans(ctx context.Context, records []metadata.Record[artifact], otherIDs []object.Digest, visit func(*storedPlan)) error {
+	planIDs := slices.Clone(otherIDs)
 	for _, record := range records {
-		planIDs[record.Value.Plan] = true
+		planIDs = append(planIDs, record.Value.Plan)
 	}
-	delete(planIDs, object.Digest{})
-	for planID := range planIDs {
-		if stored, err := r.Planner.loadPlan(ctx, planID); err == nil {
-			plans = append(plans, stored)
+	slices.SortFunc(planIDs, object.Digest.Compare)
+
+	for _, planID := range slices.DeleteFunc(slices.Compact(planIDs), object.Digest.IsZero) {
+		if stored, err := s.loadPlan(ctx, planID); err == nil {
+			visit(stored)
 		} else if !isPlanLost(err) {
-			return nil, err
+			return err
 		}
 	}
-	return plans, nil
+	return nil
 }
 
 func isPlanLost(err error) bool {
@@ -181,18 +192,9 @@ func (r ArtifactRoots) listCommittedManifests(ctx context.Context) (map[object.D
 	return manifests, err
 }
 
-func (r ArtifactRoots) deleteRecords(ctx context.Context, records []metadata.Record[artifact], conditions ...metadata.Condition) error {
-	for batch := range slices.Chunk(records, metadata.MaxTransactionSize-len(conditions)) {
-		transaction := metadata.Transaction{If: slices.Clone(conditions)}
-		for _, record := range batch {
-			transaction.If = append(transaction.If, r.Planner.artifactTable.IfUnchanged(record))
-			transaction.Then = append(transaction.Then, r.Planner.artifactTable.Delete(record.Key))
-		}
-		if _, err := r.Planner.config.Metadata.Commit(ctx, transaction); err != nil {
-			return err
-		}
-	}
-	return nil
+func (s *Service) deleteRecords(ctx context.Context, records []metadata.Record[artifact], conditions ...metadata.Condition) error {
+	_, err := gc.DeleteUnchanged(ctx, s.config.Metadata, s.artifactTable, records, conditions...)
+	return err
 }
 
 // getLatestPlanTable returns a table whose only record changes whenever a plan is recorded.

@@ -57,7 +57,6 @@ func (n *Node) openStorageServices(ctx context.Context, router *access.Router) (
 	n.deferStop(ociService.Close)
 	ociService.RegisterRoutes(router)
 	n.Collector.AddRootProvider(ociService)
-	n.Collector.AddVersionProtector(ociService.ListDependentVersions)
 	return nil
 }
 
@@ -70,7 +69,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	n.deferStop(fleetService.StartMeter())
 	fleetService.RegisterRoutes(router)
 	dashboard.Handler{GetStatus: fleetService.GetStatus, GetTag: n.Metadata.GetTag}.RegisterRoutes(router)
-	n.Collector.AddVersionProtector(fleetService.ListReportedVersions)
+	n.Collector.AddRootProvider(gc.ImageLister(fleetService.ListReportedVersions))
 
 	leaseService, err := lease.NewService(ctx, lease.Config{
 		Metadata: n.Metadata, Transport: n.transport, Fleet: fleetService, Logger: n.logger,
@@ -79,6 +78,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 		return err
 	}
 	leaseService.RegisterRoutes(router)
+	n.Collector.AddRootProvider(gc.ImageLister(leaseService.ListTransferredManifests))
 
 	plannerService := planner.NewService(planner.Config{
 		NodeName: n.config.Name, Signer: n.credentials.Signer, Metadata: n.Metadata, Packs: n.Packs,
@@ -117,6 +117,7 @@ func (n *Node) openMetadata(ctx context.Context) (err error) {
 		return err
 	}
 	n.Metadata.StartRequestPruning()
+	n.Metadata.StartUptimeCounter()
 	_, err = n.Metadata.CreateToken(ctx, protocol.CreateTokenRequest{Hash: n.config.AdminTokenHash, Scope: protocol.ScopeAdmin, Description: "first admin token"})
 	return err
 }

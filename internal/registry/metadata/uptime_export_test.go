@@ -1,0 +1,4 @@
+package metadata
+
+// CountUptime lets tests choose the elapsed time.
+var CountUptime = (*Store).countUptime

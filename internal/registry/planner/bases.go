@@ -1,0 +1,73 @@
+package planner
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/registry/packstore"
+)
+
+// maxPlanAttempts limits how often a plan is built while collections remove its bases.
+const maxPlanAttempts = 4
+
+var errBaseLost = errors.New("a base of the plan is no longer stored")
+
+// rescueBases copies bases out of condemned packs, or fails with errBaseLost.
+func (s *Service) rescueBases(ctx context.Context, bases []object.Digest) error {
+	var digests []object.Digest
+	for _, base := range bases {
+		chunks, err := s.config.Packs.ListChunks(ctx, base)
+		if packstore.IsDataLoss(err) {
+			return errBaseLost
+		} else if err != nil {
+			return err
+		}
+		digests = append(append(digests, chunks...), base)
+	}
+
+	result, err := s.config.Packs.RepackObjects(ctx, digests)
+	if err == nil && len(result.Lost) > 0 {
+		return errBaseLost
+	}
+	return err
+}
+
+// findLostObjects adds to isLost the files of the manifests roots that can no longer be read completely. A collection
+// frees whole packs, so it often leaves the pages of a deleted version but not all its files.
+func (s *Service) findLostObjects(ctx context.Context, roots []object.Digest, isLost map[object.Digest]bool) error {
+	for _, root := range roots {
+		base, err := s.loadManifest(ctx, root)
+		if errors.Is(err, object.ErrNotFound) {
+			continue
+		} else if err != nil {
+			return err
+		}
+
+		missing, err := s.config.Packs.FindMissing(ctx, object.ListDigests(base.Objects()))
+		if err != nil {
+			return err
+		}
+		for _, digest := range missing {
+			if err := s.readObject(ctx, digest); packstore.IsDataLoss(err) {
+				isLost[digest] = true
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// readObject reads an object to its end.
+func (s *Service) readObject(ctx context.Context, digest object.Digest) error {
+	reader, err := s.config.Packs.OpenObject(ctx, digest)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+
+	_, err = io.Copy(io.Discard, reader)
+	return err
+}
