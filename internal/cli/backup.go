@@ -25,15 +25,15 @@ func newBackupCommand(name, summary string, run func(*cobra.Command, backup.Dire
 	})
 }
 
-// newSnapshotCommand returns a command that works on one snapshot, and prints it after label.
-func newSnapshotCommand(name, summary, label string, run func(*cobra.Command, backup.Directory, int) (backup.Snapshot, error)) *cobra.Command {
+// newSnapshotCommand returns a command that works on one snapshot, and prints it after label. remedy follows any damage.
+func newSnapshotCommand(name, summary, label, remedy string, run func(*cobra.Command, backup.Directory, int) (backup.Report, error)) *cobra.Command {
 	var number int
 	command := newBackupCommand(name, summary, func(command *cobra.Command, directory backup.Directory) error {
-		snapshot, err := run(command, directory, number)
+		report, err := run(command, directory, number)
 		if err != nil {
 			return err
 		}
-		return printResult(command, snapshot, []any{label, describeSnapshot(snapshot)})
+		return printDamageReport(command, report, report.Versions, report.Blobs, remedy, []any{label, describeSnapshot(report.Snapshot)})
 	})
 	command.Flags().IntVar(&number, "snapshot", 0, "number from 'wisp backup list' (default: the latest)")
 	return command
@@ -54,13 +54,14 @@ func newBackupCreateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printResult(command, result, []any{"Created:", describeSnapshot(result.Snapshot)}, []any{"Copied:", humanize.Bytes(uint64(result.CopiedBytes))})
+		return printDamageReport(command, result, result.Versions, result.Blobs, "the snapshot has everything else; push them again or delete them",
+			[]any{"Created:", describeSnapshot(result.Snapshot)}, []any{"Copied:", humanize.Bytes(uint64(result.CopiedBytes))})
 	})
 }
 
 func newBackupListCommand() *cobra.Command {
 	return newBackupCommand("list", "List the snapshots of a backup", func(command *cobra.Command, directory backup.Directory) error {
-		snapshots, err := directory.ListSnapshots()
+		snapshots, err := directory.ListSnapshots(command.Context())
 		if err != nil {
 			return err
 		}
@@ -74,17 +75,19 @@ func newBackupListCommand() *cobra.Command {
 
 func newBackupVerifyCommand() *cobra.Command {
 	return newSnapshotCommand("verify", "Rehash every object of a snapshot, without a registry", "Verified:",
-		func(command *cobra.Command, directory backup.Directory, number int) (backup.Snapshot, error) {
+		"everything else can be restored, and the next backup repairs what the registry still has",
+		func(command *cobra.Command, directory backup.Directory, number int) (backup.Report, error) {
 			return directory.Verify(command.Context(), number)
 		})
 }
 
 func newBackupRestoreCommand() *cobra.Command {
 	return newSnapshotCommand("restore", "Copy a snapshot into an empty cluster that has the original keys", "Restored:",
-		func(command *cobra.Command, directory backup.Directory, number int) (backup.Snapshot, error) {
+		"the restore is finished without them; push them again, or delete those that wisp fsck names",
+		func(command *cobra.Command, directory backup.Directory, number int) (backup.Report, error) {
 			config, err := loadClientConfig(command)
 			if err != nil {
-				return backup.Snapshot{}, err
+				return backup.Report{}, err
 			}
 			return directory.Restore(command.Context(), config, number)
 		})

@@ -6,6 +6,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -32,14 +33,22 @@ func runStorageCheck(command *cobra.Command, _ []string) error {
 	if report.CorruptReplicaCount > 0 {
 		rows = append(rows, []any{"Corrupt replicas:", fmt.Sprintf("%d, scheduled for repair", report.CorruptReplicaCount)})
 	}
-	for _, version := range report.DamagedVersions {
-		rows = append(rows, []any{"Damaged version:", fmt.Sprintf("%s: %s", version.Reference, version.Error)})
+	return printDamageReport(command, report, report.DamagedVersions, report.DamagedBlobs, "push them again or delete them", rows...)
+}
+
+// printDamageReport is printResult with a row for each damaged version and blob. It fails if there is one.
+func printDamageReport(command *cobra.Command, result any, versions []protocol.DamagedVersion, blobs []object.Digest, remedy string, rows ...[]any) error {
+	var descriptions []string
+	for _, version := range versions {
+		description := fmt.Sprintf("%s: %s", version.Reference, version.Error)
+		rows, descriptions = append(rows, []any{"Damaged version:", description}), append(descriptions, description)
 	}
-	for _, digest := range report.DamagedBlobs {
-		rows = append(rows, []any{"Damaged blob:", digest})
+	for _, digest := range blobs {
+		rows, descriptions = append(rows, []any{"Damaged blob:", digest}), append(descriptions, "blob "+digest.String())
 	}
-	if err := printResult(command, report, rows...); err != nil || len(report.DamagedVersions)+len(report.DamagedBlobs) == 0 {
+
+	if err := printResult(command, result, rows...); err != nil || len(descriptions) == 0 {
 		return err
 	}
-	return fmt.Errorf("%d versions and %d blobs are damaged: push them again or delete them", len(report.DamagedVersions), len(report.DamagedBlobs))
+	return fmt.Errorf("%d versions and %d blobs are damaged: %s; the first is %s", len(versions), len(blobs), remedy, descriptions[0])
 }

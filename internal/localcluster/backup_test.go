@@ -110,7 +110,6 @@ func TestBackupIsIncrementalAndRepairsItself(t *testing.T) {
 	name := object.ComputeDigest(content).Hex()
 	require.NoError(t, os.Truncate(filepath.Join(directory, "objects", name[:2], name), 1000))
 	cluster.requireFailure(name+" is absent or corrupt", "backup", "verify", directory)
-	cluster.requireFailure(name+" is absent or corrupt", "backup", "restore", directory)
 	require.EqualValues(t, len(content), cluster.createBackup(directory).CopiedBytes)
 	cluster.requireSuccess("backup", "verify", directory, "--snapshot", "1")
 	cluster.requireFailure("has no snapshot 4", "backup", "verify", directory, "--snapshot", "4")

@@ -6,7 +6,7 @@ import "github.com/wisp-registry/wisp/internal/object"
 var (
 	// ExportMetadata responds with MetadataSnapshot frames, whose lists are to be concatenated.
 	ExportMetadata = NewRoute[Empty, Stream]("backup/metadata", ScopeAdmin)
-	// ExportObjects responds with an object stream. It leaves out objects that the registry does not hold.
+	// ExportObjects responds with an object stream. It leaves out objects of which the registry has no intact copy.
 	ExportObjects = NewRoute[DigestList, Stream]("backup/objects", ScopeAdmin).WithRequestLimit(MaxDigestListSize)
 	// ConfirmObjects returns those of the given objects that are not durable in live packs.
 	ConfirmObjects = NewRoute[DigestList, DigestList]("backup/confirm", ScopeAdmin).WithRequestLimit(MaxDigestListSize)
@@ -39,4 +39,8 @@ type RestoreStep struct {
 	// CounterFloor, unless 0, is a number that all tag sequences and lease epochs exceed after this step.
 	CounterFloor uint64 `cbor:"4,keyasint,omitempty"`
 	IsLast       bool   `cbor:"5,keyasint,omitempty"`
+	// CallerKey is the key of the caller's token. Step 0 deletes all other records of an unfinished restore.
+	CallerKey string `cbor:"6,keyasint,omitempty"`
+	// DamagedVersions are deleted, except those that are in use.
+	DamagedVersions []Reference `cbor:"7,keyasint,omitempty"`
 }

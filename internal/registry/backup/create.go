@@ -7,15 +7,16 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/client"
-	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -27,108 +28,122 @@ const (
 	maxAttemptCount = 20
 )
 
-var errObjectMissing = errors.New("the registry does not hold a referenced object")
-
-// Result describes a new snapshot.
+// Result describes a new snapshot. Its damage is what neither the registry nor the backup holds.
 type Result struct {
-	Snapshot
+	Report
 	// CopiedBytes is the uncompressed size of the objects that the directory lacked.
 	CopiedBytes int64 `json:"copied_bytes"`
 }
 
 type downloader struct {
-	directory   Directory
+	*objectWriter
 	registry    *client.Client
 	copiedBytes atomic.Int64
+	// missing has the objects that the registry has left out in any attempt.
+	missing failures
 }
 
 // CreateSnapshot backs up registry into d, which must be absent, empty or a backup of the same cluster. It rehashes
-// the objects that d holds, and copies those that are absent or corrupt.
+// the objects that d holds, and copies those that are absent or corrupt. The snapshot is listed only after all its
+// files have been read from the disk.
 //
 // It pins nothing in the registry. If a version is deleted and collected before it is copied, the backup
 // continues with newer metadata, and keeps what it has copied.
 func (d Directory) CreateSnapshot(ctx context.Context, registry *client.Client) (Result, error) {
-	if err := durable.MakeDirectory(string(d), 0o700); err != nil {
-		return Result{}, err
-	}
-	lock, err := d.acquireLock()
+	lock, err := d.openForWriting()
 	if err != nil {
 		return Result{}, err
 	}
 	defer lock.Close()
-	if err := d.initializeIfEmpty(); err != nil {
+	current, err := d.readIndex(ctx)
+	if err != nil {
 		return Result{}, err
 	}
-	if err := errors.Join(os.RemoveAll(d.getPath(temporaryDirectoryName)), os.Mkdir(d.getPath(temporaryDirectoryName), 0o700)); err != nil {
+	writer, err := newObjectWriter(d)
+	if err != nil {
 		return Result{}, err
 	}
-	source, isIntact := &downloader{directory: d, registry: registry}, map[object.Digest]bool{}
-	for attemptCount := 1; ; attemptCount++ {
-		snapshot, err := source.copySnapshot(ctx, isIntact)
-		if !errors.Is(err, errObjectMissing) || attemptCount == maxAttemptCount {
-			return Result{Snapshot: snapshot, CopiedBytes: source.copiedBytes.Load()}, err
-		}
-	}
+
+	source := &downloader{objectWriter: writer, registry: registry, missing: failures{}}
+	report, err := source.addSnapshot(ctx, current)
+	return Result{Report: report, CopiedBytes: source.copiedBytes.Load()}, err
 }
 
-// copySnapshot skips and extends isIntact, the objects that earlier attempts have verified.
-func (s *downloader) copySnapshot(ctx context.Context, isIntact map[object.Digest]bool) (snapshot Snapshot, err error) {
-	current, err := s.directory.readIndex()
+func (s *downloader) addSnapshot(ctx context.Context, current index) (report Report, err error) {
+	copyObjects := skipIntactObjects(map[object.Digest]bool{}, s.copyDamagedObjects)
+	var encoded []byte
+	var content protocol.MetadataSnapshot
+	// An object that is missing again under newer metadata was not collected, but is lost.
+	for attemptCount, missingCount := 0, -1; missingCount < len(s.missing); attemptCount++ {
+		if attemptCount == maxAttemptCount {
+			return report, fmt.Errorf("in each of %d attempts, a collection removed a version before it was copied", attemptCount)
+		}
+		missingCount, report.Time = len(s.missing), time.Now().UTC().Truncate(time.Second)
+		if encoded, content, err = s.exportMetadata(ctx, current.ClusterID); err != nil {
+			return report, err
+		}
+		if report.Damage, err = s.directory.findDamage(ctx, content, copyObjects); err != nil {
+			return report, err
+		}
+		if report.IsEmpty() {
+			break
+		}
+	}
+
+	if err := errors.Join(s.repairMetadata(current.Snapshots), s.writeMetadata(encoded)); err != nil {
+		return report, err
+	}
+	if err := s.verifyWrites(ctx); err != nil {
+		return report, err
+	}
+
+	report.Number, report.VersionCount, report.Metadata = len(current.Snapshots)+1, len(content.Versions), object.ComputeDigest(encoded)
+	current.ClusterID, current.CounterFloor = content.ClusterID, max(current.CounterFloor, content.CounterFloor)
+	current.Snapshots = append(current.Snapshots, report.Snapshot)
+	return report, s.directory.writeIndex(current)
+}
+
+// exportMetadata refuses a cluster other than clusterID, unless that is empty.
+func (s *downloader) exportMetadata(ctx context.Context, clusterID string) (encoded []byte, content protocol.MetadataSnapshot, err error) {
+	err = s.registry.Do(ctx, protocol.ExportMetadata.Path,
+		func() io.Reader { return bytes.NewReader(protocol.Marshal(protocol.Empty{})) },
+		func(response io.Reader) (err error) {
+			encoded, err = io.ReadAll(response)
+			return err
+		})
+	if err == nil {
+		content, err = decodeMetadata(encoded)
+	}
+
 	if err != nil {
-		return snapshot, err
+		err = fmt.Errorf("export the metadata: %w", err)
+	} else if clusterID != "" && clusterID != content.ClusterID {
+		err = fmt.Errorf("backup %s belongs to cluster %s, not to cluster %s", s.directory, clusterID, content.ClusterID)
 	}
-	snapshot = Snapshot{Number: len(current.Snapshots) + 1, Time: time.Now().UTC().Truncate(time.Second)}
-	if snapshot.Metadata, err = s.copyMetadata(ctx); err != nil {
-		return snapshot, err
-	}
-	content, err := s.directory.readMetadata(snapshot.Metadata)
+	return encoded, content, err
+}
+
+func (s *downloader) copyDamagedObjects(ctx context.Context, digests []object.Digest) (failures, error) {
+	damaged, err := s.directory.verifyObjects(ctx, digests)
 	if err != nil {
-		return snapshot, err
+		return nil, err
 	}
-	if current.ClusterID != "" && current.ClusterID != content.ClusterID {
-		return snapshot, fmt.Errorf("backup %s belongs to cluster %s, not to cluster %s", s.directory, current.ClusterID, content.ClusterID)
-	}
-	err = s.directory.walkObjects(ctx, content, func(ctx context.Context, digests []object.Digest) error {
-		digests = slices.DeleteFunc(digests, func(digest object.Digest) bool { return isIntact[digest] })
-		err := s.copyDamagedObjects(ctx, digests)
-		for _, digest := range digests {
-			isIntact[digest] = err == nil
+
+	// The order of digests is kept, because it is close to that of the packs.
+	requested := slices.DeleteFunc(slices.Clone(digests), func(digest object.Digest) bool { return damaged[digest] == nil })
+	missing := failures{}
+	var mutex sync.Mutex
+	err = runBatches(ctx, slices.Collect(slices.Chunk(requested, exportBatchLength)), func(ctx context.Context, batch []object.Digest) error {
+		remaining, err := s.copyBatch(ctx, batch)
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, digest := range remaining {
+			missing[digest] = fmt.Errorf("the registry has lost object %s", digest)
 		}
 		return err
 	})
-	if err == nil {
-		err = durable.SyncFilesystem(string(s.directory))
-	}
-	if err != nil {
-		return snapshot, err
-	}
-	snapshot.VersionCount = len(content.Versions)
-	current.ClusterID, current.CounterFloor = content.ClusterID, max(current.CounterFloor, content.CounterFloor)
-	current.Snapshots = append(current.Snapshots, snapshot)
-	return snapshot, s.directory.writeIndex(current)
-}
-
-func (s *downloader) copyMetadata(ctx context.Context) (object.Digest, error) {
-	var content []byte
-	err := s.registry.Do(ctx, protocol.ExportMetadata.Path,
-		func() io.Reader { return bytes.NewReader(protocol.Marshal(protocol.Empty{})) },
-		func(response io.Reader) (err error) {
-			content, err = io.ReadAll(response)
-			return err
-		})
-	if err != nil {
-		return object.Digest{}, fmt.Errorf("export the metadata: %w", err)
-	}
-	info := object.ComputeInfo(content)
-	return info.Digest, s.directory.writeObject(info, bytes.NewReader(content))
-}
-
-func (s *downloader) copyDamagedObjects(ctx context.Context, digests []object.Digest) error {
-	damaged, err := s.directory.findDamagedObjects(ctx, digests)
-	if err != nil {
-		return err
-	}
-	return runBatches(ctx, slices.Collect(slices.Chunk(damaged, exportBatchLength)), s.copyBatch)
+	maps.Copy(s.missing, missing)
+	return missing, err
 }
 
 func runBatches(ctx context.Context, batches [][]object.Digest, run func(context.Context, []object.Digest) error) error {
@@ -140,11 +155,12 @@ func runBatches(ctx context.Context, batches [][]object.Digest, run func(context
 	return group.Wait()
 }
 
-// copyBatch requests only the remaining objects after a failover.
-func (s *downloader) copyBatch(ctx context.Context, remaining []object.Digest) error {
+// copyBatch returns the objects that the registry left out. It requests only the remaining objects after a failover.
+func (s *downloader) copyBatch(ctx context.Context, remaining []object.Digest) ([]object.Digest, error) {
 	storeObject := func(info object.Info, content io.Reader) error {
-		err := s.directory.writeObject(info, content)
-		if _, isLocal := errors.AsType[*fs.PathError](err); isLocal {
+		err := s.writeObject(s.directory.getObjectPath(info.Digest), info, content)
+		_, isPathError := errors.AsType[*fs.PathError](err)
+		if _, isLinkError := errors.AsType[*os.LinkError](err); isPathError || isLinkError {
 			return client.Permanent(err)
 		}
 		if err == nil {
@@ -153,11 +169,9 @@ func (s *downloader) copyBatch(ctx context.Context, remaining []object.Digest) e
 		}
 		return err
 	}
+
 	err := s.registry.Do(ctx, protocol.ExportObjects.Path,
 		func() io.Reader { return bytes.NewReader(protocol.Marshal(protocol.DigestList{Digests: remaining})) },
 		func(response io.Reader) error { return object.ReadStream(response, storeObject) })
-	if (err == nil || protocol.HasCode(err, protocol.CodeNotFound)) && len(remaining) > 0 {
-		return fmt.Errorf("%w, %s: run wisp fsck", errObjectMissing, remaining[0])
-	}
-	return err
+	return remaining, err
 }

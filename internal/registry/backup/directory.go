@@ -1,16 +1,17 @@
 package backup
 
 import (
-	"bufio"
 	"cmp"
-	"encoding/json"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -18,18 +19,21 @@ import (
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/wire"
 )
 
 const (
-	formatVersion = 1
-	indexFileName = "wisp-backup.json"
+	objectDirectoryName    = "objects"
+	metadataDirectoryName  = "metadata"
+	temporaryDirectoryName = "temporary"
 )
+
+// remotePathPattern matches "s3://bucket", "user@host:path" and "remote:path".
+var remotePathPattern = regexp.MustCompile(`^([^/]*:/|[^/]*@[^/]*:|[A-Za-z][A-Za-z0-9]*:)`)
 
 // Directory holds the snapshots of one cluster.
 type Directory string
 
-// Snapshot describes one complete backup.
+// Snapshot describes one finished backup.
 type Snapshot struct {
 	// Number counts from 1.
 	Number       int       `json:"number"`
@@ -39,46 +43,42 @@ type Snapshot struct {
 	Metadata object.Digest `json:"metadata"`
 }
 
-// index lists a snapshot only once all its objects are durable.
-type index struct {
-	FormatVersion int    `json:"format_version"`
-	ClusterID     string `json:"cluster_id"`
-	// CounterFloor is the highest floor of any snapshot or restore, so each restore exceeds the previous one.
-	CounterFloor uint64     `json:"counter_floor"`
-	Snapshots    []Snapshot `json:"snapshots"`
+// Report is a snapshot and the part of it that is damaged.
+type Report struct {
+	Snapshot
+	Damage
 }
 
 func (d Directory) getPath(elements ...string) string {
 	return filepath.Join(string(d), filepath.Join(elements...))
 }
 
-func (d Directory) readIndex() (result index, err error) {
-	content, err := os.ReadFile(d.getPath(indexFileName))
-	if err == nil {
-		err = json.Unmarshal(content, &result)
+// openForWriting creates d if it is absent, and excludes other writers until the result is closed.
+func (d Directory) openForWriting() (io.Closer, error) {
+	if remotePathPattern.MatchString(string(d)) {
+		return nil, fmt.Errorf("backup directory %q is not a local path: mount the remote storage, or back up locally and copy the directory; for a local directory of this name, write %q", d, "./"+d)
 	}
-	if err := wire.CheckFormatVersion(formatVersion, result.FormatVersion, err); err != nil {
-		return result, fmt.Errorf("read backup %s: %w", d, err)
+	if err := durable.MakeDirectory(string(d), 0o700); err != nil {
+		return nil, err
 	}
-	return result, nil
-}
 
-func (d Directory) writeIndex(content index) error {
-	encoded, err := json.MarshalIndent(content, "", "  ")
+	lock, err := d.acquireLock()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return durable.WriteFile(d.getPath(indexFileName), encoded, 0o600)
+	if err := d.initializeIfEmpty(); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
 }
 
-// initializeIfEmpty refuses a directory that has other content than a backup.
+// initializeIfEmpty writes the first index, unless d has other content. A crash may have left a temporary index.
 func (d Directory) initializeIfEmpty() error {
 	entries, err := os.ReadDir(string(d))
-	if err != nil || slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == indexFileName }) {
+	if err != nil || slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
+		return entry.Name() != "lost+found" && !strings.HasPrefix(entry.Name(), "."+indexFileName)
+	}) {
 		return err
-	}
-	if slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() != "lost+found" }) {
-		return fmt.Errorf("directory %s is neither empty nor a backup", d)
 	}
 	return d.writeIndex(index{FormatVersion: formatVersion})
 }
@@ -94,37 +94,34 @@ func (d Directory) acquireLock() (io.Closer, error) {
 }
 
 // ListSnapshots returns the snapshots, oldest first.
-func (d Directory) ListSnapshots() ([]Snapshot, error) {
-	current, err := d.readIndex()
+func (d Directory) ListSnapshots(ctx context.Context) ([]Snapshot, error) {
+	current, err := d.readIndex(ctx)
 	return current.Snapshots, err
 }
 
 // readSnapshot returns the snapshot with the given number, or the latest one for 0.
-func (d Directory) readSnapshot(number int) (snapshot Snapshot, content protocol.MetadataSnapshot, err error) {
-	snapshots, err := d.ListSnapshots()
+func (d Directory) readSnapshot(ctx context.Context, number int) (snapshot Snapshot, content protocol.MetadataSnapshot, err error) {
+	snapshots, err := d.ListSnapshots(ctx)
 	if err != nil {
 		return snapshot, content, err
 	}
 	if number = cmp.Or(number, len(snapshots)); number < 1 || number > len(snapshots) {
 		return snapshot, content, fmt.Errorf("backup %s has no snapshot %d: it has %d complete snapshots", d, number, len(snapshots))
 	}
-	content, err = d.readMetadata(snapshots[number-1].Metadata)
+
+	if content, err = d.readMetadata(snapshots[number-1].Metadata); err != nil {
+		err = fmt.Errorf("the metadata of snapshot %d is damaged; select another with --snapshot: %w", number, err)
+	}
 	return snapshots[number-1], content, err
 }
 
-func (d Directory) readMetadata(digest object.Digest) (all protocol.MetadataSnapshot, err error) {
-	err = d.readObject(digest, func(content io.Reader) error {
-		input := bufio.NewReader(content)
-		err := protocol.ReadFrame(input, &all)
-		for err == nil {
-			var frame protocol.MetadataSnapshot
-			err = protocol.ReadFrame(input, &frame)
-			all.Records, all.Versions, all.Objects = append(all.Records, frame.Records...), append(all.Versions, frame.Versions...), append(all.Objects, frame.Objects...)
-		}
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		return err
-	})
-	return all, err
+// Verify rehashes every object of the snapshot with the given number, or of the latest one for 0, as the disk
+// returns it. Damage is part of the report.
+func (d Directory) Verify(ctx context.Context, number int) (Report, error) {
+	snapshot, content, err := d.readSnapshot(ctx, number)
+	if err != nil {
+		return Report{}, err
+	}
+	damage, err := d.findDamage(ctx, content, d.verifyObjects)
+	return Report{Snapshot: snapshot, Damage: damage}, err
 }

@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
@@ -16,47 +18,68 @@ import (
 const maxUploadBytes = 16 << 20
 
 type restorer struct {
-	directory Directory
-	registry  *client.Client
-	restoreID string
-	stepCount int
+	directory   Directory
+	registry    *client.Client
+	callerToken string
+	restoreID   string
+	stepCount   int
 }
 
-// Restore verifies the snapshot with the given number, or the latest one for 0, and copies it into an empty cluster
-// with the same ID. Every tag gets a sequence above all that were issued before. The snapshot's tokens become valid
-// only at the end. An interrupted restore can be repeated.
-func (d Directory) Restore(ctx context.Context, config client.Config, number int) (Snapshot, error) {
-	snapshot, content, err := d.readSnapshot(number)
+// Restore copies the snapshot with the given number, or the latest one for 0, into an empty cluster with the same ID.
+// Every tag gets a sequence above all that were issued before. The snapshot's tokens become valid only at the end.
+// An interrupted restore can be repeated, also with another snapshot.
+//
+// Damage is part of the report. A damaged version is left out unless it is in use, as by a tag.
+func (d Directory) Restore(ctx context.Context, config client.Config, number int) (Report, error) {
+	snapshot, content, err := d.readSnapshot(ctx, number)
 	if err != nil {
-		return snapshot, err
+		return Report{}, err
 	}
+	if content.Records, err = d.addLaterRevocations(ctx, content.Records, snapshot.Number); err != nil {
+		return Report{}, err
+	}
+
 	registry, err := client.New(config)
 	if err != nil {
-		return snapshot, err
+		return Report{}, err
 	}
 	defer registry.Close()
 	if trust, err := client.Call(ctx, registry, protocol.GetTrust, protocol.Empty{}); err != nil {
-		return snapshot, err
+		return Report{}, err
 	} else if trust.ClusterID != content.ClusterID {
-		return snapshot, fmt.Errorf("the backup is of cluster %s, but the registry is cluster %s: create it with \"wisp registry init --keys-from\"", content.ClusterID, trust.ClusterID)
+		return Report{}, fmt.Errorf("the backup is of cluster %s, but the registry is cluster %s: create it with \"wisp registry init --keys-from\"", content.ClusterID, trust.ClusterID)
 	}
-	digests, err := d.listVerifiedObjects(ctx, content)
-	if err != nil {
-		return snapshot, err
+
+	r := &restorer{directory: d, registry: registry, callerToken: config.Token, restoreID: protocol.GenerateRequestID()}
+	damage, err := r.restoreContent(ctx, content)
+	return Report{Snapshot: snapshot, Damage: damage}, err
+}
+
+// addLaterRevocations uses the newest readable snapshot, which has the revocations of all earlier ones.
+func (d Directory) addLaterRevocations(ctx context.Context, records []protocol.MetadataRecord, number int) ([]protocol.MetadataRecord, error) {
+	snapshots, err := d.ListSnapshots(ctx)
+	for _, later := range slices.Backward(snapshots) {
+		if later.Number <= number {
+			break
+		}
+		content, err := d.readMetadata(later.Metadata)
+		if err == nil {
+			return metadata.MergeRevocations(records, content.Records), nil
+		}
+		slog.Warn("the revocations of a later snapshot are unreadable", "snapshot", later.Number, "error", err)
 	}
-	r := &restorer{directory: d, registry: registry, restoreID: protocol.GenerateRequestID()}
-	records, tokens := metadata.SplitTokenRecords(content.Records, config.Token)
-	return snapshot, r.restoreContent(ctx, digests, records, tokens)
+	return records, err
 }
 
 // reserveCounterFloor durably records the floor of a new restore.
-func (d Directory) reserveCounterFloor() (uint64, error) {
+func (d Directory) reserveCounterFloor(ctx context.Context) (uint64, error) {
 	lock, err := d.acquireLock()
 	if err != nil {
 		return 0, err
 	}
 	defer lock.Close()
-	current, err := d.readIndex()
+
+	current, err := d.readIndex(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -67,23 +90,64 @@ func (d Directory) reserveCounterFloor() (uint64, error) {
 	return current.CounterFloor, nil
 }
 
-func (r *restorer) restoreContent(ctx context.Context, digests []object.Digest, records, tokens []protocol.MetadataRecord) error {
-	floor, err := r.directory.reserveCounterFloor()
+func (r *restorer) restoreContent(ctx context.Context, content protocol.MetadataSnapshot) (damage Damage, err error) {
+	floor, err := r.directory.reserveCounterFloor(ctx)
 	if err != nil {
-		return err
+		return damage, err
 	}
+	// From this step to the last, the cluster collects nothing and accepts no other writes.
+	if err := r.applyStep(ctx, protocol.RestoreStep{CallerKey: metadata.GetTokenRecordKey(r.callerToken)}); err != nil {
+		return damage, err
+	}
+	if damage, err = r.restoreObjects(ctx, content); err != nil {
+		return damage, err
+	}
+
+	records, tokens := metadata.SplitTokenRecords(content.Records, r.callerToken)
 	lastIndex := max(0, len(tokens)-1)
 	for _, runPhase := range []func() error{
-		func() error { return r.applyStep(ctx, protocol.RestoreStep{}) },
-		func() error { return r.uploadUntilConfirmed(ctx, digests) },
 		func() error { return r.writeRecords(ctx, records) },
-		// Until the records referenced the objects, a collection could remove them.
-		func() error { return r.uploadUntilConfirmed(ctx, digests) },
 		func() error { return r.applyStep(ctx, protocol.RestoreStep{CounterFloor: floor}) },
+		func() error { return r.deleteVersions(ctx, damage.Versions) },
 		func() error { return r.writeRecords(ctx, tokens[:lastIndex]) },
 		func() error { return r.applyStep(ctx, protocol.RestoreStep{Records: tokens[lastIndex:], IsLast: true}) },
 	} {
 		if err := runPhase(); err != nil {
+			return damage, err
+		}
+	}
+	return damage, nil
+}
+
+// restoreObjects uploads every intact object of content. A read error may be temporary, so a file counts as damaged
+// only if it fails twice, and the disk answers afterwards.
+func (r *restorer) restoreObjects(ctx context.Context, content protocol.MetadataSnapshot) (Damage, error) {
+	isUploaded := map[object.Digest]bool{}
+	uploadIntactObjects := skipIntactObjects(isUploaded, func(ctx context.Context, digests []object.Digest) (failures, error) {
+		failed, err := r.directory.verifyObjects(ctx, digests)
+		if err != nil {
+			return nil, err
+		}
+		return failed, r.uploadUntilConfirmed(ctx, failed.removeFailed(digests))
+	})
+
+	damage, err := r.directory.findDamage(ctx, content, uploadIntactObjects)
+	if err == nil && !damage.IsEmpty() {
+		damage, err = r.directory.findDamage(ctx, content, uploadIntactObjects)
+	}
+	if err == nil {
+		_, err = durable.ReadUncached(r.directory.getPath(indexFileName))
+	}
+	return damage, err
+}
+
+func (r *restorer) deleteVersions(ctx context.Context, versions []protocol.DamagedVersion) error {
+	for batch := range slices.Chunk(versions, metadata.MaxTransactionSize) {
+		var step protocol.RestoreStep
+		for _, version := range batch {
+			step.DamagedVersions = append(step.DamagedVersions, version.Reference)
+		}
+		if err := r.applyStep(ctx, step); err != nil {
 			return err
 		}
 	}
@@ -147,7 +211,7 @@ func (r *restorer) uploadBatch(ctx context.Context, digests []object.Digest) err
 
 func (r *restorer) concatenateFiles(output io.Writer, digests []object.Digest) error {
 	for _, digest := range digests {
-		file, err := os.Open(r.directory.getObjectPath(digest))
+		file, err := durable.OpenUncached(r.directory.getObjectPath(digest))
 		if err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"io"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -39,7 +40,10 @@ func (s Service) exportMetadata(ctx context.Context, _ protocol.Empty, output *p
 	if err != nil {
 		return err
 	}
-	ctx = metadata.AtRevision(ctx, revision)
+	ctx, err = s.Metadata.ExcludeRestore(metadata.AtRevision(ctx, revision))
+	if err != nil {
+		return err
+	}
 	records, recordsErr := s.Metadata.ExportRecords(ctx)
 	versions, _, versionsErr := s.Metadata.Versions().List(ctx, "")
 	roots, rootsErr := s.Collector.ListProviderRoots(ctx)
@@ -87,13 +91,22 @@ func splitBySize[T any](elements []T, maxCount int, maxBytes int64, getSize func
 }
 
 func (s Service) exportObjects(ctx context.Context, request protocol.DigestList, output *protocol.ResponseStream) error {
-	missing, err := s.Packs.FindMissing(ctx, request.Digests)
+	unconfirmed, err := s.Packs.FindMissing(ctx, request.Digests)
+	if err != nil {
+		return err
+	}
+
 	for _, digest := range request.Digests {
-		if len(missing) > 0 && missing[0] == digest {
-			missing = missing[1:]
-		} else if err == nil {
-			err = object.WriteStream(ctx, output, s.Packs, digest)
+		// The object is lost, or in a condemned pack. Once its header is sent, it can no longer be left out.
+		if len(unconfirmed) > 0 && unconfirmed[0] == digest {
+			unconfirmed = unconfirmed[1:]
+			if err := object.WriteStream(ctx, io.Discard, s.Packs, digest); packstore.IsDataLoss(err) {
+				continue
+			}
+		}
+		if err := object.WriteStream(ctx, output, s.Packs, digest); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }

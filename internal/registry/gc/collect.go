@@ -26,6 +26,10 @@ func (s *Service) CollectGarbage(ctx context.Context, request protocol.Collectio
 	if request.MinGarbagePercent < 0 || request.MinGarbagePercent > 100 {
 		return protocol.CollectionReport{}, protocol.Errorf(protocol.CodeInvalid, "invalid minimum garbage percentage %d: expected 0 to 100", request.MinGarbagePercent)
 	}
+	ctx, restoreErr := s.metadata.ExcludeRestore(ctx)
+	if restoreErr != nil {
+		return protocol.CollectionReport{}, restoreErr
+	}
 	if err := s.collectionSlot.Acquire(ctx, 1); err != nil {
 		return protocol.CollectionReport{}, err
 	}

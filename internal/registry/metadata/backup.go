@@ -7,20 +7,12 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-const restoreStateKey = "state"
-
 // clusterLocalTables describe one set of nodes, their disks or their caches. A backup has every other table.
-var clusterLocalTables = []string{"nodes", "trust", "restore", "packs", "collection", "artifacts", "latest-plan", "leases"}
-
-// restoreState orders the steps of a restore, so that a delayed duplicate of a step has no effect.
-type restoreState struct {
-	ID         string `cbor:"1,keyasint"`
-	NextStep   int    `cbor:"2,keyasint"`
-	IsFinished bool   `cbor:"3,keyasint,omitempty"`
-}
+var clusterLocalTables = []string{"nodes", "trust", "restore", "packs", "pack-history", "retired-replicas", "collection", "artifacts", "latest-plan", "leases"}
 
 type revisionKey struct{}
 
@@ -61,10 +53,10 @@ func (s *Store) ExportRecords(ctx context.Context) (exported []protocol.Metadata
 func SplitTokenRecords(records []protocol.MetadataRecord, callerToken string) (others, tokens []protocol.MetadataRecord) {
 	var caller []protocol.MetadataRecord
 	for _, record := range records {
-		switch id, isToken := strings.CutPrefix(record.Key, "tokens/"); {
-		case !isToken:
+		switch {
+		case !isTokenRecord(record.Key):
 			others = append(others, record)
-		case id == getTokenID(protocol.HashToken(callerToken)):
+		case record.Key == GetTokenRecordKey(callerToken):
 			caller = append(caller, record)
 		default:
 			tokens = append(tokens, record)
@@ -73,57 +65,20 @@ func SplitTokenRecords(records []protocol.MetadataRecord, callerToken string) (o
 	return others, append(tokens, caller...)
 }
 
-// ApplyRestoreStep implements protocol.ApplyRestoreStep.
-func (s *Store) ApplyRestoreStep(ctx context.Context, step protocol.RestoreStep) error {
-	var writes []Operation
-	for _, record := range step.Records {
-		if err := cbor.Wellformed(record.Value); err != nil || isClusterLocal(record.Key) {
-			return protocol.Errorf(protocol.CodeInvalid, "metadata record %.200q cannot be restored", record.Key)
-		}
-		writes = append(writes, s.getAllTables().Put(record.Key, record.Value))
-	}
-	writes = append(writes, s.restores.Put(restoreStateKey, restoreState{ID: step.RestoreID, NextStep: step.Index + 1, IsFinished: step.IsLast}))
-	_, err := RetryOnConflict(func() (int64, error) {
-		transaction := Transaction{Then: writes}
-		state, err := getForUpdate(ctx, &transaction, s.restores, restoreStateKey)
-		if err != nil || state.Value.ID == step.RestoreID && step.Index < state.Value.NextStep {
-			return 0, err
-		}
-		if err := s.checkRestoreStep(ctx, state, step); err != nil {
-			return 0, err
-		}
-		if step.CounterFloor != 0 {
-			if err := s.AdvanceCounters(ctx, step.CounterFloor); err != nil {
-				return 0, err
-			}
-		}
-		return s.Commit(ctx, transaction)
-	})
-	return err
-}
+func isTokenRecord(key string) bool { return strings.HasPrefix(key, "tokens/") }
 
-func (s *Store) checkRestoreStep(ctx context.Context, state Record[restoreState], step protocol.RestoreStep) error {
-	switch {
-	case state.Value.IsFinished:
-		return protocol.Errorf(protocol.CodeConflict, "this cluster has already been restored: a restore needs nodes with empty data directories")
-	case step.Index != 0 && (state.Value.ID != step.RestoreID || state.Value.NextStep != step.Index):
-		return protocol.Errorf(protocol.CodeConflict, "another restore of this cluster has started")
-	case state.Exists():
-		return nil
-	}
-	versions, _, err := s.versions.List(ctx, "")
-	if len(versions) > 0 {
-		return protocol.Errorf(protocol.CodeConflict, "this cluster holds %d versions: a restore needs nodes with empty data directories", len(versions))
-	}
-	return err
-}
+// GetTokenRecordKey returns the protocol.MetadataRecord.Key of token.
+func GetTokenRecordKey(token string) string { return "tokens/" + getTokenID(protocol.HashToken(token)) }
 
-// hasLostWrites reports whether the cluster results from a finished restore or an override of the start-up gate.
-func (s *Store) hasLostWrites(ctx context.Context) (bool, error) {
-	floor, err := s.GetCounterFloor(ctx)
-	if err != nil {
-		return false, err
+// ListVersionReferences returns the references of the versions among records, by version digest.
+func ListVersionReferences(records []protocol.MetadataRecord) map[object.Digest][]protocol.Reference {
+	references := map[object.Digest][]protocol.Reference{}
+	for _, record := range records {
+		var version Version
+		if strings.HasPrefix(record.Key, "versions/") && protocol.Unmarshal(record.Value, &version) == nil {
+			reference := version.Reference()
+			references[reference.Digest] = append(references[reference.Digest], reference)
+		}
 	}
-	state, err := s.restores.Get(ctx, restoreStateKey)
-	return floor != 0 && (!state.Exists() || state.Value.IsFinished), err
+	return references
 }

@@ -86,6 +86,8 @@ type Store struct {
 	counters   *Table[uint64]
 	restores   *Table[restoreState]
 
+	restoreHooks []func(context.Context) error
+
 	identities  *identityIndex
 	trustMirror *Mirror[protocol.TrustChain]
 	robotMirror *Mirror[Robot]

@@ -59,6 +59,13 @@ func (s *Store) Commit(ctx context.Context, transaction Transaction) (int64, err
 	if size := max(len(transaction.If), len(transaction.Then)); size > MaxTransactionSize {
 		return 0, fmt.Errorf("transaction size %d exceeds the limit of %d", size, MaxTransactionSize)
 	}
+	if fence, isFenced := s.selectRestoreFence(ctx, transaction); isFenced {
+		return s.commitFenced(ctx, transaction, fence)
+	}
+	return s.commitTransaction(ctx, transaction)
+}
+
+func (s *Store) commitTransaction(ctx context.Context, transaction Transaction) (int64, error) {
 	var comparisons []clientv3.Cmp
 	for _, condition := range transaction.If {
 		comparisons = append(comparisons, condition.toComparison())

@@ -1,0 +1,105 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+
+	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/wire"
+)
+
+const (
+	formatVersion     = 1
+	indexFileName     = "wisp-backup.json"
+	indexCopyFileName = "wisp-backup.copy.json"
+)
+
+// index lists a snapshot only once all its objects are durable. It is stored twice.
+type index struct {
+	// Checksum is set by reading, except in an index of release 1.
+	Checksum      string `json:"checksum,omitempty"`
+	FormatVersion int    `json:"format_version"`
+	ClusterID     string `json:"cluster_id"`
+	// CounterFloor is the highest floor of any snapshot or restore, so each restore exceeds the previous one.
+	CounterFloor uint64     `json:"counter_floor"`
+	Snapshots    []Snapshot `json:"snapshots"`
+}
+
+// readIndex returns the first intact copy of the index, or rebuilds it from the objects.
+func (d Directory) readIndex(ctx context.Context) (index, error) {
+	result, firstErr := readIndexFile(d.getPath(indexFileName))
+	if firstErr == nil && result.Checksum == "" && !d.isConsistent(result) {
+		return d.selectLongerIndex(ctx, result)
+	}
+	if firstErr == nil || errors.Is(firstErr, wire.ErrUnsupportedVersion) {
+		return result, firstErr
+	}
+
+	result, copyErr := readIndexFile(d.getPath(indexCopyFileName))
+	if copyErr == nil {
+		slog.Warn("the backup's index is unreadable; using its copy", "error", firstErr)
+	}
+	if copyErr == nil || errors.Is(copyErr, wire.ErrUnsupportedVersion) {
+		return result, copyErr
+	}
+
+	result, err := d.rebuildIndex(ctx)
+	switch {
+	case err != nil:
+		return result, fmt.Errorf("read backup %s: %w", d, errors.Join(firstErr, err))
+	case len(result.Snapshots) > 0:
+		slog.Warn("the backup's index is unreadable; rebuilt it from the objects, so check the snapshots' numbers", "error", firstErr)
+		return result, nil
+	case errors.Is(firstErr, fs.ErrNotExist):
+		return result, fmt.Errorf("directory %s is neither empty nor a backup: %w", d, firstErr)
+	}
+	return result, firstErr
+}
+
+// isConsistent detects damage to an index without a checksum.
+func (d Directory) isConsistent(listed index) bool {
+	for position, snapshot := range listed.Snapshots {
+		if _, err := os.Stat(d.getObjectPath(snapshot.Metadata)); err != nil || snapshot.Number != position+1 {
+			return false
+		}
+	}
+	return (listed.ClusterID == "") == (len(listed.Snapshots) == 0)
+}
+
+// selectLongerIndex keeps listed if the objects have fewer snapshots: the damage is then in a metadata object.
+func (d Directory) selectLongerIndex(ctx context.Context, listed index) (index, error) {
+	rebuilt, err := d.rebuildIndex(ctx)
+	if err != nil || len(rebuilt.Snapshots) < len(listed.Snapshots) {
+		return listed, err
+	}
+	slog.Warn("the backup's index is inconsistent; rebuilt it from the objects, so check the snapshots' numbers")
+	rebuilt.CounterFloor = max(rebuilt.CounterFloor, listed.CounterFloor)
+	return rebuilt, nil
+}
+
+func readIndexFile(path string) (result index, err error) {
+	content, err := durable.ReadUncached(path)
+	if err != nil {
+		return result, err
+	}
+
+	// The version stays 0 if the checksum is wrong, so damage does not pass for another version.
+	err = durable.DecodeJSON(content, &result)
+	if err := wire.CheckFormatVersion(formatVersion, result.FormatVersion, err); err != nil {
+		return result, fmt.Errorf("read %s: %w", path, err)
+	}
+	return result, nil
+}
+
+// writeIndex writes the copy last, so that the first file is never the older one.
+func (d Directory) writeIndex(content index) error {
+	content.Checksum = ""
+	if err := durable.WriteJSON(d.getPath(indexFileName), content, 0o600); err != nil {
+		return err
+	}
+	return durable.WriteJSON(d.getPath(indexCopyFileName), content, 0o600)
+}

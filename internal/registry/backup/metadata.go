@@ -1,0 +1,83 @@
+package backup
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"log/slog"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// listMetadataPaths returns the two files of a snapshot's metadata. With one, one bad sector would cost every version.
+func (d Directory) listMetadataPaths(digest object.Digest) []string {
+	return []string{d.getObjectPath(digest), d.getPath(metadataDirectoryName, digest.Hex())}
+}
+
+// readEncodedMetadata returns the content of an intact copy.
+func (d Directory) readEncodedMetadata(digest object.Digest) (encoded []byte, err error) {
+	var failure error
+	for _, path := range d.listMetadataPaths(digest) {
+		if encoded, err = readObjectContent(path, digest); err == nil {
+			if failure != nil {
+				slog.Warn("one copy of a snapshot's metadata is unreadable; the next backup replaces it", "error", failure)
+			}
+			return encoded, nil
+		}
+		if failure == nil || !errors.Is(err, fs.ErrNotExist) {
+			failure = errors.Join(failure, err)
+		}
+	}
+	return nil, failure
+}
+
+func (d Directory) readMetadata(digest object.Digest) (protocol.MetadataSnapshot, error) {
+	encoded, err := d.readEncodedMetadata(digest)
+	if err != nil {
+		return protocol.MetadataSnapshot{}, err
+	}
+	return decodeMetadata(encoded)
+}
+
+func decodeMetadata(encoded []byte) (all protocol.MetadataSnapshot, err error) {
+	input := bufio.NewReader(bytes.NewReader(encoded))
+	for err = protocol.ReadFrame(input, &all); err == nil; {
+		var frame protocol.MetadataSnapshot
+		err = protocol.ReadFrame(input, &frame)
+		all.Records, all.Versions, all.Objects = append(all.Records, frame.Records...), append(all.Versions, frame.Versions...), append(all.Objects, frame.Objects...)
+	}
+	if errors.Is(err, io.EOF) {
+		return all, nil
+	}
+	return all, err
+}
+
+// writeMetadata writes those copies of encoded that are absent or damaged.
+func (w *objectWriter) writeMetadata(encoded []byte) error {
+	info := object.ComputeInfo(encoded)
+	for _, path := range w.directory.listMetadataPaths(info.Digest) {
+		if verifyObject(path, info.Digest) == nil {
+			continue
+		}
+		if err := w.writeObject(path, info, bytes.NewReader(encoded)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// repairMetadata gives each snapshot that has one intact copy of its metadata a second.
+func (w *objectWriter) repairMetadata(snapshots []Snapshot) error {
+	for _, snapshot := range snapshots {
+		encoded, err := w.directory.readEncodedMetadata(snapshot.Metadata)
+		if err != nil {
+			slog.Warn("an earlier snapshot cannot be restored", "snapshot", snapshot.Number, "error", err)
+		} else if err := w.writeMetadata(encoded); err != nil {
+			return err
+		}
+	}
+	return nil
+}

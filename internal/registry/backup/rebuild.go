@@ -1,0 +1,120 @@
+package backup
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// maxHeaderFrameSize exceeds the first frame of a metadata object, which has only the cluster ID and the counter floor.
+const maxHeaderFrameSize = 256
+
+// candidate is an object that decodes as the metadata of a snapshot.
+type candidate struct {
+	Snapshot
+	clusterID    string
+	counterFloor uint64
+	isComplete   bool
+}
+
+// rebuildIndex finds the snapshots among the objects, and orders them by the modification time of their metadata.
+func (d Directory) rebuildIndex(ctx context.Context) (rebuilt index, err error) {
+	candidates, err := d.listCandidates(ctx)
+	if err != nil {
+		return rebuilt, err
+	}
+	if slices.ContainsFunc(candidates, func(found candidate) bool { return found.isComplete }) {
+		// An interrupted run leaves metadata without its objects.
+		candidates = slices.DeleteFunc(candidates, func(found candidate) bool { return !found.isComplete })
+	}
+	slices.SortStableFunc(candidates, func(left, right candidate) int { return left.Time.Compare(right.Time) })
+
+	rebuilt.FormatVersion = formatVersion
+	for _, found := range candidates {
+		if rebuilt.ClusterID == "" {
+			rebuilt.ClusterID = found.clusterID
+		}
+		// With release 1, a run against the wrong cluster left that cluster's metadata.
+		if found.clusterID == rebuilt.ClusterID {
+			found.Number, found.Time = len(rebuilt.Snapshots)+1, found.Time.UTC().Truncate(time.Second)
+			rebuilt.Snapshots, rebuilt.CounterFloor = append(rebuilt.Snapshots, found.Snapshot), max(rebuilt.CounterFloor, found.counterFloor)
+		}
+	}
+	return rebuilt, nil
+}
+
+// listCandidates omits the objects that a candidate references: a file of an image may imitate metadata.
+func (d Directory) listCandidates(ctx context.Context) (candidates []candidate, err error) {
+	digests := d.listDigests(metadataDirectoryName + "/*")
+	if len(digests) == 0 {
+		// Release 1 stored metadata only among the objects.
+		digests = d.listDigests(objectDirectoryName + "/*/*")
+		others, err := checkObjects(ctx, digests, d.checkMetadataHeader)
+		if err != nil {
+			return nil, err
+		}
+		digests = others.removeFailed(digests)
+	}
+
+	isReferenced := map[object.Digest]bool{}
+	findAbsentObjects := func(ctx context.Context, digests []object.Digest) (failures, error) {
+		for _, digest := range digests {
+			isReferenced[digest] = true
+		}
+		return checkObjects(ctx, digests, func(digest object.Digest) error {
+			_, err := os.Stat(d.getObjectPath(digest))
+			return err
+		})
+	}
+	for _, digest := range digests {
+		if found, err := d.readCandidate(ctx, digest, findAbsentObjects); err == nil {
+			candidates = append(candidates, found)
+		}
+	}
+	return slices.DeleteFunc(candidates, func(found candidate) bool { return isReferenced[found.Metadata] }), ctx.Err()
+}
+
+// listDigests returns the digests that name the files matching pattern.
+func (d Directory) listDigests(pattern string) (digests []object.Digest) {
+	paths, _ := fs.Glob(os.DirFS(string(d)), pattern) // The only error is an invalid pattern.
+	for _, path := range paths {
+		if digest, err := object.ParseDigest("sha256:" + filepath.Base(path)); err == nil {
+			digests = append(digests, digest)
+		}
+	}
+	return digests
+}
+
+// checkMetadataHeader stops after the first bytes of an object that is not metadata.
+func (d Directory) checkMetadataHeader(digest object.Digest) error {
+	return readObject(d.getObjectPath(digest), digest, func(content io.Reader) error {
+		var header protocol.MetadataSnapshot
+		if err := protocol.ReadFrame(bufio.NewReader(io.LimitReader(content, maxHeaderFrameSize)), &header); err != nil || header.ClusterID == "" {
+			return errors.New("the object is not metadata")
+		}
+		return nil
+	})
+}
+
+func (d Directory) readCandidate(ctx context.Context, digest object.Digest, findAbsentObjects objectCheck) (candidate, error) {
+	info, statErr := os.Stat(d.getObjectPath(digest))
+	content, readErr := d.readMetadata(digest)
+	if err := errors.Join(statErr, readErr); err != nil {
+		return candidate{}, err
+	}
+
+	damage, err := d.findDamage(ctx, content, findAbsentObjects)
+	return candidate{
+		Snapshot:  Snapshot{Time: info.ModTime(), VersionCount: len(content.Versions), Metadata: digest},
+		clusterID: content.ClusterID, counterFloor: content.CounterFloor, isComplete: err == nil && damage.IsEmpty(),
+	}, nil
+}

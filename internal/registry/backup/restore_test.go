@@ -1,0 +1,88 @@
+package backup_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+)
+
+// interruptRestore restores the latest snapshot up to the point at which only its tokens are missing.
+func (f *fixture) interruptRestore() {
+	isArmed := true
+	f.Nodes[0].Metadata.AddRestoreHook(func(context.Context) error {
+		if !isArmed {
+			return nil
+		}
+		isArmed = false
+		return protocol.Errorf(protocol.CodeInvalid, "interrupted")
+	})
+	_, err := f.directory.Restore(f.t.Context(), f.NewClientConfig(f.AdminToken), 0)
+	require.ErrorContains(f.t, err, "interrupted")
+}
+
+func TestUnfinishedRestoreExcludesCollectionAndOtherWrites(t *testing.T) {
+	t.Parallel()
+	f, ctx := newFixture(t, t.TempDir()), t.Context()
+	f.replaceCluster()
+	store := f.Nodes[0].Metadata
+	pausedJob, err := store.ExcludeRestore(ctx)
+	require.NoError(t, err)
+	f.interruptRestore()
+
+	_, err = f.Nodes[0].Collector.CollectGarbage(ctx, protocol.CollectionRequest{})
+	require.ErrorIs(t, err, metadata.ErrRestoring)
+	deletion := protocol.DeleteRequest{RequestID: protocol.GenerateRequestID(), Reference: f.images[0].Reference("app")}
+	require.ErrorIs(t, store.DeleteVersion(ctx, deletion), metadata.ErrRestoring)
+
+	f.restoreSnapshot(0)
+	require.ErrorIs(t, store.DeleteVersion(pausedJob, deletion), metadata.ErrRestoring)
+	require.Equal(t, 2, f.checkStorage().VersionCount)
+	require.NoError(t, store.DeleteVersion(ctx, deletion))
+	_, err = f.Nodes[0].Collector.CollectGarbage(ctx, protocol.CollectionRequest{})
+	require.NoError(t, err)
+}
+
+func TestRestoreReplacesInterruptedRestoreOfAnotherSnapshot(t *testing.T) {
+	t.Parallel()
+	f, ctx := newFixture(t, t.TempDir()), t.Context()
+	servertest.CallRoute(t, f.NewClient(f.AdminToken), protocol.SetTag,
+		protocol.SetTagRequest{RequestID: protocol.GenerateRequestID(), Source: stableTag, Target: protocol.Reference{Repository: "app", Tag: "later"}})
+	f.createSnapshot()
+	f.replaceCluster()
+	f.interruptRestore()
+
+	// A node must be able to start in the middle of a restore.
+	f.StopNode(0)
+	f.StartStoppedNodes()
+	f.restoreSnapshot(1)
+
+	tags, err := f.Nodes[0].Metadata.ListTags(ctx, "")
+	require.NoError(t, err)
+	require.Len(t, tags, 1)
+	require.Equal(t, f.images[0].Version, tags[0].Version)
+	report := f.checkStorage()
+	require.Equal(t, 1, report.VersionCount)
+	require.Empty(t, report.DamagedVersions)
+}
+
+func TestRestoreOfOlderSnapshotKeepsLaterRevocations(t *testing.T) {
+	t.Parallel()
+	f, ctx := newFixture(t, t.TempDir()), t.Context()
+	token := f.CreateToken(protocol.ScopePull, "")
+	older := f.createSnapshot()
+	info, err := f.Nodes[0].Metadata.AuthenticateToken(ctx, token)
+	require.NoError(t, err)
+	servertest.CallRoute(t, f.NewClient(f.AdminToken), protocol.RevokeToken, protocol.RevokeTokenRequest{ID: info.ID})
+	f.createSnapshot()
+
+	f.replaceCluster()
+	f.restoreSnapshot(older.Number)
+	_, err = client.Call(ctx, f.NewClient(token), protocol.Resolve, stableTag)
+	require.ErrorContains(t, err, "is revoked")
+}

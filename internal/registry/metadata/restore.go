@@ -1,0 +1,158 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const (
+	restoreStateKey = "state"
+	// activeRestoreKey exists from the first step of a restore to its last.
+	activeRestoreKey = "active"
+)
+
+// restoreState orders the steps of a restore, so that a delayed duplicate of a step has no effect.
+type restoreState struct {
+	ID         string `cbor:"1,keyasint"`
+	NextStep   int    `cbor:"2,keyasint"`
+	IsFinished bool   `cbor:"3,keyasint,omitempty"`
+	// StartRevision precedes every record that this restore, or one that it superseded, has written.
+	StartRevision int64 `cbor:"4,keyasint,omitempty"`
+}
+
+// AddRestoreHook registers hook to run in each restore, once all records but the tokens are written and the counter
+// floor is raised. hook must be idempotent and commit with the context that it receives. Call it before serving.
+func (s *Store) AddRestoreHook(hook func(context.Context) error) {
+	s.restoreHooks = append(s.restoreHooks, hook)
+}
+
+// ApplyRestoreStep implements protocol.ApplyRestoreStep.
+func (s *Store) ApplyRestoreStep(ctx context.Context, step protocol.RestoreStep) error {
+	var writes []Operation
+	for _, record := range step.Records {
+		if err := cbor.Wellformed(record.Value); err != nil || isClusterLocal(record.Key) {
+			return protocol.Errorf(protocol.CodeInvalid, "metadata record %.200q cannot be restored", record.Key)
+		}
+		writes = append(writes, s.getAllTables().Put(record.Key, record.Value))
+	}
+
+	for {
+		state, err := s.restores.Get(ctx, restoreStateKey)
+		if err != nil || state.Value.ID == step.RestoreID && step.Index < state.Value.NextStep {
+			return err
+		}
+
+		// Each write of the step requires this state, so a superseded restore writes nothing more.
+		fenced := withRestoreFence(ctx, state.Revision)
+		switch {
+		case state.Value.IsFinished:
+			return protocol.Errorf(protocol.CodeConflict, "this cluster has already been restored: a restore needs nodes with empty data directories")
+		case state.Value.ID == step.RestoreID && state.Value.NextStep == step.Index:
+			err = s.executeRestoreStep(fenced, state.Value, step, writes)
+		case step.Index == 0:
+			err = s.beginRestore(fenced, state, step.RestoreID)
+		default:
+			return protocol.Errorf(protocol.CodeConflict, "another restore of this cluster has started")
+		}
+		if err != nil && !errors.Is(err, ErrRestoring) {
+			return err
+		}
+	}
+}
+
+func (s *Store) beginRestore(ctx context.Context, previous Record[restoreState], restoreID string) error {
+	state := restoreState{ID: restoreID, StartRevision: previous.Value.StartRevision}
+	if !previous.Exists() {
+		versions, revision, err := s.versions.List(ctx, "")
+		if err != nil {
+			return err
+		}
+		if len(versions) > 0 {
+			return protocol.Errorf(protocol.CodeConflict, "this cluster holds %d versions: a restore needs nodes with empty data directories", len(versions))
+		}
+		state.StartRevision = revision
+	}
+
+	_, err := s.Commit(ctx, Transaction{Then: []Operation{s.restores.Put(restoreStateKey, state), s.restores.Put(activeRestoreKey, state)}})
+	return err
+}
+
+func (s *Store) executeRestoreStep(ctx context.Context, state restoreState, step protocol.RestoreStep, writes []Operation) error {
+	if step.Index == 0 {
+		if err := s.deleteRestoredRecords(ctx, state.StartRevision, step.CallerKey); err != nil {
+			return err
+		}
+	}
+	if step.CounterFloor != 0 {
+		if err := s.activateRestoredRecords(ctx, step.CounterFloor); err != nil {
+			return err
+		}
+	}
+	if err := s.deleteUnusedVersions(ctx, step.DamagedVersions); err != nil {
+		return err
+	}
+
+	state.NextStep, state.IsFinished = step.Index+1, step.IsLast
+	writes = append(slices.Clip(writes), s.restores.Put(restoreStateKey, state))
+	if step.IsLast {
+		writes = append(writes, s.restores.Delete(activeRestoreKey))
+	}
+	_, err := s.Commit(ctx, Transaction{Then: writes})
+	return err
+}
+
+// deleteRestoredRecords undoes an unfinished restore, which may have been of another snapshot.
+func (s *Store) deleteRestoredRecords(ctx context.Context, startRevision int64, keptKey string) error {
+	table := s.getAllTables()
+	records, _, err := table.List(ctx, "")
+	var deletions []Operation
+	for _, record := range records {
+		if record.Revision > startRevision && record.Key != keptKey && !isClusterLocal(record.Key) {
+			deletions = append(deletions, table.Delete(record.Key))
+		}
+	}
+
+	for batch := range slices.Chunk(deletions, MaxTransactionSize) {
+		if _, err := s.Commit(ctx, Transaction{Then: batch}); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+func (s *Store) activateRestoredRecords(ctx context.Context, counterFloor uint64) error {
+	if err := s.AdvanceCounters(ctx, counterFloor); err != nil {
+		return err
+	}
+	for _, hook := range s.restoreHooks {
+		if err := hook(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) deleteUnusedVersions(ctx context.Context, references []protocol.Reference) error {
+	for _, reference := range references {
+		err := s.DeleteVersion(ctx, protocol.DeleteRequest{RequestID: protocol.GenerateRequestID(), Reference: reference})
+		if err != nil && !protocol.HasCode(err, protocol.CodeConflict) && !protocol.HasCode(err, protocol.CodeNotFound) {
+			return err
+		}
+	}
+	return nil
+}
+
+// hasLostWrites reports whether the cluster results from a finished restore or from a forced quorum.
+func (s *Store) hasLostWrites(ctx context.Context) (bool, error) {
+	floor, err := s.GetCounterFloor(ctx)
+	if err != nil {
+		return false, err
+	}
+	state, err := s.restores.Get(ctx, restoreStateKey)
+	return floor != 0 && (!state.Exists() || state.Value.IsFinished), err
+}
