@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -56,12 +57,41 @@ func TestUpdateLockDefersActivation(t *testing.T) {
 	s.requireAdminError("holds the update lock", "activate", followedTag, "--data-dir", robot.directory)
 	require.Equal(t, first, robot.getActiveDigest())
 	require.Equal(t, first, robot.getStatus().Images[0].ActiveDigest)
+	require.Contains(t, s.runAdmin("status", "--data-dir", robot.directory), "holds the update lock")
 	waitForActivation(first)
 
 	require.NoError(t, input.Close())
 	require.NoError(t, holder.Wait())
 	waitForActivation(first, second)
 	require.Equal(t, second, robot.getActiveDigest())
+}
+
+func TestUpdateLockLastsExactlyAsLongAsTheCommand(t *testing.T) {
+	s := startSite(t)
+	s.pushImage(followedTag, fileSizes{"first": 100})
+	robot := s.newRobot()
+	robot.pullImage(followedTag)
+	input, inputWriter, err := os.Pipe()
+	require.NoError(t, err)
+	defer inputWriter.Close()
+
+	// The command starts a daemon that lasts until the end of the test, and exits after a line of input.
+	holder := s.buildCommand(t.Context(), "", "", "lock", "--data-dir", robot.directory, "--", "sh", "-c",
+		"setsid tail --pid "+strconv.Itoa(os.Getpid())+" -f /dev/null >/dev/null & until test $(grep -lsx PPid:.$PPID /proc/*/status | wc -l) = 2; do sleep 0.1; done; echo locked; read line")
+	holder.Stdin = input
+	output, err := holder.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, holder.Start())
+	require.True(t, bufio.NewScanner(output).Scan())
+	require.NoError(t, holder.Process.Kill())
+	require.Error(t, holder.Wait())
+	s.requireAdminError("holds the update lock", "activate", followedTag, "--data-dir", robot.directory)
+
+	require.NoError(t, inputWriter.Close())
+	s.waitUntil("the lock is free", func() bool {
+		_, err := s.runCommand("", "", "activate", followedTag, "--data-dir", robot.directory)
+		return err == nil
+	})
 }
 
 func TestFailedHealthCheckRollsBackWithoutNetwork(t *testing.T) {
@@ -84,6 +114,7 @@ func TestFailedHealthCheckRollsBackWithoutNetwork(t *testing.T) {
 	robot.startAgent(arguments...)
 	s.runAdmin("activate", followedTag, "--data-dir", robot.directory)
 	waitForActivation(healthy, broken, healthy)
+	waitForHealthy(healthy, healthy)
 	require.Equal(t, healthy, robot.getActiveDigest())
 
 	// Automatic activation skips the failed version, also after a restart, and takes the next one.
@@ -94,7 +125,7 @@ func TestFailedHealthCheckRollsBackWithoutNetwork(t *testing.T) {
 	require.Contains(t, s.runAdmin("rollout", "status", followedTag), "0 of 1")
 	require.Equal(t, healthy, robot.getActiveDigest())
 	fixed := s.pushImage(followedTag, fileSizes{"fixed": 100})
-	waitForHealthy(healthy, fixed)
+	waitForHealthy(healthy, healthy, fixed)
 	require.Equal(t, fixed, robot.getActiveDigest())
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/notify"
@@ -100,17 +99,11 @@ func (c Command) newTransientRobot(ctx context.Context) (*robot, error) {
 }
 
 func (c Command) startProgress(ctx context.Context, getStatus func(context.Context) Status) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var group sync.WaitGroup
-	group.Go(func() {
+	return startTask(ctx, func(ctx context.Context) {
 		for notify.Sleep(ctx, progressInterval) == nil {
 			if status := getStatus(ctx); ctx.Err() == nil {
 				c.ReportProgress(status)
 			}
 		}
 	})
-	return func() {
-		cancel()
-		group.Wait()
-	}
 }

@@ -14,9 +14,11 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/wire"
 )
 
 const lockPollInterval = 100 * time.Millisecond
@@ -26,6 +28,11 @@ var errAgentRunning = errors.New("an agent is already running")
 // lockDataDirectory waits until no other command updates dataDirectory. It returns errAgentRunning if the
 // holder of the lock is an agent.
 func lockDataDirectory(ctx context.Context, dataDirectory string) (*flock.Flock, error) {
+	// The store's format version covers the whole data directory, so no other file is migrated before this check.
+	if _, err := store.OpenExisting(dataDirectory); errors.Is(err, wire.ErrUnsupportedVersion) {
+		return nil, err
+	}
+
 	// This mode also restricts the control socket to the agent's user and root.
 	if err := durable.MakeDirectory(getStateDirectory(dataDirectory), 0o700); err != nil {
 		return nil, err

@@ -96,6 +96,7 @@ func (d *daemon) runRobot(ctx context.Context, config Config) error {
 		var group sync.WaitGroup
 		defer group.Wait()
 		group.Go(func() { supervisor.Run(ctx) })
+		group.Go(func() { d.robot.maintainStore(ctx, config.Logger) })
 		runScrubs(ctx, func() {
 			_, err := d.robot.store.Verify(ctx)
 			if err = errors.Join(err, d.robot.updater.RepairImages(ctx)); err != nil {

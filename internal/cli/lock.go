@@ -2,16 +2,27 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 )
 
-func init() { registerCommand(newLockCommand) }
+// holdLockCommandName inherits the update lock as descriptor 3, and a pidfd of the locking command as descriptor 4.
+const (
+	holdLockCommandName = "hold-lock"
+	holdLockProcessFD   = 4
+)
+
+func init() {
+	registerCommand(newLockCommand)
+	registerCommand(newHoldLockCommand)
+}
 
 func newLockCommand() *cobra.Command {
 	return &cobra.Command{
@@ -31,16 +42,61 @@ func runLock(command *cobra.Command, arguments []string) error {
 	if err != nil {
 		return err
 	}
+
 	child := exec.CommandContext(command.Context(), arguments[0], arguments[1:]...)
 	child.Stdin, child.Stdout, child.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
-	child.ExtraFiles = []*os.File{lock} // The lock then outlives a crash of this process.
 	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
-	runErr := child.Run()
+	runErr := runWithLock(child, lock)
 	if err := errors.Join(lock.Close(), imageStore.ActivatePending()); err != nil && !errors.Is(err, store.ErrUpdatesLocked) {
 		return errors.Join(runErr, err)
 	}
+
 	if exit, found := errors.AsType[*exec.ExitError](runErr); found && exit.Exited() {
 		return exitCodeError(exit.ExitCode())
 	}
 	return runErr
+}
+
+// runWithLock runs child while a second process shares lock, which thus lasts as long as child even if this process
+// is killed. child does not inherit it, because a daemon that child starts would hold it indefinitely.
+func runWithLock(child *exec.Cmd, lock *os.File) error {
+	if err := child.Start(); err != nil {
+		return err
+	}
+
+	holder, err := startLockHolder(child.Process.Pid, lock)
+	if err != nil {
+		fmt.Fprintln(child.Stderr, "wisp: the update lock ends if this process is killed:", err)
+		return child.Wait()
+	}
+	defer holder.Wait() //nolint:errcheck // It exits with child, and its result has no effect.
+	return child.Wait()
+}
+
+func startLockHolder(processID int, lock *os.File) (*exec.Cmd, error) {
+	descriptor, err := unix.PidfdOpen(processID, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("pidfd_open", err)
+	}
+	process := os.NewFile(uintptr(descriptor), "pidfd")
+	defer process.Close()
+
+	holder := exec.Command("/proc/self/exe", holdLockCommandName)
+	holder.ExtraFiles, holder.SysProcAttr = []*os.File{lock, process}, &syscall.SysProcAttr{Setsid: true}
+	return holder, holder.Start()
+}
+
+func newHoldLockCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    holdLockCommandName,
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			for {
+				if _, err := unix.Poll([]unix.PollFd{{Fd: holdLockProcessFD, Events: unix.POLLIN}}, -1); !errors.Is(err, unix.EINTR) {
+					return err
+				}
+			}
+		},
+	}
 }

@@ -54,6 +54,9 @@ func formatImageRows(images []protocol.ImageStatus) [][]any {
 		if !image.ActiveDigest.IsZero() {
 			rows = append(rows, []any{"", "active:", image.ActiveDigest})
 		}
+		if image.IsUpdateLocked {
+			rows = append(rows, []any{"", "waiting:", "an application holds the update lock"})
+		}
 		if image.IsHealthCheckPending {
 			rows = append(rows, []any{"", "health check:", "pending"})
 		}

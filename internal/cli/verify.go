@@ -15,9 +15,10 @@ import (
 func init() { registerCommand(newVerifyCommand) }
 
 type verifyResult struct {
-	ObjectCount        int `json:"object_count"`
-	CorruptObjectCount int `json:"corrupt_object_count"`
-	RepairedImageCount int `json:"repaired_image_count"`
+	ObjectCount           int `json:"object_count"`
+	CorruptObjectCount    int `json:"corrupt_object_count"`
+	UnreadableObjectCount int `json:"unreadable_object_count"`
+	RepairedImageCount    int `json:"repaired_image_count"`
 	// DamagedImageCount includes older images that no reference names.
 	DamagedImageCount int      `json:"damaged_image_count"`
 	DamagedReferences []string `json:"damaged_references,omitempty"`
@@ -39,10 +40,10 @@ The command fails if the image of a reference remains damaged. An intact store n
 			return err
 		}
 		err = printResult(command, result,
-			[]any{"objects", result.ObjectCount}, []any{"corrupt objects", result.CorruptObjectCount},
+			[]any{"objects", result.ObjectCount}, []any{"corrupt objects", result.CorruptObjectCount}, []any{"unreadable objects", result.UnreadableObjectCount},
 			[]any{"repaired images", result.RepairedImageCount}, []any{"damaged images", result.DamagedImageCount})
 		if len(result.DamagedReferences) > 0 {
-			return errors.Join(fmt.Errorf("missing or corrupt objects remain in %s", strings.Join(result.DamagedReferences, ", ")), result.repairErr, err)
+			return errors.Join(fmt.Errorf("missing, corrupt or unreadable objects remain in %s", strings.Join(result.DamagedReferences, ", ")), result.repairErr, err)
 		}
 		return err
 	})
@@ -54,7 +55,7 @@ func verifyAndRepair(ctx context.Context, robot agent.Command) (verifyResult, er
 		return verifyResult{}, err
 	}
 	report, err := imageStore.Verify(ctx)
-	result := verifyResult{ObjectCount: report.ObjectCount, CorruptObjectCount: len(report.Quarantined)}
+	result := verifyResult{ObjectCount: report.ObjectCount, CorruptObjectCount: len(report.Quarantined), UnreadableObjectCount: len(report.Unreadable)}
 	if err != nil || len(report.Damaged) == 0 {
 		return result, err
 	}

@@ -1,5 +1,5 @@
-// Package activation runs a robot's hooks and health checks, and returns to the previous image when a check
-// fails. It uses no network. Each step is recorded after it finishes, so a crash repeats at most that step.
+// Package activation executes the steps of the store's activation state machine: a robot's hooks and health checks.
+// It uses no network. A step is recorded before it begins and after it ends, so a crash repeats at most that step.
 package activation
 
 import (
@@ -7,21 +7,17 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
-	"os/exec"
-	"syscall"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/notify"
-	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 const (
 	pollInterval = time.Second
-	// maxAttemptCount ends the loop of an image that reboots the robot before its hook or health check finishes.
-	maxAttemptCount = 3
+	// maxRetryDelay separates the repetitions of a failed step when there is no image to return to.
+	maxRetryDelay = time.Minute
 )
 
 // Options selects how images are activated. Commands are for sh -c; an empty one succeeds.
@@ -37,16 +33,41 @@ type Options struct {
 	RegisterImage func(ctx context.Context, reference string) error
 }
 
-// Supervisor applies Options to the followed references of one store.
+// Store is the part of store.Store that a Supervisor uses.
+type Store interface {
+	ConfigureActivation(isManual bool, checkedReferences []string) error
+	ListReferences() (map[string]store.ReferenceStatus, error)
+	RunUnlessLocked(action func() error) error
+	ActivatePending() error
+	BeginAnnouncement(reference string) error
+	FinishAnnouncement(image store.Image) error
+	BeginStep(step store.Activation) error
+	FinishStep(step store.Activation, failure error) error
+}
+
+// Supervisor applies Options to the followed references of one store. It is not safe for concurrent use.
 type Supervisor struct {
 	Options
-	Store    *store.Store
+	Store    Store
 	Followed []protocol.Reference
 	Logger   *slog.Logger
+
+	// storeResult, unless nil, writes a result that the disk has refused. No step begins until it succeeds.
+	storeResult func() error
+	retries     map[string]retry
+	// maxCheckCount, unless zero, ends a health check before its timeout. Tests set it.
+	maxCheckCount int
+}
+
+// retry delays the repetition of a failed step of one activation.
+type retry struct {
+	activationNumber uint64
+	delay            time.Duration
+	time             time.Time
 }
 
 // ConfigureStore stores the options that other processes need. Call it before any image is installed.
-func (s Supervisor) ConfigureStore() error {
+func (s *Supervisor) ConfigureStore() error {
 	var checkedReferences []string
 	if s.HealthCheck != "" || s.ActivationHook != "" {
 		for _, reference := range s.Followed {
@@ -57,120 +78,168 @@ func (s Supervisor) ConfigureStore() error {
 }
 
 // Run supervises until ctx ends.
-func (s Supervisor) Run(ctx context.Context) {
-	for notify.Sleep(ctx, pollInterval) == nil {
-		if err := s.advanceAll(ctx); err != nil && !errors.Is(err, store.ErrUpdatesLocked) && ctx.Err() == nil {
-			s.Logger.Warn("activate image", "error", err)
+func (s *Supervisor) Run(ctx context.Context) {
+	for lastFailure := ""; ctx.Err() == nil; {
+		hasAdvanced, err := s.advanceAll(ctx)
+		if err != nil && err.Error() != lastFailure && ctx.Err() == nil {
+			s.Logger.Warn("activation is waiting", "cause", err)
+		}
+		lastFailure = fmt.Sprint(err)
+
+		if !hasAdvanced {
+			_ = notify.Sleep(ctx, pollInterval) // The loop checks ctx.
 		}
 	}
 }
 
-func (s Supervisor) advanceAll(ctx context.Context) error {
-	pointers, err := s.Store.ListPointers()
+// advanceAll performs the first step that is due and possible. The error states why others are not.
+func (s *Supervisor) advanceAll(ctx context.Context) (hasAdvanced bool, err error) {
+	if s.storeResult != nil {
+		err := s.recordResult(ctx, s.storeResult)
+		return err == nil, err
+	}
+	statuses, err := s.Store.ListReferences()
+	if err != nil {
+		return false, err
+	}
+
+	for _, step := range s.listSteps(statuses) {
+		stepErr := step(ctx)
+		if stepErr == nil || errors.Is(stepErr, store.ErrStepObsolete) {
+			return true, err
+		}
+		if err = errors.Join(err, stepErr); s.storeResult != nil || ctx.Err() != nil {
+			break
+		}
+	}
+	return false, err
+}
+
+// listSteps returns what is due. A change of the active image precedes the steps of the image that it replaces.
+func (s *Supervisor) listSteps(statuses map[string]store.ReferenceStatus) (steps []func(context.Context) error) {
+	for _, status := range statuses {
+		if status.Selected != status.Active {
+			steps = append(steps, func(context.Context) error { return s.Store.ActivatePending() })
+			break
+		}
+	}
+
 	for _, reference := range s.Followed {
-		if pointer, found := pointers[reference.String()]; found && ctx.Err() == nil {
-			err = errors.Join(err, s.advancePointer(ctx, pointer))
+		status, found := statuses[reference.String()]
+		if found && status.Current.Version != status.AnnouncedVersion {
+			steps = append(steps, func(ctx context.Context) error { return s.announceImage(ctx, status.Pointer) })
+		}
+		if last := s.retries[reference.String()]; status.NeedsStep() && (last.activationNumber != status.Number || time.Now().After(last.time)) {
+			steps = append(steps, func(ctx context.Context) error { return s.runStep(ctx, status.Activation) })
 		}
 	}
-	for _, pointer := range pointers {
-		if pointer.SelectActive(s.IsManual) != pointer.Active {
-			return errors.Join(err, s.Store.ActivatePending())
-		}
-	}
-	return err
+	return steps
 }
 
-// advancePointer performs the next step for one reference.
-func (s Supervisor) advancePointer(ctx context.Context, pointer store.Pointer) error {
-	ready, active := pointer.Current, pointer.Active
-	isUnchecked := active.Version != pointer.Healthy.Version && active.Version != pointer.FailedVersion
+func (s *Supervisor) announceImage(ctx context.Context, pointer store.Pointer) error {
+	ready, failure := pointer.Current, store.ErrInterrupted
+	if s.ReadyHook == "" {
+		failure = nil
+	} else if pointer.AnnouncementCount < store.MaxAttemptCount {
+		if err := s.Store.BeginAnnouncement(ready.Reference); err != nil {
+			return err
+		}
+		failure = s.runHook(ctx, hook{script: s.ReadyHook, mayStartDaemons: true}, ready)
+	}
+
+	if failure != nil && ctx.Err() == nil {
+		s.Logger.Warn("ready hook failed", "reference", ready.Reference, "error", failure)
+	}
+	return s.recordResult(ctx, func() error { return s.Store.FinishAnnouncement(ready) })
+}
+
+func (s *Supervisor) runStep(ctx context.Context, step store.Activation) error {
+	var failure, err error
 	switch {
-	case ready.Version != pointer.AnnouncedVersion:
-		if err := s.runHook(ctx, s.ReadyHook, ready); err != nil {
-			s.Logger.Warn("ready hook failed", "reference", ready.Reference, "error", err)
-		}
-		return s.recordStep(ctx, ready, nil, func(p *store.Pointer) { p.AnnouncedVersion = ready.Version })
-	case isUnchecked && pointer.AttemptCount >= maxAttemptCount:
-		return s.recordStep(ctx, active, fmt.Errorf("restarts interrupted %d attempts", pointer.AttemptCount), func(p *store.Pointer) { p.AttemptCount = 0 })
-	case active.Version != pointer.AppliedVersion:
-		if s.RegisterImage != nil {
-			if err := s.RegisterImage(ctx, active.Reference); err != nil {
-				return err
-			}
-		}
-		applyImage := func() error {
-			return s.recordStep(ctx, active, s.runHook(ctx, s.ActivationHook, active), func(p *store.Pointer) { p.AppliedVersion, p.AttemptCount = active.Version, 0 })
-		}
-		if s.ActivationHook == "" { // Holding the lock would delay the activation of a concurrent update.
-			return applyImage()
-		}
-		return s.Store.RunUnlessLocked(func() error {
-			// After an interrupted hook, it is unknown which version the application runs.
-			if err := s.recordAttempt(active, object.Digest{}); err != nil {
-				return err
-			}
-			return applyImage()
-		})
-	case isUnchecked:
-		if s.HealthCheck != "" {
-			if err := s.recordAttempt(active, active.Version); err != nil {
-				return err
-			}
-		}
-		failure := s.checkHealth(ctx, active)
-		return s.recordStep(ctx, active, failure, func(p *store.Pointer) {
-			if p.AttemptCount = 0; failure == nil {
-				p.Healthy = active
-			}
-		})
+	case step.AttemptCount >= store.MaxAttemptCount:
+		failure = store.ErrInterrupted
+	case step.Phase == store.PhaseApplying:
+		failure, err = s.applyImage(ctx, step)
+	default:
+		failure, err = s.checkHealth(ctx, step)
 	}
-	return nil
+	if err != nil {
+		return err
+	}
+
+	if failure != nil && ctx.Err() == nil {
+		s.Logger.Error("image failed after activation", "reference", step.Active.Reference, "digest", step.Active.Version, "error", failure)
+		s.delayRetry(step)
+	}
+	return s.recordResult(ctx, func() error { return s.Store.FinishStep(step, failure) })
 }
 
-func (s Supervisor) recordAttempt(image store.Image, appliedVersion object.Digest) error {
-	return s.Store.UpdatePointer(image.Reference, func(p *store.Pointer) { p.AttemptCount, p.AppliedVersion = p.AttemptCount+1, appliedVersion })
+// applyImage runs the activation hook. failure is the hook's result, and err states why it has not run.
+func (s *Supervisor) applyImage(ctx context.Context, step store.Activation) (failure, err error) {
+	if s.RegisterImage != nil {
+		if err := s.RegisterImage(ctx, step.Active.Reference); err != nil {
+			return nil, err
+		}
+	}
+	if s.ActivationHook == "" { // Holding the lock would delay the activation of a concurrent update.
+		return nil, nil
+	}
+
+	err = s.Store.RunUnlessLocked(func() error {
+		if err := s.Store.BeginStep(step); err != nil {
+			return err
+		}
+		if err := s.runHook(ctx, hook{script: s.ActivationHook, mayStartDaemons: true}, step.Active); err != nil {
+			failure = fmt.Errorf("--on-activate: %w", err)
+		}
+		return nil
+	})
+	return failure, err
 }
 
-// recordStep stores the result of a step, unless ctx has ended: the step is then repeated.
-func (s Supervisor) recordStep(ctx context.Context, image store.Image, failure error, modify func(*store.Pointer)) error {
+// checkHealth is like applyImage. It repeats the check until the timeout, unless the image is known to fail or is replaced.
+func (s *Supervisor) checkHealth(ctx context.Context, step store.Activation) (failure, err error) {
+	if s.HealthCheck == "" {
+		return nil, nil
+	}
+	if err := s.Store.BeginStep(step); err != nil {
+		return nil, err
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	for checkCount := 1; ; checkCount++ {
+		failure = s.runHook(ctx, hook{script: s.HealthCheck}, step.Active)
+		if failure == nil || step.Failure != "" || checkCount == s.maxCheckCount || notify.Sleep(ctx, pollInterval) != nil {
+			return failure, nil
+		}
+		if statuses, err := s.Store.ListReferences(); err == nil && statuses[step.Active.Reference].Number != step.Number {
+			return nil, store.ErrStepObsolete
+		}
+	}
+}
+
+func (s *Supervisor) delayRetry(step store.Activation) {
+	delay := pollInterval
+	if last := s.retries[step.Active.Reference]; last.activationNumber == step.Number {
+		delay = min(max(2*last.delay, pollInterval), maxRetryDelay)
+	}
+	if s.retries == nil {
+		s.retries = map[string]retry{}
+	}
+	s.retries[step.Active.Reference] = retry{activationNumber: step.Number, delay: delay, time: time.Now().Add(delay)}
+}
+
+// recordResult calls write, and keeps it for another attempt if the disk fails. If ctx has ended, the step counts as interrupted.
+func (s *Supervisor) recordResult(ctx context.Context, write func() error) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	return s.Store.UpdatePointer(image.Reference, func(p *store.Pointer) {
-		if modify(p); failure == nil {
-			return
-		}
-		s.Logger.Error("image failed after activation", "reference", image.Reference, "digest", image.Version, "error", failure)
-		// Marking the image that a rollback returned to would activate the failed one again.
-		if image.Version != p.Healthy.Version {
-			p.FailedVersion, p.Failure = image.Version, fmt.Sprintf("health check of %s at %.12s failed: %v", image.Reference, image.Version.Hex(), failure)
-		}
-	})
-}
 
-func (s Supervisor) checkHealth(ctx context.Context, image store.Image) error {
-	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
-	defer cancel()
-	for {
-		if err := s.runHook(ctx, s.HealthCheck, image); err == nil || notify.Sleep(ctx, pollInterval) != nil {
-			return err
-		}
-	}
-}
-
-func (s Supervisor) runHook(ctx context.Context, script string, image store.Image) error {
-	if script == "" {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
-	defer cancel()
-	command := exec.CommandContext(ctx, "/bin/sh", "-c", script)
-	command.Env = append(os.Environ(), "WISP_REFERENCE="+image.Reference, "WISP_DIGEST="+image.Version.String(), fmt.Sprint("WISP_SEQUENCE=", image.Sequence))
-	command.Stdout, command.Stderr, command.SysProcAttr = os.Stderr, os.Stderr, &syscall.SysProcAttr{Setpgid: true}
-	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
-	err := command.Run()
-	if err != nil && ctx.Err() != nil {
-		return fmt.Errorf("no success within %s", s.Timeout)
+	s.storeResult = nil
+	err := write()
+	if err != nil && !errors.Is(err, store.ErrStepObsolete) && !errors.Is(err, store.ErrImageNotFound) {
+		s.storeResult = write
 	}
 	return err
 }

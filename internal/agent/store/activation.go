@@ -3,162 +3,206 @@ package store
 import (
 	"errors"
 	"fmt"
-	"os"
 	"slices"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
-const updateLockFile = "update.lock"
+// This file is the activation state machine. It performs no I/O, and package activation executes its steps.
+//
+//	PhaseApplying --hook succeeds--> PhaseChecking --check succeeds--> PhaseHealthy
+//
+// A failed step rejects the active image if the store has another to return to, and is repeated otherwise.
+// MaxAttemptCount interrupted steps count as a failure that is not repeated: PhaseHalted.
 
-// ErrUpdatesLocked reports that an application holds the update lock.
-var ErrUpdatesLocked = errors.New("an application holds the update lock")
+// Phase names the step that the active image needs next.
+type Phase string
+
+// The values of Phase.
+const (
+	PhaseApplying Phase = "applying"
+	PhaseChecking Phase = "checking"
+	PhaseHealthy  Phase = "healthy"
+	PhaseHalted   Phase = "halted"
+)
+
+// MaxAttemptCount ends the loop of a hook or health check that reboots the robot.
+const MaxAttemptCount = 3
+
+// ErrStepObsolete reports a step whose image was replaced or activated again.
+var ErrStepObsolete = errors.New("the activation has been superseded")
 
 // Activation separates a reference's ready image from the one that starts use.
 type Activation struct {
 	// Active is the image that OpenImage returns.
 	Active Image `json:"active,omitzero"`
-	// Healthy is the latest active image that passed its health check or, if none did, the one that had not failed
-	// when the next became ready. Collection keeps it, and Active.
-	Healthy Image `json:"healthy,omitzero"`
-	// FailedVersion failed its health check with Failure. It is activated again only by Activate.
-	FailedVersion object.Digest `json:"failed_version,omitzero"`
-	Failure       string        `json:"failure,omitempty"`
-	// These are the latest versions for which the ready hook and the activation hook finished.
-	AnnouncedVersion object.Digest `json:"announced_version,omitzero"`
-	AppliedVersion   object.Digest `json:"applied_version,omitzero"`
-	// AttemptCount counts the steps for Active that started since one finished.
+	// Number increases whenever the steps of Active begin anew.
+	Number uint64 `json:"activation_number,omitempty"`
+	Phase  Phase  `json:"phase,omitempty"`
+	// AttemptCount counts the steps that began since one finished.
 	AttemptCount int `json:"attempt_count,omitempty"`
-	// IsHealthCheckPending is computed by ListPointers, as in protocol.ImageStatus.
-	IsHealthCheckPending bool `json:"-"`
+	// Failure is the latest failure of Active if there was no image to return to. It lasts until PhaseHealthy.
+	Failure string `json:"failure,omitempty"`
+
+	// Fallback is the latest image that reached PhaseHealthy or, if none did, the first that was replaced.
+	// Collection keeps it, and Active.
+	Fallback Image `json:"fallback,omitzero"`
+	// Rejections lists the failed versions among the ready, previous and active images. Only Activate selects those.
+	Rejections []Rejection `json:"rejections,omitempty"`
+
+	// AnnouncedVersion is the latest version whose ready hook has ended, and AnnouncementCount counts the starts since.
+	AnnouncedVersion  object.Digest `json:"announced_version,omitzero"`
+	AnnouncementCount int           `json:"announcement_count,omitempty"`
 }
 
-func (a *Activation) setActive(image Image) {
-	if image.Version != a.Active.Version {
-		a.AttemptCount = 0
-	}
-	a.Active = image
+// Rejection records why a version failed.
+type Rejection struct {
+	Version object.Digest `json:"version"`
+	Reason  string        `json:"reason"`
 }
 
-// SelectActive returns the image that should be active once the update lock is free.
-func (p Pointer) SelectActive(isManual bool) Image {
+// ReferenceStatus is a Pointer and what follows from the rest of the store's state.
+type ReferenceStatus struct {
+	Pointer
+	// Selected is the image that becomes active once the update lock is free.
+	Selected Image
+	// HealthFailure and IsHealthCheckPending describe Current, as in protocol.ImageStatus.
+	HealthFailure        string
+	IsHealthCheckPending bool
+}
+
+// NeedsStep reports whether the hook or the health check of the active image is due.
+func (r ReferenceStatus) NeedsStep() bool {
+	return (r.Phase == PhaseApplying || r.Phase == PhaseChecking) && r.findRejection(r.Active) == ""
+}
+
+func (s *state) describeReference(reference string) ReferenceStatus {
+	p := s.Pointers[reference]
+	status := ReferenceStatus{Pointer: p, Selected: s.selectActive(p), HealthFailure: p.findRejection(p.Current)}
+	isCurrentActive := p.Active.Version == p.Current.Version
+
 	switch {
-	case !isManual && p.Current.Version != p.FailedVersion:
-		return p.Current
-	case p.Active.Version == p.FailedVersion && p.Healthy != (Image{}):
-		return p.Healthy
-	default:
-		return p.Active
+	case status.HealthFailure != "" && p.Failure != "":
+		status.HealthFailure += "; after the rollback, " + p.Failure
+	case status.HealthFailure == "" && isCurrentActive:
+		status.HealthFailure = p.Failure
 	}
+	status.IsHealthCheckPending = s.isChecked(reference) && status.HealthFailure == "" &&
+		status.Selected.Version == p.Current.Version && (!isCurrentActive || p.Phase != PhaseHealthy)
+	return status
 }
 
-// LockUpdates takes the application's side of the update lock, which lasts until the file is closed in all
-// processes. It waits for a running activation hook.
-func (s *Store) LockUpdates() (*os.File, error) { return s.openUpdateLock(unix.LOCK_SH) }
-
-func (s *Store) openUpdateLock(operation int) (*os.File, error) {
-	if err := s.ensureFile(updateLockFile); err != nil {
-		return nil, err
-	}
-	return lockPath(s.getPath(updateLockFile), operation)
+func (s *state) isChecked(reference string) bool {
+	return slices.Contains(s.CheckedReferences, reference)
 }
 
-// RunUnlessLocked calls action while no application can take the update lock, or returns ErrUpdatesLocked.
-func (s *Store) RunUnlessLocked(action func() error) error {
-	lock, err := s.openUpdateLock(unix.LOCK_EX | unix.LOCK_NB)
-	if errors.Is(err, unix.EWOULDBLOCK) {
-		return ErrUpdatesLocked
-	}
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	// A child process holds a copy of the descriptor between fork and exec, so closing alone may not unlock.
-	return errors.Join(action(), unix.Flock(int(lock.Fd()), unix.LOCK_UN))
-}
-
-// ListPointers returns the state of each reference.
-func (s *Store) ListPointers() (map[string]Pointer, error) {
-	current, err := s.readState()
-	if err != nil {
-		return nil, err
-	}
-	for reference, p := range current.Pointers {
-		version := p.Current.Version
-		p.IsHealthCheckPending = slices.Contains(current.CheckedReferences, reference) &&
-			version == p.SelectActive(current.IsActivationManual).Version && version != p.Healthy.Version && version != p.FailedVersion
-		current.Pointers[reference] = p
-	}
-	return current.Pointers, nil
-}
-
-// ConfigureActivation durably selects whether an image that replaces another waits for Activate, and which
-// references have a hook or health check that can fail.
-func (s *Store) ConfigureActivation(isManual bool, checkedReferences []string) error {
-	return s.updateState(func(current *state) (isModified bool) {
-		isModified = current.IsActivationManual != isManual || !slices.Equal(current.CheckedReferences, checkedReferences)
-		current.IsActivationManual, current.CheckedReferences = isManual, checkedReferences
-		return isModified
-	})
-}
-
-// UpdatePointer durably applies modify to the state of reference.
-func (s *Store) UpdatePointer(reference string, modify func(*Pointer)) error {
-	var found bool
-	err := s.updateState(func(current *state) bool {
-		var updated Pointer
-		if updated, found = current.Pointers[reference]; found {
-			modify(&updated)
-			current.Pointers[reference] = updated
+// findRejection returns the reason for which image was rejected, or "".
+func (a *Activation) findRejection(image Image) string {
+	for _, rejection := range a.Rejections {
+		if rejection.Version == image.Version {
+			return rejection.Reason
 		}
-		return found
-	})
-	if err == nil && !found {
-		return fmt.Errorf("%w: %s", ErrImageNotFound, reference)
 	}
-	return err
+	return ""
 }
 
-// Activate makes starts use the ready image of reference, even if it failed a health check.
-func (s *Store) Activate(reference string) (active Image, err error) {
-	err = s.RunUnlessLocked(func() error {
-		return s.UpdatePointer(reference, func(p *Pointer) {
-			p.setActive(p.Current)
-			active, p.FailedVersion, p.Failure = p.Current, object.Digest{}, ""
-		})
-	})
-	return active, err
+func (s *state) selectActive(p Pointer) Image {
+	if !s.IsActivationManual && p.findRejection(p.Current) == "" {
+		return p.Current
+	}
+	if fallback, found := s.selectFallback(p); found && p.findRejection(p.Active) != "" {
+		return fallback
+	}
+	return p.Active
 }
 
-// ActivatePending applies Pointer.SelectActive to every reference, or returns ErrUpdatesLocked.
-func (s *Store) ActivatePending() error {
-	return s.RunUnlessLocked(func() error { return s.updateState((*state).activatePending) })
+// selectFallback returns the image that replaces p.Active if that fails. It prefers one that is complete.
+func (s *state) selectFallback(p Pointer) (_ Image, found bool) {
+	if p.Fallback.Version == p.Active.Version {
+		return Image{}, false
+	}
+	candidates := []Image{p.Fallback}
+	if !s.IsActivationManual { // Otherwise nobody may have approved that image.
+		candidates = append(candidates, p.Previous)
+	}
+
+	for _, candidate := range candidates {
+		if s.isComplete(candidate) && candidate.Version != p.Active.Version && p.findRejection(candidate) == "" {
+			return candidate, true
+		}
+	}
+	return p.Fallback, p.Fallback != Image{} && p.findRejection(p.Fallback) == ""
+}
+
+// setActive makes starts use image. The steps begin anew for another version, and for a new sequence of a failing one.
+func (s *state) setActive(p *Pointer, image Image) {
+	isOtherVersion := image.Version != p.Active.Version
+	if isOtherVersion && p.Fallback == (Image{}) && p.findRejection(p.Active) == "" && s.isChecked(image.Reference) {
+		p.Fallback = p.Active
+	}
+	if isOtherVersion || p.Failure != "" && image != p.Active {
+		p.restartSteps()
+	}
+	p.Active = image
+}
+
+func (a *Activation) restartSteps() {
+	a.Number, a.Phase, a.AttemptCount, a.Failure = a.Number+1, PhaseApplying, 0, ""
+}
+
+// activateCurrent selects the ready image even if it has failed.
+func (s *state) activateCurrent(p *Pointer) {
+	if p.findRejection(p.Current) != "" || p.Active.Version == p.Current.Version && p.Failure != "" {
+		p.restartSteps()
+	}
+	p.Rejections = slices.DeleteFunc(p.Rejections, func(r Rejection) bool { return r.Version == p.Current.Version })
+	s.setActive(p, p.Current)
 }
 
 func (s *state) activatePending() (isModified bool) {
-	for reference, updated := range s.Pointers {
-		if selected := updated.SelectActive(s.IsActivationManual); selected != updated.Active {
-			updated.setActive(selected)
-			s.Pointers[reference], isModified = updated, true
+	for reference, p := range s.Pointers {
+		if selected := s.selectActive(p); selected != p.Active {
+			s.setActive(&p, selected)
+			s.Pointers[reference], isModified = p, true
 		}
 	}
 	return isModified
 }
 
-// storePointer makes image ready and, unless the update lock is held, activates it in the same write.
-func (s *Store) storePointer(image Image) error {
-	writeState := func(isLocked bool) error {
-		return s.updateState(func(current *state) bool {
-			if current.setPointer(image); !isLocked {
-				current.activatePending()
-			}
-			return true
-		})
+// finishStep applies the result of the step of p.Phase.
+func (s *state) finishStep(p *Pointer, failure error) {
+	switch {
+	case failure != nil:
+		s.failStep(p, failure)
+	case p.Phase == PhaseApplying:
+		p.Phase = PhaseChecking
+	default:
+		p.Phase, p.Failure, p.Fallback = PhaseHealthy, "", p.Active
 	}
-	if err := s.RunUnlessLocked(func() error { return writeState(false) }); !errors.Is(err, ErrUpdatesLocked) {
-		return err
+	p.AttemptCount = 0
+}
+
+func (s *state) failStep(p *Pointer, failure error) {
+	reason := fmt.Sprintf("health check of %s at %.12s failed: %v", p.Active.Reference, p.Active.Version.Hex(), failure)
+	if _, found := s.selectFallback(*p); found {
+		p.Rejections, p.Failure = append(p.Rejections, Rejection{Version: p.Active.Version, Reason: reason}), ""
+		return
 	}
-	return writeState(true)
+
+	p.Failure = reason
+	if errors.Is(failure, ErrInterrupted) {
+		p.Phase = PhaseHalted
+	}
+}
+
+// ErrInterrupted is the failure of a step that has begun MaxAttemptCount times without a result.
+var ErrInterrupted = fmt.Errorf("restarts interrupted %d attempts", MaxAttemptCount)
+
+// pruneRejections keeps the latest rejection, so that a tag may return to its version, and those that selectActive reads.
+func (p *Pointer) pruneRejections() {
+	if len(p.Rejections) == 0 {
+		return
+	}
+	needed := []object.Digest{p.Rejections[len(p.Rejections)-1].Version, p.Current.Version, p.Previous.Version, p.Active.Version}
+	p.Rejections = slices.DeleteFunc(p.Rejections, func(r Rejection) bool { return !slices.Contains(needed, r.Version) })
 }

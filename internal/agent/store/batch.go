@@ -50,6 +50,9 @@ type Batch struct {
 
 // NewBatch starts a batch. The caller must close it.
 func (s *Store) NewBatch() (*Batch, error) {
+	if err := s.createLayout(); err != nil {
+		return nil, fmt.Errorf("create batch: %w", err)
+	}
 	directory, err := createLockedEntry(s.getPath(batchDirectory)+"/", func(path string) error {
 		return os.Mkdir(path, privateMode)
 	})
@@ -121,7 +124,10 @@ func (b *Batch) OpenObject(ctx context.Context, digest object.Digest) (object.Re
 	path, isStaged := b.stagedPaths[digest]
 	b.mutex.Unlock()
 	if isStaged {
-		reader, err := b.store.openFile(path, digest)
+		reader, err := openObjectFile(path, digest, func(cause error) error {
+			_ = os.Remove(path) // Commit then fails, and so does the update's attempt.
+			return &unusableObjectError{digest, cause}
+		})
 		if err == nil {
 			return reader, nil
 		}
@@ -145,7 +151,7 @@ func (b *Batch) commitStaged(ctx context.Context) error {
 	paths := maps.Clone(b.stagedPaths)
 	b.stagedBytes = 0
 	b.mutex.Unlock()
-	// Existing objects are not replaced, because a mounted image may use their inodes.
+	// Intact objects are not replaced, because a mounted image may use their inodes.
 	missing, err := b.Reserve(ctx, slices.Collect(maps.Keys(paths)))
 	if err == nil && len(missing) > 0 {
 		err = b.publishObjects(missing, paths)
@@ -169,18 +175,53 @@ func (b *Batch) commitStaged(ctx context.Context) error {
 
 func (b *Batch) publishObjects(digests []object.Digest, paths map[object.Digest]string) error {
 	if b.syncErr == nil {
-		// syncfs reports the writeback errors since its descriptor was opened, which was before all writes.
-		b.syncErr = os.NewSyscallError("syncfs", unix.Syncfs(int(b.directory.Fd())))
+		b.syncErr = b.syncStagedFiles()
 	}
 	if b.syncErr != nil {
 		return b.syncErr
 	}
-	lock, err := b.store.lockObjects(unix.LOCK_SH)
+
+	suspects := b.store.loadSuspects()
+	replaced := slices.DeleteFunc(slices.Clone(digests), func(digest object.Digest) bool { _, found := suspects[digest]; return !found })
+	operation := unix.LOCK_SH
+	if len(replaced) > 0 {
+		operation = unix.LOCK_EX
+	}
+	lock, err := b.store.lockObjects(operation)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	err = b.store.updateState(func(current *state) bool {
+	if err := b.store.freeDamagedNames(replaced); err != nil {
+		return err
+	}
+
+	if err := b.moveObjects(digests, paths); err != nil || len(replaced) == 0 {
+		return err
+	}
+	for _, digest := range replaced {
+		b.store.clearSuspect(digest)
+	}
+	return b.store.advanceQuarantineStamp()
+}
+
+// syncStagedFiles calls syncfs, which reports the writeback errors since its descriptor was opened: before all writes.
+// Before Linux 5.17 it drops the errors of the journal commit and the cache flush. The fsync of a new file reports those.
+func (b *Batch) syncStagedFiles() error {
+	if err := unix.Syncfs(int(b.directory.Fd())); err != nil {
+		return os.NewSyscallError("syncfs", err)
+	}
+
+	file, err := b.createStagedFile()
+	if err != nil {
+		return err
+	}
+	_, err = file.Write([]byte{0})
+	return errors.Join(err, file.Sync(), file.Close(), os.Remove(file.Name()))
+}
+
+func (b *Batch) moveObjects(digests []object.Digest, paths map[object.Digest]string) error {
+	err := b.store.updateState(func(current *state) bool {
 		isModified := !current.HasUnreferencedContent
 		current.HasUnreferencedContent = true
 		return isModified

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"slices"
 	"sync"
@@ -47,10 +46,10 @@ func runInParallel(ctx context.Context, count int, process func(index int) error
 }
 
 // FindMissing returns the digests, in their given order, of the objects that the store does not hold.
-// It costs one stat per digest; it rehashes an object that was written to since verification, and
+// It costs one stat per digest; it rehashes an object that is suspect or was written to since verification, and
 // quarantines it if it is corrupt. Collect may invalidate the result: see Batch.Reserve.
 func (s *Store) FindMissing(ctx context.Context, digests []object.Digest) ([]object.Digest, error) {
-	result, err := s.checkObjects(ctx, digests, hasVerifiedModTime)
+	result, err := s.checkObjects(ctx, digests, hasVerifiedModTime, readFromCache)
 	s.recordFingerprints(result.fingerprints)
 	return result.missing, err
 }
@@ -58,7 +57,7 @@ func (s *Store) FindMissing(ctx context.Context, digests []object.Digest) ([]obj
 // VerifyObjects is like FindMissing, but rehashes every object. It detects bit rot, for example in the
 // bases of a delta that failed to decode.
 func (s *Store) VerifyObjects(ctx context.Context, digests []object.Digest) ([]object.Digest, error) {
-	result, err := s.checkObjects(ctx, digests, nil)
+	result, err := s.checkObjects(ctx, digests, nil, readFromCache)
 	return result.missing, err
 }
 
@@ -66,52 +65,61 @@ func (s *Store) VerifyObjects(ctx context.Context, digests []object.Digest) ([]o
 type trustFunc func(object.Digest, *unix.Stat_t) bool
 
 type checkResult struct {
-	// missing lists absent and corrupt objects, and corrupt only the latter.
-	missing, corrupt []object.Digest
+	// missing lists the absent objects, and the corrupt and unreadable ones, which are also listed separately.
+	missing, corrupt, unreadable []object.Digest
 	// fingerprints has one element for each object that was rehashed and is intact.
 	fingerprints []fingerprint
 }
 
-// checkObjects rehashes the objects that isTrusted rejects, or all objects if isTrusted is nil.
-func (s *Store) checkObjects(ctx context.Context, digests []object.Digest, isTrusted trustFunc) (checkResult, error) {
+// checkObjects rehashes the suspect objects and those that isTrusted rejects, or all objects if isTrusted is nil.
+func (s *Store) checkObjects(ctx context.Context, digests []object.Digest, isTrusted trustFunc, source readSource) (checkResult, error) {
+	suspects := s.loadSuspects()
 	statuses := make([]objectStatus, len(digests))
-	err := s.statObjects(ctx, digests, func(index int, stat *unix.Stat_t) (err error) {
+	err := s.statObjects(ctx, digests, func(index int, stat *unix.Stat_t) error {
 		status, digest := &statuses[index], digests[index]
-		if isTrusted == nil || !isTrusted(digest, stat) {
-			status.fingerprint, err = s.rehashObject(ctx, digest)
+		_, isSuspect := suspects[digest]
+		if isSuspect || stat == nil || isTrusted == nil || !isTrusted(digest, stat) {
+			status.fingerprint, status.err = s.rehashObject(ctx, digest, source)
 		}
-		status.isIntact, status.isCorrupt = err == nil, errors.Is(err, object.ErrCorrupt)
-		return err
+		status.isIntact = status.err == nil
+		return ignoreAbsence(status.err)
 	})
 	if err != nil {
 		return checkResult{}, err
 	}
+
 	var result checkResult
 	for index, status := range statuses {
-		if !status.isIntact {
-			result.missing = append(result.missing, digests[index])
-		}
-		if status.isCorrupt {
-			result.corrupt = append(result.corrupt, digests[index])
-		}
-		if status.fingerprint != 0 {
+		digest := digests[index]
+		switch {
+		case status.fingerprint != 0:
 			result.fingerprints = append(result.fingerprints, status.fingerprint)
+		case errors.Is(status.err, errDigestMismatch):
+			result.corrupt = append(result.corrupt, digest)
+		case isDiskError(status.err):
+			result.unreadable = append(result.unreadable, digest)
+		case !status.isIntact && len(suspects) > 0:
+			s.clearSuspect(digest)
+		}
+		if !status.isIntact {
+			result.missing = append(result.missing, digest)
 		}
 	}
 	return result, nil
 }
 
 type objectStatus struct {
-	isIntact, isCorrupt bool
-	// fingerprint is zero unless the object was rehashed and is intact.
+	isIntact bool
+	// fingerprint and err are the result of a rehash.
 	fingerprint fingerprint
+	err         error
 }
 
 // statVisitor receives the index of an object and its inode state, which is valid during the call.
+// stat is nil after a disk error.
 type statVisitor func(index int, stat *unix.Stat_t) error
 
-// statObjects calls visit concurrently for each stored object among digests. It ignores an error of visit that
-// reports an absent object.
+// statObjects calls visit concurrently for each object among digests that is not known to be absent.
 func (s *Store) statObjects(ctx context.Context, digests []object.Digest, visit statVisitor) error {
 	var indexesByShard [shardCount][]int
 	for index, digest := range digests {
@@ -122,16 +130,21 @@ func (s *Store) statObjects(ctx context.Context, digests []object.Digest, visit 
 		if len(indexesByShard[shard]) == 0 {
 			return nil
 		}
-		directory, err := openUnpolled(s.getPath(formatShardPath(shard)))
-		if err != nil {
-			return ignoreAbsence(err)
+		directory, openErr := openUnpolled(s.getPath(formatShardPath(shard)))
+		if openErr == nil {
+			defer directory.Close()
 		}
-		defer directory.Close()
+
 		var stat unix.Stat_t
 		for _, index := range indexesByShard[shard] {
-			err := unix.Fstatat(int(directory.Fd()), digests[index].Hex(), &stat, 0)
+			err := openErr
+			if err == nil {
+				err = unix.Fstatat(int(directory.Fd()), digests[index].Hex(), &stat, 0)
+			}
 			if err == nil {
 				err = visit(index, &stat)
+			} else if isDiskError(err) {
+				err = visit(index, nil)
 			}
 			if ignoreAbsence(err) != nil {
 				return fmt.Errorf("check object %s: %w", digests[index], err)
@@ -146,32 +159,6 @@ func ignoreAbsence(err error) error {
 		return nil
 	}
 	return err
-}
-
-// rehashObject verifies an object, restores its mtime if necessary and returns its fingerprint.
-func (s *Store) rehashObject(ctx context.Context, digest object.Digest) (fingerprint, error) {
-	reader, err := s.openFile(s.GetObjectPath(digest), digest)
-	if err != nil {
-		return 0, err
-	}
-	defer reader.Close()
-	buffer, _ := readBufferPool.Get().(*[copyBufferSize]byte)
-	defer readBufferPool.Put(buffer)
-	for err == nil {
-		if err = ctx.Err(); err == nil {
-			_, err = reader.Read(buffer[:])
-		}
-	}
-	if !errors.Is(err, io.EOF) {
-		return 0, err
-	}
-	if hasVerifiedModTime(digest, &reader.stat) {
-		return computeFingerprint(digest, &reader.stat), nil
-	}
-	if err := setVerifiedModTime(reader.file.Name(), object.Info{Digest: digest, Size: reader.Size()}); err != nil {
-		return 0, err
-	}
-	return s.statFingerprint(digest)
 }
 
 // listObjects returns the digests of all stored objects. It ignores files with other names.

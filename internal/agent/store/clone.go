@@ -44,5 +44,5 @@ func (s *Store) Clone(ctx context.Context, dataDirectory string) (*Store, error)
 	if err != nil {
 		return nil, fmt.Errorf("clone store: %w", err)
 	}
-	return clone, clone.writeState(current)
+	return clone, clone.readStateCopies().writeState(current)
 }

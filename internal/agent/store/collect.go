@@ -79,13 +79,25 @@ func (s *Store) executeCollection(ctx context.Context, plan *collectionPlan) (Co
 		}
 	}
 	for digest := range plan.garbage {
-		if err := os.RemoveAll(s.GetObjectPath(digest)); err != nil {
+		if err := s.removeObject(digest); err != nil {
 			return CollectResult{}, err
 		}
+	}
+
+	if len(pinnedRoots) == 0 {
+		_ = os.RemoveAll(s.getPath(retiredDirectory)) // The damaged inodes remain until fsck removes them.
 	}
 	result := CollectResult{ImageCount: len(plan.evicted), ObjectCount: len(plan.garbage), FreedBytes: plan.garbage.sumBytes()}
 	quarantined, err := s.listNames(quarantineDirectory)
 	return result, errors.Join(err, s.removeEntries(quarantineDirectory, quarantined))
+}
+
+func (s *Store) removeObject(digest object.Digest) error {
+	err := os.RemoveAll(s.GetObjectPath(digest))
+	if err != nil && s.hasDamagedInode(digest) {
+		return s.replaceShard(int(digest[0]))
+	}
+	return err
 }
 
 // scanObjects returns every object with a size of zero, and compacts the fingerprint file.
@@ -106,7 +118,9 @@ func (s *Store) measureObjects(ctx context.Context, objects objectSizes) error {
 	digests := slices.Collect(maps.Keys(objects))
 	diskSizes := make([]int64, len(digests))
 	err := s.statObjects(ctx, digests, func(index int, stat *unix.Stat_t) error {
-		diskSizes[index] = stat.Blocks * unix.S_BLKSIZE
+		if stat != nil {
+			diskSizes[index] = stat.Blocks * unix.S_BLKSIZE
+		}
 		return nil
 	})
 	for index, digest := range digests {
@@ -122,7 +136,9 @@ func (s *Store) compactFingerprints(ctx context.Context, digests []object.Digest
 	}
 	fingerprints := make([]fingerprint, len(digests))
 	err := s.statObjects(ctx, digests, func(index int, stat *unix.Stat_t) error {
-		fingerprints[index] = computeFingerprint(digests[index], stat)
+		if stat != nil {
+			fingerprints[index] = computeFingerprint(digests[index], stat)
+		}
 		return nil
 	})
 	if err == nil {

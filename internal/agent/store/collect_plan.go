@@ -76,20 +76,20 @@ func (m *marker) markImages(ctx context.Context, current *state, pinnedRoots []o
 	requiredRoots, previousRoots := slices.Clone(pinnedRoots), []object.Digest{}
 	for _, existing := range current.Pointers {
 		requiredRoots = append(requiredRoots, existing.Current.Manifest)
-		previousRoots = append(previousRoots, existing.Previous.Manifest, existing.Active.Manifest, existing.Healthy.Manifest)
+		previousRoots = append(previousRoots, existing.Previous.Manifest, existing.Active.Manifest, existing.Fallback.Manifest)
 	}
 	for _, root := range requiredRoots {
 		if err := m.markImage(ctx, HeldManifest{Manifest: root}, nil); err != nil {
 			return nil, err
 		}
 	}
-	// Nothing repairs the remaining images, so their missing pages must not block collection.
+	// The remaining images may be beyond repair, so their absent pages must not block collection. A failed read does.
 	var olderImages []olderImage
 	for _, record := range current.Manifests {
 		if !slices.Contains(requiredRoots, record.Manifest) && !slices.Contains(previousRoots, record.Manifest) &&
 			!slices.Contains(current.RetainedVersions, record.Version) {
 			olderImages = append(olderImages, olderImage{record.HeldManifest, objectSizes{}})
-		} else if err := m.markImage(ctx, record.HeldManifest, nil); err != nil && !errors.Is(err, object.ErrNotFound) {
+		} else if err := m.markImage(ctx, record.HeldManifest, nil); ignoreAbsence(err) != nil || isDiskError(err) {
 			return nil, err
 		}
 	}

@@ -106,10 +106,9 @@ func (s *state) setPointer(image Image) {
 	}
 	updated.Current = image
 	if updated.Active.Version.IsZero() || updated.Active.Version == image.Version {
-		updated.Active = image
-	} else if updated.Healthy == (Image{}) && updated.Active.Version != updated.FailedVersion && slices.Contains(s.CheckedReferences, image.Reference) {
-		updated.Healthy = updated.Active
+		s.setActive(&updated, image)
 	}
+	updated.pruneRejections()
 	if image.Reference != "" {
 		s.Pointers[image.Reference] = updated
 	}
@@ -132,15 +131,24 @@ func (s *state) listCurrentImages() []Image {
 	return images
 }
 
-// listRequiredImages returns the ready images and the active images that differ from them.
+// listRequiredImages returns the ready images, and the active and fallback images that differ from them.
 func (s *state) listRequiredImages() []Image {
 	images := s.listCurrentImages()
 	for _, ready := range images {
-		if active := s.Pointers[ready.Reference].Active; active.Version != ready.Version {
-			images = append(images, active)
+		p := s.Pointers[ready.Reference]
+		if p.Active.Version != ready.Version {
+			images = append(images, p.Active)
+		}
+		if !slices.Contains([]object.Digest{{}, ready.Version, p.Active.Version}, p.Fallback.Version) {
+			images = append(images, p.Fallback)
 		}
 	}
 	return images
+}
+
+// isComplete reports whether image is held and no damage to it is recorded.
+func (s *state) isComplete(image Image) bool {
+	return slices.Contains(s.Manifests, manifestRecord{HeldManifest: image.getHeldManifest()})
 }
 
 // resolveImage also resolves a digest reference to any held version, such as a tag's previous image.
@@ -165,9 +173,7 @@ func (s *Store) ListImages(ctx context.Context) ([]Image, error) {
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(current.listCurrentImages(), func(image Image) bool {
-		return !slices.Contains(current.Manifests, manifestRecord{HeldManifest: image.getHeldManifest()})
-	}), nil
+	return slices.DeleteFunc(current.listCurrentImages(), func(image Image) bool { return !current.isComplete(image) }), nil
 }
 
 // GetInventory returns the complete images. It costs as much as ListImages.

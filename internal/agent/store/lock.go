@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,6 +31,9 @@ func (s *Store) lockState() (*os.File, error) { return lockPath(s.directory, uni
 // lockObjects is exclusive for operations that delete objects or decide whether an image is complete,
 // and shared for operations that add or reserve objects. It is acquired before lockState.
 func (s *Store) lockObjects(operation int) (*os.File, error) {
+	if err := os.MkdirAll(s.LayerDirectory(), privateMode); err != nil {
+		return nil, err
+	}
 	return lockPath(s.LayerDirectory(), operation)
 }
 
@@ -38,6 +42,9 @@ func (s *Store) lockObjects(operation int) (*os.File, error) {
 func createLockedEntry(pathPrefix string, create func(path string) error) (*os.File, error) {
 	for {
 		path := pathPrefix + rand.Text()
+		if err := os.MkdirAll(filepath.Dir(path), privateMode); err != nil {
+			return nil, err
+		}
 		if err := create(path); err != nil {
 			return nil, err
 		}
@@ -55,7 +62,7 @@ func createLockedEntry(pathPrefix string, create func(path string) error) (*os.F
 }
 
 // pruneUnlockedEntries removes the entries of directory whose owner has exited and returns the names of
-// the others. An entry that this user may not open counts as locked.
+// the others. An entry that cannot be opened counts as locked.
 func (s *Store) pruneUnlockedEntries(directory string) ([]string, error) {
 	names, err := s.listNames(directory)
 	if err != nil {
@@ -69,7 +76,7 @@ func (s *Store) pruneUnlockedEntries(directory string) ([]string, error) {
 			if err := errors.Join(os.RemoveAll(file.Name()), file.Close()); err != nil {
 				slog.Warn("cannot remove stale store entry", "error", err)
 			}
-		case errors.Is(err, unix.EWOULDBLOCK), errors.Is(err, fs.ErrPermission):
+		case errors.Is(err, unix.EWOULDBLOCK), errors.Is(err, fs.ErrPermission), isDiskError(err):
 			lockedNames = append(lockedNames, name)
 		case !errors.Is(err, fs.ErrNotExist):
 			return nil, err

@@ -45,7 +45,8 @@ func (s *Store) PrepareImage(ctx context.Context, reference string, prepare func
 		err = errors.Join(s.verifyFiles(ctx, pinned.Manifest), group.Wait())
 	}
 	if errors.Is(err, object.ErrNotFound) {
-		err = errors.Join(fmt.Errorf("%w: %w; repair it with \"wisp verify\"", ErrIncomplete, err), s.requestRecheck())
+		s.requestRecheck()
+		err = fmt.Errorf("%w: %w; repair it with \"wisp verify\"", ErrIncomplete, err)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open image %s: %w", reference, err), pinned.Close())
@@ -57,13 +58,13 @@ func (s *Store) verifyFiles(ctx context.Context, image *manifest.Manifest) error
 	isRecorded := s.readFingerprints()
 	result, err := s.checkObjects(ctx, object.ListDigests(image.Objects()), func(digest object.Digest, stat *unix.Stat_t) bool {
 		return isRecorded[computeFingerprint(digest, stat)]
-	})
+	}, readFromCache)
 	if err != nil {
 		return err
 	}
 	s.recordFingerprints(result.fingerprints)
 	if len(result.missing) > 0 {
-		return fmt.Errorf("%w: %s (%d missing or corrupt in total)", object.ErrNotFound, result.missing[0], len(result.missing))
+		return fmt.Errorf("%w: %s (%d missing, corrupt or unreadable in total)", object.ErrNotFound, result.missing[0], len(result.missing))
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/lab/fault/disk"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
@@ -42,17 +44,18 @@ func createDisk(t *testing.T) (mounted *disk.Disk, mountPoint string) {
 func TestPowerLossKeepsStateThatWasRead(t *testing.T) {
 	t.Parallel()
 	mounted, dataDirectory := createDisk(t)
-	s, directory := openStore(t, dataDirectory), store.GetDirectory(dataDirectory)
+	s := openStore(t, dataDirectory)
 
-	// These are the steps of a writer that crashes before its directory sync.
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "state.unsynced"), nil, 0o600))
-	file, err := os.CreateTemp(directory, "")
+	// A writer has overwritten one file and crashes before its sync.
+	content, err := durable.EncodeJSON(map[string]any{
+		"format_version": 2, "generation": 2, "tags": map[string]store.TagRecord{reference: {Sequence: 7}}, "pointers": struct{}{},
+	})
+	require.NoError(t, err)
+	file, err := os.OpenFile(getStorePath(dataDirectory, "state-copy.json"), os.O_WRONLY, 0)
 	require.NoError(t, err)
 	defer file.Close()
-	_, err = file.WriteString(`{"format_version": 1, "tags": {"robot:stable": {"sequence": 7}}, "pointers": {}}`)
+	_, err = fmt.Fprintf(file, "%-4096s", content)
 	require.NoError(t, err)
-	require.NoError(t, file.Sync())
-	require.NoError(t, os.Rename(file.Name(), filepath.Join(directory, "state.json")))
 
 	expected, err := s.ListTags()
 	require.NoError(t, err)

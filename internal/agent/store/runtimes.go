@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"maps"
 	"os"
@@ -22,7 +23,7 @@ func (s *Store) ListActiveImages(ctx context.Context) ([]Image, error) {
 	}
 	var images []Image
 	for _, reference := range slices.Sorted(maps.Keys(current.Pointers)) {
-		if active := current.Pointers[reference].Active; slices.Contains(current.Manifests, manifestRecord{HeldManifest: active.getHeldManifest()}) {
+		if active := current.Pointers[reference].Active; current.isComplete(active) {
 			images = append(images, active)
 		}
 	}
@@ -57,7 +58,7 @@ func (s *Store) SetRetainedVersions(versions []object.Digest) error {
 	})
 }
 
-// GetQuarantineStamp returns a value that changes when an object is quarantined. A mount that was created
+// GetQuarantineStamp returns a value that changes when an object is quarantined or replaced. A mount that was created
 // before such a change may still refer to the corrupt inode, even after a repair.
 func (s *Store) GetQuarantineStamp() (string, error) {
 	info, err := os.Stat(s.getPath(quarantineDirectory))
@@ -65,4 +66,8 @@ func (s *Store) GetQuarantineStamp() (string, error) {
 		return "", err
 	}
 	return strconv.FormatInt(info.ModTime().UnixNano(), 10), nil
+}
+
+func (s *Store) advanceQuarantineStamp() error {
+	return s.createMarker(quarantineDirectory, rand.Text())
 }

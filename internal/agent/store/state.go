@@ -1,25 +1,23 @@
 package store
 
 import (
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
-// formatVersion covers the state file and the layout of the store directory.
-const formatVersion = 1
+// formatVersion covers the state files and the layout of the store directory.
+const formatVersion = 2
 
-// state is the content of the state file, which is always replaced atomically.
+// state is the content of the state files. It changes atomically.
 type state struct {
-	FormatVersion int                  `json:"format_version"`
-	Tags          map[string]TagRecord `json:"tags"`
-	Pointers      map[string]Pointer   `json:"pointers"`
+	FormatVersion int `json:"format_version"`
+	// Generation counts the writes.
+	Generation uint64               `json:"generation"`
+	Tags       map[string]TagRecord `json:"tags"`
+	Pointers   map[string]Pointer   `json:"pointers"`
 	// Manifests is ordered by the time of the last SetReady, newest first.
 	Manifests []manifestRecord `json:"manifests"`
 	// HasUnreferencedContent is set before objects are added and recomputed by Collect.
@@ -51,61 +49,22 @@ func newState() *state {
 	return &state{FormatVersion: formatVersion, Tags: map[string]TagRecord{}, Pointers: map[string]Pointer{}}
 }
 
-func decodeState(data []byte) (*state, error) {
+// decodeState returns an error that wraps wire.ErrUnsupportedVersion or durable.ErrDamaged.
+func decodeState(content []byte) (*state, error) {
 	var decoded state
-	err := json.Unmarshal(data, &decoded)
-	if err := wire.CheckFormatVersion(formatVersion, decoded.FormatVersion, err); err != nil {
+	err := durable.DecodeJSON(content, &decoded)
+	if version := decoded.FormatVersion; version > formatVersion {
+		return nil, wire.CheckFormatVersion(formatVersion, version, err)
+	}
+	if err != nil {
 		return nil, err
 	}
-	if decoded.Tags == nil || decoded.Pointers == nil {
-		return nil, fmt.Errorf("expected the fields %q and %q", "tags", "pointers")
+
+	if decoded.FormatVersion < 1 || decoded.Tags == nil || decoded.Pointers == nil {
+		return nil, fmt.Errorf("%w: expected the fields %q, %q and %q", durable.ErrDamaged, "format_version", "tags", "pointers")
+	}
+	if decoded.FormatVersion == 1 {
+		return &decoded, decoded.migrateFormat1(content)
 	}
 	return &decoded, nil
-}
-
-// readState returns a durable state, so a power loss cannot revert a sequence that a caller has seen.
-func (s *Store) readState() (*state, error) {
-	data, err := os.ReadFile(s.getPath(stateFile))
-	if err != nil {
-		return nil, err
-	}
-	// The marker exists if a writer is between its rename and its directory sync, or crashed there.
-	if _, err := os.Lstat(s.getPath(unsyncedMarkerFile)); !errors.Is(err, fs.ErrNotExist) {
-		if err := durable.SyncDirectory(s.directory); err != nil {
-			return nil, err
-		}
-	}
-	decoded, err := decodeState(data)
-	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", s.getPath(stateFile), err)
-	}
-	return decoded, nil
-}
-
-func (s *Store) writeState(updated *state) error {
-	data, err := json.MarshalIndent(updated, "", "  ")
-	if err != nil {
-		return err
-	}
-	if err := s.ensureFile(unsyncedMarkerFile); err != nil {
-		return err
-	}
-	if err := durable.WriteFile(s.getPath(stateFile), data, sharedFileMode); err != nil {
-		return err
-	}
-	return os.Remove(s.getPath(unsyncedMarkerFile))
-}
-
-// updateState calls modify under the state lock and, if it returns true, durably stores the result.
-func (s *Store) updateState(modify func(*state) (isModified bool)) error {
-	lock, err := s.lockState()
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	current, err := s.readState()
-	if err != nil || !modify(current) {
-		return err
-	}
-	return s.writeState(current)
 }

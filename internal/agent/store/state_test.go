@@ -1,10 +1,11 @@
 package store
 
 import (
-	"encoding/json"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/durable"
 )
 
 func FuzzDecodeState(f *testing.F) {
@@ -12,7 +13,7 @@ func FuzzDecodeState(f *testing.F) {
 	for _, active := range []Image{image, {Reference: image.Reference, Version: [32]byte{4}, Manifest: [32]byte{5}}} {
 		valid := newState()
 		valid.setPointer(active)
-		seed, err := json.Marshal(valid)
+		seed, err := durable.EncodeJSON(valid)
 		require.NoError(f, err)
 		f.Add(seed)
 	}

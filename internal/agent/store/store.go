@@ -5,20 +5,24 @@
 //   - A reference points to an image only after all of the image's objects are present and synced.
 //   - Collection removes an image from the state file before it deletes the image's objects.
 //
-// A Store caches nothing, so any number of goroutines and processes may use one directory.
+// Any number of goroutines and processes may use one directory. A Store keeps in memory only the damage that it has
+// detected, which an unwritable disk cannot record.
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/wire"
 )
 
 // ObjectDirectoryName is the only entry of LayerDirectory.
@@ -26,14 +30,14 @@ const ObjectDirectoryName = "objects"
 
 // Entries of the store directory.
 const (
-	stateFile           = "state.json"
-	unsyncedMarkerFile  = "state.unsynced"
 	fingerprintFile     = "fingerprints"
 	layerDirectory      = "layer"
 	batchDirectory      = "batches"
 	pinDirectory        = "pins"
 	quarantineDirectory = "quarantine"
 	recheckDirectory    = "recheck"
+	suspectDirectory    = "suspect"
+	retiredDirectory    = "retired"
 )
 
 const (
@@ -48,26 +52,34 @@ const (
 // Store is an object.Source over the "store" subdirectory of a data directory.
 type Store struct {
 	directory string
+
+	suspects           suspectSet
+	isRecheckRequested atomic.Bool
+	unrecordedCheck    atomic.Pointer[unrecordedCheck]
 }
 
-// Open opens the store of dataDirectory and creates it if it does not exist. It does not need root.
+// Open opens the store of dataDirectory, and creates, migrates or repairs its directories and state files as necessary.
+// It does not need root.
 func Open(dataDirectory string) (*Store, error) {
 	s, err := newStore(dataDirectory)
 	if err != nil {
 		return nil, err
 	}
-	if _, err = s.readState(); errors.Is(err, fs.ErrNotExist) {
-		err = s.initializeDirectory()
-	} else if err == nil {
-		err = s.createLayout() // Restores deleted directories, so that their objects can be repaired.
-	}
-	if err != nil {
+	if _, err := s.readState(); errors.Is(err, wire.ErrUnsupportedVersion) {
 		return nil, fmt.Errorf("open store in %s: %w", dataDirectory, err)
+	}
+
+	repairErr := errors.Join(s.createLayout(), s.repairState())
+	if _, err := s.readState(); err != nil {
+		return nil, fmt.Errorf("open store in %s: %w", dataDirectory, cmp.Or(repairErr, err))
+	}
+	if repairErr != nil {
+		slog.Warn("the store is readable, but cannot be repaired", "error", repairErr)
 	}
 	return s, nil
 }
 
-// OpenExisting is like Open, but returns an error that wraps fs.ErrNotExist instead of creating a store.
+// OpenExisting is like Open, but writes nothing. The error wraps fs.ErrNotExist if there is no store.
 func OpenExisting(dataDirectory string) (*Store, error) {
 	s, err := newStore(dataDirectory)
 	if err != nil {
@@ -79,39 +91,22 @@ func OpenExisting(dataDirectory string) (*Store, error) {
 	return s, nil
 }
 
-// GetDirectory returns the store directory of dataDirectory. Whenever a reference becomes ready, a file is
-// renamed in that directory.
+// GetDirectory returns the store directory of dataDirectory.
 func GetDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, "store") }
+
+// GetStatePath returns a file whose mtime changes whenever a reference of dataDirectory becomes ready.
+func GetStatePath(dataDirectory string) string {
+	return filepath.Join(GetDirectory(dataDirectory), stateFiles[0])
+}
 
 func newStore(dataDirectory string) (*Store, error) {
 	directory, err := filepath.Abs(GetDirectory(dataDirectory))
-	return &Store{directory: directory}, err
+	return &Store{directory: directory, suspects: suspectSet{suspects: map[object.Digest]suspect{}}}, err
 }
 
-// initializeDirectory writes the state file last, so the next Open repeats an interrupted initialization.
-func (s *Store) initializeDirectory() error {
-	if err := s.createLayout(); err != nil {
-		return err
-	}
-	lock, err := s.lockState()
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	if _, err := s.readState(); !errors.Is(err, fs.ErrNotExist) {
-		return err // Another process initialized the store.
-	}
-	if err := durable.SyncFilesystem(s.directory); err != nil {
-		return err
-	}
-	if err := s.writeState(newState()); err != nil {
-		return err
-	}
-	return os.Chmod(s.getPath(stateFile), sharedFileMode) // Overrides the umask. Replacements inherit the mode.
-}
-
+// createLayout also restores deleted directories, so that their objects can be repaired.
 func (s *Store) createLayout() error {
-	directories := []string{batchDirectory, pinDirectory, quarantineDirectory, recheckDirectory}
+	directories := []string{batchDirectory, pinDirectory, quarantineDirectory, recheckDirectory, suspectDirectory}
 	for shard := range shardCount {
 		directories = append(directories, formatShardPath(shard))
 	}
@@ -120,7 +115,7 @@ func (s *Store) createLayout() error {
 			return err
 		}
 	}
-	return s.ensureFile(fingerprintFile)
+	return errors.Join(s.ensureFile(fingerprintFile), s.ensureFile(updateLockFile))
 }
 
 // ensureFile creates an empty file in the store directory unless it exists, regardless of its owner.
@@ -167,13 +162,31 @@ func openUnpolled(path string) (*os.File, error) {
 }
 
 // listNames returns the unsorted entry names of a directory, given relative to the store directory.
+// An absent directory is empty.
 func (s *Store) listNames(directory string) ([]string, error) {
 	file, err := openUnpolled(s.getPath(directory))
 	if err != nil {
-		return nil, err
+		return nil, ignoreAbsence(err)
 	}
 	defer file.Close()
 	return file.Readdirnames(0)
+}
+
+func syncFile(path string) error {
+	file, err := openUnpolled(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return file.Sync()
+}
+
+// evictCachedPages drops the clean, unmapped pages of a file from the page cache, if the file can be opened.
+func evictCachedPages(path string) {
+	if file, err := openUnpolled(path); err == nil {
+		defer file.Close()
+		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // Advice does not fail on an open regular file.
+	}
 }
 
 func parseHexDigest(name string) (object.Digest, error) { return object.ParseDigest("sha256:" + name) }

@@ -90,9 +90,9 @@ func TestOpenCreatesPrivateVersionedStore(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, fs.FileMode(0o700), info.Mode().Perm())
 
-	require.NoError(t, os.WriteFile(filepath.Join(store.GetDirectory(dataDirectory), "state.json"), []byte(`{"format_version": 2}`), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(store.GetDirectory(dataDirectory), "state.json"), []byte(`{"format_version": 3}`), 0o600))
 	_, err = store.Open(dataDirectory)
-	require.ErrorContains(t, err, "expected format version 1, actual format version 2")
+	require.ErrorContains(t, err, "expected format version 2, actual format version 3")
 }
 
 func TestBatchPublishesObjectsOnCommit(t *testing.T) {

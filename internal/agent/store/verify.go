@@ -2,13 +2,11 @@ package store
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"slices"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -17,7 +15,7 @@ import (
 // Damage lists what an image lacks. To repair the image, commit those objects and call CheckImages.
 type Damage struct {
 	HeldManifest
-	// Images lists the references whose ready or active image this is.
+	// Images lists the references whose ready, active or fallback image this is.
 	Images []Image
 	// MissingPages lists the version object and the manifest pages that are missing or corrupt. Objects
 	// below a missing page are unknown, so a check after their repair may report more.
@@ -34,48 +32,32 @@ type VerifyReport struct {
 	ObjectCount int
 	// Quarantined lists the objects that did not match their digest.
 	Quarantined []object.Digest
+	// Unreadable lists the objects for which the disk returned an error.
+	Unreadable []object.Digest
 	// Damaged lists the incomplete images, newest first.
 	Damaged []Damage
 }
 
-// Verify rehashes every object, quarantines the corrupt ones and then calls CheckImages. It holds no
+// Verify rehashes every object from the disk, quarantines the corrupt ones and then calls CheckImages. It holds no
 // lock while it hashes.
 func (s *Store) Verify(ctx context.Context) (VerifyReport, error) {
+	s.evictStateFiles()
+	if err := errors.Join(s.createLayout(), s.repairState()); err != nil {
+		slog.Warn("cannot repair the store's directories and state files", "error", err)
+	}
+
 	digests, err := s.listObjects(ctx)
 	if err != nil {
 		return VerifyReport{}, err
 	}
-	result, err := s.checkObjects(ctx, digests, nil)
+	result, err := s.checkObjects(ctx, digests, nil, readFromDisk)
 	if err != nil {
 		return VerifyReport{}, err
 	}
 	isRecorded := s.readFingerprints()
 	s.recordFingerprints(slices.DeleteFunc(result.fingerprints, func(value fingerprint) bool { return isRecorded[value] }))
 	damaged, err := s.CheckImages(ctx)
-	return VerifyReport{ObjectCount: len(digests), Quarantined: result.corrupt, Damaged: damaged}, err
-}
-
-// CheckImages determines, as FindMissing does, which held images are incomplete, and records the result
-// for ListImages and GetInventory. It returns the incomplete images, newest first.
-func (s *Store) CheckImages(ctx context.Context) ([]Damage, error) {
-	lock, err := s.lockObjects(unix.LOCK_EX)
-	if err != nil {
-		return nil, err
-	}
-	defer lock.Close()
-	// A request that arrives during the check remains for the next check.
-	requests, err := s.listNames(recheckDirectory)
-	if err != nil {
-		return nil, err
-	}
-	damaged, err := s.findDamagedImages(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if err := s.updateState(func(current *state) bool { return current.markDamaged(damaged) }); err != nil {
-		return nil, err
-	}
-	return damaged, s.removeEntries(recheckDirectory, requests)
+	return VerifyReport{ObjectCount: len(digests), Quarantined: result.corrupt, Unreadable: result.unreadable, Damaged: damaged}, err
 }
 
 func (s *Store) removeEntries(directory string, names []string) error {
@@ -87,20 +69,7 @@ func (s *Store) removeEntries(directory string, names []string) error {
 	return nil
 }
 
-func (s *state) markDamaged(damaged []Damage) (isModified bool) {
-	for index, record := range s.Manifests {
-		isDamaged := slices.ContainsFunc(damaged, func(d Damage) bool { return d.HeldManifest == record.HeldManifest })
-		isModified = isModified || isDamaged != record.IsDamaged
-		s.Manifests[index].IsDamaged = isDamaged
-	}
-	return isModified
-}
-
-func (s *Store) findDamagedImages(ctx context.Context) ([]Damage, error) {
-	current, err := s.readState()
-	if err != nil {
-		return nil, err
-	}
+func (s *Store) findDamagedImages(ctx context.Context, current *state) ([]Damage, error) {
 	var damaged []Damage
 	isPresent := map[object.Digest]bool{}
 	for _, record := range current.Manifests {
@@ -159,20 +128,4 @@ func (s *Store) findDamage(ctx context.Context, held HeldManifest, isPresent map
 		}
 	}
 	return damage, err
-}
-
-// requestRecheck makes the next readCheckedState, in any process, call CheckImages. It takes no lock.
-func (s *Store) requestRecheck() error {
-	return os.WriteFile(s.getPath(recheckDirectory, rand.Text()), nil, 0o600)
-}
-
-func (s *Store) readCheckedState(ctx context.Context) (*state, error) {
-	requests, err := s.listNames(recheckDirectory)
-	if len(requests) > 0 {
-		_, err = s.CheckImages(ctx)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return s.readState()
 }

@@ -144,7 +144,7 @@ func ListImages(ctx context.Context, imageStore *store.Store) ([]site.Image, err
 	if err != nil {
 		return nil, err
 	}
-	pointers, err := imageStore.ListPointers()
+	pointers, err := imageStore.ListReferences()
 	if err != nil {
 		return nil, err
 	}
@@ -157,10 +157,8 @@ func ListImages(ctx context.Context, imageStore *store.Store) ([]site.Image, err
 		if pointer.Active.Version != pointer.Current.Version {
 			status.ActiveDigest = pointer.Active.Version
 		}
-		status.IsHealthCheckPending = pointer.IsHealthCheckPending
-		if pointer.FailedVersion == image.Version {
-			status.HealthFailure = pointer.Failure
-		}
+		status.IsHealthCheckPending, status.HealthFailure = pointer.IsHealthCheckPending, pointer.HealthFailure
+		status.IsUpdateLocked = pointer.Selected != pointer.Active
 	}
 	return images, nil
 }

@@ -58,7 +58,7 @@ func (r *Robot) GetStatus(ctx context.Context) (Status, error) {
 }
 
 // WaitForImage returns within 50 ms after the robot's store lists expected as
-// ready. It starts no process, and reads the store only after its directory changed.
+// ready. It starts no process, and reads the store only after its state changed.
 // The error wraps ErrInactive if the agent is, or becomes, inactive first.
 func (r *Robot) WaitForImage(ctx context.Context, expected Image) error {
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -70,7 +70,7 @@ func (r *Robot) WaitForImage(ctx context.Context, expected Image) error {
 			cancel(fmt.Errorf("%s: %w", r.Name, ErrInactive))
 			return ErrInactive
 		}
-		info, err := os.Stat(store.GetDirectory(r.DataDirectory))
+		info, err := os.Stat(store.GetStatePath(r.DataDirectory))
 		if err != nil {
 			return err
 		}

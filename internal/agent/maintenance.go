@@ -1,0 +1,67 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+)
+
+const (
+	maintenanceInterval = 2 * time.Second
+	// maxRepairInterval separates the attempts to repair an image whose content is unavailable.
+	maxRepairInterval = 5 * time.Minute
+)
+
+// maintainStore repairs the damage that any process detects, until ctx ends. Local repairs continue while a repair
+// waits for the uplink, because the disk may recover first.
+func (r *robot) maintainStore(ctx context.Context, logger *slog.Logger) {
+	var stopRepair func()
+	for lastFailure := ""; notify.Sleep(ctx, maintenanceInterval) == nil; {
+		isDamaged, err := r.store.RepairLocally(ctx)
+		if err != nil && err.Error() != lastFailure && ctx.Err() == nil {
+			lastFailure = err.Error()
+			logger.Warn("repair the store", "error", err)
+		}
+
+		// A running update may replace the damaged image, and then the repair would waste the uplink.
+		if isDamaged && stopRepair == nil && len(r.updater.ListProgress()) == 0 {
+			stopRepair = startTask(ctx, func(ctx context.Context) { r.repairImages(ctx, logger) })
+		} else if !isDamaged && stopRepair != nil {
+			stopRepair()
+			stopRepair = nil
+		}
+	}
+	if stopRepair != nil {
+		stopRepair()
+	}
+}
+
+// repairImages repeats the repair of damaged images, from peers or the registry, until ctx ends.
+func (r *robot) repairImages(ctx context.Context, logger *slog.Logger) {
+	delays := &backoff.ExponentialBackOff{InitialInterval: 2 * maintenanceInterval, Multiplier: 2, MaxInterval: maxRepairInterval}
+	for ctx.Err() == nil {
+		if err := r.updater.RepairImages(ctx); err != nil && !errors.Is(err, ctx.Err()) {
+			logger.Warn("repair damaged images", "error", err)
+		}
+		_ = notify.Sleep(ctx, delays.NextBackOff()) // The loop checks ctx.
+	}
+}
+
+// startTask runs task in the background. stop cancels it and waits for it.
+func startTask(ctx context.Context, task func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		task(ctx)
+	}()
+	return func() {
+		cancel()
+		<-done
+	}
+}
