@@ -44,9 +44,10 @@ type fileSizes map[string]int
 // testSite is a registry process and the robots of one site, all on loopback.
 type testSite struct {
 	*testing.T
-	executable string
-	cluster    *localcluster.Cluster
-	siteToken  string
+	executable       string
+	cluster          *localcluster.Cluster
+	clusterDirectory string
+	siteToken        string
 	// uplinkBytes counts both directions of all robots' registry connections.
 	uplinkBytes  atomic.Int64
 	isUplinkSlow atomic.Bool
@@ -55,9 +56,9 @@ type testSite struct {
 func startSite(t *testing.T) *testSite {
 	t.Helper()
 	t.Parallel()
-	s := &testSite{T: t, executable: testenv.BuildWisp(t)}
+	s := &testSite{T: t, executable: testenv.BuildWisp(t), clusterDirectory: t.TempDir()}
 	var err error
-	s.cluster, err = localcluster.Start(t.Context(), localcluster.Options{Executable: s.executable, Directory: t.TempDir(), NodeCount: 1})
+	s.cluster, err = localcluster.Start(t.Context(), localcluster.Options{Executable: s.executable, Directory: s.clusterDirectory, NodeCount: 1})
 	require.NoError(t, err)
 	t.Cleanup(s.cluster.Stop)
 	s.siteToken = strings.TrimSpace(s.runAdmin("token", "create", "--site", "depot"))

@@ -45,7 +45,8 @@ type RegistryMessage struct {
 	// PeerAddresses relays the LAN addresses of challengers.
 	PeerAddresses []string `cbor:"5,keyasint,omitempty"`
 	// LiveHolders comes with a Probe, and names the recorded holders that the challenger is or reaches.
-	LiveHolders []string `cbor:"6,keyasint,omitempty"`
+	LiveHolders []string     `cbor:"6,keyasint,omitempty"`
+	TagConflict *TagConflict `cbor:"7,keyasint,omitempty"`
 	// Uplink comes with a granted Decision, and again whenever it changes.
 	Uplink *UplinkPolicy `cbor:"16,keyasint,omitempty"`
 }
@@ -92,8 +93,16 @@ type ProbeReply struct {
 // TagWatch subscribes to a tag.
 type TagWatch struct {
 	Reference Reference `cbor:"1,keyasint"`
-	// Sequence is the highest sequence that the site knows, or zero.
-	Sequence uint64 `cbor:"2,keyasint,omitempty"`
+	// Known is the latest record that the site has, or zero. Its signature proves that the registry has issued it.
+	Known Signed[TagRecord] `cbor:"3,keyasint,omitzero"`
+}
+
+// TagConflict reports that the registry's record of a tag fails TagRecord.CheckFollows.
+type TagConflict struct {
+	Reference Reference `cbor:"1,keyasint"`
+	// Sequence is that of TagWatch.Known. A record with a higher one ends the conflict.
+	Sequence uint64 `cbor:"2,keyasint"`
+	Reason   string `cbor:"3,keyasint"`
 }
 
 // MaxTransfers is the limit on TransferUpdate.Transfers.

@@ -27,6 +27,16 @@ func (TagRecord) SignatureDomain() string { return "wisp.tag.v1" }
 // Reference returns the tag that r describes.
 func (r TagRecord) Reference() Reference { return Reference{Repository: r.Repository, Tag: r.Tag} }
 
+// CheckFollows fails if r, which a linearizable read returned after known was issued, contradicts known. The
+// registry has then lost writes, as when the disks of all its nodes return to an older copy.
+func (r TagRecord) CheckFollows(known TagRecord) error {
+	if r.Sequence > known.Sequence || r.Sequence == known.Sequence && r.Version == known.Version {
+		return nil
+	}
+	return Errorf(CodeConflict, "the registry has lost moves of %s: it has version %s at sequence %d, but signed version %s at sequence %d earlier; push or set the tag again",
+		r.Reference(), r.Version, r.Sequence, known.Version, known.Sequence)
+}
+
 // Resolution is what a reference currently names.
 type Resolution struct {
 	// Record is zero for a reference by digest.

@@ -64,6 +64,9 @@ type Coordinator struct {
 	changed     notify.Signal
 	resolver    *resolver
 	tagReceived notify.Signal
+	// recordMutex guards needsReset: the tags for which store.Store.ResetTag has failed.
+	recordMutex sync.Mutex
+	needsReset  map[string]bool
 
 	mutex     sync.Mutex
 	machine   *site.Machine
@@ -78,11 +81,12 @@ type Coordinator struct {
 
 // New loads the persisted tag records and registers the LAN routes. Call it before Mesh.Run.
 func New(config Config) (*Coordinator, error) {
-	tags, err := loadTags(config.Store, config.Trust.GetTrust().WithRetiredKeys())
+	c := &Coordinator{config: config, startTime: time.Now(), stepTimer: time.NewTimer(0), needsReset: map[string]bool{}}
+	tags, err := c.loadTags()
 	if err != nil {
 		return nil, err
 	}
-	c := &Coordinator{config: config, startTime: time.Now(), stepTimer: time.NewTimer(0), snapshot: Snapshot{Tags: tags}}
+	c.snapshot.Tags = tags
 	c.machine = site.NewMachine(site.Config{
 		HolderTimeout: config.HolderTimeout,
 		FormerNames:   config.FormerNames,

@@ -38,12 +38,12 @@ func TestTagsOnlyMoveForwardAcrossRestarts(t *testing.T) {
 	config := Config{Store: imageStore, Trust: trust, Logger: slog.New(slog.DiscardHandler)}
 	first, err := New(config)
 	require.NoError(t, err)
-	expected, err := first.recordResolution(testTag, signResolution(signer, 5))
+	expected, err := first.recordResolution(testTag, signResolution(signer, 5), Release{})
 	require.NoError(t, err)
 
 	restarted, err := New(config)
 	require.NoError(t, err)
-	actual, err := restarted.recordResolution(testTag, signResolution(signer, 4))
+	actual, err := restarted.recordResolution(testTag, signResolution(signer, 4), Release{})
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 
@@ -52,11 +52,63 @@ func TestTagsOnlyMoveForwardAcrossRestarts(t *testing.T) {
 	require.Equal(t, uint64(6), restarted.receivedTags[testTag].Sequence)
 	require.Equal(t, expected, restarted.Snapshot().Tags[testTag], "a record is visible only after it is persisted")
 
-	_, err = restarted.recordResolution(protocol.Reference{Repository: "app", Tag: "other"}, signResolution(signer, 9))
+	_, err = restarted.recordResolution(protocol.Reference{Repository: "app", Tag: "other"}, signResolution(signer, 9), Release{})
 	require.ErrorContains(t, err, "expected reference app:other")
 	config.Trust = otherTrust
-	_, err = New(config)
-	require.ErrorIs(t, err, protocol.ErrBadSignature)
+	otherCluster, err := New(config)
+	require.NoError(t, err)
+	require.Empty(t, otherCluster.Snapshot().Tags)
+}
+
+func TestRecordsApplyOnlyToTheirSite(t *testing.T) {
+	t.Parallel()
+	signer, trust := newSigner(t)
+	imageStore, err := store.Open(t.TempDir())
+	require.NoError(t, err)
+	openAtSite := func(name string) *Coordinator {
+		opened, err := New(Config{Store: imageStore, Trust: trust, Site: name, Logger: slog.New(slog.DiscardHandler)})
+		require.NoError(t, err)
+		return opened
+	}
+	general := signResolution(signer, 5)
+	pinned := protocol.Resolution{Version: []byte("pinned")}
+	pinned.Record = protocol.Sign(signer, protocol.TagRecord{
+		Repository: testTag.Repository, Tag: testTag.Tag, Sequence: 6, Version: object.ComputeDigest(pinned.Version), Site: "lab",
+	})
+
+	_, err = openAtSite("depot").recordResolution(testTag, pinned, Release{})
+	require.ErrorContains(t, err, `expected site "depot", actual site "lab"`)
+	_, err = openAtSite("depot").recordResolution(testTag, general, Release{})
+	require.NoError(t, err)
+
+	lab := openAtSite("lab")
+	require.Empty(t, lab.Snapshot().Tags)
+	for _, resolution := range []protocol.Resolution{general, pinned, general} {
+		_, err = lab.recordResolution(testTag, resolution, Release{})
+		require.NoError(t, err)
+	}
+	require.Equal(t, pinned, openAtSite("lab").Snapshot().Tags[testTag].Resolution)
+	require.Empty(t, openAtSite("depot").Snapshot().Tags)
+}
+
+func TestReadThatContradictsAnEarlierRecordFails(t *testing.T) {
+	t.Parallel()
+	signer, trust := newSigner(t)
+	imageStore, err := store.Open(t.TempDir())
+	require.NoError(t, err)
+	c, err := New(Config{Store: imageStore, Trust: trust, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	known, err := c.recordResolution(testTag, signResolution(signer, 5), Release{})
+	require.NoError(t, err)
+
+	reissued := signResolution(signer, 6)
+	reissued.Record = protocol.Sign(signer, protocol.TagRecord{
+		Repository: testTag.Repository, Tag: testTag.Tag, Sequence: 5, Version: object.ComputeDigest(reissued.Version),
+	})
+	for _, resolution := range []protocol.Resolution{signResolution(signer, 2), reissued} {
+		_, err = c.recordResolution(testTag, resolution, known)
+		require.ErrorContains(t, err, "the registry has lost moves of app:stable")
+	}
 }
 
 func TestReporterSendsOnlyChangesInGroups(t *testing.T) {

@@ -21,7 +21,7 @@ func (r *reporter) buildMessage(snapshot Snapshot, includeStatus bool) (message 
 	for _, reference := range snapshot.listFollowedTags() {
 		if !r.isWatched[reference] {
 			r.isWatched[reference] = true
-			message.Watch = append(message.Watch, protocol.TagWatch{Reference: reference, Sequence: snapshot.Tags[reference].Sequence})
+			message.Watch = append(message.Watch, protocol.TagWatch{Reference: reference, Known: snapshot.Tags[reference].Resolution.Record})
 		}
 	}
 	if decision := snapshot.Decision; decision.UpdateID > r.updateID {

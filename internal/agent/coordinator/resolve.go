@@ -43,12 +43,13 @@ func IsRefusal(err error) bool {
 func (c *Coordinator) Resolve(ctx context.Context, reference protocol.Reference) (Release, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, resolveTimeout, fmt.Errorf("no answer within %s", resolveTimeout))
 	defer cancel()
+	known := c.Snapshot().Tags[reference]
 	var lastFailure string
 	for {
 		resolution, err := c.resolveThroughLeader(ctx, reference)
 		switch {
 		case err == nil:
-			return c.recordResolution(reference, resolution)
+			return c.recordResolution(reference, resolution, known)
 		case IsRefusal(err) || c.config.Mesh == nil:
 			return Release{}, fmt.Errorf("resolve %s: %w", reference, err)
 		case ctx.Err() == nil:

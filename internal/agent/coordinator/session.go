@@ -122,6 +122,9 @@ func (c *Coordinator) receiveMessages(session *client.Session) error {
 		if message.Tag != nil {
 			c.queueTags(*message.Tag)
 		}
+		if message.TagConflict != nil {
+			c.recordTagConflict(*message.TagConflict)
+		}
 		if message.Decision != nil {
 			c.applyLeaseDecision(*message.Decision)
 		}

@@ -22,15 +22,28 @@ const tagRetryInterval = 5 * time.Second
 type Release struct {
 	protocol.ImageStatus
 	Resolution protocol.Resolution
-	// RollbackSequence is as in protocol.TagRecord.
-	RollbackSequence uint64
+	// Record is the content of Resolution.Record.
+	Record protocol.TagRecord
 	// trustNumber identifies the protocol.Trust that verified Resolution.
 	trustNumber int
 }
 
-// Persist durably stores the tag record of r, unless images has a higher one.
-func (r Release) Persist(images *store.Store) error {
-	_, err := images.RecordTag(r.Reference.String(), store.TagRecord{Sequence: r.Sequence, Version: r.Digest, Signed: protocol.Marshal(r.Resolution)})
+// PersistRelease durably stores the tag record of release, unless the store has a higher one.
+func (c *Coordinator) PersistRelease(release Release) error {
+	c.recordMutex.Lock()
+	defer c.recordMutex.Unlock()
+
+	name := release.Reference.String()
+	if c.needsReset[name] {
+		if err := c.config.Store.ResetTag(name); err != nil {
+			return err
+		}
+		delete(c.needsReset, name)
+	}
+
+	_, err := c.config.Store.RecordTag(name, store.TagRecord{
+		Site: c.config.Site, Sequence: release.Sequence, Version: release.Digest, Signed: protocol.Marshal(release.Resolution),
+	})
 	return err
 }
 
@@ -39,68 +52,107 @@ func (r Release) Persist(images *store.Store) error {
 func VerifyResolution(reference protocol.Reference, resolution protocol.Resolution, source protocol.TrustSource) (Release, error) {
 	trust := source.GetTrust()
 	status := protocol.ImageStatus{Reference: reference, Digest: reference.Digest}
-	var rollbackSequence uint64
+	var record protocol.TagRecord
 	if reference.IsTag() {
-		record, err := resolution.Record.Verify(trust)
-		if err != nil {
+		var err error
+		if record, err = resolution.Record.Verify(trust); err != nil {
 			return Release{}, fmt.Errorf("verify the record of %s: %w", reference, err)
 		}
 		if record.Reference() != reference {
 			return Release{}, fmt.Errorf("verify tag record: expected reference %s, actual reference %s", reference, record.Reference())
 		}
-		status.Digest, status.Sequence, rollbackSequence = record.Version, record.Sequence, record.RollbackSequence
+		status.Digest, status.Sequence = record.Version, record.Sequence
 	}
 	if actual := object.ComputeDigest(resolution.Version); actual != status.Digest {
 		return Release{}, fmt.Errorf("verify the version of %s: %w: expected digest %s, actual digest %s", reference, object.ErrCorrupt, status.Digest, actual)
 	}
-	return Release{ImageStatus: status, Resolution: resolution, RollbackSequence: rollbackSequence, trustNumber: trust.Number}, nil
+	return Release{ImageStatus: status, Resolution: resolution, Record: record, trustNumber: trust.Number}, nil
 }
 
-func loadTags(images *store.Store, trust protocol.Trust) (map[protocol.Reference]Release, error) {
-	records, err := images.ListTags()
+// verifyRelease is VerifyResolution for a record that must apply to this robot's site.
+func (c *Coordinator) verifyRelease(reference protocol.Reference, resolution protocol.Resolution, trust protocol.TrustSource) (Release, error) {
+	release, err := VerifyResolution(reference, resolution, trust)
+	if actual := release.Record.Site; actual != "" && actual != c.config.Site {
+		return Release{}, fmt.Errorf("verify the record of %s: expected site %q, actual site %q", reference, c.config.Site, actual)
+	}
+	return release, err
+}
+
+// loadTags resets the tags whose records are invalid, or were read for another site or cluster. Even a record that
+// names no site does not apply after a move, because the new site may be pinned.
+func (c *Coordinator) loadTags() (map[protocol.Reference]Release, error) {
+	records, err := c.config.Store.ListTags()
 	if err != nil {
 		return nil, err
 	}
+
 	tags := map[protocol.Reference]Release{}
-	for name, record := range records {
-		var resolution protocol.Resolution
-		reference, err := protocol.ParseReference(name)
-		if err = errors.Join(err, protocol.Unmarshal(record.Signed, &resolution)); err == nil {
-			tags[reference], err = VerifyResolution(reference, resolution, trust)
+	for name, stored := range records {
+		release, err := c.decodeStoredRecord(name, stored)
+		if err == nil {
+			tags[release.Reference] = release
+			continue
 		}
-		if err != nil {
-			return nil, fmt.Errorf("load the stored record of %s for registry cluster %s: %w", name, trust.ClusterID, err)
-		}
+		c.config.Logger.Warn("discard a stored tag record", "reference", name, "error", err)
+		c.needsReset[name] = c.config.Store.ResetTag(name) != nil // PersistRelease repeats a failed write.
 	}
 	return tags, nil
 }
 
-// recordResolution verifies resolution and, for a tag, persists it before it becomes visible. It returns the
-// release with the highest sequence seen.
-func (c *Coordinator) recordResolution(reference protocol.Reference, resolution protocol.Resolution) (Release, error) {
-	release, err := VerifyResolution(reference, resolution, c.config.Trust)
+func (c *Coordinator) decodeStoredRecord(name string, stored store.TagRecord) (Release, error) {
+	if stored.Site != "" && c.config.Site != "" && stored.Site != c.config.Site {
+		return Release{}, fmt.Errorf("expected site %q, actual site %q", c.config.Site, stored.Site)
+	}
+
+	var resolution protocol.Resolution
+	reference, err := protocol.ParseReference(name)
+	if err = errors.Join(err, protocol.Unmarshal(stored.Signed, &resolution)); err != nil {
+		return Release{}, err
+	}
+	return c.verifyRelease(reference, resolution, c.config.Trust.GetTrust().WithRetiredKeys())
+}
+
+// recordResolution verifies the result of a read that began when known was the tag's record. It persists a tag
+// record before that becomes visible, and returns the latest release.
+func (c *Coordinator) recordResolution(reference protocol.Reference, resolution protocol.Resolution, known Release) (Release, error) {
+	release, err := c.verifyRelease(reference, resolution, c.config.Trust)
 	if err != nil || !reference.IsTag() {
 		return release, err
+	}
+	if err := release.Record.CheckFollows(known.Record); err != nil {
+		return Release{}, err
 	}
 	return c.recordRelease(release)
 }
 
 func (c *Coordinator) recordRelease(release Release) (Release, error) {
-	reference := release.Reference
-	if known := c.Snapshot().Tags[reference]; !c.isSuperseded(known, release.Sequence) {
+	if known := c.Snapshot().Tags[release.Reference]; !c.isSuperseded(known, release.Record) {
 		return known, nil
 	}
-	if err := release.Persist(c.config.Store); err != nil {
+	if err := c.PersistRelease(release); err != nil {
 		return Release{}, err
 	}
+
 	c.applyEvent(func() {
-		if c.isSuperseded(c.snapshot.Tags[reference], release.Sequence) {
-			c.snapshot.Tags = maps.Clone(c.snapshot.Tags)
-			c.snapshot.Tags[reference] = release
+		if known := c.snapshot.Tags[release.Reference]; !c.isSuperseded(known, release.Record) {
+			release = known
+			return
 		}
-		release = c.snapshot.Tags[reference]
+		c.snapshot.Tags = maps.Clone(c.snapshot.Tags)
+		c.snapshot.Tags[release.Reference] = release
+		c.self.TagConflicts = slices.DeleteFunc(slices.Clone(c.self.TagConflicts), func(conflict protocol.TagConflict) bool {
+			return conflict.Reference == release.Reference && conflict.Sequence < release.Sequence
+		})
 	})
 	return release, nil
+}
+
+// recordTagConflict publishes conflict, in place of an earlier one of its tag.
+func (c *Coordinator) recordTagConflict(conflict protocol.TagConflict) {
+	c.Publish(func(self *site.Member) {
+		isReplaced := func(other protocol.TagConflict) bool { return other.Reference == conflict.Reference }
+		self.TagConflicts = append(slices.DeleteFunc(slices.Clone(self.TagConflicts), isReplaced), conflict)
+	})
 }
 
 // queueTags passes the valid resolutions that move a tag forward to recordQueuedTags. It performs no I/O, so
@@ -110,10 +162,10 @@ func (c *Coordinator) queueTags(resolutions ...protocol.Resolution) {
 	defer c.mutex.Unlock()
 	for _, resolution := range resolutions {
 		record, err := resolution.Record.DecodeUnverified()
-		if err != nil || record.Site != "" && record.Site != c.config.Site || !c.isSuperseded(c.receivedTags[record.Reference()], record.Sequence) {
+		if err != nil || !c.isSuperseded(c.receivedTags[record.Reference()], record) {
 			continue
 		}
-		release, err := VerifyResolution(record.Reference(), resolution, c.config.Trust)
+		release, err := c.verifyRelease(record.Reference(), resolution, c.config.Trust)
 		if err != nil {
 			c.config.Logger.Debug("ignore invalid tag record", "error", err)
 			continue

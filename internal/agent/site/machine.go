@@ -171,7 +171,7 @@ func (m *Machine) Step(now time.Duration, view View) Decision {
 		m.proposeTransfers(&decision)
 	}
 	view[0].Lease = decision.Lease
-	decision.StallReason = cmp.Or(view[0].TagFailure, findRequestStallReason(view), view[0].DiskFailure, m.attemptReason)
+	decision.StallReason = cmp.Or(view[0].TagFailure, findRequestStallReason(view), view[0].DiskFailure, findTagConflict(view), m.attemptReason)
 	view[0].StallReason = decision.StallReason
 	return decision
 }
@@ -266,4 +266,14 @@ func findRequestStallReason(view View) string {
 		}
 	}
 	return strings.Join(slices.Sorted(maps.Values(view[0].FollowFailures)), "; ")
+}
+
+func findTagConflict(view View) string {
+	leader, _ := view.FindLeader()
+	for _, conflict := range leader.TagConflicts {
+		if slices.Contains(view[0].FollowedTags, conflict.Reference) {
+			return conflict.Reason
+		}
+	}
+	return ""
 }

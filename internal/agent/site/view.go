@@ -63,6 +63,8 @@ type Member struct {
 	SupersededPlans []object.Digest `cbor:"30,keyasint,omitempty"`
 	// DownloadRate is the latest rate, in bytes per second, that the robot measured as leader.
 	DownloadRate int64 `cbor:"31,keyasint,omitempty"`
+	// TagConflicts are those that the registry has reported to this robot.
+	TagConflicts []protocol.TagConflict `cbor:"18,keyasint,omitempty"`
 	// FollowFailures says, by reference, why a followed reference has no installable image.
 	FollowFailures map[string]string `cbor:"-"`
 	// StallReason repeats Decision.StallReason, for the leader's status report.

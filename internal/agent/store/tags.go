@@ -8,6 +8,8 @@ import (
 
 // TagRecord is a value of a tag. The caller verifies the signature; the store does not interpret Signed.
 type TagRecord struct {
+	// Site is the site for which the record was read, or empty.
+	Site     string        `json:"site,omitempty"`
 	Sequence uint64        `json:"sequence"`
 	Version  object.Digest `json:"version"`
 	// Signed is the encoding of the registry's signed record, which the agent relays to peers.
@@ -29,6 +31,19 @@ func (s *Store) RecordTag(reference string, record TagRecord) (TagRecord, error)
 		return TagRecord{}, fmt.Errorf("record sequence %d of %s: %w", record.Sequence, reference, err)
 	}
 	return record, nil
+}
+
+// ResetTag deletes the record of reference and the sequence of its ready image, which stays ready. Sequences from
+// different sites or clusters are not comparable.
+func (s *Store) ResetTag(reference string) error {
+	return s.updateState(func(current *state) bool {
+		delete(current.Tags, reference)
+		if pointer, found := current.Pointers[reference]; found {
+			pointer.Current.Sequence, pointer.Active.Sequence = 0, 0
+			current.Pointers[reference] = pointer
+		}
+		return true
+	})
 }
 
 // ListTags returns the highest record seen for each reference.

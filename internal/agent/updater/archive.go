@@ -25,10 +25,8 @@ func (u *Updater) LoadArchive(ctx context.Context, directory string) (status pro
 	if err != nil {
 		return status, err
 	}
-	record, _ := release.Resolution.Record.DecodeUnverified() // A reference by digest has no record.
-	known := u.coordinator.Snapshot().Tags[release.Reference]
-	knownRecord, _ := known.Resolution.Record.DecodeUnverified() // Only the registry can end a pin or a staged rollout.
-	if record.Site != "" || knownRecord.Site != "" || known.Sequence > release.Sequence {
+	known := u.coordinator.Snapshot().Tags[release.Reference] // Only the registry can end a pin or a staged rollout.
+	if release.Record.Site != "" || known.Record.Site != "" || release.Record.CheckFollows(known.Record) != nil {
 		// The tag names another version at this site. The image still serves as the base of that update.
 		release.Reference, release.Sequence = protocol.Reference{Repository: release.Reference.Repository, Digest: release.Digest}, 0
 	}
@@ -75,7 +73,7 @@ func (u *Updater) publishArchive(ctx context.Context, release coordinator.Releas
 	}
 	if release.Reference.IsTag() {
 		defer u.coordinator.ImportResolution(release.Resolution)
-		if err := release.Persist(u.store); err != nil {
+		if err := u.coordinator.PersistRelease(release); err != nil {
 			return err
 		}
 	}

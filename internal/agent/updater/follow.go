@@ -111,7 +111,7 @@ func (u *Updater) installRelease(ctx context.Context, release coordinator.Releas
 	ctx, cancel := u.coordinator.CancelWhen(ctx, func(snapshot coordinator.Snapshot) error {
 		if latest := snapshot.Tags[release.Reference]; latest.Sequence > release.Sequence {
 			next, err := u.selectTarget(latest)
-			isRolledBack := latest.RollbackSequence > release.Sequence && next.Manifest != image.Manifest
+			isRolledBack := latest.Record.RollbackSequence > release.Sequence && next.Manifest != image.Manifest
 			if isRolledBack || err == nil && snapshot.View.ShouldCancelUpdate(image.Manifest, next.Manifest) {
 				return errSuperseded
 			}
@@ -122,8 +122,9 @@ func (u *Updater) installRelease(ctx context.Context, release coordinator.Releas
 	return u.installImage(ctx, image)
 }
 
+// getPendingPath depends on the site, so that a moved robot does not finish the update of its former site.
 func (u *Updater) getPendingPath(reference protocol.Reference) string {
-	return filepath.Join(u.config.PendingDirectory, "v1-"+object.ComputeDigest([]byte(reference.String())).Hex())
+	return filepath.Join(u.config.PendingDirectory, "v1-"+object.ComputeDigest([]byte(u.config.Site+" "+reference.String())).Hex())
 }
 
 // savePendingRelease lets a restarted robot finish the update even if the tag has moved on. The store keeps

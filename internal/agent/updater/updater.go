@@ -41,6 +41,8 @@ type Config struct {
 	Objects   *Objects
 	Transfers *transfer.Store
 	Trust     protocol.TrustSource
+	// Site is the name of the robot's site, or empty.
+	Site string
 	// Platform selects a version's manifest, for example "linux/arm64".
 	Platform string
 	// Followed lists the references that Run keeps up to date.

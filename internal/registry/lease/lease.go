@@ -24,7 +24,10 @@ type Config struct {
 	// Transport carries requests to all nodes, including this one.
 	Transport http.RoundTripper
 	Fleet     *fleet.Service
-	Logger    *slog.Logger
+	Signer    protocol.Signer
+	// InitialTrust is the start of the cluster's trust chain.
+	InitialTrust protocol.Trust
+	Logger       *slog.Logger
 }
 
 // Service is one node's lease service. It is safe for concurrent use.

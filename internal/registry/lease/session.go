@@ -166,16 +166,6 @@ func (s *session) handleMessage(ctx context.Context, group *errgroup.Group, mess
 	return nil
 }
 
-func (s *session) watchTag(ctx context.Context, watch protocol.TagWatch) error {
-	return s.service.config.Metadata.WatchTag(ctx, watch.Reference, s.caller.Site, func(resolution protocol.Resolution) error {
-		record, err := resolution.Record.DecodeUnverified()
-		if err != nil || record.Sequence <= watch.Sequence {
-			return err
-		}
-		return s.sendTag(ctx, resolution)
-	})
-}
-
 func (s *session) saveTransfers(ctx context.Context, update protocol.TransferUpdate) error {
 	if len(update.Transfers) > protocol.MaxTransfers {
 		return protocol.Errorf(protocol.CodeInvalid, "%d transfers exceed the limit of %d", len(update.Transfers), protocol.MaxTransfers)

@@ -28,6 +28,18 @@ func (s *Store) GetCounterFloor(ctx context.Context) (uint64, error) {
 	return record.Value, err
 }
 
+// RaiseCounterFloor makes new tag sequences and lease epochs exceed those that were lost along with lostSequence.
+// It is idempotent.
+func (s *Store) RaiseCounterFloor(ctx context.Context, lostSequence uint64) error {
+	_, err := s.counters.Update(ctx, counterFloorKey, func(previous uint64) uint64 {
+		if previous >= lostSequence {
+			return previous
+		}
+		return ComputeCounterFloor(lostSequence)
+	})
+	return err
+}
+
 // AdvanceCounters raises the counter floor and publishes every tag again above it, so that no client sees a
 // sequence go back. It is idempotent.
 func (s *Store) AdvanceCounters(ctx context.Context, floor uint64) error {

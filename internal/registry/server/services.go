@@ -73,6 +73,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 
 	leaseService, err := lease.NewService(ctx, lease.Config{
 		Metadata: n.Metadata, Transport: n.transport, Fleet: fleetService, Logger: n.logger,
+		Signer: n.credentials.Signer, InitialTrust: n.credentials.Trust,
 	})
 	if err != nil {
 		return err

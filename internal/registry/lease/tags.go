@@ -1,0 +1,41 @@
+package lease
+
+import (
+	"context"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// watchTag sends each record of a tag that is later than watch.Known, until ctx ends.
+func (s *session) watchTag(ctx context.Context, watch protocol.TagWatch) error {
+	known, _ := watch.Known.DecodeUnverified() // Without a valid record, the site receives the current one.
+
+	return s.service.config.Metadata.WatchTag(ctx, watch.Reference, s.caller.Site, func(resolution protocol.Resolution) error {
+		current, err := resolution.Record.DecodeUnverified()
+		if err != nil {
+			return err
+		}
+		if current.Sequence > known.Sequence {
+			return s.sendTag(ctx, resolution)
+		}
+		if conflict := current.CheckFollows(known); conflict != nil {
+			return s.handleLostWrites(ctx, watch.Known, protocol.TagConflict{Reference: watch.Reference, Sequence: known.Sequence, Reason: conflict.Error()})
+		}
+		return nil
+	})
+}
+
+// handleLostWrites makes the next move of any tag supersede what robots have. It does not publish the current
+// record again: that may be an old version, and only an operator can tell.
+func (s *session) handleLostWrites(ctx context.Context, proof protocol.Signed[protocol.TagRecord], conflict protocol.TagConflict) error {
+	config := s.service.config
+	trust := config.InitialTrust.ApplyChain(config.Metadata.GetTrustUpdate("").Chain)
+
+	if known, err := proof.Verify(trust); err == nil && known.Reference() == conflict.Reference {
+		config.Logger.Error("a robot has a later tag record than the registry", "site", s.caller.Site, "reason", conflict.Reason)
+		if err := config.Metadata.RaiseCounterFloor(ctx, known.Sequence); err != nil {
+			return err
+		}
+	}
+	return s.sendMessage(ctx, protocol.RegistryMessage{TagConflict: &conflict})
+}
