@@ -5,33 +5,45 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/wisp-registry/wisp/internal/delta"
+	"github.com/wisp-registry/wisp/internal/delta/container"
+	"github.com/wisp-registry/wisp/internal/delta/weights"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
-// Codec identifies an encoding of bundle content. Its values are part of the wire format.
+// Codec identifies an encoding of bundle content, together with the versions of all formats that it uses. A new
+// format version therefore yields new values, and a decoder never lists a codec that it would fail to decode.
 type Codec uint8
 
 const (
 	// CodecStored is uncompressed content. Every decoder supports it, whichever codecs it lists.
-	CodecStored Codec = iota
-	// CodecZstd is one zstd frame of the concatenated items.
-	CodecZstd
+	CodecStored Codec = 0
+	// CodecZstd is one zstd frame of the concatenated items. A decoder that lists it has this build's FormatVersion.
+	CodecZstd Codec = 1 + bundleRevision*codecKindCount
 	// CodecDelta is one stream of package delta. A decoder that lists it also supports KindCopied.
-	CodecDelta
+	CodecDelta Codec = 2 + deltaRevision*codecKindCount
 	// CodecContainer is CodecDelta in which the deflate streams of some items are decompressed.
-	CodecContainer
+	CodecContainer Codec = 3 + (deltaRevision+container.FormatVersion-1)*codecKindCount
 	// CodecWeights is one item, encoded by package weights.
-	CodecWeights
+	CodecWeights Codec = 4 + (deltaRevision+weights.FormatVersion-2)*codecKindCount
+)
+
+// A revision counts the format changes since release 1.
+const (
+	codecKindCount = 8
+	bundleRevision = FormatVersion - 1
+	deltaRevision  = bundleRevision + delta.FormatVersion - 2
 )
 
 // zstdDecoderMemory covers the history and block buffers of the largest window.
 const zstdDecoderMemory = 20 << 20
 
 var (
-	codecNames = [...]string{CodecStored: "stored", CodecZstd: "zstd", CodecDelta: "delta", CodecContainer: "container", CodecWeights: "weights"}
+	codecNames = [...]string{"stored", "zstd", "delta", "container", "weights"}
 
 	fastestCompressor = wire.NewCompressor(zstd.SpeedFastest, nil)
 	bestCompressor    = wire.NewCompressor(zstd.SpeedBestCompression, nil)
@@ -45,22 +57,38 @@ var (
 
 // String returns the name of c.
 func (c Codec) String() string {
-	if int(c) >= len(codecNames) {
+	if int(c%codecKindCount) >= len(codecNames) {
 		return fmt.Sprintf("codec %d", uint8(c))
 	}
-	return codecNames[c]
+	return codecNames[c%codecKindCount]
 }
 
-// SupportedCodecs returns the codecs that this build encodes and decodes, in ascending order.
+// SupportedCodecs returns the codecs that this build encodes and decodes.
 func SupportedCodecs() []Codec {
 	return []Codec{CodecStored, CodecZstd, CodecDelta, CodecContainer, CodecWeights}
 }
 
-// negotiateCodecs returns CodecStored and the supported codecs among offered, in ascending order.
-func negotiateCodecs(offered []Codec) []Codec {
-	return slices.DeleteFunc(SupportedCodecs(), func(codec Codec) bool {
-		return codec != CodecStored && !slices.Contains(offered, codec)
-	})
+// DescribeMismatch states what it costs that an agent decodes only the codecs with the given IDs, or returns "" if
+// it decodes all that this build encodes. An agent that states no IDs is of release 1.
+func DescribeMismatch(ids []uint8) string {
+	if len(ids) == 0 {
+		ids = []uint8{0, 1, 2, 3, 4}
+	}
+	if !slices.Contains(ids, uint8(CodecZstd)) {
+		return "the agent cannot decode this registry's update format: install the registry's release on the robot"
+	}
+
+	var names []string
+	for _, codec := range SupportedCodecs() {
+		if codec != CodecStored && !slices.Contains(ids, uint8(codec)) {
+			names = append(names, codec.String())
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("the agent lacks this registry's version of the codecs %s, so its site downloads changed files whole: "+
+		"install the registry's release on the robot", strings.Join(names, ", "))
 }
 
 // decodeSection reads payload to its end and writes exactly the content of items, or fails.
@@ -79,7 +107,7 @@ func (d *decoder) decodeSection(ctx context.Context, codec Codec, items []Item, 
 	case CodecWeights:
 		return d.decodeWeights(ctx, items, output, payload)
 	}
-	return fmt.Errorf("unsupported %s, expected one of %v", codec, SupportedCodecs())
+	return fmt.Errorf("unsupported codec %d, expected one of %d", codec, SupportedCodecs())
 }
 
 // RecoverPanic stores a panic in *err, and must be deferred. Codecs parse arbitrary files, and a defect in one

@@ -31,23 +31,35 @@ var (
 // LoadContainerIndex returns the index of the deflate streams of an object. It caches recent results, because
 // every KindContainerPiece of a file needs the index of the whole file.
 func LoadContainerIndex(ctx context.Context, source object.Source, digest object.Digest) (*container.Index, error) {
-	result, err, _ := containerIndexLoads.Do(string(digest[:]), func() (_ any, err error) {
-		defer RecoverPanic(&err)
-		if index, found := containerIndexes.Get(digest); found {
-			return index, nil
+	for {
+		isOwnLoad := false
+		result, err, _ := containerIndexLoads.Do(string(digest[:]), func() (any, error) {
+			isOwnLoad = true
+			return buildContainerIndex(ctx, source, digest)
+		})
+		// The failure of another caller, whose context may have ended, must not make this one choose a fallback.
+		if err == nil || isOwnLoad {
+			index, _ := result.(*container.Index)
+			return index, err
 		}
-		reader, err := source.OpenObject(ctx, digest)
-		if err != nil {
-			return nil, err
-		}
-		defer reader.Close()
-		index, err := container.BuildIndex(ctx, reader, reader.Size())
-		if err == nil {
-			containerIndexes.Add(digest, index)
-		}
-		return index, err
-	})
-	index, _ := result.(*container.Index)
+	}
+}
+
+func buildContainerIndex(ctx context.Context, source object.Source, digest object.Digest) (_ *container.Index, err error) {
+	defer RecoverPanic(&err)
+	if index, found := containerIndexes.Get(digest); found {
+		return index, nil
+	}
+	reader, err := source.OpenObject(ctx, digest)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+
+	index, err := container.BuildIndex(ctx, reader, reader.Size())
+	if err == nil {
+		containerIndexes.Add(digest, index)
+	}
 	return index, err
 }
 
@@ -57,6 +69,9 @@ func (e *encoder) expandInputs(ctx context.Context, inputs []*input) (isExpanded
 		return false
 	}
 	for _, current := range inputs {
+		if ctx.Err() != nil {
+			break
+		}
 		if current.base == nil && len(current.target) >= smallItemSize {
 			continue // Modelling all of its expansion would exceed the decode budget.
 		}
@@ -71,6 +86,7 @@ func (e *encoder) expandInputs(ctx context.Context, inputs []*input) (isExpanded
 		} else if expansion != nil && len(expansion.Target)+len(current.target) <= DecoderMemory && isRecordSizeAcceptable(ctx, current, expansion) {
 			current.expansion, isExpanded = expansion, true
 			e.expansionBudget -= max(len(expansion.Base), len(expansion.Target))
+			e.memory.addGrowth(len(expansion.Base) + len(expansion.Target) - len(current.base) - len(current.target))
 		}
 	}
 	return isExpanded
@@ -90,7 +106,7 @@ func isRecordSizeAcceptable(ctx context.Context, current *input, expansion *cont
 func (e *encoder) expandInput(ctx context.Context, current *input, maxSize int) (_ *container.Expansion, err error) {
 	defer RecoverPanic(&err)
 	if current.Kind != KindContainerPiece {
-		return container.Expand(newContainerInput(current.base), newContainerInput(current.target), maxSize)
+		return e.expandWholeInput(ctx, current, maxSize)
 	}
 	ranges := []Range{current.Target}
 	if current.base != nil {
@@ -110,6 +126,27 @@ func (e *encoder) expandInput(ctx context.Context, current *input, maxSize int) 
 		sides[side] = container.Input{File: reader, Offset: byteRange.Offset, Length: byteRange.Length, Index: index}
 	}
 	return container.Expand(sides[1], sides[0], maxSize)
+}
+
+// expandWholeInput measures the expansion and reserves its memory first, because no Spec foresees a stream that
+// inflates a thousandfold.
+func (e *encoder) expandWholeInput(ctx context.Context, current *input, maxSize int) (*container.Expansion, error) {
+	// Nested streams are not measured.
+	const nestedFactor, nestedAllowance = 16, 1 << 20
+	var largestSize, growth int
+	for _, content := range [...][]byte{current.base, current.target} {
+		index, err := container.BuildIndex(ctx, bytes.NewReader(content), int64(len(content)))
+		if err != nil {
+			return nil, err
+		}
+		size := int(min(index.ExpandedSize(), int64(maxSize)))
+		largestSize, growth = max(largestSize, size), growth+max(size-len(content), 0)
+	}
+
+	if err := e.memory.reserveGrowth(growth); err != nil {
+		return nil, err
+	}
+	return container.Expand(newContainerInput(current.base), newContainerInput(current.target), min(maxSize, nestedFactor*largestSize+nestedAllowance))
 }
 
 // measureJoinedBase returns the bytes of base that a decoder holds beside its expansion.

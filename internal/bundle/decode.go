@@ -47,7 +47,7 @@ func (d *decoder) decodeBundle(ctx context.Context, writer *itemWriter, memory *
 		return err
 	}
 	buffered := bufio.NewReader(memory)
-	if _, err := readField(buffered, "format version", formatVersion, formatVersion); err != nil {
+	if _, err := readField(buffered, "format version", FormatVersion, FormatVersion); err != nil {
 		return err
 	}
 	if err := writer.startItem(); err != nil {

@@ -65,6 +65,7 @@ type encoder struct {
 	// expansionBudget is the size that the remaining items may expand to.
 	expansionBudget int
 	hasManyItems    bool
+	memory          encoderMemory
 	report          Report
 }
 
@@ -73,9 +74,19 @@ type encoder struct {
 // of whole targets, and relies on source for other ranges and on spec for copied items. One build always
 // produces the same bytes for the same arguments and readable objects.
 func Encode(ctx context.Context, output io.Writer, spec Spec, source object.Source, codecs []Codec) (Report, error) {
+	return EncodeWithin(ctx, output, spec, source, codecs, func(int64) error { return nil })
+}
+
+// EncodeWithin is Encode for a caller that has reserved spec.EstimateEncoderMemory(). Before it needs more, it
+// calls reserveMemory with the total size, and fails with the error of that call.
+func EncodeWithin(ctx context.Context, output io.Writer, spec Spec, source object.Source, codecs []Codec, reserveMemory func(size int64) error) (Report, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+
 	var err error
 	for range maxAttemptCount {
 		e := encoder{source: source, codecs: codecs, effort: min(spec.Effort, EffortLow)}
+		e.memory = encoderMemory{reserve: reserveMemory, cancel: cancel, initialSize: spec.measureEncoderMemory(0)}
 		if err = e.encodeBundle(ctx, output, spec); err == nil {
 			return e.report, nil
 		} else if !errors.Is(err, errBaseDeleted) {
@@ -104,7 +115,7 @@ func (e *encoder) encodeBundle(ctx context.Context, output io.Writer, spec Spec)
 	}
 	e.expansionBudget, e.hasManyItems = MaxExpandedSize, len(all.inputs) > 1
 	var encoded wire.Writer
-	encoded.WriteCount(formatVersion)
+	encoded.WriteCount(FormatVersion)
 	for _, selected := range e.selectCodecs(ctx, all) {
 		fallbackCount := len(e.report.Fallbacks)
 		result := e.encodeRun(ctx, selected)
@@ -118,7 +129,7 @@ func (e *encoder) encodeBundle(ctx context.Context, output io.Writer, spec Spec)
 		e.report.Costs = append(e.report.Costs, result.costs...)
 	}
 	// Cancellation makes codecs fail, and the result of their fallbacks must not be published.
-	if err := ctx.Err(); err != nil {
+	if err := context.Cause(ctx); err != nil {
 		return err
 	}
 	_, err = output.Write(encoded)

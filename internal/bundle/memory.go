@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -69,13 +70,60 @@ func (r *reservation) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// EstimateEncoderMemory returns the peak memory of Encode, in bytes, to within a small factor.
+// encoderInputFactor covers the inputs, their expansions, the match index and the verifying decoder's copies.
+const encoderInputFactor = 4
+
+// EstimateEncoderMemory returns the peak memory of Encode, in bytes, to within a small factor, unless deflate streams
+// expand by more than WorkSize foresees.
 func (s Spec) EstimateEncoderMemory() int64 {
-	// The factor covers the inputs, their expansions, the match index and the verifying decoder's copies.
-	const inputFactor = 4
-	inputSize := measureContent(s.Items)
-	for _, item := range s.listEncodedItems() {
-		inputSize += item.Base.Size()
+	return s.measureEncoderMemory(2 * max(s.WorkSize-measureContent(s.Items), 0))
+}
+
+// measureEncoderMemory takes the bytes by which expansion enlarges targets and bases.
+func (s Spec) measureEncoderMemory(growth int64) int64 {
+	return 2*delta.DecoderMemory + encoderInputFactor*(s.MeasureInput()+growth)
+}
+
+// MeasureInput returns the bytes of targets and bases that codecs process, to encode s and again to decode it.
+func (s Spec) MeasureInput() (size int64) {
+	for _, item := range s.Items {
+		if item.Kind != KindCopied {
+			size += item.Target.Length + item.Base.Size()
+		}
 	}
-	return 2*delta.DecoderMemory + inputFactor*(inputSize+2*max(s.WorkSize-measureContent(s.Items), 0))
+	return size
+}
+
+// RemoveBases returns s without the bases of its encoded items. A decoder of s also decodes the bundle of the result.
+func (s Spec) RemoveBases() Spec {
+	s.Items, s.WorkSize = slices.Clone(s.Items), 0
+	for index, item := range s.Items {
+		if item.Kind != KindCopied {
+			s.Items[index].Base = Base{}
+		}
+	}
+	return s
+}
+
+// encoderMemory keeps the reservation of one encoding at least as large as its expansions require.
+type encoderMemory struct {
+	reserve func(size int64) error
+	// cancel ends the encoding if reserve fails.
+	cancel context.CancelCauseFunc
+	// initialSize is the memory without expansions.
+	initialSize, growth int64
+}
+
+// reserveGrowth reserves the memory for expansions to grow by another size bytes.
+func (m *encoderMemory) reserveGrowth(size int) error {
+	err := m.reserve(m.initialSize + encoderInputFactor*(m.growth+int64(size)))
+	if err != nil {
+		m.cancel(err)
+	}
+	return err
+}
+
+func (m *encoderMemory) addGrowth(size int) {
+	m.growth += int64(size)
+	_ = m.reserveGrowth(0) // A failure cancels the encoding.
 }

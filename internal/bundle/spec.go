@@ -22,7 +22,8 @@ const (
 	MaxExpandedSize = 144 << 20
 )
 
-const formatVersion = 1
+// FormatVersion is the version of bundles, and of the recipes that list them.
+const FormatVersion = 1
 
 // Range is a byte range of an object.
 type Range struct {
@@ -142,11 +143,11 @@ type Spec struct {
 	WorkSize int64
 }
 
-// Key returns the cache key of the bundle that Encode produces for s and codecs. The order of codecs, and
-// codecs that this build does not support, have no effect.
+// Key returns the cache key of the bundle that Encode produces for s and codecs. The order of codecs has no
+// effect. It does not depend on which codecs this build supports, so all nodes agree on it.
 func (s Spec) Key(codecs []Codec) object.Digest {
 	input := wire.Writer("wisp bundle key")
-	input.WriteCount(formatVersion)
+	input.WriteCount(FormatVersion)
 	input.WriteCount(int(s.Effort))
 	input.WriteCount(len(s.Items))
 	for _, item := range s.Items {
@@ -160,7 +161,7 @@ func (s Spec) Key(codecs []Codec) object.Digest {
 			input.WriteUnsigned(extent.Length)
 		}
 	}
-	for _, codec := range negotiateCodecs(codecs) {
+	for _, codec := range slices.Compact(slices.Sorted(slices.Values(append([]Codec{CodecStored}, codecs...)))) {
 		input.WriteCount(int(codec))
 	}
 	return object.ComputeDigest(input)

@@ -19,8 +19,8 @@ const (
 	// DecoderMemory bounds the memory of a Decoder, excluding the base, whatever its input.
 	DecoderMemory = 96 << 20
 
-	// formatVersion covers every model and constant that a Decoder uses.
-	formatVersion = 2
+	// FormatVersion covers every model and constant that a Decoder uses.
+	FormatVersion = 2
 )
 
 // ErrCorrupt is wrapped by the errors for a stream that no Encoder produces for the given base and size.
@@ -45,7 +45,7 @@ type Encoder struct{ stream *stream }
 // NewEncoder starts a stream. level must be one of the constants.
 func NewEncoder(level Level) *Encoder {
 	coder := arith.NewEncoder()
-	coder.CodeBits(formatVersion, 4)
+	coder.CodeBits(FormatVersion, 4)
 	coder.CodeBits(uint32(level), 2)
 	return &Encoder{newStream(coder, level)}
 }
@@ -76,8 +76,8 @@ func NewDecoder(input io.ByteReader) (*Decoder, error) {
 	if err := coder.Err(); err != nil {
 		return nil, fmt.Errorf("read delta header: %w", err)
 	}
-	if version != formatVersion {
-		return nil, fmt.Errorf("%w: format version %d, expected version %d", ErrCorrupt, version, formatVersion)
+	if version != FormatVersion {
+		return nil, fmt.Errorf("%w: format version %d, expected version %d", ErrCorrupt, version, FormatVersion)
 	}
 	return &Decoder{newStream(coder, level)}, nil
 }

@@ -19,10 +19,9 @@ const (
 	maxChunkCount    = 1 << 19
 	// minCopySize is the length from which an unchanged range becomes a copied item.
 	minCopySize = 256 << 10
-	// A base window includes gaps of up to maxExtentGap between its extents, and maxTotalGap in all. They hold
-	// moved ranges that are too short to have an anchor.
+	// A base window includes gaps of up to maxExtentGap between its extents. They hold moved ranges
+	// that are too short to have an anchor.
 	maxExtentGap = 256 << 10
-	maxTotalGap  = bundle.MaxBaseSize - 2*maxBundleCapacity
 )
 
 // gearTable holds the terms of a rolling hash that shifts once for each byte.
@@ -170,7 +169,7 @@ func listAlignedPieces(target, base object.Info, chunks []alignedChunk) (pieces 
 			for count = 1; count < len(chunks) && chunks[count].End()-start <= maxBundleCapacity && countCopiedChunks(chunks[count:]) == 0; {
 				count++
 			}
-			item.Base.Extents = selectWindow(chunks[:count], base.Size)
+			item.Base.Extents = selectWindow(chunks[:count], base.Size, target.Size)
 		}
 		item.Target.Offset, item.Target.Length = start, chunks[count-1].End()-start
 		pieces, chunks = append(pieces, piece{Item: item, workSize: item.ContentSize()}), chunks[count:]
@@ -179,7 +178,7 @@ func listAlignedPieces(target, base object.Info, chunks []alignedChunk) (pieces 
 }
 
 // selectWindow returns the extents of the base that correspond to chunks.
-func selectWindow(chunks []alignedChunk, baseSize int64) (window []bundle.Extent) {
+func selectWindow(chunks []alignedChunk, baseSize, targetSize int64) (window []bundle.Extent) {
 	var extents []bundle.Extent
 	for _, current := range chunks {
 		for _, shift := range current.shifts {
@@ -189,11 +188,11 @@ func selectWindow(chunks []alignedChunk, baseSize int64) (window []bundle.Extent
 		}
 	}
 	slices.SortFunc(extents, func(left, right bundle.Extent) int { return cmp.Compare(left.Offset, right.Offset) })
-	var gapSize int64
+	gapBudget := maxBaseFactor*(chunks[len(chunks)-1].End()-chunks[0].Offset) + min(maxExtentGap, targetSize)
 	for _, extent := range extents {
 		// The extents themselves have at most twice the size of chunks.
-		if last := len(window) - 1; last >= 0 && extent.Offset <= window[last].End()+min(maxExtentGap, maxTotalGap-gapSize) {
-			gapSize += max(extent.Offset-window[last].End(), 0)
+		if last := len(window) - 1; last >= 0 && extent.Offset <= window[last].End()+min(maxExtentGap, gapBudget) {
+			gapBudget -= max(extent.Offset-window[last].End(), 0)
 			window[last].Length = max(window[last].End(), extent.End()) - window[last].Offset
 		} else if len(window) < bundle.MaxExtentCount {
 			window = append(window, extent)

@@ -27,7 +27,7 @@ func (f fileContents) storeImage(t require.TestingT, registry *object.MemoryStor
 	isListed := map[string]bool{manifest.RootPath: true}
 	for name, content := range f {
 		entries = append(entries, manifesttest.NewFile(name, registry.Add(content)))
-		if parent := path.Dir(name); !isListed[parent] {
+		for parent := path.Dir(name); !isListed[parent]; parent = path.Dir(parent) {
 			entries, isListed[parent] = append(entries, manifesttest.NewDirectory(parent)), true
 		}
 	}

@@ -14,7 +14,7 @@ const (
 	// MaxEncodedSize is the size limit of an encoded recipe.
 	MaxEncodedSize = 512 << 20
 
-	formatVersion  = 1
+	formatVersion  = bundle.FormatVersion
 	maxBundleCount = 1 << 18
 )
 

@@ -56,7 +56,7 @@ type grouper struct {
 
 // addPiece appends to the last bundle if that has the same effort and stays within capacity.
 func (g *grouper) addPiece(next piece, effort bundle.Effort, capacity int64) {
-	cost := max(next.workSize, next.ContentSize(), minItemCost)
+	cost := max(next.workSize, next.ContentSize(), next.measureBase()/maxBaseFactor, minItemCost)
 	if g.measureSpace(effort, capacity) < cost {
 		g.bundles = append(g.bundles, bundle.Spec{Effort: effort})
 	}

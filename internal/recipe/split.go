@@ -41,6 +41,14 @@ type piece struct {
 	isIncompressible bool
 }
 
+// measureBase returns the bytes of base that a codec reads for p.
+func (p piece) measureBase() int64 {
+	if p.Kind == bundle.KindCopied {
+		return 0
+	}
+	return p.Base.Size()
+}
+
 // splitter divides the files that have a base into pieces that fit the memory of a decoder.
 type splitter struct {
 	source    object.Source
@@ -55,8 +63,18 @@ func (s splitter) splitFiles(ctx context.Context, files []*file) []piece {
 	pieces := make([][]piece, len(files))
 	var group errgroup.Group
 	group.SetLimit(splitConcurrency)
+	isExcerpt := map[int]bool{}
+	for base, indexes := range findExcerpts(files) {
+		for _, index := range indexes {
+			isExcerpt[index] = true
+		}
+		group.Go(func() error {
+			s.splitExcerpts(ctx, base, files, indexes, pieces)
+			return nil
+		})
+	}
 	for index, current := range files {
-		if current.base.Size == 0 {
+		if isExcerpt[index] || current.base.Size == 0 {
 			continue
 		}
 		group.Go(func() (err error) {
@@ -91,7 +109,7 @@ func (s splitter) splitFile(ctx context.Context, current *file) (pieces []piece,
 	defer bundle.RecoverPanic(&err)
 	size := max(current.Size, current.base.Size)
 	var signature []byte
-	hasOtherBases := slices.ContainsFunc(current.regions, func(part region) bool { return part.base != current.base })
+	hasOtherBases := current.hasOtherBases()
 	if size >= minIndexedSize || hasOtherBases {
 		header := bundle.Base{Digest: current.Digest, Extents: []bundle.Extent{{Length: min(current.Size, int64(len(elfSignature)))}}}
 		if signature, err = bundle.ReadBase(ctx, s.source, header); err != nil {
@@ -102,10 +120,7 @@ func (s splitter) splitFile(ctx context.Context, current *file) (pieces []piece,
 	isArchive := slices.ContainsFunc(archiveSignatures, func(prefix []byte) bool { return bytes.HasPrefix(signature, prefix) })
 	// The codecs of executables and archives need the whole file and one base.
 	if hasOtherBases && !isExecutable && !isArchive {
-		for _, next := range current.regions {
-			pieces = append(pieces, splitRegion(current, next, s.chunks[next.base.Digest])...)
-		}
-		return pieces, nil
+		return s.splitRegions(current), nil
 	}
 	if size <= maxWholeSize || isExecutable && size <= bundle.MaxBaseSize {
 		pieces = []piece{{Item: bundle.NewItem(current.Object(), current.base), workSize: current.estimateWorkSize()}}
@@ -168,6 +183,17 @@ func (s splitter) splitByChunks(ctx context.Context, current *file) (pieces []pi
 		}
 	}
 	return splitRegion(current, region{current.base, target.chunks}, base), nil
+}
+
+func (f *file) hasOtherBases() bool {
+	return slices.ContainsFunc(f.regions, func(part region) bool { return part.base != f.base })
+}
+
+func (s splitter) splitRegions(current *file) (pieces []piece) {
+	for _, next := range current.regions {
+		pieces = append(pieces, splitRegion(current, next, s.chunks[next.base.Digest])...)
+	}
+	return pieces
 }
 
 func splitRegion(current *file, part region, base *chunkList) []piece {

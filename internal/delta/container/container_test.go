@@ -164,7 +164,7 @@ func TestDecodersRejectOversizedAndUnknownInput(t *testing.T) {
 	require.ErrorContains(t, err, "size limit")
 	_, err = new(Buffers).Rebuild(expansion.Target, expansion.Record, len(target)-1, testMaxSize)
 	require.ErrorContains(t, err, "expected size")
-	_, err = new(Buffers).ExpandBase(newInput(base), []byte{formatVersion + 1}, testMaxSize)
+	_, err = new(Buffers).ExpandBase(newInput(base), []byte{FormatVersion + 1}, testMaxSize)
 	require.ErrorContains(t, err, "version")
 }
 

@@ -29,7 +29,7 @@ type layoutReader struct {
 
 func splitRecord(record []byte, growthBudget int) (base, target layoutReader) {
 	reader := wire.NewReader(record)
-	reader.ReadFormatVersion(formatVersion)
+	reader.ReadFormatVersion(FormatVersion)
 	baseReader := wire.NewReader(reader.ReadRaw(reader.ReadCount(reader.Len())))
 	if reader.Err() != nil {
 		baseReader = reader

@@ -57,7 +57,7 @@ func Expand(base, target Input, maxSize int) (*Expansion, error) {
 	if len(targetSide.root.streams) == 0 && !targetSide.root.isMasked {
 		return nil, nil
 	}
-	record, lookback := wire.Writer{formatVersion}, int64(0)
+	record, lookback := wire.Writer{FormatVersion}, int64(0)
 	if baseSide.root.getHistorySize() > 0 {
 		lookback = base.Index.findLookback(base.Offset)
 	}

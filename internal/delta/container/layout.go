@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	formatVersion = 1
+	// FormatVersion covers the record and every compressor model that Rebuild uses.
+	FormatVersion = 1
 	// maxDepth is the number of nested streams that are expanded, such as a class in a jar in a .tar.gz.
 	maxDepth = 3
 	// maxStreamCount is the limit of expanded streams on one side of a record.

@@ -20,7 +20,8 @@ import (
 )
 
 const (
-	formatVersion = 2
+	// FormatVersion covers every model and constant that a Decoder uses.
+	FormatVersion = 2
 	// maxSegmentEntrySize is the encoded size of four varints of at most delta.MaxSize.
 	maxSegmentEntrySize = 20
 )
@@ -62,7 +63,7 @@ func Encode(ctx context.Context, base, target []byte) ([]byte, error) {
 	if err := remainder.Encode(ctx, alignment); err != nil {
 		return nil, err
 	}
-	header := wire.Writer{formatVersion}
+	header := wire.Writer{FormatVersion}
 	header.WriteBlock(encodeSegments(segments), nil)
 	return slices.Concat(binary.AppendUvarint(nil, uint64(len(header))), header, remainder.Finish(), encodeNumbers(segments, base, target)), nil
 }
@@ -93,7 +94,7 @@ func NewDecoder(input *bufio.Reader, baseSize, size int) (*Decoder, error) {
 	encoded := make([]byte, min(headerSize, 2*uint64(maxTableSize)))
 	_, readErr := io.ReadFull(input, encoded)
 	header := wire.NewReader(encoded)
-	header.ReadFormatVersion(formatVersion)
+	header.ReadFormatVersion(FormatVersion)
 	segments, remainderSize, err := decodeSegments(header.ReadBlock(maxTableSize, nil), baseSize, size)
 	if err := cmp.Or(sizeErr, readErr, header.CheckEnd(), err); err != nil {
 		return nil, fmt.Errorf("decode weights segments: %w", err)

@@ -119,7 +119,7 @@ func TestRejectsInvalidPayloads(t *testing.T) {
 	t.Parallel()
 	base, target := generateModels(2048)
 	payload := requireRoundTrip(t, base, target)
-	for _, invalid := range [][]byte{nil, payload[:len(payload)-1], append(slices.Clone(payload), 0), append([]byte{payload[0], formatVersion + 1}, payload[2:]...)} {
+	for _, invalid := range [][]byte{nil, payload[:len(payload)-1], append(slices.Clone(payload), 0), append([]byte{payload[0], FormatVersion + 1}, payload[2:]...)} {
 		_, err := decodePayload(t.Context(), base, invalid, len(target))
 		require.Error(t, err)
 	}

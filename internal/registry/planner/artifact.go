@@ -79,7 +79,10 @@ func (s *Service) findOrAssign(ctx context.Context, job job) (artifact, error) {
 	}
 	for _, node := range nodes {
 		if node.Name == s.config.NodeName {
-			break
+			if result, err := s.computeForPeer(ctx, job); !errors.Is(err, errUnsupportedCodec) {
+				return result, err
+			}
+			continue
 		}
 		result, err := s.computeOnNode(ctx, node, job, jobTimeout)
 		if err == nil || ctx.Err() != nil || isRefusal(err) {
@@ -87,7 +90,7 @@ func (s *Service) findOrAssign(ctx context.Context, job job) (artifact, error) {
 		}
 		s.config.Logger.Debug("node failed to compute a part", "node", node.Name, "error", err)
 	}
-	return s.computeForPeer(ctx, job)
+	return artifact{}, protocol.Errorf(protocol.CodeNotFound, "plan has expired: no reachable node has all its codecs")
 }
 
 func (s *Service) rankNodes(ctx context.Context, job job) ([]metadata.Node, error) {

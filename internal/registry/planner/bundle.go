@@ -13,6 +13,9 @@ import (
 // encodeAheadCount is the number of bundles that are encoded ahead of a site's position in its plan.
 const encodeAheadCount = 12
 
+// bundleTimePerMiB is several times what the slowest model takes on one core.
+const bundleTimePerMiB = 4 * time.Second
+
 func (s *Service) getDescriptor(ctx context.Context, request protocol.DescriptorRequest) (signed protocol.Signed[protocol.Descriptor], err error) {
 	if err := s.config.CheckEpoch(ctx, request.Epoch); err != nil {
 		return signed, err
@@ -97,15 +100,35 @@ func (s *Service) encodeBundle(ctx context.Context, job job) (jobOutput, error) 
 	if err != nil {
 		return jobOutput{}, err
 	}
-	spec := stored.Bundles[job.Index-1]
-	release, err := s.workers.acquireWorker(ctx, job, spec.EstimateEncoderMemory())
+	codecs, err := requireCodecs(stored.Plan.Codecs)
 	if err != nil {
 		return jobOutput{}, err
 	}
-	defer release()
+
+	spec := stored.Bundles[job.Index-1]
+	return s.runBounded(ctx, boundedTask{
+		job: job, queue: s.workers, memory: spec.EstimateEncoderMemory(), plainMemory: spec.RemoveBases().EstimateEncoderMemory(),
+		timeLimit: computeTimeLimit(max(spec.MeasureInput(), spec.WorkSize), bundleTimePerMiB),
+		encode: func(ctx context.Context, tier encodingTier, reserveMemory func(int64) error) (jobOutput, error) {
+			return s.encodeSpec(ctx, job, reduceSpec(spec, tier), reduceCodecs(codecs, tier), reserveMemory)
+		},
+	})
+}
+
+func reduceSpec(spec bundle.Spec, tier encodingTier) bundle.Spec {
+	if tier >= tierReduced {
+		spec.Effort = max(spec.Effort, bundle.EffortHigh)
+	}
+	if tier == tierPlain {
+		return spec.RemoveBases()
+	}
+	return spec
+}
+
+func (s *Service) encodeSpec(ctx context.Context, job job, spec bundle.Spec, codecs []bundle.Codec, reserveMemory func(int64) error) (jobOutput, error) {
 	var encoded bytes.Buffer
 	report, err := encodeFromSource(ctx, s.config.Packs, func(ctx context.Context, source object.Source) (bundle.Report, error) {
-		return bundle.Encode(ctx, &encoded, spec, source, selectCodecs(stored.Plan.Codecs))
+		return bundle.EncodeWithin(ctx, &encoded, spec, source, codecs, reserveMemory)
 	})
 	if len(report.Fallbacks) > 0 {
 		s.config.Logger.Warn("bundle uses a fallback encoding", "plan", job.Plan, "part", job.Index, "count", len(report.Fallbacks), "first_cause", report.Fallbacks[0])

@@ -3,16 +3,23 @@ package planner
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/recipe"
+	"github.com/wisp-registry/wisp/internal/registry/access"
 )
 
 const storedPlanFormat = "wisp.stored-plan.v1"
+
+// planTimeLimit is several times what the search for bases takes if all files of an image of 12 GB change.
+const planTimeLimit = 10 * time.Minute
 
 // storedPlan is what any node needs to encode a plan's bundles. The digest of its encoding is the plan's ID.
 type storedPlan struct {
@@ -33,17 +40,16 @@ func (p *storedPlan) countItems() (itemCount int) {
 	return itemCount
 }
 
-// selectCodecs returns the supported codecs among ids.
-func selectCodecs(ids []uint8) []bundle.Codec {
-	return slices.DeleteFunc(bundle.SupportedCodecs(), func(codec bundle.Codec) bool { return !slices.Contains(ids, uint8(codec)) })
-}
-
 func (s *Service) createPlan(ctx context.Context, request protocol.PlanRequest) (response protocol.PlanResponse, err error) {
 	if err := s.config.CheckEpoch(ctx, request.Epoch); err != nil {
 		return response, err
 	}
 	if err := s.validateRequest(ctx, request); err != nil {
 		return response, err
+	}
+	if len(selectCodecs(request.Codecs)) < len(bundle.SupportedCodecs()) {
+		s.config.Logger.Warn("site downloads changed files whole, because it requests fewer codecs: compare the releases in wisp fleet status",
+			"site", access.GetPrincipal(ctx).Site, "codecs", fmt.Sprint(request.Codecs))
 	}
 	planJob, err := s.newPlanJob(ctx, request)
 	if err != nil {
@@ -70,8 +76,9 @@ func (s *Service) validateRequest(ctx context.Context, request protocol.PlanRequ
 		return protocol.Errorf(protocol.CodeInvalid, "plan request has %d bases; the limit is %d", len(request.Bases), protocol.MaxPlanBases)
 	case request.Mode > protocol.PlanContentOnly:
 		return protocol.Errorf(protocol.CodeInvalid, "unknown plan mode %d", request.Mode)
-	case len(selectCodecs(request.Codecs)) == 0:
-		return protocol.Errorf(protocol.CodeInvalid, "none of the codecs %v is supported", request.Codecs)
+	case !slices.Contains(request.Codecs, uint8(bundle.CodecZstd)):
+		return protocol.Errorf(protocol.CodeInvalid, "plan request has the codecs %d, expected codec %d: %s", request.Codecs, bundle.CodecZstd,
+			bundle.DescribeMismatch(append(request.Codecs, uint8(bundle.CodecStored))))
 	}
 	version, err := s.resolveVersion(ctx, protocol.Reference{Repository: request.Repository, Digest: request.Version})
 	if err != nil {
@@ -124,11 +131,11 @@ func (s *Service) compareManifests(ctx context.Context, targetRoot, baseRoot obj
 	key := object.ComputeDigest(slices.Concat(targetRoot[:], baseRoot[:]))
 	return s.comparisons.getValue(ctx, key, func(ctx context.Context) (*recipe.Comparison, error) {
 		defer s.planners.addDemand(key)()
-		release, err := s.planners.acquireWorker(ctx, job{Key: key}, 0)
+		worker, err := s.planners.acquireWorker(ctx, job{Key: key}, 0)
 		if err != nil {
 			return nil, err
 		}
-		defer release()
+		defer worker.release()
 		base, err := s.loadManifest(ctx, baseRoot)
 		if err != nil {
 			return nil, err
@@ -153,7 +160,7 @@ func (s *Service) loadPlan(ctx context.Context, id object.Digest) (*storedPlan, 
 		}
 		stored.Plan.ID = id
 		for _, spec := range stored.Bundles {
-			stored.bundleKeys = append(stored.bundleKeys, spec.Key(selectCodecs(stored.Plan.Codecs)))
+			stored.bundleKeys = append(stored.bundleKeys, spec.Key(convertCodecs(stored.Plan.Codecs)))
 		}
 		return &stored, nil
 	})
@@ -165,13 +172,23 @@ func (s *Service) loadManifest(ctx context.Context, root object.Digest) (*manife
 
 // encodePlan builds the recipe for job.Request. A complete plan with an unknown base becomes a manifest-only plan.
 // The objects in isLost are no bases.
-func (s *Service) encodePlan(ctx context.Context, job job, isLost map[object.Digest]bool) (output jobOutput, err error) {
-	release, err := s.planners.acquireWorker(ctx, job, 0)
+func (s *Service) encodePlan(ctx context.Context, job job, isLost map[object.Digest]bool) (jobOutput, error) {
+	codecs, err := requireCodecs(job.Request.Codecs)
 	if err != nil {
-		return output, err
+		return jobOutput{}, err
 	}
-	defer release()
-	request := *job.Request
+	return s.runBounded(ctx, boundedTask{
+		job: job, queue: s.planners, timeLimit: planTimeLimit,
+		encode: func(ctx context.Context, tier encodingTier, _ func(int64) error) (jobOutput, error) {
+			// Without CodecContainer, planning inflates no archive.
+			searched := slices.DeleteFunc(reduceCodecs(codecs, tier), func(codec bundle.Codec) bool { return tier > tierFull && codec == bundle.CodecContainer })
+			return s.buildPlan(ctx, *job.Request, searched, maps.Clone(isLost))
+		},
+	})
+}
+
+// buildPlan searches for the bases that codecs can use.
+func (s *Service) buildPlan(ctx context.Context, request protocol.PlanRequest, codecs []bundle.Codec, isLost map[object.Digest]bool) (output jobOutput, err error) {
 	target, err := s.loadManifest(ctx, request.Manifest)
 	if err != nil {
 		return output, err
@@ -193,7 +210,7 @@ func (s *Service) encodePlan(ctx context.Context, job job, isLost map[object.Dig
 		request.Mode = protocol.PlanManifestOnly
 	}
 	built, err := encodeFromSource(ctx, s.config.Packs, func(ctx context.Context, source object.Source) (*recipe.Recipe, error) {
-		return buildRecipe(ctx, source, request, target, bases, roots, isLost)
+		return buildRecipe(ctx, source, request, target, bases, roots, isLost, codecs)
 	})
 	if err != nil {
 		return output, err
@@ -207,13 +224,13 @@ func (s *Service) encodePlan(ctx context.Context, job job, isLost map[object.Dig
 }
 
 func buildRecipe(ctx context.Context, source object.Source, request protocol.PlanRequest, target *manifest.Manifest, bases []*manifest.Manifest,
-	roots map[*manifest.Manifest]object.Digest, isLost map[object.Digest]bool,
+	roots map[*manifest.Manifest]object.Digest, isLost map[object.Digest]bool, codecs []bundle.Codec,
 ) (*recipe.Recipe, error) {
 	switch request.Mode {
 	case protocol.PlanManifestOnly:
 		return recipe.BuildManifestOnly(target, bases), nil
 	case protocol.PlanComplete:
-		return recipe.Build(ctx, source, target, bases, isLost, selectCodecs(request.Codecs))
+		return recipe.Build(ctx, source, target, bases, isLost, codecs)
 	}
 	isExcluded := map[object.Digest]bool{}
 	err := markObjects(isExcluded, target, request.Excluded)
@@ -225,7 +242,7 @@ func buildRecipe(ctx context.Context, source object.Source, request protocol.Pla
 	if err != nil {
 		return nil, err
 	}
-	return recipe.BuildContentOnly(ctx, source, target, bases, isExcluded, isLost, selectCodecs(request.Codecs))
+	return recipe.BuildContentOnly(ctx, source, target, bases, isExcluded, isLost, codecs)
 }
 
 // markObjects adds to set the objects of image that indexes selects.

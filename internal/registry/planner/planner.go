@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"runtime"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -53,6 +55,9 @@ type Service struct {
 	// planners is separate from workers, so that a plan does not queue behind bundles.
 	planners      *scheduler
 	artifactTable *metadata.Table[artifact]
+	attempts      *attemptLog
+	// repairSlot admits one search for the records of a lost object.
+	repairSlot *semaphore.Weighted
 
 	artifacts   *cache[artifact]
 	manifests   *cache[*manifest.Manifest]
@@ -64,7 +69,8 @@ type Service struct {
 // NewService returns a Service. The caller closes it before its dependencies.
 func NewService(config Config) *Service {
 	tasks := newTaskGroup()
-	return &Service{
+	s := &Service{
+		repairSlot:    semaphore.NewWeighted(1),
 		config:        config,
 		tasks:         tasks,
 		workers:       newScheduler(min(max(runtime.GOMAXPROCS(0)-1, 1), 8), encoderMemory),
@@ -76,6 +82,8 @@ func NewService(config Config) *Service {
 		plans:         newCache(tasks, planCacheSize, func(plan *storedPlan) int { return (1 + plan.countItems()) * entrySize }),
 		objects:       newCache(tasks, partCacheSize, func(content []byte) int { return entrySize + len(content) }),
 	}
+	s.attempts = newAttemptLog(config.Metadata, config.NodeName, s.getProcessID)
+	return s
 }
 
 // Close cancels running computations and waits for them.
@@ -83,11 +91,12 @@ func (s *Service) Close() { s.tasks.stopTasks() }
 
 // RegisterRoutes serves plans, descriptors and parts.
 func (s *Service) RegisterRoutes(router *access.Router) {
-	access.Register(router, protocol.CreatePlan, s.createPlan)
-	access.Register(router, protocol.GetDescriptor, s.getDescriptor)
+	access.Register(router, protocol.CreatePlan, addRepair(s, s.createPlan))
+	access.Register(router, protocol.GetDescriptor, addRepair(s, s.getDescriptor))
 	access.Register(router, protocol.ReadPage, s.readPage)
-	access.Register(router, protocol.DiffImages, s.diffImages)
+	access.Register(router, protocol.DiffImages, addRepair(s, s.diffImages))
 	access.Register(router, computeRoute, s.computeForPeer)
+	access.Register(router, processRoute, func(context.Context, protocol.Empty) (string, error) { return s.attempts.processID, nil })
 	router.Handle(protocol.ReadPart.Pattern(), protocol.ReadPart.Scope, protocol.ReadPart.NewStreamHandler(s.readPart))
 }
 
@@ -95,7 +104,7 @@ func (s *Service) readPart(ctx context.Context, request protocol.PartRequest, ou
 	if err := s.config.CheckEpoch(ctx, request.Epoch); err != nil {
 		return err
 	}
-	content, err := s.loadObject(ctx, request.Part)
+	content, err := addRepair(s, s.loadObject)(ctx, request.Part)
 	if err != nil {
 		return err
 	}
@@ -121,8 +130,8 @@ func (s *Service) readPage(ctx context.Context, request protocol.PageRequest) ([
 func (s *Service) loadObject(ctx context.Context, digest object.Digest) ([]byte, error) {
 	return s.objects.getValue(ctx, digest, func(ctx context.Context) ([]byte, error) {
 		content, err := object.ReadAll(ctx, s.config.Packs, digest, maxArtifactSize)
-		if errors.Is(err, object.ErrNotFound) {
-			return nil, protocol.Errorf(protocol.CodeNotFound, "plan has expired: %w", err)
+		if packstore.IsDataLoss(err) {
+			return nil, lostObjectError{digest, protocol.Errorf(protocol.CodeNotFound, "plan has expired: %w", err)}
 		}
 		return content, err
 	})

@@ -60,7 +60,7 @@ func (r ArtifactRoots) ListRoots(ctx context.Context) (roots gc.Roots, err error
 // ExpireRoots implements gc.RootProvider. A plan expires if no lease pins it and it is older than planLifetime
 // or its version was deleted. A bundle expires with the last plan that contains it.
 func (r ArtifactRoots) ExpireRoots(ctx context.Context) error {
-	for _, expire := range []func(context.Context) error{r.expireLostArtifacts, r.expirePlans} {
+	for _, expire := range []func(context.Context) error{r.expireLostArtifacts, r.expirePlans, r.Planner.attempts.expireAttempts} {
 		if err := expire(ctx); err != nil {
 			return err
 		}
@@ -173,9 +173,7 @@ func (s *Service) visitPlans(ctx context.Context, records []metadata.Record[arti
 	return nil
 }
 
-func isPlanLost(err error) bool {
-	return protocol.HasCode(err, protocol.CodeNotFound) || errors.Is(err, object.ErrCorrupt)
-}
+func isPlanLost(err error) bool { return protocol.HasCode(err, protocol.CodeNotFound) }
 
 func (r ArtifactRoots) listCommittedManifests(ctx context.Context) (map[object.Digest]bool, error) {
 	records, _, err := r.Planner.config.Metadata.Versions().List(ctx, "")

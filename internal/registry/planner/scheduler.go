@@ -66,7 +66,7 @@ func (s *scheduler) addDemand(key object.Digest) (removeDemand func()) {
 
 // acquireWorker waits until job may run, or fails with protocol.CodeOverloaded if the queue is full. A job
 // whose memory exceeds the budget runs alone.
-func (s *scheduler) acquireWorker(ctx context.Context, job job, memory int64) (release func(), err error) {
+func (s *scheduler) acquireWorker(ctx context.Context, job job, memory int64) (*worker, error) {
 	queued := &queuedJob{job.Key, min(memory, s.memoryBudget), time.Now().Add(partOrderStep * time.Duration(min(job.Index, encodeAheadCount)))}
 	if !s.enqueueJob(queued) {
 		return nil, &protocol.Error{Code: protocol.CodeOverloaded, Message: fmt.Sprintf("%d jobs are queued", maxQueueLength), RetryAfter: overloadRetryDelay}
@@ -79,9 +79,31 @@ func (s *scheduler) acquireWorker(ctx context.Context, job job, memory int64) (r
 	} else if err := s.changed.WaitUntil(ctx, func() bool { return s.tryStart(queued, math.MaxInt64) }); err != nil {
 		return nil, err
 	}
-	return func() {
-		s.updateState(func() { s.freeWorkers, s.freeMemory = s.freeWorkers+1, s.freeMemory+queued.memory })
-	}, nil
+	return &worker{s, queued.memory}, nil
+}
+
+// worker is the share of a scheduler that one running job holds.
+type worker struct {
+	scheduler *scheduler
+	memory    int64
+}
+
+// tryGrow raises the memory of w to size if that much is free. Waiting for it could deadlock two jobs.
+func (w *worker) tryGrow(size int64) (isReserved bool) {
+	s := w.scheduler
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	growth := max(size-w.memory, 0)
+	if growth > s.freeMemory {
+		return false
+	}
+	s.freeMemory, w.memory = s.freeMemory-growth, w.memory+growth
+	return true
+}
+
+func (w *worker) release() {
+	s := w.scheduler
+	s.updateState(func() { s.freeWorkers, s.freeMemory = s.freeWorkers+1, s.freeMemory+w.memory })
 }
 
 func (s *scheduler) enqueueJob(queued *queuedJob) bool {

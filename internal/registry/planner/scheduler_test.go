@@ -15,8 +15,8 @@ import (
 func queueJob(t *testing.T, s *scheduler, queued job, memory int64) <-chan func() {
 	started := make(chan func(), 1)
 	go func() {
-		if release, err := s.acquireWorker(t.Context(), queued, memory); err == nil {
-			started <- release
+		if worker, err := s.acquireWorker(t.Context(), queued, memory); err == nil {
+			started <- worker.release
 		}
 	}()
 	synctest.Wait()

@@ -1,0 +1,129 @@
+package planner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+)
+
+// encodingTier is how much of an encoder a job may use. Each attempt that exceeds its bounds, or is lost with its
+// node, lowers it by one. See journal/job-bounds.md.
+type encodingTier int
+
+const (
+	tierFull encodingTier = iota
+	// tierReduced runs alone on its node, without the slowest models. It keeps the deltas, because most nodes that
+	// die with a job do not die of it.
+	tierReduced
+	// tierPlain reads no base and uses only zstd. It has no time limit, because nothing is cheaper.
+	tierPlain
+)
+
+// minTimeLimit is the part of every time limit that does not depend on the input.
+const minTimeLimit = 2 * time.Minute
+
+// maxTimeLimit leaves time for all tiers within jobTimeout.
+const maxTimeLimit = jobTimeout * 2 / 5
+
+var (
+	errTimeLimit   = errors.New("the time limit is exceeded")
+	errMemoryLimit = errors.New("the memory limit is exceeded")
+	// errMemoryInUse returns a job to the queue, because it needs more memory than other jobs leave.
+	errMemoryInUse = errors.New("other jobs use the required memory")
+)
+
+// boundedTask is a job with the bounds that follow from its input.
+type boundedTask struct {
+	job   job
+	queue *scheduler
+	// memory is the estimate for the tiers with deltas, and plainMemory that for tierPlain.
+	memory, plainMemory int64
+	timeLimit           time.Duration
+	// encode calls reserveMemory with its total size before it exceeds the estimate.
+	encode func(ctx context.Context, tier encodingTier, reserveMemory func(size int64) error) (jobOutput, error)
+}
+
+// computeTimeLimit returns the time limit for size bytes of input.
+func computeTimeLimit(size int64, timePerMiB time.Duration) time.Duration {
+	return min(minTimeLimit+timePerMiB*time.Duration(size>>20), maxTimeLimit)
+}
+
+// runBounded returns the output of the highest tier that stays within the bounds of task.
+func (s *Service) runBounded(ctx context.Context, task boundedTask) (jobOutput, error) {
+	lostCount, err := s.attempts.countLost(ctx, task.job.Key)
+	if err != nil {
+		return jobOutput{}, err
+	}
+	tier := min(encodingTier(lostCount), tierPlain)
+	if tier > tierFull {
+		s.config.Logger.Warn("job uses a cheaper encoding, because nodes stopped while they ran it", "job", task.job.Key, "count", lostCount)
+	}
+
+	for {
+		output, err := s.runTier(ctx, &task, tier)
+		switch {
+		case errors.Is(err, errMemoryInUse):
+			continue
+		case errors.Is(err, errMemoryLimit) && tier < tierPlain:
+			tier = tierPlain
+		case errors.Is(err, errTimeLimit):
+			tier++
+		default:
+			return output, err
+		}
+		s.config.Logger.Warn("job uses a cheaper encoding", "job", task.job.Key, "cause", err)
+	}
+}
+
+// runTier makes one attempt. It raises task.memory if the encoder needs more.
+func (s *Service) runTier(ctx context.Context, task *boundedTask, tier encodingTier) (jobOutput, error) {
+	budget := task.queue.memoryBudget
+	checkMemory := func() error {
+		if tier < tierPlain && task.memory > budget {
+			return fmt.Errorf("%w: required %d bytes, limit %d bytes", errMemoryLimit, task.memory, budget)
+		}
+		return nil
+	}
+	if err := checkMemory(); err != nil {
+		return jobOutput{}, err
+	}
+
+	memory := [...]int64{tierFull: task.memory, tierReduced: budget, tierPlain: task.plainMemory}[tier]
+	worker, err := task.queue.acquireWorker(ctx, task.job, memory)
+	if err != nil {
+		return jobOutput{}, err
+	}
+	defer worker.release()
+	defer s.attempts.startAttempt(ctx, task.job.Key)()
+
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if tier < tierPlain {
+		go cancelAfterRunning(ctx, task.timeLimit, cancel)
+	}
+	output, err := task.encode(ctx, tier, func(size int64) error {
+		task.memory = max(task.memory, size)
+		if err := checkMemory(); err != nil || worker.tryGrow(size) {
+			return err
+		}
+		return errMemoryInUse
+	})
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return output, err
+}
+
+// cancelAfterRunning counts in steps, so that a pause of the process does not make a job cache a cheaper encoding.
+func cancelAfterRunning(ctx context.Context, limit time.Duration, cancel context.CancelCauseFunc) {
+	const stepCount = 100
+	for range stepCount {
+		if notify.Sleep(ctx, limit/stepCount) != nil {
+			return
+		}
+	}
+	cancel(fmt.Errorf("%w: %s", errTimeLimit, limit))
+}

@@ -1,0 +1,104 @@
+package planner
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
+	"github.com/wisp-registry/wisp/internal/testenv"
+)
+
+const testMemoryBudget = 100
+
+// newBoundedService returns a node that reaches the nodes in processIDs.
+func newBoundedService(store *metadata.Store, name string, processIDs map[string]string) *Service {
+	attempts := newAttemptLog(store, name, func(_ context.Context, other string) (string, error) { return processIDs[other], nil })
+	processIDs[name] = attempts.processID
+	return &Service{config: Config{Logger: slog.New(slog.DiscardHandler)}, workers: newScheduler(4, testMemoryBudget), attempts: attempts}
+}
+
+// listTiers runs encode as a task and returns the tier of each attempt.
+func listTiers(t *testing.T, s *Service, task boundedTask, encode func(context.Context, encodingTier, func(int64) error) error) (tiers []encodingTier) {
+	task.queue = s.workers
+	task.encode = func(ctx context.Context, tier encodingTier, reserveMemory func(int64) error) (jobOutput, error) {
+		tiers = append(tiers, tier)
+		return jobOutput{}, encode(ctx, tier, reserveMemory)
+	}
+	_, err := s.runBounded(t.Context(), task)
+	require.NoError(t, err)
+	return tiers
+}
+
+func succeed(context.Context, encodingTier, func(int64) error) error { return nil }
+
+func TestJobBeyondItsBoundsFallsBack(t *testing.T) {
+	t.Parallel()
+	s := newBoundedService(metadatatest.NewStore(t), "node1", map[string]string{})
+	require.Equal(t, []encodingTier{tierPlain}, listTiers(t, s, boundedTask{memory: testMemoryBudget + 1, timeLimit: time.Hour}, succeed))
+
+	require.Equal(t, []encodingTier{tierFull, tierPlain}, listTiers(t, s, boundedTask{timeLimit: time.Hour},
+		func(_ context.Context, tier encodingTier, reserveMemory func(int64) error) error {
+			if tier == tierPlain {
+				return nil
+			}
+			return reserveMemory(testMemoryBudget + 1)
+		}))
+
+	require.Equal(t, []encodingTier{tierFull, tierReduced, tierPlain}, listTiers(t, s, boundedTask{timeLimit: time.Millisecond},
+		func(ctx context.Context, tier encodingTier, _ func(int64) error) error {
+			if tier < tierPlain {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		}))
+	require.Zero(t, s.workers.measureLoad())
+}
+
+func TestJobWaitsForMemoryThatOthersUse(t *testing.T) {
+	t.Parallel()
+	s := newBoundedService(metadatatest.NewStore(t), "node1", map[string]string{})
+	other, err := s.workers.acquireWorker(t.Context(), job{}, 50)
+	require.NoError(t, err)
+
+	require.Equal(t, []encodingTier{tierFull, tierFull}, listTiers(t, s, boundedTask{memory: 10, timeLimit: time.Hour},
+		func(_ context.Context, _ encodingTier, reserveMemory func(int64) error) error {
+			err := reserveMemory(80)
+			if errors.Is(err, errMemoryInUse) {
+				other.release()
+			}
+			return err
+		}))
+	require.Zero(t, s.workers.measureLoad())
+}
+
+func TestEachNodeThatDiesWithAJobLowersItsTier(t *testing.T) {
+	t.Parallel()
+	store, processIDs, task := metadatatest.NewStore(t), map[string]string{}, boundedTask{timeLimit: time.Hour}
+	survivor := newBoundedService(store, "node1", processIDs)
+	for _, name := range []string{"node2", "node3"} {
+		defer newBoundedService(store, name, processIDs).attempts.startAttempt(t.Context(), task.job.Key)()
+	}
+	testenv.WaitUntil(t, func() bool {
+		records, _, err := survivor.attempts.table.List(t.Context(), "")
+		return err == nil && len(records) == 2
+	})
+	require.Equal(t, []encodingTier{tierFull}, listTiers(t, survivor, task, succeed), "the other attempts still run")
+
+	delete(processIDs, "node2")
+	require.Equal(t, []encodingTier{tierReduced}, listTiers(t, survivor, task, succeed))
+	restarted := newBoundedService(store, "node3", processIDs)
+	require.Equal(t, []encodingTier{tierPlain}, listTiers(t, restarted, task, succeed))
+}
+
+func TestNodeRefusesAPlanWithACodecThatItLacks(t *testing.T) {
+	t.Parallel()
+	_, err := requireCodecs([]uint8{1, 200})
+	require.ErrorIs(t, err, errUnsupportedCodec)
+	require.False(t, isRefusal(err), "another node must compute the job")
+}
