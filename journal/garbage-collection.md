@@ -113,3 +113,29 @@ The same stress of the other packages found these:
 
 Tests still fail if the disk stalls for longer than a client's 20 s. On a frozen filesystem with a small fraction of a core, one cluster
 start timed out, and the OCI conformance suite, which does not retry, failed on a 503.
+
+## Time without wall clocks
+
+**Problem.** One node that restarted with its clock a year ahead deleted 9 of 10 fresh versions under `--keep-days 90`. Skewed
+clocks also expired the pins of running OCI pushes, and reordered versions under `--keep-last`.
+
+| Option | Result, by reasoning |
+|---|---|
+| Median of the nodes' clocks | Survives one wrong clock of three. Fails on one node, and when all nodes share a wrong time server |
+| Monotonic time that catches up when all clocks agree | After an outage, a pin written before the catch-up ages by the whole outage at once, just as the overdue collection starts |
+| **Monotonic time only** | Never faster than real time. Outages do not count, which only keeps data longer |
+
+Each node reads the counter, sleeps 10 s, and adds the elapsed time if the record is unchanged, so no interval counts twice. That costs one
+metadata write in 10 s. Records of release 1 have uptime zero: trusting their wall-clock stamps would have needed one clock to set the origin.
+
+## Roots of sites, and the base race
+
+Retention deleted a version in mid-download, because only robots' reports protected versions. Leases already name each running and
+finished download and never expire, so they became roots, in the same table as all others.
+
+A plan's bases were roots only from the moment that a lease recorded the plan. Three ways to close that gap:
+
+- A time-limited pin on every plan that is handed out. It would keep deleted and expired images for that time, after every pull.
+- A record for each site at each plan request. It is exact, but adds a metadata write for each site and release.
+- **The plan's own record is the root, for the bases of bundles that are not recorded yet.** It needs no time and no further write,
+  and keeps nothing once the bundles exist. The commit confirms the bases at its generation, as a push does.

@@ -21,6 +21,8 @@ type file struct {
 	base object.Info
 	// isBaseUnique means that the path of the file identifies base and no other content.
 	isBaseUnique bool
+	// isBaseStale means that only a less similar image has the path, so a file of the most similar one may be newer.
+	isBaseStale bool
 	// isBaseWeak means that neither path nor samples suggest that base predicts most of the file.
 	isBaseWeak bool
 	// isPredicted means that size and samples suggest that base has nearly all content of the file, and no other.
@@ -82,9 +84,9 @@ func indexByKey(files []*file, entries []*manifest.Entry, computeKey func(path s
 // matchPaths gives each file the content at its path in the first base that has one, and returns the others.
 func matchPaths(files []*file, bases []*manifest.Manifest) []*file {
 	return slices.DeleteFunc(slices.Clone(files), func(current *file) bool {
-		for _, base := range bases {
+		for index, base := range bases {
 			if entry := base.FindEntry(current.Path); entry != nil && entry.HasObject() {
-				current.base, current.isBaseUnique = entry.Object(), true
+				current.base, current.isBaseUnique, current.isBaseStale = entry.Object(), true, index > 0
 				return true
 			}
 		}

@@ -1,7 +1,9 @@
 package recipe
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -142,6 +144,9 @@ func (s *movedContentSearch) assignRegions(current *file) {
 	if target == nil {
 		return
 	}
+	if current.isBaseStale {
+		current.base = s.findBestBase(current.base, target.chunks)
+	}
 	regions := s.listRegions(target.chunks, current.base)
 	ownCount, totalCount := s.countAnchors(current.base, target.chunks), 0
 	counts := map[object.Info]int{}
@@ -158,6 +163,28 @@ func (s *movedContentSearch) assignRegions(current *file) {
 			current.base, current.isBaseWeak = best, 2*bestCount < len(target.chunks)
 		}
 	}
+}
+
+// findBestBase returns the base with the most anchors of chunks, among own and the first owners of those that own lacks.
+func (s *movedContentSearch) findBestBase(own object.Info, chunks []chunk) object.Info {
+	const maxRivalCount = 4
+	counts := map[object.Info]int{}
+	for _, current := range chunks {
+		if owner := s.findBase(current.anchor, own); owner != own && owner.Size > 0 {
+			counts[owner]++
+		}
+	}
+	rivals := slices.SortedFunc(maps.Keys(counts), func(left, right object.Info) int {
+		return cmp.Or(cmp.Compare(counts[right], counts[left]), compareBySize(left, right))
+	})
+
+	best, bestCount := own, s.countAnchors(own, chunks)
+	for _, rival := range rivals[:min(len(rivals), maxRivalCount)] {
+		if count := s.countAnchors(rival, chunks); count > bestCount && !s.isSibling[rival] {
+			best, bestCount = rival, count
+		}
+	}
+	return best
 }
 
 // listRegions divides chunks into regions. Chunks that match nothing belong to the region before them.

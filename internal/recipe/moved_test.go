@@ -113,3 +113,16 @@ func TestSiblingMustPrecedeItsDependent(t *testing.T) {
 		require.ErrorContains(t, err, "in no earlier bundle group")
 	}
 }
+
+func TestRenamedFileIsABetterBaseThanAnOlderFileAtItsPath(t *testing.T) {
+	t.Parallel()
+	const extentSize = 64 << 10
+	registry, kept := &object.MemoryStore{}, archivetest.GenerateNoise(9, 100)
+	oldest := archivetest.GenerateNoise(1, 24*extentSize)
+	previous := slices.Concat(oldest[:5*extentSize], archivetest.GenerateNoise(2, 3*extentSize), oldest[8*extentSize:])
+	target := fileContents{"kept": kept, "also": kept, "planner": editContent(previous)}.storeImage(t, registry)
+
+	built := buildRecipe(t, registry, target,
+		fileContents{"kept": kept, "also": kept, "localizer": previous}.storeImage(t, registry), fileContents{"planner": oldest}.storeImage(t, registry))
+	require.Less(t, measureDownload(t, built, registry), 300)
+}

@@ -64,7 +64,7 @@ func selectFileBases(ctx context.Context, source object.Source, files []*file, t
 	}
 	for _, current := range files {
 		sizeChange := max(current.Size-current.base.Size, current.base.Size-current.Size)
-		current.isPredicted = sizeChange <= min(current.base.Size/8, maxPredictedSizeChange) &&
+		current.isPredicted = !current.isBaseStale && sizeChange <= min(current.base.Size/8, maxPredictedSizeChange) &&
 			(set.sketches[current.Digest] == nil && current.isBaseUnique || set.measureSimilarity(current.Object(), current.base) >= minPredictedSimilarity)
 	}
 	return findMovedContent(ctx, source, files, listRemoved)

@@ -12,7 +12,7 @@ import (
 )
 
 // clusterLocalTables describe one set of nodes, their disks or their caches. A backup has every other table.
-var clusterLocalTables = []string{"nodes", "trust", "restore", "packs", "pack-history", "retired-replicas", "collection", "artifacts", "latest-plan", "leases"}
+var clusterLocalTables = []string{"nodes", "trust", "restore", "packs", "pack-history", "retired-replicas", "collection", "artifacts", "latest-plan", "job-attempts", "leases"}
 
 type revisionKey struct{}
 
