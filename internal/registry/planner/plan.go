@@ -3,7 +3,6 @@ package planner
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -49,7 +48,7 @@ func (s *Service) createPlan(ctx context.Context, request protocol.PlanRequest) 
 	}
 	if len(selectCodecs(request.Codecs)) < len(bundle.SupportedCodecs()) {
 		s.config.Logger.Warn("site downloads changed files whole, because it requests fewer codecs: compare the releases in wisp fleet status",
-			"site", access.GetPrincipal(ctx).Site, "codecs", fmt.Sprint(request.Codecs))
+			"site", access.GetPrincipal(ctx).Site, "codecs", convertCodecs(request.Codecs))
 	}
 	planJob, err := s.newPlanJob(ctx, request)
 	if err != nil {
