@@ -126,7 +126,7 @@ func (r *robot) joinSite(config Config, enrolled *identity, objects *updater.Obj
 		return err
 	}
 	r.trustStore = newTrustStore(config, enrolled)
-	config.Registry.Token, config.Registry.GetRoots = r.enrollment.Token, r.trustStore.config.Registry.GetRoots
+	config.Registry.Token, config.Registry.GetClusterRoots = r.enrollment.Token, r.trustStore.config.Registry.GetClusterRoots
 	if r.registry, err = client.New(config.Registry); err != nil {
 		return err
 	}

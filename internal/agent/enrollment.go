@@ -77,7 +77,7 @@ func (i *identity) enrollRobot(ctx context.Context, config Config) (*identity, e
 		next.KeySeed, next.NextKeySeed, name = i.NextKeySeed, nil, cmp.Or(config.Name, getDefaultName())
 	}
 
-	config.Registry.Roots = i.selectRegistryRoots(config.Registry.Roots)
+	config.Registry.GetClusterRoots = i.getClusterRoots
 	enrollment, err := callRegistry(ctx, config, protocol.Enroll, next.buildEnrollRequest(config, name))
 	if err != nil {
 		return nil, err

@@ -42,16 +42,22 @@ type trustStore struct {
 func newTrustStore(config Config, enrolled *identity) *trustStore {
 	k := &trustStore{config: config}
 	k.current.Store(enrolled)
-	k.config.Registry.GetRoots = func() *x509.CertPool { return k.current.Load().selectRegistryRoots(config.Registry.Roots) }
+	k.config.Registry.GetClusterRoots = func() (current, all *x509.CertPool) { return k.current.Load().getClusterRoots() }
 	return k
 }
 
-// selectRegistryRoots prefers rotated authorities to the CA file. System roots, given as nil, are not replaced.
-func (i *identity) selectRegistryRoots(configured *x509.CertPool) *x509.CertPool {
-	if trust := i.Enrollment.Trust; configured != nil && trust.Number > 0 {
-		return newCertificatePool(trust.RegistryAuthorities)
+// getClusterRoots implements client.Config.GetClusterRoots. The first rotation lists the original authority too.
+func (i *identity) getClusterRoots() (current, all *x509.CertPool) {
+	if i.Enrollment.Trust.Number == 0 {
+		return nil, nil
 	}
-	return configured
+	current = newCertificatePool(i.Enrollment.Trust.RegistryAuthorities)
+	all = current.Clone()
+	for _, signed := range i.Enrollment.Update.Chain {
+		trust, _ := signed.DecodeUnverified() // It was verified before it was stored.
+		all.AppendCertsFromPEM(trust.RegistryAuthorities)
+	}
+	return current, all
 }
 
 // newCertificatePool returns a pool that accepts nothing if authorities has no PEM certificate.

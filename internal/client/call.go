@@ -15,7 +15,6 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 // followUpPingDelay is when a ping follows the only request on an uplink, for the same reason as sendStartupPings.
@@ -35,7 +34,7 @@ func Call[Request, Response any](ctx context.Context, client *Client, route prot
 // An error of either is retried like a network failure unless it is marked with Permanent.
 func (c *Client) Do(ctx context.Context, path string, openBody func() io.Reader, consume func(io.Reader) error) error {
 	return c.retryCall(ctx, func(current *connection) error {
-		if current.callCount.Load() == 1 && transport.IsUplink(current.socket) {
+		if current.callCount.Load() == 1 && current.isUplink() {
 			defer time.AfterFunc(followUpPingDelay, current.sendPing).Stop()
 		}
 		return current.postRequest(ctx, path, openBody(), consume)
@@ -61,6 +60,7 @@ func (c *Client) retryCall(ctx context.Context, attempt func(*connection) error)
 	var deadline time.Time
 	var lastRefusal error
 	for {
+		attemptTime := time.Now()
 		err := c.runAttempt(ctx, attempt)
 		if err == nil || isPermanent(err) {
 			return err
@@ -71,6 +71,9 @@ func (c *Client) retryCall(ctx context.Context, attempt func(*connection) error)
 		isOverloaded := protocol.HasCode(err, protocol.CodeOverloaded)
 		if deadline.IsZero() || isOverloaded {
 			deadline = time.Now().Add(c.config.RetryTimeout)
+		}
+		if closed, found := errors.AsType[*closedError](err); found && errors.Is(closed.cause, errPathSilent) {
+			deadline = attemptTime.Add(c.config.RetryTimeout) // The watchdog has been dialing meanwhile.
 		}
 		if time.Now().After(deadline) || c.isUnreachable() {
 			return c.describeFailure(err, lastRefusal)
@@ -97,9 +100,6 @@ func (c *Client) runAttempt(ctx context.Context, attempt func(*connection) error
 	}
 	defer current.beginCall()()
 	err = attempt(current)
-	if _, isRefusal := findRefusal(err); err == nil || isRefusal {
-		c.recordResponse()
-	}
 	if err == nil || ctx.Err() != nil || isPermanent(err) {
 		return err
 	}

@@ -3,7 +3,11 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -15,24 +19,60 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 var echoRoute = protocol.NewRoute[string, string]("echo", protocol.ScopePull)
 
 var echoHandler = echoRoute.NewHandler(func(_ context.Context, text string) (string, error) { return text, nil })
 
-// startClient returns a client that tries otherEndpoints first, and then a server with handler.
-func startClient(t *testing.T, handler http.Handler, otherEndpoints ...string) *Client {
-	server := httptest.NewUnstartedServer(handler)
-	server.EnableHTTP2 = true
+// createCertificate returns a self-signed certificate for example.com and ips.
+func createCertificate(t *testing.T, ips ...net.IP) tls.Certificate {
+	publicKey, key, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	template := &x509.Certificate{
+		Subject: pkix.Name{CommonName: rand.Text()}, DNSNames: []string{"example.com"}, IPAddresses: ips,
+		IsCA: true, BasicConstraintsValid: true, NotBefore: time.Now(), NotAfter: time.Now().Add(time.Hour),
+	}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, key)
+	require.NoError(t, err)
+	leaf, err := x509.ParseCertificate(encoded)
+	require.NoError(t, err)
+	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key, Leaf: leaf}
+}
+
+func createAuthority(t *testing.T) *x509.Certificate { return createCertificate(t).Leaf }
+
+func newPool(certificates ...*x509.Certificate) *x509.CertPool {
+	pool := x509.NewCertPool()
+	for _, certificate := range certificates {
+		pool.AddCert(certificate)
+	}
+	return pool
+}
+
+// startServer serves handler with the settings of a registry node.
+func startServer(t *testing.T, handler http.Handler, address string) *httptest.Server {
+	listener, err := transport.Listen(t.Context(), address)
+	require.NoError(t, err)
+	tlsConfig := transport.NewTLSConfig(createCertificate(t, listener.Addr().(*net.TCPAddr).IP))
+	server := &httptest.Server{Listener: listener, Config: transport.NewServer(handler, nil), TLS: tlsConfig, EnableHTTP2: true}
 	server.StartTLS()
-	t.Cleanup(server.Close)
-	roots := x509.NewCertPool()
-	roots.AddCert(server.Certificate())
-	client, err := newOrderedClient(Config{Endpoints: append(otherEndpoints, server.URL), Roots: roots})
+	t.Cleanup(func() { _ = server.Config.Close() })
+	return server
+}
+
+func newTestClient(t *testing.T, server *httptest.Server, endpoints ...string) *Client {
+	client, err := newOrderedClient(Config{Endpoints: endpoints, Roots: newPool(server.Certificate())})
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
 	return client
+}
+
+// startClient returns a client that tries otherEndpoints first, and then a server with handler.
+func startClient(t *testing.T, handler http.Handler, otherEndpoints ...string) *Client {
+	server := startServer(t, handler, "127.0.0.1:0")
+	return newTestClient(t, server, append(otherEndpoints, server.URL)...)
 }
 
 func TestClientsOfOneNodeFailOverToDifferentNodes(t *testing.T) {
@@ -41,7 +81,7 @@ func TestClientsOfOneNodeFailOverToDifferentNodes(t *testing.T) {
 	for range 1000 {
 		client, err := New(Config{Endpoints: []string{"https://127.0.0.1:1", "https://127.0.0.1:2", "https://127.0.0.1:3"}})
 		require.NoError(t, err)
-		actual[[2]string(client.addresses)] = true
+		actual[[2]string{client.endpoints.endpoints[0].address, client.endpoints.endpoints[1].address}] = true
 	}
 	require.Len(t, actual, 6)
 }
@@ -81,7 +121,7 @@ func TestCallReportsRefusalIfLastAttemptGetsNoAnswer(t *testing.T) {
 func TestCallRefusesUntrustedCertificate(t *testing.T) {
 	t.Parallel()
 	client := startClient(t, echoHandler)
-	client.config.Roots = x509.NewCertPool()
+	client.path.config.Roots = x509.NewCertPool()
 	_, err := Call(t.Context(), client, echoRoute, "text")
 	require.ErrorContains(t, err, "unknown authority")
 }
@@ -146,13 +186,4 @@ func TestReadSegmentsResumesInsideSegment(t *testing.T) {
 	}))
 	require.Equal(t, expected, actual)
 	require.EqualValues(t, len(expected), sentSize.Load())
-}
-
-func TestFirstDialSkipsEndpointThatFailedForAnotherClient(t *testing.T) {
-	t.Parallel()
-	addresses := []string{"failed", "healthy"}
-	recordEndpointFailure("failed")
-	require.Equal(t, 1, selectEndpoint(addresses, 1, true))
-	require.Equal(t, 0, selectEndpoint(addresses, 1, false))
-	require.Equal(t, 0, selectEndpoint(addresses[:1], 0, true))
 }

@@ -1,26 +1,167 @@
 package client
 
 import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
 	"sync"
 	"time"
+
+	"github.com/wisp-registry/wisp/internal/notify"
 )
 
-// endpointFailurePeriod is how long a new Client avoids an endpoint that did not respond.
-const endpointFailurePeriod = 30 * time.Second
+const (
+	// targetFailurePeriod is how long a target that failed is dialed after the others.
+	targetFailurePeriod = 30 * time.Second
+	// lookupInterval is the age at which the addresses of a host name are refreshed. They stay in use meanwhile.
+	lookupInterval = time.Minute
+	// firstLookupDelay is how long the first dial waits for other names once one has addresses.
+	firstLookupDelay = time.Second
+)
 
-// endpointFailureTimes maps an address to the time.Time at which it last did not respond. All clients of a process
+// target is one way to reach a configured endpoint.
+type target struct {
+	// address is the endpoint's host:port, which the certificate must cover.
+	address string
+	// socketAddress is one of its IP addresses with the port, or the host:port of proxy.
+	socketAddress string
+	proxy         *url.URL
+}
+
+func (t target) String() string {
+	switch {
+	case t.proxy != nil:
+		return t.address + " through proxy " + t.socketAddress
+	case t.address != t.socketAddress:
+		return t.address + " at " + t.socketAddress
+	default:
+		return t.address
+	}
+}
+
+// targetFailureTimes maps the String of a target to the time.Time of its last failure. All clients of a process
 // share it, so a command that changes its token waits for a failed node only once.
-var endpointFailureTimes sync.Map
+var targetFailureTimes sync.Map
 
-func recordEndpointFailure(address string) { endpointFailureTimes.Store(address, time.Now()) }
+func (t target) recordFailure() { targetFailureTimes.Store(t.String(), time.Now()) }
 
-// selectEndpoint returns the index after previousIndex. The first dial of a Client skips recent failures.
-func selectEndpoint(addresses []string, previousIndex int, isFirstDial bool) int {
-	for offset := 1; isFirstDial && offset <= len(addresses); offset++ {
-		index := (previousIndex + offset) % len(addresses)
-		if failureTime, found := endpointFailureTimes.Load(addresses[index]); !found || time.Since(failureTime.(time.Time)) > endpointFailurePeriod {
-			return index
+// getFailureTime returns the zero time unless t has failed within targetFailurePeriod.
+func (t target) getFailureTime() time.Time {
+	if stored, found := targetFailureTimes.Load(t.String()); found && time.Since(stored.(time.Time)) < targetFailurePeriod {
+		return stored.(time.Time)
+	}
+	return time.Time{}
+}
+
+// endpoint is one configured address. endpointList.mutex guards the fields after needsLookup.
+type endpoint struct {
+	address     string
+	needsLookup bool
+
+	targets     []target
+	lookupTime  time.Time
+	isLookingUp bool
+	lookupError error
+}
+
+var defaultProxyPorts = map[string]string{"http": "80", "https": "443", "socks5": "1080", "socks5h": "1080"}
+
+func parseEndpoint(text string, selectProxy func(*http.Request) (*url.URL, error)) (*endpoint, error) {
+	parsed, err := url.Parse(strings.TrimSpace(text))
+	if err != nil || parsed.Scheme != "https" || parsed.Hostname() == "" || strings.Trim(parsed.Path, "/") != "" {
+		return nil, fmt.Errorf("invalid registry endpoint %q: expected https://host:port", text)
+	}
+	address := net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), "443"))
+
+	proxy, err := selectProxy(&http.Request{URL: parsed})
+	switch _, addressErr := netip.ParseAddrPort(address); {
+	case err != nil:
+		return nil, fmt.Errorf("select the proxy for %s: %w", address, err)
+	case proxy == nil && addressErr != nil:
+		return &endpoint{address: address, needsLookup: true}, nil
+	case proxy == nil:
+		return &endpoint{address: address, targets: []target{{address: address, socketAddress: address}}}, nil
+	case defaultProxyPorts[proxy.Scheme] == "":
+		return nil, fmt.Errorf("invalid proxy %s: expected the scheme http, https or socks5", proxy.Redacted())
+	}
+	proxyAddress := net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), defaultProxyPorts[proxy.Scheme]))
+	return &endpoint{address: address, targets: []target{{address, proxyAddress, proxy}}}, nil
+}
+
+// endpointList expands the configured endpoints to targets. It is safe for concurrent use.
+type endpointList struct {
+	endpoints  []*endpoint
+	lookupHost func(ctx context.Context, host string) ([]string, error)
+	mutex      sync.Mutex
+	changed    notify.Signal
+}
+
+// listTargets returns at least one target. Those that have failed recently come last, in the order of their failures.
+func (l *endpointList) listTargets(ctx context.Context) ([]target, error) {
+	if isFirstLookup := l.startLookups(); isFirstLookup {
+		waitContext, cancel := context.WithTimeout(ctx, firstLookupDelay)
+		defer cancel()
+		_ = l.changed.WaitUntil(waitContext, func() bool { _, isPending, _ := l.readTargets(); return !isPending }) // A timeout is normal.
+	}
+
+	var targets []target
+	var lookupErr error
+	err := l.changed.WaitUntil(ctx, func() bool {
+		var isPending bool
+		targets, isPending, lookupErr = l.readTargets()
+		return len(targets) > 0 || !isPending
+	})
+	if len(targets) == 0 {
+		return nil, cmp.Or(err, lookupErr)
+	}
+
+	slices.SortStableFunc(targets, func(a, b target) int { return a.getFailureTime().Compare(b.getFailureTime()) })
+	return targets, nil
+}
+
+func (l *endpointList) readTargets() (targets []target, isPending bool, lookupErr error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, e := range l.endpoints {
+		targets, isPending, lookupErr = append(targets, e.targets...), isPending || e.isLookingUp, errors.Join(lookupErr, e.lookupError)
+	}
+	return targets, isPending, lookupErr
+}
+
+func (l *endpointList) startLookups() (isFirstLookup bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, e := range l.endpoints {
+		if e.needsLookup && !e.isLookingUp && (e.lookupError != nil || time.Since(e.lookupTime) > lookupInterval) {
+			isFirstLookup = isFirstLookup || e.lookupTime.IsZero()
+			e.isLookingUp, e.lookupTime = true, time.Now()
+			go l.lookUpEndpoint(e)
 		}
 	}
-	return (previousIndex + 1) % len(addresses)
+	return isFirstLookup
+}
+
+// lookUpEndpoint keeps the previous addresses if the lookup fails. The resolver has its own timeout.
+func (l *endpointList) lookUpEndpoint(e *endpoint) {
+	host, port, _ := net.SplitHostPort(e.address) // parseEndpoint joined the address.
+	addresses, err := l.lookupHost(context.Background(), host)
+
+	defer l.changed.Broadcast()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if e.isLookingUp, e.lookupError = false, err; err != nil {
+		return
+	}
+	e.targets = nil
+	for _, index := range rand.Perm(len(addresses)) {
+		e.targets = append(e.targets, target{address: e.address, socketAddress: net.JoinHostPort(addresses[index], port)})
+	}
 }

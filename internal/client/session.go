@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -18,7 +19,12 @@ type Session struct {
 	Uplink protocol.UplinkPolicy
 	output *io.PipeWriter
 	input  *bufio.Reader
-	cancel context.CancelFunc
+	// lifetime ends when the caller closes the session.
+	lifetime   context.Context
+	cancel     context.CancelFunc
+	connection *connection
+	// maxIdleTime is the longest period without traffic that the session has survived.
+	maxIdleTime time.Duration
 }
 
 // OpenSession requests the site lease. The session lasts until ctx ends or Close is called.
@@ -35,7 +41,7 @@ func openSession(ctx context.Context, current *connection, request protocol.Leas
 	ctx, cancel := context.WithCancel(ctx)
 	requestBody, output := io.Pipe()
 	context.AfterFunc(ctx, func() { output.CloseWithError(context.Cause(ctx)) })
-	session := &Session{output: output, cancel: cancel}
+	session := &Session{output: output, lifetime: ctx, cancel: cancel, connection: current}
 	go func() { _ = session.Send(protocol.LeaderMessage{Lease: &request}) }() // Post reports the failure.
 	if err := session.readDecision(ctx, current, requestBody); err != nil {
 		session.Close()
@@ -74,6 +80,16 @@ func (s *Session) Send(message protocol.LeaderMessage) error {
 func (s *Session) Receive() (protocol.RegistryMessage, error) {
 	var message protocol.RegistryMessage
 	err := protocol.ReadFrame(s.input, &message)
+
+	idleTime := time.Since(*s.connection.activeTime.Swap(new(time.Now())))
+	if s.connection.callCount.Load() > 0 {
+		idleTime = 0
+	}
+	if err == nil {
+		s.maxIdleTime = max(s.maxIdleTime, idleTime)
+	} else if owner := s.connection.owner.Load(); owner != nil && s.lifetime.Err() == nil {
+		owner.recordSessionFailure(s.connection, idleTime, s.maxIdleTime, err)
+	}
 	return message, err
 }
 

@@ -35,7 +35,6 @@ const (
 // A lost packet then delays one or two segments, instead of the whole download window. It is safe for concurrent use.
 type stripeSet struct {
 	primary *connection
-	config  Config
 	// capacity grows by stripeSize with each finished dial, so the first requests do not all queue on primary.
 	capacity *semaphore.Weighted
 	// lifetime ends when the set is idle or primary closes.
@@ -91,8 +90,8 @@ func (c *Client) openStripes(primary *connection) *stripeSet {
 // It does not wait for a dial.
 func (c *Client) openStripesLocked(primary *connection, remainingBytes int64) *stripeSet {
 	if primary.getStripes() == nil &&
-		shouldStripe(remainingBytes, transport.ReadMinRoundTrip(primary.socket), c.expectedRate.Load(), primary.needsParallelism.Load()) {
-		primary.stripes.Store(newStripeSet(primary, c.config))
+		shouldStripe(remainingBytes, primary.getMinRoundTrip(), c.expectedRate.Load(), primary.needsParallelism.Load()) {
+		primary.stripes.Store(newStripeSet(primary))
 	}
 	return primary.getStripes()
 }
@@ -116,10 +115,10 @@ func (c *connection) getStripes() *stripeSet {
 	return nil
 }
 
-func newStripeSet(primary *connection, config Config) *stripeSet {
+func newStripeSet(primary *connection) *stripeSet {
 	lifetime, cancel := context.WithCancel(primary.lifetime)
 	s := &stripeSet{
-		primary: primary, config: config, capacity: semaphore.NewWeighted(stripeCount * stripeSize),
+		primary: primary, capacity: semaphore.NewWeighted(stripeCount * stripeSize),
 		lifetime: lifetime, idleTimer: time.AfterFunc(stripeIdleTimeout, cancel),
 	}
 	s.stripes[0].connection = primary
@@ -135,7 +134,7 @@ func newStripeSet(primary *connection, config Config) *stripeSet {
 }
 
 func (s *stripeSet) dialStripe(target *stripe) {
-	dialed, err := dialConnection(s.lifetime, s.primary.address, s.config, int(s.primary.timeoutScale))
+	dialed, err := s.primary.options.dialConnection(s.lifetime, s.primary.target)
 	if err != nil {
 		return // The other connections carry its share.
 	}
@@ -199,7 +198,7 @@ func (s *stripeSet) acquireConnection(byteCount int64) (selected *connection, re
 func (s *stripeSet) recordLatency(latency time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if latency < transport.ReadMinRoundTrip(s.primary.socket)+maxPromptDelay {
+	if latency < s.primary.getMinRoundTrip()+maxPromptDelay {
 		s.promptTime = time.Now()
 	}
 }

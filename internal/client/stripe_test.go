@@ -22,7 +22,7 @@ var stripeContent = bytes.Repeat([]byte("abcdefg"), stripeSize/7)
 func startStripes(t *testing.T, client *Client) *stripeSet {
 	primary, err := client.getConnection(t.Context())
 	require.NoError(t, err)
-	set := newStripeSet(primary, client.config)
+	set := newStripeSet(primary)
 	set.idleTimer.Stop()
 	primary.stripes.Store(set)
 	require.NoError(t, set.capacity.Acquire(t.Context(), stripeCount*stripeSize))

@@ -218,6 +218,7 @@ func (p *pacer) readSample(now time.Time) (unsentBytes float64, senderCount int)
 		if info == nil || info.Backoff > 0 {
 			continue // A closed or unresponsive socket must not hold back the others.
 		}
+		socket.followRoundTrip(connection, convertMicroseconds(info.Rtt))
 		totalBytes := max(info.Bytes_acked+uint64(info.Sacked)*uint64(info.Snd_mss), socket.deliveredBytes)
 		newBytes := float64(totalBytes - socket.deliveredBytes)
 		socket.deliveredBytes = totalBytes

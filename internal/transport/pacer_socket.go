@@ -18,6 +18,19 @@ type pacedSocket struct {
 	admittedBytes uint64
 	// firstAckTime is the earliest time at which the socket can receive an acknowledgment after it was idle.
 	firstAckTime time.Time
+	// maxRoundTrip is the round trip that the socket's retransmission interval allows for.
+	maxRoundTrip time.Duration
+}
+
+// followRoundTrip keeps a long queue from causing retransmissions.
+func (s *pacedSocket) followRoundTrip(connection *net.TCPConn, roundTrip time.Duration) {
+	if roundTrip > max(s.maxRoundTrip, maxRetransmissionInterval/4) {
+		s.maxRoundTrip = roundTrip * 5 / 4
+		_ = controlSocket(connection, func(descriptor int) error { // It fails only if the socket is closed.
+			limitRetransmissionInterval(descriptor, s.maxRoundTrip)
+			return nil
+		})
+	}
 }
 
 // recordWrite takes the socket's counters before a write of byteCount bytes.

@@ -10,8 +10,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// packetHeaderSize is the size of IPv4 and TCP headers with timestamps.
-const packetHeaderSize = 52
+const (
+	// packetHeaderSize is the size of IPv4 and TCP headers with timestamps. IPv6 adds ipv6ExtraHeaderSize.
+	packetHeaderSize, ipv6ExtraHeaderSize = 52, 20
+	// maxRetransmissionInterval replaces the kernel's 120 s, so that data which waited during an outage arrives soon
+	// after it. The kernel would then give up after a minute, which unacknowledgedDataTimeout extends.
+	maxRetransmissionInterval = 5 * time.Second
+	unacknowledgedDataTimeout = 2 * time.Minute
+)
 
 // Socket is a connection that Listen accepted.
 type Socket struct {
@@ -47,7 +53,11 @@ func (s *Socket) CountIPBytes() (byteCount int64, isOpen bool) {
 	info, err := ReadTCPInfo(s.TCPConn)
 	if err == nil {
 		s.receiveTime = time.Now().Add(-time.Duration(info.Last_data_recv) * time.Millisecond)
-		s.ipByteCount = int64(info.Bytes_sent+info.Bytes_received) + packetHeaderSize*(int64(info.Segs_in)+int64(info.Segs_out))
+		headerSize := int64(packetHeaderSize)
+		if s.RemoteAddr().(*net.TCPAddr).IP.To4() == nil {
+			headerSize += ipv6ExtraHeaderSize
+		}
+		s.ipByteCount = int64(info.Bytes_sent+info.Bytes_received) + headerSize*(int64(info.Segs_in)+int64(info.Segs_out))
 	}
 	return s.ipByteCount, err == nil
 }
@@ -65,6 +75,14 @@ func (s *Socket) Close() error {
 	defer s.releaseSlot()
 	s.CountIPBytes()
 	return s.TCPConn.Close()
+}
+
+// limitRetransmissionInterval has no effect before Linux 6.15, where the client's ping ends the wait instead.
+func limitRetransmissionInterval(descriptor int, roundTrip time.Duration) {
+	interval := min(max(maxRetransmissionInterval, 4*roundTrip), unacknowledgedDataTimeout)
+	if unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(interval.Milliseconds())) == nil {
+		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedDataTimeout.Milliseconds())) // The value is valid.
+	}
 }
 
 // ReadTCPInfo returns the kernel's counters for connection.

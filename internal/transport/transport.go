@@ -17,14 +17,16 @@ import (
 // An idle site receives three heartbeats and one ping in every ServerPingInterval, which costs 8 KB an hour and
 // keeps carrier NAT mappings open. journal/idle-connections.md has the alternatives.
 const (
-	// heartbeatInterval is the longest time for which a registry sends nothing to a site leader.
-	heartbeatInterval = 75 * time.Second
-	// A client that has received nothing for clientPingInterval sends an HTTP/2 PING, and closes the connection
+	// MaxHeartbeatInterval is the longest time for which a registry sends nothing to a site leader.
+	MaxHeartbeatInterval = 75 * time.Second
+	// MinHeartbeatInterval is the shortest interval that a client can request.
+	MinHeartbeatInterval = 5 * time.Second
+	// A client whose heartbeat is maxHeartbeatDelay late sends an HTTP/2 PING, and closes the connection
 	// after clientPingTimeout without a reply.
-	clientPingInterval = heartbeatInterval + 5*time.Second
-	clientPingTimeout  = 10 * time.Second
+	maxHeartbeatDelay = 5 * time.Second
+	clientPingTimeout = 10 * time.Second
 	// ServerPingInterval is the longest time for which a connected client sends nothing.
-	ServerPingInterval = 4*heartbeatInterval - 5*time.Second
+	ServerPingInterval = 4*MaxHeartbeatInterval - 5*time.Second
 	serverPingTimeout  = 30 * time.Second
 	handshakeTimeout   = 30 * time.Second
 	receiveWindow      = 4<<20 - 1
@@ -38,6 +40,7 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 			if err := unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr"); err != nil {
 				slog.Warn("BBR is unavailable, so downloads over lossy links are slow; load tcp_bbr and add it to net.ipv4.tcp_allowed_congestion_control", "error", err)
 			}
+			limitRetransmissionInterval(int(descriptor), 0)
 		})
 	}}
 	config.SetMultipathTCP(false)
@@ -60,7 +63,7 @@ func NewServer(handler http.Handler, tlsConfig *tls.Config) *http.Server {
 			return withSocket(connections.startLifetime(ctx, connection), connection)
 		},
 		ConnState:         connections.observeState,
-		Handler:           newDownloadHandler(handler),
+		Handler:           withRequestedHeartbeats(newDownloadHandler(handler)),
 		TLSConfig:         tlsConfig,
 		ReadHeaderTimeout: time.Minute,
 		MaxHeaderBytes:    64 << 10,
@@ -74,7 +77,8 @@ func NewServer(handler http.Handler, tlsConfig *tls.Config) *http.Server {
 	}
 }
 
-// NewTransport returns an HTTP/2 transport with Wisp's settings. It ignores proxy variables.
+// NewTransport returns an HTTP/2 transport with Wisp's settings. It ignores proxy variables, as traffic between
+// nodes must.
 func NewTransport(tlsConfig *tls.Config) *http.Transport {
 	protocols := &http.Protocols{}
 	protocols.SetHTTP2(true)
@@ -84,6 +88,6 @@ func NewTransport(tlsConfig *tls.Config) *http.Transport {
 		TLSHandshakeTimeout: handshakeTimeout,
 		DisableCompression:  true,
 		Protocols:           protocols,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: clientPingInterval, PingTimeout: clientPingTimeout},
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: ComputePingInterval(0), PingTimeout: clientPingTimeout},
 	}
 }

@@ -1,0 +1,132 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/transport"
+)
+
+const (
+	// dialTimeout limits the TCP handshake, and then the TLS handshake, beyond what the path's round trips explain.
+	// Linux repeats a SYN after 1, 3, 7 and 15 s, so a longer timeout would miss short periods of connectivity.
+	dialTimeout = 10 * time.Second
+	// safeSegmentSize fits the minimum MTU of IPv6, which every tunnel provides. It costs 1% more bytes.
+	safeSegmentSize = 1220
+)
+
+// dialOptions is what a Client has learned about its path to the registry.
+type dialOptions struct {
+	config Config
+	// roundTrip is the latest measurement, or zero.
+	roundTrip time.Duration
+	// hasSmallSegments avoids an MTU black hole, which drops large packets without an ICMP error.
+	hasSmallSegments bool
+	// heartbeatInterval is zero unless the path closes idle connections sooner than the default allows.
+	heartbeatInterval time.Duration
+}
+
+// dialedSocket is a TCP connection to a target, before its TLS handshake.
+type dialedSocket struct {
+	target      target
+	socket      *net.TCPConn
+	connectTime time.Duration
+}
+
+func (o dialOptions) dialConnection(ctx context.Context, destination target) (*connection, error) {
+	dialed, err := o.dialSocket(ctx, destination)
+	if err != nil {
+		return nil, err
+	}
+	return o.runHandshake(ctx, dialed)
+}
+
+func (o dialOptions) dialSocket(ctx context.Context, destination target) (dialedSocket, error) {
+	dialer := net.Dialer{KeepAlive: -1, Timeout: dialTimeout + 2*o.roundTrip}
+	if o.hasSmallSegments {
+		dialer.Control = limitSegmentSize
+	}
+
+	startTime := time.Now()
+	socket, err := dialer.DialContext(ctx, "tcp", destination.socketAddress)
+	if err != nil {
+		return dialedSocket{}, fmt.Errorf("connect to %s: %w", destination, err)
+	}
+	return dialedSocket{destination, socket.(*net.TCPConn), time.Since(startTime)}, nil
+}
+
+// limitSegmentSize applies to both directions, because the SYN announces the limit.
+func limitSegmentSize(_, _ string, socket syscall.RawConn) (err error) {
+	controlErr := socket.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG, safeSegmentSize)
+	})
+	return errors.Join(controlErr, err)
+}
+
+// abortSocket sends one reset, instead of the four packets of an orderly close.
+func (d dialedSocket) abortSocket() {
+	_, _ = d.socket.SetLinger(0), d.socket.Close() // They fail only if the socket is closed.
+}
+
+// runHandshake owns the socket. It fails with errNoResponse after a timeout.
+func (o dialOptions) runHandshake(ctx context.Context, dialed dialedSocket) (*connection, error) {
+	timeout := dialTimeout + 4*max(o.roundTrip, transport.ReadMinRoundTrip(dialed.socket))
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("%w for %s", errNoResponse, timeout.Round(time.Second)))
+	defer cancel()
+
+	startTime := time.Now()
+	httpConnection, err := o.newTransport(dialed).NewClientConn(ctx, "https", dialed.target.address)
+	if err != nil {
+		dialed.abortSocket()
+		return nil, fmt.Errorf("connect to %s: %w", dialed.target, cmp.Or(context.Cause(ctx), err))
+	}
+	return newConnection(o, dialed, httpConnection, time.Since(startTime)), nil
+}
+
+// newTransport returns a transport whose only connection is dialed.
+func (o dialOptions) newTransport(dialed dialedSocket) *http.Transport {
+	host, _, _ := net.SplitHostPort(dialed.target.address) // parseEndpoint joined the address.
+	httpTransport := transport.NewTransport(transport.SetPeerVerifier(transport.NewTLSConfig(), func(chain []*x509.Certificate) error {
+		if err := o.config.verifyChain(chain); err != nil {
+			return err
+		}
+		return chain[0].VerifyHostname(host)
+	}))
+	httpTransport.TLSHandshakeTimeout = 0
+	// A frame is delivered only when it is complete, so a larger one would delay its first segment.
+	httpTransport.HTTP2.MaxReadFrameSize = protocol.SegmentSize
+	httpTransport.HTTP2.SendPingTimeout = transport.ComputePingInterval(o.heartbeatInterval)
+	httpTransport.HTTP2.PingTimeout += 2 * o.roundTrip
+
+	stream, proxy := coalesceWrites(dialed.socket), dialed.target.proxy
+	if proxy != nil && proxy.Scheme == "https" {
+		// The transport would verify the proxy as if it were the registry.
+		stream = tls.Client(stream, &tls.Config{ServerName: proxy.Hostname()})
+		proxy = &url.URL{Scheme: "http", User: proxy.User, Host: dialed.target.socketAddress}
+	}
+	httpTransport.Proxy = http.ProxyURL(proxy)
+	httpTransport.DialContext = func(context.Context, string, string) (net.Conn, error) { return stream, nil }
+	return httpTransport
+}
+
+// verifyChain accepts the cluster's current authorities, and those of c.Roots that the cluster has not retired.
+func (c Config) verifyChain(chain []*x509.Certificate) error {
+	if c.GetClusterRoots != nil && c.Roots != nil {
+		if current, all := c.GetClusterRoots(); current != nil && transport.VerifyChain(chain, all) == nil {
+			return transport.VerifyChain(chain, current)
+		}
+	}
+	return transport.VerifyChain(chain, c.Roots)
+}
