@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -75,9 +76,9 @@ func newClusterStatusCommand() *cobra.Command {
 }
 
 func formatClusterStatus(status protocol.ClusterStatus) [][]any {
-	rows := [][]any{{"NODE", "ENDPOINT", "STATE", "KEYS", "DETAIL"}}
+	rows := [][]any{{"NODE", "ENDPOINT", "STATE", "KEYS", "METADATA", "DETAIL"}}
 	for _, node := range status.Nodes {
-		rows = append(rows, []any{node.Name, node.Endpoint, node.State, node.TrustNumber, describeNode(node)})
+		rows = append(rows, []any{node.Name, node.Endpoint, node.State, node.TrustNumber, cmp.Or(node.Metadata.Checksum, "-"), describeNode(node)})
 	}
 	rows = append(rows, nil, []any{"Cluster:", status.ClusterID}, []any{"Quorum:", status.HasQuorum})
 	if packs := status.Replication; packs != nil {
@@ -98,6 +99,9 @@ func describeNode(node protocol.NodeStatus) string {
 	if node.IsDiskFull {
 		details = append(details, "disk full")
 	}
+	if node.Metadata.LastDamage != "" {
+		details = append(details, "found damaged metadata at "+node.Metadata.LastDamage)
+	}
 	if node.Error != "" {
 		details = append(details, node.Error)
 	}
@@ -109,10 +113,15 @@ func checkClusterHealth(status protocol.ClusterStatus) error {
 	if !status.HasQuorum {
 		problems = append(problems, "no quorum")
 	}
+	var copies []protocol.MetadataStatus
 	for _, node := range status.Nodes {
+		copies = append(copies, node.Metadata)
 		if node.State != protocol.NodeVoter {
 			problems = append(problems, fmt.Sprintf("%s has state %s", node.Name, node.State))
 		}
+	}
+	if protocol.HaveDifferentChecksums(copies) {
+		problems = append(problems, "the nodes have different metadata")
 	}
 	if packs := status.Replication; packs != nil && packs.UnderReplicatedCount > 0 {
 		problems = append(problems, fmt.Sprintf("%d of %d packs are under-replicated", packs.UnderReplicatedCount, packs.PackCount))

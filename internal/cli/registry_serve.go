@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/registry/server"
 )
@@ -20,11 +21,16 @@ const (
 	minRestartInterval = time.Second
 )
 
-// runNode serves until ctx ends. A full disk delays or restarts the node, but does not end the process.
+// runNode serves until ctx ends. A full or failing disk delays or restarts the node, but does not end the process.
 func runNode(ctx context.Context, config server.Config, dataDirectory string, logger *slog.Logger) error {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(nodeMemoryLimit)
 	}
+	// A node dials only other nodes and etcd. etcd's transports have no proxy setting, and read this variable.
+	if err := os.Setenv("NO_PROXY", "*"); err != nil {
+		return err
+	}
+
 	startTime := time.Now()
 	config.HandleFatalError = func() {
 		logger.Error("the metadata store or the pack index has failed, as it does when the disk is full; restarting the node", "data_dir", dataDirectory)
@@ -36,10 +42,13 @@ func runNode(ctx context.Context, config server.Config, dataDirectory string, lo
 		if err == nil {
 			return errors.Join(node.Wait(ctx), node.Close())
 		}
-		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+			logger.Error("the disk is full; the node starts once there is space", "error", err)
+		} else if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) || errors.Is(err, durable.ErrDamaged) {
+			logger.Error("the disk is failing; the node starts once it works", "error", err)
+		} else {
 			return err
 		}
-		logger.Error("the disk is full; the node starts once there is space", "error", err)
 		if notify.Sleep(ctx, minRestartInterval) != nil {
 			return err
 		}

@@ -56,6 +56,8 @@ type NodeStatus struct {
 	IsDiskFull      bool `cbor:"9,keyasint,omitempty" json:"is_disk_full"`
 	// TrustNumber is the Trust.Number of the keys with which the node was started.
 	TrustNumber int `cbor:"10,keyasint,omitempty" json:"trust_number"`
+	// Metadata is of the same revision for all nodes of a ClusterStatus.
+	Metadata MetadataStatus `cbor:"20,keyasint,omitzero" json:"metadata"`
 }
 
 // ReplicationStatus counts live packs by the replicas that reachable nodes confirm.

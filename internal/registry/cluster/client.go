@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
@@ -22,12 +23,48 @@ type currentWatcher struct {
 	member *Member
 }
 
+// Do returns only verified rows.
 func (c currentKV) Do(ctx context.Context, operation clientv3.Op) (clientv3.OpResponse, error) {
 	instance := c.member.getEstablishedInstance()
-	return callEtcd(ctx, instance, func(ctx context.Context) (clientv3.OpResponse, error) { return instance.client.Do(ctx, operation) })
+	return callEtcd(ctx, instance, func(ctx context.Context) (response clientv3.OpResponse, err error) {
+		err = instance.recoverFromPanic(func() error {
+			response, err = instance.client.Do(ctx, operation)
+			return err
+		})
+
+		if read := response.Get(); err == nil && read != nil {
+			err = instance.verifyRows(ctx, read.Header.Revision, read.Kvs)
+		} else if transaction := response.Txn(); err == nil && transaction != nil {
+			var rows []*mvccpb.KeyValue
+			for _, result := range transaction.Responses {
+				rows = append(rows, result.GetResponseRange().GetKvs()...)
+			}
+			err = instance.verifyRows(ctx, transaction.Header.Revision, rows)
+		}
+		return response, err
+	})
 }
 
-// Watch returns a channel that closes when etcd stops.
+// verifyEvents forwards responses until one has a damaged row. A watch that is behind reads its events from the disk.
+func (i *etcdInstance) verifyEvents(ctx context.Context, responses clientv3.WatchChan, verified chan<- clientv3.WatchResponse) {
+	for response := range responses {
+		rows := make([]*mvccpb.KeyValue, len(response.Events))
+		for index, event := range response.Events {
+			rows[index] = event.Kv
+		}
+		if i.verifyRows(ctx, response.Header.GetRevision(), rows) != nil {
+			return
+		}
+
+		select {
+		case verified <- response:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// Watch returns a channel that closes when etcd stops or returns a damaged row.
 func (c currentWatcher) Watch(ctx context.Context, key string, options ...clientv3.OpOption) clientv3.WatchChan {
 	instance := c.member.getEstablishedInstance()
 	responses, err := callEtcd(ctx, instance, func(context.Context) (clientv3.WatchChan, error) {
@@ -35,7 +72,14 @@ func (c currentWatcher) Watch(ctx context.Context, key string, options ...client
 		ctx, cancel := context.WithCancel(ctx)
 		unregister := context.AfterFunc(instance.lifetime, cancel)
 		context.AfterFunc(ctx, func() { unregister() })
-		return instance.client.Watch(ctx, key, options...), nil
+
+		responses, verified := instance.client.Watch(ctx, key, options...), make(chan clientv3.WatchResponse)
+		go func() {
+			defer close(verified)
+			defer cancel()
+			instance.verifyEvents(ctx, responses, verified)
+		}()
+		return verified, nil
 	})
 	if err != nil {
 		closed := make(chan clientv3.WatchResponse)

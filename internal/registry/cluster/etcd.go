@@ -19,6 +19,7 @@ import (
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
+	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -37,6 +38,16 @@ type etcdInstance struct {
 	client     *clientv3.Client
 	logLevel   zap.AtomicLevel
 	generation uint64
+	// path is etcd's data directory.
+	path          string
+	closeListener func()
+
+	checksums     *checksum.Tracker
+	scrubRequests chan struct{}
+	damage        atomic.Pointer[error]
+	// loggedIndex was applied a scrub interval ago. A follower can apply an entry just before it logs it.
+	loggedIndex atomic.Uint64
+
 	// isEstablished is set once a majority of the nodes have been voters of the generation. Until then, no client is served.
 	isEstablished atomic.Bool
 
@@ -49,8 +60,8 @@ type etcdInstance struct {
 func getRaftURL(n metadata.Node) *url.URL { return &url.URL{Scheme: "https", Host: n.RaftAddress} }
 
 // startEtcd runs the member that package raftlog installed in path.
-func startEtcd(config Config, path string) (*etcdInstance, error) {
-	instance := &etcdInstance{logLevel: zap.NewAtomicLevelAt(zap.ErrorLevel)}
+func startEtcd(config Config, path string, history *checksum.History) (*etcdInstance, error) {
+	instance := &etcdInstance{logLevel: zap.NewAtomicLevelAt(zap.ErrorLevel), path: path, closeListener: func() {}, scrubRequests: make(chan struct{}, 1)}
 	settings := buildEtcdConfig(config, path)
 	logger := newEtcdLogger(config.Logger, instance.logLevel)
 	if hook := fatalHook(config.HandleFatalError); hook != nil {
@@ -64,6 +75,20 @@ func startEtcd(config Config, path string) (*etcdInstance, error) {
 	instance.EtcdServer, instance.client = instance.etcd.Server, v3client.New(instance.etcd.Server)
 	instance.generation = uint64(instance.Cluster().ID())
 	instance.lifetime, instance.end = context.WithCancel(context.Background())
+
+	instance.checksums = checksum.NewTracker(instance.EtcdServer, history)
+	instance.GoAttach(func() { instance.reportDamage(instance.recoverFromPanic(instance.checksums.Run)) })
+	go instance.runScrubs()
+
+	if config.ListenAddress != "" {
+		closeListener, err := instance.listenForRaft(config)
+		if err != nil {
+			instance.stopServer()
+			return nil, err
+		}
+		instance.closeListener = closeListener
+	}
+
 	if len(instance.Cluster().Members()) == 1 {
 		// The only member need not wait for its election timeout. If this fails, it does.
 		_ = instance.Process(instance.lifetime, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), To: new(uint64(instance.MemberID()))})
@@ -78,11 +103,7 @@ func buildEtcdConfig(config Config, path string) *embed.Config {
 	result.AdvertisePeerUrls = []url.URL{*getRaftURL(config.Self)}
 	result.ListenPeerUrls, result.ListenClientUrls, result.AdvertiseClientUrls = nil, nil, nil
 	if config.ListenAddress != "" {
-		result.ListenPeerUrls = []url.URL{{Scheme: "https", Host: config.ListenAddress}}
-		result.PeerTLSInfo = config.TLS.toTLSInfo()
-		result.PeerTLSInfo.ClientCertAuth = true
-		// A node's source address may differ from the address in its certificate.
-		result.PeerTLSInfo.SkipClientSANVerify = true
+		result.PeerTLSInfo = buildRaftTLSInfo(config.TLS)
 	}
 	result.TlsMinVersion = "TLS1.3"
 	result.TickMs, result.ElectionMs = uint(heartbeatInterval/time.Millisecond), uint(electionTimeout/time.Millisecond)
@@ -124,6 +145,7 @@ func (i *etcdInstance) stopServer() {
 	i.logLevel.SetLevel(zap.PanicLevel) // etcd logs the closing of its own listener as an error.
 	defer time.AfterFunc(electionTimeout, i.HardStop).Stop()
 	i.etcd.Close()
+	i.closeListener()
 }
 
 func isClosed(channel <-chan struct{}) bool {
@@ -135,9 +157,9 @@ func isClosed(channel <-chan struct{}) bool {
 	}
 }
 
-// hasLeader is false for a nil instance, and for one that stopped because the others removed it.
+// hasLeader is false for a nil or damaged instance, and for one that stopped because the others removed it.
 func (i *etcdInstance) hasLeader() bool {
-	return i != nil && i.Lead() != 0 && !isClosed(i.StoppingNotify())
+	return i != nil && i.Lead() != 0 && i.getDamage() == nil && !isClosed(i.StoppingNotify())
 }
 
 func (i *etcdInstance) listVoterIDs() (voterIDs []types.ID) {

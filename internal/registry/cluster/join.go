@@ -1,17 +1,20 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"math/rand/v2"
+	"syscall"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -27,6 +30,8 @@ type admissionRequest struct {
 	// PreviousID is the member to remove, or 0. Naming it keeps a delayed request from removing its successor.
 	PreviousID uint64 `cbor:"3,keyasint"`
 	MemberID   uint64 `cbor:"4,keyasint"`
+	// RaftAddress replaces the recorded one, which is outdated if the node has moved.
+	RaftAddress string `cbor:"5,keyasint,omitempty"`
 }
 
 // generateMemberID avoids 0 and the highest values, which Raft reserves.
@@ -47,16 +52,17 @@ func (m *Member) joinAsLearner(ctx context.Context, source memberState) error {
 	promised := m.stored.PromisedGeneration
 	m.mutex.Unlock()
 	request := admissionRequest{
-		Name: m.config.Self.Name, Generation: source.Position.Generation,
+		Name: m.config.Self.Name, RaftAddress: m.config.Self.RaftAddress, Generation: source.Position.Generation,
 		PreviousID: source.MemberIDs[m.config.Self.Name], MemberID: generateMemberID(),
 	}
 	if !source.IsEstablished && request.Generation < promised {
 		return errSuperseded
 	}
+	var history *checksum.History
 	database, err := admitLearner.Open(ctx, m.config.Transport, source.Node.Endpoint, request)
 	if err == nil {
 		defer database.Close()
-		if err = m.directory.StageCopy(database, request.Generation, request.MemberID); err != nil {
+		if history, err = m.directory.StageCopy(database, request.Generation, request.MemberID); err != nil {
 			err = fmt.Errorf("%w: %w", errStaging, err)
 		}
 	}
@@ -72,7 +78,7 @@ func (m *Member) joinAsLearner(ctx context.Context, source memberState) error {
 		return errSuperseded
 	}
 	m.config.Logger.Info("joining as a learner", "through", source.Node.Name)
-	return m.startStagedInstance(source.IsEstablished)
+	return m.startStagedInstance(history, source.IsEstablished)
 }
 
 func (m *Member) admitLearner(ctx context.Context, request admissionRequest, output *protocol.ResponseStream) error {
@@ -80,9 +86,16 @@ func (m *Member) admitLearner(ctx context.Context, request admissionRequest, out
 	if !isListed {
 		return protocol.Errorf(protocol.CodeForbidden, "node %q is not a node of this cluster: it was removed, or never added", request.Name)
 	}
+	node.RaftAddress = cmp.Or(request.RaftAddress, node.RaftAddress)
+
 	instance := m.instance.Load()
 	if instance == nil || instance.generation != request.Generation {
 		return metadata.ErrUnavailable
+	}
+	if _, err := callEtcd(ctx, instance, func(ctx context.Context) (struct{}, error) {
+		return struct{}{}, instance.runCheck(ctx, instance.checksums.VerifyDatabase)
+	}); err != nil {
+		return fmt.Errorf("%w: %s", metadata.ErrUnavailable, err.Error())
 	}
 	if err := m.replaceMember(ctx, instance, request.PreviousID, newRaftMember(node, request.MemberID, true)); err != nil {
 		return err
@@ -95,6 +108,9 @@ func (m *Member) admitLearner(ctx context.Context, request admissionRequest, out
 			defer context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })()
 			return instance.copyDatabase(writer)
 		})
+		if errors.Is(err, syscall.EIO) {
+			instance.requestScrub()
+		}
 		writer.CloseWithError(err)
 	}()
 	_, err := io.Copy(output, reader)

@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
 	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
 	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
@@ -39,7 +40,7 @@ func (f TLSFiles) toTLSInfo() transport.TLSInfo {
 type Config struct {
 	Directory string
 	Self      metadata.Node
-	// Peers applies until the member has learned the cluster's current nodes.
+	// Peers applies until the member has learned the cluster's current nodes. Their addresses are always tried too.
 	Peers []metadata.Node
 	// Transport carries requests to the endpoints of other nodes, with protocol.ScopeNode.
 	Transport http.RoundTripper
@@ -62,14 +63,16 @@ type Member struct {
 	instance   atomic.Pointer[etcdInstance]
 	leadership atomic.Pointer[leadership]
 	waitReason atomic.Pointer[error]
+	lastDamage atomic.Pointer[string]
 	// admissionLock serializes the membership changes that this node proposes for others.
 	admissionLock sync.Mutex
 
 	// mutex guards the fields below, and is held while etcd starts or stops.
 	mutex  sync.Mutex
 	stored storedState
-	// stoppedLog returns the log on disk. It is valid only while instance is nil.
-	stoppedLog func() (raftlog.Log, error)
+	// stoppedLog caches the result of getStoppedLog, until logExpiryTime unless that is zero.
+	stoppedLog    func() (raftlog.Log, error)
+	logExpiryTime time.Time
 	// recoveryNode fenced this member last. An outdated node list may lack it.
 	recoveryNode metadata.Node
 	// forcedNodeNames, if not empty, are the nodes with which the operator allowed a recovery.
@@ -93,7 +96,6 @@ type leadership struct {
 // NewMember returns a member that is not running. Serve its routes, then call Start.
 func NewMember(config Config) (*Member, error) {
 	m := &Member{config: config, directory: raftlog.Directory(config.Directory)}
-	m.stoppedLog = sync.OnceValues(m.directory.ReadLog)
 	m.updateLeadership()
 	return m, m.loadState()
 }
@@ -105,6 +107,7 @@ func (m *Member) Start(ctx context.Context) error {
 	starting := m.leadership.Load()
 	m.background.Go(func() { m.maintainMembership(lifetime) })
 	m.background.Go(func() { m.runMaintenance(lifetime) })
+	m.background.Go(func() { m.runComparisons(lifetime) })
 	m.background.Go(func() {
 		// etcd has no notification for the loss of a leader.
 		for notify.Sleep(lifetime, stepInterval) == nil {
@@ -130,7 +133,7 @@ func (m *Member) GetWaitReason() error {
 }
 
 func (m *Member) getEstablishedInstance() *etcdInstance {
-	if instance := m.instance.Load(); instance != nil && instance.isEstablished.Load() {
+	if instance := m.instance.Load(); instance != nil && instance.isEstablished.Load() && instance.getDamage() == nil {
 		return instance
 	}
 	return nil
@@ -174,13 +177,13 @@ func (m *Member) stopInstance() {
 }
 
 // startStagedInstance replaces the log on disk with the staged one and runs it. It needs m.mutex.
-func (m *Member) startStagedInstance(isEstablished bool) error {
-	m.stoppedLog = sync.OnceValues(m.directory.ReadLog)
+func (m *Member) startStagedInstance(history *checksum.History, isEstablished bool) error {
+	m.stoppedLog = nil
 	path, err := m.directory.InstallStaged()
 	if err != nil {
 		return err
 	}
-	instance, err := startEtcd(m.config, path)
+	instance, err := startEtcd(m.config, path, history)
 	if err != nil {
 		return fmt.Errorf("start etcd member in %s: %w", path, err)
 	}

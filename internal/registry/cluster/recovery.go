@@ -40,7 +40,7 @@ func (m *Member) recoverQuorum(ctx context.Context, states []memberState, timer 
 	rule := recoveryRule{selfName: m.config.Self.Name, nodeNames: metadata.ListNodeNames(m.stored.Nodes), forcedNodeNames: m.forcedNodeNames}
 	var log raftlog.Log
 	if m.instance.Load() == nil {
-		log, _ = m.stoppedLog() // states has the error.
+		log, _ = m.getStoppedLog() // states has the error.
 	}
 	m.mutex.Unlock()
 	if err := rule.checkReports(states, log); err != nil {
@@ -67,15 +67,18 @@ func (m *Member) startGeneration(rule recoveryRule, fenced []memberState, genera
 	if m.stored.PromisedGeneration != generation {
 		return errSuperseded
 	}
-	log, err := m.stoppedLog()
+	log, err := m.getStoppedLog()
 	if err := cmp.Or(err, rule.checkReports(fenced, log)); err != nil {
 		return err
 	}
-	if err := m.directory.StageGeneration(log, generation, newRaftMember(m.config.Self, generateMemberID(), false)); err != nil {
-		return fmt.Errorf("%w: %w", errStaging, err)
+	history, err := m.directory.StageGeneration(log, generation, newRaftMember(m.config.Self, generateMemberID(), false))
+	if err != nil {
+		err = fmt.Errorf("%w: %w", errStaging, err)
+		m.withholdLog(err, time.Now().Add(logRetryInterval))
+		return err
 	}
 	m.config.Logger.Info("starting a metadata generation from this node's log", "generation", generation, "position", log.Position)
-	return m.startStagedInstance(false)
+	return m.startStagedInstance(history, false)
 }
 
 // fenceMember stops the member, unless it is serving, and promises not to help establish an earlier generation.

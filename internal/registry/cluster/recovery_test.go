@@ -52,6 +52,16 @@ func TestRecoveryRule(t *testing.T) {
 	}
 }
 
+// A starts a generation, and the promotion of B is committed without B. The log of B then lacks later voters.
+func TestOnlyAppliedPromotionsEstablishAGeneration(t *testing.T) {
+	t.Parallel()
+	newState := func(name string, generation uint64, runningID types.ID, voterIDs ...types.ID) memberState {
+		return memberState{Node: metadata.Node{Name: name}, Position: raftlog.Position{Generation: generation}, RunningID: runningID, VoterIDs: voterIDs}
+	}
+	states := []memberState{newState("a", 2, 1, 1, 2, 3), newState("b", 2, 2, 1), newState("c", 2, 3, 1, 2, 3), newState("d", 1, 4, 4), newState("e", 2, 0)}
+	require.Equal(t, []string{"a", "c"}, selectConfirmedVoters(states, 2))
+}
+
 func TestElectionNeedsAMajorityOfRunningVoters(t *testing.T) {
 	t.Parallel()
 	// voterViews has the voters that each running member 1, 2, ... knows, or nil for a stopped member.

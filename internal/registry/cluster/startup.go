@@ -12,11 +12,15 @@ package cluster
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"golang.org/x/time/rate"
 
 	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 const (
@@ -72,6 +76,7 @@ func (m *Member) maintainMembership(ctx context.Context) {
 }
 
 func (m *Member) advanceMembership(ctx context.Context, timers *stallTimers) error {
+	m.stopDamagedInstance()
 	instance := m.instance.Load()
 	if instance.hasLeader() {
 		m.completeJoin(ctx, instance)
@@ -120,6 +125,12 @@ func (m *Member) completeJoin(ctx context.Context, instance *etcdInstance) {
 	if !instance.isVoter() {
 		_ = changeMembership(ctx, instance, instance.PromoteMember, uint64(instance.MemberID())) // The next step repeats it.
 	}
+
+	confirmedCount := 0
+	if !instance.isEstablished.Load() {
+		confirmedCount = len(m.listConfirmedVoters(ctx, instance))
+	}
+
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if instance.isEstablished.Load() {
@@ -130,5 +141,34 @@ func (m *Member) completeJoin(ctx context.Context, instance *etcdInstance) {
 	if len(m.forcedNodeNames) > 0 {
 		requiredCount = min(requiredCount, len(m.forcedNodeNames))
 	}
-	instance.isEstablished.Store(len(instance.listVoterIDs()) >= requiredCount)
+	instance.isEstablished.Store(confirmedCount >= requiredCount)
+}
+
+// listConfirmedVoters returns the nodes that have applied their own promotion. The log of each one therefore lists all
+// voters that were promoted before it, which a recovery needs to know whom to wait for. A promotion that is merely
+// committed is not enough: it can be committed without its own member.
+func (m *Member) listConfirmedVoters(ctx context.Context, instance *etcdInstance) (names []string) {
+	members := instance.Cluster().Members()
+	voters := slices.DeleteFunc(m.listAddresses(), func(node metadata.Node) bool {
+		return !slices.ContainsFunc(members, func(member *membership.Member) bool { return member.Name == node.Name && !member.IsLearner })
+	})
+
+	ctx, cancel := context.WithTimeout(ctx, stateQueryTimeout)
+	defer cancel()
+	return selectConfirmedVoters(collectStates(ctx, m, voters, getMemberState, m.getState, protocol.Empty{}), instance.generation)
+}
+
+func selectConfirmedVoters(states []memberState, generation uint64) (names []string) {
+	for _, state := range states {
+		if state.Position.Generation != generation {
+			continue
+		}
+		if state.IsEstablished {
+			return metadata.ListNodeNames(state.Nodes) // That node has counted the voters.
+		}
+		if slices.Contains(state.VoterIDs, state.RunningID) {
+			names = append(names, state.Node.Name)
+		}
+	}
+	return names
 }

@@ -3,9 +3,7 @@ package cluster
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -62,6 +60,7 @@ func getHighestPromise(states []memberState) (generation uint64) {
 // RegisterRoutes serves the routes that other members call. They work before Start returns.
 func (m *Member) RegisterRoutes(router *access.Router) {
 	access.Register(router, getMemberState, m.getState)
+	access.Register(router, getChecksum, m.getChecksum)
 	access.Register(router, fenceMember, m.fenceMember)
 	access.Register(router, allowRecovery, m.allowRecovery)
 	router.Handle(admitLearner.Pattern(), admitLearner.Scope, admitLearner.NewStreamHandler(m.admitLearner))
@@ -71,14 +70,16 @@ func (m *Member) loadState() error {
 	if err := durable.MakeDirectory(m.config.Directory, 0o700); err != nil {
 		return err
 	}
-	path := filepath.Join(m.config.Directory, stateFileName)
-	content, err := os.ReadFile(path)
+
+	// A damaged or unreadable file is treated like a rolled-back one.
+	err := durable.ReadChecksummed(filepath.Join(m.config.Directory, stateFileName), func(content []byte) error { return protocol.Unmarshal(content, &m.stored) })
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("read %s: %w", path, err)
+		m.config.Logger.Warn("cannot read the recovery state; using the configured nodes", "error", err)
 	}
-	// A corrupt file is treated like a rolled-back one.
-	if protocol.Unmarshal(content, &m.stored) != nil || len(m.stored.Nodes) == 0 {
+	if err != nil || len(m.stored.Nodes) == 0 {
 		m.stored = storedState{Nodes: append([]metadata.Node{m.config.Self}, m.config.Peers...)}
+	} else {
+		m.saveState() // Release 1 wrote no checksum.
 	}
 	return nil
 }
@@ -86,7 +87,7 @@ func (m *Member) loadState() error {
 // saveState needs m.mutex. It tolerates a failure, so that one full disk does not block a recovery: the state
 // then lasts until the process ends, after which the node counts as one with a rolled-back disk.
 func (m *Member) saveState() {
-	if err := durable.WriteFile(filepath.Join(m.config.Directory, stateFileName), protocol.Marshal(m.stored), 0o600); err != nil {
+	if err := durable.WriteChecksummed(filepath.Join(m.config.Directory, stateFileName), protocol.Marshal(m.stored), 0o600); err != nil {
 		m.config.Logger.Warn("cannot save the recovery state", "error", err)
 	}
 }
@@ -131,7 +132,7 @@ func (m *Member) getLocalState() memberState {
 		}
 		state.IsEstablished = instance.isEstablished.Load()
 		state.Position = raftlog.Position{Generation: instance.generation, Term: instance.Term(), Index: instance.AppliedIndex()}
-	} else if log, err := m.stoppedLog(); err != nil {
+	} else if log, err := m.getStoppedLog(); err != nil {
 		state.LogError = err.Error()
 	} else {
 		state.Position = log.Position
@@ -140,34 +141,38 @@ func (m *Member) getLocalState() memberState {
 }
 
 func (m *Member) queryStates(ctx context.Context) []memberState {
+	ctx, cancel := context.WithTimeout(ctx, stateQueryTimeout)
+	defer cancel()
+	return collectStates(ctx, m, m.listAddresses(), getMemberState, m.getState, protocol.Empty{})
+}
+
+// listAddresses returns each address at which a node may answer. If the stored and the configured one differ, either can be
+// outdated: the nodes may have moved while they were stopped, or one may have moved since this configuration was written.
+func (m *Member) listAddresses() []metadata.Node {
 	m.mutex.Lock()
+	defer m.mutex.Unlock()
+
 	nodes := slices.Clone(m.stored.Nodes)
-	for _, node := range []metadata.Node{m.config.Self, m.recoveryNode} {
-		if _, isListed := metadata.FindNode(nodes, node.Name); !isListed && node.Name != "" {
+	for _, node := range append([]metadata.Node{m.config.Self, m.recoveryNode}, m.config.Peers...) {
+		stored, isListed := metadata.FindNode(nodes, node.Name)
+		isRemoved := !isListed && node != m.config.Self && node != m.recoveryNode
+		if node.Name != "" && !isRemoved && stored.Endpoint != node.Endpoint {
 			nodes = append(nodes, node)
 		}
 	}
-	m.mutex.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, stateQueryTimeout)
-	defer cancel()
-	return collectStates(ctx, m, nodes, getMemberState, m.getState, protocol.Empty{})
+	return nodes
 }
 
-// collectStates sends request to nodes concurrently and returns the answers, in order of arrival. It returns early
-// once a node is serving. This node's own answer comes from handle.
+// collectStates sends request to nodes concurrently and returns one answer for each name, in order of arrival. It returns
+// early once a node is serving. This node's own answer comes from handle.
 func collectStates[Request any](ctx context.Context, m *Member, nodes []metadata.Node, route protocol.Route[Request, memberState],
 	handle func(context.Context, Request) (memberState, error), request Request,
 ) (states []memberState) {
-	responses := make(chan *memberState, len(nodes))
+	responses, isAwaited := make(chan *memberState, len(nodes)), map[string]bool{}
 	for _, node := range nodes {
+		isAwaited[node.Name] = true
 		go func() {
-			var state memberState
-			var err error
-			if node.Name == m.config.Self.Name {
-				state, err = handle(ctx, request)
-			} else {
-				state, err = route.Invoke(ctx, m.config.Transport, node.Endpoint, request)
-			}
+			state, err := callNode(ctx, m, node, route, handle, request)
 			if err != nil || state.Node.Name != node.Name {
 				responses <- nil
 			} else {
@@ -175,9 +180,11 @@ func collectStates[Request any](ctx context.Context, m *Member, nodes []metadata
 			}
 		}()
 	}
+
 	for range nodes {
-		if state := <-responses; state != nil {
-			if states = append(states, *state); state.isServing() {
+		if state := <-responses; state != nil && isAwaited[state.Node.Name] {
+			delete(isAwaited, state.Node.Name)
+			if states = append(states, *state); state.isServing() || len(isAwaited) == 0 {
 				break
 			}
 		}

@@ -4,13 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
+	"regexp"
 
 	"github.com/gofrs/flock"
 
 	"github.com/wisp-registry/wisp/internal/durable"
 )
+
+var identityPattern = regexp.MustCompile(`^format \d+, cluster \S+, node \S+$`)
 
 // lockDataDirectory gives this process exclusive use of the data directory, and refuses one that belongs
 // to another node or cluster.
@@ -26,14 +28,31 @@ func (n *Node) lockDataDirectory() error {
 	}
 	n.deferClose(lock.Close)
 
-	path := filepath.Join(n.dataDirectory, "node-identity")
+	return n.checkIdentity(filepath.Join(n.dataDirectory, "node-identity"))
+}
+
+// checkIdentity writes the file again unless it is intact. It only guards against an operator's mistake, so its
+// damage must not stop the node.
+func (n *Node) checkIdentity(path string) error {
+	var actual string
+	err := durable.ReadChecksummed(path, func(content []byte) error {
+		if actual = string(content); !identityPattern.MatchString(actual) {
+			return fmt.Errorf("invalid identity %.100q", actual)
+		}
+		return nil
+	})
+
 	expected := fmt.Sprintf("format 1, cluster %s, node %s", n.config.ClusterID, n.config.Name)
-	actual, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return durable.WriteFile(path, []byte(expected), 0o644)
-	}
-	if err == nil && string(actual) != expected {
+	if err == nil && actual != expected {
 		return fmt.Errorf("data directory %s: expected identity %q, actual identity %q", n.dataDirectory, expected, actual)
 	}
-	return err
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		n.logger.Warn("replacing the identity file", "error", err)
+	}
+
+	// Rewriting an intact file adds the checksum that release 1 did not write. A full disk must not delay the start for that.
+	if writeErr := durable.WriteChecksummed(path, []byte(expected), 0o644); err != nil {
+		return writeErr
+	}
+	return nil
 }

@@ -36,6 +36,19 @@ func (d ClusterDirectory) WriteAddedNode(status protocol.ClusterStatus, added No
 	return d.writeNode(secrets, nodes, added)
 }
 
+// recordOwnAddress makes this node's configuration the source of its address. The first start records all configured nodes.
+func (n *Node) recordOwnAddress(nodes []metadata.Node) ([]metadata.Node, error) {
+	if len(nodes) == 0 {
+		return n.config.listNodes(), nil
+	}
+
+	self, _ := metadata.FindNode(n.config.listNodes(), n.config.Name)
+	if index := slices.IndexFunc(nodes, func(node metadata.Node) bool { return node.Name == self.Name }); index >= 0 {
+		nodes[index].Endpoint, nodes[index].RaftAddress = self.Endpoint, self.RaftAddress
+	}
+	return nodes, nil
+}
+
 // updateNodes refuses a result that is not a valid cluster.
 func (n *Node) updateNodes(ctx context.Context, modify func([]metadata.Node) ([]metadata.Node, error)) error {
 	return n.Metadata.UpdateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {

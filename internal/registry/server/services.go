@@ -102,12 +102,7 @@ func (n *Node) openMetadata(ctx context.Context) (err error) {
 	if err := n.checkMetadataVersion(ctx); err != nil {
 		return err
 	}
-	err = n.Metadata.UpdateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
-		if len(nodes) == 0 {
-			nodes = n.config.listNodes()
-		}
-		return nodes, nil
-	})
+	err = n.Metadata.UpdateNodes(ctx, n.recordOwnAddress)
 	if err == nil && n.member != nil {
 		err = n.Metadata.FollowNodes(ctx, n.member.SetNodes)
 	}

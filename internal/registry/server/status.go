@@ -79,11 +79,19 @@ func (n *Node) getClusterStatus(ctx context.Context, _ protocol.Empty) (protocol
 	nodes := n.listNodes(ctx)
 	status := protocol.ClusterStatus{ClusterID: n.config.ClusterID, Nodes: make([]protocol.NodeStatus, len(nodes))}
 	var queries sync.WaitGroup
+	var copies map[string]protocol.MetadataStatus
+	queries.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
+		defer cancel()
+		copies = n.compareMetadata(ctx, false)
+	})
 	for index, node := range nodes {
 		queries.Go(func() { status.Nodes[index] = n.queryNodeStatus(ctx, node) })
 	}
 	queries.Wait()
-	for _, node := range status.Nodes {
+
+	for index, node := range status.Nodes {
+		status.Nodes[index].Metadata = copies[node.Name]
 		status.HasQuorum = status.HasQuorum || node.State == protocol.NodeVoter
 	}
 	if !status.HasQuorum {
@@ -105,6 +113,17 @@ func (n *Node) getClusterStatus(ctx context.Context, _ protocol.Empty) (protocol
 		UnderReplicatedCount: summary.UnderReplicatedCount, UnavailableCount: summary.UnavailableCount,
 	}
 	return status, err
+}
+
+func (n *Node) compareMetadata(ctx context.Context, isScrub bool) map[string]protocol.MetadataStatus {
+	if n.member == nil {
+		return nil
+	}
+	return n.member.CompareMetadata(ctx, isScrub)
+}
+
+func (n *Node) checkMetadata(ctx context.Context, _ protocol.Empty) (map[string]protocol.MetadataStatus, error) {
+	return n.compareMetadata(ctx, true), nil
 }
 
 func (n *Node) queryNodeStatus(ctx context.Context, node metadata.Node) (status protocol.NodeStatus) {

@@ -1,21 +1,17 @@
 package raftlog
 
 import (
-	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
-	"strings"
 
-	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
@@ -23,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
 )
 
 // etcd preallocates two segments for each member, and a node holds two members while it starts.
@@ -61,28 +58,33 @@ func (d Directory) findCurrentNumber() (current int, err error) {
 }
 
 // StageCopy prepares the member memberID from a copy of another member's database, which must list it.
-func (d Directory) StageCopy(content io.Reader, generation, memberID uint64) error {
-	return d.stageMember(content, func(string) error { return nil }, generation, memberID, nil)
+// It fails with checksum.ErrDamaged if that copy or the staged database is damaged.
+func (d Directory) StageCopy(content io.Reader, generation, memberID uint64) (*checksum.History, error) {
+	return d.stageMember(generation, memberID, nil, func(path string) error {
+		receivedPath := path + ".received"
+		defer os.Remove(receivedPath)
+
+		if err := ReceiveDatabase(receivedPath, content); err != nil {
+			return err
+		}
+		return rewriteDatabase(receivedPath, path, nil)
+	})
 }
 
 // StageGeneration prepares the only member of a new generation, in which every entry of log is committed.
-func (d Directory) StageGeneration(log Log, generation uint64, self membership.Member) error {
-	var content io.Reader = strings.NewReader("")
-	if log.databasePath != "" {
-		file, err := os.Open(log.databasePath)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		content = file
+func (d Directory) StageGeneration(log Log, generation uint64, self membership.Member) (*checksum.History, error) {
+	state := checksum.RaftState{Term: 1, Index: 1, Members: []membership.Member{self}}
+	var entries []*raftpb.Entry
+	if len(log.entries) > 0 {
+		state.Term, state.Index, entries = log.entries[0].GetTerm(), log.entries[0].GetIndex(), slices.Clone(log.entries[1:])
 	}
-	entries := make([]*raftpb.Entry, len(log.pendingEntries))
-	for index, entry := range log.pendingEntries {
-		if entries[index] = entry; refersToMember(entry) {
+	for index, entry := range entries {
+		if refersToMember(entry) {
 			entries[index] = &raftpb.Entry{Term: entry.Term, Index: entry.Index, Type: raftpb.EntryNormal.Enum()}
 		}
 	}
-	return d.stageMember(content, func(path string) error { return resetMembership(path, self) }, generation, uint64(self.ID), entries)
+
+	return d.stageMember(generation, uint64(self.ID), entries, func(path string) error { return rewriteDatabase(log.databasePath, path, &state) })
 }
 
 // refersToMember reports whether entry has a meaning only in its own generation.
@@ -92,26 +94,31 @@ func refersToMember(entry *raftpb.Entry) bool {
 		proto.Unmarshal(entry.GetData(), &request) == nil && (request.ClusterMemberAttrSet != nil || request.Alarm != nil)
 }
 
-func (d Directory) stageMember(content io.Reader, editDatabase func(path string) error, generation, memberID uint64, entries []*raftpb.Entry) error {
+// stageMember verifies the staged member from the disk, because InstallStaged deletes the previous one.
+func (d Directory) stageMember(generation, memberID uint64, entries []*raftpb.Entry, createDatabase func(path string) error) (*checksum.History, error) {
 	staging := d.getStagingPath()
 	databasePath := datadir.ToBackendFileName(staging)
-	err := convertPanic(func() error {
-		if err := errors.Join(os.RemoveAll(staging), writeDatabase(databasePath, content)); err != nil {
+	var stored checksum.Database
+	err := ConvertPanic(func() (err error) {
+		if err := errors.Join(os.RemoveAll(staging), durable.MakeDirectory(filepath.Dir(databasePath), 0o700)); err != nil {
 			return err
 		}
-		if err := editDatabase(databasePath); err != nil {
+		if err := createDatabase(databasePath); err != nil {
 			return err
 		}
-		stored, err := readDatabase(databasePath)
-		if err != nil {
+		if stored, err = ScanDatabase(databasePath); err != nil {
 			return err
 		}
-		return writeLog(datadir.ToWALDir(staging), &etcdserverpb.Metadata{ClusterID: &generation, NodeID: &memberID}, stored, entries)
+		if err := writeLog(datadir.ToWALDir(staging), &etcdserverpb.Metadata{ClusterID: &generation, NodeID: &memberID}, stored.RaftState, entries); err != nil {
+			return err
+		}
+		return checkWriteAheadLog(staging, stored.Index+uint64(len(entries)))
 	})
+
 	if err != nil {
-		return errors.Join(err, os.RemoveAll(staging))
+		return nil, errors.Join(err, os.RemoveAll(staging))
 	}
-	return nil
+	return stored.History, nil
 }
 
 // InstallStaged durably makes the staged member current, deletes earlier ones, and returns its etcd data directory.
@@ -131,52 +138,8 @@ func (d Directory) InstallStaged() (string, error) {
 	return path, nil
 }
 
-func writeDatabase(path string, content io.Reader) error {
-	if err := durable.MakeDirectory(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(file, content)
-	return errors.Join(err, file.Sync(), file.Close(), durable.SyncDirectory(filepath.Dir(path)))
-}
-
-// resetMembership makes self the only member, and clears the alarms of others. It initializes an empty file.
-func resetMembership(path string, self membership.Member) error {
-	encoded, err := json.Marshal(self)
-	if err != nil {
-		return err
-	}
-	file, err := bbolt.Open(path, 0o600, &bbolt.Options{NoFreelistSync: true, FreelistType: bbolt.FreelistMapType})
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return file.Update(func(transaction *bbolt.Tx) error {
-		for _, name := range [][]byte{schema.Members.Name(), schema.MembersRemoved.Name(), schema.Alarm.Name()} {
-			if transaction.Bucket(name) != nil {
-				err = errors.Join(err, transaction.DeleteBucket(name))
-			}
-		}
-		for _, bucket := range schema.AllBuckets {
-			_, createErr := transaction.CreateBucketIfNotExists(bucket.Name())
-			err = errors.Join(err, createErr)
-		}
-		if err != nil {
-			return err
-		}
-		if meta := transaction.Bucket(schema.Meta.Name()); meta.Get(schema.MetaConsistentIndexKeyName) == nil {
-			first := binary.BigEndian.AppendUint64(nil, 1)
-			err = errors.Join(meta.Put(schema.MetaConsistentIndexKeyName, first), meta.Put(schema.MetaTermKeyName, first))
-		}
-		return errors.Join(err, transaction.Bucket(schema.Members.Name()).Put(schema.BackendMemberKey(self.ID), encoded))
-	})
-}
-
 // writeLog creates a write-ahead log that starts after the database's last entry.
-func writeLog(path string, identity *etcdserverpb.Metadata, stored database, entries []*raftpb.Entry) error {
+func writeLog(path string, identity *etcdserverpb.Metadata, stored checksum.RaftState, entries []*raftpb.Entry) error {
 	header, err := proto.Marshal(identity)
 	if err != nil {
 		return err
@@ -186,8 +149,8 @@ func writeLog(path string, identity *etcdserverpb.Metadata, stored database, ent
 		return err
 	}
 	// etcd takes the membership from the database, and only requires that ConfState is present.
-	snapshot := &walpb.Snapshot{Index: &stored.index, Term: &stored.term, ConfState: &raftpb.ConfState{}}
-	state := &raftpb.HardState{Term: &stored.term, Commit: &stored.index}
+	snapshot := &walpb.Snapshot{Index: &stored.Index, Term: &stored.Term, ConfState: &raftpb.ConfState{}}
+	state := &raftpb.HardState{Term: &stored.Term, Commit: &stored.Index}
 	for _, entry := range entries {
 		state.Term, state.Commit = entry.Term, entry.Index
 	}

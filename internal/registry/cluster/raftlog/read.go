@@ -6,23 +6,25 @@ package raftlog
 
 import (
 	"cmp"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
 
-	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
 )
 
 // Position is the end of a log. The zero Position means that there is no log.
@@ -49,81 +51,122 @@ type Log struct {
 	MinVoterCount int
 
 	databasePath string
-	// pendingEntries follow the last entry that the database includes. They may be uncommitted.
-	pendingEntries []*raftpb.Entry
+	// entries[0] is an entry that the database certainly includes. It may include some of the next ones too, because
+	// no checksum covers its last index. Applying a transaction again has no effect. The last ones may be uncommitted.
+	entries []*raftpb.Entry
 }
 
-// database is what an etcd database records about Raft.
-type database struct {
-	term, index uint64
-	members     []membership.Member
-}
-
-// ReadLog returns the state of the current member, which must not be running.
+// ReadLog verifies the current member, which must not be running, and returns its state.
 func (d Directory) ReadLog() (log Log, err error) {
 	number, err := d.findCurrentNumber()
 	if number == 0 || err != nil {
 		return Log{}, err
 	}
-	if err := convertPanic(func() error { return log.loadDirectory(d.getMemberPath(number)) }); err != nil {
+	if reason, err := os.ReadFile(d.getDamageMarkerPath(number)); err == nil {
+		return Log{}, fmt.Errorf("%w: %s", checksum.ErrDamaged, reason)
+	}
+	if err := ConvertPanic(func() error { return log.loadDirectory(d.getMemberPath(number)) }); err != nil {
 		return Log{}, fmt.Errorf("read metadata log in %s: %w", d.getMemberPath(number), err)
 	}
 	return log, nil
 }
 
-// convertPanic turns the panics with which bbolt and etcd react to corrupt files into errors.
-func convertPanic(run func() error) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("corrupt file: %v", cause)
-		}
-	}()
-	return run()
+func (d Directory) getDamageMarkerPath(number int) string {
+	return filepath.Join(d.getMemberPath(number), "damaged")
+}
+
+// MarkDamaged makes ReadLog refuse the current member, for damage that only a comparison with other nodes shows.
+// After a failure to write the marker, a later comparison shows it again.
+func (d Directory) MarkDamaged(reason error) {
+	if number, err := d.findCurrentNumber(); err == nil {
+		_ = durable.WriteFile(d.getDamageMarkerPath(number), []byte(reason.Error()), 0o600)
+	}
 }
 
 // loadDirectory reads the database in etcd's data directory path, and the log entries that it has not applied.
 func (l *Log) loadDirectory(path string) error {
-	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), datadir.ToWALDir(path))
-	if len(snapshots) == 0 {
-		return cmp.Or(err, wal.ErrSnapshotNotFound)
+	snapshot, generation, entries, err := readWriteAheadLog(path)
+	if err != nil {
+		return err
 	}
-	snapshot := snapshots[len(snapshots)-1]
+
 	l.databasePath = datadir.ToBackendFileName(path)
-	stored, err := readDatabase(l.databasePath)
-	if err == nil && stored.index < snapshot.GetIndex() {
+	stored, err := ScanDatabase(l.databasePath)
+	if err == nil && stored.Index < snapshot.GetIndex() {
 		// The member stopped between receiving the leader's database and renaming it.
 		l.databasePath = filepath.Join(datadir.ToSnapDir(path), fmt.Sprintf("%016x.snap.db", snapshot.GetIndex()))
-		stored, err = readDatabase(l.databasePath)
+		stored, err = ScanDatabase(l.databasePath)
 	}
 	if err != nil {
 		return err
 	}
-	reader, err := wal.OpenForRead(zap.NewNop(), datadir.ToWALDir(path), snapshot)
-	if err != nil {
-		return err
+
+	// The position comes from the write-ahead log, because no checksum covers the last index and term of the database.
+	// A follower can apply an entry before it has logged it, but no commit depends on that follower then.
+	entries = slices.Insert(entries, 0, &raftpb.Entry{Term: snapshot.Term, Index: snapshot.Index})
+	last := entries[len(entries)-1]
+	getOffset := func(index uint64) uint64 {
+		return min(max(index, snapshot.GetIndex()), last.GetIndex()) - snapshot.GetIndex()
 	}
-	defer reader.Close()
-	header, _, entries, err := reader.ReadAll()
-	var identity etcdserverpb.Metadata
-	if err := errors.Join(err, proto.Unmarshal(header, &identity)); err != nil {
-		return err
-	}
-	l.Position = Position{Generation: identity.GetClusterID(), Term: stored.term, Index: stored.index}
-	// A follower can apply entries before it has overwritten conflicting ones in its log.
-	if !slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool {
-		return entry.GetIndex() == stored.index && entry.GetTerm() != stored.term
-	}) {
-		l.pendingEntries = slices.DeleteFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetIndex() <= stored.index })
-	}
-	return l.summarizeEntries(stored.members)
+
+	l.Position = Position{Generation: generation, Term: last.GetTerm(), Index: last.GetIndex()}
+	l.entries = entries[getOffset(min(cmp.Or(stored.CheckedIndex, stored.Index), stored.Index)):]
+	return l.summarizeEntries(stored.Members, entries[getOffset(stored.Index)+1:])
 }
 
-// summarizeEntries advances the position and the membership through the pending entries.
-func (l *Log) summarizeEntries(members []membership.Member) error {
+// readWriteAheadLog returns the entries after the last snapshot in etcd's data directory path, verified by their CRCs.
+func readWriteAheadLog(path string) (snapshot *walpb.Snapshot, generation uint64, entries []*raftpb.Entry, err error) {
+	segments, _ := os.ReadDir(datadir.ToWALDir(path)) // The functions below report a missing log.
+	for _, segment := range segments {
+		dropCachedPages(filepath.Join(datadir.ToWALDir(path), segment.Name()))
+	}
+
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), datadir.ToWALDir(path))
+	if len(snapshots) == 0 {
+		return nil, 0, nil, cmp.Or(err, wal.ErrSnapshotNotFound)
+	}
+	snapshot = snapshots[len(snapshots)-1]
+
+	reader, err := wal.OpenForRead(zap.NewNop(), datadir.ToWALDir(path), snapshot)
+	if err != nil {
+		return nil, 0, nil, err
+	}
+	defer reader.Close()
+
+	header, _, entries, err := reader.ReadAll()
+	var identity etcdserverpb.Metadata
+	err = errors.Join(err, proto.Unmarshal(header, &identity))
+	return snapshot, identity.GetClusterID(), entries, err
+}
+
+// CheckFiles reads the files of the running member in path, and fails if its write-ahead log is damaged or ends before
+// index. It does not verify the database's content. A concurrent write can make it fail, so repeat it.
+func CheckFiles(path string, index uint64) error {
+	database, err := durable.OpenUncached(datadir.ToBackendFileName(path))
+	if err != nil {
+		return err
+	}
+	defer database.Close()
+	if _, err := io.Copy(io.Discard, database); err != nil {
+		return err
+	}
+	return checkWriteAheadLog(path, index)
+}
+
+func checkWriteAheadLog(path string, index uint64) error {
+	return ConvertPanic(func() error {
+		snapshot, _, entries, err := readWriteAheadLog(path)
+		if lastIndex := snapshot.GetIndex() + uint64(len(entries)); err == nil && lastIndex < index {
+			return fmt.Errorf("write-ahead log in %s: expected last index at least %d, actual last index %d", path, index, lastIndex)
+		}
+		return err
+	})
+}
+
+// summarizeEntries advances the membership through the pending entries.
+func (l *Log) summarizeEntries(members []membership.Member, pendingEntries []*raftpb.Entry) error {
 	isPromoted := map[uint64]bool{}
-	for _, entry := range l.pendingEntries {
-		l.Position.Term, l.Position.Index = entry.GetTerm(), entry.GetIndex()
+	for _, entry := range pendingEntries {
 		if entry.GetType() != raftpb.EntryConfChange {
 			continue
 		}
@@ -157,22 +200,4 @@ func (l *Log) summarizeEntries(members []membership.Member) error {
 	slices.Sort(l.MemberNames)
 	l.MemberNames = slices.Compact(l.MemberNames)
 	return nil
-}
-
-func readDatabase(path string) (result database, err error) {
-	file, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true})
-	if err != nil {
-		return result, err
-	}
-	defer file.Close()
-	err = file.View(func(transaction *bbolt.Tx) error {
-		meta := transaction.Bucket(schema.Meta.Name())
-		result.index = binary.BigEndian.Uint64(meta.Get(schema.MetaConsistentIndexKeyName))
-		result.term = binary.BigEndian.Uint64(meta.Get(schema.MetaTermKeyName))
-		return transaction.Bucket(schema.Members.Name()).ForEach(func(_, value []byte) error {
-			result.members = append(result.members, membership.Member{})
-			return json.Unmarshal(value, &result.members[len(result.members)-1])
-		})
-	})
-	return result, err
 }

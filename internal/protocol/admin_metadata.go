@@ -1,0 +1,27 @@
+package protocol
+
+// CheckMetadata makes every node verify its metadata files, and returns the result by node name. A node that does not
+// answer is absent. The result is empty with an external etcd.
+var CheckMetadata = NewRoute[Empty, map[string]MetadataStatus]("cluster/check-metadata", ScopeAdmin)
+
+// MetadataStatus describes one node's copy of the metadata.
+type MetadataStatus struct {
+	// Checksum covers all records at Revision. It is empty if the node has not reached that revision.
+	Revision int64  `cbor:"1,keyasint,omitempty" json:"revision,omitempty"`
+	Checksum string `cbor:"2,keyasint,omitempty" json:"checksum,omitempty"`
+	// Error is why the node's files have failed this check.
+	Error string `cbor:"3,keyasint,omitempty" json:"error,omitempty"`
+	// LastDamage has the time and cause of the last damage that the node's process has found.
+	LastDamage string `cbor:"4,keyasint,omitempty" json:"last_damage,omitempty"`
+}
+
+// HaveDifferentChecksums reports whether two of statuses, which are of one revision, contradict each other.
+func HaveDifferentChecksums(statuses []MetadataStatus) bool {
+	checksums := map[string]bool{}
+	for _, status := range statuses {
+		if status.Checksum != "" {
+			checksums[status.Checksum] = true
+		}
+	}
+	return len(checksums) > 1
+}

@@ -1,0 +1,200 @@
+package checksum
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+)
+
+// storeInterval is how soon the checksum of the Raft state follows an entry that writes no row.
+const storeInterval = 50 * time.Millisecond
+
+// ErrUnknownRow reports a row that was not written as it was read, or that a compaction has just removed.
+var ErrUnknownRow = errors.New("a metadata record does not match its checksum")
+
+// Tracker keeps the checksums of a running etcd server current. It is safe for concurrent use.
+type Tracker struct {
+	server   *etcdserver.EtcdServer
+	advanced notify.Signal
+
+	// mutex guards history. Only the goroutine of Run writes it.
+	mutex   sync.RWMutex
+	history *History
+
+	// The goroutine of Run has stored the checksums from firstStoredRevision to lastStoredRevision, and of storedIndex.
+	firstStoredRevision, lastStoredRevision int64
+	storedIndex                             uint64
+}
+
+// NewTracker returns the Tracker of a server that was started on a database with the given stored history.
+func NewTracker(server *etcdserver.EtcdServer, history *History) *Tracker {
+	return &Tracker{server: server, history: history, firstStoredRevision: history.getFirstRevision(), lastStoredRevision: history.revision}
+}
+
+// Run follows the server's writes until it stops. Call it through EtcdServer.GoAttach. Every error is ErrDamaged.
+func (t *Tracker) Run() error {
+	for t.followWrites() {
+		// A snapshot from the leader has replaced the database.
+		database, err := t.scanDatabase()
+		if err != nil {
+			return err
+		}
+
+		t.mutex.Lock()
+		t.history, t.firstStoredRevision, t.lastStoredRevision = database.History, database.History.getFirstRevision(), 0
+		t.mutex.Unlock()
+		t.advanced.Broadcast()
+	}
+	return nil
+}
+
+// followWrites returns true if the next write was compacted, and false once the server stops.
+func (t *Tracker) followWrites() bool {
+	stream := t.server.Watchable().NewWatchStream()
+	defer stream.Close()
+	_, _ = stream.Watch(context.Background(), 0, []byte{0}, []byte{}, t.history.revision+1) // Only an empty range or a used ID fails.
+
+	for ticks := time.Tick(storeInterval); ; t.storeChecksums() {
+		select {
+		case <-t.server.StoppingNotify():
+			return false
+		case <-ticks:
+		case response := <-stream.Chan():
+			if response.CompactRevision != 0 {
+				return true
+			}
+			t.applyEvents(response.Events)
+		}
+	}
+}
+
+func (t *Tracker) applyEvents(events []*mvccpb.Event) {
+	defer t.advanced.Broadcast()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+
+	for _, event := range events {
+		t.history.applyRow(event.Kv)
+	}
+}
+
+// storeChecksums adds to etcd's open bbolt transaction, so the checksums need no sync of their own.
+func (t *Tracker) storeChecksums() {
+	// The index is read first: a later change of the members also changes the index in the database.
+	index := t.server.AppliedIndex()
+	if index == t.storedIndex && t.history.revision == t.lastStoredRevision {
+		return
+	}
+	var members []membership.Member
+	for _, member := range t.server.Cluster().Members() {
+		members = append(members, *member)
+	}
+
+	compactedRevision := t.server.KV().FirstRev()
+	t.mutex.Lock()
+	t.history.discardBefore(compactedRevision)
+	t.mutex.Unlock()
+
+	transaction := t.server.Backend().BatchTx()
+	transaction.LockOutsideApply()
+	defer transaction.Unlock()
+	transaction.UnsafeCreateBucket(Bucket)
+	transaction.UnsafePut(schema.Meta, RaftChecksumKey, EncodeRaftChecksum(index, members))
+	t.history.Export(t.lastStoredRevision, func(key, value []byte) { transaction.UnsafeSeqPut(Bucket, key, value) })
+	for ; t.firstStoredRevision < t.history.getFirstRevision(); t.firstStoredRevision++ {
+		transaction.UnsafeDelete(Bucket, encodeNumber(uint64(t.firstStoredRevision)))
+	}
+	t.storedIndex, t.lastStoredRevision = index, t.history.revision
+}
+
+// WaitForChecksum returns the checksum of revision. isKnown is false if revision was compacted or ctx ends first.
+func (t *Tracker) WaitForChecksum(ctx context.Context, revision int64) (checksum uint64, isKnown bool) {
+	_ = t.advanced.WaitUntil(ctx, func() bool { return t.GetRevision() >= revision }) // The checksum is then unknown.
+
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.history.getChecksum(revision)
+}
+
+// GetRevision returns the last revision that has a checksum.
+func (t *Tracker) GetRevision() int64 {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.history.revision
+}
+
+// VerifyRows checks rows that the server returned at revision. It fails with ErrUnknownRow or the error of ctx.
+func (t *Tracker) VerifyRows(ctx context.Context, revision int64, rows []*mvccpb.KeyValue) error {
+	var unknownIndex int
+	err := t.advanced.WaitUntil(ctx, func() bool {
+		t.mutex.RLock()
+		defer t.mutex.RUnlock()
+
+		unknownIndex = slices.IndexFunc(rows, func(row *mvccpb.KeyValue) bool {
+			_, isKnown := t.history.obsoleteRevisions[hashRow(row)]
+			return !isKnown
+		})
+		return unknownIndex < 0 || t.history.revision >= revision
+	})
+
+	if err == nil && unknownIndex >= 0 {
+		return fmt.Errorf("%w: %.200q", ErrUnknownRow, rows[unknownIndex].Key)
+	}
+	return err
+}
+
+// VerifyDatabase reads the server's whole database, and compares it with the writes that the server has applied.
+// Every error is ErrDamaged.
+func (t *Tracker) VerifyDatabase(ctx context.Context) error {
+	revision := t.GetRevision()
+	expected, isKnown := t.WaitForChecksum(ctx, revision)
+
+	database, err := t.scanDatabase()
+	if err != nil || !isKnown {
+		return err
+	}
+	if err := database.History.verifyChecksum(revision, expected); err != nil {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return nil
+}
+
+// scanDatabase blocks reads and writes only for one commit.
+func (t *Tracker) scanDatabase() (Database, error) {
+	t.server.Backend().ForceCommit() // Only a commit updates the Raft index.
+	transaction := t.server.Backend().ConcurrentReadTx()
+	defer transaction.RUnlock()
+
+	return Scan(func(bucket backend.Bucket, visit func(key, value []byte) error) error {
+		// UnsafeForEach blocks other reads, so it suits only the small buckets.
+		if !bucket.IsSafeRangeBucket() {
+			return transaction.UnsafeForEach(bucket, visit)
+		}
+
+		// etcd appends the entries of its cached read buffer, which may have been committed since.
+		keys, values := transaction.UnsafeRange(bucket, []byte{0}, []byte{0xff}, 0)
+		var lastKey []byte
+		for index, key := range keys {
+			if bytes.Compare(key, lastKey) <= 0 {
+				continue
+			}
+			lastKey = key
+			if err := visit(key, values[index]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

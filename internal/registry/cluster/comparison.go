@@ -1,0 +1,123 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+)
+
+const (
+	comparisonInterval = time.Second
+	// checksumTimeout is how long a member may take to reach the revision of a comparison.
+	checksumTimeout = time.Second
+)
+
+// errDiverged reports a database that is consistent in itself, for example after a damaged row has decided a transaction.
+var errDiverged = errors.New("the metadata differs from that of a majority of the nodes")
+
+var getChecksum = protocol.NewRoute[checksumRequest, protocol.MetadataStatus]("members/checksum", protocol.ScopeNode)
+
+type checksumRequest struct {
+	Generation uint64 `cbor:"1,keyasint"`
+	Revision   int64  `cbor:"2,keyasint"`
+	// IsScrub makes the member verify its files first.
+	IsScrub bool `cbor:"3,keyasint,omitempty"`
+}
+
+func (m *Member) getChecksum(ctx context.Context, request checksumRequest) (status protocol.MetadataStatus, _ error) {
+	if damage := m.lastDamage.Load(); damage != nil {
+		status.LastDamage = *damage
+	}
+	instance := m.getEstablishedInstance()
+	if instance == nil || instance.generation != request.Generation {
+		return status, nil
+	}
+
+	if request.IsScrub {
+		if err := instance.scrubFiles(ctx); err != nil {
+			status.Error = err.Error()
+			return status, nil
+		}
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, checksumTimeout)
+	defer cancel()
+	if checksum, isKnown := instance.checksums.WaitForChecksum(ctx, request.Revision); isKnown {
+		status.Revision, status.Checksum = request.Revision, fmt.Sprintf("%016x", checksum)
+	}
+	return status, nil
+}
+
+// CompareMetadata returns the checksums of one revision, by the names of the nodes that answer. If isScrub is true, each
+// node first verifies its files. If this node differs from a majority, it stops and copies their metadata.
+func (m *Member) CompareMetadata(ctx context.Context, isScrub bool) map[string]protocol.MetadataStatus {
+	instance := m.getEstablishedInstance()
+	if instance == nil {
+		return nil
+	}
+	nodes := m.ListNodes()
+	request := checksumRequest{Generation: instance.generation, Revision: instance.checksums.GetRevision(), IsScrub: isScrub}
+
+	statuses := map[string]protocol.MetadataStatus{}
+	var mutex sync.Mutex
+	var queries sync.WaitGroup
+	for _, node := range nodes {
+		queries.Go(func() {
+			if status, err := callNode(ctx, m, node, getChecksum, m.getChecksum, request); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				statuses[node.Name] = status
+			}
+		})
+	}
+	queries.Wait()
+
+	own := statuses[m.config.Self.Name].Checksum
+	if agreed := findMajorityChecksum(statuses, len(nodes)); own != "" && agreed != "" && own != agreed {
+		instance.reportDamage(fmt.Errorf("%w: revision %d: expected checksum %s, actual checksum %s", errDiverged, request.Revision, agreed, own))
+	}
+	return statuses
+}
+
+// findMajorityChecksum returns "" unless more than half of nodeCount nodes report the same checksum.
+func findMajorityChecksum(statuses map[string]protocol.MetadataStatus, nodeCount int) string {
+	counts := map[string]int{}
+	for _, status := range statuses {
+		if counts[status.Checksum]++; counts[status.Checksum] > nodeCount/2 {
+			return status.Checksum
+		}
+	}
+	return ""
+}
+
+// runComparisons compares this member with the others until ctx ends. Without a majority, a difference does not show
+// which member is wrong, so each one verifies its own files.
+func (m *Member) runComparisons(ctx context.Context) {
+	for notify.Sleep(ctx, comparisonInterval) == nil {
+		queryContext, cancel := context.WithTimeout(ctx, stateQueryTimeout)
+		statuses := m.CompareMetadata(queryContext, false)
+		cancel()
+
+		if instance := m.instance.Load(); instance != nil && protocol.HaveDifferentChecksums(slices.Collect(maps.Values(statuses))) {
+			instance.requestScrub()
+		}
+	}
+}
+
+// callNode invokes route on node. This node's own answer comes from handle.
+func callNode[Request, Response any](ctx context.Context, m *Member, node metadata.Node, route protocol.Route[Request, Response],
+	handle func(context.Context, Request) (Response, error), request Request,
+) (Response, error) {
+	if node.Name == m.config.Self.Name {
+		return handle(ctx, request)
+	}
+	return route.Invoke(ctx, m.config.Transport, node.Endpoint, request)
+}

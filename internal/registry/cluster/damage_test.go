@@ -1,0 +1,360 @@
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/pkg/v3/traceutil"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
+	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
+)
+
+const databasePattern, logPattern = "[0-9]*/member/snap/db", "[0-9]*/member/wal/*.wal"
+
+var damageCaseCount = flag.Int("damage-cases", 200, "bit flips in the sweep of a stopped member's database")
+
+// writeRecords leaves overwritten, deleted and compacted rows, and returns the records that exist.
+func writeRecords(c *testCluster) map[string]string {
+	for index := range 90 {
+		key := fmt.Sprintf("key-%02d", index%60)
+		revision := c.execute(0, clientv3.OpPut(key, fmt.Sprintf("value-%02d-%s", index, strings.Repeat("x", 100)))).Put().Header.Revision
+		if index%7 == 3 {
+			c.execute(0, clientv3.OpDelete(key))
+		}
+		if index == 65 {
+			_, err := c.members[0].instance.Load().Compact(c.t.Context(), &etcdserverpb.CompactionRequest{Revision: revision, Physical: true})
+			require.NoError(c.t, err)
+		}
+	}
+
+	c.waitForStoredChecksums()
+	return c.readAll(0)
+}
+
+// flipMatches changes the last byte of every occurrence of pattern in place. Free pages hold outdated copies.
+func flipMatches(t *testing.T, path, pattern string) {
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.True(t, bytes.Contains(content, []byte(pattern)), pattern)
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer file.Close()
+
+	for offset := range content {
+		if last := offset + len(pattern) - 1; bytes.HasPrefix(content[offset:], []byte(pattern)) {
+			_, err := file.WriteAt([]byte{content[last] ^ 1}, int64(last))
+			require.NoError(t, err)
+		}
+	}
+}
+
+// A member without peers cannot be repaired, so it must either refuse to start or have every record.
+func TestNoBitFlipInAStoppedDatabaseChangesARecord(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	c.configs[0].Logger = slog.New(slog.DiscardHandler)
+	expected := writeRecords(c)
+	c.stopAll()
+	c.startStopped() // The new generation's log is empty, and its database has few free pages.
+	c.stopAll()
+
+	original := os.DirFS(c.configs[0].Directory)
+	intact, err := os.ReadFile(c.findFile(0, databasePattern))
+	require.NoError(t, err)
+	walPath, random, refusedCount := c.findFile(0, logPattern), rand.New(rand.NewPCG(1, 2)), 0
+	require.NoError(t, os.Truncate(walPath, 64<<10)) // The rest is preallocated.
+
+	for range *damageCaseCount {
+		// Half of the flips hit the headers of a page and its first elements.
+		offset := random.IntN(len(intact))
+		for !slices.ContainsFunc(intact[offset&^15:][:16], func(value byte) bool { return value != 0 }) {
+			offset = random.IntN(len(intact))
+		}
+		if random.IntN(2) == 0 {
+			offset = offset&^(os.Getpagesize()-1) + random.IntN(64)
+		}
+		damaged := slices.Clone(intact)
+		damaged[offset] ^= 1 << random.IntN(8)
+
+		if !checkDamagedCopy(c, original, damaged, expected) {
+			refusedCount++
+		}
+	}
+	t.Logf("%d of %d flips were refused", refusedCount, *damageCaseCount)
+	require.Positive(t, refusedCount)
+}
+
+func checkDamagedCopy(c *testCluster, original fs.FS, database []byte, expected map[string]string) (isAccepted bool) {
+	c.configs[0].Directory = c.t.TempDir()
+	defer os.RemoveAll(c.configs[0].Directory)
+	require.NoError(c.t, os.CopyFS(c.configs[0].Directory, original))
+	require.NoError(c.t, os.WriteFile(c.findFile(0, databasePattern), database, 0o600))
+	if _, err := raftlog.Directory(c.configs[0].Directory).ReadLog(); err != nil {
+		return false
+	}
+
+	c.startStopped()
+	defer c.stopAll()
+	require.Equal(c.t, expected, c.readAll(0))
+	return true
+}
+
+func TestPageCycleIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	writeRecords(c)
+	c.stopAll()
+
+	path, rootPage := c.findFile(0, databasePattern), 0
+	editDatabase(t, path, func(transaction *bbolt.Tx) error {
+		rootPage = int(transaction.Bucket(schema.Key.Name()).RootPage())
+		return nil
+	})
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	const firstChildOffset = 24
+	binary.NativeEndian.PutUint64(content[rootPage*os.Getpagesize()+firstChildOffset:], uint64(rootPage))
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+
+	_, err = raftlog.ScanDatabase(path)
+	require.ErrorContains(t, err, "referenced twice")
+}
+
+func editDatabase(t *testing.T, path string, edit func(*bbolt.Tx) error) {
+	database, err := bbolt.Open(path, 0o600, &bbolt.Options{NoFreelistSync: true})
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(database.Update(edit), database.Close()))
+}
+
+func TestDatabaseOfRelease1GainsChecksums(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	expected := writeRecords(c)
+	c.stopAll()
+	editDatabase(t, c.findFile(0, databasePattern), func(transaction *bbolt.Tx) error {
+		return errors.Join(transaction.DeleteBucket(checksum.Bucket.Name()), transaction.Bucket(schema.Meta.Name()).Delete(checksum.RaftChecksumKey))
+	})
+
+	c.startStopped()
+	require.Equal(t, expected, c.readAll(0))
+	c.stopAll()
+
+	flipMatches(t, c.findFile(0, databasePattern), "value-40")
+	_, err := raftlog.Directory(c.configs[0].Directory).ReadLog()
+	require.ErrorIs(t, err, checksum.ErrDamaged)
+}
+
+// Member a wins a tie between equal logs, so its files are the ones that could spread.
+func TestDamagedMemberCountsAsEmptyAtAFullRestart(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	expected := writeRecords(c)
+
+	for name, damage := range map[string]func(){
+		"value":          func() { flipMatches(t, c.findFile(0, databasePattern), "value-40") },
+		"key":            func() { flipMatches(t, c.findFile(0, databasePattern), "key-41") },
+		"member name":    func() { flipMatches(t, c.findFile(0, databasePattern), `"name":"b`) },
+		"truncated log":  func() { require.NoError(t, os.Truncate(c.findFile(0, logPattern), 40)) },
+		"absent file":    func() { require.NoError(t, os.Remove(c.findFile(0, databasePattern))) },
+		"recovery state": func() { flipMatches(t, c.findFile(0, stateFileName), c.configs[1].Self.Endpoint) },
+	} {
+		t.Log(name)
+		c.waitForStoredChecksums()
+		c.stopMembers(1, 2, 0)
+		damage()
+		c.startStopped()
+		for index := range c.members {
+			require.Equal(t, expected, c.readAll(index), name)
+		}
+	}
+}
+
+func TestUnwritableDiskWithTheNewestLogDoesNotBlockRecovery(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	expected := writeRecords(c)
+	c.stopMembers(1, 2, 0)
+
+	// A path that leaves no room for the staging directory fails also for root. The log's own paths are one byte shorter.
+	directory := t.TempDir()
+	for length := unix.PathMax - len("/1/member/wal/0000000000000000-0000000000000000.wal") - 2; len(directory) < length; {
+		directory = filepath.Join(directory, strings.Repeat("d", max(1, min(200, length-len(directory)-1))))
+	}
+	require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(directory), 0o700), os.Rename(c.configs[0].Directory, directory)))
+	c.configs[0].Directory = directory
+	_, err := raftlog.Directory(directory).ReadLog()
+	require.NoError(t, err)
+
+	member, err := NewMember(c.configs[0])
+	require.NoError(t, err)
+	c.serveRoutes(0, member)
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error)
+	go func() { result <- member.Start(ctx) }()
+	defer func() { cancel(); require.ErrorIs(t, <-result, context.Canceled) }()
+
+	require.NoError(t, c.startMembers(testTimeout, 1, 2))
+	require.Equal(t, expected, c.readAll(1))
+}
+
+func TestRunningMemberReturnsNoDamagedRowAndRepairsItself(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	expected := writeRecords(c)
+
+	flipMatches(t, c.findFile(1, databasePattern), "value-40")
+	require.Equal(t, expected, c.readAll(1))
+	c.waitUntilEqual()
+	require.Contains(t, c.members[0].CompareMetadata(t.Context(), false)["b"].LastDamage, "expected checksum")
+}
+
+func TestDamagedMemberDoesNotLendItsDatabase(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	expected := writeRecords(c)
+
+	c.stopMembers(2)
+	flipMatches(t, c.findFile(0, databasePattern), "value-40")
+	instance := c.members[0].instance.Load()
+	require.Error(t, c.members[0].admitLearner(t.Context(), admissionRequest{Name: "c", Generation: instance.generation}, nil))
+	require.ErrorIs(t, instance.getDamage(), checksum.ErrDamaged)
+
+	c.startStopped()
+	for index := range c.members {
+		require.Equal(t, expected, c.readAll(index))
+	}
+}
+
+func TestScrubFindsDamagedFilesOfARunningMember(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	writeRecords(c)
+
+	for name, damage := range map[string]func(){
+		"absent database": func() { require.NoError(t, os.Remove(c.findFile(2, databasePattern))) },
+		"old row":         func() { flipMatches(t, c.findFile(2, databasePattern), "value-66") },
+		"log":             func() { flipMatches(t, c.findFile(2, logPattern), "logged") },
+	} {
+		c.execute(0, clientv3.OpPut("key", "logged"))
+		c.execute(2, clientv3.OpPut("key", "later"))
+		c.waitForStoredChecksums()
+		instance := c.members[2].instance.Load()
+		damage()
+		c.members[0].CompareMetadata(t.Context(), true)
+		require.Error(t, instance.getDamage(), name)
+		c.waitUntilEqual()
+	}
+}
+
+func TestIntactDatabasePassesVerificationUnderLoad(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	instance, written := c.members[0].instance.Load(), make(chan struct{})
+	go func() {
+		defer close(written)
+		writeRecords(c)
+		writeRecords(c)
+	}()
+
+	for !isClosed(written) {
+		assert.NoError(t, instance.checksums.VerifyDatabase(t.Context()))
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func TestMemberThatDiffersFromTheMajorityIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	expected := writeRecords(c)
+
+	// Each member applies one write outside Raft, as if a damaged row had decided a transaction on b.
+	diverged := c.members[1].instance.Load()
+	for index, value := range []string{"right", "wrong", "right"} {
+		transaction := c.members[index].instance.Load().KV().Write(traceutil.TODO())
+		transaction.Put([]byte("outcome"), []byte(value), 0)
+		transaction.End()
+	}
+	expected["outcome"] = "right"
+
+	require.Eventually(t, func() bool { return errors.Is(diverged.getDamage(), errDiverged) }, testTimeout, stepInterval)
+	c.waitUntilEqual()
+	require.Equal(t, expected, c.readAll(1))
+}
+
+func TestChecksumsFollowASnapshotFromTheLeader(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	leaderIndex := slices.IndexFunc(c.members, (*Member).IsLeader)
+	followerIndex := (leaderIndex + 1) % 3
+	leader, follower := c.members[leaderIndex].instance.Load(), c.members[followerIndex].instance.Load()
+
+	// The leader keeps 5,000 entries for followers that are behind.
+	leader.CutPeer(follower.MemberID())
+	follower.CutPeer(leader.MemberID())
+	var writes errgroup.Group
+	writes.SetLimit(200)
+	for index := range 5500 {
+		writes.Go(func() error { c.execute(leaderIndex, clientv3.OpPut(fmt.Sprint(index%100), "value")); return nil })
+	}
+	require.NoError(t, writes.Wait())
+	_, err := leader.Compact(t.Context(), &etcdserverpb.CompactionRequest{Revision: leader.KV().Rev() - 10})
+	require.NoError(t, err)
+	leader.MendPeer(follower.MemberID())
+	follower.MendPeer(leader.MemberID())
+
+	require.Equal(t, c.readAll(leaderIndex), c.readAll(followerIndex))
+	c.waitUntilEqual()
+	require.NoError(t, follower.getDamage())
+	c.stopAll()
+	_, err = raftlog.Directory(c.configs[followerIndex].Directory).ReadLog()
+	require.NoError(t, err)
+}
+
+func TestDamagedSnapshotIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	writeRecords(c)
+	c.stopAll()
+
+	sendSnapshot := func() int {
+		database, err := os.ReadFile(c.findFile(0, databasePattern))
+		require.NoError(t, err)
+		body := slices.Concat(binary.BigEndian.AppendUint64(nil, 7), []byte("message"), database)
+		recorder := httptest.NewRecorder()
+		verifySnapshots(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			actual, err := io.ReadAll(request.Body)
+			require.NoError(t, err)
+			require.Equal(t, body, actual)
+		}), t.TempDir(), c.configs[0].Logger).ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, "/", bytes.NewReader(body)))
+		return recorder.Code
+	}
+
+	require.Equal(t, http.StatusOK, sendSnapshot())
+	flipMatches(t, c.findFile(0, databasePattern), "value-40")
+	require.Equal(t, http.StatusServiceUnavailable, sendSnapshot())
+}

@@ -1,0 +1,197 @@
+package raftlog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
+)
+
+// rewriteBatchBytes bounds the memory of one bbolt transaction of rewriteDatabase.
+const rewriteBatchBytes = 16 << 20
+
+// ConvertPanic turns the panics with which bbolt and etcd react to damaged or unreadable files into errors.
+func ConvertPanic(run func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%w: %v", checksum.ErrDamaged, cause)
+		}
+	}()
+	return run()
+}
+
+// ReceiveDatabase writes content to a temporary file at path, without a sync.
+func ReceiveDatabase(path string, content io.Reader) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+
+	_, err = io.Copy(file, content)
+	return errors.Join(err, file.Close())
+}
+
+// dropCachedPages makes the next read of path return what the disk holds. That read also reports any failure.
+func dropCachedPages(path string) {
+	if file, err := os.Open(path); err == nil {
+		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+		_ = file.Close()
+	}
+}
+
+// ScanDatabase verifies a database that no member has open.
+func ScanDatabase(path string) (database checksum.Database, err error) {
+	dropCachedPages(path)
+	err = viewDatabase(path, func(read checksum.Reader) error {
+		database, err = checksum.Scan(read)
+		return err
+	})
+	return database, err
+}
+
+func viewDatabase(path string, view func(checksum.Reader) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+
+	// bbolt advises random access, which would read one page at a time. An unreadable page matters only if it is in use.
+	_, _ = io.Copy(io.Discard, file)
+
+	return ConvertPanic(func() error {
+		options := &bbolt.Options{ReadOnly: true, OpenFile: func(string, int, os.FileMode) (*os.File, error) { return file, nil }}
+		database, err := bbolt.Open(path, 0, options)
+		if err != nil {
+			return fmt.Errorf("%w: %w", checksum.ErrDamaged, err)
+		}
+		defer database.Close()
+
+		return database.View(func(transaction *bbolt.Tx) error {
+			if err := checkPageTrees(file, transaction); err != nil {
+				return fmt.Errorf("%w: %w", checksum.ErrDamaged, err)
+			}
+			return view(func(bucket backend.Bucket, visit func(key, value []byte) error) error {
+				if stored := transaction.Bucket(bucket.Name()); stored != nil {
+					return stored.ForEach(visit)
+				}
+				return nil
+			})
+		})
+	})
+}
+
+// rewriteDatabase verifies the database at sourcePath, and writes its entries to a new one, with all checksums. Unlike
+// a copy of the file, that leaves behind damage in bbolt's own structures and free pages. An empty sourcePath
+// stands for an empty database. If state is not nil, it replaces the Raft state.
+func rewriteDatabase(sourcePath, targetPath string, state *checksum.RaftState) error {
+	target, err := bbolt.Open(targetPath, 0o600, &bbolt.Options{NoSync: true, NoGrowSync: true, NoFreelistSync: true, FreelistType: bbolt.FreelistMapType})
+	if err != nil {
+		return err
+	}
+	defer target.Close()
+
+	writer := &databaseWriter{database: target}
+	if sourcePath != "" {
+		err = viewDatabase(sourcePath, func(read checksum.Reader) error { return writer.copyBuckets(read, state == nil) })
+	}
+	if err == nil && state != nil {
+		err = writer.putRaftState(*state)
+	}
+	return errors.Join(err, writer.flushEntries(), target.Sync(), durable.SyncDirectory(filepath.Dir(targetPath)))
+}
+
+// databaseWriter writes entries in batches. After a failure it writes nothing, and flushEntries returns the error.
+type databaseWriter struct {
+	database     *bbolt.DB
+	entries      []databaseEntry
+	pendingBytes int
+	err          error
+}
+
+type databaseEntry struct {
+	bucket     backend.Bucket
+	key, value []byte
+}
+
+func (w *databaseWriter) putEntry(bucket backend.Bucket, key, value []byte) {
+	w.entries = append(w.entries, databaseEntry{bucket, bytes.Clone(key), bytes.Clone(value)})
+	if w.pendingBytes += len(key) + len(value); w.pendingBytes > rewriteBatchBytes {
+		w.err = w.flushEntries()
+	}
+}
+
+func (w *databaseWriter) flushEntries() error {
+	entries := w.entries
+	w.entries, w.pendingBytes = nil, 0
+	if w.err != nil {
+		return w.err
+	}
+
+	return w.database.Update(func(transaction *bbolt.Tx) error {
+		for _, bucket := range append([]backend.Bucket{checksum.Bucket}, schema.AllBuckets...) {
+			created, err := transaction.CreateBucketIfNotExists(bucket.Name())
+			if err != nil {
+				return err
+			}
+			created.FillPercent = 0.9 // Keys arrive in order.
+		}
+		for _, entry := range entries {
+			if err := transaction.Bucket(entry.bucket.Name()).Put(entry.key, entry.value); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// copyBuckets omits the buckets of leases and users, which the registry does not use.
+func (w *databaseWriter) copyBuckets(read checksum.Reader, isSameGeneration bool) error {
+	source, err := checksum.Scan(read)
+	if err != nil {
+		return err
+	}
+
+	buckets := []backend.Bucket{schema.Key, schema.Meta, schema.Cluster}
+	if isSameGeneration {
+		buckets = append(buckets, schema.Members, schema.MembersRemoved, schema.Alarm)
+	}
+	for _, bucket := range buckets {
+		if err := read(bucket, func(key, value []byte) error { w.putEntry(bucket, key, value); return w.err }); err != nil {
+			return err
+		}
+	}
+
+	source.History.Export(0, func(key, value []byte) { w.putEntry(checksum.Bucket, key, value) })
+	w.putEntry(schema.Meta, checksum.RaftChecksumKey, checksum.EncodeRaftChecksum(source.Index, source.Members))
+	return nil
+}
+
+func (w *databaseWriter) putRaftState(state checksum.RaftState) error {
+	for _, member := range state.Members {
+		encoded, err := json.Marshal(member)
+		if err != nil {
+			return err
+		}
+		w.putEntry(schema.Members, schema.BackendMemberKey(member.ID), encoded)
+	}
+
+	w.putEntry(schema.Meta, schema.MetaConsistentIndexKeyName, binary.BigEndian.AppendUint64(nil, state.Index))
+	w.putEntry(schema.Meta, schema.MetaTermKeyName, binary.BigEndian.AppendUint64(nil, state.Term))
+	w.putEntry(schema.Meta, checksum.RaftChecksumKey, checksum.EncodeRaftChecksum(state.Index, state.Members))
+	return nil
+}
