@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -22,6 +25,11 @@ func newStorageCheckCommand() *cobra.Command {
 }
 
 func runStorageCheck(command *cobra.Command, _ []string) error {
+	// The metadata comes first, because it says which objects must exist.
+	copies, err := callRegistry(command, protocol.CheckMetadata, protocol.Empty{})
+	if err != nil {
+		return err
+	}
 	report, err := callRegistry(command, protocol.CheckStorage, protocol.Empty{})
 	if err != nil {
 		return err
@@ -33,7 +41,29 @@ func runStorageCheck(command *cobra.Command, _ []string) error {
 	if report.CorruptReplicaCount > 0 {
 		rows = append(rows, []any{"Corrupt replicas:", fmt.Sprintf("%d, scheduled for repair", report.CorruptReplicaCount)})
 	}
-	return printDamageReport(command, report, report.DamagedVersions, report.DamagedBlobs, "push them again or delete them", rows...)
+
+	result := struct {
+		protocol.CheckReport
+		Metadata map[string]protocol.MetadataStatus `json:"metadata"`
+	}{report, copies}
+	err = printDamageReport(command, result, report.DamagedVersions, report.DamagedBlobs, "push them again or delete them", append(rows, formatMetadataCopies(copies)...)...)
+	if protocol.HaveDifferentChecksums(slices.Collect(maps.Values(copies))) {
+		return errors.Join(err, errors.New("the nodes have different metadata: a node that differs from a majority repairs itself, so repeat the check"))
+	}
+	return err
+}
+
+func formatMetadataCopies(copies map[string]protocol.MetadataStatus) (rows [][]any) {
+	for _, name := range slices.Sorted(maps.Keys(copies)) {
+		description := "not verified: the node is catching up"
+		if status := copies[name]; status.Error != "" {
+			description = "damaged, scheduled for repair: " + status.Error
+		} else if status.Checksum != "" {
+			description = fmt.Sprintf("checksum %s at revision %d", status.Checksum, status.Revision)
+		}
+		rows = append(rows, []any{"Metadata of " + name + ":", description})
+	}
+	return rows
 }
 
 // printDamageReport is printResult with a row for each damaged version and blob. It fails if there is one.

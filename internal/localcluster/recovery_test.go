@@ -22,7 +22,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
-var gateRoundCount = flag.Int("gate-rounds", 2, "rounds of four crashes in the tests of the start-up gate")
+var crashRoundCount = flag.Int("crash-rounds", 2, "rounds of four crashes in the tests of recovery")
 
 func createPullToken(ctx context.Context, registry *client.Client) (protocol.TokenInfo, error) {
 	request := protocol.CreateTokenRequest{Hash: protocol.HashToken(protocol.GenerateToken()), Scope: protocol.ScopePull}
@@ -45,7 +45,7 @@ func startTokenWriter(t *testing.T, registry *client.Client) (stop func() []stri
 }
 
 // Each round swaps one disk for an older or empty one, and kills random sets of nodes again while they start.
-func TestCommitsSurviveCrashesInsideTheGate(t *testing.T) {
+func TestCommitsSurviveCrashesDuringRecovery(t *testing.T) {
 	t.Parallel()
 	for _, nodeCount := range []int{1, 3, 5} {
 		t.Run(strconv.Itoa(nodeCount), func(t *testing.T) {
@@ -59,7 +59,7 @@ func TestCommitsSurviveCrashesInsideTheGate(t *testing.T) {
 	}
 }
 
-func TestCommitsSurvivePowerLossInsideTheGate(t *testing.T) {
+func TestCommitsSurvivePowerLossDuringRecovery(t *testing.T) {
 	t.Parallel()
 	for _, nodeCount := range []int{1, 3} {
 		t.Run(strconv.Itoa(nodeCount), func(t *testing.T) {
@@ -104,7 +104,7 @@ func runCrashRounds(t *testing.T, directory string, nodeCount int, damageDisks d
 	require.NoError(t, err)
 	stopWriter := startTokenWriter(t, registry)
 	random := rand.New(rand.NewPCG(1, uint64(nodeCount)))
-	for range *gateRoundCount {
+	for range *crashRoundCount {
 		cluster.waitUntilHealthy()
 		runCrashRound(t, random, cluster.Nodes, processes, damageDisks)
 	}
