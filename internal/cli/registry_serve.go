@@ -42,11 +42,12 @@ func runNode(ctx context.Context, config server.Config, dataDirectory string, lo
 		if err == nil {
 			return errors.Join(node.Wait(ctx), node.Close())
 		}
-		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		switch {
+		case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
 			logger.Error("the disk is full; the node starts once there is space", "error", err)
-		} else if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) || errors.Is(err, durable.ErrDamaged) {
+		case errors.Is(err, syscall.EIO), errors.Is(err, syscall.EROFS), errors.Is(err, durable.ErrDamaged):
 			logger.Error("the disk is failing; the node starts once it works", "error", err)
-		} else {
+		default:
 			return err
 		}
 		if notify.Sleep(ctx, minRestartInterval) != nil {

@@ -22,7 +22,7 @@ func ComputeCounterFloor(previous uint64) uint64 {
 }
 
 // GetCounterFloor returns the number that new tag sequences and lease epochs exceed. It is 0 unless the cluster
-// has lost writes, through a restore or an override of the start-up gate.
+// has lost writes, through a restore or an override of the recovery rule.
 func (s *Store) GetCounterFloor(ctx context.Context) (uint64, error) {
 	record, err := s.counters.Get(ctx, counterFloorKey)
 	return record.Value, err

@@ -41,7 +41,7 @@ func (w replaceableWatcher) RequestProgress(ctx context.Context) error {
 	return w.backend.current.Load().RequestProgress(ctx)
 }
 
-// A node that keeps running during an override of the start-up gate rejoins a cluster with a lower revision.
+// A node that keeps running during an override of the recovery rule rejoins a cluster with a lower revision.
 func TestMirrorFollowsClusterThatLostWrites(t *testing.T) {
 	t.Parallel()
 	original, replacement := metadatatest.StartBackend(t), metadatatest.StartBackend(t)
