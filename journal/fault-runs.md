@@ -139,6 +139,8 @@ A plan that a site downloads now keeps its bases. One that is collected before t
 delta. The workload changed too: its renamed file reused three names, so the base at the same path was three builds old, and cost
 about 200 KB more than the bound assumes even without a fault. Names are now unique, which also makes this race rarer. A review found
 the new workload less strict for that reason, so the original one ran 12 more times with this seed against 286321a, without a violation.
+The race was [closed](garbage-collection.md#roots-of-sites-and-the-base-race) later, and the original workload restored. The planner now
+compares a file at the same path of an older image with the files of the most similar one.
 
 **Defect 10, fixed.** In `mixed` seed 9703006, a container on a full disk failed with `read-only file system`. Overlayfs mounts
 read-only if it cannot create its work directory. Such a mount is now refused, with an error that mentions free space.

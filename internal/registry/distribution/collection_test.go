@@ -16,6 +16,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/ociimage/ocitest"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/distribution"
+	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestBlobReportedPresentSurvivesCollection(t *testing.T) {
@@ -46,6 +48,20 @@ func TestManifestReportedPresentSurvivesCollection(t *testing.T) {
 	f.collectGarbage()
 	f.requireTagged("app", "latest", index)
 	require.Equal(t, map[string]string{"file": generateText(1)}, f.readFiles("app:latest", runtime.GOARCH))
+}
+
+func TestPinsAgeByUptime(t *testing.T) {
+	f := newFixture(t, 1)
+	store, image := f.Nodes[0].Metadata, f.buildSimpleImage(1)
+	metadatatest.AdvanceUptime(t, store, 40*24*time.Hour)
+	f.pushChildren("app", image)
+
+	metadatatest.AdvanceUptime(t, store, 23*time.Hour)
+	f.collectGarbage()
+	require.Positive(t, f.getStoredSize())
+	metadatatest.AdvanceUptime(t, store, time.Hour)
+	f.collectGarbage()
+	testenv.WaitUntil(t, func() bool { return f.getStoredSize() == 0 })
 }
 
 func TestPushThatOutlivesItsPinsIsRefused(t *testing.T) {

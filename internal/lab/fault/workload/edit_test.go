@@ -22,6 +22,6 @@ func TestEditsLeaveThePreviousBuildUnchanged(t *testing.T) {
 	expected, target := hashFiles(base.generateFiles(nil)), maps.Clone(base)
 	target.editFiles(random)
 	require.Equal(t, expected, hashFiles(base.generateFiles(nil)))
-	require.NotContains(t, target, renamedPrefix)
+	require.NotContains(t, target, renamedFileNames[0])
 	require.InEpsilon(t, 49*extentSize+2*gzipExtentSize, target.countBytesMissingFrom(base), 0.1)
 }
