@@ -40,6 +40,8 @@ const leaderRetryTimeout = 8 * time.Second
 type Config struct {
 	DataDirectory string
 	Registry      client.Config
+	// Version is the release of this program.
+	Version string
 	// TokenError is the reason why Registry has no token, or nil. An enrolled robot needs none.
 	TokenError error
 	// Name is the requested robot name. Empty selects the enrolled name, or else the host name.
@@ -150,6 +152,8 @@ func (r *robot) runTask(ctx context.Context, task func(context.Context) error) e
 	var group sync.WaitGroup
 	var meshErr, transferErr, identityErr error
 	if r.mesh != nil {
+		r.publishAgentOnce() // No peer sees a state without the key.
+		group.Go(func() { r.publishAgent(ctx) })
 		group.Go(func() { defer cancel(); meshErr = r.mesh.Run(ctx) })
 		group.Go(func() { r.trustStore.followPeers(ctx) })
 		group.Go(func() { defer cancel(); identityErr = r.trustStore.maintainIdentity(ctx) })

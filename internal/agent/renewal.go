@@ -11,6 +11,7 @@ import (
 
 	"github.com/cenkalti/backoff/v5"
 
+	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/transport"
@@ -146,10 +147,18 @@ func (k *trustStore) handleNamesake(publicKey []byte, isFirst bool) {
 	}
 }
 
-// GetIdentityWarning implements coordinator.TrustStore.
-func (k *trustStore) GetIdentityWarning() string {
-	if k.current.Load().isDuplicate() {
-		return "duplicate identity: another robot has the same key, and this one needs a valid site token to enroll separately"
-	}
-	return ""
+// publishAgent keeps the robot's description current at its site until ctx ends.
+func (r *robot) publishAgent(ctx context.Context) {
+	_ = r.trustStore.changed.WaitUntil(ctx, func() bool { // The only error is that of ctx.
+		r.publishAgentOnce()
+		return false
+	})
+}
+
+func (r *robot) publishAgentOnce() {
+	current := r.trustStore.current.Load()
+	r.coordinator.Publish(func(self *site.Member) {
+		self.Agent = protocol.AgentInfo{Version: r.trustStore.config.Version, IsDuplicate: current.isDuplicate()}
+		self.KeyID = protocol.ComputeKeyID(protocol.EncodeRobotKey(current.getKey()))
+	})
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -78,7 +79,7 @@ func (r *robot) getStatus() Status {
 		SiteLeader:    leader.Name,
 		PeerCount:     len(snapshot.View) - 1,
 		Updates:       r.updater.ListProgress(),
-		StallReason:   snapshot.Decision.StallReason,
+		StallReason:   cmp.Or(snapshot.View[0].Agent.DescribeDuplicate(), snapshot.Decision.StallReason),
 		RepeatedBytes: r.updater.GetRepeatedBytes(),
 	}
 }

@@ -55,7 +55,7 @@ func newAgentCommand() *cobra.Command {
 
 // addRobotFlags adds the flags of a command that may join a site, and returns the function that reads them.
 func addRobotFlags(command *cobra.Command, listenAddress string, logLevel slog.Level) func() (agent.Config, error) {
-	var config agent.Config
+	config := agent.Config{Version: releaseVersion}
 	flags := command.Flags()
 	flags.StringVar(&config.Name, "name", "", "robot name (default: the host name); the registry adds a suffix to a name that is taken")
 	flags.StringVar(&config.ListenAddress, "listen", listenAddress, "HOST:PORT at which peers reach this robot")

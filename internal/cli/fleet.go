@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -18,76 +17,101 @@ func init() { registerGroup("fleet", "Inspect sites and robots", newFleetStatusC
 func newFleetStatusCommand() *cobra.Command {
 	command := addJSONFlag(&cobra.Command{
 		Use:   "status",
-		Short: "Show each site's and robot's version, progress, last contact and uplink use",
+		Short: "Show what each robot runs, why it is behind, and each site's progress and uplink use",
 		Args:  cobra.NoArgs,
 	})
-	sites := command.Flags().StringSlice("site", nil, "show only these sites")
+	var query protocol.FleetQuery
+	command.Flags().StringSliceVar(&query.Sites, "site", nil, "show only these sites")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		status, err := callRegistry(command, protocol.GetFleetStatus, protocol.Empty{})
+		status, err := callRegistry(command, protocol.GetFleetStatus, query)
 		if err != nil {
 			return err
 		}
-		if len(*sites) > 0 {
-			status.Sites = slices.DeleteFunc(status.Sites, func(site protocol.SiteStatus) bool { return !slices.Contains(*sites, site.Name) })
-			status.Robots = slices.DeleteFunc(status.Robots, func(robot protocol.RobotStatus) bool { return !slices.Contains(*sites, robot.Site) })
-			if len(status.Sites) == 0 {
-				return fmt.Errorf("none of the sites %q exists", *sites)
-			}
+
+		status.Robots, status.Sites, status.Tags = replaceNil(status.Robots), replaceNil(status.Sites), replaceNil(status.Tags)
+		for index := range status.Robots {
+			robot := &status.Robots[index]
+			robot.Images, robot.Tags = replaceNil(robot.Images), replaceNil(robot.Tags)
 		}
-		for index, robot := range status.Robots {
-			status.Robots[index].Images = append([]protocol.ImageStatus{}, robot.Images...) // JSON has [], not null.
+		if isJSON, _ := command.Flags().GetBool("json"); isJSON {
+			return printResult(command, status)
 		}
-		return printResult(command, status, slices.Concat(formatRobots(status.Robots), [][]any{{}}, formatSites(status.Sites))...)
+		return printResult(command, nil, slices.Concat(formatRobots(status), [][]any{{}}, formatSites(status))...)
 	}
 	return command
 }
 
-func formatSites(sites []protocol.SiteStatus) [][]any {
+// replaceNil gives a list that is [] in JSON, not null.
+func replaceNil[Element any](list []Element) []Element {
+	if list == nil {
+		return []Element{}
+	}
+	return list
+}
+
+func formatSites(status protocol.FleetStatus) [][]any {
 	rows := [][]any{{"SITE", "ROBOTS", "LAST CONTACT", "THIS MONTH", "UPLINK USED", "LAYER PULLS", "ACTIVITY"}}
-	for _, site := range sites {
+	for _, site := range status.Sites {
+		var activity []string
+		if site.IsOffline && site.RobotCount > 0 {
+			activity = append(activity, "offline")
+		}
+		if download := site.Download; download != nil {
+			activity = append(activity, fmt.Sprintf("%d%% downloaded", download.Percent))
+			if download.FinishTime != 0 {
+				activity = append(activity, "done "+protocol.FormatAge(download.FinishTime, status.UnixTime))
+			}
+		}
+		if site.StallReason != "" {
+			activity = append(activity, "stalled: "+site.StallReason)
+		}
+
 		rows = append(rows, []any{
-			site.Name, site.RobotCount, formatRelativeTime(site.ContactTime), humanize.Bytes(uint64(site.MonthUplinkBytes)),
-			humanize.Bytes(uint64(site.UplinkBytes)), humanize.Bytes(uint64(site.LayerPullBytes)), formatActivity(site.IsOffline, site.Download, site.StallReason),
+			site.Name, site.RobotCount, protocol.FormatAge(site.ContactTime, status.UnixTime), humanize.Bytes(uint64(site.MonthUplinkBytes)),
+			humanize.Bytes(uint64(site.UplinkBytes)), humanize.Bytes(uint64(site.LayerPullBytes)), cmp.Or(strings.Join(activity, ", "), "-"),
 		})
 	}
 	return rows
 }
 
-func formatRobots(robots []protocol.RobotStatus) [][]any {
-	rows := [][]any{{"SITE", "ROBOT", "READY IMAGES", "LAST CONTACT", "ACTIVITY"}}
-	for _, robot := range robots {
+func formatRobots(status protocol.FleetStatus) [][]any {
+	rows := [][]any{{"SITE", "ROBOT", "ACTIVE IMAGES", "AGENT", "LAST CONTACT", "STATE"}}
+	for _, robot := range status.Robots {
 		images := make([]string, len(robot.Images))
 		for index, image := range robot.Images {
 			images[index] = fmt.Sprintf("%s %.12s #%d", image.Reference, image.Digest.Hex(), image.Sequence)
+			if !image.ActiveDigest.IsZero() {
+				images[index] = fmt.Sprintf("%s %.12s (holds %.12s #%d)", image.Reference, image.ActiveDigest.Hex(), image.Digest.Hex(), image.Sequence)
+			}
 		}
+
 		rows = append(rows, []any{
-			robot.Site, robot.Name, cmp.Or(strings.Join(images, ", "), "-"), formatRelativeTime(robot.ContactTime),
-			formatActivity(robot.IsOffline, robot.Download, robot.StallReason),
+			robot.Site, robot.Name, cmp.Or(strings.Join(images, ", "), "-"), cmp.Or(robot.AgentVersion, "-"),
+			protocol.FormatAge(robot.ContactTime, status.UnixTime), formatRobotState(robot),
 		})
 	}
 	return rows
 }
 
-func formatActivity(isOffline bool, download *protocol.DownloadStatus, stallReason string) string {
+func formatRobotState(robot protocol.RobotStatus) string {
 	var parts []string
-	if isOffline {
-		parts = append(parts, "offline")
-	}
-	if download != nil {
-		parts = append(parts, fmt.Sprintf("%d%% downloaded", download.Percent))
-		if download.FinishTime != 0 {
-			parts = append(parts, "done "+formatRelativeTime(download.FinishTime))
+	addPart := func(prefix, text string) {
+		if text != "" && !slices.ContainsFunc(parts, func(part string) bool { return strings.Contains(part, text) }) {
+			parts = append(parts, prefix+text)
 		}
 	}
-	if stallReason != "" {
-		parts = append(parts, "stalled: "+stallReason)
-	}
-	return cmp.Or(strings.Join(parts, ", "), "-")
-}
 
-func formatRelativeTime(unixTime int64) string {
-	if unixTime == 0 {
-		return "never"
+	for _, progress := range robot.Tags {
+		addPart(string(progress.State)+": ", cmp.Or(progress.Reason, progress.InactiveReason))
 	}
-	return humanize.Time(time.Unix(unixTime, 0))
+	if len(parts) == 0 && len(robot.Tags) > 0 {
+		addPart("", "up to date")
+	}
+	if robot.IsOffline {
+		addPart("", "offline")
+	} else {
+		addPart("stalled: ", robot.StallReason)
+	}
+	addPart("warning: ", robot.Warning)
+	return cmp.Or(strings.Join(parts, "; "), "-")
 }

@@ -80,48 +80,97 @@ func printRolloutStatus(command *cobra.Command, status protocol.RolloutStatus) e
 	for _, site := range slices.Sorted(maps.Keys(rollout.Pins)) {
 		rows = append(rows, []any{"Pinned:", fmt.Sprint(site, " at ", rollout.Pins[site])})
 	}
+	for _, robot := range status.Behind {
+		rows = append(rows, []any{"Not active:", formatBehindRobot(robot)})
+	}
 	if status.FailedCount > 0 {
 		rows = append(rows, []any{"Robots failed:", status.FailedCount})
 	}
-	return printResult(command, status, append(rows, []any{"Robots ready:", fmt.Sprint(status.ReadyCount, " of ", status.RobotCount)})...)
+
+	status.Behind = replaceNil(status.Behind)
+	return printResult(command, status, append(rows,
+		[]any{"Robots active:", fmt.Sprint(status.ActiveCount, " of ", status.RobotCount)},
+		[]any{"Robots ready:", fmt.Sprint(status.ReadyCount, " of ", status.RobotCount)})...)
+}
+
+func formatBehindRobot(robot protocol.BehindRobot) string {
+	return fmt.Sprintf("%s at %s: %s", robot.Name, robot.Site, robot.Reason)
+}
+
+// rolloutGoal is what "wisp rollout wait" waits for.
+type rolloutGoal struct {
+	percent  float64
+	isActive bool
 }
 
 func newRolloutWaitCommand() *cobra.Command {
-	var percent float64
+	var goal rolloutGoal
 	var timeout time.Duration
-	command := addJSONFlag(newReferenceCommand("wait", "Wait until a share of the robots that should get a tag's newest version have it",
+	command := addJSONFlag(newReferenceCommand("wait", "Wait until a share of the enrolled robots that should get a tag's newest version have it ready",
 		func(command *cobra.Command, tag protocol.Reference) error {
-			if !(percent > 0 && percent <= 100) {
-				return fmt.Errorf("invalid --percent %v: expected more than 0 and at most 100", percent)
+			if !(goal.percent > 0 && goal.percent <= 100) {
+				return fmt.Errorf("invalid --percent %v: expected more than 0 and at most 100", goal.percent)
 			}
 			ctx, cancel := context.WithTimeoutCause(command.Context(), timeout, fmt.Errorf("timeout of %s reached", timeout))
 			defer cancel()
 			command.SetContext(ctx)
-			return waitForRollout(command, tag, percent)
+			return waitForRollout(command, tag, goal)
 		}))
-	command.Flags().Float64Var(&percent, "percent", 100, "share of robots that must be ready")
+	command.Flags().Float64Var(&goal.percent, "percent", 100, "share of robots that must be ready")
+	command.Flags().BoolVar(&goal.isActive, "active", false, "count a robot only once the version is also its active one")
 	command.Flags().DurationVar(&timeout, "timeout", time.Hour, "how long to wait before failing")
 	return command
 }
 
-func waitForRollout(command *cobra.Command, tag protocol.Reference, percent float64) error {
+// countRobots returns the robots that have reached g, and the name of that state.
+func (g rolloutGoal) countRobots(status protocol.RolloutStatus) (count int, state string) {
+	if g.isActive {
+		return status.ActiveCount, "active"
+	}
+	return status.ReadyCount, "ready"
+}
+
+func (g rolloutGoal) isMetBy(count int, status protocol.RolloutStatus) bool {
+	return 100*float64(count) >= g.percent*float64(status.RobotCount)
+}
+
+// describeShortfall names the robots that have not reached g.
+func (g rolloutGoal) describeShortfall(status protocol.RolloutStatus) string {
+	count, state := g.countRobots(status)
+	text := fmt.Sprintf("%d of %d robots %s", count, status.RobotCount, state)
+	if status.Tag.Rollout.IsPaused {
+		text += "; the rollout is paused"
+	}
+	for _, robot := range status.Behind {
+		if g.isActive || !robot.IsReady {
+			text += "\n  " + formatBehindRobot(robot)
+		}
+	}
+	return text
+}
+
+func waitForRollout(command *cobra.Command, tag protocol.Reference, goal rolloutGoal) error {
 	var previous protocol.RolloutStatus
 	for {
 		status, err := callRegistry(command, protocol.GetRolloutStatus, tag)
+		count, state := goal.countRobots(status)
 		switch expected := previous.Tag.GetNewestVersion(); {
+		case err != nil && command.Context().Err() != nil && !expected.IsZero():
+			return fmt.Errorf("%w with %s", context.Cause(command.Context()), goal.describeShortfall(previous))
 		case err != nil:
 			return err
 		case !expected.IsZero() && expected != status.Tag.GetNewestVersion():
 			return fmt.Errorf("version %s of %s was replaced by %s", expected, tag, status.Tag.GetNewestVersion())
-		case status.RobotCount > 0 && !status.Tag.Rollout.IsPaused && 100*float64(status.ReadyCount) >= percent*float64(status.RobotCount):
+		case status.RobotCount > 0 && !status.Tag.Rollout.IsPaused && goal.isMetBy(count, status):
 			return printRolloutStatus(command, status)
-		case 100*float64(status.RobotCount-status.FailedCount) < percent*float64(status.RobotCount):
-			return fmt.Errorf("the health check of %s failed on %d of %d robots: see 'wisp fleet status'", tag, status.FailedCount, status.RobotCount)
-		case expected.IsZero() || status.ReadyCount != previous.ReadyCount:
-			fmt.Fprintf(command.ErrOrStderr(), "%d of %d robots are ready\n", status.ReadyCount, status.RobotCount)
+		case !goal.isMetBy(status.RobotCount-status.FailedCount, status):
+			return fmt.Errorf("the health check of %s failed on %d of %d robots, with %s", tag, status.FailedCount, status.RobotCount, goal.describeShortfall(status))
+		case expected.IsZero() || status.RolloutCounts != previous.RolloutCounts:
+			fmt.Fprintf(command.ErrOrStderr(), "%d of %d robots are %s\n", count, status.RobotCount, state)
 		}
+
 		if err := notify.Sleep(command.Context(), rolloutPollInterval); err != nil {
-			return fmt.Errorf("%w with %d of %d robots ready", err, status.ReadyCount, status.RobotCount)
+			return fmt.Errorf("%w with %s", err, goal.describeShortfall(status))
 		}
 		previous = status
 	}

@@ -2,15 +2,18 @@ package protocol
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
-// GetFleetStatus returns what site leaders last reported.
-var GetFleetStatus = NewRoute[Empty, FleetStatus]("fleet/status", ScopeFleet)
-
-// MaxRobotImageCount limits the tags that a robot follows, and the images that a report lists for it.
-const MaxRobotImageCount = 64
+const (
+	// MaxRobotImageCount limits the tags that a robot follows, and the images that a report lists for it.
+	MaxRobotImageCount = 64
+	// maxListLength limits the images that Truncate selects from.
+	maxListLength   = 1024
+	maxReasonLength = 400
+)
 
 // ImageStatus is one ready image of a robot.
 type ImageStatus struct {
@@ -27,11 +30,6 @@ type ImageStatus struct {
 	IsUpdateLocked bool `cbor:"7,keyasint,omitempty" json:"is_update_locked,omitempty"`
 }
 
-// IsHealthyAt reports whether the image is version, and has neither failed a health check nor awaits one.
-func (s ImageStatus) IsHealthyAt(version object.Digest) bool {
-	return s.Digest == version && s.HealthFailure == "" && !s.IsHealthCheckPending
-}
-
 // RobotState is what a site leader reports about a robot.
 type RobotState struct {
 	Images []ImageStatus `cbor:"1,keyasint,omitempty" json:"images"`
@@ -41,16 +39,68 @@ type RobotState struct {
 	AwaitedTags []Reference `cbor:"3,keyasint,omitempty" json:"awaited_tags,omitempty"`
 	// IsUpdating is reported only for a download that is long enough to report progress.
 	IsUpdating bool `cbor:"4,keyasint,omitempty" json:"is_updating"`
-	// IsOffline means that the leader does not reach the robot. The other fields are its last known state.
+	// IsOffline means that the robot is out of contact. In a report it comes without other fields. In a RobotStatus
+	// they are its last known state.
 	IsOffline bool `cbor:"5,keyasint,omitempty" json:"is_offline"`
 	// UnfollowedTags are in Images, but the robot does not update them.
 	UnfollowedTags []Reference `cbor:"6,keyasint,omitempty" json:"unfollowed_tags,omitempty"`
+	// PendingVersions are being installed. They are reported only while IsUpdating or StallReason is set.
+	PendingVersions []object.Digest `cbor:"7,keyasint,omitempty" json:"pending_digests,omitempty"`
+	// IsTransient marks the report of a command such as "wisp pull", which does not know the tags that the agent follows.
+	IsTransient bool `cbor:"8,keyasint,omitempty" json:"-"`
 }
 
-// IsFollowing reports whether the robot keeps tag up to date.
-func (s RobotState) IsFollowing(tag Reference) bool {
-	_, found := s.FindImage(tag)
-	return found && !slices.Contains(s.UnfollowedTags, tag) || slices.Contains(s.AwaitedTags, tag)
+// ListFollowedTags returns the tags that the robot keeps up to date.
+func (s RobotState) ListFollowedTags() []Reference {
+	tags := slices.Clone(s.AwaitedTags)
+	for _, image := range s.Images {
+		if image.Reference.IsTag() && !slices.Contains(s.UnfollowedTags, image.Reference) {
+			tags = append(tags, image.Reference)
+		}
+	}
+	return tags
+}
+
+// SetFollowedTags derives AwaitedTags and UnfollowedTags from tags and Images.
+func (s *RobotState) SetFollowedTags(tags []Reference) {
+	s.AwaitedTags, s.UnfollowedTags = nil, nil
+	for _, image := range s.Images {
+		if image.Reference.IsTag() && !slices.Contains(tags, image.Reference) {
+			s.UnfollowedTags = append(s.UnfollowedTags, image.Reference)
+		}
+	}
+	for _, tag := range tags {
+		if _, found := s.FindImage(tag); !found {
+			s.AwaitedTags = append(s.AwaitedTags, tag)
+		}
+	}
+}
+
+// Truncate returns s within the limits of a report. Images of followed tags are dropped last.
+func (s RobotState) Truncate() RobotState {
+	s.UnfollowedTags = s.UnfollowedTags[:min(len(s.UnfollowedTags), maxListLength)]
+	s.Images = s.Images[:min(len(s.Images), maxListLength)]
+	followed := slices.DeleteFunc(s.ListFollowedTags(), func(reference Reference) bool { return !reference.IsTag() })
+	followed = followed[:min(len(followed), MaxRobotImageCount)]
+	s.Images = slices.Clone(s.Images)
+	if len(s.Images) > MaxRobotImageCount {
+		getRank := func(image ImageStatus) int { return -slices.Index(followed, image.Reference) }
+		slices.SortStableFunc(s.Images, func(left, right ImageStatus) int { return getRank(left) - getRank(right) })
+		s.Images = slices.Clone(s.Images[:MaxRobotImageCount])
+	}
+	s.SetFollowedTags(followed)
+
+	for index, image := range s.Images {
+		s.Images[index].HealthFailure = TruncateText(image.HealthFailure, maxReasonLength)
+	}
+	s.StallReason = TruncateText(s.StallReason, maxReasonLength)
+	s.PendingVersions = slices.Clone(s.PendingVersions[:min(len(s.PendingVersions), MaxRobotImageCount)])
+	return s
+}
+
+// TruncateText returns at most the first maxLength bytes of text, as valid UTF-8.
+func TruncateText(text string, maxLength int) string {
+	return strings.Clone(strings.ToValidUTF8(text[:min(len(text), maxLength)], ""))
 }
 
 // FindImage returns the index of reference in Images.
@@ -59,10 +109,32 @@ func (s RobotState) FindImage(reference Reference) (index int, found bool) {
 	return index, index >= 0
 }
 
+// AgentInfo describes the process of a robot. It is zero for release 1.
+type AgentInfo struct {
+	Version string `cbor:"1,keyasint,omitempty"`
+	// Codecs are the IDs of the update formats that the agent decodes.
+	Codecs []uint8 `cbor:"2,keyasint,omitempty"`
+	// IsDuplicate reports that another robot has the same key, and that this one has not yet enrolled separately.
+	IsDuplicate bool `cbor:"3,keyasint,omitempty"`
+}
+
+// DescribeDuplicate returns a warning if IsDuplicate is set.
+func (a AgentInfo) DescribeDuplicate() string {
+	if a.IsDuplicate {
+		return "duplicate identity: several robots have this key, and each copy needs a valid site token to enroll separately"
+	}
+	return ""
+}
+
 // StatusGroup reports robots that are in the same state, so that each costs only its name.
 type StatusGroup struct {
 	Robots []string   `cbor:"1,keyasint"`
 	State  RobotState `cbor:"2,keyasint"`
+	// KeyIDs has an element for each of Robots. It and Agent are omitted if the session has already reported them.
+	KeyIDs []KeyID   `cbor:"3,keyasint,omitempty"`
+	Agent  AgentInfo `cbor:"4,keyasint,omitzero"`
+	// AbsentSeconds is the time since the last contact, if State.IsOffline.
+	AbsentSeconds uint32 `cbor:"5,keyasint,omitempty"`
 }
 
 // DownloadProgress is a leader's estimate of its running download. The zero value means that none runs.
@@ -71,45 +143,4 @@ type DownloadProgress struct {
 	Percent   int  `cbor:"2,keyasint,omitempty"`
 	// RemainingSeconds is zero if it is unknown.
 	RemainingSeconds int64 `cbor:"3,keyasint,omitempty"`
-}
-
-// DownloadStatus is DownloadProgress by the registry's clock.
-type DownloadStatus struct {
-	Percent    int   `cbor:"1,keyasint" json:"percent"`
-	FinishTime int64 `cbor:"2,keyasint,omitempty" json:"estimated_finish_unix_time,omitempty"`
-}
-
-// RobotStatus is one robot's last reported state.
-type RobotStatus struct {
-	Name string `cbor:"101,keyasint" json:"name"`
-	Site string `cbor:"102,keyasint" json:"site"`
-	RobotState
-	// ReadyTimes has, for each of Images, the Unix time of its first report.
-	ReadyTimes  []int64         `cbor:"103,keyasint,omitempty" json:"ready_unix_times,omitempty"`
-	ContactTime int64           `cbor:"104,keyasint" json:"last_contact_unix_time"`
-	Download    *DownloadStatus `cbor:"105,keyasint,omitempty" json:"download,omitempty"`
-	// LayerPullBytes is the size of the new layers of all updates since the robot's first report.
-	LayerPullBytes int64 `cbor:"106,keyasint" json:"layer_pull_bytes"`
-}
-
-// SiteStatus is the state of one site.
-type SiteStatus struct {
-	Name        string          `cbor:"1,keyasint" json:"name"`
-	RobotCount  int             `cbor:"2,keyasint" json:"robot_count"`
-	ContactTime int64           `cbor:"3,keyasint" json:"last_contact_unix_time"`
-	IsOffline   bool            `cbor:"4,keyasint" json:"is_offline"`
-	Download    *DownloadStatus `cbor:"5,keyasint,omitempty" json:"download,omitempty"`
-	// StallReason is that of the first stalled robot.
-	StallReason string `cbor:"6,keyasint,omitempty" json:"stall_reason,omitempty"`
-	// UplinkBytes counts IP bytes in both directions at the registry's sockets. MonthUplinkBytes is the part in
-	// the current UTC month.
-	UplinkBytes      int64 `cbor:"7,keyasint" json:"uplink_bytes"`
-	MonthUplinkBytes int64 `cbor:"8,keyasint" json:"month_uplink_bytes"`
-	LayerPullBytes   int64 `cbor:"9,keyasint" json:"layer_pull_bytes"`
-}
-
-// FleetStatus lists sites by name, and robots by site and name.
-type FleetStatus struct {
-	Robots []RobotStatus `cbor:"1,keyasint" json:"robots"`
-	Sites  []SiteStatus  `cbor:"2,keyasint" json:"sites"`
 }

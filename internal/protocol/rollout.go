@@ -106,12 +106,28 @@ func (e TagEvent) ListVersions() (references []Reference) {
 	return references
 }
 
-// RolloutStatus is the progress of the robots that follow a tag toward the version that their site should have.
+// RolloutStatus is the progress of the robots that should get the newest version of a tag.
 type RolloutStatus struct {
 	Tag TagEvent `cbor:"1,keyasint" json:"tag"`
-	// RobotCount counts the robots of the sites that the candidate goes to or, without one, of all unpinned sites.
+	RolloutCounts
+	// Behind has the first of the counted robots on which the version is not active, those that are not ready first.
+	Behind []BehindRobot `cbor:"10,keyasint,omitempty" json:"behind"`
+}
+
+// RolloutCounts counts the enrolled robots, online or not, that follow a tag at the sites that get its newest version.
+type RolloutCounts struct {
 	RobotCount int `cbor:"2,keyasint" json:"robot_count"`
-	ReadyCount int `cbor:"3,keyasint" json:"ready_count"`
+	// ReadyCount counts the robots that hold the version, and ActiveCount those of them whose starts use it.
+	ReadyCount  int `cbor:"3,keyasint" json:"ready_count"`
+	ActiveCount int `cbor:"5,keyasint" json:"active_count"`
 	// FailedCount counts the robots on which the version failed its health check.
 	FailedCount int `cbor:"4,keyasint" json:"failed_count"`
+}
+
+// BehindRobot is a robot that does not run the version that it should.
+type BehindRobot struct {
+	Name    string `cbor:"1,keyasint" json:"name"`
+	Site    string `cbor:"2,keyasint" json:"site"`
+	Reason  string `cbor:"3,keyasint" json:"reason"`
+	IsReady bool   `cbor:"4,keyasint,omitempty" json:"is_ready"`
 }

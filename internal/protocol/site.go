@@ -63,6 +63,12 @@ type LeaseRequest struct {
 	IsIsolated bool `cbor:"4,keyasint,omitempty"`
 	// TrustVersion states which rotations and revocations the robot knows.
 	TrustVersion TrustVersion `cbor:"20,keyasint,omitzero"`
+	// Status reports the robot and its Peers after a refusal, because no leader reports them.
+	Status []StatusGroup `cbor:"21,keyasint,omitempty"`
+	// Instance is random for each process. The request fails with CodeConflict if a later process with the same key
+	// has had the lease, unless IsDuplicate states that the robot knows of its copy.
+	Instance    uint32 `cbor:"22,keyasint,omitempty"`
+	IsDuplicate bool   `cbor:"23,keyasint,omitempty"`
 }
 
 // LeaseDecision states who holds the site lease.

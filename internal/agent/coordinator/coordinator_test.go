@@ -128,3 +128,19 @@ func TestReporterSendsOnlyChangesInGroups(t *testing.T) {
 	_, hasChanges := reporter.buildMessage(snapshot, true)
 	require.False(t, hasChanges)
 }
+
+func TestReporterSendsAgentOnceAndAbsenceWithTheNextChange(t *testing.T) {
+	t.Parallel()
+	reporter, agent := statusReporter{}, protocol.AgentInfo{Version: "2"}
+	view := site.View{{Name: "a", KeyID: 1, Agent: agent}, {Name: "b", KeyID: 2, Agent: agent}}
+	require.Equal(t, []protocol.StatusGroup{{Robots: []string{"a", "b"}, KeyIDs: []protocol.KeyID{1, 2}, Agent: agent}}, reporter.buildGroups(reporter.listChanges(view, false)))
+
+	view = view[:1]
+	require.Empty(t, reporter.listChanges(view, false))
+
+	view[0].StallReason = "stalled"
+	expected := []protocol.StatusGroup{
+		{Robots: []string{"a"}, State: protocol.RobotState{StallReason: "stalled"}}, {Robots: []string{"b"}, State: protocol.RobotState{IsOffline: true}},
+	}
+	require.Equal(t, expected, reporter.buildGroups(reporter.listChanges(view, false)))
+}

@@ -34,6 +34,6 @@ func (r *reporter) buildMessage(snapshot Snapshot, includeStatus bool) (message 
 	return message, len(message.Watch) > 0 || message.Transfers != nil || len(message.Status) > 0
 }
 
-func (r *reporter) listStatusChanges(snapshot Snapshot) map[string]protocol.RobotState {
+func (r *reporter) listStatusChanges(snapshot Snapshot) map[string]robotReport {
 	return r.status.listChanges(snapshot.View, r.progress.sent.IsRunning)
 }

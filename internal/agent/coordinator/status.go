@@ -27,46 +27,52 @@ const (
 // statusReporter holds the robot states that the registry has received in one session.
 type statusReporter map[string]*reportedRobot
 
+// robotReport is what a status report says about one robot.
+type robotReport struct {
+	state protocol.RobotState
+	agent protocol.AgentInfo
+	keyID protocol.KeyID
+}
+
 type reportedRobot struct {
-	state      protocol.RobotState
+	robotReport
 	reportTime time.Time
 	// absenceTime is when the robot left the view, or zero.
 	absenceTime time.Time
 }
 
-// listChanges returns the states that the registry lacks, by robot name.
-func (r statusReporter) listChanges(view site.View, isDownloadReported bool) map[string]protocol.RobotState {
-	changes := map[string]protocol.RobotState{}
+// listChanges returns the reports that the registry lacks, by robot name. An absence is reported after offlineDelay,
+// or earlier together with another change, so that the operator learns why a robot misses an update.
+func (r statusReporter) listChanges(view site.View, isDownloadReported bool) map[string]robotReport {
+	changes := map[string]robotReport{}
 	for _, member := range view {
-		state, sent := buildRobotState(member, isDownloadReported), r[member.Name]
-		if sent == nil || sent.differsFrom(state) {
-			changes[member.Name] = state
+		if report, sent := buildRobotReport(member, isDownloadReported), r[member.Name]; sent == nil || sent.differsFrom(report) {
+			changes[member.Name] = report
 		}
 	}
-	names := view.ListNames()
+
+	names, hasOtherChanges := view.ListNames(), len(changes) > 0
 	for name, sent := range r {
-		switch {
-		case slices.Contains(names, name):
+		if slices.Contains(names, name) {
 			sent.absenceTime = time.Time{}
-		case sent.absenceTime.IsZero():
-			sent.absenceTime = time.Now()
-		case !sent.state.IsOffline && time.Since(sent.absenceTime) >= offlineDelay:
-			state := sent.state
-			state.IsOffline = true
-			changes[name] = state
+			continue
+		}
+		sent.absenceTime = cmp.Or(sent.absenceTime, time.Now())
+		if !sent.state.IsOffline && (hasOtherChanges || time.Since(sent.absenceTime) >= offlineDelay) {
+			changes[name] = robotReport{protocol.RobotState{IsOffline: true}, sent.agent, sent.keyID}
 		}
 	}
 	return changes
 }
 
-func (r *reportedRobot) differsFrom(state protocol.RobotState) bool {
-	if r.state.StallReason != "" && state.StallReason != "" && time.Since(r.reportTime) < stallReportInterval {
+func (r *reportedRobot) differsFrom(report robotReport) bool {
+	if r.state.StallReason != "" && report.state.StallReason != "" && time.Since(r.reportTime) < stallReportInterval {
 		// Reasons that differ only in their numbers have the same cause.
-		if removeDigits(state.StallReason) == removeDigits(r.state.StallReason) {
-			state.StallReason = r.state.StallReason
+		if removeDigits(report.state.StallReason) == removeDigits(r.state.StallReason) {
+			report.state.StallReason = r.state.StallReason
 		}
 	}
-	return !reflect.DeepEqual(r.state, state)
+	return !reflect.DeepEqual(r.robotReport, report)
 }
 
 func removeDigits(text string) string {
@@ -74,33 +80,55 @@ func removeDigits(text string) string {
 }
 
 // buildGroups records changes as sent.
-func (r statusReporter) buildGroups(changes map[string]protocol.RobotState) (groups []protocol.StatusGroup) {
+func (r statusReporter) buildGroups(changes map[string]robotReport) (groups []protocol.StatusGroup) {
 	for _, name := range slices.Sorted(maps.Keys(changes)) {
-		state := changes[name]
-		r[name] = &reportedRobot{state: state, reportTime: time.Now()}
-		index := slices.IndexFunc(groups, func(group protocol.StatusGroup) bool { return reflect.DeepEqual(group.State, state) })
+		added := buildGroup(name, changes[name], cmp.Or(r[name], &reportedRobot{}))
+		r[name] = &reportedRobot{robotReport: changes[name], reportTime: time.Now()}
+
+		index := slices.IndexFunc(groups, func(group protocol.StatusGroup) bool {
+			return reflect.DeepEqual(group.State, added.State) && reflect.DeepEqual(group.Agent, added.Agent) &&
+				(group.KeyIDs == nil) == (added.KeyIDs == nil) && group.AbsentSeconds == added.AbsentSeconds
+		})
 		if index < 0 {
-			index, groups = len(groups), append(groups, protocol.StatusGroup{State: state})
+			groups = append(groups, added)
+			continue
 		}
-		groups[index].Robots = append(groups[index].Robots, name)
+		groups[index].Robots, groups[index].KeyIDs = append(groups[index].Robots, name), append(groups[index].KeyIDs, added.KeyIDs...)
 	}
 	return groups
 }
 
-func buildRobotState(member site.Member, isDownloadReported bool) protocol.RobotState {
-	state := protocol.RobotState{StallReason: member.StallReason, IsUpdating: isDownloadReported && len(member.Requests) > 0}
+func buildGroup(name string, report robotReport, sent *reportedRobot) protocol.StatusGroup {
+	group := protocol.StatusGroup{Robots: []string{name}, State: report.state}
+	if report.keyID != sent.keyID || !reflect.DeepEqual(report.agent, sent.agent) {
+		group.KeyIDs, group.Agent = []protocol.KeyID{report.keyID}, report.agent
+	}
+	if report.state.IsOffline {
+		group.AbsentSeconds = uint32(time.Since(sent.absenceTime).Seconds())
+	}
+	return group
+}
+
+// buildCompleteStatus reports every member of view.
+func buildCompleteStatus(view site.View) []protocol.StatusGroup {
+	reporter := statusReporter{}
+	return reporter.buildGroups(reporter.listChanges(view, false))
+}
+
+func buildRobotReport(member site.Member, isDownloadReported bool) robotReport {
+	state := protocol.RobotState{StallReason: member.StallReason, IsUpdating: isDownloadReported && len(member.Requests) > 0, IsTransient: member.IsTransient}
 	for _, image := range member.Images {
 		state.Images, state.StallReason = append(state.Images, image.Status), cmp.Or(state.StallReason, image.Status.HealthFailure)
-		if reference := image.Status.Reference; reference.IsTag() && !slices.Contains(member.FollowedTags, reference) {
-			state.UnfollowedTags = append(state.UnfollowedTags, reference)
+	}
+	state.SetFollowedTags(member.FollowedTags)
+	if state.IsUpdating || state.StallReason != "" {
+		for _, request := range member.Requests {
+			state.PendingVersions = append(state.PendingVersions, request.Target.Version)
 		}
 	}
-	for _, tag := range member.FollowedTags {
-		if _, found := state.FindImage(tag); !found {
-			state.AwaitedTags = append(state.AwaitedTags, tag)
-		}
-	}
-	return state
+
+	member.Agent.Codecs = member.Codecs
+	return robotReport{state.Truncate(), member.Agent, member.KeyID}
 }
 
 // progressReporter decides when a download's progress is worth its uplink bytes.

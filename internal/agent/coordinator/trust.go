@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"math/rand/v2"
 
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -17,20 +18,32 @@ type TrustStore interface {
 	ReportUnknownToken()
 	// ReportDuplicate reports that another running robot has the same key.
 	ReportDuplicate()
-	// GetIdentityWarning returns what an operator must know about the robot's enrollment, or "".
-	GetIdentityWarning() string
 	// Changed returns a channel that is closed when the trust next changes.
 	Changed() <-chan struct{}
 }
+
+// processInstance is protocol.LeaseRequest.Instance.
+var processInstance = max(1, rand.Uint32())
 
 // openSession requests the lease, and applies the trust update that comes with a grant or a refusal. The registry
 // ends a session when the trust changes, so no other message carries updates.
 func (c *Coordinator) openSession(ctx context.Context, request protocol.LeaseRequest) (*client.Session, error) {
 	trustStore := c.config.TrustStore
 	request.TrustVersion = trustStore.GetUpdate().Version()
+	snapshot := c.Snapshot()
+	request.Instance, request.IsDuplicate = processInstance, snapshot.View[0].Agent.IsDuplicate
+	if c.wasRefused {
+		request.Status = buildCompleteStatus(snapshot.View)
+	}
+
 	session, err := c.config.Registry.OpenSession(ctx, request)
-	if protocol.HasCode(err, protocol.CodeUnauthenticated) {
+	switch {
+	case err == nil:
+		c.wasRefused = !session.Decision.IsGranted
+	case protocol.HasCode(err, protocol.CodeUnauthenticated):
 		trustStore.ReportUnknownToken()
+	case protocol.HasCode(err, protocol.CodeConflict):
+		trustStore.ReportDuplicate()
 	}
 	if err != nil || session.Decision.TrustUpdate == nil {
 		return session, err

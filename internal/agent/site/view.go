@@ -69,6 +69,9 @@ type Member struct {
 	FollowFailures map[string]string `cbor:"-"`
 	// StallReason repeats Decision.StallReason, for the leader's status report.
 	StallReason string `cbor:"11,keyasint,omitempty"`
+	// Agent, without its Codecs, and KeyID are for the leader's status report.
+	Agent protocol.AgentInfo `cbor:"40,keyasint,omitzero"`
+	KeyID protocol.KeyID     `cbor:"41,keyasint,omitempty"`
 }
 
 // LeaseState is the part of a Member that its Machine computes.

@@ -39,7 +39,7 @@ type Authenticator func(*http.Request) (Principal, error)
 type Router struct {
 	mux          http.ServeMux
 	authenticate Authenticator
-	observers    []func(context.Context)
+	observer     func(http.ResponseWriter, *http.Request) http.ResponseWriter
 	admission    admission
 }
 
@@ -69,17 +69,18 @@ func (r *Router) Handle(pattern string, scope protocol.Scope, handler http.Handl
 			protocol.WriteError(writer, err)
 			return
 		}
-		ctx := WithPrincipal(request.Context(), principal)
-		for _, observe := range r.observers {
-			observe(ctx)
+		request = request.WithContext(WithPrincipal(request.Context(), principal))
+		if r.observer != nil {
+			writer = r.observer(writer, request)
 		}
-		r.admission.serveRequest(writer, request.WithContext(ctx), handler)
+		r.admission.serveRequest(writer, request, handler)
 	}))
 }
 
-// ObserveRequests passes the context of each authorized request to observe. Call it before serving.
-func (r *Router) ObserveRequests(observe func(context.Context)) {
-	r.observers = append(r.observers, observe)
+// ObserveRequests passes each authorized request to observe, which may wrap its body and returns the writer to use.
+// Call it before serving.
+func (r *Router) ObserveRequests(observe func(http.ResponseWriter, *http.Request) http.ResponseWriter) {
+	r.observer = observe
 }
 
 // Authorize returns the caller of request if its scope includes the given one.

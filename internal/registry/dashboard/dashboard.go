@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/klauspost/compress/gzhttp"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -24,13 +25,13 @@ var pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
 	"formatBytes":  func(size int64) string { return humanize.Bytes(uint64(size)) },
 	"formatCount":  func(count int) string { return humanize.Comma(int64(count)) },
 	"formatDigest": func(digest object.Digest) string { return digest.Hex()[:12] },
-	"formatTime":   func(seconds int64) string { return humanize.Time(time.Unix(seconds, 0)) },
+	"formatDate":   func(seconds int64) string { return time.Unix(seconds, 0).UTC().Format(time.DateTime + " MST") },
+	"formatPlural": func(count int, noun string) string { return english.Plural(count, noun, "") },
 }).Parse(pageSource))
 
 // Handler serves the pages.
 type Handler struct {
-	GetStatus func(context.Context) (protocol.FleetStatus, error)
-	GetTag    func(context.Context, protocol.Reference) (protocol.TagEvent, error)
+	GetStatus func(context.Context, protocol.FleetQuery) (protocol.FleetStatus, error)
 }
 
 // RegisterRoutes serves the pages at /fleet.
@@ -42,7 +43,7 @@ func (h Handler) RegisterRoutes(router *access.Router) {
 // ServeHTTP shows the rollout of the query's tag, for all sites or for the robots of the query's site.
 func (h Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	var body bytes.Buffer
-	content, err := h.buildPage(request.Context(), request.FormValue("tag"), request.FormValue("site"))
+	content, err := h.loadPage(request.Context(), query{Tag: request.FormValue("tag"), Site: request.FormValue("site")})
 	if err == nil {
 		err = pageTemplate.Execute(&body, content)
 	}
@@ -54,4 +55,16 @@ func (h Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'")
 	writer.Header().Set("Cache-Control", "no-store")
 	_, _ = body.WriteTo(writer) // A failure means that the browser has disconnected.
+}
+
+func (h Handler) loadPage(ctx context.Context, selection query) (*page, error) {
+	var fleetQuery protocol.FleetQuery
+	if selection.Site != "" {
+		fleetQuery.Sites = []string{selection.Site}
+	}
+	status, err := h.GetStatus(ctx, fleetQuery)
+	if err != nil {
+		return nil, err
+	}
+	return buildPage(status, selection)
 }

@@ -2,134 +2,131 @@ package dashboard
 
 import (
 	"cmp"
-	"context"
-	"fmt"
-	"maps"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/fleet"
 )
 
-// The plot's size in SVG units. It has one point per unit of width, whatever the number of robots.
-const plotWidth, plotHeight = 500, 100
+// maxRowCount keeps a table usable in a fleet of any size. Rows that need attention come first.
+const maxRowCount = 100
+
+// query selects a page. Empty fields select the tag with the most followers, and all sites.
+type query struct{ Tag, Site string }
 
 type page struct {
-	Tags []protocol.Reference
-	Tag  protocol.TagEvent
-	// Site is empty on the page of all sites, which lists no Robots.
-	Site   string
-	Sites  []siteRow
-	Robots []protocol.RobotStatus
+	Query    query
+	UnixTime int64
+	Tags     []protocol.TagStatus
+	// Tag is zero if no robot follows a tag.
+	Tag  protocol.TagStatus
+	Plot plot
 
-	Progress                    fleet.RolloutProgress
-	Plot                        plot
-	StalledCount, OfflineCount  int
+	// Robots has every robot on the page of a site, and otherwise those that need attention.
+	Robots table[robotRow]
+	Sites  table[siteRow]
+
+	OfflineCount                int
 	UplinkBytes, LayerPullBytes int64
 }
 
+// table holds the first of Count rows.
+type table[Row any] struct {
+	Rows  []Row
+	Count int
+}
+
+func newTable[Row any](rows []Row, getRank func(Row) int) table[Row] {
+	slices.SortStableFunc(rows, func(left, right Row) int { return getRank(left) - getRank(right) })
+	return table[Row]{rows[:min(len(rows), maxRowCount)], len(rows)}
+}
+
+type robotRow struct {
+	*protocol.RobotStatus
+	// Progress is zero if the robot does not follow the page's tag.
+	Progress protocol.TagProgress
+}
+
+// getRank orders the robots that need attention first.
+func (r robotRow) getRank() int {
+	state := r.Progress.State
+	return slices.Index([]bool{state == protocol.StateFailed, state == protocol.StateBehind && r.Download == nil, state == protocol.StateBehind, true}, true)
+}
+
 type siteRow struct {
-	protocol.SiteStatus
-	// Version is the one that the site should have; ReadyCount counts its robots that do.
-	Version    object.Digest
-	ReadyCount int
-	IsPinned   bool
+	*protocol.SiteStatus
+	// Version is the one that the site should have. ReadyCount counts those of its FollowerCount robots that do.
+	Version                   object.Digest
+	ReadyCount, FollowerCount int
+	IsPinned, IsStaged        bool
 }
 
-// getSortRank orders the sites that need attention first.
-func (r siteRow) getSortRank() int {
-	return slices.Index([]bool{r.StallReason != "", r.IsOffline, r.Download != nil, r.ReadyCount < r.RobotCount, true}, true)
+// getRank orders the sites that need attention first.
+func (r siteRow) getRank() int {
+	return slices.Index([]bool{r.StallReason != "", r.IsOffline && r.RobotCount > 0, r.Download != nil, r.ReadyCount < r.FollowerCount, r.IsStaged, r.IsPinned, true}, true)
 }
 
-func (h Handler) buildPage(ctx context.Context, tagName, siteName string) (*page, error) {
-	status, err := h.GetStatus(ctx)
-	if err != nil {
-		return nil, err
+// buildPage takes the status of the sites that selection covers.
+func buildPage(status protocol.FleetStatus, selection query) (*page, error) {
+	p := &page{Query: selection, UnixTime: status.UnixTime, Tags: status.Tags}
+	index := slices.IndexFunc(p.Tags, func(tag protocol.TagStatus) bool { return selection.Tag == "" || tag.Tag.String() == selection.Tag })
+	switch {
+	case index >= 0:
+		p.Tag = p.Tags[index]
+	case selection.Tag != "" && selection.Site == "":
+		return nil, protocol.Errorf(protocol.CodeNotFound, "no robot follows a tag %q", selection.Tag)
 	}
-	p := &page{Tags: listTags(status), Site: siteName}
-	if siteName != "" {
-		status.Sites = slices.DeleteFunc(status.Sites, func(site protocol.SiteStatus) bool { return site.Name != siteName })
-		status.Robots = slices.DeleteFunc(status.Robots, func(robot protocol.RobotStatus) bool { return robot.Site != siteName })
-		if p.Robots = status.Robots; len(status.Sites) == 0 {
-			return nil, protocol.Errorf(protocol.CodeNotFound, "site %q not found", siteName)
+
+	sites := p.buildSiteRows(status.Sites)
+	var robots []robotRow
+	var readyTimes []int64
+	siteIndex := 0
+	for index := range status.Robots {
+		row := robotRow{RobotStatus: &status.Robots[index]}
+		for sites[siteIndex].Name != row.Site { // Both lists are sorted by site.
+			siteIndex++
+		}
+
+		row.Progress, _ = row.FindTag(p.Tag.Tag)
+		sites[siteIndex].countRobot(row.Progress)
+		if row.Progress.IsCounted && row.Progress.State == protocol.StateReady {
+			readyTimes = append(readyTimes, row.Progress.ReadyTime)
+		}
+		if selection.Site != "" || cmp.Or(row.Progress.Reason, row.Progress.InactiveReason, row.Warning) != "" {
+			robots = append(robots, row)
 		}
 	}
-	if len(p.Tags) > 0 {
-		index := slices.IndexFunc(p.Tags, func(tag protocol.Reference) bool { return tag.String() == tagName })
-		if p.Tag, err = h.GetTag(ctx, p.Tags[max(index, 0)]); err != nil && !protocol.HasCode(err, protocol.CodeNotFound) {
-			return nil, err
-		}
-	}
-	p.Progress = fleet.MeasureRollout(p.Tag, status)
-	p.Plot = buildPlot(p.Progress, p.Tag.UnixTime, time.Now().Unix())
-	p.addSites(status)
+
+	p.Robots, p.Sites = newTable(robots, robotRow.getRank), newTable(sites, siteRow.getRank)
+	p.Plot = buildPlot(readyTimes, p.Tag.RobotCount, p.Tag.Event.UnixTime, status.UnixTime)
 	return p, nil
 }
 
-// listTags returns the tags that robots hold or await, the most common first.
-func listTags(status protocol.FleetStatus) []protocol.Reference {
-	robotCounts := map[protocol.Reference]int{}
-	for _, robot := range status.Robots {
-		for _, tag := range robot.AwaitedTags {
-			robotCounts[tag]++
-		}
-		for _, image := range robot.Images {
-			if image.Reference.IsTag() {
-				robotCounts[image.Reference]++
-			}
-		}
-	}
-	return slices.SortedFunc(maps.Keys(robotCounts), func(left, right protocol.Reference) int {
-		return cmp.Or(robotCounts[right]-robotCounts[left], strings.Compare(left.String(), right.String()))
-	})
-}
+func (p *page) buildSiteRows(sites []protocol.SiteStatus) []siteRow {
+	rows, event := make([]siteRow, len(sites)), p.Tag.Event
+	for index := range sites {
+		site := &sites[index]
+		_, isPinned := event.Rollout.Pins[site.Name]
+		_, hasOverride := event.Rollout.FindOverride(site.Name)
+		rows[index] = siteRow{SiteStatus: site, Version: event.GetSiteRecord(site.Name).Version, IsPinned: isPinned, IsStaged: hasOverride && !isPinned}
 
-func (p *page) addSites(status protocol.FleetStatus) {
-	readyCounts := map[string]int{}
-	for _, robot := range status.Robots {
-		if index, found := robot.FindImage(p.Tag.Reference()); found && robot.Images[index].IsHealthyAt(p.Tag.GetSiteRecord(robot.Site).Version) {
-			readyCounts[robot.Site]++
-		}
-	}
-	for _, site := range status.Sites {
-		_, isPinned := p.Tag.Rollout.Pins[site.Name]
-		p.Sites = append(p.Sites, siteRow{site, p.Tag.GetSiteRecord(site.Name).Version, readyCounts[site.Name], isPinned})
 		p.UplinkBytes += site.UplinkBytes
 		p.LayerPullBytes += site.LayerPullBytes
-		if site.IsOffline {
+		if site.IsOffline && site.RobotCount > 0 {
 			p.OfflineCount++
-		} else if site.StallReason != "" {
-			p.StalledCount++
 		}
 	}
-	slices.SortStableFunc(p.Sites, func(left, right siteRow) int { return left.getSortRank() - right.getSortRank() })
+	return rows
 }
 
-// plot is the share of ready robots over time.
-type plot struct {
-	// Points is the attribute of an SVG polyline.
-	Points             string
-	StartTime, EndTime int64
+func (r *siteRow) countRobot(progress protocol.TagProgress) {
+	if progress.State != "" {
+		r.FollowerCount++
+	}
+	if progress.State == protocol.StateReady {
+		r.ReadyCount++
+	}
 }
 
-func buildPlot(progress fleet.RolloutProgress, tagTime, now int64) plot {
-	times := make([]int64, len(progress.Ready))
-	for index, robot := range progress.Ready {
-		times[index] = robot.UnixTime
-	}
-	slices.Sort(times)
-	result := plot{StartTime: slices.Min(append([]int64{tagTime}, times...)) - 1, EndTime: now}
-	if len(times) > 0 && len(times) == progress.RobotCount {
-		result.EndTime = times[len(times)-1] + 1
-	}
-	var points strings.Builder
-	for column := range int64(plotWidth + 1) {
-		readyCount, _ := slices.BinarySearch(times, result.StartTime+(result.EndTime-result.StartTime)*column/plotWidth+1)
-		fmt.Fprintf(&points, "%d,%.1f ", column, plotHeight*(1-float64(readyCount)/float64(max(progress.RobotCount, 1))))
-	}
-	result.Points = points.String()
-	return result
-}
+// FormatAge serves the template.
+func (p *page) FormatAge(unixTime int64) string { return protocol.FormatAge(unixTime, p.UnixTime) }

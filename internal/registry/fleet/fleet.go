@@ -1,29 +1,47 @@
-// Package fleet keeps what site leaders report about their robots, meters each site's uplink, and lets
-// operators stage rollouts and limit downloads. See docs/fleet.md.
+// Package fleet combines enrollment records with what sites report about their robots, meters each site's uplink,
+// and lets operators stage rollouts and limit downloads. See docs/fleet.md.
+//
+// Robot states are durable, and written in batches of sites. Contact, progress and byte counters stay in the memory of
+// the node that observes them: the nodes poll each other, and save a checkpoint once a minute.
 package fleet
 
 import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/http"
+	"sync"
+	"time"
 
+	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/telemetry"
-	"github.com/wisp-registry/wisp/internal/transport"
 )
+
+// shutdownTimeout limits the last writes of a node that stops.
+const shutdownTimeout = 2 * time.Second
+
+// Config holds the dependencies of a Service.
+type Config struct {
+	Metadata *metadata.Store
+	NodeName string
+	// Transport carries requests to other nodes.
+	Transport http.RoundTripper
+	Logger    *slog.Logger
+}
 
 // Service is safe for concurrent use.
 type Service struct {
-	store    *metadata.Store
-	nodeName string
-	logger   *slog.Logger
-	sites    mirroredTable[siteRecord]
-	settings mirroredTable[protocol.UplinkSettings]
-	// activity has one record per registry node, so the rate of writes does not grow with the fleet.
-	activity mirroredTable[map[string]siteActivity]
-	meter    *meter
+	config      Config
+	store       *metadata.Store
+	sites       mirroredTable[siteRecord]
+	settings    mirroredTable[protocol.UplinkSettings]
+	checkpoints mirroredTable[map[string]siteActivity]
+	activity    *activityTable
+	meter       meter
+	reports     reportQueue
 }
 
 type mirroredTable[Value any] struct {
@@ -38,25 +56,51 @@ func (t *mirroredTable[Value]) openTable(ctx context.Context, store *metadata.St
 }
 
 // NewService returns the Service of one node. ctx bounds only the call.
-func NewService(ctx context.Context, store *metadata.Store, nodeName string, logger *slog.Logger) (*Service, error) {
-	s := &Service{store: store, nodeName: nodeName, logger: logger}
-	if err := errors.Join(s.sites.openTable(ctx, store, "site-status"), s.settings.openTable(ctx, store, "site-uplinks"), s.activity.openTable(ctx, store, "site-activity")); err != nil {
+func NewService(ctx context.Context, config Config) (*Service, error) {
+	store := config.Metadata
+	s := &Service{config: config, store: store, activity: newActivityTable(config.NodeName)}
+	if err := errors.Join(s.sites.openTable(ctx, store, "site-status"), s.settings.openTable(ctx, store, "site-uplinks"), s.checkpoints.openTable(ctx, store, "site-activity")); err != nil {
 		return nil, err
 	}
-	s.meter = newMeter(s.activity.mirror.Get(nodeName).Value)
-	return s, nil
+
+	s.checkpoints.mirror.Observe(s.activity.applyCheckpoint)
+	return s, store.FollowNodes(ctx, s.activity.setNodes)
 }
 
 // RegisterRoutes serves status, rollouts and uplink settings.
 func (s *Service) RegisterRoutes(router *access.Router) {
-	access.Register(router, protocol.GetFleetStatus, func(ctx context.Context, _ protocol.Empty) (protocol.FleetStatus, error) { return s.GetStatus(ctx) })
+	access.Register(router, protocol.GetFleetStatus, s.GetStatus)
 	access.Register(router, protocol.GetRolloutStatus, s.getRolloutStatus)
 	access.Register(router, protocol.ChangeRollout, s.changeRollout)
 	access.Register(router, protocol.ChangeUplinkSettings, s.changeUplinkSettings)
+	access.Register(router, activityRoute, s.activity.listChanges)
 	router.Handle(telemetry.MetricsPattern, protocol.ScopeFleet, telemetry.NewMetricsHandler(s.readGauges))
-	router.ObserveRequests(func(ctx context.Context) {
-		if site, socket := access.GetPrincipal(ctx).Site, transport.GetSocket(ctx); site != "" && socket != nil {
-			s.meter.addSocket(site, socket)
-		}
-	})
+	router.ObserveRequests(s.meter.observeRequest)
+}
+
+// Start runs the background work until the returned function, which waits for the last writes, is called.
+func (s *Service) Start() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	repeat := func(interval time.Duration, work func(context.Context)) {
+		running.Go(func() {
+			for work(ctx); notify.Sleep(ctx, interval) == nil; {
+				work(ctx)
+			}
+		})
+	}
+	repeat(reportInterval, s.saveReports)
+	repeat(pollInterval, s.pollSockets)
+	repeat(pollInterval, func(ctx context.Context) { s.pollNodes(ctx, &running) })
+	repeat(checkpointInterval, s.saveCheckpoint)
+
+	return func() {
+		cancel()
+		running.Wait()
+		ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+		defer cancel()
+		s.saveReports(ctx)
+		s.pollSockets(ctx)
+		s.saveCheckpoint(ctx)
+	}
 }

@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"fmt"
-	"log/slog"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
 )
 
 func TestWindowsUseTheSiteTimeZoneAndSpanMidnight(t *testing.T) {
@@ -25,7 +23,8 @@ func TestWindowsUseTheSiteTimeZoneAndSpanMidnight(t *testing.T) {
 
 func TestMonthlyUsageExcludesEarlierMonths(t *testing.T) {
 	t.Parallel()
-	actual := siteActivity{Month: "2027-02", MonthBytes: 1, TotalBytes: 1}.addActivity(siteActivity{Month: "2027-01", MonthBytes: 50, TotalBytes: 70})
+	actual := siteActivity{Month: "2027-02", MonthBytes: 1, TotalBytes: 1}
+	actual.addActivity(siteActivity{Month: "2027-01", MonthBytes: 50, TotalBytes: 70}, time.Now())
 	require.Equal(t, siteActivity{Month: "2027-02", MonthBytes: 1, TotalBytes: 71}, actual)
 }
 
@@ -73,7 +72,7 @@ func TestPercentSelectsOnlySitesThatFollowTheTag(t *testing.T) {
 	for index := range 300 {
 		change.allSites = append(change.allSites, fmt.Sprint("site-", index))
 	}
-	change.fleet.Robots = []protocol.RobotStatus{{Site: "site-1"}, {Site: "site-7", RobotState: protocol.RobotState{AwaitedTags: []protocol.Reference{change.Tag}}}}
+	change.fleet.Robots = []protocol.RobotStatus{{Site: "site-1"}, {Site: "site-7", Tags: []protocol.TagProgress{{Tag: change.Tag}}}}
 	var event protocol.TagEvent
 	require.NoError(t, change.applyChange(&event, object.Digest{1}))
 	require.Equal(t, []string{"site-7"}, event.Rollout.Sites)
@@ -93,32 +92,4 @@ func TestRepeatedRollbackNeverReleasesAWithdrawnVersion(t *testing.T) {
 		history = append(history, event)
 	}
 	require.ErrorContains(t, change.rollBack(&event), "no earlier version")
-}
-
-func TestRolloutCountsOnlyCurrentReportsOfHealthyFollowers(t *testing.T) {
-	t.Parallel()
-	tag := protocol.TagEvent{TagRecord: protocol.TagRecord{Sequence: 4}, ReleaseSequence: 3}
-	progress := MeasureRollout(tag, protocol.FleetStatus{Robots: []protocol.RobotStatus{
-		{Site: "ready", ReadyTimes: []int64{1}, RobotState: protocol.RobotState{Images: []protocol.ImageStatus{{Sequence: 3}}}},
-		{Site: "before-rollback", RobotState: protocol.RobotState{Images: []protocol.ImageStatus{{Sequence: 1}}}},
-		{Site: "unchecked", RobotState: protocol.RobotState{Images: []protocol.ImageStatus{{Sequence: 4, IsHealthCheckPending: true}}}},
-		{Site: "unfollowed", RobotState: protocol.RobotState{Images: []protocol.ImageStatus{{Sequence: 1}}, UnfollowedTags: []protocol.Reference{tag.Reference()}}},
-	}})
-	require.Equal(t, RolloutProgress{RobotCount: 3, Ready: []ReadyRobot{{"ready", 1}}}, progress)
-}
-
-func TestRetentionKeepsTheRollbackTargetOfEachRepository(t *testing.T) {
-	t.Parallel()
-	service, err := NewService(t.Context(), metadatatest.NewStore(t), "node", slog.New(slog.DiscardHandler))
-	require.NoError(t, err)
-	for _, versions := range [][2]byte{{1, 7}, {2, 7}, {3, 7}, {3, 8}} {
-		state := protocol.RobotState{Images: []protocol.ImageStatus{
-			{Reference: protocol.Reference{Repository: "app", Tag: "stable"}, Digest: object.Digest{versions[0]}},
-			{Reference: protocol.Reference{Repository: "maps", Tag: "stable"}, Digest: object.Digest{versions[1]}},
-		}}
-		require.NoError(t, service.ReportStatus(t.Context(), "depot", []protocol.StatusGroup{{Robots: []string{"picker"}, State: state}}, true))
-	}
-	actual, err := service.ListReportedVersions(t.Context())
-	require.NoError(t, err)
-	require.ElementsMatch(t, []object.Digest{{2}, {3}, {7}, {8}}, actual)
 }

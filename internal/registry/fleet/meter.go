@@ -2,143 +2,163 @@ package fleet
 
 import (
 	"context"
-	"maps"
+	"io"
+	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
 
-const (
-	// A node saves its activity every saveInterval while sites connect or download, and otherwise every
-	// idleSaveInterval. A crash loses the count of at most one interval.
-	saveInterval     = 2 * time.Second
-	idleSaveInterval = time.Minute
-	// idleByteCount exceeds the traffic of an idle connection in one saveInterval.
-	idleByteCount = 1 << 10
-	monthLayout   = "2006-01"
-)
+// requestOverheadBytes estimates the headers and packets of one request on a shared connection.
+const requestOverheadBytes = 200
 
-// siteActivity is what one node, or after add all nodes, observed of a site.
-type siteActivity struct {
-	TotalBytes int64 `cbor:"1,keyasint"`
-	// MonthBytes is the part of TotalBytes that belongs to Month.
-	MonthBytes  int64                     `cbor:"2,keyasint"`
-	Month       string                    `cbor:"3,keyasint"`
-	ContactTime int64                     `cbor:"4,keyasint"`
-	Progress    protocol.DownloadProgress `cbor:"5,keyasint,omitzero"`
-	// ProgressTime is the time of the report of Progress, in Unix milliseconds.
-	ProgressTime int64 `cbor:"6,keyasint,omitempty"`
-}
-
-// addActivity merges other into a, whose Month it keeps.
-func (a siteActivity) addActivity(other siteActivity) siteActivity {
-	a.TotalBytes += other.TotalBytes
-	a.ContactTime = max(a.ContactTime, other.ContactTime)
-	if other.Month == a.Month {
-		a.MonthBytes += other.MonthBytes
-	}
-	if other.ProgressTime > a.ProgressTime {
-		a.Progress, a.ProgressTime = other.Progress, other.ProgressTime
-	}
-	return a
-}
-
-func formatMonth(now time.Time) string { return now.UTC().Format(monthLayout) }
-
-// sumActivity merges what all nodes saved about site.
-func (s *Service) sumActivity(site string, now time.Time) siteActivity {
-	sum := siteActivity{Month: formatMonth(now)}
-	for _, node := range s.activity.mirror.List() {
-		sum = sum.addActivity(node.Value[site])
-	}
-	return sum
-}
-
-type meteredSocket struct {
-	site      string
-	byteCount int64
-}
-
-// meter attributes the kernel's byte counts of this node's connections to sites.
+// meter attributes the traffic of this node's connections to sites. A connection with one caller is charged with the
+// kernel's count of IP bytes. On one that an HTTP load balancer shares, each caller is charged with its own payload.
 type meter struct {
 	mutex   sync.Mutex
 	sockets map[*transport.Socket]*meteredSocket
-	sites   map[string]siteActivity
-	// isActive reports a change, other than idle traffic, since the previous poll.
-	isActive bool
 }
 
-func newMeter(saved map[string]siteActivity) *meter {
-	m := &meter{sockets: map[*transport.Socket]*meteredSocket{}, sites: map[string]siteActivity{}}
-	maps.Copy(m.sites, saved)
-	return m
+type meteredSocket struct {
+	// callers has an entry without a site for all callers that are not robots.
+	callers   map[callerID]*callerTraffic
+	byteCount int64
 }
 
-func (m *meter) addSocket(site string, socket *transport.Socket) {
+type callerID struct{ site, robot string }
+
+// callerTraffic is the traffic of one caller on one connection.
+type callerTraffic struct {
+	// payloadBytes and hasReceived cover the time since the previous poll.
+	payloadBytes atomic.Int64
+	hasReceived  atomic.Bool
+	// reporter is that of the caller's latest session on the connection, or nil.
+	reporter atomic.Pointer[Reporter]
+}
+
+// getTraffic returns the counters of caller on the connection of the request that ctx belongs to.
+func (m *meter) getTraffic(ctx context.Context, caller access.Principal) *callerTraffic {
+	socket, id := transport.GetSocket(ctx), callerID{caller.Site, caller.Robot}
+	if socket == nil {
+		return &callerTraffic{}
+	}
+
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if m.sockets == nil {
+		m.sockets = map[*transport.Socket]*meteredSocket{}
+	}
 	if m.sockets[socket] == nil {
-		m.sockets[socket] = &meteredSocket{site: site}
+		m.sockets[socket] = &meteredSocket{callers: map[callerID]*callerTraffic{}}
+	}
+	callers := m.sockets[socket].callers
+	if callers[id] == nil {
+		callers[id] = &callerTraffic{}
+	}
+	return callers[id]
+}
+
+func (m *meter) observeRequest(writer http.ResponseWriter, request *http.Request) http.ResponseWriter {
+	caller := access.GetPrincipal(request.Context())
+	if caller.Scope == protocol.ScopeNode || caller.Scope == "" {
+		return writer
+	}
+	traffic := m.getTraffic(request.Context(), caller)
+	if caller.Site == "" {
+		return writer
+	}
+
+	traffic.countReceived(requestOverheadBytes)
+	request.Body = countingBody{request.Body, traffic}
+	return countingWriter{writer, traffic}
+}
+
+func (t *callerTraffic) countReceived(byteCount int) {
+	if byteCount > 0 {
+		t.payloadBytes.Add(int64(byteCount))
+		t.hasReceived.Store(true)
 	}
 }
 
-// pollSockets counts the traffic since the previous call and returns a copy of all activity.
-func (m *meter) pollSockets(now time.Time) (sites map[string]siteActivity, isActive bool) {
+type countingBody struct {
+	io.ReadCloser
+	traffic *callerTraffic
+}
+
+func (b countingBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	b.traffic.countReceived(count)
+	return count, err
+}
+
+type countingWriter struct {
+	http.ResponseWriter
+	traffic *callerTraffic
+}
+
+func (w countingWriter) Write(data []byte) (int, error) {
+	count, err := w.ResponseWriter.Write(data)
+	w.traffic.payloadBytes.Add(int64(count))
+	return count, err
+}
+
+// Unwrap serves http.ResponseController.
+func (w countingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+// trafficSample is the traffic of one caller since the previous poll.
+type trafficSample struct {
+	site      string
+	byteCount int64
+	// receiveTime is that of the caller's latest data, or zero if it is unknown.
+	receiveTime time.Time
+	reporter    *Reporter
+}
+
+func (m *meter) takeSamples() (samples []trafficSample) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+
 	for socket, metered := range m.sockets {
 		byteCount, isOpen := socket.CountIPBytes()
-		if added := byteCount - metered.byteCount; added > 0 {
-			change := siteActivity{TotalBytes: added, MonthBytes: added, Month: formatMonth(now), ContactTime: socket.GetLastReceiveTime().Unix()}
-			m.sites[metered.site], metered.byteCount = change.addActivity(m.sites[metered.site]), byteCount
-			uplinkByteCounter.WithLabelValues(metered.site).Add(float64(added))
-			m.isActive = m.isActive || added > idleByteCount
+		for caller, traffic := range metered.callers {
+			sample := trafficSample{site: caller.site, byteCount: traffic.payloadBytes.Swap(0), reporter: traffic.reporter.Load()}
+			if traffic.hasReceived.Swap(false) {
+				sample.receiveTime = time.Now()
+			}
+			if len(metered.callers) == 1 {
+				sample.byteCount, sample.receiveTime = byteCount-metered.byteCount, socket.GetLastReceiveTime()
+			}
+			if sample.site != "" && sample.byteCount > 0 {
+				samples = append(samples, sample)
+			}
 		}
-		if !isOpen {
+		if metered.byteCount = byteCount; !isOpen {
 			delete(m.sockets, socket)
 		}
 	}
-	isActive, m.isActive = m.isActive, false
-	return maps.Clone(m.sites), isActive
+	return samples
 }
 
-// ReportProgress replaces the progress of a site's download.
-func (s *Service) ReportProgress(site string, progress protocol.DownloadProgress) {
-	s.meter.mutex.Lock()
-	defer s.meter.mutex.Unlock()
-	activity := s.meter.sites[site]
-	activity.Progress, activity.ProgressTime = progress, time.Now().UnixMilli()
-	s.meter.sites[site], s.meter.isActive = activity, true
-}
-
-// StartMeter saves this node's activity until the returned function, which waits for a last save, is called.
-func (s *Service) StartMeter() (stop func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	var running sync.WaitGroup
-	running.Go(func() {
-		var saveTime time.Time
-		for isStopping := false; !isStopping; {
-			isStopping = notify.Sleep(ctx, saveInterval) != nil
-			if sites, isActive := s.meter.pollSockets(time.Now()); isActive || isStopping || time.Since(saveTime) > idleSaveInterval {
-				saveTime = time.Now()
-				s.saveActivity(sites)
-			}
+// pollSockets adds the traffic since the previous call to the activity of sites.
+func (s *Service) pollSockets(context.Context) {
+	now := s.Now()
+	for _, sample := range s.meter.takeSamples() {
+		var contactTime int64
+		if !sample.receiveTime.IsZero() {
+			contactTime = now.Add(-time.Since(sample.receiveTime)).Unix()
 		}
-	})
-	return func() { cancel(); running.Wait() }
-}
 
-func (s *Service) saveActivity(sites map[string]siteActivity) {
-	if maps.Equal(sites, s.activity.mirror.Get(s.nodeName).Value) {
-		return
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), saveInterval)
-	defer cancel()
-	if _, err := s.store.Commit(ctx, metadata.Transaction{Then: []metadata.Operation{s.activity.table.Put(s.nodeName, sites)}}); err != nil {
-		s.logger.Warn("uplink usage was not saved", "error", err)
+		uplinkByteCounter.WithLabelValues(sample.site).Add(float64(sample.byteCount))
+		s.activity.updateSite(sample.site, func(activity *siteActivity) {
+			activity.addBytes(sample.byteCount, formatMonth(now))
+			activity.ContactTime = max(validateTime(activity.ContactTime, now), contactTime)
+		})
+		if sample.reporter != nil && contactTime != 0 {
+			sample.reporter.recordContact(contactTime)
+		}
 	}
 }

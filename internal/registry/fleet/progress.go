@@ -1,51 +1,178 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"slices"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// RolloutProgress is how far the newest version of a tag has spread among the robots that should get it.
-type RolloutProgress struct {
-	RobotCount, FailedCount int
-	// Ready is in the order of the fleet status.
-	Ready []ReadyRobot
+// maxBehindCount limits protocol.RolloutStatus.Behind.
+const maxBehindCount = 20
+
+// tagTally compares robots with the tags that they follow, and counts the results. It reads each tag once.
+type tagTally struct {
+	getTag       func(protocol.Reference) (protocol.TagEvent, bool)
+	counterFloor uint64
+	tags         map[protocol.Reference]*protocol.TagStatus
 }
 
-// ReadyRobot is a robot that reported the version at UnixTime.
-type ReadyRobot struct {
-	Site     string
-	UnixTime int64
+func newTagTally(getTag func(protocol.Reference) (protocol.TagEvent, bool), counterFloor uint64) *tagTally {
+	return &tagTally{getTag, counterFloor, map[protocol.Reference]*protocol.TagStatus{}}
 }
 
-// MeasureRollout counts the robots that follow tag, at the sites that get its candidate or, without
-// one, its version.
-func MeasureRollout(tag protocol.TagEvent, status protocol.FleetStatus) (progress RolloutProgress) {
-	version, reference := tag.GetNewestVersion(), tag.Reference()
-	for _, robot := range status.Robots {
-		if !robot.IsFollowing(reference) || tag.GetSiteRecord(robot.Site).Version != version {
+func (t *tagTally) getStatus(tag protocol.Reference) *protocol.TagStatus {
+	if t.tags[tag] == nil {
+		t.tags[tag] = &protocol.TagStatus{Tag: tag, IsMissing: true}
+		if event, found := t.getTag(tag); found {
+			t.tags[tag] = &protocol.TagStatus{Tag: tag, Event: event, Digest: event.Version, NewestDigest: event.GetNewestVersion()}
+		}
+	}
+	return t.tags[tag]
+}
+
+func (t *tagTally) listTags() (tags []protocol.TagStatus) {
+	for _, tag := range t.tags {
+		tags = append(tags, *tag)
+	}
+	slices.SortFunc(tags, func(left, right protocol.TagStatus) int {
+		return cmp.Or(right.FollowerCount-left.FollowerCount, cmp.Compare(left.Tag.String(), right.Tag.String()))
+	})
+	return tags
+}
+
+// assessRobot sets the Tags and BehindReason of robot, and counts it.
+func (t *tagTally) assessRobot(robot *protocol.RobotStatus, record robotRecord, followed []protocol.Reference) {
+	for _, reference := range followed {
+		if _, isRepeated := robot.FindTag(reference); isRepeated {
 			continue
 		}
-		progress.RobotCount++
-		// After a rollback, a report from before ReleaseSequence names the version although the robot may have left it.
-		switch index, found := robot.FindImage(reference); {
-		case !found || robot.Images[index].Digest != version || robot.Images[index].Sequence < tag.ReleaseSequence:
-		case robot.Images[index].IsHealthyAt(version):
-			progress.Ready = append(progress.Ready, ReadyRobot{robot.Site, robot.ReadyTimes[index]})
-		case robot.Images[index].HealthFailure != "":
-			progress.FailedCount++
+		tag := t.getStatus(reference)
+		progress := t.assessProgress(robot, record, tag)
+		robot.Tags, robot.BehindReason = append(robot.Tags, progress), cmp.Or(robot.BehindReason, progress.Reason)
+		countProgress(tag, progress)
+	}
+}
+
+func (t *tagTally) assessProgress(robot *protocol.RobotStatus, record robotRecord, tag *protocol.TagStatus) protocol.TagProgress {
+	target := tag.Event.GetSiteRecord(robot.Site)
+	progress := protocol.TagProgress{Tag: tag.Tag, TargetDigest: target.Version, IsCounted: !tag.IsMissing && target.Version == tag.NewestDigest, State: protocol.StateBehind}
+	var image protocol.ImageStatus
+	if index, found := robot.FindImage(tag.Tag); found {
+		image, progress.ReadyTime = robot.Images[index], robot.ReadyTimes[index]
+		progress.ReadyDigest, progress.ActiveDigest = image.Digest, cmp.Or(image.ActiveDigest, image.Digest)
+	}
+
+	// A report from before a rollback or restore may name the target although the robot has since left it.
+	minSequence := tag.Event.RollbackSequence
+	if progress.IsCounted {
+		minSequence = tag.Event.ReleaseSequence
+	}
+	switch {
+	case tag.IsMissing:
+		progress.Reason = fmt.Sprintf("tag %s does not exist", tag.Tag)
+	case record.Agent.IsDuplicate:
+		progress.Reason = record.Agent.DescribeDuplicate()
+	case image.Digest != target.Version || image.Sequence < max(minSequence, t.counterFloor):
+		progress.Reason = explainDelay(robot, record, target.Sequence)
+	case image.HealthFailure != "":
+		progress.State, progress.Reason = protocol.StateFailed, image.HealthFailure
+	case image.IsHealthCheckPending:
+		progress.Reason = cmp.Or(explainAbsence(robot, record), explainLock(image), "the health check has not finished")
+	default:
+		if progress.State = protocol.StateReady; progress.ActiveDigest != target.Version {
+			progress.InactiveReason = cmp.Or(explainLock(image), "the version awaits activation")
 		}
 	}
 	return progress
 }
 
+// explainDelay states why robot has not reported the version of sequence.
+func explainDelay(robot *protocol.RobotStatus, record robotRecord, sequence uint64) string {
+	isHealthFailure := slices.ContainsFunc(robot.Images, func(image protocol.ImageStatus) bool { return image.HealthFailure == robot.StallReason })
+	switch absence := explainAbsence(robot, record); {
+	case absence != "":
+		return absence
+	case robot.StallReason != "" && !isHealthFailure:
+		return robot.StallReason
+	case record.LeaseKey == refusedLeaseKey:
+		return "the robot does not reach the site leader over the LAN"
+	case robot.Download != nil:
+		return fmt.Sprintf("the site has downloaded %d%%", robot.Download.Percent)
+	default:
+		return fmt.Sprintf("the robot has not yet reported sequence %d", sequence)
+	}
+}
+
+// explainAbsence returns "" for a robot that is in contact.
+func explainAbsence(robot *protocol.RobotStatus, record robotRecord) string {
+	switch {
+	case !record.IsReported:
+		return "the robot has not reported since it enrolled"
+	case record.State.IsOffline:
+		return "offline: the site leader does not reach the robot"
+	case robot.IsOffline:
+		return "offline: no connection to the registry"
+	default:
+		return ""
+	}
+}
+
+func explainLock(image protocol.ImageStatus) string {
+	if image.IsUpdateLocked {
+		return "an application holds the update lock"
+	}
+	return ""
+}
+
+func countProgress(tag *protocol.TagStatus, progress protocol.TagProgress) {
+	addIf := func(count *int, condition bool) {
+		if condition {
+			*count++
+		}
+	}
+	isReady := progress.State == protocol.StateReady
+	tag.FollowerCount++
+	addIf(&tag.UpToDateCount, isReady)
+	addIf(&tag.RobotCount, progress.IsCounted)
+	addIf(&tag.ReadyCount, progress.IsCounted && isReady)
+	addIf(&tag.ActiveCount, progress.IsCounted && isReady && progress.InactiveReason == "")
+	addIf(&tag.FailedCount, progress.IsCounted && progress.State == protocol.StateFailed)
+}
+
 func (s *Service) getRolloutStatus(ctx context.Context, reference protocol.Reference) (protocol.RolloutStatus, error) {
-	tag, err := s.store.GetTag(ctx, reference)
+	event, err := s.store.GetTag(ctx, reference)
 	if err != nil {
 		return protocol.RolloutStatus{}, err
 	}
-	status, err := s.GetStatus(ctx)
-	progress := MeasureRollout(tag, status)
-	return protocol.RolloutStatus{Tag: tag, RobotCount: progress.RobotCount, ReadyCount: len(progress.Ready), FailedCount: progress.FailedCount}, err
+	fleet, err := s.GetStatus(ctx, protocol.FleetQuery{})
+	if err != nil {
+		return protocol.RolloutStatus{}, err
+	}
+
+	status := protocol.RolloutStatus{Tag: event, Behind: listBehindRobots(fleet.Robots, reference)}
+	for _, tag := range fleet.Tags {
+		if tag.Tag == reference && !tag.IsMissing {
+			status.Tag, status.RolloutCounts = tag.Event, tag.RolloutCounts
+		}
+	}
+	return status, nil
+}
+
+func listBehindRobots(robots []protocol.RobotStatus, tag protocol.Reference) []protocol.BehindRobot {
+	var behind, inactive []protocol.BehindRobot
+	for index := 0; index < len(robots) && len(behind) < maxBehindCount; index++ {
+		robot := &robots[index]
+		switch progress, _ := robot.FindTag(tag); {
+		case !progress.IsCounted:
+		case progress.Reason != "":
+			behind = append(behind, protocol.BehindRobot{Name: robot.Name, Site: robot.Site, Reason: progress.Reason})
+		case progress.InactiveReason != "" && len(inactive) < maxBehindCount:
+			inactive = append(inactive, protocol.BehindRobot{Name: robot.Name, Site: robot.Site, Reason: progress.InactiveReason, IsReady: true})
+		}
+	}
+	behind = append(behind, inactive...)
+	return behind[:min(len(behind), maxBehindCount)]
 }

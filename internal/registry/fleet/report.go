@@ -1,113 +1,224 @@
 package fleet
 
 import (
-	"context"
+	"cmp"
+	"maps"
 	"slices"
-	"time"
 
-	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+)
+
+const (
+	// refusedLeaseKey stands for the lease of robots that were refused one. It is not a valid site name.
+	refusedLeaseKey = "-"
+	// maxGrantCount is the number of processes that a lease remembers, to recognize one that returns.
+	maxGrantCount = 6
+	// maxUnenrolledCount limits the robots of a site that are reported without an enrollment.
+	maxUnenrolledCount = 32
 )
 
 // siteRecord is the last reported state of a site's robots. It is written only when that state changes.
 type siteRecord struct {
 	Robots map[string]robotRecord `cbor:"1,keyasint,omitempty"`
+	// Grants has, by lease key, the latest grant to each of the last processes, in order. Only the last one reports.
+	Grants map[string][]grantRecord `cbor:"2,keyasint,omitempty"`
+}
+
+type grantRecord struct {
+	_        struct{} `cbor:",toarray"`
+	Order    grantOrder
+	TokenID  string
+	Instance uint32
 }
 
 type robotRecord struct {
 	State protocol.RobotState `cbor:"1,keyasint"`
 	// ReadyTimes has, for each of State.Images, the Unix time of the first report of its version.
 	ReadyTimes []int64 `cbor:"2,keyasint,omitempty"`
-	// OfflineTime is the Unix time at which State.IsOffline was set.
-	OfflineTime    int64 `cbor:"3,keyasint,omitempty"`
+	// ContactTime is the last contact of a robot that is offline or was refused a lease. Any other is in contact
+	// through the session of its lease.
+	ContactTime    int64 `cbor:"3,keyasint,omitempty"`
 	LayerPullBytes int64 `cbor:"4,keyasint,omitempty"`
 	// PreviousVersions were replaced by the latest update of each repository. The robot still holds them.
 	PreviousVersions []protocol.Reference `cbor:"5,keyasint,omitempty"`
 	// IsReported is false only in the zero value.
 	IsReported bool `cbor:"6,keyasint"`
+	// KeyID is zero in a record of release 1.
+	KeyID protocol.KeyID     `cbor:"7,keyasint,omitempty"`
+	Agent protocol.AgentInfo `cbor:"8,keyasint,omitzero"`
+	// LeaseKey names the lease whose leader reported the robot. It is empty for the lease that has the site's name.
+	LeaseKey string `cbor:"9,keyasint,omitempty"`
 }
 
-// layerLookup returns the layers of a version, or nil if they are unknown.
-type layerLookup func(version protocol.Reference) []object.Info
-
-// ReportStatus replaces the state of the robots that groups names. If isComplete, all others are offline.
-func (s *Service) ReportStatus(ctx context.Context, site string, groups []protocol.StatusGroup, isComplete bool) error {
-	reported := map[string]protocol.RobotState{}
-	for _, group := range groups {
-		for _, robot := range group.Robots {
-			reported[robot] = group.State
-		}
-	}
-	findLayers, now := s.newLayerLookup(ctx), time.Now().Unix()
-	_, err := s.sites.table.Update(ctx, site, func(current siteRecord) siteRecord {
-		robots := map[string]robotRecord{}
-		for name, robot := range current.Robots {
-			state := robot.State
-			state.IsOffline = state.IsOffline || isComplete
-			robots[name] = robot.applyState(state, now, findLayers)
-		}
-		for name, state := range reported {
-			robots[name] = current.Robots[name].applyState(state, now, findLayers)
-		}
-		return siteRecord{robots}
-	})
-	return err
+// describes reports whether r is about the key of enrolled, and not about an earlier robot with its name.
+func (r robotRecord) describes(enrolled metadata.Robot) bool {
+	return r.IsReported && (r.KeyID == enrolled.KeyID || r.KeyID == 0 && enrolled.FollowedTags == nil)
 }
 
-func (s *Service) newLayerLookup(ctx context.Context) layerLookup {
-	known := map[protocol.Reference][]object.Info{}
-	return func(version protocol.Reference) []object.Info {
-		if _, found := known[version]; !found {
-			record, _ := s.store.Versions().Get(ctx, version.String()) // A failure only lowers an estimate.
-			known[version] = record.Value.Layers
+// robotReport is one report about one robot.
+type robotReport struct {
+	state       protocol.RobotState
+	agent       protocol.AgentInfo
+	keyID       protocol.KeyID
+	contactTime int64
+	// isAbsent adds to state that the robot went out of contact after that report.
+	isAbsent bool
+	// hasReturned reports that the robot was removed before the report arrived.
+	hasReturned bool
+}
+
+// leaseReport is what the sessions of one lease have reported since the last write.
+type leaseReport struct {
+	grants []grantRecord
+	// order is that of the session which reported robots.
+	order  grantOrder
+	robots map[string]robotReport
+	// isComplete means that the lease's other robots were last in contact at previousContactTime.
+	isComplete          bool
+	previousContactTime int64
+}
+
+// mergeReports returns the report with the effect of earlier followed by later. It may modify the maps of both.
+func mergeReports(earlier, later leaseReport) leaseReport {
+	merged := earlier
+	switch order := later.order.compare(earlier.order); {
+	case len(later.robots) == 0 || order < 0:
+	case order > 0 || len(earlier.robots) == 0:
+		merged = later
+		for name, robot := range earlier.robots {
+			if _, found := later.robots[name]; !found && len(later.robots) < maxReportedRobotCount {
+				robot.isAbsent = true
+				merged.robots[name] = robot
+			}
 		}
-		return known[version]
+	default:
+		for name, robot := range later.robots {
+			previous, found := merged.robots[name]
+			if robot.state.IsOffline && found && !previous.state.IsOffline {
+				robot.state, robot.isAbsent = previous.state, true
+			}
+			if robot.hasReturned = robot.hasReturned || previous.hasReturned; found || len(merged.robots) < maxReportedRobotCount {
+				merged.robots[name] = robot
+			}
+		}
 	}
+	merged.grants = mergeGrants(earlier.grants, later.grants)
+	return merged
+}
+
+func mergeGrants(left, right []grantRecord) (merged []grantRecord) {
+	grants := slices.Concat(left, right)
+	slices.SortFunc(grants, func(left, right grantRecord) int { return left.Order.compare(right.Order) })
+	for _, grant := range grants {
+		merged = slices.DeleteFunc(merged, func(other grantRecord) bool {
+			return other.TokenID == grant.TokenID && other.Instance == grant.Instance
+		})
+		merged = append(merged, grant)
+	}
+	return merged[max(0, len(merged)-maxGrantCount):]
+}
+
+// applyReports returns stored after reports, without the entries that no longer describe a robot of site.
+func (s *Service) applyReports(site string, stored siteRecord, reports siteReports, findLayers layerLookup) siteRecord {
+	record := siteRecord{Robots: map[string]robotRecord{}, Grants: map[string][]grantRecord{}}
+	maps.Copy(record.Robots, stored.Robots)
+	maps.Copy(record.Grants, stored.Grants)
+	for _, leaseKey := range slices.Sorted(maps.Keys(reports)) {
+		record.applyReport(site, leaseKey, reports[leaseKey], findLayers)
+	}
+
+	enrolled, unenrolledCount := s.store.ListRobots(site), 0
+	for _, name := range slices.Sorted(maps.Keys(record.Robots)) {
+		robot := record.Robots[name]
+		if enrollment, found := findRobot(enrolled, name); found && robot.describes(enrollment) {
+			continue
+		}
+		if !s.isUnenrolled(robot) || unenrolledCount == maxUnenrolledCount {
+			delete(record.Robots, name)
+		} else {
+			unenrolledCount++
+		}
+	}
+	return record
+}
+
+// isUnenrolled reports whether robot is present with a key that the registry does not know, as after a restore.
+func (s *Service) isUnenrolled(robot robotRecord) bool {
+	return !robot.State.IsOffline && robot.KeyID != 0 && !s.store.IsKeyEnrolled(robot.KeyID)
+}
+
+func (r siteRecord) applyReport(site, leaseKey string, report leaseReport, findLayers layerLookup) {
+	if grants := mergeGrants(r.Grants[leaseKey], report.grants); len(grants) > 0 {
+		if r.Grants[leaseKey] = grants; report.order.compare(grants[len(grants)-1].Order) < 0 {
+			return // A node has delayed the report until after the start of a later session.
+		}
+	}
+	if leaseKey == site {
+		leaseKey = ""
+	}
+
+	for name, robot := range r.Robots {
+		if _, isListed := report.robots[name]; report.isComplete && !isListed && robot.LeaseKey == leaseKey {
+			r.Robots[name] = robot.markOffline(report.previousContactTime)
+		}
+	}
+	for name, reported := range report.robots {
+		robot := r.Robots[name]
+		switch {
+		case reported.state.IsOffline:
+			if robot.IsReported && robot.LeaseKey == leaseKey {
+				r.Robots[name] = robot.markOffline(reported.contactTime)
+			}
+		case leaseKey == refusedLeaseKey && robot.IsReported && robot.LeaseKey != refusedLeaseKey && !robot.State.IsOffline && robot.KeyID == reported.keyID:
+			// A leader reports the robot too, and would not repeat its state.
+		default:
+			r.Robots[name] = robot.applyReport(reported, leaseKey, findLayers)
+		}
+	}
+}
+
+func (r robotRecord) markOffline(contactTime int64) robotRecord {
+	if !r.State.IsOffline {
+		r.State.IsOffline, r.ContactTime = true, contactTime
+	}
+	return r
+}
+
+func (r robotRecord) applyReport(report robotReport, leaseKey string, findLayers layerLookup) robotRecord {
+	if r.KeyID != cmp.Or(report.keyID, r.KeyID) && r.KeyID != 0 {
+		r = robotRecord{} // Another robot had the name.
+	}
+	state := report.state
+	if state.IsTransient {
+		state.SetFollowedTags(r.State.ListFollowedTags())
+	}
+
+	next := r.applyState(state, report.contactTime, findLayers)
+	next.KeyID, next.Agent, next.LeaseKey, next.ContactTime = report.keyID, report.agent, leaseKey, 0
+	if leaseKey == refusedLeaseKey {
+		next.ContactTime = report.contactTime
+	}
+	if report.isAbsent {
+		return next.markOffline(report.contactTime)
+	}
+	return next
 }
 
 func (r robotRecord) applyState(state protocol.RobotState, now int64, findLayers layerLookup) robotRecord {
 	next := r
 	next.State, next.ReadyTimes, next.IsReported = state, slices.Repeat([]int64{now}, len(state.Images)), true
-	if state.IsOffline && !r.State.IsOffline {
-		next.OfflineTime = now
-	}
 	for index, image := range state.Images {
 		if old, found := r.State.FindImage(image.Reference); found && r.State.Images[old].Digest == image.Digest {
 			next.ReadyTimes[index] = r.ReadyTimes[old]
 		}
 	}
+
 	// The images of a first report may come from a seed archive, so they are not counted.
 	if before, after := listVersions(r.State), listVersions(state); r.IsReported && !slices.Equal(before, after) {
 		next.LayerPullBytes += measureLayerPull(slices.Concat(before, r.PreviousVersions), after, findLayers)
-		next.PreviousVersions = updatePreviousVersions(r.PreviousVersions, before, after)
+		previous := updatePreviousVersions(r.PreviousVersions, before, after)
+		next.PreviousVersions = previous[max(0, len(previous)-protocol.MaxRobotImageCount):]
 	}
 	return next
-}
-
-func updatePreviousVersions(previous, before, after []protocol.Reference) []protocol.Reference {
-	replaced := slices.DeleteFunc(slices.Clone(before), func(version protocol.Reference) bool { return slices.Contains(after, version) })
-	return append(slices.DeleteFunc(slices.Clone(previous), func(old protocol.Reference) bool {
-		return slices.ContainsFunc(replaced, func(version protocol.Reference) bool { return version.Repository == old.Repository })
-	}), replaced...)
-}
-
-func listVersions(state protocol.RobotState) (versions []protocol.Reference) {
-	for _, image := range state.Images {
-		versions = append(versions, protocol.Reference{Repository: image.Reference.Repository, Digest: image.Digest})
-	}
-	return versions
-}
-
-// measureLayerPull returns the size of the layers of targets that are not layers of held.
-func measureLayerPull(held, targets []protocol.Reference, findLayers layerLookup) (size int64) {
-	isHeld := map[object.Digest]bool{}
-	for index, version := range slices.Concat(held, targets) {
-		for _, layer := range findLayers(version) {
-			if index >= len(held) && !isHeld[layer.Digest] {
-				size += layer.Size
-			}
-			isHeld[layer.Digest] = true
-		}
-	}
-	return size
 }

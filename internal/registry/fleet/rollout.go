@@ -17,7 +17,7 @@ func (s *Service) changeRollout(ctx context.Context, request protocol.RolloutCha
 			return record, err
 		}
 	}
-	if change.fleet, err = s.GetStatus(ctx); err != nil {
+	if change.fleet, err = s.GetStatus(ctx, protocol.FleetQuery{}); err != nil {
 		return record, err
 	}
 	change.getHistory = func() ([]protocol.TagEvent, error) { return s.store.GetTagHistory(ctx, request.Tag) }
@@ -71,7 +71,10 @@ func (c rolloutChange) expandRollout(event *protocol.TagEvent) error {
 		return nil
 	}
 	rollout.Sites = slices.Compact(slices.Sorted(slices.Values(slices.Concat(rollout.Sites, c.Sites))))
-	population := c.selectSites(func(robot protocol.RobotStatus) bool { return robot.IsFollowing(c.Tag) })
+	population := c.selectSites(func(robot protocol.RobotStatus) bool {
+		_, isFollowing := robot.FindTag(c.Tag)
+		return isFollowing
+	})
 	if len(population) == 0 {
 		population = c.allSites
 	}
@@ -142,4 +145,18 @@ func (c rolloutChange) changePins(event *protocol.TagEvent, source object.Digest
 	}
 	event.Rollout.Pins = pins
 	return nil
+}
+
+// listSites returns the sorted names of all sites, and fails unless they include required.
+func (s *Service) listSites(ctx context.Context, required ...string) ([]string, error) {
+	if err := s.store.SyncRobots(ctx); err != nil {
+		return nil, err
+	}
+	sites := s.store.ListSites()
+	for _, site := range required {
+		if _, found := slices.BinarySearch(sites, site); !found {
+			return nil, protocol.Errorf(protocol.CodeNotFound, "site %q not found: 'wisp token create --site' creates a site", site)
+		}
+	}
+	return sites, nil
 }

@@ -4,97 +4,145 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/transport"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
-// contactTimeout exceeds the longest silence of a connected site.
-const contactTimeout = transport.ServerPingInterval + 2*idleSaveInterval
+// refusalTimeout is how long robots that were refused a lease count as online. They repeat the request every minute.
+const refusalTimeout = 3 * time.Minute
 
-// GetStatus returns the state of every site and of every robot that is enrolled and not revoked.
-func (s *Service) GetStatus(ctx context.Context) (protocol.FleetStatus, error) {
-	status := protocol.FleetStatus{Robots: []protocol.RobotStatus{}, Sites: []protocol.SiteStatus{}}
-	robotsBySite, err := s.listRobotNames(ctx)
-	if err = errors.Join(err, s.sites.mirror.Sync(ctx), s.activity.mirror.Sync(ctx)); err != nil {
-		return status, err
+// member is a robot of the fleet.
+type member struct {
+	// enrollment has only a name if the robot is not enrolled.
+	enrollment metadata.Robot
+	// record is zero until the robot has been reported.
+	record robotRecord
+}
+
+// listMembers returns, sorted by name, the active robots of site and those that it reports without an enrollment.
+func (s *Service) listMembers(site string) (members []member) {
+	enrolled, records := s.store.ListRobots(site), s.sites.mirror.Get(site).Value.Robots
+	describedCount := 0
+	for _, enrollment := range enrolled {
+		record := records[enrollment.Name]
+		if record.describes(enrollment) {
+			describedCount++
+		} else {
+			record = robotRecord{}
+		}
+		if enrollment.IsActive() {
+			members = append(members, member{enrollment, record})
+		}
 	}
-	now := time.Now()
-	for _, name := range slices.Sorted(maps.Keys(robotsBySite)) {
-		site, robots := describeSite(name, robotsBySite[name], s.sites.mirror.Get(name).Value, s.sumActivity(name, now), now)
+	if describedCount == len(records) {
+		return members
+	}
+
+	for name, record := range records {
+		if _, found := findRobot(enrolled, name); !found && s.isUnenrolled(record) {
+			members = append(members, member{metadata.Robot{Name: name}, record})
+		}
+	}
+	slices.SortFunc(members, func(left, right member) int { return cmp.Compare(left.enrollment.Name, right.enrollment.Name) })
+	return members
+}
+
+// GetStatus implements protocol.GetFleetStatus. It is the one computation behind the page, the table and rollouts.
+func (s *Service) GetStatus(ctx context.Context, query protocol.FleetQuery) (protocol.FleetStatus, error) {
+	sites, err := s.listSites(ctx, query.Sites...)
+	if err != nil {
+		return protocol.FleetStatus{}, err
+	}
+	if len(query.Sites) > 0 {
+		sites = slices.Compact(slices.Sorted(slices.Values(query.Sites)))
+	}
+	counterFloor, err := s.store.GetCounterFloor(ctx)
+	if err = errors.Join(err, s.sites.mirror.Sync(ctx), s.store.SyncTags(ctx)); err != nil {
+		return protocol.FleetStatus{}, err
+	}
+
+	now, tags := s.Now(), newTagTally(s.store.GetCachedTag, counterFloor)
+	status := protocol.FleetStatus{UnixTime: now.Unix()}
+	for _, name := range sites {
+		site, robots := describeSite(name, s.listMembers(name), s.activity.sumActivity(name, now), tags, now)
 		status.Sites, status.Robots = append(status.Sites, site), append(status.Robots, robots...)
 	}
+	status.Tags = tags.listTags()
 	return status, nil
 }
 
-func describeSite(name string, robotNames []string, record siteRecord, activity siteActivity, now time.Time) (protocol.SiteStatus, []protocol.RobotStatus) {
+func describeSite(name string, members []member, activity siteActivity, tags *tagTally, now time.Time) (protocol.SiteStatus, []protocol.RobotStatus) {
 	site := protocol.SiteStatus{
-		Name: name, ContactTime: activity.ContactTime, IsOffline: now.Sub(time.Unix(activity.ContactTime, 0)) > contactTimeout,
+		Name: name, RobotCount: len(members), ContactTime: activity.ContactTime, IsOffline: true,
 		UplinkBytes: activity.TotalBytes, MonthUplinkBytes: activity.MonthBytes,
 	}
-	if progress := activity.Progress; progress.IsRunning {
-		site.Download = &protocol.DownloadStatus{Percent: progress.Percent}
-		if progress.RemainingSeconds > 0 {
-			site.Download.FinishTime = time.UnixMilli(activity.ProgressTime).Unix() + progress.RemainingSeconds
+	robots := make([]protocol.RobotStatus, len(members))
+	for index, member := range members {
+		session := activity.Sessions[cmp.Or(member.record.LeaseKey, name)]
+		session.ContactTime = cmp.Or(session.ContactTime, activity.ContactTime) // Release 1 recorded no sessions.
+		robot := &robots[index]
+		*robot = describeRobot(name, member, session, now)
+		tags.assessRobot(robot, member.record, member.listFollowedTags(members))
+
+		site.LayerPullBytes += robot.LayerPullBytes
+		site.ContactTime = max(site.ContactTime, robot.ContactTime)
+		if !robot.IsOffline {
+			site.IsOffline, site.StallReason = false, cmp.Or(site.StallReason, robot.StallReason)
+			site.Download = cmp.Or(site.Download, describeDownload(session, robot.StallReason, now))
 		}
-	}
-	var robots []protocol.RobotStatus
-	for _, robotName := range robotNames {
-		if reported, found := record.Robots[robotName]; found {
-			robots = append(robots, describeRobot(robotName, reported, site))
-			site.LayerPullBytes += reported.LayerPullBytes
-			if !reported.State.IsOffline {
-				site.StallReason = cmp.Or(site.StallReason, reported.State.StallReason)
-			}
-		}
-	}
-	site.RobotCount = len(robots)
-	if site.Download != nil && (site.StallReason != "" || site.IsOffline) {
-		site.Download.FinishTime = 0
 	}
 	return site, robots
 }
 
-func describeRobot(name string, record robotRecord, site protocol.SiteStatus) protocol.RobotStatus {
+func describeRobot(site string, member member, session sessionActivity, now time.Time) protocol.RobotStatus {
+	record := member.record
 	robot := protocol.RobotStatus{
-		Name: name, Site: site.Name, RobotState: record.State, ReadyTimes: record.ReadyTimes,
-		ContactTime: site.ContactTime, LayerPullBytes: record.LayerPullBytes,
+		Name: member.enrollment.Name, Site: site, RobotState: record.State, ReadyTimes: record.ReadyTimes, LayerPullBytes: record.LayerPullBytes,
+		AgentVersion: record.Agent.Version, IsReported: record.IsReported, IsEnrolled: member.enrollment.KeyID != 0,
+		Warning: describeWarning(member), ContactTime: validateTime(record.ContactTime, now),
 	}
-	if robot.IsOffline {
-		robot.ContactTime = record.OfflineTime
-	} else if robot.IsUpdating {
-		robot.Download = site.Download
+	switch {
+	case robot.IsOffline:
+	case !record.IsReported || record.LeaseKey == refusedLeaseKey:
+		robot.IsOffline = !isRecent(record.ContactTime, now, refusalTimeout)
+	default:
+		robot.IsOffline, robot.ContactTime = !session.isOnline(now), validateTime(session.ContactTime, now)
+	}
+
+	if robot.IsUpdating = robot.IsUpdating && !robot.IsOffline; robot.IsUpdating {
+		robot.Download = describeDownload(session, robot.StallReason, now)
 	}
 	return robot
 }
 
-// listSites returns the sorted names of the sites that have a token, and fails unless they include required.
-func (s *Service) listSites(ctx context.Context, required ...string) ([]string, error) {
-	robotsBySite, err := s.listRobotNames(ctx)
-	if err != nil {
-		return nil, err
+// describeDownload omits an estimate that has passed or does not apply.
+func describeDownload(session sessionActivity, stallReason string, now time.Time) *protocol.DownloadStatus {
+	if download := session.Download; download != nil && (stallReason != "" || download.FinishTime < now.Unix()) {
+		return &protocol.DownloadStatus{Percent: download.Percent}
 	}
-	for _, site := range required {
-		if _, found := robotsBySite[site]; !found {
-			return nil, protocol.Errorf(protocol.CodeNotFound, "site %q not found: 'wisp token create --site' creates a site", site)
-		}
-	}
-	return slices.Sorted(maps.Keys(robotsBySite)), nil
+	return session.Download
 }
 
-func (s *Service) listRobotNames(ctx context.Context) (map[string][]string, error) {
-	err := s.store.SyncRobots(ctx)
-	namesBySite := map[string][]string{}
-	for _, site := range s.store.ListSites() {
-		namesBySite[site] = nil
-		for _, robot := range s.store.ListRobots(site) {
-			if robot.IsActive() {
-				namesBySite[site] = append(namesBySite[site], robot.Name)
-			}
-		}
+func describeWarning(member member) string {
+	if member.enrollment.KeyID == 0 {
+		return "the registry has lost this robot's enrollment, and waits for it to register again"
 	}
-	return namesBySite, err
+	return member.record.Agent.DescribeDuplicate()
+}
+
+// listFollowedTags assumes the tags of the site's other robots for one of release 1 that has never been reported.
+func (m member) listFollowedTags(siteMembers []member) (tags []protocol.Reference) {
+	switch {
+	case m.record.IsReported:
+		return m.record.State.ListFollowedTags()
+	case m.enrollment.FollowedTags != nil:
+		return *m.enrollment.FollowedTags
+	}
+	for _, other := range siteMembers {
+		tags = append(tags, other.record.State.ListFollowedTags()...)
+	}
+	return tags
 }

@@ -94,8 +94,8 @@ func (s *Service) GetUplinkPolicy(site string) protocol.UplinkPolicy {
 	if !settings.Exists() {
 		return protocol.UplinkPolicy{}
 	}
-	now := time.Now()
-	return evaluateSettings(settings.Value, s.sumActivity(site, now).MonthBytes, now)
+	now := s.Now()
+	return evaluateSettings(settings.Value, s.activity.sumActivity(site, now).MonthBytes, now)
 }
 
 func evaluateSettings(settings protocol.UplinkSettings, monthBytes int64, now time.Time) protocol.UplinkPolicy {

@@ -2,6 +2,8 @@ package fleet
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -10,27 +12,50 @@ import (
 
 // ListSiteVersions returns, for each site, references by digest to the images that its robots report. They may repeat.
 func (s *Service) ListSiteVersions(ctx context.Context) ([][]protocol.Reference, error) {
-	err := s.sites.mirror.Sync(ctx)
-	records := s.sites.mirror.List()
-	sites := make([][]protocol.Reference, len(records))
-	for index, record := range records {
-		for _, robot := range record.Value.Robots {
-			sites[index] = append(sites[index], listVersions(robot.State)...)
+	err := errors.Join(s.store.SyncRobots(ctx), s.sites.mirror.Sync(ctx))
+	names := s.store.ListSites()
+	sites := make([][]protocol.Reference, len(names))
+	for index, site := range names {
+		for _, member := range s.listMembers(site) {
+			sites[index] = append(sites[index], listVersions(member.record.State)...)
 		}
 	}
 	return sites, err
 }
 
-// ListReportedVersions is the gc.VersionProtector of the robots' versions, which are their delta bases, and of the
-// previous ones, which a rollback needs.
-func (s *Service) ListReportedVersions(ctx context.Context) (digests []object.Digest, err error) {
-	err = s.sites.mirror.Sync(ctx)
-	for _, record := range s.sites.mirror.List() {
-		for _, robot := range record.Value.Robots {
-			for _, version := range slices.Concat(listVersions(robot.State), robot.PreviousVersions) {
-				digests = append(digests, version.Digest)
+// ListReportedVersions returns every version that a robot of the fleet holds, runs or installs, and the previous ones,
+// which a rollback needs. It includes offline robots, and excludes revoked and removed ones.
+func (s *Service) ListReportedVersions(ctx context.Context) ([]object.Digest, error) {
+	err := errors.Join(s.store.SyncRobots(ctx), s.sites.mirror.Sync(ctx))
+	digests, unreportedKeys := map[object.Digest]bool{}, map[protocol.KeyID]bool{}
+	for _, site := range s.store.ListSites() {
+		for _, member := range s.listMembers(site) {
+			if member.record.addVersions(digests); !member.record.IsReported {
+				unreportedKeys[member.enrollment.KeyID] = true
 			}
 		}
 	}
-	return digests, err
+
+	// Until its first report, a renamed or moved robot holds what it reported under its former name.
+	for _, site := range s.sites.mirror.List() {
+		for _, record := range site.Value.Robots {
+			if unreportedKeys[record.KeyID] {
+				record.addVersions(digests)
+			}
+		}
+	}
+	delete(digests, object.Digest{})
+	return slices.Collect(maps.Keys(digests)), err
+}
+
+func (r robotRecord) addVersions(digests map[object.Digest]bool) {
+	for _, image := range r.State.Images {
+		digests[image.Digest], digests[image.ActiveDigest] = true, true
+	}
+	for _, version := range r.PreviousVersions {
+		digests[version.Digest] = true
+	}
+	for _, digest := range r.State.PendingVersions {
+		digests[digest] = true
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/fleet"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
 
@@ -22,12 +23,11 @@ var errSessionEnded = errors.New("session ended")
 
 // session is the registry's side of one leader's control channel.
 type session struct {
-	service *Service
-	caller  access.Principal
-	granted Record
-	policy  policyState
-	// hasStatus is set by the first status report, which names every robot that the leader reaches.
-	hasStatus bool
+	service  *Service
+	caller   access.Principal
+	granted  Record
+	policy   policyState
+	reporter *fleet.Reporter
 	// isIsolated means that other robots of the site may have sessions too.
 	isIsolated bool
 	// outgoing is read by the handler's goroutine, the only one that writes the response.
@@ -52,6 +52,9 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 	if first.Lease == nil {
 		return protocol.Errorf(protocol.CodeInvalid, "a site session must start with a lease request")
 	}
+	if err := s.config.Fleet.CheckInstance(ctx, caller, *first.Lease); err != nil {
+		return err
+	}
 	current := &session{service: s, caller: caller, outgoing: make(chan protocol.RegistryMessage), isWatched: map[protocol.Reference]bool{}}
 	current.isIsolated = first.Lease.IsIsolated
 	// The session is visible before the grant, so that a probe right after the grant finds it.
@@ -66,6 +69,13 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 		return err
 	}
 	decision := record.Describe(caller.Robot)
+	if decision.IsGranted {
+		grant := fleet.Grant{Key: getLeaseKey(caller, current.isIsolated), Epoch: record.Epoch, SessionCount: record.SessionCount}
+		current.reporter = s.config.Fleet.OpenReporter(ctx, caller, grant, *first.Lease)
+		defer current.reporter.Close()
+	} else {
+		s.config.Fleet.ReportRefusal(caller, *first.Lease)
+	}
 	if err := s.config.Fleet.SyncUplinkSettings(ctx); err != nil {
 		return err
 	}
@@ -145,18 +155,7 @@ func (s *session) handleMessage(ctx context.Context, group *errgroup.Group, mess
 			return err
 		}
 	}
-	if message.Yield || len(message.Status) > 0 && !s.hasStatus { // Progress ends with the leader that reported it.
-		s.service.config.Fleet.ReportProgress(s.caller.Site, protocol.DownloadProgress{})
-	}
-	if len(message.Status) > 0 {
-		if err := s.service.config.Fleet.ReportStatus(ctx, s.caller.Site, message.Status, !s.hasStatus && !s.isIsolated); err != nil {
-			return err
-		}
-		s.hasStatus = true
-	}
-	if message.Progress != nil && !message.Yield {
-		s.service.config.Fleet.ReportProgress(s.caller.Site, *message.Progress)
-	}
+	s.reporter.HandleMessage(message)
 	if message.Yield {
 		if err := s.updateOwnLease(ctx, func(record *Record) { record.Holder, record.HolderAddress = "", "" }); err != nil {
 			return err
@@ -203,6 +202,8 @@ func (s *session) waitForRevocation(ctx context.Context) error {
 		changed := mirror.Changed()
 		if record := mirror.Get(getLeaseKey(s.caller, s.isIsolated)).Value; record.Epoch != s.granted.Epoch {
 			return s.sendRevocation(ctx, record)
+		} else if record.SessionCount != s.granted.SessionCount {
+			return errSessionEnded // If this robot still runs, the later session is that of a copy: CheckInstance tells it.
 		}
 		select {
 		case <-changed:

@@ -81,3 +81,12 @@ func (s *Store) ChangeRollout(ctx context.Context, change protocol.RolloutChange
 		return event.TagRecord, err
 	})
 }
+
+// SyncTags makes GetCachedTag reflect every change that completed before the call.
+func (s *Store) SyncTags(ctx context.Context) error { return s.tagMirror.Sync(ctx) }
+
+// GetCachedTag is GetTag on this node's possibly stale state.
+func (s *Store) GetCachedTag(reference protocol.Reference) (event protocol.TagEvent, found bool) {
+	state := s.tagMirror.Get(reference.String()).Value
+	return state.Event, state.isLive()
+}

@@ -62,13 +62,13 @@ func (n *Node) openStorageServices(ctx context.Context, router *access.Router) (
 
 // openSiteServices opens the services that deliver updates to sites.
 func (n *Node) openSiteServices(ctx context.Context, router *access.Router) error {
-	fleetService, err := fleet.NewService(ctx, n.Metadata, n.config.Name, n.logger)
+	fleetService, err := fleet.NewService(ctx, fleet.Config{Metadata: n.Metadata, NodeName: n.config.Name, Transport: n.transport, Logger: n.logger})
 	if err != nil {
 		return err
 	}
-	n.deferStop(fleetService.StartMeter())
+	n.deferStop(fleetService.Start())
 	fleetService.RegisterRoutes(router)
-	dashboard.Handler{GetStatus: fleetService.GetStatus, GetTag: n.Metadata.GetTag}.RegisterRoutes(router)
+	dashboard.Handler{GetStatus: fleetService.GetStatus}.RegisterRoutes(router)
 	n.Collector.AddRootProvider(gc.ImageLister(fleetService.ListReportedVersions))
 
 	leaseService, err := lease.NewService(ctx, lease.Config{

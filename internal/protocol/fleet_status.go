@@ -1,0 +1,133 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+// GetFleetStatus returns every enrolled robot with what its site last reported. All of its times are Unix times by the
+// median of the nodes' clocks, and 0 if they are unknown.
+var GetFleetStatus = NewRoute[FleetQuery, FleetStatus]("fleet/status", ScopeFleet)
+
+// FleetQuery selects the given sites, or all.
+type FleetQuery struct {
+	Sites []string `cbor:"1,keyasint,omitempty"`
+}
+
+// FleetStatus lists sites by name, robots by site and name, and followed tags with the most followers first.
+type FleetStatus struct {
+	Robots   []RobotStatus `cbor:"1,keyasint" json:"robots"`
+	Sites    []SiteStatus  `cbor:"2,keyasint" json:"sites"`
+	Tags     []TagStatus   `cbor:"3,keyasint" json:"tags"`
+	UnixTime int64         `cbor:"4,keyasint" json:"unix_time"`
+}
+
+// TagStatus sums the TagProgress of the robots that follow a tag.
+type TagStatus struct {
+	Tag Reference `cbor:"11,keyasint" json:"tag"`
+	// IsMissing reports that the tag was deleted or never set. Event and the digests are then zero.
+	IsMissing    bool          `cbor:"12,keyasint,omitempty" json:"is_missing"`
+	Event        TagEvent      `cbor:"13,keyasint,omitzero" json:"-"`
+	Digest       object.Digest `cbor:"14,keyasint,omitzero" json:"digest,omitzero"`
+	NewestDigest object.Digest `cbor:"15,keyasint,omitzero" json:"newest_digest,omitzero"`
+	RolloutCounts
+	// FollowerCount covers all sites. UpToDateCount counts the followers that are ready with their own site's version.
+	FollowerCount int `cbor:"16,keyasint" json:"follower_count"`
+	UpToDateCount int `cbor:"17,keyasint" json:"up_to_date_count"`
+}
+
+// ProgressState is how far a robot is with the version that its site should have.
+type ProgressState string
+
+// The values of ProgressState.
+const (
+	// StateReady means that the robot holds the version, and has passed its health check or awaits manual activation.
+	StateReady  ProgressState = "ready"
+	StateBehind ProgressState = "behind"
+	StateFailed ProgressState = "failed"
+)
+
+// TagProgress is the state of one robot for one tag that it follows.
+type TagProgress struct {
+	Tag Reference `cbor:"1,keyasint" json:"tag"`
+	// TargetDigest is the version that the robot's site gets, ReadyDigest the latest that the robot holds, and
+	// ActiveDigest the one that its starts use.
+	TargetDigest object.Digest `cbor:"2,keyasint,omitzero" json:"target_digest,omitzero"`
+	ReadyDigest  object.Digest `cbor:"3,keyasint,omitzero" json:"ready_digest,omitzero"`
+	ActiveDigest object.Digest `cbor:"4,keyasint,omitzero" json:"active_digest,omitzero"`
+	State        ProgressState `cbor:"5,keyasint" json:"state"`
+	// Reason is set unless State is StateReady.
+	Reason string `cbor:"6,keyasint,omitempty" json:"reason,omitempty"`
+	// InactiveReason is set if State is StateReady, and another version is active.
+	InactiveReason string `cbor:"7,keyasint,omitempty" json:"inactive_reason,omitempty"`
+	// IsCounted reports that TargetDigest is the tag's newest version, so that RolloutCounts includes the robot.
+	IsCounted bool `cbor:"8,keyasint,omitempty" json:"is_counted"`
+	// ReadyTime is the time of the first report of ReadyDigest.
+	ReadyTime int64 `cbor:"9,keyasint,omitempty" json:"ready_unix_time,omitempty"`
+}
+
+// DownloadStatus is DownloadProgress by the registry's clock.
+type DownloadStatus struct {
+	Percent    int   `cbor:"1,keyasint" json:"percent"`
+	FinishTime int64 `cbor:"2,keyasint,omitempty" json:"estimated_finish_unix_time,omitempty"`
+}
+
+// RobotStatus is one robot's enrollment and last reported state.
+type RobotStatus struct {
+	Name string `cbor:"101,keyasint" json:"name"`
+	Site string `cbor:"102,keyasint" json:"site"`
+	RobotState
+	// ReadyTimes has, for each of Images, the time of its first report.
+	ReadyTimes  []int64         `cbor:"103,keyasint,omitempty" json:"ready_unix_times,omitempty"`
+	ContactTime int64           `cbor:"104,keyasint" json:"last_contact_unix_time"`
+	Download    *DownloadStatus `cbor:"105,keyasint,omitempty" json:"download,omitempty"`
+	// LayerPullBytes is the size of the new layers of all updates since the robot's first report.
+	LayerPullBytes int64 `cbor:"106,keyasint" json:"layer_pull_bytes"`
+	// AgentVersion is empty before the first report, and for release 1.
+	AgentVersion string `cbor:"107,keyasint,omitempty" json:"agent_version"`
+	IsReported   bool   `cbor:"108,keyasint,omitempty" json:"is_reported"`
+	// IsEnrolled is false for a robot that its site reports and a restored backup lacks, until it has registered again.
+	IsEnrolled bool `cbor:"109,keyasint,omitempty" json:"is_enrolled"`
+	// Warning describes a problem of the robot's identity or update formats.
+	Warning string        `cbor:"110,keyasint,omitempty" json:"warning,omitempty"`
+	Tags    []TagProgress `cbor:"111,keyasint,omitempty" json:"tags"`
+	// BehindReason is the first TagProgress.Reason.
+	BehindReason string `cbor:"112,keyasint,omitempty" json:"behind_reason,omitempty"`
+}
+
+// FindTag returns the robot's progress with tag, if it follows that.
+func (r *RobotStatus) FindTag(tag Reference) (TagProgress, bool) {
+	if index := slices.IndexFunc(r.Tags, func(progress TagProgress) bool { return progress.Tag == tag }); index >= 0 {
+		return r.Tags[index], true
+	}
+	return TagProgress{}, false
+}
+
+// SiteStatus is the state of one site.
+type SiteStatus struct {
+	Name        string `cbor:"1,keyasint" json:"name"`
+	RobotCount  int    `cbor:"2,keyasint" json:"robot_count"`
+	ContactTime int64  `cbor:"3,keyasint" json:"last_contact_unix_time"`
+	// IsOffline reports that none of the site's robots is in contact.
+	IsOffline bool            `cbor:"4,keyasint" json:"is_offline"`
+	Download  *DownloadStatus `cbor:"5,keyasint,omitempty" json:"download,omitempty"`
+	// StallReason is that of the first stalled robot that is in contact.
+	StallReason string `cbor:"6,keyasint,omitempty" json:"stall_reason,omitempty"`
+	// UplinkBytes counts IP bytes in both directions at the registry's sockets. MonthUplinkBytes is the part in
+	// the current UTC month.
+	UplinkBytes      int64 `cbor:"7,keyasint" json:"uplink_bytes"`
+	MonthUplinkBytes int64 `cbor:"8,keyasint" json:"month_uplink_bytes"`
+	LayerPullBytes   int64 `cbor:"9,keyasint" json:"layer_pull_bytes"`
+}
+
+// FormatAge describes a time of a FleetStatus relative to now, its UnixTime, so that the reader's clock does not matter.
+func FormatAge(unixTime, now int64) string {
+	if unixTime == 0 {
+		return "unknown"
+	}
+	return humanize.RelTime(time.Unix(unixTime, 0), time.Unix(now, 0), "ago", "from now")
+}

@@ -1,0 +1,170 @@
+package fleet
+
+import (
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const (
+	monthLayout = "2006-01"
+	// reconnectTimeout is how long a site counts as online after its session has ended.
+	reconnectTimeout = 15 * time.Second
+	// maxClockSkew is how far in the future a time may be. A later one comes from a wrong clock, and is unknown.
+	maxClockSkew = time.Minute
+)
+
+// siteActivity is what one node, or after addActivity all nodes, observed of a site.
+type siteActivity struct {
+	TotalBytes int64 `cbor:"1,keyasint"`
+	// MonthBytes is the part of TotalBytes that belongs to Month.
+	MonthBytes  int64  `cbor:"2,keyasint"`
+	Month       string `cbor:"3,keyasint"`
+	ContactTime int64  `cbor:"4,keyasint"`
+	// Sessions has the latest session of each Grant.Key. The map is replaced, never modified.
+	Sessions map[string]sessionActivity `cbor:"7,keyasint,omitempty"`
+
+	// version is the nodeActivity.version of the latest change.
+	version uint64
+}
+
+// sessionActivity describes a leader's session.
+type sessionActivity struct {
+	Order       grantOrder `cbor:"1,keyasint"`
+	ContactTime int64      `cbor:"2,keyasint"`
+	IsOpen      bool       `cbor:"3,keyasint,omitempty"`
+	CloseTime   int64      `cbor:"4,keyasint,omitempty"`
+	// Download is nil unless one runs.
+	Download *protocol.DownloadStatus `cbor:"5,keyasint,omitempty"`
+}
+
+func (a sessionActivity) isOnline(now time.Time) bool {
+	return a.IsOpen || isRecent(a.CloseTime, now, reconnectTimeout)
+}
+
+func isRecent(unixTime int64, now time.Time, maxAge time.Duration) bool {
+	return now.Sub(time.Unix(validateTime(unixTime, now), 0)) < maxAge
+}
+
+// validateTime returns 0 for a time in the future.
+func validateTime(unixTime int64, now time.Time) int64 {
+	if unixTime > now.Add(maxClockSkew).Unix() {
+		return 0
+	}
+	return min(unixTime, now.Unix())
+}
+
+func formatMonth(now time.Time) string { return now.UTC().Format(monthLayout) }
+
+// addBytes counts traffic in month.
+func (a *siteActivity) addBytes(byteCount int64, month string) {
+	if a.Month != month {
+		a.Month, a.MonthBytes = month, 0
+	}
+	a.TotalBytes += byteCount
+	a.MonthBytes += byteCount
+}
+
+// setSession replaces the session of key, unless that is a later one.
+func (a *siteActivity) setSession(key string, session sessionActivity) {
+	if a.Sessions[key].Order.compare(session.Order) <= 0 {
+		sessions := map[string]sessionActivity{}
+		maps.Copy(sessions, a.Sessions)
+		sessions[key], a.Sessions = session, sessions
+	}
+}
+
+// closeSessions returns a without the sessions' claims to be open.
+func (a siteActivity) closeSessions() siteActivity {
+	a.Sessions = maps.Clone(a.Sessions)
+	for key, session := range a.Sessions {
+		session.IsOpen, session.Download = false, nil
+		a.Sessions[key] = session
+	}
+	return a
+}
+
+// addActivity merges the activity of another node into a, whose Month it keeps.
+func (a *siteActivity) addActivity(other siteActivity, now time.Time) {
+	a.TotalBytes += other.TotalBytes
+	if other.Month == a.Month {
+		a.MonthBytes += other.MonthBytes
+	}
+	a.ContactTime = max(a.ContactTime, validateTime(other.ContactTime, now))
+
+	if len(a.Sessions) == 0 {
+		a.Sessions = other.Sessions
+		return
+	}
+	for key, session := range other.Sessions {
+		if session.IsOpen || a.Sessions[key].Order != session.Order {
+			a.setSession(key, session)
+		}
+	}
+}
+
+// nodeActivity is the activity that one node has observed.
+type nodeActivity struct {
+	sites map[string]siteActivity
+	// version counts the changes of sites in the node's process, which incarnation identifies.
+	incarnation, version uint64
+	// The remaining fields are those of other nodes. endpoint is empty for a node that has left the cluster.
+	endpoint  string
+	isPolling bool
+	// nodeTime was the node's clock at the monotonic time pollTime.
+	nodeTime, pollTime time.Time
+}
+
+// activityTable holds the activity of all nodes. It is safe for concurrent use.
+type activityTable struct {
+	mutex sync.RWMutex
+	nodes map[string]*nodeActivity
+	self  *nodeActivity
+	// savedVersion is the version of self that its checkpoint holds.
+	savedVersion uint64
+}
+
+func newActivityTable(nodeName string) *activityTable {
+	t := &activityTable{nodes: map[string]*nodeActivity{}}
+	t.self = t.getNodeLocked(nodeName)
+	t.self.incarnation = rand.Uint64()
+	return t
+}
+
+func (t *activityTable) getNodeLocked(name string) *nodeActivity {
+	if t.nodes[name] == nil {
+		t.nodes[name] = &nodeActivity{sites: map[string]siteActivity{}}
+	}
+	return t.nodes[name]
+}
+
+// updateSite changes what this node has observed of site.
+func (t *activityTable) updateSite(site string, modify func(*siteActivity)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+
+	activity := t.self.sites[site]
+	modify(&activity)
+	t.self.version++
+	activity.version = t.self.version
+	t.self.sites[site] = activity
+}
+
+// sumActivity merges what all nodes have observed of site.
+func (t *activityTable) sumActivity(site string, now time.Time) siteActivity {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+
+	sum := siteActivity{Month: formatMonth(now)}
+	for _, node := range t.nodes {
+		activity, found := node.sites[site]
+		if found && node != t.self && time.Since(node.pollTime) > nodeTimeout {
+			activity = activity.closeSessions()
+		}
+		sum.addActivity(activity, now)
+	}
+	return sum
+}

@@ -1,0 +1,177 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+)
+
+const (
+	pollInterval = time.Second
+	// nodeTimeout is how long the sessions of a node that does not answer count as open.
+	nodeTimeout = 10 * time.Second
+	// A crash loses the byte counts of at most one checkpointInterval.
+	checkpointInterval = time.Minute
+	// checkpointShardCount keeps each record of a node's checkpoint near 50 KB at 12,500 sites.
+	checkpointShardCount = 16
+)
+
+// activityRoute returns the activity of a node that has changed since a cursor.
+var activityRoute = protocol.NewRoute[activityCursor, activityChanges]("node/fleet-activity", protocol.ScopeNode)
+
+type activityCursor struct {
+	Incarnation uint64 `cbor:"1,keyasint"`
+	Version     uint64 `cbor:"2,keyasint"`
+}
+
+type activityChanges struct {
+	Cursor    activityCursor          `cbor:"1,keyasint"`
+	UnixMilli int64                   `cbor:"2,keyasint"`
+	Sites     map[string]siteActivity `cbor:"3,keyasint,omitempty"`
+}
+
+func (t *activityTable) listChanges(_ context.Context, cursor activityCursor) (activityChanges, error) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+
+	changes := activityChanges{activityCursor{t.self.incarnation, t.self.version}, time.Now().UnixMilli(), map[string]siteActivity{}}
+	for site, activity := range t.self.sites {
+		if cursor.Incarnation != t.self.incarnation || activity.version > cursor.Version {
+			changes.Sites[site] = activity
+		}
+	}
+	return changes, nil
+}
+
+func (t *activityTable) setNodes(nodes []metadata.Node) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+
+	for _, node := range t.nodes {
+		node.endpoint = ""
+	}
+	for _, node := range nodes {
+		t.getNodeLocked(node.Name).endpoint = node.Endpoint
+	}
+}
+
+// pollNodes starts a poll of each other node that has none running, so that a slow node delays no other.
+func (s *Service) pollNodes(ctx context.Context, running *sync.WaitGroup) {
+	t := s.activity
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+
+	for _, node := range t.nodes {
+		if node == t.self || node.endpoint == "" || node.isPolling {
+			continue
+		}
+		node.isPolling = true
+		endpoint, cursor := node.endpoint, activityCursor{node.incarnation, node.version}
+		running.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+			defer cancel()
+			changes, err := activityRoute.Invoke(ctx, s.config.Transport, endpoint, cursor)
+			t.finishPoll(node, changes, err)
+		})
+	}
+}
+
+func (t *activityTable) finishPoll(node *nodeActivity, changes activityChanges, err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if node.isPolling = false; err != nil {
+		return // After nodeTimeout, the node's sessions count as closed.
+	}
+
+	if node.incarnation != changes.Cursor.Incarnation {
+		for site, activity := range node.sites {
+			node.sites[site] = activity.closeSessions()
+		}
+	}
+	for site, activity := range changes.Sites {
+		node.sites[site] = activity
+	}
+	node.incarnation, node.version = changes.Cursor.Incarnation, changes.Cursor.Version
+	node.nodeTime, node.pollTime = time.UnixMilli(changes.UnixMilli), time.Now()
+}
+
+// Now returns the median of the nodes' clocks, or the earlier of two, so that one wrong clock changes no result.
+func (s *Service) Now() time.Time {
+	t := s.activity
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+
+	times := []time.Time{time.Now().Round(0)}
+	for _, node := range t.nodes {
+		if node.endpoint != "" && !node.pollTime.IsZero() {
+			times = append(times, node.nodeTime.Add(time.Since(node.pollTime)))
+		}
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	return times[(len(times)-1)/2]
+}
+
+// applyCheckpoint takes from a saved record what is newer than this node's knowledge, as at a start or after a restore.
+// The key is the node's name, followed by a shard since release 2.
+func (t *activityTable) applyCheckpoint(record metadata.Record[map[string]siteActivity]) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+
+	name, _, _ := strings.Cut(record.Key, "/")
+	node := t.getNodeLocked(name)
+	for site, saved := range record.Value {
+		current := node.sites[site]
+		if saved.TotalBytes <= current.TotalBytes {
+			continue
+		}
+		saved = saved.closeSessions()
+		for key, session := range current.Sessions {
+			saved.setSession(key, session)
+		}
+		if node == t.self {
+			node.version++
+			saved.version = node.version
+		}
+		node.sites[site] = saved
+	}
+}
+
+// listUnsavedShards returns the complete content of each shard that has changed, by index.
+func (t *activityTable) listUnsavedShards() (shards map[uint32]map[string]siteActivity, version uint64) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+
+	computeShard := func(site string) uint32 { return crc32.ChecksumIEEE([]byte(site)) % checkpointShardCount }
+	shards = map[uint32]map[string]siteActivity{}
+	for site, activity := range t.self.sites {
+		if activity.version > t.savedVersion {
+			shards[computeShard(site)] = map[string]siteActivity{}
+		}
+	}
+	for site, activity := range t.self.sites {
+		if shard := shards[computeShard(site)]; shard != nil {
+			shard[site] = activity
+		}
+	}
+	return shards, t.self.version
+}
+
+// saveCheckpoint must not run concurrently with itself.
+func (s *Service) saveCheckpoint(ctx context.Context) {
+	shards, version := s.activity.listUnsavedShards()
+	for index, sites := range shards {
+		write := s.checkpoints.table.Put(fmt.Sprint(s.config.NodeName, "/", index), sites)
+		if _, err := s.store.Commit(ctx, metadata.Transaction{Then: []metadata.Operation{write}}); err != nil {
+			s.config.Logger.Warn("uplink usage was not saved", "error", err)
+			return
+		}
+	}
+	s.activity.savedVersion = version
+}

@@ -1,0 +1,156 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+)
+
+const (
+	// reportInterval separates a node's writes of reports.
+	reportInterval = 250 * time.Millisecond
+	// maxSiteRecordSize and maxBatchSize together stay below etcd's limit on a request.
+	maxSiteRecordSize = 768 << 10
+	maxBatchSize      = 256 << 10
+	// siteWriteRate, in bytes per second, limits what one site's reports add to the metadata's history.
+	siteWriteRate = 32 << 10
+)
+
+// siteReports has the reports of a site that wait for a write, by lease key.
+type siteReports map[string]leaseReport
+
+// reportQueue merges reports until they are written. It is safe for concurrent use.
+type reportQueue struct {
+	mutex sync.Mutex
+	sites map[string]siteReports
+	// nextWriteTimes delays the sites whose latest record was large.
+	nextWriteTimes map[string]time.Time
+}
+
+func (q *reportQueue) addReport(site, leaseKey string, report leaseReport) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	reports := q.getSiteLocked(site)
+	reports[leaseKey] = mergeReports(reports[leaseKey], report)
+}
+
+func (q *reportQueue) getSiteLocked(site string) siteReports {
+	if q.sites == nil {
+		q.sites, q.nextWriteTimes = map[string]siteReports{}, map[string]time.Time{}
+	}
+	if q.sites[site] == nil {
+		q.sites[site] = siteReports{}
+	}
+	return q.sites[site]
+}
+
+// takeReports removes and returns the reports that may be written now.
+func (q *reportQueue) takeReports() map[string]siteReports {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+
+	maps.DeleteFunc(q.nextWriteTimes, func(_ string, writeTime time.Time) bool { return time.Until(writeTime) <= 0 })
+	taken := map[string]siteReports{}
+	for site, reports := range q.sites {
+		if _, isDelayed := q.nextWriteTimes[site]; !isDelayed {
+			taken[site] = reports
+			delete(q.sites, site)
+		}
+	}
+	return taken
+}
+
+// returnReports puts reports that were not written in front of those that have arrived since.
+func (q *reportQueue) returnReports(unwritten map[string]siteReports) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+
+	for site, earlier := range unwritten {
+		later := q.getSiteLocked(site)
+		for leaseKey, report := range earlier {
+			later[leaseKey] = mergeReports(report, later[leaseKey])
+		}
+	}
+}
+
+func (q *reportQueue) delaySite(site string, writtenBytes int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.nextWriteTimes[site] = time.Now().Add(time.Duration(writtenBytes) * time.Second / siteWriteRate)
+}
+
+// saveReports writes the queued reports, many sites in each transaction. What it cannot write stays queued.
+func (s *Service) saveReports(ctx context.Context) {
+	unwritten := s.reports.takeReports()
+	defer s.reports.returnReports(unwritten)
+
+	findLayers := s.newLayerLookup(ctx)
+	for len(unwritten) > 0 {
+		if err := s.saveBatch(ctx, unwritten, findLayers); err != nil && !errors.Is(err, metadata.ErrConflict) {
+			s.config.Logger.Debug("status reports were not saved", "site_count", len(unwritten), "error", err)
+			return
+		}
+	}
+}
+
+// saveBatch writes some sites of unwritten in one transaction, and deletes them from it.
+func (s *Service) saveBatch(ctx context.Context, unwritten map[string]siteReports, findLayers layerLookup) error {
+	if err := errors.Join(s.store.SyncRobots(ctx), s.sites.mirror.Sync(ctx)); err != nil {
+		return err
+	}
+
+	var transaction metadata.Transaction
+	sizes, batchSize := map[string]int{}, 0
+	for site, reports := range unwritten {
+		if err := s.readmitRobots(ctx, site, reports); err != nil {
+			return err
+		}
+		stored := s.sites.mirror.Get(site)
+		record := s.applyReports(site, stored.Value, reports, findLayers)
+		switch encoded := protocol.Marshal(record); {
+		case len(encoded) > maxSiteRecordSize:
+			s.config.Logger.Warn("a site's status exceeds the limit and was not saved", "site", site, "size", len(encoded), "limit", maxSiteRecordSize)
+			sizes[site] = len(encoded)
+		case slices.Equal(encoded, protocol.Marshal(stored.Value)):
+			sizes[site] = 0
+		default:
+			transaction.If, transaction.Then = append(transaction.If, s.sites.table.IfUnchanged(stored)), append(transaction.Then, s.sites.table.Put(site, record))
+			sizes[site], batchSize = len(encoded), batchSize+len(encoded)
+		}
+		if len(transaction.Then) == metadata.MaxTransactionSize || batchSize >= maxBatchSize {
+			break
+		}
+	}
+
+	if len(transaction.Then) > 0 {
+		if _, err := s.store.Commit(ctx, transaction); err != nil {
+			return err
+		}
+	}
+	for site, size := range sizes {
+		delete(unwritten, site)
+		s.reports.delaySite(site, size)
+	}
+	return nil
+}
+
+// readmitRobots lists removed robots again that reports name as present.
+func (s *Service) readmitRobots(ctx context.Context, site string, reports siteReports) error {
+	for _, report := range reports {
+		for name, robot := range report.robots {
+			if !robot.hasReturned {
+				continue
+			}
+			if err := s.store.ReadmitRobot(ctx, protocol.RobotRequest{Site: site, Robot: name}); err != nil && !protocol.HasCode(err, protocol.CodeNotFound) {
+				return err
+			}
+		}
+	}
+	return nil
+}

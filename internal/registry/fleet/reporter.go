@@ -1,0 +1,185 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+)
+
+const (
+	// maxReportedRobotCount limits the robots of one session, and of a site's reports that wait for a write.
+	maxReportedRobotCount = 1024
+	maxVersionLength      = 64
+	maxCodecCount         = 64
+	// maxRemainingSeconds limits the estimate of a download to a year.
+	maxRemainingSeconds = 365 * 24 * 3600
+)
+
+// Grant identifies one grant of a lease. (Epoch, SessionCount) increases with each grant of one Key.
+type Grant struct {
+	// Key is the name of the site, or starts with it if the site has several leases.
+	Key                 string
+	Epoch, SessionCount uint64
+}
+
+// grantOrder orders the grants of one lease.
+type grantOrder struct {
+	_                   struct{} `cbor:",toarray"`
+	Epoch, SessionCount uint64
+}
+
+func (o grantOrder) compare(other grantOrder) int {
+	return cmp.Or(cmp.Compare(o.Epoch, other.Epoch), cmp.Compare(o.SessionCount, other.SessionCount))
+}
+
+// Reporter takes the status reports of one leader's session. It is safe for concurrent use, and never waits for a write.
+type Reporter struct {
+	service        *Service
+	site, leaseKey string
+
+	mutex   sync.Mutex
+	session sessionActivity
+	// hasStatus is set by the first report, which names every robot that the leader reaches.
+	hasStatus, isClosed bool
+	agents              agentCache
+}
+
+// OpenReporter starts the reports of the session that ctx belongs to. The caller closes the result.
+func (s *Service) OpenReporter(ctx context.Context, caller access.Principal, grant Grant, request protocol.LeaseRequest) *Reporter {
+	r := &Reporter{service: s, site: caller.Site, leaseKey: grant.Key, agents: agentCache{}}
+	r.session.Order = grantOrder{Epoch: grant.Epoch, SessionCount: grant.SessionCount}
+	s.meter.getTraffic(ctx, caller).reporter.Store(r)
+	s.reports.addReport(caller.Site, grant.Key, leaseReport{grants: []grantRecord{{Order: r.session.Order, TokenID: caller.TokenID, Instance: request.Instance}}})
+	return r
+}
+
+// CheckInstance fails with protocol.CodeConflict if a later process has had a lease with the token of caller. A data
+// directory has one process at a time, so the two processes run on copies of it.
+func (s *Service) CheckInstance(ctx context.Context, caller access.Principal, request protocol.LeaseRequest) error {
+	if request.Instance == 0 || request.IsDuplicate {
+		return nil
+	}
+	if err := s.sites.mirror.Sync(ctx); err != nil {
+		return err
+	}
+
+	for _, grants := range s.sites.mirror.Get(caller.Site).Value.Grants {
+		grants = slices.DeleteFunc(slices.Clone(grants), func(grant grantRecord) bool { return grant.TokenID != caller.TokenID })
+		if index := slices.IndexFunc(grants, func(grant grantRecord) bool { return grant.Instance == request.Instance }); index >= 0 && index < len(grants)-1 {
+			return protocol.Errorf(protocol.CodeConflict, "duplicate identity: another robot has the key of robot %s", caller.Robot)
+		}
+	}
+	return nil
+}
+
+// ReportRefusal records the robots of a request that was refused the lease.
+func (s *Service) ReportRefusal(caller access.Principal, request protocol.LeaseRequest) {
+	if len(request.Status) > 0 {
+		s.reports.addReport(caller.Site, refusedLeaseKey, leaseReport{robots: s.expandGroups(caller.Site, request.Status, agentCache{})})
+	}
+}
+
+// HandleMessage takes the status and the progress of message.
+func (r *Reporter) HandleMessage(message protocol.LeaderMessage) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isClosed || len(message.Status) == 0 && message.Progress == nil {
+		return
+	}
+
+	now := r.service.Now()
+	if len(message.Status) > 0 {
+		report := leaseReport{order: r.session.Order, isComplete: !r.hasStatus, robots: r.service.expandGroups(r.site, message.Status, r.agents)}
+		if report.isComplete {
+			activity := r.service.activity.sumActivity(r.site, now)
+			report.previousContactTime = validateTime(activity.Sessions[r.leaseKey].ContactTime, now)
+		}
+		r.service.reports.addReport(r.site, r.leaseKey, report)
+		r.hasStatus = true
+	}
+	if message.Progress != nil {
+		r.session.Download = convertProgress(*message.Progress, now.Unix())
+	}
+
+	r.session.IsOpen, r.session.ContactTime = true, now.Unix()
+	r.publishSessionLocked()
+}
+
+func convertProgress(progress protocol.DownloadProgress, now int64) *protocol.DownloadStatus {
+	if !progress.IsRunning {
+		return nil
+	}
+	download := &protocol.DownloadStatus{Percent: min(max(progress.Percent, 0), 100)}
+	if progress.RemainingSeconds > 0 {
+		download.FinishTime = now + min(progress.RemainingSeconds, maxRemainingSeconds)
+	}
+	return download
+}
+
+func (r *Reporter) recordContact(unixTime int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.isClosed && unixTime != r.session.ContactTime {
+		r.session.ContactTime = unixTime
+		r.publishSessionLocked()
+	}
+}
+
+// Close records the end of the session.
+func (r *Reporter) Close() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isClosed, r.session.IsOpen, r.session.Download, r.session.CloseTime = true, false, nil, r.service.Now().Unix()
+	r.publishSessionLocked()
+}
+
+// publishSessionLocked waits for the first report, because until then the session vouches for no robot.
+func (r *Reporter) publishSessionLocked() {
+	if r.hasStatus {
+		r.service.activity.updateSite(r.site, func(activity *siteActivity) { activity.setSession(r.leaseKey, r.session) })
+	}
+}
+
+// agentCache holds, by robot name, the fields that a session reports only when they change.
+type agentCache map[string]robotReport
+
+// expandGroups returns the reports of groups by robot name, within the limits of a record.
+func (s *Service) expandGroups(site string, groups []protocol.StatusGroup, agents agentCache) map[string]robotReport {
+	reports, enrolled, now := map[string]robotReport{}, s.store.ListRobots(site), s.Now().Unix()
+	for _, group := range groups[:min(len(groups), maxReportedRobotCount)] {
+		state, agent := group.State.Truncate(), group.Agent
+		agent.Version, agent.Codecs = protocol.TruncateText(agent.Version, maxVersionLength), slices.Clone(agent.Codecs[:min(len(agent.Codecs), maxCodecCount)])
+
+		for index, name := range group.Robots {
+			report, isKnown := agents[name]
+			if !isKnown && (len(agents) == maxReportedRobotCount || protocol.ValidateName("robot", name) != nil) {
+				continue
+			}
+			if index < len(group.KeyIDs) {
+				report.keyID, report.agent = group.KeyIDs[index], agent
+			}
+			agents[name] = report
+
+			record, _ := findRobot(enrolled, name)
+			report.keyID = cmp.Or(report.keyID, record.KeyID) // Release 1 reports no key.
+			report.state, report.contactTime = state, now-int64(group.AbsentSeconds)
+			report.hasReturned = record.IsRemoved && record.KeyID == report.keyID && !state.IsOffline
+			reports[name] = report
+		}
+	}
+	return reports
+}
+
+// findRobot searches a result of metadata.Store.ListRobots.
+func findRobot(robots []metadata.Robot, name string) (metadata.Robot, bool) {
+	index, found := slices.BinarySearchFunc(robots, name, func(robot metadata.Robot, name string) int { return cmp.Compare(robot.Name, name) })
+	if !found {
+		return metadata.Robot{}, false
+	}
+	return robots[index], true
+}

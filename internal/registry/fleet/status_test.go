@@ -1,0 +1,274 @@
+package fleet
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+)
+
+func TestEveryRobotThatIsNotReadyHasAReason(t *testing.T) {
+	t.Parallel()
+	const counterFloor = 2
+	event := protocol.TagEvent{TagRecord: protocol.TagRecord{Sequence: 5, Version: object.Digest{5}}, ReleaseSequence: 4}
+	tags := newTagTally(func(tag protocol.Reference) (protocol.TagEvent, bool) { return event, tag == stableTag }, counterFloor)
+	for expected, modify := range map[string]func(*robotRecord, *protocol.ImageStatus){
+		"ready: ":                              func(*robotRecord, *protocol.ImageStatus) {},
+		"ready: the version awaits activation": func(_ *robotRecord, image *protocol.ImageStatus) { image.ActiveDigest = object.Digest{1} },
+		"ready: an application holds": func(_ *robotRecord, image *protocol.ImageStatus) {
+			image.ActiveDigest, image.IsUpdateLocked = object.Digest{1}, true
+		},
+		"behind: the robot has not yet":    func(_ *robotRecord, image *protocol.ImageStatus) { image.Sequence = 3 },
+		"behind: the health check has not": func(_ *robotRecord, image *protocol.ImageStatus) { image.IsHealthCheckPending = true },
+		"failed: exit code 1":              func(_ *robotRecord, image *protocol.ImageStatus) { image.HealthFailure = "exit code 1" },
+		"behind: disk full": func(record *robotRecord, image *protocol.ImageStatus) {
+			record.State.StallReason, image.Digest = "disk full", object.Digest{1}
+		},
+		"behind: offline: the site leader": func(record *robotRecord, image *protocol.ImageStatus) {
+			record.State.IsOffline, image.Digest = true, object.Digest{1}
+		},
+		"behind: duplicate identity":            func(record *robotRecord, _ *protocol.ImageStatus) { record.Agent.IsDuplicate = true },
+		"behind: tag app:deleted does not exis": func(_ *robotRecord, image *protocol.ImageStatus) { image.Reference.Tag = "deleted" },
+	} {
+		record := robotRecord{State: buildState(5), IsReported: true}
+		modify(&record, &record.State.Images[0])
+		robot := protocol.RobotStatus{RobotState: record.State, ReadyTimes: []int64{1}}
+		tags.assessRobot(&robot, record, record.State.ListFollowedTags())
+		require.Contains(t, fmt.Sprint(robot.Tags[0].State, ": ", robot.BehindReason, robot.Tags[0].InactiveReason), expected)
+	}
+	require.Equal(t, protocol.RolloutCounts{RobotCount: 9, ReadyCount: 3, ActiveCount: 1, FailedCount: 1}, tags.getStatus(stableTag).RolloutCounts)
+}
+
+func TestCountsCoverOnlyFollowersWithReportsSinceTheRestore(t *testing.T) {
+	t.Parallel()
+	event := protocol.TagEvent{TagRecord: protocol.TagRecord{Sequence: 101, Version: object.Digest{5}}, ReleaseSequence: 5}
+	event.Rollout.Pins = map[string]object.Digest{"pinned": {1}}
+	tags := newTagTally(func(protocol.Reference) (protocol.TagEvent, bool) { return event, true }, 100)
+	assess := func(site string, version byte, sequence uint64, unfollowed ...protocol.Reference) {
+		state := buildState(version)
+		state.Images[0].Sequence, state.UnfollowedTags = sequence, unfollowed
+		tags.assessRobot(&protocol.RobotStatus{Site: site, RobotState: state, ReadyTimes: []int64{1}}, robotRecord{State: state, IsReported: true}, state.ListFollowedTags())
+	}
+	assess("depot", 5, 101)
+	assess("depot", 5, 5)
+	assess("depot", 5, 101, stableTag)
+	assess("pinned", 1, 102)
+
+	actual := tags.getStatus(stableTag)
+	require.Equal(t, protocol.RolloutCounts{RobotCount: 2, ReadyCount: 1, ActiveCount: 1}, actual.RolloutCounts)
+	require.Equal(t, []int{3, 2}, []int{actual.FollowerCount, actual.UpToDateCount})
+}
+
+func TestEnrolledRobotsAreListedWhoeverReachesThem(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t)
+	leader, secondLAN := f.addRobot("leader"), f.addRobot("second-lan")
+	f.openSession(leader, 1).HandleMessage(buildReport(buildState(1), leader))
+	unreported := f.getRobots()["second-lan"]
+	require.True(t, unreported.IsOffline && !unreported.IsReported)
+	require.Equal(t, stableTag, unreported.Tags[0].Tag)
+
+	f.ReportRefusal(secondLAN.Principal, protocol.LeaseRequest{Status: buildReport(buildState(2), secondLAN, leader).Status})
+	robots := f.getRobots()
+	require.False(t, robots["second-lan"].IsOffline)
+	require.Equal(t, "2.0", robots["second-lan"].AgentVersion)
+	require.Equal(t, buildState(1).Images, robots["leader"].Images, "a refused robot does not overrule the leader")
+}
+
+func TestWipedRobotDoesNotInheritTheReportOfItsPredecessor(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t)
+	leader, wiped := f.addRobot("leader"), f.addRobot("wiped")
+	session := f.openSession(leader, 1)
+	session.HandleMessage(buildReport(buildState(1), leader, wiped))
+	require.Len(t, f.getRobots()["wiped"].Images, 1)
+
+	f.addRobot("wiped")
+	robots := f.getRobots()
+	require.Len(t, robots, 2)
+	require.Empty(t, robots["wiped"].Images)
+}
+
+func TestRemovedRobotIsListedAgainWhenItReturns(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t)
+	leader, removed := f.addRobot("leader"), f.addRobot("removed")
+	session := f.openSession(leader, 1)
+	session.HandleMessage(buildReport(buildState(1), leader, removed))
+	require.NoError(t, f.store.RemoveRobot(t.Context(), protocol.RobotRequest{Site: "depot", Robot: "removed"}))
+	require.Len(t, f.getRobots(), 1)
+	session.HandleMessage(buildReport(protocol.RobotState{IsOffline: true}, removed))
+	require.Len(t, f.getRobots(), 1)
+
+	session.HandleMessage(buildReport(buildState(1), removed))
+	require.Len(t, f.getRobots(), 2)
+}
+
+func TestDelayedReportOfAnEarlierSessionIsDropped(t *testing.T) {
+	t.Parallel()
+	paused := newTestFleet(t)
+	current, leader := openTestFleet(t, paused.store, "other"), paused.addRobot("leader")
+	paused.openSession(leader, 1).HandleMessage(buildReport(buildState(1), leader))
+	current.sessionCount = paused.sessionCount
+	current.openSession(leader, 1).HandleMessage(buildReport(buildState(2), leader))
+	current.flushReports()
+	require.Equal(t, buildState(2).Images, paused.getRobots()["leader"].Images)
+}
+
+func TestProcessThatReturnsAfterItsSuccessorIsACopy(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t)
+	robot, other := f.addRobot("robot"), f.addRobot("other")
+	checkInstance := func(request protocol.LeaseRequest) error {
+		f.flushReports()
+		return f.CheckInstance(t.Context(), robot.Principal, request)
+	}
+	f.openSession(robot, 1)
+	f.openSession(other, 7)
+	require.NoError(t, checkInstance(protocol.LeaseRequest{Instance: 1}))
+	require.NoError(t, checkInstance(protocol.LeaseRequest{Instance: 2}))
+
+	f.openSession(robot, 2)
+	require.NoError(t, checkInstance(protocol.LeaseRequest{Instance: 2}))
+	require.ErrorContains(t, checkInstance(protocol.LeaseRequest{Instance: 1}), "duplicate identity")
+	require.NoError(t, checkInstance(protocol.LeaseRequest{Instance: 1, IsDuplicate: true}))
+}
+
+func TestOfflineRobotKeepsItsLastContactAndShowsNoProgress(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t)
+	leader, absent, successor := f.addRobot("leader"), f.addRobot("absent"), f.addRobot("successor")
+	session, updating := f.openSession(leader, 1), buildState(1)
+	updating.IsUpdating = true
+	session.HandleMessage(buildReport(updating, leader, absent, successor))
+	absence := buildReport(protocol.RobotState{IsOffline: true}, absent)
+	absence.Status[0].AbsentSeconds, absence.Progress = 300, &protocol.DownloadProgress{IsRunning: true, Percent: 11, RemainingSeconds: 60}
+	session.HandleMessage(absence)
+	robots := f.getRobots()
+	require.InDelta(t, time.Now().Unix()-300, robots["absent"].ContactTime, 60)
+	require.Equal(t, buildState(1).Images, robots["absent"].Images)
+	require.Nil(t, robots["absent"].Download)
+	require.Equal(t, 11, robots["leader"].Download.Percent)
+
+	yesterday := time.Now().Unix() - 86400
+	f.activity.updateSite("depot", func(activity *siteActivity) {
+		activity.setSession("depot", sessionActivity{Order: session.session.Order, ContactTime: yesterday, CloseTime: yesterday})
+	})
+	site := f.getStatus().Sites[0]
+	require.True(t, site.IsOffline)
+	require.Nil(t, site.Download)
+
+	f.openSession(successor, 2).HandleMessage(buildReport(buildState(1), successor))
+	robots = f.getRobots()
+	require.True(t, robots["leader"].IsOffline && !robots["successor"].IsOffline)
+	require.Equal(t, yesterday, robots["leader"].ContactTime)
+}
+
+func TestOneWrongClockChangesNoContactTime(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t)
+	f.addRobot("robot")
+	f.activity.setNodes([]metadata.Node{{Name: "ahead", Endpoint: "ahead"}, {Name: "behind", Endpoint: "behind"}})
+	now := time.Now()
+	for name, clock := range map[string]time.Time{"ahead": now.AddDate(0, 0, 40), "behind": now.AddDate(0, 0, -2)} {
+		f.activity.finishPoll(f.activity.nodes[name], activityChanges{UnixMilli: clock.UnixMilli(), Sites: map[string]siteActivity{"depot": {ContactTime: clock.Unix()}}}, nil)
+	}
+	f.activity.updateSite("depot", func(activity *siteActivity) { activity.ContactTime = now.Unix() - 30 })
+
+	require.WithinDuration(t, now, f.Now(), time.Minute)
+	require.Equal(t, now.Unix()-30, f.getStatus().Sites[0].ContactTime)
+}
+
+func TestByteCountsSurviveARestart(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t)
+	leader := f.addRobot("leader")
+	f.openSession(leader, 1).HandleMessage(buildReport(buildState(1), leader))
+	f.activity.updateSite("depot", func(activity *siteActivity) { activity.addBytes(1000, formatMonth(time.Now())) })
+	f.flushReports()
+	f.saveCheckpoint(t.Context())
+
+	for _, nodeName := range []string{"node", "other"} {
+		site := openTestFleet(t, f.store, nodeName).getStatus().Sites[0]
+		require.EqualValues(t, 1000, site.UplinkBytes)
+		require.True(t, site.IsOffline, "a checkpoint does not show that a session is open")
+	}
+}
+
+func TestReportsHaveBoundedSizeAndWriteRate(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t)
+	leader := f.addRobot("leader")
+	session, state := f.openSession(leader, 1), protocol.RobotState{StallReason: strings.Repeat("x", 1<<20)}
+	for index := range 2000 {
+		state.Images = append(state.Images, protocol.ImageStatus{Reference: protocol.Reference{Repository: "app", Tag: fmt.Sprint(index)}, HealthFailure: "failed"})
+	}
+	robots := []testRobot{leader, newTestRobot("depot", strings.Repeat("n", 1000))}
+	for index := range 2000 {
+		robots = append(robots, newTestRobot("depot", fmt.Sprint("unknown-", index)))
+	}
+	session.HandleMessage(buildReport(state, robots...))
+	require.Len(t, f.getRobots(), 1+maxUnenrolledCount)
+	stored := f.sites.mirror.Get("depot")
+	require.Less(t, len(protocol.Marshal(stored.Value)), 256<<10)
+
+	f.reports.delaySite("depot", 3600*siteWriteRate)
+	session.HandleMessage(buildReport(buildState(1), leader))
+	f.saveReports(t.Context())
+	require.NoError(t, f.sites.mirror.Sync(t.Context()))
+	require.Equal(t, stored.Revision, f.sites.mirror.Get("depot").Revision)
+	require.Equal(t, buildState(1).Images, f.getRobots()["leader"].Images, "a delayed report is not lost")
+}
+
+func TestReportsOfManySitesShareAWrite(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t)
+	for index := range 100 {
+		leader := f.enrollRobot(newTestRobot(fmt.Sprint("site-", index), "leader"))
+		f.openSession(leader, 1).HandleMessage(buildReport(buildState(1), leader))
+	}
+	f.getStatus()
+
+	records := f.sites.mirror.List()
+	require.Len(t, records, 100)
+	for _, record := range records {
+		require.Equal(t, records[0].Revision, record.Revision)
+	}
+}
+
+func TestRetentionKeepsTheRollbackTargetOfEachRepository(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t)
+	robot := f.addRobot("picker")
+	session := f.openSession(robot, 1)
+	for _, versions := range [][2]byte{{1, 7}, {2, 7}, {3, 7}, {3, 8}} {
+		state := buildState(versions[0])
+		state.Images = append(state.Images, protocol.ImageStatus{Reference: protocol.Reference{Repository: "maps", Tag: "stable"}, Digest: object.Digest{versions[1]}})
+		session.HandleMessage(buildReport(state, robot))
+		f.flushReports()
+	}
+	require.ElementsMatch(t, []object.Digest{{2}, {3}, {7}, {8}}, f.listProtectedVersions())
+}
+
+func TestRetentionKeepsActiveAndPendingVersionsOfUnrevokedRobots(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t)
+	robot, revoked, state := f.addRobot("robot"), f.addRobot("revoked"), buildState(2)
+	state.Images[0].ActiveDigest, state.PendingVersions = object.Digest{1}, []object.Digest{{3}}
+	session := f.openSession(robot, 1)
+	session.HandleMessage(buildReport(state, robot))
+	session.HandleMessage(buildReport(buildState(9), revoked))
+	require.ElementsMatch(t, []object.Digest{{1}, {2}, {3}, {9}}, f.listProtectedVersions())
+
+	_, err := f.store.RevokeRobot(t.Context(), protocol.RobotRequest{Site: "depot", Robot: "revoked"})
+	require.NoError(t, err)
+	robot.Site = "harbor"
+	f.enrollRobot(robot)
+	require.ElementsMatch(t, []object.Digest{{1}, {2}, {3}}, f.listProtectedVersions())
+}
