@@ -52,8 +52,12 @@ func openIdentity(config Config) (*identity, error) {
 		return current, nil
 	}
 
+	// An enrolled robot changes no file until it has accepted the format of its store, and starts with a full disk.
+	if current.isUnsaved = current.isEnrolled() && !current.isDuplicate(); current.isUnsaved {
+		return current, nil
+	}
 	if err = current.writeFile(path); err != nil && current.isEnrolled() {
-		config.Logger.Warn("save the robot's identity", "error", err) // A full disk must not stop an enrolled robot.
+		current.isUnsaved = true
 		return current, nil
 	}
 	return current, err

@@ -142,7 +142,7 @@ func TestFleetStatusPageAndMetrics(t *testing.T) {
 	require.NoError(t, listener.Close())
 	agentURL, registryURL := "http://"+listener.Addr().String(), s.cluster.Nodes[0].Endpoint
 	robot := s.newRobot().startAgent("--follow", followedTag, "--name", "picker", "--metrics-listen", listener.Addr().String(), "--log-format", "json")
-	s.waitUntil("the empty robot is reported", func() bool { return len(s.getFleetStatus().Robots) == 1 })
+	s.waitUntil("the empty robot is reported", func() bool { return s.getFleetStatus().Robots[0].IsReported })
 	code, _ := s.fetchURL(agentURL+"/readyz", "")
 	require.Equal(t, http.StatusServiceUnavailable, code)
 

@@ -43,6 +43,9 @@ type identity struct {
 	ConfirmedFloor uint64 `cbor:"8,keyasint,omitempty"`
 	// EarlierRevocations are the last lists from before restores, until the registry has received them.
 	EarlierRevocations []protocol.Signed[protocol.RevocationList] `cbor:"9,keyasint,omitempty"`
+
+	// isUnsaved reports that the identity has changed since it was read.
+	isUnsaved bool
 }
 
 func getIdentityPath(dataDirectory string) string {

@@ -26,6 +26,8 @@ var errIdentityChanged = errors.New("the robot has enrolled again")
 // maintainIdentity renews or replaces the robot's enrollment whenever that is needed. It returns errIdentityChanged,
 // or nil when ctx ends.
 func (k *trustStore) maintainIdentity(ctx context.Context) error {
+	k.saveIfChanged()
+
 	delays := backoff.NewExponentialBackOff()
 	delays.MaxInterval = maxRenewalInterval
 	for k.changed.WaitUntil(ctx, k.needsRegistry) == nil {
@@ -43,6 +45,16 @@ func (k *trustStore) maintainIdentity(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (k *trustStore) saveIfChanged() {
+	k.writeLock.Lock()
+	defer k.writeLock.Unlock()
+	if current := k.current.Load(); current.isUnsaved {
+		if err := current.writeFile(getIdentityPath(k.config.DataDirectory)); err != nil {
+			k.config.Logger.Warn("save the robot's identity", "error", err)
+		}
+	}
 }
 
 func (k *trustStore) needsRegistry() bool { return k.needsEnrollment() || k.needsRenewal() }

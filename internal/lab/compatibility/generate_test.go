@@ -197,6 +197,9 @@ func (d *deployment) writeArchive(path string) {
 	require.NoError(d.t, os.Remove(d.getPath("cluster/cluster.json")))
 	require.NoError(d.t, os.Remove(d.cluster.Nodes[0].LogFile))
 	for file := range describeTree(d.t, d.directory) {
+		if strings.HasPrefix(file, "robot/agent/identity") {
+			continue // It names its last directory, to recognize a copy. Once that is deleted, the robot counts as moved.
+		}
 		content, _ := os.ReadFile(d.getPath(file)) // A directory has no content.
 		require.False(d.t, bytes.Contains(content, []byte(d.directory)), "%s contains an absolute path", file)
 	}

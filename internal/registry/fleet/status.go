@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
@@ -130,7 +131,10 @@ func describeWarning(member member) string {
 	if member.enrollment.KeyID == 0 {
 		return "the registry has lost this robot's enrollment, and waits for it to register again"
 	}
-	return member.record.Agent.DescribeDuplicate()
+	if agent := member.record.Agent; member.record.IsReported {
+		return cmp.Or(agent.DescribeDuplicate(), bundle.DescribeMismatch(agent.Codecs))
+	}
+	return ""
 }
 
 // listFollowedTags assumes the tags of the site's other robots for one of release 1 that has never been reported.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
@@ -271,4 +272,20 @@ func TestRetentionKeepsActiveAndPendingVersionsOfUnrevokedRobots(t *testing.T) {
 	robot.Site = "harbor"
 	f.enrollRobot(robot)
 	require.ElementsMatch(t, []object.Digest{{1}, {2}, {3}}, f.listProtectedVersions())
+}
+
+func TestFormatMismatchIsAWarning(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t)
+	current, outdated := f.addRobot("current"), f.addRobot("outdated")
+	session := f.openSession(current, 1)
+	for robot, codecs := range map[*testRobot][]bundle.Codec{&current: bundle.SupportedCodecs(), &outdated: {bundle.CodecStored, bundle.CodecZstd}} {
+		report := buildReport(buildState(1), *robot)
+		report.Status[0].Agent.Codecs = protocol.ListCodecIDs(codecs)
+		session.HandleMessage(report)
+	}
+
+	robots := f.getRobots()
+	require.Empty(t, robots["current"].Warning)
+	require.Contains(t, robots["outdated"].Warning, "install the registry's release")
 }

@@ -69,7 +69,7 @@ func TestEarlierSessionOfTheHolderCannotReplaceTransfers(t *testing.T) {
 	_, err = holder.OpenSession(t.Context(), protocol.LeaseRequest{})
 	require.NoError(t, err)
 	update := protocol.TransferUpdate{ID: 1, Transfers: []protocol.Transfer{{Holders: []string{"outdated"}}}}
-	require.NoError(t, earlier.Send(protocol.LeaderMessage{Transfers: &update}))
+	_ = earlier.Send(protocol.LeaderMessage{Transfers: &update}) // It fails if the registry has already ended the session.
 	for message, err := earlier.Receive(); err == nil; message, err = earlier.Receive() {
 		require.Zero(t, message.TransfersSaved)
 		require.Nil(t, message.Decision, "the robot keeps its lease")
