@@ -32,14 +32,15 @@ func newRunCommand() *cobra.Command {
 		Long: `Verify a local image and run it with runc, applying its config. Needs root, but no agent or network.
 
 COMMAND replaces the image's Cmd and follows its Entrypoint. Signals are passed to the container, and
-its exit code is returned. What it writes outside of volumes is discarded when it exits.`,
+its exit code is returned. It dies with this command.
+What it writes outside of volumes is discarded when it exits.`,
 		Args: cobra.MatchAll(cobra.MinimumNArgs(1), validateLeadingReference),
 		RunE: values.runContainer,
 	}
 	flags := command.Flags()
 	flags.StringVar(&values.entrypoint, "entrypoint", "", "program that replaces the image's Entrypoint and Cmd; empty runs COMMAND directly")
 	flags.StringVar(&values.network, "network", "host", "host or none")
-	flags.StringArrayVarP(&values.options.Environment, "env", "e", nil, "environment variable, as NAME=VALUE (repeatable)")
+	flags.StringArrayVarP(&values.options.Environment, "env", "e", nil, "environment variable, as NAME=VALUE, or NAME for its value here (repeatable)")
 	flags.StringArrayVarP(&values.options.Volumes, "volume", "v", nil, "bind mount, as HOST_PATH:CONTAINER_PATH[:ro] (repeatable)")
 	flags.StringArrayVar(&values.options.Devices, "device", nil, "host device node that the container may use (repeatable)")
 	flags.StringVarP(&values.options.User, "user", "u", "", "USER[:GROUP], by name or ID (default: the image's User)")
@@ -64,6 +65,13 @@ func (f *runFlags) runContainer(command *cobra.Command, arguments []string) erro
 	options := f.options
 	options.Command, options.UsesHostNetwork, options.Signals = arguments[1:], f.network == "host", signals
 	options.Stdin, options.Stdout, options.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
+	for index, variable := range options.Environment {
+		if value, found := os.LookupEnv(variable); found {
+			options.Environment[index] += "=" + value
+		} else if variable == "" || variable[0] == '=' {
+			return fmt.Errorf("invalid --env %q: expected NAME=VALUE or NAME", variable)
+		}
+	}
 	if f.entrypoint != "" {
 		options.Entrypoint = []string{f.entrypoint}
 	} else if command.Flags().Changed("entrypoint") {

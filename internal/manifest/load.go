@@ -34,6 +34,15 @@ func Load(ctx context.Context, source object.Source, root object.Digest) (*Manif
 	return m, nil
 }
 
+// LoadConfig reads and verifies only the OCI config of the manifest with the given root digest.
+func LoadConfig(ctx context.Context, source object.Source, root object.Digest) ([]byte, error) {
+	config, _, _, err := Loader{Source: source}.loadRoot(ctx, root)
+	if err != nil {
+		return nil, fmt.Errorf("load config of manifest %s: %w", root, err)
+	}
+	return config, nil
+}
+
 // Loader reads manifests that a registry has accepted. It verifies and validates them as Load does, but does not
 // encode them again to check that their pages are canonical.
 type Loader struct {
@@ -71,23 +80,27 @@ func compareRoots(expected, actual object.Digest, mismatchError error) error {
 	return nil
 }
 
-func (l Loader) loadPages(ctx context.Context, root object.Digest) (*Manifest, error) {
-	var configPage, entryTree, modTimeTree object.Digest
-	err := l.readPages(ctx, []object.Digest{root}, maxTreePageSize, func(kind pageKind, body *wire.Reader) {
+func (l Loader) loadRoot(ctx context.Context, root object.Digest) (config []byte, entryTree, modTimeTree object.Digest, err error) {
+	var configPage object.Digest
+	err = l.readPages(ctx, []object.Digest{root}, maxTreePageSize, func(kind pageKind, body *wire.Reader) {
 		checkKind(body, kindRoot, kind)
 		configPage, entryTree, modTimeTree = body.ReadDigest(), body.ReadDigest(), body.ReadDigest()
 	})
+	if err == nil {
+		err = l.readPages(ctx, []object.Digest{configPage}, MaxPageSize, func(kind pageKind, body *wire.Reader) {
+			checkKind(body, kindConfig, kind)
+			config = append(config, body.ReadRaw(body.Len())...)
+		})
+	}
+	return config, entryTree, modTimeTree, err
+}
+
+func (l Loader) loadPages(ctx context.Context, root object.Digest) (*Manifest, error) {
+	config, entryTree, modTimeTree, err := l.loadRoot(ctx, root)
 	if err != nil {
 		return nil, err
 	}
-	m := &Manifest{}
-	err = l.readPages(ctx, []object.Digest{configPage}, MaxPageSize, func(kind pageKind, body *wire.Reader) {
-		checkKind(body, kindConfig, kind)
-		m.Config = append(m.Config, body.ReadRaw(body.Len())...)
-	})
-	if err != nil {
-		return nil, err
-	}
+	m := &Manifest{Config: config}
 	if m.Entries, err = l.loadEntries(ctx, entryTree); err != nil {
 		return nil, err
 	}

@@ -137,7 +137,7 @@ func readXattrs(filePath string, fileType manifest.Type) ([]manifest.Xattr, erro
 	}
 	var xattrs []manifest.Xattr
 	for _, name := range names {
-		if isPortableXattr(name, fileType) {
+		if IsPortableXattr(name, fileType) {
 			value, err := xattr.LGet(filePath, name)
 			if err != nil {
 				return nil, err

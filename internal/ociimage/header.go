@@ -82,7 +82,7 @@ func parseEntry(header *tar.Header) (manifest.Entry, error) {
 	}
 	for key, value := range header.PAXRecords {
 		// In PAX, an empty value deletes the record.
-		if name, isXattr := strings.CutPrefix(key, xattrRecordPrefix); isXattr && value != "" && isPortableXattr(name, entry.Type) {
+		if name, isXattr := strings.CutPrefix(key, xattrRecordPrefix); isXattr && value != "" && IsPortableXattr(name, entry.Type) {
 			entry.Xattrs = append(entry.Xattrs, manifest.Xattr{Name: strings.Clone(name), Value: strings.Clone(value)})
 		}
 	}
@@ -90,9 +90,9 @@ func parseEntry(header *tar.Header) (manifest.Entry, error) {
 	return entry, nil
 }
 
-// isPortableXattr reports whether Linux can set the xattr on a file of fileType, and it is not a label of the
+// IsPortableXattr reports whether Linux can set the xattr on a file of fileType, and it is not a label of the
 // build host.
-func isPortableXattr(name string, fileType manifest.Type) bool {
+func IsPortableXattr(name string, fileType manifest.Type) bool {
 	namespace, key, _ := strings.Cut(name, ".")
 	if key == "" {
 		return false

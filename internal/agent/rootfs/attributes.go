@@ -1,13 +1,21 @@
 package rootfs
 
 import (
+	"errors"
 	"fmt"
+	"log/slog"
 	"os"
+	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/ociimage"
 )
+
+// portableXattrsSize is the space for the xattrs of one file that ext4, the most limited filesystem, always has.
+const portableXattrsSize = 3700
 
 // applyAttributes gives the file at path, which has the type of entry, its owner, xattrs, mode and mtime.
 // The owner is first because chown clears setuid bits and capabilities. If isExact is false, it applies only
@@ -21,19 +29,51 @@ func applyAttributes(path string, entry *manifest.Entry, isExact bool) error {
 	} else if entry.Type != manifest.TypeDirectory {
 		mode &^= unix.S_ISUID | unix.S_ISGID
 	}
-	for _, xattr := range selectXattrs(entry) {
-		if err := unix.Lsetxattr(path, xattr.Name, []byte(xattr.Value), 0); err != nil && isExact {
-			return fmt.Errorf("set xattr %q: %w", xattr.Name, err)
-		}
+
+	if err := applyXattrs(path, entry); err != nil && isExact {
+		return err
 	}
 	if entry.Type != manifest.TypeSymlink {
 		if err := unix.Chmod(path, mode); err != nil {
 			return fmt.Errorf("set mode %#o: %w", mode, err)
 		}
 	}
+
 	modTime, err := unix.TimeToTimespec(entry.ModTime)
 	if err == nil {
 		err = unix.UtimesNanoAt(unix.AT_FDCWD, path, []unix.Timespec{modTime, modTime}, unix.AT_SYMLINK_NOFOLLOW)
 	}
 	return os.NewSyscallError("utimensat", err)
+}
+
+// applyXattrs omits an xattr that the filesystem cannot store, so that every accepted image can start, unless it is an
+// ACL, whose absence could grant access. Sorted order puts capabilities and ACLs before the other xattrs.
+func applyXattrs(path string, entry *manifest.Entry) (failure error) {
+	totalSize := 0
+	for _, xattr := range entry.Xattrs {
+		if !ociimage.IsPortableXattr(xattr.Name, entry.Type) {
+			continue
+		}
+		const xattrOverhead = 24
+		totalSize += xattrOverhead + len(xattr.Name) + len(xattr.Value)
+
+		err := unix.Lsetxattr(path, xattr.Name, []byte(xattr.Value), 0)
+		isTooLarge := totalSize > portableXattrsSize && slices.Contains([]error{unix.ENOSPC, unix.E2BIG, unix.ERANGE}, err)
+		if (isTooLarge || errors.Is(err, unix.EOPNOTSUPP)) && !strings.HasPrefix(xattr.Name, "system.") {
+			slog.Warn("omitting an xattr that the filesystem cannot store", "path", entry.Path, "name", xattr.Name, "size", len(xattr.Value))
+		} else if err != nil {
+			failure = fmt.Errorf("set xattr %q: %w", xattr.Name, err)
+		}
+	}
+	return failure
+}
+
+// removeACLs keeps directory and the files that will be created in it from inheriting a default ACL of the host.
+func removeACLs(directory string) error {
+	for _, name := range []string{"system.posix_acl_default", "system.posix_acl_access"} {
+		if err := unix.Removexattr(directory, name); err != nil && !errors.Is(err, unix.ENODATA) && !errors.Is(err, unix.EOPNOTSUPP) {
+			return fmt.Errorf("remove xattr %q of %s: %w", name, directory, err)
+		}
+	}
+	return nil
 }

@@ -1,7 +1,6 @@
 package rootfs_test
 
 import (
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -57,16 +56,6 @@ func TestRunWithoutNetworkHasHostsFile(t *testing.T) {
 	require.Contains(t, f.getRunOutput(t, "--user", "robot", "--", "cat", "/etc/hosts"), "127.0.0.1 localhost "+hostname+"\n")
 }
 
-// tmpfs refuses user xattrs before Linux 6.6.
-func TestRunWithoutLoopDevicesAcceptsUserXattrs(t *testing.T) {
-	t.Parallel()
-	image := buildBusyboxImage(t, `{}`)
-	image.AddFile(manifest.Entry{Path: "file", Mode: 0o644, Xattrs: buildXattrs("user.name", "value")}, "content")
-	f := newFixture(t, image)
-	f.lacksLoopDevices = true
-	require.Equal(t, "content", f.getRunOutput(t, "--", "cat", "/file"))
-}
-
 // cp before coreutils 9 copies only the extents of a sparse file.
 func TestSparseFileHasExtentsAfterChmod(t *testing.T) {
 	t.Parallel()
@@ -86,23 +75,8 @@ func TestSparseFileHasExtentsAfterChmod(t *testing.T) {
 		require.NotContains(t, string(extents), ": 0 extents")
 		require.Equal(t, expectedContent, readText(t, path))
 	}
-	pins, err := f.store.ListPins()
+	f.RemoveUnusedFiles()
+	instances, err := f.store.ListInstances()
 	require.NoError(t, err)
-	require.Len(t, pins, len(mountPoints))
-}
-
-func TestRunWithoutLoopDevicesKeepsEveryAttribute(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, addBusybox(t, buildVariedImage(), `{}`))
-	f.lacksLoopDevices = true
-	expectedDirectory, command := f.exportImage(t), f.startScript(t, `trap "exit 0" TERM; `+waitScript, "--stop-timeout", "1m")
-	// Only one thread of the command has the mount in its namespace.
-	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/root%s/*/instances/*/rootfs/empty", command.Process.Pid, filepath.Dir(f.dataDirectory)))
-	require.NoError(t, err)
-	require.NotEmpty(t, paths)
-	for _, name := range []string{"acl", "bin", "links", "names", "tmp"} {
-		requireEqualTrees(t, filepath.Join(expectedDirectory, name), filepath.Join(filepath.Dir(paths[0]), name))
-	}
-	require.NoError(t, command.Process.Signal(unix.SIGTERM))
-	require.NoError(t, command.Wait())
+	require.Len(t, instances, len(mountPoints))
 }

@@ -72,7 +72,10 @@ func exportInPlace(ctx context.Context, source object.Source, image *manifest.Ma
 	if err != nil {
 		return fmt.Errorf("take ownership of %s: %w", directory, err)
 	}
-	if err = writer.writeTree(ctx, image.Entries); err == nil {
+	if err = removeACLs(directory); err == nil {
+		err = writer.writeTree(ctx, image.Entries)
+	}
+	if err == nil {
 		err = durable.SyncFilesystem(directory)
 	}
 	if err != nil {

@@ -4,19 +4,25 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/containerd/containerd/v2/pkg/kernelversion"
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
-	"github.com/wisp-registry/wisp/internal/agent/erofs"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 )
 
-// mountSource identifies Wisp's overlays in the mount table.
-const mountSource = "wisp"
+// mountSourcePrefix identifies Wisp's overlays in the mount table.
+const mountSourcePrefix = "wisp-"
+
+// formatMountSource returns the name of an instance in the mount table and in runc, from its directory's random suffix.
+func formatMountSource(directory string) string {
+	return mountSourcePrefix + directory[strings.LastIndexByte(directory, '-')+1:]
+}
 
 // MountOptions configures a root filesystem.
 type MountOptions struct {
@@ -38,7 +44,7 @@ func (m *Manager) Mount(ctx context.Context, reference, directory string, option
 	if err := requireEmptyDirectory(directory); err != nil {
 		return store.Image{}, err
 	}
-	return opened.Image, opened.mountImage(directory, options, opened.mountEROFS)
+	return opened.image, opened.mountImage(ctx, directory, options)
 }
 
 // Unmount removes a mount made by Mount, and what was written to it. It refuses any other mount.
@@ -46,7 +52,7 @@ func (m *Manager) Unmount(directory string) error {
 	if err := requireRoot(); err != nil {
 		return err
 	}
-	defer m.removeStaleInstances()
+	defer m.RemoveUnusedFiles()
 	mountPoint, err := filepath.Abs(directory)
 	if err != nil {
 		return err
@@ -58,7 +64,7 @@ func (m *Manager) Unmount(directory string) error {
 	if err != nil {
 		return err
 	}
-	if len(mounts) == 0 || mounts[len(mounts)-1].Source != mountSource {
+	if len(mounts) == 0 || !strings.HasPrefix(mounts[len(mounts)-1].Source, mountSourcePrefix) {
 		return fmt.Errorf("no image is mounted on %s", directory)
 	}
 	if err := unix.Unmount(mountPoint, unix.UMOUNT_NOFOLLOW); err != nil {
@@ -67,30 +73,54 @@ func (m *Manager) Unmount(directory string) error {
 	return nil
 }
 
-// mountImage mounts the overlay above the filesystem that mountMetadata mounts.
-func (i *instance) mountImage(mountPoint string, options MountOptions, mountMetadata func(directory string) error) error {
-	var filesystem unix.Statfs_t
-	if err := unix.Statfs(i.directory, &filesystem); err != nil {
-		return fmt.Errorf("get the filesystem type of %s: %w", i.directory, err)
+// mountImage mounts the image's layers from the disk or, if the disk cannot hold them, from memory.
+func (i *instance) mountImage(ctx context.Context, mountPoint string, options MountOptions) error {
+	layers, diskErr := i.manager.openLayers(ctx, i.image.Manifest)
+	if diskErr == nil {
+		defer layers.Close()
+		return i.mountLayers(mountPoint, options, layers.thin.getPath(stubsDirectory), layers.base.getPath(stubsDirectory))
 	}
-	return i.useTemporaryMount("metadata", mountMetadata, func(metadataDirectory string) error {
-		// A driver without xattr support would ignore the redirects and show wrong content.
-		if _, err := unix.Getxattr(metadataDirectory, overlayXattrPrefix+"redirect", nil); errors.Is(err, unix.EOPNOTSUPP) {
-			return fmt.Errorf("read the metadata image (needs CONFIG_EROFS_FS_XATTR): %w", err)
+
+	image, err := i.manager.loadTree(ctx, i.image.Manifest)
+	if err != nil {
+		return err
+	}
+	slog.Info("building the root filesystem's metadata in memory, which is slower", "cause", diskErr)
+	return i.useTemporaryMount(stubsDirectory, mountTmpfs, func(directory string) error {
+		if err := writeStubs(ctx, directory, hideObjectDirectory(image.Entries)); err != nil {
+			return errors.Join(diskErr, fmt.Errorf("write metadata to tmpfs (needs CONFIG_TMPFS_XATTR): %w", err))
 		}
-		image := overlay{features: imageFeatures, lowerDirectories: []string{metadataDirectory, i.layerDirectory}}
-		switch {
-		case options.IsReadOnly:
-			return image.mountOn(mountPoint)
-		case filesystem.Type == unix.OVERLAYFS_SUPER_MAGIC: // An overlay can be a lower layer, but not an upper one.
-			return i.useTemporaryMount("writable", mountTmpfs, func(directory string) error { return i.mountWritable(image, directory, mountPoint) })
-		case reportsMetacopyExtents():
-			return i.mountWritable(image, i.directory, mountPoint)
-		default:
-			return i.useTemporaryMount("image", image.mountOn, func(directory string) error {
-				return i.mountWritable(overlay{features: stackedFeatures, lowerDirectories: []string{directory}}, i.directory, mountPoint)
-			})
-		}
+		return i.mountLayers(mountPoint, options, directory)
+	})
+}
+
+// mountLayers mounts stubDirectories, topmost first, above the store. A read-only mount also has a writable layer,
+// because isMountedAnywhere needs one.
+func (i *instance) mountLayers(mountPoint string, options MountOptions, stubDirectories ...string) error {
+	writable := filepath.Join(i.directory, writableDirectory)
+	err := os.Mkdir(writable, 0o700)
+	if err == nil && i.isInMemory {
+		err = mountTmpfs(writable)
+	}
+	if err == nil {
+		err = createWritableDirectory(writable)
+	}
+	if err != nil {
+		return err
+	}
+
+	image := overlay{
+		source: formatMountSource(i.directory), features: imageFeatures, lowerDirectories: append(stubDirectories, i.manager.store.LayerDirectory()),
+		writableDirectory: writable, isReadOnly: options.IsReadOnly,
+	}
+	if options.IsReadOnly || i.isInMemory || reportsMetacopyExtents() {
+		return image.mountOn(mountPoint)
+	}
+
+	lower := overlay{source: image.source, features: imageFeatures, lowerDirectories: image.lowerDirectories, isReadOnly: true}
+	return i.useTemporaryMount(stackedDirectory, lower.mountOn, func(directory string) error {
+		image.features, image.lowerDirectories = stackedFeatures, []string{directory}
+		return image.mountOn(mountPoint)
 	})
 }
 
@@ -119,28 +149,4 @@ func mountTmpfs(directory string) error {
 		return fmt.Errorf("mount tmpfs on %s (needs CONFIG_TMPFS): %w", directory, err)
 	}
 	return nil
-}
-
-func writeMetadataImage(image *store.PinnedImage) error {
-	file, err := os.OpenFile(getDescriptorPath(image.PinFile), os.O_WRONLY, 0)
-	if err == nil {
-		err = errors.Join(erofs.Write(file, buildMetadataLayer(image.Manifest)), file.Close())
-	}
-	if err != nil {
-		return fmt.Errorf("write metadata image: %w", err)
-	}
-	return nil
-}
-
-// mountWritable mounts layers below a writable layer that it creates in directory. The upper directory gets the
-// attributes of the image's root, because overlayfs shows the former in place of the latter.
-func (i *instance) mountWritable(layers overlay, directory, mountPoint string) error {
-	layers.upperDirectory, layers.workDirectory = filepath.Join(directory, "upper"), filepath.Join(directory, "work")
-	if err := errors.Join(os.Mkdir(layers.upperDirectory, 0o700), os.Mkdir(layers.workDirectory, 0o700)); err != nil {
-		return err
-	}
-	if err := applyAttributes(layers.upperDirectory, &i.Manifest.Entries[0], true); err != nil {
-		return err
-	}
-	return layers.mountOn(mountPoint)
 }

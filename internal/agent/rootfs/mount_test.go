@@ -1,11 +1,9 @@
 package rootfs_test
 
 import (
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"testing"
 
@@ -19,36 +17,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
-
-// The sizes of these directories and symlinks cover every value around the inline limit and the block size.
-func TestMountHandlesBlockBoundaries(t *testing.T) {
-	t.Parallel()
-	testenv.RequireRoot(t)
-	image := storetest.NewImage()
-	for length := 1; length <= 255; length++ {
-		for index := range 15 {
-			image.AddFile(manifest.Entry{Path: fmt.Sprintf("%d/%0247d", length, index)}, "")
-		}
-		name := fmt.Sprintf("%d/%s", length, strings.Repeat("z", length))
-		image.AddEntry(manifest.Entry{Path: name, Type: manifest.TypeSymlink, Mode: 0o777, LinkTarget: strings.Repeat("t", 4096-length)})
-	}
-	f := newFixture(t, image)
-	requireEqualTrees(t, f.exportImage(t), f.mountImage(t, rootfs.MountOptions{}))
-}
-
-func TestMountShowsXattrsLargerThanBlock(t *testing.T) {
-	t.Parallel()
-	expected := strings.Repeat("0123456789", 6000)
-	image := storetest.NewImage("next")
-	image.AddFile(manifest.Entry{Path: "file", Xattrs: buildXattrs("user.large", expected)}, "content")
-	mountPoint := newFixture(t, image).mountImage(t, rootfs.MountOptions{})
-	actual := make([]byte, len(expected))
-	_, err := unix.Getxattr(filepath.Join(mountPoint, "file"), "user.large", actual)
-	require.NoError(t, err)
-	require.Equal(t, expected, string(actual))
-	require.Equal(t, "content", readText(t, mountPoint, "file"))
-	require.Equal(t, "next", readText(t, mountPoint, "next"))
-}
 
 func TestImageOverlayInstructionsHaveNoEffect(t *testing.T) {
 	t.Parallel()
@@ -141,22 +109,32 @@ func TestUnmountRefusesOtherMounts(t *testing.T) {
 	require.ErrorIs(t, f.Unmount(filepath.Join(directory, "absent")), fs.ErrNotExist)
 }
 
-func TestMountOnNearlyFullDiskIsWritableOrNamesTheCause(t *testing.T) {
+func TestImageWithOversizedXattrStarts(t *testing.T) {
 	t.Parallel()
-	testenv.RequireRoot(t)
-	f, mountPoint := newFixture(t, storetest.NewImage("file")), t.TempDir()
-	instances := filepath.Join(f.dataDirectory, "instances")
-	require.NoError(t, os.Mkdir(instances, 0o700))
-	for inodeCount := 1; inodeCount < 100; inodeCount++ {
-		require.NoError(t, unix.Mount("tmpfs", instances, "tmpfs", 0, "nr_inodes="+strconv.Itoa(inodeCount)))
-		_, err := f.Mount(t.Context(), reference, mountPoint, rootfs.MountOptions{})
-		require.NoError(t, unix.Unmount(instances, unix.MNT_DETACH))
-		if err == nil {
-			break
-		}
-		require.ErrorContains(t, err, "space")
+	image := storetest.NewImage()
+	image.AddFile(manifest.Entry{Path: "file", Mode: 0o755, Xattrs: buildXattrs("security.capability", netRawCapability, "user.large", strings.Repeat("v", 65536))}, "content")
+	f := newFixture(t, image)
+	for _, directory := range []string{f.mountImage(t, rootfs.MountOptions{}), f.exportImage(t)} {
+		require.Equal(t, "content", readText(t, directory, "file"))
+		size, err := unix.Getxattr(filepath.Join(directory, "file"), "security.capability", nil)
+		require.NoError(t, err)
+		require.Equal(t, len(netRawCapability), size)
 	}
-	accessErr := unix.Access(mountPoint, unix.W_OK)
-	require.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH))
-	require.NoError(t, accessErr)
+}
+
+func TestDefaultACLOfHostIsNotInherited(t *testing.T) {
+	t.Parallel()
+	image, hostDirectory := storetest.NewImage("file", "directory/file"), t.TempDir()
+	require.NoError(t, unix.Setxattr(hostDirectory, "system.posix_acl_default", []byte(namedUserACL), 0))
+	f, exportDirectory := newFixtureAt(t, filepath.Join(hostDirectory, "data"), image), filepath.Join(hostDirectory, "export")
+	_, err := f.Export(t.Context(), reference, exportDirectory)
+	require.NoError(t, err)
+
+	for _, directory := range []string{exportDirectory, f.mountImage(t, rootfs.MountOptions{})} {
+		for _, name := range []string{".", "file", "directory", "directory/file"} {
+			size, err := unix.Listxattr(filepath.Join(directory, name), make([]byte, 1024))
+			require.NoError(t, err)
+			require.Zero(t, size, name)
+		}
+	}
 }

@@ -3,22 +3,28 @@ package rootfs
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path"
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/moby/sys/signal"
 	"github.com/moby/sys/user"
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 	"github.com/opencontainers/runtime-spec/specs-go"
 	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/manifest"
 )
 
 const (
@@ -33,21 +39,34 @@ var defaultCapabilities = []string{
 	"CAP_NET_BIND_SERVICE", "CAP_NET_RAW", "CAP_SETFCAP", "CAP_SETGID", "CAP_SETPCAP", "CAP_SETUID", "CAP_SYS_CHROOT",
 }
 
-// imageConfig is the part of an OCI image config that describes the process.
+// imageConfig is the part of an image config that describes the process.
 type imageConfig struct {
-	imagespec.ImageConfig `json:"config"`
-	stopSignal            syscall.Signal
+	imagespec.ImageConfig
+	// Healthcheck is Docker's extension.
+	Healthcheck healthCheck
+	stopSignal  syscall.Signal
 }
 
-func parseImageConfig(data []byte) (config imageConfig, err error) {
-	if len(data) > 0 {
-		err = json.Unmarshal(data, &config)
-	}
-	if err == nil {
-		config.stopSignal, err = signal.ParseSignal(cmp.Or(config.StopSignal, "SIGTERM"))
-	}
+type healthCheck struct {
+	Test                           []string
+	Interval, Timeout, StartPeriod time.Duration
+	Retries                        int
+}
+
+func (m *Manager) loadImageConfig(ctx context.Context, image store.Image) (imageConfig, error) {
+	data, err := manifest.LoadConfig(ctx, m.store, image.Manifest)
 	if err != nil {
+		return imageConfig{}, err
+	}
+	var document struct{ Config imageConfig }
+	if err := json.Unmarshal(data, &document); err != nil && len(data) > 0 {
 		return imageConfig{}, fmt.Errorf("parse image config: %w", err)
+	}
+
+	config := document.Config
+	if config.stopSignal, err = signal.ParseSignal(cmp.Or(config.StopSignal, "SIGTERM")); err != nil {
+		slog.Warn("using SIGTERM in place of the image's StopSignal", "error", err)
+		config.stopSignal = unix.SIGTERM
 	}
 	if slices.Equal(config.Entrypoint, []string{""}) { // As in Docker, this value clears the Entrypoint of a base image.
 		config.Entrypoint = nil
@@ -70,15 +89,11 @@ func buildProcess(mountPoint string, config imageConfig, options RunOptions) (*s
 	if options.HasTerminal {
 		defaults = append(defaults, "TERM=xterm")
 	}
-	environment, err := mergeEnvironment(slices.Concat(defaults, config.Env, options.Environment))
-	if err != nil {
-		return nil, err
-	}
 	process := &specs.Process{
 		Terminal: options.HasTerminal,
 		User:     specs.User{UID: uint32(account.Uid), GID: uint32(account.Gid)},
 		Args:     arguments,
-		Env:      environment,
+		Env:      mergeEnvironment(slices.Concat(defaults, config.Env, options.Environment)),
 		Cwd:      path.Join("/", config.WorkingDir),
 		// execve clears the permitted and effective sets unless the user is root.
 		Capabilities: &specs.LinuxCapabilities{Bounding: defaultCapabilities, Permitted: defaultCapabilities, Effective: defaultCapabilities},
@@ -101,15 +116,12 @@ func buildArguments(config imageConfig, options RunOptions) []string {
 	}
 }
 
-// mergeEnvironment keeps the last value of each variable.
-func mergeEnvironment(variables []string) ([]string, error) {
+// mergeEnvironment keeps the last value of each variable. As in Docker and containerd, a name without "=" removes it.
+func mergeEnvironment(variables []string) []string {
 	var merged []string
 	indexesByName := map[string]int{}
 	for _, variable := range variables {
-		name, _, hasValue := strings.Cut(variable, "=")
-		if name == "" || !hasValue {
-			return nil, fmt.Errorf("invalid environment variable %q: expected NAME=VALUE", variable)
-		}
+		name, _, _ := strings.Cut(variable, "=")
 		if index, found := indexesByName[name]; found {
 			merged[index] = variable
 		} else {
@@ -117,7 +129,7 @@ func mergeEnvironment(variables []string) ([]string, error) {
 			merged = append(merged, variable)
 		}
 	}
-	return merged, nil
+	return slices.DeleteFunc(merged, func(variable string) bool { return strings.Index(variable, "=") <= 0 })
 }
 
 func resolveUser(mountPoint, userName string) (*user.ExecUser, error) {

@@ -6,22 +6,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/object"
 )
 
 // Manager creates root filesystems from the store of one data directory. Any number of goroutines and
 // processes may use that directory at once.
 type Manager struct {
 	store *store.Store
-	// instancesDirectory has one subdirectory for each mount or container, named like its pin.
-	instancesDirectory string
+	// treesDirectory holds the bases and thin layers.
+	treesDirectory string
 }
 
 // NewManager returns a Manager for the existing store of dataDirectory.
@@ -30,70 +29,37 @@ func NewManager(dataDirectory string) (*Manager, error) {
 	if err != nil {
 		return nil, err
 	}
-	instancesDirectory, err := filepath.Abs(filepath.Join(dataDirectory, "instances"))
-	return &Manager{store: imageStore, instancesDirectory: instancesDirectory}, err
+	treesDirectory, err := filepath.Abs(filepath.Join(dataDirectory, "trees"))
+	return &Manager{store: imageStore, treesDirectory: treesDirectory}, err
 }
 
-// instance is a pinned image and the private directory of one mount or container.
-type instance struct {
-	*store.PinnedImage
-	directory      string
-	layerDirectory string
-}
-
-// openInstance pins and verifies an image, and writes its metadata image. The caller must call closeInstance.
-func (m *Manager) openInstance(ctx context.Context, reference string) (*instance, error) {
-	if err := requireRoot(); err != nil {
-		return nil, err
+// PrepareImage writes the layers of the manifest root, so that its first start is as quick as any other, and then
+// calls setReady. Without root or disk space it only calls setReady, because a start can build the layers itself.
+func (m *Manager) PrepareImage(ctx context.Context, root object.Digest, setReady func() error) error {
+	if requireRoot() != nil {
+		return setReady()
 	}
+
+	layers, err := m.openLayers(ctx, root)
+	if err == nil {
+		defer layers.Close()
+	} else if !errors.Is(err, object.ErrNotFound) && !errors.Is(err, errNoSpaceForTree) && ctx.Err() == nil {
+		slog.Warn("cannot prepare the root filesystem; its first start will", "manifest", root, "error", err)
+	}
+	return setReady()
+}
+
+// RemoveUnusedFiles removes ended mounts and containers, and the layers that no required image uses. It does nothing
+// without root. Failures are only logged, because they must not prevent a start or an update.
+func (m *Manager) RemoveUnusedFiles() {
+	if requireRoot() != nil {
+		return
+	}
+
 	m.removeStaleInstances()
-	pinned, err := m.store.PrepareImage(ctx, reference, writeMetadataImage)
-	if err != nil {
-		return nil, err
+	if err := m.removeUnusedTrees(); err != nil {
+		slog.Warn("cannot remove the layers of old images", "error", err)
 	}
-	directory := filepath.Join(m.instancesDirectory, filepath.Base(pinned.PinFile.Name()))
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return nil, errors.Join(err, pinned.Close())
-	}
-	return &instance{PinnedImage: pinned, directory: directory, layerDirectory: m.store.LayerDirectory()}, nil
-}
-
-// closeInstance releases this process's reference to the pin. A mounted instance remains.
-func (m *Manager) closeInstance(opened *instance) {
-	opened.Close()
-	m.removeStaleInstances()
-}
-
-// removeStaleInstances removes the instances that neither a process nor a mount holds, whether they ended
-// normally or by a crash. Failures are only logged, because they must not prevent a start.
-func (m *Manager) removeStaleInstances() {
-	names, err := m.listStaleInstances()
-	for _, name := range names {
-		directory := filepath.Join(m.instancesDirectory, name)
-		err = errors.Join(err, deleteContainer(directory), os.RemoveAll(directory))
-	}
-	if err != nil {
-		slog.Warn("cannot remove the files of ended mounts and containers", "error", err)
-	}
-}
-
-// listStaleInstances lists directories before pins, because an instance creates its pin first.
-func (m *Manager) listStaleInstances() ([]string, error) {
-	entries, err := os.ReadDir(m.instancesDirectory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	pinNames, err := m.store.ListPins()
-	if err != nil {
-		return nil, err
-	}
-	var names []string
-	for _, entry := range entries {
-		if !slices.Contains(pinNames, entry.Name()) {
-			names = append(names, entry.Name())
-		}
-	}
-	return names, nil
 }
 
 func requireRoot() error {

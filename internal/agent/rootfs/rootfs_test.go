@@ -7,12 +7,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/agent/rootfs"
 	"github.com/wisp-registry/wisp/internal/agent/store"
@@ -36,8 +36,6 @@ type fixture struct {
 	*rootfs.Manager
 	dataDirectory string
 	store         *store.Store
-	// lacksLoopDevices hides the loop driver from "wisp run".
-	lacksLoopDevices bool
 }
 
 func newFixture(t testing.TB, image *storetest.Image) *fixture {
@@ -58,7 +56,7 @@ func (f *fixture) mountImage(t testing.TB, options rootfs.MountOptions) string {
 	mountPoint := filepath.Join(t.TempDir(), "mount point")
 	_, err := f.Mount(t.Context(), reference, mountPoint, options)
 	require.NoError(t, err)
-	t.Cleanup(func() { _ = unix.Unmount(mountPoint, unix.MNT_DETACH) }) // It fails if the test has unmounted.
+	t.Cleanup(func() { _ = f.Unmount(mountPoint) }) // It fails if the test has unmounted.
 	return mountPoint
 }
 
@@ -69,13 +67,12 @@ func (f *fixture) exportImage(t testing.TB) string {
 	return directory
 }
 
-// waitUntilReleased waits until cleanup has removed all pins and instance directories.
+// waitUntilReleased waits until cleanup has removed all instance directories.
 func (f *fixture) waitUntilReleased(t *testing.T) {
 	require.Eventually(t, func() bool {
-		_ = f.Unmount(f.dataDirectory) // It refuses the directory, but runs the cleanup.
-		pins, pinErr := f.store.ListPins()
-		instances, err := os.ReadDir(filepath.Join(f.dataDirectory, "instances"))
-		return pinErr == nil && err == nil && len(pins)+len(instances) == 0
+		f.RemoveUnusedFiles()
+		instances, err := f.store.ListInstances()
+		return err == nil && len(instances) == 0
 	}, time.Minute, 20*time.Millisecond)
 }
 
@@ -85,6 +82,7 @@ func (f *fixture) replaceImage(t *testing.T) {
 	storetest.NewImage("third").MakeReady(t, f.store, reference, 2)
 	_, err := f.store.Collect(t.Context(), store.CollectOptions{})
 	require.NoError(t, err)
+	f.RemoveUnusedFiles()
 }
 
 func readText(t testing.TB, elements ...string) string {
@@ -98,6 +96,8 @@ func requireEqualTrees(t testing.TB, expectedDirectory, actualDirectory string) 
 	t.Helper()
 	differences, err := treediff.CompareDirectories(expectedDirectory, actualDirectory)
 	require.NoError(t, err)
+	// A mount ignores the attributes of the image's root.
+	differences = slices.DeleteFunc(differences, func(difference string) bool { return strings.HasPrefix(difference, `".":`) })
 	require.Empty(t, strings.Join(differences, "\n"))
 }
 

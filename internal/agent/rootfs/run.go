@@ -3,20 +3,20 @@ package rootfs
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"log/slog"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"runtime/debug"
-	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
+	"github.com/opencontainers/runtime-spec/specs-go"
 	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/osthread"
@@ -27,8 +27,6 @@ const (
 	// specFile and rootDirectory are the entries of an instance directory that make it a runc bundle.
 	specFile      = "config.json"
 	rootDirectory = "rootfs"
-	// signalExitCodeBase plus a signal's number is the exit code of a process that the signal killed.
-	signalExitCodeBase = 128
 )
 
 // RunOptions configures a container. The zero value applies the image's config without network access.
@@ -37,7 +35,7 @@ type RunOptions struct {
 	Entrypoint []string
 	// Command, if not empty, replaces the image's Cmd.
 	Command []string
-	// Environment holds NAME=VALUE pairs that override the image's Env.
+	// Environment holds NAME=VALUE pairs that override the image's Env. A NAME alone removes the variable.
 	Environment []string
 	// User, if not empty, replaces the image's User: a name or ID, optionally with ":" and a group.
 	User string
@@ -61,8 +59,8 @@ type RunOptions struct {
 }
 
 // Run runs the image that reference names with runc, removes the container and returns its exit code.
-// It needs root. If this process is killed, the container receives SIGTERM and its image stays pinned
-// until it exits; the next Mount, Unmount or Run after that removes its files.
+// It needs root. The container stays in the cgroup of this process, and is killed if this process is. The next Mount,
+// Unmount or Run then removes its files.
 func (m *Manager) Run(ctx context.Context, reference string, options RunOptions) (exitCode int, err error) {
 	opened, err := m.openInstance(ctx, reference)
 	if err != nil {
@@ -95,43 +93,109 @@ func runInMountNamespace(function func() error) error {
 }
 
 func (i *instance) runContainer(ctx context.Context, options RunOptions) (exitCode int, err error) {
+	config, err := i.manager.loadImageConfig(ctx, i.image)
+	if err != nil {
+		return 0, err
+	}
+	supervisor := supervisorConfig{Runtime: runtimeProgram, Directory: i.directory, StopSignal: config.stopSignal, HasTerminal: options.HasTerminal}
+	if supervisor.Cgroup, err = selectInstanceCgroup(i.directory); err != nil {
+		return 0, err
+	}
+
 	mountPoint := filepath.Join(i.directory, rootDirectory)
 	if err := os.Mkdir(mountPoint, 0o700); err != nil {
 		return 0, err
 	}
-	mountMetadata := func(directory string) error { return i.mountContainerMetadata(ctx, directory) }
 	// runc creates mount points in the root filesystem before it makes it read-only.
-	if err := i.mountImage(mountPoint, MountOptions{}, mountMetadata); err != nil {
+	if err := i.mountImage(ctx, mountPoint, MountOptions{}); err != nil {
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, unix.Unmount(mountPoint, unix.MNT_DETACH), os.Remove(mountPoint)) }()
-	config, err := parseImageConfig(i.Manifest.Config)
-	if err != nil {
-		return 0, err
-	}
-	if err := writeSpec(i.directory, config, options); err != nil {
+	if err := writeSpec(supervisor, config, options); err != nil {
 		return 0, err
 	}
 	if err := ctx.Err(); err != nil {
 		return 0, err
 	}
-	// This process lives as long as the container, and the manifest is most of its memory.
-	i.Manifest = nil
-	go debug.FreeOSMemory()
-	exitCode, err = i.runBundle(ctx, config.stopSignal, options)
-	return exitCode, errors.Join(err, deleteContainer(i.directory)) // The container outlives a killed runc.
+
+	go debug.FreeOSMemory() // This process lives as long as the container.
+	exitCode, err = i.runSupervised(ctx, supervisor, options)
+	return exitCode, errors.Join(err, deleteContainer(i.directory))
 }
 
-func (i *instance) runBundle(ctx context.Context, stopSignal syscall.Signal, options RunOptions) (int, error) {
-	containerID := getContainerID(i.directory)
-	command := exec.Command(runtimeProgram, "run", "--bundle", i.directory, containerID)
-	command.ExtraFiles = []*os.File{i.PinFile} // runc holds the pin, and does not pass it to the container.
-	command.Stdin, command.Stdout, command.Stderr = options.Stdin, options.Stdout, options.Stderr
-	// In a session of its own, runc receives a terminal's signals only once, through this process.
-	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: unix.SIGTERM}
-	if err := command.Start(); err != nil {
+// init turns this process into a supervisor if it was started as one, before the rest of the program is initialized.
+func init() {
+	if len(os.Args) != 2 || os.Args[0] != supervisorName {
+		return
+	}
+
+	var config supervisorConfig
+	exitCode, err := 0, json.Unmarshal([]byte(os.Args[1]), &config)
+	if err == nil {
+		exitCode, err = runSupervisor(config)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "wisp: start the container:", err)
+		exitCode = 1
+	}
+	os.Exit(exitCode)
+}
+
+// runSupervised starts the supervisor from the calling thread, which must outlive it, and returns its exit code.
+func (i *instance) runSupervised(ctx context.Context, config supervisorConfig, options RunOptions) (int, error) {
+	encodedConfig, err := json.Marshal(config)
+	if err != nil {
 		return 0, err
 	}
+	controlReader, control, err := os.Pipe()
+	if err != nil {
+		return 0, err
+	}
+	defer controlReader.Close()
+	defer control.Close()
+
+	command := &exec.Cmd{
+		Path: "/proc/self/exe", Args: []string{supervisorName, string(encodedConfig)}, ExtraFiles: []*os.File{controlReader, i.lock},
+		// In a session of its own, it receives a terminal's signals only once, through this process.
+		SysProcAttr: &syscall.SysProcAttr{Setsid: true, Pdeathsig: unix.SIGKILL, Cloneflags: unix.CLONE_NEWPID | unix.CLONE_NEWNS},
+	}
+	if err := connectStreams(command, options); err != nil {
+		return 0, err
+	}
+	if err := command.Start(); err != nil {
+		return 0, fmt.Errorf("start the supervisor in a new PID namespace: %w", err)
+	}
+	return waitForSupervisor(ctx, command, control, options)
+}
+
+// connectStreams gives a container without a terminal pipes, because runc changes the owner of the descriptors that it
+// passes on, and because /dev/stdout cannot be opened if it is a socket of the journal.
+func connectStreams(command *exec.Cmd, options RunOptions) error {
+	command.Stdout, command.Stderr = options.Stdout, options.Stderr
+	if options.HasTerminal {
+		command.Stdin = options.Stdin
+		return nil
+	}
+
+	for _, output := range []*io.Writer{&command.Stdout, &command.Stderr} {
+		if *output != nil {
+			*output = struct{ io.Writer }{*output}
+		}
+	}
+	if options.Stdin == nil {
+		return nil
+	}
+	input, err := command.StdinPipe() // Unlike with command.Stdin, Wait does not wait for the end of the input.
+	if err == nil {
+		go func() {
+			defer input.Close()
+			_, _ = io.Copy(input, options.Stdin) // It fails if the container exits first.
+		}()
+	}
+	return err
+}
+
+func waitForSupervisor(ctx context.Context, command *exec.Cmd, control io.Writer, options RunOptions) (int, error) {
 	waitResult := make(chan error, 1)
 	go func() { waitResult <- command.Wait() }()
 	cancellation := ctx.Done()
@@ -139,54 +203,42 @@ func (i *instance) runBundle(ctx context.Context, stopSignal syscall.Signal, opt
 	for {
 		select {
 		case received := <-options.Signals:
-			// "runc run" does not forward every possible stopSignal. "runc kill" fails while the container is created.
-			if received != unix.SIGTERM || callRuntime("kill", containerID, strconv.Itoa(int(stopSignal))) != nil {
-				_ = command.Process.Signal(received) // It fails only if runc has exited.
+			request, _ := received.(syscall.Signal)
+			if request == unix.SIGTERM {
+				request = stopRequest
 			}
+			_, _ = control.Write([]byte{byte(request)}) // This and Kill fail only if the supervisor has exited.
 		case <-cancellation:
 			cancellation, killTimer = nil, time.After(options.StopTimeout)
 		case <-killTimer:
-			if err := callRuntime("kill", containerID, "KILL"); err != nil {
-				slog.Debug("retrying to kill a container that may still be starting", "error", err)
-				killTimer = time.After(time.Second)
-			}
+			_ = command.Process.Kill()
 		case err := <-waitResult:
-			return getExitCode(err)
+			if command.ProcessState == nil {
+				return 0, err
+			}
+			status, _ := command.ProcessState.Sys().(syscall.WaitStatus)
+			return convertWaitStatus(status), nil
 		}
 	}
 }
 
-func getExitCode(waitErr error) (int, error) {
-	exitErr, found := errors.AsType[*exec.ExitError](waitErr)
-	if !found {
-		return 0, waitErr
-	}
-	if status, found := exitErr.Sys().(syscall.WaitStatus); found && status.Signaled() {
-		return signalExitCodeBase + int(status.Signal()), nil
-	}
-	return exitErr.ExitCode(), nil
-}
-
-// getContainerID derives runc's name for a container from the random suffix of its instance directory.
-func getContainerID(directory string) string {
-	return "wisp-" + directory[strings.LastIndexByte(directory, '-')+1:]
-}
-
-// deleteContainer removes the processes, cgroups and runc state of an instance, if it has any.
+// deleteContainer removes the cgroups and runc state of an instance, if it has any.
 func deleteContainer(directory string) error {
 	specPath := filepath.Join(directory, specFile)
-	if _, err := os.Stat(specPath); errors.Is(err, fs.ErrNotExist) {
+	content, err := os.ReadFile(specPath)
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if err := callRuntime("delete", "--force", getContainerID(directory)); err != nil {
-		return err
-	}
-	return os.RemoveAll(specPath)
-}
 
-func callRuntime(arguments ...string) error {
-	if output, err := exec.Command(runtimeProgram, arguments...).CombinedOutput(); err != nil {
-		return fmt.Errorf("%s %s: %w: %s", runtimeProgram, strings.Join(arguments, " "), err, bytes.TrimSpace(output))
+	command := exec.Command(runtimeProgram, "delete", "--force", formatMountSource(directory))
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", command, err, bytes.TrimSpace(output))
 	}
-	return nil
+	var spec specs.Spec // A power loss may have torn the file, but has then also removed the cgroups.
+	if json.Unmarshal(content, &spec) == nil && spec.Linux != nil && spec.Linux.CgroupsPath != "" {
+		if err := removeInstanceCgroup(path.Dir(spec.Linux.CgroupsPath)); err != nil {
+			return err
+		}
+	}
+	return os.Remove(specPath)
 }

@@ -3,15 +3,18 @@ package rootfs_test
 import (
 	"bufio"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/wisp-registry/wisp/internal/agent/rootfs"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/testenv"
@@ -41,10 +44,6 @@ func addBusybox(t testing.TB, image *storetest.Image, processConfig string) *sto
 
 func (f *fixture) newRunCommand(t testing.TB, arguments ...string) *exec.Cmd {
 	arguments = append([]string{testenv.BuildWisp(t), "run", reference, "--data-dir", f.dataDirectory, "--network", "none"}, arguments...)
-	if f.lacksLoopDevices {
-		const script = `mount --bind /dev/null /dev/loop-control && exec "$0" "$@"`
-		arguments = append([]string{testenv.RequireProgram(t, "unshare"), "--mount", "sh", "-c", script}, arguments...)
-	}
 	return exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
 }
 
@@ -63,7 +62,7 @@ func (f *fixture) startScript(t *testing.T, script string, flags ...string) *exe
 
 func TestRunAppliesImageConfigAndFlags(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, buildBusyboxImage(t, `{"User": "robot", "Env": ["MODE=image"], "WorkingDir": "/workspace",
+	f := newFixture(t, buildBusyboxImage(t, `{"User": "robot", "Env": ["MODE=image", "DISPLAY", ""], "WorkingDir": "/workspace",
 		"Entrypoint": ["sh", "-c"], "Cmd": ["echo $(id -u) $(id -G) $HOME $PWD $MODE"]}`))
 	volume := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(volume, "file"), []byte("from the host"), 0o600))
@@ -88,7 +87,10 @@ func TestRunAppliesImageConfigAndFlags(t *testing.T) {
 		"absent program":  {[]string{"--entrypoint", "absent"}, "executable file not found", 1},
 		"absent user":     {[]string{"--user", "absent"}, `resolve user "absent"`, 1},
 		"invalid volume":  {[]string{"--volume", volume}, "expected HOST_PATH:CONTAINER_PATH", 1},
-		"invalid env":     {[]string{"--env", "MODE"}, "expected NAME=VALUE", 1},
+		"invalid env":     {[]string{"--env", "=value"}, "expected NAME=VALUE", 1},
+		"removed env":     {[]string{"--env", "MODE", "--", "echo ${MODE-unset} ${DISPLAY-unset}"}, "unset unset\n", 0},
+		"seccomp":         {[]string{"--", "cat /proc/self/status"}, "Seccomp:\t2", 0},
+		"reopened stream": {[]string{"--", "echo reopened > /dev/stdout"}, "reopened", 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -123,40 +125,72 @@ func TestRunKillsContainerAfterStopTimeout(t *testing.T) {
 	require.Equal(t, 128+int(unix.SIGKILL), command.ProcessState.ExitCode())
 }
 
-func TestContainerKeepsImageAfterWispIsKilled(t *testing.T) {
+func TestContainerDiesWithWisp(t *testing.T) {
 	t.Parallel()
-	requireImageKeptAfterKill(t, newFixture(t, buildBusyboxImage(t, `{}`)))
-}
+	f, volume := newFixture(t, buildBusyboxImage(t, `{}`)), t.TempDir()
+	fifoPath := filepath.Join(volume, "fifo")
+	require.NoError(t, unix.Mkfifo(fifoPath, 0o600))
+	fifo, err := os.OpenFile(fifoPath, os.O_RDONLY|unix.O_NONBLOCK, 0)
+	require.NoError(t, err)
+	defer fifo.Close()
 
-func requireImageKeptAfterKill(t *testing.T, f *fixture) {
-	volume := t.TempDir()
-	command := f.startScript(t, `trap "while test -e /data/hold; do sleep 0.02; done; cat /first /written > /data/result" TERM;
-		echo > /data/hold; echo " and written" > /written; `+waitScript, "--volume", volume+":/data")
+	command := f.startScript(t, `trap "" TERM; exec 5> /data/fifo; `+waitScript, "--volume", volume+":/data")
 	require.NoError(t, command.Process.Kill())
 	require.Error(t, command.Wait())
 
+	// The FIFO ends when the shell and its child have both exited.
+	require.NoError(t, fifo.SetReadDeadline(time.Now().Add(time.Minute)))
+	_, err = io.ReadAll(fifo)
+	require.NoError(t, err)
+	f.waitUntilReleased(t)
+}
+
+func TestRunningContainerKeepsItsImage(t *testing.T) {
+	t.Parallel()
+	f, volume := newFixture(t, buildBusyboxImage(t, `{}`)), t.TempDir()
+	command := f.startScript(t, `trap "cat /first /written > /data/result; exit 0" TERM; echo " and written" > /written; `+waitScript,
+		"--volume", volume+":/data", "--stop-timeout", "1m")
 	require.NoError(t, f.newRunCommand(t, "--", "echo").Run()) // Its cleanup must skip the running container.
 	f.replaceImage(t)
-	require.NoError(t, os.Remove(filepath.Join(volume, "hold")))
-	f.waitUntilReleased(t)
+
+	require.NoError(t, command.Process.Signal(unix.SIGTERM))
+	require.NoError(t, command.Wait())
 	require.Equal(t, "first and written\n", readText(t, volume, "result"))
 }
 
-func TestRunWorksOnOverlayfsAndWithoutLoopDevices(t *testing.T) {
+func TestRunWorksIfDataDirectoryCannotHoldLayers(t *testing.T) {
 	t.Parallel()
-	image, mountPoint := buildBusyboxImage(t, `{}`), t.TempDir()
+	image := buildBusyboxImage(t, `{}`)
 	for _, name := range []string{"objects/file", "objects/link"} {
 		image.AddFile(manifest.Entry{Path: name, Mode: 0o4750, UID: 7, HardlinkGroup: "group"}, "content")
 	}
-	options := fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s", t.TempDir(), t.TempDir(), t.TempDir())
-	require.NoError(t, unix.Mount("overlay", mountPoint, "overlay", 0, options))
-	t.Cleanup(func() { require.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH)) })
-	f := newFixtureAt(t, mountPoint, image)
-	for _, f.lacksLoopDevices = range []bool{false, true} {
-		output, err := f.newRunCommand(t, "--", "sh", "-c", `echo +more >> /first; cat /first /objects/link;
-			busybox stat -c " %a %u %h %s %Y" /objects/file; echo /objects/*; test ! -e /proc/1/fd/3`).Output()
-		require.NoError(t, err)
-		require.Equal(t, "first+more\ncontent 4750 7 2 7 1700000000\n/objects/file /objects/link\n", string(output))
+	for filesystem, options := range map[string]string{
+		"overlay": fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s", t.TempDir(), t.TempDir(), t.TempDir()), "tmpfs": "size=8m",
+	} {
+		mountPoint := t.TempDir()
+		require.NoError(t, unix.Mount(filesystem, mountPoint, filesystem, 0, options))
+		t.Cleanup(func() { require.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH)) })
+		f := newFixtureAt(t, mountPoint, image)
+		if filesystem == "tmpfs" {
+			require.ErrorIs(t, os.WriteFile(filepath.Join(mountPoint, "filler"), make([]byte, 8<<20), 0o600), unix.ENOSPC)
+		}
+
+		output := f.getRunOutput(t, "--", "sh", "-c", `echo +more >> /first; cat /first /objects/link;
+			busybox stat -c " %a %u %h %s %Y" /objects/file; echo /objects/*; test ! -e /proc/1/fd/3`)
+		require.Equal(t, "first+more\ncontent 4750 7 2 7 1700000000\n/objects/file /objects/link\n", output, filesystem)
+
+		imageMountPoint := f.mountImage(t, rootfs.MountOptions{})
+		requireEqualTrees(t, f.exportImage(t), imageMountPoint)
+		require.NoError(t, f.Unmount(imageMountPoint))
+		require.NoError(t, os.Remove(imageMountPoint))
+		f.waitUntilReleased(t)
 	}
-	requireImageKeptAfterKill(t, f)
+}
+
+func TestRootDirectoryAdmitsEveryUser(t *testing.T) {
+	t.Parallel()
+	image := storetest.NewImage()
+	image.AddEntry(manifest.Entry{Path: ".", Type: manifest.TypeDirectory, Mode: 0o700, UID: 501})
+	f := newFixture(t, addBusybox(t, image, `{"User": "robot"}`))
+	require.Equal(t, "755 0\n", f.getRunOutput(t, "--", "busybox", "stat", "-c", "%a %u", "/"))
 }

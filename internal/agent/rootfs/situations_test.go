@@ -50,9 +50,10 @@ func TestSparseFileKeepsItsHolesInExport(t *testing.T) {
 func TestPodmanArgumentsKeepConfigText(t *testing.T) {
 	t.Parallel()
 	for config, expected := range map[string]string{
-		`{"WorkingDir": "new", "StopSignal": "SIGINT", "Labels": {"a": "b\n$(c)"}}`: "--workdir=/new\x00--stop-signal=2\x00--label=a=b\n$(c)\x00--rootfs\x00",
-		`{"Env": ["HOST_VARIABLE"]}`:        "expected NAME=VALUE",
-		`{"User": "0\u0000--another-flag"}`: "contains a NUL byte",
+		`{"WorkingDir": "new", "StopSignal": "SIGINT", "Labels": {"a": "b\n$(c)"}}`:               "--workdir=/new|--stop-signal=2|--label=a=b\n$(c)|--rootfs|",
+		`{"WorkingDir": "new", "Env": ["HOST_VARIABLE"], "StopSignal": "unknown"}`:                "--workdir=/new|--stop-signal=15|--rootfs|",
+		`{"WorkingDir": "new", "Healthcheck": {"Test": ["CMD", "true"], "Interval": 2000000000}}`: `--workdir=/new|--health-cmd=["CMD","true"]|--health-interval=2s|--rootfs|`,
+		`{"User": "0\u0000--another-flag"}`:                                                       "contains a NUL byte",
 	} {
 		image, directory, outputPath := storetest.NewImage("file"), t.TempDir(), filepath.Join(t.TempDir(), "arguments")
 		image.Config = `{"config": ` + config + `}`
@@ -63,7 +64,7 @@ func TestPodmanArgumentsKeepConfigText(t *testing.T) {
 			continue
 		}
 		require.NoError(t, err)
-		require.Equal(t, expected+directory+"\x00", readText(t, outputPath))
+		require.Equal(t, strings.ReplaceAll(expected, "|", "\x00")+directory+"\x00", readText(t, outputPath))
 		require.DirExists(t, filepath.Join(directory, "new"))
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/moby/profiles/seccomp"
 	"github.com/opencontainers/runtime-spec/specs-go"
 	"golang.org/x/sys/unix"
 )
@@ -32,13 +33,22 @@ func newVirtualMount(destination, filesystem, options string) specs.Mount {
 }
 
 // writeSpec writes the runtime specification of an instance whose root filesystem is mounted.
-func writeSpec(directory string, config imageConfig, options RunOptions) error {
+func writeSpec(supervisor supervisorConfig, config imageConfig, options RunOptions) error {
+	directory := supervisor.Directory
 	process, err := buildProcess(filepath.Join(directory, rootDirectory), config, options)
 	if err != nil {
 		return err
 	}
 	spec := newSpec(process)
 	spec.Root.Readonly = options.IsReadOnly
+	if supervisor.Cgroup != "" {
+		spec.Linux.CgroupsPath = path.Join(supervisor.Cgroup, containerCgroup)
+		spec.Linux.Namespaces = append(spec.Linux.Namespaces, specs.LinuxNamespace{Type: specs.CgroupNamespace})
+	}
+	if spec.Linux.Seccomp, err = seccomp.GetDefaultProfile(spec); err != nil {
+		return fmt.Errorf("build the seccomp filter: %w", err)
+	}
+
 	if err := configureNetwork(spec, directory, options.UsesHostNetwork); err != nil {
 		return err
 	}

@@ -2,62 +2,85 @@ package rootfs
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"log/slog"
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/wisp-registry/wisp/internal/agent/layerdiff"
+	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/manifest"
 )
 
-// mountContainerMetadata mounts the metadata image or, on a kernel that cannot, the same layer as files in a
-// tmpfs. The latter does not hold the pin, so a process must hold it for as long as the overlay is used.
-func (i *instance) mountContainerMetadata(ctx context.Context, directory string) error {
-	imageErr := i.mountEROFS(directory)
-	if imageErr == nil {
-		return nil
+const overlayXattrPrefix = "trusted.overlay."
+
+// rootEntry is the root directory of every mount.
+var rootEntry = manifest.Entry{Path: manifest.RootPath, Type: manifest.TypeDirectory, Mode: 0o755, ModTime: time.Unix(0, 0)}
+
+// The store is the lowest layer of a mount, so its object directory must be hidden. The topmost layer does that, with a
+// whiteout or with the image's own entry of that name. In a base, either would also block the redirects of the thin layer.
+
+// selectBaseTree returns tree without the entries at and below the name of the object directory.
+func selectBaseTree(tree layerdiff.Tree) (layerdiff.Tree, error) {
+	isReserved := func(entry manifest.Entry) bool {
+		name, _, _ := strings.Cut(entry.Path, "/")
+		return name == store.ObjectDirectoryName
 	}
-	slog.Info("building the root filesystem's metadata in memory, which is slower", "cause", imageErr)
-	if err := mountTmpfs(directory); err != nil {
-		return errors.Join(imageErr, err)
+	if !slices.ContainsFunc(tree.Entries, isReserved) {
+		return tree, nil
 	}
-	if err := writeStubTree(ctx, directory, buildMetadataLayer(i.Manifest)); err != nil {
-		return errors.Join(imageErr, fmt.Errorf("write metadata to tmpfs (needs CONFIG_TMPFS_XATTR): %w", err), unix.Unmount(directory, unix.MNT_DETACH))
+
+	remaining, err := manifest.New(nil, slices.DeleteFunc(slices.Clone(tree.Entries), isReserved))
+	if err != nil {
+		return layerdiff.Tree{}, err
 	}
-	return nil
+	return layerdiff.NewTree(remaining), nil
 }
 
-// writeStubTree creates the result of buildMetadataLayer in the empty directory. It removes user xattrs from
-// entries if the filesystem cannot store them.
-func writeStubTree(ctx context.Context, directory string, entries []manifest.Entry) error {
+// hideObjectDirectory returns the entries of a topmost layer.
+func hideObjectDirectory(entries []manifest.Entry) []manifest.Entry {
+	if slices.ContainsFunc(entries, func(entry manifest.Entry) bool { return entry.Path == store.ObjectDirectoryName }) {
+		return entries
+	}
+	return append(slices.Clip(entries), layerdiff.NewWhiteout(store.ObjectDirectoryName))
+}
+
+// writeStubs creates the layer of entries in the empty directory.
+func writeStubs(ctx context.Context, directory string, entries []manifest.Entry) error {
 	root, err := os.OpenRoot(directory)
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	if _, err := unix.Getxattr(directory, userXattrPrefix+"name", nil); errors.Is(err, unix.EOPNOTSUPP) { // tmpfs before Linux 6.6.
-		for index := range entries {
-			entries[index].Xattrs = slices.DeleteFunc(entries[index].Xattrs, isUserXattr)
-		}
-	}
+
 	writer := treeWriter{root: root, isExact: true, createInode: createStub}
-	return writer.writeTree(ctx, entries)
+	if err := writer.writeTree(ctx, entries); err != nil {
+		return err
+	}
+	return applyAttributes(directory, &rootEntry, true)
 }
 
-// createStub creates entry with its size and overlay xattrs, but without content.
+// createStub creates entry with its size but without content. A file redirects reads to its object.
 func createStub(_ context.Context, entry *manifest.Entry, targetPath string) error {
-	err := createEmptyInode(entry, targetPath)
-	if err == nil && entry.HasObject() {
-		err = unix.Truncate(targetPath, entry.Size)
+	if entry.Path == store.ObjectDirectoryName && entry.Type == manifest.TypeDirectory {
+		return unix.Lsetxattr(targetPath, overlayXattrPrefix+"opaque", []byte("y"), 0)
 	}
-	for _, xattr := range entry.Xattrs {
-		if err == nil && strings.HasPrefix(xattr.Name, overlayXattrPrefix) {
-			err = unix.Lsetxattr(targetPath, xattr.Name, []byte(xattr.Value), 0)
-		}
+	if !entry.HasObject() {
+		return createEmptyInode(entry, targetPath)
 	}
-	return err
+
+	descriptor, err := unix.Open(targetPath, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, 0o600)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(descriptor)
+	if err := unix.Ftruncate(descriptor, entry.Size); err != nil {
+		return err
+	}
+	if err := unix.Fsetxattr(descriptor, overlayXattrPrefix+"metacopy", nil, 0); err != nil {
+		return err
+	}
+	return unix.Fsetxattr(descriptor, overlayXattrPrefix+"redirect", []byte("/"+store.FormatObjectPath(entry.Digest)), 0)
 }

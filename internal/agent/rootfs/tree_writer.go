@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/wisp-registry/wisp/internal/agent/erofs"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -101,6 +100,10 @@ func (w *treeWriter) writeSiblings(ctx context.Context, entries ...*manifest.Ent
 	return nil
 }
 
+var nodeTypes = map[manifest.Type]uint32{
+	manifest.TypeRegular: unix.S_IFREG, manifest.TypeCharDevice: unix.S_IFCHR, manifest.TypeBlockDevice: unix.S_IFBLK, manifest.TypeFIFO: unix.S_IFIFO,
+}
+
 func createEmptyInode(entry *manifest.Entry, targetPath string) error {
 	switch entry.Type {
 	case manifest.TypeDirectory:
@@ -108,7 +111,7 @@ func createEmptyInode(entry *manifest.Entry, targetPath string) error {
 	case manifest.TypeSymlink:
 		return unix.Symlink(entry.LinkTarget, targetPath)
 	default:
-		return unix.Mknod(targetPath, erofs.GetUnixMode(entry)&unix.S_IFMT|0o600, int(unix.Mkdev(entry.DeviceMajor, entry.DeviceMinor)))
+		return unix.Mknod(targetPath, nodeTypes[entry.Type]|0o600, int(unix.Mkdev(entry.DeviceMajor, entry.DeviceMinor)))
 	}
 }
 

@@ -99,7 +99,8 @@ func openSnapshotter(dataDirectory, directory string) (_ *snapshotter, err error
 	if err := durable.MakeDirectory(directory, 0o700); err != nil {
 		return nil, err
 	}
-	s.Snapshotter, err = overlay.NewSnapshotter(directory, overlay.WithUpperdirLabel)
+	// An image is another filesystem than the writable layer, so only xino gives a container's files one st_dev.
+	s.Snapshotter, err = overlay.NewSnapshotter(directory, overlay.WithUpperdirLabel, overlay.WithMountOptions([]string{"xino=on"}))
 	return s, err
 }
 

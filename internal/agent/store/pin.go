@@ -108,7 +108,8 @@ func (s *Store) ListPins() ([]string, error) { return s.pruneUnlockedEntries(pin
 
 func (s *Store) listPinnedManifests() ([]object.Digest, error) {
 	names, err := s.ListPins()
-	var roots []object.Digest
+	roots, instanceErr := s.listInstanceManifests() // An instance is created under a pin, so it is listed second.
+	err = errors.Join(err, instanceErr)
 	for _, name := range names {
 		encoded, _, _ := strings.Cut(name, "-")
 		if root, err := parseHexDigest(encoded); err == nil {

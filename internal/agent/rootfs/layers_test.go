@@ -1,0 +1,86 @@
+package rootfs_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/wisp-registry/wisp/internal/agent/rootfs"
+	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/testenv"
+)
+
+func (f *fixture) listTreePaths(t require.TestingT, pattern string) []string {
+	paths, err := filepath.Glob(filepath.Join(f.dataDirectory, "trees", pattern))
+	require.NoError(t, err)
+	return paths
+}
+
+// buildVersion returns an image that is similar enough to every other result to share its base.
+func buildVersion(names ...string) *storetest.Image {
+	image := storetest.NewImage(names...)
+	image.AddSourceFiles(0, 200)
+	return image
+}
+
+func TestThinLayerShowsEachVersionExactly(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	for seed := range 8 {
+		f := newFixtureAt(t, t.TempDir(), buildVersion())
+		for sequence := range 4 {
+			image := rapid.Custom(storetest.DrawImage).Example(seed*10 + sequence)
+			image.AddSourceFiles(0, 200)
+			image.MakeReady(t, f.store, reference, uint64(sequence+2))
+			requireEqualTrees(t, f.exportImage(t), f.mountImage(t, rootfs.MountOptions{IsReadOnly: sequence%2 == 0}))
+		}
+		require.Len(t, f.listTreePaths(t, "base-*"), 1)
+	}
+}
+
+func TestMissingStubNeverExposesAnotherVersion(t *testing.T) {
+	t.Parallel()
+	f := newFixtureAt(t, t.TempDir(), buildVersion("kept", "removed"))
+	f.mountImage(t, rootfs.MountOptions{})
+	buildVersion("kept", "added").MakeReady(t, f.store, reference, 2)
+	expectedDirectory := f.exportImage(t)
+	requireEqualTrees(t, expectedDirectory, f.mountImage(t, rootfs.MountOptions{}))
+
+	for _, pattern := range []string{"*-base-*/stubs/removed", "*-base-*/stubs/added", "base-*/stubs/usr/lib/*/module-3/source-file-31.py", "*/record"} {
+		paths := f.listTreePaths(t, pattern)
+		require.NotEmpty(t, paths, pattern)
+		for _, path := range paths {
+			require.NoError(t, os.Remove(path))
+		}
+		requireEqualTrees(t, expectedDirectory, f.mountImage(t, rootfs.MountOptions{}))
+	}
+}
+
+func TestLayersArePreparedBeforeReadyAndRemovedWithTheirImage(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	f := newFixtureAt(t, t.TempDir(), buildVersion("first"))
+	batch, err := f.store.NewBatch()
+	require.NoError(t, err)
+	defer batch.Close()
+	image := buildVersion("next").PutObjects(t, batch, reference, 2)
+	require.NoError(t, batch.Commit(t.Context()))
+
+	require.NoError(t, f.PrepareImage(t.Context(), image.Manifest, func() error {
+		f.RemoveUnusedFiles()
+		require.Len(t, f.listTreePaths(t, "*/record"), 2)
+		return f.store.SetReady(t.Context(), image)
+	}))
+	prepared := f.listTreePaths(t, "*")
+	mountPoint := f.mountImage(t, rootfs.MountOptions{})
+	f.replaceImage(t)
+	require.Equal(t, prepared, f.listTreePaths(t, "*"))
+
+	require.NoError(t, f.Unmount(mountPoint))
+	require.NoError(t, os.Remove(mountPoint))
+	f.waitUntilReleased(t)
+	require.Empty(t, f.listTreePaths(t, "*"))
+}

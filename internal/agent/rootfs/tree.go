@@ -1,0 +1,183 @@
+package rootfs
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/agent/layerdiff"
+	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/wire"
+)
+
+// Entries of a tree directory.
+const (
+	stubsDirectory = "stubs"
+	// indexFile is the layerdiff.Index of a base.
+	indexFile = "index"
+	// recordFile appears after all other entries are synced. A tree without it is not used.
+	recordFile = "record"
+)
+
+const (
+	treeFormatVersion = 1
+	// statWorkerCount is independent of the core count, because a cold disk needs queue depth.
+	statWorkerCount = 16
+)
+
+var errNoSpaceForTree = errors.New("the data directory cannot hold a layer")
+
+// tree is a locked directory with one overlay layer of stubs. It never changes once it has a record.
+type tree struct {
+	lock *os.File
+	treeRecord
+}
+
+// treeRecord detects a deleted, added or renamed stub, which would silently expose a file of another version.
+type treeRecord struct {
+	// checkedPaths has all paths of a thin layer, and the directories of a base.
+	checkedPaths []string
+	// checksum is the result of sumInodeStates for checkedPaths.
+	checksum uint64
+}
+
+func (t *tree) getName() string { return filepath.Base(t.lock.Name()) }
+
+func (t *tree) getPath(name string) string { return filepath.Join(t.lock.Name(), name) }
+
+// openTree locks the tree in directory and verifies it.
+func openTree(directory string) (*tree, error) {
+	lock, err := lockDirectory(directory, unix.LOCK_SH)
+	if err != nil {
+		return nil, err
+	}
+	opened := &tree{lock: lock}
+	if err := opened.verifyRecord(); err != nil {
+		return nil, errors.Join(fmt.Errorf("verify layer %s: %w", directory, err), lock.Close())
+	}
+	return opened, nil
+}
+
+func (t *tree) verifyRecord() error {
+	data, err := os.ReadFile(t.getPath(recordFile))
+	if err != nil {
+		return err
+	}
+	body := wire.NewReader(data)
+	body.ReadFormatVersion(treeFormatVersion)
+	t.checksum = uint64(body.ReadSigned())
+	t.checkedPaths = make([]string, body.ReadCount(body.Len()))
+	for index := range t.checkedPaths {
+		t.checkedPaths[index] = body.ReadString(manifest.MaxPathLength)
+	}
+	if err := body.CheckEnd(); err != nil {
+		return err
+	}
+
+	actual, err := sumInodeStates(t.getPath(stubsDirectory), t.checkedPaths)
+	if err == nil && actual != t.checksum {
+		return errors.New("its files have changed since they were written")
+	}
+	return err
+}
+
+// sumInodeStates returns a checksum of the inode number, mtime and ctime of paths, which are relative to directory.
+func sumInodeStates(directory string, paths []string) (uint64, error) {
+	root, err := os.Open(directory)
+	if err != nil {
+		return 0, err
+	}
+	defer root.Close()
+
+	var checksum atomic.Uint64
+	var group errgroup.Group
+	descriptor := int(root.Fd())
+	for batch := range slices.Chunk(paths, len(paths)/statWorkerCount+1) {
+		group.Go(func() error {
+			var stat unix.Stat_t
+			state := make([]byte, 0, 24)
+			for _, path := range batch {
+				if err := unix.Fstatat(descriptor, path, &stat, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+					return fmt.Errorf("stat %q: %w", path, err)
+				}
+				state = state[:0]
+				for _, value := range [...]uint64{stat.Ino, uint64(stat.Mtim.Nano()), uint64(stat.Ctim.Nano())} {
+					state = binary.LittleEndian.AppendUint64(state, value)
+				}
+				checksum.Add(xxhash.Sum64(state))
+			}
+			return nil
+		})
+	}
+	err = group.Wait()
+	return checksum.Load(), err
+}
+
+// createTree writes the stubs of entries into a new tree, which is a base if index is not nil. Call commitTrees next.
+func (m *Manager) createTree(ctx context.Context, prefix string, entries []manifest.Entry, index layerdiff.Index) (*tree, error) {
+	if !canHoldLayer(filepath.Dir(m.treesDirectory), len(entries)+minWritableInodeCount) {
+		return nil, errNoSpaceForTree
+	}
+	lock, err := createLockedDirectory(m.treesDirectory, prefix)
+	if err != nil {
+		return nil, err
+	}
+	created := &tree{lock: lock}
+	if err := created.writeEntries(ctx, entries, index); err != nil {
+		return nil, errors.Join(fmt.Errorf("write layer %s: %w", lock.Name(), err), os.RemoveAll(lock.Name()), lock.Close())
+	}
+	return created, nil
+}
+
+func (t *tree) writeEntries(ctx context.Context, entries []manifest.Entry, index layerdiff.Index) (err error) {
+	if err := os.Mkdir(t.getPath(stubsDirectory), 0o700); err != nil {
+		return err
+	}
+	if err := writeStubs(ctx, t.getPath(stubsDirectory), entries); err != nil {
+		return err
+	}
+	if index != nil {
+		if err := os.WriteFile(t.getPath(indexFile), index.Encode(), 0o600); err != nil {
+			return err
+		}
+	}
+
+	for position := range entries {
+		if index == nil || entries[position].Type == manifest.TypeDirectory {
+			t.checkedPaths = append(t.checkedPaths, strings.Clone(entries[position].Path))
+		}
+	}
+	t.checksum, err = sumInodeStates(t.getPath(stubsDirectory), t.checkedPaths)
+	return err
+}
+
+// commitTrees syncs new trees and then writes their records. A record that a power loss tears is invalid.
+func commitTrees(trees ...*tree) error {
+	if err := durable.SyncFilesystem(trees[0].lock.Name()); err != nil {
+		return err
+	}
+	for _, created := range trees {
+		var record wire.Writer
+		record.WriteCount(treeFormatVersion)
+		record.WriteSigned(int64(created.checksum))
+		record.WriteCount(len(created.checkedPaths))
+		for _, path := range created.checkedPaths {
+			record.WriteString(path)
+		}
+		if err := os.WriteFile(created.getPath(recordFile), record, 0o600); err != nil {
+			return err
+		}
+	}
+	return nil
+}
