@@ -18,34 +18,27 @@ const (
 	schedulePollInterval = metadata.UptimeStep
 )
 
-// schedule is the stored form of protocol.CollectionSchedule. Keys 2 and 3 held wall-clock times in release 1.
+// schedule is the stored form of protocol.CollectionSchedule, whose wall-clock times are only displayed.
 type schedule struct {
-	// Interval is nil for defaultInterval.
-	Interval       *time.Duration `cbor:"1,keyasint,omitempty"`
-	LastFreedBytes int64          `cbor:"4,keyasint,omitempty"`
-	LastError      string         `cbor:"5,keyasint,omitempty"`
-	// StartUptime is when the current interval began. LastUptime is when the last collection ended, or zero.
+	protocol.CollectionSchedule
+	// StartUptime is when the current interval began.
 	StartUptime time.Duration `cbor:"6,keyasint,omitempty"`
-	LastUptime  time.Duration `cbor:"7,keyasint,omitempty"`
 }
 
+// getInterval returns defaultInterval until one is set.
 func (s schedule) getInterval() time.Duration {
-	if s.Interval == nil {
+	if s.NextUnixTime == 0 {
 		return defaultInterval
 	}
-	return *s.Interval
+	return s.Interval
 }
 
-// describe converts uptimes to this node's wall clock.
+// describe converts the uptime of the next collection to this node's wall clock.
 func (s schedule) describe(uptime time.Duration) protocol.CollectionSchedule {
-	convertUptime := func(other time.Duration) int64 { return time.Now().Add(other - uptime).Unix() }
-	described := protocol.CollectionSchedule{
-		Interval: s.getInterval(), NextUnixTime: convertUptime(s.StartUptime + s.getInterval()), LastFreedBytes: s.LastFreedBytes, LastError: s.LastError,
+	if s.Interval = s.getInterval(); s.Interval != 0 {
+		s.NextUnixTime = time.Now().Add(s.StartUptime + s.Interval - uptime).Unix()
 	}
-	if s.LastUptime != 0 {
-		described.LastUnixTime = convertUptime(s.LastUptime)
-	}
-	return described
+	return s.CollectionSchedule
 }
 
 // StartScheduler runs scheduled collections until the returned function, which waits for them, is called.
@@ -81,10 +74,9 @@ func (s *Service) collectIfDue(ctx context.Context) error {
 		return err
 	}
 
-	startTime := time.Now()
 	report, failure := s.CollectGarbage(ctx, protocol.CollectionRequest{MinGarbagePercent: protocol.DefaultMinGarbagePercent})
 	_, err := s.schedules.Update(ctx, scheduleKey, func(current schedule) schedule {
-		current.LastUptime, current.LastFreedBytes, current.LastError = uptime+time.Since(startTime), report.FreedBytes, ""
+		current.LastUnixTime, current.LastFreedBytes, current.LastError = time.Now().Unix(), report.FreedBytes, ""
 		if failure != nil {
 			current.LastError = failure.Error()
 		}
@@ -104,7 +96,7 @@ func (s *Service) updateSchedule(ctx context.Context, interval *time.Duration) (
 
 	updated, err := s.schedules.Update(ctx, scheduleKey, func(current schedule) schedule {
 		if interval != nil {
-			current.Interval, current.StartUptime = interval, uptime
+			current.Interval, current.NextUnixTime, current.StartUptime = *interval, time.Now().Add(*interval).Unix(), uptime
 		}
 		return current
 	})
