@@ -15,7 +15,7 @@ for architecture in amd64 arm64; do
 done
 
 cp -r --no-preserve=mode packaging/root/. "$root"
-chmod 755 "$root" "$root"/DEBIAN/{postinst,prerm}
+chmod 755 "$root" "$root"/DEBIAN/{postinst,prerm,postrm}
 install -D -m 644 LICENSE "$root/usr/share/doc/wisp/copyright"
 for completion in bash:bash-completion/completions/wisp zsh:zsh/vendor-completions/_wisp fish:fish/vendor_completions.d/wisp.fish; do
   "$output_directory/wisp-linux-$(go env GOHOSTARCH)" completion "${completion%%:*}" | install -D -m 644 /dev/stdin "$root/usr/share/${completion#*:}"

@@ -49,9 +49,10 @@ type Config struct {
 	ListenAddress string
 	// MetricsAddress, unless empty, is where the daemon serves metrics and health endpoints.
 	MetricsAddress string
-	// Runtimes and Activation apply only to the daemon.
+	// Runtimes, Activation and DiskLimits apply only to the daemon.
 	Runtimes      RuntimeOptions
 	Activation    activation.Options
+	DiskLimits    store.Limits
 	Peers         []string
 	Followed      []protocol.Reference
 	Platform      string

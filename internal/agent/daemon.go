@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
+	systemd "github.com/coreos/go-systemd/v22/daemon"
 
 	"github.com/wisp-registry/wisp/internal/agent/activation"
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
@@ -73,6 +74,11 @@ func runDaemon(ctx context.Context, config Config) error {
 		return err
 	}
 	defer services.Close()
+
+	// The variable is unset, because a container runtime that a hook starts would wait for a notification of its own.
+	if _, err := systemd.SdNotify(true, systemd.SdNotifyReady); err != nil {
+		config.Logger.Warn("notify systemd", "error", err)
+	}
 	return d.runRobot(ctx, config)
 }
 
@@ -86,7 +92,7 @@ func (d *daemon) runRobot(ctx context.Context, config Config) error {
 		return err
 	}
 	supervisor := activation.Supervisor{Options: config.Activation, Store: d.robot.store, Followed: config.Followed, Logger: config.Logger}
-	if err := supervisor.ConfigureStore(); err != nil {
+	if err := errors.Join(supervisor.ConfigureStore(), d.robot.store.SetLimits(config.DiskLimits)); err != nil {
 		return err
 	}
 	close(d.started)
@@ -97,6 +103,7 @@ func (d *daemon) runRobot(ctx context.Context, config Config) error {
 		defer group.Wait()
 		group.Go(func() { supervisor.Run(ctx) })
 		group.Go(func() { d.robot.maintainStore(ctx, config.Logger) })
+		group.Go(func() { d.robot.keepSpaceFree(ctx, config.Logger) })
 		runScrubs(ctx, func() {
 			_, err := d.robot.store.Verify(ctx)
 			if err = errors.Join(err, d.robot.updater.RepairImages(ctx)); err != nil {

@@ -13,6 +13,8 @@ import (
 
 const (
 	maintenanceInterval = 2 * time.Second
+	// futileCollectionDelay follows a collection that found all older images in use.
+	futileCollectionDelay = time.Minute
 	// maxRepairInterval separates the attempts to repair an image whose content is unavailable.
 	maxRepairInterval = 5 * time.Minute
 )
@@ -49,6 +51,24 @@ func (r *robot) repairImages(ctx context.Context, logger *slog.Logger) {
 			logger.Warn("repair damaged images", "error", err)
 		}
 		_ = notify.Sleep(ctx, delays.NextBackOff()) // The loop checks ctx.
+	}
+}
+
+// keepSpaceFree removes older images when other programs use up the disk, until ctx ends.
+func (r *robot) keepSpaceFree(ctx context.Context, logger *slog.Logger) {
+	for delay := time.Duration(0); notify.Sleep(ctx, delay) == nil; {
+		delay = maintenanceInterval
+		if shouldFree, _ := r.store.ShouldFreeSpace(); !shouldFree { // maintainStore reports an unreadable state.
+			continue
+		}
+
+		result, err := r.store.EnforceLimits(ctx, 0)
+		if result.ImageCount == 0 {
+			delay = futileCollectionDelay
+		}
+		if result.ImageCount > 0 || err != nil {
+			logger.Info("removed older images to keep disk space free", "image_count", result.ImageCount, "freed_bytes", result.FreedBytes, "error", err)
+		}
 	}
 }
 

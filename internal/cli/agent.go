@@ -11,6 +11,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent"
 	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -26,6 +27,8 @@ func newAgentCommand() *cobra.Command {
 	followed := command.Flags().StringSlice("follow", nil, "reference to keep up to date; may be repeated")
 	metricsAddress := command.Flags().String("metrics-listen", "", "HOST:PORT for /metrics, /healthz and /readyz, without TLS or authentication")
 	loadActivationOptions := addActivationFlags(command)
+	var diskLimits store.Limits
+	addDiskLimitFlags(command, &diskLimits)
 	var runtimes agent.RuntimeOptions
 	command.Flags().StringVar(&runtimes.Containerd.Address, "containerd-address", "", "socket of a containerd that may start the active images, through a snapshotter")
 	command.Flags().StringVar(&runtimes.Containerd.Namespace, "containerd-namespace", "default", "containerd namespace for the active images")
@@ -47,7 +50,7 @@ func newAgentCommand() *cobra.Command {
 		if config.Activation, err = loadActivationOptions(); err != nil {
 			return err
 		}
-		config.MetricsAddress, config.Runtimes = *metricsAddress, runtimes
+		config.MetricsAddress, config.Runtimes, config.DiskLimits = *metricsAddress, runtimes, diskLimits
 		return agent.Run(command.Context(), config)
 	}
 	return command

@@ -54,6 +54,11 @@ func (u *Update) BundleCount() int { return u.bundleCount }
 // SiblingSize returns the size of the copies of decoded files that Apply keeps in SpoolDirectory.
 func (u *Update) SiblingSize() int64 { return u.siblingSize }
 
+// ListWrittenSizes returns the size of each file that Apply writes: the bundled objects, and the copies of siblings.
+func (u *Update) ListWrittenSizes() []int64 {
+	return append(slices.Clone(u.diff.OmittedSizes()), u.SiblingSize())
+}
+
 // BaseObjects returns the distinct objects that Apply may read from its source.
 func (u *Update) BaseObjects() []object.Info { return slices.Clone(u.baseObjects) }
 

@@ -154,19 +154,17 @@ func (s *Supervisor) announceImage(ctx context.Context, pointer store.Pointer) e
 }
 
 func (s *Supervisor) runStep(ctx context.Context, step store.Activation) error {
-	var failure, err error
 	switch {
 	case step.AttemptCount >= store.MaxAttemptCount:
-		failure = store.ErrInterrupted
+		return s.finishStep(ctx, step, store.ErrInterrupted)
 	case step.Phase == store.PhaseApplying:
-		failure, err = s.applyImage(ctx, step)
+		return s.applyImage(ctx, step)
 	default:
-		failure, err = s.checkHealth(ctx, step)
+		return s.checkHealth(ctx, step)
 	}
-	if err != nil {
-		return err
-	}
+}
 
+func (s *Supervisor) finishStep(ctx context.Context, step store.Activation, failure error) error {
 	if failure != nil && ctx.Err() == nil {
 		s.Logger.Error("image failed after activation", "reference", step.Active.Reference, "digest", step.Active.Version, "error", failure)
 		s.delayRetry(step)
@@ -174,47 +172,47 @@ func (s *Supervisor) runStep(ctx context.Context, step store.Activation) error {
 	return s.recordResult(ctx, func() error { return s.Store.FinishStep(step, failure) })
 }
 
-// applyImage runs the activation hook. failure is the hook's result, and err states why it has not run.
-func (s *Supervisor) applyImage(ctx context.Context, step store.Activation) (failure, err error) {
+// applyImage runs the activation hook. It records the result under the update lock, whose next holder may restart the agent.
+func (s *Supervisor) applyImage(ctx context.Context, step store.Activation) error {
 	if s.RegisterImage != nil {
 		if err := s.RegisterImage(ctx, step.Active.Reference); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	if s.ActivationHook == "" { // Holding the lock would delay the activation of a concurrent update.
-		return nil, nil
+		return s.finishStep(ctx, step, nil)
 	}
 
-	err = s.Store.RunUnlessLocked(func() error {
+	return s.Store.RunUnlessLocked(func() error {
 		if err := s.Store.BeginStep(step); err != nil {
 			return err
 		}
-		if err := s.runHook(ctx, hook{script: s.ActivationHook, mayStartDaemons: true}, step.Active); err != nil {
-			failure = fmt.Errorf("--on-activate: %w", err)
+		failure := s.runHook(ctx, hook{script: s.ActivationHook, mayStartDaemons: true}, step.Active)
+		if failure != nil {
+			failure = fmt.Errorf("--on-activate: %w", failure)
 		}
-		return nil
+		return s.finishStep(ctx, step, failure)
 	})
-	return failure, err
 }
 
-// checkHealth is like applyImage. It repeats the check until the timeout, unless the image is known to fail or is replaced.
-func (s *Supervisor) checkHealth(ctx context.Context, step store.Activation) (failure, err error) {
+// checkHealth repeats the check until the timeout, unless the image is known to fail or is replaced.
+func (s *Supervisor) checkHealth(ctx context.Context, step store.Activation) error {
 	if s.HealthCheck == "" {
-		return nil, nil
+		return s.finishStep(ctx, step, nil)
 	}
 	if err := s.Store.BeginStep(step); err != nil {
-		return nil, err
+		return err
 	}
 
-	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	checkContext, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
 	for checkCount := 1; ; checkCount++ {
-		failure = s.runHook(ctx, hook{script: s.HealthCheck}, step.Active)
-		if failure == nil || step.Failure != "" || checkCount == s.maxCheckCount || notify.Sleep(ctx, pollInterval) != nil {
-			return failure, nil
+		failure := s.runHook(checkContext, hook{script: s.HealthCheck}, step.Active)
+		if failure == nil || step.Failure != "" || checkCount == s.maxCheckCount || notify.Sleep(checkContext, pollInterval) != nil {
+			return s.finishStep(ctx, step, failure)
 		}
 		if statuses, err := s.Store.ListReferences(); err == nil && statuses[step.Active.Reference].Number != step.Number {
-			return nil, store.ErrStepObsolete
+			return store.ErrStepObsolete
 		}
 	}
 }

@@ -13,32 +13,30 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
-// DefaultBudgetBytes is the default of CollectOptions.BudgetBytes.
-const DefaultBudgetBytes = 4 << 30
-
 // CollectOptions limits what Collect keeps in addition to the current, previous and pinned images and
 // the objects of open batches.
 type CollectOptions struct {
 	// BudgetBytes is the disk space for objects that only older images use. Zero keeps no such object.
 	BudgetBytes int64
-	// MinFreeBytes is the free disk space to reach. Older images are removed first, and unreferenced
-	// content only if that reaches the value.
-	MinFreeBytes int64
+	// MinFree is the free space for which older images are removed.
+	MinFree Space
+	// RequiredFree is the free space for which unreferenced content is removed too, if that reaches the value.
+	RequiredFree Space
 	// ExcessImageCount is the number of older images to remove even if they fit the other limits.
 	ExcessImageCount int
 }
 
 // CollectResult states what Collect removed.
 type CollectResult struct {
-	ImageCount  int
-	ObjectCount int
-	FreedBytes  int64
+	ImageCount  int   `json:"image_count"`
+	ObjectCount int   `json:"object_count"`
+	FreedBytes  int64 `json:"freed_bytes"`
 }
 
 // Collect removes older images that exceed the limits, oldest first, and the files of crashed processes.
 // Unreferenced content is kept for an interrupted update until maxUnreferencedAge newer images are
 // ready. Collect fails without deleting objects if a page of a current or pinned image is unreadable.
-// Call it after every update: it also recomputes Inventory.HasUnreferencedContent.
+// It also recomputes Inventory.HasUnreferencedContent.
 func (s *Store) Collect(ctx context.Context, options CollectOptions) (CollectResult, error) {
 	lock, err := s.lockObjects(unix.LOCK_EX)
 	if err != nil {

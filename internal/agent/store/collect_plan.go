@@ -28,6 +28,8 @@ func (o objectSizes) sumBytes() (total int64) {
 	return total
 }
 
+func (o objectSizes) sumSpace() Space { return Space{Bytes: o.sumBytes(), Inodes: int64(len(o))} }
+
 // marker removes the objects of images from a set of unmarked objects.
 type marker struct {
 	store    *Store
@@ -70,13 +72,22 @@ type olderImage struct {
 	objects objectSizes
 }
 
+// isOlderImage reports whether neither a reference nor a container runtime retains record.
+func (s *state) isOlderImage(record manifestRecord) bool {
+	for _, p := range s.Pointers {
+		if slices.Contains([]object.Digest{p.Current.Manifest, p.Previous.Manifest, p.Active.Manifest, p.Fallback.Manifest}, record.Manifest) {
+			return false
+		}
+	}
+	return !slices.Contains(s.RetainedVersions, record.Version)
+}
+
 // markImages marks the current, pinned and previous images, and then returns the others, newest first. It
 // measures only the objects that the former do not use.
 func (m *marker) markImages(ctx context.Context, current *state, pinnedRoots []object.Digest) ([]olderImage, error) {
-	requiredRoots, previousRoots := slices.Clone(pinnedRoots), []object.Digest{}
+	requiredRoots := slices.Clone(pinnedRoots)
 	for _, existing := range current.Pointers {
 		requiredRoots = append(requiredRoots, existing.Current.Manifest)
-		previousRoots = append(previousRoots, existing.Previous.Manifest, existing.Active.Manifest, existing.Fallback.Manifest)
 	}
 	for _, root := range requiredRoots {
 		if err := m.markImage(ctx, HeldManifest{Manifest: root}, nil); err != nil {
@@ -86,8 +97,7 @@ func (m *marker) markImages(ctx context.Context, current *state, pinnedRoots []o
 	// The remaining images may be beyond repair, so their absent pages must not block collection. A failed read does.
 	var olderImages []olderImage
 	for _, record := range current.Manifests {
-		if !slices.Contains(requiredRoots, record.Manifest) && !slices.Contains(previousRoots, record.Manifest) &&
-			!slices.Contains(current.RetainedVersions, record.Version) {
+		if current.isOlderImage(record) && !slices.Contains(pinnedRoots, record.Manifest) {
 			olderImages = append(olderImages, olderImage{record.HeldManifest, objectSizes{}})
 		} else if err := m.markImage(ctx, record.HeldManifest, nil); ignoreAbsence(err) != nil || isDiskError(err) {
 			return nil, err
@@ -133,38 +143,38 @@ func (s *Store) planCollection(ctx context.Context, options CollectOptions) (*co
 	if err != nil {
 		return nil, err
 	}
-	freeBytes, err := s.GetFreeBytes()
+	free, _, err := s.measureFilesystem()
 	if err != nil {
 		return nil, err
 	}
-	bytesToFree := options.MinFreeBytes - freeBytes
+
 	if current.UnreferencedAge >= maxUnreferencedAge && plan.unreferenced.sumBytes() <= current.UnreferencedBytes {
-		bytesToFree -= plan.discardObjects(plan.selectUnreserved(plan.unreferenced))
+		free = free.Add(plan.discardObjects(plan.selectUnreserved(plan.unreferenced)))
 	}
-	bytesToFree -= plan.evictImages(olderImages, options, bytesToFree)
-	if candidates := plan.selectUnreserved(plan.unreferenced); bytesToFree > 0 && candidates.sumBytes() >= bytesToFree {
+	free = plan.evictImages(olderImages, options, free)
+	if candidates := plan.selectUnreserved(plan.unreferenced); !free.covers(options.RequiredFree) && free.Add(candidates.sumSpace()).covers(options.RequiredFree) {
 		plan.discardObjects(candidates)
 	}
 	return plan, nil
 }
 
-// evictImages evicts the oldest images until the rest fit the limits, and returns the freed bytes. The
+// evictImages evicts the oldest images until the rest fit the limits, and returns the resulting free space. The
 // order matters: an image may use objects that are attributed to a newer one.
-func (p *collectionPlan) evictImages(images []olderImage, options CollectOptions, bytesToFree int64) (freedBytes int64) {
+func (p *collectionPlan) evictImages(images []olderImage, options CollectOptions, free Space) Space {
 	var usedBytes int64
 	for _, image := range images {
 		usedBytes += image.objects.sumBytes()
 	}
 	for index, image := range slices.Backward(images) {
-		if index < min(maxOlderImageCount, len(images)-options.ExcessImageCount) && usedBytes <= options.BudgetBytes && freedBytes >= bytesToFree {
+		if index < min(maxOlderImageCount, len(images)-options.ExcessImageCount) && usedBytes <= options.BudgetBytes && free.covers(options.MinFree) {
 			break
 		}
 		p.evicted = append(p.evicted, image.HeldManifest)
 		maps.Copy(p.unreferenced, image.objects)
 		usedBytes -= image.objects.sumBytes()
-		freedBytes += p.discardObjects(p.selectUnreserved(image.objects))
+		free = free.Add(p.discardObjects(p.selectUnreserved(image.objects)))
 	}
-	return freedBytes
+	return free
 }
 
 func (p *collectionPlan) selectUnreserved(objects objectSizes) objectSizes {
@@ -173,12 +183,12 @@ func (p *collectionPlan) selectUnreserved(objects objectSizes) objectSizes {
 	return unreserved
 }
 
-func (p *collectionPlan) discardObjects(objects objectSizes) (freedBytes int64) {
+func (p *collectionPlan) discardObjects(objects objectSizes) (freed Space) {
 	for digest, size := range objects {
 		p.garbage[digest] = size
 		delete(p.unreferenced, digest)
 	}
-	return objects.sumBytes()
+	return objects.sumSpace()
 }
 
 func (p *collectionPlan) applyToState(current *state) (isModified bool) {

@@ -176,6 +176,12 @@ func (s *Store) ListImages(ctx context.Context) ([]Image, error) {
 	return slices.DeleteFunc(current.listCurrentImages(), func(image Image) bool { return !current.isComplete(image) }), nil
 }
 
+// HoldsImage reports whether the content of image was complete when it was last checked.
+func (s *Store) HoldsImage(image Image) bool {
+	current, err := s.readState()
+	return err == nil && current.isComplete(image)
+}
+
 // GetInventory returns the complete images. It costs as much as ListImages.
 func (s *Store) GetInventory(ctx context.Context) (Inventory, error) {
 	current, err := s.readCheckedState(ctx)

@@ -5,8 +5,8 @@ import (
 	"fmt"
 )
 
-// RemoveReference durably deletes the pointer of reference, so that its images count as older images, and collects
-// with DefaultBudgetBytes. The tag record stays, so the tag's sequence cannot decrease later.
+// RemoveReference durably deletes the pointer of reference, so that its images count as older images, and calls
+// EnforceLimits. The tag record stays, so the tag's sequence cannot decrease later.
 func (s *Store) RemoveReference(ctx context.Context, reference string) error {
 	var found bool
 	err := s.updateState(func(current *state) bool {
@@ -20,6 +20,6 @@ func (s *Store) RemoveReference(ctx context.Context, reference string) error {
 	if !found {
 		return fmt.Errorf("%w: %s; expected a reference from \"wisp status\"", ErrImageNotFound, reference)
 	}
-	_, err = s.Collect(ctx, CollectOptions{BudgetBytes: DefaultBudgetBytes})
+	_, err = s.EnforceLimits(ctx, 0)
 	return err
 }

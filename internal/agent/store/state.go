@@ -29,6 +29,7 @@ type state struct {
 	IsActivationManual bool `json:"is_activation_manual,omitempty"`
 	// CheckedReferences have an activation hook or a health check.
 	CheckedReferences []string `json:"checked_references,omitempty"`
+	Limits            Limits   `json:"limits,omitzero"`
 	// RetainedVersions is the argument of the last SetRetainedVersions.
 	RetainedVersions []object.Digest `json:"retained_versions,omitempty"`
 }

@@ -55,7 +55,7 @@ func (w *workspace) decodeArchive(ctx context.Context, source *archive.Archive) 
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(w.obtainObjects(ctx, update.ReusedObjects()), w.objects.store.EnsureFreeSpace(ctx, source.Plan().OutputSize+update.SiblingSize())); err != nil {
+	if err := errors.Join(w.obtainObjects(ctx, update.ReusedObjects()), w.objects.store.EnsureSpace(ctx, store.ComputeSpace(update.ListWrittenSizes()))); err != nil {
 		return err
 	}
 	if err := w.decodeBundles(ctx, update, source, w); err != nil {

@@ -74,9 +74,7 @@ func (u *Updater) installImage(ctx context.Context, image target) error {
 	})
 	if err == nil {
 		u.config.Logger.Info("image is ready", "reference", image.Status.Reference, "digest", image.Status.Digest, "sequence", image.Status.Sequence)
-		_, collectErr := u.store.Collect(ctx, store.CollectOptions{
-			BudgetBytes: store.DefaultBudgetBytes, ExcessImageCount: u.coordinator.Snapshot().View.CountExcessManifests(),
-		})
+		_, collectErr := u.store.EnforceLimits(ctx, u.coordinator.Snapshot().View.CountExcessManifests())
 		cleanupErr = errors.Join(collectErr, u.publishInventory(ctx, true))
 	}
 	if cleanupErr != nil {
@@ -168,6 +166,13 @@ func (i *installation) attemptInstall(ctx context.Context, view site.View) error
 	if err := context.Cause(ctx); err != nil {
 		return err
 	}
+	// A return to a held image needs no workspace, and so no free disk space.
+	if image := i.getStoreImage(); i.store.HoldsImage(image) {
+		if err := i.store.SetReady(ctx, image); !errors.Is(err, store.ErrIncomplete) {
+			return err
+		}
+	}
+
 	output, err := i.openWorkspace()
 	if err != nil {
 		return err
@@ -218,10 +223,12 @@ func (i *installation) setReady(ctx context.Context, output *workspace) error {
 	if err := i.commitObjects(ctx, output); err != nil {
 		return err
 	}
+	return i.store.SetReady(ctx, i.getStoreImage())
+}
+
+func (i *installation) getStoreImage() store.Image {
 	status := i.target.Status
-	return i.store.SetReady(ctx, store.Image{
-		Reference: status.Reference.String(), Version: status.Digest, Manifest: i.target.Manifest, Sequence: status.Sequence,
-	})
+	return store.Image{Reference: status.Reference.String(), Version: status.Digest, Manifest: i.target.Manifest, Sequence: status.Sequence}
 }
 
 func (i *installation) commitObjects(ctx context.Context, output *workspace) error {

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
+	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/transfer"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -81,7 +82,7 @@ func (i *installation) decodePlan(ctx context.Context, source *transfer.Transfer
 	if err != nil {
 		return err
 	}
-	if err := i.store.EnsureFreeSpace(ctx, source.Plan().OutputSize+update.SiblingSize()); err != nil {
+	if err := i.store.EnsureSpace(ctx, store.ComputeSpace(update.ListWrittenSizes())); err != nil {
 		return err
 	}
 	i.publishRequest("", nil)

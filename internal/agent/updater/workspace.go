@@ -66,11 +66,11 @@ func (w *workspace) obtainObjects(ctx context.Context, objects []object.Info) er
 	missing, err := w.reserveObjects(ctx, objects)
 	missing = slices.DeleteFunc(missing, func(info object.Info) bool { return w.copyStagedObject(ctx, info.Digest) })
 	if err == nil && len(missing) > 0 && w.mesh != nil {
-		var missingBytes int64
-		for _, info := range missing {
-			missingBytes += info.Size
+		sizes := make([]int64, len(missing))
+		for index, info := range missing {
+			sizes[index] = info.Size
 		}
-		if err = w.objects.store.EnsureFreeSpace(ctx, missingBytes); err == nil {
+		if err = w.objects.store.EnsureSpace(ctx, store.ComputeSpace(sizes)); err == nil {
 			missing, err = w.mesh.FetchObjects(ctx, missing, w)
 		}
 	}

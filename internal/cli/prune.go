@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/wisp-registry/wisp/internal/agent/store"
+)
+
+func init() { registerCommand(newPruneCommand) }
+
+func newPruneCommand() *cobra.Command {
+	return addJSONFlag(&cobra.Command{
+		Use:   "prune",
+		Short: "Remove a robot's older images now",
+		Long: `Remove a robot's older images now.
+
+The ready, previous, active and fallback image of each reference stay, and so do
+images in use and the files of an unfinished update.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			imageStore, err := openExistingStore(command)
+			if err != nil {
+				return err
+			}
+			result, err := imageStore.Collect(command.Context(), store.CollectOptions{ExcessImageCount: math.MaxInt32})
+			if err != nil {
+				return err
+			}
+			return printResult(command, result, []any{"removed images", result.ImageCount},
+				[]any{"removed objects", result.ObjectCount}, []any{"freed", humanize.IBytes(uint64(result.FreedBytes))})
+		},
+	})
+}
+
+// addDiskLimitFlags adds the agent's flags that set limits.
+func addDiskLimitFlags(command *cobra.Command, limits *store.Limits) {
+	command.Flags().Var(sizeFlag{&limits.BudgetBytes}, "disk-budget", "disk space for older images, beyond the current and previous ones (default 4GiB)")
+	command.Flags().Var(sizeFlag{&limits.MinFreeBytes}, "min-free", "disk space to leave to other programs (default: 10% of the filesystem, at most 4GiB)")
+}
+
+// sizeFlag is an optional number of bytes, such as 500MB or 4GiB.
+type sizeFlag struct{ byteCount **int64 }
+
+func (sizeFlag) Type() string { return "size" }
+
+func (f sizeFlag) String() string {
+	if *f.byteCount == nil {
+		return ""
+	}
+	return fmt.Sprint(**f.byteCount)
+}
+
+func (f sizeFlag) Set(text string) error {
+	const maxSize = 1 << 60
+	byteCount, err := humanize.ParseBytes(text)
+	if err != nil || byteCount > maxSize {
+		return fmt.Errorf("expected a size such as 500MB or 4GiB, at most %s", humanize.IBytes(maxSize))
+	}
+	*f.byteCount = new(int64(byteCount))
+	return nil
+}
