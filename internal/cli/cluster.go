@@ -81,6 +81,9 @@ func formatClusterStatus(status protocol.ClusterStatus) [][]any {
 		rows = append(rows, []any{node.Name, node.Endpoint, node.State, node.TrustNumber, cmp.Or(node.Metadata.Checksum, "-"), describeNode(node)})
 	}
 	rows = append(rows, nil, []any{"Cluster:", status.ClusterID}, []any{"Quorum:", status.HasQuorum})
+	if status.IsRestoring {
+		rows = append(rows, []any{"Restore:", "unfinished, so writes are refused"})
+	}
 	if packs := status.Replication; packs != nil {
 		rows = append(rows, []any{"Packs:", fmt.Sprintf("%d (%s), %d under-replicated, %d unavailable",
 			packs.PackCount, humanize.Bytes(uint64(packs.PackBytes)), packs.UnderReplicatedCount, packs.UnavailableCount)})
@@ -98,6 +101,9 @@ func describeNode(node protocol.NodeStatus) string {
 	}
 	if node.IsDiskFull {
 		details = append(details, "disk full")
+	}
+	if node.StorageError != "" {
+		details = append(details, node.StorageError)
 	}
 	if node.Metadata.LastDamage != "" {
 		details = append(details, "found damaged metadata at "+node.Metadata.LastDamage)
@@ -118,6 +124,9 @@ func checkClusterHealth(status protocol.ClusterStatus) error {
 		copies = append(copies, node.Metadata)
 		if node.State != protocol.NodeVoter {
 			problems = append(problems, fmt.Sprintf("%s has state %s", node.Name, node.State))
+		}
+		if node.StorageError != "" {
+			problems = append(problems, node.Name+": "+node.StorageError)
 		}
 	}
 	if protocol.HaveDifferentChecksums(copies) {

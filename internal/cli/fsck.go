@@ -42,15 +42,23 @@ func runStorageCheck(command *cobra.Command, _ []string) error {
 		rows = append(rows, []any{"Corrupt replicas:", fmt.Sprintf("%d, scheduled for repair", report.CorruptReplicaCount)})
 	}
 
+	var nodeErrors error
+	for _, node := range report.UncheckedNodes {
+		rows = append(rows, []any{"Unchecked node:", fmt.Sprintf("%s: %s", node.Name, node.Error)})
+		if !node.IsUnreachable {
+			nodeErrors = errors.Join(nodeErrors, fmt.Errorf("node %s could not verify its replicas: %s", node.Name, node.Error))
+		}
+	}
+
 	result := struct {
 		protocol.CheckReport
 		Metadata map[string]protocol.MetadataStatus `json:"metadata"`
 	}{report, copies}
 	err = printDamageReport(command, result, report.DamagedVersions, report.DamagedBlobs, "push them again or delete them", append(rows, formatMetadataCopies(copies)...)...)
 	if protocol.HaveDifferentChecksums(slices.Collect(maps.Values(copies))) {
-		return errors.Join(err, errors.New("the nodes have different metadata: a node that differs from a majority repairs itself, so repeat the check"))
+		return errors.Join(err, nodeErrors, errors.New("the nodes have different metadata: a node that differs from a majority repairs itself, so repeat the check"))
 	}
-	return err
+	return errors.Join(err, nodeErrors)
 }
 
 func formatMetadataCopies(copies map[string]protocol.MetadataStatus) (rows [][]any) {

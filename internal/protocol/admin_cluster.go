@@ -56,6 +56,8 @@ type NodeStatus struct {
 	IsDiskFull      bool `cbor:"9,keyasint,omitempty" json:"is_disk_full"`
 	// TrustNumber is the Trust.Number of the keys with which the node was started.
 	TrustNumber int `cbor:"10,keyasint,omitempty" json:"trust_number"`
+	// StorageError is why the node cannot store replicas or locate objects.
+	StorageError string `cbor:"19,keyasint,omitempty" json:"storage_error,omitempty"`
 	// Metadata is of the same revision for all nodes of a ClusterStatus.
 	Metadata MetadataStatus `cbor:"20,keyasint,omitzero" json:"metadata"`
 }
@@ -76,4 +78,6 @@ type ClusterStatus struct {
 	Nodes     []NodeStatus `cbor:"3,keyasint" json:"nodes"`
 	// Replication is nil without quorum.
 	Replication *ReplicationStatus `cbor:"4,keyasint" json:"replication"`
+	// IsRestoring is set while a restore is unfinished.
+	IsRestoring bool `cbor:"19,keyasint,omitempty" json:"is_restoring,omitempty"`
 }

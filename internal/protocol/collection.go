@@ -79,6 +79,8 @@ type CheckReport struct {
 	DamagedVersions     []DamagedVersion `cbor:"5,keyasint" json:"damaged_versions"`
 	// DamagedBlobs are unreadable objects that are referenced outside versions, such as OCI artifacts.
 	DamagedBlobs []object.Digest `cbor:"6,keyasint" json:"damaged_blobs"`
+	// UncheckedNodes did not verify all their replicas.
+	UncheckedNodes []UncheckedNode `cbor:"20,keyasint,omitempty" json:"unchecked_nodes,omitempty"`
 }
 
 // DamagedVersion is a version with an unreadable object, which Error names.

@@ -37,6 +37,7 @@ func TestUnfinishedRestoreExcludesCollectionAndOtherWrites(t *testing.T) {
 
 	_, err = f.Nodes[0].Collector.CollectGarbage(ctx, protocol.CollectionRequest{})
 	require.ErrorIs(t, err, metadata.ErrRestoring)
+	require.True(t, servertest.CallRoute(t, f.NewClient(f.AdminToken), protocol.GetClusterStatus, protocol.Empty{}).IsRestoring)
 	deletion := protocol.DeleteRequest{RequestID: protocol.GenerateRequestID(), Reference: f.images[0].Reference("app")}
 	require.ErrorIs(t, store.DeleteVersion(ctx, deletion), metadata.ErrRestoring)
 

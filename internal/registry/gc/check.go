@@ -30,7 +30,7 @@ func (s *Service) CheckStorage(ctx context.Context, _ protocol.Empty) (report pr
 	c := &storageCheck{Service: s, isVerified: map[object.Digest]bool{}}
 	c.walker = manifest.Walker{Source: s.packs, VisitObjects: c.verifyFiles}
 	c.report = protocol.CheckReport{DamagedVersions: []protocol.DamagedVersion{}, DamagedBlobs: []object.Digest{}}
-	if c.report.CorruptReplicaCount, err = s.packs.VerifyReplicas(ctx); err != nil {
+	if c.report.CorruptReplicaCount, c.report.UncheckedNodes, err = s.packs.VerifyReplicas(ctx); err != nil {
 		return report, err
 	}
 	if err := c.checkVersions(ctx); err != nil {

@@ -47,17 +47,16 @@ func openCluster(ctx, lifetime context.Context, config Config) (*cluster, error)
 	if !members.Get(config.NodeName).Exists() {
 		return nil, fmt.Errorf("node %q is not a member of the cluster", config.NodeName)
 	}
-	local, err := replica.OpenDirectory(config.Directory)
 	c := &cluster{
 		lifetime:  lifetime,
 		localName: config.NodeName,
-		local:     local,
+		local:     replica.OpenDirectory(config.Directory),
 		members:   members,
 		transport: config.Transport,
 		clients:   map[string]*replica.Client{},
 	}
 	c.conditions.Store(&nodeConditions{})
-	return c, err
+	return c, nil
 }
 
 // getNode fails with protocol.CodeNotFound if name has left the cluster.

@@ -20,6 +20,8 @@ import (
 const (
 	maxConcurrentTableReads = 8
 	indexRetryInterval      = 2 * time.Second
+	// A rebuild reads every pack's table, so the delay between rebuilds doubles up to maxRebuildDelay while they fail.
+	maxRebuildDelay = 30 * time.Second
 )
 
 // indexer keeps the index equal to the tables of the catalog's readable packs, whichever nodes hold them.
@@ -33,6 +35,12 @@ type indexer struct {
 	dirtyKeys keySet
 	// removedKeys has the keys of the packs that left the catalog and may still be indexed.
 	removedKeys keySet
+
+	resetCount   atomic.Uint64
+	isRebuilding atomic.Bool
+	// Only passes use resetTime and rebuildDelay.
+	resetTime    time.Time
+	rebuildDelay time.Duration
 }
 
 // indexStatus is the result of one pass over the dirty keys.
@@ -45,7 +53,7 @@ func newIndexer(store *Store) (*indexer, error) {
 	x := &indexer{store: store}
 	x.passes = batch.NewReader(func(context.Context, struct{}) (indexStatus, error) { return x.runPass() })
 	indexed, err := store.index.ListPacks()
-	if err != nil && !store.index.IsCorrupt() {
+	if err != nil && store.index.Failure() == nil {
 		return nil, err
 	}
 	for _, packID := range indexed {
@@ -66,7 +74,11 @@ func (x *indexer) catchUp(ctx context.Context) (indexStatus, error) {
 	if err := x.store.catalog.Sync(ctx); err != nil {
 		return indexStatus{}, err
 	}
-	return x.passes.Read(ctx, struct{}{})
+	status, err := x.passes.Read(ctx, struct{}{})
+	if err != nil && ctx.Err() == nil {
+		err = protocol.Errorf(protocol.CodeUnavailable, "update the pack index of node %s: %v", x.store.cluster.localName, err)
+	}
+	return status, err
 }
 
 // followCatalog indexes packs as they appear, so that catchUp rarely has work to do.
@@ -105,7 +117,7 @@ func (x *indexer) runRemovalLoop() {
 
 // runPass updates the index for each dirty key. A key that fails stays dirty. Passes do not overlap.
 func (x *indexer) runPass() (status indexStatus, err error) {
-	if err := x.resetCorruptIndex(); err != nil {
+	if err := x.resetFailedIndex(); err != nil {
 		return status, err
 	}
 	var setUnavailable sync.Once
@@ -125,17 +137,27 @@ func (x *indexer) runPass() (status indexStatus, err error) {
 			return nil
 		})
 	}
-	err = group.Wait()
+	if err = group.Wait(); err == nil {
+		x.isRebuilding.Store(false)
+	}
 	return status, err
 }
 
-func (x *indexer) resetCorruptIndex() error {
-	if !x.store.index.IsCorrupt() {
-		return nil
+func (x *indexer) resetFailedIndex() error {
+	failure := x.store.index.Failure()
+	if failure == nil || time.Since(x.resetTime) < x.rebuildDelay {
+		return failure
 	}
-	x.store.logger.Warn("the pack index is corrupt; rebuilding it")
+	if time.Since(x.resetTime) > 2*maxRebuildDelay {
+		x.rebuildDelay = 0
+	}
+	x.resetTime, x.rebuildDelay = time.Now(), min(max(2*x.rebuildDelay, time.Second), maxRebuildDelay)
+
+	x.store.logger.Warn("the pack index has failed; rebuilding it", "error", failure)
+	x.isRebuilding.Store(true)
 	// A concurrent lookup must not take the emptied index for proof that an object is absent.
 	x.removalCount.Add(1)
+	x.resetCount.Add(1)
 	for _, record := range x.store.catalog.List() {
 		x.dirtyKeys.addKey(record.Key)
 	}

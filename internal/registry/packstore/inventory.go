@@ -7,6 +7,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/index"
 )
@@ -31,6 +32,7 @@ type locator func(digests []object.Digest) ([]index.Location, error)
 // buildInventory locates digests in a catalog at least as new as the call, and calls checkPresence for the
 // live packs among the results.
 func (s *Store) buildInventory(ctx context.Context, digests []object.Digest, locate locator, sufficientCount int) (*inventory, error) {
+	resetCount := s.indexer.resetCount.Load()
 	// A pack that cannot be indexed is ignored, which at worst makes the caller write its objects again.
 	if _, err := s.indexer.catchUp(ctx); err != nil {
 		return nil, err
@@ -38,6 +40,9 @@ func (s *Store) buildInventory(ctx context.Context, digests []object.Digest, loc
 	locations, err := locate(digests)
 	if err != nil {
 		return nil, err
+	}
+	if s.indexer.resetCount.Load() != resetCount {
+		return nil, protocol.Errorf(protocol.CodeUnavailable, "the pack index was rebuilt during the lookup")
 	}
 	found := &inventory{locations: locations, records: map[uuid.UUID]catalog.Record{}}
 	var liveRecords []catalog.Record

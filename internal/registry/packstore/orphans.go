@@ -6,49 +6,61 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/google/uuid"
 
-	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
 )
 
 const (
-	checkpointFileName = "checkpoint.v1"
-	// recoveryDirectoryName holds packs that a rollback of the metadata unlisted, until they are cataloged again.
-	recoveryDirectoryName = "recovery"
+	// retirementPruningInterval lets a delayed write find its retirement. A later one is cataloged again as garbage.
+	retirementPruningInterval = 10 * time.Minute
+	// maxAdoptionsPerPass bounds the time for which adoption delays repair.
+	maxAdoptionsPerPass = 256
 )
 
-// checkpoint is a position in the history of the metadata. Neither field decreases unless an operator replaces
-// the metadata by an older state.
-type checkpoint struct {
-	Revision   int64  `cbor:"1,keyasint"`
-	Generation uint64 `cbor:"2,keyasint"`
-}
-
-// DeleteOrphans makes each reachable node delete the files that the catalog does not list. Other nodes do so later.
+// DeleteOrphans makes each reachable node delete the files that the catalog has retired. Other nodes do so later.
 func (s *Store) DeleteOrphans(ctx context.Context) {
 	s.calls.deleteOrphans.invokeOnAllNodes(ctx, s.cluster, protocol.Empty{})
 }
 
 func (s *Store) deleteLocalOrphans(ctx context.Context, _ protocol.Empty) (protocol.Empty, error) {
-	orphans, err := s.listOrphans(ctx)
-	for _, file := range orphans {
-		err = cmp.Or(err, s.cluster.local.DeleteFile(file))
-	}
-	if err != nil {
-		return protocol.Empty{}, err
-	}
-	return protocol.Empty{}, s.saveCheckpoint(ctx)
+	_, err := s.deleteRetiredFiles(ctx)
+	return protocol.Empty{}, err
 }
 
-// listOrphans returns local files that are unlisted and will never be listed again.
-func (s *Store) listOrphans(ctx context.Context) ([]replica.File, error) {
+// deleteRetiredFiles returns the local files that the catalog has neither listed nor retired.
+func (s *Store) deleteRetiredFiles(ctx context.Context) (unknown []replica.File, err error) {
+	unlisted, err := s.listUnlistedFiles(ctx)
+	if err != nil || len(unlisted) == 0 {
+		return nil, err
+	}
+	retirements, err := s.catalog.ListRetirements(ctx, s.cluster.localName)
+	if err != nil {
+		return nil, err
+	}
+
+	isRetired := map[replica.File]bool{}
+	for _, retirement := range retirements {
+		isRetired[retirement.GetFile()] = true
+	}
+	for _, file := range unlisted {
+		if !isRetired[file] {
+			unknown = append(unknown, file)
+		} else if err := s.cluster.local.DeleteFile(file); err != nil {
+			s.logger.Warn("deleting a retired replica failed", "error", err)
+		}
+	}
+	return unknown, nil
+}
+
+func (s *Store) listUnlistedFiles(ctx context.Context) ([]replica.File, error) {
 	// Files are listed before the catalog is read. In the other order, a new replica would appear unlisted.
 	files, err := s.cluster.local.ListFiles()
 	if err != nil {
@@ -65,65 +77,77 @@ func (s *Store) isListed(file replica.File) bool {
 	return slices.ContainsFunc(value.Replicas, func(listed catalog.Replica) bool { return listed.ID == file.ReplicaID })
 }
 
-// readCheckpoints returns the saved checkpoint, which is zero if it is absent or damaged, and the current one.
-func (s *Store) readCheckpoints(ctx context.Context) (saved, current checkpoint, err error) {
-	if content, err := os.ReadFile(filepath.Join(s.directory, checkpointFileName)); err == nil && protocol.Unmarshal(content, &saved) != nil {
-		saved = checkpoint{}
-	}
-	generation, err := s.metadata.GetGeneration(ctx)
-	return saved, checkpoint{Revision: s.catalog.Revision(), Generation: generation.Number}, err
-}
-
-func (s *Store) saveCheckpoint(ctx context.Context) error {
-	saved, current, err := s.readCheckpoints(ctx)
-	if err != nil || saved == current {
-		return err
-	}
-	return durable.WriteFile(filepath.Join(s.directory, checkpointFileName), protocol.Marshal(current), 0o600)
-}
-
-// detectRollback moves unlisted files to the recovery directory if the metadata is older than this node has
-// seen. They are not orphans: a collection may have moved objects of the older versions into them.
-func (s *Store) detectRollback(ctx context.Context) error {
-	saved, current, err := s.readCheckpoints(ctx)
-	if err != nil || current.Revision >= saved.Revision && current.Generation >= saved.Generation {
-		return err
-	}
-	unlisted, err := s.listOrphans(ctx)
-	directory := filepath.Join(s.directory, recoveryDirectoryName)
-	if err = errors.Join(err, durable.MakeDirectory(directory, 0o700)); err != nil {
-		return err
-	}
-	s.logger.Warn("the metadata was rolled back; cataloging unlisted packs again", "pack_count", len(unlisted),
-		"saved_revision", saved.Revision, "current_revision", current.Revision)
-	for _, file := range unlisted {
-		if err := s.cluster.local.MoveFile(file, directory); err != nil {
-			return err
+func (s *Store) runRetirementPruningLoop() {
+	for ctx := s.lifetime; notify.Sleep(ctx, retirementPruningInterval) == nil; {
+		if err := s.pruneRetirements(ctx); err != nil && ctx.Err() == nil {
+			s.logger.Warn("pruning the records of retired replicas failed", "error", err)
 		}
 	}
-	return durable.SyncDirectory(directory)
 }
 
-// recoverPacks uploads each file of the recovery directory as a new pack. Collections remove duplicates.
-func (s *Store) recoverPacks(ctx context.Context) error {
-	directory := filepath.Join(s.directory, recoveryDirectoryName)
-	entries, failure := os.ReadDir(directory)
-	if errors.Is(failure, fs.ErrNotExist) {
+// pruneRetirements deletes the retirements that this node has carried out, and those of nodes that have left.
+func (s *Store) pruneRetirements(ctx context.Context) error {
+	retirements, err := s.catalog.ListRetirements(ctx, "")
+	if err = cmp.Or(err, s.cluster.members.Sync(ctx)); err != nil {
+		return err
+	}
+
+	retirements = slices.DeleteFunc(retirements, func(retirement catalog.Retirement) (isKept bool) {
+		if retirement.Replica.Node == s.cluster.localName {
+			return s.cluster.local.DeleteFile(retirement.GetFile()) != nil
+		}
+		return s.cluster.members.Get(retirement.Replica.Node).Exists()
+	})
+	if err := s.cluster.local.SyncDeletions(); err != nil {
+		return err
+	}
+	return s.catalog.DeleteRetirements(ctx, retirements)
+}
+
+// adoptFiles catalogs files of which the metadata has no record, as after a rollback of the metadata or of this disk.
+// They may hold the only copy of a referenced object, so it is left to a collection to decide.
+func (s *Store) adoptFiles(ctx context.Context, unknown []replica.File) (failure error) {
+	unknown = slices.DeleteFunc(unknown, func(file replica.File) bool {
+		_, isUnusable := s.unusableFiles.Load(file)
+		return isUnusable
+	})
+	if len(unknown) == 0 {
 		return nil
 	}
-	for _, entry := range entries {
-		failure = cmp.Or(failure, s.recoverPack(ctx, filepath.Join(directory, entry.Name())))
+
+	s.logger.Warn("the catalog has no record of some replicas; cataloging them again", "file_count", len(unknown))
+	recordsBySummary := map[pack.Summary]catalog.Record{}
+	for _, record := range slices.DeleteFunc(s.catalog.List(), isUnreadable) {
+		recordsBySummary[record.Value.Summary] = record
+	}
+	for _, file := range unknown[:min(len(unknown), maxAdoptionsPerPass)] {
+		if err := s.adoptFile(ctx, file, recordsBySummary); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			failure = cmp.Or(failure, fmt.Errorf("catalog replica %s again: %w", file.Name(), err))
+		}
 	}
 	return failure
 }
 
-func (s *Store) recoverPack(ctx context.Context, path string) error {
-	content, err := os.ReadFile(path)
+// adoptFile deletes file only after the catalog lists a verified copy of its intact objects.
+func (s *Store) adoptFile(ctx context.Context, file replica.File, recordsBySummary map[pack.Summary]catalog.Record) error {
+	content, err := s.cluster.local.ReadFile(file)
 	if err != nil {
 		return err
 	}
-	if err := s.uploadPack(ctx, catalog.Pack{ID: uuid.New()}, content); err != nil {
-		return fmt.Errorf("recover pack %s: %w", path, err)
+	content, summary, err := pack.KeepIntactEntries(content)
+	if err != nil {
+		s.logger.Warn("keeping an uncataloged file that is not a readable pack", "file", file.Name(), "error", err)
+		s.unusableFiles.Store(file, nil)
+		return nil
 	}
-	return os.Remove(path)
+
+	if record, isCataloged := recordsBySummary[summary]; isCataloged {
+		err = s.addReplica(ctx, record, content, s.cluster.localName)
+	} else {
+		err = s.uploadPack(ctx, catalog.Pack{ID: uuid.New()}, content)
+	}
+	if err != nil {
+		return err
+	}
+	return s.cluster.local.DeleteFile(file)
 }

@@ -18,6 +18,7 @@ type nodeHealth uint8
 
 const (
 	nodeWritable nodeHealth = iota
+	// nodeFull lacks space or inodes, or its writes fail.
 	nodeFull
 	// nodeUnreachable becomes nodeFailed after replacementDelay.
 	nodeUnreachable

@@ -24,7 +24,7 @@ type ReplicationSummary struct {
 	UnavailableCount     int `json:"unavailable_count"`
 	// UnreachableNodes names, in order, the nodes that have listed replicas and did not answer.
 	UnreachableNodes []string `json:"unreachable_nodes"`
-	// FullNodes names, in order, the nodes whose free space is at or near the reserve.
+	// FullNodes names, in order, the nodes whose free space is at or near the reserve, or whose writes fail.
 	FullNodes []string `json:"full_nodes"`
 	// NeededPackCounts counts, by node, the packs listed on it that have fewer than ReplicationFactor confirmed
 	// replicas on other nodes that are not draining. A draining node can be removed once its count is zero.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -113,7 +112,7 @@ func (s *Store) readTable(ctx context.Context, record catalog.Record) ([]pack.En
 	return readPackRange(ctx, s, record, summary.TableOffset, summary.TableSize(), summary.DecodeTable)
 }
 
-// findLocations reports a failure of the index as retryable, because the next catchUp rebuilds a corrupt one.
+// findLocations reports a failure of the index as retryable, because the next catchUp rebuilds it.
 func (s *Store) findLocations(digests ...object.Digest) ([]index.Location, error) {
 	locations, err := s.index.FindLocations(digests...)
 	if err != nil {
@@ -149,8 +148,8 @@ func readPackRange[T any](ctx context.Context, s *Store, record catalog.Record, 
 			isDefinite = false
 		}
 		// Another node reports a disk error as protocol.CodeInternal.
-		if errors.Is(err, object.ErrCorrupt) || errors.Is(err, syscall.EIO) || protocol.HasCode(err, protocol.CodeInternal) {
-			s.requestVerification(record.Value.ID, listed)
+		if errors.Is(err, object.ErrCorrupt) || replica.IsDiskError(err) || protocol.HasCode(err, protocol.CodeInternal) {
+			s.requestVerification(record, listed)
 		}
 		failures = errors.Join(failures, err)
 	}

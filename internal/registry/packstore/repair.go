@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/notify"
-	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 )
@@ -56,8 +55,14 @@ func (s *Store) runRepairLoop() {
 
 // ScanPacks runs one pass of this node's orphan cleanup and repair over all packs.
 func (s *Store) ScanPacks(ctx context.Context) error {
-	_, err := s.deleteLocalOrphans(ctx, protocol.Empty{})
-	return errors.Join(err, s.recoverPacks(ctx), s.repairPacks(ctx, s.catalog.List()))
+	unknown, err := s.deleteRetiredFiles(ctx)
+	if err = errors.Join(err, s.repairPacks(ctx, s.catalog.List())); ctx.Err() != nil {
+		return err
+	}
+	if err := s.adoptFiles(ctx, unknown); err != nil {
+		s.logger.Warn("some replicas remain uncataloged until the next scan", "error", err)
+	}
+	return err
 }
 
 // repairPacks does this node's part in bringing records to their assigned nodes, packs with fewest holders first.
@@ -107,6 +112,10 @@ func (s *Store) planRepair(record catalog.Record, found *presence) func(context.
 }
 
 func (s *Store) fetchReplica(ctx context.Context, record catalog.Record) error {
+	// The pass was planned before the failure. Its end changes the node conditions, which starts a scan.
+	if err := s.cluster.local.WriteFailure(); err != nil {
+		return err
+	}
 	content, err := s.readPack(ctx, record)
 	if err != nil {
 		return err

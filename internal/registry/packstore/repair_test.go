@@ -2,7 +2,6 @@ package packstore
 
 import (
 	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -10,11 +9,8 @@ import (
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
-	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
-	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
@@ -154,39 +150,11 @@ func TestScrubRebuildsPackFromDifferentlyCorruptReplicas(t *testing.T) {
 	}
 	startMaintenance(nodes...)
 	waitForReplacement(t, nodes, corrupt)
-	corruptCount, err := nodes[0].VerifyReplicas(t.Context())
+	corruptCount, unchecked, err := nodes[0].VerifyReplicas(t.Context())
 	require.NoError(t, err)
+	require.Empty(t, unchecked)
 	require.Zero(t, corruptCount)
 	nodes[0].requireObjects(t, contents...)
-}
-
-func TestOrphanCleanupDeletesOnlyUnlistedReplicas(t *testing.T) {
-	t.Parallel()
-	nodes, _ := startClusterWithPack(t)
-	directory := filepath.Join(nodes[1].config.Directory, "replicas")
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "notes.txt"), nil, 0o600))
-	expected := nodes[1].listFiles(t, "replicas/*")
-	for _, packID := range []uuid.UUID{uuid.New(), nodes[0].listPacks(t)[0].Value.ID} {
-		require.NoError(t, os.WriteFile(filepath.Join(directory, replica.File{PackID: packID, ReplicaID: uuid.New()}.Name()), nil, 0o600))
-	}
-	nodes[0].DeleteOrphans(t.Context())
-	require.Equal(t, expected, nodes[1].listFiles(t, "replicas/*"))
-}
-
-func TestPackUnlistedByMetadataRollbackIsRecovered(t *testing.T) {
-	t.Parallel()
-	original := startCluster(t, 1)[0]
-	original.commitObjects(t, testContent)
-	_, err := original.deleteLocalOrphans(t.Context(), protocol.Empty{})
-	require.NoError(t, err)
-	original.stopStore(t)
-
-	restored := addNode(t, metadatatest.StartBackend(t), 0)
-	restored.config.Directory = original.config.Directory
-	restored.startStore(t)
-	require.NoError(t, restored.ScanPacks(t.Context()))
-	restored.requireObjects(t, testContent)
-	require.Empty(t, restored.listFiles(t, recoveryDirectoryName+"/*"))
 }
 
 func TestRepackDoesNotRelyOnCorruptDuplicate(t *testing.T) {

@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/google/uuid"
 
 	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 )
 
@@ -24,16 +26,44 @@ const (
 	maxPacksPerVerification = 256
 )
 
-// VerifyReplicas makes every reachable node verify all its replicas now. It returns the number of corrupt
-// replicas, which repair then replaces.
-func (s *Store) VerifyReplicas(ctx context.Context) (corruptCount int, err error) {
+// nodeVerification is one node's result. It keeps the count also if some replicas could not be checked.
+type nodeVerification struct {
+	DamagedCount int    `cbor:"1,keyasint"`
+	Failure      string `cbor:"2,keyasint,omitempty"`
+}
+
+// VerifyReplicas makes every node verify all its replicas now. It returns the number of corrupt or unreadable
+// replicas, which repair then replaces, and the nodes that did not check all of theirs.
+func (s *Store) VerifyReplicas(ctx context.Context) (damagedCount int, unchecked []protocol.UncheckedNode, err error) {
 	records, err := s.ListPacks(ctx)
-	for batch := range slices.Chunk(records, maxPacksPerVerification) {
-		for _, count := range s.calls.verifyReplicas.invokeOnAllNodes(ctx, s.cluster, catalog.ListIDs(batch)) {
-			corruptCount += count
+	results := queryNodes(s.cluster, func(name string) (replicaCheck, error) { return s.verifyNode(ctx, name, records), nil })
+	for _, name := range slices.Sorted(maps.Keys(results)) {
+		result := results[name]
+		if damagedCount += result.damagedCount; result.unchecked.Error != "" {
+			unchecked = append(unchecked, result.unchecked)
 		}
 	}
-	return corruptCount, cmp.Or(err, ctx.Err())
+	return damagedCount, unchecked, cmp.Or(err, ctx.Err())
+}
+
+type replicaCheck struct {
+	damagedCount int
+	unchecked    protocol.UncheckedNode
+}
+
+func (s *Store) verifyNode(ctx context.Context, name string, records []catalog.Record) (result replicaCheck) {
+	result.unchecked.Name = name
+	for batch := range slices.Chunk(records, maxPacksPerVerification) {
+		response, err := s.calls.verifyReplicas.invokeOnNode(ctx, s.cluster, name, catalog.ListIDs(batch))
+		if err != nil {
+			result.unchecked.IsUnreachable = result.unchecked.Error == "" && (!isRefusal(err) || protocol.HasCode(err, protocol.CodeUnavailable))
+			result.unchecked.Error = cmp.Or(result.unchecked.Error, err.Error())
+			break
+		}
+		result.damagedCount += response.DamagedCount
+		result.unchecked.Error = cmp.Or(result.unchecked.Error, response.Failure)
+	}
+	return result
 }
 
 func (s *Store) runScrubLoop() {
@@ -52,7 +82,7 @@ func (s *Store) scrubReplicas(ctx context.Context) error {
 		if err == nil && time.Since(verificationTime).Abs() < scrubPeriod {
 			continue
 		}
-		_, err = s.verifyLocalReplicas(ctx, []uuid.UUID{file.PackID})
+		_, err = s.verifyPack(file.PackID)
 		failure = cmp.Or(failure, err)
 		size := s.catalog.GetPack(file.PackID).Value.Summary.Size
 		if err := notify.Sleep(ctx, time.Duration(size)*time.Second/scrubBytesPerSecond); err != nil {
@@ -62,37 +92,51 @@ func (s *Store) scrubReplicas(ctx context.Context) error {
 	return failure
 }
 
-// verifyLocalReplicas verifies this node's replicas of packIDs, and schedules the repair of corrupt ones.
-func (s *Store) verifyLocalReplicas(_ context.Context, packIDs []uuid.UUID) (corruptCount int, failure error) {
+func (s *Store) verifyLocalReplicas(ctx context.Context, packIDs []uuid.UUID) (result nodeVerification, _ error) {
 	for _, packID := range packIDs {
-		record := s.catalog.GetPack(packID)
-		for _, listed := range record.Value.Replicas {
-			if listed.Node != s.cluster.localName {
-				continue
-			}
-			isCorrupt, err := s.cluster.local.VerifyFile(record.Value.GetFile(listed), record.Value.Summary)
-			if isCorrupt {
-				s.logger.Error("replica is corrupt", "file", record.Value.GetFile(listed).Name())
-				s.repairKeys.addKey(record.Key)
-				corruptCount++
-			}
-			if !errors.Is(err, fs.ErrNotExist) {
-				failure = cmp.Or(failure, err)
-			}
+		if ctx.Err() != nil {
+			break
+		}
+		damagedCount, err := s.verifyPack(packID)
+		if result.DamagedCount += damagedCount; err != nil {
+			result.Failure = cmp.Or(result.Failure, err.Error())
 		}
 	}
-	return corruptCount, failure
+	return result, ctx.Err()
+}
+
+// verifyPack verifies this node's replicas of a pack, and schedules the repair of damaged and absent ones.
+func (s *Store) verifyPack(packID uuid.UUID) (damagedCount int, failure error) {
+	record := s.catalog.GetPack(packID)
+	for _, listed := range record.Value.Replicas {
+		if listed.Node != s.cluster.localName {
+			continue
+		}
+
+		file := record.Value.GetFile(listed)
+		switch damage, err := s.cluster.local.VerifyFile(file, record.Value.Summary); {
+		case damage != nil:
+			s.logger.Error("replica is corrupt or unreadable", "file", file.Name(), "error", damage)
+			s.repairKeys.addKey(record.Key)
+			damagedCount++
+		case errors.Is(err, fs.ErrNotExist):
+			s.repairKeys.addKey(record.Key)
+		default:
+			failure = cmp.Or(failure, err)
+		}
+	}
+	return damagedCount, failure
 }
 
 // requestVerification asks, in the background, the node of a replica that failed a read to verify it.
-func (s *Store) requestVerification(packID uuid.UUID, suspected catalog.Replica) {
+func (s *Store) requestVerification(record catalog.Record, suspected catalog.Replica) {
 	if _, isRequested := s.suspectedReplicas.LoadOrStore(suspected.ID, nil); isRequested {
 		return
 	}
 	s.startTask(func() {
 		defer s.suspectedReplicas.Delete(suspected.ID)
-		if _, err := s.calls.verifyReplicas.invokeOnNode(s.lifetime, s.cluster, suspected.Node, []uuid.UUID{packID}); err != nil {
-			s.logger.Warn("verifying a replica failed", "pack", packID, "error", err)
+		if result := s.verifyNode(s.lifetime, suspected.Node, []catalog.Record{record}); result.unchecked.Error != "" {
+			s.logger.Warn("verifying a replica failed", "pack", record.Key, "error", result.unchecked.Error)
 		}
 		_ = notify.Sleep(s.lifetime, suspicionPeriod) // It fails only when the store closes.
 	})

@@ -62,7 +62,7 @@ type Index interface {
 	HasPack(packID uuid.UUID) (bool, error)
 	ListPacks() ([]uuid.UUID, error)
 	FindLocations(digests ...object.Digest) ([]index.Location, error)
-	IsCorrupt() bool
+	Failure() error
 	Reset() error
 	Close() error
 }
@@ -82,6 +82,8 @@ type Store struct {
 	heldPacks sync.Map
 	// suspectedReplicas has the IDs of the replicas whose nodes were recently asked to verify them.
 	suspectedReplicas sync.Map
+	// unusableFiles has each uncataloged replica.File that is not a readable pack.
+	unusableFiles sync.Map
 	// repairKeys has the catalog keys that the next repair pass examines.
 	repairKeys keySet
 
@@ -98,7 +100,7 @@ type Store struct {
 type nodeCalls struct {
 	listHeldPacks  nodeCall[protocol.Empty, []uuid.UUID]
 	deleteOrphans  nodeCall[protocol.Empty, protocol.Empty]
-	verifyReplicas nodeCall[[]uuid.UUID, int]
+	verifyReplicas nodeCall[[]uuid.UUID, nodeVerification]
 }
 
 // Open returns the store in config.Directory. ctx bounds only the call. It waits for no other node.
@@ -125,7 +127,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	s.calls = nodeCalls{
 		listHeldPacks:  newNodeCall("packs/held", time.Minute, s.listLocalHeldPacks),
 		deleteOrphans:  newNodeCall("replicas/delete-orphans", 10*time.Minute, s.deleteLocalOrphans),
-		verifyReplicas: newNodeCall("replicas/verify", 10*time.Minute, s.verifyLocalReplicas),
+		verifyReplicas: newNodeCall("replicas/verify-packs", 10*time.Minute, s.verifyLocalReplicas),
 	}
 	s.lifetime, s.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	if err := s.openComponents(ctx, config); err != nil {
@@ -143,10 +145,15 @@ func (s *Store) openComponents(ctx context.Context, config Config) (err error) {
 	if s.cluster, err = openCluster(ctx, s.lifetime, config); err != nil {
 		return err
 	}
-	if s.indexer, err = newIndexer(s); err != nil {
+	if err := migrateRecoveryDirectory(s.directory); err != nil {
 		return err
 	}
-	return s.detectRollback(ctx)
+	// This comes before the indexer, which would remove every pack that the catalog lacks.
+	if err := s.joinHistory(ctx); err != nil {
+		return err
+	}
+	s.indexer, err = newIndexer(s)
+	return err
 }
 
 // Close stops background work. Call it before closing Config.Metadata.
@@ -182,6 +189,8 @@ func (s *Store) StartMaintenance() {
 	s.catalog.Observe(func(record catalog.Record) { s.repairKeys.addKey(record.Key) })
 	s.startTask(s.runRepairLoop)
 	s.startTask(s.runScrubLoop)
+	s.startTask(s.runWriteProbeLoop)
+	s.startTask(s.runRetirementPruningLoop)
 }
 
 // startTask runs task, which must end with s.lifetime, in a goroutine that a later Close waits for.

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"os"
 	"slices"
 	"sync"
@@ -38,6 +39,11 @@ func getReadiness(context.Context, protocol.Empty) (Readiness, error) {
 func (n *Node) getNodeStatus(ctx context.Context, _ protocol.Empty) (protocol.NodeStatus, error) {
 	status := n.probeQuorum(ctx)
 	status.TrustNumber = n.credentials.Trust.Number
+	if n.serviceRouter.Load() != nil {
+		if err := n.Packs.CheckHealth(); err != nil {
+			status.StorageError = err.Error()
+		}
+	}
 	return status, nil
 }
 
@@ -97,6 +103,8 @@ func (n *Node) getClusterStatus(ctx context.Context, _ protocol.Empty) (protocol
 	if !status.HasQuorum {
 		return status, nil
 	}
+	_, restoreErr := n.Metadata.ExcludeRestore(ctx)
+	status.IsRestoring = errors.Is(restoreErr, metadata.ErrRestoring)
 	summary, err := n.Packs.SummarizeReplication(ctx)
 	if err == nil && summary.UnderReplicatedCount > 0 && len(summary.UnreachableNodes) == 0 && notify.Sleep(ctx, replicationRecheckDelay) == nil {
 		// A push is acknowledged while its third replicas are still being written.
@@ -104,7 +112,7 @@ func (n *Node) getClusterStatus(ctx context.Context, _ protocol.Empty) (protocol
 	}
 	for index := range status.Nodes {
 		node := &status.Nodes[index]
-		if node.IsDiskFull = slices.Contains(summary.FullNodes, node.Name); node.IsDraining {
+		if node.IsDiskFull = slices.Contains(summary.FullNodes, node.Name) && node.StorageError == ""; node.IsDraining {
 			node.NeededPackCount = summary.NeededPackCounts[node.Name]
 		}
 	}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -16,6 +17,9 @@ func (n *Node) registerHealthRoutes(router *access.Router) {
 		status, err := n.getNodeStatus(ctx, protocol.Empty{})
 		if err == nil && (status.State == protocol.NodeJoining || status.State == protocol.NodeNoQuorum) {
 			err = fmt.Errorf("node state is %s", status.State)
+		}
+		if err == nil && n.serviceRouter.Load() != nil && n.Packs.CheckReadiness() != nil {
+			err = errors.New("the pack index is being rebuilt")
 		}
 		return err
 	}))

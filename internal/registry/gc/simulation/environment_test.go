@@ -113,7 +113,7 @@ type memoryIndex struct {
 }
 
 func (*memoryIndex) ListPacks() ([]uuid.UUID, error) { return nil, nil }
-func (*memoryIndex) IsCorrupt() bool                 { return false }
+func (*memoryIndex) Failure() error                  { return nil }
 func (*memoryIndex) Reset() error                    { return errors.ErrUnsupported }
 func (*memoryIndex) Close() error                    { return nil }
 

@@ -3,8 +3,8 @@
 // Every write compares the record's revision, and these invariants hold:
 //   - A state only advances: uploading, live, condemned, removed.
 //   - Between condemning a pack and removing it, a collector increments the generation and then marks.
-//   - A replica is listed before its file is written, and no pack ID or file name is listed twice. A file that
-//     existed before a Sync and is not listed after it can therefore be deleted at any later time.
+//   - A replica is listed before its file is written, and no pack ID or file name is listed twice.
+//   - The transaction that unlists a replica records its Retirement. Only that permits the file's deletion.
 package catalog
 
 import (
@@ -65,8 +65,9 @@ type Record = metadata.Record[Pack]
 // Catalog writes pack records and mirrors them in memory. It is safe for concurrent use.
 type Catalog struct {
 	*metadata.Mirror[Pack]
-	store *metadata.Store
-	table *metadata.Table[Pack]
+	store       *metadata.Store
+	table       *metadata.Table[Pack]
+	retirements *metadata.Table[Retirement]
 }
 
 // Open loads the catalog, which stays current until store closes.
@@ -76,7 +77,7 @@ func Open(ctx context.Context, store *metadata.Store) (*Catalog, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the pack catalog: %w", err)
 	}
-	return &Catalog{Mirror: mirror, store: store, table: table}, nil
+	return &Catalog{Mirror: mirror, store: store, table: table, retirements: metadata.NewTable[Retirement](store, "retired-replicas")}, nil
 }
 
 // GetPack returns the mirrored record of a pack. Its state is zero if the pack is absent.
@@ -88,7 +89,7 @@ func (c *Catalog) Create(ctx context.Context, created Pack, nodes []string) (Rec
 	for _, node := range nodes {
 		created.Replicas = append(created.Replicas, Replica{Node: node, ID: uuid.New()})
 	}
-	return c.compareAndPut(ctx, 0, created)
+	return c.compareAndPut(ctx, Record{Key: created.ID.String()}, created)
 }
 
 // Publish makes an uploading pack live. The caller has fsynced a write quorum of its replicas.
@@ -136,17 +137,18 @@ func (c *Catalog) CancelReplica(ctx context.Context, record Record, refused Repl
 // TrimReplicas unlists all replicas but kept, which the caller confirmed after it read record. It fails with
 // metadata.ErrConflict if the record changed.
 func (c *Catalog) TrimReplicas(ctx context.Context, record Record, kept []Replica) error {
-	record.Value.Replicas = kept
-	_, err := c.compareAndPut(ctx, record.Revision, record.Value)
+	trimmed := record.Value
+	trimmed.Replicas = kept
+	_, err := c.compareAndPut(ctx, record, trimmed)
 	return err
 }
 
 // Condemn irreversibly condemns the live packs among packIDs and then increments the generation. After it
 // returns, no reference that was confirmed in one of packIDs can be committed, whichever node condemned the pack.
 func (c *Catalog) Condemn(ctx context.Context, packIDs []uuid.UUID) error {
-	err := c.advanceState(ctx, packIDs, Live, func(record Record) metadata.Operation {
+	err := c.advanceState(ctx, packIDs, Live, func(record Record) []metadata.Operation {
 		record.Value.State = Condemned
-		return c.table.Put(record.Key, record.Value)
+		return []metadata.Operation{c.table.Put(record.Key, record.Value)}
 	})
 	if err != nil {
 		return err
@@ -179,32 +181,46 @@ func (c *Catalog) AbortUploads(ctx context.Context, packIDs []uuid.UUID) error {
 	return c.advanceState(ctx, packIDs, Uploading, c.newDeletion)
 }
 
-func (c *Catalog) newDeletion(record Record) metadata.Operation { return c.table.Delete(record.Key) }
+func (c *Catalog) newDeletion(record Record) []metadata.Operation {
+	return append(c.retireReplicas(record.Value, nil), c.table.Delete(record.Key))
+}
 
-// advanceState commits newWrite for each of packIDs that has the expected state.
-func (c *Catalog) advanceState(ctx context.Context, packIDs []uuid.UUID, expected State, newWrite func(Record) metadata.Operation) error {
-	for batch := range slices.Chunk(packIDs, metadata.MaxTransactionSize) {
-		_, err := metadata.RetryOnConflict(func() (int64, error) {
-			if err := c.Sync(ctx); err != nil {
-				return 0, err
-			}
-			var transaction metadata.Transaction
-			for _, packID := range batch {
-				if record := c.GetPack(packID); record.Value.State == expected {
-					transaction.If = append(transaction.If, c.table.IfUnchanged(record))
-					transaction.Then = append(transaction.Then, newWrite(record))
-				}
-			}
-			if len(transaction.Then) == 0 {
-				return 0, nil
-			}
-			return c.store.Commit(ctx, transaction)
-		})
+// advanceState commits newWrites for each of packIDs that has the expected state.
+func (c *Catalog) advanceState(ctx context.Context, packIDs []uuid.UUID, expected State, newWrites func(Record) []metadata.Operation) error {
+	for len(packIDs) > 0 {
+		packCount, err := metadata.RetryOnConflict(func() (int, error) { return c.advanceBatch(ctx, packIDs, expected, newWrites) })
 		if err != nil {
 			return err
 		}
+		packIDs = packIDs[packCount:]
 	}
 	return nil
+}
+
+// advanceBatch is advanceState for the first packCount of packIDs, which fit one transaction.
+func (c *Catalog) advanceBatch(ctx context.Context, packIDs []uuid.UUID, expected State, newWrites func(Record) []metadata.Operation) (packCount int, err error) {
+	if err := c.Sync(ctx); err != nil {
+		return 0, err
+	}
+
+	var transaction metadata.Transaction
+	for ; packCount < len(packIDs); packCount++ {
+		record := c.GetPack(packIDs[packCount])
+		if record.Value.State != expected {
+			continue
+		}
+		writes := newWrites(record)
+		if len(transaction.Then) > 0 && len(transaction.Then)+len(writes) > metadata.MaxTransactionSize {
+			break
+		}
+		transaction.If = append(transaction.If, c.table.IfUnchanged(record))
+		transaction.Then = append(transaction.Then, writes...)
+	}
+
+	if len(transaction.Then) > 0 {
+		_, err = c.store.Commit(ctx, transaction)
+	}
+	return packCount, err
 }
 
 // updatePack applies modify to a pack that is not removed. If record is stale, it reads the record again.
@@ -218,7 +234,7 @@ func (c *Catalog) updatePack(ctx context.Context, record Record, modify func(*Pa
 		if err := modify(&value); err != nil {
 			return Record{}, err
 		}
-		updated, err := c.compareAndPut(ctx, record.Revision, value)
+		updated, err := c.compareAndPut(ctx, record, value)
 		if !errors.Is(err, metadata.ErrConflict) {
 			return updated, err
 		}
@@ -228,9 +244,12 @@ func (c *Catalog) updatePack(ctx context.Context, record Record, modify func(*Pa
 	}
 }
 
-func (c *Catalog) compareAndPut(ctx context.Context, revision int64, value Pack) (Record, error) {
-	revision, err := c.table.CompareAndPut(ctx, value.ID.String(), revision, value)
-	return Record{Key: value.ID.String(), Value: value, Revision: revision}, err
+func (c *Catalog) compareAndPut(ctx context.Context, previous Record, value Pack) (Record, error) {
+	revision, err := c.store.Commit(ctx, metadata.Transaction{
+		If:   []metadata.Condition{c.table.IfUnchanged(previous)},
+		Then: append(c.retireReplicas(previous.Value, value.Replicas), c.table.Put(previous.Key, value)),
+	})
+	return Record{Key: previous.Key, Value: value, Revision: revision}, err
 }
 
 // ListIDs returns the pack IDs of records.

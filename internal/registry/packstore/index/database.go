@@ -1,13 +1,18 @@
 package index
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,10 +24,11 @@ import (
 
 const (
 	// databaseName versions the key and value encodings.
-	databaseName = "v1"
-	cacheSize    = 512 << 20
-	memTableSize = 16 << 20
-	flushTimeout = 5 * time.Second
+	databaseName   = "v1"
+	discardedInfix = ".discarded-"
+	cacheSize      = 512 << 20
+	memTableSize   = 16 << 20
+	flushTimeout   = 5 * time.Second
 
 	bloomBitsPerKey = 10
 )
@@ -31,18 +37,19 @@ var errClosed = errors.New("the pack index is closed")
 
 // Index is safe for concurrent use. Calls after Close fail.
 type Index struct {
-	path      string
-	logger    pebbleLogger
-	unlock    func() error
-	isCorrupt atomic.Bool
+	path    string
+	logger  pebbleLogger
+	unlock  func() error
+	failure atomic.Pointer[error]
 
 	mutex    sync.RWMutex
 	database *pebble.DB
 	isClosed bool
 }
 
-// Open locks directory and opens the index in it. An unreadable index is replaced by an empty one.
-// handleFatalError, unless nil, replaces the exit with which Pebble reacts to a failed write of its manifest.
+// Open locks directory and opens the index in it. An unreadable index is replaced by an empty one. If that
+// fails too, the result has a Failure.
+// handleFatalError, unless nil, replaces the exit with which Pebble reacts if it cannot extend or replace its manifest.
 func Open(directory string, logger *slog.Logger, handleFatalError func()) (*Index, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
@@ -54,15 +61,29 @@ func Open(directory string, logger *slog.Logger, handleFatalError func()) (*Inde
 	x := &Index{path: filepath.Join(directory, databaseName), logger: pebbleLogger{logger, handleFatalError}, unlock: lock.Close}
 	if err := x.openDatabase(); err != nil {
 		logger.Warn("the pack index is unreadable; rebuilding it", "error", err)
-		if err := x.Reset(); err != nil {
-			return nil, errors.Join(err, x.Close())
-		}
+		_ = x.Reset() // Failure returns the error.
 	}
 	return x, nil
 }
 
-// IsCorrupt reports whether the index found damage in its files and needs a Reset.
-func (x *Index) IsCorrupt() bool { return x.isCorrupt.Load() }
+// Failure returns nil unless the index needs a Reset. All its other calls then fail at once.
+func (x *Index) Failure() error {
+	if failure := x.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// recordFailure returns err only if a resource is exhausted, which a Reset would not change. Any other error may be
+// permanent, because Pebble cannot tell a bad sector from a temporary read error.
+func (x *Index) recordFailure(err error) error {
+	isExhaustion := func(errno syscall.Errno) bool { return errors.Is(err, errno) }
+	if err == nil || slices.ContainsFunc([]syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM}, isExhaustion) {
+		return err
+	}
+	x.failure.CompareAndSwap(nil, &err)
+	return nil
+}
 
 // Reset replaces the index by an empty one.
 func (x *Index) Reset() error {
@@ -75,12 +96,30 @@ func (x *Index) Reset() error {
 		_ = x.database.Close() // Its files are deleted next.
 		x.database = nil
 	}
-	if err := os.RemoveAll(x.path); err != nil {
+
+	err := x.discardFiles()
+	if err == nil {
+		x.failure.Store(nil)
+		err = x.openDatabase()
+	}
+	if err != nil {
+		x.failure.Store(&err)
+	}
+	return x.Failure()
+}
+
+// discardFiles renames the database first, because a file with a damaged inode cannot be deleted.
+func (x *Index) discardFiles() error {
+	if err := os.Rename(x.path, x.path+discardedInfix+rand.Text()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	err := x.openDatabase()
-	x.isCorrupt.Store(err != nil)
-	return err
+	entries, _ := os.ReadDir(filepath.Dir(x.path)) // Files that remain cost only their space.
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), databaseName+discardedInfix) {
+			_ = os.RemoveAll(filepath.Join(filepath.Dir(x.path), entry.Name()))
+		}
+	}
+	return nil
 }
 
 // Close waits for running calls and releases the directory.
@@ -90,7 +129,9 @@ func (x *Index) Close() (err error) {
 	if x.isClosed {
 		return nil
 	}
-	if x.database != nil {
+	if x.database != nil && x.Failure() != nil {
+		_ = x.database.Close() // It can only repeat the failure.
+	} else if x.database != nil {
 		err = errors.Join(flushDatabase(x.database), x.database.Close())
 	}
 	x.database, x.isClosed = nil, true
@@ -117,9 +158,13 @@ func (x *Index) openDatabase() (err error) {
 		CacheSize:    cacheSize,
 		MemTableSize: memTableSize,
 		Logger:       x.logger,
+		FS:           divertingFilesystem{vfs.Default, x.recordFailure},
 		Comparer:     newComparer(),
-		// The default handler exits the process.
-		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) { x.isCorrupt.Store(true) }},
+		EventListener: &pebble.EventListener{
+			// The default handler exits the process.
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = x.recordFailure(info.Details) },
+			BackgroundError: func(err error) { _ = x.recordFailure(err) },
+		},
 	}
 	// Higher levels inherit the filter policy.
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
@@ -138,12 +183,17 @@ func newComparer() *pebble.Comparer {
 }
 
 func (x *Index) useDatabase(use func(*pebble.DB) error) error {
+	if err := x.Failure(); err != nil {
+		return err
+	}
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	if x.database == nil {
 		return errClosed
 	}
-	return use(x.database)
+	err := use(x.database)
+	_ = x.recordFailure(err) // The caller receives every error.
+	return err
 }
 
 type pebbleLogger struct {

@@ -52,7 +52,7 @@ type WriteRequest struct {
 type Node interface {
 	// Ping returns nil if the node answers.
 	Ping(ctx context.Context) error
-	// HasSpace reports whether the node's free space is well above its reserve.
+	// HasSpace reports whether the node's free space is well above its reserve, and its writes succeed.
 	HasSpace(ctx context.Context) (bool, error)
 	// IsResponsive is false while requests fail immediately because an earlier one timed out.
 	IsResponsive() bool
@@ -75,18 +75,22 @@ type Directory struct {
 	pendingBytes atomic.Int64
 	// corruptFiles has the names of the files that failed VerifyFile.
 	corruptFiles sync.Map
+	health       writeHealth
 }
 
-// OpenDirectory prepares path, which no other process may be using, and discards interrupted writes.
-func OpenDirectory(path string) (*Directory, error) {
+// OpenDirectory prepares path, which no other process may be using, and discards interrupted writes. An error becomes
+// its WriteFailure, because the replicas may still be readable.
+func OpenDirectory(path string) *Directory {
 	d := &Directory{replicaDirectory: filepath.Join(path, "replicas"), temporaryDirectory: filepath.Join(path, "temporary")}
-	return d, errors.Join(
-		os.RemoveAll(d.temporaryDirectory),
-		durable.MakeDirectory(d.temporaryDirectory, 0o700),
-		durable.MakeDirectory(d.replicaDirectory, 0o700),
-		// The previous process may have stopped between a rename and its sync.
-		durable.SyncDirectory(d.replicaDirectory),
-	)
+	_ = os.RemoveAll(d.temporaryDirectory) // A file that remains costs only its space.
+	// The previous process may have stopped between a rename and its sync.
+	err := errors.Join(d.createDirectories(), durable.SyncDirectory(d.replicaDirectory))
+	d.health.recordWrite(err)
+	return d
+}
+
+func (d *Directory) createDirectories() error {
+	return errors.Join(durable.MakeDirectory(d.temporaryDirectory, 0o700), durable.MakeDirectory(d.replicaDirectory, 0o700))
 }
 
 // Ping implements Node.
@@ -112,7 +116,7 @@ func (d *Directory) WriteFile(_ context.Context, request WriteRequest, content i
 	if err == nil {
 		err = d.publishFile(temporaryPath, file)
 	}
-	if err != nil {
+	if d.health.recordWrite(err); err != nil {
 		return protocol.ConvertError(fmt.Errorf("write replica of pack %s: %w", file.PackID, err))
 	}
 	return nil

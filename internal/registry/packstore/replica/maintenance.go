@@ -5,13 +5,13 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"time"
 
 	"github.com/google/uuid"
 
+	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
 )
@@ -31,7 +31,7 @@ func (d *Directory) ListFiles() (files []File, err error) {
 	return files, err
 }
 
-// DeleteFile deletes file if it exists. A crash may undo it.
+// DeleteFile deletes file if it exists. A crash may undo it until SyncDeletions.
 func (d *Directory) DeleteFile(file File) error {
 	if err := os.Remove(d.getPath(file)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -49,26 +49,37 @@ func (d *Directory) GetVerificationTime(file File) (time.Time, error) {
 	return info.ModTime(), nil
 }
 
-// VerifyFile reads file and compares it with summary. A corrupt file no longer passes CheckFiles, but stays
-// readable for its intact chunks. Its verification time is reset, so the first scrub after a restart finds it.
-func (d *Directory) VerifyFile(file File, summary pack.Summary) (isCorrupt bool, err error) {
-	input, err := os.Open(d.getPath(file))
+// VerifyFile reads file from the disk and compares it with summary. A file that is corrupt, or that the disk cannot
+// read, no longer passes CheckFiles, but stays for its intact chunks until repair has written a verified replacement.
+// Its verification time is reset, so the first scrub after a restart finds it. Any other error decides nothing.
+func (d *Directory) VerifyFile(file File, summary pack.Summary) (damage, err error) {
+	input, err := durable.OpenUncached(d.getPath(file))
 	if err == nil {
 		defer input.Close()
 		err = copyVerified(io.Discard, input, summary)
 	}
+
+	verificationTime := time.Now()
 	switch {
-	case errors.Is(err, object.ErrCorrupt), errors.Is(err, syscall.EIO):
+	case errors.Is(err, object.ErrCorrupt), IsDiskError(err):
 		d.corruptFiles.Store(file.Name(), nil)
-		return true, os.Chtimes(d.getPath(file), time.Time{}, time.Unix(0, 0))
+		verificationTime = time.Unix(0, 0)
 	case err != nil:
-		return false, err
+		return nil, err
+	default:
+		d.corruptFiles.Delete(file.Name())
 	}
-	d.corruptFiles.Delete(file.Name())
-	return false, os.Chtimes(d.getPath(file), time.Time{}, time.Now())
+	_ = os.Chtimes(d.getPath(file), time.Time{}, verificationTime) // A failure changes only the time of the next check.
+	return err, nil
 }
 
-// MoveFile moves file into directory, which is on the same filesystem.
-func (d *Directory) MoveFile(file File, directory string) error {
-	return os.Rename(d.getPath(file), filepath.Join(directory, file.Name()))
+// IsDiskError reports whether err comes from a bad sector, or from filesystem metadata that fails its checks.
+func IsDiskError(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.EUCLEAN) || errors.Is(err, syscall.ENODATA)
 }
+
+// ReadFile returns the unverified content of file.
+func (d *Directory) ReadFile(file File) ([]byte, error) { return os.ReadFile(d.getPath(file)) }
+
+// SyncDeletions makes the earlier calls of DeleteFile durable.
+func (d *Directory) SyncDeletions() error { return durable.SyncDirectory(d.replicaDirectory) }

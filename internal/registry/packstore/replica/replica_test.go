@@ -57,8 +57,7 @@ func TestSlowRequestToResponsiveNodeRunsUntilItsTimeout(t *testing.T) {
 
 func TestOnlyCompleteFileIsPresent(t *testing.T) {
 	t.Parallel()
-	directory, err := OpenDirectory(t.TempDir())
-	require.NoError(t, err)
+	directory := OpenDirectory(t.TempDir())
 	content := new(pack.Builder).Build()
 	summary, err := pack.Summarize(content)
 	require.NoError(t, err)

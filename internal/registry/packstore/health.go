@@ -1,0 +1,39 @@
+package packstore
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+)
+
+const writeProbeInterval = time.Second
+
+var errIndexRebuilding = errors.New("the pack index is being rebuilt")
+
+// CheckReadiness returns the reason why this node cannot locate objects now, or nil. It does no I/O.
+func (s *Store) CheckReadiness() error {
+	if err := s.index.Failure(); err != nil {
+		return fmt.Errorf("the pack index has failed: %w", err)
+	}
+	if s.indexer.isRebuilding.Load() {
+		return errIndexRebuilding
+	}
+	return nil
+}
+
+// CheckHealth is CheckReadiness, and also fails while this node cannot store replicas. Such a node still serves
+// clients, through the disks of the others.
+func (s *Store) CheckHealth() error {
+	if err := s.CheckReadiness(); err != nil {
+		return err
+	}
+	return s.cluster.local.WriteFailure()
+}
+
+func (s *Store) runWriteProbeLoop() {
+	for notify.Sleep(s.lifetime, writeProbeInterval) == nil {
+		s.cluster.local.ProbeWrites()
+	}
+}
