@@ -39,11 +39,12 @@ func lockDataDirectory(ctx context.Context, dataDirectory string) (*flock.Flock,
 	}
 	lock := flock.New(filepath.Join(getStateDirectory(dataDirectory), lockFile))
 	for {
-		if isLocked, err := lock.TryLock(); isLocked || err != nil {
-			return lock, err
-		}
+		// The socket comes first, because an agent's lock file may have been removed.
 		if connection, err := dialControlSocket(ctx, dataDirectory); err == nil {
 			return nil, errors.Join(errAgentRunning, connection.Close())
+		}
+		if isLocked, err := lock.TryLock(); isLocked || err != nil {
+			return lock, err
 		}
 		if err := notify.Sleep(ctx, lockPollInterval); err != nil {
 			return nil, err

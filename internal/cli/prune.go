@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"math"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/wisp-registry/wisp/internal/agent/rootfs"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 )
 
@@ -22,11 +24,11 @@ The ready, previous, active and fallback image of each reference stay, and so do
 images in use and the files of an unfinished update.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			imageStore, err := openExistingStore(command)
+			dataDirectory, err := getDataDirectory(command)
 			if err != nil {
 				return err
 			}
-			result, err := imageStore.Collect(command.Context(), store.CollectOptions{ExcessImageCount: math.MaxInt32})
+			result, err := pruneImages(command.Context(), dataDirectory)
 			if err != nil {
 				return err
 			}
@@ -34,6 +36,20 @@ images in use and the files of an unfinished update.`,
 				[]any{"removed objects", result.ObjectCount}, []any{"freed", humanize.IBytes(uint64(result.FreedBytes))})
 		},
 	})
+}
+
+func pruneImages(ctx context.Context, dataDirectory string) (store.CollectResult, error) {
+	manager, err := rootfs.NewManager(dataDirectory)
+	if err != nil {
+		return store.CollectResult{}, err
+	}
+	manager.RemoveUnusedFiles() // An ended container would keep its image.
+
+	imageStore, err := store.OpenExisting(dataDirectory)
+	if err != nil {
+		return store.CollectResult{}, err
+	}
+	return imageStore.Collect(ctx, store.CollectOptions{ExcessImageCount: math.MaxInt32})
 }
 
 // addDiskLimitFlags adds the agent's flags that set limits.

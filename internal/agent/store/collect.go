@@ -63,18 +63,9 @@ func (s *Store) executeCollection(ctx context.Context, plan *collectionPlan) (Co
 	if err := s.updateState(plan.applyToState); err != nil {
 		return CollectResult{}, err
 	}
-	// An image may have been pinned since planning. See pinImage.
-	pinnedRoots, err := s.listPinnedManifests()
+	isAnyInUse, err := s.restorePinnedImages(ctx, plan)
 	if err != nil {
 		return CollectResult{}, err
-	}
-	garbage := newMarker(s, plan.garbage)
-	for _, held := range plan.evicted {
-		if slices.Contains(pinnedRoots, held.Manifest) {
-			if err := garbage.markImage(ctx, held, nil); err != nil {
-				return CollectResult{}, err
-			}
-		}
 	}
 	for digest := range plan.garbage {
 		if err := s.removeObject(digest); err != nil {
@@ -82,12 +73,35 @@ func (s *Store) executeCollection(ctx context.Context, plan *collectionPlan) (Co
 		}
 	}
 
-	if len(pinnedRoots) == 0 {
+	if !isAnyInUse {
 		_ = os.RemoveAll(s.getPath(retiredDirectory)) // The damaged inodes remain until fsck removes them.
 	}
 	result := CollectResult{ImageCount: len(plan.evicted), ObjectCount: len(plan.garbage), FreedBytes: plan.garbage.sumBytes()}
 	quarantined, err := s.listNames(quarantineDirectory)
 	return result, errors.Join(err, s.removeEntries(quarantineDirectory, quarantined))
+}
+
+// restorePinnedImages cancels the eviction of images that have been pinned since planning. See pinImage.
+func (s *Store) restorePinnedImages(ctx context.Context, plan *collectionPlan) (isAnyInUse bool, err error) {
+	pinnedRoots, err := s.listPinnedManifests(plan.evicted)
+	if err != nil {
+		return false, err
+	}
+
+	var restored []manifestRecord
+	garbage := newMarker(s, plan.garbage)
+	for _, record := range plan.evicted {
+		if slices.Contains(pinnedRoots, record.Manifest) {
+			restored, err = append(restored, record), errors.Join(err, garbage.markImage(ctx, record.HeldManifest, nil))
+		}
+	}
+	if len(restored) == 0 {
+		return len(pinnedRoots) > 0, nil
+	}
+	return true, errors.Join(err, s.updateState(func(current *state) bool {
+		current.Manifests = append(current.Manifests, restored...)
+		return true
+	}))
 }
 
 func (s *Store) removeObject(digest object.Digest) error {

@@ -68,7 +68,7 @@ func (m *marker) markImage(ctx context.Context, held HeldManifest, marked object
 
 // olderImage is an image that may be evicted, with the objects that no retained or newer image uses.
 type olderImage struct {
-	HeldManifest
+	manifestRecord
 	objects objectSizes
 }
 
@@ -98,7 +98,7 @@ func (m *marker) markImages(ctx context.Context, current *state, pinnedRoots []o
 	var olderImages []olderImage
 	for _, record := range current.Manifests {
 		if current.isOlderImage(record) && !slices.Contains(pinnedRoots, record.Manifest) {
-			olderImages = append(olderImages, olderImage{record.HeldManifest, objectSizes{}})
+			olderImages = append(olderImages, olderImage{record, objectSizes{}})
 		} else if err := m.markImage(ctx, record.HeldManifest, nil); ignoreAbsence(err) != nil || isDiskError(err) {
 			return nil, err
 		}
@@ -115,7 +115,7 @@ func (m *marker) markImages(ctx context.Context, current *state, pinnedRoots []o
 }
 
 type collectionPlan struct {
-	evicted []HeldManifest
+	evicted []manifestRecord
 	garbage objectSizes
 	// unreferenced holds the objects that remain although no remaining image uses them.
 	unreferenced objectSizes
@@ -132,7 +132,7 @@ func (s *Store) planCollection(ctx context.Context, options CollectOptions) (*co
 	if plan.isReserved, err = s.readReservations(); err != nil {
 		return nil, err
 	}
-	pinnedRoots, err := s.listPinnedManifests()
+	pinnedRoots, err := s.listPinnedManifests(current.Manifests)
 	if err != nil {
 		return nil, err
 	}
@@ -169,7 +169,7 @@ func (p *collectionPlan) evictImages(images []olderImage, options CollectOptions
 		if index < min(maxOlderImageCount, len(images)-options.ExcessImageCount) && usedBytes <= options.BudgetBytes && free.covers(options.MinFree) {
 			break
 		}
-		p.evicted = append(p.evicted, image.HeldManifest)
+		p.evicted = append(p.evicted, image.manifestRecord)
 		maps.Copy(p.unreferenced, image.objects)
 		usedBytes -= image.objects.sumBytes()
 		free = free.Add(p.discardObjects(p.selectUnreserved(image.objects)))
@@ -200,8 +200,6 @@ func (p *collectionPlan) applyToState(current *state) (isModified bool) {
 		current.UnreferencedAge = 0
 	}
 	current.UnreferencedBytes, current.HasUnreferencedContent = unreferencedBytes, hasUnreferenced
-	current.Manifests = slices.DeleteFunc(current.Manifests, func(record manifestRecord) bool {
-		return slices.Contains(p.evicted, record.HeldManifest)
-	})
+	current.Manifests = slices.DeleteFunc(current.Manifests, func(record manifestRecord) bool { return slices.Contains(p.evicted, record) })
 	return true
 }

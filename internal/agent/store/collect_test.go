@@ -6,12 +6,12 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func collectStore(t testing.TB, s *store.Store, budgetBytes int64) store.CollectResult {
@@ -49,11 +49,10 @@ func TestCollectKeepsCurrentPreviousPinnedAndReservedContent(t *testing.T) {
 	require.NoError(t, s.SetReady(t.Context(), next))
 	require.NoError(t, batch.Close())
 	require.NoError(t, pinned.Close())
-	require.Eventually(t, func() bool { // A forked child of another test shares the lock until it calls execve.
-		pins, err := s.ListPins()
-		return err == nil && len(pins) == 0
-	}, time.Minute, time.Millisecond)
-	collectStore(t, s, 0)
+	testenv.WaitUntil(t, func() bool { // A forked child of another test shares the locks until it calls execve.
+		collectStore(t, s, 0)
+		return len(selectStored(t, s, "pinned")) == 0
+	})
 	require.Empty(t, selectStored(t, s, "pinned", "previous"))
 	require.Equal(t, store.Inventory{Manifests: listHeldManifests(next, images[4])}, getInventory(t, s))
 }

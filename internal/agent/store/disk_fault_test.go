@@ -110,6 +110,7 @@ func TestCorruptionWithdrawsTheImageFromAReadOnlyStore(t *testing.T) {
 		require.Equal(t, []store.Image{intact}, listImages(t, s))
 		require.Empty(t, selectStored(t, s, "corrupt"))
 	}
+	requireStartable(t, s, intact.Reference)
 }
 
 func TestDamagedInodeIsReplacedOrCollected(t *testing.T) {

@@ -57,7 +57,7 @@ func (s *Store) ListRequiredManifests() ([]object.Digest, error) {
 	if err != nil {
 		return nil, err
 	}
-	roots, err := s.listPinnedManifests()
+	roots, err := s.listPinnedManifests(current.Manifests)
 	for _, existing := range current.Pointers {
 		roots = append(roots, existing.Current.Manifest, existing.Active.Manifest, existing.Fallback.Manifest)
 	}

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
@@ -42,9 +41,6 @@ func (s *Store) lockObjects(operation int) (*os.File, error) {
 func createLockedEntry(pathPrefix string, create func(path string) error) (*os.File, error) {
 	for {
 		path := pathPrefix + rand.Text()
-		if err := os.MkdirAll(filepath.Dir(path), privateMode); err != nil {
-			return nil, err
-		}
 		if err := create(path); err != nil {
 			return nil, err
 		}

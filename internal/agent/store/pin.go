@@ -2,12 +2,11 @@ package store
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
@@ -18,31 +17,22 @@ import (
 type PinnedImage struct {
 	Image    Image
 	Manifest *manifest.Manifest
-	// PinFile is a locked, initially empty file whose content the caller may write by path. The pin lasts
-	// as long as any reference to this open file, including that of a loop device.
-	PinFile *os.File
+	pin      *os.File
 }
 
-// Close releases this process's reference to the pin. ListPins removes the files of released pins.
-func (p *PinnedImage) Close() error { return p.PinFile.Close() }
+// Close releases the pin.
+func (p *PinnedImage) Close() error { return p.pin.Close() }
 
 // OpenImage pins the image that reference names and verifies it: every object is present, and either
 // has an unchanged inode since it was last hashed or is rehashed now. It waits for no lock, so a paused
 // agent cannot block it. The error wraps ErrImageNotFound or ErrIncomplete where they apply.
 func (s *Store) OpenImage(ctx context.Context, reference string) (*PinnedImage, error) {
-	return s.PrepareImage(ctx, reference, func(*PinnedImage) error { return nil })
-}
-
-// PrepareImage is OpenImage that calls prepare while it verifies the files. prepare must not use their content.
-func (s *Store) PrepareImage(ctx context.Context, reference string, prepare func(*PinnedImage) error) (*PinnedImage, error) {
 	pinned, err := s.pinImage(reference)
 	if err != nil {
 		return nil, err
 	}
 	if pinned.Manifest, err = (manifest.Loader{Source: s}).Load(ctx, pinned.Image.Manifest); err == nil {
-		var group errgroup.Group
-		group.Go(func() error { return prepare(pinned) })
-		err = errors.Join(s.verifyFiles(ctx, pinned.Manifest), group.Wait())
+		err = s.verifyFiles(ctx, pinned.Manifest)
 	}
 	if errors.Is(err, object.ErrNotFound) {
 		s.requestRecheck()
@@ -75,8 +65,7 @@ func (s *Store) pinImage(reference string) (*PinnedImage, error) {
 	image, err := s.resolveImage(reference)
 	for err == nil {
 		pinned := &PinnedImage{Image: image}
-		pinned.PinFile, err = createLockedEntry(s.getPath(pinDirectory, image.Manifest.Hex()+"-"), createPinFile)
-		if err != nil {
+		if pinned.pin, err = s.createPin(image.Manifest); err != nil {
 			return nil, fmt.Errorf("pin image %s: %w", reference, err)
 		}
 		if image, err = s.resolveImage(reference); image == pinned.Image {
@@ -95,26 +84,41 @@ func (s *Store) resolveImage(reference string) (Image, error) {
 	return current.resolveImage(reference)
 }
 
-func createPinFile(path string) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Chmod(sharedFileMode), file.Close())
+// A pin is a read lock on one byte of the store directory, at an offset that the manifest's digest selects. It needs
+// no write, so it works on a full or read-only disk, and it ends with its process.
+func describePinLock(root object.Digest, lockType int16) *unix.Flock_t {
+	return &unix.Flock_t{Type: lockType, Start: int64(binary.LittleEndian.Uint64(root[:]) >> 2), Len: 1}
 }
 
-// ListPins returns the base name of every PinFile that is still open, and removes the other pin files.
-func (s *Store) ListPins() ([]string, error) { return s.pruneUnlockedEntries(pinDirectory) }
+func (s *Store) createPin(root object.Digest) (*os.File, error) {
+	directory, err := openUnpolled(s.directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.FcntlFlock(directory.Fd(), unix.F_OFD_SETLK, describePinLock(root, unix.F_RDLCK)); err != nil {
+		return nil, errors.Join(err, directory.Close())
+	}
+	return directory, nil
+}
 
-func (s *Store) listPinnedManifests() ([]object.Digest, error) {
-	names, err := s.ListPins()
-	roots, instanceErr := s.listInstanceManifests() // An instance is created under a pin, so it is listed second.
-	err = errors.Join(err, instanceErr)
-	for _, name := range names {
-		encoded, _, _ := strings.Cut(name, "-")
-		if root, err := parseHexDigest(encoded); err == nil {
-			roots = append(roots, root)
+// listPinnedManifests returns the root digests of the pinned images among records, and those of all instances.
+func (s *Store) listPinnedManifests(records []manifestRecord) (roots []object.Digest, err error) {
+	directory, err := openUnpolled(s.directory)
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+
+	for _, record := range records {
+		lock := describePinLock(record.Manifest, unix.F_WRLCK)
+		if err := unix.FcntlFlock(directory.Fd(), unix.F_OFD_GETLK, lock); err != nil {
+			return nil, fmt.Errorf("test the pin of manifest %s: %w", record.Manifest, err)
+		}
+		if lock.Type != unix.F_UNLCK {
+			roots = append(roots, record.Manifest)
 		}
 	}
-	return roots, err
+
+	instanceRoots, err := s.listInstanceManifests() // An instance is created under a pin, so it is listed second.
+	return append(roots, instanceRoots...), err
 }

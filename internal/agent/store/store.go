@@ -33,7 +33,6 @@ const (
 	fingerprintFile     = "fingerprints"
 	layerDirectory      = "layer"
 	batchDirectory      = "batches"
-	pinDirectory        = "pins"
 	quarantineDirectory = "quarantine"
 	recheckDirectory    = "recheck"
 	suspectDirectory    = "suspect"
@@ -106,7 +105,7 @@ func newStore(dataDirectory string) (*Store, error) {
 
 // createLayout also restores deleted directories, so that their objects can be repaired.
 func (s *Store) createLayout() error {
-	directories := []string{batchDirectory, pinDirectory, quarantineDirectory, recheckDirectory, suspectDirectory}
+	directories := []string{batchDirectory, quarantineDirectory, recheckDirectory, suspectDirectory}
 	for shard := range shardCount {
 		directories = append(directories, formatShardPath(shard))
 	}
