@@ -10,13 +10,13 @@ import (
 // exceeds the interval of every heartbeat.
 const stepCount, suspectStepCount = 5, 2
 
-// failureDetector measures the silence of one member. It is safe for concurrent use.
+// failureDetector measures the silence of one member. Its callbacks run, and its methods must be called, with
+// lock held.
 type failureDetector struct {
-	// setSuspect and reportFailure must not call the failureDetector.
+	lock          sync.Locker
 	setSuspect    func(isSuspect bool)
 	reportFailure func()
 
-	mutex         sync.Mutex
 	timer         *time.Timer
 	stepDuration  time.Duration
 	idleStepCount int
@@ -24,12 +24,22 @@ type failureDetector struct {
 
 // recordHeartbeat restarts the detector with a new timeout.
 func (d *failureDetector) recordHeartbeat(timeout time.Duration) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
 	if d.idleStepCount > 0 {
 		d.setSuspect(false)
 	}
 	d.stepDuration, d.idleStepCount = timeout/stepCount, 0
+	d.startTimer()
+}
+
+// limitTimeout makes the member fail unless its next heartbeat arrives within timeout.
+func (d *failureDetector) limitTimeout(timeout time.Duration) {
+	if remainingCount := stepCount - max(d.idleStepCount+1, suspectStepCount); time.Duration(remainingCount+1)*d.stepDuration > timeout {
+		d.stepDuration, d.idleStepCount = timeout/stepCount, min(d.idleStepCount, 1)
+		d.startTimer()
+	}
+}
+
+func (d *failureDetector) startTimer() {
 	if d.timer == nil {
 		d.timer = time.AfterFunc(suspectStepCount*d.stepDuration, d.countStep)
 	} else {
@@ -38,8 +48,8 @@ func (d *failureDetector) recordHeartbeat(timeout time.Duration) {
 }
 
 func (d *failureDetector) countStep() {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+	d.lock.Lock()
+	defer d.lock.Unlock()
 	switch d.idleStepCount = max(d.idleStepCount+1, suspectStepCount); d.idleStepCount {
 	case stepCount:
 		d.reportFailure()

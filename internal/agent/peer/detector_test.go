@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,7 +14,7 @@ func TestSilentLeaderIsSuspectBeforeItFails(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var isSuspect, hasFailed atomic.Bool
-		detector := failureDetector{setSuspect: isSuspect.Store, reportFailure: func() { hasFailed.Store(true) }}
+		detector := failureDetector{lock: &sync.Mutex{}, setSuspect: isSuspect.Store, reportFailure: func() { hasFailed.Store(true) }}
 		for _, expected := range []struct {
 			idleTime             time.Duration
 			isSuspect, hasFailed bool
@@ -24,7 +25,9 @@ func TestSilentLeaderIsSuspectBeforeItFails(t *testing.T) {
 			{leaderHeartbeat.interval, false, false},
 			{1500 * time.Millisecond, true, true},
 		} {
+			detector.lock.Lock()
 			detector.recordHeartbeat(leaderHeartbeat.timeout)
+			detector.lock.Unlock()
 			time.Sleep(expected.idleTime)
 			synctest.Wait()
 			require.Equal(t, expected.isSuspect, isSuspect.Load(), expected.idleTime)

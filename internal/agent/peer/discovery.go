@@ -20,9 +20,11 @@ import (
 const (
 	// maxCandidateCount limits the addresses that are dialed; further ones are ignored.
 	maxCandidateCount = 1024
-	// maxDialFailures is the number of consecutive failures (about an hour) after which an address that is
-	// not a static peer is discarded.
-	maxDialFailures    = 360
+	// An address at which a member has listened is discarded after maxKnownDialFailures consecutive failures, which
+	// is about an hour. Any other may belong to a peer's modem, which is dialed through the metered uplink.
+	maxKnownDialFailures, maxUnknownDialFailures = 360, 6
+	// maxAddressCount limits the addresses that this agent advertises.
+	maxAddressCount    = 8
 	maxRedialInterval  = 10 * time.Second
 	addressFileVersion = 1
 )
@@ -32,30 +34,47 @@ var errOwnAddress = errors.New("address belongs to this robot")
 
 // candidate is an address at which a member may listen. One goroutine dials it.
 type candidate struct {
-	address  string
-	isStatic bool
-	redial   chan struct{} // ends the current backoff interval
+	address         string
+	maxFailureCount int           // Mesh.mutex guards it.
+	redial          chan struct{} // ends the current backoff interval
 }
 
 // AddAddresses adds IP:PORT addresses at which members may listen, and ignores invalid ones. It does not
 // block.
-func (m *Mesh) AddAddresses(addresses ...string) {
+func (m *Mesh) AddAddresses(addresses ...string) { m.addAddresses(maxUnknownDialFailures, addresses) }
+
+func (m *Mesh) addAddresses(maxFailureCount int, addresses []string) {
 	for _, address := range addresses {
 		if parsed, err := netip.ParseAddrPort(address); err == nil && !parsed.Addr().IsUnspecified() {
-			m.addCandidate(parsed.String(), false)
+			m.addCandidate(parsed.String(), maxFailureCount)
 		}
 	}
 }
 
 // addCandidate returns the candidate for address, or nil if there are too many.
-func (m *Mesh) addCandidate(address string, isStatic bool) *candidate {
+func (m *Mesh) addCandidate(address string, maxFailureCount int) *candidate {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.candidates[address] == nil && len(m.candidates) < maxCandidateCount {
-		m.candidates[address] = &candidate{address: address, isStatic: isStatic, redial: make(chan struct{}, 1)}
+		m.candidates[address] = &candidate{address: address, redial: make(chan struct{}, 1)}
 		m.newCandidates <- m.candidates[address] // The capacity is maxCandidateCount.
 	}
-	return m.candidates[address]
+	target := m.candidates[address]
+	if target != nil {
+		target.maxFailureCount = max(target.maxFailureCount, maxFailureCount)
+	}
+	return target
+}
+
+// discardCandidate removes target, and reports that, if it has failed too often.
+func (m *Mesh) discardCandidate(target *candidate, failureCount int) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if failureCount < target.maxFailureCount {
+		return false
+	}
+	delete(m.candidates, target.address)
+	return true
 }
 
 // dialCandidates dials each new candidate until ctx ends.
@@ -76,27 +95,36 @@ func (m *Mesh) dialCandidates(ctx context.Context) {
 func (m *Mesh) dialCandidate(ctx context.Context, target *candidate) {
 	delays := backoff.NewExponentialBackOff()
 	delays.InitialInterval, delays.MaxInterval = 100*time.Millisecond, maxRedialInterval
-	for failureCount := 0; target.isStatic || failureCount < maxDialFailures; failureCount++ {
+	for failureCount := 0; !m.discardCandidate(target, failureCount) && ctx.Err() == nil; failureCount++ {
+		ownAddresses := m.listLocalAddresses()
 		wasConnected, err := m.runSubscription(ctx, target.address)
 		m.logger.Debug("peer subscription ended", "address", target.address, "error", err)
 		if wasConnected {
 			failureCount = 0
 			delays.Reset()
+			m.addCandidate(target.address, maxKnownDialFailures)
 		}
-		var retry <-chan time.Time
+
 		if !errors.Is(err, errOwnAddress) {
-			retry = time.After(delays.NextBackOff())
+			target.waitForRedial(ctx, delays.NextBackOff())
+			continue
 		}
-		select {
-		case <-retry:
-		case <-target.redial:
-		case <-ctx.Done():
-			return
+		// DHCP can give this agent's address to a peer.
+		for target.waitForRedial(ctx, maxRedialInterval) && slices.Equal(ownAddresses, m.listLocalAddresses()) {
+			failureCount = 0
 		}
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	delete(m.candidates, target.address)
+}
+
+// waitForRedial reports whether the whole delay has passed.
+func (c *candidate) waitForRedial(ctx context.Context, delay time.Duration) bool {
+	select {
+	case <-time.After(delay):
+		return true
+	case <-c.redial:
+	case <-ctx.Done():
+	}
+	return false
 }
 
 // Addresses returns the addresses at which peers may reach this agent, for the registry to relay.
@@ -108,38 +136,52 @@ func (m *Mesh) Addresses() []string {
 	for _, local := range m.listLocalAddresses() {
 		addresses = append(addresses, local.address.String())
 	}
-	return addresses
+	return addresses[:min(len(addresses), maxAddressCount)]
 }
 
 // localAddress is an address at which the listener accepts connections from other hosts.
 type localAddress struct {
 	address        netip.AddrPort
 	interfaceIndex int
+	// isPointToPoint marks a tunnel or a modem, which gets no mDNS queries.
+	isPointToPoint bool
 }
 
-// listLocalAddresses returns the non-loopback addresses that the listen address covers. A wildcard covers
-// the IPv4 addresses of broadcast interfaces, which excludes point-to-point modems and tunnels.
-func (m *Mesh) listLocalAddresses() []localAddress {
+// listLocalAddresses returns the non-loopback addresses that the listen address covers.
+func (m *Mesh) listLocalAddresses() (locals []localAddress) {
 	interfaces, err := net.Interfaces()
 	if err != nil {
 		m.logger.Warn("list network interfaces", "error", err)
 	}
-	var locals []localAddress
-	listenIP := m.listenAddress.Addr()
 	for _, networkInterface := range interfaces {
-		addresses, _ := networkInterface.Addrs() // An interface that was just removed has no address.
-		for _, address := range addresses {
-			prefix, err := netip.ParsePrefix(address.String())
-			if err != nil || prefix.Addr().IsLoopback() || networkInterface.Flags&net.FlagUp == 0 {
-				continue
-			}
-			ip := prefix.Addr()
-			if ip == listenIP || listenIP.IsUnspecified() && ip.Is4() && networkInterface.Flags&net.FlagBroadcast != 0 {
-				locals = append(locals, localAddress{netip.AddrPortFrom(ip, m.listenAddress.Port()), networkInterface.Index})
-			}
+		for _, ip := range selectInterfaceIPs(networkInterface, m.listenAddress.Addr()) {
+			isPointToPoint := networkInterface.Flags&net.FlagBroadcast == 0 && !m.isBoundTo(ip)
+			locals = append(locals, localAddress{netip.AddrPortFrom(ip, m.listenAddress.Port()), networkInterface.Index, isPointToPoint})
 		}
 	}
 	return locals
+}
+
+func (m *Mesh) isBoundTo(ip netip.Addr) bool { return ip == m.listenAddress.Addr() }
+
+// selectInterfaceIPs returns the addresses of an interface that listenIP covers. A wildcard covers its IPv4
+// addresses or, if it has none, its global IPv6 addresses.
+func selectInterfaceIPs(networkInterface net.Interface, listenIP netip.Addr) (ips []netip.Addr) {
+	addresses, _ := networkInterface.Addrs() // An interface that was just removed has no address.
+	for _, address := range addresses {
+		prefix, err := netip.ParsePrefix(address.String())
+		ip := prefix.Addr()
+		if err != nil || ip.IsLoopback() || networkInterface.Flags&net.FlagUp == 0 {
+			continue
+		}
+		if ip == listenIP || listenIP.IsUnspecified() && networkInterface.Flags&net.FlagLoopback == 0 && (ip.Is4() || ip.IsGlobalUnicast()) {
+			ips = append(ips, ip)
+		}
+	}
+	if slices.ContainsFunc(ips, netip.Addr.Is4) {
+		return slices.DeleteFunc(ips, netip.Addr.Is6)
+	}
+	return ips
 }
 
 // addressFile is the content of Config.AddressFile.
@@ -168,7 +210,7 @@ func (m *Mesh) readAddressFile() []string {
 func (m *Mesh) persistAddresses(ctx context.Context) {
 	const maxStoredCount = 256
 	stored := m.readAddressFile()
-	m.AddAddresses(stored...)
+	m.addAddresses(maxKnownDialFailures, stored)
 	for {
 		changed := m.Changed(membershipTopic)
 		added := slices.DeleteFunc(m.listMemberAddresses(), func(address string) bool { return slices.Contains(stored, address) })

@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/hashicorp/mdns"
 	"github.com/miekg/dns"
 
 	"github.com/wisp-registry/wisp/internal/notify"
@@ -24,7 +23,7 @@ const (
 // runMDNS answers and sends mDNS queries on the interfaces of the listen address until ctx ends. It lists
 // the interfaces before each query, because Wi-Fi may associate after the agent starts.
 func (m *Mesh) runMDNS(ctx context.Context) {
-	responders := map[localAddress]*mdns.Server{}
+	responders := map[localAddress]*net.UDPConn{}
 	defer m.updateResponders(responders, nil)
 	for interval := time.Second; ; interval = min(2*interval, maxMDNSInterval) {
 		m.updateResponders(responders, m.listLocalAddresses())
@@ -40,43 +39,37 @@ func (m *Mesh) runMDNS(ctx context.Context) {
 }
 
 // updateResponders starts and stops responders so that there is one for each of locals.
-func (m *Mesh) updateResponders(responders map[localAddress]*mdns.Server, locals []localAddress) {
+func (m *Mesh) updateResponders(responders map[localAddress]*net.UDPConn, locals []localAddress) {
 	for local, responder := range responders {
 		if !slices.Contains(locals, local) {
-			_ = responder.Shutdown() // It always returns nil.
+			_ = responder.Close() // It has no unsent data.
 			delete(responders, local)
 		}
 	}
 	for _, local := range locals {
-		if responders[local] != nil {
+		if responders[local] != nil || local.isPointToPoint {
 			continue
 		}
-		responder, err := m.startResponder(local)
+		responder, err := listenForQueries(local)
 		if err != nil {
 			m.logger.Debug("start mDNS responder", "address", local.address, "error", err)
 			continue
 		}
 		responders[local] = responder
+		go m.answerQueries(responder, local)
 	}
 }
 
-func (m *Mesh) startResponder(local localAddress) (*mdns.Server, error) {
-	networkInterface, err := net.InterfaceByIndex(local.interfaceIndex)
-	if err != nil {
-		return nil, err
+// getMDNSGroup returns the multicast address for the interface and IP version of a.
+func (a localAddress) getMDNSGroup() netip.AddrPort {
+	if a.address.Addr().Is6() {
+		return netip.AddrPortFrom(netip.MustParseAddr("ff02::fb").WithZone(strconv.Itoa(a.interfaceIndex)), mdnsPort)
 	}
-	instance := computeLabel(m.name + " " + local.address.String())
-	zone, err := mdns.NewMDNSService(instance, m.formatServiceName(), "local.", instance+".local.",
-		int(local.address.Port()), []net.IP{local.address.Addr().AsSlice()}, []string{"txtvers=1"})
-	if err != nil {
-		return nil, err
-	}
-	return mdns.NewServer(&mdns.Config{Zone: zone, Iface: networkInterface, Logger: m.debugLog})
+	return netip.AddrPortFrom(netip.MustParseAddr("224.0.0.251"), mdnsPort)
 }
 
 // queryMDNS sends a one-shot query (RFC 6762, section 5.1) and adds the agents that respond within
-// mdnsResponseTimeout. mdns.Query is unsuitable: it joins the multicast group on the interface of the default
-// route, and fails if there is none.
+// mdnsResponseTimeout.
 func (m *Mesh) queryMDNS(ctx context.Context, local localAddress) error {
 	// Linux sends IPv4 multicast through the interface of the source address.
 	connection, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(local.address))
@@ -87,15 +80,11 @@ func (m *Mesh) queryMDNS(ctx context.Context, local localAddress) error {
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
 
-	group := netip.MustParseAddr("224.0.0.251")
-	if local.address.Addr().Is6() {
-		group = netip.MustParseAddr("ff02::fb").WithZone(strconv.Itoa(local.interfaceIndex))
-	}
-	query, err := (&dns.Msg{Question: []dns.Question{{Name: m.formatServiceName() + ".local.", Qtype: dns.TypePTR, Qclass: dns.ClassINET}}}).Pack()
+	query, err := (&dns.Msg{Question: []dns.Question{{Name: m.formatServiceName(), Qtype: dns.TypePTR, Qclass: dns.ClassINET}}}).Pack()
 	if err != nil {
 		return err
 	}
-	if _, err := connection.WriteToUDPAddrPort(query, netip.AddrPortFrom(group, mdnsPort)); err != nil {
+	if _, err := connection.WriteToUDPAddrPort(query, local.getMDNSGroup()); err != nil {
 		return err
 	}
 	m.readResponses(connection)
@@ -135,7 +124,7 @@ func findAddress(records []dns.RR) string {
 
 // formatServiceName returns a service name particular to the site, so that sites which share a network do
 // not dial each other.
-func (m *Mesh) formatServiceName() string { return "_" + computeLabel(m.site) + "._tcp" }
+func (m *Mesh) formatServiceName() string { return "_" + computeLabel(m.site) + "._tcp.local." }
 
 // computeLabel maps any text to a DNS label of 15 characters, the limit for a service name.
 func computeLabel(text string) string {

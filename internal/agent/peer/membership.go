@@ -34,6 +34,8 @@ type Member struct {
 	States map[string][]byte
 	// IsSuspect reports that a heartbeat is overdue.
 	IsSuspect bool
+	// RoundTrip is the measured round-trip time to the member, including its variation.
+	RoundTrip time.Duration
 	// invalidFetchCount counts the calls of FetchObjects in which the member sent invalid data.
 	invalidFetchCount int
 }
@@ -43,7 +45,7 @@ type Member struct {
 func (m Member) IsDistrusted() bool { return m.invalidFetchCount >= maxInvalidFetchCount }
 
 // liveMember is an agent to which this agent has a subscription. Mesh.mutex guards States, which is
-// replaced and never modified, IsSuspect, invalidFetchCount and demotedUntil.
+// replaced and never modified, IsSuspect, RoundTrip, invalidFetchCount and the fields from demotedUntil on.
 type liveMember struct {
 	Member
 	instance     string          // differs for each process
@@ -51,6 +53,8 @@ type liveMember struct {
 	transport    *robotTransport
 	evict        context.CancelCauseFunc
 	demotedUntil time.Time // until then, objects are requested from this member last
+	isLeader     bool
+	detector     failureDetector
 }
 
 // Members returns the live members, sorted by name, without this agent.
@@ -82,12 +86,16 @@ func (m *Mesh) findMember(name string) *liveMember {
 	return m.members[name]
 }
 
+func (m *Mesh) hasMemberAt(address string) bool {
+	return slices.Contains(m.listMemberAddresses(), address)
+}
+
 // runSubscription receives the updates of the agent at address, which is a member for as long as they arrive.
 // It always returns an error.
 func (m *Mesh) runSubscription(ctx context.Context, address string) (wasConnected bool, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timeout := time.AfterFunc(connectTimeout, func() { cancel(errHeartbeatTimeout) })
+	timeout := time.AfterFunc(handshakeTimeout, func() { cancel(errHeartbeatTimeout) })
 	defer timeout.Stop()
 
 	transport := m.newRobotTransport()
@@ -113,20 +121,20 @@ func (m *Mesh) runSubscription(ctx context.Context, address string) (wasConnecte
 		return false, errOwnAddress
 	}
 	member := &liveMember{Member: Member{Name: name, Address: address, States: next.States}, instance: next.Instance, lifetime: ctx, transport: transport, evict: cancel}
+	member.detector = failureDetector{
+		lock:          &m.mutex,
+		setSuspect:    func(isSuspect bool) { m.setSuspectLocked(member, isSuspect) },
+		reportFailure: func() { cancel(errHeartbeatTimeout) },
+	}
 	if existing := m.addMember(member); existing != nil {
 		cancel(nil)
 		<-existing.lifetime.Done()
 		return true, fmt.Errorf("robot %q was a member at address %s", name, existing.Address)
 	}
 	timeout.Stop()
-	detector := failureDetector{
-		setSuspect:    func(isSuspect bool) { m.setSuspect(member, isSuspect) },
-		reportFailure: func() { cancel(errHeartbeatTimeout) },
-	}
 	for ; err == nil; next, err = readUpdate(input) {
-		detector.recordHeartbeat(min(next.Timeout, idleHeartbeat.timeout))
-		m.applyStates(member, next.States)
-		m.AddAddresses(next.Addresses...)
+		m.applyUpdate(member, next)
+		m.addAddresses(maxKnownDialFailures, next.Addresses)
 	}
 	m.removeMember(member, err)
 	return true, err
@@ -154,6 +162,10 @@ func (m *Mesh) removeMember(member *liveMember, cause error) {
 	defer m.mutex.Unlock()
 	delete(m.members, member.Name)
 	m.logger.Debug("peer left", "peer", member.Name, "cause", cause)
+	if member.isLeader {
+		m.leaderCount--
+		m.probeMembersLocked(member.RoundTrip)
+	}
 	m.notifyMembershipLocked()
 }
 
@@ -166,9 +178,7 @@ func (m *Mesh) notifyMembershipLocked() {
 	m.notifyTopicsLocked()
 }
 
-func (m *Mesh) setSuspect(member *liveMember, isSuspect bool) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+func (m *Mesh) setSuspectLocked(member *liveMember, isSuspect bool) {
 	if member.IsSuspect = isSuspect; isSuspect && m.members[member.Name] == member {
 		m.notifyTopicsLocked()
 	}
@@ -189,10 +199,26 @@ func (m *Mesh) recordInvalidFetch(name string) {
 	}
 }
 
-func (m *Mesh) applyStates(member *liveMember, changedStates map[string][]byte) {
+func (m *Mesh) applyUpdate(member *liveMember, next update) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for topic, value := range changedStates {
+	member.RoundTrip = next.RoundTrip
+	member.detector.recordHeartbeat(min(next.Timeout, maxTimeout))
+
+	// A new leader needs current states, and the faster heartbeats that it is due.
+	if next.NeedsReply || next.IsLeader && !member.isLeader {
+		m.wakeSubscriberLocked(member.Name)
+	}
+	if next.IsLeader != member.isLeader {
+		if member.isLeader = next.IsLeader; next.IsLeader {
+			m.leaderCount++
+		} else {
+			m.leaderCount--
+			m.wakeSubscribersLocked() // An election follows.
+		}
+	}
+
+	for topic, value := range next.States {
 		states := map[string][]byte{}
 		maps.Copy(states, member.States)
 		states[topic] = value

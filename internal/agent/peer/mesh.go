@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"log"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"net/netip"
@@ -70,6 +71,7 @@ type Mesh struct {
 	states          map[string][]byte
 	subscribers     map[*subscriber]bool
 	isLeader        bool
+	leaderCount     int // of members
 	lastActivity    time.Time
 }
 
@@ -98,7 +100,7 @@ func Listen(config Config) (*Mesh, error) {
 	Handle(m, findObjectsRoute, m.serveFindObjects)
 	HandleStream(m, readObjectsRoute, m.serveReadObjects)
 	for _, address := range config.StaticPeers {
-		m.addCandidate(address, true)
+		m.addCandidate(address, math.MaxInt)
 	}
 	return m, nil
 }

@@ -1,6 +1,8 @@
 package peer_test
 
 import (
+	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"strings"
@@ -56,32 +58,91 @@ func TestPausedLeaderLeavesAndRejoins(t *testing.T) {
 	t.Logf("exit detected after %s", time.Since(start))
 }
 
-func TestMDNSDiscovery(t *testing.T) {
+func TestProbeRemovesMemberThatFailsWithTheLeader(t *testing.T) {
 	t.Parallel()
-	testenv.RequireRoot(t)
-	ip := testenv.RequireProgram(t, "ip")
-	if os.Getenv(childVariable) == "" {
-		child := newChildCommand(t, "namespace")
-		child.SysProcAttr.Cloneflags = syscall.CLONE_NEWNET
-		output, err := child.CombinedOutput()
-		require.NoError(t, err, "%s", output)
+	if address := os.Getenv(childVariable); address != "" {
+		leader := startMesh(t, "leader")
+		leader.SetLeader(true)
+		leader.AddAddresses(address)
+		startMesh(t, "paused").AddAddresses(address)
+		select {}
+	}
+	var survivors []*peer.Mesh
+	for index := range 20 {
+		survivors = append(survivors, startMesh(t, fmt.Sprint("survivor-", index)))
+	}
+	peertest.Connect(t, survivors...)
+	child := newChildCommand(t, survivors[0].Addresses()[0])
+	require.NoError(t, child.Start())
+	t.Cleanup(func() { _ = child.Wait() })
+	peertest.WaitForMembers(t, 21, survivors...)
+
+	require.NoError(t, child.Process.Signal(syscall.SIGSTOP))
+	startTime := time.Now()
+	peertest.WaitForMembers(t, 19, survivors...)
+	require.Less(t, time.Since(startTime), 10*time.Second, "followers' heartbeats alone would need 11 to 16 s")
+}
+
+func startMeshAt(t *testing.T, robot, listenAddress string) *peer.Mesh {
+	config := newConfig(t, robot)
+	config.ListenAddress = listenAddress
+	mesh, _ := peertest.Start(t, config)
+	return mesh
+}
+
+func runIPCommands(t *testing.T, commands ...string) {
+	configure := exec.CommandContext(t.Context(), "ip", "-batch", "-")
+	configure.Stdin = strings.NewReader(strings.Join(commands, "\n") + "\n")
+	testenv.RunCommand(t, configure)
+}
+
+func TestMDNSDiscoveryBesideAnotherResponder(t *testing.T) {
+	t.Parallel()
+	if !testenv.EnterNetworkNamespace(t, nil) {
 		return
 	}
-	start := func(robot, listenAddress string) *peer.Mesh {
-		config := newConfig(t, robot)
-		config.ListenAddress = listenAddress
-		mesh, _ := peertest.Start(t, config)
-		return mesh
-	}
-	// The first agent starts before its interface exists. The network has no default route.
-	wildcard := start("wildcard", ":7001")
-	configure := exec.CommandContext(t.Context(), ip, "-batch", "-")
-	configure.Stdin = strings.NewReader("link set lo up\ntuntap add lan mode tap\naddress add 10.9.0.1/24 dev lan\nlink set lan up\n")
-	output, err := configure.CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	loopback := start("loopback", "127.0.0.1:7002")
+	avahi, err := net.ListenMulticastUDP("udp4", &net.Interface{Index: 1, Name: "lo"}, &net.UDPAddr{IP: net.IPv4(224, 0, 0, 252), Port: 5353})
+	require.NoError(t, err)
+	defer avahi.Close()
 
-	peertest.WaitForMembers(t, 1, wildcard, start("specific", "10.9.0.1:7003"))
-	require.Equal(t, []string{"10.9.0.1:7001"}, wildcard.Addresses())
+	// The first agent starts before its interfaces exist. The network has no default route.
+	wildcard := startMeshAt(t, "wildcard", ":7001")
+	runIPCommands(t, "tuntap add lan mode tap", "address add 10.9.0.1/24 dev lan", "link set lan up",
+		"tuntap add vpn mode tun", "address add 10.8.0.1/24 dev vpn", "link set vpn up")
+	loopback := startMeshAt(t, "loopback", "127.0.0.1:7002")
+	peertest.WaitForMembers(t, 1, wildcard, startMeshAt(t, "specific", "10.9.0.1:7003"))
+	require.Equal(t, []string{"10.9.0.1:7001", "10.8.0.1:7001"}, wildcard.Addresses())
 	require.Empty(t, loopback.Members())
+
+	_, err = avahi.WriteToUDP([]byte("unicast"), &net.UDPAddr{IP: net.IPv4(10, 9, 0, 1), Port: 5353})
+	require.NoError(t, err)
+	require.NoError(t, avahi.SetReadDeadline(time.Now().Add(time.Minute)))
+	for buffer := make([]byte, 7); string(buffer) != "unicast"; {
+		_, err = avahi.Read(buffer)
+		require.NoError(t, err)
+	}
+}
+
+func TestMDNSDiscoveryOverIPv6(t *testing.T) {
+	t.Parallel()
+	if testenv.EnterNetworkNamespace(t, []string{"link add lan type veth peer name switch", "address add fd00::1/64 dev lan nodad", "link set lan up", "link set switch up"}) {
+		peertest.WaitForMembers(t, 1, startMeshAt(t, "first", ":7001"), startMeshAt(t, "second", ":7002"))
+	}
+}
+
+func TestFormerOwnAddressIsDialedAgain(t *testing.T) {
+	t.Parallel()
+	if !testenv.EnterNetworkNamespace(t, []string{"tuntap add vpn mode tun", "address add 10.8.0.1/24 dev vpn", "link set vpn up"}) {
+		return
+	}
+	nft := testenv.RequireProgram(t, "nft")
+	first, second := startMeshAt(t, "first", ":7001"), startMeshAt(t, "second", ":7002")
+	first.AddAddresses(first.Addresses()...)
+	time.Sleep(time.Second) // A later dial would only make the test pass sooner.
+
+	// The address now leads to the second agent.
+	testenv.RunCommand(t, exec.Command(nft, "table ip test { chain output { type nat hook output priority -100; ip daddr 10.8.0.1 tcp dport 7001 redirect to :7002; }; }"))
+	runIPCommands(t, "address add 10.8.0.2/24 dev vpn")
+	peertest.WaitForMembers(t, 1, first)
+	require.Equal(t, second.Name(), first.Members()[0].Name)
 }

@@ -11,20 +11,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// activePeriod is how long after a change of state or membership an agent uses activeHeartbeat.
-const activePeriod = 30 * time.Second
-
 // subscribeRoute responds with an endless stream of update frames.
 var subscribeRoute = protocol.NewRoute[subscribeRequest, protocol.Stream]("peer/subscribe", "")
-
-// heartbeat is the longest interval between two updates, and the silence after which their sender leaves.
-type heartbeat struct{ interval, timeout time.Duration }
-
-var (
-	leaderHeartbeat = heartbeat{300 * time.Millisecond, 1500 * time.Millisecond}
-	activeHeartbeat = heartbeat{time.Second, 3 * time.Second}
-	idleHeartbeat   = heartbeat{5 * time.Second, 15 * time.Second}
-)
 
 // subscribeRequest lets the publisher subscribe to the caller in return.
 type subscribeRequest struct {
@@ -32,12 +20,17 @@ type subscribeRequest struct {
 	ListenAddress string `cbor:"2,keyasint"`
 }
 
-// update is one message of a subscription. Fields that have not changed are omitted, except Timeout.
+// update is one message of a subscription. Fields that have not changed are omitted, except Timeout, RoundTrip and
+// IsLeader.
 type update struct {
 	Timeout   time.Duration     `cbor:"1,keyasint"`
 	Instance  string            `cbor:"2,keyasint,omitempty"`
 	States    map[string][]byte `cbor:"3,keyasint,omitempty"`
-	Addresses []string          `cbor:"4,keyasint,omitempty"` // of the publisher's members
+	Addresses []string          `cbor:"4,keyasint,omitempty"` // of the publisher's new members
+	RoundTrip time.Duration     `cbor:"5,keyasint,omitempty"`
+	IsLeader  bool              `cbor:"6,keyasint,omitempty"`
+	// NeedsReply asks the subscriber to publish an update in return, at once.
+	NeedsReply bool `cbor:"7,keyasint,omitempty"`
 }
 
 // subscriber is an agent that receives this agent's updates.
@@ -46,16 +39,25 @@ type subscriber struct {
 	wake          chan struct{}
 	sentStates    map[string][]byte
 	sentAddresses []string
+	needsReply    bool
 }
 
-// SetState publishes value (at most 1 MiB, not modified afterwards) under topic to all members at once.
-// Members may skip intermediate values. An unchanged value costs nothing.
+// SetState publishes value (at most 1 MiB, not modified afterwards) under topic to all members at once, except
+// between the followers of a large site. Members may skip intermediate values. An unchanged value costs nothing.
 func (m *Mesh) SetState(topic string, value []byte) {
-	m.SetStateLazily(topic, value, func(string) bool { return true })
+	m.SetStateLazily(topic, value, m.needsPromptStateLocked)
+}
+
+func (m *Mesh) needsPromptStateLocked(receiver string) bool {
+	return m.isLeader || len(m.members) < maxPromptSiteSize || m.leaderCount == 0 || m.isLeaderLocked(receiver)
+}
+
+func (m *Mesh) isLeaderLocked(name string) bool {
+	return m.members[name] != nil && m.members[name].isLeader
 }
 
 // SetStateLazily is SetState for a value that changes often: members for which isUrgent returns false
-// receive it with the next heartbeat, within 1 s. isUrgent must not call the Mesh.
+// receive it with the next heartbeat. isUrgent must not call the Mesh.
 func (m *Mesh) SetStateLazily(topic string, value []byte, isUrgent func(member string) bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -71,9 +73,8 @@ func (m *Mesh) SetStateLazily(topic string, value []byte, isUrgent func(member s
 	}
 }
 
-// SetLeader selects the heartbeat rate of the site leader, whose failure members detect within 1.5 s.
-// Other agents are detected in 3 s if their state or the membership changed in the last 30 s, otherwise in
-// 15 s. A process that exits is detected at once.
+// SetLeader selects the heartbeat rate of the site leader, whose failure members detect within 1.5 s on an
+// idle LAN. A process that exits is detected at once.
 func (m *Mesh) SetLeader(isLeader bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -84,7 +85,7 @@ func (m *Mesh) SetLeader(isLeader bool) {
 }
 
 func (m *Mesh) recordActivityLocked() {
-	if m.selectHeartbeatLocked() == idleHeartbeat {
+	if !m.isLeader && time.Since(m.lastActivity) >= activePeriod {
 		m.wakeSubscribersLocked()
 	}
 	m.lastActivity = time.Now()
@@ -96,22 +97,20 @@ func (m *Mesh) wakeSubscribersLocked() {
 	}
 }
 
+func (m *Mesh) wakeSubscriberLocked(name string) {
+	for target := range m.subscribers {
+		if target.name == name {
+			sendWakeup(target.wake)
+		}
+	}
+}
+
 // sendWakeup sends to a channel of capacity 1, unless a wakeup is pending.
 func sendWakeup(wake chan<- struct{}) {
 	select {
 	case wake <- struct{}{}:
 	default:
 	}
-}
-
-func (m *Mesh) selectHeartbeatLocked() heartbeat {
-	switch {
-	case m.isLeader:
-		return leaderHeartbeat
-	case time.Since(m.lastActivity) < activePeriod:
-		return activeHeartbeat
-	}
-	return idleHeartbeat
 }
 
 // serveSubscription writes updates until the caller disconnects.
@@ -128,8 +127,9 @@ func (m *Mesh) serveSubscription(ctx context.Context, request subscribeRequest, 
 		delete(m.subscribers, target)
 	}()
 
+	readRoundTrip := prepareHeartbeatSocket(ctx)
 	for instance := m.instance; ; instance = "" {
-		next, interval := m.buildUpdate(target)
+		next, interval := m.buildUpdate(target, readRoundTrip())
 		next.Instance = instance
 		if err := output.SendFrame(next); err != nil {
 			return err
@@ -144,19 +144,30 @@ func (m *Mesh) serveSubscription(ctx context.Context, request subscribeRequest, 
 }
 
 // buildUpdate returns what target has not received yet, and the time until the next update is due.
-func (m *Mesh) buildUpdate(target *subscriber) (update, time.Duration) {
+func (m *Mesh) buildUpdate(target *subscriber, roundTrip time.Duration) (update, time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	rate := m.selectHeartbeatLocked()
-	next := update{Timeout: rate.timeout, States: map[string][]byte{}}
+	rate := leaderHeartbeat
+	if !m.isLeader {
+		rate = selectHeartbeat(len(m.members)+1, time.Since(m.lastActivity) < activePeriod, m.isLeaderLocked(target.name))
+	}
+	next := update{
+		Timeout: extendTimeout(rate.timeout, roundTrip), RoundTrip: roundTrip,
+		IsLeader: m.isLeader, NeedsReply: target.needsReply, States: map[string][]byte{},
+	}
+	target.needsReply = false
+
 	for topic, value := range m.states {
 		if !bytes.Equal(target.sentStates[topic], value) {
 			next.States[topic], target.sentStates[topic] = value, value
 		}
 	}
-	if !slices.Equal(target.sentAddresses, m.memberAddresses) {
-		next.Addresses, target.sentAddresses = m.memberAddresses, m.memberAddresses
+	for _, address := range m.memberAddresses {
+		if !slices.Contains(target.sentAddresses, address) {
+			next.Addresses = append(next.Addresses, address)
+		}
 	}
+	target.sentAddresses = m.memberAddresses
 	return next, rate.interval
 }
 
@@ -176,7 +187,7 @@ func (m *Mesh) subscribeToCaller(caller Caller, request subscribeRequest) {
 	if address.Addr().IsUnspecified() {
 		address = netip.AddrPortFrom(caller.IP, address.Port())
 	}
-	if target := m.addCandidate(address.String(), false); target != nil {
+	if target := m.addCandidate(address.String(), maxKnownDialFailures); target != nil {
 		sendWakeup(target.redial)
 	}
 }

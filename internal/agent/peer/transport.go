@@ -16,7 +16,9 @@ import (
 )
 
 const (
-	connectTimeout        = 5 * time.Second
+	connectTimeout = 5 * time.Second
+	// handshakeTimeout is long, because repeating a handshake would add to the congestion that has delayed it.
+	handshakeTimeout      = 20 * time.Second
 	idleConnectionTimeout = 30 * time.Second
 )
 
@@ -79,7 +81,7 @@ func (m *Mesh) newRobotTransport() *robotTransport {
 	transport.Transport = &http.Transport{
 		DialContext:         (&net.Dialer{KeepAlive: -1, Timeout: connectTimeout}).DialContext,
 		TLSClientConfig:     m.newTLSConfig(transport.checkRobot),
-		TLSHandshakeTimeout: connectTimeout,
+		TLSHandshakeTimeout: handshakeTimeout,
 		DisableCompression:  true,
 		MaxIdleConnsPerHost: fetchConcurrency,
 		IdleConnTimeout:     idleConnectionTimeout,
@@ -98,8 +100,11 @@ func (t *robotTransport) checkRobot(leaf *x509.Certificate) error {
 // serveRequests answers requests until ctx ends or the listener fails.
 func (m *Mesh) serveRequests(ctx context.Context) error {
 	server := &http.Server{
-		Handler:           http.HandlerFunc(m.serveRequest),
-		BaseContext:       func(net.Listener) context.Context { return ctx },
+		Handler:     http.HandlerFunc(m.serveRequest),
+		BaseContext: func(net.Listener) context.Context { return ctx },
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			return context.WithValue(ctx, socketKey{}, connection.(*tls.Conn).NetConn())
+		},
 		ReadHeaderTimeout: 2 * idleConnectionTimeout,
 		IdleTimeout:       2 * idleConnectionTimeout,
 		ErrorLog:          m.debugLog,

@@ -1,0 +1,82 @@
+package peer
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/transport"
+)
+
+const (
+	// activePeriod is how long after a change of state or membership an agent uses activeHeartbeat.
+	activePeriod = 30 * time.Second
+	// followerSpacing, times the size of the site, is the least interval between two followers. Each robot then
+	// sends a constant number of updates a second, and the site's control traffic is linear in its size.
+	followerSpacing = 250 * time.Millisecond
+	// In a site of more than maxPromptSiteSize robots that has a leader, SetState is lazy between followers.
+	maxPromptSiteSize = 8
+	// probeTimeout is how long a member may take to answer a request for a heartbeat.
+	probeTimeout = 2 * time.Second
+	// A timeout grows by retransmissionAllowance times the round trip beyond idleRoundTrip, because a congested
+	// LAN loses several packets in a row.
+	retransmissionAllowance, idleRoundTrip = 12, 50 * time.Millisecond
+	maxTimeout                             = 2 * time.Minute
+)
+
+// heartbeat is the longest interval between two updates, and the silence after which their sender leaves.
+type heartbeat struct{ interval, timeout time.Duration }
+
+var (
+	leaderHeartbeat = heartbeat{300 * time.Millisecond, 1500 * time.Millisecond}
+	activeHeartbeat = heartbeat{time.Second, 3 * time.Second}
+	idleHeartbeat   = heartbeat{5 * time.Second, 15 * time.Second}
+)
+
+// selectHeartbeat returns the rate at which a follower updates another member of a site of siteSize robots.
+func selectHeartbeat(siteSize int, isActive, isReceiverLeader bool) heartbeat {
+	rate, spacing := idleHeartbeat, 2*followerSpacing
+	if isActive {
+		rate, spacing = activeHeartbeat, followerSpacing
+	}
+	if interval := time.Duration(siteSize) * spacing; interval > rate.interval && !isReceiverLeader {
+		return heartbeat{interval, 3 * interval}
+	}
+	return rate
+}
+
+// extendTimeout adapts a timeout for an idle LAN to one with the given round trip.
+func extendTimeout(timeout, roundTrip time.Duration) time.Duration {
+	return min(timeout+retransmissionAllowance*min(max(roundTrip-idleRoundTrip, 0), time.Second), maxTimeout)
+}
+
+type socketKey struct{}
+
+// prepareHeartbeatSocket returns a function that measures the round trip of the request's connection, with its
+// variation. The kernel answers for a paused process, so only the network can raise it.
+func prepareHeartbeatSocket(ctx context.Context) (readRoundTrip func() time.Duration) {
+	socket := ctx.Value(socketKey{}).(*net.TCPConn)
+	// Exponential backoff would turn a few lost packets into seconds of silence.
+	_ = transport.SetSocketOption(socket, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1) // Write reports a closed socket.
+	return func() time.Duration {
+		info, err := transport.ReadTCPInfo(socket)
+		if err != nil {
+			return 0
+		}
+		return time.Duration(info.Rtt+2*info.Rttvar) * time.Microsecond
+	}
+}
+
+// probeMembersLocked asks every member for a heartbeat, and removes those that do not answer. An election follows
+// the loss of a leader, and must not wait for robots that failed together with it.
+func (m *Mesh) probeMembersLocked(roundTrip time.Duration) {
+	for target := range m.subscribers {
+		target.needsReply = true
+		sendWakeup(target.wake)
+		if member := m.members[target.name]; member != nil {
+			member.detector.limitTimeout(extendTimeout(probeTimeout, max(roundTrip, member.RoundTrip)))
+		}
+	}
+}
