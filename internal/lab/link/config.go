@@ -34,6 +34,10 @@ type Conditions struct {
 	BurstLoss float64
 	// BurstLength is the mean number of consecutive packets in a burst.
 	BurstLength float64
+	// PolicerBytes, unless zero, replaces the queue with a token bucket of that size, which drops and never delays.
+	PolicerBytes int64
+	// Phases repeat in order. The queue then holds a constant number of bytes: Queue at BitsPerSecond.
+	Phases []Phase
 }
 
 // Validate returns an error if a value is out of range or NaN.
@@ -49,20 +53,22 @@ func (c Conditions) Validate() error {
 		return fmt.Errorf("burst loss %g%% is not between 0%% and 50%%", 100*c.BurstLoss)
 	case c.BurstLoss > 0 && !isInRange(c.BurstLength, 1, 1e6):
 		return fmt.Errorf("burst length %g is not between 1 and 1e6 packets", c.BurstLength)
+	case c.PolicerBytes != 0 && (c.PolicerBytes < maxUplinkMTU || c.BitsPerSecond == 0 || len(c.Phases) > 0):
+		return fmt.Errorf("a policer of %d bytes needs at least %d bytes and a rate without phases", c.PolicerBytes, maxUplinkMTU)
 	}
-	return nil
+	return c.validatePhases()
 }
 
 func isInRange(value, low, high float64) bool {
 	return value >= low && value <= high
 }
 
-// TransmissionTime returns how long byteCount bytes occupy the link, or zero if its rate is unlimited.
+// TransmissionTime returns how long byteCount bytes occupy the link on average, or zero if its rate is unlimited.
 func (c Conditions) TransmissionTime(byteCount int64) time.Duration {
 	if c.BitsPerSecond == 0 {
 		return 0
 	}
-	return time.Duration(float64(byteCount) * 8 * float64(time.Second) / c.BitsPerSecond)
+	return time.Duration(float64(byteCount) * 8 * float64(time.Second) / c.computeMeanRate())
 }
 
 func (c Conditions) getQueueDepth() time.Duration {

@@ -1,15 +1,15 @@
 package link
 
-// Counters describe the traffic in one direction of a link. A packet is counted when it enters the queue.
+// Counters describe the traffic in one direction of a link. A packet is counted when it is offered to the link.
 type Counters struct {
-	// Packets and IPBytes include packets that are then lost, and exclude queue drops.
+	// Packets and IPBytes include packets that are then dropped or lost, as a carrier's meter does.
 	Packets int64 `json:"packets"`
 	IPBytes int64 `json:"ip_bytes"`
 	// PayloadBytes counts each byte of a TCP stream once, however often it is retransmitted.
 	PayloadBytes int64 `json:"payload_bytes"`
 	// LostPackets counts random and burst loss.
 	LostPackets int64 `json:"lost_packets"`
-	// QueueDropBytes counts the IP bytes that arrived while the queue was full.
+	// QueueDropBytes counts the IP bytes that arrived while the queue or the policer was full.
 	QueueDropBytes int64 `json:"queue_drop_bytes"`
 }
 

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"sync/atomic"
+	"time"
 )
 
 // Host is one emulated machine: a network namespace with one IPv4 address. It
@@ -25,6 +26,11 @@ func (h *Host) Address() netip.Addr { return h.address }
 // disconnected host sends no FIN or RST, so its peers observe a power loss.
 func (h *Host) SetConnected(isConnected bool) { h.isDisconnected.Store(!isConnected) }
 
+func (h *Host) isReachable() bool {
+	roaming := h.lan.roaming.Load()
+	return !h.isDisconnected.Load() && (roaming == nil || !roaming.isOutOfRange(int(h.address.As4()[3]), time.Since(roaming.startTime)))
+}
+
 func (h *Host) closeFiles() error {
 	return errors.Join(h.device.Close(), h.namespace.Close())
 }
@@ -33,7 +39,7 @@ func (h *Host) closeFiles() error {
 func (h *Host) forwardPackets() {
 	route := func(p packet) { h.lan.network.routePacket(h, p) }
 	readDevice(h.device, h.lan.config.MTU, func(p packet) {
-		if !h.isDisconnected.Load() {
+		if h.isReachable() {
 			h.egress.sendPacket(p, route)
 		}
 	})
@@ -58,7 +64,7 @@ func readDevice(device *os.File, mtu int, deliver func(packet)) {
 
 func (h *Host) receivePacket(source *Host, p packet) {
 	switch {
-	case h.isDisconnected.Load() || h.lan.network.isBlocked(source, h):
+	case !h.isReachable() || h.lan.network.isBlocked(source, h):
 	case h.ingress == source.egress: // The packet has already crossed the shared medium.
 		h.writePacket(p)
 	default:

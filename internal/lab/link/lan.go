@@ -2,10 +2,12 @@ package link
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net/netip"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/osthread"
 )
@@ -24,6 +26,19 @@ type LAN struct {
 	medium       *shaper
 	addressCount atomic.Int64
 	hosts        []*Host
+	roaming      atomic.Pointer[activeRoaming]
+}
+
+type activeRoaming struct {
+	Roaming
+	startTime time.Time
+}
+
+// StartRoaming applies roaming to all hosts until ctx ends.
+func (l *LAN) StartRoaming(ctx context.Context, roaming Roaming) {
+	active := &activeRoaming{roaming, time.Now()}
+	l.roaming.Store(active)
+	context.AfterFunc(ctx, func() { l.roaming.CompareAndSwap(active, nil) })
 }
 
 func (n *Network) newLAN(index int, config LANConfig, uplink *Uplink) *LAN {

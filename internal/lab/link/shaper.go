@@ -20,8 +20,18 @@ type shaper struct {
 	isInBurst  bool
 	// busyUntil is when the transmitter finishes the last queued packet.
 	busyUntil time.Time
+	// phaseOrigin is when the first phase began.
+	phaseOrigin time.Time
+	// queued describes the packets that a link with phases has not finished sending.
+	queued      []queuedPacket
+	queuedBytes int64
 	// pending is in arrival order. deliverPending runs exactly while it is not empty.
 	pending []pendingPacket
+}
+
+type queuedPacket struct {
+	size       int64
+	finishTime time.Time
 }
 
 type pendingPacket struct {
@@ -31,13 +41,26 @@ type pendingPacket struct {
 }
 
 func newShaper(conditions Conditions, seed, stream uint64) *shaper {
-	return &shaper{conditions: conditions, random: rand.New(rand.NewPCG(seed, stream)), sequences: sequenceTracker{}}
+	return &shaper{conditions: conditions, random: rand.New(rand.NewPCG(seed, stream)), sequences: sequenceTracker{}, phaseOrigin: time.Now()}
 }
 
 func (s *shaper) setConditions(conditions Conditions) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.conditions = conditions
+}
+
+func (s *shaper) restartPhases() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.phaseOrigin = time.Now()
+}
+
+// dropPacket counts a packet that does not reach the queue.
+func (s *shaper) dropPacket(p packet) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.countPacket(p)
 }
 
 func (s *shaper) readCounters() Counters {
@@ -49,6 +72,9 @@ func (s *shaper) readCounters() Counters {
 func (s *shaper) readQueueDelay() time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.conditions.PolicerBytes > 0 {
+		return 0
+	}
 	return max(time.Until(s.busyUntil), 0)
 }
 
@@ -71,24 +97,63 @@ func (s *shaper) sendPacket(p packet, deliver func(packet)) {
 	}
 }
 
+// countPacket returns the counters for the rest of p's statistics.
+func (s *shaper) countPacket(p packet) *Counters {
+	if p.isCrossTraffic() {
+		return &Counters{}
+	}
+	s.counters.Packets++
+	s.counters.IPBytes += int64(len(p.data))
+	return &s.counters
+}
+
 // schedulePacket counts p and returns its delivery time, or false if it is dropped or lost.
 func (s *shaper) schedulePacket(p packet, now time.Time) (time.Time, bool) {
-	size := int64(len(p.data))
-	backlog := max(s.busyUntil.Sub(now), 0)
-	if backlog > s.conditions.getQueueDepth() {
-		s.counters.QueueDropBytes += size
+	size, counters := int64(len(p.data)), s.countPacket(p)
+	phase, _ := s.conditions.findPhase(now.Sub(s.phaseOrigin))
+	if phase.IsDown {
 		return time.Time{}, false
 	}
-	s.busyUntil = now.Add(backlog + s.conditions.TransmissionTime(size))
-	s.counters.Packets++
-	s.counters.IPBytes += size
-	s.counters.PayloadBytes += s.sequences.countNewPayload(p)
-	if s.drawLoss() {
-		s.counters.LostPackets++
+	finishTime, isAccepted := s.enqueuePacket(size, now)
+	if !isAccepted {
+		counters.QueueDropBytes += size
+		return time.Time{}, false
+	}
+
+	counters.PayloadBytes += s.sequences.countNewPayload(p)
+	if s.drawLoss() || phase.Loss > 0 && s.random.Float64() < phase.Loss {
+		counters.LostPackets++
 		return time.Time{}, false
 	}
 	jitter := time.Duration(s.random.Float64() * float64(s.conditions.Jitter))
-	return s.busyUntil.Add(s.conditions.Delay + jitter), true
+	return finishTime.Add(s.conditions.Delay + phase.ExtraDelay + jitter), true
+}
+
+// enqueuePacket returns when the transmitter finishes a packet, or false if the queue or the policer is full.
+func (s *shaper) enqueuePacket(size int64, now time.Time) (finishTime time.Time, isAccepted bool) {
+	for len(s.queued) > 0 && !s.queued[0].finishTime.After(now) {
+		s.queued, s.queuedBytes = s.queued[1:], s.queuedBytes-s.queued[0].size
+	}
+	c, backlog := s.conditions, max(s.busyUntil.Sub(now), 0)
+	finishTime = now.Add(backlog + c.computeSendTime(now.Sub(s.phaseOrigin)+backlog, size))
+
+	switch {
+	case c.PolicerBytes > 0: // The backlog stands for the missing tokens.
+		if isAccepted = finishTime.Sub(now) <= c.TransmissionTime(c.PolicerBytes); isAccepted {
+			s.busyUntil = finishTime
+		}
+		return now, isAccepted
+	case len(c.Phases) > 0:
+		if isAccepted = 8*float64(s.queuedBytes) <= c.BitsPerSecond*c.getQueueDepth().Seconds(); isAccepted {
+			s.queued, s.queuedBytes = append(s.queued, queuedPacket{size, finishTime}), s.queuedBytes+size
+		}
+	default:
+		isAccepted = backlog <= c.getQueueDepth()
+	}
+	if isAccepted {
+		s.busyUntil = finishTime
+	}
+	return finishTime, isAccepted
 }
 
 // drawLoss decides whether the next packet is lost. Bursts follow the Gilbert

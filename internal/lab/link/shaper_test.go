@@ -31,7 +31,7 @@ func TestShaperAppliesRateDelayAndQueueDepth(t *testing.T) {
 		s := newShaper(Conditions{BitsPerSecond: 8000, Delay: 10 * time.Second, Queue: 2 * time.Second}, 1, 1)
 		expected := []time.Duration{11 * time.Second, 12 * time.Second, 13 * time.Second}
 		require.Equal(t, expected, measureArrivals(s, 5))
-		require.Equal(t, Counters{Packets: 3, IPBytes: 3000, QueueDropBytes: 2000}, s.readCounters())
+		require.Equal(t, Counters{Packets: 5, IPBytes: 5000, QueueDropBytes: 2000}, s.readCounters())
 		require.Equal(t, expected, measureArrivals(s, 5), "an idle period must not allow a burst")
 	})
 }

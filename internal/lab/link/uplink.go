@@ -51,8 +51,14 @@ func (u *Uplink) SetConditions(down, up Conditions) error {
 	return nil
 }
 
-// SetOutage starts or ends an outage, during which arriving packets are dropped and not counted.
+// SetOutage starts or ends an outage, during which arriving packets are dropped.
 func (u *Uplink) SetOutage(hasOutage bool) { u.hasOutage.Store(hasOutage) }
+
+// RestartPhases starts the first phase of both directions.
+func (u *Uplink) RestartPhases() {
+	u.down.restartPhases()
+	u.up.restartPhases()
+}
 
 // DropConnections silently drops all later packets of the open TCP connections,
 // as the expiry of a NAT mapping does. New connections work.
@@ -67,15 +73,19 @@ func (u *Uplink) sendUpstream(p packet, deliver func(packet)) {
 	}
 	if u.acceptsPacket(p, p.flow) {
 		u.up.sendPacket(p, deliver)
+	} else if u.hasOutage.Load() {
+		u.up.dropPacket(p)
 	}
 }
 
 func (u *Uplink) sendDownstream(source *Host, p packet, deliver func(packet)) {
 	if u.acceptsPacket(p, p.reverseDirection()) {
-		if p.payloadSize > 0 {
+		if p.payloadSize > 0 && !p.isCrossTraffic() {
 			u.lastSender.Store(source)
 		}
 		u.down.sendPacket(p, deliver)
+	} else if u.hasOutage.Load() {
+		u.down.dropPacket(p)
 	}
 }
 

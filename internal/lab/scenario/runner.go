@@ -45,7 +45,8 @@ type runner struct {
 
 type site struct {
 	*testbed.Site
-	down link.Conditions
+	down  link.Conditions
+	group SiteGroup
 	// reference is the tag that the site's agents follow.
 	reference string
 }
@@ -149,7 +150,7 @@ func (r *runner) addSite(ctx context.Context, name, reference string, group Site
 	if err != nil {
 		return err
 	}
-	s := &site{Site: added, down: uplink.Down, reference: reference}
+	s := &site{Site: added, down: uplink.Down, group: group, reference: reference}
 	r.sites = append(r.sites, s)
 	for range group.RobotCount {
 		if err := s.addFollower(); err != nil {

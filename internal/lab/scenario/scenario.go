@@ -49,18 +49,26 @@ type LinkSettings struct {
 	BurstLossPercent   float64 `toml:"burst_loss_percent"`
 	BurstLength        float64 `toml:"burst_packets"`
 	MTU                int     `toml:"mtu"`
+	PolicerKilobytes   int64   `toml:"policer_kb"`
+	Phases             []Phase `toml:"phases"`
 }
 
 // Uplink describes a site's bottleneck. UpMbps defaults to Mbps.
 type Uplink struct {
 	LinkSettings
 	UpMbps float64 `toml:"up_mbps"`
+	// UploadCount and DownloadCount are the competing TCP connections during each step.
+	UploadCount   int `toml:"other_uploads"`
+	DownloadCount int `toml:"other_downloads"`
 }
 
 // LAN describes the network inside a site.
 type LAN struct {
 	LinkSettings
 	IsShared bool `toml:"shared"`
+	// During each step, every robot alternates between these periods.
+	InRangeSeconds    float64 `toml:"in_range_seconds"`
+	OutOfRangeSeconds float64 `toml:"out_of_range_seconds"`
 }
 
 // Step is one measured action. stepActions lists the keys that each action accepts.
@@ -143,6 +151,8 @@ func (s LinkSettings) buildConditions(mbps float64) link.Conditions {
 		Loss:          s.LossPercent / 100,
 		BurstLoss:     s.BurstLossPercent / 100,
 		BurstLength:   s.BurstLength,
+		PolicerBytes:  1000 * s.PolicerKilobytes,
+		Phases:        s.buildPhases(),
 	}
 }
 

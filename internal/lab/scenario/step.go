@@ -46,6 +46,12 @@ func (r *runner) runStep(ctx context.Context, step Step, report *Report) error {
 type stepExecutor func(context.Context, Step, *StepResult) (*readiness, error)
 
 func (r *runner) measureStep(ctx context.Context, step Step, execute stepExecutor) (StepResult, error) {
+	conditionsContext, stopConditions := context.WithCancel(ctx)
+	defer stopConditions()
+	if err := r.startConditions(conditionsContext); err != nil {
+		return StepResult{}, err
+	}
+
 	var initialTraffic []link.Traffic
 	var stopProbes []func() time.Duration
 	for _, s := range r.sites {
@@ -54,6 +60,7 @@ func (r *runner) measureStep(ctx context.Context, step Step, execute stepExecuto
 	}
 	result := StepResult{Name: step.formatName(), ChangeBytes: step.ChangeBytes}
 	timings, err := execute(ctx, step, &result)
+	stopConditions()
 	if err == nil && stepActions[step.Action].isUpdate {
 		err = r.waitForIdleUplinks(ctx)
 	}

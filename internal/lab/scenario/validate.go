@@ -45,6 +45,10 @@ func (g SiteGroup) validateGroup() error {
 		checkRange("robots", g.RobotCount, 1, link.MaxHostsPerLAN),
 		g.Uplink.buildConfig().Validate(),
 		g.LAN.buildConfig().Validate(),
+		checkRange("other_uploads", g.Uplink.UploadCount, 0, 100),
+		checkRange("other_downloads", g.Uplink.DownloadCount, 0, 100),
+		checkRange("in_range_seconds", g.LAN.InRangeSeconds, min(g.LAN.OutOfRangeSeconds, 1), 1e6),
+		checkRange("out_of_range_seconds", g.LAN.OutOfRangeSeconds, 0, 1e6),
 	)
 }
 
