@@ -158,7 +158,7 @@ func (p *pacer) admitWrite(connection *net.TCPConn, byteCount int) (delay time.D
 	// BBR paces a socket at its share of the link. After a restart it can send a segment at the whole link's rate.
 	if info.Unacked == 0 && len(p.sockets) > 1 {
 		limitSocketRate(connection, p.computeSocketRate(1))
-		socket.restartBBR(connection)
+		socket.restartBBR(connection, p.controller.baseRoundTrip)
 	} else if socket.info != nil {
 		limitSocketRate(connection, p.socketRate) // updateRate may have skipped the socket.
 	}
@@ -198,7 +198,7 @@ func (p *pacer) updateRate() bool {
 		}
 		limitSocketRate(connection, p.socketRate)
 		if socket.restartTime.IsZero() || now.Sub(socket.restartTime) > restartInterval && p.controller.isLinkRateMeasured {
-			socket.restartBBR(connection)
+			socket.restartBBR(connection, p.controller.baseRoundTrip)
 		}
 	}
 	p.isSampling = now.Sub(p.activeTime) < pacerIdleTimeout

@@ -53,8 +53,13 @@ func countWrittenBytes(info *unix.TCPInfo) uint64 {
 }
 
 // restartBBR resets the state of BBR and keeps the congestion window. Selecting the same algorithm has no effect.
-func (s *pacedSocket) restartBBR(connection *net.TCPConn) {
-	if info, err := ReadTCPInfo(connection); err != nil || info.Snd_cwnd <= probeWindowPackets || !hasBBR(connection) {
+func (s *pacedSocket) restartBBR(connection *net.TCPConn, baseRoundTrip time.Duration) {
+	info, err := ReadTCPInfo(connection)
+	if err != nil || info.Snd_cwnd <= probeWindowPackets || !hasBBR(connection) {
+		return
+	}
+	// A restart takes the kernel's minimum round trip of the last five minutes, which may be that of a shorter route.
+	if baseRoundTrip > 3*convertMicroseconds(info.Min_rtt)/2 {
 		return
 	}
 	s.restartTime = time.Now()

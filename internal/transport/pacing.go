@@ -24,6 +24,9 @@ const (
 	growthFraction, allowanceSlope, delayNoise = 0.55, 4, 40 * time.Millisecond
 	// overloadDelay is a queueing delay that shows that the link has become slower.
 	overloadDelay = 300 * time.Millisecond
+	// A round trip that exceeds the base by routeChangeDelay, and varies by less than delayNoise while the bytes in
+	// flight fall to routeChangeGain times their maximum, shows a longer route. The download's own queue would shrink.
+	routeChangeDelay, routeChangeGain = 150 * time.Millisecond, 0.7
 	// maxJitter limits the estimate of jitter, which a longer route would inflate.
 	maxJitter = 100 * time.Millisecond
 	// targetTolerance is the excess in flight, as a time at the link's rate, that bursts cause.
@@ -63,6 +66,9 @@ type pacingController struct {
 	lowestRoundTrip time.Duration
 	// expectedRate replaces lower measurements until the first rate window is full or a queue appears.
 	expectedRate float64
+	// baseRoundTrip is the minimum of the delay window, and uncongestedRate is linkRate when it was last near that.
+	baseRoundTrip   time.Duration
+	uncongestedRate float64
 	// The remaining fields are results of computeRate.
 	linkRate, targetBytes float64
 	isAboveTarget         bool
@@ -73,6 +79,7 @@ type pacingController struct {
 // computeRate returns the pacing rate after one more sample.
 func (c *pacingController) computeRate(latest linkSample) float64 {
 	latest = c.addSample(latest)
+	c.followRouteChange(latest)
 	maxRate, baseRoundTrip, peakRoundTrip := c.summarizeSamples()
 	// Packets stay in order, so jitter raises the mean delay with the rate, by about as much as at the lowest rate.
 	jitter := min(max(c.lowestRoundTrip-latest.minRoundTripTime-delayNoise/2, 0), maxJitter)
@@ -85,10 +92,32 @@ func (c *pacingController) computeRate(latest linkSample) float64 {
 		maxRate = latest.deliveryRate
 	}
 	c.linkRate, c.isLinkRateMeasured = max(maxRate, c.expectedRate, minLinkRate), maxRate > minLinkRate
+	if c.baseRoundTrip = baseRoundTrip; latest.roundTripTime < baseRoundTrip+routeChangeDelay {
+		c.uncongestedRate = c.linkRate
+	}
 	c.targetBytes = c.linkRate * (baseRoundTrip + jitter/2 + allowance).Seconds()
 	c.isAboveTarget = latest.inFlightBytes > c.targetBytes+c.linkRate*targetTolerance.Seconds()
 	rate := c.targetBytes/latest.roundTripTime.Seconds() + (c.targetBytes-latest.inFlightBytes)/correctionTime.Seconds()
 	return min(max(rate, c.linkRate*minPacingGain), c.linkRate*c.advanceCycle(latest.roundTripTime))
+}
+
+// followRouteChange discards the samples of a shorter route, and resumes at the rate of that route.
+func (c *pacingController) followRouteChange(latest linkSample) {
+	sampleCount := int(max(3*latest.roundTripTime/2, time.Second) / pacingInterval)
+	if latest.roundTripTime < c.baseRoundTrip+routeChangeDelay || len(c.samples) <= sampleCount {
+		return
+	}
+
+	recent, maxInFlightBytes := c.samples[len(c.samples)-sampleCount:], 0.0
+	for _, sample := range recent {
+		if (sample.roundTripTime - latest.roundTripTime).Abs() > delayNoise/2 {
+			return
+		}
+		maxInFlightBytes = max(maxInFlightBytes, sample.inFlightBytes)
+	}
+	if latest.inFlightBytes < routeChangeGain*maxInFlightBytes && latest.deliveredBytes > recent[0].deliveredBytes {
+		c.samples, c.sampleCount, c.expectedRate = recent, 0, c.uncongestedRate
+	}
 }
 
 // advanceCycle returns the maximum gain of the current phase.
