@@ -44,3 +44,31 @@ warm cache, ext4, 32 cores with a load average near 30. Real files add the time 
 
 In single runs on a loop filesystem, filling an empty store from one thread took 31 s, and a clone took 9.3 s and 26 MiB of
 directories. A process that moved a pointer in that clone (1.1 s) and collected peaked at 61 MiB.
+
+## Disks that fail
+
+One flipped digit in `state.json` hid releases, 2 s of EIO quarantined 107 intact files, and a robot with a read-only disk kept
+offering a corrupt file, because withdrawing it needed a write.
+
+| State file | Defect |
+|---|---|
+| A checksum, and a rebuild from the objects | Pointers and tag sequences cannot be rebuilt offline, so the robot could not start its image |
+| A reserve file that is deleted on ENOSPC | The process that filled the disk takes the space first; the reproduction appends every 0.2 s |
+| Two padded copies, overwritten in place one after the other | Chosen. It needs no block on ext4 and XFS; btrfs copies on write |
+
+The older copy is written first, so a power loss never tears the only current one. Unequal copies replace the marker file as the sign that
+a reader must sync. Pin files became byte-range locks on the store directory, so a start writes nothing to the store.
+
+A failed read now makes an object suspect. It stays in place and counts as missing, in memory if no marker can be written, until a
+direct read succeeds or a verified copy replaces it. A digest mismatch is confirmed by a second, direct read. `POSIX_FADV_DONTNEED`
+was not enough for `wisp verify`: it skips mapped pages, which are those of the running application.
+
+ext4 refuses even `unlink` and `rename` for a name whose inode is damaged. The shard directory is rebuilt from hardlinks and exchanged.
+
+Before Linux 5.17, `syncfs` drops errors of the journal commit and the cache flush. An `fsync` of a new file now follows it. This is
+from the kernel's source; no test here provokes it.
+
+## Free space
+
+Refusing every update below a default minimum would block the fix for a build that fills the disk. The default therefore removes
+older images below 10%, but delays only an update that would leave less than it takes. An explicit `--min-free` is strict.
