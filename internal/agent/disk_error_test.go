@@ -37,6 +37,7 @@ func TestTransientReadErrorsCostNoFile(t *testing.T) {
 	_, err := robot.runCommand("verify")
 	require.ErrorContains(t, err, "unreadable objects remain in app:stable")
 	require.Empty(t, robot.getStatus().Images)
+	require.Equal(t, []string{followedTag}, robot.getStatus().DamagedReferences)
 
 	robot.startAgent()
 	require.Positive(t, filesystem.StopFailing())

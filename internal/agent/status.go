@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
@@ -29,9 +31,11 @@ type Status struct {
 	SiteLeader     string `cbor:"4,keyasint" json:"site_leader,omitempty"`
 	PeerCount      int    `cbor:"5,keyasint" json:"peer_count"`
 	// Images lists the ready images. It is read from the store, so it needs no agent.
-	Images      []protocol.ImageStatus `cbor:"-" json:"images"`
-	Updates     []updater.Progress     `cbor:"6,keyasint" json:"updates,omitempty"`
-	StallReason string                 `cbor:"7,keyasint" json:"stall_reason,omitempty"`
+	Images []protocol.ImageStatus `cbor:"-" json:"images"`
+	// DamagedReferences lists the references whose ready or active image lacks an object.
+	DamagedReferences []string           `cbor:"-" json:"damaged_references,omitempty"`
+	Updates           []updater.Progress `cbor:"6,keyasint" json:"updates,omitempty"`
+	StallReason       string             `cbor:"7,keyasint" json:"stall_reason,omitempty"`
 	// Addresses are the LAN addresses of the agent.
 	Addresses []string `cbor:"8,keyasint" json:"addresses,omitempty"`
 	// RepeatedBytes is the payload that this agent has downloaded after a holder timeout since it started.
@@ -56,7 +60,10 @@ func GetStatus(ctx context.Context, dataDirectory string) (Status, error) {
 	for _, image := range images {
 		status.Images = append(status.Images, image.Status)
 	}
-	return status, err
+	references, listErr := imageStore.ListReferences()
+	maps.DeleteFunc(references, func(_ string, reference store.ReferenceStatus) bool { return !reference.IsDamaged })
+	status.DamagedReferences = slices.Sorted(maps.Keys(references))
+	return status, cmp.Or(err, listErr)
 }
 
 func queryAgentStatus(ctx context.Context, dataDirectory string) Status {

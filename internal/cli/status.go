@@ -28,6 +28,9 @@ func newStatusCommand() *cobra.Command {
 				return err
 			}
 			rows := [][]any{{describeAgent(status)}}
+			for _, reference := range status.DamagedReferences {
+				rows = append(rows, []any{"damaged: " + reference + ` has missing, corrupt or unreadable files; the agent or "wisp verify" repairs it`})
+			}
 			for line := range strings.SplitSeq(formatUpdates(status), "\n") {
 				rows = append(rows, []any{line})
 			}

@@ -66,6 +66,8 @@ type ReferenceStatus struct {
 	Pointer
 	// Selected is the image that becomes active once the update lock is free.
 	Selected Image
+	// IsDamaged is set while the ready or the active image lacks an object.
+	IsDamaged bool
 	// HealthFailure and IsHealthCheckPending describe Current, as in protocol.ImageStatus.
 	HealthFailure        string
 	IsHealthCheckPending bool
@@ -79,6 +81,7 @@ func (r ReferenceStatus) NeedsStep() bool {
 func (s *state) describeReference(reference string) ReferenceStatus {
 	p := s.Pointers[reference]
 	status := ReferenceStatus{Pointer: p, Selected: s.selectActive(p), HealthFailure: p.findRejection(p.Current)}
+	status.IsDamaged = !s.isComplete(p.Current) || !s.isComplete(p.Active)
 	isCurrentActive := p.Active.Version == p.Current.Version
 
 	switch {
