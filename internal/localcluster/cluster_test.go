@@ -2,6 +2,7 @@ package localcluster_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -30,6 +31,8 @@ type clusterProcess struct {
 	localcluster.Description
 	t       *testing.T
 	command *exec.Cmd
+	// executable, unless empty, is the binary of the clients.
+	executable string
 }
 
 type tagResult struct {
@@ -85,7 +88,7 @@ func (c *clusterProcess) joinEndpoints() string {
 
 func (c *clusterProcess) runWisp(arguments ...string) (string, error) {
 	var errorOutput bytes.Buffer
-	command := exec.CommandContext(c.t.Context(), testenv.BuildWisp(c.t), arguments...)
+	command := exec.CommandContext(c.t.Context(), cmp.Or(c.executable, testenv.BuildWisp(c.t)), arguments...)
 	command.Env = []string{"WISP_REGISTRY=" + c.joinEndpoints(), "WISP_CA_FILE=" + c.CAFile, "WISP_TOKEN=" + c.AdminToken, "HOME=" + c.t.TempDir()}
 	command.Stderr = &errorOutput
 	output, err := command.Output()

@@ -45,6 +45,18 @@ func Unmarshal(data []byte, message any) error {
 	return nil
 }
 
+// UnmarshalKnownFields is Unmarshal, but fails with a cbor.UnknownFieldError at a field that message lacks.
+func UnmarshalKnownFields(data []byte, message any) error {
+	return strictDecodingMode.Unmarshal(data, message)
+}
+
+var strictDecodingMode = func() cbor.DecMode {
+	options := decodingMode.DecOptions()
+	options.ExtraReturnErrors = cbor.ExtraDecErrorUnknownField
+	mode, _ := options.DecMode() // The options are valid.
+	return mode
+}()
+
 // ReadMessage decodes all of input, which may hold at most MaxMessageSize bytes.
 func ReadMessage(input io.Reader, message any) error {
 	return readLimitedMessage(input, message, MaxMessageSize)

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"net/url"
@@ -28,7 +27,6 @@ const (
 	// electionTimeout is randomized by Raft to between one and two times its value.
 	electionTimeout     = 500 * time.Millisecond
 	compactionRetention = "10m"
-	backendQuotaBytes   = 8 << 30
 )
 
 // etcdInstance is one run of an etcd member. Its Raft identity is never started again.
@@ -60,7 +58,7 @@ type etcdInstance struct {
 func getRaftURL(n metadata.Node) *url.URL { return &url.URL{Scheme: "https", Host: n.RaftAddress} }
 
 // startEtcd runs the member that package raftlog installed in path.
-func startEtcd(config Config, path string, history *checksum.History) (*etcdInstance, error) {
+func startEtcd(config Config, path string, history *checksum.History, authorizeNode func(name string) error) (*etcdInstance, error) {
 	instance := &etcdInstance{logLevel: zap.NewAtomicLevelAt(zap.ErrorLevel), path: path, closeListener: func() {}, scrubRequests: make(chan struct{}, 1)}
 	settings := buildEtcdConfig(config, path)
 	logger := newEtcdLogger(config.Logger, instance.logLevel)
@@ -81,7 +79,7 @@ func startEtcd(config Config, path string, history *checksum.History) (*etcdInst
 	go instance.runScrubs()
 
 	if config.ListenAddress != "" {
-		closeListener, err := instance.listenForRaft(config)
+		closeListener, err := instance.listenForRaft(config, authorizeNode)
 		if err != nil {
 			instance.stopServer()
 			return nil, err
@@ -108,7 +106,8 @@ func buildEtcdConfig(config Config, path string) *embed.Config {
 	result.TlsMinVersion = "TLS1.3"
 	result.TickMs, result.ElectionMs = uint(heartbeatInterval/time.Millisecond), uint(electionTimeout/time.Millisecond)
 	result.AutoCompactionMode, result.AutoCompactionRetention = embed.CompactorModePeriodic, compactionRetention
-	result.QuotaBackendBytes = cmp.Or(config.QuotaBytes, backendQuotaBytes)
+	// At its own quota, etcd refuses every transaction that writes a key, and each deletion here does. See Member.IsFull.
+	result.QuotaBackendBytes = -1
 	// Only stopped members are removed, so the check would merely delay a rejoin by 5 seconds.
 	result.StrictReconfigCheck, result.MaxLearners = false, metadata.MaxNodeCount
 	return result

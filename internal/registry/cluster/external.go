@@ -99,6 +99,8 @@ func isSupportedEtcdVersion(version string) bool {
 
 func (*externalBackend) IsLeader() bool { return false }
 
+func (*externalBackend) IsFull() bool { return false }
+
 func (b *externalBackend) Close() {
 	_ = b.client.Close() // Nothing is buffered, so a failure loses nothing.
 }

@@ -84,7 +84,7 @@ func (m *Member) joinAsLearner(ctx context.Context, source memberState) error {
 func (m *Member) admitLearner(ctx context.Context, request admissionRequest, output *protocol.ResponseStream) error {
 	node, isListed := metadata.FindNode(m.ListNodes(), request.Name)
 	if !isListed {
-		return protocol.Errorf(protocol.CodeForbidden, "node %q is not a node of this cluster: it was removed, or never added", request.Name)
+		return metadata.NewUnknownNodeError(request.Name)
 	}
 	node.RaftAddress = cmp.Or(request.RaftAddress, node.RaftAddress)
 

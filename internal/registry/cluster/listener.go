@@ -9,10 +9,12 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"slices"
 	"sync"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
 	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
@@ -20,7 +22,7 @@ import (
 
 // listenForRaft serves Raft traffic until the returned function is called. etcd's own listener is not used: it stops
 // accepting for good after a temporary error such as EMFILE, and it installs snapshots without verifying them.
-func (i *etcdInstance) listenForRaft(config Config) (closeListener func(), err error) {
+func (i *etcdInstance) listenForRaft(config Config, authorizeNode func(name string) error) (closeListener func(), err error) {
 	tlsConfig, err := buildRaftTLSInfo(config.TLS).ServerConfig()
 	if err != nil {
 		return nil, err
@@ -35,11 +37,25 @@ func (i *etcdInstance) listenForRaft(config Config) (closeListener func(), err e
 	handler, router := etcdhttp.NewPeerHandler(i.Logger(), i.EtcdServer), http.NewServeMux()
 	router.Handle("/", handler)
 	router.Handle(rafthttp.RaftSnapshotPrefix, verifySnapshots(handler, i.path, config.Logger))
-	server := &http.Server{Handler: router, ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug)}
+	server := &http.Server{Handler: i.authorizeMembers(router, authorizeNode), ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug)}
 
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = server.Serve(tls.NewListener(listener, tlsConfig)) }) // It returns when the server is closed.
 	return func() { _ = server.Close(); serving.Wait() }, nil
+}
+
+// authorizeMembers accepts a removed node until Raft has removed it too, because that change may need its vote.
+func (i *etcdInstance) authorizeMembers(next http.Handler, authorizeNode func(name string) error) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		name := request.TLS.PeerCertificates[0].Subject.CommonName
+		err := authorizeNode(name)
+		if err != nil && !slices.ContainsFunc(i.Cluster().Members(), func(member *membership.Member) bool { return member.Name == name }) {
+			// A Raft member stops for good at status 403, also if this node's list is merely outdated.
+			http.Error(writer, err.Error(), http.StatusUnauthorized)
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
 }
 
 func buildRaftTLSInfo(files TLSFiles) transport.TLSInfo {

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -18,7 +19,10 @@ const (
 	// A defragmentation blocks its member. Each member checks at random times, so that two rarely coincide.
 	maxDefragmentationInterval = 2 * time.Hour
 	minReclaimableBytes        = 256 << 20
-	// quotaRetryInterval separates the attempts to get below the quota.
+	defaultQuotaBytes          = 4 << 30
+	// History is discarded early once the database is maxDatabaseFactor times the quota of its records.
+	maxDatabaseFactor = 2
+	// quotaRetryInterval separates two early compactions.
 	quotaRetryInterval = 5 * time.Second
 	compactionTimeout  = 5 * time.Minute
 )
@@ -34,14 +38,14 @@ func (m *Member) runMaintenance(ctx context.Context) {
 		}
 		nodes := m.ListNodes()
 		_, err := callEtcd(ctx, instance, func(ctx context.Context) (_ struct{}, err error) {
-			if len(instance.Alarms()) > 0 && time.Now().After(quotaCheckTime) {
-				m.config.Logger.Warn("the metadata database has reached its quota; compacting it", "size", instance.Backend().Size())
-				err, quotaCheckTime = instance.recoverFromQuota(ctx), time.Now().Add(quotaRetryInterval)
-			} else if time.Now().After(defragmentationTime) {
+			if instance.Backend().SizeInUse() > maxDatabaseFactor*m.getQuotaBytes() && time.Now().After(quotaCheckTime) {
+				err, quotaCheckTime = instance.discardHistory(ctx), time.Now().Add(quotaRetryInterval)
+			}
+			if err == nil && time.Now().After(defragmentationTime) {
 				err = instance.defragmentDatabase(max(minReclaimableBytes, instance.Backend().SizeInUse()))
 				defragmentationTime = time.Now().Add(rand.N(maxDefragmentationInterval))
 			}
-			return struct{}{}, errors.Join(err, m.evictRemovedNodes(ctx, instance, nodes))
+			return struct{}{}, errors.Join(err, instance.clearAlarms(ctx), m.evictRemovedNodes(ctx, instance, nodes))
 		})
 		if err != nil && ctx.Err() == nil {
 			m.config.Logger.Warn("metadata maintenance failed and will be repeated", "error", err)
@@ -72,17 +76,28 @@ func (i *etcdInstance) defragmentDatabase(minFreedBytes int64) error {
 	return nil
 }
 
-// recoverFromQuota discards all history and allows writes again. A member that is still over its quota raises
-// the alarm again, and does the same.
-func (i *etcdInstance) recoverFromQuota(ctx context.Context) error {
+// IsFull implements metadata.Backend.
+func (m *Member) IsFull() bool {
+	instance := m.instance.Load()
+	return instance != nil && instance.checksums.GetRecordBytes() > m.getQuotaBytes()
+}
+
+func (m *Member) getQuotaBytes() int64 { return cmp.Or(m.config.QuotaBytes, defaultQuotaBytes) }
+
+// discardHistory compacts up to the current revision.
+func (i *etcdInstance) discardHistory(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, compactionTimeout)
 	defer cancel()
-	if _, err := i.Compact(ctx, &etcdserverpb.CompactionRequest{Revision: i.KV().Rev(), Physical: true}); err != nil && !errors.Is(err, mvcc.ErrCompacted) {
+	request := &etcdserverpb.CompactionRequest{Revision: i.checksums.GetRevision(), Physical: true}
+	if _, err := i.Compact(ctx, request); err != nil && !errors.Is(err, mvcc.ErrCompacted) {
 		return err
 	}
-	if err := i.Defragment(); err != nil {
-		return err
-	}
+
+	return nil
+}
+
+// clearAlarms allows writes again after a member of release 1 has reached etcd's own quota.
+func (i *etcdInstance) clearAlarms(ctx context.Context) error {
 	for _, alarm := range i.Alarms() {
 		request := &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: etcdserverpb.AlarmType_NOSPACE}
 		if _, err := i.Alarm(ctx, request); err != nil {

@@ -47,9 +47,9 @@ type Config struct {
 	Logger    *slog.Logger
 	// ListenAddress is the IP:port for Raft traffic. If it is empty, the member opens no socket.
 	ListenAddress string
-	// TLS authenticates members: every certificate that TLS.CAFile verifies is accepted.
+	// TLS authenticates members: a certificate that TLS.CAFile verifies has its node's name as the common name.
 	TLS TLSFiles
-	// QuotaBytes limits the database file. Zero selects 8 GiB.
+	// QuotaBytes limits the records in the database. Zero selects 4 GiB.
 	QuotaBytes int64
 	// HandleFatalError, unless nil, replaces the exit or panic with which etcd reacts to a failed write. It must not return.
 	HandleFatalError func()
@@ -63,7 +63,9 @@ type Member struct {
 	instance   atomic.Pointer[etcdInstance]
 	leadership atomic.Pointer[leadership]
 	waitReason atomic.Pointer[error]
-	lastDamage atomic.Pointer[string]
+	// publishedState is a copy of stored for readers that must not wait for mutex.
+	publishedState atomic.Pointer[storedState]
+	lastDamage     atomic.Pointer[string]
 	// admissionLock serializes the membership changes that this node proposes for others.
 	admissionLock sync.Mutex
 
@@ -183,7 +185,7 @@ func (m *Member) startStagedInstance(history *checksum.History, isEstablished bo
 	if err != nil {
 		return err
 	}
-	instance, err := startEtcd(m.config, path, history)
+	instance, err := startEtcd(m.config, path, history, m.AuthorizeNode)
 	if err != nil {
 		return fmt.Errorf("start etcd member in %s: %w", path, err)
 	}

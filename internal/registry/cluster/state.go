@@ -26,6 +26,8 @@ type storedState struct {
 	PromisedGeneration uint64 `cbor:"1,keyasint"`
 	// Nodes is the last known list of the cluster's nodes.
 	Nodes []metadata.Node `cbor:"2,keyasint"`
+	// RemovedNames are the nodes that have left that list.
+	RemovedNames []string `cbor:"3,keyasint,omitempty"`
 }
 
 // memberState is a node's report to another node.
@@ -78,6 +80,7 @@ func (m *Member) loadState() error {
 	}
 	if err != nil || len(m.stored.Nodes) == 0 {
 		m.stored = storedState{Nodes: append([]metadata.Node{m.config.Self}, m.config.Peers...)}
+		m.publishedState.Store(new(m.stored))
 	} else {
 		m.saveState() // Release 1 wrote no checksum.
 	}
@@ -87,16 +90,24 @@ func (m *Member) loadState() error {
 // saveState needs m.mutex. It tolerates a failure, so that one full disk does not block a recovery: the state
 // then lasts until the process ends, after which the node counts as one with a rolled-back disk.
 func (m *Member) saveState() {
+	m.publishedState.Store(new(m.stored))
 	if err := durable.WriteChecksummed(filepath.Join(m.config.Directory, stateFileName), protocol.Marshal(m.stored), 0o600); err != nil {
 		m.config.Logger.Warn("cannot save the recovery state", "error", err)
 	}
 }
 
 // ListNodes returns the last known nodes of the cluster. It needs no quorum.
-func (m *Member) ListNodes() []metadata.Node {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return slices.Clone(m.stored.Nodes)
+func (m *Member) ListNodes() []metadata.Node { return slices.Clone(m.publishedState.Load().Nodes) }
+
+// AuthorizeNode refuses the certificate of a node that was removed from the cluster. Without a quorum, the list of nodes
+// may lack one that was added, so only the nodes whose removal this one has seen are refused.
+func (m *Member) AuthorizeNode(name string) error {
+	state := m.publishedState.Load()
+	_, isListed := metadata.FindNode(state.Nodes, name)
+	if slices.Contains(state.RemovedNames, name) || !isListed && m.instance.Load().isServing() {
+		return metadata.NewUnknownNodeError(name)
+	}
+	return nil
 }
 
 // SetNodes records the current nodes of the cluster. Only they are admitted, and a recovery waits for them.
@@ -110,6 +121,10 @@ func (m *Member) SetNodes(nodes []metadata.Node) {
 // storeNodes needs m.mutex.
 func (m *Member) storeNodes(nodes []metadata.Node) {
 	if !slices.Equal(nodes, m.stored.Nodes) {
+		m.stored.RemovedNames = slices.DeleteFunc(append(metadata.ListNodeNames(m.stored.Nodes), m.stored.RemovedNames...), func(name string) bool {
+			_, isListed := metadata.FindNode(nodes, name)
+			return isListed
+		})
 		m.stored.Nodes = nodes
 		m.saveState()
 	}

@@ -2,6 +2,7 @@ package metadata_test
 
 import (
 	"fmt"
+	"strconv"
 	"testing"
 	"time"
 
@@ -12,15 +13,62 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
 )
 
-func TestWritesContinueWhenHistoryReachesQuota(t *testing.T) {
+func TestOnlyNewVersionsAreRefusedAtTheQuota(t *testing.T) {
 	t.Parallel()
-	const quotaBytes, valueSize = 16 << 20, 512 << 10
-	store := metadatatest.OpenStore(t, metadatatest.StartBackendWithQuota(t, quotaBytes), "node")
-	write := metadata.NewTable[[]byte](store, "values").Put("key", make([]byte, valueSize))
-	for range 3 * quotaBytes / valueSize / 2 {
-		_, err := store.Commit(t.Context(), metadata.Transaction{Then: []metadata.Operation{write}})
+	const quotaBytes = 4 << 20
+	backend := metadatatest.StartBackendWithQuota(t, quotaBytes)
+	store := metadatatest.OpenStore(t, backend, "node")
+	commit := func(index int) (protocol.TagRecord, error) {
+		content := append(make([]byte, metadata.MaxVersionSize/2), byte(index))
+		return store.CommitVersion(t.Context(), metadata.VersionCommit{RequestID: protocol.GenerateRequestID(), Repository: "app", Content: content})
+	}
+	first, err := commit(0)
+	require.NoError(t, err)
+
+	// History alone does not count.
+	table := metadata.NewTable[[]byte](store, "values")
+	write := func(operation metadata.Operation) {
+		_, err := store.Commit(t.Context(), metadata.Transaction{Then: []metadata.Operation{operation}})
 		require.NoError(t, err)
 	}
+	for range 12 {
+		write(table.Put("0", make([]byte, quotaBytes/8)))
+	}
+	require.False(t, backend.IsFull())
+
+	for index := range 10 {
+		write(table.Put(strconv.Itoa(index), make([]byte, quotaBytes/8)))
+	}
+	require.Eventually(t, backend.IsFull, time.Minute, 10*time.Millisecond)
+	_, err = commit(1)
+	require.True(t, protocol.HasCode(err, protocol.CodeNoSpace), err)
+
+	_, err = metadatatest.OpenStore(t, backend, "restarted").CreateToken(t.Context(), protocol.CreateTokenRequest{Hash: protocol.HashToken("admin"), Scope: protocol.ScopeAdmin})
+	require.NoError(t, err)
+	deletion := protocol.DeleteRequest{RequestID: "deletion", Reference: protocol.Reference{Repository: "app", Digest: first.Version}}
+	require.NoError(t, store.DeleteVersion(t.Context(), deletion))
+	for index := range 10 {
+		write(table.Delete(strconv.Itoa(index)))
+	}
+	require.Eventually(t, func() bool { _, err := commit(1); return err == nil }, time.Minute, 50*time.Millisecond)
+}
+
+func TestOneClockThatIsAheadPrunesNoCurrentRequest(t *testing.T) {
+	t.Parallel()
+	store := metadatatest.NewStore(t)
+	commit := func(requestID string) {
+		_, err := store.CommitVersion(t.Context(), metadata.VersionCommit{RequestID: requestID, Repository: "app", Tag: "stable"})
+		require.NoError(t, err)
+	}
+	requestID, future := protocol.GenerateRequestID(), time.Now().AddDate(1, 0, 0)
+
+	commit(requestID)
+	require.NoError(t, store.PruneRequests(t.Context(), future, 0))
+	commit(requestID)
+
+	commit(fmt.Sprintf("t%d-id", future.Unix()))
+	require.NoError(t, store.PruneRequests(t.Context(), time.Now(), 0))
+	commit(requestID)
 }
 
 func TestPrunedRequestIsNotAppliedAgain(t *testing.T) {

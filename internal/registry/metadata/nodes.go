@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 // MaxNodeCount limits the size of a cluster.
@@ -19,6 +21,8 @@ type Node struct {
 	IsDraining bool `cbor:"3,keyasint,omitempty"`
 	// RaftAddress is the host:port for metadata replication.
 	RaftAddress string `cbor:"4,keyasint,omitempty"`
+	// FormatVersion is that of the release with which the node last started, or 0 for release 1.
+	FormatVersion int `cbor:"5,keyasint,omitempty"`
 }
 
 // FindNode returns the node with the given name.
@@ -29,6 +33,11 @@ func FindNode(nodes []Node, name string) (Node, bool) {
 		}
 	}
 	return Node{}, false
+}
+
+// NewUnknownNodeError refuses a request of a node that is not listed.
+func NewUnknownNodeError(name string) error {
+	return protocol.Errorf(protocol.CodeForbidden, "node %q is not a node of this cluster: it was removed, or never added", name)
 }
 
 // ListNodeNames returns the sorted names of nodes.
@@ -64,14 +73,19 @@ func (s *Store) UpdateNodes(ctx context.Context, modify func([]Node) ([]Node, er
 		}
 		transaction.Then = []Operation{s.counters.Put(changeCountKey, changeCount.Value+1)}
 		for _, node := range nodes {
-			transaction.Then = append(transaction.Then, s.nodes.Put(node.Name, node))
+			if !slices.Contains(previous, node) {
+				if _, err := getForUpdate(ctx, &transaction, s.nodes, node.Name); err != nil {
+					return 0, err
+				}
+				transaction.Then = append(transaction.Then, s.nodes.Put(node.Name, node))
+			}
 		}
 		for _, node := range previous {
 			if _, isKept := FindNode(nodes, node.Name); !isKept {
 				transaction.Then = append(transaction.Then, s.nodes.Delete(node.Name))
 			}
 		}
-		return s.Commit(ctx, transaction)
+		return s.commitTransaction(ctx, transaction) // An unfinished restore must not keep a node from starting.
 	})
 	return err
 }

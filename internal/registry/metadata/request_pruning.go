@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -21,25 +22,33 @@ const (
 func (s *Store) StartRequestPruning() {
 	s.background.Go(func() {
 		for notify.Sleep(s.lifetime, requestPruningInterval) == nil {
-			if err := s.PruneRequests(s.lifetime, time.Now().Add(-requestRetention), retainedRequestCount); err != nil {
+			if err := s.PruneRequests(s.lifetime, time.Now(), retainedRequestCount); err != nil {
 				s.logger.Warn("prune request records", "error", err)
 			}
 		}
 	})
 }
 
-// PruneRequests deletes the records of requests whose IDs were generated before cutoff, except the newest
+// PruneRequests deletes the records of requests whose IDs were generated requestRetention before now, except the newest
 // retainedCount. Such IDs are refused from then on, so no delay and no wrong clock lets a request apply twice.
-func (s *Store) PruneRequests(ctx context.Context, cutoff time.Time, retainedCount int) error {
+func (s *Store) PruneRequests(ctx context.Context, now time.Time, retainedCount int) error {
 	// Key order is time order.
 	records, _, err := s.requests.List(ctx, protocol.TimedRequestIDPrefix)
-	records = slices.DeleteFunc(records[:max(0, len(records)-retainedCount)], func(record Record[requestOutcome]) bool {
-		unixTime := protocol.GetRequestTime(record.Key)
-		return unixTime == 0 || int64(unixTime) >= cutoff.Unix()
-	})
 	if len(records) == 0 {
 		return err
 	}
+
+	// The last client's clock must confirm this node's. Otherwise one clock that is ahead could get current requests refused.
+	last := slices.MaxFunc(records, func(a, b Record[requestOutcome]) int { return cmp.Compare(a.Revision, b.Revision) })
+	cutoff := min(now.Unix(), int64(protocol.GetRequestTime(last.Key))) - int64(requestRetention/time.Second)
+	records = slices.DeleteFunc(records[:max(0, len(records)-retainedCount)], func(record Record[requestOutcome]) bool {
+		unixTime := protocol.GetRequestTime(record.Key)
+		return unixTime == 0 || int64(unixTime) >= cutoff
+	})
+	if len(records) == 0 {
+		return nil
+	}
+
 	latestTime := protocol.GetRequestTime(records[len(records)-1].Key)
 	if _, err := s.counters.Update(ctx, prunedRequestTimeKey, func(previous uint64) uint64 { return max(previous, latestTime) }); err != nil {
 		return err

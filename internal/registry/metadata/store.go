@@ -36,7 +36,7 @@ var (
 	ErrConflict = errors.New("metadata changed concurrently")
 )
 
-// Backend is a connection to an etcd cluster: an EmbeddedMember or the result of ConnectExternal.
+// Backend is a connection to an etcd cluster: a cluster.Member or the result of cluster.ConnectExternal.
 type Backend interface {
 	// Client returns an etcd client that supports at least Do, Watch and RequestProgress.
 	Client() *clientv3.Client
@@ -46,6 +46,8 @@ type Backend interface {
 	BeginAttempt(ctx context.Context, timeoutCount int) (context.Context, context.CancelFunc, error)
 	// IsLeader reports whether this process is the Raft leader.
 	IsLeader() bool
+	// IsFull reports whether the records exceed the database's quota.
+	IsFull() bool
 	// Close releases the connection.
 	Close()
 }
@@ -61,12 +63,13 @@ type Options struct {
 
 // Store is one node's handle on the metadata. It is safe for concurrent use.
 type Store struct {
-	backend   Backend
-	client    *clientv3.Client
-	logger    *slog.Logger
-	signer    protocol.Signer
-	keyPrefix string
-	receipts  chan *receipt
+	backend       Backend
+	client        *clientv3.Client
+	logger        *slog.Logger
+	signer        protocol.Signer
+	keyPrefix     string
+	outcomeSlots  chan *outcomeSlot
+	unknownFields unknownFields
 	// conflictRetries lets one request at a time repeat its transaction after a conflict.
 	conflictRetries *semaphore.Weighted
 
@@ -108,7 +111,7 @@ func Open(ctx context.Context, backend Backend, options Options) (*Store, error)
 		conflictRetries: semaphore.NewWeighted(1),
 	}
 	s.lifetime, s.stop = context.WithCancel(context.WithoutCancel(ctx))
-	s.receipts = newReceiptPool(s.keyPrefix + "receipts/" + options.NodeName + "/")
+	s.outcomeSlots = newOutcomeSlots(s.keyPrefix + "receipts/" + options.NodeName + "/")
 	s.nodes = NewTable[Node](s, "nodes")
 	s.generation = NewTable[uint64](s, "collection")
 	s.versions = NewTable[Version](s, "versions")

@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 	"fmt"
+	"reflect"
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -83,7 +84,7 @@ func (t *Table[V]) IfUnchanged(record Record[V]) Condition {
 
 // Put returns an operation that stores value under key.
 func (t *Table[V]) Put(key string, value V) Operation {
-	return Operation{request: clientv3.OpPut(t.keyPrefix+key, string(protocol.Marshal(value)))}
+	return Operation{request: clientv3.OpPut(t.keyPrefix+key, string(protocol.Marshal(value))), valueType: reflect.TypeFor[V]()}
 }
 
 // Delete returns an operation that removes key if it exists.
@@ -101,7 +102,7 @@ func (t *Table[V]) CompareAndPut(ctx context.Context, key string, revision int64
 
 func (t *Table[V]) decodeRecord(stored *mvccpb.KeyValue) (Record[V], error) {
 	record := Record[V]{Key: strings.TrimPrefix(string(stored.Key), t.keyPrefix), Revision: stored.ModRevision}
-	if err := protocol.Unmarshal(stored.Value, &record.Value); err != nil {
+	if err := t.store.unknownFields.decodeValue(typedKey{string(stored.Key), reflect.TypeFor[V]()}, stored.ModRevision, stored.Value, &record.Value); err != nil {
 		return Record[V]{}, fmt.Errorf("decode record %q: %w", stored.Key, err)
 	}
 	return record, nil

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"reflect"
 	"strconv"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -14,7 +15,7 @@ import (
 // etcd's default --max-txn-ops.
 const MaxTransactionSize = 120
 
-// maxConcurrentTransactions is the number of receipt keys of one node.
+// maxConcurrentTransactions is the number of outcome slots of one node.
 const maxConcurrentTransactions = 128
 
 // Condition is a precondition of a transaction. Table.IfRevision creates one.
@@ -28,7 +29,11 @@ func (c Condition) toComparison() clientv3.Cmp {
 }
 
 // Operation is a write of a transaction. Table.Put and Table.Delete create one.
-type Operation struct{ request clientv3.Op }
+type Operation struct {
+	request clientv3.Op
+	// valueType is nil for a deletion.
+	valueType reflect.Type
+}
 
 // Transaction applies all of Then atomically if all of If hold. It may write each key only once.
 type Transaction struct {
@@ -36,18 +41,18 @@ type Transaction struct {
 	Then []Operation
 }
 
-// receipt is a key in which one transaction at a time records its ID and outcome. Each attempt
+// outcomeSlot is a key in which one transaction at a time records its ID and outcome. Each attempt
 // compares the key's revision, so at most one attempt takes effect, and a later attempt reads the
 // outcome of an earlier one whose response was lost.
-type receipt struct {
+type outcomeSlot struct {
 	key      string
 	revision int64
 }
 
-func newReceiptPool(keyPrefix string) chan *receipt {
-	pool := make(chan *receipt, maxConcurrentTransactions)
+func newOutcomeSlots(keyPrefix string) chan *outcomeSlot {
+	pool := make(chan *outcomeSlot, maxConcurrentTransactions)
 	for index := range maxConcurrentTransactions {
-		pool <- &receipt{key: keyPrefix + strconv.Itoa(index)}
+		pool <- &outcomeSlot{key: keyPrefix + strconv.Itoa(index)}
 	}
 	return pool
 }
@@ -72,36 +77,36 @@ func (s *Store) commitTransaction(ctx context.Context, transaction Transaction) 
 	}
 	var writes []clientv3.Op
 	for _, operation := range transaction.Then {
-		writes = append(writes, operation.request)
+		writes = append(writes, s.unknownFields.restoreFields(operation, transaction.If))
 	}
 	select {
 	case <-ctx.Done():
 		return 0, ctx.Err()
-	case receipt := <-s.receipts:
-		defer func() { s.receipts <- receipt }()
-		return s.commitWithReceipt(ctx, receipt, comparisons, writes)
+	case slot := <-s.outcomeSlots:
+		defer func() { s.outcomeSlots <- slot }()
+		return s.commitOnce(ctx, slot, comparisons, writes)
 	}
 }
 
-func (s *Store) commitWithReceipt(ctx context.Context, receipt *receipt, comparisons []clientv3.Cmp, writes []clientv3.Op) (int64, error) {
+func (s *Store) commitOnce(ctx context.Context, slot *outcomeSlot, comparisons []clientv3.Cmp, writes []clientv3.Op) (int64, error) {
 	transactionID := rand.Text()
 	committed, rejected := transactionID+" committed", transactionID+" rejected"
 	guarded := clientv3.OpTxn(comparisons,
-		append(writes, clientv3.OpPut(receipt.key, committed)),
-		[]clientv3.Op{clientv3.OpPut(receipt.key, rejected)})
-	readReceipt := clientv3.OpGet(receipt.key)
+		append(writes, clientv3.OpPut(slot.key, committed)),
+		[]clientv3.Op{clientv3.OpPut(slot.key, rejected)})
+	readOutcome := clientv3.OpGet(slot.key)
 	for {
 		response, err := s.executeOperation(ctx, clientv3.OpTxn(
-			[]clientv3.Cmp{Condition(*receipt).toComparison()},
-			[]clientv3.Op{guarded, readReceipt},
-			[]clientv3.Op{readReceipt}))
+			[]clientv3.Cmp{Condition(*slot).toComparison()},
+			[]clientv3.Op{guarded, readOutcome},
+			[]clientv3.Op{readOutcome}))
 		if err != nil {
 			return 0, err
 		}
 		results := response.Txn().Responses
-		receipt.revision = 0
+		slot.revision = 0
 		for _, stored := range results[len(results)-1].GetResponseRange().Kvs {
-			receipt.revision = stored.ModRevision
+			slot.revision = stored.ModRevision
 			switch string(stored.Value) {
 			case committed:
 				return stored.ModRevision, nil
@@ -109,7 +114,7 @@ func (s *Store) commitWithReceipt(ctx context.Context, receipt *receipt, compari
 				return 0, ErrConflict
 			}
 		}
-		// An abandoned transaction or an earlier process wrote the receipt; retry at its revision.
+		// An abandoned transaction or an earlier process wrote the slot; retry at its revision.
 	}
 }
 

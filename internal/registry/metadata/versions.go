@@ -22,6 +22,9 @@ const maxLayerCount = 1024
 // checks them again.
 var ErrGenerationChanged = errors.New("collection generation changed")
 
+// errQuotaExceeded refuses only new versions, so that deletions, rollbacks and nodes' starts keep working.
+var errQuotaExceeded = protocol.Errorf(protocol.CodeNoSpace, `the metadata database has reached its quota: delete versions, then run "wisp gc"`)
+
 // Version is a committed version: a root of garbage collection.
 type Version struct {
 	Repository string `cbor:"1,keyasint"`
@@ -96,6 +99,9 @@ func (s *Store) prepareVersionCommit(ctx context.Context, transaction *Transacti
 	}
 	version.UnixTime, version.Creation = existing.Value.UnixTime, existing.Value.Creation
 	if !existing.Exists() {
+		if s.backend.IsFull() {
+			return record, errQuotaExceeded
+		}
 		version.UnixTime = time.Now().Unix()
 		if version.Creation, err = s.getInstant(ctx); err != nil {
 			return record, err

@@ -14,7 +14,7 @@ import (
 // authenticateRequest identifies a node by its TLS client certificate, and any other caller by its token.
 func (n *Node) authenticateRequest(request *http.Request) (access.Principal, error) {
 	if len(request.TLS.VerifiedChains) > 0 {
-		return access.Principal{Scope: protocol.ScopeNode}, nil
+		return access.Principal{Scope: protocol.ScopeNode}, n.authorizeNode(request.TLS.PeerCertificates[0].Subject.CommonName)
 	}
 	token := getToken(request)
 	if token == "" {

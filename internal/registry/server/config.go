@@ -60,7 +60,7 @@ type NodeAddress struct {
 func (a NodeAddress) Endpoint() string { return "https://" + a.Address }
 
 func (a NodeAddress) toNode() metadata.Node {
-	return metadata.Node{Name: a.Name, Endpoint: a.Endpoint(), RaftAddress: a.RaftAddress}
+	return metadata.Node{Name: a.Name, Endpoint: a.Endpoint(), RaftAddress: a.RaftAddress, FormatVersion: metadata.FormatVersion}
 }
 
 // ExternalEtcd replaces the embedded etcd. Relative paths start at the configuration file's directory.

@@ -14,9 +14,9 @@ import (
 func TestNodeRefusesMetadataOfLaterVersion(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 1)
-	_, err := metadata.NewTable[int](cluster.Nodes[0].Metadata, "format").CompareAndPut(t.Context(), "version", 0, 2)
+	_, err := metadata.NewTable[int](cluster.Nodes[0].Metadata, "format").Update(t.Context(), "version", func(int) int { return metadata.FormatVersion + 1 })
 	require.NoError(t, err)
 	cluster.StopNode(0)
 	_, err = server.Start(t.Context(), cluster.Configs[0], cluster.DataDirectories[0], slog.Default())
-	require.ErrorContains(t, err, "expected format version 1, actual format version 2")
+	require.ErrorContains(t, err, "expected format version 2, actual format version 3")
 }

@@ -36,6 +36,37 @@ func (d ClusterDirectory) WriteAddedNode(status protocol.ClusterStatus, added No
 	return d.writeNode(secrets, nodes, added)
 }
 
+// checkMetadataVersion records this node's address and release, and follows the list of nodes from then on.
+func (n *Node) checkMetadataVersion(ctx context.Context) error {
+	if err := n.Metadata.CheckFormatVersion(ctx); err != nil {
+		return err
+	}
+	if err := n.Metadata.UpdateNodes(ctx, n.recordOwnAddress); err != nil {
+		return err
+	}
+	if err := n.Metadata.CompleteUpgrade(ctx); err != nil {
+		return err
+	}
+
+	return n.Metadata.FollowNodes(ctx, func(nodes []metadata.Node) {
+		n.nodes.Store(&nodes)
+		if n.member != nil {
+			n.member.SetNodes(nodes)
+		}
+	})
+}
+
+// authorizeNode refuses a removed node, whose certificate stays valid until the keys are retired.
+func (n *Node) authorizeNode(name string) error {
+	if n.member != nil {
+		return n.member.AuthorizeNode(name)
+	}
+	if nodes := n.nodes.Load(); nodes != nil && !slices.Contains(metadata.ListNodeNames(*nodes), name) {
+		return metadata.NewUnknownNodeError(name)
+	}
+	return nil
+}
+
 // recordOwnAddress makes this node's configuration the source of its address. The first start records all configured nodes.
 func (n *Node) recordOwnAddress(nodes []metadata.Node) ([]metadata.Node, error) {
 	if len(nodes) == 0 {
@@ -44,7 +75,8 @@ func (n *Node) recordOwnAddress(nodes []metadata.Node) ([]metadata.Node, error) 
 
 	self, _ := metadata.FindNode(n.config.listNodes(), n.config.Name)
 	if index := slices.IndexFunc(nodes, func(node metadata.Node) bool { return node.Name == self.Name }); index >= 0 {
-		nodes[index].Endpoint, nodes[index].RaftAddress = self.Endpoint, self.RaftAddress
+		self.IsDraining = nodes[index].IsDraining
+		nodes[index] = self
 	}
 	return nodes, nil
 }
@@ -101,7 +133,10 @@ func (n *Node) drainNode(ctx context.Context, request protocol.DrainNodeRequest)
 // removeNode deletes the node's record and waits until the Raft leader has removed its member. The removed node
 // cannot observe that, so it answers with protocol.CodeUnavailable and the client asks another.
 func (n *Node) removeNode(ctx context.Context, request protocol.RemoveNodeRequest) error {
-	if err := n.deleteNodeRecord(ctx, request); err != nil || n.member == nil {
+	if err := n.deleteNodeRecord(ctx, request); err != nil {
+		return err
+	}
+	if err := n.Metadata.CompleteUpgrade(ctx); err != nil || n.member == nil {
 		return err
 	}
 	return n.member.WaitForEviction(ctx, request.Name)

@@ -51,6 +51,8 @@ type Node struct {
 	serveErrors chan error
 	closers     []func() error
 
+	// nodes is the current list of nodes, or nil until the metadata is open.
+	nodes atomic.Pointer[[]metadata.Node]
 	// serviceRouter is nil until all services are open.
 	serviceRouter atomic.Pointer[access.Router]
 	// requestLock is read-locked by each service request, and locked permanently before services close.

@@ -21,15 +21,21 @@ type History struct {
 	revision int64
 	// checksums has one element for each revision, up to revision.
 	checksums []uint64
-	// liveRows maps the hash of each existing key to the hash of its newest row.
-	liveRows map[uint64]uint64
+	// liveRows maps the hash of each existing key to its newest row. recordBytes is the sum of their sizes.
+	liveRows    map[uint64]rowSummary
+	recordBytes int64
 	// obsoleteRevisions maps the hash of each row to the revision that made it obsolete, or to 0.
 	obsoleteRevisions map[uint64]int64
 }
 
+type rowSummary struct {
+	hash uint64
+	size int64
+}
+
 // newHistory returns a History that merges all writes up to firstRevision into that revision.
 func newHistory(firstRevision int64) *History {
-	return &History{revision: firstRevision, checksums: []uint64{0}, liveRows: map[uint64]uint64{}, obsoleteRevisions: map[uint64]int64{}}
+	return &History{revision: firstRevision, checksums: []uint64{0}, liveRows: map[uint64]rowSummary{}, obsoleteRevisions: map[uint64]int64{}}
 }
 
 func hashRow(row *mvccpb.KeyValue) uint64 {
@@ -55,16 +61,19 @@ func (h *History) applyRow(row *mvccpb.KeyValue) {
 
 	keyHash, rowHash := xxhash.Sum64(row.Key), hashRow(row)
 	if previous, exists := h.liveRows[keyHash]; exists {
-		*checksum -= previous
-		h.obsoleteRevisions[previous] = h.revision
+		*checksum -= previous.hash
+		h.recordBytes -= previous.size
+		h.obsoleteRevisions[previous.hash] = h.revision
 	}
 
 	if row.Version == 0 {
 		delete(h.liveRows, keyHash)
 		h.obsoleteRevisions[rowHash] = h.revision
 	} else {
-		*checksum += rowHash
-		h.liveRows[keyHash], h.obsoleteRevisions[rowHash] = rowHash, 0
+		summary := rowSummary{hash: rowHash, size: int64(len(row.Key) + len(row.Value))}
+		*checksum += summary.hash
+		h.recordBytes += summary.size
+		h.liveRows[keyHash], h.obsoleteRevisions[rowHash] = summary, 0
 	}
 }
 

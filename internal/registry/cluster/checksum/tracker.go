@@ -135,6 +135,13 @@ func (t *Tracker) GetRevision() int64 {
 	return t.history.revision
 }
 
+// GetRecordBytes returns the size of the keys and values that exist, without their history.
+func (t *Tracker) GetRecordBytes() int64 {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.history.recordBytes
+}
+
 // VerifyRows checks rows that the server returned at revision. It fails with ErrUnknownRow or the error of ctx.
 func (t *Tracker) VerifyRows(ctx context.Context, revision int64, rows []*mvccpb.KeyValue) error {
 	var unknownIndex int

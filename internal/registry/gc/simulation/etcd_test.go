@@ -104,6 +104,7 @@ type backend struct {
 
 func (b *backend) Client() *clientv3.Client { return &clientv3.Client{KV: b, Watcher: watcher{b}} }
 func (*backend) IsLeader() bool             { return false }
+func (*backend) IsFull() bool               { return false }
 func (*backend) Close()                     {}
 
 func (*backend) BeginAttempt(ctx context.Context, _ int) (context.Context, context.CancelFunc, error) {

@@ -1,0 +1,63 @@
+package localcluster_test
+
+import (
+	"encoding/json"
+	"os/exec"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/localcluster"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/testenv"
+)
+
+// The clients are those of release 1 until the last node is upgraded.
+func TestRollingUpgradeFromRelease1FailsNoOperation(t *testing.T) {
+	t.Parallel()
+	previous := testenv.BuildRelease1(t)
+	local, err := localcluster.Start(t.Context(), localcluster.Options{Executable: previous, Directory: t.TempDir()})
+	require.NoError(t, err)
+	local.Stop()
+	cluster := &clusterProcess{Description: local.Description, t: t, executable: previous}
+	cluster.startAllNodes()
+
+	cluster.pushFile("one", "app:stable")
+	expected := cluster.pushFile("two", "app:stable")
+	cluster.requireSuccess("token", "create", "--site", "depot")
+	listRecords := func() (outputs []string) {
+		for _, query := range [][]string{{"tag", "history", "app:stable"}, {"image", "list", "app"}, {"token", "list"}} {
+			outputs = append(outputs, cluster.requireSuccess(append(query, "--json")...))
+		}
+		return outputs
+	}
+	expectedRecords := listRecords()
+
+	stopLoad, previousCommand := cluster.startLoad(), slices.Clone(cluster.Nodes[0].Command)
+	for _, node := range cluster.Nodes {
+		cluster.stopNode(node)
+		node.Command[0] = testenv.BuildWisp(t)
+		cluster.startNode(node)
+		cluster.waitUntilHealthy()
+	}
+	stopLoad()
+	require.Equal(t, expectedRecords, listRecords())
+
+	cluster.executable = ""
+	cluster.requireSuccess("fsck")
+	require.Equal(t, expected, cluster.runTagCommand("pull", "app:stable", "--data-dir", t.TempDir()))
+	var status protocol.ClusterStatus
+	require.NoError(t, json.Unmarshal([]byte(cluster.requireSuccess("cluster", "status", "--json")), &status))
+	for _, node := range status.Nodes {
+		require.NotEmpty(t, node.Metadata.Checksum)
+		require.Empty(t, node.Metadata.LastDamage)
+	}
+
+	// Release 1 would ignore what this release has added, so it must not return, even on an empty disk.
+	cluster.stopNode(cluster.Nodes[0])
+	previousCommand[slices.Index(previousCommand, "--data-dir")+1] = t.TempDir()
+	output, err := exec.CommandContext(t.Context(), previous, previousCommand[1:]...).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "expected format version 1, actual format version 2")
+}

@@ -1,0 +1,62 @@
+package metadata_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
+)
+
+type oldItem struct {
+	Count int `cbor:"1,keyasint,omitempty"`
+}
+
+type newItem struct {
+	Count int    `cbor:"1,keyasint,omitempty"`
+	Added string `cbor:"2,keyasint,omitempty"`
+}
+
+type itemRecord[Item any] struct {
+	Nested Item            `cbor:"1,keyasint"`
+	ByName map[string]Item `cbor:"2,keyasint"`
+	List   []Item          `cbor:"3,keyasint"`
+	Note   string          `cbor:"4,keyasint,omitempty"`
+}
+
+type newRecord struct {
+	itemRecord[newItem]
+	Added string `cbor:"5,keyasint,omitempty"`
+}
+
+func TestRewriteByAnEarlierReleaseKeepsUnknownFields(t *testing.T) {
+	t.Parallel()
+	backend := metadatatest.StartBackend(t)
+	newTable := metadata.NewTable[newRecord](metadatatest.OpenStore(t, backend, "new"), "items")
+	oldStore := metadatatest.OpenStore(t, backend, "old")
+	oldTable := metadata.NewTable[itemRecord[oldItem]](oldStore, "items")
+	rewrite := func(modify func(*itemRecord[oldItem])) newRecord {
+		_, err := oldTable.Update(t.Context(), "key", func(record itemRecord[oldItem]) itemRecord[oldItem] { modify(&record); return record })
+		require.NoError(t, err)
+		actual, err := newTable.Get(t.Context(), "key")
+		require.NoError(t, err)
+		return actual.Value
+	}
+
+	_, err := newTable.CompareAndPut(t.Context(), "key", 0, newRecord{Added: "top", itemRecord: itemRecord[newItem]{
+		Nested: newItem{1, "nested"}, ByName: map[string]newItem{"a": {1, "a"}, "b": {2, "b"}}, List: []newItem{{1, "first"}, {2, "second"}}, Note: "note",
+	}})
+	require.NoError(t, err)
+	expected := newRecord{Added: "top", itemRecord: itemRecord[newItem]{
+		Nested: newItem{0, "nested"}, ByName: map[string]newItem{"a": {5, "a"}, "c": {Count: 3}}, List: []newItem{{2, "second"}, {Count: 3}},
+	}}
+	require.Equal(t, expected, rewrite(func(record *itemRecord[oldItem]) {
+		*record = itemRecord[oldItem]{ByName: map[string]oldItem{"a": {5}, "c": {3}}, List: []oldItem{{2}, {3}}}
+	}))
+
+	// A new record under the key of a deleted one inherits nothing.
+	_, err = oldStore.Commit(t.Context(), metadata.Transaction{Then: []metadata.Operation{newTable.Delete("key")}})
+	require.NoError(t, err)
+	require.Equal(t, newRecord{itemRecord: itemRecord[newItem]{Note: "new"}}, rewrite(func(record *itemRecord[oldItem]) { record.Note = "new" }))
+}

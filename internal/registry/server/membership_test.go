@@ -1,0 +1,115 @@
+package server_test
+
+import (
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/credentials"
+	"github.com/wisp-registry/wisp/internal/registry/server"
+	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+	"github.com/wisp-registry/wisp/internal/transport"
+)
+
+// moveNode gives a stopped node new ports, in the configurations of the nodes in informedIndexes.
+func moveNode(t *testing.T, cluster *servertest.Cluster, index int, informedIndexes ...int) {
+	addresses, err := server.FindFreeAddresses(2)
+	require.NoError(t, err)
+	cluster.Configs[index].Listen, cluster.Configs[index].RaftListen, cluster.Endpoints[index] = addresses[0], addresses[1], "https://"+addresses[0]
+	for _, informed := range informedIndexes {
+		cluster.Configs[informed].Nodes[index].Address, cluster.Configs[informed].Nodes[index].RaftAddress = addresses[0], addresses[1]
+	}
+}
+
+func TestNodesMoveToNewAddresses(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 3)
+	createTag(t, cluster)
+	requireSequence := func(expected int) {
+		cluster.StartStoppedNodes()
+		registry := cluster.NewClient(cluster.AdminToken)
+		require.EqualValues(t, expected, advanceTag(t, registry))
+		for index, node := range servertest.CallRoute(t, registry, protocol.GetClusterStatus, protocol.Empty{}).Nodes {
+			require.Equal(t, cluster.Endpoints[index], node.Endpoint)
+		}
+	}
+
+	stopNodes(cluster, 0, 1, 2)
+	for index := range 3 {
+		moveNode(t, cluster, index, 0, 1, 2)
+	}
+	requireSequence(2)
+
+	// The other configurations keep the previous address, also across a restart of all nodes.
+	cluster.StopNode(1)
+	moveNode(t, cluster, 1, 1)
+	requireSequence(3)
+	stopNodes(cluster, 0, 1, 2)
+	requireSequence(4)
+}
+
+func TestRemovedNodeIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 4)
+	removed, err := credentials.LoadNode(filepath.Dir(cluster.Directory.ConfigPath("node4")), cluster.Configs[3].ClusterID)
+	require.NoError(t, err)
+	removedTransport := transport.NewTransport(removed.NewClientTLSConfig())
+	defer removedTransport.CloseIdleConnections()
+	raftClient := http.Client{Transport: &http.Transport{TLSClientConfig: removed.NewClientTLSConfig(), DisableKeepAlives: true}}
+	getNodeStatus := protocol.NewRoute[protocol.Empty, protocol.NodeStatus]("node/status", protocol.ScopeNode)
+	isRefused := func() (onNodePort, onRaftPort bool) {
+		_, err := getNodeStatus.Invoke(t.Context(), removedTransport, cluster.Endpoints[0], protocol.Empty{})
+		response, raftErr := raftClient.Get("https://" + cluster.Configs[0].RaftListen + "/members")
+		require.NoError(t, raftErr)
+		defer response.Body.Close()
+		return protocol.HasCode(err, protocol.CodeForbidden), response.StatusCode == http.StatusUnauthorized
+	}
+	onNodePort, onRaftPort := isRefused()
+	require.False(t, onNodePort || onRaftPort)
+
+	cluster.StopNode(3)
+	registry := cluster.NewClient(cluster.AdminToken)
+	servertest.CallRoute(t, registry, protocol.DrainNode, protocol.DrainNodeRequest{Name: "node4", IsDraining: true})
+	_, err = client.Call(t.Context(), registry, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: "node4"})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { onNodePort, onRaftPort := isRefused(); return onNodePort && onRaftPort }, time.Minute, 10*time.Millisecond)
+
+	// A node that waits for a quorum knows of the removal from its disk.
+	stopNodes(cluster, 0, 1, 2)
+	waitUntilServing := cluster.LaunchNodes(0)
+	require.Eventually(t, func() bool {
+		_, err := getNodeStatus.Invoke(t.Context(), removedTransport, cluster.Endpoints[0], protocol.Empty{})
+		return protocol.HasCode(err, protocol.CodeForbidden)
+	}, time.Minute, 10*time.Millisecond)
+	cluster.LaunchNodes(1, 2)()
+	waitUntilServing()
+}
+
+func TestDamagedIdentityFileIsRewritten(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	cluster.StopNode(0)
+	path := filepath.Join(cluster.DataDirectories[0], "node-identity")
+	intact, err := os.ReadFile(path)
+	require.NoError(t, err)
+
+	for _, damaged := range []string{"", string(intact[:len(intact)-1]) + "3"} {
+		require.NoError(t, os.WriteFile(path, []byte(damaged), 0o644))
+		cluster.StartStoppedNodes()
+		cluster.StopNode(0)
+		actual, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, intact, actual)
+	}
+
+	other := servertest.New(t, 1)
+	_, err = server.Start(t.Context(), other.Configs[0], cluster.DataDirectories[0], slog.Default())
+	require.ErrorContains(t, err, "expected identity")
+}

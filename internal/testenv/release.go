@@ -1,0 +1,42 @@
+package testenv
+
+import (
+	"cmp"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/gofrs/flock"
+	"github.com/stretchr/testify/require"
+)
+
+const release1Commit = "581ed7f"
+
+// BuildRelease1 returns the path of the wisp binary of release 1: WISP_RELEASE_1, or one built from the Git history.
+// Without that history it skips the test. When CI=true it fails instead.
+func BuildRelease1(t testing.TB) string {
+	t.Helper()
+	directory := filepath.Dir(BuildWisp(t))
+	path := cmp.Or(os.Getenv("WISP_RELEASE_1"), filepath.Join(directory, "wisp-release-1"))
+	lock := flock.New(filepath.Join(directory, "wisp-release-1.lock"))
+	require.NoError(t, lock.Lock())
+	defer lock.Close()
+	if _, err := os.Stat(path); err == nil {
+		return path
+	}
+
+	source := t.TempDir()
+	archive := filepath.Join(source, "source.tar")
+	if exec.CommandContext(t.Context(), RequireProgram(t, "git"), "-C", filepath.Join(directory, "../.."), "archive", "-o", archive, release1Commit).Run() != nil {
+		skipOutsideCI(t, "this test needs the Git history with commit "+release1Commit)
+	}
+
+	for _, arguments := range [][]string{{"tar", "-xf", archive}, {"go", "build", "-trimpath", "-o", path, "./cmd/wisp"}} {
+		command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
+		command.Dir, command.Env = source, append(os.Environ(), "CGO_ENABLED=0")
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
+	return path
+}
