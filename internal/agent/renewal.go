@@ -170,7 +170,7 @@ func (r *robot) publishAgent(ctx context.Context) {
 func (r *robot) publishAgentOnce() {
 	current := r.trustStore.current.Load()
 	r.coordinator.Publish(func(self *site.Member) {
-		self.Agent = protocol.AgentInfo{Version: r.trustStore.config.Version, IsDuplicate: current.isDuplicate()}
+		self.Agent = protocol.AgentInfo{Version: r.trustStore.config.Version, Platform: r.trustStore.config.Platform, IsDuplicate: current.isDuplicate()}
 		self.KeyID = protocol.ComputeKeyID(protocol.EncodeRobotKey(current.getKey()))
 	})
 }

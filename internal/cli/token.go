@@ -2,7 +2,11 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"strconv"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,11 +19,16 @@ func init() {
 
 func newTokenCreateCommand() *cobra.Command {
 	var request protocol.CreateTokenRequest
+	var lifetime string
 	command := &cobra.Command{
 		Use:   "create (--site NAME | --scope push|pull|admin)",
 		Short: "Create a token and print it; the registry keeps only its hash",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if err := parseTokenLimits(command, lifetime, &request); err != nil {
+				return err
+			}
+
 			token := protocol.GenerateToken()
 			request.Hash, request.Scope = protocol.HashToken(token), cmp.Or(request.Scope, protocol.ScopeSite)
 			if _, err := callRegistry(command, protocol.CreateToken, request); err != nil {
@@ -32,8 +41,32 @@ func newTokenCreateCommand() *cobra.Command {
 	command.Flags().StringVar(&request.Site, "site", "", "create a token that enrolls the robots of this site")
 	command.Flags().StringVar((*string)(&request.Scope), "scope", "", "push, pull or admin")
 	command.Flags().StringVar(&request.Description, "description", "", "text that 'wisp token list' shows")
+	command.Flags().StringSliceVar((*[]string)(&request.Repositories), "repository", nil,
+		"limit the token, and the robots that it enrolls, to a repository or a pattern such as acme/*; may be repeated")
+	command.Flags().StringVar(&lifetime, "expires", "", "time after which the token is refused, such as 12h or 90d; enrolled robots keep their access")
 	command.MarkFlagsOneRequired("site", "scope")
 	return command
+}
+
+// parseTokenLimits refuses empty values, such as those of an unset shell variable, which would otherwise mean no limit.
+func parseTokenLimits(command *cobra.Command, lifetime string, request *protocol.CreateTokenRequest) (err error) {
+	if command.Flags().Changed("repository") && len(request.Repositories) == 0 {
+		return errors.New("invalid --repository: expected a repository or a pattern such as acme/*")
+	}
+	if !command.Flags().Changed("expires") {
+		return nil
+	}
+
+	request.Lifetime, err = time.ParseDuration(lifetime)
+	if dayCount, isInDays := strings.CutSuffix(lifetime, "d"); isInDays {
+		var parsed uint64
+		parsed, err = strconv.ParseUint(dayCount, 10, 16)
+		request.Lifetime = time.Duration(parsed) * 24 * time.Hour
+	}
+	if err != nil || request.Lifetime <= 0 {
+		return fmt.Errorf("invalid --expires %q: expected a positive duration such as 12h or 90d", lifetime)
+	}
+	return nil
 }
 
 func newTokenListCommand() *cobra.Command {
@@ -59,8 +92,15 @@ func newTokenRevokeCommand() *cobra.Command {
 	}
 }
 
-var tokenHeader = []any{"ID", "SCOPE", "SITE", "ROBOT", "CREATED", "REVOKED", "DESCRIPTION"}
+var tokenHeader = []any{"ID", "SCOPE", "SITE", "ROBOT", "REPOSITORIES", "CREATED", "EXPIRES", "REVOKED", "DESCRIPTION"}
 
 func formatToken(token protocol.TokenInfo) []any {
-	return []any{token.ID, token.Scope, cmp.Or(token.Site, "-"), cmp.Or(token.Robot, "-"), formatUnixTime(token.UnixTime), token.IsRevoked, token.Description}
+	expiry := "-"
+	if token.ExpiryTime != 0 {
+		expiry = formatUnixTime(token.ExpiryTime)
+	}
+	return []any{
+		token.ID, token.Scope, cmp.Or(token.Site, "-"), cmp.Or(token.Robot, "-"), cmp.Or(strings.Join(token.Repositories, ","), "*"),
+		formatUnixTime(token.UnixTime), expiry, token.IsRevoked, token.Description,
+	}
 }

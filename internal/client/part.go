@@ -68,7 +68,7 @@ type segmentDownload struct {
 func (d *segmentDownload) buildRequest(epoch uint64) protocol.PartRequest {
 	offset := int64(d.index)*protocol.SegmentSize + int64(len(d.segment))
 	end := min(int64(d.endIndex)*protocol.SegmentSize, d.descriptor.Part.Size)
-	return protocol.PartRequest{Epoch: epoch, Part: d.descriptor.Part.Digest, Offset: offset, Length: end - offset}
+	return protocol.PartRequest{Epoch: epoch, Part: d.descriptor.Part.Digest, Offset: offset, Length: end - offset, Plan: d.descriptor.Plan, Index: d.descriptor.Index}
 }
 
 // receiveSegments consumes the response to buildRequest. Only an error of input is retryable.

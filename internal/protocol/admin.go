@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"crypto/rand"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/object"
 )
@@ -9,12 +10,12 @@ import (
 // Routes that manage tags and versions.
 var (
 	SetTag        = NewRoute[SetTagRequest, TagRecord]("tags/set", ScopePush)
-	DeleteTag     = NewRoute[DeleteRequest, Empty]("tags/delete", ScopePush)
-	ListTags      = NewRoute[ListRequest, []TagEvent]("tags/list", ScopePull)
-	GetTagHistory = NewRoute[Reference, []TagEvent]("tags/history", ScopePull)
-	ListImages    = NewRoute[ListRequest, []ImageInfo]("images/list", ScopePull)
+	DeleteTag     = NewRoute[DeleteRequest, Empty]("tags/delete", ScopeAdmin)
+	ListTags      = NewRoute[ListRequest, []TagEvent]("tags/list", ScopeInspect)
+	GetTagHistory = NewRoute[Reference, []TagEvent]("tags/history", ScopeInspect)
+	ListImages    = NewRoute[ListRequest, []ImageInfo]("images/list", ScopeInspect)
 	// DeleteImage fails with CodeConflict while a tag names the version.
-	DeleteImage = NewRoute[DeleteRequest, Empty]("images/delete", ScopePush)
+	DeleteImage = NewRoute[DeleteRequest, Empty]("images/delete", ScopeAdmin)
 )
 
 // Routes that manage tokens. All are idempotent.
@@ -84,6 +85,10 @@ type CreateTokenRequest struct {
 	Scope       Scope         `cbor:"2,keyasint"`
 	Site        string        `cbor:"3,keyasint,omitempty"`
 	Description string        `cbor:"4,keyasint,omitempty"`
+	// Repositories limits the token, and the robots that it enrolls.
+	Repositories RepositoryPatterns `cbor:"5,keyasint,omitempty"`
+	// Lifetime, unless zero, makes the token expire. The robots that it has enrolled do not.
+	Lifetime time.Duration `cbor:"6,keyasint,omitempty"`
 }
 
 // RevokeTokenRequest names a token by TokenInfo.ID.
@@ -94,11 +99,14 @@ type RevokeTokenRequest struct {
 // TokenInfo describes a token without revealing it.
 type TokenInfo struct {
 	// ID is the first 16 hexadecimal digits of the token's SHA-256.
-	ID          string `cbor:"1,keyasint" json:"id"`
-	Scope       Scope  `cbor:"2,keyasint" json:"scope"`
-	Site        string `cbor:"3,keyasint,omitempty" json:"site,omitempty"`
-	Robot       string `cbor:"4,keyasint,omitempty" json:"robot,omitempty"`
-	Description string `cbor:"5,keyasint,omitempty" json:"description,omitempty"`
-	UnixTime    int64  `cbor:"6,keyasint" json:"unix_time"`
-	IsRevoked   bool   `cbor:"7,keyasint,omitempty" json:"is_revoked"`
+	ID           string             `cbor:"1,keyasint" json:"id"`
+	Scope        Scope              `cbor:"2,keyasint" json:"scope"`
+	Site         string             `cbor:"3,keyasint,omitempty" json:"site,omitempty"`
+	Robot        string             `cbor:"4,keyasint,omitempty" json:"robot,omitempty"`
+	Description  string             `cbor:"5,keyasint,omitempty" json:"description,omitempty"`
+	UnixTime     int64              `cbor:"6,keyasint" json:"unix_time"`
+	IsRevoked    bool               `cbor:"7,keyasint,omitempty" json:"is_revoked"`
+	Repositories RepositoryPatterns `cbor:"8,keyasint,omitempty" json:"repositories,omitempty"`
+	// ExpiryTime is zero for a token that does not expire.
+	ExpiryTime int64 `cbor:"9,keyasint,omitempty" json:"expiry_unix_time,omitempty"`
 }

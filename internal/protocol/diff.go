@@ -4,7 +4,7 @@ package protocol
 const MaxDiffFileCount = 100_000
 
 // DiffImages blocks until the registry has encoded the update that it describes.
-var DiffImages = NewRoute[DiffRequest, ImageDiff]("diff", ScopePull)
+var DiffImages = NewRoute[DiffRequest, ImageDiff]("diff", ScopeInspect)
 
 // DiffRequest asks what New costs a site that holds only Old.
 type DiffRequest struct {

@@ -116,6 +116,8 @@ type AgentInfo struct {
 	Codecs []uint8 `cbor:"2,keyasint,omitempty"`
 	// IsDuplicate reports that another robot has the same key, and that this one has not yet enrolled separately.
 	IsDuplicate bool `cbor:"3,keyasint,omitempty"`
+	// Platform selects the robot's image from each version.
+	Platform string `cbor:"4,keyasint,omitempty"`
 }
 
 // DescribeDuplicate returns a warning if IsDuplicate is set.

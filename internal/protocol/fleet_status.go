@@ -97,6 +97,7 @@ type RobotStatus struct {
 	Tags    []TagProgress `cbor:"111,keyasint,omitempty" json:"tags"`
 	// BehindReason is the first TagProgress.Reason.
 	BehindReason string `cbor:"112,keyasint,omitempty" json:"behind_reason,omitempty"`
+	Platform     string `cbor:"113,keyasint,omitempty" json:"platform,omitempty"`
 }
 
 // FindTag returns the robot's progress with tag, if it follows that.

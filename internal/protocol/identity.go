@@ -19,8 +19,10 @@ const (
 	ScopePush   Scope = "push"
 	ScopeAdmin  Scope = "admin"
 	ScopeSite   Scope = "site"
-	// ScopeFleet is not a token's scope. It marks routes that describe all sites: pull includes it, site does not.
-	ScopeFleet Scope = "pull, push or admin"
+	// ScopeInspect is not a token's scope. It marks routes that robots do not need: pull includes it, site does not.
+	ScopeInspect Scope = "pull, push or admin"
+	// ScopeFleet is ScopeInspect for routes that describe all repositories, which a token with patterns cannot call.
+	ScopeFleet Scope = "pull, push or admin for all repositories"
 	// ScopeNode is proven by a registry node's TLS client certificate, never by a token.
 	ScopeNode Scope = "node"
 )
@@ -31,8 +33,8 @@ func (s Scope) Includes(required Scope) bool {
 	case ScopePublic:
 		return true
 	case ScopePull:
-		return s == ScopeSite || s.Includes(ScopeFleet)
-	case ScopeFleet:
+		return s == ScopeSite || s.Includes(ScopeInspect)
+	case ScopeInspect, ScopeFleet:
 		return s == ScopePull || s.Includes(ScopePush)
 	case ScopePush:
 		return s == ScopePush || s == ScopeAdmin

@@ -63,6 +63,8 @@ type PlanRequest struct {
 type PageRequest struct {
 	Epoch uint64        `cbor:"1,keyasint,omitempty"`
 	Page  object.Digest `cbor:"2,keyasint"`
+	// Manifest is the root digest of a manifest that has the page.
+	Manifest object.Digest `cbor:"3,keyasint,omitzero"`
 }
 
 // PlanResponse answers a PlanRequest.
@@ -151,6 +153,9 @@ type PartRequest struct {
 	Part   object.Digest `cbor:"2,keyasint"`
 	Offset int64         `cbor:"3,keyasint"`
 	Length int64         `cbor:"4,keyasint"`
+	// Plan and Index are those of the part's Descriptor. They show that a token with repository patterns may read it.
+	Plan  object.Digest `cbor:"5,keyasint,omitzero"`
+	Index int           `cbor:"6,keyasint,omitempty"`
 }
 
 // ListCodecIDs converts bundle codecs to the IDs of PlanRequest.Codecs and Plan.Codecs.

@@ -10,9 +10,10 @@ import (
 
 // Routes of staged rollouts.
 var (
-	// ChangeRollout is linearizable with all other writes of the tag.
+	// ChangeRollout is linearizable with all other writes of the tag. Pins, and changes of a rollout that
+	// IsProtected, need ScopeAdmin.
 	ChangeRollout    = NewRoute[RolloutChange, TagRecord]("rollout/change", ScopePush)
-	GetRolloutStatus = NewRoute[Reference, RolloutStatus]("rollout/status", ScopeFleet)
+	GetRolloutStatus = NewRoute[Reference, RolloutStatus]("rollout/status", ScopeInspect)
 )
 
 // RolloutAction is one kind of RolloutChange.
@@ -28,6 +29,9 @@ const (
 	RolloutPin      RolloutAction = "pin"
 	RolloutUnpin    RolloutAction = "unpin"
 )
+
+// ChangesPins reports whether a is RolloutPin or RolloutUnpin.
+func (a RolloutAction) ChangesPins() bool { return a == RolloutPin || a == RolloutUnpin }
 
 // RolloutChange changes which sites get which version of a tag.
 type RolloutChange struct {
@@ -50,6 +54,8 @@ type Rollout struct {
 	ReachedSites []string `cbor:"4,keyasint,omitempty" json:"reached_sites,omitempty"`
 	// Pins maps sites to versions that neither Candidate nor a move of the tag replaces.
 	Pins map[string]object.Digest `cbor:"5,keyasint,omitempty" json:"pins,omitempty"`
+	// IsProtected is set once an admin token has changed the rollout. A push token can then only pause it.
+	IsProtected bool `cbor:"6,keyasint,omitempty" json:"is_protected,omitempty"`
 }
 
 // FindOverride returns the version that site gets instead of the tag's.

@@ -77,10 +77,11 @@ func (d *download) checkBases(ctx context.Context, request *protocol.PlanRequest
 // restoreManifest is obtainManifest for a manifest that the site has held. Lost pages come from the registry, and
 // all robots can read them until the download ends. Without them, none of the image's files could be a delta base.
 func (d *download) restoreManifest(ctx context.Context, root object.Digest) (*manifest.Manifest, error) {
-	return manifest.Loader{Source: d.bases, VisitPages: d.restorePages}.Load(ctx, root)
+	restorePages := func(ctx context.Context, pages []object.Digest) error { return d.restorePages(ctx, root, pages) }
+	return manifest.Loader{Source: d.bases, VisitPages: restorePages}.Load(ctx, root)
 }
 
-func (d *download) restorePages(ctx context.Context, pages []object.Digest) error {
+func (d *download) restorePages(ctx context.Context, root object.Digest, pages []object.Digest) error {
 	if _, err := d.store.VerifyObjects(ctx, pages); err != nil {
 		return err
 	}
@@ -96,7 +97,7 @@ func (d *download) restorePages(ctx context.Context, pages []object.Digest) erro
 	}
 	d.restoredPageCount += len(isLost)
 	for page := range isLost {
-		content, err := client.Call(ctx, d.config.Registry, protocol.ReadPage, protocol.PageRequest{Epoch: d.epoch, Page: page})
+		content, err := client.Call(ctx, d.config.Registry, protocol.ReadPage, protocol.PageRequest{Epoch: d.epoch, Page: page, Manifest: root})
 		if protocol.HasCode(err, protocol.CodeNotFound) {
 			return fmt.Errorf("%w: %w", errNotAtSite, err)
 		}

@@ -9,29 +9,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/transport"
 )
 
-// Principal is an authenticated caller.
-type Principal struct {
-	Scope protocol.Scope
-	// Site is set for site scope. Robot is set too if the token came from enrollment.
-	Site  string
-	Robot string
-	// TokenID is empty for a node.
-	TokenID string
-}
-
-type principalKey struct{}
-
-// WithPrincipal returns a context that carries principal.
-func WithPrincipal(ctx context.Context, principal Principal) context.Context {
-	return context.WithValue(ctx, principalKey{}, principal)
-}
-
-// GetPrincipal returns the caller of the request that ctx belongs to; it is zero on a public route.
-func GetPrincipal(ctx context.Context) Principal {
-	principal, _ := ctx.Value(principalKey{}).(Principal)
-	return principal
-}
-
 // Authenticator identifies a caller, or fails with protocol.CodeUnauthenticated.
 type Authenticator func(*http.Request) (Principal, error)
 
@@ -41,6 +18,7 @@ type Router struct {
 	authenticate Authenticator
 	observer     func(http.ResponseWriter, *http.Request) http.ResponseWriter
 	admission    admission
+	patterns     []string
 }
 
 // NewRouter returns a Router that serves only protocol.Ping.
@@ -50,13 +28,22 @@ func NewRouter(authenticate Authenticator) *Router {
 	return router
 }
 
-// Register serves a route whose request and response are single messages.
+// Register serves a route whose request and response are single messages. It checks the repositories of a
+// protocol.RepositoryRequest.
 func Register[Request, Response any](router *Router, route protocol.Route[Request, Response], handle func(context.Context, Request) (Response, error)) {
-	router.Handle(route.Pattern(), route.Scope, route.NewHandler(handle))
+	router.Handle(route.Pattern(), route.Scope, route.NewHandler(func(ctx context.Context, request Request) (response Response, err error) {
+		if named, isNamed := any(request).(protocol.RepositoryRequest); isNamed {
+			if err := GetPrincipal(ctx).CheckRepositories(named.ListRepositories()...); err != nil {
+				return response, err
+			}
+		}
+		return handle(ctx, request)
+	}))
 }
 
 // Handle serves an http.ServeMux pattern to callers whose scope includes the given one.
 func (r *Router) Handle(pattern string, scope protocol.Scope, handler http.Handler) {
+	r.patterns = append(r.patterns, pattern)
 	if pattern != "/" && scope != protocol.ScopeNode { // A node's stream is as slow as the client that feeds it.
 		handler = transport.RequireProgress(handler)
 	}
@@ -77,6 +64,9 @@ func (r *Router) Handle(pattern string, scope protocol.Scope, handler http.Handl
 	}))
 }
 
+// ListPatterns returns the pattern of each route.
+func (r *Router) ListPatterns() []string { return r.patterns }
+
 // ObserveRequests passes each authorized request to observe, which may wrap its body and returns the writer to use.
 // Call it before serving.
 func (r *Router) ObserveRequests(observe func(http.ResponseWriter, *http.Request) http.ResponseWriter) {
@@ -92,10 +82,7 @@ func (r *Router) Authorize(request *http.Request, scope protocol.Scope) (Princip
 	if err != nil {
 		return Principal{}, err
 	}
-	if !principal.Scope.Includes(scope) {
-		return Principal{}, protocol.Errorf(protocol.CodeForbidden, "this operation needs scope %s, but the token has scope %s", scope, principal.Scope)
-	}
-	return principal, nil
+	return principal, principal.CheckScope(scope)
 }
 
 // ServeHTTP implements http.Handler.

@@ -110,6 +110,8 @@ func (n *Node) NewClientTLSConfig() *tls.Config {
 }
 
 // IssueRobotCertificate returns the DER certificate with which a robot authenticates to its peers. It names no host.
-func (n *Node) IssueRobotCertificate(site, robot string, publicKey any) ([]byte, error) {
-	return issueCertificate(newLeafTemplate(pkix.Name{CommonName: robot, OrganizationalUnit: []string{site}}, nil), publicKey, &n.robotCA)
+// Its organizations are the robot's repository patterns, so that they outlast a restore of a backup that lacks the robot.
+func (n *Node) IssueRobotCertificate(site, robot string, repositories protocol.RepositoryPatterns, publicKey any) ([]byte, error) {
+	subject := pkix.Name{CommonName: robot, OrganizationalUnit: []string{site}, Organization: repositories}
+	return issueCertificate(newLeafTemplate(subject, nil), publicKey, &n.robotCA)
 }

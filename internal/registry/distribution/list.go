@@ -10,6 +10,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
+	"github.com/wisp-registry/wisp/internal/registry/access"
 )
 
 // referrersPageSize is the size of the descriptors after which a page of referrers ends.
@@ -29,6 +30,7 @@ func (s *Service) serveCatalog(ctx context.Context, e exchange) error {
 	for _, version := range versions {
 		names = append(names, version.Value.Repository)
 	}
+	names = access.SelectAllowed(ctx, names, func(name string) string { return name })
 	return ocihttp.ServeNames(e.writer, e.request, e.Route, names)
 }
 

@@ -111,9 +111,9 @@ var operations = map[operationKey]operation{
 	{http.MethodGet, ocihttp.EndpointReferrers}:   {protocol.ScopePull, (*Service).serveReferrers},
 	{http.MethodGet, ocihttp.EndpointManifest}:    {protocol.ScopePull, (*Service).serveManifest},
 	{http.MethodPut, ocihttp.EndpointManifest}:    {protocol.ScopePush, (*Service).putManifest},
-	{http.MethodDelete, ocihttp.EndpointManifest}: {protocol.ScopePush, (*Service).deleteManifest},
+	{http.MethodDelete, ocihttp.EndpointManifest}: {protocol.ScopeAdmin, (*Service).deleteManifest},
 	{http.MethodGet, ocihttp.EndpointBlob}:        {protocol.ScopePull, (*Service).serveBlob},
-	{http.MethodDelete, ocihttp.EndpointBlob}:     {protocol.ScopePush, (*Service).deleteBlob},
+	{http.MethodDelete, ocihttp.EndpointBlob}:     {protocol.ScopeAdmin, (*Service).deleteBlob},
 	{http.MethodPost, ocihttp.EndpointUploads}:    {protocol.ScopePush, (*Service).startUpload},
 	{http.MethodGet, ocihttp.EndpointUpload}:      {protocol.ScopePush, (*Service).serveUploadStatus},
 	{http.MethodPatch, ocihttp.EndpointUpload}:    {protocol.ScopePush, (*Service).continueUpload},
@@ -158,7 +158,10 @@ func (s *Service) dispatchRequest(router *access.Router, writer http.ResponseWri
 	if err := protocol.ValidateRepository(route.Repository); err != nil && route.Repository != "" {
 		return ocihttp.Errorf(ocihttp.NameInvalid, "%v", err)
 	}
-	return selected.handle(s, request.Context(), exchange{route, request, writer, principal.Scope})
+	if err := principal.CheckRepositories(route.Repository); err != nil && route.Repository != "" {
+		return err
+	}
+	return selected.handle(s, access.WithPrincipal(request.Context(), principal), exchange{route, request, writer, principal.Scope})
 }
 
 // convertError gives an OCI code to the errors of other packages.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -44,13 +45,16 @@ func (t *tagTally) listTags() (tags []protocol.TagStatus) {
 }
 
 // assessRobot sets the Tags and BehindReason of robot, and counts it.
-func (t *tagTally) assessRobot(robot *protocol.RobotStatus, record robotRecord, followed []protocol.Reference) {
+func (t *tagTally) assessRobot(robot *protocol.RobotStatus, member member, followed []protocol.Reference) {
 	for _, reference := range followed {
 		if _, isRepeated := robot.FindTag(reference); isRepeated {
 			continue
 		}
 		tag := t.getStatus(reference)
-		progress := t.assessProgress(robot, record, tag)
+		progress := t.assessProgress(robot, member.record, tag)
+		if patterns := member.enrollment.Repositories; progress.State == protocol.StateBehind && !patterns.Allows(reference.Repository) {
+			progress.Reason = "the robot's site token allows only the repositories " + strings.Join(patterns, ", ")
+		}
 		robot.Tags, robot.BehindReason = append(robot.Tags, progress), cmp.Or(robot.BehindReason, progress.Reason)
 		countProgress(tag, progress)
 	}

@@ -14,7 +14,7 @@ import (
 const (
 	// maxReportedRobotCount limits the robots of one session, and of a site's reports that wait for a write.
 	maxReportedRobotCount = 1024
-	maxVersionLength      = 64
+	maxAgentTextLength    = 64
 	maxCodecCount         = 64
 	// maxRemainingSeconds limits the estimate of a download to a year.
 	maxRemainingSeconds = 365 * 24 * 3600
@@ -153,7 +153,8 @@ func (s *Service) expandGroups(site string, groups []protocol.StatusGroup, agent
 	reports, enrolled, now := map[string]robotReport{}, s.store.ListRobots(site), s.Now().Unix()
 	for _, group := range groups[:min(len(groups), maxReportedRobotCount)] {
 		state, agent := group.State.Truncate(), group.Agent
-		agent.Version, agent.Codecs = protocol.TruncateText(agent.Version, maxVersionLength), slices.Clone(agent.Codecs[:min(len(agent.Codecs), maxCodecCount)])
+		agent.Version, agent.Platform = protocol.TruncateText(agent.Version, maxAgentTextLength), protocol.TruncateText(agent.Platform, maxAgentTextLength)
+		agent.Codecs = slices.Clone(agent.Codecs[:min(len(agent.Codecs), maxCodecCount)])
 
 		for index, name := range group.Robots {
 			report, isKnown := agents[name]

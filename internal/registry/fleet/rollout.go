@@ -8,9 +8,16 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
 )
 
 func (s *Service) changeRollout(ctx context.Context, request protocol.RolloutChange) (record protocol.TagRecord, err error) {
+	if request.Action.ChangesPins() {
+		if err := access.GetPrincipal(ctx).CheckScope(protocol.ScopeAdmin); err != nil {
+			return record, err
+		}
+	}
+
 	change := rolloutChange{RolloutChange: request}
 	if request.Action != protocol.RolloutUnpin { // A site that no longer exists can be unpinned.
 		if change.allSites, err = s.listSites(ctx, request.Sites...); err != nil {

@@ -86,7 +86,7 @@ func describeSite(name string, members []member, activity siteActivity, tags *ta
 		session.ContactTime = cmp.Or(session.ContactTime, activity.ContactTime) // Release 1 recorded no sessions.
 		robot := &robots[index]
 		*robot = describeRobot(name, member, session, now)
-		tags.assessRobot(robot, member.record, member.listFollowedTags(members))
+		tags.assessRobot(robot, member, member.listFollowedTags(members))
 
 		site.LayerPullBytes += robot.LayerPullBytes
 		site.ContactTime = max(site.ContactTime, robot.ContactTime)
@@ -103,7 +103,7 @@ func describeRobot(site string, member member, session sessionActivity, now time
 	robot := protocol.RobotStatus{
 		Name: member.enrollment.Name, Site: site, RobotState: record.State, ReadyTimes: record.ReadyTimes, LayerPullBytes: record.LayerPullBytes,
 		AgentVersion: record.Agent.Version, IsReported: record.IsReported, IsEnrolled: member.enrollment.KeyID != 0,
-		Warning: describeWarning(member), ContactTime: validateTime(record.ContactTime, now),
+		Platform: record.Agent.Platform, Warning: describeWarning(member), ContactTime: validateTime(record.ContactTime, now),
 	}
 	switch {
 	case robot.IsOffline:

@@ -40,7 +40,7 @@ func TestEveryRobotThatIsNotReadyHasAReason(t *testing.T) {
 		record := robotRecord{State: buildState(5), IsReported: true}
 		modify(&record, &record.State.Images[0])
 		robot := protocol.RobotStatus{RobotState: record.State, ReadyTimes: []int64{1}}
-		tags.assessRobot(&robot, record, record.State.ListFollowedTags())
+		tags.assessRobot(&robot, member{record: record}, record.State.ListFollowedTags())
 		require.Contains(t, fmt.Sprint(robot.Tags[0].State, ": ", robot.BehindReason, robot.Tags[0].InactiveReason), expected)
 	}
 	require.Equal(t, protocol.RolloutCounts{RobotCount: 9, ReadyCount: 3, ActiveCount: 1, FailedCount: 1}, tags.getStatus(stableTag).RolloutCounts)
@@ -54,7 +54,7 @@ func TestCountsCoverOnlyFollowersWithReportsSinceTheRestore(t *testing.T) {
 	assess := func(site string, version byte, sequence uint64, unfollowed ...protocol.Reference) {
 		state := buildState(version)
 		state.Images[0].Sequence, state.UnfollowedTags = sequence, unfollowed
-		tags.assessRobot(&protocol.RobotStatus{Site: site, RobotState: state, ReadyTimes: []int64{1}}, robotRecord{State: state, IsReported: true}, state.ListFollowedTags())
+		tags.assessRobot(&protocol.RobotStatus{Site: site, RobotState: state, ReadyTimes: []int64{1}}, member{record: robotRecord{State: state, IsReported: true}}, state.ListFollowedTags())
 	}
 	assess("depot", 5, 101)
 	assess("depot", 5, 5)

@@ -10,6 +10,7 @@ import (
 	_ "time/tzdata" // Download windows must not depend on the packages of a node.
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
 )
 
 const (
@@ -96,6 +97,15 @@ func (s *Service) GetUplinkPolicy(site string) protocol.UplinkPolicy {
 	}
 	now := s.Now()
 	return evaluateSettings(settings.Value, s.activity.sumActivity(site, now).MonthBytes, now)
+}
+
+// CheckDownload refuses a robot while the policy of its site forbids downloads. A leader stops by itself, so the
+// refusal asks it to wait for that policy. It accepts any other caller.
+func (s *Service) CheckDownload(caller access.Principal) error {
+	if reason := s.GetUplinkPolicy(caller.Site).HoldReason; reason != "" {
+		return &protocol.Error{Code: protocol.CodeOverloaded, Message: reason, RetryAfter: time.Second}
+	}
+	return nil
 }
 
 func evaluateSettings(settings protocol.UplinkSettings, monthBytes int64, now time.Time) protocol.UplinkPolicy {

@@ -48,6 +48,20 @@ func (s *Service) ListReportedVersions(ctx context.Context) ([]object.Digest, er
 	return slices.Collect(maps.Keys(digests)), err
 }
 
+// ListFollowerPlatforms returns the sorted platforms that the robots which follow tag have reported.
+func (s *Service) ListFollowerPlatforms(ctx context.Context, tag protocol.Reference) ([]string, error) {
+	err := errors.Join(s.store.SyncRobots(ctx), s.sites.mirror.Sync(ctx))
+	platforms := map[string]bool{}
+	for _, site := range s.store.ListSites() {
+		for _, member := range s.listMembers(site) {
+			if platform := member.record.Agent.Platform; platform != "" && !platforms[platform] && slices.Contains(member.record.State.ListFollowedTags(), tag) {
+				platforms[platform] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(platforms)), err
+}
+
 func (r robotRecord) addVersions(digests map[object.Digest]bool) {
 	for _, image := range r.State.Images {
 		digests[image.Digest], digests[image.ActiveDigest] = true, true

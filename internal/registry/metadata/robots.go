@@ -38,6 +38,8 @@ type Robot struct {
 	FollowedTags *[]protocol.Reference `cbor:"8,keyasint,omitempty"`
 	// FormerNames is as in protocol.Enrollment.
 	FormerNames []string `cbor:"9,keyasint,omitempty"`
+	// Repositories are those of the site token of the latest enrollment.
+	Repositories protocol.RepositoryPatterns `cbor:"10,keyasint,omitempty"`
 
 	// KeyID and IsRevoked are set only by ListRobots.
 	KeyID     protocol.KeyID `cbor:"-"`
@@ -66,6 +68,7 @@ func (s *Store) EnrollRobot(ctx context.Context, siteToken protocol.TokenInfo, r
 	_, err = RetryOnConflict(func() (int64, error) {
 		var transaction Transaction
 		robot = NewRobot(siteToken.Site, request)
+		robot.Repositories = siteToken.Repositories
 		predecessors, err := s.listPredecessors(ctx, robot, request.IsNewStore)
 		if err != nil {
 			return 0, err
@@ -152,7 +155,7 @@ func (s *Store) getRobotToken(ctx context.Context, transaction *Transaction, rob
 // commitEnrollment commits transaction with the writes that make robot and token replace predecessors.
 func (s *Store) commitEnrollment(ctx context.Context, transaction Transaction, robot *Robot, token tokenState, predecessors []Record[Robot]) (int64, error) {
 	key := formatRobotKey(robot.Site, robot.Name)
-	robot.TokenID, token.IsRetired = token.Info.ID, false
+	robot.TokenID, token.IsRetired, token.Info.Repositories = token.Info.ID, false, robot.Repositories
 
 	for _, predecessor := range predecessors {
 		transaction.If = append(transaction.If, s.robots.IfUnchanged(predecessor))
@@ -185,46 +188,47 @@ func (s *Store) retireToken(ctx context.Context, transaction *Transaction, id st
 	return err
 }
 
-// ConfirmRobot makes robot and its token the only enrollment of its key, and returns the token's description. The key
-// must hold the name already, unless the cluster has lost writes and certified is the description of a token that a
-// trusted robot CA has certified for robot.
-func (s *Store) ConfirmRobot(ctx context.Context, robot Robot, tokenHash object.Digest, certified *protocol.TokenInfo) (protocol.TokenInfo, error) {
-	return RetryOnConflict(func() (info protocol.TokenInfo, err error) {
+// ConfirmRobot makes robot and its token the only enrollment of its key, and returns that. The key must hold the name
+// already, unless the cluster has lost writes and isCertified, meaning that a trusted robot CA has certified robot.
+func (s *Store) ConfirmRobot(ctx context.Context, robot Robot, tokenHash object.Digest, isCertified bool) (Robot, error) {
+	return RetryOnConflict(func() (confirmed Robot, err error) {
 		// This read comes first, so that the following ones see all restored revocations.
 		hasLostWrites, err := s.hasLostWrites(ctx)
 		if err != nil {
-			return info, err
+			return confirmed, err
 		}
 		predecessors, err := s.listPredecessors(ctx, robot, false)
 		if err != nil {
-			return info, err
+			return confirmed, err
 		}
 		var transaction Transaction
 		token, err := s.getRobotToken(ctx, &transaction, robot, tokenHash)
 		if err != nil {
-			return info, err
+			return confirmed, err
 		}
 		holder, err := getForUpdate(ctx, &transaction, s.robots, formatRobotKey(robot.Site, robot.Name))
 		if err != nil {
-			return info, err
+			return confirmed, err
 		}
 
 		confirmed, isRegistered := robot, token.Exists() && holder.Value.hasKeyOf(robot)
 		switch {
 		case isRegistered && !token.Value.IsRetired && !holder.Value.IsRemoved && len(predecessors) == 1:
-			return token.Value.Info, nil
+			return holder.Value, nil
 		case isRegistered:
-			confirmed.Address = holder.Value.Address
-		case certified == nil || !hasLostWrites:
-			return info, protocol.Errorf(protocol.CodeUnauthenticated, "robot %s of site %s is not enrolled in this registry", robot.Name, robot.Site)
-		case s.isNameAvailable(holder) || holder.Value.hasKeyOf(robot):
+			confirmed.Address, confirmed.Repositories = holder.Value.Address, holder.Value.Repositories
+		case !isCertified || !hasLostWrites:
+			return confirmed, protocol.Errorf(protocol.CodeUnauthenticated, "robot %s of site %s is not enrolled in this registry", robot.Name, robot.Site)
+		case holder.Value.hasKeyOf(robot): // An earlier certificate must not widen the patterns.
+			confirmed.Repositories = holder.Value.Repositories
+		case s.isNameAvailable(holder):
 		case holder.Value.StoreLocation == robot.StoreLocation && !robot.StoreLocation.IsZero():
 			predecessors = append(predecessors, holder) // The robot was wiped after the backup.
 		default:
-			return info, protocol.Errorf(protocol.CodeConflict, "another robot of site %s has the name %s", robot.Site, robot.Name)
+			return confirmed, protocol.Errorf(protocol.CodeConflict, "another robot of site %s has the name %s", robot.Site, robot.Name)
 		}
 		_, err = s.commitEnrollment(ctx, transaction, &confirmed, token.Value, predecessors)
-		return token.Value.Info, err
+		return confirmed, err
 	})
 }
 
@@ -268,4 +272,34 @@ func (s *Store) getRobotForUpdate(ctx context.Context, transaction *Transaction,
 		err = protocol.Errorf(protocol.CodeNotFound, "robot %q of site %q not found", request.Robot, request.Site)
 	}
 	return robot, err
+}
+
+// ListAllowedRepositories returns the patterns of token. A robot has those of all robots of its site, by this node's
+// possibly stale state, because it downloads for them when it leads.
+func (s *Store) ListAllowedRepositories(token protocol.TokenInfo) protocol.RepositoryPatterns {
+	patterns := slices.Clone(token.Repositories)
+	if token.Robot == "" || len(patterns) == 0 {
+		return patterns
+	}
+
+	for _, robot := range s.ListRobots(token.Site) {
+		if robot.IsActive() && len(robot.Repositories) == 0 {
+			return nil
+		} else if robot.IsActive() {
+			patterns = append(patterns, robot.Repositories...)
+		}
+	}
+	slices.Sort(patterns)
+	return slices.Compact(patterns)
+}
+
+// MayRead reports whether the robot token with the given ID has access to repository, now that robots with other
+// patterns may have joined its site.
+func (s *Store) MayRead(ctx context.Context, tokenID, repository string) (bool, error) {
+	if token := s.tokenMirror.Get(tokenID); token.Exists() && token.Value.Info.Repositories.Allows(repository) {
+		return true, nil
+	}
+	err := s.SyncRobots(ctx)
+	token := s.tokenMirror.Get(tokenID)
+	return err == nil && token.Exists() && s.ListAllowedRepositories(token.Value.Info).Allows(repository), err
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
 )
 
 // ResolveForSite is Resolve with the tag's rollout and pins applied to site, which may be empty.
@@ -47,6 +48,12 @@ func (s *Store) ChangeRollout(ctx context.Context, change protocol.RolloutChange
 		if err != nil {
 			return record, err
 		}
+		if change.Action != protocol.RolloutPause {
+			if err := checkRolloutProtection(ctx, current.Event); err != nil {
+				return record, err
+			}
+		}
+
 		contents := map[string][]byte{current.Event.Version.Hex(): current.Resolution.Version}
 		maps.Copy(contents, current.OverrideVersions)
 		addVersion := func(reference protocol.Reference) (protocol.TagRecord, error) {
@@ -71,6 +78,9 @@ func (s *Store) ChangeRollout(ctx context.Context, change protocol.RolloutChange
 			}
 		}
 		event = current.deriveSequences(event)
+		if !change.Action.ChangesPins() && !event.Rollout.Candidate.IsZero() && access.GetPrincipal(ctx).Scope == protocol.ScopeAdmin {
+			event.Rollout.IsProtected = true
+		}
 		if change.Action == protocol.RolloutRollBack || change.Action == protocol.RolloutPause || change.Action == protocol.RolloutPin {
 			event.RollbackSequence = event.Sequence
 		}
@@ -80,6 +90,14 @@ func (s *Store) ChangeRollout(ctx context.Context, change protocol.RolloutChange
 		s.appendTagWrites(transaction, tagState{Event: event, Resolution: resolution, OverrideVersions: contents, EarlierVersions: current.listNamedVersions()})
 		return event.TagRecord, err
 	})
+}
+
+// checkRolloutProtection keeps a push token from ending or changing a rollout that an admin controls.
+func checkRolloutProtection(ctx context.Context, event protocol.TagEvent) error {
+	if event.Rollout.IsProtected && access.GetPrincipal(ctx).Scope == protocol.ScopePush {
+		return protocol.Errorf(protocol.CodeForbidden, "tag %s has a staged rollout that only an admin token can change or end", event.Reference())
+	}
+	return nil
 }
 
 // SyncTags makes GetCachedTag reflect every change that completed before the call.

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -91,6 +92,8 @@ type Store struct {
 
 	restoreHooks []func(context.Context) error
 
+	// clock is nil until SetClock.
+	clock       atomic.Pointer[func() time.Time]
 	identities  *identityIndex
 	trustMirror *Mirror[protocol.TrustChain]
 	robotMirror *Mirror[Robot]

@@ -157,6 +157,9 @@ func (s *Store) prepareTagUpdate(ctx context.Context, transaction *Transaction, 
 		return record, protocol.Errorf(protocol.CodeConflict, "tag %s: expected sequence %d, actual sequence %d",
 			record.Reference(), *commit.IfSequence, visibleSequence)
 	}
+	if err := checkRolloutProtection(ctx, current.Value.Event); err != nil {
+		return record, err
+	}
 	if err := checkReplacementIsRunnable(record.Reference(), current.Value, commit.Content); err != nil {
 		return record, err
 	}

@@ -10,7 +10,10 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-const maxDescriptionLength = 256
+const (
+	maxDescriptionLength = 256
+	maxTokenLifetime     = 100 * 365 * 24 * time.Hour
+)
 
 // tokenState outlives revocation, so that a repeated creation cannot restore a token.
 type tokenState struct {
@@ -21,6 +24,8 @@ type tokenState struct {
 	RobotKey object.Digest `cbor:"3,keyasint,omitzero"`
 	// IsRetired disables the token of an enrollment that was replaced or removed. Its key is not revoked.
 	IsRetired bool `cbor:"4,keyasint,omitempty"`
+	// ExpiryUptime is Info.ExpiryTime as a result of GetUptime.
+	ExpiryUptime time.Duration `cbor:"5,keyasint,omitempty"`
 }
 
 func (t tokenState) isDisabled() bool { return t.Info.IsRevoked || t.IsRetired }
@@ -37,7 +42,15 @@ func (s *Store) CreateToken(ctx context.Context, request protocol.CreateTokenReq
 	if err := validateTokenRequest(request); err != nil {
 		return protocol.TokenInfo{}, err
 	}
-	state := newTokenState(request.Hash, protocol.TokenInfo{Scope: request.Scope, Site: request.Site, Description: request.Description})
+	state := newTokenState(request.Hash, protocol.TokenInfo{Scope: request.Scope, Site: request.Site, Description: request.Description, Repositories: request.Repositories})
+	if request.Lifetime != 0 {
+		uptime, err := s.GetUptime(ctx)
+		if err != nil {
+			return protocol.TokenInfo{}, err
+		}
+		state.Info.ExpiryTime, state.ExpiryUptime = s.getTime().Add(request.Lifetime+time.Second-1).Unix(), uptime+request.Lifetime
+	}
+
 	if _, err := s.tokens.CompareAndPut(ctx, state.Info.ID, 0, state); !errors.Is(err, ErrConflict) {
 		return state.Info, err
 	}
@@ -46,7 +59,15 @@ func (s *Store) CreateToken(ctx context.Context, request protocol.CreateTokenReq
 }
 
 func validateTokenRequest(request protocol.CreateTokenRequest) error {
+	if err := request.Repositories.Validate(); err != nil {
+		return err
+	}
+
 	switch {
+	case request.Lifetime < 0 || request.Lifetime > maxTokenLifetime:
+		return protocol.Errorf(protocol.CodeInvalid, "invalid token lifetime %s: expected a positive duration of at most 100 years", request.Lifetime)
+	case request.Scope == protocol.ScopeAdmin && len(request.Repositories) > 0:
+		return protocol.Errorf(protocol.CodeInvalid, "an admin token cannot have repository patterns, because it can create other tokens")
 	case request.Hash.IsZero() || request.Hash == protocol.HashToken(""):
 		return protocol.Errorf(protocol.CodeInvalid, "token is empty")
 	case len(request.Description) > maxDescriptionLength:
@@ -78,6 +99,9 @@ func (s *Store) AuthenticateCachedToken(token string) (protocol.TokenInfo, error
 		return protocol.TokenInfo{}, protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: the token is not valid for this registry")
 	case state.Info.IsRevoked:
 		return protocol.TokenInfo{}, protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: token %s is revoked", state.Info.ID)
+	case s.isExpired(state):
+		return protocol.TokenInfo{}, protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: token %s expired at %s",
+			state.Info.ID, time.Unix(state.Info.ExpiryTime, 0).UTC().Format(time.RFC3339))
 	case state.IsRetired:
 		return protocol.TokenInfo{}, protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: robot %s of site %s was removed or enrolled again", state.Info.Robot, state.Info.Site)
 	default:
@@ -137,10 +161,10 @@ func (s *Store) requireOtherAdminToken(ctx context.Context, transaction *Transac
 		return err
 	}
 	for _, token := range tokens {
-		if info := token.Value.Info; info.Scope == protocol.ScopeAdmin && !info.IsRevoked && info.ID != id {
+		if info := token.Value.Info; info.Scope == protocol.ScopeAdmin && !info.IsRevoked && info.ExpiryTime == 0 && info.ID != id {
 			transaction.If = append(transaction.If, s.tokens.IfUnchanged(token))
 			return nil
 		}
 	}
-	return protocol.Errorf(protocol.CodeConflict, "token %s is the last admin token: create another one first", id)
+	return protocol.Errorf(protocol.CodeConflict, "token %s is the last admin token that does not expire: create another one first", id)
 }

@@ -104,7 +104,7 @@ func (s *Service) readPart(ctx context.Context, request protocol.PartRequest, ou
 	if err := s.config.CheckEpoch(ctx, request.Epoch); err != nil {
 		return err
 	}
-	content, err := addRepair(s, s.loadObject)(ctx, request.Part)
+	content, err := addRepair(s, s.loadPart)(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -115,8 +115,18 @@ func (s *Service) readPart(ctx context.Context, request protocol.PartRequest, ou
 	return err
 }
 
+func (s *Service) loadPart(ctx context.Context, request protocol.PartRequest) ([]byte, error) {
+	if err := s.authorizePart(ctx, request); err != nil {
+		return nil, err
+	}
+	return s.loadObject(ctx, request.Part)
+}
+
 func (s *Service) readPage(ctx context.Context, request protocol.PageRequest) ([]byte, error) {
 	if err := s.config.CheckEpoch(ctx, request.Epoch); err != nil {
+		return nil, err
+	}
+	if err := s.authorizePage(ctx, request); err != nil {
 		return nil, err
 	}
 	content, err := object.ReadAll(ctx, s.config.Packs, request.Page, manifest.MaxPageSize)

@@ -29,7 +29,7 @@ func (n *Node) authenticateRequest(request *http.Request) (access.Principal, err
 		// The status must be able to report a lost quorum.
 		info, err = n.Metadata.AuthenticateCachedToken(token)
 	}
-	return access.Principal{Scope: info.Scope, Site: info.Site, Robot: info.Robot, TokenID: info.ID}, err
+	return access.Principal{Scope: info.Scope, Site: info.Site, Robot: info.Robot, TokenID: info.ID, Repositories: n.Metadata.ListAllowedRepositories(info)}, err
 }
 
 // getToken returns the bearer token, or the password of basic authentication.

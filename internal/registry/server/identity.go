@@ -30,7 +30,7 @@ func (n *Node) enrollRobot(ctx context.Context, request protocol.EnrollRequest) 
 		return enrollment, err
 	}
 
-	robot, token, err := n.Metadata.EnrollRobot(ctx, protocol.TokenInfo{Site: caller.Site}, request)
+	robot, token, err := n.Metadata.EnrollRobot(ctx, protocol.TokenInfo{Site: caller.Site, Repositories: caller.Repositories}, request)
 	if err != nil {
 		return enrollment, err
 	}
@@ -42,7 +42,7 @@ func (n *Node) enrollRobot(ctx context.Context, request protocol.EnrollRequest) 
 		}
 	}
 
-	enrollment.Certificate, err = n.credentials.IssueRobotCertificate(robot.Site, robot.Name, publicKey)
+	enrollment.Certificate, err = n.credentials.IssueRobotCertificate(robot.Site, robot.Name, robot.Repositories, publicKey)
 	return enrollment, err
 }
 
@@ -85,18 +85,16 @@ func (n *Node) renewIdentity(ctx context.Context, signed protocol.Signed[protoco
 		return renewal, err
 	}
 	// A registered robot needs no valid certificate: its CA may have been retired while it was powered off.
-	var certified *protocol.TokenInfo
-	if transport.VerifyChain([]*x509.Certificate{leaf}, roots) == nil {
-		certified = &protocol.TokenInfo{}
-	}
+	isCertified := transport.VerifyChain([]*x509.Certificate{leaf}, roots) == nil
 	robot := metadata.NewRobot(leaf.Subject.OrganizationalUnit[0], protocol.EnrollRequest{
 		Robot: leaf.Subject.CommonName, PublicKey: leaf.RawSubjectPublicKeyInfo, StoreLocation: request.StoreLocation, FollowedTags: request.FollowedTags,
 	})
-	if _, err := n.Metadata.ConfirmRobot(ctx, robot, request.TokenHash, certified); err != nil {
+	robot.Repositories = leaf.Subject.Organization
+	if robot, err = n.Metadata.ConfirmRobot(ctx, robot, request.TokenHash, isCertified); err != nil {
 		return renewal, err
 	}
 
-	renewal.Certificate, err = n.credentials.IssueRobotCertificate(robot.Site, robot.Name, leaf.PublicKey)
+	renewal.Certificate, err = n.credentials.IssueRobotCertificate(robot.Site, robot.Name, robot.Repositories, leaf.PublicKey)
 	return renewal, err
 }
 

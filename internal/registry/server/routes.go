@@ -18,10 +18,12 @@ func (n *Node) registerRoutes(router *access.Router) {
 	access.Register(router, protocol.DeleteTag, withEmptyResponse(store.DeleteTag))
 	access.Register(router, protocol.DeleteImage, withEmptyResponse(store.DeleteVersion))
 	access.Register(router, protocol.ListTags, func(ctx context.Context, request protocol.ListRequest) ([]protocol.TagEvent, error) {
-		return store.ListTags(ctx, request.Repository)
+		tags, err := store.ListTags(ctx, request.Repository)
+		return access.SelectAllowed(ctx, tags, func(tag protocol.TagEvent) string { return tag.Repository }), err
 	})
 	access.Register(router, protocol.ListImages, func(ctx context.Context, request protocol.ListRequest) ([]protocol.ImageInfo, error) {
-		return store.ListImages(ctx, request.Repository)
+		images, err := store.ListImages(ctx, request.Repository)
+		return access.SelectAllowed(ctx, images, func(image protocol.ImageInfo) string { return image.Repository }), err
 	})
 	access.Register(router, protocol.CreateToken, store.CreateToken)
 	access.Register(router, protocol.RevokeToken, withEmptyResponse(store.RevokeToken))

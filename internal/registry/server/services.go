@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"path/filepath"
 
@@ -67,6 +68,8 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 		return err
 	}
 	n.deferStop(fleetService.Start())
+	n.Metadata.SetClock(fleetService.Now)
+	n.Metadata.StartTokenPruning()
 	fleetService.RegisterRoutes(router)
 	dashboard.Handler{GetStatus: fleetService.GetStatus}.RegisterRoutes(router)
 	n.Collector.AddRootProvider(gc.ImageLister(fleetService.ListReportedVersions))
@@ -81,9 +84,12 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	leaseService.RegisterRoutes(router)
 	n.Collector.AddRootProvider(gc.ImageLister(leaseService.ListTransferredManifests))
 
+	authorizeDownload := func(ctx context.Context, epoch uint64) error {
+		return cmp.Or(leaseService.CheckEpoch(ctx, epoch), fleetService.CheckDownload(access.GetPrincipal(ctx)))
+	}
 	plannerService := planner.NewService(planner.Config{
 		NodeName: n.config.Name, Signer: n.credentials.Signer, Metadata: n.Metadata, Packs: n.Packs,
-		Transport: n.transport, CheckEpoch: leaseService.CheckEpoch, Logger: n.logger,
+		Transport: n.transport, CheckEpoch: authorizeDownload, Logger: n.logger,
 	})
 	n.deferStop(plannerService.Close)
 	plannerService.RegisterRoutes(router)

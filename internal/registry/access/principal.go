@@ -1,0 +1,65 @@
+package access
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// Principal is an authenticated caller.
+type Principal struct {
+	Scope protocol.Scope
+	// Site is set for site scope. Robot is set too if the token came from enrollment.
+	Site  string
+	Robot string
+	// TokenID is empty for a node.
+	TokenID string
+	// Repositories are those of the token or, for a robot, of all robots of its site, because any of them may lead.
+	Repositories protocol.RepositoryPatterns
+}
+
+type principalKey struct{}
+
+// WithPrincipal returns a context that carries principal.
+func WithPrincipal(ctx context.Context, principal Principal) context.Context {
+	return context.WithValue(ctx, principalKey{}, principal)
+}
+
+// GetPrincipal returns the caller of the request that ctx belongs to; it is zero on a public route.
+func GetPrincipal(ctx context.Context) Principal {
+	principal, _ := ctx.Value(principalKey{}).(Principal)
+	return principal
+}
+
+// IsLimited reports whether p has access to only some repositories.
+func (p Principal) IsLimited() bool { return len(p.Repositories) > 0 }
+
+// CheckRepositories fails with protocol.CodeForbidden unless p has access to all of repositories.
+func (p Principal) CheckRepositories(repositories ...string) error {
+	for _, repository := range repositories {
+		if !p.Repositories.Allows(repository) {
+			return protocol.Errorf(protocol.CodeForbidden, "the token allows only the repositories %s, not %.255q", strings.Join(p.Repositories, ", "), repository)
+		}
+	}
+	return nil
+}
+
+// CheckScope fails with protocol.CodeForbidden unless p may call a route that requires scope.
+func (p Principal) CheckScope(scope protocol.Scope) error {
+	switch {
+	case !p.Scope.Includes(scope):
+		return protocol.Errorf(protocol.CodeForbidden, "this operation needs scope %s, but the token has scope %s", scope, p.Scope)
+	case scope == protocol.ScopeFleet && p.IsLimited():
+		return protocol.Errorf(protocol.CodeForbidden, "this operation covers all repositories, but the token allows only %s", strings.Join(p.Repositories, ", "))
+	}
+	return nil
+}
+
+// SelectAllowed returns the elements whose repositories the caller of the request that ctx belongs to has access to.
+// It modifies elements.
+func SelectAllowed[Element any](ctx context.Context, elements []Element, getRepository func(Element) string) []Element {
+	patterns := GetPrincipal(ctx).Repositories
+	return slices.DeleteFunc(elements, func(element Element) bool { return !patterns.Allows(getRepository(element)) })
+}

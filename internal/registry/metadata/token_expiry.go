@@ -1,0 +1,58 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+)
+
+const (
+	// expiredTokenRetention is how long an expired token is listed, and named in the refusal of its requests.
+	expiredTokenRetention = 7 * 24 * time.Hour
+	tokenPruningInterval  = time.Hour
+)
+
+// SetClock replaces this node's clock for the expiry of tokens.
+func (s *Store) SetClock(getTime func() time.Time) { s.clock.Store(&getTime) }
+
+func (s *Store) getTime() time.Time {
+	if getTime := s.clock.Load(); getTime != nil {
+		return (*getTime)()
+	}
+	return time.Now()
+}
+
+func (s *Store) isExpired(token tokenState) bool {
+	return token.Info.ExpiryTime != 0 && s.getTime().Unix() >= token.Info.ExpiryTime
+}
+
+// StartTokenPruning deletes expired tokens until the store closes.
+func (s *Store) StartTokenPruning() {
+	s.background.Go(func() {
+		for notify.Sleep(s.lifetime, tokenPruningInterval) == nil {
+			uptime, err := s.GetUptime(s.lifetime)
+			if err == nil {
+				err = s.PruneTokens(s.lifetime, uptime)
+			}
+			if err != nil {
+				s.logger.Warn("prune expired tokens", "error", err)
+			}
+		}
+	})
+}
+
+// PruneTokens deletes the tokens that have expired both by the clock and, expiredTokenRetention ago, by the cluster's
+// uptime, so that no wrong clock deletes one. Revoked tokens stay, because robots hold their revocations.
+func (s *Store) PruneTokens(ctx context.Context, uptime time.Duration) error {
+	for _, record := range s.tokenMirror.List() {
+		if token := record.Value; s.isExpired(token) && !token.Info.IsRevoked && uptime-token.ExpiryUptime > expiredTokenRetention {
+			transaction := Transaction{If: []Condition{s.tokens.IfUnchanged(record)}, Then: []Operation{s.tokens.Delete(record.Key)}}
+			if _, err := s.Commit(ctx, transaction); err != nil && !errors.Is(err, ErrConflict) {
+				return err
+			}
+		}
+	}
+	return nil
+}
