@@ -2,6 +2,7 @@ package localcluster_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
@@ -160,4 +162,47 @@ func TestRobotsFollowKeyRotations(t *testing.T) {
 	cluster.waitForFailure("unknown authority", "tag", "list")
 	stopProcess(t, alone.command)
 	cluster.requireFailure("unknown authority", append(alone.arguments[1:], "--name", "renamed")...)
+}
+
+func TestRestoreListsLaterRobotsAndReadmitsNothing(t *testing.T) {
+	t.Parallel()
+	directory, backupDirectory := t.TempDir(), t.TempDir()
+	cluster := startCluster(t, directory, "--nodes", "1")
+	siteToken, pushToken := cluster.requireSuccess("token", "create", "--site", "depot"), cluster.requireSuccess("token", "create", "--scope", "push")
+	leader := cluster.startRobot("leader", siteToken)
+	waitForImage(cluster.pushFile("one", "app:stable"), leader)
+	stolen, poweredOff := cluster.startRobot("stolen", siteToken, leader), cluster.startRobot("off", siteToken, leader)
+	waitForPeerCount(2, leader, stolen, poweredOff)
+	cluster.requireSuccess("rollout", "wait", "app:stable")
+	cluster.requireSuccess("backup", "create", backupDirectory)
+
+	follower := cluster.startRobot("follower", siteToken, leader)
+	waitForImage(cluster.pushFile("two", "app:stable"), follower, poweredOff)
+	stopProcess(t, poweredOff.command)
+	cluster.requireSuccess("token", "revoke", protocol.ComputeTokenID(protocol.HashToken(strings.TrimSpace(pushToken))))
+	cluster.requireSuccess("robot", "revoke", "stolen", "--site", "depot")
+	waitForPeerCount(1, leader, follower)
+
+	cluster.stopAllNodes()
+	require.NoError(t, os.RemoveAll(cluster.Nodes[0].DataDirectory))
+	startProcess(t, cluster.Nodes[0].Command...)
+	cluster.waitForSuccess("cluster", "status")
+	cluster.requireSuccess("backup", "restore", backupDirectory)
+
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		output, err := cluster.runWisp("fleet", "status", "--json")
+		require.NoError(t, err)
+		var status protocol.FleetStatus
+		require.NoError(t, json.Unmarshal([]byte(output), &status))
+		var states []string
+		for _, robot := range status.Robots {
+			states = append(states, fmt.Sprint(robot.Name, " ", robot.IsEnrolled, " ", robot.Tags[0].State))
+		}
+		require.Equal(t, []string{"follower true ready", "leader true ready", "off true behind"}, states)
+	}, waitTimeout, pollInterval)
+	for _, token := range []string{pushToken, siteToken} {
+		cluster.requireFailure("is revoked", "tag", "get", "app:stable", "--token-file", writeFile(t, []byte(token)))
+	}
+	cluster.requireSuccess("robot", "revoke", "stolen", "--site", "depot")
+	cluster.requireSuccess("robot", "revoke", "follower", "--site", "depot")
 }

@@ -8,6 +8,10 @@ import (
 
 // watchTag sends each record of a tag that is later than watch.Known, until ctx ends.
 func (s *session) watchTag(ctx context.Context, watch protocol.TagWatch) error {
+	if err := s.service.config.Metadata.WaitForAccess(ctx, s.caller.TokenID, watch.Reference.Repository); err != nil {
+		return err
+	}
+
 	known, _ := watch.Known.DecodeUnverified() // Without a valid record, the site receives the current one.
 
 	return s.service.config.Metadata.WatchTag(ctx, watch.Reference, s.caller.Site, func(resolution protocol.Resolution) error {

@@ -293,13 +293,11 @@ func (s *Store) ListAllowedRepositories(token protocol.TokenInfo) protocol.Repos
 	return slices.Compact(patterns)
 }
 
-// MayRead reports whether the robot token with the given ID has access to repository, now that robots with other
-// patterns may have joined its site.
-func (s *Store) MayRead(ctx context.Context, tokenID, repository string) (bool, error) {
-	if token := s.tokenMirror.Get(tokenID); token.Exists() && token.Value.Info.Repositories.Allows(repository) {
-		return true, nil
-	}
-	err := s.SyncRobots(ctx)
-	token := s.tokenMirror.Get(tokenID)
-	return err == nil && token.Exists() && s.ListAllowedRepositories(token.Value.Info).Allows(repository), err
+// WaitForAccess returns once the robot with the given token has access to repository, or when ctx ends. It gains that
+// when a robot with other patterns joins its site.
+func (s *Store) WaitForAccess(ctx context.Context, tokenID, repository string) error {
+	return s.robotMirror.changed.WaitUntil(ctx, func() bool {
+		token := s.tokenMirror.Get(tokenID)
+		return token.Exists() && s.ListAllowedRepositories(token.Value.Info).Allows(repository)
+	})
 }

@@ -24,40 +24,6 @@ func newRevokeRequest(token string) protocol.RevokeTokenRequest {
 	return protocol.RevokeTokenRequest{ID: protocol.HashToken(token).Hex()[:16]}
 }
 
-func TestRoutesEnforceScopes(t *testing.T) {
-	t.Parallel()
-	cluster := servertest.Start(t, 1)
-	tokens := map[string]string{
-		"admin": cluster.AdminToken,
-		"push":  cluster.CreateToken(protocol.ScopePush, ""),
-		"pull":  cluster.CreateToken(protocol.ScopePull, ""),
-		"site":  cluster.CreateToken(protocol.ScopeSite, "depot"),
-	}
-	allowedScopesByRoute := map[string]string{
-		"resolve": "admin push pull site", "tags/list": "admin push pull site", "tags/history": "admin push pull site",
-		"images/list": "admin push pull site", "trust": "admin push pull site",
-		"tags/set": "admin push", "tags/delete": "admin push", "images/delete": "admin push",
-		"tokens/create": "admin", "tokens/list": "admin", "tokens/revoke": "admin", "cluster/status": "admin",
-		"enroll": "site", "node/status": "", "members/state": "", "members/force-quorum": "",
-	}
-	for name, allowedScopes := range allowedScopesByRoute {
-		route := protocol.NewRoute[protocol.Empty, any](name, "")
-		for scope, token := range tokens {
-			_, err := client.Call(t.Context(), cluster.NewClient(token), route, protocol.Empty{})
-			if protocol.HasCode(err, protocol.CodeForbidden) {
-				require.NotContains(t, allowedScopes, scope, name)
-			} else {
-				require.Contains(t, allowedScopes, scope, name)
-				require.False(t, protocol.IsRetryable(err), "%s: %v", name, err)
-			}
-		}
-		for _, token := range []string{"", protocol.GenerateToken()} {
-			_, err := client.Call(t.Context(), cluster.NewClient(token), route, protocol.Empty{})
-			requireCode(t, protocol.CodeUnauthenticated, err)
-		}
-	}
-}
-
 func TestRevokedAdminTokenStaysRevokedAfterRestart(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 1)

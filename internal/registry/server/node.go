@@ -55,6 +55,8 @@ type Node struct {
 	nodes atomic.Pointer[[]metadata.Node]
 	// serviceRouter is nil until all services are open.
 	serviceRouter atomic.Pointer[access.Router]
+	// startupRouter serves the routes that need no metadata.
+	startupRouter *access.Router
 	// requestLock is read-locked by each service request, and locked permanently before services close.
 	requestLock sync.RWMutex
 }
@@ -88,6 +90,7 @@ func (n *Node) startComponents(ctx context.Context) error {
 		return err
 	}
 	startupRouter := access.NewRouter(n.authenticateRequest)
+	n.startupRouter = startupRouter
 	if err := n.createMember(startupRouter); err != nil {
 		return err
 	}

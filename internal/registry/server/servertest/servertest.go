@@ -131,10 +131,15 @@ func (c *Cluster) NewClient(token string) *client.Client {
 // CreateToken returns a new token. site is empty unless scope is protocol.ScopeSite.
 func (c *Cluster) CreateToken(scope protocol.Scope, site string) string {
 	c.t.Helper()
+	return c.CreateLimitedToken(protocol.CreateTokenRequest{Scope: scope, Site: site})
+}
+
+// CreateLimitedToken returns a new token with the fields of request.
+func (c *Cluster) CreateLimitedToken(request protocol.CreateTokenRequest) string {
+	c.t.Helper()
 	token := protocol.GenerateToken()
-	_, err := client.Call(c.t.Context(), c.NewClient(c.AdminToken), protocol.CreateToken,
-		protocol.CreateTokenRequest{Hash: protocol.HashToken(token), Scope: scope, Site: site})
-	require.NoError(c.t, err)
+	request.Hash = protocol.HashToken(token)
+	CallRoute(c.t, c.NewClient(c.AdminToken), protocol.CreateToken, request)
 	return token
 }
 

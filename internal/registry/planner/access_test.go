@@ -1,0 +1,112 @@
+package planner_test
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"io"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+)
+
+func callForError[Request, Response any](f fixture, registry *client.Client, route protocol.Route[Request, Response], request Request) error {
+	openBody := func() io.Reader { return bytes.NewReader(protocol.Marshal(request)) }
+	return registry.Do(f.Context(), route.Path, openBody, func(body io.Reader) error {
+		_, err := io.Copy(io.Discard, body)
+		return err
+	})
+}
+
+// pushTwoRepositories returns the requests for an image in acme/app, and for another that is only in app.
+func (f fixture) pushTwoRepositories() (allowed, forbidden protocol.PlanRequest) {
+	allowed, forbidden = f.pushBuild("public", 1), f.pushBuild("secret", 2)
+	allowed.Repository = "acme/app"
+	servertest.CallRoute(f.T, f.registry, protocol.SetTag, protocol.SetTagRequest{
+		RequestID: protocol.GenerateRequestID(), Source: protocol.Reference{Repository: "app", Tag: "public"}, Target: allowedTag,
+	})
+	return allowed, forbidden
+}
+
+var allowedTag, forbiddenTag = protocol.Reference{Repository: "acme/app", Tag: "stable"}, protocol.Reference{Repository: "app", Tag: "secret"}
+
+func (f fixture) enrollLimitedRobot(name string, patterns ...string) client.Config {
+	siteToken := f.cluster.CreateLimitedToken(protocol.CreateTokenRequest{Scope: protocol.ScopeSite, Site: "depot", Repositories: patterns})
+	_, key, err := ed25519.GenerateKey(nil)
+	require.NoError(f, err)
+	enrollment := servertest.CallRoute(f.T, f.cluster.NewClient(siteToken), protocol.Enroll, protocol.EnrollRequest{Robot: name}.Sign(key, siteToken))
+	return f.cluster.NewClientConfig(enrollment.Token)
+}
+
+func TestRobotReadsOnlyTheRepositoriesOfItsSite(t *testing.T) {
+	f := startFixture(t, 1)
+	allowed, forbidden := f.pushTwoRepositories()
+	robot := f.cluster.NewClient(f.enrollLimitedRobot("robot", "acme/*").Token)
+	session, err := robot.OpenSession(t.Context(), protocol.LeaseRequest{})
+	require.NoError(t, err)
+	defer session.Close()
+	epoch := session.Decision.Epoch
+	allowed.Epoch, forbidden.Epoch = epoch, epoch
+
+	descriptor, err := servertest.CallRoute(t, robot, protocol.CreatePlan, allowed).Recipe.DecodeUnverified()
+	require.NoError(t, err)
+	part := protocol.PartRequest{Epoch: epoch, Part: descriptor.Part.Digest, Length: 1, Plan: descriptor.Plan}
+	require.NoError(t, callForError(f, robot, protocol.ReadPart, part))
+	require.NoError(t, callForError(f, robot, protocol.ReadPage, protocol.PageRequest{Epoch: epoch, Page: allowed.Manifest, Manifest: allowed.Manifest}))
+
+	secret, err := manifest.Load(t.Context(), f.cluster.Nodes[0].Packs, forbidden.Manifest)
+	require.NoError(t, err)
+	secretFile, renamed := secret.Objects()[0].Digest, forbidden
+	renamed.Repository = allowed.Repository
+	for name, err := range map[string]error{
+		"tag":                        callForError(f, robot, protocol.Resolve, forbiddenTag),
+		"plan":                       callForError(f, robot, protocol.CreatePlan, forbidden),
+		"plan under an allowed name": callForError(f, robot, protocol.CreatePlan, renamed),
+		"file as a part":             callForError(f, robot, protocol.ReadPart, protocol.PartRequest{Epoch: epoch, Part: secretFile, Length: 1}),
+		"file as a part of a plan":   callForError(f, robot, protocol.ReadPart, protocol.PartRequest{Epoch: epoch, Part: secretFile, Length: 1, Plan: part.Plan, Index: 1}),
+		"file as a page":             callForError(f, robot, protocol.ReadPage, protocol.PageRequest{Epoch: epoch, Page: secretFile, Manifest: allowed.Manifest}),
+		"page of another manifest":   callForError(f, robot, protocol.ReadPage, protocol.PageRequest{Epoch: epoch, Page: forbidden.Manifest, Manifest: forbidden.Manifest}),
+	} {
+		require.True(t, protocol.HasCode(err, protocol.CodeForbidden) || protocol.HasCode(err, protocol.CodeNotFound), "%s: %v", name, err)
+	}
+
+	require.NoError(t, session.Send(protocol.LeaderMessage{Watch: []protocol.TagWatch{{Reference: forbiddenTag}, {Reference: allowedTag}}}))
+	require.Equal(t, allowedTag, receiveTag(t, session))
+
+	f.enrollLimitedRobot("other", "app")
+	require.Equal(t, forbiddenTag, receiveTag(t, session), "a leader downloads for every robot of its site")
+	require.NoError(t, callForError(f, robot, protocol.CreatePlan, forbidden))
+}
+
+func receiveTag(t *testing.T, session *client.Session) protocol.Reference {
+	for {
+		message, err := session.Receive()
+		require.NoError(t, err)
+		if message.Tag != nil {
+			record, err := message.Tag.Record.DecodeUnverified()
+			require.NoError(t, err)
+			return record.Reference()
+		}
+	}
+}
+
+func TestRobotOfAPausedSiteGetsNoPlan(t *testing.T) {
+	f := startFixture(t, 1)
+	request, config := f.pushBuild("stable", 1), f.enrollLimitedRobot("robot")
+	servertest.CallRoute(t, f.registry, protocol.ChangeUplinkSettings, protocol.UplinkChange{Site: "depot", IsPaused: new(true)})
+	config.RetryTimeout = 1
+	robot, err := client.New(config)
+	require.NoError(t, err)
+	defer robot.Close()
+	session, err := f.cluster.NewClient(config.Token).OpenSession(t.Context(), protocol.LeaseRequest{})
+	require.NoError(t, err)
+	defer session.Close()
+
+	request.Epoch = session.Decision.Epoch
+	require.ErrorContains(t, callForError(f, robot, protocol.CreatePlan, request), "paused")
+	require.ErrorContains(t, callForError(f, robot, protocol.ReadPage, protocol.PageRequest{Epoch: request.Epoch, Page: request.Manifest}), "paused")
+}
