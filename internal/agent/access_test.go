@@ -42,6 +42,7 @@ func TestTokensReachOnlyTheirRepositories(t *testing.T) {
 		{"tag set secret:stable acme/app:copy", refusal}, {"tag set acme/app:stable secret:stable", refusal}, {"tag get secret:stable", refusal},
 		{"tag history secret:stable", refusal}, {"tag list secret", refusal}, {"image list secret", refusal}, {"diff secret:stable acme/app:stable", refusal},
 		{"rollout start secret:stable acme/app:stable --percent 1", refusal}, {"rollout status secret:stable", refusal}, {"fleet status", refusal},
+		{"tag delete secret:stable", refusal}, {"image delete secret:stable", refusal},
 	}...)
 	for _, command := range []string{"tag", "image"} {
 		listing, err := s.runCommand(s.cluster.Nodes[0].Endpoint, token, command, "list")
@@ -66,14 +67,16 @@ func TestTokensReachOnlyTheirRepositories(t *testing.T) {
 func TestPushTokenCannotUndoAnOperatorsDecision(t *testing.T) {
 	s := startSite(t)
 	s.pushImage(followedTag, fileSizes{"first": 100})
-	s.pushImage("app:next", fileSizes{"second": 100})
+	second := s.pushImage("app:next", fileSizes{"second": 100})
 	s.createToken("--site", "harbor")
 	token := s.createToken("--scope", "push")
 	s.runAdmin("rollout", "pin", followedTag, "--site", "harbor")
 
-	const needsAdmin, isProtected = "needs scope admin", "only an admin token"
+	const needsAdmin, isProtected, isForeign = "needs scope admin", "only an admin token", "another token has created"
 	s.requireResults(token, [][2]string{
-		{"rollout unpin app:stable --site harbor", needsAdmin}, {"rollout pin app:next app:stable --site harbor", needsAdmin}, {"tag delete app:next", needsAdmin},
+		{"rollout unpin app:stable --site harbor", needsAdmin}, {"rollout pin app:next app:stable --site harbor", needsAdmin},
+		{"tag delete app:next", isForeign}, {"tag set app:stable app:next", ""}, {"tag delete app:next", isForeign}, {"image delete app@" + second.String(), isForeign},
+		{"tag set app@" + second.String() + " app:own", ""}, {"tag delete app:own", ""}, {"tag set app@" + second.String() + " app:next", ""},
 		{"rollout start app:next app:stable --site depot", ""}, {"rollout rollback app:stable", ""}, {"rollout start app:next app:stable --site depot", ""},
 	}...)
 

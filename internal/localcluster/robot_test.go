@@ -185,8 +185,7 @@ func TestRestoreListsLaterRobotsAndReadmitsNothing(t *testing.T) {
 
 	cluster.stopAllNodes()
 	require.NoError(t, os.RemoveAll(cluster.Nodes[0].DataDirectory))
-	startProcess(t, cluster.Nodes[0].Command...)
-	cluster.waitForSuccess("cluster", "status")
+	cluster.startAllNodes()
 	cluster.requireSuccess("backup", "restore", backupDirectory)
 
 	require.EventuallyWithT(t, func(t *assert.CollectT) {

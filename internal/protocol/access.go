@@ -49,6 +49,9 @@ func (r SetTagRequest) ListRepositories() []string {
 }
 
 // ListRepositories implements RepositoryRequest.
+func (r DeleteRequest) ListRepositories() []string { return []string{r.Reference.Repository} }
+
+// ListRepositories implements RepositoryRequest.
 func (r CommitRequest) ListRepositories() []string { return []string{r.Target.Repository} }
 
 // ListRepositories implements RepositoryRequest.

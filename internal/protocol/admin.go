@@ -7,15 +7,15 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
-// Routes that manage tags and versions.
+// Routes that manage tags and versions. A push token deletes only what it has created and no other token has changed.
 var (
 	SetTag        = NewRoute[SetTagRequest, TagRecord]("tags/set", ScopePush)
-	DeleteTag     = NewRoute[DeleteRequest, Empty]("tags/delete", ScopeAdmin)
+	DeleteTag     = NewRoute[DeleteRequest, Empty]("tags/delete", ScopePush)
 	ListTags      = NewRoute[ListRequest, []TagEvent]("tags/list", ScopeInspect)
 	GetTagHistory = NewRoute[Reference, []TagEvent]("tags/history", ScopeInspect)
 	ListImages    = NewRoute[ListRequest, []ImageInfo]("images/list", ScopeInspect)
 	// DeleteImage fails with CodeConflict while a tag names the version.
-	DeleteImage = NewRoute[DeleteRequest, Empty]("images/delete", ScopeAdmin)
+	DeleteImage = NewRoute[DeleteRequest, Empty]("images/delete", ScopePush)
 )
 
 // Routes that manage tokens. All are idempotent.

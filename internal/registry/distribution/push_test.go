@@ -54,6 +54,7 @@ func TestTagSetKeepsPushedBytes(t *testing.T) {
 	require.EqualValues(t, 3, f.setTag("app@"+promoted.Version.String(), "app:latest").Sequence)
 	f.requireTagged("app", "latest", first)
 
+	f.token = f.AdminToken // It has moved the tag.
 	f.sendRequest(http.MethodDelete, first.children[0].getPath("app"), nil).requireError(ocihttp.Conflict, "delete the index first")
 	f.sendRequest(http.MethodDelete, first.children[0].children[0].getPath("app"), nil).requireError(ocihttp.Unsupported, "delete the manifest first")
 	for _, deleted := range []content{first, first.children[0], first.children[0].children[0]} {
@@ -187,6 +188,7 @@ func TestNativeVersionHasStableOCIImage(t *testing.T) {
 	f.collectGarbage()
 	f.requireTagged("app", "latest", generated)
 
+	f.token = f.AdminToken // It has pushed the version.
 	f.sendRequest(http.MethodDelete, generated.getPath("app"), nil).requireStatus(http.StatusAccepted)
 	f.collectGarbage()
 	require.Zero(t, f.getStoredSize())

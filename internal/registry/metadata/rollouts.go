@@ -87,17 +87,9 @@ func (s *Store) ChangeRollout(ctx context.Context, change protocol.RolloutChange
 		resolution := protocol.Resolution{Record: protocol.Sign(s.signer, event.TagRecord), Version: contents[event.Version.Hex()]}
 		overrides := event.Rollout.ListVersions()
 		maps.DeleteFunc(contents, func(_ string, content []byte) bool { return !slices.Contains(overrides, object.ComputeDigest(content)) })
-		s.appendTagWrites(transaction, tagState{Event: event, Resolution: resolution, OverrideVersions: contents, EarlierVersions: current.listNamedVersions()})
+		s.appendTagWrites(transaction, tagState{Event: event, Resolution: resolution, OverrideVersions: contents, EarlierVersions: current.listNamedVersions(), Owner: current.deriveOwner(ctx)})
 		return event.TagRecord, err
 	})
-}
-
-// checkRolloutProtection keeps a push token from ending or changing a rollout that an admin controls.
-func checkRolloutProtection(ctx context.Context, event protocol.TagEvent) error {
-	if event.Rollout.IsProtected && access.GetPrincipal(ctx).Scope == protocol.ScopePush {
-		return protocol.Errorf(protocol.CodeForbidden, "tag %s has a staged rollout that only an admin token can change or end", event.Reference())
-	}
-	return nil
 }
 
 // SyncTags makes GetCachedTag reflect every change that completed before the call.

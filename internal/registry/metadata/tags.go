@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -21,6 +22,8 @@ type tagState struct {
 	OverrideVersions map[string][]byte `cbor:"3,keyasint,omitempty"`
 	// EarlierVersions has digest prefixes of the versions that the tag named before, oldest first.
 	EarlierVersions []versionPrefix `cbor:"4,keyasint,omitempty"`
+	// Owner is the ID of the token that has made every change since the tag's creation, or empty.
+	Owner string `cbor:"20,keyasint,omitempty"`
 }
 
 // maxEarlierVersions is how far back a move of a tag is recognized as a rollback.
@@ -171,6 +174,7 @@ func (s *Store) prepareTagUpdate(ctx context.Context, transaction *Transaction, 
 	event := current.Value.deriveSequences(protocol.TagEvent{TagRecord: record, Rollout: protocol.Rollout{Pins: current.Value.Event.Rollout.Pins}})
 	record = event.TagRecord
 	s.appendTagWrites(transaction, tagState{
+		Owner:            current.Value.deriveOwner(ctx),
 		EarlierVersions:  current.Value.listNamedVersions(),
 		Event:            event,
 		OverrideVersions: current.Value.OverrideVersions,
@@ -189,7 +193,7 @@ func (s *Store) DeleteTag(ctx context.Context, request protocol.DeleteRequest) e
 		if !current.Event.Rollout.IsZero() {
 			err = protocol.Errorf(protocol.CodeConflict, "tag %s has a staged rollout or pinned sites: roll back and unpin first", request.Reference)
 		}
-		if err == nil {
+		if err = cmp.Or(err, checkOwner(ctx, request.Reference, current.Owner)); err == nil {
 			s.appendTagWrites(transaction, tagState{Event: protocol.TagEvent{TagRecord: current.Event.TagRecord, IsDeletion: true}})
 		}
 		return protocol.TagRecord{}, err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
 )
 
 // MaxVersionSize is the size limit of an encoded version object.
@@ -36,6 +37,8 @@ type Version struct {
 	Layers []object.Info `cbor:"4,keyasint,omitempty"`
 	// Creation is the instant of the first commit, or zero if release 1 made it.
 	Creation Instant `cbor:"5,keyasint,omitzero"`
+	// Owner is the ID of the token of the first commit, or empty.
+	Owner string `cbor:"20,keyasint,omitempty"`
 }
 
 // CompareCreation orders versions from the oldest to the newest.
@@ -97,12 +100,12 @@ func (s *Store) prepareVersionCommit(ctx context.Context, transaction *Transacti
 	if err != nil {
 		return record, err
 	}
-	version.UnixTime, version.Creation = existing.Value.UnixTime, existing.Value.Creation
+	version.UnixTime, version.Creation, version.Owner = existing.Value.UnixTime, existing.Value.Creation, existing.Value.Owner
 	if !existing.Exists() {
 		if s.backend.IsFull() {
 			return record, errQuotaExceeded
 		}
-		version.UnixTime = time.Now().Unix()
+		version.UnixTime, version.Owner = time.Now().Unix(), access.GetPrincipal(ctx).TokenID
 		if version.Creation, err = s.getInstant(ctx); err != nil {
 			return record, err
 		}
@@ -139,7 +142,7 @@ func (s *Store) prepareVersionDeletion(ctx context.Context, transaction *Transac
 		return protocol.Errorf(protocol.CodeConflict, "version %s is tagged as %s: delete or move each tag first", target, strings.Join(tags, ", "))
 	}
 	transaction.Then = append(transaction.Then, s.versions.Delete(target.String()))
-	return nil
+	return s.checkVersionOwner(ctx, target)
 }
 
 // ListImages returns the versions of repository, or of all repositories if it is empty, oldest first.

@@ -10,6 +10,9 @@ import (
 // DeleteVersionAndTags deletes each tag that still names version, and then version. It is not atomic. It fails
 // with protocol.CodeConflict if such a tag has a staged rollout or pinned sites, or is set during the call.
 func (s *Store) DeleteVersionAndTags(ctx context.Context, version protocol.Reference) error {
+	if err := s.checkVersionOwner(ctx, version); err != nil {
+		return err
+	}
 	tags, err := s.ListTags(ctx, version.Repository)
 	if err != nil {
 		return err
@@ -31,6 +34,9 @@ func (s *Store) deleteTagAtSequence(ctx context.Context, record protocol.TagReco
 	var transaction Transaction
 	current, err := getForUpdate(ctx, &transaction, s.tags, record.Reference().String())
 	if err != nil || !current.Value.isLive() || current.Value.Event.Sequence != record.Sequence {
+		return 0, err
+	}
+	if err := checkOwner(ctx, record.Reference(), current.Value.Owner); err != nil {
 		return 0, err
 	}
 	s.appendTagWrites(&transaction, tagState{Event: protocol.TagEvent{TagRecord: record, IsDeletion: true}})
