@@ -42,6 +42,12 @@ func (s *Store) CreateToken(ctx context.Context, request protocol.CreateTokenReq
 	if err := validateTokenRequest(request); err != nil {
 		return protocol.TokenInfo{}, err
 	}
+	if len(request.Repositories) > 0 || request.Lifetime != 0 {
+		if err := s.RequireUpgradedNodes(ctx); err != nil {
+			return protocol.TokenInfo{}, err
+		}
+	}
+
 	state := newTokenState(request.Hash, protocol.TokenInfo{Scope: request.Scope, Site: request.Site, Description: request.Description, Repositories: request.Repositories})
 	if request.Lifetime != 0 {
 		uptime, err := s.GetUptime(ctx)

@@ -73,7 +73,7 @@ func TestEveryRouteMatchesTheDocumentedCredentials(t *testing.T) {
 	}
 
 	for _, pattern := range patterns {
-		cells := append(documented[pattern], make([]string, len(tokens))...)
+		cells := slices.Concat(documented[pattern], make([]string, len(tokens)))
 		for index, token := range tokens {
 			body := protocol.Marshal(protocol.Empty{})
 			if token == cluster.AdminToken {
