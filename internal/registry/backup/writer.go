@@ -30,6 +30,9 @@ type objectWriter struct {
 }
 
 func newObjectWriter(directory Directory) (*objectWriter, error) {
+	// Linux reports a failed writeback to the next sync. That of an earlier run says nothing about this one.
+	_ = durable.SyncFilesystem(string(directory))
+
 	path := directory.getPath(temporaryDirectoryName)
 	return &objectWriter{directory: directory}, errors.Join(os.RemoveAll(path), os.MkdirAll(path, 0o700))
 }
