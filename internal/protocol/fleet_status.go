@@ -89,7 +89,8 @@ type RobotStatus struct {
 	LayerPullBytes int64 `cbor:"106,keyasint" json:"layer_pull_bytes"`
 	// AgentVersion is empty before the first report, and for release 1.
 	AgentVersion string `cbor:"107,keyasint,omitempty" json:"agent_version"`
-	IsReported   bool   `cbor:"108,keyasint,omitempty" json:"is_reported"`
+	// IsReported is false, and Images empty, until the first report after the enrollment and after each restore.
+	IsReported bool `cbor:"108,keyasint,omitempty" json:"is_reported"`
 	// IsEnrolled is false for a robot that its site reports and a restored backup lacks, until it has registered again.
 	IsEnrolled bool `cbor:"109,keyasint,omitempty" json:"is_enrolled"`
 	// Warning describes a problem of the robot's identity or update formats.

@@ -115,6 +115,8 @@ func explainAbsence(robot *protocol.RobotStatus, record robotRecord) string {
 	switch {
 	case !record.IsReported:
 		return "the robot has not reported since it enrolled"
+	case record.IsOutdated:
+		return "the robot has not reported since the registry was restored"
 	case record.State.IsOffline:
 		return "offline: the site leader does not reach the robot"
 	case robot.IsOffline:

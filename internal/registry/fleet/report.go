@@ -23,6 +23,22 @@ type siteRecord struct {
 	Robots map[string]robotRecord `cbor:"1,keyasint,omitempty"`
 	// Grants has, by lease key, the latest grant to each of the last processes, in order. Only the last one reports.
 	Grants map[string][]grantRecord `cbor:"2,keyasint,omitempty"`
+	// CounterFloor is that of the cluster at the latest write.
+	CounterFloor uint64 `cbor:"3,keyasint,omitempty"`
+}
+
+// adjustToFloor returns r, or if the cluster has lost writes since r was written, a copy whose robots are outdated.
+func (r siteRecord) adjustToFloor(counterFloor uint64) siteRecord {
+	if r.CounterFloor >= counterFloor {
+		return r
+	}
+
+	r.Robots, r.CounterFloor = maps.Clone(r.Robots), counterFloor
+	for name, robot := range r.Robots {
+		robot.IsOutdated = true
+		r.Robots[name] = robot.markOffline(0)
+	}
+	return r
 }
 
 type grantRecord struct {
@@ -49,6 +65,8 @@ type robotRecord struct {
 	Agent protocol.AgentInfo `cbor:"8,keyasint,omitzero"`
 	// LeaseKey names the lease whose leader reported the robot. It is empty for the lease that has the site's name.
 	LeaseKey string `cbor:"9,keyasint,omitempty"`
+	// IsOutdated reports that later reports may have been lost, as in a restore.
+	IsOutdated bool `cbor:"10,keyasint,omitempty"`
 }
 
 // describes reports whether r is about the key of enrolled, and not about an earlier robot with its name.
@@ -121,7 +139,7 @@ func mergeGrants(left, right []grantRecord) (merged []grantRecord) {
 
 // applyReports returns stored after reports, without the entries that no longer describe a robot of site.
 func (s *Service) applyReports(site string, stored siteRecord, reports siteReports, findLayers layerLookup) siteRecord {
-	record := siteRecord{Robots: map[string]robotRecord{}, Grants: map[string][]grantRecord{}}
+	record := siteRecord{Robots: map[string]robotRecord{}, Grants: map[string][]grantRecord{}, CounterFloor: stored.CounterFloor}
 	maps.Copy(record.Robots, stored.Robots)
 	maps.Copy(record.Grants, stored.Grants)
 	for _, leaseKey := range slices.Sorted(maps.Keys(reports)) {
@@ -195,7 +213,7 @@ func (r robotRecord) applyReport(report robotReport, leaseKey string, findLayers
 	}
 
 	next := r.applyState(state, report.contactTime, findLayers)
-	next.KeyID, next.Agent, next.LeaseKey, next.ContactTime = report.keyID, report.agent, leaseKey, 0
+	next.KeyID, next.Agent, next.LeaseKey, next.ContactTime, next.IsOutdated = report.keyID, report.agent, leaseKey, 0, false
 	if leaseKey == refusedLeaseKey {
 		next.ContactTime = report.contactTime
 	}

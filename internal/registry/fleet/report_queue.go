@@ -101,7 +101,8 @@ func (s *Service) saveReports(ctx context.Context) {
 
 // saveBatch writes some sites of unwritten in one transaction, and deletes them from it.
 func (s *Service) saveBatch(ctx context.Context, unwritten map[string]siteReports, findLayers layerLookup) error {
-	if err := errors.Join(s.store.SyncRobots(ctx), s.sites.mirror.Sync(ctx)); err != nil {
+	counterFloor, err := s.store.GetCounterFloor(ctx)
+	if err := errors.Join(err, s.store.SyncRobots(ctx), s.sites.mirror.Sync(ctx)); err != nil {
 		return err
 	}
 
@@ -112,7 +113,7 @@ func (s *Service) saveBatch(ctx context.Context, unwritten map[string]siteReport
 			return err
 		}
 		stored := s.sites.mirror.Get(site)
-		record := s.applyReports(site, stored.Value, reports, findLayers)
+		record := s.applyReports(site, stored.Value.adjustToFloor(counterFloor), reports, findLayers)
 		switch encoded := protocol.Marshal(record); {
 		case len(encoded) > maxSiteRecordSize:
 			s.config.Logger.Warn("a site's status exceeds the limit and was not saved", "site", site, "size", len(encoded), "limit", maxSiteRecordSize)

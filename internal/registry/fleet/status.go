@@ -24,8 +24,9 @@ type member struct {
 }
 
 // listMembers returns, sorted by name, the active robots of site and those that it reports without an enrollment.
-func (s *Service) listMembers(site string) (members []member) {
-	enrolled, records := s.store.ListRobots(site), s.sites.mirror.Get(site).Value.Robots
+// Reports from below counterFloor are marked as outdated.
+func (s *Service) listMembers(site string, counterFloor uint64) (members []member) {
+	enrolled, records := s.store.ListRobots(site), s.sites.mirror.Get(site).Value.adjustToFloor(counterFloor).Robots
 	describedCount := 0
 	for _, enrollment := range enrolled {
 		record := records[enrollment.Name]
@@ -68,7 +69,7 @@ func (s *Service) GetStatus(ctx context.Context, query protocol.FleetQuery) (pro
 	now, tags := s.Now(), newTagTally(s.store.GetCachedTag, counterFloor)
 	status := protocol.FleetStatus{UnixTime: now.Unix()}
 	for _, name := range sites {
-		site, robots := describeSite(name, s.listMembers(name), s.activity.sumActivity(name, now), tags, now)
+		site, robots := describeSite(name, s.listMembers(name, counterFloor), s.activity.sumActivity(name, now), tags, now)
 		status.Sites, status.Robots = append(status.Sites, site), append(status.Robots, robots...)
 	}
 	status.Tags = tags.listTags()
@@ -106,6 +107,8 @@ func describeRobot(site string, member member, session sessionActivity, now time
 		Platform: record.Agent.Platform, Warning: describeWarning(member), ContactTime: validateTime(record.ContactTime, now),
 	}
 	switch {
+	case record.IsOutdated:
+		robot.RobotState, robot.ReadyTimes, robot.IsReported = protocol.RobotState{IsOffline: true}, nil, false
 	case robot.IsOffline:
 	case !record.IsReported || record.LeaseKey == refusedLeaseKey:
 		robot.IsOffline = !isRecent(record.ContactTime, now, refusalTimeout)

@@ -289,3 +289,20 @@ func TestFormatMismatchIsAWarning(t *testing.T) {
 	require.Empty(t, robots["current"].Warning)
 	require.Contains(t, robots["outdated"].Warning, "install the registry's release")
 }
+
+func TestReportsFromBeforeARestoreAreUnknownButProtectVersions(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t)
+	leader, poweredOff := f.addRobot("leader"), f.addRobot("off")
+	f.openSession(leader, 1).HandleMessage(buildReport(buildState(1), leader, poweredOff))
+	f.flushReports()
+	require.NoError(t, f.store.AdvanceCounters(t.Context(), 1000))
+	require.Empty(t, f.getRobots()["leader"].Images)
+
+	f.openSession(leader, 1).HandleMessage(buildReport(buildState(2), leader))
+	robots := f.getRobots()
+	require.Equal(t, buildState(2).Images, robots["leader"].Images)
+	require.Empty(t, robots["off"].Images)
+	require.Len(t, robots["off"].Tags, 1)
+	require.Contains(t, f.listProtectedVersions(), object.Digest{1})
+}

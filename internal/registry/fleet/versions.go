@@ -16,7 +16,7 @@ func (s *Service) ListSiteVersions(ctx context.Context) ([][]protocol.Reference,
 	names := s.store.ListSites()
 	sites := make([][]protocol.Reference, len(names))
 	for index, site := range names {
-		for _, member := range s.listMembers(site) {
+		for _, member := range s.listMembers(site, 0) {
 			sites[index] = append(sites[index], listVersions(member.record.State)...)
 		}
 	}
@@ -29,7 +29,7 @@ func (s *Service) ListReportedVersions(ctx context.Context) ([]object.Digest, er
 	err := errors.Join(s.store.SyncRobots(ctx), s.sites.mirror.Sync(ctx))
 	digests, unreportedKeys := map[object.Digest]bool{}, map[protocol.KeyID]bool{}
 	for _, site := range s.store.ListSites() {
-		for _, member := range s.listMembers(site) {
+		for _, member := range s.listMembers(site, 0) {
 			if member.record.addVersions(digests); !member.record.IsReported {
 				unreportedKeys[member.enrollment.KeyID] = true
 			}
@@ -53,7 +53,7 @@ func (s *Service) ListFollowerPlatforms(ctx context.Context, tag protocol.Refere
 	err := errors.Join(s.store.SyncRobots(ctx), s.sites.mirror.Sync(ctx))
 	platforms := map[string]bool{}
 	for _, site := range s.store.ListSites() {
-		for _, member := range s.listMembers(site) {
+		for _, member := range s.listMembers(site, 0) {
 			if platform := member.record.Agent.Platform; platform != "" && !platforms[platform] && slices.Contains(member.record.State.ListFollowedTags(), tag) {
 				platforms[platform] = true
 			}
