@@ -117,6 +117,7 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 		Coordinator: r.coordinator, Mesh: r.mesh, Registry: r.registry, Objects: objects, Transfers: r.transfers, Trust: trust,
 		HolderTimeout: config.HolderTimeout,
 		Platform:      config.Platform, Followed: config.Followed, PendingDirectory: filepath.Join(directory, pendingDirectory), Logger: config.Logger,
+		SetReady:      newReadySetter(config, imageStore),
 		DiskProbePath: filepath.Join(directory, diskProbeFile), Site: r.enrollment.Site,
 	})
 	return r, err

@@ -6,50 +6,154 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"sync"
+	"time"
 
+	"github.com/wisp-registry/wisp/internal/agent/dockerimport"
 	"github.com/wisp-registry/wisp/internal/agent/ociserver"
+	"github.com/wisp-registry/wisp/internal/agent/rootfs"
 	"github.com/wisp-registry/wisp/internal/agent/snapshotter"
 	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/notify"
 )
 
-const ociPasswordFile = "oci-password"
+const (
+	ociPasswordFile = "oci-password"
+	// layerCleanupInterval bounds how long the layers of an old image, or of an ended mount, stay on disk.
+	layerCleanupInterval = time.Minute
+)
 
 // RuntimeOptions enables the daemon's services for container runtimes. The zero value enables none.
 type RuntimeOptions struct {
 	Containerd snapshotter.Options
-	OCIAddress string
+	// DockerAddress and PodmanAddress are the API sockets of engines that receive a copy of each image.
+	DockerAddress, PodmanAddress string
+	OCIAddress                   string
+
+	// importers is set by startRuntimeServices.
+	importers []*dockerimport.Importer
 }
 
-type runtimeServices []io.Closer
+// newReadySetter returns a replacement for imageStore.SetReady that first prepares the image for every runtime.
+func newReadySetter(config Config, imageStore *store.Store) func(context.Context, store.Image) error {
+	return func(ctx context.Context, image store.Image) error {
+		setReady := func() error { return imageStore.SetReady(ctx, image) }
+		if image.Reference == "" {
+			return setReady()
+		}
 
-func (r runtimeServices) Close() (err error) {
-	for _, service := range r {
+		for _, importer := range config.Runtimes.importers {
+			next := setReady
+			setReady = func() error { return importer.PrepareImage(ctx, image, next) }
+		}
+		manager, err := rootfs.NewManager(config.DataDirectory)
+		if err != nil {
+			return err
+		}
+		return manager.PrepareImage(ctx, image.Manifest, setReady)
+	}
+}
+
+// runtimeServices are the running services, which need no enrollment.
+type runtimeServices struct {
+	closers []io.Closer
+	cancel  context.CancelFunc
+	tasks   sync.WaitGroup
+	// registrars give the active image of a reference to one runtime each.
+	registrars []func(ctx context.Context, reference string) error
+}
+
+func (r *runtimeServices) Close() (err error) {
+	r.cancel()
+	r.tasks.Wait()
+	for _, service := range r.closers {
 		err = errors.Join(err, service.Close())
 	}
 	return err
 }
 
-// startRuntimeServices starts the enabled services, which need no enrollment, and sets config.Activation.RegisterImage.
-func startRuntimeServices(ctx context.Context, config *Config) (services runtimeServices, err error) {
-	if address := config.Runtimes.OCIAddress; address != "" {
-		imageStore, err := store.Open(config.DataDirectory)
-		if err != nil {
-			return nil, err
-		}
-		server, err := ociserver.Start(ctx, ociserver.Config{
-			Address: address, PasswordPath: filepath.Join(getStateDirectory(config.DataDirectory), ociPasswordFile), Store: imageStore, Logger: config.Logger,
-		})
-		if err != nil {
-			return nil, fmt.Errorf("start the OCI endpoint: %w", err)
-		}
-		services = append(services, server)
+func (r *runtimeServices) registerImage(ctx context.Context, reference string) (err error) {
+	for _, register := range r.registrars {
+		err = errors.Join(err, register(ctx, reference))
 	}
-	if options := config.Runtimes.Containerd; options.Address != "" {
-		service, err := snapshotter.Start(ctx, config.DataDirectory, options, config.Logger)
-		if err != nil {
-			return nil, errors.Join(fmt.Errorf("start the containerd snapshotter: %w", err), services.Close())
+	return err
+}
+
+// startRuntimeServices starts the enabled services, and connects config to them.
+func startRuntimeServices(ctx context.Context, config *Config) (*runtimeServices, error) {
+	imageStore, err := store.Open(config.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	services := &runtimeServices{}
+	ctx, services.cancel = context.WithCancel(ctx)
+	for _, start := range []func(context.Context, *Config, *store.Store) error{
+		services.startLayerCleanup, services.startOCIEndpoint, services.startSnapshotter, services.startImporters,
+	} {
+		if err := start(ctx, config, imageStore); err != nil {
+			return nil, errors.Join(err, services.Close())
 		}
-		services, config.Activation.RegisterImage = append(services, service), service.RegisterImage
+	}
+
+	if len(services.registrars) > 0 {
+		config.Activation.RegisterImage = services.registerImage
 	}
 	return services, nil
+}
+
+func (r *runtimeServices) startLayerCleanup(ctx context.Context, config *Config, _ *store.Store) error {
+	manager, err := rootfs.NewManager(config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	r.tasks.Go(func() {
+		for notify.Sleep(ctx, layerCleanupInterval) == nil {
+			manager.RemoveUnusedFiles()
+		}
+	})
+	return nil
+}
+
+func (r *runtimeServices) startOCIEndpoint(ctx context.Context, config *Config, imageStore *store.Store) error {
+	if config.Runtimes.OCIAddress == "" {
+		return nil
+	}
+	server, err := ociserver.Start(ctx, ociserver.Config{
+		Address: config.Runtimes.OCIAddress, PasswordPath: filepath.Join(getStateDirectory(config.DataDirectory), ociPasswordFile),
+		Store: imageStore, Logger: config.Logger,
+	})
+	if err != nil {
+		return fmt.Errorf("start the OCI endpoint: %w", err)
+	}
+	r.closers = append(r.closers, server)
+	return nil
+}
+
+func (r *runtimeServices) startSnapshotter(ctx context.Context, config *Config, _ *store.Store) error {
+	if config.Runtimes.Containerd.Address == "" {
+		return nil
+	}
+	service, err := snapshotter.Start(ctx, config.DataDirectory, config.Runtimes.Containerd, config.Logger)
+	if err != nil {
+		return fmt.Errorf("start the containerd snapshotter: %w", err)
+	}
+	r.closers, r.registrars = append(r.closers, service), append(r.registrars, service.RegisterImage)
+	return nil
+}
+
+func (r *runtimeServices) startImporters(ctx context.Context, config *Config, imageStore *store.Store) error {
+	for name, socketPath := range map[string]string{"docker": config.Runtimes.DockerAddress, "podman": config.Runtimes.PodmanAddress} {
+		if socketPath == "" {
+			continue
+		}
+		importer, err := dockerimport.New(dockerimport.Config{
+			SocketPath: socketPath, Directory: filepath.Join(config.DataDirectory, name), Store: imageStore, Logger: config.Logger.With("engine", name),
+		})
+		if err != nil {
+			return fmt.Errorf("start imports into %s: %w", name, err)
+		}
+		config.Runtimes.importers, r.registrars = append(config.Runtimes.importers, importer), append(r.registrars, importer.RegisterImage)
+		r.tasks.Go(func() { importer.Run(ctx) })
+	}
+	return nil
 }

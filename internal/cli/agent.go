@@ -32,6 +32,8 @@ func newAgentCommand() *cobra.Command {
 	var runtimes agent.RuntimeOptions
 	command.Flags().StringVar(&runtimes.Containerd.Address, "containerd-address", "", "socket of a containerd that may start the active images, through a snapshotter")
 	command.Flags().StringVar(&runtimes.Containerd.Namespace, "containerd-namespace", "default", "containerd namespace for the active images")
+	command.Flags().StringVar(&runtimes.DockerAddress, "docker-address", "", "socket of a Docker Engine into which each image is imported, as localhost/REF, before it is ready")
+	command.Flags().StringVar(&runtimes.PodmanAddress, "podman-address", "", "socket of a podman service into which each image is imported, as localhost/REF, before it is ready")
 	command.Flags().StringVar(&runtimes.OCIAddress, "oci-listen", "", "loopback IP:PORT at which OCI clients pull the active images, with a password")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		config, err := loadConfig()

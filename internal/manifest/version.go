@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/containerd/platforms"
+
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
@@ -149,24 +151,30 @@ func LoadVersion(ctx context.Context, source object.Source, digest object.Digest
 	return DecodeVersion(data)
 }
 
-// SelectPlatform returns the root digest of the manifest for platform. Without an exact match, it accepts
-// a manifest of the same OS and architecture if either side names no variant, and prefers the lowest
-// variant. The error wraps ErrPlatformNotFound and lists v's platforms.
+// SelectPlatform returns the root digest of the manifest that containerd would select for platform: the highest variant
+// that the machine can run. The error wraps ErrPlatformNotFound and lists v's platforms.
 func (v *Version) SelectPlatform(platform string) (object.Digest, error) {
-	var selected PlatformManifest
+	matcher := platforms.Only(splitPlatform(platform))
+	var selected *PlatformManifest
 	var available []string
-	for _, candidate := range v.Platforms {
+	for index, candidate := range v.Platforms {
 		if candidate.Platform == platform {
 			return candidate.Manifest, nil
 		}
-		isCompatible := isBelow(platform, candidate.Platform) || isBelow(candidate.Platform, platform) && strings.Contains(platform, "/")
-		if isCompatible && (selected.Platform == "" || candidate.Platform < selected.Platform) {
-			selected = candidate
+		if parts := splitPlatform(candidate.Platform); matcher.Match(parts) && (selected == nil || matcher.Less(parts, splitPlatform(selected.Platform))) {
+			selected = &v.Platforms[index]
 		}
 		available = append(available, candidate.Platform)
 	}
-	if selected.Platform == "" {
+
+	if selected == nil {
 		return object.Digest{}, fmt.Errorf("%w %q: the image has %s", ErrPlatformNotFound, platform, strings.Join(available, ", "))
 	}
 	return selected.Manifest, nil
+}
+
+// splitPlatform, unlike platforms.Parse, takes no missing part from this machine.
+func splitPlatform(text string) platforms.Platform {
+	parts := append(strings.SplitN(text, "/", 3), "", "")
+	return platforms.Platform{OS: parts[0], Architecture: parts[1], Variant: parts[2]}
 }

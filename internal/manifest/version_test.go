@@ -38,7 +38,7 @@ func TestSelectPlatform(t *testing.T) {
 	version := newVersion("linux/amd64/v3", "linux/amd64", "linux/arm/v7", "linux/arm/v6", "linux/arm64/v8")
 	for requested, expected := range map[string]string{
 		"linux/amd64": "linux/amd64", "linux/amd64/v3": "linux/amd64/v3", "linux/amd64/v2": "linux/amd64",
-		"linux/arm64": "linux/arm64/v8", "linux/arm": "linux/arm/v6",
+		"linux/arm64": "linux/arm64/v8", "linux/arm": "linux/arm/v7", "linux/amd64/v4": "linux/amd64/v3", "linux/arm/v8": "linux/arm/v7",
 	} {
 		actual, err := version.SelectPlatform(requested)
 		require.NoError(t, err)
@@ -49,6 +49,9 @@ func TestSelectPlatform(t *testing.T) {
 		require.ErrorIs(t, err, manifest.ErrPlatformNotFound)
 		require.ErrorContains(t, err, "linux/arm64/v8")
 	}
+
+	_, err := newVersion("linux/amd64/v4", "linux/arm64").SelectPlatform("linux/amd64")
+	require.ErrorIs(t, err, manifest.ErrPlatformNotFound)
 }
 
 func FuzzDecodeVersion(f *testing.F) {

@@ -14,21 +14,27 @@ import (
 
 const setgidBit = 0o2000
 
-// Flatten applies listings in order, as an unpacker would to an empty directory, and returns the resulting
-// tree. It does not modify listings.
+// Flatten returns the tree that containerd and podman show for listings: each layer is unpacked into an empty directory,
+// and overlayfs merges those. So a member's path never follows a symlink of another layer. It does not modify listings.
 func Flatten(config []byte, listings []*Listing) (*manifest.Manifest, error) {
-	filesystem := tree{root: &node{inode: newImplicitDirectory(&manifest.Entry{})}}
+	merged := &tree{root: &node{inode: newImplicitDirectory(&manifest.Entry{})}}
 	for layerIndex, listing := range listings {
-		filesystem.layerNumber = layerIndex + 1
+		layer := unpackedLayer{tree: tree{root: &node{inode: merged.root.inode}}, lower: merged}
 		for index := range listing.Changes {
 			change := &listing.Changes[index]
-			if err := filesystem.applyChange(change); err != nil {
+			if err := layer.applyChange(change); err != nil {
 				return nil, fmt.Errorf("layer %d of %d: entry %q: %w", layerIndex+1, len(listings), change.Entry.Path, err)
 			}
 		}
-		filesystem.removeWhiteoutDirectories()
+		layer.root.isOpaque = false // Overlayfs always merges the root.
+		merged.root = mergeNodes(merged.root, layer.root)
 	}
-	flattened, err := manifest.New(config, filesystem.listEntries())
+
+	entryCount := merged.root.countEntries()
+	if entryCount > manifest.MaxEntryCount {
+		return nil, newInvalidError("entry count %d exceeds the limit of %d", entryCount, manifest.MaxEntryCount)
+	}
+	flattened, err := manifest.New(config, appendEntries(make([]manifest.Entry, 0, entryCount), manifest.RootPath, merged.root))
 	if err != nil {
 		return nil, newInvalidError("%w", err)
 	}
@@ -42,6 +48,32 @@ type inode struct {
 	// hardlinkGroup is set when a second path is linked to the inode.
 	hardlinkGroup string
 }
+
+// applyLinkAttributes gives i the attributes in the header of a hardlink, if link has them. The chown of an unpacker
+// clears capabilities.
+func (i *inode) applyLinkAttributes(link *manifest.Entry) {
+	if link.Type == 0 {
+		return
+	}
+	updated := *i.attributes
+	updated.UID, updated.GID, updated.ModTime = link.UID, link.GID, link.ModTime
+	if updated.Type != manifest.TypeSymlink {
+		updated.Mode = link.Mode
+	}
+
+	updated.Xattrs = slices.DeleteFunc(slices.Clone(updated.Xattrs), func(existing manifest.Xattr) bool {
+		return existing.Name == "security.capability" || slices.ContainsFunc(link.Xattrs, func(added manifest.Xattr) bool { return added.Name == existing.Name })
+	})
+	for _, xattr := range link.Xattrs {
+		if IsPortableXattr(xattr.Name, updated.Type) {
+			updated.Xattrs = append(updated.Xattrs, xattr)
+		}
+	}
+	i.attributes = &updated
+}
+
+// whiteoutInode is how overlayfs stores a whiteout: a character device with the number 0:0.
+var whiteoutInode = &inode{attributes: &manifest.Entry{Type: manifest.TypeCharDevice}}
 
 // newImplicitDirectory returns a directory that no layer describes: the result of mkdir by root with umask 022,
 // but with a fixed mtime, so that an image always has the same manifest.
@@ -57,14 +89,18 @@ func newImplicitDirectory(parent *manifest.Entry) *inode {
 type node struct {
 	inode    *inode
 	children map[string]*node
-	// writtenLayer is the number of the last layer that wrote this node or a descendant.
-	writtenLayer int
-	// prunedLayer is the number of the last layer that removed the descendants from lower layers.
-	prunedLayer int
+	// isOpaque hides the children that the directory has in lower layers.
+	isOpaque bool
+	// isImplicit marks a directory that its layer has no member for.
+	isImplicit bool
 }
 
 func (n *node) hasType(fileType manifest.Type) bool {
 	return n != nil && n.inode.attributes.Type == fileType
+}
+
+func (n *node) isWhiteout() bool {
+	return n.hasType(manifest.TypeCharDevice) && n.inode.attributes.DeviceMajor == 0 && n.inode.attributes.DeviceMinor == 0
 }
 
 func (n *node) getChild(name string) *node {
@@ -74,177 +110,31 @@ func (n *node) getChild(name string) *node {
 	return n.children[name]
 }
 
-type tree struct {
-	root *node
-	// layerNumber counts from 1 and identifies the layer that is being applied.
-	layerNumber int
-	linkCount   int
-	budget      metadataBudget
-	// whiteoutDirectories has the implicit directories of the current layer whose names are whiteouts.
-	whiteoutDirectories []childReference
-}
-
-type childReference struct {
-	parent *node
-	name   string
-}
-
-// removeWhiteoutDirectories ends a layer. Until then, hardlinks may name their files, as in ".wh..wh.plnk" of AUFS.
-func (t *tree) removeWhiteoutDirectories() {
-	for _, directory := range t.whiteoutDirectories {
-		delete(directory.parent.children, directory.name)
+func (n *node) countEntries() int {
+	count := 1
+	for _, child := range n.children {
+		count += child.countEntries()
 	}
-	t.whiteoutDirectories = nil
+	return count
 }
 
-// component is one step of a resolved path.
-type component struct {
-	name string
-	node *node
-}
-
-// resolvedPath starts at the root and contains no symlink. Its last components may not exist.
-type resolvedPath []component
-
-func (p resolvedPath) getNode() *node { return p[len(p)-1].node }
-
-func (t *tree) applyChange(change *Change) error {
-	directoryPath, name := path.Split(change.Entry.Path)
-	if change.Operation == OperationOpaque {
-		directoryPath = change.Entry.Path
+// mergeNodes returns upper above lower, which may be nil, and reuses both.
+func mergeNodes(lower, upper *node) *node {
+	var lowerChildren map[string]*node
+	merged := upper
+	if lower.hasType(manifest.TypeDirectory) && upper.hasType(manifest.TypeDirectory) && !upper.isOpaque && lower.children != nil {
+		merged, lower.inode, lowerChildren = lower, upper.inode, lower.children
 	}
-	directory, err := t.resolvePath(directoryPath)
-	if err != nil {
-		return err
-	}
-	switch change.Operation {
-	case OperationOpaque:
-		t.removeLowerChildren(directory.getNode())
-		return nil
-	case OperationWhiteout:
-		t.removeLowerChild(directory.getNode(), name)
-		return nil
-	case OperationLink:
-		target, err := t.linkInode(change.Entry.LinkTarget)
-		if err != nil {
-			return err
-		}
-		return t.writeNode(directory, name, target)
-	case OperationCreate:
-		return t.writeNode(directory, name, &inode{attributes: &change.Entry})
-	}
-	return newInvalidError("unknown operation %d", change.Operation)
-}
 
-// resolvePath follows every symlink in remaining, with the tree's root as the root directory.
-func (t *tree) resolvePath(remaining string) (resolvedPath, error) {
-	resolved := append(make(resolvedPath, 0, strings.Count(remaining, "/")+2), component{node: t.root})
-	symlinkCount := 0
-	for remaining != "" {
-		var name string
-		name, remaining, _ = strings.Cut(remaining, "/")
-		switch child := resolved.getNode().getChild(name); {
-		case name == "" || name == ".":
-		case name == "..":
-			resolved = resolved[:max(1, len(resolved)-1)]
-		case child.hasType(manifest.TypeSymlink):
-			if symlinkCount++; symlinkCount > maxSymlinkCount {
-				return nil, newInvalidError("path leads through more than %d symlinks", maxSymlinkCount)
-			}
-			target := child.inode.attributes.LinkTarget
-			if path.IsAbs(target) {
-				resolved = resolved[:1]
-			}
-			remaining = target + "/" + remaining
-		default:
-			resolved = append(resolved, component{name, child})
+	for name, child := range upper.children {
+		// Until the end of its layer, hardlinks may name the files of a directory such as ".wh..wh.plnk" of AUFS.
+		if child.isWhiteout() || child.isImplicit && strings.HasPrefix(name, whiteoutPrefix) {
+			delete(merged.children, name)
+		} else {
+			merged.children[name] = mergeNodes(lowerChildren[name], child)
 		}
 	}
-	return resolved, nil
-}
-
-// linkInode returns the inode at targetPath, without following a final symlink, and marks it as shared.
-func (t *tree) linkInode(targetPath string) (*inode, error) {
-	directoryPath, name := path.Split(targetPath)
-	directory, err := t.resolvePath(directoryPath)
-	if err != nil {
-		return nil, err
-	}
-	target := directory.getNode().getChild(name)
-	if target == nil || target.hasType(manifest.TypeDirectory) {
-		return nil, newInvalidError("hardlink target %q does not exist or is a directory", targetPath)
-	}
-	t.linkCount++
-	target.inode.hardlinkGroup = strconv.Itoa(t.linkCount)
-	return target.inode, nil
-}
-
-// writeNode puts content at name in directory. A parent that is missing or not a directory becomes one.
-func (t *tree) writeNode(directory resolvedPath, name string, content *inode) error {
-	if name == manifest.RootPath {
-		if content.attributes.Type != manifest.TypeDirectory {
-			return newInvalidError("the root must be a directory, not a %s", content.attributes.Type)
-		}
-		t.root.inode = content
-		return nil
-	}
-	parent, pathLength := t.root, 0
-	for _, step := range directory[1:] {
-		pathLength += len(step.name) + 1
-		if !step.node.hasType(manifest.TypeDirectory) {
-			step.node = t.setChild(parent, step.name, newImplicitDirectory(parent.inode.attributes))
-			if err := t.budget.addEntry(step.node.inode.attributes, pathLength); err != nil {
-				return err
-			}
-			if strings.HasPrefix(step.name, whiteoutPrefix) {
-				t.whiteoutDirectories = append(t.whiteoutDirectories, childReference{parent, step.name})
-			}
-		}
-		parent = step.node
-		parent.writtenLayer = t.layerNumber
-	}
-	t.setChild(parent, name, content)
-	return t.budget.addEntry(content.attributes, pathLength+len(name))
-}
-
-// setChild replaces a child of parent. A directory that replaces a directory keeps its children.
-func (t *tree) setChild(parent *node, name string, content *inode) *node {
-	child := parent.children[name]
-	if !child.hasType(manifest.TypeDirectory) || content.attributes.Type != manifest.TypeDirectory {
-		if parent.children == nil {
-			parent.children = map[string]*node{}
-		}
-		child = &node{}
-		parent.children[name] = child
-	}
-	child.inode, child.writtenLayer = content, t.layerNumber
-	return child
-}
-
-// removeLowerChild applies a whiteout, which never hides what its own layer wrote, whatever their order.
-func (t *tree) removeLowerChild(parent *node, name string) {
-	switch child := parent.getChild(name); {
-	case child == nil:
-	case child.writtenLayer == t.layerNumber:
-		t.removeLowerChildren(child)
-	default:
-		delete(parent.children, name)
-	}
-}
-
-// removeLowerChildren visits each directory once per layer, so repeated whiteouts take linear time.
-func (t *tree) removeLowerChildren(directory *node) {
-	if directory == nil || directory.prunedLayer == t.layerNumber {
-		return
-	}
-	directory.prunedLayer = t.layerNumber
-	for name := range directory.children {
-		t.removeLowerChild(directory, name)
-	}
-}
-
-func (t *tree) listEntries() []manifest.Entry {
-	return appendEntries(make([]manifest.Entry, 0, t.budget.entryCount.Load()+1), manifest.RootPath, t.root)
+	return merged
 }
 
 // appendEntries appends current and its descendants in manifest order.
@@ -260,4 +150,192 @@ func appendEntries(entries []manifest.Entry, currentPath string, current *node) 
 		entries = appendEntries(entries, prefix+name, current.children[name])
 	}
 	return entries
+}
+
+type tree struct {
+	root *node
+	// These count, in the merged tree, for all layers.
+	linkCount, memberCount, implicitCount int
+	budget                                metadataBudget
+}
+
+// component is one step of a resolved path.
+type component struct {
+	name string
+	node *node
+}
+
+// resolvedPath starts at the root and contains no symlink. Its last components may not exist.
+type resolvedPath []component
+
+func (p resolvedPath) getNode() *node { return p[len(p)-1].node }
+
+// resolvePath follows every symlink in remaining, with the tree's root as the root directory.
+func (t *tree) resolvePath(remaining string) (resolved resolvedPath, symlinkCount int, err error) {
+	resolved = append(make(resolvedPath, 0, strings.Count(remaining, "/")+2), component{node: t.root})
+	for remaining != "" {
+		var name string
+		name, remaining, _ = strings.Cut(remaining, "/")
+		switch child := resolved.getNode().getChild(name); {
+		case name == "" || name == ".":
+		case name == "..":
+			resolved = resolved[:max(1, len(resolved)-1)]
+		case child.hasType(manifest.TypeSymlink):
+			if symlinkCount++; symlinkCount > maxSymlinkCount {
+				return nil, 0, newInvalidError("path leads through more than %d symlinks", maxSymlinkCount)
+			}
+			target := child.inode.attributes.LinkTarget
+			if path.IsAbs(target) {
+				resolved = resolved[:1]
+			}
+			remaining = target + "/" + remaining
+		default:
+			resolved = append(resolved, component{name, child})
+		}
+	}
+	return resolved, symlinkCount, nil
+}
+
+// unpackedLayer is the directory into which one layer is unpacked.
+type unpackedLayer struct {
+	tree
+	lower *tree
+}
+
+func (l *unpackedLayer) applyChange(change *Change) error {
+	l.lower.memberCount++
+	directoryPath, name := path.Split(change.Entry.Path)
+	if change.Operation == OperationOpaque {
+		directoryPath = change.Entry.Path
+	}
+	directory, symlinkCount, err := l.resolvePath(directoryPath)
+	if err != nil {
+		return err
+	}
+
+	switch change.Operation {
+	case OperationOpaque, OperationWhiteout:
+		// Some builders list the former content of a directory that the layer replaces with a file or symlink.
+		isReplaced := func(step component) bool { return step.node != nil && !step.node.hasType(manifest.TypeDirectory) }
+		if slices.ContainsFunc(directory, isReplaced) || symlinkCount > 0 && directory.getNode() == nil {
+			return nil
+		}
+		return l.hideLowerFiles(directory, name, change.Operation)
+	case OperationLink:
+		target, err := l.linkInode(change.Entry.LinkTarget)
+		if err != nil {
+			return err
+		}
+		target.applyLinkAttributes(&change.Entry)
+		return l.writeNode(directory, name, target)
+	case OperationCreate:
+		return l.writeNode(directory, name, &inode{attributes: &change.Entry})
+	}
+	return newInvalidError("unknown operation %d", change.Operation)
+}
+
+// hideLowerFiles applies a whiteout or an opaque marker. Neither hides what its own layer wrote.
+func (l *unpackedLayer) hideLowerFiles(directory resolvedPath, name string, operation Operation) error {
+	if operation == OperationOpaque {
+		parent, _, err := l.createParents(directory)
+		if err == nil {
+			parent.isOpaque = true
+		}
+		return err
+	}
+
+	if existing := directory.getNode().getChild(name); existing != nil {
+		existing.isOpaque = true
+		return nil
+	}
+	return l.writeNode(directory, name, whiteoutInode)
+}
+
+// linkInode returns the inode at targetPath, without following a final symlink, and marks it as shared. Runtimes refuse a
+// target in a lower layer, but the OCI specification does not.
+func (l *unpackedLayer) linkInode(targetPath string) (*inode, error) {
+	directoryPath, name := path.Split(targetPath)
+	var target *node
+	for _, candidate := range []*tree{&l.tree, l.lower} {
+		directory, _, err := candidate.resolvePath(directoryPath)
+		if err != nil {
+			return nil, err
+		}
+		if target = directory.getNode().getChild(name); target != nil {
+			break
+		}
+	}
+	if target == nil || target.inode == whiteoutInode || target.hasType(manifest.TypeDirectory) {
+		return nil, newInvalidError("hardlink target %q does not exist or is a directory", targetPath)
+	}
+
+	l.lower.linkCount++
+	target.inode.hardlinkGroup = strconv.Itoa(l.lower.linkCount)
+	return target.inode, nil
+}
+
+// writeNode puts content at name in directory. A directory that replaces a directory keeps its children.
+func (l *unpackedLayer) writeNode(directory resolvedPath, name string, content *inode) error {
+	if name == manifest.RootPath {
+		return l.writeRoot(content.attributes)
+	}
+	parent, pathLength, err := l.createParents(directory)
+	if err != nil {
+		return err
+	}
+
+	if existing := parent.children[name]; existing.hasType(manifest.TypeDirectory) && content.attributes.Type == manifest.TypeDirectory {
+		existing.inode, existing.isImplicit = content, false
+	} else {
+		parent.setChild(name, &node{inode: content})
+	}
+	return l.lower.budget.addEntry(content.attributes, pathLength+len(name))
+}
+
+// writeRoot keeps only the mtime, because runtimes give a container a root directory of their own.
+func (l *unpackedLayer) writeRoot(attributes *manifest.Entry) error {
+	if attributes.Type != manifest.TypeDirectory {
+		return newInvalidError("the root must be a directory, not a %s", attributes.Type)
+	}
+	l.root.inode = newImplicitDirectory(&manifest.Entry{})
+	l.root.inode.attributes.ModTime = attributes.ModTime
+	return nil
+}
+
+// createParents makes each component of directory a directory, and returns the last one and the length of its path.
+// As in containerd, a new one has the attributes of the directory that it hides.
+func (l *unpackedLayer) createParents(directory resolvedPath) (parent *node, pathLength int, err error) {
+	parent, lower := l.root, l.lower.root
+	inherited := &manifest.Entry{} // Only a member of this layer passes on its setgid bit.
+	for _, step := range directory[1:] {
+		lower, pathLength = lower.getChild(step.name), pathLength+len(step.name)+1
+		if !step.node.hasType(manifest.TypeDirectory) {
+			step.node = &node{isOpaque: step.node != nil, isImplicit: true}
+			if lower.hasType(manifest.TypeDirectory) && !step.node.isOpaque {
+				step.node.inode = lower.inode
+			} else {
+				step.node.inode = newImplicitDirectory(inherited)
+			}
+			parent.setChild(step.name, step.node)
+			if l.lower.implicitCount++; l.lower.implicitCount > implicitAllowance+maxImplicitPerMember*l.lower.memberCount {
+				return nil, 0, newInvalidError("directories without a member exceed the limit of %d plus %d for each member", implicitAllowance, maxImplicitPerMember)
+			}
+			if err := l.lower.budget.addEntry(&manifest.Entry{}, pathLength); err != nil {
+				return nil, 0, err
+			}
+		}
+		if parent = step.node; lower == nil || parent.inode != lower.inode {
+			inherited = parent.inode.attributes
+		} else {
+			inherited = &manifest.Entry{}
+		}
+	}
+	return parent, pathLength, nil
+}
+
+func (n *node) setChild(name string, child *node) {
+	if n.children == nil {
+		n.children = map[string]*node{}
+	}
+	n.children[name] = child
 }

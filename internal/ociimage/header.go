@@ -51,7 +51,11 @@ func parseChange(header *tar.Header) (Change, error) {
 	case isWhiteout:
 		return Change{OperationWhiteout, manifest.Entry{Path: directory + removedName}}, nil
 	case header.Typeflag == tar.TypeLink:
-		return Change{OperationLink, manifest.Entry{Path: memberPath, LinkTarget: cleanPath(header.Linkname)}}, nil
+		asFile := *header
+		asFile.Typeflag, asFile.Size = tar.TypeReg, 0
+		entry, err := parseEntry(&asFile)
+		entry.LinkTarget = cleanPath(header.Linkname)
+		return Change{OperationLink, entry}, err
 	}
 	entry, err := parseEntry(header)
 	return Change{OperationCreate, entry}, err
@@ -117,6 +121,12 @@ var flagByType = map[manifest.Type]byte{
 	manifest.TypeCharDevice:  tar.TypeChar,
 	manifest.TypeBlockDevice: tar.TypeBlock,
 	manifest.TypeFIFO:        tar.TypeFifo,
+}
+
+// FormatWhiteoutHeader returns the header of a layer member that removes entryPath.
+func FormatWhiteoutHeader(entryPath string) *tar.Header {
+	directory, name := path.Split(entryPath)
+	return &tar.Header{Format: tar.FormatPAX, Typeflag: tar.TypeReg, Name: directory + whiteoutPrefix + name}
 }
 
 // FormatHeader returns the PAX header of a layer member that creates entry.

@@ -29,6 +29,13 @@ const (
 	// maxChangeCount and maxMetadataSize limit a metadataBudget.
 	maxChangeCount  = 2 * manifest.MaxEntryCount
 	maxMetadataSize = 1 << 30
+	// Below maxMetadataSize, the size is also limited to metadataAllowance plus maxMetadataPerEntry for each entry, and
+	// the directories that no member describes to implicitAllowance plus maxImplicitPerMember for each member. One
+	// member with a deep path would otherwise claim megabytes.
+	metadataAllowance    = 64 << 20
+	maxMetadataPerEntry  = 256
+	implicitAllowance    = 1 << 16
+	maxImplicitPerMember = 4
 	// maxSymlinkCount limits the symlinks followed for one path, as Linux does.
 	maxSymlinkCount = 40
 )

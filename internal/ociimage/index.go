@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"log/slog"
 	"path"
 	"slices"
 	"strings"
@@ -29,13 +32,18 @@ type BlobStore interface {
 // format. It skips attestations, other artifacts and other operating systems. Of several images for one
 // platform it returns the first, as the OCI specification advises. It reads no layer.
 func ResolveImages(ctx context.Context, store BlobStore, root v1.Descriptor) ([]Image, error) {
-	walker := indexWalker{store: store}
-	err := walker.visitDescriptor(ctx, root)
-	return walker.images, err
+	return indexWalker{store: store}.resolveImages(ctx, root)
+}
+
+func (w indexWalker) resolveImages(ctx context.Context, root v1.Descriptor) ([]Image, error) {
+	err := w.visitDescriptor(ctx, root)
+	return w.images, err
 }
 
 type indexWalker struct {
-	store         BlobStore
+	store BlobStore
+	// mayBeAbsent, unless nil, selects the platforms that are skipped if one of their blobs does not exist.
+	mayBeAbsent   func(platform string) bool
 	documentCount int
 	images        []Image
 }
@@ -58,18 +66,43 @@ func (w *indexWalker) visitDescriptor(ctx context.Context, descriptor v1.Descrip
 	if document.SchemaVersion != 2 {
 		return newInvalidError("manifest %s: expected schema version 2, actual version %d", descriptor.Digest, document.SchemaVersion)
 	}
-	if types.MediaType(document.Config.MediaType).IsConfig() && document.ArtifactType == "" && !slices.ContainsFunc(document.Layers, isArtifactLayer) {
+	if isImageConfig(document.Config) && document.ArtifactType == "" && !slices.ContainsFunc(document.Layers, isArtifactLayer) {
 		return w.visitManifest(ctx, &document.Manifest, *platform)
 	}
 	for _, child := range document.Manifests {
 		if !IsManifest(child) {
 			continue
 		}
-		if err := w.visitDescriptor(ctx, child); err != nil {
+		if err := w.visitChild(ctx, child); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// visitChild tolerates an archive that has a whole index, but the blobs of only some platforms.
+func (w *indexWalker) visitChild(ctx context.Context, child v1.Descriptor) error {
+	imageCount := len(w.images)
+	err := w.visitDescriptor(ctx, child)
+	if w.mayBeAbsent == nil || child.Platform == nil || !w.mayBeAbsent(formatPlatform(*child.Platform)) {
+		return err
+	}
+
+	if err == nil {
+		err = checkLocalLayers(ctx, w.images[imageCount:])
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("skipping a platform whose blobs are not in the source", "platform", formatPlatform(*child.Platform))
+		w.images, err = w.images[:imageCount], nil
+	}
+	return err
+}
+
+// legacyConfigTypes are what old registries and builders wrote for an image config. Docker still accepts them.
+var legacyConfigTypes = []string{"application/octet-stream", "application/json", "text/html", ""}
+
+func isImageConfig(config v1.Descriptor) bool {
+	return types.MediaType(config.MediaType).IsConfig() || config.Digest != "" && slices.Contains(legacyConfigTypes, config.MediaType)
 }
 
 // IsManifest reports whether a child of an index is a manifest or an index. BuildKit's cache indexes list blobs.
@@ -87,6 +120,9 @@ func isArtifactLayer(layer v1.Descriptor) bool {
 func (w *indexWalker) visitManifest(ctx context.Context, document *v1.Manifest, platform v1.Platform) error {
 	var config imageConfig
 	rawConfig, err := w.readBlobDocument(ctx, document.Config, &config)
+	if slices.Contains(legacyConfigTypes, document.Config.MediaType) && len(config.RootFS.DiffIDs) == 0 && (err == nil || errors.Is(err, ErrInvalid)) {
+		return nil // Artifacts use these types too.
+	}
 	if err != nil {
 		return fmt.Errorf("config %s: %w", document.Config.Digest, err)
 	}

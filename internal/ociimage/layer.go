@@ -63,7 +63,7 @@ func (l *BlobLayer) scanEntries(ctx context.Context, sink object.Sink, budget *m
 
 // listArchive returns the listing and the digest of the uncompressed archive.
 func (l *BlobLayer) listArchive(ctx context.Context, sink object.Sink, budget *metadataBudget, meter Meter) (*Listing, object.Digest, error) {
-	listing, hasher, limit := &Listing{}, object.NewHasher(), &expansionLimit{layer: l}
+	builder, hasher, limit := &listingBuilder{}, object.NewHasher(), &expansionLimit{layer: l}
 	countBlobBytes := func(byteCount int64) {
 		limit.readSize.Add(byteCount)
 		meter(byteCount)
@@ -85,10 +85,9 @@ func (l *BlobLayer) listArchive(ctx context.Context, sink object.Sink, budget *m
 					return err
 				}
 				change.Entry.Digest = info.Digest
-				index.addBoundary(len(listing.Changes)+1, limit.archiveSize)
+				index.addBoundary(builder.changeCount+1, limit.archiveSize)
 			}
-			listing.Changes = append(listing.Changes, change)
-			return nil
+			return builder.addChange(change)
 		})
 		if err == nil {
 			// The diff ID also covers the padding after the end-of-archive marker.
@@ -96,6 +95,11 @@ func (l *BlobLayer) listArchive(ctx context.Context, sink object.Sink, budget *m
 		}
 		return err
 	})
+	if err != nil {
+		return nil, object.Digest{}, err
+	}
+
+	listing, err := builder.buildListing()
 	if err != nil {
 		return nil, object.Digest{}, err
 	}

@@ -15,7 +15,11 @@ import (
 )
 
 // layout is the BlobStore of an OCI image layout.
-type layout struct{ files fs.FS }
+type layout struct {
+	files fs.FS
+	// mayBeAbsent is as in indexWalker.
+	mayBeAbsent func(platform string) bool
+}
 
 func (layout) IsRemote() bool { return false }
 
@@ -32,9 +36,9 @@ func (l layout) OpenBlob(_ context.Context, descriptor v1.Descriptor) (io.ReadCl
 }
 
 // resolveLayout returns the images of tag, which may be empty if the layout has at most one.
-func resolveLayout(ctx context.Context, files fs.FS, tag string) ([]Image, error) {
+func resolveLayout(ctx context.Context, source layout, tag string) ([]Image, error) {
 	var index v1.Index
-	if _, err := readFileDocument(files, v1.ImageIndexFile, object.Digest{}, &index); err != nil {
+	if _, err := readFileDocument(source.files, v1.ImageIndexFile, object.Digest{}, &index); err != nil {
 		return nil, err
 	}
 	descriptors, err := selectByTag(index.Manifests, tag, func(descriptor v1.Descriptor) []string {
@@ -46,7 +50,7 @@ func resolveLayout(ctx context.Context, files fs.FS, tag string) ([]Image, error
 	if err != nil {
 		return nil, err
 	}
-	return layout{files}.resolveDescriptors(ctx, descriptors)
+	return source.resolveDescriptors(ctx, descriptors)
 }
 
 // resolveDescriptors returns the images of descriptors, which must all have the same tag or none. A tool that moves
@@ -57,7 +61,7 @@ func (l layout) resolveDescriptors(ctx context.Context, descriptors []v1.Descrip
 		if !IsManifest(descriptor) {
 			continue
 		}
-		resolved, err := ResolveImages(ctx, l, descriptor)
+		resolved, err := indexWalker{store: l, mayBeAbsent: l.mayBeAbsent}.resolveImages(ctx, descriptor)
 		switch tag := descriptor.Annotations[v1.AnnotationRefName]; {
 		case err != nil:
 			return nil, err

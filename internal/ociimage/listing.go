@@ -15,7 +15,7 @@ import (
 
 // listingHeader starts an encoded Listing and is part of every cache key. Increment its version when the
 // encoding or the result of a scan changes.
-const listingHeader = "wisp layer listing 1\n"
+const listingHeader = "wisp layer listing 2\n"
 
 // Operation is the effect of a Change. Its values are part of the stored format.
 type Operation uint8
@@ -23,7 +23,8 @@ type Operation uint8
 const (
 	// OperationCreate creates Entry, or updates the metadata of a directory.
 	OperationCreate Operation = iota
-	// OperationLink makes Entry.Path a hardlink to the inode at the path Entry.LinkTarget.
+	// OperationLink makes Entry.Path a hardlink to the inode at the path Entry.LinkTarget. Unless Entry.Type is zero,
+	// the inode gets the attributes of Entry.
 	OperationLink
 	// OperationWhiteout removes what lower layers put at and below Entry.Path.
 	OperationWhiteout
@@ -109,6 +110,44 @@ func DecodeListing(data []byte) (*Listing, error) {
 	return listing, nil
 }
 
+// listingBuilder collects the changes of a layer. It keeps all but the latest in their encoding, which is a third of the
+// size, so that a layer with too many members is refused in little memory.
+type listingBuilder struct {
+	latest        Listing
+	encodedChunks [][]byte
+	changeCount   int
+}
+
+func (b *listingBuilder) addChange(change Change) error {
+	const chunkLength = 1 << 18
+	if b.changeCount++; b.changeCount > manifest.MaxEntryCount {
+		return newInvalidError("the layer exceeds the limit of %d members", manifest.MaxEntryCount)
+	}
+	if b.latest.Changes = append(b.latest.Changes, change); len(b.latest.Changes) < chunkLength {
+		return nil
+	}
+
+	encoded, err := b.latest.Encode()
+	b.encodedChunks, b.latest.Changes = append(b.encodedChunks, bytes.Clone(encoded)), b.latest.Changes[:0]
+	return err
+}
+
+func (b *listingBuilder) buildListing() (*Listing, error) {
+	if len(b.encodedChunks) == 0 {
+		return &b.latest, nil
+	}
+
+	changes := make([]Change, 0, b.changeCount)
+	for index, encoded := range b.encodedChunks {
+		chunk, err := DecodeListing(encoded)
+		if err != nil {
+			return nil, err
+		}
+		changes, b.encodedChunks[index] = append(changes, chunk.Changes...), nil
+	}
+	return &Listing{Changes: append(changes, b.latest.Changes...)}, nil
+}
+
 // metadataBudget bounds the memory that a small compressed input can claim. It is safe for concurrent use.
 type metadataBudget struct{ entryCount, size atomic.Int64 }
 
@@ -119,13 +158,15 @@ func (b *metadataBudget) addEntry(entry *manifest.Entry, pathLength int) error {
 	for _, xattr := range entry.Xattrs {
 		size += xattrOverhead + len(xattr.Name) + len(xattr.Value)
 	}
-	switch {
+
+	switch entryCount := b.entryCount.Add(1); {
 	case max(pathLength, len(entry.LinkTarget)) > manifest.MaxPathLength:
 		return newInvalidError("path or link target exceeds the limit of %d bytes", manifest.MaxPathLength)
-	case b.entryCount.Add(1) > maxChangeCount:
+	case entryCount > maxChangeCount:
 		return newInvalidError("layers exceed the limit of %d entries", maxChangeCount)
-	case b.size.Add(int64(size)) > maxMetadataSize:
-		return newInvalidError("paths, link targets and xattrs exceed the limit of %d bytes", maxMetadataSize)
+	case b.size.Add(int64(size)) > min(metadataAllowance+maxMetadataPerEntry*entryCount, maxMetadataSize):
+		return newInvalidError("paths, link targets and xattrs exceed the limit of %d bytes plus %d for each entry, or %d in total",
+			metadataAllowance, maxMetadataPerEntry, maxMetadataSize)
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"time"
 
@@ -34,7 +35,7 @@ func resolveRemote(ctx context.Context, text string) ([]Image, error) {
 	}
 	transport := remote.DefaultTransport.(*http.Transport).Clone()
 	transport.ResponseHeaderTimeout = remoteResponseTimeout
-	puller, err := remote.NewPuller(remote.WithAuthFromKeychain(authn.DefaultKeychain), remote.WithTransport(transport), remote.WithUserAgent("wisp"))
+	puller, err := remote.NewPuller(remote.WithAuthFromKeychain(authn.DefaultKeychain), remote.WithTransport(credentialFilter{transport}), remote.WithUserAgent("wisp"))
 	if err != nil {
 		return nil, err
 	}
@@ -43,6 +44,19 @@ func resolveRemote(ctx context.Context, text string) ([]Image, error) {
 		return nil, err
 	}
 	return ResolveImages(ctx, remoteRepository{puller, reference.Context(), root}, v1.Descriptor{Digest: digest.Digest(root.Digest.String()), Size: root.Size})
+}
+
+// credentialFilter refuses to send credentials in the clear beyond this machine. The registry client falls back to plain
+// HTTP for private addresses, and uses POST only to exchange a password for a token.
+type credentialFilter struct{ http.RoundTripper }
+
+func (f credentialFilter) RoundTrip(request *http.Request) (*http.Response, error) {
+	host := request.URL.Hostname()
+	isExposed := request.URL.Scheme != "https" && host != "localhost" && !net.ParseIP(host).IsLoopback()
+	if isExposed && (request.Header.Get("Authorization") != "" || request.Method == http.MethodPost) {
+		return nil, fmt.Errorf("refusing to send credentials to %s over plain HTTP: serve the registry with TLS, or copy the image to an archive first", request.URL.Host)
+	}
+	return f.RoundTripper.RoundTrip(request)
 }
 
 func (remoteRepository) IsRemote() bool { return true }

@@ -39,7 +39,7 @@ func Open(ctx context.Context, location, platform string) (*Source, error) {
 	source, err := openTransport(ctx, location, platform)
 	if err == nil {
 		if err = source.selectPlatform(platform); err == nil {
-			err = source.checkLocalLayers(ctx)
+			err = checkLocalLayers(ctx, source.Images)
 		}
 		if err == nil {
 			return source, nil
@@ -50,14 +50,17 @@ func Open(ctx context.Context, location, platform string) (*Source, error) {
 }
 
 func openTransport(ctx context.Context, location, platform string) (*Source, error) {
+	resolveSelected := func(ctx context.Context, files fs.FS, tag string) ([]Image, error) {
+		return resolveLayout(ctx, layout{files, func(candidate string) bool { return !isPlatformSelected(candidate, platform) }}, tag)
+	}
 	switch transport, name, _ := strings.Cut(location, ":"); {
 	case name == "":
 	case transport == "oci":
 		directory, tag := splitTag(name)
-		images, err := resolveLayout(ctx, os.DirFS(directory), tag)
+		images, err := resolveSelected(ctx, os.DirFS(directory), tag)
 		return &Source{Images: images}, err
 	case transport == "oci-archive":
-		return openArchiveSource(ctx, name, resolveLayout)
+		return openArchiveSource(ctx, name, resolveSelected)
 	case transport == "docker-archive":
 		return openArchiveSource(ctx, name, resolveDockerArchive)
 	case transport == "docker" && strings.HasPrefix(name, "//"):
@@ -94,6 +97,10 @@ func splitTag(name string) (filePath, tag string) {
 	}
 }
 
+func isPlatformSelected(candidate, selection string) bool {
+	return selection == "" || strings.HasPrefix(candidate+"/", selection+"/")
+}
+
 func (s *Source) selectPlatform(platform string) error {
 	var available []string
 	for _, image := range s.Images {
@@ -102,9 +109,7 @@ func (s *Source) selectPlatform(platform string) error {
 		}
 		available = append(available, image.Platform)
 	}
-	s.Images = slices.DeleteFunc(s.Images, func(image Image) bool {
-		return platform != "" && !strings.HasPrefix(image.Platform+"/", platform+"/")
-	})
+	s.Images = slices.DeleteFunc(s.Images, func(image Image) bool { return !isPlatformSelected(image.Platform, platform) })
 	switch {
 	case len(available) == 0:
 		return newInvalidError("the source has no Linux container image")
@@ -115,8 +120,8 @@ func (s *Source) selectPlatform(platform string) error {
 }
 
 // checkLocalLayers finds a missing or truncated blob before any layer is scanned.
-func (s *Source) checkLocalLayers(ctx context.Context) error {
-	for _, image := range s.Images {
+func checkLocalLayers(ctx context.Context, images []Image) error {
+	for _, image := range images {
 		for _, layer := range image.Layers {
 			if blob, isBlob := layer.(*BlobLayer); isBlob && !blob.IsRemote {
 				if err := blob.readBlob(ctx, discardProgress, func(io.Reader) error { return nil }); err != nil {

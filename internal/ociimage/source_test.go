@@ -26,6 +26,7 @@ import (
 	v1 "github.com/opencontainers/image-spec/specs-go/v1"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocitest"
 	"github.com/wisp-registry/wisp/internal/testenv"
@@ -290,3 +291,18 @@ func TestReadFilesOpensOnlyLayersWithRequestedFiles(t *testing.T) {
 	require.ErrorIs(t, result.ReadFiles(t.Context(), []object.Digest{base.Digest}, visit), os.ErrNotExist)
 	require.ErrorIs(t, result.ReadFiles(t.Context(), []object.Digest{{1}}, visit), object.ErrNotFound)
 }
+
+// importManifest returns the manifest of the first platform at location.
+func importManifest(ctx context.Context, t require.TestingT, location string) *manifest.Manifest {
+	var pages object.MemoryStore
+	result, err := importLocation(ctx, Importer{}, location, &pages)
+	require.NoError(t, err)
+	version, err := manifest.LoadVersion(ctx, &pages, result.Version)
+	require.NoError(t, err)
+	loaded, err := manifest.Load(ctx, &pages, version.Platforms[0].Manifest)
+	require.NoError(t, err)
+	return loaded
+}
+
+// netRawCapability is the xattr value of "setcap cap_net_raw+ep".
+const netRawCapability = "\x01\x00\x00\x02\x00\x20\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00"

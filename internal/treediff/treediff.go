@@ -5,6 +5,7 @@ package treediff
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -74,7 +75,12 @@ func CompareTrees(expected, actual Tree) []string {
 }
 
 // ReadTree reads and hashes everything under directory. It does not follow symlinks.
-func ReadTree(directory string) (Tree, error) {
+func ReadTree(directory string) (Tree, error) { return readTree(directory, false) }
+
+// ReadOverlayTree is ReadTree without the whiteouts that overlayfs lists, but cannot open, in an unmerged directory.
+func ReadOverlayTree(directory string) (Tree, error) { return readTree(directory, true) }
+
+func readTree(directory string, skipsWhiteouts bool) (Tree, error) {
 	tree := Tree{}
 	reader := fileReader{firstPaths: map[[2]uint64]string{}, buffer: make([]byte, maxXattrSize)}
 	err := filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
@@ -85,7 +91,9 @@ func ReadTree(directory string) (Tree, error) {
 		if err != nil {
 			return err
 		}
-		if tree[relativePath], err = reader.readFile(path, relativePath); err != nil {
+		if tree[relativePath], err = reader.readFile(path, relativePath); skipsWhiteouts && errors.Is(err, unix.ENOENT) {
+			delete(tree, relativePath)
+		} else if err != nil {
 			return fmt.Errorf("read %q: %w", path, err)
 		}
 		return nil

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -74,15 +75,6 @@ func writeFields(fields *wire.Writer, entry *manifest.Entry) {
 	}
 }
 
-// ListPaths returns the path of each record.
-func (x Index) ListPaths() []string {
-	paths := make([]string, len(x))
-	for position := range x {
-		paths[position] = x[position].path
-	}
-	return paths
-}
-
 // Encode returns the records of x, followed by their digest.
 func (x Index) Encode() []byte {
 	var output wire.Writer
@@ -99,6 +91,15 @@ func (x Index) Encode() []byte {
 	}
 	output.WriteDigest(object.ComputeDigest(output))
 	return output
+}
+
+// ReadIndex returns the index in the file at path.
+func ReadIndex(path string) (Index, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return DecodeIndex(data)
 }
 
 // DecodeIndex verifies and parses the result of Index.Encode.

@@ -80,6 +80,9 @@ func (m *Manager) removeStaleInstances() {
 
 // releaseInstance removes the container and the auxiliary mounts of an instance, unless it is still mounted.
 func releaseInstance(directory string) (isUnused bool, err error) {
+	if isUsed, err := releaseFormerPin(directory); isUsed || err != nil {
+		return false, err
+	}
 	if err := deleteContainer(directory); err != nil {
 		return false, err
 	}
@@ -90,6 +93,17 @@ func releaseInstance(directory string) (isUnused bool, err error) {
 		_ = unix.Unmount(filepath.Join(directory, name), unix.MNT_DETACH) // It fails if nothing is mounted there.
 	}
 	return true, nil
+}
+
+// releaseFormerPin protects a container or mount that release 1 started. That locks a file in the store, not its directory.
+func releaseFormerPin(directory string) (isUsed bool, err error) {
+	dataDirectory := filepath.Dir(filepath.Dir(directory))
+	pinPath := filepath.Join(store.GetDirectory(dataDirectory), "pins", filepath.Base(directory))
+	if err := removeUnlessUsed(pinPath, func() (bool, error) { return true, nil }); err != nil {
+		return false, err
+	}
+	_, err = os.Lstat(pinPath)
+	return err == nil, nil
 }
 
 // isMountedAnywhere reports whether the overlay of an instance is mounted in any mount namespace. An overlay locks its

@@ -122,7 +122,7 @@ func (m *Manager) selectBase(image layerdiff.Tree, treeNames []string) (selected
 		if !strings.HasPrefix(name, basePrefix+"-") {
 			continue
 		}
-		index, err := readIndex(filepath.Join(m.treesDirectory, name, indexFile))
+		index, err := layerdiff.ReadIndex(filepath.Join(m.treesDirectory, name, indexFile))
 		if err != nil {
 			continue
 		}
@@ -138,14 +138,6 @@ func (m *Manager) selectBase(image layerdiff.Tree, treeNames []string) (selected
 		}
 	}
 	return selected, thinEntries
-}
-
-func readIndex(path string) (layerdiff.Index, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	return layerdiff.DecodeIndex(data)
 }
 
 // removeUnusedTrees removes thin layers first, and then the bases that have none.

@@ -16,7 +16,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/store"
 )
 
-// mountSourcePrefix identifies Wisp's overlays in the mount table.
+// mountSourcePrefix identifies Wisp's overlays in the mount table. Those of release 1 have the source "wisp".
 const mountSourcePrefix = "wisp-"
 
 // formatMountSource returns the name of an instance in the mount table and in runc, from its directory's random suffix.
@@ -64,7 +64,7 @@ func (m *Manager) Unmount(directory string) error {
 	if err != nil {
 		return err
 	}
-	if len(mounts) == 0 || !strings.HasPrefix(mounts[len(mounts)-1].Source, mountSourcePrefix) {
+	if len(mounts) == 0 || !strings.HasPrefix(mounts[len(mounts)-1].Source+"-", mountSourcePrefix) {
 		return fmt.Errorf("no image is mounted on %s", directory)
 	}
 	if err := unix.Unmount(mountPoint, unix.UMOUNT_NOFOLLOW); err != nil {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -137,4 +138,20 @@ func TestDefaultACLOfHostIsNotInherited(t *testing.T) {
 			require.Zero(t, size, name)
 		}
 	}
+}
+
+func TestInstanceOfRelease1LastsAsLongAsItsPin(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	f := newFixture(t, storetest.NewImage("file"))
+	instance, pinDirectory := filepath.Join(f.dataDirectory, "instances", "0-A"), filepath.Join(store.GetDirectory(f.dataDirectory), "pins")
+	require.NoError(t, os.MkdirAll(instance, 0o700))
+	require.NoError(t, os.MkdirAll(pinDirectory, 0o700))
+	pin := flock.New(filepath.Join(pinDirectory, "0-A"))
+	require.NoError(t, pin.Lock())
+
+	f.RemoveUnusedFiles()
+	require.DirExists(t, instance)
+	require.NoError(t, pin.Close())
+	f.waitUntilReleased(t)
 }

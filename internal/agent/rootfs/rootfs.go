@@ -40,6 +40,7 @@ func (m *Manager) PrepareImage(ctx context.Context, root object.Digest, setReady
 		return setReady()
 	}
 
+	m.RemoveUnusedFiles()
 	layers, err := m.openLayers(ctx, root)
 	if err == nil {
 		defer layers.Close()

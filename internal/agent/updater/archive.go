@@ -77,7 +77,7 @@ func (u *Updater) publishArchive(ctx context.Context, release coordinator.Releas
 			return err
 		}
 	}
-	if err := u.store.SetReady(ctx, image); err != nil {
+	if err := u.config.SetReady(ctx, image); err != nil {
 		return err
 	}
 	defer u.supersedePlans()

@@ -168,7 +168,7 @@ func (i *installation) attemptInstall(ctx context.Context, view site.View) error
 	}
 	// A return to a held image needs no workspace, and so no free disk space.
 	if image := i.getStoreImage(); i.store.HoldsImage(image) {
-		if err := i.store.SetReady(ctx, image); !errors.Is(err, store.ErrIncomplete) {
+		if err := i.config.SetReady(ctx, image); !errors.Is(err, store.ErrIncomplete) {
 			return err
 		}
 	}
@@ -223,7 +223,7 @@ func (i *installation) setReady(ctx context.Context, output *workspace) error {
 	if err := i.commitObjects(ctx, output); err != nil {
 		return err
 	}
-	return i.store.SetReady(ctx, i.getStoreImage())
+	return i.config.SetReady(ctx, i.getStoreImage())
 }
 
 func (i *installation) getStoreImage() store.Image {

@@ -43,6 +43,8 @@ type Config struct {
 	Trust     protocol.TrustSource
 	// Site is the name of the robot's site, or empty.
 	Site string
+	// SetReady replaces Store.SetReady. It also prepares the image for container runtimes, which may take minutes.
+	SetReady func(context.Context, store.Image) error
 	// Platform selects a version's manifest, for example "linux/arm64".
 	Platform string
 	// Followed lists the references that Run keeps up to date.

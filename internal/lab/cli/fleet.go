@@ -96,7 +96,7 @@ func newGatewayCommand() *cobra.Command {
 func newControllerCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "controller FLEET_FILE OCI_LAYOUT",
-		Short: "Push and release the images, and merge the results of the shards (requires root and umoci)",
+		Short: "Push and release the images, and merge the results of the shards (requires root and containerd)",
 		Args:  cobra.ExactArgs(2),
 	}
 	var controllerOptions scenario.ControllerOptions

@@ -29,7 +29,7 @@ func newRunCommand() *cobra.Command {
 		Use:   "run SCENARIO_FILE OCI_LAYOUT",
 		Short: "Run a scenario on real processes, verify every robot, and report uplink bytes and times",
 		Long: "Starts a registry cluster and agents in network namespaces and runs the scenario's steps.\n" +
-			"Exits nonzero if a result is wrong or a limit is exceeded. Requires root and umoci.",
+			"Exits nonzero if a result is wrong or a limit is exceeded. Requires root and containerd.",
 		Example: "  wisp-lab run scenarios/smoke.toml corpus/small --wisp ./wisp",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {

@@ -89,7 +89,7 @@ func newFixture(t *testing.T) *fixture {
 		"buildah":    expandFields("buildah --root @/buildah --runroot @/buildah-run --storage-driver vfs"),
 		"containerd": expandFields("containerd --config @/containerd.toml --root @/root --state @/state --address @/containerd.sock --log-level error"),
 		"ctr":        expandFields("ctr --address @/containerd.sock --namespace " + filepath.Base(directory)),
-		"podman": expandFields(`podman --root @/podman --runroot @/podman-run --storage-driver vfs --tmpdir @/podman-tmp
+		"podman": expandFields(`podman --root @/podman --runroot @/podman-run --storage-driver overlay --tmpdir @/podman-tmp
 			--network-config-dir @/networks --cgroup-manager cgroupfs --events-backend none --runtime runc`),
 	}
 	f.prefixes["ctr run"] = slices.Concat(f.prefixes["ctr"], expandFields("run --fifo-dir @/fifo --runc-root @/runc"))
@@ -165,11 +165,16 @@ func (f *fixture) startAgent(flags ...string) *exec.Cmd {
 	}, flags...)...)
 }
 
-// rollOutBuild builds an image whose /version is content, pushes it with buildah, and waits until containerd has it.
-func (f *fixture) rollOutBuild(content string) {
+// pushBuild builds an image whose /version is content, and pushes it with buildah.
+func (f *fixture) pushBuild(content string) {
 	f.writeFile("build/version", content)
 	f.runProgram("buildah", "build", "--quiet", "--isolation", "chroot", "--tag", "built", "build")
 	f.runProgram("buildah", "push", "--quiet", "--creds", "user:"+f.cluster.AdminToken, "built", f.registryHost+"/"+reference)
+}
+
+// rollOutBuild calls pushBuild and waits until containerd has the image.
+func (f *fixture) rollOutBuild(content string) {
+	f.pushBuild(content)
 	var tag struct{ Digest string }
 	require.NoError(f.t, json.Unmarshal([]byte(f.runProgram("wisp", "tag", "get", reference, "--json")), &tag))
 	f.waitForOutput(tag.Digest, "ctr", "images", "list")

@@ -39,7 +39,7 @@ type controller struct {
 	barrier
 	fleet *Fleet
 	ControllerOptions
-	// treeDigests maps each step's layout tag to the digest of umoci's tree.
+	// treeDigests maps each step's layout tag to the digest of containerd's tree.
 	treeDigests sync.Map
 }
 

@@ -118,6 +118,7 @@ func ComputeTreeDigest(tree treediff.Tree) string {
 		if isDirectory := file.LinkCount == 0; isDirectory {
 			file.ModTime = unix.Timespec{}
 		}
+		file.LinkCount = 0 // As in compareTrees.
 		fmt.Fprintf(hash, "%q %#v\n", path, file)
 	}
 	return hex.EncodeToString(hash.Sum(nil))
@@ -134,7 +135,7 @@ func verifyTreeDigests(messages []shardMessage, expectedDigest string, expectedC
 		}
 	}
 	if actualCount != expectedCount || len(wrongShards) > 0 {
-		return actualCount, fmt.Errorf("%d of %d mounted trees equal umoci's; shards %v have other trees", actualCount, expectedCount, wrongShards)
+		return actualCount, fmt.Errorf("%d of %d mounted trees equal containerd's; shards %v have other trees", actualCount, expectedCount, wrongShards)
 	}
 	return actualCount, nil
 }

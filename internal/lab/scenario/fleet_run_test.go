@@ -30,7 +30,7 @@ const (
 func TestFleetRunsThroughAGateway(t *testing.T) {
 	t.Parallel()
 	testenv.RequireRoot(t)
-	testenv.RequireProgram(t, "umoci")
+	testenv.RequireProgram(t, "containerd")
 	executable := os.Getenv(executableVariable)
 	if executable == "" {
 		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")

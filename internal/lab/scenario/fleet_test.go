@@ -79,7 +79,7 @@ func TestVerificationDetectsOneWrongOrMissingTree(t *testing.T) {
 	wrong := ComputeTreeDigest(treediff.Tree{"file": {LinkCount: 1, ContentHash: "1", UID: 1}})
 	messages := []shardMessage{{TreeDigests: map[string]int{expected: 2}}, {Shard: 1, TreeDigests: map[string]int{expected: 1, wrong: 1}}}
 	_, err := verifyTreeDigests(messages, expected, 4)
-	require.ErrorContains(t, err, "3 of 4 mounted trees equal umoci's; shards [1]")
+	require.ErrorContains(t, err, "3 of 4 mounted trees equal containerd's; shards [1]")
 	_, err = verifyTreeDigests(messages[:1], expected, 3)
 	require.ErrorContains(t, err, "2 of 3")
 }

@@ -102,8 +102,8 @@ func (r *runner) runScenario(ctx context.Context, report *Report) (err error) {
 
 // checkInputs reports a missing program or tag before any process starts.
 func (r *runner) checkInputs() error {
-	if _, err := exec.LookPath("umoci"); err != nil {
-		return fmt.Errorf("verification requires umoci: %w", err)
+	if _, err := exec.LookPath("containerd"); err != nil {
+		return fmt.Errorf("verification requires containerd: %w", err)
 	}
 	for _, step := range append([]Step{{Tag: r.scenario.InitialTag}}, r.scenario.Steps...) {
 		if step.Tag == "" {

@@ -42,7 +42,7 @@ func writeLayout(t *testing.T) string {
 func TestSmokeScenario(t *testing.T) {
 	t.Parallel()
 	testenv.RequireRoot(t)
-	testenv.RequireProgram(t, "umoci")
+	testenv.RequireProgram(t, "containerd")
 	scenario := loadScenario(t, filepath.Join(scenarioDirectory, "smoke.toml"))
 	options := Options{
 		Executable: testenv.BuildWisp(t), Layout: writeLayout(t), Directory: t.TempDir(),

@@ -52,7 +52,7 @@ func (s StepResult) listDetails() []string {
 		details = append(details, fmt.Sprintf("output %q", s.Output))
 	}
 	if v := s.Verification; v.RobotCount > 0 {
-		details = append(details, fmt.Sprintf("%d robots report the image; %d mounted trees of %s paths equal umoci's",
+		details = append(details, fmt.Sprintf("%d robots report the image; %d mounted trees of %s paths equal containerd's",
 			v.RobotCount, v.MountedTreeCount, humanize.Comma(int64(v.PathCount))))
 	}
 	return details

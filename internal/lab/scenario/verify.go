@@ -1,12 +1,9 @@
 package scenario
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -14,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/wisp-registry/wisp/internal/lab/reference"
 	"github.com/wisp-registry/wisp/internal/lab/testbed"
 	"github.com/wisp-registry/wisp/internal/treediff"
 )
@@ -23,7 +21,7 @@ const maxReportedDifferences = 5
 // unspecifiedModTime marks a path of an expected tree that may have any modification time.
 var unspecifiedModTime = unix.Timespec{Nsec: unix.UTIME_OMIT}
 
-// verifyRobots checks that every robot reports the current release, and that its mounted tree equals umoci's.
+// verifyRobots checks that every robot reports the current release, and that its mounted tree equals containerd's.
 func (r *runner) verifyRobots(ctx context.Context) (Verification, error) {
 	current := r.getCurrentRelease()
 	r.Logger.Info("verifying the robots", "tag", current.layoutTag)
@@ -80,7 +78,7 @@ func verifyMountedTree(ctx context.Context, robot *testbed.Robot, expected treed
 		err = compareTrees(expected, actual)
 	}
 	if err != nil {
-		return fmt.Errorf("%s: compare the mounted tree with umoci's: %w", robot.Name, err)
+		return fmt.Errorf("%s: compare the mounted tree with containerd's: %w", robot.Name, err)
 	}
 	return nil
 }
@@ -90,8 +88,9 @@ func compareTrees(expected, actual treediff.Tree) error {
 	for path, file := range actual {
 		if expected[path].ModTime == unspecifiedModTime {
 			file.ModTime = unspecifiedModTime
-			actual[path] = file
 		}
+		file.LinkCount = expected[path].LinkCount // Overlayfs counts hidden links too. FirstPath covers the visible ones.
+		actual[path] = file
 	}
 	differences := treediff.CompareTrees(expected, actual)
 	if len(differences) == 0 {
@@ -100,7 +99,7 @@ func compareTrees(expected, actual treediff.Tree) error {
 	return fmt.Errorf("%d paths differ:\n%s", len(differences), strings.Join(differences[:min(len(differences), maxReportedDifferences)], "\n"))
 }
 
-// getExpectedTree returns what "umoci unpack" produces for layoutTag. It keeps the description and deletes the files.
+// getExpectedTree returns the tree that containerd mounts for layoutTag. It keeps the description and deletes the files.
 func (r *runner) getExpectedTree(ctx context.Context, layoutTag string) (treediff.Tree, error) {
 	if tree, isCached := r.expectedTrees[layoutTag]; isCached {
 		return tree, nil
@@ -114,31 +113,26 @@ func (r *runner) getExpectedTree(ctx context.Context, layoutTag string) (treedif
 
 // unpackTree is getExpectedTree without the cache. It is safe for concurrent use.
 func (r *runner) unpackTree(ctx context.Context, layoutTag string) (treediff.Tree, error) {
-	directory, err := os.MkdirTemp(r.Directory, "expected")
+	image, err := openImage(r.Layout, layoutTag)
 	if err != nil {
 		return nil, err
 	}
-	defer os.RemoveAll(directory)
+	runtimes, err := reference.Start(ctx, r.Directory)
+	if err != nil {
+		return nil, err
+	}
+
 	start := time.Now().Add(-time.Second) // File timestamps come from a coarser clock.
-	// umoci cannot select a platform, so it gets a copy with only one.
-	if _, err := copyImage(r.Layout, layoutTag, filepath.Join(directory, "layout")); err != nil {
-		return nil, err
-	}
-	unpack := exec.CommandContext(ctx, "umoci", "unpack", "--image", "layout:"+copiedTag, "bundle")
-	unpack.Dir = directory
-	if output, err := unpack.CombinedOutput(); err != nil {
-		return nil, fmt.Errorf("umoci unpack of tag %q: %w: %s", layoutTag, cmp.Or(context.Cause(ctx), err), output)
-	}
-	tree, err := treediff.ReadTree(filepath.Join(directory, "bundle", "rootfs"))
-	if err != nil {
-		return nil, err
+	tree, err := runtimes.ReadContainerdTree(ctx, image)
+	if err = errors.Join(err, runtimes.Close()); err != nil {
+		return nil, fmt.Errorf("unpack tag %q with containerd: %w", layoutTag, err)
 	}
 	clearModTimesSince(tree, start)
 	return tree, nil
 }
 
 // clearModTimesSince excludes modification times between start and now from
-// comparison. umoci gives the current time to directories that no layer has an entry for.
+// comparison. containerd gives the current time to directories that no layer has an entry for.
 func clearModTimesSince(tree treediff.Tree, start time.Time) {
 	end := time.Now()
 	for path, entry := range tree {

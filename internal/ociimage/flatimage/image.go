@@ -21,16 +21,23 @@ type Document struct {
 	Content []byte
 }
 
-// Image has the documents of a single-layer image.
+// Image has the documents of an image.
 type Image struct {
 	Manifest, Config Document
-	Layer            v1.Descriptor
+	// Layer is the topmost layer.
+	Layer v1.Descriptor
 }
 
-// NewImage returns the image for platform, which is "os/architecture[/variant]". layer is the result of
-// Layer.ComputeInfo. Of originalConfig, it replaces rootfs, removes history, and keeps all other fields.
-func NewImage(platform string, originalConfig []byte, layer object.Info) (image Image, err error) {
-	image.Layer = v1.Descriptor{MediaType: v1.MediaTypeImageLayer, Digest: digest.Digest(layer.Digest.String()), Size: layer.Size}
+// NewImage returns the image for platform, which is "os/architecture[/variant]". layers are uncompressed, such as
+// the result of Layer.ComputeInfo. Of originalConfig, it replaces rootfs, removes history, and keeps all other fields.
+func NewImage(platform string, originalConfig []byte, layers ...object.Info) (image Image, err error) {
+	var descriptors []v1.Descriptor
+	var diffIDs []digest.Digest
+	for _, layer := range layers {
+		image.Layer = v1.Descriptor{MediaType: v1.MediaTypeImageLayer, Digest: digest.Digest(layer.Digest.String()), Size: layer.Size}
+		descriptors, diffIDs = append(descriptors, image.Layer), append(diffIDs, image.Layer.Digest)
+	}
+
 	var fields map[string]json.RawMessage
 	if err := json.Unmarshal(originalConfig, &fields); err != nil && len(originalConfig) > 0 {
 		return image, fmt.Errorf("%w: config: %w", ociimage.ErrInvalid, err)
@@ -41,13 +48,13 @@ func NewImage(platform string, originalConfig []byte, layer object.Info) (image 
 		config[name] = value
 	}
 	delete(config, "history")
-	config["rootfs"] = v1.RootFS{Type: "layers", DiffIDs: []digest.Digest{image.Layer.Digest}}
+	config["rootfs"] = v1.RootFS{Type: "layers", DiffIDs: diffIDs}
 	if image.Config, err = encodeDocument(v1.MediaTypeImageConfig, config); err != nil {
 		return image, err
 	}
 	image.Manifest, err = encodeDocument(v1.MediaTypeImageManifest, v1.Manifest{
 		Versioned: specs.Versioned{SchemaVersion: 2}, MediaType: v1.MediaTypeImageManifest,
-		Config: image.Config.Descriptor, Layers: []v1.Descriptor{image.Layer},
+		Config: image.Config.Descriptor, Layers: descriptors,
 	})
 	image.Manifest.Platform = &v1.Platform{OS: parts[0], Architecture: parts[1], Variant: parts[2]}
 	return image, err

@@ -30,9 +30,11 @@ func TestImageHasSameTreeAndStableDigest(t *testing.T) {
 	program := ocitest.NewFile("bin/caf\xe9", "content")
 	program.Format, program.Mode, program.Uid, program.ModTime = tar.FormatPAX, 0o4755, 1<<31, time.Unix(-5, 123)
 	program.PAXRecords = map[string]string{"SCHILY.xattr.security.capability": "\x01\x00\xff"}
+	link := ocitest.Member{Header: program.Header}
+	link.Typeflag, link.Name, link.Linkname = tar.TypeLink, "link", program.Name
 	var files object.MemoryStore
 	expected := importArchive(t, bytes.NewReader(ocitest.BuildArchive(t,
-		program, ocitest.NewHardlink("link", program.Name), ocitest.NewFile("empty", ""), ocitest.NewFile(strings.Repeat("n", 200), strings.Repeat("x", 512)),
+		program, link, ocitest.NewFile("empty", ""), ocitest.NewFile(strings.Repeat("n", 200), strings.Repeat("x", 512)),
 		ocitest.NewSymlink("symlink", strings.Repeat("a//", 50)), ocitest.Member{Header: tar.Header{Name: "null", Typeflag: tar.TypeChar, Devmajor: 1, Devminor: 3}},
 	)), &files)
 

@@ -42,9 +42,9 @@ func NewSymlink(name, target string) Member {
 	return Member{Header: tar.Header{Typeflag: tar.TypeSymlink, Name: name, Linkname: target, ModTime: ModTime}}
 }
 
-// NewHardlink returns a hardlink.
+// NewHardlink returns a hardlink with the attributes of NewFile.
 func NewHardlink(name, target string) Member {
-	return Member{Header: tar.Header{Typeflag: tar.TypeLink, Name: name, Linkname: target}}
+	return Member{Header: tar.Header{Typeflag: tar.TypeLink, Name: name, Linkname: target, Mode: 0o644, ModTime: ModTime}}
 }
 
 // Layer is a tar archive and its stored form.

@@ -1,0 +1,158 @@
+package dockerimport
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/durable"
+)
+
+const (
+	// requestTimeout limits every request except a load, whose duration depends on its size.
+	requestTimeout = 10 * time.Minute
+	maxErrorSize   = 4 << 10
+)
+
+// errInUse reports that a container uses an image.
+var errInUse = errors.New("conflict")
+
+// engine is a client of the Docker Engine API, which podman also serves. Its requests have no version prefix, because
+// no version is accepted by both Docker 20.10 and 29, and the fields used here are the same in all.
+type engine struct{ client *http.Client }
+
+func newEngine(socketPath string) engine {
+	return engine{&http.Client{Transport: &http.Transport{
+		DisableKeepAlives: true,
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			return (&net.Dialer{}).DialContext(ctx, "unix", socketPath)
+		},
+	}}}
+}
+
+// send passes the body of a successful response to consume.
+func (e engine) send(ctx context.Context, method, path string, body io.Reader, consume func(*json.Decoder) error) error {
+	request, err := http.NewRequestWithContext(ctx, method, "http://engine"+path, body)
+	if err != nil {
+		return err
+	}
+	response, err := e.client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+
+	if response.StatusCode < http.StatusMultipleChoices {
+		return consume(json.NewDecoder(response.Body))
+	}
+	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorSize)) // The status alone is an error too.
+	status := errors.New(response.Status)
+	if response.StatusCode == http.StatusConflict {
+		status = errInUse
+	}
+	return fmt.Errorf("%s %s: %w: %s", method, path, status, bytes.TrimSpace(message))
+}
+
+// call sends a request without a body, and decodes the response into result unless that is nil.
+func (e engine) call(ctx context.Context, method, path string, result any) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return e.send(ctx, method, path, nil, func(decoder *json.Decoder) error {
+		if result == nil {
+			return nil
+		}
+		return decoder.Decode(result)
+	})
+}
+
+// listTags returns the image ID of each "repository:tag".
+func (e engine) listTags(ctx context.Context) (map[string]string, error) {
+	var images []struct {
+		ID       string
+		RepoTags []string
+	}
+	err := e.call(ctx, http.MethodGet, "/images/json", &images)
+	imageIDs := map[string]string{}
+	for _, image := range images {
+		for _, name := range image.RepoTags {
+			imageIDs[name] = image.ID
+		}
+	}
+	return imageIDs, err
+}
+
+func (e engine) tagImage(ctx context.Context, existingName, newName string) error {
+	repository, tag, _ := strings.Cut(newName, ":")
+	return e.call(ctx, http.MethodPost, "/images/"+existingName+"/tag?"+url.Values{"repo": {repository}, "tag": {tag}}.Encode(), nil)
+}
+
+// removeTag also removes the image if that was its last tag. The error then wraps errInUse if a container uses it.
+func (e engine) removeTag(ctx context.Context, name string) error {
+	return e.call(ctx, http.MethodDelete, "/images/"+name, nil)
+}
+
+// loadArchive sends what writeArchive writes, in the format of "docker save".
+func (e engine) loadArchive(ctx context.Context, writeArchive func(io.Writer) error) error {
+	reader, writer := io.Pipe()
+	writeResult := make(chan error, 1)
+	go func() {
+		err := writeArchive(writer)
+		writer.CloseWithError(err)
+		writeResult <- err
+	}()
+
+	err := e.send(ctx, http.MethodPost, "/images/load?quiet=1", reader, func(decoder *json.Decoder) error {
+		for decoder.More() { // Docker reports a failure in the body of a successful response.
+			var message struct{ ErrorDetail *struct{ Message string } }
+			if err := decoder.Decode(&message); err != nil {
+				return err
+			}
+			if message.ErrorDetail != nil {
+				return errors.New(message.ErrorDetail.Message)
+			}
+		}
+		return nil
+	})
+	reader.Close()
+	if writeErr := <-writeResult; writeErr != nil && !errors.Is(writeErr, io.ErrClosedPipe) {
+		return writeErr
+	}
+	return err
+}
+
+// storage describes where an engine keeps its images.
+type storage struct {
+	DockerRootDir string
+	DriverStatus  [][2]string
+}
+
+func (e engine) getStorage(ctx context.Context) (result storage, err error) {
+	return result, e.call(ctx, http.MethodGet, "/info", &result)
+}
+
+func (s storage) getFreeBytes() (int64, error) {
+	var filesystem unix.Statfs_t
+	if err := unix.Statfs(s.DockerRootDir, &filesystem); err != nil {
+		return 0, fmt.Errorf("get free space of %s: %w", s.DockerRootDir, err)
+	}
+	return int64(filesystem.Bavail) * filesystem.Frsize, nil
+}
+
+// syncImages makes the engine's layers and tags durable, which the engine does not do.
+func (s storage) syncImages() error {
+	if slices.Contains(s.DriverStatus, [2]string{"driver-type", "io.containerd.snapshotter.v1"}) {
+		unix.Sync() // The API does not name containerd's directory.
+	}
+	return durable.SyncFilesystem(s.DockerRootDir)
+}

@@ -1,0 +1,190 @@
+// Package dockerimport keeps a robot's images in Docker or podman, as chains of thin layers above shared bases.
+//
+// Neither engine syncs a layer before it records it. So an image is loaded under a holding tag, then synced and recorded
+// here, and only then given the tag that users start. See docs/container-runtimes.md.
+package dockerimport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+const (
+	// namePrefix keeps a client that tries to pull an imported name from leaving the robot.
+	namePrefix = "localhost/"
+	// holdingRepository has one tag for each imported manifest.
+	holdingRepository = namePrefix + "wisp-imports"
+
+	pollInterval  = time.Second
+	retryInterval = 5 * time.Second
+	// recheckInterval bounds how long a deleted tag, or an image whose last container is gone, goes unnoticed.
+	recheckInterval = 30 * time.Second
+)
+
+// Config configures an Importer.
+type Config struct {
+	// SocketPath is the socket of the Docker Engine API. The engine may start later.
+	SocketPath string
+	// Directory holds the importer's records. One Importer at a time may use it and the engine.
+	Directory string
+	Store     *store.Store
+	Logger    *slog.Logger
+}
+
+// Importer is safe for concurrent use.
+type Importer struct {
+	config Config
+	engine engine
+	state  atomic.Pointer[state]
+	// importMutex serializes imports and removals.
+	importMutex sync.Mutex
+	// tagMutex keeps an older active image from overwriting the tag of a newer one. A rollback needs only this mutex.
+	tagMutex sync.Mutex
+}
+
+// New returns an Importer without contacting the engine.
+func New(config Config) (*Importer, error) {
+	if err := durable.MakeDirectory(filepath.Join(config.Directory, indexDirectory), 0o700); err != nil {
+		return nil, err
+	}
+	i := &Importer{config: config, engine: newEngine(config.SocketPath)}
+	return i, i.loadState()
+}
+
+func formatHoldingName(root object.Digest) string { return holdingRepository + ":" + root.Hex() }
+
+// formatName returns the engine's name for a reference. "repository@sha256:HEX" gets the tag "sha256-HEX".
+func formatName(reference string) string {
+	return namePrefix + strings.Replace(reference, "@sha256:", ":sha256-", 1)
+}
+
+// PrepareImage imports image, calls setReady, and moves the tag if that has activated the image.
+func (i *Importer) PrepareImage(ctx context.Context, image store.Image, setReady func() error) error {
+	i.importMutex.Lock()
+	defer i.importMutex.Unlock()
+	if err := i.ensureImported(ctx, image); err != nil {
+		return i.wrapError(image.Reference, err)
+	}
+	if err := setReady(); err != nil {
+		return err
+	}
+
+	if _, err := i.moveTag(ctx, image.Reference); err != nil {
+		i.config.Logger.Warn("the tag will be moved later", "error", i.wrapError(image.Reference, err))
+	}
+	return nil
+}
+
+// RegisterImage durably points the engine's tag of reference to its active image.
+func (i *Importer) RegisterImage(ctx context.Context, reference string) error {
+	for {
+		absent, err := i.moveTag(ctx, reference)
+		if err == nil && absent != nil {
+			i.importMutex.Lock()
+			err = i.ensureImported(ctx, *absent)
+			i.importMutex.Unlock()
+		}
+		if err != nil || absent == nil {
+			return i.wrapError(reference, err)
+		}
+	}
+}
+
+func (i *Importer) wrapError(reference string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("import %s into the engine at %s: %w", reference, i.config.SocketPath, err)
+}
+
+// moveTag returns the active image of reference instead of tagging it if that is not imported.
+func (i *Importer) moveTag(ctx context.Context, reference string) (absent *store.Image, err error) {
+	i.tagMutex.Lock()
+	defer i.tagMutex.Unlock()
+	pointers, err := i.config.Store.ListReferences()
+	active, name := pointers[reference].Active, formatName(reference)
+	if err != nil || active.Manifest.IsZero() {
+		return nil, err
+	}
+
+	imageIDs, err := i.engine.listTags(ctx)
+	switch holdingName := formatHoldingName(active.Manifest); {
+	case err != nil:
+		return nil, err
+	case !i.isImported(active.Manifest, imageIDs):
+		return &active, nil
+	case imageIDs[name] == imageIDs[holdingName]:
+		return nil, nil
+	default:
+		if err := i.engine.tagImage(ctx, holdingName, name); err != nil {
+			return nil, err
+		}
+	}
+
+	location, err := i.engine.getStorage(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return nil, location.syncImages()
+}
+
+// Run keeps the engine consistent with the store until ctx ends. It logs a failure only when it differs from the last.
+func (i *Importer) Run(ctx context.Context) {
+	var previousErr error
+	var previousKey string
+	var nextCheck time.Time
+	for ; ctx.Err() == nil; _ = notify.Sleep(ctx, pollInterval) {
+		pointers, err := i.config.Store.ListReferences()
+		key := fmt.Sprint(pointers)
+		if key == previousKey && time.Now().Before(nextCheck) {
+			continue
+		}
+		if err == nil {
+			err = i.Reconcile(ctx)
+		}
+
+		previousKey, nextCheck = key, time.Now().Add(recheckInterval)
+		if err != nil {
+			nextCheck = time.Now().Add(retryInterval)
+			if ctx.Err() == nil && err.Error() != fmt.Sprint(previousErr) {
+				i.config.Logger.Warn("image import failed and will be retried", "error", err)
+			}
+		}
+		previousErr = err
+	}
+}
+
+// Reconcile tags the active image of each reference, imports the ready ones, and removes what is obsolete.
+func (i *Importer) Reconcile(ctx context.Context) error {
+	pointers, err := i.config.Store.ListReferences()
+	if err != nil {
+		return err
+	}
+	references := slices.Sorted(maps.Keys(pointers))
+	for _, reference := range references {
+		err = errors.Join(err, i.RegisterImage(ctx, reference))
+	}
+
+	i.importMutex.Lock()
+	defer i.importMutex.Unlock()
+	for _, reference := range references {
+		if pointer := pointers[reference]; pointer.Current.Manifest != pointer.Active.Manifest {
+			err = errors.Join(err, i.wrapError(reference, i.ensureImported(ctx, pointer.Current)))
+		}
+	}
+	return errors.Join(err, i.removeObsoleteImages(ctx))
+}

@@ -1,0 +1,174 @@
+package dockerimport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"runtime/debug"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/agent/layerdiff"
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+// ensureImported loads image unless the engine holds it durably. It requires importMutex.
+func (i *Importer) ensureImported(ctx context.Context, image store.Image) error {
+	imageIDs, err := i.engine.listTags(ctx)
+	if err != nil || i.isImported(image.Manifest, imageIDs) {
+		return err
+	}
+	defer debug.FreeOSMemory()
+	if err := i.removeUnfinishedImport(ctx); err != nil {
+		return err
+	}
+
+	loaded, err := manifest.Loader{Source: i.config.Store}.Load(ctx, image.Manifest)
+	if errors.Is(err, object.ErrNotFound) {
+		return fmt.Errorf("%w: %w", store.ErrIncomplete, err)
+	}
+	if err != nil {
+		return err
+	}
+	location, err := i.engine.getStorage(ctx)
+	if err != nil {
+		return err
+	}
+	tree := layerdiff.NewTree(loaded)
+	plan, err := i.planLayer(ctx, image, tree, imageIDs, location)
+	if err != nil {
+		return err
+	}
+	if err := i.writeIndex(image.Manifest, tree.Index); err != nil {
+		return err
+	}
+
+	if err := i.loadImage(ctx, image, loaded.Config, plan); err != nil {
+		return err
+	}
+	if err := location.syncImages(); err != nil {
+		return err
+	}
+	i.config.Logger.Info("image imported", "reference", image.Reference, "digest", image.Version, "layer_count", len(plan.lowerLayers)+1, "layer_bytes", plan.diskBytes)
+	return i.recordImage(ctx, image.Manifest)
+}
+
+// isImported reports whether the engine, whose tags are imageIDs, still has the recorded image of the manifest root.
+func (i *Importer) isImported(root object.Digest, imageIDs map[string]string) bool {
+	record, found := i.state.Load().Images[root]
+	return found && imageIDs[formatHoldingName(root)] == record.ID
+}
+
+func (i *Importer) planLayer(ctx context.Context, image store.Image, tree layerdiff.Tree, imageIDs map[string]string, location storage) (layerPlan, error) {
+	pointers, err := i.config.Store.ListReferences()
+	if err != nil {
+		return layerPlan{}, err
+	}
+	var existing []imageRecord
+	isShared := map[object.Digest]bool{}
+	for root, record := range i.state.Load().Images {
+		if !i.isImported(root, imageIDs) {
+			continue
+		}
+		existing = append(existing, record)
+		for reference, pointer := range pointers {
+			if reference != image.Reference && pointer.Current.Manifest == root {
+				for _, layer := range record.Layers {
+					isShared[layer.DiffID] = true
+				}
+			}
+		}
+	}
+
+	freeBytes, err := location.getFreeBytes()
+	if err != nil {
+		return layerPlan{}, err
+	}
+	plan, err := selectPlan(i.listPlans(tree, existing), isShared, freeBytes)
+	if err != nil {
+		return plan, fmt.Errorf("%s: %w", location.DockerRootDir, err)
+	}
+
+	missing, err := i.config.Store.FindMissing(ctx, object.ListDigests((&manifest.Manifest{Entries: plan.entries}).Objects()))
+	if err == nil && len(missing) > 0 {
+		err = fmt.Errorf("%w: %d objects are missing", store.ErrIncomplete, len(missing))
+	}
+	return plan, err
+}
+
+// loadImage records the new stack as unfinished before it ends the archive, which is when the engine starts to unpack.
+func (i *Importer) loadImage(ctx context.Context, image store.Image, config []byte, plan layerPlan) error {
+	platform, err := i.config.Store.GetPlatform(ctx, image)
+	if err != nil {
+		return err
+	}
+	return i.engine.loadArchive(ctx, func(output io.Writer) (err error) {
+		archive, layer := newImageArchive(output), layerRecord{DiskBytes: plan.diskBytes, Manifest: image.Manifest}
+		if err := archive.addExistingLayers(plan.lowerLayers); err != nil {
+			return err
+		}
+		if layer.DiffID, err = archive.addLayer(ctx, newLayerArchive(plan.entries), i.config.Store); err != nil {
+			return err
+		}
+
+		err = i.updateState(func(current *state) {
+			delete(current.Images, image.Manifest)
+			current.UnfinishedLayers = append(slices.Clone(plan.lowerLayers), layer)
+		})
+		if err != nil {
+			return err
+		}
+		return archive.finishImage(formatHoldingName(image.Manifest), platform, config)
+	})
+}
+
+// recordImage turns the unfinished stack, which must be synced, into the image of the manifest root.
+func (i *Importer) recordImage(ctx context.Context, root object.Digest) error {
+	imageIDs, err := i.engine.listTags(ctx)
+	if err != nil {
+		return err
+	}
+	imageID, found := imageIDs[formatHoldingName(root)]
+	if !found {
+		return fmt.Errorf("the engine does not list the loaded image %s", formatHoldingName(root))
+	}
+	return i.updateState(func(current *state) {
+		current.Images[root], current.UnfinishedLayers = imageRecord{ID: imageID, Layers: current.UnfinishedLayers}, nil
+	})
+}
+
+// removeUnfinishedImport frees what an interrupted import left. Docker never removes a layer that no image has used,
+// so this gives the layer an image and removes that.
+func (i *Importer) removeUnfinishedImport(ctx context.Context) error {
+	layers := i.state.Load().UnfinishedLayers
+	if len(layers) == 0 {
+		return nil
+	}
+	imageIDs, err := i.engine.listTags(ctx)
+	if err != nil {
+		return err
+	}
+	if name := formatHoldingName(layers[len(layers)-1].Manifest); imageIDs[name] != "" {
+		if err := i.removeTag(ctx, name); err != nil {
+			return err
+		}
+	}
+
+	const name = holdingRepository + ":unfinished"
+	err = i.engine.loadArchive(ctx, func(output io.Writer) error {
+		archive := newImageArchive(output)
+		if err := archive.addExistingLayers(layers); err != nil {
+			return err
+		}
+		return archive.finishImage(name, "linux/"+runtime.GOARCH, nil)
+	})
+	if err == nil { // The load fails if the engine does not have the layer.
+		if err := i.removeTag(ctx, name); err != nil {
+			return err
+		}
+	}
+	return i.updateState(func(current *state) { current.UnfinishedLayers = nil })
+}

@@ -1,0 +1,95 @@
+package dockerimport
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/wisp-registry/wisp/internal/agent/layerdiff"
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+const (
+	// maxLayerCount leaves room below Docker's limit of 125 for images that users derive.
+	maxLayerCount = 50
+	// An image's layers may exceed its size by 1/overheadDivisor, or by minOverheadBytes.
+	overheadDivisor  = 8
+	minOverheadBytes = 1 << 20
+	// peakFactor covers a layer and the engine's temporary copy of its archive.
+	peakFactor    = 2
+	diskBlockSize = 4 << 10
+)
+
+// layerPlan is one way to add an image: a new layer above existing ones. Above a whole image it extends a chain, above
+// a base it squashes that chain, and above nothing it is a new base.
+type layerPlan struct {
+	lowerLayers []layerRecord
+	entries     []manifest.Entry
+	diskBytes   int64
+}
+
+func newLayerPlan(lowerLayers []layerRecord, entries []manifest.Entry) layerPlan {
+	plan := layerPlan{lowerLayers: lowerLayers, entries: entries}
+	for index := range entries {
+		if entry := &entries[index]; entry.Type == manifest.TypeDirectory {
+			plan.diskBytes += diskBlockSize
+		} else if !entry.IsHardlink() {
+			plan.diskBytes += (entry.Size + diskBlockSize - 1) &^ (diskBlockSize - 1)
+		}
+	}
+	return plan
+}
+
+// listPlans returns the plan of a new base, and then one for each usable stack of images.
+func (i *Importer) listPlans(tree layerdiff.Tree, images []imageRecord) []layerPlan {
+	plans, isListed := []layerPlan{newLayerPlan(nil, tree.Entries)}, map[object.Digest]bool{}
+	for _, image := range images {
+		for _, stack := range [][]layerRecord{image.Layers[:1], image.Layers} {
+			top := stack[len(stack)-1]
+			if isListed[top.DiffID] || len(stack) >= maxLayerCount {
+				continue
+			}
+			isListed[top.DiffID] = true
+
+			index, err := layerdiff.ReadIndex(i.getIndexPath(top.Manifest))
+			if err != nil {
+				i.config.Logger.Warn("cannot build on an imported layer", "error", err)
+				continue
+			}
+			plans = append(plans, newLayerPlan(stack, tree.ComputeLayer(index)))
+		}
+	}
+	return plans
+}
+
+// selectPlan returns the plan that writes least, of those that waste little space. plans[0] is a new base. isShared
+// has the diff IDs that other references need in any case. If freeBytes allows only a wasteful plan, it returns that.
+func selectPlan(plans []layerPlan, isShared map[object.Digest]bool, freeBytes int64) (layerPlan, error) {
+	imageBytes := plans[0].diskBytes
+	isEfficient := func(plan layerPlan) bool {
+		totalBytes := plan.diskBytes
+		for _, layer := range plan.lowerLayers {
+			if !isShared[layer.DiffID] {
+				totalBytes += layer.DiskBytes
+			}
+		}
+		// An unrelated image must not depend on layers that it hardly uses.
+		usesLowerLayers := plan.diskBytes <= imageBytes-imageBytes/overheadDivisor
+		return plan.lowerLayers == nil || usesLowerLayers && totalBytes <= imageBytes+max(imageBytes/overheadDivisor, minOverheadBytes)
+	}
+
+	plans = slices.SortedStableFunc(slices.Values(plans), func(left, right layerPlan) int {
+		return cmp.Or(cmp.Compare(left.diskBytes, right.diskBytes), len(left.lowerLayers)-len(right.lowerLayers))
+	})
+	for _, plan := range []layerPlan{plans[slices.IndexFunc(plans, isEfficient)], plans[0]} {
+		if peakFactor*plan.diskBytes <= freeBytes {
+			return plan, nil
+		}
+	}
+	return layerPlan{}, fmt.Errorf("%w: %s required, %s free", store.ErrInsufficientSpace,
+		humanize.IBytes(uint64(peakFactor*plans[0].diskBytes)), humanize.IBytes(uint64(max(freeBytes, 0))))
+}

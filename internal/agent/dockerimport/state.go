@@ -1,0 +1,94 @@
+package dockerimport
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/agent/layerdiff"
+	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+const (
+	stateFile = "state.json"
+	// indexDirectory has the layerdiff.Index of each tree that a later layer may build on.
+	indexDirectory = "indexes"
+)
+
+// state records what the engine holds durably. Losing it costs an import, because no other image is trusted.
+type state struct {
+	// Images is keyed by the root digest of the manifest.
+	Images map[object.Digest]imageRecord `json:"images"`
+	// UnfinishedLayers is the stack of an import that may have left its top layer in the engine, without an image.
+	UnfinishedLayers []layerRecord `json:"unfinished_layers,omitempty"`
+	// References lists the references that have a tag in the engine.
+	References []string `json:"references,omitempty"`
+}
+
+type imageRecord struct {
+	// ID is the engine's image ID.
+	ID     string        `json:"id"`
+	Layers []layerRecord `json:"layers"`
+}
+
+type layerRecord struct {
+	DiffID object.Digest `json:"diff_id"`
+	// DiskBytes estimates the space of the unpacked layer.
+	DiskBytes int64 `json:"disk_bytes"`
+	// Manifest is the tree that the stack shows up to this layer.
+	Manifest object.Digest `json:"manifest"`
+}
+
+func (i *Importer) loadState() error {
+	loaded := state{Images: map[object.Digest]imageRecord{}}
+	err := durable.ReadJSON(filepath.Join(i.config.Directory, stateFile), &loaded)
+	if errors.Is(err, durable.ErrDamaged) {
+		i.config.Logger.Warn("the images will be imported again", "error", err)
+		loaded = state{Images: map[object.Digest]imageRecord{}}
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	i.state.Store(&loaded)
+	return nil
+}
+
+// updateState durably applies modify to a copy of the state. It requires importMutex.
+func (i *Importer) updateState(modify func(*state)) error {
+	updated := *i.state.Load()
+	updated.Images = maps.Clone(updated.Images)
+	modify(&updated)
+	if err := durable.WriteJSON(filepath.Join(i.config.Directory, stateFile), &updated, 0o600); err != nil {
+		return err
+	}
+	i.state.Store(&updated)
+	return nil
+}
+
+func (i *Importer) getIndexPath(root object.Digest) string {
+	return filepath.Join(i.config.Directory, indexDirectory, root.Hex())
+}
+
+func (i *Importer) writeIndex(root object.Digest, index layerdiff.Index) error {
+	return durable.WriteFile(i.getIndexPath(root), index.Encode(), 0o600)
+}
+
+// removeUnusedIndexes keeps those of the bases and of the top layers.
+func (i *Importer) removeUnusedIndexes() error {
+	var usedPaths []string
+	for root, image := range i.state.Load().Images {
+		usedPaths = append(usedPaths, i.getIndexPath(root), i.getIndexPath(image.Layers[0].Manifest))
+	}
+
+	directory := filepath.Join(i.config.Directory, indexDirectory)
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if path := filepath.Join(directory, entry.Name()); !slices.Contains(usedPaths, path) {
+			err = errors.Join(err, os.Remove(path))
+		}
+	}
+	return err
+}
