@@ -75,12 +75,12 @@ func (i *inode) applyLinkAttributes(link *manifest.Entry) {
 // whiteoutInode is how overlayfs stores a whiteout: a character device with the number 0:0.
 var whiteoutInode = &inode{attributes: &manifest.Entry{Type: manifest.TypeCharDevice}}
 
-// newImplicitDirectory returns a directory that no layer describes: the result of mkdir by root with umask 022,
+// newImplicitDirectory returns a directory that no layer describes: the result of mkdir and chmod 755 by root,
 // but with a fixed mtime, so that an image always has the same manifest.
 func newImplicitDirectory(parent *manifest.Entry) *inode {
 	attributes := &manifest.Entry{Type: manifest.TypeDirectory, Mode: 0o755, ModTime: time.Unix(0, 0).UTC()}
 	if parent.Mode&setgidBit != 0 {
-		attributes.Mode, attributes.GID = attributes.Mode|setgidBit, parent.GID
+		attributes.GID = parent.GID
 	}
 	return &inode{attributes: attributes}
 }
@@ -306,7 +306,6 @@ func (l *unpackedLayer) writeRoot(attributes *manifest.Entry) error {
 // As in containerd, a new one has the attributes of the directory that it hides.
 func (l *unpackedLayer) createParents(directory resolvedPath) (parent *node, pathLength int, err error) {
 	parent, lower := l.root, l.lower.root
-	inherited := &manifest.Entry{} // Only a member of this layer passes on its setgid bit.
 	for _, step := range directory[1:] {
 		lower, pathLength = lower.getChild(step.name), pathLength+len(step.name)+1
 		if !step.node.hasType(manifest.TypeDirectory) {
@@ -314,7 +313,7 @@ func (l *unpackedLayer) createParents(directory resolvedPath) (parent *node, pat
 			if lower.hasType(manifest.TypeDirectory) && !step.node.isOpaque {
 				step.node.inode = lower.inode
 			} else {
-				step.node.inode = newImplicitDirectory(inherited)
+				step.node.inode = newImplicitDirectory(parent.inode.attributes)
 			}
 			parent.setChild(step.name, step.node)
 			if l.lower.implicitCount++; l.lower.implicitCount > implicitAllowance+maxImplicitPerMember*l.lower.memberCount {
@@ -324,11 +323,7 @@ func (l *unpackedLayer) createParents(directory resolvedPath) (parent *node, pat
 				return nil, 0, err
 			}
 		}
-		if parent = step.node; lower == nil || parent.inode != lower.inode {
-			inherited = parent.inode.attributes
-		} else {
-			inherited = &manifest.Entry{}
-		}
+		parent = step.node
 	}
 	return parent, pathLength, nil
 }

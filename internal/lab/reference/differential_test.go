@@ -38,7 +38,7 @@ var (
 // netRawCapability is the xattr value of "setcap cap_net_raw+ep".
 const netRawCapability = "\x01\x00\x00\x02\x00\x20\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00"
 
-var newFile, newDirectory, newSymlink, newHardlink = ocitest.NewFile, ocitest.NewDirectory, ocitest.NewSymlink, ocitest.NewHardlink
+var newFile, newDirectory, newSymlink = ocitest.NewFile, ocitest.NewDirectory, ocitest.NewSymlink
 
 type layerStack = [][]ocitest.Member
 
