@@ -50,7 +50,10 @@ func (r *run) runBackupOperator(ctx, load context.Context) error {
 	}
 	r.cleanups = append(r.cleanups, storage.filesystem.Unmount)
 
-	operator := r.registry.NewOperator("backup")
+	operator, err := r.registry.NewOperator(ctx, "backup")
+	if err != nil {
+		return err
+	}
 	return workload.RepeatUntilDone(load, random, time.Millisecond, func() error {
 		c := &backupCase{run: r, injection: r.schedule.drawInjection(random, damageActions), operator: operator, storage: storage}
 		c.targets = machines{storage}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -121,16 +122,19 @@ func (s *site) runUpdateWithDamage(ctx context.Context, drawn siteFault) error {
 	}
 
 	return s.workload.RunUpdate(ctx, func(ctx context.Context, update *workload.Update) error {
+		drawn.robotIndex, drawn.waitForRepair = 0, target.observer.WaitForRepair
+		drawn.operation.Fault.Phase = s.waitForTrigger(ctx, drawn, update).String()
+		missingBytes := max(update.MissingBytes+update.InitialPayload-s.CountPayload(), 0)
+
 		var peerUpdate errgroup.Group
 		peerUpdate.Go(func() error {
-			operation := history.Operation{Kind: history.KindPeerUpdate, Site: s.Name}
+			transferTime := time.Duration(float64(missingBytes*8) / float64(s.conditions.BitsPerSecond) * float64(time.Second))
+			operation := history.Operation{Kind: history.KindPeerUpdate, Site: s.Name, TransferTime: transferTime}
 			return workload.RecordWait(ctx, s.run.recorder, operation, func(ctx context.Context) error {
 				return peers.checkReadiness(ctx, update.Sequence.Load())
 			})
 		})
-		drawn.robotIndex, drawn.waitForRepair = 0, target.observer.WaitForRepair
 		drawn.waitForPeers = func(context.Context) error { return peerUpdate.Wait() }
-		drawn.operation.Fault.Phase = s.waitForTrigger(ctx, drawn, update).String()
 		return errors.Join(s.run.injectFault(ctx, drawn.injection, s.robots, 0), peerUpdate.Wait())
 	})
 }

@@ -63,7 +63,11 @@ var fleetActions = map[string]fleetAction{
 
 // runFleetOperator releases one build during each fault, and compares the registry's view with the robots throughout.
 func (r *run) runFleetOperator(ctx, load context.Context) error {
-	f := &fleet{run: r, operator: r.registry.NewOperator("fleet"), random: workload.NewRandom(r.Seed, "fleet-faults")}
+	operator, err := r.registry.NewOperator(ctx, "fleet")
+	if err != nil {
+		return err
+	}
+	f := &fleet{run: r, operator: operator, random: workload.NewRandom(r.Seed, "fleet-faults")}
 	f.operator.ReadRobots = f.readRobots
 	if err := runSteps(ctx, f.operator.ReleaseBuild, f.addSites, f.waitForFleet); err != nil {
 		return err

@@ -47,10 +47,11 @@ func (p updatePhase) String() string {
 // site runs the updates and faults of one site. It implements workload.SiteProbe.
 type site struct {
 	*testbed.Site
-	run      *run
-	robots   machines
-	workload *workload.Site
-	random   *rand.Rand
+	run        *run
+	robots     machines
+	workload   *workload.Site
+	random     *rand.Rand
+	conditions link.Conditions
 }
 
 // siteFault is a drawn fault and its trigger.
@@ -69,7 +70,7 @@ func (r *run) addSite(ctx context.Context, name string, conditions link.Conditio
 	if err != nil {
 		return nil, err
 	}
-	s := &site{Site: added, run: r, random: workload.NewRandom(r.Seed, name+"-faults")}
+	s := &site{Site: added, run: r, conditions: conditions, random: workload.NewRandom(r.Seed, name+"-faults")}
 	for index := range robotsPerSite {
 		robot, err := added.AddRobot("--follow", workload.GetFollowedTag(name).String(), "--holder-timeout", holderTimeout.String())
 		if err != nil {

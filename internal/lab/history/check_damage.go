@@ -1,13 +1,12 @@
 package history
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"time"
 )
 
-// maxPeerDelay is how much later than in their fastest update the peers of a damaged robot may be ready.
+// maxPeerDelay is how much later than the uplink allows the peers of a damaged robot may be ready.
 const maxPeerDelay = 15 * time.Second
 
 // checkContainedDamage requires that a damaged robot exports a right image or none, and hardly delays its peers.
@@ -21,11 +20,9 @@ func checkContainedDamage(h History, verdict *Verdict) {
 		}
 	}
 
-	for _, updates := range groupOperations(h.selectKinds(KindPeerUpdate).selectUninterrupted(), func(operation Operation) string { return operation.Site }) {
-		limit := slices.MinFunc(updates, func(left, right Operation) int { return cmp.Compare(left.Duration(), right.Duration()) }).Duration() + maxPeerDelay
-		for _, update := range updates {
-			verdict.requireCondition(update.Outcome == OutcomeOK && update.Duration() <= limit, "expected the peers to be ready within %s, actual result %s", limit, update)
-		}
+	for _, update := range h.selectKinds(KindPeerUpdate).selectUninterrupted() {
+		limit := update.TransferTime + maxPeerDelay
+		verdict.requireCondition(update.Outcome == OutcomeOK && update.Duration() <= limit, "expected the peers to be ready within %s, actual result %s", limit, update)
 	}
 }
 

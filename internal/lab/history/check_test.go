@@ -61,7 +61,9 @@ func TestCheckersClassifyHistories(t *testing.T) {
 	repeatedWindow := withInterval(5, 30, Operation{Kind: KindUpdate, Site: "site1", MissingBytes: 4 * mebibytes, PayloadBytes: 5 * mebibytes})
 	nodeFailure := withInterval(10, 30, Operation{Kind: KindFault, Fault: Fault{StallLimit: 5 * time.Second}})
 	damage, current, behind := newFault(10, 20, "robot1", Effects{IsDamage: true}), RobotState{Digest: "b"}, RobotState{Digest: "a", Reason: "offline"}
-	newPeerUpdate := func(seconds int64) Operation { return withInterval(5, 5+seconds, Operation{Kind: KindPeerUpdate}) }
+	newPeerUpdate := func(seconds int64) Operation {
+		return withInterval(5, 5+seconds, Operation{Kind: KindPeerUpdate, TransferTime: 2 * time.Second})
+	}
 	newComparison := func(kind Kind, listed []RobotState, actual ...RobotState) Operation {
 		return withInterval(5, 6, Operation{Kind: kind, Digest: "b", Listed: listed, Actual: actual})
 	}
@@ -110,8 +112,8 @@ func TestCheckersClassifyHistories(t *testing.T) {
 		"robot stays behind":                {History{newResponse(5, 6, KindStatus, 1, "a")}, []string{Convergence}},
 		"damaged robot cannot start":        {operations: History{ready, damage, failedRun}},
 		"damaged robot exports other files": {History{damage, withInterval(11, 12, Operation{Kind: KindExport, Client: "robot1", Content: "corrupt"})}, []string{ContainedDamage}},
-		"peers wait for 15 s":               {operations: History{newPeerUpdate(2), newPeerUpdate(17)}},
-		"peers wait for 16 s":               {History{newPeerUpdate(2), newPeerUpdate(18), newPeerUpdate(18)}, []string{ContainedDamage}},
+		"peers wait for 15 s":               {operations: History{newPeerUpdate(17)}},
+		"peers wait for 16 s":               {History{newPeerUpdate(18)}, []string{ContainedDamage}},
 		"wait ignores a robot":              {History{newComparison(KindRolloutWait, nil, current, behind)}, []string{TruthfulFleet}},
 		"wait ignores an unknown robot":     {operations: History{newComparison(KindRolloutWait, nil, current, RobotState{IsUnknown: true})}},
 		"status lags":                       {operations: History{newComparison(KindFleetStatus, []RobotState{behind}, current)}},

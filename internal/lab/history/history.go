@@ -59,7 +59,7 @@ const (
 	KindFault Kind = "fault"
 	// KindUpdate lasts from a tag move until every robot of Site has the image.
 	KindUpdate Kind = "update"
-	// KindPeerUpdate lasts from a tag move until the robots of Site that have no damage have the image.
+	// KindPeerUpdate lasts from the damage to one robot until the others of Site have the image.
 	KindPeerUpdate Kind = "peer-update"
 	// KindRecovery waits for a condition that must hold within the recovery timeout.
 	KindRecovery Kind = "recovery"
@@ -107,6 +107,8 @@ type Operation struct {
 	MissingBytes int64 `json:"missing_bytes,omitempty"`
 	// PayloadBytes is the TCP payload that the uplink carried to Site during an update.
 	PayloadBytes int64 `json:"payload_bytes,omitempty"`
+	// TransferTime is how long the uplink needs for the bytes that were missing at the start of a KindPeerUpdate.
+	TransferTime time.Duration `json:"transfer_time_ns,omitempty"`
 	// Listed is what the registry says about the robots. Actual is what their own stores held afterward.
 	Listed  []RobotState `json:"listed,omitempty"`
 	Actual  []RobotState `json:"actual,omitempty"`

@@ -24,9 +24,11 @@ type Operator struct {
 	ReadRobots func(context.Context) ([]history.RobotState, error)
 }
 
-// NewOperator returns an operator of a tag that nothing else writes.
-func (r *Registry) NewOperator(name string) *Operator {
-	return &Operator{worker: r.newWorker(name, 0), Tag: GetFollowedTag(name)}
+// NewOperator returns an operator of a tag that nothing else writes. It first sets all shared tags, because the
+// first sequence of a tag that is created after a restore is not 1.
+func (r *Registry) NewOperator(ctx context.Context, name string) (*Operator, error) {
+	operator := &Operator{worker: r.newWorker(name, 0), Tag: GetFollowedTag(name)}
+	return operator, operator.finalizeTags(ctx)
 }
 
 // ReleaseBuild pushes a new version to the tag.
@@ -44,8 +46,8 @@ func (o *Operator) AuditVersion(ctx context.Context, version protocol.Reference)
 func (o *Operator) RecordRestoredTags(ctx context.Context, version protocol.Reference) error {
 	o.Version = version
 	expected := map[protocol.Reference]protocol.Reference{o.Tag: version}
-	for index, anchor := range o.anchors {
-		expected[getSharedTag(index)] = anchor
+	for index := range sharedTagCount {
+		expected[getSharedTag(index)] = o.anchors[0]
 	}
 
 	for tag, version := range expected {
