@@ -31,14 +31,19 @@ func NewRouter(authenticate Authenticator) *Router {
 // Register serves a route whose request and response are single messages. It checks the repositories of a
 // protocol.RepositoryRequest.
 func Register[Request, Response any](router *Router, route protocol.Route[Request, Response], handle func(context.Context, Request) (Response, error)) {
-	router.Handle(route.Pattern(), route.Scope, route.NewHandler(func(ctx context.Context, request Request) (response Response, err error) {
+	handler := route.NewHandler(func(ctx context.Context, request Request) (response Response, err error) {
 		if named, isNamed := any(request).(protocol.RepositoryRequest); isNamed {
 			if err := GetPrincipal(ctx).CheckRepositories(named.ListRepositories()...); err != nil {
 				return response, err
 			}
 		}
 		return handle(ctx, request)
-	}))
+	})
+
+	if _, isEmpty := any(*new(Request)).(protocol.Empty); route.Scope == protocol.ScopePublic && !isEmpty {
+		handler = limitAnonymousRequests(handler)
+	}
+	router.Handle(route.Pattern(), route.Scope, handler)
 }
 
 // Handle serves an http.ServeMux pattern to callers whose scope includes the given one.

@@ -13,7 +13,9 @@ import (
 const (
 	// maxRunningRequests bounds the memory of handlers. A downloading site has about ten requests running.
 	maxRunningRequests = 16_384
-	overloadRetryDelay = 5 * time.Second
+	// maxAnonymousRequests bounds the request bodies that callers without a token can make one route hold.
+	maxAnonymousRequests = 512
+	overloadRetryDelay   = 5 * time.Second
 )
 
 // admission refuses the client requests that exceed a node's limits. It is safe for concurrent use.
@@ -29,6 +31,18 @@ func (a *admission) serveRequest(writer http.ResponseWriter, request *http.Reque
 		handler.ServeHTTP(writer, request)
 		return
 	}
+	a.serveWithinLimits(writer, request, handler)
+}
+
+// limitAnonymousRequests gives handler its own limit, so that its callers cannot displace those with a token.
+func limitAnonymousRequests(handler http.Handler) http.Handler {
+	limiter := &admission{requestLimit: maxAnonymousRequests}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		limiter.serveWithinLimits(writer, request, handler)
+	})
+}
+
+func (a *admission) serveWithinLimits(writer http.ResponseWriter, request *http.Request, handler http.Handler) {
 	runningCount := a.runningCount.Add(1)
 	defer a.runningCount.Add(-1)
 	refusal := &protocol.Error{Code: protocol.CodeOverloaded, RetryAfter: overloadRetryDelay}

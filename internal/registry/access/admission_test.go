@@ -1,9 +1,12 @@
 package access
 
 import (
+	"context"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,4 +29,26 @@ func TestRequestsBeyondTheLimitGetRetryAfter(t *testing.T) {
 	require.Equal(t, "5", clientResponse.Header().Get("Retry-After"))
 	require.Equal(t, http.StatusOK, nodeResponse.Code)
 	require.Equal(t, http.StatusOK, serveRequest(protocol.ScopePull, func() {}).Code)
+}
+
+func TestUnfinishedAnonymousRequestsAreBoundedAndPingsPass(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		router, route := NewRouter(nil), protocol.NewRoute[string, string]("public", protocol.ScopePublic)
+		Register(router, route, func(_ context.Context, text string) (string, error) { return text, nil })
+		unfinishedBody, output := io.Pipe()
+		defer output.Close()
+		serveRequest := func(path string) int {
+			response := httptest.NewRecorder()
+			router.ServeHTTP(response, httptest.NewRequest(http.MethodPost, path, unfinishedBody))
+			return response.Code
+		}
+
+		for range maxAnonymousRequests {
+			go serveRequest(route.Path)
+		}
+		synctest.Wait()
+		require.Equal(t, http.StatusTooManyRequests, serveRequest(route.Path))
+		require.Equal(t, http.StatusOK, serveRequest(protocol.Ping.Path))
+	})
 }
