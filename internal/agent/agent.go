@@ -99,13 +99,10 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 	if enrolled != nil {
 		trust = r.trustStore
 	}
-	r.transfers, err = transfer.Open(transfer.Config{Directory: filepath.Join(directory, transferDirectory), Trust: trust, Mesh: r.mesh, Logger: config.Logger})
-	if err != nil {
-		return nil, err
-	}
+	r.transfers = transfer.Open(transfer.Config{Directory: filepath.Join(directory, transferDirectory), Trust: trust, Mesh: r.mesh, Logger: config.Logger})
 	r.coordinator, err = coordinator.New(coordinator.Config{
-		EstimateFraction: r.transfers.EstimateFraction,
-		Mesh:             r.mesh, Registry: r.registry, Store: imageStore, Trust: trust, HolderTimeout: config.HolderTimeout, Logger: config.Logger,
+		Transfers: r.transfers,
+		Mesh:      r.mesh, Registry: r.registry, Store: imageStore, Trust: trust, HolderTimeout: config.HolderTimeout, Logger: config.Logger,
 		TrustStore: r.trustStore,
 		Site:       r.enrollment.Site, IsIsolated: config.IsIsolated, FormerNames: r.enrollment.FormerNames,
 	})
@@ -115,9 +112,8 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 	r.coordinator.Publish(func(self *site.Member) { self.IsTransient = isTransient })
 	r.updater, err = updater.New(ctx, updater.Config{
 		Coordinator: r.coordinator, Mesh: r.mesh, Registry: r.registry, Objects: objects, Transfers: r.transfers, Trust: trust,
-		HolderTimeout: config.HolderTimeout,
-		Platform:      config.Platform, Followed: config.Followed, PendingDirectory: filepath.Join(directory, pendingDirectory), Logger: config.Logger,
-		SetReady:      newReadySetter(config, imageStore),
+		SetReady: newReadySetter(config, imageStore),
+		Platform: config.Platform, Followed: config.Followed, PendingDirectory: filepath.Join(directory, pendingDirectory), Logger: config.Logger,
 		DiskProbePath: filepath.Join(directory, diskProbeFile), Site: r.enrollment.Site,
 	})
 	return r, err

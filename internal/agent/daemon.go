@@ -137,7 +137,7 @@ func (d *daemon) releaseIdleMemory(ctx context.Context) {
 		for _, isBusy := range []bool{true, false} {
 			// The following Sleep reports the end of ctx.
 			_, _ = d.robot.coordinator.WaitUntil(ctx, func(snapshot coordinator.Snapshot) bool {
-				return isBusy == (len(snapshot.View[0].Requests) > 0 || !snapshot.Decision.Download.Manifest.IsZero())
+				return isBusy == (len(snapshot.View[0].Requests) > 0 || snapshot.Decision.IsDownloading)
 			})
 		}
 		if notify.Sleep(ctx, memoryReleaseDelay) != nil {

@@ -56,6 +56,13 @@ func (c *Client) PrepareFailover() {
 	}
 }
 
+// IsSilent reports whether the connection has stopped answering, and no replacement has been found yet.
+func (c *Client) IsSilent() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.pending != nil && c.pending.isFailover && !c.pending.isDone()
+}
+
 // dialReplacement returns the dial of a connection that can replace silent.
 func (c *Client) dialReplacement(silent *connection) *pendingDial {
 	c.mutex.Lock()

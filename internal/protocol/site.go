@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/object"
 )
@@ -10,11 +11,13 @@ import (
 // frames down. It takes a robot's token. The first frames are a LeaseRequest and its LeaseDecision; a refusal
 // ends the stream.
 //
-// The lease outlives the stream and has no expiry. It changes owner, with a higher epoch, when the holder
-// yielded, or when a challenger arrives and the holder does not answer a probe or ranks lower. Robots rank by
-// the awaited transfers whose holders they reach, then the running ones, then not being stalled, then all.
-// A holder that is downloading and not stalled keeps the lease at any rank.
+// The lease outlives the stream and has no expiry. It changes owner, with a higher epoch, when the leader has
+// yielded, or when a challenger arrives and the leader does not answer a probe or ranks lower. Robots rank by not
+// being stalled, then by the size of their groups, then by reaching holders for which the leader waits.
 var OpenSession = NewRoute[Stream, Stream]("session", ScopeSite)
+
+// CheckLeaseService succeeds if the registry could answer a LeaseRequest. It changes nothing.
+var CheckLeaseService = NewRoute[Empty, Empty]("lease/check", ScopeSite)
 
 // LeaderMessage is one frame from a robot. Any combination of fields may be set.
 type LeaderMessage struct {
@@ -43,23 +46,29 @@ type RegistryMessage struct {
 	// TransfersSaved is the ID of a TransferUpdate that is now committed.
 	TransfersSaved uint64 `cbor:"4,keyasint,omitempty"`
 	// PeerAddresses relays the LAN addresses of challengers.
-	PeerAddresses []string `cbor:"5,keyasint,omitempty"`
-	// LiveHolders comes with a Probe, and names the recorded holders that the challenger is or reaches.
-	LiveHolders []string     `cbor:"6,keyasint,omitempty"`
-	TagConflict *TagConflict `cbor:"7,keyasint,omitempty"`
+	PeerAddresses []string     `cbor:"5,keyasint,omitempty"`
+	TagConflict   *TagConflict `cbor:"7,keyasint,omitempty"`
 	// Uplink comes with a granted Decision, and again whenever it changes.
 	Uplink *UplinkPolicy `cbor:"16,keyasint,omitempty"`
 }
 
-// LeaseRequest asks for the site lease. The current holder gets it at once, and keeps its epoch.
+// MaxLeaseAddresses is the limit on LeaseRequest.Addresses.
+const MaxLeaseAddresses = 8
+
+// LeaseRequest asks for the site lease.
 type LeaseRequest struct {
-	// Address is the robot's LAN host:port.
-	Address string `cbor:"1,keyasint,omitempty"`
+	// Addresses are the robot's LAN addresses, as host:port.
+	Addresses []string `cbor:"5,keyasint,omitempty"`
 	// Peers names the other robots that this one reaches over the LAN.
 	Peers []string `cbor:"2,keyasint,omitempty"`
+	// Epoch is that of a leader that reconnects, or zero. Such a leader keeps its epoch, and states Transfers.
+	Epoch     uint64         `cbor:"6,keyasint,omitempty"`
+	Transfers TransferUpdate `cbor:"7,keyasint,omitzero"`
+	// AcceptsIsolation asks for the lease of IsIsolated if that of the site is refused.
+	AcceptsIsolation bool `cbor:"8,keyasint,omitempty"`
 	// IsStalled is as in ProbeReply.
 	IsStalled bool `cbor:"3,keyasint,omitempty"`
-	// IsIsolated requests a lease of this robot alone, because the operator states that it cannot reach its site.
+	// IsIsolated requests a lease that is separate from that of the site.
 	IsIsolated bool `cbor:"4,keyasint,omitempty"`
 	// TrustVersion states which rotations and revocations the robot knows.
 	TrustVersion TrustVersion `cbor:"20,keyasint,omitzero"`
@@ -71,29 +80,44 @@ type LeaseRequest struct {
 	IsDuplicate bool   `cbor:"23,keyasint,omitempty"`
 }
 
+// LeaseGrant proves to the robots of a site that one of them has obtained the lease.
+type LeaseGrant struct {
+	Site   string `cbor:"1,keyasint"`
+	Leader string `cbor:"2,keyasint"`
+	Epoch  uint64 `cbor:"3,keyasint"`
+	// IsIsolated is as in LeaseRequest. The epochs of different leases are not comparable.
+	IsIsolated bool `cbor:"4,keyasint,omitempty"`
+}
+
+// SignatureDomain implements Signable.
+func (LeaseGrant) SignatureDomain() string { return "wisp.lease.v1" }
+
 // LeaseDecision states who holds the site lease.
 type LeaseDecision struct {
-	IsGranted     bool   `cbor:"1,keyasint,omitempty"`
-	Epoch         uint64 `cbor:"2,keyasint"`
-	Holder        string `cbor:"3,keyasint,omitempty"`
-	HolderAddress string `cbor:"4,keyasint,omitempty"`
-	// Transfers is set if the lease is granted. A leader that reaches no holder of a transfer, and is not one
-	// itself, must not download that manifest until the holder timeout has passed: a holder that is alive
-	// reaches the registry in that time, and takes the lease.
-	Transfers []Transfer `cbor:"5,keyasint,omitempty"`
+	IsGranted       bool     `cbor:"1,keyasint,omitempty"`
+	Epoch           uint64   `cbor:"2,keyasint"`
+	Leader          string   `cbor:"3,keyasint,omitempty"`
+	LeaderAddresses []string `cbor:"6,keyasint,omitempty"`
+	// IsContinued reports that the robot has kept LeaseRequest.Epoch, and that its Transfers are committed.
+	IsContinued bool `cbor:"7,keyasint,omitempty"`
+	// IsIsolated is as in LeaseRequest.
+	IsIsolated bool `cbor:"8,keyasint,omitempty"`
+	// Grant and Transfers are set if the lease is granted and not continued.
+	Grant     Signed[LeaseGrant] `cbor:"9,keyasint,omitzero"`
+	Transfers []Transfer         `cbor:"5,keyasint,omitempty"`
 	// TrustUpdate has what LeaseRequest.TrustVersion lacks, whether or not the lease is granted.
 	TrustUpdate *TrustUpdate `cbor:"20,keyasint,omitempty"`
 }
 
-// ProbeReply shows that the holder is alive.
+// ProbeReply shows that the leader is alive.
 type ProbeReply struct {
 	ID uint64 `cbor:"1,keyasint"`
 	// IsStalled reports that the robot cannot download because of its own disk.
 	IsStalled bool `cbor:"2,keyasint,omitempty"`
-	// Peers names the other robots that the holder reaches over the LAN.
-	Peers []string `cbor:"3,keyasint,omitempty"`
-	// IsDownloading reports a running download, whose bytes in flight a change of leader would repeat.
-	IsDownloading bool `cbor:"4,keyasint,omitempty"`
+	// Followers names the robots that the leader reaches over the LAN, and that reach it.
+	Followers []string `cbor:"3,keyasint,omitempty"`
+	// AwaitedHolders names the unreachable robots for whose bytes the leader waits, if it downloads nothing.
+	AwaitedHolders []string `cbor:"5,keyasint,omitempty"`
 }
 
 // TagWatch subscribes to a tag.
@@ -117,7 +141,7 @@ const MaxTransfers = 64
 // TransferUpdate records which robots hold the bytes that crossed the uplink. Send one when the plan or
 // the holders change, not for progress: each is a metadata write.
 type TransferUpdate struct {
-	// ID is any nonzero number; RegistryMessage.TransfersSaved repeats it.
+	// ID increases with each update of one epoch. RegistryMessage.TransfersSaved repeats it.
 	ID        uint64     `cbor:"1,keyasint"`
 	Transfers []Transfer `cbor:"2,keyasint,omitempty"`
 }
@@ -127,16 +151,24 @@ type Transfer struct {
 	Manifest object.Digest `cbor:"1,keyasint"`
 	// Plan pins the plan's parts in the registry. It is zero once the download is finished.
 	Plan object.Digest `cbor:"2,keyasint,omitzero"`
-	// Holders names robots that have each synced all bytes requested so far, except for the download window.
+	// Holders names robots that have each synced all requested bytes of Plan, except Withheld and the download
+	// window. For a finished download, they are some of the robots that have the image.
 	Holders []string `cbor:"3,keyasint,omitempty"`
-	// Lineage identifies the manifest's repository and platform if this is the site's latest download for them.
-	Lineage uint32 `cbor:"4,keyasint,omitempty"`
-	// IsAwaited reports that the leader downloads nothing because it reaches none of Holders.
-	IsAwaited bool `cbor:"5,keyasint,omitempty"`
+	// Series identifies the manifest's repository and platform, until a later download for them is finished.
+	Series uint32 `cbor:"4,keyasint,omitempty"`
+	// Sent includes every segment of Plan that crossed the uplink before the current session. The registry extends
+	// it when the lease changes owner: to all segments, if a node that has sent some does not answer.
+	Sent SegmentSet `cbor:"6,keyasint,omitempty"`
+	// Withheld has the segments that the site does not request, because unreachable robots may hold them.
+	// AbsentHolders names those robots.
+	Withheld      SegmentSet `cbor:"7,keyasint,omitempty"`
+	AbsentHolders []string   `cbor:"8,keyasint,omitempty"`
+	// WaitDuration is how much of the holder timeout has passed. It lets leaders with short uptimes reach the timeout.
+	WaitDuration time.Duration `cbor:"9,keyasint,omitempty"`
 }
 
-// Equal reports whether all fields of t and other are equal.
+// Equal reports whether t and other differ at most in Sent, which the registry tracks itself.
 func (t Transfer) Equal(other Transfer) bool {
-	return t.Manifest == other.Manifest && t.Plan == other.Plan && slices.Equal(t.Holders, other.Holders) &&
-		t.Lineage == other.Lineage && t.IsAwaited == other.IsAwaited
+	return t.Manifest == other.Manifest && t.Plan == other.Plan && t.Series == other.Series && t.WaitDuration == other.WaitDuration &&
+		slices.Equal(t.Holders, other.Holders) && slices.Equal(t.Withheld, other.Withheld) && slices.Equal(t.AbsentHolders, other.AbsentHolders)
 }

@@ -3,17 +3,18 @@
 package coordinator
 
 import (
-	"bytes"
 	"context"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/peer"
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/agent/transfer"
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -21,7 +22,7 @@ import (
 )
 
 // stateTopic carries a publishedState. Its name includes the format version.
-const stateTopic = "site/v1"
+const stateTopic = "site/v2"
 
 type publishedState struct {
 	Member site.Member `cbor:"1,keyasint"`
@@ -44,9 +45,8 @@ type Config struct {
 	FormerNames []string
 	// IsIsolated is as in protocol.LeaseRequest.
 	IsIsolated bool
-	// EstimateFraction returns the downloaded share of a plan.
-	EstimateFraction func(plan object.Digest) float64
-	Logger           *slog.Logger
+	Transfers  *transfer.Store
+	Logger     *slog.Logger
 }
 
 // Snapshot is the immutable state of the site, as this robot knows it.
@@ -70,9 +70,10 @@ type Coordinator struct {
 	// wasRefused reports that the registry refused the latest lease request. Only openSession uses it.
 	wasRefused bool
 
-	mutex     sync.Mutex
-	machine   *site.Machine
-	limiter   rateLimiter
+	mutex   sync.Mutex
+	machine *site.Machine
+	// actions are those that WaitForActions has not returned yet.
+	actions   []site.Action
 	stepTimer *time.Timer
 	self      site.Member
 	peers     []site.Member
@@ -92,6 +93,7 @@ func New(config Config) (*Coordinator, error) {
 	c.machine = site.NewMachine(site.Config{
 		HolderTimeout: config.HolderTimeout,
 		FormerNames:   config.FormerNames,
+		IsIsolated:    config.IsIsolated,
 		IsStandalone:  config.Mesh == nil,
 		Random:        rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})
@@ -100,7 +102,7 @@ func New(config Config) (*Coordinator, error) {
 		c.self.Name = config.Mesh.Name()
 		peer.Handle(config.Mesh, resolveRoute, c.serveResolve)
 	}
-	c.applyEvent(func() {})
+	c.publishPlans()
 	return c, nil
 }
 
@@ -108,7 +110,9 @@ func New(config Config) (*Coordinator, error) {
 func (c *Coordinator) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
+	group.Go(func() { c.watchTransfers(ctx) })
 	if c.config.Mesh != nil {
+		group.Go(func() { c.watchConnection(ctx) })
 		group.Go(func() { c.watchPeers(ctx) })
 		group.Go(func() { c.recordQueuedTags(ctx) })
 		group.Go(func() { c.runSessions(ctx) })
@@ -168,106 +172,94 @@ func (c *Coordinator) Publish(modify func(self *site.Member)) {
 	c.applyEvent(func() { modify(&c.self) })
 }
 
-// ReportDownloadFailure postpones a download and publishes the reason.
-func (c *Coordinator) ReportDownloadFailure(stall site.Stall) {
-	c.applyEvent(func() { c.machine.HandleDownloadFailure(time.Since(c.startTime), stall) })
+// WaitForActions returns the machine's next actions, or none once ctx has ended. It is for one goroutine.
+func (c *Coordinator) WaitForActions(ctx context.Context) (actions []site.Action) {
+	_ = c.changed.WaitUntil(ctx, func() bool { // The caller checks ctx.
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		actions, c.actions = c.actions, nil
+		return len(actions) > 0
+	})
+	return actions
 }
 
-// ReportMissingBases postpones the download of manifest while one of bases is held only by unreachable robots.
-func (c *Coordinator) ReportMissingBases(manifest object.Digest, bases []object.Digest) {
-	c.applyEvent(func() { c.machine.HandleMissingBases(manifest, bases) })
+// ReportResult passes the result of an action to the machine.
+func (c *Coordinator) ReportResult(result site.Result) {
+	c.applyEvent(func() { c.machine.HandleResult(c.getTime(), result) })
 }
 
-// ReportRequest counts a range request against the download window. Call it before the request is sent.
-func (c *Coordinator) ReportRequest(byteCount int64) {
-	c.applyEvent(func() { c.machine.HandleRequest(byteCount) })
-}
-
-// YieldLease releases the lease, or the request for it, because of a failure of this robot.
-func (c *Coordinator) YieldLease(cause error) {
-	c.applyEvent(func() { c.machine.HandleFailure(cause.Error()) })
-}
+func (c *Coordinator) getTime() time.Duration { return time.Since(c.startTime) }
 
 // applyEvent runs event under the mutex, steps the machine and publishes the result.
 func (c *Coordinator) applyEvent(event func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	event()
-	now, view := time.Since(c.startTime), site.NewView(c.self, c.peers)
-	decision := c.machine.Step(now, view)
-	c.logTransition(c.snapshot.Decision, decision)
-	c.snapshot.View, c.snapshot.Decision = view, decision
-	if leader, _ := view.FindLeader(); leader.DownloadRate > 0 {
-		c.config.Registry.SetExpectedRate(leader.DownloadRate)
+
+	input := site.Input{View: site.NewView(c.self, c.peers)}
+	if c.machine.IsLeader() {
+		input.Plans = c.config.Transfers.DescribePlans()
 	}
+	now := c.getTime()
+	decision := c.machine.Step(now, input)
 	if c.stepTimer.Stop(); decision.Deadline != 0 {
 		c.stepTimer.Reset(decision.Deadline - now)
 	}
-	if mesh := c.config.Mesh; mesh != nil {
-		mesh.SetLeader(decision.Lease.Role == site.RoleLeader)
-		mesh.SetState(stateTopic, protocol.Marshal(publishedState{Member: view[0], Tags: c.snapshot.listRelayedTags()}))
-	}
+
+	previous := c.snapshot.Decision
+	c.snapshot.View, c.snapshot.Decision, c.actions = input.View, decision, append(c.actions, decision.Actions...)
+	c.logTransition(previous, decision)
+	c.publishDecision(previous.Lease)
 	c.changed.Broadcast()
 }
 
-func (c *Coordinator) logTransition(previous, current site.Decision) {
-	if previous.Lease.Epoch != current.Lease.Epoch {
-		if current.Lease.Role == site.RoleLeader {
-			c.config.Logger.Info("acquired the site lease", "epoch", current.Lease.Epoch)
-		} else {
-			c.config.Logger.Info("lost the site lease", "epoch", previous.Lease.Epoch)
+// publishDecision passes the snapshot to the transfers, the client and the peers.
+func (c *Coordinator) publishDecision(previous site.LeaseState) {
+	view, lease := c.snapshot.View, c.snapshot.Decision.Lease
+	if !slices.Equal(previous.Downloads, lease.Downloads) {
+		var planIDs []object.Digest
+		for _, download := range lease.Downloads {
+			planIDs = append(planIDs, download.Plan)
 		}
+		c.config.Transfers.SetOrigins(planIDs...)
 	}
-	if current.StallReason != previous.StallReason && current.StallReason != "" {
-		c.config.Logger.Warn("updates are stalled", "reason", current.StallReason)
+	if leader, _ := view.FindLeader(); leader.DownloadRate > 0 {
+		c.config.Registry.SetExpectedRate(leader.DownloadRate)
+	}
+
+	if mesh := c.config.Mesh; mesh != nil {
+		mesh.SetLeader(lease.Role == site.RoleLeader)
+		mesh.SetState(stateTopic, protocol.Marshal(publishedState{Member: view[0], Tags: c.snapshot.listRelayedTags()}))
 	}
 }
 
-// peerState caches the decoding of a peer's published state.
-type peerState struct {
-	encoded []byte
-	decoded publishedState
-}
-
-// watchPeers passes the peers' states to the machine until ctx ends.
-func (c *Coordinator) watchPeers(ctx context.Context) {
-	states := map[string]peerState{}
+// watchTransfers steps the machine when a plan is added, completed or removed and, on a leader, when any copy of one
+// changes.
+func (c *Coordinator) watchTransfers(ctx context.Context) {
 	for ctx.Err() == nil {
-		// A relayed record may arrive before the key that verifies it.
-		changed, trustChanged := c.config.Mesh.Changed(stateTopic), c.config.TrustStore.Changed()
-		members := c.config.Mesh.Members()
-		if expectsTakeover(c.Snapshot().View, members) {
-			c.config.Registry.PrepareFailover()
+		changed := c.config.Transfers.Changed()
+		if snapshot := c.Snapshot(); snapshot.Decision.Lease.Role == site.RoleLeader || !slices.Equal(snapshot.View[0].Plans, c.config.Transfers.ListPlans()) {
+			c.publishPlans()
 		}
-		peers, tags := c.readPeers(members, states)
-		c.applyEvent(func() { c.peers = peers })
-		c.queueTags(tags...)
 		select {
-		case <-trustChanged:
 		case <-changed:
 		case <-ctx.Done():
 		}
 	}
 }
 
-// readPeers returns the members that have published a valid state, and updates the cache states.
-func (c *Coordinator) readPeers(members []peer.Member, states map[string]peerState) (peers []site.Member, tags []protocol.Resolution) {
-	for _, member := range members {
-		encoded, state := member.States[stateTopic], states[member.Name]
-		if len(encoded) == 0 {
-			continue
-		}
-		if !bytes.Equal(encoded, state.encoded) {
-			state = peerState{encoded: encoded}
-			if err := protocol.Unmarshal(encoded, &state.decoded); err != nil {
-				c.config.Logger.Debug("ignore peer with invalid state", "peer", member.Name, "error", err)
-				continue
-			}
-			state.decoded.Member.Name = member.Name
-			states[member.Name] = state
-		}
-		state.decoded.Member.IsDistrusted = member.IsDistrusted()
-		peers, tags = append(peers, state.decoded.Member), append(tags, state.decoded.Tags...)
+func (c *Coordinator) publishPlans() {
+	c.applyEvent(func() { c.self.Plans = c.config.Transfers.ListPlans() })
+}
+
+func (c *Coordinator) logTransition(previous, current site.Decision) {
+	wasLeader, isLeader := previous.Lease.Role == site.RoleLeader, current.Lease.Role == site.RoleLeader
+	if isLeader && c.config.Mesh != nil && (!wasLeader || previous.Lease.Epoch != current.Lease.Epoch) {
+		c.config.Logger.Info("acquired the site lease", "epoch", current.Lease.Epoch, "is_isolated", current.Lease.IsIsolated)
+	} else if wasLeader && !isLeader {
+		c.config.Logger.Info("lost the site lease", "epoch", previous.Lease.Epoch)
 	}
-	return peers, tags
+	if current.StallReason != previous.StallReason && current.StallReason != "" {
+		c.config.Logger.Warn("updates are stalled", "reason", current.StallReason)
+	}
 }

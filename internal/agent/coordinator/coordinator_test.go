@@ -8,8 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/agent/peer"
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/agent/transfer"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -35,7 +37,7 @@ func TestTagsOnlyMoveForwardAcrossRestarts(t *testing.T) {
 	otherSigner, otherTrust := newSigner(t)
 	imageStore, err := store.Open(t.TempDir())
 	require.NoError(t, err)
-	config := Config{Store: imageStore, Trust: trust, Logger: slog.New(slog.DiscardHandler)}
+	config := Config{Transfers: transfer.Open(transfer.Config{Directory: t.TempDir()}), Store: imageStore, Trust: trust, Logger: slog.New(slog.DiscardHandler)}
 	first, err := New(config)
 	require.NoError(t, err)
 	expected, err := first.recordResolution(testTag, signResolution(signer, 5), Release{})
@@ -66,7 +68,7 @@ func TestRecordsApplyOnlyToTheirSite(t *testing.T) {
 	imageStore, err := store.Open(t.TempDir())
 	require.NoError(t, err)
 	openAtSite := func(name string) *Coordinator {
-		opened, err := New(Config{Store: imageStore, Trust: trust, Site: name, Logger: slog.New(slog.DiscardHandler)})
+		opened, err := New(Config{Transfers: transfer.Open(transfer.Config{Directory: t.TempDir()}), Store: imageStore, Trust: trust, Site: name, Logger: slog.New(slog.DiscardHandler)})
 		require.NoError(t, err)
 		return opened
 	}
@@ -96,7 +98,7 @@ func TestReadThatContradictsAnEarlierRecordFails(t *testing.T) {
 	signer, trust := newSigner(t)
 	imageStore, err := store.Open(t.TempDir())
 	require.NoError(t, err)
-	c, err := New(Config{Store: imageStore, Trust: trust, Logger: slog.New(slog.DiscardHandler)})
+	c, err := New(Config{Transfers: transfer.Open(transfer.Config{Directory: t.TempDir()}), Store: imageStore, Trust: trust, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	known, err := c.recordResolution(testTag, signResolution(signer, 5), Release{})
 	require.NoError(t, err)
@@ -143,4 +145,30 @@ func TestReporterSendsAgentOnceAndAbsenceWithTheNextChange(t *testing.T) {
 		{Robots: []string{"a"}, State: protocol.RobotState{StallReason: "stalled"}}, {Robots: []string{"b"}, State: protocol.RobotState{IsOffline: true}},
 	}
 	require.Equal(t, expected, reporter.buildGroups(reporter.listChanges(view, false)))
+}
+
+func TestPeerLeadsOnlyWithAGrantFromTheRegistry(t *testing.T) {
+	t.Parallel()
+	signer, trust := newSigner(t)
+	otherSigner, _ := newSigner(t)
+	c, states := &Coordinator{config: Config{Trust: trust, Site: "depot"}}, map[string]peerState{}
+	valid := protocol.LeaseGrant{Site: "depot", Leader: "peer", Epoch: 7}
+
+	for _, test := range []struct {
+		name     string
+		grant    protocol.Signed[protocol.LeaseGrant]
+		epoch    uint64
+		expected site.Role
+	}{
+		{"no grant", protocol.Signed[protocol.LeaseGrant]{}, 7, site.RoleFollower},
+		{"other key", protocol.Sign(otherSigner, valid), 7, site.RoleFollower},
+		{"valid", protocol.Sign(signer, valid), 7, site.RoleLeader},
+		{"higher epoch", protocol.Sign(signer, valid), 8, site.RoleFollower},
+		{"other robot", protocol.Sign(signer, protocol.LeaseGrant{Site: "depot", Leader: "other", Epoch: 7}), 7, site.RoleFollower},
+		{"isolated lease", protocol.Sign(signer, protocol.LeaseGrant{Site: "depot", Leader: "peer", Epoch: 7, IsIsolated: true}), 7, site.RoleFollower},
+	} {
+		state := publishedState{Member: site.Member{Lease: site.LeaseState{Role: site.RoleLeader, Epoch: test.epoch, Grant: test.grant}}}
+		peers, _ := c.readPeers([]peer.Member{{Name: "peer", States: map[string][]byte{stateTopic: protocol.Marshal(state)}}}, states)
+		require.Equal(t, test.expected, peers[0].Lease.Role, test.name)
+	}
 }

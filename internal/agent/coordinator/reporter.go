@@ -24,9 +24,8 @@ func (r *reporter) buildMessage(snapshot Snapshot, includeStatus bool) (message 
 			message.Watch = append(message.Watch, protocol.TagWatch{Reference: reference, Known: snapshot.Tags[reference].Resolution.Record})
 		}
 	}
-	if decision := snapshot.Decision; decision.UpdateID > r.updateID {
-		r.updateID = decision.UpdateID
-		message.Transfers = &protocol.TransferUpdate{ID: decision.UpdateID, Transfers: decision.Transfers}
+	if update := snapshot.Decision.Update; update.ID > r.updateID {
+		r.updateID, message.Transfers = update.ID, &update
 	}
 	if includeStatus {
 		message.Status = r.status.buildGroups(r.listStatusChanges(snapshot))

@@ -2,11 +2,13 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -16,48 +18,72 @@ const (
 	// The interval between the starts of sessions doubles while they are short.
 	minSessionInterval = 500 * time.Millisecond
 	maxSessionInterval = 8 * time.Second
+	// checkConnectionTimeout closes the connection of a follower that has not become the leader.
+	checkConnectionTimeout = 30 * time.Second
+	silencePollInterval    = time.Second
 	// statusDelay collects the status changes of robots that finish an update together into one message.
 	statusDelay = time.Second
 )
 
 // runSessions keeps a registry session open whenever this robot is not a follower.
 func (c *Coordinator) runSessions(ctx context.Context) {
-	needsSession := func(snapshot Snapshot) bool { return snapshot.Decision.Lease.Role != site.RoleFollower }
 	for interval := minSessionInterval; ; {
 		if !needsSession(c.Snapshot()) {
 			interval = minSessionInterval
 			c.config.Registry.Close() // An idle connection would send pings over the uplink.
 		}
-		snapshot, err := c.WaitUntil(ctx, needsSession)
-		if err != nil {
+		if _, err := c.WaitUntil(ctx, needsSession); err != nil {
 			return
 		}
+
 		startTime := time.Now()
-		c.runSession(ctx, snapshot.View)
+		c.runSession(ctx)
 		if time.Since(startTime) > maxSessionInterval {
 			interval = minSessionInterval
-		} else if needsSession(c.Snapshot()) && notify.Sleep(ctx, interval-time.Since(startTime)) == nil {
+		} else if needsSession(c.Snapshot()) {
+			c.waitForNextSession(ctx, startTime, interval)
 			interval = min(2*interval, maxSessionInterval)
 		}
 	}
 }
 
+func needsSession(snapshot Snapshot) bool { return snapshot.Decision.Lease.Role != site.RoleFollower }
+
+// waitForNextSession waits for interval after startTime, or less once a peer has reached the registry.
+func (c *Coordinator) waitForNextSession(ctx context.Context, startTime time.Time, interval time.Duration) {
+	ctx, cancel := context.WithDeadline(ctx, startTime.Add(interval))
+	defer cancel()
+	if notify.Sleep(ctx, minSessionInterval-time.Since(startTime)) == nil {
+		_, _ = c.WaitUntil(ctx, func(snapshot Snapshot) bool { return snapshot.View.HasRegistryContact() }) // The timeout also ends the wait.
+	}
+}
+
 // runSession requests the lease and serves it until it is lost, the connection fails or ctx ends.
-func (c *Coordinator) runSession(ctx context.Context, view site.View) {
+func (c *Coordinator) runSession(ctx context.Context) {
+	var request protocol.LeaseRequest
+	c.applyEvent(func() { request = c.machine.BuildLeaseRequest() })
+	request.Addresses = c.config.Mesh.Addresses()
+	request.Addresses = request.Addresses[:min(len(request.Addresses), protocol.MaxLeaseAddresses)]
+
 	// A granted session outlives ctx, so that it can yield.
 	sessionContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
-	detachSession := context.AfterFunc(ctx, cancel)
-	request := protocol.LeaseRequest{Peers: view.ListPeerNames(), IsStalled: view[0].IsStalled(), IsIsolated: c.config.IsIsolated}
-	if addresses := c.config.Mesh.Addresses(); len(addresses) > 0 {
-		request.Address = addresses[0]
-	}
+	requestContext, endRequest := c.CancelWhen(ctx, func(snapshot Snapshot) error {
+		if !needsSession(snapshot) {
+			return errors.New("the robot has yielded")
+		}
+		return nil
+	})
+	defer endRequest()
+	detachSession := context.AfterFunc(requestContext, cancel)
 	session, err := c.openSession(sessionContext, request)
 	if !detachSession() {
 		return
 	}
+	endRequest()
+
 	if err != nil {
-		c.YieldLease(err)
+		c.reportSessionFailure(err)
 		return
 	}
 	defer session.Close()
@@ -68,11 +94,46 @@ func (c *Coordinator) runSession(ctx context.Context, view site.View) {
 	}
 }
 
+func (c *Coordinator) reportSessionFailure(err error) {
+	c.applyEvent(func() {
+		if protocol.IsRetryable(err) {
+			c.machine.HandleDisconnection(err.Error())
+		} else {
+			c.machine.HandleFailure(err.Error())
+		}
+	})
+}
+
+func (c *Coordinator) applyUplinkPolicy(policy protocol.UplinkPolicy) {
+	c.applyEvent(func() { c.machine.HandlePolicy(policy) })
+}
+
 func (c *Coordinator) applyLeaseDecision(decision protocol.LeaseDecision) {
-	if !decision.IsGranted && decision.HolderAddress != "" {
-		c.config.Mesh.AddAddresses(decision.HolderAddress)
+	c.config.Mesh.AddAddresses(decision.LeaderAddresses...)
+	c.applyEvent(func() { c.machine.HandleDecision(c.getTime(), decision) })
+}
+
+// CheckRegistry performs a site.CheckRegistry. The connection remains for the lease request that may follow.
+func (c *Coordinator) CheckRegistry(ctx context.Context) error {
+	_, err := client.Call(ctx, c.config.Registry, protocol.CheckLeaseService, protocol.Empty{})
+	time.AfterFunc(checkConnectionTimeout, func() {
+		if !needsSession(c.Snapshot()) {
+			c.config.Registry.Close()
+		}
+	})
+	return err
+}
+
+// watchConnection tells a leader's machine when its connection stops or resumes answering, until ctx ends.
+func (c *Coordinator) watchConnection(ctx context.Context) {
+	for wasSilent := false; notify.Sleep(ctx, silencePollInterval) == nil; {
+		// Sleep reports the end of ctx.
+		_, _ = c.WaitUntil(ctx, func(snapshot Snapshot) bool { return snapshot.Decision.Lease.Role == site.RoleLeader })
+		if isSilent := c.config.Registry.IsSilent(); isSilent || wasSilent {
+			c.applyEvent(func() { c.machine.HandleSilence(isSilent) })
+			wasSilent = isSilent
+		}
 	}
-	c.applyEvent(func() { c.machine.HandleDecision(decision) })
 }
 
 func (c *Coordinator) serveLease(ctx context.Context, session *client.Session) {
@@ -86,6 +147,7 @@ func (c *Coordinator) serveLease(ctx context.Context, session *client.Session) {
 	session.Close() // It precedes endLease, so a failed session does not yield.
 	stopSending()
 	endLease()
+	c.applyEvent(func() { c.machine.HandleDisconnection("") })
 }
 
 // WatchLease returns a context that is cancelled when this robot does not lead with the given epoch.
@@ -106,8 +168,8 @@ func (c *Coordinator) receiveMessages(session *client.Session) error {
 			return err
 		}
 		if message.Probe != 0 {
-			c.applyEvent(func() { c.machine.HandleLiveHolders(message.LiveHolders) })
-			reply := c.Snapshot().View.BuildProbeReply(message.Probe)
+			var reply protocol.ProbeReply
+			c.applyEvent(func() { reply = c.machine.BuildProbeReply(message.Probe) })
 			if err := session.Send(protocol.LeaderMessage{ProbeReply: &reply}); err != nil {
 				return err
 			}
@@ -142,7 +204,7 @@ func (c *Coordinator) sendReports(ctx context.Context, leaseEnded <-chan struct{
 		message, hasChanges := reporter.buildMessage(snapshot, isStatusDue || isYielding)
 		c.requestRetiredRecords(snapshot, message.Watch)
 		message.Yield = isYielding
-		message.Progress = reporter.progress.buildReport(snapshot.View[0].Download.Plan, c.config.EstimateFraction)
+		message.Progress = reporter.progress.buildReport(findReportedPlan(snapshot), c.config.Transfers.EstimateFraction)
 		if (hasChanges || message.Progress != nil || isYielding) && session.Send(message) != nil || isYielding {
 			return
 		}
@@ -160,4 +222,14 @@ func (c *Coordinator) sendReports(ctx context.Context, leaseEnded <-chan struct{
 			return
 		}
 	}
+}
+
+// findReportedPlan returns the plan of the oldest download that is not stalled, or zero.
+func findReportedPlan(snapshot Snapshot) object.Digest {
+	for _, download := range snapshot.Decision.Lease.Downloads {
+		if _, isStalled := snapshot.View.FindStall(download.Manifest); !isStalled {
+			return download.Plan
+		}
+	}
+	return object.Digest{}
 }

@@ -13,5 +13,5 @@ import (
 func expectsTakeover(view site.View, members []peer.Member) bool {
 	leader, _ := view.FindLeader()
 	isResponsive := slices.ContainsFunc(members, func(member peer.Member) bool { return member.Name == leader.Name && !member.IsSuspect })
-	return !leader.Download.Plan.IsZero() && !isResponsive && view.IsSuccessor(leader.Name)
+	return len(leader.Lease.Downloads) > 0 && !isResponsive && view.IsSuccessor(leader.Name)
 }

@@ -15,7 +15,7 @@ func TestOnlySuccessorOfDownloadingLeaderExpectsTakeover(t *testing.T) {
 	first, second := site.Member{Name: "first"}, site.Member{Name: "second"}
 	idle := site.Member{Name: "leader", Lease: site.LeaseState{Role: site.RoleLeader, Epoch: 1}}
 	downloading := idle
-	downloading.Download.Plan = object.ComputeDigest([]byte("plan"))
+	downloading.Lease.Downloads = []site.Download{{Plan: object.ComputeDigest([]byte("plan"))}}
 	responsive, suspect := []peer.Member{{Name: "leader"}}, []peer.Member{{Name: "leader", IsSuspect: true}}
 
 	require.True(t, expectsTakeover(site.View{first, downloading, second}, suspect))

@@ -1,7 +1,6 @@
 package site
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,105 +12,73 @@ import (
 )
 
 const (
+	// maxConcurrentDownloads limits the downloads that plan or request segments.
+	maxConcurrentDownloads = 1
 	// stallReportDelay keeps a new leader from reporting a stall in the LAN round trip that confirms its epoch.
 	stallReportDelay   = 2 * time.Second
 	maxDownloadBackoff = 10 * time.Second
 	// maxPermanentBackoff applies when the registry refuses a download, as for a deleted version.
 	maxPermanentBackoff = 10 * time.Minute
+	// minYieldInterval keeps a site whose robots all fail from passing the lease around continuously.
+	minYieldInterval = 10 * time.Minute
 )
 
-type downloadFailure struct {
+// download brings one manifest to the site, with one plan after another. Normally the first completes the image.
+type download struct {
+	target Target
+	// isActive reports that a robot requests the manifest and none has it. An inactive download remains while its
+	// bytes count against the window.
+	isActive bool
+	planning
+	// progress is nil unless this robot stores the current plan.
+	progress *planProgress
+
+	// stall describes the latest failure, which postpones the download until retryTime.
 	stall        Stall
-	count        int
+	failureCount int
 	retryTime    time.Duration
-	missingBases []object.Digest
 }
 
-// HandleDownloadFailure postpones the download of stall.Manifest, so that other downloads proceed.
-func (m *Machine) HandleDownloadFailure(now time.Duration, stall Stall) {
-	limit := maxDownloadBackoff
-	if stall.IsPermanent {
-		limit = maxPermanentBackoff
-	}
-	count := m.failures[stall.Manifest].count + 1
-	m.failures[stall.Manifest] = downloadFailure{stall: stall, count: count, retryTime: now + m.computeBackoff(count, limit)}
-}
+func (d *download) isRecorded() bool { return d.progress != nil && d.progress.isRecorded }
 
-// selectDownload continues the current download, or else one that a previous leader started.
-func (m *Machine) selectDownload(now time.Duration, view View, decision *Decision) {
-	maps.DeleteFunc(m.failures, func(manifest object.Digest, _ downloadFailure) bool { return len(view.ListRequests(manifest)) == 0 })
-	var candidates []Target
-	var awaited []object.Digest
-	var isConfirming bool
-	for _, target := range listMissingTargets(view) {
-		transfer, isAwaited := m.findAwaitedTransfer(target, decision.UnreachableManifests)
-		switch failure := m.failures[target.Manifest]; {
-		case m.policy.HoldReason != "":
-			decision.Lease.Stalls = append(decision.Lease.Stalls, Stall{Manifest: target.Manifest, Reason: m.policy.HoldReason, IsHold: true})
-		case now < failure.retryTime:
-			decision.Lease.Stalls = append(decision.Lease.Stalls, failure.stall)
-			decision.limitDeadline(failure.retryTime)
-		case isAwaited && now < m.grantTime+stallReportDelay && len(refreshTransfer(transfer, view).Holders) > 0:
-			isConfirming = true
-			decision.limitDeadline(m.grantTime + stallReportDelay)
-		case isAwaited:
-			awaited = append(awaited, transfer.Manifest)
-			decision.Lease.Stalls = append(decision.Lease.Stalls, Stall{Manifest: target.Manifest, Reason: fmt.Sprintf(
-				"waiting up to %s for unreachable robots that hold files of this update: %s", m.config.HolderTimeout, strings.Join(transfer.Holders, ", "))})
-		default:
-			candidates = append(candidates, target)
+func (l *leader) findDownload(manifest object.Digest) *download {
+	for _, d := range l.downloads {
+		if d.target.Manifest == manifest {
+			return d
 		}
 	}
-	if len(candidates) > 0 && !isConfirming {
-		decision.Download = slices.MinFunc(candidates, func(left, right Target) int {
-			return cmp.Or(
-				compareTrueFirst(left.Manifest == m.download.Manifest, right.Manifest == m.download.Manifest),
-				compareTrueFirst(len(view.ListPlans(left.Manifest)) > 0, len(view.ListPlans(right.Manifest)) > 0))
-		})
-		decision.IsRepeated = slices.ContainsFunc(m.expiredTransfers, func(transfer protocol.Transfer) bool {
-			return m.mayRepeatTransfer(decision.Download, transfer)
-		})
-	}
-	m.download, m.isAwaitingHolders = decision.Download, len(candidates) == 0 && len(awaited) > 0
-	for index, transfer := range decision.Transfers {
-		// A challenger that reaches an awaited holder gets the lease.
-		decision.Transfers[index].IsAwaited = m.isAwaitingHolders && slices.Contains(awaited, transfer.Manifest)
-	}
+	return nil
 }
 
-// HandleMissingBases reports that the plan for manifest cannot continue while one of bases is unreachable.
-func (m *Machine) HandleMissingBases(manifest object.Digest, bases []object.Digest) {
-	m.failures[manifest] = downloadFailure{missingBases: bases}
-}
-
-// findAwaitedTransfer returns an unreachable transfer whose bytes a download of target may repeat.
-func (m *Machine) findAwaitedTransfer(target Target, unreachable []object.Digest) (protocol.Transfer, bool) {
-	for _, manifest := range unreachable {
-		transfer := m.findTransfer(manifest)
-		if m.mayRepeatTransfer(target, transfer) {
-			return transfer, true
+// updateDownloads starts and ends downloads according to the robots' requests, and measures their progress.
+func (l *leader) updateDownloads(plans map[object.Digest]PlanState) {
+	targets := listMissingTargets(l.view)
+	for _, target := range targets {
+		if l.findDownload(target.Manifest) == nil {
+			l.downloads = append(l.downloads, &download{target: target})
 		}
 	}
-	return protocol.Transfer{}, false
-}
 
-// mayRepeatTransfer reports whether transfer is that of target, of the site's previous version or of a missing base.
-func (m *Machine) mayRepeatTransfer(target Target, transfer protocol.Transfer) bool {
-	return target.mayShareFiles(transfer) || slices.Contains(m.failures[target.Manifest].missingBases, transfer.Manifest)
-}
+	for _, d := range l.downloads {
+		wasActive := d.isActive
+		d.isActive = slices.ContainsFunc(targets, func(target Target) bool { return target.Manifest == d.target.Manifest })
+		if wasActive && !d.isActive {
+			l.endDownload(d)
+		}
+		l.updateProgress(d, plans)
+	}
 
-func (t Target) mayShareFiles(transfer protocol.Transfer) bool {
-	return transfer.Manifest == t.Manifest || transfer.Lineage == t.computeLineage()
+	l.downloads = slices.DeleteFunc(l.downloads, func(d *download) bool { return !d.isActive && !l.occupiesWindow(d) })
 }
 
 // listMissingTargets returns one target for each requested manifest that no member holds.
 func listMissingTargets(view View) []Target {
 	var targets []Target
-	isVisited := map[object.Digest]bool{}
-	for _, member := range view {
-		for _, request := range member.Requests {
-			if manifest := request.Target.Manifest; request.Failure == "" && !isVisited[manifest] {
-				isVisited[manifest] = true
+	var visited orderedSet
+	for index := range view {
+		for _, request := range view[index].Requests {
+			if manifest := request.Target.Manifest; request.Failure == "" && !visited.isListed[manifest] {
+				visited.addDigests(manifest)
 				if !view.HasManifest(manifest) {
 					targets = append(targets, request.Target)
 				}
@@ -121,20 +88,139 @@ func listMissingTargets(view View) []Target {
 	return targets
 }
 
-// orderedSet lists distinct digests in order of insertion. The zero value is empty.
-type orderedSet struct {
-	digests  []object.Digest
-	isListed map[object.Digest]bool
-}
-
-func (s *orderedSet) addDigests(digests ...object.Digest) {
-	if s.isListed == nil {
-		s.isListed = map[object.Digest]bool{}
-	}
-	for _, digest := range digests {
-		if !s.isListed[digest] {
-			s.isListed[digest] = true
-			s.digests = append(s.digests, digest)
+func (l *leader) endDownloads() {
+	for _, d := range l.downloads {
+		if d.isActive {
+			l.endDownload(d)
 		}
 	}
+}
+
+func (l *leader) endDownload(d *download) {
+	l.abandonActions(d)
+	l.startAction(d.target.Manifest, EndDownload{})
+	if d.progress != nil && d.progress.isProvisional() {
+		l.discardPlan(d)
+	}
+	d.isOpen = false
+}
+
+// abandonActions ignores the results of the running actions of d, except those of its credits.
+func (l *leader) abandonActions(d *download) {
+	maps.DeleteFunc(l.pending, func(_ uint64, action pendingAction) bool {
+		_, isCredit := action.operation.(Credit)
+		return action.download == d && !isCredit
+	})
+	if d.hasJob = false; d.progress != nil {
+		clear(d.progress.isDescriptorRequested)
+	}
+}
+
+func (l *leader) startDownloadAction(d *download, operation any) {
+	l.pending[l.startAction(d.target.Manifest, operation)] = pendingAction{download: d, progress: d.progress, operation: operation}
+}
+
+func (l *leader) handleResult(result Result) {
+	action, found := l.pending[result.ID]
+	if !found {
+		return
+	}
+	delete(l.pending, result.ID)
+
+	d := action.download
+	switch operation := action.operation.(type) {
+	case Credit:
+		l.finishCredit(d, action.progress, operation, result)
+	case FetchDescriptor:
+		delete(action.progress.isDescriptorRequested, operation.Index)
+	default:
+		d.hasJob = false
+		l.finishJob(d, operation, result)
+	}
+
+	if result.Outcome > NothingMissing && d.isActive && (action.progress == nil || action.progress == d.progress) {
+		l.handleDownloadFailure(d, result)
+	}
+}
+
+func (l *leader) handleDownloadFailure(d *download, result Result) {
+	failure := fmt.Sprintf("download %s@%s: %s", d.target.Repository, d.target.Version, result.Failure)
+	switch {
+	case result.Outcome == PlanUnusable:
+		l.finishPlan(d)
+	case result.Outcome == EpochRefused && !l.config.IsStandalone:
+		l.HandleFailure(failure)
+	case result.Outcome == RobotFailed && len(l.view) > 1 && l.now >= l.election.failureYieldTime:
+		l.election.failureYieldTime = l.now + minYieldInterval
+		l.HandleFailure(failure)
+	case l.now >= d.retryTime: // The other running actions fail for the same reason.
+		limit := maxDownloadBackoff
+		d.stall = Stall{Manifest: d.target.Manifest, Reason: failure, IsPermanent: result.Outcome == RegistryRefused}
+		if d.stall.IsPermanent {
+			limit = maxPermanentBackoff
+		}
+		d.failureCount++
+		d.retryTime, d.isOpen = l.now+l.computeBackoff(d.failureCount, limit), false
+	}
+}
+
+// canProceed reports whether d may start actions.
+func (l *leader) canProceed(d *download) bool {
+	return d.isActive && l.policy.HoldReason == "" && l.hasSession && l.isDue(d.retryTime)
+}
+
+// publishDownloads states which plans this robot downloads, and why it does not download the other manifests.
+func (l *leader) publishDownloads() {
+	l.lease.Downloads, l.lease.Stalls = nil, nil
+	for _, d := range l.downloads {
+		if !d.isActive {
+			continue
+		}
+		if stall := l.findStall(d); stall.Reason != "" {
+			l.lease.Stalls = append(l.lease.Stalls, stall)
+		} else if d.progress == nil || !d.progress.isComplete {
+			l.decision.IsDownloading = true
+		}
+		if d.progress != nil && !d.progress.isProvisional() {
+			l.lease.Downloads = append(l.lease.Downloads, Download{Manifest: d.target.Manifest, Plan: d.planID})
+		}
+	}
+}
+
+func (l *leader) findStall(d *download) Stall {
+	stall := Stall{Manifest: d.target.Manifest}
+	switch {
+	case l.policy.HoldReason != "":
+		stall.Reason, stall.IsHold = l.policy.HoldReason, true
+	case !l.isDue(d.retryTime):
+		stall = d.stall
+	case d.isBlocked() && (!slices.ContainsFunc(d.progress.absentHolders, l.view.hasMember) || l.isDue(l.grantTime+stallReportDelay)):
+		stall.Reason = fmt.Sprintf("waiting up to %s for unreachable robots that hold files of this update: %s",
+			l.config.HolderTimeout, strings.Join(d.progress.absentHolders, ", "))
+	}
+	return stall
+}
+
+// listAwaitedHolders returns the robots for which downloads wait, if none has requested anything. Otherwise the
+// two sides of a split would each wait for the other, and pass the lease back and forth.
+func (l *leader) listAwaitedHolders() (names []string) {
+	for _, d := range l.downloads {
+		if d.isActive && (!d.isBlocked() || !d.progress.credited.IsEmpty()) {
+			return nil
+		} else if d.isActive {
+			names = append(names, d.progress.absentHolders...)
+		}
+	}
+	return names
+}
+
+// listRelatedTransfers returns the records whose bytes a new plan of d may repeat: those of the manifest, of its
+// previous version, and of the bases of its earlier plans.
+func (l *leader) listRelatedTransfers(d *download, transfers []protocol.Transfer) (related []protocol.Transfer) {
+	for _, transfer := range transfers {
+		if d.target.mayShareFiles(transfer) || slices.Contains(d.previousBases, transfer.Manifest) {
+			related = append(related, transfer)
+		}
+	}
+	return related
 }

@@ -10,23 +10,32 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/lease"
 )
 
 var (
-	testTarget  = site.Target{Repository: "app", Version: object.Digest{1}, Manifest: object.Digest{2}}
-	otherTarget = site.Target{Repository: "maps", Version: object.Digest{3}, Manifest: object.Digest{4}}
-	testPlan    = site.Plan{ID: object.Digest{5}, Manifest: testTarget.Manifest}
+	testTarget, otherTarget = getTarget(firstImage), getTarget(otherImage)
+	testPlan                = plan{image: firstImage, files: images[firstImage].files}
 )
 
-func newMachine() *site.Machine {
-	return site.NewMachine(site.Config{HolderTimeout: site.DefaultHolderTimeout, Random: rand.New(rand.NewPCG(1, 2))})
+// testMachine is the machine of robot "a", with its input.
+type testMachine struct {
+	*site.Machine
+	site.Input
+	now time.Duration
 }
 
-func newLeader(transfers ...protocol.Transfer) *site.Machine {
-	machine := newMachine()
-	machine.HandleDecision(protocol.LeaseDecision{IsGranted: true, Epoch: 1, Transfers: transfers})
-	return machine
+func newTestMachine(members ...site.Member) *testMachine {
+	config := site.Config{HolderTimeout: site.DefaultHolderTimeout, FormerNames: []string{"former-a"}, Random: rand.New(rand.NewPCG(1, 2))}
+	return &testMachine{Machine: site.NewMachine(config), Input: site.Input{View: members, Plans: map[object.Digest]site.PlanState{}}}
+}
+
+func newTestLeader(transfers []protocol.Transfer, members ...site.Member) *testMachine {
+	for index := range members {
+		members[index].Lease = site.LeaseState{Leader: "a", Epoch: 1}
+	}
+	m := newTestMachine(members...)
+	m.HandleDecision(0, protocol.LeaseDecision{IsGranted: true, Epoch: 1, Transfers: transfers})
+	return m
 }
 
 func newRequester(name string, targets ...site.Target) site.Member {
@@ -37,178 +46,184 @@ func newRequester(name string, targets ...site.Target) site.Member {
 	return member
 }
 
+func (m *testMachine) stepAt(now time.Duration) site.Decision {
+	m.now = now
+	return m.Step(now, m.Input)
+}
+
+func listOperations[Operation any](decision site.Decision) (operations []Operation) {
+	for _, action := range decision.Actions {
+		if operation, isMatch := action.Operation.(Operation); isMatch {
+			operations = append(operations, operation)
+		}
+	}
+	return operations
+}
+
+// finishAction ends the only action of decision.
+func (m *testMachine) finishAction(t *testing.T, decision site.Decision, result site.Result) site.Decision {
+	t.Helper()
+	require.Len(t, decision.Actions, 1)
+	result.ID = decision.Actions[0].ID
+	m.HandleResult(m.now, result)
+	return m.stepAt(m.now)
+}
+
+// supplyPlan answers the CreatePlan of decision.
+func (m *testMachine) supplyPlan(t *testing.T, decision site.Decision, created plan) site.Decision {
+	t.Helper()
+	require.Len(t, listOperations[site.CreatePlan](decision), 1)
+	m.Plans[created.getID()] = site.PlanState{
+		Plan: protocol.Plan{ID: created.getID()}, PartSizes: created.listPartSizes(), Copies: map[string]site.Copy{"a": {Present: created.convertContent(content{})}},
+	}
+	return m.finishAction(t, m.finishAction(t, decision, site.Result{Plan: created.getID()}), site.Result{})
+}
+
+func countCreditedBytes(decision site.Decision) (byteCount int) {
+	for _, credit := range listOperations[site.Credit](decision) {
+		byteCount += credit.Segments.SegmentCount * segmentSize
+	}
+	return byteCount
+}
+
 func TestIdleSiteNeedsNoTimer(t *testing.T) {
 	t.Parallel()
-	view := site.View{{Name: "a"}, {Name: "b"}}
-	require.Zero(t, newLeader().Step(time.Minute, view).Deadline)
-	require.Equal(t, site.Decision{}, newMachine().Step(time.Minute, site.View{view[1], view[0]}))
+	leader := newTestLeader(nil, site.Member{Name: "a"}, site.Member{Name: "b"})
+	require.Zero(t, leader.stepAt(time.Minute).Deadline)
+	require.Zero(t, newTestMachine(leader.View[1], leader.View[0]).stepAt(time.Minute).Deadline)
 }
 
 func TestNextRankChallengesWhenFirstDoesNot(t *testing.T) {
 	t.Parallel()
-	machine, view := newMachine(), site.View{{Name: "b"}, {Name: "a"}}
-	decision := machine.Step(2*time.Second, view)
+	m := newTestMachine(site.Member{Name: "b"}, site.Member{Name: "a"})
+	decision := m.stepAt(2 * time.Second)
 	require.Equal(t, site.RoleFollower, decision.Lease.Role)
-	require.Equal(t, site.RoleChallenger, machine.Step(decision.Deadline, view).Lease.Role)
+	require.Equal(t, site.RoleChallenger, m.stepAt(decision.Deadline).Lease.Role)
 }
 
-func TestFailedLeaderYieldsToPeer(t *testing.T) {
+func TestLeaderStopsForAHigherEpochButNotForAnIsolatedLease(t *testing.T) {
 	t.Parallel()
-	leader, follower, view := newLeader(), newMachine(), site.View{{Name: "a"}, {Name: "b"}}
-	leader.Step(time.Minute, view)
-	follower.Step(time.Minute, site.View{view[1], view[0]})
-	leader.HandleFailure("disk is full")
-	leaderDecision := leader.Step(time.Hour, view)
-	followerDecision := follower.Step(time.Hour, site.View{view[1], view[0]})
-	require.Equal(t, site.RoleFollower, leaderDecision.Lease.Role)
-	require.Equal(t, "disk is full", followerDecision.StallReason)
-	require.Less(t, followerDecision.Deadline, time.Hour+time.Second)
-	require.Greater(t, leaderDecision.Deadline, time.Hour+5*time.Second)
-}
-
-func TestLeaderStopsAtHigherEpoch(t *testing.T) {
-	t.Parallel()
-	view := site.View{newRequester("a", testTarget), {Name: "b", Lease: site.LeaseState{Role: site.RoleLeader, Epoch: 2}}}
-	require.Equal(t, site.Decision{}, newLeader().Step(0, view))
-}
-
-func TestUnreachableHolderPostponesOnlyItsManifest(t *testing.T) {
-	t.Parallel()
-	record := protocol.Transfer{Manifest: testTarget.Manifest, Plan: testPlan.ID, Holders: []string{"absent-robot"}}
-	machine, view := newLeader(record), site.View{newRequester("a", testTarget, otherTarget)}
-	decision := machine.Step(time.Second, view)
-	require.Equal(t, otherTarget, decision.Download)
-	require.Contains(t, decision.StallReason, "absent-robot")
-	require.Equal(t, []protocol.Transfer{record}, decision.Transfers)
-	require.Equal(t, time.Second+site.DefaultHolderTimeout, decision.Deadline)
-
-	decision = machine.Step(decision.Deadline, site.View{newRequester("a", testTarget)})
-	require.Equal(t, testTarget, decision.Download)
-	require.Empty(t, decision.Transfers)
-}
-
-func TestReachableHolderWithEmptyDiskPostponesNothing(t *testing.T) {
-	t.Parallel()
-	machine := newLeader(protocol.Transfer{Manifest: testTarget.Manifest, Holders: []string{"a"}})
-	require.Equal(t, testTarget, machine.Step(0, site.View{newRequester("a", testTarget)}).Download)
-}
-
-func TestStartedDownloadPrecedesOthersUntilItFails(t *testing.T) {
-	t.Parallel()
-	machine, view := newLeader(), site.View{newRequester("a", otherTarget), newRequester("b", testTarget)}
-	view[1].Plans = []site.Plan{testPlan}
-	require.Equal(t, testTarget, machine.Step(0, view).Download)
-	stall := site.Stall{Manifest: testTarget.Manifest, Reason: "version was deleted", IsPermanent: true}
-	machine.HandleDownloadFailure(0, stall)
-	decision := machine.Step(0, view)
-	require.Equal(t, otherTarget, decision.Download)
-	require.Equal(t, []site.Stall{stall}, decision.Lease.Stalls)
-	require.Equal(t, otherTarget, machine.Step(time.Hour, view).Download)
-}
-
-func TestShouldCancelUpdate(t *testing.T) {
-	t.Parallel()
-	view := site.View{newRequester("a", testTarget), {Name: "b"}}
-	require.True(t, view.ShouldCancelUpdate(testTarget.Manifest, otherTarget.Manifest), "the update has not started")
-	view[1].Plans = []site.Plan{testPlan}
-	require.False(t, view.ShouldCancelUpdate(testTarget.Manifest, otherTarget.Manifest), "the update has started")
-	view[1].Manifests = []object.Digest{otherTarget.Manifest}
-	require.True(t, view.ShouldCancelUpdate(testTarget.Manifest, otherTarget.Manifest), "the tag was rolled back")
-}
-
-func TestListBasesReportsUndescribedContent(t *testing.T) {
-	t.Parallel()
-	view := site.View{{Name: "a"}}
-	for index := range protocol.MaxPlanBases + 1 {
-		_, isExhaustive := view.ListBases("app")
-		require.True(t, isExhaustive)
-		view[0].Manifests = append(view[0].Manifests, object.Digest{0, byte(index)})
+	for isIsolated, expected := range map[bool]site.Role{false: site.RoleFollower, true: site.RoleLeader} {
+		m := newTestLeader(nil, site.Member{Name: "a"}, site.Member{Name: "b"})
+		m.View[1].Lease = site.LeaseState{Role: site.RoleLeader, Epoch: 2, IsIsolated: isIsolated}
+		require.Equal(t, expected, m.stepAt(0).Lease.Role)
 	}
-	ready := site.Image{Status: protocol.ImageStatus{Reference: protocol.Reference{Repository: "app"}}, Manifest: view[0].Manifests[protocol.MaxPlanBases]}
-	view[0].Images = []site.Image{ready}
-	bases, isExhaustive := view.ListBases("app")
-	require.False(t, isExhaustive)
-	require.Len(t, bases, protocol.MaxPlanBases)
-	require.Equal(t, ready.Manifest, bases[0])
 }
 
-func TestRobotThatCannotPersistTagsDoesNotLead(t *testing.T) {
+func TestDamagedLeaderYields(t *testing.T) {
 	t.Parallel()
-	view := site.View{{Name: "a", TagFailure: "disk is full"}, {Name: "b"}}
-	require.Equal(t, site.Decision{StallReason: "disk is full"}, newLeader().Step(time.Hour, view))
-	require.Equal(t, site.RoleChallenger, newMachine().Step(2*time.Second, site.View{view[1], view[0]}).Lease.Role)
+	for _, self := range []site.Member{{Name: "a", TagFailure: "disk is full"}, {Name: "a", DiskFailure: "disk is full"}} {
+		m := newTestLeader(nil, site.Member{Name: "a"}, site.Member{Name: "b"})
+		m.stepAt(0)
+		m.View[0] = self
+		decision := m.stepAt(time.Hour)
+		require.Equal(t, site.RoleFollower, decision.Lease.Role)
+		require.Equal(t, "disk is full", decision.StallReason)
+		require.Equal(t, site.RoleChallenger, newTestMachine(site.Member{Name: "b"}, self).stepAt(2*time.Second).Lease.Role)
+	}
+}
+
+func TestRefusalIsAStallOnlyIfTheLeaderIsUnreachable(t *testing.T) {
+	t.Parallel()
+	for leader, expected := range map[string]string{"b": "", "c": "site leader c is unreachable over the LAN"} {
+		m := newTestMachine(site.Member{Name: "a"}, site.Member{Name: "b"})
+		m.stepAt(time.Second)
+		m.HandleDecision(time.Second, protocol.LeaseDecision{Leader: leader})
+		require.Equal(t, expected, m.stepAt(time.Second).StallReason)
+	}
+}
+
+func TestRefusedGroupAcceptsAnIsolatedLeaseAfterTheHolderTimeout(t *testing.T) {
+	t.Parallel()
+	m := newTestMachine(site.Member{Name: "a"}, site.Member{Name: "b"})
+	m.stepAt(time.Second)
+	m.HandleDecision(time.Second, protocol.LeaseDecision{Leader: "c"})
+	m.stepAt(time.Second)
+	m.stepAt(site.DefaultHolderTimeout)
+	require.False(t, m.BuildLeaseRequest().AcceptsIsolation)
+	m.stepAt(time.Second + site.DefaultHolderTimeout)
+	require.True(t, m.BuildLeaseRequest().AcceptsIsolation)
+
+	m.View[1].Lease.Leader = "c"
+	require.False(t, m.BuildLeaseRequest().AcceptsIsolation, "robot b relays the site's downloads")
+}
+
+func TestAbsentHolderPostponesOnlyLargeDownloadsOfItsManifest(t *testing.T) {
+	t.Parallel()
+	m := newTestLeader([]protocol.Transfer{{Manifest: testTarget.Manifest, Holders: []string{"absent-robot"}}}, newRequester("a", testTarget))
+	decision := m.supplyPlan(t, m.stepAt(time.Second), testPlan)
+	require.Empty(t, decision.Actions)
+	require.Contains(t, decision.StallReason, "absent-robot")
+
+	decision = m.stepAt(time.Second + site.DefaultHolderTimeout)
+	require.Len(t, listOperations[site.DiscardPlan](decision), 1)
+	decision.Actions = decision.Actions[1:]
+	require.True(t, listOperations[site.Credit](m.supplyPlan(t, decision, testPlan))[0].IsRepeated)
+
+	small := getTarget(smallImage)
+	m = newTestLeader([]protocol.Transfer{{Manifest: small.Manifest, Holders: []string{"absent-robot"}}}, newRequester("a", small))
+	require.Equal(t, segmentSize, countCreditedBytes(m.supplyPlan(t, m.stepAt(0), plan{image: smallImage, files: images[smallImage].files})))
+}
+
+func TestLeaderDoesNotWaitForEmptyHoldersOrFormerNames(t *testing.T) {
+	t.Parallel()
+	m := newTestLeader([]protocol.Transfer{{Manifest: testTarget.Manifest, Holders: []string{"a", "former-a"}}}, newRequester("a", testTarget))
+	require.Equal(t, site.WindowSize, countCreditedBytes(m.supplyPlan(t, m.stepAt(0), testPlan)))
+}
+
+func TestRepairDoesNotWaitForHolders(t *testing.T) {
+	t.Parallel()
+	damaged := newRequester("a", testTarget)
+	damaged.DamagedManifests = []object.Digest{testTarget.Manifest}
+	m := newTestLeader([]protocol.Transfer{{Manifest: testTarget.Manifest, Holders: []string{"absent-robot"}}}, damaged)
+	require.Equal(t, site.WindowSize, countCreditedBytes(m.supplyPlan(t, m.stepAt(0), testPlan)))
+}
+
+func TestSearchIsRepeatedUntilAHolderOfThePreviousVersionAnswers(t *testing.T) {
+	t.Parallel()
+	holder := site.Member{Name: "b", Manifests: []object.Digest{otherTarget.Manifest}, HasUnreferencedContent: true}
+	m := newTestLeader(nil, newRequester("a", testTarget), holder)
+	m.View[1].Plans = []site.Plan{{ID: object.Digest{9}, Manifest: testTarget.Manifest}}
+	m.HandleDecision(0, protocol.LeaseDecision{IsGranted: true, Epoch: 1, Transfers: []protocol.Transfer{{Manifest: testTarget.Manifest, Plan: object.Digest{9}, Holders: []string{"b"}}}})
+	decision := m.finishAction(t, m.stepAt(0), site.Result{Outcome: site.PlanUnusable})
+	require.Len(t, listOperations[site.SearchSite](decision), 1)
+
+	decision = m.finishAction(t, decision, site.Result{})
+	require.Empty(t, decision.Actions)
+	decision = m.finishAction(t, m.stepAt(decision.Deadline), site.Result{SearchedPeers: []string{"b"}})
+	require.Len(t, listOperations[site.CreatePlan](decision), 1)
+}
+
+func TestFailedDownloadIsRetriedAfterABackoff(t *testing.T) {
+	t.Parallel()
+	m := newTestLeader(nil, newRequester("a", testTarget))
+	decision := m.finishAction(t, m.stepAt(0), site.Result{Outcome: site.RegistryRefused, Failure: "version was deleted"})
+	require.Empty(t, decision.Actions)
+	require.Contains(t, decision.StallReason, "version was deleted")
+	require.True(t, decision.Lease.Stalls[0].IsPermanent)
+	require.Len(t, listOperations[site.CreatePlan](m.stepAt(decision.Deadline)), 1)
 }
 
 func TestUplinkBudgetHoldsDownloadWithoutCancellingIt(t *testing.T) {
 	t.Parallel()
-	machine, view := newLeader(), site.View{newRequester("a", testTarget)}
-	view[0].Plans = []site.Plan{testPlan}
-	machine.HandlePolicy(protocol.UplinkPolicy{RemainingBytes: 100})
-	require.True(t, machine.ReserveBytes(60))
-	require.True(t, machine.ReserveBytes(40))
-	require.False(t, machine.ReserveBytes(1))
-	decision := machine.Step(0, view)
-	require.Zero(t, decision.Download)
+	m := newTestLeader(nil, newRequester("a", testTarget))
+	m.HandlePolicy(protocol.UplinkPolicy{RemainingBytes: 100})
+	decision := m.supplyPlan(t, m.stepAt(0), testPlan)
+	require.Len(t, decision.Actions, 1)
 	require.Contains(t, decision.StallReason, "budget")
-	require.False(t, view.ShouldCancelUpdate(testTarget.Manifest, otherTarget.Manifest))
-	machine.HandlePolicy(protocol.UplinkPolicy{})
-	require.Equal(t, testTarget, machine.Step(0, view).Download)
+
+	m.View[0].Plans = []site.Plan{{ID: testPlan.getID(), Manifest: testTarget.Manifest}}
+	require.False(t, m.View.ShouldCancelUpdate(testTarget.Manifest, otherTarget.Manifest))
+	m.HandlePolicy(protocol.UplinkPolicy{})
+	require.Equal(t, site.WindowSize, countCreditedBytes(decision)+countCreditedBytes(m.stepAt(0)))
 }
 
-func TestWaitingLeaderKeepsOtherRecords(t *testing.T) {
+func TestRateLimitSpacesCredits(t *testing.T) {
 	t.Parallel()
-	records := []protocol.Transfer{{Manifest: testTarget.Manifest, Holders: []string{"b"}}, {Manifest: otherTarget.Manifest, Holders: []string{"c"}}}
-	actual := newLeader(records...).Step(0, site.View{newRequester("a", testTarget)}).Transfers
-	records[0].IsAwaited = true
-	require.Equal(t, records, actual)
-}
-
-func TestSlowUplinkReplacesAtMostTwoLeaders(t *testing.T) {
-	t.Parallel()
-	require.False(t, site.View{{}}.ShouldSlowLeaderYield())
-	require.True(t, site.View{{}, {WasSlow: true}, {}}.ShouldSlowLeaderYield())
-	require.False(t, site.View{{}, {WasSlow: true}, {WasSlow: true}, {}}.ShouldSlowLeaderYield())
-}
-
-func TestEvictingExcessManifestsMakesBasesExhaustive(t *testing.T) {
-	t.Parallel()
-	view := site.View{{Name: "amd64"}, {Name: "arm64"}}
-	for index := range 36 {
-		view[index%2].Manifests = append(view[index%2].Manifests, object.Digest{byte(index)})
-	}
-	view[0].Manifests = view[0].Manifests[view.CountExcessManifests():]
-	_, isExhaustive := view.ListBases("app")
-	require.True(t, isExhaustive)
-	require.Zero(t, view.CountExcessManifests())
-}
-
-func TestLeaderWaitsForOtherHoldersButNotForItsFormerNames(t *testing.T) {
-	t.Parallel()
-	for holder, expected := range map[string]site.Target{"a-1": testTarget, "b": {}} {
-		machine := site.NewMachine(site.Config{HolderTimeout: time.Hour, FormerNames: []string{"a", "a-1"}})
-		machine.HandleDecision(protocol.LeaseDecision{IsGranted: true, Epoch: 1, Transfers: []protocol.Transfer{{Manifest: testTarget.Manifest, Holders: []string{"a", holder}}}})
-		require.Equal(t, expected, machine.Step(0, site.View{newRequester("a-2", testTarget)}).Download)
-	}
-}
-
-func TestPlanMustConsiderAHolderOfEachBase(t *testing.T) {
-	t.Parallel()
-	bases := []object.Digest{otherTarget.Manifest}
-	view, transfers := site.View{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d", Manifests: bases}}, []protocol.Transfer{{Manifest: bases[0], Holders: []string{"b"}}}
-	for peer, expected := range map[string]bool{"b": true, "c": false, "d": true} {
-		require.Equal(t, expected, view.CoversTransfers(transfers, testTarget, bases, []string{peer}), peer)
-	}
-	require.True(t, view.CoversTransfers(transfers, testTarget, nil, nil))
-}
-
-func TestHolderThatReachesTheRegistryDoesNotTimeOut(t *testing.T) {
-	t.Parallel()
-	record := lease.Record{Transfers: []protocol.Transfer{{Manifest: testTarget.Manifest, Holders: []string{"b"}}}}
-	for peer, expected := range map[string]site.Target{"b": {}, "d": testTarget} {
-		machine, idleView := newLeader(record.Transfers...), site.View{{Name: "a"}}
-		machine.Step(time.Second, idleView)
-		machine.HandleLiveHolders(record.ListLiveHolders("c", protocol.LeaseRequest{Peers: []string{peer}}))
-		machine.Step(4*time.Minute, idleView)
-		require.Equal(t, expected, machine.Step(6*time.Minute, site.View{newRequester("a", testTarget)}).Download)
-	}
+	m := newTestLeader(nil, newRequester("a", testTarget))
+	m.HandlePolicy(protocol.UplinkPolicy{BitsPerSecond: 8 * segmentSize})
+	decision := m.supplyPlan(t, m.stepAt(0), testPlan)
+	require.Equal(t, segmentSize, countCreditedBytes(decision))
+	require.InDelta(t, 1.1, decision.Deadline.Seconds(), 0.01)
+	require.Equal(t, segmentSize, countCreditedBytes(m.stepAt(decision.Deadline)))
 }

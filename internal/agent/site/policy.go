@@ -8,30 +8,11 @@ import (
 )
 
 const (
-	// WindowSize limits the bytes that the leader has requested and that no other robot has synced. The rest
-	// of the 1 MiB that a leader's failure may cost is for the successor's handshake and descriptors.
-	WindowSize = 960 << 10
-	// MaxRequestSize limits one range request.
-	MaxRequestSize = 256 << 10
-	// maxSlowLeaderCount is the number of slow leaders after which the uplink itself is taken to be slow.
-	maxSlowLeaderCount = 2
 	// maxSiteManifestCount leaves room among the bases of a plan for updates that finish before a collection.
 	maxSiteManifestCount = protocol.MaxPlanBases - 4
 	// maxDeltaBaseCount limits the complete bases of a request that needs them only for diffs and deltas.
 	maxDeltaBaseCount = 4
 )
-
-// CountRequestableSegments returns the size of the largest range request that the window allows.
-func CountRequestableSegments(inFlightBytes, unreplicatedBytes int64) int {
-	return int(min(max(WindowSize-inFlightBytes-unreplicatedBytes, 0), MaxRequestSize) / protocol.SegmentSize)
-}
-
-// ShouldSlowLeaderYield reports whether another robot should try a download that is slow on view[0].
-func (v View) ShouldSlowLeaderYield() bool {
-	slowNames := v.selectNames(func(member Member) bool { return member.WasSlow })
-	return !v[0].WasSlow && len(slowNames) < maxSlowLeaderCount &&
-		slices.ContainsFunc(v[1:], func(member Member) bool { return !member.WasSlow && !member.IsStalled() })
-}
 
 // CountExcessManifests returns how many older images view[0] should evict, so that one plan request can name
 // all the manifests of the site.
@@ -58,10 +39,10 @@ func (v View) ShouldCancelUpdate(current, latest object.Digest) bool {
 
 // ListUsablePlans returns the IDs of the plans for manifest that are complete or being downloaded.
 func (v View) ListUsablePlans(manifest object.Digest) []object.Digest {
-	leader, _ := v.FindLeader()
+	downloaded, _ := v.FindDownload(manifest)
 	var planIDs []object.Digest
 	for _, plan := range v.ListPlans(manifest) {
-		if plan.IsComplete || plan.ID == leader.Download.Plan {
+		if plan.IsComplete || plan.ID == downloaded {
 			planIDs = append(planIDs, plan.ID)
 		}
 	}
@@ -74,8 +55,8 @@ func (v View) ShouldAbandonPlan(manifest, planID object.Digest) bool {
 	if slices.ContainsFunc(v[0].Plans, func(plan Plan) bool { return plan.ID == planID && plan.IsComplete }) {
 		return false
 	}
-	leader, _ := v.FindLeader()
-	return v.HasManifest(manifest) || leader.Download.Manifest == manifest && !slices.Contains(v.ListUsablePlans(manifest), planID)
+	_, isDownloaded := v.FindDownload(manifest)
+	return v.HasManifest(manifest) || isDownloaded && !slices.Contains(v.ListUsablePlans(manifest), planID)
 }
 
 // IsPlanExhausted reports whether no robot can complete manifest with the plan.
@@ -132,16 +113,6 @@ func (v View) ListSuspectObjects() (digests []object.Digest) {
 		}
 	}
 	return digests
-}
-
-// CoversTransfers reports whether view[0] and peers include a holder of each of transfers that is the download
-// of target, of its previous version or of one of bases.
-func (v View) CoversTransfers(transfers []protocol.Transfer, target Target, bases []object.Digest, peers []string) bool {
-	isIncluded := func(name string) bool { return name == v[0].Name || slices.Contains(peers, name) }
-	return !slices.ContainsFunc(transfers, func(transfer protocol.Transfer) bool {
-		return (target.mayShareFiles(transfer) || slices.Contains(bases, transfer.Manifest)) &&
-			!slices.ContainsFunc(slices.Concat(transfer.Holders, v.ListHolders(transfer.Manifest)), isIncluded)
-	})
 }
 
 // ListCommonCodecs returns the codecs that every member decodes, so that any of them can take over.

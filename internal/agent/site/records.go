@@ -1,7 +1,7 @@
 package site
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -9,176 +9,253 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// maxRecordedHolders limits the uplink bytes of one transfer record.
-const maxRecordedHolders = 5
+const (
+	// maxIdleTransferCount leaves room for the records of new downloads.
+	maxIdleTransferCount = protocol.MaxTransfers - 2*maxConcurrentDownloads
+	// finishedHolderCount is the number of holders in the record of a finished download. Any robot with the image
+	// makes that record reachable, so more names would only cost uplink bytes and metadata writes.
+	finishedHolderCount = 2
+	// waitSaveCount is how often the progress of a holder timeout is recorded, after intervals that double from
+	// minWaitSaveInterval.
+	waitSaveCount       = 10
+	minWaitSaveInterval = time.Second
+)
 
-// HandleTransfersSaved reports that the registry has committed the update with the given ID.
-func (m *Machine) HandleTransfersSaved(updateID uint64) {
-	if index := slices.IndexFunc(m.possibleRecords, func(update protocol.TransferUpdate) bool { return update.ID == updateID }); index >= 0 {
-		m.possibleRecords = m.possibleRecords[index:]
+// records is a leader's version of the transfer records of its lease.
+type records struct {
+	// transfers is sorted by manifest.
+	transfers []protocol.Transfer
+	// possibleRecords lists what the registry may have: the latest confirmed update, then all later ones.
+	possibleRecords []protocol.TransferUpdate
+	// sessionUpdateID is the update that came with the latest lease request.
+	sessionUpdateID uint64
+	// waitStartTimes has the holder timeouts that run, by manifest. It includes the waits of earlier leaders, so a
+	// time may be negative.
+	waitStartTimes map[object.Digest]time.Duration
+	// expiredTransfers are the latest records whose holder timeout has ended, oldest first.
+	expiredTransfers []protocol.Transfer
+}
+
+func (l *leader) inheritRecords(transfers []protocol.Transfer) {
+	l.possibleRecords, l.waitStartTimes = []protocol.TransferUpdate{{Transfers: transfers}}, map[object.Digest]time.Duration{}
+
+	isFormerName := func(name string) bool { return slices.Contains(l.config.FormerNames, name) }
+	for _, transfer := range transfers {
+		transfer.Holders = slices.DeleteFunc(slices.Clone(transfer.Holders), isFormerName)
+		transfer.AbsentHolders = slices.DeleteFunc(slices.Clone(transfer.AbsentHolders), isFormerName)
+		l.transfers = append(l.transfers, transfer)
 	}
 }
 
-// HandleLiveHolders restarts the holder timeout of the records that name one of holders, which the registry reaches.
-func (m *Machine) HandleLiveHolders(holders []string) {
-	for _, transfer := range m.transfers {
-		if slices.ContainsFunc(transfer.Holders, func(name string) bool { return slices.Contains(holders, name) }) {
-			delete(m.holderDeadlines, transfer.Manifest)
+// HandleTransfersSaved reports that the registry has committed the update with the given ID.
+func (m *Machine) HandleTransfersSaved(updateID uint64) {
+	if l := m.leader; l != nil {
+		index := slices.IndexFunc(l.possibleRecords, func(update protocol.TransferUpdate) bool { return update.ID == updateID })
+		l.possibleRecords = l.possibleRecords[max(index, 0):]
+	}
+}
+
+func (l *leader) handleReconnection() {
+	l.hasSession, l.isSilent = true, false
+	l.HandleTransfersSaved(l.sessionUpdateID)
+	for _, d := range l.downloads {
+		if !d.stall.IsPermanent {
+			d.retryTime = 0
 		}
 	}
 }
 
-// HandleRequest reports a range request, before it is sent.
-func (m *Machine) HandleRequest(byteCount int64) {
-	m.maxExposedBytes += byteCount
-	m.unrecordedBytes += byteCount
+// appendUpdate returns a new update with the current records.
+func (l *leader) appendUpdate() protocol.TransferUpdate {
+	l.lastID++
+	update := protocol.TransferUpdate{ID: l.lastID, Transfers: slices.Clone(l.transfers)}
+	l.possibleRecords = append(l.possibleRecords, update)
+	return update
 }
 
-func (m *Machine) appendPossibleRecord(transfers []protocol.Transfer) {
-	m.updateCount++
-	m.possibleRecords = append(m.possibleRecords, protocol.TransferUpdate{ID: m.updateCount, Transfers: transfers})
-}
-
-// proposeTransfers makes a change of decision.Transfers an update for the registry.
-func (m *Machine) proposeTransfers(decision *Decision) {
-	if m.config.IsStandalone {
+// proposeRecords makes a change of the records an update for the registry.
+func (l *leader) proposeRecords() {
+	if l.config.IsStandalone {
+		l.possibleRecords[0].Transfers = l.transfers
 		return
 	}
-	if !slices.EqualFunc(m.possibleRecords[len(m.possibleRecords)-1].Transfers, decision.Transfers, protocol.Transfer.Equal) {
-		m.appendPossibleRecord(decision.Transfers)
+
+	latest := l.possibleRecords[len(l.possibleRecords)-1]
+	if l.hasSession && !slices.EqualFunc(latest.Transfers, l.transfers, protocol.Transfer.Equal) {
+		latest = l.appendUpdate()
 	}
-	if len(m.possibleRecords) > 1 {
-		decision.UpdateID = m.updateCount
-	} else {
-		m.unrecordedBytes = 0
+	if len(l.possibleRecords) > 1 && latest.ID != l.sessionUpdateID {
+		l.decision.Update = latest
 	}
-	decision.possibleRecords, decision.maxExposedBytes, decision.unrecordedBytes = m.possibleRecords, m.maxExposedBytes, m.unrecordedBytes
 }
 
-// removeFormerNames returns a copy of transfers without the holders that Config.FormerNames lists.
-func (m *Machine) removeFormerNames(transfers []protocol.Transfer) []protocol.Transfer {
-	transfers = slices.Clone(transfers)
-	for index, transfer := range transfers {
-		transfers[index].Holders = slices.DeleteFunc(slices.Clone(transfer.Holders), func(name string) bool { return slices.Contains(m.config.FormerNames, name) })
-	}
-	return transfers
-}
-
-func (m *Machine) findTransfer(manifest object.Digest) protocol.Transfer {
-	for _, transfer := range m.transfers {
-		if transfer.Manifest == manifest {
-			return transfer
+func findTransfer(transfers []protocol.Transfer, manifest object.Digest) protocol.Transfer {
+	for index := range transfers {
+		if transfers[index].Manifest == manifest {
+			return transfers[index]
 		}
 	}
 	return protocol.Transfer{Manifest: manifest}
 }
 
-// updateTransfers records the holders of every manifest that is ready or requested at the site. A record
-// whose holders are unreachable is kept unchanged until the holder timeout ends.
-func (m *Machine) updateTransfers(now time.Duration, view View, decision *Decision) {
-	current, proposal := view.selectCurrent(), view[0].Proposal
-	names := current.ListNames()
-	if proposal.Epoch != m.lease.Epoch || len(proposal.Holders) == 0 {
-		proposal = HolderProposal{}
+// setTransfer adds or replaces a record. It fails if there are too many.
+func (l *leader) setTransfer(transfer protocol.Transfer) (isSet bool) {
+	index, found := slices.BinarySearchFunc(l.transfers, transfer, func(left, right protocol.Transfer) int { return left.Manifest.Compare(right.Manifest) })
+	switch {
+	case found:
+		l.transfers[index] = transfer
+	case len(l.transfers) < protocol.MaxTransfers:
+		l.transfers = slices.Insert(l.transfers, index, transfer)
+	default:
+		return false
 	}
-	m.grantTime, m.maxExposedBytes = cmp.Or(m.grantTime, now), max(m.maxExposedBytes, proposal.MaxInitialLag)
-	holderDeadlines := map[object.Digest]time.Duration{}
-	manifests, activeCount := m.listRecordableManifests(view)
-	for index, manifest := range manifests {
-		previous := m.findTransfer(manifest)
-		updated := refreshTransfer(previous, view)
-		isProposed := manifest == proposal.Manifest && !view.HasManifest(manifest)
-		if isProposed {
-			updated.Plan, updated.Holders = cmp.Or(view[0].Download.Plan, previous.Plan), proposal.Holders
-		}
-		if isProposed || slices.ContainsFunc(current, func(member Member) bool { return member.isHolderOf(previous) }) {
-			if index < activeCount || updated.Lineage != 0 || !updated.Plan.IsZero() {
-				decision.Transfers = append(decision.Transfers, updated)
-			}
-			continue
-		}
-		hasUnreachableHolder := slices.ContainsFunc(previous.Holders, func(name string) bool { return !slices.Contains(names, name) })
-		deadline := cmp.Or(m.holderDeadlines[manifest], now+m.config.HolderTimeout)
-		switch {
-		case current.HasManifest(manifest):
-		case !hasUnreachableHolder:
-			// In its first window, a download's holders may lack the plan. They still hold the previous version.
-			if index < activeCount && previous.Lineage != 0 && !previous.Plan.IsZero() {
-				decision.Transfers = append(decision.Transfers, previous)
-			}
-		case now >= deadline:
-			m.expiredTransfers = append(m.expiredTransfers[max(0, len(m.expiredTransfers)-protocol.MaxTransfers):], previous)
-		default:
-			holderDeadlines[manifest] = deadline
-			decision.limitDeadline(deadline)
-			decision.Transfers = append(decision.Transfers, previous)
-			decision.UnreachableManifests = append(decision.UnreachableManifests, manifest)
-		}
-	}
-	decision.Transfers = decision.Transfers[:min(len(decision.Transfers), protocol.MaxTransfers)]
-	slices.SortFunc(decision.Transfers, func(left, right protocol.Transfer) int { return left.Manifest.Compare(right.Manifest) })
-	m.transfers, m.holderDeadlines = decision.Transfers, holderDeadlines
-	m.updateLineage(view, proposal)
+	return true
 }
 
-// updateLineage gives the lineage of the current download to its record. The previous record keeps it too, until
-// the holders of the new one have its bytes.
-func (m *Machine) updateLineage(view View, proposal HolderProposal) {
-	lineage, isComplete := m.download.computeLineage(), view.HasManifest(m.download.Manifest)
-	isReplaced := len(m.findTransfer(m.download.Manifest).Holders) > 0 && (isComplete || proposal.Manifest == m.download.Manifest && proposal.IsCopied)
-	for index, transfer := range m.transfers {
-		if transfer.Manifest == m.download.Manifest {
-			m.transfers[index].Lineage = lineage
-		} else if isReplaced && transfer.Lineage == lineage {
-			m.transfers[index].Lineage = 0
+// updateRecords keeps a record for each manifest that is ready at the site, was downloaded last, or is held by
+// unreachable robots. Downloads maintain the records of their plans themselves.
+func (l *leader) updateRecords() {
+	manifests := l.listRecordableManifests()
+	previous := l.transfers
+	l.transfers = nil
+	maps.DeleteFunc(l.waitStartTimes, func(manifest object.Digest, _ time.Duration) bool { return !manifests.isListed[manifest] })
+
+	for _, manifest := range manifests.digests {
+		transfer, d := findTransfer(previous, manifest), l.findDownload(manifest)
+		if d != nil && d.isRecorded() && !l.view.HasManifest(manifest) {
+			l.setTransfer(transfer)
+		} else if updated, isKept := l.refreshTransfer(transfer); isKept && len(l.transfers) < maxIdleTransferCount {
+			l.setTransfer(updated)
 		}
 	}
-	if isComplete {
-		m.expiredTransfers = slices.DeleteFunc(m.expiredTransfers, m.download.mayShareFiles)
+
+	for _, d := range l.downloads {
+		if d.isActive && l.view.HasManifest(d.target.Manifest) {
+			l.recordCompletion(d.target)
+		}
 	}
 }
 
-// listRecordableManifests returns distinct manifests in order of priority: activeCount requested or ready
-// ones, then the others that have a record.
-func (m *Machine) listRecordableManifests(view View) (manifests []object.Digest, activeCount int) {
-	var set orderedSet
-	for _, member := range view {
-		for _, request := range member.Requests {
+// listRecordableManifests returns distinct manifests in order of priority.
+func (l *leader) listRecordableManifests() (set orderedSet) {
+	for _, d := range l.downloads {
+		set.addDigests(d.target.Manifest)
+	}
+	for index := range l.view {
+		for _, request := range l.view[index].Requests {
 			set.addDigests(request.Target.Manifest)
 		}
 	}
-	for _, member := range view {
-		for _, image := range member.Images {
+	for index := range l.view {
+		for _, image := range l.view[index].Images {
 			set.addDigests(image.Manifest)
 		}
 	}
-	activeCount = len(set.digests)
-	for _, transfer := range m.transfers {
+	for _, transfer := range l.transfers {
 		set.addDigests(transfer.Manifest)
 	}
-	return set.digests, activeCount
+	return set
 }
 
-// isHolderOf reports whether m has the image of transfer, or is a recorded holder that still has its download.
-func (m Member) isHolderOf(transfer protocol.Transfer) bool {
-	if m.HasManifest(transfer.Manifest) {
-		return !m.IsTransient
+// refreshTransfer returns the next version of a record that no download maintains.
+func (l *leader) refreshTransfer(transfer protocol.Transfer) (updated protocol.Transfer, isKept bool) {
+	manifest := transfer.Manifest
+	if l.view.HasManifest(manifest) {
+		delete(l.waitStartTimes, manifest)
+		updated = protocol.Transfer{Manifest: manifest, Series: transfer.Series, Holders: l.selectFinishedHolders(transfer)}
+		return updated, len(updated.Holders) > 0 && (updated.Series != 0 || l.view.isNeeded(manifest))
 	}
-	return slices.Contains(transfer.Holders, m.Name) && m.hasPlanFor(transfer.Manifest)
+
+	if len(l.listAbsentHolders(transfer)) == 0 {
+		delete(l.waitStartTimes, manifest)
+		transfer.WaitDuration = 0
+		return transfer, slices.ContainsFunc(l.view, func(member Member) bool { return member.hasPlanFor(manifest) })
+	}
+
+	if l.waitForHolders(&transfer) {
+		return transfer, true
+	}
+	l.expiredTransfers = append(l.expiredTransfers[max(0, len(l.expiredTransfers)-protocol.MaxTransfers):], transfer)
+	return transfer, false
 }
 
-// refreshTransfer returns previous with reachable holders only. It keeps the recorded holders where it can,
-// because each change costs uplink bytes and a metadata write.
-func refreshTransfer(previous protocol.Transfer, view View) protocol.Transfer {
-	updated := protocol.Transfer{Manifest: previous.Manifest, Plan: previous.Plan, Lineage: previous.Lineage}
-	if view.HasManifest(previous.Manifest) {
-		updated.Plan = object.Digest{}
-	}
-	holders := view.selectNames(func(member Member) bool { return member.isHolderOf(previous) })
+// selectFinishedHolders keeps the recorded holders where it can, because each change is a metadata write.
+func (l *leader) selectFinishedHolders(transfer protocol.Transfer) []string {
+	holders := l.view.selectNames(func(member Member) bool { return member.HasManifest(transfer.Manifest) && !member.IsTransient })
 	slices.SortStableFunc(holders, func(left, right string) int {
-		return compareTrueFirst(slices.Contains(previous.Holders, left), slices.Contains(previous.Holders, right))
+		return compareTrueFirst(slices.Contains(transfer.Holders, left), slices.Contains(transfer.Holders, right))
 	})
-	updated.Holders = holders[:min(len(holders), maxRecordedHolders)]
-	slices.Sort(updated.Holders)
-	return updated
+
+	holders = holders[:min(len(holders), finishedHolderCount)]
+	slices.Sort(holders)
+	return holders
+}
+
+// recordCompletion makes target the latest download of its series.
+func (l *leader) recordCompletion(target Target) {
+	series, finished := target.computeSeries(), findTransfer(l.transfers, target.Manifest)
+	for index := range l.transfers {
+		if l.transfers[index].Series == series {
+			l.transfers[index].Series = 0
+		}
+	}
+
+	if finished.Series, finished.Holders = series, l.selectFinishedHolders(finished); len(finished.Holders) > 0 {
+		l.setTransfer(finished)
+	}
+	l.expiredTransfers = slices.DeleteFunc(l.expiredTransfers, target.mayShareFiles)
+}
+
+// listAbsentHolders returns the robots outside of the group that may hold bytes of transfer which the group lacks.
+func (l *leader) listAbsentHolders(transfer protocol.Transfer) []string {
+	if l.view.HasManifest(transfer.Manifest) {
+		return nil
+	}
+
+	names := transfer.AbsentHolders
+	if !l.reachesHolder(transfer) {
+		names = slices.Concat(transfer.Holders, names)
+	}
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(l.groupNames, name) })
+}
+
+// reachesHolder reports whether a holder of transfer is in the group and still has the download.
+func (l *leader) reachesHolder(transfer protocol.Transfer) bool {
+	return !transfer.Plan.IsZero() && slices.ContainsFunc(l.group, func(member Member) bool {
+		return slices.Contains(transfer.Holders, member.Name) && member.hasPlanFor(transfer.Manifest)
+	})
+}
+
+// waitForHolders runs the holder timeout of transfer, and reports whether it continues. It updates WaitDuration only
+// while a robot needs a download, so that an idle site writes nothing.
+func (l *leader) waitForHolders(transfer *protocol.Transfer) (isWaiting bool) {
+	startTime, found := l.waitStartTimes[transfer.Manifest]
+	if !found {
+		startTime = l.now - transfer.WaitDuration
+		l.waitStartTimes[transfer.Manifest] = startTime
+	}
+	if l.isDue(startTime + l.config.HolderTimeout) {
+		delete(l.waitStartTimes, transfer.Manifest)
+		return false
+	}
+
+	savedTime := startTime + transfer.WaitDuration
+	interval := max(minWaitSaveInterval, min(savedTime-l.grantTime, l.config.HolderTimeout/waitSaveCount))
+	if len(l.lease.Stalls) > 0 && l.isDue(savedTime+interval) {
+		transfer.WaitDuration = l.now - startTime
+		l.isDue(l.now + interval)
+	}
+	return true
+}
+
+// isNeeded reports whether manifest is ready or requested on a member.
+func (v View) isNeeded(manifest object.Digest) bool {
+	return slices.ContainsFunc(v, func(member Member) bool {
+		return slices.ContainsFunc(member.Images, func(image Image) bool { return image.Manifest == manifest }) ||
+			slices.ContainsFunc(member.Requests, func(request Request) bool { return request.Target.Manifest == manifest })
+	})
+}
+
+func (t Target) mayShareFiles(transfer protocol.Transfer) bool {
+	return transfer.Manifest == t.Manifest || transfer.Series == t.computeSeries()
 }

@@ -1,14 +1,16 @@
 package site_test
 
 import (
-	"errors"
 	"flag"
-	"fmt"
+	"runtime"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
 )
@@ -16,78 +18,190 @@ import (
 var (
 	scheduleCount = flag.Uint64("schedules", 300, "number of simulated fault schedules")
 	firstSeed     = flag.Uint64("first-seed", 0, "seed of the first simulated fault schedule")
+	hasTrace      = flag.Bool("trace-schedules", false, "print the events of each simulated fault schedule")
 )
 
-func TestSimulatedFaultsCostOneWindowEach(t *testing.T) {
+func TestSimulatedFaultsCostOneWindowEachAndNeverStall(t *testing.T) {
 	t.Parallel()
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*scheduleCount; seed++ {
-		assert.NoError(t, checkSchedule(seed, seed%2 == 1), "seed %d", seed)
+		group.Go(func() error {
+			assert.NoError(t, newRandomSimulation(seed, site.DefaultHolderTimeout).runSchedule(), "seed %d", seed)
+			return nil
+		})
 	}
+	require.NoError(t, group.Wait())
 }
 
-// Each of these seeds has exposed a defect.
-func TestSimulatedRegressions(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []uint64{211, 2151, 9509, 106275, 154973, 157911, 186579, 204605, 346387, 403907, 415389, 538669, 1020274, 1027358, 1038809, 1083559, 5382411} {
-		assert.NoError(t, checkSchedule(seed, false), "seed %d", seed)
-		assert.NoError(t, checkSchedule(seed, true), "seed %d with delays", seed)
-	}
-}
-
-func checkSchedule(seed uint64, hasDelays bool) error {
-	s := newSimulation(seed, site.DefaultHolderTimeout)
-	if hasDelays {
-		s.enableDelays(seed)
-	}
-	if isComplete := s.runSchedule(); !isComplete || s.violatesSingleTransfer() {
-		return errors.Join(s.violation, fmt.Errorf("isComplete is %t, and %d segments crossed the uplink with %d faults and %d attempts",
-			isComplete, s.downloadedCount, s.faultCount, s.attemptCount))
-	}
-	return s.violation
-}
-
-func TestSimulationDetectsMissingHolderTimeout(t *testing.T) {
+func TestSimulationDetectsRepeatedBytes(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(300) {
-		if s := newSimulation(seed, 0); s.runSchedule() && s.violatesSingleTransfer() {
+		if err := newRandomSimulation(seed, time.Nanosecond).runSchedule(); err != nil && strings.Contains(err.Error(), "twice") {
 			return
 		}
 	}
-	t.Fatal("expected a schedule that violates single transfer")
+	t.Fatal("expected a schedule that violates single transfer without a holder timeout")
 }
 
-func TestSimulatedTakeoverNeedsOneLeaseRequest(t *testing.T) {
+func TestSimulationDetectsStall(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(50) {
-		s := newSimulation(seed, site.DefaultHolderTimeout)
-		if len(s.robots) == 1 {
-			continue
+	s := startDownload(0, 3)
+	s.maxControlDelay = 0
+	s.registry.record.SessionCount++ // The registry ignores the leader's messages from now on.
+	s.injectFault(powerLoss, s.robots[1:2], forever)
+	for s.violation == nil {
+		s.advanceTime()
+		s.checkPromises()
+	}
+	require.ErrorContains(t, s.violation, "idle")
+}
+
+func forever() time.Duration { return 100 * time.Hour }
+
+// startDownload returns a site whose first robot leads, and has downloaded a part of secondImage that depends on seed.
+func startDownload(seed uint64, robotCount int) *simulation {
+	s := newSimulation(seed, robotCount, site.DefaultHolderTimeout)
+	s.advanceBy(15 * time.Second)
+	s.releaseTimes[firstImage], s.releaseTimes[secondImage] = s.now, s.now
+	s.advanceBy(6*time.Second + s.drawDuration(10*time.Second))
+	return s
+}
+
+// advanceUntilReady returns how long robots need for their images.
+func (s *simulation) advanceUntilReady(t *testing.T, robots ...*robot) time.Duration {
+	t.Helper()
+	startTime := s.now
+	s.longestIdleTime = 0
+	for slices.ContainsFunc(robots, func(r *robot) bool { return len(s.listOutdatedImages(r)) > 0 }) {
+		s.advanceTime()
+		s.measureIdleTime()
+		require.Less(t, s.now-startTime, time.Hour)
+	}
+	return s.now - startTime
+}
+
+func TestSimulatedFailureOfLeaderOrHoldersIdlesTheLinkBriefly(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		kind                             faultKind
+		robotCount, firstIndex, endIndex int
+	}{
+		"leader is paused":                {pause, 5, 0, 1},
+		"leader loses power":              {powerLoss, 2, 0, 1},
+		"leader loses the LAN":            {split, 5, 0, 1},
+		"leader has a firewall":           {inboundFirewall, 5, 0, 1},
+		"leader and a holder are cut off": {split, 5, 0, 2},
+		"leader and holders lose power":   {powerLoss, 6, 0, 4},
+		"a holder loses power":            {powerLoss, 5, 1, 2},
+		"all followers lose power":        {powerLoss, 5, 1, 5},
+	} {
+		for seed := range uint64(20) {
+			s := startDownload(seed, test.robotCount)
+			s.injectFault(test.kind, s.robots[test.firstIndex:test.endIndex], forever)
+			duration := s.advanceUntilReady(t, slices.Concat(s.robots[:test.firstIndex], s.robots[test.endIndex:])...)
+			require.Less(t, duration, time.Minute, "%s, seed %d", name, seed)
+			require.LessOrEqual(t, s.longestIdleTime, maxIdleDuration, "%s, seed %d", name, seed)
+			require.LessOrEqual(t, s.repeatedCount, windowSegments, "%s, seed %d", name, seed)
 		}
-		s.advanceTo(20 * time.Second)
-		holder, deadline := s.findHolder(), s.now+detectionLatency+leaseLatency+probeLatency+2*tickDuration
-		holder.isPaused, holder.faultEndTime = true, time.Hour
-		s.advanceTo(deadline)
-		require.Equal(t, uint64(2), s.lease.Epoch, "seed %d", seed)
-		for _, r := range s.robots {
-			require.Zero(t, r.published.Lease.LastAttempt, "seed %d", seed)
-		}
+	}
+}
+
+func TestSimulatedLeaderThatLosesTheLANAndThenDiesCostsOneWindow(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(40) {
+		s := startDownload(seed, 5)
+		s.injectFault(split, s.robots[:1], forever)
+		s.advanceBy(s.drawDuration(15 * time.Second))
+		s.injectFault(powerLoss, s.robots[:1], forever)
+		require.Less(t, s.advanceUntilReady(t, s.robots[1:]...), time.Minute, "seed %d", seed)
+		require.LessOrEqual(t, s.repeatedCount, windowSegments, "seed %d", seed)
+	}
+}
+
+func TestSimulatedSuccessorWithoutHolderDownloadsOnlyUnsentSegments(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		s := startDownload(seed, 2)
+		first, second := s.robots[0], s.robots[1]
+		s.injectFault(powerLoss, []*robot{second}, func() time.Duration { return 15 * time.Second })
+		s.advanceBy(12 * time.Second)
+		s.injectFault(powerLoss, []*robot{first}, func() time.Duration { return 2 * time.Minute })
+		s.advanceBy(time.Minute)
+		require.Equal(t, newContent(images[secondImage].files), s.crossed, "seed %d", seed)
+		require.Zero(t, s.repeatedCount, "seed %d", seed)
+		require.Contains(t, second.published.StallReason, "hold files of this update: "+first.name)
+
+		require.Less(t, s.advanceUntilReady(t, first, second), 75*time.Second, "seed %d", seed)
+		require.LessOrEqual(t, s.repeatedCount, windowSegments, "seed %d", seed)
+	}
+}
+
+func TestSimulatedLeaderKeepsTheLeaseThroughAnOutage(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(100) {
+		s := startDownload(seed, 2+int(seed%6))
+		duration := s.drawDuration(2 * time.Minute)
+		s.injectFault(uplinkFailure, s.robots, func() time.Duration { return duration })
+		s.advanceUntilReady(t, s.robots...)
+		require.EqualValues(t, 1, s.registry.record.Epoch, "seed %d", seed)
+	}
+}
+
+func TestSimulatedLeaderWithoutUplinkYieldsToAPeerWithOne(t *testing.T) {
+	t.Parallel()
+	s := startDownload(0, 4)
+	s.injectFault(uplinkFailure, s.robots[:3], forever)
+	require.Less(t, s.advanceUntilReady(t, s.robots...), 80*time.Second)
+	require.Equal(t, s.robots[3], s.findLeader())
+	require.EqualValues(t, 2, s.registry.record.Epoch)
+}
+
+func TestSimulatedHolderTimeoutAccumulatesOverShortUptimes(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(0, 2, site.DefaultHolderTimeout)
+	s.advanceBy(10 * time.Second)
+	first, second := s.robots[0], s.robots[1]
+	s.injectFault(powerLoss, []*robot{second}, func() time.Duration { return time.Minute })
+	s.releaseTimes[firstImage] = s.now
+	s.advanceUntilReady(t, first)
+	s.advanceBy(5 * time.Second)
+	s.injectFault(powerLoss, []*robot{first}, forever)
+
+	for startTime := s.now; len(s.listOutdatedImages(second)) > 0; s.advanceBy(40 * time.Second) {
+		require.Less(t, s.now-startTime, 2*site.DefaultHolderTimeout)
+		require.True(t, s.now-startTime >= site.DefaultHolderTimeout || s.repeatedCount == 0)
+		s.injectFault(powerLoss, []*robot{second}, func() time.Duration { return 0 })
 	}
 }
 
 // A busy leader can miss a probe, so the side of a split LAN that has no bytes may get the lease.
-func TestSimulatedHolderRegainsLeaseAcrossSplit(t *testing.T) {
+func TestSimulatedHolderRegainsLeaseFromAGroupOfEqualSize(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(50) {
-		s := newSimulation(seed, site.DefaultHolderTimeout)
-		s.advanceTo(10 * time.Second)
-		holder := s.findHolder()
-		holder.lanSide, holder.faultEndTime = 1, time.Hour
-		s.advanceTo(30 * time.Second)
-		holder.isPaused = true
-		s.advanceTo(100 * time.Second)
-		holder.isPaused = false
-		s.advanceTo(100*time.Second + 2*site.DefaultHolderTimeout)
-		require.Equal(t, segmentCount, holder.stored.countSegments(), "seed %d", seed)
-		require.LessOrEqual(t, s.downloadedCount, segmentCount+windowSegments, "seed %d", seed)
+	for seed := range uint64(20) {
+		s := startDownload(seed, 2)
+		holder := s.robots[0]
+		s.injectFault(split, []*robot{holder}, forever)
+		s.advanceUntilReady(t, holder)
+		s.advanceBy(5 * time.Second)
+
+		holder.missesProbe = true
+		s.advanceBy(2 * refusalBackoff)
+		require.Equal(t, holder, s.findLeader(), "seed %d", seed)
+		require.EqualValues(t, 3, s.registry.record.Epoch, "seed %d", seed)
+		require.Zero(t, s.repeatedCount, "seed %d", seed)
 	}
+}
+
+func TestSimulatedSlowLeaderYieldsWithoutRepeatingBytes(t *testing.T) {
+	t.Parallel()
+	s := startDownload(0, 3)
+	s.injectFault(slowRadio, s.robots[:1], forever)
+	require.Less(t, s.advanceUntilReady(t, s.robots...), 100*time.Second)
+	require.Zero(t, s.repeatedCount)
+
+	s = startDownload(0, 5)
+	s.injectFault(slowRadio, s.robots, forever)
+	s.advanceUntilReady(t, s.robots...)
+	require.EqualValues(t, 3, s.registry.record.Epoch, "a slow uplink replaces two leaders")
 }

@@ -7,265 +7,211 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
-	"github.com/wisp-registry/wisp/internal/object"
-	"github.com/wisp-registry/wisp/internal/registry/lease"
 )
 
 const (
 	tickDuration = 250 * time.Millisecond
-	// segmentSize is the unit of the tests, a multiple of protocol.SegmentSize.
-	segmentSize = 64 << 10
-	// The second version of the tag consists of segmentCount segments, and the first of a prefix of them.
-	segmentCount, firstSegmentCount = 400, 150
-	windowSegments                  = site.WindowSize / segmentSize
-	// leaseLatency is two handshakes and a request, and probeLatency the wait for a holder that does not answer.
-	leaseLatency, probeLatency = 2 * time.Second, 2500 * time.Millisecond
-	// detectionLatency is the time for which a peer's last state outlives its reachability.
-	detectionLatency = 1500 * time.Millisecond
+	// detectionLatency is the time for which a peer's last state outlives its reachability. It is suspect meanwhile.
+	detectionLatency, suspicionLatency = 1500 * time.Millisecond, 600 * time.Millisecond
+	// faultPeriod is when faults start. Each lasts for up to maxFaultDuration.
+	faultPeriod, maxFaultDuration = 100 * time.Second, time.Minute
 )
 
-var (
-	simulatedTargets  = [2]site.Target{testTarget, {Repository: "app", Version: object.Digest{6}, Manifest: object.Digest{7}}}
-	simulatedSegments = [2]segmentSet{newPrefixSet(firstSegmentCount), newPrefixSet(segmentCount)}
+// simulation drives the production site.Machine and lease.Record. It models what they leave to their callers: the
+// LAN, the disks, the uplink, one registry node and the execution of actions.
+type simulation struct {
+	random        *rand.Rand
+	now           time.Duration
+	holderTimeout time.Duration
+	robots        []*robot
+	registry      registry
+	events        []event
+	// releaseTimes has the time from which each of the images is the version of its tag.
+	releaseTimes [len(images)]time.Duration
+	// hasDelays adds hung disks, slow peers, stale states, slow lease writes and segments that arrive out of order.
+	hasDelays       bool
+	maxControlDelay time.Duration
+	faultCount      int
+	checker
+}
+
+type event struct {
+	time time.Duration
+	run  func()
+}
+
+type faultKind int
+
+const (
+	crash faultKind = iota
+	pause
+	uplinkFailure
+	powerLoss
+	fullDisk
+	slowRadio
+	droppedConnection
+	splitWithMissedProbe
+	split
+	inboundFirewall
+	nodeFailure
+	faultKindCount
 )
 
 // faultState is what a fault changes on a robot until it ends.
 type faultState struct {
-	lanSide                                       int
-	isPaused, hasFailedUplink, isDiskFull, isSlow bool
-	// hasDroppedConnection stops the session without the robot's knowledge.
-	hasDroppedConnection bool
-	// missesProbes makes a live holder lose the lease to the next challenger.
-	missesProbes bool
+	lanSide                                                    int
+	isPaused, hasFailedUplink, isDiskFull, isSlow, hasFirewall bool
+	// missesProbe makes a live leader lose the lease to the next challenger.
+	missesProbe bool
 }
 
-// simulatedRobot is a robot, whose machine is nil while it is powered off.
-type simulatedRobot struct {
-	name         string
-	machine      *site.Machine
-	startTime    time.Duration
-	published    site.Member
-	viewBuffer   site.View
-	contacts     []contact
-	responseTime time.Duration
-	session      *simulatedSession
-	// synced is the part of stored that survives a power loss.
-	stored, synced segmentSet
-	// version indexes simulatedTargets, as does hasPlan.
-	version      int
-	hasPlan      [2]bool
-	download     simulatedDownload
-	wasSlow      bool
-	faultEndTime time.Duration
-	faultState
-	delayState
-}
-
-// delayState has the times until which a robot does not sync, does not copy segments, and receives only
-// heartbeats. These are not faults: they may cost no byte.
+// delayState has the times until which a robot does not sync, does not copy segments, and receives only heartbeats.
+// These are not faults: they may cost no byte.
 type delayState struct{ syncTime, copyTime, stateTime time.Duration }
 
-type contact struct {
-	member         site.Member
-	stored, synced segmentSet
-	expiryTime     time.Duration
-}
-
-// simulation drives the production Machine, Window and lease.Record with a model of the LAN, the uplink and the disks.
-type simulation struct {
-	random          *rand.Rand
-	now             time.Duration
-	holderTimeout   time.Duration
-	robots          []*simulatedRobot
-	lease           lease.Record
-	downloadedCount int
-	faultCount      int
-	// tagMoveTime is when the second version is released.
-	tagMoveTime time.Duration
-	// delayRandom is nil unless enableDelays was called. maxControlDelay limits the transit of a session's messages.
-	delayRandom     *rand.Rand
-	maxControlDelay time.Duration
-	updates         []simulatedUpdate
-	// attemptCount counts the uninterrupted periods of downloading, and attempt has the requests of the latest.
-	attemptCount int
-	attempt      segmentSet
-	// violation is the first violation of the invariant.
-	violation error
-}
-
-func newSimulation(seed uint64, holderTimeout time.Duration) *simulation {
-	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), holderTimeout: holderTimeout}
-	s.tagMoveTime = time.Duration(s.random.Int64N(int64(80 * time.Second)))
-	s.robots = make([]*simulatedRobot, 1+s.random.IntN(7))
-	for index := range s.robots {
-		s.robots[index] = &simulatedRobot{name: fmt.Sprint("robot-", index)}
+func newSimulation(seed uint64, robotCount int, holderTimeout time.Duration) *simulation {
+	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), holderTimeout: holderTimeout, registry: newRegistry()}
+	s.registry.hasLargeBuffers = s.random.IntN(2) == 0
+	for index := range robotCount {
+		s.robots = append(s.robots, &robot{name: fmt.Sprint("robot-", index), disk: disk{ready: []int{initialImage}}})
+	}
+	for index := range images {
+		s.releaseTimes[index] = time.Hour
 	}
 	return s
 }
 
-// enableDelays adds hung disks, slow peers, stale states, slow lease writes and segments that arrive out of order.
-func (s *simulation) enableDelays(seed uint64) {
-	s.delayRandom = rand.New(rand.NewPCG(seed, 1))
-	s.maxControlDelay = 500 * time.Millisecond << s.delayRandom.IntN(6)
-}
-
-func (s *simulation) drawDelay(limit time.Duration) time.Duration {
-	if s.delayRandom == nil {
-		return 0
+// newRandomSimulation returns a site of up to 7 robots, at which all images are released within 80 s.
+func newRandomSimulation(seed uint64, holderTimeout time.Duration) *simulation {
+	s := newSimulation(seed, 1+int(seed/2%7), holderTimeout)
+	s.releaseTimes[firstImage] = 0
+	for index := firstImage + 1; index < len(images); index++ {
+		s.releaseTimes[index] = s.drawDuration(80 * time.Second)
 	}
-	return time.Duration(s.delayRandom.Int64N(int64(limit)))
+	if s.hasDelays = seed%2 == 1; s.hasDelays {
+		s.maxControlDelay = 500 * time.Millisecond << s.random.IntN(5)
+	}
+	return s
 }
 
-func (s *simulation) injectDelay() {
-	r := s.robots[s.delayRandom.IntN(len(s.robots))]
-	*[]*time.Duration{&r.syncTime, &r.copyTime, &r.stateTime}[s.delayRandom.IntN(3)] = s.now + s.drawDelay(2*time.Second<<s.delayRandom.IntN(5))
+func (s *simulation) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(s.random.Int64N(int64(limit) + 1))
 }
 
-// runSchedule injects faults during the first 100 s, and reports whether every robot then obtains the image.
-func (s *simulation) runSchedule() (isComplete bool) {
-	for s.now < 15*time.Minute {
-		if s.now < 100*time.Second && s.random.IntN(100) == 0 {
-			s.injectFault()
+func (s *simulation) schedule(delay time.Duration, run func()) {
+	s.events = append(s.events, event{s.now + delay, run})
+}
+
+// runSchedule injects random faults, and returns the first violation of a promise.
+func (s *simulation) runSchedule() error {
+	for s.violation == nil && (s.now < faultPeriod || !s.isConverged()) {
+		if s.now < faultPeriod && s.random.IntN(100) == 0 {
+			s.injectRandomFault()
 		}
-		if s.now < 100*time.Second && s.delayRandom != nil && s.delayRandom.IntN(20) == 0 {
+		if s.now < faultPeriod && s.hasDelays && s.random.IntN(20) == 0 {
 			s.injectDelay()
 		}
 		s.advanceTime()
-		if !slices.ContainsFunc(s.robots, func(r *simulatedRobot) bool { return r.stored.countSegments() < segmentCount }) {
-			return true
-		}
+		s.checkPromises()
 	}
-	return false
+	return s.violation
 }
 
-func (s *simulation) advanceTo(endTime time.Duration) {
-	for s.now < endTime {
+func (s *simulation) isConverged() bool {
+	return !slices.ContainsFunc(s.robots, func(r *robot) bool { return r.process == nil || len(s.listOutdatedImages(r)) > 0 })
+}
+
+func (s *simulation) advanceBy(duration time.Duration) {
+	for endTime := s.now + duration; s.now < endTime; {
 		s.advanceTime()
 	}
 }
 
 func (s *simulation) advanceTime() {
 	s.now += tickDuration
+	due := s.events
+	s.events = nil
+	for _, next := range due {
+		if next.time <= s.now {
+			next.run()
+		} else {
+			s.events = append(s.events, next)
+		}
+	}
+
+	s.transmitSegments()
 	for _, index := range s.random.Perm(len(s.robots)) {
 		s.stepRobot(s.robots[index])
-		s.deliverUpdates()
-		s.checkInvariant()
 	}
 }
 
-// injectFault applies one kind of fault to the lease holder, to a random subset of the robots, or to both.
-func (s *simulation) injectFault() {
+// injectRandomFault applies one kind of fault to the leader, to a random subset of the robots, or to both.
+func (s *simulation) injectRandomFault() {
+	kind, share, includesLeader := faultKind(s.random.IntN(int(faultKindCount))), s.random.Float64()*1.5-0.4, s.random.IntN(4) > 0
+	if kind == inboundFirewall {
+		share = 0
+	}
+	affected := slices.DeleteFunc(slices.Clone(s.robots), func(r *robot) bool {
+		return s.random.Float64() >= share && (!includesLeader || r.name != s.registry.record.Leader)
+	})
+	s.injectFault(kind, affected, func() time.Duration { return s.drawDuration(maxFaultDuration) })
+}
+
+func (s *simulation) injectFault(kind faultKind, affected []*robot, drawDuration func() time.Duration) {
 	s.faultCount++
-	kind, share, includesHolder := s.random.IntN(9), s.random.Float64()*1.5-0.4, s.random.IntN(4) > 0
-	for _, r := range s.robots {
-		if s.random.Float64() >= share && (!includesHolder || r.name != s.lease.Holder) {
-			continue
+	s.recordDisturbance()
+	s.tracef("fault %d of %d robots", kind, len(affected))
+	if kind == nodeFailure {
+		s.restartNode()
+		return
+	}
+
+	for _, r := range affected {
+		if kind != droppedConnection {
+			r.faultEndTime = s.now + drawDuration()
 		}
-		r.faultEndTime = s.now + time.Duration(s.random.Int64N(int64(time.Minute)))
 		switch kind {
-		case 0:
-			r.machine = nil
-		case 1:
+		case crash:
+			r.process = nil
+		case pause:
 			r.isPaused = true
-		case 2:
+		case uplinkFailure:
 			r.hasFailedUplink = true
-		case 3:
-			r.machine, r.stored = nil, r.synced
-		case 4:
+			s.breakConnection(r)
+		case powerLoss:
+			r.process, r.stored = nil, r.synced
+		case fullDisk:
 			r.isDiskFull = true
-		case 5:
+		case slowRadio:
 			r.isSlow = true
-		case 6:
-			r.hasDroppedConnection, r.faultEndTime = true, s.now+4*time.Second
-		case 7:
-			r.lanSide, r.missesProbes = s.faultCount, r.name == s.lease.Holder
+		case droppedConnection:
+			s.breakConnection(r)
+		case inboundFirewall:
+			r.hasFirewall = true
 		default:
-			r.lanSide = s.faultCount
+			r.lanSide, r.missesProbe = s.faultCount, kind == splitWithMissedProbe && r.name == s.registry.record.Leader
 		}
 	}
 }
 
-func (r *simulatedRobot) isRunning() bool { return r.machine != nil && !r.isPaused }
-
-func (s *simulation) stepRobot(r *simulatedRobot) {
-	if s.now >= r.faultEndTime {
-		r.faultState = faultState{}
-		if r.machine == nil {
-			*r = simulatedRobot{
-				name: r.name, stored: r.stored, synced: r.stored, version: r.version, hasPlan: r.hasPlan,
-				startTime: s.now, contacts: make([]contact, len(s.robots)),
-			}
-			r.machine = site.NewMachine(site.Config{HolderTimeout: s.holderTimeout, Random: s.random})
-		}
-	}
-	if !r.isRunning() {
-		return
-	}
-	view := s.exchangeWithPeers(r)
-	decision := r.machine.Step(s.now-r.startTime, view)
-	r.published = view[0]
-	if s.now%time.Second == 0 && s.now >= r.syncTime {
-		r.synced = r.stored
-	}
-	if s.now >= s.tagMoveTime && (view[0].HasManifest(simulatedTargets[0].Manifest) || view.ShouldCancelUpdate(simulatedTargets[0].Manifest, simulatedTargets[1].Manifest)) {
-		r.version = 1
-	}
-	if r.hasDroppedConnection || r.hasFailedUplink || decision.Lease.Role != site.RoleLeader {
-		r.session = nil
-	}
-	if r.hasDroppedConnection || !s.maintainSession(r, view) {
-		r.download = simulatedDownload{}
-		return
-	}
-	s.sendUpdate(r, decision)
-	s.stepDownload(r, view, decision)
+func (s *simulation) injectDelay() {
+	r, endTime := s.robots[s.random.IntN(len(s.robots))], s.now+s.drawDuration(2*time.Second<<s.random.IntN(5))
+	*[]*time.Duration{&r.syncTime, &r.copyTime, &r.stateTime}[s.random.IntN(3)] = endTime
 }
 
-// exchangeWithPeers copies segments and states from reachable robots, and returns the resulting view.
-func (s *simulation) exchangeWithPeers(r *simulatedRobot) site.View {
-	view := append(r.viewBuffer[:0], site.Member{Name: r.name}) //nolint:gocritic // The result becomes the buffer below.
-	for index, other := range s.robots {
-		peer := &r.contacts[index]
-		if other != r && other.isRunning() && other.lanSide == r.lanSide && other.published.Name != "" {
-			if s.now >= r.stateTime || s.now >= peer.expiryTime {
-				peer.member, peer.stored, peer.synced = other.published, other.stored, other.synced
-			}
-			if peer.expiryTime = s.now + detectionLatency; !r.isDiskFull && s.now >= r.copyTime {
-				r.stored, r.hasPlan = r.stored.computeUnion(other.stored), [2]bool{r.hasPlan[0] || other.hasPlan[0], r.hasPlan[1] || other.hasPlan[1]}
-			}
-		}
-		if s.now < peer.expiryTime {
-			view = append(view, peer.member)
+func (s *simulation) findLeader() *robot {
+	for _, r := range s.robots {
+		if r.name == s.registry.record.Leader {
+			return r
 		}
 	}
-	s.describeContent(r, &view[0])
-	r.viewBuffer = view
-	return view
+	return nil
 }
 
-func (s *simulation) describeContent(r *simulatedRobot, self *site.Member) {
-	self.Manifests, self.WasSlow, self.Proposal = []object.Digest{otherTarget.Manifest}, r.wasSlow, r.download.proposal
-	if r.isDiskFull {
-		self.DiskFailure = "the disk is full"
+func (s *simulation) tracef(format string, arguments ...any) {
+	if *hasTrace {
+		fmt.Printf("%6.2f %s\n", s.now.Seconds(), fmt.Sprintf(format, arguments...))
 	}
-	for version, target := range simulatedTargets {
-		segments := simulatedSegments[version]
-		if r.stored.containsAll(segments) && s.now >= r.syncTime { // An installation syncs the image.
-			r.synced = r.synced.computeUnion(segments)
-		}
-		if r.synced.containsAll(segments) {
-			self.Manifests = slices.Insert(self.Manifests, 0, target.Manifest)
-			continue
-		}
-		if r.version == version {
-			self.Requests = []site.Request{{Target: target, Failure: self.DiskFailure}}
-		}
-		if r.hasPlan[version] {
-			self.Plans = append(self.Plans, site.Plan{ID: target.Version, Manifest: target.Manifest})
-		}
-		if r.download.target == target {
-			self.Download = site.Download{Manifest: target.Manifest, Plan: target.Version}
-		}
-	}
-	self.Images = []site.Image{{Manifest: self.Manifests[0]}}
 }
+
+const windowSegments = site.WindowSize / segmentSize

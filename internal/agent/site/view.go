@@ -1,12 +1,13 @@
-// Package site decides how the robots of one site share an uplink: which robot requests the lease and when,
-// what the leader downloads, and why an update stalls. It performs no I/O and reads no clock, so a seeded
-// simulation can drive it. See docs/agent.md.
+// Package site makes the decisions by which the robots of one site share an uplink: which robot requests the lease
+// and when, which plans the leader uses, which segments it requests, which robots are holders, and why an update
+// stalls. It performs no I/O and reads no clock, so a seeded simulation can drive it. See docs/site-protocol.md.
 package site
 
 import (
 	"cmp"
 	"hash/crc32"
 	"slices"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -42,19 +43,12 @@ type Member struct {
 	HasUnreferencedContent bool      `cbor:"7,keyasint,omitempty"`
 	Requests               []Request `cbor:"8,keyasint,omitempty"`
 	Plans                  []Plan    `cbor:"9,keyasint,omitempty"`
-	// Download is zero unless the robot is the leader and has a plan for its current download.
-	Download Download `cbor:"10,keyasint,omitzero"`
-	// Proposal comes from the Window of the current download, and is zero without one.
-	Proposal HolderProposal `cbor:"-"`
-	// ObservedEpoch is the epoch of the latest leader that the robot has seen. It shows that leader that this
-	// state, and the segment inventory sent with it, is newer than any that a previous leader relied on.
-	ObservedEpoch uint64 `cbor:"16,keyasint,omitempty"`
+	// IsSuspect marks a peer whose heartbeat is overdue.
+	IsSuspect bool `cbor:"-"`
 	// TagFailure is the reason why the robot cannot persist tag records. It does not lead until that ends.
 	TagFailure string `cbor:"12,keyasint,omitempty"`
 	// DiskFailure is the reason why the robot cannot store a download. It leads only if no peer can.
 	DiskFailure string `cbor:"13,keyasint,omitempty"`
-	// WasSlow reports that the robot recently gave up the lease because its download was slow.
-	WasSlow bool `cbor:"14,keyasint,omitempty"`
 	// IsDistrusted marks a peer that has repeatedly sent invalid data to this robot.
 	IsDistrusted bool `cbor:"-"`
 	// DistrustedPeers names the peers that have done so to the member.
@@ -76,12 +70,27 @@ type Member struct {
 
 // LeaseState is the part of a Member that its Machine computes.
 type LeaseState struct {
-	Role  Role   `cbor:"1,keyasint,omitempty"`
-	Epoch uint64 `cbor:"2,keyasint,omitempty"`
-	// FailureCount counts the robot's uplink and disk failures. Robots with fewer request the lease first.
+	Role Role `cbor:"1,keyasint,omitempty"`
+	// Leader and Epoch identify the leader that the robot is or reaches. They show that leader that this state, and
+	// the segment inventory sent with it, is newer than any that a previous leader relied on.
+	Leader string `cbor:"6,keyasint,omitempty"`
+	Epoch  uint64 `cbor:"2,keyasint,omitempty"`
+	// IsIsolated is as in protocol.LeaseGrant, for that leader.
+	IsIsolated bool `cbor:"7,keyasint,omitempty"`
+	// Grant is the proof of a leader.
+	Grant protocol.Signed[protocol.LeaseGrant] `cbor:"8,keyasint,omitzero"`
+	// IsDisconnected reports that a leader does not reach the registry.
+	IsDisconnected bool `cbor:"9,keyasint,omitempty"`
+	// RegistryDelay, unless zero, is how long a follower of such a leader needed to reach the registry.
+	RegistryDelay time.Duration `cbor:"10,keyasint,omitempty"`
+	// FailureCount counts the robot's failures as leader. Robots with fewer request the lease first.
 	FailureCount int `cbor:"3,keyasint,omitempty"`
+	// WasSlow reports that the robot recently yielded because its download was slow.
+	WasSlow bool `cbor:"11,keyasint,omitempty"`
 	// LastAttempt is the robot's latest unsuccessful lease request.
 	LastAttempt Attempt `cbor:"4,keyasint,omitzero"`
+	// Downloads lists the plans that a leader downloads.
+	Downloads []Download `cbor:"12,keyasint,omitempty"`
 	// Stalls lists the requested manifests that a leader does not download.
 	Stalls []Stall `cbor:"5,keyasint,omitempty"`
 }
@@ -89,11 +98,10 @@ type LeaseState struct {
 // Attempt is a lease request that failed or was refused.
 type Attempt struct {
 	// Number increases with each attempt of one process.
-	Number    int    `cbor:"1,keyasint"`
-	IsRefused bool   `cbor:"2,keyasint,omitempty"`
-	Reason    string `cbor:"3,keyasint"`
-	// IsPreempted reports that an awaited holder took the lease. An early retry could only interrupt its download.
-	IsPreempted bool `cbor:"4,keyasint,omitempty"`
+	Number int `cbor:"1,keyasint"`
+	// Failure is the error of a failed request, and Leader the robot that has kept the lease after a refused one.
+	Failure string `cbor:"3,keyasint,omitempty"`
+	Leader  string `cbor:"2,keyasint,omitempty"`
 }
 
 // Stall is the reason why the leader does not download a manifest.
@@ -120,8 +128,8 @@ type Target struct {
 	Platform   string        `cbor:"4,keyasint"`
 }
 
-// computeLineage returns the nonzero value of protocol.Transfer.Lineage. A collision only prolongs a wait.
-func (t Target) computeLineage() uint32 {
+// computeSeries returns the nonzero value of protocol.Transfer.Series. A collision only prolongs a wait.
+func (t Target) computeSeries() uint32 {
 	return crc32.ChecksumIEEE([]byte(t.Repository+" "+t.Platform)) | 1
 }
 
@@ -147,7 +155,7 @@ type Plan struct {
 	IsComplete bool `cbor:"4,keyasint,omitempty"`
 }
 
-// Download is the plan that the leader is downloading.
+// Download is a plan that the leader is downloading.
 type Download struct {
 	Manifest object.Digest `cbor:"1,keyasint"`
 	Plan     object.Digest `cbor:"2,keyasint"`
@@ -208,29 +216,57 @@ func (v View) selectNames(isSelected func(Member) bool) []string {
 	return names
 }
 
-// selectCurrent returns the leader view[0] and the peers whose states are newer than its lease.
-func (v View) selectCurrent() View {
-	isStale := func(member Member) bool { return member.ObservedEpoch != v[0].ObservedEpoch }
-	if !slices.ContainsFunc(v, isStale) {
+// selectGroup returns the leader view[0] and the peers that have confirmed its lease.
+func (v View) selectGroup() View {
+	isOutside := func(member Member) bool {
+		return member.Lease.Leader != v[0].Name || member.Lease.Epoch != v[0].Lease.Epoch
+	}
+	if !slices.ContainsFunc(v, isOutside) {
 		return v
 	}
-	return slices.DeleteFunc(slices.Clone(v), isStale)
+	return slices.DeleteFunc(slices.Clone(v), isOutside)
 }
 
-// BuildProbeReply returns the answer of view[0] to a probe.
-func (v View) BuildProbeReply(probeID uint64) protocol.ProbeReply {
-	return protocol.ProbeReply{ID: probeID, Peers: v.ListPeerNames(), IsStalled: v[0].IsStalled(), IsDownloading: len(v[0].Proposal.Holders) > 0}
+func (v View) findMember(name string) (Member, bool) {
+	for index := range v {
+		if v[index].Name == name {
+			return v[index], true
+		}
+	}
+	return Member{}, false
 }
 
-// FindLeader returns the member that holds the lease with the highest epoch. Isolated robots have
-// separate leases, so names break a tie.
+func (v View) hasMember(name string) bool {
+	_, found := v.findMember(name)
+	return found
+}
+
+// FindLeader returns the member that has the site's lease with the highest epoch, or else an isolated lease.
 func (v View) FindLeader() (leader Member, found bool) {
-	for _, member := range v {
-		if member.Lease.Role == RoleLeader && (!found || cmp.Or(cmp.Compare(leader.Lease.Epoch, member.Lease.Epoch), cmp.Compare(member.Name, leader.Name)) < 0) {
-			leader, found = member, true
+	for index := range v {
+		if member := &v[index]; member.Lease.Role == RoleLeader && (!found || compareLeaders(*member, leader) < 0) {
+			leader, found = *member, true
 		}
 	}
 	return leader, found
+}
+
+func compareLeaders(left, right Member) int {
+	return cmp.Or(
+		compareTrueFirst(!left.Lease.IsIsolated, !right.Lease.IsIsolated),
+		cmp.Compare(right.Lease.Epoch, left.Lease.Epoch),
+		cmp.Compare(left.Name, right.Name))
+}
+
+// FindDownload returns the plan that the leader downloads for manifest.
+func (v View) FindDownload(manifest object.Digest) (planID object.Digest, found bool) {
+	leader, _ := v.FindLeader()
+	for _, download := range leader.Lease.Downloads {
+		if download.Manifest == manifest {
+			return download.Plan, true
+		}
+	}
+	return planID, false
 }
 
 // HasManifest reports whether a member holds manifest with all its files.

@@ -1,204 +1,215 @@
 package site
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 
-	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 const (
+	// WindowSize limits the bytes that the leader has requested and that a holder has not synced. The rest of the
+	// 1 MiB that a leader's failure may cost is for the successor's handshake and descriptors.
+	WindowSize = 960 << 10
 	// ReplicaCount is the number of peers, the first by name, that receive segments directly from the leader and
 	// sync them promptly. They and the leader are the preferred holders of a running download.
 	ReplicaCount = 3
 	// minHolderCount is the number of holders below which robots that are not preferred are added too.
 	minHolderCount = 2
-	// maxHolderLag is how many replicated bytes a holder may lack before it is removed, so that it does not set
-	// the download's rate. It affects only speed.
+	// maxHolderLag is how many bytes a robot may lack, beyond the best peer, before it stops limiting the window. It
+	// affects only speed.
 	maxHolderLag = 384 << 10
 	// readmissionBytes are downloaded before a removed holder is preferred again. Each removal can leave the
 	// uplink idle for a round trip.
 	readmissionBytes = 16 << 20
+	// minRecordedBytes is the use of the window from which plans are recorded, so that a small update costs no write.
+	minRecordedBytes = WindowSize / 4
 )
 
-// Replication is a measurement of the leader's download. It must be no older than the View that it is used with.
-type Replication struct {
-	// InFlightBytes are requested and not stored. LocalBytes are stored on the leader.
-	InFlightBytes, LocalBytes int64
-	// UnreplicatedBytes is the part of LocalBytes that no peer has synced or, if no peer can, the leader itself.
-	UnreplicatedBytes int64
-	// Robots has the leader and its responsive peers, by name.
-	Robots map[string]Replica
-	// IsCopied reports whether the leader has every segment that a responsive peer has synced.
-	IsCopied func(peer string) bool
-}
-
-// Replica is one robot's copy of a download.
-type Replica struct {
-	// LagBytes is the part of Replication.LocalBytes that the robot has not synced.
-	LagBytes        int64
-	HasWriteFailure bool
-}
-
-// HolderProposal is what a Window requires its Machine to record.
-type HolderProposal struct {
-	Epoch    uint64
-	Manifest object.Digest
-	// Holders is sorted. If it is empty, the record stays as it is.
-	Holders []string
-	// IsCopied reports that the leader has the bytes of its predecessors.
-	IsCopied bool
-	// MaxInitialLag is the most requested bytes that a robot lacked when it became a holder.
-	MaxInitialLag int64
-}
-
-// Window decides how much a leader may request of one download, and which robots are its holders. It keeps this
-// invariant, which depends on no clock:
+// window decides how much a leader may request, and which robots are holders. It keeps this invariant, which depends
+// on no clock:
 //
-//	Every holder in the registry's record has synced all the bytes that the site has requested, except
-//	WindowSize for the running download and WindowSize for each interruption.
+//	Whichever holder of each record a successor reaches, those holders together lack at most WindowSize of what this
+//	leader has requested, and nothing that earlier leaders received except the record's Withheld.
 //
-// A successor continues from any one holder, so an interruption costs one window. Three rules give the invariant:
+// An interruption therefore costs one window. Three rules give the invariant:
 //
-//  1. A leader requests nothing that a holder had synced under an earlier leader. It therefore needs a holder's
-//     state from after the grant (Member.ObservedEpoch), and stops if that holder leaves before it is copied.
-//  2. A robot becomes a holder only after that copy, and only if its lag and the bytes in flight fit in the window.
-//  3. A holder limits the window from its proposal until the registry has confirmed its removal. An unreachable
-//     one lacks at most what this leader has requested, so a successor's first window needs no confirmation.
-//     Neither does the first window of a download that has no record yet.
-//
-// A Window is not safe for concurrent use.
-type Window struct {
-	target   Target
-	proposal HolderProposal
-	// readmissionOffsets has the value of LocalBytes from which each removed holder is preferred again.
+//  1. A robot becomes a holder only if it has synced what earlier leaders received, and its lag fits in the window.
+//  2. A holder limits the window from its proposal until the registry has confirmed its removal.
+//  3. All that is requested of a plan limits the window until the registry has confirmed its record.
+type window struct {
+	// repeatableBytes is how much of the withheld segments may be downloaded again without a wait.
+	repeatableBytes int64
+	// readmissionOffsets has the value of receivedBytes from which each removed holder is preferred again.
 	readmissionOffsets map[string]int64
+	credits
 }
 
-// NewWindow returns the Window of a download that the leader of epoch starts or resumes.
-func NewWindow(epoch uint64, target Target) *Window {
-	return &Window{target: target, proposal: HolderProposal{Epoch: epoch, Manifest: target.Manifest}, readmissionOffsets: map[string]int64{}}
+// countUsedBytes returns the part of the window that the invariant, and the robots that keep up, leave unusable.
+func (l *leader) countUsedBytes() (byteCount int64) {
+	for _, d := range l.downloads {
+		if d.progress != nil {
+			byteCount += max(l.countExposedBytes(d), l.countFollowerLag(d.progress))
+		}
+	}
+	return byteCount
 }
 
-// Step returns the size of the largest range request that is allowed, and the value for Member.Proposal. Before
-// the next Step, the Machine must have seen that value and the request (HandleRequest).
-func (w *Window) Step(view View, decision Decision, state Replication) (segmentCount int, proposal HolderProposal) {
-	if decision.Lease.Epoch != w.proposal.Epoch || decision.Download.Manifest != w.target.Manifest {
-		return 0, w.proposal
+// countExposedBytes returns how many bytes of d a successor might repeat, whichever record it reads.
+func (l *leader) countExposedBytes(d *download) (byteCount int64) {
+	p := d.progress
+	for _, update := range l.possibleRecords {
+		switch record := findTransfer(update.Transfers, d.target.Manifest); {
+		case record.Plan == d.planID:
+			for _, name := range record.Holders {
+				byteCount = max(byteCount, p.countLag(name))
+			}
+		case !l.view.HasManifest(record.Manifest) || !record.Plan.IsZero() || len(record.Holders) == 0:
+			byteCount = max(byteCount, p.state.countBytes(p.credited))
+		}
 	}
-	var candidates []string
-	if !w.proposal.IsCopied {
-		w.inheritHolders(view, decision.Transfers, state)
-	}
-	if w.proposal.IsCopied {
-		candidates = w.replaceHolders(view, state)
-	}
-	if len(w.proposal.Holders) == 0 {
-		return 0, w.proposal
-	}
-	usedBytes := state.InFlightBytes + state.UnreplicatedBytes
-	for _, name := range candidates {
-		usedBytes = max(usedBytes, state.InFlightBytes+state.Robots[name].LagBytes)
-	}
-	for _, update := range decision.possibleRecords {
-		usedBytes = max(usedBytes, w.countExposedBytes(update.Transfers, decision, state))
-	}
-	return CountRequestableSegments(state.InFlightBytes, usedBytes-state.InFlightBytes), w.proposal
+	return byteCount
 }
 
-// countExposedBytes returns how many bytes a successor that reads transfers might repeat.
-func (w *Window) countExposedBytes(transfers []protocol.Transfer, decision Decision, state Replication) int64 {
-	var exposedBytes int64
-	if !slices.ContainsFunc(transfers, func(transfer protocol.Transfer) bool {
-		return transfer.Manifest == w.target.Manifest && transfer.Lineage != 0
-	}) {
-		exposedBytes = decision.unrecordedBytes
+// countLag returns how much a robot has not synced of what this leader has requested.
+func (p *planProgress) countLag(name string) int64 {
+	return p.state.countBytes(p.credited.Difference(p.synced[name]))
+}
+
+// countFollowerLag returns the most requested bytes that a robot lacks, among those that keep up. The window waits
+// for them although they are not recorded, so that they need no holder if they are the only survivors.
+func (l *leader) countFollowerLag(p *planProgress) (byteCount int64) {
+	inFlightBytes := p.state.countBytes(p.inFlight.Difference(p.held))
+	for _, name := range l.groupNames {
+		stored, isUsable := l.findCopy(p, name)
+		if lag := p.state.countBytes(p.credited.Difference(stored.Present)); isUsable && !stored.HasWriteFailure && lag <= inFlightBytes+maxHolderLag {
+			byteCount = max(byteCount, lag)
+		}
 	}
-	for _, transfer := range transfers {
-		if !w.target.mayShareFiles(transfer) {
+	return max(byteCount, inFlightBytes)
+}
+
+// occupiesWindow reports whether an inactive download must still be counted.
+func (l *leader) occupiesWindow(d *download) bool {
+	p := d.progress
+	return p != nil && (!p.inFlight.IsEmpty() || p.isRecorded && l.countExposedBytes(d) > 0)
+}
+
+// updateHolders maintains the records of the plans that this leader downloads.
+func (l *leader) updateHolders() {
+	for _, d := range l.downloads {
+		p := d.progress
+		if p == nil || l.view.HasManifest(d.target.Manifest) || !p.isRecorded && !l.needsRecord(d) {
 			continue
 		}
-		for _, name := range transfer.Holders {
-			lagBytes := decision.maxExposedBytes
-			if replica, isReachable := state.Robots[name]; isReachable {
-				lagBytes = min(lagBytes, state.InFlightBytes+replica.LagBytes)
-			}
-			exposedBytes = max(exposedBytes, lagBytes)
+		if !p.isRecorded {
+			l.takeOverRecord(d)
 		}
-	}
-	return exposedBytes
-}
 
-// inheritHolders applies rule 1 to the records of the target and of its previous version.
-func (w *Window) inheritHolders(view View, transfers []protocol.Transfer, state Replication) {
-	var recordCount int
-	self, currentNames := view[0], view.selectCurrent().ListNames()
-	w.proposal.Holders, w.proposal.IsCopied = nil, true
-	for _, transfer := range transfers {
-		if !w.target.mayShareFiles(transfer) || self.HasManifest(transfer.Manifest) {
-			continue
+		record := findTransfer(l.transfers, d.target.Manifest)
+		record.Sent = p.held.Union(p.credited).Union(p.withheld)
+		l.updateRecordedWithheld(p, &record)
+		if !l.expectsChallenge() {
+			l.replaceHolders(d, &record)
 		}
-		holders := slices.DeleteFunc(slices.Clone(transfer.Holders), func(name string) bool {
-			_, isReachable := state.Robots[name]
-			return !isReachable || !slices.Contains(currentNames, name)
-		})
-		if !slices.Contains(holders, self.Name) && !slices.ContainsFunc(holders, state.IsCopied) {
-			w.proposal.IsCopied = false
-		}
-		if recordCount++; transfer.Manifest == w.target.Manifest {
-			w.proposal.Holders = holders
-		}
-	}
-	if recordCount > 1 { // A holder of one record may lack the bytes of another.
-		w.proposal.Holders = nil
+		l.setTransfer(record)
 	}
 }
 
-// replaceHolders removes the holders that lag, and adds others by rule 2. It returns the holders and the robots
-// that can become holders once fewer bytes are in flight.
-func (w *Window) replaceHolders(view View, state Replication) (candidates []string) {
-	maxLagBytes := min(state.UnreplicatedBytes+maxHolderLag, WindowSize)
-	stalledNames := view.selectNames(Member.IsStalled)
-	isUnsuitable := func(name string) bool {
-		replica, isReachable := state.Robots[name]
-		return !isReachable || replica.HasWriteFailure || replica.LagBytes > maxLagBytes || slices.Contains(stalledNames, name)
+// needsRecord reports whether the plan of d is to be recorded now. That waits for the first segment, by which time
+// the peers store the plan. The record of an absent robot is never replaced by that of a plan which ignores it.
+func (l *leader) needsRecord(d *download) bool {
+	p := d.progress
+	if findTransfer(l.transfers, d.target.Manifest).Plan == d.planID {
+		return true
 	}
-	var holders []string
-	for _, name := range w.proposal.Holders {
-		if isUnsuitable(name) {
-			w.readmissionOffsets[name] = state.LocalBytes + readmissionBytes
-		} else {
-			holders, candidates = append(holders, name), append(candidates, name)
-		}
-	}
-	addHolders := func(names []string, maxCount int) {
-		for _, name := range names {
-			if len(candidates) >= maxCount || slices.Contains(candidates, name) || isUnsuitable(name) {
-				continue
-			}
-			candidates = append(candidates, name)
-			if lagBytes := state.InFlightBytes + state.Robots[name].LagBytes; lagBytes <= WindowSize {
-				holders, w.proposal.MaxInitialLag = append(holders, name), max(w.proposal.MaxInitialLag, lagBytes)
-			}
-		}
-	}
-	names := state.listWritableRobots(view[0].Name)
-	addHolders(slices.DeleteFunc(slices.Clone(names[:min(len(names), 1+ReplicaCount)]), func(name string) bool {
-		return state.LocalBytes < w.readmissionOffsets[name]
-	}), 1+ReplicaCount)
-	addHolders(names, minHolderCount)
-	if slices.Sort(holders); len(holders) > 0 {
-		w.proposal.Holders = holders
-	}
-	return candidates
+	return !p.credited.Intersection(p.held).IsEmpty() && (!p.ignoresHolders || len(l.listAwaitedRobots(d)) == 0) && l.countUsedBytes() >= minRecordedBytes
 }
 
-// listWritableRobots returns the robots without a write failure: leader, then the others by name.
-func (r Replication) listWritableRobots(leader string) []string {
-	names := slices.SortedFunc(maps.Keys(r.Robots), func(left, right string) int {
-		return cmp.Or(compareTrueFirst(left == leader, right == leader), cmp.Compare(left, right))
-	})
-	return slices.DeleteFunc(names, func(name string) bool { return r.Robots[name].HasWriteFailure })
+func (l *leader) takeOverRecord(d *download) {
+	record := findTransfer(l.transfers, d.target.Manifest)
+	if record.Plan != d.planID {
+		record = protocol.Transfer{Manifest: d.target.Manifest, Plan: d.planID}
+	}
+	record.Series = d.target.computeSeries()
+	d.progress.isRecorded = l.setTransfer(record)
+}
+
+// updateRecordedWithheld keeps in record the segments that were withheld, until the holders have synced all that has
+// returned. A holder need not have them, so a successor must not take it to have.
+func (l *leader) updateRecordedWithheld(p *planProgress, record *protocol.Transfer) {
+	if len(p.formerHolders) > 0 && p.credited.IsEmpty() {
+		return // The record is still exact.
+	}
+
+	returned := record.Withheld.Intersection(p.held).Difference(p.credited)
+	if !slices.ContainsFunc(record.Holders, func(name string) bool { return !returned.Difference(p.synced[name]).IsEmpty() }) {
+		record.Withheld, record.AbsentHolders = p.withheld, p.absentHolders
+		return
+	}
+
+	names := slices.Concat(record.AbsentHolders, p.absentHolders)
+	slices.Sort(names)
+	record.Withheld, record.AbsentHolders = record.Withheld.Union(p.withheld), slices.Compact(names)
+}
+
+// replaceHolders removes the holders that lag, and adds others by rule 1. A record always keeps a holder.
+func (l *leader) replaceHolders(d *download, record *protocol.Transfer) {
+	p := d.progress
+	suitable := l.listSuitableHolders(p)
+	holders := slices.DeleteFunc(slices.Clone(record.Holders), func(name string) bool { return !slices.Contains(suitable, name) })
+
+	inherited := p.held.Difference(p.credited).Difference(record.Withheld)
+	availableBytes := WindowSize - l.countUsedBytes() + max(l.countExposedBytes(d), l.countFollowerLag(p))
+	for index, name := range suitable {
+		isPreferred := index <= ReplicaCount && len(holders) <= ReplicaCount && l.receivedBytes >= l.readmissionOffsets[name]
+		if (isPreferred || len(holders) < minHolderCount) && !slices.Contains(holders, name) &&
+			inherited.Difference(p.synced[name]).IsEmpty() && p.countLag(name) <= availableBytes {
+			holders = append(holders, name)
+		}
+	}
+
+	if len(holders) == 0 || len(p.formerHolders) > 0 && p.credited.IsEmpty() {
+		return
+	}
+	for _, name := range record.Holders {
+		if !slices.Contains(holders, name) && slices.Contains(l.groupNames, name) {
+			l.readmissionOffsets[name] = l.receivedBytes + readmissionBytes
+		}
+	}
+	slices.Sort(holders)
+	record.Holders = holders
+}
+
+// listSuitableHolders returns the robots that store the plan and keep up: this one, then the others by name.
+func (l *leader) listSuitableHolders(p *planProgress) []string {
+	received, lags := p.credited.Intersection(p.held), map[string]int64{}
+	var names []string
+	for _, member := range l.group {
+		if stored, isUsable := l.findCopy(p, member.Name); isUsable && !stored.HasWriteFailure && !member.IsStalled() {
+			names, lags[member.Name] = append(names, member.Name), p.state.countBytes(received.Difference(stored.Synced))
+		}
+	}
+
+	maxLag := l.measureBestPeerLag(p, lags) + maxHolderLag
+	return slices.DeleteFunc(names, func(name string) bool { return lags[name] > maxLag })
+}
+
+// measureBestPeerLag returns the least of the peers' lags. It is this robot's if no peer has synced anything for the
+// challenge timeout: their disks are hung, or they cannot connect to it.
+func (l *leader) measureBestPeerLag(p *planProgress, lags map[string]int64) int64 {
+	self, receivedBytes := l.view[0].Name, p.state.countBytes(p.credited.Intersection(p.held))
+	bestLag := receivedBytes
+	for name, lag := range lags {
+		if name != self {
+			bestLag = min(bestLag, lag)
+		}
+	}
+
+	if bestLag == 0 || receivedBytes-bestLag != p.replicatedBytes {
+		p.replicatedBytes, p.replicationTime = receivedBytes-bestLag, l.now
+	}
+	if ownLag, isWritable := lags[self]; isWritable && bestLag > 0 && l.isDue(p.replicationTime+l.challengeTimeout) {
+		return min(bestLag, ownLag)
+	}
+	return bestLag
 }

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bits-and-blooms/bitset"
-
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -14,7 +12,7 @@ import (
 
 const (
 	// stateTopic is the mesh topic whose value is a list of announcements.
-	stateTopic = "transfers.v1"
+	stateTopic = "transfers.v2"
 	// treeFanout is the number of robots to which one robot forwards each segment.
 	treeFanout = site.ReplicaCount
 )
@@ -23,10 +21,9 @@ const (
 type announcement struct {
 	Plan object.Digest `cbor:"1,keyasint"`
 	// Origin names the robot that the sender takes for the origin, if any.
-	Origin          string    `cbor:"2,keyasint,omitempty"`
-	HasWriteFailure bool      `cbor:"3,keyasint,omitempty"`
-	Present         inventory `cbor:"4,keyasint"`
-	Synced          inventory `cbor:"5,keyasint"`
+	Origin          string `cbor:"2,keyasint,omitempty"`
+	HasWriteFailure bool   `cbor:"3,keyasint,omitempty"`
+	inventory
 }
 
 // memberState caches the decoded state of a live member.
@@ -34,6 +31,15 @@ type memberState struct {
 	name          string
 	encoded       []byte
 	announcements []announcement
+}
+
+func (m memberState) findAnnouncement(planID object.Digest) *announcement {
+	for index := range m.announcements {
+		if m.announcements[index].Plan == planID {
+			return &m.announcements[index]
+		}
+	}
+	return nil
 }
 
 // replica is a live member that stores a transfer.
@@ -71,9 +77,8 @@ func (t *Transfer) listReplicasLocked() []replica {
 	var replicas []replica
 	now := time.Now()
 	for _, member := range t.store.members {
-		index := slices.IndexFunc(member.announcements, func(entry announcement) bool { return entry.Plan == t.ID() })
-		if index >= 0 && !now.Before(t.sources[member.name].ignoredUntil) {
-			replicas = append(replicas, replica{member.name, &member.announcements[index]})
+		if entry := member.findAnnouncement(t.ID()); entry != nil && !now.Before(t.sources[member.name].ignoredUntil) {
+			replicas = append(replicas, replica{member.name, entry})
 		}
 	}
 	return replicas
@@ -141,9 +146,7 @@ func (s *Store) announceLocked() {
 			urgentMembers = append(append(urgentMembers, t.tree.origin), t.tree.children...)
 		}
 		announcements = append(announcements, announcement{
-			Plan: t.ID(), Origin: t.tree.origin, HasWriteFailure: !t.writeFailure.IsZero(),
-			Present: t.buildInventoryLocked(func(p *part) *bitset.BitSet { return p.present }),
-			Synced:  t.buildInventoryLocked(func(p *part) *bitset.BitSet { return p.synced }),
+			Plan: t.ID(), Origin: t.tree.origin, HasWriteFailure: !t.writeFailure.IsZero(), inventory: t.buildInventoryLocked(),
 		})
 	}
 	s.mesh.SetStateLazily(stateTopic, protocol.Marshal(announcements), func(member string) bool {

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -31,10 +30,10 @@ type itemsRequest struct {
 // Fetch returns the stored transfer of a plan, or adds the plan from a peer that holds it. It returns an
 // error that wraps ErrNotFound if no live peer supplies the plan.
 func (s *Store) Fetch(ctx context.Context, planID object.Digest) (*Transfer, error) {
-	if s.findTransfer(planID) == nil {
+	if s.FindTransfer(planID) == nil {
 		s.fetchPlan(ctx, planID, s.listPlanHolders(planID))
 	}
-	if t := s.findTransfer(planID); t != nil {
+	if t := s.FindTransfer(planID); t != nil {
 		return t, nil
 	}
 	return nil, cmp.Or(context.Cause(ctx), fmt.Errorf("%w: plan %s", ErrNotFound, planID))
@@ -45,7 +44,7 @@ func (s *Store) listPlanHolders(planID object.Digest) (names []string) {
 	defer s.mutex.Unlock()
 	s.refreshMembersLocked()
 	for _, member := range s.members {
-		if slices.ContainsFunc(member.announcements, func(entry announcement) bool { return entry.Plan == planID }) {
+		if member.findAnnouncement(planID) != nil {
 			names = append(names, member.name)
 		}
 	}
@@ -82,14 +81,14 @@ func (s *Store) fetchPlanFrom(ctx context.Context, planID object.Digest, holder 
 }
 
 func (s *Store) servePlan(_ context.Context, planID object.Digest) (protocol.Signed[protocol.Plan], error) {
-	if t := s.findTransfer(planID); t != nil {
+	if t := s.FindTransfer(planID); t != nil {
 		return t.signedPlan, nil
 	}
 	return protocol.Signed[protocol.Plan]{}, protocol.Errorf(protocol.CodeNotFound, "%w: plan %s", ErrNotFound, planID)
 }
 
 func (s *Store) serveItems(_ context.Context, request itemsRequest, output *protocol.ResponseStream) error {
-	t := s.findTransfer(request.Plan)
+	t := s.FindTransfer(request.Plan)
 	if t == nil {
 		return protocol.Errorf(protocol.CodeNotFound, "%w: plan %s", ErrNotFound, request.Plan)
 	}

@@ -18,53 +18,45 @@ type item struct {
 
 // inventory is an immutable set of items. Its size depends on the number of gaps, not of segments.
 type inventory struct {
-	// Complete has the indexes of the parts with a descriptor and all segments.
-	Complete protocol.IndexSet `cbor:"1,keyasint,omitempty"`
-	// Partial has the segments of each other part with a descriptor.
-	Partial map[int]protocol.IndexSet `cbor:"2,keyasint,omitempty"`
+	// Described has the parts whose descriptors are stored, with all their segments.
+	Described protocol.SegmentSet `cbor:"4,keyasint,omitempty"`
+	// Synced is the part of Present that survives a power loss.
+	Present protocol.SegmentSet `cbor:"5,keyasint,omitempty"`
+	Synced  protocol.SegmentSet `cbor:"6,keyasint,omitempty"`
 }
 
-// buildInventoryLocked returns the descriptors of t and the segments that selectSegments returns.
-func (t *Transfer) buildInventoryLocked(selectSegments func(*part) *bitset.BitSet) inventory {
-	partial := map[int]protocol.IndexSet{}
-	complete := protocol.NewIndexSet(t.plan.PartCount, func(partIndex int) bool {
-		described := t.parts[partIndex]
-		if described == nil {
-			return false
+func (t *Transfer) buildInventoryLocked() (held inventory) {
+	for index := range t.plan.PartCount {
+		if described := t.parts[index]; described != nil {
+			held.Described = held.Described.Union(protocol.NewPartSet(index, index+1))
+			held.Present = held.Present.Union(described.convertSegments(described.present))
+			held.Synced = held.Synced.Union(described.convertSegments(described.synced))
 		}
-		segments := selectSegments(described.part)
-		if described.isComplete(segments) {
-			return true
+	}
+	return held
+}
+
+// convertSegments returns segments at the position of p in its plan.
+func (p *describedPart) convertSegments(segments *bitset.BitSet) (set protocol.SegmentSet) {
+	index := p.descriptor.Index
+	if p.isComplete(segments) {
+		return protocol.NewPartSet(index, index+1)
+	}
+
+	for first, found := segments.NextSet(0); found; {
+		end, hasGap := segments.NextClear(first)
+		if !hasGap {
+			end = segments.Len()
 		}
-		partial[partIndex] = protocol.NewIndexSet(int(segments.Len()), func(index int) bool { return segments.Test(uint(index)) })
-		return false
-	})
-	return inventory{complete, partial}
+		set = set.Union(protocol.NewSegmentSet(protocol.SegmentRange{Part: index, FirstSegment: int(first), SegmentCount: int(end - first)}, p.descriptor.Part.Size))
+		first, found = segments.NextSet(end)
+	}
+	return set
 }
 
 func (v inventory) containsItem(key item) bool {
-	if segments, isPartial := v.Partial[key.Part]; isPartial {
-		return key.Segment == descriptorSegment || containsIndex(segments, key.Segment)
+	if key.Segment == descriptorSegment {
+		return v.Described.HasSegment(key.Part, 0)
 	}
-	return containsIndex(v.Complete, key.Part)
-}
-
-// subtractFrom clears, in segments, those that v has of the part at partIndex.
-func (v inventory) subtractFrom(segments *bitset.BitSet, partIndex int) {
-	if held, isPartial := v.Partial[partIndex]; isPartial {
-		for index := range segments.EachSet() {
-			segments.SetTo(index, !containsIndex(held, int(index)))
-		}
-	} else if containsIndex(v.Complete, partIndex) {
-		segments.ClearAll()
-	}
-}
-
-func containsIndex(set protocol.IndexSet, index int) bool {
-	for runIndex, length := range set {
-		if index -= int(length); index < 0 {
-			return runIndex%2 == 1
-		}
-	}
-	return false
+	return v.Present.HasSegment(key.Part, key.Segment)
 }

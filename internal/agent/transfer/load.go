@@ -15,25 +15,27 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// loadTransfers reads every log and verifies every segment. It deletes files that belong to no valid plan. What it
-// finds counts as unsynced, because the previous process may have left it in the page cache.
-func (s *Store) loadTransfers() error {
-	if err := visitFiles(s.planDirectory, func(path string) error {
+// loadTransfers reads every log and verifies every segment. It deletes files that belong to no valid plan, and skips
+// what it cannot read: the site can download it again. What it finds counts as unsynced, because the previous process
+// may have left it in the page cache.
+func (s *Store) loadTransfers() {
+	logErr := visitFiles(s.planDirectory, func(path string) error {
 		if err := s.loadLog(path); err != nil {
 			s.logger.Warn("discard stored plan", "path", path, "error", err)
 			return os.RemoveAll(path)
 		}
 		return nil
-	}); err != nil {
-		return err
-	}
+	})
+
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	err := visitFiles(s.partDirectory, func(path string) error {
+	partErr := visitFiles(s.partDirectory, func(path string) error {
 		group.Go(func() error { return s.loadPart(path) })
 		return nil
 	})
-	return errors.Join(err, group.Wait())
+	if err := errors.Join(logErr, partErr, group.Wait()); err != nil {
+		s.logger.Warn("load stored plans", "error", err)
+	}
 }
 
 // visitFiles creates directory if necessary, and calls visit for each entry.
@@ -42,15 +44,10 @@ func visitFiles(directory string, visit func(path string) error) error {
 		return err
 	}
 	entries, err := os.ReadDir(directory)
-	if err != nil {
-		return err
-	}
 	for _, entry := range entries {
-		if err := visit(filepath.Join(directory, entry.Name())); err != nil {
-			return err
-		}
+		err = errors.Join(err, visit(filepath.Join(directory, entry.Name())))
 	}
-	return nil
+	return err
 }
 
 // loadLog adds the plan of a log, and its descriptors up to the first invalid one.
@@ -72,7 +69,7 @@ func (s *Store) loadLog(path string) error {
 	if t.logPath != path {
 		return fmt.Errorf("file holds plan %s", t.ID())
 	}
-	t.logSize = int64(len(encodeFrame(signedPlan)))
+	t.logContent = encodeFrame(signedPlan)
 	s.transfers[t.ID()], s.unsynced.paths[path], s.unsynced.paths[s.planDirectory] = t, true, true
 	t.loadDescriptors(input)
 	return nil
@@ -85,11 +82,11 @@ func (t *Transfer) loadDescriptors(input *bufio.Reader) {
 			return
 		}
 		descriptor, err := signed.Verify(t.store.trust)
-		if err != nil || descriptor.Plan != t.ID() || t.parts[descriptor.Index] != nil {
+		if err != nil || descriptor.Plan != t.ID() || descriptor.Index >= t.plan.PartCount || t.parts[descriptor.Index] != nil {
 			return
 		}
 		t.attachPartLocked(descriptor, signed)
-		t.logSize += int64(len(encodeFrame(signed)))
+		t.logContent = append(t.logContent, encodeFrame(signed)...)
 	}
 }
 

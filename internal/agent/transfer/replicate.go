@@ -102,7 +102,7 @@ func (r *replicator) adoptPlansLocked(ctx context.Context) {
 
 func (r *replicator) adoptPlan(ctx context.Context, planID object.Digest, origin string) {
 	s := r.store
-	if s.fetchPlan(ctx, planID, []string{origin}); s.findTransfer(planID) == nil {
+	if s.fetchPlan(ctx, planID, []string{origin}); s.FindTransfer(planID) == nil {
 		_ = notify.Sleep(ctx, writeRetryDelay) // No step follows the end of ctx.
 	}
 	s.mutex.Lock()
@@ -136,15 +136,12 @@ func (t *Transfer) finishRequest(finished *request, err error) {
 		health.demotedUntil = now.Add(failurePenalty)
 	case errors.Is(err, object.ErrCorrupt), errors.Is(err, protocol.ErrBadSignature):
 		s.logger.Warn("peer sent invalid data", "peer", finished.source, "error", err)
-		health.ignoredUntil, health.firstFailureTime = now.Add(corruptionPenalty), time.Time{}
+		health.ignoredUntil, health.sentInvalidData = now.Add(corruptionPenalty), true
 	default:
 		s.logger.Debug("fetch segments from peer", "peer", finished.source, "error", err)
 		health.retryTime, health.demotedUntil = now.Add(tickInterval), now.Add(failurePenalty)
-		if health.failureCount == 0 {
-			health.firstFailureTime = now
-		}
 		if health.failureCount++; health.failureCount >= maxSourceFailures || errors.Is(err, peer.ErrStalled) {
-			health.ignoredUntil = now.Add(failurePenalty)
+			health.ignoredUntil, health.sentInvalidData = now.Add(failurePenalty), false
 		}
 	}
 	t.sources[finished.source] = health

@@ -6,7 +6,6 @@ import (
 	"os"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -14,7 +13,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/peer"
 	"github.com/wisp-registry/wisp/internal/agent/peer/peertest"
-	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
@@ -30,8 +29,7 @@ func startRobots(t testing.TB, count int) (robots []testRobot, meshes []*peer.Me
 	for index := range count {
 		directory := t.TempDir()
 		mesh, _ := startMesh(t, fmt.Sprintf("robot-%02d", index))
-		store, err := Open(Config{Directory: directory, Trust: testTrust, Mesh: mesh})
-		require.NoError(t, err)
+		store := Open(Config{Directory: directory, Trust: testTrust, Mesh: mesh})
 		peertest.RunInBackground(t, store.Run)
 		robots, meshes = append(robots, testRobot{store}), append(meshes, mesh)
 	}
@@ -39,13 +37,13 @@ func startRobots(t testing.TB, count int) (robots []testRobot, meshes []*peer.Me
 }
 
 func (r testRobot) waitForTransfer(t testing.TB, plan testPlan) *Transfer {
-	testenv.WaitUntil(t, func() bool { return r.findTransfer(plan.id) != nil })
-	return r.findTransfer(plan.id)
+	testenv.WaitUntil(t, func() bool { return r.FindTransfer(plan.id) != nil })
+	return r.FindTransfer(plan.id)
 }
 
 func (r testRobot) startDownload(t testing.TB, plan testPlan) *Transfer {
 	transfer := plan.addTo(t, r.Store)
-	transfer.SetOrigin(true)
+	r.SetOrigins(plan.id)
 	return transfer
 }
 
@@ -53,8 +51,8 @@ func (r testRobot) startDownload(t testing.TB, plan testPlan) *Transfer {
 func startFaultyPeer(t testing.TB, name string, plan testPlan, handle func(context.Context, itemsRequest, *protocol.ResponseStream) error) *peer.Mesh {
 	mesh, _ := startMesh(t, name)
 	peer.HandleStream(mesh, itemsRoute, handle)
-	fullInventory := inventory{Complete: protocol.IndexSet{0, uint32(len(plan.contents))}}
-	mesh.SetState(stateTopic, protocol.Marshal([]announcement{{Plan: plan.id, Present: fullInventory}}))
+	fullInventory := inventory{Described: protocol.NewFullSegmentSet(), Present: protocol.NewFullSegmentSet()}
+	mesh.SetState(stateTopic, protocol.Marshal([]announcement{{Plan: plan.id, inventory: fullInventory}}))
 	return mesh
 }
 
@@ -69,13 +67,12 @@ func TestEveryRobotReceivesTheOriginsTransfer(t *testing.T) {
 		plan.requireContent(t, robot.waitForTransfer(t, plan))
 	}
 	for _, mesh := range meshes {
-		waitForReplica(t, origin, mesh.Name(), site.Replica{})
+		waitForCopy(t, origin, mesh.Name(), origin.Progress().LocalBytes, false)
 	}
-	require.Zero(t, origin.Progress().UnreplicatedBytes)
 
 	// A robot that removes the transfer does not adopt it again.
 	require.NoError(t, robots[0].Remove(plan.id))
-	waitForReplica(t, origin, "robot-00", site.Replica{LagBytes: origin.Progress().LocalBytes})
+	testenv.WaitUntil(t, func() bool { return len(robots[5].DescribePlans()[plan.id].Copies) == len(robots)-1 })
 	nextPlan := newTestPlan("next", 1)
 	robots[5].startDownload(t, nextPlan)
 	robots[0].waitForTransfer(t, nextPlan)
@@ -94,15 +91,15 @@ func TestSuccessorDownloadsOnlyWhatNoLiveRobotHolds(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, successor.PutDescriptor(0, plan.descriptors[0]))
 	testenv.WaitUntil(t, func() bool { return successor.Progress().LocalBytes == 9*segmentSize })
-	require.Equal(t, []Range{{7, 2}, {11, 9}}, successor.FindMissing(0))
-	successor.SetOrigin(true)
+	require.Equal(t, []Range{{7, 2}, {11, 9}}, successor.findMissing(0))
+	robots[2].SetOrigins(plan.id)
 	plan.putMissing(t, successor)
 	for _, robot := range robots {
-		plan.requireContent(t, robot.findTransfer(plan.id))
+		plan.requireContent(t, robot.FindTransfer(plan.id))
 	}
 }
 
-func TestWindowCountsOnlySegmentsThatALivePeerHasSynced(t *testing.T) {
+func TestCopyOfAPeerLastsAsLongAsItsMembership(t *testing.T) {
 	t.Parallel()
 	robots, meshes := startRobots(t, 1)
 	other, stopOther := startMesh(t, "other")
@@ -111,32 +108,24 @@ func TestWindowCountsOnlySegmentsThatALivePeerHasSynced(t *testing.T) {
 	origin := robots[0].startDownload(t, plan)
 	plan.putSegments(t, origin, 0, Range{0, 6})
 	peer.HandleStream(other, itemsRoute, waitForCancellation)
-	other.SetState(stateTopic, protocol.Marshal([]announcement{{
-		Plan:    plan.id,
-		Present: inventory{Partial: map[int]protocol.IndexSet{0: {0, 8}}},
-		Synced:  inventory{Partial: map[int]protocol.IndexSet{0: {0, 4}}},
-	}}))
-	waitForReplica(t, origin, "other", site.Replica{LagBytes: 2 * segmentSize})
-	require.EqualValues(t, 2*segmentSize, origin.Progress().UnreplicatedBytes)
-	require.Equal(t, []Range{{8, 2}}, origin.FindMissing(0))
+	other.SetState(stateTopic, protocol.Marshal([]announcement{{Plan: plan.id, inventory: inventory{Present: protocol.SegmentSet{0, 8}, Synced: protocol.SegmentSet{0, 4}}}}))
+	waitForCopy(t, origin, "other", 4*segmentSize, false)
+	require.Equal(t, []Range{{8, 2}}, origin.findMissing(0))
 
 	stopOther()
-	testenv.WaitUntil(t, func() bool { return origin.Progress().UnreplicatedBytes == 0 })
-	require.Equal(t, []Range{{6, 4}}, origin.FindMissing(0))
+	testenv.WaitUntil(t, func() bool { return slices.Equal([]Range{{6, 4}}, origin.findMissing(0)) })
 }
 
-func TestWindowWaitsForAMemberToAdoptThePlanUntilTheTimeout(t *testing.T) {
+func TestFailingPeerIsUnresponsiveAndACorruptOneHasNoCopy(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		store, plan := openStore(t, t.TempDir()), newTestPlan("plan", segmentSize)
-		store.members = []memberState{{name: "hung"}}
-		peertest.RunInBackground(t, store.Run)
-		origin := testRobot{store}.startDownload(t, plan)
-		plan.putMissing(t, origin)
-		start := time.Now()
-		require.NoError(t, store.changed.WaitUntil(t.Context(), func() bool { return origin.Progress().UnreplicatedBytes == 0 }))
-		require.Equal(t, replicationTimeout, time.Since(start))
-	})
+	store, plan := openStore(t, t.TempDir()), newTestPlan("plan", segmentSize)
+	origin := plan.addTo(t, store)
+	store.members = []memberState{{name: "holder", announcements: []announcement{{Plan: plan.id}}}}
+
+	origin.finishRequest(&request{source: "holder"}, peer.ErrStalled)
+	require.True(t, store.DescribePlans()[plan.id].Copies["holder"].IsUnresponsive)
+	origin.finishRequest(&request{source: "holder"}, object.ErrCorrupt)
+	require.NotContains(t, store.DescribePlans()[plan.id].Copies, "holder")
 }
 
 func waitForCancellation(ctx context.Context, _ itemsRequest, _ *protocol.ResponseStream) error {
@@ -167,7 +156,7 @@ func TestSegmentsOfACorruptPeerAreMissing(t *testing.T) {
 	plan := newTestPlan("plan", 4*segmentSize)
 	transfer := plan.addTo(t, robots[0].Store)
 	peertest.Connect(t, meshes[0], startFaultyPeer(t, "corrupt", plan, sendCorruptSegment))
-	testenv.WaitUntil(t, func() bool { return slices.Equal([]Range{{0, 4}}, transfer.FindMissing(0)) })
+	testenv.WaitUntil(t, func() bool { return slices.Equal([]Range{{0, 4}}, transfer.findMissing(0)) })
 }
 
 func TestCorruptStoredSegmentIsRepairedFromAPeer(t *testing.T) {
@@ -177,26 +166,25 @@ func TestCorruptStoredSegmentIsRepairedFromAPeer(t *testing.T) {
 	for _, robot := range robots {
 		plan.putMissing(t, plan.addTo(t, robot.Store))
 	}
-	damaged := robots[0].findTransfer(plan.id)
+	damaged := robots[0].FindTransfer(plan.id)
 	require.NoError(t, writeFileAt(damaged.parts[0].path, []byte("corrupt"), segmentSize))
 	_, isHeld := damaged.readItem(item{Segment: 1}, make([]byte, segmentSize))
 	require.False(t, isHeld)
-	require.Equal(t, []Range{{1, 1}}, damaged.FindMissing(0))
+	require.Equal(t, []Range{{1, 1}}, damaged.findMissing(0))
 	peertest.Connect(t, meshes...)
 	plan.requireContent(t, damaged)
 }
 
-func TestPeerThatCannotWriteDoesNotCloseTheWindowAndRecovers(t *testing.T) {
+func TestPeerThatCannotWriteAnnouncesThatAndRecovers(t *testing.T) {
 	t.Parallel()
 	robots, meshes := startRobots(t, 2)
 	require.NoError(t, os.Remove(robots[1].partDirectory))
 	plan := newTestPlan("plan", 4*segmentSize)
 	origin, failing := robots[0].startDownload(t, plan), plan.addTo(t, robots[1].Store)
 	peertest.Connect(t, meshes...)
-	waitForReplica(t, origin, meshes[1].Name(), site.Replica{})
+	waitForCopy(t, origin, meshes[1].Name(), 0, false)
 	plan.putMissing(t, origin)
-	testenv.WaitUntil(t, func() bool { return origin.Progress().UnreplicatedBytes == 0 })
-	waitForReplica(t, origin, meshes[1].Name(), site.Replica{LagBytes: 4 * segmentSize, HasWriteFailure: true})
+	waitForCopy(t, origin, meshes[1].Name(), 0, true)
 
 	require.NoError(t, os.Mkdir(robots[1].partDirectory, 0o700))
 	plan.requireContent(t, failing)
@@ -225,7 +213,7 @@ func TestSchedulerWaitsForParentThenPeersThenOrigin(t *testing.T) {
 	schedule := func(elapsed time.Duration, holders ...string) (sources []string) {
 		var replicas []replica
 		for _, name := range holders {
-			replicas = append(replicas, replica{name, &announcement{Present: inventory{Complete: protocol.IndexSet{0, 1}}}})
+			replicas = append(replicas, replica{name, &announcement{inventory: inventory{Present: protocol.NewPartSet(0, 1)}}})
 		}
 		for _, started := range transfer.scheduleLocked(start.Add(elapsed), replicas) {
 			sources = append(sources, started.source)
@@ -242,7 +230,7 @@ func TestSchedulerWaitsForParentThenPeersThenOrigin(t *testing.T) {
 	}
 }
 
-// BenchmarkReplication downloads with a window of 1 MiB, and reports how many copies the origin sends and how
+// BenchmarkReplication downloads at a fixed rate, and reports how many copies the origin sends and how
 // long after the origin the last robot is complete.
 func BenchmarkReplication(b *testing.B) {
 	for _, parameters := range []struct {
@@ -264,12 +252,10 @@ func BenchmarkReplication(b *testing.B) {
 }
 
 func measureDownload(b *testing.B, robots []testRobot, plan testPlan, uplink *rate.Limiter) {
-	origin, maxUnreplicatedBytes := robots[0].startDownload(b, plan), int64(0)
+	origin := robots[0].startDownload(b, plan)
 	for index := range 32 * len(plan.contents) {
-		require.NoError(b, robots[0].changed.WaitUntil(b.Context(), func() bool { return origin.Progress().UnreplicatedBytes < 1<<20 }))
 		require.NoError(b, uplink.WaitN(b.Context(), segmentSize))
 		plan.putSegments(b, origin, index/32, Range{index % 32, 1})
-		maxUnreplicatedBytes = max(maxUnreplicatedBytes, origin.Progress().UnreplicatedBytes)
 	}
 	end := time.Now()
 	for _, robot := range robots {
@@ -279,5 +265,4 @@ func measureDownload(b *testing.B, robots []testRobot, plan testPlan, uplink *ra
 	progress := origin.Progress()
 	b.ReportMetric(time.Since(end).Seconds(), "lag-s")
 	b.ReportMetric(float64(progress.ServedBytes)/float64(progress.LocalBytes), "origin-copies")
-	b.ReportMetric(float64(maxUnreplicatedBytes>>10), "max-unreplicated-KiB")
 }

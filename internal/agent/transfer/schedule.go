@@ -48,11 +48,11 @@ type request struct {
 
 // sourceHealth records the failures of a peer. The zero value is a healthy peer.
 type sourceHealth struct {
-	failureCount     int
-	firstFailureTime time.Time // of failureCount consecutive ones; zero after invalid data
-	retryTime        time.Time // no request is sent before then
-	demotedUntil     time.Time // other holders are preferred
-	ignoredUntil     time.Time // the peer counts as holding nothing
+	failureCount    int
+	sentInvalidData bool      // the reason for ignoredUntil
+	retryTime       time.Time // no request is sent before then
+	demotedUntil    time.Time // other holders are preferred
+	ignoredUntil    time.Time // the peer counts as holding nothing
 }
 
 type snapshot struct {
@@ -98,7 +98,7 @@ func (s *scheduler) recordHistory(now time.Time, replicas []replica) {
 func (s *scheduler) wasObtainable(key item, then time.Time) bool {
 	for _, past := range slices.Backward(s.history) {
 		if !past.time.After(then) {
-			return slices.ContainsFunc(past.replicas, func(other replica) bool { return other.Present.containsItem(key) })
+			return slices.ContainsFunc(past.replicas, func(other replica) bool { return other.containsItem(key) })
 		}
 	}
 	return false
@@ -127,7 +127,7 @@ func (t *Transfer) iterateObtainableLocked(replicas []replica) iter.Seq2[item, [
 
 func listHolders(replicas []replica, key item) (names []string) {
 	for _, other := range replicas {
-		if other.Present.containsItem(key) {
+		if other.containsItem(key) {
 			names = append(names, other.name)
 		}
 	}

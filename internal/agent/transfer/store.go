@@ -48,7 +48,10 @@ type Store struct {
 	changed      notify.Signal // any change, here or at a peer
 	localChanged notify.Signal // a change here, or the end of a request to a peer
 
-	// mutex also guards the mutable fields of each Transfer and part.
+	// logMutex orders the changes of logs, and guards their state in each Transfer. It is acquired before mutex.
+	logMutex sync.Mutex
+	// mutex also guards the other mutable fields of each Transfer and part. It is never held during I/O, so that a
+	// leader whose disk hangs can still yield.
 	mutex     sync.Mutex
 	transfers map[object.Digest]*Transfer // by plan ID
 	parts     map[object.Digest]*part     // by content digest
@@ -60,22 +63,20 @@ type Store struct {
 }
 
 // Open loads and verifies the transfers in config.Directory, and registers its routes with config.Mesh.
-func Open(config Config) (*Store, error) {
+func Open(config Config) *Store {
 	s := &Store{
 		planDirectory: filepath.Join(config.Directory, "v1", "plans"), partDirectory: filepath.Join(config.Directory, "v1", "parts"),
 		trust: config.Trust, mesh: config.Mesh, logger: cmp.Or(config.Logger, slog.Default()),
 		transfers: map[object.Digest]*Transfer{}, parts: map[object.Digest]*part{}, removed: map[object.Digest]bool{},
 		unsynced: newSyncBatch(),
 	}
-	if err := s.loadTransfers(); err != nil {
-		return nil, fmt.Errorf("open transfers in %s: %w", config.Directory, err)
-	}
+	s.loadTransfers()
 	if s.mesh != nil {
 		peer.Handle(s.mesh, planRoute, s.servePlan)
 		peer.HandleStream(s.mesh, itemsRoute, s.serveItems)
 		s.announceLocked() // Peers must never see this robot without what it holds.
 	}
-	return s, nil
+	return s
 }
 
 // Run syncs and replicates until ctx ends.
@@ -99,15 +100,19 @@ func (s *Store) Add(signed protocol.Signed[protocol.Plan]) (*Transfer, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if existing := s.transfers[t.ID()]; existing != nil {
+
+	s.logMutex.Lock()
+	defer s.logMutex.Unlock()
+	if existing := s.FindTransfer(t.ID()); existing != nil {
 		return existing, nil
 	}
-	if err := t.appendRecordLocked(signed); err != nil {
+	if err := t.appendRecord(signed); err != nil {
 		return nil, fmt.Errorf("store plan %s: %w", t.ID(), err)
 	}
-	s.transfers[t.ID()], s.unsynced.paths[s.planDirectory] = t, true
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.transfers[t.ID()], s.unsynced.paths[t.logPath], s.unsynced.paths[s.planDirectory] = t, true, true
 	s.notifyLocalChange()
 	return t, nil
 }
@@ -123,7 +128,8 @@ func (s *Store) listLocked() []*Transfer {
 	return slices.SortedFunc(maps.Values(s.transfers), func(a, b *Transfer) int { return a.ID().Compare(b.ID()) })
 }
 
-func (s *Store) findTransfer(planID object.Digest) *Transfer {
+// FindTransfer returns the stored transfer of a plan, or nil.
+func (s *Store) FindTransfer(planID object.Digest) *Transfer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.transfers[planID]
@@ -131,27 +137,38 @@ func (s *Store) findTransfer(planID object.Digest) *Transfer {
 
 // Remove deletes a transfer, if it exists, and those of its parts for which no other transfer has a
 // descriptor. Its blocked readers fail with ErrRemoved.
-func (s *Store) Remove(planID object.Digest) error {
+func (s *Store) Remove(planID object.Digest) (err error) {
+	s.logMutex.Lock()
+	defer s.logMutex.Unlock()
+	for _, path := range s.detachTransfer(planID) {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	return err
+}
+
+// detachTransfer returns the files that are no longer needed without a transfer.
+func (s *Store) detachTransfer(planID object.Digest) (paths []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	t := s.transfers[planID]
 	if t == nil {
 		return nil
 	}
+
 	delete(s.transfers, planID)
 	t.isRemoved, s.removed[planID] = true, true
-	failures := []error{os.RemoveAll(t.logPath)}
+	paths = []string{t.logPath}
 	for _, described := range t.parts {
 		if described.referenceCount--; described.referenceCount == 0 {
 			delete(s.parts, described.descriptor.Part.Digest)
-			failures = append(failures, os.RemoveAll(described.path))
+			paths = append(paths, described.path)
 		}
 	}
 	for request := range t.requests {
 		request.cancel()
 	}
 	s.notifyLocalChange()
-	return errors.Join(failures...)
+	return paths
 }
 
 func (s *Store) notifyLocalChange() {

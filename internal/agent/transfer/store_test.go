@@ -27,6 +27,33 @@ var (
 	testTrust  = protocol.Trust{ClusterID: "cluster", SigningKeys: []ed25519.PublicKey{testSigner.Key.Public().(ed25519.PublicKey)}}
 )
 
+// Range is a run of consecutive segments of a part.
+type Range struct{ FirstSegment, SegmentCount int }
+
+// findMissing returns the segments of a part that no usable copy has.
+func (t *Transfer) findMissing(index int) (ranges []Range) {
+	state, missing := t.store.DescribePlans()[t.ID()], protocol.NewPartSet(index, index+1)
+	for _, stored := range state.Copies {
+		if !stored.IsUnresponsive {
+			missing = missing.Difference(stored.Present)
+		}
+	}
+	for segments := range missing.Ranges(state.PartSizes) {
+		ranges = append(ranges, Range{segments.FirstSegment, segments.SegmentCount})
+	}
+	return ranges
+}
+
+// waitForCopy waits until t sees a copy of the named robot that has synced syncedBytes.
+func waitForCopy(test testing.TB, t *Transfer, name string, syncedBytes int64, hasWriteFailure bool) {
+	test.Helper()
+	testenv.WaitUntil(test, func() bool {
+		state := t.store.DescribePlans()[t.ID()]
+		actual, found := state.Copies[name]
+		return found && actual.Synced.CountBytes(state.PartSizes) == syncedBytes && actual.HasWriteFailure == hasWriteFailure
+	})
+}
+
 // testPlan is a plan as the registry holds it.
 type testPlan struct {
 	id          object.Digest
@@ -70,7 +97,7 @@ func (p testPlan) putSegments(t testing.TB, transfer *Transfer, partIndex int, r
 // putMissing stores what a leader would download.
 func (p testPlan) putMissing(t testing.TB, transfer *Transfer) {
 	for index := range p.contents {
-		p.putSegments(t, transfer, index, transfer.FindMissing(index)...)
+		p.putSegments(t, transfer, index, transfer.findMissing(index)...)
 	}
 }
 
@@ -95,9 +122,8 @@ func (p testPlan) requireContent(t testing.TB, transfer *Transfer) {
 }
 
 func openStore(t testing.TB, directory string) *Store {
-	store, err := Open(Config{Directory: directory, Trust: testTrust})
-	require.NoError(t, err)
-	return store
+	t.Helper()
+	return Open(Config{Directory: directory, Trust: testTrust})
 }
 
 func TestInvalidInputIsRefused(t *testing.T) {
@@ -145,14 +171,15 @@ func TestReaderBlocksUntilArrivalOrRemoval(t *testing.T) {
 	})
 }
 
-func TestRobotWithoutPeersCountsItsOwnSync(t *testing.T) {
+func TestSegmentsAreSyncedInTheBackground(t *testing.T) {
 	t.Parallel()
 	store, plan := openStore(t, t.TempDir()), newTestPlan("plan", segmentSize+7, 0)
 	transfer := plan.addTo(t, store)
 	plan.putMissing(t, transfer)
-	require.Equal(t, Progress{LocalBytes: segmentSize + 7, UnreplicatedBytes: segmentSize + 7, UnsyncedBytes: segmentSize + 7, IsComplete: true}, transfer.Progress())
+	require.Equal(t, Progress{LocalBytes: segmentSize + 7, IsComplete: true}, transfer.Progress())
+	waitForCopy(t, transfer, "", 0, false)
 	peertest.RunInBackground(t, store.Run)
-	testenv.WaitUntil(t, func() bool { return transfer.Progress().UnreplicatedBytes == 0 })
+	waitForCopy(t, transfer, "", segmentSize+7, false)
 	plan.requireContent(t, transfer)
 }
 
@@ -163,11 +190,11 @@ func TestRestartKeepsOnlyValidData(t *testing.T) {
 	plan.putMissing(t, transfer)
 	require.NoError(t, writeFileAt(transfer.parts[0].path, make([]byte, 4096), 2*segmentSize))
 	require.NoError(t, os.Truncate(transfer.parts[0].path, 6*segmentSize+100))
-	require.NoError(t, os.Truncate(transfer.logPath, transfer.logSize-1))
+	require.NoError(t, os.Truncate(transfer.logPath, int64(len(transfer.logContent))-1))
 
 	reopened := openStore(t, directory).List()[0]
-	require.Equal(t, []Range{{2, 1}, {6, 2}}, reopened.FindMissing(0))
-	require.Equal(t, Progress{LocalBytes: 5 * segmentSize, UnreplicatedBytes: 5 * segmentSize, UnsyncedBytes: 5 * segmentSize}, reopened.Progress())
+	require.Equal(t, []Range{{2, 1}, {6, 2}}, reopened.findMissing(0))
+	require.Equal(t, Progress{LocalBytes: 5 * segmentSize}, reopened.Progress())
 	require.NoFileExists(t, transfer.parts[1].path)
 	plan.putMissing(t, plan.addTo(t, reopened.store))
 	plan.requireContent(t, openStore(t, directory).List()[0])
@@ -205,13 +232,23 @@ func FuzzLoadLog(f *testing.F) {
 	})
 }
 
-func FuzzContainsIndex(f *testing.F) {
-	f.Add([]byte{1, 1, 0, 0, 1, 0})
-	f.Fuzz(func(t *testing.T, members []byte) {
-		isPresent := func(index int) bool { return index < len(members) && members[index]%2 == 1 }
-		set := protocol.NewIndexSet(len(members), isPresent)
-		for index := range len(members) + 1 {
-			require.Equal(t, isPresent(index), containsIndex(set, index))
-		}
-	})
+func TestUnusableDirectoryDoesNotPreventOpening(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "v1"), nil, 0o600))
+	_, err := openStore(t, directory).Add(newTestPlan("plan", 1).signed)
+	require.ErrorContains(t, err, "store plan")
+}
+
+func TestLogIsRewrittenBeforeItsFirstSync(t *testing.T) {
+	t.Parallel()
+	directory, plan := t.TempDir(), newTestPlan("plan", segmentSize)
+	plan.putMissing(t, plan.addTo(t, openStore(t, directory)))
+	store := openStore(t, directory)
+	loaded := store.List()[0]
+	require.NoError(t, os.Truncate(loaded.logPath, 0)) // The kernel has dropped pages whose sync failed.
+
+	peertest.RunInBackground(t, store.Run)
+	waitForCopy(t, loaded, "", segmentSize, false)
+	plan.requireContent(t, openStore(t, directory).List()[0])
 }

@@ -59,19 +59,35 @@ func (s *Store) addSegmentLocked(p *part, index int) {
 // syncBatches syncs one batch at a time until ctx ends. A segment's plan and descriptor are in its batch or
 // an earlier one, so a synced segment is usable after power loss.
 func (s *Store) syncBatches(ctx context.Context) {
-	for s.waitForBatch(ctx) == nil {
+	for needsRewrite := true; s.waitForBatch(ctx) == nil; { // The previous process may have had a failed sync.
+		var err error
+		if needsRewrite {
+			err = s.rewriteLogs()
+		}
+
 		s.mutex.Lock()
 		batch := s.unsynced
 		s.unsynced = newSyncBatch()
 		s.mutex.Unlock()
 
-		err := batch.syncFiles()
+		err = errors.Join(err, batch.syncFiles())
 		s.finishBatch(batch, err)
-		if err != nil {
+		if needsRewrite = err != nil; needsRewrite {
 			s.logger.Warn("sync transfers", "error", err)
 			_ = notify.Sleep(ctx, writeRetryDelay) // waitForBatch reports the end of ctx.
 		}
 	}
+}
+
+// rewriteLogs writes all logs again, with the same bytes. After a failed sync, Linux marks the pages clean although the
+// disk lacks them, so a second sync alone would succeed and store nothing.
+func (s *Store) rewriteLogs() (err error) {
+	s.logMutex.Lock()
+	defer s.logMutex.Unlock()
+	for _, t := range s.List() {
+		err = errors.Join(err, writeFileAt(t.logPath, t.logContent, 0))
+	}
+	return err
 }
 
 // waitForBatch returns when a sync is due.

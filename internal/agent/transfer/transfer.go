@@ -2,9 +2,11 @@ package transfer
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -21,13 +23,13 @@ type Transfer struct {
 	logPath     string
 	servedBytes atomic.Int64
 
-	logSize   int64
+	logContent []byte
+
 	parts     map[int]*describedPart // by index in the plan
 	isOrigin  bool
 	isRemoved bool
 	// writeFailure is the time of the last write, if that failed.
-	writeFailure     time.Time
-	replicationTimer replicationTimer
+	writeFailure time.Time
 	scheduler
 }
 
@@ -55,14 +57,16 @@ func (t *Transfer) ID() object.Digest { return t.plan.ID }
 // Plan returns the verified plan.
 func (t *Transfer) Plan() protocol.Plan { return t.plan }
 
-// SetOrigin states whether this robot downloads the transfer from the registry. While it does, every peer
-// adopts the plan, and segments spread along a tree with this robot as its root.
-func (t *Transfer) SetOrigin(isOrigin bool) {
-	t.store.mutex.Lock()
-	defer t.store.mutex.Unlock()
-	if t.isOrigin != isOrigin {
-		t.isOrigin = isOrigin
-		t.store.notifyLocalChange()
+// SetOrigins states which plans this robot downloads from the registry. While it does, every peer adopts the plan,
+// and segments spread along a tree with this robot as its root.
+func (s *Store) SetOrigins(planIDs ...object.Digest) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for planID, t := range s.transfers {
+		if isOrigin := slices.Contains(planIDs, planID); t.isOrigin != isOrigin {
+			t.isOrigin = isOrigin
+			s.notifyLocalChange()
+		}
 	}
 }
 
@@ -94,21 +98,27 @@ func (t *Transfer) PutDescriptor(index int, signed protocol.Signed[protocol.Desc
 	if err != nil {
 		return err
 	}
-	if descriptor.Plan != t.ID() || descriptor.Index != index {
+	if descriptor.Plan != t.ID() || descriptor.Index != index || index < 0 || index >= t.plan.PartCount {
 		return fmt.Errorf("expected the descriptor of part %d of plan %s, actual part %d of plan %s", index, t.ID(), descriptor.Index, descriptor.Plan)
 	}
-	t.store.mutex.Lock()
-	defer t.store.mutex.Unlock()
-	switch existing := t.parts[index]; {
-	case t.isRemoved:
-		return ErrRemoved
-	case existing != nil && existing.descriptor.Part != descriptor.Part:
+
+	t.store.logMutex.Lock()
+	defer t.store.logMutex.Unlock()
+	switch existing, err := t.findPart(index); {
+	case errors.Is(err, ErrRemoved):
+		return err
+	case err == nil && existing.descriptor.Part != descriptor.Part:
 		return fmt.Errorf("part %d of plan %s: expected digest %s, actual digest %s", index, t.ID(), existing.descriptor.Part.Digest, descriptor.Part.Digest)
-	case existing != nil:
+	case err == nil:
 		return nil
 	}
-	if err = t.appendRecordLocked(signed); err == nil {
+
+	err = t.appendRecord(signed)
+	t.store.mutex.Lock()
+	defer t.store.mutex.Unlock()
+	if err == nil {
 		t.attachPartLocked(descriptor, signed)
+		t.store.unsynced.paths[t.logPath] = true
 	}
 	return t.recordWriteLocked(err)
 }
@@ -122,14 +132,13 @@ func (t *Transfer) attachPartLocked(descriptor protocol.Descriptor, signed proto
 	t.parts[descriptor.Index] = &describedPart{t.store.parts[digest], descriptor, signed}
 }
 
-// appendRecordLocked appends to the log. The next record overwrites whatever a failed write left.
-func (t *Transfer) appendRecordLocked(record any) error {
+// appendRecord appends to the log. The next record overwrites whatever a failed write left. The caller holds logMutex.
+func (t *Transfer) appendRecord(record any) error {
 	frame := encodeFrame(record)
-	if err := writeFileAt(t.logPath, frame, t.logSize); err != nil {
+	if err := writeFileAt(t.logPath, frame, int64(len(t.logContent))); err != nil {
 		return err
 	}
-	t.logSize += int64(len(frame))
-	t.store.unsynced.paths[t.logPath] = true
+	t.logContent = append(t.logContent, frame...)
 	return nil
 }
 
@@ -154,11 +163,12 @@ func (t *Transfer) PutSegment(partIndex, segmentIndex int, data []byte) error {
 
 	s := t.store
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	if s.parts[described.layout.Part.Digest] == nil {
+		s.mutex.Unlock()
 		_ = os.Remove(described.path) // The write raced with Remove. If this fails, Open deletes the file.
 		return ErrRemoved
 	}
+	defer s.mutex.Unlock()
 	if err == nil {
 		s.addSegmentLocked(described.part, segmentIndex)
 	}

@@ -3,7 +3,6 @@ package updater
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"syscall"
 	"time"
@@ -23,17 +22,11 @@ const (
 	diskProbeDelay = 2 * time.Second
 	// diskRetryDelay separates the tests of a failed disk, each of which may run a collection.
 	diskRetryDelay = 5 * time.Second
-	// slowRequestTimeout is the latency of a range request when a full window drains at 400 kbit/s.
-	slowRequestTimeout = 20 * time.Second
-	// slowLeaderPeriod is how long a robot publishes WasSlow.
-	slowLeaderPeriod = time.Hour
 )
 
 var repeatedBytesCounter = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "wisp_agent_repeated_bytes_total", Help: "Payload downloaded after a holder timeout, which an unreachable robot may already hold.",
 })
-
-var errSlowDownload = fmt.Errorf("a range request has taken more than %s", slowRequestTimeout)
 
 func isDiskFull(err error) bool {
 	return errors.Is(err, store.ErrInsufficientSpace) || errors.Is(err, syscall.ENOSPC)
@@ -62,9 +55,7 @@ func (u *Updater) watchDisk(ctx context.Context) {
 }
 
 func needsDiskProbe(snapshot coordinator.Snapshot) bool {
-	self := snapshot.View[0]
-	isComplete := slices.ContainsFunc(self.Plans, func(plan site.Plan) bool { return plan.ID == self.Download.Plan && plan.IsComplete })
-	return self.DiskFailure != "" || snapshot.Decision.Download != site.Target{} && !isComplete
+	return snapshot.View[0].DiskFailure != "" || snapshot.Decision.IsDownloading
 }
 
 func (u *Updater) probeDisk(ctx context.Context, hasProgressed func() bool) error {
@@ -90,13 +81,6 @@ func (u *Updater) ensureDownloadSpace(ctx context.Context, byteCount int64) erro
 
 func (u *Updater) publishDiskFailure(reason string) {
 	u.coordinator.Publish(func(self *site.Member) { self.DiskFailure = reason })
-}
-
-// yieldAsSlowLeader lets another robot try, because the cause may be this robot's radio, CPU or disk.
-func (u *Updater) yieldAsSlowLeader(cause error) {
-	u.coordinator.Publish(func(self *site.Member) { self.WasSlow = true })
-	time.AfterFunc(slowLeaderPeriod, func() { u.coordinator.Publish(func(self *site.Member) { self.WasSlow = false }) })
-	u.coordinator.YieldLease(cause)
 }
 
 // GetRepeatedBytes returns the payload that this process downloaded after a holder timeout. It is an upper

@@ -27,9 +27,9 @@ import (
 const (
 	// inventoryInterval bounds how long damage that another process detected goes unnoticed.
 	inventoryInterval = 10 * time.Second
-	// transferPublishInterval limits the CPU time for publishing plans, whose segments change continuously.
-	transferPublishInterval = 50 * time.Millisecond
-	maxRetryInterval        = 5 * time.Minute
+	// planRemovalInterval lets the removal of a plan be published before the next one.
+	planRemovalInterval = 100 * time.Millisecond
+	maxRetryInterval    = 5 * time.Minute
 )
 
 // Config configures an Updater.
@@ -53,8 +53,6 @@ type Config struct {
 	PendingDirectory string
 	// DiskProbePath names a file on the store's filesystem that is written to test the disk.
 	DiskProbePath string
-	// HolderTimeout is as in site.Config.
-	HolderTimeout time.Duration
 	Logger        *slog.Logger
 }
 
@@ -66,9 +64,6 @@ type Updater struct {
 
 	// inventoryMutex orders the reads of the store with their publication.
 	inventoryMutex sync.Mutex
-	// transferMutex does the same for transfers, and guards origin: the transfer that this robot downloads.
-	transferMutex sync.Mutex
-	origin        *transfer.Transfer
 
 	// downloadedBytes counts the stored segments from the registry, and repeatedBytes a subset of them.
 	downloadedBytes, repeatedBytes atomic.Int64
@@ -83,18 +78,18 @@ func New(ctx context.Context, config Config) (*Updater, error) {
 		self.FollowedTags = slices.DeleteFunc(slices.Clone(config.Followed), func(reference protocol.Reference) bool { return !reference.IsTag() })
 		self.Codecs = protocol.ListCodecIDs(bundle.SupportedCodecs())
 	})
-	u.publishTransfers()
 	return u, u.publishInventory(ctx, true)
 }
 
 // Run follows references and, while this robot leads, downloads for the site, until ctx ends.
 func (u *Updater) Run(ctx context.Context) {
 	var group sync.WaitGroup
-	group.Go(func() { u.runDownloads(ctx) })
+	group.Go(func() { u.runActions(ctx) })
+	group.Go(func() { u.publishRate(ctx) })
 	group.Go(func() { u.watchInventory(ctx) })
 	group.Go(func() { u.watchSuspectObjects(ctx) })
 	group.Go(func() { u.watchDisk(ctx) })
-	group.Go(func() { u.watchTransfers(ctx) })
+	group.Go(func() { u.watchPlans(ctx) })
 	for _, reference := range u.config.Followed {
 		group.Go(func() { u.followReference(ctx, reference) })
 	}
@@ -173,53 +168,24 @@ func convertImage(image store.Image) (site.Image, error) {
 	return site.Image{Status: status, Manifest: image.Manifest}, err
 }
 
-func (u *Updater) watchTransfers(ctx context.Context) {
-	for notify.Sleep(ctx, transferPublishInterval) == nil {
-		transfersChanged := u.config.Transfers.Changed()
-		u.publishTransfers()
-		siteChanged := u.coordinator.Changed()
+// watchPlans deletes the plans that the site no longer needs, until ctx ends.
+func (u *Updater) watchPlans(ctx context.Context) {
+	for notify.Sleep(ctx, planRemovalInterval) == nil {
+		// Sleep reports the end of ctx.
+		_, _ = u.coordinator.WaitUntil(ctx, func(snapshot coordinator.Snapshot) bool { return len(snapshot.View.ListObsoletePlans()) > 0 })
 		u.removeObsoletePlans()
-		select {
-		case <-transfersChanged:
-		case <-siteChanged:
-		case <-ctx.Done():
-		}
 	}
 }
 
 func (u *Updater) removeObsoletePlans() {
 	for _, plan := range u.coordinator.Snapshot().View.ListObsoletePlans() {
-		if err := u.config.Transfers.Remove(plan.ID); err != nil {
-			u.config.Logger.Warn("remove plan", "plan", plan.ID, "error", err)
-		}
+		u.removePlan(plan.ID)
 	}
 }
 
-func (u *Updater) publishTransfers() {
-	u.transferMutex.Lock()
-	defer u.transferMutex.Unlock()
-	var plans []site.Plan
-	var download site.Download
-	for _, stored := range u.config.Transfers.List() {
-		plan, progress := stored.Plan(), stored.Progress()
-		plans = append(plans, site.Plan{ID: plan.ID, Manifest: plan.Manifest, Mode: plan.Mode, IsComplete: progress.IsComplete})
-		if stored == u.origin {
-			download = site.Download{Manifest: plan.Manifest, Plan: plan.ID}
-		}
-	}
-	u.coordinator.Publish(func(self *site.Member) { self.Plans, self.Download = plans, download })
-}
-
-// setOrigin declares the transfer that this robot downloads, or none.
-func (u *Updater) setOrigin(origin *transfer.Transfer) {
-	defer u.publishTransfers()
-	u.transferMutex.Lock()
-	defer u.transferMutex.Unlock()
-	if u.origin != nil {
-		u.origin.SetOrigin(false)
-	}
-	if u.origin = origin; origin != nil {
-		origin.SetOrigin(true)
+func (u *Updater) removePlan(planID object.Digest) {
+	if err := u.config.Transfers.Remove(planID); err != nil {
+		u.config.Logger.Warn("remove plan", "plan", planID, "error", err)
 	}
 }
 

@@ -3,9 +3,12 @@ package lease
 
 import (
 	"context"
+	"iter"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
@@ -37,8 +40,12 @@ type Service struct {
 	mirror *metadata.Mirror[Record]
 	// sessions maps a robotID to its newest *session on this node.
 	sessions sync.Map
-	// downloads maps a robotID to the *downloadActivity of its requests to this node.
+	// downloads maps a robotID to the *downloadActivity of its recent requests to this node.
 	downloads sync.Map
+
+	processID ProcessID
+	sentMutex sync.Mutex
+	sentLogs  map[leaseEpoch]*SentLog
 }
 
 // NewService returns a Service. ctx bounds only the call.
@@ -48,16 +55,25 @@ func NewService(ctx context.Context, config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Service{config: config, table: table, mirror: mirror}, nil
+	return &Service{config: config, table: table, mirror: mirror, processID: ProcessID(rand.Uint64()), sentLogs: map[leaseEpoch]*SentLog{}}, nil
 }
 
 // RegisterRoutes serves site sessions and probes.
 func (s *Service) RegisterRoutes(router *access.Router) {
 	router.Handle(protocol.OpenSession.Pattern(), protocol.OpenSession.Scope, protocol.NewRawHandler(s.serveSession))
 	access.Register(router, probeRoute, s.probeLocalSession)
+	access.Register(router, closeRoute, s.closeLocalEpoch)
+	access.Register(router, protocol.CheckLeaseService, s.checkService)
 }
 
-// CheckEpoch refuses a caller with site scope unless it holds its site's lease at epoch.
+func (s *Service) checkService(ctx context.Context, _ protocol.Empty) (protocol.Empty, error) {
+	if access.GetPrincipal(ctx).Robot == "" {
+		return protocol.Empty{}, errNotEnrolled
+	}
+	return protocol.Empty{}, s.mirror.Sync(ctx)
+}
+
+// CheckEpoch refuses a caller with site scope unless it holds its site's lease at epoch, and the site may download.
 func (s *Service) CheckEpoch(ctx context.Context, epoch uint64) error {
 	caller := access.GetPrincipal(ctx)
 	if caller.Scope != protocol.ScopeSite {
@@ -68,11 +84,15 @@ func (s *Service) CheckEpoch(ctx context.Context, epoch uint64) error {
 	}
 	record := s.mirror.Get(getLeaseKey(caller, false)).Value
 	if !record.IsHeldBy(caller.Robot, epoch) && !s.mirror.Get(getLeaseKey(caller, true)).Value.IsHeldBy(caller.Robot, epoch) {
-		return protocol.Errorf(protocol.CodeStaleEpoch, "robot %q does not hold the lease of site %s at epoch %d: %q holds it at epoch %d",
-			caller.Robot, caller.Site, epoch, record.Holder, record.Epoch)
+		return newStaleEpochError(caller, epoch, record)
 	}
 	s.getDownloadActivity(robotID{caller.Site, caller.Robot}).recordRequest(ctx)
-	return nil
+	return s.config.Fleet.CheckDownload(caller)
+}
+
+func newStaleEpochError(caller access.Principal, epoch uint64, current Record) error {
+	return protocol.Errorf(protocol.CodeStaleEpoch, "robot %q does not hold the lease of site %s at epoch %d: %q holds it at epoch %d",
+		caller.Robot, caller.Site, epoch, current.Leader, current.Epoch)
 }
 
 // getLeaseKey returns the key of the lease of caller's site, or of the one that an isolated caller has alone.
@@ -83,30 +103,28 @@ func getLeaseKey(caller access.Principal, isIsolated bool) string {
 	return caller.Site
 }
 
-// acquireLease returns the site's lease after caller's request.
-func (s *Service) acquireLease(ctx context.Context, caller access.Principal, request protocol.LeaseRequest) (Record, error) {
-	key := getLeaseKey(caller, request.IsIsolated)
-	probed, err := s.table.Get(ctx, key)
-	if err != nil {
-		return Record{}, err
-	}
-	var reply *protocol.ProbeReply
-	if probed.Value.NeedsProbe(caller.Robot) {
-		if reply, err = s.probeHolder(ctx, probeRequest{
-			Holder: robotID{caller.Site, probed.Value.Holder}, ChallengerAddress: request.Address,
-			LiveHolders: probed.Value.ListLiveHolders(caller.Robot, request),
-		}); err != nil {
-			return Record{}, err
+// callAllNodes yields the results of the nodes that answer within timeout, in order of arrival.
+func callAllNodes[Request, Response any](ctx context.Context, s *Service, route protocol.Route[Request, Response], request Request, timeout time.Duration) (iter.Seq[Response], error) {
+	nodes, err := s.config.Metadata.ListNodes(ctx)
+	return func(yield func(Response) bool) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+
+		results := make(chan *Response, len(nodes))
+		for _, node := range nodes {
+			go func() {
+				if response, err := route.Invoke(ctx, s.config.Transport, node.Endpoint, request); err == nil {
+					results <- &response
+				} else {
+					results <- nil
+				}
+			}()
 		}
-	}
-	return s.table.Update(ctx, key, func(current Record) Record {
-		switch {
-		case !current.NeedsProbe(caller.Robot):
-			return current.Decide(caller.Robot, request, nil)
-		case current.Epoch != probed.Value.Epoch: // Another challenger won during the probe.
-			return current
-		default:
-			return current.Decide(caller.Robot, request, reply)
+
+		for range nodes {
+			if response := <-results; response != nil && !yield(*response) {
+				return
+			}
 		}
-	})
+	}, err
 }

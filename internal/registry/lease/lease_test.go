@@ -29,7 +29,10 @@ func TestSilentHolderLosesLeaseAndItsEpochIsRefused(t *testing.T) {
 
 	second, err := challenger.OpenSession(t.Context(), protocol.LeaseRequest{})
 	require.NoError(t, err)
-	require.Equal(t, protocol.LeaseDecision{IsGranted: true, Epoch: first.Decision.Epoch + 1, Holder: "challenger", Transfers: expectedTransfers}, second.Decision)
+	require.Equal(t, expectedTransfers, second.Decision.Transfers)
+	grant, err := second.Decision.Grant.Verify(servertest.CallRoute(t, challenger, protocol.GetTrust, protocol.Empty{}))
+	require.NoError(t, err)
+	require.Equal(t, protocol.LeaseGrant{Site: "warehouse", Leader: "challenger", Epoch: first.Decision.Epoch + 1}, grant)
 
 	for message.Decision == nil {
 		message, err = first.Receive()
@@ -42,23 +45,33 @@ func TestSilentHolderLosesLeaseAndItsEpochIsRefused(t *testing.T) {
 	require.True(t, protocol.HasCode(err, protocol.CodeNotFound), err)
 }
 
-func TestProbeNamesTheHoldersThatTheChallengerReaches(t *testing.T) {
+// answerProbes makes the leader of session reply with followers until the session ends.
+func answerProbes(session *client.Session, followers ...string) {
+	for message, err := session.Receive(); err == nil; message, err = session.Receive() {
+		if message.Probe != 0 {
+			_ = session.Send(protocol.LeaderMessage{ProbeReply: &protocol.ProbeReply{ID: message.Probe, Followers: followers}}) // Receive reports a failure.
+		}
+	}
+}
+
+func TestRefusedGroupGetsAnIsolatedLeaseAndALargerOneThatOfTheSite(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 1)
-	leader, err := enrollRobot(cluster, "leader").OpenSession(t.Context(), protocol.LeaseRequest{})
+	leader, err := enrollRobot(cluster, "leader").OpenSession(t.Context(), protocol.LeaseRequest{Addresses: []string{"a:1", "b:1"}})
 	require.NoError(t, err)
-	transfers := []protocol.Transfer{{Holders: []string{"absent", "challenger", "peer"}}}
-	require.NoError(t, leader.Send(protocol.LeaderMessage{Transfers: &protocol.TransferUpdate{ID: 1, Transfers: transfers}}))
-	message, err := leader.Receive()
-	require.NoError(t, err)
-	require.EqualValues(t, 1, message.TransfersSaved)
-
-	_, err = enrollRobot(cluster, "challenger").OpenSession(t.Context(), protocol.LeaseRequest{Peers: []string{"peer"}})
-	for err == nil && message.Probe == 0 {
-		message, err = leader.Receive()
+	go answerProbes(leader, "follower")
+	challenger := enrollRobot(cluster, "challenger")
+	requestLease := func(request protocol.LeaseRequest) protocol.LeaseDecision {
+		session, err := challenger.OpenSession(t.Context(), request)
+		require.NoError(t, err)
+		return session.Decision
 	}
-	require.NoError(t, err)
-	require.ElementsMatch(t, []string{"challenger", "peer"}, message.LiveHolders)
+
+	require.Equal(t, protocol.LeaseDecision{Epoch: 1, Leader: "leader", LeaderAddresses: []string{"a:1", "b:1"}}, requestLease(protocol.LeaseRequest{Peers: []string{"a"}}))
+	isolated := requestLease(protocol.LeaseRequest{AcceptsIsolation: true})
+	require.True(t, isolated.IsGranted && isolated.IsIsolated)
+	larger := requestLease(protocol.LeaseRequest{Peers: []string{"a", "b"}, AcceptsIsolation: true})
+	require.True(t, larger.IsGranted && !larger.IsIsolated)
 }
 
 func TestEarlierSessionOfTheHolderCannotReplaceTransfers(t *testing.T) {
@@ -66,7 +79,9 @@ func TestEarlierSessionOfTheHolderCannotReplaceTransfers(t *testing.T) {
 	holder := enrollRobot(servertest.Start(t, 1), "holder")
 	earlier, err := holder.OpenSession(t.Context(), protocol.LeaseRequest{})
 	require.NoError(t, err)
-	_, err = holder.OpenSession(t.Context(), protocol.LeaseRequest{})
+	reconnection := protocol.LeaseRequest{Epoch: earlier.Decision.Epoch}
+	continued, err := holder.OpenSession(t.Context(), reconnection)
+	require.True(t, continued.Decision.IsContinued)
 	require.NoError(t, err)
 	update := protocol.TransferUpdate{ID: 1, Transfers: []protocol.Transfer{{Holders: []string{"outdated"}}}}
 	_ = earlier.Send(protocol.LeaderMessage{Transfers: &update}) // It fails if the registry has already ended the session.
@@ -76,5 +91,6 @@ func TestEarlierSessionOfTheHolderCannotReplaceTransfers(t *testing.T) {
 	}
 	latest, err := holder.OpenSession(t.Context(), protocol.LeaseRequest{})
 	require.NoError(t, err)
-	require.Equal(t, earlier.Decision, latest.Decision)
+	require.Empty(t, latest.Decision.Transfers)
+	require.Equal(t, earlier.Decision.Epoch+1, latest.Decision.Epoch, "a restarted agent does not know what it has requested")
 }

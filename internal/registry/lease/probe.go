@@ -13,17 +13,20 @@ import (
 const (
 	// minProbeTimeout covers a round trip on an idle satellite link.
 	minProbeTimeout = 1200 * time.Millisecond
-	// idleProbeTimeout also covers one retransmission. It applies to a holder that has requested nothing for
+	// idleProbeTimeout also covers one retransmission. It applies to a leader that has requested nothing for
 	// maxProbeTimeout, because the missing reply is then the only evidence of a failure.
 	idleProbeTimeout = 2500 * time.Millisecond
-	// requestTimeout extends a probe beyond the holder's latest download request. The probe queues behind the
-	// download, whereas the requests travel in the other direction and show that the holder is alive.
+	// requestTimeout extends a probe beyond the leader's latest download request. The probe queues behind the
+	// download, whereas the requests travel in the other direction and show that the leader is alive.
 	requestTimeout = 3500 * time.Millisecond
-	// maxLateRequestCount requests on parallel connections extend no probe: the kernel of a paused holder
+	// maxLateRequestCount requests on parallel connections extend no probe: the kernel of a paused leader
 	// retransmits its lost requests, and on a connection without other traffic it does so seconds later.
 	maxLateRequestCount = 2
 	// maxProbeTimeout exceeds the transmission time of a download window at 1 Mbit/s.
 	maxProbeTimeout = 12 * time.Second
+	// congestedTimeoutFactor extends the probe on an uplink whose queue delays a reply by seconds.
+	congestedTimeoutFactor = 3
+	activityIdleTimeout    = time.Minute
 	// nodeTimeout covers a request between nodes.
 	nodeTimeout = 500 * time.Millisecond
 )
@@ -31,10 +34,9 @@ const (
 var probeRoute = protocol.NewRoute[probeRequest, probeResult]("node/probe", protocol.ScopeNode)
 
 type probeRequest struct {
-	Holder            robotID  `cbor:"1,keyasint"`
-	ChallengerAddress string   `cbor:"2,keyasint,omitempty"`
-	LiveHolders       []string `cbor:"4,keyasint,omitempty"`
-	// Timeout is how long the node waits for the holder's reply.
+	Leader              robotID  `cbor:"1,keyasint"`
+	ChallengerAddresses []string `cbor:"6,keyasint,omitempty"`
+	// Timeout is how long the node waits for the leader's reply.
 	Timeout time.Duration `cbor:"3,keyasint"`
 	// Elapsed is the duration of the earlier rounds.
 	Elapsed time.Duration `cbor:"5,keyasint,omitempty"`
@@ -46,56 +48,59 @@ type probeResult struct {
 	Extension time.Duration `cbor:"2,keyasint,omitempty"`
 }
 
-// probeHolder returns nil if the holder's reply does not arrive in time. It probes in rounds, so that a paused
-// node delays the result by one short timeout only.
-func (s *Service) probeHolder(ctx context.Context, request probeRequest) (*protocol.ProbeReply, error) {
-	request.Timeout = minProbeTimeout
-	for startTime := time.Now(); request.Timeout > 0 && time.Since(startTime) < maxProbeTimeout; {
-		result, err := s.probeOnAllNodes(ctx, request)
-		if err != nil || result.Reply != nil {
-			return result.Reply, err
+// probeLeader returns nil if the leader's reply does not arrive in time. It probes in rounds, so that a paused
+// node delays the result by one short timeout only. The challenger shares the leader's uplink, so the round trip of
+// its connection includes the queues in which the reply may wait.
+func (s *Service) probeLeader(ctx context.Context, leader robotID, challengerAddresses []string) (*protocol.ProbeReply, error) {
+	pathTimeout := min(measureRoundTrip(transport.GetSocket(ctx))*3/2, maxProbeTimeout)
+	request := probeRequest{Leader: leader, ChallengerAddresses: challengerAddresses, Timeout: max(minProbeTimeout, pathTimeout)}
+	if pathTimeout > idleProbeTimeout { // A full queue also drops packets.
+		request.Timeout *= congestedTimeoutFactor
+	}
+
+	for startTime, limit := time.Now(), max(maxProbeTimeout, request.Timeout); request.Timeout > 0 && time.Since(startTime) < limit; {
+		results, err := callAllNodes(ctx, s, probeRoute, request, request.Timeout+nodeTimeout)
+		if err != nil {
+			return nil, err
 		}
-		request.Timeout, request.Elapsed = result.Extension, time.Since(startTime)
+
+		var extension time.Duration
+		for result := range results {
+			if result.Reply != nil {
+				return result.Reply, nil
+			}
+			extension = max(extension, result.Extension)
+		}
+		request.Timeout, request.Elapsed = extension, time.Since(startTime)
 	}
 	return nil, ctx.Err()
 }
 
-func (s *Service) probeOnAllNodes(ctx context.Context, request probeRequest) (combined probeResult, err error) {
-	nodes, err := s.config.Metadata.ListNodes(ctx)
+// measureRoundTrip returns the current round-trip time of socket, or zero if that is unknown.
+func measureRoundTrip(socket *transport.Socket) time.Duration {
+	if socket == nil {
+		return 0
+	}
+	info, err := transport.ReadTCPInfo(socket.TCPConn)
 	if err != nil {
-		return combined, err
+		return 0
 	}
-	ctx, cancel := context.WithTimeout(ctx, request.Timeout+nodeTimeout)
-	defer cancel()
-	results := make(chan probeResult, len(nodes))
-	for _, node := range nodes {
-		go func() {
-			result, _ := probeRoute.Invoke(ctx, s.config.Transport, node.Endpoint, request) // A failed node has no reply.
-			results <- result
-		}()
-	}
-	for range nodes {
-		result := <-results
-		if result.Reply != nil {
-			return result, nil
-		}
-		combined.Extension = max(combined.Extension, result.Extension)
-	}
-	return combined, nil
+	return time.Duration(info.Rtt) * time.Microsecond
 }
 
-// probeLocalSession probes the holder if its session is on this node.
+// probeLocalSession probes the leader if its session is on this node.
 func (s *Service) probeLocalSession(ctx context.Context, request probeRequest) (probeResult, error) {
-	current, found := s.sessions.Load(request.Holder)
+	current, found := s.sessions.Load(request.Leader)
 	if !found {
 		return probeResult{}, nil
 	}
+
 	probeContext, cancel := context.WithTimeout(ctx, request.Timeout)
 	defer cancel()
 	if reply, err := current.(*session).sendProbe(probeContext, request); err == nil || ctx.Err() != nil {
 		return probeResult{Reply: &reply}, err
 	}
-	return probeResult{Extension: s.getDownloadActivity(request.Holder).abortIfSilent(request.Elapsed + request.Timeout)}, nil
+	return probeResult{Extension: s.getDownloadActivity(request.Leader).abortIfSilent(request.Elapsed + request.Timeout)}, nil
 }
 
 // downloadActivity describes one robot's download requests. It is safe for concurrent use.
@@ -107,9 +112,25 @@ type downloadActivity struct {
 	sockets sync.Map
 }
 
+// getDownloadActivity returns an entry that is deleted once it is too old to affect a probe.
 func (s *Service) getDownloadActivity(robot robotID) *downloadActivity {
-	activity, _ := s.downloads.LoadOrStore(robot, &downloadActivity{})
+	activity, isLoaded := s.downloads.LoadOrStore(robot, &downloadActivity{})
+	if !isLoaded {
+		s.pruneWhenIdle(robot, activity.(*downloadActivity))
+	}
 	return activity.(*downloadActivity)
+}
+
+func (s *Service) pruneWhenIdle(robot robotID, activity *downloadActivity) {
+	time.AfterFunc(activityIdleTimeout, func() {
+		activity.mutex.Lock()
+		defer activity.mutex.Unlock()
+		if time.Since(activity.requestTimes[0]) < activityIdleTimeout {
+			s.pruneWhenIdle(robot, activity)
+		} else {
+			s.downloads.CompareAndDelete(robot, activity)
+		}
+	})
 }
 
 func (a *downloadActivity) recordRequest(ctx context.Context) {

@@ -14,7 +14,7 @@ import (
 
 func TestProbeRequestKeepsEveryFieldOnTheWire(t *testing.T) {
 	t.Parallel()
-	expected := probeRequest{ChallengerAddress: "address", LiveHolders: []string{"robot"}, Timeout: time.Second, Elapsed: time.Minute}
+	expected := probeRequest{ChallengerAddresses: []string{"address"}, Timeout: time.Second, Elapsed: time.Minute}
 	var actual probeRequest
 	require.NoError(t, protocol.Unmarshal(protocol.Marshal(expected), &actual))
 	require.Equal(t, expected, actual)
@@ -49,5 +49,22 @@ func TestLateRequestsOnParallelConnectionsDoNotExtendProbe(t *testing.T) {
 		require.Equal(t, requestTimeout, activity.measureSilenceLocked())
 		recordRequests(1)
 		require.Zero(t, activity.measureSilenceLocked())
+	})
+}
+
+func TestIdleDownloadActivityIsDeleted(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var service Service
+		robot := robotID{"site", "robot"}
+		for range 3 {
+			service.getDownloadActivity(robot).recordRequest(t.Context())
+			time.Sleep(activityIdleTimeout - time.Second)
+			_, found := service.downloads.Load(robot)
+			require.True(t, found)
+		}
+		time.Sleep(2 * activityIdleTimeout)
+		_, found := service.downloads.Load(robot)
+		require.False(t, found)
 	})
 }

@@ -3,83 +3,121 @@ package lease
 import (
 	"slices"
 
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 // Record is a site's lease. Its methods do no I/O, so simulations share them.
 type Record struct {
-	// Epoch increases whenever the lease is granted to a robot that does not hold it.
+	// Epoch increases with every grant, except to a leader that reconnects.
 	Epoch uint64 `cbor:"1,keyasint"`
-	// Holder is empty if the lease is free.
-	Holder        string              `cbor:"2,keyasint,omitempty"`
-	HolderAddress string              `cbor:"3,keyasint,omitempty"`
-	Transfers     []protocol.Transfer `cbor:"4,keyasint,omitempty"`
-	// SessionCount increases with every grant, also to the holder, and so identifies the latest session.
+	// Leader is empty if the lease is free.
+	Leader          string              `cbor:"2,keyasint,omitempty"`
+	LeaderAddresses []string            `cbor:"6,keyasint,omitempty"`
+	Transfers       []protocol.Transfer `cbor:"4,keyasint,omitempty"`
+	// UpdateID is the protocol.TransferUpdate.ID of Transfers in this epoch, or zero.
+	UpdateID uint64 `cbor:"7,keyasint,omitempty"`
+	// SessionCount increases with every grant, and so identifies the latest session.
 	SessionCount uint64 `cbor:"5,keyasint,omitempty"`
+	// Senders are the node processes that may have sent segments which Transfer.Sent lacks. A process adds itself
+	// before it sends one.
+	Senders []ProcessID `cbor:"8,keyasint,omitempty"`
 }
+
+// ProcessID is a random number that identifies one run of a node.
+type ProcessID uint64
+
+// SentSegments is what one process has sent in one epoch, by plan ID.
+type SentSegments map[object.Digest]protocol.SegmentSet
 
 // IsLatestGrant reports whether the session that obtained granted may still change r. A write that a paused node
 // delays must not replace the transfers that a later session relies on.
 func (r Record) IsLatestGrant(granted Record) bool {
-	return r.IsHeldBy(granted.Holder, granted.Epoch) && r.SessionCount == granted.SessionCount
+	return r.IsHeldBy(granted.Leader, granted.Epoch) && r.SessionCount == granted.SessionCount
 }
 
 // IsHeldBy reports whether robot holds the lease at epoch.
 func (r Record) IsHeldBy(robot string, epoch uint64) bool {
-	return robot != "" && r.Holder == robot && r.Epoch == epoch
+	return robot != "" && r.Leader == robot && r.Epoch == epoch
 }
 
-// NeedsProbe reports whether the holder must be probed before challenger can get the lease.
-func (r Record) NeedsProbe(challenger string) bool { return r.Holder != "" && r.Holder != challenger }
+// NeedsProbe reports whether the leader must be probed before challenger can get the lease.
+func (r Record) NeedsProbe(challenger string) bool { return r.Leader != "" && r.Leader != challenger }
 
-// Decide returns the lease after a request by challenger. reply is nil if the holder was not probed or did not answer.
-func (r Record) Decide(challenger string, request protocol.LeaseRequest, reply *protocol.ProbeReply) Record {
-	if reply != nil && reply.IsDownloading && !reply.IsStalled {
-		return r
+// IsOutranked reports whether challenger takes the lease from a leader that has answered a probe with reply.
+func IsOutranked(reply protocol.ProbeReply, challenger string, request protocol.LeaseRequest) bool {
+	if reply.IsStalled != request.IsStalled {
+		return reply.IsStalled
 	}
-	if reply != nil && slices.Compare(r.rankRobot(r.Holder, reply.Peers, reply.IsStalled), r.rankRobot(challenger, request.Peers, request.IsStalled)) >= 0 {
-		return r
+
+	// A robot that both sides name is the leader's, because its reply is the later statement.
+	group := slices.DeleteFunc(slices.Clone(request.Peers), func(name string) bool { return slices.Contains(reply.Followers, name) })
+	followers := slices.DeleteFunc(slices.Clone(reply.Followers), func(name string) bool { return name == challenger })
+	if len(group) != len(followers) {
+		return len(group) > len(followers)
 	}
-	if r.Holder != challenger {
-		r.Epoch++
+	return slices.ContainsFunc(reply.AwaitedHolders, func(name string) bool { return name == challenger || slices.Contains(group, name) })
+}
+
+// Continue returns the lease after its leader has opened another session, on the node of process. The request states
+// all that was sent until then, so the earlier senders need not answer a later takeover.
+func (r Record) Continue(request protocol.LeaseRequest, process ProcessID) Record {
+	if request.Transfers.ID > r.UpdateID { // Otherwise the request was delayed, and more may have been sent since.
+		r.Transfers, r.UpdateID, r.Senders = request.Transfers.Transfers, request.Transfers.ID, nil
 	}
+	r.LeaderAddresses = request.Addresses
 	r.SessionCount++
-	r.Holder, r.HolderAddress = challenger, request.Address
+	return r.AddSender(process)
+}
+
+// AddSender returns r with process among its Senders.
+func (r Record) AddSender(process ProcessID) Record {
+	if !slices.Contains(r.Senders, process) {
+		r.Senders = append(slices.Clone(r.Senders), process)
+	}
 	return r
 }
 
-// Describe returns the lease as robot is told of it.
-func (r Record) Describe(robot string) protocol.LeaseDecision {
-	decision := protocol.LeaseDecision{IsGranted: r.IsHeldBy(robot, r.Epoch), Epoch: r.Epoch, Holder: r.Holder, HolderAddress: r.HolderAddress}
-	if decision.IsGranted {
+// HasRunningTransfer reports whether a takeover needs to know what the senders have sent.
+func (r Record) HasRunningTransfer() bool {
+	return slices.ContainsFunc(r.Transfers, func(transfer protocol.Transfer) bool { return !transfer.Plan.IsZero() })
+}
+
+// TakeOver returns the lease of a new epoch, for a session on the node of process. closed has the answers of the
+// processes that have stopped sending for the current epoch. What any other sender has sent is unknown, not nothing.
+func (r Record) TakeOver(challenger string, request protocol.LeaseRequest, process ProcessID, closed map[ProcessID]SentSegments) Record {
+	isKnown := len(r.Senders) > 0 && !slices.ContainsFunc(r.Senders, func(sender ProcessID) bool {
+		_, hasAnswered := closed[sender]
+		return !hasAnswered
+	})
+
+	transfers := slices.Clone(r.Transfers)
+	for index := range transfers {
+		transfer := &transfers[index]
+		for _, sent := range closed {
+			transfer.Sent = transfer.Sent.Union(sent[transfer.Plan])
+		}
+		if !isKnown && !transfer.Plan.IsZero() {
+			transfer.Sent = protocol.NewFullSegmentSet()
+		}
+	}
+
+	return Record{
+		Epoch: r.Epoch + 1, Leader: challenger, LeaderAddresses: request.Addresses, Transfers: transfers,
+		SessionCount: r.SessionCount + 1, Senders: []ProcessID{process},
+	}
+}
+
+// DescribeRefusal returns the decision for a robot that does not hold the lease.
+func (r Record) DescribeRefusal() protocol.LeaseDecision {
+	return protocol.LeaseDecision{Epoch: r.Epoch, Leader: r.Leader, LeaderAddresses: r.LeaderAddresses}
+}
+
+// DescribeGrant returns the decision for the leader, without its Grant.
+func (r Record) DescribeGrant(isContinued bool) protocol.LeaseDecision {
+	decision := protocol.LeaseDecision{IsGranted: true, Epoch: r.Epoch, Leader: r.Leader, IsContinued: isContinued}
+	if !isContinued {
 		decision.Transfers = r.Transfers
 	}
 	return decision
-}
-
-// ListLiveHolders returns the recorded holders among challenger and its peers.
-func (r Record) ListLiveHolders(challenger string, request protocol.LeaseRequest) []string {
-	return slices.DeleteFunc(append([]string{challenger}, request.Peers...), func(name string) bool {
-		return !slices.ContainsFunc(r.Transfers, func(transfer protocol.Transfer) bool { return slices.Contains(transfer.Holders, name) })
-	})
-}
-
-// rankRobot returns the criteria of protocol.OpenSession, most significant first. Higher values rank higher.
-func (r Record) rankRobot(robot string, peers []string, isStalled bool) []int {
-	var awaitedCount, runningCount, stallCount, reachableCount int
-	for _, transfer := range r.Transfers {
-		if !slices.ContainsFunc(transfer.Holders, func(holder string) bool { return holder == robot || slices.Contains(peers, holder) }) {
-			continue
-		}
-		reachableCount++
-		if transfer.IsAwaited {
-			awaitedCount++
-		} else if !transfer.Plan.IsZero() {
-			runningCount++
-		}
-	}
-	if isStalled {
-		stallCount++
-	}
-	return []int{awaitedCount, runningCount, -stallCount, reachableCount}
 }

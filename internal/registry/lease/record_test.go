@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,38 +10,51 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-func TestDecide(t *testing.T) {
+func TestLeaseLeavesALiveLeaderOnlyForABetterGroup(t *testing.T) {
 	t.Parallel()
-	record := Record{Epoch: 4, Holder: "holder", Transfers: []protocol.Transfer{{Holders: []string{"replica"}}}}
-	replica := []string{"replica"}
+	names := strings.Fields
 	for name, test := range map[string]struct {
-		challenger     string
-		peers          []string
-		reply          *protocol.ProbeReply
-		expectedHolder string
-		expectedEpoch  uint64
+		reply    protocol.ProbeReply
+		request  protocol.LeaseRequest
+		expected bool
 	}{
-		"holder reconnects":                {"holder", nil, nil, "holder", 4},
-		"holder is silent":                 {"challenger", nil, nil, "challenger", 5},
-		"holder answers":                   {"challenger", nil, &protocol.ProbeReply{}, "holder", 4},
-		"holder is stalled":                {"challenger", nil, &protocol.ProbeReply{IsStalled: true}, "challenger", 5},
-		"only challenger reaches the data": {"challenger", replica, &protocol.ProbeReply{}, "challenger", 5},
-		"holder downloads":                 {"challenger", replica, &protocol.ProbeReply{IsDownloading: true}, "holder", 4},
-		"downloading holder is stalled":    {"challenger", nil, &protocol.ProbeReply{IsDownloading: true, IsStalled: true}, "challenger", 5},
-		"both reach the data":              {"replica", nil, &protocol.ProbeReply{Peers: replica}, "holder", 4},
-		"stall outweighs a finished image": {"challenger", nil, &protocol.ProbeReply{Peers: replica, IsStalled: true}, "challenger", 5},
+		"equal groups":              {protocol.ProbeReply{Followers: names("a")}, protocol.LeaseRequest{Peers: names("b")}, false},
+		"larger group":              {protocol.ProbeReply{Followers: names("a")}, protocol.LeaseRequest{Peers: names("b c")}, true},
+		"stale view of challenger":  {protocol.ProbeReply{Followers: names("a b")}, protocol.LeaseRequest{Peers: names("a b c")}, false},
+		"stale view of leader":      {protocol.ProbeReply{Followers: names("challenger")}, protocol.LeaseRequest{Peers: names("a")}, true},
+		"stalled leader":            {protocol.ProbeReply{Followers: names("a"), IsStalled: true}, protocol.LeaseRequest{}, true},
+		"stalled challenger":        {protocol.ProbeReply{}, protocol.LeaseRequest{Peers: names("a"), IsStalled: true}, false},
+		"awaited holder":            {protocol.ProbeReply{AwaitedHolders: names("challenger")}, protocol.LeaseRequest{}, true},
+		"holder in a smaller group": {protocol.ProbeReply{Followers: names("a"), AwaitedHolders: names("challenger")}, protocol.LeaseRequest{}, false},
 	} {
-		actual := record.Decide(test.challenger, protocol.LeaseRequest{Peers: test.peers}, test.reply)
-		require.True(t, actual.IsHeldBy(test.expectedHolder, test.expectedEpoch), "%s: %+v", name, actual)
+		require.Equal(t, test.expected, IsOutranked(test.reply, "challenger", test.request), name)
 	}
 }
 
-func TestDecideRanksAwaitedAndRunningTransfersFirst(t *testing.T) {
+func TestTakeoverKnowsTheSentSegmentsOnlyIfEverySenderAnswers(t *testing.T) {
 	t.Parallel()
-	finished, stalled := protocol.Transfer{Holders: []string{"holder"}}, &protocol.ProbeReply{IsStalled: true}
-	record := Record{Holder: "holder", Transfers: []protocol.Transfer{finished, finished, {Holders: []string{"challenger"}, IsAwaited: true}}}
-	require.Equal(t, "challenger", record.Decide("challenger", protocol.LeaseRequest{IsStalled: true}, &protocol.ProbeReply{}).Holder)
-	require.Equal(t, "holder", record.Decide("other", protocol.LeaseRequest{IsStalled: true}, stalled).Holder)
-	record.Transfers[0].Plan = object.Digest{1}
-	require.Equal(t, "holder", record.Decide("other", protocol.LeaseRequest{}, stalled).Holder)
+	planID := object.Digest{1}
+	record := Record{Leader: "leader", Transfers: []protocol.Transfer{{Plan: planID, Sent: protocol.NewPartSet(0, 1)}}, Senders: []ProcessID{1, 2}}
+	closed := map[ProcessID]SentSegments{1: {planID: protocol.NewPartSet(1, 3)}, 3: nil}
+	require.Equal(t, protocol.NewFullSegmentSet(), record.TakeOver("next", protocol.LeaseRequest{}, 3, closed).Transfers[0].Sent)
+
+	closed[2] = nil
+	actual := record.TakeOver("next", protocol.LeaseRequest{}, 3, closed)
+	require.Equal(t, protocol.NewPartSet(0, 3), actual.Transfers[0].Sent)
+	require.Equal(t, []ProcessID{3}, actual.Senders)
+
+	record.Senders = nil // A record of release 1.
+	require.Equal(t, protocol.NewFullSegmentSet(), record.TakeOver("next", protocol.LeaseRequest{}, 3, closed).Transfers[0].Sent)
+}
+
+func TestDelayedReconnectionKeepsLaterSendersAndTransfers(t *testing.T) {
+	t.Parallel()
+	request := protocol.LeaseRequest{Transfers: protocol.TransferUpdate{ID: 5, Transfers: make([]protocol.Transfer, 1)}}
+	record := Record{UpdateID: 4, Senders: []ProcessID{1}}.Continue(request, 2)
+	require.Equal(t, []ProcessID{2}, record.Senders)
+
+	request.Transfers.Transfers = nil
+	record = record.Continue(request, 3)
+	require.Equal(t, []ProcessID{2, 3}, record.Senders)
+	require.Len(t, record.Transfers, 1)
 }

@@ -18,6 +18,8 @@ import (
 
 const maxWatchCount = 1024
 
+var errNotEnrolled = protocol.Errorf(protocol.CodeForbidden, "a site session needs the token of an enrolled robot")
+
 // errSessionEnded stops a session's goroutines when it ends in an orderly way.
 var errSessionEnded = errors.New("session ended")
 
@@ -28,8 +30,7 @@ type session struct {
 	granted  Record
 	policy   policyState
 	reporter *fleet.Reporter
-	// isIsolated means that other robots of the site may have sessions too.
-	isIsolated bool
+	leaseKey string
 	// outgoing is read by the handler's goroutine, the only one that writes the response.
 	outgoing    chan protocol.RegistryMessage
 	isWatched   map[protocol.Reference]bool
@@ -43,7 +44,7 @@ type session struct {
 func (s *Service) serveSession(ctx context.Context, body io.Reader, output *protocol.ResponseStream) error {
 	caller, input := access.GetPrincipal(ctx), bufio.NewReader(body)
 	if caller.Robot == "" {
-		return protocol.Errorf(protocol.CodeForbidden, "a site session needs the token of an enrolled robot")
+		return errNotEnrolled
 	}
 	var first protocol.LeaderMessage
 	if err := protocol.ReadFrame(input, &first); err != nil {
@@ -56,21 +57,17 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 		return err
 	}
 	current := &session{service: s, caller: caller, outgoing: make(chan protocol.RegistryMessage), isWatched: map[protocol.Reference]bool{}}
-	current.isIsolated = first.Lease.IsIsolated
 	// The session is visible before the grant, so that a probe right after the grant finds it.
 	id := robotID{caller.Site, caller.Robot}
 	s.sessions.Store(id, current)
 	defer s.sessions.CompareAndDelete(id, current)
-	if err := s.raiseEpochToFloor(ctx, getLeaseKey(caller, first.Lease.IsIsolated)); err != nil {
-		return err
-	}
-	record, err := s.acquireLease(ctx, caller, *first.Lease)
+	acquired, err := s.acquireLease(ctx, caller, *first.Lease)
 	if err != nil {
 		return err
 	}
-	decision := record.Describe(caller.Robot)
-	if decision.IsGranted {
-		grant := fleet.Grant{Key: getLeaseKey(caller, current.isIsolated), Epoch: record.Epoch, SessionCount: record.SessionCount}
+	record, decision := acquired.record, acquired.decision
+	if current.leaseKey = acquired.key; decision.IsGranted {
+		grant := fleet.Grant{Key: acquired.key, Epoch: record.Epoch, SessionCount: record.SessionCount}
 		current.reporter = s.config.Fleet.OpenReporter(ctx, caller, grant, *first.Lease)
 		defer current.reporter.Close()
 	} else {
@@ -157,7 +154,7 @@ func (s *session) handleMessage(ctx context.Context, group *errgroup.Group, mess
 	}
 	s.reporter.HandleMessage(message)
 	if message.Yield {
-		if err := s.updateOwnLease(ctx, func(record *Record) { record.Holder, record.HolderAddress = "", "" }); err != nil {
+		if err := s.updateOwnLease(ctx, func(record *Record) { record.Leader, record.LeaderAddresses = "", nil }); err != nil {
 			return err
 		}
 		return errSessionEnded
@@ -169,7 +166,7 @@ func (s *session) saveTransfers(ctx context.Context, update protocol.TransferUpd
 	if len(update.Transfers) > protocol.MaxTransfers {
 		return protocol.Errorf(protocol.CodeInvalid, "%d transfers exceed the limit of %d", len(update.Transfers), protocol.MaxTransfers)
 	}
-	if err := s.updateOwnLease(ctx, func(record *Record) { record.Transfers = update.Transfers }); err != nil {
+	if err := s.updateOwnLease(ctx, func(record *Record) { record.Transfers, record.UpdateID = update.Transfers, update.ID }); err != nil {
 		return err
 	}
 	return s.sendMessage(ctx, protocol.RegistryMessage{TransfersSaved: update.ID})
@@ -178,7 +175,7 @@ func (s *session) saveTransfers(ctx context.Context, update protocol.TransferUpd
 // updateOwnLease applies modify if this session still holds the lease, and otherwise ends the session.
 func (s *session) updateOwnLease(ctx context.Context, modify func(*Record)) error {
 	var isHeld bool
-	record, err := s.service.table.Update(ctx, getLeaseKey(s.caller, s.isIsolated), func(record Record) Record {
+	record, err := s.service.table.Update(ctx, s.leaseKey, func(record Record) Record {
 		if isHeld = record.IsLatestGrant(s.granted); isHeld {
 			modify(&record)
 		}
@@ -200,7 +197,7 @@ func (s *session) waitForRevocation(ctx context.Context) error {
 	}
 	for {
 		changed := mirror.Changed()
-		if record := mirror.Get(getLeaseKey(s.caller, s.isIsolated)).Value; record.Epoch != s.granted.Epoch {
+		if record := mirror.Get(s.leaseKey).Value; record.Epoch != s.granted.Epoch {
 			return s.sendRevocation(ctx, record)
 		} else if record.SessionCount != s.granted.SessionCount {
 			return errSessionEnded // If this robot still runs, the later session is that of a copy: CheckInstance tells it.
@@ -214,15 +211,12 @@ func (s *session) waitForRevocation(ctx context.Context) error {
 }
 
 func (s *session) sendRevocation(ctx context.Context, record Record) error {
-	return errors.Join(s.sendMessage(ctx, protocol.RegistryMessage{Decision: new(record.Describe(""))}), errSessionEnded)
+	return errors.Join(s.sendMessage(ctx, protocol.RegistryMessage{Decision: new(record.DescribeRefusal())}), errSessionEnded)
 }
 
 // sendProbe asks the leader for a reply, and describes the challenger to it.
 func (s *session) sendProbe(ctx context.Context, request probeRequest) (protocol.ProbeReply, error) {
-	message := protocol.RegistryMessage{Probe: s.lastProbeID.Add(1), LiveHolders: request.LiveHolders}
-	if request.ChallengerAddress != "" {
-		message.PeerAddresses = []string{request.ChallengerAddress}
-	}
+	message := protocol.RegistryMessage{Probe: s.lastProbeID.Add(1), PeerAddresses: request.ChallengerAddresses}
 	previous := s.lastReply.Load()
 	if err := s.sendMessage(ctx, message); err != nil {
 		return protocol.ProbeReply{}, err

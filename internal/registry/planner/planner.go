@@ -15,6 +15,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/recipe"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/lease"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
@@ -43,7 +44,9 @@ type Config struct {
 	Transport http.RoundTripper
 	// CheckEpoch refuses a robot that does not hold its site's lease at epoch.
 	CheckEpoch func(ctx context.Context, epoch uint64) error
-	Logger     *slog.Logger
+	// BeginRead is CheckEpoch for a request of segments.
+	BeginRead func(ctx context.Context, epoch uint64) (*lease.SentLog, error)
+	Logger    *slog.Logger
 }
 
 // Service is one node's planner. It is safe for concurrent use.
@@ -101,7 +104,8 @@ func (s *Service) RegisterRoutes(router *access.Router) {
 }
 
 func (s *Service) readPart(ctx context.Context, request protocol.PartRequest, output *protocol.ResponseStream) error {
-	if err := s.config.CheckEpoch(ctx, request.Epoch); err != nil {
+	sentLog, err := s.config.BeginRead(ctx, request.Epoch)
+	if err != nil {
 		return err
 	}
 	content, err := addRepair(s, s.loadPart)(ctx, request)
@@ -111,7 +115,14 @@ func (s *Service) readPart(ctx context.Context, request protocol.PartRequest, ou
 	if request.Offset < 0 || request.Length < 0 || request.Length > int64(len(content))-request.Offset {
 		return protocol.Errorf(protocol.CodeInvalid, "offset %d and length %d exceed the %d bytes of part %s", request.Offset, request.Length, len(content), request.Part)
 	}
-	_, err = output.Write(content[request.Offset:][:request.Length])
+	for offset, end := request.Offset, request.Offset+request.Length; offset < end && err == nil; {
+		segments := protocol.SegmentRange{Part: request.Index, FirstSegment: int(offset / protocol.SegmentSize), SegmentCount: 1}
+		data := content[offset:min(end, int64(segments.FirstSegment+1)*protocol.SegmentSize)]
+		if err = sentLog.RecordSent(request.Plan, protocol.NewSegmentSet(segments, int64(len(content)))); err == nil {
+			_, err = output.Write(data)
+		}
+		offset += int64(len(data))
+	}
 	return err
 }
 

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"path/filepath"
 
@@ -84,12 +83,9 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	leaseService.RegisterRoutes(router)
 	n.Collector.AddRootProvider(gc.ImageLister(leaseService.ListTransferredManifests))
 
-	authorizeDownload := func(ctx context.Context, epoch uint64) error {
-		return cmp.Or(leaseService.CheckEpoch(ctx, epoch), fleetService.CheckDownload(access.GetPrincipal(ctx)))
-	}
 	plannerService := planner.NewService(planner.Config{
 		NodeName: n.config.Name, Signer: n.credentials.Signer, Metadata: n.Metadata, Packs: n.Packs,
-		Transport: n.transport, CheckEpoch: authorizeDownload, Logger: n.logger,
+		Transport: n.transport, CheckEpoch: leaseService.CheckEpoch, BeginRead: leaseService.BeginRead, Logger: n.logger,
 	})
 	n.deferStop(plannerService.Close)
 	plannerService.RegisterRoutes(router)

@@ -1,0 +1,121 @@
+package site
+
+import (
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// Action is an operation that a Machine starts. An action never implies its completion: the caller performs it, and
+// passes a Result with the same ID to Machine.HandleResult.
+type Action struct {
+	ID uint64
+	// Manifest names the download that the action belongs to. It is zero for CheckRegistry.
+	Manifest object.Digest
+	// Operation is a value of one of the types below.
+	Operation any
+}
+
+// A download runs one of SearchSite, CreatePlan and OpenPlan at a time. Each cancels the previous one.
+type (
+	// SearchSite completes Request from the files that robots hold. Its Result has Request and SearchedPeers.
+	SearchSite struct {
+		Request protocol.PlanRequest
+		// IsDamaged reports that a robot has held the target, so that the site may have lost only some of its pages.
+		IsDamaged bool
+	}
+	// CreatePlan requests a plan from the registry and stores it. Its Result has Plan.
+	CreatePlan struct{ Request protocol.PlanRequest }
+	// OpenPlan copies a plan from a peer if this robot lacks it, and obtains the bases and the disk space for its
+	// bundles. It may wait for part 0.
+	OpenPlan struct{ Plan object.Digest }
+)
+
+// FetchDescriptor requests a descriptor from the registry and stores it.
+type FetchDescriptor struct {
+	Epoch uint64
+	Plan  object.Digest
+	Index int
+}
+
+// Credit requests segments from the registry and stores them. Only the end of the lease cancels it, so that bytes
+// on the uplink are not lost.
+type Credit struct {
+	Epoch    uint64
+	Plan     object.Digest
+	Segments protocol.SegmentRange
+	// Priority is as in client.Credit.
+	Priority uint64
+	// RemainingBytes estimates how much the site is going to request, this credit included. It is zero under a rate limit.
+	RemainingBytes int64
+	// IsRepeated reports that an unreachable robot may hold the segments, and that the holder timeout has ended.
+	IsRepeated bool
+}
+
+// DiscardPlan deletes a stored plan. It has no Result.
+type DiscardPlan struct{ Plan object.Digest }
+
+// EndDownload cancels the actions of a download, except its credits, and releases its bases. It has no Result.
+type EndDownload struct{}
+
+// CheckRegistry tests whether this robot reaches the registry.
+type CheckRegistry struct{}
+
+// Outcome classifies the end of an action.
+type Outcome uint8
+
+// The outcomes after NothingMissing have a Result.Failure.
+const (
+	Succeeded Outcome = iota
+	// NothingMissing ends a SearchSite that has found every file of the target.
+	NothingMissing
+	// PlanUnusable reports that a plan has expired, or that the site lacks one of its bases.
+	PlanUnusable
+	// RegistryFailed is temporary, and RegistryRefused is not expected to end.
+	RegistryFailed
+	RegistryRefused
+	EpochRefused
+	DiskFull
+	// RobotFailed is any other failure of this robot.
+	RobotFailed
+)
+
+// Result is the end of an Action.
+type Result struct {
+	ID      uint64
+	Outcome Outcome
+	Failure string
+	Plan    object.Digest
+	Request protocol.PlanRequest
+	// SearchedPeers names the peers whose answers to a search are complete.
+	SearchedPeers []string
+}
+
+// PlanState is what the site stores of a plan that this robot stores.
+type PlanState struct {
+	Plan protocol.Plan
+	// PartSizes has a negative value for each part whose descriptor this robot lacks.
+	PartSizes []int64
+	// Copies has the robots that store the plan, this one included, by name.
+	Copies map[string]Copy
+}
+
+// Copy is one robot's copy of a plan.
+type Copy struct {
+	// Synced is the part of Present that survives a power loss.
+	Present, Synced protocol.SegmentSet
+	HasWriteFailure bool
+	// IsUnresponsive marks a peer that has recently failed to supply its segments.
+	IsUnresponsive bool
+}
+
+func (s PlanState) countBytes(segments protocol.SegmentSet) int64 {
+	return segments.CountBytes(s.PartSizes)
+}
+
+func (s PlanState) getAllSegments() protocol.SegmentSet {
+	return protocol.NewPartSet(0, len(s.PartSizes))
+}
+
+func (s PlanState) newSegmentSet(segments protocol.SegmentRange) protocol.SegmentSet {
+	return protocol.NewSegmentSet(segments, s.PartSizes[segments.Part])
+}

@@ -1,0 +1,135 @@
+package site
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const (
+	// confirmationTimeout is how long peers may need to learn of a new leader, on a congested LAN.
+	confirmationTimeout = 10 * time.Second
+	// maxChallengeTimeout limits how long a leader that has lost most of its group waits for their challenge.
+	maxChallengeTimeout = 30 * time.Second
+)
+
+// leader is the state of a Machine that lasts for one epoch of the lease.
+type leader struct {
+	*Machine
+	grantTime            time.Duration
+	hasSession, isSilent bool
+	// challengeTimeout is how long another group needs for a lease request, judging by this robot's own.
+	challengeTimeout time.Duration
+	// yieldTime, unless zero, is when this robot yields because only a peer reaches the registry.
+	yieldTime time.Duration
+
+	// group has this robot and the peers that have confirmed its lease, and groupNames their names.
+	group      View
+	groupNames []string
+	// departureTimes has the robots that have recently left the group.
+	departureTimes map[string]time.Duration
+
+	// downloads is in order of arrival.
+	downloads []*download
+	pending   map[uint64]pendingAction
+	records
+	window
+}
+
+// pendingAction is an action whose result is outstanding.
+type pendingAction struct {
+	download  *download
+	progress  *planProgress
+	operation any
+}
+
+func newLeader(m *Machine, transfers []protocol.Transfer) *leader {
+	l := &leader{
+		Machine: m, grantTime: m.now, hasSession: true, challengeTimeout: min(max(challengeInterval, 2*(m.now-m.election.requestTime)), maxChallengeTimeout),
+		departureTimes: map[string]time.Duration{}, pending: map[uint64]pendingAction{},
+		window: window{readmissionOffsets: map[string]int64{}},
+	}
+	l.inheritRecords(transfers)
+	return l
+}
+
+// checkFitness ends the lease if another robot has it, or is better able to download.
+func (l *leader) checkFitness() {
+	self := l.view[0]
+	switch current, _ := l.view.FindLeader(); {
+	case current.Name != self.Name || self.TagFailure != "":
+		l.endLease()
+	case !l.view.canSupplySite(self) && slices.ContainsFunc(l.view, l.view.canSupplySite):
+		l.HandleFailure(cmp.Or(self.DiskFailure, fmt.Sprintf("robot %s sends invalid data", self.Name)))
+	case l.isOnlyRobotDisconnected():
+		l.HandleFailure(fmt.Sprintf("robot %s does not reach the registry", self.Name))
+	case l.isSlow && !l.hasRunningCredit():
+		l.lease.WasSlow, l.election.slowEndTime = true, l.now+slowLeaderPeriod
+		l.HandleFailure(fmt.Sprintf("robot %s needs more than %s for one download window", self.Name, slowWindowDuration))
+	}
+}
+
+// isOnlyRobotDisconnected reports whether a peer has reached the registry, and this robot has had as much time to.
+func (l *leader) isOnlyRobotDisconnected() bool {
+	index := slices.IndexFunc(l.view[1:], func(peer Member) bool { return peer.Lease.RegistryDelay != 0 })
+	if !l.lease.IsDisconnected || index < 0 {
+		l.yieldTime = 0
+		return false
+	}
+
+	l.yieldTime = cmp.Or(l.yieldTime, l.now+reconnectDelay+min(2*l.view[1+index].Lease.RegistryDelay, maxChallengeTimeout))
+	return l.isDue(l.yieldTime)
+}
+
+// BuildProbeReply returns this robot's answer to a probe.
+func (m *Machine) BuildProbeReply(probeID uint64) protocol.ProbeReply {
+	reply := protocol.ProbeReply{ID: probeID, IsStalled: m.view[0].IsStalled()}
+	if l := m.leader; l != nil {
+		isNew := m.now < l.grantTime+confirmationTimeout
+		reply.Followers = m.view[1:].selectNames(func(peer Member) bool { return !peer.IsSuspect && (isNew || slices.Contains(l.groupNames, peer.Name)) })
+		reply.AwaitedHolders = l.listAwaitedHolders()
+	}
+	return reply
+}
+
+func (l *leader) step(plans map[object.Digest]PlanState) {
+	l.updateGroup()
+	l.updateRecords()
+	l.updateDownloads(plans)
+
+	l.stepPlanning()
+	l.releaseSmallGaps()
+	l.updateHolders()
+	l.proposeRecords()
+	l.issueCredits()
+	l.publishDownloads()
+}
+
+func (l *leader) updateGroup() {
+	l.group = l.view.selectGroup()
+	names := l.group.ListNames()
+	if slices.Equal(names, l.groupNames) {
+		return
+	}
+
+	for _, name := range l.groupNames {
+		l.departureTimes[name] = l.now
+	}
+	for _, name := range names {
+		delete(l.departureTimes, name)
+	}
+	l.groupNames, l.repeatableBytes = names, WindowSize
+}
+
+// expectsChallenge reports whether the robots that have just left may be a larger group, which is about to take the
+// lease. Dead peers look the same, so the wait is bounded. Stopping only for a challenge would be too late: that takes
+// seconds, in which this robot would download bytes that the larger group cannot get.
+func (l *leader) expectsChallenge() bool {
+	maps.DeleteFunc(l.departureTimes, func(_ string, departureTime time.Duration) bool { return l.isDue(departureTime + l.challengeTimeout) })
+	return len(l.departureTimes) > len(l.group)
+}

@@ -1,0 +1,245 @@
+package site
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const (
+	// maxSearchInterval bounds how long the loss of a file's last holder goes unnoticed.
+	maxSearchInterval = 30 * time.Second
+	// maxPlanInterval limits the traffic of plans that do not complete the image.
+	maxPlanInterval = 5 * time.Minute
+	// freePlanCount plans follow each other at once: a manifest, and then the content.
+	freePlanCount = 1
+)
+
+// planning is the state by which a download selects its plans.
+type planning struct {
+	// planID is the current plan, or zero. isOpen reports that an OpenPlan for it has succeeded.
+	planID object.Digest
+	isOpen bool
+	// discardedPlan is not resumed, although the view may still list it.
+	discardedPlan object.Digest
+	// hasJob reports a running SearchSite, CreatePlan or OpenPlan, and nextJobTime postpones the next.
+	hasJob      bool
+	nextJobTime time.Duration
+
+	// planCount counts the earlier plans, and previousBases has their bases.
+	planCount     int
+	previousBases []object.Digest
+	// searchCount counts the searches since the last plan. searchDeadline, unless zero, ends the wait for a holder
+	// that does not answer them.
+	searchCount    int
+	searchDeadline time.Duration
+	// awaitedHolders names the robots that were absent when the request for the next plan was made.
+	awaitedHolders []string
+}
+
+// stepPlanning starts the next step towards a usable plan of each download. Downloads start one after another,
+// because two manifests may share files: the second plan then has the first manifest as a base.
+func (l *leader) stepPlanning() {
+	runningCount := 0
+	for _, d := range l.downloads {
+		l.checkPlan(d)
+		if l.canProceed(d) && d.isStarted() && !d.isBlocked() {
+			runningCount++
+		}
+	}
+
+	for _, d := range l.orderByResumption() {
+		if !l.canProceed(d) || d.hasJob || d.isOpen || !l.isDue(d.nextJobTime) {
+			continue
+		}
+		if !d.isStarted() {
+			if runningCount++; runningCount > maxConcurrentDownloads {
+				continue
+			}
+		}
+		l.startJob(d)
+	}
+}
+
+func (d *download) isStarted() bool {
+	return d.hasJob || !d.planID.IsZero() || d.planCount > 0 || d.searchCount > 0
+}
+
+// orderByResumption returns the downloads, those that a previous leader started first.
+func (l *leader) orderByResumption() []*download {
+	if len(l.downloads) < 2 {
+		return l.downloads
+	}
+	return slices.SortedStableFunc(slices.Values(l.downloads), func(left, right *download) int {
+		return compareTrueFirst(len(l.view.ListPlans(left.target.Manifest)) > 0, len(l.view.ListPlans(right.target.Manifest)) > 0)
+	})
+}
+
+// checkPlan ends the current plan of d if it has nothing more to contribute.
+func (l *leader) checkPlan(d *download) {
+	p := d.progress
+	if !d.isActive || p == nil {
+		return
+	}
+
+	manifest := d.target.Manifest
+	switch {
+	case p.isProvisional() && len(l.listAwaitedRobots(d)) == 0:
+		// The site has content again that the plan ignores, perhaps an earlier plan.
+		l.discardPlan(d)
+	case !p.isComplete && l.view.IsPlanSuperseded(d.planID):
+		l.finishPlan(d)
+	case !p.isComplete || !d.isOpen:
+	case p.state.Plan.Mode == protocol.PlanManifestOnly && len(l.view.ListUsablePlans(manifest)) <= 1, l.view.IsPlanExhausted(manifest, d.planID):
+		// Robots retry an earlier plan before they apply a PlanManifestOnly, and succeed if it lacked only restored pages.
+		l.finishPlan(d)
+	}
+}
+
+// finishPlan makes d request a plan for what is still missing.
+func (l *leader) finishPlan(d *download) {
+	l.abandonActions(d)
+	if d.progress != nil {
+		var bases orderedSet
+		bases.addDigests(slices.Concat(d.previousBases, d.progress.state.Plan.Bases)...)
+		d.previousBases = bases.digests
+	}
+
+	if d.planCount++; d.planCount > freePlanCount {
+		d.nextJobTime = l.now + l.computeBackoff(d.planCount-freePlanCount, maxPlanInterval)
+	}
+	d.planID, d.progress, d.isOpen, d.searchCount = object.Digest{}, nil, false, 0
+}
+
+// discardPlan deletes a provisional plan, and restarts the planning of d.
+func (l *leader) discardPlan(d *download) {
+	l.abandonActions(d)
+	restarted := planning{previousBases: d.previousBases}
+	if d.progress.state.countBytes(d.progress.held) == 0 {
+		l.startAction(d.target.Manifest, DiscardPlan{d.planID})
+		restarted.discardedPlan = d.planID
+	}
+	d.planning, d.progress = restarted, nil
+}
+
+func (l *leader) startJob(d *download) {
+	if d.planID.IsZero() {
+		d.awaitedHolders = l.listAwaitedRobots(d)
+		if slices.ContainsFunc(d.awaitedHolders, l.view.hasMember) && !l.isDue(l.grantTime+confirmationTimeout) {
+			return // That holder is about to confirm the lease.
+		}
+		if !d.isStarted() {
+			d.planID = l.selectStoredPlan(d)
+		}
+	}
+
+	if d.hasJob = true; d.planID.IsZero() {
+		l.startDownloadAction(d, l.buildPlanOperation(d))
+	} else {
+		l.startDownloadAction(d, OpenPlan{d.planID})
+	}
+}
+
+// selectStoredPlan returns the plan that the lease records, or else the last one that a robot stores, or zero.
+func (l *leader) selectStoredPlan(d *download) (planID object.Digest) {
+	recordedPlan := findTransfer(l.transfers, d.target.Manifest).Plan
+	for _, plan := range l.view.ListPlans(d.target.Manifest) {
+		if plan.ID == recordedPlan {
+			return plan.ID
+		} else if plan.ID != d.discardedPlan {
+			planID = plan.ID
+		}
+	}
+	return planID
+}
+
+// listAwaitedRobots returns the unreachable robots whose bytes a new plan of d may repeat. A repair does not wait,
+// because a robot cannot start its image meanwhile.
+func (l *leader) listAwaitedRobots(d *download) (names []string) {
+	if l.view.isDamaged(d.target.Manifest) {
+		return nil
+	}
+	for _, transfer := range l.listRelatedTransfers(d, l.transfers) {
+		names = append(names, l.listAbsentHolders(transfer)...)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// buildPlanOperation describes the site's content by its manifests where that is exact. Otherwise the site must be
+// searched for each file.
+func (l *leader) buildPlanOperation(d *download) any {
+	view, target := l.view, d.target
+	bases, isExhaustive := view.ListBases(target.Repository)
+	request := protocol.PlanRequest{
+		Epoch: l.lease.Epoch, Repository: target.Repository, Version: target.Version, Manifest: target.Manifest,
+		Bases: bases, Codecs: view.ListCommonCodecs(),
+	}
+	if slices.ContainsFunc(view.ListRequests(target.Manifest), func(request Request) bool { return request.HasDecoderFailure }) {
+		// A defect in a codec costs bytes, not availability.
+		request.Codecs = slices.DeleteFunc(request.Codecs, func(codec uint8) bool { return bundle.Codec(codec) > bundle.CodecZstd })
+	}
+
+	// A superseded plan may have delivered files, and an identical request may yield that plan again.
+	isReplacement := slices.ContainsFunc(view[0].Plans, func(plan Plan) bool { return plan.Manifest == target.Manifest && view.IsPlanSuperseded(plan.ID) })
+	if d.planCount == 0 && d.searchCount == 0 && isExhaustive && !isReplacement {
+		return CreatePlan{request}
+	}
+
+	request.Mode, request.Bases = protocol.PlanContentOnly, view.ListDeltaBases(target)
+	return SearchSite{Request: request, IsDamaged: view.isDamaged(target.Manifest)}
+}
+
+func (l *leader) finishJob(d *download, operation any, result Result) {
+	switch operation.(type) {
+	case SearchSite:
+		l.finishSearch(d, result)
+	case CreatePlan:
+		if result.Outcome == Succeeded {
+			d.planID = result.Plan
+		}
+	case OpenPlan:
+		d.isOpen = result.Outcome == Succeeded
+	}
+}
+
+// finishSearch requests the plan, or repeats the search while nothing is missing or a holder has not answered.
+func (l *leader) finishSearch(d *download, result Result) {
+	if result.Outcome > NothingMissing {
+		return
+	}
+	if result.Outcome == Succeeded && l.isSearchComplete(d, result.SearchedPeers) {
+		d.hasJob, d.awaitedHolders = true, slices.Concat(d.awaitedHolders, l.listAwaitedRobots(d))
+		l.startDownloadAction(d, CreatePlan{result.Request})
+		return
+	}
+
+	d.searchCount++
+	d.nextJobTime = l.now + l.computeBackoff(d.searchCount, maxSearchInterval)
+}
+
+// isSearchComplete reports whether the search covered a holder of each related record that has one in the group, or
+// the holder timeout has ended. A failed peer stays in the group until its heartbeat times out.
+func (l *leader) isSearchComplete(d *download, searchedPeers []string) bool {
+	isSearched := func(name string) bool { return name == l.view[0].Name || slices.Contains(searchedPeers, name) }
+	isComplete := !slices.ContainsFunc(l.listRelatedTransfers(d, l.transfers), func(transfer protocol.Transfer) bool {
+		holders := slices.Concat(transfer.Holders, l.view.ListHolders(transfer.Manifest))
+		return slices.ContainsFunc(holders, l.view.hasMember) && !slices.ContainsFunc(holders, isSearched)
+	})
+	if isComplete || l.view.isDamaged(d.target.Manifest) {
+		d.searchDeadline = 0
+		return true
+	}
+
+	d.searchDeadline = cmp.Or(d.searchDeadline, l.now+l.config.HolderTimeout)
+	return l.now >= d.searchDeadline
+}
+
+// isDamaged reports whether a member has held manifest and lost some of it.
+func (v View) isDamaged(manifest object.Digest) bool {
+	return slices.ContainsFunc(v, func(member Member) bool { return slices.Contains(member.DamagedManifests, manifest) })
+}

@@ -1,0 +1,225 @@
+package site
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// planProgress is what a leader knows about the segments of one plan. Each segment is held by the group, in flight,
+// withheld because an absent robot may hold it, or else to be requested.
+type planProgress struct {
+	state PlanState
+	// held has the segments that responsive members store. isComplete reports that this robot stores all.
+	held       protocol.SegmentSet
+	isComplete bool
+	// credited has the segments that this leader has requested, and inFlight those whose Credit is running.
+	credited, inFlight    protocol.SegmentSet
+	isDescriptorRequested map[int]bool
+
+	// possibleCopies has, by robot, the segments that it may store: what it last announced, or what the lease's
+	// records imply. formerHolders are the recorded holders until one of them has confirmed the lease.
+	possibleCopies map[string]protocol.SegmentSet
+	formerHolders  []string
+	// withheld has the segments that only absentHolders may store.
+	withheld      protocol.SegmentSet
+	absentHolders []string
+	// ignoresHolders reports that the plan was made without the content of absent robots, so that any of its
+	// segments may repeat their bytes.
+	ignoresHolders bool
+	// expiredNames has the robots for which the holder timeout has ended, and isRepeated reports that there is one.
+	expiredNames []string
+	isRepeated   bool
+
+	// isRecorded reports that this leader maintains the record of the plan.
+	isRecorded bool
+	// synced has what each robot has last announced as synced.
+	synced map[string]protocol.SegmentSet
+	// replicatedBytes is the most that a peer has synced, and replicationTime is when it was last complete or changed.
+	replicatedBytes int64
+	replicationTime time.Duration
+}
+
+// isProvisional reports whether the plan only shows how large the download would be without the absent robots.
+func (p *planProgress) isProvisional() bool { return p.ignoresHolders && !p.withheld.IsEmpty() }
+
+// listRequestable returns the segments that must cross the uplink and are not requested yet.
+func (p *planProgress) listRequestable() protocol.SegmentSet {
+	return p.state.getAllSegments().Difference(p.held).Difference(p.inFlight).Difference(p.withheld)
+}
+
+// isBlocked reports whether only withheld segments remain.
+func (d *download) isBlocked() bool {
+	p := d.progress
+	return p != nil && !p.withheld.IsEmpty() && p.inFlight.IsEmpty() && p.listRequestable().IsEmpty()
+}
+
+// updateProgress applies the current copies of the plan of d.
+func (l *leader) updateProgress(d *download, plans map[object.Digest]PlanState) {
+	state, isStored := plans[d.planID]
+	switch {
+	case !isStored && (d.progress != nil || d.isOpen):
+		l.abandonActions(d)
+		d.planning, d.progress = planning{}, nil
+		return
+	case !isStored:
+		return
+	case d.progress == nil:
+		d.progress = l.newPlanProgress(d, state)
+	}
+
+	p := d.progress
+	p.state = state
+	p.isComplete = state.getAllSegments().Difference(state.Copies[l.view[0].Name].Present).IsEmpty()
+	l.readCopies(p)
+	l.updateWithheld(p)
+	if d.isActive {
+		l.runHolderTimeout(d)
+	}
+	p.credited = p.credited.Intersection(p.held.Union(p.inFlight).Union(p.withheld))
+}
+
+// newPlanProgress derives from the lease's records which segments absent robots may hold.
+func (l *leader) newPlanProgress(d *download, state PlanState) *planProgress {
+	p := &planProgress{
+		isDescriptorRequested: map[int]bool{}, possibleCopies: map[string]protocol.SegmentSet{}, synced: map[string]protocol.SegmentSet{},
+		replicationTime: l.now, isRepeated: len(l.listRelatedTransfers(d, l.expiredTransfers)) > 0,
+	}
+
+	switch record := findTransfer(l.transfers, d.target.Manifest); {
+	case l.view.isDamaged(d.target.Manifest):
+	case record.Plan == state.Plan.ID:
+		p.formerHolders = record.Holders
+		for _, name := range record.AbsentHolders {
+			p.possibleCopies[name] = record.Withheld
+		}
+		for _, name := range record.Holders {
+			p.possibleCopies[name] = record.Sent
+		}
+	default:
+		for _, name := range slices.Concat(d.awaitedHolders, l.listAwaitedRobots(d)) {
+			p.possibleCopies[name], p.ignoresHolders = protocol.NewFullSegmentSet(), true
+		}
+	}
+	return p
+}
+
+// findCopy returns the copy of a robot that this leader can use.
+func (l *leader) findCopy(p *planProgress, name string) (stored Copy, isUsable bool) {
+	stored, found := p.state.Copies[name]
+	member, isMember := l.view.findMember(name)
+	return stored, found && isMember && !member.IsDistrusted && !stored.IsUnresponsive && !slices.Contains(p.expiredNames, name)
+}
+
+func (l *leader) readCopies(p *planProgress) {
+	p.held = nil
+	for name := range p.state.Copies {
+		if stored, isUsable := l.findCopy(p, name); isUsable {
+			p.held, p.synced[name] = p.held.Union(stored.Present), stored.Synced
+			p.possibleCopies[name] = p.possibleCopies[name].Union(stored.Present)
+		}
+	}
+	if p.ignoresHolders {
+		return
+	}
+
+	// Only a state from this epoch is complete: a previous leader may have relied on a later one than an older state.
+	for _, name := range l.groupNames {
+		stored, isUsable := l.findCopy(p, name)
+		switch {
+		case stored.IsUnresponsive:
+		case !isUsable:
+			delete(p.possibleCopies, name)
+			delete(p.synced, name)
+		case slices.Contains(p.formerHolders, name):
+			l.continueFromHolder(p)
+			fallthrough
+		default:
+			p.possibleCopies[name] = stored.Present
+		}
+	}
+}
+
+// continueFromHolder stops waiting for the other former holders. By the invariant of window, they have at most one
+// window more than the one that this leader has reached.
+func (l *leader) continueFromHolder(p *planProgress) {
+	for _, name := range p.formerHolders {
+		if !p.state.Copies[name].IsUnresponsive {
+			delete(p.possibleCopies, name)
+		}
+	}
+	p.formerHolders = nil
+}
+
+func (l *leader) updateWithheld(p *planProgress) {
+	p.withheld, p.absentHolders = nil, nil
+	missing := p.state.getAllSegments().Difference(p.held).Difference(p.inFlight)
+	for name, segments := range p.possibleCopies {
+		if segments = segments.Intersection(missing); !segments.IsEmpty() {
+			p.withheld, p.absentHolders = p.withheld.Union(segments), append(p.absentHolders, name)
+		}
+	}
+	slices.Sort(p.absentHolders)
+}
+
+// releaseWithheld allows the withheld segments to cross the uplink again.
+func (l *leader) releaseWithheld(p *planProgress) {
+	for name, segments := range p.possibleCopies {
+		p.possibleCopies[name] = segments.Difference(p.withheld)
+	}
+	if p.ignoresHolders {
+		maps.DeleteFunc(p.possibleCopies, func(name string, _ protocol.SegmentSet) bool { return slices.Contains(p.absentHolders, name) })
+	}
+	p.withheld, p.absentHolders = nil, nil
+}
+
+// releaseSmallGaps downloads withheld segments again if they fit into what the latest change of the group may cost.
+func (l *leader) releaseSmallGaps() {
+	for _, d := range l.downloads {
+		p := d.progress
+		if !d.isActive || p == nil || p.withheld.IsEmpty() || l.isAwaitingConfirmation(p) {
+			continue
+		}
+		if byteCount := p.state.countBytes(p.withheld); byteCount <= l.repeatableBytes {
+			l.repeatableBytes -= byteCount
+			l.releaseWithheld(p)
+		}
+	}
+}
+
+// isAwaitingConfirmation reports whether an absent holder is reachable, and about to confirm the lease.
+func (l *leader) isAwaitingConfirmation(p *planProgress) bool {
+	return slices.ContainsFunc(p.absentHolders, func(name string) bool { return l.view.hasMember(name) && !slices.Contains(l.groupNames, name) }) &&
+		!l.isDue(l.grantTime+stallReportDelay)
+}
+
+// runHolderTimeout releases the withheld segments of d once their holders have been absent for the holder timeout.
+func (l *leader) runHolderTimeout(d *download) {
+	p, record := d.progress, findTransfer(l.transfers, d.target.Manifest)
+	if p.ignoresHolders {
+		return // The records of the absent robots expire, and checkPlan then replaces the plan.
+	}
+	if p.withheld.IsEmpty() {
+		// A peer that fails intermittently does not restart the timeout.
+		if p.isRecorded && p.held.Difference(p.state.Copies[l.view[0].Name].Present).IsEmpty() {
+			delete(l.waitStartTimes, record.Manifest)
+			record.WaitDuration = 0
+			l.setTransfer(record)
+		}
+		return
+	}
+
+	if !p.isRecorded {
+		l.takeOverRecord(d)
+		record = findTransfer(l.transfers, d.target.Manifest)
+	}
+	if !l.waitForHolders(&record) {
+		record.WaitDuration, p.isRepeated = 0, true
+		p.expiredNames = append(p.expiredNames, slices.DeleteFunc(slices.Clone(p.absentHolders), func(name string) bool { return !l.view.hasMember(name) })...)
+		l.releaseWithheld(p)
+	}
+	l.setTransfer(record)
+}

@@ -1,0 +1,137 @@
+package site_test
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// maxIdleDuration is how long a failure may idle the uplink. Each robot that cannot lead adds rankDelay, and a
+	// side of a split LAN that was refused the lease asks again after refusalBackoff.
+	maxIdleDuration, rankDelay, refusalBackoff = 10 * time.Second, 6 * time.Second, time.Minute
+	// maxConvergenceTime allows for the faults, a refusal and the whole download.
+	maxConvergenceTime = faultPeriod + maxFaultDuration + refusalBackoff + 90*time.Second
+)
+
+// checker observes the uplink and the disks. It reads no state of a machine.
+type checker struct {
+	crossed       content
+	repeatedCount int
+	// activityTime is when the uplink last carried a segment, or had a reason not to.
+	activityTime    time.Duration
+	longestIdleTime time.Duration
+	splitEndTime    time.Duration
+	hasNodeFailed   bool
+	// hasRegrouped reports that a fault has ended since the latest takeover, or that the size of the groups had no
+	// part in that takeover.
+	hasRegrouped bool
+	violation    error
+}
+
+func (s *simulation) countCrossing(segment content) {
+	if s.crossed.intersect(segment) == segment {
+		s.repeatedCount++
+	}
+	s.crossed = s.crossed.add(segment)
+}
+
+func (s *simulation) recordDisturbance() { s.activityTime = s.now }
+
+func (s *simulation) checkPromises() {
+	switch idleTime := s.measureIdleTime(); {
+	case s.repeatedCount > s.faultCount*windowSegments:
+		s.violation = fmt.Errorf("at %s, %d segments have crossed the uplink twice after %d faults", s.now, s.repeatedCount, s.faultCount)
+	case idleTime > s.computeIdleLimit():
+		s.violation = fmt.Errorf("at %s, the uplink has been idle for %s although the site could download", s.now, idleTime)
+	case s.now > maxConvergenceTime:
+		s.violation = fmt.Errorf("at %s, a robot lacks an image", s.now)
+	}
+}
+
+func (s *simulation) measureIdleTime() time.Duration {
+	if !s.expectsProgress() {
+		s.activityTime = s.now
+	}
+	s.longestIdleTime = max(s.longestIdleTime, s.now-s.activityTime)
+	return s.now - s.activityTime
+}
+
+// computeIdleLimit allows for two steps of recovery, because a fault may interrupt the first.
+func (s *simulation) computeIdleLimit() time.Duration {
+	limit := 2*maxIdleDuration + 4*s.maxControlDelay
+	isSplit := s.splitEndTime != 0 && s.now < s.splitEndTime+refusalBackoff+limit
+	for _, r := range s.robots {
+		if r.hasFailedUplink || r.isDiskFull {
+			limit += rankDelay
+		}
+		isSplit = isSplit || r.lanSide != 0 || r.hasFirewall
+	}
+	if isSplit {
+		limit += refusalBackoff
+	}
+	return limit
+}
+
+// expectsProgress reports whether the largest group needs segments that it may download.
+func (s *simulation) expectsProgress() bool {
+	group := s.findLargestGroup()
+	if !slices.ContainsFunc(group, func(r *robot) bool { return !r.hasFailedUplink && !r.isDiskFull }) {
+		return false
+	}
+
+	var held, heldElsewhere, needed content
+	for _, r := range s.robots {
+		if s.now < max(r.syncTime, r.copyTime, r.stateTime) {
+			return false
+		}
+		if slices.Contains(group, r) {
+			held = held.add(r.stored)
+		} else {
+			heldElsewhere = heldElsewhere.add(r.stored)
+		}
+	}
+	heldElsewhere = heldElsewhere.subtract(held)
+
+	for _, r := range group {
+		for _, index := range r.pending {
+			if !r.isDiskFull && !s.mayAwaitHolders(group, index, heldElsewhere) {
+				needed = needed.add(newContent(images[index].files))
+			}
+		}
+	}
+	needed = needed.subtract(held)
+	return needed.subtract(s.crossed) != content{} || needed != content{} && len(group) == len(s.robots)
+}
+
+// mayAwaitHolders reports whether the group cannot know which segments of an image absent robots hold: a node has lost
+// that knowledge, or they hold an earlier version.
+func (s *simulation) mayAwaitHolders(group []*robot, index int, heldElsewhere content) bool {
+	hasOtherPlan := slices.ContainsFunc(s.robots, func(r *robot) bool {
+		return slices.ContainsFunc(r.plans, func(stored plan) bool {
+			return stored.image == firstImage || stored.image == index && stored.base != firstImage
+		})
+	})
+	isEarlierVersionAbsent := index == secondImage && hasOtherPlan && !slices.ContainsFunc(group, func(r *robot) bool { return slices.Contains(r.ready, firstImage) })
+	return len(group) < len(s.robots) && (s.hasNodeFailed || isEarlierVersionAbsent && heldElsewhere != content{})
+}
+
+// findLargestGroup returns the running robots that all reach each other, or nil if there is a tie.
+func (s *simulation) findLargestGroup() (largest []*robot) {
+	var isTied bool
+	for _, r := range s.robots {
+		if !r.isRunning() || slices.Contains(largest, r) {
+			continue
+		}
+		group := slices.DeleteFunc(slices.Clone(s.robots), func(other *robot) bool { return !r.canReach(other) || !other.canReach(r) })
+		if len(group) > len(largest) {
+			largest, isTied = group, false
+		} else if len(group) == len(largest) {
+			isTied = true
+		}
+	}
+	if isTied {
+		return nil
+	}
+	return largest
+}

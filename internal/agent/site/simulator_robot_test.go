@@ -1,0 +1,324 @@
+package site_test
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+type robot struct {
+	name string
+	// process is nil while the robot is off.
+	*process
+	disk
+	faultEndTime time.Duration
+	faultState
+	delayState
+}
+
+// process is the part of a robot that a crash loses.
+type process struct {
+	machine   *site.Machine
+	startTime time.Duration
+	published site.Member
+	view      site.View
+	// contacts has the latest state from each robot.
+	contacts []contact
+	// describedParts has, by plan, one bit for each part whose descriptor the registry has supplied.
+	describedParts map[plan]uint
+	// inbox has the events that a paused process has not handled yet.
+	inbox []func()
+	// isRequesting reports a running lease request, and session is nil unless one was granted.
+	isRequesting bool
+	session      *session
+}
+
+type contact struct {
+	member      site.Member
+	disk        disk
+	contactTime time.Duration
+}
+
+func (r *robot) isRunning() bool { return r.process != nil && !r.isPaused }
+
+// canReach reports whether r can open a LAN connection to other.
+func (r *robot) canReach(other *robot) bool {
+	return other == r || other.isRunning() && other.lanSide == r.lanSide && !other.hasFirewall
+}
+
+func (s *simulation) stepRobot(r *robot) {
+	if s.now >= r.faultEndTime && (r.process == nil || r.faultState != faultState{}) {
+		s.endFault(r)
+	}
+	if !r.isRunning() {
+		return
+	}
+
+	for ; len(r.inbox) > 0; r.inbox = r.inbox[1:] {
+		r.inbox[0]()
+	}
+	s.exchangeWithPeers(r)
+	if s.now >= r.syncTime {
+		r.synced = r.stored
+	}
+	s.installImages(r)
+
+	input := site.Input{View: s.buildView(r)}
+	if r.machine.IsLeader() {
+		input.Plans = s.describePlans(r)
+	}
+	decision := r.machine.Step(s.now-r.startTime, input)
+	if *hasTrace && (decision.Lease.Role != r.published.Lease.Role || decision.StallReason != r.published.StallReason) {
+		s.tracef("%s has role %d, and stall reason %q", r.name, decision.Lease.Role, decision.StallReason)
+	}
+	r.view, r.published = input.View, input.View[0]
+
+	s.maintainSession(r, decision)
+	for _, action := range decision.Actions {
+		s.performAction(r, action)
+	}
+}
+
+func (s *simulation) endFault(r *robot) {
+	s.recordDisturbance()
+	s.hasRegrouped = s.now > tickDuration
+	s.tracef("the fault of %s ends", r.name)
+	if r.lanSide != 0 || r.hasFirewall {
+		s.splitEndTime = s.now
+	}
+	if r.faultState = (faultState{}); r.process == nil {
+		r.process = &process{startTime: s.now, contacts: make([]contact, len(s.robots)), describedParts: map[plan]uint{}}
+		r.machine = site.NewMachine(site.Config{HolderTimeout: s.holderTimeout, Random: s.random})
+	}
+}
+
+// deliver runs handle in the current process of r, after delay, unless that process has ended by then.
+func (s *simulation) deliver(r *robot, delay time.Duration, handle func(now time.Duration)) {
+	receiver := r.process
+	s.schedule(delay, func() {
+		if receiver != nil {
+			receiver.inbox = append(receiver.inbox, func() { handle(s.now - receiver.startTime) })
+		}
+	})
+}
+
+// exchangeWithPeers copies states, plans and segments from the reachable robots.
+func (s *simulation) exchangeWithPeers(r *robot) {
+	for index, other := range s.robots {
+		peer := &r.contacts[index]
+		if other == r || !r.canReach(other) || other.published.Name == "" {
+			continue
+		}
+		if s.now >= r.stateTime || !s.isLive(peer) {
+			peer.member, peer.disk = other.published, other.disk
+		}
+		if peer.contactTime = s.now; r.isDiskFull || s.now < r.copyTime {
+			continue
+		}
+
+		for _, download := range other.published.Lease.Downloads {
+			r.addPlan(decodePlan(download.Plan))
+		}
+		files := other.listCompleteFiles()
+		for _, stored := range r.plans {
+			if slices.Contains(other.plans, stored) {
+				files |= stored.files
+			}
+		}
+		r.stored = r.stored.add(other.stored.intersect(newContent(files)))
+	}
+}
+
+func (s *simulation) isLive(peer *contact) bool {
+	return peer.contactTime != 0 && s.now < peer.contactTime+detectionLatency
+}
+
+// listOutdatedImages returns the latest version of each tag that is not ready on r.
+func (s *simulation) listOutdatedImages(r *robot) (outdated []int) {
+	for index := range images {
+		isLatest := index+1 == len(images) || images[index+1].repository != images[index].repository || s.now < s.releaseTimes[index+1]
+		if s.now >= s.releaseTimes[index] && isLatest && !slices.Contains(r.ready, index) {
+			outdated = append(outdated, index)
+		}
+	}
+	return outdated
+}
+
+// installImages finishes the updates whose files r stores, and follows the tags.
+func (s *simulation) installImages(r *robot) {
+	outdated := s.listOutdatedImages(r)
+	if len(outdated) == 0 && len(r.pending) == 0 {
+		return
+	}
+
+	r.pending = slices.DeleteFunc(slices.Clone(r.pending), func(current int) bool {
+		if newContent(images[current].files).subtract(r.synced) == (content{}) {
+			r.ready = slices.Insert(slices.Clone(r.ready), 0, current)
+			return true
+		}
+		return r.view != nil && slices.ContainsFunc(outdated, func(latest int) bool {
+			return images[latest].repository == images[current].repository && r.view.ShouldCancelUpdate(getTarget(current).Manifest, getTarget(latest).Manifest)
+		})
+	})
+	for _, latest := range s.listOutdatedImages(r) {
+		if !slices.ContainsFunc(r.pending, func(current int) bool { return images[current].repository == images[latest].repository }) {
+			r.pending = append(r.pending, latest)
+		}
+	}
+}
+
+func (s *simulation) buildView(r *robot) site.View {
+	self := site.Member{Name: r.name}
+	if r.isDiskFull {
+		self.DiskFailure = "the disk is full"
+	}
+	for _, index := range r.ready {
+		self.Manifests = append(self.Manifests, getTarget(index).Manifest)
+		if index == r.ready[0] || images[index].repository != "app" {
+			self.Images = append(self.Images, site.Image{Manifest: getTarget(index).Manifest})
+		}
+	}
+	for _, stored := range r.plans {
+		if !slices.Contains(r.ready, stored.image) {
+			isComplete := newContent(stored.files).subtract(r.stored) == content{}
+			self.Plans = append(self.Plans, site.Plan{ID: stored.getID(), Manifest: getTarget(stored.image).Manifest, IsComplete: isComplete})
+		}
+	}
+	for _, index := range r.pending {
+		self.Requests = append(self.Requests, site.Request{Target: getTarget(index), Failure: self.DiskFailure, ExhaustedPlans: s.listExhaustedPlans(r, index)})
+	}
+
+	view := append(make(site.View, 0, len(s.robots)), self)
+	for index := range r.contacts {
+		if peer := &r.contacts[index]; s.isLive(peer) {
+			view = append(view, peer.member)
+			view[len(view)-1].IsSuspect = s.now >= peer.contactTime+suspicionLatency
+		}
+	}
+	return view
+}
+
+// listExhaustedPlans returns the complete plans of an image whose other files no reachable robot supplies.
+func (s *simulation) listExhaustedPlans(r *robot, index int) (planIDs []object.Digest) {
+	for _, stored := range r.plans {
+		if stored.image == index && newContent(stored.files).subtract(r.stored) == (content{}) && !s.hasBases(r, stored) {
+			planIDs = append(planIDs, stored.getID())
+		}
+	}
+	return planIDs
+}
+
+func (s *simulation) hasBases(r *robot, p plan) bool {
+	missing := newContent(images[p.image].files &^ p.files).subtract(r.stored)
+	return missing.subtract(newContent(s.findSiteFiles(r))) == content{}
+}
+
+func (s *simulation) findSiteFiles(r *robot) (files fileSet) {
+	for _, other := range s.robots {
+		if r.canReach(other) {
+			files |= other.listCompleteFiles()
+		}
+	}
+	return files
+}
+
+func (s *simulation) describePlans(r *robot) map[object.Digest]site.PlanState {
+	plans := map[object.Digest]site.PlanState{}
+	for _, stored := range r.plans {
+		state := site.PlanState{Plan: protocol.Plan{ID: stored.getID(), Bases: []object.Digest{getTarget(stored.base).Manifest}}, PartSizes: stored.listPartSizes()}
+		for index, file := range stored.listFiles() {
+			if r.stored[file] == 0 && r.describedParts[stored]>>(1+index)&1 == 0 {
+				state.PartSizes[1+index] = -1
+			}
+		}
+
+		state.Copies = map[string]site.Copy{r.name: {Present: stored.convertContent(r.stored), Synced: stored.convertContent(r.synced)}}
+		for index := range r.contacts {
+			if peer := &r.contacts[index]; s.isLive(peer) && slices.Contains(peer.disk.plans, stored) {
+				state.Copies[peer.member.Name] = site.Copy{
+					Present: stored.convertContent(peer.disk.stored), Synced: stored.convertContent(peer.disk.synced), HasWriteFailure: peer.member.IsStalled(),
+				}
+			}
+		}
+		plans[stored.getID()] = state
+	}
+	return plans
+}
+
+func (s *simulation) performAction(r *robot, action site.Action) {
+	s.tracef("%s starts %T %v", r.name, action.Operation, describeOperation(action))
+	result := site.Result{ID: action.ID}
+	switch operation := action.Operation.(type) {
+	case site.CheckRegistry:
+		s.callRegistry(r, result, handshakeLatency, func(*site.Result) {})
+	case site.SearchSite:
+		s.searchSite(r, operation, result)
+	case site.CreatePlan:
+		s.callWithEpoch(r, result, operation.Request.Epoch, func(result *site.Result) { result.Plan = s.createPlan(r, operation.Request) })
+	case site.OpenPlan:
+		s.openPlan(r, decodePlan(operation.Plan), result)
+	case site.FetchDescriptor:
+		s.callWithEpoch(r, result, operation.Epoch, func(*site.Result) { r.describedParts[decodePlan(operation.Plan)] |= 1 << operation.Index })
+	case site.Credit:
+		s.startCredit(r, operation, result)
+	case site.DiscardPlan:
+		r.plans = slices.DeleteFunc(slices.Clone(r.plans), func(stored plan) bool { return stored.getID() == operation.Plan })
+	}
+}
+
+func describeOperation(action site.Action) any {
+	if credit, isCredit := action.Operation.(site.Credit); isCredit {
+		return []any{decodePlan(credit.Plan), credit.Segments}
+	}
+	return getImageIndex(action.Manifest)
+}
+
+func (s *simulation) deliverResult(r *robot, delay time.Duration, result site.Result) {
+	s.deliver(r, delay, func(now time.Duration) { r.machine.HandleResult(now, result) })
+}
+
+func (s *simulation) searchSite(r *robot, operation site.SearchSite, result site.Result) {
+	result.Request, result.Request.Bases = operation.Request, nil
+	for _, other := range s.robots {
+		if r.canReach(other) {
+			result.SearchedPeers = append(result.SearchedPeers, other.name)
+			result.Request.Bases = append(result.Request.Bases, other.published.Manifests...)
+		}
+	}
+	if newContent(images[getImageIndex(operation.Request.Manifest)].files&^s.findSiteFiles(r)).subtract(r.stored) == (content{}) {
+		result.Outcome = site.NothingMissing
+	}
+	s.deliverResult(r, 0, result)
+}
+
+func (s *simulation) createPlan(r *robot, request protocol.PlanRequest) object.Digest {
+	created := plan{image: getImageIndex(request.Manifest)}
+	for _, base := range request.Bases {
+		if index := getImageIndex(base); images[index].repository == images[created.image].repository {
+			created.base = max(created.base, index)
+		}
+	}
+	created.files = images[created.image].files &^ images[created.base].files
+	r.addPlan(created)
+	return created.getID()
+}
+
+func (s *simulation) openPlan(r *robot, opened plan, result site.Result) {
+	isStored := slices.ContainsFunc(s.robots, func(other *robot) bool { return r.canReach(other) && slices.Contains(other.plans, opened) })
+	switch {
+	case r.isDiskFull:
+		result.Outcome = site.DiskFull
+	case !isStored:
+		result.Outcome = site.PlanUnusable
+	default:
+		if r.addPlan(opened); s.hasBases(r, opened) {
+			r.stored = r.stored.add(newContent(images[opened.base].files))
+		} else {
+			result.Outcome = site.PlanUnusable
+		}
+	}
+	s.deliverResult(r, 0, result)
+}

@@ -1,0 +1,102 @@
+package updater
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wisp-registry/wisp/internal/agent/coordinator"
+	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/agent/transfer"
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const rateInterval = 3 * time.Second
+
+func (u *Updater) fetchDescriptor(ctx context.Context, operation site.FetchDescriptor) error {
+	current := u.config.Transfers.FindTransfer(operation.Plan)
+	if current == nil {
+		return markUnusable(transfer.ErrRemoved)
+	}
+
+	request := protocol.DescriptorRequest{Epoch: operation.Epoch, Plan: operation.Plan, Index: operation.Index}
+	signed, err := client.Call(ctx, u.config.Registry, protocol.GetDescriptor, request)
+	if err == nil {
+		err = current.PutDescriptor(operation.Index, signed)
+	}
+	return markUnusable(err)
+}
+
+// startCredit divides a credit into the requests that suit the client's connections.
+func (e *executor) startCredit(ctx context.Context, action site.Action, credit site.Credit) {
+	_, maxCount := e.config.Registry.PrepareDownload(credit.RemainingBytes, credit.Segments.SegmentCount)
+	leaseContext := e.getLeaseContext(ctx, credit.Epoch)
+
+	e.runInBackground(ctx, action, func(*site.Result) error {
+		var group errgroup.Group
+		for remaining := credit.Segments; remaining.SegmentCount > 0; {
+			next := credit
+			next.Segments, next.Segments.SegmentCount = remaining, min(maxCount, remaining.SegmentCount)
+			remaining.FirstSegment += maxCount
+			remaining.SegmentCount -= maxCount
+			group.Go(func() error { return markUnusable(e.readSegments(leaseContext, next)) })
+		}
+		return group.Wait()
+	})
+}
+
+// getLeaseContext returns a context that ends with the lease of epoch.
+func (e *executor) getLeaseContext(ctx context.Context, epoch uint64) context.Context {
+	if e.leaseContext == nil || e.leaseContext.Err() != nil || e.leaseEpoch != epoch {
+		e.leaseContext, _ = e.coordinator.WatchLease(ctx, epoch) // The end of the lease or of ctx releases it.
+		e.leaseEpoch = epoch
+	}
+	return e.leaseContext
+}
+
+func (u *Updater) readSegments(ctx context.Context, credit site.Credit) error {
+	current, segments := u.config.Transfers.FindTransfer(credit.Plan), credit.Segments
+	if current == nil {
+		return transfer.ErrRemoved
+	}
+	descriptor, found := current.Descriptor(segments.Part)
+	if !found {
+		return transfer.ErrRemoved
+	}
+
+	request := client.Credit{
+		Epoch: credit.Epoch, Descriptor: descriptor, FirstSegment: segments.FirstSegment, SegmentCount: segments.SegmentCount, Priority: credit.Priority,
+	}
+	return u.config.Registry.ReadCredit(ctx, request, func(index int, data []byte) error {
+		if credit.IsRepeated {
+			u.repeatedBytes.Add(int64(len(data)))
+			repeatedBytesCounter.Add(float64(len(data)))
+		}
+		if err := current.PutSegment(segments.Part, index, data); err != nil {
+			return err
+		}
+		u.downloadedBytes.Add(int64(len(data)))
+		return nil
+	})
+}
+
+// publishRate lets the next connection, of this robot or its successor, start at the current rate.
+func (u *Updater) publishRate(ctx context.Context) {
+	for {
+		// Sleep reports the end of ctx.
+		_, _ = u.coordinator.WaitUntil(ctx, func(snapshot coordinator.Snapshot) bool { return snapshot.Decision.IsDownloading })
+		previousBytes := u.downloadedBytes.Load()
+		if notify.Sleep(ctx, rateInterval) != nil {
+			return
+		}
+
+		// A lower rate takes effect gradually, because the outage that precedes a reconnection is one.
+		rate := (u.downloadedBytes.Load() - previousBytes) / int64(rateInterval/time.Second)
+		if u.coordinator.Snapshot().Decision.IsDownloading {
+			u.coordinator.Publish(func(self *site.Member) { self.DownloadRate = max(rate, self.DownloadRate*9/10) })
+		}
+	}
+}

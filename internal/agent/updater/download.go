@@ -1,0 +1,178 @@
+package updater
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// executor performs the actions of the site's state machine. It decides nothing, and reports every result.
+type executor struct {
+	*Updater
+	running   sync.WaitGroup
+	downloads map[object.Digest]*download
+	// leaseContext ends with the lease of leaseEpoch.
+	leaseContext context.Context
+	leaseEpoch   uint64
+}
+
+// download holds the resources for the actions of one manifest.
+type download struct {
+	*Updater
+	manifest object.Digest
+	// lifetime ends with site.EndDownload, and cancelJob ends the running search, plan request or opening.
+	lifetime          context.Context
+	cancel, cancelJob context.CancelFunc
+	// jobMutex is held by that job, and guards the fields below.
+	jobMutex sync.Mutex
+	// bases keeps the bases of the plans on this robot, in case their other holders leave. It is nil before the first job.
+	bases *workspace
+	// restoredPageCount is the number of manifest pages that were requested singly.
+	restoredPageCount int
+}
+
+// runActions performs actions until ctx ends.
+func (u *Updater) runActions(ctx context.Context) {
+	e := &executor{Updater: u, downloads: map[object.Digest]*download{}}
+	defer e.running.Wait()
+
+	for ctx.Err() == nil {
+		for _, action := range u.coordinator.WaitForActions(ctx) {
+			e.startAction(ctx, action)
+		}
+	}
+	for manifest := range e.downloads {
+		e.endDownload(manifest)
+	}
+}
+
+func (e *executor) startAction(ctx context.Context, action site.Action) {
+	switch operation := action.Operation.(type) {
+	case site.CheckRegistry:
+		e.runInBackground(ctx, action, func(*site.Result) error { return e.coordinator.CheckRegistry(ctx) })
+	case site.Credit:
+		e.startCredit(ctx, action, operation)
+	case site.FetchDescriptor:
+		lifetime := e.getDownload(ctx, action.Manifest).lifetime
+		e.runInBackground(ctx, action, func(*site.Result) error { return e.fetchDescriptor(lifetime, operation) })
+	case site.DiscardPlan:
+		e.removePlan(operation.Plan)
+	case site.EndDownload:
+		e.endDownload(action.Manifest)
+	default:
+		e.startJob(ctx, action)
+	}
+}
+
+func (e *executor) getDownload(ctx context.Context, manifest object.Digest) *download {
+	if e.downloads[manifest] == nil {
+		lifetime, cancel := context.WithCancel(ctx)
+		e.downloads[manifest] = &download{Updater: e.Updater, manifest: manifest, lifetime: lifetime, cancel: cancel, cancelJob: func() {}}
+	}
+	return e.downloads[manifest]
+}
+
+func (e *executor) endDownload(manifest object.Digest) {
+	d := e.downloads[manifest]
+	if d == nil {
+		return
+	}
+	delete(e.downloads, manifest)
+	d.cancel()
+
+	e.running.Go(func() {
+		d.jobMutex.Lock()
+		defer d.jobMutex.Unlock()
+		if d.bases != nil {
+			_ = d.bases.Close() // The next collection deletes what is left.
+		}
+	})
+}
+
+func (e *executor) startJob(ctx context.Context, action site.Action) {
+	d := e.getDownload(ctx, action.Manifest)
+	d.cancelJob()
+	jobContext, cancel := context.WithCancel(d.lifetime)
+	d.cancelJob = cancel
+
+	e.runInBackground(ctx, action, func(result *site.Result) error {
+		defer cancel()
+		d.jobMutex.Lock()
+		defer d.jobMutex.Unlock()
+		if err := context.Cause(jobContext); err != nil {
+			return err
+		}
+		return d.runJob(jobContext, action.Operation, result)
+	})
+}
+
+func (d *download) runJob(ctx context.Context, operation any, result *site.Result) (err error) {
+	if d.bases == nil {
+		bases, err := d.openWorkspace()
+		if err != nil {
+			return err
+		}
+		d.bases = bases
+	}
+
+	switch operation := operation.(type) {
+	case site.SearchSite:
+		result.Request, result.SearchedPeers, err = d.completeRequest(ctx, operation)
+	case site.CreatePlan:
+		result.Plan, err = d.createPlan(ctx, operation.Request)
+	case site.OpenPlan:
+		err = d.openPlan(ctx, operation.Plan)
+	default:
+		panic(fmt.Sprintf("unknown operation %T", operation))
+	}
+	return err
+}
+
+// runInBackground reports the result of perform, unless the agent is stopping.
+func (e *executor) runInBackground(ctx context.Context, action site.Action, perform func(*site.Result) error) {
+	e.running.Go(func() {
+		result := site.Result{ID: action.ID}
+		err := perform(&result)
+		if ctx.Err() != nil {
+			return
+		}
+
+		if result.Outcome = classifyError(err); err != nil {
+			result.Failure = err.Error()
+		}
+		switch result.Outcome {
+		case site.DiskFull:
+			e.publishDiskFailure(result.Failure)
+		case site.PlanUnusable:
+			e.config.Logger.Warn("plan is unusable", "manifest", action.Manifest, "error", err)
+		default:
+		}
+		e.coordinator.ReportResult(result)
+	})
+}
+
+func classifyError(err error) site.Outcome {
+	switch {
+	case err == nil:
+		return site.Succeeded
+	case errors.Is(err, errNothingMissing):
+		return site.NothingMissing
+	case errors.Is(err, errPlanUnusable):
+		return site.PlanUnusable
+	case isDiskFull(err):
+		return site.DiskFull
+	case protocol.HasCode(err, protocol.CodeStaleEpoch):
+		return site.EpochRefused
+	case protocol.IsRetryable(err):
+		return site.RegistryFailed
+	case errors.As(err, new(*protocol.Error)):
+		return site.RegistryRefused
+	default:
+		return site.RobotFailed
+	}
+}

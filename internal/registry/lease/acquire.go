@@ -1,0 +1,89 @@
+package lease
+
+import (
+	"context"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
+)
+
+// acquisition is the result of a lease request.
+type acquisition struct {
+	key      string
+	record   Record
+	decision protocol.LeaseDecision
+}
+
+// acquireLease answers a request with the site's lease or, if the request allows it, with an isolated one.
+func (s *Service) acquireLease(ctx context.Context, caller access.Principal, request protocol.LeaseRequest) (acquisition, error) {
+	if len(request.Addresses) > protocol.MaxLeaseAddresses || len(request.Transfers.Transfers) > protocol.MaxTransfers {
+		return acquisition{}, protocol.Errorf(protocol.CodeInvalid, "a lease request has %d addresses and %d transfers; the limits are %d and %d",
+			len(request.Addresses), len(request.Transfers.Transfers), protocol.MaxLeaseAddresses, protocol.MaxTransfers)
+	}
+
+	result, err := s.requestLease(ctx, caller, request)
+	if err == nil && !result.decision.IsGranted && request.AcceptsIsolation {
+		request.IsIsolated = true
+		result, err = s.requestLease(ctx, caller, request)
+	}
+
+	if decision := &result.decision; decision.IsGranted && !decision.IsContinued {
+		grant := protocol.LeaseGrant{Site: caller.Site, Leader: caller.Robot, Epoch: decision.Epoch, IsIsolated: request.IsIsolated}
+		decision.Grant, decision.IsIsolated = protocol.Sign(s.config.Signer, grant), request.IsIsolated
+	}
+	return result, err
+}
+
+func (s *Service) requestLease(ctx context.Context, caller access.Principal, request protocol.LeaseRequest) (result acquisition, err error) {
+	result.key = getLeaseKey(caller, request.IsIsolated)
+	if err := s.raiseEpochToFloor(ctx, result.key); err != nil {
+		return result, err
+	}
+
+	var isContinued bool
+	previous, err := s.table.Update(ctx, result.key, func(current Record) Record {
+		if isContinued = current.IsHeldBy(caller.Robot, request.Epoch); isContinued {
+			return current.Continue(request, s.processID)
+		}
+		return current
+	})
+	if err != nil || isContinued {
+		result.record, result.decision = previous, previous.DescribeGrant(true)
+		return result, err
+	}
+
+	if previous.NeedsProbe(caller.Robot) {
+		reply, err := s.probeLeader(ctx, robotID{caller.Site, previous.Leader}, request.Addresses)
+		if err != nil || reply != nil && !IsOutranked(*reply, caller.Robot, request) {
+			result.record, result.decision = previous, previous.DescribeRefusal()
+			return result, err
+		}
+	}
+
+	result.record, result.decision, err = s.takeOver(ctx, result.key, previous, caller.Robot, request)
+	return result, err
+}
+
+// takeOver grants a new epoch to challenger, unless a robot has opened a session since previous was read.
+func (s *Service) takeOver(ctx context.Context, key string, previous Record, challenger string, request protocol.LeaseRequest) (Record, protocol.LeaseDecision, error) {
+	latest, err := s.table.Get(ctx, key)
+	if err != nil || latest.Value.SessionCount != previous.SessionCount {
+		return latest.Value, latest.Value.DescribeRefusal(), err
+	}
+	closed, err := s.closeEpoch(ctx, key, latest.Value)
+	if err != nil {
+		return previous, protocol.LeaseDecision{}, err
+	}
+
+	var isGranted bool
+	record, err := s.table.Update(ctx, key, func(current Record) Record {
+		if isGranted = current.Epoch == previous.Epoch; isGranted {
+			return current.TakeOver(challenger, request, s.processID, closed)
+		}
+		return current
+	})
+	if err != nil || !isGranted {
+		return record, record.DescribeRefusal(), err
+	}
+	return record, record.DescribeGrant(false), nil
+}

@@ -1,0 +1,161 @@
+package lease
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
+)
+
+const (
+	// closeTimeout is how long a takeover waits for a sender. Without its answer, the site may have to wait for a holder.
+	closeTimeout = time.Second
+	// sentLogIdleTimeout is how long a log without requests keeps what its lease does not record.
+	sentLogIdleTimeout = time.Minute
+	// maxSentBoundaries and protocol.MaxTransfers bound a log. A leader's requests are a few runs of a few plans.
+	maxSentBoundaries = 1024
+)
+
+// closeRoute makes a node stop sending for an epoch, and returns what it has sent. Reading without closing would
+// let the old leader receive another window.
+var closeRoute = protocol.NewRoute[leaseEpoch, closeResult]("node/close-epoch", protocol.ScopeNode)
+
+type leaseEpoch struct {
+	Key   string `cbor:"1,keyasint"`
+	Epoch uint64 `cbor:"2,keyasint"`
+}
+
+type closeResult struct {
+	Process ProcessID    `cbor:"1,keyasint"`
+	Sent    SentSegments `cbor:"2,keyasint,omitempty"`
+}
+
+// SentLog lists the segments that this process has sent for one epoch of a lease. It is safe for concurrent use. A
+// nil SentLog, that of a caller without a lease, records nothing.
+type SentLog struct {
+	mutex    sync.Mutex
+	sent     SentSegments
+	isClosed bool
+	// olderPlans were in sent at the previous pruning. Service.sentMutex guards it and useTime.
+	olderPlans map[object.Digest]bool
+	useTime    time.Time
+}
+
+// BeginRead is CheckEpoch for a request of segments. The caller passes each one to RecordSent before it sends it.
+func (s *Service) BeginRead(ctx context.Context, epoch uint64) (*SentLog, error) {
+	caller := access.GetPrincipal(ctx)
+	if err := s.CheckEpoch(ctx, epoch); err != nil || caller.Scope != protocol.ScopeSite {
+		return nil, err
+	}
+
+	key := getLeaseKey(caller, !s.mirror.Get(getLeaseKey(caller, false)).Value.IsHeldBy(caller.Robot, epoch))
+	log := s.getSentLog(leaseEpoch{key, epoch})
+	if record := s.mirror.Get(key).Value; record.IsHeldBy(caller.Robot, epoch) && slices.Contains(record.Senders, s.processID) {
+		return log, nil
+	}
+
+	record, err := s.table.Update(ctx, key, func(current Record) Record {
+		if current.IsHeldBy(caller.Robot, epoch) {
+			return current.AddSender(s.processID)
+		}
+		return current
+	})
+	if err == nil && !record.IsHeldBy(caller.Robot, epoch) {
+		err = newStaleEpochError(caller, epoch, record)
+	}
+	return log, err
+}
+
+// RecordSent adds segments of a plan. It fails with protocol.CodeStaleEpoch once a takeover has begun.
+func (l *SentLog) RecordSent(planID object.Digest, segments protocol.SegmentSet) error {
+	if l == nil {
+		return nil
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+
+	if l.isClosed {
+		return protocol.Errorf(protocol.CodeStaleEpoch, "another robot is taking the site lease")
+	}
+	if _, isKnown := l.sent[planID]; !isKnown && len(l.sent) >= 4*protocol.MaxTransfers {
+		return protocol.Errorf(protocol.CodeOverloaded, "the site has requested segments of %d plans within %s", len(l.sent), sentLogIdleTimeout)
+	}
+
+	sent := l.sent[planID].Union(segments)
+	if len(sent) > maxSentBoundaries {
+		sent = protocol.NewFullSegmentSet()
+	}
+	l.sent[planID] = sent
+	return nil
+}
+
+func (s *Service) getSentLog(id leaseEpoch) *SentLog {
+	s.sentMutex.Lock()
+	defer s.sentMutex.Unlock()
+
+	log := s.sentLogs[id]
+	if log == nil {
+		log = &SentLog{sent: SentSegments{}}
+		s.sentLogs[id] = log
+		time.AfterFunc(sentLogIdleTimeout, func() { s.pruneSentLog(id, log) })
+	}
+	log.useTime = time.Now()
+	return log
+}
+
+// pruneSentLog deletes the plans that the lease does not record, and then the log once it is empty and idle. A leader
+// requests at most one window of a plan without a record.
+func (s *Service) pruneSentLog(id leaseEpoch, log *SentLog) {
+	record := s.mirror.Get(id.Key).Value
+	s.sentMutex.Lock()
+	defer s.sentMutex.Unlock()
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+
+	maps.DeleteFunc(log.sent, func(planID object.Digest, _ protocol.SegmentSet) bool {
+		isRecorded := slices.ContainsFunc(record.Transfers, func(transfer protocol.Transfer) bool { return transfer.Plan == planID })
+		return record.Epoch > id.Epoch || !isRecorded && log.olderPlans[planID]
+	})
+	log.olderPlans = map[object.Digest]bool{}
+	for planID := range log.sent {
+		log.olderPlans[planID] = true
+	}
+
+	if len(log.sent) == 0 && time.Since(log.useTime) >= sentLogIdleTimeout {
+		log.isClosed = true
+		delete(s.sentLogs, id)
+		return
+	}
+	time.AfterFunc(sentLogIdleTimeout, func() { s.pruneSentLog(id, log) })
+}
+
+func (s *Service) closeLocalEpoch(_ context.Context, id leaseEpoch) (closeResult, error) {
+	log := s.getSentLog(id)
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+
+	log.isClosed = true
+	return closeResult{Process: s.processID, Sent: maps.Clone(log.sent)}, nil
+}
+
+// closeEpoch stops the senders of a lease, and returns the answers that arrive in time.
+func (s *Service) closeEpoch(ctx context.Context, key string, record Record) (map[ProcessID]SentSegments, error) {
+	closed := map[ProcessID]SentSegments{}
+	if !record.HasRunningTransfer() {
+		return closed, nil
+	}
+
+	results, err := callAllNodes(ctx, s, closeRoute, leaseEpoch{key, record.Epoch}, closeTimeout)
+	for result := range results {
+		closed[result.Process] = result.Sent
+		if !slices.ContainsFunc(record.Senders, func(sender ProcessID) bool { _, found := closed[sender]; return !found }) {
+			break
+		}
+	}
+	return closed, err
+}
