@@ -241,7 +241,7 @@ func TestDamagedMemberDoesNotLendItsDatabase(t *testing.T) {
 	c.stopMembers(2)
 	flipMatches(t, c.findFile(0, databasePattern), "value-40")
 	instance := c.members[0].instance.Load()
-	require.Error(t, c.members[0].admitLearner(t.Context(), admissionRequest{Name: "c", Generation: instance.generation}, nil))
+	require.ErrorIs(t, instance.sendDatabase(t.Context(), io.Discard), checksum.ErrDamaged)
 	require.ErrorIs(t, instance.getDamage(), checksum.ErrDamaged)
 
 	c.startStopped()

@@ -12,6 +12,7 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
@@ -92,27 +93,33 @@ func (m *Member) admitLearner(ctx context.Context, request admissionRequest, out
 	if instance == nil || instance.generation != request.Generation {
 		return metadata.ErrUnavailable
 	}
-	if _, err := callEtcd(ctx, instance, func(ctx context.Context) (struct{}, error) {
-		return struct{}{}, instance.runCheck(ctx, instance.checksums.VerifyDatabase)
-	}); err != nil {
-		return fmt.Errorf("%w: %s", metadata.ErrUnavailable, err.Error())
-	}
 	if err := m.replaceMember(ctx, instance, request.PreviousID, newRaftMember(node, request.MemberID, true)); err != nil {
 		return err
 	}
+	return instance.sendDatabase(ctx, output)
+}
+
+// sendDatabase verifies the database meanwhile, and fails if it is damaged. The receiver verifies its copy too, but this
+// member must learn of the damage, or the receiver would ask it again and again.
+func (i *etcdInstance) sendDatabase(ctx context.Context, output io.Writer) error {
 	// The pipe lets etcd stop even if the receiver does not read.
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	go func() {
-		_, err := callEtcd(ctx, instance, func(ctx context.Context) (int64, error) {
+		_, err := callEtcd(ctx, i, func(ctx context.Context) (struct{}, error) {
 			defer context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })()
-			return instance.copyDatabase(writer)
+			var verification errgroup.Group
+			verification.Go(func() error { return i.runCheck(ctx, i.checksums.VerifyDatabase) })
+
+			_, err := i.copyDatabase(writer)
+			if errors.Is(err, syscall.EIO) {
+				i.requestScrub()
+			}
+			return struct{}{}, errors.Join(err, verification.Wait())
 		})
-		if errors.Is(err, syscall.EIO) {
-			instance.requestScrub()
-		}
 		writer.CloseWithError(err)
 	}()
+
 	_, err := io.Copy(output, reader)
 	return err
 }

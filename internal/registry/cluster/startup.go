@@ -29,6 +29,7 @@ const (
 	stagingRetryInterval = time.Second
 	waitLogInterval      = 5 * time.Second
 	quorumProbeTimeout   = time.Second
+	peerSearchTimeout    = 200 * time.Millisecond
 	stateQueryTimeout    = 2 * time.Second
 	// stallTimeout is how long Raft gets to restore a quorum that appears possible before members are replaced.
 	stallTimeout = 10 * time.Second
@@ -60,6 +61,10 @@ type stallTimers struct{ withoutLeader, withoutQuorum stallTimer }
 // maintainMembership makes the member a voter of an established generation, at the start and whenever it ceases to be one.
 func (m *Member) maintainMembership(ctx context.Context) {
 	logLimit := rate.Sometimes{Interval: waitLogInterval}
+	if source, isFound := m.findServingPeer(ctx); isFound {
+		_ = m.joinAsLearner(ctx, source) // The loop repeats it, and reports the error.
+	}
+
 	for timers := (stallTimers{}); ctx.Err() == nil; {
 		err := m.advanceMembership(ctx, &timers)
 		m.waitReason.Store(&err)

@@ -161,6 +161,19 @@ func (m *Member) queryStates(ctx context.Context) []memberState {
 	return collectStates(ctx, m, m.listAddresses(), getMemberState, m.getState, protocol.Empty{})
 }
 
+// findServingPeer spares a node that has just started the verification of its own log, which a join does not need.
+func (m *Member) findServingPeer(ctx context.Context) (source memberState, isFound bool) {
+	ctx, cancel := context.WithTimeout(ctx, peerSearchTimeout)
+	defer cancel()
+	peers := slices.DeleteFunc(m.listAddresses(), func(node metadata.Node) bool { return node.Name == m.config.Self.Name })
+	states := collectStates(ctx, m, peers, getMemberState, m.getState, protocol.Empty{})
+
+	if index := slices.IndexFunc(states, memberState.isServing); index >= 0 {
+		return states[index], true
+	}
+	return memberState{}, false
+}
+
 // listAddresses returns each address at which a node may answer. If the stored and the configured one differ, either can be
 // outdated: the nodes may have moved while they were stopped, or one may have moved since this configuration was written.
 func (m *Member) listAddresses() []metadata.Node {

@@ -11,17 +11,22 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 )
 
-// BenchmarkRestart measures the time until stopped nodes of a cluster of 3 serve again.
+// BenchmarkRestart measures the time until stopped nodes of a cluster of 3 serve again. A record has 800 bytes.
 func BenchmarkRestart(b *testing.B) {
-	for _, megabyteCount := range []int{0, 200} {
+	for _, recordCount := range []int{0, 200_000} {
 		for _, indexes := range [][]int{{0}, {0, 1, 2}} {
-			b.Run(fmt.Sprintf("%dMB/%d-nodes", megabyteCount, len(indexes)), func(b *testing.B) {
+			b.Run(fmt.Sprintf("%d-records/%d-nodes", recordCount, len(indexes)), func(b *testing.B) {
 				cluster := servertest.Start(b, 3)
 				table := metadata.NewTable[[]byte](cluster.Nodes[0].Metadata, "padding")
-				for index := range megabyteCount {
-					_, err := table.CompareAndPut(b.Context(), strconv.Itoa(index), 0, make([]byte, 1e6))
+				for index := 0; index < recordCount; {
+					var transaction metadata.Transaction
+					for ; len(transaction.Then) < 100; index++ {
+						transaction.Then = append(transaction.Then, table.Put(strconv.Itoa(index), make([]byte, 800)))
+					}
+					_, err := cluster.Nodes[0].Metadata.Commit(b.Context(), transaction)
 					require.NoError(b, err)
 				}
+
 				for b.Loop() {
 					b.StopTimer()
 					stopNodes(cluster, indexes...)

@@ -94,8 +94,8 @@ func (h *History) discardBefore(revision int64) {
 	}
 }
 
-// Export calls put with each entry of Bucket after afterRevision.
-func (h *History) Export(afterRevision int64, put func(key, value []byte)) {
+// exportChecksums calls put with each entry of Bucket after afterRevision.
+func (h *History) exportChecksums(afterRevision int64, put func(key, value []byte)) {
 	for revision := max(afterRevision+1, h.getFirstRevision()); revision <= h.revision; revision++ {
 		checksum, _ := h.getChecksum(revision)
 		put(encodeNumber(uint64(revision)), encodeNumber(checksum))

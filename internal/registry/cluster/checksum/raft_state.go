@@ -31,6 +31,8 @@ type RaftState struct {
 	// CheckedIndex is a lower bound of Index that a checksum covers, or 0.
 	CheckedIndex uint64
 	Members      []membership.Member
+	// HaveMembersChanged reports that Members do not match the checksum of CheckedIndex.
+	HaveMembersChanged bool
 
 	compactedRevision int64
 }
@@ -89,7 +91,8 @@ func (s *RaftState) verifyChecksum(encoded []byte) error {
 	}
 
 	s.CheckedIndex = binary.BigEndian.Uint64(encoded)
-	if s.CheckedIndex == s.Index && !bytes.Equal(encoded, EncodeRaftChecksum(s.Index, s.Members)) {
+	s.HaveMembersChanged = !bytes.Equal(encoded, EncodeRaftChecksum(s.CheckedIndex, s.Members))
+	if s.HaveMembersChanged && s.CheckedIndex == s.Index {
 		return fmt.Errorf("the members at Raft index %d do not match their checksum", s.Index)
 	}
 	return nil

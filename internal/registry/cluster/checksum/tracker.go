@@ -33,14 +33,20 @@ type Tracker struct {
 	mutex   sync.RWMutex
 	history *History
 
-	// The goroutine of Run has stored the checksums from firstStoredRevision to lastStoredRevision, and of storedIndex.
-	firstStoredRevision, lastStoredRevision int64
-	storedIndex                             uint64
+	// stored describes the last call of storeChecksums.
+	stored storedRange
 }
 
-// NewTracker returns the Tracker of a server that was started on a database with the given stored history.
+// storedRange is the Raft index and the revisions whose checksums are in the database.
+type storedRange struct {
+	index                       uint64
+	firstRevision, lastRevision int64
+}
+
+// NewTracker returns the Tracker of a server that was started on a database with the given history. It adds the
+// checksums that the database lacks.
 func NewTracker(server *etcdserver.EtcdServer, history *History) *Tracker {
-	return &Tracker{server: server, history: history, firstStoredRevision: history.getFirstRevision(), lastStoredRevision: history.revision}
+	return &Tracker{server: server, history: history}
 }
 
 // Run follows the server's writes until it stops. Call it through EtcdServer.GoAttach. Every error is ErrDamaged.
@@ -53,7 +59,7 @@ func (t *Tracker) Run() error {
 		}
 
 		t.mutex.Lock()
-		t.history, t.firstStoredRevision, t.lastStoredRevision = database.History, database.History.getFirstRevision(), 0
+		t.history, t.stored = database.History, storedRange{}
 		t.mutex.Unlock()
 		t.advanced.Broadcast()
 	}
@@ -69,6 +75,10 @@ func (t *Tracker) followWrites() bool {
 	for ticks := time.Tick(storeInterval); ; t.storeChecksums() {
 		select {
 		case <-t.server.StoppingNotify():
+			for len(stream.Chan()) > 0 {
+				t.applyEvents((<-stream.Chan()).Events)
+			}
+			t.storeChecksums()
 			return false
 		case <-ticks:
 		case response := <-stream.Chan():
@@ -94,7 +104,7 @@ func (t *Tracker) applyEvents(events []*mvccpb.Event) {
 func (t *Tracker) storeChecksums() {
 	// The index is read first: a later change of the members also changes the index in the database.
 	index := t.server.AppliedIndex()
-	if index == t.storedIndex && t.history.revision == t.lastStoredRevision {
+	if index == t.stored.index && t.history.revision == t.stored.lastRevision {
 		return
 	}
 	var members []membership.Member
@@ -112,11 +122,16 @@ func (t *Tracker) storeChecksums() {
 	defer transaction.Unlock()
 	transaction.UnsafeCreateBucket(Bucket)
 	transaction.UnsafePut(schema.Meta, RaftChecksumKey, EncodeRaftChecksum(index, members))
-	t.history.Export(t.lastStoredRevision, func(key, value []byte) { transaction.UnsafeSeqPut(Bucket, key, value) })
-	for ; t.firstStoredRevision < t.history.getFirstRevision(); t.firstStoredRevision++ {
-		transaction.UnsafeDelete(Bucket, encodeNumber(uint64(t.firstStoredRevision)))
+	t.history.exportChecksums(t.stored.lastRevision, func(key, value []byte) { transaction.UnsafeSeqPut(Bucket, key, value) })
+
+	firstRevision := t.history.getFirstRevision()
+	if firstRevision != t.stored.firstRevision {
+		compactedKeys, _ := transaction.UnsafeRange(Bucket, encodeNumber(0), encodeNumber(uint64(firstRevision)), 0)
+		for _, key := range compactedKeys {
+			transaction.UnsafeDelete(Bucket, key)
+		}
 	}
-	t.storedIndex, t.lastStoredRevision = index, t.history.revision
+	t.stored = storedRange{index: index, firstRevision: firstRevision, lastRevision: t.history.revision}
 }
 
 // WaitForChecksum returns the checksum of revision. isKnown is false if revision was compacted or ctx ends first.

@@ -1,12 +1,13 @@
 package raftlog
 
 import (
-	"bytes"
+	"bufio"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -22,6 +23,8 @@ import (
 
 // rewriteBatchBytes bounds the memory of one bbolt transaction of rewriteDatabase.
 const rewriteBatchBytes = 16 << 20
+
+const readBufferSize = 1 << 20
 
 // ConvertPanic turns the panics with which bbolt and etcd react to damaged or unreadable files into errors.
 func ConvertPanic(run func() error) (err error) {
@@ -71,7 +74,7 @@ func viewDatabase(path string, view func(checksum.Reader) error) error {
 	defer file.Close()
 
 	// bbolt advises random access, which would read one page at a time. An unreadable page matters only if it is in use.
-	_, _ = io.Copy(io.Discard, file)
+	_, _ = bufio.NewReaderSize(file, readBufferSize).Discard(math.MaxInt)
 
 	return ConvertPanic(func() error {
 		options := &bbolt.Options{ReadOnly: true, OpenFile: func(string, int, os.FileMode) (*os.File, error) { return file, nil }}
@@ -95,7 +98,7 @@ func viewDatabase(path string, view func(checksum.Reader) error) error {
 	})
 }
 
-// rewriteDatabase verifies the database at sourcePath, and writes its entries to a new one, with all checksums. Unlike
+// rewriteDatabase writes the entries of the database at sourcePath, with their checksums, to a new one. Unlike
 // a copy of the file, that leaves behind damage in bbolt's own structures and free pages. An empty sourcePath
 // stands for an empty database. If state is not nil, it replaces the Raft state.
 func rewriteDatabase(sourcePath, targetPath string, state *checksum.RaftState) error {
@@ -110,9 +113,9 @@ func rewriteDatabase(sourcePath, targetPath string, state *checksum.RaftState) e
 		err = viewDatabase(sourcePath, func(read checksum.Reader) error { return writer.copyBuckets(read, state == nil) })
 	}
 	if err == nil && state != nil {
-		err = writer.putRaftState(*state)
+		err = writer.writeRaftState(*state)
 	}
-	return errors.Join(err, writer.flushEntries(), target.Sync(), durable.SyncDirectory(filepath.Dir(targetPath)))
+	return errors.Join(err, target.Sync(), durable.SyncDirectory(filepath.Dir(targetPath)))
 }
 
 // databaseWriter writes entries in batches. After a failure it writes nothing, and flushEntries returns the error.
@@ -129,7 +132,7 @@ type databaseEntry struct {
 }
 
 func (w *databaseWriter) putEntry(bucket backend.Bucket, key, value []byte) {
-	w.entries = append(w.entries, databaseEntry{bucket, bytes.Clone(key), bytes.Clone(value)})
+	w.entries = append(w.entries, databaseEntry{bucket, key, value})
 	if w.pendingBytes += len(key) + len(value); w.pendingBytes > rewriteBatchBytes {
 		w.err = w.flushEntries()
 	}
@@ -161,27 +164,20 @@ func (w *databaseWriter) flushEntries() error {
 
 // copyBuckets omits the buckets of leases and users, which the registry does not use.
 func (w *databaseWriter) copyBuckets(read checksum.Reader, isSameGeneration bool) error {
-	source, err := checksum.Scan(read)
-	if err != nil {
-		return err
-	}
-
-	buckets := []backend.Bucket{schema.Key, schema.Meta, schema.Cluster}
+	buckets := []backend.Bucket{schema.Key, checksum.Bucket, schema.Meta, schema.Cluster}
 	if isSameGeneration {
 		buckets = append(buckets, schema.Members, schema.MembersRemoved, schema.Alarm)
 	}
+
 	for _, bucket := range buckets {
 		if err := read(bucket, func(key, value []byte) error { w.putEntry(bucket, key, value); return w.err }); err != nil {
 			return err
 		}
 	}
-
-	source.History.Export(0, func(key, value []byte) { w.putEntry(checksum.Bucket, key, value) })
-	w.putEntry(schema.Meta, checksum.RaftChecksumKey, checksum.EncodeRaftChecksum(source.Index, source.Members))
-	return nil
+	return w.flushEntries() // The entries point into the source's mapping.
 }
 
-func (w *databaseWriter) putRaftState(state checksum.RaftState) error {
+func (w *databaseWriter) writeRaftState(state checksum.RaftState) error {
 	for _, member := range state.Members {
 		encoded, err := json.Marshal(member)
 		if err != nil {
@@ -193,5 +189,5 @@ func (w *databaseWriter) putRaftState(state checksum.RaftState) error {
 	w.putEntry(schema.Meta, schema.MetaConsistentIndexKeyName, binary.BigEndian.AppendUint64(nil, state.Index))
 	w.putEntry(schema.Meta, schema.MetaTermKeyName, binary.BigEndian.AppendUint64(nil, state.Term))
 	w.putEntry(schema.Meta, checksum.RaftChecksumKey, checksum.EncodeRaftChecksum(state.Index, state.Members))
-	return nil
+	return w.flushEntries()
 }

@@ -90,7 +90,7 @@ func (d Directory) StageGeneration(log Log, generation uint64, self membership.M
 // refersToMember reports whether entry has a meaning only in its own generation.
 func refersToMember(entry *raftpb.Entry) bool {
 	var request etcdserverpb.InternalRaftRequest
-	return entry.GetType() != raftpb.EntryNormal ||
+	return isMembershipChange(entry) ||
 		proto.Unmarshal(entry.GetData(), &request) == nil && (request.ClusterMemberAttrSet != nil || request.Alarm != nil)
 }
 

@@ -111,8 +111,15 @@ func (l *Log) loadDirectory(path string) error {
 
 	l.Position = Position{Generation: generation, Term: last.GetTerm(), Index: last.GetIndex()}
 	l.entries = entries[getOffset(min(cmp.Or(stored.CheckedIndex, stored.Index), stored.Index)):]
+
+	isLogged := snapshot.GetIndex() <= stored.CheckedIndex && stored.Index <= last.GetIndex()
+	if stored.HaveMembersChanged && isLogged && !slices.ContainsFunc(l.entries[1:], isMembershipChange) {
+		return fmt.Errorf("%w: the members do not match their checksum of Raft index %d", checksum.ErrDamaged, stored.CheckedIndex)
+	}
 	return l.summarizeEntries(stored.Members, entries[getOffset(stored.Index)+1:])
 }
+
+func isMembershipChange(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal }
 
 // readWriteAheadLog returns the entries after the last snapshot in etcd's data directory path, verified by their CRCs.
 func readWriteAheadLog(path string) (snapshot *walpb.Snapshot, generation uint64, entries []*raftpb.Entry, err error) {
