@@ -91,6 +91,9 @@ func (f *objectFile) convertError(err error) error {
 
 func (f *objectFile) Size() int64 { return f.stat.Size }
 
+// File lets a decoder map a large base.
+func (f *objectFile) File() *os.File { return f.file }
+
 func (f *objectFile) Close() error { return f.file.Close() }
 
 func (f *objectFile) ReadAt(buffer []byte, offset int64) (int, error) {
