@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 	_ "time/tzdata" // Download windows must not depend on the packages of a node.
 
@@ -14,9 +15,10 @@ import (
 )
 
 const (
-	minBitsPerSecond = 64_000
-	maxWindowCount   = 24
-	timeOfDayLayout  = "15:04"
+	minBitsPerSecond    = 64_000
+	maxWindowCount      = 24
+	policyCheckInterval = time.Second
+	timeOfDayLayout     = "15:04"
 )
 
 func (s *Service) changeUplinkSettings(ctx context.Context, change protocol.UplinkChange) (settings protocol.UplinkSettings, err error) {
@@ -58,7 +60,7 @@ func validateSettings(settings protocol.UplinkSettings) error {
 
 // isInsideWindow reports whether the windows of settings allow a download at now. It checks all of them.
 func isInsideWindow(settings protocol.UplinkSettings, now time.Time) (bool, error) {
-	location, err := time.LoadLocation(settings.TimeZone)
+	location, err := loadLocation(settings.TimeZone)
 	if err != nil || settings.TimeZone == "Local" {
 		return false, fmt.Errorf("invalid time zone %q: expected an IANA name such as Europe/Berlin", settings.TimeZone)
 	}
@@ -73,6 +75,20 @@ func isInsideWindow(settings protocol.UplinkSettings, now time.Time) (bool, erro
 		isInside = isInside || isBetween == (start < end)
 	}
 	return isInside, nil
+}
+
+// locations caches the valid results of time.LoadLocation, which reads and parses a file for each download request.
+var locations sync.Map
+
+func loadLocation(name string) (*time.Location, error) {
+	if location, found := locations.Load(name); found {
+		return location.(*time.Location), nil
+	}
+	location, err := time.LoadLocation(name)
+	if err == nil {
+		locations.Store(name, location)
+	}
+	return location, err
 }
 
 // parseWindow returns the bounds of window in timeOfDayLayout, which sorts chronologically.
@@ -97,6 +113,28 @@ func (s *Service) GetUplinkPolicy(site string) protocol.UplinkPolicy {
 	}
 	now := s.Now()
 	return evaluateSettings(settings.Value, s.activity.sumActivity(site, now).MonthBytes, now)
+}
+
+// WatchUplinkPolicy calls check now and whenever the policy of site may have changed, until check fails or ctx ends.
+// Only a site with a window or a budget needs a timer.
+func (s *Service) WatchUplinkPolicy(ctx context.Context, site string, check func() error) error {
+	for {
+		changed := s.settings.mirror.RecordChanged(site)
+		if err := check(); err != nil {
+			return err
+		}
+
+		var timer <-chan time.Time
+		if settings := s.settings.mirror.Get(site).Value; len(settings.Windows) > 0 || settings.MonthlyBytes > 0 {
+			timer = time.After(policyCheckInterval)
+		}
+		select {
+		case <-changed:
+		case <-timer:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
 }
 
 // CheckDownload refuses a robot while the policy of its site forbids downloads. A leader stops by itself, so the

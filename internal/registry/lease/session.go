@@ -196,7 +196,7 @@ func (s *session) waitForRevocation(ctx context.Context) error {
 		return err
 	}
 	for {
-		changed := mirror.Changed()
+		changed := mirror.RecordChanged(s.leaseKey)
 		if record := mirror.Get(s.leaseKey).Value; record.Epoch != s.granted.Epoch {
 			return s.sendRevocation(ctx, record)
 		} else if record.SessionCount != s.granted.SessionCount {

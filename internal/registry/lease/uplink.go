@@ -3,13 +3,9 @@ package lease
 import (
 	"context"
 	"sync"
-	"time"
 
-	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
-
-const policyCheckInterval = time.Second
 
 // policyState holds the uplink policy that a session last sent, and the budget that it last saw.
 type policyState struct {
@@ -18,13 +14,8 @@ type policyState struct {
 	remainingBytes int64
 }
 
-func (s *session) followPolicy(ctx context.Context) (err error) {
-	for err == nil {
-		if err = notify.Sleep(ctx, policyCheckInterval); err == nil {
-			err = s.sendPolicyChange(ctx)
-		}
-	}
-	return err
+func (s *session) followPolicy(ctx context.Context) error {
+	return s.service.config.Fleet.WatchUplinkPolicy(ctx, s.caller.Site, func() error { return s.sendPolicyChange(ctx) })
 }
 
 // sendPolicyChange sends the site's uplink policy if it changed. The leader counts its budget down itself, so

@@ -13,8 +13,13 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// maxListedTokenCount limits protocol.RevocationList.TokenIDs, which every site downloads after each revocation.
-const maxListedTokenCount = 64
+const (
+	// maxListedTokenCount limits protocol.RevocationList.TokenIDs.
+	maxListedTokenCount = 64
+	// revocationPushCount is the number of a node's sessions that receive another site's revocation at once, to keep it
+	// for a restore. All others receive it when they next reconnect.
+	revocationPushCount = 16
+)
 
 // multimap maps a key to a set of values.
 type multimap[Key, Value comparable] map[Key][]Value
@@ -33,7 +38,11 @@ func (m multimap[Key, Value]) setMember(key Key, value Value, isMember bool) {
 
 // identityIndex indexes the mirrors of tokens and robots. It is safe for concurrent use.
 type identityIndex struct {
-	tokenDisabled, trustChanged notify.Signal
+	// trustChanged concerns all sites. siteChanged reports a change of the robots or revocations of one.
+	trustChanged notify.Signal
+	siteChanged  notify.KeyedSignal
+	// revocationPushes has an element for each further session that should receive the latest revocation.
+	revocationPushes chan struct{}
 
 	mutex sync.RWMutex
 	// robots is keyed like the table, and the multimaps hold its keys.
@@ -56,6 +65,7 @@ func (s *Store) openIdentityIndex(ctx context.Context) (err error) {
 		robots: map[string]Record[Robot]{}, robotsBySite: multimap[string, string]{}, robotsByKeyID: multimap[protocol.KeyID, string]{},
 		robotsByLocation: multimap[object.Digest, string]{}, siteTokens: map[string]string{}, revokedTokens: map[string]int64{},
 		revokedKeys: map[object.Digest]bool{}, revokedKeysBySite: multimap[string, object.Digest]{},
+		revocationPushes: make(chan struct{}, revocationPushCount),
 	}
 	if s.tokenMirror, err = NewMirror(ctx, s.tokens); err != nil {
 		return err
@@ -86,6 +96,7 @@ func (x *identityIndex) observeRobot(record Record[Robot]) {
 		record.Value.KeyID = protocol.ComputeKeyID(record.Value.PublicKey)
 		x.indexRobotLocked(record, true)
 		x.robots[record.Key] = record
+		x.siteChanged.Get(record.Value.Site).Broadcast()
 	}
 }
 
@@ -107,9 +118,6 @@ func (x *identityIndex) observeToken(record Record[tokenState]) {
 	if token.Info.Site != "" && token.RobotKey.IsZero() && !token.Info.IsRevoked {
 		x.siteTokens[record.Key] = token.Info.Site
 	}
-	if token.isDisabled() {
-		x.tokenDisabled.Broadcast()
-	}
 	if token.Info.IsRevoked {
 		x.addRevocationLocked(record)
 	}
@@ -128,7 +136,11 @@ func (x *identityIndex) addRevocationLocked(record Record[tokenState]) {
 	})
 	latest = slices.Compact(latest)
 	x.latestRevoked = latest[max(0, len(latest)-maxListedTokenCount):]
-	x.trustChanged.Broadcast()
+
+	x.siteChanged.Get(record.Value.Info.Site).Broadcast()
+	for range cap(x.revocationPushes) - len(x.revocationPushes) { // Senders hold the mutex, so none blocks.
+		x.revocationPushes <- struct{}{}
+	}
 }
 
 func (x *identityIndex) observeCounter(record Record[uint64]) {

@@ -19,10 +19,11 @@ const mirrorReloadInterval = 250 * time.Millisecond
 // only if the cluster loses writes, and may be stale: call Sync or WaitForRevision first where that matters.
 // Values are shared, so callers must not modify them. It is safe for concurrent use.
 type Mirror[V any] struct {
-	table    *Table[V]
-	changed  notify.Signal
-	advanced notify.Signal
-	syncs    *batch.Reader[struct{}, struct{}]
+	table         *Table[V]
+	changed       notify.Signal
+	recordChanged notify.KeyedSignal
+	advanced      notify.Signal
+	syncs         *batch.Reader[struct{}, struct{}]
 	// progressRequests asks the watch to report its revision even though the table did not change.
 	progressRequests chan struct{}
 
@@ -72,6 +73,9 @@ func (m *Mirror[V]) Revision() int64 {
 
 // Changed returns a channel that closes after the next change of any record. Call it before reading.
 func (m *Mirror[V]) Changed() <-chan struct{} { return m.changed.Wait() }
+
+// RecordChanged is Changed for one key, and rarely for another. Use it where each site has a waiter.
+func (m *Mirror[V]) RecordChanged(key string) <-chan struct{} { return m.recordChanged.Get(key).Wait() }
 
 // Observe calls observe with every current record, and later with every change, before Revision advances.
 // A deletion is a record that does not exist. observe runs under the mirror's lock: it must not block or
@@ -172,6 +176,7 @@ func (m *Mirror[V]) applyChanges(changes []Record[V], revision int64) {
 		for _, observe := range m.observers {
 			observe(change)
 		}
+		m.recordChanged.Get(change.Key).Broadcast()
 	}
 	if len(changes) > 0 {
 		m.changed.Broadcast()

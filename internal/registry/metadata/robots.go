@@ -296,7 +296,7 @@ func (s *Store) ListAllowedRepositories(token protocol.TokenInfo) protocol.Repos
 // WaitForAccess returns once the robot with the given token has access to repository, or when ctx ends. It gains that
 // when a robot with other patterns joins its site.
 func (s *Store) WaitForAccess(ctx context.Context, tokenID, repository string) error {
-	return s.robotMirror.changed.WaitUntil(ctx, func() bool {
+	return s.identities.siteChanged.Get(s.tokenMirror.Get(tokenID).Value.Info.Site).WaitUntil(ctx, func() bool {
 		token := s.tokenMirror.Get(tokenID)
 		return token.Exists() && s.ListAllowedRepositories(token.Value.Info).Allows(repository)
 	})

@@ -92,6 +92,9 @@ type Store struct {
 
 	restoreHooks []func(context.Context) error
 
+	startQuorumChecks sync.Once
+	quorumLost        notify.Signal
+
 	// clock is nil until SetClock.
 	clock       atomic.Pointer[func() time.Time]
 	identities  *identityIndex

@@ -7,10 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// watchCheckInterval is how often a tag watch confirms that its node still has quorum.
+// watchCheckInterval is how often a node with tag watches confirms that it still has quorum.
 const watchCheckInterval = 2 * time.Second
 
 // tagState is the latest event of a tag. It outlives the tag's deletion, to keep the sequence.
@@ -88,10 +89,11 @@ func (s *Store) getLiveTagForUpdate(ctx context.Context, transaction *Transactio
 // when ctx ends, report fails, or the node loses quorum and would therefore miss updates.
 func (s *Store) WatchTag(ctx context.Context, reference protocol.Reference, site string, report func(protocol.Resolution) error) error {
 	var reportedSequence uint64
-	checks := time.Tick(watchCheckInterval)
+	s.startQuorumChecks.Do(func() { s.background.Go(s.checkQuorum) })
+	quorumLost := s.quorumLost.Wait()
 	err := s.tagMirror.Sync(ctx)
 	for err == nil {
-		changed := s.tagMirror.Changed()
+		changed := s.tagMirror.RecordChanged(reference.String())
 		if state := s.tagMirror.Get(reference.String()).Value; state.isLive() && state.Event.Sequence > reportedSequence {
 			reportedSequence, err = state.Event.Sequence, report(s.selectResolution(state, site))
 			continue
@@ -99,12 +101,22 @@ func (s *Store) WatchTag(ctx context.Context, reference protocol.Reference, site
 		select {
 		case <-ctx.Done():
 			err = context.Cause(ctx)
-		case <-checks:
-			err = s.tagMirror.Sync(ctx)
+		case <-quorumLost:
+			err = fmt.Errorf("watch tag %s: %w", reference, ErrUnavailable)
 		case <-changed:
 		}
 	}
 	return err
+}
+
+// checkQuorum ends all tag watches whenever this node cannot confirm that it receives every change.
+func (s *Store) checkQuorum() {
+	defer s.quorumLost.Broadcast()
+	for notify.Sleep(s.lifetime, watchCheckInterval) == nil {
+		if s.tagMirror.Sync(s.lifetime) != nil {
+			s.quorumLost.Broadcast()
+		}
+	}
 }
 
 // SetTag atomically points a tag at the version that another reference names. It needs no generation

@@ -118,7 +118,7 @@ func (s *Store) AuthenticateCachedToken(token string) (protocol.TokenInfo, error
 // WaitForRevocation returns once token is disabled or ctx ends.
 func (s *Store) WaitForRevocation(ctx context.Context, token string) {
 	id := getTokenID(protocol.HashToken(token))
-	_ = s.identities.tokenDisabled.WaitUntil(ctx, func() bool { return s.tokenMirror.Get(id).Value.isDisabled() }) // The only error is that of ctx.
+	_ = s.tokenMirror.recordChanged.Get(id).WaitUntil(ctx, func() bool { return s.tokenMirror.Get(id).Value.isDisabled() }) // The only error is that of ctx.
 }
 
 func (s *Store) isRevoked(tokenID string) bool {

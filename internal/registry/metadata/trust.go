@@ -49,7 +49,19 @@ func (s *Store) GetTrustUpdate(site string) (update protocol.TrustUpdate) {
 	return update
 }
 
-// WaitForTrustChange returns once the version of GetTrustUpdate differs from known, or ctx ends.
+// WaitForTrustChange returns once site should receive a GetTrustUpdate whose version differs from known, or ctx ends.
 func (s *Store) WaitForTrustChange(ctx context.Context, site string, known protocol.TrustVersion) error {
-	return s.identities.trustChanged.WaitUntil(ctx, func() bool { return s.GetTrustUpdate(site).Version() != known })
+	for {
+		trustChanged, siteChanged := s.identities.trustChanged.Wait(), s.identities.siteChanged.Get(site).Wait()
+		if s.GetTrustUpdate(site).Version() != known {
+			return nil
+		}
+		select {
+		case <-trustChanged:
+		case <-siteChanged:
+		case <-s.identities.revocationPushes:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
 }

@@ -1,0 +1,98 @@
+package metadata_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
+)
+
+func TestChangeOfARecordWakesFewOtherWaiters(t *testing.T) {
+	t.Parallel()
+	store := metadatatest.NewStore(t)
+	table := metadata.NewTable[int](store, "test")
+	mirror, err := metadata.NewMirror(t.Context(), table)
+	require.NoError(t, err)
+	waiters := make([]<-chan struct{}, 1000)
+	for index := range waiters {
+		waiters[index] = mirror.RecordChanged(fmt.Sprint(index))
+	}
+
+	commitOperations(t, store, table.Put("0", 1))
+	<-waiters[0]
+	require.NoError(t, mirror.Sync(t.Context()))
+	wokenCount := 0
+	for _, waiter := range waiters {
+		select {
+		case <-waiter:
+			wokenCount++
+		default:
+		}
+	}
+	require.Less(t, wokenCount, 20)
+}
+
+func TestRevocationReachesItsOwnSiteAndSomeOthers(t *testing.T) {
+	t.Parallel()
+	store := metadatatest.NewStore(t)
+	token, err := store.CreateToken(t.Context(), protocol.CreateTokenRequest{Hash: protocol.HashToken("token"), Scope: protocol.ScopeSite, Site: "site-0"})
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	var sessions sync.WaitGroup
+	defer sessions.Wait()
+	defer cancel()
+	var endedCount atomic.Int64
+	for index := 1; index <= 100; index++ {
+		sessions.Go(func() {
+			if store.WaitForTrustChange(ctx, fmt.Sprint("site-", index), protocol.TrustVersion{}) == nil {
+				endedCount.Add(1)
+			}
+		})
+	}
+
+	require.NoError(t, store.RevokeToken(ctx, protocol.RevokeTokenRequest{ID: token.ID}))
+	require.NoError(t, store.WaitForTrustChange(ctx, "site-0", protocol.TrustVersion{}))
+	require.Eventually(t, func() bool { return endedCount.Load() >= 15 }, time.Minute, time.Millisecond)
+}
+
+// BenchmarkWriteWith2500Sessions writes one site's record while each session of a node waits for its own.
+func BenchmarkWriteWith2500Sessions(b *testing.B) {
+	for _, isKeyed := range []bool{false, true} {
+		b.Run(fmt.Sprint("keyed=", isKeyed), func(b *testing.B) {
+			store := metadatatest.NewStore(b)
+			table := metadata.NewTable[int](store, "test")
+			mirror, err := metadata.NewMirror(b.Context(), table)
+			require.NoError(b, err)
+			var wakeupCount atomic.Int64
+			for index := range 2500 {
+				go func() {
+					for key := fmt.Sprint(index); b.Context().Err() == nil; mirror.Get(key) {
+						changed := mirror.Changed()
+						if isKeyed {
+							changed = mirror.RecordChanged(key)
+						}
+						select {
+						case <-changed:
+							wakeupCount.Add(1)
+						case <-b.Context().Done():
+						}
+					}
+				}()
+			}
+
+			for b.Loop() {
+				_, err := store.Commit(b.Context(), metadata.Transaction{Then: []metadata.Operation{table.Put("0", 1)}})
+				require.NoError(b, err)
+			}
+			b.ReportMetric(float64(wakeupCount.Load())/float64(b.N), "wakeups/op")
+		})
+	}
+}
