@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,12 +16,14 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/snapshotter"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/object"
 )
 
 const (
 	ociPasswordFile = "oci-password"
-	// layerCleanupInterval bounds how long the layers of an old image, or of an ended mount, stay on disk.
-	layerCleanupInterval = time.Minute
+	// The layers of an old image are removed at the next poll, and those of an ended mount after pollsPerLayerCleanup.
+	layerPollInterval    = 2 * time.Second
+	pollsPerLayerCleanup = 30
 )
 
 // RuntimeOptions enables the daemon's services for container runtimes. The zero value enables none.
@@ -101,14 +104,20 @@ func startRuntimeServices(ctx context.Context, config *Config) (*runtimeServices
 	return services, nil
 }
 
-func (r *runtimeServices) startLayerCleanup(ctx context.Context, config *Config, _ *store.Store) error {
+func (r *runtimeServices) startLayerCleanup(ctx context.Context, config *Config, imageStore *store.Store) error {
 	manager, err := rootfs.NewManager(config.DataDirectory)
 	if err != nil {
 		return err
 	}
 	r.tasks.Go(func() {
-		for notify.Sleep(ctx, layerCleanupInterval) == nil {
-			manager.RemoveUnusedFiles()
+		var previousRoots []object.Digest
+		for pollCount := 1; notify.Sleep(ctx, layerPollInterval) == nil; pollCount++ {
+			roots, err := imageStore.ListRequiredManifests()
+			slices.SortFunc(roots, object.Digest.Compare)
+			if err == nil && (!slices.Equal(roots, previousRoots) || pollCount%pollsPerLayerCleanup == 0) {
+				manager.RemoveUnusedFiles()
+			}
+			previousRoots = roots
 		}
 	})
 	return nil

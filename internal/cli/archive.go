@@ -38,7 +38,7 @@ func newArchiveSaveCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printResult(command, result, []any{"Digest:", result.Digest}, []any{"Size:", humanize.Bytes(uint64(result.Size))})
+		return printResult(command, result, []any{"Digest:", result.Digest}, []any{"Platform:", result.Platform}, []any{"Size:", humanize.Bytes(uint64(result.Size))})
 	}
 	return command
 }

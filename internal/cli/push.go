@@ -19,6 +19,8 @@ import (
 
 func init() { registerCommand(newPushCommand) }
 
+const forceUsage = "move the tag even if robots that follow it would lose their platform"
+
 func newPushCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "push SOURCE REF",
@@ -37,6 +39,7 @@ SOURCE is one of:
 		RunE:    runPush,
 	}
 	command.Flags().String("platform", "", "push only this platform, such as linux/arm64; for rootfs, the platform to record (default: all; for rootfs, this machine's)")
+	command.Flags().Bool("force", false, forceUsage)
 	return addJSONFlag(command)
 }
 
@@ -59,6 +62,7 @@ func runPush(command *cobra.Command, arguments []string) error {
 	options := push.Options{BeginPhase: func(name string, totalSize int64) ociimage.Meter {
 		return newProgressMeter(command.ErrOrStderr(), name, totalSize)
 	}}
+	options.IsForced = command.Flag("force").Value.String() == "true"
 	if options.Cache, err = openListingCache(); err != nil {
 		slog.Warn("the layer cache is unavailable, so every layer is scanned", "error", err)
 	}

@@ -41,13 +41,14 @@ func newTagSetCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(2),
 	})
 	expectedSequence := command.Flags().Uint64("if-sequence", 0, "fail unless TARGET_REF has this sequence; 0 requires that it does not exist")
+	isForced := command.Flags().Bool("force", false, forceUsage)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		source, sourceErr := protocol.ParseReference(arguments[0])
 		target, targetErr := protocol.ParseReference(arguments[1])
 		if err := errors.Join(sourceErr, targetErr); err != nil {
 			return err
 		}
-		request := protocol.SetTagRequest{RequestID: protocol.GenerateRequestID(), Source: source, Target: target}
+		request := protocol.SetTagRequest{RequestID: protocol.GenerateRequestID(), Source: source, Target: target, IsForced: *isForced}
 		if command.Flags().Changed("if-sequence") {
 			request.IfSequence = expectedSequence
 		}

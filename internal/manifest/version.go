@@ -151,15 +151,21 @@ func LoadVersion(ctx context.Context, source object.Source, digest object.Digest
 	return DecodeVersion(data)
 }
 
-// SelectPlatform returns the root digest of the manifest that containerd would select for platform: the highest variant
-// that the machine can run. The error wraps ErrPlatformNotFound and lists v's platforms.
+// SelectPlatform returns the root digest of the result of MatchPlatform.
 func (v *Version) SelectPlatform(platform string) (object.Digest, error) {
+	selected, err := v.MatchPlatform(platform)
+	return selected.Manifest, err
+}
+
+// MatchPlatform returns the manifest that containerd would select for platform: the highest variant that the machine
+// can run. The error wraps ErrPlatformNotFound and lists v's platforms.
+func (v *Version) MatchPlatform(platform string) (PlatformManifest, error) {
 	matcher := platforms.Only(splitPlatform(platform))
 	var selected *PlatformManifest
 	var available []string
 	for index, candidate := range v.Platforms {
 		if candidate.Platform == platform {
-			return candidate.Manifest, nil
+			return candidate, nil
 		}
 		if parts := splitPlatform(candidate.Platform); matcher.Match(parts) && (selected == nil || matcher.Less(parts, splitPlatform(selected.Platform))) {
 			selected = &v.Platforms[index]
@@ -168,9 +174,9 @@ func (v *Version) SelectPlatform(platform string) (object.Digest, error) {
 	}
 
 	if selected == nil {
-		return object.Digest{}, fmt.Errorf("%w %q: the image has %s", ErrPlatformNotFound, platform, strings.Join(available, ", "))
+		return PlatformManifest{}, fmt.Errorf("%w %q: the image has %s", ErrPlatformNotFound, platform, strings.Join(available, ", "))
 	}
-	return selected.Manifest, nil
+	return *selected, nil
 }
 
 // splitPlatform, unlike platforms.Parse, takes no missing part from this machine.

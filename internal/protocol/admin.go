@@ -48,6 +48,8 @@ type SetTagRequest struct {
 	// IfSequence, unless nil, is the sequence that Target must have; 0 requires that Target does not exist.
 	// A mismatch fails with CodeConflict.
 	IfSequence *uint64 `cbor:"4,keyasint"`
+	// IsForced is as in CommitRequest.
+	IsForced bool `cbor:"5,keyasint,omitempty"`
 }
 
 // DeleteRequest deletes a tag or a version.

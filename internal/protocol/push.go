@@ -37,6 +37,8 @@ type CommitRequest struct {
 	// Layers has the diff ID and stored size of each layer of the source's first platform. It only serves to
 	// report what layer pulls would have cost.
 	Layers []object.Info `cbor:"4,keyasint,omitempty"`
+	// IsForced moves the tag even if robots that follow it lose their platform.
+	IsForced bool `cbor:"5,keyasint,omitempty"`
 }
 
 // CommitResponse answers a CommitRequest. The version is committed if Missing is empty.

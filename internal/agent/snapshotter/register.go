@@ -8,6 +8,7 @@ import (
 	"io"
 	"runtime/debug"
 	"slices"
+	"strconv"
 	"time"
 
 	contentapi "github.com/containerd/containerd/api/services/content/v1"
@@ -20,6 +21,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage/flatimage"
 )
@@ -30,6 +32,18 @@ const (
 	// leaseID is constant, so the next registration releases what an interrupted one left.
 	leaseID             = "wisp-agent"
 	registrationTimeout = 10 * time.Minute
+	// nameLabel repeats the name of a record that the agent wrote. A copy under another name keeps the label.
+	nameLabel = "wisp.name"
+	// dockerNamespace is where Docker keeps its images.
+	dockerNamespace = "moby"
+)
+
+// Labels by which a document keeps another object from containerd's garbage collector.
+const (
+	referenceLabelPrefix = "containerd.io/gc.ref."
+	configReference      = "content.config"
+	layerReference       = "content.l.0"
+	snapshotReference    = "snapshot." + pluginName
 )
 
 // RegisterImage points containerd's record of reference to its active image, without waiting for the next poll.
@@ -53,12 +67,15 @@ func (s *Service) registerImages(ctx context.Context, isExcluded func(store.Imag
 			err = errors.Join(err, fmt.Errorf("register %s with containerd at %s: %w", image.Reference, s.options.Address, imageErr))
 		}
 	}
+	if err == nil {
+		err = s.removeObsoleteRecords(ctx)
+	}
 	return err
 }
 
 func (s *Service) isRegistered(ctx context.Context, image store.Image) (bool, error) {
 	record, err := imagesapi.NewImagesClient(s.containerd).Get(ctx, &imagesapi.GetImageRequest{Name: namePrefix + image.Reference})
-	if record.GetImage().GetLabels()[versionLabel] != image.Version.String() {
+	if record.GetImage().GetLabels()[versionLabel] != image.Version.String() || record.GetImage().GetLabels()[nameLabel] == "" {
 		return false, ignoreCode(err, codes.NotFound)
 	}
 	return s.hasSnapshot(ctx, image.Version)
@@ -72,7 +89,7 @@ func (s *Service) hasSnapshot(ctx context.Context, version object.Digest) (bool,
 // createImage creates the snapshot, config, manifest and record, each of which keeps the previous one from
 // containerd's garbage collector. A lease does so until the record exists.
 func (s *Service) createImage(ctx context.Context, image store.Image) (err error) {
-	documents, err := s.buildDocuments(ctx, image)
+	documents, layer, diskBytes, err := s.buildDocuments(ctx, image)
 	if err != nil {
 		return err
 	}
@@ -90,38 +107,49 @@ func (s *Service) createImage(ctx context.Context, image store.Image) (err error
 		return fmt.Errorf("add snapshot to lease: %w", err)
 	}
 	leaseContext := metadata.AppendToOutgoingContext(ctx, "containerd-lease", leaseID)
-	if err := s.createSnapshot(leaseContext, image.Version); err != nil {
+	if err := s.createSnapshot(leaseContext, image.Version, diskBytes); err != nil {
 		return fmt.Errorf("create snapshot with the proxy plugin %q: %w", pluginName, err)
 	}
-	if err := s.writeDocument(leaseContext, documents.Config, "snapshot."+pluginName, image.Version.String()); err != nil {
-		return fmt.Errorf("write config: %w", err)
-	}
-	if err := s.writeDocument(leaseContext, documents.Manifest, "content.config", documents.Config.Digest.String()); err != nil {
-		return fmt.Errorf("write manifest: %w", err)
+	err = errors.Join(
+		s.writeDocument(leaseContext, layer, nil),
+		s.writeDocument(leaseContext, documents.Config, map[string]string{snapshotReference: image.Version.String()}),
+		s.writeDocument(leaseContext, documents.Manifest, map[string]string{configReference: documents.Config.Digest.String(), layerReference: image.Version.String()}))
+	if err != nil {
+		return fmt.Errorf("write documents: %w", err)
 	}
 	return s.writeRecord(ctx, image, documents.Manifest)
 }
 
-// buildDocuments uses the version digest as the diff ID of the only layer, so that no file has to be read.
-// containerd treats an image as unpacked if a snapshot has that name, and then never opens the layer.
-func (s *Service) buildDocuments(ctx context.Context, image store.Image) (flatimage.Image, error) {
-	pinned, err := s.snapshotter.store.OpenImage(ctx, "snapshot@"+image.Version.String())
+// buildDocuments uses the version object as the only layer, so that no file has to be read. containerd treats an image as
+// unpacked if a snapshot has the layer's digest as its name, and Docker lists it if the blob exists. The blob is no tar
+// archive, so another snapshotter refuses the image instead of starting an empty one.
+func (s *Service) buildDocuments(ctx context.Context, image store.Image) (documents flatimage.Image, layer flatimage.Document, diskBytes int64, err error) {
+	imageStore := s.snapshotter.store
+	loaded, err := manifest.Loader{Source: imageStore}.Load(ctx, image.Manifest)
 	if err != nil {
-		return flatimage.Image{}, err
+		return documents, layer, 0, err
 	}
-	defer pinned.Close()
-	platform, err := s.snapshotter.store.GetPlatform(ctx, image)
-	if err != nil {
-		return flatimage.Image{}, err
+	platform, platformErr := imageStore.GetPlatform(ctx, image)
+	layer.Content, err = object.ReadAll(ctx, imageStore, image.Version, manifest.MaxVersionSize)
+	if err := errors.Join(platformErr, err); err != nil {
+		return documents, layer, 0, err
 	}
-	return flatimage.NewImage(platform, pinned.Manifest.Config, object.Info{Digest: image.Version})
+
+	// ctr and CRI show the size in the layer's descriptor. Docker adds the snapshot's usage to that.
+	info := object.Info{Digest: image.Version, Size: max(loaded.TotalSize(), int64(len(layer.Content)))}
+	if s.options.Namespace == dockerNamespace {
+		info.Size = int64(len(layer.Content))
+	}
+	documents, err = flatimage.NewImage(platform, loaded.Config, info)
+	layer.Digest, layer.Size = documents.Layer.Digest, int64(len(layer.Content))
+	return documents, layer, loaded.TotalSize(), err
 }
 
-func (s *Service) createSnapshot(ctx context.Context, version object.Digest) error {
+func (s *Service) createSnapshot(ctx context.Context, version object.Digest, diskBytes int64) error {
 	if exists, err := s.hasSnapshot(ctx, version); exists || err != nil {
 		return err
 	}
-	client, key, labels := snapshotsapi.NewSnapshotsClient(s.containerd), rand.Text(), map[string]string{versionLabel: version.String()}
+	client, key, labels := snapshotsapi.NewSnapshotsClient(s.containerd), rand.Text(), map[string]string{versionLabel: version.String(), sizeLabel: strconv.FormatInt(diskBytes, 10)}
 	// containerd still lists the snapshot if the data directory was emptied.
 	if _, err := client.Remove(ctx, &snapshotsapi.RemoveSnapshotRequest{Snapshotter: pluginName, Key: version.String()}); ignoreCode(err, codes.NotFound) != nil {
 		return err
@@ -133,8 +161,13 @@ func (s *Service) createSnapshot(ctx context.Context, version object.Digest) err
 	return err
 }
 
-// writeDocument stores document with a garbage collection reference to target.
-func (s *Service) writeDocument(ctx context.Context, document flatimage.Document, targetType, target string) error {
+// writeDocument stores document with a garbage collection reference to each of targets, which is keyed by type.
+func (s *Service) writeDocument(ctx context.Context, document flatimage.Document, targets map[string]string) error {
+	labels := map[string]string{}
+	for targetType, target := range targets {
+		labels[referenceLabelPrefix+targetType] = target
+	}
+
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := contentapi.NewContentClient(s.containerd).Write(ctx)
@@ -143,7 +176,7 @@ func (s *Service) writeDocument(ctx context.Context, document flatimage.Document
 	}
 	err = stream.Send(&contentapi.WriteContentRequest{
 		Action: contentapi.WriteAction_COMMIT, Ref: rand.Text(), Total: document.Size, Expected: document.Digest.String(), Data: document.Content,
-		Labels: map[string]string{"containerd.io/gc.ref." + targetType: target},
+		Labels: labels,
 	})
 	if err == nil || errors.Is(err, io.EOF) { // After io.EOF, Recv returns the server's error.
 		_, err = stream.Recv()
@@ -153,7 +186,7 @@ func (s *Service) writeDocument(ctx context.Context, document flatimage.Document
 
 func (s *Service) writeRecord(ctx context.Context, image store.Image, target flatimage.Document) error {
 	client, record := imagesapi.NewImagesClient(s.containerd), &imagesapi.Image{
-		Name: namePrefix + image.Reference, Labels: map[string]string{versionLabel: image.Version.String()},
+		Name: namePrefix + image.Reference, Labels: map[string]string{versionLabel: image.Version.String(), nameLabel: namePrefix + image.Reference},
 		Target: &types.Descriptor{MediaType: target.MediaType, Digest: target.Digest.String(), Size: target.Size},
 	}
 	_, err := client.Update(ctx, &imagesapi.UpdateImageRequest{Image: record})

@@ -9,6 +9,7 @@ import (
 	"path"
 	"path/filepath"
 	"runtime/debug"
+	"strconv"
 	"sync"
 
 	"github.com/containerd/containerd/v2/core/mount"
@@ -25,6 +26,8 @@ import (
 const (
 	// versionLabel marks an image snapshot. containerd passes only labels with this prefix to a snapshotter.
 	versionLabel = "containerd.io/snapshot/wisp.version"
+	// sizeLabel has the total size of the files of an image snapshot.
+	sizeLabel = "containerd.io/snapshot/wisp.size"
 	// directoryLabel is the label in which the overlay snapshotter reports a snapshot's directory.
 	directoryLabel = "containerd.io/snapshot/overlay.upperdir"
 	// stampFile, beside a mount point, holds the store's quarantine stamp from before the mount.
@@ -64,6 +67,15 @@ func (s *snapshotter) Mounts(ctx context.Context, key string) ([]mount.Mount, er
 		return nil, err
 	}
 	return s.Snapshotter.Mounts(ctx, key)
+}
+
+// Usage reports the size of an image snapshot's files, which are in the store.
+func (s *snapshotter) Usage(ctx context.Context, key string) (snapshots.Usage, error) {
+	info, err := s.Stat(ctx, key)
+	if size, parseErr := strconv.ParseInt(info.Labels[sizeLabel], 10, 64); err == nil && parseErr == nil {
+		return snapshots.Usage{Size: size}, nil
+	}
+	return s.Snapshotter.Usage(ctx, key)
 }
 
 // Remove is called by containerd's garbage collector, for children before their parent.

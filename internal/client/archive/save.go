@@ -28,6 +28,8 @@ type Saver struct {
 type Result struct {
 	Digest object.Digest `json:"digest"`
 	Size   int64         `json:"size"`
+	// Platform is that of the saved image, which may be a lower variant than the requested one.
+	Platform string `json:"platform"`
 }
 
 // Save writes the archive of reference to directory. The index is written last, and a repeated call keeps the
@@ -46,6 +48,15 @@ func (s Saver) Save(ctx context.Context, reference protocol.Reference, directory
 		return result, err
 	}
 	result.Digest = object.ComputeDigest(stored.Resolution.Version)
+	version, err := manifest.DecodeVersion(stored.Resolution.Version)
+	if err != nil {
+		return result, err
+	}
+	selected, err := version.MatchPlatform(s.Platform)
+	if result.Platform = selected.Platform; err != nil {
+		return result, err
+	}
+
 	for partIndex := range plan.PartCount {
 		signed, err := client.Call(ctx, s.Registry, protocol.GetDescriptor, protocol.DescriptorRequest{Plan: plan.ID, Index: partIndex})
 		if err != nil {

@@ -25,6 +25,8 @@ const maxCommitAttempts = 50
 type Options struct {
 	// Cache is consulted before the listings that the registry holds.
 	Cache ociimage.ListingCache
+	// IsForced is as in protocol.CommitRequest.
+	IsForced bool
 	// BeginPhase is called when "scan" or "upload" starts, and returns the receiver of that phase's progress.
 	// totalSize is zero if it is unknown. Upload sizes are uncompressed.
 	BeginPhase func(name string, totalSize int64) ociimage.Meter
@@ -62,6 +64,7 @@ func PublishImages(ctx context.Context, registry *client.Client, images []ociima
 	}
 	result, err := session.uploadAndCommit(ctx, protocol.CommitRequest{
 		RequestID: protocol.GenerateRequestID(), Target: target, Version: session.imported.Version, Layers: images[0].ListLayerSizes(),
+		IsForced: options.IsForced,
 	})
 	if err != nil {
 		return Result{}, err

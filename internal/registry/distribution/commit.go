@@ -36,6 +36,9 @@ func (s *Service) commitDocument(ctx context.Context, pushed *document, reposito
 	session := &importSession{Service: s, document: pushed, children: children, sink: newDeduplicatingSink(ctx, s.Packs)}
 	defer session.sink.Close()
 	version, err := session.buildVersion(ctx)
+	if err == nil && tag != "" {
+		err = s.PlatformGuard.CheckTagMove(ctx, protocol.Reference{Repository: repository, Tag: tag}, version)
+	}
 	if err == nil {
 		err = session.storePages(ctx)
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/ingest"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
@@ -37,6 +38,8 @@ type Config struct {
 	Metadata *metadata.Store
 	Packs    *packstore.Store
 	Logger   *slog.Logger
+	// PlatformGuard is optional.
+	PlatformGuard *ingest.PlatformGuard
 	// KeepsOriginalLayers stops collections on this node from replacing layers with recipes. It makes standard
 	// pulls of older images faster, and is off because it takes several times the space. Turn it on if such pulls
 	// are frequent. See journal/oci-layer-storage.md.

@@ -27,6 +27,9 @@ const (
 
 // Service is safe for concurrent use.
 type Service struct {
+	// PlatformGuard is optional.
+	PlatformGuard *PlatformGuard
+
 	metadata    *metadata.Store
 	packs       *packstore.Store
 	uploads     *semaphore.Weighted

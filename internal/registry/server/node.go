@@ -19,6 +19,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/cluster"
 	"github.com/wisp-registry/wisp/internal/registry/credentials"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
+	"github.com/wisp-registry/wisp/internal/registry/ingest"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 	"github.com/wisp-registry/wisp/internal/transport"
@@ -45,6 +46,7 @@ type Node struct {
 	credentials   *credentials.Node
 	transport     *http.Transport
 	backend       metadata.Backend
+	platformGuard ingest.PlatformGuard
 	// member is nil with external etcd.
 	member      *cluster.Member
 	server      *http.Server

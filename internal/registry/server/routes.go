@@ -13,7 +13,7 @@ func (n *Node) registerRoutes(router *access.Router) {
 	access.Register(router, protocol.Resolve, func(ctx context.Context, reference protocol.Reference) (protocol.Resolution, error) {
 		return store.ResolveForSite(ctx, reference, access.GetPrincipal(ctx).Site)
 	})
-	access.Register(router, protocol.SetTag, store.SetTag)
+	access.Register(router, protocol.SetTag, n.platformGuard.SetTag)
 	access.Register(router, protocol.GetTagHistory, store.GetTagHistory)
 	access.Register(router, protocol.DeleteTag, withEmptyResponse(store.DeleteTag))
 	access.Register(router, protocol.DeleteImage, withEmptyResponse(store.DeleteVersion))

@@ -51,9 +51,11 @@ func (n *Node) openStorageServices(ctx context.Context, router *access.Router) (
 	n.Collector = gc.NewService(n.Metadata, n.Packs, n.logger)
 	n.Collector.RegisterRoutes(router)
 	backup.Service{ClusterID: n.config.ClusterID, Metadata: n.Metadata, Packs: n.Packs, Collector: n.Collector}.RegisterRoutes(router)
-	ingest.New(n.Metadata, n.Packs).RegisterRoutes(router)
+	ingestService := ingest.New(n.Metadata, n.Packs)
+	ingestService.PlatformGuard = &n.platformGuard
+	ingestService.RegisterRoutes(router)
 	n.Collector.AddRootProvider(listingcache.Register(router, n.Metadata, n.Packs))
-	ociService := distribution.NewService(distribution.Config{Metadata: n.Metadata, Packs: n.Packs, Logger: n.logger, KeepsOriginalLayers: n.config.KeepsOriginalLayers})
+	ociService := distribution.NewService(distribution.Config{PlatformGuard: &n.platformGuard, Metadata: n.Metadata, Packs: n.Packs, Logger: n.logger, KeepsOriginalLayers: n.config.KeepsOriginalLayers})
 	n.deferStop(ociService.Close)
 	ociService.RegisterRoutes(router)
 	n.Collector.AddRootProvider(ociService)
@@ -69,6 +71,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	n.deferStop(fleetService.Start())
 	n.Metadata.SetClock(fleetService.Now)
 	n.Metadata.StartTokenPruning()
+	n.platformGuard = ingest.PlatformGuard{Metadata: n.Metadata, ListFollowerPlatforms: fleetService.ListFollowerPlatforms}
 	fleetService.RegisterRoutes(router)
 	dashboard.Handler{GetStatus: fleetService.GetStatus}.RegisterRoutes(router)
 	n.Collector.AddRootProvider(gc.ImageLister(fleetService.ListReportedVersions))

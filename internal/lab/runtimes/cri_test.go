@@ -1,0 +1,56 @@
+package runtimes_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const criConfig = `version = 2
+disabled_plugins = ["io.containerd.internal.v1.opt"]
+[plugins."io.containerd.grpc.v1.cri".containerd]
+snapshotter = "wisp"
+[plugins."io.containerd.grpc.v1.cri".cni]
+conf_dir = "%[1]s/cni"
+[proxy_plugins.wisp]
+type = "snapshot"
+address = "%[1]s/data/containerd/snapshotter.sock"
+`
+
+func TestCRIListsRealSizeAndReleasesOldVersions(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.writeFile("containerd.toml", fmt.Sprintf(criConfig, f.directory))
+	f.prefixes["ctr"] = append(f.prefixes["ctr"], "--namespace", "k8s.io")
+	agent := f.startAgent("--containerd-namespace", "k8s.io")
+	f.startDaemon("containerd")
+
+	// The CRI plugin adds a record that is named by the image ID.
+	var previousID string
+	for _, content := range []string{"first", "second", "third"} {
+		f.rollOutBuild(content)
+		f.waitUntil(func(t *assert.CollectT) {
+			names := strings.Fields(f.runProgram("ctr", "images", "list", "--quiet"))
+			ids := slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "sha256:") })
+			require.Len(t, ids, 1)
+			require.NotEqual(t, previousID, ids[0])
+			previousID = ids[0]
+		})
+	}
+	require.Regexp(t, ` [12]\.\d MiB `, f.runProgram("ctr", "images", "list"))
+	require.Regexp(t, ` [12]\.\d MiB `, f.runProgram("ctr", "snapshots", "--snapshotter", "wisp", "usage"))
+	require.Error(t, f.newCommand("ctr", "images", "mount", "--snapshotter", "native", containerdName, t.TempDir()).Run())
+	f.waitUntil(func(t *assert.CollectT) {
+		f.collectStore(t)
+		require.NoFileExists(t, f.getObjectPath("first"))
+	})
+
+	killDaemon(agent)
+	f.runProgram("wisp", "remove", reference)
+	f.startDaemon("wisp", "agent", "--listen", "127.0.0.1:0", "--containerd-address", f.directory+"/containerd.sock", "--containerd-namespace", "k8s.io")
+	f.waitUntil(func(t *assert.CollectT) { require.Empty(t, f.runProgram("ctr", "images", "list", "--quiet")) })
+}
