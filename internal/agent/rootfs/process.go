@@ -33,12 +33,6 @@ const (
 	maxAccountFileSize = 16 << 20
 )
 
-// defaultCapabilities is the set that images built for Docker and containerd expect.
-var defaultCapabilities = []string{
-	"CAP_AUDIT_WRITE", "CAP_CHOWN", "CAP_DAC_OVERRIDE", "CAP_FOWNER", "CAP_FSETID", "CAP_KILL", "CAP_MKNOD",
-	"CAP_NET_BIND_SERVICE", "CAP_NET_RAW", "CAP_SETFCAP", "CAP_SETGID", "CAP_SETPCAP", "CAP_SETUID", "CAP_SYS_CHROOT",
-}
-
 // imageConfig is the part of an image config that describes the process.
 type imageConfig struct {
 	imagespec.ImageConfig
@@ -80,11 +74,16 @@ func buildProcess(mountPoint string, config imageConfig, options RunOptions) (*s
 	if len(arguments) == 0 {
 		return nil, errors.New("the image has no Entrypoint or Cmd: specify a command after \"--\"")
 	}
-	userName := cmp.Or(options.User, config.User)
-	account, err := resolveUser(mountPoint, userName)
+	account, err := resolveAccount(mountPoint, cmp.Or(options.User, config.User), options.AddedGroups)
 	if err != nil {
-		return nil, fmt.Errorf("resolve user %q in the image: %w", userName, err)
+		return nil, err
 	}
+	capabilities, capabilitiesErr := selectCapabilities(options)
+	limits, limitsErr := parseResourceLimits(options.ResourceLimits)
+	if err := errors.Join(capabilitiesErr, limitsErr); err != nil {
+		return nil, err
+	}
+
 	defaults := []string{"PATH=" + defaultPath, "HOME=" + account.Home}
 	if options.HasTerminal {
 		defaults = append(defaults, "TERM=xterm")
@@ -94,9 +93,10 @@ func buildProcess(mountPoint string, config imageConfig, options RunOptions) (*s
 		User:     specs.User{UID: uint32(account.Uid), GID: uint32(account.Gid)},
 		Args:     arguments,
 		Env:      mergeEnvironment(slices.Concat(defaults, config.Env, options.Environment)),
-		Cwd:      path.Join("/", config.WorkingDir),
+		Cwd:      path.Join("/", cmp.Or(options.WorkingDirectory, config.WorkingDir)),
+		Rlimits:  limits,
 		// execve clears the permitted and effective sets unless the user is root.
-		Capabilities: &specs.LinuxCapabilities{Bounding: defaultCapabilities, Permitted: defaultCapabilities, Effective: defaultCapabilities},
+		Capabilities: &specs.LinuxCapabilities{Bounding: capabilities, Permitted: capabilities, Effective: capabilities},
 	}
 	// The primary group is also supplementary, so that a setgid program cannot drop it.
 	for _, groupID := range append([]int{account.Gid}, account.Sgids...) {
@@ -132,7 +132,7 @@ func mergeEnvironment(variables []string) []string {
 	return slices.DeleteFunc(merged, func(variable string) bool { return strings.Index(variable, "=") <= 0 })
 }
 
-func resolveUser(mountPoint, userName string) (*user.ExecUser, error) {
+func resolveAccount(mountPoint, userName string, addedGroups []string) (*user.ExecUser, error) {
 	root, err := os.Open(mountPoint)
 	if err != nil {
 		return nil, err
@@ -146,7 +146,17 @@ func resolveUser(mountPoint, userName string) (*user.ExecUser, error) {
 	if err != nil {
 		return nil, err
 	}
-	return user.GetExecUser(userName, &user.ExecUser{Home: "/"}, bytes.NewReader(users), bytes.NewReader(groups))
+
+	account, err := user.GetExecUser(userName, &user.ExecUser{Home: "/"}, bytes.NewReader(users), bytes.NewReader(groups))
+	if err != nil {
+		return nil, fmt.Errorf("resolve user %q in the image: %w", userName, err)
+	}
+	addedIDs, err := user.GetAdditionalGroups(addedGroups, bytes.NewReader(groups))
+	if err != nil {
+		return nil, fmt.Errorf("resolve groups %q in the image: %w", addedGroups, err)
+	}
+	account.Sgids = append(account.Sgids, addedIDs...)
+	return account, nil
 }
 
 // readAccountFile resolves symlinks as the container does, relative to root. An absent file is empty.

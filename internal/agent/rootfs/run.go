@@ -2,6 +2,7 @@ package rootfs
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -23,7 +24,9 @@ import (
 )
 
 const (
-	runtimeProgram = "runc"
+	defaultRuntime = "runc"
+	// runtimeAnnotation names, in a specification, the program that must delete its container.
+	runtimeAnnotation = "wisp.runtime"
 	// specFile and rootDirectory are the entries of an instance directory that make it a runc bundle.
 	specFile      = "config.json"
 	rootDirectory = "rootfs"
@@ -41,8 +44,29 @@ type RunOptions struct {
 	User string
 	// Volumes holds bind mounts in the form HOST_PATH:CONTAINER_PATH[:ro].
 	Volumes []string
-	// Devices holds the paths of host device nodes that the container may read and write.
+	// Devices holds HOST_PATH[:CONTAINER_PATH][:PERMISSIONS] of device nodes, and CDI names such as "nvidia.com/gpu=all".
 	Devices []string
+	// CDIDirectories, if not empty, replaces the standard directories of CDI specifications.
+	CDIDirectories []string
+	// Runtime, if not empty, is the OCI runtime: a program, or the NAME of a program "NAME-container-runtime".
+	Runtime string
+	// WorkingDirectory, if not empty, replaces the image's WorkingDir.
+	WorkingDirectory string
+	// AddedGroups holds supplementary groups, by ID or by their name in the image.
+	AddedGroups []string
+	// AddedCapabilities and DroppedCapabilities change Docker's default set. Either may hold "ALL".
+	AddedCapabilities, DroppedCapabilities []string
+	// ResourceLimits holds NAME=SOFT[:HARD] values, such as "rtprio=99".
+	ResourceLimits []string
+	// RealTimeRuntime and RealTimePeriod, in microseconds, are the real-time budget of a cgroup v1. Zero sets none.
+	RealTimeRuntime int64
+	RealTimePeriod  uint64
+	// SharedMemorySize, unless zero, limits /dev/shm in bytes.
+	SharedMemorySize int64
+	// UsesHostIPC shares the host's IPC namespace, /dev/shm and /dev/mqueue.
+	UsesHostIPC bool
+	// IsUnconfined omits the seccomp filter.
+	IsUnconfined bool
 	// UsesHostNetwork shares the host's network namespace, /etc/hosts and /etc/resolv.conf.
 	UsesHostNetwork bool
 	// IsReadOnly makes the root filesystem read-only.
@@ -62,19 +86,31 @@ type RunOptions struct {
 // It needs root. The container stays in the cgroup of this process, and is killed if this process is. The next Mount,
 // Unmount or Run then removes its files.
 func (m *Manager) Run(ctx context.Context, reference string, options RunOptions) (exitCode int, err error) {
+	if options.Runtime, err = findRuntime(cmp.Or(options.Runtime, defaultRuntime)); err != nil {
+		return 0, err
+	}
 	opened, err := m.openInstance(ctx, reference)
 	if err != nil {
 		return 0, err
 	}
 	defer m.closeInstance(opened)
-	if _, err := exec.LookPath(runtimeProgram); err != nil {
-		return 0, fmt.Errorf("install %s to run containers: %w", runtimeProgram, err)
-	}
+
 	err = runInMountNamespace(func() (err error) {
 		exitCode, err = opened.runContainer(ctx, options)
 		return err
 	})
 	return exitCode, err
+}
+
+func findRuntime(name string) (string, error) {
+	program, err := exec.LookPath(name + "-container-runtime")
+	if err != nil {
+		program, err = exec.LookPath(name)
+	}
+	if err != nil {
+		return "", fmt.Errorf("install the runtime %s to run containers: %w", name, err)
+	}
+	return filepath.Abs(program)
 }
 
 // runInMountNamespace calls function on a thread with a mount namespace of its own. The kernel removes the
@@ -97,9 +133,12 @@ func (i *instance) runContainer(ctx context.Context, options RunOptions) (exitCo
 	if err != nil {
 		return 0, err
 	}
-	supervisor := supervisorConfig{Runtime: runtimeProgram, Directory: i.directory, StopSignal: config.stopSignal, HasTerminal: options.HasTerminal}
+	supervisor := supervisorConfig{Runtime: options.Runtime, Directory: i.directory, StopSignal: config.stopSignal, HasTerminal: options.HasTerminal}
 	if supervisor.Cgroup, err = selectInstanceCgroup(i.directory); err != nil {
 		return 0, err
+	}
+	if supervisor.Cgroup != "" && (options.RealTimeRuntime != 0 || options.RealTimePeriod != 0) {
+		return 0, errors.New("cgroup v2 has no real-time budget: omit --cpu-rt-runtime and --cpu-rt-period")
 	}
 
 	mountPoint := filepath.Join(i.directory, rootDirectory)
@@ -142,7 +181,7 @@ func init() {
 }
 
 // runSupervised starts the supervisor from the calling thread, which must outlive it, and returns its exit code.
-func (i *instance) runSupervised(ctx context.Context, config supervisorConfig, options RunOptions) (int, error) {
+func (i *instance) runSupervised(ctx context.Context, config supervisorConfig, options RunOptions) (exitCode int, err error) {
 	encodedConfig, err := json.Marshal(config)
 	if err != nil {
 		return 0, err
@@ -159,24 +198,28 @@ func (i *instance) runSupervised(ctx context.Context, config supervisorConfig, o
 		// In a session of its own, it receives a terminal's signals only once, through this process.
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true, Pdeathsig: unix.SIGKILL, Cloneflags: unix.CLONE_NEWPID | unix.CLONE_NEWNS},
 	}
+	if options.HasTerminal {
+		stopRelay, relayErr := i.startTerminalRelay(options)
+		if relayErr != nil {
+			return 0, relayErr
+		}
+		defer func() { err = errors.Join(err, stopRelay()) }()
+		options.Stdin = nil
+	}
 	if err := connectStreams(command, options); err != nil {
 		return 0, err
 	}
+
 	if err := command.Start(); err != nil {
 		return 0, fmt.Errorf("start the supervisor in a new PID namespace: %w", err)
 	}
 	return waitForSupervisor(ctx, command, control, options)
 }
 
-// connectStreams gives a container without a terminal pipes, because runc changes the owner of the descriptors that it
+// connectStreams gives the container pipes, because runc changes the owner of the descriptors that it
 // passes on, and because /dev/stdout cannot be opened if it is a socket of the journal.
 func connectStreams(command *exec.Cmd, options RunOptions) error {
 	command.Stdout, command.Stderr = options.Stdout, options.Stderr
-	if options.HasTerminal {
-		command.Stdin = options.Stdin
-		return nil
-	}
-
 	for _, output := range []*io.Writer{&command.Stdout, &command.Stderr} {
 		if *output != nil {
 			*output = struct{ io.Writer }{*output}
@@ -230,12 +273,14 @@ func deleteContainer(directory string) error {
 		return nil
 	}
 
-	command := exec.Command(runtimeProgram, "delete", "--force", formatMountSource(directory))
-	if output, err := command.CombinedOutput(); err != nil {
+	var spec specs.Spec
+	_ = json.Unmarshal(content, &spec) // A power loss may have torn the file, but has then also removed the container.
+	command := exec.Command(cmp.Or(spec.Annotations[runtimeAnnotation], defaultRuntime), "delete", "--force", formatMountSource(directory))
+	if output, err := command.CombinedOutput(); err != nil && command.ProcessState != nil { // An uninstalled runtime has no state.
 		return fmt.Errorf("%s: %w: %s", command, err, bytes.TrimSpace(output))
 	}
-	var spec specs.Spec // A power loss may have torn the file, but has then also removed the cgroups.
-	if json.Unmarshal(content, &spec) == nil && spec.Linux != nil && spec.Linux.CgroupsPath != "" {
+
+	if spec.Linux != nil && spec.Linux.CgroupsPath != "" {
 		if err := removeInstanceCgroup(path.Dir(spec.Linux.CgroupsPath)); err != nil {
 			return err
 		}

@@ -68,6 +68,8 @@ func TestRunAppliesImageConfigAndFlags(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(volume, "file"), []byte("from the host"), 0o600))
 	zeroDevice := filepath.Join(volume, "zero")
 	require.NoError(t, unix.Mknod(zeroDevice, unix.S_IFCHR|0o600, int(unix.Mkdev(1, 5))))
+	hostIPCNamespace, err := os.Readlink("/proc/self/ns/ipc")
+	require.NoError(t, err)
 	for name, testCase := range map[string]struct {
 		arguments        []string
 		expectedOutput   string
@@ -83,6 +85,18 @@ func TestRunAppliesImageConfigAndFlags(t *testing.T) {
 		"read-only root":  {[]string{"--user", "0", "--read-only", "--", "echo > /first"}, "Read-only file system", 1},
 		"volume":          {[]string{"--user", "0", "--volume", volume + ":/data:ro", "--", "cat /data/file; echo > /data/file"}, "from the host", 1},
 		"device":          {[]string{"--device", zeroDevice, "--", "test -c " + zeroDevice + " && echo present"}, "present", 0},
+		"renamed device":  {[]string{"--user", "0", "--device", zeroDevice + ":/dev/sensor:r", "--", "busybox head -c3 /dev/sensor | busybox wc -c"}, "3\n", 0},
+		"device tree":     {[]string{"--device", volume + ":/dev/bus", "--", "echo /dev/bus/*"}, "/dev/bus/zero\n", 0},
+		"absent GPU":      {[]string{"--gpus", "device=0", "--cdi-spec-dir", volume}, "nvidia.com/gpu=0", 1},
+		"capabilities":    {[]string{"-u", "0", "--cap-drop", "ALL", "--cap-add", "net_raw,CAP_CHOWN", "--", "cat /proc/self/status"}, "CapEff:\t0000000000002001", 0},
+		"bad capability":  {[]string{"--cap-add", "FLY"}, `unknown capability "FLY"`, 1},
+		"groups":          {[]string{"--user", "0", "--group-add", "dialout", "--group-add", "44", "--", "id -G"}, "0 20 44\n", 0},
+		"shm size":        {[]string{"--shm-size", "3m", "--", "cat /proc/mounts"}, "size=3072k", 0},
+		"host IPC":        {[]string{"--ipc", "host", "--", "busybox readlink /proc/self/ns/ipc"}, hostIPCNamespace, 0},
+		"ulimit":          {[]string{"--ulimit", "nofile=9", "--ulimit", "nofile=100:200", "--", "ulimit -Sn; ulimit -Hn"}, "100\n200\n", 0},
+		"unconfined":      {[]string{"--security-opt", "seccomp=unconfined", "--", "cat /proc/self/status"}, "Seccomp:\t0", 0},
+		"terminal":        {[]string{"-it", "--rm", "-w", "/bin", "--", "test -t 0 && echo $TERM $PWD; exit 3"}, "xterm /bin\r\n", 3},
+		"absent runtime":  {[]string{"--runtime", "absent"}, "install the runtime absent", 1},
 		"no command":      {[]string{"--entrypoint", ""}, "has no Entrypoint or Cmd", 1},
 		"absent program":  {[]string{"--entrypoint", "absent"}, "executable file not found", 1},
 		"absent user":     {[]string{"--user", "absent"}, `resolve user "absent"`, 1},

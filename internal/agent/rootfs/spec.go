@@ -12,7 +12,6 @@ import (
 
 	"github.com/moby/profiles/seccomp"
 	"github.com/opencontainers/runtime-spec/specs-go"
-	"golang.org/x/sys/unix"
 )
 
 // specVersion is the oldest runtime specification that has every field used here.
@@ -22,8 +21,6 @@ var defaultMounts = []specs.Mount{
 	newVirtualMount("/proc", "proc", "nosuid,noexec,nodev"),
 	newVirtualMount("/dev", "tmpfs", "nosuid,strictatime,mode=755,size=64m"),
 	newVirtualMount("/dev/pts", "devpts", "nosuid,noexec,newinstance,ptmxmode=0666,mode=0620,gid=5"),
-	newVirtualMount("/dev/shm", "tmpfs", "nosuid,noexec,nodev,mode=1777"),
-	newVirtualMount("/dev/mqueue", "mqueue", "nosuid,noexec,nodev"),
 	newVirtualMount("/sys", "sysfs", "nosuid,noexec,nodev,ro"),
 	newVirtualMount("/sys/fs/cgroup", "cgroup", "nosuid,noexec,nodev,relatime,ro"),
 }
@@ -34,25 +31,61 @@ func newVirtualMount(destination, filesystem, options string) specs.Mount {
 
 // writeSpec writes the runtime specification of an instance whose root filesystem is mounted.
 func writeSpec(supervisor supervisorConfig, config imageConfig, options RunOptions) error {
-	directory := supervisor.Directory
-	process, err := buildProcess(filepath.Join(directory, rootDirectory), config, options)
+	process, err := buildProcess(filepath.Join(supervisor.Directory, rootDirectory), config, options)
 	if err != nil {
 		return err
 	}
 	spec := newSpec(process)
-	spec.Root.Readonly = options.IsReadOnly
-	if supervisor.Cgroup != "" {
-		spec.Linux.CgroupsPath = path.Join(supervisor.Cgroup, containerCgroup)
-		spec.Linux.Namespaces = append(spec.Linux.Namespaces, specs.LinuxNamespace{Type: specs.CgroupNamespace})
-	}
-	if spec.Linux.Seccomp, err = seccomp.GetDefaultProfile(spec); err != nil {
-		return fmt.Errorf("build the seccomp filter: %w", err)
-	}
-
-	if err := configureNetwork(spec, directory, options.UsesHostNetwork); err != nil {
+	spec.Root.Readonly, spec.Annotations = options.IsReadOnly, map[string]string{runtimeAnnotation: supervisor.Runtime}
+	configureCgroup(spec, supervisor.Cgroup, options)
+	configureIPC(spec, options)
+	if err := configureNetwork(spec, supervisor.Directory, options.UsesHostNetwork); err != nil {
 		return err
 	}
-	for _, volume := range options.Volumes {
+	if err := errors.Join(addVolumes(spec, options.Volumes), addDevices(spec, options)); err != nil {
+		return err
+	}
+	if !options.IsUnconfined {
+		if spec.Linux.Seccomp, err = seccomp.GetDefaultProfile(spec); err != nil {
+			return fmt.Errorf("build the seccomp filter: %w", err)
+		}
+	}
+
+	data, err := json.Marshal(spec)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(supervisor.Directory, specFile), data, 0o600)
+}
+
+func configureCgroup(spec *specs.Spec, instanceCgroup string, options RunOptions) {
+	if instanceCgroup != "" {
+		spec.Linux.CgroupsPath = path.Join(instanceCgroup, containerCgroup)
+		spec.Linux.Namespaces = append(spec.Linux.Namespaces, specs.LinuxNamespace{Type: specs.CgroupNamespace})
+	} else if options.RealTimeRuntime != 0 || options.RealTimePeriod != 0 {
+		spec.Linux.Resources.CPU = &specs.LinuxCPU{RealtimeRuntime: &options.RealTimeRuntime, RealtimePeriod: &options.RealTimePeriod}
+	}
+}
+
+func configureIPC(spec *specs.Spec, options RunOptions) {
+	if options.UsesHostIPC {
+		addBindMount(spec, "/dev/shm", "/dev/shm", "rw")
+		if _, err := os.Stat("/dev/mqueue"); err == nil {
+			addBindMount(spec, "/dev/mqueue", "/dev/mqueue", "rw")
+		}
+		return
+	}
+
+	sharedMemoryOptions := "nosuid,noexec,nodev,mode=1777"
+	if options.SharedMemorySize != 0 {
+		sharedMemoryOptions += fmt.Sprint(",size=", options.SharedMemorySize)
+	}
+	spec.Linux.Namespaces = append(spec.Linux.Namespaces, specs.LinuxNamespace{Type: specs.IPCNamespace})
+	spec.Mounts = append(spec.Mounts, newVirtualMount("/dev/shm", "tmpfs", sharedMemoryOptions), newVirtualMount("/dev/mqueue", "mqueue", "nosuid,noexec,nodev"))
+}
+
+func addVolumes(spec *specs.Spec, volumes []string) error {
+	for _, volume := range volumes {
 		if err := addVolume(spec, volume); err != nil {
 			return fmt.Errorf("invalid volume %q: %w", volume, err)
 		}
@@ -61,16 +94,7 @@ func writeSpec(supervisor supervisorConfig, config imageConfig, options RunOptio
 	slices.SortStableFunc(spec.Mounts[len(defaultMounts):], func(left, right specs.Mount) int {
 		return strings.Compare(path.Clean(left.Destination), path.Clean(right.Destination))
 	})
-	for _, device := range options.Devices {
-		if err := addDevice(spec, device); err != nil {
-			return fmt.Errorf("invalid device %q: %w", device, err)
-		}
-	}
-	data, err := json.Marshal(spec)
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(filepath.Join(directory, specFile), data, 0o600)
+	return nil
 }
 
 func newSpec(process *specs.Process) *specs.Spec {
@@ -81,7 +105,7 @@ func newSpec(process *specs.Process) *specs.Spec {
 		Mounts:  slices.Clone(defaultMounts),
 		Linux: &specs.Linux{
 			Namespaces: []specs.LinuxNamespace{
-				{Type: specs.PIDNamespace}, {Type: specs.IPCNamespace}, {Type: specs.UTSNamespace}, {Type: specs.MountNamespace},
+				{Type: specs.PIDNamespace}, {Type: specs.UTSNamespace}, {Type: specs.MountNamespace},
 			},
 			// runc adds the rules for /dev/null and the other standard devices.
 			Resources: &specs.LinuxResources{Devices: []specs.LinuxDeviceCgroup{{Allow: false, Access: "rwm"}}},
@@ -137,23 +161,4 @@ func addVolume(spec *specs.Spec, volume string) error {
 	source, err := filepath.Abs(fields[0])
 	addBindMount(spec, source, fields[1], fields[2])
 	return err
-}
-
-func addDevice(spec *specs.Spec, name string) error {
-	var stat unix.Stat_t
-	if err := unix.Stat(name, &stat); err != nil {
-		return err
-	}
-	deviceType := map[uint32]string{unix.S_IFCHR: "c", unix.S_IFBLK: "b"}[stat.Mode&unix.S_IFMT]
-	if deviceType == "" || !path.IsAbs(name) {
-		return errors.New("expected the absolute path of a character or block device")
-	}
-	major, minor, mode := int64(unix.Major(stat.Rdev)), int64(unix.Minor(stat.Rdev)), os.FileMode(stat.Mode).Perm()
-	spec.Linux.Devices = append(spec.Linux.Devices, specs.LinuxDevice{
-		Path: name, Type: deviceType, Major: major, Minor: minor, FileMode: &mode, UID: &stat.Uid, GID: &stat.Gid,
-	})
-	spec.Linux.Resources.Devices = append(spec.Linux.Resources.Devices, specs.LinuxDeviceCgroup{
-		Allow: true, Type: deviceType, Major: &major, Minor: &minor, Access: "rw",
-	})
-	return nil
 }

@@ -1,6 +1,7 @@
 package rootfs
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -53,40 +54,45 @@ func runSupervisor(config supervisorConfig) (exitCode int, err error) {
 		return 0, err
 	}
 
-	// A detached runc cannot repeat the signals of systemd. One in the foreground relays a terminal.
-	command := exec.Command(config.Runtime, "run", "--bundle", config.Directory, "--pid-file", filepath.Join(config.Directory, pidFile),
-		"--detach="+strconv.FormatBool(!config.HasTerminal), formatMountSource(config.Directory))
-	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
-	if err := command.Start(); err != nil {
-		return 0, err
+	processID, exitCode, err := startContainer(config)
+	if exitCode != 0 || err != nil {
+		return exitCode, err
 	}
-	go relaySignals(config, command.Process, unitSignals)
+	go relaySignals(processID, config.StopSignal, unitSignals)
 
-	// The container may exit before runc does.
-	exitCodes, awaitedID := map[int]int{}, command.Process.Pid
-	for {
-		if exitCode, hasExited := exitCodes[awaitedID]; !hasExited {
-			err = reapChild(exitCodes)
-		} else if exitCode != 0 || config.HasTerminal || awaitedID != command.Process.Pid {
-			return exitCode, nil
-		} else {
-			awaitedID, err = readContainerProcessID(config.Directory)
-		}
-		if err != nil {
-			return 0, err
+	for { // The container has become a child of this process.
+		var status syscall.WaitStatus
+		if exitedID, err := syscall.Wait4(-1, &status, 0, nil); exitedID == processID {
+			return convertWaitStatus(status), nil
+		} else if err != nil && !errors.Is(err, unix.EINTR) {
+			return 0, os.NewSyscallError("wait4", err)
 		}
 	}
 }
 
-func reapChild(exitCodes map[int]int) error {
-	var status syscall.WaitStatus
-	processID, err := syscall.Wait4(-1, &status, 0, nil)
-	if err == nil {
-		exitCodes[processID] = convertWaitStatus(status)
-	} else if err != unix.EINTR { //nolint:errorlint // Wait4 returns a bare errno.
-		return os.NewSyscallError("wait4", err)
+// startContainer returns the container's process, or the exit code of the runtime, which has then reported its failure.
+// It avoids "run", in which runc would repeat the signals of systemd, and which NVIDIA's runtime passes on unmodified.
+func startContainer(config supervisorConfig) (processID, exitCode int, err error) {
+	containerID, pidPath := formatMountSource(config.Directory), filepath.Join(config.Directory, pidFile)
+	creation := []string{"create", "--bundle", config.Directory, "--pid-file", pidPath}
+	if config.HasTerminal {
+		creation = append(creation, "--console-socket", fmt.Sprintf("/proc/1/fd/%d/%s", lockDescriptor, consoleSocket))
 	}
-	return nil
+	for _, arguments := range [][]string{creation, {"start"}} {
+		command := exec.Command(config.Runtime, append(arguments, containerID)...)
+		command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
+		if err := command.Run(); command.ProcessState == nil {
+			return 0, 0, err
+		} else if err != nil {
+			return 0, max(command.ProcessState.ExitCode(), 1), nil
+		}
+	}
+
+	content, err := os.ReadFile(pidPath)
+	if err == nil {
+		processID, err = strconv.Atoi(strings.TrimSpace(string(content)))
+	}
+	return processID, 0, err
 }
 
 func convertWaitStatus(status syscall.WaitStatus) int {
@@ -96,43 +102,22 @@ func convertWaitStatus(status syscall.WaitStatus) int {
 	return status.ExitStatus()
 }
 
-func readContainerProcessID(directory string) (int, error) {
-	content, err := os.ReadFile(filepath.Join(directory, pidFile))
-	if err != nil {
-		return 0, err
-	}
-	return strconv.Atoi(strings.TrimSpace(string(content)))
-}
-
 // relaySignals passes the signals of "wisp run" to the container, and exits the process when "wisp run" has ended.
-func relaySignals(config supervisorConfig, runtime *os.Process, unitSignals <-chan os.Signal) {
+func relaySignals(processID int, stopSignal syscall.Signal, unitSignals <-chan os.Signal) {
 	control, request := os.NewFile(controlDescriptor, "control"), make([]byte, 1)
 	for {
 		if _, err := io.ReadFull(control, request); err != nil {
 			os.Exit(signalExitCodeBase + int(unix.SIGKILL))
 		}
 
-		processID := waitForContainerProcess(config.Directory)
 		switch requested := syscall.Signal(request[0]); {
-		case requested == unix.SIGWINCH && config.HasTerminal:
-			_ = runtime.Signal(requested) // runc resizes the terminal. Each call fails only if its process has exited.
 		case requested != stopRequest:
-			_ = unix.Kill(processID, requested)
+			_ = unix.Kill(processID, requested) // Both calls fail only if the container has exited.
 		case !hasReceivedUnitSignal(processID, unitSignals):
-			_ = unix.Kill(processID, config.StopSignal)
-		case config.StopSignal != unix.SIGTERM:
-			slog.Warn("systemd sent SIGTERM to the container in place of its stop signal: set KillMode=mixed in the unit", "stop_signal", unix.SignalName(config.StopSignal))
+			_ = unix.Kill(processID, stopSignal)
+		case stopSignal != unix.SIGTERM:
+			slog.Warn("systemd sent SIGTERM to the container in place of its stop signal: set KillMode=mixed in the unit", "stop_signal", unix.SignalName(stopSignal))
 		}
-	}
-}
-
-// waitForContainerProcess returns once runc has created the process. If runc fails, the supervisor exits instead.
-func waitForContainerProcess(directory string) int {
-	for {
-		if processID, err := readContainerProcessID(directory); err == nil {
-			return processID
-		}
-		time.Sleep(10 * time.Millisecond)
 	}
 }
 

@@ -15,7 +15,7 @@ func TestTagKeepsPlatformOfItsFollowersUnlessForced(t *testing.T) {
 	amd64, arm64 := source.AddImage("amd64", layer), source.AddImage("arm64", layer)
 	both, amd64Only, arm64Only := source.AddTag("both", source.AddIndex(amd64, arm64)), source.AddTag("amd64", amd64), source.AddTag("arm64", arm64)
 	f.writeFile("token", f.cluster.AdminToken)
-	f.prefixes["admin"] = append(f.prefixes["wisp"], "--token-file", "token")
+	f.prefixes["admin"] = []string{f.prefixes["wisp"][0], "--token-file", "token"}
 	f.runProgram("admin", "push", both, reference)
 	f.runProgram("admin", "push", amd64Only, "app:candidate")
 	f.startDaemon("wisp", "agent", "--follow", reference, "--listen", "127.0.0.1:0", "--log-level", "warn", "--platform", "linux/arm64")
