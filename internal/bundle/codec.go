@@ -30,6 +30,9 @@ const (
 	CodecContainer Codec = 3 + (deltaRevision+container.FormatVersion-1)*codecKindCount
 	// CodecWeights is one item, encoded by package weights.
 	CodecWeights Codec = 4 + (deltaRevision+weights.FormatVersion-2)*codecKindCount
+	// CodecExecutable is one item, encoded as a window stream of package delta. A decoder that lists it also supports
+	// Spec.OtherBases.
+	CodecExecutable Codec = 6 + (deltaRevision+delta.WindowFormatVersion-1)*codecKindCount
 )
 
 // A revision counts the format changes since release 1.
@@ -43,7 +46,7 @@ const (
 const zstdDecoderMemory = 20 << 20
 
 var (
-	codecNames = [...]string{"stored", "zstd", "delta", "container", "weights"}
+	codecNames = [...]string{"stored", "zstd", "delta", "container", "weights", 6: "executable"}
 
 	fastestCompressor = wire.NewCompressor(zstd.SpeedFastest, nil)
 	bestCompressor    = wire.NewCompressor(zstd.SpeedBestCompression, nil)
@@ -65,7 +68,7 @@ func (c Codec) String() string {
 
 // SupportedCodecs returns the codecs that this build encodes and decodes.
 func SupportedCodecs() []Codec {
-	return []Codec{CodecStored, CodecZstd, CodecDelta, CodecContainer, CodecWeights}
+	return []Codec{CodecStored, CodecZstd, CodecDelta, CodecContainer, CodecWeights, CodecExecutable}
 }
 
 // DescribeMismatch states what it costs that an agent decodes only the codecs with the given IDs, or returns "" if
@@ -87,7 +90,7 @@ func DescribeMismatch(ids []uint8) string {
 	if len(names) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("the agent lacks this registry's version of the codecs %s, so its site downloads changed files whole: "+
+	return fmt.Sprintf("the agent lacks this registry's version of the codecs %s, so its site downloads more than necessary: "+
 		"install the registry's release on the robot", strings.Join(names, ", "))
 }
 
@@ -106,6 +109,8 @@ func (d *decoder) decodeSection(ctx context.Context, codec Codec, items []Item, 
 		return d.decodeDelta(ctx, codec, items, output, payload)
 	case CodecWeights:
 		return d.decodeWeights(ctx, items, output, payload)
+	case CodecExecutable:
+		return d.decodeExecutable(ctx, items, output, payload)
 	}
 	return fmt.Errorf("unsupported codec %d, expected one of %d", codec, SupportedCodecs())
 }

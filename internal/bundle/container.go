@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/delta"
 	"github.com/wisp-registry/wisp/internal/delta/container"
+	"github.com/wisp-registry/wisp/internal/delta/scratch"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/spool"
 	"github.com/wisp-registry/wisp/internal/wire"
@@ -225,13 +225,10 @@ func (d *decoder) decodeLargeContainer(ctx context.Context, stream *delta.Decode
 	runtime.GC()
 	expanded := make([]byte, header.expandedSize)
 	if _, err := io.ReadFull(file, expanded); err != nil {
-		return fmt.Errorf("%w: %w", errSpool, err)
+		return fmt.Errorf("%w: %w", scratch.ErrTemporaryFile, err)
 	}
 	return rebuildContainer(item, header, output, expanded, container.Buffers{})
 }
-
-// errSpool distinguishes a failure of the temporary file, such as a full disk, from a corrupt bundle.
-var errSpool = errors.New("temporary file failed")
 
 func (d *decoder) spoolExpanded(ctx context.Context, stream *delta.Decoder, item Item, header itemHeader) (*os.File, error) {
 	var isDecoderError bool
@@ -242,7 +239,7 @@ func (d *decoder) spoolExpanded(ctx context.Context, stream *delta.Decoder, item
 		return err
 	})
 	if err != nil && !isDecoderError {
-		return nil, fmt.Errorf("%w: %w", errSpool, err)
+		return nil, fmt.Errorf("%w: %w", scratch.ErrTemporaryFile, err)
 	}
 	return file, err
 }

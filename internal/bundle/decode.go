@@ -10,6 +10,7 @@ import (
 	"io"
 	"math"
 
+	"github.com/wisp-registry/wisp/internal/delta/scratch"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
@@ -20,6 +21,7 @@ type decoder struct {
 	// reserveMemory blocks until the current section may allocate size bytes. A section calls it at most once.
 	reserveMemory  func(ctx context.Context, size int64) error
 	spoolDirectory string
+	otherBases     []object.Info
 }
 
 // Decode reads one bundle from input, to its end, and writes the concatenated target ranges of spec to
@@ -28,14 +30,31 @@ type decoder struct {
 // has no checksum: callers verify the output. An error that input, output, ctx and the temporary file in
 // spoolDirectory did not cause wraps object.ErrCorrupt: another attempt needs another bundle or a repaired base.
 func Decode(ctx context.Context, output io.Writer, input io.Reader, spec Spec, source object.Source, spoolDirectory string) error {
+	return writeItems(ctx, output, input, spec, source, func(writer *itemWriter, memory *reservation) error {
+		d := decoder{source: source, reserveMemory: memory.acquireMemory, spoolDirectory: spoolDirectory, otherBases: spec.OtherBases}
+		return d.decodeBundle(ctx, writer, memory, spec)
+	})
+}
+
+// InsertCopies is Decode for content, the output of Decode with spec.RemoveCopies().
+func InsertCopies(ctx context.Context, output io.Writer, content io.Reader, spec Spec, source object.Source) error {
+	return writeItems(ctx, output, content, spec, source, func(writer *itemWriter, input *reservation) error {
+		if err := writer.startItem(); err != nil {
+			return err
+		}
+		return wire.CopyExactly(writer, input, measureContent(spec.Items))
+	})
+}
+
+// writeItems calls write with wrappers of output and input, by which it classifies the error of that call.
+func writeItems(ctx context.Context, output io.Writer, input io.Reader, spec Spec, source object.Source, write func(*itemWriter, *reservation) error) error {
 	memory := &reservation{budget: decoderBudget, input: input}
 	writer := &itemWriter{output: errorRecorder{Writer: output}, items: spec.Items}
 	writer.copyItem = func(item Item) error { return copyBase(ctx, &writer.output, source, item.Base) }
-	d := decoder{source, memory.acquireMemory, spoolDirectory}
-	switch err := d.decodeBundle(ctx, writer, memory, spec); {
+	switch err := write(writer, memory); {
 	case err == nil:
 		return nil
-	case cmp.Or(memory.inputErr, writer.output.err, ctx.Err()) != nil || errors.Is(err, errSpool):
+	case cmp.Or(memory.inputErr, writer.output.err, ctx.Err()) != nil || errors.Is(err, scratch.ErrTemporaryFile):
 		return fmt.Errorf("decode bundle: %w", cmp.Or(memory.inputErr, writer.output.err, err))
 	default:
 		return fmt.Errorf("decode bundle: %w: %w", object.ErrCorrupt, err)

@@ -8,9 +8,11 @@ import (
 	"io"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/delta"
 	"github.com/wisp-registry/wisp/internal/delta/container"
+	"github.com/wisp-registry/wisp/internal/delta/scratch"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
@@ -30,6 +32,10 @@ type Report struct {
 	Costs []ItemCost
 	// Fallbacks lists the unreadable bases and codec failures that made the bundle larger.
 	Fallbacks []error
+	// Content describes the concatenated encoded items.
+	Content object.Info
+	// DecodeTime approximates the CPU time of Decode on one server core.
+	DecodeTime time.Duration
 }
 
 // input is an item with its content.
@@ -106,34 +112,75 @@ func (e *encoder) encodeBundle(ctx context.Context, output io.Writer, spec Spec)
 	if err := spec.Validate(); err != nil {
 		return err
 	}
+	var encoded wire.Writer
+	encoded.WriteCount(FormatVersion)
+
+	encodeSections := e.encodeItems
+	if spec.IsExecutable() {
+		encodeSections = e.encodeWindow
+	}
+	if err := encodeSections(ctx, &encoded, spec); err != nil {
+		return err
+	}
+
+	// Cancellation makes codecs fail, and the result of their fallbacks must not be published.
+	if err := context.Cause(ctx); err != nil {
+		return err
+	}
+	_, err := output.Write(encoded)
+	return err
+}
+
+// encodeWindow uses CodecExecutable, and no base if that fails.
+func (e *encoder) encodeWindow(ctx context.Context, output *wire.Writer, spec Spec) error {
+	if e.isOffered(CodecExecutable) && (spec.Items[0].HasBase() || e.effort == EffortFull) {
+		err := scratch.Guard(func() error {
+			result, err := e.encodeExecutable(ctx, spec)
+			if err == nil {
+				e.writeSection(output, result)
+			}
+			return err
+		})
+		if err == nil || ctx.Err() != nil {
+			return nil
+		}
+		e.recordFallback(fmt.Errorf("%s section at object %s: %w", CodecExecutable, spec.Items[0].Target.Digest, err))
+	}
+
+	spec, e.effort = spec.RemoveBases(), max(e.effort, EffortHigh)
+	if err := e.memory.reserve(spec.EstimateEncoderMemory()); err != nil {
+		return err
+	}
+	return e.encodeItems(ctx, output, spec)
+}
+
+func (e *encoder) writeSection(output *wire.Writer, result section) {
+	for _, field := range [...]int{int(result.codec), len(result.costs), len(result.payload)} {
+		output.WriteCount(field)
+	}
+	output.WriteRaw(result.payload)
+	e.report.Costs = append(e.report.Costs, result.costs...)
+}
+
+func (e *encoder) encodeItems(ctx context.Context, output *wire.Writer, spec Spec) error {
 	all, err := readInputs(ctx, spec.listEncodedItems(), e.source)
 	if err != nil {
 		return err
 	}
+	e.report.Content = object.ComputeInfo(all.content)
 	for _, current := range all.inputs {
 		e.recordFallback(current.baseErr)
 	}
 	e.expansionBudget, e.hasManyItems = MaxExpandedSize, len(all.inputs) > 1
-	var encoded wire.Writer
-	encoded.WriteCount(FormatVersion)
 	for _, selected := range e.selectCodecs(ctx, all) {
 		fallbackCount := len(e.report.Fallbacks)
 		result := e.encodeRun(ctx, selected)
 		if errors.Is(errors.Join(e.report.Fallbacks[fallbackCount:]...), object.ErrNotFound) {
 			return errBaseDeleted
 		}
-		for _, field := range [...]int{int(result.codec), len(selected.inputs), len(result.payload)} {
-			encoded.WriteCount(field)
-		}
-		encoded.WriteRaw(result.payload)
-		e.report.Costs = append(e.report.Costs, result.costs...)
+		e.writeSection(output, result)
 	}
-	// Cancellation makes codecs fail, and the result of their fallbacks must not be published.
-	if err := context.Cause(ctx); err != nil {
-		return err
-	}
-	_, err = output.Write(encoded)
-	return err
+	return nil
 }
 
 func (e *encoder) isOffered(codec Codec) bool { return slices.Contains(e.codecs, codec) }
@@ -174,7 +221,7 @@ func (e *encoder) encodeSection(ctx context.Context, codec Codec, selected selec
 	defer RecoverPanic(&err)
 	switch codec {
 	case CodecDelta:
-		return e.encodeDelta(ctx, selected.run, e.selectLevel(selected))
+		return e.encodeDelta(ctx, selected.run, e.selectLevel(selected.estimateCost, selected.zstdSize))
 	case CodecWeights:
 		return encodeWeights(ctx, selected.inputs[0])
 	default:
@@ -200,8 +247,10 @@ func (e *encoder) verifyPayload(ctx context.Context, codec Codec, payload io.Rea
 	for index, current := range expected.inputs {
 		items[index] = current.Item
 	}
-	d, remaining := decoder{e.source, checkDecoderMemory, os.TempDir()}, comparingWriter(expected.content)
+	d, remaining := decoder{source: e.source, reserveMemory: checkDecoderMemory, spoolDirectory: os.TempDir()}, comparingWriter(expected.content)
+	startTime := time.Now()
 	err = d.decodeSection(ctx, codec, items, &remaining, payload)
+	e.report.DecodeTime += time.Since(startTime)
 	if err == nil && len(remaining) > 0 {
 		return errOutputMismatch
 	}

@@ -2,6 +2,7 @@ package bundle_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,7 +20,10 @@ func readGoldenBundle(t testing.TB, codec bundle.Codec) (filePair, []byte) {
 	}
 	return pair, archivetest.ReadGolden(t, codec.String()+".bundle", func() []byte {
 		spec, store := newDeltaSpec(pair)
-		encoded, _ := checkRoundTrip(t, spec, store, bundle.SupportedCodecs()[:codec+1], pair.target)
+		if codec == bundle.CodecExecutable {
+			spec.Items[0].Kind = bundle.KindExecutable
+		}
+		encoded, _ := checkRoundTrip(t, spec, store, bundle.SupportedCodecs()[:slices.Index(bundle.SupportedCodecs(), codec)+1], pair.target)
 		return encoded
 	})
 }

@@ -76,6 +76,9 @@ const encoderInputFactor = 4
 // EstimateEncoderMemory returns the peak memory of Encode, in bytes, to within a small factor, unless deflate streams
 // expand by more than WorkSize foresees.
 func (s Spec) EstimateEncoderMemory() int64 {
+	if s.IsExecutable() && s.Items[0].HasBase() {
+		return executableEncoderMemory
+	}
 	return s.measureEncoderMemory(2 * max(s.WorkSize-measureContent(s.Items), 0))
 }
 
@@ -91,12 +94,16 @@ func (s Spec) MeasureInput() (size int64) {
 			size += item.Target.Length + item.Base.Size()
 		}
 	}
+	for _, base := range s.OtherBases {
+		size += base.Size
+	}
 	return size
 }
 
-// RemoveBases returns s without the bases of its encoded items. A decoder of s also decodes the bundle of the result.
+// RemoveBases returns s without the bases of its encoded items. A decoder of s also decodes the bundle of the result,
+// unless that uses CodecExecutable.
 func (s Spec) RemoveBases() Spec {
-	s.Items, s.WorkSize = slices.Clone(s.Items), 0
+	s.Items, s.WorkSize, s.OtherBases = slices.Clone(s.Items), 0, nil
 	for index, item := range s.Items {
 		if item.Kind != KindCopied {
 			s.Items[index].Base = Base{}

@@ -124,24 +124,24 @@ func (e *encoder) evaluateDelta(ctx context.Context, selected selection) (isAcce
 	if cost.IncompressibleBytes == size || e.effort != EffortFull && cost.MatchedBytes < size/minMatchedDivisor {
 		return false, nil
 	}
-	return cost.Time <= selected.computeTimeBudget(cost, 1), nil
+	return cost.Time <= computeTimeBudget(cost, selected.zstdSize, 1), nil
 }
 
 // selectLevel returns the level for sparse changes, or else the strongest one within the budget.
-func (e *encoder) selectLevel(selected selection) delta.Level {
-	if selected.estimateCost(delta.LevelSparse).IsSparse() {
+func (e *encoder) selectLevel(estimateCost func(delta.Level) delta.Cost, zstdSize int) delta.Level {
+	if estimateCost(delta.LevelSparse).IsSparse() {
 		return delta.LevelSparse
 	}
 	for level := delta.LevelBest; level > delta.LevelFast && e.effort == EffortFull; level-- {
-		if cost := selected.estimateCost(level); cost.Time <= selected.computeTimeBudget(cost, highLevelDivisor) {
+		if cost := estimateCost(level); cost.Time <= computeTimeBudget(cost, zstdSize, highLevelDivisor) {
 			return level
 		}
 	}
 	return delta.LevelFast
 }
 
-func (s selection) computeTimeBudget(cost delta.Cost, divisor int) time.Duration {
-	return minTimeBudget + max(linkTimePerByte*time.Duration(s.zstdSize), matchedTimePerByte*time.Duration(cost.MatchedBytes))/time.Duration(divisor)
+func computeTimeBudget(cost delta.Cost, zstdSize, divisor int) time.Duration {
+	return minTimeBudget + max(linkTimePerByte*time.Duration(zstdSize), matchedTimePerByte*time.Duration(cost.MatchedBytes))/time.Duration(divisor)
 }
 
 func (r run) estimateCost(level delta.Level) (total delta.Cost) {

@@ -36,6 +36,8 @@ func generatePair(t testing.TB, codec bundle.Codec, size int) (pair filePair) {
 		return filePair{text, edited}
 	case bundle.CodecContainer:
 		return filePair{archivetest.BuildGzip(t, text), archivetest.BuildGzip(t, edited)}
+	case bundle.CodecExecutable:
+		return filePair{text, edited}
 	}
 	random := rand.New(rand.NewPCG(1, 2))
 	for range size / 4 {

@@ -43,8 +43,8 @@ func readTarget(ctx context.Context, buffer []byte, item Item, source object.Sou
 		return err
 	}
 	defer reader.Close()
-	if reader.Size() != item.TargetSize {
-		return fmt.Errorf("%w: expected size %d, actual size %d", object.ErrCorrupt, item.TargetSize, reader.Size())
+	if err := checkSize(reader, item.TargetSize); err != nil {
+		return err
 	}
 	if count, err := reader.ReadAt(buffer, item.Target.Offset); count < len(buffer) {
 		return fmt.Errorf("read %d bytes at offset %d: %w", len(buffer), item.Target.Offset, err)
@@ -53,6 +53,13 @@ func readTarget(ctx context.Context, buffer []byte, item Item, source object.Sou
 		if actual := object.ComputeDigest(buffer); actual != item.Target.Digest {
 			return fmt.Errorf("%w: actual digest %s", object.ErrCorrupt, actual)
 		}
+	}
+	return nil
+}
+
+func checkSize(reader object.Reader, expected int64) error {
+	if reader.Size() != expected {
+		return fmt.Errorf("%w: expected size %d, actual size %d", object.ErrCorrupt, expected, reader.Size())
 	}
 	return nil
 }

@@ -14,8 +14,10 @@ import (
 const (
 	MaxItemCount   = 1 << 16
 	MaxContentSize = 160 << 20
-	MaxEncodedSize = MaxContentSize + 1<<20
-	// MaxBaseSize and MaxExtentCount limit the base of one item.
+	// MaxWindowSize replaces MaxContentSize for a bundle of one item.
+	MaxWindowSize  = 320 << 20
+	MaxEncodedSize = MaxWindowSize + 1<<20
+	// MaxBaseSize and MaxExtentCount limit a base of several extents, and one that a decoder holds in memory.
 	MaxBaseSize    = 160 << 20
 	MaxExtentCount = 4096
 	// MaxExpandedSize limits an item, and its base, with their deflate streams decompressed.
@@ -73,6 +75,9 @@ const (
 	KindCopied
 	// KindContainerPiece is KindEncoded for ranges that container.Split chose. Decoders need not distinguish them.
 	KindContainerPiece
+	// KindExecutable is KindEncoded for a range of an ELF file with its whole base, if any, of any size. It is the
+	// only item of its bundle. Decoders need not distinguish it.
+	KindExecutable
 )
 
 // Item is one range that a bundle yields.
@@ -119,7 +124,7 @@ func (i *Item) isValid() bool {
 	if i.Kind == KindCopied {
 		return len(i.Base.Extents) == 1 && i.Base.Size() == i.Target.Length
 	}
-	return i.Base.Size() <= MaxBaseSize
+	return len(i.Base.Extents) == 1 || i.Base.Size() <= MaxBaseSize
 }
 
 // Effort is the encoder's budget for the content that no base predicts. Decoders do not need it.
@@ -141,6 +146,8 @@ type Spec struct {
 	Effort Effort
 	// WorkSize estimates the content size with deflate streams decompressed. It does not affect the encoding.
 	WorkSize int64
+	// OtherBases are further whole bases of the only item, which has a base. Only CodecExecutable uses them.
+	OtherBases []object.Info `cbor:",omitempty"`
 }
 
 // Key returns the cache key of the bundle that Encode produces for s and codecs. The order of codecs has no
@@ -161,6 +168,9 @@ func (s Spec) Key(codecs []Codec) object.Digest {
 			input.WriteUnsigned(extent.Length)
 		}
 	}
+	for _, base := range s.OtherBases {
+		input.WriteDigest(base.Digest)
+	}
 	for _, codec := range slices.Compact(slices.Sorted(slices.Values(append([]Codec{CodecStored}, codecs...)))) {
 		input.WriteCount(int(codec))
 	}
@@ -175,6 +185,7 @@ func ListBaseDigests(specs []Spec) (digests []object.Digest) {
 				digests = append(digests, item.Base.Digest)
 			}
 		}
+		digests = append(digests, object.ListDigests(spec.OtherBases)...)
 	}
 	return slices.Compact(digests)
 }
@@ -199,6 +210,12 @@ func (s Spec) listEncodedItems() []Item {
 	return slices.DeleteFunc(slices.Clone(s.Items), func(item Item) bool { return item.Kind == KindCopied })
 }
 
+// RemoveCopies returns s without its copied items. Decoding the bundle of s with it yields the bundle's content.
+func (s Spec) RemoveCopies() Spec {
+	s.Items = s.listEncodedItems()
+	return s
+}
+
 // Validate returns an error if a range of s is invalid or s exceeds the limits of a bundle.
 func (s Spec) Validate() error {
 	if len(s.Items) == 0 || len(s.Items) > MaxItemCount {
@@ -209,8 +226,15 @@ func (s Spec) Validate() error {
 			return fmt.Errorf("item %d has an empty or out-of-bounds range: %+v", index, item)
 		}
 	}
-	if size := measureContent(s.Items); size > MaxContentSize {
-		return fmt.Errorf("content size %d exceeds the limit of %d bytes", size, MaxContentSize)
+
+	maxSize := int64(MaxContentSize)
+	if len(s.Items) == 1 {
+		maxSize = MaxWindowSize
+	} else if len(s.OtherBases) > 0 {
+		return fmt.Errorf("a bundle with other bases has %d items, expected 1", len(s.Items))
+	}
+	if size := measureContent(s.Items); size > maxSize {
+		return fmt.Errorf("content size %d exceeds the limit of %d bytes", size, maxSize)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package delta
 import (
 	"context"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/delta/executable"
@@ -13,6 +14,8 @@ import (
 // Alignment is a target with its approximate matches in a base. It retains both slices.
 type Alignment struct {
 	base, target []byte
+	// start is the offset from which target is coded.
+	start        int
 	targetLayout executable.Layout
 	matches      []match.Match
 }
@@ -37,10 +40,15 @@ func Align(ctx context.Context, base, target []byte) (*Alignment, error) {
 	if err := a.realignTypeLinks(ctx); err != nil {
 		return nil, err
 	}
-	for minLength := int32(16); len(a.matches) > maxMatchCount; minLength += minLength / 4 {
+	a.limitMatches(maxMatchCount)
+	return a, nil
+}
+
+// limitMatches removes the shortest matches beyond maxCount.
+func (a *Alignment) limitMatches(maxCount int) {
+	for minLength := int32(16); len(a.matches) > maxCount; minLength += minLength / 4 {
 		a.matches = slices.DeleteFunc(a.matches, func(m match.Match) bool { return m.Length < minLength })
 	}
-	return a, nil
 }
 
 // Cost is an estimate that depends only on the content, never on a clock.
@@ -67,28 +75,68 @@ func (c Cost) IsSparse() bool {
 }
 
 // EstimateCost returns the cost of coding a at level, without coding it.
-func (a *Alignment) EstimateCost(level Level) (cost Cost) {
-	const matchedTime, modeledTime, storedTime, changedTime, matchTime = 1, 20, 15, 700, 12000 // nanoseconds
-	var changedBytes, modeledBytes, literalBytes, offset int
+func (a *Alignment) EstimateCost(level Level) Cost { return a.measureWork().estimateCost(a, level) }
+
+// work counts the target bytes by how they are coded.
+type work struct {
+	size, matchCount                         int
+	matchedBytes, changedBytes, modeledBytes int
+	literalBytes, incompressibleBytes        int
+}
+
+func (w *work) addWork(other work) {
+	*w = work{
+		w.size + other.size, w.matchCount + other.matchCount, w.matchedBytes + other.matchedBytes, w.changedBytes + other.changedBytes,
+		w.modeledBytes + other.modeledBytes, w.literalBytes + other.literalBytes, w.incompressibleBytes + other.incompressibleBytes,
+	}
+}
+
+func (a *Alignment) measureWork() work {
+	result, offset := work{size: len(a.target) - a.start, matchCount: len(a.matches)}, a.start
 	for _, m := range append(slices.Clip(a.matches), match.Match{TargetStart: int32(len(a.target))}) {
 		for block := range slices.Chunk(a.target[offset:m.TargetStart], blockSize) {
 			if len(block) >= minStoredSize && match.IsIncompressible(block) {
-				cost.IncompressibleBytes += len(block)
+				result.incompressibleBytes += len(block)
 			} else { // Long repeats are several times faster than other bytes.
-				literalBytes += min(len(block), 2*match.EstimateLiteralBytes(block)+len(block)/8)
+				result.literalBytes += min(len(block), 2*match.EstimateLiteralBytes(block)+len(block)/8)
 			}
 		}
 		offset = m.TargetEnd()
 		changed, modeled := a.measureChanges(m)
-		changedBytes, modeledBytes = changedBytes+changed, modeledBytes+modeled
-		cost.MatchedBytes += int(m.Length)
+		result.addWork(work{matchedBytes: int(m.Length), changedBytes: changed, modeledBytes: modeled})
 	}
+	return result
+}
+
+func (w work) estimateCost(a *Alignment, level Level) Cost {
+	const matchedTime, modeledTime, storedTime, changedTime, matchTime = 1, 20, 15, 700, 12000 // nanoseconds
 	settings := levelSettings[level]
-	cost.SymbolCount = len(a.target) - cost.MatchedBytes + symbolsPerMatch*len(a.matches)
-	literalBytes += settings.measurePriming(a, literalBytes)
-	cost.Time = time.Duration(literalBytes)*settings.literalTime + time.Duration(matchedTime*cost.MatchedBytes+modeledTime*modeledBytes+
-		storedTime*cost.IncompressibleBytes+changedTime*changedBytes+matchTime*len(a.matches))
-	return cost
+	literalBytes := w.literalBytes + settings.measurePriming(a, w.literalBytes)
+	return Cost{
+		MatchedBytes: w.matchedBytes, IncompressibleBytes: w.incompressibleBytes, SymbolCount: w.size - w.matchedBytes + symbolsPerMatch*w.matchCount,
+		Time: time.Duration(literalBytes)*settings.literalTime + time.Duration(matchedTime*w.matchedBytes+modeledTime*w.modeledBytes+
+			storedTime*w.incompressibleBytes+changedTime*w.changedBytes+matchTime*w.matchCount),
+	}
+}
+
+// selectRange returns the part of a that covers the target from start to end.
+func (a *Alignment) selectRange(start, end int) *Alignment {
+	part := &Alignment{base: a.base, start: start, targetLayout: a.targetLayout}
+	if a.target != nil {
+		part.target = a.target[:end]
+	}
+
+	first := sort.Search(len(a.matches), func(index int) bool { return a.matches[index].TargetEnd() > start })
+	for _, m := range a.matches[first:] {
+		if int(m.TargetStart) >= end {
+			break
+		}
+		skipped := int32(max(start-int(m.TargetStart), 0))
+		part.matches = append(part.matches, match.Match{
+			TargetStart: m.TargetStart + skipped, BaseStart: m.BaseStart + skipped, Length: int32(min(m.TargetEnd(), end)) - m.TargetStart - skipped,
+		})
+	}
+	return part
 }
 
 // measureChanges estimates how many bytes of m change unpredictably, and how many are not simply copied.

@@ -47,7 +47,7 @@ func NewEncoder(level Level) *Encoder {
 	coder := arith.NewEncoder()
 	coder.CodeBits(FormatVersion, 4)
 	coder.CodeBits(uint32(level), 2)
-	return &Encoder{newStream(coder, level)}
+	return &Encoder{newStream(coder, level, MaxSize)}
 }
 
 // Encode appends the target of alignment to the stream. The stream does not store the target's size.
@@ -79,7 +79,7 @@ func NewDecoder(input io.ByteReader) (*Decoder, error) {
 	if version != FormatVersion {
 		return nil, fmt.Errorf("%w: format version %d, expected version %d", ErrCorrupt, version, FormatVersion)
 	}
-	return &Decoder{newStream(coder, level)}, nil
+	return &Decoder{newStream(coder, level, MaxSize)}, nil
 }
 
 // MeasureMemory bounds the memory of d, excluding the base, during one Decode. It is at most DecoderMemory.

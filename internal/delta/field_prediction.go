@@ -73,7 +73,7 @@ func (f *fileCoder) predictDifference(old *field, predictor int) (difference, co
 func (f *fileCoder) findUnit(offset uint32) uint32 {
 	if units := f.structure.Units; offset <= f.unitStart || offset > f.unitEnd {
 		index, _ := slices.BinarySearch(units, offset)
-		if f.unitStart, f.unitEnd = units[max(index-1, 0)], MaxSize; index < len(units) {
+		if f.unitStart, f.unitEnd = units[max(index-1, 0)], MaxExecutableSize; index < len(units) {
 			f.unitEnd = units[index]
 		}
 	}
@@ -83,7 +83,7 @@ func (f *fileCoder) findUnit(offset uint32) uint32 {
 func (f *fileCoder) proposeDifferences(old *fieldModel) {
 	proposals := &old.proposals
 	proposals.proposeValue(differenceZero, 0, true)
-	scope := f.fileNumber<<10 + f.region.Type + uint32(old.label)<<2
+	scope := f.getBaseNumber()<<10 + f.region.Type + uint32(old.label)<<2
 	old.keys = [...]uint32{arith.Hash(scope, old.value), arith.Hash(scope+1, old.value>>6), arith.Hash(scope+2, old.value>>12)}
 	for index, predictor := range [...]int{differenceExact, differenceNear, differenceFar} {
 		shift, found := f.findShift(old.keys[index])

@@ -31,7 +31,9 @@ type fileCoder struct {
 
 	baseLayout executable.Layout
 	structure  executable.Structure
-	offsets    offsetMap
+	// baseIndex is the index of the file that baseLayout and structure describe, if the base has several.
+	baseIndex uint32
+	offsets   offsetMap
 	// current is the match being coded, or the one before the unmatched bytes being coded.
 	current match.Match
 	// literalEnd is the target offset up to which predictors last followed literal bytes.
@@ -57,7 +59,7 @@ func (f *fileCoder) codeFile() error {
 		}
 	}
 	f.offsets = newOffsetMap(f.matches, len(f.base))
-	f.indexBase()
+	f.indexBase(0, len(f.base))
 	for _, next := range f.matches {
 		f.codeUnmatched(int(next.TargetStart))
 		f.current = next
@@ -68,6 +70,9 @@ func (f *fileCoder) codeFile() error {
 	f.flushOutput(1)
 	return f.err
 }
+
+// getBaseNumber keeps the hash keys of the addresses of different base files apart.
+func (f *fileCoder) getBaseNumber() uint32 { return f.fileNumber + f.baseIndex }
 
 func (f *fileCoder) setErrorf(format string, arguments ...any) {
 	if f.flushOutput(flushSize) {

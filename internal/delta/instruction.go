@@ -44,7 +44,7 @@ func (p *predictor) getHintContext() uint8 {
 
 // resolveLocation returns the buffer of location and the offset in it, which may be out of range.
 func (f *fileCoder) resolveLocation(location int) (data []byte, offset int) {
-	if location >= historyLocation {
+	if location >= f.historyLocation {
 		return f.history, location & (len(f.history) - 1)
 	}
 	return f.base, location
@@ -242,13 +242,13 @@ func (f *fileCoder) predictInstruction(expected *expectation, p *predictor, addr
 		*p = predictor{}
 		return
 	}
-	if p.location >= historyLocation {
+	if p.location >= f.historyLocation {
 		f.targetLayout.Decode(&expected.Instruction, data[offset:], 0, address-uint32((f.outputSize-offset)&(len(data)-1)))
 	} else {
 		f.baseLayout.Decode(&expected.Instruction, data, offset, f.baseLayout.FindAddress(uint32(offset)))
 	}
 	if expected.Kind != executable.KindNone {
-		if p.location < historyLocation {
+		if p.location < f.historyLocation {
 			expected.Target = f.predictTarget(expected.Target)
 		}
 		expected.originalField = expected.Field()

@@ -137,7 +137,7 @@ func (f *fileCoder) codeRepeatedGroup(primary *predictor, context *byteContext) 
 	var group [repeatGroupSize]byte
 	data, offset := f.resolveLocation(primary.location)
 	copy(group[:], data[min(offset, len(data)):])
-	if primary.location >= historyLocation { // The source may overlap the group.
+	if primary.location >= f.historyLocation { // The source may overlap the group.
 		distance := (f.outputSize - offset) & (len(data) - 1)
 		for index := distance; index < len(group); index++ {
 			group[index] = group[index-distance]
@@ -170,7 +170,7 @@ func (f *fileCoder) codeRepeatFlag(isWrong bool, primary *predictor, recent uint
 // updateBytePredictor is updatePredictor with a check that the preceding bytes are equal. It uses each
 // lookup one byte late, so that its cache miss overlaps with other work.
 func (f *fileCoder) updateBytePredictor(p *predictor, lookup *uint32, hash uint32, recent uint64) {
-	if location := int(*lookup) + 1; p.length < 8 && location > 1 && location < locationMask && location != p.location {
+	if location := int(*lookup) + 1; p.length < 8 && location > 1 && location < f.getLocationMask() && location != p.location {
 		if length := f.countMatchingContext(location, recent); length > max(p.length, 3) {
 			*p = predictor{location: location, length: length}
 		}

@@ -25,28 +25,28 @@ type primingState struct {
 	primingBudget int
 }
 
-// indexBase records occurrences in the base, as densely as the number of unmatched bytes justifies.
-func (f *fileCoder) indexBase() {
+// indexBase records occurrences in the base from start to end, as densely as the number of unmatched bytes justifies.
+func (f *fileCoder) indexBase(start, end int) {
 	f.primingBudget = f.measurePriming(&f.Alignment, MaxSize)
 	f.isPrimed = make([]uint64, len(f.base)/primingBlockSize/64+1)
 	countCode := func(start, end int) int {
 		return max(min(end, int(f.targetLayout.CodeEnd))-max(start, int(f.targetLayout.CodeStart)), 0)
 	}
-	unmatchedBytes, unmatchedCode := f.size, countCode(0, f.size)
+	unmatchedBytes, unmatchedCode := f.size-f.offset, countCode(f.offset, f.size)
 	for _, m := range f.matches {
 		unmatchedBytes -= int(m.Length)
 		unmatchedCode -= countCode(int(m.TargetStart), m.TargetEnd())
 	}
-	codeStart, codeEnd := int(f.baseLayout.CodeStart), int(f.baseLayout.CodeEnd)
-	dataSize := len(f.base) - max(codeEnd-codeStart, 0)
+	codeStart, codeEnd := min(max(int(f.baseLayout.CodeStart), start), end), min(max(int(f.baseLayout.CodeEnd), start), end)
+	dataSize := end - start - max(codeEnd-codeStart, 0)
 	dataEntries, codeEntries := min((unmatchedBytes-unmatchedCode)*dataIndexFactor, dataSize, f.maxOccurrenceCount/4), 0
 	if unmatchedCode*codeIndexFactor > codeEnd-codeStart {
-		codeEntries = (len(f.base) - dataSize) / 4
+		codeEntries = (end - start - dataSize) / 4
 	}
-	f.reserveTables(f.size, unmatchedBytes+2*len(f.matches), dataEntries+codeEntries)
+	f.reserveTables(f.size-f.offset, unmatchedBytes+2*len(f.matches), dataEntries+codeEntries)
 	if dataEntries > 0 {
-		f.indexBytes(0, codeStart, dataSize/dataEntries|1)
-		f.indexBytes(codeEnd, len(f.base), dataSize/dataEntries|1)
+		f.indexBytes(start, codeStart, dataSize/dataEntries|1)
+		f.indexBytes(codeEnd, end, dataSize/dataEntries|1)
 	}
 	if codeEntries > 0 {
 		f.indexInstructions(codeStart, codeEnd)

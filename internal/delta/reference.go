@@ -24,7 +24,7 @@ type referenceState struct {
 
 // getTargetKey returns the shift key of the base addresses that equal address outside the low bitCount bits.
 func (f *fileCoder) getTargetKey(address, bitCount uint32) uint32 {
-	return arith.Hash(f.fileNumber<<5|bitCount, address>>bitCount)
+	return arith.Hash(f.getBaseNumber()<<5|bitCount, address>>bitCount)
 }
 
 // predictTarget returns the most likely target address for a base address.

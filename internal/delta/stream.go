@@ -97,20 +97,18 @@ func (s *settings) measurePriming(a *Alignment, length int) int {
 	return min(len(a.base), factor*min(length, 1<<18))
 }
 
-const (
-	// historyLocation marks a location as an index into the history instead of an offset in the base.
-	historyLocation = MaxSize
-	locationMask    = 2*historyLocation - 1
-)
-
 // stream is the state that the files of a stream share. Encoder and decoder run the same code on it.
 // The lengths of its slices are powers of two.
 type stream struct {
 	settings
 	coder *arith.Coder
+	// historyLocation, a power of two, marks a location as an index into the history instead of an offset in the base.
+	historyLocation int
+	// locationBits is the bit length of historyLocation.
+	locationBits uint32
 	// history is a ring buffer of the latest target bytes.
 	history []byte
-	// occurrences maps the hash of a context to the location that followed it, below 3 bits of checksum.
+	// occurrences maps the hash of a context to the location that followed it, below up to 3 bits of checksum.
 	occurrences []uint32
 	shifts      []shiftEntry
 	symbols     arith.SymbolModel
@@ -127,9 +125,14 @@ type stream struct {
 	changes [1 << 16]uint8
 }
 
-func newStream(coder *arith.Coder, level Level) *stream {
-	return &stream{settings: levelSettings[level], coder: coder}
+// newStream returns a stream whose bases have at most maxBaseSize bytes.
+func newStream(coder *arith.Coder, level Level, maxBaseSize int) *stream {
+	bitCount := getBitLength(max(maxBaseSize, MaxSize) - 1)
+	return &stream{settings: levelSettings[level], coder: coder, historyLocation: 1 << bitCount, locationBits: bitCount + 1}
 }
+
+// getLocationMask returns the largest location.
+func (s *stream) getLocationMask() int { return 2*s.historyLocation - 1 }
 
 // modelBytesPerSymbol sizes the table of the symbol model.
 const modelBytesPerSymbol = 192
@@ -164,24 +167,24 @@ func (s *stream) findGate(group, context uint32) *arith.Gate {
 }
 
 func (s *stream) recordOccurrence(hash uint32, location int) {
-	s.occurrences[int(hash>>10)&(len(s.occurrences)-1)] = hash<<29 | uint32(location)
+	s.occurrences[int(hash>>10)&(len(s.occurrences)-1)] = hash<<s.locationBits | uint32(location)
 }
 
-// loadOccurrence returns a location, or a value above locationMask if the checksum differs.
+// loadOccurrence returns a location, or a value above getLocationMask if the checksum differs.
 func (s *stream) loadOccurrence(hash uint32) uint32 {
-	return s.occurrences[int(hash>>10)&(len(s.occurrences)-1)] ^ hash<<29
+	return s.occurrences[int(hash>>10)&(len(s.occurrences)-1)] ^ hash<<s.locationBits
 }
 
 // findOccurrence returns the location last recorded for hash, or 0. It may stem from an earlier base.
 func (s *stream) findOccurrence(hash uint32) int {
-	if entry := s.loadOccurrence(hash); entry <= locationMask {
+	if entry := s.loadOccurrence(hash); int(entry) <= s.getLocationMask() {
 		return int(entry)
 	}
 	return 0
 }
 
 // getOutputLocation returns the location of the next target byte.
-func (s *stream) getOutputLocation() int { return historyLocation | s.outputSize&(len(s.history)-1) }
+func (s *stream) getOutputLocation() int { return s.historyLocation | s.outputSize&(len(s.history)-1) }
 
 // readHistory returns the 8 target bytes that end distance bytes before the next one.
 func (s *stream) readHistory(distance int) (value uint64) {

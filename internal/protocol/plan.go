@@ -3,6 +3,7 @@ package protocol
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/object"
 )
@@ -12,6 +13,8 @@ const (
 	SegmentSize = 32 << 10
 	// MaxPlanBases is the limit on PlanRequest.Bases.
 	MaxPlanBases = 32
+	// MinSharedDecodeTime is the Descriptor.DecodeTime from which copying content from a peer can be faster than decoding.
+	MinSharedDecodeTime = 500 * time.Millisecond
 )
 
 // Routes that transfer an update. A caller with site scope must state its site's current lease epoch, or it
@@ -110,6 +113,10 @@ type Descriptor struct {
 	Part  object.Info   `cbor:"3,keyasint"`
 	// Segments has the digest of each segment, or is empty if the whole part is at most one segment.
 	Segments []object.Digest `cbor:"4,keyasint,omitempty"`
+	// Content describes the bytes of a bundle's encoded items, and DecodeTime approximates the CPU time for them on one
+	// server core. Both are zero below MinSharedDecodeTime.
+	Content    object.Info   `cbor:"5,keyasint,omitzero"`
+	DecodeTime time.Duration `cbor:"6,keyasint,omitempty"`
 }
 
 // NewDescriptor describes content as part index of plan.

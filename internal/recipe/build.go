@@ -135,7 +135,7 @@ func buildBundles(ctx context.Context, source object.Source, files []*file, targ
 	hasDelta := slices.Contains(codecs, bundle.CodecDelta)
 	if hasDelta {
 		chunks = selectFileBases(ctx, source, files, target, bases)
-		pieces := splitter{source, slices.Contains(codecs, bundle.CodecContainer), chunks}.splitFiles(ctx, orderDeltas(ctx, source, files))
+		pieces := splitter{source, slices.Contains(codecs, bundle.CodecContainer), slices.Contains(codecs, bundle.CodecExecutable), chunks}.splitFiles(ctx, orderDeltas(ctx, source, files))
 		deltas, dependents = separateDependents(files, pieces)
 	}
 	group.addDeltas(deltas)

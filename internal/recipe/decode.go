@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/delta"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/wire"
@@ -90,6 +91,11 @@ func (d *itemDecoder) decodeBundle() error {
 			}
 		}
 		spec.Items[index] = d.decodeItem(group, flags)
+		if flags&flagMoreBases != 0 {
+			for range d.table.ReadCount(delta.MaxBaseFileCount - 1) {
+				spec.OtherBases = append(spec.OtherBases, d.decodeBase(group, d.table.ReadCount(allFlags)))
+			}
+		}
 	}
 	group.specs = append(group.specs, spec)
 	d.bundleCount++
@@ -120,10 +126,8 @@ func (d *itemDecoder) decodeItem(group *bundleGroup, flags int) bundle.Item {
 		item.Target.Length = d.table.ReadUnsigned(item.Target.Length)
 	}
 	switch {
-	case flags&baseMask != 0 && flags&flagSibling != 0:
-		d.decodeExtents(&item, d.decodeSibling(group), flags)
 	case flags&baseMask != 0:
-		d.decodeExtents(&item, d.decodeBaseObject(flags), flags)
+		d.decodeExtents(&item, d.decodeBase(group, flags), flags)
 	case flags&flagRepeat != 0:
 		d.decodeRepeat(&item, group)
 	}
@@ -162,7 +166,11 @@ func (d *itemDecoder) decodeSibling(group *bundleGroup) object.Info {
 	return base
 }
 
-func (d *itemDecoder) decodeBaseObject(flags int) object.Info {
+func (d *itemDecoder) decodeBase(group *bundleGroup, flags int) object.Info {
+	if flags&flagSibling != 0 {
+		return d.decodeSibling(group)
+	}
+
 	entryIndex := d.diff.OmittedReferences()[d.objectIndex]
 	if flags&flagOtherBase != 0 {
 		entryIndex = int(d.table.ReadRelative(int64(entryIndex), int64(d.bases.EntryCount()-1)))

@@ -30,7 +30,8 @@ const (
 	flagOtherBase = 1 << 4 // the base is not the reference of the object's entry in the manifest diff
 	flagRepeat    = 1 << 5 // the item has no base, and equals an earlier range of its object
 	flagSibling   = 1 << 6 // the base is an object that an earlier bundle group yields
-	allFlags      = 1<<7 - 1
+	flagMoreBases = 1 << 7 // a count follows the other fields, and then the flags and the index of each further base
+	allFlags      = 1<<8 - 1
 )
 
 // Encode returns the wire form of r: a manifest diff that omits the digests of bundled objects, and the
@@ -121,6 +122,12 @@ func (e *itemEncoder) encodeBundle(spec bundle.Spec) error {
 		if err != nil {
 			return err
 		}
+		if len(spec.OtherBases) > 0 {
+			flags |= flagMoreBases
+			if err := e.encodeOtherBases(&fields, spec.OtherBases); err != nil {
+				return err
+			}
+		}
 		e.table.WriteCount(flags | baseFlags)
 		e.table.WriteRaw(fields)
 	}
@@ -154,6 +161,20 @@ func (e *itemEncoder) encodeBase(fields *wire.Writer, item *bundle.Item) (flags 
 		offset = extent.End()
 	}
 	return flags | baseExtents, nil
+}
+
+func (e *itemEncoder) encodeOtherBases(fields *wire.Writer, bases []object.Info) error {
+	fields.WriteCount(len(bases))
+	for _, base := range bases {
+		var index wire.Writer
+		flags, _, err := e.encodeBaseObject(&index, base.Digest)
+		if err != nil {
+			return err
+		}
+		fields.WriteCount(flags)
+		fields.WriteRaw(index)
+	}
+	return nil
 }
 
 func (e *itemEncoder) encodeBaseObject(fields *wire.Writer, digest object.Digest) (flags int, size int64, err error) {

@@ -57,15 +57,16 @@ type grouper struct {
 // addPiece appends to the last bundle if that has the same effort and stays within capacity.
 func (g *grouper) addPiece(next piece, effort bundle.Effort, capacity int64) {
 	cost := max(next.workSize, next.ContentSize(), next.measureBase()/maxBaseFactor, minItemCost)
-	if g.measureSpace(effort, capacity) < cost {
+	if g.measureSpace(effort, capacity) < cost || next.Kind == bundle.KindExecutable {
 		g.bundles = append(g.bundles, bundle.Spec{Effort: effort})
 	}
 	last := &g.bundles[len(g.bundles)-1]
 	last.Items, last.WorkSize = append(last.Items, next.Item), last.WorkSize+cost
+	last.OtherBases = next.otherBases
 }
 
 func (g *grouper) measureSpace(effort bundle.Effort, capacity int64) int64 {
-	if last := len(g.bundles) - 1; last >= 0 && g.bundles[last].Effort == effort {
+	if last := len(g.bundles) - 1; last >= 0 && g.bundles[last].Effort == effort && !g.bundles[last].IsExecutable() {
 		return capacity - g.bundles[last].WorkSize
 	}
 	return 0

@@ -1,9 +1,7 @@
 package recipe
 
 import (
-	"cmp"
 	"context"
-	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -174,9 +172,7 @@ func (s *movedContentSearch) findBestBase(own object.Info, chunks []chunk) objec
 			counts[owner]++
 		}
 	}
-	rivals := slices.SortedFunc(maps.Keys(counts), func(left, right object.Info) int {
-		return cmp.Or(cmp.Compare(counts[right], counts[left]), compareBySize(left, right))
-	})
+	rivals := rankByCount(counts)
 
 	best, bestCount := own, s.countAnchors(own, chunks)
 	for _, rival := range rivals[:min(len(rivals), maxRivalCount)] {

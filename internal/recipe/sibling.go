@@ -28,7 +28,8 @@ func separateDependents(files []*file, pieces []piece) (independent, dependent [
 		isMissing[current.Digest] = true
 	}
 	for _, current := range pieces {
-		if isMissing[current.Base.Digest] && current.Base.Digest != current.Target.Digest {
+		hasOtherSibling := slices.ContainsFunc(current.otherBases, func(base object.Info) bool { return isMissing[base.Digest] })
+		if hasOtherSibling || isMissing[current.Base.Digest] && current.Base.Digest != current.Target.Digest {
 			isDependent[current.Target.Digest] = true
 		}
 	}

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// maxWholeSize is the size up to which any file is one item. Executables may have bundle.MaxBaseSize.
+	// maxWholeSize is the size up to which any file is one item. Without bundle.CodecExecutable, executables may have
+	// bundle.MaxBaseSize.
 	maxWholeSize = 32 << 20
 	// minIndexedSize is the size from which an archive's expanded size is measured, not assumed to fit.
 	minIndexedSize = 2 << 20
@@ -37,6 +38,8 @@ var (
 type piece struct {
 	bundle.Item
 	workSize int64
+	// otherBases is bundle.Spec.OtherBases.
+	otherBases []object.Info
 	// isIncompressible is equal for all pieces of a file, and set only if it has no base.
 	isIncompressible bool
 }
@@ -51,8 +54,8 @@ func (p piece) measureBase() int64 {
 
 // splitter divides the files that have a base into pieces that fit the memory of a decoder.
 type splitter struct {
-	source    object.Source
-	canExpand bool
+	source                        object.Source
+	canExpand, hasExecutableCodec bool
 	// chunks is the result of findMovedContent.
 	chunks map[object.Digest]*chunkList
 }
@@ -100,7 +103,7 @@ func (s splitter) splitFiles(ctx context.Context, files []*file) []piece {
 func measureWindowTable(pieces []piece) (size int) {
 	const maxFieldsSize, maxExtentSize = 24, 13
 	for _, current := range pieces {
-		size += maxFieldsSize + maxExtentSize*len(current.Base.Extents)
+		size += maxFieldsSize + maxExtentSize*(len(current.Base.Extents)+len(current.otherBases))
 	}
 	return max(size-maxEncodedItemSize, 0)
 }
@@ -122,13 +125,15 @@ func (s splitter) splitFile(ctx context.Context, current *file) (pieces []piece,
 	if hasOtherBases && !isExecutable && !isArchive {
 		return s.splitRegions(current), nil
 	}
-	if size <= maxWholeSize || isExecutable && size <= bundle.MaxBaseSize {
+	if isExecutable && s.canSplitExecutable(current) && (size > maxWholeSize || len(current.listOtherBases()) > 0) {
+		pieces = splitExecutable(current, bundle.Extent{Length: current.Size})
+	} else if size <= maxWholeSize || isExecutable && size <= bundle.MaxBaseSize {
 		pieces = []piece{{Item: bundle.NewItem(current.Object(), current.base), workSize: current.estimateWorkSize()}}
 	} else if pieces, err = s.splitByChunks(ctx, current); err != nil {
 		return nil, err
 	}
 	// In a mostly unchanged archive, chunks align the changed members better than container.Split does.
-	if s.canExpand && (isArchive || isExecutable && size > maxWholeSize) && size <= maxIndexedSize && measureWork(pieces) > size/2 {
+	if s.canExpand && (isArchive || isExecutable && (size > maxWholeSize || hasOtherBases)) && size <= maxIndexedSize && measureWork(pieces) > size/2 {
 		return s.splitContainer(ctx, current, isExecutable, pieces), nil
 	}
 	return pieces, nil
@@ -210,12 +215,18 @@ func (s splitter) splitContainer(ctx context.Context, current *file, isExecutabl
 	if err != nil || !target.HasStreams() {
 		return plain
 	}
+	// The small streams of an executable are probably unchanged if they expand by as much as before.
+	growth := target.ExpandedSize() - current.Size
+	if plain[0].Kind == bundle.KindExecutable && growth < current.Size/16 && growth == base.ExpandedSize()-current.base.Size {
+		return plain
+	}
+
 	size, expandedSize := max(current.Size, current.base.Size), max(target.ExpandedSize(), base.ExpandedSize())
 	if max(size, expandedSize) <= maxWholeArchiveSize || isExecutable && expandedSize <= bundle.MaxExpandedSize && size+expandedSize <= bundle.DecoderMemory {
 		return []piece{{Item: bundle.NewItem(current.Object(), current.base), workSize: target.ExpandedSize()}}
 	}
 	// A few small streams, such as embedded icons, do not justify the loss of whole-file prediction.
-	if target.ExpandedSize() < current.Size+current.Size/16 {
+	if growth < current.Size/16 {
 		return plain
 	}
 	for _, part := range container.Split(base, target, maxWholeSize, maxWholeArchiveSize) {

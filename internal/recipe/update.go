@@ -17,13 +17,15 @@ import (
 	"github.com/wisp-registry/wisp/internal/spool"
 )
 
-// decodeConcurrency limits the bundles that Apply has open, and thereby its memory.
+// decodeConcurrency limits the groups that Apply has open, and the bundles of each. Package bundle limits their memory.
 const decodeConcurrency = 4
 
 // Update is a decoded recipe. Its methods are safe for concurrent use.
 type Update struct {
 	// SpoolDirectory holds the unnamed temporary files of Apply. Empty means os.TempDir().
 	SpoolDirectory string
+	// ObtainContent, unless nil, lets Apply use content that was decoded elsewhere.
+	ObtainContent ObtainContentFunc
 
 	root        object.Digest
 	diff        *manifest.Diff
@@ -54,9 +56,18 @@ func (u *Update) BundleCount() int { return u.bundleCount }
 // SiblingSize returns the size of the copies of decoded files that Apply keeps in SpoolDirectory.
 func (u *Update) SiblingSize() int64 { return u.siblingSize }
 
-// ListWrittenSizes returns the size of each file that Apply writes: the bundled objects, and the copies of siblings.
+// ListWrittenSizes returns the size of each file that Apply writes: the bundled objects, and its temporary files.
 func (u *Update) ListWrittenSizes() []int64 {
-	return append(slices.Clone(u.diff.OmittedSizes()), u.SiblingSize())
+	// A large bundle is decoded into a file, beside the labels of its bases or a copy of them.
+	var largestSize int64
+	for _, group := range u.groups {
+		for _, spec := range group.specs {
+			if len(group.specs) > 1 || spec.MeasureInput() > 2*maxWholeSize || len(spec.OtherBases) > 0 {
+				largestSize = max(largestSize, spec.MeasureInput(), decodeConcurrency*min(spec.MeasureInput(), maxBundleCapacity))
+			}
+		}
+	}
+	return append(slices.Clone(u.diff.OmittedSizes()), u.SiblingSize()+largestSize)
 }
 
 // BaseObjects returns the distinct objects that Apply may read from its source.
@@ -79,7 +90,8 @@ func (u *Update) Apply(ctx context.Context, openBundle OpenBundleFunc, source ob
 	sizes := u.diff.OmittedSizes()
 	siblings := siblingSource{Source: source, extents: u.siblingExtents}
 	extractor := extractor{
-		openBundle: openBundle, source: siblings, sink: sink, sizes: sizes, digests: make([]object.Digest, len(sizes)), spoolDirectory: u.SpoolDirectory,
+		openBundle: openBundle, obtainContent: u.ObtainContent,
+		source: siblings, sink: sink, sizes: sizes, digests: make([]object.Digest, len(sizes)), spoolDirectory: u.SpoolDirectory,
 	}
 	if err := extractor.extractGroups(ctx, u.groups); err != nil {
 		return nil, fmt.Errorf("apply recipe: %w", err)
@@ -94,6 +106,7 @@ func (u *Update) Apply(ctx context.Context, openBundle OpenBundleFunc, source ob
 // extractor stores the objects of bundles and records their digests. Groups write disjoint digests.
 type extractor struct {
 	openBundle     OpenBundleFunc
+	obtainContent  ObtainContentFunc
 	source         siblingSource
 	sink           object.Sink
 	sizes          []int64
@@ -158,35 +171,6 @@ func (e *extractor) extractGroup(ctx context.Context, group bundleGroup) error {
 		return err
 	})
 	return stages.Wait()
-}
-
-func (e *extractor) decodeBundles(ctx context.Context, pipe *groupPipe, group bundleGroup) error {
-	var output io.Writer = pipe
-	var source object.Source = e.source
-	if len(group.repeatedExtents) > 0 {
-		file, err := e.createSpoolFile()
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		repeats := newRepeatSource(source, file, group.repeatedExtents)
-		source, output = repeats, io.MultiWriter(repeats, output)
-	}
-	for offset, spec := range group.specs {
-		index, end := group.firstBundleIndex+offset, pipe.writeOffset+spec.DecodedSize()
-		err := e.decodeBundle(ctx, output, index, spec, source)
-		if err == nil {
-			continue
-		}
-		if err = fmt.Errorf("bundle %d: %w", index, err); !errors.Is(err, object.ErrCorrupt) {
-			return err
-		}
-		e.decodeErr.CompareAndSwap(nil, &err)
-		if err := pipe.skipOutput(output, end); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (e *extractor) decodeBundle(ctx context.Context, output io.Writer, index int, spec bundle.Spec, source object.Source) error {

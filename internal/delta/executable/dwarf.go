@@ -6,14 +6,15 @@ import (
 )
 
 const (
-	maxUnits         = 1 << 16
-	maxAbbreviations = 1 << 11
-	maxAttributes    = 32
-
 	formImplicitConstant = 0x21
 	attributeHighPC      = 0x12
 	operationAddress     = 0x03
 )
+
+// dwarfLimits bound the memory of the parser. What exceeds them gets no labels.
+type dwarfLimits struct{ maxUnits, maxAbbreviations, maxAttributes int }
+
+var streamLimits, completeLimits = dwarfLimits{1 << 16, 1 << 11, 32}, dwarfLimits{1 << 20, 1 << 15, 64}
 
 // formSizes has the size of each DWARF 5 form in the 32-bit format, or: u for LEB128, s for a string,
 // A, B, D and U for a block with a 1-byte, 2-byte, 4-byte or LEB128 length, @ for 16 bytes, ? if unsupported.
@@ -43,9 +44,9 @@ func (c *cursor) readLEB128() uint64 {
 // labelDebugInfo labels the attributes in .debug_info, for versions 2 to 5 with 64-bit addresses.
 func (p *structureParser) labelDebugInfo(labels []Label, content []byte, start uint32) {
 	abbreviations := p.findSection(".debug_abbrev")
-	table, tableOffset := make([][]attribute, 0, maxAbbreviations), ^uint64(0)
+	table, tableOffset := make([][]attribute, 0, p.limits.maxAbbreviations), ^uint64(0)
 	budget := len(content) + len(abbreviations) // Units may share tables: this keeps the time linear.
-	for offset := uint64(0); offset < uint64(len(content)) && len(p.Units) < maxUnits && budget > 0; {
+	for offset := uint64(0); offset < uint64(len(content)) && len(p.Units) < p.limits.maxUnits && budget > 0; {
 		p.Units = append(p.Units, start+uint32(offset))
 		end := min(offset+4+readInteger(content, offset, 4), uint64(len(content)))
 		tableField, entries := offset+6, cursor{content[:end], offset + 11}
@@ -56,7 +57,7 @@ func (p *structureParser) labelDebugInfo(labels []Label, content []byte, start u
 		setLabel(labels, tableField, labelColumn+1)
 		if next := readInteger(content, tableField, 4); next != tableOffset {
 			input := cursor{abbreviations, next}
-			table, tableOffset = input.readAbbreviations(table[:0]), next
+			table, tableOffset = input.readAbbreviations(table[:0], p.limits.maxAttributes), next
 			budget -= int(input.offset - next)
 		}
 		entries.labelEntries(labels, table)
@@ -64,9 +65,9 @@ func (p *structureParser) labelDebugInfo(labels []Label, content []byte, start u
 	}
 }
 
-// readAbbreviations reads a table whose codes count from 1. It reuses the memory of table.
-func (c *cursor) readAbbreviations(table [][]attribute) [][]attribute {
-	for len(table) < maxAbbreviations && c.readLEB128() == uint64(len(table)+1) {
+// readAbbreviations reads a table whose codes count from 1. It fills at most the capacity of table.
+func (c *cursor) readAbbreviations(table [][]attribute, maxAttributes int) [][]attribute {
+	for len(table) < cap(table) && c.readLEB128() == uint64(len(table)+1) {
 		c.readLEB128() // tag
 		c.offset++     // children flag
 		attributes := table[:len(table)+1][len(table)][:0]

@@ -143,3 +143,44 @@ func (l *Layout) FindOffset(address uint32) (offset uint32, found bool) {
 	}
 	return 0, false
 }
+
+// Move changes l to describe the same file at offset within a larger buffer. It drops the derivations.
+func (l *Layout) Move(offset uint32) {
+	l.CodeStart, l.CodeEnd, l.Derivations = l.CodeStart+offset, l.CodeEnd+offset, [DerivationCount]Derivation{}
+	for index := range l.Segments {
+		l.Segments[index].Offset += offset
+	}
+}
+
+// Section is a named range of a file.
+type Section struct {
+	Name       string
+	Start, End int
+}
+
+// ListSections returns the sections of data that have content, ordered by offset. They may overlap.
+func ListSections(data []byte) (sections []Section) {
+	for _, current := range parseSections(data) {
+		sections = append(sections, Section{current.name, int(current.start), int(current.end)})
+	}
+	return sections
+}
+
+// LoadHeaders calls load for the ranges of data that ParseLayout needs, except for derived tables. load fills a range,
+// on which the next ones depend.
+func LoadHeaders(data []byte, load func(start, end int) error) (err error) {
+	const fileHeaderSize, maxNamesSize = 64, 64 << 10
+	loadRange := func(offset, size uint64) {
+		if start, end := clipRange(data, offset, size); err == nil {
+			err = load(int(start), int(end))
+		}
+	}
+	loadRange(0, fileHeaderSize)
+	loadRange(readInteger(data, 32, 8), 56*maxSections)
+	loadRange(readInteger(data, 40, 8), 64*maxSections)
+
+	namesHeader := readInteger(data, 40, 8) + 64*readInteger(data, 62, 2)
+	loadRange(namesHeader, 64)
+	loadRange(readInteger(data, namesHeader+24, 8), maxNamesSize)
+	return err
+}

@@ -1,7 +1,6 @@
 package executable
 
 import (
-	"bytes"
 	"encoding/binary"
 )
 
@@ -12,7 +11,16 @@ func (l *Layout) Normalize(data []byte) []byte {
 	if l.CodeStart == l.CodeEnd {
 		return data
 	}
-	result := bytes.Clone(data)
+	result := make([]byte, len(data))
+	l.NormalizeInto(result, data)
+	return result
+}
+
+// NormalizeInto is Normalize for a caller that provides the result, of the size of data.
+func (l *Layout) NormalizeInto(result, data []byte) {
+	if copy(result, data); l.CodeStart == l.CodeEnd {
+		return
+	}
 	regions := ParseStructure(data, MaxLabelBytes).Regions
 	for index, region := range regions {
 		if region.ascendingLabels != 0 {
@@ -32,7 +40,6 @@ func (l *Layout) Normalize(data []byte) []byte {
 			copy(result[offset:], instruction.Bytes[:instruction.Length])
 		}
 	}
-	return result
 }
 
 // maskPointers replaces the aligned 64-bit addresses outside the code, from start on, with one value.

@@ -8,7 +8,7 @@ import (
 const MaxLabelBytes = 60 << 20
 
 // Label marks the first byte of a 32-bit field, and identifies the field's column in its table.
-type Label uint8
+type Label = uint8
 
 // Labels with a known meaning. Values from labelColumn on only distinguish columns.
 const (
@@ -56,7 +56,39 @@ var (
 // ParseStructure finds the fields in the sections of data, which must be smaller than 4 GiB.
 // labelBudget limits the memory of the labels. Bytes beyond it get none.
 func ParseStructure(data []byte, labelBudget int) Structure {
-	parser := structureParser{data: data, sections: parseSections(data), labelBudget: labelBudget}
+	return parseStructure(structureParser{data: data, labelBudget: labelBudget, limits: streamLimits})
+}
+
+// ParseCompleteStructure is ParseStructure without a budget. It stores the labels in buffer, which has MeasureLabels(data) zeros.
+func ParseCompleteStructure(data, buffer []byte) Structure {
+	return parseStructure(structureParser{data: data, labelBudget: len(buffer), freeLabels: buffer, limits: completeLimits})
+}
+
+// MeasureLabels returns the size of the sections whose labels depend on their content. It is at most len(data).
+func MeasureLabels(data []byte) (size int) {
+	for _, current := range parseSections(data) {
+		if (&structureParser{}).describeRegion(&Region{}, current.name) != nil {
+			size += int(current.end - current.start)
+		}
+	}
+	return min(size, len(data))
+}
+
+// Move changes s to describe the same file at offset within a larger buffer.
+func (s *Structure) Move(offset uint32) {
+	for index := range s.Regions {
+		s.Regions[index].Start += offset
+	}
+	for _, offsets := range [][]uint32{s.Origins, s.Units} {
+		for index := range offsets {
+			offsets[index] += offset
+		}
+	}
+}
+
+func parseStructure(parser structureParser) Structure {
+	data := parser.data
+	parser.sections = parseSections(data)
 	parser.Regions = []Region{{IsAligned: isELF(data)}}
 	for _, section := range parser.sections {
 		if section.start >= parser.Regions[len(parser.Regions)-1].Start {
@@ -78,6 +110,9 @@ type structureParser struct {
 	data        []byte
 	sections    []section
 	labelBudget int
+	// freeLabels is nil if labels are allocated.
+	freeLabels []Label
+	limits     dwarfLimits
 	// labelEnd is the file offset at which the latest allocated labels end.
 	labelEnd uint32
 }
@@ -88,11 +123,27 @@ func (p *structureParser) parseRegion(s section) Region {
 	for _, character := range []byte(s.name) {
 		region.Type = region.Type*16777619 ^ uint32(character)
 	}
-	var labelFields func(labels []Label, content []byte, start uint32)
-	switch s.name {
+	labelFields := p.describeRegion(&region, s.name)
+	if content := p.data[s.start:s.end]; labelFields != nil && p.labelBudget > 0 {
+		content = content[:min(len(content), p.labelBudget)]
+		p.labelBudget, p.labelEnd = p.labelBudget-len(content), s.start+uint32(len(content))
+		if p.freeLabels == nil {
+			region.Labels = make([]Label, len(content))
+		} else {
+			region.Labels, p.freeLabels = p.freeLabels[:len(content)], p.freeLabels[len(content):]
+		}
+		labelFields(region.Labels, content, s.start)
+	}
+	return region
+}
+
+// describeRegion sets the fields of region that follow from its name. If its labels depend on its content, it returns
+// the function that sets them.
+func (p *structureParser) describeRegion(region *Region, name string) (labelFields func(labels []Label, content []byte, start uint32)) {
+	switch name {
 	case ".symtab", ".dynsym":
 		region.Labels = symbolLabels
-		if s.name == ".symtab" { // .dynsym is in hash order.
+		if name == ".symtab" { // .dynsym is in hash order.
 			region.ascendingLabels = 1<<labelColumn | 1<<LabelAddress
 		}
 	case ".rela.dyn", ".rela.plt", ".rela": //nolint:misspell // ELF section names
@@ -116,13 +167,7 @@ func (p *structureParser) parseRegion(s section) Region {
 	case ".debug_info":
 		labelFields = p.labelDebugInfo
 	}
-	if content := p.data[s.start:s.end]; labelFields != nil && p.labelBudget > 0 {
-		content = content[:min(len(content), p.labelBudget)]
-		p.labelBudget, p.labelEnd = p.labelBudget-len(content), s.start+uint32(len(content))
-		region.Labels = make([]Label, len(content))
-		labelFields(region.Labels, content, s.start)
-	}
-	return region
+	return labelFields
 }
 
 func selectSection(sections []section, name string) section {

@@ -43,6 +43,9 @@ type jobOutput struct {
 	part, plan, costs []byte
 	// bases lists the objects that the bundles of a plan will read.
 	bases []object.Digest
+	// content and decodeTime are those of a bundle's protocol.Descriptor.
+	content    object.Info
+	decodeTime time.Duration
 }
 
 // storedDescriptor is the descriptor of a part, without plan and index.
@@ -188,6 +191,9 @@ func (s *Service) saveArtifact(ctx context.Context, key object.Digest, output jo
 		return artifact{}, err
 	}
 	descriptor := storedDescriptor{protocol.NewDescriptor(object.Digest{}, 0, output.part), output.costs}
+	if output.decodeTime >= protocol.MinSharedDecodeTime {
+		descriptor.Content, descriptor.DecodeTime = output.content, output.decodeTime
+	}
 	contents := [][]byte{output.part, protocol.Marshal(descriptor)}
 	result := artifact{Part: descriptor.Part, Descriptor: object.ComputeDigest(contents[1]), Uptime: uptime}
 	if output.plan != nil {

@@ -133,5 +133,5 @@ func (s *Service) encodeSpec(ctx context.Context, job job, spec bundle.Spec, cod
 	if len(report.Fallbacks) > 0 {
 		s.config.Logger.Warn("bundle uses a fallback encoding", "plan", job.Plan, "part", job.Index, "count", len(report.Fallbacks), "first_cause", report.Fallbacks[0])
 	}
-	return jobOutput{part: encoded.Bytes(), costs: protocol.Marshal(report.Costs)}, err
+	return jobOutput{part: encoded.Bytes(), costs: protocol.Marshal(report.Costs), content: report.Content, decodeTime: report.DecodeTime}, err
 }

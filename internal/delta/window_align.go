@@ -1,0 +1,126 @@
+package delta
+
+import (
+	"context"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/delta/executable"
+	"github.com/wisp-registry/wisp/internal/delta/match"
+	"github.com/wisp-registry/wisp/internal/delta/parallel"
+	"github.com/wisp-registry/wisp/internal/delta/scratch"
+)
+
+const (
+	// minPairedSectionSize is the size from which a section is matched only against its namesake in the base. That keeps
+	// the index of the base dense.
+	minPairedSectionSize = 8 << 20
+	// minOuterMatchLength is the length from which a match outside the window is worth its bytes as a map of addresses.
+	minOuterMatchLength = 64
+)
+
+// opaqueSections hold GPU code, which has its own codec and to which hardly any address refers.
+var opaqueSections = []string{".nv_fatbin", "__nv_relfatbin"}
+
+// rangePair is a range of the target with the range of the base in which its matches are sought.
+type rangePair struct {
+	baseStart, baseEnd, start, end int
+	isOpaque                       bool
+}
+
+// alignTarget sets the layout and the matches of m.target.
+func (m *windowModel) alignTarget(ctx context.Context) error {
+	m.targetLayout = executable.ParseLayout(m.target)
+	for kind, table := range m.targetLayout.Derivations {
+		if !m.containsDerivation(table) {
+			m.targetLayout.Derivations[kind] = executable.Derivation{}
+		}
+	}
+	if len(m.base) == 0 {
+		return nil
+	}
+
+	normalized, err := scratch.New(m.SpoolDirectory, len(m.base)+len(m.target))
+	if err != nil {
+		return err
+	}
+	defer normalized.Close()
+	base, target := normalized.Bytes[:len(m.base)], normalized.Bytes[len(m.base):]
+	parallel.RunTasks(func() { m.normalizeBase(base) }, func() {
+		layout := executable.ParseLayout(m.target)
+		layout.NormalizeInto(target, m.target)
+	})
+
+	for _, pair := range m.pairRanges() {
+		if pair.isOpaque {
+			pair.start, pair.end = max(pair.start, m.Start), min(pair.end, m.End)
+		}
+		if pair.start >= pair.end {
+			continue
+		}
+		matches, err := match.Find(ctx, base[pair.baseStart:pair.baseEnd], target[pair.start:pair.end])
+		if err != nil {
+			return err
+		}
+		for _, found := range matches {
+			m.appendMatch(match.Match{TargetStart: found.TargetStart + int32(pair.start), BaseStart: found.BaseStart + int32(pair.baseStart), Length: found.Length})
+		}
+	}
+
+	if err := m.realignTypeLinks(ctx); err != nil {
+		return err
+	}
+	m.limitMatches(maxWindowMatchCount)
+	return nil
+}
+
+func (m *windowModel) normalizeBase(result []byte) {
+	for _, file := range m.files {
+		layout := executable.ParseLayout(m.base[file.start:file.end])
+		layout.NormalizeInto(result[file.start:file.end], m.base[file.start:file.end])
+	}
+}
+
+// pairRanges covers the target with its large sections and the ranges between them.
+func (m *windowModel) pairRanges() (pairs []rangePair) {
+	var previous rangePair
+	baseSections := executable.ListSections(m.base[:m.files[0].end])
+	for _, section := range executable.ListSections(m.target) {
+		index := slices.IndexFunc(baseSections, func(other executable.Section) bool { return other.Name == section.Name })
+		if len(m.files) > 1 || index < 0 || section.End-section.Start < minPairedSectionSize {
+			continue
+		}
+
+		if namesake := baseSections[index]; section.Start >= previous.end && namesake.Start >= previous.baseEnd {
+			between := rangePair{baseStart: previous.baseEnd, baseEnd: namesake.Start, start: previous.end, end: section.Start}
+			previous = rangePair{namesake.Start, namesake.End, section.Start, section.End, slices.Contains(opaqueSections, section.Name)}
+			pairs = append(pairs, between, previous)
+		}
+	}
+	return append(pairs, rangePair{baseStart: previous.baseEnd, baseEnd: len(m.base), start: previous.end, end: len(m.target)})
+}
+
+// appendMatch clips next to its base file, and joins it to the last match if it continues that. Outside the window,
+// only the diagonals matter.
+func (m *windowModel) appendMatch(next match.Match) {
+	index := m.findFile(next.BaseStart)
+	if index+1 < len(m.files) {
+		if length := int32(m.files[index+1].start) - next.BaseStart; length < next.Length {
+			defer m.appendMatch(match.Match{TargetStart: next.TargetStart + length, BaseStart: next.BaseStart + length, Length: next.Length - length})
+		}
+	}
+	next.Length = min(next.Length, int32(m.files[index].end)-next.BaseStart)
+	isOutside := func(start, end int) bool { return end <= m.Start || start >= m.End }
+	if next.Length <= 0 || next.Length < minOuterMatchLength && isOutside(int(next.TargetStart), next.TargetEnd()) {
+		return
+	}
+
+	if len(m.matches) > 0 {
+		last := &m.matches[len(m.matches)-1]
+		isAdjacent := last.TargetEnd() == int(next.TargetStart) || isOutside(last.TargetEnd(), int(next.TargetStart))
+		if isAdjacent && last.Diagonal() == next.Diagonal() && m.findFile(last.BaseStart) == index {
+			last.Length = int32(next.TargetEnd()) - last.TargetStart
+			return
+		}
+	}
+	m.matches = append(m.matches, next)
+}
