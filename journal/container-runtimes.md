@@ -44,3 +44,20 @@ the config of a newer version than the mounted one.
 
 Docker cannot pull from a Unix socket, and every local user can reach a loopback port. A password in a private file uses the login
 that all clients have.
+
+## Importing into Docker and podman
+
+Pulling from the OCI endpoint had two faults. A 2 KB update of a 937 MB image took 50 s and 959 MB. And a power cut 7 s after the pull
+left every file empty, while `--pull always` answered "up to date".
+
+| Question | Options | Choice |
+|---|---|---|
+| Transport | A pull from the endpoint, or a load through the Engine API | Load. It needs no port or password, hashes in the same pass, and podman serves the same API. Layers that the engine has are empty files in the archive |
+| Damaged layers | A salt after an interrupted import, or always | Always. Safety then does not depend on a record, which only serves to free the leftover layer |
+| Layers | Cumulative (57 MB and 5.5 s at build 50 in a prototype), or chained (3.8 MB and 1.8 s) | Chained, squashed by wasted space |
+| No second copy | A `--runtime` wrapper; `FIDEDUPERANGE`; the snapshotter | The snapshotter, where Docker has the containerd store. The wrapper breaks `diff` and `cp`, and ext4 refuses deduplication |
+
+One rule replaces separate squash and rebase intervals: take the smallest new layer whose stack wastes at most an eighth of the image.
+
+Docker omitted snapshotter images from its list because their layer blob was absent. The version object is now that blob. An empty tar
+archive would have been listed too, but another snapshotter would then start an empty container instead of failing.

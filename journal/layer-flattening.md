@@ -26,3 +26,19 @@ of a listing entry, because one cached listing can occur twice in an image.
 - umoci drops an xattr with an empty PAX value, `security.selinux` and `trusted.overlay.opaque`. Wisp does too.
 - A file in the position of a parent becomes a directory, as in umoci 0.6.0.
 - Old GNU sparse members and PAX global headers are accepted, since GNU tar and `git archive` write them.
+
+## containerd and podman replace umoci
+
+umoci unpacks all layers into one directory. The runtimes that users test with unpack each layer by itself and merge with overlayfs, so
+`Flatten` now does that. The differential test compares each attribute on which both runtimes agree. What it found beyond the two known
+faults (the root's mode, and paths through a lower layer's symlink):
+
+- Both apply a hardlink's header to the inode. Listings now keep it, so their format version rose.
+- An opaque marker in the root hides nothing, a whiteout creates its parent, and a directory after its own whiteout still merges.
+- An implicit directory gets its parent's group, but not the setgid bit. Two guesses about when it is inherited failed at seeds 44 and 138.
+
+Two agreements are deliberately not copied: link counts that include hidden names, and default ACLs that files inherit during unpacking.
+
+A path of 2,000 implicit directories costs 4 MB as manifest entries, so four 11 KB pushes took more than 4 GiB. Sharing the path strings would
+have helped only the first copy, since every load of the manifest expands them again. The limits now grow with the number of members, and
+those pushes are refused at a node peak of 151 MiB.

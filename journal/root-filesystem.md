@@ -64,3 +64,43 @@ Overlayfs refuses an upper layer on overlayfs, so such a data directory gets its
 
 While the container runs, `wisp run` has an RSS of 15 MiB. The cold start misses the target: it reads 180,000 inodes to
 check completeness. `wisp export` of the same image took 46 s in one run and has not been profiled.
+
+## Replacing EROFS with layers on disk
+
+The decision above assumed EROFS. Stock Jetson kernels lack it, so there `wisp mount`, podman and the snapshotter failed, and `wisp run`
+rebuilt 180,000 stubs in a tmpfs at every start. Commit 443562b removed the EROFS writer and the loop devices.
+
+A prototype compared the alternatives with 180,000 files in 20,000 directories, sync included:
+
+| Design | Time | Disk | Why not |
+|---|--:|--:|---|
+| A stub tree for each version | 10-11 s | 819 MB | For every build |
+| Hard links to the previous tree | 6.4 s | 81 MB | Wrong link counts |
+| Two trees patched in place | 0.9 s | 0 | Not atomic, and not allowed while mounted |
+| Chained thin layers | 0.3 s | 1.2 MB | Versions depend on each other |
+| **One base, and one cumulative thin layer for each version** | 0.4 s; 1.9 s after 200 builds | 1.2-17 MB | |
+
+- **Long redirects stayed.** A second, 24-byte name for each object would fit the redirect into an ext4 inode and cut a base from 819 to
+  81 MB. Every commit, quarantine and collection would then have to keep two names consistent, for 6% of a 12 GB image. Not built.
+- **The image may use the name `objects`.** The store must be hidden by the topmost layer: a whiteout in the base blocks the redirects of
+  the thin layer. So a base never has that name, and each thin layer has either the whiteout or the image's whole entry.
+- **Damage is repaired, not refused.** A lost stub of a thin layer silently exposes the base's file. Each layer records a checksum of inode
+  numbers, mtimes and ctimes, and a start rebuilds one that differs. That also covers a data directory copied without xattrs.
+- **Pins.** The loop device used to hold a mount's pin. Now the instance directory is the pin, and it is removed once a probe mount with
+  `index=on` no longer fails with EBUSY, which the kernel returns while any namespace has the overlay.
+- **One `st_dev`.** The snapshotter showed three, because EROFS used the inode number bits that `xino` needs. With every layer on one
+  filesystem the outer overlay can use `xino=on`.
+- **Wrong guess:** removing old layers once a minute was enough. On a filesystem of 8,192 inodes each update then waited that minute.
+
+## A container dies with `wisp run`
+
+runc put containers beside the caller's cgroup v2, and forwarded a killed `wisp run` only as SIGTERM. Two restarts left three copies.
+
+| Option | Result |
+|---|---|
+| `CgroupsPath` below the caller's | Necessary, but a killed hook is not a unit |
+| A watchdog process that calls `runc delete` | Fails when both are killed |
+| **A supervisor that is PID 1 of a namespace around runc** | The kernel kills the container. The cost is that `runc exec` does not work |
+
+The supervisor enters a child cgroup first. By its source, runc otherwise turns the unit's cgroup into a threaded subtree. `runc run` was replaced by
+`create` and `start`: in the foreground runc repeats the SIGTERM that systemd sends to the whole unit.

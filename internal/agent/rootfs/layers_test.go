@@ -2,6 +2,7 @@ package rootfs_test
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -83,4 +84,17 @@ func TestLayersArePreparedBeforeReadyAndRemovedWithTheirImage(t *testing.T) {
 	require.NoError(t, os.Remove(mountPoint))
 	f.waitUntilReleased(t)
 	require.Empty(t, f.listTreePaths(t, "*"))
+}
+
+func TestCopiedDataDirectoryRebuildsItsLayers(t *testing.T) {
+	t.Parallel()
+	f := newFixtureAt(t, t.TempDir(), buildVersion("file"))
+	require.NoError(t, f.Unmount(f.mountImage(t, rootfs.MountOptions{})))
+	copyDirectory := filepath.Join(t.TempDir(), "copy")
+	output, err := exec.Command("cp", "-r", "--preserve=timestamps,mode", f.dataDirectory, copyDirectory).CombinedOutput()
+	require.NoError(t, err, string(output))
+
+	manager, err := rootfs.NewManager(copyDirectory)
+	require.NoError(t, err)
+	requireEqualTrees(t, f.exportImage(t), (&fixture{Manager: manager}).mountImage(t, rootfs.MountOptions{}))
 }

@@ -95,14 +95,25 @@ func buildPodmanFlags(config imageConfig) (flags []string) {
 	addFlag(config.User != "", "user", config.User)
 
 	check := config.Healthcheck
-	if len(check.Test) == 0 || check.Test[0] == "NONE" {
+	if len(check.Test) < 2 || check.Test[0] == "NONE" {
 		return flags
 	}
-	command, _ := json.Marshal(check.Test) // Strings are always encodable.
-	addFlag(true, "health-cmd", string(command))
+	addFlag(true, "health-cmd", formatHealthCommand(check.Test))
 	addFlag(check.Interval > 0, "health-interval", check.Interval)
 	addFlag(check.Timeout > 0, "health-timeout", max(check.Timeout, time.Second)) // podman refuses less.
 	addFlag(check.StartPeriod > 0, "health-start-period", check.StartPeriod)
 	addFlag(check.Retries > 0, "health-retries", check.Retries)
 	return flags
+}
+
+// formatHealthCommand works around podman 4.3, which misreads an array that starts with "CMD" and gives a single word to a shell.
+func formatHealthCommand(test []string) string {
+	if test[0] == "CMD" && len(test) == 2 {
+		return strings.Join(test, " ")
+	}
+	if test[0] == "CMD" {
+		test = test[1:]
+	}
+	encoded, _ := json.Marshal(test) // Strings are always encodable.
+	return string(encoded)
 }

@@ -52,7 +52,7 @@ func TestPodmanArgumentsKeepConfigText(t *testing.T) {
 	for config, expected := range map[string]string{
 		`{"WorkingDir": "new", "StopSignal": "SIGINT", "Labels": {"a": "b\n$(c)"}}`:               "--workdir=/new|--stop-signal=2|--label=a=b\n$(c)|--rootfs|",
 		`{"WorkingDir": "new", "Env": ["HOST_VARIABLE"], "StopSignal": "unknown"}`:                "--workdir=/new|--stop-signal=15|--rootfs|",
-		`{"WorkingDir": "new", "Healthcheck": {"Test": ["CMD", "true"], "Interval": 2000000000}}`: `--workdir=/new|--health-cmd=["CMD","true"]|--health-interval=2s|--rootfs|`,
+		`{"WorkingDir": "new", "Healthcheck": {"Test": ["CMD", "true"], "Interval": 2000000000}}`: `--workdir=/new|--health-cmd=CMD true|--health-interval=2s|--rootfs|`,
 		`{"User": "0\u0000--another-flag"}`:                                                       "contains a NUL byte",
 	} {
 		image, directory, outputPath := storetest.NewImage("file"), t.TempDir(), filepath.Join(t.TempDir(), "arguments")

@@ -196,6 +196,8 @@ func (d *deployment) writeArchive(path string) {
 	// These files contain absolute paths, and Wisp does not read them.
 	require.NoError(d.t, os.Remove(d.getPath("cluster/cluster.json")))
 	require.NoError(d.t, os.Remove(d.cluster.Nodes[0].LogFile))
+	// The layers of stubs are a cache that no copy can use.
+	require.NoError(d.t, os.RemoveAll(d.getPath("robot/trees")))
 	for file := range describeTree(d.t, d.directory) {
 		if strings.HasPrefix(file, "robot/agent/identity") {
 			continue // It names its last directory, to recognize a copy. Once that is deleted, the robot counts as moved.

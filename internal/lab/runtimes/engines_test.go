@@ -37,26 +37,37 @@ type engine struct {
 	layerPattern string
 }
 
-// startEngine starts the engine in private network and mount namespaces, without a bridge or firewall rules.
 func (f *fixture) startEngine(name string) *engine {
-	e := &engine{fixture: f, name: name, socketPath: f.directory + "/" + name + ".sock", layerPattern: f.directory + "/" + name + "/overlay*/*/diff"}
-	daemon := slices.Concat(f.prefixes["podman"], []string{"system", "service", "--time", "0", "unix://" + e.socketPath})
 	if name == "docker" {
-		f.writeFile("daemon.json", `{"deprecated-key-path": "/run/key.json"}`)
-		f.prefixes["docker"] = []string{testenv.RequireProgram(f.t, "docker"), "--config", f.directory + "/client", "--host", "unix://" + e.socketPath}
-		f.prefixes["docker run"] = slices.Concat(f.prefixes["docker"], strings.Fields("run --rm -i --network none"))
-		daemon = append([]string{"sh", "-c", `mount -t tmpfs tmpfs /run && mount -t tmpfs tmpfs /opt && exec "$0" "$@"`, testenv.RequireProgram(f.t, "dockerd")},
-			strings.Fields(strings.ReplaceAll(`--config-file @/daemon.json --data-root @/docker --host unix://@/docker.sock --storage-driver overlay2
-			--bridge none --iptables=false --ip-forward=false --ip-masq=false --log-level fatal --shutdown-timeout 1`, "@", f.directory))...)
-		daemon = append([]string{"unshare", "--net", "--mount"}, daemon...)
+		return f.startDocker(`{"deprecated-key-path": "`+f.directory+`/key.json", "storage-driver": "overlay2"}`, "--net", "--mount")
 	}
+	return f.startEngineDaemon(name, slices.Concat(f.prefixes[name], []string{"system", "service", "--time", "0", "unix://" + f.directory + "/podman.sock"}))
+}
 
-	command := f.newCommand(daemon[0], daemon[1:]...)
+// startDocker starts Docker Engine in the private namespaces that unshareFlags select, without a bridge or firewall rules.
+func (f *fixture) startDocker(config string, unshareFlags ...string) *engine {
+	f.writeFile("daemon.json", config)
+	f.prefixes["docker"] = []string{testenv.RequireProgram(f.t, "docker"), "--config", f.directory + "/client", "--host", "unix://" + f.directory + "/docker.sock"}
+	f.prefixes["docker run"] = slices.Concat(f.prefixes["docker"], strings.Fields("run --rm -i --network none"))
+
+	daemon := append([]string{testenv.RequireProgram(f.t, "dockerd")}, strings.Fields(strings.ReplaceAll(`--config-file @/daemon.json
+		--data-root @/docker --exec-root @/exec --pidfile @/docker.pid --host unix://@/docker.sock
+		--bridge none --iptables=false --ip-forward=false --ip-masq=false --log-level fatal --shutdown-timeout 1`, "@", f.directory))...)
+	if slices.Contains(unshareFlags, "--mount") { // Its own containerd writes to both directories.
+		daemon = append([]string{"sh", "-c", `mount -t tmpfs tmpfs /run && mount -t tmpfs tmpfs /opt && exec "$0" "$@"`}, daemon...)
+	}
+	return f.startEngineDaemon("docker", slices.Concat([]string{"unshare"}, unshareFlags, daemon))
+}
+
+func (f *fixture) startEngineDaemon(name string, arguments []string) *engine {
+	e := &engine{fixture: f, name: name, socketPath: f.directory + "/" + name + ".sock", layerPattern: f.directory + "/" + name + "/overlay*/*/diff"}
+	command := f.newCommand(arguments[0], arguments[1:]...)
 	require.NoError(f.t, command.Start())
 	f.t.Cleanup(func() {
 		require.NoError(f.t, command.Process.Signal(syscall.SIGTERM))
 		_ = command.Wait() // podman exits with an error after a signal.
 	})
+
 	f.waitUntil(func(t *assert.CollectT) { require.FileExists(t, e.socketPath) })
 	f.waitForOutput("", name, "images")
 	return e

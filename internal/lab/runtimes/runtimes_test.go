@@ -72,6 +72,21 @@ func TestEveryRuntimeKeepsRunningDuringUpdates(t *testing.T) {
 	})
 }
 
+func TestPodmanArgumentsYieldToUserAndKeepHealthCheck(t *testing.T) {
+	t.Parallel()
+	f, image := newFixture(t), newBusyboxImage(t, storetest.NewImage(), "first")
+	image.Config = `{"config": {"Env": ["MODE=image", "OTHER= a=b "], "Healthcheck": {"Test": ["CMD", "/bin/busybox", "true"]},
+		"Cmd": ["/bin/busybox", "sh", "-c", "echo \"$MODE$OTHER.\""]}}`
+	image.MakeReady(t, f.store, reference, 1)
+	runRecipe := func(command ...string) string {
+		return f.runProgram("bash", append([]string{"-c", podmanRecipe, "recipe", f.prefixes["wisp"][0], rand.Text()}, command...)...)
+	}
+	require.Equal(t, "user a=b .", runRecipe(append(f.prefixes["podman run"], "-e", "MODE=user")...))
+
+	containerID := runRecipe(append(f.prefixes["podman"], "create", "--network", "none")...)
+	require.Equal(t, "[CMD /bin/busybox true]", f.runProgram("podman", "inspect", "--format", "{{.Config.Healthcheck.Test}}", containerID))
+}
+
 func TestStoppedContainerSurvivesRebootAndCollection(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)

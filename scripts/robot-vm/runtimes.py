@@ -1,0 +1,56 @@
+"""Starts one image in every documented way, under systemd."""
+
+from common import REFERENCE
+from registry import DESCRIBE_TREE
+
+DESCRIBE = f'/bin/sh -c "{DESCRIBE_TREE}"'
+SETUP = f"""set -e; uname -r
+    printf '%s\\n' '[agent]' 'follow = ["{REFERENCE}"]' 'docker_address = "/run/docker.sock"' \\
+      'podman_address = "/run/podman/podman.sock"' 'containerd_address = "/run/containerd/containerd.sock"' >>/etc/wisp/wisp.toml
+    printf '%s\\n' '[proxy_plugins.wisp]' 'type = "snapshot"' \\
+      'address = "/data/wisp/containerd/snapshotter.sock"' >>/etc/containerd/config.toml
+    systemd-run --quiet --unit wisp-agent /payload/wisp agent
+    until [ -S /data/wisp/containerd/snapshotter.sock ]; do sleep 1; done
+    systemctl start containerd docker podman.socket
+    wisp pull {REFERENCE}
+    until ctr images list --quiet | grep -q {REFERENCE}; do sleep 1; done"""
+# The tree is described only if the container has one st_dev.
+ONE_DEVICE = f'''/bin/sh -c "echo >/tmp/new; test \\$(stat -c %d / /build /tmp/new | sort -u | xargs | /bin/busybox wc -w) = 1 && {DESCRIBE_TREE}"'''
+# The unit's memory limit must kill a larger container, and stopping the unit must leave no process.
+UNIT = f"""set -e
+    if systemd-run --quiet --wait -p MemoryMax=150M /payload/wisp run {REFERENCE} -- /bin/busybox dd if=/dev/zero of=/dev/null bs=300M count=1
+    then echo the limit did not apply >&2; exit 1; fi
+    systemd-run --quiet --unit app -p TimeoutStopSec=3 /payload/wisp run {REFERENCE} -- /bin/sleep 12345
+    until pgrep -fx '/bin/sleep 12345' >/run/pid; do sleep 1; done
+    grep -q /app.service/ /proc/$(cat /run/pid)/cgroup
+    if grep -rs threaded /sys/fs/cgroup/system.slice --include cgroup.type >&2; then exit 1; fi
+    systemctl stop app
+    if pgrep -fx '/bin/sleep 12345' >&2; then exit 1; fi
+    systemd-run --quiet --pipe -p MemoryMax=150M /payload/wisp run {REFERENCE} -- {DESCRIBE}"""
+SCRIPTS = {
+    "run": f"wisp run {REFERENCE} -- {ONE_DEVICE}",
+    "real-time": f"wisp run {REFERENCE} --cap-add SYS_NICE -v /usr:/usr:ro -v /lib:/lib:ro -v /lib64:/lib64:ro -e PATH=/bin -- /usr/bin/chrt --fifo 50 {DESCRIBE}",
+    "unit": UNIT,
+    "export": f"wisp export {REFERENCE} /data/export && chroot /data/export {DESCRIBE}",
+    "mount": f"wisp mount {REFERENCE} /run/app && chroot /run/app {DESCRIBE} && wisp unmount /run/app >&2",
+    "snapshotter": f"ctr run --rm --snapshotter wisp localhost/{REFERENCE} app {ONE_DEVICE}",
+    "podman mount": f"wisp mount {REFERENCE} /run/podman-app && podman run --rm --network none --rootfs /run/podman-app {DESCRIBE}",
+    "podman": f"podman run --rm --network none --pull never localhost/{REFERENCE} {DESCRIBE}",
+    "docker": f"docker run --rm --network none --pull never localhost/{REFERENCE} {DESCRIBE}",
+}
+
+
+def check_runtimes(registry, machine):
+    """Return whether every script showed the expected tree."""
+    machine.boot_guest(True, registry.call_wisp("token", "create", "--site", "depot").strip())
+    registry.push_build()
+    print(machine.run_script(SETUP)[1], flush=True)
+
+    failure_count = 0
+    for name, script in SCRIPTS.items():
+        exit_code, output = machine.run_script(f"( {script}\n) 2>/run/errors; code=$?; [ $code = 0 ] || cat /run/errors; exit $code")
+        has_passed = exit_code == 0 and output.split()[-3:] == registry.descriptions[-1]
+        failure_count += not has_passed
+        print(f"{name}: " + ("passed" if has_passed else f"FAILED: {output.strip()[-600:]}"), flush=True)
+    print(f"{len(SCRIPTS) - failure_count} passed, {failure_count} failed")
+    return failure_count == 0
