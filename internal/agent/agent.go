@@ -66,8 +66,9 @@ func getStateDirectory(dataDirectory string) string { return filepath.Join(dataD
 
 // robot holds the components of one process. Its creator must hold the data directory's lock.
 type robot struct {
-	store    *store.Store
-	registry *client.Client
+	store     *store.Store
+	stopWatch func()
+	registry  *client.Client
 	// mesh and trustStore are nil, and enrollment has only its Trust, outside of a site.
 	mesh        *peer.Mesh
 	enrollment  protocol.Enrollment
@@ -83,10 +84,14 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 	if err != nil {
 		return nil, err
 	}
+	r, objects := &robot{store: imageStore}, updater.NewObjects(imageStore)
+	if r.stopWatch, err = imageStore.Watch(); err != nil {
+		r.stopWatch = func() {}
+		config.Logger.Info("updates and starts will look up every file", "cause", err)
+	}
 	if _, err := imageStore.CheckImages(ctx); err != nil {
 		return nil, err
 	}
-	r, objects := &robot{store: imageStore}, updater.NewObjects(imageStore)
 	if enrolled != nil {
 		err = r.joinSite(config, enrolled, objects)
 	} else if r.registry, err = client.New(config.Registry); err == nil {
@@ -145,6 +150,7 @@ func (r *robot) joinSite(config Config, enrolled *identity, objects *updater.Obj
 
 // runTask runs the components for the duration of task. The failure of a component cancels task.
 func (r *robot) runTask(ctx context.Context, task func(context.Context) error) error {
+	defer r.stopWatch()
 	defer r.registry.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup

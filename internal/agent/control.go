@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
-	"os"
 	"path/filepath"
 	"syscall"
 	"time"
@@ -18,6 +17,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/unixsocket"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
@@ -52,34 +52,13 @@ func lockDataDirectory(ctx context.Context, dataDirectory string) (*flock.Flock,
 	}
 }
 
-// useSocketPath passes a short alias of the control socket's path to use, because a socket address holds
-// only 108 bytes.
-func useSocketPath[Result any](dataDirectory string, use func(path string) (Result, error)) (result Result, err error) {
-	directory, err := os.Open(getStateDirectory(dataDirectory))
-	if err != nil {
-		return result, err
-	}
-	defer directory.Close()
-	return use(fmt.Sprintf("/proc/self/fd/%d/%s", directory.Fd(), socketFile))
-}
-
 // listenOnControlSocket replaces the socket of a previous agent. The caller must hold the lock.
 func listenOnControlSocket(dataDirectory string) (net.Listener, error) {
-	return useSocketPath(dataDirectory, func(path string) (net.Listener, error) {
-		if err := os.RemoveAll(path); err != nil {
-			return nil, err
-		}
-		listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: path})
-		if err != nil {
-			return nil, fmt.Errorf("create the control socket in %s: %w", dataDirectory, err)
-		}
-		listener.SetUnlinkOnClose(false) // The alias is invalid by then.
-		return listener, nil
-	})
+	return unixsocket.Listen(filepath.Join(getStateDirectory(dataDirectory), socketFile))
 }
 
 func dialControlSocket(ctx context.Context, dataDirectory string) (net.Conn, error) {
-	return useSocketPath(dataDirectory, func(path string) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "unix", path) })
+	return unixsocket.Dial(ctx, filepath.Join(getStateDirectory(dataDirectory), socketFile))
 }
 
 func isAgentAbsent(err error) bool {

@@ -104,6 +104,7 @@ func (d *daemon) runRobot(ctx context.Context, config Config) error {
 		group.Go(func() { supervisor.Run(ctx) })
 		group.Go(func() { d.robot.maintainStore(ctx, config.Logger) })
 		group.Go(func() { d.robot.keepSpaceFree(ctx, config.Logger) })
+		group.Go(func() { d.robot.keepInodesVerified(ctx, config.Logger) })
 		runScrubs(ctx, func() {
 			_, err := d.robot.store.Verify(ctx)
 			if err = errors.Join(err, d.robot.updater.RepairImages(ctx)); err != nil {

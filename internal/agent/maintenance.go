@@ -14,7 +14,8 @@ import (
 const (
 	maintenanceInterval = 2 * time.Second
 	// futileCollectionDelay follows a collection that found all older images in use.
-	futileCollectionDelay = time.Minute
+	futileCollectionDelay     = time.Minute
+	inodeVerificationInterval = time.Minute
 	// maxRepairInterval separates the attempts to repair an image whose content is unavailable.
 	maxRepairInterval = 5 * time.Minute
 )
@@ -62,12 +63,24 @@ func (r *robot) keepSpaceFree(ctx context.Context, logger *slog.Logger) {
 			continue
 		}
 
-		result, err := r.store.EnforceLimits(ctx, 0)
+		result, err := r.store.EnforceLimits(ctx)
 		if result.ImageCount == 0 {
 			delay = futileCollectionDelay
 		}
 		if result.ImageCount > 0 || err != nil {
 			logger.Info("removed older images to keep disk space free", "image_count", result.ImageCount, "freed_bytes", result.FreedBytes, "error", err)
+		}
+	}
+}
+
+// keepInodesVerified spares starts the lookup of each file, also after another process has changed the store.
+func (r *robot) keepInodesVerified(ctx context.Context, logger *slog.Logger) {
+	for delay := time.Duration(0); notify.Sleep(ctx, delay) == nil; delay = inodeVerificationInterval {
+		if !r.store.NeedsInodeVerification() {
+			continue
+		}
+		if err := r.store.VerifyInodes(ctx); err != nil && ctx.Err() == nil {
+			logger.Warn("verify the store's inodes", "error", err)
 		}
 	}
 }

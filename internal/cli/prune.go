@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"math"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -49,7 +48,7 @@ func pruneImages(ctx context.Context, dataDirectory string) (store.CollectResult
 	if err != nil {
 		return store.CollectResult{}, err
 	}
-	return imageStore.Collect(ctx, store.CollectOptions{ExcessImageCount: math.MaxInt32})
+	return imageStore.Collect(ctx, store.CollectOptions{EvictsAll: true})
 }
 
 // addDiskLimitFlags adds the agent's flags that set limits.

@@ -21,7 +21,19 @@ type Diff struct {
 	omittedReferences []int
 	// omittedIndexes maps each entry that lacks its digest to an index of omittedSizes.
 	omittedIndexes map[int]int
+	// splice is nil unless target is a subset.
+	splice *Splice
 }
+
+// WithSplice returns d as a diff between subsets. Its target is a subset too, and the root digest that of the whole.
+func (d *Diff) WithSplice(splice *Splice) *Diff {
+	spliced := *d
+	spliced.splice = splice
+	return &spliced
+}
+
+// IsSubset reports whether d is a result of WithSplice.
+func (d *Diff) IsSubset() bool { return d.splice != nil }
 
 // DecodeDiff parses the result of EncodeDiff for the same bases. Its memory is bounded by the limits of a
 // manifest, and grows with the decompressed columns and the decoded entries, not with declared counts.
@@ -87,7 +99,11 @@ func (d *Diff) encodeTarget(root object.Digest, omitted []object.Digest) (*Manif
 	for entryIndex, omittedIndex := range d.omittedIndexes {
 		target.Entries[entryIndex].Digest = omitted[omittedIndex]
 	}
-	encoded, err := encodeManifest(target)
+	encode := encodeManifest
+	if d.IsSubset() {
+		encode = d.splice.encodeTarget
+	}
+	encoded, err := encode(target)
 	if err == nil {
 		err = compareRoots(root, encoded.root, object.ErrCorrupt)
 	}

@@ -56,15 +56,38 @@ func encodeManifest(m *Manifest) (*encodedManifest, error) {
 	if err := m.Validate(); err != nil {
 		return nil, err
 	}
-	encoded := &encodedManifest{pages: map[object.Digest][]byte{}}
-	rootPage := encodePages(m, func(digest object.Digest, page []byte) {
-		if encoded.pages[digest] == nil {
-			encoded.digests, encoded.pages[digest] = append(encoded.digests, digest), page
-		}
-	})
-	encoded.root = object.ComputeDigest(rootPage)
-	encoded.pages[encoded.root] = rootPage
+	encoded, _ := encodeValidManifest(m)
 	return encoded, nil
+}
+
+func encodeValidManifest(m *Manifest) (*encodedManifest, *pageTree) {
+	encoded := newEncodedManifest()
+	leaves := buildLeaves(m.Entries, encoded.addPage)
+	encoded.setRoot(buildRootPage(m.Config, leaves, encoded.addPage))
+	return encoded, leaves
+}
+
+func newEncodedManifest() *encodedManifest {
+	return &encodedManifest{pages: map[object.Digest][]byte{}}
+}
+
+func (e *encodedManifest) addPage(digest object.Digest, page []byte) {
+	if e.pages[digest] == nil {
+		e.digests, e.pages[digest] = append(e.digests, digest), page
+	}
+}
+
+func (e *encodedManifest) setRoot(page []byte) {
+	e.root = object.ComputeDigest(page)
+	e.pages[e.root] = page
+}
+
+// OpenObject implements object.Source.
+func (e *encodedManifest) OpenObject(_ context.Context, digest object.Digest) (object.Reader, error) {
+	if e.pages[digest] == nil {
+		return nil, fmt.Errorf("%w: %s", object.ErrNotFound, digest)
+	}
+	return object.NewBytesReader(e.pages[digest]), nil
 }
 
 func (e *encodedManifest) storePages(ctx context.Context, sink object.Sink) (err error) {
@@ -105,16 +128,23 @@ func (m *Manifest) ComputeRoot() (object.Digest, error) {
 	if err := m.Validate(); err != nil {
 		return object.Digest{}, err
 	}
-	return object.ComputeDigest(encodePages(m, func(object.Digest, []byte) {})), nil
+	discardPage := func(object.Digest, []byte) {}
+	return object.ComputeDigest(buildRootPage(m.Config, buildLeaves(m.Entries, discardPage), discardPage)), nil
 }
 
-// encodePages returns the root page of the valid manifest m and passes every other page to emitPage.
-func encodePages(m *Manifest, emitPage func(digest object.Digest, page []byte)) []byte {
-	builder := treeBuilder{entries: m.Entries, ranks: computeRanks(m.Entries), emitPage: emitPage}
+// buildLeaves passes the leaves for valid entries, which are whole chunks, to emitPage.
+func buildLeaves(entries []Entry, emitPage func(digest object.Digest, page []byte)) *pageTree {
+	builder := treeBuilder{entries: entries, ranks: computeRanks(entries), emitPage: emitPage}
+	return &pageTree{entryPages: builder.buildEntryPages(), modTimePages: builder.buildModTimePages()}
+}
+
+// buildRootPage passes the config page and the index pages above leaves to emitPage.
+func buildRootPage(config []byte, leaves *pageTree, emitPage func(digest object.Digest, page []byte)) []byte {
+	builder := treeBuilder{emitPage: emitPage}
 	root := newPage(kindRoot)
-	root.WriteDigest(builder.addPage(append(newPage(kindConfig), m.Config...), 0).digest)
-	root.WriteDigest(builder.buildIndex(builder.buildEntryPages(), entryPageRank))
-	root.WriteDigest(builder.buildIndex(builder.buildModTimePages(), modTimePageRank))
+	root.WriteDigest(builder.addPage(append(newPage(kindConfig), config...), 0, 0).digest)
+	root.WriteDigest(builder.buildIndex(leaves.entryPages, entryPageRank))
+	root.WriteDigest(builder.buildIndex(leaves.modTimePages, modTimePageRank))
 	return root
 }
 
@@ -139,12 +169,14 @@ type treeBuilder struct {
 type treeNode struct {
 	digest object.Digest
 	rank   uint8
+	// end is the index of the entry after that path.
+	end int
 }
 
-func (b *treeBuilder) addPage(page []byte, rank uint8) treeNode {
+func (b *treeBuilder) addPage(page []byte, rank uint8, end int) treeNode {
 	digest := object.ComputeDigest(page)
 	b.emitPage(digest, page)
-	return treeNode{digest, rank}
+	return treeNode{digest, rank, end}
 }
 
 func (b *treeBuilder) buildEntryPages() (nodes []treeNode) {
@@ -157,7 +189,7 @@ func (b *treeBuilder) buildEntryPages() (nodes []treeNode) {
 			page := newPage(kindEntries)
 			page.WriteCount(end - start)
 			page.WriteRaw(body)
-			nodes = append(nodes, b.addPage(page, rank))
+			nodes = append(nodes, b.addPage(page, rank, end))
 			body, start, previousPath = body[:0], end, ""
 		}
 	}
@@ -168,7 +200,7 @@ func (b *treeBuilder) buildModTimePages() (nodes []treeNode) {
 	start := 0
 	for index, rank := range b.ranks {
 		if end := index + 1; rank >= modTimePageRank || end-start == maxModTimePageLength || end == len(b.entries) {
-			nodes = append(nodes, b.addPage(encodeModTimePage(b.entries[start:end]), rank))
+			nodes = append(nodes, b.addPage(encodeModTimePage(b.entries[start:end]), rank, end))
 			start = end
 		}
 	}
@@ -186,7 +218,7 @@ func (b *treeBuilder) buildIndex(nodes []treeNode, boundaryRank uint8) object.Di
 	for index, node := range nodes {
 		page.WriteDigest(node.digest)
 		if end := index + 1; node.rank >= boundaryRank || end-start == maxIndexPageLength || end == len(nodes) {
-			parents = append(parents, b.addPage(page, node.rank))
+			parents = append(parents, b.addPage(page, node.rank, node.end))
 			page, start = newPage(kindIndex), end
 		}
 	}

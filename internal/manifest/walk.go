@@ -41,6 +41,14 @@ func (w *Walker) Walk(ctx context.Context, roots ...object.Digest) error {
 	return nil
 }
 
+// Skip makes later walks omit pages and what only they reference.
+func (w *Walker) Skip(pages []object.Digest) {
+	if w.visited == nil {
+		w.visited = make(map[object.Digest]struct{}, len(pages))
+	}
+	w.appendUnvisited(nil, pages)
+}
+
 func (w *Walker) appendUnvisited(level, pages []object.Digest) []object.Digest {
 	for _, page := range pages {
 		if _, found := w.visited[page]; !found {

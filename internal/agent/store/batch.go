@@ -24,6 +24,8 @@ const (
 	// of an update's final Commit.
 	maxStagedCount = 8192
 	maxStagedBytes = 256 << 20
+	// maxFileSyncCount is the number of files that are synced one by one. syncfs also waits for other programs' writes.
+	maxFileSyncCount = 512
 	// stagingDirectoryCount lets writers proceed in parallel: a creation or rename locks its directory.
 	stagingDirectoryCount = 16
 )
@@ -46,6 +48,7 @@ type Batch struct {
 	mutex       sync.Mutex
 	stagedPaths map[object.Digest]string
 	stagedBytes int64
+	pins        []*os.File
 }
 
 // NewBatch starts a batch. The caller must close it.
@@ -138,7 +141,7 @@ func (b *Batch) OpenObject(ctx context.Context, digest object.Digest) (object.Re
 	return b.store.OpenObject(ctx, digest)
 }
 
-// Commit moves the staged objects into the store, with one syncfs. A committed object survives a crash.
+// Commit moves the staged objects into the store, after syncing them. A committed object survives a crash.
 // After a power loss it is intact or absent; Store.SetReady makes it durable. The batch remains usable.
 func (b *Batch) Commit(ctx context.Context) error {
 	b.commitMutex.Lock()
@@ -154,7 +157,7 @@ func (b *Batch) commitStaged(ctx context.Context) error {
 	// Intact objects are not replaced, because a mounted image may use their inodes.
 	missing, err := b.Reserve(ctx, slices.Collect(maps.Keys(paths)))
 	if err == nil && len(missing) > 0 {
-		err = b.publishObjects(missing, paths)
+		err = b.publishObjects(ctx, missing, paths)
 	}
 	if err != nil {
 		return fmt.Errorf("commit %d objects: %w", len(paths), err)
@@ -173,9 +176,9 @@ func (b *Batch) commitStaged(ctx context.Context) error {
 	return nil
 }
 
-func (b *Batch) publishObjects(digests []object.Digest, paths map[object.Digest]string) error {
+func (b *Batch) publishObjects(ctx context.Context, digests []object.Digest, paths map[object.Digest]string) error {
 	if b.syncErr == nil {
-		b.syncErr = b.syncStagedFiles()
+		b.syncErr = b.syncStagedFiles(context.WithoutCancel(ctx), digests, paths)
 	}
 	if b.syncErr != nil {
 		return b.syncErr
@@ -205,9 +208,13 @@ func (b *Batch) publishObjects(digests []object.Digest, paths map[object.Digest]
 	return b.store.advanceQuarantineStamp()
 }
 
-// syncStagedFiles calls syncfs, which reports the writeback errors since its descriptor was opened: before all writes.
-// Before Linux 5.17 it drops the errors of the journal commit and the cache flush. The fsync of a new file reports those.
-func (b *Batch) syncStagedFiles() error {
+func (b *Batch) syncStagedFiles(ctx context.Context, digests []object.Digest, paths map[object.Digest]string) error {
+	if len(digests) <= maxFileSyncCount {
+		return runInParallel(ctx, len(digests), func(index int) error { return syncFile(paths[digests[index]]) })
+	}
+
+	// syncfs reports the writeback errors since its descriptor was opened: before all writes. Before Linux 5.17 it drops
+	// the errors of the journal commit and the cache flush. The fsync of a new file reports those.
 	if err := unix.Syncfs(int(b.directory.Fd())); err != nil {
 		return os.NewSyscallError("syncfs", err)
 	}
@@ -222,18 +229,18 @@ func (b *Batch) syncStagedFiles() error {
 
 func (b *Batch) moveObjects(digests []object.Digest, paths map[object.Digest]string) error {
 	err := b.store.updateState(func(current *state) bool {
-		isModified := !current.HasUnreferencedContent
-		current.HasUnreferencedContent = true
-		return isModified
+		current.UnclaimedCount += len(digests)
+		return true
 	})
 	if err != nil {
 		return err
 	}
 	fingerprints := make([]fingerprint, len(digests))
 	for index, digest := range digests {
-		if err := os.Rename(paths[digest], b.store.GetObjectPath(digest)); err != nil {
+		if err := b.store.watcher.changeObject(digest, func() error { return os.Rename(paths[digest], b.store.GetObjectPath(digest)) }); err != nil {
 			return err
 		}
+		b.store.unclaimed.Store(digest, nil)
 		if fingerprints[index], err = b.store.statFingerprint(digest); err != nil {
 			return err
 		}
@@ -244,5 +251,10 @@ func (b *Batch) moveObjects(digests []object.Digest, paths map[object.Digest]str
 
 // Close discards uncommitted objects and releases the reservations.
 func (b *Batch) Close() error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, pin := range b.pins {
+		pin.Close()
+	}
 	return errors.Join(os.RemoveAll(b.directory.Name()), b.directory.Close())
 }

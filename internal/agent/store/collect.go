@@ -22,8 +22,8 @@ type CollectOptions struct {
 	MinFree Space
 	// RequiredFree is the free space for which unreferenced content is removed too, if that reaches the value.
 	RequiredFree Space
-	// ExcessImageCount is the number of older images to remove even if they fit the other limits.
-	ExcessImageCount int
+	// EvictsAll removes all older images, even those that occupy no space of their own.
+	EvictsAll bool
 }
 
 // CollectResult states what Collect removed.
@@ -63,6 +63,7 @@ func (s *Store) executeCollection(ctx context.Context, plan *collectionPlan) (Co
 	if err := s.updateState(plan.applyToState); err != nil {
 		return CollectResult{}, err
 	}
+	s.unclaimed.Clear()
 	isAnyInUse, err := s.restorePinnedImages(ctx, plan)
 	if err != nil {
 		return CollectResult{}, err
@@ -105,7 +106,7 @@ func (s *Store) restorePinnedImages(ctx context.Context, plan *collectionPlan) (
 }
 
 func (s *Store) removeObject(digest object.Digest) error {
-	err := os.RemoveAll(s.GetObjectPath(digest))
+	err := s.watcher.changeObject(digest, func() error { return os.RemoveAll(s.GetObjectPath(digest)) })
 	if err != nil && s.hasDamagedInode(digest) {
 		return s.replaceShard(int(digest[0]))
 	}

@@ -72,6 +72,8 @@ type olderImage struct {
 	objects objectSizes
 }
 
+func isRetired(image olderImage) bool { return image.IsRetired }
+
 // isOlderImage reports whether neither a reference nor a container runtime retains record.
 func (s *state) isOlderImage(record manifestRecord) bool {
 	for _, p := range s.Pointers {
@@ -166,7 +168,7 @@ func (p *collectionPlan) evictImages(images []olderImage, options CollectOptions
 		usedBytes += image.objects.sumBytes()
 	}
 	for index, image := range slices.Backward(images) {
-		if index < min(maxOlderImageCount, len(images)-options.ExcessImageCount) && usedBytes <= options.BudgetBytes && free.covers(options.MinFree) {
+		if index < maxOlderImageCount && !options.EvictsAll && !slices.ContainsFunc(images[:index+1], isRetired) && usedBytes <= options.BudgetBytes && free.covers(options.MinFree) {
 			break
 		}
 		p.evicted = append(p.evicted, image.manifestRecord)
@@ -193,13 +195,15 @@ func (p *collectionPlan) discardObjects(objects objectSizes) (freed Space) {
 
 func (p *collectionPlan) applyToState(current *state) (isModified bool) {
 	unreferencedBytes, hasUnreferenced := p.unreferenced.sumBytes(), len(p.unreferenced) > 0
-	if len(p.evicted) == 0 && unreferencedBytes == current.UnreferencedBytes && hasUnreferenced == current.HasUnreferencedContent {
+	if len(p.evicted) == 0 && unreferencedBytes == current.UnreferencedBytes && hasUnreferenced == current.HasUnreferencedContent &&
+		current.UnclaimedCount == 0 && current.ReplacedBytes == current.LastReplacedBytes {
 		return false
 	}
 	if unreferencedBytes > current.UnreferencedBytes {
 		current.UnreferencedAge = 0
 	}
 	current.UnreferencedBytes, current.HasUnreferencedContent = unreferencedBytes, hasUnreferenced
+	current.UnclaimedCount, current.ReplacedBytes = 0, current.LastReplacedBytes
 	current.Manifests = slices.DeleteFunc(current.Manifests, func(record manifestRecord) bool { return slices.Contains(p.evicted, record) })
 	return true
 }

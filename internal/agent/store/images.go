@@ -8,10 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sys/unix"
-
-	"github.com/wisp-registry/wisp/internal/durable"
-	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
@@ -52,51 +48,8 @@ type Inventory struct {
 	// DamagedManifests lists the root digests of the incomplete images, newest first.
 	DamagedManifests []object.Digest
 	// HasUnreferencedContent reports that the store may hold objects outside of Manifests, from an
-	// interrupted update or a damaged image. Every Batch sets it; Collect recomputes it.
+	// interrupted update or a damaged image. A running update sets it too.
 	HasUnreferencedContent bool
-}
-
-// SetReady checks that the version object, manifest pages and files of image are committed, then
-// atomically and durably points image.Reference to it. The replaced image becomes the reference's
-// previous image. An image without a reference is only held. The error wraps ErrIncomplete or ErrStaleSequence where they apply.
-func (s *Store) SetReady(ctx context.Context, image Image) error {
-	lock, err := s.lockObjects(unix.LOCK_EX)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	if err := s.checkReadiness(ctx, image); err != nil {
-		return fmt.Errorf("set %s to version %s: %w", image.Reference, image.Version, err)
-	}
-	if err := durable.SyncFilesystem(s.directory); err != nil {
-		return err
-	}
-	return s.storePointer(image)
-}
-
-func (s *Store) checkReadiness(ctx context.Context, image Image) error {
-	current, err := s.readState()
-	if err != nil {
-		return err
-	}
-	if readySequence := current.Pointers[image.Reference].Current.Sequence; readySequence > image.Sequence {
-		return fmt.Errorf("%w: ready sequence %d, requested sequence %d", ErrStaleSequence, readySequence, image.Sequence)
-	}
-	damage, err := s.findDamage(ctx, image.getHeldManifest(), map[object.Digest]bool{})
-	if err != nil {
-		return err
-	}
-	if missingCount := damage.countMissing(); missingCount > 0 {
-		return fmt.Errorf("%w: %d objects are missing or corrupt", ErrIncomplete, missingCount)
-	}
-	version, err := manifest.LoadVersion(ctx, s, image.Version)
-	if err != nil {
-		return err
-	}
-	if !slices.ContainsFunc(version.Platforms, func(p manifest.PlatformManifest) bool { return p.Manifest == image.Manifest }) {
-		return fmt.Errorf("the version does not contain manifest %s", image.Manifest)
-	}
-	return nil
 }
 
 func (s *state) setPointer(image Image) {
@@ -148,7 +101,7 @@ func (s *state) listRequiredImages() []Image {
 
 // isComplete reports whether image is held and no damage to it is recorded.
 func (s *state) isComplete(image Image) bool {
-	return slices.Contains(s.Manifests, manifestRecord{HeldManifest: image.getHeldManifest()})
+	return slices.ContainsFunc(s.Manifests, func(r manifestRecord) bool { return r.HeldManifest == image.getHeldManifest() && r.isComplete() })
 }
 
 // resolveImage also resolves a digest reference to any held version, such as a tag's previous image.
@@ -188,8 +141,11 @@ func (s *Store) GetInventory(ctx context.Context) (Inventory, error) {
 	if err != nil {
 		return Inventory{}, err
 	}
-	inventory := Inventory{HasUnreferencedContent: current.HasUnreferencedContent}
+	inventory := Inventory{HasUnreferencedContent: current.hasUnreferencedContent()}
 	for _, record := range current.Manifests {
+		if record.IsRetired {
+			continue
+		}
 		if record.IsDamaged {
 			inventory.HasUnreferencedContent, inventory.DamagedManifests = true, append(inventory.DamagedManifests, record.Manifest)
 		} else {

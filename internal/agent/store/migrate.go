@@ -21,6 +21,7 @@ func (s *state) migrateFormat1(content []byte) error {
 		return err
 	}
 
+	s.ReplacedBytes = unknownReplacedBytes
 	for reference, pointer := range s.Pointers {
 		// The file has no checksum, and a sequence that damage has raised would hide releases.
 		if tag, found := s.Tags[reference]; found {

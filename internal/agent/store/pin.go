@@ -15,7 +15,8 @@ import (
 
 // PinnedImage is a verified image that no process collects.
 type PinnedImage struct {
-	Image    Image
+	Image Image
+	// Manifest is nil in a result of PinImage.
 	Manifest *manifest.Manifest
 	pin      *os.File
 }
@@ -27,13 +28,33 @@ func (p *PinnedImage) Close() error { return p.pin.Close() }
 // has an unchanged inode since it was last hashed or is rehashed now. It waits for no lock, so a paused
 // agent cannot block it. The error wraps ErrImageNotFound or ErrIncomplete where they apply.
 func (s *Store) OpenImage(ctx context.Context, reference string) (*PinnedImage, error) {
+	return s.openImage(ctx, reference, true)
+}
+
+// PinImage is OpenImage without the manifest. While an agent watches the store, it reads no object.
+func (s *Store) PinImage(ctx context.Context, reference string) (*PinnedImage, error) {
+	return s.openImage(ctx, reference, false)
+}
+
+func (s *Store) openImage(ctx context.Context, reference string, needsManifest bool) (*PinnedImage, error) {
 	pinned, err := s.pinImage(reference)
 	if err != nil {
 		return nil, err
 	}
-	if pinned.Manifest, err = (manifest.Loader{Source: s}).Load(ctx, pinned.Image.Manifest); err == nil {
-		err = s.verifyFiles(ctx, pinned.Manifest)
+
+	// The state is read second, because the watcher may record damage before it answers.
+	isVerified := s.areObjectsVerified(ctx) && s.HoldsImage(pinned.Image)
+	var loaded *manifest.Manifest
+	if needsManifest || !isVerified {
+		loaded, err = manifest.Loader{Source: s}.Load(ctx, pinned.Image.Manifest)
 	}
+	if err == nil && !isVerified {
+		err = s.verifyFiles(ctx, loaded)
+	}
+	if needsManifest {
+		pinned.Manifest = loaded
+	}
+
 	if errors.Is(err, object.ErrNotFound) {
 		s.requestRecheck()
 		err = fmt.Errorf("%w: %w; repair it with \"wisp verify\"", ErrIncomplete, err)

@@ -100,10 +100,11 @@ func (s *Store) ActivatePending() error {
 	return s.RunUnlessLocked(func() error { return s.updateState((*state).activatePending) })
 }
 
-// storePointer makes image ready and, unless the update lock is held, activates it in the same write.
-func (s *Store) storePointer(image Image) error {
+// storePointer makes image ready and, unless the update lock is held, activates it, in one write with modify.
+func (s *Store) storePointer(image Image, modify func(*state)) error {
 	writeState := func(isLocked bool) error {
 		return s.updateState(func(current *state) bool {
+			modify(current)
 			if current.setPointer(image); !isLocked {
 				current.activatePending()
 			}

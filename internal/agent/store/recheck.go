@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/durable"
 )
 
 // unrecordedCheck is a result of CheckImages that the disk refused to store. It applies to one generation of the state.
@@ -27,7 +29,7 @@ func (s *Store) CheckImages(ctx context.Context) ([]Damage, error) {
 	defer lock.Close()
 
 	// A request that arrives during the check remains for the next check.
-	wasRequested := s.isRecheckRequested.Swap(false)
+	epoch, wasRequested := s.beginCheck(), s.isRecheckRequested.Swap(false)
 	requests, _ := s.listNames(recheckDirectory) // See readCheckedState.
 	current, err := s.readState()
 	var damaged []Damage
@@ -39,6 +41,9 @@ func (s *Store) CheckImages(ctx context.Context) ([]Damage, error) {
 		return nil, err
 	}
 
+	if current.markDamaged(damaged) {
+		_ = durable.SyncFilesystem(s.directory) // A repair becomes durable before it is recorded, unless the disk refuses writes.
+	}
 	if err = s.updateState(func(latest *state) bool { return latest.markDamaged(damaged) }); err == nil {
 		err = s.removeEntries(recheckDirectory, requests)
 	}
@@ -46,6 +51,7 @@ func (s *Store) CheckImages(ctx context.Context) ([]Damage, error) {
 		slog.Warn("cannot record which images are damaged", "damaged_image_count", len(damaged), "error", err)
 		s.unrecordedCheck.Store(&unrecordedCheck{generation: current.Generation, requests: requests, damaged: damaged})
 	}
+	s.watcher.checkedEpoch.Store(uint64(epoch))
 	return damaged, nil
 }
 
@@ -92,10 +98,10 @@ func (s *Store) readCheckedState(ctx context.Context) (*state, error) {
 	return current, nil
 }
 
-// RepairLocally restores what needs no other robot: directories, state files, and objects that are readable again.
+// RepairLocally restores what needs no other robot: state files, and objects that are readable again.
 // It reports whether an image that a reference needs remains damaged. It costs little in an intact store.
 func (s *Store) RepairLocally(ctx context.Context) (isDamaged bool, err error) {
-	err = errors.Join(s.createLayout(), s.repairState(), s.retestSuspects(ctx))
+	err = errors.Join(s.repairState(), s.retestSuspects(ctx))
 	current, readErr := s.readCheckedState(ctx)
 	if readErr != nil {
 		return false, readErr

@@ -20,6 +20,6 @@ func (s *Store) RemoveReference(ctx context.Context, reference string) error {
 	if !found {
 		return fmt.Errorf("%w: %s; expected a reference from \"wisp status\"", ErrImageNotFound, reference)
 	}
-	_, err = s.EnforceLimits(ctx, 0)
+	_, err = s.EnforceLimits(ctx)
 	return err
 }

@@ -20,17 +20,22 @@ const reservationFile = "reserved"
 // Reserve protects digests from collection, and then returns those that the store does not hold, as
 // Store.FindMissing does. Objects that are staged but not committed count as missing.
 func (b *Batch) Reserve(ctx context.Context, digests []object.Digest) ([]object.Digest, error) {
-	if err := b.ProtectObjects(digests); err != nil {
-		return nil, err
+	if err := b.appendReservations(digests); err != nil {
+		return nil, fmt.Errorf("reserve %d objects: %w", len(digests), err)
 	}
 	return b.store.FindMissing(ctx, digests)
 }
 
-// ProtectObjects is Reserve without the lookups.
-func (b *Batch) ProtectObjects(digests []object.Digest) error {
-	if err := b.appendReservations(digests); err != nil {
-		return fmt.Errorf("reserve %d objects: %w", len(digests), err)
+// ProtectImage protects the held image with the given root digest from collection, if there is one.
+func (b *Batch) ProtectImage(root object.Digest) error {
+	pin, err := b.store.createPin(root)
+	if err != nil {
+		return fmt.Errorf("pin manifest %s: %w", root, err)
 	}
+
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.pins = append(b.pins, pin)
 	return nil
 }
 

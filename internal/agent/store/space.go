@@ -74,7 +74,9 @@ func (s *Store) measureFilesystem() (free, defaultMinFree Space, err error) {
 // SetLimits durably stores limits for all processes that use the store.
 func (s *Store) SetLimits(limits Limits) error {
 	return s.updateState(func(current *state) (isModified bool) {
-		isModified, current.Limits = !reflect.DeepEqual(current.Limits, limits), limits
+		if isModified = !reflect.DeepEqual(current.Limits, limits); isModified {
+			current.Limits, current.ReplacedBytes = limits, unknownReplacedBytes
+		}
 		return isModified
 	})
 }
@@ -92,8 +94,8 @@ func (s *Store) resolveLimits(limits Limits) (options CollectOptions, free Space
 	return options, free, err
 }
 
-// EnforceLimits calls Collect with the stored Limits. Call it after every update.
-func (s *Store) EnforceLimits(ctx context.Context, excessImageCount int) (CollectResult, error) {
+// EnforceLimits calls Collect with the stored Limits.
+func (s *Store) EnforceLimits(ctx context.Context) (CollectResult, error) {
 	current, err := s.readState()
 	if err != nil {
 		return CollectResult{}, err
@@ -103,7 +105,7 @@ func (s *Store) EnforceLimits(ctx context.Context, excessImageCount int) (Collec
 		return CollectResult{}, err
 	}
 
-	options.ExcessImageCount = excessImageCount
+	options.BudgetBytes -= options.BudgetBytes / deferredBudgetDivisor
 	return s.Collect(ctx, options)
 }
 

@@ -58,7 +58,7 @@ func TestOlderImagesYieldToTheApplication(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(filesystem.mountPoint, fmt.Sprint(index)), make([]byte, mebibyte/4), 0o600))
 	}
 
-	result, err := s.EnforceLimits(t.Context(), 0)
+	result, err := s.EnforceLimits(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, 1, result.ImageCount)
 	requireShouldFreeSpace(false)
@@ -75,7 +75,7 @@ func TestStoredBudgetAppliesToEveryProcess(t *testing.T) {
 	require.NoError(t, openStore(t, dataDirectory).SetLimits(store.Limits{BudgetBytes: new(int64(0))}))
 	s := openStore(t, dataDirectory)
 	addBuilds(t, s, "older", "previous", "current")
-	_, err := s.EnforceLimits(t.Context(), 0)
+	_, err := s.EnforceLimits(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, []string{"previous", "current"}, selectStored(t, s, "older", "previous", "current"))
 }

@@ -20,8 +20,14 @@ type state struct {
 	Pointers   map[string]Pointer   `json:"pointers"`
 	// Manifests is ordered by the time of the last SetReady, newest first.
 	Manifests []manifestRecord `json:"manifests"`
-	// HasUnreferencedContent is set before objects are added and recomputed by Collect.
+	// HasUnreferencedContent reports that the last collection found objects outside of all images.
 	HasUnreferencedContent bool `json:"has_unreferenced_content"`
+	// UnclaimedCount counts the objects added since, and not known to be in an image. It grows before they are added.
+	UnclaimedCount int `json:"unclaimed_count,omitempty"`
+	// ReplacedBytes bounds the space that has passed to older images since. LastReplacedBytes is the part of the last
+	// update, which passes to them with the next.
+	ReplacedBytes     int64 `json:"replaced_bytes,omitempty"`
+	LastReplacedBytes int64 `json:"last_replaced_bytes,omitempty"`
 	// UnreferencedBytes is the size of the unreferenced content that the last collection kept.
 	UnreferencedBytes int64 `json:"unreferenced_bytes"`
 	// UnreferencedAge counts the new images that became ready since UnreferencedBytes last grew.
@@ -44,6 +50,14 @@ type Pointer struct {
 type manifestRecord struct {
 	HeldManifest
 	IsDamaged bool `json:"is_damaged,omitempty"`
+	// IsRetired marks an image that is no longer offered, and whose files the next collection deletes.
+	IsRetired bool `json:"is_retired,omitempty"`
+}
+
+func (r manifestRecord) isComplete() bool { return !r.IsDamaged && !r.IsRetired }
+
+func (s *state) hasUnreferencedContent() bool {
+	return s.HasUnreferencedContent || s.UnclaimedCount > 0
 }
 
 func newState() *state {

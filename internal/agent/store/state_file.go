@@ -66,8 +66,9 @@ func isStateLost(err error) bool {
 // readStateCopies takes no lock. Two successive writes can tear both reads, so it repeats them until the content is stable.
 func (s *Store) readStateCopies() (copies stateCopies) {
 	for previous := (stateCopies{}); ; previous = copies {
-		copies = stateCopies{readStateCopy(s.getPath(stateFiles[0])), readStateCopy(s.getPath(stateFiles[1]))}
-		first, second := copies[0], copies[1]
+		first := readStateCopy(s.getPath(stateFiles[0]), stateCopy{})
+		second := readStateCopy(s.getPath(stateFiles[1]), first)
+		copies = stateCopies{first, second}
 		// A first copy of release 1 has no generation. It is authoritative until a migration has replaced it.
 		if second.err == nil && (first.err != nil || first.state.Generation != 0 && first.state.Generation < second.state.Generation) {
 			return stateCopies{second, first}
@@ -78,14 +79,17 @@ func (s *Store) readStateCopies() (copies stateCopies) {
 	}
 }
 
-func readStateCopy(path string) stateCopy {
+// readStateCopy shares the state of other if the content is equal.
+func readStateCopy(path string, other stateCopy) stateCopy {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return stateCopy{path: path, err: err}
 	}
 
 	result := stateCopy{path: path, content: bytes.TrimRight(content, " ")}
-	if result.state, err = decodeState(result.content); err != nil {
+	if other.state != nil && other.err == nil && bytes.Equal(other.content, result.content) {
+		result.state = other.state
+	} else if result.state, err = decodeState(result.content); err != nil {
 		result.err = fmt.Errorf("read %s: %w", path, err)
 	}
 	return result
@@ -128,6 +132,9 @@ func (s *Store) updateState(modify func(*state) (isModified bool)) error {
 func (s *Store) repairState() error {
 	if s.readStateCopies().areIdentical() {
 		return nil
+	}
+	if err := s.createLayout(); err != nil {
+		slog.Warn("cannot restore the store's directories", "error", err)
 	}
 	lock, err := s.lockState()
 	if err != nil {

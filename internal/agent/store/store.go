@@ -6,7 +6,7 @@
 //   - Collection removes an image from the state file before it deletes the image's objects.
 //
 // Any number of goroutines and processes may use one directory. A Store keeps in memory only the damage that it has
-// detected, which an unwritable disk cannot record.
+// detected, which an unwritable disk cannot record, and what spares it lookups.
 package store
 
 import (
@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -55,6 +56,9 @@ type Store struct {
 	suspects           suspectSet
 	isRecheckRequested atomic.Bool
 	unrecordedCheck    atomic.Pointer[unrecordedCheck]
+	watcher            watcher
+	// unclaimed holds the digests that this Store has added to state.UnclaimedCount.
+	unclaimed sync.Map
 }
 
 // Open opens the store of dataDirectory, and creates, migrates or repairs its directories and state files as necessary.

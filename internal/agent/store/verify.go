@@ -71,9 +71,9 @@ func (s *Store) removeEntries(directory string, names []string) error {
 
 func (s *Store) findDamagedImages(ctx context.Context, current *state) ([]Damage, error) {
 	var damaged []Damage
-	isPresent := map[object.Digest]bool{}
+	finder := newDamageFinder(s)
 	for _, record := range current.Manifests {
-		damage, err := s.findDamage(ctx, record.HeldManifest, isPresent)
+		damage, err := finder.findDamage(ctx, record.HeldManifest)
 		if err != nil {
 			return nil, err
 		}
@@ -87,45 +87,61 @@ func (s *Store) findDamagedImages(ctx context.Context, current *state) ([]Damage
 	return damaged, nil
 }
 
-// findDamage rehashes the pages of an image and looks up its files. isPresent caches lookups across calls.
-func (s *Store) findDamage(ctx context.Context, held HeldManifest, isPresent map[object.Digest]bool) (Damage, error) {
-	missingVersion, err := s.VerifyObjects(ctx, []object.Digest{held.Version})
-	if err != nil {
-		return Damage{}, err
-	}
-	damage := Damage{HeldManifest: held, MissingPages: missingVersion}
+// damageFinder checks each page and file once, across all intact images.
+type damageFinder struct {
+	store     *Store
+	walker    manifest.Walker
+	isPresent map[object.Digest]bool
+}
+
+func newDamageFinder(s *Store) *damageFinder {
+	return &damageFinder{store: s, walker: manifest.Walker{Source: s}, isPresent: map[object.Digest]bool{}}
+}
+
+// findDamage rehashes the pages of an image and looks up its files.
+func (f *damageFinder) findDamage(ctx context.Context, held HeldManifest) (Damage, error) {
+	damage := Damage{HeldManifest: held}
 	var unchecked []object.Info
-	walker := manifest.Walker{
-		Source: s,
-		VisitPages: func(ctx context.Context, pages []object.Digest) error {
-			missing, err := s.VerifyObjects(ctx, pages)
-			if len(missing) > 0 {
-				damage.MissingPages = append(damage.MissingPages, missing...)
-				return ErrIncomplete
+	f.walker.VisitPages = func(ctx context.Context, pages []object.Digest) error { return f.checkPages(ctx, pages, &damage) }
+	f.walker.VisitObjects = func(_ context.Context, objects []object.Info) error {
+		for _, info := range objects {
+			if !f.isPresent[info.Digest] {
+				f.isPresent[info.Digest] = true // Provisional: it also removes duplicates.
+				unchecked = append(unchecked, info)
 			}
-			return err
-		},
-		VisitObjects: func(_ context.Context, objects []object.Info) error {
-			for _, info := range objects {
-				if !isPresent[info.Digest] {
-					isPresent[info.Digest] = true // Provisional: it also removes duplicates.
-					unchecked = append(unchecked, info)
-				}
-			}
-			return nil
-		},
+		}
+		return nil
 	}
-	if err := walker.Walk(ctx, held.Manifest); err != nil && !errors.Is(err, ErrIncomplete) {
-		return Damage{}, fmt.Errorf("check manifest %s: %w", held.Manifest, err)
+	for _, err := range []error{f.checkPages(ctx, []object.Digest{held.Version}, &damage), f.walker.Walk(ctx, held.Manifest)} {
+		if err != nil && !errors.Is(err, ErrIncomplete) {
+			return Damage{}, fmt.Errorf("check manifest %s: %w", held.Manifest, err)
+		}
 	}
-	missing, err := s.FindMissing(ctx, object.ListDigests(unchecked))
+
+	missing, err := f.store.FindMissing(ctx, object.ListDigests(unchecked))
 	for _, digest := range missing {
-		delete(isPresent, digest)
+		delete(f.isPresent, digest)
 	}
 	for _, info := range unchecked {
-		if !isPresent[info.Digest] {
+		if !f.isPresent[info.Digest] {
 			damage.MissingObjects = append(damage.MissingObjects, info)
 		}
 	}
+	if len(missing) > 0 { // Other images may share the pages that list them.
+		f.walker = manifest.Walker{Source: f.store}
+	}
 	return damage, err
+}
+
+// checkPages returns ErrIncomplete if it adds one of pages to damage.
+func (f *damageFinder) checkPages(ctx context.Context, pages []object.Digest, damage *Damage) error {
+	missing, err := f.store.VerifyObjects(ctx, pages)
+	if len(missing) > 0 {
+		damage.MissingPages = append(damage.MissingPages, missing...)
+		return ErrIncomplete
+	}
+	for _, page := range pages {
+		f.isPresent[page] = true
+	}
+	return err
 }

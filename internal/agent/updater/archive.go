@@ -61,6 +61,11 @@ func (w *workspace) decodeArchive(ctx context.Context, source *archive.Archive) 
 	if err := w.decodeBundles(ctx, update, source, w); err != nil {
 		return err
 	}
+	if update.IsSubset() {
+		if err := w.obtainImage(ctx, source.Plan().Manifest); err != nil {
+			return err
+		}
+	}
 	_, err = w.PutObject(ctx, object.NewBytesReader(source.Resolution.Version))
 	return errors.Join(err, w.Commit(ctx))
 }

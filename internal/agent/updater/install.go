@@ -74,7 +74,7 @@ func (u *Updater) installImage(ctx context.Context, image target) error {
 	})
 	if err == nil {
 		u.config.Logger.Info("image is ready", "reference", image.Status.Reference, "digest", image.Status.Digest, "sequence", image.Status.Sequence)
-		_, collectErr := u.store.EnforceLimits(ctx, u.coordinator.Snapshot().View.CountExcessManifests())
+		_, collectErr := u.store.CollectIfDue(ctx, u.coordinator.Snapshot().View.CountExcessManifests())
 		cleanupErr = errors.Join(collectErr, u.publishInventory(ctx, true))
 	}
 	if cleanupErr != nil {

@@ -109,5 +109,10 @@ func (i *installation) reserveReusedObjects(ctx context.Context, plan protocol.P
 	if plan.Mode != protocol.PlanComplete || slices.ContainsFunc(plan.Bases, func(base object.Digest) bool { return !self.HasManifest(base) }) {
 		return output.reserveObjects(ctx, objects)
 	}
-	return nil, output.ProtectObjects(object.ListDigests(objects))
+	for _, root := range plan.Bases {
+		if err := output.ProtectImage(root); err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
 }

@@ -135,11 +135,9 @@ func (w *workspace) prepareUpdate(ctx context.Context, source planSource) (*reci
 
 func (w *workspace) decodeRecipe(ctx context.Context, source planSource) (*recipe.Update, error) {
 	plan := source.Plan()
-	bases := make([]*manifest.Manifest, len(plan.Bases))
-	for index, root := range plan.Bases {
-		var err error
-		if bases[index], err = w.obtainManifest(ctx, root); err != nil {
-			return nil, fmt.Errorf("load base manifest %s: %w", root, err)
+	for _, root := range plan.Bases {
+		if err := w.ProtectImage(root); err != nil {
+			return nil, err
 		}
 	}
 	part, err := source.OpenPart(ctx, 0)
@@ -151,7 +149,7 @@ func (w *workspace) decodeRecipe(ctx context.Context, source planSource) (*recip
 	if err != nil {
 		return nil, err
 	}
-	update, err := recipe.Decode(encoded, plan.Manifest, bases)
+	update, err := recipe.Load(ctx, encoded, plan.Manifest, manifest.Loader{Source: w, VisitPages: w.obtainPages}, plan.Bases)
 	if err != nil {
 		return nil, err
 	}

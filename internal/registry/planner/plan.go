@@ -214,7 +214,12 @@ func (s *Service) buildPlan(ctx context.Context, request protocol.PlanRequest, c
 	if err != nil {
 		return output, err
 	}
-	if output.part, err = built.Encode(); err != nil {
+	if request.Mode == protocol.PlanComplete {
+		output.part, err = built.EncodeSubsets(ctx)
+	} else {
+		output.part, err = built.Encode()
+	}
+	if err != nil {
 		return output, err
 	}
 	stored.Plan, stored.Recipe, stored.Bundles = describeRecipe(request, built, roots), object.ComputeDigest(output.part), built.Bundles

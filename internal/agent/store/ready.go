@@ -1,0 +1,164 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+// unknownReplacedBytes forces a whole collection.
+const unknownReplacedBytes = math.MaxInt64 / 4
+
+// SetReady checks that the version object, manifest pages and files of image are committed, then
+// atomically and durably points image.Reference to it. The replaced image becomes the reference's
+// previous image. An image without a reference is only held. The error wraps ErrIncomplete or ErrStaleSequence where they apply.
+// Under Watch, it reads only the pages in which image differs from a complete image.
+func (s *Store) SetReady(ctx context.Context, image Image) error {
+	lock, err := s.lockObjects(unix.LOCK_EX)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	current, err := s.readState()
+	if err != nil {
+		return err
+	}
+
+	checked, err := s.checkReadiness(ctx, current, image)
+	if err == nil {
+		err = s.syncShards(ctx, checked)
+	}
+	if err != nil {
+		return fmt.Errorf("set %s to version %s: %w", image.Reference, image.Version, err)
+	}
+
+	replacedBytes, claimedCount := s.measureReplacedBytes(ctx, current.Pointers[image.Reference].Current, image), s.claimObjects(checked)
+	return s.storePointer(image, func(updated *state) {
+		updated.UnclaimedCount = max(0, updated.UnclaimedCount-claimedCount)
+		if replacedBytes > 0 {
+			updated.ReplacedBytes, updated.LastReplacedBytes = min(updated.ReplacedBytes+replacedBytes, unknownReplacedBytes), replacedBytes
+		}
+	})
+}
+
+// checkReadiness returns the objects that it has looked up.
+func (s *Store) checkReadiness(ctx context.Context, current *state, image Image) ([]object.Digest, error) {
+	if readySequence := current.Pointers[image.Reference].Current.Sequence; readySequence > image.Sequence {
+		return nil, fmt.Errorf("%w: ready sequence %d, requested sequence %d", ErrStaleSequence, readySequence, image.Sequence)
+	}
+
+	finder := newDamageFinder(s)
+	if base, found := current.selectCompleteBase(image); found && s.areImagesChecked() {
+		pages, _ := manifest.ListPages(ctx, s, base) // Without them, every page is checked.
+		finder.walker.Skip(pages)
+	}
+	damage, err := finder.findDamage(ctx, image.getHeldManifest())
+	if err != nil {
+		return nil, err
+	}
+	if missingCount := damage.countMissing(); missingCount > 0 {
+		return nil, fmt.Errorf("%w: %d objects are missing or corrupt", ErrIncomplete, missingCount)
+	}
+
+	version, err := manifest.LoadVersion(ctx, s, image.Version)
+	if err != nil {
+		return nil, err
+	}
+	if !slices.ContainsFunc(version.Platforms, func(p manifest.PlatformManifest) bool { return p.Manifest == image.Manifest }) {
+		return nil, fmt.Errorf("the version does not contain manifest %s", image.Manifest)
+	}
+	return slices.Collect(maps.Keys(finder.isPresent)), nil
+}
+
+// selectCompleteBase returns the root digest of the complete image that probably shares most pages with image.
+func (s *state) selectCompleteBase(image Image) (root object.Digest, found bool) {
+	for _, candidate := range []Image{image, s.Pointers[image.Reference].Current} {
+		if s.isComplete(candidate) {
+			return candidate.Manifest, true
+		}
+	}
+	for _, record := range s.Manifests {
+		if record.isComplete() {
+			return record.Manifest, true
+		}
+	}
+	return object.Digest{}, false
+}
+
+// syncShards makes the names of digests durable. Unlike syncfs, it does not wait for other programs' writes.
+func (s *Store) syncShards(ctx context.Context, digests []object.Digest) error {
+	isListed := map[byte]bool{}
+	directories := []string{layerDirectory, layerDirectory + "/" + ObjectDirectoryName}
+	for _, digest := range digests {
+		if !isListed[digest[0]] {
+			isListed[digest[0]], directories = true, append(directories, formatShardPath(int(digest[0])))
+		}
+	}
+	return runInParallel(ctx, len(directories), func(index int) error { return syncFile(s.getPath(directories[index])) })
+}
+
+// claimObjects returns how many of digests this Store has added since the last collection, and forgets those.
+func (s *Store) claimObjects(digests []object.Digest) (claimedCount int) {
+	for _, digest := range digests {
+		if _, found := s.unclaimed.LoadAndDelete(digest); found {
+			claimedCount++
+		}
+	}
+	return claimedCount
+}
+
+// measureReplacedBytes returns an upper bound on the disk space that only replaced uses, not image.
+func (s *Store) measureReplacedBytes(ctx context.Context, replaced, image Image) int64 {
+	if replaced.Manifest.IsZero() {
+		return 0
+	}
+	kept, keptErr := s.listOwnObjects(ctx, image.Manifest, replaced.Manifest)
+	dropped, droppedErr := s.listOwnObjects(ctx, replaced.Manifest, image.Manifest)
+	if keptErr != nil || droppedErr != nil {
+		return unknownReplacedBytes
+	}
+
+	maps.DeleteFunc(dropped, func(digest object.Digest, _ int64) bool { return kept[digest] > 0 })
+	return ComputeSpace(slices.Collect(maps.Values(dropped))).Bytes + blockSize
+}
+
+// listOwnObjects returns the pages of root that other lacks, with a typical size, and the objects on them.
+func (s *Store) listOwnObjects(ctx context.Context, root, other object.Digest) (objectSizes, error) {
+	const typicalPageSize = 16 << 10
+	sizes := objectSizes{}
+	walker := manifest.Walker{
+		Source: s,
+		VisitPages: func(_ context.Context, pages []object.Digest) error {
+			if len(pages) > maxMeasuredPageCount {
+				return fmt.Errorf("%d pages differ", len(pages))
+			}
+			for _, page := range pages {
+				sizes[page] = typicalPageSize
+			}
+			return nil
+		},
+		VisitObjects: func(_ context.Context, objects []object.Info) error {
+			for _, info := range objects {
+				sizes[info.Digest] = info.Size
+			}
+			return nil
+		},
+	}
+
+	pages, err := manifest.ListPages(ctx, s, other)
+	if err != nil {
+		return nil, err
+	}
+	walker.Skip(pages)
+	return sizes, walker.Walk(ctx, root)
+}
+
+// maxMeasuredPageCount is the number of changed pages from which measuring them saves little over a collection.
+const maxMeasuredPageCount = 256

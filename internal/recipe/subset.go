@@ -1,0 +1,81 @@
+package recipe
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/wire"
+)
+
+const (
+	// subsetMarker replaces the format version of a recipe whose manifests are subsets. Their layout follows, and
+	// then a recipe.
+	subsetMarker = 0x7f
+	// A subset may be larger than the whole recipe by maxSubsetOverhead bytes and 1/subsetOverheadDivisor.
+	maxSubsetOverhead     = 256
+	subsetOverheadDivisor = 32
+)
+
+// EncodeSubsets is Encode for a reader that uses Load and has all pages of r.Bases at its site. If little has changed,
+// the result names only those parts of the manifests, and Load and Apply take time in proportion to them.
+func (r *Recipe) EncodeSubsets(ctx context.Context) ([]byte, error) {
+	subsets := manifest.SelectSubsets(ctx, r.Target, r.Bases, listBaseDigests(r.Bundles))
+	if subsets == nil {
+		return r.Encode()
+	}
+	inner, err := (&Recipe{Target: subsets.Target, Bases: subsets.Bases, Bundles: r.Bundles}).Encode()
+	if err != nil {
+		return nil, err
+	}
+
+	output := wire.Writer{subsetMarker}
+	output.WriteString(string(subsets.Layout))
+	if output.WriteRaw(inner); len(output) <= maxSubsetOverhead {
+		return output, nil
+	}
+	whole, err := r.Encode()
+	if err != nil || len(output) > len(whole)+maxSubsetOverhead+len(whole)/subsetOverheadDivisor {
+		return whole, err
+	}
+	return output, nil
+}
+
+// Load is Decode for any encoding of a recipe. It reads the pages that it needs of the manifests baseRoots.
+func Load(ctx context.Context, data []byte, root object.Digest, loader manifest.Loader, baseRoots []object.Digest) (*Update, error) {
+	if len(data) > 0 && data[0] == subsetMarker {
+		return loadSubsets(ctx, wire.NewReader(data[1:]), root, loader, baseRoots)
+	}
+
+	bases := make([]*manifest.Manifest, len(baseRoots))
+	for index, baseRoot := range baseRoots {
+		var err error
+		if bases[index], err = loader.Load(ctx, baseRoot); err != nil {
+			return nil, err
+		}
+	}
+	return Decode(data, root, bases)
+}
+
+func loadSubsets(ctx context.Context, input *wire.Reader, root object.Digest, loader manifest.Loader, baseRoots []object.Digest) (*Update, error) {
+	layout := input.ReadRaw(input.ReadCount(input.Len()))
+	if err := input.Err(); err != nil {
+		return nil, fmt.Errorf("decode recipe: %w", err)
+	}
+	bases, splice, err := loader.LoadSubsets(ctx, layout, baseRoots)
+	if err != nil {
+		return nil, err
+	}
+
+	update, err := Decode(input.ReadRaw(input.Len()), root, bases)
+	if err != nil {
+		return nil, err
+	}
+	update.diff = update.diff.WithSplice(splice)
+	return update, nil
+}
+
+// IsSubset reports whether ReusedObjects and the result of Apply cover only the changed parts of the target. The other
+// parts have the pages and files of the first base.
+func (u *Update) IsSubset() bool { return u.diff.IsSubset() }
