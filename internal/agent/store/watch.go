@@ -71,7 +71,7 @@ func (s *Store) Watch() (stop func(), err error) {
 	w.mutex.Unlock()
 	go s.answerWatchQueries(listener)
 	return func() {
-		listener.Close()
+		_ = errors.Join(listener.Close(), os.Remove(s.getPath(watchSocketFile))) // A socket that remains refuses connections.
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		w.epoch, _ = 0, unix.Close(descriptor)
