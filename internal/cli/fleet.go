@@ -1,16 +1,25 @@
 package cli
 
 import (
+	"bufio"
+	"bytes"
 	"cmp"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/wisp-registry/wisp/internal/batch"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
+
+// robotsPerChunk is the unit of concurrent formatting.
+const robotsPerChunk = 512
 
 func init() { registerGroup("fleet", "Inspect sites and robots", newFleetStatusCommand) }
 
@@ -28,17 +37,39 @@ func newFleetStatusCommand() *cobra.Command {
 			return err
 		}
 
-		status.Robots, status.Sites, status.Tags = replaceNil(status.Robots), replaceNil(status.Sites), replaceNil(status.Tags)
-		for index := range status.Robots {
-			robot := &status.Robots[index]
-			robot.Images, robot.Tags = replaceNil(robot.Images), replaceNil(robot.Tags)
-		}
 		if isJSON, _ := command.Flags().GetBool("json"); isJSON {
-			return printResult(command, status)
+			return writeFleetJSON(command.OutOrStdout(), status)
 		}
 		return printResult(command, nil, slices.Concat(formatRobots(status), [][]any{{}}, formatSites(status))...)
 	}
 	return command
+}
+
+// writeFleetJSON encodes the robots concurrently: 100,000 of them are 70 MB for each tag.
+func writeFleetJSON(output io.Writer, status protocol.FleetStatus) error {
+	chunks, err := batch.MapChunks(status.Robots, robotsPerChunk, func(robots []protocol.RobotStatus) ([]byte, error) {
+		for index := range robots {
+			robots[index].Images, robots[index].Tags = replaceNil(robots[index].Images), replaceNil(robots[index].Tags)
+		}
+		return json.Marshal(robots)
+	})
+	status.Robots, status.Sites, status.Tags = protocol.RobotList{}, replaceNil(status.Sites), replaceNil(status.Tags)
+	document, documentErr := json.Marshal(status)
+	if err := errors.Join(err, documentErr); err != nil {
+		return err
+	}
+
+	// The writer keeps its first error for Flush.
+	writer, separator := bufio.NewWriter(output), ""
+	head, tail, _ := bytes.Cut(document, []byte(`"robots":[`))
+	fmt.Fprintf(writer, `%s"robots":[`, head)
+	for _, chunk := range chunks {
+		_, _ = writer.WriteString(separator)
+		_, _ = writer.Write(chunk[1 : len(chunk)-1])
+		separator = ","
+	}
+	fmt.Fprintf(writer, "%s\n", tail)
+	return writer.Flush()
 }
 
 // replaceNil gives a list that is [] in JSON, not null.
@@ -75,22 +106,27 @@ func formatSites(status protocol.FleetStatus) [][]any {
 }
 
 func formatRobots(status protocol.FleetStatus) [][]any {
-	rows := [][]any{{"SITE", "ROBOT", "ACTIVE IMAGES", "AGENT", "LAST CONTACT", "STATE"}}
-	for _, robot := range status.Robots {
-		images := make([]string, len(robot.Images))
-		for index, image := range robot.Images {
-			images[index] = fmt.Sprintf("%s %.12s #%d", image.Reference, image.Digest.Hex(), image.Sequence)
-			if !image.ActiveDigest.IsZero() {
-				images[index] = fmt.Sprintf("%s %.12s (holds %.12s #%d)", image.Reference, image.ActiveDigest.Hex(), image.Digest.Hex(), image.Sequence)
-			}
+	chunks, _ := batch.MapChunks(status.Robots, robotsPerChunk, func(robots []protocol.RobotStatus) (rows [][]any, _ error) {
+		for _, robot := range robots {
+			rows = append(rows, []any{
+				robot.Site, robot.Name, formatActiveImages(robot.Images), cmp.Or(robot.AgentVersion, "-"),
+				protocol.FormatAge(robot.ContactTime, status.UnixTime), formatRobotState(robot),
+			})
 		}
+		return rows, nil
+	})
+	return append([][]any{{"SITE", "ROBOT", "ACTIVE IMAGES", "AGENT", "LAST CONTACT", "STATE"}}, slices.Concat(chunks...)...)
+}
 
-		rows = append(rows, []any{
-			robot.Site, robot.Name, cmp.Or(strings.Join(images, ", "), "-"), cmp.Or(robot.AgentVersion, "-"),
-			protocol.FormatAge(robot.ContactTime, status.UnixTime), formatRobotState(robot),
-		})
+func formatActiveImages(images []protocol.ImageStatus) string {
+	texts := make([]string, len(images))
+	for index, image := range images {
+		texts[index] = fmt.Sprintf("%s %.12s #%d", image.Reference, image.Digest.Hex(), image.Sequence)
+		if !image.ActiveDigest.IsZero() {
+			texts[index] = fmt.Sprintf("%s %.12s (holds %.12s #%d)", image.Reference, image.ActiveDigest.Hex(), image.Digest.Hex(), image.Sequence)
+		}
 	}
-	return rows
+	return cmp.Or(strings.Join(texts, ", "), "-")
 }
 
 func formatRobotState(robot protocol.RobotStatus) string {

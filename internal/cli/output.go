@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -22,7 +24,8 @@ func printResult(command *cobra.Command, result any, rows ...[]any) error {
 	if isJSON, _ := command.Flags().GetBool("json"); isJSON {
 		return json.NewEncoder(command.OutOrStdout()).Encode(result)
 	}
-	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+	output := bufio.NewWriter(command.OutOrStdout()) // The table writes each cell separately.
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	for _, row := range rows {
 		cells := make([]string, len(row))
 		for index, value := range row {
@@ -30,11 +33,15 @@ func printResult(command *cobra.Command, result any, rows ...[]any) error {
 		}
 		fmt.Fprintln(table, strings.Join(cells, "\t"))
 	}
-	return table.Flush()
+	return errors.Join(table.Flush(), output.Flush())
 }
 
 // escapeControlCharacters keeps text from images and robots from controlling the terminal. Newlines remain.
 func escapeControlCharacters(text string) string {
+	if !strings.ContainsFunc(text, func(character rune) bool { return character < ' ' || character > '~' }) {
+		return text
+	}
+
 	var escaped strings.Builder
 	for _, character := range text {
 		if character == '\n' || unicode.IsGraphic(character) {

@@ -20,10 +20,10 @@ type FleetQuery struct {
 
 // FleetStatus lists sites by name, robots by site and name, and followed tags with the most followers first.
 type FleetStatus struct {
-	Robots   []RobotStatus `cbor:"1,keyasint" json:"robots"`
-	Sites    []SiteStatus  `cbor:"2,keyasint" json:"sites"`
-	Tags     []TagStatus   `cbor:"3,keyasint" json:"tags"`
-	UnixTime int64         `cbor:"4,keyasint" json:"unix_time"`
+	Robots   RobotList    `cbor:"1,keyasint" json:"robots"`
+	Sites    []SiteStatus `cbor:"2,keyasint" json:"sites"`
+	Tags     []TagStatus  `cbor:"3,keyasint" json:"tags"`
+	UnixTime int64        `cbor:"4,keyasint" json:"unix_time"`
 }
 
 // TagStatus sums the TagProgress of the robots that follow a tag.

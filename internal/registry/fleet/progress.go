@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -13,14 +14,25 @@ import (
 // maxBehindCount limits protocol.RolloutStatus.Behind.
 const maxBehindCount = 20
 
-// tagTally compares robots with the tags that they follow, and counts the results. It reads each tag once.
+type tagLookup func(protocol.Reference) (event protocol.TagEvent, found bool)
+
+// memoizeTags gives concurrent callers the same event of a tag that moves.
+func memoizeTags(getTag tagLookup) tagLookup {
+	var lookups sync.Map
+	return func(tag protocol.Reference) (protocol.TagEvent, bool) {
+		lookup, _ := lookups.LoadOrStore(tag, sync.OnceValues(func() (protocol.TagEvent, bool) { return getTag(tag) }))
+		return lookup.(func() (protocol.TagEvent, bool))()
+	}
+}
+
+// tagTally compares robots with the tags that they follow, and counts the results.
 type tagTally struct {
-	getTag       func(protocol.Reference) (protocol.TagEvent, bool)
+	getTag       tagLookup
 	counterFloor uint64
 	tags         map[protocol.Reference]*protocol.TagStatus
 }
 
-func newTagTally(getTag func(protocol.Reference) (protocol.TagEvent, bool), counterFloor uint64) *tagTally {
+func newTagTally(getTag tagLookup, counterFloor uint64) *tagTally {
 	return &tagTally{getTag, counterFloor, map[protocol.Reference]*protocol.TagStatus{}}
 }
 
@@ -32,6 +44,20 @@ func (t *tagTally) getStatus(tag protocol.Reference) *protocol.TagStatus {
 		}
 	}
 	return t.tags[tag]
+}
+
+func (t *tagTally) addCounts(added protocol.TagStatus) {
+	sum := t.tags[added.Tag]
+	if sum == nil {
+		t.tags[added.Tag] = &added
+		return
+	}
+	sum.FollowerCount += added.FollowerCount
+	sum.UpToDateCount += added.UpToDateCount
+	sum.RobotCount += added.RobotCount
+	sum.ReadyCount += added.ReadyCount
+	sum.ActiveCount += added.ActiveCount
+	sum.FailedCount += added.FailedCount
 }
 
 func (t *tagTally) listTags() (tags []protocol.TagStatus) {
@@ -46,6 +72,7 @@ func (t *tagTally) listTags() (tags []protocol.TagStatus) {
 
 // assessRobot sets the Tags and BehindReason of robot, and counts it.
 func (t *tagTally) assessRobot(robot *protocol.RobotStatus, member member, followed []protocol.Reference) {
+	robot.Tags = slices.Grow(robot.Tags, min(len(followed), protocol.MaxRobotImageCount))
 	for _, reference := range followed {
 		if _, isRepeated := robot.FindTag(reference); isRepeated {
 			continue
@@ -153,12 +180,20 @@ func (s *Service) getRolloutStatus(ctx context.Context, reference protocol.Refer
 	if err != nil {
 		return protocol.RolloutStatus{}, err
 	}
-	fleet, err := s.GetStatus(ctx, protocol.FleetQuery{})
+	fleet, err := s.computeStatus(ctx, protocol.FleetQuery{}, func(robots []protocol.RobotStatus) []protocol.RobotStatus {
+		return selectBehindRobots(robots, reference)
+	})
 	if err != nil {
 		return protocol.RolloutStatus{}, err
 	}
 
-	status := protocol.RolloutStatus{Tag: event, Behind: listBehindRobots(fleet.Robots, reference)}
+	status := protocol.RolloutStatus{Tag: event}
+	for _, robot := range selectBehindRobots(fleet.Robots, reference) {
+		progress, _ := robot.FindTag(reference)
+		status.Behind = append(status.Behind, protocol.BehindRobot{
+			Name: robot.Name, Site: robot.Site, Reason: cmp.Or(progress.Reason, progress.InactiveReason), IsReady: progress.State == protocol.StateReady,
+		})
+	}
 	for _, tag := range fleet.Tags {
 		if tag.Tag == reference && !tag.IsMissing {
 			status.Tag, status.RolloutCounts = tag.Event, tag.RolloutCounts
@@ -167,16 +202,16 @@ func (s *Service) getRolloutStatus(ctx context.Context, reference protocol.Refer
 	return status, nil
 }
 
-func listBehindRobots(robots []protocol.RobotStatus, tag protocol.Reference) []protocol.BehindRobot {
-	var behind, inactive []protocol.BehindRobot
+// selectBehindRobots returns the robots of protocol.RolloutStatus.Behind.
+func selectBehindRobots(robots []protocol.RobotStatus, tag protocol.Reference) []protocol.RobotStatus {
+	var behind, inactive []protocol.RobotStatus
 	for index := 0; index < len(robots) && len(behind) < maxBehindCount; index++ {
-		robot := &robots[index]
-		switch progress, _ := robot.FindTag(tag); {
+		switch progress, _ := robots[index].FindTag(tag); {
 		case !progress.IsCounted:
 		case progress.Reason != "":
-			behind = append(behind, protocol.BehindRobot{Name: robot.Name, Site: robot.Site, Reason: progress.Reason})
+			behind = append(behind, robots[index])
 		case progress.InactiveReason != "" && len(inactive) < maxBehindCount:
-			inactive = append(inactive, protocol.BehindRobot{Name: robot.Name, Site: robot.Site, Reason: progress.InactiveReason, IsReady: true})
+			inactive = append(inactive, robots[index])
 		}
 	}
 	behind = append(behind, inactive...)

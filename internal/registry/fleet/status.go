@@ -7,13 +7,18 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/batch"
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
-// refusalTimeout is how long robots that were refused a lease count as online. They repeat the request every minute.
-const refusalTimeout = 3 * time.Minute
+const (
+	// refusalTimeout is how long robots that were refused a lease count as online. They repeat the request every minute.
+	refusalTimeout = 3 * time.Minute
+	// sitesPerChunk is the unit of concurrent work in computeStatus.
+	sitesPerChunk = 64
+)
 
 // member is a robot of the fleet.
 type member struct {
@@ -27,6 +32,7 @@ type member struct {
 // Reports from below counterFloor are marked as outdated.
 func (s *Service) listMembers(site string, counterFloor uint64) (members []member) {
 	enrolled, records := s.store.ListRobots(site), s.sites.mirror.Get(site).Value.adjustToFloor(counterFloor).Robots
+	members = make([]member, 0, len(enrolled))
 	describedCount := 0
 	for _, enrollment := range enrolled {
 		record := records[enrollment.Name]
@@ -52,8 +58,14 @@ func (s *Service) listMembers(site string, counterFloor uint64) (members []membe
 	return members
 }
 
-// GetStatus implements protocol.GetFleetStatus. It is the one computation behind the page, the table and rollouts.
+// GetStatus implements protocol.GetFleetStatus.
 func (s *Service) GetStatus(ctx context.Context, query protocol.FleetQuery) (protocol.FleetStatus, error) {
+	return s.computeStatus(ctx, query, func(robots []protocol.RobotStatus) []protocol.RobotStatus { return robots })
+}
+
+// computeStatus is the one computation behind the page, the table and rollouts. The result counts all robots, but lists
+// only those that selectRobots returns. That is called concurrently, for consecutive runs of robots.
+func (s *Service) computeStatus(ctx context.Context, query protocol.FleetQuery, selectRobots func([]protocol.RobotStatus) []protocol.RobotStatus) (protocol.FleetStatus, error) {
 	sites, err := s.listSites(ctx, query.Sites...)
 	if err != nil {
 		return protocol.FleetStatus{}, err
@@ -66,22 +78,51 @@ func (s *Service) GetStatus(ctx context.Context, query protocol.FleetQuery) (pro
 		return protocol.FleetStatus{}, err
 	}
 
-	now, tags := s.Now(), newTagTally(s.store.GetCachedTag, counterFloor)
-	status := protocol.FleetStatus{UnixTime: now.Unix()}
-	for _, name := range sites {
-		site, robots := describeSite(name, s.listMembers(name, counterFloor), s.activity.sumActivity(name, now), tags, now)
-		status.Sites, status.Robots = append(status.Sites, site), append(status.Robots, robots...)
-	}
-	status.Tags = tags.listTags()
-	return status, nil
+	now, getTag := s.Now(), memoizeTags(s.store.GetCachedTag)
+	chunks, err := batch.MapChunks(sites, sitesPerChunk, func(names []string) (protocol.FleetStatus, error) {
+		chunk := s.describeSites(names, newTagTally(getTag, counterFloor), now)
+		chunk.Robots = selectRobots(chunk.Robots)
+		return chunk, ctx.Err()
+	})
+	return mergeChunks(chunks, now), err
 }
 
-func describeSite(name string, members []member, activity siteActivity, tags *tagTally, now time.Time) (protocol.SiteStatus, []protocol.RobotStatus) {
+func (s *Service) describeSites(names []string, tags *tagTally, now time.Time) (status protocol.FleetStatus) {
+	members, robotCount := make([][]member, len(names)), 0
+	for index, name := range names {
+		members[index] = s.listMembers(name, tags.counterFloor)
+		robotCount += len(members[index])
+	}
+
+	status.Robots = make([]protocol.RobotStatus, robotCount)
+	remaining := status.Robots
+	for index, name := range names {
+		status.Sites = append(status.Sites, describeSite(name, members[index], remaining, s.activity.sumActivity(name, now), tags, now))
+		remaining = remaining[len(members[index]):]
+	}
+	status.Tags = tags.listTags()
+	return status
+}
+
+func mergeChunks(chunks []protocol.FleetStatus, now time.Time) protocol.FleetStatus {
+	status, tags := protocol.FleetStatus{UnixTime: now.Unix()}, newTagTally(nil, 0)
+	robots := make([]protocol.RobotList, len(chunks))
+	for index, chunk := range chunks {
+		robots[index], status.Sites = chunk.Robots, append(status.Sites, chunk.Sites...)
+		for _, tag := range chunk.Tags {
+			tags.addCounts(tag)
+		}
+	}
+	status.Robots, status.Tags = slices.Concat(robots...), tags.listTags()
+	return status
+}
+
+// describeSite stores the status of each of members in robots.
+func describeSite(name string, members []member, robots []protocol.RobotStatus, activity siteActivity, tags *tagTally, now time.Time) protocol.SiteStatus {
 	site := protocol.SiteStatus{
 		Name: name, RobotCount: len(members), ContactTime: activity.ContactTime, IsOffline: true,
 		UplinkBytes: activity.TotalBytes, MonthUplinkBytes: activity.MonthBytes,
 	}
-	robots := make([]protocol.RobotStatus, len(members))
 	for index, member := range members {
 		session := activity.Sessions[cmp.Or(member.record.LeaseKey, name)]
 		session.ContactTime = cmp.Or(session.ContactTime, activity.ContactTime) // Release 1 recorded no sessions.
@@ -96,7 +137,7 @@ func describeSite(name string, members []member, activity siteActivity, tags *ta
 			site.Download = cmp.Or(site.Download, describeDownload(session, robot.StallReason, now))
 		}
 	}
-	return site, robots
+	return site
 }
 
 func describeRobot(site string, member member, session sessionActivity, now time.Time) protocol.RobotStatus {

@@ -234,7 +234,7 @@ func TestReportsOfManySitesShareAWrite(t *testing.T) {
 		leader := f.enrollRobot(newTestRobot(fmt.Sprint("site-", index), "leader"))
 		f.openSession(leader, 1).HandleMessage(buildReport(buildState(1), leader))
 	}
-	f.getStatus()
+	require.Equal(t, 100, f.getStatus().Tags[0].FollowerCount)
 
 	records := f.sites.mirror.List()
 	require.Len(t, records, 100)
