@@ -14,6 +14,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -92,6 +93,10 @@ func TestCopiesOfADataDirectoryEnrollSeparately(t *testing.T) {
 			clone.startAgent(arguments...)
 			if detection == "without a site token" {
 				s.waitUntil("the duplicate is reported", func() bool { return strings.Contains(s.getFleetStatus().Robots[0].Warning, "duplicate identity") })
+				time.Sleep(5 * time.Second)
+				log, err := os.ReadFile(s.cluster.Nodes[0].LogFile)
+				require.NoError(t, err)
+				require.Less(t, strings.Count(string(log), "site session started"), 14, "the copies take the lease from each other")
 				return
 			}
 			s.waitForRobotCount(2)

@@ -18,10 +18,10 @@ const rolloutPollInterval = time.Second
 
 func init() {
 	registerGroup("rollout", "Release a tag to some sites first; pause, roll back and pin",
-		defineRolloutCommand("start SOURCE_REF TAG_REF", "Give the version of SOURCE_REF to some sites that follow TAG_REF", cobra.ExactArgs(2), "site", "percent"),
-		defineRolloutCommand("expand TAG_REF", "Add sites to the rollout; --percent 100 completes it and moves the tag", cobra.ExactArgs(1), "site", "percent"),
+		defineRolloutCommand("start SOURCE_REF TAG_REF", "Give the version of SOURCE_REF to some sites that follow TAG_REF", cobra.ExactArgs(2), "site", "percent", "max-failures"),
+		defineRolloutCommand("expand TAG_REF", "Add sites to the rollout; --percent 100 completes it and moves the tag", cobra.ExactArgs(1), "site", "percent", "max-failures"),
 		defineRolloutCommand("pause TAG_REF", "Withhold the new version from every site where no robot has it yet", cobra.ExactArgs(1)),
-		defineRolloutCommand("resume TAG_REF", "Continue a paused rollout", cobra.ExactArgs(1)),
+		defineRolloutCommand("resume TAG_REF", "Continue a paused rollout", cobra.ExactArgs(1), "max-failures"),
 		defineRolloutCommand("rollback TAG_REF", "Withdraw the rollout or, without one, return the tag to its previous version", cobra.ExactArgs(1)),
 		defineRolloutCommand("pin [SOURCE_REF] TAG_REF", "Keep sites at the version of SOURCE_REF, or at their current one", cobra.RangeArgs(1, 2), "site"),
 		defineRolloutCommand("unpin TAG_REF", "Let pinned sites follow the tag again", cobra.ExactArgs(1), "site"),
@@ -39,7 +39,14 @@ func defineRolloutCommand(usage, summary string, checkArguments cobra.Positional
 		if slices.Contains(flagNames, "percent") {
 			command.Flags().IntVar(&change.Percent, "percent", 0, "share of the sites that follow the tag, 1 to 100")
 		}
+		var maxFailureCount int
+		if slices.Contains(flagNames, "max-failures") {
+			command.Flags().IntVar(&maxFailureCount, "max-failures", 0, "robots that may fail the health check before the rollout pauses by itself")
+		}
 		command.RunE = func(command *cobra.Command, arguments []string) error {
+			if command.Flags().Changed("max-failures") {
+				change.MaxFailureCount = &maxFailureCount
+			}
 			return runRolloutChange(command, change, arguments)
 		}
 		return command
@@ -76,6 +83,9 @@ func printRolloutStatus(command *cobra.Command, status protocol.RolloutStatus) e
 	rows := [][]any{{"Tag version:", status.Tag.Version}, {"Sequence:", status.Tag.Sequence}}
 	if !rollout.Candidate.IsZero() {
 		rows = append(rows, []any{"Rolling out:", rollout.Candidate}, []any{"To sites:", strings.Join(rollout.Sites, ", ")}, []any{"Paused:", rollout.IsPaused})
+	}
+	if rollout.PauseReason != "" {
+		rows = append(rows, []any{"Reason:", rollout.PauseReason})
 	}
 	for _, site := range slices.Sorted(maps.Keys(rollout.Pins)) {
 		rows = append(rows, []any{"Pinned:", fmt.Sprint(site, " at ", rollout.Pins[site])})
@@ -161,6 +171,8 @@ func waitForRollout(command *cobra.Command, tag protocol.Reference, goal rollout
 			return err
 		case !expected.IsZero() && expected != status.Tag.GetNewestVersion():
 			return fmt.Errorf("version %s of %s was replaced by %s", expected, tag, status.Tag.GetNewestVersion())
+		case status.Tag.Rollout.PauseReason != "":
+			return fmt.Errorf("the rollout of %s was %s", tag, status.Tag.Rollout.PauseReason)
 		case status.RobotCount > 0 && !status.Tag.Rollout.IsPaused && goal.isMetBy(count, status):
 			return printRolloutStatus(command, status)
 		case !goal.isMetBy(status.RobotCount-status.FailedCount, status):

@@ -74,7 +74,7 @@ func newTagHistoryCommand() *cobra.Command {
 }
 
 func runTagHistory(command *cobra.Command, reference protocol.Reference) error {
-	return printListing(command, protocol.GetTagHistory, reference, []any{"SEQUENCE", "CHANGE", "DIGEST", "TIME"}, func(event protocol.TagEvent) []any {
+	return printListing(command, protocol.GetTagHistory, reference, []any{"SEQUENCE", "CHANGE", "DIGEST", "TIME", "TOKEN"}, func(event protocol.TagEvent) []any {
 		change := "set"
 		if event.IsDeletion {
 			change = "delete"
@@ -82,7 +82,7 @@ func runTagHistory(command *cobra.Command, reference protocol.Reference) error {
 		if rollout := event.Rollout; !rollout.Candidate.IsZero() {
 			change = fmt.Sprintf("rollout:%.12s", rollout.Candidate.Hex())
 		}
-		return []any{event.Sequence, change, event.Version, formatUnixTime(event.UnixTime)}
+		return []any{event.Sequence, change, event.Version, formatUnixTime(event.UnixTime), event.Actor}
 	})
 }
 

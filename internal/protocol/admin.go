@@ -71,6 +71,9 @@ type TagEvent struct {
 	Rollout    Rollout `cbor:"4,keyasint,omitzero" json:"rollout,omitzero"`
 	// ReleaseSequence is the sequence at which GetNewestVersion last changed.
 	ReleaseSequence uint64 `cbor:"5,keyasint,omitempty" json:"-"`
+	// ReleaseTime is the UnixTime of that change, or zero if release 1 made it.
+	ReleaseTime int64 `cbor:"20,keyasint,omitempty" json:"release_unix_time,omitempty"`
+	Actor       Actor `cbor:"21,keyasint,omitzero" json:"actor,omitzero"`
 }
 
 // ImageInfo describes a committed version.

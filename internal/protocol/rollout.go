@@ -42,6 +42,8 @@ type RolloutChange struct {
 	Source  Reference `cbor:"4,keyasint"`
 	Sites   []string  `cbor:"5,keyasint,omitempty"`
 	Percent int       `cbor:"6,keyasint,omitempty"`
+	// MaxFailureCount, unless nil, replaces Rollout.MaxFailureCount.
+	MaxFailureCount *int `cbor:"7,keyasint,omitempty"`
 }
 
 // Rollout gives some sites a version other than their tag's.
@@ -56,6 +58,10 @@ type Rollout struct {
 	Pins map[string]object.Digest `cbor:"5,keyasint,omitempty" json:"pins,omitempty"`
 	// IsProtected is set once an admin token has changed the rollout. A push token can then only pause it.
 	IsProtected bool `cbor:"6,keyasint,omitempty" json:"is_protected,omitempty"`
+	// The rollout pauses by itself once Candidate has failed its health check on more than MaxFailureCount robots.
+	// PauseReason then describes them.
+	MaxFailureCount int    `cbor:"7,keyasint,omitempty" json:"max_failure_count,omitempty"`
+	PauseReason     string `cbor:"8,keyasint,omitempty" json:"pause_reason,omitempty"`
 }
 
 // FindOverride returns the version that site gets instead of the tag's.

@@ -67,8 +67,8 @@ type Coordinator struct {
 	// recordMutex guards needsReset: the tags for which store.Store.ResetTag has failed.
 	recordMutex sync.Mutex
 	needsReset  map[string]bool
-	// wasRefused reports that the registry refused the latest lease request. Only openSession uses it.
-	wasRefused bool
+	// Only openSession uses requests.
+	requests requestHistory
 
 	mutex   sync.Mutex
 	machine *site.Machine

@@ -2,7 +2,9 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -25,6 +27,23 @@ type TrustStore interface {
 // processInstance is protocol.LeaseRequest.Instance.
 var processInstance = max(1, rand.Uint32())
 
+// Copies of one identity would take the lease from each other without end, so each waits longer after every grant.
+const minDuplicateDelay, maxDuplicateDelay = 10 * time.Second, 15 * time.Minute
+
+// requestHistory describes the earlier lease requests of this process.
+type requestHistory struct {
+	wasRefused bool
+	// A robot with a duplicate identity makes no request for duplicateDelay after grantTime.
+	grantTime      time.Time
+	duplicateDelay time.Duration
+}
+
+func (h *requestHistory) recordDecision(request protocol.LeaseRequest, decision protocol.LeaseDecision) {
+	if h.wasRefused = !decision.IsGranted; decision.IsGranted && request.IsDuplicate {
+		h.grantTime, h.duplicateDelay = time.Now(), min(max(2*h.duplicateDelay, minDuplicateDelay), maxDuplicateDelay)
+	}
+}
+
 // openSession requests the lease, and applies the trust update that comes with a grant or a refusal. The registry
 // ends a session when the trust changes, so no other message carries updates.
 func (c *Coordinator) openSession(ctx context.Context, request protocol.LeaseRequest) (*client.Session, error) {
@@ -32,14 +51,17 @@ func (c *Coordinator) openSession(ctx context.Context, request protocol.LeaseReq
 	request.TrustVersion = trustStore.GetUpdate().Version()
 	snapshot := c.Snapshot()
 	request.Instance, request.IsDuplicate = processInstance, snapshot.View[0].Agent.IsDuplicate
-	if c.wasRefused {
+	if request.IsDuplicate && time.Since(c.requests.grantTime) < c.requests.duplicateDelay {
+		return nil, errors.New(snapshot.View[0].Agent.DescribeDuplicate())
+	}
+	if c.requests.wasRefused {
 		request.Status = buildCompleteStatus(snapshot.View)
 	}
 
 	session, err := c.config.Registry.OpenSession(ctx, request)
 	switch {
 	case err == nil:
-		c.wasRefused = !session.Decision.IsGranted
+		c.requests.recordDecision(request, session.Decision)
 	case protocol.HasCode(err, protocol.CodeUnauthenticated):
 		trustStore.ReportUnknownToken()
 	case protocol.HasCode(err, protocol.CodeConflict):

@@ -69,6 +69,10 @@ func (u *Updater) publishFollowFailure(reference protocol.Reference, reason stri
 
 // waitForRelease returns the latest release of reference once that is not ready.
 func (u *Updater) waitForRelease(ctx context.Context, reference protocol.Reference) (coordinator.Release, error) {
+	if _, hasRecord := u.coordinator.Snapshot().Tags[reference]; reference.IsTag() && !hasRecord {
+		defer u.explainMissingTag(ctx, reference)()
+	}
+
 	snapshot, err := u.coordinator.WaitUntil(ctx, func(snapshot coordinator.Snapshot) bool {
 		latest, hasRecord := snapshot.Tags[reference]
 		_, isReady := findReadyImage(snapshot, protocol.ImageStatus{Reference: reference, Sequence: latest.Sequence})

@@ -42,6 +42,8 @@ type Service struct {
 	activity    *activityTable
 	meter       meter
 	reports     reportQueue
+	// failingTags is the set of the protocol.Reference values that pauseFailingRollouts must check.
+	failingTags sync.Map
 }
 
 type mirroredTable[Value any] struct {
@@ -63,6 +65,7 @@ func NewService(ctx context.Context, config Config) (*Service, error) {
 		return nil, err
 	}
 
+	s.sites.mirror.Observe(s.observeFailures)
 	s.checkpoints.mirror.Observe(s.activity.applyCheckpoint)
 	return s, store.FollowNodes(ctx, s.activity.setNodes)
 }
@@ -90,6 +93,7 @@ func (s *Service) Start() (stop func()) {
 		})
 	}
 	repeat(reportInterval, s.saveReports)
+	repeat(pollInterval, s.pauseFailingRollouts)
 	repeat(pollInterval, s.pollSockets)
 	repeat(pollInterval, func(ctx context.Context) { s.pollNodes(ctx, &running) })
 	repeat(checkpointInterval, s.saveCheckpoint)

@@ -148,7 +148,7 @@ func (s *Service) readmitRobots(ctx context.Context, site string, reports siteRe
 			if !robot.hasReturned {
 				continue
 			}
-			if err := s.store.ReadmitRobot(ctx, protocol.RobotRequest{Site: site, Robot: name}); err != nil && !protocol.HasCode(err, protocol.CodeNotFound) {
+			if err := s.store.ReadmitRobot(metadata.WithAudit(ctx), protocol.RobotRequest{Site: site, Robot: name}); err != nil && !protocol.HasCode(err, protocol.CodeNotFound) {
 				return err
 			}
 		}

@@ -52,13 +52,22 @@ func (c rolloutChange) applyChange(event *protocol.TagEvent, source object.Diges
 	if rollout.Candidate.IsZero() {
 		return protocol.Errorf(protocol.CodeConflict, "tag %s has no staged rollout", c.Tag)
 	}
+	if c.Action != protocol.RolloutPause {
+		assignIfSet(&rollout.MaxFailureCount, c.MaxFailureCount)
+	}
+	if rollout.MaxFailureCount < 0 {
+		return protocol.Errorf(protocol.CodeInvalid, "invalid maximum of %d failures: expected 0 or more", rollout.MaxFailureCount)
+	}
+
 	switch c.Action {
 	case protocol.RolloutStart, protocol.RolloutExpand:
 		return c.expandRollout(event)
 	case protocol.RolloutPause:
 		rollout.ReachedSites, rollout.IsPaused = c.listReachedSites(*event), true
 	case protocol.RolloutResume:
-		rollout.ReachedSites, rollout.IsPaused = nil, false
+		// The failures that the operator has seen must not pause the rollout again.
+		rollout.MaxFailureCount = max(rollout.MaxFailureCount, len(c.listFailedRobots(*rollout)))
+		rollout.ReachedSites, rollout.IsPaused, rollout.PauseReason = nil, false, ""
 	default:
 		return protocol.Errorf(protocol.CodeInvalid, "unknown rollout action %q", c.Action)
 	}
@@ -73,6 +82,8 @@ func (c rolloutChange) expandRollout(event *protocol.TagEvent) error {
 		return protocol.Errorf(protocol.CodeInvalid, "invalid percent %d: expected 1 to 100, or named sites", c.Percent)
 	case rollout.IsPaused:
 		return protocol.Errorf(protocol.CodeConflict, "the rollout of %s is paused: resume it first", c.Tag)
+	case c.Action == protocol.RolloutExpand && len(c.listFailedRobots(*rollout)) > rollout.MaxFailureCount: // The pause may not be written yet.
+		return protocol.Errorf(protocol.CodeConflict, "the rollout of %s has failed its health check: see 'wisp rollout status', or raise --max-failures", c.Tag)
 	case c.Percent == 100:
 		event.Version, *rollout = rollout.Candidate, protocol.Rollout{Pins: rollout.Pins}
 		return nil
@@ -111,7 +122,7 @@ func (c rolloutChange) listReachedSites(event protocol.TagEvent) []string {
 	return c.selectSites(func(robot protocol.RobotStatus) bool {
 		index, found := robot.FindImage(c.Tag)
 		return found && robot.Images[index].Digest == event.Rollout.Candidate && robot.Images[index].HealthFailure == "" &&
-			slices.Contains(event.Rollout.Sites, robot.Site)
+			!robot.Images[index].IsHealthCheckPending && slices.Contains(event.Rollout.Sites, robot.Site)
 	})
 }
 

@@ -63,6 +63,6 @@ func (s *Store) advanceTag(ctx context.Context, key string, floor uint64) (int64
 	}
 	tag.Value.Event.Sequence = floor + 1
 	tag.Value.Resolution.Record = protocol.Sign(s.signer, tag.Value.Event.TagRecord)
-	s.appendTagWrites(&transaction, tag.Value)
+	s.appendTagWrites(ctx, &transaction, tag.Value)
 	return s.Commit(ctx, transaction)
 }

@@ -2,8 +2,10 @@ package metadata
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -54,6 +56,7 @@ func (s *Store) ChangeRollout(ctx context.Context, change protocol.RolloutChange
 			}
 		}
 
+		transaction.auditPrefix = strings.TrimSpace(fmt.Sprint(change.Action, " ", strings.Join(change.Sites, ","))) + ": "
 		contents := map[string][]byte{current.Event.Version.Hex(): current.Resolution.Version}
 		maps.Copy(contents, current.OverrideVersions)
 		addVersion := func(reference protocol.Reference) (protocol.TagRecord, error) {
@@ -87,7 +90,7 @@ func (s *Store) ChangeRollout(ctx context.Context, change protocol.RolloutChange
 		resolution := protocol.Resolution{Record: protocol.Sign(s.signer, event.TagRecord), Version: contents[event.Version.Hex()]}
 		overrides := event.Rollout.ListVersions()
 		maps.DeleteFunc(contents, func(_ string, content []byte) bool { return !slices.Contains(overrides, object.ComputeDigest(content)) })
-		s.appendTagWrites(transaction, tagState{Event: event, Resolution: resolution, OverrideVersions: contents, EarlierVersions: current.listNamedVersions(), Owner: current.deriveOwner(ctx)})
+		s.appendTagWrites(ctx, transaction, tagState{Event: event, Resolution: resolution, OverrideVersions: contents, EarlierVersions: current.listNamedVersions(), Owner: current.deriveOwner(ctx)})
 		return event.TagRecord, err
 	})
 }

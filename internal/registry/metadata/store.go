@@ -92,6 +92,10 @@ type Store struct {
 
 	restoreHooks []func(context.Context) error
 
+	// auditCount counts the audit entries that this process has tried to write.
+	auditCount      atomic.Uint64
+	auditPruningDue notify.Signal
+
 	startQuorumChecks sync.Once
 	quorumLost        notify.Signal
 

@@ -84,13 +84,15 @@ func (t *Table[V]) IfUnchanged(record Record[V]) Condition {
 
 // Put returns an operation that stores value under key.
 func (t *Table[V]) Put(key string, value V) Operation {
-	return Operation{request: clientv3.OpPut(t.keyPrefix+key, string(protocol.Marshal(value))), valueType: reflect.TypeFor[V]()}
+	return Operation{request: clientv3.OpPut(t.keyPrefix+key, string(protocol.Marshal(value))), valueType: reflect.TypeFor[V](), value: value, isRaw: t.isRaw()}
 }
 
 // Delete returns an operation that removes key if it exists.
 func (t *Table[V]) Delete(key string) Operation {
-	return Operation{request: clientv3.OpDelete(t.keyPrefix + key)}
+	return Operation{request: clientv3.OpDelete(t.keyPrefix + key), isRaw: t.isRaw()}
 }
+
+func (t *Table[V]) isRaw() bool { return t.keyPrefix == t.store.getAllTables().keyPrefix }
 
 // CompareAndPut commits Put(key, value) on the condition IfRevision(key, revision).
 func (t *Table[V]) CompareAndPut(ctx context.Context, key string, revision int64, value V) (int64, error) {

@@ -40,7 +40,7 @@ func (t tagState) listNamedVersions() []versionPrefix {
 
 // deriveSequences sets the RollbackSequence and ReleaseSequence of next, the event that follows t.
 func (t tagState) deriveSequences(next protocol.TagEvent) protocol.TagEvent {
-	next.RollbackSequence, next.ReleaseSequence = t.Event.RollbackSequence, t.Event.ReleaseSequence
+	next.RollbackSequence, next.ReleaseSequence, next.ReleaseTime = t.Event.RollbackSequence, t.Event.ReleaseSequence, t.Event.ReleaseTime
 	if next.GetNewestVersion() != t.Event.GetNewestVersion() {
 		next.ReleaseSequence = next.Sequence
 	}
@@ -185,7 +185,7 @@ func (s *Store) prepareTagUpdate(ctx context.Context, transaction *Transaction, 
 	record.Sequence = max(current.Value.Event.GetLastSequence(), floor.Value) + 1
 	event := current.Value.deriveSequences(protocol.TagEvent{TagRecord: record, Rollout: protocol.Rollout{Pins: current.Value.Event.Rollout.Pins}})
 	record = event.TagRecord
-	s.appendTagWrites(transaction, tagState{
+	s.appendTagWrites(ctx, transaction, tagState{
 		Owner:            current.Value.deriveOwner(ctx),
 		EarlierVersions:  current.Value.listNamedVersions(),
 		Event:            event,
@@ -206,15 +206,18 @@ func (s *Store) DeleteTag(ctx context.Context, request protocol.DeleteRequest) e
 			err = protocol.Errorf(protocol.CodeConflict, "tag %s has a staged rollout or pinned sites: roll back and unpin first", request.Reference)
 		}
 		if err = cmp.Or(err, checkOwner(ctx, request.Reference, current.Owner)); err == nil {
-			s.appendTagWrites(transaction, tagState{Event: protocol.TagEvent{TagRecord: current.Event.TagRecord, IsDeletion: true}})
+			s.appendTagWrites(ctx, transaction, tagState{Event: protocol.TagEvent{TagRecord: current.Event.TagRecord, IsDeletion: true}})
 		}
 		return protocol.TagRecord{}, err
 	})
 	return err
 }
 
-func (s *Store) appendTagWrites(transaction *Transaction, state tagState) {
-	state.Event.UnixTime = time.Now().Unix()
+func (s *Store) appendTagWrites(ctx context.Context, transaction *Transaction, state tagState) {
+	state.Event.UnixTime, state.Event.Actor = s.getTime().Unix(), s.getActor(ctx)
+	if state.Event.ReleaseSequence == state.Event.Sequence {
+		state.Event.ReleaseTime = state.Event.UnixTime
+	}
 	key := state.Event.Reference().String()
 	historyKey := fmt.Sprintf("%s/%020d", key, state.Event.Sequence)
 	if state.Event.IsDeletion {

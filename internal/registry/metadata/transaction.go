@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"strconv"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -33,12 +34,17 @@ type Operation struct {
 	request clientv3.Op
 	// valueType is nil for a deletion.
 	valueType reflect.Type
+	// value is nil for a deletion. isRaw marks a write through getAllTables, which is not audited.
+	value any
+	isRaw bool
 }
 
 // Transaction applies all of Then atomically if all of If hold. It may write each key only once.
 type Transaction struct {
 	If   []Condition
 	Then []Operation
+	// auditPrefix starts the detail of each audited change.
+	auditPrefix string
 }
 
 // outcomeSlot is a key in which one transaction at a time records its ID and outcome. Each attempt
@@ -76,7 +82,7 @@ func (s *Store) commitTransaction(ctx context.Context, transaction Transaction) 
 		comparisons = append(comparisons, condition.toComparison())
 	}
 	var writes []clientv3.Op
-	for _, operation := range transaction.Then {
+	for _, operation := range slices.Concat(transaction.Then, s.buildAuditWrites(ctx, transaction)) {
 		writes = append(writes, s.unknownFields.restoreFields(operation, transaction.If))
 	}
 	select {

@@ -39,6 +39,6 @@ func (s *Store) deleteTagAtSequence(ctx context.Context, record protocol.TagReco
 	if err := checkOwner(ctx, record.Reference(), current.Value.Owner); err != nil {
 		return 0, err
 	}
-	s.appendTagWrites(&transaction, tagState{Event: protocol.TagEvent{TagRecord: record, IsDeletion: true}})
+	s.appendTagWrites(ctx, &transaction, tagState{Event: protocol.TagEvent{TagRecord: record, IsDeletion: true}})
 	return s.Commit(ctx, transaction)
 }

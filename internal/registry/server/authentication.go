@@ -6,10 +6,17 @@ import (
 	"net/http"
 	"strings"
 
+	"golang.org/x/time/rate"
+
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
+
+const maxLoggedPathLength = 200
+
+// refusalLogLimiter keeps callers without a valid token from filling the log.
+var refusalLogLimiter = rate.NewLimiter(1, 60)
 
 // authenticateRequest identifies a node by its TLS client certificate, and any other caller by its token.
 func (n *Node) authenticateRequest(request *http.Request) (access.Principal, error) {
@@ -28,6 +35,9 @@ func (n *Node) authenticateRequest(request *http.Request) (access.Principal, err
 	if errors.Is(err, metadata.ErrUnavailable) && request.URL.Path == protocol.GetClusterStatus.Path {
 		// The status must be able to report a lost quorum.
 		info, err = n.Metadata.AuthenticateCachedToken(token)
+	}
+	if protocol.HasCode(err, protocol.CodeUnauthenticated) && refusalLogLimiter.Allow() {
+		n.logger.Warn("refused a token", "address", request.RemoteAddr, "path", protocol.TruncateText(request.URL.Path, maxLoggedPathLength), "error", err)
 	}
 	return access.Principal{Scope: info.Scope, Site: info.Site, Robot: info.Robot, TokenID: info.ID, Repositories: n.Metadata.ListAllowedRepositories(info)}, err
 }

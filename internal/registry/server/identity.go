@@ -68,6 +68,7 @@ func validateFollowedTags(tags []protocol.Reference) error {
 }
 
 func (n *Node) renewIdentity(ctx context.Context, signed protocol.Signed[protocol.RenewalRequest]) (renewal protocol.Renewal, err error) {
+	ctx = metadata.WithAudit(ctx)
 	request, leaf, err := verifyRenewalRequest(signed, n.config.ClusterID)
 	if err != nil {
 		return renewal, err

@@ -30,6 +30,7 @@ func (n *Node) registerRoutes(router *access.Router) {
 	access.Register(router, protocol.ListTokens, func(ctx context.Context, _ protocol.Empty) ([]protocol.TokenInfo, error) {
 		return store.ListTokens(ctx)
 	})
+	access.Register(router, protocol.ListAuditEntries, store.ListAuditEntries)
 	access.Register(router, protocol.GetTrust, n.getTrust)
 	access.Register(router, protocol.RenewIdentity, n.renewIdentity)
 	access.Register(router, protocol.RevokeRobot, store.RevokeRobot)

@@ -72,6 +72,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	n.Metadata.SetClock(fleetService.Now)
 	n.Metadata.StartTokenPruning()
 	n.platformGuard = ingest.PlatformGuard{Metadata: n.Metadata, ListFollowerPlatforms: fleetService.ListFollowerPlatforms}
+	n.Metadata.StartAuditPruning()
 	fleetService.RegisterRoutes(router)
 	dashboard.Handler{GetStatus: fleetService.GetStatus}.RegisterRoutes(router)
 	n.Collector.AddRootProvider(gc.ImageLister(fleetService.ListReportedVersions))

@@ -1,0 +1,84 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+)
+
+// errRolloutChanged cancels a pause that was decided for an earlier state of its tag.
+var errRolloutChanged = errors.New("the rollout has changed")
+
+// observeFailures notes the tags for which a site's record has a failed health check. A starting node sees all records,
+// so a crash loses no failure.
+func (s *Service) observeFailures(record metadata.Record[siteRecord]) {
+	for _, robot := range record.Value.Robots {
+		for _, image := range robot.State.Images {
+			if image.HealthFailure != "" {
+				s.failingTags.Store(image.Reference, true)
+			}
+		}
+	}
+}
+
+// pauseFailingRollouts pauses each staged rollout whose candidate has failed on more robots than it allows.
+func (s *Service) pauseFailingRollouts(ctx context.Context) {
+	for key := range s.failingTags.Range {
+		tag := key.(protocol.Reference)
+		s.failingTags.Delete(tag)
+		if err := s.pauseIfFailing(metadata.WithAudit(ctx), tag); err != nil {
+			s.failingTags.Store(tag, true)
+			s.config.Logger.Debug("check the health of a rollout", "tag", tag, "error", err)
+			return
+		}
+	}
+}
+
+func (s *Service) pauseIfFailing(ctx context.Context, tag protocol.Reference) error {
+	if err := s.store.SyncTags(ctx); err != nil {
+		return err
+	}
+	checked, _ := s.store.GetCachedTag(tag)
+	if checked.Rollout.Candidate.IsZero() || checked.Rollout.IsPaused {
+		return nil
+	}
+
+	fleet, err := s.GetStatus(ctx, protocol.FleetQuery{})
+	change := rolloutChange{RolloutChange: protocol.RolloutChange{RequestID: protocol.GenerateRequestID(), Action: protocol.RolloutPause, Tag: tag}, fleet: fleet}
+	failed := change.listFailedRobots(checked.Rollout)
+	if err != nil || len(failed) <= checked.Rollout.MaxFailureCount {
+		return err
+	}
+
+	reason := fmt.Sprintf("paused because the health check failed on %d robots, first on %s at %s: %s", len(failed), failed[0].Name, failed[0].Site, failed[0].Reason)
+	_, err = s.store.ChangeRollout(ctx, change.RolloutChange, func(event *protocol.TagEvent, source object.Digest) error {
+		if event.Sequence != checked.GetLastSequence()+1 {
+			return errRolloutChanged
+		}
+		event.Rollout.PauseReason = reason
+		return change.applyChange(event, source)
+	})
+	if err == nil {
+		s.config.Logger.Warn("staged rollout "+reason, "tag", tag)
+	}
+	return err
+}
+
+// listFailedRobots returns the robots at the sites of rollout on which its candidate has failed.
+func (c rolloutChange) listFailedRobots(rollout protocol.Rollout) (failed []protocol.BehindRobot) {
+	for _, robot := range c.fleet.Robots {
+		index, found := robot.FindImage(c.Tag)
+		if !found || robot.Images[index].Digest != rollout.Candidate || robot.Images[index].HealthFailure == "" {
+			continue
+		}
+		if _, isStaged := slices.BinarySearch(rollout.Sites, robot.Site); isStaged {
+			failed = append(failed, protocol.BehindRobot{Name: robot.Name, Site: robot.Site, Reason: robot.Images[index].HealthFailure})
+		}
+	}
+	return failed
+}

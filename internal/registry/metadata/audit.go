@@ -1,0 +1,191 @@
+package metadata
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
+)
+
+const (
+	// AuditEntryLimit applies to each scope separately, so that no token can displace the entries of a higher scope.
+	AuditEntryLimit = 10_000
+	// auditPruningInterval is the number of entries that a node writes between two prunings.
+	auditPruningInterval = 200
+	maxAuditChangeCount  = 8
+	maxAuditDetailLength = 400
+)
+
+// auditedKinds maps each audited table to its protocol.AuditChange.Kind.
+var auditedKinds = map[string]string{
+	"tags": "tag", "versions": "version", "tokens": "token", "robots": "robot", "site-uplinks": "uplink",
+	"retention": "retention", "collection-schedule": "schedule", "nodes": "node", "restore": "restore",
+}
+
+// auditDescriber is a value that describes its own write. An empty result is not audited. Other values appear as JSON.
+type auditDescriber interface{ describeWrite() string }
+
+type auditedKey struct{}
+
+// WithAudit returns a context whose changes are audited although no token makes them.
+func WithAudit(ctx context.Context) context.Context {
+	return context.WithValue(ctx, auditedKey{}, true)
+}
+
+func (s *Store) getAuditTable() *Table[protocol.AuditEntry] {
+	return NewTable[protocol.AuditEntry](s, "audit")
+}
+
+func (s *Store) getActor(ctx context.Context) protocol.Actor {
+	caller := access.GetPrincipal(ctx)
+	if caller.TokenID == "" {
+		return protocol.Actor{}
+	}
+	return protocol.Actor{TokenID: caller.TokenID, Scope: caller.Scope, Description: s.tokenMirror.Get(caller.TokenID).Value.Info.Description}
+}
+
+// buildAuditWrites returns the write that records who commits transaction, or none if it changes nothing audited.
+func (s *Store) buildAuditWrites(ctx context.Context, transaction Transaction) []Operation {
+	if access.GetPrincipal(ctx).TokenID == "" && ctx.Value(auditedKey{}) == nil {
+		return nil
+	}
+
+	var changes []protocol.AuditChange
+	for _, operation := range transaction.Then {
+		if change := s.describeOperation(operation); change.Detail != "" {
+			change.Detail = protocol.TruncateText(transaction.auditPrefix+change.Detail, maxAuditDetailLength)
+			changes = append(changes, change)
+		}
+	}
+	if len(changes) == 0 {
+		return nil
+	}
+	if len(changes) > maxAuditChangeCount {
+		changes[maxAuditChangeCount-1].Detail += fmt.Sprintf(", and %d more changes", len(changes)-maxAuditChangeCount)
+	}
+
+	if s.auditCount.Add(1)%auditPruningInterval == 0 {
+		s.auditPruningDue.Broadcast()
+	}
+	now, actor := s.getTime(), s.getActor(ctx)
+	entry := protocol.AuditEntry{UnixTime: now.Unix(), Actor: actor, Changes: changes[:min(len(changes), maxAuditChangeCount)]}
+	return []Operation{s.getAuditTable().Put(fmt.Sprintf("%s/%020d-%.8s", actor.Scope, now.UnixNano(), rand.Text()), entry)}
+}
+
+func (s *Store) describeOperation(operation Operation) protocol.AuditChange {
+	table, name, _ := strings.Cut(strings.TrimPrefix(string(operation.request.KeyBytes()), s.getAllTables().keyPrefix), "/")
+	change := protocol.AuditChange{Kind: auditedKinds[table], Name: name}
+	describer, isDescriber := operation.value.(auditDescriber)
+	switch {
+	case change.Kind == "" || operation.isRaw:
+	case operation.value == nil:
+		change.Detail = "deleted"
+	case isDescriber:
+		change.Detail = describer.describeWrite()
+	default:
+		encoded, _ := json.Marshal(operation.value) // Records hold only types that JSON can represent.
+		change.Detail = "set to " + string(encoded)
+	}
+	return change
+}
+
+func (t tagState) describeWrite() string {
+	event, rollout := t.Event, t.Event.Rollout
+	if event.IsDeletion {
+		return "deleted"
+	}
+
+	detail := fmt.Sprintf("sequence %d names %s", event.Sequence, event.Version)
+	if !rollout.Candidate.IsZero() {
+		detail += fmt.Sprintf("; %s goes to %d sites", rollout.Candidate, len(rollout.Sites))
+	}
+	if rollout.IsPaused {
+		detail += "; " + cmp.Or(rollout.PauseReason, "paused")
+	}
+	return detail
+}
+
+// describeWrite omits a version, which every write of a tag rewrites.
+func (Version) describeWrite() string { return "" }
+
+func (t tokenState) describeWrite() string {
+	switch info := t.Info; {
+	case info.IsRevoked && info.Robot != "":
+		return "revoked, with robot " + formatRobotKey(info.Site, info.Robot)
+	case info.IsRevoked:
+		return "revoked"
+	case info.Robot != "": // The robot's record describes the change.
+		return ""
+	default:
+		return strings.TrimSpace(fmt.Sprint("created with scope ", info.Scope, " ", info.Site)) + ", for the repositories " + cmp.Or(strings.Join(info.Repositories, ", "), "*")
+	}
+}
+
+func (r Robot) describeWrite() string {
+	if r.IsRemoved {
+		return "removed"
+	}
+	return "enrolled with token " + r.TokenID
+}
+
+func (r restoreState) describeWrite() string {
+	if r.IsFinished {
+		return "finished"
+	}
+	return ""
+}
+
+// ListAuditEntries implements protocol.ListAuditEntries.
+func (s *Store) ListAuditEntries(ctx context.Context, _ protocol.Empty) ([]protocol.AuditEntry, error) {
+	records, _, err := s.getAuditTable().List(ctx, "")
+	slices.SortFunc(records, func(left, right Record[protocol.AuditEntry]) int {
+		_, leftTime, _ := strings.Cut(left.Key, "/")
+		_, rightTime, _ := strings.Cut(right.Key, "/")
+		return cmp.Compare(leftTime, rightTime)
+	})
+
+	entries := make([]protocol.AuditEntry, len(records))
+	for index, record := range records {
+		entries[index] = record.Value
+	}
+	return entries, err
+}
+
+// StartAuditPruning keeps the audit log near AuditEntryLimit until the store closes.
+func (s *Store) StartAuditPruning() {
+	s.background.Go(func() {
+		_ = s.auditPruningDue.WaitUntil(s.lifetime, func() bool { // The only error is that of the lifetime.
+			if err := s.PruneAuditEntries(s.lifetime, AuditEntryLimit); err != nil && s.lifetime.Err() == nil {
+				s.logger.Warn("prune the audit log", "error", err)
+			}
+			return false
+		})
+	})
+}
+
+// PruneAuditEntries deletes all but the keptCount latest writes of each scope, so that a wrong clock selects none.
+func (s *Store) PruneAuditEntries(ctx context.Context, keptCount int) error {
+	table := s.getAuditTable()
+	records, _, err := table.List(ctx, "")
+	slices.SortStableFunc(records, func(left, right Record[protocol.AuditEntry]) int { return cmp.Compare(left.Revision, right.Revision) })
+
+	var deletions []Operation
+	counts := map[protocol.Scope]int{}
+	for _, record := range slices.Backward(records) {
+		if counts[record.Value.Actor.Scope]++; counts[record.Value.Actor.Scope] > keptCount {
+			deletions = append(deletions, table.Delete(record.Key))
+		}
+	}
+	for batch := range slices.Chunk(deletions, MaxTransactionSize) {
+		if _, err := s.Commit(ctx, Transaction{Then: batch}); err != nil {
+			return err
+		}
+	}
+	return err
+}
