@@ -28,9 +28,13 @@ var errAgentRunning = errors.New("an agent is already running")
 // lockDataDirectory waits until no other command updates dataDirectory. It returns errAgentRunning if the
 // holder of the lock is an agent.
 func lockDataDirectory(ctx context.Context, dataDirectory string) (*flock.Flock, error) {
-	// The store's format version covers the whole data directory, so no other file is migrated before this check.
-	if _, err := store.OpenExisting(dataDirectory); errors.Is(err, wire.ErrUnsupportedVersion) {
-		return nil, err
+	// No file is migrated if another needs a later release.
+	_, storeErr := store.OpenExisting(dataDirectory)
+	_, identityErr := readIdentity(getIdentityPath(dataDirectory))
+	for _, err := range []error{storeErr, identityErr} {
+		if errors.Is(err, wire.ErrUnsupportedVersion) {
+			return nil, err
+		}
 	}
 
 	// This mode also restricts the control socket to the agent's user and root.

@@ -106,6 +106,7 @@ func (d *deployment) updateAgentTwice() {
 	require.NoError(d.t, agent.Process.Signal(os.Interrupt))
 	require.NoError(d.t, agent.Wait())
 	require.NoError(d.t, os.RemoveAll(d.getPath("robot/agent/control.sock")))
+	require.NoError(d.t, os.RemoveAll(d.getPath("robot/store/watch.sock")))
 }
 
 // listMembers returns the files of build 0, 1 or 2. They include an executable, a compressed file and weights.
