@@ -1,5 +1,7 @@
 package protocol
 
+import "time"
+
 // CheckMetadata makes every node verify its metadata files, and returns the result by node name. A node that does not
 // answer is absent. The result is empty with an external etcd.
 var CheckMetadata = NewRoute[Empty, map[string]MetadataStatus]("cluster/check-metadata", ScopeAdmin)
@@ -13,6 +15,8 @@ type MetadataStatus struct {
 	Error string `cbor:"3,keyasint,omitempty" json:"error,omitempty"`
 	// LastDamage has the time and cause of the last damage that the node's process has found.
 	LastDamage string `cbor:"4,keyasint,omitempty" json:"last_damage,omitempty"`
+	// CommitDuration is how long the node's disk has lately needed to commit the database.
+	CommitDuration time.Duration `cbor:"5,keyasint,omitempty" json:"commit_nanoseconds"`
 }
 
 // HaveDifferentChecksums reports whether two of statuses, which are of one revision, contradict each other.

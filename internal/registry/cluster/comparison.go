@@ -40,6 +40,7 @@ func (m *Member) getChecksum(ctx context.Context, request checksumRequest) (stat
 	if instance == nil || instance.generation != request.Generation {
 		return status, nil
 	}
+	status.CommitDuration = instance.disk.getCommitDuration()
 
 	if request.IsScrub {
 		if err := instance.scrubFiles(ctx); err != nil {
@@ -101,7 +102,7 @@ func findMajorityChecksum(statuses map[string]protocol.MetadataStatus, nodeCount
 // runComparisons compares this member with the others until ctx ends. Without a majority, a difference does not show
 // which member is wrong, so each one verifies its own files.
 func (m *Member) runComparisons(ctx context.Context) {
-	for notify.Sleep(ctx, comparisonInterval) == nil {
+	for silence := new(silenceTimer); notify.Sleep(ctx, comparisonInterval) == nil; {
 		queryContext, cancel := context.WithTimeout(ctx, stateQueryTimeout)
 		statuses := m.CompareMetadata(queryContext, false)
 		cancel()
@@ -109,6 +110,8 @@ func (m *Member) runComparisons(ctx context.Context) {
 		if instance := m.instance.Load(); instance != nil && protocol.HaveDifferentChecksums(slices.Collect(maps.Values(statuses))) {
 			instance.requestScrub()
 		}
+		m.trackSilence(ctx, slices.Collect(maps.Keys(statuses)), silence)
+		m.avoidSlowDisk(ctx, statuses)
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 	"go.uber.org/zap/zapcore"
 
 	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
+	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -48,6 +49,12 @@ type etcdInstance struct {
 
 	// isEstablished is set once a majority of the nodes have been voters of the generation. Until then, no client is served.
 	isEstablished atomic.Bool
+	// requiredNames must be among those voters.
+	requiredNames []string
+	pair          raftlog.Pair
+	// skipsTransfer stops a leader at once, because the other members are fenced too.
+	skipsTransfer atomic.Bool
+	disk          diskMonitor
 
 	// lifetime ends when the instance begins to stop. It then locks usage, which every caller read-locks.
 	lifetime context.Context
@@ -58,7 +65,7 @@ type etcdInstance struct {
 func getRaftURL(n metadata.Node) *url.URL { return &url.URL{Scheme: "https", Host: n.RaftAddress} }
 
 // startEtcd runs the member that package raftlog installed in path.
-func startEtcd(config Config, path string, history *checksum.History, authorizeNode func(name string) error) (*etcdInstance, error) {
+func startEtcd(config Config, path string, staged raftlog.StagedMember, authorizeNode func(name string) error) (*etcdInstance, error) {
 	instance := &etcdInstance{logLevel: zap.NewAtomicLevelAt(zap.ErrorLevel), path: path, closeListener: func() {}, scrubRequests: make(chan struct{}, 1)}
 	settings := buildEtcdConfig(config, path)
 	logger := newEtcdLogger(config.Logger, instance.logLevel)
@@ -71,11 +78,14 @@ func startEtcd(config Config, path string, history *checksum.History, authorizeN
 		return nil, err
 	}
 	instance.EtcdServer, instance.client = instance.etcd.Server, v3client.New(instance.etcd.Server)
-	instance.generation = uint64(instance.Cluster().ID())
+	instance.generation, instance.pair = uint64(instance.Cluster().ID()), staged.Pair
 	instance.lifetime, instance.end = context.WithCancel(context.Background())
 
-	instance.checksums = checksum.NewTracker(instance.EtcdServer, history)
+	instance.checksums = checksum.NewTracker(instance.EtcdServer, staged.History)
 	instance.GoAttach(func() { instance.reportDamage(instance.recoverFromPanic(instance.checksums.Run)) })
+	instance.GoAttach(func() {
+		instance.reportDamage(instance.recoverFromPanic(func() error { instance.runDiskProbes(); return nil }))
+	})
 	go instance.runScrubs()
 
 	if config.ListenAddress != "" {
@@ -142,6 +152,9 @@ func (i *etcdInstance) stopServer() {
 	i.usage.Lock()
 	_ = i.client.Close()                // Reports only the cancellation of its own context.
 	i.logLevel.SetLevel(zap.PanicLevel) // etcd logs the closing of its own listener as an error.
+	if i.skipsTransfer.Load() {
+		i.HardStop()
+	}
 	defer time.AfterFunc(electionTimeout, i.HardStop).Stop()
 	i.etcd.Close()
 	i.closeListener()
@@ -187,6 +200,16 @@ func (i *etcdInstance) hasCaughtUp(ctx context.Context) bool {
 		return true
 	}
 	_, err := i.readMemberIDs(ctx)
+	return err == nil
+}
+
+// canRead reports whether a linearizable read succeeds within the time for which a request waits.
+func (i *etcdInstance) canRead(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	_, err := callEtcd(ctx, i, func(ctx context.Context) (*clientv3.GetResponse, error) {
+		return i.client.Get(ctx, "\x00", clientv3.WithCountOnly())
+	})
 	return err == nil
 }
 

@@ -47,7 +47,8 @@ func findRaftAddress(t *testing.T) string {
 	return listener.Addr().String()
 }
 
-func startTestCluster(t *testing.T, memberCount int) *testCluster {
+// startTestCluster returns members that exclude no silent node unless options changes their Config.
+func startTestCluster(t *testing.T, memberCount int, options ...func(*Config)) *testCluster {
 	c := &testCluster{t: t, members: make([]*Member, memberCount), routers: make([]atomic.Pointer[access.Router], memberCount)}
 	keys, err := credentials.GenerateCluster()
 	require.NoError(t, err)
@@ -71,13 +72,16 @@ func startTestCluster(t *testing.T, memberCount int) *testCluster {
 		require.NoError(t, keys.WriteNode(directory, node.Name, []string{host}))
 		c.configs = append(c.configs, Config{
 			Directory: t.TempDir(), Self: node, Peers: slices.Delete(slices.Clone(nodes), index, index+1), ListenAddress: node.RaftAddress,
-			Transport: &http.Transport{}, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", node.Name),
+			exclusionDelay: time.Hour, Transport: &http.Transport{}, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", node.Name),
 			TLS: TLSFiles{
 				CAFile:          filepath.Join(directory, credentials.CAFileName),
 				CertificateFile: filepath.Join(directory, credentials.NodeCertificateFileName),
 				KeyFile:         filepath.Join(directory, credentials.NodeKeyFileName),
 			},
 		})
+		for _, option := range options {
+			option(&c.configs[index])
+		}
 	}
 
 	t.Cleanup(c.stopAll)

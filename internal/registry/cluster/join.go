@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
+	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -59,11 +59,11 @@ func (m *Member) joinAsLearner(ctx context.Context, source memberState) error {
 	if !source.IsEstablished && request.Generation < promised {
 		return errSuperseded
 	}
-	var history *checksum.History
+	var staged raftlog.StagedMember
 	database, err := admitLearner.Open(ctx, m.config.Transport, source.Node.Endpoint, request)
 	if err == nil {
 		defer database.Close()
-		if history, err = m.directory.StageCopy(database, request.Generation, request.MemberID); err != nil {
+		if staged, err = m.directory.StageCopy(database, request.Generation, request.MemberID); err != nil {
 			err = fmt.Errorf("%w: %w", errStaging, err)
 		}
 	}
@@ -79,7 +79,7 @@ func (m *Member) joinAsLearner(ctx context.Context, source memberState) error {
 		return errSuperseded
 	}
 	m.config.Logger.Info("joining as a learner", "through", source.Node.Name)
-	return m.startStagedInstance(history, source.IsEstablished)
+	return m.startStagedInstance(staged, source.IsEstablished, source.RequiredNames)
 }
 
 func (m *Member) admitLearner(ctx context.Context, request admissionRequest, output *protocol.ResponseStream) error {

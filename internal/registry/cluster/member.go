@@ -15,7 +15,6 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
 	"github.com/wisp-registry/wisp/internal/notify"
-	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
 	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
@@ -53,6 +52,9 @@ type Config struct {
 	QuotaBytes int64
 	// HandleFatalError, unless nil, replaces the exit or panic with which etcd reacts to a failed write. It must not return.
 	HandleFatalError func()
+
+	// exclusionDelay, unless zero, replaces defaultExclusionDelay.
+	exclusionDelay time.Duration
 }
 
 // Member runs etcd in this process (see startup.go). It has no client port.
@@ -66,6 +68,10 @@ type Member struct {
 	// publishedState is a copy of stored for readers that must not wait for mutex.
 	publishedState atomic.Pointer[storedState]
 	lastDamage     atomic.Pointer[string]
+	// excludedName is the silent node without which this member offers to continue, or "".
+	excludedName atomic.Pointer[string]
+	// slowness is nil unless CheckDiskSpeed fails.
+	slowness atomic.Pointer[error]
 	// admissionLock serializes the membership changes that this node proposes for others.
 	admissionLock sync.Mutex
 
@@ -75,6 +81,8 @@ type Member struct {
 	// stoppedLog caches the result of getStoppedLog, until logExpiryTime unless that is zero.
 	stoppedLog    func() (raftlog.Log, error)
 	logExpiryTime time.Time
+	// witness is nil unless instance is nil and the member is a witness (see pair.go).
+	witness *witness
 	// recoveryNode fenced this member last. An outdated node list may lack it.
 	recoveryNode metadata.Node
 	// forcedNodeNames, if not empty, are the nodes with which the operator allowed a recovery.
@@ -98,7 +106,7 @@ type leadership struct {
 // NewMember returns a member that is not running. Serve its routes, then call Start.
 func NewMember(config Config) (*Member, error) {
 	m := &Member{config: config, directory: raftlog.Directory(config.Directory)}
-	m.updateLeadership()
+	m.updateLeadership(context.Background())
 	return m, m.loadState()
 }
 
@@ -113,7 +121,7 @@ func (m *Member) Start(ctx context.Context) error {
 	m.background.Go(func() {
 		// etcd has no notification for the loss of a leader.
 		for notify.Sleep(lifetime, stepInterval) == nil {
-			m.updateLeadership()
+			m.updateLeadership(lifetime)
 		}
 	})
 	select {
@@ -175,28 +183,34 @@ func (m *Member) Close() {
 func (m *Member) stopInstance() {
 	if instance := m.instance.Swap(nil); instance != nil {
 		instance.stopServer()
+		if instance.isEstablished.Load() && instance.getDamage() == nil {
+			m.witness = &witness{appliedIndex: instance.AppliedIndex()}
+		}
 	}
 }
 
 // startStagedInstance replaces the log on disk with the staged one and runs it. It needs m.mutex.
-func (m *Member) startStagedInstance(history *checksum.History, isEstablished bool) error {
-	m.stoppedLog = nil
+func (m *Member) startStagedInstance(staged raftlog.StagedMember, isEstablished bool, requiredNames []string) error {
+	m.stoppedLog, m.witness = nil, nil
 	path, err := m.directory.InstallStaged()
 	if err != nil {
 		return err
 	}
-	instance, err := startEtcd(m.config, path, history, m.AuthorizeNode)
+	instance, err := startEtcd(m.config, path, staged, m.AuthorizeNode)
 	if err != nil {
 		return fmt.Errorf("start etcd member in %s: %w", path, err)
 	}
 	instance.isEstablished.Store(isEstablished)
+	instance.requiredNames = requiredNames
 	m.instance.Store(instance)
 	return nil
 }
 
-func (m *Member) updateLeadership() {
+// updateLeadership lets a member that had no leader serve only after a linearizable read. After a partition, it hears the
+// leader before its own connections work again and before it has caught up, and requests would wait for both.
+func (m *Member) updateLeadership(ctx context.Context) {
 	previous, next := m.leadership.Load(), &leadership{startTime: time.Now()}
-	if instance := m.instance.Load(); instance.isServing() {
+	if instance := m.instance.Load(); instance.isServing() && (previous.leaderID != 0 || instance.canRead(ctx)) {
 		next.leaderID, next.term = instance.Lead(), instance.Term()
 	}
 	if previous != nil && previous.leaderID == next.leaderID && previous.term == next.term {

@@ -31,61 +31,101 @@ var (
 type fenceRequest struct {
 	Sender     metadata.Node `cbor:"1,keyasint"`
 	Generation uint64        `cbor:"2,keyasint"`
+	// PairNames is empty if the fence is for all nodes.
+	PairNames []string `cbor:"3,keyasint,omitempty"`
+	// IsExclusion stops even a member that is serving.
+	IsExclusion bool `cbor:"4,keyasint,omitempty"`
+}
+
+func (m *Member) getRecoveryRule() recoveryRule {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return recoveryRule{selfName: m.config.Self.Name, nodeNames: metadata.ListNodeNames(m.stored.Nodes), forcedNodeNames: m.forcedNodeNames}
 }
 
 // recoverQuorum starts a new generation if this node has the newest log. states are only an estimate: the
 // decision rests on the reports of fenced members, whose logs can no longer grow.
 func (m *Member) recoverQuorum(ctx context.Context, states []memberState, timer *stallTimer) error {
+	rule := m.getRecoveryRule()
 	m.mutex.Lock()
-	rule := recoveryRule{selfName: m.config.Self.Name, nodeNames: metadata.ListNodeNames(m.stored.Nodes), forcedNodeNames: m.forcedNodeNames}
 	var log raftlog.Log
 	if m.instance.Load() == nil {
 		log, _ = m.getStoppedLog() // states has the error.
 	}
 	m.mutex.Unlock()
-	if err := rule.checkReports(states, log); err != nil {
-		*timer = stallTimer{}
-		return err
+
+	var err error
+	if len(rule.choosePair(states).Names) > 0 {
+		err = rule.checkNewest(states)
+	} else {
+		err = rule.checkReports(states, log)
 	}
-	if isElectionPossible(states) && !timer.isExpired() {
+	if err == nil && isElectionPossible(states) && !timer.isExpired() {
 		return errWaitingForRaft
 	}
+
 	*timer = stallTimer{}
-	generation := (getHighestPromise(states)/generationStep+1)*generationStep + rand.Uint64N(generationStep)
-	if len(rule.forcedNodeNames) > 0 {
-		generation += forcedGenerationStep
+	if err != nil {
+		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
-	defer cancel()
-	states = collectStates(ctx, m, listReportingNodes(states), fenceMember, m.fenceMember, fenceRequest{Sender: m.config.Self, Generation: generation})
-	return m.startGeneration(rule, states, generation)
+	return m.fenceAndStart(ctx, rule, states)
 }
 
-func (m *Member) startGeneration(rule recoveryRule, fenced []memberState, generation uint64) error {
+// fenceAndStart fences the nodes of states, and starts a generation if their reports allow it.
+func (m *Member) fenceAndStart(ctx context.Context, rule recoveryRule, states []memberState) error {
+	request := fenceRequest{
+		Sender: m.config.Self, PairNames: rule.choosePair(states).Names, IsExclusion: includesServingNode(states),
+		Generation: (getHighestPromise(states)/generationStep+1)*generationStep + rand.Uint64N(generationStep),
+	}
+	if len(rule.forcedNodeNames) > 0 {
+		request.Generation += forcedGenerationStep
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
+	defer cancel()
+	return m.startGeneration(rule, collectStates(ctx, m, listReportingNodes(states), fenceMember, m.fenceMember, request, includesServingNode), request)
+}
+
+func (m *Member) startGeneration(rule recoveryRule, fenced []memberState, fence fenceRequest) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.stored.PromisedGeneration != generation {
+	if m.stored.PromisedGeneration != fence.Generation {
 		return errSuperseded
 	}
 	log, err := m.getStoppedLog()
-	if err := cmp.Or(err, rule.checkReports(fenced, log)); err != nil {
+	if err != nil {
 		return err
 	}
-	history, err := m.directory.StageGeneration(log, generation, newRaftMember(m.config.Self, generateMemberID(), false))
+
+	var pair raftlog.Pair
+	if len(fence.PairNames) > 0 {
+		pair = rule.choosePair(fenced)
+		err = rule.checkPairReports(pair, fenced, log)
+	} else {
+		err = rule.checkReports(fenced, log)
+	}
+	if err != nil {
+		return err
+	}
+
+	staged, err := m.directory.StageGeneration(log, fence.Generation, pair, newRaftMember(m.config.Self, generateMemberID(), false))
 	if err != nil {
 		err = fmt.Errorf("%w: %w", errStaging, err)
 		m.withholdLog(err, time.Now().Add(logRetryInterval))
 		return err
 	}
-	m.config.Logger.Info("starting a metadata generation from this node's log", "generation", generation, "position", log.Position)
-	return m.startStagedInstance(history, false)
+	m.config.Logger.Info("starting a metadata generation from this node's log", "generation", fence.Generation, "position", log.Position, "pair", pair.Names)
+	return m.startStagedInstance(staged, false, listRequiredNames(pair, fenced))
 }
 
-// fenceMember stops the member, unless it is serving, and promises not to help establish an earlier generation.
+// fenceMember stops the member, and promises not to help establish an earlier generation.
 func (m *Member) fenceMember(ctx context.Context, request fenceRequest) (memberState, error) {
-	if state, _ := m.getState(ctx, protocol.Empty{}); state.isServing() {
-		return memberState{}, protocol.Errorf(protocol.CodeConflict, "node %s has a quorum", m.config.Self.Name)
+	if !request.IsExclusion {
+		if state, _ := m.getState(ctx, protocol.Empty{}); state.isServing() {
+			return memberState{}, protocol.Errorf(protocol.CodeConflict, "node %s has a quorum", m.config.Self.Name)
+		}
 	}
+
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if ctx.Err() != nil || request.Generation <= getHighestPromise([]memberState{m.getLocalState()}) {
@@ -93,14 +133,19 @@ func (m *Member) fenceMember(ctx context.Context, request fenceRequest) (memberS
 	}
 	m.stored.PromisedGeneration, m.recoveryNode = request.Generation, request.Sender
 	m.saveState()
+
+	if instance := m.instance.Load(); instance != nil {
+		instance.skipsTransfer.Store(true)
+	}
 	m.stopInstance()
+	m.witness = m.witness.recordFence(request.PairNames)
 	return m.getLocalState(), nil
 }
 
 // ForceQuorum overrides the recovery rule once: the nodes that this one reaches, whose names it returns,
 // continue from the newest log among them. Commits that only other nodes hold are lost.
 func (m *Member) ForceQuorum(ctx context.Context) ([]string, error) {
-	states := m.queryStates(ctx)
+	states := m.queryStatesUntil(ctx, includesServingNode)
 	if index := slices.IndexFunc(states, memberState.isServing); index >= 0 {
 		return nil, protocol.Errorf(protocol.CodeConflict, "node %s has a quorum: no override is needed", states[index].Node.Name)
 	}
@@ -109,7 +154,7 @@ func (m *Member) ForceQuorum(ctx context.Context) ([]string, error) {
 	}
 	nodes := listReportingNodes(states)
 	names := metadata.ListNodeNames(nodes)
-	if responses := collectStates(ctx, m, nodes, allowRecovery, m.allowRecovery, names); len(responses) < len(nodes) {
+	if responses := collectStates(ctx, m, nodes, allowRecovery, m.allowRecovery, names, includesServingNode); len(responses) < len(nodes) {
 		return nil, protocol.Errorf(protocol.CodeUnavailable, "only %d of the nodes %v accepted the override: repeat it", len(responses), names)
 	}
 	return names, nil
@@ -154,15 +199,27 @@ func (r recoveryRule) checkReports(states []memberState, log raftlog.Log) error 
 			return fmt.Errorf("no node has readable metadata: node %s: %s", state.Node.Name, state.LogError)
 		}
 	}
+	if err := r.checkNewest(states); err != nil {
+		return err
+	}
 	switch {
-	case newest.Node.Name != r.selfName:
-		return fmt.Errorf("waiting for node %s, which has the newest metadata log", newest.Node.Name)
 	case isForced && !hasLog:
 		return errors.New("none of the nodes of the override has metadata")
 	case isForced:
 		return nil
 	}
 	return checkVoterReports(states, log)
+}
+
+func (r recoveryRule) checkNewest(states []memberState) error {
+	if newest := findNewestState(states); newest.Node.Name != r.selfName {
+		return newWaitingError(newest)
+	}
+	return nil
+}
+
+func newWaitingError(newest memberState) error {
+	return fmt.Errorf("waiting for node %s, which has the newest metadata log", newest.Node.Name)
 }
 
 // checkVoterReports applies the rule of checkReports to the voters of log. While nodes rejoin there are fewer

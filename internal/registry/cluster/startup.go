@@ -5,7 +5,8 @@ package cluster
 // A node cannot detect that its disk was rolled back, so it never votes with the log that it finds there:
 // a Raft identity runs once. If the other nodes have a quorum, the node copies their database, joins as a new
 // learner and is promoted (join.go). Otherwise enough nodes stop and report their logs, and the node with the
-// newest log starts a new generation, a Raft cluster that the others then join (recovery.go).
+// newest log starts a new generation, a Raft cluster that the others then join (recovery.go). pair.go lets
+// two of three nodes do so.
 //
 // Timeouts here decide only when a step is tried. Every step is safe at any time.
 
@@ -89,7 +90,7 @@ func (m *Member) advanceMembership(ctx context.Context, timers *stallTimers) err
 	}
 	if instance.isServing() {
 		*timers = stallTimers{}
-		return nil
+		return m.excludeSilentNode(ctx)
 	}
 	states := m.queryStates(ctx)
 	source, hasSource := chooseSource(states)
@@ -131,9 +132,9 @@ func (m *Member) completeJoin(ctx context.Context, instance *etcdInstance) {
 		_ = changeMembership(ctx, instance, instance.PromoteMember, uint64(instance.MemberID())) // The next step repeats it.
 	}
 
-	confirmedCount := 0
+	var confirmedNames []string
 	if !instance.isEstablished.Load() {
-		confirmedCount = len(m.listConfirmedVoters(ctx, instance))
+		confirmedNames = m.listConfirmedVoters(ctx, instance)
 	}
 
 	m.mutex.Lock()
@@ -146,7 +147,7 @@ func (m *Member) completeJoin(ctx context.Context, instance *etcdInstance) {
 	if len(m.forcedNodeNames) > 0 {
 		requiredCount = min(requiredCount, len(m.forcedNodeNames))
 	}
-	instance.isEstablished.Store(confirmedCount >= requiredCount)
+	instance.isEstablished.Store(len(confirmedNames) >= requiredCount && includesAll(confirmedNames, instance.requiredNames))
 }
 
 // listConfirmedVoters returns the nodes that have applied their own promotion. The log of each one therefore lists all
@@ -160,7 +161,7 @@ func (m *Member) listConfirmedVoters(ctx context.Context, instance *etcdInstance
 
 	ctx, cancel := context.WithTimeout(ctx, stateQueryTimeout)
 	defer cancel()
-	return selectConfirmedVoters(collectStates(ctx, m, voters, getMemberState, m.getState, protocol.Empty{}), instance.generation)
+	return selectConfirmedVoters(collectStates(ctx, m, voters, getMemberState, m.getState, protocol.Empty{}, includesServingNode), instance.generation)
 }
 
 func selectConfirmedVoters(states []memberState, generation uint64) (names []string) {

@@ -46,6 +46,13 @@ type memberState struct {
 	Nodes     []metadata.Node   `cbor:"8,keyasint"`
 	// VoterIDs is the running member's view of the voters, which may be outdated.
 	VoterIDs []types.ID `cbor:"9,keyasint,omitempty"`
+
+	// The remaining fields are explained in pair.go. Like Position, they are exact only for a stopped member.
+	Pair             raftlog.PairState `cbor:"10,keyasint,omitzero"`
+	IsWitness        bool              `cbor:"11,keyasint,omitempty"`
+	WitnessPairNames []string          `cbor:"12,keyasint,omitempty"`
+	RequiredNames    []string          `cbor:"13,keyasint,omitempty"`
+	ExcludedName     string            `cbor:"14,keyasint,omitempty"`
 }
 
 func (s memberState) hasQuorum() bool { return len(s.MemberIDs) > 0 }
@@ -145,20 +152,33 @@ func (m *Member) getLocalState() memberState {
 		if !isClosed(instance.StoppingNotify()) {
 			state.RunningID, state.VoterIDs = instance.MemberID(), instance.listVoterIDs()
 		}
-		state.IsEstablished = instance.isEstablished.Load()
+		state.IsEstablished, state.RequiredNames = instance.isEstablished.Load(), instance.requiredNames
+		state.Pair, state.IsWitness, state.ExcludedName = instance.getPairState(), state.IsEstablished, m.getExcludedName()
 		state.Position = raftlog.Position{Generation: instance.generation, Term: instance.Term(), Index: instance.AppliedIndex()}
 	} else if log, err := m.getStoppedLog(); err != nil {
 		state.LogError = err.Error()
 	} else {
-		state.Position = log.Position
+		state.Position, state.Pair = log.Position, log.Pair
+		if m.witness != nil && log.Position.Index >= m.witness.appliedIndex {
+			state.IsWitness, state.WitnessPairNames = true, m.witness.pairNames
+		}
 	}
 	return state
 }
 
+// queryStates returns early once a node is serving, or a pair has answered.
 func (m *Member) queryStates(ctx context.Context) []memberState {
+	return m.queryStatesUntil(ctx, func(states []memberState) bool { return includesServingNode(states) || isPairComplete(states) })
+}
+
+func includesServingNode(states []memberState) bool {
+	return slices.ContainsFunc(states, memberState.isServing)
+}
+
+func (m *Member) queryStatesUntil(ctx context.Context, isComplete func([]memberState) bool) []memberState {
 	ctx, cancel := context.WithTimeout(ctx, stateQueryTimeout)
 	defer cancel()
-	return collectStates(ctx, m, m.listAddresses(), getMemberState, m.getState, protocol.Empty{})
+	return collectStates(ctx, m, m.listAddresses(), getMemberState, m.getState, protocol.Empty{}, isComplete)
 }
 
 // findServingPeer spares a node that has just started the verification of its own log, which a join does not need.
@@ -166,7 +186,7 @@ func (m *Member) findServingPeer(ctx context.Context) (source memberState, isFou
 	ctx, cancel := context.WithTimeout(ctx, peerSearchTimeout)
 	defer cancel()
 	peers := slices.DeleteFunc(m.listAddresses(), func(node metadata.Node) bool { return node.Name == m.config.Self.Name })
-	states := collectStates(ctx, m, peers, getMemberState, m.getState, protocol.Empty{})
+	states := collectStates(ctx, m, peers, getMemberState, m.getState, protocol.Empty{}, includesServingNode)
 
 	if index := slices.IndexFunc(states, memberState.isServing); index >= 0 {
 		return states[index], true
@@ -192,9 +212,9 @@ func (m *Member) listAddresses() []metadata.Node {
 }
 
 // collectStates sends request to nodes concurrently and returns one answer for each name, in order of arrival. It returns
-// early once a node is serving. This node's own answer comes from handle.
+// early once isComplete holds for them. This node's own answer comes from handle.
 func collectStates[Request any](ctx context.Context, m *Member, nodes []metadata.Node, route protocol.Route[Request, memberState],
-	handle func(context.Context, Request) (memberState, error), request Request,
+	handle func(context.Context, Request) (memberState, error), request Request, isComplete func([]memberState) bool,
 ) (states []memberState) {
 	responses, isAwaited := make(chan *memberState, len(nodes)), map[string]bool{}
 	for _, node := range nodes {
@@ -212,7 +232,7 @@ func collectStates[Request any](ctx context.Context, m *Member, nodes []metadata
 	for range nodes {
 		if state := <-responses; state != nil && isAwaited[state.Node.Name] {
 			delete(isAwaited, state.Node.Name)
-			if states = append(states, *state); state.isServing() || len(isAwaited) == 0 {
+			if states = append(states, *state); isComplete(states) || len(isAwaited) == 0 {
 				break
 			}
 		}

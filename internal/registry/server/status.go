@@ -64,6 +64,10 @@ func (n *Node) probeQuorum(ctx context.Context) protocol.NodeStatus {
 	if n.serviceRouter.Load() == nil {
 		return protocol.NodeStatus{State: protocol.NodeJoining, Error: n.getWaitReason()}
 	}
+	if err := n.checkDiskSpeed(); err != nil {
+		return protocol.NodeStatus{State: protocol.NodeVoter, Error: err.Error()}
+	}
+
 	ctx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
 	defer cancel()
 	if _, err := n.Metadata.ReadRevision(ctx); err != nil {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,6 @@ func (n *Node) registerHealthRoutes(router *access.Router) {
 		if err == nil && n.serviceRouter.Load() != nil && n.Packs.CheckReadiness() != nil {
 			err = errors.New("the pack index is being rebuilt")
 		}
-		return err
+		return cmp.Or(err, n.checkDiskSpeed())
 	}))
 }

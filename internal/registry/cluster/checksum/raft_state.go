@@ -33,6 +33,9 @@ type RaftState struct {
 	Members      []membership.Member
 	// HaveMembersChanged reports that Members do not match the checksum of CheckedIndex.
 	HaveMembersChanged bool
+	HasRemovedMember   bool
+	// Settings has the entries of schema.Meta.
+	Settings map[string][]byte
 
 	compactedRevision int64
 }
@@ -51,11 +54,15 @@ func EncodeRaftChecksum(index uint64, members []membership.Member) []byte {
 // readRaftState also refuses the values at which etcd would panic when it starts.
 func readRaftState(read Reader) (state RaftState, err error) {
 	meta := map[string][]byte{}
+	state.Settings = meta
 	err = errors.Join(
-		read(schema.Meta, func(key, value []byte) error { meta[string(key)] = value; return validateSetting(key, value) }),
+		read(schema.Meta, func(key, value []byte) error {
+			meta[string(key)] = bytes.Clone(value)
+			return validateSetting(key, value)
+		}),
 		read(schema.Cluster, validateSetting),
 		read(schema.Members, state.addMember),
-		read(schema.MembersRemoved, func(key, _ []byte) error { _, err := types.IDFromString(string(key)); return err }))
+		read(schema.MembersRemoved, state.addRemovedMember))
 	if err != nil {
 		return state, err
 	}
@@ -79,6 +86,12 @@ func (s *RaftState) addMember(key, value []byte) error {
 
 	s.Members = append(s.Members, member)
 	return nil
+}
+
+func (s *RaftState) addRemovedMember(key, _ []byte) error {
+	s.HasRemovedMember = true
+	_, err := types.IDFromString(string(key))
+	return err
 }
 
 // verifyChecksum can verify the members only if no entry was applied after the checksum was stored.

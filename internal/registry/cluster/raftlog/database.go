@@ -85,7 +85,7 @@ func viewDatabase(path string, view func(checksum.Reader) error) error {
 		defer database.Close()
 
 		return database.View(func(transaction *bbolt.Tx) error {
-			if err := checkPageTrees(file, transaction); err != nil {
+			if err := checkPages(file, transaction); err != nil {
 				return fmt.Errorf("%w: %w", checksum.ErrDamaged, err)
 			}
 			return view(func(bucket backend.Bucket, visit func(key, value []byte) error) error {
@@ -188,6 +188,9 @@ func (w *databaseWriter) writeRaftState(state checksum.RaftState) error {
 
 	w.putEntry(schema.Meta, schema.MetaConsistentIndexKeyName, binary.BigEndian.AppendUint64(nil, state.Index))
 	w.putEntry(schema.Meta, schema.MetaTermKeyName, binary.BigEndian.AppendUint64(nil, state.Term))
+	for key, value := range state.Settings {
+		w.putEntry(schema.Meta, []byte(key), value)
+	}
 	w.putEntry(schema.Meta, checksum.RaftChecksumKey, checksum.EncodeRaftChecksum(state.Index, state.Members))
 	return w.flushEntries()
 }

@@ -57,9 +57,15 @@ func (d Directory) findCurrentNumber() (current int, err error) {
 	return current, err
 }
 
+// StagedMember is what the verification of a staged database has found.
+type StagedMember struct {
+	History *checksum.History
+	Pair    Pair
+}
+
 // StageCopy prepares the member memberID from a copy of another member's database, which must list it.
 // It fails with checksum.ErrDamaged if that copy or the staged database is damaged.
-func (d Directory) StageCopy(content io.Reader, generation, memberID uint64) (*checksum.History, error) {
+func (d Directory) StageCopy(content io.Reader, generation, memberID uint64) (StagedMember, error) {
 	return d.stageMember(generation, memberID, nil, func(path string) error {
 		receivedPath := path + ".received"
 		defer os.Remove(receivedPath)
@@ -72,8 +78,14 @@ func (d Directory) StageCopy(content io.Reader, generation, memberID uint64) (*c
 }
 
 // StageGeneration prepares the only member of a new generation, in which every entry of log is committed.
-func (d Directory) StageGeneration(log Log, generation uint64, self membership.Member) (*checksum.History, error) {
-	state := checksum.RaftState{Term: 1, Index: 1, Members: []membership.Member{self}}
+func (d Directory) StageGeneration(log Log, generation uint64, pair Pair, self membership.Member) (StagedMember, error) {
+	pair.Generation = generation
+	encodedPair, err := durable.EncodeJSON(pair)
+	if err != nil {
+		return StagedMember{}, err
+	}
+
+	state := checksum.RaftState{Term: 1, Index: 1, Members: []membership.Member{self}, Settings: map[string][]byte{pairKey: encodedPair}}
 	var entries []*raftpb.Entry
 	if len(log.entries) > 0 {
 		state.Term, state.Index, entries = log.entries[0].GetTerm(), log.entries[0].GetIndex(), slices.Clone(log.entries[1:])
@@ -95,20 +107,27 @@ func refersToMember(entry *raftpb.Entry) bool {
 }
 
 // stageMember verifies the staged member from the disk, because InstallStaged deletes the previous one.
-func (d Directory) stageMember(generation, memberID uint64, entries []*raftpb.Entry, createDatabase func(path string) error) (*checksum.History, error) {
+func (d Directory) stageMember(generation, memberID uint64, entries []*raftpb.Entry, createDatabase func(path string) error) (StagedMember, error) {
 	staging := d.getStagingPath()
 	databasePath := datadir.ToBackendFileName(staging)
-	var stored checksum.Database
-	err := ConvertPanic(func() (err error) {
+	var staged StagedMember
+	err := ConvertPanic(func() error {
 		if err := errors.Join(os.RemoveAll(staging), durable.MakeDirectory(filepath.Dir(databasePath), 0o700)); err != nil {
 			return err
 		}
 		if err := createDatabase(databasePath); err != nil {
 			return err
 		}
-		if stored, err = ScanDatabase(databasePath); err != nil {
+
+		stored, err := ScanDatabase(databasePath)
+		if err == nil {
+			staged.History = stored.History
+			staged.Pair, err = readPair(stored.RaftState, generation)
+		}
+		if err != nil {
 			return err
 		}
+
 		if err := writeLog(datadir.ToWALDir(staging), &etcdserverpb.Metadata{ClusterID: &generation, NodeID: &memberID}, stored.RaftState, entries); err != nil {
 			return err
 		}
@@ -116,9 +135,9 @@ func (d Directory) stageMember(generation, memberID uint64, entries []*raftpb.En
 	})
 
 	if err != nil {
-		return nil, errors.Join(err, os.RemoveAll(staging))
+		return StagedMember{}, errors.Join(err, os.RemoveAll(staging))
 	}
-	return stored.History, nil
+	return staged, nil
 }
 
 // InstallStaged durably makes the staged member current, deletes earlier ones, and returns its etcd data directory.

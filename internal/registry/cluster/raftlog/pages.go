@@ -2,60 +2,110 @@ package raftlog
 
 import (
 	"encoding/binary"
-	"fmt"
+	"errors"
 	"io"
 
 	"go.etcd.io/bbolt"
 )
 
-// The layout of a bbolt page: a header of 16 bytes, and elements of 16 bytes.
-const (
-	pageHeaderSize, pageElementSize = 16, 16
-	pageTypeOffset, pageCountOffset = 8, 10
-	branchChildOffset               = 8
-	branchPageType, leafPageType    = 1, 2
+// The headers of bbolt's file format.
+type (
+	pageHeader struct {
+		ID                 uint64
+		Type, ElementCount uint16
+		OverflowPageCount  uint32
+	}
+	branchElement struct {
+		KeyOffset, KeySize uint32
+		ChildID            uint64
+	}
+	leafElement struct{ Flags, KeyOffset, KeySize, ValueSize uint32 }
 )
 
-// checkPageTrees refuses a page that is reachable twice. In such a cycle, bbolt's cursor allocates memory without end,
-// and bbolt's own check overflows the stack. Neither is recoverable.
-func checkPageTrees(file io.ReaderAt, transaction *bbolt.Tx) error {
-	isVisited := map[uint64]bool{}
-	checkBucket := func(_ []byte, bucket *bbolt.Bucket) error {
-		if bucket.RootPage() == 0 {
-			return nil // The bucket is stored inside its parent's page.
-		}
-		return checkPageTree(file, transaction.DB().Info().PageSize, uint64(bucket.RootPage()), isVisited)
-	}
+const (
+	// headerSize is the size of a page header, of an element, and of the header of a bucket.
+	headerSize                   = 16
+	branchPageType, leafPageType = 1, 2
+	bucketFlag                   = 1
+)
 
-	if err := checkBucket(nil, transaction.Cursor().Bucket()); err != nil {
-		return err
-	}
-	return transaction.ForEach(checkBucket)
+var errMalformedPage = errors.New("a page is malformed or referenced twice")
+
+// pageChecker refuses damage from which bbolt cannot recover with a panic. In a cycle of pages its cursor allocates
+// without end, and an offset beyond a page becomes an invalid pointer that stops Go's garbage collector.
+type pageChecker struct {
+	file               io.ReaderAt
+	pageSize, fileSize uint64
+	isVisited          map[uint64]bool
 }
 
-func checkPageTree(file io.ReaderAt, pageSize int, pageID uint64, isVisited map[uint64]bool) error {
-	header, offset := make([]byte, pageHeaderSize), int64(pageID)*int64(pageSize)
-	if _, err := file.ReadAt(header, offset); err != nil {
-		return fmt.Errorf("read page %d: %w", pageID, err)
-	}
+func checkPages(file io.ReaderAt, transaction *bbolt.Tx) error {
+	checker := pageChecker{file: file, pageSize: uint64(transaction.DB().Info().PageSize), fileSize: uint64(transaction.Size()), isVisited: map[uint64]bool{}}
+	return checker.checkTree(uint64(transaction.Cursor().Bucket().RootPage()))
+}
 
-	pageType := binary.NativeEndian.Uint16(header[pageTypeOffset:])
-	if isVisited[pageID] || pageType != branchPageType && pageType != leafPageType {
-		return fmt.Errorf("page %d is referenced twice, or has the invalid type %d", pageID, pageType)
+func (c pageChecker) checkTree(pageID uint64) error {
+	if c.isVisited[pageID] || pageID >= c.fileSize/c.pageSize {
+		return errMalformedPage
 	}
-	isVisited[pageID] = true
-	if pageType == leafPageType {
-		return nil
-	}
+	c.isVisited[pageID] = true
 
-	elements := make([]byte, pageElementSize*int(binary.NativeEndian.Uint16(header[pageCountOffset:])))
-	if _, err := file.ReadAt(elements, offset+pageHeaderSize); err != nil {
-		return fmt.Errorf("read page %d: %w", pageID, err)
+	page, offset := make([]byte, c.pageSize), pageID*c.pageSize
+	if _, err := c.file.ReadAt(page, int64(offset)); err != nil {
+		return err
 	}
-	for ; len(elements) > 0; elements = elements[pageElementSize:] {
-		if err := checkPageTree(file, pageSize, binary.NativeEndian.Uint64(elements[branchChildOffset:]), isVisited); err != nil {
+	if overflowSize := uint64(decodeHeader[pageHeader](page).OverflowPageCount) * c.pageSize; offset+c.pageSize+overflowSize > c.fileSize {
+		return errMalformedPage
+	} else if overflowSize > 0 {
+		page = append(page, make([]byte, overflowSize)...)
+		if _, err := c.file.ReadAt(page, int64(offset)); err != nil {
 			return err
 		}
 	}
-	return nil
+	return c.checkPage(page)
+}
+
+func (c pageChecker) checkPage(page []byte) (err error) {
+	header := decodeHeader[pageHeader](page)
+	if header.Type != branchPageType && header.Type != leafPageType || len(page) < headerSize*(1+int(header.ElementCount)) {
+		return errMalformedPage
+	}
+
+	for index := 1; index <= int(header.ElementCount) && err == nil; index++ {
+		if remainder := page[index*headerSize:]; header.Type == leafPageType {
+			err = c.checkLeafElement(remainder)
+		} else if element := decodeHeader[branchElement](remainder); uint64(element.KeyOffset)+uint64(element.KeySize) > uint64(len(remainder)) {
+			err = errMalformedPage
+		} else {
+			err = c.checkTree(element.ChildID)
+		}
+	}
+	return err
+}
+
+// checkLeafElement takes the rest of a page from the element on, to which its offset is relative.
+func (c pageChecker) checkLeafElement(remainder []byte) error {
+	element := decodeHeader[leafElement](remainder)
+	valueOffset := uint64(element.KeyOffset) + uint64(element.KeySize)
+	if valueOffset+uint64(element.ValueSize) > uint64(len(remainder)) {
+		return errMalformedPage
+	}
+	if element.Flags&bucketFlag == 0 {
+		return nil
+	}
+
+	bucket := remainder[valueOffset:][:element.ValueSize]
+	if len(bucket) < headerSize {
+		return errMalformedPage
+	}
+	if rootID := binary.NativeEndian.Uint64(bucket); rootID != 0 {
+		return c.checkTree(rootID)
+	}
+	return c.checkPage(bucket[headerSize:]) // A small bucket is stored inside its parent's page.
+}
+
+// decodeHeader returns the zero value if content is too short.
+func decodeHeader[Header any](content []byte) (header Header) {
+	_, _ = binary.Decode(content, binary.NativeEndian, &header)
+	return header
 }

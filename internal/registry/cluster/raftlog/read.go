@@ -49,6 +49,7 @@ type Log struct {
 	VoterNames []string
 	// MinVoterCount is a lower bound of the number of voters in the same period.
 	MinVoterCount int
+	Pair          PairState
 
 	databasePath string
 	// entries[0] is an entry that the database certainly includes. It may include some of the next ones too, because
@@ -116,7 +117,9 @@ func (l *Log) loadDirectory(path string) error {
 	if stored.HaveMembersChanged && isLogged && !slices.ContainsFunc(l.entries[1:], isMembershipChange) {
 		return fmt.Errorf("%w: the members do not match their checksum of Raft index %d", checksum.ErrDamaged, stored.CheckedIndex)
 	}
-	return l.summarizeEntries(stored.Members, entries[getOffset(stored.Index)+1:])
+
+	pair, err := readPair(stored.RaftState, generation)
+	return errors.Join(err, l.summarizeEntries(stored.Members, entries[getOffset(stored.Index)+1:], pair))
 }
 
 func isMembershipChange(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal }
@@ -171,7 +174,7 @@ func checkWriteAheadLog(path string, index uint64) error {
 }
 
 // summarizeEntries advances the membership through the pending entries.
-func (l *Log) summarizeEntries(members []membership.Member, pendingEntries []*raftpb.Entry) error {
+func (l *Log) summarizeEntries(members []membership.Member, pendingEntries []*raftpb.Entry, pair Pair) error {
 	isPromoted := map[uint64]bool{}
 	for _, entry := range pendingEntries {
 		if entry.GetType() != raftpb.EntryConfChange {
@@ -183,7 +186,7 @@ func (l *Log) summarizeEntries(members []membership.Member, pendingEntries []*ra
 		}
 		switch change.GetType() {
 		case raftpb.ConfChangeRemoveNode:
-			l.MinVoterCount--
+			l.MinVoterCount, pair = l.MinVoterCount-1, Pair{}
 		case raftpb.ConfChangeAddNode:
 			isPromoted[change.GetNodeId()] = true
 		case raftpb.ConfChangeUpdateNode:
@@ -206,5 +209,6 @@ func (l *Log) summarizeEntries(members []membership.Member, pendingEntries []*ra
 	}
 	slices.Sort(l.MemberNames)
 	l.MemberNames = slices.Compact(l.MemberNames)
+	l.Pair = pair.GetState(l.MemberNames, len(l.VoterNames))
 	return nil
 }

@@ -19,7 +19,7 @@ func TestLearnerCountsAsVoterOnceItsPromotionIsLogged(t *testing.T) {
 	promotion, err := proto.Marshal(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(uint64(members[1].ID))})
 	require.NoError(t, err)
 	var log Log
-	require.NoError(t, log.summarizeEntries(members, []*raftpb.Entry{{Type: raftpb.EntryConfChange.Enum(), Data: promotion}}))
+	require.NoError(t, log.summarizeEntries(members, []*raftpb.Entry{{Type: raftpb.EntryConfChange.Enum(), Data: promotion}}, Pair{}))
 	require.Equal(t, []string{"voter", "promoted"}, log.VoterNames)
 	require.Equal(t, 1, log.MinVoterCount)
 }

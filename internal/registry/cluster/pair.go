@@ -1,0 +1,179 @@
+package cluster
+
+// Restarts while one of three nodes is down.
+//
+// A recovery needs reports from all three nodes, because one disk may be an old copy and the third node may hold the
+// last commits. So once a node has been silent for a while, the other two start a generation that names them as a
+// pair. Until that generation admits the third node, each commit is on both of their disks, and they may recover alone.
+//
+// Only witnesses start a new pair: processes that have run since they installed their log, so that it is no old copy.
+// Removing the silent node's Raft member instead would lose writes. journal/pair-generations.md has the reasons.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+)
+
+const (
+	// pairedNodeCount is the only cluster size with pairs. Five nodes recover with one down anyway.
+	pairedNodeCount = 3
+	// defaultExclusionDelay outlasts a restart of a node's process, and a short partition.
+	defaultExclusionDelay = 15 * time.Second
+	// maxExclusionBytes keeps the recovery that starts a pair, which stalls requests, to a few seconds.
+	maxExclusionBytes = 128 << 20
+	// stagingSpaceFactor is the free space that a join needs, in databases, with one to spare.
+	stagingSpaceFactor = 3
+)
+
+// witness describes a stopped member whose process has run since it installed its log, in an established generation.
+type witness struct {
+	// appliedIndex is a lower bound of the end of that log, unless the disk has lost it.
+	appliedIndex uint64
+	// pairNames is the only pair that the witness may still start, once it has been fenced for one.
+	pairNames []string
+}
+
+// recordFence returns what remains of w after a fence for pairNames, which is empty for all nodes.
+func (w *witness) recordFence(pairNames []string) *witness {
+	if w == nil || len(pairNames) == 0 || w.pairNames != nil && !slices.Equal(w.pairNames, pairNames) {
+		return nil
+	}
+	return &witness{appliedIndex: w.appliedIndex, pairNames: pairNames}
+}
+
+// choosePair returns the pair that the reports allow to recover alone, or the zero Pair.
+func (r recoveryRule) choosePair(states []memberState) raftlog.Pair {
+	if len(r.nodeNames) != pairedNodeCount || len(states) != 2 || len(r.forcedNodeNames) > 0 {
+		return raftlog.Pair{}
+	}
+	names := metadata.ListNodeNames(listReportingNodes(states))
+
+	if newest := findNewestState(states).Pair; newest.IsValid && slices.Equal(newest.Names, names) {
+		return raftlog.Pair{Names: names, IsInherited: true}
+	}
+	for _, state := range states {
+		isWitness := state.IsWitness && (state.WitnessPairNames == nil || slices.Equal(state.WitnessPairNames, names))
+		if !isWitness || state.Position.Generation != states[0].Position.Generation || !includesAll(r.nodeNames, names) {
+			return raftlog.Pair{}
+		}
+	}
+	return raftlog.Pair{Names: names}
+}
+
+// checkPairReports returns nil if the reports of fenced members allow this node to start a generation for pair from log.
+func (r recoveryRule) checkPairReports(pair raftlog.Pair, fenced []memberState, log raftlog.Log) error {
+	switch newest := findNewestState(fenced); {
+	case len(pair.Names) == 0:
+		return fmt.Errorf("the reports of %v do not allow them to recover without the third node", metadata.ListNodeNames(listReportingNodes(fenced)))
+	case newest.Position != log.Position:
+		return newWaitingError(newest)
+	case !includesAll(r.nodeNames, log.MemberNames):
+		return fmt.Errorf("the nodes %v lack some of the members %v", r.nodeNames, log.MemberNames)
+	}
+	return nil
+}
+
+// listRequiredNames returns the nodes without which a generation must not serve. A disk that keeps a valid pair would
+// otherwise let that pair recover without the generation's commits.
+func listRequiredNames(pair raftlog.Pair, fenced []memberState) []string {
+	names := slices.Clone(pair.Names)
+	for _, state := range fenced {
+		if len(state.Pair.Names) > 0 {
+			names = append(names, state.Node.Name)
+		}
+	}
+	return names
+}
+
+func includesAll(names, required []string) bool {
+	return !slices.ContainsFunc(required, func(name string) bool { return !slices.Contains(names, name) })
+}
+
+// isPairComplete reports whether states has both nodes of a pair that can proceed without the third node's report.
+func isPairComplete(states []memberState) bool {
+	return len(states) == 2 && slices.ContainsFunc(states, func(state memberState) bool {
+		isUsable := state.hasQuorum() || state.Pair.IsValid && state.Position == findNewestState(states).Position
+		return isUsable && slices.Equal(state.Pair.Names, metadata.ListNodeNames(listReportingNodes(states)))
+	})
+}
+
+// getPairState ignores entries that the instance has not applied.
+func (i *etcdInstance) getPairState() raftlog.PairState {
+	if len(i.pair.Names) == 0 {
+		return raftlog.PairState{}
+	}
+
+	var memberNames []string
+	for _, member := range i.Cluster().Members() {
+		memberNames = append(memberNames, member.Name)
+	}
+	return i.pair.GetState(memberNames, len(i.listVoterIDs()))
+}
+
+// needsPair reports whether the instance has no valid pair, and is small enough to start one.
+func (i *etcdInstance) needsPair(ctx context.Context) bool {
+	isNeeded, _ := callEtcd(ctx, i, func(context.Context) (bool, error) {
+		size := i.Backend().SizeInUse()
+		var disk unix.Statfs_t
+		if err := unix.Statfs(i.path, &disk); err != nil || size > maxExclusionBytes || int64(disk.Bavail)*disk.Bsize < stagingSpaceFactor*size+maxExclusionBytes {
+			return false, err
+		}
+
+		_, removed := schema.NewMembershipBackend(i.Logger(), i.Backend()).MustReadMembersFromBackend()
+		return len(removed) > 0 || !i.getPairState().IsValid, nil
+	})
+	return isNeeded
+}
+
+// trackSilence notes for how long exactly one of three nodes has not answered the comparisons. Once that exceeds the
+// delay, the member offers to exclude it. silence belongs to the caller.
+func (m *Member) trackSilence(ctx context.Context, answeredNames []string, silence *silenceTimer) {
+	nodeNames := metadata.ListNodeNames(m.ListNodes())
+	silentNames := slices.DeleteFunc(slices.Clone(nodeNames), func(name string) bool { return slices.Contains(answeredNames, name) })
+	if len(nodeNames) != pairedNodeCount || len(silentNames) != 1 || silentNames[0] != silence.name {
+		*silence = silenceTimer{startTime: time.Now()}
+		if len(silentNames) == 1 {
+			silence.name = silentNames[0]
+		}
+	}
+
+	var excludedName string
+	if silence.name != "" && time.Since(silence.startTime) >= cmp.Or(m.config.exclusionDelay, defaultExclusionDelay) && m.instance.Load().needsPair(ctx) {
+		excludedName = silence.name
+	}
+	m.excludedName.Store(&excludedName)
+}
+
+type silenceTimer struct {
+	name      string
+	startTime time.Time
+}
+
+func (m *Member) getExcludedName() string { return *cmp.Or(m.excludedName.Load(), new("")) }
+
+// excludeSilentNode makes the leader start a pair, if the other answering node also offers to exclude the third.
+func (m *Member) excludeSilentNode(ctx context.Context) error {
+	if m.getExcludedName() == "" || !m.IsLeader() {
+		return nil
+	}
+
+	states := m.queryStatesUntil(ctx, func([]memberState) bool { return false })
+	excludedName := *m.excludedName.Swap(new("")) // The next comparison renews the offer.
+	rule := m.getRecoveryRule()
+	isAgreed := !slices.ContainsFunc(states, func(state memberState) bool { return !state.isServing() || state.ExcludedName != excludedName })
+	if !isAgreed || len(rule.choosePair(states).Names) == 0 {
+		return nil
+	}
+
+	m.config.Logger.Warn("continuing as a pair, so that both nodes can restart while the third is down", "silent_node", excludedName)
+	return m.fenceAndStart(ctx, rule, states)
+}

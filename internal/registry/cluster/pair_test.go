@@ -1,0 +1,166 @@
+package cluster
+
+import (
+	"os"
+	"path/filepath"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+)
+
+// refusalTimeout is many times what a recovery takes.
+const refusalTimeout = 3 * time.Second
+
+func excludeQuickly(config *Config) { config.exclusionDelay = time.Millisecond }
+
+// saveDisk copies the directory of a stopped member. rollBack restores the copy.
+func (c *testCluster) saveDisk(index int) (rollBack func()) {
+	directory, copyPath := c.configs[index].Directory, filepath.Join(c.t.TempDir(), "disk")
+	require.NoError(c.t, os.CopyFS(copyPath, os.DirFS(directory)))
+	return func() {
+		require.NoError(c.t, os.RemoveAll(directory))
+		require.NoError(c.t, os.CopyFS(directory, os.DirFS(copyPath)))
+	}
+}
+
+// waitForPair returns once members a and b serve as a valid pair.
+func (c *testCluster) waitForPair() {
+	require.Eventually(c.t, func() bool {
+		for _, member := range c.members[:2] {
+			if instance := member.instance.Load(); !instance.isServing() || !instance.getPairState().IsValid {
+				return false
+			}
+		}
+		return true
+	}, testTimeout, stepInterval)
+}
+
+func TestPairRestartsWhileTheThirdNodeIsDown(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3, excludeQuickly)
+	c.stopMembers(1)
+	rollBackBeforePair := c.saveDisk(1)
+	c.startStopped()
+	c.stopMembers(2)
+	c.waitForPair()
+
+	expected := map[string]string{}
+	restart := func(damage func(), indexes ...int) {
+		key := strconv.Itoa(len(expected))
+		expected[key] = "value"
+		c.execute(0, clientv3.OpPut(key, "value"))
+		c.stopMembers(indexes...)
+		damage()
+		require.NoError(t, c.startMembers(testTimeout, indexes...))
+		require.Equal(t, expected, c.readAll(0))
+		require.Equal(t, expected, c.readAll(1))
+	}
+
+	var rollBackInPair func()
+	restart(func() { rollBackInPair = c.saveDisk(0) }, 0)
+	restart(rollBackBeforePair, 1)
+	restart(rollBackInPair, 0, 1)
+	restart(func() { require.NoError(t, os.RemoveAll(c.configs[0].Directory)) }, 0, 1)
+
+	c.startStopped()
+	require.Equal(t, expected, c.readAll(2))
+}
+
+func TestPairEndsWhenTheThirdNodeJoins(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3, excludeQuickly)
+	c.stopMembers(2)
+	c.waitForPair()
+	c.stopMembers(0, 1)
+	rollBack := c.saveDisk(0)
+	for index := range c.configs {
+		c.configs[index].exclusionDelay = time.Hour
+	}
+	require.NoError(t, c.startMembers(testTimeout, 0, 1))
+	c.startStopped()
+
+	// Only a and c have the write, and the disk of a returns to the time of the pair.
+	c.stopMembers(1)
+	c.execute(0, clientv3.OpPut("key", "value"))
+	c.stopAll()
+	rollBack()
+	require.ErrorContains(t, c.startMembers(refusalTimeout, 0, 1), "no answer from c")
+
+	c.startStopped()
+	require.Equal(t, map[string]string{"key": "value"}, c.readAll(0))
+}
+
+func TestExcludedNodeDoesNotRecoverWithAnOldDisk(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3, excludeQuickly)
+	c.stopMembers(0)
+	rollBack := c.saveDisk(0)
+	c.startStopped()
+	c.stopMembers(2)
+	c.waitForPair()
+	c.execute(0, clientv3.OpPut("key", "value"))
+	c.stopAll()
+	rollBack()
+
+	require.ErrorContains(t, c.startMembers(refusalTimeout, 0, 2), "no answer from b")
+	c.startStopped()
+	require.Equal(t, map[string]string{"key": "value"}, c.readAll(2))
+}
+
+func TestRunningNodeRejoinsAfterItsExclusion(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3, excludeQuickly)
+	excluded := c.members[2].instance.Load()
+
+	// Only the requests to c fail, so it rejoins at once and is excluded again.
+	router := c.routers[2].Swap(nil)
+	require.Eventually(t, func() bool { return c.members[2].instance.Load() != excluded }, testTimeout, stepInterval)
+	c.routers[2].Store(router)
+
+	c.execute(0, clientv3.OpPut("key", "value"))
+	c.waitUntilEqual()
+	require.Equal(t, map[string]string{"key": "value"}, c.readAll(2))
+}
+
+func TestPairRule(t *testing.T) {
+	t.Parallel()
+	names, otherNames := []string{"a", "b"}, []string{"b", "c"}
+	older, newer := raftlog.Position{Generation: 1, Index: 1}, raftlog.Position{Generation: 1, Index: 2}
+	witness, valid := memberState{Position: older, IsWitness: true}, raftlog.PairState{Names: names, IsValid: true}
+
+	for name, test := range map[string]struct {
+		a, b     memberState
+		expected raftlog.Pair
+	}{
+		"two witnesses":                {witness, witness, raftlog.Pair{Names: names}},
+		"restarted node":               {witness, memberState{Position: older}, raftlog.Pair{}},
+		"witness of other generation":  {witness, memberState{Position: raftlog.Position{Generation: 2}, IsWitness: true}, raftlog.Pair{}},
+		"witness fenced for c":         {witness, memberState{Position: older, IsWitness: true, WitnessPairNames: otherNames}, raftlog.Pair{}},
+		"valid pair and an empty disk": {memberState{}, memberState{Position: older, Pair: valid}, raftlog.Pair{Names: names, IsInherited: true}},
+		"pair ended in the newer log":  {memberState{Position: older, Pair: valid}, memberState{Position: newer}, raftlog.Pair{}},
+		"pair before its promotion":    {memberState{}, memberState{Position: older, Pair: raftlog.PairState{Names: names}}, raftlog.Pair{}},
+		"pair with the absent node":    {memberState{}, memberState{Position: older, Pair: raftlog.PairState{Names: otherNames, IsValid: true}}, raftlog.Pair{}},
+	} {
+		test.a.Node, test.b.Node = metadata.Node{Name: "a"}, metadata.Node{Name: "b"}
+		states := []memberState{test.a, test.b}
+		require.Equal(t, test.expected, recoveryRule{nodeNames: []string{"a", "b", "c"}}.choosePair(states), name)
+		require.Zero(t, recoveryRule{nodeNames: []string{"a", "b", "c", "d"}}.choosePair(states), name)
+	}
+
+	fenced := []memberState{{Node: metadata.Node{Name: "a"}}, {Node: metadata.Node{Name: "b"}, Pair: raftlog.PairState{Names: names}}, {Node: metadata.Node{Name: "c"}}}
+	require.Equal(t, []string{"b"}, listRequiredNames(raftlog.Pair{}, fenced))
+}
+
+func TestWitnessServesOnePair(t *testing.T) {
+	t.Parallel()
+	fenced := new(witness).recordFence([]string{"a", "b"})
+	require.NotNil(t, fenced.recordFence([]string{"a", "b"}))
+	require.Nil(t, fenced.recordFence([]string{"a", "c"}))
+	require.Nil(t, new(witness).recordFence(nil))
+}

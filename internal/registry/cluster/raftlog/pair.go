@@ -1,0 +1,47 @@
+package raftlog
+
+import (
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
+)
+
+// pairKey is the key in the database's meta bucket, so that every copy of the database has the pair.
+const pairKey = "wispPair"
+
+// Pair names the two nodes that a generation was started for. The zero Pair stands for all nodes.
+type Pair struct {
+	Generation uint64   `json:"generation"`
+	Names      []string `json:"names"`
+	// IsInherited means that the pair was already valid in the previous generation.
+	IsInherited bool `json:"is_inherited"`
+}
+
+// readPair returns the pair of generation, unless it has ended: the generation has admitted another node, or has
+// removed a member, who may have been another node.
+func readPair(state checksum.RaftState, generation uint64) (pair Pair, err error) {
+	if encoded := state.Settings[pairKey]; encoded != nil {
+		err = durable.DecodeJSON(encoded, &pair)
+	}
+	if pair.Generation != generation || state.HasRemovedMember {
+		return Pair{}, err
+	}
+	return pair, err
+}
+
+// PairState is what a log says about its generation's pair.
+type PairState struct {
+	// Names is empty if there is no pair, or if it has ended.
+	Names []string `cbor:"1,keyasint,omitempty"`
+	// IsValid allows the two nodes to recover without the third.
+	IsValid bool `cbor:"2,keyasint,omitempty"`
+}
+
+// GetState returns the state of p in a log with the given members, of which voterCount vote.
+func (p Pair) GetState(memberNames []string, voterCount int) PairState {
+	if slices.ContainsFunc(memberNames, func(name string) bool { return !slices.Contains(p.Names, name) }) {
+		return PairState{}
+	}
+	return PairState{Names: p.Names, IsValid: len(p.Names) > 0 && (p.IsInherited || voterCount == len(p.Names))}
+}

@@ -1,0 +1,129 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/schema"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const (
+	diskProbeInterval = 500 * time.Millisecond
+	// diskSampleCount consecutive commits must be slow, so that one burst of pack writes does not count.
+	diskSampleCount = 3
+	// A disk is slow above slowCommitDuration, if a majority of the nodes are slowCommitFactor times faster.
+	slowCommitDuration = 400 * time.Millisecond
+	slowCommitFactor   = 8
+)
+
+var diskProbeKey = []byte("wispDiskProbe")
+
+// diskMonitor measures how long the database takes to commit. It is safe for concurrent use.
+type diskMonitor struct {
+	// durations has the latest samples, and startTime the start of the current one, or nil.
+	durations atomic.Pointer[[diskSampleCount]time.Duration]
+	startTime atomic.Pointer[time.Time]
+}
+
+func (d *diskMonitor) measureCommit(commit func()) {
+	startTime := time.Now()
+	d.startTime.Store(&startTime)
+	commit()
+
+	durations := [diskSampleCount]time.Duration{time.Since(startTime)}
+	if previous := d.durations.Load(); previous != nil {
+		copy(durations[1:], previous[:])
+	}
+	d.durations.Store(&durations)
+	d.startTime.Store(nil)
+}
+
+// getCommitDuration returns the shortest of the latest samples. One commit that hangs counts as several slow ones.
+func (d *diskMonitor) getCommitDuration() (duration time.Duration) {
+	if durations := d.durations.Load(); durations != nil {
+		duration = slices.Min(durations[:])
+	}
+	if startTime := d.startTime.Load(); startTime != nil {
+		duration = max(duration, time.Since(*startTime)/diskSampleCount)
+	}
+	return duration
+}
+
+// runDiskProbes takes a sample after writes, and while the last sample is slow. An idle node's disk stays idle.
+func (i *etcdInstance) runDiskProbes() {
+	for probedIndex := uint64(0); ; {
+		select {
+		case <-i.StoppingNotify():
+			return
+		case <-time.After(diskProbeInterval):
+		}
+		if durations := i.disk.durations.Load(); i.AppliedIndex() == probedIndex && durations != nil && durations[0] < slowCommitDuration {
+			continue
+		}
+
+		probedIndex = i.AppliedIndex()
+		i.disk.measureCommit(func() {
+			database := i.Backend()
+			transaction := database.BatchTx()
+			transaction.LockOutsideApply()
+			transaction.UnsafePut(schema.Meta, diskProbeKey, nil)
+			transaction.Unlock()
+			database.ForceCommit()
+		})
+	}
+}
+
+// listFasterNodes returns the serving nodes with much faster disks than that of selfName, if they are a majority.
+func listFasterNodes(statuses map[string]protocol.MetadataStatus, selfName string, nodeCount int) (names []string) {
+	own := statuses[selfName].CommitDuration
+	for name, status := range statuses {
+		if status.Checksum != "" && status.CommitDuration < own/slowCommitFactor {
+			names = append(names, name)
+		}
+	}
+
+	if own < slowCommitDuration || len(names) <= nodeCount/2 {
+		return nil
+	}
+	return names
+}
+
+// avoidSlowDisk hands the leadership to a faster node, because every write waits for the leader's disk.
+func (m *Member) avoidSlowDisk(ctx context.Context, statuses map[string]protocol.MetadataStatus) {
+	fasterNames := listFasterNodes(statuses, m.config.Self.Name, len(m.ListNodes()))
+	if len(fasterNames) == 0 {
+		m.slowness.Store(nil)
+		return
+	}
+
+	reason := fmt.Errorf("this node's disk is slow: a metadata commit takes %s", statuses[m.config.Self.Name].CommitDuration.Round(time.Millisecond))
+	if m.slowness.Swap(&reason) == nil {
+		m.config.Logger.Warn("leaving clients and the Raft leadership to other nodes", "reason", reason)
+	}
+
+	instance := m.getEstablishedInstance()
+	if instance == nil || !m.IsLeader() {
+		return
+	}
+	for _, member := range instance.Cluster().Members() {
+		if member.Name == fasterNames[0] && !member.IsLearner {
+			ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+			defer cancel()
+			_ = instance.MoveLeader(ctx, uint64(instance.MemberID()), uint64(member.ID)) // The next comparison repeats it.
+		}
+	}
+}
+
+// CheckDiskSpeed fails while this node's disk is much slower than those of a serving majority. Every linearizable read
+// waits until the node has applied the earlier writes, so clients are better off with another node.
+func (m *Member) CheckDiskSpeed() error {
+	if reason := m.slowness.Load(); reason != nil {
+		return *reason
+	}
+	return nil
+}

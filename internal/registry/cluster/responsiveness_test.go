@@ -1,0 +1,86 @@
+package cluster
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+func TestLeaderWithASlowDiskTransfersLeadership(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	index := slices.IndexFunc(c.members, (*Member).IsLeader)
+	slow := c.members[index]
+
+	// Commits hang, as they do on a slow disk.
+	transaction := slow.instance.Load().Backend().BatchTx()
+	transaction.LockOutsideApply()
+	resume := sync.OnceFunc(transaction.Unlock)
+	defer resume()
+	slow.instance.Load().disk.durations.Store(&[diskSampleCount]time.Duration{time.Second})
+	require.Eventually(t, func() bool { return slow.CheckDiskSpeed() != nil && !slow.IsLeader() }, testTimeout, stepInterval)
+	c.execute((index+1)%3, clientv3.OpPut("key", "value"))
+
+	resume()
+	require.Eventually(t, func() bool { return slow.CheckDiskSpeed() == nil }, testTimeout, stepInterval)
+}
+
+func TestDiskIsSlowOnlyBesideAFastServingMajority(t *testing.T) {
+	t.Parallel()
+	isSlow := func(durations ...time.Duration) bool {
+		statuses := map[string]protocol.MetadataStatus{}
+		for index, duration := range durations {
+			statuses[string(rune('a'+index))] = protocol.MetadataStatus{Checksum: "checksum", CommitDuration: duration * time.Millisecond}
+		}
+		return len(listFasterNodes(statuses, "a", 3)) > 0
+	}
+
+	require.True(t, isSlow(900, 5, 5))
+	require.False(t, isSlow(900, 5), "the slow node is needed")
+	require.False(t, isSlow(900, 5, 700), "two disks are busy")
+	require.False(t, isSlow(100, 1, 1))
+}
+
+// A member hears its leader before it can answer, as it does at the end of a partition.
+func TestMemberRefusesUntilItCanRead(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	index := (slices.IndexFunc(c.members, (*Member).IsLeader) + 1) % 3
+	member, instance := c.members[index], c.members[index].instance.Load()
+	beginAttempt := func() error {
+		_, cancel, err := member.BeginAttempt(t.Context(), 0)
+		if err == nil {
+			cancel()
+		}
+		return err
+	}
+
+	for _, peer := range instance.Cluster().Members() {
+		if peer.ID != instance.MemberID() {
+			instance.CutPeer(peer.ID)
+		}
+	}
+	c.execute((index+1)%3, clientv3.OpPut("key", "value"))
+	require.Eventually(t, func() bool { return beginAttempt() != nil }, testTimeout, stepInterval)
+
+	transaction := instance.Backend().BatchTx()
+	transaction.LockOutsideApply()
+	resume := sync.OnceFunc(transaction.Unlock)
+	defer resume()
+	for _, peer := range instance.Cluster().Members() {
+		if peer.ID != instance.MemberID() {
+			instance.MendPeer(peer.ID)
+		}
+	}
+	require.Eventually(t, instance.isServing, testTimeout, stepInterval)
+	require.Never(t, func() bool { return beginAttempt() == nil }, time.Second, stepInterval)
+
+	resume()
+	require.Eventually(t, func() bool { return beginAttempt() == nil }, testTimeout, stepInterval)
+}
