@@ -72,7 +72,7 @@ func (m *Member) CompareMetadata(ctx context.Context, isScrub bool) map[string]p
 	var queries sync.WaitGroup
 	for _, node := range nodes {
 		queries.Go(func() {
-			if status, err := callNode(ctx, m, node, getChecksum, m.getChecksum, request); err == nil {
+			if status, err := callNode(ctx, m, node, getChecksum, m.getChecksum, request); err == nil || protocol.HasCode(err, protocol.CodeNotFound) { // Release 1 lacks the route.
 				mutex.Lock()
 				defer mutex.Unlock()
 				statuses[node.Name] = status

@@ -53,8 +53,9 @@ type etcdInstance struct {
 	requiredNames []string
 	pair          raftlog.Pair
 	// skipsTransfer stops a leader at once, because the other members are fenced too.
-	skipsTransfer atomic.Bool
-	disk          diskMonitor
+	skipsTransfer           atomic.Bool
+	versionQueryFailureTime atomic.Pointer[time.Time]
+	disk                    diskMonitor
 
 	// lifetime ends when the instance begins to stop. It then locks usage, which every caller read-locks.
 	lifetime context.Context
@@ -68,7 +69,9 @@ func getRaftURL(n metadata.Node) *url.URL { return &url.URL{Scheme: "https", Hos
 func startEtcd(config Config, path string, staged raftlog.StagedMember, authorizeNode func(name string) error) (*etcdInstance, error) {
 	instance := &etcdInstance{logLevel: zap.NewAtomicLevelAt(zap.ErrorLevel), path: path, closeListener: func() {}, scrubRequests: make(chan struct{}, 1)}
 	settings := buildEtcdConfig(config, path)
-	logger := newEtcdLogger(config.Logger, instance.logLevel)
+	logger := newEtcdLogger(config.Logger, instance.logLevel).WithOptions(zap.WrapCore(func(core zapcore.Core) zapcore.Core {
+		return zapcore.NewTee(core, versionQueryObserver{Core: zapcore.NewNopCore(), failureTime: &instance.versionQueryFailureTime})
+	}))
 	if hook := fatalHook(config.HandleFatalError); hook != nil {
 		logger = logger.WithOptions(zap.WithFatalHook(hook), zap.WithPanicHook(hook))
 	}

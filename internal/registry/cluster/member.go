@@ -98,6 +98,7 @@ type Member struct {
 type leadership struct {
 	leaderID  uint64 // 0 unless the member serves clients
 	term      uint64
+	slowness  error // as in CheckDiskSpeed
 	startTime time.Time
 	lifetime  context.Context
 	end       context.CancelFunc
@@ -153,6 +154,9 @@ func (m *Member) getEstablishedInstance() *etcdInstance {
 // drops proposals that were forwarded to the previous leader.
 func (m *Member) BeginAttempt(ctx context.Context, timeoutCount int) (context.Context, context.CancelFunc, error) {
 	current := m.leadership.Load()
+	if current.slowness != nil {
+		return nil, nil, current.slowness
+	}
 	if current.leaderID == 0 {
 		if time.Since(current.startTime) >= quorumTimeout {
 			return nil, nil, errNoQuorum
@@ -209,11 +213,11 @@ func (m *Member) startStagedInstance(staged raftlog.StagedMember, isEstablished 
 // updateLeadership lets a member that had no leader serve only after a linearizable read. After a partition, it hears the
 // leader before its own connections work again and before it has caught up, and requests would wait for both.
 func (m *Member) updateLeadership(ctx context.Context) {
-	previous, next := m.leadership.Load(), &leadership{startTime: time.Now()}
+	previous, next := m.leadership.Load(), &leadership{startTime: time.Now(), slowness: m.CheckDiskSpeed()}
 	if instance := m.instance.Load(); instance.isServing() && (previous.leaderID != 0 || instance.canRead(ctx)) {
 		next.leaderID, next.term = instance.Lead(), instance.Term()
 	}
-	if previous != nil && previous.leaderID == next.leaderID && previous.term == next.term {
+	if previous != nil && previous.leaderID == next.leaderID && previous.term == next.term && (previous.slowness == nil) == (next.slowness == nil) {
 		return
 	}
 	next.lifetime, next.end = context.WithCancel(context.Background())

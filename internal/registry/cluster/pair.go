@@ -27,7 +27,7 @@ const (
 	// pairedNodeCount is the only cluster size with pairs. Five nodes recover with one down anyway.
 	pairedNodeCount = 3
 	// defaultExclusionDelay outlasts a restart of a node's process, and a short partition.
-	defaultExclusionDelay = 15 * time.Second
+	defaultExclusionDelay = 12 * time.Second
 	// maxExclusionBytes keeps the recovery that starts a pair, which stalls requests, to a few seconds.
 	maxExclusionBytes = 128 << 20
 	// stagingSpaceFactor is the free space that a join needs, in databases, with one to spare.
@@ -100,10 +100,14 @@ func includesAll(names, required []string) bool {
 
 // isPairComplete reports whether states has both nodes of a pair that can proceed without the third node's report.
 func isPairComplete(states []memberState) bool {
-	return len(states) == 2 && slices.ContainsFunc(states, func(state memberState) bool {
-		isUsable := state.hasQuorum() || state.Pair.IsValid && state.Position == findNewestState(states).Position
-		return isUsable && slices.Equal(state.Pair.Names, metadata.ListNodeNames(listReportingNodes(states)))
-	})
+	if len(states) != 2 {
+		return false
+	}
+	names, newest := metadata.ListNodeNames(listReportingNodes(states)), findNewestState(states)
+
+	isForming := slices.Equal(states[0].WitnessPairNames, names) && slices.Equal(states[1].WitnessPairNames, names)
+	return isForming && states[0].Position.Generation == states[1].Position.Generation ||
+		slices.Equal(newest.Pair.Names, names) && (newest.Pair.IsValid || newest.RunningID != 0)
 }
 
 // getPairState ignores entries that the instance has not applied.
@@ -162,15 +166,15 @@ func (m *Member) getExcludedName() string { return *cmp.Or(m.excludedName.Load()
 
 // excludeSilentNode makes the leader start a pair, if the other answering node also offers to exclude the third.
 func (m *Member) excludeSilentNode(ctx context.Context) error {
-	if m.getExcludedName() == "" || !m.IsLeader() {
+	if m.getExcludedName() == "" || !m.IsLeader() || !m.instance.Load().canStopQuickly() {
 		return nil
 	}
 
-	states := m.queryStatesUntil(ctx, func([]memberState) bool { return false })
+	states := m.queryStatesUntil(ctx, func(states []memberState) bool { return len(states) == 2 })
 	excludedName := *m.excludedName.Swap(new("")) // The next comparison renews the offer.
 	rule := m.getRecoveryRule()
 	isAgreed := !slices.ContainsFunc(states, func(state memberState) bool { return !state.isServing() || state.ExcludedName != excludedName })
-	if !isAgreed || len(rule.choosePair(states).Names) == 0 {
+	if excludedName == "" || !isAgreed || len(rule.choosePair(states).Names) == 0 {
 		return nil
 	}
 

@@ -128,6 +128,16 @@ func TestRunningNodeRejoinsAfterItsExclusion(t *testing.T) {
 	require.Equal(t, map[string]string{"key": "value"}, c.readAll(2))
 }
 
+// The test fails if etcd changes the message by which a failed query is recognized.
+func TestFailedVersionQueryIsObserved(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	c.stopMembers(2)
+	require.Eventually(t, func() bool {
+		return c.members[0].instance.Load().versionQueryFailureTime.Load() != nil || c.members[1].instance.Load().versionQueryFailureTime.Load() != nil
+	}, testTimeout, stepInterval)
+}
+
 func TestPairRule(t *testing.T) {
 	t.Parallel()
 	names, otherNames := []string{"a", "b"}, []string{"b", "c"}

@@ -46,7 +46,7 @@ func (d *diskMonitor) measureCommit(commit func()) {
 // getCommitDuration returns the shortest of the latest samples. One commit that hangs counts as several slow ones.
 func (d *diskMonitor) getCommitDuration() (duration time.Duration) {
 	if durations := d.durations.Load(); durations != nil {
-		duration = slices.Min(durations[:])
+		duration = max(slices.Min(durations[:]), durations[0]/diskSampleCount)
 	}
 	if startTime := d.startTime.Load(); startTime != nil {
 		duration = max(duration, time.Since(*startTime)/diskSampleCount)
@@ -120,7 +120,7 @@ func (m *Member) avoidSlowDisk(ctx context.Context, statuses map[string]protocol
 }
 
 // CheckDiskSpeed fails while this node's disk is much slower than those of a serving majority. Every linearizable read
-// waits until the node has applied the earlier writes, so clients are better off with another node.
+// waits until the node has applied the earlier writes, so the member refuses requests, and clients use another node.
 func (m *Member) CheckDiskSpeed() error {
 	if reason := m.slowness.Load(); reason != nil {
 		return *reason

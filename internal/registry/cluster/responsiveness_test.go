@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -24,7 +25,13 @@ func TestLeaderWithASlowDiskTransfersLeadership(t *testing.T) {
 	resume := sync.OnceFunc(transaction.Unlock)
 	defer resume()
 	slow.instance.Load().disk.durations.Store(&[diskSampleCount]time.Duration{time.Second})
-	require.Eventually(t, func() bool { return slow.CheckDiskSpeed() != nil && !slow.IsLeader() }, testTimeout, stepInterval)
+	require.Eventually(t, func() bool {
+		_, cancel, err := slow.BeginAttempt(t.Context(), 0)
+		if err == nil {
+			cancel()
+		}
+		return err != nil && strings.Contains(err.Error(), "disk is slow") && !slow.IsLeader()
+	}, testTimeout, stepInterval)
 	c.execute((index+1)%3, clientv3.OpPut("key", "value"))
 
 	resume()

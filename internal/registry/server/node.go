@@ -175,13 +175,6 @@ func (n *Node) dispatchToServices(writer http.ResponseWriter, request *http.Requ
 		return
 	}
 	defer n.requestLock.RUnlock()
-
-	// Other nodes still need this one's packs, and an operator its view.
-	if err := n.checkDiskSpeed(); err != nil && len(request.TLS.VerifiedChains) == 0 && request.URL.Path != protocol.GetClusterStatus.Path {
-		protocol.WriteError(writer, protocol.Errorf(protocol.CodeUnavailable, "%w", err))
-		return
-	}
-
 	ctx, cancel := n.cancelOnRevocation(request)
 	defer cancel()
 	router.ServeHTTP(writer, request.WithContext(ctx))

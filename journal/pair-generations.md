@@ -1,0 +1,44 @@
+# Restarts while one of three nodes is down
+
+## Problem
+
+A node never votes with a log that it found on disk, so a recovery needs reports from all three nodes. With one node down for maintenance,
+restarting a second stopped the registry until the first returned.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Remove the silent node's voter, and let the remaining voters recover | A bounded model loses writes in three ways. The simplest: C returns, A and C commit the removal and a write, B applies only the removal, A is rolled back |
+| A boot ID and a counter in memory, to prove that a disk is current | Covers only restarts of the process, not of the machine |
+| **A new generation that names the two nodes** | Chosen. It reuses the fence, and holds in the model. `internal/registry/cluster/pair.go` has the rules |
+
+The invariant: while an intact disk has a valid pair, it has every acknowledged write. Each guard has a counterexample in the model when it is removed:
+only witnesses of one established generation start a pair, a witness serves one pair, a new pair is valid only from its second promotion, and a
+generation waits for every reporter whose log names a pair.
+
+The pair is a checksummed key in the database, so that every copy has it. A prototype used spare bits of the generation number as an index into the
+list of nodes, which breaks when that list changes. One guard is not in the model: a witness's log must reach the index that it had applied, because a
+running node's disk can lose data too.
+
+## Cost, and the delay
+
+While a pair exists, the failure of either node stops the registry even if the third returns. If the third node's process is dead, nothing is lost by that:
+its Raft identity was gone anyway. The loss is real only for a paused or partitioned node, between its return and its admission.
+The delay of 12 s exceeds a supervised restart and the 8 s faults of the lab, and leaves time to form the pair within 30 s.
+
+Forming the pair is a recovery, which takes as long as a restart of both nodes. Above 128 MiB that would exceed the 5 s that one failed node may cost, so no pair forms.
+
+## What failed
+
+The first version stalled requests for 7.8 s with a paused third node, and not at all with a dead one. An etcd leader queries each member's version
+with a timeout of 6 s that nothing cancels, and a stop waits for it. The exclusion now starts in the pause between two queries. Another 2 s went to waiting
+for the silent node's report, although the pair needed none.
+
+## Slow disks and returning nodes
+
+With 450 ms added to each sync of the leader, handing over the leadership alone left a stall of 5.8 s: the other two then wrote at full speed, and
+reads that had already reached the slow node waited until it had applied all of that. Canceling them, so that clients move, gave 2.7 s.
+A disk counts as slow only relative to a serving majority, so a load that slows all disks makes no node refuse.
+
+A node that returns from a partition hears the leader before it has caught up. It used to accept requests from that moment; now it first completes one linearizable read.
