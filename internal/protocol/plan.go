@@ -15,6 +15,8 @@ const (
 	MaxPlanBases = 32
 	// MinSharedDecodeTime is the Descriptor.DecodeTime from which copying content from a peer can be faster than decoding.
 	MinSharedDecodeTime = 500 * time.Millisecond
+	// MaxComparedPlans is the limit on ComparisonRequest.Others.
+	MaxComparedPlans = 32
 )
 
 // Routes that transfer an update. A caller with site scope must state its site's current lease epoch, or it
@@ -25,6 +27,8 @@ var (
 	// GetDescriptor blocks until the part is encoded and replicated.
 	GetDescriptor = NewRoute[DescriptorRequest, Signed[Descriptor]]("descriptor", ScopePull)
 	ReadPart      = NewRoute[PartRequest, Stream]("part", ScopePull)
+	// ComparePlans returns the parts of other plans that yield files of one plan. It omits expired plans.
+	ComparePlans = NewRoute[ComparisonRequest, []SharedParts]("plan/compare", ScopePull)
 	// ReadPage returns a page that a site has lost from one of its manifests.
 	ReadPage = NewRoute[PageRequest, []byte]("page", ScopePull)
 )
@@ -60,6 +64,19 @@ type PlanRequest struct {
 	// Lost selects, by base and among its Manifest.Objects(), those that neither the site nor the target has. A
 	// PlanContentOnly has no delta against them.
 	Lost map[object.Digest]IndexSet `cbor:"9,keyasint,omitempty"`
+}
+
+// ComparisonRequest names a new plan of a site, and the plans that the site already downloads or stores.
+type ComparisonRequest struct {
+	Epoch  uint64          `cbor:"1,keyasint,omitempty"`
+	Plan   object.Digest   `cbor:"2,keyasint"`
+	Others []object.Digest `cbor:"3,keyasint"`
+}
+
+// SharedParts are bundles of a plan that can be decoded without its other bundles.
+type SharedParts struct {
+	Plan  object.Digest `cbor:"1,keyasint"`
+	Parts SegmentSet    `cbor:"2,keyasint"`
 }
 
 // PageRequest names a manifest page.

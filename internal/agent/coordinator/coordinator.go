@@ -238,7 +238,8 @@ func (c *Coordinator) publishDecision(previous site.LeaseState) {
 func (c *Coordinator) watchTransfers(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := c.config.Transfers.Changed()
-		if snapshot := c.Snapshot(); snapshot.Decision.Lease.Role == site.RoleLeader || !slices.Equal(snapshot.View[0].Plans, c.config.Transfers.ListPlans()) {
+		self, transfers := c.Snapshot().View[0], c.config.Transfers
+		if self.Lease.Role == site.RoleLeader || !slices.Equal(self.Plans, transfers.ListPlans()) || self.ReadFailure != transfers.GetReadFailure() {
 			c.publishPlans()
 		}
 		select {
@@ -249,7 +250,9 @@ func (c *Coordinator) watchTransfers(ctx context.Context) {
 }
 
 func (c *Coordinator) publishPlans() {
-	c.applyEvent(func() { c.self.Plans = c.config.Transfers.ListPlans() })
+	c.applyEvent(func() {
+		c.self.Plans, c.self.ReadFailure = c.config.Transfers.ListPlans(), c.config.Transfers.GetReadFailure()
+	})
 }
 
 func (c *Coordinator) logTransition(previous, current site.Decision) {

@@ -22,6 +22,8 @@ type (
 		Request protocol.PlanRequest
 		// IsDamaged reports that a robot has held the target, so that the site may have lost only some of its pages.
 		IsDamaged bool
+		// ReusedParts are decoded first, so that the search finds their files. This robot stores them.
+		ReusedParts []protocol.SharedParts
 	}
 	// CreatePlan requests a plan from the registry and stores it. Its Result has Plan.
 	CreatePlan struct{ Request protocol.PlanRequest }
@@ -30,6 +32,9 @@ type (
 	OpenPlan struct{ Plan object.Digest }
 )
 
+// ComparePlans asks the registry which files a plan shares with others. Its Result has Shared.
+type ComparePlans struct{ Request protocol.ComparisonRequest }
+
 // FetchDescriptor requests a descriptor from the registry and stores it.
 type FetchDescriptor struct {
 	Epoch uint64
@@ -37,8 +42,8 @@ type FetchDescriptor struct {
 	Index int
 }
 
-// Credit requests segments from the registry and stores them. Only the end of the lease cancels it, so that bytes
-// on the uplink are not lost.
+// Credit requests segments from the registry and stores them. It outlasts its download, so that bytes on the
+// uplink are not lost.
 type Credit struct {
 	Epoch    uint64
 	Plan     object.Digest
@@ -56,6 +61,9 @@ type DiscardPlan struct{ Plan object.Digest }
 
 // EndDownload cancels the actions of a download, except its credits, and releases its bases. It has no Result.
 type EndDownload struct{}
+
+// WithdrawCredits cancels all credits, as the end of the lease does. It has no Result.
+type WithdrawCredits struct{}
 
 // CheckRegistry tests whether this robot reaches the registry.
 type CheckRegistry struct{}
@@ -88,6 +96,7 @@ type Result struct {
 	Request protocol.PlanRequest
 	// SearchedPeers names the peers whose answers to a search are complete.
 	SearchedPeers []string
+	Shared        []protocol.SharedParts
 }
 
 // PlanState is what the site stores of a plan that this robot stores.

@@ -1,9 +1,11 @@
 package site
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -34,6 +36,11 @@ type credits struct {
 	creditTime  time.Duration
 	creditBytes int64
 
+	// bypassedBytes is how far the other downloads have exceeded their share, ahead of the oldest.
+	bypassedBytes int64
+	// holdTime, unless zero, is since when the uplink policy has held downloads.
+	holdTime time.Duration
+
 	// The current measurement of the rate began at measurementTime, when receivedBytes was measurementBytes.
 	measurementTime, arrivalTime time.Duration
 	measurementBytes             int64
@@ -41,36 +48,26 @@ type credits struct {
 	isSlow bool
 }
 
-// issueCredits keeps the window full.
-func (l *leader) issueCredits() {
-	l.measureRate()
-	if l.isSlow || l.expectsChallenge() {
+// requestDescriptors requests the descriptors of the next parts of a demand.
+func (l *leader) requestDescriptors(next demand) {
+	d, p := next.download, next.download.progress
+	if !p.isCompared {
 		return
 	}
 
-	freeBytes := WindowSize - l.countUsedBytes()
-	for _, d := range l.downloads {
-		if d.progress == nil || !l.canProceed(d) {
-			continue
-		}
-		l.requestDescriptors(d)
-		for byteCount := int64(1); byteCount > 0; freeBytes -= byteCount {
-			byteCount = l.issueCredit(d, freeBytes)
-		}
-	}
-}
-
-// requestDescriptors requests the descriptors of the next parts, and the one that is needed next to tell whether
-// the withheld segments are few.
-func (l *leader) requestDescriptors(d *download) {
-	p := d.progress
 	var parts []int
-	for segments := range p.listRequestable().Ranges(p.state.PartSizes) {
+	for segments := range next.segments.Intersection(p.listRequestable()).Ranges(p.state.PartSizes) {
 		if parts = slices.Compact(append(parts, segments.Part)); len(parts) == descriptorLookahead {
 			break
 		}
 	}
+	l.fetchDescriptors(d, parts)
+}
 
+// measureWithheld requests the descriptor that is needed next to tell whether the withheld segments of d are few.
+func (l *leader) measureWithheld(d *download) {
+	p := d.progress
+	var parts []int
 	var withheldBytes int64
 	for segments := range p.withheld.Ranges(p.state.PartSizes) {
 		partSize := p.state.PartSizes[segments.Part]
@@ -81,7 +78,11 @@ func (l *leader) requestDescriptors(d *download) {
 			break
 		}
 	}
+	l.fetchDescriptors(d, parts)
+}
 
+func (l *leader) fetchDescriptors(d *download, parts []int) {
+	p := d.progress
 	for _, index := range parts {
 		if p.state.PartSizes[index] < 0 && !p.isDescriptorRequested[index] {
 			p.isDescriptorRequested[index] = true
@@ -90,22 +91,24 @@ func (l *leader) requestDescriptors(d *download) {
 	}
 }
 
-// issueCredit requests the next segments of d if freeBytes and the uplink policy allow it, and returns their size.
-func (l *leader) issueCredit(d *download, freeBytes int64) (byteCount int64) {
-	p := d.progress
-	requestable := p.listRequestable()
-	segments, found := selectCredit(p.state, requestable, freeBytes, l.policy.BitsPerSecond > 0)
-	// Bundles are useless without their bases, which the recipe names.
-	if !found || segments.Part > 0 && !d.isOpen || !d.isOpen && !d.hasJob || !l.isAllowedByPolicy() {
-		return 0
+// issueCredit requests the next segments of a demand if they fit in freeBytes, and returns their size. totalBytes
+// remain of all downloads.
+func (l *leader) issueCredit(next demand, freeBytes, totalBytes int64) (byteCount int64) {
+	d, p := next.download, next.download.progress
+	segments, _ := next.findCreditableRange()
+	minCount, maxCount := minCreditSegments, maxCreditSegments
+	if l.policy.BitsPerSecond > 0 { // Each response is a burst at the link's rate, and needs no additional connection.
+		minCount, maxCount, totalBytes = 1, 1, 0
+	}
+	if segments.SegmentCount > maxCount || segments.CountBytes(p.state.PartSizes[segments.Part]) > freeBytes {
+		if segments.SegmentCount = min(maxCount, int(freeBytes/protocol.SegmentSize)); segments.SegmentCount < minCount {
+			return 0
+		}
 	}
 
-	credit := Credit{Epoch: l.lease.Epoch, Plan: d.planID, Segments: segments, IsRepeated: p.isRepeated}
-	if l.policy.BitsPerSecond == 0 { // A limited download needs no additional connections.
-		credit.RemainingBytes = estimateBytes(p.state, requestable)
-	}
-	l.startDownloadAction(d, credit)
-
+	l.startDownloadAction(d, Credit{
+		Epoch: l.lease.Epoch, Plan: d.planID, Segments: segments, Priority: l.computePriority(next), RemainingBytes: totalBytes, IsRepeated: p.isRepeated,
+	})
 	added := p.state.newSegmentSet(segments)
 	p.credited, p.inFlight = p.credited.Union(added), p.inFlight.Union(added)
 	byteCount = p.state.countBytes(added)
@@ -114,41 +117,39 @@ func (l *leader) issueCredit(d *download, freeBytes int64) (byteCount int64) {
 	return byteCount
 }
 
-// selectCredit returns the first segments of requestable that fit in freeBytes and are worth a request.
-func selectCredit(state PlanState, requestable protocol.SegmentSet, freeBytes int64, isRateLimited bool) (protocol.SegmentRange, bool) {
-	for segments := range requestable.Ranges(state.PartSizes) {
-		partSize := state.PartSizes[segments.Part]
-		if partSize < 0 {
-			break
-		}
-
-		minCount, maxCount := minCreditSegments, maxCreditSegments
-		if isRateLimited { // Each response is a burst at the link's rate.
-			minCount, maxCount = 1, 1
-		}
-		if segments.SegmentCount <= maxCount && segments.CountBytes(partSize) <= freeBytes {
-			return segments, true
-		}
-		segments.SegmentCount = min(maxCount, int(freeBytes/protocol.SegmentSize))
-		return segments, segments.SegmentCount >= minCount
+// computePriority returns the remaining bytes as of some earlier credit. The registry serves equal priorities in order
+// of arrival, so a value that rarely changes keeps the segments of one plan in the order of decoding.
+func (l *leader) computePriority(next demand) uint64 {
+	if next.remainingBytes == 0 {
+		return 0
 	}
-	return protocol.SegmentRange{}, false
+	p := next.download.progress
+	if p.inFlight.IsEmpty() || next.remainingBytes < p.priorityBytes/4 && len(l.downloads) > 1 {
+		p.priorityBytes = next.remainingBytes
+	}
+	return uint64(p.priorityBytes)
 }
 
-// estimateBytes returns the size of segments. It takes a part without a descriptor to be as large as the bundle before it.
-func estimateBytes(state PlanState, segments protocol.SegmentSet) (byteCount int64) {
-	var bundleSize int64
-	for run := range segments.Ranges(state.PartSizes) {
-		partSize := state.PartSizes[run.Part]
-		if partSize < 0 {
-			byteCount += bundleSize
-			continue
-		}
-		if byteCount += run.CountBytes(partSize); run.Part > 0 {
-			bundleSize = partSize
+// withdrawCreditsIfHeld cancels the requests that the registry refuses under a hold, which would repeat every second.
+// It first lets the bytes on the uplink arrive.
+func (l *leader) withdrawCreditsIfHeld() {
+	if l.policy.HoldReason == "" {
+		l.holdTime = 0
+		return
+	}
+	l.holdTime = cmp.Or(l.holdTime, l.now)
+	if len(l.pending) == 0 || !l.isDue(max(l.holdTime, l.arrivalTime)+maxArrivalGap) {
+		return
+	}
+
+	l.startAction(object.Digest{}, WithdrawCredits{})
+	for _, d := range l.downloads {
+		if l.endDownload(d); d.progress != nil {
+			d.progress.inFlight = nil
 		}
 	}
-	return byteCount
+	clear(l.pending)
+	l.inFlightBytes = 0
 }
 
 func (l *leader) finishCredit(d *download, p *planProgress, credit Credit, result Result) {

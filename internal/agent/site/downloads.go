@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxConcurrentDownloads limits the downloads that plan or request segments.
-	maxConcurrentDownloads = 1
+	maxConcurrentDownloads = 16
 	// stallReportDelay keeps a new leader from reporting a stall in the LAN round trip that confirms its epoch.
 	stallReportDelay   = 2 * time.Second
 	maxDownloadBackoff = 10 * time.Second
@@ -26,10 +26,13 @@ const (
 // download brings one manifest to the site, with one plan after another. Normally the first completes the image.
 type download struct {
 	target Target
-	// isActive reports that a robot requests the manifest and none has it. An inactive download remains while its
-	// bytes count against the window.
-	isActive bool
+	// isRequested reports that a robot requests the manifest and none has it. A download is also active as a successor,
+	// and for the prerequisite of another. An inactive one remains while its bytes count against the window.
+	isRequested, isActive bool
+	// endTime is when the download became inactive.
+	endTime time.Duration
 	planning
+	sharing
 	// progress is nil unless this robot stores the current plan.
 	progress *planProgress
 
@@ -51,24 +54,57 @@ func (l *leader) findDownload(manifest object.Digest) *download {
 }
 
 // updateDownloads starts and ends downloads according to the robots' requests, and measures their progress.
-func (l *leader) updateDownloads(plans map[object.Digest]PlanState) {
-	targets := listMissingTargets(l.view)
-	for _, target := range targets {
-		if l.findDownload(target.Manifest) == nil {
-			l.downloads = append(l.downloads, &download{target: target})
+func (l *leader) updateDownloads() {
+	wasActive := make([]bool, len(l.downloads))
+	for index, d := range l.downloads {
+		wasActive[index], d.isRequested, d.isActive, d.predecessor = d.isActive, false, false, object.Digest{}
+	}
+	l.activateDownloads()
+
+	for index, d := range l.downloads {
+		if index < len(wasActive) && wasActive[index] && !d.isActive {
+			l.endDownload(d)
+		}
+		l.updateProgress(d)
+	}
+	l.downloads = slices.DeleteFunc(l.downloads, func(d *download) bool { return !d.isActive && !l.occupiesWindow(d) })
+}
+
+func (l *leader) activateDownloads() {
+	for _, target := range listMissingTargets(l.view) {
+		l.activateDownload(target).isRequested = true
+	}
+
+	for index := range l.view {
+		for _, successor := range l.view[index].Successors {
+			d, current := l.findDownload(successor.Target.Manifest), l.findDownload(successor.Predecessor)
+			isNeeded := current != nil && current.isRequested || d != nil && d.isAccepted
+			if isNeeded && (d == nil || !d.isRequested) && !l.view.HasManifest(successor.Target.Manifest) {
+				l.activateDownload(successor.Target).predecessor = successor.Predecessor
+			}
 		}
 	}
 
 	for _, d := range l.downloads {
-		wasActive := d.isActive
-		d.isActive = slices.ContainsFunc(targets, func(target Target) bool { return target.Manifest == d.target.Manifest })
-		if wasActive && !d.isActive {
-			l.endDownload(d)
+		if required := d.prerequisite; d.isActive && required != nil && !l.view.HasManifest(required.manifest) {
+			source := l.activateDownload(Target{Repository: d.target.Repository, Platform: d.target.Platform, Manifest: required.manifest})
+			if !source.isStarted() {
+				source.planID = required.Plan
+			}
 		}
-		l.updateProgress(d, plans)
 	}
+}
 
-	l.downloads = slices.DeleteFunc(l.downloads, func(d *download) bool { return !d.isActive && !l.occupiesWindow(d) })
+func (l *leader) activateDownload(target Target) *download {
+	d := l.findDownload(target.Manifest)
+	if d == nil {
+		d = &download{target: target}
+		l.downloads = append(l.downloads, d)
+	}
+	if d.isActive = true; !target.Version.IsZero() && d.target.Version.IsZero() {
+		d.target = target
+	}
+	return d
 }
 
 // listMissingTargets returns one target for each requested manifest that no member holds.
@@ -99,10 +135,10 @@ func (l *leader) endDownloads() {
 func (l *leader) endDownload(d *download) {
 	l.abandonActions(d)
 	l.startAction(d.target.Manifest, EndDownload{})
-	if d.progress != nil && d.progress.isProvisional() {
+	if p := d.progress; p != nil && (p.isProvisional() || p.state.countBytes(p.held.Union(p.credited)) == 0) {
 		l.discardPlan(d)
 	}
-	d.isOpen = false
+	d.isOpen, d.sharing, d.reusedParts, d.endTime = false, sharing{}, nil, l.now
 }
 
 // abandonActions ignores the results of the running actions of d, except those of its credits.
@@ -113,6 +149,7 @@ func (l *leader) abandonActions(d *download) {
 	})
 	if d.hasJob = false; d.progress != nil {
 		clear(d.progress.isDescriptorRequested)
+		d.progress.isComparing = false
 	}
 }
 
@@ -131,6 +168,8 @@ func (l *leader) handleResult(result Result) {
 	switch operation := action.operation.(type) {
 	case Credit:
 		l.finishCredit(d, action.progress, operation, result)
+	case ComparePlans:
+		l.finishComparison(d, result)
 	case FetchDescriptor:
 		delete(action.progress.isDescriptorRequested, operation.Index)
 	default:
@@ -166,22 +205,25 @@ func (l *leader) handleDownloadFailure(d *download, result Result) {
 
 // canProceed reports whether d may start actions.
 func (l *leader) canProceed(d *download) bool {
-	return d.isActive && l.policy.HoldReason == "" && l.hasSession && l.isDue(d.retryTime)
+	return d.isActive && l.policy.HoldReason == "" && l.hasSession && l.view[0].ReadFailure == "" && l.isDue(d.retryTime)
 }
 
 // publishDownloads states which plans this robot downloads, and why it does not download the other manifests.
 func (l *leader) publishDownloads() {
-	l.lease.Downloads, l.lease.Stalls = nil, nil
+	l.lease.Downloads, l.lease.AcceptedManifests, l.lease.Stalls = nil, nil, nil
 	for _, d := range l.downloads {
-		if !d.isActive {
+		if !d.isActive || d.isDormant() {
 			continue
+		}
+		if d.isAccepted {
+			l.lease.AcceptedManifests = append(l.lease.AcceptedManifests, d.target.Manifest)
 		}
 		if stall := l.findStall(d); stall.Reason != "" {
 			l.lease.Stalls = append(l.lease.Stalls, stall)
 		} else if d.progress == nil || !d.progress.isComplete {
 			l.decision.IsDownloading = true
 		}
-		if d.progress != nil && !d.progress.isProvisional() {
+		if d.progress != nil && !d.progress.isProvisional() && d.progress.isCompared {
 			l.lease.Downloads = append(l.lease.Downloads, Download{Manifest: d.target.Manifest, Plan: d.planID})
 		}
 	}
@@ -194,7 +236,11 @@ func (l *leader) findStall(d *download) Stall {
 		stall.Reason, stall.IsHold = l.policy.HoldReason, true
 	case !l.isDue(d.retryTime):
 		stall = d.stall
-	case d.isBlocked() && (!slices.ContainsFunc(d.progress.absentHolders, l.view.hasMember) || l.isDue(l.grantTime+stallReportDelay)):
+	case d.prerequisite != nil:
+		if source := l.findDownload(d.prerequisite.manifest); source != nil && source.prerequisite == nil {
+			stall.Reason = l.findStall(source).Reason
+		}
+	case l.isBlocked(d) && (!slices.ContainsFunc(d.progress.absentHolders, l.view.hasMember) || l.isDue(l.grantTime+stallReportDelay)):
 		stall.Reason = fmt.Sprintf("waiting up to %s for unreachable robots that hold files of this update: %s",
 			l.config.HolderTimeout, strings.Join(d.progress.absentHolders, ", "))
 	}
@@ -205,9 +251,11 @@ func (l *leader) findStall(d *download) Stall {
 // two sides of a split would each wait for the other, and pass the lease back and forth.
 func (l *leader) listAwaitedHolders() (names []string) {
 	for _, d := range l.downloads {
-		if d.isActive && (!d.isBlocked() || !d.progress.credited.IsEmpty()) {
+		switch {
+		case !d.isActive || d.isDormant() || d.prerequisite != nil:
+		case !l.isBlocked(d) || !d.progress.credited.IsEmpty():
 			return nil
-		} else if d.isActive {
+		default:
 			names = append(names, d.progress.absentHolders...)
 		}
 	}

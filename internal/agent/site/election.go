@@ -125,7 +125,7 @@ func (m *Machine) endLease() {
 		m.leader.endDownloads()
 	}
 	m.leader, m.lease.Role, m.lease.IsDisconnected = nil, RoleFollower, false
-	m.lease.Grant, m.lease.Downloads, m.lease.Stalls = protocol.Signed[protocol.LeaseGrant]{}, nil, nil
+	m.lease.Grant, m.lease.Downloads, m.lease.AcceptedManifests, m.lease.Stalls = protocol.Signed[protocol.LeaseGrant]{}, nil, nil, nil
 }
 
 // stepLease updates this robot's role and the leader that it follows.

@@ -37,6 +37,10 @@ type leader struct {
 	// downloads is in order of arrival.
 	downloads []*download
 	pending   map[uint64]pendingAction
+	// plans is the latest Input.Plans.
+	plans map[object.Digest]PlanState
+	// switchedSeries has the series whose robots have switched to a version of unknown cost since their last update.
+	switchedSeries map[uint32]bool
 	records
 	window
 }
@@ -51,8 +55,8 @@ type pendingAction struct {
 func newLeader(m *Machine, transfers []protocol.Transfer) *leader {
 	l := &leader{
 		Machine: m, grantTime: m.now, hasSession: true, challengeTimeout: min(max(challengeInterval, 2*(m.now-m.election.requestTime)), maxChallengeTimeout),
-		departureTimes: map[string]time.Duration{}, pending: map[uint64]pendingAction{},
-		window: window{readmissionOffsets: map[string]int64{}},
+		departureTimes: map[string]time.Duration{}, pending: map[uint64]pendingAction{}, switchedSeries: map[uint32]bool{},
+		window: window{repeatableBytes: WindowSize, readmissionOffsets: map[string]int64{}},
 	}
 	l.inheritRecords(transfers)
 	return l
@@ -65,7 +69,7 @@ func (l *leader) checkFitness() {
 	case current.Name != self.Name || self.TagFailure != "":
 		l.endLease()
 	case !l.view.canSupplySite(self) && slices.ContainsFunc(l.view, l.view.canSupplySite):
-		l.HandleFailure(cmp.Or(self.DiskFailure, fmt.Sprintf("robot %s sends invalid data", self.Name)))
+		l.HandleFailure(cmp.Or(self.DiskFailure, self.ReadFailure, fmt.Sprintf("robot %s sends invalid data", self.Name)))
 	case l.isOnlyRobotDisconnected():
 		l.HandleFailure(fmt.Sprintf("robot %s does not reach the registry", self.Name))
 	case l.isSlow && !l.hasRunningCredit():
@@ -98,12 +102,14 @@ func (m *Machine) BuildProbeReply(probeID uint64) protocol.ProbeReply {
 }
 
 func (l *leader) step(plans map[object.Digest]PlanState) {
+	l.plans = plans
 	l.updateGroup()
 	l.updateRecords()
-	l.updateDownloads(plans)
+	l.updateDownloads()
 
-	l.stepPlanning()
 	l.releaseSmallGaps()
+	l.stepSharing()
+	l.stepPlanning()
 	l.updateHolders()
 	l.proposeRecords()
 	l.issueCredits()
@@ -117,13 +123,19 @@ func (l *leader) updateGroup() {
 		return
 	}
 
+	// A departure is a failure, which may cost a window. So may a returning holder's lag, which its own failure left.
 	for _, name := range l.groupNames {
-		l.departureTimes[name] = l.now
+		if !slices.Contains(names, name) {
+			l.departureTimes[name], l.repeatableBytes = l.now, WindowSize
+		}
 	}
 	for _, name := range names {
-		delete(l.departureTimes, name)
+		isAbsentHolder := func(transfer protocol.Transfer) bool { return slices.Contains(transfer.AbsentHolders, name) }
+		if delete(l.departureTimes, name); !slices.Contains(l.groupNames, name) && slices.ContainsFunc(l.transfers, isAbsentHolder) {
+			l.repeatableBytes = WindowSize
+		}
 	}
-	l.groupNames, l.repeatableBytes = names, WindowSize
+	l.groupNames = names
 }
 
 // expectsChallenge reports whether the robots that have just left may be a larger group, which is about to take the

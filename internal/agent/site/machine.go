@@ -99,7 +99,7 @@ func (m *Machine) Step(now time.Duration, input Input) Decision {
 
 	self := &m.view[0]
 	self.Lease = m.lease
-	self.StallReason = cmp.Or(self.TagFailure, findRequestStallReason(m.view), self.DiskFailure, findTagConflict(m.view), m.describeLastAttempt())
+	self.StallReason = cmp.Or(self.TagFailure, findRequestStallReason(m.view), self.DiskFailure, self.ReadFailure, findTagConflict(m.view), m.describeLastAttempt())
 	m.decision.Lease, m.decision.StallReason, m.decision.AttemptCount = m.lease, self.StallReason, m.election.attemptCount
 	m.decision.Actions, m.actions = m.actions, nil
 	return m.decision

@@ -74,7 +74,7 @@ func (m *testMachine) supplyPlan(t *testing.T, decision site.Decision, created p
 	t.Helper()
 	require.Len(t, listOperations[site.CreatePlan](decision), 1)
 	m.Plans[created.getID()] = site.PlanState{
-		Plan: protocol.Plan{ID: created.getID()}, PartSizes: created.listPartSizes(), Copies: map[string]site.Copy{"a": {Present: created.convertContent(content{})}},
+		Plan: created.describe(), PartSizes: created.listPartSizes(), Copies: map[string]site.Copy{"a": {Present: created.convertContent(content{})}},
 	}
 	return m.finishAction(t, m.finishAction(t, decision, site.Result{Plan: created.getID()}), site.Result{})
 }
@@ -112,7 +112,7 @@ func TestLeaderStopsForAHigherEpochButNotForAnIsolatedLease(t *testing.T) {
 
 func TestDamagedLeaderYields(t *testing.T) {
 	t.Parallel()
-	for _, self := range []site.Member{{Name: "a", TagFailure: "disk is full"}, {Name: "a", DiskFailure: "disk is full"}} {
+	for _, self := range []site.Member{{Name: "a", TagFailure: "disk is full"}, {Name: "a", DiskFailure: "disk is full"}, {Name: "a", ReadFailure: "disk is full"}} {
 		m := newTestLeader(nil, site.Member{Name: "a"}, site.Member{Name: "b"})
 		m.stepAt(0)
 		m.View[0] = self

@@ -24,6 +24,10 @@ type planning struct {
 	// planID is the current plan, or zero. isOpen reports that an OpenPlan for it has succeeded.
 	planID object.Digest
 	isOpen bool
+	// isOutdated reports that another download has finished since the request for the plan, which may repeat its files.
+	isOutdated bool
+	// reusedParts yield files that the next search must find.
+	reusedParts []protocol.SharedParts
 	// discardedPlan is not resumed, although the view may still list it.
 	discardedPlan object.Digest
 	// hasJob reports a running SearchSite, CreatePlan or OpenPlan, and nextJobTime postpones the next.
@@ -41,19 +45,18 @@ type planning struct {
 	awaitedHolders []string
 }
 
-// stepPlanning starts the next step towards a usable plan of each download. Downloads start one after another,
-// because two manifests may share files: the second plan then has the first manifest as a base.
+// stepPlanning starts the next step towards a usable plan of each download.
 func (l *leader) stepPlanning() {
 	runningCount := 0
 	for _, d := range l.downloads {
 		l.checkPlan(d)
-		if l.canProceed(d) && d.isStarted() && !d.isBlocked() {
+		if l.canProceed(d) && d.isStarted() && !l.isBlocked(d) {
 			runningCount++
 		}
 	}
 
-	for _, d := range l.orderByResumption() {
-		if !l.canProceed(d) || d.hasJob || d.isOpen || !l.isDue(d.nextJobTime) {
+	for _, d := range l.downloads {
+		if !l.canProceed(d) || !d.needsJob() || !l.isDue(d.nextJobTime) {
 			continue
 		}
 		if !d.isStarted() {
@@ -65,18 +68,20 @@ func (l *leader) stepPlanning() {
 	}
 }
 
-func (d *download) isStarted() bool {
-	return d.hasJob || !d.planID.IsZero() || d.planCount > 0 || d.searchCount > 0
+// needsJob reports whether d lacks a plan that it may request, or has one that is to be opened.
+func (d *download) needsJob() bool {
+	switch {
+	case d.hasJob || d.isOpen || d.prerequisite != nil:
+		return false
+	case d.planID.IsZero():
+		return d.isWhollyNeeded()
+	default:
+		return !d.isDormant() || d.progress == nil
+	}
 }
 
-// orderByResumption returns the downloads, those that a previous leader started first.
-func (l *leader) orderByResumption() []*download {
-	if len(l.downloads) < 2 {
-		return l.downloads
-	}
-	return slices.SortedStableFunc(slices.Values(l.downloads), func(left, right *download) int {
-		return compareTrueFirst(len(l.view.ListPlans(left.target.Manifest)) > 0, len(l.view.ListPlans(right.target.Manifest)) > 0)
-	})
+func (d *download) isStarted() bool {
+	return d.hasJob || !d.planID.IsZero() || d.planCount > 0 || d.searchCount > 0
 }
 
 // checkPlan ends the current plan of d if it has nothing more to contribute.
@@ -93,7 +98,7 @@ func (l *leader) checkPlan(d *download) {
 		l.discardPlan(d)
 	case !p.isComplete && l.view.IsPlanSuperseded(d.planID):
 		l.finishPlan(d)
-	case !p.isComplete || !d.isOpen:
+	case !p.isComplete || !d.isOpen || !d.isRequested:
 	case p.state.Plan.Mode == protocol.PlanManifestOnly && len(l.view.ListUsablePlans(manifest)) <= 1, l.view.IsPlanExhausted(manifest, d.planID):
 		// Robots retry an earlier plan before they apply a PlanManifestOnly, and succeed if it lacked only restored pages.
 		l.finishPlan(d)
@@ -115,11 +120,11 @@ func (l *leader) finishPlan(d *download) {
 	d.planID, d.progress, d.isOpen, d.searchCount = object.Digest{}, nil, false, 0
 }
 
-// discardPlan deletes a provisional plan, and restarts the planning of d.
+// discardPlan deletes a plan of which the site has no bundle bytes, and restarts the planning of d.
 func (l *leader) discardPlan(d *download) {
 	l.abandonActions(d)
-	restarted := planning{previousBases: d.previousBases}
-	if d.progress.state.countBytes(d.progress.held) == 0 {
+	restarted := planning{previousBases: d.previousBases, reusedParts: d.reusedParts}
+	if p := d.progress; p.state.countBytes(p.held.Union(p.credited).Difference(protocol.NewPartSet(0, 1))) == 0 {
 		l.startAction(d.target.Manifest, DiscardPlan{d.planID})
 		restarted.discardedPlan = d.planID
 	}
@@ -132,16 +137,17 @@ func (l *leader) startJob(d *download) {
 		if slices.ContainsFunc(d.awaitedHolders, l.view.hasMember) && !l.isDue(l.grantTime+confirmationTimeout) {
 			return // That holder is about to confirm the lease.
 		}
-		if !d.isStarted() {
+		if d.isOutdated = false; !d.isStarted() && len(d.reusedPlans) == 0 {
 			d.planID = l.selectStoredPlan(d)
 		}
 	}
 
-	if d.hasJob = true; d.planID.IsZero() {
-		l.startDownloadAction(d, l.buildPlanOperation(d))
-	} else {
-		l.startDownloadAction(d, OpenPlan{d.planID})
+	var operation any = OpenPlan{d.planID}
+	if d.planID.IsZero() {
+		operation = l.buildPlanOperation(d)
 	}
+	d.hasJob = true
+	l.startDownloadAction(d, operation)
 }
 
 // selectStoredPlan returns the plan that the lease records, or else the last one that a robot stores, or zero.
@@ -186,12 +192,13 @@ func (l *leader) buildPlanOperation(d *download) any {
 
 	// A superseded plan may have delivered files, and an identical request may yield that plan again.
 	isReplacement := slices.ContainsFunc(view[0].Plans, func(plan Plan) bool { return plan.Manifest == target.Manifest && view.IsPlanSuperseded(plan.ID) })
-	if d.planCount == 0 && d.searchCount == 0 && isExhaustive && !isReplacement {
+	// The cost of a successor is judged by the site's images alone, because a search would download its manifest.
+	if d.isDormant() || d.planCount == 0 && d.searchCount == 0 && isExhaustive && !isReplacement && len(d.reusedParts) == 0 {
 		return CreatePlan{request}
 	}
 
 	request.Mode, request.Bases = protocol.PlanContentOnly, view.ListDeltaBases(target)
-	return SearchSite{Request: request, IsDamaged: view.isDamaged(target.Manifest)}
+	return SearchSite{Request: request, IsDamaged: view.isDamaged(target.Manifest), ReusedParts: d.reusedParts}
 }
 
 func (l *leader) finishJob(d *download, operation any, result Result) {

@@ -26,7 +26,7 @@ func (v View) CountExcessManifests() int {
 
 // ShouldCancelUpdate reports whether view[0], which is installing the manifest current, switches at once
 // when its tag names the manifest latest. A started update is finished first, so that frequent builds cannot
-// starve a slow site, unless it is stalled or the site already holds latest.
+// starve a slow site, unless it is stalled, or the site already holds latest, or the leader has accepted that.
 func (v View) ShouldCancelUpdate(current, latest object.Digest) bool {
 	if current == latest {
 		return false
@@ -34,7 +34,8 @@ func (v View) ShouldCancelUpdate(current, latest object.Digest) bool {
 	stall, isStalled := v.FindStall(current)
 	hasFailed := slices.ContainsFunc(v[:1].ListRequests(current), func(request Request) bool { return request.Failure != "" })
 	isStarted := v.HasManifest(current) || len(v.ListPlans(current)) > 0
-	return v.HasManifest(latest) || !isStarted || isStalled && !stall.IsHold || hasFailed
+	leader, _ := v.FindLeader()
+	return v.HasManifest(latest) || slices.Contains(leader.Lease.AcceptedManifests, latest) || !isStarted || isStalled && !stall.IsHold || hasFailed
 }
 
 // ListUsablePlans returns the IDs of the plans for manifest that are complete or being downloaded.
@@ -122,12 +123,15 @@ func (v View) ListCommonCodecs() []uint8 {
 	})
 }
 
-// ListObsoletePlans returns the plans that view[0] deletes. The plan of a cancelled update is kept for
-// resumption until another download is finished, which may have delivered some of the same files.
+// ListObsoletePlans returns the plans that view[0] deletes. The plan of a cancelled update is kept, for resumption and
+// for the files that it shares with later versions, until a download is finished and no other is requested.
 func (v View) ListObsoletePlans() []Plan {
 	unrequested := slices.DeleteFunc(slices.Clone(v[0].Plans), func(plan Plan) bool { return len(v.ListRequests(plan.Manifest)) > 0 })
 	if !slices.ContainsFunc(unrequested, func(plan Plan) bool { return v.HasManifest(plan.Manifest) }) {
 		return nil
+	}
+	if len(listMissingTargets(v)) > 0 {
+		return slices.DeleteFunc(unrequested, func(plan Plan) bool { return !v.HasManifest(plan.Manifest) })
 	}
 	return unrequested
 }

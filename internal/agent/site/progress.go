@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -19,6 +18,8 @@ type planProgress struct {
 	// credited has the segments that this leader has requested, and inFlight those whose Credit is running.
 	credited, inFlight    protocol.SegmentSet
 	isDescriptorRequested map[int]bool
+	// priorityBytes is the Credit.Priority of the latest credit.
+	priorityBytes int64
 
 	// possibleCopies has, by robot, the segments that it may store: what it last announced, or what the lease's
 	// records imply. formerHolders are the recorded holders until one of them has confirmed the lease.
@@ -34,6 +35,9 @@ type planProgress struct {
 	expiredNames []string
 	isRepeated   bool
 
+	// isCompared reports that no other plan is known to deliver the same files.
+	isCompared, isComparing bool
+
 	// isRecorded reports that this leader maintains the record of the plan.
 	isRecorded bool
 	// synced has what each robot has last announced as synced.
@@ -46,21 +50,36 @@ type planProgress struct {
 // isProvisional reports whether the plan only shows how large the download would be without the absent robots.
 func (p *planProgress) isProvisional() bool { return p.ignoresHolders && !p.withheld.IsEmpty() }
 
-// listRequestable returns the segments that must cross the uplink and are not requested yet.
-func (p *planProgress) listRequestable() protocol.SegmentSet {
-	return p.state.getAllSegments().Difference(p.held).Difference(p.inFlight).Difference(p.withheld)
+// listMissing returns the segments that no responsive member stores.
+func (p *planProgress) listMissing() protocol.SegmentSet {
+	return p.state.getAllSegments().Difference(p.held)
 }
 
-// isBlocked reports whether only withheld segments remain.
-func (d *download) isBlocked() bool {
+// listRequestable returns the segments that must cross the uplink and are not requested yet.
+func (p *planProgress) listRequestable() protocol.SegmentSet {
+	return p.listMissing().Difference(p.inFlight).Difference(p.withheld)
+}
+
+// isBlocked reports whether all segments that d still needs are withheld.
+func (l *leader) isBlocked(d *download) bool {
 	p := d.progress
-	return p != nil && !p.withheld.IsEmpty() && p.inFlight.IsEmpty() && p.listRequestable().IsEmpty()
+	if p == nil || p.withheld.IsEmpty() {
+		return false
+	}
+
+	needed := p.listMissing()
+	if !d.isWhollyNeeded() {
+		needed = needed.Intersection(l.listRequiredSegments(d))
+	}
+	return !needed.IsEmpty() && needed.Difference(p.withheld).IsEmpty()
 }
 
 // updateProgress applies the current copies of the plan of d.
-func (l *leader) updateProgress(d *download, plans map[object.Digest]PlanState) {
-	state, isStored := plans[d.planID]
+func (l *leader) updateProgress(d *download) {
+	state, isStored := l.plans[d.planID]
 	switch {
+	case !isStored && !d.isActive && l.view.HasManifest(d.target.Manifest):
+		return
 	case !isStored && (d.progress != nil || d.isOpen):
 		l.abandonActions(d)
 		d.planning, d.progress = planning{}, nil
@@ -89,7 +108,9 @@ func (l *leader) newPlanProgress(d *download, state PlanState) *planProgress {
 		replicationTime: l.now, isRepeated: len(l.listRelatedTransfers(d, l.expiredTransfers)) > 0,
 	}
 
-	switch record := findTransfer(l.transfers, d.target.Manifest); {
+	record := findTransfer(l.transfers, d.target.Manifest)
+	p.isCompared = record.Plan == state.Plan.ID || !d.isWhollyNeeded()
+	switch {
 	case l.view.isDamaged(d.target.Manifest):
 	case record.Plan == state.Plan.ID:
 		p.formerHolders = record.Holders
@@ -156,7 +177,7 @@ func (l *leader) continueFromHolder(p *planProgress) {
 
 func (l *leader) updateWithheld(p *planProgress) {
 	p.withheld, p.absentHolders = nil, nil
-	missing := p.state.getAllSegments().Difference(p.held).Difference(p.inFlight)
+	missing := p.listMissing().Difference(p.inFlight)
 	for name, segments := range p.possibleCopies {
 		if segments = segments.Intersection(missing); !segments.IsEmpty() {
 			p.withheld, p.absentHolders = p.withheld.Union(segments), append(p.absentHolders, name)
@@ -180,12 +201,14 @@ func (l *leader) releaseWithheld(p *planProgress) {
 func (l *leader) releaseSmallGaps() {
 	for _, d := range l.downloads {
 		p := d.progress
-		if !d.isActive || p == nil || p.withheld.IsEmpty() || l.isAwaitingConfirmation(p) {
+		if !d.isActive || d.isDormant() || p == nil || p.withheld.IsEmpty() || l.isAwaitingConfirmation(p) {
 			continue
 		}
 		if byteCount := p.state.countBytes(p.withheld); byteCount <= l.repeatableBytes {
 			l.repeatableBytes -= byteCount
 			l.releaseWithheld(p)
+		} else if l.canProceed(d) {
+			l.measureWithheld(d)
 		}
 	}
 }

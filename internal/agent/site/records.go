@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxIdleTransferCount leaves room for the records of new downloads.
-	maxIdleTransferCount = protocol.MaxTransfers - 2*maxConcurrentDownloads
+	maxIdleTransferCount = protocol.MaxTransfers - maxConcurrentDownloads
 	// finishedHolderCount is the number of holders in the record of a finished download. Any robot with the image
 	// makes that record reachable, so more names would only cost uplink bytes and metadata writes.
 	finishedHolderCount = 2
@@ -169,7 +169,7 @@ func (l *leader) refreshTransfer(transfer protocol.Transfer) (updated protocol.T
 	if len(l.listAbsentHolders(transfer)) == 0 {
 		delete(l.waitStartTimes, manifest)
 		transfer.WaitDuration = 0
-		return transfer, slices.ContainsFunc(l.view, func(member Member) bool { return member.hasPlanFor(manifest) })
+		return transfer, len(transfer.Holders) > 0 && slices.ContainsFunc(l.view, func(member Member) bool { return member.hasPlanFor(manifest) })
 	}
 
 	if l.waitForHolders(&transfer) {
@@ -204,6 +204,16 @@ func (l *leader) recordCompletion(target Target) {
 		l.setTransfer(finished)
 	}
 	l.expiredTransfers = slices.DeleteFunc(l.expiredTransfers, target.mayShareFiles)
+	delete(l.switchedSeries, series)
+
+	for _, d := range l.downloads {
+		if d.progress == nil || !d.progress.isCompared || d.isDormant() {
+			d.isOutdated = d.isStarted()
+		}
+		if d.isDormant() && d.progress != nil {
+			d.progress.isCompared = false
+		}
+	}
 }
 
 // listAbsentHolders returns the robots outside of the group that may hold bytes of transfer which the group lacks.

@@ -205,3 +205,43 @@ func TestSimulatedSlowLeaderYieldsWithoutRepeatingBytes(t *testing.T) {
 	s.advanceUntilReady(t, s.robots...)
 	require.EqualValues(t, 3, s.registry.record.Epoch, "a slow uplink replaces two leaders")
 }
+
+func TestSimulatedSmallUpdateOvertakesALargeOne(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		s := startDownload(seed, 3)
+		s.releaseTimes[smallImage] = s.now
+		for startTime := s.now; slices.ContainsFunc(s.robots, func(r *robot) bool { return !slices.Contains(r.ready, smallImage) }); s.advanceTime() {
+			require.Less(t, s.now-startTime, 3*time.Second, "seed %d", seed)
+		}
+		s.advanceUntilReady(t, s.robots...)
+		require.Zero(t, s.repeatedCount, "seed %d", seed)
+	}
+}
+
+func TestSimulatedUpdateRaisesThePriorityOfSharedFiles(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		s := startDownload(seed, 3)
+		s.releaseTimes[otherImage] = s.now
+		for slices.ContainsFunc(s.robots, func(r *robot) bool { return !slices.Contains(r.ready, otherImage) }) {
+			s.advanceTime()
+			require.NotContains(t, s.robots[0].ready, secondImage, "seed %d", seed)
+		}
+		s.advanceUntilReady(t, s.robots...)
+		require.Zero(t, s.repeatedCount, "seed %d", seed)
+	}
+}
+
+func TestSimulatedSupersededBuildCostsOnlyItsSharedFiles(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		s := newSimulation(seed, 3, site.DefaultHolderTimeout)
+		s.advanceBy(15 * time.Second)
+		s.releaseTimes[firstImage], s.releaseTimes[secondImage] = s.now, s.now+3*time.Second+s.drawDuration(3*time.Second)
+		s.advanceBy(7 * time.Second)
+		s.advanceUntilReady(t, s.robots...)
+		require.Equal(t, newContent(images[secondImage].files), s.crossed, "seed %d", seed)
+		require.Zero(t, s.repeatedCount, "seed %d", seed)
+	}
+}

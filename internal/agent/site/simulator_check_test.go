@@ -17,6 +17,7 @@ const (
 // checker observes the uplink and the disks. It reads no state of a machine.
 type checker struct {
 	crossed       content
+	sentPlans     map[plan]bool
 	repeatedCount int
 	// activityTime is when the uplink last carried a segment, or had a reason not to.
 	activityTime    time.Duration
@@ -80,22 +81,19 @@ func (s *simulation) expectsProgress() bool {
 		return false
 	}
 
-	var held, heldElsewhere, needed content
+	var held, needed content
 	for _, r := range s.robots {
 		if s.now < max(r.syncTime, r.copyTime, r.stateTime) {
 			return false
 		}
 		if slices.Contains(group, r) {
 			held = held.add(r.stored)
-		} else {
-			heldElsewhere = heldElsewhere.add(r.stored)
 		}
 	}
-	heldElsewhere = heldElsewhere.subtract(held)
 
 	for _, r := range group {
 		for _, index := range r.pending {
-			if !r.isDiskFull && !s.mayAwaitHolders(group, index, heldElsewhere) {
+			if !r.isDiskFull && !s.mayAwaitHolders(group, index) {
 				needed = needed.add(newContent(images[index].files))
 			}
 		}
@@ -105,15 +103,23 @@ func (s *simulation) expectsProgress() bool {
 }
 
 // mayAwaitHolders reports whether the group cannot know which segments of an image absent robots hold: a node has lost
-// that knowledge, or they hold an earlier version.
-func (s *simulation) mayAwaitHolders(group []*robot, index int, heldElsewhere content) bool {
-	hasOtherPlan := slices.ContainsFunc(s.robots, func(r *robot) bool {
-		return slices.ContainsFunc(r.plans, func(stored plan) bool {
-			return stored.image == firstImage || stored.image == index && stored.base != firstImage
-		})
-	})
-	isEarlierVersionAbsent := index == secondImage && hasOtherPlan && !slices.ContainsFunc(group, func(r *robot) bool { return slices.Contains(r.ready, firstImage) })
-	return len(group) < len(s.robots) && (s.hasNodeFailed || isEarlierVersionAbsent && heldElsewhere != content{})
+// that knowledge, or some have crossed the uplink in the plan of another image, or in a plan with other bases.
+func (s *simulation) mayAwaitHolders(group []*robot, index int) bool {
+	var held content
+	for _, r := range group {
+		held = held.add(r.stored)
+	}
+
+	var planCount int
+	for sentPlan := range s.sentPlans {
+		isRelated := sentPlan.files&images[index].files != 0 || images[sentPlan.image].repository == images[index].repository
+		isMissing := s.crossed.intersect(newContent(images[sentPlan.image].files)).subtract(held) != content{}
+		isOtherPlan := sentPlan.image != index || sentPlan.files != images[index].files
+		if isRelated && isMissing && isOtherPlan {
+			planCount++
+		}
+	}
+	return len(group) < len(s.robots) && (s.hasNodeFailed || planCount > 0)
 }
 
 // findLargestGroup returns the running robots that all reach each other, or nil if there is a tie.

@@ -34,9 +34,9 @@ const (
 var images = [...]image{
 	initialImage: {"app", 0},
 	firstImage:   {"app", 0b0000000111},
-	secondImage:  {"app", 0b0001111111},
+	secondImage:  {"app", 0b0001111011},
 	smallImage:   {"config", 0b0010000000},
-	otherImage:   {"maps", 0b1100000000},
+	otherImage:   {"maps", 0b1100100000},
 }
 
 func getTarget(index int) site.Target {
@@ -77,12 +77,20 @@ func (c content) intersect(other content) content { return c.subtract(c.subtract
 type plan struct {
 	image int
 	files fileSet
-	// base is the image that supplies the other files.
+	// base is the image whose files are bases of the deltas.
 	base int
 }
 
 func (p plan) getID() object.Digest {
 	return object.Digest{2, byte(p.image), byte(p.base), byte(p.files), byte(p.files >> 8)}
+}
+
+func (p plan) describe() protocol.Plan {
+	described := protocol.Plan{ID: p.getID(), Manifest: getTarget(p.image).Manifest, Bases: []object.Digest{getTarget(p.base).Manifest}}
+	for _, size := range p.listPartSizes() {
+		described.OutputSize += size
+	}
+	return described
 }
 
 func decodePlan(id object.Digest) plan {
@@ -136,8 +144,10 @@ func (d *disk) addPlan(added plan) {
 
 // listCompleteFiles returns the files that a search finds.
 func (d *disk) listCompleteFiles() (files fileSet) {
-	for _, index := range d.ready {
-		files |= images[index].files
+	for file := range fileSegmentCounts {
+		if newContent(1 << file)[file] == d.stored[file] {
+			files |= 1 << file
+		}
 	}
 	return files
 }

@@ -174,7 +174,7 @@ func (s *simulation) answerLeaseRequest(r *robot, sender *process, request proto
 	}
 
 	s.schedule(latency, func() {
-		if node.record.SessionCount != probed.SessionCount || reply != nil && !lease.IsOutranked(*reply, r.name, request) {
+		if node.record.SessionCount != probed.SessionCount || reply != nil && !probed.IsOutranked(*reply, r.name, request) {
 			s.sendDecision(r, sender, node.record.DescribeRefusal())
 			return
 		}
@@ -266,6 +266,7 @@ func (s *simulation) recordSent(queued queuedSegment) {
 	segments := protocol.SegmentRange{Part: credit.Segments.Part, FirstSegment: queued.index, SegmentCount: 1}
 	partSize := decodePlan(credit.Plan).listPartSizes()[segments.Part]
 	s.registry.sent[credit.Plan] = s.registry.sent[credit.Plan].Union(protocol.NewSegmentSet(segments, partSize))
+	s.sentPlans[decodePlan(credit.Plan)] = true
 	s.countCrossing(queued.getContent())
 }
 

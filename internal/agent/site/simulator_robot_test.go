@@ -189,6 +189,9 @@ func (s *simulation) buildView(r *robot) site.View {
 	}
 	for _, index := range r.pending {
 		self.Requests = append(self.Requests, site.Request{Target: getTarget(index), Failure: self.DiskFailure, ExhaustedPlans: s.listExhaustedPlans(r, index)})
+		if index == firstImage && s.now >= s.releaseTimes[secondImage] || index == secondImage && slices.Contains(r.plans, testPlan) {
+			self.Successors = []site.Successor{{Predecessor: getTarget(firstImage).Manifest, Target: getTarget(secondImage)}}
+		}
 	}
 
 	view := append(make(site.View, 0, len(s.robots)), self)
@@ -228,7 +231,7 @@ func (s *simulation) findSiteFiles(r *robot) (files fileSet) {
 func (s *simulation) describePlans(r *robot) map[object.Digest]site.PlanState {
 	plans := map[object.Digest]site.PlanState{}
 	for _, stored := range r.plans {
-		state := site.PlanState{Plan: protocol.Plan{ID: stored.getID(), Bases: []object.Digest{getTarget(stored.base).Manifest}}, PartSizes: stored.listPartSizes()}
+		state := site.PlanState{Plan: stored.describe(), PartSizes: stored.listPartSizes()}
 		for index, file := range stored.listFiles() {
 			if r.stored[file] == 0 && r.describedParts[stored]>>(1+index)&1 == 0 {
 				state.PartSizes[1+index] = -1
@@ -258,6 +261,8 @@ func (s *simulation) performAction(r *robot, action site.Action) {
 		s.searchSite(r, operation, result)
 	case site.CreatePlan:
 		s.callWithEpoch(r, result, operation.Request.Epoch, func(result *site.Result) { result.Plan = s.createPlan(r, operation.Request) })
+	case site.ComparePlans:
+		s.callWithEpoch(r, result, operation.Request.Epoch, func(result *site.Result) { result.Shared = comparePlans(operation.Request) })
 	case site.OpenPlan:
 		s.openPlan(r, decodePlan(operation.Plan), result)
 	case site.FetchDescriptor:
@@ -267,6 +272,15 @@ func (s *simulation) performAction(r *robot, action site.Action) {
 	case site.DiscardPlan:
 		r.plans = slices.DeleteFunc(slices.Clone(r.plans), func(stored plan) bool { return stored.getID() == operation.Plan })
 	}
+}
+
+func comparePlans(request protocol.ComparisonRequest) (shared []protocol.SharedParts) {
+	for _, otherID := range request.Others {
+		if files := decodePlan(otherID).files & decodePlan(request.Plan).files; files != 0 {
+			shared = append(shared, protocol.SharedParts{Plan: otherID, Parts: decodePlan(otherID).convertContent(newContent(files))})
+		}
+	}
+	return shared
 }
 
 func describeOperation(action site.Action) any {
@@ -282,6 +296,7 @@ func (s *simulation) deliverResult(r *robot, delay time.Duration, result site.Re
 
 func (s *simulation) searchSite(r *robot, operation site.SearchSite, result site.Result) {
 	result.Request, result.Request.Bases = operation.Request, nil
+	result.Request.Excluded = protocol.IndexSet{uint32(s.findSiteFiles(r))}
 	for _, other := range s.robots {
 		if r.canReach(other) {
 			result.SearchedPeers = append(result.SearchedPeers, other.name)
@@ -296,12 +311,17 @@ func (s *simulation) searchSite(r *robot, operation site.SearchSite, result site
 
 func (s *simulation) createPlan(r *robot, request protocol.PlanRequest) object.Digest {
 	created := plan{image: getImageIndex(request.Manifest)}
+	var excluded fileSet
 	for _, base := range request.Bases {
-		if index := getImageIndex(base); images[index].repository == images[created.image].repository {
+		index := getImageIndex(base)
+		if excluded |= images[index].files; images[index].repository == images[created.image].repository {
 			created.base = max(created.base, index)
 		}
 	}
-	created.files = images[created.image].files &^ images[created.base].files
+	if request.Mode == protocol.PlanContentOnly {
+		excluded = fileSet(request.Excluded[0])
+	}
+	created.files = images[created.image].files &^ excluded
 	r.addPlan(created)
 	return created.getID()
 }
@@ -315,7 +335,7 @@ func (s *simulation) openPlan(r *robot, opened plan, result site.Result) {
 		result.Outcome = site.PlanUnusable
 	default:
 		if r.addPlan(opened); s.hasBases(r, opened) {
-			r.stored = r.stored.add(newContent(images[opened.base].files))
+			r.stored = r.stored.add(newContent(images[opened.image].files &^ opened.files))
 		} else {
 			result.Outcome = site.PlanUnusable
 		}

@@ -71,6 +71,7 @@ type delayState struct{ syncTime, copyTime, stateTime time.Duration }
 
 func newSimulation(seed uint64, robotCount int, holderTimeout time.Duration) *simulation {
 	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), holderTimeout: holderTimeout, registry: newRegistry()}
+	s.sentPlans = map[plan]bool{}
 	s.registry.hasLargeBuffers = s.random.IntN(2) == 0
 	for index := range robotCount {
 		s.robots = append(s.robots, &robot{name: fmt.Sprint("robot-", index), disk: disk{ready: []int{initialImage}}})

@@ -42,13 +42,17 @@ type Member struct {
 	// HasUnreferencedContent reports that the robot may hold files outside of Manifests.
 	HasUnreferencedContent bool      `cbor:"7,keyasint,omitempty"`
 	Requests               []Request `cbor:"8,keyasint,omitempty"`
-	Plans                  []Plan    `cbor:"9,keyasint,omitempty"`
+	// Successors are the latest versions of the tags for which the robot is installing earlier ones.
+	Successors []Successor `cbor:"19,keyasint,omitempty"`
+	Plans      []Plan      `cbor:"9,keyasint,omitempty"`
 	// IsSuspect marks a peer whose heartbeat is overdue.
 	IsSuspect bool `cbor:"-"`
 	// TagFailure is the reason why the robot cannot persist tag records. It does not lead until that ends.
 	TagFailure string `cbor:"12,keyasint,omitempty"`
 	// DiskFailure is the reason why the robot cannot store a download. It leads only if no peer can.
 	DiskFailure string `cbor:"13,keyasint,omitempty"`
+	// ReadFailure is the reason why the robot loses the segments that it stores. It downloads none until that ends.
+	ReadFailure string `cbor:"14,keyasint,omitempty"`
 	// IsDistrusted marks a peer that has repeatedly sent invalid data to this robot.
 	IsDistrusted bool `cbor:"-"`
 	// DistrustedPeers names the peers that have done so to the member.
@@ -91,6 +95,8 @@ type LeaseState struct {
 	LastAttempt Attempt `cbor:"4,keyasint,omitzero"`
 	// Downloads lists the plans that a leader downloads.
 	Downloads []Download `cbor:"12,keyasint,omitempty"`
+	// AcceptedManifests are the successors to which robots switch at once.
+	AcceptedManifests []object.Digest `cbor:"13,keyasint,omitempty"`
 	// Stalls lists the requested manifests that a leader does not download.
 	Stalls []Stall `cbor:"5,keyasint,omitempty"`
 }
@@ -146,6 +152,13 @@ type Request struct {
 	MissingObject object.Digest `cbor:"5,keyasint,omitzero"`
 }
 
+// Successor is the version that a robot installs after Predecessor, or instead of it if the leader says so.
+type Successor struct {
+	Reference   protocol.Reference `cbor:"-"`
+	Predecessor object.Digest      `cbor:"1,keyasint"`
+	Target      Target             `cbor:"2,keyasint"`
+}
+
 // Plan is a plan that a robot stores.
 type Plan struct {
 	ID       object.Digest     `cbor:"1,keyasint"`
@@ -167,7 +180,9 @@ func (m Member) HasManifest(manifest object.Digest) bool {
 }
 
 // IsStalled reports whether m cannot download because of its own disk.
-func (m Member) IsStalled() bool { return m.DiskFailure != "" || m.TagFailure != "" }
+func (m Member) IsStalled() bool {
+	return m.DiskFailure != "" || m.TagFailure != "" || m.ReadFailure != ""
+}
 
 func (m Member) hasPlanFor(manifest object.Digest) bool {
 	return slices.ContainsFunc(m.Plans, func(plan Plan) bool { return plan.Manifest == manifest })

@@ -65,6 +65,23 @@ func (l *leader) countExposedBytes(d *download) (byteCount int64) {
 			}
 		case !l.view.HasManifest(record.Manifest) || !record.Plan.IsZero() || len(record.Holders) == 0:
 			byteCount = max(byteCount, p.state.countBytes(p.credited))
+		default:
+			byteCount = max(byteCount, l.countFinishedLag(d, update.Transfers))
+		}
+	}
+	return byteCount
+}
+
+// countFinishedLag returns the most that a holder of a running download lacks of the finished download d. A holder in
+// the group counts only briefly: it may not need that image.
+func (l *leader) countFinishedLag(d *download, transfers []protocol.Transfer) (byteCount int64) {
+	for _, transfer := range transfers {
+		for _, name := range transfer.Holders {
+			member, isInGroup := l.group.findMember(name)
+			if lag := d.progress.countLag(name); lag > byteCount && !transfer.Plan.IsZero() &&
+				(!isInGroup || !member.HasManifest(d.target.Manifest) && !l.isDue(d.endTime+l.challengeTimeout)) {
+				byteCount = lag
+			}
 		}
 	}
 	return byteCount
@@ -91,7 +108,7 @@ func (l *leader) countFollowerLag(p *planProgress) (byteCount int64) {
 // occupiesWindow reports whether an inactive download must still be counted.
 func (l *leader) occupiesWindow(d *download) bool {
 	p := d.progress
-	return p != nil && (!p.inFlight.IsEmpty() || p.isRecorded && l.countExposedBytes(d) > 0)
+	return p != nil && (!p.inFlight.IsEmpty() || (p.isRecorded || l.view.HasManifest(d.target.Manifest)) && l.countExposedBytes(d) > 0)
 }
 
 // updateHolders maintains the records of the plans that this leader downloads.

@@ -146,7 +146,7 @@ func (s *Store) announceLocked() {
 			urgentMembers = append(append(urgentMembers, t.tree.origin), t.tree.children...)
 		}
 		announcements = append(announcements, announcement{
-			Plan: t.ID(), Origin: t.tree.origin, HasWriteFailure: !t.writeFailure.IsZero(), inventory: t.buildInventoryLocked(),
+			Plan: t.ID(), Origin: t.tree.origin, HasWriteFailure: !t.writeFailure.IsZero() || s.readFailure != "", inventory: t.buildInventoryLocked(),
 		})
 	}
 	s.mesh.SetStateLazily(stateTopic, protocol.Marshal(announcements), func(member string) bool {

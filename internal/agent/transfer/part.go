@@ -80,6 +80,7 @@ func (s *Store) readPresentSegment(p *part, index int, buffer []byte) (data []by
 	defer s.mutex.Unlock()
 	if p.referenceCount > 0 {
 		s.logger.Warn("discard stored segment", "part", p.layout.Part.Digest, "segment", index, "error", err)
+		s.recordDiscardLocked(err)
 	}
 	p.present.Clear(uint(index))
 	p.synced.Clear(uint(index))

@@ -63,7 +63,7 @@ type snapshot struct {
 // scheduleLocked registers and returns the requests to start now.
 func (t *Transfer) scheduleLocked(now time.Time, replicas []replica) []*request {
 	t.recordHistory(now, replicas)
-	if !t.writeFailure.IsZero() && now.Sub(t.writeFailure) < writeRetryDelay {
+	if t.store.readFailure != "" || !t.writeFailure.IsZero() && now.Sub(t.writeFailure) < writeRetryDelay {
 		return nil
 	}
 	round := t.newRoundLocked(now)

@@ -58,6 +58,7 @@ type Store struct {
 	// removed has the removed plans that an origin still announces, which must not be adopted again.
 	removed  map[object.Digest]bool
 	unsynced syncBatch
+	reliability
 	// members has the decoded announcements of the live members, sorted by name.
 	members []memberState
 }

@@ -252,3 +252,21 @@ func TestLogIsRewrittenBeforeItsFirstSync(t *testing.T) {
 	waitForCopy(t, loaded, "", segmentSize, false)
 	plan.requireContent(t, openStore(t, directory).List()[0])
 }
+
+func TestRepeatedLossOfSegmentsIsAReadFailure(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		store, plan := openStore(t, t.TempDir()), newTestPlan("plan", segmentSize)
+		transfer := plan.addTo(t, store)
+		for range maxDiscardCount {
+			require.Empty(t, store.GetReadFailure())
+			plan.putMissing(t, transfer)
+			require.NoError(t, os.Truncate(transfer.parts[0].path, 0))
+			_, isHeld := transfer.readItem(item{}, make([]byte, segmentSize))
+			require.False(t, isHeld)
+		}
+		require.Contains(t, store.GetReadFailure(), "does not return")
+		time.Sleep(unreliablePeriod + time.Second)
+		require.Empty(t, store.GetReadFailure())
+	})
+}

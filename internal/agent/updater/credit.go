@@ -51,7 +51,7 @@ func (e *executor) startCredit(ctx context.Context, action site.Action, credit s
 // getLeaseContext returns a context that ends with the lease of epoch.
 func (e *executor) getLeaseContext(ctx context.Context, epoch uint64) context.Context {
 	if e.leaseContext == nil || e.leaseContext.Err() != nil || e.leaseEpoch != epoch {
-		e.leaseContext, _ = e.coordinator.WatchLease(ctx, epoch) // The end of the lease or of ctx releases it.
+		e.leaseContext, e.cancelCredits = e.coordinator.WatchLease(ctx, epoch)
 		e.leaseEpoch = epoch
 	}
 	return e.leaseContext

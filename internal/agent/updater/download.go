@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -16,9 +17,10 @@ type executor struct {
 	*Updater
 	running   sync.WaitGroup
 	downloads map[object.Digest]*download
-	// leaseContext ends with the lease of leaseEpoch.
-	leaseContext context.Context
-	leaseEpoch   uint64
+	// leaseContext ends with the lease of leaseEpoch, or with cancelCredits.
+	cancelCredits context.CancelFunc
+	leaseContext  context.Context
+	leaseEpoch    uint64
 }
 
 // download holds the resources for the actions of one manifest.
@@ -34,11 +36,13 @@ type download struct {
 	bases *workspace
 	// restoredPageCount is the number of manifest pages that were requested singly.
 	restoredPageCount int
+	// reusedPlans have been decoded into bases.
+	reusedPlans []object.Digest
 }
 
 // runActions performs actions until ctx ends.
 func (u *Updater) runActions(ctx context.Context) {
-	e := &executor{Updater: u, downloads: map[object.Digest]*download{}}
+	e := &executor{Updater: u, downloads: map[object.Digest]*download{}, cancelCredits: func() {}}
 	defer e.running.Wait()
 
 	for ctx.Err() == nil {
@@ -60,6 +64,14 @@ func (e *executor) startAction(ctx context.Context, action site.Action) {
 	case site.FetchDescriptor:
 		lifetime := e.getDownload(ctx, action.Manifest).lifetime
 		e.runInBackground(ctx, action, func(*site.Result) error { return e.fetchDescriptor(lifetime, operation) })
+	case site.ComparePlans:
+		lifetime := e.getDownload(ctx, action.Manifest).lifetime
+		e.runInBackground(ctx, action, func(result *site.Result) (err error) {
+			result.Shared, err = client.Call(lifetime, e.config.Registry, protocol.ComparePlans, operation.Request)
+			return markUnusable(err)
+		})
+	case site.WithdrawCredits:
+		e.cancelCredits()
 	case site.DiscardPlan:
 		e.removePlan(operation.Plan)
 	case site.EndDownload:

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
 	"github.com/wisp-registry/wisp/internal/agent/site"
@@ -112,18 +113,39 @@ func (u *Updater) installRelease(ctx context.Context, release coordinator.Releas
 		u.savePendingRelease(release)
 	}()
 	defer func() { <-saved }()
+
 	ctx, cancel := u.coordinator.CancelWhen(ctx, func(snapshot coordinator.Snapshot) error {
-		if latest := snapshot.Tags[release.Reference]; latest.Sequence > release.Sequence {
-			next, err := u.selectTarget(latest)
-			isRolledBack := latest.Record.RollbackSequence > release.Sequence && next.Manifest != image.Manifest
-			if isRolledBack || err == nil && snapshot.View.ShouldCancelUpdate(image.Manifest, next.Manifest) {
-				return errSuperseded
-			}
+		latest := snapshot.Tags[release.Reference]
+		if latest.Sequence <= release.Sequence {
+			return nil
+		}
+
+		next, err := u.selectTarget(latest)
+		isRolledBack := latest.Record.RollbackSequence > release.Sequence && next.Manifest != image.Manifest
+		if isRolledBack || err == nil && snapshot.View.ShouldCancelUpdate(image.Manifest, next.Manifest) {
+			return errSuperseded
+		}
+		if successor := (site.Successor{Reference: release.Reference, Predecessor: image.Manifest, Target: u.describeTarget(next)}); err == nil &&
+			!slices.Contains(snapshot.View[0].Successors, successor) {
+			u.publishSuccessor(release.Reference, successor)
 		}
 		return nil
 	})
 	defer cancel()
-	return u.installImage(ctx, image)
+
+	// A successor stays published until it is installed, so the leader never sees a gap between the two requests.
+	if err = u.installImage(ctx, image); !errors.Is(err, errSuperseded) {
+		u.publishSuccessor(release.Reference)
+	}
+	return err
+}
+
+// publishSuccessor replaces the successor of reference by at most one.
+func (u *Updater) publishSuccessor(reference protocol.Reference, successors ...site.Successor) {
+	u.coordinator.Publish(func(self *site.Member) {
+		isReplaced := func(other site.Successor) bool { return other.Reference == reference }
+		self.Successors = append(slices.DeleteFunc(slices.Clone(self.Successors), isReplaced), successors...)
+	})
 }
 
 // getPendingPath depends on the site, so that a moved robot does not finish the update of its former site.

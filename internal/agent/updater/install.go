@@ -41,6 +41,10 @@ func (u *Updater) selectTarget(release coordinator.Release) (target, error) {
 	return selected, nil
 }
 
+func (u *Updater) describeTarget(image target) site.Target {
+	return site.Target{Repository: image.Status.Reference.Repository, Version: image.Status.Digest, Manifest: image.Manifest, Platform: u.config.Platform}
+}
+
 // installation is the state of one installImage call.
 type installation struct {
 	*Updater
@@ -59,9 +63,7 @@ type installation struct {
 // installImage returns nil once image is ready, and otherwise retries until ctx ends. It publishes a request
 // for the manifest meanwhile. Verified content is kept if it is cancelled.
 func (u *Updater) installImage(ctx context.Context, image target) error {
-	i := &installation{Updater: u, target: image, request: site.Request{Target: site.Target{
-		Repository: image.Status.Reference.Repository, Version: image.Status.Digest, Manifest: image.Manifest, Platform: u.config.Platform,
-	}}}
+	i := &installation{Updater: u, target: image, request: site.Request{Target: u.describeTarget(image)}}
 	if err := i.addRequest(ctx); err != nil {
 		return err
 	}

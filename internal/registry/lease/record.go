@@ -45,9 +45,12 @@ func (r Record) IsHeldBy(robot string, epoch uint64) bool {
 func (r Record) NeedsProbe(challenger string) bool { return r.Leader != "" && r.Leader != challenger }
 
 // IsOutranked reports whether challenger takes the lease from a leader that has answered a probe with reply.
-func IsOutranked(reply protocol.ProbeReply, challenger string, request protocol.LeaseRequest) bool {
+func (r Record) IsOutranked(reply protocol.ProbeReply, challenger string, request protocol.LeaseRequest) bool {
 	if reply.IsStalled != request.IsStalled {
 		return reply.IsStalled
+	}
+	if slices.Contains(request.Peers, r.Leader) {
+		return false // The challenger is about to learn of the leader.
 	}
 
 	// A robot that both sides name is the leader's, because its reply is the later statement.

@@ -22,12 +22,13 @@ func TestLeaseLeavesALiveLeaderOnlyForABetterGroup(t *testing.T) {
 		"larger group":              {protocol.ProbeReply{Followers: names("a")}, protocol.LeaseRequest{Peers: names("b c")}, true},
 		"stale view of challenger":  {protocol.ProbeReply{Followers: names("a b")}, protocol.LeaseRequest{Peers: names("a b c")}, false},
 		"stale view of leader":      {protocol.ProbeReply{Followers: names("challenger")}, protocol.LeaseRequest{Peers: names("a")}, true},
+		"reachable leader":          {protocol.ProbeReply{}, protocol.LeaseRequest{Peers: names("leader a")}, false},
 		"stalled leader":            {protocol.ProbeReply{Followers: names("a"), IsStalled: true}, protocol.LeaseRequest{}, true},
 		"stalled challenger":        {protocol.ProbeReply{}, protocol.LeaseRequest{Peers: names("a"), IsStalled: true}, false},
 		"awaited holder":            {protocol.ProbeReply{AwaitedHolders: names("challenger")}, protocol.LeaseRequest{}, true},
 		"holder in a smaller group": {protocol.ProbeReply{Followers: names("a"), AwaitedHolders: names("challenger")}, protocol.LeaseRequest{}, false},
 	} {
-		require.Equal(t, test.expected, IsOutranked(test.reply, "challenger", test.request), name)
+		require.Equal(t, test.expected, Record{Leader: "leader"}.IsOutranked(test.reply, "challenger", test.request), name)
 	}
 }
 

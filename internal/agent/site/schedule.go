@@ -1,0 +1,127 @@
+package site
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// oldestShareDivisor gives the oldest download a quarter of the uplink, so that smaller ones cannot starve it.
+const oldestShareDivisor = 4
+
+// demand is a set of segments that the site needs next.
+type demand struct {
+	download *download
+	segments protocol.SegmentSet
+	// remainingBytes is how much is missing until a robot benefits.
+	remainingBytes int64
+}
+
+// listDemands returns what the downloads need, with the fewest remaining bytes first. The segments that another
+// download waits for are a demand of their own.
+func (l *leader) listDemands() (demands []demand) {
+	for _, d := range l.downloads {
+		p := d.progress
+		if p == nil || !l.canProceed(d) {
+			continue
+		}
+
+		wanted := []protocol.SegmentSet{l.listRequiredSegments(d)}
+		if d.isWhollyNeeded() {
+			wanted = append(wanted, p.state.getAllSegments())
+		}
+		for _, segments := range wanted {
+			if !segments.Intersection(p.listRequestable()).IsEmpty() {
+				demands = append(demands, demand{d, segments, estimateBytes(p.state, segments.Intersection(p.listMissing()))})
+			}
+		}
+	}
+
+	slices.SortStableFunc(demands, func(left, right demand) int { return cmp.Compare(left.remainingBytes, right.remainingBytes) })
+	return demands
+}
+
+// issueCredits keeps the window full.
+func (l *leader) issueCredits() {
+	l.measureRate()
+	l.withdrawCreditsIfHeld()
+	if l.isSlow || l.expectsChallenge() {
+		return
+	}
+
+	demands := l.listDemands()
+	var totalBytes int64
+	for _, next := range demands {
+		l.requestDescriptors(next)
+		totalBytes += next.remainingBytes
+	}
+
+	for freeBytes := WindowSize - l.countUsedBytes(); l.isAllowedByPolicy(); {
+		demands = slices.DeleteFunc(demands, func(next demand) bool { return !next.hasCreditableSegment() })
+		if len(demands) == 0 {
+			return
+		}
+
+		// If the selected demand does not fit, no other may take the room that it needs.
+		next, oldest := demands[0], l.findOldestDemand(demands)
+		if l.bypassedBytes > WindowSize {
+			next, next.remainingBytes = oldest, 0
+		}
+		byteCount := l.issueCredit(next, freeBytes, totalBytes)
+		if byteCount == 0 {
+			return
+		}
+
+		if freeBytes -= byteCount; next.download == oldest.download {
+			l.bypassedBytes = max(0, l.bypassedBytes-(oldestShareDivisor-1)*byteCount)
+		} else {
+			l.bypassedBytes += byteCount
+		}
+	}
+}
+
+func (l *leader) findOldestDemand(demands []demand) demand {
+	return slices.MinFunc(demands, func(left, right demand) int {
+		return cmp.Compare(slices.Index(l.downloads, left.download), slices.Index(l.downloads, right.download))
+	})
+}
+
+// findCreditableRange returns the next segments of a demand, if they may be requested now. Bundles are useless without
+// their bases, which the recipe names, and wasted if another plan has their files.
+func (next demand) findCreditableRange() (protocol.SegmentRange, bool) {
+	d, p := next.download, next.download.progress
+	for segments := range next.segments.Intersection(p.listRequestable()).Ranges(p.state.PartSizes) {
+		isAllowed := d.isOpen && p.isCompared || segments.Part == 0 && (d.isOpen || d.hasJob)
+		return segments, isAllowed && !d.isDormant() && p.state.PartSizes[segments.Part] >= 0
+	}
+	return protocol.SegmentRange{}, false
+}
+
+func (next demand) hasCreditableSegment() bool {
+	_, found := next.findCreditableRange()
+	return found
+}
+
+// estimateBytes returns the size of segments. It takes a part without a descriptor to have the mean size of the
+// described bundles or, if there is none, of the bundles' output.
+func estimateBytes(state PlanState, segments protocol.SegmentSet) (byteCount int64) {
+	var totalSize, bundleCount int64
+	for _, size := range state.PartSizes[1:] {
+		if size >= 0 {
+			totalSize, bundleCount = totalSize+size, bundleCount+1
+		}
+	}
+	if bundleCount == 0 {
+		totalSize, bundleCount = state.Plan.OutputSize, int64(len(state.PartSizes)-1)
+	}
+
+	for run := range segments.Ranges(state.PartSizes) {
+		if partSize := state.PartSizes[run.Part]; partSize >= 0 {
+			byteCount += run.CountBytes(partSize)
+		} else if run.Part > 0 {
+			byteCount += totalSize / bundleCount
+		}
+	}
+	return byteCount
+}

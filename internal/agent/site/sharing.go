@@ -1,0 +1,159 @@
+package site
+
+import (
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// maxSharedBytes is how much two plans may have in common. Avoiding less would delay a small update by round trips.
+const maxSharedBytes = 64 << 10
+
+// sharing is the state by which a download avoids the files that another plan delivers.
+type sharing struct {
+	// predecessor is zero unless the target is only the next version of that manifest, which robots still install.
+	predecessor object.Digest
+	// isAccepted reports that those robots are to switch to the target at once.
+	isAccepted bool
+	// prerequisite, unless nil, must be stored before the download requests another plan.
+	prerequisite *prerequisite
+	// reusedPlans have supplied their shared files, or cannot.
+	reusedPlans []object.Digest
+}
+
+// prerequisite is the part of another manifest's plan that yields files of a download.
+type prerequisite struct {
+	protocol.SharedParts
+	manifest object.Digest
+	// isPartial reports that these parts are worth decoding by themselves, instead of waiting for the whole plan.
+	isPartial bool
+}
+
+// isDormant reports whether d only finds out what its target would cost.
+func (d *download) isDormant() bool { return !d.predecessor.IsZero() && !d.isAccepted }
+
+// isWhollyNeeded is false for a download that only supplies the prerequisites of others.
+func (d *download) isWhollyNeeded() bool { return d.isRequested || !d.predecessor.IsZero() }
+
+// stepSharing compares each new plan with the others, and decides whether robots switch to a later version.
+func (l *leader) stepSharing() {
+	for _, d := range l.downloads {
+		if !d.isActive {
+			continue
+		}
+		if p := d.progress; p != nil && !p.isCompared && !p.isProvisional() && l.canProceed(d) {
+			l.comparePlan(d)
+		}
+		if d.prerequisite != nil {
+			l.stepPrerequisite(d)
+		}
+		if d.isDormant() {
+			d.isAccepted = l.shouldSwitch(d)
+		}
+	}
+}
+
+func (l *leader) comparePlan(d *download) {
+	p := d.progress
+	switch {
+	case p.isComparing:
+	case p.state.countBytes(p.state.getAllSegments()) <= maxSharedBytes || p.state.Plan.Mode == protocol.PlanManifestOnly:
+		p.isCompared = true
+	case d.isOutdated:
+		l.discardPlan(d)
+	default:
+		others := l.listOtherPlans(d)
+		if p.isCompared = len(others) == 0; !p.isCompared {
+			p.isComparing = true
+			l.startDownloadAction(d, ComparePlans{protocol.ComparisonRequest{Epoch: l.lease.Epoch, Plan: d.planID, Others: others}})
+		}
+	}
+}
+
+// listOtherPlans returns the stored plans that precede that of d, including those of cancelled updates.
+func (l *leader) listOtherPlans(d *download) (planIDs []object.Digest) {
+	for planID, state := range l.plans {
+		manifest := state.Plan.Manifest
+		if manifest == d.target.Manifest || state.Plan.Mode == protocol.PlanManifestOnly || slices.Contains(d.reusedPlans, planID) || l.view.HasManifest(manifest) {
+			continue
+		}
+
+		other := l.findDownload(manifest)
+		isRunning := other != nil && other.isActive && other.planID == planID && other.progress != nil && (other.progress.isCompared || other.progress.isComparing)
+		if isRunning && !other.isDormant() || state.countBytes(state.Copies[l.view[0].Name].Present) > maxSharedBytes {
+			planIDs = append(planIDs, planID)
+		}
+	}
+	slices.SortFunc(planIDs, object.Digest.Compare)
+	return planIDs[:min(len(planIDs), protocol.MaxComparedPlans)]
+}
+
+// finishComparison replaces the plan of d by a prerequisite if it would send shared files twice.
+func (l *leader) finishComparison(d *download, result Result) {
+	if d.progress.isComparing = false; result.Outcome != Succeeded {
+		return
+	}
+	if d.isOutdated {
+		l.discardPlan(d)
+		return
+	}
+
+	for _, shared := range result.Shared {
+		if state, isStored := l.plans[shared.Plan]; isStored && state.countBytes(shared.Parts) > maxSharedBytes {
+			l.discardPlan(d)
+			shared.Parts = shared.Parts.Union(protocol.NewPartSet(0, 1))
+			d.prerequisite = &prerequisite{SharedParts: shared, manifest: state.Plan.Manifest}
+			return
+		}
+	}
+	d.progress.isCompared = true
+}
+
+// stepPrerequisite ends the prerequisite of d once the site has its files, or cannot get them from that plan.
+func (l *leader) stepPrerequisite(d *download) {
+	required, source := d.prerequisite, l.findDownload(d.prerequisite.manifest)
+	state, isStored := l.plans[required.Plan]
+	if !isStored || l.view.HasManifest(required.manifest) || source != nil && source.isStarted() && source.planID != required.Plan {
+		d.prerequisite, d.reusedPlans = nil, append(d.reusedPlans, required.Plan)
+		return
+	}
+
+	missing := state.getAllSegments().Difference(state.Copies[l.view[0].Name].Present)
+	required.isPartial = required.isPartial || source != nil && !source.isRequested || estimateBytes(state, missing.Difference(required.Parts)) >= WindowSize
+	if required.isPartial && !d.isDormant() && missing.Intersection(required.Parts).IsEmpty() {
+		d.prerequisite, d.reusedPlans = nil, append(d.reusedPlans, required.Plan)
+		d.reusedParts = append(d.reusedParts, required.SharedParts)
+	}
+}
+
+// shouldSwitch reports whether the robots that install the predecessor of d should cancel that. Switching to every
+// new version would never finish if builds arrive faster than the uplink carries them.
+func (l *leader) shouldSwitch(d *download) bool {
+	if required := d.prerequisite; required != nil {
+		// The cost of the target is unknown until the shared files are at the site. One such switch is allowed for
+		// each completed version.
+		series := d.target.computeSeries()
+		if !required.isPartial || required.manifest != d.predecessor || l.switchedSeries[series] {
+			return false
+		}
+		l.switchedSeries[series] = true
+		return true
+	}
+
+	p, current := d.progress, l.findDownload(d.predecessor)
+	if p == nil || !p.isCompared || p.state.Plan.Mode == protocol.PlanManifestOnly || current == nil || current.progress == nil {
+		return false
+	}
+	return p.state.countBytes(p.listMissing()) <= estimateBytes(current.progress.state, current.progress.listMissing())
+}
+
+// listRequiredSegments returns the segments of the plan of source that other downloads wait for.
+func (l *leader) listRequiredSegments(source *download) (required protocol.SegmentSet) {
+	for _, d := range l.downloads {
+		if d.isActive && !d.isDormant() && d.prerequisite != nil && d.prerequisite.Plan == source.planID {
+			required = required.Union(d.prerequisite.Parts)
+		}
+	}
+	return required
+}
