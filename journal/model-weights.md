@@ -27,3 +27,56 @@ ONNX and pickle would cover only those formats and only whole files. The signs o
 **Wrong guess.** A plain running mean seemed enough for the scale. But header text read as float32 is about 10^30, and the
 mean took thousands of numbers to recover: 2.5 KB for one 120-byte header, which ONNX would pay for each tensor. The mean
 now falls quickly after four consecutive small samples.
+
+## Version 3: rows, ranks, precisions and integers
+
+**Problem.** On trained models, version 2 paid in full for changes that have few degrees of freedom. A frozen backbone exported to ONNX
+cost 11.7 MB, because folding multiplies each row by a new factor. A merged rank-8 adapter cost as much. A float16 copy beside its
+float32 original cost a second fine-tune, and int8 went through the general codec at 0.6 MB/s.
+
+The pairs are from `scripts/make_model_pairs.py`: models trained for 300 steps and fine-tuned for 60. Sizes are bytes of
+`wisp-lab delta`. Constants were chosen on the ResNet only. CPU times are from a machine at a load of 70 to 140, so only their ratios count.
+
+| Pair | Release 1 | Version 3 | Ratio | What gains |
+|---|--:|--:|--:|---|
+| ResNet, head only, ONNX float16 | 11,718,682 | 1,140,627 | 0.10 | Row factor |
+| The same, float32 | 29,896,142 | 1,208,168 | 0.04 | Row factor |
+| ResNet, rank 8, float16 | 11,741,663 | 2,340,438 | 0.20 | Basis |
+| The same, float32 checkpoint | 29,950,277 | 2,137,035 | 0.07 | Basis, inferred shapes |
+| ResNet, AdamW 1e-4, float16 | 12,771,640 | 11,070,487 | 0.87 | Basis, kernels |
+| ResNet, AdamW 1e-5, float16 | 9,273,121 | 7,086,088 | 0.76 | Basis, kernels |
+| ResNet, SGD, float16 | 11,687,404 | 9,564,895 | 0.82 | Basis, kernels |
+| ResNet, AdamW 1e-5, ONNX float16 | 12,471,046 | 7,073,182 | 0.57 | All three |
+| The same as float32 and float16 files | 36,758,033 | 25,284,549 | 0.69 | The copy costs 1,766 bytes |
+| ResNet, AdamW 1e-4, ONNX int8 | 3,827,186 | 2,706,490 | 0.71 | Decodes in 3.1 s instead of 17.3; float16 takes 4.4 |
+
+**One mechanism for low rank and for correlated rows.** Explicit factors of rank r need a decomposition in the encoder and a choice
+of r, and gain nothing on a full fine-tune, whose spectrum decays slowly. A covariance that both sides learn needs a Cholesky
+update in the decoder, which must then be bit-exact. Instead, each row's prediction error joins a basis, and later rows send
+their coordinates. After r rows, the basis spans a rank-r change, and further rows average out its rounding noise. The decoder only adds
+vectors, and skips those with a zero coefficient. On the synthetic rank-8 case this takes 133,384 bytes, against 122,087 with the true factors.
+On the AdamW 1e-5 pair, the computed length under a learned row covariance is 7,221,276 bytes; the kernel term takes version 3 below that.
+
+The basis is only nearly orthogonal, because coefficients are rounded. Plain projections would lose the 20 bits of a float32
+adapter, so the encoder keeps a Cholesky factor and rounds from the last term to the first.
+
+**Shapes: headers, with inference as the fallback.** The earlier decision against parsing was wrong once rows mattered. Finding
+unknown bounds and a row length together needs a search over phases and lengths. With bounds from the header, only the divisors of the count remain.
+Inference found all 21 shapes of the float32 checkpoint.
+
+**What failed.**
+- Weighted least squares (a scale for each column, and the inverse correlation of a kernel) changed four samples by -0.1%, 0.0%, -0.5% and
+  +1.5%. Removed.
+- Doubling or halving any rate or the step size changed the fine-tunes by at most 0.3%.
+- A base that differs only in its last bit cost 3.1 bits for each number instead of 1.1. I blamed the scale, which is absolute while those
+  errors grow with the spacing, and added a flag for it. The main cause was the shape: among sparse errors, rows of 8 often have none,
+  and so looked infinitely cheap. The estimate now has the rounding variance as its floor.
+- Three inner products for each basis element made encoding 8 times as slow as in version 2. The newest vector's products follow from the
+  coordinates, and four vectors at a time hide the latency of the sums.
+
+**Cost.** A full fine-tune decodes about 2.5 to 3 times more slowly than in version 2, and encodes 4 to 5 times more slowly. Pieces of 3 MiB
+let the link start after the first, and use all cores.
+
+**Missed.** On the held-out models, full float16 fine-tunes are 0.84, 0.90 and 0.93 of release 1, against a target of 0.85. Their matrices
+have about as many rows as columns, so sending coordinates costs most of what they save. Untried: coding tall matrices by columns, and a column
+covariance that both sides learn.

@@ -107,7 +107,7 @@ func (d *decoder) decodeSection(ctx context.Context, codec Codec, items []Item, 
 		return wire.Decompress(output, payload, measureContent(items), nil)
 	case CodecDelta, CodecContainer:
 		return d.decodeDelta(ctx, codec, items, output, payload)
-	case CodecWeights:
+	case CodecWeights, codecWeightsOfRelease1:
 		return d.decodeWeights(ctx, items, output, payload)
 	case CodecExecutable:
 		return d.decodeExecutable(ctx, items, output, payload)

@@ -223,7 +223,7 @@ func (e *encoder) encodeSection(ctx context.Context, codec Codec, selected selec
 	case CodecDelta:
 		return e.encodeDelta(ctx, selected.run, e.selectLevel(selected.estimateCost, selected.zstdSize))
 	case CodecWeights:
-		return encodeWeights(ctx, selected.inputs[0])
+		return e.encodeWeights(ctx, selected.inputs[0])
 	default:
 		return newSolidSection(CodecZstd, selected.run, compressors[selected.selectZstdEffort(e.effort)].Compress(selected.content)), nil
 	}

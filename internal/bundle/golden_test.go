@@ -39,6 +39,16 @@ func TestGoldenBundlesDecode(t *testing.T) {
 	}
 }
 
+// Seed archives of release 1 contain this version.
+func TestGoldenWeightsOfRelease1Decode(t *testing.T) {
+	pair, _ := readGoldenBundle(t, bundle.CodecWeights)
+	spec, store := newDeltaSpec(pair)
+	var actual bytes.Buffer
+	encoded := archivetest.ReadGolden(t, "weights-release1.bundle", nil)
+	require.NoError(t, bundle.Decode(t.Context(), &actual, bytes.NewReader(encoded), spec, store, t.TempDir()))
+	require.True(t, bytes.Equal(pair.target, actual.Bytes()))
+}
+
 func FuzzDecode(f *testing.F) {
 	var pairs []filePair
 	for _, codec := range bundle.SupportedCodecs() {

@@ -12,8 +12,17 @@ import (
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
-func encodeWeights(ctx context.Context, current *input) (section, error) {
-	encoded, err := weights.Encode(ctx, current.base, current.target)
+// codecWeightsOfRelease1 is only decoded. Seed archives contain it.
+const codecWeightsOfRelease1 Codec = 4
+
+func (e *encoder) encodeWeights(ctx context.Context, current *input) (section, error) {
+	file, err := e.source.OpenObject(ctx, current.Target.Digest)
+	if err != nil {
+		return section{}, err
+	}
+	defer file.Close()
+
+	encoded, err := weights.Encode(ctx, current.base, current.target, weights.ListTensors(file, file.Size()), current.Target.Offset)
 	payload := append([]byte{byte(current.getFlags())}, encoded...)
 	return section{codec: CodecWeights, payload: payload, costs: []ItemCost{{Codec: CodecWeights, Size: int64(len(payload)), UsesBase: current.base != nil}}}, err
 }

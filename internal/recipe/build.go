@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
-	"github.com/wisp-registry/wisp/internal/delta/weights"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 )
@@ -135,7 +134,10 @@ func buildBundles(ctx context.Context, source object.Source, files []*file, targ
 	hasDelta := slices.Contains(codecs, bundle.CodecDelta)
 	if hasDelta {
 		chunks = selectFileBases(ctx, source, files, target, bases)
-		pieces := splitter{source, slices.Contains(codecs, bundle.CodecContainer), slices.Contains(codecs, bundle.CodecExecutable), chunks}.splitFiles(ctx, orderDeltas(ctx, source, files))
+		if slices.Contains(codecs, bundle.CodecWeights) {
+			selectModelBases(ctx, source, files, bases)
+		}
+		pieces := splitter{source, slices.Contains(codecs, bundle.CodecContainer), slices.Contains(codecs, bundle.CodecExecutable), chunks}.splitFiles(ctx, orderDeltas(files))
 		deltas, dependents = separateDependents(files, pieces)
 	}
 	group.addDeltas(deltas)
@@ -150,17 +152,11 @@ func buildBundles(ctx context.Context, source object.Source, files []*file, targ
 
 // orderDeltas returns files in the order of sending. Robots decode small files while large ones are encoded, and
 // both while the deltas of model weights, which have many times their bytes, are downloaded.
-func orderDeltas(ctx context.Context, source object.Source, files []*file) []*file {
-	const minWeightsSize, sampleSize = 1 << 20, 64 << 10
+func orderDeltas(files []*file) []*file {
 	var small, large, models []*file
 	for _, current := range files {
-		var sample []byte
-		if current.Size >= minWeightsSize && current.base.Size > 0 && current.Mode&0o111 == 0 && current.fileType != ".so" {
-			// An unreadable file fails the encoding of its bundle.
-			sample, _ = bundle.ReadBase(ctx, source, bundle.Base{Digest: current.Digest, Extents: []bundle.Extent{{Offset: current.Size / 2, Length: sampleSize}}})
-		}
 		switch {
-		case weights.Detect(sample):
+		case current.modelPieces != nil:
 			models = append(models, current)
 		case current.Size >= maxBundleCapacity:
 			large = append(large, current)

@@ -29,6 +29,8 @@ type file struct {
 	isPredicted bool
 	// regions covers the file if findMovedContent found content of it outside its first base.
 	regions []region
+	// modelPieces covers the file if selectModelBases found a base for its weights.
+	modelPieces []piece
 	// nameMatches lists the base files that its name matches equally well.
 	nameMatches sizeIndex
 }

@@ -109,6 +109,9 @@ func measureWindowTable(pieces []piece) (size int) {
 }
 
 func (s splitter) splitFile(ctx context.Context, current *file) (pieces []piece, err error) {
+	if current.modelPieces != nil {
+		return current.modelPieces, nil
+	}
 	defer bundle.RecoverPanic(&err)
 	size := max(current.Size, current.base.Size)
 	var signature []byte

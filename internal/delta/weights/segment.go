@@ -1,141 +1,166 @@
 package weights
 
-import (
-	"bytes"
-	"math"
-	"math/bits"
-)
+import "bytes"
 
 // segment is an array of numbers in the target.
 type segment struct {
 	formatID   formatID
 	start, end int
-	// hasBase means that similar numbers start at start+shift in the base.
-	hasBase bool
-	shift   int
+	alignment
+	// rowLength is 0 unless the array is a matrix. kernelSize is at least 1.
+	rowLength, kernelSize int
 }
 
-// Results of estimateCost: the bits of a difference beyond those of a mantissa, times costSampleCount.
-const (
-	costSampleCount = 64
-	// acceptableCost ends the search for a better shift.
-	acceptableCost = -costSampleCount / 2
-	// maxUsefulCost is about the cost of a number without a base.
-	maxUsefulCost = costSampleCount * 3 / 4
-)
+// alignment locates similar numbers in the base.
+type alignment struct {
+	hasBase      bool
+	baseFormatID formatID
+	baseStart    int
+}
+
+func (s segment) countNumbers() int { return (s.end - s.start) / formats[s.formatID].size }
+
+func (s segment) getBaseEnd() int { return s.baseStart + s.countNumbers()*formats[s.baseFormatID].size }
+
+// selectRange returns the part of s from one number's offset to another's.
+func (s segment) selectRange(start, end int) segment {
+	if s.hasBase {
+		s.baseStart += (start - s.start) / formats[s.formatID].size * formats[s.baseFormatID].size
+	}
+	s.start, s.end = start, end
+	return s
+}
+
+// minTensorSize is the size below which a segment's entry in the table costs more than it saves.
+const minTensorSize = 64
 
 // segmenter divides a target into segments.
 type segmenter struct {
-	base, target []byte
-	// offsetsBySigns maps the signs of 32 consecutive numbers of the base to their end. Fine-tuning changes
-	// every number, so bytes never match, but it changes few signs. The map is built on first use.
-	offsetsBySigns map[uint32]int32
+	aligner
+	segments []segment
+	// previous is the last array, also if it is unchanged.
+	previous segment
 }
 
-// findSegments returns the arrays of target in order, except those that base has unchanged.
-func findSegments(base, target []byte) (segments []segment) {
-	s := segmenter{base: base, target: target}
-	var previous segment
-	for position := 0; position < len(target); {
-		block, isNumeric := s.describeBlock(position, previous)
-		if !isNumeric {
-			position += blockSize / 4
-			continue
-		}
-		position, previous = block.end, block
-		if block.hasBase && bytes.Equal(target[block.start:block.end], base[block.start+block.shift:block.end+block.shift]) {
-			continue
-		}
-		if last := len(segments) - 1; last >= 0 && segments[last] == (segment{block.formatID, segments[last].start, block.start, block.hasBase, block.shift}) {
-			segments[last].end = block.end
-		} else {
-			segments = append(segments, block)
+// findSegments returns the arrays of target in order, except those that base has unchanged. target starts at offset
+// in the file that has tensors. Outside of those, arrays are detected block by block.
+func findSegments(base, target []byte, tensors []Tensor, offset int64) []segment {
+	s := segmenter{aligner: aligner{base: base, target: target}}
+	position := 0
+	for _, tensor := range tensors {
+		tensor.Start, tensor.End = tensor.Start-offset, tensor.End-offset
+		if array, isNumeric := s.describeTensor(tensor); isNumeric {
+			s.scanBlocks(position, array.start)
+			s.addTensor(array, tensor)
+			position = array.end
 		}
 	}
-	return segments
+	s.scanBlocks(position, len(target))
+
+	for index := range s.segments {
+		s.segments[index].kernelSize = selectKernelSize(s.segments[index], base, target)
+	}
+	return s.segments
+}
+
+// describeTensor returns the whole numbers of tensor that are within the target, without their alignment.
+func (s *segmenter) describeTensor(tensor Tensor) (array segment, isNumeric bool) {
+	start, end := int(max(tensor.Start, 0)), int(min(tensor.End, int64(len(s.target))))
+	if end-start < minTensorSize {
+		return segment{}, false
+	}
+
+	id, isNumeric := formatsByName[tensor.typeName]
+	if tensor.typeName == "" {
+		if id, _, isNumeric = classifyBlock(s.target[max(start, (start+end-blockSize)/2):end]); !isNumeric {
+			id, isNumeric = s.previous.formatID, s.previous.end > 0 && end-start < 4*blockSize
+		}
+	}
+	size := formats[id].size
+	start += int(tensor.Start-int64(start)) & (size - 1)
+	end -= (end - start) % size
+	return segment{formatID: narrowFormat(id, s.target[start:end]), start: start, end: end}, isNumeric
+}
+
+// addTensor separates the rest of a row that starts before the target.
+func (s *segmenter) addTensor(array segment, tensor Tensor) {
+	array.alignment = s.alignArray(array, s.previous)
+	size := int64(formats[array.formatID].size)
+	rowLength := tensor.RowSize / size
+	if tensor.RowSize == 0 && !s.isUnchanged(array) {
+		sample := readShapeSample(array, s.base, s.target, shapeSampleSize)
+		rowLength = int64(sample.inferRowLength(int((int64(array.start)-tensor.Start)/size), int((tensor.End-tensor.Start)/size)))
+	}
+	if rowLength < minRowLength || rowLength > maxRowLength {
+		s.addArray(array)
+		return
+	}
+
+	rowSize := rowLength * size
+	firstRowStart := min(array.start+int((rowSize-(int64(array.start)-tensor.Start)%rowSize)%rowSize), array.end)
+	s.addArray(array.selectRange(array.start, firstRowStart))
+	if array = array.selectRange(firstRowStart, array.end); array.countNumbers() >= 2*int(rowLength) {
+		array.rowLength = int(rowLength)
+	}
+	s.addArray(array)
+}
+
+func (s *segmenter) isUnchanged(array segment) bool {
+	return array.hasBase && bytes.Equal(s.target[array.start:array.end], s.base[array.baseStart:array.getBaseEnd()])
+}
+
+// addArray extends the last segment if neither is a matrix and array continues it.
+func (s *segmenter) addArray(array segment) {
+	if s.previous = array; array.start == array.end || s.isUnchanged(array) {
+		return
+	}
+	if last := len(s.segments) - 1; last >= 0 && array.rowLength == 0 && s.segments[last].end == array.start &&
+		s.segments[last].selectRange(array.start, array.end) == array {
+		s.segments[last].end = array.end
+	} else {
+		s.segments = append(s.segments, array)
+	}
+}
+
+// scanBlocks adds the arrays between start and end. Their bounds are exact only if they are those of the range.
+func (s *segmenter) scanBlocks(start, end int) {
+	for position := start; position < end; {
+		if block, isNumeric := s.describeBlock(position, end); isNumeric {
+			s.addArray(block)
+			position = block.end
+		} else {
+			position += blockSize / 4
+		}
+	}
+
+	if last := len(s.segments) - 1; last >= 0 && s.segments[last].start == start && s.segments[last].end == end {
+		array := &s.segments[last]
+		array.rowLength = readShapeSample(*array, s.base, s.target, shapeSampleSize).inferRowLength(0, array.countNumbers())
+	}
 }
 
 // describeBlock returns the segment for the block at position. A block that cannot be classified continues the
-// previous segment if it is the short last one, or if it resembles its base, as nearly constant numbers do.
-func (s *segmenter) describeBlock(position int, previous segment) (block segment, isNumeric bool) {
-	id, offset, isClassified := classifyBlock(s.target[position:])
-	if !isClassified {
-		id, offset = previous.formatID, 0
-		isClassified = position > 0 && previous.end == position && len(s.target)-position < blockSize
+// previous array if it is the short last one, or if it resembles its base, as nearly constant numbers do.
+func (s *segmenter) describeBlock(position, end int) (block segment, isNumeric bool) {
+	isAdjacent := position > 0 && s.previous.end == position
+	if size := formats[s.previous.formatID].size; isAdjacent && s.previous.hasBase && end-position >= size {
+		block = s.previous.selectRange(position, position+min(blockSize, end-position)&^(size-1))
+		block.rowLength = 0
+		if narrowFormat(block.formatID, s.target[block.start:block.end]) == block.formatID && s.estimateCost(block) <= acceptableCost {
+			return block, true
+		}
 	}
-	size := min(blockSize, len(s.target)-position-offset) &^ (formats[id].size - 1)
-	if size == 0 || !isClassified && (!previous.hasBase || previous.end != position) {
+
+	id, offset, isClassified := classifyBlock(s.target[position:end])
+	if !isClassified {
+		id, offset = s.previous.formatID, 0
+	}
+	size := min(blockSize, end-position-offset) &^ (formats[id].size - 1)
+	if size == 0 || !isClassified && (!isAdjacent || end-position >= blockSize || end < len(s.target)) {
 		return segment{}, false
 	}
 	block = segment{start: position + offset, end: position + offset + size}
 	block.formatID = narrowFormat(id, s.target[block.start:block.end])
-	cost := s.estimateCost(block, previous.shift)
-	if block.shift = previous.shift; cost > acceptableCost {
-		if !isClassified {
-			return segment{}, false
-		}
-		for _, shift := range s.listShifts(block) {
-			if candidateCost := s.estimateCost(block, shift); candidateCost < min(cost, maxUsefulCost) {
-				block.shift, cost = shift, candidateCost
-			}
-		}
-	}
-	block.hasBase = cost < maxUsefulCost
+	block.alignment = s.alignArray(block, s.previous)
 	return block, true
-}
-
-// estimateCost samples the differences between block and the base at shift.
-func (s *segmenter) estimateCost(block segment, shift int) int {
-	if block.start+shift < 0 || block.end+shift > len(s.base) {
-		return math.MaxInt
-	}
-	numberFormat, cost, sampleCount := formats[block.formatID], 0, 0
-	for offset := block.start; offset < block.end; offset += blockSize / costSampleCount {
-		value, old := numberFormat.loadValue(s.target[offset:]), numberFormat.loadValue(s.base[offset+shift:])
-		if value|old != 0 {
-			cost += min(bits.Len32(max(value, old)-min(value, old))-int(numberFormat.mantissaBits), 3)
-			sampleCount++
-		}
-	}
-	return cost * costSampleCount / max(sampleCount, 1)
-}
-
-// listShifts proposes shifts for block: those that align the starts and the ends of the files, and those of equal signs.
-func (s *segmenter) listShifts(block segment) []int {
-	const maxShiftCount = 8
-	if s.offsetsBySigns == nil {
-		s.indexBase()
-	}
-	shifts := []int{0, len(s.base) - len(s.target)}
-	if len(s.offsetsBySigns) > 0 {
-		visitSigns(s.target[:block.end], block.start, formats[block.formatID].size, 1, func(signs uint32, end int) {
-			if baseEnd, exists := s.offsetsBySigns[signs]; exists && len(shifts) < maxShiftCount {
-				shifts = append(shifts, int(baseEnd)-end)
-			}
-		})
-	}
-	return shifts
-}
-
-func (s *segmenter) indexBase() {
-	const indexInterval = 64
-	s.offsetsBySigns = map[uint32]int32{}
-	for position := 0; position < len(s.base); position += blockSize {
-		if id, offset, isNumeric := classifyBlock(s.base[position:]); isNumeric {
-			visitSigns(s.base[:position+blockSize], position+offset, formats[id].size, indexInterval, func(signs uint32, end int) {
-				s.offsetsBySigns[signs] = int32(end)
-			})
-		}
-	}
-}
-
-// visitSigns calls visit with the signs of the last 32 numbers and their end, after every interval numbers of data[start:].
-func visitSigns(data []byte, start, numberSize, interval int, visit func(signs uint32, end int)) {
-	signs, nextEnd := uint32(0), start+32*numberSize
-	for end := start + numberSize; end <= len(data); end += numberSize {
-		if signs = signs<<1 | uint32(data[end-1]>>7); end == nextEnd {
-			visit(signs, end)
-			nextEnd += interval * numberSize
-		}
-	}
 }

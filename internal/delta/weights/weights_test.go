@@ -15,26 +15,45 @@ import (
 	"github.com/wisp-registry/wisp/internal/delta/arith"
 )
 
+var floatFormats = []formatID{formatFloat32, formatFloat16, formatBFloat16, formatWidenedFloat16, formatWidenedBFloat16}
+
+func generateNumbers(seed uint64, count int, deviation float64) []float64 {
+	random, numbers := rand.New(rand.NewPCG(seed, 0)), make([]float64, count)
+	for index := range numbers {
+		numbers[index] = deviation * random.NormFloat64()
+	}
+	return numbers
+}
+
+// packNumbers scales numbers of about 0.02 to the range of an integer format.
+func packNumbers(id formatID, numbers []float64) []byte {
+	numberFormat := &formats[id]
+	packed := make([]byte, len(numbers)*numberFormat.size)
+	for index, number := range numbers {
+		if numberFormat.size == 1 {
+			number *= 1500
+		}
+		numberFormat.storeValue(packed[index*numberFormat.size:], numberFormat.roundNumber(number))
+	}
+	return packed
+}
+
+func addNumbers(left, right []float64) []float64 {
+	sum := slices.Clone(left)
+	for index, number := range right {
+		sum[index] += number
+	}
+	return sum
+}
+
 // generateTensor returns count numbers from N(0, 0.02), the same for each seed, plus N(0, noise).
 func generateTensor(id formatID, seed uint64, count int, noise float64) []byte {
-	random, numberFormat := rand.New(rand.NewPCG(seed, 0)), formats[id]
-	tensor := make([]byte, count*numberFormat.size)
-	for index := range count {
-		value := 0.02*random.NormFloat64() + noise*random.NormFloat64()
-		// This factor gives a float32 the exponent bias of numberFormat.
-		rebiased := math.Ldexp(math.Abs(value), 1<<(numberFormat.exponentBits-1)-128)
-		number := math.Float32bits(float32(rebiased)) >> (23 - numberFormat.mantissaBits)
-		if value < 0 {
-			number |= numberFormat.signBit()
-		}
-		numberFormat.storeValue(tensor[index*numberFormat.size:], number)
-	}
-	return tensor
+	return packNumbers(id, addNumbers(generateNumbers(seed, count, 0.02), generateNumbers(^seed, count, noise)))
 }
 
 func requireRoundTrip(t testing.TB, base, expected []byte) (payload []byte) {
 	t.Helper()
-	payload, err := Encode(t.Context(), base, expected)
+	payload, err := Encode(t.Context(), base, expected, ListTensors(bytes.NewReader(expected), int64(len(expected))), 0)
 	require.NoError(t, err)
 	actual, err := decodePayload(t.Context(), base, payload, len(expected))
 	require.NoError(t, err)
@@ -45,7 +64,7 @@ func requireRoundTrip(t testing.TB, base, expected []byte) (payload []byte) {
 func TestCostIsNearEntropyAtAnyAlignment(t *testing.T) {
 	t.Parallel()
 	const count = 50_000
-	maxBitsWithBase := [formatCount]float64{20.3, 7.3, 4.3, 7.3, 4.3}
+	maxBitsWithBase := [formatCount]float64{20.3, 7.3, 4.3, 7.3, 4.3, 1.4, 1.4}
 	for id := range formatCount {
 		for headerSize := range 4 {
 			base := slices.Concat(archivetest.GenerateText(1, 101), generateTensor(id, 1, count, 0), []byte("trailer"))
@@ -75,7 +94,7 @@ func TestKeepsSpecialValues(t *testing.T) {
 		formats[formatFloat32].storeValue(base[1004*index:], specials[index/len(specials)])
 		formats[formatFloat32].storeValue(target[1004*index:], specials[index%len(specials)])
 	}
-	require.Len(t, findSegments(base, target), 1)
+	require.Len(t, findSegments(base, target, nil, 0), 1)
 	requireRoundTrip(t, base, target)
 	requireRoundTrip(t, nil, target)
 }
@@ -90,29 +109,47 @@ func TestOtherDataIsNotDetected(t *testing.T) {
 
 // generateModels returns files with a tensor of each format with a base, and one without.
 func generateModels(count int) (base, target []byte) {
-	for id := range formatCount {
+	for _, id := range floatFormats {
 		base = append(base, generateTensor(id, uint64(id), count, 0)...)
 		target = slices.Concat(target, []byte("tensor:"), generateTensor(id, uint64(id), count, 0.0002), generateTensor(id, 9, count, 0))
 	}
 	return base, target
 }
 
-// The remainder's format has its golden files in package delta.
-func TestGoldenSegments(t *testing.T) {
-	t.Parallel()
-	base, expected := generateModels(1100)
-	base = archivetest.ReadGolden(t, "model.base", func() []byte { return base })
-	expected = archivetest.ReadGolden(t, "model.target", func() []byte { return expected })
-	table := archivetest.ReadGolden(t, "model.segments", func() []byte { return encodeSegments(findSegments(base, expected)) })
-	segments, _, err := decodeSegments(table, len(base), len(expected))
+// checkGoldenNumbers decodes a table and numbers. The remainder's format has its golden files in package delta.
+func checkGoldenNumbers(t *testing.T, name string, version int, generate func() (base, target []byte)) []segment {
+	base := archivetest.ReadGolden(t, name+".base", func() []byte { base, _ := generate(); return base })
+	expected := archivetest.ReadGolden(t, name+".target", func() []byte { _, target := generate(); return target })
+	table := archivetest.ReadGolden(t, name+".segments", func() []byte {
+		return encodeSegments(findSegments(base, expected, ListTensors(bytes.NewReader(expected), int64(len(expected))), 0))
+	})
+	segments, _, err := decodeSegments(table, version, len(base), len(expected))
 	require.NoError(t, err)
-	require.GreaterOrEqual(t, len(segments), 2*int(formatCount))
-	stream := archivetest.ReadGolden(t, "model.numbers", func() []byte { return encodeNumbers(segments, base, expected) })
-	numbers, actual := newSegmentCoder(arith.NewDecoder(bytes.NewReader(stream))), make([]byte, len(expected))
+	stream := archivetest.ReadGolden(t, name+".numbers", func() []byte {
+		stream, err := encodeNumbers(t.Context(), segments, base, expected)
+		require.NoError(t, err)
+		return stream
+	})
+
+	decodeSegment, actual := newSegmentDecoder(arith.NewDecoder(bytes.NewReader(stream)), version), make([]byte, len(expected))
 	for _, current := range segments {
-		numbers.codeSegment(current, base, actual)
+		decodeSegment(current, base, actual)
 		require.Equal(t, expected[current.start:current.end], actual[current.start:current.end])
 	}
+	return segments
+}
+
+func TestGoldenSegmentsOfRelease1(t *testing.T) {
+	t.Parallel()
+	require.GreaterOrEqual(t, len(checkGoldenNumbers(t, "model", minFormatVersion, nil)), 2*len(floatFormats))
+}
+
+func TestGoldenMatrices(t *testing.T) {
+	t.Parallel()
+	segments := checkGoldenNumbers(t, "matrices", FormatVersion, func() (base, target []byte) { return generateMixedModels(24) })
+	require.True(t, slices.ContainsFunc(segments, func(current segment) bool { return current.kernelSize > 1 }))
+	require.True(t, slices.ContainsFunc(segments, func(current segment) bool { return current.hasBase && current.baseFormatID != current.formatID }))
+	require.True(t, slices.ContainsFunc(segments, func(current segment) bool { return !current.hasBase }))
 }
 
 func TestRejectsInvalidPayloads(t *testing.T) {
@@ -138,7 +175,9 @@ func FuzzEncode(f *testing.F) {
 
 func FuzzDecode(f *testing.F) {
 	base, target := generateModels(1024)
-	for _, seed := range [][]byte{target, base, target[:len(target)/2], []byte("no floats")} {
+	matrixBase, matrices := generateMixedModels(8)
+	base = append(base, matrixBase...)
+	for _, seed := range [][]byte{matrices, target, base, target[:len(target)/2], []byte("no floats")} {
 		f.Add(requireRoundTrip(f, base, seed), uint16(len(seed)))
 	}
 	f.Fuzz(func(t *testing.T, payload []byte, size uint16) {
