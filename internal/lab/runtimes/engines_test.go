@@ -110,7 +110,7 @@ func (e *engine) listDiffIDs(reference string) []string {
 }
 
 // newBusyboxImage adds a shell and the file /version to image.
-func newBusyboxImage(t *testing.T, image *storetest.Image, version string) *storetest.Image {
+func newBusyboxImage(t testing.TB, image *storetest.Image, version string) *storetest.Image {
 	busybox, err := os.ReadFile(testenv.RequireProgram(t, "busybox"))
 	require.NoError(t, err)
 	image.AddFile(manifest.Entry{Path: "bin/busybox", Mode: 0o755}, string(busybox))

@@ -55,7 +55,7 @@ CMD ["while read line && test $line != exit; do echo $(busybox cat /version) $(b
 
 // fixture is a registry and one robot. All programs keep their state in directory.
 type fixture struct {
-	t                                   *testing.T
+	t                                   testing.TB
 	cluster                             *servertest.Cluster
 	store                               *store.Store
 	directory, registryHost, ociAddress string
@@ -64,7 +64,7 @@ type fixture struct {
 	prefixes map[string][]string
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t testing.TB) *fixture {
 	testenv.RequireRoot(t)
 	for _, program := range []string{"buildah", "containerd", "ctr", "podman", "runc", "skopeo"} {
 		testenv.RequireProgram(t, program)
@@ -102,7 +102,7 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
-func findFreeAddress(t *testing.T) string {
+func findFreeAddress(t testing.TB) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
