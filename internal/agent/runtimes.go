@@ -53,7 +53,7 @@ func newReadySetter(config Config, imageStore *store.Store) func(context.Context
 		if err != nil {
 			return err
 		}
-		return manager.PrepareImage(ctx, image.Manifest, setReady)
+		return manager.PrepareImage(ctx, image, setReady)
 	}
 }
 

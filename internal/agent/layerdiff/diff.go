@@ -32,6 +32,16 @@ func NewTree(image *manifest.Manifest) Tree {
 	return Tree{Entries: entries, Index: NewIndex(entries)}
 }
 
+// IndexHardlinks returns the records of the entries that share an inode.
+func (t Tree) IndexHardlinks() (hardlinks Index) {
+	for position := range t.Entries {
+		if t.Entries[position].HardlinkGroup != "" {
+			hardlinks = append(hardlinks, t.Index[position])
+		}
+	}
+	return hardlinks
+}
+
 // ComputeLayer returns, in manifest order, the entries of the layer that shows t above lower: the changed entries,
 // whiteouts, and the root and all other ancestors of both, because an omitted directory would lose its attributes.
 func (t Tree) ComputeLayer(lower Index) []manifest.Entry {

@@ -41,7 +41,7 @@ func (m *Manager) openInstance(ctx context.Context, reference string) (*instance
 		return nil, err
 	}
 	m.removeStaleInstances()
-	pinned, err := m.store.OpenImage(ctx, reference)
+	pinned, err := m.store.PinImage(ctx, reference)
 	if err != nil {
 		return nil, err
 	}

@@ -10,7 +10,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/wisp-registry/wisp/internal/agent/layerdiff"
+	"golang.org/x/sys/unix"
+
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 )
@@ -19,7 +20,7 @@ import (
 // damaged tree may still be mounted when it is replaced.
 const (
 	basePrefix = "base"
-	// rebaseDivisor limits a thin layer to this fraction of its image's entries.
+	// rebaseDivisor limits a thin layer to this fraction of its base's entries.
 	rebaseDivisor = 4
 )
 
@@ -49,14 +50,23 @@ func (m *Manager) listTreeNames() ([]string, error) {
 	return names, err
 }
 
-// openLayers returns verified layers of the manifest root. It writes them if they are absent or damaged.
-func (m *Manager) openLayers(ctx context.Context, root object.Digest) (layerPair, error) {
+// layerRequest selects the layers of one manifest.
+type layerRequest struct {
+	root object.Digest
+	// previousRoot, unless zero, is a manifest whose base probably suits root.
+	previousRoot object.Digest
+	// isForLaterStart skips the verification of an existing base, which takes most of the time and which a start repeats.
+	isForLaterStart bool
+}
+
+// openLayers returns the requested layers. It writes them if they are absent or damaged.
+func (m *Manager) openLayers(ctx context.Context, request layerRequest) (layerPair, error) {
 	names, err := m.listTreeNames()
 	if err != nil {
 		return layerPair{}, err
 	}
 	for _, name := range names {
-		if manifestHex, baseName, _ := parseThinName(name); manifestHex == root.Hex() {
+		if manifestHex, baseName, _ := parseThinName(name); manifestHex == request.root.Hex() {
 			pair, err := m.openLayerPair(name, baseName)
 			if err == nil {
 				return pair, nil
@@ -64,12 +74,7 @@ func (m *Manager) openLayers(ctx context.Context, root object.Digest) (layerPair
 			slog.Debug("skipping an unfinished or damaged layer", "error", err)
 		}
 	}
-
-	image, err := m.loadTree(ctx, root)
-	if err != nil {
-		return layerPair{}, err
-	}
-	return m.createLayers(ctx, root, image, names)
+	return m.createLayers(ctx, request, names)
 }
 
 func (m *Manager) openLayerPair(thinName, baseName string) (pair layerPair, err error) {
@@ -82,30 +87,18 @@ func (m *Manager) openLayerPair(thinName, baseName string) (pair layerPair, err 
 	return pair, nil
 }
 
-func (m *Manager) loadTree(ctx context.Context, root object.Digest) (layerdiff.Tree, error) {
-	image, err := manifest.Loader{Source: m.store}.Load(ctx, root)
-	if err != nil {
-		return layerdiff.Tree{}, err
-	}
-	return layerdiff.NewTree(image), nil
-}
-
 // createLayers writes a thin layer, and also a base unless treeNames has a similar one.
-func (m *Manager) createLayers(ctx context.Context, root object.Digest, image layerdiff.Tree, treeNames []string) (pair layerPair, err error) {
+func (m *Manager) createLayers(ctx context.Context, request layerRequest, treeNames []string) (pair layerPair, err error) {
 	var created []*tree
 	var thinEntries []manifest.Entry
-	if pair.base, thinEntries = m.selectBase(image, treeNames); pair.base == nil {
-		base, err := selectBaseTree(image)
-		if err != nil {
+	if pair.base, thinEntries = m.selectBase(ctx, request, treeNames); pair.base == nil {
+		if pair.base, thinEntries, err = m.createBase(ctx, request.root); err != nil {
 			return pair, err
 		}
-		if pair.base, err = m.createTree(ctx, basePrefix, base.Entries, base.Index); err != nil {
-			return pair, err
-		}
-		created, thinEntries = append(created, pair.base), image.ComputeLayer(base.Index)
+		created = append(created, pair.base)
 	}
 
-	if pair.thin, err = m.createTree(ctx, root.Hex()+"-"+pair.base.getName(), hideObjectDirectory(thinEntries), nil); err != nil {
+	if pair.thin, err = m.createTree(ctx, request.root.Hex()+"-"+pair.base.getName(), hideObjectDirectory(thinEntries)); err != nil {
 		return pair, errors.Join(err, pair.base.lock.Close())
 	}
 	if err := commitTrees(append(created, pair.thin)...); err != nil {
@@ -114,31 +107,48 @@ func (m *Manager) createLayers(ctx context.Context, root object.Digest, image la
 	return pair, nil
 }
 
-// selectBase opens the intact base that needs the smallest thin layer, and returns that layer. It returns nil if a new
-// base is better.
-func (m *Manager) selectBase(image layerdiff.Tree, treeNames []string) (selected *tree, thinEntries []manifest.Entry) {
-	maxEntryCount := len(image.Entries) / rebaseDivisor
-	for _, name := range treeNames {
-		if !strings.HasPrefix(name, basePrefix+"-") {
-			continue
-		}
-		index, err := layerdiff.ReadIndex(filepath.Join(m.treesDirectory, name, indexFile))
+// selectBase locks the first base that is similar to the requested manifest, and returns it with the entries of the thin
+// layer. It returns nil if there is none.
+func (m *Manager) selectBase(ctx context.Context, request layerRequest, treeNames []string) (*tree, []manifest.Entry) {
+	for _, name := range listBaseNames(treeNames, request.previousRoot) {
+		lock, err := lockDirectory(filepath.Join(m.treesDirectory, name), unix.LOCK_SH)
 		if err != nil {
 			continue
 		}
-		entries := image.ComputeLayer(index)
-		if len(entries) > maxEntryCount {
-			continue
+
+		var entries []manifest.Entry
+		base := &tree{lock: lock}
+		if _, err = os.Stat(base.getPath(recordFile)); err == nil {
+			entries, err = m.computeThinLayer(ctx, base, request.root)
 		}
-		if base, err := openTree(filepath.Join(m.treesDirectory, name)); err == nil {
-			if selected != nil {
-				selected.lock.Close()
-			}
-			selected, thinEntries, maxEntryCount = base, entries, len(entries)-1
+		if entries != nil && !request.isForLaterStart {
+			err = base.verifyRecord()
+		}
+		if entries != nil && err == nil {
+			return base, entries
+		}
+		slog.Debug("skipping a base", "name", name, "error", err)
+		lock.Close()
+	}
+	return nil, nil
+}
+
+// listBaseNames puts the base of previousRoot first, because comparing with an unrelated image loads both manifests.
+func listBaseNames(treeNames []string, previousRoot object.Digest) (names []string) {
+	for _, name := range treeNames {
+		if manifestHex, baseName, _ := parseThinName(name); manifestHex == previousRoot.Hex() {
+			names = append(names, baseName)
 		}
 	}
-	return selected, thinEntries
+	for _, name := range treeNames {
+		if isBaseName(name) && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
 }
+
+func isBaseName(name string) bool { return strings.HasPrefix(name, basePrefix+"-") }
 
 // removeUnusedTrees removes thin layers first, and then the bases that have none.
 func (m *Manager) removeUnusedTrees() error {

@@ -1,6 +1,7 @@
 package rootfs_test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,7 +11,9 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/wisp-registry/wisp/internal/agent/rootfs"
+	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
@@ -42,6 +45,33 @@ func TestThinLayerShowsEachVersionExactly(t *testing.T) {
 	}
 }
 
+// The paths of one inode are far apart, so that the pages which a version changes hold only some of them.
+func TestThinLayerRepeatsDistantHardlinksAfterBaseIsCollected(t *testing.T) {
+	t.Parallel()
+	buildImage := func(linkedPaths ...string) *storetest.Image {
+		image := storetest.NewImage()
+		for index := range 6000 {
+			image.AddFile(manifest.Entry{Path: fmt.Sprintf("%d/%d", index/100, index), Mode: 0o644}, "")
+		}
+		for _, path := range linkedPaths {
+			image.AddFile(manifest.Entry{Path: path, Mode: 0o644, HardlinkGroup: "inode"}, "linked")
+		}
+		return image
+	}
+	f := newFixtureAt(t, t.TempDir(), buildImage("1/link", "30/link", "8/link"))
+	require.NoError(t, f.Unmount(f.mountImage(t, rootfs.MountOptions{})))
+
+	for _, linkedPaths := range [][]string{{"1/link", "30/link"}, {"1/link", "30/link", "8/link", "9/link"}, {"30/link", "8/link"}} {
+		buildImage(linkedPaths...).MakeReady(t, f.store, reference, 2)
+		mountPoint := f.mountImage(t, rootfs.MountOptions{})
+		requireEqualTrees(t, f.exportImage(t), mountPoint)
+		require.NoError(t, f.Unmount(mountPoint))
+		_, err := f.store.Collect(t.Context(), store.CollectOptions{})
+		require.NoError(t, err)
+	}
+	require.Len(t, f.listTreePaths(t, "base-*"), 1)
+}
+
 func TestMissingStubNeverExposesAnotherVersion(t *testing.T) {
 	t.Parallel()
 	f := newFixtureAt(t, t.TempDir(), buildVersion("kept", "removed"))
@@ -70,7 +100,7 @@ func TestLayersArePreparedBeforeReadyAndRemovedWithTheirImage(t *testing.T) {
 	image := buildVersion("next").PutObjects(t, batch, reference, 2)
 	require.NoError(t, batch.Commit(t.Context()))
 
-	require.NoError(t, f.PrepareImage(t.Context(), image.Manifest, func() error {
+	require.NoError(t, f.PrepareImage(t.Context(), image, func() error {
 		f.RemoveUnusedFiles()
 		require.Len(t, f.listTreePaths(t, "*/record"), 2)
 		return f.store.SetReady(t.Context(), image)

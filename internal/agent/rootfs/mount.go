@@ -75,13 +75,13 @@ func (m *Manager) Unmount(directory string) error {
 
 // mountImage mounts the image's layers from the disk or, if the disk cannot hold them, from memory.
 func (i *instance) mountImage(ctx context.Context, mountPoint string, options MountOptions) error {
-	layers, diskErr := i.manager.openLayers(ctx, i.image.Manifest)
+	layers, diskErr := i.manager.openLayers(ctx, layerRequest{root: i.image.Manifest})
 	if diskErr == nil {
 		defer layers.Close()
 		return i.mountLayers(mountPoint, options, layers.thin.getPath(stubsDirectory), layers.base.getPath(stubsDirectory))
 	}
 
-	image, err := i.manager.loadTree(ctx, i.image.Manifest)
+	image, err := loadTree(ctx, i.manager.store, i.image.Manifest)
 	if err != nil {
 		return err
 	}

@@ -33,19 +33,20 @@ func NewManager(dataDirectory string) (*Manager, error) {
 	return &Manager{store: imageStore, treesDirectory: treesDirectory}, err
 }
 
-// PrepareImage writes the layers of the manifest root, so that its first start is as quick as any other, and then
+// PrepareImage writes the layers of image, so that its first start is as quick as any other, and then
 // calls setReady. Without root or disk space it only calls setReady, because a start can build the layers itself.
-func (m *Manager) PrepareImage(ctx context.Context, root object.Digest, setReady func() error) error {
+func (m *Manager) PrepareImage(ctx context.Context, image store.Image, setReady func() error) error {
 	if requireRoot() != nil {
 		return setReady()
 	}
 
 	m.RemoveUnusedFiles()
-	layers, err := m.openLayers(ctx, root)
+	references, _ := m.store.ListReferences() // The previous image is only a hint.
+	layers, err := m.openLayers(ctx, layerRequest{root: image.Manifest, previousRoot: references[image.Reference].Current.Manifest, isForLaterStart: true})
 	if err == nil {
 		defer layers.Close()
 	} else if !errors.Is(err, object.ErrNotFound) && !errors.Is(err, errNoSpaceForTree) && ctx.Err() == nil {
-		slog.Warn("cannot prepare the root filesystem; its first start will", "manifest", root, "error", err)
+		slog.Warn("cannot prepare the root filesystem; its first start will", "reference", image.Reference, "error", err)
 	}
 	return setReady()
 }

@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/wisp-registry/wisp/internal/agent/layerdiff"
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/wire"
@@ -24,8 +23,6 @@ import (
 // Entries of a tree directory.
 const (
 	stubsDirectory = "stubs"
-	// indexFile is the layerdiff.Index of a base.
-	indexFile = "index"
 	// recordFile appears after all other entries are synced. A tree without it is not used.
 	recordFile = "record"
 )
@@ -69,11 +66,19 @@ func openTree(directory string) (*tree, error) {
 	return opened, nil
 }
 
+// verifyRecord also withdraws a damaged base from further use.
 func (t *tree) verifyRecord() error {
 	data, err := os.ReadFile(t.getPath(recordFile))
 	if err != nil {
 		return err
 	}
+	if err := t.compareWithRecord(data); err != nil {
+		return errors.Join(err, os.RemoveAll(t.getPath(originFile)))
+	}
+	return nil
+}
+
+func (t *tree) compareWithRecord(data []byte) error {
 	body := wire.NewReader(data)
 	body.ReadFormatVersion(treeFormatVersion)
 	t.checksum = uint64(body.ReadSigned())
@@ -124,8 +129,8 @@ func sumInodeStates(directory string, paths []string) (uint64, error) {
 	return checksum.Load(), err
 }
 
-// createTree writes the stubs of entries into a new tree, which is a base if index is not nil. Call commitTrees next.
-func (m *Manager) createTree(ctx context.Context, prefix string, entries []manifest.Entry, index layerdiff.Index) (*tree, error) {
+// createTree writes the stubs of entries into a new tree. Call commitTrees next.
+func (m *Manager) createTree(ctx context.Context, prefix string, entries []manifest.Entry) (*tree, error) {
 	if !canHoldLayer(filepath.Dir(m.treesDirectory), len(entries)+minWritableInodeCount) {
 		return nil, errNoSpaceForTree
 	}
@@ -134,27 +139,23 @@ func (m *Manager) createTree(ctx context.Context, prefix string, entries []manif
 		return nil, err
 	}
 	created := &tree{lock: lock}
-	if err := created.writeEntries(ctx, entries, index); err != nil {
+	if err := created.writeEntries(ctx, entries); err != nil {
 		return nil, errors.Join(fmt.Errorf("write layer %s: %w", lock.Name(), err), os.RemoveAll(lock.Name()), lock.Close())
 	}
 	return created, nil
 }
 
-func (t *tree) writeEntries(ctx context.Context, entries []manifest.Entry, index layerdiff.Index) (err error) {
+func (t *tree) writeEntries(ctx context.Context, entries []manifest.Entry) (err error) {
 	if err := os.Mkdir(t.getPath(stubsDirectory), 0o700); err != nil {
 		return err
 	}
 	if err := writeStubs(ctx, t.getPath(stubsDirectory), entries); err != nil {
 		return err
 	}
-	if index != nil {
-		if err := os.WriteFile(t.getPath(indexFile), index.Encode(), 0o600); err != nil {
-			return err
-		}
-	}
 
+	isBase := isBaseName(t.getName())
 	for position := range entries {
-		if index == nil || entries[position].Type == manifest.TypeDirectory {
+		if !isBase || entries[position].Type == manifest.TypeDirectory {
 			t.checkedPaths = append(t.checkedPaths, strings.Clone(entries[position].Path))
 		}
 	}
@@ -175,7 +176,11 @@ func commitTrees(trees ...*tree) error {
 		for _, path := range created.checkedPaths {
 			record.WriteString(path)
 		}
-		if err := os.WriteFile(created.getPath(recordFile), record, 0o600); err != nil {
+		temporaryPath := created.getPath(recordFile + ".new")
+		if err := os.WriteFile(temporaryPath, record, 0o600); err != nil {
+			return err
+		}
+		if err := os.Rename(temporaryPath, created.getPath(recordFile)); err != nil {
 			return err
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"runtime/debug"
 	"strconv"
 	"sync"
 
@@ -40,7 +39,7 @@ type snapshotter struct {
 	snapshots.Snapshotter
 	store   *store.Store
 	manager *rootfs.Manager
-	// mutex serializes mounting, which also bounds the memory for manifests, and updates of retained versions.
+	// mutex serializes mounting and updates of retained versions.
 	mutex sync.Mutex
 }
 
@@ -113,7 +112,6 @@ func (s *snapshotter) mountBaseImage(ctx context.Context, key string) error {
 func (s *snapshotter) mountImage(ctx context.Context, reference, mountPoint string) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	defer debug.FreeOSMemory()
 	stamp, err := s.store.GetQuarantineStamp()
 	if err != nil {
 		return err
@@ -125,7 +123,7 @@ func (s *snapshotter) mountImage(ctx context.Context, reference, mountPoint stri
 		return err
 	}
 	if isMounted && string(mountStamp) == stamp {
-		pinned, err := s.store.OpenImage(ctx, reference)
+		pinned, err := s.store.PinImage(ctx, reference)
 		if err != nil {
 			return err
 		}

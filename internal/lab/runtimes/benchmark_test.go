@@ -147,7 +147,7 @@ func BenchmarkStart(b *testing.B) {
 	require.NoError(b, err)
 	prepareBuild := func(changedIndexes []int) float64 {
 		image, _ := s.storeBuild(changedIndexes)
-		return s.measurePreparation(image, func(setReady func() error) error { return manager.PrepareImage(b.Context(), image.Manifest, setReady) })
+		return s.measurePreparation(image, func(setReady func() error) error { return manager.PrepareImage(b.Context(), image, setReady) })
 	}
 	b.ReportMetric(prepareBuild(s.fileIndexes), "base-s")
 	b.ReportMetric(s.measureDiskUsage("data/trees")/1e6, "base-MB")
