@@ -5,11 +5,14 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
+	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/testenv/browser"
 )
 
 func TestMissingTagIsReportedOnTheRobotAndInTheFleet(t *testing.T) {
@@ -87,4 +90,32 @@ func TestAuditNamesTheTokenOfEachChange(t *testing.T) {
 	require.NoError(t, err)
 	require.Regexp(t, `refused a token.*`+tokenID, string(log))
 	require.NotContains(t, string(log), token)
+}
+
+func TestFleetPageInABrowser(t *testing.T) {
+	s := startSite(t)
+	first := s.pushImage(followedTag, fileSizes{"first": 100})
+	s.pushImage("maps:stable", fileSizes{"map": 100})
+	s.newRobot().startAgent("--follow", followedTag, "--name", "manual", "--manual-activation")
+	s.runAdmin("rollout", "wait", followedTag)
+	s.newRobot().startAgent("--follow", "maps:stable", "--name", "mapper")
+	stopped := s.newRobot().startAgent("--follow", followedTag, "--name", "stopped")
+	s.startRobotAtSite("harbor")
+	s.runAdmin("rollout", "wait", followedTag)
+	s.runAdmin("rollout", "wait", "maps:stable")
+
+	stopped.stopAgent(syscall.SIGTERM)
+	second := s.pushImage("app:next", fileSizes{"second": 100})
+	s.runAdmin("rollout", "start", "app:next", followedTag, "--site", "depot")
+	s.runAdmin("rollout", "wait", followedTag, "--percent", "50")
+
+	tab, pageURL := browser.Start(t), strings.Replace(s.cluster.Nodes[0].Endpoint, "//", "//operator:"+s.cluster.AdminToken+"@", 1)+"/fleet"
+	tab.RunActions(chromedp.Navigate(pageURL))
+	versions := first.Hex()[:12] + " " + second.Hex()[:12]
+	tab.WaitForText(`to 1 site.*at the sites that get it 1 of 2 Active 0 of 2 .*at all sites 2 of 3 Uplink since the release [0-9.]+ k?B .*stopped depot app:stable offline.*` + versions +
+		`.*manual depot app:stable ready, but the version awaits activation ` + versions + ` development.*depot \w+ staged 1 / 2 .*harbor \w+ 1 / 1`)
+	tab.SaveScreenshot("staged")
+
+	tab.RunActions(chromedp.Navigate(pageURL + "?search=mapper"))
+	tab.WaitForText(`mapper depot maps:stable ready`)
 }

@@ -38,6 +38,9 @@ type TagStatus struct {
 	// FollowerCount covers all sites. UpToDateCount counts the followers that are ready with their own site's version.
 	FollowerCount int `cbor:"16,keyasint" json:"follower_count"`
 	UpToDateCount int `cbor:"17,keyasint" json:"up_to_date_count"`
+	// UplinkBytes is all traffic, since the release of NewestDigest, of the sites that get it. It is nil if the node
+	// that answers has started since then.
+	UplinkBytes *int64 `cbor:"18,keyasint,omitempty" json:"uplink_bytes_since_release,omitempty"`
 }
 
 // ProgressState is how far a robot is with the version that its site should have.

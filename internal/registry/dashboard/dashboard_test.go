@@ -2,28 +2,34 @@ package dashboard
 
 import (
 	"context"
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/fetch"
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/testenv"
+	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/testenv/browser"
 )
 
-var screenshotDirectory = flag.String("screenshots", "", "directory that receives screenshots of the pages")
+const (
+	markup         = `<img src=x onerror="document.title='injected'">`
+	triggerRefresh = `document.dispatchEvent(new Event("visibilitychange"))`
+)
 
-const markup = `<img src=x onerror="document.title='injected'">`
-
-// newSyntheticHandler shows a rollout in progress to sites of 8 robots.
-func newSyntheticHandler(siteCount int, stallReason string) Handler {
+// newSyntheticFleet describes a rollout in progress to sites of 8 robots.
+func newSyntheticFleet(siteCount int, stallReason string) StatusSource {
 	now, random := time.Now().Unix(), rand.New(rand.NewPCG(1, 1))
 	oldVersion, newVersion := object.ComputeDigest([]byte("old")), object.ComputeDigest([]byte("new"))
 	event := protocol.TagEvent{TagRecord: protocol.TagRecord{Repository: "robot", Tag: "stable", Sequence: 42, Version: newVersion}, UnixTime: now - 300}
@@ -52,62 +58,144 @@ func newSyntheticHandler(siteCount int, stallReason string) Handler {
 		}
 
 		status.Sites, tag.RobotCount, tag.ActiveCount = append(status.Sites, site), tag.RobotCount+site.RobotCount, tag.ReadyCount
+		tag.FollowerCount, tag.UpToDateCount = tag.RobotCount, tag.ReadyCount
 		for robotIndex := range site.RobotCount {
 			status.Robots = append(status.Robots, protocol.RobotStatus{
-				Name: fmt.Sprint("robot-", robotIndex), Site: site.Name, ContactTime: site.ContactTime, Download: site.Download,
+				Name: fmt.Sprintf("robot-%d", siteIndex*site.RobotCount+robotIndex), Site: site.Name, ContactTime: site.ContactTime, Download: site.Download,
 				AgentVersion: "2.0.0", Tags: []protocol.TagProgress{progress},
 			})
 		}
 	}
 
 	status.Tags = []protocol.TagStatus{tag}
-	return Handler{GetStatus: func(_ context.Context, query protocol.FleetQuery) (protocol.FleetStatus, error) {
+	return func(_ context.Context, query protocol.FleetQuery) (protocol.FleetStatus, error) {
 		selected := status
 		if len(query.Sites) > 0 {
 			selected.Sites = slices.DeleteFunc(slices.Clone(status.Sites), func(site protocol.SiteStatus) bool { return site.Name != query.Sites[0] })
 			selected.Robots = slices.DeleteFunc(slices.Clone(status.Robots), func(robot protocol.RobotStatus) bool { return robot.Site != query.Sites[0] })
 		}
 		return selected, nil
-	}}
-}
-
-func renderPage(t *testing.T, handler Handler, query, screenshotName string) string {
-	server := httptest.NewServer(handler)
-	defer server.Close()
-	if *screenshotDirectory != "" {
-		testenv.RenderPage(t, server.URL+query, "--window-size=1280,760", "--hide-scrollbars", "--screenshot="+*screenshotDirectory+"/"+screenshotName)
 	}
-	return testenv.RenderPage(t, server.URL+query)
 }
 
-func TestOverviewListsUnhealthySitesFirst(t *testing.T) {
+// testServer accepts the name of a scope as a token of that scope.
+type testServer struct {
+	*httptest.Server
+	hasNoQuorum atomic.Bool
+}
+
+func startServer(t *testing.T, getStatus StatusSource) *testServer {
 	t.Parallel()
-	document := renderPage(t, newSyntheticHandler(300, "the monthly uplink budget is used up"), "/", "fleet.png")
-	require.Regexp(t, `(?s)2,352 of 2,400.*<polyline.*robot-7.*budget is used up.*id="sites".*depot-007.*budget is used up.*depot-090.*offline.*depot-000.*from now.*depot-001.*8 / 8`, document)
+	server := &testServer{}
+	router := access.NewRouter(func(request *http.Request) (access.Principal, error) {
+		if server.hasNoQuorum.Load() {
+			return access.Principal{}, protocol.Errorf(protocol.CodeUnavailable, "metadata is unavailable")
+		}
+		_, token, _ := request.BasicAuth()
+		return access.Principal{Scope: protocol.Scope(token)}, nil
+	})
+	RegisterRoutes(router, getStatus)
+	server.Server = httptest.NewServer(router)
+	t.Cleanup(server.Close)
+	return server
 }
 
-func TestSitePageShowsReportedTextAsText(t *testing.T) {
-	t.Parallel()
-	document := renderPage(t, newSyntheticHandler(10, markup), "/?site=depot-007", "site.png")
-	require.Contains(t, document, "<title>depot-007 - Wisp fleet</title>")
-	require.Regexp(t, `robot-7.*&lt;img`, document)
-	require.NotContains(t, document, "<img")
-	require.NotContains(t, document, "depot-001")
+func (s *testServer) openPage(tab *browser.Browser, query string) {
+	tab.RunActions(chromedp.Navigate(strings.Replace(s.URL, "//", "//operator:pull@", 1) + "/fleet" + query))
 }
 
-func TestUnknownTagIsNotReplacedByAnother(t *testing.T) {
-	t.Parallel()
-	response := httptest.NewRecorder()
-	newSyntheticHandler(1, "").ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/?tag=robot:typo", nil))
-	require.Equal(t, http.StatusNotFound, response.Code)
+func TestOverviewOf12500SitesNamesWhoIsBehindAndFindsAnyRobot(t *testing.T) {
+	server, tab := startServer(t, newSyntheticFleet(12_500, "the monthly uplink budget is used up")), browser.Start(t)
+	server.openPage(tab, "")
+	tab.WaitForText(`released 5 minutes ago.*98,648 of 100,000.*first 100 of 1,352.*robot-56 depot-007 robot:stable the monthly uplink budget.*robot-720 depot-090 robot:stable offline` +
+		`.*Sites \(first 100 of 12,500.*depot-007.*budget is used up.*depot-090.*offline.*depot-000.*from now`)
+	require.Less(t, tab.Evaluate(`document.querySelectorAll("*").length`), 5000.0)
+	tab.SaveScreenshot("overview")
+
+	tab.RunActions(chromedp.SendKeys(chromedp.CSS("[type=search]"), "ROBOT-99999"+kb.Enter))
+	tab.WaitForText(`Robots \(1\).*robot-99999 depot-12499 robot:stable ready 11507a0e2f5e 2.0.0`)
+
+	server.openPage(tab, "?tag=robot:typo")
+	require.NotContains(t, tab.WaitForText("no robot follows"), "robot:stable")
 }
 
-func BenchmarkOverviewOf10000Robots(b *testing.B) {
-	handler := newSyntheticHandler(1250, "")
-	for b.Loop() {
-		response := httptest.NewRecorder()
-		handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/", nil))
-		require.Equal(b, http.StatusOK, response.Code)
-		b.ReportMetric(float64(response.Body.Len()), "page-bytes")
+func TestPagesFitAPhoneAndShowReportedTextAsText(t *testing.T) {
+	server, tab := startServer(t, newSyntheticFleet(100, markup+strings.Repeat("/long-path", 12))), browser.Start(t)
+	for _, width := range []int64{390, 1000, 1160} {
+		tab.RunActions(chromedp.EmulateViewport(width, 1400))
+		for name, query := range map[string]string{"overview": "", "site": "?site=depot-007", "search": "?search=robot-56"} {
+			server.openPage(tab, query)
+			require.Contains(t, tab.WaitForText("robot-56"), markup)
+			require.EqualValues(t, 0, tab.Evaluate(`document.images.length`))
+			require.LessOrEqual(t, tab.Evaluate(`document.documentElement.scrollWidth`), float64(width), name)
+			tab.SaveScreenshot(fmt.Sprint(name, "-", width))
+		}
 	}
+}
+
+func TestRefreshKeepsTheFocusAndMarksOldData(t *testing.T) {
+	server, tab := startServer(t, newSyntheticFleet(3, "")), browser.Start(t)
+	server.openPage(tab, "")
+	tab.RunActions(chromedp.SendKeys(chromedp.CSS("[type=search]"), "unfinished"), chromedp.Focus(chromedp.CSS("#sites a")))
+
+	server.hasNoQuorum.Store(true)
+	tab.Evaluate(`document.querySelector("main").prepend("first load"); ` + triggerRefresh)
+	tab.WaitForText(`This data is old, from .* UTC: metadata is unavailable.*first load.*depot-002`)
+	tab.SaveScreenshot("outage")
+
+	server.hasNoQuorum.Store(false)
+	require.NotContains(t, tab.WaitForText(`Log out Data of`), "first load", "the timer refreshes the page")
+	require.Equal(t, "depot-000", tab.Evaluate(`document.activeElement.textContent`))
+	require.Equal(t, "unfinished", tab.Evaluate(`document.querySelector("[type=search]").value`))
+
+	server.hasNoQuorum.Store(true)
+	server.openPage(tab, "")
+	tab.WaitForText("metadata is unavailable")
+	server.hasNoQuorum.Store(false)
+	tab.Evaluate(triggerRefresh)
+	tab.WaitForText("depot-002")
+}
+
+// answerLogins enters the next of tokens into each login dialog, and cancels the dialog if there is none.
+func answerLogins(t *testing.T, tab *browser.Browser, tokens <-chan string) {
+	requests, logins := chromedp.Events(tab.Context, fetch.RequestPaused), chromedp.Events(tab.Context, fetch.AuthRequired)
+	// A failure of either loop leaves the page without its expected text.
+	go func() {
+		for request, err := range requests {
+			if err != nil {
+				return
+			}
+			_, _ = chromedp.Call(tab.Context, fetch.ContinueRequest, fetch.ContinueRequestParams{RequestID: request.RequestID})
+		}
+	}()
+	go func() {
+		for login, err := range logins {
+			if err != nil {
+				return
+			}
+			response := fetch.AuthChallengeResponse{Response: fetch.AuthChallengeResponseResponseCancelAuth}
+			if len(tokens) > 0 {
+				response = fetch.AuthChallengeResponse{Response: fetch.AuthChallengeResponseResponseProvideCredentials, Username: "operator", Password: <-tokens}
+			}
+			_, _ = chromedp.Call(tab.Context, fetch.ContinueWithAuth, fetch.ContinueWithAuthParams{RequestID: login.RequestID, AuthChallengeResponse: &response})
+		}
+	}()
+
+	_, err := chromedp.Call(tab.Context, fetch.Enable, fetch.EnableParams{HandleAuthRequests: new(true)})
+	require.NoError(t, err)
+}
+
+func TestSiteTokenGetsAnotherLoginAndLogoutForgetsTheToken(t *testing.T) {
+	server, tab, tokens := startServer(t, newSyntheticFleet(3, "")), browser.Start(t), make(chan string, 2)
+	tokens <- "site"
+	tokens <- "pull"
+	answerLogins(t, tab, tokens)
+	tab.RunActions(chromedp.Navigate(server.URL))
+	tab.WaitForText("depot-002")
+	require.Empty(t, tokens)
+
+	tab.RunActions(chromedp.Click(chromedp.CSS("#logout")))
+	tab.WaitForText("^You are logged out")
+	tab.RunActions(chromedp.Click(chromedp.CSS("a")))
+	require.NotContains(t, tab.WaitForText("Log in with any user name"), "depot")
 }

@@ -2,7 +2,9 @@ package dashboard
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -12,17 +14,27 @@ import (
 const maxRowCount = 100
 
 // query selects a page. Empty fields select the tag with the most followers, and all sites.
-type query struct{ Tag, Site string }
+type query struct {
+	Tag, Site string
+	// Search selects the robots and sites whose names contain it.
+	Search string
+}
+
+func (q query) matchesName(name string) bool {
+	return strings.Contains(strings.ToLower(name), strings.ToLower(q.Search))
+}
 
 type page struct {
-	Query    query
+	Query query
+	// Failure, unless empty, replaces the status.
+	Failure  string
 	UnixTime int64
 	Tags     []protocol.TagStatus
 	// Tag is zero if no robot follows a tag.
 	Tag  protocol.TagStatus
 	Plot plot
 
-	// Robots has every robot on the page of a site, and otherwise those that need attention.
+	// Robots has every robot on the page of a site or a search, and otherwise those that need attention.
 	Robots table[robotRow]
 	Sites  table[siteRow]
 
@@ -36,21 +48,47 @@ type table[Row any] struct {
 	Count int
 }
 
+// newTable keeps the order of rows with equal ranks.
 func newTable[Row any](rows []Row, getRank func(Row) int) table[Row] {
-	slices.SortStableFunc(rows, func(left, right Row) int { return getRank(left) - getRank(right) })
-	return table[Row]{rows[:min(len(rows), maxRowCount)], len(rows)}
+	rowsByRank := map[int][]Row{}
+	for _, row := range rows {
+		if rank := getRank(row); len(rowsByRank[rank]) < maxRowCount {
+			rowsByRank[rank] = append(rowsByRank[rank], row)
+		}
+	}
+
+	var first []Row
+	for _, rank := range slices.Sorted(maps.Keys(rowsByRank)) {
+		first = append(first, rowsByRank[rank]...)
+	}
+	return table[Row]{first[:min(len(first), maxRowCount)], len(rows)}
 }
 
 type robotRow struct {
 	*protocol.RobotStatus
-	// Progress is zero if the robot does not follow the page's tag.
-	Progress protocol.TagProgress
+	// Progress has one element for each line, and a zero one for a robot that follows no tag.
+	Progress []protocol.TagProgress
 }
 
 // getRank orders the robots that need attention first.
 func (r robotRow) getRank() int {
-	state := r.Progress.State
-	return slices.Index([]bool{state == protocol.StateFailed, state == protocol.StateBehind && r.Download == nil, state == protocol.StateBehind, true}, true)
+	hasState := func(state protocol.ProgressState) bool {
+		return slices.ContainsFunc(r.Progress, func(progress protocol.TagProgress) bool { return progress.State == state })
+	}
+	isBehind := hasState(protocol.StateBehind)
+	return slices.Index([]bool{hasState(protocol.StateFailed), isBehind && r.Download == nil, isBehind, true}, true)
+}
+
+// selectProgress returns the lines of robot, whose progress with the page's tag is given, or nil to omit it.
+func (q query) selectProgress(robot *protocol.RobotStatus, progress protocol.TagProgress) []protocol.TagProgress {
+	switch isOverview := q.Site == "" && q.Search == ""; {
+	case isOverview && cmp.Or(progress.Reason, progress.InactiveReason, robot.Warning) == "", !isOverview && !q.matchesName(robot.Name):
+		return nil
+	case isOverview && progress.State != "" || len(robot.Tags) == 0:
+		return []protocol.TagProgress{progress}
+	default:
+		return robot.Tags
+	}
 }
 
 type siteRow struct {
@@ -74,7 +112,7 @@ func buildPage(status protocol.FleetStatus, selection query) (*page, error) {
 	case index >= 0:
 		p.Tag = p.Tags[index]
 	case selection.Tag != "" && selection.Site == "":
-		return nil, protocol.Errorf(protocol.CodeNotFound, "no robot follows a tag %q", selection.Tag)
+		return nil, protocol.Errorf(protocol.CodeNotFound, "no robot follows a tag %.400q", selection.Tag)
 	}
 
 	sites := p.buildSiteRows(status.Sites)
@@ -82,21 +120,22 @@ func buildPage(status protocol.FleetStatus, selection query) (*page, error) {
 	var readyTimes []int64
 	siteIndex := 0
 	for index := range status.Robots {
-		row := robotRow{RobotStatus: &status.Robots[index]}
-		for sites[siteIndex].Name != row.Site { // Both lists are sorted by site.
+		robot := &status.Robots[index]
+		for sites[siteIndex].Name != robot.Site { // Both lists are sorted by site.
 			siteIndex++
 		}
 
-		row.Progress, _ = row.FindTag(p.Tag.Tag)
-		sites[siteIndex].countRobot(row.Progress)
-		if row.Progress.IsCounted && row.Progress.State == protocol.StateReady {
-			readyTimes = append(readyTimes, row.Progress.ReadyTime)
+		progress, _ := robot.FindTag(p.Tag.Tag)
+		sites[siteIndex].countRobot(progress)
+		if progress.IsCounted && progress.State == protocol.StateReady {
+			readyTimes = append(readyTimes, min(progress.ReadyTime, status.UnixTime))
 		}
-		if selection.Site != "" || cmp.Or(row.Progress.Reason, row.Progress.InactiveReason, row.Warning) != "" {
-			robots = append(robots, row)
+		if lines := selection.selectProgress(robot, progress); lines != nil {
+			robots = append(robots, robotRow{robot, lines})
 		}
 	}
 
+	sites = slices.DeleteFunc(sites, func(site siteRow) bool { return !selection.matchesName(site.Name) })
 	p.Robots, p.Sites = newTable(robots, robotRow.getRank), newTable(sites, siteRow.getRank)
 	p.Plot = buildPlot(readyTimes, p.Tag.RobotCount, p.Tag.Event.UnixTime, status.UnixTime)
 	return p, nil

@@ -42,6 +42,7 @@ type Service struct {
 	activity    *activityTable
 	meter       meter
 	reports     reportQueue
+	releases    releaseMeter
 	// failingTags is the set of the protocol.Reference values that pauseFailingRollouts must check.
 	failingTags sync.Map
 }
@@ -60,12 +61,13 @@ func (t *mirroredTable[Value]) openTable(ctx context.Context, store *metadata.St
 // NewService returns the Service of one node. ctx bounds only the call.
 func NewService(ctx context.Context, config Config) (*Service, error) {
 	store := config.Metadata
-	s := &Service{config: config, store: store, activity: newActivityTable(config.NodeName)}
+	s := &Service{config: config, store: store, activity: newActivityTable(config.NodeName), releases: newReleaseMeter()}
 	if err := errors.Join(s.sites.openTable(ctx, store, "site-status"), s.settings.openTable(ctx, store, "site-uplinks"), s.checkpoints.openTable(ctx, store, "site-activity")); err != nil {
 		return nil, err
 	}
 
 	s.sites.mirror.Observe(s.observeFailures)
+	s.sites.mirror.Observe(s.releases.observeSite)
 	s.checkpoints.mirror.Observe(s.activity.applyCheckpoint)
 	return s, store.FollowNodes(ctx, s.activity.setNodes)
 }
@@ -92,6 +94,8 @@ func (s *Service) Start() (stop func()) {
 			}
 		})
 	}
+	waitForUpdate := s.store.SubscribeToTags()
+	running.Go(func() { s.recordBaselines(ctx, waitForUpdate) })
 	repeat(reportInterval, s.saveReports)
 	repeat(pollInterval, s.pauseFailingRollouts)
 	repeat(pollInterval, s.pollSockets)

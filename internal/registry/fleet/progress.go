@@ -58,6 +58,9 @@ func (t *tagTally) addCounts(added protocol.TagStatus) {
 	sum.ReadyCount += added.ReadyCount
 	sum.ActiveCount += added.ActiveCount
 	sum.FailedCount += added.FailedCount
+	if sum.UplinkBytes != nil && added.UplinkBytes != nil {
+		*sum.UplinkBytes += *added.UplinkBytes
+	}
 }
 
 func (t *tagTally) listTags() (tags []protocol.TagStatus) {

@@ -101,6 +101,7 @@ func (s *Service) describeSites(names []string, tags *tagTally, now time.Time) (
 		remaining = remaining[len(members[index]):]
 	}
 	status.Tags = tags.listTags()
+	s.releases.addReleaseCosts(status)
 	return status
 }
 

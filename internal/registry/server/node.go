@@ -18,6 +18,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/cluster"
 	"github.com/wisp-registry/wisp/internal/registry/credentials"
+	"github.com/wisp-registry/wisp/internal/registry/dashboard"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
 	"github.com/wisp-registry/wisp/internal/registry/ingest"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
@@ -171,7 +172,9 @@ func (n *Node) openServicesWithRetry(ctx context.Context) error {
 func (n *Node) dispatchToServices(writer http.ResponseWriter, request *http.Request) {
 	router := n.serviceRouter.Load()
 	if router == nil || !n.requestLock.TryRLock() {
-		protocol.WriteError(writer, errNotServing)
+		if !dashboard.WriteFailure(writer, request, errNotServing) {
+			protocol.WriteError(writer, errNotServing)
+		}
 		return
 	}
 	defer n.requestLock.RUnlock()

@@ -74,7 +74,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	n.platformGuard = ingest.PlatformGuard{Metadata: n.Metadata, ListFollowerPlatforms: fleetService.ListFollowerPlatforms}
 	n.Metadata.StartAuditPruning()
 	fleetService.RegisterRoutes(router)
-	dashboard.Handler{GetStatus: fleetService.GetStatus}.RegisterRoutes(router)
+	dashboard.RegisterRoutes(router, fleetService.GetStatus)
 	n.Collector.AddRootProvider(gc.ImageLister(fleetService.ListReportedVersions))
 
 	leaseService, err := lease.NewService(ctx, lease.Config{

@@ -1,0 +1,84 @@
+package fleet
+
+import (
+	"context"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+)
+
+// maxMeteredTagCount limits the releases for which a node keeps a counter of every site.
+const maxMeteredTagCount = 32
+
+// releaseBaseline has each site's uplink bytes at the time of a release. It is immutable.
+type releaseBaseline struct {
+	releaseSequence uint64
+	totalBytes      map[string]int64
+}
+
+// releaseMeter holds the baselines of the releases that this process has seen. It is safe for concurrent use.
+type releaseMeter struct {
+	followedTags *lru.Cache[protocol.Reference, struct{}]
+	baselines    *lru.Cache[protocol.Reference, releaseBaseline]
+}
+
+func newReleaseMeter() (m releaseMeter) {
+	// Only a size below 1 is an error.
+	m.followedTags, _ = lru.New[protocol.Reference, struct{}](maxReportedRobotCount)
+	m.baselines, _ = lru.New[protocol.Reference, releaseBaseline](maxMeteredTagCount)
+	return m
+}
+
+func (m releaseMeter) observeSite(record metadata.Record[siteRecord]) {
+	for _, robot := range record.Value.Robots {
+		for _, tag := range robot.State.ListFollowedTags() {
+			m.followedTags.Add(tag, struct{}{})
+		}
+	}
+}
+
+// recordBaselines takes a baseline at each release of a followed tag, until waitForUpdate fails.
+func (s *Service) recordBaselines(ctx context.Context, waitForUpdate func(context.Context) (protocol.TagEvent, error)) {
+	for event, err := waitForUpdate(ctx); err == nil; event, err = waitForUpdate(ctx) {
+		if event.Sequence != event.ReleaseSequence || !s.releases.followedTags.Contains(event.Reference()) {
+			continue
+		}
+
+		baseline, now := releaseBaseline{event.ReleaseSequence, map[string]int64{}}, s.Now()
+		for _, site := range s.store.ListSites() {
+			baseline.totalBytes[site] = s.activity.sumActivity(site, now).TotalBytes
+		}
+		s.releases.baselines.Add(event.Reference(), baseline)
+	}
+}
+
+// addReleaseCosts sets protocol.TagStatus.UplinkBytes for the tags that have a baseline.
+func (m releaseMeter) addReleaseCosts(status protocol.FleetStatus) {
+	for index, tag := range status.Tags {
+		baseline, found := m.baselines.Peek(tag.Tag)
+		if !found || tag.IsMissing || baseline.releaseSequence != tag.Event.ReleaseSequence {
+			continue
+		}
+
+		var uplinkBytes int64
+		robots := status.Robots
+		for _, site := range status.Sites {
+			if hasCountedRobot(robots[:site.RobotCount], tag.Tag) {
+				uplinkBytes += max(0, site.UplinkBytes-baseline.totalBytes[site.Name])
+			}
+			robots = robots[site.RobotCount:]
+		}
+		status.Tags[index].UplinkBytes = &uplinkBytes
+	}
+}
+
+func hasCountedRobot(robots []protocol.RobotStatus, tag protocol.Reference) bool {
+	for index := range robots {
+		if progress, _ := robots[index].FindTag(tag); progress.IsCounted {
+			return true
+		}
+	}
+	return false
+}
