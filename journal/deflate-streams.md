@@ -55,3 +55,22 @@ Delta plus compressed record, in bytes, with the delta codec of that day:
 | Identical streams expanded too | 236,305, and 1.39 s instead of 1.00 s to decode | | |
 
 Cutting within a stream is cheap: the 22.5 MB tarball cost 229 bytes whole and 861 bytes in six independent pieces.
+
+## PNG
+
+**Problem.** A map with 200 by 200 changed cells cost 1.38 MB as PNG and 1.2 KB as PGM. The search found the zlib header, but the stream
+ends at the first chunk boundary, where 12 bytes of checksum, length and type interrupt it.
+
+A new kind of framing would have needed streams with holes in the inflater, the record and the masks. Moving the chunk fields in front
+of the stream is a permutation of the same length, after which nothing else needs to know about PNG. Scanline filters stay applied: a local
+edit changes only nearby filtered bytes.
+
+| Encoder, for a 1.1 MB image with an edited rectangle | Release 1 | Now | The plain rows |
+|---|--:|--:|--:|
+| zlib level 6, `Z_FILTERED`, as in libpng | 578,414 | 154 | 105 |
+| The same with memLevel 9, as in Pillow | 490,890 | 208 | 105 |
+| zlib level 1, `Z_RLE`, as in OpenCV | 557,441 | 156 | 105 |
+| The 2 MB map, from Pillow with zlib-ng | 1.38 MB | 9,736 | 1,175 |
+
+PNG encoders do not use zlib's default strategy, so they needed 16 further models. Only PNG files try those, because layer recipes share the
+record format and older nodes must read them during a rolling upgrade.

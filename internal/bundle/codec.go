@@ -35,6 +35,12 @@ const (
 	CodecExecutable Codec = 6 + (deltaRevision+delta.WindowFormatVersion-1)*codecKindCount
 )
 
+// These codecs are only decoded. Seed archives of release 1 contain them.
+const (
+	codecContainerOfRelease1 Codec = 3
+	codecWeightsOfRelease1   Codec = 4
+)
+
 // A revision counts the format changes since release 1.
 const (
 	codecKindCount = 8
@@ -105,6 +111,8 @@ func (d *decoder) decodeSection(ctx context.Context, codec Codec, items []Item, 
 			return err
 		}
 		return wire.Decompress(output, payload, measureContent(items), nil)
+	case codecContainerOfRelease1:
+		return d.decodeDelta(ctx, CodecContainer, items, output, payload)
 	case CodecDelta, CodecContainer:
 		return d.decodeDelta(ctx, codec, items, output, payload)
 	case CodecWeights, codecWeightsOfRelease1:

@@ -135,7 +135,7 @@ func (e *encoder) expandWholeInput(ctx context.Context, current *input, maxSize 
 	const nestedFactor, nestedAllowance = 16, 1 << 20
 	var largestSize, growth int
 	for _, content := range [...][]byte{current.base, current.target} {
-		index, err := container.BuildIndex(ctx, bytes.NewReader(content), int64(len(content)))
+		index, err := container.BuildIndex(ctx, bytes.NewReader(container.JoinStreams(content)), int64(len(content)))
 		if err != nil {
 			return nil, err
 		}

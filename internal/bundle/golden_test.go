@@ -39,14 +39,16 @@ func TestGoldenBundlesDecode(t *testing.T) {
 	}
 }
 
-// Seed archives of release 1 contain this version.
-func TestGoldenWeightsOfRelease1Decode(t *testing.T) {
-	pair, _ := readGoldenBundle(t, bundle.CodecWeights)
-	spec, store := newDeltaSpec(pair)
-	var actual bytes.Buffer
-	encoded := archivetest.ReadGolden(t, "weights-release1.bundle", nil)
-	require.NoError(t, bundle.Decode(t.Context(), &actual, bytes.NewReader(encoded), spec, store, t.TempDir()))
-	require.True(t, bytes.Equal(pair.target, actual.Bytes()))
+// Seed archives of release 1 contain these versions.
+func TestGoldenBundlesOfRelease1Decode(t *testing.T) {
+	for _, codec := range []bundle.Codec{bundle.CodecContainer, bundle.CodecWeights} {
+		pair, _ := readGoldenBundle(t, codec)
+		spec, store := newDeltaSpec(pair)
+		var actual bytes.Buffer
+		encoded := archivetest.ReadGolden(t, codec.String()+"-release1.bundle", nil)
+		require.NoError(t, bundle.Decode(t.Context(), &actual, bytes.NewReader(encoded), spec, store, t.TempDir()), codec)
+		require.True(t, bytes.Equal(pair.target, actual.Bytes()), codec)
+	}
 }
 
 func FuzzDecode(f *testing.F) {

@@ -12,9 +12,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
-// codecWeightsOfRelease1 is only decoded. Seed archives contain it.
-const codecWeightsOfRelease1 Codec = 4
-
 func (e *encoder) encodeWeights(ctx context.Context, current *input) (section, error) {
 	file, err := e.source.OpenObject(ctx, current.Target.Digest)
 	if err != nil {

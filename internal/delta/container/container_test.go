@@ -248,12 +248,13 @@ func FuzzExpand(f *testing.F) {
 	f.Add(buildNested(f, oldText), buildNested(f, newText))
 	f.Add(buildELF(f, oldText[:300]), buildELF(f, newText[:300]))
 	f.Add(archivetest.BuildGzip(f, oldText[:300]), archivetest.BuildZip(f, zip.Deflate, newText[:300], oldText[:200]))
+	f.Add(buildPNG(f, oldText[:300], 50), buildPNG(f, newText[:300], 64))
 	f.Add([]byte{}, buildWheel(f, 1, newText[:300], oldText[:200]))
 	f.Fuzz(func(t *testing.T, base, target []byte) { expandPieces(t, base, target, 200_000) })
 }
 
 func FuzzDecode(f *testing.F) {
-	for _, build := range []func(testing.TB, []byte) []byte{buildNested, buildELF} {
+	for _, build := range []func(testing.TB, []byte) []byte{buildNested, buildELF, func(t testing.TB, text []byte) []byte { return buildPNG(t, text, 50) }} {
 		base, target := build(f, oldText[:300]), build(f, newText[:300])
 		expansion := expandFiles(f, base, target)
 		f.Add(base, uint8(0), expansion.Target, expansion.Record, len(target))

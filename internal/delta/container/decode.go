@@ -27,14 +27,18 @@ type layoutReader struct {
 	scratch []byte
 }
 
-func splitRecord(record []byte, growthBudget int) (base, target layoutReader) {
+func splitRecord(record []byte, growthBudget int) (base, target layoutReader, isImage bool) {
 	reader := wire.NewReader(record)
-	reader.ReadFormatVersion(FormatVersion)
+	if isImage = len(record) > 0 && record[0] != plainFormatVersion; isImage {
+		reader.ReadFormatVersion(FormatVersion)
+	} else {
+		reader.ReadFormatVersion(plainFormatVersion)
+	}
 	baseReader := wire.NewReader(reader.ReadRaw(reader.ReadCount(reader.Len())))
 	if reader.Err() != nil {
 		baseReader = reader
 	}
-	return layoutReader{baseReader, growthBudget, maxStreamCount, nil}, layoutReader{reader, growthBudget, maxStreamCount, nil}
+	return layoutReader{baseReader, growthBudget, maxStreamCount, nil}, layoutReader{reader, growthBudget, maxStreamCount, nil}, isImage
 }
 
 // readStreamCount reads the start of a layout at the given depth, where the outermost is 0.
@@ -67,7 +71,10 @@ func (b Buffers) ExpandBase(base Input, record []byte, maxSize int) ([]byte, err
 	if err != nil {
 		return nil, fmt.Errorf("expand base: %w", err)
 	}
-	reader, _ := splitRecord(record, maxSize-len(data))
+	reader, _, isImage := splitRecord(record, maxSize-len(data))
+	if isImage {
+		joinPNGChunks(data)
+	}
 	reader.scratch = b.Scratch[:0]
 	var resumed deflate.Inflater
 	if lookback := reader.record.ReadUnsigned(base.Offset); lookback > 0 {
@@ -121,7 +128,7 @@ func (b Buffers) Rebuild(expanded, record []byte, size, maxSize int) ([]byte, er
 	if size < 0 || size > len(expanded) || len(expanded) > maxSize {
 		return nil, fmt.Errorf("rebuild target: size %d, expanded size %d and limit %d are not ascending", size, len(expanded), maxSize)
 	}
-	_, reader := splitRecord(record, len(expanded)-size)
+	_, reader, isImage := splitRecord(record, len(expanded)-size)
 	historySize, hasTrailingByte := readCountAndFlag(reader.record, len(expanded))
 	fullSize := size + packFlag(0, hasTrailingByte)
 	data := reader.rebuildLayout(ensureCapacity(b.Result, fullSize), expanded, historySize, fullSize, 0)
@@ -130,6 +137,9 @@ func (b Buffers) Rebuild(expanded, record []byte, size, maxSize int) ([]byte, er
 	}
 	if err := reader.record.CheckEnd(); err != nil {
 		return nil, fmt.Errorf("rebuild target: %w", err)
+	}
+	if isImage {
+		splitPNGChunks(data)
 	}
 	return data[:size], nil
 }

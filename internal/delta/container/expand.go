@@ -46,18 +46,28 @@ func Expand(base, target Input, maxSize int) (*Expansion, error) {
 	if max(base.Length, target.Length) > int64(maxSize) {
 		return nil, nil
 	}
+	baseData, baseErr := base.readRange(nil, int(base.Length))
+	targetData, targetErr := target.readRange(nil, int(target.Length))
+	if err := cmp.Or(targetErr, baseErr); err != nil {
+		return nil, err
+	}
+	record, isImage := wire.Writer{plainFormatVersion}, joinPNGChunks(targetData)
+	if isImage {
+		record = wire.Writer{FormatVersion}
+		joinPNGChunks(baseData)
+	}
+
 	var baseSide, targetSide *side
-	var baseErr, targetErr error
-	parallel.RunTasks(func() { baseSide, baseErr = openSide(base, maxSize) }, func() { targetSide, targetErr = openSide(target, maxSize) })
+	parallel.RunTasks(func() { baseSide, baseErr = openSide(base, baseData, maxSize) }, func() { targetSide, targetErr = openSide(target, targetData, maxSize) })
 	if err := cmp.Or(targetErr, baseErr); err != nil || len(targetSide.root.streams) == 0 {
 		return nil, err
 	}
-	result := &Expansion{DecodeTime: selectStreams(baseSide, targetSide)}
+	result := &Expansion{DecodeTime: selectStreams(baseSide, targetSide, deflate.Analyzer{IsImage: isImage})}
 	parallel.RunTasks(baseSide.root.enableMasks, targetSide.root.enableMasks)
 	if len(targetSide.root.streams) == 0 && !targetSide.root.isMasked {
 		return nil, nil
 	}
-	record, lookback := wire.Writer{FormatVersion}, int64(0)
+	var lookback int64
 	if baseSide.root.getHistorySize() > 0 {
 		lookback = base.Index.findLookback(base.Offset)
 	}
@@ -80,12 +90,8 @@ func (l *layout) getHistorySize() int {
 	return l.streams[0].historySize
 }
 
-// openSide reads input and finds its outermost streams.
-func openSide(input Input, maxSize int) (*side, error) {
-	data, err := input.readRange(nil, int(input.Length))
-	if err != nil {
-		return nil, err
-	}
+// openSide finds the outermost streams in the data of input.
+func openSide(input Input, data []byte, maxSize int) (*side, error) {
 	result := &side{searcher: newSearcher(len(data), maxSize), root: layout{data: data}}
 	if lookback := input.Index.findLookback(input.Offset); lookback > 0 && len(data) > 0 {
 		inflater, err := resumeStream(input, lookback)
@@ -100,8 +106,7 @@ func openSide(input Input, maxSize int) (*side, error) {
 }
 
 // selectStreams decides, depth by depth, which streams are expanded. It returns the estimated decode time.
-func selectStreams(base, target *side) (decodeTime time.Duration) {
-	var analyzer deflate.Analyzer
+func selectStreams(base, target *side, analyzer deflate.Analyzer) (decodeTime time.Duration) {
 	for depth := range maxDepth {
 		if depth > 0 {
 			base.descendLevel()

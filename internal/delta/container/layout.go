@@ -1,4 +1,4 @@
-// Package container exposes the content of the deflate streams in a file (gzip, zip, jar, wheel, compressed ELF
+// Package container exposes the content of the deflate streams in a file (gzip, zip, jar, wheel, PNG, compressed ELF
 // sections, and archives within those) to a delta codec, and rebuilds the file bit for bit.
 //
 // Only the encoder searches for streams. Its record lists those of the base and of the target, so decoding
@@ -14,7 +14,9 @@ import (
 
 const (
 	// FormatVersion covers the record and every compressor model that Rebuild uses.
-	FormatVersion = 1
+	FormatVersion = 2
+	// plainFormatVersion is that of a record whose sides are not joined PNG files. Release 1 has only this one.
+	plainFormatVersion = 1
 	// maxDepth is the number of nested streams that are expanded, such as a class in a jar in a .tar.gz.
 	maxDepth = 3
 	// maxStreamCount is the limit of expanded streams on one side of a record.

@@ -29,6 +29,8 @@ const (
 // Analyzer computes records. It first tries the model of its previous stream, so the members of one
 // archive should share an Analyzer. The zero value is ready; it is not safe for concurrent use.
 type Analyzer struct {
+	// IsImage adds the models of PNG encoders. Layer recipes must not use them, because release 1 reads those too.
+	IsImage bool
 	// modelOffset is the last model's ID relative to defaultModelID.
 	modelOffset int
 	// searchCost is the number of predictions spent on comparing models, less the number of analyzed tokens.
@@ -94,10 +96,14 @@ func (a *Analyzer) Analyze(data []byte, startBit, endBit int, history []byte, ma
 // Rounds with a growing tolerance reject most models after a few tokens.
 func (a *Analyzer) chooseModel(source *fragment, tables *hashTables) (modelID int, isExact bool) {
 	a.searchCost -= source.tokenCount
+	modelCount := generalModelCount
+	if a.IsImage {
+		modelCount = len(models)
+	}
 	modelID = defaultModelID + a.modelOffset
 	bestCount, sampledCount := source.compareTokens(modelID, tables, sampleTokenCount, math.MaxInt, nil)
 	for _, tolerance := range []int{1, 16, 256, sampleTokenCount} {
-		for candidateID := 0; candidateID < len(models) && bestCount > 0 && a.searchCost < initialSearchBudget; candidateID++ {
+		for candidateID := 0; candidateID < modelCount && bestCount > 0 && a.searchCost < initialSearchBudget; candidateID++ {
 			limit := min(tolerance, bestCount)
 			errorCount, tokenCount := source.compareTokens(candidateID, tables, sampleTokenCount, limit, nil)
 			if a.searchCost += tokenCount; errorCount < limit {

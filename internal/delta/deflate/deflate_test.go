@@ -36,7 +36,7 @@ func inflateBlocks(stream []byte) (inflater Inflater, err error) {
 // requireRoundTrip checks the blocks that inflater has read since startBit, and returns their record.
 func requireRoundTrip(t testing.TB, stream []byte, startBit int, inflater Inflater) []byte {
 	t.Helper()
-	record, err := new(Analyzer).Analyze(stream, startBit, inflater.BitOffset, inflater.Plain[:inflater.HistorySize], testMaxSize)
+	record, err := (&Analyzer{IsImage: true}).Analyze(stream, startBit, inflater.BitOffset, inflater.Plain[:inflater.HistorySize], testMaxSize)
 	require.NoError(t, err)
 	expected := stream[startBit/8 : (inflater.BitOffset+7)/8]
 	actual, err := Rebuild(nil, inflater.Plain, inflater.HistorySize, record, len(expected))

@@ -32,7 +32,11 @@ var models = slices.Concat(
 	listZlibModels(hashZlib16),
 	[]model{klauspostModel{level: 1}, klauspostModel{level: 5}},
 	listZlibNGModels(),
+	listImageModels(),
 )
+
+// generalModelCount excludes the image models.
+var generalModelCount = len(models) - len(listImageModels())
 
 // skipBytes advances p over bytes whose tokens are unknown, assuming that they are the predicted ones.
 func skipBytes(p predictor, position, end int) {

@@ -90,6 +90,8 @@ type chainPredictor struct {
 	insertedEnd int
 	// deferred is the match at the next position, if it caused the last prediction to be a literal.
 	deferred token
+	// maxDroppedLength is the length up to which a match is coded as literals.
+	maxDroppedLength int
 }
 
 func (m chainModel) newPredictor(plain []byte, tables *hashTables) predictor {
@@ -157,6 +159,9 @@ func (p *chainPredictor) findMatch(position, minLength int) token {
 		lowest++
 	}
 	match := p.searchChain(position, max(lowest, 1), minLength, candidateCount)
+	if match.getLength() <= p.maxDroppedLength {
+		return literalToken
+	}
 	if p.lazyLength == 0 || p.hash == hashZlibNGRolling {
 		return match
 	}
