@@ -144,10 +144,21 @@ const (
 type Spec struct {
 	Items  []Item
 	Effort Effort
+	// QuickEffort, unless it is EffortFull, is the effort for a client that Effort would keep waiting.
+	QuickEffort Effort `cbor:",omitempty"`
 	// WorkSize estimates the content size with deflate streams decompressed. It does not affect the encoding.
 	WorkSize int64
 	// OtherBases are further whole bases of the only item, which has a base. Only CodecExecutable uses them.
 	OtherBases []object.Info `cbor:",omitempty"`
+}
+
+// IsDeferred reports whether s has a QuickEffort.
+func (s Spec) IsDeferred() bool { return s.QuickEffort != EffortFull }
+
+// SelectQuick returns s at its QuickEffort. A decoder of s also decodes the bundle of the result.
+func (s Spec) SelectQuick() Spec {
+	s.Effort, s.QuickEffort = s.QuickEffort, EffortFull
+	return s
 }
 
 // Key returns the cache key of the bundle that Encode produces for s and codecs. The order of codecs has no

@@ -2,6 +2,7 @@ package recipe
 
 import (
 	"cmp"
+	"encoding/json"
 	"math/big"
 	"slices"
 
@@ -14,6 +15,8 @@ const maxSearchedBaseCount = 4
 
 // Comparison summarizes a base manifest relative to a target, in two bits for each target entry. It is immutable.
 type Comparison struct {
+	// isOtherPlatform means that the executables of the base are useless, however many other files it shares.
+	isOtherPlatform bool
 	// score counts the common paths, and the equal contents and mtimes among them.
 	score int
 	// sizeDistance is the sum of the size differences at the common paths.
@@ -26,7 +29,7 @@ type Comparison struct {
 
 // Compare returns the input of SelectBases for one base.
 func Compare(target, base *manifest.Manifest) *Comparison {
-	c, otherPaths := &Comparison{}, object.NewHasher()
+	c, otherPaths := &Comparison{isOtherPlatform: readArchitecture(target) != readArchitecture(base)}, object.NewHasher()
 	changed := map[object.Digest][]int{}
 	for index, remaining := 0, base.Entries; index < len(target.Entries) || len(remaining) > 0; {
 		if index == len(target.Entries) || len(remaining) > 0 && manifest.ComparePaths(remaining[0].Path, target.Entries[index].Path) < 0 {
@@ -54,6 +57,13 @@ func Compare(target, base *manifest.Manifest) *Comparison {
 	}
 	c.markMissingContent(changed, base)
 	return c
+}
+
+// readArchitecture returns "" if the config of image names none.
+func readArchitecture(image *manifest.Manifest) string {
+	var config struct{ Architecture string }
+	_ = json.Unmarshal(image.Config, &config)
+	return config.Architecture
 }
 
 func (c *Comparison) addCommonPath(entry, previous *manifest.Entry) {
@@ -96,6 +106,9 @@ func SelectBases(comparisons []*Comparison) []int {
 		return ranked
 	}
 	slices.SortStableFunc(ranked, func(left, right int) int {
+		if isLast := comparisons[left].isOtherPlatform; isLast != comparisons[right].isOtherPlatform {
+			return map[bool]int{false: -1, true: 1}[isLast]
+		}
 		return cmp.Or(cmp.Compare(comparisons[right].score, comparisons[left].score),
 			cmp.Compare(comparisons[left].sizeDistance, comparisons[right].sizeDistance))
 	})

@@ -142,7 +142,7 @@ func buildBundles(ctx context.Context, source object.Source, files []*file, targ
 	}
 	group.addDeltas(deltas)
 	files = slices.DeleteFunc(files, func(current *file) bool { return current.base.Size > 0 })
-	group.addNewFiles(splitNewFiles(ctx, source, files, chunks, hasDelta), len(bases) == 0)
+	group.addNewFiles(splitNewFiles(ctx, source, files, chunks, hasDelta), len(bases) == 0, slices.Contains(codecs, bundle.CodecExecutable))
 	group.addDependents(dependents)
 	if len(group.bundles) > maxBundleCount {
 		return nil, fmt.Errorf("build recipe: the missing files exceed the limit of %d bundles", maxBundleCount)

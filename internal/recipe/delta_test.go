@@ -196,8 +196,8 @@ func TestEffortFallsWithTheSizeOfNewContent(t *testing.T) {
 	for size, expected := range map[int64]bundle.Effort{30e6: bundle.EffortFull, 300e6: bundle.EffortHigh, 1.2e9: bundle.EffortMedium, 12e9: bundle.EffortLow} {
 		target := manifesttest.NewManifest(t, manifesttest.NewFile("data", object.Info{Digest: object.Digest{1}, Size: size}))
 		bundles := buildRecipe(t, &object.MemoryStore{}, target, manifesttest.NewManifest(t)).Bundles
-		require.Equal(t, expected, bundles[len(bundles)-1].Effort)
-		require.Equal(t, max(expected, bundle.EffortHigh), buildRecipe(t, &object.MemoryStore{}, target).Bundles[0].Effort, "first pull")
+		require.Equal(t, expected, bundles[len(bundles)-1].SelectQuick().Effort)
+		require.Equal(t, max(expected, bundle.EffortHigh), buildRecipe(t, &object.MemoryStore{}, target).Bundles[0].QuickEffort, "first pull")
 	}
 }
 

@@ -18,11 +18,9 @@ func (s splitter) canSplitExecutable(current *file) bool {
 // splitExecutable returns the pieces for a range of an ELF file. Each has the whole bases, so it knows where every
 // address has moved. They are as large as possible, because each repeats that knowledge.
 func splitExecutable(current *file, extent bundle.Extent) (pieces []piece) {
-	count := (extent.Length + bundle.MaxWindowSize - 1) / bundle.MaxWindowSize
-	for index := range count {
-		start, end := extent.Offset+extent.Length*index/count, extent.Offset+extent.Length*(index+1)/count
+	for _, window := range divideExtent(extent, bundle.MaxWindowSize) {
 		item := bundle.NewItem(current.Object(), current.base)
-		item.Kind, item.Target.Offset, item.Target.Length = bundle.KindExecutable, start, end-start
+		item.Kind, item.Target.Offset, item.Target.Length = bundle.KindExecutable, window.Offset, window.Length
 		pieces = append(pieces, piece{Item: item, workSize: item.Target.Length, otherBases: current.listOtherBases()})
 	}
 	return pieces

@@ -22,9 +22,9 @@ const (
 	// that need no modelling precede them. See journal/delta-policy.md.
 	leadSize         = 512 << 10
 	typicalZstdRatio = 4
-	// maxModelledFirstPullSize limits bundle.EffortFull for a site without any image. Robots are often
-	// provisioned on a fast network, where the codec would be the bottleneck.
-	maxModelledFirstPullSize = 8 << 20
+	// MaxModelledFirstPullSize limits the files that are modelled at once for a site without any image. Robots are
+	// often provisioned on a fast network, where the codec would be the bottleneck.
+	MaxModelledFirstPullSize = 8 << 20
 	// maxRepeatSearchSize limits the files without a base that are read to find repeats, which delays the plan.
 	maxRepeatSearchSize = 1 << 30
 	// minItemCost is the least capacity that an item uses. It limits the objects that one bundle opens.
@@ -87,11 +87,15 @@ func (g *grouper) addDependents(pieces []piece) {
 }
 
 // addNewFiles adds the pieces of files without a base.
-func (g *grouper) addNewFiles(pieces []piece, isFirstPull bool) {
+func (g *grouper) addNewFiles(pieces []piece, isFirstPull, canDefer bool) {
 	totalSize := measureWork(pieces)
 	effort := selectEffort(totalSize)
-	if isFirstPull && totalSize > maxModelledFirstPullSize {
+	if isFirstPull && totalSize > MaxModelledFirstPullSize {
 		effort = max(effort, bundle.EffortHigh)
+	}
+	if effort != bundle.EffortFull && canDefer {
+		g.addDeferred(pieces, effort)
+		return
 	}
 	if effort != bundle.EffortFull {
 		g.addSeries(pieces, series{effort: effort, capacity: firstBundleCapacity, maxCapacity: maxBundleCapacity})

@@ -1,6 +1,7 @@
 package recipe
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/delta"
 	"github.com/wisp-registry/wisp/internal/delta/match"
 	"github.com/wisp-registry/wisp/internal/object"
 )
@@ -51,28 +53,30 @@ func splitNewFiles(ctx context.Context, source object.Source, files []*file, chu
 	pieces := make([][]piece, len(files))
 	var totalSize int64
 	for index, current := range files {
-		pieces[index] = []piece{{Item: bundle.NewItem(current.Object(), object.Info{}), workSize: current.estimateWorkSize()}}
+		pieces[index] = []piece{{Item: bundle.NewItem(current.Object(), object.Info{}), workSize: current.estimateWorkSize(), path: current.Path}}
 		totalSize += current.Size
 	}
 	var group errgroup.Group
 	group.SetLimit(splitConcurrency)
 	for index, current := range files {
-		if !canRepeat || totalSize > maxRepeatSearchSize || current.Size < 2*minCopySize {
+		if !canRepeat || current.Size < 2*minCopySize {
 			continue
 		}
-		group.Go(func() (err error) {
-			list := chunks[current.Digest]
-			if list == nil {
-				if list, err = readChunks(ctx, source, current.Digest, minMeanChunkSize); err != nil {
-					return err
+		group.Go(func() error {
+			isExecutable := current.Size > maxBundleCapacity && current.Size <= delta.MaxExecutableSize &&
+				bytes.Equal(readSample(ctx, source, current, 0, int64(len(elfSignature))), elfSignature)
+			if totalSize <= maxRepeatSearchSize {
+				repeated := splitRepeats(ctx, source, current, chunks[current.Digest])
+				// The windows of an executable know its layout, which gains more than a few repeats do.
+				if repeated != nil && (!isExecutable || measureContent(repeated) < current.Size*7/8) {
+					pieces[index] = repeated
 				}
 			}
-			if aligned := newChunkList(nil).alignChunks(list.chunks); markRepeats(list.chunks, aligned) {
-				pieces[index] = listAlignedPieces(current.Object(), object.Info{}, aligned)
-			}
-			isIncompressible := hasIncompressibleSample(ctx, source, current)
+
+			isIncompressible := !isExecutable && hasIncompressibleSample(ctx, source, current)
 			for pieceIndex := range pieces[index] {
-				pieces[index][pieceIndex].isIncompressible = isIncompressible
+				part := &pieces[index][pieceIndex]
+				part.path, part.isIncompressible, part.isExecutable = current.Path, isIncompressible, isExecutable
 			}
 			return nil
 		})
@@ -81,10 +85,29 @@ func splitNewFiles(ctx context.Context, source object.Source, files []*file, chu
 	return slices.Concat(pieces...)
 }
 
+// splitRepeats returns the pieces of current, or nil if it has no repeats. list is nil unless its chunks are known.
+func splitRepeats(ctx context.Context, source object.Source, current *file, list *chunkList) (pieces []piece) {
+	if list == nil {
+		list, _ = readChunks(ctx, source, current.Digest, minMeanChunkSize) // An unreadable file has no repeats.
+	}
+	if list != nil {
+		if aligned := newChunkList(nil).alignChunks(list.chunks); markRepeats(list.chunks, aligned) {
+			return listAlignedPieces(current.Object(), object.Info{}, aligned)
+		}
+	}
+	return nil
+}
+
+// readSample returns nil if the range is unreadable.
+func readSample(ctx context.Context, source object.Source, current *file, offset, length int64) []byte {
+	sample, _ := bundle.ReadBase(ctx, source, bundle.Base{Digest: current.Digest, Extents: []bundle.Extent{{Offset: offset, Length: length}}})
+	return sample
+}
+
 func hasIncompressibleSample(ctx context.Context, source object.Source, current *file) bool {
 	const sampleSize = 16 << 10
-	sample, err := bundle.ReadBase(ctx, source, bundle.Base{Digest: current.Digest, Extents: []bundle.Extent{{Offset: current.Size / 2, Length: sampleSize}}})
-	return err == nil && match.IsIncompressible(sample)
+	sample := readSample(ctx, source, current, current.Size/2, sampleSize)
+	return sample != nil && match.IsIncompressible(sample)
 }
 
 // repeatSource adds the object outputDigest to a source. It receives all output of a group, and keeps the

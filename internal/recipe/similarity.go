@@ -61,6 +61,7 @@ func selectFileBases(ctx context.Context, source object.Source, files []*file, t
 	listRemoved := sync.OnceValue(func() sizeIndex { return listRemovedContents(target, entries) })
 	if searched := set.findUncertainFiles(ctx, files); len(searched) > 0 {
 		set.matchContents(searched, set.addCandidates(ctx, searched, listRemoved(), entries))
+		matchCompressedFiles(searched, target, entries)
 	}
 	for _, current := range files {
 		sizeChange := max(current.Size-current.base.Size, current.base.Size-current.Size)

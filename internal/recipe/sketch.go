@@ -1,8 +1,12 @@
 package recipe
 
 import (
+	"bytes"
 	"context"
+	"io"
 
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
@@ -12,6 +16,8 @@ import (
 const (
 	sketchBits       = 7
 	sketchSampleSize = 256 << 10
+	// maxExpansionFactor limits the plain bytes that a sketch reads for each compressed one.
+	maxExpansionFactor = 16
 )
 
 // sketch is a one-permutation MinHash of the 16-byte substrings of samples of a file. Zero is an empty bucket.
@@ -33,12 +39,45 @@ func (s *sketch) readSketch(ctx context.Context, source object.Source, info obje
 		extents = []bundle.Extent{{Length: sketchSampleSize}, {Offset: last / 2, Length: sketchSampleSize}, {Offset: last, Length: sketchSampleSize}}
 	}
 	content, _ := bundle.ReadBase(ctx, source, bundle.Base{Digest: info.Digest, Extents: extents})
+	if plain := decompressSample(content); len(plain) >= minSearchedSize {
+		content = plain
+	}
+
 	var hash uint64
 	for _, value := range content {
 		hash = hash<<4 + gearTable[value]
 		bucket := &s[hash>>(64-sketchBits)]
 		*bucket = max(*bucket, uint32(hash>>(32-sketchBits)))
 	}
+}
+
+// decompressSample returns the first plain bytes of a gzip or zstd file that starts with sample, or nil. One changed
+// byte changes all compressed bytes after it.
+func decompressSample(sample []byte) []byte {
+	const maxWindowSize = 16 << 20
+	var plain io.Reader
+	input := bytes.NewReader(sample)
+	switch {
+	case bytes.HasPrefix(sample, []byte("\x1f\x8b\x08")):
+		reader, err := gzip.NewReader(input)
+		if err != nil {
+			return nil
+		}
+		plain = reader
+	case bytes.HasPrefix(sample, []byte("\x28\xb5\x2f\xfd")):
+		reader, err := zstd.NewReader(io.LimitReader(input, input.Size()), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxWindowSize))
+		if err != nil {
+			return nil
+		}
+		defer reader.Close()
+		plain = reader
+	default:
+		return nil
+	}
+
+	// The limit follows the sample, and stays within the part of it that is contiguous in the file.
+	content, _ := io.ReadAll(io.LimitReader(plain, min(maxExpansionFactor*int64(len(sample)), sketchSampleSize))) // The sample is truncated.
+	return content
 }
 
 // sketchSet reads sketches concurrently, within a budget. They are valid after reads.Wait.

@@ -40,8 +40,9 @@ type piece struct {
 	workSize int64
 	// otherBases is bundle.Spec.OtherBases.
 	otherBases []object.Info
-	// isIncompressible is equal for all pieces of a file, and set only if it has no base.
-	isIncompressible bool
+	// path, isIncompressible and isExecutable describe the file, and are set only if it has no base.
+	path                           string
+	isIncompressible, isExecutable bool
 }
 
 // measureBase returns the bytes of base that a codec reads for p.

@@ -36,6 +36,11 @@ type job struct {
 	// A positive LoadLimit makes the job an offer. It fails with protocol.CodeOverloaded unless it can start at
 	// once and scheduler.measureLoad is below the limit.
 	LoadLimit int64 `cbor:"6,keyasint,omitempty"`
+	// IsQuick selects the quick encoding of a deferred bundle, and IsDeferred marks its best one as background work.
+	IsQuick    bool `cbor:"7,keyasint,omitempty"`
+	IsDeferred bool `cbor:"8,keyasint,omitempty"`
+	// isChoice marks a bundle with choiceFirstReady. Any node decides that itself.
+	isChoice bool
 }
 
 // jobOutput is a recipe with its encoded storedPlan, or a bundle with its encoded bundle.Report.Costs.
@@ -75,6 +80,9 @@ func (s *Service) getArtifact(ctx context.Context, job job) (artifact, error) {
 func (s *Service) findOrAssign(ctx context.Context, job job) (artifact, error) {
 	if record, err := s.artifactTable.Get(ctx, job.Key.Hex()); err != nil || record.Exists() {
 		return record.Value, err
+	}
+	if job.isChoice {
+		return s.chooseFirstReady(ctx, job)
 	}
 	nodes, err := s.rankNodes(ctx, job)
 	if err != nil {
@@ -120,9 +128,12 @@ func isRefusal(err error) bool {
 // key, which differs from that of getArtifact, because the other loads may be waiting for the calling node.
 func (s *Service) computeForPeer(ctx context.Context, job job) (artifact, error) {
 	queue, compute, cacheKey := s.workers, s.computeOrOffer, object.ComputeDigest(job.Key[:])
-	if job.Request != nil {
+	switch {
+	case job.Request != nil:
 		queue, compute = s.planners, s.computeLocally
-	} else if job.LoadLimit > 0 {
+	case job.IsDeferred:
+		compute = s.computeLocally
+	case job.LoadLimit > 0:
 		compute, cacheKey = s.computeLocally, object.ComputeDigest(cacheKey[:])
 	}
 	if !job.IsPrecomputed {
@@ -186,25 +197,30 @@ func (s *Service) computeLocally(ctx context.Context, job job) (artifact, error)
 
 // saveArtifact commits a result as a push commits a version: only at the generation at which its objects were confirmed.
 func (s *Service) saveArtifact(ctx context.Context, key object.Digest, output jobOutput) (artifact, error) {
-	uptime, err := s.config.Metadata.GetUptime(ctx)
-	if err != nil {
-		return artifact{}, err
-	}
 	descriptor := storedDescriptor{protocol.NewDescriptor(object.Digest{}, 0, output.part), output.costs}
 	if output.decodeTime >= protocol.MinSharedDecodeTime {
 		descriptor.Content, descriptor.DecodeTime = output.content, output.decodeTime
 	}
 	contents := [][]byte{output.part, protocol.Marshal(descriptor)}
-	result := artifact{Part: descriptor.Part, Descriptor: object.ComputeDigest(contents[1]), Uptime: uptime}
+	result := artifact{Part: descriptor.Part, Descriptor: object.ComputeDigest(contents[1])}
 	if output.plan != nil {
 		contents, result.Plan = append(contents, output.plan), object.ComputeDigest(output.plan)
+	}
+	return s.saveRecord(ctx, key, result, contents, output.bases)
+}
+
+// saveRecord stores contents, and then result unless key has a record, which it returns instead. It fails with
+// errBaseLost if one of the other objects that result depends on is gone.
+func (s *Service) saveRecord(ctx context.Context, key object.Digest, result artifact, contents [][]byte, others []object.Digest) (_ artifact, err error) {
+	if result.Uptime, err = s.config.Metadata.GetUptime(ctx); err != nil {
+		return artifact{}, err
 	}
 	return metadata.RetryOnConflict(func() (artifact, error) {
 		record, err := s.artifactTable.Get(ctx, key.Hex())
 		if err != nil || record.Exists() {
 			return record.Value, err
 		}
-		generation, err := s.storeObjects(ctx, contents, output.bases)
+		generation, err := s.storeObjects(ctx, contents, others)
 		if err != nil {
 			return artifact{}, err
 		}

@@ -6,13 +6,14 @@ import (
 	"io"
 
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
 
 // maxPlanAttempts limits how often a plan is built while collections remove its bases.
 const maxPlanAttempts = 4
 
-var errBaseLost = errors.New("a base of the plan is no longer stored")
+var errBaseLost = protocol.Errorf(protocol.CodeUnavailable, "an object that the plan needs is no longer stored")
 
 // rescueBases copies bases out of condemned packs, or fails with errBaseLost.
 func (s *Service) rescueBases(ctx context.Context, bases []object.Digest) error {

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"time"
 
@@ -82,13 +83,20 @@ func (s *Service) loadDescriptor(ctx context.Context, result artifact) (stored s
 }
 
 func (p *storedPlan) newBundleJob(partIndex int) job {
-	return job{Key: p.bundleKeys[partIndex-1], Plan: p.Plan.ID, Index: partIndex}
+	choice := p.getChoice(partIndex)
+	return job{
+		Key: p.bundleKeys[partIndex-1], Plan: cmp.Or(p.parent, p).Plan.ID, Index: partIndex, IsQuick: choice == choiceQuick, isChoice: choice == choiceFirstReady,
+	}
 }
 
 // startBundles starts encoding the bundles from part firstIndex on, without waiting for them.
 func (s *Service) startBundles(stored *storedPlan, firstIndex int) {
 	for index := firstIndex; index <= min(firstIndex+encodeAheadCount, len(stored.Bundles)); index++ {
 		job := stored.newBundleJob(index)
+		if job.isChoice { // The choice is made as late as possible.
+			s.prepareChoice(stored.parent, index)
+			continue
+		}
 		if _, found := s.artifacts.findValue(job.Key); !found {
 			s.artifacts.startLoad(job.Key, func(ctx context.Context) (artifact, error) { return s.findOrAssign(ctx, job) })
 		}
@@ -106,6 +114,9 @@ func (s *Service) encodeBundle(ctx context.Context, job job) (jobOutput, error) 
 	}
 
 	spec := stored.Bundles[job.Index-1]
+	if job.IsQuick {
+		spec = spec.SelectQuick()
+	}
 	return s.runBounded(ctx, boundedTask{
 		job: job, queue: s.workers, memory: spec.EstimateEncoderMemory(), plainMemory: spec.RemoveBases().EstimateEncoderMemory(),
 		timeLimit: computeTimeLimit(max(spec.MeasureInput(), spec.WorkSize), bundleTimePerMiB),

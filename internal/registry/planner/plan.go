@@ -28,6 +28,9 @@ type storedPlan struct {
 	UnknownBases []object.Digest `cbor:"3,keyasint,omitempty"`
 	Recipe       object.Digest   `cbor:"4,keyasint"`
 	Bundles      []bundle.Spec   `cbor:"5,keyasint,omitempty"`
+	// Variant is the only field of an encoded variant, besides Format. loadPlan copies the others from parent.
+	Variant *planVariant `cbor:"6,keyasint,omitempty"`
+	parent  *storedPlan
 	// bundleKeys has the cache key of each of Bundles. loadPlan derives it.
 	bundleKeys []object.Digest
 }
@@ -54,11 +57,13 @@ func (s *Service) createPlan(ctx context.Context, request protocol.PlanRequest) 
 	if err != nil {
 		return response, err
 	}
-	result, err := s.getArtifact(ctx, planJob)
-	if err != nil {
-		return response, err
+	result, stored, err := s.computePlan(ctx, planJob, s.getArtifact)
+	if err == nil {
+		result, err = s.selectVariant(ctx, result, stored)
 	}
-	stored, err := s.loadPlan(ctx, result.Plan)
+	if err == nil {
+		stored, err = s.loadPlan(ctx, result.Plan)
+	}
 	if err != nil {
 		return response, err
 	}
@@ -154,7 +159,11 @@ func (s *Service) loadPlan(ctx context.Context, id object.Digest) (*storedPlan, 
 			return nil, err
 		}
 		var stored storedPlan
-		if err := protocol.Unmarshal(content, &stored); err != nil || stored.Format != storedPlanFormat {
+		err = protocol.Unmarshal(content, &stored)
+		if err == nil && stored.Format == variantFormat && stored.Variant != nil {
+			return s.loadVariant(ctx, id, stored.Variant)
+		}
+		if err != nil || stored.Format != storedPlanFormat {
 			return nil, protocol.Errorf(protocol.CodeNotFound, "object %s is not a plan of format %s", id, storedPlanFormat)
 		}
 		stored.Plan.ID = id

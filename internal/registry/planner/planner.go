@@ -9,6 +9,7 @@ import (
 	"runtime"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -61,6 +62,9 @@ type Service struct {
 	attempts      *attemptLog
 	// repairSlot admits one search for the records of a lost object.
 	repairSlot *semaphore.Weighted
+	// deferredRuns has the plans whose deferred bundles this node requests, and deferredSlots limits those requests.
+	deferredRuns  singleflight.Group
+	deferredSlots *semaphore.Weighted
 
 	artifacts   *cache[artifact]
 	manifests   *cache[*manifest.Manifest]
@@ -74,6 +78,7 @@ func NewService(config Config) *Service {
 	tasks := newTaskGroup()
 	s := &Service{
 		repairSlot:    semaphore.NewWeighted(1),
+		deferredSlots: semaphore.NewWeighted(encodeAheadCount),
 		config:        config,
 		tasks:         tasks,
 		workers:       newScheduler(min(max(runtime.GOMAXPROCS(0)-1, 1), 8), encoderMemory),

@@ -41,6 +41,10 @@ func (f fixture) pushBuild(tag string, buildNumber int) protocol.PlanRequest {
 	directory, content := f.TempDir(), make([]byte, programSize)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
 	require.NoError(f, os.WriteFile(filepath.Join(directory, "program"), append(content, bytes.Repeat([]byte("code"), buildNumber)...), 0o600))
+	return f.pushDirectory(tag, directory)
+}
+
+func (f fixture) pushDirectory(tag, directory string) protocol.PlanRequest {
 	source, err := ociimage.Open(f.Context(), "rootfs:"+directory, "")
 	require.NoError(f, err)
 	defer source.Close()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,12 +27,18 @@ const (
 // no failure prevents it, and each job still runs on one node.
 func (s *Service) StartPrecomputation(listSiteVersions func(context.Context) ([][]protocol.Reference, error)) {
 	waitForTagUpdate := s.config.Metadata.SubscribeToTags()
+	var firstPulls sync.Map
+	go s.tasks.runTask(func(ctx context.Context) (any, error) { //nolint:errcheck // It ends only with the service.
+		s.precomputeFirstPulls(ctx, &firstPulls)
+		return nil, ctx.Err()
+	})
 	go s.tasks.runTask(func(ctx context.Context) (any, error) { //nolint:errcheck // It ends only with the service.
 		for {
 			event, err := waitForTagUpdate(ctx)
 			if err != nil {
 				return nil, err
 			}
+			firstPulls.Store(event.Repository, protocol.Reference{Repository: event.Repository, Digest: event.Version})
 			if err := s.precomputeTag(ctx, event, listSiteVersions); err != nil && ctx.Err() == nil && !protocol.HasCode(err, protocol.CodeNotFound) {
 				s.config.Logger.Warn("precompute plans", "reference", event.Reference(), "error", err)
 			}
@@ -138,13 +145,20 @@ func newPlanRequest(target object.Digest, bases []object.Digest) protocol.PlanRe
 	return protocol.PlanRequest{Manifest: target, Bases: bases, Codecs: protocol.ListCodecIDs(bundle.SupportedCodecs())}
 }
 
-// computeAllParts returns the plan of planJob and the artifact of each of its parts.
-func (s *Service) computeAllParts(ctx context.Context, planJob job, compute func(context.Context, job) (artifact, error)) (*storedPlan, []artifact, error) {
+// computePlan returns the artifact and the plan of planJob.
+func (s *Service) computePlan(ctx context.Context, planJob job, compute func(context.Context, job) (artifact, error)) (artifact, *storedPlan, error) {
 	result, err := compute(ctx, planJob)
 	if err != nil {
-		return nil, nil, err
+		return result, nil, err
 	}
 	stored, err := s.loadPlan(ctx, result.Plan)
+	return result, stored, err
+}
+
+// computeAllParts returns the plan of planJob and the artifact of each of its parts. If no client waits for them, it
+// leaves the deferred bundles to the background.
+func (s *Service) computeAllParts(ctx context.Context, planJob job, compute func(context.Context, job) (artifact, error)) (*storedPlan, []artifact, error) {
+	result, stored, err := s.computePlan(ctx, planJob, compute)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -153,6 +167,10 @@ func (s *Service) computeAllParts(ctx context.Context, planJob job, compute func
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(encodeAheadCount)
 	for index := 1; index < len(parts); index++ {
+		if planJob.IsPrecomputed && stored.Bundles[index-1].IsDeferred() {
+			s.startDeferredBundles(stored)
+			continue
+		}
 		group.Go(func() (err error) {
 			bundleJob := stored.newBundleJob(index)
 			bundleJob.IsPrecomputed = planJob.IsPrecomputed

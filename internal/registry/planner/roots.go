@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -40,13 +41,10 @@ func (r ArtifactRoots) ListRoots(ctx context.Context) (roots gc.Roots, err error
 	}
 
 	roots.CachedObjects = listArtifactObjects(records...)
-	isRecorded := map[string]bool{}
-	for _, record := range records {
-		isRecorded[record.Key] = true
-	}
+	isRecorded := indexKeys(records)
 	// A site may pin a plan just after its record expired.
 	err = r.Planner.visitPlans(ctx, records, pinnedIDs, func(stored *storedPlan) {
-		roots.CachedObjects = append(roots.CachedObjects, stored.Plan.ID, stored.Recipe)
+		roots.CachedObjects = append(roots.CachedObjects, stored.Plan.ID, cmp.Or(stored.parent, stored).Plan.ID, stored.Recipe)
 		isPinned := slices.Contains(pinnedIDs, stored.Plan.ID)
 		for index, key := range stored.bundleKeys {
 			if isPinned || !isRecorded[key.Hex()] {
@@ -91,6 +89,14 @@ func (r ArtifactRoots) expireLostArtifacts(ctx context.Context) error {
 	return r.Planner.deleteRecords(ctx, slices.DeleteFunc(records, func(record metadata.Record[artifact]) bool {
 		return !slices.ContainsFunc(listArtifactObjects(record), func(digest object.Digest) bool { return isLost[digest] })
 	}))
+}
+
+func indexKeys(records []metadata.Record[artifact]) map[string]bool {
+	isRecorded := map[string]bool{}
+	for _, record := range records {
+		isRecorded[record.Key] = true
+	}
+	return isRecorded
 }
 
 func listArtifactObjects(records ...metadata.Record[artifact]) (digests []object.Digest) {

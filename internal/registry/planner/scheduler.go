@@ -21,7 +21,8 @@ const (
 )
 
 // scheduler admits jobs within a number of workers and a memory budget. A job that a client waits for
-// precedes every other, and a precomputed job gains that priority when a client asks for it.
+// precedes every other, and a precomputed job gains that priority when a client asks for it. A deferred job starts only
+// when no other waits. It takes no worker from them, and at most half of the memory.
 type scheduler struct {
 	memoryBudget int64
 	changed      notify.Signal
@@ -29,6 +30,8 @@ type scheduler struct {
 	mutex       sync.Mutex
 	freeWorkers int
 	freeMemory  int64
+	// freeDeferredCount is the number of further deferred jobs that may run.
+	freeDeferredCount int
 	// queue is sorted by rank.
 	queue []*queuedJob
 	// demandCounts has the number of on-demand calls that wait for each job.
@@ -39,10 +42,12 @@ type queuedJob struct {
 	key    object.Digest
 	memory int64
 	rank   time.Time
+	// isDeferred is cleared if the job starts on demand.
+	isDeferred bool
 }
 
 func newScheduler(workerCount int, memoryBudget int64) *scheduler {
-	return &scheduler{memoryBudget: memoryBudget, freeWorkers: workerCount, freeMemory: memoryBudget, demandCounts: map[object.Digest]int{}}
+	return &scheduler{memoryBudget: memoryBudget, freeWorkers: workerCount, freeDeferredCount: (workerCount + 1) / 2, freeMemory: memoryBudget, demandCounts: map[object.Digest]int{}}
 }
 
 func (s *scheduler) updateState(update func()) {
@@ -67,7 +72,7 @@ func (s *scheduler) addDemand(key object.Digest) (removeDemand func()) {
 // acquireWorker waits until job may run, or fails with protocol.CodeOverloaded if the queue is full. A job
 // whose memory exceeds the budget runs alone.
 func (s *scheduler) acquireWorker(ctx context.Context, job job, memory int64) (*worker, error) {
-	queued := &queuedJob{job.Key, min(memory, s.memoryBudget), time.Now().Add(partOrderStep * time.Duration(min(job.Index, encodeAheadCount)))}
+	queued := &queuedJob{job.Key, min(memory, s.memoryBudget), time.Now().Add(partOrderStep * time.Duration(min(job.Index, encodeAheadCount))), job.IsDeferred}
 	if !s.enqueueJob(queued) {
 		return nil, &protocol.Error{Code: protocol.CodeOverloaded, Message: fmt.Sprintf("%d jobs are queued", maxQueueLength), RetryAfter: overloadRetryDelay}
 	}
@@ -79,13 +84,14 @@ func (s *scheduler) acquireWorker(ctx context.Context, job job, memory int64) (*
 	} else if err := s.changed.WaitUntil(ctx, func() bool { return s.tryStart(queued, math.MaxInt64) }); err != nil {
 		return nil, err
 	}
-	return &worker{s, queued.memory}, nil
+	return &worker{s, queued.memory, queued.isDeferred}, nil
 }
 
 // worker is the share of a scheduler that one running job holds.
 type worker struct {
-	scheduler *scheduler
-	memory    int64
+	scheduler  *scheduler
+	memory     int64
+	isDeferred bool
 }
 
 // tryGrow raises the memory of w to size if that much is free. Waiting for it could deadlock two jobs.
@@ -103,7 +109,17 @@ func (w *worker) tryGrow(size int64) (isReserved bool) {
 
 func (w *worker) release() {
 	s := w.scheduler
-	s.updateState(func() { s.freeWorkers, s.freeMemory = s.freeWorkers+1, s.freeMemory+w.memory })
+	s.updateState(func() {
+		*s.selectFreeCount(w.isDeferred)++
+		s.freeMemory += w.memory
+	})
+}
+
+func (s *scheduler) selectFreeCount(isDeferred bool) *int {
+	if isDeferred {
+		return &s.freeDeferredCount
+	}
+	return &s.freeWorkers
 }
 
 func (s *scheduler) enqueueJob(queued *queuedJob) bool {
@@ -128,13 +144,19 @@ func (s *scheduler) measureLoad() int64 {
 func (s *scheduler) tryStart(queued *queuedJob, loadLimit int64) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.freeWorkers == 0 || s.freeMemory < queued.memory || s.memoryBudget-s.freeMemory >= loadLimit {
+	next := slices.IndexFunc(s.queue, func(other *queuedJob) bool { return s.demandCounts[other.key] > 0 })
+	if next < 0 {
+		next = slices.IndexFunc(s.queue, func(other *queuedJob) bool { return !other.isDeferred })
+	}
+	usedMemory, isDeferred := s.memoryBudget-s.freeMemory, next < 0
+	if s.queue[max(next, 0)] != queued || *s.selectFreeCount(isDeferred) == 0 || s.freeMemory < queued.memory || usedMemory >= loadLimit {
 		return false
 	}
-	firstDemanded := slices.IndexFunc(s.queue, func(other *queuedJob) bool { return s.demandCounts[other.key] > 0 })
-	if s.queue[max(firstDemanded, 0)] != queued {
+	if isDeferred && usedMemory > 0 && usedMemory+queued.memory > s.memoryBudget/2 {
 		return false
 	}
-	s.freeWorkers, s.freeMemory = s.freeWorkers-1, s.freeMemory-queued.memory
+
+	*s.selectFreeCount(isDeferred)--
+	s.freeMemory, queued.isDeferred = s.freeMemory-queued.memory, isDeferred
 	return true
 }

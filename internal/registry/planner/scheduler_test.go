@@ -86,3 +86,17 @@ func TestOfferedJobStartsAtOnceOrIsRefused(t *testing.T) {
 	require.NoError(t, offerJob(11))
 	require.True(t, protocol.HasCode(offerJob(100), protocol.CodeOverloaded), "no worker is free")
 }
+
+func TestDeferredJobsDelayNoOther(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newScheduler(1, 100)
+		running, waiting := queueJob(t, s, job{IsDeferred: true}, 40), queueJob(t, s, job{IsDeferred: true}, 40)
+		first, second := queueJob(t, s, job{}, 30), queueJob(t, s, job{}, 30)
+		require.Len(t, running, 1)
+		(<-running)()
+		synctest.Wait()
+		require.Empty(t, waiting)
+		requireSerialOrder(t, first, second, waiting)
+	})
+}

@@ -1,0 +1,56 @@
+package planner
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/recipe"
+)
+
+// firstPullDelay lets the sites of a release go first, and skips builds that are replaced at once.
+const firstPullDelay = 20 * time.Second
+
+// precomputeFirstPulls prepares, for new sites, the version that pending maps each repository to. Consecutive versions
+// share most bundles, so only the first costs much.
+func (s *Service) precomputeFirstPulls(ctx context.Context, pending *sync.Map) {
+	for notify.Sleep(ctx, firstPullDelay) == nil {
+		for repository, version := range pending.Range {
+			pending.CompareAndDelete(repository, version)
+			reference, _ := version.(protocol.Reference)
+			if err := s.precomputeFirstPull(ctx, reference); err != nil && ctx.Err() == nil && !protocol.HasCode(err, protocol.CodeNotFound) {
+				s.config.Logger.Warn("precompute a first pull", "reference", reference, "error", err)
+			}
+		}
+	}
+}
+
+func (s *Service) precomputeFirstPull(ctx context.Context, reference protocol.Reference) error {
+	version, err := s.resolveVersion(ctx, reference)
+	if err != nil {
+		return err
+	}
+
+	for _, platform := range version.Platforms {
+		image, err := s.loadManifest(ctx, platform.Manifest)
+		if err != nil {
+			return err
+		}
+		if image.TotalSize() <= recipe.MaxModelledFirstPullSize {
+			continue
+		}
+
+		planJob, err := s.newPlanJob(ctx, newPlanRequest(platform.Manifest, nil))
+		if planJob.IsPrecomputed = true; err != nil {
+			return err
+		}
+		_, stored, err := s.computePlan(ctx, planJob, s.findOrAssign)
+		if err != nil {
+			return err
+		}
+		<-s.startDeferredBundles(stored)
+	}
+	return nil
+}
