@@ -99,7 +99,7 @@ func (c *Client) Close() {
 	}
 }
 
-// SetExpectedRate sets the rate of the transport.LinkHint for later connections.
+// SetExpectedRate sets the rate of the protocol.LinkHint for later connections.
 func (c *Client) SetExpectedRate(bytesPerSecond int64) { c.expectedRate.Store(bytesPerSecond) }
 
 // isUnreachable reports whether every endpoint has failed repeatedly and none ever accepted a connection.

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -17,7 +16,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
@@ -166,24 +164,4 @@ func TestEndpointWithSlowHandshakesIsNotUnreachable(t *testing.T) {
 		require.Error(t, err)
 	}
 	require.False(t, client.isUnreachable())
-}
-
-func TestReadSegmentsResumesInsideSegment(t *testing.T) {
-	t.Parallel()
-	expected := bytes.Repeat([]byte("abcdefg"), 30_000)
-	var sentSize atomic.Int64
-	client := startClient(t, protocol.ReadPart.NewStreamHandler(func(_ context.Context, request protocol.PartRequest, output *protocol.ResponseStream) error {
-		length := min(request.Length, 50_000) // Every longer response is truncated.
-		sentSize.Add(length)
-		_, err := output.Write(expected[request.Offset:][:length])
-		return err
-	}))
-	var actual []byte
-	descriptor := protocol.NewDescriptor(object.Digest{}, 0, expected)
-	require.NoError(t, client.ReadSegments(t.Context(), 0, descriptor, 0, descriptor.SegmentCount(), func(_ int, data []byte) error {
-		actual = append(actual, data...)
-		return nil
-	}))
-	require.Equal(t, expected, actual)
-	require.EqualValues(t, len(expected), sentSize.Load())
 }

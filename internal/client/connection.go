@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,15 +26,20 @@ type connection struct {
 	minLatency  atomic.Int64
 	callCount   atomic.Int64
 	callStarted notify.Signal
+	// suspicionCount is positive while another node has reported the failure of this one, and a ping is unanswered.
+	suspicionCount atomic.Int32
 	// activeTime is when the latest call ended or a session message arrived.
 	activeTime atomic.Pointer[time.Time]
 	// owner is the Client whose current connection this has become, or nil.
 	owner atomic.Pointer[Client]
 	// needsParallelism reports that a response had transport.ParallelHeader.
 	needsParallelism atomic.Bool
-	// linkHint is constant, so that it costs one byte after its first use.
-	linkHint string
-	stripes  atomic.Pointer[stripeSet]
+	// striping is the latest protocol.Striping of this connection or its stripes.
+	striping    atomic.Uint32
+	linkHint    protocol.LinkHint
+	streamMutex sync.Mutex
+	stream      *creditStream
+	stripes     atomic.Pointer[stripeSet]
 	// lifetime ends, with the reason as its cause, when close is called.
 	lifetime context.Context
 	close    context.CancelCauseFunc
@@ -53,10 +59,7 @@ func newConnection(options dialOptions, dialed dialedSocket, httpConnection *htt
 func (c *connection) RoundTrip(request *http.Request) (*http.Response, error) {
 	request.Header.Set("Authorization", "Bearer "+c.options.config.Token)
 	request.Header.Set("User-Agent", "wisp")
-	switch request.URL.Path {
-	case protocol.ReadPart.Path:
-		request.Header.Set(transport.LinkHeader, c.linkHint)
-	case protocol.OpenSession.Path:
+	if request.URL.Path == protocol.OpenSession.Path {
 		transport.RequestHeartbeats(request.Header, c.options.heartbeatInterval)
 	}
 

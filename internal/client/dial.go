@@ -106,7 +106,7 @@ func (o dialOptions) newTransport(dialed dialedSocket) *http.Transport {
 	}))
 	httpTransport.TLSHandshakeTimeout = 0
 	// A frame is delivered only when it is complete, so a larger one would delay its first segment.
-	httpTransport.HTTP2.MaxReadFrameSize = protocol.SegmentSize
+	httpTransport.HTTP2.MaxReadFrameSize = protocol.MaxSegmentFrameSize
 	httpTransport.HTTP2.SendPingTimeout = transport.ComputePingInterval(o.heartbeatInterval)
 	httpTransport.HTTP2.PingTimeout += 2 * o.roundTrip
 

@@ -3,13 +3,14 @@ package client
 import (
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"net"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
 
@@ -182,7 +183,7 @@ func (c *Client) adoptConnection(pending *pendingDial) (*connection, error) {
 	}
 
 	dialed.owner.Store(c)
-	dialed.linkHint = transport.LinkHint{ExpectedRate: uint64(c.expectedRate.Load()), GroupID: strconv.FormatUint(rand.Uint64(), 36)}.String()
+	dialed.linkHint = protocol.LinkHint{ExpectedRate: uint32(min(c.expectedRate.Load(), math.MaxUint32)), GroupID: rand.Uint64()}
 	if pending.isFailover && dialed.isUplink() {
 		go dialed.sendStartupPings()
 	}
@@ -190,6 +191,7 @@ func (c *Client) adoptConnection(pending *pendingDial) (*connection, error) {
 		// The handshakes overlap with the registry's probe, and the initial windows replace slow start.
 		dialed.stripes.Store(newStripeSet(dialed))
 	}
+	go c.avoidSlowNode(dialed)
 	c.current, c.pending, c.hasConnected = dialed, nil, true
 	c.path.roundTrip, c.path.hasSmallSegments = dialed.getMinRoundTrip(), false
 	return dialed, nil

@@ -34,6 +34,9 @@ func (c *Client) OpenSession(ctx context.Context, request protocol.LeaseRequest)
 		session, err = openSession(ctx, current, request)
 		return err
 	})
+	if err == nil && session.Decision.IsGranted {
+		go c.keepStandby(session.lifetime, session.connection)
+	}
 	return session, err
 }
 

@@ -16,22 +16,19 @@ import (
 const (
 	// stripeCount connections with stripeSize bytes of requests each carry a site's download window.
 	stripeCount, stripeSize = 15, 2 * protocol.SegmentSize
-	// Below minStripedRoundTrip, the download window lets one BBR connection fill a lossy 5 Mbit/s link.
-	minStripedRoundTrip = 450 * time.Millisecond
-	// Striping saves acknowledgments, which offset its handshakes in a download of largeDownloadSize. From
-	// smallDownloadSize on, it is used only if one connection is known to be slow.
-	largeDownloadSize, smallDownloadSize = 5e6, 1.5e6
+	// smallDownloadSize is the least that justifies the handshakes, or a third of it if one connection lacks BBR.
+	smallDownloadSize = 1.5e6
 	// maxSingleConnectionBytes is what one lossy connection delivers in a round trip.
-	maxSingleConnectionBytes = 250e3
-	// maxPromptDelay is the delay, beyond the round trip, of a response that did not wait for the link.
-	maxPromptDelay = 150 * time.Millisecond
+	maxSingleConnectionBytes = 200e3
+	// From longRoundTrip on, most links need stripes, and a download of largeDownloadSize does not wait for advice.
+	longRoundTrip, largeDownloadSize = 700 * time.Millisecond, 5e6
 	// stripeIdleTimeout closes the additional connections after a download, so that they send no pings.
 	stripeIdleTimeout = 6 * time.Second
 	// stripeRetryDelay separates the attempts to replace an additional connection that failed.
 	stripeRetryDelay = 30 * time.Second
 )
 
-// stripeSet spreads the range requests of a primary connection over additional connections to the same address.
+// stripeSet spreads the credits of a primary connection over additional connections to the same address.
 // A lost packet then delays one or two segments, instead of the whole download window. It is safe for concurrent use.
 type stripeSet struct {
 	primary *connection
@@ -45,9 +42,8 @@ type stripeSet struct {
 	stripes      [stripeCount]stripe
 	requestCount int
 	idleTimer    *time.Timer
-	// progressTime is when any connection last received data. promptTime is when a response last started
-	// within maxPromptDelay.
-	progressTime, promptTime time.Time
+	// progressTime is when any connection last received data.
+	progressTime time.Time
 }
 
 type stripe struct {
@@ -57,27 +53,20 @@ type stripe struct {
 	requestedBytes int64
 }
 
-// PrepareDownload states how much of a download is not requested yet, which lets ReadSegments open additional
-// connections. It returns the best sizes, in segments, for the next call of ReadSegments, given a limit of
-// allowedCount. A caller should wait until it may request minCount.
-func (c *Client) PrepareDownload(remainingBytes int64, allowedCount int) (minCount, maxCount int) {
+// PrepareDownload states how much of a download is not requested yet, which lets ReadCredit open additional
+// connections. It returns the best size, in segments, for each of the next credits, given a limit of allowedCount.
+func (c *Client) PrepareDownload(remainingBytes int64, allowedCount int) (segmentCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.remainingBytes, minCount = remainingBytes, stripeSize/protocol.SegmentSize
-	if c.current == nil {
-		return minCount, allowedCount
+	c.remainingBytes = remainingBytes
+	switch {
+	case c.current == nil || c.openStripesLocked(c.current, remainingBytes) == nil:
+		return allowedCount
+	case c.current.getStriping() == protocol.StripingOn:
+		return 1 // The window limits the rate, and a loss then delays only one of its segments.
+	default:
+		return min(stripeSize/protocol.SegmentSize, allowedCount)
 	}
-	set := c.current.getStripes()
-	if allowedCount >= minCount { // A stalled download must not repeat the handshakes after each idle timeout.
-		set = c.openStripesLocked(c.current, remainingBytes)
-	}
-	if set == nil {
-		return minCount, allowedCount
-	}
-	if set.isWindowLimited() {
-		minCount = 1 // That costs 0.8% more bytes.
-	}
-	return minCount, min(minCount, allowedCount)
 }
 
 func (c *Client) openStripes(primary *connection) *stripeSet {
@@ -89,22 +78,35 @@ func (c *Client) openStripes(primary *connection) *stripeSet {
 // openStripesLocked returns the open set of primary, or a new one if a download of remainingBytes needs it, or nil.
 // It does not wait for a dial.
 func (c *Client) openStripesLocked(primary *connection, remainingBytes int64) *stripeSet {
-	if primary.getStripes() == nil &&
-		shouldStripe(remainingBytes, primary.getMinRoundTrip(), c.expectedRate.Load(), primary.needsParallelism.Load()) {
+	if primary.getStriping() == protocol.StripingOff {
+		return nil
+	}
+	if primary.getStripes() == nil && remainingBytes >= smallDownloadSize/3 &&
+		shouldStripe(remainingBytes, primary.getMinRoundTrip(), c.expectedRate.Load(), primary.needsParallelism.Load(), primary.getStriping()) {
 		primary.stripes.Store(newStripeSet(primary))
 	}
 	return primary.getStripes()
 }
 
-func shouldStripe(remainingBytes int64, roundTrip time.Duration, expectedRate int64, needsParallelism bool) bool {
-	switch {
-	case needsParallelism:
+func shouldStripe(remainingBytes int64, roundTrip time.Duration, expectedRate int64, needsParallelism bool, striping protocol.Striping) bool {
+	if needsParallelism {
 		return remainingBytes >= smallDownloadSize/3 && roundTrip >= transport.MinUplinkRoundTrip
-	case float64(expectedRate)*roundTrip.Seconds() >= maxSingleConnectionBytes:
-		return remainingBytes >= smallDownloadSize && roundTrip >= minStripedRoundTrip
-	default:
-		return remainingBytes >= largeDownloadSize && roundTrip >= minStripedRoundTrip
 	}
+	if expectedRate == 0 && roundTrip >= longRoundTrip && remainingBytes >= largeDownloadSize {
+		return true
+	}
+	return remainingBytes >= smallDownloadSize && roundTrip >= transport.MinUplinkRoundTrip &&
+		(striping == protocol.StripingOn || float64(expectedRate)*roundTrip.Seconds() >= maxSingleConnectionBytes)
+}
+
+func (c *connection) getStriping() protocol.Striping { return protocol.Striping(c.striping.Load()) }
+
+// applyStriping records the advice of a segment that arrived on c.
+func (c *connection) applyStriping(striping protocol.Striping) {
+	if set := c.stripes.Load(); set != nil {
+		c = set.primary
+	}
+	c.striping.Store(uint32(striping))
 }
 
 // getStripes returns the open set that c belongs to, or nil.
@@ -192,22 +194,6 @@ func (s *stripeSet) acquireConnection(byteCount int64) (selected *connection, re
 			s.idleTimer.Reset(stripeIdleTimeout)
 		}
 	}
-}
-
-// recordLatency takes the time from a request to the start of its response.
-func (s *stripeSet) recordLatency(latency time.Duration) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if latency < s.primary.getMinRoundTrip()+maxPromptDelay {
-		s.promptTime = time.Now()
-	}
-}
-
-// isWindowLimited reports whether the registry has recently run out of requests.
-func (s *stripeSet) isWindowLimited() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return time.Since(s.promptTime) < 3*time.Second
 }
 
 // shareProgress records in the set of c, if any, whether c has received data. It reports whether any of the set's

@@ -1,8 +1,8 @@
 package client
 
 import (
-	"bytes"
-	"context"
+	"errors"
+	"io"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -12,11 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
-
-var stripeContent = bytes.Repeat([]byte("abcdefg"), stripeSize/7)
 
 // startStripes opens all connections of a set, as a client behind an uplink would.
 func startStripes(t *testing.T, client *Client) *stripeSet {
@@ -30,14 +27,11 @@ func startStripes(t *testing.T, client *Client) *stripeSet {
 	return set
 }
 
-// readOnAllStripes downloads and verifies stripeContent stripeCount times, concurrently.
-func readOnAllStripes(t *testing.T, client *Client) {
+// readOnAllStripes downloads and verifies the server's content stripeCount times, concurrently.
+func readOnAllStripes(t *testing.T, client *Client, server *partServer) {
 	var group errgroup.Group
-	descriptor := protocol.NewDescriptor(object.Digest{}, 0, stripeContent)
 	for range stripeCount {
-		group.Go(func() error {
-			return client.ReadSegments(t.Context(), 0, descriptor, 0, descriptor.SegmentCount(), func(int, []byte) error { return nil })
-		})
+		group.Go(func() error { return client.ReadCredit(t.Context(), server.buildCredit("plan"), discardSegment) })
 	}
 	require.NoError(t, group.Wait())
 }
@@ -56,13 +50,12 @@ func waitForAllStripes(next http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
-func TestStripesCarryOneRequestEachAndCloseWhenIdle(t *testing.T) {
+func TestStripesCarryOneCreditEachAndCloseWhenIdle(t *testing.T) {
 	t.Parallel()
-	client := startClient(t, waitForAllStripes(func(writer http.ResponseWriter, _ *http.Request) {
-		_, _ = writer.Write(stripeContent) // ReadSegments reports a failure.
-	}))
+	server := &partServer{content: make([]byte, stripeSize)}
+	client := startClient(t, waitForAllStripes(server.newHandler().ServeHTTP))
 	set := startStripes(t, client)
-	readOnAllStripes(t, client)
+	readOnAllStripes(t, client, server)
 	for _, additional := range set.stripes[1:] {
 		<-additional.connection.lifetime.Done()
 	}
@@ -70,35 +63,40 @@ func TestStripesCarryOneRequestEachAndCloseWhenIdle(t *testing.T) {
 	require.Nil(t, set.primary.getStripes())
 }
 
+// truncatingWriter ends a stream after its first segment.
+type truncatingWriter struct{ http.ResponseWriter }
+
+func (w truncatingWriter) FlushError() error {
+	return errors.Join(http.NewResponseController(w.ResponseWriter).Flush(), io.EOF)
+}
+
 func TestFailedStripeResumesOnPrimaryWithoutRepeatingBytes(t *testing.T) {
 	t.Parallel()
 	var primaryAddress atomic.Value
-	var sentBytes atomic.Int64
+	server := &partServer{content: make([]byte, stripeSize)}
+	handler := server.newHandler()
 	client := startClient(t, waitForAllStripes(func(writer http.ResponseWriter, request *http.Request) {
-		protocol.ReadPart.NewStreamHandler(func(_ context.Context, part protocol.PartRequest, output *protocol.ResponseStream) error {
-			if request.RemoteAddr != primaryAddress.Load() {
-				part.Length = 50_000
-			}
-			sentBytes.Add(part.Length)
-			_, err := output.Write(stripeContent[part.Offset:][:part.Length])
-			return err
-		}).ServeHTTP(writer, request)
+		if request.RemoteAddr != primaryAddress.Load() {
+			writer = truncatingWriter{writer}
+		}
+		handler.ServeHTTP(writer, request)
 	}))
 	set := startStripes(t, client)
 	primaryAddress.Store(set.primary.socket.LocalAddr().String())
-	readOnAllStripes(t, client)
-	require.EqualValues(t, stripeCount*len(stripeContent), sentBytes.Load())
+	readOnAllStripes(t, client, server)
+	require.EqualValues(t, stripeCount*stripeSize/protocol.SegmentSize, server.sentCount.Load())
 	require.True(t, set.primary.isOpen())
 }
 
 func TestShouldStripe(t *testing.T) {
 	t.Parallel()
 	const satellite, cellular = 800 * time.Millisecond, 300 * time.Millisecond
-	require.True(t, shouldStripe(10e6, satellite, 0, false))
-	require.False(t, shouldStripe(10e6, cellular, 600e3, false), "one connection fills a short link")
-	require.False(t, shouldStripe(3e6, satellite, 0, false))
-	require.True(t, shouldStripe(3e6, satellite, 600e3, false))
-	require.True(t, shouldStripe(3e6, cellular, 0, true))
-	require.False(t, shouldStripe(200e3, satellite, 600e3, true), "a small update justifies no handshake")
-	require.False(t, shouldStripe(10e6, time.Millisecond, 0, true), "a LAN needs one connection")
+	require.True(t, shouldStripe(10e6, satellite, 0, false, 0))
+	require.False(t, shouldStripe(3e6, satellite, 0, false, 0), "the rate is unknown")
+	require.True(t, shouldStripe(3e6, satellite, 0, false, protocol.StripingOn))
+	require.False(t, shouldStripe(10e6, cellular, 600e3, false, 0), "one connection fills a short link")
+	require.True(t, shouldStripe(3e6, satellite, 600e3, false, 0))
+	require.True(t, shouldStripe(3e6, cellular, 0, true, 0))
+	require.False(t, shouldStripe(200e3, satellite, 600e3, true, protocol.StripingOn), "a small update justifies no handshake")
+	require.False(t, shouldStripe(10e6, time.Millisecond, 0, true, 0), "a LAN needs one connection")
 }

@@ -82,7 +82,10 @@ func (c *connection) extendSilence(s *silence, hasStripeProgressed bool) error {
 	}
 
 	roundTrip, owner := c.getRoundTrip(), c.owner.Load()
-	overdueTime, minTimeout := time.Second+2*roundTrip, 2500*time.Millisecond+5*roundTrip/2
+	overdueTime, minTimeout := time.Second+2*max(roundTrip, progressPollInterval), 2500*time.Millisecond+5*roundTrip/2
+	if c.suspicionCount.Load() > 0 {
+		overdueTime, minTimeout, s.hasPinged = 0, 3*roundTrip/2+progressPollInterval, true
+	}
 	isReplaced := s.replacement != nil && s.replacement.isDone() && s.replacement.err == nil
 	switch {
 	case s.duration > minTimeout && (isReplaced || owner == nil && s.evidenceDuration > overdueTime):
@@ -92,7 +95,7 @@ func (c *connection) extendSilence(s *silence, hasStripeProgressed bool) error {
 	case s.duration > time.Second+roundTrip/2 && !s.hasPinged:
 		s.hasPinged = true
 		go c.sendPing()
-	case s.duration > max(overdueTime, s.nextDialDuration) && s.duration > time.Second+2*progressPollInterval && owner != nil && !isReplaced:
+	case s.duration > max(overdueTime, s.nextDialDuration) && owner != nil && !isReplaced:
 		s.replacement, s.nextDialDuration = owner.dialReplacement(c), s.duration+redialDelay
 	}
 	return nil

@@ -50,9 +50,9 @@ const maxErrorBodySize = 64 << 10
 
 // Error is a failure that crosses the wire. Its body is JSON, so that any HTTP tool can show it.
 type Error struct {
-	Code       Code          `json:"code"`
-	Message    string        `json:"message"`
-	RetryAfter time.Duration `json:"-"`
+	Code       Code          `json:"code" cbor:"1,keyasint"`
+	Message    string        `json:"message" cbor:"2,keyasint"`
+	RetryAfter time.Duration `json:"-" cbor:"3,keyasint,omitempty"`
 	cause      error
 }
 

@@ -20,13 +20,12 @@ const (
 )
 
 // Routes that transfer an update. A caller with site scope must state its site's current lease epoch, or it
-// is refused with CodeStaleEpoch; other callers leave it zero. GetDescriptor and ReadPart fail with
+// is refused with CodeStaleEpoch; other callers leave it zero. GetDescriptor and StreamSegments fail with
 // CodeNotFound once a plan has expired; the client then requests a new plan.
 var (
 	CreatePlan = NewRoute[PlanRequest, PlanResponse]("plan", ScopePull).WithRequestLimit(8 << 20)
 	// GetDescriptor blocks until the part is encoded and replicated.
 	GetDescriptor = NewRoute[DescriptorRequest, Signed[Descriptor]]("descriptor", ScopePull)
-	ReadPart      = NewRoute[PartRequest, Stream]("part", ScopePull)
 	// ComparePlans returns the parts of other plans that yield files of one plan. It omits expired plans.
 	ComparePlans = NewRoute[ComparisonRequest, []SharedParts]("plan/compare", ScopePull)
 	// ReadPage returns a page that a site has lost from one of its manifests.
@@ -169,17 +168,6 @@ func (d Descriptor) VerifySegment(index int, data []byte) error {
 		return fmt.Errorf("%w: segment %d of part %s does not match its descriptor", object.ErrCorrupt, index, d.Part.Digest)
 	}
 	return nil
-}
-
-// PartRequest names a byte range of a part.
-type PartRequest struct {
-	Epoch  uint64        `cbor:"1,keyasint,omitempty"`
-	Part   object.Digest `cbor:"2,keyasint"`
-	Offset int64         `cbor:"3,keyasint"`
-	Length int64         `cbor:"4,keyasint"`
-	// Plan and Index are those of the part's Descriptor. They show that a token with repository patterns may read it.
-	Plan  object.Digest `cbor:"5,keyasint,omitzero"`
-	Index int           `cbor:"6,keyasint,omitempty"`
 }
 
 // ListCodecIDs converts bundle codecs to the IDs of PlanRequest.Codecs and Plan.Codecs.

@@ -45,7 +45,7 @@ func (l socketListener) Accept() (net.Conn, error) {
 		releaseSlot()
 		return nil, err
 	}
-	return &Socket{TCPConn: connection, IsOverLimit: len(l.slots) > cap(l.slots)-cap(l.slots)/8, releaseSlot: releaseSlot}, nil
+	return &Socket{TCPConn: connection, IsOverLimit: len(l.slots) > cap(l.slots)-cap(l.slots)/8, slots: l.slots, releaseSlot: releaseSlot}, nil
 }
 
 func (l socketListener) Close() error {

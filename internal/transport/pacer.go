@@ -2,27 +2,23 @@ package transport
 
 import (
 	"cmp"
-	"context"
 	"net"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
-	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 const (
 	// restartInterval is shorter than the 10 s after which BBR stops sending for two round trips to measure the
-	// path's delay.
-	restartInterval = 8 * time.Second
+	// path's delay. Under a ceiling, it is ceilingRestartRoundTrips, so that BBR never leaves its startup phase:
+	// it could not make up for the phases in which it sends less.
+	restartInterval, ceilingRestartRoundTrips = 8 * time.Second, 3
 	// probeWindowPackets is the congestion window during that measurement. A restart would discard the window that
 	// BBR restores afterward.
 	probeWindowPackets = 4
 	// writeAheadTime is how early a write may follow one to the same socket, which the kernel sends first.
-	writeAheadTime = 200 * time.Millisecond
-	// pacedWriteSize is the most that one socket sends in its turn.
-	pacedWriteSize = 64 << 10
+	writeAheadTime = 120 * time.Millisecond
 	// maxUnsentGain limits the bytes that wait in sockets, relative to the target in flight. Sockets in slow start
 	// would otherwise all take a turn, and then overfill the link together.
 	maxUnsentGain = 2.5
@@ -30,78 +26,56 @@ const (
 	maxBurstGain = 2
 	// pacerIdleTimeout stops the sampling of a client that has nothing in flight.
 	pacerIdleTimeout = time.Second
+	// sharingPeriod is how long after a turn of another socket the uplink counts as shared.
+	sharingPeriod = 3 * time.Second
+	// unresponsiveDelay is how often a socket that waits for a retransmission timeout asks for a turn.
+	unresponsiveDelay = 2 * pacingInterval
+	// payloadFraction converts a rate of IP bytes.
+	payloadFraction = 0.95
+	// One lossy connection delivers about maxSingleConnectionBytes in a round trip: each byte stays in the site's
+	// window for up to three. From minStripedLoss on, retransmissions are often lost too.
+	maxSingleConnectionBytes, minStripedLoss = 200e3, 0.022
 )
 
-// pacerSet holds the pacer of each LinkHint.GroupID that has an open download connection. The zero value is ready.
-type pacerSet struct {
-	mutex    sync.Mutex
-	byGroup  map[string]*pacer
-	bySocket map[*net.TCPConn]*pacer
-}
-
-// getPacer returns the pacer of connection, which carries the request of ctx. The first request of a connection
-// assigns it to a group.
-func (s *pacerSet) getPacer(ctx context.Context, connection *net.TCPConn, hint LinkHint) *pacer {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if existing := s.bySocket[connection]; existing != nil {
-		return existing
-	}
-	if s.byGroup == nil {
-		s.byGroup, s.bySocket = map[string]*pacer{}, map[*net.TCPConn]*pacer{}
-	}
-	groupID := cmp.Or(hint.GroupID, connection.RemoteAddr().String())
-	p := s.byGroup[groupID]
-	if p == nil {
-		p = &pacer{turn: semaphore.NewWeighted(1), sockets: map[*net.TCPConn]*pacedSocket{}, rate: minLinkRate}
-		p.controller = pacingController{expectedRate: float64(hint.ExpectedRate), linkRate: minLinkRate}
-	}
-	s.byGroup[groupID], s.bySocket[connection] = p, p
-	p.addSocket(connection)
-	lifetime, _ := GetConnectionLifetime(ctx) // A request that has a Socket has a lifetime.
-	context.AfterFunc(lifetime, func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		delete(s.bySocket, connection)
-		if p.removeSocket(connection) == 0 {
-			delete(s.byGroup, groupID)
-		}
-	})
-	return p
-}
-
-// pacer sends the responses on all connections of one client in sequence, at the rate of that client's uplink.
-// It is safe for concurrent use.
+// pacer sends on all connections of one uplink in sequence, at the rate of that uplink. It is safe for concurrent use.
 type pacer struct {
-	// turn orders the waiting writes by arrival.
-	turn *semaphore.Weighted
-
-	mutex       sync.Mutex
-	sockets     map[*net.TCPConn]*pacedSocket
-	controller  pacingController
-	latest      linkSample
-	rate        float64
-	socketRate  float64
-	isSampling  bool
-	unsentBytes float64
+	mutex      sync.Mutex
+	queue      turnQueue
+	sockets    map[*net.TCPConn]*pacedSocket
+	controller pacingController
+	ceiling    rateCeiling
+	latest     linkSample
+	// rateLimit is the operator's, or zero.
+	rateLimit, rate, socketRate float64
+	isSampling                  bool
+	unsentBytes                 float64
 	// activeTime is when data was last admitted or in flight.
 	activeTime time.Time
-	// busyUntil is when the admitted bytes will have been sent. The last of them went to lastSocket.
-	busyUntil  time.Time
-	lastSocket *net.TCPConn
+	// busyUntil is when the admitted bytes will have been sent. The last of them went to lastSocket, which took
+	// over from another at switchTime.
+	busyUntil, switchTime time.Time
+	lastSocket            *net.TCPConn
 }
 
+func newPacer(expectedRate float64) *pacer {
+	return &pacer{sockets: map[*net.TCPConn]*pacedSocket{}, rate: minLinkRate, controller: pacingController{expectedRate: expectedRate, linkRate: minLinkRate}}
+}
+
+// isShared reports whether several sockets take turns.
+func (p *pacer) isShared(now time.Time) bool { return now.Sub(p.switchTime) < sharingPeriod }
+
 // needsSample is always true for a single socket, on which responses that are not paced matter most.
-func (p *pacer) needsSample(socket *pacedSocket, now time.Time) bool {
-	return len(p.sockets) == 1 || !socket.isInfoCurrent(now)
+func (p *pacer) needsSample(connection *net.TCPConn, now time.Time) bool {
+	return connection == p.lastSocket && !p.isShared(now) || !p.sockets[connection].isInfoCurrent(now)
 }
 
 func (p *pacer) addSocket(connection *net.TCPConn) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.sockets[connection] = &pacedSocket{}
+	socket := &pacedSocket{}
+	p.sockets[connection] = socket
 	if info, err := ReadTCPInfo(connection); err == nil {
-		p.sockets[connection].deliveredBytes = info.Bytes_acked
+		socket.deliveredBytes, socket.lostBytes = info.Bytes_acked, info.Bytes_retrans
 		p.latest.roundTripTime = cmp.Or(p.latest.roundTripTime, convertMicroseconds(info.Rtt))
 	}
 }
@@ -113,57 +87,76 @@ func (p *pacer) removeSocket(connection *net.TCPConn) (remainingCount int) {
 	return len(p.sockets)
 }
 
-// waitForTurn returns when byteCount bytes may be written to connection.
-func (p *pacer) waitForTurn(ctx context.Context, connection *net.TCPConn, byteCount int) error {
-	if err := p.turn.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer p.turn.Release(1)
-	for {
-		delay := p.admitWrite(connection, byteCount)
-		if delay <= 0 {
-			return nil
-		}
-		if err := notify.Sleep(ctx, min(delay, pacingInterval)); err != nil {
-			return err
-		}
+func (p *pacer) selectStriping() protocol.Striping {
+	switch roundTripBytes := min(p.controller.linkRate, p.getMaxRate()) * p.controller.baseRoundTrip.Seconds(); {
+	case roundTripBytes >= maxSingleConnectionBytes || p.ceiling.randomLoss >= minStripedLoss && p.ceiling.limit == 0:
+		return protocol.StripingOn
+	case p.ceiling.limit > 0:
+		return protocol.StripingOff
+	default:
+		return 0
 	}
 }
 
-// admitWrite accounts for a write, unless it returns a positive delay.
-func (p *pacer) admitWrite(connection *net.TCPConn, byteCount int) (delay time.Duration) {
+func (p *pacer) getMaxRate() float64 {
+	return min(cmp.Or(p.ceiling.limit, maxSocketRate), cmp.Or(p.rateLimit, maxSocketRate))
+}
+
+// requestTurn implements Sender.RequestTurn.
+func (p *pacer) requestTurn(sender *Sender, rank Rank, byteCount int) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	now := time.Now()
+	now, connection := time.Now(), sender.socket.TCPConn
 	if p.activeTime = now; !p.isSampling {
 		p.isSampling = true
 		go p.sampleUntilIdle()
 	}
-	backlog := max(p.busyUntil.Sub(now), 0)
-	if delay = backlog; connection == p.lastSocket {
-		delay -= writeAheadTime
+	if socket := p.sockets[connection]; socket != nil && socket.isUnresponsive() {
+		p.queue.removeSender(sender) // The connection may be dead, and must not take turns from its replacement.
+		return unresponsiveDelay
 	}
+
+	sender.rank = rank
+	if p.queue.addSender(sender); p.queue.selectNext() != sender {
+		p.queue.wakeNext()
+		return time.Hour
+	}
+	if delay := p.computeDelay(connection, now); delay > 0 {
+		return min(delay, 2*pacingInterval)
+	}
+
+	p.admitWrite(connection, byteCount, now)
+	p.queue.latestGroupID = sender.groupID
+	p.queue.removeSender(sender)
+	return 0
+}
+
+func (p *pacer) computeDelay(connection *net.TCPConn, now time.Time) time.Duration {
 	if p.unsentBytes > maxUnsentGain*p.controller.targetBytes || p.controller.isAboveTarget {
-		delay = pacingInterval
+		return pacingInterval
 	}
-	if delay > 0 {
-		return delay
+	if connection == p.lastSocket {
+		return p.busyUntil.Sub(now) - writeAheadTime
 	}
-	p.busyUntil, p.lastSocket = now.Add(backlog+p.computeSendTime(float64(byteCount))), connection
+	return p.busyUntil.Sub(now)
+}
+
+func (p *pacer) admitWrite(connection *net.TCPConn, byteCount int, now time.Time) {
+	if p.lastSocket != nil && connection != p.lastSocket {
+		p.switchTime = now
+	}
+	p.busyUntil, p.lastSocket = now.Add(max(p.busyUntil.Sub(now), 0)+p.computeSendTime(float64(byteCount))), connection
 	socket := p.sockets[connection]
 	info, err := ReadTCPInfo(connection)
 	if err != nil || socket == nil {
-		return 0
+		return
 	}
+
 	// BBR paces a socket at its share of the link. After a restart it can send a segment at the whole link's rate.
-	if info.Unacked == 0 && len(p.sockets) > 1 {
-		limitSocketRate(connection, p.computeSocketRate(1))
+	if socket.limitRate(connection, p.computeSocketRate(1, now)); info.Unacked == 0 && p.isShared(now) {
 		socket.restartBBR(connection, p.controller.baseRoundTrip)
-	} else if socket.info != nil {
-		limitSocketRate(connection, p.socketRate) // updateRate may have skipped the socket.
 	}
 	socket.recordWrite(info, byteCount, now)
-	return 0
 }
 
 func (p *pacer) computeSendTime(byteCount float64) time.Duration {
@@ -180,49 +173,61 @@ func (p *pacer) sampleUntilIdle() {
 func (p *pacer) updateRate() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	now := time.Now()
+	now, previousLostBytes := time.Now(), p.latest.lostBytes
 	unsentBytes, senderCount := p.readSample(now)
 	if p.unsentBytes = unsentBytes; unsentBytes > 0 || p.latest.inFlightBytes > 0 {
 		p.activeTime = now
 	}
-	if len(p.sockets) > 1 {
+	if p.isShared(now) {
 		// A socket that waits for a retransmission must not hold back the others.
-		unsentBytes = p.busyUntil.Sub(now).Seconds() * p.rate
+		if unsentBytes = p.busyUntil.Sub(now).Seconds() * p.rate; p.getMaxRate() < maxSocketRate {
+			unsentBytes += p.latest.lostBytes - previousLostBytes // Retransmissions take no turn.
+		}
 	}
-	p.rate = p.controller.computeRate(p.latest)
+
+	p.ceiling.addSample(p.latest)
+	p.rate = min(p.controller.computeRate(p.latest), p.getMaxRate())
 	p.busyUntil = now.Add(p.computeSendTime(max(unsentBytes, 0)))
-	p.socketRate = p.computeSocketRate(senderCount)
+	p.socketRate = p.computeSocketRate(senderCount, now)
+	p.applySocketRate(now)
+
+	p.isSampling = now.Sub(p.activeTime) < pacerIdleTimeout
+	return p.isSampling
+}
+
+func (p *pacer) applySocketRate(now time.Time) {
+	interval := restartInterval
+	if p.ceiling.limit > 0 {
+		interval = ceilingRestartRoundTrips * p.latest.roundTripTime
+	}
 	for connection, socket := range p.sockets {
-		if !p.needsSample(socket, now) {
+		if !p.needsSample(connection, now) {
 			continue
 		}
-		limitSocketRate(connection, p.socketRate)
-		if socket.restartTime.IsZero() || now.Sub(socket.restartTime) > restartInterval && p.controller.isLinkRateMeasured {
+		socket.limitRate(connection, p.socketRate)
+		if socket.restartTime.IsZero() || now.Sub(socket.restartTime) > interval && (p.controller.isLinkRateMeasured || p.ceiling.limit > 0) {
 			socket.restartBBR(connection, p.controller.baseRoundTrip)
 		}
 	}
-	p.isSampling = now.Sub(p.activeTime) < pacerIdleTimeout
-	return p.isSampling
 }
 
 // readSample updates p.latest, and returns the bytes that the kernel has yet to send and the number of sockets
 // that hold them.
 func (p *pacer) readSample(now time.Time) (unsentBytes float64, senderCount int) {
 	var deliveredBytes, weightedRoundTrip float64
-	p.latest.time, p.latest.inFlightBytes = now, 0
+	p.latest.time, p.latest.inFlightBytes, p.latest.isShared = now, 0, p.isShared(now)
 	for connection, socket := range p.sockets {
-		if p.needsSample(socket, now) {
+		if p.needsSample(connection, now) {
 			socket.info, _ = ReadTCPInfo(connection) // It fails only if the socket is closed.
 		}
 		info := socket.info
-		if info == nil || info.Backoff > 0 {
+		if info == nil || socket.isUnresponsive() {
 			continue // A closed or unresponsive socket must not hold back the others.
 		}
+
 		socket.followRoundTrip(connection, convertMicroseconds(info.Rtt))
-		totalBytes := max(info.Bytes_acked+uint64(info.Sacked)*uint64(info.Snd_mss), socket.deliveredBytes)
-		newBytes := float64(totalBytes - socket.deliveredBytes)
-		socket.deliveredBytes = totalBytes
-		deliveredBytes += newBytes
+		newBytes, lostBytes := socket.countNewBytes()
+		deliveredBytes, p.latest.lostBytes = deliveredBytes+newBytes, p.latest.lostBytes+lostBytes
 		weightedRoundTrip += newBytes * float64(convertMicroseconds(info.Rtt))
 		packetCount := float64(info.Unacked+info.Retrans) - float64(info.Sacked+info.Lost)
 		p.latest.inFlightBytes += min(packetCount*float64(info.Snd_mss), float64(info.Bytes_sent-info.Bytes_retrans-info.Bytes_acked))
@@ -239,12 +244,12 @@ func (p *pacer) readSample(now time.Time) (unsentBytes float64, senderCount int)
 
 // computeSocketRate returns the limit for each of senderCount sockets. Turns normally keep their sum at the pacing
 // rate, so they share it only while too much is in flight.
-func (p *pacer) computeSocketRate(senderCount int) float64 {
+func (p *pacer) computeSocketRate(senderCount int, now time.Time) float64 {
+	rate := min(p.rate, maxBurstGain*p.controller.linkRate)
 	if p.controller.isAboveTarget {
-		return p.rate / float64(max(senderCount, 1))
+		rate = p.rate / float64(max(senderCount, 1))
+	} else if p.isShared(now) {
+		rate = max(rate, drainGain*p.controller.linkRate) // A lower limit would last until the socket's next acknowledgment.
 	}
-	if len(p.sockets) > 1 && p.rate < drainGain*p.controller.linkRate {
-		return drainGain * p.controller.linkRate // A lower limit would last until the socket's next acknowledgment.
-	}
-	return min(p.rate, maxBurstGain*p.controller.linkRate)
+	return min(rate, p.getMaxRate())
 }

@@ -9,9 +9,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const maxSocketRate = math.MaxInt32
+
 type pacedSocket struct {
-	deliveredBytes uint64
-	restartTime    time.Time
+	deliveredBytes, lostBytes uint64
+	rate                      float64
+	restartTime               time.Time
 	// info is the result of the last sample, or nil if that failed or a write was admitted since.
 	info *unix.TCPInfo
 	// countWrittenBytes reaches admittedBytes when all admitted writes are in the kernel.
@@ -31,6 +34,17 @@ func (s *pacedSocket) followRoundTrip(connection *net.TCPConn, roundTrip time.Du
 			return nil
 		})
 	}
+}
+
+// isUnresponsive reports that the latest sample found the socket in a retransmission timeout.
+func (s *pacedSocket) isUnresponsive() bool { return s.info != nil && s.info.Backoff > 0 }
+
+// countNewBytes returns the bytes that s.info shows as delivered, and as lost, since the previous call.
+func (s *pacedSocket) countNewBytes() (deliveredBytes, lostBytes float64) {
+	segmentSize, previousDelivered, previousLost := uint64(s.info.Snd_mss), s.deliveredBytes, s.lostBytes
+	s.deliveredBytes = max(s.deliveredBytes, s.info.Bytes_acked+uint64(s.info.Sacked)*segmentSize)
+	s.lostBytes = max(s.lostBytes, s.info.Bytes_retrans)
+	return float64(s.deliveredBytes - previousDelivered), float64(s.lostBytes - previousLost)
 }
 
 // recordWrite takes the socket's counters before a write of byteCount bytes.
@@ -70,6 +84,9 @@ func (s *pacedSocket) restartBBR(connection *net.TCPConn, baseRoundTrip time.Dur
 	})
 }
 
-func limitSocketRate(connection *net.TCPConn, rate float64) {
-	_ = SetSocketOption(connection, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, int(min(rate, math.MaxInt32))) // It fails only if the socket is closed.
+func (s *pacedSocket) limitRate(connection *net.TCPConn, rate float64) {
+	if rate != s.rate {
+		s.rate = rate
+		_ = SetSocketOption(connection, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, int(min(rate, maxSocketRate))) // It fails only if the socket is closed.
+	}
 }

@@ -7,51 +7,57 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// addTestSocket adds a loopback connection to pacers until lifetime ends.
-func addTestSocket(lifetime context.Context, t *testing.T, pacers *pacerSet, header string) (*pacer, *net.TCPConn) {
+// addTestSender adds a loopback connection to pacers until lifetime ends.
+func addTestSender(lifetime context.Context, t *testing.T, pacers *PacerSet, uplinkID string) *Sender {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	socket, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
 	require.NoError(t, err)
 	t.Cleanup(func() { _, _ = socket.Close(), listener.Close() })
-	return pacers.getPacer(context.WithValue(lifetime, connectionLifetimeKey{}, lifetime), socket, parseLinkHint(header)), socket
+	return &Sender{pacer: pacers.getPacer(lifetime, socket, uplinkID, protocol.LinkHint{}), socket: &Socket{TCPConn: socket}}
 }
 
-func TestConnectionsOfOneGroupSharePacerUntilTheyClose(t *testing.T) {
+func TestConnectionsOfOneUplinkSharePacerUntilTheyClose(t *testing.T) {
 	t.Parallel()
-	var pacers pacerSet
+	var pacers PacerSet
 	lifetime, closeAll := context.WithCancel(t.Context())
 	distinctPacers := map[*pacer]bool{}
-	for _, header := range []string{"0 first", "5 first", "0 second", "", "invalid"} {
-		added, _ := addTestSocket(lifetime, t, &pacers, header)
-		distinctPacers[added] = true
+	for _, uplinkID := range []string{"first", "first", "second"} {
+		distinctPacers[addTestSender(lifetime, t, &pacers, uplinkID).pacer] = true
 	}
-	require.Len(t, distinctPacers, 4)
+	require.Len(t, distinctPacers, 2)
+
 	closeAll()
 	require.Eventually(t, func() bool {
 		pacers.mutex.Lock()
 		defer pacers.mutex.Unlock()
-		return len(pacers.byGroup)+len(pacers.bySocket) == 0
+		return len(pacers.byUplink)+len(pacers.bySocket) == 0
 	}, time.Minute, time.Millisecond)
 }
 
-func TestWriteWaitsForAnotherSocketOfItsGroup(t *testing.T) {
+func TestWriteWaitsForAnotherSocketOfItsUplink(t *testing.T) {
 	t.Parallel()
-	var pacers pacerSet
-	shared, first := addTestSocket(t.Context(), t, &pacers, "0 group")
-	_, second := addTestSocket(t.Context(), t, &pacers, "0 group")
-	require.Zero(t, shared.admitWrite(first, 1<<30))
-	require.Greater(t, shared.admitWrite(second, 1), time.Minute)
+	var pacers PacerSet
+	first, second := addTestSender(t.Context(), t, &pacers, "site"), addTestSender(t.Context(), t, &pacers, "site")
+	first.pacer.isSampling = true // A sample would find that nothing was written.
+	require.Zero(t, first.RequestTurn(Rank{}, 1<<30))
+	require.Positive(t, second.RequestTurn(Rank{}, 1))
 }
 
-func FuzzParseLinkHint(f *testing.F) {
-	f.Add("600000 group")
-	f.Add("99999999999999999999")
-	f.Fuzz(func(t *testing.T, header string) {
-		expected := parseLinkHint(header)
-		require.Less(t, expected.ExpectedRate, uint64(1<<32))
-		require.Equal(t, expected, parseLinkHint(expected.String()))
-	})
+func TestClientsTakeTurnsAndEachIsServedByRank(t *testing.T) {
+	t.Parallel()
+	old, recent := &Sender{groupID: 1, rank: Rank{5, 1}}, &Sender{groupID: 1, rank: Rank{5, 2}}
+	urgent, otherClient := &Sender{groupID: 1, rank: Rank{1, 3}}, &Sender{groupID: 2, rank: Rank{9, 4}}
+	queue := turnQueue{senders: []*Sender{otherClient, recent, old, urgent}}
+	for _, expected := range []*Sender{urgent, otherClient, old, recent, nil} {
+		actual := queue.selectNext()
+		if require.Equal(t, expected, actual); actual != nil {
+			queue.latestGroupID = actual.groupID
+			queue.removeSender(actual)
+		}
+	}
 }

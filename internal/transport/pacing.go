@@ -45,7 +45,11 @@ type linkSample struct {
 	time time.Time
 	// deliveredBytes is cumulative, and includes bytes that arrived out of order.
 	deliveredBytes float64
-	inFlightBytes  float64
+	// lostBytes is cumulative.
+	lostBytes     float64
+	inFlightBytes float64
+	// isShared reports that several sockets take turns.
+	isShared bool
 	// roundTripTime is smoothed. It includes the mean jitter, which the kernel's minimum would report as queueing.
 	roundTripTime    time.Duration
 	minRoundTripTime time.Duration

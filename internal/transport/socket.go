@@ -3,7 +3,9 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
+	"strings"
 	"sync"
 	"time"
 
@@ -25,6 +27,7 @@ type Socket struct {
 	// IsOverLimit means that the server should ask the client to retry later, and close the connection.
 	IsOverLimit bool
 
+	slots       chan struct{}
 	releaseSlot func()
 	mutex       sync.Mutex
 	ipByteCount int64
@@ -45,6 +48,9 @@ func withSocket(ctx context.Context, connection net.Conn) context.Context {
 	}
 	return context.WithValue(ctx, socketKey{}, connection)
 }
+
+// isNodeBusy reports that half of the listener's connections are in use. The rest is not for stripes.
+func (s *Socket) isNodeBusy() bool { return len(s.slots) > cap(s.slots)/2 }
 
 // CountIPBytes returns the IP bytes sent and received so far, retransmissions included, and whether s is open.
 func (s *Socket) CountIPBytes() (byteCount int64, isOpen bool) {
@@ -93,3 +99,37 @@ func ReadTCPInfo(connection *net.TCPConn) (info *unix.TCPInfo, err error) {
 	})
 	return info, err
 }
+
+// ReadMinRoundTrip returns the round-trip time of connection without queueing, or zero if it is closed.
+func ReadMinRoundTrip(connection *net.TCPConn) time.Duration {
+	info, err := ReadTCPInfo(connection)
+	if err != nil {
+		return 0
+	}
+	return convertMicroseconds(info.Min_rtt)
+}
+
+// SetSocketOption sets an integer option of connection.
+func SetSocketOption(connection *net.TCPConn, level, option, value int) error {
+	return controlSocket(connection, func(descriptor int) error { return unix.SetsockoptInt(descriptor, level, option, value) })
+}
+
+func controlSocket(connection *net.TCPConn, operation func(descriptor int) error) error {
+	raw, err := connection.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlErr := raw.Control(func(descriptor uintptr) { err = operation(int(descriptor)) })
+	return errors.Join(controlErr, err)
+}
+
+func hasBBR(connection *net.TCPConn) bool {
+	var name string
+	err := controlSocket(connection, func(descriptor int) (err error) {
+		name, err = unix.GetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+		return err
+	})
+	return err == nil && strings.HasPrefix(name, "bbr")
+}
+
+func convertMicroseconds(count uint32) time.Duration { return time.Duration(count) * time.Microsecond }

@@ -63,7 +63,7 @@ func NewServer(handler http.Handler, tlsConfig *tls.Config) *http.Server {
 			return withSocket(connections.startLifetime(ctx, connection), connection)
 		},
 		ConnState:         connections.observeState,
-		Handler:           withRequestedHeartbeats(newDownloadHandler(handler)),
+		Handler:           withRequestedHeartbeats(withParallelHeader(handler)),
 		TLSConfig:         tlsConfig,
 		ReadHeaderTimeout: time.Minute,
 		MaxHeaderBytes:    64 << 10,

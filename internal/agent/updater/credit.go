@@ -32,7 +32,7 @@ func (u *Updater) fetchDescriptor(ctx context.Context, operation site.FetchDescr
 
 // startCredit divides a credit into the requests that suit the client's connections.
 func (e *executor) startCredit(ctx context.Context, action site.Action, credit site.Credit) {
-	_, maxCount := e.config.Registry.PrepareDownload(credit.RemainingBytes, credit.Segments.SegmentCount)
+	maxCount := e.config.Registry.PrepareDownload(credit.RemainingBytes, credit.Segments.SegmentCount)
 	leaseContext := e.getLeaseContext(ctx, credit.Epoch)
 
 	e.runInBackground(ctx, action, func(*site.Result) error {

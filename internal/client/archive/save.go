@@ -116,7 +116,7 @@ func (s Saver) savePart(ctx context.Context, directory string, signed protocol.S
 		return descriptor.Part.Size, nil
 	}
 	var content []byte
-	err = s.Registry.ReadSegments(ctx, 0, descriptor, 0, descriptor.SegmentCount(), func(_ int, segment []byte) error {
+	err = s.Registry.ReadCredit(ctx, client.Credit{Descriptor: descriptor, SegmentCount: descriptor.SegmentCount()}, func(_ int, segment []byte) error {
 		content = append(content, segment...)
 		return nil
 	})

@@ -167,7 +167,7 @@ func (g *generator) downloadPart(ctx context.Context, registry *client.Client, e
 	}
 	for first, dueTime := 0, time.Now(); err == nil && first < descriptor.SegmentCount(); first += rangeLength {
 		if err = notify.Sleep(ctx, time.Until(dueTime)); err == nil {
-			err = registry.ReadSegments(ctx, epoch, descriptor, first, min(rangeLength, descriptor.SegmentCount()-first), g.countSegment)
+			err = registry.ReadCredit(ctx, client.Credit{Epoch: epoch, Descriptor: descriptor, FirstSegment: first, SegmentCount: rangeLength}, g.countSegment)
 		}
 		dueTime = dueTime.Add(interval)
 	}

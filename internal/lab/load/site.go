@@ -13,7 +13,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-const windowSegmentCount = site.WindowSize / protocol.SegmentSize
+const windowSegmentCount, stepSegmentCount = site.WindowSize / protocol.SegmentSize, 2
 
 // runSiteLeader enrolls a robot in a new site, and downloads the plan under that site's lease.
 func (g *generator) runSiteLeader(ctx context.Context) error {
@@ -59,14 +59,14 @@ func (g *generator) downloadInWindow(ctx context.Context, registry *client.Clien
 	window, previousDone := semaphore.NewWeighted(windowSegmentCount), make(chan struct{})
 	close(previousDone)
 	for nextSegment := 0; nextSegment < descriptor.SegmentCount(); {
-		segmentCount, _ := registry.PrepareDownload(g.ContentBytes, windowSegmentCount)
+		segmentCount := registry.PrepareDownload(g.ContentBytes, stepSegmentCount)
 		if err := window.Acquire(ctx, int64(segmentCount)); err != nil {
 			return errors.Join(group.Wait(), err)
 		}
 		firstSegment, predecessorDone, done := nextSegment, previousDone, make(chan struct{})
 		group.Go(func() error {
 			defer close(done)
-			err := registry.ReadSegments(ctx, epoch, descriptor, firstSegment, segmentCount, g.countSegment)
+			err := registry.ReadCredit(ctx, client.Credit{Epoch: epoch, Descriptor: descriptor, FirstSegment: firstSegment, SegmentCount: segmentCount}, g.countSegment)
 			if err == nil {
 				<-predecessorDone
 				window.Release(int64(segmentCount))

@@ -39,9 +39,9 @@ func TestSilentHolderLosesLeaseAndItsEpochIsRefused(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.False(t, message.Decision.IsGranted)
-	_, err = client.Call(t.Context(), holder, protocol.ReadPart, protocol.PartRequest{Epoch: first.Decision.Epoch})
+	err = servertest.ReadFirstSegment(t, holder, protocol.PartRequest{Epoch: first.Decision.Epoch})
 	require.True(t, protocol.HasCode(err, protocol.CodeStaleEpoch), err)
-	_, err = client.Call(t.Context(), challenger, protocol.ReadPart, protocol.PartRequest{Epoch: second.Decision.Epoch})
+	err = servertest.ReadFirstSegment(t, challenger, protocol.PartRequest{Epoch: second.Decision.Epoch})
 	require.True(t, protocol.HasCode(err, protocol.CodeNotFound), err)
 }
 

@@ -54,8 +54,7 @@ func TestRobotReadsOnlyTheRepositoriesOfItsSite(t *testing.T) {
 
 	descriptor, err := servertest.CallRoute(t, robot, protocol.CreatePlan, allowed).Recipe.DecodeUnverified()
 	require.NoError(t, err)
-	part := protocol.PartRequest{Epoch: epoch, Part: descriptor.Part.Digest, Length: 1, Plan: descriptor.Plan}
-	require.NoError(t, callForError(f, robot, protocol.ReadPart, part))
+	require.NoError(t, robot.ReadCredit(t.Context(), client.Credit{Epoch: epoch, Descriptor: descriptor, SegmentCount: 1}, func(int, []byte) error { return nil }))
 	require.NoError(t, callForError(f, robot, protocol.ReadPage, protocol.PageRequest{Epoch: epoch, Page: allowed.Manifest, Manifest: allowed.Manifest}))
 
 	secret, err := manifest.Load(t.Context(), f.cluster.Nodes[0].Packs, forbidden.Manifest)
@@ -66,8 +65,8 @@ func TestRobotReadsOnlyTheRepositoriesOfItsSite(t *testing.T) {
 		"tag":                        callForError(f, robot, protocol.Resolve, forbiddenTag),
 		"plan":                       callForError(f, robot, protocol.CreatePlan, forbidden),
 		"plan under an allowed name": callForError(f, robot, protocol.CreatePlan, renamed),
-		"file as a part":             callForError(f, robot, protocol.ReadPart, protocol.PartRequest{Epoch: epoch, Part: secretFile, Length: 1}),
-		"file as a part of a plan":   callForError(f, robot, protocol.ReadPart, protocol.PartRequest{Epoch: epoch, Part: secretFile, Length: 1, Plan: part.Plan, Index: 1}),
+		"file as a part":             servertest.ReadFirstSegment(t, robot, protocol.PartRequest{Epoch: epoch, Part: secretFile}),
+		"file as a part of a plan":   servertest.ReadFirstSegment(t, robot, protocol.PartRequest{Epoch: epoch, Part: secretFile, Plan: descriptor.Plan, Index: 1}),
 		"file as a page":             callForError(f, robot, protocol.ReadPage, protocol.PageRequest{Epoch: epoch, Page: secretFile, Manifest: allowed.Manifest}),
 		"page of another manifest":   callForError(f, robot, protocol.ReadPage, protocol.PageRequest{Epoch: epoch, Page: forbidden.Manifest, Manifest: forbidden.Manifest}),
 	} {

@@ -16,7 +16,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/recipe"
 	"github.com/wisp-registry/wisp/internal/registry/access"
-	"github.com/wisp-registry/wisp/internal/registry/lease"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
@@ -45,9 +44,7 @@ type Config struct {
 	Transport http.RoundTripper
 	// CheckEpoch refuses a robot that does not hold its site's lease at epoch.
 	CheckEpoch func(ctx context.Context, epoch uint64) error
-	// BeginRead is CheckEpoch for a request of segments.
-	BeginRead func(ctx context.Context, epoch uint64) (*lease.SentLog, error)
-	Logger    *slog.Logger
+	Logger     *slog.Logger
 }
 
 // Service is one node's planner. It is safe for concurrent use.
@@ -97,7 +94,7 @@ func NewService(config Config) *Service {
 // Close cancels running computations and waits for them.
 func (s *Service) Close() { s.tasks.stopTasks() }
 
-// RegisterRoutes serves plans, descriptors and parts.
+// RegisterRoutes serves plans, descriptors and pages.
 func (s *Service) RegisterRoutes(router *access.Router) {
 	access.Register(router, protocol.CreatePlan, addRepair(s, s.createPlan))
 	access.Register(router, protocol.GetDescriptor, addRepair(s, s.getDescriptor))
@@ -106,30 +103,11 @@ func (s *Service) RegisterRoutes(router *access.Router) {
 	access.Register(router, protocol.DiffImages, addRepair(s, s.diffImages))
 	access.Register(router, computeRoute, s.computeForPeer)
 	access.Register(router, processRoute, func(context.Context, protocol.Empty) (string, error) { return s.attempts.processID, nil })
-	router.Handle(protocol.ReadPart.Pattern(), protocol.ReadPart.Scope, protocol.ReadPart.NewStreamHandler(s.readPart))
 }
 
-func (s *Service) readPart(ctx context.Context, request protocol.PartRequest, output *protocol.ResponseStream) error {
-	sentLog, err := s.config.BeginRead(ctx, request.Epoch)
-	if err != nil {
-		return err
-	}
-	content, err := addRepair(s, s.loadPart)(ctx, request)
-	if err != nil {
-		return err
-	}
-	if request.Offset < 0 || request.Length < 0 || request.Length > int64(len(content))-request.Offset {
-		return protocol.Errorf(protocol.CodeInvalid, "offset %d and length %d exceed the %d bytes of part %s", request.Offset, request.Length, len(content), request.Part)
-	}
-	for offset, end := request.Offset, request.Offset+request.Length; offset < end && err == nil; {
-		segments := protocol.SegmentRange{Part: request.Index, FirstSegment: int(offset / protocol.SegmentSize), SegmentCount: 1}
-		data := content[offset:min(end, int64(segments.FirstSegment+1)*protocol.SegmentSize)]
-		if err = sentLog.RecordSent(request.Plan, protocol.NewSegmentSet(segments, int64(len(content)))); err == nil {
-			_, err = output.Write(data)
-		}
-		offset += int64(len(data))
-	}
-	return err
+// LoadPart returns the verified content of a part that the caller of ctx may read.
+func (s *Service) LoadPart(ctx context.Context, request protocol.PartRequest) ([]byte, error) {
+	return addRepair(s, s.loadPart)(ctx, request)
 }
 
 func (s *Service) loadPart(ctx context.Context, request protocol.PartRequest) ([]byte, error) {

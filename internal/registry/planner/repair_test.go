@@ -1,8 +1,6 @@
 package planner_test
 
 import (
-	"bytes"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -45,11 +43,9 @@ func (f fixture) requireReadableBundle(plan protocol.Plan) {
 	require.NoError(f, err)
 
 	var content []byte
-	request := protocol.PartRequest{Part: descriptor.Part.Digest, Length: descriptor.Part.Size}
-	openBody := func() io.Reader { return bytes.NewReader(protocol.Marshal(request)) }
-	require.NoError(f, f.registry.Do(f.Context(), protocol.ReadPart.Path, openBody, func(body io.Reader) (err error) {
-		content, err = io.ReadAll(body)
-		return err
+	require.NoError(f, f.registry.ReadCredit(f.Context(), client.Credit{Descriptor: descriptor, SegmentCount: descriptor.SegmentCount()}, func(_ int, data []byte) error {
+		content = append(content, data...)
+		return nil
 	}))
 	require.Equal(f, descriptor.Part, object.ComputeInfo(content))
 }

@@ -45,6 +45,10 @@ func readCredentialTable(t *testing.T) map[string][]string {
 }
 
 func sendRequest(t *testing.T, cluster *servertest.Cluster, pattern, token string, body []byte) (status int) {
+	if pattern == protocol.StreamSegments.Pattern() { // The refusal of a credit is a frame.
+		return protocol.ConvertError(servertest.ReadFirstSegment(t, cluster.NewClient(token), protocol.PartRequest{})).Status()
+	}
+
 	method, path, _ := strings.Cut(strings.TrimSuffix(pattern, "{$}"), " ")
 	request, err := http.NewRequestWithContext(t.Context(), method, cluster.Endpoints[0]+path, bytes.NewReader(body))
 	require.NoError(t, err)

@@ -51,6 +51,7 @@ type Node struct {
 	// member is nil with external etcd.
 	member      *cluster.Member
 	server      *http.Server
+	throttle    *cpuThrottle
 	serveErrors chan error
 	closers     []func() error
 
@@ -77,6 +78,7 @@ func Start(ctx context.Context, config Config, dataDirectory string, logger *slo
 		logger:        logger.With("node", config.Name),
 		credentials:   nodeCredentials,
 		transport:     transport.NewTransport(nodeCredentials.NewClientTLSConfig()),
+		throttle:      newCPUThrottle(),
 		serveErrors:   make(chan error, 1),
 	}
 	// Traffic between nodes is not metered, so a dead connection is detected in seconds.
@@ -103,9 +105,8 @@ func (n *Node) startComponents(ctx context.Context) error {
 	}
 	access.Register(startupRouter, getNodeStatus, n.getNodeStatus)
 	n.registerHealthRoutes(startupRouter)
-	startupRouter.Handle("/", protocol.ScopePublic, newCPUThrottle(downloadThreshold).throttleDownloads(n.dispatchToServices))
-	// Handshakes have their own queue, because a client cannot ping a node until its handshake ends.
-	n.server = transport.NewServer(startupRouter, newCPUThrottle(handshakeThreshold).throttleHandshakes(n.credentials.NewServerTLSConfig()))
+	startupRouter.Handle("/", protocol.ScopePublic, http.HandlerFunc(n.dispatchToServices))
+	n.server = transport.NewServer(startupRouter, n.throttle.throttleHandshakes(n.credentials.NewServerTLSConfig()))
 	go func() { n.serveErrors <- n.server.ServeTLS(listener, "", "") }()
 	n.deferStop(func() { _ = listener.Close() }) // The server closes it first, unless ServeTLS has not begun.
 	n.deferStop(n.transport.CloseIdleConnections)

@@ -6,20 +6,15 @@ package server
 import (
 	"context"
 	"crypto/tls"
-	"net/http"
 	"runtime"
 	"runtime/metrics"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
-
-	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// A step is a handshake, or a download request with up to stepSize bytes of its response, or stepSize further bytes.
+// A step is a handshake, or 256 KiB of a download.
 const (
-	stepSize               = 256 << 10
 	saturationPollInterval = 500 * time.Microsecond
 	// minStepRate, per core and second, keeps other work from starving the steps.
 	minStepRate = 500
@@ -34,11 +29,17 @@ const (
 	downloadThreshold  = 1
 )
 
-var downloadPaths = []string{protocol.CreatePlan.Path, protocol.GetDescriptor.Path, protocol.ReadPart.Path}
+// cpuThrottle is a node's admission control for CPU time. Handshakes have their own queue, because a client cannot
+// ping a node until its handshake ends.
+type cpuThrottle struct{ handshakes, downloads *stepQueue }
 
-// cpuThrottle starts steps in order of arrival, and delays them while the CPUs are saturated. A step holds
+func newCPUThrottle() *cpuThrottle {
+	return &cpuThrottle{newStepQueue(handshakeThreshold), newStepQueue(downloadThreshold)}
+}
+
+// stepQueue starts steps in order of arrival, and delays them while the CPUs are saturated. A step holds
 // nothing once it has started, so a slow or silent client delays no other. It is safe for concurrent use.
-type cpuThrottle struct {
+type stepQueue struct {
 	isSaturated func() bool
 	// queue guards the fields below.
 	queue        *semaphore.Weighted
@@ -46,8 +47,8 @@ type cpuThrottle struct {
 	lastStepTime time.Time
 }
 
-func newCPUThrottle(threshold float64) *cpuThrottle {
-	return &cpuThrottle{isSaturated: func() bool { return measureRunQueue() > threshold }, queue: semaphore.NewWeighted(1)}
+func newStepQueue(threshold float64) *stepQueue {
+	return &stepQueue{isSaturated: func() bool { return measureRunQueue() > threshold }, queue: semaphore.NewWeighted(1)}
 }
 
 // measureRunQueue returns the number of goroutines that wait for a CPU, per core.
@@ -57,7 +58,7 @@ func measureRunQueue() float64 {
 	return float64(samples[0].Value.Uint64()) / float64(runtime.GOMAXPROCS(0))
 }
 
-func (t *cpuThrottle) waitForCPU(ctx context.Context) error {
+func (t *stepQueue) waitForCPU(ctx context.Context) error {
 	if err := t.queue.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -74,41 +75,11 @@ func (t *cpuThrottle) waitForCPU(ctx context.Context) error {
 
 // throttleHandshakes delays the key exchange that follows each ClientHello. It returns config.
 func (t *cpuThrottle) throttleHandshakes(config *tls.Config) *tls.Config {
-	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) { return nil, t.waitForCPU(hello.Context()) }
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		return nil, t.handshakes.waitForCPU(hello.Context())
+	}
 	return config
 }
 
-// throttleDownloads delays the steps of the requests for downloadPaths.
-func (t *cpuThrottle) throttleDownloads(next http.HandlerFunc) http.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) {
-		waitForCPU := func() error { return t.waitForCPU(request.Context()) }
-		switch {
-		case !slices.Contains(downloadPaths, request.URL.Path):
-			next(writer, request)
-		case waitForCPU() == nil:
-			next(throttledWriter{writer, waitForCPU}, request)
-		default:
-			panic(http.ErrAbortHandler)
-		}
-	}
-}
-
-// throttledWriter calls waitForCPU between the steps of a large write.
-type throttledWriter struct {
-	http.ResponseWriter
-	waitForCPU func() error
-}
-
-// Write implements io.Writer.
-func (w throttledWriter) Write(data []byte) (writtenCount int, err error) {
-	for ; err == nil; err = w.waitForCPU() {
-		count, err := w.ResponseWriter.Write(data[writtenCount:min(writtenCount+stepSize, len(data))])
-		if writtenCount += count; err != nil || writtenCount == len(data) {
-			return writtenCount, err
-		}
-	}
-	return writtenCount, err
-}
-
-// Unwrap supports http.ResponseController.
-func (w throttledWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+// waitForDownload delays the next step of a download.
+func (t *cpuThrottle) waitForDownload(ctx context.Context) error { return t.downloads.waitForCPU(ctx) }

@@ -8,6 +8,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/backup"
 	"github.com/wisp-registry/wisp/internal/registry/dashboard"
+	"github.com/wisp-registry/wisp/internal/registry/delivery"
 	"github.com/wisp-registry/wisp/internal/registry/distribution"
 	"github.com/wisp-registry/wisp/internal/registry/fleet"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
@@ -17,6 +18,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 	"github.com/wisp-registry/wisp/internal/registry/planner"
+	"github.com/wisp-registry/wisp/internal/registry/standby"
 )
 
 // openServices opens every service in dependency order and registers its routes. ctx bounds only the call.
@@ -87,15 +89,33 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	leaseService.RegisterRoutes(router)
 	n.Collector.AddRootProvider(gc.ImageLister(leaseService.ListTransferredManifests))
 
+	standbyService, stopStandby := standby.NewService(standby.Config{ListEndpoints: n.listEndpoints, Transport: n.transport})
+	n.deferStop(stopStandby)
+	standbyService.RegisterRoutes(router)
+
 	plannerService := planner.NewService(planner.Config{
 		NodeName: n.config.Name, Signer: n.credentials.Signer, Metadata: n.Metadata, Packs: n.Packs,
-		Transport: n.transport, CheckEpoch: leaseService.CheckEpoch, BeginRead: leaseService.BeginRead, Logger: n.logger,
+		Transport: n.transport, CheckEpoch: leaseService.CheckEpoch, Logger: n.logger,
 	})
 	n.deferStop(plannerService.Close)
 	plannerService.RegisterRoutes(router)
+	delivery.NewService(delivery.Config{
+		BeginRead: func(ctx context.Context, epoch uint64) (delivery.SentLog, error) {
+			return leaseService.BeginRead(ctx, epoch)
+		},
+		LoadPart: plannerService.LoadPart, GetUplinkPolicy: fleetService.GetUplinkPolicy, WaitForCPU: n.throttle.waitForDownload,
+	}).RegisterRoutes(router)
 	plannerService.StartPrecomputation(fleetService.ListSiteVersions)
 	n.Collector.AddRootProvider(planner.ArtifactRoots{Planner: plannerService, ListPinnedPlans: leaseService.ListPinnedPlans})
 	return nil
+}
+
+func (n *Node) listEndpoints(ctx context.Context) (endpoints []string, err error) {
+	nodes, err := n.Metadata.ListNodes(ctx)
+	for _, node := range nodes {
+		endpoints = append(endpoints, node.Endpoint)
+	}
+	return endpoints, err
 }
 
 // openMetadata opens the store and records the configured nodes and admin token, unless they are recorded.

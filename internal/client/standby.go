@@ -1,0 +1,87 @@
+package client
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/transport"
+)
+
+const (
+	// standbyDelay is the idle time after which a session opens its standby connection. Until then, the watchdog
+	// detects a failure.
+	standbyDelay = time.Second
+	// The delay after a standby connection ends doubles until one lasts for maxStandbyRetryDelay, because a NAT may
+	// drop each of them.
+	minStandbyRetryDelay, maxStandbyRetryDelay = 30 * time.Second, 4 * time.Hour
+)
+
+// keepStandby holds a protocol.WatchNodes stream on another node than that of primary, until ctx ends. Only that
+// node's pings keep it open, so a path with a short idle timeout gets none.
+func (c *Client) keepStandby(ctx context.Context, primary *connection) {
+	for delay := minStandbyRetryDelay; primary.options.heartbeatInterval == 0 && primary.waitUntilIdle(ctx) == nil; delay = min(2*delay, maxStandbyRetryDelay) {
+		startTime := time.Now()
+		if c.watchNodes(ctx, primary); time.Since(startTime) > maxStandbyRetryDelay {
+			delay = minStandbyRetryDelay
+		}
+		if notify.Sleep(ctx, delay) != nil {
+			return
+		}
+	}
+}
+
+func (c *connection) waitUntilIdle(ctx context.Context) error {
+	for c.callCount.Load() > 0 || time.Since(*c.activeTime.Load()) < standbyDelay {
+		if err := notify.Sleep(ctx, standbyDelay/2); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// dialOtherNode fails if no target but that of current is known.
+func (c *Client) dialOtherNode(ctx context.Context, current *connection, options dialOptions) (*connection, error) {
+	targets, err := c.endpoints.listTargets(ctx)
+	if targets = slices.DeleteFunc(targets, func(other target) bool { return other == current.target }); len(targets) == 0 {
+		return nil, cmp.Or(err, errors.New("the registry has only one address"))
+	}
+	options.roundTrip = current.getMinRoundTrip()
+	return (&hedgedDial{options: options, targets: targets}).runDial(ctx)
+}
+
+// watchNodes tests primary after each alert, until the standby connection fails or ctx ends.
+func (c *Client) watchNodes(ctx context.Context, primary *connection) {
+	options := primary.options
+	options.heartbeatInterval = transport.ServerPingInterval
+	standby, err := c.dialOtherNode(ctx, primary, options)
+	if err != nil {
+		return
+	}
+	defer standby.close(net.ErrClosed)
+
+	body, err := protocol.WatchNodes.Open(ctx, standby, standby.baseURL, protocol.Empty{})
+	if err != nil {
+		return
+	}
+	defer body.Close()
+	for input, alert := bufio.NewReader(body), (protocol.NodeAlert{}); protocol.ReadFrame(input, &alert) == nil; {
+		go primary.testConnection(alert.Endpoint == primary.baseURL)
+	}
+}
+
+// testConnection sends a ping under the watchdog. If isSuspect, the watchdog does not wait for it to be overdue.
+func (c *connection) testConnection(isSuspect bool) {
+	if isSuspect {
+		c.suspicionCount.Add(1)
+		defer c.suspicionCount.Add(-1)
+	}
+	defer c.beginCall()()
+	c.sendPing()
+}

@@ -1,0 +1,197 @@
+package delivery
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/transport"
+)
+
+const maxLoadCount = 16
+
+// stream is the state of one request. One goroutine receives its credits, and another sends its segments.
+type stream struct {
+	service *Service
+	site    string
+	sender  *transport.Sender
+	// wake has capacity 1. It tells the sending goroutine to select a credit again.
+	wake  chan struct{}
+	tasks sync.WaitGroup
+	// loadSlots limits the parts that are loaded at once.
+	loadSlots chan struct{}
+	// latestPart belongs to the receiving goroutine.
+	latestPart *part
+
+	mutex   sync.Mutex
+	credits []*credit
+}
+
+// part is shared by consecutive credits. stream.mutex guards the result of loading it.
+type part struct {
+	request  protocol.PartRequest
+	isLoaded bool
+	content  []byte
+	err      error
+}
+
+// credit is a checked protocol.CreditFrame. Only the sending goroutine changes it.
+type credit struct {
+	id                      uint64
+	rank                    transport.Rank
+	part                    *part
+	nextSegment, endSegment int64
+	// sentLog and err are the result of Config.BeginRead.
+	sentLog SentLog
+	err     error
+}
+
+func (s *Service) serveStream(ctx context.Context, body io.Reader, output *protocol.ResponseStream) error {
+	input := bufio.NewReaderSize(body, protocol.StreamSegments.MaxRequestSize)
+	frames, err := readFrames(input)
+	if err != nil {
+		return err
+	}
+	s.streamCount.Add(1)
+	defer s.streamCount.Add(-1)
+
+	current := &stream{service: s, site: access.GetPrincipal(ctx).Site, wake: make(chan struct{}, 1), loadSlots: make(chan struct{}, maxLoadCount)}
+	current.sender = s.pacers.NewSender(ctx, current.site, frames[0].Link, current.wake)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer current.tasks.Wait()
+	defer cancel(nil)
+	defer body.(io.Closer).Close() // It ends a blocked read.
+
+	current.tasks.Go(func() { cancel(current.receiveCredits(ctx, input, frames)) })
+	if err := current.sendSegments(ctx, output); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
+}
+
+// readFrames returns one frame, and those that have arrived with it.
+func readFrames(input *bufio.Reader) (frames []protocol.CreditFrame, err error) {
+	for len(frames) == 0 || input.Buffered() > 0 && len(frames) < protocol.MaxStreamCredits {
+		var frame protocol.CreditFrame
+		if err := protocol.ReadLimitedFrame(input, &frame, protocol.StreamSegments.MaxRequestSize); err != nil {
+			return nil, err
+		}
+		frames = append(frames, frame)
+	}
+	return frames, nil
+}
+
+// receiveCredits always returns an error, which is io.EOF if the client has ended the stream.
+func (s *stream) receiveCredits(ctx context.Context, input *bufio.Reader, frames []protocol.CreditFrame) (err error) {
+	for ; err == nil; frames, err = readFrames(input) {
+		s.service.waitForCheck()
+		if err := s.applyFrames(ctx, frames); err != nil {
+			return err
+		}
+		if s.site != "" {
+			s.sender.SetRateLimit(s.service.config.GetUplinkPolicy(s.site).BitsPerSecond)
+		}
+		s.wakeSender()
+	}
+	return err
+}
+
+// applyFrames checks each epoch once, because all of frames have arrived before that check begins.
+func (s *stream) applyFrames(ctx context.Context, frames []protocol.CreditFrame) error {
+	var previous *credit
+	for _, frame := range frames {
+		if frame.SegmentCount == 0 {
+			s.removeCredit(frame.ID)
+			continue
+		}
+		if err := s.selectPart(frame.Part); err != nil {
+			return err
+		}
+
+		added := &credit{
+			id: frame.ID, rank: transport.Rank{Priority: frame.Priority, Sequence: s.service.creditCount.Add(1)}, part: s.latestPart,
+			nextSegment: int64(frame.FirstSegment), endSegment: int64(frame.FirstSegment) + int64(frame.SegmentCount),
+		}
+		if epoch := added.part.request.Epoch; previous != nil && previous.part.request.Epoch == epoch {
+			added.sentLog, added.err = previous.sentLog, previous.err
+		} else {
+			added.sentLog, added.err = s.service.config.BeginRead(ctx, epoch)
+		}
+		if frame.Part != nil {
+			s.startLoading(ctx, added)
+		}
+		if err := s.addCredit(added); err != nil {
+			return err
+		}
+		previous = added
+	}
+	return nil
+}
+
+func (s *stream) selectPart(request *protocol.PartRequest) error {
+	if request != nil {
+		s.latestPart = &part{request: *request}
+	} else if s.latestPart == nil {
+		return protocol.Errorf(protocol.CodeInvalid, "the first credit of a stream names no part")
+	}
+	return nil
+}
+
+// startLoading loads the part of a credit in the background, so that a slow disk delays no other part.
+func (s *stream) startLoading(ctx context.Context, first *credit) {
+	loaded := first.part
+	if first.err != nil {
+		loaded.isLoaded, loaded.err = true, first.err
+		return
+	}
+	s.loadSlots <- struct{}{}
+	s.tasks.Go(func() {
+		content, err := s.service.config.LoadPart(ctx, loaded.request)
+		<-s.loadSlots
+
+		defer s.wakeSender()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		loaded.isLoaded, loaded.content, loaded.err = true, content, err
+	})
+}
+
+func (s *stream) addCredit(added *credit) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.credits) == protocol.MaxStreamCredits {
+		return protocol.Errorf(protocol.CodeInvalid, "stream exceeds the limit of %d unfinished credits", protocol.MaxStreamCredits)
+	}
+	s.credits = append(s.credits, added)
+	return nil
+}
+
+func (s *stream) removeCredit(id uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.credits = slices.DeleteFunc(s.credits, func(candidate *credit) bool { return candidate.id == id })
+}
+
+// selectCredit returns the most urgent credit whose part is loaded, or nil.
+func (s *stream) selectCredit() (best *credit) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, candidate := range s.credits {
+		if candidate.part.isLoaded && (best == nil || candidate.rank.Precedes(best.rank)) {
+			best = candidate
+		}
+	}
+	return best
+}
+
+func (s *stream) wakeSender() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
