@@ -91,7 +91,7 @@ func startRuntimeServices(ctx context.Context, config *Config) (*runtimeServices
 	services := &runtimeServices{}
 	ctx, services.cancel = context.WithCancel(ctx)
 	for _, start := range []func(context.Context, *Config, *store.Store) error{
-		services.startLayerCleanup, services.startOCIEndpoint, services.startSnapshotter, services.startImporters,
+		services.startLayerMaintenance, services.startOCIEndpoint, services.startSnapshotter, services.startImporters,
 	} {
 		if err := start(ctx, config, imageStore); err != nil {
 			return nil, errors.Join(err, services.Close())
@@ -104,11 +104,18 @@ func startRuntimeServices(ctx context.Context, config *Config) (*runtimeServices
 	return services, nil
 }
 
-func (r *runtimeServices) startLayerCleanup(ctx context.Context, config *Config, imageStore *store.Store) error {
+func (r *runtimeServices) startLayerMaintenance(ctx context.Context, config *Config, imageStore *store.Store) error {
 	manager, err := rootfs.NewManager(config.DataDirectory)
 	if err != nil {
 		return err
 	}
+	r.tasks.Go(func() {
+		runScrubs(ctx, func() {
+			if err := manager.VerifyLayers(ctx); err != nil && ctx.Err() == nil {
+				config.Logger.Warn("verify the layers", "error", err)
+			}
+		})
+	})
 	r.tasks.Go(func() {
 		var previousRoots []object.Digest
 		for pollCount := 1; notify.Sleep(ctx, layerPollInterval) == nil; pollCount++ {

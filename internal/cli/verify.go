@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/wisp-registry/wisp/internal/agent"
+	"github.com/wisp-registry/wisp/internal/agent/rootfs"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 )
 
@@ -54,6 +56,14 @@ func verifyAndRepair(ctx context.Context, robot agent.Command) (verifyResult, er
 	if err != nil {
 		return verifyResult{}, err
 	}
+	manager, err := rootfs.NewManager(robot.DataDirectory)
+	if err != nil {
+		return verifyResult{}, err
+	}
+	if err := manager.VerifyLayers(ctx); err != nil {
+		slog.Warn("cannot verify the layers of stubs", "error", err) // That must not prevent the repair of objects.
+	}
+
 	report, err := imageStore.Verify(ctx)
 	result := verifyResult{ObjectCount: report.ObjectCount, CorruptObjectCount: len(report.Quarantined), UnreadableObjectCount: len(report.Unreadable)}
 	if err != nil || len(report.Damaged) == 0 {

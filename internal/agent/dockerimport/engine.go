@@ -17,11 +17,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/object"
 )
 
 const (
-	// requestTimeout limits every request except a load, whose duration depends on its size.
+	// requestTimeout limits every request. A load gets a second more for every minLoadRate bytes.
 	requestTimeout = 10 * time.Minute
+	minLoadRate    = 500_000
 	maxErrorSize   = 4 << 10
 )
 
@@ -92,6 +94,15 @@ func (e engine) listTags(ctx context.Context) (map[string]string, error) {
 	return imageIDs, err
 }
 
+func (e engine) inspectImage(ctx context.Context, name string) (imageID string, diffIDs []object.Digest, err error) {
+	var image struct {
+		ID     string
+		RootFS struct{ Layers []object.Digest }
+	}
+	err = e.call(ctx, http.MethodGet, "/images/"+name+"/json", &image)
+	return image.ID, image.RootFS.Layers, err
+}
+
 func (e engine) tagImage(ctx context.Context, existingName, newName string) error {
 	repository, tag, _ := strings.Cut(newName, ":")
 	return e.call(ctx, http.MethodPost, "/images/"+existingName+"/tag?"+url.Values{"repo": {repository}, "tag": {tag}}.Encode(), nil)
@@ -138,7 +149,8 @@ type storage struct {
 }
 
 func (e engine) getStorage(ctx context.Context) (result storage, err error) {
-	return result, e.call(ctx, http.MethodGet, "/info", &result)
+	err = e.call(ctx, http.MethodGet, "/info", &result)
+	return result, err
 }
 
 func (s storage) getFreeBytes() (int64, error) {

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/layerdiff"
 	"github.com/wisp-registry/wisp/internal/agent/store"
@@ -87,7 +88,7 @@ func (i *Importer) planLayer(ctx context.Context, image store.Image, tree layerd
 	if err != nil {
 		return layerPlan{}, err
 	}
-	plan, err := selectPlan(i.listPlans(tree, existing), isShared, freeBytes)
+	plan, err := selectPlan(i.listPlans(tree, existing), isShared, freeBytes-i.config.Store.GetConfiguredMinFreeBytes())
 	if err != nil {
 		return plan, fmt.Errorf("%s: %w", location.DockerRootDir, err)
 	}
@@ -105,6 +106,9 @@ func (i *Importer) loadImage(ctx context.Context, image store.Image, config []by
 	if err != nil {
 		return err
 	}
+
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout+time.Duration(plan.diskBytes/minLoadRate)*time.Second)
+	defer cancel()
 	return i.engine.loadArchive(ctx, func(output io.Writer) (err error) {
 		archive, layer := newImageArchive(output), layerRecord{DiskBytes: plan.diskBytes, Manifest: image.Manifest}
 		if err := archive.addExistingLayers(plan.lowerLayers); err != nil {
@@ -127,14 +131,15 @@ func (i *Importer) loadImage(ctx context.Context, image store.Image, config []by
 
 // recordImage turns the unfinished stack, which must be synced, into the image of the manifest root.
 func (i *Importer) recordImage(ctx context.Context, root object.Digest) error {
-	imageIDs, err := i.engine.listTags(ctx)
+	imageID, diffIDs, err := i.engine.inspectImage(ctx, formatHoldingName(root))
 	if err != nil {
 		return err
 	}
-	imageID, found := imageIDs[formatHoldingName(root)]
-	if !found {
-		return fmt.Errorf("the engine does not list the loaded image %s", formatHoldingName(root))
+	// The engine may have finished a cancelled load of the same name meanwhile.
+	if !slices.EqualFunc(diffIDs, i.state.Load().UnfinishedLayers, func(diffID object.Digest, layer layerRecord) bool { return diffID == layer.DiffID }) {
+		return fmt.Errorf("image %s has other layers than were loaded", formatHoldingName(root))
 	}
+
 	return i.updateState(func(current *state) {
 		current.Images[root], current.UnfinishedLayers = imageRecord{ID: imageID, Layers: current.UnfinishedLayers}, nil
 	})
@@ -158,6 +163,8 @@ func (i *Importer) removeUnfinishedImport(ctx context.Context) error {
 	}
 
 	const name = holdingRepository + ":unfinished"
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
 	err = i.engine.loadArchive(ctx, func(output io.Writer) error {
 		archive := newImageArchive(output)
 		if err := archive.addExistingLayers(layers); err != nil {

@@ -90,6 +90,6 @@ func selectPlan(plans []layerPlan, isShared map[object.Digest]bool, freeBytes in
 			return plan, nil
 		}
 	}
-	return layerPlan{}, fmt.Errorf("%w: %s required, %s free", store.ErrInsufficientSpace,
+	return layerPlan{}, fmt.Errorf("%w: %s required, %s free beyond --min-free", store.ErrInsufficientSpace,
 		humanize.IBytes(uint64(peakFactor*plans[0].diskBytes)), humanize.IBytes(uint64(max(freeBytes, 0))))
 }

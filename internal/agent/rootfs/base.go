@@ -30,9 +30,9 @@ type baseOrigin struct {
 	IsPartial bool `json:"is_partial"`
 }
 
-// createBase writes a base for the manifest root, and returns it with the entries of that manifest's thin layer.
-func (m *Manager) createBase(ctx context.Context, root object.Digest) (*tree, []manifest.Entry, error) {
-	image, err := loadTree(ctx, m.store, root)
+// createBase writes a base for the requested manifest, and returns it with the entries of that manifest's thin layer.
+func (m *Manager) createBase(ctx context.Context, request layerRequest) (*tree, []manifest.Entry, error) {
+	image, err := loadTree(ctx, m.store, request.root)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -40,12 +40,12 @@ func (m *Manager) createBase(ctx context.Context, root object.Digest) (*tree, []
 	if err != nil {
 		return nil, nil, err
 	}
-	base, err := m.createTree(ctx, basePrefix, content.Entries)
+	base, err := m.createTree(ctx, request, basePrefix, content.Entries)
 	if err != nil {
 		return nil, nil, err
 	}
 
-	origin := baseOrigin{Manifest: root, EntryCount: len(image.Entries), IsPartial: len(content.Entries) < len(image.Entries)}
+	origin := baseOrigin{Manifest: request.root, EntryCount: len(image.Entries), IsPartial: len(content.Entries) < len(image.Entries)}
 	if err := base.writeOrigin(ctx, m.store, origin); err != nil {
 		return nil, nil, errors.Join(err, base.lock.Close())
 	}

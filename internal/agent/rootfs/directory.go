@@ -85,12 +85,13 @@ func removeUnlessUsed(path string, release func() (isUnused bool, err error)) er
 }
 
 // canHoldLayer reports whether the filesystem of path can hold an overlay layer with inodeCount more inodes, of one
-// block each.
-func canHoldLayer(path string, inodeCount int) bool {
+// block each, and keep reservedBytes free.
+func canHoldLayer(path string, inodeCount int, reservedBytes int64) bool {
 	var filesystem unix.Statfs_t
 	if unix.Statfs(path, &filesystem) != nil || filesystem.Flags&unix.ST_RDONLY != 0 || filesystem.Type == unix.OVERLAYFS_SUPER_MAGIC {
 		return false
 	}
+	freeBlockCount := filesystem.Bavail - min(filesystem.Bavail, uint64(reservedBytes/max(filesystem.Frsize, 1)))
 	hasCapacity := func(total, free uint64) bool { return total == 0 || free >= uint64(inodeCount) }
-	return hasCapacity(filesystem.Files, filesystem.Ffree) && hasCapacity(filesystem.Blocks, filesystem.Bavail)
+	return hasCapacity(filesystem.Files, filesystem.Ffree) && hasCapacity(filesystem.Blocks, freeBlockCount)
 }

@@ -50,7 +50,7 @@ func (m *Manager) openInstance(ctx context.Context, reference string) (*instance
 	opened := &instance{manager: m, image: pinned.Image}
 	onDisk, inMemory := m.store.InstanceDirectories()
 	parent := onDisk
-	if opened.isInMemory = !canHoldLayer(filepath.Dir(onDisk), minWritableInodeCount); opened.isInMemory {
+	if opened.isInMemory = !canHoldLayer(filepath.Dir(onDisk), minWritableInodeCount, 0); opened.isInMemory {
 		parent = inMemory
 	}
 	if opened.lock, err = createLockedDirectory(parent, pinned.Image.Manifest.Hex()); err != nil {

@@ -92,13 +92,13 @@ func (m *Manager) createLayers(ctx context.Context, request layerRequest, treeNa
 	var created []*tree
 	var thinEntries []manifest.Entry
 	if pair.base, thinEntries = m.selectBase(ctx, request, treeNames); pair.base == nil {
-		if pair.base, thinEntries, err = m.createBase(ctx, request.root); err != nil {
+		if pair.base, thinEntries, err = m.createBase(ctx, request); err != nil {
 			return pair, err
 		}
 		created = append(created, pair.base)
 	}
 
-	if pair.thin, err = m.createTree(ctx, request.root.Hex()+"-"+pair.base.getName(), hideObjectDirectory(thinEntries)); err != nil {
+	if pair.thin, err = m.createTree(ctx, request, request.root.Hex()+"-"+pair.base.getName(), hideObjectDirectory(thinEntries)); err != nil {
 		return pair, errors.Join(err, pair.base.lock.Close())
 	}
 	if err := commitTrees(append(created, pair.thin)...); err != nil {

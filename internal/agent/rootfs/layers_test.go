@@ -128,3 +128,15 @@ func TestCopiedDataDirectoryRebuildsItsLayers(t *testing.T) {
 	require.NoError(t, err)
 	requireEqualTrees(t, f.exportImage(t), (&fixture{Manager: manager}).mountImage(t, rootfs.MountOptions{}))
 }
+
+func TestVerificationReplacesBaseWithModifiedStub(t *testing.T) {
+	t.Parallel()
+	f := newFixtureAt(t, t.TempDir(), buildVersion("file"))
+	require.NoError(t, f.Unmount(f.mountImage(t, rootfs.MountOptions{})))
+	require.NoError(t, f.VerifyLayers(t.Context()))
+	require.Len(t, f.listTreePaths(t, "base-*/record"), 1)
+
+	require.NoError(t, os.Truncate(f.listTreePaths(t, "base-*/stubs/file")[0], 1))
+	require.NoError(t, f.VerifyLayers(t.Context()))
+	requireEqualTrees(t, f.exportImage(t), f.mountImage(t, rootfs.MountOptions{}))
+}

@@ -28,7 +28,7 @@ const (
 )
 
 const (
-	treeFormatVersion = 1
+	treeFormatVersion = 2
 	// statWorkerCount is independent of the core count, because a cold disk needs queue depth.
 	statWorkerCount = 16
 )
@@ -45,8 +45,8 @@ type tree struct {
 type treeRecord struct {
 	// checkedPaths has all paths of a thin layer, and the directories of a base.
 	checkedPaths []string
-	// checksum is the result of sumInodeStates for checkedPaths.
-	checksum uint64
+	// checksum is the result of sumInodeStates for checkedPaths, and totalChecksum that for all paths.
+	checksum, totalChecksum uint64
 }
 
 func (t *tree) getName() string { return filepath.Base(t.lock.Name()) }
@@ -81,7 +81,7 @@ func (t *tree) verifyRecord() error {
 func (t *tree) compareWithRecord(data []byte) error {
 	body := wire.NewReader(data)
 	body.ReadFormatVersion(treeFormatVersion)
-	t.checksum = uint64(body.ReadSigned())
+	t.checksum, t.totalChecksum = uint64(body.ReadSigned()), uint64(body.ReadSigned())
 	t.checkedPaths = make([]string, body.ReadCount(body.Len()))
 	for index := range t.checkedPaths {
 		t.checkedPaths[index] = body.ReadString(manifest.MaxPathLength)
@@ -97,7 +97,8 @@ func (t *tree) compareWithRecord(data []byte) error {
 	return err
 }
 
-// sumInodeStates returns a checksum of the inode number, mtime and ctime of paths, which are relative to directory.
+// sumInodeStates returns a checksum of the inode number, mtime and ctime of paths, which are absolute or relative to
+// directory. It is a sum, so their order does not matter.
 func sumInodeStates(directory string, paths []string) (uint64, error) {
 	root, err := os.Open(directory)
 	if err != nil {
@@ -130,8 +131,12 @@ func sumInodeStates(directory string, paths []string) (uint64, error) {
 }
 
 // createTree writes the stubs of entries into a new tree. Call commitTrees next.
-func (m *Manager) createTree(ctx context.Context, prefix string, entries []manifest.Entry) (*tree, error) {
-	if !canHoldLayer(filepath.Dir(m.treesDirectory), len(entries)+minWritableInodeCount) {
+func (m *Manager) createTree(ctx context.Context, request layerRequest, prefix string, entries []manifest.Entry) (*tree, error) {
+	var reservedBytes int64
+	if request.isForLaterStart { // A start may use the application's space, since it is the application's own.
+		reservedBytes = m.store.GetConfiguredMinFreeBytes()
+	}
+	if !canHoldLayer(filepath.Dir(m.treesDirectory), len(entries)+minWritableInodeCount, reservedBytes) {
 		return nil, errNoSpaceForTree
 	}
 	lock, err := createLockedDirectory(m.treesDirectory, prefix)
@@ -153,13 +158,20 @@ func (t *tree) writeEntries(ctx context.Context, entries []manifest.Entry) (err 
 		return err
 	}
 
+	var otherPaths []string
 	isBase := isBaseName(t.getName())
 	for position := range entries {
 		if !isBase || entries[position].Type == manifest.TypeDirectory {
 			t.checkedPaths = append(t.checkedPaths, strings.Clone(entries[position].Path))
+		} else {
+			otherPaths = append(otherPaths, entries[position].Path)
 		}
 	}
-	t.checksum, err = sumInodeStates(t.getPath(stubsDirectory), t.checkedPaths)
+	if t.checksum, err = sumInodeStates(t.getPath(stubsDirectory), t.checkedPaths); err != nil {
+		return err
+	}
+	otherChecksum, err := sumInodeStates(t.getPath(stubsDirectory), otherPaths)
+	t.totalChecksum = t.checksum + otherChecksum
 	return err
 }
 
@@ -172,6 +184,7 @@ func commitTrees(trees ...*tree) error {
 		var record wire.Writer
 		record.WriteCount(treeFormatVersion)
 		record.WriteSigned(int64(created.checksum))
+		record.WriteSigned(int64(created.totalChecksum))
 		record.WriteCount(len(created.checkedPaths))
 		for _, path := range created.checkedPaths {
 			record.WriteString(path)

@@ -68,3 +68,11 @@ func (s *Store) ListRequiredManifests() ([]object.Digest, error) {
 	}
 	return roots, err
 }
+
+// GetConfiguredMinFreeBytes returns Limits.MinFreeBytes, or zero if that is the default or cannot be read.
+func (s *Store) GetConfiguredMinFreeBytes() int64 {
+	if current, err := s.readState(); err == nil && current.Limits.MinFreeBytes != nil {
+		return *current.Limits.MinFreeBytes
+	}
+	return 0
+}

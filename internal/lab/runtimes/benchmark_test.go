@@ -163,6 +163,34 @@ func BenchmarkStart(b *testing.B) {
 	s.waitForOutput(`"is_site_leader":true`, "wisp", "status", "--json")
 	s.measureStart()
 	s.reportStarts(b, "agent")
+	if *dropsCaches {
+		s.reportKernelMemory(b)
+	}
+}
+
+func (f *fixture) dropCaches() {
+	unix.Sync()
+	require.NoError(f.t, os.WriteFile("/proc/sys/vm/drop_caches", []byte("3"), 0))
+}
+
+// reportKernelMemory measures idle containers that have looked up every file. It needs an otherwise idle machine.
+func (f *fixture) reportKernelMemory(b *testing.B) {
+	readKibibytes := func() float64 {
+		f.dropCaches()
+		time.Sleep(3 * time.Second) // The kernel frees inodes after an RCU grace period.
+		total, err := strconv.ParseFloat(f.runProgram("awk", "/^(SUnreclaim|Shmem|Percpu|KernelStack|PageTables):/ { sum += $2 } END { print sum }", "/proc/meminfo"), 64)
+		require.NoError(b, err)
+		return total
+	}
+
+	const containerCount = 8
+	previous := readKibibytes()
+	for range containerCount {
+		running := f.startContainer("wisp", "run", reference, "--", "/bin/busybox", "sh", "-c", "busybox du -s /usr; read line")
+		_, err := running.output.ReadString('\n')
+		require.NoError(b, err)
+	}
+	b.ReportMetric((readKibibytes()-previous)/containerCount, "kernel-KiB/container")
 }
 
 func (f *fixture) reportStarts(b *testing.B, condition string) {
@@ -176,8 +204,7 @@ func (f *fixture) reportStarts(b *testing.B, condition string) {
 	}
 
 	for range 3 {
-		unix.Sync()
-		require.NoError(b, os.WriteFile("/proc/sys/vm/drop_caches", []byte("3"), 0))
+		f.dropCaches()
 		cold = append(cold, f.measureStart())
 	}
 	reportSamples(b, "cold-s-"+condition, cold)
