@@ -17,7 +17,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/transfer"
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/notify"
-	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -209,18 +208,14 @@ func (c *Coordinator) applyEvent(event func()) {
 	previous := c.snapshot.Decision
 	c.snapshot.View, c.snapshot.Decision, c.actions = input.View, decision, append(c.actions, decision.Actions...)
 	c.logTransition(previous, decision)
-	c.publishDecision(previous.Lease)
+	c.publishDecision(previous)
 	c.changed.Broadcast()
 }
 
 // publishDecision passes the snapshot to the transfers, the client and the peers.
-func (c *Coordinator) publishDecision(previous site.LeaseState) {
+func (c *Coordinator) publishDecision(previous site.Decision) {
 	view, lease := c.snapshot.View, c.snapshot.Decision.Lease
-	if !slices.Equal(previous.Downloads, lease.Downloads) {
-		var planIDs []object.Digest
-		for _, download := range lease.Downloads {
-			planIDs = append(planIDs, download.Plan)
-		}
+	if planIDs := c.snapshot.Decision.DistributedPlans; !slices.Equal(previous.DistributedPlans, planIDs) {
 		c.config.Transfers.SetOrigins(planIDs...)
 	}
 	if leader, _ := view.FindLeader(); leader.DownloadRate > 0 {

@@ -30,8 +30,6 @@ const (
 	maxSlowCancellations = 8
 )
 
-var errSlowMember = errors.New("peer is much slower than others")
-
 // FetchObjects copies verified objects from several members at once into sink, and returns those that no
 // member supplied, in their original order. A Size of 0 means unknown and at most 64 MiB. The error is that
 // of ctx or sink.
@@ -130,7 +128,7 @@ func (f *objectFetch) fetchBatch(ctx context.Context, pending batch, attempts ma
 		switch {
 		case err == nil:
 			attempts[member] = maxAttempts // The member lacks the remaining objects.
-		case errors.Is(err, errSlowMember):
+		case errors.Is(err, ErrSlowMember):
 			cancellationCount++
 		case len(pending) > 1 && !interrupted.IsZero():
 			// One corrupt object must not make the member's other objects unavailable.

@@ -10,9 +10,6 @@ import (
 )
 
 const (
-	// demotionPeriod is how long a member is asked last after one of its requests failed or was slow. A fast
-	// request ends it.
-	demotionPeriod = 30 * time.Second
 	// A request moves to another member if its rate is under 1/slowRateDivisor of the reference rate.
 	slowRateDivisor = 8
 	// initialReferenceRate, in bytes per second, applies until a request has completed.
@@ -43,15 +40,11 @@ func (f *objectFetch) releaseMember(member string, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.requestCounts[member]--
-	if err == nil {
-		return
+	if !f.excluded[member] { // The concurrent requests of one fetch count as one fault.
+		f.mesh.RecordFetch(member, err)
 	}
-	if !errors.Is(err, errSlowMember) {
+	if err != nil && !errors.Is(err, ErrSlowMember) {
 		f.mesh.logger.Info("fetch objects from peer", "peer", member, "error", err)
-	}
-	f.mesh.setDemotion(member, time.Now().Add(demotionPeriod))
-	if errors.Is(err, object.ErrCorrupt) && !f.excluded[member] {
-		f.mesh.recordInvalidFetch(member)
 	}
 	if errors.Is(err, object.ErrCorrupt) || errors.Is(err, ErrStalled) {
 		f.excluded[member] = true
@@ -72,13 +65,13 @@ func (f *objectFetch) recordRate(byteCount int64, duration time.Duration) (isFas
 }
 
 // newRateThreshold returns a function for the rate below which a request moves away from member. The rate is
-// zero while every other eligible member is demoted.
+// zero while every other eligible member is demoted, or while most are as slow because the LAN is congested.
 func (f *objectFetch) newRateThreshold(member string, attempts map[string]int) func() float64 {
 	return func() float64 {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		preferred, _ := f.listEligibleLocked(attempts)
-		if !slices.ContainsFunc(preferred, func(name string) bool { return name != member }) {
+		if f.mesh.isCongested(preferred) || !slices.ContainsFunc(preferred, func(name string) bool { return name != member }) {
 			return 0
 		}
 		return f.referenceRate / slowRateDivisor
@@ -93,7 +86,7 @@ func (m *Mesh) setDemotion(name string, until time.Time) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if member := m.members[name]; member != nil {
-		member.demotedUntil = until
+		member.DemotedUntil = until
 	}
 }
 
@@ -104,11 +97,17 @@ func (m *Mesh) partitionMembers(isEligible func(name string) bool) (preferred, d
 	for name, member := range m.members {
 		switch {
 		case !isEligible(name):
-		case time.Now().Before(member.demotedUntil):
+		case time.Now().Before(member.DemotedUntil):
 			demoted = append(demoted, name)
 		default:
 			preferred = append(preferred, name)
 		}
 	}
 	return preferred, demoted
+}
+
+// isCongested reports whether most of the named members are.
+func (m *Mesh) isCongested(names []string) bool {
+	congested := slices.DeleteFunc(m.Members(), func(member Member) bool { return !member.IsCongested() || !slices.Contains(names, member.Name) })
+	return 2*len(congested) > len(names)
 }

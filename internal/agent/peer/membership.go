@@ -17,8 +17,6 @@ import (
 // membershipTopic has no state, so its signal reports only changes of membership.
 const membershipTopic = ""
 
-const maxInvalidFetchCount = 3
-
 var (
 	// ErrNotMember reports a request to a robot that is not, or is no longer, a live member.
 	ErrNotMember = errors.New("robot is not a live member of the site")
@@ -36,25 +34,19 @@ type Member struct {
 	IsSuspect bool
 	// RoundTrip is the measured round-trip time to the member, including its variation.
 	RoundTrip time.Duration
-	// invalidFetchCount counts the calls of FetchObjects in which the member sent invalid data.
-	invalidFetchCount int
+	Health
 }
 
-// IsDistrusted reports that the member has repeatedly sent invalid data since it joined. What it claims to
-// hold must not keep the site from downloading.
-func (m Member) IsDistrusted() bool { return m.invalidFetchCount >= maxInvalidFetchCount }
-
 // liveMember is an agent to which this agent has a subscription. Mesh.mutex guards States, which is
-// replaced and never modified, IsSuspect, RoundTrip, invalidFetchCount and the fields from demotedUntil on.
+// replaced and never modified, IsSuspect, RoundTrip, Health and the fields after evict.
 type liveMember struct {
 	Member
-	instance     string          // differs for each process
-	lifetime     context.Context // ends when the member leaves
-	transport    *robotTransport
-	evict        context.CancelCauseFunc
-	demotedUntil time.Time // until then, objects are requested from this member last
-	isLeader     bool
-	detector     failureDetector
+	instance  string          // differs for each process
+	lifetime  context.Context // ends when the member leaves
+	transport *robotTransport
+	evict     context.CancelCauseFunc
+	isLeader  bool
+	detector  failureDetector
 }
 
 // Members returns the live members, sorted by name, without this agent.
@@ -187,15 +179,6 @@ func (m *Mesh) setSuspectLocked(member *liveMember, isSuspect bool) {
 func (m *Mesh) notifyTopicsLocked() {
 	for _, signal := range m.signals {
 		signal.Broadcast()
-	}
-}
-
-func (m *Mesh) recordInvalidFetch(name string) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if member := m.members[name]; member != nil {
-		member.invalidFetchCount++
-		m.notifyMembershipLocked()
 	}
 }
 

@@ -70,7 +70,7 @@ func (m *Mesh) queryMember(ctx context.Context, member string, search *objectSea
 	if batch = search.filterMissing(batch); len(batch) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, findTimeout)
+	ctx, cancel := context.WithTimeout(ctx, m.getTimeout(member, findTimeout))
 	defer cancel()
 	held, err := Call(ctx, m, member, findObjectsRoute, batch)
 	if err != nil {

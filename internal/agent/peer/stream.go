@@ -14,14 +14,14 @@ import (
 )
 
 const (
-	// stallTimeout ends a stream on which no byte could be read for that long.
+	// stallTimeout ends a stream on which no byte could be read for that long, on an idle LAN.
 	stallTimeout = 10 * time.Second
 	// samplesPerSecond is how often a stream's monitor checks whether the caller is blocked on the network.
 	samplesPerSecond = 4
 )
 
 // ErrStalled reports a stream whose sender is alive and sends nothing.
-var ErrStalled = fmt.Errorf("peer sent no data for %s", stallTimeout)
+var ErrStalled = errors.New("peer has stopped sending data")
 
 // OpenStream invokes a handler that member registered with HandleStream, without retries. Reads fail when
 // ctx ends, the member leaves, its handler fails, or it sends nothing for 10 s.
@@ -33,11 +33,11 @@ func OpenStream[Request any](ctx context.Context, m *Mesh, member string, route 
 	return response, nil
 }
 
-// openMonitoredStream is OpenStream that also fails with errSlowMember when the rate in bytes per second
+// openMonitoredStream is OpenStream that also fails with ErrSlowMember when the rate in bytes per second
 // is below minimumRate, unless that is nil.
 func (m *Mesh) openMonitoredStream(ctx context.Context, member, path string, request any, minimumRate func() float64) (*responseStream, error) {
 	response := newResponseStream(ctx)
-	go response.monitorRate(minimumRate)
+	go response.monitorRate(minimumRate, m.getTimeout(member, stallTimeout))
 	if err := response.sendRequest(m, member, path, request); err != nil {
 		return nil, err
 	}
@@ -98,10 +98,10 @@ func (s *responseStream) Close() error {
 
 // monitorRate cancels a stalled or slow stream. It counts only the time for which the caller is blocked, so
 // that a slow local disk is not attributed to the member.
-func (s *responseStream) monitorRate(minimumRate func() float64) {
+func (s *responseStream) monitorRate(minimumRate func() float64, timeout time.Duration) {
 	ticker := time.NewTicker(time.Second / samplesPerSecond)
 	defer ticker.Stop()
-	for idleTime := time.Duration(0); idleTime < stallTimeout; {
+	for idleTime := time.Duration(0); idleTime < timeout; {
 		for sampleCount := 0; sampleCount < samplesPerSecond; {
 			select {
 			case <-ticker.C:
@@ -114,7 +114,7 @@ func (s *responseStream) monitorRate(minimumRate func() float64) {
 		}
 		byteCount := s.byteCount.Swap(0)
 		if minimumRate != nil && float64(byteCount) < minimumRate() {
-			s.cancel(errSlowMember)
+			s.cancel(ErrSlowMember)
 		}
 		if idleTime += time.Second; byteCount > 0 {
 			idleTime = 0

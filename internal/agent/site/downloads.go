@@ -229,6 +229,17 @@ func (l *leader) publishDownloads() {
 	}
 }
 
+func (l *leader) distributePlans() {
+	for _, download := range l.lease.Downloads {
+		l.decision.DistributedPlans = append(l.decision.DistributedPlans, download.Plan)
+	}
+	for _, plan := range l.view[0].Plans {
+		if plan.IsComplete && l.view.HasManifest(plan.Manifest) && len(l.view.ListRequests(plan.Manifest)) > 0 {
+			l.decision.DistributedPlans = append(l.decision.DistributedPlans, plan.ID)
+		}
+	}
+}
+
 func (l *leader) findStall(d *download) Stall {
 	stall := Stall{Manifest: d.target.Manifest}
 	switch {

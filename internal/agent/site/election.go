@@ -36,6 +36,8 @@ type election struct {
 	attemptCount   int
 	lastAttempt    Attempt
 	attemptNumbers map[string]int
+	// duplicateCount counts the leases that were lost to another agent with the identity of this robot.
+	duplicateCount int
 	// isolationTime, unless zero, is when a group that is refused the site's lease may get an isolated one.
 	isolationTime time.Duration
 
@@ -216,6 +218,10 @@ func (m *Machine) countAttempts() {
 			// A live holder must reach the registry before the other side's holder timeout ends.
 			limit = max(initialBackoff, min(maxRefusalBackoff, m.config.HolderTimeout/3))
 			e.isolationTime = cmp.Or(e.isolationTime, m.now+m.config.HolderTimeout)
+		}
+		if attempt.Leader == name { // Each copy would otherwise take the lease back at once.
+			e.duplicateCount++
+			e.attemptCount = max(e.attemptCount, 1+e.duplicateCount)
 		}
 		e.startTime = m.now + m.computeBackoff(e.attemptCount, limit)
 		e.attemptCount++

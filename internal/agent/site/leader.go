@@ -114,6 +114,7 @@ func (l *leader) step(plans map[object.Digest]PlanState) {
 	l.proposeRecords()
 	l.issueCredits()
 	l.publishDownloads()
+	l.distributePlans()
 }
 
 func (l *leader) updateGroup() {

@@ -50,6 +50,9 @@ type Decision struct {
 	Lease LeaseState
 	// Update is the latest change of the lease's records. Its ID is zero once the registry has confirmed it.
 	Update protocol.TransferUpdate
+	// DistributedPlans are those that spread along a tree from this robot: its downloads, and the finished ones that
+	// a robot still needs.
+	DistributedPlans []object.Digest
 	// IsDownloading reports that this robot needs its disk for a download.
 	IsDownloading bool
 	// StallReason is the reason why this robot cannot update, or is empty.

@@ -50,14 +50,14 @@ func (v View) ListUsablePlans(manifest object.Digest) []object.Digest {
 	return planIDs
 }
 
-// ShouldAbandonPlan reports whether view[0] stops waiting for the segments of a plan, because a peer has the
-// files or the leader downloads another plan. A change of leader does not interrupt decoding.
+// ShouldAbandonPlan reports whether view[0] stops waiting for the segments of a plan, because no robot stores all of
+// them and a peer has the files, or the leader downloads another plan. A change of leader does not interrupt decoding.
 func (v View) ShouldAbandonPlan(manifest, planID object.Digest) bool {
-	if slices.ContainsFunc(v[0].Plans, func(plan Plan) bool { return plan.ID == planID && plan.IsComplete }) {
+	if slices.ContainsFunc(v, func(member Member) bool { return member.HasCompletePlan(planID) }) {
 		return false
 	}
-	_, isDownloaded := v.FindDownload(manifest)
-	return v.HasManifest(manifest) || isDownloaded && !slices.Contains(v.ListUsablePlans(manifest), planID)
+	downloaded, isDownloaded := v.FindDownload(manifest)
+	return v.HasManifest(manifest) || isDownloaded && downloaded != planID
 }
 
 // IsPlanExhausted reports whether no robot can complete manifest with the plan.
@@ -126,7 +126,12 @@ func (v View) ListCommonCodecs() []uint8 {
 // ListObsoletePlans returns the plans that view[0] deletes. The plan of a cancelled update is kept, for resumption and
 // for the files that it shares with later versions, until a download is finished and no other is requested.
 func (v View) ListObsoletePlans() []Plan {
-	unrequested := slices.DeleteFunc(slices.Clone(v[0].Plans), func(plan Plan) bool { return len(v.ListRequests(plan.Manifest)) > 0 })
+	// Only the leader learns of every request at once, so the others keep what it keeps.
+	leader, _ := v.FindLeader()
+	unrequested := slices.DeleteFunc(slices.Clone(v[0].Plans), func(plan Plan) bool {
+		isKept := leader.Name != v[0].Name && slices.ContainsFunc(leader.Plans, func(other Plan) bool { return other.ID == plan.ID })
+		return isKept || len(v.ListRequests(plan.Manifest)) > 0
+	})
 	if !slices.ContainsFunc(unrequested, func(plan Plan) bool { return v.HasManifest(plan.Manifest) }) {
 		return nil
 	}

@@ -184,6 +184,11 @@ func (m Member) IsStalled() bool {
 	return m.DiskFailure != "" || m.TagFailure != "" || m.ReadFailure != ""
 }
 
+// HasCompletePlan reports whether m stores every segment of a plan.
+func (m Member) HasCompletePlan(planID object.Digest) bool {
+	return slices.ContainsFunc(m.Plans, func(plan Plan) bool { return plan.ID == planID && plan.IsComplete })
+}
+
 func (m Member) hasPlanFor(manifest object.Digest) bool {
 	return slices.ContainsFunc(m.Plans, func(plan Plan) bool { return plan.Manifest == manifest })
 }

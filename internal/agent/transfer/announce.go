@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/agent/peer"
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -28,8 +29,7 @@ type announcement struct {
 
 // memberState caches the decoded state of a live member.
 type memberState struct {
-	name          string
-	encoded       []byte
+	peer.Member
 	announcements []announcement
 }
 
@@ -44,7 +44,7 @@ func (m memberState) findAnnouncement(planID object.Digest) *announcement {
 
 // replica is a live member that stores a transfer.
 type replica struct {
-	name string
+	*peer.Member
 	*announcement
 }
 
@@ -58,10 +58,10 @@ func (s *Store) refreshMembersLocked() {
 	members := s.mesh.Members()
 	hasChanged := len(members) != len(previous)
 	for index, member := range members {
-		state := memberState{name: member.Name, encoded: member.States[stateTopic]}
-		if index < len(previous) && previous[index].name == state.name && bytes.Equal(previous[index].encoded, state.encoded) {
-			state = previous[index]
-		} else if hasChanged = true; protocol.Unmarshal(state.encoded, &state.announcements) != nil {
+		state := memberState{Member: member}
+		if index < len(previous) && previous[index].Name == member.Name && bytes.Equal(previous[index].States[stateTopic], member.States[stateTopic]) {
+			state.announcements = previous[index].announcements
+		} else if hasChanged = true; protocol.Unmarshal(member.States[stateTopic], &state.announcements) != nil {
 			state.announcements = nil // A member without a valid state holds nothing.
 		}
 		s.members = append(s.members, state)
@@ -71,14 +71,38 @@ func (s *Store) refreshMembersLocked() {
 	}
 }
 
+// findTypicalMemberLocked returns the member with the median round trip, or the zero value.
+func (s *Store) findTypicalMemberLocked() peer.Member {
+	if len(s.members) == 0 {
+		return peer.Member{}
+	}
+	roundTrips := make([]time.Duration, len(s.members))
+	for index := range s.members {
+		roundTrips[index] = s.members[index].RoundTrip
+	}
+	slices.Sort(roundTrips)
+	// Followers exchange few heartbeats, so their round trips lag behind that of the origin.
+	return peer.Member{RoundTrip: max(roundTrips[len(roundTrips)/2], s.findOriginRoundTripLocked())}
+}
+
+func (s *Store) findOriginRoundTripLocked() time.Duration {
+	for _, member := range s.members {
+		if slices.ContainsFunc(member.announcements, func(entry announcement) bool { return entry.Origin == member.Name }) {
+			return member.RoundTrip
+		}
+	}
+	return 0
+}
+
 // listReplicasLocked returns the members that announce t, sorted by name, except those that are ignored
 // because they failed to supply what they announced.
 func (t *Transfer) listReplicasLocked() []replica {
 	var replicas []replica
 	now := time.Now()
-	for _, member := range t.store.members {
-		if entry := member.findAnnouncement(t.ID()); entry != nil && !now.Before(t.sources[member.name].ignoredUntil) {
-			replicas = append(replicas, replica{member.name, entry})
+	for index := range t.store.members {
+		member := &t.store.members[index]
+		if entry := member.findAnnouncement(t.ID()); entry != nil && !now.Before(member.IgnoredUntil) {
+			replicas = append(replicas, replica{&member.Member, entry})
 		}
 	}
 	return replicas
@@ -111,9 +135,9 @@ func (t *Transfer) updateTreeLocked() {
 	self, origin := t.store.mesh.Name(), ""
 	hasWriteFailure := map[string]bool{}
 	for _, other := range t.listReplicasLocked() {
-		hasWriteFailure[other.name] = other.HasWriteFailure
-		if other.Origin == other.name {
-			origin = other.name
+		hasWriteFailure[other.Name] = other.HasWriteFailure
+		if other.Origin == other.Name {
+			origin = other.Name
 		}
 	}
 	if t.isOrigin {
@@ -124,32 +148,33 @@ func (t *Transfer) updateTreeLocked() {
 	}
 	var others []string
 	for _, member := range t.store.members {
-		if !hasWriteFailure[member.name] {
-			others = append(others, member.name)
+		if !hasWriteFailure[member.Name] {
+			others = append(others, member.Name)
 		}
 	}
 	t.tree = computeTreePosition(self, origin, others)
 }
 
-// announceLocked publishes what this robot holds. During a download only the origin and this robot's children
-// need that at once. When the origin leaves, the announcement changes and goes to all peers at once, so that a
-// successor knows what the site holds.
+// announceLocked publishes what this robot holds. During a download only the origin and this robot's children need
+// that at once, which keeps the site's traffic linear in its size. When the leader leaves, the mesh sends every state
+// to all members, so that a successor knows what the site holds.
 func (s *Store) announceLocked() {
 	var announcements []announcement
 	var urgentMembers []string
-	isUrgentForAll := false
+	isOrigin := false
 	for _, t := range s.listLocked() {
-		previousOrigin := t.tree.origin
 		t.updateTreeLocked()
-		isUrgentForAll = isUrgentForAll || t.isOrigin || t.tree.origin != previousOrigin
-		if t.tree.origin != "" {
+		if isOrigin = isOrigin || t.isOrigin; t.tree.origin != "" {
 			urgentMembers = append(append(urgentMembers, t.tree.origin), t.tree.children...)
 		}
 		announcements = append(announcements, announcement{
 			Plan: t.ID(), Origin: t.tree.origin, HasWriteFailure: !t.writeFailure.IsZero() || s.readFailure != "", inventory: t.buildInventoryLocked(),
 		})
 	}
-	s.mesh.SetStateLazily(stateTopic, protocol.Marshal(announcements), func(member string) bool {
-		return isUrgentForAll || len(urgentMembers) == 0 || slices.Contains(urgentMembers, member)
-	})
+
+	if encoded := protocol.Marshal(announcements); len(urgentMembers) == 0 {
+		s.mesh.SetState(stateTopic, encoded)
+	} else {
+		s.mesh.SetStateLazily(stateTopic, encoded, func(member string) bool { return isOrigin || slices.Contains(urgentMembers, member) })
+	}
 }

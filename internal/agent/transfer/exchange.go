@@ -5,7 +5,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/peer"
@@ -13,14 +16,20 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// planTimeout bounds the wait for a peer that announces a plan and does not send it.
-const planTimeout = 5 * time.Second
+// On an idle LAN, another holder is asked for a plan after planDelay, and none after planTimeout.
+const planDelay, planTimeout = 500 * time.Millisecond, 5 * time.Second
 
 var (
-	planRoute = protocol.NewRoute[object.Digest, protocol.Signed[protocol.Plan]]("transfer/plan", "")
+	planRoute = protocol.NewRoute[object.Digest, planResponse]("transfer/plan", "")
 	// itemsRoute responds with one frame for each item: a signed descriptor, or the bytes of a segment.
 	itemsRoute = protocol.NewRoute[itemsRequest, protocol.Stream]("transfer/items", "")
 )
+
+// planResponse has the first descriptors, so that the next request can be for segments.
+type planResponse struct {
+	Plan        protocol.Signed[protocol.Plan]         `cbor:"1,keyasint"`
+	Descriptors []protocol.Signed[protocol.Descriptor] `cbor:"2,keyasint,omitempty"`
+}
 
 type itemsRequest struct {
 	Plan  object.Digest `cbor:"1,keyasint"`
@@ -31,7 +40,7 @@ type itemsRequest struct {
 // error that wraps ErrNotFound if no live peer supplies the plan.
 func (s *Store) Fetch(ctx context.Context, planID object.Digest) (*Transfer, error) {
 	if s.FindTransfer(planID) == nil {
-		s.fetchPlan(ctx, planID, s.listPlanHolders(planID))
+		s.fetchPlan(ctx, planID)
 	}
 	if t := s.FindTransfer(planID); t != nil {
 		return t, nil
@@ -39,52 +48,91 @@ func (s *Store) Fetch(ctx context.Context, planID object.Digest) (*Transfer, err
 	return nil, cmp.Or(context.Cause(ctx), fmt.Errorf("%w: plan %s", ErrNotFound, planID))
 }
 
-func (s *Store) listPlanHolders(planID object.Digest) (names []string) {
+// listPlanHolders returns the members that announce a plan, its origin first.
+func (s *Store) listPlanHolders(planID object.Digest) (holders []peer.Member) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.refreshMembersLocked()
 	for _, member := range s.members {
-		if member.findAnnouncement(planID) != nil {
-			names = append(names, member.name)
+		if entry := member.findAnnouncement(planID); entry != nil && entry.Origin == member.Name {
+			holders = slices.Insert(holders, 0, member.Member)
+		} else if entry != nil {
+			holders = append(holders, member.Member)
 		}
 	}
-	return names
+	return holders
 }
 
-// fetchPlan asks all holders at once, and adds the first valid response.
-func (s *Store) fetchPlan(ctx context.Context, planID object.Digest, holders []string) {
-	ctx, cancel := context.WithTimeout(ctx, planTimeout)
+// fetchPlan asks one holder after another, without waiting long for any, and adds the first valid response.
+// Concurrent calls for one plan share their requests, because each may cost a handshake.
+func (s *Store) fetchPlan(ctx context.Context, planID object.Digest) {
+	result := s.planFetches.DoChan(planID.Hex(), func() (any, error) {
+		s.requestPlan(context.WithoutCancel(ctx), planID, s.listPlanHolders(planID))
+		return struct{}{}, nil
+	})
+	select {
+	case <-result:
+	case <-ctx.Done():
+	}
+}
+
+func (s *Store) requestPlan(ctx context.Context, planID object.Digest, holders []peer.Member) {
+	if len(holders) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, holders[0].ExtendTimeout(planTimeout))
 	defer cancel()
+
 	var group sync.WaitGroup
+	defer group.Wait()
 	for _, holder := range holders {
+		waitContext, endWait := context.WithTimeout(ctx, holder.ExtendTimeout(planDelay))
 		group.Go(func() {
-			if err := s.fetchPlanFrom(ctx, planID, holder); err == nil {
+			defer endWait()
+			if err := s.fetchPlanFrom(ctx, planID, holder.Name); err == nil {
 				cancel()
 			} else if ctx.Err() == nil {
-				s.logger.Info("fetch plan from peer", "plan", planID, "peer", holder, "error", err)
+				s.logger.Info("fetch plan from peer", "plan", planID, "peer", holder.Name, "error", err)
 			}
 		})
+		if <-waitContext.Done(); ctx.Err() != nil {
+			return
+		}
 	}
-	group.Wait()
 }
 
 func (s *Store) fetchPlanFrom(ctx context.Context, planID object.Digest, holder string) error {
-	signed, err := peer.Call(ctx, s.mesh, holder, planRoute, planID)
+	response, err := peer.Call(ctx, s.mesh, holder, planRoute, planID)
 	if err != nil {
 		return err
 	}
-	if plan, _ := signed.DecodeUnverified(); plan.ID != planID { // Add verifies the plan.
+	if plan, _ := response.Plan.DecodeUnverified(); plan.ID != planID { // Add verifies the plan.
 		return fmt.Errorf("expected plan %s, actual plan %s", planID, plan.ID)
 	}
-	_, err = s.Add(signed)
+
+	added, err := s.Add(response.Plan)
+	for index := 0; index < len(response.Descriptors) && err == nil; index++ {
+		err = added.PutDescriptor(index, response.Descriptors[index])
+	}
 	return err
 }
 
-func (s *Store) servePlan(_ context.Context, planID object.Digest) (protocol.Signed[protocol.Plan], error) {
-	if t := s.FindTransfer(planID); t != nil {
-		return t.signedPlan, nil
+func (s *Store) servePlan(_ context.Context, planID object.Digest) (response planResponse, err error) {
+	t := s.FindTransfer(planID)
+	if t == nil {
+		return response, protocol.Errorf(protocol.CodeNotFound, "%w: plan %s", ErrNotFound, planID)
 	}
-	return protocol.Signed[protocol.Plan]{}, protocol.Errorf(protocol.CodeNotFound, "%w: plan %s", ErrNotFound, planID)
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	response.Plan = t.signedPlan
+	for index, size := 0, 0; t.parts[index] != nil; index++ {
+		if size += len(t.parts[index].signed.Payload); size > protocol.SegmentSize/8 {
+			break
+		}
+		response.Descriptors = append(response.Descriptors, t.parts[index].signed)
+	}
+	return response, nil
 }
 
 func (s *Store) serveItems(_ context.Context, request itemsRequest, output *protocol.ResponseStream) error {
@@ -127,12 +175,11 @@ func (t *Transfer) receiveItems(ctx context.Context, pending *request) error {
 		return err
 	}
 	defer response.Close()
-	input := bufio.NewReader(response)
+	input := bufio.NewReader(countingReader{response, &pending.receivedBytes})
 	for _, key := range pending.items {
 		if err := t.receiveItem(key, input); err != nil {
 			return err
 		}
-		t.recordArrival(pending)
 	}
 	_, _ = input.ReadByte() // Reading the end of the response makes the connection reusable.
 	return nil
@@ -151,4 +198,15 @@ func (t *Transfer) receiveItem(key item, input *bufio.Reader) error {
 		return err
 	}
 	return t.PutSegment(key.Part, key.Segment, data)
+}
+
+type countingReader struct {
+	io.Reader
+	byteCount *atomic.Int64
+}
+
+func (r countingReader) Read(buffer []byte) (int, error) {
+	count, err := r.Reader.Read(buffer)
+	r.byteCount.Add(int64(count))
+	return count, err
 }

@@ -76,9 +76,9 @@ func (t *Transfer) listCopiesLocked() map[string]site.Copy {
 
 	now := time.Now()
 	for _, member := range t.store.members {
-		entry, health := member.findAnnouncement(t.ID()), t.sources[member.name]
-		if isIgnored := now.Before(health.ignoredUntil); entry != nil && (!isIgnored || !health.sentInvalidData) {
-			copies[member.name] = site.Copy{Present: entry.Present, Synced: entry.Synced, HasWriteFailure: entry.HasWriteFailure, IsUnresponsive: isIgnored}
+		entry := member.findAnnouncement(t.ID())
+		if isIgnored := now.Before(member.IgnoredUntil); entry != nil && (!isIgnored || !member.HasSentInvalidData) {
+			copies[member.Name] = site.Copy{Present: entry.Present, Synced: entry.Synced, HasWriteFailure: entry.HasWriteFailure, IsUnresponsive: isIgnored}
 		}
 	}
 	return copies

@@ -118,14 +118,15 @@ func TestCopyOfAPeerLastsAsLongAsItsMembership(t *testing.T) {
 
 func TestFailingPeerIsUnresponsiveAndACorruptOneHasNoCopy(t *testing.T) {
 	t.Parallel()
-	store, plan := openStore(t, t.TempDir()), newTestPlan("plan", segmentSize)
-	origin := plan.addTo(t, store)
-	store.members = []memberState{{name: "holder", announcements: []announcement{{Plan: plan.id}}}}
+	robots, meshes := startRobots(t, 1)
+	plan := newTestPlan("plan", segmentSize)
+	plan.putMissing(t, plan.addTo(t, robots[0].Store))
+	peertest.Connect(t, meshes[0], startFaultyPeer(t, "holder", plan, waitForCancellation))
 
-	origin.finishRequest(&request{source: "holder"}, peer.ErrStalled)
-	require.True(t, store.DescribePlans()[plan.id].Copies["holder"].IsUnresponsive)
-	origin.finishRequest(&request{source: "holder"}, object.ErrCorrupt)
-	require.NotContains(t, store.DescribePlans()[plan.id].Copies, "holder")
+	meshes[0].RecordFetch("holder", peer.ErrStalled)
+	require.True(t, robots[0].DescribePlans()[plan.id].Copies["holder"].IsUnresponsive)
+	meshes[0].RecordFetch("holder", object.ErrCorrupt)
+	require.NotContains(t, robots[0].DescribePlans()[plan.id].Copies, "holder")
 }
 
 func waitForCancellation(ctx context.Context, _ itemsRequest, _ *protocol.ResponseStream) error {
@@ -210,24 +211,47 @@ func TestSchedulerWaitsForParentThenPeersThenOrigin(t *testing.T) {
 	plan, start := newTestPlan("plan", segmentSize), time.Now()
 	transfer := plan.addTo(t, openStore(t, t.TempDir()))
 	transfer.tree = treePosition{origin: "origin", parent: "parent", rank: 10}
+	members := map[string]*peer.Member{"origin": {Name: "origin"}, "peer": {Name: "peer"}, "parent": {Name: "parent"}}
 	schedule := func(elapsed time.Duration, holders ...string) (sources []string) {
 		var replicas []replica
 		for _, name := range holders {
-			replicas = append(replicas, replica{name, &announcement{inventory: inventory{Present: protocol.NewPartSet(0, 1)}}})
+			replicas = append(replicas, replica{members[name], &announcement{inventory: inventory{Present: protocol.NewPartSet(0, 1)}}})
 		}
 		for _, started := range transfer.scheduleLocked(start.Add(elapsed), replicas) {
 			sources = append(sources, started.source)
+			started.cancel = func(error) {
+				members[started.source].DemotedUntil = start.Add(time.Hour)
+				delete(transfer.requests, started)
+			}
 		}
 		return sources
 	}
 	require.Empty(t, schedule(0, "origin", "peer"))
 	require.Empty(t, schedule(time.Second, "origin"))
-	// Each request stalls, so the segment is requested from the next source.
+
+	// Each request stalls. It is cancelled before the segment is requested from the next source.
 	for index, expected := range []string{"parent", "peer", "origin"} {
-		elapsed := time.Duration(1+index) * minStallDelay
+		elapsed := time.Duration(1+index) * stallDelay
 		require.Equal(t, []string{expected}, schedule(elapsed, "origin", "peer", "parent"))
-		require.Empty(t, schedule(elapsed, "origin", "peer", "parent"))
+		require.Empty(t, schedule(elapsed+stallDelay, "origin", "peer", "parent"))
 	}
+	require.Len(t, transfer.requests, 1, "the last source keeps its request")
+}
+
+func TestCongestedLANGetsOneRequestAndLongerTimeouts(t *testing.T) {
+	t.Parallel()
+	plan, start := newTestPlan("plan", 100*segmentSize), time.Now()
+	transfer := plan.addTo(t, openStore(t, t.TempDir()))
+	transfer.store.members = []memberState{{Member: peer.Member{Name: "first", RoundTrip: 300 * time.Millisecond}}, {Member: peer.Member{Name: "second", RoundTrip: time.Second}}}
+	var replicas []replica
+	for index := range transfer.store.members {
+		replicas = append(replicas, replica{&transfer.store.members[index].Member, &announcement{inventory: inventory{Present: protocol.NewPartSet(0, 1)}}})
+	}
+
+	started := transfer.scheduleLocked(start, replicas)
+	require.Len(t, started, 1)
+	started[0].cancel = func(error) { t.Error("the request was cancelled") }
+	require.Empty(t, transfer.scheduleLocked(start.Add(3*stallDelay), replicas))
 }
 
 // BenchmarkReplication downloads at a fixed rate, and reports how many copies the origin sends and how

@@ -5,54 +5,50 @@ import (
 	"iter"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"github.com/wisp-registry/wisp/internal/agent/peer"
 )
 
 const (
 	maxRequestItems = 16
-	// maxActiveRequests excludes stalled requests; maxRequests includes them.
-	maxActiveRequests    = 4
-	maxRequests          = 8
-	maxRequestsPerSource = 2
+	// A robot runs up to maxRequests for each plan, or one while the LAN is congested.
+	maxRequests, maxRequestsPerSource = 4, 2
 	// maxScannedItems bounds the work of one step: the number of obtainable items that it considers.
 	maxScannedItems = 256
-	// minStallDelay is the least time without an arrival after which a request's items are requested elsewhere.
-	minStallDelay = time.Second
 
+	// The following durations are for an idle LAN. They grow with the measured round trip.
+	//
+	// stallDelay is the time without a byte after which a request moves to another holder.
+	stallDelay = time.Second
 	// A robot waits for its parent to supply an item. It turns to another peer after peerDelay, and to the
 	// origin after originDelay plus rankDelay for each rank, so that few robots ask the origin at once.
-	peerDelay      = 500 * time.Millisecond
-	originDelay    = 500 * time.Millisecond
-	rankDelay      = 150 * time.Millisecond
-	maxOriginDelay = 5 * time.Second
+	peerDelay   = 500 * time.Millisecond
+	originDelay = 500 * time.Millisecond
+	rankDelay   = 150 * time.Millisecond
+	// historyPeriod limits those delays.
+	historyPeriod = 10 * time.Second
 )
 
-// scheduler decides which items of a transfer to request from which peer. It performs no I/O.
+// scheduler decides which items of a transfer to request from which peer. It performs no I/O. It requests each item
+// from one peer at a time: on a shared medium, a second request would slow down the first.
 type scheduler struct {
 	tree     treePosition
 	requests map[*request]bool
-	sources  map[string]sourceHealth // by robot name
 	// history has the recent announcements, oldest first, which show how long an item has been obtainable.
 	history []snapshot
-	// arrivalInterval is the moving average of the time between two items of one request.
-	arrivalInterval time.Duration
 }
 
 // request is a running request for items.
 type request struct {
-	source       string
-	items        []item
-	lastProgress time.Time
-	cancel       context.CancelFunc
-}
-
-// sourceHealth records the failures of a peer. The zero value is a healthy peer.
-type sourceHealth struct {
-	failureCount    int
-	sentInvalidData bool      // the reason for ignoredUntil
-	retryTime       time.Time // no request is sent before then
-	demotedUntil    time.Time // other holders are preferred
-	ignoredUntil    time.Time // the peer counts as holding nothing
+	source string
+	items  []item
+	cancel context.CancelCauseFunc
+	// receivedBytes was countedBytes at progressTime.
+	receivedBytes atomic.Int64
+	countedBytes  int64
+	progressTime  time.Time
 }
 
 type snapshot struct {
@@ -66,10 +62,11 @@ func (t *Transfer) scheduleLocked(now time.Time, replicas []replica) []*request 
 	if t.store.readFailure != "" || !t.writeFailure.IsZero() && now.Sub(t.writeFailure) < writeRetryDelay {
 		return nil
 	}
-	round := t.newRoundLocked(now)
+	round := t.newRoundLocked(now, replicas)
 	if round.capacity <= 0 {
 		return nil
 	}
+
 	replicas = slices.Clone(replicas)
 	rand.Shuffle(len(replicas), func(a, b int) { replicas[a], replicas[b] = replicas[b], replicas[a] })
 	scannedCount := 0
@@ -79,6 +76,7 @@ func (t *Transfer) scheduleLocked(now time.Time, replicas []replica) []*request 
 			break
 		}
 	}
+
 	for _, started := range round.started {
 		t.requests[started] = true
 	}
@@ -89,7 +87,7 @@ func (s *scheduler) recordHistory(now time.Time, replicas []replica) {
 	if len(s.history) == 0 || now.Sub(s.history[len(s.history)-1].time) >= tickInterval/2 {
 		s.history = append(s.history, snapshot{now, replicas})
 	}
-	for len(s.history) > 1 && now.Sub(s.history[1].time) >= maxOriginDelay {
+	for len(s.history) > 1 && now.Sub(s.history[1].time) >= historyPeriod {
 		s.history = s.history[1:]
 	}
 }
@@ -104,10 +102,10 @@ func (s *scheduler) wasObtainable(key item, then time.Time) bool {
 	return false
 }
 
-// iterateObtainableLocked yields, in decoding order, each item that this robot lacks and a replica holds, with
-// the names of its holders. A part's segments are obtainable once its descriptor is stored.
-func (t *Transfer) iterateObtainableLocked(replicas []replica) iter.Seq2[item, []string] {
-	return func(yield func(item, []string) bool) {
+// iterateObtainableLocked yields, in decoding order, each item that this robot lacks and a replica holds, with its
+// holders. A part's segments follow its descriptor, which gives their number.
+func (t *Transfer) iterateObtainableLocked(replicas []replica) iter.Seq2[item, []replica] {
+	return func(yield func(item, []replica) bool) {
 		for partIndex := range t.plan.PartCount {
 			endIndex := 0
 			if described := t.parts[partIndex]; described != nil && !described.isComplete(described.present) {
@@ -125,13 +123,13 @@ func (t *Transfer) iterateObtainableLocked(replicas []replica) iter.Seq2[item, [
 	}
 }
 
-func listHolders(replicas []replica, key item) (names []string) {
+func listHolders(replicas []replica, key item) (holders []replica) {
 	for _, other := range replicas {
 		if other.containsItem(key) {
-			names = append(names, other.name)
+			holders = append(holders, other)
 		}
 	}
-	return names
+	return holders
 }
 
 // round is the state of one call of scheduleLocked.
@@ -140,39 +138,45 @@ type round struct {
 	now           time.Time
 	capacity      int            // the number of requests that may start
 	requestCounts map[string]int // by source
-	isStalled     map[string]bool
 	isRequested   map[item]bool
 	started       []*request
+	// lan is the member with the median round trip, which stands for the state of the LAN.
+	lan peer.Member
 }
 
-// newRoundLocked summarizes the running requests, and cancels the stalled ones that have become redundant.
-func (t *Transfer) newRoundLocked(now time.Time) *round {
-	r := &round{
-		scheduler: &t.scheduler, now: now, capacity: maxActiveRequests,
-		requestCounts: map[string]int{}, isStalled: map[string]bool{}, isRequested: map[item]bool{},
+// newRoundLocked summarizes the running requests, and cancels the stalled ones that another holder can take over.
+func (t *Transfer) newRoundLocked(now time.Time, replicas []replica) *round {
+	r := &round{scheduler: &t.scheduler, now: now, capacity: maxRequests, requestCounts: map[string]int{}, isRequested: map[item]bool{}, lan: t.store.findTypicalMemberLocked()}
+	if r.lan.IsCongested() {
+		r.capacity = 1
 	}
-	// On a congested LAN every request is slow, and duplicates would make that worse.
-	stallDelay := max(minStallDelay, 4*t.arrivalInterval)
+
 	for running := range t.requests {
+		r.capacity--
 		r.requestCounts[running.source]++
-		if now.Sub(running.lastProgress) < stallDelay {
-			r.capacity--
-			for _, key := range running.items {
-				r.isRequested[key] = true
-			}
-			continue
+		for _, key := range running.items {
+			r.isRequested[key] = true
 		}
-		r.isStalled[running.source] = true
-		if !slices.ContainsFunc(running.items, func(key item) bool { return !t.hasItemLocked(key) }) {
-			running.cancel()
+
+		if receivedBytes := running.receivedBytes.Load(); receivedBytes != running.countedBytes {
+			running.countedBytes, running.progressTime = receivedBytes, now
+		}
+		if now.Sub(running.progressTime) >= r.lan.ExtendTimeout(stallDelay) && t.hasOtherSourceLocked(running, replicas, now) {
+			running.cancel(peer.ErrSlowMember)
 		}
 	}
-	r.capacity = min(r.capacity, maxRequests-len(t.requests))
 	return r
 }
 
+func (t *Transfer) hasOtherSourceLocked(running *request, replicas []replica, now time.Time) bool {
+	index := slices.IndexFunc(running.items, func(key item) bool { return !t.hasItemLocked(key) })
+	return index < 0 || slices.ContainsFunc(listHolders(replicas, running.items[index]), func(holder replica) bool {
+		return holder.Name != running.source && !now.Before(holder.DemotedUntil)
+	})
+}
+
 // assignItem adds key to a request that starts in this round, if a suitable holder is available.
-func (r *round) assignItem(key item, holders []string) {
+func (r *round) assignItem(key item, holders []replica) {
 	if r.isRequested[key] {
 		return
 	}
@@ -183,21 +187,22 @@ func (r *round) assignItem(key item, holders []string) {
 			return
 		}
 	}
+
 	index := slices.IndexFunc(sources, func(name string) bool { return r.requestCounts[name] < maxRequestsPerSource })
 	if index >= 0 && len(r.started) < r.capacity {
 		r.requestCounts[sources[index]]++
-		r.started = append(r.started, &request{source: sources[index], items: []item{key}, lastProgress: r.now})
+		r.started = append(r.started, &request{source: sources[index], items: []item{key}, progressTime: r.now})
 	}
 }
 
 // selectSources returns the holders from which key may be requested now, the most suitable first. The origin
 // and demoted peers are used only if no other peer holds key.
-func (r *round) selectSources(key item, holders []string) []string {
+func (r *round) selectSources(key item, holders []replica) []string {
 	var parent, peers, origin, demoted []string
-	for _, name := range holders {
-		switch health := r.sources[name]; {
-		case r.isStalled[name] || r.now.Before(health.retryTime):
-		case r.now.Before(health.demotedUntil):
+	for _, holder := range holders {
+		switch name := holder.Name; {
+		case r.now.Before(holder.RetryTime):
+		case r.now.Before(holder.DemotedUntil):
 			demoted = append(demoted, name)
 		case name == r.tree.parent:
 			parent = append(parent, name)
@@ -207,6 +212,7 @@ func (r *round) selectSources(key item, holders []string) []string {
 			peers = append(peers, name)
 		}
 	}
+
 	sources := slices.Concat(parent, peers)
 	if len(sources) == 0 {
 		sources = slices.Concat(origin, demoted)
@@ -221,7 +227,7 @@ func (r *round) isDue(key item, source string) bool {
 	case r.tree.parent == "" || source == r.tree.parent:
 		return true
 	case source == r.tree.origin:
-		delay = min(originDelay+time.Duration(r.tree.rank)*rankDelay, maxOriginDelay)
+		delay = originDelay + time.Duration(r.tree.rank)*rankDelay
 	}
-	return r.wasObtainable(key, r.now.Add(-delay))
+	return r.wasObtainable(key, r.now.Add(-min(r.lan.ExtendTimeout(delay), historyPeriod)))
 }

@@ -17,6 +17,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/wisp-registry/wisp/internal/agent/peer"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -47,6 +49,7 @@ type Store struct {
 
 	changed      notify.Signal // any change, here or at a peer
 	localChanged notify.Signal // a change here, or the end of a request to a peer
+	planFetches  singleflight.Group
 
 	// logMutex orders the changes of logs, and guards their state in each Transfer. It is acquired before mutex.
 	logMutex sync.Mutex
@@ -166,7 +169,7 @@ func (s *Store) detachTransfer(planID object.Digest) (paths []string) {
 		}
 	}
 	for request := range t.requests {
-		request.cancel()
+		request.cancel(nil)
 	}
 	s.notifyLocalChange()
 	return paths

@@ -47,7 +47,7 @@ func (s *Store) newTransfer(signed protocol.Signed[protocol.Plan]) (*Transfer, e
 	}
 	return &Transfer{
 		store: s, plan: plan, signedPlan: signed, logPath: filepath.Join(s.planDirectory, plan.ID.Hex()),
-		parts: map[int]*describedPart{}, scheduler: scheduler{requests: map[*request]bool{}, sources: map[string]sourceHealth{}},
+		parts: map[int]*describedPart{}, scheduler: scheduler{requests: map[*request]bool{}},
 	}, nil
 }
 

@@ -189,10 +189,14 @@ func (i *installation) attemptInstall(ctx context.Context, view site.View) error
 // installContent makes the target ready, with pages and files from peers and from the usable plans.
 func (i *installation) installContent(ctx context.Context, view site.View, output *workspace) error {
 	root, err := i.target.Manifest, errNotAtSite
-	if len(i.appliedPlans) > 0 || view.MayHoldPages(root) {
+	planIDs := view.ListUsablePlans(root)
+	// Deltas are far smaller than the files that a peer would send.
+	prefersPlan := len(i.appliedPlans) == 0 && len(planIDs) == 1 && !slices.Contains(view[0].DamagedManifests, root) && !view[0].HasManifest(root) && i.hasBases(ctx, planIDs[0])
+	if !prefersPlan && (len(i.appliedPlans) > 0 || view.MayHoldPages(root)) {
 		err = i.installFromSite(ctx, output)
 	}
-	for _, planID := range view.ListUsablePlans(root) {
+
+	for _, planID := range planIDs {
 		if !isContentUnavailable(err) || slices.Contains(i.appliedPlans, planID) {
 			continue
 		}
@@ -207,6 +211,10 @@ func (i *installation) installContent(ctx context.Context, view site.View, outpu
 		if errors.Is(err, store.ErrIncomplete) {
 			err = i.installFromSite(ctx, output)
 		}
+	}
+
+	if prefersPlan && isContentUnavailable(err) && i.coordinator.Snapshot().View.MayHoldPages(root) {
+		return i.installFromSite(ctx, output)
 	}
 	return err
 }

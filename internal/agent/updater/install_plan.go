@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/wisp-registry/wisp/internal/agent/coordinator"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/transfer"
 	"github.com/wisp-registry/wisp/internal/notify"
@@ -16,8 +15,12 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// abandonTimeout is how long a robot waits for a segment of a plan that is no longer downloaded.
-const abandonTimeout = time.Second
+const (
+	// abandonTimeout is how long a robot waits for a segment of a plan that is no longer downloaded.
+	abandonTimeout = time.Second
+	// replicationTimeout is how long it waits for one that a peer stores, if it could copy the files instead.
+	replicationTimeout = 15 * time.Second
+)
 
 // applyPlan decodes a plan into output while its segments arrive.
 func (i *installation) applyPlan(ctx context.Context, planID object.Digest, output *workspace) error {
@@ -42,25 +45,34 @@ func (i *installation) applyPlan(ctx context.Context, planID object.Digest, outp
 	return err
 }
 
-// waitUntilAbandoned returns errPlanAbandoned once the site no longer needs a plan and its segments have stopped
-// arriving. The leader often finishes just before its last segments reach this robot, which would otherwise copy
-// a nearly decoded file again.
+// waitUntilAbandoned returns errPlanAbandoned once the segments of a plan have stopped arriving, and the site no
+// longer needs it or has the files. Copying files costs the LAN far more than the rest of a plan.
 func (i *installation) waitUntilAbandoned(ctx context.Context, planID object.Digest) error {
-	shouldAbandon := func(snapshot coordinator.Snapshot) bool {
-		return snapshot.View.ShouldAbandonPlan(i.target.Manifest, planID)
-	}
-	for {
-		if _, err := i.coordinator.WaitUntil(ctx, shouldAbandon); err != nil {
-			return err
+	storedFraction, arrivalTime := 0.0, time.Now()
+	for notify.Sleep(ctx, abandonTimeout) == nil {
+		view := i.coordinator.Snapshot().View
+		fraction := i.config.Transfers.EstimateFraction(planID)
+		if fraction != storedFraction || view[0].HasCompletePlan(planID) {
+			storedFraction, arrivalTime = fraction, time.Now()
+			continue
 		}
-		storedFraction := i.config.Transfers.EstimateFraction(planID)
-		if err := notify.Sleep(ctx, abandonTimeout); err != nil {
-			return err
-		}
-		if shouldAbandon(i.coordinator.Snapshot()) && i.config.Transfers.EstimateFraction(planID) == storedFraction {
+
+		isStuck := view.HasManifest(i.target.Manifest) && (view[0].ReadFailure != "" || time.Since(arrivalTime) >= replicationTimeout)
+		if isStuck || view.ShouldAbandonPlan(i.target.Manifest, planID) {
 			return errPlanAbandoned
 		}
 	}
+	return context.Cause(ctx)
+}
+
+// hasBases reports whether this robot can decode the plan without copying a base from its peers.
+func (i *installation) hasBases(ctx context.Context, planID object.Digest) bool {
+	source, err := i.config.Transfers.Fetch(ctx, planID)
+	if err != nil || source.Plan().Mode != protocol.PlanComplete {
+		return false
+	}
+	self := i.coordinator.Snapshot().View[0]
+	return len(source.Plan().Bases) > 0 && !slices.ContainsFunc(source.Plan().Bases, func(base object.Digest) bool { return !self.HasManifest(base) })
 }
 
 func (i *installation) decodePlan(ctx context.Context, source *transfer.Transfer, output *workspace) error {
