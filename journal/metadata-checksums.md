@@ -34,6 +34,16 @@ A checksum for only the last revision was not enough: older rows are read by wat
 - **Copying the file** carries damage in page headers and free pages along. A new member's database is written again entry by entry.
 - A cycle among bbolt's branch pages makes its cursor allocate without end, so the page tree is walked first.
 
+- **A seeded sweep of bit flips** found two more. A damaged member name passed when any entry followed its checksum, and then blocked the recovery; the members are now
+  verified unless a membership change follows. And a damaged offset inside a small bucket, which bbolt copies to the heap, became an invalid pointer that stopped the
+  garbage collector; the walk of the page tree now checks every offset. After both, 4,000 flips gave 2,570 refusals and 1,430 starts with every record right.
+
+## Cost
+
+Reads, writes and pushes did not change by more than the noise ([benchmarks](../docs/benchmarks.md#restarts-and-backups)). Restarts did: with 200,000 records, one node
+took 4.3 s instead of 1.8, in five passes over the database. Not verifying its own log before a join, verifying the sender during the transfer and verifying the copy only
+after its rewrite together gave 3.3 s. A restart of all nodes stayed at 7.5 s against 2.6: it reads, rewrites and verifies twice in sequence.
+
 ## Related changes
 
 - etcd installs a leader's snapshot over the member's database unchecked, and its listener stops for good after EMFILE. The node now serves Raft itself.

@@ -33,12 +33,13 @@ Forming the pair is a recovery, which takes as long as a restart of both nodes. 
 
 The first version stalled requests for 7.8 s with a paused third node, and not at all with a dead one. An etcd leader queries each member's version
 with a timeout of 6 s that nothing cancels, and a stop waits for it. The exclusion now starts in the pause between two queries. Another 2 s went to waiting
-for the silent node's report, although the pair needed none.
+for the silent node's report, although the pair needed none. The first change alone gave 2.3 s, and both 0.4 s.
 
 ## Slow disks and returning nodes
 
 With 450 ms added to each sync of the leader, handing over the leadership alone left a stall of 5.8 s: the other two then wrote at full speed, and
-reads that had already reached the slow node waited until it had applied all of that. Canceling them, so that clients move, gave 2.7 s.
+reads that had already reached the slow node waited until it had applied all of that. Canceling them, so that clients move, gave 2.7 to 2.9 s.
 A disk counts as slow only relative to a serving majority, so a load that slows all disks makes no node refuse.
 
 A node that returns from a partition hears the leader before it has caught up. It used to accept requests from that moment; now it first completes one linearizable read.
+A test holds it in that state. Partitions of 7 to 30 s between network namespaces did not show the stall in either version, because both directions recovered together.
