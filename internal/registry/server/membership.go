@@ -36,8 +36,8 @@ func (d ClusterDirectory) WriteAddedNode(status protocol.ClusterStatus, added No
 	return d.writeNode(secrets, nodes, added)
 }
 
-// checkMetadataVersion records this node's address and release, and follows the list of nodes from then on.
-func (n *Node) checkMetadataVersion(ctx context.Context) error {
+// registerNode records this node's address and release, and follows the list of nodes from then on.
+func (n *Node) registerNode(ctx context.Context) error {
 	if err := n.Metadata.CheckFormatVersion(ctx); err != nil {
 		return err
 	}

@@ -125,19 +125,13 @@ func (n *Node) openMetadata(ctx context.Context) (err error) {
 		return err
 	}
 	n.deferStop(n.Metadata.Close)
-	if err := n.checkMetadataVersion(ctx); err != nil {
+	if err := n.registerNode(ctx); err != nil {
 		return err
 	}
-	err = n.Metadata.UpdateNodes(ctx, n.recordOwnAddress)
-	if err == nil && n.member != nil {
-		err = n.Metadata.FollowNodes(ctx, n.member.SetNodes)
-	}
-	if err == nil {
-		err = n.Metadata.PublishTrustChain(ctx, n.credentials.Chain)
-	}
-	if err != nil {
+	if err := n.Metadata.PublishTrustChain(ctx, n.credentials.Chain); err != nil {
 		return err
 	}
+
 	n.Metadata.StartRequestPruning()
 	n.Metadata.StartUptimeCounter()
 	_, err = n.Metadata.CreateToken(ctx, protocol.CreateTokenRequest{Hash: n.config.AdminTokenHash, Scope: protocol.ScopeAdmin, Description: "first admin token"})
