@@ -164,6 +164,7 @@ func (d *daemon) waitForRobot(ctx context.Context) (*robot, error) {
 func (d *daemon) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(statusRoute.Pattern(), statusRoute.NewHandler(d.serveStatus))
+	mux.Handle(announceRoute.Pattern(), announceRoute.NewHandler(d.serveAnnouncement))
 	pullOperation.registerRoute(mux, d)
 	repairOperation.registerRoute(mux, d)
 	loadOperation.registerRoute(mux, d)

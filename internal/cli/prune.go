@@ -17,7 +17,7 @@ func newPruneCommand() *cobra.Command {
 	return addJSONFlag(&cobra.Command{
 		Use:   "prune",
 		Short: "Remove a robot's older images now",
-		Long: `Remove a robot's older images now.
+		Long: `Remove a robot's older and adopted images now.
 
 The ready, previous, active and fallback image of each reference stay, and so do
 images in use and the files of an unfinished update.`,
@@ -46,6 +46,9 @@ func pruneImages(ctx context.Context, dataDirectory string) (store.CollectResult
 
 	imageStore, err := store.OpenExisting(dataDirectory)
 	if err != nil {
+		return store.CollectResult{}, err
+	}
+	if err := imageStore.ReleaseAdoptedImages(); err != nil {
 		return store.CollectResult{}, err
 	}
 	return imageStore.Collect(ctx, store.CollectOptions{EvictsAll: true})

@@ -33,6 +33,9 @@ SOURCE is one of:
   oci-archive:FILE[:TAG]                 a tar file of an OCI image layout
   docker-archive:FILE[:REPOSITORY:TAG]   the output of "docker save"
   docker://REFERENCE                     an image in another registry
+  docker-daemon:REFERENCE                an image in Docker
+  containerd:REFERENCE                   an image in containerd
+  containers-storage:REFERENCE           an image in podman
   rootfs:DIRECTORY                       a root filesystem`,
 		Example: "  wisp push oci:build/image:latest robot/app:candidate",
 		Args:    cobra.ExactArgs(2),

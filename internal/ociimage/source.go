@@ -32,6 +32,7 @@ func (s *Source) Close() error {
 //	oci-archive:FILE[:TAG]
 //	docker-archive:FILE[:REPOSITORY:TAG]
 //	docker://REFERENCE
+//	docker-daemon:REFERENCE, containerd:REFERENCE or containers-storage:REFERENCE
 //	rootfs:DIRECTORY
 //
 // A non-empty platform selects images; for rootfs it states the platform, which is otherwise this machine's.
@@ -66,10 +67,13 @@ func openTransport(ctx context.Context, location, platform string) (*Source, err
 	case transport == "docker" && strings.HasPrefix(name, "//"):
 		images, err := resolveRemote(ctx, name[len("//"):])
 		return &Source{Images: images}, err
+	case transport == "docker-daemon" || transport == "containerd" || transport == "containers-storage":
+		return exportImage(ctx, transport, name, platform)
 	case transport == "rootfs":
 		return openDirectory(name, platform)
 	}
-	return nil, errors.New("expected oci:DIRECTORY:TAG, oci-archive:FILE, docker-archive:FILE, docker://REFERENCE or rootfs:DIRECTORY")
+	return nil, errors.New("expected oci:DIRECTORY:TAG, oci-archive:FILE, docker-archive:FILE, docker://REFERENCE or rootfs:DIRECTORY, " +
+		"or docker-daemon:, containerd: or containers-storage: and a reference")
 }
 
 func openArchiveSource(ctx context.Context, name string, resolve func(context.Context, fs.FS, string) ([]Image, error)) (*Source, error) {

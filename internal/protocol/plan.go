@@ -63,6 +63,8 @@ type PlanRequest struct {
 	// Lost selects, by base and among its Manifest.Objects(), those that neither the site nor the target has. A
 	// PlanContentOnly has no delta against them.
 	Lost map[object.Digest]IndexSet `cbor:"9,keyasint,omitempty"`
+	// Base is set if the registry has named the only one of Bases in PlanResponse.UnknownBases.
+	Base *BaseDescription `cbor:"16,keyasint,omitempty"`
 }
 
 // ComparisonRequest names a new plan of a site, and the plans that the site already downloads or stores.

@@ -44,8 +44,11 @@ func (r *Recipe) EncodeSubsets(ctx context.Context) ([]byte, error) {
 
 // Load is Decode for any encoding of a recipe. It reads the pages that it needs of the manifests baseRoots.
 func Load(ctx context.Context, data []byte, root object.Digest, loader manifest.Loader, baseRoots []object.Digest) (*Update, error) {
-	if len(data) > 0 && data[0] == subsetMarker {
+	switch {
+	case len(data) > 0 && data[0] == subsetMarker:
 		return loadSubsets(ctx, wire.NewReader(data[1:]), root, loader, baseRoots)
+	case len(data) > 0 && data[0] == outlineMarker:
+		return loadOutlined(ctx, wire.NewReader(data[1:]), root, loader, baseRoots)
 	}
 
 	bases := make([]*manifest.Manifest, len(baseRoots))

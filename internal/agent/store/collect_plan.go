@@ -74,8 +74,11 @@ type olderImage struct {
 
 func isRetired(image olderImage) bool { return image.IsRetired }
 
-// isOlderImage reports whether neither a reference nor a container runtime retains record.
+// isOlderImage reports whether no reference, adoption or container runtime retains record.
 func (s *state) isOlderImage(record manifestRecord) bool {
+	if record.AdoptionCount > 0 {
+		return false
+	}
 	for _, p := range s.Pointers {
 		if slices.Contains([]object.Digest{p.Current.Manifest, p.Previous.Manifest, p.Active.Manifest, p.Fallback.Manifest}, record.Manifest) {
 			return false

@@ -104,8 +104,8 @@ func (s *Store) ActivatePending() error {
 func (s *Store) storePointer(image Image, modify func(*state)) error {
 	writeState := func(isLocked bool) error {
 		return s.updateState(func(current *state) bool {
-			modify(current)
-			if current.setPointer(image); !isLocked {
+			current.setPointer(image)
+			if modify(current); !isLocked {
 				current.activatePending()
 			}
 			return true

@@ -21,6 +21,10 @@ const unknownReplacedBytes = math.MaxInt64 / 4
 // previous image. An image without a reference is only held. The error wraps ErrIncomplete or ErrStaleSequence where they apply.
 // Under Watch, it reads only the pages in which image differs from a complete image.
 func (s *Store) SetReady(ctx context.Context, image Image) error {
+	return s.setReady(ctx, image, func(*state) {})
+}
+
+func (s *Store) setReady(ctx context.Context, image Image, modify func(*state)) error {
 	lock, err := s.lockObjects(unix.LOCK_EX)
 	if err != nil {
 		return err
@@ -40,7 +44,11 @@ func (s *Store) SetReady(ctx context.Context, image Image) error {
 	}
 
 	replacedBytes, claimedCount := s.measureReplacedBytes(ctx, current.Pointers[image.Reference].Current, image), s.claimObjects(checked)
+	reusedAdoptions := s.listReusedAdoptions(ctx, current, image)
 	return s.storePointer(image, func(updated *state) {
+		if modify(updated); image.Reference != "" {
+			updated.ageAdoptions(reusedAdoptions)
+		}
 		updated.UnclaimedCount = max(0, updated.UnclaimedCount-claimedCount)
 		if replacedBytes > 0 {
 			updated.ReplacedBytes, updated.LastReplacedBytes = min(updated.ReplacedBytes+replacedBytes, unknownReplacedBytes), replacedBytes
@@ -131,33 +139,35 @@ func (s *Store) measureReplacedBytes(ctx context.Context, replaced, image Image)
 
 // listOwnObjects returns the pages of root that other lacks, with a typical size, and the objects on them.
 func (s *Store) listOwnObjects(ctx context.Context, root, other object.Digest) (objectSizes, error) {
-	const typicalPageSize = 16 << 10
-	sizes := objectSizes{}
-	walker := manifest.Walker{
-		Source: s,
-		VisitPages: func(_ context.Context, pages []object.Digest) error {
-			if len(pages) > maxMeasuredPageCount {
-				return fmt.Errorf("%d pages differ", len(pages))
-			}
-			for _, page := range pages {
-				sizes[page] = typicalPageSize
-			}
-			return nil
-		},
-		VisitObjects: func(_ context.Context, objects []object.Info) error {
-			for _, info := range objects {
-				sizes[info.Digest] = info.Size
-			}
-			return nil
-		},
-	}
-
 	pages, err := manifest.ListPages(ctx, s, other)
 	if err != nil {
 		return nil, err
 	}
+
+	const typicalPageSize = 16 << 10
+	sizes := objectSizes{}
+	walker := newSizeWalker(s, sizes)
+	walker.VisitPages = func(_ context.Context, pages []object.Digest) error {
+		if len(pages) > maxMeasuredPageCount {
+			return fmt.Errorf("%d pages differ", len(pages))
+		}
+		for _, page := range pages {
+			sizes[page] = typicalPageSize
+		}
+		return nil
+	}
 	walker.Skip(pages)
 	return sizes, walker.Walk(ctx, root)
+}
+
+// newSizeWalker returns a Walker that adds the files which it visits to sizes.
+func newSizeWalker(source object.Source, sizes objectSizes) *manifest.Walker {
+	return &manifest.Walker{Source: source, VisitObjects: func(_ context.Context, objects []object.Info) error {
+		for _, info := range objects {
+			sizes[info.Digest] = info.Size
+		}
+		return nil
+	}}
 }
 
 // maxMeasuredPageCount is the number of changed pages from which measuring them saves little over a collection.

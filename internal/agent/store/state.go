@@ -52,6 +52,8 @@ type manifestRecord struct {
 	IsDamaged bool `json:"is_damaged,omitempty"`
 	// IsRetired marks an image that is no longer offered, and whose files the next collection deletes.
 	IsRetired bool `json:"is_retired,omitempty"`
+	// AdoptionCount is the number of new images for which an adopted image is still kept.
+	AdoptionCount int `json:"adoption_count,omitempty"`
 }
 
 func (r manifestRecord) isComplete() bool { return !r.IsDamaged && !r.IsRetired }

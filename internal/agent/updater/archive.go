@@ -85,8 +85,7 @@ func (u *Updater) publishArchive(ctx context.Context, release coordinator.Releas
 	if err := u.config.SetReady(ctx, image); err != nil {
 		return err
 	}
-	defer u.supersedePlans()
-	return u.publishInventory(ctx, false)
+	return u.AnnounceContent(ctx)
 }
 
 // supersedePlans makes the site plan its running downloads again, with the content that it now holds.

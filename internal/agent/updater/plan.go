@@ -8,7 +8,6 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/agent/transfer"
-	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -28,7 +27,7 @@ func (d *download) createPlan(ctx context.Context, request protocol.PlanRequest)
 	if err := d.ensureDownloadSpace(ctx, site.WindowSize); err != nil {
 		return planID, err
 	}
-	response, err := client.Call(ctx, d.config.Registry, protocol.CreatePlan, request)
+	response, err := d.requestPlan(ctx, request)
 	if err != nil {
 		return planID, err
 	}

@@ -84,6 +84,9 @@ func (s *Service) validateRequest(ctx context.Context, request protocol.PlanRequ
 		return protocol.Errorf(protocol.CodeInvalid, "plan request has the codecs %d, expected codec %d: %s", request.Codecs, bundle.CodecZstd,
 			bundle.DescribeMismatch(append(request.Codecs, uint8(bundle.CodecStored))))
 	}
+	if err := validateDescription(request); err != nil {
+		return err
+	}
 	version, err := s.resolveVersion(ctx, protocol.Reference{Repository: request.Repository, Digest: request.Version})
 	if err != nil {
 		return err
@@ -201,11 +204,14 @@ func (s *Service) buildPlan(ctx context.Context, request protocol.PlanRequest, c
 	if err != nil {
 		return output, err
 	}
+	if request.Base != nil && request.Mode == protocol.PlanManifestOnly {
+		return buildOutlinePlan(request, target)
+	}
 	stored := storedPlan{Format: storedPlanFormat}
 	roots := map[*manifest.Manifest]object.Digest{target: request.Manifest}
 	var bases []*manifest.Manifest
 	for _, root := range request.Bases {
-		switch base, err := s.loadManifest(ctx, root); {
+		switch base, err := s.loadBase(ctx, request, root, target, isLost); {
 		case errors.Is(err, object.ErrNotFound):
 			stored.UnknownBases = append(stored.UnknownBases, root)
 		case err != nil:

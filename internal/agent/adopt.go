@@ -1,0 +1,95 @@
+package agent
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/ociimage"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// announceTimeout limits the wait for a paused agent, which reads the store again by itself.
+const announceTimeout = time.Minute
+
+var announceRoute = protocol.NewRoute[protocol.Empty, protocol.Empty]("agent/announce", "")
+
+// Adoption is the result of AdoptImage.
+type Adoption struct {
+	Digest object.Digest `json:"digest"`
+	// AddedBytes is the size of the files that the store did not hold.
+	AddedBytes int64 `json:"added_bytes"`
+}
+
+// AdoptImage adds image to imageStore, the store of dataDirectory, as content that updates reuse. It needs no network
+// and no enrollment. A robot trusts none of it: a file is used only where a signed manifest names its digest.
+func AdoptImage(ctx context.Context, dataDirectory string, imageStore *store.Store, image ociimage.Image, meter ociimage.Meter) (Adoption, error) {
+	batch, err := imageStore.NewBatch()
+	if err != nil {
+		return Adoption{}, err
+	}
+	defer batch.Close()
+
+	imported, err := ociimage.Importer{Meter: meter}.Import(ctx, []ociimage.Image{image}, batch)
+	if err != nil {
+		return Adoption{}, err
+	}
+	result := Adoption{Digest: imported.Version}
+	if result.AddedBytes, err = copyMissingFiles(ctx, imageStore, batch, imported); err != nil {
+		return result, err
+	}
+	version, err := manifest.LoadVersion(ctx, imageStore, imported.Version)
+	if err != nil {
+		return result, err
+	}
+	if err := imageStore.AdoptImage(ctx, store.HeldManifest{Version: imported.Version, Manifest: version.Platforms[0].Manifest}); err != nil {
+		return result, err
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
+	defer cancel()
+	if _, err := callAgent(ctx, dataDirectory, announceRoute, protocol.Empty{}); !isAgentAbsent(err) {
+		return result, err
+	}
+	return result, nil
+}
+
+// copyMissingFiles commits the files of imported, and its pages, which are in batch.
+func copyMissingFiles(ctx context.Context, imageStore *store.Store, batch *store.Batch, imported *ociimage.Result) (byteCount int64, err error) {
+	missing, err := batch.Reserve(ctx, object.ListDigests(imported.Files))
+	if err != nil {
+		return 0, err
+	}
+	sizesByDigest, sizes := map[object.Digest]int64{}, make([]int64, len(missing))
+	for _, info := range imported.Files {
+		sizesByDigest[info.Digest] = info.Size
+	}
+	for index, digest := range missing {
+		sizes[index], byteCount = sizesByDigest[digest], byteCount+sizesByDigest[digest]
+	}
+	if err := imageStore.EnsureSpace(ctx, store.ComputeSpace(sizes)); err != nil {
+		return 0, err
+	}
+
+	err = imported.ReadFiles(ctx, missing, func(_ object.Info, content io.Reader) error {
+		_, err := batch.PutObject(ctx, content)
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	return byteCount, batch.Commit(ctx)
+}
+
+// serveAnnouncement has nothing to do before the robot starts, because that reads the store.
+func (d *daemon) serveAnnouncement(ctx context.Context, _ protocol.Empty) (protocol.Empty, error) {
+	select {
+	case <-d.started:
+		return protocol.Empty{}, d.robot.updater.AnnounceContent(ctx)
+	default:
+		return protocol.Empty{}, nil
+	}
+}

@@ -1,0 +1,60 @@
+package planner
+
+import (
+	"context"
+	"errors"
+
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/recipe"
+)
+
+// maxDescribedEntryFactor limits the entries of a described base, and thus its memory, relative to those of the target.
+const maxDescribedEntryFactor = 4
+
+func validateDescription(request protocol.PlanRequest) error {
+	if request.Base != nil && (len(request.Bases) != 1 || request.Mode == protocol.PlanComplete) {
+		return protocol.Errorf(protocol.CodeInvalid, "a plan request that describes its base has %d bases and mode %d", len(request.Bases), request.Mode)
+	}
+	return nil
+}
+
+// buildOutlinePlan returns the PlanManifestOnly for an outline.
+func buildOutlinePlan(request protocol.PlanRequest, target *manifest.Manifest) (output jobOutput, err error) {
+	if output.part, err = recipe.EncodeForOutline(target, request.Base.Outline); err != nil {
+		return output, protocol.Errorf(protocol.CodeInvalid, "base %s: %v", request.Bases[0], err)
+	}
+	output.plan = protocol.Marshal(storedPlan{
+		Format: storedPlanFormat, Recipe: object.ComputeDigest(output.part),
+		Plan: protocol.Plan{Manifest: request.Manifest, Bases: request.Bases, PartCount: 1, Mode: request.Mode, Codecs: request.Codecs},
+	})
+	return output, nil
+}
+
+// loadBase returns a base of request. If the request describes it, the files that the registry lacks are added to isLost.
+func (s *Service) loadBase(ctx context.Context, request protocol.PlanRequest, root object.Digest, target *manifest.Manifest, isLost map[object.Digest]bool,
+) (*manifest.Manifest, error) {
+	if request.Base == nil {
+		return s.loadManifest(ctx, root)
+	}
+	base, err := manifest.RestoreManifest(root, request.Base.Diff, target, maxDescribedEntryFactor*len(target.Entries))
+	if err != nil {
+		return nil, protocol.Errorf(protocol.CodeInvalid, "base %s: %v", root, err)
+	}
+
+	inTarget := manifest.Bases{target}.IndexObjects()
+	for _, info := range base.Objects() {
+		if _, found := inTarget[info.Digest]; found {
+			continue
+		}
+		reader, err := s.config.Packs.OpenObject(ctx, info.Digest)
+		if err != nil && !errors.Is(err, object.ErrNotFound) {
+			return nil, err
+		}
+		if isLost[info.Digest] = isLost[info.Digest] || err != nil || reader.Size() != info.Size; err == nil {
+			reader.Close()
+		}
+	}
+	return base, nil
+}
