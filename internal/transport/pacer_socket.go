@@ -9,7 +9,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const maxSocketRate = math.MaxInt32
+const (
+	maxSocketRate = math.MaxInt32
+	// rateResolution is the least relative change of a socket's rate that is worth a system call.
+	rateResolution = 0.002
+)
 
 type pacedSocket struct {
 	deliveredBytes, lostBytes uint64
@@ -85,7 +89,7 @@ func (s *pacedSocket) restartBBR(connection *net.TCPConn, baseRoundTrip time.Dur
 }
 
 func (s *pacedSocket) limitRate(connection *net.TCPConn, rate float64) {
-	if rate != s.rate {
+	if math.Abs(rate-s.rate) > rateResolution*rate {
 		s.rate = rate
 		_ = SetSocketOption(connection, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, int(min(rate, maxSocketRate))) // It fails only if the socket is closed.
 	}
