@@ -165,6 +165,7 @@ func TestFleetStatusPageAndMetrics(t *testing.T) {
 		{registryURL + "/readyz", "", http.StatusOK, "ok"},
 		{registryURL + "/metrics", "", http.StatusUnauthorized, "no token"},
 		{registryURL + "/metrics", s.cluster.AdminToken, http.StatusOK, `wisp_site_robots{site="depot"} 1`},
+		{registryURL + "/metrics", s.cluster.AdminToken, http.StatusOK, `wisp_tag_robots_behind{tag="app:stable"} 0`},
 		{registryURL + "/fleet", "", http.StatusUnauthorized, "no token"},
 		{registryURL + "/fleet", s.siteToken, http.StatusUnauthorized, "scope site"},
 		{agentURL + "/readyz", "", http.StatusOK, "ok"},

@@ -16,7 +16,14 @@ var uplinkByteCounter = promauto.NewCounterVec(prometheus.CounterOpts{
 
 // readGauges reports the whole fleet, so every node gives the same values.
 func (s *Service) readGauges(ctx context.Context, gauges *telemetry.Gauges) {
-	status, _ := s.GetStatus(ctx, protocol.FleetQuery{}) // Without quorum the gauges are absent.
+	// Without quorum the gauges are absent.
+	status, _ := s.computeStatus(ctx, protocol.FleetQuery{}, func([]protocol.RobotStatus) []protocol.RobotStatus { return nil })
+	for _, tag := range status.Tags {
+		labels := prometheus.Labels{"tag": tag.Tag.String()}
+		gauges.Add("wisp_tag_robots", "Robots that follow a tag.", int64(tag.FollowerCount), labels)
+		gauges.Add("wisp_tag_robots_behind", "Robots that are not ready with their site's version of a tag.", int64(tag.FollowerCount-tag.UpToDateCount), labels)
+	}
+
 	for _, site := range status.Sites {
 		labels := prometheus.Labels{"site": site.Name}
 		gauges.Add("wisp_site_robots", "Robots that are enrolled at a site.", int64(site.RobotCount), labels)
