@@ -1,0 +1,180 @@
+package recompress
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/wisp-registry/wisp/internal/delta/arith"
+	"github.com/wisp-registry/wisp/internal/delta/lz"
+)
+
+// The selectors of groupEscape.
+const (
+	selectorLength = iota
+	selectorMethod
+	selectorAlignment
+	selectorDistance
+)
+
+// maxScanStepCount bounds the search for the nearest occurrence of an escaped match.
+const maxScanStepCount = 8192
+
+// scanStrides holds the stride of that search for each method. The method after them is an explicit distance.
+var scanStrides = [...]int{16, 4, 1}
+
+// search is the state at the start of an unpredicted match.
+type search struct {
+	position int32
+	// word holds the bytes at position.
+	word uint64
+	// rejected is the prediction that failed, and predicted is the sequence that a base starts at position.
+	rejected, predicted lz.Sequence
+}
+
+// codeUnpredicted codes where actual starts, which candidate it is, and by how much it is shorter than that.
+func (m *sequenceModel) codeUnpredicted(actual lz.Sequence, literalStart int32, rejected lz.Sequence) lz.Sequence {
+	s := search{position: literalStart, rejected: rejected}
+	for ; s.position+minCandidateLength <= m.blockEnd && m.Err() == nil; s.position++ {
+		if !m.codeStartFlag(actual.Start == s.position, &s, int(s.position-literalStart)) {
+			continue
+		}
+		if chosen, isCandidate := m.codeChoice(actual, &s); isCandidate {
+			m.lastCut = m.codeCut(int(chosen.length-actual.Length), chosen, &s)
+			return lz.Sequence{Start: s.position, Length: max(chosen.length-int32(min(m.lastCut, lz.MaxPlainSize)), 0), Distance: chosen.distance}
+		}
+		escaped := m.codeEscape(actual, &s)
+		m.lastCut = int(m.measureMatch(s.position, escaped.Distance, m.blockEnd) - escaped.Length)
+		return escaped
+	}
+	return lz.Sequence{Start: m.blockEnd}
+}
+
+// codeStartFlag finds the candidates at s.position, and codes whether a match starts there.
+func (m *sequenceModel) codeStartFlag(isStart bool, s *search, literalCount int) bool {
+	var baseKey int
+	s.predicted, baseKey = m.findCandidates(s.position, literalCount > 0)
+	s.word = lz.LoadWord(m.plain[s.position:])
+	if literalCount = min(literalCount, 4); literalCount == 0 && m.lastCut > 0 {
+		literalCount = 5
+	}
+
+	// A repeated distance one byte later competes with a match here.
+	nextLength := quantizeLength(m.measureMatch(s.position+1, m.repeats[0], min(m.blockEnd, s.position+40)))
+	best := m.getCandidate(0)
+	length := quantizeLength(best.length)
+	bestKey, selector := length*128+best.getRepeatCode(), literalCount*32+length
+	if best.getRepeatCode() == 0 {
+		bestKey += getBitLength(int(best.distance)) / 2 * 8
+	}
+	if !m.usesIndex {
+		selector = 7*32 + length
+	}
+	return m.CodeFlag(isStart, groupMatchStart, selector,
+		(bestKey*8+literalCount)*2+arith.ToInt(m.usesIndex),
+		(length*32+nextLength)*32+literalCount*4+best.getRepeatCode(),
+		(bestKey*16+int(s.position&15))*2+min(literalCount, 1),
+		((baseKey*8+literalCount)*32+best.origin)*2+arith.ToInt(s.rejected.Start == s.position),
+		arith.Combine(int(s.word&0xFF), (nextLength/4*32+length)*8+literalCount),
+		arith.Combine(int(s.word&0xFFFFFFFF), bestKey*8+literalCount))
+}
+
+// codeChoice codes, for each candidate in turn, whether actual has its distance.
+func (m *sequenceModel) codeChoice(actual lz.Sequence, s *search) (_ candidate, isCandidate bool) {
+	for index, c := range m.candidates {
+		next, length, end := m.getCandidate(index+1), quantizeLength(c.length), s.position+c.length
+		rank, originKey := min(index, 3)*2+arith.ToInt(next.length == 0), c.origin*4+next.getRepeatCode()
+		distanceKey := getBitLength(int(c.distance))*2 + arith.ToInt(c.distance&15 == 0)
+		baseKey := arith.ToInt(c.length == s.predicted.Length)*2 + arith.ToInt(s.rejected.Start == s.position && s.rejected.Distance == c.distance)
+		// A compressor prefers a match whose distance continues after one unequal byte.
+		resumedLength := m.measureMatch(end+1, c.distance, min(m.blockEnd, end+33))
+		if m.CodeFlag(actual.Distance == c.distance && actual.Length <= c.length, groupMatchChoice, rank*16+c.origin&15+128*arith.ToInt(!m.usesIndex),
+			(min((c.estimateGain()-next.estimateGain())/4, 24)*128+originKey)*8+rank,
+			((length*32+quantizeLength(next.length))*16+int(end&15))*8+rank,
+			(distanceKey*32+getBitLength(int(next.distance)))*128+originKey,
+			(quantizeLength(resumedLength)*32+c.origin)*8+rank,
+			arith.Combine(int(s.word), length*8+rank),
+			baseKey*4096+m.history&15*256+c.origin*8+rank,
+			arith.Combine(int(c.distance), rank)) {
+			return c, true
+		}
+	}
+	return candidate{}, false
+}
+
+// codeCut codes by how many bytes the match is shorter than chosen.
+func (m *sequenceModel) codeCut(cut int, chosen candidate, s *search) int {
+	end, baseCut := s.position+chosen.length, -1
+	if s.predicted.Length > 0 {
+		baseCut = min(max(int(chosen.length-s.predicted.Length), -1), 64)
+	}
+	overlaps := m.measureOverlap(end, m.repeats[0], chosen.length)*32 + m.measureOverlap(end, m.repeats[1], chosen.length)
+	length, tail := quantizeLength(chosen.length), lz.LoadWord(m.plain[max(end-4, 0):])
+	return m.CodeNumber(cut, groupMatchCut, length+32*arith.ToInt(baseCut >= 0),
+		(length*16+int(end&15))*4+chosen.getRepeatCode(),
+		(baseCut*16+m.history&15)*2+arith.ToInt(s.rejected.Start == s.position),
+		overlaps*32+length,
+		arith.Combine(int(tail), length),
+		arith.Combine(int(tail>>16&0xFFFFFF), int(min(chosen.length, 64))),
+		arith.Combine(int(s.word), int(chosen.length)))
+}
+
+// measureOverlap returns how far before end a match at distance starts that also covers end, or 0.
+func (m *sequenceModel) measureOverlap(end, distance, limit int32) int {
+	if m.measureMatch(end, distance, min(m.blockEnd, end+1)) == 0 {
+		return 0
+	}
+	overlap := int32(1)
+	for overlap < min(limit, 31) && end-overlap >= distance && m.plain[end-overlap] == m.plain[end-overlap-distance] {
+		overlap++
+	}
+	return int(overlap)
+}
+
+// codeEscape codes a match that is no candidate: its length, and then its source, which is usually the nearest one.
+func (m *sequenceModel) codeEscape(actual lz.Sequence, s *search) lz.Sequence {
+	position, phase, distance := int(s.position), int(s.position&15), int(actual.Distance)
+	length := m.CodeNumber(int(actual.Length), groupEscape, selectorLength,
+		quantizeLength(m.getCandidate(0).length)*16+phase, int(s.predicted.Length)*2+arith.ToInt(m.usesIndex),
+		arith.Combine(int(s.word&0xFFFFFFFF), phase), arith.Combine(int(s.word), phase))
+	length = min(length, int(m.blockEnd)-position)
+
+	method := 0
+	for !m.Decoding() && method < len(scanStrides) && m.findNearest(position, length, scanStrides[method], distance) != distance {
+		method++
+	}
+	method = m.CodeNumber(method, groupEscape, selectorMethod, quantizeLength(int32(length))*16+m.escapeHistory&15, m.escapeHistory&0xFFF, int(s.word&0xFFFF))
+	m.escapeHistory = m.escapeHistory<<2 | method
+
+	if method >= len(scanStrides) {
+		alignment := m.CodeNumber(distance&15, groupEscape, selectorAlignment, phase, int(s.word&0xFFFF))
+		distance = m.CodeNumber(distance>>4, groupEscape, selectorDistance, min(alignment, 1)*32+getBitLength(length), m.lastEscapeDistance>>8)<<4 | alignment
+		m.lastEscapeDistance = distance
+	} else if m.Decoding() {
+		distance = m.findNearest(position, length, scanStrides[method], 0)
+	}
+	return lz.Sequence{Start: s.position, Length: int32(length), Distance: int32(min(distance, lz.MaxPlainSize))}
+}
+
+// findNearest returns the smallest multiple of stride at which length bytes match, or 0. An encoder passes the
+// actual distance, which ends a search that cannot yield it.
+func (m *sequenceModel) findNearest(position, length, stride, actual int) int {
+	// maxComparisonCount bounds the time in periodic data.
+	const maxComparisonCount = 256
+	limit := min(position, stride*maxScanStepCount)
+	if actual > limit || actual%stride != 0 || position+length+8 > len(m.plain) {
+		return 0
+	}
+
+	// The end of a match is compared first, because its start is often common.
+	plain, probe, mask := m.plain, position+max(length-8, 0), ^uint64(0)>>(8*max(8-length, 0))
+	word, comparisonCount := binary.LittleEndian.Uint64(plain[probe:]), 0
+	for distance := stride; distance <= limit && comparisonCount < maxComparisonCount; distance += stride {
+		if (binary.LittleEndian.Uint64(plain[probe-distance:])^word)&mask != 0 {
+			continue
+		}
+		if comparisonCount++; bytes.Equal(plain[position:][:length], plain[position-distance:][:length]) {
+			return distance
+		}
+	}
+	return 0
+}
