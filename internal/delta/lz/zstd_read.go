@@ -196,3 +196,12 @@ func (p *zstdParser) readSequences(block *zstdBlock, bitStream []byte) error {
 func (c *lengthCode) readLength(r *bitReader, symbol uint8) int {
 	return c.bases[symbol] + r.readBackward(c.extraBitCounts[symbol])
 }
+
+// ReadZstdPlainSize returns the size that the frame header at the start of data states, or 0, and whether there is one.
+func ReadZstdPlainSize(data []byte) (size int, isFrame bool) {
+	var header zstd.Header
+	if header.Decode(data) != nil || header.Skippable {
+		return 0, false
+	}
+	return int(min(header.FrameContentSize, MaxPlainSize+1)), true
+}

@@ -1,0 +1,262 @@
+package gpu
+
+import (
+	"math"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/delta/arith"
+)
+
+const (
+	// unknownShift marks an instruction of a base that has predicted none of the target.
+	unknownShift = math.MinInt32
+	// opcodeMismatch is the mismatchCount of a tracker that predicted another opcode.
+	opcodeMismatch = 3
+	// initialScore is that of a base at the start of a kernel. Above it, whole instructions are predicted.
+	initialScore = 300
+
+	// reorderingRange is the number of instructions around the expected one that may have changed places.
+	reorderingRange = 32
+	// realignmentLength is the number of candidates of a realignment, and of the instructions that score each.
+	realignmentLength = 12
+	shapeIndexBits    = 15
+)
+
+// registerUses holds, for each opcode, one bit for each of registerBytes that has been nonzero.
+type registerUses [opcodeCount]uint16
+
+func (r *registerUses) isRegister(x *instruction, field int) bool {
+	return r[x.getOpcode()]>>field&1 != 0
+}
+
+// tracker follows one base of a kernel, or the kernel's own earlier instructions. Encoder and decoder both derive
+// its alignment, which is therefore not transmitted.
+type tracker struct {
+	code      []instruction
+	isSelf    bool
+	registers *registerUses
+	// next is the index of the expected instruction, and candidate that of the one from which predicted was made.
+	next, candidate, previousCandidate int
+	predicted                          instruction
+	// mismatchCount counts the bytes of predicted that the current instruction has contradicted, up to 2.
+	mismatchCount int
+
+	// shifts holds the target's index minus the base's for each used instruction, and branchShifts for branch targets.
+	shifts, branchShifts []int32
+	// forwardShift is the latest change of a branch offset.
+	forwardShift int32
+	// renaming maps the base's registers to the target's, for each register file.
+	renaming, renamingHistory [2][256]byte
+
+	// score is a moving average of the equal bytes. Each history has one bit for each recent instruction.
+	score, exactHistory, shapeHistory int
+	fieldHistory                      [instructionSize]uint8
+
+	// The index of code by the shapes of three instructions. It is built when a realignment needs it.
+	heads, links []int32
+}
+
+// startKernel prepares t for a base of count instructions.
+func (t *tracker) startKernel(count int) {
+	t.shifts, t.branchShifts = slices.Grow(t.shifts[:0], count)[:count], slices.Grow(t.branchShifts[:0], count)[:count]
+	for index := range count {
+		t.shifts[index], t.branchShifts[index] = unknownShift, unknownShift
+	}
+	for register := range 256 {
+		t.renaming[0][register], t.renaming[1][register] = byte(register), byte(register)
+	}
+	t.next, t.score, t.shapeHistory, t.renamingHistory, t.links = 0, initialScore*arith.ToInt(!t.isSelf), 0, [2][256]byte{}, t.links[:0]
+}
+
+// getCandidate returns the base's instruction from which t.predicted was made, or a zero one.
+func (t *tracker) getCandidate() *instruction {
+	if t.candidate < len(t.code) {
+		return &t.code[t.candidate]
+	}
+	return &noInstruction
+}
+
+var noInstruction instruction
+
+// predictInstruction adapts the base's instruction at candidate to the target's index.
+func (t *tracker) predictInstruction(candidate, index int) {
+	t.candidate = candidate
+	x := t.getCandidate()
+	if t.predicted = *x; candidate >= len(t.code) {
+		return
+	}
+
+	uses, renaming := t.registers[x.getOpcode()], &t.renaming[x.getRegisterFile()]
+	for _, field := range registerBytes {
+		if uses>>field&1 != 0 {
+			t.predicted[field] = renaming[x[field]]
+		}
+	}
+	if !x.isBranch() {
+		return
+	}
+
+	shift := int32(index - candidate)
+	switch target := x.getBranchTarget(candidate); {
+	case target <= 0:
+		t.predicted.setImmediate(x.getImmediate() - shift*instructionSize)
+	case target >= len(t.code):
+	case t.branchShifts[target] != unknownShift:
+		t.predicted.setImmediate(x.getImmediate() + (t.branchShifts[target]-shift)*instructionSize)
+	case target < candidate && t.shifts[target] != unknownShift:
+		t.predicted.setImmediate(x.getImmediate() + (t.shifts[target]-shift)*instructionSize)
+	}
+}
+
+// findReordered looks near t.next for an unused instruction that agrees with x in the first fieldCount of fieldOrder.
+func (t *tracker) findReordered(x *instruction, fieldCount, index int) bool {
+	previous := t.candidate
+	for _, distance := range &reorderingDistances {
+		candidate := t.next + int(distance)
+		if uint(candidate) >= uint(len(t.code)) || t.code[candidate][0] != x[0] || candidate == previous || !t.isSelf && t.shifts[candidate] != unknownShift {
+			continue
+		}
+		// The first four fields are neither registers nor an offset, so they need no adaptation.
+		if base := &t.code[candidate]; (fieldCount < 2 || base[1] == x[1]) && (fieldCount < 3 || base[9] == x[9]) && (fieldCount < 4 || base[11] == x[11]) {
+			t.predictInstruction(candidate, index)
+			return true
+		}
+	}
+	return false
+}
+
+// reorderingDistances alternates between two steps forward and one backward.
+var reorderingDistances = func() (distances [reorderingRange]int8) {
+	for step := range distances {
+		if distances[step] = int8(step - step/3); step%3 == 2 {
+			distances[step] = int8(-1 - step/3)
+		}
+	}
+	return distances
+}()
+
+// skipRun advances over count instructions that end at the target's index end.
+func (t *tracker) skipRun(count, end int) {
+	for baseEnd := min(t.next+count, len(t.code)); t.next < baseEnd; t.next++ {
+		t.shifts[t.next] = int32(end - baseEnd)
+	}
+}
+
+// learnInstruction updates t from the last instruction of target.
+func (t *tracker) learnInstruction(target []instruction) {
+	x := &target[len(target)-1]
+	isExact, equalCount := t.predicted == *x, instructionSize
+	if !isExact {
+		equalCount = 0
+		for field := range x {
+			isEqual := arith.ToInt(t.predicted[field] == x[field])
+			t.fieldHistory[field] = t.fieldHistory[field]<<1 | uint8(isEqual)
+			equalCount += isEqual
+		}
+	}
+
+	isSameOpcode := t.candidate < len(t.code) && t.code[t.candidate].getOpcode() == x.getOpcode()
+	isSameShape := isSameOpcode && (isExact || t.predicted.getShape() == x.getShape())
+	t.score += (equalCount*16 + 128*arith.ToInt(isExact) + 64*arith.ToInt(t.candidate == t.next) - t.score) >> 3
+	t.exactHistory = t.exactHistory<<1 | arith.ToInt(isExact && t.candidate == t.next)
+	if t.shapeHistory = t.shapeHistory<<1 | arith.ToInt(!isSameShape); isSameOpcode {
+		t.learnOperands(x, len(target)-1)
+		t.advance(len(target)-1, isSameShape)
+	}
+	if t.shapeHistory&7 != 0 && t.shapeHistory&0xF8 != 0 && len(target) > 3 {
+		t.realign(target)
+	}
+}
+
+// learnOperands updates the renaming and the branch shifts from x, which has the opcode of the candidate.
+func (t *tracker) learnOperands(x *instruction, index int) {
+	base, file, uses := &t.code[t.candidate], x.getRegisterFile(), t.registers[x.getOpcode()]
+	for _, field := range registerBytes {
+		if register := base[field]; uses>>field&1 != 0 && register != zeroRegister && x[field] != zeroRegister {
+			history := &t.renamingHistory[file][register]
+			*history = *history<<1 | uint8(arith.ToInt(t.renaming[file][register] == x[field]))
+			// One wrong source of a badly predicted instruction does not replace a confirmed renaming.
+			if field == destinationByte || *history&3 != 2 || t.mismatchCount < 2 {
+				t.renaming[file][register] = x[field]
+			}
+		}
+	}
+
+	if x.isBranch() {
+		if target := base.getBranchTarget(t.candidate); uint(target) < uint(len(t.code)) {
+			t.branchShifts[target] = int32(x.getBranchTarget(index) - target)
+		}
+		if difference := x.getImmediate() - base.getImmediate(); difference != 0 {
+			t.forwardShift = difference
+		}
+	}
+}
+
+// advance marks the candidate as used. One instruction out of order may be a coincidence, so only two consecutive
+// ones move the alignment.
+func (t *tracker) advance(index int, isSameShape bool) {
+	isInOrder := t.candidate == t.next || t.candidate == t.previousCandidate+1
+	if t.previousCandidate = t.candidate; isInOrder {
+		t.next = t.candidate + 1
+	}
+	if isInOrder || isSameShape {
+		t.shifts[t.candidate] = int32(index - t.candidate)
+	}
+	for !t.isSelf && t.next < len(t.code)-1 && t.shifts[t.next] != unknownShift {
+		t.next++
+	}
+}
+
+// getHead returns the head of the chain for the last three instructions of code.
+func (t *tracker) getHead(code []instruction) *int32 {
+	code = code[len(code)-3:]
+	return &t.heads[arith.Combine(arith.Combine(code[2].getShape(), code[1].getShape()), code[0].getShape())&(len(t.heads)-1)]
+}
+
+func (t *tracker) updateIndex() {
+	if len(t.links) == 0 {
+		count := 1 << min(getBitLength(len(t.shifts))+1, shapeIndexBits)
+		t.heads, t.links = slices.Grow(t.heads[:0], count)[:count], append(t.links, 0, 0, 0)
+		clear(t.heads)
+	}
+	for index := len(t.links); index < len(t.code); index++ {
+		head := t.getHead(t.code[:index])
+		t.links, *head = append(t.links, *head), int32(index)
+	}
+}
+
+// realign moves t to the occurrence of the latest shapes of target that has the most similar instructions before it.
+func (t *tracker) realign(target []instruction) {
+	const switchPenalty, reusedCount = 12, 64
+	t.updateIndex()
+	next := int(*t.getHead(target))
+	if next == 0 {
+		return
+	}
+
+	var shapes [realignmentLength]int
+	recent := target[max(len(target)-realignmentLength, 0):]
+	for age := range recent {
+		shapes[age] = recent[len(recent)-1-age].getShape()
+	}
+	scoreAlignment := func(next int) (score int) {
+		for age := range min(next, len(recent)) {
+			base := &t.code[next-1-age]
+			score += 4*arith.ToInt(base.getShape() == shapes[age]) + arith.ToInt(base[destinationByte] == recent[len(recent)-1-age][destinationByte])
+		}
+		return score - getBitLength(max(next-t.next, t.next-next))/2
+	}
+
+	best, bestScore := t.next, scoreAlignment(min(t.next, len(t.code)))+switchPenalty
+	for attempt := 0; next > 0 && attempt < realignmentLength; attempt, next = attempt+1, int(t.links[next]) {
+		if score := scoreAlignment(next); score > bestScore {
+			best, bestScore = next, score
+		}
+	}
+	if best != t.next {
+		t.next = best
+		for index := best; index < min(best+reusedCount, len(t.code)); index++ {
+			t.shifts[index] = unknownShift
+		}
+	}
+}
