@@ -1,0 +1,98 @@
+package recipe
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/delta/gpu"
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+// minGPUFileSize is the size below which a file is not searched for GPU code.
+const minGPUFileSize = 256 << 10
+
+// findGPUUnits sets the gpuUnits of the files that have fatbins. An unreadable base counts as none here, and an
+// unreadable file fails the encoding of its bundle.
+func findGPUUnits(ctx context.Context, source object.Source, files []*file) {
+	var group errgroup.Group
+	group.SetLimit(splitConcurrency)
+	for _, current := range files {
+		if current.Size < minGPUFileSize {
+			continue
+		}
+		group.Go(func() error {
+			if !hasFatbinSection(ctx, source, current.Digest) {
+				return nil
+			}
+			base, target, _ := readBothSides(current, func(digest object.Digest) (*gpu.Library, error) {
+				if digest == (object.Digest{}) {
+					return nil, nil
+				}
+				return bundle.LoadGPULibrary(ctx, source, digest)
+			})
+			if target == nil {
+				return nil
+			}
+
+			// If only its host code changed, a small file is cheaper as one item.
+			units := gpu.Split(base, target)
+			if current.Size > maxWholeSize || slices.ContainsFunc(units, func(unit gpu.Unit) bool { return unit.WorkSize > 0 }) {
+				current.gpuUnits = units
+			}
+			return nil
+		})
+	}
+	_ = group.Wait()
+}
+
+func hasFatbinSection(ctx context.Context, source object.Source, digest object.Digest) bool {
+	reader, err := source.OpenObject(ctx, digest)
+	if err != nil {
+		return false
+	}
+	defer reader.Close()
+	return gpu.HasFatbinSection(reader, reader.Size())
+}
+
+// splitGPUFile returns one piece for each unit of current, and the results of splitHost for the ranges between them.
+func splitGPUFile(current *file, splitHost func(*file, bundle.Extent) []piece) (pieces []piece) {
+	var end int64
+	for _, unit := range append(slices.Clip(current.gpuUnits), gpu.Unit{Offset: current.Size}) {
+		if unit.Offset > end {
+			pieces = append(pieces, splitHost(current, bundle.Extent{Offset: end, Length: unit.Offset - end})...)
+		}
+		if end = unit.Offset + unit.Length; unit.Length > 0 {
+			item := bundle.NewItem(current.Object(), current.base)
+			item.Kind, item.Target.Offset, item.Target.Length = bundle.KindGPU, unit.Offset, unit.Length
+			pieces = append(pieces, piece{Item: item, gpuWorkSize: unit.WorkSize})
+		}
+	}
+	return pieces
+}
+
+// splitGPUUpdate is splitGPUFile for a file with a base.
+func (s splitter) splitGPUUpdate(current *file) []piece {
+	if s.canSplitExecutable(current) && !strings.HasSuffix(current.Path, ".a") {
+		return splitGPUFile(current, splitExecutable)
+	}
+	return splitGPUFile(current, splitProportionally)
+}
+
+// splitProportionally returns windows whose bases surround the same relative position in the file's base, if any.
+func splitProportionally(current *file, extent bundle.Extent) (pieces []piece) {
+	const margin = 4 << 20
+	for offset := extent.Offset; offset < extent.End(); offset += maxBundleCapacity {
+		item := bundle.NewItem(current.Object(), current.base)
+		if item.Target.Offset, item.Target.Length = offset, min(maxBundleCapacity, extent.End()-offset); item.HasBase() {
+			center := int64(float64(offset) / float64(current.Size) * float64(current.base.Size))
+			start := max(center-margin, 0)
+			item.Base.Extents = []bundle.Extent{{Offset: start, Length: min(center+item.Target.Length+margin, current.base.Size) - start}}
+		}
+		pieces = append(pieces, piece{Item: item, workSize: item.Target.Length})
+	}
+	return pieces
+}
