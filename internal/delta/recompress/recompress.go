@@ -24,7 +24,6 @@ const (
 	groupMatchChoice
 	groupMatchCut
 	groupEscape
-	groupRepeatCode
 	groupEntropy
 	groupCount
 )

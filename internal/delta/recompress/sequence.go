@@ -29,8 +29,9 @@ type sequenceModel struct {
 	// history has one bit for each recent sequence, which is set if it was predicted.
 	history int
 	// lastCut is the number of bytes by which the previous unpredicted match could have been longer.
-	lastCut                           int
-	escapeHistory, lastEscapeDistance int
+	lastCut                                               int
+	escapeHistory, lastEscapeDistance, lastEscapeInterval int
+	repeatMissRates                                       [2 * (originRepeatMask + 1)]arith.MissRate
 }
 
 func (m *sequenceModel) startStream(stream Stream) {
@@ -158,7 +159,12 @@ func (m *sequenceModel) codeMatch(actual lz.Sequence, position int32) lz.Sequenc
 // codeRepeatCode codes which of the repeat codes that yield distance was used, if any.
 func (m *sequenceModel) codeRepeatCode(actual, distance int32, hasLiterals bool) int32 {
 	for code := int32(1); code <= originRepeatMask; code++ {
-		if m.repeats.GetDistance(code, hasLiterals) == distance && m.CodeFlag(actual == code, groupRepeatCode, 0, int(code)*2+arith.ToInt(hasLiterals)) {
+		if m.repeats.GetDistance(code, hasLiterals) != distance {
+			continue
+		}
+		missRate := &m.repeatMissRates[int(code)*2+arith.ToInt(hasLiterals)]
+		isUsed := missRate.CodeHit(m.Coder, actual == code)
+		if missRate.Update(isUsed); isUsed {
 			return code
 		}
 	}

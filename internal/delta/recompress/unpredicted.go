@@ -14,10 +14,11 @@ const (
 	selectorMethod
 	selectorAlignment
 	selectorDistance
+	selectorInterval
 )
 
-// maxScanStepCount bounds the search for the nearest occurrence of an escaped match.
-const maxScanStepCount = 8192
+// scanStepCount is the number of distances in the interval that a decoder searches for an escaped match.
+const scanStepCount = 4096
 
 // scanStrides holds the stride of that search for each method. The method after them is an explicit distance.
 var scanStrides = [...]int{16, 4, 1}
@@ -130,7 +131,8 @@ func (m *sequenceModel) measureOverlap(end, distance, limit int32) int {
 	return int(overlap)
 }
 
-// codeEscape codes a match that is no candidate: its length, and then its source, which is usually the nearest one.
+// codeEscape codes a match that is no candidate: its length, and then its source, which is usually the nearest one
+// in an interval of distances.
 func (m *sequenceModel) codeEscape(actual lz.Sequence, s *search) lz.Sequence {
 	position, phase, distance := int(s.position), int(s.position&15), int(actual.Distance)
 	length := m.CodeNumber(int(actual.Length), groupEscape, selectorLength,
@@ -138,9 +140,12 @@ func (m *sequenceModel) codeEscape(actual lz.Sequence, s *search) lz.Sequence {
 		arith.Combine(int(s.word&0xFFFFFFFF), phase), arith.Combine(int(s.word), phase))
 	length = min(length, int(m.blockEnd)-position)
 
-	method := 0
-	for !m.Decoding() && method < len(scanStrides) && m.findNearest(position, length, scanStrides[method], distance) != distance {
-		method++
+	method, interval := 0, 0
+	for ; !m.Decoding() && method < len(scanStrides); method++ {
+		stride := scanStrides[method]
+		if interval = (distance - 1) / (stride * scanStepCount); distance%stride == 0 && m.findNearest(position, length, stride, interval) == distance {
+			break
+		}
 	}
 	method = m.CodeNumber(method, groupEscape, selectorMethod, quantizeLength(int32(length))*16+m.escapeHistory&15, m.escapeHistory&0xFFF, int(s.word&0xFFFF))
 	m.escapeHistory = m.escapeHistory<<2 | method
@@ -149,26 +154,27 @@ func (m *sequenceModel) codeEscape(actual lz.Sequence, s *search) lz.Sequence {
 		alignment := m.CodeNumber(distance&15, groupEscape, selectorAlignment, phase, int(s.word&0xFFFF))
 		distance = m.CodeNumber(distance>>4, groupEscape, selectorDistance, min(alignment, 1)*32+getBitLength(length), m.lastEscapeDistance>>8)<<4 | alignment
 		m.lastEscapeDistance = distance
-	} else if m.Decoding() {
-		distance = m.findNearest(position, length, scanStrides[method], 0)
+	} else if interval = m.CodeNumber(interval, groupEscape, selectorInterval, quantizeLength(int32(length))*4+method,
+		getBitLength(position)*4+method, arith.Combine(m.lastEscapeInterval, method)); m.Decoding() {
+		distance = m.findNearest(position, length, scanStrides[method], min(interval, lz.MaxPlainSize))
 	}
+	m.lastEscapeInterval = interval * arith.ToInt(method < len(scanStrides))
 	return lz.Sequence{Start: s.position, Length: int32(length), Distance: int32(min(distance, lz.MaxPlainSize))}
 }
 
-// findNearest returns the smallest multiple of stride at which length bytes match, or 0. An encoder passes the
-// actual distance, which ends a search that cannot yield it.
-func (m *sequenceModel) findNearest(position, length, stride, actual int) int {
+// findNearest returns the smallest multiple of stride in an interval of distances at which length bytes match, or 0.
+func (m *sequenceModel) findNearest(position, length, stride, interval int) int {
 	// maxComparisonCount bounds the time in periodic data.
 	const maxComparisonCount = 256
-	limit := min(position, stride*maxScanStepCount)
-	if actual > limit || actual%stride != 0 || position+length+8 > len(m.plain) {
+	start, limit := stride*(interval*scanStepCount+1), min(position, stride*(interval+1)*scanStepCount)
+	if position+length+8 > len(m.plain) {
 		return 0
 	}
 
 	// The end of a match is compared first, because its start is often common.
 	plain, probe, mask := m.plain, position+max(length-8, 0), ^uint64(0)>>(8*max(8-length, 0))
 	word, comparisonCount := binary.LittleEndian.Uint64(plain[probe:]), 0
-	for distance := stride; distance <= limit && comparisonCount < maxComparisonCount; distance += stride {
+	for distance := start; distance <= limit && comparisonCount < maxComparisonCount; distance += stride {
 		if (binary.LittleEndian.Uint64(plain[probe-distance:])^word)&mask != 0 {
 			continue
 		}
