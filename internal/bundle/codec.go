@@ -11,6 +11,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/delta"
 	"github.com/wisp-registry/wisp/internal/delta/container"
+	"github.com/wisp-registry/wisp/internal/delta/gpu"
 	"github.com/wisp-registry/wisp/internal/delta/weights"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
@@ -30,6 +31,8 @@ const (
 	CodecContainer Codec = 3 + (deltaRevision+container.FormatVersion-1)*codecKindCount
 	// CodecWeights is one item, encoded by package weights.
 	CodecWeights Codec = 4 + (deltaRevision+weights.FormatVersion-2)*codecKindCount
+	// CodecGPU is one item, encoded by package gpu.
+	CodecGPU Codec = 5 + (bundleRevision+gpu.FormatVersion-1)*codecKindCount
 	// CodecExecutable is one item, encoded as a window stream of package delta. A decoder that lists it also supports
 	// Spec.OtherBases.
 	CodecExecutable Codec = 6 + (deltaRevision+delta.WindowFormatVersion-1)*codecKindCount
@@ -52,7 +55,7 @@ const (
 const zstdDecoderMemory = 20 << 20
 
 var (
-	codecNames = [...]string{"stored", "zstd", "delta", "container", "weights", 6: "executable"}
+	codecNames = [...]string{"stored", "zstd", "delta", "container", "weights", "gpu", "executable"}
 
 	fastestCompressor = wire.NewCompressor(zstd.SpeedFastest, nil)
 	bestCompressor    = wire.NewCompressor(zstd.SpeedBestCompression, nil)
@@ -74,7 +77,7 @@ func (c Codec) String() string {
 
 // SupportedCodecs returns the codecs that this build encodes and decodes.
 func SupportedCodecs() []Codec {
-	return []Codec{CodecStored, CodecZstd, CodecDelta, CodecContainer, CodecWeights, CodecExecutable}
+	return []Codec{CodecStored, CodecZstd, CodecDelta, CodecContainer, CodecWeights, CodecExecutable, CodecGPU}
 }
 
 // DescribeMismatch states what it costs that an agent decodes only the codecs with the given IDs, or returns "" if
@@ -117,6 +120,8 @@ func (d *decoder) decodeSection(ctx context.Context, codec Codec, items []Item, 
 		return d.decodeDelta(ctx, codec, items, output, payload)
 	case CodecWeights, codecWeightsOfRelease1:
 		return d.decodeWeights(ctx, items, output, payload)
+	case CodecGPU:
+		return d.decodeGPU(ctx, items, output, payload)
 	case CodecExecutable:
 		return d.decodeExecutable(ctx, items, output, payload)
 	}

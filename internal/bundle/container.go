@@ -9,9 +9,6 @@ import (
 	"os"
 	"runtime"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/singleflight"
-
 	"github.com/wisp-registry/wisp/internal/delta"
 	"github.com/wisp-registry/wisp/internal/delta/container"
 	"github.com/wisp-registry/wisp/internal/delta/scratch"
@@ -20,47 +17,12 @@ import (
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
-const cachedIndexCount = 16
-
-// An index depends only on the content that its digest names, so all sources share the cache.
-var (
-	containerIndexes, _ = lru.New[object.Digest, *container.Index](cachedIndexCount) // Only a count below 1 is an error.
-	containerIndexLoads singleflight.Group
-)
+var containerIndexes = newIndexCache(16, container.BuildIndex)
 
 // LoadContainerIndex returns the index of the deflate streams of an object. It caches recent results, because
 // every KindContainerPiece of a file needs the index of the whole file.
 func LoadContainerIndex(ctx context.Context, source object.Source, digest object.Digest) (*container.Index, error) {
-	for {
-		isOwnLoad := false
-		result, err, _ := containerIndexLoads.Do(string(digest[:]), func() (any, error) {
-			isOwnLoad = true
-			return buildContainerIndex(ctx, source, digest)
-		})
-		// The failure of another caller, whose context may have ended, must not make this one choose a fallback.
-		if err == nil || isOwnLoad {
-			index, _ := result.(*container.Index)
-			return index, err
-		}
-	}
-}
-
-func buildContainerIndex(ctx context.Context, source object.Source, digest object.Digest) (_ *container.Index, err error) {
-	defer RecoverPanic(&err)
-	if index, found := containerIndexes.Get(digest); found {
-		return index, nil
-	}
-	reader, err := source.OpenObject(ctx, digest)
-	if err != nil {
-		return nil, err
-	}
-	defer reader.Close()
-
-	index, err := container.BuildIndex(ctx, reader, reader.Size())
-	if err == nil {
-		containerIndexes.Add(digest, index)
-	}
-	return index, err
+	return containerIndexes.loadIndex(ctx, source, digest)
 }
 
 // expandInputs decompresses the deflate streams of inputs, and reports whether there were any.

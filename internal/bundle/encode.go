@@ -118,6 +118,8 @@ func (e *encoder) encodeBundle(ctx context.Context, output io.Writer, spec Spec)
 	encodeSections := e.encodeItems
 	if spec.IsExecutable() {
 		encodeSections = e.encodeWindow
+	} else if spec.IsGPU() {
+		encodeSections = e.encodeGPUUnit
 	}
 	if err := encodeSections(ctx, &encoded, spec); err != nil {
 		return err

@@ -22,6 +22,8 @@ func readGoldenBundle(t testing.TB, codec bundle.Codec) (filePair, []byte) {
 		spec, store := newDeltaSpec(pair)
 		if codec == bundle.CodecExecutable {
 			spec.Items[0].Kind = bundle.KindExecutable
+		} else if codec == bundle.CodecGPU {
+			spec.Items[0].Kind = bundle.KindGPU
 		}
 		encoded, _ := checkRoundTrip(t, spec, store, bundle.SupportedCodecs()[:slices.Index(bundle.SupportedCodecs(), codec)+1], pair.target)
 		return encoded

@@ -31,7 +31,7 @@ func (s Spec) IsGPU() bool { return len(s.Items) == 1 && s.Items[0].Kind == Kind
 
 // encodeGPUUnit uses CodecGPU, without the base if that fails, and then zstd.
 func (e *encoder) encodeGPUUnit(ctx context.Context, output *wire.Writer, spec Spec) error {
-	if e.isOffered(CodecGPU) {
+	if e.isOffered(CodecGPU) && (spec.Items[0].HasBase() || e.effort == EffortFull) {
 		all, err := readInputs(ctx, spec.RemoveBases().Items, e.source)
 		if err != nil {
 			return err
@@ -53,7 +53,7 @@ func (e *encoder) encodeGPUUnit(ctx context.Context, output *wire.Writer, spec S
 	}
 
 	spec, e.effort = spec.RemoveBases(), max(e.effort, EffortHigh)
-	if err := cmp.Or(ctx.Err(), e.memory.reserve(spec.EstimateEncoderMemory())); err != nil {
+	if err := cmp.Or(ctx.Err(), e.memory.reserve(spec.measureEncoderMemory(0))); err != nil {
 		return err
 	}
 	return e.encodeItems(ctx, output, spec)

@@ -78,6 +78,8 @@ const encoderInputFactor = 4
 func (s Spec) EstimateEncoderMemory() int64 {
 	if s.IsExecutable() && s.Items[0].HasBase() {
 		return executableEncoderMemory
+	} else if s.IsGPU() && (s.Items[0].HasBase() || s.Effort == EffortFull) {
+		return gpuEncoderMemory + s.Items[0].Target.Length
 	}
 	return s.measureEncoderMemory(2 * max(s.WorkSize-measureContent(s.Items), 0))
 }
@@ -101,7 +103,7 @@ func (s Spec) MeasureInput() (size int64) {
 }
 
 // RemoveBases returns s without the bases of its encoded items. A decoder of s also decodes the bundle of the result,
-// unless that uses CodecExecutable.
+// unless that uses CodecExecutable or CodecGPU.
 func (s Spec) RemoveBases() Spec {
 	s.Items, s.WorkSize, s.OtherBases = slices.Clone(s.Items), 0, nil
 	for index, item := range s.Items {

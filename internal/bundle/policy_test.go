@@ -18,6 +18,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/delta/archivetest"
+	"github.com/wisp-registry/wisp/internal/delta/gpu/gputest"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
@@ -38,6 +39,8 @@ func generatePair(t testing.TB, codec bundle.Codec, size int) (pair filePair) {
 		return filePair{archivetest.BuildGzip(t, text), archivetest.BuildGzip(t, edited)}
 	case bundle.CodecExecutable:
 		return filePair{text, edited}
+	case bundle.CodecGPU:
+		return filePair{gputest.GenerateFatbins(size/512*2, 0), gputest.GenerateFatbins(size/512*2, 1)}
 	}
 	random := rand.New(rand.NewPCG(1, 2))
 	for range size / 4 {

@@ -78,6 +78,8 @@ const (
 	// KindExecutable is KindEncoded for a range of an ELF file with its whole base, if any, of any size. It is the
 	// only item of its bundle. Decoders need not distinguish it.
 	KindExecutable
+	// KindGPU is the same for a gpu.Unit.
+	KindGPU
 )
 
 // Item is one range that a bundle yields.

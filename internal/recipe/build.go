@@ -137,6 +137,9 @@ func buildBundles(ctx context.Context, source object.Source, files []*file, targ
 		if slices.Contains(codecs, bundle.CodecWeights) {
 			selectModelBases(ctx, source, files, bases)
 		}
+		if slices.Contains(codecs, bundle.CodecGPU) {
+			findGPUUnits(ctx, source, files)
+		}
 		pieces := splitter{source, slices.Contains(codecs, bundle.CodecContainer), slices.Contains(codecs, bundle.CodecExecutable), chunks}.splitFiles(ctx, orderDeltas(files))
 		deltas, dependents = separateDependents(files, pieces)
 	}

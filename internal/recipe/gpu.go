@@ -3,17 +3,20 @@ package recipe
 import (
 	"context"
 	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/delta"
 	"github.com/wisp-registry/wisp/internal/delta/gpu"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
-// minGPUFileSize is the size below which a file is not searched for GPU code.
-const minGPUFileSize = 256 << 10
+const (
+	// minGPUFileSize is the size below which a file is not searched for GPU code.
+	minGPUFileSize    = 256 << 10
+	staticLibraryType = ".a"
+)
 
 // findGPUUnits sets the gpuUnits of the files that have fatbins. An unreadable base counts as none here, and an
 // unreadable file fails the encoding of its bundle.
@@ -68,7 +71,9 @@ func splitGPUFile(current *file, splitHost func(*file, bundle.Extent) []piece) (
 		if end = unit.Offset + unit.Length; unit.Length > 0 {
 			item := bundle.NewItem(current.Object(), current.base)
 			item.Kind, item.Target.Offset, item.Target.Length = bundle.KindGPU, unit.Offset, unit.Length
-			pieces = append(pieces, piece{Item: item, gpuWorkSize: unit.WorkSize})
+			if pieces = append(pieces, piece{Item: item, path: current.Path}); !item.HasBase() {
+				pieces[len(pieces)-1].workSize = unit.WorkSize
+			}
 		}
 	}
 	return pieces
@@ -76,23 +81,32 @@ func splitGPUFile(current *file, splitHost func(*file, bundle.Extent) []piece) (
 
 // splitGPUUpdate is splitGPUFile for a file with a base.
 func (s splitter) splitGPUUpdate(current *file) []piece {
-	if s.canSplitExecutable(current) && !strings.HasSuffix(current.Path, ".a") {
+	if s.canSplitExecutable(current) && current.fileType != staticLibraryType {
 		return splitGPUFile(current, splitExecutable)
 	}
 	return splitGPUFile(current, splitProportionally)
 }
 
-// splitProportionally returns windows whose bases surround the same relative position in the file's base, if any.
+// splitNewGPUFile is splitGPUFile for a file without a base.
+func splitNewGPUFile(current *file) []piece {
+	isExecutable := current.fileType != staticLibraryType && current.Size <= delta.MaxExecutableSize
+	return splitGPUFile(current, func(current *file, extent bundle.Extent) []piece {
+		item := bundle.NewItem(current.Object(), object.Info{})
+		item.Target.Offset, item.Target.Length = extent.Offset, extent.Length
+		return []piece{{Item: item, workSize: extent.Length, path: current.Path, isExecutable: isExecutable}}
+	})
+}
+
+// splitProportionally returns windows whose bases surround the same relative position in the file's base.
 func splitProportionally(current *file, extent bundle.Extent) (pieces []piece) {
 	const margin = 4 << 20
-	for offset := extent.Offset; offset < extent.End(); offset += maxBundleCapacity {
+	for _, window := range divideExtent(extent, maxBundleCapacity) {
+		center := int64(float64(window.Offset) / float64(current.Size) * float64(current.base.Size))
+		start := max(center-margin, 0)
 		item := bundle.NewItem(current.Object(), current.base)
-		if item.Target.Offset, item.Target.Length = offset, min(maxBundleCapacity, extent.End()-offset); item.HasBase() {
-			center := int64(float64(offset) / float64(current.Size) * float64(current.base.Size))
-			start := max(center-margin, 0)
-			item.Base.Extents = []bundle.Extent{{Offset: start, Length: min(center+item.Target.Length+margin, current.base.Size) - start}}
-		}
-		pieces = append(pieces, piece{Item: item, workSize: item.Target.Length})
+		item.Target.Offset, item.Target.Length = window.Offset, window.Length
+		item.Base.Extents = []bundle.Extent{{Offset: start, Length: min(center+window.Length+margin, current.base.Size) - start}}
+		pieces = append(pieces, piece{Item: item, workSize: window.Length})
 	}
 	return pieces
 }

@@ -57,7 +57,7 @@ type grouper struct {
 // addPiece appends to the last bundle if that has the same effort and stays within capacity.
 func (g *grouper) addPiece(next piece, effort bundle.Effort, capacity int64) {
 	cost := max(next.workSize, next.ContentSize(), next.measureBase()/maxBaseFactor, minItemCost)
-	if g.measureSpace(effort, capacity) < cost || next.Kind == bundle.KindExecutable {
+	if g.measureSpace(effort, capacity) < cost || next.Kind == bundle.KindExecutable || next.Kind == bundle.KindGPU {
 		g.bundles = append(g.bundles, bundle.Spec{Effort: effort})
 	}
 	last := &g.bundles[len(g.bundles)-1]
@@ -66,7 +66,7 @@ func (g *grouper) addPiece(next piece, effort bundle.Effort, capacity int64) {
 }
 
 func (g *grouper) measureSpace(effort bundle.Effort, capacity int64) int64 {
-	if last := len(g.bundles) - 1; last >= 0 && g.bundles[last].Effort == effort && !g.bundles[last].IsExecutable() {
+	if last := len(g.bundles) - 1; last >= 0 && g.bundles[last].Effort == effort && !g.bundles[last].IsExecutable() && !g.bundles[last].IsGPU() {
 		return capacity - g.bundles[last].WorkSize
 	}
 	return 0
@@ -136,7 +136,7 @@ func (g *grouper) addSeries(pieces []piece, next series) {
 	effort := next.getEffort()
 	for index, current := range pieces {
 		item := current.Item
-		if item.Kind == bundle.KindCopied {
+		if item.Kind == bundle.KindCopied || item.Kind == bundle.KindGPU {
 			g.addPiece(current, effort, next.capacity)
 			continue
 		}

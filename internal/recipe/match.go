@@ -5,6 +5,7 @@ import (
 	"path"
 	"slices"
 
+	"github.com/wisp-registry/wisp/internal/delta/gpu"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 )
@@ -31,6 +32,8 @@ type file struct {
 	regions []region
 	// modelPieces covers the file if selectModelBases found a base for its weights.
 	modelPieces []piece
+	// gpuUnits is set if the file has GPU code that bundle.CodecGPU should encode.
+	gpuUnits []gpu.Unit
 	// nameMatches lists the base files that its name matches equally well.
 	nameMatches sizeIndex
 }

@@ -59,7 +59,10 @@ func splitNewFiles(ctx context.Context, source object.Source, files []*file, chu
 	var group errgroup.Group
 	group.SetLimit(splitConcurrency)
 	for index, current := range files {
-		if !canRepeat || current.Size < 2*minCopySize {
+		if current.gpuUnits != nil {
+			pieces[index] = splitNewGPUFile(current)
+			continue
+		} else if !canRepeat || current.Size < 2*minCopySize {
 			continue
 		}
 		group.Go(func() error {

@@ -114,6 +114,9 @@ func (s splitter) splitFile(ctx context.Context, current *file) (pieces []piece,
 		return current.modelPieces, nil
 	}
 	defer bundle.RecoverPanic(&err)
+	if current.gpuUnits != nil {
+		return s.splitGPUUpdate(current), nil
+	}
 	size := max(current.Size, current.base.Size)
 	var signature []byte
 	hasOtherBases := current.hasOtherBases()

@@ -9,8 +9,8 @@ const (
 	mixerSelectorCount = 256
 	initialMixerWeight = 12000
 	maxMixerCount      = 200
-	// A bit whose probability is wrong by at most minMixerResidual/65536 updates no weight.
-	minMixerResidual = 48
+	// A bit whose probability is wrong by at most minMixerResidual/65536 updates nothing.
+	minMixerResidual = 128
 )
 
 // mixerCounter holds, from the highest bits, a 16-bit probability, an 8-bit checksum and an 8-bit observation count.
@@ -106,16 +106,15 @@ func (m *Mixer) codeMixedBit(bit uint32, group, selector, inputCount int) uint32
 	bit = m.CodeBit(bit, probability)
 
 	limit := int32(-bit & 0xFFFF)
-	if residual := limit - int32(probability); uint32(residual+minMixerResidual) > 2*minMixerResidual {
-		for input := range inputCount {
-			change := (logits[input]*residual + 1<<14) >> 15
-			weights[input] += change
-			g.countWeights[input][mixerSteps[uint8(values[input])].weightIndex&7] += change / 2
-		}
+	residual := limit - int32(probability)
+	if uint32(residual+minMixerResidual) <= 2*minMixerResidual {
+		return bit
 	}
 	for input := range inputCount {
-		value := values[input]
+		value, change := values[input], (logits[input]*residual+1<<14)>>15
 		step := mixerSteps[uint8(value)]
+		weights[input] += change
+		g.countWeights[input][step.weightIndex&7] += change / 2
 		*counters[input] = value + mixerCounter((limit-int32(value>>16))*int32(step.rate)>>14<<16) + mixerCounter(step.increment)
 	}
 	return bit
