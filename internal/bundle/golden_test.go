@@ -20,11 +20,7 @@ func readGoldenBundle(t testing.TB, codec bundle.Codec) (filePair, []byte) {
 	}
 	return pair, archivetest.ReadGolden(t, codec.String()+".bundle", func() []byte {
 		spec, store := newDeltaSpec(pair)
-		if codec == bundle.CodecExecutable {
-			spec.Items[0].Kind = bundle.KindExecutable
-		} else if codec == bundle.CodecGPU {
-			spec.Items[0].Kind = bundle.KindGPU
-		}
+		spec.Items[0].Kind = map[bundle.Codec]bundle.Kind{bundle.CodecExecutable: bundle.KindExecutable, bundle.CodecGPU: bundle.KindGPU}[codec]
 		encoded, _ := checkRoundTrip(t, spec, store, bundle.SupportedCodecs()[:slices.Index(bundle.SupportedCodecs(), codec)+1], pair.target)
 		return encoded
 	})

@@ -150,8 +150,8 @@ func TestHasFatbinSection(t *testing.T) {
 	for content, expected := range map[string]bool{
 		string(gputest.BuildELF(gputest.Section{Name: ".nv_fatbin", Data: []byte{1}})):       true,
 		string(gputest.BuildELF(gputest.Section{Name: ".text", Data: []byte(".nv_fatbin")})): false,
-		"!<arch>\nkernel.o .nv_fatbin":                                                       true,
-		"\x7fELF":                                                                            false,
+		"!<arch>\nkernel.o .nv_fatbin": true,
+		"\x7fELF":                      false,
 	} {
 		require.Equal(t, expected, gpu.HasFatbinSection(bytes.NewReader([]byte(content)), int64(len(content))), "%q", content)
 	}

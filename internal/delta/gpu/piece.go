@@ -45,7 +45,8 @@ var sectionClasses = []struct {
 	class  pieceClass
 }{
 	{".text.", classCode}, {".nv.capmerc", classMercury}, {".nv.info", classInfo}, {".nv.constant", classConstant},
-	{".strtab", classStrings}, {".shstrtab", classStrings}, {".symtab", classSymbols}, {".rela", classRelocations}, {".debug", classDebug},
+	{".strtab", classStrings}, {".shstrtab", classStrings}, {".symtab", classSymbols}, {".debug", classDebug},
+	{".rela", classRelocations}, //nolint:misspell // It is the name of an ELF section.
 }
 
 func (c pieceClass) getRecordSize() int {

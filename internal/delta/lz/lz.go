@@ -23,8 +23,9 @@ const (
 )
 
 const (
-	// MaxPlainSize and MaxBlockCount limit one stream.
-	MaxPlainSize  = 1 << 30
+	// MaxPlainSize limits one stream.
+	MaxPlainSize = 1 << 30
+	// MaxBlockCount limits one stream.
 	MaxBlockCount = 1 << 16
 	// MaxHeaderSize bounds the header of a frame.
 	MaxHeaderSize = 18
