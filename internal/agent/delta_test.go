@@ -24,8 +24,11 @@ func TestUpdateCostsWhatDiffReports(t *testing.T) {
 	require.Equal(t, 2, diff.ChangedFileCount)
 	require.Len(t, diff.Files, 1)
 	require.Equal(t, "first", diff.Files[0].BasePath)
-	require.Regexp(t, `3\.0 kB +1\.1 MB +delta +/first +same path\n.* /added +none\n$`, s.runAdmin("diff", followedTag, "app:next"))
+	require.Regexp(t, `3\.0 kB +1\.1 MB +delta +/first +same path +-\n.* /added +none +.*\n$`, s.runAdmin("diff", followedTag, "app:next"))
 	require.Contains(t, s.runAdmin("diff", followedTag, followedTag, "--json"), `"files":[]`)
+	s.runAdmin("diff", followedTag, "app:next", "--max-bytes=5kB")
+	_, err := s.runCommand(s.cluster.Nodes[0].Endpoint, s.cluster.AdminToken, "diff", followedTag, "app:next", "--max-bytes=3kB")
+	require.ErrorContains(t, err, "exceeds --max-bytes of 3000 bytes")
 
 	s.uplinkBytes.Store(0)
 	s.moveTag(extended)

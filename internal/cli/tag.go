@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -70,11 +72,12 @@ func newTagListCommand() *cobra.Command {
 }
 
 func newTagHistoryCommand() *cobra.Command {
-	return addJSONFlag(newReferenceCommand("history", "List every change of a tag, oldest first", runTagHistory))
+	return addJSONFlag(newReferenceCommand("history", "List every change of a tag, oldest first, with what it costs a site", runTagHistory))
 }
 
 func runTagHistory(command *cobra.Command, reference protocol.Reference) error {
-	return printListing(command, protocol.GetTagHistory, reference, []any{"SEQUENCE", "CHANGE", "DIGEST", "TIME", "TOKEN"}, func(event protocol.TagEvent) []any {
+	header := []any{"SEQUENCE", "CHANGE", "DIGEST", "TIME", "TOKEN", "DOWNLOAD", "REVISION"}
+	return printListing(command, protocol.DescribeTagHistory, reference, header, func(event protocol.DescribedTagEvent) []any {
 		change := "set"
 		if event.IsDeletion {
 			change = "delete"
@@ -82,7 +85,12 @@ func runTagHistory(command *cobra.Command, reference protocol.Reference) error {
 		if rollout := event.Rollout; !rollout.Candidate.IsZero() {
 			change = fmt.Sprintf("rollout:%.12s", rollout.Candidate.Hex())
 		}
-		return []any{event.Sequence, change, event.Version, formatUnixTime(event.UnixTime), event.Actor}
+
+		download := "-"
+		if event.DownloadBytes != nil {
+			download = humanize.Bytes(uint64(*event.DownloadBytes))
+		}
+		return []any{event.Sequence, change, event.Version, formatUnixTime(event.UnixTime), event.Actor, download, cmp.Or(event.Revision, "-")}
 	})
 }
 

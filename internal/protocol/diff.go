@@ -12,7 +12,7 @@ type DiffRequest struct {
 	New Reference `cbor:"2,keyasint"`
 	// Platform defaults to the first platform of New.
 	Platform string `cbor:"3,keyasint,omitempty"`
-	// FileLimit limits ImageDiff.Files.
+	// FileLimit limits ImageDiff.Files and ImageDiff.Directories.
 	FileLimit int `cbor:"4,keyasint,omitempty"`
 }
 
@@ -29,6 +29,16 @@ type ImageDiff struct {
 	ChangedFileCount int   `cbor:"6,keyasint" json:"changed_file_count"`
 	// Files lists the most expensive of those contents, in descending order.
 	Files []FileCost `cbor:"7,keyasint" json:"files"`
+	// Directories lists the most expensive totals of all those contents, in descending order.
+	Directories []DirectoryCost `cbor:"8,keyasint" json:"directories"`
+}
+
+// DirectoryCost totals the changed files of one directory. One at the third level includes those below it.
+type DirectoryCost struct {
+	Path          string `cbor:"1,keyasint" json:"path"`
+	FileCount     int    `cbor:"2,keyasint" json:"file_count"`
+	Size          int64  `cbor:"3,keyasint" json:"size"`
+	DownloadBytes int64  `cbor:"4,keyasint" json:"download_bytes"`
 }
 
 // FileCost is the cost of one file content, at its first path.
@@ -37,6 +47,25 @@ type FileCost struct {
 	Size          int64    `cbor:"2,keyasint" json:"size"`
 	DownloadBytes int64    `cbor:"3,keyasint" json:"download_bytes"`
 	Codecs        []string `cbor:"4,keyasint" json:"codecs"`
-	// BasePath is the file of the old image that the codecs reference, or empty.
+	// BasePath is the file, of the old image or else of the new one, that the codecs reference, or empty.
 	BasePath string `cbor:"5,keyasint,omitempty" json:"base_path,omitempty"`
+	// Reason says why the file is expensive, or is empty.
+	Reason string `cbor:"6,keyasint,omitempty" json:"reason,omitempty"`
+}
+
+// DescribeTagHistory is GetTagHistory with the description of each move.
+var DescribeTagHistory = NewRoute[Reference, []DescribedTagEvent]("tags/describe", ScopeInspect)
+
+// DescribedTagEvent has a zero MoveDescription unless the event changes the tag's newest version.
+type DescribedTagEvent struct {
+	TagEvent        `cbor:"1,keyasint"`
+	MoveDescription `cbor:"2,keyasint,omitzero"`
+}
+
+// MoveDescription describes the change from a tag's previous version to the next.
+type MoveDescription struct {
+	// Revision is the image's label org.opencontainers.image.revision.
+	Revision string `cbor:"1,keyasint,omitempty" json:"revision,omitempty"`
+	// DownloadBytes is the largest ImageDiff.DownloadBytes among the platforms, or nil if it is not known.
+	DownloadBytes *int64 `cbor:"2,keyasint,omitempty" json:"download_bytes,omitempty"`
 }

@@ -2,6 +2,7 @@ package recipe
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -46,13 +47,14 @@ const ambiguousAnchor = -1
 
 // chunkList holds the chunks of an object, in order. It is safe for concurrent use.
 type chunkList struct {
-	chunks []chunk
+	chunks       []chunk
+	isExecutable bool
 	// getIndexes maps digests to their first chunk, and anchors to their only chunk or to ambiguousAnchor.
 	getIndexes func() (map[object.Digest]int, map[uint64]int)
 }
 
 func newChunkList(chunks []chunk) *chunkList {
-	return &chunkList{chunks, sync.OnceValues(func() (map[object.Digest]int, map[uint64]int) {
+	return &chunkList{chunks: chunks, getIndexes: sync.OnceValues(func() (map[object.Digest]int, map[uint64]int) {
 		byDigest, byAnchor := make(map[object.Digest]int, len(chunks)), make(map[uint64]int, len(chunks))
 		for index, current := range slices.Backward(chunks) {
 			byDigest[current.digest] = index
@@ -85,6 +87,9 @@ func readChunks(ctx context.Context, source object.Source, digest object.Digest,
 	defer reader.Close()
 	maxSize := 4 * meanSize
 	input := bufio.NewReaderSize(reader, int(min(int64(2*maxSize+1<<20), reader.Size())))
+	signature, _ := input.Peek(len(elfSignature)) // The loop reports a read error.
+	isExecutable := bytes.Equal(signature, elfSignature)
+
 	var chunks []chunk
 	for offset := int64(0); offset < reader.Size(); {
 		data, err := input.Peek(int(min(int64(maxSize), reader.Size()-offset)))
@@ -96,7 +101,10 @@ func readChunks(ctx context.Context, source object.Source, digest object.Digest,
 		offset += int64(length)
 		_, _ = input.Discard(length) // These bytes are buffered.
 	}
-	return newChunkList(chunks), nil
+
+	list := newChunkList(chunks)
+	list.isExecutable = isExecutable
+	return list, nil
 }
 
 // findChunkEnd skips minSize bytes, and then ends the chunk with a probability of 1/minSize at each byte.

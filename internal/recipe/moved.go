@@ -25,6 +25,8 @@ const (
 	minRegionAnchorCount = 8
 	// Other bases must have 1/minMovedShare of the anchors that a file's own base lacks.
 	minMovedShare = 8
+	// Hardly any anchor survives in code that moved, so a smaller share suggests that much of an executable is there.
+	minExecutableShare = 64
 	// A codec predicts more of a file from its previous version than anchors show, so another base replaces that
 	// only if it has minReplacementFactor times as many.
 	minReplacementFactor = 4
@@ -156,7 +158,12 @@ func (s *movedContentSearch) assignRegions(current *file) {
 			best, bestCount = next.base, counts[next.base]
 		}
 	}
-	if gain := totalCount - ownCount; gain >= minRegionAnchorCount && minMovedShare*gain >= len(target.chunks)-ownCount {
+
+	share := minMovedShare
+	if target.isExecutable {
+		share = minExecutableShare
+	}
+	if gain := totalCount - ownCount; gain >= minRegionAnchorCount && share*gain >= len(target.chunks)-ownCount {
 		if current.regions = regions; best != current.base {
 			current.base, current.isBaseWeak = best, 2*bestCount < len(target.chunks)
 		}

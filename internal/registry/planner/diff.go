@@ -46,17 +46,33 @@ func (s *Service) diffImages(ctx context.Context, request protocol.DiffRequest) 
 	files, err := s.listFileCosts(ctx, stored, parts, manifests[0], manifests[1])
 	diff = protocol.ImageDiff{
 		Platform: request.Platform, MetadataBytes: parts[0].Part.Size, ImageBytes: manifests[0].TotalSize(),
-		ChangedBytes: stored.Plan.OutputSize, ChangedFileCount: len(files), Files: files[:min(len(files), request.FileLimit)],
+		ChangedBytes: stored.Plan.OutputSize, ChangedFileCount: len(files),
 	}
+	for index, file := range files {
+		if index < min(request.FileLimit, maxExplainedCount) {
+			file.Reason = s.explainCost(ctx, file)
+		}
+		diff.Files = append(diff.Files, file.FileCost)
+	}
+	diff.Directories = sumByDirectory(diff.Files)
+	diff.Files, diff.Directories = diff.Files[:min(len(files), request.FileLimit)], diff.Directories[:min(len(diff.Directories), request.FileLimit)]
 	for _, part := range parts {
 		diff.DownloadBytes += part.Part.Size
 	}
 	return diff, err
 }
 
+// fileCost has what explains a protocol.FileCost.
+type fileCost struct {
+	protocol.FileCost
+	digest object.Digest
+	// hasBase is also set if the codec did not use the base.
+	hasBase bool
+}
+
 // listFileCosts returns the cost of each bundled content, the highest first.
-func (s *Service) listFileCosts(ctx context.Context, stored *storedPlan, parts []artifact, target, base *manifest.Manifest) ([]protocol.FileCost, error) {
-	files := map[object.Digest]protocol.FileCost{}
+func (s *Service) listFileCosts(ctx context.Context, stored *storedPlan, parts []artifact, target, base *manifest.Manifest) ([]fileCost, error) {
+	files := map[object.Digest]fileCost{}
 	targetIndexes, baseIndexes := manifest.Bases{target}.IndexObjects(), manifest.Bases{base}.IndexObjects()
 	for index, spec := range stored.Bundles {
 		descriptor, err := s.loadDescriptor(ctx, parts[index+1])
@@ -75,8 +91,11 @@ func (s *Service) listFileCosts(ctx context.Context, stored *storedPlan, parts [
 			file := files[item.Target.Digest]
 			file.Path, file.Size = target.Entries[targetIndexes[item.Target.Digest]].Path, item.TargetSize
 			file.DownloadBytes += cost.Size
-			if cost.UsesBase {
-				file.BasePath = base.Entries[baseIndexes[item.Base.Digest]].Path
+			file.digest, file.hasBase = item.Target.Digest, file.hasBase || item.HasBase() && item.Base.Digest != item.Target.Digest
+			if baseIndex, isOld := baseIndexes[item.Base.Digest]; cost.UsesBase && isOld {
+				file.BasePath = base.Entries[baseIndex].Path
+			} else if cost.UsesBase {
+				file.BasePath = target.Entries[targetIndexes[item.Base.Digest]].Path
 			}
 			if !slices.Contains(file.Codecs, codecName) {
 				file.Codecs = append(file.Codecs, codecName)
@@ -84,7 +103,7 @@ func (s *Service) listFileCosts(ctx context.Context, stored *storedPlan, parts [
 			files[item.Target.Digest] = file
 		}
 	}
-	return slices.SortedFunc(maps.Values(files), func(left, right protocol.FileCost) int {
+	return slices.SortedFunc(maps.Values(files), func(left, right fileCost) int {
 		return cmp.Or(cmp.Compare(right.DownloadBytes, left.DownloadBytes), cmp.Compare(left.Path, right.Path))
 	}), nil
 }

@@ -42,6 +42,7 @@ func (s *Service) StartPrecomputation(listSiteVersions func(context.Context) ([]
 			if err := s.precomputeTag(ctx, event, listSiteVersions); err != nil && ctx.Err() == nil && !protocol.HasCode(err, protocol.CodeNotFound) {
 				s.config.Logger.Warn("precompute plans", "reference", event.Reference(), "error", err)
 			}
+			s.recordMove(ctx, event)
 		}
 	})
 }

@@ -1,0 +1,64 @@
+package planner_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+	"github.com/wisp-registry/wisp/internal/testenv"
+)
+
+func (f fixture) pushFiles(tag string, files map[string][]byte) protocol.Reference {
+	directory := f.TempDir()
+	for name, content := range files {
+		require.NoError(f, os.MkdirAll(filepath.Dir(filepath.Join(directory, name)), 0o700))
+		require.NoError(f, os.WriteFile(filepath.Join(directory, name), content, 0o600))
+	}
+	return protocol.Reference{Repository: "app", Digest: f.pushDirectory(tag, directory).Version}
+}
+
+func TestDiffSaysWhereAndWhyAnUpdateIsExpensive(t *testing.T) {
+	f := startFixture(t, 1)
+	generate := func(seed int) []byte { return testenv.GenerateContent(seed, 50_000) }
+	compress := func(seed int) []byte { return append([]byte("\xfd7zXZ\x00"), generate(seed)...) }
+	oldVersion := f.pushFiles("stable", map[string][]byte{"opt/a/b/c/map.xz": compress(1), "opt/a/b/secret": generate(2), "grown": generate(3), "edited": generate(4)})
+	newVersion := f.pushFiles("stable", map[string][]byte{
+		"opt/a/b/c/map.xz": compress(5), "opt/a/b/secret": generate(6), "grown": slices.Concat(generate(3), generate(7)[:5000]), "edited": generate(4)[1:],
+		"usr/added": generate(8)[:20_000],
+	})
+
+	diff := servertest.CallRoute(t, f.registry, protocol.DiffImages, protocol.DiffRequest{Old: oldVersion, New: newVersion, FileLimit: 10})
+	reasons := map[string]string{}
+	for _, file := range diff.Files {
+		reasons[file.Path] = file.Reason
+	}
+	require.Equal(t, map[string]string{
+		"opt/a/b/c/map.xz": "xz is not expanded: ship the file uncompressed", "opt/a/b/secret": "new content that is incompressible: is it encrypted or compressed?",
+		"usr/added": "no base: the old image has no similar file", "grown": "new content", "edited": "",
+	}, reasons)
+	require.Len(t, diff.Directories, 3)
+	require.Equal(t, protocol.DirectoryCost{
+		Path: "opt/a/b", FileCount: 2, Size: 100_006, DownloadBytes: diff.Files[0].DownloadBytes + diff.Files[1].DownloadBytes,
+	}, diff.Directories[0])
+}
+
+func TestHistoryKeepsTheCostOfAMoveBeyondItsVersions(t *testing.T) {
+	f := startFixture(t, 1)
+	oldVersion, newVersion := f.pushFiles("stable", map[string][]byte{"a": []byte("old")}), f.pushFiles("stable", map[string][]byte{"a": []byte("new")})
+	expected := servertest.CallRoute(t, f.registry, protocol.DiffImages, protocol.DiffRequest{Old: oldVersion, New: newVersion}).DownloadBytes
+	describe := func() []protocol.DescribedTagEvent {
+		return servertest.CallRoute(t, f.registry, protocol.DescribeTagHistory, protocol.Reference{Repository: "app", Tag: "stable"})
+	}
+	testenv.WaitUntil(t, func() bool { return describe()[1].DownloadBytes != nil })
+
+	servertest.CallRoute(t, f.registry, protocol.DeleteImage, protocol.DeleteRequest{RequestID: protocol.GenerateRequestID(), Reference: oldVersion})
+	events := describe()
+	require.Nil(t, events[0].DownloadBytes)
+	require.Equal(t, &expected, events[1].DownloadBytes)
+	require.Equal(t, newVersion.Digest, events[1].Version)
+}
