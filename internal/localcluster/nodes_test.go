@@ -22,9 +22,18 @@ import (
 
 // startLoad repeats pushes, promotions and pulls until stop is called, which fails the test if any of them failed.
 func (c *clusterProcess) startLoad() (stop func()) {
-	source, store := c.t.TempDir(), c.t.TempDir()
+	store := c.t.TempDir()
+	return c.repeatConcurrently(append(c.prepareWrites(), func(int) error {
+		_, err := c.runWisp("pull", "load:build", "--data-dir", store)
+		return err
+	})...)
+}
+
+// prepareWrites returns a push and a promotion for repeatConcurrently.
+func (c *clusterProcess) prepareWrites() []func(round int) error {
+	source := c.t.TempDir()
 	c.pushFile("load", "load:build")
-	return c.repeatConcurrently(func(round int) error {
+	return []func(int) error{func(round int) error {
 		if err := os.WriteFile(filepath.Join(source, "file"), []byte(strconv.Itoa(round)), 0o600); err != nil {
 			return err
 		}
@@ -33,10 +42,7 @@ func (c *clusterProcess) startLoad() (stop func()) {
 	}, func(int) error {
 		_, err := c.runWisp("tag", "set", "load:build", "load:stable")
 		return err
-	}, func(int) error {
-		_, err := c.runWisp("pull", "load:build", "--data-dir", store)
-		return err
-	})
+	}}
 }
 
 func (c *clusterProcess) repeatConcurrently(operations ...func(round int) error) (stop func()) {

@@ -13,8 +13,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
-// The clients are those of release 1 until the last node is upgraded.
-func TestRollingUpgradeFromRelease1FailsNoOperation(t *testing.T) {
+// Release 1 pushes and moves tags through all nodes throughout. A download needs a node of the client's own release.
+func TestRollingUpgradeFromRelease1KeepsServing(t *testing.T) {
 	t.Parallel()
 	previous := testenv.BuildRelease1(t)
 	local, err := localcluster.Start(t.Context(), localcluster.Options{Executable: previous, Directory: t.TempDir()})
@@ -34,12 +34,21 @@ func TestRollingUpgradeFromRelease1FailsNoOperation(t *testing.T) {
 	}
 	expectedRecords := listRecords()
 
-	stopLoad, previousCommand := cluster.startLoad(), slices.Clone(cluster.Nodes[0].Command)
+	pullThrough := func(executable string, node *localcluster.Node) error {
+		client := &clusterProcess{Description: cluster.Description, t: t, executable: executable}
+		_, err := client.runWisp("pull", "app:stable", "--data-dir", t.TempDir(), "--registry", node.Endpoint)
+		return err
+	}
+
+	stopLoad, previousCommand := cluster.repeatConcurrently(cluster.prepareWrites()...), slices.Clone(cluster.Nodes[0].Command)
 	for _, node := range cluster.Nodes {
+		require.NoError(t, pullThrough(previous, node))
 		cluster.stopNode(node)
 		node.Command[0] = testenv.BuildWisp(t)
 		cluster.startNode(node)
 		cluster.waitUntilHealthy()
+		require.NoError(t, pullThrough(testenv.BuildWisp(t), node))
+		require.ErrorContains(t, pullThrough(previous, node), "another release")
 	}
 	stopLoad()
 	require.Equal(t, expectedRecords, listRecords())
