@@ -34,6 +34,7 @@ type cluster struct {
 	conditions atomic.Pointer[nodeConditions]
 	// readTimeouts maps a node name to the time.Time at which a read from it last timed out.
 	readTimeouts sync.Map
+	readSpeeds   readSpeeds
 
 	mutex   sync.Mutex
 	clients map[string]*replica.Client // by endpoint

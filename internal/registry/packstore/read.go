@@ -128,10 +128,15 @@ func readPackRange[T any](ctx context.Context, s *Store, record catalog.Record, 
 	cause, isDefinite := object.ErrNotFound, true
 	for _, listed := range s.rankReplicas(record.Value.Replicas) {
 		err := s.cluster.callNode(listed.Node, func(node replica.Node) error {
+			startTime := time.Now()
 			stored, err := node.ReadRange(ctx, replica.Range{File: record.Value.GetFile(listed), Offset: offset, Length: length})
-			if err == nil {
-				result, err = decode(stored)
+			if err != nil {
+				return err
 			}
+			if listed.Node != s.cluster.localName {
+				s.cluster.readSpeeds.recordRead(listed.Node, length, time.Since(startTime))
+			}
+			result, err = decode(stored)
 			return err
 		})
 		switch {
@@ -161,8 +166,8 @@ func readPackRange[T any](ctx context.Context, s *Store, record catalog.Record, 
 	return result, fmt.Errorf("%w: %s", cause, message)
 }
 
-// rankReplicas returns replicas in read order: local ones first, and last those on a node whose disk recently
-// hung. The order of the others differs between reading nodes, which spreads the load.
+// rankReplicas returns replicas in read order: local ones first, and last those on a node that is slow or whose
+// disk recently hung. The order of the others differs between reading nodes, which spreads the load.
 func (s *Store) rankReplicas(replicas []catalog.Replica) []catalog.Replica {
 	getCost := func(listed catalog.Replica) int {
 		if listed.Node == s.cluster.localName {
@@ -170,6 +175,9 @@ func (s *Store) rankReplicas(replicas []catalog.Replica) []catalog.Replica {
 		}
 		if timeoutTime, found := s.cluster.readTimeouts.Load(listed.Node); found && time.Since(timeoutTime.(time.Time)) < readTimeoutPenalty {
 			return math.MaxInt
+		}
+		if s.cluster.readSpeeds.isSlow(listed.Node) {
+			return math.MaxInt - 1
 		}
 		return int(computeRank(listed.ID, s.cluster.localName)[0])
 	}
