@@ -129,6 +129,8 @@ func explainDelay(robot *protocol.RobotStatus, record robotRecord, sequence uint
 	switch absence := explainAbsence(robot, record); {
 	case absence != "":
 		return absence
+	case robot.Warning == outdatedAgentWarning:
+		return robot.Warning
 	case robot.StallReason != "" && !isHealthFailure:
 		return robot.StallReason
 	case record.LeaseKey == refusedLeaseKey:

@@ -172,14 +172,20 @@ func describeDownload(session sessionActivity, stallReason string, now time.Time
 	return session.Download
 }
 
+// outdatedAgentWarning also applies to a current agent whose leader is of release 1, and so relays no version.
+const outdatedAgentWarning = "this robot or its site leader runs release 1, which cannot download from this registry: upgrade its agent"
+
 func describeWarning(member member) string {
-	if member.enrollment.KeyID == 0 {
+	switch agent := member.record.Agent; {
+	case member.enrollment.KeyID == 0:
 		return "the registry has lost this robot's enrollment, and waits for it to register again"
-	}
-	if agent := member.record.Agent; member.record.IsReported {
+	case !member.record.IsReported:
+		return ""
+	case agent.Version == "":
+		return outdatedAgentWarning
+	default:
 		return cmp.Or(agent.DescribeDuplicate(), bundle.DescribeMismatch(agent.Codecs))
 	}
-	return ""
 }
 
 // listFollowedTags assumes the tags of the site's other robots for one of release 1 that has never been reported.

@@ -306,3 +306,13 @@ func TestReportsFromBeforeARestoreAreUnknownButProtectVersions(t *testing.T) {
 	require.Len(t, robots["off"].Tags, 1)
 	require.Contains(t, f.listProtectedVersions(), object.Digest{1})
 }
+
+func TestReportOfRelease1AsksForAnUpgrade(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t)
+	leader := f.addRobot("leader")
+	f.openSession(leader, 0).HandleMessage(protocol.LeaderMessage{Status: []protocol.StatusGroup{{Robots: []string{"leader"}, State: buildState(1)}}})
+	robot := f.getRobots()["leader"]
+	require.Equal(t, buildState(1).Images, robot.Images)
+	require.Contains(t, robot.Warning, "upgrade its agent")
+}
