@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -51,6 +52,8 @@ type testSite struct {
 	// uplinkBytes counts both directions of all robots' registry connections.
 	uplinkBytes  atomic.Int64
 	isUplinkSlow atomic.Bool
+	// upstreamMutex delays what robots send to the registry while a test holds it.
+	upstreamMutex sync.Mutex
 }
 
 func startSite(t *testing.T) *testSite {
@@ -178,7 +181,22 @@ func (r *testRobot) proxyConnection(robot net.Conn) {
 	}
 	r.openConnectionCount.Add(1)
 	defer r.openConnectionCount.Add(-1)
-	relay.ForwardConnection(robot, r.site.cluster.Nodes[0].Endpoint, r.forwardBytes, r.forwardBytes)
+	forwardUpstream := func(output io.Writer, input io.Reader) {
+		r.forwardBytes(blockingWriter{output, &r.site.upstreamMutex}, input)
+	}
+	relay.ForwardConnection(robot, r.site.cluster.Nodes[0].Endpoint, forwardUpstream, r.forwardBytes)
+}
+
+// blockingWriter writes only while no other goroutine holds mutex.
+type blockingWriter struct {
+	io.Writer
+	mutex *sync.Mutex
+}
+
+func (w blockingWriter) Write(data []byte) (int, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.Writer.Write(data)
 }
 
 func (r *testRobot) forwardBytes(output io.Writer, input io.Reader) {

@@ -15,6 +15,8 @@ const (
 	MaxPlanBases = 32
 	// MinSharedDecodeTime is the Descriptor.DecodeTime from which copying content from a peer can be faster than decoding.
 	MinSharedDecodeTime = 500 * time.Millisecond
+	// MaxInlineBytes is the limit on PlanRequest.InlineBytes.
+	MaxInlineBytes = 64 << 10
 	// MaxComparedPlans is the limit on ComparisonRequest.Others.
 	MaxComparedPlans = 32
 )
@@ -65,6 +67,8 @@ type PlanRequest struct {
 	Lost map[object.Digest]IndexSet `cbor:"9,keyasint,omitempty"`
 	// Base is set if the registry has named the only one of Bases in PlanResponse.UnknownBases.
 	Base *BaseDescription `cbor:"16,keyasint,omitempty"`
+	// InlineBytes is a credit: a plan of at most that size comes with all its parts.
+	InlineBytes int64 `cbor:"20,keyasint,omitempty"`
 }
 
 // ComparisonRequest names a new plan of a site, and the plans that the site already downloads or stores.
@@ -98,6 +102,16 @@ type PlanResponse struct {
 	UnknownBases []object.Digest `cbor:"3,keyasint,omitempty"`
 	// Bundles has the descriptors of some parts from 1 on, which saves the round trip of GetDescriptor.
 	Bundles []Signed[Descriptor] `cbor:"4,keyasint,omitempty"`
+	// Parts has the content of every part, or of none. See PlanRequest.InlineBytes.
+	Parts [][]byte `cbor:"5,keyasint,omitempty"`
+}
+
+// CountInlineBytes returns the size of r.Parts.
+func (r PlanResponse) CountInlineBytes() (byteCount int64) {
+	for _, part := range r.Parts {
+		byteCount += int64(len(part))
+	}
+	return byteCount
 }
 
 // Plan lists what a site downloads for one update. Part 0 is the recipe; part i is its bundle i-1.

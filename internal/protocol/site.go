@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -48,6 +49,9 @@ type RegistryMessage struct {
 	// PeerAddresses relays the LAN addresses of challengers.
 	PeerAddresses []string     `cbor:"5,keyasint,omitempty"`
 	TagConflict   *TagConflict `cbor:"7,keyasint,omitempty"`
+	// PromisedManifests comes with Tag. A PushedPlan follows for each, so that the tag does not wait for encoding.
+	PromisedManifests []object.Digest `cbor:"8,keyasint,omitempty"`
+	Plan              *PushedPlan     `cbor:"9,keyasint,omitempty"`
 	// Uplink comes with a granted Decision, and again whenever it changes.
 	Uplink *UplinkPolicy `cbor:"16,keyasint,omitempty"`
 }
@@ -144,6 +148,45 @@ type TransferUpdate struct {
 	// ID increases with each update of one epoch. RegistryMessage.TransfersSaved repeats it.
 	ID        uint64     `cbor:"1,keyasint"`
 	Transfers []Transfer `cbor:"2,keyasint,omitempty"`
+	// Offer, unless nil, replaces the session's offer. It is not stored.
+	Offer *PlanOffer `cbor:"3,keyasint,omitempty"`
+}
+
+// MaxOfferedTargets is the limit on PlanOffer.Targets.
+const MaxOfferedTargets = 32
+
+// PlanOffer is a standing PlanRequest. When one of its tags moves, the registry sends the plan unasked, so that a small
+// update takes half a round trip. The zero value offers nothing.
+type PlanOffer struct {
+	Targets []OfferedTarget `cbor:"1,keyasint,omitempty"`
+	Bases   []object.Digest `cbor:"2,keyasint,omitempty"`
+	Codecs  []uint8         `cbor:"3,keyasint,omitempty"`
+	// InlineBytes is a credit for the parts of all those plans together.
+	InlineBytes int64 `cbor:"4,keyasint,omitempty"`
+}
+
+// OfferedTarget is a tag that robots of one platform follow. It yields one plan.
+type OfferedTarget struct {
+	_         struct{} `cbor:",toarray"`
+	Reference Reference
+	Platform  string
+}
+
+// PushedPlan answers a PlanOffer.
+type PushedPlan struct {
+	Manifest object.Digest `cbor:"1,keyasint"`
+	// Response is nil if the leader must request the plan itself.
+	Response *PlanResponse `cbor:"2,keyasint,omitempty"`
+	// BasesHash identifies the bases of the offer that was used.
+	BasesHash uint64 `cbor:"3,keyasint,omitempty"`
+}
+
+// HashBases returns the value of PushedPlan.BasesHash, which does not depend on the order of bases.
+func HashBases(bases []object.Digest) (hash uint64) {
+	for _, base := range bases {
+		hash += binary.LittleEndian.Uint64(base[:])
+	}
+	return hash
 }
 
 // Transfer is a running or finished download of one manifest.

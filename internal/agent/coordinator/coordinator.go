@@ -63,6 +63,7 @@ type Coordinator struct {
 	changed     notify.Signal
 	resolver    *resolver
 	tagReceived notify.Signal
+	pushed      pushedPlans
 	// recordMutex guards needsReset: the tags for which store.Store.ResetTag has failed.
 	recordMutex sync.Mutex
 	needsReset  map[string]bool

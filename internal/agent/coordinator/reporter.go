@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"reflect"
+
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -8,6 +10,7 @@ import (
 type reporter struct {
 	isWatched map[protocol.Reference]bool
 	updateID  uint64
+	offer     *protocol.PlanOffer
 	status    statusReporter
 	progress  progressReporter
 }
@@ -26,6 +29,11 @@ func (r *reporter) buildMessage(snapshot Snapshot, includeStatus bool) (message 
 	}
 	if update := snapshot.Decision.Update; update.ID > r.updateID {
 		r.updateID, message.Transfers = update.ID, &update
+		if reflect.DeepEqual(update.Offer, r.offer) {
+			update.Offer = nil
+		} else {
+			r.offer = update.Offer
+		}
 	}
 	if includeStatus {
 		message.Status = r.status.buildGroups(r.listStatusChanges(snapshot))

@@ -147,6 +147,7 @@ func (c *Coordinator) serveLease(ctx context.Context, session *client.Session) {
 	session.Close() // It precedes endLease, so a failed session does not yield.
 	stopSending()
 	endLease()
+	c.pushed.endSession()
 	c.applyEvent(func() { c.machine.HandleDisconnection("") })
 }
 
@@ -181,6 +182,7 @@ func (c *Coordinator) receiveMessages(session *client.Session) error {
 		if message.TransfersSaved != 0 {
 			c.applyEvent(func() { c.machine.HandleTransfersSaved(message.TransfersSaved) })
 		}
+		c.pushed.handleMessage(message) // A promise precedes the request that its tag causes.
 		if message.Tag != nil {
 			c.queueTags(*message.Tag)
 		}

@@ -25,7 +25,7 @@ type (
 		// ReusedParts are decoded first, so that the search finds their files. This robot stores them.
 		ReusedParts []protocol.SharedParts
 	}
-	// CreatePlan requests a plan from the registry and stores it. Its Result has Plan.
+	// CreatePlan requests a plan from the registry and stores it. Its Result has Plan and InlineBytes.
 	CreatePlan struct{ Request protocol.PlanRequest }
 	// OpenPlan copies a plan from a peer if this robot lacks it, and obtains the bases and the disk space for its
 	// bundles. It may wait for part 0.
@@ -94,6 +94,8 @@ type Result struct {
 	Failure string
 	Plan    object.Digest
 	Request protocol.PlanRequest
+	// InlineBytes is the size of the parts that came with a plan.
+	InlineBytes int64
 	// SearchedPeers names the peers whose answers to a search are complete.
 	SearchedPeers []string
 	Shared        []protocol.SharedParts

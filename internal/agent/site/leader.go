@@ -43,6 +43,7 @@ type leader struct {
 	switchedSeries map[uint32]bool
 	records
 	window
+	offering
 }
 
 // pendingAction is an action whose result is outstanding.
@@ -56,7 +57,8 @@ func newLeader(m *Machine, transfers []protocol.Transfer) *leader {
 	l := &leader{
 		Machine: m, grantTime: m.now, hasSession: true, challengeTimeout: min(max(challengeInterval, 2*(m.now-m.election.requestTime)), maxChallengeTimeout),
 		departureTimes: map[string]time.Duration{}, pending: map[uint64]pendingAction{}, switchedSeries: map[uint32]bool{},
-		window: window{repeatableBytes: WindowSize, readmissionOffsets: map[string]int64{}},
+		offering: offering{completionTime: m.now},
+		window:   window{repeatableBytes: WindowSize, readmissionOffsets: map[string]int64{}},
 	}
 	l.inheritRecords(transfers)
 	return l
@@ -111,6 +113,7 @@ func (l *leader) step(plans map[object.Digest]PlanState) {
 	l.stepSharing()
 	l.stepPlanning()
 	l.updateHolders()
+	l.updateOffer()
 	l.proposeRecords()
 	l.issueCredits()
 	l.publishDownloads()

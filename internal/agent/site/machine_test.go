@@ -227,3 +227,23 @@ func TestRateLimitSpacesCredits(t *testing.T) {
 	require.InDelta(t, 1.1, decision.Deadline.Seconds(), 0.01)
 	require.Equal(t, segmentSize, countCreditedBytes(m.stepAt(decision.Deadline)))
 }
+
+func TestOfferTakesItsCreditFromTheWindowUntilItIsWithdrawn(t *testing.T) {
+	t.Parallel()
+	self := site.Member{Name: "a", FollowedTags: []protocol.Reference{{Repository: "app", Tag: "stable"}}, Manifests: []object.Digest{otherTarget.Manifest}}
+	m := newTestLeader(nil, self)
+	update := m.stepAt(time.Second).Update
+	require.Equal(t, self.Manifests, update.Offer.Bases)
+	m.HandleTransfersSaved(update.ID)
+
+	m.View[0].Requests = []site.Request{{Target: testTarget}}
+	require.Equal(t, site.WindowSize-protocol.MaxInlineBytes, countCreditedBytes(m.supplyPlan(t, m.stepAt(time.Second), testPlan)))
+	first := testPlan.convertContent(content{1})
+	m.Plans[testPlan.getID()].Copies["a"] = site.Copy{Present: first, Synced: first}
+	decision := m.stepAt(time.Second)
+	require.Zero(t, *decision.Update.Offer)
+	require.Zero(t, countCreditedBytes(decision))
+
+	m.HandleTransfersSaved(decision.Update.ID)
+	require.Equal(t, protocol.MaxInlineBytes+segmentSize, countCreditedBytes(m.stepAt(time.Second)))
+}

@@ -28,6 +28,9 @@ type planning struct {
 	isOutdated bool
 	// reusedParts yield files that the next search must find.
 	reusedParts []protocol.SharedParts
+	// reservedBytes is the protocol.PlanRequest.InlineBytes of the running or next request. inlineBytes is how much
+	// came with the current plan.
+	reservedBytes, inlineBytes int64
 	// discardedPlan is not resumed, although the view may still list it.
 	discardedPlan object.Digest
 	// hasJob reports a running SearchSite, CreatePlan or OpenPlan, and nextJobTime postpones the next.
@@ -56,6 +59,9 @@ func (l *leader) stepPlanning() {
 	}
 
 	for _, d := range l.downloads {
+		if !d.hasJob {
+			d.reservedBytes = 0
+		}
 		if !l.canProceed(d) || !d.needsJob() || !l.isDue(d.nextJobTime) {
 			continue
 		}
@@ -117,7 +123,7 @@ func (l *leader) finishPlan(d *download) {
 	if d.planCount++; d.planCount > freePlanCount {
 		d.nextJobTime = l.now + l.computeBackoff(d.planCount-freePlanCount, maxPlanInterval)
 	}
-	d.planID, d.progress, d.isOpen, d.searchCount = object.Digest{}, nil, false, 0
+	d.planID, d.progress, d.isOpen, d.searchCount, d.inlineBytes = object.Digest{}, nil, false, 0, 0
 }
 
 // discardPlan deletes a plan of which the site has no bundle bytes, and restarts the planning of d.
@@ -146,6 +152,13 @@ func (l *leader) startJob(d *download) {
 	if d.planID.IsZero() {
 		operation = l.buildPlanOperation(d)
 	}
+	if creation, isCreation := operation.(CreatePlan); isCreation {
+		if !l.reserveInlineBytes(d, &creation.Request) {
+			return
+		}
+		operation = creation
+	}
+
 	d.hasJob = true
 	l.startDownloadAction(d, operation)
 }
@@ -206,8 +219,9 @@ func (l *leader) finishJob(d *download, operation any, result Result) {
 	case SearchSite:
 		l.finishSearch(d, result)
 	case CreatePlan:
-		if result.Outcome == Succeeded {
-			d.planID = result.Plan
+		if d.reservedBytes = 0; result.Outcome == Succeeded {
+			d.planID, d.inlineBytes = result.Plan, result.InlineBytes
+			l.chargePolicy(result.InlineBytes)
 		}
 	case OpenPlan:
 		d.isOpen = result.Outcome == Succeeded
@@ -221,6 +235,9 @@ func (l *leader) finishSearch(d *download, result Result) {
 	}
 	if result.Outcome == Succeeded && l.isSearchComplete(d, result.SearchedPeers) {
 		d.hasJob, d.awaitedHolders = true, slices.Concat(d.awaitedHolders, l.listAwaitedRobots(d))
+		if !l.reserveInlineBytes(d, &result.Request) {
+			d.reservedBytes, result.Request.InlineBytes = 0, 0
+		}
 		l.startDownloadAction(d, CreatePlan{result.Request})
 		return
 	}

@@ -108,6 +108,10 @@ func (l *leader) newPlanProgress(d *download, state PlanState) *planProgress {
 		replicationTime: l.now, isRepeated: len(l.listRelatedTransfers(d, l.expiredTransfers)) > 0,
 	}
 
+	if d.inlineBytes > 0 {
+		p.credited = state.getAllSegments()
+	}
+
 	record := findTransfer(l.transfers, d.target.Manifest)
 	p.isCompared = record.Plan == state.Plan.ID || !d.isWhollyNeeded()
 	switch {

@@ -2,6 +2,7 @@ package site
 
 import (
 	"maps"
+	"reflect"
 	"slices"
 	"time"
 
@@ -37,7 +38,7 @@ type records struct {
 }
 
 func (l *leader) inheritRecords(transfers []protocol.Transfer) {
-	l.possibleRecords, l.waitStartTimes = []protocol.TransferUpdate{{Transfers: transfers}}, map[object.Digest]time.Duration{}
+	l.possibleRecords, l.waitStartTimes = []protocol.TransferUpdate{{Transfers: transfers, Offer: &protocol.PlanOffer{}}}, map[object.Digest]time.Duration{}
 
 	isFormerName := func(name string) bool { return slices.Contains(l.config.FormerNames, name) }
 	for _, transfer := range transfers {
@@ -68,7 +69,7 @@ func (l *leader) handleReconnection() {
 // appendUpdate returns a new update with the current records.
 func (l *leader) appendUpdate() protocol.TransferUpdate {
 	l.lastID++
-	update := protocol.TransferUpdate{ID: l.lastID, Transfers: slices.Clone(l.transfers)}
+	update := protocol.TransferUpdate{ID: l.lastID, Transfers: slices.Clone(l.transfers), Offer: new(l.offer)}
 	l.possibleRecords = append(l.possibleRecords, update)
 	return update
 }
@@ -81,7 +82,8 @@ func (l *leader) proposeRecords() {
 	}
 
 	latest := l.possibleRecords[len(l.possibleRecords)-1]
-	if l.hasSession && !slices.EqualFunc(latest.Transfers, l.transfers, protocol.Transfer.Equal) {
+	isCurrent := slices.EqualFunc(latest.Transfers, l.transfers, protocol.Transfer.Equal) && reflect.DeepEqual(*latest.Offer, l.offer)
+	if l.hasSession && !isCurrent {
 		latest = l.appendUpdate()
 	}
 	if len(l.possibleRecords) > 1 && latest.ID != l.sessionUpdateID {
@@ -205,6 +207,7 @@ func (l *leader) recordCompletion(target Target) {
 	}
 	l.expiredTransfers = slices.DeleteFunc(l.expiredTransfers, target.mayShareFiles)
 	delete(l.switchedSeries, series)
+	l.completionTime = l.now
 
 	for _, d := range l.downloads {
 		if d.progress == nil || !d.progress.isCompared || d.isDormant() {

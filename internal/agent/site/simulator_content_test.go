@@ -39,6 +39,8 @@ var images = [...]image{
 	otherImage:   {"maps", 0b1100100000},
 }
 
+var followedTags = []protocol.Reference{{Repository: "app", Tag: "stable"}}
+
 func getTarget(index int) site.Target {
 	return site.Target{Repository: images[index].repository, Version: object.Digest{0, byte(index)}, Manifest: object.Digest{1, byte(index)}}
 }

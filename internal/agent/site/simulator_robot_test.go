@@ -171,7 +171,7 @@ func (s *simulation) installImages(r *robot) {
 }
 
 func (s *simulation) buildView(r *robot) site.View {
-	self := site.Member{Name: r.name}
+	self := site.Member{Name: r.name, FollowedTags: followedTags}
 	if r.isDiskFull {
 		self.DiskFailure = "the disk is full"
 	}

@@ -45,7 +45,8 @@ type window struct {
 }
 
 // countUsedBytes returns the part of the window that the invariant, and the robots that keep up, leave unusable.
-func (l *leader) countUsedBytes() (byteCount int64) {
+func (l *leader) countUsedBytes() int64 {
+	byteCount := l.countReservedBytes()
 	for _, d := range l.downloads {
 		if d.progress != nil {
 			byteCount += max(l.countExposedBytes(d), l.countFollowerLag(d.progress))

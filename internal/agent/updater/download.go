@@ -136,7 +136,7 @@ func (d *download) runJob(ctx context.Context, operation any, result *site.Resul
 	case site.SearchSite:
 		result.Request, result.SearchedPeers, err = d.completeRequest(ctx, operation)
 	case site.CreatePlan:
-		result.Plan, err = d.createPlan(ctx, operation.Request)
+		err = d.createPlan(ctx, operation.Request, result)
 	case site.OpenPlan:
 		err = d.openPlan(ctx, operation.Plan)
 	default:

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/agent/transfer"
+	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -23,29 +24,49 @@ func markUnusable(err error) error {
 }
 
 // createPlan performs a site.CreatePlan.
-func (d *download) createPlan(ctx context.Context, request protocol.PlanRequest) (planID object.Digest, err error) {
+func (d *download) createPlan(ctx context.Context, request protocol.PlanRequest, result *site.Result) error {
 	if err := d.ensureDownloadSpace(ctx, site.WindowSize); err != nil {
-		return planID, err
+		return err
 	}
 	response, err := d.requestPlan(ctx, request)
 	if err != nil {
-		return planID, err
+		return err
 	}
 
 	created, err := d.config.Transfers.Add(response.Plan)
 	if err != nil {
-		return planID, err
+		return err
 	}
 	if actual := created.Plan().Manifest; actual != d.manifest {
-		return planID, fmt.Errorf("verify plan %s: expected manifest %s, actual manifest %s", created.ID(), d.manifest, actual)
+		return fmt.Errorf("verify plan %s: expected manifest %s, actual manifest %s", created.ID(), d.manifest, actual)
 	}
+	result.Plan, result.InlineBytes = created.ID(), response.CountInlineBytes()
+	return storeResponse(created, response)
+}
 
+// receivePlan uses the plan that came with the tag, if there is one.
+func (d *download) receivePlan(ctx context.Context, request protocol.PlanRequest) (protocol.PlanResponse, error) {
+	if pushed := d.coordinator.WaitForPushedPlan(ctx, request); pushed != nil {
+		return *pushed, nil
+	}
+	return client.Call(ctx, d.config.Registry, protocol.CreatePlan, request)
+}
+
+func storeResponse(created *transfer.Transfer, response protocol.PlanResponse) error {
 	for index, signed := range slices.Insert(response.Bundles, 0, response.Recipe) {
 		if err := created.PutDescriptor(index, signed); err != nil {
-			return planID, err
+			return err
 		}
 	}
-	return created.ID(), nil
+
+	for partIndex, content := range response.Parts {
+		for index, data := range slices.Collect(slices.Chunk(content, protocol.SegmentSize)) {
+			if err := created.PutSegment(partIndex, index, data); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // openPlan performs a site.OpenPlan.

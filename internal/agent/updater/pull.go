@@ -47,7 +47,7 @@ func (u *Updater) installOnce(ctx context.Context, image target, maxSequence uin
 				return errors.New(request.Failure)
 			}
 		}
-		if stall, found := snapshot.View.FindStall(image.Manifest); found && (stall.IsPermanent || u.config.Mesh == nil) {
+		if stall, found := snapshot.View.FindStall(image.Manifest); found && (stall.IsPermanent || u.config.Mesh == nil || snapshot.View[0].DiskFailure != "") {
 			return errors.New(stall.Reason)
 		}
 		return nil

@@ -21,7 +21,7 @@ const (
 // requestPlan repeats the request with a description of a base that the registry does not hold, such as an adopted image,
 // if that saves bytes.
 func (d *download) requestPlan(ctx context.Context, request protocol.PlanRequest) (protocol.PlanResponse, error) {
-	response, err := client.Call(ctx, d.config.Registry, protocol.CreatePlan, request)
+	response, err := d.receivePlan(ctx, request)
 	if err != nil || len(response.UnknownBases) == 0 {
 		return response, err
 	}

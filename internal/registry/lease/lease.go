@@ -43,6 +43,8 @@ type Service struct {
 	// downloads maps a robotID to the *downloadActivity of its recent requests to this node.
 	downloads sync.Map
 
+	createPlan func(context.Context, protocol.PlanRequest) (protocol.PlanResponse, error)
+
 	processID ProcessID
 	sentMutex sync.Mutex
 	sentLogs  map[leaseEpoch]*SentLog

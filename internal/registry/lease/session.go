@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -29,6 +30,7 @@ type session struct {
 	caller   access.Principal
 	granted  Record
 	policy   policyState
+	offer    standingOffer
 	reporter *fleet.Reporter
 	leaseKey string
 	// outgoing is read by the handler's goroutine, the only one that writes the response.
@@ -81,6 +83,9 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 	policy := s.config.Fleet.GetUplinkPolicy(caller.Site)
 	current.policy.sent, current.policy.remainingBytes = policy, policy.RemainingBytes
 	if err := output.SendFrame(protocol.RegistryMessage{Decision: &decision, Uplink: &policy}); err != nil || !decision.IsGranted {
+		return err
+	}
+	if err := current.offer.replaceOffer(first.Lease.Transfers.Offer); err != nil {
 		return err
 	}
 	current.granted = record
@@ -137,6 +142,11 @@ func (s *session) handleMessage(ctx context.Context, group *errgroup.Group, mess
 		s.lastReply.Store(message.ProbeReply)
 		s.replied.Broadcast()
 	}
+	if message.Transfers != nil { // The offer precedes the watches, which may use it at once.
+		if err := s.offer.replaceOffer(message.Transfers.Offer); err != nil {
+			return err
+		}
+	}
 	for _, watch := range message.Watch {
 		if s.isWatched[watch.Reference] {
 			continue
@@ -166,7 +176,11 @@ func (s *session) saveTransfers(ctx context.Context, update protocol.TransferUpd
 	if len(update.Transfers) > protocol.MaxTransfers {
 		return protocol.Errorf(protocol.CodeInvalid, "%d transfers exceed the limit of %d", len(update.Transfers), protocol.MaxTransfers)
 	}
-	if err := s.updateOwnLease(ctx, func(record *Record) { record.Transfers, record.UpdateID = update.Transfers, update.ID }); err != nil {
+	if err := s.updateOwnLease(ctx, func(record *Record) {
+		if !slices.EqualFunc(record.Transfers, update.Transfers, protocol.Transfer.Equal) { // A new offer alone needs no write.
+			record.Transfers, record.UpdateID = update.Transfers, update.ID
+		}
+	}); err != nil {
 		return err
 	}
 	return s.sendMessage(ctx, protocol.RegistryMessage{TransfersSaved: update.ID})

@@ -20,7 +20,7 @@ func (s *session) watchTag(ctx context.Context, watch protocol.TagWatch) error {
 			return err
 		}
 		if current.Sequence > known.Sequence {
-			return s.sendTag(ctx, resolution)
+			return s.sendRelease(ctx, current, resolution)
 		}
 		if conflict := current.CheckFollows(known); conflict != nil {
 			return s.handleLostWrites(ctx, watch.Known, protocol.TagConflict{Reference: watch.Reference, Sequence: known.Sequence, Reason: conflict.Error()})

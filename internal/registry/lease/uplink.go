@@ -35,12 +35,12 @@ func (s *session) sendPolicyChange(ctx context.Context) error {
 }
 
 // sendTag sends the current policy first, so that a limit set before a release applies to all of it.
-func (s *session) sendTag(ctx context.Context, resolution protocol.Resolution) error {
+func (s *session) sendTag(ctx context.Context, message protocol.RegistryMessage) error {
 	if err := s.service.config.Fleet.SyncUplinkSettings(ctx); err != nil {
 		return err
 	}
 	if err := s.sendPolicyChange(ctx); err != nil {
 		return err
 	}
-	return s.sendMessage(ctx, protocol.RegistryMessage{Tag: &resolution})
+	return s.sendMessage(ctx, message)
 }

@@ -69,7 +69,9 @@ func (s *Service) createPlan(ctx context.Context, request protocol.PlanRequest) 
 	}
 	s.startBundles(stored, 1)
 	response.Plan, response.UnknownBases = protocol.Sign(s.config.Signer, stored.Plan), stored.UnknownBases
-	response.Bundles = s.listEncodedBundles(ctx, stored)
+	if response.Bundles, response.Parts = s.readSmallPlan(ctx, stored, request.InlineBytes); response.Parts == nil {
+		response.Bundles = s.listEncodedBundles(ctx, stored)
+	}
 	response.Recipe, err = s.signDescriptor(ctx, result, stored.Plan.ID, 0)
 	return response, err
 }
@@ -107,6 +109,7 @@ func (s *Service) resolveVersion(ctx context.Context, reference protocol.Referen
 
 // newPlanJob removes from request what does not affect its plan, so that sites with different histories share one.
 func (s *Service) newPlanJob(ctx context.Context, request protocol.PlanRequest) (_ job, err error) {
+	request.InlineBytes = 0
 	request.Epoch, request.Repository, request.Version, request.Codecs = 0, "", object.Digest{}, protocol.ListCodecIDs(selectCodecs(request.Codecs))
 	if len(request.Bases) > 1 {
 		request.Bases, err = s.selectBases(ctx, request.Manifest, request.Bases)

@@ -1,0 +1,82 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// pushedPlans holds the plans that the registry has promised in the current session, until a download takes them.
+type pushedPlans struct {
+	changed notify.Signal
+
+	mutex sync.Mutex
+	// promises is in order of arrival.
+	promises []*promise
+}
+
+type promise struct {
+	manifest  object.Digest
+	isSettled bool
+	plan      protocol.PushedPlan
+}
+
+func (p *pushedPlans) handleMessage(message protocol.RegistryMessage) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, manifest := range message.PromisedManifests {
+		p.promises = append(p.promises[max(0, len(p.promises)-protocol.MaxOfferedTargets):], &promise{manifest: manifest})
+	}
+
+	for _, waiting := range p.promises {
+		if message.Plan != nil && waiting.manifest == message.Plan.Manifest && !waiting.isSettled {
+			waiting.isSettled, waiting.plan = true, *message.Plan
+			p.changed.Broadcast()
+		}
+	}
+}
+
+func (p *pushedPlans) endSession() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.promises = nil
+	p.changed.Broadcast()
+}
+
+// takeSettled removes the promise for manifest if it is settled, or reports that the caller must wait for it.
+func (p *pushedPlans) takeSettled(manifest object.Digest) (settled *promise, isPending bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	index := slices.IndexFunc(p.promises, func(other *promise) bool { return other.manifest == manifest })
+	if index < 0 || !p.promises[index].isSettled {
+		return nil, index >= 0
+	}
+
+	settled = p.promises[index]
+	p.promises = slices.Delete(p.promises, index, index+1)
+	return settled, false
+}
+
+// WaitForPushedPlan returns the plan that the registry has sent, or promised, for the manifest of request. It returns
+// nil if there is none, or if the site has other images than it has offered and the plan's parts are still to come.
+func (c *Coordinator) WaitForPushedPlan(ctx context.Context, request protocol.PlanRequest) *protocol.PlanResponse {
+	var settled *promise
+	_ = c.pushed.changed.WaitUntil(ctx, func() (isDone bool) { // The caller's own request reports the end of ctx.
+		var isPending bool
+		settled, isPending = c.pushed.takeSettled(request.Manifest)
+		return !isPending
+	})
+	if settled == nil || settled.plan.Response == nil {
+		return nil
+	}
+
+	isExact := request.Mode == protocol.PlanComplete && settled.plan.BasesHash == protocol.HashBases(request.Bases)
+	if !isExact && settled.plan.Response.Parts == nil {
+		return nil
+	}
+	return settled.plan.Response
+}

@@ -1,0 +1,98 @@
+package site
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const (
+	// The site's images change for a while after a download, as robots install and collect. Any other change, such as
+	// a robot that leaves Wi-Fi coverage, is worth a message only after idleOfferInterval.
+	settlingPeriod                           = 30 * time.Second
+	settlingOfferInterval, idleOfferInterval = time.Second, 5 * time.Minute
+)
+
+// offering is the state of the standing credit, against which the registry sends a plan with each tag move.
+type offering struct {
+	offer protocol.PlanOffer
+	// offerTime is when offer last changed, and completionTime when a download last finished.
+	offerTime, completionTime time.Duration
+}
+
+// updateOffer changes the offer when that is due. A running download gets the whole window instead.
+func (l *leader) updateOffer() {
+	offer := l.buildOffer()
+	if reflect.DeepEqual(offer, l.offer) {
+		return
+	}
+
+	interval := idleOfferInterval
+	if l.now < l.completionTime+settlingPeriod {
+		interval = settlingOfferInterval
+	}
+	isWithdrawn := offer.InlineBytes == 0 && slices.ContainsFunc(l.downloads, (*download).isRecorded)
+	if l.offerTime == 0 || isWithdrawn || l.isDue(l.offerTime+interval) {
+		l.offer, l.offerTime = offer, l.now
+	}
+}
+
+func (l *leader) buildOffer() (offer protocol.PlanOffer) {
+	isWaiting := slices.ContainsFunc(l.transfers, func(transfer protocol.Transfer) bool { return len(l.listAbsentHolders(transfer)) > 0 })
+	isRunning := slices.ContainsFunc(l.downloads, func(d *download) bool { return d.isActive && d.isRecorded() })
+	if isWaiting || isRunning || !l.allowsInlineBytes() {
+		return offer
+	}
+
+	for index := range l.view {
+		for _, tag := range l.view[index].FollowedTags {
+			if target := (protocol.OfferedTarget{Reference: tag, Platform: l.view[index].Agent.Platform}); !slices.Contains(offer.Targets, target) {
+				offer.Targets = append(offer.Targets, target)
+			}
+		}
+	}
+	bases, isExhaustive := l.view.ListBases("")
+	if !isExhaustive || len(offer.Targets) == 0 || len(offer.Targets) > protocol.MaxOfferedTargets {
+		return protocol.PlanOffer{}
+	}
+
+	slices.SortFunc(bases, object.Digest.Compare)
+	offer.Bases, offer.Codecs, offer.InlineBytes = bases, l.view.ListCommonCodecs(), protocol.MaxInlineBytes
+	return offer
+}
+
+// allowsInlineBytes reports whether the uplink policy allows a burst.
+func (l *leader) allowsInlineBytes() bool {
+	return l.policy.HoldReason == "" && l.policy.BitsPerSecond == 0
+}
+
+// countReservedBytes returns the part of the window that the registry may fill with the parts of small plans.
+func (l *leader) countReservedBytes() (byteCount int64) {
+	for _, update := range l.possibleRecords {
+		byteCount = max(byteCount, update.Offer.InlineBytes)
+	}
+	for _, d := range l.downloads {
+		byteCount += d.reservedBytes
+	}
+	return byteCount
+}
+
+// reserveInlineBytes lets the response to request carry a small plan whole, which saves a round trip. It reports
+// whether the window has the room. Until it has, credits leave what becomes free.
+func (l *leader) reserveInlineBytes(d *download, request *protocol.PlanRequest) (isReserved bool) {
+	if len(d.awaitedHolders) > 0 || !l.allowsInlineBytes() {
+		return true
+	}
+
+	d.reservedBytes, request.InlineBytes = protocol.MaxInlineBytes, protocol.MaxInlineBytes
+	usedBytes := l.countUsedBytes()
+	for _, other := range l.downloads {
+		if other != d && !other.hasJob {
+			usedBytes -= other.reservedBytes // That download waits too.
+		}
+	}
+	return usedBytes <= WindowSize
+}

@@ -1,0 +1,104 @@
+package lease
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// standingOffer is what remains of a session's protocol.PlanOffer.
+type standingOffer struct {
+	mutex sync.Mutex
+	protocol.PlanOffer
+}
+
+// SetPlanner supplies the function that answers offers. It must check the request's epoch. Call it before serving.
+func (s *Service) SetPlanner(createPlan func(context.Context, protocol.PlanRequest) (protocol.PlanResponse, error)) {
+	s.createPlan = createPlan
+}
+
+func (o *standingOffer) replaceOffer(offer *protocol.PlanOffer) error {
+	if offer == nil {
+		return nil
+	}
+	if len(offer.Targets) > protocol.MaxOfferedTargets || len(offer.Bases) > protocol.MaxPlanBases {
+		return protocol.Errorf(protocol.CodeInvalid, "an offer has %d targets and %d bases; the limits are %d and %d",
+			len(offer.Targets), len(offer.Bases), protocol.MaxOfferedTargets, protocol.MaxPlanBases)
+	}
+
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.PlanOffer = *offer
+	return nil
+}
+
+// takeRequests returns a request for each manifest of a tag that the site lacks, and removes those targets.
+func (o *standingOffer) takeRequests(record protocol.TagRecord, version *manifest.Version) (requests []protocol.PlanRequest) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+
+	o.Targets = slices.DeleteFunc(o.Targets, func(target protocol.OfferedTarget) bool {
+		if target.Reference != record.Reference() {
+			return false
+		}
+		root, err := version.SelectPlatform(target.Platform)
+		if err != nil || slices.Contains(o.Bases, root) {
+			return false
+		}
+		if !slices.ContainsFunc(requests, func(request protocol.PlanRequest) bool { return request.Manifest == root }) {
+			requests = append(requests, protocol.PlanRequest{
+				Repository: record.Repository, Version: record.Version, Manifest: root, Bases: o.Bases, Codecs: o.Codecs, InlineBytes: o.InlineBytes,
+			})
+		}
+		return true
+	})
+	return requests
+}
+
+// takeBytes deducts byteCount from the credit, or reports that too little remains.
+func (o *standingOffer) takeBytes(byteCount int64) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if byteCount > o.InlineBytes {
+		return false
+	}
+	o.InlineBytes -= byteCount
+	return true
+}
+
+// sendRelease sends a tag record, and then the plans that the offer asks for.
+func (s *session) sendRelease(ctx context.Context, record protocol.TagRecord, resolution protocol.Resolution) error {
+	var requests []protocol.PlanRequest
+	if version, err := manifest.DecodeVersion(resolution.Version); err == nil { // Robots report a version that they cannot decode.
+		requests = s.offer.takeRequests(record, version)
+	}
+
+	promised := make([]object.Digest, len(requests))
+	for index, request := range requests {
+		promised[index] = request.Manifest
+	}
+	if err := s.sendTag(ctx, protocol.RegistryMessage{Tag: &resolution, PromisedManifests: promised}); err != nil {
+		return err
+	}
+
+	for _, request := range requests {
+		go s.pushPlan(ctx, request)
+	}
+	return nil
+}
+
+func (s *session) pushPlan(ctx context.Context, request protocol.PlanRequest) {
+	request.Epoch = s.granted.Epoch
+	pushed := protocol.PushedPlan{Manifest: request.Manifest, BasesHash: protocol.HashBases(request.Bases)}
+	if response, err := s.service.createPlan(ctx, request); err == nil { // The leader's own request gets the error.
+		if !s.offer.takeBytes(response.CountInlineBytes()) {
+			response.Parts = nil
+		}
+		pushed.Response = &response
+	}
+	_ = s.sendMessage(ctx, protocol.RegistryMessage{Plan: &pushed}) // It fails only if the session has ended.
+}
