@@ -71,7 +71,7 @@ func (f *objectFetch) newRateThreshold(member string, attempts map[string]int) f
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		preferred, _ := f.listEligibleLocked(attempts)
-		if f.mesh.isCongested(preferred) || !slices.ContainsFunc(preferred, func(name string) bool { return name != member }) {
+		if f.mesh.IsCongested() || !slices.ContainsFunc(preferred, func(name string) bool { return name != member }) {
 			return 0
 		}
 		return f.referenceRate / slowRateDivisor
@@ -104,10 +104,4 @@ func (m *Mesh) partitionMembers(isEligible func(name string) bool) (preferred, d
 		}
 	}
 	return preferred, demoted
-}
-
-// isCongested reports whether most of the named members are.
-func (m *Mesh) isCongested(names []string) bool {
-	congested := slices.DeleteFunc(m.Members(), func(member Member) bool { return !member.IsCongested() || !slices.Contains(names, member.Name) })
-	return 2*len(congested) > len(names)
 }

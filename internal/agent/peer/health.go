@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -95,4 +96,10 @@ func (m *Mesh) getTimeout(name string, timeout time.Duration) time.Duration {
 		return member.ExtendTimeout(timeout)
 	}
 	return timeout
+}
+
+// IsCongested reports whether most members are.
+func (m *Mesh) IsCongested() bool {
+	members := m.Members()
+	return 2*len(slices.DeleteFunc(slices.Clone(members), Member.IsCongested)) < len(members)
 }

@@ -191,7 +191,7 @@ func (i *installation) installContent(ctx context.Context, view site.View, outpu
 	root, err := i.target.Manifest, errNotAtSite
 	planIDs := view.ListUsablePlans(root)
 	// Deltas are far smaller than the files that a peer would send.
-	prefersPlan := len(i.appliedPlans) == 0 && len(planIDs) == 1 && !slices.Contains(view[0].DamagedManifests, root) && !view[0].HasManifest(root) && i.hasBases(ctx, planIDs[0])
+	prefersPlan := len(i.appliedPlans) == 0 && len(planIDs) == 1 && !slices.Contains(view[0].DamagedManifests, root) && !view[0].HasManifest(root) && i.isCheaperThanFiles(ctx, planIDs[0])
 	if !prefersPlan && (len(i.appliedPlans) > 0 || view.MayHoldPages(root)) {
 		err = i.installFromSite(ctx, output)
 	}

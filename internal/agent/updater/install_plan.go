@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wisp-registry/wisp/internal/agent/decoding"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/transfer"
 	"github.com/wisp-registry/wisp/internal/notify"
@@ -65,13 +66,19 @@ func (i *installation) waitUntilAbandoned(ctx context.Context, planID object.Dig
 	return context.Cause(ctx)
 }
 
-// hasBases reports whether this robot can decode the plan without copying a base from its peers.
-func (i *installation) hasBases(ctx context.Context, planID object.Digest) bool {
+// isCheaperThanFiles reports whether this robot should decode a plan although a peer may have its files. That needs the
+// bases, and is not worth expensive decoding on a fast LAN.
+func (i *installation) isCheaperThanFiles(ctx context.Context, planID object.Digest) bool {
 	source, err := i.config.Transfers.Fetch(ctx, planID)
 	if err != nil || source.Plan().Mode != protocol.PlanComplete {
 		return false
 	}
-	self := i.coordinator.Snapshot().View[0]
+	view := i.coordinator.Snapshot().View
+	if first, _ := source.Descriptor(1); first.DecodeTime > 0 && view.HasManifest(i.target.Manifest) && i.decoders.IsLANFast() && !i.config.Mesh.IsCongested() {
+		return false
+	}
+
+	self := view[0]
 	return len(source.Plan().Bases) > 0 && !slices.ContainsFunc(source.Plan().Bases, func(base object.Digest) bool { return !self.HasManifest(base) })
 }
 
@@ -98,6 +105,9 @@ func (i *installation) decodePlan(ctx context.Context, source *transfer.Transfer
 		return err
 	}
 	i.publishRequest("", nil)
+
+	decoders := i.coordinator.Snapshot().View.ListDecoders(i.target.Status.Reference, source.Plan())
+	defer i.decoders.Start(ctx, decoding.Job{Parts: source, Update: update, Bases: bases, Decoders: decoders})()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		err := bases.decodeBundles(ctx, update, source, output)

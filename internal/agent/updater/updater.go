@@ -13,6 +13,7 @@ import (
 	"github.com/cenkalti/backoff/v5"
 
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
+	"github.com/wisp-registry/wisp/internal/agent/decoding"
 	"github.com/wisp-registry/wisp/internal/agent/peer"
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/agent/store"
@@ -61,6 +62,7 @@ type Updater struct {
 	config      Config
 	coordinator *coordinator.Coordinator
 	store       *store.Store
+	decoders    *decoding.Pool
 
 	// inventoryMutex orders the reads of the store with their publication.
 	inventoryMutex sync.Mutex
@@ -73,7 +75,7 @@ type Updater struct {
 
 // New publishes what this robot holds. Call it before Mesh.Run, so no leader plans without that content.
 func New(ctx context.Context, config Config) (*Updater, error) {
-	u := &Updater{config: config, coordinator: config.Coordinator, store: config.Objects.store}
+	u := &Updater{config: config, coordinator: config.Coordinator, store: config.Objects.store, decoders: decoding.NewPool(config.Mesh, config.Logger)}
 	u.coordinator.Publish(func(self *site.Member) {
 		self.FollowedTags = slices.DeleteFunc(slices.Clone(config.Followed), func(reference protocol.Reference) bool { return !reference.IsTag() })
 		self.Codecs = protocol.ListCodecIDs(bundle.SupportedCodecs())
@@ -184,6 +186,7 @@ func (u *Updater) removeObsoletePlans() {
 }
 
 func (u *Updater) removePlan(planID object.Digest) {
+	u.decoders.Release(planID)
 	if err := u.config.Transfers.Remove(planID); err != nil {
 		u.config.Logger.Warn("remove plan", "plan", planID, "error", err)
 	}

@@ -1,0 +1,174 @@
+package decoding
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/iotest"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/agent/peer"
+	"github.com/wisp-registry/wisp/internal/agent/peer/peertest"
+	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/manifest/manifesttest"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/recipe"
+	"github.com/wisp-registry/wisp/internal/testenv"
+)
+
+// testPlan implements Parts for all robots, and counts how often they decode a bundle.
+type testPlan struct {
+	root          object.Digest
+	encodedRecipe []byte
+	bundles       [][]byte
+	descriptors   []protocol.Descriptor
+	openCount     atomic.Int64
+}
+
+func newTestPlan(t *testing.T, decodeTime time.Duration) *testPlan {
+	registry := &object.MemoryStore{}
+	var entries []manifest.Entry
+	for index := range 12 {
+		entries = append(entries, manifesttest.NewFile(fmt.Sprintf("file-%02d", index), registry.Add(testenv.GenerateContent(index, 600<<10))))
+	}
+	built, err := recipe.Build(t.Context(), registry, manifesttest.NewManifest(t, entries...), nil, nil, bundle.SupportedCodecs())
+	require.NoError(t, err)
+	require.Greater(t, len(built.Bundles), 2)
+
+	plan := &testPlan{}
+	plan.root, err = built.Target.ComputeRoot()
+	require.NoError(t, err)
+	plan.encodedRecipe, err = built.Encode()
+	require.NoError(t, err)
+	for index, spec := range built.Bundles {
+		var encoded bytes.Buffer
+		_, err := bundle.Encode(t.Context(), &encoded, spec, registry, []bundle.Codec{bundle.CodecStored, bundle.CodecZstd})
+		require.NoError(t, err)
+		hasher := object.NewHasher()
+		require.NoError(t, bundle.Decode(t.Context(), hasher, bytes.NewReader(encoded.Bytes()), spec.RemoveCopies(), registry, t.TempDir()))
+
+		descriptor := protocol.NewDescriptor(plan.ID(), index+1, encoded.Bytes())
+		descriptor.Content, descriptor.DecodeTime = hasher.Info(), decodeTime
+		plan.bundles, plan.descriptors = append(plan.bundles, encoded.Bytes()), append(plan.descriptors, descriptor)
+	}
+	return plan
+}
+
+func (p *testPlan) ID() object.Digest { return p.root }
+
+func (p *testPlan) WaitForDescriptor(_ context.Context, index int) (protocol.Descriptor, error) {
+	return p.descriptors[index-1], nil
+}
+
+func (p *testPlan) WaitForPart(ctx context.Context, _ int) error { return ctx.Err() }
+
+func (p *testPlan) OpenPart(_ context.Context, index int) (io.ReadCloser, error) {
+	p.openCount.Add(1)
+	return object.NewBytesReader(p.bundles[index-1]), nil
+}
+
+// applyPlan succeeds only if the decoded files match the root digest.
+func (p *testPlan) applyPlan(t *testing.T, pool *Pool, decoders site.Decoders) {
+	update, err := recipe.Decode(p.encodedRecipe, p.root, nil)
+	if !assert.NoError(t, err) {
+		return
+	}
+	update.SpoolDirectory = t.TempDir()
+	t.Cleanup(func() { pool.Release(p.ID()) })
+
+	defer pool.Start(t.Context(), Job{Parts: p, Update: update, Decoders: decoders})()
+	openBundle := func(ctx context.Context, index int) (io.ReadCloser, error) { return p.OpenPart(ctx, index+1) }
+	_, err = update.Apply(t.Context(), openBundle, nil, &object.MemoryStore{})
+	assert.NoError(t, err)
+}
+
+func startMesh(t *testing.T, name string) *peer.Mesh {
+	mesh, _ := peertest.Start(t, peertest.NewConfig(t, "cluster", "site", name))
+	return mesh
+}
+
+func TestSiteDecodesEachBundleOnce(t *testing.T) {
+	t.Parallel()
+	plan, decoders := newTestPlan(t, time.Minute), site.Decoders{"a", "b", "c", "d"}
+	var meshes []*peer.Mesh
+	var pools []*Pool
+	for index, name := range decoders {
+		meshes = append(meshes, startMesh(t, name))
+		pools = append(pools, NewPool(meshes[index], slog.Default()))
+	}
+	peertest.Connect(t, meshes...)
+
+	var group sync.WaitGroup
+	for _, pool := range pools {
+		group.Go(func() { plan.applyPlan(t, pool, decoders) })
+	}
+	group.Wait()
+	require.EqualValues(t, len(plan.bundles), plan.openCount.Load())
+}
+
+func TestRobotDecodesWhatAFaultyPeerDoesNotSupply(t *testing.T) {
+	t.Parallel()
+	succeed := func(context.Context, bundleID) (protocol.Empty, error) { return protocol.Empty{}, nil }
+	for name, test := range map[string]struct {
+		wait      func(context.Context, bundleID) (protocol.Empty, error)
+		readDelay time.Duration
+		isLANFast bool
+	}{
+		"wrong content": {succeed, 0, true},
+		"slow LAN":      {succeed, time.Hour, false},
+		"hung decoder": {func(ctx context.Context, _ bundleID) (protocol.Empty, error) {
+			<-ctx.Done()
+			return protocol.Empty{}, ctx.Err()
+		}, 0, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			decodeTime := 10 * time.Millisecond
+			if name == "wrong content" {
+				decodeTime = time.Minute
+			}
+			plan, own, faulty := newTestPlan(t, decodeTime), startMesh(t, "own"), startMesh(t, "faulty")
+			pool := NewPool(own, slog.Default())
+			peer.Handle(faulty, waitRoute, test.wait)
+			peer.HandleStream(faulty, readRoute, func(ctx context.Context, id bundleID, output *protocol.ResponseStream) error {
+				select {
+				case <-time.After(test.readDelay):
+				case <-ctx.Done():
+				}
+				return peer.SendCompressed(output, bytes.NewReader(make([]byte, plan.descriptors[id.Index].Content.Size)))
+			})
+			peertest.Connect(t, own, faulty)
+
+			plan.applyPlan(t, pool, site.Decoders{"faulty", "faulty"})
+			require.EqualValues(t, len(plan.bundles), plan.openCount.Load())
+			require.Equal(t, test.isLANFast, pool.IsLANFast())
+		})
+	}
+}
+
+func TestSlowCopyEndsAfterTheSample(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		for limit, expected := range map[time.Duration]error{time.Minute: errSlowLAN, time.Hour: nil} {
+			input := &timedReader{Reader: iotest.OneByteReader(bytes.NewReader(make([]byte, 1000))), size: 1000, limit: limit, startTime: time.Now()}
+			var err error
+			for range 10 {
+				time.Sleep(sampleDuration / 5)
+				_, err = input.Read(make([]byte, 1))
+			}
+			require.Equal(t, expected, err)
+		}
+	})
+}

@@ -1,0 +1,208 @@
+package decoding
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/recipe"
+	"github.com/wisp-registry/wisp/internal/spool"
+)
+
+// maxRunningDecodes bounds the memory that the requests of peers can take.
+const maxRunningDecodes = 2 * bundleConcurrency
+
+// Parts supplies the verified parts of a plan as they arrive.
+type Parts interface {
+	ID() object.Digest
+	WaitForDescriptor(ctx context.Context, index int) (protocol.Descriptor, error)
+	WaitForPart(ctx context.Context, index int) error
+	OpenPart(ctx context.Context, index int) (io.ReadCloser, error)
+}
+
+// Job is one robot's decoding of a plan.
+type Job struct {
+	Parts  Parts
+	Update *recipe.Update
+	// Bases supplies Update.BaseObjects.
+	Bases    object.Source
+	Decoders site.Decoders
+}
+
+// session is a running Job, and then the content that it has decoded.
+type session struct {
+	Job
+	pool *Pool
+	// lifetime ends when Bases is no longer readable.
+	lifetime context.Context
+	running  sync.WaitGroup
+	changed  notify.Signal
+
+	mutex        sync.Mutex
+	contents     map[int]*content // by bundle index
+	runningCount int
+	// hasFailed has the peers that are not asked again.
+	hasFailed map[string]bool
+}
+
+// content is the verified content of a bundle, or the reason why there is none. Both are nil while it is decoded.
+type content struct {
+	file *os.File
+	size int64
+	err  error
+}
+
+// Start makes job.Update.Apply share its work with the other decoders. Call stop before job.Bases is closed. What was
+// decoded remains available to peers until Release.
+func (p *Pool) Start(ctx context.Context, job Job) (stop func()) {
+	if len(job.Decoders) < 2 || !p.IsLANFast() {
+		return func() {}
+	}
+
+	ctx, cancel := context.WithCancel(ctx)
+	s := &session{Job: job, pool: p, lifetime: ctx, contents: map[int]*content{}, hasFailed: map[string]bool{}}
+	job.Update.ObtainContent = s.obtainContent
+	p.replaceSession(job.Parts.ID(), s)
+	s.running.Go(s.decodeOwnShare)
+
+	return func() {
+		s.mutex.Lock()
+		cancel() // No decoding starts after this.
+		s.mutex.Unlock()
+		s.running.Wait()
+	}
+}
+
+// decodeOwnShare decodes ahead of Apply, which alone would have only a few bundles of the site in progress.
+func (s *session) decodeOwnShare() {
+	var workers errgroup.Group
+	workers.SetLimit(countWorkers())
+	for index := range s.Update.BundleCount() {
+		descriptor, err := s.Parts.WaitForDescriptor(s.lifetime, index+1)
+		if err != nil || !s.pool.IsLANFast() {
+			break
+		}
+		if descriptor.DecodeTime > 0 && s.isAssigned(descriptor) && !s.Update.HasSiblingBase(index) {
+			workers.Go(func() error {
+				_, err := s.waitForContent(s.lifetime, index, nil)
+				return err
+			})
+		}
+	}
+	_ = workers.Wait() // Apply repeats a bundle that has failed, and reports the error.
+}
+
+func (s *session) isAssigned(descriptor protocol.Descriptor) bool {
+	return s.Decoders.SelectRobot(descriptor.Part.Digest) == s.pool.mesh.Name()
+}
+
+// obtainContent implements recipe.ObtainContentFunc.
+func (s *session) obtainContent(ctx context.Context, index int, decode func(io.Writer) error) (io.ReadCloser, error) {
+	descriptor, err := s.Parts.WaitForDescriptor(ctx, index+1)
+	if err != nil || descriptor.DecodeTime == 0 {
+		return nil, err
+	}
+
+	s.mutex.Lock()
+	isStarted := s.contents[index] != nil
+	s.mutex.Unlock()
+	if isStarted || s.isAssigned(descriptor) {
+		if decoded, err := s.waitForContent(ctx, index, decode); err == nil {
+			return io.NopCloser(decoded), nil
+		}
+	} else if copied := s.copyContent(ctx, descriptor); copied != nil {
+		return copied, nil
+	}
+	return nil, context.Cause(ctx)
+}
+
+// waitForContent returns the content of a bundle, which it starts to decode if necessary. A bundle with a sibling base
+// needs decode, so a call without one waits for a call with one.
+func (s *session) waitForContent(ctx context.Context, index int, decode func(io.Writer) error) (decoded *io.SectionReader, err error) {
+	defer context.AfterFunc(s.lifetime, s.changed.Broadcast)()
+	waitErr := s.changed.WaitUntil(ctx, func() bool {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		switch current := s.contents[index]; {
+		case current != nil && current.file != nil:
+			decoded = io.NewSectionReader(current.file, 0, current.size)
+		case current != nil:
+			err = current.err
+		case s.lifetime.Err() != nil:
+			err = protocol.Errorf(protocol.CodeNotFound, "this robot has not decoded bundle %d", index)
+		case decode != nil || s.runningCount < maxRunningDecodes && !s.Update.HasSiblingBase(index):
+			s.startDecodeLocked(index, decode)
+		}
+		return decoded != nil || err != nil
+	})
+	if waitErr != nil {
+		return nil, waitErr
+	}
+	return decoded, err
+}
+
+func (s *session) startDecodeLocked(index int, decode func(io.Writer) error) {
+	started := &content{}
+	s.contents[index] = started
+	s.runningCount++
+
+	s.running.Go(func() {
+		result := s.decodeBundle(index, decode)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		*started = result
+		s.runningCount--
+		s.changed.Broadcast()
+	})
+}
+
+func (s *session) decodeBundle(index int, decode func(io.Writer) error) content {
+	descriptor, err := s.Parts.WaitForDescriptor(s.lifetime, index+1)
+	if err != nil || descriptor.DecodeTime == 0 {
+		return content{err: protocol.Errorf(protocol.CodeNotFound, "bundle %d has no descriptor with the digest of its content", index)}
+	}
+	if decode == nil {
+		openBundle := func(ctx context.Context, index int) (io.ReadCloser, error) { return s.Parts.OpenPart(ctx, index+1) }
+		decode = func(output io.Writer) error {
+			return s.Update.DecodeContent(s.lifetime, output, index, openBundle, s.Bases)
+		}
+	}
+
+	// The duration measures this robot only if no segment has to arrive.
+	expired, cancel := context.WithCancel(s.lifetime)
+	cancel()
+	startTime, isStored := time.Now(), s.Parts.WaitForPart(expired, index+1) == nil
+
+	hasher := object.NewHasher()
+	file, err := spool.CreateIn(s.Update.SpoolDirectory, func(output io.Writer) error {
+		if err := decode(io.MultiWriter(output, hasher)); err != nil || hasher.Info() == descriptor.Content {
+			return err
+		}
+		return fmt.Errorf("%w: bundle %d: expected content %s, actual content %s", object.ErrCorrupt, index, descriptor.Content.Digest, hasher.Info().Digest)
+	})
+	if err == nil && isStored {
+		s.pool.recordDuration(descriptor, time.Since(startTime))
+	}
+	return content{file: file, size: descriptor.Content.Size, err: err}
+}
+
+// closeContents must follow the stop function of the session.
+func (s *session) closeContents() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, decoded := range s.contents {
+		if decoded.file != nil {
+			_ = decoded.file.Close() // The file has no name and is not needed.
+		}
+	}
+	clear(s.contents)
+}
