@@ -143,7 +143,8 @@ func (c *backupCase) recordRestore(ctx context.Context, directory string, isDama
 		return fmt.Errorf("list the restored versions: %w", err)
 	}
 	for _, version := range c.versions {
-		if !strings.Contains(listing, version.Digest.String()) {
+		// A damaged version stays listed if a tag names it.
+		if !strings.Contains(listing, version.Digest.String()) || strings.Contains(operation.Restore.Output, version.Digest.String()) {
 			operation.Restore.LostVersions = append(operation.Restore.LostVersions, version.Digest.String())
 		} else if err := c.operator.AuditVersion(ctx, version); err != nil {
 			return err

@@ -2,32 +2,58 @@ package fault
 
 import (
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/lab/fault/clock"
 	"github.com/wisp-registry/wisp/internal/lab/history"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
-func TestPromisesHoldUnderSeededFaults(t *testing.T) {
-	t.Parallel()
-	testenv.RequireRoot(t)
+// runShortCampaign requires that one short run of each schedule passes.
+func runShortCampaign(t *testing.T, campaign *Campaign) *history.Report {
 	for _, program := range []string{"mkfs.ext4", "runc", "busybox"} {
 		testenv.RequireProgram(t, program)
 	}
-	campaign := Campaign{
-		Options:   Options{Executable: testenv.BuildWisp(t), Directory: t.TempDir(), Seed: 1, Duration: 15 * time.Second},
-		Schedules: []string{MixedSchedule}, ParallelCount: 1, MinFaultCount: 5, MinPowerLossCount: 1,
-		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
-	}
+	campaign.Directory, campaign.Seed, campaign.Duration, campaign.ParallelCount = t.TempDir(), 1, 15*time.Second, 1
+	campaign.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 
 	report, err := campaign.ExecuteRuns(t.Context())
 
 	require.NoError(t, report.WriteTable(t.Output()))
 	require.NoError(t, err)
+	return report
+}
+
+func TestDamageIsContained(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	report := runShortCampaign(t, &Campaign{
+		Options: Options{Executable: testenv.BuildWisp(t)}, Schedules: []string{"node-damage", "robot-damage", "backup-damage"},
+	})
+	require.GreaterOrEqual(t, len(report.DamageCounts), 3)
+}
+
+func TestFleetStatusIsTruthfulUnderFleetChanges(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	executable := filepath.Join(t.TempDir(), "wisp")
+	require.NoError(t, clock.BuildExecutable(t.Context(), "../../../cmd/wisp", executable))
+	report := runShortCampaign(t, &Campaign{Options: Options{Executable: executable}, Schedules: []string{"fleet", "clock-jumps"}})
+	require.Positive(t, report.OperationCounts["rollout-wait ok"])
+}
+
+func TestPromisesHoldUnderSeededFaults(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	report := runShortCampaign(t, &Campaign{
+		Options: Options{Executable: testenv.BuildWisp(t)}, Schedules: []string{MixedSchedule}, MinFaultCount: 5, MinPowerLossCount: 1,
+	})
+
 	conditionalCheckers := []string{history.BoundedStall, history.PartitionSafety, history.ContainedDamage, history.TruthfulFleet, history.RestorableBackup}
 	for _, verdict := range report.Verdicts {
 		// These examine only operations that overlap a particular type of fault. For each other checker,

@@ -133,7 +133,7 @@ type Restore struct {
 	IsDamaged bool `json:"is_damaged,omitempty"`
 	// IsVerified means that "wisp backup verify" accepted the snapshot.
 	IsVerified bool `json:"is_verified,omitempty"`
-	// LostVersions are in the snapshot, but not retrievable from the new cluster.
+	// LostVersions are in the snapshot, but absent from the new cluster or reported as damaged.
 	LostVersions []string `json:"lost_versions,omitempty"`
 	// Output is what the command printed.
 	Output string `json:"output,omitempty"`

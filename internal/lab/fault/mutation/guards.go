@@ -41,7 +41,7 @@ var mutations = []Mutation{
 	},
 	{
 		// Any majority of the nodes may continue from its newest log, as in plain Raft.
-		Guard: "start-up-gate", Schedule: "stale-majority", Checker: history.LinearizableTags,
+		Guard: "recovery-reports", Schedule: "stale-majority", Checker: history.LinearizableTags,
 		directory: "internal/registry/cluster", pattern: `func getSpareCount\(memberCount int\) int {`, replacement: "$0 return 1;",
 	},
 	{
