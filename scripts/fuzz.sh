@@ -21,5 +21,6 @@ run_target() {
 }
 export -f run_target
 
+# shellcheck disable=SC2016 # The inner shell expands the argument.
 if (($#)); then printf '%s\n' "$@"; else list_targets; fi |
 	xargs --max-args 1 --max-procs "${FUZZ_JOBS:-$(nproc)}" bash -c 'run_target "$0"'

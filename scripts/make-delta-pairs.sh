@@ -1,8 +1,8 @@
 #!/bin/bash
 # Builds the inputs of `wisp-lab delta` from the Go, Debian (bookworm), npm and conda-forge registries.
-# Usage: make-delta-pairs.sh OUTPUT_DIRECTORY tuning|heldout [cxx|go|debian|conda|archives|weights]...
+# Usage: make-delta-pairs.sh OUTPUT_DIRECTORY tuning|heldout [cxx|go|debian|conda|archives|weights|cuda|models|compressed]...
 # Output: OUTPUT_DIRECTORY/SET/PAIR/{old,new}. The two sets share no software.
-# Requires go, g++, g++-aarch64-linux-gnu, npm, micromamba and rsync.
+# Requires go, g++, g++-aarch64-linux-gnu, npm, micromamba, lz4 and rsync.
 # Debian removes superseded versions, so its pinned versions need an update from time to time.
 set -euo pipefail
 script_directory=$(dirname "$(realpath "$0")")
@@ -29,6 +29,7 @@ tuning)
   declare -A jar_packages=([old]=libtomcat10-java=10.1.55-1~deb12u1 [new]=libtomcat10-java=10.1.60-1~deb12u1)
   declare -A wheel_packages=()
   declare -A npm_packages=([old]=typescript@5.6.2 [new]=typescript@5.6.3)
+  cuda_updates=("nccl 2.26.2.1=ha44e49d_0 2.26.5.1=ha44e49d_0" "libcublas 12.9.0.13=h9ab20c4_0 12.9.1.4=h9ab20c4_0" "libcudnn 9.19.0.56=ha4b6413_0 9.20.0.48=ha4b6413_0")
   ;;
 heldout)
   cxx_package=catch2=2.13.10-1
@@ -47,6 +48,7 @@ heldout)
     [new]="libzookeeper-java=3.8.0-11+deb12u2 libasync-http-client-java=2.12.3-1+deb12u1 liblibreoffice-java=4:7.4.7-1+deb12u14")
   declare -A wheel_packages=([old]=virtualenv=20.34.0 [new]=virtualenv=20.35.4)
   declare -A npm_packages=([old]="three@0.160.0 webpack@5.96.0" [new]="three@0.160.1 webpack@5.96.1")
+  cuda_updates=("libcurand 10.4.1.81 10.4.2.51" "libcusparse 12.7.3.1 12.7.9.17" "libcufft 12.2.0.46 12.3.0.29" "libnpp 13.0.1.2 13.0.3.3" "libcusolver 12.0.4.66 12.0.9.81")
   ;;
 *)
   echo "unknown set '$pair_set': expected tuning or heldout" >&2
@@ -81,10 +83,11 @@ extract_conda_packages() {
   local root packages index_file
   root=$(mktemp -d -p "$work_directory")
   read -ra packages <<<"$2"
-  CONDA_PKGS_DIRS=$root/pkgs micromamba create -q -y --no-deps -r "$root" -p "$root/prefix" -c conda-forge "${packages[@]}"
+  CONDA_OVERRIDE_CUDA=13.0 CONDA_PKGS_DIRS=$root/pkgs micromamba create -q -y --no-deps -r "$root" -p "$root/prefix" -c conda-forge "${packages[@]}"
   find "$root/pkgs" -path '*/info/index.json' | while read -r index_file; do
     rsync -a --exclude=/info "${index_file%info/index.json}" "$1/"
   done
+  rm -rf "$root"
 }
 
 # The new side has statements inserted into three functions, as a small commit would.
@@ -136,15 +139,37 @@ build_archives_side() {
   fi
 }
 
+build_cuda_side() {
+  local update name old_version new_version directory
+  for update in "${cuda_updates[@]}"; do
+    read -r name old_version new_version <<<"$update"
+    declare -A versions=([old]=$old_version [new]=$new_version)
+    directory=$(reset_side "cuda-${name#lib}" "$1")
+    extract_conda_packages "$directory" "$name=${versions[$1]}"
+    find "$directory" -name '*.a' -delete
+  done
+}
+
+# This recompresses pairs of the groups cxx and debian, so it must follow them.
+build_compressed_side() {
+  objcopy --compress-debug-sections=zstd "$pairs_directory/cxx-amd64-debug/$1/library.so" "$(reset_side compressed-zstd-debug "$1")/library.so"
+  tar -c --sort=name --mtime=@0 --owner=0 --group=0 -C "$pairs_directory/debian-amd64/$1" . | lz4 -q >"$(reset_side compressed-lz4 "$1")/packages.tar.lz4"
+}
+
+build_models_pairs() {
+  micromamba create -q -y -r "$work_directory/mamba" -p "$work_directory/torch" -c conda-forge python=3.12 'pytorch=*=cpu*' torchvision onnx safetensors scikit-learn pillow
+  "$work_directory/torch/bin/python" "$script_directory/make_model_pairs.py" "$pairs_directory" "$pair_set"
+}
+
 build_weights_pairs() {
   micromamba create -q -y -r "$work_directory/mamba" -p "$work_directory/numpy" -c conda-forge python=3.12 numpy=2.2.6
   OMP_NUM_THREADS=1 "$work_directory/numpy/bin/python" "$script_directory/make_weights_pairs.py" "$pairs_directory" "$pair_set"
 }
 
-[ $# -gt 0 ] || set -- cxx go debian conda archives weights
+[ $# -gt 0 ] || set -- cxx go debian conda archives weights cuda models compressed
 for group in "$@"; do
-  if [ "$group" = weights ]; then
-    build_weights_pairs
+  if [[ $group == weights || $group == models ]]; then
+    "build_${group}_pairs"
   else
     for side in old new; do "build_${group}_side" "$side"; done
   fi

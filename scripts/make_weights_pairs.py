@@ -3,6 +3,7 @@ import json
 import pathlib
 import struct
 import sys
+from collections.abc import Callable, Iterable
 
 import numpy as np
 
@@ -10,15 +11,16 @@ CONTEXT_LENGTH = 8
 BATCH_SIZE = 64
 
 
-def convert_to_bf16(values):
+def convert_to_bf16(values: np.ndarray) -> np.ndarray:
     bits = values.view(np.uint32)
     return ((bits + 0x7FFF + ((bits >> 16) & 1)) >> 16).astype(np.uint16)
 
 
-CONVERSIONS = {"F32": lambda values: values, "F16": lambda values: values.astype(np.float16), "BF16": convert_to_bf16}
+CONVERSIONS: dict[str, Callable[[np.ndarray], np.ndarray]] = {
+    "F32": lambda values: values, "F16": lambda values: values.astype(np.float16), "BF16": convert_to_bf16}
 
 
-def write_models(pairs_directory, scope, side, tensors):
+def write_models(pairs_directory: pathlib.Path, scope: str, side: str, tensors: Iterable[np.ndarray]) -> None:
     """Writes tensors as one safetensors file for each data type."""
     for data_type, convert in CONVERSIONS.items():
         header, content = {}, b""
@@ -32,7 +34,7 @@ def write_models(pairs_directory, scope, side, tensors):
         (directory / "model.safetensors").write_bytes(struct.pack("<Q", len(header_bytes)) + header_bytes + content)
 
 
-def write_gaussian_pairs(pairs_directory, generator):
+def write_gaussian_pairs(pairs_directory: pathlib.Path, generator: np.random.Generator) -> None:
     """16 layers of 524,288 weights from N(0, 0.02); the new side adds N(0, 0.0002) to all layers, or to the last 2."""
     base = generator.normal(0, 0.02, (16, 524288)).astype(np.float32)
     tuned = base + generator.normal(0, 0.0002, base.shape).astype(np.float32)
@@ -41,9 +43,9 @@ def write_gaussian_pairs(pairs_directory, generator):
         write_models(pairs_directory, scope, "new", new)
 
 
-def train_model(weights, text, step_count, learning_rate, generator):
-    """Trains a ReLU network in place, with Adam, to predict the next byte of text."""
-    text = np.frombuffer(text, np.uint8)
+def train_model(weights: list[np.ndarray], source: bytes, step_count: int, learning_rate: float, generator: np.random.Generator) -> None:
+    """Trains a ReLU network in place, with Adam, to predict the next byte of source."""
+    text = np.frombuffer(source, np.uint8)
     moments = [(np.zeros_like(weight), np.zeros_like(weight)) for weight in weights]
     for step in range(1, step_count + 1):
         offsets = generator.integers(0, len(text) - CONTEXT_LENGTH, BATCH_SIZE)
@@ -63,7 +65,7 @@ def train_model(weights, text, step_count, learning_rate, generator):
             weight -= learning_rate * (update + 0.01 * weight)
 
 
-def write_trained_pairs(pairs_directory, generator):
+def write_trained_pairs(pairs_directory: pathlib.Path, generator: np.random.Generator) -> None:
     """Trains 4.5 million weights on English text, then fine-tunes all of them on Python source."""
     sizes = [256 * CONTEXT_LENGTH, 1024, 1024, 1024, 256]
     weights = [generator.normal(0, (2 / rows) ** 0.5, (rows, columns)).astype(np.float32) for rows, columns in zip(sizes, sizes[1:])]

@@ -66,6 +66,7 @@ func TestReportsSumOfSeriesAgainstBestTool(t *testing.T) {
 		{Bytes: map[string]int64{WispName: 400, "bsdiff": 500, "zstd": 3000}},
 	})}
 	require.Contains(t, FormatTable(rows, []string{WispName, "bsdiff", "zstd"}), `| a\|&lt;b&gt; | 500 | 2,000 | 4,000 | **0.250** |`)
+	require.Contains(t, FormatTable(rows[0].Steps, []string{WispName, "bsdiff", "zstd"}), "| Total | 500 | 2,000 | 4,000 | **0.333** of 1,500 |")
 	var chart struct {
 		Texts []string `xml:"text"`
 	}

@@ -20,7 +20,8 @@ func (r Row) FindBestTool() (name string, ratio float64) {
 	return name, ratio
 }
 
-// FormatTable returns a Markdown table with one column of bytes for each of toolNames.
+// FormatTable returns a Markdown table with one column of bytes for each of toolNames. Below several rows, it adds
+// their total, which it compares with the best tool of each row.
 func FormatTable(rows []Row, toolNames []string) string {
 	var table strings.Builder
 	fmt.Fprintf(&table, "| Update | %s | wisp / best | Encode CPU s | Decode CPU s | Decode MB/s |\n", strings.Join(toolNames, " | "))
@@ -36,7 +37,27 @@ func FormatTable(rows []Row, toolNames []string) string {
 		fmt.Fprintf(&table, " | %.1f | %.2f | %.1f |\n",
 			row.Wisp.EncodeSeconds, row.Wisp.DecodeSeconds, float64(row.Wisp.DecodedBytes)/1e6/max(row.Wisp.DecodeSeconds, 1e-6))
 	}
+	if len(rows) > 1 {
+		table.WriteString(formatTotal(rows, toolNames))
+	}
 	return table.String()
+}
+
+func formatTotal(rows []Row, toolNames []string) string {
+	total, line := sumRows("", rows), "| Total |"
+	for _, name := range toolNames {
+		line += fmt.Sprintf(" %s |", humanize.Comma(total.Bytes[name]))
+	}
+
+	var bestSize int64
+	for _, row := range rows {
+		name, _ := row.FindBestTool()
+		bestSize += row.Bytes[name]
+	}
+	if bestSize > 0 {
+		line += fmt.Sprintf(" **%#.3g** of %s", float64(total.Bytes[WispName])/float64(bestSize), humanize.Comma(bestSize))
+	}
+	return line + fmt.Sprintf(" | %.1f | %.2f | |\n", total.Wisp.EncodeSeconds, total.Wisp.DecodeSeconds)
 }
 
 // FormatChart returns an SVG bar chart of Wisp's size relative to the best competing tool.

@@ -36,6 +36,8 @@ var tools = []tool{
 	{"zstd", "zstd", true, `
 		options=(-qq --long=30); [ ! -s "$1" ] || options+=("--patch-from=$1")
 		zstd "${options[@]}" -19 "$2" -o $WORK/patch; zstd "${options[@]}" -d $WORK/patch -o $WORK/output` + verifyPatch},
+	{"presage", "presage", true, `
+		presage diff "$1" "$2" -o $WORK/patch >&2; presage patch "$1" $WORK/patch -o $WORK/output >&2` + verifyPatch},
 	// hdiffz receives only the changed files, the only ones that it would match. It does not support symlinks,
 	// and version 5.1 fails its own check of the unchanged files of a whole image.
 	{"hdiffz", "hdiffz", false, `
