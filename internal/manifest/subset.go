@@ -25,25 +25,19 @@ type Subsets struct {
 
 // chunkedManifest is a manifest in memory and a selection of its chunks.
 type chunkedManifest struct {
-	*Manifest
-	encoded    *encodedManifest
-	chunks     []chunk
+	*Chunked
 	isSelected []bool
 }
 
-func newChunkedManifest(m *Manifest) *chunkedManifest {
-	encoded, tree := encodeValidManifest(m)
-	chunks := tree.listChunks()
-	return &chunkedManifest{Manifest: m, encoded: encoded, chunks: chunks, isSelected: make([]bool, len(chunks))}
+func newChunkedManifest(m *Chunked) *chunkedManifest {
+	return &chunkedManifest{Chunked: m, isSelected: make([]bool, len(m.chunks))}
 }
 
-// visitEntries calls visit with each entry of the chunks whose selection equals isSelected at that time.
-func (m *chunkedManifest) visitEntries(isSelected bool, visit func(chunkIndex int, entry *Entry)) {
-	for chunkIndex, current := range m.chunks {
-		if m.isSelected[chunkIndex] == isSelected {
-			for index := current.entries.start; index < current.entries.end; index++ {
-				visit(chunkIndex, &m.Entries[index])
-			}
+// visitSelected calls visit with each entry of the selected chunks.
+func (m *chunkedManifest) visitSelected(visit func(entry *Entry)) {
+	for chunkIndex, content := range m.contents {
+		for index := 0; index < len(content.entries) && m.isSelected[chunkIndex]; index++ {
+			visit(&content.entries[index])
 		}
 	}
 }
@@ -62,12 +56,12 @@ func (m *chunkedManifest) selectChunksExcept(other *chunkedManifest) {
 // selectHardlinkGroups extends the selection until it has all entries of each of its hardlink groups.
 func (m *chunkedManifest) selectHardlinkGroups() {
 	groupsByChunk, chunksByGroup := map[int][]string{}, map[string][]int{}
-	for _, isSelected := range []bool{true, false} {
-		m.visitEntries(isSelected, func(chunkIndex int, entry *Entry) {
-			if group := entry.HardlinkGroup; group != "" {
+	for chunkIndex, content := range m.contents {
+		for index := 0; index < len(content.entries) && content.hasHardlinks; index++ {
+			if group := content.entries[index].HardlinkGroup; group != "" {
 				groupsByChunk[chunkIndex], chunksByGroup[group] = append(groupsByChunk[chunkIndex], group), append(chunksByGroup[group], chunkIndex)
 			}
-		})
+		}
 	}
 
 	pending := slices.DeleteFunc(slices.Collect(maps.Keys(groupsByChunk)), func(index int) bool { return !m.isSelected[index] })
@@ -81,14 +75,11 @@ func (m *chunkedManifest) selectHardlinkGroups() {
 	}
 }
 
-// selectObjects selects a chunk for each needed content that m has, and removes that content from isNeeded.
-func (m *chunkedManifest) selectObjects(isNeeded map[object.Digest]bool) {
-	m.visitEntries(false, func(chunkIndex int, entry *Entry) {
-		if m.isSelected[chunkIndex] || isNeeded[entry.Digest] {
-			m.isSelected[chunkIndex] = true
-			delete(isNeeded, entry.Digest)
-		}
-	})
+// selectObjects selects a chunk for each needed content that m has, and removes that content from needed.
+func (m *chunkedManifest) selectObjects(needed *neededSet) {
+	for index, content := range m.contents {
+		m.isSelected[index] = m.isSelected[index] || needed.removeContents(content)
+	}
 }
 
 // listGaps returns the possibly empty run of selected chunks before each unselected one, and the run at the end.
@@ -109,7 +100,7 @@ func (m *chunkedManifest) listGaps() []chunk {
 
 // SelectSubsets returns the chunks in which the valid manifests target and bases[0] differ, and those of bases that
 // hold the other contents of the former or the objects in isNeeded. It returns nil if that saves less than half of target.
-func SelectSubsets(ctx context.Context, target *Manifest, bases Bases, isNeeded map[object.Digest]bool) *Subsets {
+func SelectSubsets(ctx context.Context, target *Chunked, bases []*Chunked, isNeeded map[object.Digest]bool) *Subsets {
 	if len(bases) == 0 {
 		return nil
 	}
@@ -117,10 +108,10 @@ func SelectSubsets(ctx context.Context, target *Manifest, bases Bases, isNeeded 
 	for index, base := range bases {
 		chunkedBases[index] = newChunkedManifest(base)
 	}
-	selectChunks(chunkedTarget, chunkedBases, maps.Clone(isNeeded))
+	selectChunks(chunkedTarget, chunkedBases, isNeeded)
 
 	subsets := buildSubsets(chunkedTarget, chunkedBases)
-	if len(subsets.Target.Entries) > len(target.Entries)/2 || !subsets.yieldsTarget(ctx, chunkedTarget, chunkedBases) {
+	if len(subsets.Target.Entries) > target.EntryCount()/2 || !subsets.yieldsTarget(ctx, chunkedTarget, chunkedBases) {
 		return nil
 	}
 	return subsets
@@ -131,11 +122,14 @@ func selectChunks(target *chunkedManifest, bases []*chunkedManifest, isNeeded ma
 	target.selectChunksExcept(bases[0])
 	bases[0].selectChunksExcept(target)
 
-	target.visitEntries(true, func(_ int, entry *Entry) { isNeeded[entry.Digest] = true })
-	bases[0].visitEntries(true, func(_ int, entry *Entry) { delete(isNeeded, entry.Digest) })
-	delete(isNeeded, object.Digest{})
+	var needed neededSet
+	for digest := range isNeeded {
+		needed.addDigest(digest)
+	}
+	target.visitSelected(func(entry *Entry) { needed.addDigest(entry.Digest) })
+	bases[0].visitSelected(func(entry *Entry) { delete(needed.digests, entry.Digest) })
 	for _, base := range bases {
-		base.selectObjects(isNeeded)
+		base.selectObjects(&needed)
 	}
 
 	target.selectChunksExcept(bases[0])
@@ -145,14 +139,14 @@ func selectChunks(target *chunkedManifest, bases []*chunkedManifest, isNeeded ma
 
 // buildSubsets writes, for each base, its runs of pages, and for those of the first base also the target's entry counts.
 func buildSubsets(target *chunkedManifest, bases []*chunkedManifest) *Subsets {
-	subsets, targetGaps := &Subsets{Target: &Manifest{Config: target.Config}}, target.listGaps()
+	subsets, targetGaps := &Subsets{Target: &Manifest{Config: target.config}}, target.listGaps()
 	var layout wire.Writer
 	for baseIndex, base := range bases {
-		subset, previous := &Manifest{Config: base.Config}, chunk{}
+		subset, previous := &Manifest{Config: base.config}, chunk{}
 		for gapIndex, gap := range base.listGaps() {
 			var replacement []Entry
 			if baseIndex == 0 {
-				replacement = selectSpan(target.Entries, targetGaps[gapIndex].entries)
+				replacement = target.copyEntries(targetGaps[gapIndex].entries)
 			}
 			if gap.entries.start == gap.entries.end && len(replacement) == 0 {
 				continue
@@ -161,7 +155,7 @@ func buildSubsets(target *chunkedManifest, bases []*chunkedManifest) *Subsets {
 			layout.WriteCount(1)
 			writeSpan(&layout, gap.entryPages, previous.entryPages)
 			writeSpan(&layout, gap.modTimePages, previous.modTimePages)
-			subset.Entries, previous = appendWithAncestors(subset.Entries, selectSpan(base.Entries, gap.entries)), gap
+			subset.Entries, previous = appendWithAncestors(subset.Entries, base.copyEntries(gap.entries)), gap
 			if baseIndex == 0 {
 				previousCount := len(subsets.Target.Entries)
 				subsets.Target.Entries = appendWithAncestors(subsets.Target.Entries, replacement)
@@ -222,12 +216,12 @@ func listAncestors(path string) (ancestors []string) {
 // yieldsTarget tests the splice. It fails in rare trees, in which index pages do not reveal the ranks of their leaves.
 func (e *Subsets) yieldsTarget(ctx context.Context, target *chunkedManifest, bases []*chunkedManifest) bool {
 	layout := wire.NewReader(e.Layout)
-	_, splice, err := Loader{Source: bases[0].encoded}.loadSubset(ctx, layout, bases[0].encoded.root, true)
+	_, splice, err := Loader{Source: bases[0].source}.loadSubset(ctx, layout, bases[0].root, true)
 	if err != nil {
 		return false
 	}
 	encoded, err := splice.encodeTarget(e.Target)
-	return err == nil && encoded.root == target.encoded.root
+	return err == nil && encoded.root == target.root
 }
 
 // Splice replaces runs of the leaves of a base with pages from the subset of a target.

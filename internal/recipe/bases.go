@@ -29,6 +29,20 @@ type Comparison struct {
 
 // Compare returns the input of SelectBases for one base.
 func Compare(target, base *manifest.Manifest) *Comparison {
+	return compareEntries(target, base, func(index int) int { return index })
+}
+
+// CompareChunks is Compare, in time that follows the chunks that differ.
+func CompareChunks(target, base *manifest.Chunked) *Comparison {
+	const equalEntryScore = 3
+	changes := manifest.SelectChanges(target, base)
+	c := compareEntries(changes.Target, changes.Bases[0], func(index int) int { return changes.TargetIndexes[index] })
+	c.score += equalEntryScore * (target.EntryCount() - len(changes.Target.Entries))
+	return c
+}
+
+// compareEntries uses getBit for the position of a target entry in the bit sets.
+func compareEntries(target, base *manifest.Manifest, getBit func(index int) int) *Comparison {
 	c, otherPaths := &Comparison{isOtherPlatform: readArchitecture(target) != readArchitecture(base)}, object.NewHasher()
 	changed := map[object.Digest][]int{}
 	for index, remaining := 0, base.Entries; index < len(target.Entries) || len(remaining) > 0; {
@@ -45,9 +59,9 @@ func Compare(target, base *manifest.Manifest) *Comparison {
 			c.addCommonPath(entry, previous)
 		}
 		if entry.HasObject() && entry.Digest != previous.Digest {
-			changed[entry.Digest] = append(changed[entry.Digest], index)
+			changed[entry.Digest] = append(changed[entry.Digest], getBit(index))
 			if !previous.HasObject() {
-				c.missingPaths.SetBit(&c.missingPaths, index, 1)
+				c.missingPaths.SetBit(&c.missingPaths, getBit(index), 1)
 			}
 		}
 		index++

@@ -21,9 +21,18 @@ const (
 // EncodeSubsets is Encode for a reader that uses Load and has all pages of r.Bases at its site. If little has changed,
 // the result names only those parts of the manifests, and Load and Apply take time in proportion to them.
 func (r *Recipe) EncodeSubsets(ctx context.Context) ([]byte, error) {
-	subsets := manifest.SelectSubsets(ctx, r.Target, r.Bases, listBaseDigests(r.Bundles))
+	bases := make([]*manifest.Chunked, len(r.Bases))
+	for index, base := range r.Bases {
+		bases[index] = manifest.NewChunked(base)
+	}
+	return r.encodeSubsets(ctx, manifest.NewChunked(r.Target), bases, r.Encode)
+}
+
+// encodeSubsets takes the manifests of r, and encodeWhole for Encode.
+func (r *Recipe) encodeSubsets(ctx context.Context, target *manifest.Chunked, bases []*manifest.Chunked, encodeWhole func() ([]byte, error)) ([]byte, error) {
+	subsets := manifest.SelectSubsets(ctx, target, bases, listBaseDigests(r.Bundles))
 	if subsets == nil {
-		return r.Encode()
+		return encodeWhole()
 	}
 	inner, err := (&Recipe{Target: subsets.Target, Bases: subsets.Bases, Bundles: r.Bundles}).Encode()
 	if err != nil {
@@ -35,7 +44,7 @@ func (r *Recipe) EncodeSubsets(ctx context.Context) ([]byte, error) {
 	if output.WriteRaw(inner); len(output) <= maxSubsetOverhead {
 		return output, nil
 	}
-	whole, err := r.Encode()
+	whole, err := encodeWhole()
 	if err != nil || len(output) > len(whole)+maxSubsetOverhead+len(whole)/subsetOverheadDivisor {
 		return whole, err
 	}

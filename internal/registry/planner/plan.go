@@ -146,15 +146,15 @@ func (s *Service) compareManifests(ctx context.Context, targetRoot, baseRoot obj
 			return nil, err
 		}
 		defer worker.release()
-		base, err := s.loadManifest(ctx, baseRoot)
+		base, err := s.loadChunked(ctx, baseRoot)
 		if err != nil {
 			return nil, err
 		}
-		target, err := s.loadManifest(ctx, targetRoot)
+		target, err := s.loadChunked(ctx, targetRoot)
 		if err != nil {
 			return nil, err
 		}
-		return recipe.Compare(target, base), nil
+		return recipe.CompareChunks(target, base), nil
 	})
 }
 
@@ -180,10 +180,6 @@ func (s *Service) loadPlan(ctx context.Context, id object.Digest) (*storedPlan, 
 	})
 }
 
-func (s *Service) loadManifest(ctx context.Context, root object.Digest) (*manifest.Manifest, error) {
-	return s.manifests.getValue(ctx, root, func(ctx context.Context) (*manifest.Manifest, error) { return manifest.Load(ctx, s.config.Packs, root) })
-}
-
 // encodePlan builds the recipe for job.Request. A complete plan with an unknown base becomes a manifest-only plan.
 // The objects in isLost are no bases.
 func (s *Service) encodePlan(ctx context.Context, job job, isLost map[object.Digest]bool) (jobOutput, error) {
@@ -203,6 +199,10 @@ func (s *Service) encodePlan(ctx context.Context, job job, isLost map[object.Dig
 
 // buildPlan searches for the bases that codecs can use.
 func (s *Service) buildPlan(ctx context.Context, request protocol.PlanRequest, codecs []bundle.Codec, isLost map[object.Digest]bool) (output jobOutput, err error) {
+	if output, err := s.buildPlanFromChunks(ctx, request, codecs, isLost); !errors.Is(err, errNeedsWholeManifests) {
+		return output, err
+	}
+
 	target, err := s.loadManifest(ctx, request.Manifest)
 	if err != nil {
 		return output, err
@@ -210,20 +210,20 @@ func (s *Service) buildPlan(ctx context.Context, request protocol.PlanRequest, c
 	if request.Base != nil && request.Mode == protocol.PlanManifestOnly {
 		return buildOutlinePlan(request, target)
 	}
-	stored := storedPlan{Format: storedPlanFormat}
+	var unknownBases []object.Digest
 	roots := map[*manifest.Manifest]object.Digest{target: request.Manifest}
 	var bases []*manifest.Manifest
 	for _, root := range request.Bases {
 		switch base, err := s.loadBase(ctx, request, root, target, isLost); {
 		case errors.Is(err, object.ErrNotFound):
-			stored.UnknownBases = append(stored.UnknownBases, root)
+			unknownBases = append(unknownBases, root)
 		case err != nil:
 			return output, err
 		default:
 			bases, roots[base] = append(bases, base), root
 		}
 	}
-	if request.Mode == protocol.PlanComplete && len(stored.UnknownBases) > 0 {
+	if request.Mode == protocol.PlanComplete && len(unknownBases) > 0 {
 		request.Mode = protocol.PlanManifestOnly
 	}
 	built, err := encodeFromSource(ctx, s.config.Packs, func(ctx context.Context, source object.Source) (*recipe.Recipe, error) {
@@ -232,17 +232,12 @@ func (s *Service) buildPlan(ctx context.Context, request protocol.PlanRequest, c
 	if err != nil {
 		return output, err
 	}
-	if request.Mode == protocol.PlanComplete {
-		output.part, err = built.EncodeSubsets(ctx)
-	} else {
-		output.part, err = built.Encode()
+	content, err := built.Encode()
+	var baseRoots []object.Digest
+	for _, base := range built.Bases {
+		baseRoots = append(baseRoots, roots[base])
 	}
-	if err != nil {
-		return output, err
-	}
-	stored.Plan, stored.Recipe, stored.Bundles = describeRecipe(request, built, roots), object.ComputeDigest(output.part), built.Bundles
-	output.plan, output.bases = protocol.Marshal(stored), bundle.ListBaseDigests(built.Bundles)
-	return output, nil
+	return newPlanOutput(request, content, baseRoots, built.Bundles, unknownBases), err
 }
 
 func buildRecipe(ctx context.Context, source object.Source, request protocol.PlanRequest, target *manifest.Manifest, bases []*manifest.Manifest,
@@ -279,13 +274,13 @@ func markObjects(set map[object.Digest]bool, image *manifest.Manifest, indexes p
 	return err
 }
 
-func describeRecipe(request protocol.PlanRequest, built *recipe.Recipe, roots map[*manifest.Manifest]object.Digest) protocol.Plan {
-	plan := protocol.Plan{Manifest: request.Manifest, PartCount: 1 + len(built.Bundles), Mode: request.Mode, Codecs: request.Codecs}
-	for _, base := range built.Bases {
-		plan.Bases = append(plan.Bases, roots[base])
-	}
-	for _, spec := range built.Bundles {
+// newPlanOutput returns the result of the job for request, whose recipe has the given content, bases and bundles.
+func newPlanOutput(request protocol.PlanRequest, content []byte, bases []object.Digest, bundles []bundle.Spec, unknownBases []object.Digest) jobOutput {
+	plan := protocol.Plan{Manifest: request.Manifest, Bases: bases, PartCount: 1 + len(bundles), Mode: request.Mode, Codecs: request.Codecs}
+	for _, spec := range bundles {
 		plan.OutputSize += spec.DecodedSize()
 	}
-	return plan
+
+	stored := storedPlan{Format: storedPlanFormat, Plan: plan, UnknownBases: unknownBases, Recipe: object.ComputeDigest(content), Bundles: bundles}
+	return jobOutput{part: content, plan: protocol.Marshal(stored), bases: bundle.ListBaseDigests(bundles)}
 }

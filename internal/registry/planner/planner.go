@@ -64,7 +64,8 @@ type Service struct {
 	deferredSlots *semaphore.Weighted
 
 	artifacts   *cache[artifact]
-	manifests   *cache[*manifest.Manifest]
+	chunks      *manifest.ChunkCache
+	manifests   *cache[*manifest.Chunked]
 	comparisons *cache[*recipe.Comparison]
 	plans       *cache[*storedPlan]
 	objects     *cache[[]byte]
@@ -82,7 +83,8 @@ func NewService(config Config) *Service {
 		planners:      newScheduler(2, 0),
 		artifactTable: metadata.NewTable[artifact](config.Metadata, "artifacts"),
 		artifacts:     newCache(tasks, artifactCacheSize, func(artifact) int { return entrySize }),
-		manifests:     newCache(tasks, manifestCacheSize, func(m *manifest.Manifest) int { return len(m.Entries)*entrySize + len(m.Config) }),
+		manifests:     newCache(tasks, manifestCacheSize, func(m *manifest.Chunked) int { return m.EntryCount()*entrySize + len(m.Config()) }),
+		chunks:        manifest.NewChunkCache(config.Packs),
 		comparisons:   newCache(tasks, comparisonCacheSize, func(comparison *recipe.Comparison) int { return entrySize + comparison.MeasureSize() }),
 		plans:         newCache(tasks, planCacheSize, func(plan *storedPlan) int { return (1 + plan.countItems()) * entrySize }),
 		objects:       newCache(tasks, partCacheSize, func(content []byte) int { return entrySize + len(content) }),

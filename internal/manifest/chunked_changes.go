@@ -1,0 +1,97 @@
+package manifest
+
+import (
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+// Changes has the parts of a target and its bases that an update between them depends on. The results are sorted,
+// but lack directories.
+type Changes struct {
+	Target *Manifest
+	// TargetIndexes has the index in the whole target of each entry of Target.
+	TargetIndexes []int
+	Bases         Bases
+}
+
+// SelectChanges omits the chunks that all manifests have, except those with a content that the others of target have too.
+func SelectChanges(target *Chunked, bases ...*Chunked) Changes {
+	baseCounts := map[object.Digest]int{}
+	for _, base := range bases {
+		for _, current := range base.chunks {
+			baseCounts[current.key]++
+		}
+	}
+	isOmitted := map[object.Digest]bool{}
+	for _, current := range target.chunks {
+		isOmitted[current.key] = baseCounts[current.key] >= len(bases) && len(bases) > 0
+	}
+	target.includeDuplicates(isOmitted)
+
+	changes := Changes{Target: target.omitChunks(isOmitted)}
+	for _, current := range target.chunks {
+		for index := current.entries.start; index < current.entries.end && !isOmitted[current.key]; index++ {
+			changes.TargetIndexes = append(changes.TargetIndexes, index)
+		}
+	}
+	for _, base := range bases {
+		changes.Bases = append(changes.Bases, base.omitChunks(isOmitted))
+	}
+	return changes
+}
+
+// includeDuplicates clears isOmitted for one chunk with each content that the other chunks of c have.
+func (c *Chunked) includeDuplicates(isOmitted map[object.Digest]bool) {
+	var needed neededSet
+	for index, current := range c.chunks {
+		if !isOmitted[current.key] {
+			for entryIndex := range c.contents[index].entries {
+				needed.addDigest(c.contents[index].entries[entryIndex].Digest)
+			}
+		}
+	}
+	for index, current := range c.chunks {
+		if isOmitted[current.key] && needed.removeContents(c.contents[index]) {
+			isOmitted[current.key] = false
+		}
+	}
+}
+
+func (c *Chunked) omitChunks(isOmitted map[object.Digest]bool) *Manifest {
+	var runs [][]Entry
+	for index, current := range c.chunks {
+		if !isOmitted[current.key] {
+			runs = append(runs, c.contents[index].entries)
+		}
+	}
+	return &Manifest{Config: c.config, Entries: slices.Concat(runs...)}
+}
+
+// neededSet is a set of contents that is quickly tested against a chunk.
+type neededSet struct {
+	digests map[object.Digest]bool
+	// filter has a bit for the prefix of each digest that was added.
+	filter [1 << 14]uint64
+}
+
+func (s *neededSet) addDigest(digest object.Digest) {
+	if s.digests == nil {
+		s.digests = map[object.Digest]bool{}
+	}
+	if prefix := getPrefix(digest); !digest.IsZero() {
+		s.digests[digest] = true
+		s.filter[prefix>>18] |= 1 << (prefix & 63)
+	}
+}
+
+// removeContents removes the files of content, and reports whether s had any.
+func (s *neededSet) removeContents(content *chunkContent) bool {
+	count := len(s.digests)
+	for index, prefix := range content.prefixes {
+		if s.filter[prefix>>18]>>(prefix&63)&1 != 0 {
+			delete(s.digests, content.entries[index].Digest)
+		}
+	}
+	return len(s.digests) < count
+}

@@ -1,0 +1,58 @@
+package planner
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/recipe"
+)
+
+var errNeedsWholeManifests = errors.New("the plan needs whole manifests")
+
+func (s *Service) loadChunked(ctx context.Context, root object.Digest) (*manifest.Chunked, error) {
+	return s.manifests.getValue(ctx, root, func(ctx context.Context) (*manifest.Chunked, error) { return s.chunks.Load(ctx, root) })
+}
+
+func (s *Service) loadManifest(ctx context.Context, root object.Digest) (*manifest.Manifest, error) {
+	chunked, err := s.loadChunked(ctx, root)
+	if err != nil {
+		return nil, err
+	}
+	return chunked.Flatten(), nil
+}
+
+// buildPlanFromChunks builds the usual plan: a complete one from bases that the registry holds. For any other, it fails
+// with errNeedsWholeManifests. So it does for an agent of release 1, which lacks both that codec and subsets.
+func (s *Service) buildPlanFromChunks(ctx context.Context, request protocol.PlanRequest, codecs []bundle.Codec, isLost map[object.Digest]bool) (jobOutput, error) {
+	if request.Mode != protocol.PlanComplete || request.Base != nil || !slices.Contains(request.Codecs, uint8(bundle.CodecExecutable)) {
+		return jobOutput{}, errNeedsWholeManifests
+	}
+	var manifests []*manifest.Chunked
+	for _, root := range append([]object.Digest{request.Manifest}, request.Bases...) {
+		loaded, err := s.loadChunked(ctx, root)
+		if errors.Is(err, object.ErrNotFound) {
+			return jobOutput{}, errNeedsWholeManifests
+		} else if err != nil {
+			return jobOutput{}, err
+		}
+		manifests = append(manifests, loaded)
+	}
+
+	built, err := encodeFromSource(ctx, s.config.Packs, func(ctx context.Context, source object.Source) (recipe.EncodedRecipe, error) {
+		return recipe.BuildFromChunks(ctx, source, manifests[0], manifests[1:], isLost, codecs)
+	})
+	if err != nil {
+		return jobOutput{}, err
+	}
+
+	var bases []object.Digest
+	for _, index := range built.BaseIndexes {
+		bases = append(bases, request.Bases[index])
+	}
+	return newPlanOutput(request, built.Content, bases, built.Bundles, nil), nil
+}
