@@ -19,13 +19,13 @@ import (
 
 var containerIndexes = newIndexCache(16, container.BuildIndex)
 
-// LoadContainerIndex returns the index of the deflate streams of an object. It caches recent results, because
+// LoadContainerIndex returns the index of the compressed streams of an object. It caches recent results, because
 // every KindContainerPiece of a file needs the index of the whole file.
 func LoadContainerIndex(ctx context.Context, source object.Source, digest object.Digest) (*container.Index, error) {
 	return containerIndexes.loadIndex(ctx, source, digest)
 }
 
-// expandInputs decompresses the deflate streams of inputs, and reports whether there were any.
+// expandInputs decompresses the streams of inputs, and reports whether there were any.
 func (e *encoder) expandInputs(ctx context.Context, inputs []*input) (isExpanded bool) {
 	if !e.isOffered(CodecContainer) {
 		return false
@@ -133,36 +133,51 @@ func (d *decoder) decodeContainer(ctx context.Context, stream *delta.Decoder, it
 	if err := d.decodeExpanded(ctx, stream, item, header, expanded, buffers); err != nil {
 		return err
 	}
-	return rebuildContainer(item, header, output, expanded.Bytes(), buffers)
+	return d.rebuildContainer(ctx, item, header, output, expanded.Bytes(), buffers)
 }
 
-// decodeExpanded writes the expanded form of item. output may overwrite buffers.Scratch.
-func (d *decoder) decodeExpanded(ctx context.Context, stream *delta.Decoder, item Item, header itemHeader, output io.Writer, buffers container.Buffers) error {
-	var baseInput container.Input
-	if base := selectBase(item, header.flags); len(base.Extents) > 1 {
+// visitContainerBase calls visit with the base of item.
+func (d *decoder) visitContainerBase(ctx context.Context, item Item, header itemHeader, visit func(container.Input) error) error {
+	base := selectBase(item, header.flags)
+	if len(base.Extents) != 1 {
 		content, err := ReadBase(ctx, d.source, base)
 		if err != nil {
 			return err
 		}
-		baseInput = newContainerInput(content)
-	} else if len(base.Extents) == 1 {
-		// The range of a KindContainerPiece may start within a stream, whose earlier bytes are then needed.
-		reader, err := d.source.OpenObject(ctx, base.Digest)
-		if err != nil {
-			return err
-		}
-		defer reader.Close()
-		baseInput = container.Input{File: reader, Offset: base.Extents[0].Offset, Length: base.Extents[0].Length}
+		return visit(newContainerInput(content))
 	}
-	expandedBase, err := buffers.ExpandBase(baseInput, header.record, header.expandedBaseSize)
+
+	// The range of a KindContainerPiece may start within a stream, whose earlier bytes are then needed.
+	reader, err := d.source.OpenObject(ctx, base.Digest)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	return visit(container.Input{File: reader, Offset: base.Extents[0].Offset, Length: base.Extents[0].Length})
+}
+
+// decodeExpanded writes the expanded form of item. output may overwrite buffers.Scratch.
+func (d *decoder) decodeExpanded(ctx context.Context, stream *delta.Decoder, item Item, header itemHeader, output io.Writer, buffers container.Buffers) error {
+	var expandedBase []byte
+	err := d.visitContainerBase(ctx, item, header, func(base container.Input) (err error) {
+		expandedBase, err = buffers.ExpandBase(base, header.record, header.expandedBaseSize)
+		return err
+	})
 	if err != nil {
 		return err
 	}
 	return stream.Decode(ctx, output, expandedBase, header.expandedSize)
 }
 
-func rebuildContainer(item Item, header itemHeader, output io.Writer, expanded []byte, buffers container.Buffers) error {
-	content, err := buffers.Rebuild(expanded, header.record, int(item.Target.Length), header.expandedSize)
+func (d *decoder) rebuildContainer(ctx context.Context, item Item, header itemHeader, output io.Writer, expanded []byte, buffers container.Buffers) error {
+	var content []byte
+	err := d.visitContainerBase(ctx, item, header, func(base container.Input) error {
+		buffers.Base, buffers.ExpandedBaseSize, buffers.Directory = base, header.expandedBaseSize, d.spoolDirectory
+		return scratch.Guard(func() (err error) {
+			content, err = buffers.Rebuild(expanded, header.record, int(item.Target.Length), header.expandedSize)
+			return err
+		})
+	})
 	if err != nil {
 		return err
 	}
@@ -189,7 +204,7 @@ func (d *decoder) decodeLargeContainer(ctx context.Context, stream *delta.Decode
 	if _, err := io.ReadFull(file, expanded); err != nil {
 		return fmt.Errorf("%w: %w", scratch.ErrTemporaryFile, err)
 	}
-	return rebuildContainer(item, header, output, expanded, container.Buffers{})
+	return d.rebuildContainer(ctx, item, header, output, expanded, container.Buffers{})
 }
 
 func (d *decoder) spoolExpanded(ctx context.Context, stream *delta.Decoder, item Item, header itemHeader) (*os.File, error) {

@@ -25,6 +25,8 @@ const (
 	highLevelDivisor = 4
 	// minMatchedDivisor gives the fraction of its content that a base must predict below EffortFull.
 	minMatchedDivisor = 8
+	// minGainDivisor gives the fraction of its content that zstd and a base must save for modelling to be tried.
+	minGainDivisor = 32
 
 	// smallItemSize is the size below which consecutive items get one decision, so that they share state.
 	smallItemSize = 128 << 10
@@ -122,6 +124,10 @@ func (e *encoder) evaluateDelta(ctx context.Context, selected selection) (isAcce
 	}
 	cost := selected.estimateCost(delta.LevelFast)
 	if cost.IncompressibleBytes == size || e.effort != EffortFull && cost.MatchedBytes < size/minMatchedDivisor {
+		return false, nil
+	}
+	// Modelling a stream that stays compressed, such as one of xz, bzip2 or brotli, would save about 2%.
+	if size == len(selected.content) && size >= smallItemSize && size-selected.zstdSize+cost.MatchedBytes < size/minGainDivisor {
 		return false, nil
 	}
 	return cost.Time <= computeTimeBudget(cost, selected.zstdSize, 1), nil

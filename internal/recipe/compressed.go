@@ -9,7 +9,7 @@ import (
 )
 
 // compressedTypes are formats that a codec expands, but whose samples may share nothing with their previous version.
-var compressedTypes = append([]string{".png", ".lz4", ".zst"}, archiveTypes...)
+var compressedTypes = append([]string{".png"}, archiveTypes...)
 
 // matchCompressedFiles gives each compressed file without a base the removed file of its type and directory that has
 // nearly its size. It prefers one whose name starts with the same word, as in "index-CqW3xT-p.js.gz".

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/delta/container"
+	"github.com/wisp-registry/wisp/internal/delta/lz"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
@@ -30,8 +31,8 @@ const (
 
 var (
 	elfSignature      = []byte("\x7fELF")
-	archiveSignatures = [][]byte{[]byte("\x1f\x8b\x08"), []byte("PK\x03\x04")}
-	archiveTypes      = []string{".gz", ".tgz", ".zip", ".jar", ".whl"}
+	archiveSignatures = [][]byte{[]byte("\x1f\x8b\x08"), []byte("PK\x03\x04"), []byte(lz.ZstdSignature), []byte(lz.LZ4Signature)}
+	archiveTypes      = []string{".gz", ".tgz", ".zip", ".jar", ".whl", ".zst", ".lz4"}
 )
 
 // piece is an item with the number of bytes that a codec processes for it.
@@ -229,11 +230,13 @@ func (s splitter) splitContainer(ctx context.Context, current *file, isExecutabl
 	}
 
 	size, expandedSize := max(current.Size, current.base.Size), max(target.ExpandedSize(), base.ExpandedSize())
-	if max(size, expandedSize) <= maxWholeArchiveSize || isExecutable && expandedSize <= bundle.MaxExpandedSize && size+expandedSize <= bundle.DecoderMemory {
+	isIndivisible := isExecutable || target.MaxFrameSize() > maxWholeSize
+	if max(size, expandedSize) <= maxWholeArchiveSize || isIndivisible && expandedSize <= bundle.MaxExpandedSize && size+expandedSize <= bundle.DecoderMemory {
 		return []piece{{Item: bundle.NewItem(current.Object(), current.base), workSize: target.ExpandedSize()}}
 	}
-	// A few small streams, such as embedded icons, do not justify the loss of whole-file prediction.
-	if growth < current.Size/16 {
+	// A few small streams, such as embedded icons, do not justify the loss of whole-file prediction, and nor does a
+	// frame that stays compressed.
+	if growth < current.Size/16 || target.MaxFrameSize() > bundle.MaxExpandedSize {
 		return plain
 	}
 	for _, part := range container.Split(base, target, maxWholeSize, maxWholeArchiveSize) {

@@ -37,7 +37,7 @@ func requireDecodes(t testing.TB, expansion *Expansion, base Input, expected []b
 	expandedBase, err := new(Buffers).ExpandBase(base, expansion.Record, len(expansion.Base))
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(expansion.Base, expandedBase), "expanded base differs")
-	actual, err := new(Buffers).Rebuild(expansion.Target, expansion.Record, len(expected), len(expansion.Target))
+	actual, err := Buffers{Base: base, ExpandedBaseSize: len(expansion.Base)}.Rebuild(expansion.Target, expansion.Record, len(expected), len(expansion.Target))
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(expected, actual), "rebuilt target differs")
 }
@@ -249,12 +249,13 @@ func FuzzExpand(f *testing.F) {
 	f.Add(buildELF(f, oldText[:300]), buildELF(f, newText[:300]))
 	f.Add(archivetest.BuildGzip(f, oldText[:300]), archivetest.BuildZip(f, zip.Deflate, newText[:300], oldText[:200]))
 	f.Add(buildPNG(f, oldText[:300], 50), buildPNG(f, newText[:300], 64))
+	f.Add(buildZstd(f, oldText[:300]), slices.Concat(buildZstd(f, newText[:300]), buildLZ4(f, oldText[:300])))
 	f.Add([]byte{}, buildWheel(f, 1, newText[:300], oldText[:200]))
 	f.Fuzz(func(t *testing.T, base, target []byte) { expandPieces(t, base, target, 200_000) })
 }
 
 func FuzzDecode(f *testing.F) {
-	for _, build := range []func(testing.TB, []byte) []byte{buildNested, buildELF, func(t testing.TB, text []byte) []byte { return buildPNG(t, text, 50) }} {
+	for _, build := range []func(testing.TB, []byte) []byte{buildNested, buildELF, buildZstd, buildLZ4, func(t testing.TB, text []byte) []byte { return buildPNG(t, text, 50) }} {
 		base, target := build(f, oldText[:300]), build(f, newText[:300])
 		expansion := expandFiles(f, base, target)
 		f.Add(base, uint8(0), expansion.Target, expansion.Record, len(target))
@@ -265,7 +266,7 @@ func FuzzDecode(f *testing.F) {
 		if expandedBase, err := new(Buffers).ExpandBase(input, record, maxSize); err == nil {
 			require.LessOrEqual(t, len(expandedBase), maxSize)
 		}
-		if target, err := new(Buffers).Rebuild(expanded, record, size, maxSize); err == nil {
+		if target, err := (Buffers{Base: input, ExpandedBaseSize: maxSize}).Rebuild(expanded, record, size, maxSize); err == nil {
 			require.Len(t, target, size)
 		}
 	})

@@ -15,6 +15,12 @@ const MaxTrailingBytes = 1
 type Buffers struct {
 	// Result holds the result of the latest call. Scratch is used only during ExpandBase.
 	Result, Scratch []byte
+
+	// Rebuild reads a frame of Base, which expands to ExpandedBaseSize bytes, to restore one of an unknown compressor.
+	// It then needs temporary files in Directory.
+	Base             Input
+	ExpandedBaseSize int
+	Directory        string
 }
 
 // layoutReader decodes one side of a record. It reports errors through record.
@@ -25,6 +31,7 @@ type layoutReader struct {
 	streamBudget int
 	// scratch is the unused part of Buffers.Scratch.
 	scratch []byte
+	buffers Buffers
 }
 
 func splitRecord(record []byte, growthBudget int) (base, target layoutReader, isImage bool) {
@@ -38,7 +45,10 @@ func splitRecord(record []byte, growthBudget int) (base, target layoutReader, is
 	if reader.Err() != nil {
 		baseReader = reader
 	}
-	return layoutReader{baseReader, growthBudget, maxStreamCount, nil}, layoutReader{reader, growthBudget, maxStreamCount, nil}, isImage
+	base = layoutReader{record: baseReader, growthBudget: growthBudget, streamBudget: maxStreamCount}
+	target = base
+	target.record = reader
+	return base, target, isImage
 }
 
 // readStreamCount reads the start of a layout at the given depth, where the outermost is 0.
@@ -94,31 +104,42 @@ func (r *layoutReader) readBaseLayout(data []byte, inflater deflate.Inflater, de
 	count, isMasked := r.readStreamCount(depth)
 	result, position := layout{data: data, isMasked: isMasked}, 0
 	for ; count > 0 && r.record.Err() == nil; count-- {
-		inflater.BitOffset += 8 * (position + r.record.ReadCount(len(data)-position))
+		start := position + r.record.ReadCount(len(data)-position)
 		streamFraming, isNested := r.readFraming()
-		found := stream{framing: streamFraming, startBit: inflater.BitOffset, endBit: 8 * len(data)}
-		if streamFraming == framingPartial {
-			found.endBit = r.record.ReadCount(found.endBit)
+		var found stream
+		if inflater.BitOffset += 8 * start; streamFraming.isFrame() {
+			found = r.readBaseFrame(data, start, streamFraming)
+		} else {
+			found = r.readBaseStream(data, inflater, streamFraming)
 		}
-		if inflater.UsesRuns = true; inflater.Plain == nil {
-			inflater.Plain = r.scratch
+		if size := len(found.content.data); size <= cap(r.scratch) {
+			r.scratch, found.content.data = r.scratch[size:size], slices.Clip(found.content.data)
 		}
-		for isComplete := false; !isComplete; isComplete = inflater.IsFinished || inflater.BitOffset >= found.endBit {
-			if err := inflater.ReadBlock(data, r.growthBudget+len(data)); err != nil {
-				r.record.SetError(fmt.Errorf("stream at offset %d: %w", found.getStartOffset(), err))
-				return result
-			}
-		}
-		if size := len(inflater.Plain); size <= cap(r.scratch) {
-			r.scratch, inflater.Plain = r.scratch[size:size], slices.Clip(inflater.Plain)
-		}
-		found.endBit, found.content.data = inflater.BitOffset, inflater.Plain
-		if r.chargeStream(found.getSize(), len(inflater.Plain)) && isNested {
-			found.content = r.readBaseLayout(inflater.Plain, deflate.Inflater{}, depth+1)
+		if r.record.Err() == nil && r.chargeStream(found.getSize(), len(found.content.data)) && isNested {
+			found.content = r.readBaseLayout(found.content.data, deflate.Inflater{}, depth+1)
 		}
 		result.streams, position, inflater = append(result.streams, found), found.getEndOffset(), deflate.Inflater{}
 	}
 	return result
+}
+
+// readBaseStream inflates the deflate stream at the position of inflater.
+func (r *layoutReader) readBaseStream(data []byte, inflater deflate.Inflater, streamFraming framing) stream {
+	found := stream{framing: streamFraming, startBit: inflater.BitOffset, endBit: 8 * len(data)}
+	if streamFraming == framingPartial {
+		found.endBit = r.record.ReadCount(found.endBit)
+	}
+	if inflater.UsesRuns = true; inflater.Plain == nil {
+		inflater.Plain = r.scratch
+	}
+	for isComplete := false; !isComplete; isComplete = inflater.IsFinished || inflater.BitOffset >= found.endBit {
+		if err := inflater.ReadBlock(data, r.growthBudget+len(data)); err != nil {
+			r.record.SetError(fmt.Errorf("stream at offset %d: %w", found.getStartOffset(), err))
+			return found
+		}
+	}
+	found.endBit, found.content.data = inflater.BitOffset, inflater.Plain
+	return found
 }
 
 // Rebuild returns the size bytes of the target from Expansion.Target, which it does not modify and which has at most
@@ -129,6 +150,7 @@ func (b Buffers) Rebuild(expanded, record []byte, size, maxSize int) ([]byte, er
 		return nil, fmt.Errorf("rebuild target: size %d, expanded size %d and limit %d are not ascending", size, len(expanded), maxSize)
 	}
 	_, reader, isImage := splitRecord(record, len(expanded)-size)
+	reader.buffers = b
 	historySize, hasTrailingByte := readCountAndFlag(reader.record, len(expanded))
 	fullSize := size + packFlag(0, hasTrailingByte)
 	data := reader.rebuildLayout(ensureCapacity(b.Result, fullSize), expanded, historySize, fullSize, 0)
@@ -157,7 +179,13 @@ func (r *layoutReader) rebuildLayout(output, expanded []byte, historySize, maxSi
 		if isNested {
 			plain = r.rebuildLayout(nil, content, 0, len(content), depth+1)
 		}
-		extended, err := deflate.Rebuild(output, plain, historySize, streamRecord, maxSize)
+		var extended []byte
+		var err error
+		if streamFraming.isFrame() {
+			extended, err = r.rebuildFrame(output, plain, streamRecord, streamFraming, maxSize)
+		} else {
+			extended, err = deflate.Rebuild(output, plain, historySize, streamRecord, maxSize)
+		}
 		if err != nil {
 			r.record.SetError(fmt.Errorf("stream at offset %d: %w", len(output), err))
 			return nil

@@ -121,13 +121,18 @@ func selectStreams(base, target *side, analyzer deflate.Analyzer) (decodeTime ti
 			decodeTime += time.Duration(len(found.content.data)) * inflateTimePerByte
 			return true
 		})
+		nextBaseIndex := 0
 		target.retainStreams(func(data []byte, found *stream) bool {
-			isShared := baseHashes[found.computeHash(data)] && !found.isAbbreviationTable(data)
-			if isShared || !found.computeRecord(&analyzer, data, changedBaseCount > 0) {
+			if baseHashes[found.computeHash(data)] && !found.isAbbreviationTable(data) {
 				return false
 			}
-			decodeTime += deflate.EstimateRebuildTime(found.record, len(found.content.data))
-			return true
+			var oldFrame frameBase
+			if depth == 0 && found.framing.isFrame() {
+				oldFrame = takeFrameBase(&base.root, &nextBaseIndex, found)
+			}
+			rebuildTime, isUseful := found.computeRecord(&analyzer, data, oldFrame, changedBaseCount > 0)
+			decodeTime += rebuildTime
+			return isUseful
 		})
 	}
 	return decodeTime
@@ -135,21 +140,29 @@ func selectStreams(base, target *side, analyzer deflate.Analyzer) (decodeTime ti
 
 // computeRecord sets s.record and reports whether it is small enough for expansion to save bytes. Without
 // a base, the only gain is that of a stronger compressor.
-func (s *stream) computeRecord(analyzer *deflate.Analyzer, data []byte, hasBase bool) bool {
+func (s *stream) computeRecord(analyzer *deflate.Analyzer, data []byte, oldFrame frameBase, hasBase bool) (rebuildTime time.Duration, isUseful bool) {
 	maxRecordSize := s.getSize() / 8
 	if hasBase {
 		maxRecordSize *= 8
 	}
 	var err error
-	s.record, err = analyzer.Analyze(data, s.startBit, s.endBit, s.content.data[:s.historySize], len(s.content.data))
-	return err == nil && len(s.record) <= maxRecordSize
+	if s.framing.isFrame() {
+		rebuildTime, err = s.computeFrameRecord(data, oldFrame, hasBase)
+	} else if s.record, err = analyzer.Analyze(data, s.startBit, s.endBit, s.content.data[:s.historySize], len(s.content.data)); err == nil {
+		rebuildTime = deflate.EstimateRebuildTime(s.record, len(s.content.data))
+	}
+	if err != nil || len(s.record) > maxRecordSize {
+		return 0, false
+	}
+	return rebuildTime, true
 }
 
 // isAbbreviationTable reports whether s is the .debug_abbrev section of data. It is expanded even if it is
 // unchanged, because the delta codec needs it to find the references in .debug_info.
 func (s *stream) isAbbreviationTable(data []byte) bool {
 	start, end := executable.LocateSection(data, ".debug_abbrev")
-	return start != end && int(start)+elfStreamPrefixSize == s.getStartOffset()
+	prefixSize, _ := s.framing.measureSectionMargins()
+	return start != end && int(start)+int(prefixSize) == s.getStartOffset()
 }
 
 // computeHash identifies the compressed bytes of s. A collision only leaves a stream unexpanded.

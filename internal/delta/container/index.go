@@ -36,12 +36,17 @@ type Index struct {
 	// points starts at offset 0 and ends at the size of the file.
 	points     []splitPoint
 	hasStreams bool
+	// maxFrameSize is the plain size of the largest frame.
+	maxFrameSize int64
 }
 
 // ExpandedSize returns the size of the file with its outermost streams expanded.
 func (i *Index) ExpandedSize() int64 { return i.points[len(i.points)-1].expandedOffset }
 
-// HasStreams reports whether the file contains a deflate stream.
+// MaxFrameSize returns the plain size of the largest zstd or LZ4 frame, which Split cannot divide.
+func (i *Index) MaxFrameSize() int64 { return i.maxFrameSize }
+
+// HasStreams reports whether the file contains a stream.
 func (i *Index) HasStreams() bool { return i.hasStreams }
 
 // findLookback returns the lookback of the split point at offset, or zero. i may be nil.
@@ -130,17 +135,19 @@ func BuildIndex(ctx context.Context, file io.ReaderAt, size int64) (*Index, erro
 	for offset := int64(0); offset < size; {
 		data := b.window.readFrom(offset)
 		limit := min(pointInterval, len(data))
-		headerStart, streamStart, _ := findHeader(data, 0, limit)
+		headerStart, streamStart, streamFraming := findHeader(data, 0, limit)
 		next := offset + int64(headerStart)
-		if b.addPoint(splitPoint{next, next + b.growth, 0}); headerStart < limit {
+		if b.addPoint(splitPoint{next, next + b.growth, 0}); headerStart < limit && !streamFraming.isFrame() {
 			next = max(next+1, b.followStream(ctx, offset+int64(streamStart)))
+		} else if headerStart < limit {
+			next = max(next+1, b.followFrame(next, streamFraming))
 		}
 		if err := cmp.Or(ctx.Err(), b.window.err); err != nil {
 			return nil, err
 		}
 		offset = next
 	}
-	return &Index{append(b.points, splitPoint{size, size + b.growth, 0}), b.hasStreams}, nil
+	return &Index{append(b.points, splitPoint{size, size + b.growth, 0}), b.hasStreams, b.maxFrameSize}, nil
 }
 
 func (b *indexBuilder) addPoint(point splitPoint) {

@@ -1,5 +1,5 @@
-// Package container exposes the content of the deflate streams in a file (gzip, zip, jar, wheel, PNG, compressed ELF
-// sections, and archives within those) to a delta codec, and rebuilds the file bit for bit.
+// Package container exposes the content of the deflate, zstd and LZ4 streams in a file (gzip, zip, jar, wheel, PNG,
+// compressed ELF sections, and archives within those) to a delta codec, and rebuilds the file bit for bit.
 //
 // Only the encoder searches for streams. Its record lists those of the base and of the target, so decoding
 // depends on no heuristic. See docs/archives-and-weights.md.
@@ -62,10 +62,12 @@ const (
 	// framingZip has the checksum and the sizes in the local header, and framingZipDescriptor after the stream.
 	framingZip
 	framingZipDescriptor
+	framingZstd
+	framingLZ4
 	framingCount
 )
 
-// stream is a deflate stream within the data of a layout. It is never larger than its plain bytes.
+// stream is a deflate stream or a frame within the data of a layout. It is never larger than its plain bytes.
 type stream struct {
 	framing          framing
 	startBit, endBit int
@@ -142,6 +144,9 @@ func (l *layout) writeLayout(record *wire.Writer, isTarget bool) {
 			record.WriteString(string(current.record))
 		} else if current.framing == framingPartial {
 			record.WriteCount(current.endBit)
+		} else if current.framing.isFrame() {
+			record.WriteCount(current.getSize())
+			record.WriteCount(len(current.content.data))
 		}
 		if isNested {
 			current.content.writeLayout(record, isTarget)

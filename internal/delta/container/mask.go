@@ -28,9 +28,11 @@ const (
 	elfHeaderSize        = 64
 	elfSectionHeaderSize = 64
 	elfCompressedFlag    = 0x800
-	// A compressed section has an Elf64_Chdr and a zlib header before its stream, and a checksum after it.
-	elfStreamPrefixSize = 24 + 2
-	elfStreamSuffixSize = 4
+	// A compressed section has an Elf64_Chdr before its zstd frames. A deflate stream also has a zlib header before
+	// it, and a checksum after it.
+	elfCompressionHeaderSize = 24
+	elfStreamPrefixSize      = elfCompressionHeaderSize + 2
+	elfStreamSuffixSize      = 4
 )
 
 // span describes an expanded stream to the masks.
@@ -45,7 +47,7 @@ func newSpan(streamFraming framing, start, end int, plain []byte, expandedSize i
 	result := span{framing: streamFraming, start: start, end: end, plainSize: len(plain), expandedSize: expandedSize}
 	if streamFraming == framingZlib {
 		result.checksum = adler32.Checksum(plain)
-	} else if streamFraming != framingPartial {
+	} else if streamFraming != framingPartial && !streamFraming.isFrame() {
 		result.checksum = crc32.ChecksumIEEE(plain)
 	}
 	return result
@@ -159,15 +161,37 @@ func hasZipDescriptor(localHeader []byte) bool { return localHeader[6]&8 != 0 }
 // sectionMove states that the range at offset becomes newSize bytes at newOffset, and that what follows it moves by shift.
 type sectionMove struct{ offset, newOffset, newSize, shift int64 }
 
+// measureSectionMargins returns the bytes of a compressed section before and after its stream.
+func (f framing) measureSectionMargins() (prefixSize, suffixSize int64) {
+	if f == framingZstd {
+		return elfCompressionHeaderSize, 0
+	}
+	return elfStreamPrefixSize, elfStreamSuffixSize
+}
+
+// joinAdjacentFrames returns one span for each section, which a parallel linker compresses as several frames.
+func joinAdjacentFrames(spans []span) (joined []span) {
+	for _, current := range spans {
+		if last := len(joined) - 1; last >= 0 && current.framing == framingZstd && joined[last].framing == framingZstd && joined[last].end == current.start {
+			joined[last].end, joined[last].expandedSize = current.end, joined[last].expandedSize+current.expandedSize
+		} else {
+			joined = append(joined, current)
+		}
+	}
+	return joined
+}
+
 func (m masker) listSectionMoves(spans []span) []sectionMove {
+	spans = joinAdjacentFrames(spans)
 	moves, shift := make([]sectionMove, len(spans)), int64(0)
 	for index, current := range spans {
+		prefixSize, suffixSize := current.framing.measureSectionMargins()
 		start, size := int64(current.start), int64(current.end-current.start)
 		expandedStart := start + shift
 		if shift += int64(current.expandedSize) - size; m.isInverse {
-			moves[index] = sectionMove{expandedStart, start - elfStreamPrefixSize, elfStreamPrefixSize + size + elfStreamSuffixSize, -shift}
+			moves[index] = sectionMove{expandedStart, start - prefixSize, prefixSize + size + suffixSize, -shift}
 		} else {
-			moves[index] = sectionMove{start - elfStreamPrefixSize, expandedStart, int64(current.expandedSize), shift}
+			moves[index] = sectionMove{start - prefixSize, expandedStart, int64(current.expandedSize), shift}
 		}
 	}
 	return moves

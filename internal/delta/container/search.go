@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/wisp-registry/wisp/internal/delta/deflate"
+	"github.com/wisp-registry/wisp/internal/delta/lz"
 )
 
 const (
@@ -18,15 +19,20 @@ const (
 )
 
 // isHeaderStart is indexed by two bytes in little-endian order.
-var isHeaderStart = [1 << 16]bool{0x8b1f: true, 'K'<<8 | 'P': true, 0x0178: true, 0x5e78: true, 0x9c78: true, 0xda78: true}
+var isHeaderStart = [1 << 16]bool{0xb528: true, 0x2204: true, 0x8b1f: true, 'K'<<8 | 'P': true, 0x0178: true, 0x5e78: true, 0x9c78: true, 0xda78: true}
 
-// findHeader returns the first gzip, zlib or zip member header that starts in data[position:limit], and the start
-// of its stream. If there is none, headerStart is limit. Searching for signatures, rather than following a file's
+// findHeader returns the first gzip, zlib or zip member header or frame that starts in data[position:limit], and the
+// start of its stream. If there is none, headerStart is limit. Searching for signatures, rather than following a file's
 // directory, works on any range of a file and within any uncompressed archive.
 func findHeader(data []byte, position, limit int) (headerStart, streamStart int, streamFraming framing) {
 	for last := min(limit, len(data)-zipLocalSize); position < last; position++ {
 		if !isHeaderStart[uint16(data[position])|uint16(data[position+1])<<8] {
 			continue
+		}
+		if hasSignature(data, position, lz.ZstdSignature) {
+			return position, position, framingZstd
+		} else if hasSignature(data, position, lz.LZ4Signature) {
+			return position, position, framingLZ4
 		}
 		if size, streamFraming := measureHeader(data[position:]); size > 0 && position+size < len(data) {
 			return position, position + size, streamFraming
@@ -101,12 +107,24 @@ func (s *searcher) findStreams(parent *layout) {
 			return
 		}
 		minSize := minStreamSize
-		if isELF && !hasSignature(parent.data, streamStart-elfStreamPrefixSize, "\x01\x00\x00\x00") {
+		if isELF && !parent.isInCompressedSection(streamStart, streamFraming) {
 			minSize = minEmbeddedStreamSize
 		}
-		s.addStream(parent, deflate.Inflater{BitOffset: 8 * streamStart, UsesRuns: true}, streamFraming, minSize)
+		if streamFraming.isFrame() {
+			s.addFrame(parent, streamStart, streamFraming, minSize)
+		} else {
+			s.addStream(parent, deflate.Inflater{BitOffset: 8 * streamStart, UsesRuns: true}, streamFraming, minSize)
+		}
 		position = headerStart + 1
 	}
+}
+
+// isInCompressedSection reports whether the stream at start follows an Elf64_Chdr, or a frame of the same section.
+func (l *layout) isInCompressedSection(start int, streamFraming framing) bool {
+	if streamFraming != framingZstd {
+		return hasSignature(l.data, start-elfStreamPrefixSize, "\x01\x00\x00\x00")
+	}
+	return hasSignature(l.data, start-elfCompressionHeaderSize, "\x02\x00\x00\x00") || len(l.streams) > 0 && l.streams[len(l.streams)-1].getEndOffset() == start
 }
 
 // addStream adds the valid blocks at the position of inflater to parent.streams, unless they are

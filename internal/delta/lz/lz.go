@@ -149,3 +149,26 @@ func LoadWord(data []byte) (word uint64) {
 	}
 	return word
 }
+
+// MeasureFrame returns the sizes of the zstd or LZ4 frame at the start of data, unless it exceeds maxPlainSize.
+func MeasureFrame(format Format, data []byte, maxPlainSize int) (size, plainSize int, err error) {
+	if format != FormatZstd {
+		r := lz4Reader{maxPlainSize: min(maxPlainSize, MaxPlainSize)}
+		_, size, err = r.readStream(FormatLZ4Frame, data)
+		return size, r.position, err
+	}
+
+	sizes, err := MeasureZstdFrame(data)
+	if err == nil && sizes.PlainSize == 0 { // The compressor did not know the size.
+		var arena scratch.Arena
+		defer arena.Close()
+		var frame *Frame
+		if frame, err = parseZstdFrame(data[:sizes.Size], &arena); err == nil {
+			sizes.PlainSize = frame.PlainSize()
+		}
+	}
+	if err == nil && sizes.PlainSize > maxPlainSize {
+		err = newInvalidError("frame has %d plain bytes, more than %d", sizes.PlainSize, maxPlainSize)
+	}
+	return sizes.Size, sizes.PlainSize, err
+}

@@ -99,13 +99,6 @@ func (r *lz4Reader) readBlock(kind BlockKind, block []byte) error {
 	return nil
 }
 
-// MeasureLZ4Frame returns the sizes of the frame at the start of data, unless it exceeds maxPlainSize.
-func MeasureLZ4Frame(data []byte, maxPlainSize int) (size, plainSize int, err error) {
-	r := lz4Reader{maxPlainSize: min(maxPlainSize, MaxPlainSize)}
-	_, size, err = r.readStream(FormatLZ4Frame, data)
-	return size, r.position, err
-}
-
 func decompressLZ4(format Format, plain, data []byte) error {
 	r := lz4Reader{maxPlainSize: min(len(plain), MaxPlainSize), visit: func(literals []byte, s Sequence) {
 		copy(plain[int(s.Start)-len(literals):], literals)
