@@ -25,8 +25,9 @@ const (
 	highLevelDivisor = 4
 	// minMatchedDivisor gives the fraction of its content that a base must predict below EffortFull.
 	minMatchedDivisor = 8
-	// minGainDivisor gives the fraction of its content that zstd and a base must save for modelling to be tried.
+	// Content is not modelled if zstd saves less than this fraction of it, and a base predicts under minMatchedSize bytes.
 	minGainDivisor = 32
+	minMatchedSize = 1 << 10
 
 	// smallItemSize is the size below which consecutive items get one decision, so that they share state.
 	smallItemSize = 128 << 10
@@ -127,7 +128,7 @@ func (e *encoder) evaluateDelta(ctx context.Context, selected selection) (isAcce
 		return false, nil
 	}
 	// Modelling a stream that stays compressed, such as one of xz, bzip2 or brotli, would save about 2%.
-	if size == len(selected.content) && size >= smallItemSize && size-selected.zstdSize+cost.MatchedBytes < size/minGainDivisor {
+	if size == len(selected.content) && size >= smallItemSize && size-selected.zstdSize < size/minGainDivisor && cost.MatchedBytes < minMatchedSize {
 		return false, nil
 	}
 	return cost.Time <= computeTimeBudget(cost, selected.zstdSize, 1), nil

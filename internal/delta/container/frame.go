@@ -168,7 +168,8 @@ func (s *stream) computeFrameRecord(data []byte, base frameBase, hasBase bool) (
 		record.WriteCount(base.offset)
 		record.WriteCount(len(base.plain))
 	}
-	s.record = append(record, output.Finish()...)
+	record.WriteRaw(output.Finish())
+	s.record = record
 	return timePerByte * time.Duration(len(plain)), nil
 }
 

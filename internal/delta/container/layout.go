@@ -139,12 +139,13 @@ func (l *layout) writeLayout(record *wire.Writer, isTarget bool) {
 		isNested := current.content.isMasked || len(current.content.streams) > 0
 		record.WriteCount(current.getStartOffset() - position)
 		record.WriteCount(packFlag(int(current.framing), isNested))
-		if isTarget {
+		switch {
+		case isTarget:
 			record.WriteCount(current.content.measureExpandedSize())
 			record.WriteString(string(current.record))
-		} else if current.framing == framingPartial {
+		case current.framing == framingPartial:
 			record.WriteCount(current.endBit)
-		} else if current.framing.isFrame() {
+		case current.framing.isFrame():
 			record.WriteCount(current.getSize())
 			record.WriteCount(len(current.content.data))
 		}

@@ -145,7 +145,7 @@ func GenerateFatbins(instructionCount, version int) []byte {
 	return slices.Concat(
 		BuildFatbin(BuildEntry(GenerateCubin(1, 1, instructionCount, 0), 80, Zstd)),
 		BuildFatbin(
-			BuildEntry(GenerateCubin(2, 2, instructionCount, version), 52, Stored),
+			BuildEntry(GenerateCubin(2, 2, min(instructionCount, 40), version), 52, Stored),
 			BuildEntry(GenerateCubin(3, 2, instructionCount, version), 80, LZ4),
 			BuildEntry(GenerateCubin(3, 3, instructionCount, version), 90, Zstd),
 			BuildEntry(GeneratePTX(4, instructionCount, version), 90, LZ4)),
