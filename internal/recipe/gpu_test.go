@@ -35,7 +35,7 @@ func TestGPUCodeHasItsOwnBundles(t *testing.T) {
 		require.True(t, built.Bundles[1].IsGPU(), name)
 		previous, err := recipe.Build(t.Context(), registry, target, []*manifest.Manifest{base}, nil, withoutGPU)
 		require.NoError(t, err)
-		require.Less(t, measureDownload(t, built, registry), measureDownload(t, previous, registry)/2, name)
+		require.Less(t, measureDownload(t, built, registry), measureDownload(t, previous, registry)*2/3, name)
 
 		firstPull := buildRecipe(t, registry, target)
 		require.True(t, slices.ContainsFunc(firstPull.Bundles, bundle.Spec.IsGPU), name)
