@@ -41,7 +41,7 @@ func (s *Service) requestLease(ctx context.Context, caller access.Principal, req
 	}
 
 	var isContinued bool
-	previous, err := s.table.Update(ctx, result.key, func(current Record) Record {
+	previous, err := s.updater.Update(ctx, result.key, func(current Record) Record {
 		if isContinued = current.IsHeldBy(caller.Robot, request.Epoch); isContinued {
 			return current.Continue(request, s.processID)
 		}
@@ -76,7 +76,7 @@ func (s *Service) takeOver(ctx context.Context, key string, previous Record, cha
 	}
 
 	var isGranted bool
-	record, err := s.table.Update(ctx, key, func(current Record) Record {
+	record, err := s.updater.Update(ctx, key, func(current Record) Record {
 		if isGranted = current.Epoch == previous.Epoch; isGranted {
 			return current.TakeOver(challenger, request, s.processID, closed)
 		}

@@ -38,6 +38,8 @@ type Service struct {
 	config Config
 	table  *metadata.Table[Record]
 	mirror *metadata.Mirror[Record]
+	// updater writes the leases of many sites in one transaction, as a release changes them all at once.
+	updater *metadata.BatchUpdater[Record]
 	// sessions maps a robotID to its newest *session on this node.
 	sessions sync.Map
 	// downloads maps a robotID to the *downloadActivity of its recent requests to this node.
@@ -57,7 +59,10 @@ func NewService(ctx context.Context, config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Service{config: config, table: table, mirror: mirror, processID: ProcessID(rand.Uint64()), sentLogs: map[leaseEpoch]*SentLog{}}, nil
+	return &Service{
+		config: config, table: table, mirror: mirror, updater: metadata.NewBatchUpdater(mirror),
+		processID: ProcessID(rand.Uint64()), sentLogs: map[leaseEpoch]*SentLog{},
+	}, nil
 }
 
 // RegisterRoutes serves site sessions and probes.

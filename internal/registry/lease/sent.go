@@ -59,7 +59,7 @@ func (s *Service) BeginRead(ctx context.Context, epoch uint64) (*SentLog, error)
 		return log, nil
 	}
 
-	record, err := s.table.Update(ctx, key, func(current Record) Record {
+	record, err := s.updater.Update(ctx, key, func(current Record) Record {
 		if current.IsHeldBy(caller.Robot, epoch) {
 			return current.AddSender(s.processID)
 		}

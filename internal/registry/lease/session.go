@@ -189,7 +189,7 @@ func (s *session) saveTransfers(ctx context.Context, update protocol.TransferUpd
 // updateOwnLease applies modify if this session still holds the lease, and otherwise ends the session.
 func (s *session) updateOwnLease(ctx context.Context, modify func(*Record)) error {
 	var isHeld bool
-	record, err := s.service.table.Update(ctx, s.leaseKey, func(record Record) Record {
+	record, err := s.service.updater.Update(ctx, s.leaseKey, func(record Record) Record {
 		if isHeld = record.IsLatestGrant(s.granted); isHeld {
 			modify(&record)
 		}

@@ -21,7 +21,7 @@ func (s *Service) raiseEpochToFloor(ctx context.Context, key string) error {
 	if err != nil || s.mirror.Get(key).Value.Epoch >= floor {
 		return err
 	}
-	_, err = s.table.Update(ctx, key, func(record Record) Record {
+	_, err = s.updater.Update(ctx, key, func(record Record) Record {
 		record.Epoch = max(record.Epoch, floor)
 		return record
 	})
