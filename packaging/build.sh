@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Usage: packaging/build.sh OUTPUT_DIRECTORY
 # Builds static binaries and Debian packages for amd64 and arm64. VERSION overrides the version.
+# The wisp-robot binaries omit the registry.
 set -euo pipefail
 umask 022
 output_directory=$(realpath -m "${1:?usage: $0 OUTPUT_DIRECTORY}")
@@ -10,8 +11,10 @@ root=$(mktemp -d)
 trap 'rm -rf "$root"' EXIT
 
 for architecture in amd64 arm64; do
-  CGO_ENABLED=0 GOOS=linux GOARCH=$architecture go build -trimpath -o "$output_directory/wisp-linux-$architecture" \
-    -ldflags "-s -w -X $(go list -m)/internal/cli.releaseVersion=$version" ./cmd/wisp
+  for variant in wisp: wisp-robot:robot; do
+    CGO_ENABLED=0 GOOS=linux GOARCH=$architecture go build -trimpath -tags "${variant#*:}" -o "$output_directory/${variant%:*}-linux-$architecture" \
+      -ldflags "-s -w -X $(go list -m)/internal/cli.releaseVersion=$version" ./cmd/wisp
+  done
 done
 
 cp -r --no-preserve=mode packaging/root/. "$root"

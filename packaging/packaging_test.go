@@ -49,3 +49,10 @@ func TestInstalledPackageRunsTheDemo(t *testing.T) {
 	require.Contains(t, runProgram(t, root, "usr/bin/wisp", "--version"), "1.2.3")
 	require.Regexp(t, `update +[0-9.]+ kB +[0-9.]+ MB`, runProgram(t, root, "usr/bin/wisp", "demo"))
 }
+
+func TestRobotBuildOmitsTheRegistry(t *testing.T) {
+	packages := runProgram(t, "..", "go", "list", "-tags", "robot", "-deps", "./cmd/wisp")
+	require.Contains(t, packages, "internal/agent")
+	require.NotContains(t, packages, "internal/registry")
+	require.NotContains(t, packages, "go.etcd.io/etcd")
+}

@@ -59,6 +59,8 @@ type Config struct {
 	HolderTimeout time.Duration
 	// IsIsolated makes the robot download for itself when it reaches no leader, whichever robot holds the lease of its site.
 	IsIsolated bool
+	// SelfUpdate, unless zero, is the element of Followed that holds the agent's binary. It needs a selfupdate.Launcher.
+	SelfUpdate protocol.Reference
 	Logger     *slog.Logger
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/activation"
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
+	"github.com/wisp-registry/wisp/internal/agent/selfupdate"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/transport"
@@ -92,6 +93,15 @@ func (d *daemon) runRobot(ctx context.Context, config Config) error {
 		return err
 	}
 	supervisor := activation.Supervisor{Options: config.Activation, Store: d.robot.store, Followed: config.Followed, Logger: config.Logger}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if config.SelfUpdate != (protocol.Reference{}) {
+		installer := selfupdate.Installer{
+			DataDirectory: config.DataDirectory, Store: d.robot.store, Restart: func() { cancel(selfupdate.ErrRestart) },
+			HasLeader: func() bool { return d.robot.getStatus().SiteLeader != "" },
+		}
+		supervisor.StepFuncs = map[string]activation.StepFunc{config.SelfUpdate.String(): installer.RunStep}
+	}
 	if err := errors.Join(supervisor.ConfigureStore(), d.robot.store.SetLimits(config.DiskLimits)); err != nil {
 		return err
 	}
@@ -111,6 +121,9 @@ func (d *daemon) runRobot(ctx context.Context, config Config) error {
 				config.Logger.Warn("scrub the store", "error", err)
 			}
 		})
+		if cause := context.Cause(ctx); errors.Is(cause, selfupdate.ErrRestart) {
+			return cause
+		}
 		return nil
 	})
 }

@@ -1,15 +1,19 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"os/exec"
 	"runtime"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/wisp-registry/wisp/internal/agent"
+	"github.com/wisp-registry/wisp/internal/agent/selfupdate"
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -25,6 +29,7 @@ func newAgentCommand() *cobra.Command {
 	}
 	loadConfig := addRobotFlags(command, ":7420", slog.LevelInfo)
 	followed := command.Flags().StringSlice("follow", nil, "reference to keep up to date; may be repeated")
+	selfUpdate := command.Flags().String("self-update", "", "follow `REF`, an image with the agent's binary at /wisp or /usr/bin/wisp, and run that binary")
 	metricsAddress := command.Flags().String("metrics-listen", "", "HOST:PORT for /metrics, /healthz and /readyz, without TLS or authentication")
 	loadActivationOptions := addActivationFlags(command)
 	var diskLimits store.Limits
@@ -53,9 +58,34 @@ func newAgentCommand() *cobra.Command {
 			return err
 		}
 		config.MetricsAddress, config.Runtimes, config.DiskLimits = *metricsAddress, runtimes, diskLimits
+		if *selfUpdate != "" {
+			return runSelfUpdatingAgent(command.Context(), config, *selfUpdate)
+		}
 		return agent.Run(command.Context(), config)
 	}
 	return command
+}
+
+// runSelfUpdatingAgent runs the launcher or, in a child of that, the agent.
+func runSelfUpdatingAgent(ctx context.Context, config agent.Config, reference string) (err error) {
+	if config.SelfUpdate, err = protocol.ParseReference(reference); err != nil {
+		return err
+	}
+	if !selfupdate.ClaimLaunch() {
+		err := selfupdate.Launcher{DataDirectory: config.DataDirectory, TrialTimeout: config.Activation.Timeout, Logger: config.Logger}.Run(ctx)
+		if exit, found := errors.AsType[*exec.ExitError](err); found && exit.Exited() {
+			return exitCodeError(exit.ExitCode())
+		}
+		return err
+	}
+
+	// Its steps come first, because a slow health check of another image would use up the time of a trial.
+	isOwn := func(followed protocol.Reference) bool { return followed == config.SelfUpdate }
+	config.Followed = slices.Insert(slices.DeleteFunc(config.Followed, isOwn), 0, config.SelfUpdate)
+	if err = agent.Run(ctx, config); errors.Is(err, selfupdate.ErrRestart) {
+		return exitCodeError(selfupdate.RestartExitCode)
+	}
+	return err
 }
 
 // addRobotFlags adds the flags of a command that may join a site, and returns the function that reads them.

@@ -5,7 +5,7 @@ import "github.com/spf13/cobra"
 func init() { registerCommand(newExportCommand) }
 
 func newExportCommand() *cobra.Command {
-	return addJSONFlag(&cobra.Command{
+	return addJSONFlag(addMemberFlag(&cobra.Command{
 		Use:   "export REF DIRECTORY",
 		Short: "Copy the verified files of a local image into a directory",
 		Long: `Copy the files of a local image into an empty or absent DIRECTORY, checking every digest.
@@ -24,5 +24,5 @@ bits of files, and privileged extended attributes are omitted.`,
 			}
 			return printRootfsResult(command, image, arguments[1])
 		},
-	})
+	}))
 }

@@ -42,7 +42,7 @@ Writes never reach the image, and "wisp unmount" discards them. Updates do not c
 	command.Flags().BoolVar(&options.IsReadOnly, "read-only", false, "refuse writes")
 	command.Flags().StringVar(&podmanArgumentsPath, "podman-arguments", "", "write the NUL-terminated arguments of 'podman run' that apply the image's config to `FILE`")
 	command.MarkFlagsMutuallyExclusive("read-only", "podman-arguments")
-	return addJSONFlag(command)
+	return addJSONFlag(addMemberFlag(command))
 }
 
 func validateLeadingReference(_ *cobra.Command, arguments []string) error {
@@ -55,7 +55,11 @@ func newRootfsManager(command *cobra.Command) (*rootfs.Manager, error) {
 	if err != nil {
 		return nil, err
 	}
-	return rootfs.NewManager(dataDirectory)
+	manager, err := rootfs.NewManager(dataDirectory)
+	if flag := command.Flag("member"); err == nil && flag != nil {
+		manager = manager.SelectMember(flag.Value.String())
+	}
+	return manager, err
 }
 
 // printRootfsResult reports which version directory holds.

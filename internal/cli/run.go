@@ -44,7 +44,7 @@ The flags have Docker's names and meanings.`,
 	}
 	values.addProcessFlags(command.Flags())
 	values.addHostAccessFlags(command.Flags())
-	return command
+	return addMemberFlag(command)
 }
 
 func (f *runFlags) addProcessFlags(flags *pflag.FlagSet) {

@@ -19,6 +19,8 @@ type TagRecord struct {
 	Site string `cbor:"5,keyasint,omitempty" json:"site,omitempty"`
 	// RollbackSequence is the latest sequence that withdrew a version. Robots cancel updates to earlier sequences.
 	RollbackSequence uint64 `cbor:"6,keyasint,omitempty" json:"-"`
+	// RetrySequence is the latest sequence that set the tag to the version it had. Robots on which that failed try it again.
+	RetrySequence uint64 `cbor:"9,keyasint,omitempty" json:"-"`
 }
 
 // SignatureDomain implements Signable.

@@ -33,6 +33,9 @@ type Options struct {
 	RegisterImage func(ctx context.Context, reference string) error
 }
 
+// StepFunc performs the step of step.Phase. failure is its result, and err states why it has none.
+type StepFunc func(ctx context.Context, step store.Activation) (failure, err error)
+
 // Store is the part of store.Store that a Supervisor uses.
 type Store interface {
 	ConfigureActivation(isManual bool, checkedReferences []string) error
@@ -50,7 +53,9 @@ type Supervisor struct {
 	Options
 	Store    Store
 	Followed []protocol.Reference
-	Logger   *slog.Logger
+	// StepFuncs replaces the hooks, the health check and RegisterImage for some of Followed.
+	StepFuncs map[string]StepFunc
+	Logger    *slog.Logger
 
 	// storeResult, unless nil, writes a result that the disk has refused. No step begins until it succeeds.
 	storeResult func() error
@@ -69,8 +74,8 @@ type retry struct {
 // ConfigureStore stores the options that other processes need. Call it before any image is installed.
 func (s *Supervisor) ConfigureStore() error {
 	var checkedReferences []string
-	if s.HealthCheck != "" || s.ActivationHook != "" {
-		for _, reference := range s.Followed {
+	for _, reference := range s.Followed {
+		if s.HealthCheck != "" || s.ActivationHook != "" || s.StepFuncs[reference.String()] != nil {
 			checkedReferences = append(checkedReferences, reference.String())
 		}
 	}
@@ -138,7 +143,7 @@ func (s *Supervisor) listSteps(statuses map[string]store.ReferenceStatus) (steps
 
 func (s *Supervisor) announceImage(ctx context.Context, pointer store.Pointer) error {
 	ready, failure := pointer.Current, store.ErrInterrupted
-	if s.ReadyHook == "" {
+	if s.ReadyHook == "" || s.StepFuncs[ready.Reference] != nil {
 		failure = nil
 	} else if pointer.AnnouncementCount < store.MaxAttemptCount {
 		if err := s.Store.BeginAnnouncement(ready.Reference); err != nil {
@@ -154,7 +159,13 @@ func (s *Supervisor) announceImage(ctx context.Context, pointer store.Pointer) e
 }
 
 func (s *Supervisor) runStep(ctx context.Context, step store.Activation) error {
-	switch {
+	switch runOwnStep := s.StepFuncs[step.Active.Reference]; {
+	case runOwnStep != nil:
+		failure, err := runOwnStep(ctx, step)
+		if err != nil {
+			return err
+		}
+		return s.finishStep(ctx, step, failure)
 	case step.AttemptCount >= store.MaxAttemptCount:
 		return s.finishStep(ctx, step, store.ErrInterrupted)
 	case step.Phase == store.PhaseApplying:

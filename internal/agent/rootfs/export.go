@@ -40,7 +40,11 @@ func (m *Manager) Export(ctx context.Context, reference, directory string) (stor
 		return store.Image{}, err
 	}
 	defer pinned.Close()
-	return pinned.Image, export(ctx, m.store, pinned.Manifest, directory)
+	image, err := pinned.Manifest.SelectMember(m.member)
+	if err != nil {
+		return store.Image{}, err
+	}
+	return pinned.Image, export(ctx, m.store, image, directory)
 }
 
 func exportAtomically(ctx context.Context, source object.Source, image *manifest.Manifest, directory string) error {

@@ -89,7 +89,7 @@ func releaseInstance(directory string) (isUnused bool, err error) {
 	if isUsed, err := isMountedAnywhere(directory); isUsed || err != nil {
 		return false, err
 	}
-	for _, name := range []string{writableDirectory, stubsDirectory, stackedDirectory} {
+	for _, name := range []string{releaseDirectory, writableDirectory, stubsDirectory, stackedDirectory} {
 		_ = unix.Unmount(filepath.Join(directory, name), unix.MNT_DETACH) // It fails if nothing is mounted there.
 	}
 	return true, nil

@@ -73,8 +73,8 @@ func (m *Manager) Unmount(directory string) error {
 	return nil
 }
 
-// mountImage mounts the image's layers from the disk or, if the disk cannot hold them, from memory.
-func (i *instance) mountImage(ctx context.Context, mountPoint string, options MountOptions) error {
+// mountTree mounts the image's layers from the disk or, if the disk cannot hold them, from memory.
+func (i *instance) mountTree(ctx context.Context, mountPoint string, options MountOptions) error {
 	layers, diskErr := i.manager.openLayers(ctx, layerRequest{root: i.image.Manifest})
 	if diskErr == nil {
 		defer layers.Close()

@@ -24,7 +24,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
-	"github.com/wisp-registry/wisp/internal/manifest"
 )
 
 const (
@@ -48,7 +47,7 @@ type healthCheck struct {
 }
 
 func (m *Manager) loadImageConfig(ctx context.Context, image store.Image) (imageConfig, error) {
-	data, err := manifest.LoadConfig(ctx, m.store, image.Manifest)
+	data, err := m.loadConfig(ctx, image)
 	if err != nil {
 		return imageConfig{}, err
 	}

@@ -21,6 +21,8 @@ type Manager struct {
 	store *store.Store
 	// treesDirectory holds the bases and thin layers.
 	treesDirectory string
+	// member is the argument of SelectMember.
+	member string
 }
 
 // NewManager returns a Manager for the existing store of dataDirectory.

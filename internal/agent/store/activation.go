@@ -47,7 +47,8 @@ type Activation struct {
 	// Fallback is the latest image that reached PhaseHealthy or, if none did, the first that was replaced.
 	// Collection keeps it, and Active.
 	Fallback Image `json:"fallback,omitzero"`
-	// Rejections lists the failed versions among the ready, previous and active images. Only Activate selects those.
+	// Rejections lists the failed versions among the ready, previous and active images. One ends with Activate, or when
+	// the tag is set to its version again.
 	Rejections []Rejection `json:"rejections,omitempty"`
 
 	// AnnouncedVersion is the latest version whose ready hook has ended, and AnnouncementCount counts the starts since.
@@ -153,12 +154,19 @@ func (a *Activation) restartSteps() {
 	a.Number, a.Phase, a.AttemptCount, a.Failure = a.Number+1, PhaseApplying, 0, ""
 }
 
+// removeRejection lets image be activated again.
+func (a *Activation) removeRejection(image Image) {
+	if a.findRejection(image) != "" && a.Active.Version == image.Version {
+		a.restartSteps()
+	}
+	a.Rejections = slices.DeleteFunc(a.Rejections, func(r Rejection) bool { return r.Version == image.Version })
+}
+
 // activateCurrent selects the ready image even if it has failed.
 func (s *state) activateCurrent(p *Pointer) {
-	if p.findRejection(p.Current) != "" || p.Active.Version == p.Current.Version && p.Failure != "" {
+	if p.removeRejection(p.Current); p.Active.Version == p.Current.Version && p.Failure != "" {
 		p.restartSteps()
 	}
-	p.Rejections = slices.DeleteFunc(p.Rejections, func(r Rejection) bool { return r.Version == p.Current.Version })
 	s.setActive(p, p.Current)
 }
 
@@ -201,11 +209,8 @@ func (s *state) failStep(p *Pointer, failure error) {
 // ErrInterrupted is the failure of a step that has begun MaxAttemptCount times without a result.
 var ErrInterrupted = fmt.Errorf("restarts interrupted %d attempts", MaxAttemptCount)
 
-// pruneRejections keeps the latest rejection, so that a tag may return to its version, and those that selectActive reads.
+// pruneRejections keeps those that selectActive reads.
 func (p *Pointer) pruneRejections() {
-	if len(p.Rejections) == 0 {
-		return
-	}
-	needed := []object.Digest{p.Rejections[len(p.Rejections)-1].Version, p.Current.Version, p.Previous.Version, p.Active.Version}
+	needed := []object.Digest{p.Current.Version, p.Previous.Version, p.Active.Version}
 	p.Rejections = slices.DeleteFunc(p.Rejections, func(r Rejection) bool { return !slices.Contains(needed, r.Version) })
 }

@@ -57,6 +57,10 @@ func (s *state) setPointer(image Image) {
 	if updated.Current.Manifest != image.Manifest {
 		updated.Previous = updated.Current
 	}
+	if retrySequence := s.Tags[image.Reference].RetrySequence; updated.Current.Version != image.Version ||
+		updated.Current.Sequence < retrySequence && retrySequence <= image.Sequence {
+		updated.removeRejection(image)
+	}
 	updated.Current = image
 	if updated.Active.Version.IsZero() || updated.Active.Version == image.Version {
 		s.setActive(&updated, image)

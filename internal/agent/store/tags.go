@@ -12,6 +12,8 @@ type TagRecord struct {
 	Site     string        `json:"site,omitempty"`
 	Sequence uint64        `json:"sequence"`
 	Version  object.Digest `json:"version"`
+	// RetrySequence is as in protocol.TagRecord.
+	RetrySequence uint64 `json:"retry_sequence,omitempty"`
 	// Signed is the encoding of the registry's signed record, which the agent relays to peers.
 	Signed []byte `json:"signed"`
 }

@@ -51,6 +51,7 @@ func New(metadataStore *metadata.Store, packs *packstore.Store) *Service {
 // RegisterRoutes serves the routes of a push.
 func (s *Service) RegisterRoutes(router *access.Router) {
 	access.Register(router, protocol.FindMissing, s.FindMissing)
+	access.Register(router, protocol.BuildRelease, s.BuildRelease)
 	access.Register(router, protocol.CommitVersion, s.CommitVersion)
 	router.Handle(protocol.UploadObjects.Pattern(), protocol.UploadObjects.Scope,
 		protocol.NewRawHandler(func(ctx context.Context, input io.Reader, output *protocol.ResponseStream) error {

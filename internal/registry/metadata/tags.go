@@ -41,6 +41,7 @@ func (t tagState) listNamedVersions() []versionPrefix {
 // deriveSequences sets the RollbackSequence and ReleaseSequence of next, the event that follows t.
 func (t tagState) deriveSequences(next protocol.TagEvent) protocol.TagEvent {
 	next.RollbackSequence, next.ReleaseSequence, next.ReleaseTime = t.Event.RollbackSequence, t.Event.ReleaseSequence, t.Event.ReleaseTime
+	next.RetrySequence = max(next.RetrySequence, t.Event.RetrySequence)
 	if next.GetNewestVersion() != t.Event.GetNewestVersion() {
 		next.ReleaseSequence = next.Sequence
 	}
@@ -183,6 +184,9 @@ func (s *Store) prepareTagUpdate(ctx context.Context, transaction *Transaction, 
 		return record, err
 	}
 	record.Sequence = max(current.Value.Event.GetLastSequence(), floor.Value) + 1
+	if record.Version == current.Value.Event.GetNewestVersion() {
+		record.RetrySequence = record.Sequence
+	}
 	event := current.Value.deriveSequences(protocol.TagEvent{TagRecord: record, Rollout: protocol.Rollout{Pins: current.Value.Event.Rollout.Pins}})
 	record = event.TagRecord
 	s.appendTagWrites(ctx, transaction, tagState{

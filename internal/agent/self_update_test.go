@@ -1,0 +1,86 @@
+package agent_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+const agentTag = "wisp/agent:stable"
+
+// pushAgent lets r adopt the image first, because encoding a whole binary for the uplink takes long.
+func (r *testRobot) pushAgent(content []byte) object.Digest {
+	s, directory := r.site, r.site.TempDir()
+	require.NoError(s, os.WriteFile(filepath.Join(directory, "wisp"), content, 0o755))
+	s.runAdmin("adopt", "rootfs:"+directory, "--data-dir", r.directory)
+	return s.pushSource("rootfs:"+directory, agentTag)
+}
+
+// isRunningBinary reports whether the launcher of r has a child whose executable is content.
+func (r *testRobot) isRunningBinary(content []byte) bool {
+	paths, _ := filepath.Glob("/proc/[0-9]*/status") // The pattern is valid.
+	for _, path := range paths {
+		if status, _ := os.ReadFile(path); strings.Contains(string(status), fmt.Sprintf("\nPPid:\t%d\n", r.process.Process.Pid)) {
+			actual, _ := os.ReadFile(filepath.Join(filepath.Dir(path), "exe")) // The process may have exited.
+			return object.ComputeDigest(actual) == object.ComputeDigest(content)
+		}
+	}
+	return false
+}
+
+// waitForAgentResult returns the health failure of version, once its activation has a result.
+func (r *testRobot) waitForAgentResult(version object.Digest) (failure string) {
+	r.site.waitUntil("the agent's image has a result", func() bool {
+		status := r.getStatus()
+		if len(status.Images) == 0 || status.Name == "" {
+			return false
+		}
+		failure = status.Images[0].HealthFailure
+		return status.Images[0].Digest == version && !status.Images[0].IsHealthCheckPending
+	})
+	return failure
+}
+
+func TestAgentUpdatesItselfAndReturnsFromBrokenBinaries(t *testing.T) {
+	s := startSite(t)
+	installed, err := os.ReadFile(s.executable)
+	require.NoError(t, err)
+	updated := slices.Concat(installed, []byte("next release"))
+	arguments := []string{"--self-update", agentTag, "--on-activate", "false"}
+	robot := s.newRobot().startAgent(arguments...)
+
+	require.Contains(t, robot.waitForAgentResult(robot.pushAgent([]byte("#!/bin/sh\nexit 3"))), "exit status 3")
+	require.Empty(t, robot.waitForAgentResult(robot.pushAgent(updated)))
+	require.True(t, robot.isRunningBinary(updated))
+
+	require.Contains(t, robot.waitForAgentResult(robot.pushAgent([]byte("not a program"))), "exec format error")
+	require.True(t, robot.isRunningBinary(updated))
+
+	// This binary kills the launcher, as a power loss would.
+	rebooting := robot.pushAgent([]byte("#!/bin/sh\nkill -KILL $PPID"))
+	for range 3 {
+		require.Error(t, robot.process.Wait())
+		robot.process = s.buildCommand(t.Context(), robot.endpoint, robot.token, robot.process.Args[1:]...)
+		require.NoError(t, robot.process.Start())
+	}
+	require.Contains(t, robot.waitForAgentResult(rebooting), "restarts interrupted 3 attempts")
+	require.True(t, robot.isRunningBinary(updated))
+
+	require.Zero(t, robot.stopAgent(syscall.SIGTERM))
+	require.NoError(t, os.Truncate(filepath.Join(robot.directory, "binaries", object.ComputeDigest(updated).Hex()), 100))
+	require.True(t, robot.startAgent(arguments...).isRunningBinary(installed))
+}
+
+func TestAgentReturnsFromABinaryThatHangs(t *testing.T) {
+	s := startSite(t)
+	robot := s.newRobot().startAgent("--self-update", agentTag, "--hook-timeout", "1s")
+	require.Contains(t, robot.waitForAgentResult(robot.pushAgent([]byte("#!/bin/sh\nexec sleep 600"))), "not healthy within 11s")
+}

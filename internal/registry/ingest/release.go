@@ -1,0 +1,119 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/packstore"
+)
+
+// BuildRelease implements protocol.BuildRelease.
+func (s *Service) BuildRelease(ctx context.Context, request protocol.ReleaseRequest) (digest object.Digest, err error) {
+	members, err := s.resolveMembers(ctx, request)
+	if err != nil {
+		return digest, err
+	}
+	if err := s.validations.Acquire(ctx, 1); err != nil {
+		return digest, err
+	}
+	defer s.validations.Release(1)
+
+	writer := s.packs.NewWriter()
+	if digest, err = s.storeRelease(ctx, members, pageSink{writer, s.packs}); err == nil {
+		err = writer.Commit(ctx)
+	}
+	if err == nil {
+		s.pending.holdWriter(ctx, writer)
+		return digest, nil
+	}
+
+	if writer.Close(); errors.Is(err, manifest.ErrInvalid) {
+		err = protocol.Errorf(protocol.CodeInvalid, "release: %w", err)
+	}
+	return digest, err
+}
+
+func (s *Service) resolveMembers(ctx context.Context, request protocol.ReleaseRequest) (map[string]*manifest.Version, error) {
+	if count := len(request.Members); count == 0 || count > manifest.MaxMemberCount {
+		return nil, protocol.Errorf(protocol.CodeInvalid, "the release has %d members, expected 1 to %d", count, manifest.MaxMemberCount)
+	}
+
+	members := map[string]*manifest.Version{}
+	for name, source := range request.Members {
+		resolution, err := s.metadata.Resolve(ctx, source)
+		if err == nil {
+			members[name], err = manifest.DecodeVersion(resolution.Version)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("member %q: %w", name, err)
+		}
+	}
+	return members, nil
+}
+
+// storeRelease makes a manifest for each platform of a member that all members can run on.
+func (s *Service) storeRelease(ctx context.Context, members map[string]*manifest.Version, sink object.Sink) (object.Digest, error) {
+	isListed := map[string]bool{}
+	for _, version := range members {
+		for _, platform := range version.Platforms {
+			isListed[platform.Platform] = true
+		}
+	}
+	delete(isListed, manifest.ArtifactPlatform)
+
+	release, mismatch := &manifest.Version{}, errors.New("they are artifacts")
+	for _, platform := range slices.Sorted(maps.Keys(isListed)) {
+		root, err := s.storePlatform(ctx, members, platform, sink)
+		switch {
+		case errors.Is(err, manifest.ErrPlatformNotFound):
+			mismatch = err
+		case err != nil:
+			return object.Digest{}, err
+		default:
+			release.Platforms = append(release.Platforms, manifest.PlatformManifest{Platform: platform, Manifest: root})
+		}
+	}
+
+	if len(release.Platforms) == 0 {
+		return object.Digest{}, protocol.Errorf(protocol.CodeInvalid, "the members have no common platform: %w", mismatch)
+	}
+	return manifest.StoreVersion(ctx, sink, release)
+}
+
+func (s *Service) storePlatform(ctx context.Context, members map[string]*manifest.Version, platform string, sink object.Sink) (object.Digest, error) {
+	images, entryCount := map[string]*manifest.Manifest{}, 0
+	for name, version := range members {
+		root, err := version.SelectPlatform(platform)
+		if err == nil {
+			images[name], err = manifest.Loader{Source: s.packs}.Load(ctx, root)
+		}
+		if err != nil {
+			return object.Digest{}, fmt.Errorf("member %q: %w", name, err)
+		}
+		if entryCount += len(images[name].Entries); entryCount >= manifest.MaxEntryCount {
+			return object.Digest{}, fmt.Errorf("%w: the members exceed the limit of %d entries", manifest.ErrInvalid, manifest.MaxEntryCount)
+		}
+	}
+
+	release, err := manifest.NewRelease(platform, images)
+	if err != nil {
+		return object.Digest{}, err
+	}
+	return manifest.Store(ctx, sink, release)
+}
+
+// pageSink is a manifest.Reserver. A page that is collected before the commit makes the client repeat the request.
+type pageSink struct {
+	*packstore.Writer
+	packs *packstore.Store
+}
+
+func (s pageSink) Reserve(ctx context.Context, digests []object.Digest) ([]object.Digest, error) {
+	return s.packs.FindMissing(ctx, digests)
+}
