@@ -92,6 +92,10 @@ A prototype compared the alternatives with 180,000 files in 20,000 directories, 
   filesystem the outer overlay can use `xino=on`.
 - **Wrong guess:** removing old layers once a minute was enough. On a filesystem of 8,192 inodes each update then waited that minute.
 
+What each step gained at 180,000 files: the layers on disk removed the 7-8 s of a start without EROFS. The store's check without a `stat`
+of each file took a start from 0.51-0.61 s to 0.16-0.17 s, and a cold one from 1.2 s to 0.27 s. Comparing only the manifest pages that differ
+from the base's left 0.2 s for preparing a typical build; the full comparison that it replaced was not timed on an idle machine.
+
 ## A container dies with `wisp run`
 
 runc put containers beside the caller's cgroup v2, and forwarded a killed `wisp run` only as SIGTERM. Two restarts left three copies.

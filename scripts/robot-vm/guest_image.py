@@ -1,5 +1,6 @@
 """Builds the kernel, initramfs and root disk of the guest from Debian's packages."""
 
+import argparse
 import json
 import re
 import shutil
@@ -47,12 +48,12 @@ WantedBy=multi-user.target
 """
 
 
-def get_debian_mirror():
+def get_debian_mirror() -> str:
     targets = run_command("apt-get", "indextargets", "--format", "$(REPO_URI)", "Origin: Debian", "Label: Debian")
     return targets.split()[0]
 
 
-def download_kernel(directory, suite):
+def download_kernel(directory: Path, suite: str) -> str:
     """Extract the lowest-numbered amd64 kernel package of suite into directory/kernel and return its release."""
     for name in ("lists/partial", "cache/archives/partial", "empty"):
         (directory / name).mkdir(parents=True)
@@ -72,13 +73,13 @@ def download_kernel(directory, suite):
     return release
 
 
-def list_module_files(kernel_directory, release, names):
+def list_module_files(kernel_directory: Path, release: str, names: list[str]) -> list[Path]:
     """Return the files of the modules in names and of their dependencies, in load order."""
     output = run_command("modprobe", "-d", kernel_directory, "-S", release, "-a", "--show-depends", *names)
     return list(dict.fromkeys(Path(path) for path in re.findall(r"^insmod (\S+)", output, re.MULTILINE)))
 
 
-def prepare_machine(arguments):
+def prepare_machine(arguments: argparse.Namespace) -> None:
     arguments.vm_directory.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(dir=arguments.vm_directory) as name:
         directory = Path(name)
@@ -90,7 +91,7 @@ def prepare_machine(arguments):
 
         for child in ("bin", "dev", "root", "modules"):
             (initramfs / child).mkdir(parents=True)
-        shutil.copy(shutil.which("busybox"), initramfs / "bin/busybox")
+        shutil.copy("/bin/busybox", initramfs / "bin/busybox")
         for index, path in enumerate(list_module_files(kernel, release, BOOT_MODULES)):
             shutil.copy(path, initramfs / f"modules/{index:02}-{path.name}")
         write_file(initramfs / "init", INITRAMFS_INIT, 0o755)

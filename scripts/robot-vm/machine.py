@@ -1,10 +1,13 @@
 """The guest in QEMU."""
 
+import argparse
 import base64
 import os
+import random
 import shutil
 import socket
 import subprocess
+from pathlib import Path
 
 from common import GUEST_REGISTRY_HOST, MEBIBYTE, PROXY_PORT, run_command
 from disk import VolatileDisk
@@ -22,8 +25,9 @@ FILESYSTEMS = {
 class Machine:
     """A guest with a disposable root disk, a read-only /payload and a persistent /data on a VolatileDisk."""
 
-    def __init__(self, directory, arguments, ca_path):
-        self.directory, self.arguments, self.process = directory, arguments, None
+    def __init__(self, directory: Path, arguments: argparse.Namespace, ca_path: Path) -> None:
+        self.directory, self.arguments = directory, arguments
+        self.process: subprocess.Popen[bytes] | None = None
         self.console_path = directory / "console.log"
         payload = directory / "payload"
         payload.mkdir()
@@ -37,12 +41,12 @@ class Machine:
         self.listener = socket.create_server(str(directory / "command.sock"), family=socket.AF_UNIX)
         self.listener.settimeout(30)
 
-    def format_disk(self):
+    def format_disk(self) -> None:
         with open(self.image_path, "wb") as file:
             file.truncate(self.arguments.disk_mib * MEBIBYTE)
         run_command(*FILESYSTEMS[self.arguments.filesystem][0].split(), self.image_path)
 
-    def boot_guest(self, uses_systemd, token):
+    def boot_guest(self, uses_systemd: bool, token: str) -> None:
         parameters = ["console=ttyS0", "quiet", "panic=-1", "mitigations=off", "net.ifnames=0", "cryptomgr.notests",
                       "apparmor=0",
                       "guest_init=" + ("/lib/systemd/systemd" if uses_systemd else "/usr/local/sbin/minimal-init")]
@@ -75,21 +79,21 @@ class Machine:
         if exit_code != 0:
             raise RuntimeError(f"cannot mount the data disk: {output} {self.read_console()[-2000:]}")
 
-    def run_script(self, script):
+    def run_script(self, script: str) -> tuple[int, str]:
         """Run script with bash in the guest. Return its exit code and its combined output."""
         self.connection.sendall(base64.b64encode(script.encode()) + b"\n")
         exit_code, _, output = self.reader.readline().partition(" ")
         return int(exit_code), base64.b64decode(output).decode(errors="replace")
 
-    def read_console(self):
+    def read_console(self) -> str:
         return self.console_path.read_text(errors="replace")
 
-    def cut_power(self, generator):
+    def cut_power(self, generator: random.Random) -> int:
         self.disk.is_cut.set()
         self.kill_guest()
         return self.disk.drop_unflushed_blocks(generator)
 
-    def kill_guest(self):
+    def kill_guest(self) -> None:
         if self.process:
             self.process.kill()
             self.process.wait()

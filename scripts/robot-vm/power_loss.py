@@ -1,11 +1,13 @@
 """Cuts the power during updates, and checks what "wisp run" and "docker run" start afterwards."""
 
+import argparse
 import json
 import random
 import time
 
 from common import MEBIBYTE, REFERENCE, wait_until
-from registry import DESCRIBE_TREE
+from machine import Machine
+from registry import DESCRIBE_TREE, Registry, Uplink
 
 START_DOCKER = """setsid -f dockerd >/run/dockerd.log 2>&1
 timeout 200 sh -c 'until docker images >/dev/null 2>&1; do sleep 1; done' || { tail /run/dockerd.log; exit 1; }"""
@@ -18,20 +20,21 @@ START_COMMANDS = {
 class PowerLossTest:
     """Interrupts each update up to twice, and checks the robot after each reboot."""
 
-    def __init__(self, arguments, registry, machine, uplink):
+    def __init__(self, arguments: argparse.Namespace, registry: Registry, machine: Machine, uplink: Uplink) -> None:
         self.arguments, self.registry, self.machine, self.uplink = arguments, registry, machine, uplink
         self.generator = random.Random(arguments.seed)
         self.cut_count = self.site_count = self.failure_count = 0
-        self.token, self.reported_build, self.is_agent_running = None, None, False
-        self.docker_build = None  # The latest build that Docker has started.
-        self.reference_bytes = {}  # Keyed by whether the update is a robot's first image.
+        self.token, self.is_agent_running = "", False
+        self.reported_build: int | None = None
+        self.docker_build: int | None = None  # The latest build that Docker has started.
+        self.reference_bytes: dict[bool, int] = {}  # Keyed by whether the update is a robot's first image.
         self.update_seconds, self.update_flush_count = 10.0, 60  # Replaced by each uninterrupted update.
 
-    def print_event(self, event, **fields):
+    def print_event(self, event: str, **fields: object) -> None:
         self.failure_count += event == "failure"
         print(json.dumps({"event": event, "filesystem": self.arguments.filesystem, **fields}), flush=True)
 
-    def create_robot(self):
+    def create_robot(self) -> None:
         if self.machine.process:
             self.machine.cut_power(self.generator)
             self.machine.format_disk()
@@ -40,23 +43,23 @@ class PowerLossTest:
         self.reported_build, self.docker_build, self.is_agent_running = None, None, False
         self.boot_robot()
 
-    def boot_robot(self):
+    def boot_robot(self) -> None:
         self.machine.boot_guest(False, self.token)
         exit_code, output = self.machine.run_script(START_DOCKER)
         if exit_code != 0:
             raise RuntimeError(f"Docker did not start: {output}")
 
-    def start_agent(self):
+    def start_agent(self) -> None:
         if not self.is_agent_running:
             self.machine.run_script(f"""
                 setsid -f wisp agent --follow {REFERENCE} --docker-address /run/docker.sock --on-ready 'echo "ready $WISP_DIGEST" >/dev/ttyS0' >/dev/ttyS0 2>&1
                 setsid -f wisp run {REFERENCE} -- /bin/sh -c 'while :; do echo x >>/tmp/log; sleep 1; done' >/dev/null 2>&1""")
         self.is_agent_running = True
 
-    def is_reported(self, build):
+    def is_reported(self, build: int) -> bool:
         return f"ready {self.registry.digests[build]}" in self.machine.read_console()
 
-    def start_image(self, runtime, earliest_build, build):
+    def start_image(self, runtime: str, earliest_build: int | None, build: int) -> int | None:
         """Return the build that runtime starts, which must be in that range. If earliest_build is None, it may have none."""
         exit_code, output = self.machine.run_script(
             f'{START_COMMANDS[runtime]} /bin/sh -c "{DESCRIBE_TREE}" 2>/run/errors || {{ cat /run/errors; exit 1; }}')
@@ -67,13 +70,13 @@ class PowerLossTest:
             self.print_event("failure", check="atomic-image", runtime=runtime, expected_builds=[earliest_build, build], output=output[-800:])
         return None
 
-    def check_container(self, build):
+    def check_container(self, build: int) -> int | None:
         """Check both runtimes, and return the build that "wisp run" starts."""
         self.docker_build = self.start_image("docker", self.docker_build, build)
         self.reported_build = self.start_image("wisp", self.reported_build, build)
         return self.reported_build
 
-    def interrupt_update(self, build):
+    def interrupt_update(self, build: int) -> int | None:
         """Cut the power and reboot. Return the build that the robot then starts without an agent."""
         disk, trigger = self.machine.disk, self.generator.choice(["flush"] * 5 + ["delay"] * 2 + ["ready"])
         deadline = time.monotonic() + self.generator.uniform(0, self.update_seconds)
@@ -93,7 +96,7 @@ class PowerLossTest:
                          docker_started={None: "none", build: "new"}.get(self.docker_build, "old"))
         return started_build
 
-    def run_update(self, maximum_cut_count):
+    def run_update(self, maximum_cut_count: int) -> None:
         is_first_image = self.reported_build is None
         start_bytes, start_cuts, start_flushes = self.uplink.byte_count, self.cut_count, self.machine.disk.flush_count
         build = self.registry.push_build()
@@ -122,7 +125,7 @@ class PowerLossTest:
         if byte_count > reference_bytes * 1.02 + (128 << 10) + cut_count * MEBIBYTE:
             self.print_event("failure", check="single-transfer", bytes=byte_count, reference_bytes=reference_bytes, cuts=cut_count)
 
-    def run_cycles(self):
+    def run_cycles(self) -> bool:
         self.create_robot()
         self.run_update(0)
         self.run_update(0)

@@ -8,6 +8,7 @@ import shutil
 import socket
 import subprocess
 import threading
+from pathlib import Path
 
 from common import GUEST_REGISTRY_HOST, MEBIBYTE, PROXY_PORT, REFERENCE, REGISTRY_PORT, run_command, wait_until
 
@@ -19,19 +20,19 @@ DESCRIBE_TREE = ("cat /build; { find /app -type f | sort | xargs sha256sum; "
 class Uplink:
     """A TCP proxy to the registry that counts the bytes that the registry sends."""
 
-    def __init__(self):
+    def __init__(self) -> None:
         self.byte_count = 0
         self.listener = socket.create_server(("127.0.0.1", PROXY_PORT))
         threading.Thread(target=self.accept_connections, daemon=True).start()
 
-    def accept_connections(self):
+    def accept_connections(self) -> None:
         while True:
             robot, _ = self.listener.accept()
             registry = socket.create_connection(("127.0.0.1", REGISTRY_PORT))
             threading.Thread(target=self.copy_stream, args=(robot, registry, False), daemon=True).start()
             threading.Thread(target=self.copy_stream, args=(registry, robot, True), daemon=True).start()
 
-    def copy_stream(self, source, target, is_counted):
+    def copy_stream(self, source: socket.socket, target: socket.socket, is_counted: bool) -> None:
         with contextlib.suppress(OSError):
             while data := source.recv(65536):
                 self.byte_count += len(data) if is_counted else 0
@@ -44,10 +45,11 @@ class Uplink:
 class Registry:
     """A one-node registry, and a series of builds of one image."""
 
-    def __init__(self, directory, binary, seed):
+    def __init__(self, directory: Path, binary: Path, seed: int) -> None:
         self.binary, self.tree, self.generator = binary, directory / "tree", random.Random(seed)
         self.credentials = directory / "cluster"
-        self.descriptions, self.digests = [], []
+        self.descriptions: list[list[str]] = []
+        self.digests: list[str] = []
         run_command(binary, "registry", "init", "--output-dir", self.credentials,
                     "--node", f"a=127.0.0.1:{REGISTRY_PORT}", "--host", GUEST_REGISTRY_HOST)
         self.process = subprocess.Popen(
@@ -55,25 +57,26 @@ class Registry:
             stderr=open(directory / "registry.log", "w"), env={"GOMAXPROCS": "2"})
         wait_until(lambda: self.is_healthy(), 60, "the registry to start")
 
-    def is_healthy(self):
+    def is_healthy(self) -> bool:
         with contextlib.suppress(RuntimeError):
             return bool(self.call_wisp("cluster", "status"))
+        return False
 
-    def call_wisp(self, *arguments):
+    def call_wisp(self, *arguments: object) -> str:
         return run_command(self.binary, *arguments, env={
             "WISP_REGISTRY": f"https://127.0.0.1:{REGISTRY_PORT}", "WISP_CA_FILE": str(self.credentials / "ca.pem"),
             "WISP_TOKEN": (self.credentials / "admin-token").read_text().strip(), "GOMAXPROCS": "2",
             "XDG_CACHE_HOME": str(self.tree.parent / "cache")})
 
-    def write_random_file(self, name, size):
+    def write_random_file(self, name: str, size: int) -> None:
         path = self.tree / "app" / name
         path.parent.mkdir(parents=True, exist_ok=True)
         path.write_bytes(self.generator.randbytes(size))
 
-    def create_first_tree(self):
+    def create_first_tree(self) -> None:
         for name in ("bin", "tmp"):
             (self.tree / name).mkdir(parents=True)
-        shutil.copy(shutil.which("busybox"), self.tree / "bin/busybox")
+        shutil.copy("/bin/busybox", self.tree / "bin/busybox")
         for applet in "sh cat find sort xargs sha256sum stat sleep".split():
             (self.tree / "bin" / applet).symlink_to("busybox")
         for index in range(300):
@@ -84,7 +87,7 @@ class Registry:
         os.setxattr(self.tree / "app/linked-a", "user.origin", b"image")
         (self.tree / "app/current").symlink_to("library.bin")
 
-    def push_build(self):
+    def push_build(self) -> int:
         """Push a build with new, patched, sparse, deleted and metadata-only files. Return its number."""
         number = len(self.digests)
         if number == 0:

@@ -29,10 +29,13 @@ from registry import Registry, Uplink
 from runtimes import check_runtimes
 
 
-def parse_arguments():
+def resolve_path(text: str) -> Path:
+    return Path(text).resolve()
+
+
+def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     commands = parser.add_subparsers(dest="command", required=True)
-    resolve_path = lambda text: Path(text).resolve()
     for name in ("prepare", "check", "power-loss"):
         command = commands.add_parser(name)
         command.add_argument("vm_directory", type=resolve_path, help="directory of the kernel and the root disk")
@@ -52,7 +55,7 @@ def parse_arguments():
     return parser.parse_args()
 
 
-def main():
+def main() -> int:
     arguments = parse_arguments()
     if arguments.command == "prepare":
         prepare_machine(arguments)

@@ -1,7 +1,8 @@
 """Starts one image in every documented way, under systemd."""
 
 from common import REFERENCE
-from registry import DESCRIBE_TREE
+from machine import Machine
+from registry import DESCRIBE_TREE, Registry
 
 DESCRIBE = f'/bin/sh -c "{DESCRIBE_TREE}"'
 SETUP = f"""set -e; uname -r
@@ -29,7 +30,8 @@ UNIT = f"""set -e
     systemd-run --quiet --pipe -p MemoryMax=150M /payload/wisp run {REFERENCE} -- {DESCRIBE}"""
 SCRIPTS = {
     "run": f"wisp run {REFERENCE} -- {ONE_DEVICE}",
-    "real-time": f"wisp run {REFERENCE} --cap-add SYS_NICE -v /usr:/usr:ro -v /lib:/lib:ro -v /lib64:/lib64:ro -e PATH=/bin -- /usr/bin/chrt --fifo 50 {DESCRIBE}",
+    "real-time": f"wisp run {REFERENCE} --cap-add SYS_NICE -v /usr:/usr:ro -v /lib:/lib:ro -v /lib64:/lib64:ro -e PATH=/bin "
+                 f"-- /usr/bin/chrt --fifo 50 {DESCRIBE}",
     "unit": UNIT,
     "export": f"wisp export {REFERENCE} /data/export && chroot /data/export {DESCRIBE}",
     "mount": f"wisp mount {REFERENCE} /run/app && chroot /run/app {DESCRIBE} && wisp unmount /run/app >&2",
@@ -40,7 +42,7 @@ SCRIPTS = {
 }
 
 
-def check_runtimes(registry, machine):
+def check_runtimes(registry: Registry, machine: Machine) -> bool:
     """Return whether every script showed the expected tree."""
     machine.boot_guest(True, registry.call_wisp("token", "create", "--site", "depot").strip())
     registry.push_build()
