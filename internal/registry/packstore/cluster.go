@@ -33,8 +33,8 @@ type cluster struct {
 	// conditions is the result of the latest probeNodes.
 	conditions atomic.Pointer[nodeConditions]
 	// readTimeouts maps a node name to the time.Time at which a read from it last timed out.
-	readTimeouts sync.Map
-	readSpeeds   readSpeeds
+	readTimeouts            sync.Map
+	readSpeeds, writeSpeeds nodeSpeeds
 
 	mutex   sync.Mutex
 	clients map[string]*replica.Client // by endpoint

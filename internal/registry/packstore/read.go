@@ -134,7 +134,7 @@ func readPackRange[T any](ctx context.Context, s *Store, record catalog.Record, 
 				return err
 			}
 			if listed.Node != s.cluster.localName {
-				s.cluster.readSpeeds.recordRead(listed.Node, length, time.Since(startTime))
+				s.cluster.readSpeeds.recordTransfer(listed.Node, length, time.Since(startTime))
 			}
 			result, err = decode(stored)
 			return err
@@ -176,7 +176,7 @@ func (s *Store) rankReplicas(replicas []catalog.Replica) []catalog.Replica {
 		if timeoutTime, found := s.cluster.readTimeouts.Load(listed.Node); found && time.Since(timeoutTime.(time.Time)) < readTimeoutPenalty {
 			return math.MaxInt
 		}
-		if s.cluster.readSpeeds.isSlow(listed.Node) {
+		if s.IsSlowNode(listed.Node) {
 			return math.MaxInt - 1
 		}
 		return int(computeRank(listed.ID, s.cluster.localName)[0])

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/google/uuid"
 
@@ -139,10 +140,14 @@ func (s *Store) addReplica(ctx context.Context, record catalog.Record, content [
 }
 
 func (s *Store) writeReplica(ctx context.Context, value catalog.Pack, listed catalog.Replica, content []byte) error {
+	startTime := time.Now()
 	err := s.cluster.callNode(listed.Node, func(node replica.Node) error {
 		request := replica.WriteRequest{File: value.GetFile(listed), Summary: value.Summary, MayUseReserve: value.MayUseReserve}
 		return node.WriteFile(ctx, request, bytes.NewReader(content))
 	})
+	if err == nil && listed.Node != s.cluster.localName && len(content) >= minMeasuredWriteSize {
+		s.cluster.writeSpeeds.recordTransfer(listed.Node, int64(len(content)), time.Since(startTime))
+	}
 	if isRefusal(err) {
 		s.logger.Warn("a node refused a replica", "error", err)
 	}

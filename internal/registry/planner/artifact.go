@@ -108,7 +108,17 @@ func (s *Service) rankNodes(ctx context.Context, job job) ([]metadata.Node, erro
 	nodes, err := s.config.Metadata.ListNodes(ctx)
 	computeRank := func(node metadata.Node) object.Digest { return object.ComputeDigest(append(job.Key[:], node.Name...)) }
 	slices.SortFunc(nodes, func(left, right metadata.Node) int { return computeRank(left).Compare(computeRank(right)) })
-	return nodes, err
+
+	// A slow node comes last, because it would delay every plan by the transfer of its share of the bundles.
+	var fastNodes, slowNodes []metadata.Node
+	for _, node := range nodes {
+		if s.config.Packs.IsSlowNode(node.Name) {
+			slowNodes = append(slowNodes, node)
+		} else {
+			fastNodes = append(fastNodes, node)
+		}
+	}
+	return append(fastNodes, slowNodes...), err
 }
 
 func (s *Service) computeOnNode(ctx context.Context, node metadata.Node, job job, timeout time.Duration) (result artifact, err error) {
