@@ -66,17 +66,21 @@ func TestSupersededBuildCostsOnlyWhatHasArrivedAndWhatIsShared(t *testing.T) {
 	}
 }
 
-func TestRollbackToABuildThatSharesAPartlyDownloadedFileResumesIt(t *testing.T) {
-	s := startSite(t)
-	files := fileSizes{"large": 12 * mebibyte, "fix": 64}
-	digest := s.pushImage("app:pinned", files)
-	robots, _ := s.startSlowDownload(fileSizes{"large": 12 * mebibyte, "other-fix": 64})
-	s.waitForUplinkBytes(4 * mebibyte)
-	s.runAdmin("rollout", "pin", "app:pinned", followedTag, "--site", "depot")
+func TestPinToABuildThatHasAPartlyDownloadedFileResumesIt(t *testing.T) {
+	t.Parallel()
+	for name, appendedSize := range map[string]int{"equal": 0, "longer": 64} {
+		t.Run(name, func(t *testing.T) {
+			s := startSite(t)
+			files := fileSizes{"large": 12*mebibyte + appendedSize, "fix": 64}
+			digest := s.pushImage("app:pinned", files)
+			robots, _ := s.startSlowDownload(fileSizes{"large": 12 * mebibyte, "other-fix": 64})
+			s.waitForUplinkBytes(4 * mebibyte)
+			s.runAdmin("rollout", "pin", "app:pinned", followedTag, "--site", "depot")
 
-	s.isUplinkSlow.Store(false)
-	s.requireImage(followedTag, digest, files, robots...)
-	s.requireUplinkBytes(12 * mebibyte)
+			s.requireImage(followedTag, digest, files, robots...)
+			s.requireUplinkBytes(12 * mebibyte)
+		})
+	}
 }
 
 func TestFrequentBuildsDoNotStarveALargeUpdate(t *testing.T) {

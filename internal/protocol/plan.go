@@ -78,10 +78,12 @@ type ComparisonRequest struct {
 	Others []object.Digest `cbor:"3,keyasint"`
 }
 
-// SharedParts are bundles of a plan that can be decoded without its other bundles.
+// SharedParts are sets of bundles of a plan. Each set can be decoded without the other bundles.
 type SharedParts struct {
-	Plan  object.Digest `cbor:"1,keyasint"`
-	Parts SegmentSet    `cbor:"2,keyasint"`
+	Plan object.Digest `cbor:"1,keyasint"`
+	// Parts yields files that the compared plan yields too, and BaseParts files that resemble its other files.
+	Parts     SegmentSet `cbor:"2,keyasint,omitempty"`
+	BaseParts SegmentSet `cbor:"3,keyasint,omitempty"`
 }
 
 // PageRequest names a manifest page.

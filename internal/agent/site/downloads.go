@@ -88,7 +88,7 @@ func (l *leader) activateDownloads() {
 	for _, d := range l.downloads {
 		if required := d.prerequisite; d.isActive && required != nil && !l.view.HasManifest(required.manifest) {
 			source := l.activateDownload(Target{Repository: d.target.Repository, Platform: d.target.Platform, Manifest: required.manifest})
-			if !source.isStarted() {
+			if !source.isStarted() && source.prerequisite == nil {
 				source.planID = required.Plan
 			}
 		}

@@ -211,6 +211,11 @@ func (l *leader) buildPlanOperation(d *download) any {
 	}
 
 	request.Mode, request.Bases = protocol.PlanContentOnly, view.ListDeltaBases(target)
+	for _, shared := range d.reusedParts {
+		if state, isStored := l.plans[shared.Plan]; isStored && !shared.BaseParts.IsEmpty() {
+			request.Bases = slices.Insert(request.Bases, 0, state.Plan.Manifest)
+		}
+	}
 	return SearchSite{Request: request, IsDamaged: view.isDamaged(target.Manifest), ReusedParts: d.reusedParts}
 }
 

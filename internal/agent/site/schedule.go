@@ -68,9 +68,14 @@ func (l *leader) issueCredits() {
 		if l.bypassedBytes > WindowSize {
 			next, next.remainingBytes = oldest, 0
 		}
-		byteCount := l.issueCredit(next, freeBytes, totalBytes)
-		if byteCount == 0 {
+		allowedBytes := l.limitUnrecordedBytes(next.download, freeBytes)
+		byteCount := l.issueCredit(next, allowedBytes, totalBytes)
+		if byteCount == 0 && allowedBytes == freeBytes {
 			return
+		}
+		if byteCount == 0 {
+			demands = slices.DeleteFunc(demands, func(other demand) bool { return other.download == next.download })
+			continue
 		}
 
 		if freeBytes -= byteCount; next.download == oldest.download {

@@ -58,6 +58,8 @@ func (l *leader) comparePlan(d *download) {
 	p := d.progress
 	switch {
 	case p.isComparing:
+	case !l.listRequiredSegments(d).IsEmpty():
+		p.isCompared = true
 	case p.state.countBytes(p.state.getAllSegments()) <= maxSharedBytes || p.state.Plan.Mode == protocol.PlanManifestOnly:
 		p.isCompared = true
 	case d.isOutdated:
@@ -79,14 +81,25 @@ func (l *leader) listOtherPlans(d *download) (planIDs []object.Digest) {
 			continue
 		}
 
-		other := l.findDownload(manifest)
-		isRunning := other != nil && other.isActive && other.planID == planID && other.progress != nil && (other.progress.isCompared || other.progress.isComparing)
-		if isRunning && !other.isDormant() || state.countBytes(state.Copies[l.view[0].Name].Present) > maxSharedBytes {
+		if l.precedesNewPlans(state) {
 			planIDs = append(planIDs, planID)
 		}
 	}
 	slices.SortFunc(planIDs, object.Digest.Compare)
 	return planIDs[:min(len(planIDs), protocol.MaxComparedPlans)]
+}
+
+// precedesNewPlans reports whether a plan is running, or has delivered something. A plan whose own comparison is still
+// to come does not, so that two downloads never wait for each other.
+func (l *leader) precedesNewPlans(state PlanState) bool {
+	switch d := l.findDownload(state.Plan.Manifest); {
+	case d != nil && d.isActive && (d.prerequisite != nil || d.isDormant()):
+		return false
+	case d != nil && d.isActive && d.progress != nil && d.planID == state.Plan.ID:
+		return d.progress.isCompared || d.progress.isComparing
+	default:
+		return state.countBytes(state.Copies[l.view[0].Name].Present) > maxSharedBytes
+	}
 }
 
 // finishComparison replaces the plan of d by a prerequisite if it would send shared files twice.
@@ -100,7 +113,17 @@ func (l *leader) finishComparison(d *download, result Result) {
 	}
 
 	for _, shared := range result.Shared {
-		if state, isStored := l.plans[shared.Plan]; isStored && state.countBytes(shared.Parts) > maxSharedBytes {
+		state, isStored := l.plans[shared.Plan]
+		if !isStored {
+			continue
+		}
+
+		// A base is not worth more than the plan that it would shorten.
+		missing := shared.BaseParts.Difference(shared.Parts).Difference(state.Copies[l.view[0].Name].Present)
+		if estimateBytes(state, missing) > estimateBytes(d.progress.state, d.progress.listMissing()) {
+			shared.BaseParts = nil
+		}
+		if shared.Parts = shared.Parts.Union(shared.BaseParts); state.countBytes(shared.Parts) > maxSharedBytes {
 			l.discardPlan(d)
 			shared.Parts = shared.Parts.Union(protocol.NewPartSet(0, 1))
 			d.prerequisite = &prerequisite{SharedParts: shared, manifest: state.Plan.Manifest}
@@ -114,7 +137,7 @@ func (l *leader) finishComparison(d *download, result Result) {
 func (l *leader) stepPrerequisite(d *download) {
 	required, source := d.prerequisite, l.findDownload(d.prerequisite.manifest)
 	state, isStored := l.plans[required.Plan]
-	if !isStored || l.view.HasManifest(required.manifest) || source != nil && source.isStarted() && source.planID != required.Plan {
+	if !isStored || l.view.HasManifest(required.manifest) || source != nil && (source.prerequisite != nil || source.isStarted() && source.planID != required.Plan) {
 		d.prerequisite, d.reusedPlans = nil, append(d.reusedPlans, required.Plan)
 		return
 	}

@@ -7,6 +7,8 @@ import (
 )
 
 const (
+	// maxRepeatedSegments is the 1 MiB that a fault may cost: the window, and the first credits of a plan beside it.
+	maxRepeatedSegments = 1 << 20 / segmentSize
 	// maxIdleDuration is how long a failure may idle the uplink. Each robot that cannot lead adds rankDelay, and a
 	// side of a split LAN that was refused the lease asks again after refusalBackoff.
 	maxIdleDuration, rankDelay, refusalBackoff = 10 * time.Second, 6 * time.Second, time.Minute
@@ -41,7 +43,7 @@ func (s *simulation) recordDisturbance() { s.activityTime = s.now }
 
 func (s *simulation) checkPromises() {
 	switch idleTime := s.measureIdleTime(); {
-	case s.repeatedCount > s.faultCount*windowSegments:
+	case s.repeatedCount > s.faultCount*maxRepeatedSegments:
 		s.violation = fmt.Errorf("at %s, %d segments have crossed the uplink twice after %d faults", s.now, s.repeatedCount, s.faultCount)
 	case idleTime > s.computeIdleLimit():
 		s.violation = fmt.Errorf("at %s, the uplink has been idle for %s although the site could download", s.now, idleTime)

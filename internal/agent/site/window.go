@@ -23,6 +23,8 @@ const (
 	readmissionBytes = 16 << 20
 	// minRecordedBytes is the use of the window from which plans are recorded, so that a small update costs no write.
 	minRecordedBytes = WindowSize / 4
+	// maxUnrecordedBytes may be requested of other plans while one is recorded.
+	maxUnrecordedBytes = 1<<20 - WindowSize
 )
 
 // window decides how much a leader may request, and which robots are holders. It keeps this invariant, which depends
@@ -77,9 +79,12 @@ func (l *leader) countExposedBytes(d *download) (byteCount int64) {
 // the group counts only briefly: it may not need that image.
 func (l *leader) countFinishedLag(d *download, transfers []protocol.Transfer) (byteCount int64) {
 	for _, transfer := range transfers {
+		if running := l.findDownload(transfer.Manifest); running == nil || !running.isActive || !running.isRecorded() || running.progress.credited.IsEmpty() {
+			continue // Only a download that proceeds removes its absent holders.
+		}
 		for _, name := range transfer.Holders {
 			member, isInGroup := l.group.findMember(name)
-			if lag := d.progress.countLag(name); lag > byteCount && !transfer.Plan.IsZero() &&
+			if lag := d.progress.countLag(name); lag > byteCount &&
 				(!isInGroup || !member.HasManifest(d.target.Manifest) && !l.isDue(d.endTime+l.challengeTimeout)) {
 				byteCount = lag
 			}
@@ -140,7 +145,36 @@ func (l *leader) needsRecord(d *download) bool {
 	if findTransfer(l.transfers, d.target.Manifest).Plan == d.planID {
 		return true
 	}
-	return !p.credited.Intersection(p.held).IsEmpty() && (!p.ignoresHolders || len(l.listAwaitedRobots(d)) == 0) && l.countUsedBytes() >= minRecordedBytes
+	if p.credited.IsEmpty() || p.ignoresHolders && len(l.listAwaitedRobots(d)) > 0 {
+		return false
+	}
+	if slices.ContainsFunc(l.downloads, (*download).isRecorded) {
+		return p.state.countBytes(p.state.getAllSegments()) > maxUnrecordedBytes
+	}
+	return !p.credited.Intersection(p.held).IsEmpty() && l.countUsedBytes() >= minRecordedBytes
+}
+
+// limitUnrecordedBytes returns how much of freeBytes d may request. A successor without a holder may repeat a window
+// of the recorded plans, and knows nothing of the others.
+func (l *leader) limitUnrecordedBytes(d *download, freeBytes int64) int64 {
+	isUnrecorded := func(other *download) bool {
+		p := other.progress
+		return other.isActive && p != nil && !p.isComplete && !p.ignoresHolders && findTransfer(l.possibleRecords[0].Transfers, other.target.Manifest).Plan != other.planID
+	}
+	if !isUnrecorded(d) || !slices.ContainsFunc(l.downloads, func(other *download) bool { return other.isRecorded() && !isUnrecorded(other) }) {
+		return freeBytes
+	}
+
+	remainingBytes := int64(maxUnrecordedBytes)
+	for _, other := range l.downloads {
+		if isUnrecorded(other) {
+			remainingBytes -= other.progress.state.countBytes(other.progress.inFlight)
+		}
+	}
+	if d.isRecorded() {
+		remainingBytes = min(remainingBytes, maxUnrecordedBytes-d.progress.state.countBytes(d.progress.credited))
+	}
+	return min(freeBytes, remainingBytes)
 }
 
 func (l *leader) takeOverRecord(d *download) {

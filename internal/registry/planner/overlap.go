@@ -2,13 +2,15 @@ package planner
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// comparePlans reads only the plans, so its work is in proportion to their changes.
+// comparePlans reads only the plans and a few samples, so its work is in proportion to their changes.
 func (s *Service) comparePlans(ctx context.Context, request protocol.ComparisonRequest) (shared []protocol.SharedParts, err error) {
 	if err := s.config.CheckEpoch(ctx, request.Epoch); err != nil {
 		return nil, err
@@ -30,8 +32,11 @@ func (s *Service) comparePlans(ctx context.Context, request protocol.ComparisonR
 		if err != nil {
 			return nil, err
 		}
-		if parts := other.selectParts(wanted); !parts.IsEmpty() {
-			shared = append(shared, protocol.SharedParts{Plan: otherID, Parts: parts})
+
+		similar := findSimilarFiles(ctx, s.config.Packs, stored.listLargeOutputs(other.indexOutputs()), other.listLargeOutputs(wanted))
+		parts := protocol.SharedParts{Plan: otherID, Parts: other.selectParts(slices.Collect(maps.Keys(wanted))), BaseParts: other.selectParts(similar)}
+		if !parts.Parts.IsEmpty() || !parts.BaseParts.IsEmpty() {
+			shared = append(shared, parts)
 		}
 	}
 	return shared, nil
@@ -48,16 +53,16 @@ func (p *storedPlan) indexOutputs() map[object.Digest][]int {
 	return outputs
 }
 
-// selectParts returns the parts of p that decoding the keys of wanted needs: their bundles, and those that yield bases
+// selectParts returns the parts of p that decoding the files of wanted needs: their bundles, and those that yield bases
 // of any item in a selected bundle.
-func (p *storedPlan) selectParts(wanted map[object.Digest][]int) (parts protocol.SegmentSet) {
+func (p *storedPlan) selectParts(wanted []object.Digest) (parts protocol.SegmentSet) {
 	outputs, isSelected := p.indexOutputs(), make([]bool, len(p.Bundles))
 	var unvisited []int
 	selectFile := func(digest object.Digest) {
 		unvisited = append(unvisited, outputs[digest]...)
 		delete(outputs, digest)
 	}
-	for digest := range wanted {
+	for _, digest := range wanted {
 		selectFile(digest)
 	}
 
