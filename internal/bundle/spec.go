@@ -15,7 +15,7 @@ const (
 	MaxItemCount   = 1 << 16
 	MaxContentSize = 160 << 20
 	// MaxWindowSize replaces MaxContentSize for a bundle of one item.
-	MaxWindowSize  = 320 << 20
+	MaxWindowSize  = 480 << 20
 	MaxEncodedSize = MaxWindowSize + 1<<20
 	// MaxBaseSize and MaxExtentCount limit a base of several extents, and one that a decoder holds in memory.
 	MaxBaseSize    = 160 << 20

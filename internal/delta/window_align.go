@@ -2,6 +2,7 @@ package delta
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/delta/executable"
@@ -45,10 +46,11 @@ func (m *windowModel) alignTarget(ctx context.Context) error {
 	}
 	defer normalized.Close()
 	base, target := normalized.Bytes[:len(m.base)], normalized.Bytes[len(m.base):]
-	parallel.RunTasks(func() { m.normalizeBase(base) }, func() {
-		layout := executable.ParseLayout(m.target)
-		layout.NormalizeInto(target, m.target)
-	})
+	var baseErr, targetErr error
+	parallel.RunTasks(func() { baseErr = m.normalizeBase(base) }, func() { targetErr = m.normalizeFile(target, m.target) })
+	if err := errors.Join(baseErr, targetErr); err != nil {
+		return err
+	}
 
 	for _, pair := range m.pairRanges() {
 		if pair.isOpaque {
@@ -73,11 +75,25 @@ func (m *windowModel) alignTarget(ctx context.Context) error {
 	return nil
 }
 
-func (m *windowModel) normalizeBase(result []byte) {
+func (m *windowModel) normalizeBase(result []byte) error {
 	for _, file := range m.files {
-		layout := executable.ParseLayout(m.base[file.start:file.end])
-		layout.NormalizeInto(result[file.start:file.end], m.base[file.start:file.end])
+		if err := m.normalizeFile(result[file.start:file.end], m.base[file.start:file.end]); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+func (m *windowModel) normalizeFile(result, content []byte) error {
+	labels, err := scratch.New(m.SpoolDirectory, executable.MeasureLabels(content))
+	if err != nil {
+		return err
+	}
+	defer labels.Close()
+
+	layout := executable.ParseLayout(content)
+	layout.NormalizeInto(result, content, executable.ParseCompleteStructure(content, labels.Bytes))
+	return nil
 }
 
 // pairRanges covers the target with its large sections and the ranges between them.

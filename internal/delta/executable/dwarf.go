@@ -9,6 +9,9 @@ const (
 	formImplicitConstant = 0x21
 	attributeHighPC      = 0x12
 	operationAddress     = 0x03
+
+	// labelString marks an offset into .debug_str.
+	labelString = labelColumn + 2
 )
 
 // dwarfLimits bound the memory of the parser. What exceeds them gets no labels.
@@ -147,7 +150,7 @@ func (a attribute) selectLabel() Label {
 	case a.name == attributeHighPC:
 		return LabelSize
 	case a.form == formStringOffset:
-		return labelColumn + 2
+		return labelString
 	default:
 		return labelColumn + 3 + Label((a.name+a.form*37)%241)
 	}

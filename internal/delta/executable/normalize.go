@@ -12,16 +12,17 @@ func (l *Layout) Normalize(data []byte) []byte {
 		return data
 	}
 	result := make([]byte, len(data))
-	l.NormalizeInto(result, data)
+	l.NormalizeInto(result, data, ParseStructure(data, MaxLabelBytes))
 	return result
 }
 
-// NormalizeInto is Normalize for a caller that provides the result, of the size of data.
-func (l *Layout) NormalizeInto(result, data []byte) {
+// NormalizeInto is Normalize for a caller that provides the result, of the size of data, and the structure of data.
+func (l *Layout) NormalizeInto(result, data []byte, structure Structure) {
 	if copy(result, data); l.CodeStart == l.CodeEnd {
 		return
 	}
-	regions := ParseStructure(data, MaxLabelBytes).Regions
+	normalizeDebugInfo(result, data, structure)
+	regions := structure.Regions
 	for index, region := range regions {
 		if region.ascendingLabels != 0 {
 			region.subtractPreviousRows(result[region.Start:regions[index+1].Start])
