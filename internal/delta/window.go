@@ -156,6 +156,9 @@ type unitHeader struct {
 // codeUnit codes the target range of unit.
 func (m *windowModel) codeUnit(f *fileCoder, coder *arith.Coder, unit unitHeader) error {
 	f.stream, f.Alignment, f.offsets = newStream(coder, unit.level, len(m.base)), *m.selectRange(unit.start, unit.end), m.offsets
+	if len(m.base) == 0 { // Every byte is a symbol, which would overfill the smaller table of LevelFast.
+		f.maxModelSize = largeTables.maxModelSize
+	}
 	f.fileNumber, f.flushed, f.offset, f.size = 1, unit.start, unit.start, unit.end
 
 	f.indexBase(m.selectIndexedRange(f))

@@ -23,6 +23,8 @@ const (
 	maxWholeArchiveSize = 64 << 20
 	// maxIndexedSize is the size above which recompressing an archive exceeds the encode budget.
 	maxIndexedSize = 1 << 30
+	// minExpandedGrowth is the growth from which the streams in an executable may be worth expanding.
+	minExpandedGrowth = 32 << 10
 	// typicalDeflateRatio estimates the expansion of an archive that is not indexed.
 	typicalDeflateRatio = 4
 
@@ -223,9 +225,11 @@ func (s splitter) splitContainer(ctx context.Context, current *file, isExecutabl
 	if err != nil || !target.HasStreams() {
 		return plain
 	}
-	// The small streams of an executable are probably unchanged if they expand by as much as before.
+	// The small streams of an executable are probably unchanged if they expand by as much as before. Tiny ones
+	// stay compressed in any case.
 	growth := target.ExpandedSize() - current.Size
-	if plain[0].Kind == bundle.KindExecutable && growth < current.Size/16 && growth == base.ExpandedSize()-current.base.Size {
+	isUnchanged := growth == base.ExpandedSize()-current.base.Size
+	if plain[0].Kind == bundle.KindExecutable && growth < current.Size/16 && (isUnchanged || growth < minExpandedGrowth || len(plain[0].otherBases) > 0) {
 		return plain
 	}
 
