@@ -8,9 +8,9 @@ const (
 
 	mixerSelectorCount = 256
 	initialMixerWeight = 12000
-	maxMixerCount      = 200
+	maxMixerCount      = 60
 	// A bit whose probability is wrong by at most minMixerResidual/65536 updates nothing.
-	minMixerResidual = 128
+	minMixerResidual = 256
 )
 
 // mixerCounter holds, from the highest bits, a 16-bit probability, an 8-bit checksum and an 8-bit observation count.
@@ -18,8 +18,8 @@ type mixerCounter uint32
 
 // mixerStep holds what depends on the observation count of a counter.
 type mixerStep struct {
-	rate                   uint16
-	increment, weightIndex uint8
+	rate                  uint16
+	increment, countClass uint8
 }
 
 var mixerSteps = func() (steps [256]mixerStep) {
@@ -47,6 +47,8 @@ type Mixer struct {
 	// An input's counter is at its index XOR its node. The 16 nodes of an input share a cache line.
 	indexes, nodes [MaxMixerInputs]uint32
 	emptyCounters  [MaxMixerInputs]mixerCounter
+	// weightIndexes holds the position of each input before CodeOtherByte dropped any.
+	weightIndexes [MaxMixerInputs]uint8
 }
 
 // NewMixer returns a Mixer with groupCount groups, and statistics of tableSize bytes, a power of two up to 64 MiB.
@@ -71,9 +73,12 @@ func Combine(first, second int) int {
 // ToInt returns 1 for true and 0 for false.
 func ToInt(flag bool) int { return int(ToBit(flag)) }
 
-func (m *Mixer) setInput(input, context, group int) {
-	hash := uint32((uint64(context) + uint64(group*MaxMixerInputs+input)*0x632BE59BD9B4E019) * 0x9E3779B97F4A7C15 >> 32)
-	input %= MaxMixerInputs
+func (m *Mixer) setInput(input, context, group int) { m.setWeightedInput(input, input, context, group) }
+
+func (m *Mixer) setWeightedInput(input, weightIndex, context, group int) {
+	hash := uint32((uint64(context) + uint64(group*MaxMixerInputs+weightIndex)*0x632BE59BD9B4E019) * 0x9E3779B97F4A7C15 >> 32)
+	input &= MaxMixerInputs - 1
+	m.weightIndexes[input] = uint8(weightIndex)
 	m.indexes[input], m.nodes[input], m.emptyCounters[input] = hash>>8&uint32(len(m.counters)-1), 0, mixerCounter(1<<31|hash&0xFF<<8)
 }
 
@@ -99,7 +104,8 @@ func (m *Mixer) codeMixedBit(bit uint32, group, selector, inputCount int) uint32
 		}
 		logit := Stretch(uint16(value >> 16))
 		values[input], logits[input] = value, logit
-		sum += int64(logit) * int64(weights[input]+g.countWeights[input][mixerSteps[uint8(value)].weightIndex&7])
+		weightIndex := m.weightIndexes[input] % MaxMixerInputs
+		sum += int64(logit) * int64(weights[weightIndex]+g.countWeights[weightIndex][mixerSteps[uint8(value)].countClass&7])
 	}
 
 	probability := Squash(int32(sum >> 16))
@@ -111,10 +117,14 @@ func (m *Mixer) codeMixedBit(bit uint32, group, selector, inputCount int) uint32
 		return bit
 	}
 	for input := range inputCount {
-		value, change := values[input], (logits[input]*residual+1<<14)>>15
-		step := mixerSteps[uint8(value)]
-		weights[input] += change
-		g.countWeights[input][step.weightIndex&7] += change / 2
+		value, change := values[input], (logits[input]*residual+1<<13)>>14
+		step, weightIndex := mixerSteps[uint8(value)], m.weightIndexes[input]%MaxMixerInputs
+		weights[weightIndex] += change
+		g.countWeights[weightIndex][step.countClass&7] += change / 2
+		if other := *counters[input]; uint8(value) == 0 && uint8(other) > 1 {
+			*counters[input] = other - mixerCounter(uint8(other)/2) // A new context only ages the counter of a frequent one.
+			continue
+		}
 		*counters[input] = value + mixerCounter((limit-int32(value>>16))*int32(step.rate)>>14<<16) + mixerCounter(step.increment)
 	}
 	return bit
@@ -140,7 +150,7 @@ func (m *Mixer) CodeNumber(value, group, selector int, contexts ...int) int {
 			}
 			for node := uint32(1); bitCount > 0 && node < 16; bitCount-- {
 				for input := range contexts {
-					m.nodes[input%MaxMixerInputs] = node
+					m.nodes[input] = node
 				}
 				bit := m.codeMixedBit(uint32(value>>(bitCount-1)&1), group, selector*4+stage, len(contexts))
 				node, result, prefix = node*2+bit, result*2+int(bit), prefix*2+int(bit)
@@ -172,43 +182,61 @@ type Prediction struct {
 	Context int
 }
 
-func (m *Mixer) setPredictions(predictions []Prediction, guess byte, group int) {
-	for input, prediction := range predictions {
-		m.setInput(input, prediction.Context*2+ToInt(prediction.Value == guess), group)
-	}
-}
-
 // CodeGuess codes whether value equals guess.
 func (m *Mixer) CodeGuess(value, guess byte, group, selector int, predictions []Prediction, contexts []int) bool {
-	m.setPredictions(predictions, guess, group)
 	for index, context := range contexts {
-		m.setInput(len(predictions)+index, context*257+int(guess), group)
+		m.setInput(index, context*257+int(guess), group)
 	}
-	return m.codeMixedBit(ToBit(value == guess), group, selector, len(predictions)+len(contexts)) == 1
+	for index, prediction := range predictions {
+		m.setInput(len(contexts)+index, prediction.Context*2+ToInt(prediction.Value == guess), group)
+	}
+	return m.codeMixedBit(ToBit(value == guess), group, selector, len(contexts)+len(predictions)) == 1
 }
 
-// CodeOtherByte codes a value that is known to differ from guess. selector is taken modulo 32.
+// CodeOtherByte codes a value that is known to differ from guess. selector is taken modulo 32. It mixes only the
+// predictions that are still possible, and one that excludes guess.
 func (m *Mixer) CodeOtherByte(value, guess byte, group, selector int, predictions []Prediction, contexts []int) byte {
-	m.setPredictions(predictions, guess, group)
+	var values [MaxMixerInputs]uint32
+	inputCount, hasGuess := len(contexts), false
+	for index, prediction := range predictions {
+		if prediction.Value == guess && hasGuess {
+			continue
+		}
+		hasGuess = hasGuess || prediction.Value == guess
+		m.setWeightedInput(inputCount, len(contexts)+index, prediction.Context*2+ToInt(prediction.Value == guess), group)
+		values[inputCount] = 256 | uint32(prediction.Value)
+		inputCount++
+	}
+
 	prefix, node := uint32(1), uint32(0)
 	for shift := 7; shift >= 0; shift-- {
 		if shift%4 == 3 {
 			node = 1
 			for index, context := range contexts {
-				m.setInput(len(predictions)+index, context*257+int(prefix), group)
+				m.setInput(index, context*257+int(prefix), group)
 			}
 		}
-		for input, prediction := range predictions {
-			remaining := (256 | uint32(prediction.Value)) >> shift
-			m.nodes[input%MaxMixerInputs] = (uint32(2+shift&^1) + remaining&1) & -ToBit(remaining>>1 == prefix)
-		}
 		for index := range contexts {
-			m.nodes[(len(predictions)+index)%MaxMixerInputs] = node
+			m.nodes[index] = node
 		}
-		bit := m.codeMixedBit(uint32(value>>shift&1), group, selector*8+shift, len(predictions)+len(contexts))
+		inputCount = m.keepPossible(&values, len(contexts), inputCount, shift, prefix)
+		bit := m.codeMixedBit(uint32(value>>shift&1), group, selector*8+shift, inputCount)
 		prefix, node = prefix*2+bit, node*2+bit
 	}
 	return byte(prefix)
+}
+
+// keepPossible drops the inputs from start to end whose values contradict prefix, and selects the nodes of the others
+// for the bit at shift. It returns the new end.
+func (m *Mixer) keepPossible(values *[MaxMixerInputs]uint32, start, end, shift int, prefix uint32) int {
+	for input := start; input < min(end, MaxMixerInputs); input++ {
+		value, kept := values[input], start&(MaxMixerInputs-1)
+		remaining := value >> (shift & 7)
+		values[kept], m.nodes[kept] = value, uint32(2+shift&^1)+remaining&1
+		m.indexes[kept], m.emptyCounters[kept], m.weightIndexes[kept] = m.indexes[input], m.emptyCounters[input], m.weightIndexes[input]
+		start += ToInt(remaining>>1 == prefix)
+	}
+	return start
 }
 
 // MissRate estimates how often a prediction fails, in units of 1/65536. While that is rare, its flag is coded
@@ -220,6 +248,12 @@ const (
 	initialMissRate = 5536
 	rareMissRate    = 1 << 16 / 64
 )
+
+// MissRates holds a MissRate for each hash of a context.
+type MissRates [1 << 16]MissRate
+
+// Find returns the estimate of context.
+func (r *MissRates) Find(context int) *MissRate { return &r[uint64(context)*0x9E3779B97F4A7C15>>48] }
 
 // IsRare reports whether fewer than one in 64 predictions fail.
 func (r MissRate) IsRare() bool { return r+initialMissRate < rareMissRate }

@@ -31,7 +31,7 @@ type byteModel struct {
 	byteCursor
 	// repeatHeads holds the latest target offset after each hash of 6 bytes.
 	repeatHeads [1 << 16]int32
-	missRates   [1 << 16]arith.MissRate
+	missRates   arith.MissRates
 	aligner     aligner
 }
 
@@ -135,7 +135,7 @@ func (m *byteModel) codeByte(upcoming uint64) {
 	}
 
 	column := int(uint32(m.offset)%uint32(m.recordSize))*16 + m.class
-	missRate := &m.missRates[hashMissRate((((int(m.recent&0xFF)<<8|int(guess))*4+min(m.runLength/4, 3))*2+arith.ToInt(repeated == guess))*1024+column)]
+	missRate := m.missRates.Find((((int(m.recent&0xFF)<<8|int(guess))*4+min(m.runLength/4, 3))*2+arith.ToInt(repeated == guess))*1024 + column)
 	isRare := missRate.IsRare()
 	isHit := isRare && missRate.CodeHit(m.Coder, value == guess)
 	if !isHit {
@@ -158,8 +158,6 @@ func (m *byteModel) codeByte(upcoming uint64) {
 	m.offset, m.repeatOffset = m.offset+1, m.repeatOffset+1
 	m.recent, m.missHistory = m.recent<<8|uint64(value), m.missHistory<<1|arith.ToInt(!isHit)
 }
-
-func hashMissRate(context int) uint16 { return uint16(uint64(context) * 0x9E3779B97F4A7C15 >> 48) }
 
 func (c *byteCursor) computeContexts(upcoming uint64, repeated byte, column int) byteContexts {
 	guess, runKey, other := byte(upcoming), min(c.runLength, 24), lz.LoadWord(c.getAlignedBytes(arith.ToInt(c.source == slotOld)))

@@ -42,8 +42,8 @@ func (m *kernelModel) codeFields(leader *tracker, index int) {
 		}
 
 		value := m.target[index][field]
-		missRate := &m.missRates[hashMissRate((f.opcode*16+field)<<5|arith.ToInt(hasDissent)<<4|arith.ToInt(latest == f.guess)<<3|
-			arith.ToInt(f.leader.fieldHistory[field] == 255)<<2|f.leader.mismatchCount)]
+		missRate := m.missRates.Find((f.opcode*16+field)<<5 | arith.ToInt(hasDissent)<<4 | arith.ToInt(latest == f.guess)<<3 |
+			arith.ToInt(f.leader.fieldHistory[field] == 255)<<2 | f.leader.mismatchCount)
 		if isRare := missRate.IsRare(); isRare && missRate.CodeHit(m.Coder, value == f.guess) {
 			value = f.guess
 		} else {

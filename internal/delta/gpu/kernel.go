@@ -26,7 +26,7 @@ type kernelModel struct {
 	registers registerUses
 	// latest holds the two latest instructions of each opcode.
 	latest    [opcodeCount][2]instruction
-	missRates [1 << 16]arith.MissRate
+	missRates arith.MissRates
 	// Each history has one bit for each recent flag.
 	history, runHistory int
 }
@@ -134,7 +134,7 @@ func (m *kernelModel) codeWholeFlag(leader *tracker, index int) bool {
 	isAdapted := arith.ToInt(*leader.getCandidate() != *guess)
 
 	isHit := m.target[index] == *guess
-	missRate := &m.missRates[hashMissRate(^(guess.getOpcode()<<8 | agreementCount<<5 | isAdapted<<4 | bits.TrailingZeros32(^uint32(m.history))/4))]
+	missRate := m.missRates.Find(^(guess.getOpcode()<<8 | agreementCount<<5 | isAdapted<<4 | bits.TrailingZeros32(^uint32(m.history))/4))
 	if missRate.IsRare() {
 		isHit = missRate.CodeHit(m.Coder, isHit)
 	} else {

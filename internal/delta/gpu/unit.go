@@ -17,7 +17,7 @@ import (
 const (
 	formatVersionBits = 4
 	// The sizes of the statistics of the plain bytes, and of the compressed streams.
-	modelTableSize  = 8 << 20
+	modelTableSize  = 16 << 20
 	streamTableSize = 4 << 20
 )
 

@@ -79,7 +79,7 @@ func (m *sequenceModel) addCandidate(position, distance int32, origin int) int32
 	return length
 }
 
-// findCandidates lists the matches at position, best first. It returns the sequence that a base starts there, if
+// findCandidates lists the matches of the repeats and the bases at position, best first. It returns the sequence that a base starts there, if
 // any, and a context for the state of the bases.
 func (m *sequenceModel) findCandidates(position int32, hasLiterals bool) (predicted lz.Sequence, baseKey int) {
 	m.candidates = m.candidates[:0]
@@ -102,9 +102,6 @@ func (m *sequenceModel) findCandidates(position int32, hasLiterals bool) (predic
 		}
 	}
 
-	if m.usesIndex {
-		m.searchIndex(position)
-	}
 	m.sortCandidates()
 	return predicted, baseKey
 }
@@ -122,6 +119,9 @@ func (m *sequenceModel) sortCandidates() {
 
 // searchIndex adds the nearest match of each length, which are those that a compressor considers.
 func (m *sequenceModel) searchIndex(position int32) {
+	if !m.usesIndex {
+		return
+	}
 	window := position
 	if m.format != lz.FormatZstd {
 		window = min(window, lz.MaxLZ4Distance)
@@ -147,4 +147,5 @@ func (m *sequenceModel) searchIndex(position int32) {
 			bestLength, bestDistance = m.addCandidate(position, distance, 0), distance
 		}
 	}
+	m.sortCandidates()
 }

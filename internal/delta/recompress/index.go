@@ -10,7 +10,7 @@ const (
 	keyCount   = 3 // The keys are the next 4, 8 and 16 bytes.
 	maxKeySize = 16
 	maxRowBits = 15
-	rowSize    = 16
+	rowSize    = 8
 	// An element of a row is a position modulo maxDistance, below further bits of its hash.
 	distanceBits = 23
 	maxDistance  = 1 << distanceBits

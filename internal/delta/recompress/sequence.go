@@ -31,6 +31,7 @@ type sequenceModel struct {
 	// lastCut is the number of bytes by which the previous unpredicted match could have been longer.
 	lastCut                                               int
 	escapeHistory, lastEscapeDistance, lastEscapeInterval int
+	missRates                                             arith.MissRates
 	repeatMissRates                                       [2 * (originRepeatMask + 1)]arith.MissRate
 }
 

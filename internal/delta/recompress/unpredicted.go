@@ -61,6 +61,22 @@ func (m *sequenceModel) codeStartFlag(isStart bool, s *search, literalCount int)
 
 	// A repeated distance one byte later competes with a match here.
 	nextLength := quantizeLength(m.measureMatch(s.position+1, m.repeats[0], min(m.blockEnd, s.position+40)))
+	cheap := m.getCandidate(0)
+	missRate := m.missRates.Find(((((nextLength/4*8+quantizeLength(cheap.length)/4)*8+literalCount)*16+int(s.position&15))*64+baseKey)*4 +
+		arith.ToInt(s.rejected.Start == s.position)*2 + arith.ToInt(m.usesIndex))
+	if missRate.IsRare() { // Most literals need no search.
+		if isStart = !missRate.CodeHit(m.Coder, !isStart); isStart {
+			m.searchIndex(s.position)
+		}
+	} else {
+		m.searchIndex(s.position)
+		isStart = m.mixStartFlag(isStart, s, literalCount, nextLength, baseKey)
+	}
+	missRate.Update(!isStart)
+	return isStart
+}
+
+func (m *sequenceModel) mixStartFlag(isStart bool, s *search, literalCount, nextLength, baseKey int) bool {
 	best := m.getCandidate(0)
 	length := quantizeLength(best.length)
 	bestKey, selector := length*128+best.getRepeatCode(), literalCount*32+length
@@ -110,13 +126,21 @@ func (m *sequenceModel) codeCut(cut int, chosen candidate, s *search) int {
 	}
 	overlaps := m.measureOverlap(end, m.repeats[0], chosen.length)*32 + m.measureOverlap(end, m.repeats[1], chosen.length)
 	length, tail := quantizeLength(chosen.length), lz.LoadWord(m.plain[max(end-4, 0):])
-	return m.CodeNumber(cut, groupMatchCut, length+32*arith.ToInt(baseCut >= 0),
+	missRate := m.missRates.Find(^((((length*16+int(end&15))*4+chosen.getRepeatCode())*4+min(baseCut, 2)+1)*2 + min(overlaps, 1)))
+	if missRate.IsRare() && missRate.CodeHit(m.Coder, cut == 0) {
+		missRate.Update(true)
+		return 0
+	}
+
+	cut = m.CodeNumber(cut, groupMatchCut, length+32*arith.ToInt(baseCut >= 0),
 		(length*16+int(end&15))*4+chosen.getRepeatCode(),
 		(baseCut*16+m.history&15)*2+arith.ToInt(s.rejected.Start == s.position),
 		overlaps*32+length,
 		arith.Combine(int(tail), length),
 		arith.Combine(int(tail>>16&0xFFFFFF), int(min(chosen.length, 64))),
 		arith.Combine(int(s.word), int(chosen.length)))
+	missRate.Update(cut == 0)
+	return cut
 }
 
 // measureOverlap returns how far before end a match at distance starts that also covers end, or 0.
