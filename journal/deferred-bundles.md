@@ -1,0 +1,36 @@
+# Modelling content without a base
+
+**Problem.** A first pull of 614 MB of native libraries cost 137.7 MB, 1.5 times `xz -9e` (92.1 MB), because anything above 8 MiB used zstd.
+The delta codec is far better, but a 12 GB image takes it hours of CPU time, and on a fast network decoding is slower than the link.
+
+## The model
+
+Ten windows of 16 MiB of libtorch_cpu, on a loaded machine:
+
+| Encoding | KiB | MB/s |
+|---|--:|--:|
+| `xz -9e` of each window | 23,232 | |
+| Window stream, fast level | 15,907 | 2.6 |
+
+The default level saved another 15% on five of the windows, at 1.6 MB/s. One core would then finish later than release 1 does on a link of
+5 Mbit/s, so the fast level stays. Windows of 32 MiB gained nothing (8,355,677 against 8,341,559 bytes for 64 MiB): the symbol table was full. A table of
+16 MiB instead of 4 MiB gained 4.3% for 6% more time.
+
+## Who gets which encoding
+
+| Option | Why not |
+|---|---|
+| Choose for each request of a descriptor | Two leaders of one site could get different bytes for one part of one plan |
+| Choose by the round trip that the registry sees | Proxies and load balancers hide it |
+| A whole plan is quick until all its bundles are modelled | The first site, which downloads for hours, would gain nothing |
+| **A variant of the plan, in which each bundle is fixed when a site first asks** | Chosen. It measures no link: a slow site is overtaken by the background, and a fast one overtakes it |
+
+A variant is a few bytes beside its plan, and a choice is one record that names the objects of either encoding. The first record wins, as for
+all artifacts. Bundles are prepared 12 ahead of a site, but choices are not, or a third of a 600 MB pull would be fixed as zstd at once.
+
+A robot that is provisioned with a site token on a fast network, after the background has finished, is limited by decoding. Seeding avoids that.
+
+## Boundaries
+
+A bundle ends after a file with a probability of the file's size divided by 6 MiB, drawn from the hash of its path, once it has 6 MiB. The hash of the content
+would move the boundary with each edit. In a test with 4,000 files, one changed file yields at most 4 new bundles of about 30.
