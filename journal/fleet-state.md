@@ -49,6 +49,39 @@ Robot states stay durable because collection depends on them: an offline robot's
 Offline was "no packet for 7 minutes", compared across node clocks with `max`, so one clock that was ahead won for good. It is
 now "no open session", which needs no clock. Displayed times use the median of the nodes' clocks, which the same poll provides.
 
+## 100,000 robots
+
+`BenchmarkStatusOf100000Robots` times whole commands. These are medians of three alternating runs on an idle machine, with 8 cores
+for the node and the command together; docs/benchmarks.md has the ranges of the result.
+
+| Command | One thread, one array (3a610f5) | Concurrent chunks (6e23419) |
+|---|--:|--:|
+| `fleet status --json`, 1 tag | 2.05 s | 0.48 s |
+| `fleet status --json`, 3 tags | 3.99 s | 1.01 s |
+| `fleet status`, 3 tags | 3.76 s | 0.89 s |
+| `rollout status`, 3 tags | 0.55 s | 0.11 s |
+
+I had expected the computation to dominate. It was an eighth of the JSON command; the rest was CBOR, JSON and garbage collection. So
+the robots travel in compressed chunks of 512, which both sides process concurrently. That also removes a limit: as one array, robots
+with a few more tags would have exceeded the 64 MiB of a message. The changes were measured together, and the whole benchmark uses 10% more CPU time.
+
+Two changes were measured by themselves, on a loaded machine, so their counts are the result and their times only an indication:
+
+| Change | Before | After |
+|---|---|---|
+| A signal per key: one lease write while 2,500 sessions wait (`BenchmarkWriteWith2500Sessions`) | 756 wakeups | 1.7 |
+| Shared transactions: 2,500 lease updates at once (`BenchmarkUpdateOf2500Sites`) | 2,500 writes, 0.61 s | 24 writes, 0.11 s |
+
+Writes still grow with the fleet, at one per 120 sites: that is the limit of an etcd transaction. A log with one entry per node and
+interval would make their number constant, but needs its own compaction and a replay order that survives a restore. At 105 writes for
+the reports of 12,500 sites, it was not worth building.
+
+My first list of revoked tokens went to every site at once, so each revocation reopened every session. Now the affected site and
+16 sessions of each node get it at once, and the others when they next connect.
+
+Copies of an identity without a site token at first took the lease from each other every 0.4 s, too fast for either to report the
+duplicate. Each now waits after a grant, from 10 s up to 15 minutes.
+
 ## Credentials
 
 - Patterns are in the robot's certificate too. Otherwise a robot that registers again after a restore would gain all repositories.
