@@ -46,6 +46,9 @@ var ErrInvalid = errors.New("invalid image")
 // ErrUnsupported wraps ErrInvalid. It reports an image that OCI allows, but that cannot become a version.
 var ErrUnsupported = fmt.Errorf("%w", ErrInvalid)
 
+// ErrTooManyMembers wraps ErrInvalid. Unlike other failures of ScanStream, it is certain to recur in an Importer.
+var ErrTooManyMembers = newInvalidError("the layer exceeds the limit of %d members", manifest.MaxEntryCount)
+
 func newInvalidError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %w", ErrInvalid, fmt.Errorf(format, arguments...))
 }

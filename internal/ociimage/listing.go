@@ -121,7 +121,7 @@ type listingBuilder struct {
 func (b *listingBuilder) addChange(change Change) error {
 	const chunkLength = 1 << 18
 	if b.changeCount++; b.changeCount > manifest.MaxEntryCount {
-		return newInvalidError("the layer exceeds the limit of %d members", manifest.MaxEntryCount)
+		return ErrTooManyMembers
 	}
 	if b.latest.Changes = append(b.latest.Changes, change); len(b.latest.Changes) < chunkLength {
 		return nil

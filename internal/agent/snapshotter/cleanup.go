@@ -19,7 +19,7 @@ func isIDRecord(record *imagesapi.Image) bool {
 	return slices.ContainsFunc(idPrefixes, func(prefix string) bool { return strings.HasPrefix(record.GetName(), prefix) })
 }
 
-// removeObsoleteRecords removes the records of removed references, and the ID records of versions that no longer have a
+// removeObsoleteRecords removes the records of removed references and members, and the ID records of versions that no longer have a
 // name, which would keep each version for good. A container keeps its snapshot without a record.
 func (s *Service) removeObsoleteRecords(ctx context.Context) error {
 	client := imagesapi.NewImagesClient(s.containerd)
@@ -32,8 +32,14 @@ func (s *Service) removeObsoleteRecords(ctx context.Context) error {
 		return err
 	}
 	isKeptName, isNamed := map[string]bool{}, map[string]bool{}
-	for reference := range references {
-		isKeptName[namePrefix+reference] = true
+	for _, status := range references {
+		targets, err := s.listTargets(ctx, status.Active)
+		if err != nil {
+			return nil //nolint:nilerr // The names of a damaged image are unknown until it is repaired.
+		}
+		for _, current := range targets {
+			isKeptName[current.formatName()] = true
+		}
 	}
 	for _, record := range response.GetImages() {
 		isNamed[record.GetTarget().GetDigest()] = isNamed[record.GetTarget().GetDigest()] || !isIDRecord(record)
@@ -61,5 +67,5 @@ func (s *Service) isRegisteredManifest(ctx context.Context, digest string) bool 
 		}
 	}
 	snapshot, err := snapshotsapi.NewSnapshotsClient(s.containerd).Stat(ctx, &snapshotsapi.StatSnapshotRequest{Snapshotter: pluginName, Key: digest})
-	return err == nil && snapshot.GetInfo().GetLabels()[versionLabel] == digest
+	return err == nil && formatSnapshotName(snapshot.GetInfo().GetLabels()) == digest
 }

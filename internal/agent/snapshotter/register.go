@@ -58,12 +58,7 @@ func (s *Service) registerImages(ctx context.Context, isExcluded func(store.Imag
 	defer cancel()
 	images, err := s.snapshotter.store.ListActiveImages(ctx)
 	for _, image := range slices.DeleteFunc(images, isExcluded) {
-		isRegistered, imageErr := s.isRegistered(ctx, image)
-		if imageErr == nil && !isRegistered {
-			imageErr = s.createImage(ctx, image)
-			debug.FreeOSMemory()
-		}
-		if imageErr != nil {
+		if imageErr := s.registerTargets(ctx, image); imageErr != nil {
 			err = errors.Join(err, fmt.Errorf("register %s with containerd at %s: %w", image.Reference, s.options.Address, imageErr))
 		}
 	}
@@ -73,22 +68,35 @@ func (s *Service) registerImages(ctx context.Context, isExcluded func(store.Imag
 	return err
 }
 
-func (s *Service) isRegistered(ctx context.Context, image store.Image) (bool, error) {
-	record, err := imagesapi.NewImagesClient(s.containerd).Get(ctx, &imagesapi.GetImageRequest{Name: namePrefix + image.Reference})
+func (s *Service) registerTargets(ctx context.Context, image store.Image) error {
+	targets, err := s.listTargets(ctx, image)
+	for _, current := range targets {
+		isRegistered, targetErr := s.isRegistered(ctx, current)
+		if targetErr == nil && !isRegistered {
+			targetErr = s.createImage(ctx, current)
+			debug.FreeOSMemory()
+		}
+		err = errors.Join(err, targetErr)
+	}
+	return err
+}
+
+func (s *Service) isRegistered(ctx context.Context, image target) (bool, error) {
+	record, err := imagesapi.NewImagesClient(s.containerd).Get(ctx, &imagesapi.GetImageRequest{Name: image.formatName()})
 	if record.GetImage().GetLabels()[versionLabel] != image.Version.String() || record.GetImage().GetLabels()[nameLabel] == "" {
 		return false, ignoreCode(err, codes.NotFound)
 	}
-	return s.hasSnapshot(ctx, image.Version)
+	return s.hasSnapshot(ctx, image)
 }
 
-func (s *Service) hasSnapshot(ctx context.Context, version object.Digest) (bool, error) {
-	_, err := snapshotsapi.NewSnapshotsClient(s.containerd).Stat(ctx, &snapshotsapi.StatSnapshotRequest{Snapshotter: pluginName, Key: version.String()})
+func (s *Service) hasSnapshot(ctx context.Context, image target) (bool, error) {
+	_, err := snapshotsapi.NewSnapshotsClient(s.containerd).Stat(ctx, &snapshotsapi.StatSnapshotRequest{Snapshotter: pluginName, Key: image.getSnapshotName()})
 	return err == nil, ignoreCode(err, codes.NotFound)
 }
 
 // createImage creates the snapshot, config, manifest and record, each of which keeps the previous one from
 // containerd's garbage collector. A lease does so until the record exists.
-func (s *Service) createImage(ctx context.Context, image store.Image) (err error) {
+func (s *Service) createImage(ctx context.Context, image target) (err error) {
 	documents, layer, diskBytes, err := s.buildDocuments(ctx, image)
 	if err != nil {
 		return err
@@ -102,41 +110,48 @@ func (s *Service) createImage(ctx context.Context, image store.Image) (err error
 		err = errors.Join(err, deleteErr)
 	}()
 	// containerd adds only a new snapshot to the lease by itself, and could collect an existing one.
-	snapshot := &leasesapi.Resource{Type: "snapshots/" + pluginName, ID: image.Version.String()}
+	snapshot := &leasesapi.Resource{Type: "snapshots/" + pluginName, ID: image.getSnapshotName()}
 	if _, err := leases.AddResource(ctx, &leasesapi.AddResourceRequest{ID: leaseID, Resource: snapshot}); err != nil {
 		return fmt.Errorf("add snapshot to lease: %w", err)
 	}
 	leaseContext := metadata.AppendToOutgoingContext(ctx, "containerd-lease", leaseID)
-	if err := s.createSnapshot(leaseContext, image.Version, diskBytes); err != nil {
+	if err := s.createSnapshot(leaseContext, image, diskBytes); err != nil {
 		return fmt.Errorf("create snapshot with the proxy plugin %q: %w", pluginName, err)
 	}
 	err = errors.Join(
 		s.writeDocument(leaseContext, layer, nil),
-		s.writeDocument(leaseContext, documents.Config, map[string]string{snapshotReference: image.Version.String()}),
-		s.writeDocument(leaseContext, documents.Manifest, map[string]string{configReference: documents.Config.Digest.String(), layerReference: image.Version.String()}))
+		s.writeDocument(leaseContext, documents.Config, map[string]string{snapshotReference: image.getSnapshotName()}),
+		s.writeDocument(leaseContext, documents.Manifest, map[string]string{configReference: documents.Config.Digest.String(), layerReference: image.getSnapshotName()}))
 	if err != nil {
 		return fmt.Errorf("write documents: %w", err)
 	}
 	return s.writeRecord(ctx, image, documents.Manifest)
 }
 
-// buildDocuments uses the version object as the only layer, so that no file has to be read. containerd treats an image as
+// buildDocuments uses a placeholder as the only layer, so that no file has to be read. containerd treats an image as
 // unpacked if a snapshot has the layer's digest as its name, and Docker lists it if the blob exists. The blob is no tar
 // archive, so another snapshotter refuses the image instead of starting an empty one.
-func (s *Service) buildDocuments(ctx context.Context, image store.Image) (documents flatimage.Image, layer flatimage.Document, diskBytes int64, err error) {
+func (s *Service) buildDocuments(ctx context.Context, image target) (documents flatimage.Image, layer flatimage.Document, diskBytes int64, err error) {
 	imageStore := s.snapshotter.store
 	loaded, err := manifest.Loader{Source: imageStore}.Load(ctx, image.Manifest)
+	if err == nil {
+		loaded, err = loaded.SelectMember(image.member)
+	}
 	if err != nil {
 		return documents, layer, 0, err
 	}
-	platform, platformErr := imageStore.GetPlatform(ctx, image)
+	platform, platformErr := imageStore.GetPlatform(ctx, image.Image)
 	layer.Content, err = object.ReadAll(ctx, imageStore, image.Version, manifest.MaxVersionSize)
 	if err := errors.Join(platformErr, err); err != nil {
 		return documents, layer, 0, err
 	}
 
+	if image.member != "" {
+		layer.Content = formatMemberLayer(image.getLabels())
+	}
+
 	// ctr and CRI show the size in the layer's descriptor. Docker adds the snapshot's usage to that.
-	info := object.Info{Digest: image.Version, Size: max(loaded.TotalSize(), int64(len(layer.Content)))}
+	info := object.Info{Digest: object.ComputeDigest(layer.Content), Size: max(loaded.TotalSize(), int64(len(layer.Content)))}
 	if s.options.Namespace == dockerNamespace {
 		info.Size = int64(len(layer.Content))
 	}
@@ -145,27 +160,28 @@ func (s *Service) buildDocuments(ctx context.Context, image store.Image) (docume
 	return documents, layer, loaded.TotalSize(), err
 }
 
-func (s *Service) createSnapshot(ctx context.Context, version object.Digest, diskBytes int64) error {
-	if exists, err := s.hasSnapshot(ctx, version); exists || err != nil {
+func (s *Service) createSnapshot(ctx context.Context, image target, diskBytes int64) error {
+	if exists, err := s.hasSnapshot(ctx, image); exists || err != nil {
 		return err
 	}
-	client, key, labels := snapshotsapi.NewSnapshotsClient(s.containerd), rand.Text(), map[string]string{versionLabel: version.String(), sizeLabel: strconv.FormatInt(diskBytes, 10)}
+	client, key, labels := snapshotsapi.NewSnapshotsClient(s.containerd), rand.Text(), image.getLabels()
+	labels[sizeLabel] = strconv.FormatInt(diskBytes, 10)
 	// containerd still lists the snapshot if the data directory was emptied.
-	if _, err := client.Remove(ctx, &snapshotsapi.RemoveSnapshotRequest{Snapshotter: pluginName, Key: version.String()}); ignoreCode(err, codes.NotFound) != nil {
+	if _, err := client.Remove(ctx, &snapshotsapi.RemoveSnapshotRequest{Snapshotter: pluginName, Key: image.getSnapshotName()}); ignoreCode(err, codes.NotFound) != nil {
 		return err
 	}
 	if _, err := client.Prepare(ctx, &snapshotsapi.PrepareSnapshotRequest{Snapshotter: pluginName, Key: key, Labels: labels}); err != nil {
 		return err
 	}
-	_, err := client.Commit(ctx, &snapshotsapi.CommitSnapshotRequest{Snapshotter: pluginName, Name: version.String(), Key: key, Labels: labels})
+	_, err := client.Commit(ctx, &snapshotsapi.CommitSnapshotRequest{Snapshotter: pluginName, Name: image.getSnapshotName(), Key: key, Labels: labels})
 	return err
 }
 
 // writeDocument stores document with a garbage collection reference to each of targets, which is keyed by type.
 func (s *Service) writeDocument(ctx context.Context, document flatimage.Document, targets map[string]string) error {
 	labels := map[string]string{}
-	for targetType, target := range targets {
-		labels[referenceLabelPrefix+targetType] = target
+	for targetType, name := range targets {
+		labels[referenceLabelPrefix+targetType] = name
 	}
 
 	ctx, cancel := context.WithCancel(ctx)
@@ -184,10 +200,12 @@ func (s *Service) writeDocument(ctx context.Context, document flatimage.Document
 	return ignoreCode(err, codes.AlreadyExists)
 }
 
-func (s *Service) writeRecord(ctx context.Context, image store.Image, target flatimage.Document) error {
+func (s *Service) writeRecord(ctx context.Context, image target, document flatimage.Document) error {
+	labels := image.getLabels()
+	labels[nameLabel] = image.formatName()
 	client, record := imagesapi.NewImagesClient(s.containerd), &imagesapi.Image{
-		Name: namePrefix + image.Reference, Labels: map[string]string{versionLabel: image.Version.String(), nameLabel: namePrefix + image.Reference},
-		Target: &types.Descriptor{MediaType: target.MediaType, Digest: target.Digest.String(), Size: target.Size},
+		Name: image.formatName(), Labels: labels,
+		Target: &types.Descriptor{MediaType: document.MediaType, Digest: document.Digest.String(), Size: document.Size},
 	}
 	_, err := client.Update(ctx, &imagesapi.UpdateImageRequest{Image: record})
 	if status.Code(err) == codes.NotFound {

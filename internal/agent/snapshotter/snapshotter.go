@@ -25,6 +25,8 @@ import (
 const (
 	// versionLabel marks an image snapshot. containerd passes only labels with this prefix to a snapshotter.
 	versionLabel = "containerd.io/snapshot/wisp.version"
+	// memberLabel selects a member if the version is a release.
+	memberLabel = "containerd.io/snapshot/wisp.member"
 	// sizeLabel has the total size of the files of an image snapshot.
 	sizeLabel = "containerd.io/snapshot/wisp.size"
 	// directoryLabel is the label in which the overlay snapshotter reports a snapshot's directory.
@@ -100,8 +102,8 @@ func (s *snapshotter) mountBaseImage(ctx context.Context, key string) error {
 			return err
 		}
 		// The annotations of a pulled layer can set the label, but not the name, which containerd puts last in key.
-		if version := info.Labels[versionLabel]; version == path.Base(key) {
-			return s.mountImage(ctx, "snapshot@"+version, info.Labels[directoryLabel])
+		if formatSnapshotName(info.Labels) == path.Base(key) {
+			return s.mountImage(ctx, "snapshot@"+info.Labels[versionLabel], info.Labels[memberLabel], info.Labels[directoryLabel])
 		}
 		key = info.Parent
 	}
@@ -109,7 +111,7 @@ func (s *snapshotter) mountBaseImage(ctx context.Context, key string) error {
 }
 
 // mountImage verifies an image, and mounts it unless mountPoint has a mount that is newer than every quarantine.
-func (s *snapshotter) mountImage(ctx context.Context, reference, mountPoint string) error {
+func (s *snapshotter) mountImage(ctx context.Context, reference, member, mountPoint string) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	stamp, err := s.store.GetQuarantineStamp()
@@ -132,7 +134,7 @@ func (s *snapshotter) mountImage(ctx context.Context, reference, mountPoint stri
 	if err := mount.UnmountAll(mountPoint, unix.MNT_DETACH); err != nil {
 		return err
 	}
-	if _, err := s.manager.Mount(ctx, reference, mountPoint, rootfs.MountOptions{IsReadOnly: true}); err != nil {
+	if _, err := s.manager.SelectMember(member).Mount(ctx, reference, mountPoint, rootfs.MountOptions{IsReadOnly: true}); err != nil {
 		return err
 	}
 	return os.WriteFile(stampPath, []byte(stamp), 0o600) // It needs no sync, because no mount survives power loss.

@@ -56,6 +56,6 @@ func TestRegistrationLeasesSnapshotBeforeLookup(t *testing.T) {
 	defer connection.Close()
 	service := &Service{snapshotter: newTestSnapshotter(t), containerd: connection}
 	image := storetest.NewImage("file").MakeReady(t, service.snapshotter.store, "app:stable", 1)
-	require.ErrorIs(t, service.createImage(t.Context(), image), assert.AnError)
+	require.ErrorIs(t, service.createImage(t.Context(), target{Image: image}), assert.AnError)
 	require.Equal(t, []string{"snapshots/wisp " + image.Version.String()}, leasedResources)
 }

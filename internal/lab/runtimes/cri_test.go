@@ -54,3 +54,28 @@ func TestCRIListsRealSizeAndReleasesOldVersions(t *testing.T) {
 	f.startDaemon("wisp", "agent", "--listen", "127.0.0.1:0", "--containerd-address", f.directory+"/containerd.sock", "--containerd-namespace", "k8s.io")
 	f.waitUntil(func(t *assert.CollectT) { require.Empty(t, f.runProgram("ctr", "images", "list", "--quiet")) })
 }
+
+func TestSnapshotterStartsEachMemberOfRelease(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.startDaemon("containerd")
+	f.startAgent()
+	f.writeFile("token", f.cluster.AdminToken)
+	f.runProgram("sh", "-c", "mkdir -p tree/bin && cp build/busybox tree/bin")
+	for _, member := range []string{"arm", "camera"} {
+		f.writeFile("tree/version", member)
+		f.runProgram("wisp", "--token-file", "token", "push", "rootfs:tree", member+":latest")
+	}
+
+	f.runProgram("wisp", "--token-file", "token", "release", "create", reference, "arm=arm:latest", "camera=camera:latest")
+	for _, member := range []string{"arm", "camera"} {
+		name := "localhost/app/" + member + ":stable"
+		f.waitForOutput(name, "ctr", "images", "list", "--quiet")
+		require.Equal(t, member, f.runProgram("ctr run", "--rm", "--snapshotter", "wisp", name, member, "/bin/busybox", "cat", "/version"))
+	}
+
+	f.runProgram("wisp", "--token-file", "token", "tag", "set", "arm:latest", reference)
+	f.waitUntil(func(t *assert.CollectT) {
+		require.Equal(t, containerdName, f.runProgram("ctr", "images", "list", "--quiet"))
+	})
+}

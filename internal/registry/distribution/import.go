@@ -64,6 +64,9 @@ func (i *importSession) importImages(ctx context.Context) (*manifest.Version, er
 		for _, layer := range image.Layers {
 			blob := layer.(*ociimage.BlobLayer)
 			blob.LimitsExpansion, i.layers[blob.GetListingKey()] = true, blob
+			if i.waitForScan(ctx, blob.Blob.Digest).hasTooManyMembers {
+				return nil, fmt.Errorf("layer %s: %w", blob.Blob.Digest, ociimage.ErrTooManyMembers)
+			}
 		}
 	}
 	imported, err := ociimage.Importer{Files: i.sink, Cache: i}.Import(ctx, images, &i.pages)
@@ -101,7 +104,7 @@ func (i *importSession) GetListing(ctx context.Context, key object.Digest) *ocii
 	blob := i.layers[key].Blob.Digest
 	scan := i.children[blobPrefix+blob.String()].Scan
 	if scan.Listing.IsZero() {
-		scan = i.waitForScan(ctx, blob)
+		scan = i.waitForScan(ctx, blob).result
 		i.recordScan(ctx, blob, scan)
 	}
 	if scan.Listing.IsZero() || scan.DiffID != i.layers[key].DiffID {

@@ -34,7 +34,9 @@ type uploadScan struct {
 // scanOutcome has a result once done is closed. The result of a failed scan is zero.
 type scanOutcome struct {
 	result layerScan
-	done   chan struct{}
+	// hasTooManyMembers spares a manifest the second scan, which would take as long to fail.
+	hasTooManyMembers bool
+	done              chan struct{}
 }
 
 // startScan returns a scan whose caller must call finishScanInput. At the node's limit, that scan fails at once.
@@ -48,7 +50,8 @@ func (s *Service) startScan() *uploadScan {
 	s.background.Go(func() {
 		defer close(u.done)
 		defer s.scans.Release(1)
-		if result, err := s.scanUpload(s.lifetime, u); err == nil {
+		result, err := s.scanUpload(s.lifetime, u)
+		if u.hasTooManyMembers = errors.Is(err, ociimage.ErrTooManyMembers); err == nil {
 			u.result = result
 			s.recordScan(s.lifetime, u.chunk.Digest, result)
 		}
@@ -130,16 +133,16 @@ func (r *scanInput) Close() error {
 	return r.stored.Close()
 }
 
-// waitForScan returns the result of this node's recent scan of blob, or zero.
-func (s *Service) waitForScan(ctx context.Context, blob object.Digest) layerScan {
+// waitForScan returns the outcome of this node's recent scan of blob, or zero.
+func (s *Service) waitForScan(ctx context.Context, blob object.Digest) scanOutcome {
 	if outcome, found := s.recentScans.Get(blob); found {
 		select {
 		case <-outcome.done:
-			return outcome.result
+			return *outcome
 		case <-ctx.Done():
 		}
 	}
-	return layerScan{}
+	return scanOutcome{}
 }
 
 // recordScan shares a result with all nodes, unless it is zero or the upload of blob is not finished yet.
