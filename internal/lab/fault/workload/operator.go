@@ -47,7 +47,7 @@ func (o *Operator) RecordRestoredTags(ctx context.Context, version protocol.Refe
 	o.Version = version
 	expected := map[protocol.Reference]protocol.Reference{o.Tag: version}
 	for index := range sharedTagCount {
-		expected[getSharedTag(index)] = o.anchors[0]
+		expected[getSharedTag(index)] = o.anchors[index%anchorCount]
 	}
 
 	for tag, version := range expected {

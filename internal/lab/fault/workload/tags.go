@@ -67,7 +67,7 @@ func (w *worker) runTagWriter(ctx, load context.Context) error {
 func (w *worker) finalizeTags(ctx context.Context) error {
 	for index := range sharedTagCount {
 		tag := getSharedTag(index)
-		if err := requireSuccess(w.setTag(ctx, w.anchors[0], tag, nil)); err != nil {
+		if err := requireSuccess(w.setTag(ctx, w.anchors[index%anchorCount], tag, nil)); err != nil {
 			return err
 		}
 		for range w.endpoints {
