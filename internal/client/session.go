@@ -17,6 +17,9 @@ type Session struct {
 	Decision protocol.LeaseDecision
 	// Uplink is the site's policy at the time of a granted Decision.
 	Uplink protocol.UplinkPolicy
+	// IsOutdated reports that the node runs release 1.
+	IsOutdated bool
+
 	output *io.PipeWriter
 	input  *bufio.Reader
 	// lifetime ends when the caller closes the session.
@@ -45,7 +48,7 @@ func openSession(ctx context.Context, current *connection, request protocol.Leas
 	requestBody, output := io.Pipe()
 	context.AfterFunc(ctx, func() { output.CloseWithError(context.Cause(ctx)) })
 	session := &Session{output: output, lifetime: ctx, cancel: cancel, connection: current}
-	go func() { _ = session.Send(protocol.LeaderMessage{Lease: &request}) }() // Post reports the failure.
+	go func() { _ = session.Send(protocol.LeaderMessage{Lease: &request, Version: protocol.SessionVersion}) }() // Post reports the failure.
 	if err := session.readDecision(ctx, current, requestBody); err != nil {
 		session.Close()
 		return nil, err
@@ -67,7 +70,7 @@ func (s *Session) readDecision(ctx context.Context, current *connection, request
 	if message.Decision == nil {
 		return errors.New("site session did not start with a lease decision")
 	}
-	s.Decision = *message.Decision
+	s.Decision, s.IsOutdated = *message.Decision, message.Version == 0
 	if message.Uplink != nil {
 		s.Uplink = *message.Uplink
 	}

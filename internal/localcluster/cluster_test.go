@@ -89,7 +89,7 @@ func (c *clusterProcess) joinEndpoints() string {
 func (c *clusterProcess) runWisp(arguments ...string) (string, error) {
 	var errorOutput bytes.Buffer
 	command := exec.CommandContext(c.t.Context(), cmp.Or(c.executable, testenv.BuildWisp(c.t)), arguments...)
-	command.Env = []string{"WISP_REGISTRY=" + c.joinEndpoints(), "WISP_CA_FILE=" + c.CAFile, "WISP_TOKEN=" + c.AdminToken, "HOME=" + c.t.TempDir()}
+	command.Env = []string{"WISP_REGISTRY=" + c.joinEndpoints(), "WISP_CA_FILE=" + c.CAFile, "WISP_TOKEN=" + c.AdminToken, "HOME=" + c.t.TempDir(), "PATH=" + os.Getenv("PATH")}
 	command.Stderr = &errorOutput
 	output, err := command.Output()
 	if err != nil {

@@ -29,6 +29,7 @@ type robotStatus struct {
 	PeerCount    int         `json:"peer_count"`
 	Images       []tagResult `json:"images"`
 	Addresses    []string    `json:"addresses"`
+	StallReason  string      `json:"stall_reason"`
 }
 
 func copyFile(t *testing.T, path string) string {
@@ -44,12 +45,17 @@ func writeFile(t *testing.T, content []byte) string {
 }
 
 func (c *clusterProcess) startRobot(name, siteToken string, peers ...*robotProcess) *robotProcess {
+	robot := c.newRobot(name, siteToken, c.joinEndpoints())
+	robot.startAgent(peers...)
+	return robot
+}
+
+func (c *clusterProcess) newRobot(name, siteToken, endpoints string) *robotProcess {
 	robot := &robotProcess{cluster: c, dataDirectory: c.t.TempDir()}
 	robot.arguments = []string{
 		testenv.BuildWisp(c.t), "agent", "--data-dir", robot.dataDirectory, "--name", name, "--follow", "app:stable", "--listen", "127.0.0.1:0",
-		"--registry", c.joinEndpoints(), "--ca-file", copyFile(c.t, c.CAFile), "--token-file", writeFile(c.t, []byte(siteToken)),
+		"--registry", endpoints, "--ca-file", copyFile(c.t, c.CAFile), "--token-file", writeFile(c.t, []byte(siteToken)),
 	}
-	robot.startAgent(peers...)
 	return robot
 }
 
@@ -63,8 +69,10 @@ func (r *robotProcess) startAgent(peers ...*robotProcess) {
 
 func (r *robotProcess) waitForStatus(isExpected func(robotStatus) bool) (status robotStatus) {
 	r.cluster.t.Helper()
+	client := &clusterProcess{t: r.cluster.t, executable: r.arguments[0]}
 	require.EventuallyWithT(r.cluster.t, func(t *assert.CollectT) {
-		output, err := r.cluster.runWisp("status", "--json", "--data-dir", r.dataDirectory)
+		status = robotStatus{}
+		output, err := client.runWisp("status", "--json", "--data-dir", r.dataDirectory)
 		require.NoError(t, err)
 		require.NoError(t, json.Unmarshal([]byte(output), &status))
 		require.True(t, isExpected(status), output)

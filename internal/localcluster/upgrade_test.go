@@ -16,12 +16,8 @@ import (
 // Release 1 pushes and moves tags through all nodes throughout. A download needs a node of the client's own release.
 func TestRollingUpgradeFromRelease1KeepsServing(t *testing.T) {
 	t.Parallel()
-	previous := testenv.BuildRelease1(t)
-	local, err := localcluster.Start(t.Context(), localcluster.Options{Executable: previous, Directory: t.TempDir()})
-	require.NoError(t, err)
-	local.Stop()
-	cluster := &clusterProcess{Description: local.Description, t: t, executable: previous}
-	cluster.startAllNodes()
+	cluster := startRelease1Cluster(t, 3)
+	previous := cluster.executable
 
 	cluster.pushFile("one", "app:stable")
 	expected := cluster.pushFile("two", "app:stable")
@@ -43,10 +39,7 @@ func TestRollingUpgradeFromRelease1KeepsServing(t *testing.T) {
 	stopLoad, previousCommand := cluster.repeatConcurrently(cluster.prepareWrites()...), slices.Clone(cluster.Nodes[0].Command)
 	for _, node := range cluster.Nodes {
 		require.NoError(t, pullThrough(previous, node))
-		cluster.stopNode(node)
-		node.Command[0] = testenv.BuildWisp(t)
-		cluster.startNode(node)
-		cluster.waitUntilHealthy()
+		cluster.upgradeNode(node)
 		require.NoError(t, pullThrough(testenv.BuildWisp(t), node))
 		require.ErrorContains(t, pullThrough(previous, node), "another release")
 	}

@@ -35,6 +35,8 @@ type LeaderMessage struct {
 	Yield bool `cbor:"6,keyasint,omitempty"`
 	// Progress replaces the progress of the site's download.
 	Progress *DownloadProgress `cbor:"16,keyasint,omitempty"`
+	// Version is SessionVersion. It comes with Lease.
+	Version int `cbor:"23,keyasint,omitempty"`
 }
 
 // RegistryMessage is one frame from the registry. Any combination of fields may be set.
@@ -54,6 +56,8 @@ type RegistryMessage struct {
 	Plan              *PushedPlan     `cbor:"9,keyasint,omitempty"`
 	// Uplink comes with a granted Decision, and again whenever it changes.
 	Uplink *UplinkPolicy `cbor:"16,keyasint,omitempty"`
+	// Version is SessionVersion. It comes with the first Decision.
+	Version int `cbor:"23,keyasint,omitempty"`
 }
 
 // MaxLeaseAddresses is the limit on LeaseRequest.Addresses.

@@ -33,6 +33,8 @@ const minDuplicateDelay, maxDuplicateDelay = 10 * time.Second, 15 * time.Minute
 // requestHistory describes the earlier lease requests of this process.
 type requestHistory struct {
 	wasRefused bool
+	// wasOutdated reports that the latest answer came from a node of release 1.
+	wasOutdated bool
 	// A robot with a duplicate identity makes no request for duplicateDelay after grantTime.
 	grantTime      time.Time
 	duplicateDelay time.Duration

@@ -108,6 +108,8 @@ type Attempt struct {
 	// Failure is the error of a failed request, and Leader the robot that has kept the lease after a refused one.
 	Failure string `cbor:"3,keyasint,omitempty"`
 	Leader  string `cbor:"2,keyasint,omitempty"`
+	// IsMismatch reports that the Failure lasts until the registry is upgraded.
+	IsMismatch bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Stall is the reason why the leader does not download a manifest.

@@ -129,7 +129,7 @@ func explainDelay(robot *protocol.RobotStatus, record robotRecord, sequence uint
 	switch absence := explainAbsence(robot, record); {
 	case absence != "":
 		return absence
-	case robot.Warning == outdatedAgentWarning:
+	case robot.Warning == protocol.OutdatedAgentReason:
 		return robot.Warning
 	case robot.StallReason != "" && !isHealthFailure:
 		return robot.StallReason

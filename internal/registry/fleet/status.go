@@ -172,9 +172,6 @@ func describeDownload(session sessionActivity, stallReason string, now time.Time
 	return session.Download
 }
 
-// outdatedAgentWarning also applies to a current agent whose leader is of release 1, and so relays no version.
-const outdatedAgentWarning = "this robot or its site leader runs release 1, which cannot download from this registry: upgrade its agent"
-
 func describeWarning(member member) string {
 	switch agent := member.record.Agent; {
 	case member.enrollment.KeyID == 0:
@@ -182,7 +179,7 @@ func describeWarning(member member) string {
 	case !member.record.IsReported:
 		return ""
 	case agent.Version == "":
-		return outdatedAgentWarning
+		return protocol.OutdatedAgentReason
 	default:
 		return cmp.Or(agent.DescribeDuplicate(), bundle.DescribeMismatch(agent.Codecs))
 	}

@@ -18,13 +18,21 @@ func (s *session) followPolicy(ctx context.Context) error {
 	return s.service.config.Fleet.WatchUplinkPolicy(ctx, s.caller.Site, func() error { return s.sendPolicyChange(ctx) })
 }
 
+// getPolicy holds the downloads of an agent of release 1, which would otherwise repeat requests that cannot succeed.
+func (s *session) getPolicy() protocol.UplinkPolicy {
+	if s.isOutdated {
+		return protocol.UplinkPolicy{HoldReason: protocol.OutdatedAgentReason}
+	}
+	return s.service.config.Fleet.GetUplinkPolicy(s.caller.Site)
+}
+
 // sendPolicyChange sends the site's uplink policy if it changed. The leader counts its budget down itself, so
 // a smaller budget is sent only once it has halved.
 func (s *session) sendPolicyChange(ctx context.Context) error {
 	state := &s.policy
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	policy := s.service.config.Fleet.GetUplinkPolicy(s.caller.Site)
+	policy := s.getPolicy()
 	isChanged := policy.BitsPerSecond != state.sent.BitsPerSecond || policy.HoldReason != state.sent.HoldReason ||
 		policy.RemainingBytes > state.remainingBytes || policy.RemainingBytes < state.sent.RemainingBytes/2
 	if state.remainingBytes = policy.RemainingBytes; !isChanged {

@@ -75,7 +75,7 @@ func (w *worker) acquireLease(ctx context.Context) history.Operation {
 	defer cancel()
 	return w.recordRequest(history.Operation{Kind: history.KindAcquireLease, Site: leaseSite}, func(operation *history.Operation) error {
 		var request bytes.Buffer
-		if err := protocol.WriteFrame(&request, protocol.LeaderMessage{Lease: &protocol.LeaseRequest{}}); err != nil {
+		if err := protocol.WriteFrame(&request, protocol.LeaderMessage{Lease: &protocol.LeaseRequest{}, Version: protocol.SessionVersion}); err != nil {
 			return err
 		}
 		body, err := protocol.Post(ctx, w.Registry, w.endpoints[w.nodeIndex]+protocol.OpenSession.Path, &request)

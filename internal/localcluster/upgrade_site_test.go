@@ -1,0 +1,303 @@
+package localcluster_test
+
+import (
+	"bufio"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/localcluster"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/relay"
+	"github.com/wisp-registry/wisp/internal/testenv"
+)
+
+// controlBytes bounds the handshakes, sessions and plans of one step of an upgrade.
+const controlBytes = 150_000
+
+// upgradeFleet is a cluster and one site that have both started with release 1.
+type upgradeFleet struct {
+	*clusterProcess
+	// robots[0] is the first leader.
+	robots         []*robotProcess
+	imageDirectory string
+	firstRelease   tagResult
+	// uplink counts the payload in both directions. The registry's data is delayed while that exceeds uplinkLimit.
+	uplink      relay.Counter
+	uplinkLimit atomic.Int64
+}
+
+func startRelease1Cluster(t *testing.T, nodeCount int) *clusterProcess {
+	previous := testenv.BuildRelease1(t)
+	local, err := localcluster.Start(t.Context(), localcluster.Options{Executable: previous, Directory: t.TempDir(), NodeCount: nodeCount})
+	require.NoError(t, err)
+	local.Stop()
+
+	cluster := &clusterProcess{Description: local.Description, t: t, executable: previous}
+	cluster.startAllNodes()
+	return cluster
+}
+
+func (c *clusterProcess) upgradeNode(node *localcluster.Node) {
+	c.stopNode(node)
+	node.Command[0] = testenv.BuildWisp(c.t)
+	c.startNode(node)
+	c.waitUntilHealthy()
+}
+
+func startRelease1Fleet(t *testing.T, nodeCount int, robotNames ...string) *upgradeFleet {
+	f := &upgradeFleet{clusterProcess: startRelease1Cluster(t, nodeCount), imageDirectory: t.TempDir()}
+	busybox, err := os.ReadFile(testenv.RequireProgram(t, "busybox"))
+	require.NoError(t, err)
+	f.writeImageFile("busybox", busybox)
+	f.firstRelease = f.pushData(testenv.GenerateContent("first", 2_000_000))
+
+	endpoints, siteToken := f.startUplink(), f.requireSuccess("token", "create", "--site", "depot")
+	for _, name := range robotNames {
+		robot := f.newRobot(name, siteToken, endpoints)
+		robot.arguments[0] = f.executable
+		robot.startAgent(f.robots...)
+		waitForImage(f.firstRelease, robot)
+		f.robots = append(f.robots, robot)
+	}
+	waitForPeerCount(len(f.robots)-1, f.robots...)
+	return f
+}
+
+func (f *upgradeFleet) startUplink() string {
+	f.uplinkLimit.Store(math.MaxInt64)
+	copyUp := func(output io.Writer, input io.Reader) { _, _ = io.Copy(output, io.TeeReader(input, &f.uplink)) }
+	copyDown := func(output io.Writer, input io.Reader) { copyUp(output, io.TeeReader(input, f)) }
+
+	var endpoints []string
+	for _, node := range f.Nodes {
+		endpoint, err := relay.Listen(f.t.Context(), "127.0.0.1:0", func(robot net.Conn) { relay.ForwardConnection(robot, node.Endpoint, copyUp, copyDown) })
+		require.NoError(f.t, err)
+		endpoints = append(endpoints, endpoint)
+	}
+	return strings.Join(endpoints, ",")
+}
+
+// Write blocks while the uplink has exceeded its limit.
+func (f *upgradeFleet) Write(data []byte) (int, error) {
+	for f.uplink.Load() > f.uplinkLimit.Load() && f.t.Context().Err() == nil {
+		time.Sleep(pollInterval)
+	}
+	return len(data), nil
+}
+
+func (f *upgradeFleet) writeImageFile(name string, content []byte) {
+	require.NoError(f.t, os.WriteFile(filepath.Join(f.imageDirectory, name), content, 0o755))
+}
+
+func (f *upgradeFleet) pushData(content []byte) tagResult {
+	f.writeImageFile("data", content)
+	return f.runTagCommand("push", "rootfs:"+f.imageDirectory, "app:stable")
+}
+
+func (f *upgradeFleet) upgradeNodes() {
+	for _, node := range f.Nodes {
+		f.upgradeNode(node)
+	}
+	f.executable = ""
+}
+
+func (f *upgradeFleet) upgradeAgent(robot *robotProcess, flags ...string) {
+	stopProcess(f.t, robot.command)
+	robot.arguments = slices.Concat([]string{testenv.BuildWisp(f.t)}, robot.arguments[1:], flags)
+	robot.startAgent(slices.DeleteFunc(slices.Clone(f.robots), func(peer *robotProcess) bool { return peer == robot })...)
+}
+
+// requireUplinkCost runs step, during which the uplink may carry controlBytes more than payloadBytes.
+func (f *upgradeFleet) requireUplinkCost(payloadBytes int64, step func()) {
+	f.t.Helper()
+	initialBytes := f.uplink.Load()
+	step()
+	f.t.Logf("uplink bytes: %d for a payload of %d", f.uplink.Load()-initialBytes, payloadBytes)
+	require.LessOrEqual(f.t, f.uplink.Load()-initialBytes, payloadBytes+controlBytes)
+}
+
+// waitForIdleUplink waits for a period without a retry, which is longer than the backoff after a failed request.
+func (f *upgradeFleet) waitForIdleUplink() {
+	f.t.Helper()
+	const idlePeriod, heartbeatBytes = 12 * time.Second, 1000
+	require.Eventually(f.t, func() bool {
+		initialBytes := f.uplink.Load()
+		time.Sleep(idlePeriod)
+		return f.uplink.Load()-initialBytes <= heartbeatBytes
+	}, 4*idlePeriod, pollInterval)
+}
+
+// waitForFleetStatus expects every robot to be listed, with a name in outdatedNames if and only if it needs an upgrade.
+func (f *upgradeFleet) waitForFleetStatus(outdatedNames ...string) {
+	f.t.Helper()
+	require.EventuallyWithT(f.t, func(t *assert.CollectT) {
+		output, err := f.runWisp("fleet", "status", "--json")
+		require.NoError(t, err)
+		var status protocol.FleetStatus
+		require.NoError(t, json.Unmarshal([]byte(output), &status))
+
+		require.Len(t, status.Robots, len(f.robots), output)
+		for _, robot := range status.Robots {
+			require.Equal(t, slices.Contains(outdatedNames, robot.Name), strings.Contains(robot.Warning, "upgrade its agent"), output)
+			require.True(t, robot.Tags[0].State == "ready" || strings.Contains(robot.BehindReason, "upgrade its agent"), output)
+		}
+	}, waitTimeout, pollInterval)
+}
+
+func waitForStallReason(expected string, robots ...*robotProcess) {
+	for _, robot := range robots {
+		robot.waitForStatus(func(status robotStatus) bool { return strings.Contains(status.StallReason, expected) })
+	}
+}
+
+// startShell starts app:stable with release 1, and returns a function that runs a command in that container.
+func (f *upgradeFleet) startShell(robot *robotProcess) (runCommand func(string) string) {
+	container := exec.CommandContext(f.t.Context(), testenv.BuildRelease1(f.t), "run", "app:stable", "--data-dir", robot.dataDirectory, "--", "/busybox", "sh")
+	container.Stderr = f.t.Output()
+	input, err := container.StdinPipe()
+	require.NoError(f.t, err)
+	output, err := container.StdoutPipe()
+	require.NoError(f.t, err)
+	container.Cancel = input.Close
+	require.NoError(f.t, container.Start())
+	f.t.Cleanup(func() { _ = container.Wait() })
+
+	lines := bufio.NewScanner(output)
+	return func(command string) string {
+		_, err := fmt.Fprintf(input, "%s 2>&1\n", command)
+		require.NoError(f.t, err)
+		require.True(f.t, lines.Scan(), "the container has exited")
+		return lines.Text()
+	}
+}
+
+// The steps are those of docs/upgrading.md.
+func TestSiteUpgradeFromRelease1(t *testing.T) {
+	t.Parallel()
+	for name, firstIndex := range map[string]int{"leader first": 0, "follower first": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startRelease1Fleet(t, 3, "a", "b", "c")
+			names, first := []string{"a", "b", "c"}, f.robots[firstIndex]
+			content := testenv.GenerateContent("first", 2_000_000)
+			pushEdit := func(offset int) tagResult {
+				content[offset]++
+				return f.pushData(content)
+			}
+
+			var release tagResult
+			f.requireUplinkCost(0, func() {
+				f.upgradeNodes()
+				release = pushEdit(0)
+				waitForStallReason("upgrade", f.robots...)
+				f.waitForFleetStatus(names...)
+				f.requireFailure("upgrade its agent", "rollout", "wait", "app:stable", "--timeout", "5s")
+				waitForImage(f.firstRelease, f.robots...)
+			})
+
+			// A current agent takes the site's lease and downloads a delta. The others wait, and use no more of the uplink.
+			outdated := slices.Delete(slices.Clone(f.robots), firstIndex, firstIndex+1)
+			f.requireUplinkCost(0, func() {
+				f.upgradeAgent(first)
+				waitForImage(release, first)
+				release = pushEdit(500_000)
+				waitForImage(release, first)
+				waitForStallReason("upgrade its agent", outdated...)
+				f.waitForFleetStatus(slices.Delete(names, firstIndex, firstIndex+1)...)
+			})
+			f.waitForIdleUplink()
+			waitForImage(f.firstRelease, outdated...)
+
+			// They copy the image over the LAN.
+			f.requireUplinkCost(0, func() {
+				f.upgradeAgent(outdated[0])
+				f.upgradeAgent(outdated[1])
+				waitForImage(release, f.robots...)
+				waitForImage(pushEdit(1_000_000), f.robots...)
+				f.waitForFleetStatus()
+			})
+			f.requireSuccess("rollout", "wait", "app:stable")
+			f.requireSuccess("fsck")
+			for _, robot := range f.robots {
+				f.requireSuccess("verify", "--data-dir", robot.dataDirectory)
+			}
+		})
+	}
+}
+
+func TestUpgradeDuringADownloadRepeatsOnlyTheWindow(t *testing.T) {
+	t.Parallel()
+	const payloadBytes, windowBytes = 12_000_000, 1 << 20
+	f := startRelease1Fleet(t, 1, "a", "b")
+
+	f.requireUplinkCost(payloadBytes+windowBytes, func() {
+		f.uplinkLimit.Store(f.uplink.Load() + payloadBytes*2/3)
+		release := f.pushData(testenv.GenerateContent("second", payloadBytes))
+		testenv.WaitUntil(t, func() bool { return f.uplink.Load() > f.uplinkLimit.Load() })
+
+		f.upgradeNodes()
+		f.uplinkLimit.Store(math.MaxInt64)
+		waitForStallReason("upgrade", f.robots...)
+		f.upgradeAgent(f.robots[1])
+		waitForImage(release, f.robots[1])
+		f.upgradeAgent(f.robots[0])
+		waitForImage(release, f.robots[0])
+	})
+}
+
+func TestAgentsThatAreUpgradedBeforeTheNodesWaitAndThenContinue(t *testing.T) {
+	t.Parallel()
+	f := startRelease1Fleet(t, 1, "a", "b")
+
+	f.requireUplinkCost(1_000_000, func() {
+		f.upgradeAgent(f.robots[0])
+		f.upgradeAgent(f.robots[1])
+		release := f.pushData(testenv.GenerateContent("second", 1_000_000))
+		waitForStallReason("upgrade the registry", f.robots...)
+		waitForImage(f.firstRelease, f.robots...)
+
+		f.upgradeNodes()
+		waitForImage(release, f.robots...)
+		f.waitForFleetStatus()
+	})
+}
+
+func TestContainerOfRelease1SurvivesUpgradeUpdatesAndCollections(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	testenv.RequireProgram(t, "runc")
+	f := startRelease1Fleet(t, 1, "a")
+	robot := f.robots[0]
+	runCommand := f.startShell(robot)
+	require.Equal(t, "started", runCommand("echo started | /busybox tee /written"))
+
+	f.upgradeNodes()
+	f.upgradeAgent(robot, "--disk-budget", "0")
+	for index := range 4 {
+		waitForImage(f.pushData(testenv.GenerateContent(index, 100_000)), robot)
+	}
+	f.requireSuccess("image", "delete", "app@"+f.firstRelease.Digest)
+	f.requireSuccess("gc")
+	f.requireSuccess("prune", "--data-dir", robot.dataDirectory)
+
+	// The container has not opened the file before, so no kernel cache keeps it.
+	expected := fmt.Sprintf("%x  /data", sha256.Sum256(testenv.GenerateContent("first", 2_000_000)))
+	require.Equal(t, expected, runCommand("/busybox sha256sum /data"))
+	require.Equal(t, "started", runCommand("/busybox cat /written"))
+	require.Equal(t, "100000 /data\n", f.requireSuccess("run", "app:stable", "--data-dir", robot.dataDirectory, "--", "/busybox", "wc", "-c", "/data"))
+}
