@@ -30,7 +30,8 @@ Bases and labels are mapped files. Labelling each DWARF unit on demand would nee
 | libtorch_cpu, patch release | 1,230,000 | 159,339 | no debug information | |
 | libLLVM, patch release | 126,000 | 13,088 | no debug information | |
 
-The Ceres figures of the last three columns are of the stream alone, at fixed levels.
+The Ceres figures of the last three columns are of the stream alone, at fixed levels. Whole updates cost 134,604 and 2,148,592 bytes.
+Two arm64 builds of Wisp itself (90 MB), on which nothing was tuned, went from 172,584 to 131,632 bytes.
 
 With all labels, three quarters of the bytes were still in `.debug_info`. The first guess was that new entries needed a model of their own.
 The cause was the matcher: one new string shifts every string offset, so an unchanged entry differed from its base in most fields, and

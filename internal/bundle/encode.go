@@ -2,11 +2,11 @@ package bundle
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"time"
 
@@ -65,9 +65,10 @@ type section struct {
 
 // encoder holds the state of one Encode call.
 type encoder struct {
-	source object.Source
-	codecs []Codec
-	effort Effort
+	source         object.Source
+	codecs         []Codec
+	effort         Effort
+	spoolDirectory string
 	// expansionBudget is the size that the remaining items may expand to.
 	expansionBudget int
 	hasManyItems    bool
@@ -80,19 +81,27 @@ type encoder struct {
 // of whole targets, and relies on source for other ranges and on spec for copied items. One build always
 // produces the same bytes for the same arguments and readable objects.
 func Encode(ctx context.Context, output io.Writer, spec Spec, source object.Source, codecs []Codec) (Report, error) {
-	return EncodeWithin(ctx, output, spec, source, codecs, func(int64) error { return nil })
+	return EncodeWithin(ctx, output, spec, source, codecs, Resources{ReserveMemory: func(int64) error { return nil }})
 }
 
-// EncodeWithin is Encode for a caller that has reserved spec.EstimateEncoderMemory(). Before it needs more, it
-// calls reserveMemory with the total size, and fails with the error of that call.
-func EncodeWithin(ctx context.Context, output io.Writer, spec Spec, source object.Source, codecs []Codec, reserveMemory func(size int64) error) (Report, error) {
+// Resources is what an encoding may use.
+type Resources struct {
+	// ReserveMemory is called with the total size before the encoding needs more than Spec.EstimateEncoderMemory. Its
+	// error fails the encoding.
+	ReserveMemory func(size int64) error
+	// SpoolDirectory holds unnamed temporary files, of several times the size of a large file. Empty means os.TempDir().
+	SpoolDirectory string
+}
+
+// EncodeWithin is Encode within resources.
+func EncodeWithin(ctx context.Context, output io.Writer, spec Spec, source object.Source, codecs []Codec, resources Resources) (Report, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 
 	var err error
 	for range maxAttemptCount {
-		e := encoder{source: source, codecs: codecs, effort: min(spec.Effort, EffortLow)}
-		e.memory = encoderMemory{reserve: reserveMemory, cancel: cancel, initialSize: spec.measureEncoderMemory(0)}
+		e := encoder{source: source, codecs: codecs, effort: min(spec.Effort, EffortLow), spoolDirectory: resources.SpoolDirectory}
+		e.memory = encoderMemory{reserve: resources.ReserveMemory, cancel: cancel, initialSize: spec.measureEncoderMemory(0)}
 		if err = e.encodeBundle(ctx, output, spec); err == nil {
 			return e.report, nil
 		} else if !errors.Is(err, errBaseDeleted) {
@@ -133,7 +142,7 @@ func (e *encoder) encodeBundle(ctx context.Context, output io.Writer, spec Spec)
 	return err
 }
 
-// encodeWindow uses CodecExecutable, and no base if that fails.
+// encodeWindow uses CodecExecutable, and no base if that fails. A full disk is no reason to publish a larger bundle.
 func (e *encoder) encodeWindow(ctx context.Context, output *wire.Writer, spec Spec) error {
 	if e.isOffered(CodecExecutable) && (spec.Items[0].HasBase() || e.effort == EffortFull) {
 		err := scratch.Guard(func() error {
@@ -143,8 +152,8 @@ func (e *encoder) encodeWindow(ctx context.Context, output *wire.Writer, spec Sp
 			}
 			return err
 		})
-		if err == nil || ctx.Err() != nil {
-			return nil
+		if err == nil || ctx.Err() != nil || errors.Is(err, scratch.ErrTemporaryFile) {
+			return cmp.Or(context.Cause(ctx), err)
 		}
 		e.recordFallback(fmt.Errorf("%s section at object %s: %w", CodecExecutable, spec.Items[0].Target.Digest, err))
 	}
@@ -249,7 +258,7 @@ func (e *encoder) verifyPayload(ctx context.Context, codec Codec, payload io.Rea
 	for index, current := range expected.inputs {
 		items[index] = current.Item
 	}
-	d, remaining := decoder{source: e.source, reserveMemory: checkDecoderMemory, spoolDirectory: os.TempDir()}, comparingWriter(expected.content)
+	d, remaining := decoder{source: e.source, reserveMemory: checkDecoderMemory, spoolDirectory: e.spoolDirectory}, comparingWriter(expected.content)
 	startTime := time.Now()
 	err = d.decodeSection(ctx, codec, items, &remaining, payload)
 	e.report.DecodeTime += time.Since(startTime)

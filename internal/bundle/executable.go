@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/delta"
@@ -84,7 +83,13 @@ func loadBaseFiles(ctx context.Context, source object.Source, bases []object.Inf
 
 // loadWindowTarget returns a buffer of the size of the target, with the ranges that delta.EncodeWindow reads.
 func loadWindowTarget(ctx context.Context, source object.Source, item Item, window delta.Window) (*scratch.Buffer, error) {
-	buffer, err := scratch.New(window.SpoolDirectory, window.TargetSize)
+	var buffer *scratch.Buffer
+	var err error
+	if item.HasBase() {
+		buffer, err = scratch.New(window.SpoolDirectory, window.TargetSize)
+	} else {
+		buffer, err = scratch.NewSparse(window.TargetSize)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +115,7 @@ func loadWindowTarget(ctx context.Context, source object.Source, item Item, wind
 func (e *encoder) encodeExecutable(ctx context.Context, spec Spec) (result section, err error) {
 	item := spec.Items[0]
 	bases := listBaseFiles(item, spec.OtherBases)
-	window := newWindow(item, bases, os.TempDir())
+	window := newWindow(item, bases, e.spoolDirectory)
 	if err := window.Validate(); err != nil {
 		return result, err
 	}

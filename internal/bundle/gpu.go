@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/wisp-registry/wisp/internal/delta/gpu"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -87,7 +86,7 @@ func (e *encoder) encodeGPU(ctx context.Context, unit run, flags int) (result se
 				return err
 			}
 		}
-		return gpu.Encode(ctx, payload.appendBytes, base, unit.content, os.TempDir())
+		return gpu.Encode(ctx, payload.appendBytes, base, unit.content, e.spoolDirectory)
 	})
 }
 

@@ -30,10 +30,10 @@ func TestEncoderReservesMemoryBeforeItInflates(t *testing.T) {
 	item := bundle.NewItem(source.Add(compressRepeatedText(t, "new", expandedSize)), source.Add(compressRepeatedText(t, "old", expandedSize)))
 	spec, errRefused := bundle.Spec{Items: []bundle.Item{item}}, errors.New("refused")
 
-	_, err := bundle.EncodeWithin(t.Context(), io.Discard, spec, source, bundle.SupportedCodecs(), func(size int64) error {
+	_, err := bundle.EncodeWithin(t.Context(), io.Discard, spec, source, bundle.SupportedCodecs(), bundle.Resources{ReserveMemory: func(size int64) error {
 		require.Greater(t, size, spec.EstimateEncoderMemory()+2*expandedSize)
 		return errRefused
-	})
+	}})
 	require.ErrorIs(t, err, errRefused)
 }
 

@@ -12,8 +12,8 @@ import (
 
 const (
 	byteGroupSize = 16
-	// Like gatePeriod, for single bytes and for groups.
-	byteGatePeriod, groupGatePeriod = 160, 32
+	// Like rarePeriod, for single bytes and for groups.
+	rareBytePeriod, rareGroupPeriod = 160, 32
 )
 
 type dataState struct {
@@ -116,16 +116,16 @@ func (f *fileCoder) codeMatchedBytes(end int) {
 		if len(group) < byteGroupSize {
 			context += f.lastClassKey
 		}
-		gate := f.findGate(flagByteGroup, context)
+		counter := f.findRareFlag(flagByteGroup, context)
 		isChanged := !f.coder.Decoding() && !bytes.HasPrefix(f.target[f.offset:], group)
 		groupEnd := f.offset + len(group)
 		switch {
-		case !gate.IsRare(groupGatePeriod) || f.isMissExpected():
+		case !counter.IsRare(rareGroupPeriod) || f.isMissExpected():
 			for f.offset < groupEnd {
 				f.codeMatchedByte(0)
 			}
-			gate.Update(f.lastByteChange >= groupEnd-len(group))
-		case gate.Code(f.coder, isChanged):
+			counter.Update(f.lastByteChange >= groupEnd-len(group))
+		case counter.Code(f.coder, isChanged):
 			for isFound := false; !isFound && f.offset < groupEnd; {
 				isFound = f.codeMatchedByte(groupEnd - f.offset)
 			}
@@ -147,8 +147,8 @@ func (f *fileCoder) codeMatchedByte(changeRange int) bool {
 	isChanged, run := f.peekByte() != value, f.offset-f.lastChange
 	pair := uint32(preceding>>56)<<8 | uint32(value)
 	changes := &f.changes[arith.Hash(pair, uint32(preceding>>48))>>16]
-	if gate := f.findGate(flagByte, f.region.Type+getBitLength(run)<<2+uint32(*changes&3)+known<<8); gate.IsRare(byteGatePeriod) {
-		isChanged = gate.Code(f.coder, isChanged)
+	if counter := f.findRareFlag(flagByte, f.region.Type+getBitLength(run)<<2+uint32(*changes&3)+known<<8); counter.IsRare(rareBytePeriod) {
+		isChanged = counter.Code(f.coder, isChanged)
 	} else {
 		recent, following := uint32(f.byteChanges), uint32(loadWord(f.base, baseOffset))
 		isChanged = f.codeMatchedFlag(isChanged, flagByte, max(min(getBitLength(run), 10), min(known, 1)*10+known)<<2|uint32(*changes&3),
@@ -161,7 +161,7 @@ func (f *fileCoder) codeMatchedByte(changeRange int) bool {
 			hashWord(preceding>>32|uint64(value)<<32),
 			uint32(*changes)|getBitLength(run)<<8|min(getBitLength(f.current.TargetEnd()-f.offset), 6)<<16,
 			arith.Hash(pair>>8|recent&1<<8, uint32(f.outputSize>>10)))
-		gate.Update(isChanged)
+		counter.Update(isChanged)
 	}
 	*changes = *changes<<1 | uint8(arith.ToBit(isChanged))
 	if isChanged {
@@ -177,9 +177,9 @@ func (f *fileCoder) codeMatchedByte(changeRange int) bool {
 func (f *fileCoder) codeByteDifference(difference byte, baseOffset int) byte {
 	// Line numbers and indexes change by the same amount many times in a row.
 	last := byte(f.byteDifferences)
-	gate := f.findGate(flagRepeat, f.region.Type+arith.ToBit(f.byteDifferences == uint32(last)*0x01010101)+uint32(f.byteChanges&1)<<1)
-	isGated := gate.IsRare(groupGatePeriod)
-	if isGated && !gate.Code(f.coder, difference != last) {
+	counter := f.findRareFlag(flagRepeat, f.region.Type+arith.ToBit(f.byteDifferences == uint32(last)*0x01010101)+uint32(f.byteChanges&1)<<1)
+	isRare := counter.IsRare(rareGroupPeriod)
+	if isRare && !counter.Code(f.coder, difference != last) {
 		f.byteDifferences = f.byteDifferences<<8 | uint32(last)
 		return last
 	}
@@ -201,8 +201,8 @@ func (f *fileCoder) codeByteDifference(difference byte, baseOffset int) byte {
 		group, count = groupShortDifference, limit
 	}
 	difference = byte(f.symbols.Code(f.coder, uint32(difference), 8, group, contexts[:count], nil))
-	if !isGated {
-		gate.Update(difference != last)
+	if !isRare {
+		counter.Update(difference != last)
 	}
 	f.byteDifferences = f.byteDifferences<<8 | uint32(difference)
 	return difference

@@ -52,9 +52,9 @@ func classifyWord(value uint32) uint32 {
 	return uint32("\x00\x01\x01\x01\x01\x01\x01\x01\x01\x02\x02\x02\x02\x03\x03\x03\x03\x04\x04\x04\x04\x04\x04\x05\x05\x05\x05\x05\x06\x06\x06\x06\x06"[bits.Len32(value)])
 }
 
-// predictField loads old. It returns the difference from the most reliable predictor of its class, and the gate
+// predictField loads old. It returns the difference from the most reliable predictor of its class, and the counter
 // that counts that predictor's errors. isPartial means that the field extends beyond the match.
-func (f *fileCoder) predictField(old *field, baseOffset int, label executable.Label, isPartial bool) (uint32, *arith.Gate) {
+func (f *fileCoder) predictField(old *field, baseOffset int, label executable.Label, isPartial bool) (uint32, *arith.RareFlag) {
 	words := binary.LittleEndian.Uint64(f.base[baseOffset:])
 	value, column := uint32(words), uint32(label)
 	if label == executable.LabelWord {
@@ -75,19 +75,19 @@ func (f *fileCoder) predictField(old *field, baseOffset int, label executable.La
 	if predictor != differenceZero {
 		difference, confidence, _ = f.predictDifference(old, predictor)
 	}
-	return difference, f.findGate(flagFieldCandidate, classKey+arith.ToBit(isPartial)+confidence<<1+uint32(predictor)<<3+getBitLength(int(class.hitCount))/2<<7)
+	return difference, f.findRareFlag(flagFieldCandidate, classKey+arith.ToBit(isPartial)+confidence<<1+uint32(predictor)<<3+getBitLength(int(class.hitCount))/2<<7)
 }
 
 func (f *fileCoder) codeField(baseOffset int, label executable.Label) {
 	var old field
 	// While one predictor is nearly always correct, the others are not evaluated.
-	expected, gate := f.predictField(&old, baseOffset, label, f.offset+4 > f.current.TargetEnd())
-	difference, isReliable := uint32(loadWord(f.target, f.offset))-old.value, gate.IsRare(gatePeriod)
+	expected, counter := f.predictField(&old, baseOffset, label, f.offset+4 > f.current.TargetEnd())
+	difference, isReliable := uint32(loadWord(f.target, f.offset))-old.value, counter.IsRare(rarePeriod)
 	switch {
 	case !isReliable || f.isMissExpected():
 		difference = f.codeFieldDifference(difference, &fieldModel{field: old}, nil)
-		gate.Update(difference != expected)
-	case gate.Code(f.coder, difference != expected):
+		counter.Update(difference != expected)
+	case counter.Code(f.coder, difference != expected):
 		difference = f.codeFieldDifference(difference, &fieldModel{field: old}, &expected)
 	default:
 		difference = expected
@@ -169,9 +169,9 @@ func (f *fileCoder) codeFieldFlag(isWrong bool, old *fieldModel, difference, vot
 	isExpected := isFirst & arith.ToBit(f.isMissExpected())
 	state := votes | isFirst<<12 | isExpected<<31
 	classState := arith.Hash(old.classKey, state)
-	gate := f.findGate(flagFieldChanged, classState+remaining&^votes&(1<<differenceExact|1<<differenceOrigin)+old.confidence<<3+arith.ToBit(old.class.votes&votes == 0))
-	if gate.IsRare(gatePeriod) {
-		return gate.Code(f.coder, isWrong)
+	counter := f.findRareFlag(flagFieldChanged, classState+remaining&^votes&(1<<differenceExact|1<<differenceOrigin)+old.confidence<<3+arith.ToBit(old.class.votes&votes == 0))
+	if counter.IsRare(rarePeriod) {
+		return counter.Code(f.coder, isWrong)
 	}
 	isWrong = f.codeMatchedFlag(isWrong, flagFieldChanged+int(isExpected), votes&31|isFirst<<5,
 		state|remaining<<13|old.confidence<<25,
@@ -184,6 +184,6 @@ func (f *fileCoder) codeFieldFlag(isWrong bool, old *fieldModel, difference, vot
 		arith.Hash(votes&old.class.votes|votes<<16&old.class.votes, isFirst|votes&1<<1),
 		arith.Hash(old.classKey, difference),
 		arith.Hash(uint32(loadWord(f.base, int(old.offset)-4)), votes&31))
-	gate.Update(isWrong)
+	counter.Update(isWrong)
 	return isWrong
 }

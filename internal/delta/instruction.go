@@ -134,8 +134,8 @@ func (f *fileCoder) codeInstructionFlag(isChanged bool, aligned *executable.Inst
 	boundary := arith.ToBit(remaining < int(aligned.Length))
 	run, isExpected := getBitLength(f.unchangedCount), arith.ToBit(f.isMissExpected())
 	summary := uint32(*instructionChanges&3) | uint32(*operandChanges&1)<<2 | boundary<<3
-	if gate := f.findGate(flagInstruction, summary|run<<4|min(getBitLength(remaining)/2, 6)<<10|isExpected<<13); gate.IsRare(gatePeriod) {
-		isChanged = gate.Code(f.coder, isChanged)
+	if counter := f.findRareFlag(flagInstruction, summary|run<<4|min(getBitLength(remaining)/2, 6)<<10|isExpected<<13); counter.IsRare(rarePeriod) {
+		isChanged = counter.Code(f.coder, isChanged)
 	} else {
 		recent, form := f.changeHistory, uint32(aligned.Opcode)<<8|uint32(aligned.Bytes[aligned.ModRMOffset&15])
 		isChanged = f.codeMatchedFlag(isChanged, flagInstruction+int(isExpected), summary|min(run/2, 3)<<4,
@@ -148,7 +148,7 @@ func (f *fileCoder) codeInstructionFlag(isChanged bool, aligned *executable.Inst
 			arith.Hash(hash, f.hashes[0]),
 			uint32(*instructionChanges)|uint32(*operandChanges&15)<<8|min(run, 3)<<12,
 			run|uint32(bits.OnesCount32(recent)+1)/2<<5|getBitLength(remaining)<<10|min(getBitLength(f.offset-int(f.current.TargetStart)), 5)<<16)
-		gate.Update(isChanged)
+		counter.Update(isChanged)
 		if !isChanged {
 			f.clearSubstitutions(aligned)
 		}

@@ -144,7 +144,7 @@ func (f *fileCoder) codeRepeatedGroup(primary *predictor, context *byteContext) 
 		}
 	}
 	isWrong := !f.coder.Decoding() && !bytes.HasPrefix(f.target[f.offset:], group[:])
-	if f.findGate(flagLongRepeat, getBitLength(primary.length)).Code(f.coder, isWrong) {
+	if f.findRareFlag(flagLongRepeat, getBitLength(primary.length)).Code(f.coder, isWrong) {
 		return false
 	}
 	for _, value := range group {

@@ -101,8 +101,8 @@ func (f *fileCoder) selectReference(field uint32, proposals *candidates, aligned
 		isWrong := value != field
 		activity := min(getBitLength(f.unchangedCount)/3, 3) | min(uint32(bits.OnesCount32(f.referenceMisses)), 3)<<2
 		activity |= arith.ToBit(f.isMissExpected()) << 4
-		if gate := f.findGate(flagReference, state|kind<<17|activity<<21); gate.IsRare(gatePeriod) {
-			isWrong = gate.Code(f.coder, isWrong)
+		if counter := f.findRareFlag(flagReference, state|kind<<17|activity<<21); counter.IsRare(rarePeriod) {
+			isWrong = counter.Code(f.coder, isWrong)
 		} else {
 			change := aligned.SignExtend(value - aligned.Field())
 			isWrong = f.flags.Code(f.coder, isWrong, flagReference, votes|arith.ToBit(remaining == proposals.mask)<<5,
@@ -112,7 +112,7 @@ func (f *fileCoder) selectReference(field uint32, proposals *candidates, aligned
 				arith.Hash(votes|f.fileNumber<<5, aligned.Target),
 				arith.Hash(votes|remaining<<5|f.fileNumber<<10, aligned.Target>>10),
 				votes|confidence<<5|kind<<7|getBitLength(int(uint32(max(change, -change))))<<11|remaining<<17)
-			gate.Update(isWrong)
+			counter.Update(isWrong)
 		}
 		if !isWrong {
 			return predictor

@@ -59,7 +59,7 @@ func (f *fileCoder) codeRun(end int, context uint32, predictRun func(f *fileCode
 	if !f.coder.Decoding() {
 		equalLength = match.CountEqual(run, f.target[f.offset:])
 	}
-	if f.findGate(flagRun, context+getBitLength(len(run))+getBitLength(missDistance)/2<<4).Code(f.coder, equalLength < len(run)) {
+	if f.findRareFlag(flagRun, context+getBitLength(len(run))+getBitLength(missDistance)/2<<4).Code(f.coder, equalLength < len(run)) {
 		length := missRange * f.coder.CodeIndex(equalLength/missRange, (len(run)+missRange-1)/missRange)
 		f.missEnd, f.objectOffset = f.offset+min(length+missRange, len(run)), objectOffset
 		run = f.buildRun(start, predictRun(f, start, start+length))
@@ -90,11 +90,11 @@ func (f *fileCoder) predictFields(start, limit int) int {
 		if start = offset + 4; start > limit {
 			return offset
 		}
-		difference, gate := f.predictField(&old, offset, label, false)
-		if !gate.IsRare(gatePeriod) {
+		difference, counter := f.predictField(&old, offset, label, false)
+		if !counter.IsRare(rarePeriod) {
 			return offset
 		}
-		gate.Update(false)
+		counter.Update(false)
 		f.recordHit(old.class, difference)
 		if f.recordField(&old, difference); difference != 0 {
 			f.patches = append(f.patches, patch{old.offset, old.value + difference})

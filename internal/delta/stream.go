@@ -45,8 +45,8 @@ const (
 	flagRun
 )
 
-// A flag that is set less than once in gatePeriod times is coded without mixing.
-const gatePeriod = 128
+// A flag that is set less than once in rarePeriod times is coded without mixing.
+const rarePeriod = 128
 
 type settings struct {
 	// Numbers of contexts for the bytes of instructions and for other unmatched bytes.
@@ -119,7 +119,7 @@ type stream struct {
 	symbolCount, modelSize int
 	// fileNumber keeps hash keys of different files apart.
 	fileNumber uint32
-	gates      [1 << 16]arith.Gate
+	rareFlags  [1 << 16]arith.RareFlag
 	classes    [1 << 12]fieldClass
 	// changes records whether the latest occurrences of an instruction, operand or byte string changed.
 	changes [1 << 16]uint8
@@ -162,8 +162,8 @@ func (s *stream) reserveTables(fileSize, symbolCount, occurrenceCount int) {
 	}
 }
 
-func (s *stream) findGate(group, context uint32) *arith.Gate {
-	return &s.gates[arith.Hash(group, context)>>16]
+func (s *stream) findRareFlag(group, context uint32) *arith.RareFlag {
+	return &s.rareFlags[arith.Hash(group, context)>>16]
 }
 
 func (s *stream) recordOccurrence(hash uint32, location int) {

@@ -89,3 +89,18 @@ func TestExecutableUsesSeveralBases(t *testing.T) {
 	require.Len(t, built.Bundles[len(built.Bundles)-1].OtherBases, 2)
 	require.Less(t, measureDownload(t, built, registry), len(added)+20<<10)
 }
+
+func TestLargeExecutableWithoutABaseIsModelledInWindows(t *testing.T) {
+	t.Parallel()
+	registry := &object.MemoryStore{}
+	_, program := readExecutablePair(t)
+	built := buildRecipe(t, registry, fileContents{"a": slices.Concat(program, archivetest.GenerateNoise(1, 17<<20))}.storeImage(t, registry))
+	require.Len(t, built.Bundles, 2)
+
+	best := measureDownload(t, built, registry)
+	for index, spec := range built.Bundles {
+		require.True(t, spec.IsExecutable())
+		built.Bundles[index] = spec.SelectQuick()
+	}
+	require.Less(t, best, measureDownload(t, built, registry))
+}

@@ -16,7 +16,7 @@ func TestEveryModelRoundTrips(t *testing.T) {
 		values := rapid.SliceOf(rapid.Int32()).Draw(t, "values")
 		probability := rapid.Uint32Range(1, 65535).Draw(t, "probability")
 		codeValues := func(coder *arith.Coder, inputs []int32) {
-			symbols, flags, gate := new(arith.SymbolModel), new(arith.FlagModel), new(arith.Gate)
+			symbols, flags, counter := new(arith.SymbolModel), new(arith.FlagModel), new(arith.RareFlag)
 			symbols.Resize(1 << 10)
 			flags.Resize(1 << 10)
 			for index, input := range inputs {
@@ -26,7 +26,7 @@ func TestEveryModelRoundTrips(t *testing.T) {
 				require.Equal(t, uint32(expected), symbols.CodeUnsigned(coder, uint32(input), 0, 1))
 				require.Equal(t, expected, symbols.CodeSigned(coder, input, 2, 1, uint32(index)))
 				require.Equal(t, expected < 0, flags.Code(coder, input < 0, 0, 0, 1, uint32(index)))
-				require.Equal(t, expected == 0, gate.Code(coder, input == 0))
+				require.Equal(t, expected == 0, counter.Code(coder, input == 0))
 			}
 		}
 		encoder := arith.NewEncoder()

@@ -15,29 +15,29 @@ const (
 	minFlagResidual = 200
 )
 
-// Gate estimates how often a flag is set. While that is rare, the flag is coded without mixing, which
+// RareFlag estimates how often a flag is set. While that is rare, the flag is coded without mixing, which
 // is many times faster. The zero value is ready to use.
-type Gate struct{ setCount, totalCount uint16 }
+type RareFlag struct{ setCount, totalCount uint16 }
 
 // IsRare reports whether the flag is set less than once in period times.
-func (g *Gate) IsRare(period uint32) bool {
-	return uint32(g.totalCount) > uint32(g.setCount)*period+period/2
+func (f *RareFlag) IsRare(period uint32) bool {
+	return uint32(f.totalCount) > uint32(f.setCount)*period+period/2
 }
 
-// Code codes flag with the gate's own estimate, and updates it.
-func (g *Gate) Code(coder *Coder, flag bool) bool {
-	probability := (uint32(g.setCount)<<16 + 1<<14) / (uint32(g.totalCount) + 1)
+// Code codes flag with the counter's own estimate, and updates it.
+func (f *RareFlag) Code(coder *Coder, flag bool) bool {
+	probability := (uint32(f.setCount)<<16 + 1<<14) / (uint32(f.totalCount) + 1)
 	flag = coder.CodeBit(ToBit(flag), probability|1) == 1
-	g.Update(flag)
+	f.Update(flag)
 	return flag
 }
 
 // Update records a flag that was coded by other means.
-func (g *Gate) Update(flag bool) {
-	g.setCount += uint16(ToBit(flag))
-	g.totalCount++
-	if g.setCount == 16 || g.totalCount == 0xFFFF {
-		g.setCount, g.totalCount = g.setCount/2, g.totalCount/2
+func (f *RareFlag) Update(flag bool) {
+	f.setCount += uint16(ToBit(flag))
+	f.totalCount++
+	if f.setCount == 16 || f.totalCount == 0xFFFF {
+		f.setCount, f.totalCount = f.setCount/2, f.totalCount/2
 	}
 }
 

@@ -108,7 +108,7 @@ func FuzzParse(f *testing.F) {
 		layout := ParseLayout(data)
 		require.True(t, CheckDerivations(layout.Derivations, len(data)))
 		require.Len(t, layout.Normalize(data), len(data))
-		parser := structureParser{data: append(data[:len(data):len(data)], abbreviations...), labelBudget: MaxLabelBytes}
+		parser := structureParser{data: append(data[:len(data):len(data)], abbreviations...), labelBudget: MaxLabelBytes, limits: streamLimits}
 		parser.sections = []section{{name: ".debug_abbrev", start: uint32(len(data)), end: uint32(len(parser.data))}}
 		for _, name := range []string{".gopclntab", ".debug_info", ".eh_frame"} {
 			require.Len(t, parser.parseRegion(section{name: name, end: uint32(len(data))}).Labels, len(data))

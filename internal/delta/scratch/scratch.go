@@ -51,6 +51,15 @@ func New(directory string, size int) (*Buffer, error) {
 	return mapFile(file, size, unix.PROT_READ|unix.PROT_WRITE)
 }
 
+// NewSparse returns size zero bytes, of which only the written pages occupy memory.
+func NewSparse(size int) (*Buffer, error) {
+	content, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	if err != nil {
+		return nil, fmt.Errorf("map %d bytes: %w", size, err)
+	}
+	return &Buffer{Bytes: content, isMapped: true}, nil
+}
+
 // Load returns the content of reader, which may be closed afterwards. The result must not be modified.
 func Load(directory string, reader object.Reader) (*Buffer, error) {
 	size := int(reader.Size())

@@ -41,6 +41,8 @@ type job struct {
 	IsDeferred bool `cbor:"8,keyasint,omitempty"`
 	// isChoice marks a bundle with choiceFirstReady. Any node decides that itself.
 	isChoice bool
+	// isLastResort means that no node could compute the job as specified.
+	isLastResort bool
 }
 
 // jobOutput is a recipe with its encoded storedPlan, or a bundle with its encoded bundle.Report.Costs.
@@ -88,9 +90,12 @@ func (s *Service) findOrAssign(ctx context.Context, job job) (artifact, error) {
 	if err != nil {
 		return artifact{}, err
 	}
+
+	lacksSpace := false
 	for _, node := range nodes {
 		if node.Name == s.config.NodeName {
-			if result, err := s.computeForPeer(ctx, job); !errors.Is(err, errUnsupportedCodec) {
+			result, err := s.computeForPeer(ctx, job)
+			if lacksSpace = errors.Is(err, errNoSpoolSpace); !lacksSpace && !errors.Is(err, errUnsupportedCodec) {
 				return result, err
 			}
 			continue
@@ -100,6 +105,10 @@ func (s *Service) findOrAssign(ctx context.Context, job job) (artifact, error) {
 			return result, err
 		}
 		s.config.Logger.Debug("node failed to compute a part", "node", node.Name, "error", err)
+	}
+
+	if job.isLastResort = lacksSpace; lacksSpace {
+		return s.computeForPeer(ctx, job)
 	}
 	return artifact{}, protocol.Errorf(protocol.CodeNotFound, "plan has expired: no reachable node has all its codecs")
 }

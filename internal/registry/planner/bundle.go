@@ -139,7 +139,7 @@ func reduceSpec(spec bundle.Spec, tier encodingTier) bundle.Spec {
 func (s *Service) encodeSpec(ctx context.Context, job job, spec bundle.Spec, codecs []bundle.Codec, reserveMemory func(int64) error) (jobOutput, error) {
 	var encoded bytes.Buffer
 	report, err := encodeFromSource(ctx, s.config.Packs, func(ctx context.Context, source object.Source) (bundle.Report, error) {
-		return bundle.EncodeWithin(ctx, &encoded, spec, source, codecs, reserveMemory)
+		return bundle.EncodeWithin(ctx, &encoded, spec, source, codecs, bundle.Resources{ReserveMemory: reserveMemory, SpoolDirectory: s.config.SpoolDirectory})
 	})
 	if len(report.Fallbacks) > 0 {
 		s.config.Logger.Warn("bundle uses a fallback encoding", "plan", job.Plan, "part", job.Index, "count", len(report.Fallbacks), "first_cause", report.Fallbacks[0])

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/delta/scratch"
 	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 // encodingTier is how much of an encoder a job may use. Each attempt that exceeds its bounds, or is lost with its
@@ -31,6 +33,8 @@ const maxTimeLimit = jobTimeout * 2 / 5
 var (
 	errTimeLimit   = errors.New("the time limit is exceeded")
 	errMemoryLimit = errors.New("the memory limit is exceeded")
+	// errNoSpoolSpace passes a job to the next node.
+	errNoSpoolSpace = protocol.Errorf(protocol.CodeUnavailable, "this node has no space for the temporary files of the job")
 	// errMemoryInUse returns a job to the queue, because it needs more memory than other jobs leave.
 	errMemoryInUse = errors.New("other jobs use the required memory")
 )
@@ -67,7 +71,9 @@ func (s *Service) runBounded(ctx context.Context, task boundedTask) (jobOutput, 
 		switch {
 		case errors.Is(err, errMemoryInUse):
 			continue
-		case errors.Is(err, errMemoryLimit) && tier < tierPlain:
+		case errors.Is(err, scratch.ErrTemporaryFile) && !task.job.isLastResort:
+			return output, fmt.Errorf("%w: %w", errNoSpoolSpace, err)
+		case (errors.Is(err, errMemoryLimit) || errors.Is(err, scratch.ErrTemporaryFile)) && tier < tierPlain:
 			tier = tierPlain
 		case errors.Is(err, errTimeLimit):
 			tier++

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/delta/scratch"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
 	"github.com/wisp-registry/wisp/internal/testenv"
@@ -101,4 +102,18 @@ func TestNodeRefusesAPlanWithACodecThatItLacks(t *testing.T) {
 	_, err := requireCodecs([]uint8{1, 200})
 	require.ErrorIs(t, err, errUnsupportedCodec)
 	require.False(t, isRefusal(err), "another node must compute the job")
+}
+
+func TestFullDiskFallsBackOnlyAsALastResort(t *testing.T) {
+	t.Parallel()
+	s := newBoundedService(metadatatest.NewStore(t), "node1", map[string]string{})
+	encode := func(_ context.Context, tier encodingTier, _ func(int64) error) error {
+		return map[encodingTier]error{tierFull: scratch.ErrTemporaryFile}[tier]
+	}
+	require.Equal(t, []encodingTier{tierFull, tierPlain}, listTiers(t, s, boundedTask{job: job{isLastResort: true}, timeLimit: time.Hour}, encode))
+
+	_, err := s.runBounded(t.Context(), boundedTask{queue: s.workers, timeLimit: time.Hour, encode: func(context.Context, encodingTier, func(int64) error) (jobOutput, error) {
+		return jobOutput{}, scratch.ErrTemporaryFile
+	}})
+	require.ErrorIs(t, err, errNoSpoolSpace)
 }

@@ -40,6 +40,8 @@ type Config struct {
 	Signer   protocol.Signer
 	Metadata *metadata.Store
 	Packs    *packstore.Store
+	// SpoolDirectory holds the temporary files of encoders. It must be on a disk, which os.TempDir() often is not.
+	SpoolDirectory string
 	// Transport carries requests to other nodes.
 	Transport http.RoundTripper
 	// CheckEpoch refuses a robot that does not hold its site's lease at epoch.

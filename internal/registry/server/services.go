@@ -94,7 +94,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	standbyService.RegisterRoutes(router)
 
 	plannerService := planner.NewService(planner.Config{
-		NodeName: n.config.Name, Signer: n.credentials.Signer, Metadata: n.Metadata, Packs: n.Packs,
+		NodeName: n.config.Name, Signer: n.credentials.Signer, Metadata: n.Metadata, Packs: n.Packs, SpoolDirectory: n.dataDirectory,
 		Transport: n.transport, CheckEpoch: leaseService.CheckEpoch, Logger: n.logger,
 	})
 	n.deferStop(plannerService.Close)
