@@ -9,6 +9,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/wisp-registry/wisp/internal/defect"
 	"github.com/wisp-registry/wisp/internal/delta"
 	"github.com/wisp-registry/wisp/internal/delta/container"
 	"github.com/wisp-registry/wisp/internal/delta/gpu"
@@ -106,6 +107,9 @@ func DescribeMismatch(ids []uint8) string {
 // decodeSection reads payload to its end and writes exactly the content of items, or fails.
 func (d *decoder) decodeSection(ctx context.Context, codec Codec, items []Item, output io.Writer, payload io.Reader) (err error) {
 	defer RecoverPanic(&err)
+	if defect.IsEnabled(defect.FailingDeltaDecoder) && codec > CodecZstd {
+		return fmt.Errorf("defect in codec %s", codec)
+	}
 	switch codec {
 	case CodecStored:
 		return wire.CopyExactly(output, payload, measureContent(items))

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/defect"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -161,6 +162,9 @@ type withholdingReader struct {
 
 func (r *withholdingReader) Read(buffer []byte) (int, error) {
 	count, err := r.verifier.Read(buffer)
+	if defect.IsEnabled(defect.CorruptResponses) {
+		clear(buffer[:count])
+	}
 	if r.remaining -= int64(count); r.remaining <= 0 {
 		if _, err := io.Copy(io.Discard, r.verifier); err != nil {
 			return 0, err

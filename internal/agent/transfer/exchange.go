@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/peer"
+	"github.com/wisp-registry/wisp/internal/defect"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -165,6 +166,9 @@ func (t *Transfer) readItem(key item, buffer []byte) (message any, isHeld bool) 
 	}
 	data, isHeld := t.store.readPresentSegment(described.part, key.Segment, buffer)
 	t.servedBytes.Add(int64(len(data)))
+	if defect.IsEnabled(defect.CorruptResponses) {
+		clear(data)
+	}
 	return data, isHeld
 }
 

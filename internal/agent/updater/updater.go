@@ -20,6 +20,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/transfer"
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/defect"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -79,6 +80,9 @@ func New(ctx context.Context, config Config) (*Updater, error) {
 	u.coordinator.Publish(func(self *site.Member) {
 		self.FollowedTags = slices.DeleteFunc(slices.Clone(config.Followed), func(reference protocol.Reference) bool { return !reference.IsTag() })
 		self.Codecs = protocol.ListCodecIDs(bundle.SupportedCodecs())
+		if defect.IsEnabled(defect.OlderCodecs) {
+			self.Codecs = protocol.ListCodecIDs([]bundle.Codec{bundle.CodecStored, bundle.CodecZstd})
+		}
 	})
 	return u, u.publishInventory(ctx, true)
 }

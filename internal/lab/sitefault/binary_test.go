@@ -4,58 +4,28 @@ import (
 	"bytes"
 	"debug/elf"
 	"encoding/binary"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wisp-registry/wisp/internal/lab/buildoverlay"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
-// defectVariable lists the defects that a process of buildDefectiveWisp has.
-const (
-	defectVariable      = "TEST_DEFECTS"
-	corruptResponses    = "corrupt-responses"
-	olderCodecs         = "older-codecs"
-	failingDeltaDecoder = "failing-delta-decoder"
-)
-
-// defects inserts each statement after its anchor in the file at path.
-var defects = []struct{ name, path, anchor, statement string }{
-	{corruptResponses, "../../agent/transfer/exchange.go", "t.servedBytes.Add(int64(len(data)))", "clear(data)"},
-	{corruptResponses, "../../agent/peer/objects.go", "count, err := r.verifier.Read(buffer)", "clear(buffer[:count])"},
-	{olderCodecs, "../../agent/updater/updater.go", "ListCodecIDs(bundle.SupportedCodecs())", "self.Codecs = protocol.ListCodecIDs([]bundle.Codec{bundle.CodecStored, bundle.CodecZstd})"},
-	{failingDeltaDecoder, "../../bundle/codec.go", "payload io.Reader) (err error) {", `if codec > CodecZstd { return fmt.Errorf("defect in %s", codec) }`},
-}
-
 var defectiveBuild sync.Once
 
-// buildDefectiveWisp returns a binary with defects that defectVariable enables. The product has no such switch.
+// buildDefectiveWisp returns a binary in which defect.Variable has an effect.
 func buildDefectiveWisp(t testing.TB) string {
 	t.Helper()
 	executable := testenv.BuildWisp(t) + "-defective"
 	defectiveBuild.Do(func() {
-		replacements := map[string]string{}
-		for _, defect := range defects {
-			source, err := os.ReadFile(defect.path)
-			require.NoError(t, err)
-			require.Equal(t, 1, strings.Count(string(source), defect.anchor), "occurrences of %q in %s", defect.anchor, defect.path)
-			replacements[defect.path] = strings.NewReplacer("import (", `import (overlayos "os"; overlaystrings "strings"`, defect.anchor, fmt.Sprintf(
-				"%s\nif overlaystrings.Contains(overlayos.Getenv(%q), %q) { %s }", defect.anchor, defectVariable, defect.name, defect.statement,
-			)).Replace(string(source))
-		}
-		overlayPath, err := buildoverlay.WriteFiles(t.TempDir(), replacements)
-		require.NoError(t, err)
-		build := exec.Command("go", "build", "-overlay", overlayPath, "-o", executable, "github.com/wisp-registry/wisp/cmd/wisp")
+		build := exec.Command("go", "build", "-tags", "defects", "-o", executable, "github.com/wisp-registry/wisp/cmd/wisp")
 		build.Env = append(os.Environ(), "CGO_ENABLED=0")
 		testenv.RunCommand(t, build)
 	})

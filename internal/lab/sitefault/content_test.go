@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/defect"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
@@ -69,7 +70,7 @@ func TestCorruptPeerIsSkipped(t *testing.T) {
 	s := newSite(t, buildDefectiveWisp)
 	s.startRobot("")
 	s.findLeader(0)
-	s.startRobot(corruptResponses)
+	s.startRobot(defect.CorruptResponses)
 	s.installOldBuild()
 	s.startUpdate()
 	s.startRobot("") // It copies segments and bases from both peers.
@@ -80,7 +81,7 @@ func TestCorruptPeerIsSkipped(t *testing.T) {
 
 func TestCorruptLeaderIsReplaced(t *testing.T) {
 	s := newSite(t, buildDefectiveWisp)
-	s.startRobot(corruptResponses)
+	s.startRobot(defect.CorruptResponses)
 	s.findLeader(0)
 	s.startRobot("")
 	s.startRobot("")
@@ -92,7 +93,7 @@ func TestRobotWithOlderCodecsTakesOver(t *testing.T) {
 	s := newSite(t, buildDefectiveWisp)
 	s.startRobot("")
 	s.findLeader(0)
-	s.startRobot(olderCodecs + "," + failingDeltaDecoder)
+	s.startRobot(defect.OlderCodecs + "," + defect.FailingDeltaDecoder)
 	s.installOldBuild()
 	leader, followers := s.startUpdate()
 	s.cutPower(leader)
@@ -103,8 +104,8 @@ func TestRobotWithOlderCodecsTakesOver(t *testing.T) {
 
 func TestDecoderDefectFallsBackToWholeFiles(t *testing.T) {
 	s := newSite(t, buildDefectiveWisp)
-	s.startRobot(failingDeltaDecoder)
-	s.startRobot(failingDeltaDecoder)
+	s.startRobot(defect.FailingDeltaDecoder)
+	s.startRobot(defect.FailingDeltaDecoder)
 	s.installOldBuild()
 	s.releaseImage(fileSizes{"library": 4*mebibyte + 1000})
 	s.requireImage(s.robots...)

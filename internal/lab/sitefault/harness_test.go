@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/agent"
+	"github.com/wisp-registry/wisp/internal/defect"
 	"github.com/wisp-registry/wisp/internal/lab/fault/disk"
 	"github.com/wisp-registry/wisp/internal/lab/link"
 	"github.com/wisp-registry/wisp/internal/lab/testbed"
@@ -86,12 +87,12 @@ func (s *testSite) stopProcesses() {
 	}
 }
 
-// startRobot starts an agent with an empty disk. defect applies to the binary of buildDefectiveWisp.
-func (s *testSite) startRobot(defect string, arguments ...string) *testRobot {
+// startRobot starts an agent with an empty disk. defects applies to the binary of buildDefectiveWisp.
+func (s *testSite) startRobot(defects string, arguments ...string) *testRobot {
 	s.Helper()
 	added, err := s.site.AddRobot(append(arguments, "--follow", followedTag, "--log-level", "debug")...)
 	require.NoError(s, err)
-	added.Client = added.WithEnvironment(defectVariable + "=" + defect)
+	added.Client = added.WithEnvironment(defect.Variable + "=" + defects)
 	mounted, err := disk.Create(added.DataDirectory)
 	require.NoError(s, err)
 	s.robots = append(s.robots, &testRobot{added, mounted})

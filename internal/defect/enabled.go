@@ -1,0 +1,5 @@
+//go:build defects
+
+package defect
+
+const isBuiltIn = true
