@@ -202,15 +202,26 @@ func (l *leader) releaseWithheld(p *planProgress) {
 }
 
 // releaseSmallGaps downloads withheld segments again if they fit into what the latest change of the group may cost.
+// It releases all gaps or none, because a returning holder may lack a window of those that remain.
 func (l *leader) releaseSmallGaps() {
+	var gaps []*download
+	var byteCount int64
 	for _, d := range l.downloads {
-		p := d.progress
-		if !d.isActive || d.isDormant() || p == nil || p.withheld.IsEmpty() || l.isAwaitingConfirmation(p) {
-			continue
+		if p := d.progress; d.isActive && !d.isDormant() && p != nil && !p.withheld.IsEmpty() && !l.isAwaitingConfirmation(p) {
+			gaps, byteCount = append(gaps, d), byteCount+p.state.countBytes(p.withheld)
 		}
-		if byteCount := p.state.countBytes(p.withheld); byteCount <= l.repeatableBytes {
-			l.repeatableBytes -= byteCount
-			l.releaseWithheld(p)
+	}
+	if slices.ContainsFunc(l.downloads, l.isLoadingRecordedPlan) {
+		return
+	}
+
+	isRepeatable := byteCount <= l.repeatableBytes
+	if isRepeatable {
+		l.repeatableBytes -= byteCount
+	}
+	for _, d := range gaps {
+		if isRepeatable {
+			l.releaseWithheld(d.progress)
 		} else if l.canProceed(d) {
 			l.measureWithheld(d)
 		}

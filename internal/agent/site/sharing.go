@@ -58,12 +58,13 @@ func (l *leader) comparePlan(d *download) {
 	p := d.progress
 	switch {
 	case p.isComparing:
-	case !l.listRequiredSegments(d).IsEmpty():
+	case !l.listRequiredSegments(d).IsEmpty() || l.isRecordedPlan(p.state.Plan):
 		p.isCompared = true
 	case p.state.countBytes(p.state.getAllSegments()) <= maxSharedBytes || p.state.Plan.Mode == protocol.PlanManifestOnly:
 		p.isCompared = true
 	case d.isOutdated:
 		l.discardPlan(d)
+	case slices.ContainsFunc(l.downloads, l.isLoadingRecordedPlan):
 	default:
 		others := l.listOtherPlans(d)
 		if p.isCompared = len(others) == 0; !p.isCompared {
@@ -71,6 +72,16 @@ func (l *leader) comparePlan(d *download) {
 			l.startDownloadAction(d, ComparePlans{protocol.ComparisonRequest{Epoch: l.lease.Epoch, Plan: d.planID, Others: others}})
 		}
 	}
+}
+
+// isRecordedPlan reports whether a leader has started plan, although only absent robots may have its bytes.
+func (l *leader) isRecordedPlan(plan protocol.Plan) bool {
+	return findTransfer(l.transfers, plan.Manifest).Plan == plan.ID
+}
+
+// isLoadingRecordedPlan reports whether d may be about to get a plan that an earlier leader has started.
+func (l *leader) isLoadingRecordedPlan(d *download) bool {
+	return d.isActive && d.progress == nil && (d.hasJob || !d.planID.IsZero()) && !findTransfer(l.transfers, d.target.Manifest).Plan.IsZero()
 }
 
 // listOtherPlans returns the stored plans that precede that of d, including those of cancelled updates.
@@ -95,6 +106,8 @@ func (l *leader) precedesNewPlans(state PlanState) bool {
 	switch d := l.findDownload(state.Plan.Manifest); {
 	case d != nil && d.isActive && (d.prerequisite != nil || d.isDormant()):
 		return false
+	case d != nil && d.isActive && (l.isRecordedPlan(state.Plan) || d.progress != nil && d.progress.isProvisional()):
+		return true
 	case d != nil && d.isActive && d.progress != nil && d.planID == state.Plan.ID:
 		return d.progress.isCompared || d.progress.isComparing
 	default:

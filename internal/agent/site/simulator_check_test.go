@@ -18,9 +18,10 @@ const (
 
 // checker observes the uplink and the disks. It reads no state of a machine.
 type checker struct {
-	crossed       content
-	sentPlans     map[plan]bool
-	repeatedCount int
+	crossed        content
+	crossedByImage [len(images)]content
+	sentPlans      map[plan]bool
+	repeatedCount  int
 	// activityTime is when the uplink last carried a segment, or had a reason not to.
 	activityTime    time.Duration
 	longestIdleTime time.Duration
@@ -32,11 +33,24 @@ type checker struct {
 	violation    error
 }
 
-func (s *simulation) countCrossing(segment content) {
-	if s.crossed.intersect(segment) == segment {
+func (s *simulation) countCrossing(index int, segment content) {
+	if s.crossed.intersect(segment) == segment && !s.isOnlyInAbsentImage(index, segment) {
 		s.repeatedCount++
 	}
-	s.crossed = s.crossed.add(segment)
+	s.crossed, s.crossedByImage[index] = s.crossed.add(segment), s.crossedByImage[index].add(segment)
+}
+
+// isOnlyInAbsentImage reports whether segment has crossed only for other repositories than that of an image, and only
+// robots that the leader does not reach store it. The promise of a single transfer excludes that case.
+func (s *simulation) isOnlyInAbsentImage(index int, segment content) bool {
+	for other, crossed := range s.crossedByImage {
+		if images[other].repository == images[index].repository && crossed.intersect(segment) == segment {
+			return false
+		}
+	}
+	leader := s.findLeader()
+	holders := slices.DeleteFunc(slices.Clone(s.robots), func(r *robot) bool { return r.stored.intersect(segment) != segment })
+	return leader != nil && len(holders) > 0 && !slices.ContainsFunc(holders, leader.canReach)
 }
 
 func (s *simulation) recordDisturbance() { s.activityTime = s.now }
