@@ -1,0 +1,61 @@
+# One state machine for a site
+
+Release 1 simulated only the election and the window. Plan choice, retries and waits were spread over goroutines of the updater, and the simulation
+counted repeated bytes but not idle time. Reproductions on real processes then found stalls that 500,000 passing schedules had not:
+
+| Fault | Release 1 |
+|---|---|
+| The leader loses the LAN, and then dies | The others waited for the holder timeout, because it had made itself the only holder |
+| The leader loses the LAN, or is carried to another one | It kept the lease, and the rest of the site stalled |
+| The leader and its holders are switched off together | The others downloaded nothing, not even bytes that had never been sent |
+| The uplink fails | A healthy leader gave up the lease |
+| The leader's uplink has a long queue | Its probe timed out, and the lease moved back and forth |
+| A robot reboots while it waits for a holder | The timeout restarted |
+
+Times below are from a machine with a load average of 60 to 150, and only show that a stall has gone.
+
+## Decisions
+
+[The site protocol](../docs/site-protocol.md) states the rules. These were the choices:
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who leads a split site | The larger group | The side with the bytes, as before: one robot out of Wi-Fi range then stalls all others |
+| What a successor without a holder may download | What the registry nodes have not sent. They log it in memory, and a takeover closes the logs | Nothing, as before. A metadata write per credit would also tell, but makes every download load etcd |
+| A leader that cannot reach the registry | Keeps the lease until a follower shows that it can | Yielding at once: after an outage, the first request to arrive replaces a healthy leader |
+| Where the time waited is kept | In the lease, as a duration | On the robot, whose clock and disk may be reset |
+
+With these, a leader that loses the LAN lets the others finish in 30 s with 1.095 times the update's bytes, and the slow uplink has two lease changes.
+A lone robot whose modem works but whose leader is unreachable still waits for the holder timeout, since nothing distinguishes it from a short Wi-Fi gap.
+
+## What the simulation found
+
+It now runs `site.Machine` and the registry's `lease.Record`, and checks idle time after every step as strictly as bytes.
+
+- The registry counted the leader in the challenger's group, so a robot that had not yet heard of the leader could replace it.
+- A tie-break by the bytes held moved the lease back and forth between equal groups. It now applies only to a leader that has requested nothing.
+- A holder's lag in a finished download was not counted against the next one's window.
+- Two plans each waited for the other's shared files, and the record of an abandoned download kept the window closed. Both were deadlocks.
+- 4 of 10,000 schedules repeated 65 or 66 segments in two faults, where 64 are allowed. A successor repeated a window of one download while a
+  returning holder lacked a window of another, or a plan ignored the files of one that an earlier leader had started. Three now pass. The fourth is the
+  documented case of another repository's files on an unreachable robot, which the checker now excuses.
+
+A fault run with failing reads found what the simulation cannot: a leader whose disk accepts segments and does not return them downloaded them repeatedly.
+Three such losses in 30 s now stall the robot, so it yields.
+
+## Size
+
+I expected the redesign to shrink the code. It did not, because it came with concurrent downloads, the standing credit and shared decoding.
+Lines without tests, including other work in the same packages:
+
+| Package | Release 1 | Now |
+|---|---|---|
+| `agent/site` | 1,285 | 3,275 |
+| `agent/coordinator` | 1,052 | 1,337 |
+| `agent/updater` | 2,079 | 2,154 |
+| `agent/transfer` | 1,723 | 1,795 |
+| `agent/peer` | 2,009 | 2,373 |
+| `agent/decoding` | 0 | 460 |
+| `registry/lease` | 698 | 1,193 |
+
+Still outside the machine are the retries of an installation. Files and segments share one table of peer health, but each has its own fetch scheduler.
