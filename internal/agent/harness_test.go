@@ -49,6 +49,8 @@ type testSite struct {
 	cluster          *localcluster.Cluster
 	clusterDirectory string
 	siteToken        string
+	// registryEndpoint survives a restart of the registry, so the proxies need not read cluster.
+	registryEndpoint string
 	// uplinkBytes counts both directions of all robots' registry connections.
 	uplinkBytes  atomic.Int64
 	isUplinkSlow atomic.Bool
@@ -64,6 +66,7 @@ func startSite(t *testing.T) *testSite {
 	s.cluster, err = localcluster.Start(t.Context(), localcluster.Options{Executable: s.executable, Directory: s.clusterDirectory, NodeCount: 1})
 	require.NoError(t, err)
 	t.Cleanup(s.cluster.Stop)
+	s.registryEndpoint = s.cluster.Nodes[0].Endpoint
 	s.siteToken = strings.TrimSpace(s.runAdmin("token", "create", "--site", "depot"))
 	return s
 }
@@ -184,7 +187,7 @@ func (r *testRobot) proxyConnection(robot net.Conn) {
 	forwardUpstream := func(output io.Writer, input io.Reader) {
 		r.forwardBytes(blockingWriter{output, &r.site.upstreamMutex}, input)
 	}
-	relay.ForwardConnection(robot, r.site.cluster.Nodes[0].Endpoint, forwardUpstream, r.forwardBytes)
+	relay.ForwardConnection(robot, r.site.registryEndpoint, forwardUpstream, r.forwardBytes)
 }
 
 // blockingWriter writes only while no other goroutine holds mutex.
