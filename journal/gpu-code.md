@@ -55,9 +55,9 @@ the index or the scan reached. Sending a few bits of the distance made the scan 
 ## Fitting into bundles
 
 A bundle yields a contiguous range, and a site shares bundles. Units are therefore contiguous, with all architectures, where the prototype
-had one unit for each family of architectures. That costs little for cuDNN. It costs NCCL over a third of its update: conda-forge's
-build has each kernel twice, in `__nv_relfatbin` and linked in `.nv_fatbin`, 200 MB apart, and the prototype copied the second from
-the first (4.5 MB for the library). Not built: a unit that reads the output of earlier ones. It would serialize their decoding, and
+had one unit for each family of architectures. Units of 192 instead of 96 MiB saved only 0.4% of `libcudnn_ops`. But NCCL costs
+about 7 MB instead of the prototype's 4.5 MB. The likely cause: conda-forge's build has its 464 MB of kernels twice, in `__nv_relfatbin`
+and linked in `.nv_fatbin`, 200 MB apart, and the prototype could predict the second from the first. Not built: a unit that reads the output of earlier ones. It would serialize their decoding, and
 a robot could no longer decode a unit for its site from the old image alone.
 
 The encoder plans and codes each entry in one pass, because its choices depend only on earlier entries. Its cache of expanded entries

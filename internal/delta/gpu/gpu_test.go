@@ -198,3 +198,18 @@ func FuzzRoundTrip(f *testing.F) {
 	f.Add(gputest.BuildEntry(gputest.GeneratePTX(1, 8, 0), 90, gputest.Stored), gputest.BuildEntry(gputest.GeneratePTX(1, 8, 1), 90, gputest.Stored))
 	f.Fuzz(func(t *testing.T, base, target []byte) { checkRoundTrip(t, base, target) })
 }
+
+func BenchmarkDecode(b *testing.B) {
+	cubins := [2][]byte{gputest.GenerateCubin(1, 20, 4000, 0), gputest.GenerateCubin(1, 20, 4000, 1)}
+	target := gputest.BuildEntry(cubins[1], 80, gputest.Zstd)
+	for name, base := range map[string][]byte{"update": gputest.BuildFatbin(gputest.BuildEntry(cubins[0], 80, gputest.Zstd)), "first_pull": nil} {
+		b.Run(name, func(b *testing.B) {
+			stream := encodeUnit(b, base, target)
+			b.SetBytes(int64(len(cubins[1])))
+			for b.Loop() {
+				_, _, err := decodeUnit(b.Context(), base, stream, len(target))
+				require.NoError(b, err)
+			}
+		})
+	}
+}
