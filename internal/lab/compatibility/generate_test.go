@@ -68,6 +68,8 @@ func TestGenerateRelease(t *testing.T) {
 			d.Outputs[query] = decodeJSON[any](t, d.runAsAdmin(query+" --json"))
 		}
 	}
+	// The reason for which a robot is behind changes once it counts as offline.
+	delete(d.Outputs["rollout status app:stable"].(map[string]any), "behind")
 	d.cluster.Stop()
 	d.writeArchive(path)
 	checkRegistry(t, openRelease(t, path))
