@@ -30,6 +30,8 @@ Clones are found in three ways, because each has a gap. At the start, by disjoin
 the previous path: this misses virtual machines with equal addresses and copies made under release 1. On the LAN, by a peer with
 the same key: this needs discovery. At the registry, by a process that asks for the lease after a later process with the same
 token had it: a data directory runs one process at a time, so this has no false positive from restarts, but needs both to lead.
+At first the LAN and the registry chose independently which copy gives up the key. Under load both did, which left an entry without a
+robot. Both now keep the process with the lower random instance, and a copy asks for no lease while it enrolls.
 A counter that each start confirms with the registry would have no gap, but costs a TLS handshake per robot and boot, on sites
 whose idle budget is 12 KB an hour. It was not built.
 

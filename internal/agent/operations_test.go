@@ -60,7 +60,7 @@ func TestAuditNamesTheTokenOfEachChange(t *testing.T) {
 	token := s.createToken("--scope", "push", "--description", "nightly CI")
 	tokenID := protocol.ComputeTokenID(protocol.HashToken(token))
 	s.requireResults(token, [][2]string{{"push rootfs:" + t.TempDir() + " app:stable", ""}, {"tag set app:missing app:stable", "not found"}}...)
-	s.newRobot().startAgent("--name", "picker")
+	s.newRobot().startAgent("--name", "picker").stopAgent(syscall.SIGTERM) // A running robot would return after its removal.
 	for _, command := range []string{
 		"rollout pin app:stable --site depot", "uplink pause depot", "retention set app --keep-last 3", "retention delete app",
 		"robot remove picker --site depot", "token revoke " + tokenID, "tag list", "gc",

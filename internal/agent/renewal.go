@@ -11,6 +11,7 @@ import (
 
 	"github.com/cenkalti/backoff/v5"
 
+	"github.com/wisp-registry/wisp/internal/agent/coordinator"
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -87,7 +88,7 @@ func (k *trustStore) updateIdentity(ctx context.Context) error {
 func (k *trustStore) replaceEnrollment(ctx context.Context) error {
 	enrolled, err := k.current.Load().enrollRobot(ctx, k.config)
 	if err != nil {
-		k.isSiteTokenRefused.Store(protocol.HasCode(err, protocol.CodeUnauthenticated) || protocol.HasCode(err, protocol.CodeForbidden))
+		k.isSiteTokenRefused.Store(coordinator.IsRefusal(err))
 		return fmt.Errorf("enroll with a site token: %w", err)
 	}
 
@@ -147,6 +148,11 @@ func (k *trustStore) ReportDuplicate() {
 	if err := k.modifyIdentity(func(next *identity) { next.NextKeySeed = generateKeySeed() }); err != nil {
 		k.config.Logger.Warn("save the robot's identity", "error", err)
 	}
+}
+
+// IsReplacingKey implements coordinator.TrustStore.
+func (k *trustStore) IsReplacingKey() bool {
+	return k.current.Load().isDuplicate() && k.needsEnrollment()
 }
 
 // handleNamesake implements peer.Config.HandleNamesake. Of two robots with one key, one enrolls again. With different

@@ -83,7 +83,7 @@ type LeaseRequest struct {
 	// Status reports the robot and its Peers after a refusal, because no leader reports them.
 	Status []StatusGroup `cbor:"21,keyasint,omitempty"`
 	// Instance is random for each process. The request fails with CodeConflict if a later process with the same key
-	// has had the lease, unless IsDuplicate states that the robot knows of its copy.
+	// and a lower Instance has had the lease, unless IsDuplicate states that the robot knows of its copy.
 	Instance    uint32 `cbor:"22,keyasint,omitempty"`
 	IsDuplicate bool   `cbor:"23,keyasint,omitempty"`
 }

@@ -3,9 +3,9 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/agent/peer"
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -20,12 +20,11 @@ type TrustStore interface {
 	ReportUnknownToken()
 	// ReportDuplicate reports that another running robot has the same key.
 	ReportDuplicate()
+	// IsReplacingKey reports that the robot is a duplicate, and is about to enroll with a new key.
+	IsReplacingKey() bool
 	// Changed returns a channel that is closed when the trust next changes.
 	Changed() <-chan struct{}
 }
-
-// processInstance is protocol.LeaseRequest.Instance.
-var processInstance = max(1, rand.Uint32())
 
 // Copies of one identity would take the lease from each other without end, so each waits longer after every grant.
 const minDuplicateDelay, maxDuplicateDelay = 10 * time.Second, 15 * time.Minute
@@ -52,7 +51,10 @@ func (c *Coordinator) openSession(ctx context.Context, request protocol.LeaseReq
 	trustStore := c.config.TrustStore
 	request.TrustVersion = trustStore.GetUpdate().Version()
 	snapshot := c.Snapshot()
-	request.Instance, request.IsDuplicate = processInstance, snapshot.View[0].Agent.IsDuplicate
+	request.Instance, request.IsDuplicate = peer.ProcessInstance, snapshot.View[0].Agent.IsDuplicate
+	if trustStore.IsReplacingKey() { // A request would make the other robot give up the key too.
+		return nil, errors.New("duplicate identity: the robot is enrolling with a new key")
+	}
 	if request.IsDuplicate && time.Since(c.requests.grantTime) < c.requests.duplicateDelay {
 		return nil, errors.New(snapshot.View[0].Agent.DescribeDuplicate())
 	}

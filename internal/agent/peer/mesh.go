@@ -9,7 +9,6 @@ package peer
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -88,7 +87,7 @@ func Listen(config Config) (*Mesh, error) {
 	}
 	logger := cmp.Or(config.Logger, slog.Default())
 	m := &Mesh{
-		config: config, name: name, site: site, instance: rand.Text(),
+		config: config, name: name, site: site, instance: generateInstance(),
 		logger: logger, debugLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		listener: listener, listenAddress: netip.MustParseAddrPort(listener.Addr().String()), routes: http.NewServeMux(),
 		newCandidates: make(chan *candidate, maxCandidateCount), candidates: map[string]*candidate{},

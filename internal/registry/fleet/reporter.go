@@ -54,12 +54,15 @@ func (s *Service) OpenReporter(ctx context.Context, caller access.Principal, gra
 	r := &Reporter{service: s, site: caller.Site, leaseKey: grant.Key, agents: agentCache{}}
 	r.session.Order = grantOrder{Epoch: grant.Epoch, SessionCount: grant.SessionCount}
 	s.meter.getTraffic(ctx, caller).reporter.Store(r)
+	if request.IsDuplicate {
+		request.Instance = 1 // The process could not enroll again, so any other with its key must.
+	}
 	s.reports.addReport(caller.Site, grant.Key, leaseReport{grants: []grantRecord{{Order: r.session.Order, TokenID: caller.TokenID, Instance: request.Instance}}})
 	return r
 }
 
 // CheckInstance fails with protocol.CodeConflict if a later process has had a lease with the token of caller. A data
-// directory has one process at a time, so the two processes run on copies of it.
+// directory has one process at a time, so the two processes run on copies of it. The lower instance keeps the key.
 func (s *Service) CheckInstance(ctx context.Context, caller access.Principal, request protocol.LeaseRequest) error {
 	if request.Instance == 0 || request.IsDuplicate {
 		return nil
@@ -70,7 +73,8 @@ func (s *Service) CheckInstance(ctx context.Context, caller access.Principal, re
 
 	for _, grants := range s.sites.mirror.Get(caller.Site).Value.Grants {
 		grants = slices.DeleteFunc(slices.Clone(grants), func(grant grantRecord) bool { return grant.TokenID != caller.TokenID })
-		if index := slices.IndexFunc(grants, func(grant grantRecord) bool { return grant.Instance == request.Instance }); index >= 0 && index < len(grants)-1 {
+		if index := slices.IndexFunc(grants, func(grant grantRecord) bool { return grant.Instance == request.Instance }); index >= 0 &&
+			slices.ContainsFunc(grants[index+1:], func(later grantRecord) bool { return later.Instance < request.Instance }) {
 			return protocol.Errorf(protocol.CodeConflict, "duplicate identity: another robot has the key of robot %s", caller.Robot)
 		}
 	}

@@ -130,15 +130,21 @@ func TestProcessThatReturnsAfterItsSuccessorIsACopy(t *testing.T) {
 		f.flushReports()
 		return f.CheckInstance(t.Context(), robot.Principal, request)
 	}
-	f.openSession(robot, 1)
-	f.openSession(other, 7)
-	require.NoError(t, checkInstance(protocol.LeaseRequest{Instance: 1}))
-	require.NoError(t, checkInstance(protocol.LeaseRequest{Instance: 2}))
+	f.openSession(robot, 5)
+	f.openSession(other, 2)
+	require.NoError(t, checkInstance(protocol.LeaseRequest{Instance: 5}))
+	require.NoError(t, checkInstance(protocol.LeaseRequest{Instance: 9}))
 
-	f.openSession(robot, 2)
-	require.NoError(t, checkInstance(protocol.LeaseRequest{Instance: 2}))
-	require.ErrorContains(t, checkInstance(protocol.LeaseRequest{Instance: 1}), "duplicate identity")
-	require.NoError(t, checkInstance(protocol.LeaseRequest{Instance: 1, IsDuplicate: true}))
+	f.openSession(robot, 9)
+	require.NoError(t, checkInstance(protocol.LeaseRequest{Instance: 9}))
+	require.NoError(t, checkInstance(protocol.LeaseRequest{Instance: 5}), "one of the copies keeps the key")
+
+	f.openSession(robot, 5)
+	require.ErrorContains(t, checkInstance(protocol.LeaseRequest{Instance: 9}), "duplicate identity")
+	require.NoError(t, checkInstance(protocol.LeaseRequest{Instance: 9, IsDuplicate: true}))
+
+	f.OpenReporter(t.Context(), robot.Principal, Grant{Key: "depot", Epoch: 2}, protocol.LeaseRequest{Instance: 9, IsDuplicate: true})
+	require.ErrorContains(t, checkInstance(protocol.LeaseRequest{Instance: 5}), "duplicate identity", "the other copy has no site token")
 }
 
 func TestOfflineRobotKeepsItsLastContactAndShowsNoProgress(t *testing.T) {
