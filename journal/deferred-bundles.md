@@ -28,6 +28,9 @@ The default level saved another 15% on five of the windows, at 1.6 MB/s. One cor
 A variant is a few bytes beside its plan, and a choice is one record that names the objects of either encoding. The first record wins, as for
 all artifacts. Bundles are prepared 12 ahead of a site, but choices are not, or a third of a 600 MB pull would be fixed as zstd at once.
 
+The background first went through the bundles in order. On an overloaded machine it was slower than a link of 5 Mbit/s, so it only modelled bundles
+that the site had already passed: that pull cost 130 MB. It now skips the bundles near a site, and works from both ends.
+
 A robot that is provisioned with a site token on a fast network, after the background has finished, is limited by decoding. Seeding avoids that.
 
 ## Boundaries

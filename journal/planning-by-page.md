@@ -14,4 +14,5 @@ Planning then runs unchanged on manifests that omit the chunks which all have. T
 with the files of the changed chunks only.
 
 The benchmark's first result was over 200 ms: its image has a hardlink in every package, and a subset includes whole groups, so that chained up to 80,000
-entries together. It now reports both images.
+entries together. It now reports both images: 54 to 76 ms without hardlinks and 203 to 234 ms with them, on an idle machine, of which two thirds
+are the 8 comparisons in the first case. The target of 50 ms is missed.

@@ -2,11 +2,13 @@ package planner
 
 import (
 	"context"
+	"iter"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
@@ -93,10 +95,15 @@ func (s *Service) loadVariant(ctx context.Context, id object.Digest, variant *pl
 		case choiceQuick:
 			stored.bundleKeys[index] = parent.newQuickJob(index + 1).Key
 		case choiceFirstReady:
-			stored.bundleKeys[index] = object.ComputeDigest(append([]byte("first ready"), parent.bundleKeys[index][:]...))
+			stored.bundleKeys[index] = parent.getChoiceKey(index)
 		}
 	}
 	return &stored, nil
+}
+
+// getChoiceKey returns the key of choiceFirstReady for the bundle of p with a zero-based index.
+func (p *storedPlan) getChoiceKey(index int) object.Digest {
+	return object.ComputeDigest(append([]byte("first ready"), p.bundleKeys[index][:]...))
 }
 
 func (p *storedPlan) getChoice(partIndex int) bundleChoice {
@@ -148,12 +155,48 @@ func (s *Service) startDeferredBundles(stored *storedPlan) <-chan singleflight.R
 	})
 }
 
+// orderDeferredBundles yields zero-based indexes from both ends in turn. The front lets the background overtake a site,
+// and the back is of use to one that it cannot overtake. Bundles that a site has reached, or soon will, come last.
+func orderDeferredBundles(bundles []bundle.Spec, isChosen func(index int) bool) iter.Seq[int] {
+	// A site advances by about siteMargin bundles while one is modelled.
+	const siteMargin = 4
+	return func(yield func(int) bool) {
+		var passed []int
+		for front, back, isFront := 0, len(bundles)-1, true; front <= back; {
+			index := front
+			if isFront {
+				front++
+			} else {
+				index, back = back, back-1
+			}
+
+			switch {
+			case !bundles[index].IsDeferred():
+			case isChosen(index) || isChosen(max(index-siteMargin, 0)):
+				passed = append(passed, index)
+			case !yield(index):
+				return
+			default:
+				isFront = !isFront
+			}
+		}
+		slices.Values(passed)(yield)
+	}
+}
+
 func (s *Service) encodeDeferredBundles(ctx context.Context, stored *storedPlan) error {
+	// A short queue lets the order follow the site.
+	const concurrency = 8
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(encodeAheadCount)
-	for index, spec := range stored.Bundles {
-		if !spec.IsDeferred() || ctx.Err() != nil {
-			continue
+	group.SetLimit(concurrency)
+	isChosen := func(index int) bool {
+		record, _ := s.artifactTable.Get(ctx, stored.getChoiceKey(index).Hex()) // An error affects only the order.
+		return record.Exists()
+	}
+
+	for index := range orderDeferredBundles(stored.Bundles, isChosen) {
+		if ctx.Err() != nil {
+			break
 		}
 		group.Go(func() error {
 			// The slots keep the jobs of all plans well below the length of a queue.

@@ -2,11 +2,13 @@ package planner
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -99,4 +101,12 @@ func TestDeferredJobsDelayNoOther(t *testing.T) {
 		require.Empty(t, waiting)
 		requireSerialOrder(t, first, second, waiting)
 	})
+}
+
+func TestBackgroundLeavesTheBundlesNearASiteForLast(t *testing.T) {
+	t.Parallel()
+	bundles := slices.Repeat([]bundle.Spec{{QuickEffort: bundle.EffortLow}}, 11)
+	bundles[9].QuickEffort = bundle.EffortFull
+	actual := slices.Collect(orderDeferredBundles(bundles, func(index int) bool { return index < 2 }))
+	require.Equal(t, []int{6, 10, 7, 8, 0, 1, 2, 3, 4, 5}, actual)
 }
