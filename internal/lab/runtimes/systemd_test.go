@@ -27,6 +27,8 @@ mkdir "$cgroup"
 sh -c 'echo 0 > "$0/cgroup.procs" && exec systemd --user --log-level warning --log-target console' "$cgroup" &
 trap 'kill $!' TERM
 wait $! || wait $!
+# A killed process stays in its cgroup until the kernel has released its mounts, which waits for the disk.
+timeout 120 sh -c 'until grep -q "populated 0" "$0/cgroup.events"; do sleep 0.1; done' "$cgroup"
 find "$cgroup" -depth -type d -delete`
 	// applicationScript logs its signals, and ignores them.
 	applicationScript = `trap "echo INT >> /data/signals" INT; trap "echo TERM >> /data/signals" TERM; echo start >> /data/starts; while :; do busybox sleep 0.1 & wait; done`
