@@ -39,6 +39,9 @@ It now runs `site.Machine` and the registry's `lease.Record`, and checks idle ti
 - 4 of 10,000 schedules repeated 65 or 66 segments in two faults, where 64 are allowed. A successor repeated a window of one download while a
   returning holder lacked a window of another, or a plan ignored the files of one that an earlier leader had started. Three now pass. The fourth is the
   documented case of another repository's files on an unreachable robot, which the checker now excuses.
+- My first fix for those made a plan wait for one that no leader had started, which idled the uplink in seed 5058.
+
+The 10,000 schedules from seed 0 now pass.
 
 A fault run with failing reads found what the simulation cannot: a leader whose disk accepts segments and does not return them downloaded them repeatedly.
 Three such losses in 30 s now stall the robot, so it yields.

@@ -81,7 +81,11 @@ func (l *leader) isRecordedPlan(plan protocol.Plan) bool {
 
 // isLoadingRecordedPlan reports whether d may be about to get a plan that an earlier leader has started.
 func (l *leader) isLoadingRecordedPlan(d *download) bool {
-	return d.isActive && d.progress == nil && (d.hasJob || !d.planID.IsZero()) && !findTransfer(l.transfers, d.target.Manifest).Plan.IsZero()
+	return d.isActive && d.progress == nil && (d.hasJob || !d.planID.IsZero()) && l.hasRunningRecord(d)
+}
+
+func (l *leader) hasRunningRecord(d *download) bool {
+	return !findTransfer(l.transfers, d.target.Manifest).Plan.IsZero()
 }
 
 // listOtherPlans returns the stored plans that precede that of d, including those of cancelled updates.
@@ -106,7 +110,7 @@ func (l *leader) precedesNewPlans(state PlanState) bool {
 	switch d := l.findDownload(state.Plan.Manifest); {
 	case d != nil && d.isActive && (d.prerequisite != nil || d.isDormant()):
 		return false
-	case d != nil && d.isActive && (l.isRecordedPlan(state.Plan) || d.progress != nil && d.progress.isProvisional()):
+	case d != nil && d.isActive && (l.isRecordedPlan(state.Plan) || d.progress != nil && d.progress.isProvisional() && l.hasRunningRecord(d)):
 		return true
 	case d != nil && d.isActive && d.progress != nil && d.planID == state.Plan.ID:
 		return d.progress.isCompared || d.progress.isComparing
