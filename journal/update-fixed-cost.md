@@ -35,3 +35,45 @@ If a reused file had been deleted on a site's only robot, the update stalled. Th
 was a base of every new plan, and every plan omitted the file. A robot whose plan leaves it without content now checks its
 images once and withdraws the damaged ones. A damaged base on a robot that is not updating is still found only by its scrub,
 its restart or a start of that image.
+
+## Work in proportion to the change
+
+The remaining cost was 11 µs per file, in four places. They were changed and measured together.
+
+| Step | Before | Now |
+|---|---|---|
+| Decoding the recipe | Loads, diffs and encodes the whole manifest | A recipe between subsets: only the chunks that differ, with the base's other leaves spliced in |
+| `SetReady` | Reads every page, looks up every file, calls `syncfs` | Reads the pages that a complete image lacks, and syncs their directories |
+| `Commit` | `syncfs`, which waits for the application's writes | `fsync` of each file, up to 512 |
+| Collection | After every update | When replaced files may fill a sixteenth of the budget, or 32 images are retired |
+
+The earlier objection to reusing pages, that the mtime coder adapts to every entry, disappears when both sides first cut the same chunks
+out of their manifests. The diff format is unchanged. Index pages are rebuilt without reading the reused leaves, because a leaf's position
+in its index page bounds its rank; the planner runs that splice itself and sends a whole recipe if it fails.
+
+### Skipping the lookups
+
+| Option | Defect |
+|---|---|
+| The immutable flag, and directory mtimes | `rm -r` of a data directory fails halfway, after deleting the identity. It needs root and filesystem support |
+| Directory mtimes alone | They miss a write to a file |
+| fs-verity | Needs a filesystem feature and a kernel option that cannot be assumed |
+| inotify in the agent | Chosen. A start without a running agent, or before its first pass after a boot, still looks up every file |
+
+A start asks the agent through a socket, and the agent reads its pending events before it answers, so a write that has returned is never
+missed and a paused agent only costs 200 ms. Files can still be overwritten by root; that is detected, not prevented.
+
+### Result
+
+CPU seconds, 180,000 small files, one changed, agent as root with its stub layers, load average 100 to 180:
+
+| | Runs |
+|---|---|
+| First version | 1.79, 1.56, 1.70, 1.90 |
+| After the fix below, including about 0.06 of idle time in 10 s | 0.36, 0.35, 0.32 |
+| `wisp run` with an agent; without | 0.33, 0.31, 0.32; 1.60, 1.47, 1.53 |
+
+The first version gained nothing. To give the stub layer the directories above a changed chunk, `LoadChanges` added the whole chunks
+that hold them. Each of those began inside another directory, so the closure reached back to the first chunk. It now adds single entries.
+The target of 0.25 s is missed. Half of the remaining install time is `LoadChanges` reading the entry count of each page, which index
+pages do not store.

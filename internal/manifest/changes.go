@@ -19,7 +19,10 @@ const maxEntryPageHeaderSize = 16
 // above them. An entry that only one result has is absent from the other manifest. Hardlink groups may be incomplete.
 // It decodes only those entries, and reads a few bytes of the other pages.
 func LoadChanges(ctx context.Context, source object.Source, oldRoot, newRoot object.Digest) (oldSubset, newSubset *Manifest, err error) {
-	reader := changeReader{loader: Loader{Source: source}, entryCounts: map[object.Digest]int{}, entries: map[object.Digest][]Entry{}}
+	reader := changeReader{
+		loader: Loader{Source: source}, entryCounts: map[object.Digest]int{}, entries: map[object.Digest][]Entry{},
+		sideCounts: map[object.Digest]int{}, isAncestor: map[string]bool{RootPath: true},
+	}
 	var sides [2]*storedManifest
 	for index, root := range []object.Digest{oldRoot, newRoot} {
 		if sides[index], err = reader.openManifest(ctx, root); err != nil {
@@ -27,20 +30,10 @@ func LoadChanges(ctx context.Context, source object.Source, oldRoot, newRoot obj
 		}
 	}
 
-	isSelected, err := reader.selectChunks(ctx, sides)
-	if err != nil {
+	if err := reader.selectEntries(ctx, sides); err != nil {
 		return nil, nil, fmt.Errorf("compare manifests %s and %s: %w", oldRoot, newRoot, err)
 	}
-	var subsets [2]*Manifest
-	for index, side := range sides {
-		subsets[index] = &Manifest{Config: side.config}
-		for _, current := range side.chunks {
-			if isSelected[current.key] {
-				subsets[index].Entries = append(subsets[index].Entries, reader.entries[current.key]...)
-			}
-		}
-	}
-	return subsets[0], subsets[1], nil
+	return reader.buildSubset(sides[0]), reader.buildSubset(sides[1]), nil
 }
 
 // storedManifest is a manifest whose entries are not loaded.
@@ -56,6 +49,9 @@ type changeReader struct {
 	entryCounts map[object.Digest]int
 	entries     map[object.Digest][]Entry
 	budget      sizeBudget
+	// sideCounts has the number of manifests with each chunk, and isAncestor the directories above the unshared ones.
+	sideCounts map[object.Digest]int
+	isAncestor map[string]bool
 }
 
 func (r *changeReader) openManifest(ctx context.Context, root object.Digest) (_ *storedManifest, err error) {
@@ -131,42 +127,59 @@ func (r *changeReader) loadChunk(ctx context.Context, m *storedManifest, current
 	return entries, err
 }
 
-// selectChunks loads the first chunk of each side, those that the other side lacks, and those with their ancestors.
-func (r *changeReader) selectChunks(ctx context.Context, sides [2]*storedManifest) (map[object.Digest]bool, error) {
-	sideCounts, isSelected := map[object.Digest]int{}, map[object.Digest]bool{}
+// selectEntries loads the chunks that only one side has, and those that hold the directories above them.
+func (r *changeReader) selectEntries(ctx context.Context, sides [2]*storedManifest) error {
 	for _, current := range slices.Concat(sides[0].chunks, sides[1].chunks) {
-		sideCounts[current.key]++
+		r.sideCounts[current.key]++
 	}
 
 	for _, side := range sides {
-		for index, current := range side.chunks {
-			if index == 0 || sideCounts[current.key] == 1 {
-				if err := r.selectWithAncestors(ctx, side, index, isSelected); err != nil {
-					return nil, err
+		if err := r.loadPath(ctx, side, RootPath); err != nil {
+			return err
+		}
+		for _, current := range side.chunks {
+			if r.sideCounts[current.key] == 1 {
+				if err := r.loadWithAncestors(ctx, side, current); err != nil {
+					return err
 				}
 			}
 		}
 	}
-	return isSelected, nil
+	return nil
 }
 
-func (r *changeReader) selectWithAncestors(ctx context.Context, m *storedManifest, chunkIndex int, isSelected map[object.Digest]bool) error {
-	current := m.chunks[chunkIndex]
+// loadWithAncestors needs only those of the first entry: the others' are among them or in the chunk.
+func (r *changeReader) loadWithAncestors(ctx context.Context, m *storedManifest, current chunk) error {
 	entries, err := r.loadChunk(ctx, m, current)
-	if err != nil || isSelected[current.key] {
+	if err != nil {
 		return err
 	}
-	isSelected[current.key] = true
-
 	for _, ancestor := range listAncestors(entries[0].Path) {
-		nextIndex := sort.Search(chunkIndex, func(index int) bool {
-			candidate, loadErr := r.loadChunk(ctx, m, m.chunks[index])
-			err = errors.Join(err, loadErr)
-			return loadErr != nil || ComparePaths(candidate[0].Path, ancestor) > 0
-		})
-		if err == nil {
-			err = r.selectWithAncestors(ctx, m, max(nextIndex-1, 0), isSelected)
+		if !r.isAncestor[ancestor] {
+			r.isAncestor[ancestor], err = true, errors.Join(err, r.loadPath(ctx, m, ancestor))
 		}
 	}
 	return err
+}
+
+// loadPath loads the chunk that holds path, by a binary search that visits it.
+func (r *changeReader) loadPath(ctx context.Context, m *storedManifest, path string) (err error) {
+	sort.Search(len(m.chunks), func(index int) bool {
+		entries, loadErr := r.loadChunk(ctx, m, m.chunks[index])
+		err = errors.Join(err, loadErr)
+		return loadErr != nil || ComparePaths(entries[0].Path, path) > 0
+	})
+	return err
+}
+
+func (r *changeReader) buildSubset(m *storedManifest) *Manifest {
+	subset := &Manifest{Config: m.config}
+	for _, current := range m.chunks {
+		for _, entry := range r.entries[current.key] {
+			if r.sideCounts[current.key] == 1 || r.isAncestor[entry.Path] {
+				subset.Entries = append(subset.Entries, entry)
+			}
+		}
+	}
+	return subset
 }

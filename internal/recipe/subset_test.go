@@ -165,6 +165,12 @@ func TestOneChangedFileNeedsFewPages(t *testing.T) {
 	update, pageCount := f.applySubsets(t.Context(), t, target)
 	require.True(t, update.IsSubset())
 	require.Less(t, pageCount, int64(100), "the manifest has about 900 pages")
+
+	root, err := target.ComputeRoot()
+	require.NoError(t, err)
+	_, changed, err := manifest.LoadChanges(t.Context(), &f.registry, f.baseRoot, root)
+	require.NoError(t, err)
+	require.Less(t, len(changed.Entries), 5000)
 }
 
 func FuzzLoadSubsets(f *testing.F) {

@@ -16,7 +16,7 @@ func (i *Importer) removeObsoleteImages(ctx context.Context) error {
 	if err := i.removeUnfinishedImport(ctx); err != nil {
 		return err
 	}
-	pointers, err := i.config.Store.ListReferences()
+	pointers, err := i.images.ListPointers(ctx)
 	if err != nil {
 		return err
 	}

@@ -48,6 +48,7 @@ type Config struct {
 // Importer is safe for concurrent use.
 type Importer struct {
 	config Config
+	images *store.MemberView
 	engine engine
 	state  atomic.Pointer[state]
 	// importMutex serializes imports and removals.
@@ -61,7 +62,7 @@ func New(config Config) (*Importer, error) {
 	if err := durable.MakeDirectory(filepath.Join(config.Directory, indexDirectory), 0o700); err != nil {
 		return nil, err
 	}
-	i := &Importer{config: config, engine: newEngine(config.SocketPath)}
+	i := &Importer{config: config, images: store.NewMemberView(config.Store), engine: newEngine(config.SocketPath)}
 	return i, i.loadState()
 }
 
@@ -76,21 +77,37 @@ func formatName(reference string) string {
 func (i *Importer) PrepareImage(ctx context.Context, image store.Image, setReady func() error) error {
 	i.importMutex.Lock()
 	defer i.importMutex.Unlock()
-	if err := i.ensureImported(ctx, image); err != nil {
-		return i.wrapError(image.Reference, err)
+	members, err := i.images.Expand(ctx, image)
+	if err != nil {
+		return err
+	}
+	for _, member := range members {
+		if err := i.ensureImported(ctx, member); err != nil {
+			return i.wrapError(member.Reference, err)
+		}
 	}
 	if err := setReady(); err != nil {
 		return err
 	}
 
-	if _, err := i.moveTag(ctx, image.Reference); err != nil {
-		i.config.Logger.Warn("the tag will be moved later", "error", i.wrapError(image.Reference, err))
+	for _, member := range members {
+		if _, err := i.moveTag(ctx, member.Reference); err != nil {
+			i.config.Logger.Warn("the tag will be moved later", "error", i.wrapError(member.Reference, err))
+		}
 	}
 	return nil
 }
 
-// RegisterImage durably points the engine's tag of reference to its active image.
+// RegisterImage durably points the engine's tag of reference, or of each of its members, to the active image.
 func (i *Importer) RegisterImage(ctx context.Context, reference string) error {
+	names, err := i.images.ListActiveNames(ctx, reference)
+	for _, name := range names {
+		err = errors.Join(err, i.registerName(ctx, name))
+	}
+	return err
+}
+
+func (i *Importer) registerName(ctx context.Context, reference string) error {
 	for {
 		absent, err := i.moveTag(ctx, reference)
 		if err == nil && absent != nil {
@@ -115,9 +132,9 @@ func (i *Importer) wrapError(reference string, err error) error {
 func (i *Importer) moveTag(ctx context.Context, reference string) (absent *store.Image, err error) {
 	i.tagMutex.Lock()
 	defer i.tagMutex.Unlock()
-	pointers, err := i.config.Store.ListReferences()
+	pointers, err := i.images.ListPointers(ctx)
 	active, name := pointers[reference].Active, formatName(reference)
-	if err != nil || active.Manifest.IsZero() {
+	if active.Manifest.IsZero() {
 		return nil, err
 	}
 
@@ -170,19 +187,16 @@ func (i *Importer) Run(ctx context.Context) {
 
 // Reconcile tags the active image of each reference, imports the ready ones, and removes what is obsolete.
 func (i *Importer) Reconcile(ctx context.Context) error {
-	pointers, err := i.config.Store.ListReferences()
-	if err != nil {
-		return err
-	}
+	pointers, err := i.images.ListPointers(ctx)
 	references := slices.Sorted(maps.Keys(pointers))
 	for _, reference := range references {
-		err = errors.Join(err, i.RegisterImage(ctx, reference))
+		err = errors.Join(err, i.registerName(ctx, reference))
 	}
 
 	i.importMutex.Lock()
 	defer i.importMutex.Unlock()
 	for _, reference := range references {
-		if pointer := pointers[reference]; pointer.Current.Manifest != pointer.Active.Manifest {
+		if pointer := pointers[reference]; !pointer.Current.Manifest.IsZero() && pointer.Current.Manifest != pointer.Active.Manifest {
 			err = errors.Join(err, i.wrapError(reference, i.ensureImported(ctx, pointer.Current)))
 		}
 	}

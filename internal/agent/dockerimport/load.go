@@ -27,7 +27,7 @@ func (i *Importer) ensureImported(ctx context.Context, image store.Image) error 
 		return err
 	}
 
-	loaded, err := manifest.Loader{Source: i.config.Store}.Load(ctx, image.Manifest)
+	loaded, err := i.images.LoadManifest(ctx, image)
 	if errors.Is(err, object.ErrNotFound) {
 		return fmt.Errorf("%w: %w", store.ErrIncomplete, err)
 	}
@@ -64,10 +64,7 @@ func (i *Importer) isImported(root object.Digest, imageIDs map[string]string) bo
 }
 
 func (i *Importer) planLayer(ctx context.Context, image store.Image, tree layerdiff.Tree, imageIDs map[string]string, location storage) (layerPlan, error) {
-	pointers, err := i.config.Store.ListReferences()
-	if err != nil {
-		return layerPlan{}, err
-	}
+	pointers, _ := i.images.ListPointers(ctx) // An omitted image only makes its layers seem unshared.
 	var existing []imageRecord
 	isShared := map[object.Digest]bool{}
 	for root, record := range i.state.Load().Images {
@@ -102,7 +99,7 @@ func (i *Importer) planLayer(ctx context.Context, image store.Image, tree layerd
 
 // loadImage records the new stack as unfinished before it ends the archive, which is when the engine starts to unpack.
 func (i *Importer) loadImage(ctx context.Context, image store.Image, config []byte, plan layerPlan) error {
-	platform, err := i.config.Store.GetPlatform(ctx, image)
+	platform, err := i.images.GetPlatform(ctx, image)
 	if err != nil {
 		return err
 	}
