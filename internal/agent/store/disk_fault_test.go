@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -40,11 +41,6 @@ func (f loopFilesystem) runProgram(name string, arguments ...string) string {
 
 func (f loopFilesystem) mountImage() { f.runProgram("mount", "-o", "loop", f.imagePath, f.mountPoint) }
 
-// unmountImage retries, because a forked child of another test holds this process's files until it calls execve.
-func (f loopFilesystem) unmountImage() {
-	testenv.WaitUntil(f, func() bool { return unix.Unmount(f.mountPoint, 0) == nil })
-}
-
 // corruptOnDisk changes every occurrence of content below the page cache.
 func (f loopFilesystem) corruptOnDisk(content string) {
 	image := readFile(f, f.imagePath)
@@ -59,15 +55,24 @@ func (f loopFilesystem) corruptOnDisk(content string) {
 	}
 }
 
-// damageInode clears the inode of path, so that ext4 fails its lookup.
-func (f loopFilesystem) damageInode(path string) {
+// damageInodes clears the inodes of paths, so that ext4 fails their lookups. It mounts a copy of the image, because the
+// mount namespace of any other process may keep the original mounted.
+func (f loopFilesystem) damageInodes(paths ...string) {
 	testenv.RequireProgram(f, "debugfs")
+	f.runProgram("fsfreeze", "--freeze", f.mountPoint)
+	image, err := os.ReadFile(f.imagePath)
+	f.runProgram("fsfreeze", "--unfreeze", f.mountPoint)
+	f.imagePath += "-damaged"
+	require.NoError(f, errors.Join(err, os.WriteFile(f.imagePath, image, 0o600)))
+
 	var stat unix.Stat_t
-	require.NoError(f, unix.Stat(path, &stat))
-	f.unmountImage()
-	f.runProgram("debugfs", "-w", "-R", fmt.Sprintf("clri <%d>", stat.Ino), f.imagePath)
+	for _, path := range paths {
+		require.NoError(f, unix.Stat(path, &stat))
+		f.runProgram("debugfs", "-w", "-R", fmt.Sprintf("clri <%d>", stat.Ino), f.imagePath)
+	}
+	require.NoError(f, unix.Unmount(f.mountPoint, unix.MNT_DETACH))
 	f.mountImage()
-	require.ErrorIs(f, unix.Stat(path, &stat), unix.EUCLEAN)
+	require.ErrorIs(f, unix.Stat(paths[0], &stat), unix.EUCLEAN)
 }
 
 func TestVerifyReadsTheDiskBelowMappedPages(t *testing.T) {
@@ -121,8 +126,7 @@ func TestDamagedInodeIsReplacedOrCollected(t *testing.T) {
 	current := storetest.NewImage("current")
 	current.AddSourceFiles(0, 1000)
 	expected := current.MakeReady(t, s, reference, 2)
-	filesystem.damageInode(s.GetObjectPath(computeDigest("obsolete")))
-	filesystem.damageInode(s.GetObjectPath(computeDigest("current")))
+	filesystem.damageInodes(s.GetObjectPath(computeDigest("obsolete")), s.GetObjectPath(computeDigest("current")))
 
 	damaged, err := s.CheckImages(t.Context())
 	require.NoError(t, err)
