@@ -58,6 +58,7 @@ func newAgentCommand() *cobra.Command {
 			return err
 		}
 		config.MetricsAddress, config.Runtimes, config.DiskLimits = *metricsAddress, runtimes, diskLimits
+		limitMemory(agentMemoryLimit)
 		if *selfUpdate != "" {
 			return runSelfUpdatingAgent(command.Context(), config, *selfUpdate)
 		}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"log/slog"
 	"os"
-	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -25,9 +24,7 @@ const (
 
 // runNode serves until ctx ends. A full or failing disk delays or restarts the node, but does not end the process.
 func runNode(ctx context.Context, config server.Config, dataDirectory string, logger *slog.Logger) error {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(nodeMemoryLimit)
-	}
+	limitMemory(nodeMemoryLimit)
 	// A node dials only other nodes and etcd. etcd's transports have no proxy setting, and read this variable.
 	if err := os.Setenv("NO_PROXY", "*"); err != nil {
 		return err
