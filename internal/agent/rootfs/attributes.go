@@ -17,6 +17,9 @@ import (
 // portableXattrsSize is the space for the xattrs of one file that ext4, the most limited filesystem, always has.
 const portableXattrsSize = 3700
 
+// aclHeader is the version of every ACL. Linux reports another one as unsupported.
+const aclHeader = "\x02\x00\x00\x00"
+
 // applyAttributes gives the file at path, which has the type of entry, its owner, xattrs, mode and mtime.
 // The owner is first because chown clears setuid bits and capabilities. If isExact is false, it applies only
 // what an unprivileged process may, and does not make the file setuid or setgid to the wrong owner.
@@ -46,8 +49,8 @@ func applyAttributes(path string, entry *manifest.Entry, isExact bool) error {
 	return os.NewSyscallError("utimensat", err)
 }
 
-// applyXattrs omits an xattr that the filesystem cannot store, so that every accepted image can start, unless it is an
-// ACL, whose absence could grant access. Sorted order puts capabilities and ACLs before the other xattrs.
+// applyXattrs omits an xattr that the filesystem cannot store, so that every accepted image can start, unless it is a
+// valid ACL, whose absence could grant access. Sorted order puts capabilities and ACLs before the other xattrs.
 func applyXattrs(path string, entry *manifest.Entry) (failure error) {
 	totalSize := 0
 	for _, xattr := range entry.Xattrs {
@@ -59,7 +62,8 @@ func applyXattrs(path string, entry *manifest.Entry) (failure error) {
 
 		err := unix.Lsetxattr(path, xattr.Name, []byte(xattr.Value), 0)
 		isTooLarge := totalSize > portableXattrsSize && slices.Contains([]error{unix.ENOSPC, unix.E2BIG, unix.ERANGE}, err)
-		if (isTooLarge || errors.Is(err, unix.EOPNOTSUPP)) && !strings.HasPrefix(xattr.Name, "system.") {
+		isMalformed := errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EOPNOTSUPP) && !strings.HasPrefix(xattr.Value, aclHeader)
+		if isMalformed || (isTooLarge || errors.Is(err, unix.EOPNOTSUPP)) && !strings.HasPrefix(xattr.Name, "system.") {
 			slog.Warn("omitting an xattr that the filesystem cannot store", "path", entry.Path, "name", xattr.Name, "size", len(xattr.Value))
 		} else if err != nil {
 			failure = fmt.Errorf("set xattr %q: %w", xattr.Name, err)

@@ -128,7 +128,9 @@ func mergeEnvironment(variables []string) []string {
 			merged = append(merged, variable)
 		}
 	}
-	return slices.DeleteFunc(merged, func(variable string) bool { return strings.Index(variable, "=") <= 0 })
+	return slices.DeleteFunc(merged, func(variable string) bool {
+		return strings.Index(variable, "=") <= 0 || strings.ContainsRune(variable, 0) // execve cannot pass a NUL.
+	})
 }
 
 func resolveAccount(mountPoint, userName string, addedGroups []string) (*user.ExecUser, error) {

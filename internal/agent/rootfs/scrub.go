@@ -3,7 +3,6 @@ package rootfs
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -41,15 +40,36 @@ func verifyBase(directory string) error {
 		return nil //nolint:nilerr // A start does not use this base either.
 	}
 
-	var paths []string
-	err = filepath.WalkDir(base.getPath(stubsDirectory), func(path string, _ fs.DirEntry, err error) error {
-		paths = append(paths, path)
+	root, err := os.OpenRoot(base.getPath(stubsDirectory))
+	if err != nil {
 		return err
-	})
-	actual, sumErr := sumInodeStates(directory, paths)
+	}
+	defer root.Close()
+	paths, err := appendSubtree(nil, root, ".")
+	actual, sumErr := sumInodeStates(root.Name(), paths)
 	if err = errors.Join(err, sumErr); err == nil && actual == base.totalChecksum {
 		return nil
 	}
 	slog.Warn("a base layer has changed and will be rebuilt", "directory", directory, "error", err)
 	return os.RemoveAll(base.getPath(recordFile))
+}
+
+// appendSubtree appends directory and the paths below it, relative to root. An absolute path could exceed PATH_MAX, and
+// fs.WalkDir refuses names that are not UTF-8.
+func appendSubtree(paths []string, root *os.Root, directory string) ([]string, error) {
+	file, err := root.Open(directory)
+	if err != nil {
+		return paths, err
+	}
+	entries, err := file.ReadDir(-1)
+	err, paths = errors.Join(err, file.Close()), append(paths, directory)
+
+	for index := 0; index < len(entries) && err == nil; index++ {
+		if path := filepath.Join(directory, entries[index].Name()); entries[index].IsDir() {
+			paths, err = appendSubtree(paths, root, path)
+		} else {
+			paths = append(paths, path)
+		}
+	}
+	return paths, err
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/moby/profiles/seccomp"
+	"github.com/moby/sys/mountinfo"
 	"github.com/opencontainers/runtime-spec/specs-go"
 )
 
@@ -39,12 +40,15 @@ func writeSpec(supervisor supervisorConfig, config imageConfig, options RunOptio
 	spec.Root.Readonly, spec.Annotations = options.IsReadOnly, map[string]string{runtimeAnnotation: supervisor.Runtime}
 	configureCgroup(spec, supervisor.Cgroup, options)
 	configureIPC(spec, options)
+	virtualMounts := spec.Mounts // They precede all others, so that a volume at /dev hides them.
+	spec.Mounts = nil
 	if err := configureNetwork(spec, supervisor.Directory, options.UsesHostNetwork); err != nil {
 		return err
 	}
 	if err := errors.Join(addVolumes(spec, options.Volumes), addDevices(spec, options)); err != nil {
 		return err
 	}
+	spec.Mounts = slices.Concat(virtualMounts, spec.Mounts)
 	if !options.IsUnconfined {
 		if spec.Linux.Seccomp, err = seccomp.GetDefaultProfile(spec); err != nil {
 			return fmt.Errorf("build the seccomp filter: %w", err)
@@ -91,7 +95,7 @@ func addVolumes(spec *specs.Spec, volumes []string) error {
 		}
 	}
 	// runc mounts in this order, and a later mount of a parent directory would hide an earlier one.
-	slices.SortStableFunc(spec.Mounts[len(defaultMounts):], func(left, right specs.Mount) int {
+	slices.SortStableFunc(spec.Mounts, func(left, right specs.Mount) int {
 		return strings.Compare(path.Clean(left.Destination), path.Clean(right.Destination))
 	})
 	return nil
@@ -160,5 +164,28 @@ func addVolume(spec *specs.Spec, volume string) error {
 	}
 	source, err := filepath.Abs(fields[0])
 	addBindMount(spec, source, fields[1], fields[2])
+	if err != nil || fields[2] == "rw" {
+		return err
+	}
+	return addReadOnlySubmounts(spec, source, fields[1])
+}
+
+// addReadOnlySubmounts covers each mount below source, because "ro" is recursive only from Linux 5.12. They precede
+// the volumes, so that a volume with the same destination takes effect.
+func addReadOnlySubmounts(spec *specs.Spec, source, destination string) error {
+	source, err := filepath.EvalSymlinks(source)
+	if err != nil {
+		return err
+	}
+	mounts, err := mountinfo.GetMounts(mountinfo.PrefixFilter(strings.TrimSuffix(source, "/")))
+
+	var submounts specs.Spec
+	for _, mount := range mounts {
+		// A later mount can hide an earlier one, and others come and go.
+		if isMounted, _ := mountinfo.Mounted(mount.Mountpoint); isMounted && mount.Mountpoint != source {
+			addBindMount(&submounts, mount.Mountpoint, path.Join(destination, strings.TrimPrefix(mount.Mountpoint, source)), "ro")
+		}
+	}
+	spec.Mounts = append(submounts.Mounts, spec.Mounts...)
 	return err
 }
