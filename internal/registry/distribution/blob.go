@@ -48,6 +48,9 @@ func (s *Service) pinBlob(ctx context.Context, repository, key string) error {
 
 func (s *Service) serveBlob(ctx context.Context, e exchange) error {
 	stored, err := s.findBlob(ctx, e)
+	if err == nil {
+		err = s.authorizeBlob(ctx, e.Repository, stored.Key)
+	}
 	if err == nil && e.mayPrecedePush() {
 		err = s.pinBlob(ctx, e.Repository, stored.Key)
 	}

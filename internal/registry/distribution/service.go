@@ -53,6 +53,9 @@ type Service struct {
 	uploads, scans, imports, exports *semaphore.Weighted
 	recentScans                      *lru.Cache[object.Digest, *scanOutcome]
 	runningExports                   singleflight.Group
+	// readableKeys has, by repository, the keys that its versions reached at the last of the blobChecks.
+	readableKeys *lru.Cache[string, map[string]bool]
+	blobChecks   *semaphore.Weighted
 
 	// lifetime ends the goroutines counted by background.
 	lifetime   context.Context
@@ -66,8 +69,10 @@ func NewService(config Config) *Service {
 		Config: config, records: metadata.NewTable[record](config.Metadata, "oci"),
 		uploads: semaphore.NewWeighted(maxConcurrentUploads), scans: semaphore.NewWeighted(maxConcurrentScans),
 		imports: semaphore.NewWeighted(maxConcurrentImports), exports: semaphore.NewWeighted(maxConcurrentExports),
+		blobChecks: semaphore.NewWeighted(1),
 	}
 	s.recentScans, _ = lru.New[object.Digest, *scanOutcome](recentScanCount) // Fails only if the size is not positive.
+	s.readableKeys, _ = lru.New[string, map[string]bool](readableRepositoryCount)
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	return s
 }
