@@ -35,6 +35,9 @@ type Result struct {
 // Save writes the archive of reference to directory. The index is written last, and a repeated call keeps the
 // parts that an interrupted one saved.
 func (s Saver) Save(ctx context.Context, reference protocol.Reference, directory string) (result Result, err error) {
+	if err := durable.CheckLocalPath(directory); err != nil {
+		return result, err
+	}
 	indexPath := filepath.Join(directory, indexFileName)
 	if _, err := os.Stat(indexPath); err == nil {
 		return result, fmt.Errorf("%s already holds an archive", directory)

@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -26,9 +25,6 @@ const (
 	metadataDirectoryName  = "metadata"
 	temporaryDirectoryName = "temporary"
 )
-
-// remotePathPattern matches "s3://bucket", "user@host:path" and "remote:path".
-var remotePathPattern = regexp.MustCompile(`^([^/]*:/|[^/]*@[^/]*:|[A-Za-z][A-Za-z0-9]*:)`)
 
 // Directory holds the snapshots of one cluster.
 type Directory string
@@ -55,8 +51,8 @@ func (d Directory) getPath(elements ...string) string {
 
 // openForWriting creates d if it is absent, and excludes other writers until the result is closed.
 func (d Directory) openForWriting() (io.Closer, error) {
-	if remotePathPattern.MatchString(string(d)) {
-		return nil, fmt.Errorf("backup directory %q is not a local path: mount the remote storage, or back up locally and copy the directory; for a local directory of this name, write %q", d, "./"+d)
+	if err := durable.CheckLocalPath(string(d)); err != nil {
+		return nil, err
 	}
 	if err := durable.MakeDirectory(string(d), 0o700); err != nil {
 		return nil, err
