@@ -70,3 +70,23 @@ func TestRegistryThatLostTagMovesIsReportedAndRecovers(t *testing.T) {
 	s.requireImage(followedTag, first, firstBuild, r)
 	require.Empty(t, r.getStatus().StallReason)
 }
+
+func TestTagRecordOfAnotherClusterIsReplaced(t *testing.T) {
+	s := startSite(t)
+	r, own := s.startAgents(1)[0], s.pushImage(followedTag, firstBuild)
+	s.requireImage(followedTag, own, firstBuild, r)
+	r.stopAgent(syscall.SIGTERM)
+
+	other := &testSite{T: t, executable: s.executable}
+	var err error
+	other.cluster, err = localcluster.Start(t.Context(), localcluster.Options{Executable: s.executable, Directory: t.TempDir(), NodeCount: 1})
+	require.NoError(t, err)
+	t.Cleanup(other.cluster.Stop)
+	for _, build := range []fileSizes{secondBuild, firstBuild, secondBuild} { // Its sequence must be the higher one.
+		other.pushImage(followedTag, build)
+	}
+	other.runAdmin("pull", followedTag, "--data-dir", r.directory)
+
+	r.startAgent("--follow", followedTag)
+	s.requireImage(followedTag, own, firstBuild, r)
+}

@@ -13,7 +13,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
-// Release 1 pushes and moves tags through all nodes throughout. A download needs a node of the client's own release.
+// Release 1 pushes, moves and reads tags through all nodes throughout. A download needs a node of the client's own release.
 func TestRollingUpgradeFromRelease1KeepsServing(t *testing.T) {
 	t.Parallel()
 	cluster := startRelease1Cluster(t, 3)
@@ -36,7 +36,12 @@ func TestRollingUpgradeFromRelease1KeepsServing(t *testing.T) {
 		return err
 	}
 
-	stopLoad, previousCommand := cluster.repeatConcurrently(cluster.prepareWrites()...), slices.Clone(cluster.Nodes[0].Command)
+	readTag := func(int) error {
+		_, err := cluster.runWisp("tag", "get", "app:stable")
+		return err
+	}
+
+	stopLoad, previousCommand := cluster.repeatConcurrently(append(cluster.prepareWrites(), readTag)...), slices.Clone(cluster.Nodes[0].Command)
 	for _, node := range cluster.Nodes {
 		require.NoError(t, pullThrough(previous, node))
 		cluster.upgradeNode(node)

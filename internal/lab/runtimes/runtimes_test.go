@@ -164,3 +164,15 @@ func TestAgentMemoryIsBelowSizeOfDownloadedFile(t *testing.T) {
 	t.Logf("peak resident set: %d KiB", peakKibibytes)
 	require.Less(t, peakKibibytes, fileKibibytes*3/4)
 }
+
+func TestSnapshotterGivesATreeOneDeviceNumber(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.startDaemon("containerd")
+	f.startAgent()
+	f.rollOutBuild("first")
+	f.rollOutBuild("second")
+
+	script := "echo > /written; busybox stat -c %d / /bin /bin/busybox /version /written | busybox uniq | busybox wc -l"
+	require.Equal(t, "1", f.runProgram("ctr run", "--snapshotter", "wisp", containerdName, "devices", "busybox", "sh", "-c", script))
+}
