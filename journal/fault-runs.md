@@ -166,6 +166,14 @@ To review the [rewritten site model](holder-invariant.md), both models ran 500 s
 
 The faults and the final bound are unchanged, so the three relaxations of the new assertion took nothing from the old test.
 
+**Review of b0bd4c1,** by someone who did not write it, by reading the checker and the workload.
+
+| Change | Verdict |
+|---|---|
+| Peers of a damaged robot may take 15 s more than the uplink needs for the remaining bytes, counted from the fault | Accepted. The old limit was the site's fastest update plus 15 s, whatever the sizes, so it failed correct runs and passed any run with one update. The new one has no allowance for round trips or installation, and repeated bytes only shorten it. It is lenient for a rollback, whose bytes count as missing although robots may hold them |
+| All shared tags are set before the first restore | Accepted, because a tag that is created after a restore does not start at sequence 1. Fault runs no longer create one |
+| Every restored shared tag names the same version | Less strict: a restore that exchanged tags would have passed. They name different versions again |
+
 ## Mistakes in the harness
 
 - Runs passed while every OCI push failed with 404, because a failed write violates nothing. OCI pushers, collectors and lease clients must now
