@@ -14,7 +14,7 @@ Ten windows of 16 MiB of libtorch_cpu, on a loaded machine:
 
 The default level saved another 15% on five of the windows, at 1.6 MB/s. One core would then finish later than release 1 does on a link of
 5 Mbit/s, so the fast level stays. Windows of 32 MiB gained nothing (8,355,677 against 8,341,559 bytes for 64 MiB): the symbol table was full. A table of
-16 MiB instead of 4 MiB gained 4.3% for 6% more time.
+16 MiB instead of 4 MiB gained 4.3% for 6% more time. All 614 MB then cost 72,677,557 bytes, 0.79 times `xz -9e`, and 223 CPU seconds to decode on that machine.
 
 ## Who gets which encoding
 
@@ -29,7 +29,8 @@ A variant is a few bytes beside its plan, and a choice is one record that names 
 all artifacts. Bundles are prepared 12 ahead of a site, but choices are not, or a third of a 600 MB pull would be fixed as zstd at once.
 
 The background first went through the bundles in order. On an overloaded machine it was slower than a link of 5 Mbit/s, so it only modelled bundles
-that the site had already passed: that pull cost 130 MB. It now skips the bundles near a site, and works from both ends.
+that the site had already passed: that pull cost 130 MB. It now skips the bundles near a site, and works from both ends. The same pull, started at the push on
+three nodes, then cost 88.0 MB, though the machine was also less loaded.
 
 A robot that is provisioned with a site token on a fast network, after the background has finished, is limited by decoding. Seeding avoids that.
 
