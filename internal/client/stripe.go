@@ -19,9 +19,7 @@ const (
 	// smallDownloadSize is the least that justifies the handshakes, or a third of it if one connection lacks BBR.
 	smallDownloadSize = 1.5e6
 	// maxSingleConnectionBytes is what one lossy connection delivers in a round trip.
-	maxSingleConnectionBytes = 200e3
-	// From longRoundTrip on, most links need stripes, and a download of largeDownloadSize does not wait for advice.
-	longRoundTrip, largeDownloadSize = 700 * time.Millisecond, 5e6
+	maxSingleConnectionBytes = 250e3
 	// stripeIdleTimeout closes the additional connections after a download, so that they send no pings.
 	stripeIdleTimeout = 6 * time.Second
 	// stripeRetryDelay separates the attempts to replace an additional connection that failed.
@@ -92,9 +90,6 @@ func shouldStripe(remainingBytes int64, roundTrip time.Duration, expectedRate in
 	if needsParallelism {
 		return remainingBytes >= smallDownloadSize/3 && roundTrip >= transport.MinUplinkRoundTrip
 	}
-	if expectedRate == 0 && roundTrip >= longRoundTrip && remainingBytes >= largeDownloadSize {
-		return true
-	}
 	return remainingBytes >= smallDownloadSize && roundTrip >= transport.MinUplinkRoundTrip &&
 		(striping == protocol.StripingOn || float64(expectedRate)*roundTrip.Seconds() >= maxSingleConnectionBytes)
 }
@@ -124,11 +119,15 @@ func newStripeSet(primary *connection) *stripeSet {
 		lifetime: lifetime, idleTimer: time.AfterFunc(stripeIdleTimeout, cancel),
 	}
 	s.stripes[0].connection = primary
+	reservedSize := int64(stripeSize)
+	if primary.getStriping() == protocol.StripingOn {
+		reservedSize = 0 // primary is up to speed, and must stay busy during the handshakes.
+	}
 	for index := 1; index < stripeCount; index++ {
-		s.capacity.TryAcquire(stripeSize)
+		s.capacity.TryAcquire(reservedSize)
 		s.stripes[index].dialTime = time.Now()
 		go func() {
-			defer s.capacity.Release(stripeSize)
+			defer s.capacity.Release(reservedSize)
 			s.dialStripe(&s.stripes[index])
 		}()
 	}

@@ -91,7 +91,6 @@ func TestFailedStripeResumesOnPrimaryWithoutRepeatingBytes(t *testing.T) {
 func TestShouldStripe(t *testing.T) {
 	t.Parallel()
 	const satellite, cellular = 800 * time.Millisecond, 300 * time.Millisecond
-	require.True(t, shouldStripe(10e6, satellite, 0, false, 0))
 	require.False(t, shouldStripe(3e6, satellite, 0, false, 0), "the rate is unknown")
 	require.True(t, shouldStripe(3e6, satellite, 0, false, protocol.StripingOn))
 	require.False(t, shouldStripe(10e6, cellular, 600e3, false, 0), "one connection fills a short link")

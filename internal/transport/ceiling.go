@@ -49,6 +49,8 @@ type rateCeiling struct {
 	rampBytes, rampLostBytes, previousBytes, previousLoss float64
 	// reductionCount counts the reductions since an epoch with only expected loss, and cleanCount such epochs.
 	reductionCount, cleanCount int
+	// fastEpochCount counts the epochs that have delivered maxSingleConnectionBytes in a round trip.
+	fastEpochCount int
 }
 
 // isConfirmed reports that the limit has ended the loss.
@@ -67,6 +69,9 @@ func (c *rateCeiling) addSample(latest linkSample) {
 	deliveredBytes, lostBytes := latest.deliveredBytes-c.start.deliveredBytes, latest.lostBytes-c.start.lostBytes
 	if elapsed >= max(minEpochDuration, latest.roundTripTime) && deliveredBytes >= minEpochBytes {
 		c.start, c.recentRates = latest, [3]float64{deliveredBytes / elapsed.Seconds(), c.recentRates[0], c.recentRates[1]}
+		if c.recentRates[0]*latest.minRoundTripTime.Seconds() >= maxSingleConnectionBytes {
+			c.fastEpochCount++
+		}
 		c.finishEpoch(deliveredBytes+lostBytes, lostBytes/(deliveredBytes+lostBytes))
 	}
 }
@@ -140,7 +145,7 @@ func (c *rateCeiling) reduceLimit() {
 
 	c.limit, c.excessBytes, c.recentRates = max(ceilingGain*rate, minCeiling), 0, [3]float64{}
 	c.settleTime = c.start.time.Add(3 * c.start.roundTripTime / 2)
-	if isFirst && c.start.isShared && c.limit*c.start.minRoundTripTime.Seconds() < maxSingleConnectionBytes {
+	if isFirst && c.start.isShared {
 		c.settleTime = c.settleTime.Add(time.Duration(windowSize / c.limit * float64(time.Second)))
 	}
 	c.reductionCount++

@@ -34,7 +34,9 @@ const (
 	payloadFraction = 0.95
 	// One lossy connection delivers about maxSingleConnectionBytes in a round trip: each byte stays in the site's
 	// window for up to three. From minStripedLoss on, retransmissions are often lost too.
-	maxSingleConnectionBytes, minStripedLoss = 200e3, 0.022
+	maxSingleConnectionBytes, minStripedLoss = 250e3, 0.022
+	// minFastEpochCount round trips at that rate would have revealed a short queue, which stripes overflow.
+	minFastEpochCount = 3
 )
 
 // pacer sends on all connections of one uplink in sequence, at the rate of that uplink. It is safe for concurrent use.
@@ -88,11 +90,11 @@ func (p *pacer) removeSocket(connection *net.TCPConn) (remainingCount int) {
 }
 
 func (p *pacer) selectStriping() protocol.Striping {
-	switch roundTripBytes := min(p.controller.linkRate, p.getMaxRate()) * p.controller.baseRoundTrip.Seconds(); {
-	case roundTripBytes >= maxSingleConnectionBytes || p.ceiling.randomLoss >= minStripedLoss && p.ceiling.limit == 0:
-		return protocol.StripingOn
+	switch {
 	case p.ceiling.limit > 0:
 		return protocol.StripingOff
+	case p.ceiling.fastEpochCount >= minFastEpochCount || p.ceiling.randomLoss >= minStripedLoss:
+		return protocol.StripingOn
 	default:
 		return 0
 	}
