@@ -64,3 +64,25 @@ On an idle 32-core machine, 950 sites received 1.17, 1.25 and 1.25 Gbit/s from t
 throttle's minimum of 500 steps a second and core, at about 40 KB a request, so I took the throttle for the limit. It is not. With 600 sites,
 in alternating runs, a minimum of 500 gave 1.24, 1.22 and 1.32 Gbit/s, and one of 2,000 gave 1.22, 1.35 and 1.25. The value stays.
 The machine averaged 21 to 24 busy cores, so the clients and the emulator may be part of the limit.
+
+## The credit stream
+
+One stream per connection replaced the request per range. Above 32 streams, credits are checked together every 20 ms, so a node's linearizable reads
+no longer grow with its traffic. **The target of 1.5 cores for each Gbit/s was still missed.** One run each, on a 32-core machine that the clients and the emulator nearly filled:
+
+| Sites | Gbit/s | Process cores | Busy cores | Tag read p99 |
+|---|--:|--:|--:|--:|
+| 300 | 0.93 | 3.5 | 4.9 | 51 ms |
+| 700 | 0.89 | 4.0 | 5.6 | 2.9 s |
+
+Raft fell from a quarter of the profile to about 1%. Soft interrupts are in half of all samples of the nodes' cores, and the pacer's sampling is in 7 to 12%,
+mostly `TCP_INFO` calls for 15 sockets a site. Fewer sockets, and a measurement with the emulator on another machine, are the next steps.
+
+## Idle sites and slow nodes
+
+A second connection that could take over the session would need its own heartbeats, about 15 KB an hour in all. One that only carries
+alerts lives on the node's ping every 295 s, for a computed 11.4 KB, and the failover pays one more handshake. The one site of nine whose node lost
+power at a release had 200 KB after 8.1 s; the others took 4.2 to 5.4 s.
+
+With one of three nodes at a sixth of the bandwidth, 800 MB were pushed in 28 to 30 s against 30, and first pulled in 66 s against 38: that node encoded a third
+of the bundles. Ranking it last by the speed of replica writes gave 52 s. These are single runs on a loaded machine.

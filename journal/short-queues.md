@@ -34,6 +34,26 @@ within a round trip, and so needs ways out of a wrong guess:
   congested, decays otherwise, and the first reduction waits for one window.
 
 Additional connections are now the registry's decision, because it measures the link. At 2 Mbit/s and 600 ms, one connection is as fast as 15. It
-costs 0.9% more acknowledgments and saves 0.5% of handshakes. Waiting for that advice cost 3 s at 5/800, so long round trips still start with 15.
+costs 0.9% more acknowledgments and saves 0.5% of handshakes.
 
 Under a ceiling BBR is restarted every three round trips, so that it stays in its startup phase and the ceiling alone sets the rate. That was not measured separately.
+
+## When to stripe
+
+I expected one pacer to keep 15 connections below the ceiling. Traces showed 529 KB/s delivered under a limit of 437: a socket that waits for
+its congestion window sends during another's turn. A link with a ceiling now always uses one connection, and stripes open only after three fast
+round trips without one. Three alternating runs on an idle machine, with a packet-level emulator:
+
+| Link, MB | Stripes early: bytes; time | Stripes after three round trips (chosen) |
+|---|---|---|
+| 1/800/1%/20 ms, 5 | Unfinished after 1.37 | 1.12-1.17; 1.17-1.20 |
+| 2/600/1%/20 ms, 10 | 1.11-1.21; 1.16-1.23 | 1.10-1.13; 1.15-1.30 |
+| 3/600/1%/20 ms, 10 | 1.17-1.32; 1.41-1.68 | 1.11-1.15; 1.25-1.38 |
+| 5/600/1%/50 ms, 15 | 1.12-1.18; 1.44-1.55 | 1.12-1.14; 1.38-1.51 |
+| 5/800/1%/20 ms, 12 | 1.12-1.15; 1.75-1.90 | 1.11-1.14; 1.75-2.06 |
+| 2/600/1%/2 s, 10 | 1.09-1.10; 1.13-1.23 | 1.09-1.10; 1.14-1.19 |
+| 5/800/1%/2 s, 15 | 1.09; 1.36-1.40 | 1.09; 1.42-1.55 |
+| 5/800/3%/2 s, 15 | 1.12; 1.46-1.56 | 1.12; 1.66-1.76 |
+
+The first download on a fast, long link with a deep queue takes 3 to 4 s more. Bytes are the main number, so that was accepted; a site that knows
+its rate still stripes at once. Fast, long links with short queues remain slow, because one connection cannot fill them within the window.
