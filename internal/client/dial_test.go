@@ -78,12 +78,17 @@ func requireEcho(t *testing.T, client *Client, expected string) {
 	require.Equal(t, expected, actual)
 }
 
-func TestStalledLinkKeepsItsConnection(t *testing.T) {
-	t.Parallel()
+func connectThroughRelay(t *testing.T) (*Client, *relay) {
 	server := startServer(t, echoHandler, "127.0.0.1:0")
 	link := startRelay(t, server.Listener.Addr().String())
 	client := newTestClient(t, server, "https://"+link.address)
 	requireEcho(t, client, "before")
+	return client, link
+}
+
+func TestStalledLinkKeepsItsConnection(t *testing.T) {
+	t.Parallel()
+	client, link := connectThroughRelay(t)
 	expected := client.current
 
 	link.stallLock.Lock()
@@ -94,10 +99,7 @@ func TestStalledLinkKeepsItsConnection(t *testing.T) {
 
 func TestDroppedConnectionIsReplaced(t *testing.T) {
 	t.Parallel()
-	server := startServer(t, echoHandler, "127.0.0.1:0")
-	link := startRelay(t, server.Listener.Addr().String())
-	client := newTestClient(t, server, "https://"+link.address)
-	requireEcho(t, client, "before")
+	client, link := connectThroughRelay(t)
 	dropped := client.current
 
 	link.droppedCount.Store(link.connectionCount.Load())
@@ -108,10 +110,7 @@ func TestDroppedConnectionIsReplaced(t *testing.T) {
 
 func TestCallFailsAfterSilenceOnAllConnections(t *testing.T) {
 	t.Parallel()
-	server := startServer(t, echoHandler, "127.0.0.1:0")
-	link := startRelay(t, server.Listener.Addr().String())
-	client := newTestClient(t, server, "https://"+link.address)
-	requireEcho(t, client, "before")
+	client, link := connectThroughRelay(t)
 
 	link.droppedCount.Store(1 << 20)
 	_, err := Call(t.Context(), client, echoRoute, "after")
