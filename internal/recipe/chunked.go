@@ -9,7 +9,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
-// EncodedRecipe is a recipe in the form of EncodeSubsets, with what its plan needs.
+// EncodedRecipe is a recipe in the form of encodeSubsets, with what its plan needs.
 type EncodedRecipe struct {
 	Content []byte
 	// BaseIndexes selects Recipe.Bases among the bases that the caller passed.
@@ -17,7 +17,7 @@ type EncodedRecipe struct {
 	Bundles     []bundle.Spec
 }
 
-// BuildFromChunks is Build and EncodeSubsets. Its time follows the chunks in which the manifests differ, unless a
+// BuildFromChunks is Build and encodeSubsets. Its time follows the chunks in which the manifests differ, unless a
 // file is at a new path: its base may then be any file.
 func BuildFromChunks(ctx context.Context, source object.Source, target *manifest.Chunked, bases []*manifest.Chunked,
 	isLost map[object.Digest]bool, codecs []bundle.Codec,

@@ -18,17 +18,9 @@ const (
 	subsetOverheadDivisor = 32
 )
 
-// EncodeSubsets is Encode for a reader that uses Load and has all pages of r.Bases at its site. If little has changed,
+// encodeSubsets is Encode for a reader that uses Load and has all pages of bases at its site. If little has changed,
 // the result names only those parts of the manifests, and Load and Apply take time in proportion to them.
-func (r *Recipe) EncodeSubsets(ctx context.Context) ([]byte, error) {
-	bases := make([]*manifest.Chunked, len(r.Bases))
-	for index, base := range r.Bases {
-		bases[index] = manifest.NewChunked(base)
-	}
-	return r.encodeSubsets(ctx, manifest.NewChunked(r.Target), bases, r.Encode)
-}
-
-// encodeSubsets takes the manifests of r, and encodeWhole for Encode.
+// target and bases are the manifests of r, and encodeWhole replaces Encode.
 func (r *Recipe) encodeSubsets(ctx context.Context, target *manifest.Chunked, bases []*manifest.Chunked, encodeWhole func() ([]byte, error)) ([]byte, error) {
 	subsets := manifest.SelectSubsets(ctx, target, bases, listBaseDigests(r.Bundles))
 	if subsets == nil {

@@ -27,20 +27,6 @@ func NewTLSConfig(certificates ...tls.Certificate) *tls.Config {
 	}
 }
 
-// RequirePeer makes config, as a client or as a server, accept only a peer whose certificate chains to roots
-// and passes checkLeaf. It returns config.
-//
-// Robots have no reliable clock, so a chain to explicit roots is verified at the time of its issuance; access
-// ends by revocation and rotation, not by expiry. With nil roots, the system's roots and clock apply.
-func RequirePeer(config *tls.Config, roots *x509.CertPool, checkLeaf func(*x509.Certificate) error) *tls.Config {
-	return SetPeerVerifier(config, func(chain []*x509.Certificate) error {
-		if err := VerifyChain(chain, roots); err != nil {
-			return err
-		}
-		return checkLeaf(chain[0])
-	})
-}
-
 // SetPeerVerifier makes config require a certificate, and accept only a peer whose leaf-first, unverified chain
 // passes verify. It returns config.
 func SetPeerVerifier(config *tls.Config, verify func([]*x509.Certificate) error) *tls.Config {
@@ -56,7 +42,10 @@ func SetPeerVerifier(config *tls.Config, verify func([]*x509.Certificate) error)
 	return config
 }
 
-// VerifyChain verifies a leaf-first certificate chain as RequirePeer describes.
+// VerifyChain verifies that a leaf-first certificate chain ends in roots.
+//
+// Robots have no reliable clock, so a chain to explicit roots is verified at the time of its issuance; access
+// ends by revocation and rotation, not by expiry. With nil roots, the system's roots and clock apply.
 func VerifyChain(chain []*x509.Certificate, roots *x509.CertPool) error {
 	if len(chain) == 0 {
 		return errors.New("peer sent no certificate")

@@ -40,7 +40,10 @@ func serveEcho(ctx context.Context, text string) (string, error) {
 
 // newTransport returns a client that presents the certificate of config and accepts any robot of "cluster".
 func newTransport(t *testing.T, config peer.Config) *http.Transport {
-	tlsConfig := transport.RequirePeer(transport.NewTLSConfig(config.Certificate), newConfig(t, "any").Roots, func(*x509.Certificate) error { return nil })
+	roots := newConfig(t, "any").Roots
+	tlsConfig := transport.SetPeerVerifier(transport.NewTLSConfig(config.Certificate), func(chain []*x509.Certificate) error {
+		return transport.VerifyChain(chain, roots)
+	})
 	tlsConfig.NextProtos = nil
 	return &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}
 }
