@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/manifest"
@@ -38,8 +37,7 @@ func (t target) formatName() string {
 	if t.member == "" {
 		return namePrefix + t.Reference
 	}
-	end := strings.IndexAny(t.Reference, ":@")
-	return namePrefix + t.Reference[:end] + "/" + t.member + t.Reference[end:]
+	return namePrefix + store.FormatMemberReference(t.Reference, t.member)
 }
 
 func (t target) getLabels() map[string]string {

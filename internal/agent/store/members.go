@@ -42,12 +42,17 @@ func (v *MemberView) Expand(ctx context.Context, image Image) (images []Image, e
 		return []Image{image}, nil
 	}
 
-	end := strings.IndexAny(image.Reference, ":@")
 	for _, member := range members {
-		reference := image.Reference[:end] + "/" + member.Name + image.Reference[end:]
+		reference := FormatMemberReference(image.Reference, member.Name)
 		images = append(images, Image{Reference: reference, Version: image.Version, Manifest: member.root, Sequence: image.Sequence})
 	}
 	return images, nil
+}
+
+// FormatMemberReference returns "REPOSITORY/MEMBER", followed by the tag or digest of reference.
+func FormatMemberReference(reference, member string) string {
+	end := strings.IndexAny(reference, ":@")
+	return reference[:end] + "/" + member + reference[end:]
 }
 
 func (v *MemberView) listMembers(ctx context.Context, held HeldManifest) (members []memberOrigin, err error) {
