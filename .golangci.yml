@@ -5,7 +5,7 @@ linters:
   settings:
     nolintlint: {require-explanation: true, require-specific: true}
     depguard:
-      # Imports point downward: cli, lab, registry and agent, client, transport, protocol, formats.
+      # Imports point downward: cli, lab, registry and agent, client, transport, protocol, formats, utilities.
       rules:
         product:
           files: ["**/internal/registry/**", "**/internal/agent/**", "!$test"]
@@ -45,6 +45,9 @@ linters:
             - {pkg: github.com/wisp-registry/wisp/internal/recipe}
             - {pkg: github.com/wisp-registry/wisp/internal/bundle}
             - {pkg: github.com/wisp-registry/wisp/internal/ociimage}
+        utilities:
+          files: ["**/internal/{batch,defect,durable,notify,osthread,relay,spool,telemetry,treediff,unixsocket}/**", "!$test"]
+          deny: [{pkg: github.com/wisp-registry/wisp/internal/}]
   exclusions:
     presets: [std-error-handling]
 formatters:
