@@ -52,12 +52,12 @@ func (s SegmentSet) Union(other SegmentSet) SegmentSet {
 	if other.IsEmpty() {
 		return s
 	}
-	return s.combine(other, func(isInLeft, isInRight bool) bool { return isInLeft || isInRight })
+	return s.combineSets(other, func(isInLeft, isInRight bool) bool { return isInLeft || isInRight })
 }
 
 // Intersection returns the segments that are in both s and other.
 func (s SegmentSet) Intersection(other SegmentSet) SegmentSet {
-	return s.combine(other, func(isInLeft, isInRight bool) bool { return isInLeft && isInRight })
+	return s.combineSets(other, func(isInLeft, isInRight bool) bool { return isInLeft && isInRight })
 }
 
 // Difference returns the segments of s that are not in other.
@@ -65,10 +65,10 @@ func (s SegmentSet) Difference(other SegmentSet) SegmentSet {
 	if s.IsEmpty() || other.IsEmpty() {
 		return s
 	}
-	return s.combine(other, func(isInLeft, isInRight bool) bool { return isInLeft && !isInRight })
+	return s.combineSets(other, func(isInLeft, isInRight bool) bool { return isInLeft && !isInRight })
 }
 
-func (s SegmentSet) combine(other SegmentSet, isInResult func(isInLeft, isInRight bool) bool) (result SegmentSet) {
+func (s SegmentSet) combineSets(other SegmentSet, isInResult func(isInLeft, isInRight bool) bool) (result SegmentSet) {
 	for left, right := 0, 0; left < len(s) || right < len(other); {
 		position := min(s.getBoundary(left), other.getBoundary(right))
 		if left < len(s) && s[left] == position {

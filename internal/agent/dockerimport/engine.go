@@ -43,8 +43,8 @@ func newEngine(socketPath string) engine {
 	}}}
 }
 
-// send passes the body of a successful response to consume.
-func (e engine) send(ctx context.Context, method, path string, body io.Reader, consume func(*json.Decoder) error) error {
+// sendRequest passes the body of a successful response to consume.
+func (e engine) sendRequest(ctx context.Context, method, path string, body io.Reader, consume func(*json.Decoder) error) error {
 	request, err := http.NewRequestWithContext(ctx, method, "http://engine"+path, body)
 	if err != nil {
 		return err
@@ -66,11 +66,11 @@ func (e engine) send(ctx context.Context, method, path string, body io.Reader, c
 	return fmt.Errorf("%s %s: %w: %s", method, path, status, bytes.TrimSpace(message))
 }
 
-// call sends a request without a body, and decodes the response into result unless that is nil.
-func (e engine) call(ctx context.Context, method, path string, result any) error {
+// callEndpoint sends a request without a body, and decodes the response into result unless that is nil.
+func (e engine) callEndpoint(ctx context.Context, method, path string, result any) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return e.send(ctx, method, path, nil, func(decoder *json.Decoder) error {
+	return e.sendRequest(ctx, method, path, nil, func(decoder *json.Decoder) error {
 		if result == nil {
 			return nil
 		}
@@ -84,7 +84,7 @@ func (e engine) listTags(ctx context.Context) (map[string]string, error) {
 		ID       string
 		RepoTags []string
 	}
-	err := e.call(ctx, http.MethodGet, "/images/json", &images)
+	err := e.callEndpoint(ctx, http.MethodGet, "/images/json", &images)
 	imageIDs := map[string]string{}
 	for _, image := range images {
 		for _, name := range image.RepoTags {
@@ -99,18 +99,18 @@ func (e engine) inspectImage(ctx context.Context, name string) (imageID string, 
 		ID     string
 		RootFS struct{ Layers []object.Digest }
 	}
-	err = e.call(ctx, http.MethodGet, "/images/"+name+"/json", &image)
+	err = e.callEndpoint(ctx, http.MethodGet, "/images/"+name+"/json", &image)
 	return image.ID, image.RootFS.Layers, err
 }
 
 func (e engine) tagImage(ctx context.Context, existingName, newName string) error {
 	repository, tag, _ := strings.Cut(newName, ":")
-	return e.call(ctx, http.MethodPost, "/images/"+existingName+"/tag?"+url.Values{"repo": {repository}, "tag": {tag}}.Encode(), nil)
+	return e.callEndpoint(ctx, http.MethodPost, "/images/"+existingName+"/tag?"+url.Values{"repo": {repository}, "tag": {tag}}.Encode(), nil)
 }
 
 // removeTag also removes the image if that was its last tag. The error then wraps errInUse if a container uses it.
 func (e engine) removeTag(ctx context.Context, name string) error {
-	return e.call(ctx, http.MethodDelete, "/images/"+name, nil)
+	return e.callEndpoint(ctx, http.MethodDelete, "/images/"+name, nil)
 }
 
 // loadArchive sends what writeArchive writes, in the format of "docker save".
@@ -123,7 +123,7 @@ func (e engine) loadArchive(ctx context.Context, writeArchive func(io.Writer) er
 		writeResult <- err
 	}()
 
-	err := e.send(ctx, http.MethodPost, "/images/load?quiet=1", reader, func(decoder *json.Decoder) error {
+	err := e.sendRequest(ctx, http.MethodPost, "/images/load?quiet=1", reader, func(decoder *json.Decoder) error {
 		for decoder.More() { // Docker reports a failure in the body of a successful response.
 			var message struct{ ErrorDetail *struct{ Message string } }
 			if err := decoder.Decode(&message); err != nil {
@@ -149,7 +149,7 @@ type storage struct {
 }
 
 func (e engine) getStorage(ctx context.Context) (result storage, err error) {
-	err = e.call(ctx, http.MethodGet, "/info", &result)
+	err = e.callEndpoint(ctx, http.MethodGet, "/info", &result)
 	return result, err
 }
 

@@ -21,7 +21,7 @@ func (s *Store) CollectIfDue(ctx context.Context, excessImageCount int) (Collect
 	err := s.updateState(func(current *state) bool {
 		options, free, err := s.resolveLimits(current.Limits)
 		retiredCount, isModified := current.retireImages(excessImageCount)
-		isDue, limitErr = retiredCount > maxRetiredImageCount || !free.covers(options.MinFree) || current.hasUnreferencedContent() ||
+		isDue, limitErr = retiredCount > maxRetiredImageCount || !free.isAtLeast(options.MinFree) || current.hasUnreferencedContent() ||
 			current.ReplacedBytes >= options.BudgetBytes/deferredBudgetDivisor, err
 		return isModified
 	})

@@ -157,7 +157,7 @@ func (s *Store) planCollection(ctx context.Context, options CollectOptions) (*co
 		free = free.Add(plan.discardObjects(plan.selectUnreserved(plan.unreferenced)))
 	}
 	free = plan.evictImages(olderImages, options, free)
-	if candidates := plan.selectUnreserved(plan.unreferenced); !free.covers(options.RequiredFree) && free.Add(candidates.sumSpace()).covers(options.RequiredFree) {
+	if candidates := plan.selectUnreserved(plan.unreferenced); !free.isAtLeast(options.RequiredFree) && free.Add(candidates.sumSpace()).isAtLeast(options.RequiredFree) {
 		plan.discardObjects(candidates)
 	}
 	return plan, nil
@@ -171,7 +171,7 @@ func (p *collectionPlan) evictImages(images []olderImage, options CollectOptions
 		usedBytes += image.objects.sumBytes()
 	}
 	for index, image := range slices.Backward(images) {
-		if index < maxOlderImageCount && !options.EvictsAll && !slices.ContainsFunc(images[:index+1], isRetired) && usedBytes <= options.BudgetBytes && free.covers(options.MinFree) {
+		if index < maxOlderImageCount && !options.EvictsAll && !slices.ContainsFunc(images[:index+1], isRetired) && usedBytes <= options.BudgetBytes && free.isAtLeast(options.MinFree) {
 			break
 		}
 		p.evicted = append(p.evicted, image.manifestRecord)

@@ -54,7 +54,7 @@ func (s Space) limitTo(other Space) Space {
 	return Space{min(s.Bytes, other.Bytes), min(s.Inodes, other.Inodes)}
 }
 
-func (s Space) covers(other Space) bool { return s.Bytes >= other.Bytes && s.Inodes >= other.Inodes }
+func (s Space) isAtLeast(other Space) bool { return s.Bytes >= other.Bytes && s.Inodes >= other.Inodes }
 
 // measureFilesystem returns what an unprivileged process may use, and the default of what stays free.
 func (s *Store) measureFilesystem() (free, defaultMinFree Space, err error) {
@@ -116,7 +116,7 @@ func (s *Store) ShouldFreeSpace() (bool, error) {
 		return false, err
 	}
 	options, free, err := s.resolveLimits(current.Limits)
-	return err == nil && !free.covers(options.MinFree) && slices.ContainsFunc(current.Manifests, current.isOlderImage), err
+	return err == nil && !free.isAtLeast(options.MinFree) && slices.ContainsFunc(current.Manifests, current.isOlderImage), err
 }
 
 // EnsureFreeSpace is EnsureSpace for a few large files.
@@ -146,12 +146,12 @@ func (s *Store) EnsureSpace(ctx context.Context, required Space) error {
 		margin.Bytes = options.MinFree.Bytes
 	}
 	options.MinFree, options.RequiredFree = options.MinFree.Add(required), margin.Add(required)
-	if free.covers(options.RequiredFree) && (free.covers(options.MinFree) || !slices.ContainsFunc(current.Manifests, current.isOlderImage)) {
+	if free.isAtLeast(options.RequiredFree) && (free.isAtLeast(options.MinFree) || !slices.ContainsFunc(current.Manifests, current.isOlderImage)) {
 		return nil
 	}
 
 	_, collectErr := s.Collect(ctx, options)
-	if free, _, err = s.measureFilesystem(); err != nil || free.covers(options.RequiredFree) {
+	if free, _, err = s.measureFilesystem(); err != nil || free.isAtLeast(options.RequiredFree) {
 		return err
 	}
 	return errors.Join(fmt.Errorf("%w in %s: %s", ErrInsufficientSpace, s.directory, describeShortage(required, margin, free)), collectErr)

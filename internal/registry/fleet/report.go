@@ -69,8 +69,8 @@ type robotRecord struct {
 	IsOutdated bool `cbor:"10,keyasint,omitempty"`
 }
 
-// describes reports whether r is about the key of enrolled, and not about an earlier robot with its name.
-func (r robotRecord) describes(enrolled metadata.Robot) bool {
+// matchesRobot reports whether r is about the key of enrolled, and not about an earlier robot with its name.
+func (r robotRecord) matchesRobot(enrolled metadata.Robot) bool {
 	return r.IsReported && (r.KeyID == enrolled.KeyID || r.KeyID == 0 && enrolled.FollowedTags == nil)
 }
 
@@ -149,7 +149,7 @@ func (s *Service) applyReports(site string, stored siteRecord, reports siteRepor
 	enrolled, unenrolledCount := s.store.ListRobots(site), 0
 	for _, name := range slices.Sorted(maps.Keys(record.Robots)) {
 		robot := record.Robots[name]
-		if enrollment, found := findRobot(enrolled, name); found && robot.describes(enrollment) {
+		if enrollment, found := findRobot(enrolled, name); found && robot.matchesRobot(enrollment) {
 			continue
 		}
 		if !s.isUnenrolled(robot) || unenrolledCount == maxUnenrolledCount {

@@ -36,7 +36,7 @@ func (s *Service) listMembers(site string, counterFloor uint64) (members []membe
 	describedCount := 0
 	for _, enrollment := range enrolled {
 		record := records[enrollment.Name]
-		if record.describes(enrollment) {
+		if record.matchesRobot(enrollment) {
 			describedCount++
 		} else {
 			record = robotRecord{}

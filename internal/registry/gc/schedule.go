@@ -33,8 +33,8 @@ func (s schedule) getInterval() time.Duration {
 	return s.Interval
 }
 
-// describe converts the uptime of the next collection to this node's wall clock.
-func (s schedule) describe(uptime time.Duration) protocol.CollectionSchedule {
+// convertToWallClock converts the uptime of the next collection to this node's wall clock.
+func (s schedule) convertToWallClock(uptime time.Duration) protocol.CollectionSchedule {
 	if s.Interval = s.getInterval(); s.Interval != 0 {
 		s.NextUnixTime = time.Now().Add(s.StartUptime + s.Interval - uptime).Unix()
 	}
@@ -100,5 +100,5 @@ func (s *Service) updateSchedule(ctx context.Context, interval *time.Duration) (
 		}
 		return current
 	})
-	return updated.describe(uptime), err
+	return updated.convertToWallClock(uptime), err
 }

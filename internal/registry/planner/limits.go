@@ -102,7 +102,7 @@ func (s *Service) runTier(ctx context.Context, task *boundedTask, tier encodingT
 	if err != nil {
 		return jobOutput{}, err
 	}
-	defer worker.release()
+	defer worker.releaseResources()
 	defer s.attempts.startAttempt(ctx, task.job.Key)()
 
 	ctx, cancel := context.WithCancelCause(ctx)

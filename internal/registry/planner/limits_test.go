@@ -71,7 +71,7 @@ func TestJobWaitsForMemoryThatOthersUse(t *testing.T) {
 		func(_ context.Context, _ encodingTier, reserveMemory func(int64) error) error {
 			err := reserveMemory(80)
 			if errors.Is(err, errMemoryInUse) {
-				other.release()
+				other.releaseResources()
 			}
 			return err
 		}))

@@ -23,7 +23,7 @@ func (s *Service) comparePlans(ctx context.Context, request protocol.ComparisonR
 		return nil, err
 	}
 
-	wanted := stored.indexOutputs()
+	required := stored.indexOutputs()
 	for _, otherID := range request.Others {
 		other, err := s.loadPlan(ctx, otherID)
 		if protocol.HasCode(err, protocol.CodeNotFound) {
@@ -33,8 +33,8 @@ func (s *Service) comparePlans(ctx context.Context, request protocol.ComparisonR
 			return nil, err
 		}
 
-		similar := findSimilarFiles(ctx, s.config.Packs, stored.listLargeOutputs(other.indexOutputs()), other.listLargeOutputs(wanted))
-		parts := protocol.SharedParts{Plan: otherID, Parts: other.selectParts(slices.Collect(maps.Keys(wanted))), BaseParts: other.selectParts(similar)}
+		similar := findSimilarFiles(ctx, s.config.Packs, stored.listLargeOutputs(other.indexOutputs()), other.listLargeOutputs(required))
+		parts := protocol.SharedParts{Plan: otherID, Parts: other.selectParts(slices.Collect(maps.Keys(required))), BaseParts: other.selectParts(similar)}
 		if !parts.Parts.IsEmpty() || !parts.BaseParts.IsEmpty() {
 			shared = append(shared, parts)
 		}
@@ -53,16 +53,16 @@ func (p *storedPlan) indexOutputs() map[object.Digest][]int {
 	return outputs
 }
 
-// selectParts returns the parts of p that decoding the files of wanted needs: their bundles, and those that yield bases
+// selectParts returns the parts of p that decoding the files of required needs: their bundles, and those that yield bases
 // of any item in a selected bundle.
-func (p *storedPlan) selectParts(wanted []object.Digest) (parts protocol.SegmentSet) {
+func (p *storedPlan) selectParts(required []object.Digest) (parts protocol.SegmentSet) {
 	outputs, isSelected := p.indexOutputs(), make([]bool, len(p.Bundles))
 	var unvisited []int
 	selectFile := func(digest object.Digest) {
 		unvisited = append(unvisited, outputs[digest]...)
 		delete(outputs, digest)
 	}
-	for _, digest := range wanted {
+	for _, digest := range required {
 		selectFile(digest)
 	}
 

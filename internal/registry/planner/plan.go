@@ -145,7 +145,7 @@ func (s *Service) compareManifests(ctx context.Context, targetRoot, baseRoot obj
 		if err != nil {
 			return nil, err
 		}
-		defer worker.release()
+		defer worker.releaseResources()
 		base, err := s.loadChunked(ctx, baseRoot)
 		if err != nil {
 			return nil, err

@@ -107,7 +107,7 @@ func (w *worker) tryGrow(size int64) (isReserved bool) {
 	return true
 }
 
-func (w *worker) release() {
+func (w *worker) releaseResources() {
 	s := w.scheduler
 	s.updateState(func() {
 		*s.selectFreeCount(w.isDeferred)++

@@ -18,7 +18,7 @@ func queueJob(t *testing.T, s *scheduler, queued job, memory int64) <-chan func(
 	started := make(chan func(), 1)
 	go func() {
 		if worker, err := s.acquireWorker(t.Context(), queued, memory); err == nil {
-			started <- worker.release
+			started <- worker.releaseResources
 		}
 	}()
 	synctest.Wait()
