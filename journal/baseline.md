@@ -2,7 +2,7 @@
 
 Commit `c3574cb`, tagged `baseline`, is the first one on which the whole job was measured: a real image rolls out from
 three registry nodes, over a shaped uplink, to 30 agent processes, and a container starts from it. Bundles hold whole
-files compressed with zstd. There is no garbage collection, repair, start-up gate or delta codec.
+files compressed with zstd. There is no garbage collection, repair, start-up recovery protocol or delta codec.
 
 Method: `wisp-lab corpus --size medium --seed 1 DIRECTORY`, then `wisp-lab run scenarios/NAME.toml DIRECTORY`. The image
 is 1.2 GB with 21,816 paths. The uplink is 2 Mbps, 600 ms RTT, 1% loss; the LAN is unshaped. Stores are seeded by hardlinks.

@@ -23,7 +23,7 @@ explained the difference, which a CPU profile had not.
 | 1. Expand an unchanged `.debug_abbrev` | 137,563 | 4.9 | 306,499 | 14.7 |
 | 2. Runs, from 64 bytes after a miss | 144,734 | 4.7 | 326,877 | 10.8 |
 | 3. Runs from 1 KiB; the sparse level; faster deflate loops; reused buffers | 139,971 | 2.7 | 311,205 | 7.3 |
-| 4. Labels for DWARF address tables; group gate period 32; 8 MiB of symbols | 122,227 | | 294,840 | |
+| 4. Labels for DWARF address tables; group flag period 32; 8 MiB of symbols | 122,227 | | 294,840 | |
 
 1. `codeMatchedByte` was hot because of a defect, not because it is slow. Go's abbreviation table is the same in every build, so it
    stayed compressed, `.debug_info` could not be parsed, and each moved reference was modelled byte by byte. That section
@@ -44,7 +44,7 @@ explained the difference, which a CPU profile had not.
    16 bytes later removed another 36% for 0.2%. In the large update's profiles, a batched loop for Go's level 1 took token
    prediction from 0.92 to 0.54 s, and the table-driven inflater went from 0.60 to 0.36 s.
 4. Step 1 moved `.debug_addr` to another alignment in one executable, which cost 13 KB: pointers were masked at multiples of 8 in the
-   file, but debug sections start anywhere. A group gate period of 24 instead of 12 gained 1.0% by itself, and the larger table 0.3%.
+   file, but debug sections start anywhere. A group flag period of 24 instead of 12 gained 1.0% by itself, and the larger table 0.3%.
 
 ## Concurrency
 
@@ -69,7 +69,7 @@ plan, which one node computes. The gain in time to ready was not measured by its
 |---|---|
 | Flag table of 512 KiB instead of 2 MiB | About 8% less time, 0.4% to 0.6% more bytes |
 | 6 contexts for matched content instead of 10 | 1.7% to 3.7% more bytes on the fleet and C++ pairs |
-| Byte gate period 50 instead of 160 | 24% fewer flags, 2.0% more bytes |
+| Byte flag period 50 instead of 160 | 24% fewer flags, 2.0% more bytes |
 | A sparser seed index | Up to 0.9% more bytes, for a tenth of the encoding time at most |
 | Only some robots of a site decode | Not built. A copy of the fleet update's files takes 4 to 8 s of a LAN link before compression, and cannot start until a peer has decoded them. Decoding takes about 2 CPU seconds |
 | zstd for new files, to be ready as soon as with whole files | Still rejected; see `delta-policy.md` |

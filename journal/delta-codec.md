@@ -13,7 +13,7 @@ an idle one.
 ## Decision
 
 Code instructions and fields, not bytes. The base is disassembled and its tables are labeled, so one decision covers
-about 4 bytes, and predictors run only at references. A counter per context (a gate) codes flags that are rarely set;
+about 4 bytes, and predictors run only at references. A counter per context (`arith.RareFlag`) codes flags that are rarely set;
 the mixer sees the rest.
 
 Each row removes one part from an intermediate version:
@@ -25,7 +25,7 @@ Each row removes one part from an intermediate version:
 | No offset map (learned shifts only) | +108% | +19% | +10% | +24% |
 | No field labels | +45% | +12% | +92% | +2.9% |
 | No learned origins | +40% | +5.1% | +1.9% | +1.7% |
-| No gates (11.4 s instead of 4.4 s in total) | -8.9% | -1.0% | -14% | -0.6% |
+| No rare-flag counters (11.4 s instead of 4.4 s in total) | -8.9% | -1.0% | -14% | -0.6% |
 | No training on the replaced base bytes | +0.8% | +0.8% | +0.5% | +0.8% |
 | Fast level | +6.5% | +12% | +2.5% | +22% |
 | Best level | -1.2% | -1.2% | -0.9% | -1.6% |
@@ -33,7 +33,7 @@ Each row removes one part from an intermediate version:
 ## Steps
 
 - **Derived tables.** A breakdown by section showed `.eh_frame_hdr` at 20% of the Debian arm64 patch. Computing it from
-  `.eh_frame` took that patch from 146,744 to 116,467 (faster gates were added in the same step). The Go patch was 90%
+  `.eh_frame` took that patch from 146,744 to 116,467 (faster rare-flag counters were added in the same step). The Go patch was 90%
   pclntab: `findfunctab`, and a stretch of the function table on a wrong alignment, since no 8 bytes of the right one
   were equal. Deriving the first and matching the second by row differences gave 34,888 to 7,293.
 - **Searching less.** Half of the time on conda was cache misses in the seed index. Seeds extend backward, so the search
@@ -102,7 +102,7 @@ temporary arrays in the instruction loop at 11.8. The other changes were too sma
 | Magnitudes of the last 3 bytes as a context for new binary bytes | -0.4% | Yes |
 | The old byte as a context for its difference | -0.6% | Yes |
 | About half the contexts for matched content | +0.7% | 6 of 9 or 10, below the best level |
-| Gate period 40 instead of 100 | +0.7% | No |
+| Rare-flag period 40 instead of 100 | +0.7% | No |
 | A quarter of the symbol table | +1.0% | No |
 | A sixteenth of the priming | +0.2% | No |
 | No index of base instructions | +0.3% | No |

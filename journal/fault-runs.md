@@ -48,7 +48,7 @@ Seven separate virtual machines (3 nodes, 3 robots, 1 for clients), with faults 
 
 ## Defects found
 
-Before the start-up gate existed, 9 of 10 `mixed` and `stale-majority` runs failed: a rolled-back node panicked with `tocommit is out of range`, or
+Before the start-up recovery protocol existed, 9 of 10 `mixed` and `stale-majority` runs failed: a rolled-back node panicked with `tocommit is out of range`, or
 acknowledged pushes disappeared.
 
 | | Observation | Cause | State |
@@ -79,7 +79,7 @@ dropped 5 ms after the tag write, and the leader logged nothing more. By the cod
 30 s more, so the site would recover in 3 minutes; the run ended before that.
 
 **Slow recovery, open.** When a second node restarted just after another, the registry had no quorum for 10 s or more in four runs,
-probably because of the gate's `stallTimeout`. Those runs were made to capture stacks and were killed then, so the table omits them.
+probably because of the recovery protocol's `stallTimeout`. Those runs were made to capture stacks and were killed then, so the table omits them.
 
 **Simulations**, seeds 1,000,000 to 1,099,999 at 0242ead. The collection simulation had no violation in 553,189 pushes and 551,174
 collections. The site simulation violated single transfer in 16 schedules. Counting the leader's own unsynced bytes against the

@@ -101,7 +101,7 @@ A second search ran that test in many parallel copies on one to four cores:
 | Retries removed | Race detector; some runs on a filesystem frozen for up to 5 s at random | 255 | 1: the direct push got `no quorum` on that filesystem |
 
 So a stalled disk does fail the test without its retries. At 28 copies on one core, most clusters did not start within 2 minutes,
-and two copies never exited. The stacks of one showed [a deadlock in the gate](start-up-gate.md#a-deadlock-while-fencing). Which
+and two copies never exited. The stacks of one showed [a deadlock in the recovery protocol](start-up-recovery.md#a-deadlock-while-fencing). Which
 cause the first failure had is unknown.
 
 The same stress of the other packages found these:

@@ -12,7 +12,7 @@ Results for builds of 0bf1efe and 35166af, with runs of 40 s from seed 1. Each o
 | Generation check of a commit | `slow-commits` | `durable-push` | 1 | 4 | 1 |
 | Read barrier (a caller joins a running read) | `concurrent-pulls` | `linearizable-tags` | 1 | 11 | 1 |
 | Quorum read | `isolated-nodes` | `partition-safety` | 1 | 9 | 1,487 |
-| Start-up gate (any majority recovers) | `stale-majority` | `linearizable-tags` | 1 | 2 | 6 |
+| Start-up recovery protocol (any majority recovers) | `stale-majority` | `linearizable-tags` | 1 | 2 | 6 |
 | Lease epoch | `isolated-nodes` | `lease-fencing` | 1 | 9 | 39 |
 | Both syncfs calls of the robot's store | `robot-power-loss` | `atomic-image` | 1 | 19 | 226 |
 | Directory fsync | `robot-power-loss` | `monotonic-robots` | 2 | 56 | 34 |

@@ -44,7 +44,7 @@ and each lease write. Odd seeds add hung disks, slow peers, stale states, reorde
 |---|---|---|---|
 | 23 of 12,000, with two mistakes of the new checker and model | 211 | A new leader dropped a record whose five holders had not yet echoed its epoch | Any current robot with the image keeps the record |
 | | 9509 | The first window's allowance also covered a new holder that already lagged | Its initial lag counts |
-| | 2151 | A record was dropped because its holder lacked the plan, and the previous version's lineage with it | The record is kept |
+| | 2151 | A record was dropped because its holder lacked the plan, and the previous version's repository and platform with it | The record is kept |
 | 5 of 120,000 | 106275 and four more | The invariant held, but one split moved the lease several times, because ranks came from an outdated record | A leader that is downloading keeps the lease |
 | 3 of 120,000 | 346387 and two more | The previous version's record was taken to protect the new version's bytes | One window until the download has its own record |
 | 1 of 80,000 | 538669 | A return to the older version dropped the newer one's record | Unfinished records are kept |

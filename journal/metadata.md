@@ -13,9 +13,9 @@ its own comparison, and the caller sees a conflict for a write that took effect.
 |---|---|
 | Return "outcome unknown" | Every caller (packs, leases, plans, tags) would need its own recovery |
 | One marker key per transaction | Markers must expire, so correctness would depend on a clock |
-| 128 receipt keys per node, each transaction comparing and rewriting one | Chosen: constant space, and a later write fences every delayed attempt |
+| 128 outcome keys per node, each transaction comparing and rewriting one | Chosen: constant space, and a later write fences every delayed attempt |
 
-A rejected transaction writes its receipt too. Otherwise a delayed "create if absent" could succeed after its caller saw
+A rejected transaction writes its outcome key too. Otherwise a delayed "create if absent" could succeed after its caller saw
 a conflict (`TestDelayedAttemptHasNoEffectAfterConflict`). Client retries cross nodes, so tag and version writes also store
 their outcome under the client's request ID.
 
@@ -52,7 +52,7 @@ Asking the registry for an ID would need no clock, but would add a round trip to
 
 etcd calls its logger's `Fatal` when a write fails, which ended the process in 4 of 4 runs with a filled filesystem.
 Reserving space does not help if another program fills the disk, and etcd cannot be closed after such a failure. The
-logger's hook now executes the program again under the same process ID, and the [start-up gate](start-up-gate.md) retries
+logger's hook now executes the program again under the same process ID, and the [start-up recovery protocol](start-up-recovery.md) retries
 until it can write. Write-ahead log segments are 8 MiB instead of 64 MB, because a starting node preallocates up to four.
 
 ## Shutdown

@@ -16,7 +16,7 @@ name, not reread. Speed and size figures are measurements, and are in [the bench
 | Sequences survive deletion, and a repeated request applies once | `linearizable-tags`, `TestPrunedRequestIsNotAppliedAgain` |
 | A node without a quorum refuses | `partition-safety` |
 | An old or empty disk does not vote | `stale-majority`, `TestRolledBackDiskDoesNotVote`, `TestEmptyMajorityDoesNotBootstrap` |
-| A forced quorum needs confirmation and raises sequences | `TestOperatorOverridesGate`, **`TestDestructiveCommandsRequireTheirPreconditions`** |
+| A forced quorum needs confirmation and raises sequences | `TestOperatorOverridesRecoveryRule`, **`TestDestructiveCommandsRequireTheirPreconditions`** |
 | A node's failure stalls a client for at most 5 s, and restarts no download | `bounded-stall`, `single-transfer`, `scenarios/node-failure.toml` |
 | Replicas are repaired and scrubbed unaided, and reads are verified | `convergence`, `TestScrubRebuildsPackFromDifferentlyCorruptReplicas`, `TestDamageNeverYieldsWrongContent` |
 | `fsck` names damaged versions | `TestCheckNamesEveryVersionWithCorruptFile` |

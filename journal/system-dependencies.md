@@ -12,8 +12,8 @@ The two tests for kernel defects can fail only on an old kernel.
 | `Backend.Defrag` bypasses the lock that keeps a defragmentation from overwriting a received snapshot | Source. The test shows the missing lock; the corruption was not reproduced | `EtcdServer.Defragment` |
 | A mirror kept its revision when its node rejoined a cluster that had lost writes | It kept a lost value and missed a new one | A reload resets the revision |
 
-No mismatch was found in transaction limits, receipts, the quota cost of nested transactions, linearizable reads, or watches
-after a compaction. The start-up gate was read and is unchanged. These limits remain:
+No mismatch was found in transaction limits, outcome keys, the quota cost of nested transactions, linearizable reads, or watches
+after a compaction. The start-up recovery protocol was read and is unchanged. These limits remain:
 
 - A listing of more than 10,000 records fails if its revision is compacted between two pages.
 - A defragmentation, and with it the member, waits for a node that is still copying the database.

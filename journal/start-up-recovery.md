@@ -1,4 +1,4 @@
-# The start-up gate
+# The start-up recovery protocol
 
 Figures come from one shared 32-core machine at a load average of 80 to 130, on loopback. Options without figures were
 rejected by reasoning.
@@ -47,7 +47,7 @@ An empty disk is visible, unlike an old one. When too many are empty for the rul
 
 ## Cost
 
-Mean of 3 runs, until the nodes serve (`go test ./internal/registry/server -run '^$' -bench Gate -benchtime 3x`):
+Mean of 3 runs, until the nodes serve (`go test ./internal/registry/server -run '^$' -bench Restart -benchtime 3x`):
 
 | Database | One of 3 nodes restarts | All 3 restart |
 |---|---|---|
@@ -57,7 +57,7 @@ Mean of 3 runs, until the nodes serve (`go test ./internal/registry/server -run 
 The larger cost is availability: two of three nodes cannot restart without the third. If the node with the newest log has
 a full disk, a recovery also waits for it; letting another node fetch that log is untried.
 
-`go test ./internal/localcluster -run InsideTheGate -gate-rounds 12` killed random sets of nodes 240 times, three in four of
+`go test ./internal/localcluster -run CrashesDuringRecovery -crash-rounds 12` killed random sets of nodes 240 times, three in four of
 them within 1.5 s of the previous start. 96 of the crashes also dropped unsynced writes, and 24 swapped a disk for an older or
 empty one. None of 2,798 acknowledged writes was lost, and every round recovered unaided.
 
@@ -75,8 +75,8 @@ the last start until all nodes are ready. The rows ran one after another, with t
 | Also promote after a read | 558 | 2.1 s | 5.2 s | 6.7 s | 0 |
 
 - **Learners counted as votes.** With node 1 rejoining, the voters are 2 and 3. If 2 restarts, two of three nodes still run
-  etcd, so the gate gave Raft `stallTimeout` to hold an impossible election. It also waited for a new generation whose only voter had
-  been killed. Reports now carry the running Raft ID and the known voters. The gate waits only if every running member sees a
+  etcd, so the recovery protocol gave Raft `stallTimeout` to hold an impossible election. It also waited for a new generation whose only voter had
+  been killed. Reports now carry the running Raft ID and the known voters. The recovery protocol waits only if every running member sees a
   majority of its voters running. This changes when a recovery starts, not which reports it needs.
 - **A lost first proposal.** A learner waited for etcd's readiness, which is a proposal that etcd repeats only after 6 s. One node was
   ready 6.2 s after it joined, while the cluster served, which fits that timer. A linearizable read now also proves that a learner has caught up.
