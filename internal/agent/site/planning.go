@@ -24,8 +24,11 @@ type planning struct {
 	// planID is the current plan, or zero. isOpen reports that an OpenPlan for it has succeeded.
 	planID object.Digest
 	isOpen bool
-	// isOutdated reports that another download has finished since the request for the plan, which may repeat its files.
-	isOutdated bool
+	// knownManifests are those that the site held when the plan was requested or, if isResumed, found on a robot.
+	knownManifests []object.Digest
+	isResumed      bool
+	// needsNewPlan reports that a plan was outdated. Only a recorded plan is resumed after that.
+	needsNewPlan bool
 	// reusedParts yield files that the next search must find.
 	reusedParts []protocol.SharedParts
 	// reservedBytes is the protocol.PlanRequest.InlineBytes of the running or next request. inlineBytes is how much
@@ -129,7 +132,7 @@ func (l *leader) finishPlan(d *download) {
 // discardPlan deletes a plan of which the site has no bundle bytes, and restarts the planning of d.
 func (l *leader) discardPlan(d *download) {
 	l.abandonActions(d)
-	restarted := planning{previousBases: d.previousBases, reusedParts: d.reusedParts}
+	restarted := planning{previousBases: d.previousBases, reusedParts: d.reusedParts, needsNewPlan: d.needsNewPlan}
 	if p := d.progress; p.state.countBytes(p.held.Union(p.credited).Difference(protocol.NewPartSet(0, 1))) == 0 {
 		l.startAction(d.target.Manifest, DiscardPlan{d.planID})
 		restarted.discardedPlan = d.planID
@@ -143,9 +146,10 @@ func (l *leader) startJob(d *download) {
 		if slices.ContainsFunc(d.awaitedHolders, l.view.hasMember) && !l.isDue(l.grantTime+confirmationTimeout) {
 			return // That holder is about to confirm the lease.
 		}
-		if d.isOutdated = false; !d.isStarted() && len(d.reusedPlans) == 0 {
+		if !d.isStarted() && len(d.reusedPlans) == 0 {
 			d.planID = l.selectStoredPlan(d)
 		}
+		d.knownManifests, d.isResumed = l.view.listManifests(), !d.planID.IsZero()
 	}
 
 	var operation any = OpenPlan{d.planID}
@@ -169,7 +173,7 @@ func (l *leader) selectStoredPlan(d *download) (planID object.Digest) {
 	for _, plan := range l.view.ListPlans(d.target.Manifest) {
 		if plan.ID == recordedPlan {
 			return plan.ID
-		} else if plan.ID != d.discardedPlan {
+		} else if plan.ID != d.discardedPlan && !d.needsNewPlan {
 			planID = plan.ID
 		}
 	}

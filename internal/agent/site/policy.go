@@ -17,11 +17,16 @@ const (
 // CountExcessManifests returns how many older images view[0] should evict, so that one plan request can name
 // all the manifests of the site.
 func (v View) CountExcessManifests() int {
+	return max(len(v.listManifests())-maxSiteManifestCount, 0)
+}
+
+// listManifests returns the distinct manifests that members hold with all their files.
+func (v View) listManifests() []object.Digest {
 	var set orderedSet
 	for _, member := range v {
 		set.addDigests(member.Manifests...)
 	}
-	return max(len(set.digests)-maxSiteManifestCount, 0)
+	return set.digests
 }
 
 // ShouldCancelUpdate reports whether view[0], which is installing the manifest current, switches at once

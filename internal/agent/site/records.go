@@ -210,9 +210,6 @@ func (l *leader) recordCompletion(target Target) {
 	l.completionTime = l.now
 
 	for _, d := range l.downloads {
-		if d.progress == nil || !d.progress.isCompared || d.isDormant() {
-			d.isOutdated = d.isStarted()
-		}
 		if d.isDormant() && d.progress != nil {
 			d.progress.isCompared = false
 		}

@@ -62,8 +62,8 @@ func (l *leader) comparePlan(d *download) {
 		p.isCompared = true
 	case p.state.countBytes(p.state.getAllSegments()) <= maxSharedBytes || p.state.Plan.Mode == protocol.PlanManifestOnly:
 		p.isCompared = true
-	case d.isOutdated:
-		l.discardPlan(d)
+	case l.isPlanOutdated(d):
+		l.replacePlan(d)
 	case slices.ContainsFunc(l.downloads, l.isLoadingRecordedPlan):
 	default:
 		others := l.listOtherPlans(d)
@@ -72,6 +72,35 @@ func (l *leader) comparePlan(d *download) {
 			l.startDownloadAction(d, ComparePlans{protocol.ComparisonRequest{Epoch: l.lease.Epoch, Plan: d.planID, Others: others}})
 		}
 	}
+}
+
+// isPlanOutdated reports whether the site may hold an image that the request for the unrecorded plan of d did not name.
+func (l *leader) isPlanOutdated(d *download) bool {
+	p := d.progress
+	if slices.ContainsFunc(l.view, func(member Member) bool { return member.HasCompletePlan(d.planID) }) {
+		return false
+	}
+	if slices.ContainsFunc(l.view.listManifests(), func(manifest object.Digest) bool { return !slices.Contains(d.knownManifests, manifest) }) {
+		return true
+	}
+
+	// The request of a resumed plan is unknown. Its segments do not prove that a leader has accepted it, because plans
+	// share the storage of identical bundles.
+	isIgnoredVersion := func(transfer protocol.Transfer) bool {
+		return d.target.mayShareFiles(transfer) && l.view.HasManifest(transfer.Manifest) && !slices.Contains(p.state.Plan.Bases, transfer.Manifest)
+	}
+	hasUnknownCopy := func(member Member) bool {
+		_, isUsable := l.findCopy(p, member.Name)
+		return !isUsable && member.hasPlanFor(d.target.Manifest)
+	}
+	isUnstarted := p.state.countBytes(p.held) <= maxSharedBytes && !slices.ContainsFunc(l.view, hasUnknownCopy)
+	return d.isResumed && (isUnstarted || slices.ContainsFunc(l.transfers, isIgnoredVersion))
+}
+
+// replacePlan makes d request a plan for the current content of the site.
+func (l *leader) replacePlan(d *download) {
+	d.needsNewPlan = true
+	l.discardPlan(d)
 }
 
 // isRecordedPlan reports whether a leader has started plan, although only absent robots may have its bytes.
@@ -124,8 +153,8 @@ func (l *leader) finishComparison(d *download, result Result) {
 	if d.progress.isComparing = false; result.Outcome != Succeeded {
 		return
 	}
-	if d.isOutdated {
-		l.discardPlan(d)
+	if l.isPlanOutdated(d) {
+		l.replacePlan(d)
 		return
 	}
 

@@ -1,0 +1,95 @@
+package site_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+var (
+	secondTarget = getTarget(secondImage)
+	// secondPlan was requested without firstImage as a base.
+	secondPlan = plan{image: secondImage, files: images[secondImage].files}
+)
+
+// storePlan gives robot "a" the segments of files. It also has those of a bundle that it has received for another plan.
+func (m *testMachine) storePlan(stored plan, files fileSet) {
+	segments := stored.convertContent(newContent(files))
+	m.Plans[stored.getID()] = site.PlanState{
+		Plan: stored.describe(), PartSizes: stored.listPartSizes(), Copies: map[string]site.Copy{"a": {Present: segments, Synced: segments}},
+	}
+	m.View[0].Plans = append(m.View[0].Plans, site.Plan{ID: stored.getID(), Manifest: getTarget(stored.image).Manifest})
+}
+
+// openPlans completes every OpenPlan, and returns a decision with all other actions of the following steps.
+func (m *testMachine) openPlans() (others site.Decision) {
+	for range 5 {
+		for _, action := range m.stepAt(m.now + time.Second).Actions {
+			if _, isOpening := action.Operation.(site.OpenPlan); isOpening {
+				m.HandleResult(m.now, site.Result{ID: action.ID})
+			} else {
+				others.Actions = append(others.Actions, action)
+			}
+		}
+	}
+	return others
+}
+
+func requireNewPlanRequest(t *testing.T, decision site.Decision, expectedBase object.Digest) {
+	t.Helper()
+	require.Zero(t, countCreditedBytes(decision))
+	creations := listOperations[site.CreatePlan](decision)
+	require.Len(t, creations, 1)
+	require.Contains(t, creations[0].Request.Bases, expectedBase)
+}
+
+func TestPlanIsReplacedIfTheSiteGainsAnImageDuringItsRequest(t *testing.T) {
+	t.Parallel()
+	for _, sharedFiles := range []fileSet{0, 1} {
+		m := newTestLeader(nil, newRequester("a", secondTarget), site.Member{Name: "b"})
+		creation := m.stepAt(time.Second).Actions[0]
+		m.View[1].Manifests = []object.Digest{testTarget.Manifest}
+		m.storePlan(secondPlan, sharedFiles)
+		m.HandleResult(m.now, site.Result{ID: creation.ID, Plan: secondPlan.getID()})
+		requireNewPlanRequest(t, m.openPlans(), testTarget.Manifest)
+	}
+}
+
+func TestStoredPlanThatIgnoresThePreviousVersionIsNotResumed(t *testing.T) {
+	t.Parallel()
+	for _, sharedFiles := range []fileSet{0, 1} {
+		m := newTestLeader(nil, newRequester("a", testTarget))
+		m.stepAt(time.Second)
+		m.View[0].Manifests, m.View[0].Requests = []object.Digest{testTarget.Manifest}, nil
+		m.stepAt(time.Second)
+
+		m.storePlan(secondPlan, sharedFiles)
+		m.View[0].Requests = []site.Request{{Target: secondTarget}}
+		requireNewPlanRequest(t, m.openPlans(), testTarget.Manifest)
+	}
+}
+
+func TestStoredPlanWithoutSegmentsIsNotResumed(t *testing.T) {
+	t.Parallel()
+	m := newTestLeader(nil, newRequester("a", secondTarget))
+	m.View[0].Manifests = []object.Digest{otherTarget.Manifest}
+	m.storePlan(secondPlan, 0)
+	requireNewPlanRequest(t, m.openPlans(), otherTarget.Manifest)
+}
+
+func TestStartedPlanIsResumedWithOrWithoutARecord(t *testing.T) {
+	t.Parallel()
+	for _, transfers := range [][]protocol.Transfer{nil, {{Manifest: secondTarget.Manifest, Plan: secondPlan.getID(), Holders: []string{"a"}}}} {
+		m := newTestLeader(transfers, newRequester("a", secondTarget))
+		m.View[0].Manifests = []object.Digest{otherTarget.Manifest}
+		m.storePlan(secondPlan, 1)
+		decision := m.openPlans()
+		require.Empty(t, listOperations[site.CreatePlan](decision))
+		require.Positive(t, countCreditedBytes(decision))
+	}
+}
