@@ -134,18 +134,21 @@ func selectSpan[Element any](elements []Element, selected span) []Element {
 
 // loadChunks returns the entries of a run of chunks, without validating them.
 func (l Loader) loadChunks(ctx context.Context, tree *pageTree, run chunk, budget *sizeBudget) (entries []Entry, err error) {
+	var pages [][]Entry
+	var entryCount int
 	err = l.readPages(ctx, listNodeDigests(selectSpan(tree.entryPages, run.entryPages)), maxTreePageSize, func(kind pageKind, body *wire.Reader) {
 		checkKind(body, kindEntries, kind)
-		page := make([]Entry, body.ReadCount(min(MaxEntryCount-len(entries), body.Len()/minEncodedEntrySize)))
+		page := make([]Entry, body.ReadCount(min(MaxEntryCount-entryCount, body.Len()/minEncodedEntrySize)))
 		if err := readEntries(body, page, budget); err != nil {
 			body.SetError(err)
 		}
-		entries = append(entries, page...)
+		pages, entryCount = append(pages, page), entryCount+len(page)
 	})
 	if err != nil {
 		return nil, err
 	}
 
+	entries = slices.Concat(pages...)
 	remaining := entries
 	err = l.readPages(ctx, listNodeDigests(selectSpan(tree.modTimePages, run.modTimePages)), maxTreePageSize, func(kind pageKind, body *wire.Reader) {
 		checkKind(body, kindModTimes, kind)
