@@ -35,11 +35,20 @@ The first version stalled requests for 7.8 s with a paused third node, and not a
 with a timeout of 6 s that nothing cancels, and a stop waits for it. The exclusion now starts in the pause between two queries. Another 2 s went to waiting
 for the silent node's report, although the pair needed none. The first change alone gave 2.3 s, and both 0.4 s.
 
+Under load, a pair sometimes never formed. With equal logs, the leader started the generation while the other node, which wins the tie by its name, sent
+a later fence. That fence stopped a member that was no longer a witness and had no valid pair yet, so both waited for the third node. Now only the winner of a tie
+proceeds, and a witness remains one through unestablished generations of its own pair: their logs contain the established one, and the process has run throughout.
+That last rule is reasoned and has a regression test, but is not in the model. Requests also failed when forming took over 3 s; they now wait for it.
+
 ## Slow disks and returning nodes
 
 With 450 ms added to each sync of the leader, handing over the leadership alone left a stall of 5.8 s: the other two then wrote at full speed, and
 reads that had already reached the slow node waited until it had applied all of that. Canceling them, so that clients move, gave 2.7 to 2.9 s.
-A disk counts as slow only relative to a serving majority, so a load that slows all disks makes no node refuse.
+
+We assumed that a comparison with a serving majority would keep a load on all disks from making a node refuse. On one overloaded disk shared by three nodes,
+they refused in turn, because each sampled at other moments. The refusal was in the metadata layer, so it also failed OCI pushes and collections, which have no
+other node. Now a node counts as faster only after 30 s without one slow commit, and the refusal is in the HTTP layer, only for Wisp's client. A client that returns
+to the slow node says so in a header and is served. That costs no bytes while no node is slow. The times above predate this change.
 
 A node that returns from a partition hears the leader before it has caught up. It used to accept requests from that moment; now it first completes one linearizable read.
 A test holds it in that state. Partitions of 7 to 30 s between network namespaces did not show the stall in either version, because both directions recovered together.

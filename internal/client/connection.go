@@ -32,6 +32,8 @@ type connection struct {
 	activeTime atomic.Pointer[time.Time]
 	// owner is the Client whose current connection this has become, or nil.
 	owner atomic.Pointer[Client]
+	// acceptsSlowNode reports that the client has returned to a slow target, so it has no better one.
+	acceptsSlowNode bool
 	// needsParallelism reports that a response had transport.ParallelHeader.
 	needsParallelism atomic.Bool
 	// striping is the latest protocol.Striping of this connection or its stripes.
@@ -47,6 +49,7 @@ type connection struct {
 
 func newConnection(options dialOptions, dialed dialedSocket, httpConnection *http.ClientConn, handshakeTime time.Duration) *connection {
 	c := &connection{options: options, target: dialed.target, baseURL: "https://" + dialed.target.address, socket: dialed.socket, http: httpConnection}
+	c.acceptsSlowNode = dialed.target.isSlow()
 	c.minLatency.Store(int64(handshakeTime))
 	c.activeTime.Store(new(time.Now()))
 	c.lifetime, c.close = context.WithCancelCause(context.Background())
@@ -58,7 +61,10 @@ func newConnection(options dialOptions, dialed dialedSocket, httpConnection *htt
 // RoundTrip implements http.RoundTripper.
 func (c *connection) RoundTrip(request *http.Request) (*http.Response, error) {
 	request.Header.Set("Authorization", "Bearer "+c.options.config.Token)
-	request.Header.Set("User-Agent", "wisp")
+	request.Header.Set("User-Agent", protocol.UserAgent)
+	if c.acceptsSlowNode {
+		request.Header.Set(protocol.SlowNodeHeader, "1")
+	}
 	if request.URL.Path == protocol.OpenSession.Path {
 		transport.RequestHeartbeats(request.Header, c.options.heartbeatInterval)
 	}
@@ -71,6 +77,9 @@ func (c *connection) RoundTrip(request *http.Request) (*http.Response, error) {
 	c.minLatency.Store(min(c.minLatency.Load(), int64(time.Since(startTime))))
 	if response.Header.Get(transport.ParallelHeader) != "" {
 		c.needsParallelism.Store(true)
+	}
+	if response.Header.Get(protocol.SlowNodeHeader) != "" {
+		c.target.recordSlowness()
 	}
 	return response, nil
 }

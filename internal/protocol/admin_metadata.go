@@ -17,6 +17,8 @@ type MetadataStatus struct {
 	LastDamage string `cbor:"4,keyasint,omitempty" json:"last_damage,omitempty"`
 	// CommitDuration is how long the node's disk has lately needed to commit the database.
 	CommitDuration time.Duration `cbor:"5,keyasint,omitempty" json:"commit_nanoseconds"`
+	// HasRecentSlowCommit reports that the disk was slow for at least one commit in the last 30 seconds.
+	HasRecentSlowCommit bool `cbor:"6,keyasint,omitempty" json:"-"`
 }
 
 // HaveDifferentChecksums reports whether two of statuses, which are of one revision, contradict each other.

@@ -40,7 +40,7 @@ func (m *Member) getChecksum(ctx context.Context, request checksumRequest) (stat
 	if instance == nil || instance.generation != request.Generation {
 		return status, nil
 	}
-	status.CommitDuration = instance.disk.getCommitDuration()
+	status.CommitDuration, status.HasRecentSlowCommit = instance.disk.getCommitDuration(), instance.disk.hasRecentSlowCommit()
 
 	if request.IsScrub {
 		if err := instance.scrubFiles(ctx); err != nil {

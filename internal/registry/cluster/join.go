@@ -120,8 +120,11 @@ func (i *etcdInstance) sendDatabase(ctx context.Context, output io.Writer) error
 		writer.CloseWithError(err)
 	}()
 
-	_, err := io.Copy(output, reader)
-	return err
+	if _, err := io.Copy(output, reader); err != nil {
+		// Damage stops the instance, which may close the pipe before the verification returns.
+		return cmp.Or(i.getDamage(), err)
+	}
+	return nil
 }
 
 // copyDatabase writes the database with every applied entry: Backend.Snapshot commits them. It must not call

@@ -70,8 +70,10 @@ type Member struct {
 	lastDamage     atomic.Pointer[string]
 	// excludedName is the silent node without which this member offers to continue, or "".
 	excludedName atomic.Pointer[string]
-	// slowness is nil unless CheckDiskSpeed fails.
-	slowness atomic.Pointer[error]
+	// exclusionTime is when the member stopped serving to form a pair. It is nil once the member serves again.
+	exclusionTime atomic.Pointer[time.Time]
+	// diskSpeed is never nil.
+	diskSpeed atomic.Pointer[diskSpeedPeriod]
 	// admissionLock serializes the membership changes that this node proposes for others.
 	admissionLock sync.Mutex
 
@@ -81,7 +83,7 @@ type Member struct {
 	// stoppedLog caches the result of getStoppedLog, until logExpiryTime unless that is zero.
 	stoppedLog    func() (raftlog.Log, error)
 	logExpiryTime time.Time
-	// witness is nil unless instance is nil and the member is a witness (see pair.go).
+	// witness is nil unless the member is a witness (see pair.go). It is ignored while instance is established.
 	witness *witness
 	// recoveryNode fenced this member last. An outdated node list may lack it.
 	recoveryNode metadata.Node
@@ -98,7 +100,6 @@ type Member struct {
 type leadership struct {
 	leaderID  uint64 // 0 unless the member serves clients
 	term      uint64
-	slowness  error // as in CheckDiskSpeed
 	startTime time.Time
 	lifetime  context.Context
 	end       context.CancelFunc
@@ -107,15 +108,30 @@ type leadership struct {
 // NewMember returns a member that is not running. Serve its routes, then call Start.
 func NewMember(config Config) (*Member, error) {
 	m := &Member{config: config, directory: raftlog.Directory(config.Directory)}
+	m.diskSpeed.Store(newDiskSpeedPeriod())
 	m.updateLeadership(context.Background())
 	return m, m.loadState()
 }
 
 // Start returns once the member is a voter in a quorum, or ctx ends. Call Close only after a success.
 func (m *Member) Start(ctx context.Context) error {
+	starting := m.leadership.Load()
+	m.startBackgroundTasks(ctx)
+
+	select {
+	case <-starting.lifetime.Done():
+		return nil
+	case <-ctx.Done():
+		reason := m.GetWaitReason()
+		m.Close()
+		return fmt.Errorf("join a majority of the registry nodes: %w", errors.Join(context.Cause(ctx), reason))
+	}
+}
+
+// startBackgroundTasks runs the member until m.stop is called.
+func (m *Member) startBackgroundTasks(ctx context.Context) {
 	var lifetime context.Context
 	lifetime, m.stop = context.WithCancel(context.WithoutCancel(ctx))
-	starting := m.leadership.Load()
 	m.background.Go(func() { m.maintainMembership(lifetime) })
 	m.background.Go(func() { m.runMaintenance(lifetime) })
 	m.background.Go(func() { m.runComparisons(lifetime) })
@@ -125,14 +141,6 @@ func (m *Member) Start(ctx context.Context) error {
 			m.updateLeadership(lifetime)
 		}
 	})
-	select {
-	case <-starting.lifetime.Done():
-		return nil
-	case <-ctx.Done():
-		reason := m.GetWaitReason()
-		m.Close()
-		return fmt.Errorf("join a majority of the registry nodes: %w", errors.Join(context.Cause(ctx), reason))
-	}
 }
 
 // GetWaitReason explains why the member does not serve. It returns nil if there is no known cause.
@@ -154,11 +162,8 @@ func (m *Member) getEstablishedInstance() *etcdInstance {
 // drops proposals that were forwarded to the previous leader.
 func (m *Member) BeginAttempt(ctx context.Context, timeoutCount int) (context.Context, context.CancelFunc, error) {
 	current := m.leadership.Load()
-	if current.slowness != nil {
-		return nil, nil, current.slowness
-	}
 	if current.leaderID == 0 {
-		if time.Since(current.startTime) >= quorumTimeout {
+		if time.Since(current.startTime) >= quorumTimeout && !m.isFormingPair() {
 			return nil, nil, errNoQuorum
 		}
 		timeoutCount = 0 // A longer attempt would only delay the refusal.
@@ -187,14 +192,13 @@ func (m *Member) Close() {
 func (m *Member) stopInstance() {
 	if instance := m.instance.Swap(nil); instance != nil {
 		instance.stopServer()
-		if instance.isEstablished.Load() && instance.getDamage() == nil {
-			m.witness = &witness{appliedIndex: instance.AppliedIndex()}
-		}
+		m.witness = m.witness.recordStop(instance)
 	}
 }
 
 // startStagedInstance replaces the log on disk with the staged one and runs it. It needs m.mutex.
 func (m *Member) startStagedInstance(staged raftlog.StagedMember, isEstablished bool, requiredNames []string) error {
+	previousWitness := m.witness
 	m.stoppedLog, m.witness = nil, nil
 	path, err := m.directory.InstallStaged()
 	if err != nil {
@@ -206,6 +210,7 @@ func (m *Member) startStagedInstance(staged raftlog.StagedMember, isEstablished 
 	}
 	instance.isEstablished.Store(isEstablished)
 	instance.requiredNames = requiredNames
+	m.witness = previousWitness.recordStart(staged.Pair)
 	m.instance.Store(instance)
 	return nil
 }
@@ -213,13 +218,17 @@ func (m *Member) startStagedInstance(staged raftlog.StagedMember, isEstablished 
 // updateLeadership lets a member that had no leader serve only after a linearizable read. After a partition, it hears the
 // leader before its own connections work again and before it has caught up, and requests would wait for both.
 func (m *Member) updateLeadership(ctx context.Context) {
-	previous, next := m.leadership.Load(), &leadership{startTime: time.Now(), slowness: m.CheckDiskSpeed()}
+	previous, next := m.leadership.Load(), &leadership{startTime: time.Now()}
 	if instance := m.instance.Load(); instance.isServing() && (previous.leaderID != 0 || instance.canRead(ctx)) {
 		next.leaderID, next.term = instance.Lead(), instance.Term()
 	}
-	if previous != nil && previous.leaderID == next.leaderID && previous.term == next.term && (previous.slowness == nil) == (next.slowness == nil) {
+	if previous != nil && previous.leaderID == next.leaderID && previous.term == next.term {
 		return
 	}
+	if next.leaderID != 0 && previous.leaderID == 0 {
+		m.exclusionTime.Store(nil)
+	}
+
 	next.lifetime, next.end = context.WithCancel(context.Background())
 	m.leadership.Store(next)
 	if previous != nil {

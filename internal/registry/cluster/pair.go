@@ -34,10 +34,12 @@ const (
 	stagingSpaceFactor = 3
 )
 
-// witness describes a stopped member whose process has run since it installed its log, in an established generation.
+// witness describes a member whose process has run since it installed its log in an established generation, and has
+// since run only unestablished generations of the pair for which it was fenced.
 type witness struct {
-	// appliedIndex is a lower bound of the end of that log, unless the disk has lost it.
-	appliedIndex uint64
+	establishedGeneration uint64
+	// The log on disk is of logGeneration and reaches appliedIndex, unless the disk has lost it.
+	logGeneration, appliedIndex uint64
 	// pairNames is the only pair that the witness may still start, once it has been fenced for one.
 	pairNames []string
 }
@@ -47,7 +49,45 @@ func (w *witness) recordFence(pairNames []string) *witness {
 	if w == nil || len(pairNames) == 0 || w.pairNames != nil && !slices.Equal(w.pairNames, pairNames) {
 		return nil
 	}
-	return &witness{appliedIndex: w.appliedIndex, pairNames: pairNames}
+	fenced := *w
+	fenced.pairNames = pairNames
+	return &fenced
+}
+
+// recordStart returns what remains of w when the member installs the log of a generation for pair. A competing fence may
+// stop that generation before its pair is valid, and only witnesses can then start another.
+func (w *witness) recordStart(pair raftlog.Pair) *witness {
+	if w == nil || len(pair.Names) == 0 || !slices.Equal(w.pairNames, pair.Names) {
+		return nil
+	}
+	return &witness{establishedGeneration: w.establishedGeneration, logGeneration: pair.Generation, pairNames: w.pairNames}
+}
+
+// recordStop returns the witness that the member is after instance has stopped, or nil.
+func (w *witness) recordStop(instance *etcdInstance) *witness {
+	stopped := witness{establishedGeneration: instance.generation, logGeneration: instance.generation, appliedIndex: instance.AppliedIndex()}
+	switch {
+	case instance.getDamage() != nil:
+		return nil
+	case instance.isEstablished.Load():
+		return &stopped
+	case w == nil:
+		return nil
+	}
+	stopped.establishedGeneration, stopped.pairNames = w.establishedGeneration, w.pairNames
+	return &stopped
+}
+
+// addToState reports w, which may be nil, in state.
+func (w *witness) addToState(state *memberState) {
+	if w != nil {
+		state.IsWitness, state.WitnessPairNames, state.WitnessGeneration = true, w.pairNames, w.establishedGeneration
+	}
+}
+
+// getWitnessGeneration returns the established generation that a witness ran last.
+func (s memberState) getWitnessGeneration() uint64 {
+	return cmp.Or(s.WitnessGeneration, s.Position.Generation)
 }
 
 // choosePair returns the pair that the reports allow to recover alone, or the zero Pair.
@@ -62,7 +102,7 @@ func (r recoveryRule) choosePair(states []memberState) raftlog.Pair {
 	}
 	for _, state := range states {
 		isWitness := state.IsWitness && (state.WitnessPairNames == nil || slices.Equal(state.WitnessPairNames, names))
-		if !isWitness || state.Position.Generation != states[0].Position.Generation || !includesAll(r.nodeNames, names) {
+		if !isWitness || state.getWitnessGeneration() != states[0].getWitnessGeneration() || !includesAll(r.nodeNames, names) {
 			return raftlog.Pair{}
 		}
 	}
@@ -74,7 +114,7 @@ func (r recoveryRule) checkPairReports(pair raftlog.Pair, fenced []memberState, 
 	switch newest := findNewestState(fenced); {
 	case len(pair.Names) == 0:
 		return fmt.Errorf("the reports of %v do not allow them to recover without the third node", metadata.ListNodeNames(listReportingNodes(fenced)))
-	case newest.Position != log.Position:
+	case newest.Node.Name != r.selfName || newest.Position != log.Position: // With equal logs, only one node may proceed.
 		return newWaitingError(newest)
 	case !includesAll(r.nodeNames, log.MemberNames):
 		return fmt.Errorf("the nodes %v lack some of the members %v", r.nodeNames, log.MemberNames)
@@ -106,7 +146,7 @@ func isPairComplete(states []memberState) bool {
 	names, newest := metadata.ListNodeNames(listReportingNodes(states)), findNewestState(states)
 
 	isForming := slices.Equal(states[0].WitnessPairNames, names) && slices.Equal(states[1].WitnessPairNames, names)
-	return isForming && states[0].Position.Generation == states[1].Position.Generation ||
+	return isForming && states[0].getWitnessGeneration() == states[1].getWitnessGeneration() ||
 		slices.Equal(newest.Pair.Names, names) && (newest.Pair.IsValid || newest.RunningID != 0)
 }
 
@@ -160,6 +200,13 @@ func (m *Member) trackSilence(ctx context.Context, answeredNames []string, silen
 type silenceTimer struct {
 	name      string
 	startTime time.Time
+}
+
+// isFormingPair reports whether the member has given up a working quorum to form a pair. Requests wait for the pair
+// instead of failing, because no other node can serve them.
+func (m *Member) isFormingPair() bool {
+	startTime := m.exclusionTime.Load()
+	return startTime != nil && time.Since(*startTime) < fenceTimeout
 }
 
 func (m *Member) getExcludedName() string { return *cmp.Or(m.excludedName.Load(), new("")) }

@@ -72,6 +72,51 @@ func TestPairRestartsWhileTheThirdNodeIsDown(t *testing.T) {
 	require.Equal(t, expected, c.readAll(2))
 }
 
+// Both nodes of a new pair may start a recovery, and the later fence stops the generation of the earlier one.
+func TestPairFormsAfterItsFirstGenerationIsFenced(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	c.execute(0, clientv3.OpPut("key", "value"))
+	c.waitUntilEqual()
+	c.stopMembers(2)
+	members := c.members[:2]
+	for _, member := range members {
+		member.stop()
+		member.background.Wait()
+	}
+
+	fence := fenceRequest{Sender: c.configs[0].Self, PairNames: []string{"a", "b"}, IsExclusion: true, Generation: members[0].instance.Load().generation}
+	fenceMembers := func() (states []memberState) {
+		fence.Generation += generationStep
+		for _, member := range members {
+			state, err := member.fenceMember(t.Context(), fence)
+			require.NoError(t, err)
+			states = append(states, state)
+		}
+		return states
+	}
+
+	states := fenceMembers()
+	var startCount int
+	for _, member := range members {
+		if member.startGeneration(member.getRecoveryRule(), states, fence) == nil {
+			startCount++
+		}
+	}
+	require.Equal(t, 1, startCount)
+	fenceMembers()
+
+	// Requests wait for the pair, even if it takes longer than an election.
+	for _, member := range members {
+		member.updateLeadership(t.Context())
+		member.leadership.Load().startTime = time.Now().Add(-quorumTimeout)
+		require.NoError(t, beginAttempt(t, member))
+		member.startBackgroundTasks(t.Context())
+	}
+	c.waitForPair()
+	require.Equal(t, map[string]string{"key": "value"}, c.readAll(1))
+}
+
 func TestPairEndsWhenTheThirdNodeJoins(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 3, excludeQuickly)
@@ -173,4 +218,9 @@ func TestWitnessServesOnePair(t *testing.T) {
 	require.NotNil(t, fenced.recordFence([]string{"a", "b"}))
 	require.Nil(t, fenced.recordFence([]string{"a", "c"}))
 	require.Nil(t, new(witness).recordFence(nil))
+
+	require.NotNil(t, fenced.recordStart(raftlog.Pair{Names: []string{"a", "b"}}))
+	require.Nil(t, fenced.recordStart(raftlog.Pair{Names: []string{"a", "c"}}))
+	require.Nil(t, fenced.recordStart(raftlog.Pair{}))
+	require.Nil(t, new(witness).recordStart(raftlog.Pair{}))
 }

@@ -134,6 +134,9 @@ func (m *Member) fenceMember(ctx context.Context, request fenceRequest) (memberS
 	m.stored.PromisedGeneration, m.recoveryNode = request.Generation, request.Sender
 	m.saveState()
 
+	if request.IsExclusion {
+		m.exclusionTime.Store(new(time.Now()))
+	}
 	if instance := m.instance.Load(); instance != nil {
 		instance.skipsTransfer.Store(true)
 	}

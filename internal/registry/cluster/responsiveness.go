@@ -19,6 +19,9 @@ const (
 	// A disk is slow above slowCommitDuration, if a majority of the nodes are slowCommitFactor times faster.
 	slowCommitDuration = 400 * time.Millisecond
 	slowCommitFactor   = 8
+	// A node does not count as faster for slowCommitRetention after one slow commit. Otherwise the leadership would
+	// circulate among disks that are all slow at times.
+	slowCommitRetention = 30 * time.Second
 )
 
 var diskProbeKey = []byte("wispDiskProbe")
@@ -28,6 +31,8 @@ type diskMonitor struct {
 	// durations has the latest samples, and startTime the start of the current one, or nil.
 	durations atomic.Pointer[[diskSampleCount]time.Duration]
 	startTime atomic.Pointer[time.Time]
+	// slowCommitTime is when the latest sample above slowCommitDuration ended, or nil.
+	slowCommitTime atomic.Pointer[time.Time]
 }
 
 func (d *diskMonitor) measureCommit(commit func()) {
@@ -38,6 +43,9 @@ func (d *diskMonitor) measureCommit(commit func()) {
 	durations := [diskSampleCount]time.Duration{time.Since(startTime)}
 	if previous := d.durations.Load(); previous != nil {
 		copy(durations[1:], previous[:])
+	}
+	if durations[0] >= slowCommitDuration {
+		d.slowCommitTime.Store(new(time.Now()))
 	}
 	d.durations.Store(&durations)
 	d.startTime.Store(nil)
@@ -52,6 +60,12 @@ func (d *diskMonitor) getCommitDuration() (duration time.Duration) {
 		duration = max(duration, time.Since(*startTime)/diskSampleCount)
 	}
 	return duration
+}
+
+// hasRecentSlowCommit includes a commit that is still running.
+func (d *diskMonitor) hasRecentSlowCommit() bool {
+	startTime, slowCommitTime := d.startTime.Load(), d.slowCommitTime.Load()
+	return startTime != nil && time.Since(*startTime) >= slowCommitDuration || slowCommitTime != nil && time.Since(*slowCommitTime) < slowCommitRetention
 }
 
 // runDiskProbes takes a sample after writes, and while the last sample is slow. An idle node's disk stays idle.
@@ -82,7 +96,7 @@ func (i *etcdInstance) runDiskProbes() {
 func listFasterNodes(statuses map[string]protocol.MetadataStatus, selfName string, nodeCount int) (names []string) {
 	own := statuses[selfName].CommitDuration
 	for name, status := range statuses {
-		if status.Checksum != "" && status.CommitDuration < own/slowCommitFactor {
+		if status.Checksum != "" && !status.HasRecentSlowCommit && status.CommitDuration < own/slowCommitFactor {
 			names = append(names, name)
 		}
 	}
@@ -96,13 +110,17 @@ func listFasterNodes(statuses map[string]protocol.MetadataStatus, selfName strin
 // avoidSlowDisk hands the leadership to a faster node, because every write waits for the leader's disk.
 func (m *Member) avoidSlowDisk(ctx context.Context, statuses map[string]protocol.MetadataStatus) {
 	fasterNames := listFasterNodes(statuses, m.config.Self.Name, len(m.ListNodes()))
+	period := m.diskSpeed.Load()
 	if len(fasterNames) == 0 {
-		m.slowness.Store(nil)
+		if period.lifetime.Err() != nil {
+			m.diskSpeed.Store(newDiskSpeedPeriod())
+		}
 		return
 	}
 
-	reason := fmt.Errorf("this node's disk is slow: a metadata commit takes %s", statuses[m.config.Self.Name].CommitDuration.Round(time.Millisecond))
-	if m.slowness.Swap(&reason) == nil {
+	if period.lifetime.Err() == nil {
+		reason := fmt.Errorf("this node's disk is slow: a metadata commit takes %s", statuses[m.config.Self.Name].CommitDuration.Round(time.Millisecond))
+		period.end(reason)
 		m.config.Logger.Warn("leaving clients and the Raft leadership to other nodes", "reason", reason)
 	}
 
@@ -119,11 +137,18 @@ func (m *Member) avoidSlowDisk(ctx context.Context, statuses map[string]protocol
 	}
 }
 
-// CheckDiskSpeed fails while this node's disk is much slower than those of a serving majority. Every linearizable read
-// waits until the node has applied the earlier writes, so the member refuses requests, and clients use another node.
-func (m *Member) CheckDiskSpeed() error {
-	if reason := m.slowness.Load(); reason != nil {
-		return *reason
-	}
-	return nil
+// diskSpeedPeriod is a period in which this node's disk is not slow. The cause of its end describes the slowness.
+type diskSpeedPeriod struct {
+	lifetime context.Context
+	end      context.CancelCauseFunc
 }
+
+func newDiskSpeedPeriod() *diskSpeedPeriod {
+	lifetime, end := context.WithCancelCause(context.Background())
+	return &diskSpeedPeriod{lifetime: lifetime, end: end}
+}
+
+// WatchDiskSpeed returns a context that ends, with the reason as its cause, once this node's disk is much slower than
+// those of a serving majority. The member still executes requests, but every linearizable read waits until it has
+// applied the earlier writes, so a client that can use another node should do so.
+func (m *Member) WatchDiskSpeed() context.Context { return m.diskSpeed.Load().lifetime }

@@ -1,8 +1,8 @@
 package cluster
 
 import (
+	"context"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -12,6 +12,14 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
+
+func beginAttempt(t *testing.T, member *Member) error {
+	_, cancel, err := member.BeginAttempt(t.Context(), 0)
+	if err == nil {
+		cancel()
+	}
+	return err
+}
 
 func TestLeaderWithASlowDiskTransfersLeadership(t *testing.T) {
 	t.Parallel()
@@ -25,17 +33,19 @@ func TestLeaderWithASlowDiskTransfersLeadership(t *testing.T) {
 	resume := sync.OnceFunc(transaction.Unlock)
 	defer resume()
 	slow.instance.Load().disk.durations.Store(&[diskSampleCount]time.Duration{time.Second})
+	var period context.Context
 	require.Eventually(t, func() bool {
-		_, cancel, err := slow.BeginAttempt(t.Context(), 0)
-		if err == nil {
-			cancel()
-		}
-		return err != nil && strings.Contains(err.Error(), "disk is slow") && !slow.IsLeader()
+		period = slow.WatchDiskSpeed()
+		return period.Err() != nil && !slow.IsLeader()
 	}, testTimeout, stepInterval)
+	require.ErrorContains(t, context.Cause(period), "disk is slow")
 	c.execute((index+1)%3, clientv3.OpPut("key", "value"))
 
+	// The member still accepts requests, for callers that cannot use another node.
+	require.Eventually(t, func() bool { return beginAttempt(t, slow) == nil && slow.WatchDiskSpeed().Err() != nil }, testTimeout, stepInterval)
+
 	resume()
-	require.Eventually(t, func() bool { return slow.CheckDiskSpeed() == nil }, testTimeout, stepInterval)
+	require.Eventually(t, func() bool { return slow.WatchDiskSpeed().Err() == nil }, testTimeout, stepInterval)
 }
 
 func TestDiskIsSlowOnlyBesideAFastServingMajority(t *testing.T) {
@@ -54,19 +64,28 @@ func TestDiskIsSlowOnlyBesideAFastServingMajority(t *testing.T) {
 	require.False(t, isSlow(100, 1, 1))
 }
 
+func TestLeadershipDoesNotMoveToADiskThatWasRecentlySlow(t *testing.T) {
+	t.Parallel()
+	var disk diskMonitor
+	disk.measureCommit(func() { time.Sleep(slowCommitDuration) })
+	disk.durations.Store(&[diskSampleCount]time.Duration{})
+	statuses := map[string]protocol.MetadataStatus{
+		"a": {Checksum: "checksum", CommitDuration: time.Second},
+		"b": {Checksum: "checksum"},
+		"c": {Checksum: "checksum", HasRecentSlowCommit: disk.hasRecentSlowCommit()},
+	}
+	require.Empty(t, listFasterNodes(statuses, "a", 3))
+
+	disk.slowCommitTime.Store(new(time.Now().Add(-slowCommitRetention)))
+	require.False(t, disk.hasRecentSlowCommit())
+}
+
 // A member hears its leader before it can answer, as it does at the end of a partition.
 func TestMemberRefusesUntilItCanRead(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 3)
 	index := (slices.IndexFunc(c.members, (*Member).IsLeader) + 1) % 3
 	member, instance := c.members[index], c.members[index].instance.Load()
-	beginAttempt := func() error {
-		_, cancel, err := member.BeginAttempt(t.Context(), 0)
-		if err == nil {
-			cancel()
-		}
-		return err
-	}
 
 	for _, peer := range instance.Cluster().Members() {
 		if peer.ID != instance.MemberID() {
@@ -74,7 +93,7 @@ func TestMemberRefusesUntilItCanRead(t *testing.T) {
 		}
 	}
 	c.execute((index+1)%3, clientv3.OpPut("key", "value"))
-	require.Eventually(t, func() bool { return beginAttempt() != nil }, testTimeout, stepInterval)
+	require.Eventually(t, func() bool { return beginAttempt(t, member) != nil }, testTimeout, stepInterval)
 
 	transaction := instance.Backend().BatchTx()
 	transaction.LockOutsideApply()
@@ -86,8 +105,8 @@ func TestMemberRefusesUntilItCanRead(t *testing.T) {
 		}
 	}
 	require.Eventually(t, instance.isServing, testTimeout, stepInterval)
-	require.Never(t, func() bool { return beginAttempt() == nil }, time.Second, stepInterval)
+	require.Never(t, func() bool { return beginAttempt(t, member) == nil }, time.Second, stepInterval)
 
 	resume()
-	require.Eventually(t, func() bool { return beginAttempt() == nil }, testTimeout, stepInterval)
+	require.Eventually(t, func() bool { return beginAttempt(t, member) == nil }, testTimeout, stepInterval)
 }

@@ -53,6 +53,8 @@ type memberState struct {
 	WitnessPairNames []string          `cbor:"12,keyasint,omitempty"`
 	RequiredNames    []string          `cbor:"13,keyasint,omitempty"`
 	ExcludedName     string            `cbor:"14,keyasint,omitempty"`
+	// WitnessGeneration, if zero, equals Position.Generation.
+	WitnessGeneration uint64 `cbor:"15,keyasint,omitempty"`
 }
 
 func (s memberState) hasQuorum() bool { return len(s.MemberIDs) > 0 }
@@ -155,12 +157,15 @@ func (m *Member) getLocalState() memberState {
 		state.IsEstablished, state.RequiredNames = instance.isEstablished.Load(), instance.requiredNames
 		state.Pair, state.IsWitness, state.ExcludedName = instance.getPairState(), state.IsEstablished, m.getExcludedName()
 		state.Position = raftlog.Position{Generation: instance.generation, Term: instance.Term(), Index: instance.AppliedIndex()}
+		if !state.IsEstablished {
+			m.witness.addToState(&state)
+		}
 	} else if log, err := m.getStoppedLog(); err != nil {
 		state.LogError = err.Error()
 	} else {
 		state.Position, state.Pair = log.Position, log.Pair
-		if m.witness != nil && log.Position.Index >= m.witness.appliedIndex {
-			state.IsWitness, state.WitnessPairNames = true, m.witness.pairNames
+		if m.witness != nil && log.Position.Generation == m.witness.logGeneration && log.Position.Index >= m.witness.appliedIndex {
+			m.witness.addToState(&state)
 		}
 	}
 	return state

@@ -30,8 +30,17 @@ func (n *Node) authenticateRequest(request *http.Request) (access.Principal, err
 	if n.serviceRouter.Load() == nil {
 		return access.Principal{}, errNotServing
 	}
+
 	// A revocation cancels the request, but must be reported as such.
-	info, err := n.Metadata.AuthenticateToken(context.WithoutCancel(request.Context()), token)
+	ctx, cancel := context.WithCancel(context.WithoutCancel(request.Context()))
+	defer cancel()
+	defer context.AfterFunc(request.Context(), func() {
+		if errors.Is(context.Cause(request.Context()), errSlowNode) {
+			cancel()
+		}
+	})()
+
+	info, err := n.Metadata.AuthenticateToken(ctx, token)
 	if errors.Is(err, metadata.ErrUnavailable) && request.URL.Path == protocol.GetClusterStatus.Path {
 		// The status must be able to report a lost quorum.
 		info, err = n.Metadata.AuthenticateCachedToken(token)

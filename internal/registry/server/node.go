@@ -181,14 +181,7 @@ func (n *Node) dispatchToServices(writer http.ResponseWriter, request *http.Requ
 	defer n.requestLock.RUnlock()
 	ctx, cancel := n.cancelOnRevocation(request)
 	defer cancel()
-	router.ServeHTTP(writer, request.WithContext(ctx))
-}
-
-func (n *Node) checkDiskSpeed() error {
-	if n.member == nil {
-		return nil
-	}
-	return n.member.CheckDiskSpeed()
+	serveUnlessSlow(n.watchDiskSpeed(), router, writer, request.WithContext(ctx))
 }
 
 // Wait returns nil when ctx ends, or an error when the node fails.

@@ -1,0 +1,78 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// errSlowNode is the cause with which serveUnlessSlow cancels a request.
+var errSlowNode = errors.New("the client should use a faster node")
+
+// watchDiskSpeed is cluster.Member.WatchDiskSpeed. An external etcd never counts as slow.
+func (n *Node) watchDiskSpeed() context.Context {
+	if n.member == nil {
+		return context.Background()
+	}
+	return n.member.WatchDiskSpeed()
+}
+
+func (n *Node) checkDiskSpeed() error { return context.Cause(n.watchDiskSpeed()) }
+
+// serveUnlessSlow refuses request if diskSpeed ends before the response begins, and the client will try another node.
+// Every other request is executed however slow the disk is: OCI clients and browsers have only one address.
+func serveUnlessSlow(diskSpeed context.Context, handler http.Handler, writer http.ResponseWriter, request *http.Request) {
+	if request.UserAgent() != protocol.UserAgent || request.Header.Get(protocol.SlowNodeHeader) != "" {
+		handler.ServeHTTP(writer, request)
+		return
+	}
+
+	if diskSpeed.Err() == nil {
+		ctx, cancel := context.WithCancelCause(request.Context())
+		defer cancel(nil)
+		beginResponse := sync.OnceValue(context.AfterFunc(diskSpeed, func() { cancel(errSlowNode) }))
+		defer beginResponse()
+
+		handler.ServeHTTP(refusableWriter{ResponseWriter: writer, beginResponse: beginResponse}, request.WithContext(ctx))
+		if beginResponse() {
+			return
+		}
+	}
+
+	clear(writer.Header())
+	writer.Header().Set(protocol.SlowNodeHeader, "1")
+	protocol.WriteError(writer, protocol.Errorf(protocol.CodeUnavailable, "%w", context.Cause(diskSpeed)))
+}
+
+// refusableWriter discards the response of a handler that was canceled before its first write.
+type refusableWriter struct {
+	http.ResponseWriter
+	// beginResponse reports whether the handler has not been canceled. It then never will be.
+	beginResponse func() bool
+}
+
+func (w refusableWriter) WriteHeader(statusCode int) {
+	if w.beginResponse() {
+		w.ResponseWriter.WriteHeader(statusCode)
+	}
+}
+
+func (w refusableWriter) Write(data []byte) (int, error) {
+	if !w.beginResponse() {
+		return 0, errSlowNode
+	}
+	return w.ResponseWriter.Write(data)
+}
+
+// FlushError and Unwrap serve http.ResponseController.
+func (w refusableWriter) FlushError() error {
+	if !w.beginResponse() {
+		return errSlowNode
+	}
+	return http.NewResponseController(w.ResponseWriter).Flush()
+}
+
+func (w refusableWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
