@@ -67,6 +67,19 @@ The existing `SymbolModel` has 3 hints and 12-bit counters; a byte of an instruc
 nearly certain. `arith.Mixer` shares the coder and the logistic tables with it. Package `match` aligns one base over a whole file,
 whereas a piece has four sources and is often 100 bytes long, so the byte model has a small search of its own.
 
+## Pairs on which nothing was tuned
+
+| Update | Release 1, MB | HDiffPatch | Now | Decode CPU s, now and release 1 |
+|---|--:|--:|--:|--:|
+| cuRAND 10.4.1 to 10.4.2 | 1.62 | 1.79 | 0.39 | 6, 5 |
+| NPP 13.0.1 to 13.0.3 | 99.4 | 100.8 | 17.5 | 164, 83 |
+| cuSPARSE 12.7.3 to 12.7.9 | 127.8 | 128.5 | 12.2 | 150, 77 |
+| cuSOLVER 12.0.4 to 12.0.9 | 88.2 | 132.9 | 13.9 | 166, 80 |
+| cuFFT 12.2.0 to 12.3.0 | 50.0 | 49.9 | 45.1 | 107, 15 |
+
+cuFFT gains almost nothing for its decoding time, and the cause is not known. No unit is refused for a poor gain, and there is no faster
+level, so one core on a 5 Mbit/s link can take longer than it did with release 1.
+
 ## zstd and LZ4 anywhere
 
 For the default levels, a model of the compressor's search predicts the matches of each block, and one flag confirms them. An exact clone
