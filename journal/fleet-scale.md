@@ -1,6 +1,6 @@
 # Releasing to a whole fleet
 
-Method: `docs/fleet-testing.md`, on virtual machines of 8 AMD EPYC cores. Each figure is from one run.
+Method: `docs/internals/fleet-testing.md`, on virtual machines of 8 AMD EPYC cores. Each figure is from one run.
 
 ## Connecting the machines
 

@@ -1,7 +1,7 @@
 # Every promise and its check
 
 A reviewer who wrote none of the product read the requirements, the README and `docs/`, listed what they promise, and looked for
-a check of each. Lowercase names are [history checkers](../docs/fault-testing.md) or their schedules. Most tests were matched by
+a check of each. Lowercase names are [history checkers](../docs/internals/fault-testing.md) or their schedules. Most tests were matched by
 name, not reread. Speed and size figures are measurements, and are in [the benchmarks](../docs/benchmarks.md). The runs are in
 [fault-runs.md](fault-runs.md#deltas-striping-and-the-final-check).
 

@@ -16,7 +16,7 @@ Times below are from a machine with a load average of 60 to 150, and only show t
 
 ## Decisions
 
-[The site protocol](../docs/site-protocol.md) states the rules. These were the choices:
+[The site protocol](../docs/internals/site-protocol.md) states the rules. These were the choices:
 
 | Question | Chosen | Rejected |
 |---|---|---|

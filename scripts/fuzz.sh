@@ -1,5 +1,5 @@
 #!/bin/bash
-# Runs fuzz targets with one worker each, and prints each target's result and execution count. See docs/testing.md.
+# Runs fuzz targets with one worker each, and prints each target's result and execution count. See docs/internals/testing.md.
 # Usage, from the repository root: fuzz.sh LOG_DIRECTORY [PACKAGE_DIRECTORY:TARGET]...
 # The default is every target. FUZZ_TIME is the duration of each, and FUZZ_JOBS the number that run at once.
 set -euo pipefail

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Runs one image series through every command, checks the results, and prints time and memory. See docs/large-images.md.
+# Runs one image series through every command, checks the results, and prints time and memory. See docs/internals/large-images.md.
 # Usage: measure-commands.sh WISP LAYOUT_DIRECTORY WORK_DIRECTORY [STAGE]...
 # Requires root, e2fsprogs, iproute2, jq, GNU time and runc.
 set -euo pipefail

@@ -1,5 +1,5 @@
 // Package agent assembles a robot: its identity, store, LAN mesh, coordinator and updater. It runs them as a
-// daemon, or for the duration of one command. See docs/agent.md.
+// daemon, or for the duration of one command. See docs/reference/agent.md.
 package agent
 
 import (

@@ -14,7 +14,7 @@ import (
 
 // A window stream codes one range of an executable of any size, against whole base files that need not fit in memory.
 // A header has the layout and the matches of the whole target, which tell where every address has moved. The content
-// follows in units that share only the header, so they are coded concurrently. See docs/delta-codec.md.
+// follows in units that share only the header, so they are coded concurrently. See docs/internals/delta-codec.md.
 
 const (
 	// WindowFormatVersion covers the framing of a window stream. FormatVersion covers its models.

@@ -1,6 +1,6 @@
 // Package ociimage converts container images to manifests. Each layer is scanned once into a Listing of its
 // headers and file digests, and the listings of an image are flattened. File content is not retained: it goes to
-// an object.Sink during the scan, or is read again from the layers that hold it. See docs/push.md.
+// an object.Sink during the scan, or is read again from the layers that hold it. See docs/reference/images.md.
 package ociimage
 
 import (

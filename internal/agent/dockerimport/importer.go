@@ -1,7 +1,7 @@
 // Package dockerimport keeps a robot's images in Docker or podman, as chains of thin layers above shared bases.
 //
 // Neither engine syncs a layer before it records it. So an image is loaded under a holding tag, then synced and recorded
-// here, and only then given the tag that users start. See docs/container-runtimes.md.
+// here, and only then given the tag that users start. See docs/reference/runtimes.md.
 package dockerimport
 
 import (

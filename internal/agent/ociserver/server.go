@@ -1,5 +1,5 @@
 // Package ociserver serves the active image of each local tag over the pull endpoints of the OCI Distribution
-// API. It reads only the store, so no request causes a download. See docs/container-runtimes.md.
+// API. It reads only the store, so no request causes a download. See docs/reference/runtimes.md.
 package ociserver
 
 import (

@@ -1,6 +1,6 @@
 // Package selfupdate replaces the agent's binary with one from an image. The installed binary never changes. It stays
 // running as a launcher, starts the selected binary as its child, and returns to the previous one if that fails.
-// See docs/self-update.md.
+// See docs/upgrading.md.
 package selfupdate
 
 import (

@@ -1,6 +1,6 @@
 // Package site makes the decisions by which the robots of one site share an uplink: which robot requests the lease
 // and when, which plans the leader uses, which segments it requests, which robots are holders, and why an update
-// stalls. It performs no I/O and reads no clock, so a seeded simulation can drive it. See docs/site-protocol.md.
+// stalls. It performs no I/O and reads no clock, so a seeded simulation can drive it. See docs/internals/site-protocol.md.
 package site
 
 import (

@@ -1,5 +1,5 @@
 // Package snapshotter lets containerd start stored images without copying them. It serves a proxy snapshotter,
-// and keeps a containerd image record for the active image of each reference. See docs/container-runtimes.md.
+// and keeps a containerd image record for the active image of each reference. See docs/reference/runtimes.md.
 package snapshotter
 
 import (

@@ -1,4 +1,4 @@
-// Package store is a robot's crash-safe store of objects and images. See docs/runtime.md.
+// Package store is a robot's crash-safe store of objects and images. See docs/reference/store.md.
 //
 // It maintains three invariants across crashes and power loss:
 //   - A file receives its digest as a name only after its content is synced.

@@ -2,7 +2,7 @@
 // compressed ELF sections, and archives within those) to a delta codec, and rebuilds the file bit for bit.
 //
 // Only the encoder searches for streams. Its record lists those of the base and of the target, so decoding
-// depends on no heuristic. See docs/archives-and-weights.md.
+// depends on no heuristic. See docs/internals/archives-and-weights.md.
 package container
 
 import (

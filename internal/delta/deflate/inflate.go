@@ -1,7 +1,7 @@
 // Package deflate converts a deflate stream (RFC 1951) to its plain bytes and a small record, and rebuilds
 // the stream from them bit for bit. The record holds only what a frozen model of the original compressor
 // mispredicts. Any run of whole blocks can be converted by itself, so memory does not depend on the size
-// of a stream. See docs/archives-and-weights.md.
+// of a stream. See docs/internals/archives-and-weights.md.
 package deflate
 
 import (

@@ -6,7 +6,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
-// A record starts with the varint modelID<<recordFlagCount | flags. docs/archives-and-weights.md has the layout.
+// A record starts with the varint modelID<<recordFlagCount | flags. docs/internals/archives-and-weights.md has the layout.
 const (
 	// recordHasEdgeBits: the bits before the first block and after the last one follow. Otherwise there
 	// are none before, and zeros after.

@@ -4,7 +4,7 @@
 // divides the entries into units, each of which is an independent stream. In a unit, a changed entry is
 // decompressed and cut into pieces, such as kernels. Each piece is predicted from up to three others, and package
 // recompress restores the compressed bytes. A stream has no checksum: callers verify the output.
-// See docs/gpu-code.md.
+// See docs/internals/gpu-code.md.
 package gpu
 
 import (

@@ -1,6 +1,6 @@
 // Package recompress codes what a decoder needs, besides the plain bytes, to rebuild a zstd or LZ4 stream bit for
 // bit. A stream of a known compressor costs a few bytes for each block. Of any other, the matches are coded, and
-// predicted from those of base streams and from a search of the plain bytes. See docs/gpu-code.md.
+// predicted from those of base streams and from a search of the plain bytes. See docs/internals/gpu-code.md.
 package recompress
 
 import (

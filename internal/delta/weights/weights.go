@@ -1,7 +1,7 @@
 // Package weights encodes files that consist mostly of float32, float16, bfloat16 or int8 arrays, against a base with
 // similar numbers or without one. A file's headers locate its arrays, and without them, the content does.
 // All other bytes, and unchanged arrays, go to package delta.
-// See docs/archives-and-weights.md.
+// See docs/internals/archives-and-weights.md.
 package weights
 
 import (

@@ -1,5 +1,5 @@
 // Package fault runs a registry and sites as real processes under a workload and seeded faults, and records
-// a history for the checkers. It requires root. See docs/fault-testing.md.
+// a history for the checkers. It requires root. See docs/internals/fault-testing.md.
 package fault
 
 import (

@@ -16,7 +16,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
-// podmanRecipe is the script of docs/container-runtimes.md, for the arguments WISP DIRECTORY PODMAN_RUN...
+// podmanRecipe is the script of docs/reference/runtimes.md, for the arguments WISP DIRECTORY PODMAN_RUN...
 const podmanRecipe = `set -e
 "$1" mount app:stable "$2" --podman-arguments "$2.arguments" >/dev/null
 mapfile -d '' arguments < "$2.arguments"

@@ -18,7 +18,7 @@ const (
 )
 
 // Fleet is the content of a fleet file: a scenario whose sites are drawn from Seed and run on many machines.
-// docs/fleet-testing.md describes the keys.
+// docs/internals/fleet-testing.md describes the keys.
 type Fleet struct {
 	Version            int     `toml:"version"`
 	Seed               uint64  `toml:"seed"`

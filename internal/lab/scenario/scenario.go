@@ -1,5 +1,5 @@
 // Package scenario runs the steps of a scenario file on a testbed, verifies every
-// robot's result, and reports uplink bytes and times. docs/lab.md describes the file's keys.
+// robot's result, and reports uplink bytes and times. docs/internals/lab.md describes the file's keys.
 package scenario
 
 import (

@@ -1,5 +1,5 @@
 // Package flatimage converts a manifest to a single-layer OCI image whose bytes depend only on the manifest and
-// its platform. See docs/oci.md.
+// its platform. See docs/reference/oci.md.
 package flatimage
 
 import (

@@ -1,5 +1,5 @@
 // Package layerrecipe stores a tar or tar.gz layer as references to its files, plus what is needed to rebuild its
-// exact bytes: the tar framing and the deflate records. See docs/oci.md.
+// exact bytes: the tar framing and the deflate records. See docs/reference/oci.md.
 package layerrecipe
 
 import (

@@ -1,6 +1,6 @@
 // Package distribution serves the OCI Distribution API 1.1 on the registry's packs, versions and tags. Every pushed
 // manifest becomes a version that has the manifest as its attachment, so a tag determines the OCI digest. All
-// state is replicated, and any node serves any request. See docs/oci.md.
+// state is replicated, and any node serves any request. See docs/reference/oci.md.
 package distribution
 
 import (

@@ -1,5 +1,5 @@
 // Package fleet combines enrollment records with what sites report about their robots, meters each site's uplink,
-// and lets operators stage rollouts and limit downloads. See docs/fleet.md.
+// and lets operators stage rollouts and limit downloads. See docs/fleet.md and docs/rollouts.md.
 //
 // Robot states are durable, and written in batches of sites. Contact, progress and byte counters stay in the memory of
 // the node that observes them: the nodes poll each other, and save a checkpoint once a minute.

@@ -1,7 +1,7 @@
 // Package gc deletes versions by retention policy, collects unreferenced objects and checks referenced ones.
 //
 // A collection takes no lock and trusts no clock. Any number of collections may run, pause or crash while
-// pushes and repair continue. docs/garbage-collection.md has the argument.
+// pushes and repair continue. docs/internals/garbage-collection.md has the argument.
 package gc
 
 import (

@@ -1,5 +1,5 @@
 // Package listingcache keeps the encrypted layer listings of push clients, so that a build machine without a local
-// cache need not decompress unchanged layers. See docs/push.md.
+// cache need not decompress unchanged layers. See docs/reference/images.md.
 package listingcache
 
 import (

@@ -12,7 +12,7 @@ import (
 // actionSetTag stands for "wisp tag set" in a list of rollout actions.
 const actionSetTag protocol.RolloutAction = "set"
 
-// rolloutModel specifies which version of a tag one site gets, as docs/fleet.md describes it.
+// rolloutModel specifies which version of a tag one site gets, as docs/rollouts.md describes it.
 type rolloutModel struct{ version, candidate, pin object.Digest }
 
 func (m *rolloutModel) applyAction(action protocol.RolloutAction, source object.Digest) {
