@@ -93,6 +93,25 @@ func (l *leader) activateDownloads() {
 			}
 		}
 	}
+	l.activatePeerPlans()
+}
+
+// activatePeerPlans copies the recorded plans that only peers store, so that new plans are compared with them.
+func (l *leader) activatePeerPlans() {
+	if !slices.ContainsFunc(l.downloads, func(d *download) bool { return d.isActive && (d.progress == nil || !d.progress.isCompared) }) {
+		return
+	}
+
+	for _, transfer := range l.transfers {
+		_, isStored := l.plans[transfer.Plan]
+		isListed := slices.ContainsFunc(l.view.ListPlans(transfer.Manifest), func(plan Plan) bool { return plan.ID == transfer.Plan })
+		if isStored || !isListed || l.view.HasManifest(transfer.Manifest) {
+			continue
+		}
+		if source := l.activateDownload(Target{Manifest: transfer.Manifest}); !source.isStarted() && !source.isWhollyNeeded() {
+			source.planID = transfer.Plan
+		}
+	}
 }
 
 func (l *leader) activateDownload(target Target) *download {
@@ -137,6 +156,10 @@ func (l *leader) endDownload(d *download) {
 	l.startAction(d.target.Manifest, EndDownload{})
 	if p := d.progress; p != nil && (p.isProvisional() || p.state.countBytes(p.held.Union(p.credited)) == 0) {
 		l.discardPlan(d)
+	}
+	if p := d.progress; p != nil && !l.view.HasManifest(d.target.Manifest) {
+		// The download may resume when its holder returns, and then repeat what that holder lacks.
+		l.repeatableBytes = max(0, l.repeatableBytes-p.state.countBytes(p.withheld))
 	}
 	d.isOpen, d.sharing, d.reusedParts, d.endTime = false, sharing{}, nil, l.now
 }

@@ -72,7 +72,7 @@ func (m *Machine) HandleDecision(now time.Duration, decision protocol.LeaseDecis
 	m.now = now
 	switch {
 	case !decision.IsGranted:
-		m.endLease()
+		m.loseLease()
 		m.recordAttempt(Attempt{Leader: decision.Leader})
 	case decision.IsContinued && m.leader == nil: // This robot has yielded since the request.
 	case decision.IsContinued:
@@ -120,6 +120,15 @@ func (m *Machine) HandleFailure(failure string) {
 func (m *Machine) recordAttempt(attempt Attempt) {
 	attempt.Number = m.lease.LastAttempt.Number + 1
 	m.lease.LastAttempt = attempt
+}
+
+// loseLease ends the lease because another robot has it. A leader that most of its peers did not follow may be
+// unreachable for them, so they rank before it: each of its epochs could cost a window.
+func (m *Machine) loseLease() {
+	if l := m.leader; l != nil && 2*len(l.group) <= len(m.view) {
+		m.lease.FailureCount++
+	}
+	m.endLease()
 }
 
 func (m *Machine) endLease() {
@@ -211,6 +220,10 @@ func (m *Machine) countAttempts() {
 		e.attemptNumbers[name] = attempt.Number
 		if !isKnown || attempt.Number <= previousNumber {
 			continue
+		}
+
+		if attempt.Leader != name && m.view.hasMember(attempt.Leader) {
+			attempt.Leader = "" // The LAN is not split: that robot leads, or has just yielded.
 		}
 
 		limit := maxFailureBackoff

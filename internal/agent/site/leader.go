@@ -68,7 +68,9 @@ func newLeader(m *Machine, transfers []protocol.Transfer) *leader {
 func (l *leader) checkFitness() {
 	self := l.view[0]
 	switch current, _ := l.view.FindLeader(); {
-	case current.Name != self.Name || self.TagFailure != "":
+	case current.Name != self.Name:
+		l.loseLease()
+	case self.TagFailure != "":
 		l.endLease()
 	case !l.view.canSupplySite(self) && slices.ContainsFunc(l.view, l.view.canSupplySite):
 		l.HandleFailure(cmp.Or(self.DiskFailure, self.ReadFailure, fmt.Sprintf("robot %s sends invalid data", self.Name)))
@@ -99,6 +101,8 @@ func (m *Machine) BuildProbeReply(probeID uint64) protocol.ProbeReply {
 		isNew := m.now < l.grantTime+confirmationTimeout
 		reply.Followers = m.view[1:].selectNames(func(peer Member) bool { return !peer.IsSuspect && (isNew || slices.Contains(l.groupNames, peer.Name)) })
 		reply.AwaitedHolders = l.listAwaitedHolders()
+	} else if m.lease.Role == RoleChallenger { // The grant is still on its way.
+		reply.Followers = m.view[1:].selectNames(func(peer Member) bool { return !peer.IsSuspect })
 	}
 	return reply
 }

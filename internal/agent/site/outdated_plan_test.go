@@ -93,3 +93,25 @@ func TestStartedPlanIsResumedWithOrWithoutARecord(t *testing.T) {
 		require.Positive(t, countCreditedBytes(decision))
 	}
 }
+
+// Every leader resumes a recorded plan without a comparison.
+func TestRecipeDoesNotMakeAPlanRecordedBeforeItsComparison(t *testing.T) {
+	t.Parallel()
+	running := protocol.Transfer{Manifest: testTarget.Manifest, Plan: testPlan.getID(), Holders: []string{"a"}}
+	m := newTestLeader([]protocol.Transfer{running}, newRequester("a", testTarget))
+	m.storePlan(testPlan, testPlan.files)
+	m.openPlans()
+
+	m.View[0].Requests = append(m.View[0].Requests, site.Request{Target: secondTarget})
+	creation := m.stepAt(m.now).Actions[0]
+	m.storePlan(secondPlan, 0)
+	m.Plans[secondPlan.getID()].PartSizes[0], m.Plans[secondPlan.getID()].Copies["a"] = segmentSize, site.Copy{}
+	m.HandleResult(m.now, site.Result{ID: creation.ID, Plan: secondPlan.getID()})
+
+	decision := m.openPlans()
+	require.Len(t, listOperations[site.ComparePlans](decision), 1)
+	require.Equal(t, segmentSize, countCreditedBytes(decision))
+	for _, transfer := range m.BuildLeaseRequest().Transfers.Transfers {
+		require.NotEqual(t, secondPlan.getID(), transfer.Plan)
+	}
+}

@@ -251,6 +251,9 @@ func (l *leader) runHolderTimeout(d *download) {
 	}
 
 	if !p.isRecorded {
+		if !p.isCompared {
+			return
+		}
 		l.takeOverRecord(d)
 		record = findTransfer(l.transfers, d.target.Manifest)
 	}

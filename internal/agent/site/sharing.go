@@ -144,7 +144,11 @@ func (l *leader) precedesNewPlans(state PlanState) bool {
 	case d != nil && d.isActive && d.progress != nil && d.planID == state.Plan.ID:
 		return d.progress.isCompared || d.progress.isComparing
 	default:
-		return state.countBytes(state.Copies[l.view[0].Name].Present) > maxSharedBytes
+		var held protocol.SegmentSet
+		for _, stored := range state.Copies {
+			held = held.Union(stored.Present)
+		}
+		return state.countBytes(held) > maxSharedBytes
 	}
 }
 

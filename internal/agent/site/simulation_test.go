@@ -34,6 +34,22 @@ func TestSimulatedFaultsCostOneWindowEachAndNeverStall(t *testing.T) {
 	require.NoError(t, group.Wait())
 }
 
+// A change of the simulator gives these seeds other schedules, which must pass too.
+func TestSimulatedSchedulesThatHaveFailed(t *testing.T) {
+	t.Parallel()
+	for seed, description := range map[uint64]string{
+		2052939: "a finished download loses its record",
+		2053028: "a leader with a firewall loses the lease",
+		2053850: "the only holder of a finished download starts another",
+		2069098: "a download with withheld segments is cancelled and resumed",
+		2074410: "a challenger is refused for a leader that has yielded",
+		2080354: "a probe arrives before the grant",
+		2098229: "only a peer stores the plan of a cancelled update",
+	} {
+		assert.NoError(t, newRandomSimulation(seed, site.DefaultHolderTimeout).runSchedule(), description)
+	}
+}
+
 func TestSimulationDetectsRepeatedBytes(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(300) {

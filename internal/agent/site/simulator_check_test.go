@@ -36,6 +36,7 @@ type checker struct {
 func (s *simulation) countCrossing(index int, segment content) {
 	if s.crossed.intersect(segment) == segment && !s.isOnlyInAbsentImage(index, segment) {
 		s.repeatedCount++
+		s.tracef("a segment of image %d crosses again", index)
 	}
 	s.crossed, s.crossedByImage[index] = s.crossed.add(segment), s.crossedByImage[index].add(segment)
 }

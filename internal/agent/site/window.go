@@ -59,14 +59,15 @@ func (l *leader) countUsedBytes() int64 {
 
 // countExposedBytes returns how many bytes of d a successor might repeat, whichever record it reads.
 func (l *leader) countExposedBytes(d *download) (byteCount int64) {
-	p := d.progress
+	// A finished download has no record once its version is superseded, or if its holders are transient.
+	p, needsHolders := d.progress, len(findTransfer(l.transfers, d.target.Manifest).Holders) > 0
 	for _, update := range l.possibleRecords {
 		switch record := findTransfer(update.Transfers, d.target.Manifest); {
 		case record.Plan == d.planID:
 			for _, name := range record.Holders {
 				byteCount = max(byteCount, p.countLag(name))
 			}
-		case !l.view.HasManifest(record.Manifest) || !record.Plan.IsZero() || len(record.Holders) == 0:
+		case !l.view.HasManifest(record.Manifest) || !record.Plan.IsZero() || needsHolders && len(record.Holders) == 0:
 			byteCount = max(byteCount, p.state.countBytes(p.credited))
 		default:
 			byteCount = max(byteCount, l.countFinishedLag(d, update.Transfers))
@@ -113,8 +114,14 @@ func (l *leader) countFollowerLag(p *planProgress) (byteCount int64) {
 
 // occupiesWindow reports whether an inactive download must still be counted.
 func (l *leader) occupiesWindow(d *download) bool {
-	p := d.progress
-	return p != nil && (!p.inFlight.IsEmpty() || (p.isRecorded || l.view.HasManifest(d.target.Manifest)) && l.countExposedBytes(d) > 0)
+	p, manifest := d.progress, d.target.Manifest
+	if p == nil {
+		return false
+	}
+
+	// A successor without the only holder may repeat a window of this download, so limitUnrecordedBytes still applies.
+	isUnreplicated := p.isRecorded && len(l.view.ListHolders(manifest)) == 1 && len(l.view.ListRequests(manifest)) > 0
+	return isUnreplicated || !p.inFlight.IsEmpty() || (p.isRecorded || l.view.HasManifest(manifest)) && l.countExposedBytes(d) > 0
 }
 
 // updateHolders maintains the records of the plans that this leader downloads.
@@ -139,13 +146,14 @@ func (l *leader) updateHolders() {
 }
 
 // needsRecord reports whether the plan of d is to be recorded now. That waits for the first segment, by which time
-// the peers store the plan. The record of an absent robot is never replaced by that of a plan which ignores it.
+// the peers store the plan, and for the comparison, because every leader resumes a recorded plan without one. The
+// record of an absent robot is never replaced by that of a plan which ignores it.
 func (l *leader) needsRecord(d *download) bool {
 	p := d.progress
 	if findTransfer(l.transfers, d.target.Manifest).Plan == d.planID {
 		return true
 	}
-	if p.credited.IsEmpty() || p.ignoresHolders && len(l.listAwaitedRobots(d)) > 0 {
+	if p.credited.IsEmpty() || !p.isCompared || p.ignoresHolders && len(l.listAwaitedRobots(d)) > 0 {
 		return false
 	}
 	if slices.ContainsFunc(l.downloads, (*download).isRecorded) {
