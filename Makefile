@@ -14,8 +14,10 @@ dist:
 docs:
 	go test ./internal/cli -run TestCommandReferenceIsCurrent -update-reference
 
+# The fault campaigns check promises that have time limits, so they run after the packages that saturate the processors.
 test:
-	go test -race -p 4 -timeout 40m ./...
+	go test -race -p 4 -timeout 40m $$(go list ./... | grep -v '/internal/lab/fault$$')
+	go test -race -timeout 40m ./internal/lab/fault
 
 # Decoders must give the same output on both architectures. This needs qemu-user-static.
 test-arm64:
