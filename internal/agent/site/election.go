@@ -227,6 +227,9 @@ func (m *Machine) countAttempts() {
 		}
 
 		limit := maxFailureBackoff
+		if m.view.HasRegistryContact() { // The earlier failures say nothing about the robot that has reached the registry.
+			limit = initialBackoff
+		}
 		if attempt.Leader != "" {
 			// A live holder must reach the registry before the other side's holder timeout ends.
 			limit = max(initialBackoff, min(maxRefusalBackoff, m.config.HolderTimeout/3))

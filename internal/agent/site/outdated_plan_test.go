@@ -115,3 +115,19 @@ func TestRecipeDoesNotMakeAPlanRecordedBeforeItsComparison(t *testing.T) {
 		require.NotEqual(t, secondPlan.getID(), transfer.Plan)
 	}
 }
+
+// The registry's samples miss a file with many insertions, so the comparison may report no BaseParts.
+func TestNewPlanHasTheImageOfReusedPartsAsABase(t *testing.T) {
+	t.Parallel()
+	running := protocol.Transfer{Manifest: testTarget.Manifest, Plan: testPlan.getID(), Holders: []string{"a"}}
+	m := newTestLeader([]protocol.Transfer{running}, newRequester("a", secondTarget))
+	m.storePlan(testPlan, 1)
+	creation := m.stepAt(time.Second).Actions[0]
+	m.storePlan(secondPlan, 0)
+	m.HandleResult(m.now, site.Result{ID: creation.ID, Plan: secondPlan.getID()})
+
+	shared := protocol.SharedParts{Plan: testPlan.getID(), Parts: testPlan.convertContent(newContent(1))}
+	searches := listOperations[site.SearchSite](m.finishAction(t, m.openPlans(), site.Result{Shared: []protocol.SharedParts{shared}}))
+	require.Len(t, searches, 1)
+	require.Contains(t, searches[0].Request.Bases, testTarget.Manifest)
+}

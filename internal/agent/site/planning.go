@@ -216,7 +216,7 @@ func (l *leader) buildPlanOperation(d *download) any {
 
 	request.Mode, request.Bases = protocol.PlanContentOnly, view.ListDeltaBases(target)
 	for _, shared := range d.reusedParts {
-		if state, isStored := l.plans[shared.Plan]; isStored && !shared.BaseParts.IsEmpty() {
+		if state, isStored := l.plans[shared.Plan]; isStored {
 			request.Bases = slices.Insert(request.Bases, 0, state.Plan.Manifest)
 		}
 	}

@@ -45,6 +45,7 @@ func TestSimulatedSchedulesThatHaveFailed(t *testing.T) {
 		2074410: "a challenger is refused for a leader that has yielded",
 		2080354: "a probe arrives before the grant",
 		2098229: "only a peer stores the plan of a cancelled update",
+		3005970: "a leader yields to a peer after many failed requests",
 	} {
 		assert.NoError(t, newRandomSimulation(seed, site.DefaultHolderTimeout).runSchedule(), description)
 	}

@@ -33,8 +33,8 @@ type checker struct {
 	violation    error
 }
 
-func (s *simulation) countCrossing(index int, segment content) {
-	if s.crossed.intersect(segment) == segment && !s.isOnlyInAbsentImage(index, segment) {
+func (s *simulation) countCrossing(receiver *robot, index int, segment content) {
+	if s.crossed.intersect(segment) == segment && !s.isOnlyInAbsentImage(receiver, index, segment) {
 		s.repeatedCount++
 		s.tracef("a segment of image %d crosses again", index)
 	}
@@ -42,16 +42,25 @@ func (s *simulation) countCrossing(index int, segment content) {
 }
 
 // isOnlyInAbsentImage reports whether segment has crossed only for other repositories than that of an image, and only
-// robots that the leader does not reach store it. The promise of a single transfer excludes that case.
-func (s *simulation) isOnlyInAbsentImage(index int, segment content) bool {
+// robots that receiver does not reach store it. The promise of a single transfer excludes that case, unless the
+// segment belongs to an unfinished download whose plan a reachable robot stores.
+func (s *simulation) isOnlyInAbsentImage(receiver *robot, index int, segment content) bool {
 	for other, crossed := range s.crossedByImage {
-		if images[other].repository == images[index].repository && crossed.intersect(segment) == segment {
+		if crossed.intersect(segment) == segment && (images[other].repository == images[index].repository || s.isKnownDownload(receiver, other)) {
 			return false
 		}
 	}
-	leader := s.findLeader()
 	holders := slices.DeleteFunc(slices.Clone(s.robots), func(r *robot) bool { return r.stored.intersect(segment) != segment })
-	return leader != nil && len(holders) > 0 && !slices.ContainsFunc(holders, leader.canReach)
+	return len(holders) > 0 && !slices.ContainsFunc(holders, receiver.canReach)
+}
+
+// isKnownDownload reports whether no robot has finished an image, and one that receiver reaches stores a plan for it.
+func (s *simulation) isKnownDownload(receiver *robot, index int) bool {
+	hasImage := func(r *robot) bool { return slices.Contains(r.ready, index) }
+	hasPlan := func(r *robot) bool {
+		return receiver.canReach(r) && slices.ContainsFunc(r.plans, func(stored plan) bool { return stored.image == index })
+	}
+	return !slices.ContainsFunc(s.robots, hasImage) && slices.ContainsFunc(s.robots, hasPlan)
 }
 
 func (s *simulation) recordDisturbance() { s.activityTime = s.now }

@@ -267,7 +267,7 @@ func (s *simulation) recordSent(queued queuedSegment) {
 	partSize := decodePlan(credit.Plan).listPartSizes()[segments.Part]
 	s.registry.sent[credit.Plan] = s.registry.sent[credit.Plan].Union(protocol.NewSegmentSet(segments, partSize))
 	s.sentPlans[decodePlan(credit.Plan)] = true
-	s.countCrossing(decodePlan(credit.Plan).image, queued.getContent())
+	s.countCrossing(credit.receiver, decodePlan(credit.Plan).image, queued.getContent())
 }
 
 func (q queuedSegment) getContent() (c content) {
