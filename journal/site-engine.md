@@ -46,6 +46,37 @@ The 10,000 schedules from seed 0 now pass.
 A fault run with failing reads found what the simulation cannot: a leader whose disk accepts segments and does not return them downloaded them repeatedly.
 Three such losses in 30 s now stall the robot, so it yields.
 
+## Plans that ignore what the site holds
+
+Fault runs in which a tag moved near the end of a download sent the whole update twice. The first guess was the plan that comes with a tag
+notification, and it was wrong. The simulation had missed all four causes, because its plans have no recipe and no deltas.
+
+| Cause | Rule now |
+|---|---|
+| Plans share the storage of identical bundles. A discarded plan of the next build had 73 KB that way, counted as started, and was resumed | An unrecorded plan is replaced if the site has gained an image since its request. A stored one is also replaced if it has at most 64 KiB, or ignores the latest version of its repository |
+| A credit for the recipe made a plan recorded during its comparison, and a recorded plan is resumed without one | Only a compared plan is recorded |
+| After reusing bundles of a cancelled build, the new plan named that build as a base only if samples at equal offsets matched | A build of the same repository is always named |
+| The manifest and files of such a base did not outlast a restart, so the plan was dropped | Opening a plan restores them |
+
+One case remains: a build with more than 64 new manifest pages cannot be a base until it is complete, so only its identical files are reused.
+
+## Schedules from new seeds
+
+20 of 100,000 schedules failed. `TestSimulatedSchedulesThatHaveFailed` has one seed for each cause that was found and fixed. The worst was a
+deadlock: a finished download whose record had been dropped counted against the window forever.
+
+Seed 5004197 still fails, as the only one of a further 10,000. A successor without a holder repeats a small gap of one version while the record of the
+next is not yet counted, and then the lag of a returning holder: 1.3 MiB for one power loss.
+
+## Review of the checker
+
+A second person compared two relaxations of the simulation's checker with the promise.
+
+| Relaxation | Verdict |
+|---|---|
+| 1 MiB for each fault instead of 960 KiB | Justified. The promise has been 1 MiB without protocol overhead since release 1, and the other 64 KiB are the first credits of an unrecorded plan. The tests of one download and one fault still require 960 KiB |
+| Another repository's files on an unreachable robot | The exception has been documented since release 1, but the checker was wider. It also excused a running download whose plan the leader's group stores, where only 64 KiB may be shared, and it judged reachability from the lease's leader instead of the receiver. Both are tightened |
+
 ## Size
 
 I expected the redesign to shrink the code. It did not, because it came with concurrent downloads, the standing credit and shared decoding.

@@ -205,7 +205,12 @@ func (m *Machine) finishRegistryCheck(result Result) {
 		return
 	}
 	if result.Outcome == Succeeded {
+		isFirst := m.lease.RegistryDelay == 0
 		m.lease.RegistryDelay = max(m.now-e.checkTime, time.Millisecond)
+		if isFirst && m.lease.RegistryDelay > challengeInterval/2 { // That may include the end of an outage.
+			e.checkTime, e.checkID = m.now, m.startAction(object.Digest{}, CheckRegistry{})
+			return
+		}
 	}
 	e.checkTime += time.Duration(len(m.view)-1) * challengeInterval
 }

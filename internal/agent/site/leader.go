@@ -25,8 +25,10 @@ type leader struct {
 	hasSession, isSilent bool
 	// challengeTimeout is how long another group needs for a lease request, judging by this robot's own.
 	challengeTimeout time.Duration
-	// yieldTime, unless zero, is when this robot yields because only a peer reaches the registry.
-	yieldTime time.Duration
+	// wasRefused reports that another group kept the lease against this robot's, and is therefore likely to be larger.
+	wasRefused bool
+	// peerContactTime, unless zero, is since when only a peer reaches the registry.
+	peerContactTime time.Duration
 
 	// group has this robot and the peers that have confirmed its lease, and groupNames their names.
 	group      View
@@ -60,6 +62,7 @@ func newLeader(m *Machine, transfers []protocol.Transfer) *leader {
 		offering: offering{completionTime: m.now},
 		window:   window{repeatableBytes: WindowSize, readmissionOffsets: map[string]int64{}},
 	}
+	l.wasRefused = m.election.isolationTime != 0 && !m.lease.IsIsolated
 	l.inheritRecords(transfers)
 	return l
 }
@@ -86,12 +89,12 @@ func (l *leader) checkFitness() {
 func (l *leader) isOnlyRobotDisconnected() bool {
 	index := slices.IndexFunc(l.view[1:], func(peer Member) bool { return peer.Lease.RegistryDelay != 0 })
 	if !l.lease.IsDisconnected || index < 0 {
-		l.yieldTime = 0
+		l.peerContactTime = 0
 		return false
 	}
 
-	l.yieldTime = cmp.Or(l.yieldTime, l.now+reconnectDelay+min(2*l.view[1+index].Lease.RegistryDelay, maxChallengeTimeout))
-	return l.isDue(l.yieldTime)
+	l.peerContactTime = cmp.Or(l.peerContactTime, l.now)
+	return l.isDue(l.peerContactTime + reconnectDelay + min(2*l.view[1+index].Lease.RegistryDelay, maxChallengeTimeout))
 }
 
 // BuildProbeReply returns this robot's answer to a probe.
@@ -146,10 +149,11 @@ func (l *leader) updateGroup() {
 	l.groupNames = names
 }
 
-// expectsChallenge reports whether the robots that have just left may be a larger group, which is about to take the
-// lease. Dead peers look the same, so the wait is bounded. Stopping only for a challenge would be too late: that takes
-// seconds, in which this robot would download bytes that the larger group cannot get.
+// expectsChallenge reports whether the robots that have just left, or those whose leader has just failed, may be a
+// larger group, which is about to take the lease. Dead peers look the same, so the wait is bounded. Stopping only for a
+// challenge would be too late: that takes seconds, in which this robot would download bytes that the larger group
+// cannot get.
 func (l *leader) expectsChallenge() bool {
 	maps.DeleteFunc(l.departureTimes, func(_ string, departureTime time.Duration) bool { return l.isDue(departureTime + l.challengeTimeout) })
-	return len(l.departureTimes) > len(l.group)
+	return len(l.departureTimes) > len(l.group) || l.wasRefused && !l.isDue(l.grantTime+l.challengeTimeout)
 }

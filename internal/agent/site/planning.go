@@ -215,12 +215,22 @@ func (l *leader) buildPlanOperation(d *download) any {
 	}
 
 	request.Mode, request.Bases = protocol.PlanContentOnly, view.ListDeltaBases(target)
-	for _, shared := range d.reusedParts {
-		if state, isStored := l.plans[shared.Plan]; isStored {
-			request.Bases = slices.Insert(request.Bases, 0, state.Plan.Manifest)
+	for _, plan := range view[0].Plans {
+		if l.isReusedAsBase(d, plan) && !view.HasManifest(plan.Manifest) && !slices.Contains(request.Bases, plan.Manifest) {
+			request.Bases = slices.Insert(request.Bases, 0, plan.Manifest)
 		}
 	}
 	return SearchSite{Request: request, IsDamaged: view.isDamaged(target.Manifest), ReusedParts: d.reusedParts}
+}
+
+// isReusedAsBase reports whether the files that plan has delivered are delta bases for d. Naming an unfinished image
+// costs a round trip for each of its new pages, so that of another repository needs a file that is known to be similar.
+func (l *leader) isReusedAsBase(d *download, plan Plan) bool {
+	source := l.findDownload(plan.Manifest)
+	isRelated := source == nil || source.target.Repository == d.target.Repository
+	return source != d && (slices.Contains(d.previousBases, plan.Manifest) || slices.ContainsFunc(d.reusedParts, func(shared protocol.SharedParts) bool {
+		return shared.Plan == plan.ID && (isRelated || !shared.BaseParts.IsEmpty())
+	}))
 }
 
 func (l *leader) finishJob(d *download, operation any, result Result) {

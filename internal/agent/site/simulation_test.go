@@ -46,6 +46,7 @@ func TestSimulatedSchedulesThatHaveFailed(t *testing.T) {
 		2080354: "a probe arrives before the grant",
 		2098229: "only a peer stores the plan of a cancelled update",
 		3005970: "a leader yields to a peer after many failed requests",
+		4005573: "the smaller side of a split LAN gets the lease that the larger one has yielded",
 	} {
 		assert.NoError(t, newRandomSimulation(seed, site.DefaultHolderTimeout).runSchedule(), description)
 	}

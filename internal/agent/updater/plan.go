@@ -95,6 +95,10 @@ func (d *download) openPlan(ctx context.Context, planID object.Digest) error {
 
 // obtainBases copies the bases of a plan to this robot. It yields the manifest of a PlanManifestOnly.
 func (d *download) obtainBases(ctx context.Context, current *transfer.Transfer) error {
+	if err := d.restoreReusedBases(ctx, current.Plan()); err != nil {
+		return err
+	}
+
 	update, err := d.bases.prepareUpdate(ctx, current)
 	if err != nil || current.Plan().Mode != protocol.PlanManifestOnly {
 		return err

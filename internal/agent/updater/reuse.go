@@ -34,3 +34,32 @@ func (d *download) decodeSharedParts(ctx context.Context, shared protocol.Shared
 	d.reusedPlans = append(d.reusedPlans, shared.Plan)
 	return nil
 }
+
+// restoreReusedBases restores the manifests and the stored files of the unfinished images that plan has as bases. What
+// the search obtained of them outlasts neither the process nor the lease, and without it the site would drop plan.
+func (d *download) restoreReusedBases(ctx context.Context, plan protocol.Plan) error {
+	view := d.coordinator.Snapshot().View
+	s := &search{download: d, epoch: view[0].Lease.Epoch}
+	for planID, state := range d.config.Transfers.DescribePlans() {
+		if root := state.Plan.Manifest; root == plan.Manifest || !slices.Contains(plan.Bases, root) || view.HasManifest(root) {
+			continue
+		}
+
+		shared := protocol.SharedParts{Plan: planID}
+		for index := range state.PartSizes {
+			if part := protocol.NewPartSet(index, index+1); part.Difference(state.Copies[view[0].Name].Present).IsEmpty() {
+				shared.Parts = shared.Parts.Union(part)
+			}
+		}
+		if !shared.Parts.HasSegment(0, 0) {
+			continue
+		}
+		if err := d.decodeSharedParts(ctx, shared); err != nil {
+			return err
+		}
+		if _, err := s.restoreManifest(ctx, state.Plan.Manifest); err != nil {
+			return err
+		}
+	}
+	return nil
+}
