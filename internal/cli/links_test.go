@@ -60,8 +60,9 @@ func checkRelativeLinks(t *testing.T, page string) {
 }
 
 func TestDocumentationLinksResolve(t *testing.T) {
+	checkRelativeLinks(t, filepath.Join(repositoryRoot, "README.md"))
 	require.NoError(t, filepath.WalkDir(filepath.Join(repositoryRoot, "docs"), func(path string, _ fs.DirEntry, err error) error {
-		if err == nil && filepath.Ext(path) == ".md" && filepath.Base(path) != "benchmarks.md" {
+		if err == nil && filepath.Ext(path) == ".md" {
 			checkRelativeLinks(t, path)
 		}
 		return err
