@@ -128,14 +128,15 @@ func (c *backupCase) damageBackup(ctx context.Context, createBackup func(context
 // recordRestore falls back to the first snapshot if the damage has destroyed the second one's own file.
 func (c *backupCase) recordRestore(ctx context.Context, directory string, isDamaged bool) error {
 	arguments := []string{directory}
-	if isDamaged && strings.Contains(c.operation.Fault.FileKind, "snapshot") && c.runBackupCommand(ctx, "verify", directory, "--snapshot", "2") != nil {
+	if isDamaged && strings.Contains(c.operation.Fault.FileKind, "snapshot") && c.verifyBackup(ctx, directory, "--snapshot", "2") != nil {
 		arguments, c.versions = append(arguments, "--snapshot", "1"), c.versions[:1]
 	}
 
 	operation := history.Operation{Kind: history.KindRestore, Start: time.Now(), Outcome: history.OutcomeOK}
-	operation.Restore = history.Restore{IsDamaged: isDamaged, IsVerified: c.runBackupCommand(ctx, "verify", arguments...) == nil}
-	if err := c.runBackupCommand(ctx, "restore", arguments...); err != nil {
-		operation.Outcome, operation.Restore.Output = history.OutcomeFailed, err.Error()
+	operation.Restore = history.Restore{IsDamaged: isDamaged, IsVerified: c.verifyBackup(ctx, arguments...) == nil}
+	// Standard output lists every damaged version, and the error only the first.
+	if report, err := c.registry.Admin.RunCommand(ctx, append([]string{"backup", "restore"}, arguments...)...); err != nil {
+		operation.Outcome, operation.Restore.Output = history.OutcomeFailed, report+"\n"+err.Error()
 	}
 
 	listing, err := c.registry.Admin.RunCommand(ctx, "image", "list", "--json")
@@ -154,7 +155,7 @@ func (c *backupCase) recordRestore(ctx context.Context, directory string, isDama
 	return nil
 }
 
-func (c *backupCase) runBackupCommand(ctx context.Context, name string, arguments ...string) error {
-	_, err := c.registry.Admin.RunCommand(ctx, append([]string{"backup", name}, arguments...)...)
+func (c *backupCase) verifyBackup(ctx context.Context, arguments ...string) error {
+	_, err := c.registry.Admin.RunCommand(ctx, append([]string{"backup", "verify"}, arguments...)...)
 	return err
 }

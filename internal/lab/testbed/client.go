@@ -76,7 +76,7 @@ func (c Client) WithEnvironment(variables ...string) Client {
 	return c
 }
 
-// RunCommand runs wisp and returns its standard output, or a *CommandError.
+// RunCommand runs wisp and returns its standard output, also with a *CommandError.
 func (c Client) RunCommand(ctx context.Context, arguments ...string) (output string, err error) {
 	err = c.runOnHost(func() (err error) {
 		output, err = c.runOnCurrentThread(ctx, arguments...)
@@ -111,7 +111,7 @@ func (c Client) runOnCurrentThread(ctx context.Context, arguments ...string) (st
 	command.WaitDelay = terminationTimeout
 	output, err := command.Output()
 	if err != nil {
-		return "", &CommandError{arguments, cmp.Or(context.Cause(ctx), err), strings.TrimSpace(stderr.String())}
+		return strings.TrimSpace(string(output)), &CommandError{arguments, cmp.Or(context.Cause(ctx), err), strings.TrimSpace(stderr.String())}
 	}
 	return strings.TrimSpace(string(output)), nil
 }
