@@ -174,6 +174,38 @@ The faults and the final bound are unchanged, so the three relaxations of the ne
 | All shared tags are set before the first restore | Accepted, because a tag that is created after a restore does not start at sequence 1. Fault runs no longer create one |
 | Every restored shared tag names the same version | Less strict: a restore that exchanged tags would have passed. They name different versions again |
 
+## Damage, clocks and fleet changes
+
+Runs of two minutes, two at once on each of 16 machines of 8 cores. docs/benchmarks.md has those at b8d23ef.
+
+| Commit | Schedules | Faults | Violations |
+|---|---|--:|---|
+| 06594d7 | `node-damage`, `robot-damage`, `backup-damage` | 477, 625, 223 | 0 |
+| 06594d7 | `fleet`, `clock-jumps` | 350, 174 | 0 |
+| 06594d7 | Nine other schedules | 634 | 0 |
+| 06594d7 | `retention` | 126 | 2: a whole update was downloaded twice |
+| 6a4e16d | `retention`, after the first [fix](site-engine.md) | 290 | 2 of the same kind, and more in runs that were then interrupted |
+| 77213fc | `retention`, with the seeds that had failed | 555 | 0 |
+| 77213fc | `mixed` | 256 | 0 |
+| 77213fc | `robot-damage` | 504 | 3, below |
+
+Of 100,000 simulated site schedules, 20 failed at 06594d7. At 77213fc, seeds 32944, 51018, 75799, 77607, 81176, 82546, 93805, 94110 and 97738 fail, of the first 102,000.
+
+Open findings in `robot-damage`:
+
+- Seeds 7300 and 7301, together on one machine: the peers needed 15.005 s and 21.0 s more than the uplink (limit 15 s). Both passed in two shorter
+  repetitions. The limit includes planning and decoding, and 7301 had two releases in a row. Seed 2 also exceeds it on an overloaded machine.
+- Seed 8801: 6.7 MB were repeated. All robots restarted during the second of two overlapping updates, whose base manifest no running robot had, so
+  the new leader requested another plan. It passed once at b8d23ef, which restores such bases.
+- Seed 8501, at b8d23ef: 2.0 MB too many for two overlapping updates. The second one had three plans. The cause is not established.
+
+Two `backup-damage` runs at b8d23ef reported a version as not retrievable. In the one whose output was logged, the restore had listed that version as
+damaged on standard output, and the harness read only the error, which names the first. They also showed that `wisp pull` of a version whose file
+the registry has lost waits without giving a reason.
+
+**Review,** by someone who did not write the changes, by reading: both that correction and running the campaigns after the other packages' tests are
+accepted. Nothing checks that a version which a restore reports as damaged really is.
+
 ## Mistakes in the harness
 
 - Runs passed while every OCI push failed with 404, because a failed write violates nothing. OCI pushers, collectors and lease clients must now
@@ -188,6 +220,6 @@ The faults and the final bound are unchanged, so the three relaxations of the ne
 
 ## Not covered
 
-Torn sectors, clock changes, mixed versions, corrupt packs or robot objects, node additions and removals, backups, key rotation,
+Torn sectors, mixed versions, node additions and removals, key rotation,
 activation hooks, uplink limits, paused rollouts and the snapshotter. Sites have three robots, and images are 7 to 16 MB. A
 rollback's payload is bounded like a new build's, so these runs do not show that it is free.
