@@ -20,6 +20,19 @@ func (r *testRobot) getActiveDigest() object.Digest {
 	return decodeJSON[struct{ Digest object.Digest }](r.site, output).Digest
 }
 
+// waitForActivationResult returns the health failure of version, once its activation has a result.
+func (r *testRobot) waitForActivationResult(version object.Digest) (failure string) {
+	r.site.waitUntil("the activation has a result", func() bool {
+		status := r.getStatus()
+		if len(status.Images) == 0 || status.Name == "" {
+			return false
+		}
+		failure = status.Images[0].HealthFailure
+		return status.Images[0].Digest == version && !status.Images[0].IsHealthCheckPending
+	})
+	return failure
+}
+
 // newHookLog returns a hook that logs its digest, and a function that waits for the expected log.
 func (s *testSite) newHookLog() (hook string, waitForLog func(expected ...object.Digest)) {
 	path := filepath.Join(s.TempDir(), "hook.log")

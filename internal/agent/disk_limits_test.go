@@ -68,6 +68,7 @@ func TestTagRollbackWorksOnAFullDisk(t *testing.T) {
 	waitForActivation(first)
 	second := s.pushImage(followedTag, fileSizes{"second": 100})
 	waitForActivation(first, second)
+	require.Empty(t, robot.waitForActivationResult(second)) // A restart repeats a hook whose result is not recorded.
 
 	robot.stopAgent(syscall.SIGTERM)
 	require.NoError(t, filesystem.ConsumeFreeSpace())

@@ -36,19 +36,6 @@ func (r *testRobot) isRunningBinary(content []byte) bool {
 	return false
 }
 
-// waitForAgentResult returns the health failure of version, once its activation has a result.
-func (r *testRobot) waitForAgentResult(version object.Digest) (failure string) {
-	r.site.waitUntil("the agent's image has a result", func() bool {
-		status := r.getStatus()
-		if len(status.Images) == 0 || status.Name == "" {
-			return false
-		}
-		failure = status.Images[0].HealthFailure
-		return status.Images[0].Digest == version && !status.Images[0].IsHealthCheckPending
-	})
-	return failure
-}
-
 func TestAgentUpdatesItselfAndReturnsFromBrokenBinaries(t *testing.T) {
 	s := startSite(t)
 	installed, err := os.ReadFile(s.executable)
@@ -57,11 +44,11 @@ func TestAgentUpdatesItselfAndReturnsFromBrokenBinaries(t *testing.T) {
 	arguments := []string{"--self-update", agentTag, "--on-activate", "false"}
 	robot := s.newRobot().startAgent(arguments...)
 
-	require.Contains(t, robot.waitForAgentResult(robot.pushAgent([]byte("#!/bin/sh\nexit 3"))), "exit status 3")
-	require.Empty(t, robot.waitForAgentResult(robot.pushAgent(updated)))
+	require.Contains(t, robot.waitForActivationResult(robot.pushAgent([]byte("#!/bin/sh\nexit 3"))), "exit status 3")
+	require.Empty(t, robot.waitForActivationResult(robot.pushAgent(updated)))
 	require.True(t, robot.isRunningBinary(updated))
 
-	require.Contains(t, robot.waitForAgentResult(robot.pushAgent([]byte("not a program"))), "exec format error")
+	require.Contains(t, robot.waitForActivationResult(robot.pushAgent([]byte("not a program"))), "exec format error")
 	require.True(t, robot.isRunningBinary(updated))
 
 	// This binary kills the launcher, as a power loss would.
@@ -71,7 +58,7 @@ func TestAgentUpdatesItselfAndReturnsFromBrokenBinaries(t *testing.T) {
 		robot.process = s.buildCommand(t.Context(), robot.endpoint, robot.token, robot.process.Args[1:]...)
 		require.NoError(t, robot.process.Start())
 	}
-	require.Contains(t, robot.waitForAgentResult(rebooting), "restarts interrupted 3 attempts")
+	require.Contains(t, robot.waitForActivationResult(rebooting), "restarts interrupted 3 attempts")
 	require.True(t, robot.isRunningBinary(updated))
 
 	require.Zero(t, robot.stopAgent(syscall.SIGTERM))
@@ -82,5 +69,5 @@ func TestAgentUpdatesItselfAndReturnsFromBrokenBinaries(t *testing.T) {
 func TestAgentReturnsFromABinaryThatHangs(t *testing.T) {
 	s := startSite(t)
 	robot := s.newRobot().startAgent("--self-update", agentTag, "--hook-timeout", "1s")
-	require.Contains(t, robot.waitForAgentResult(robot.pushAgent([]byte("#!/bin/sh\nexec sleep 600"))), "not healthy within 11s")
+	require.Contains(t, robot.waitForActivationResult(robot.pushAgent([]byte("#!/bin/sh\nexec sleep 600"))), "not healthy within 11s")
 }
