@@ -40,8 +40,7 @@ The registry encodes the update if it has not yet, and keeps the result for the 
 			return err
 		}
 
-		// An empty list is printed as [], not null.
-		diff.Files, diff.Directories = append([]protocol.FileCost{}, diff.Files...), append([]protocol.DirectoryCost{}, diff.Directories...)
+		diff.Files, diff.Directories = replaceNil(diff.Files), replaceNil(diff.Directories)
 		if err := printResult(command, diff, formatDiff(diff)...); err != nil || maxBytes == nil || diff.DownloadBytes <= *maxBytes {
 			return err
 		}

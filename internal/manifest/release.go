@@ -107,7 +107,7 @@ func (m *Manifest) SelectMember(name string) (*Manifest, error) {
 
 	start, _ := searchEntries(m.Entries, name)
 	end := start
-	for end < len(m.Entries) && (m.Entries[end].Path == name || isBelow(m.Entries[end].Path, name)) {
+	for end < len(m.Entries) && (m.Entries[end].Path == name || IsBelow(m.Entries[end].Path, name)) {
 		end++
 	}
 	member := &Manifest{Config: config, Entries: appendRenamed(nil, m.Entries[start:end], func(path string) string {

@@ -196,7 +196,7 @@ func appendWithAncestors(entries, run []Entry) []Entry {
 	}
 
 	for _, ancestor := range listAncestors(run[0].Path) {
-		if last := entries[len(entries)-1].Path; last != ancestor && !isBelow(last, ancestor) {
+		if last := entries[len(entries)-1].Path; last != ancestor && !IsBelow(last, ancestor) {
 			entries = append(entries, newPlaceholder(ancestor))
 		}
 	}

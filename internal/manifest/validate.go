@@ -64,14 +64,14 @@ func validatePath(path string, previous *Entry) error {
 		return fmt.Errorf("path length %d exceeds the limit of %d bytes", len(path), MaxPathLength)
 	case name == "." || name == ".." || strings.HasPrefix(path, "./") || !isCString(name, maxNameLength):
 		return fmt.Errorf(`each path component must have 1 to %d bytes, contain no NUL and differ from "." and ".."`, maxNameLength)
-	case parent == RootPath, parent == previous.Path && previous.Type == TypeDirectory, isBelow(previous.Path, parent):
+	case parent == RootPath, parent == previous.Path && previous.Type == TypeDirectory, IsBelow(previous.Path, parent):
 		return nil
 	}
 	return fmt.Errorf("parent %q is not a directory entry", parent)
 }
 
-// isBelow reports whether path is a descendant of directory, which is not the root.
-func isBelow(path, directory string) bool {
+// IsBelow reports whether path is a descendant of directory, which is not the root.
+func IsBelow(path, directory string) bool {
 	return len(path) > len(directory) && path[len(directory)] == '/' && strings.HasPrefix(path, directory)
 }
 

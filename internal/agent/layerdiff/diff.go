@@ -2,7 +2,6 @@ package layerdiff
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
 )
@@ -77,14 +76,10 @@ func (t Tree) ComputeLayer(lower Index) []manifest.Entry {
 // skipSubtree returns index without its first record and that record's descendants.
 func skipSubtree(index Index) Index {
 	count := 1
-	for count < len(index) && isBelow(index[count].path, index[0].path) {
+	for count < len(index) && manifest.IsBelow(index[count].path, index[0].path) {
 		count++
 	}
 	return index[count:]
-}
-
-func isBelow(path, directory string) bool {
-	return len(path) > len(directory) && path[len(directory)] == '/' && strings.HasPrefix(path, directory)
 }
 
 type layerBuilder struct {
@@ -107,7 +102,7 @@ func (b *layerBuilder) addEntry(entry manifest.Entry) {
 }
 
 func (b *layerBuilder) keepAncestors(path string) {
-	for len(b.deferred) > 0 && !isBelow(path, b.deferred[len(b.deferred)-1].Path) {
+	for len(b.deferred) > 0 && !manifest.IsBelow(path, b.deferred[len(b.deferred)-1].Path) {
 		b.deferred = b.deferred[:len(b.deferred)-1]
 	}
 }

@@ -101,9 +101,9 @@ func (s *Store) markSuspect(digest object.Digest, cause error) error {
 }
 
 // clearSuspect is for an object that is intact, absent or replaced.
-func (s *Store) clearSuspect(digest object.Digest) (wasSuspect bool) {
+func (s *Store) clearSuspect(digest object.Digest) {
 	s.suspects.mutex.Lock()
-	_, wasSuspect = s.suspects.suspects[digest]
+	_, wasSuspect := s.suspects.suspects[digest]
 	delete(s.suspects.suspects, digest)
 	s.suspects.mutex.Unlock()
 
@@ -111,7 +111,6 @@ func (s *Store) clearSuspect(digest object.Digest) (wasSuspect bool) {
 		_ = os.Remove(s.getPath(suspectDirectory, digest.Hex())) // A marker that remains costs a rehash.
 		s.requestRecheck()
 	}
-	return wasSuspect
 }
 
 // retestSuspects rehashes the suspect objects whose retry time has come.
