@@ -34,6 +34,16 @@ three nodes, then cost 88.0 MB, though the machine was also less loaded.
 
 A robot that is provisioned with a site token on a fast network, after the background has finished, is limited by decoding. Seeding avoids that.
 
+## Cost to updates
+
+A tag move starts the modelling of its first pull, whether or not a site needs one. For a 1.2 GB image that took about 750 CPU seconds, and
+[small updates were slower](../docs/benchmarks.md#the-main-job) meanwhile. This is unresolved. Neither alternative has been tried:
+
+| Option | Risk |
+|---|---|
+| Model only once a site requests the first pull | That site gets more zstd bundles: 88.0 MB above, against 72.7 MB |
+| Run deferred jobs on threads with nice 19 | Their helper goroutines use other threads, and a starved thread can delay the Go collector for the whole node |
+
 ## Boundaries
 
 A bundle ends after a file with a probability of the file's size divided by 6 MiB, drawn from the hash of its path, once it has 6 MiB. The hash of the content
