@@ -36,6 +36,8 @@ type Config struct {
 	SelectProxy func(*http.Request) (*url.URL, error)
 	// RetryTimeout is how long a call is retried after its first failure. Zero selects 20 seconds.
 	RetryTimeout time.Duration
+	// PrepareSocket, unless nil, receives the descriptor of each new socket before any option is set.
+	PrepareSocket func(descriptor int) error
 }
 
 // Client is safe for concurrent use. It connects on the first call.

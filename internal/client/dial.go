@@ -54,10 +54,7 @@ func (o dialOptions) dialConnection(ctx context.Context, destination target) (*c
 }
 
 func (o dialOptions) dialSocket(ctx context.Context, destination target) (dialedSocket, error) {
-	dialer := net.Dialer{KeepAlive: -1, Timeout: dialTimeout + 2*o.roundTrip}
-	if o.hasSmallSegments {
-		dialer.Control = limitSegmentSize
-	}
+	dialer := net.Dialer{KeepAlive: -1, Timeout: dialTimeout + 2*o.roundTrip, Control: o.configureSocket}
 
 	startTime := time.Now()
 	socket, err := dialer.DialContext(ctx, "tcp", destination.socketAddress)
@@ -67,10 +64,14 @@ func (o dialOptions) dialSocket(ctx context.Context, destination target) (dialed
 	return dialedSocket{destination, socket.(*net.TCPConn), time.Since(startTime)}, nil
 }
 
-// limitSegmentSize applies to both directions, because the SYN announces the limit.
-func limitSegmentSize(_, _ string, socket syscall.RawConn) (err error) {
+func (o dialOptions) configureSocket(_, _ string, socket syscall.RawConn) (err error) {
 	controlErr := socket.Control(func(descriptor uintptr) {
-		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG, safeSegmentSize)
+		if o.config.PrepareSocket != nil {
+			err = o.config.PrepareSocket(int(descriptor))
+		}
+		if err == nil && o.hasSmallSegments { // The limit applies to both directions, because the SYN announces it.
+			err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG, safeSegmentSize)
+		}
 	})
 	return errors.Join(controlErr, err)
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/peer"
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/agent/store"
-	"github.com/wisp-registry/wisp/internal/agent/transfer"
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -44,7 +43,7 @@ type Config struct {
 	FormerNames []string
 	// IsIsolated is as in protocol.LeaseRequest.
 	IsIsolated bool
-	Transfers  *transfer.Store
+	Transfers  TransferStore
 	Logger     *slog.Logger
 }
 

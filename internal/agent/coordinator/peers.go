@@ -29,7 +29,7 @@ func (c *Coordinator) watchPeers(ctx context.Context) {
 			c.config.Registry.PrepareFailover()
 		}
 		peers, tags := c.readPeers(members, states)
-		c.applyEvent(func() { c.peers = peers })
+		c.SetPeers(peers)
 		c.queueTags(tags...)
 		select {
 		case <-trustChanged:
@@ -38,6 +38,9 @@ func (c *Coordinator) watchPeers(ctx context.Context) {
 		}
 	}
 }
+
+// SetPeers replaces the states of the other members. Outside of this package, only an emulated site calls it.
+func (c *Coordinator) SetPeers(peers []site.Member) { c.applyEvent(func() { c.peers = peers }) }
 
 // readPeers returns the members that have published a valid state, and updates the cache states.
 func (c *Coordinator) readPeers(members []peer.Member, states map[string]peerState) (peers []site.Member, tags []protocol.Resolution) {

@@ -90,17 +90,24 @@ func New(ctx context.Context, config Config) (*Updater, error) {
 // Run follows references and, while this robot leads, downloads for the site, until ctx ends.
 func (u *Updater) Run(ctx context.Context) {
 	var group sync.WaitGroup
-	group.Go(func() { u.runActions(ctx) })
-	group.Go(func() { u.publishRate(ctx) })
+	group.Go(func() { u.RunDownloads(ctx) })
 	group.Go(func() { u.watchInventory(ctx) })
 	group.Go(func() { u.watchSuspectObjects(ctx) })
 	group.Go(func() { u.watchDisk(ctx) })
-	group.Go(func() { u.watchPlans(ctx) })
 	for _, reference := range u.config.Followed {
 		group.Go(func() { u.followReference(ctx, reference) })
 	}
 	group.Wait()
 	u.removeObsoletePlans()
+}
+
+// RunDownloads is the part of Run that downloads and deletes the site's plans. It installs nothing.
+func (u *Updater) RunDownloads(ctx context.Context) {
+	var group sync.WaitGroup
+	group.Go(func() { u.runActions(ctx) })
+	group.Go(func() { u.publishRate(ctx) })
+	group.Go(func() { u.watchPlans(ctx) })
+	group.Wait()
 }
 
 func (u *Updater) watchInventory(ctx context.Context) {
