@@ -2,11 +2,11 @@ package planner
 
 import (
 	"context"
-	"iter"
+	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/singleflight"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -35,46 +35,87 @@ const (
 type planVariant struct {
 	Parent  object.Digest  `cbor:"1,keyasint"`
 	Choices []bundleChoice `cbor:"2,keyasint"`
+	// Sites share the decisions of choiceFirstReady within a Round, which ends when one of them reaches the last bundle.
+	// Otherwise a site on a fast network would decide for all later ones.
+	Round int `cbor:"3,keyasint,omitempty"`
 }
 
 // selectVariant returns the artifact of the plan that the caller downloads, given that of stored. Only sites are behind
 // slow links: any other caller would decode the models more slowly than it receives the quick encoding.
-func (s *Service) selectVariant(ctx context.Context, result artifact, stored *storedPlan) (artifact, error) {
-	isSite := access.GetPrincipal(ctx).Scope == protocol.ScopeSite
-	variant := planVariant{Parent: stored.Plan.ID, Choices: make([]bundleChoice, len(stored.Bundles))}
-	var isRecorded map[string]bool
-	for index, spec := range stored.Bundles {
-		if !spec.IsDeferred() {
-			continue
-		}
-		if !isSite {
-			variant.Choices[index] = choiceQuick
-			continue
-		}
-
-		if isRecorded == nil {
-			records, _, err := s.artifactTable.List(ctx, "")
-			if isRecorded = indexKeys(records); err != nil {
-				return artifact{}, err
-			}
-		}
-		if !isRecorded[stored.bundleKeys[index].Hex()] {
-			variant.Choices[index] = choiceFirstReady
-		}
-	}
-	if slices.Max(append(variant.Choices, choiceBest)) == choiceBest {
+func (s *Service) selectVariant(ctx context.Context, result artifact, stored *storedPlan) (_ artifact, err error) {
+	if !slices.ContainsFunc(stored.Bundles, bundle.Spec.IsDeferred) {
 		return result, nil
 	}
 
-	if isSite {
-		s.startDeferredBundles(stored)
+	variant := stored.newVariant(choiceQuick)
+	if access.GetPrincipal(ctx).Scope == protocol.ScopeSite {
+		// The sites that ask within one second share the metadata reads.
+		cacheKey := object.ComputeDigest(fmt.Append(nil, stored.Plan.ID, time.Now().Unix()))
+		variant, err = s.variants.getValue(ctx, cacheKey, func(ctx context.Context) (planVariant, error) { return s.findSiteVariant(ctx, stored) })
+		if err != nil || slices.Max(variant.Choices) == choiceBest {
+			return result, err
+		}
+		s.startDeferredBundles(stored, variant.Round)
 	}
+
 	key := object.ComputeDigest(protocol.Marshal(variant))
 	return s.getRecordedArtifact(ctx, key, key, func(ctx context.Context) (artifact, error) {
 		content := protocol.Marshal(storedPlan{Format: variantFormat, Variant: &variant})
 		result.Plan = object.ComputeDigest(content)
 		return s.saveRecord(ctx, key, result, [][]byte{content}, []object.Digest{result.Part.Digest, result.Descriptor, variant.Parent})
 	})
+}
+
+// newVariant returns the variant of p that has choice for every deferred bundle.
+func (p *storedPlan) newVariant(choice bundleChoice) planVariant {
+	variant := planVariant{Parent: p.Plan.ID, Choices: make([]bundleChoice, len(p.Bundles))}
+	for _, index := range p.listDeferredIndexes() {
+		variant.Choices[index] = choice
+	}
+	return variant
+}
+
+// listDeferredIndexes returns the zero-based indexes of the deferred bundles of p.
+func (p *storedPlan) listDeferredIndexes() (indexes []int) {
+	for index, spec := range p.Bundles {
+		if spec.IsDeferred() {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// findSiteVariant returns the variant that has choiceBest for the recorded bundles of stored, in the current round.
+func (s *Service) findSiteVariant(ctx context.Context, stored *storedPlan) (planVariant, error) {
+	const concurrency = 16
+	variant, indexes := stored.newVariant(choiceFirstReady), stored.listDeferredIndexes()
+	var group errgroup.Group
+	group.SetLimit(concurrency)
+	for _, index := range indexes {
+		group.Go(func() error {
+			record, err := s.artifactTable.Get(ctx, stored.bundleKeys[index].Hex())
+			if record.Exists() {
+				variant.Choices[index] = choiceBest
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil || slices.Max(variant.Choices) == choiceBest {
+		return variant, err
+	}
+
+	lastIndex := indexes[len(indexes)-1]
+	variant.Choices[lastIndex] = choiceFirstReady // Its decision ends the round.
+	for s.isChosen(ctx, stored, variant.Round, lastIndex) {
+		variant.Round++
+	}
+	return variant, nil
+}
+
+// isChosen reports whether a site has requested a bundle in round. An error counts as no: it affects only the encoding.
+func (s *Service) isChosen(ctx context.Context, stored *storedPlan, round, index int) bool {
+	record, _ := s.artifactTable.Get(ctx, stored.getChoiceKey(round, index).Hex())
+	return record.Exists()
 }
 
 // loadVariant returns the parent of variant with other bundle keys.
@@ -95,15 +136,15 @@ func (s *Service) loadVariant(ctx context.Context, id object.Digest, variant *pl
 		case choiceQuick:
 			stored.bundleKeys[index] = parent.newQuickJob(index + 1).Key
 		case choiceFirstReady:
-			stored.bundleKeys[index] = parent.getChoiceKey(index)
+			stored.bundleKeys[index] = parent.getChoiceKey(variant.Round, index)
 		}
 	}
 	return &stored, nil
 }
 
 // getChoiceKey returns the key of choiceFirstReady for the bundle of p with a zero-based index.
-func (p *storedPlan) getChoiceKey(index int) object.Digest {
-	return object.ComputeDigest(append([]byte("first ready"), p.bundleKeys[index][:]...))
+func (p *storedPlan) getChoiceKey(round, index int) object.Digest {
+	return object.ComputeDigest(fmt.Appendln(nil, "first ready", p.Plan.ID, round, index))
 }
 
 func (p *storedPlan) getChoice(partIndex int) bundleChoice {
@@ -145,76 +186,4 @@ func (s *Service) chooseFirstReady(ctx context.Context, choice job) (artifact, e
 		return artifact{}, err
 	}
 	return s.saveRecord(ctx, choice.Key, result, nil, []object.Digest{result.Part.Digest, result.Descriptor})
-}
-
-// startDeferredBundles encodes the deferred bundles of stored in the background, unless this node is doing so. The
-// result is ready once that has ended.
-func (s *Service) startDeferredBundles(stored *storedPlan) <-chan singleflight.Result {
-	return s.deferredRuns.DoChan(stored.Plan.ID.Hex(), func() (any, error) {
-		return s.tasks.runTask(func(ctx context.Context) (any, error) { return nil, s.encodeDeferredBundles(ctx, stored) })
-	})
-}
-
-// orderDeferredBundles yields zero-based indexes from both ends in turn. The front lets the background overtake a site,
-// and the back is of use to one that it cannot overtake. Bundles that a site has reached, or soon will, come last.
-func orderDeferredBundles(bundles []bundle.Spec, isChosen func(index int) bool) iter.Seq[int] {
-	// A site advances by about siteMargin bundles while one is modelled.
-	const siteMargin = 4
-	return func(yield func(int) bool) {
-		var passed []int
-		for front, back, isFront := 0, len(bundles)-1, true; front <= back; {
-			index := front
-			if isFront {
-				front++
-			} else {
-				index, back = back, back-1
-			}
-
-			switch {
-			case !bundles[index].IsDeferred():
-			case isChosen(index) || isChosen(max(index-siteMargin, 0)):
-				passed = append(passed, index)
-			case !yield(index):
-				return
-			default:
-				isFront = !isFront
-			}
-		}
-		slices.Values(passed)(yield)
-	}
-}
-
-func (s *Service) encodeDeferredBundles(ctx context.Context, stored *storedPlan) error {
-	// A short queue lets the order follow the site.
-	const concurrency = 8
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(concurrency)
-	isChosen := func(index int) bool {
-		record, _ := s.artifactTable.Get(ctx, stored.getChoiceKey(index).Hex()) // An error affects only the order.
-		return record.Exists()
-	}
-
-	for index := range orderDeferredBundles(stored.Bundles, isChosen) {
-		if ctx.Err() != nil {
-			break
-		}
-		group.Go(func() error {
-			// The slots keep the jobs of all plans well below the length of a queue.
-			if err := s.deferredSlots.Acquire(ctx, 1); err != nil {
-				return err
-			}
-			defer s.deferredSlots.Release(1)
-
-			bundleJob := stored.newBundleJob(index + 1)
-			bundleJob.IsPrecomputed, bundleJob.IsDeferred = true, true
-			_, err := s.findOrAssign(ctx, bundleJob)
-			return err
-		})
-	}
-
-	err := group.Wait()
-	if err != nil && s.tasks.lifetime.Err() == nil && !protocol.HasCode(err, protocol.CodeNotFound) {
-		s.config.Logger.Warn("encode deferred bundles", "plan", stored.Plan.ID, "error", err)
-	}
-	return err
 }

@@ -48,7 +48,10 @@ func TestLaterSitesGetTheBundlesOfTheBackground(t *testing.T) {
 	defer session.Close()
 	siteRequest := request
 	siteRequest.Epoch = session.Decision.Epoch
-	first := f.describeFirstBundle(robot, siteRequest)
+	fastPlan, err := servertest.CallRoute(t, robot, protocol.CreatePlan, siteRequest).Plan.DecodeUnverified()
+	require.NoError(t, err)
+	first := f.describeBundle(robot, protocol.DescriptorRequest{Epoch: siteRequest.Epoch, Plan: fastPlan.ID, Index: 1})
+	f.describeBundle(robot, protocol.DescriptorRequest{Epoch: siteRequest.Epoch, Plan: fastPlan.ID, Index: fastPlan.PartCount - 1})
 	testenv.WaitUntil(t, func() bool { return f.describeFirstBundle(robot, siteRequest).Part.Size < quick.Part.Size })
 
 	servertest.CallRoute(t, f.registry, protocol.CollectGarbage, protocol.CollectionRequest{})

@@ -10,13 +10,14 @@ import (
 	"github.com/wisp-registry/wisp/internal/recipe"
 )
 
-// firstPullDelay lets the sites of a release go first, and skips builds that are replaced at once.
-const firstPullDelay = 20 * time.Second
+// firstPullDelay is the time without updates after which a node models a first pull that no site has requested. It lets
+// the sites of a release go first, and skips builds that are soon replaced.
+const firstPullDelay = 2 * time.Minute
 
 // precomputeFirstPulls prepares, for new sites, the version that pending maps each repository to. Consecutive versions
 // share most bundles, so only the first costs much.
 func (s *Service) precomputeFirstPulls(ctx context.Context, pending *sync.Map) {
-	for notify.Sleep(ctx, firstPullDelay) == nil {
+	for notify.Sleep(ctx, updateDuration) == nil && s.waitForFirstPullDelay(ctx) == nil {
 		for repository, version := range pending.Range {
 			pending.CompareAndDelete(repository, version)
 			reference, _ := version.(protocol.Reference)
@@ -25,6 +26,10 @@ func (s *Service) precomputeFirstPulls(ctx context.Context, pending *sync.Map) {
 			}
 		}
 	}
+}
+
+func (s *Service) waitForFirstPullDelay(ctx context.Context) error {
+	return s.updates.waitUntilIdle(ctx, firstPullDelay)
 }
 
 func (s *Service) precomputeFirstPull(ctx context.Context, reference protocol.Reference) error {
@@ -50,7 +55,7 @@ func (s *Service) precomputeFirstPull(ctx context.Context, reference protocol.Re
 		if err != nil {
 			return err
 		}
-		<-s.startDeferredBundles(stored)
+		s.encodeDeferredBundles(ctx, stored, 0, s.waitForFirstPullDelay)
 	}
 	return nil
 }

@@ -144,7 +144,7 @@ func (s *Service) measureUpdate(ctx context.Context, target object.Digest, bases
 	for index, part := range parts {
 		if part.Part.Digest.IsZero() {
 			select {
-			case <-s.startDeferredBundles(stored):
+			case <-s.startDeferredBundles(stored, 0):
 			case <-ctx.Done():
 			}
 			record, err := s.artifactTable.Get(ctx, stored.bundleKeys[index-1].Hex())

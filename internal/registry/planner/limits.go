@@ -103,10 +103,17 @@ func (s *Service) runTier(ctx context.Context, task *boundedTask, tier encodingT
 		return jobOutput{}, err
 	}
 	defer worker.releaseResources()
+	if s.shouldPreempt(task.job) {
+		return jobOutput{}, errPreempted
+	}
+	if !task.job.IsDeferred && !task.job.IsQuick && task.job.Request == nil {
+		s.updates.recordUpdate()
+	}
 	defer s.attempts.startAttempt(ctx, task.job.Key)()
 
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	go s.cancelOnPreemption(ctx, task.job, cancel)
 	if tier < tierPlain {
 		go cancelAfterRunning(ctx, task.timeLimit, cancel)
 	}

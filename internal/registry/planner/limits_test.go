@@ -117,3 +117,21 @@ func TestFullDiskFallsBackOnlyAsALastResort(t *testing.T) {
 	}})
 	require.ErrorIs(t, err, errNoSpoolSpace)
 }
+
+func TestUpdatePreemptsDeferredJobsThatNoClientWaitsFor(t *testing.T) {
+	t.Parallel()
+	s := newBoundedService(metadatatest.NewStore(t), "node1", map[string]string{})
+	deferred := boundedTask{job: job{IsDeferred: true}, queue: s.workers, timeLimit: time.Hour}
+	deferred.encode = func(ctx context.Context, _ encodingTier, _ func(int64) error) (jobOutput, error) {
+		for ctx.Err() == nil {
+			listTiers(t, s, boundedTask{timeLimit: time.Hour}, succeed)
+		}
+		return jobOutput{}, ctx.Err()
+	}
+	_, err := s.runBounded(t.Context(), deferred)
+	require.ErrorIs(t, err, errPreempted)
+	require.Zero(t, s.workers.measureLoad())
+
+	defer s.workers.addDemand(deferred.job.Key)()
+	require.Equal(t, []encodingTier{tierFull}, listTiers(t, s, deferred, succeed))
+}

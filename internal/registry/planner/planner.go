@@ -27,6 +27,7 @@ const (
 	planCacheSize       = 128 << 20
 	artifactCacheSize   = 32 << 20
 	comparisonCacheSize = 32 << 20
+	variantCacheSize    = 1 << 20
 	// entrySize approximates the memory of one manifest entry or bundle item.
 	entrySize = 256
 )
@@ -64,12 +65,14 @@ type Service struct {
 	// deferredRuns has the plans whose deferred bundles this node requests, and deferredSlots limits those requests.
 	deferredRuns  singleflight.Group
 	deferredSlots *semaphore.Weighted
+	updates       updateActivity
 
 	artifacts   *cache[artifact]
 	chunks      *manifest.ChunkCache
 	manifests   *cache[*manifest.Chunked]
 	comparisons *cache[*recipe.Comparison]
 	plans       *cache[*storedPlan]
+	variants    *cache[planVariant]
 	objects     *cache[[]byte]
 }
 
@@ -89,6 +92,7 @@ func NewService(config Config) *Service {
 		chunks:        manifest.NewChunkCache(config.Packs),
 		comparisons:   newCache(tasks, comparisonCacheSize, func(comparison *recipe.Comparison) int { return entrySize + comparison.MeasureSize() }),
 		plans:         newCache(tasks, planCacheSize, func(plan *storedPlan) int { return (1 + plan.countItems()) * entrySize }),
+		variants:      newCache(tasks, variantCacheSize, func(variant planVariant) int { return entrySize + len(variant.Choices) }),
 		objects:       newCache(tasks, partCacheSize, func(content []byte) int { return entrySize + len(content) }),
 	}
 	s.attempts = newAttemptLog(config.Metadata, config.NodeName, s.getProcessID)

@@ -38,6 +38,7 @@ func (s *Service) StartPrecomputation(listSiteVersions func(context.Context) ([]
 			if err != nil {
 				return nil, err
 			}
+			s.updates.recordUpdate()
 			firstPulls.Store(event.Repository, protocol.Reference{Repository: event.Repository, Digest: event.Version})
 			if err := s.precomputeTag(ctx, event, listSiteVersions); err != nil && ctx.Err() == nil && !protocol.HasCode(err, protocol.CodeNotFound) {
 				s.config.Logger.Warn("precompute plans", "reference", event.Reference(), "error", err)
@@ -169,7 +170,7 @@ func (s *Service) computeAllParts(ctx context.Context, planJob job, compute func
 	group.SetLimit(encodeAheadCount)
 	for index := 1; index < len(parts); index++ {
 		if planJob.IsPrecomputed && stored.Bundles[index-1].IsDeferred() {
-			s.startDeferredBundles(stored)
+			s.startDeferredBundles(stored, 0)
 			continue
 		}
 		group.Go(func() (err error) {

@@ -69,6 +69,12 @@ func (s *scheduler) addDemand(key object.Digest) (removeDemand func()) {
 	}
 }
 
+func (s *scheduler) hasDemand(key object.Digest) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.demandCounts[key] > 0
+}
+
 // acquireWorker waits until job may run, or fails with protocol.CodeOverloaded if the queue is full. A job
 // whose memory exceeds the budget runs alone.
 func (s *scheduler) acquireWorker(ctx context.Context, job job, memory int64) (*worker, error) {
