@@ -33,8 +33,8 @@ const (
 	diskProbeFile     = "disk-probe"
 )
 
-// leaderRetryTimeout is how long a leader tolerates an unreachable registry before another robot tries.
-const leaderRetryTimeout = 8 * time.Second
+// LeaderRetryTimeout is how long a leader tolerates an unreachable registry before another robot tries.
+const LeaderRetryTimeout = 8 * time.Second
 
 // Config configures a robot.
 type Config struct {
@@ -127,7 +127,7 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 }
 
 func (r *robot) joinSite(config Config, enrolled *identity, objects *updater.Objects) error {
-	r.enrollment, config.Registry.RetryTimeout = enrolled.Enrollment, leaderRetryTimeout
+	r.enrollment, config.Registry.RetryTimeout = enrolled.Enrollment, LeaderRetryTimeout
 	roots, err := transport.ParseAuthorities(r.enrollment.Trust.Authorities)
 	if err != nil {
 		return err

@@ -1,5 +1,5 @@
 #!/bin/sh
-# Usage: add-tags.sh LAYOUT_DIRECTORY MEGABYTES...
+# Usage: add-tags.sh LAYOUT_DIRECTORY KILOBYTES...
 # Extends build-11 of a corpus with a one-file change, "configured". Each size then adds that much random data,
 # as random-1, random-2 and so on.
 set -eu
@@ -18,9 +18,9 @@ add_layer() {
 echo 'max_speed = 1.5' > "$directory/configured"
 add_layer configured
 index=0
-for megabytes; do
+for kilobytes; do
 	index=$((index + 1))
 	mkdir "$directory/random-$index"
-	head -c "${megabytes}000000" /dev/urandom | split -b 1000000 - "$directory/random-$index/"
+	head -c "${kilobytes}000" /dev/urandom | split -b 1000000 - "$directory/random-$index/"
 	add_layer "random-$index"
 done

@@ -6,10 +6,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/netip"
 	"sync"
 	"time"
+
+	"github.com/wisp-registry/wisp/internal/notify"
 )
 
 const (
@@ -17,33 +20,51 @@ const (
 	tunnelFlushDelay = 2 * time.Millisecond
 	// tunnelBufferSize exceeds the largest IPv4 packet.
 	tunnelBufferSize = 128 << 10
+	// maxTunnelBacklog is the size from which a tunnel drops packets, so that a silent peer blocks no uplink.
+	maxTunnelBacklog   = 8 << 20
+	tunnelDialInterval = time.Second
 )
 
 // tunnel carries concatenated IPv4 packets over a TCP connection. sendPacket is safe for concurrent use.
 type tunnel struct {
 	connection net.Conn
 	mutex      sync.Mutex
-	writer     *bufio.Writer
+	backlog    []byte
+	// isWriting reports that writeBacklog is running or scheduled.
+	isWriting bool
+	// spare is the buffer of the previous write.
+	spare []byte
 }
 
-func newTunnel(connection net.Conn) *tunnel {
-	return &tunnel{connection: connection, writer: bufio.NewWriterSize(connection, tunnelBufferSize)}
-}
+func newTunnel(connection net.Conn) *tunnel { return &tunnel{connection: connection} }
 
-// sendPacket ignores write errors: receivePackets reports the failure of the connection.
+// sendPacket does not wait.
 func (t *tunnel) sendPacket(p packet) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.writer.Buffered() == 0 {
-		time.AfterFunc(tunnelFlushDelay, t.flushPackets)
+	if len(t.backlog) < maxTunnelBacklog {
+		t.backlog = append(t.backlog, p.data...)
 	}
-	_, _ = t.writer.Write(p.data)
+	t.scheduleWriteLocked()
 }
 
-func (t *tunnel) flushPackets() {
+func (t *tunnel) scheduleWriteLocked() {
+	if !t.isWriting && len(t.backlog) > 0 {
+		t.isWriting = true
+		time.AfterFunc(tunnelFlushDelay, t.writeBacklog)
+	}
+}
+
+func (t *tunnel) writeBacklog() {
+	t.mutex.Lock()
+	t.backlog, t.spare = t.spare[:0], t.backlog
+	t.mutex.Unlock()
+	_, _ = t.connection.Write(t.spare) // receivePackets reports the failure of the connection.
+
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	_ = t.writer.Flush()
+	t.isWriting = false
+	t.scheduleWriteLocked()
 }
 
 // receivePackets passes each packet to deliver until either fails or ctx ends. It then closes the connection.
@@ -84,8 +105,8 @@ func readPacket(reader *bufio.Reader) (packet, error) {
 func (n *Network) SkipSubnets(count int) { n.lanCount.Add(int64(count)) }
 
 // ConnectGateway makes the IP address of gateway, a machine that runs ServeGateway, reachable through every
-// uplink until ctx ends. TCP runs end to end. handleFailure is called if the tunnel ends earlier.
-func (n *Network) ConnectGateway(ctx context.Context, gateway netip.AddrPort, handleFailure func(error)) error {
+// uplink until ctx ends. TCP runs end to end. A tunnel that fails, as when that machine loses power, is opened again.
+func (n *Network) ConnectGateway(ctx context.Context, gateway netip.AddrPort) error {
 	connection, err := new(net.Dialer).DialContext(ctx, "tcp4", gateway.String())
 	if err != nil {
 		return fmt.Errorf("connect to the gateway: %w", err)
@@ -95,8 +116,9 @@ func (n *Network) ConnectGateway(ctx context.Context, gateway netip.AddrPort, ha
 	defer n.mutex.Unlock()
 	n.tunnels[gateway.Addr()] = remote
 	go func() {
-		if err := remote.receivePackets(ctx, n.routeRemotePacket); ctx.Err() == nil {
-			handleFailure(fmt.Errorf("tunnel to gateway %s: %w", gateway, err))
+		for err := remote.receivePackets(ctx, n.routeRemotePacket); err != nil && notify.Sleep(ctx, tunnelDialInterval) == nil; {
+			slog.Warn("reconnecting a tunnel", "gateway", gateway, "error", err)
+			err = n.ConnectGateway(ctx, gateway)
 		}
 	}()
 	return nil

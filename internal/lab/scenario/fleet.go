@@ -34,6 +34,9 @@ type Fleet struct {
 	LANMTU          int        `toml:"lan_mtu"`
 	// DedicatedSiteCount of the smallest sites each get one of the last shards, so their robots do not compete for CPU.
 	DedicatedSiteCount int `toml:"dedicated_sites"`
+	// EmulatedSiteCount sites, of all sizes, have no agent processes. They run alone on the first EmulatedShardCount shards.
+	EmulatedSiteCount  int `toml:"emulated_sites"`
+	EmulatedShardCount int `toml:"emulated_shards"`
 	// RobotCoreCount is the GOMAXPROCS of each agent.
 	RobotCoreCount int `toml:"robot_cores"`
 	// TagCount is the number of followed tags. Their popularity, and that of InitialTags, follows Zipf's law.
@@ -92,6 +95,8 @@ func (f *Fleet) validateFleet() error {
 		checkInterval("lan_mbps", f.LANMbps, 0.01, 1e5),
 		link.LANConfig{MTU: f.LANMTU}.Validate(),
 		checkRange("dedicated_sites", f.DedicatedSiteCount, 0, f.SiteCount-1),
+		checkRange("emulated_sites", f.EmulatedSiteCount, 0, f.SiteCount-f.DedicatedSiteCount-1),
+		checkRange("emulated_shards", f.EmulatedShardCount, min(1, f.EmulatedSiteCount), f.EmulatedSiteCount),
 		checkRange("robot_cores", f.RobotCoreCount, 1, math.MaxInt16),
 		checkRange("followed_tags", f.TagCount, 1, maxTagCount),
 		checkRange("the number of initial_tags", len(f.InitialTags), 1, maxTagCount),
@@ -134,9 +139,9 @@ func (f FleetFault) buildFault(siteNumber int) Fault {
 	return Fault{Action: f.Action, Site: siteNumber, AfterSeconds: f.AfterSeconds, DurationSeconds: f.DurationSeconds}
 }
 
-// affectsSite selects evenly spaced sites.
-func (f FleetFault) affectsSite(index int) bool {
-	return index*f.SitePercent/100 != (index+1)*f.SitePercent/100
+// isEvenlySelected reports whether index is one of selectedCount evenly spaced indexes in every totalCount.
+func isEvenlySelected(index, selectedCount, totalCount int) bool {
+	return index*selectedCount/totalCount != (index+1)*selectedCount/totalCount
 }
 
 func formatFleetReference(tagIndex int) string {

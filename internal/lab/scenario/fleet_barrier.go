@@ -32,6 +32,8 @@ type shardMessage struct {
 	Host   HostResult        `json:"host"`
 	// TreeDigests counts the robots that have each digest.
 	TreeDigests map[string]int `json:"tree_digests,omitempty"`
+	// EmulatedRobotCount counts the robots of emulated sites whose downloads are verified.
+	EmulatedRobotCount int `json:"emulated_robots,omitempty"`
 }
 
 // tagMove is the controller's record of one moved tag.

@@ -37,7 +37,8 @@ type ControllerOptions struct {
 type controller struct {
 	runner
 	barrier
-	fleet *Fleet
+	fleet    *Fleet
+	registry testbed.RemoteRegistry
 	ControllerOptions
 	// treeDigests maps each step's layout tag to the digest of containerd's tree.
 	treeDigests sync.Map
@@ -54,7 +55,7 @@ func RunController(ctx context.Context, fleet *Fleet, options FleetOptions, list
 			pushedDigests: map[string]string{},
 		},
 		barrier: barrier{shardCount: options.ShardCount, arrivals: make(chan barrierArrival)},
-		fleet:   fleet, ControllerOptions: controllerOptions,
+		fleet:   fleet, registry: options.Registry, ControllerOptions: controllerOptions,
 	}
 	mux := http.NewServeMux()
 	mux.Handle("POST "+barrierPath, &c.barrier)
@@ -94,6 +95,13 @@ func (c *controller) runSteps(ctx context.Context, report *FleetReport) error {
 }
 
 func isNodeFault(fault FleetFault) bool { return fault.Action == faultKillNode }
+
+func (s FleetStep) findNodeFault() (FleetFault, bool) {
+	if index := slices.IndexFunc(s.Faults, isNodeFault); index >= 0 {
+		return s.Faults[index], true
+	}
+	return FleetFault{}, false
+}
 
 // startShards pushes the initial images and unpacks the expected trees before it needs any shard,
 // so the machines of the shards may start afterward.
@@ -158,6 +166,11 @@ func (c *controller) runFleetStep(ctx context.Context, step FleetStep, report *F
 	if _, err := c.waitForShards(ctx); err != nil {
 		return err
 	}
+	clientConfig, err := c.registry.LoadClientConfig()
+	if err != nil {
+		return err
+	}
+	initialCounters := scrapeNodes(ctx, clientConfig, nil)
 	moves, err := c.moveTags(ctx, step)
 	if err != nil {
 		return err
@@ -165,15 +178,21 @@ func (c *controller) runFleetStep(ctx context.Context, step FleetStep, report *F
 	c.releaseShards(moves)
 	c.Logger.Info("waiting for the results")
 	var messages []shardMessage
+	stopProbe := c.startStatusProbe(ctx)
 	host, err := measureHost(ctx, func() (err error) {
 		messages, err = c.waitForResults(ctx, step)
 		return err
 	})
 	result := mergeResults(cmp.Or(step.Name, step.buildStep().formatName()), messages)
 	result.IdleSeconds, result.ControllerHost = step.Seconds, host
+	result.Nodes, result.StatusSeconds = scrapeNodes(ctx, clientConfig, initialCounters), stopProbe()
 	if err == nil && step.Action != actionIdle {
+		result.MoveSeconds = moves[0].Age.Seconds()
 		expectedDigest, _ := c.treeDigests.Load(step.Tag)
 		result.VerifiedRobotCount, err = verifyTreeDigests(messages, expectedDigest.(string), c.fleet.RobotCount)
+		if err == nil {
+			err = c.waitForReports(ctx)
+		}
 	}
 	report.Steps = append(report.Steps, result)
 	c.Logger.Info("finished a step", "name", result.Name, "verified_robots", result.VerifiedRobotCount, "summary", fmt.Sprintf("%+v", result.Summary))
@@ -198,6 +217,11 @@ func (c *controller) moveTags(ctx context.Context, step FleetStep) ([]tagMove, e
 			return nil, err
 		}
 	}
+	if fault, found := step.findNodeFault(); found && fault.AfterSeconds == 0 { // No site may learn of a promotion from that node.
+		if err := runShellCommand(ctx, c.KillCommand); err != nil {
+			return nil, err
+		}
+	}
 	start := time.Now()
 	var group errgroup.Group
 	for index := range moves {
@@ -217,8 +241,8 @@ func (c *controller) moveTags(ctx context.Context, step FleetStep) ([]tagMove, e
 }
 
 func (c *controller) waitForResults(ctx context.Context, step FleetStep) ([]shardMessage, error) {
-	if index := slices.IndexFunc(step.Faults, isNodeFault); index >= 0 {
-		if err := notify.Sleep(ctx, convertSeconds(step.Faults[index].AfterSeconds)); err != nil {
+	if fault, _ := step.findNodeFault(); fault.AfterSeconds > 0 {
+		if err := notify.Sleep(ctx, convertSeconds(fault.AfterSeconds)); err != nil {
 			return nil, err
 		}
 		if err := runShellCommand(ctx, c.KillCommand); err != nil {

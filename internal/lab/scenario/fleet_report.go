@@ -37,6 +37,12 @@ type FleetStepResult struct {
 	// Hosts is keyed by shard index.
 	Hosts          map[int]HostResult `json:"hosts"`
 	ControllerHost HostResult         `json:"controller_host"`
+	// Nodes has the registry nodes that answered after the step, by endpoint.
+	Nodes map[string]NodeResult `json:"nodes"`
+	// MoveSeconds is the duration of the commands that moved the tags. The times of robots include it.
+	MoveSeconds float64 `json:"move_seconds"`
+	// StatusSeconds has the duration of each "wisp fleet status" during the step.
+	StatusSeconds []float64 `json:"status_seconds,omitempty"`
 }
 
 // FleetSiteResult is a site's result and the conditions that were drawn for it.
@@ -46,6 +52,9 @@ type FleetSiteResult struct {
 	UplinkMbps      float64 `json:"uplink_mbps"`
 	RTTMilliseconds float64 `json:"rtt_ms"`
 	LossPercent     float64 `json:"loss_percent"`
+	IsEmulated      bool    `json:"is_emulated,omitempty"`
+	// ReconnectSeconds is an emulated site's longest time from noticing a failed session until it had another.
+	ReconnectSeconds float64 `json:"reconnect_seconds,omitempty"`
 }
 
 // FleetSummary holds distributions over robots (times), shards (saturation) and sites (the rest).
@@ -124,13 +133,14 @@ func ComputeTreeDigest(tree treediff.Tree) string {
 	return hex.EncodeToString(hash.Sum(nil))
 }
 
-// verifyTreeDigests returns how many robots have expectedDigest, and an error unless that is expectedCount.
+// verifyTreeDigests returns how many robots have expectedDigest or are emulated and verified, and an error unless
+// that is expectedCount.
 func verifyTreeDigests(messages []shardMessage, expectedDigest string, expectedCount int) (int, error) {
 	actualCount := 0
 	var wrongShards []int
 	for _, message := range messages {
-		actualCount += message.TreeDigests[expectedDigest]
-		if len(message.TreeDigests) != 1 || message.TreeDigests[expectedDigest] == 0 {
+		actualCount += message.TreeDigests[expectedDigest] + message.EmulatedRobotCount
+		if message.EmulatedRobotCount == 0 && (len(message.TreeDigests) != 1 || message.TreeDigests[expectedDigest] == 0) {
 			wrongShards = append(wrongShards, message.Shard)
 		}
 	}
@@ -150,6 +160,30 @@ func (r *FleetReport) WriteTable(w io.Writer) error {
 			s.PayloadBytes.formatValues(0), s.IPBytes.formatValues(0), s.IPToPayloadRatio.formatValues(3), s.AddedDelayMilliseconds.formatValues(0),
 			s.SaturatedSeconds.formatValues(0))
 	}
-	fmt.Fprintln(table, "\nEach cell is p50 / p99 / maximum: over robots for times, over shards for saturation, otherwise over sites.")
+	fmt.Fprintln(table, "\nSTEP\tAGENTS READY, S\tRECONNECT, S\tSTATUS, S\tNODE CPU, S\tCORES PER GBIT/S\tTRANSACTIONS\tDATABASE, MB\tRSS, MIB")
+	for _, step := range r.Steps {
+		step.writeRegistryRow(table)
+	}
+	fmt.Fprintln(table, "\nThree values are p50 / p99 / maximum: over robots for ready times, over commands for status, over shards for saturation, otherwise over sites.")
 	return table.Flush()
+}
+
+func (s FleetStepResult) writeRegistryRow(w io.Writer) {
+	var agentSeconds, reconnectSeconds []float64
+	var gigabits float64
+	for _, site := range s.Sites {
+		gigabits += 8e-9 * float64(site.Down.PayloadBytes)
+		if !site.IsEmulated {
+			agentSeconds = append(agentSeconds, site.ReadySeconds...)
+		} else if site.ReconnectSeconds > 0 {
+			reconnectSeconds = append(reconnectSeconds, site.ReconnectSeconds)
+		}
+	}
+	var total NodeResult
+	for _, node := range s.Nodes {
+		total.CPUSeconds, total.TransactionCount = total.CPUSeconds+node.CPUSeconds, max(total.TransactionCount, node.TransactionCount)
+		total.DatabaseBytes, total.ResidentBytes = max(total.DatabaseBytes, node.DatabaseBytes), max(total.ResidentBytes, node.ResidentBytes)
+	}
+	fmt.Fprintf(w, "%q\t%s\t%s\t%s\t%.0f\t%.2f\t%.0f\t%.0f\t%.0f\n", s.Name, NewDistribution(agentSeconds).formatValues(1), NewDistribution(reconnectSeconds).formatValues(1),
+		NewDistribution(slices.Clone(s.StatusSeconds)).formatValues(1), total.CPUSeconds, total.CPUSeconds/gigabits, total.TransactionCount, total.DatabaseBytes/1e6, total.ResidentBytes/(1<<20))
 }

@@ -49,7 +49,7 @@ func TestFleetRunsThroughAGateway(t *testing.T) {
 	require.NoError(t, err)
 	options := FleetOptions{
 		Options:  Options{Executable: executable, Layout: writeLayout(t), Directory: t.TempDir(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil))},
-		Registry: startRemoteRegistry(t, executable), ControllerAddress: listener.Addr().String(), ShardCount: 2,
+		Registry: startRemoteRegistry(t, executable), ControllerAddress: listener.Addr().String(), ShardCount: 3,
 	}
 	var shards errgroup.Group
 	for index := range options.ShardCount {
@@ -70,7 +70,8 @@ func TestFleetRunsThroughAGateway(t *testing.T) {
 	require.NotEmpty(t, update.Hosts[1].BusyPercents)
 	require.Equal(t, fleet.RobotCount, update.VerifiedRobotCount)
 	require.Len(t, update.Sites, fleet.SiteCount)
-	require.Len(t, update.Faults, 1)
+	require.Len(t, update.Faults, 2)
+	require.Greater(t, update.Nodes[options.Registry.Endpoints[0]].SegmentBytes, float64(fleet.SiteCount)*float64(fleet.Steps[0].ChangeBytes))
 	for _, site := range update.Sites {
 		require.Greater(t, site.Down.PayloadBytes, fleet.Steps[0].ChangeBytes)
 	}

@@ -38,6 +38,8 @@ type shard struct {
 	options FleetOptions
 	// drawnSites is parallel to runner.sites.
 	drawnSites []fleetSite
+	// emulatedSites is empty, or parallel to runner.sites.
+	emulatedSites []*emulatedSite
 	// message is sent at the next barrier.
 	message shardMessage
 	disks   robotDisks
@@ -46,7 +48,8 @@ type shard struct {
 
 // RunShard runs the sites of the shard with the given index, counted from zero, in step with RunController.
 func RunShard(ctx context.Context, fleet *Fleet, options FleetOptions, index int) (err error) {
-	if err := errors.Join(checkRange("the number of shards", options.ShardCount, fleet.DedicatedSiteCount+1, fleet.SiteCount), checkRange("the shard index", index, 0, options.ShardCount-1)); err != nil {
+	if err := errors.Join(checkRange("the number of shards", options.ShardCount, fleet.DedicatedSiteCount+fleet.EmulatedShardCount+1, fleet.SiteCount-fleet.EmulatedSiteCount+fleet.EmulatedShardCount),
+		checkRange("the shard index", index, 0, options.ShardCount-1)); err != nil {
 		return err
 	}
 	s := &shard{
@@ -106,9 +109,20 @@ func (s *shard) startDrawnSites(ctx context.Context) error {
 		return err
 	}
 	s.selectSites()
+	startSites := s.startAgentSites
+	if s.message.Shard < s.fleet.EmulatedShardCount {
+		startSites = s.startEmulatedSites
+	}
+	if err := startSites(ctx); err != nil {
+		return err
+	}
+	return s.waitForIdleUplinks(ctx)
+}
+
+func (s *shard) startAgentSites(ctx context.Context) error {
 	robotsByTag := map[string][]*testbed.Robot{}
 	for index, drawn := range s.drawnSites {
-		if err := s.addSite(ctx, fmt.Sprintf("site%04d", drawn.index+1), formatFleetReference(drawn.tagIndex), drawn.SiteGroup); err != nil {
+		if err := s.addSite(ctx, drawn.formatName(), formatFleetReference(drawn.tagIndex), drawn.SiteGroup); err != nil {
 			return err
 		}
 		for robotIndex, robot := range s.sites[index].Robots() {
@@ -123,10 +137,7 @@ func (s *shard) startDrawnSites(ctx context.Context) error {
 		return err
 	}
 	s.Logger.Info("starting the agents")
-	if err := testbed.RunForEach(ctx, -1, s.sites, startAgentsWithoutPolling); err != nil {
-		return err
-	}
-	return s.waitForIdleUplinks(ctx)
+	return testbed.RunForEach(ctx, -1, s.sites, startAgentsWithoutPolling)
 }
 
 // startAgentsWithoutPolling waits for the end of the enrollment traffic before it checks the membership,
@@ -145,7 +156,7 @@ func (s *shard) runFleetStep(ctx context.Context, fleetStep FleetStep) error {
 	step := fleetStep.buildStep()
 	for _, fault := range fleetStep.Faults {
 		for index, drawn := range s.drawnSites {
-			if fault.affectsSite(drawn.index) {
+			if len(s.emulatedSites) == 0 && isEvenlySelected(drawn.index, fault.SitePercent, 100) {
 				step.Faults = append(step.Faults, fault.buildFault(index+1))
 			}
 		}
@@ -165,22 +176,31 @@ func (s *shard) runFleetStep(ctx context.Context, fleetStep FleetStep) error {
 		}
 		s.message.Host, err = measureHost(ctx, func() (err error) {
 			timings, err = s.waitForRobots(ctx, step, expected, result)
-			return err
+			return errors.Join(err, s.waitForEmulatedSites(ctx, moves))
 		})
 		return timings, err
 	})
-	s.recordResult(result)
+	s.recordResult(step, result)
 	if err != nil || step.Action == actionIdle {
 		return err
+	}
+	if len(s.emulatedSites) > 0 {
+		return s.verifyEmulatedSites(ctx)
 	}
 	return s.recordTreeDigests(ctx, expected)
 }
 
-func (s *shard) recordResult(result StepResult) {
-	s.message.Sites, s.message.Faults, s.message.TreeDigests = nil, result.Faults, map[string]int{}
+func (s *shard) recordResult(step Step, result StepResult) {
+	s.message.Sites, s.message.Faults, s.message.TreeDigests, s.message.EmulatedRobotCount = nil, result.Faults, map[string]int{}, 0
 	for index, siteResult := range result.Sites {
-		uplink := s.drawnSites[index].Uplink
-		s.message.Sites = append(s.message.Sites, FleetSiteResult{siteResult, s.message.Shard, uplink.Mbps, uplink.RTTMilliseconds, uplink.LossPercent})
+		uplink, isEmulated := s.drawnSites[index].Uplink, len(s.emulatedSites) > 0
+		if isEmulated && step.Action != actionIdle {
+			siteResult.setReadySeconds(s.sites[index].down, step.ChangeBytes, s.emulatedSites[index].listReadySeconds())
+		}
+		s.message.Sites = append(s.message.Sites, FleetSiteResult{
+			SiteResult: siteResult, Shard: s.message.Shard, IsEmulated: isEmulated,
+			UplinkMbps: uplink.Mbps, RTTMilliseconds: uplink.RTTMilliseconds, LossPercent: uplink.LossPercent,
+		})
 	}
 }
 
@@ -191,8 +211,8 @@ func (s *shard) waitForRobots(ctx context.Context, step Step, expected map[*test
 		if step.Action == actionIdle {
 			return notify.Sleep(ctx, convertSeconds(step.Seconds))
 		}
-		return testbed.RunForEach(ctx, -1, s.sites, func(ctx context.Context, target *site) error {
-			return timings.waitForActiveRobots(ctx, target.Robots(), expected[target.getNewestRobot()].Image)
+		return testbed.RunForEach(ctx, -1, s.listRobots(), func(ctx context.Context, robot *testbed.Robot) error {
+			return timings.waitForActiveRobots(ctx, []*testbed.Robot{robot}, expected[robot].Image)
 		})
 	})
 	if err != nil || step.Action == actionIdle {

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 )
@@ -13,18 +14,25 @@ type fleetSite struct {
 	initialTags []string
 }
 
+func (s fleetSite) formatName() string { return fmt.Sprintf("site%05d", s.index+1) }
+
 // outlierFraction is the share of robots whose initial image is drawn independently of their site's.
 const outlierFraction = 0.1
 
 // drawSites returns the same sites for every shardCount, and balances their robots over the shards.
-// shardCount must exceed DedicatedSiteCount.
+// shardCount must exceed DedicatedSiteCount plus EmulatedShardCount.
 func (f *Fleet) drawSites(shardCount int) []fleetSite {
 	random := rand.New(rand.NewPCG(f.Seed, 0))
 	drawUniform := func(interval [2]float64) float64 { return interval[0] + random.Float64()*(interval[1]-interval[0]) }
 	sites := make([]fleetSite, f.SiteCount)
 	shardSizes := make([]int, shardCount-f.DedicatedSiteCount)
 	for index, size := range f.drawSiteSizes(random) {
-		s := fleetSite{index: index, shard: slices.Index(shardSizes, slices.Min(shardSizes)), tagIndex: drawZipfIndex(random, f.TagCount)}
+		s := fleetSite{index: index, shard: f.EmulatedShardCount, tagIndex: drawZipfIndex(random, f.TagCount)}
+		candidates := shardSizes[f.EmulatedShardCount:]
+		if isEvenlySelected(index, f.EmulatedSiteCount, f.SiteCount-f.DedicatedSiteCount) {
+			s.shard, candidates = 0, shardSizes[:f.EmulatedShardCount]
+		}
+		s.shard += slices.Index(candidates, slices.Min(candidates))
 		shardSizes[s.shard] += size
 		if remainingCount := f.SiteCount - index; remainingCount <= f.DedicatedSiteCount {
 			s.shard = shardCount - remainingCount

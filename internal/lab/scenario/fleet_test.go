@@ -48,11 +48,11 @@ func FuzzParseFleet(f *testing.F) {
 		if err != nil {
 			return
 		}
-		robotCount, unsharded := 0, fleet.drawSites(fleet.DedicatedSiteCount+1)
-		for index, actual := range fleet.drawSites(fleet.DedicatedSiteCount + 7) {
+		robotCount, unsharded := 0, fleet.drawSites(fleet.DedicatedSiteCount+fleet.EmulatedShardCount+1)
+		for index, actual := range fleet.drawSites(fleet.DedicatedSiteCount + fleet.EmulatedShardCount + 7) {
 			require.NoError(t, checkRange("site size", actual.RobotCount, fleet.SiteSize[0], fleet.SiteSize[1]))
 			require.NoError(t, actual.validateGroup())
-			robotCount, actual.shard = robotCount+actual.RobotCount, 0
+			robotCount, actual.shard = robotCount+actual.RobotCount, unsharded[index].shard
 			require.Equal(t, unsharded[index], actual)
 		}
 		require.Equal(t, fleet.RobotCount, robotCount)

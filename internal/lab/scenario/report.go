@@ -68,18 +68,23 @@ type SiteResult struct {
 
 func newSiteResult(name string, down link.Conditions, changeBytes int64, traffic link.Traffic, readySeconds []float64) SiteResult {
 	total := traffic.Total()
-	result := SiteResult{Name: name, Traffic: traffic, IPBytes: total.IPBytes, PayloadBytes: total.PayloadBytes, ReadySeconds: readySeconds}
+	result := SiteResult{Name: name, Traffic: traffic, IPBytes: total.IPBytes, PayloadBytes: total.PayloadBytes}
 	if changeBytes > 0 {
 		result.IPRatio = float64(total.IPBytes) / float64(changeBytes)
 	}
-	if len(readySeconds) > 0 {
-		result.LastReadySeconds = readySeconds[len(readySeconds)-1]
-		result.FloorSeconds = down.TransmissionTime(cmp.Or(changeBytes, traffic.Down.PayloadBytes)).Seconds()
-	}
-	if result.FloorSeconds > 0 {
-		result.FloorRatio = result.LastReadySeconds / result.FloorSeconds
-	}
+	result.setReadySeconds(down, changeBytes, readySeconds)
 	return result
+}
+
+// setReadySeconds also sets the fields that follow from readySeconds.
+func (r *SiteResult) setReadySeconds(down link.Conditions, changeBytes int64, readySeconds []float64) {
+	if r.ReadySeconds = readySeconds; len(readySeconds) > 0 {
+		r.LastReadySeconds = readySeconds[len(readySeconds)-1]
+		r.FloorSeconds = down.TransmissionTime(cmp.Or(changeBytes, r.Down.PayloadBytes)).Seconds()
+	}
+	if r.FloorSeconds > 0 {
+		r.FloorRatio = r.LastReadySeconds / r.FloorSeconds
+	}
 }
 
 // getSeconds returns when the site's last robot was ready, or the action's duration if no robot was timed.

@@ -15,7 +15,7 @@ import (
 
 const (
 	maxNodeCount = 9
-	maxSiteCount = 10_000
+	maxSiteCount = 20_000
 	maxSeconds   = 7 * 24 * 3600
 )
 

@@ -2,12 +2,15 @@ package testbed
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/netip"
 	"os"
 	"strings"
 
+	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/lab/link"
 )
 
@@ -31,6 +34,14 @@ func (r RemoteRegistry) NewAdminClient(executable string) Client {
 	return r.Configure(NewLocalClient(executable)).WithEnvironment("WISP_TOKEN=" + r.AdminToken)
 }
 
+// LoadClientConfig returns the configuration of a client in this process, with the admin token.
+func (r RemoteRegistry) LoadClientConfig() (client.Config, error) {
+	authorities, err := os.ReadFile(r.CAFile)
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(authorities)
+	return client.Config{Endpoints: r.Endpoints, Token: r.AdminToken, Roots: roots, SelectProxy: http.ProxyURL(nil)}, err
+}
+
 // Attach is like Start, but the uplinks lead to registry and Nodes is empty. config.Directory must be
 // absolute. The caller applies registry.Configure to the Client of each robot.
 func Attach(ctx context.Context, config Config, registry RemoteRegistry) (*Testbed, error) {
@@ -42,7 +53,7 @@ func Attach(ctx context.Context, config Config, registry RemoteRegistry) (*Testb
 	for _, endpoint := range registry.Endpoints {
 		address, err := netip.ParseAddrPort(strings.TrimPrefix(endpoint, "https://"))
 		if err == nil {
-			err = t.Network.ConnectGateway(t.lifetime, netip.AddrPortFrom(address.Addr(), registry.GatewayPort), t.cancel)
+			err = t.Network.ConnectGateway(t.lifetime, netip.AddrPortFrom(address.Addr(), registry.GatewayPort))
 		}
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("registry endpoint %q (https://IPV4:PORT): %w", endpoint, err), t.Close())

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -72,6 +73,21 @@ func Start(ctx context.Context, config Config) (_ *Testbed, err error) {
 // Context returns a child of Start's context that is also canceled when a
 // process exits unexpectedly. Its cause then contains the end of that process's log.
 func (t *Testbed) Context() context.Context { return t.lifetime }
+
+// StartTask runs task in this process until Close. Its earlier return counts as an unexpected exit.
+func (t *Testbed) StartTask(task func(context.Context) error) {
+	t.processes.Go(func() { t.cancel(task(t.lifetime)) })
+}
+
+// OpenLogger returns a logger for tasks, which writes NAME.log until Close.
+func (t *Testbed) OpenLogger(name string) (*slog.Logger, error) {
+	file, err := os.Create(t.getPath(LogDirectory, name+".log"))
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(t.lifetime, func() { _ = file.Close() })
+	return slog.New(slog.NewTextHandler(file, &slog.HandlerOptions{Level: slog.LevelDebug})), nil
+}
 
 // Close kills all processes, waits for them and removes the network.
 func (t *Testbed) Close() error {

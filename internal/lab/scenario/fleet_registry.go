@@ -1,0 +1,125 @@
+package scenario
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/lab/testbed"
+	"github.com/wisp-registry/wisp/internal/notify"
+)
+
+const (
+	// scrapeTimeout ends the wait for the metrics of a node without power.
+	scrapeTimeout  = 3 * time.Second
+	statusInterval = 5 * time.Second
+)
+
+// NodeResult is what one registry process did during a step. ResidentBytes and DatabaseBytes are those at its end.
+type NodeResult struct {
+	CPUSeconds       float64 `json:"cpu_seconds"`
+	SegmentBytes     float64 `json:"segment_bytes"`
+	TransactionCount float64 `json:"metadata_transactions"`
+	PutCount         float64 `json:"metadata_puts"`
+	ResidentBytes    float64 `json:"resident_bytes"`
+	DatabaseBytes    float64 `json:"database_bytes"`
+}
+
+// scrapeNodes returns, by endpoint, the counters of the nodes that answer, minus those in earlier.
+func scrapeNodes(ctx context.Context, config client.Config, earlier map[string]NodeResult) map[string]NodeResult {
+	results := map[string]NodeResult{}
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	for _, endpoint := range config.Endpoints {
+		group.Go(func() {
+			if result, err := scrapeNode(ctx, config, endpoint, earlier[endpoint]); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				results[endpoint] = result
+			}
+		})
+	}
+	group.Wait()
+	return results
+}
+
+func scrapeNode(ctx context.Context, config client.Config, endpoint string, earlier NodeResult) (NodeResult, error) {
+	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, endpoint+"/metrics", nil)
+	if err != nil {
+		return NodeResult{}, err
+	}
+	request.Header.Set("Authorization", "Bearer "+config.Token)
+	response, err := (&http.Transport{TLSClientConfig: &tls.Config{RootCAs: config.Roots}, DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return NodeResult{}, err
+	}
+	defer response.Body.Close()
+
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(response.Body)
+	sumValues := func(name string) (sum float64) {
+		for _, metric := range families[name].GetMetric() {
+			sum += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+		}
+		return sum
+	}
+	return NodeResult{
+		CPUSeconds:       sumValues("process_cpu_seconds_total") - earlier.CPUSeconds,
+		SegmentBytes:     sumValues("wisp_registry_segment_bytes_total") - earlier.SegmentBytes,
+		TransactionCount: sumValues("etcd_server_proposals_applied_total") - earlier.TransactionCount,
+		PutCount:         sumValues("etcd_mvcc_put_total") - earlier.PutCount,
+		ResidentBytes:    sumValues("process_resident_memory_bytes"),
+		DatabaseBytes:    sumValues("etcd_mvcc_db_total_size_in_bytes"),
+	}, err
+}
+
+// startStatusProbe times "wisp fleet status" every statusInterval. stop returns the durations, those of failures included.
+func (c *controller) startStatusProbe(ctx context.Context) (stop func() []float64) {
+	probeContext, cancel := context.WithCancel(ctx)
+	result := make(chan []float64, 1)
+	go func() {
+		var seconds []float64
+		for notify.Sleep(probeContext, statusInterval) == nil {
+			start := time.Now()
+			if _, err := c.testbed.Admin.RunCommand(ctx, "fleet", "status"); err != nil {
+				c.Logger.Warn("fleet status failed", "error", err)
+			}
+			seconds = append(seconds, time.Since(start).Round(time.Millisecond).Seconds())
+		}
+		result <- seconds
+	}()
+	return func() []float64 {
+		cancel()
+		return <-result
+	}
+}
+
+// waitForReports returns once the fleet status lists every robot as up to date.
+func (c *controller) waitForReports(ctx context.Context) error {
+	type fleetStatus struct {
+		Tags []struct {
+			UpToDateCount int `json:"up_to_date_count"`
+		} `json:"tags"`
+	}
+	return testbed.WaitUntil(ctx, time.Second, func() error {
+		status, err := testbed.RunJSON[fleetStatus](ctx, c.testbed.Admin, "fleet", "status")
+		actualCount := 0
+		for _, tag := range status.Tags {
+			actualCount += tag.UpToDateCount
+		}
+		if err == nil && actualCount != c.fleet.RobotCount {
+			err = fmt.Errorf("fleet status lists %d robots as up to date, expected %d", actualCount, c.fleet.RobotCount)
+			c.Logger.Info("waiting for the reports", "error", err)
+		}
+		return err
+	})
+}
