@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -15,9 +16,10 @@ func SendCompressed(output io.Writer, content io.Reader) error {
 	return errors.Join(err, buffered.Flush())
 }
 
-// OpenCompressedStream is OpenStream for a handler that calls SendCompressed.
+// OpenCompressedStream invokes a handler that calls SendCompressed, without retries. Reads fail when ctx ends, or the
+// member leaves, fails or stalls.
 func OpenCompressedStream[Request any](ctx context.Context, m *Mesh, member string, route protocol.Route[Request, protocol.Stream], request Request) (io.ReadCloser, error) {
-	response, err := OpenStream(ctx, m, member, route, request)
+	response, err := m.openMonitoredStream(ctx, member, route.Path, request, func(int64, time.Duration) bool { return false })
 	if err != nil {
 		return nil, err
 	}

@@ -230,8 +230,9 @@ func (m *Mesh) persistAddresses(ctx context.Context) {
 	}
 }
 
-func (m *Mesh) listMemberAddresses() []string {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return slices.Clone(m.memberAddresses)
+func (m *Mesh) listMemberAddresses() (addresses []string) {
+	for _, member := range m.Members() {
+		addresses = append(addresses, member.Address)
+	}
+	return addresses
 }

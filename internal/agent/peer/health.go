@@ -23,8 +23,8 @@ const (
 	maxInvalidFetchCount = 3
 )
 
-// ErrSlowMember cancels a request that another member is likely to answer sooner.
-var ErrSlowMember = errors.New("peer is much slower than others")
+// errSlowMember cancels a request that another member is likely to answer sooner.
+var errSlowMember = errors.New("peer is much slower than others")
 
 // Health is what the requests for files and segments have shown about a member since it joined. The zero value is a
 // healthy member.
@@ -54,6 +54,9 @@ func (m *Mesh) RecordFetch(name string, err error) {
 		return
 	}
 
+	if err != nil && !errors.Is(err, context.Canceled) && !errors.Is(err, errSlowMember) {
+		m.logger.Info("fetch from peer", "peer", name, "error", err)
+	}
 	wasDistrusted := member.IsDistrusted()
 	if member.recordFetch(time.Now(), err); member.IsDistrusted() != wasDistrusted {
 		m.notifyMembershipLocked()
@@ -67,7 +70,7 @@ func (h *Health) recordFetch(now time.Time, err error) {
 		return
 	case errors.Is(err, context.Canceled), errors.Is(err, ErrNotMember):
 		return
-	case errors.Is(err, ErrSlowMember):
+	case errors.Is(err, errSlowMember):
 	case errors.Is(err, object.ErrCorrupt), errors.Is(err, protocol.ErrBadSignature):
 		h.IgnoredUntil, h.HasSentInvalidData = now.Add(invalidDataPeriod), true
 		h.invalidFetchCount++
@@ -80,26 +83,28 @@ func (h *Health) recordFetch(now time.Time, err error) {
 	h.DemotedUntil = now.Add(demotionPeriod)
 }
 
-// ExtendTimeout adapts a timeout for an idle LAN to the measured round trip to m.
-func (m Member) ExtendTimeout(timeout time.Duration) time.Duration {
-	return extendTimeout(timeout, m.RoundTrip)
-}
-
-// IsCongested reports whether packets to m wait in queues. More concurrent requests then only add to the losses.
-func (m Member) IsCongested() bool { return m.RoundTrip > idleRoundTrip }
-
-// getTimeout is Member.ExtendTimeout for the named member.
-func (m *Mesh) getTimeout(name string, timeout time.Duration) time.Duration {
+func (m *Mesh) setDemotion(name string, until time.Time) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if member := m.members[name]; member != nil {
-		return member.ExtendTimeout(timeout)
+		member.DemotedUntil = until
 	}
-	return timeout
 }
 
-// IsCongested reports whether most members are.
-func (m *Mesh) IsCongested() bool {
-	members := m.Members()
-	return 2*len(slices.DeleteFunc(slices.Clone(members), Member.IsCongested)) < len(members)
+// estimateRoundTrip returns the round trip that stands for the state of the LAN: the median, or that of the leader.
+// Followers exchange few heartbeats, so their round trips lag behind.
+func (m *Mesh) estimateRoundTrip() (roundTrip time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	roundTrips := []time.Duration{0}
+	for _, member := range m.members {
+		if roundTrips = append(roundTrips, member.RoundTrip); member.isLeader {
+			roundTrip = member.RoundTrip
+		}
+	}
+	slices.Sort(roundTrips)
+	return max(roundTrip, roundTrips[len(roundTrips)/2])
 }
+
+// IsCongested reports whether packets wait in the LAN's queues. More concurrent requests then only add to the losses.
+func (m *Mesh) IsCongested() bool { return m.estimateRoundTrip() > idleRoundTrip }

@@ -41,12 +41,13 @@ type Member struct {
 // replaced and never modified, IsSuspect, RoundTrip, Health and the fields after evict.
 type liveMember struct {
 	Member
-	instance  string          // differs for each process
-	lifetime  context.Context // ends when the member leaves
-	transport *robotTransport
-	evict     context.CancelCauseFunc
-	isLeader  bool
-	detector  failureDetector
+	instance   string          // differs for each process
+	lifetime   context.Context // ends when the member leaves
+	transport  *robotTransport
+	evict      context.CancelCauseFunc
+	isLeader   bool
+	joinNumber int // the Mesh.joinCount that includes this member
+	detector   failureDetector
 }
 
 // Members returns the live members, sorted by name, without this agent.
@@ -142,7 +143,8 @@ func (m *Mesh) addMember(member *liveMember) (existing *liveMember) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if existing = m.members[member.Name]; existing == nil {
-		m.members[member.Name] = member
+		m.joinCount++
+		m.members[member.Name], member.joinNumber = member, m.joinCount
 		m.logger.Debug("peer joined", "peer", member.Name, "address", member.Address)
 		m.notifyMembershipLocked()
 	}
@@ -162,10 +164,6 @@ func (m *Mesh) removeMember(member *liveMember, cause error) {
 }
 
 func (m *Mesh) notifyMembershipLocked() {
-	m.memberAddresses = nil
-	for _, member := range m.members {
-		m.memberAddresses = append(m.memberAddresses, member.Address)
-	}
 	m.recordActivityLocked()
 	m.notifyTopicsLocked()
 }

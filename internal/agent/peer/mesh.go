@@ -62,16 +62,16 @@ type Mesh struct {
 	newCandidates chan *candidate
 	credentials   atomic.Pointer[credentials]
 
-	mutex           sync.Mutex
-	candidates      map[string]*candidate  // by address
-	members         map[string]*liveMember // by name
-	memberAddresses []string               // replaced, never modified
-	signals         map[string]*notify.Signal
-	states          map[string][]byte
-	subscribers     map[*subscriber]bool
-	isLeader        bool
-	leaderCount     int // of members
-	lastActivity    time.Time
+	mutex        sync.Mutex
+	candidates   map[string]*candidate  // by address
+	members      map[string]*liveMember // by name
+	joinCount    int
+	signals      map[string]*notify.Signal
+	states       map[string][]byte
+	subscribers  map[*subscriber]bool
+	isLeader     bool
+	leaderCount  int // of members
+	lastActivity time.Time
 }
 
 // Listen binds the listen address. Register routes and set the initial state, then call Run.

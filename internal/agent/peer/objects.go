@@ -47,7 +47,7 @@ func (m *Mesh) FindMissing(ctx context.Context, digests []object.Digest) (missin
 		group.Go(func() {
 			// Each member gets another order, so an object that many members hold is queried about once.
 			for _, index := range rand.Perm(len(batches)) {
-				if err := m.queryMember(queryContext, member.Name, search, batches[index]); err != nil {
+				if err := m.queryMember(queryContext, member, search, batches[index]); err != nil {
 					m.logger.Debug("find objects", "peer", member.Name, "error", err)
 					hasFailed[memberIndex] = true
 					return
@@ -67,13 +67,13 @@ func (m *Mesh) FindMissing(ctx context.Context, digests []object.Digest) (missin
 	return search.filterMissing(digests), searchedMembers, ctx.Err()
 }
 
-func (m *Mesh) queryMember(ctx context.Context, member string, search *objectSearch, batch []object.Digest) error {
+func (m *Mesh) queryMember(ctx context.Context, member Member, search *objectSearch, batch []object.Digest) error {
 	if batch = search.filterMissing(batch); len(batch) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, m.getTimeout(member, findTimeout))
+	ctx, cancel := context.WithTimeout(ctx, extendTimeout(findTimeout, member.RoundTrip))
 	defer cancel()
-	held, err := Call(ctx, m, member, findObjectsRoute, batch)
+	held, err := Call(ctx, m, member.Name, findObjectsRoute, batch)
 	if err != nil {
 		return err
 	}

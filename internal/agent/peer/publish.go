@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -35,10 +34,11 @@ type update struct {
 
 // subscriber is an agent that receives this agent's updates.
 type subscriber struct {
-	name          string
-	wake          chan struct{}
-	sentStates    map[string][]byte
-	sentAddresses []string
+	name       string
+	wake       chan struct{}
+	sentStates map[string][]byte
+	// sentJoinCount is the Mesh.joinCount up to which the subscriber has the addresses of members.
+	sentJoinCount int
 	needsReply    bool
 }
 
@@ -162,12 +162,14 @@ func (m *Mesh) buildUpdate(target *subscriber, roundTrip time.Duration) (update,
 			next.States[topic], target.sentStates[topic] = value, value
 		}
 	}
-	for _, address := range m.memberAddresses {
-		if !slices.Contains(target.sentAddresses, address) {
-			next.Addresses = append(next.Addresses, address)
+	if target.sentJoinCount < m.joinCount {
+		for _, member := range m.members {
+			if member.joinNumber > target.sentJoinCount {
+				next.Addresses = append(next.Addresses, member.Address)
+			}
 		}
+		target.sentJoinCount = m.joinCount
 	}
-	target.sentAddresses = m.memberAddresses
 	return next, rate.interval
 }
 

@@ -23,21 +23,14 @@ const (
 // ErrStalled reports a stream whose sender is alive and sends nothing.
 var ErrStalled = errors.New("peer has stopped sending data")
 
-// OpenStream invokes a handler that member registered with HandleStream, without retries. Reads fail when
-// ctx ends, the member leaves, its handler fails, or it sends nothing for 10 s.
-func OpenStream[Request any](ctx context.Context, m *Mesh, member string, route protocol.Route[Request, protocol.Stream], request Request) (io.ReadCloser, error) {
-	response, err := m.openMonitoredStream(ctx, member, route.Path, request, nil)
-	if err != nil {
-		return nil, err
-	}
-	return response, nil
-}
+// slowStreamFunc judges a stream by its last second, and by the time since its last byte.
+type slowStreamFunc func(bytesPerSecond int64, idleTime time.Duration) bool
 
-// openMonitoredStream is OpenStream that also fails with ErrSlowMember when the rate in bytes per second
-// is below minimumRate, unless that is nil.
-func (m *Mesh) openMonitoredStream(ctx context.Context, member, path string, request any, minimumRate func() float64) (*responseStream, error) {
+// openMonitoredStream invokes a handler that member registered with HandleStream, without retries. Reads fail when
+// ctx ends, the member leaves, its handler fails, it sends nothing for stallTimeout, or isSlow returns true.
+func (m *Mesh) openMonitoredStream(ctx context.Context, member, path string, request any, isSlow slowStreamFunc) (*responseStream, error) {
 	response := newResponseStream(ctx)
-	go response.monitorRate(minimumRate, m.getTimeout(member, stallTimeout))
+	go response.monitorRate(m, isSlow)
 	if err := response.sendRequest(m, member, path, request); err != nil {
 		return nil, err
 	}
@@ -49,8 +42,9 @@ type responseStream struct {
 	lifetime  context.Context
 	cancel    context.CancelCauseFunc
 	body      io.ReadCloser
-	byteCount atomic.Int64
-	isBlocked atomic.Bool // the caller waits for the member
+	totalSize int64
+	byteCount atomic.Int64 // since the monitor last read it
+	isBlocked atomic.Bool  // the caller waits for the member
 }
 
 func newResponseStream(ctx context.Context) *responseStream {
@@ -85,6 +79,7 @@ func (s *responseStream) Read(buffer []byte) (int, error) {
 	count, err := s.body.Read(buffer)
 	s.isBlocked.Store(false)
 	s.byteCount.Add(int64(count))
+	s.totalSize += int64(count)
 	if err != nil && !errors.Is(err, io.EOF) && s.lifetime.Err() != nil {
 		err = context.Cause(s.lifetime)
 	}
@@ -98,10 +93,10 @@ func (s *responseStream) Close() error {
 
 // monitorRate cancels a stalled or slow stream. It counts only the time for which the caller is blocked, so
 // that a slow local disk is not attributed to the member.
-func (s *responseStream) monitorRate(minimumRate func() float64, timeout time.Duration) {
+func (s *responseStream) monitorRate(m *Mesh, isSlow slowStreamFunc) {
 	ticker := time.NewTicker(time.Second / samplesPerSecond)
 	defer ticker.Stop()
-	for idleTime := time.Duration(0); idleTime < timeout; {
+	for idleTime := time.Duration(0); idleTime < extendTimeout(stallTimeout, m.estimateRoundTrip()); {
 		for sampleCount := 0; sampleCount < samplesPerSecond; {
 			select {
 			case <-ticker.C:
@@ -113,11 +108,11 @@ func (s *responseStream) monitorRate(minimumRate func() float64, timeout time.Du
 			}
 		}
 		byteCount := s.byteCount.Swap(0)
-		if minimumRate != nil && float64(byteCount) < minimumRate() {
-			s.cancel(ErrSlowMember)
-		}
 		if idleTime += time.Second; byteCount > 0 {
 			idleTime = 0
+		}
+		if isSlow(byteCount, idleTime) {
+			s.cancel(errSlowMember)
 		}
 	}
 	s.cancel(ErrStalled)

@@ -83,7 +83,7 @@ func (m *Mesh) newRobotTransport() *robotTransport {
 		TLSClientConfig:     m.newTLSConfig(transport.checkRobot),
 		TLSHandshakeTimeout: handshakeTimeout,
 		DisableCompression:  true,
-		MaxIdleConnsPerHost: fetchConcurrency,
+		MaxIdleConnsPerHost: maxRequestCount,
 		IdleConnTimeout:     idleConnectionTimeout,
 	}
 	return transport

@@ -17,7 +17,7 @@ const (
 	minExclusiveSize = 512 << 10
 	// exclusivePeriod is how long a slow or hung receiver can delay the next one.
 	exclusivePeriod = 4 * time.Second
-	// busyRetryDelay is the least time before a batch that a busy member refused is requested again.
+	// busyRetryDelay is the least time before an object that a busy member refused is requested again.
 	busyRetryDelay = 400 * time.Millisecond
 	// maxBusyDuration is the time after which a member that is always busy counts as lacking the objects.
 	maxBusyDuration = 5 * time.Minute

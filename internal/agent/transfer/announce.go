@@ -59,6 +59,7 @@ func (s *Store) refreshMembersLocked() {
 	hasChanged := len(members) != len(previous)
 	for index, member := range members {
 		state := memberState{Member: member}
+		hasChanged = hasChanged || previous[index].IgnoredUntil != member.IgnoredUntil
 		if index < len(previous) && previous[index].Name == member.Name && bytes.Equal(previous[index].States[stateTopic], member.States[stateTopic]) {
 			state.announcements = previous[index].announcements
 		} else if hasChanged = true; protocol.Unmarshal(member.States[stateTopic], &state.announcements) != nil {
@@ -69,29 +70,6 @@ func (s *Store) refreshMembersLocked() {
 	if hasChanged {
 		s.changed.Broadcast()
 	}
-}
-
-// findTypicalMemberLocked returns the member with the median round trip, or the zero value.
-func (s *Store) findTypicalMemberLocked() peer.Member {
-	if len(s.members) == 0 {
-		return peer.Member{}
-	}
-	roundTrips := make([]time.Duration, len(s.members))
-	for index := range s.members {
-		roundTrips[index] = s.members[index].RoundTrip
-	}
-	slices.Sort(roundTrips)
-	// Followers exchange few heartbeats, so their round trips lag behind that of the origin.
-	return peer.Member{RoundTrip: max(roundTrips[len(roundTrips)/2], s.findOriginRoundTripLocked())}
-}
-
-func (s *Store) findOriginRoundTripLocked() time.Duration {
-	for _, member := range s.members {
-		if slices.ContainsFunc(member.announcements, func(entry announcement) bool { return entry.Origin == member.Name }) {
-			return member.RoundTrip
-		}
-	}
-	return 0
 }
 
 // listReplicasLocked returns the members that announce t, sorted by name, except those that are ignored

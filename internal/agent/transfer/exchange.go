@@ -4,21 +4,16 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"io"
-	"slices"
-	"sync"
-	"sync/atomic"
-	"time"
+	"iter"
+	"maps"
 
 	"github.com/wisp-registry/wisp/internal/agent/peer"
 	"github.com/wisp-registry/wisp/internal/defect"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
-
-// On an idle LAN, another holder is asked for a plan after planDelay, and none after planTimeout.
-const planDelay, planTimeout = 500 * time.Millisecond, 5 * time.Second
 
 var (
 	planRoute = protocol.NewRoute[object.Digest, planResponse]("transfer/plan", "")
@@ -49,26 +44,11 @@ func (s *Store) Fetch(ctx context.Context, planID object.Digest) (*Transfer, err
 	return nil, cmp.Or(context.Cause(ctx), fmt.Errorf("%w: plan %s", ErrNotFound, planID))
 }
 
-// listPlanHolders returns the members that announce a plan, its origin first.
-func (s *Store) listPlanHolders(planID object.Digest) (holders []peer.Member) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.refreshMembersLocked()
-	for _, member := range s.members {
-		if entry := member.findAnnouncement(planID); entry != nil && entry.Origin == member.Name {
-			holders = slices.Insert(holders, 0, member.Member)
-		} else if entry != nil {
-			holders = append(holders, member.Member)
-		}
-	}
-	return holders
-}
-
-// fetchPlan asks one holder after another, without waiting long for any, and adds the first valid response.
-// Concurrent calls for one plan share their requests, because each may cost a handshake.
+// fetchPlan adds a plan from one of the members that announce it. Concurrent calls for one plan share their requests,
+// because each may cost a handshake.
 func (s *Store) fetchPlan(ctx context.Context, planID object.Digest) {
 	result := s.planFetches.DoChan(planID.Hex(), func() (any, error) {
-		s.requestPlan(context.WithoutCancel(ctx), planID, s.listPlanHolders(planID))
+		s.requestPlan(context.WithoutCancel(ctx), planID)
 		return struct{}{}, nil
 	})
 	select {
@@ -77,34 +57,47 @@ func (s *Store) fetchPlan(ctx context.Context, planID object.Digest) {
 	}
 }
 
-func (s *Store) requestPlan(ctx context.Context, planID object.Digest, holders []peer.Member) {
-	if len(holders) == 0 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, holders[0].ExtendTimeout(planTimeout))
-	defer cancel()
-
-	var group sync.WaitGroup
-	defer group.Wait()
-	for _, holder := range holders {
-		waitContext, endWait := context.WithTimeout(ctx, holder.ExtendTimeout(planDelay))
-		group.Go(func() {
-			defer endWait()
-			if err := s.fetchPlanFrom(ctx, planID, holder.Name); err == nil {
-				cancel()
-			} else if ctx.Err() == nil {
-				s.logger.Info("fetch plan from peer", "plan", planID, "peer", holder.Name, "error", err)
+// requestPlan asks each holder at most once, the origin first.
+func (s *Store) requestPlan(ctx context.Context, planID object.Digest) {
+	wasAsked := map[string]bool{}
+	listSources := func(object.Digest) (sources []peer.Source) {
+		for _, member := range s.members {
+			if entry := member.findAnnouncement(planID); entry != nil && !wasAsked[member.Name] {
+				sources = append(sources, peer.Source{Member: &member.Member, IsFallback: entry.Origin != member.Name})
 			}
-		})
-		if <-waitContext.Done(); ctx.Err() != nil {
-			return
 		}
+		return sources
 	}
+
+	peer.Fetch(ctx, s.mesh, peer.Demand[object.Digest]{
+		Mutex: &s.mutex, ListSources: listSources,
+		ListMissing: func() iter.Seq2[object.Digest, int64] {
+			if s.refreshMembersLocked(); s.transfers[planID] != nil || len(listSources(planID)) == 0 {
+				return nil
+			}
+			return maps.All(map[object.Digest]int64{planID: 0})
+		},
+		Receive: func(ctx context.Context, request *peer.Request[object.Digest]) error {
+			// A plan may arrive before the key that verifies it, or be obsolete, so a failure is not the source's fault.
+			if err := s.receivePlan(ctx, planID, request); err != nil {
+				s.logger.Info("fetch plan from peer", "plan", planID, "peer", request.Source, "error", err)
+			}
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			wasAsked[request.Source] = true
+			return nil
+		},
+	})
 }
 
-func (s *Store) fetchPlanFrom(ctx context.Context, planID object.Digest, holder string) error {
-	response, err := peer.Call(ctx, s.mesh, holder, planRoute, planID)
+func (s *Store) receivePlan(ctx context.Context, planID object.Digest, request *peer.Request[object.Digest]) error {
+	input, err := request.Open(ctx, planRoute.Path, planID)
 	if err != nil {
+		return err
+	}
+	defer input.Close()
+	var response planResponse
+	if err := protocol.ReadMessage(input, &response); err != nil {
 		return err
 	}
 	if plan, _ := response.Plan.DecodeUnverified(); plan.ID != planID { // Add verifies the plan.
@@ -173,15 +166,20 @@ func (t *Transfer) readItem(key item, buffer []byte) (message any, isHeld bool) 
 }
 
 // receiveItems sends a request and stores each item as it arrives.
-func (t *Transfer) receiveItems(ctx context.Context, pending *request) error {
-	response, err := peer.OpenStream(ctx, t.store.mesh, pending.source, itemsRoute, itemsRequest{t.ID(), pending.items})
+func (t *Transfer) receiveItems(ctx context.Context, request *peer.Request[item]) error {
+	response, err := request.Open(ctx, itemsRoute.Path, itemsRequest{t.ID(), request.Keys})
 	if err != nil {
 		return err
 	}
 	defer response.Close()
-	input := bufio.NewReader(countingReader{response, &pending.receivedBytes})
-	for _, key := range pending.items {
-		if err := t.receiveItem(key, input); err != nil {
+
+	input := bufio.NewReader(response)
+	for _, key := range request.Keys {
+		switch err := t.receiveItem(key, input); {
+		case errors.Is(err, errWrite):
+			t.store.logger.Warn("replicate transfer", "error", err)
+			return nil
+		case err != nil:
 			return err
 		}
 	}
@@ -202,15 +200,4 @@ func (t *Transfer) receiveItem(key item, input *bufio.Reader) error {
 		return err
 	}
 	return t.PutSegment(key.Part, key.Segment, data)
-}
-
-type countingReader struct {
-	io.Reader
-	byteCount *atomic.Int64
-}
-
-func (r countingReader) Read(buffer []byte) (int, error) {
-	count, err := r.Reader.Read(buffer)
-	r.byteCount.Add(int64(count))
-	return count, err
 }

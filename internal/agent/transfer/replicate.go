@@ -2,7 +2,6 @@ package transfer
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"sync"
 	"time"
@@ -11,12 +10,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
-const (
-	// stepInterval is the least time between two steps, which lets one announcement cover many changes.
-	stepInterval = 5 * time.Millisecond
-	// tickInterval is the greatest time between two steps while a transfer is incomplete.
-	tickInterval = 250 * time.Millisecond
-)
+// stepInterval is the least time between two steps, which lets one announcement cover many changes.
+const stepInterval = 5 * time.Millisecond
 
 // replicator is the state of Store.replicate. Store.mutex guards adopting.
 type replicator struct {
@@ -31,14 +26,10 @@ func (s *Store) runReplication(ctx context.Context) {
 	defer r.group.Wait()
 	for {
 		localChanged, membersChanged := s.localChanged.Wait(), s.mesh.Changed(stateTopic)
-		var tick <-chan time.Time
-		if r.runStep(ctx) {
-			tick = time.After(tickInterval)
-		}
+		r.runStep(ctx)
 		select {
 		case <-localChanged:
 		case <-membersChanged:
-		case <-tick:
 		case <-ctx.Done():
 		}
 		if notify.Sleep(ctx, stepInterval) != nil {
@@ -47,7 +38,7 @@ func (s *Store) runReplication(ctx context.Context) {
 	}
 }
 
-func (r *replicator) runStep(ctx context.Context) (needsTick bool) {
+func (r *replicator) runStep(ctx context.Context) {
 	s := r.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -55,20 +46,25 @@ func (r *replicator) runStep(ctx context.Context) (needsTick bool) {
 	s.announceLocked()
 	r.adoptPlansLocked(ctx)
 	for _, t := range s.transfers {
-		if len(s.members) == 0 || t.isCompleteLocked() {
-			continue
-		}
-		needsTick = true
-		for _, pending := range t.scheduleLocked(time.Now(), t.listReplicasLocked()) {
-			requestContext, cancel := context.WithCancelCause(ctx)
-			pending.cancel = cancel
-			r.group.Go(func() {
-				defer cancel(nil)
-				t.finishRequest(pending, t.receiveItems(requestContext, pending))
-			})
+		if t.cancelFetch == nil && !t.isCompleteLocked() {
+			r.startFetchLocked(ctx, t)
 		}
 	}
-	return needsTick
+	s.announced.Broadcast()
+}
+
+func (r *replicator) startFetchLocked(ctx context.Context, t *Transfer) {
+	ctx, cancel := context.WithCancel(ctx)
+	t.cancelFetch = cancel
+	r.group.Go(func() {
+		defer cancel()
+		t.fetchItems(ctx)
+
+		r.store.mutex.Lock()
+		defer r.store.mutex.Unlock()
+		t.cancelFetch = nil
+		r.store.localChanged.Broadcast() // A segment may have been discarded meanwhile.
+	})
 }
 
 // adoptPlansLocked fetches each plan that a member announces as its origin, unless it was removed here.
@@ -100,22 +96,4 @@ func (r *replicator) adoptPlan(ctx context.Context, planID object.Digest) {
 	defer s.mutex.Unlock()
 	delete(r.adopting, planID)
 	s.localChanged.Broadcast()
-}
-
-// finishRequest updates the health of the request's source, unless the failure is this robot's.
-func (t *Transfer) finishRequest(finished *request, err error) {
-	s := t.store
-	if errors.Is(err, errWrite) {
-		s.logger.Warn("replicate transfer", "error", err)
-	} else if !errors.Is(err, ErrRemoved) {
-		s.mesh.RecordFetch(finished.source, err)
-	}
-	if err != nil {
-		s.logger.Debug("fetch segments from peer", "peer", finished.source, "error", err)
-	}
-
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delete(t.requests, finished)
-	s.notifyLocalChange()
 }

@@ -206,52 +206,17 @@ func TestTreeGivesEachRobotOneParent(t *testing.T) {
 	require.Equal(t, expectedParents, parents)
 }
 
-func TestSchedulerWaitsForParentThenPeersThenOrigin(t *testing.T) {
+func TestSourcesAreTheParentThenPeersThenTheOrigin(t *testing.T) {
 	t.Parallel()
-	plan, start := newTestPlan("plan", segmentSize), time.Now()
-	transfer := plan.addTo(t, openStore(t, t.TempDir()))
-	transfer.tree = treePosition{origin: "origin", parent: "parent", rank: 10}
-	members := map[string]*peer.Member{"origin": {Name: "origin"}, "peer": {Name: "peer"}, "parent": {Name: "parent"}}
-	schedule := func(elapsed time.Duration, holders ...string) (sources []string) {
-		var replicas []replica
-		for _, name := range holders {
-			replicas = append(replicas, replica{members[name], &announcement{inventory: inventory{Present: protocol.NewPartSet(0, 1)}}})
-		}
-		for _, started := range transfer.scheduleLocked(start.Add(elapsed), replicas) {
-			sources = append(sources, started.source)
-			started.cancel = func(error) {
-				members[started.source].DemotedUntil = start.Add(time.Hour)
-				delete(transfer.requests, started)
-			}
-		}
-		return sources
-	}
-	require.Empty(t, schedule(0, "origin", "peer"))
-	require.Empty(t, schedule(time.Second, "origin"))
-
-	// Each request stalls. It is cancelled before the segment is requested from the next source.
-	for index, expected := range []string{"parent", "peer", "origin"} {
-		elapsed := time.Duration(1+index) * stallDelay
-		require.Equal(t, []string{expected}, schedule(elapsed, "origin", "peer", "parent"))
-		require.Empty(t, schedule(elapsed+stallDelay, "origin", "peer", "parent"))
-	}
-	require.Len(t, transfer.requests, 1, "the last source keeps its request")
-}
-
-func TestCongestedLANGetsOneRequestAndLongerTimeouts(t *testing.T) {
-	t.Parallel()
-	plan, start := newTestPlan("plan", 100*segmentSize), time.Now()
-	transfer := plan.addTo(t, openStore(t, t.TempDir()))
-	transfer.store.members = []memberState{{Member: peer.Member{Name: "first", RoundTrip: 300 * time.Millisecond}}, {Member: peer.Member{Name: "second", RoundTrip: time.Second}}}
 	var replicas []replica
-	for index := range transfer.store.members {
-		replicas = append(replicas, replica{&transfer.store.members[index].Member, &announcement{inventory: inventory{Present: protocol.NewPartSet(0, 1)}}})
+	for _, name := range []string{"parent", "peer", "origin"} {
+		replicas = append(replicas, replica{&peer.Member{Name: name}, &announcement{inventory: inventory{Present: protocol.NewPartSet(0, 1)}}})
 	}
-
-	started := transfer.scheduleLocked(start, replicas)
-	require.Len(t, started, 1)
-	started[0].cancel = func(error) { t.Error("the request was cancelled") }
-	require.Empty(t, transfer.scheduleLocked(start.Add(3*stallDelay), replicas))
+	tree := treePosition{origin: "origin", parent: "parent", rank: 10}
+	require.Equal(t, []peer.Source{
+		{Member: replicas[0].Member}, {Member: replicas[1].Member, Delay: peerDelay}, {Member: replicas[2].Member, Delay: 2 * time.Second, IsFallback: true},
+	}, tree.listSources(replicas, item{}))
+	require.Empty(t, tree.listSources(replicas, item{Part: 1}))
 }
 
 // BenchmarkReplication downloads at a fixed rate, and reports how many copies the origin sends and how

@@ -48,7 +48,8 @@ type Store struct {
 	logger                       *slog.Logger
 
 	changed      notify.Signal // any change, here or at a peer
-	localChanged notify.Signal // a change here, or the end of a request to a peer
+	localChanged notify.Signal // a change here
+	announced    notify.Signal // a step of the replicator
 	planFetches  singleflight.Group
 
 	// logMutex orders the changes of logs, and guards their state in each Transfer. It is acquired before mutex.
@@ -168,8 +169,8 @@ func (s *Store) detachTransfer(planID object.Digest) (paths []string) {
 			paths = append(paths, described.path)
 		}
 	}
-	for request := range t.requests {
-		request.cancel(nil)
+	if t.cancelFetch != nil {
+		t.cancelFetch()
 	}
 	s.notifyLocalChange()
 	return paths

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -30,7 +31,9 @@ type Transfer struct {
 	isRemoved bool
 	// writeFailure is the time of the last write, if that failed.
 	writeFailure time.Time
-	scheduler
+	tree         treePosition
+	// cancelFetch is set while fetchItems runs.
+	cancelFetch context.CancelFunc
 }
 
 // describedPart is a part at one index of a plan.
@@ -47,7 +50,7 @@ func (s *Store) newTransfer(signed protocol.Signed[protocol.Plan]) (*Transfer, e
 	}
 	return &Transfer{
 		store: s, plan: plan, signedPlan: signed, logPath: filepath.Join(s.planDirectory, plan.ID.Hex()),
-		parts: map[int]*describedPart{}, scheduler: scheduler{requests: map[*request]bool{}},
+		parts: map[int]*describedPart{},
 	}, nil
 }
 
