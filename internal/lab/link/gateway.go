@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"os"
 	"sync"
 
 	"github.com/vishvananda/netlink"
@@ -56,7 +57,10 @@ func serveTunnel(ctx context.Context, remote *tunnel, blackholes *sync.Map) erro
 	if err != nil {
 		return err
 	}
-	file := device.Fds[0]
+	file, err := detachFromPoller(device.Fds[0])
+	if err != nil {
+		return err
+	}
 	defer file.Close()
 	if err := cmp.Or(netlink.LinkSetTxQLen(device, deviceQueueLength), netlink.LinkSetUp(device)); err != nil {
 		return fmt.Errorf("configure interface %s: %w", device.Name, err)
@@ -74,6 +78,18 @@ func serveTunnel(ctx context.Context, remote *tunnel, blackholes *sync.Map) erro
 		_, err := file.Write(p.data)
 		return err
 	})
+}
+
+// detachFromPoller replaces device with a file whose reads fail with EAGAIN instead of waiting. As with a network
+// card, the sender of a packet then pays for no wakeup.
+func detachFromPoller(device *os.File) (*os.File, error) {
+	defer device.Close()
+	descriptor, err := unix.FcntlInt(device.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	err = unix.SetNonblock(descriptor, false) // NewFile would register a nonblocking descriptor.
+	return os.NewFile(uintptr(descriptor), device.Name()), cmp.Or(err, unix.SetNonblock(descriptor, true))
 }
 
 // addSiteRoute refuses a subnet that a route other than the default route already covers.

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -50,6 +51,10 @@ func readDevice(device *os.File, mtu int, deliver func(packet)) {
 	buffer := make([]byte, mtu)
 	for {
 		size, err := device.Read(buffer)
+		if errors.Is(err, syscall.EAGAIN) { // See detachFromPoller.
+			time.Sleep(time.Millisecond)
+			continue
+		}
 		if err != nil {
 			if !errors.Is(err, os.ErrClosed) {
 				slog.Error("read from TUN device", "error", err)

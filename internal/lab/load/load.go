@@ -3,13 +3,13 @@
 package load
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/client"
@@ -27,6 +27,8 @@ const (
 	maxClientCount    = 100_000
 )
 
+var errFinished = errors.New("the run has finished")
+
 // Config describes one run, in which all clients start at once.
 type Config struct {
 	Client      client.Config
@@ -40,6 +42,11 @@ type Config struct {
 	// HasSiteLeaders makes each client the leader of a new site, which stays enrolled. It needs an admin token.
 	// Only the link then limits a client's rate.
 	HasSiteLeaders bool
+	// Network, unless nil, gets one site with an uplink for each site leader. Tags are then not read, because the
+	// emulation would delay the reader.
+	Network *link.Network
+	// Duration, if positive, is the length of the measurement, which starts after Warmup. No client may finish earlier.
+	Warmup, Duration time.Duration
 }
 
 // Result is the measurement of one run.
@@ -48,55 +55,88 @@ type Result struct {
 	PayloadBytes      int64                 `json:"payload_bytes"`
 	GigabitsPerSecond float64               `json:"gigabits_per_second"`
 	ClientSeconds     scenario.Distribution `json:"client_seconds"`
+	// ClientMbps has the rate of each client, if Config.Duration is set.
+	ClientMbps []float64 `json:"client_mbps,omitempty"`
 	// TagReadMilliseconds is measured at one more client, so it bounds the time at the server.
 	TagReadMilliseconds scenario.Distribution `json:"tag_read_ms"`
 }
 
+// generator is one client.
 type generator struct {
 	Config
+	measureTime  time.Time
 	payloadBytes atomic.Int64
+	// window is nil unless the client leads a site.
+	window *creditWindow
 }
 
-// Run returns when every client has finished or one has failed.
+// Run returns when every client has finished or one has failed, or at the end of config.Duration.
 func Run(ctx context.Context, config Config) (Result, error) {
-	if config.ClientCount < 1 || config.ClientCount > maxClientCount || config.ContentBytes < 0 {
-		return Result{}, fmt.Errorf("%d clients and %d content bytes: expected 1 to %d clients and a size that is not negative", config.ClientCount, config.ContentBytes, maxClientCount)
+	if config.ClientCount < 0 || config.ClientCount > maxClientCount || config.ContentBytes < 0 {
+		return Result{}, fmt.Errorf("%d clients and %d content bytes: expected 0 to %d clients and a size that is not negative", config.ClientCount, config.ContentBytes, maxClientCount)
 	}
-	g, start := &generator{Config: config}, time.Now()
-	clientSeconds := make([]float64, config.ClientCount)
-	var finishedCount atomic.Int64
+	measureTime := time.Now().Add(config.Warmup)
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	if config.Duration > 0 {
+		defer time.AfterFunc(config.Warmup+config.Duration, func() { stop(errFinished) }).Stop()
+	}
+
+	var clients, reader sync.WaitGroup
 	var readMilliseconds []float64
-	group, ctx := errgroup.WithContext(ctx)
-	for index := range clientSeconds {
-		group.Go(func() error {
-			defer finishedCount.Add(1)
-			err := g.runDownload(ctx)
-			clientSeconds[index] = time.Since(start).Seconds()
-			return err
-		})
+	if config.Network == nil {
+		reader.Go(func() { stop(readTags(ctx, config, measureTime, &readMilliseconds)) })
 	}
-	group.Go(func() error {
-		return runClient(g.Client, func(registry *client.Client) (err error) {
-			for ; err == nil && finishedCount.Load() < int64(config.ClientCount); err = notify.Sleep(ctx, tagReadInterval) {
-				readStart := time.Now()
-				if _, err := client.Call(ctx, registry, protocol.Resolve, config.Reference); err != nil {
-					return fmt.Errorf("read the tag: %w", err)
-				}
-				readMilliseconds = append(readMilliseconds, 1000*time.Since(readStart).Seconds())
+	generators, clientSeconds := make([]*generator, config.ClientCount), make([]float64, config.ClientCount)
+	for index := range generators {
+		generators[index] = &generator{Config: config, measureTime: measureTime}
+		clients.Go(func() {
+			if err := generators[index].runDownload(ctx, index); err != nil || config.Duration > 0 {
+				stop(cmp.Or(err, fmt.Errorf("client %d finished before the end of the measurement", index)))
 			}
-			return err
+			clientSeconds[index] = time.Since(measureTime).Seconds()
 		})
-	})
-	if err := group.Wait(); err != nil {
-		return Result{}, err
 	}
-	seconds, payloadBytes := slices.Max(clientSeconds), g.payloadBytes.Load()
-	return Result{seconds, payloadBytes, 8e-9 * float64(payloadBytes) / seconds, scenario.NewDistribution(clientSeconds), scenario.NewDistribution(readMilliseconds)}, nil
+	if clients.Wait(); config.Duration <= 0 {
+		stop(errFinished)
+	}
+	<-ctx.Done()
+	if reader.Wait(); !errors.Is(context.Cause(ctx), errFinished) {
+		return Result{}, context.Cause(ctx)
+	}
+	return summarizeRun(config.Duration, generators, clientSeconds, readMilliseconds), nil
 }
 
-func (g *generator) runDownload(ctx context.Context) error {
+func summarizeRun(duration time.Duration, generators []*generator, clientSeconds, readMilliseconds []float64) Result {
+	result := Result{ClientSeconds: scenario.NewDistribution(clientSeconds), TagReadMilliseconds: scenario.NewDistribution(readMilliseconds)}
+	result.Seconds = cmp.Or(max(duration, 0).Seconds(), result.ClientSeconds.Max)
+	for _, g := range generators {
+		megabitsPerSecond := 8e-6 * float64(g.payloadBytes.Load()) / result.Seconds
+		result.PayloadBytes += g.payloadBytes.Load()
+		result.GigabitsPerSecond += megabitsPerSecond / 1000
+		if duration > 0 {
+			result.ClientMbps = append(result.ClientMbps, megabitsPerSecond)
+		}
+	}
+	return result
+}
+
+// readTags appends the time of each read that ends after measureTime to readMilliseconds, until one fails.
+func readTags(ctx context.Context, config Config, measureTime time.Time, readMilliseconds *[]float64) error {
+	return runClient(config.Client, func(registry *client.Client) (err error) {
+		for ; err == nil; err = cmp.Or(err, notify.Sleep(ctx, tagReadInterval)) {
+			startTime := time.Now()
+			if _, err = client.Call(ctx, registry, protocol.Resolve, config.Reference); time.Now().After(measureTime) {
+				*readMilliseconds = append(*readMilliseconds, 1000*time.Since(startTime).Seconds())
+			}
+		}
+		return fmt.Errorf("read the tag: %w", err)
+	})
+}
+
+func (g *generator) runDownload(ctx context.Context, index int) error {
 	if g.HasSiteLeaders {
-		return g.runSiteLeader(ctx)
+		return g.runSiteLeader(ctx, index)
 	}
 	return runClient(g.Client, func(registry *client.Client) error { return g.downloadPlan(ctx, registry, 0) })
 }
@@ -157,8 +197,8 @@ func (g *generator) downloadPart(ctx context.Context, registry *client.Client, e
 	if err != nil {
 		return 0, err
 	}
-	if g.HasSiteLeaders {
-		return descriptor.Part.Size, g.downloadInWindow(ctx, registry, epoch, descriptor)
+	if g.window != nil {
+		return descriptor.Part.Size, g.creditPart(ctx, registry, epoch, descriptor)
 	}
 	rangeLength, interval := descriptor.SegmentCount(), time.Duration(0)
 	if g.ClientMbps > 0 {
@@ -175,6 +215,8 @@ func (g *generator) downloadPart(ctx context.Context, registry *client.Client, e
 }
 
 func (g *generator) countSegment(_ int, data []byte) error {
-	g.payloadBytes.Add(int64(len(data)))
+	if time.Now().After(g.measureTime) {
+		g.payloadBytes.Add(int64(len(data)))
+	}
 	return nil
 }

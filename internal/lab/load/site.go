@@ -2,78 +2,88 @@ package load
 
 import (
 	"context"
-	"crypto/ed25519"
-	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/lab/emulation"
+	"github.com/wisp-registry/wisp/internal/lab/link"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 const windowSegmentCount, stepSegmentCount = site.WindowSize / protocol.SegmentSize, 2
 
+// creditWindow limits a leader's credits to a window that advances in order.
+type creditWindow struct {
+	credits  *errgroup.Group
+	segments *semaphore.Weighted
+	// latestDone is closed when all credits so far have ended.
+	latestDone chan struct{}
+}
+
 // runSiteLeader enrolls a robot in a new site, and downloads the plan under that site's lease.
-func (g *generator) runSiteLeader(ctx context.Context) error {
-	config := g.Client
-	config.Token = protocol.GenerateToken()
-	hash := protocol.HashToken(config.Token)
-	err := runClient(g.Client, func(registry *client.Client) error {
-		_, err := client.Call(ctx, registry, protocol.CreateToken, protocol.CreateTokenRequest{Hash: hash, Scope: protocol.ScopeSite, Site: "load-" + hash.Hex()[:16]})
-		return err
-	})
-	if err == nil {
-		config.Token, err = enrollRobot(ctx, config)
-	}
+func (g *generator) runSiteLeader(ctx context.Context, index int) error {
+	robots, err := emulation.EnrollSite(ctx, g.Client, fmt.Sprintf("load-%x", rand.Uint64()), 1)
 	if err != nil {
 		return err
 	}
+	config := g.Client
+	if config.Token = robots[0].Token; g.Network != nil {
+		host, err := addSiteHost(g.Network, index)
+		if err != nil {
+			return err
+		}
+		config.PrepareSocket = host.ReplaceSocket
+	}
+
 	return runClient(config, func(registry *client.Client) error {
 		session, err := registry.OpenSession(ctx, protocol.LeaseRequest{})
 		if err != nil {
 			return err
 		}
 		defer session.Close()
-		return g.downloadPlan(ctx, registry, session.Decision.Epoch)
+
+		credits, ctx := errgroup.WithContext(ctx)
+		g.window = &creditWindow{credits, semaphore.NewWeighted(windowSegmentCount), make(chan struct{})}
+		close(g.window.latestDone)
+		credits.Go(func() error { return g.downloadPlan(ctx, registry, session.Decision.Epoch) })
+		return credits.Wait()
 	})
 }
 
-func enrollRobot(ctx context.Context, config client.Config) (robotToken string, err error) {
-	_, key, err := ed25519.GenerateKey(nil)
+// addSiteHost returns a new host behind 5 Mbit/s, with 300 to 800 ms and 0 to 3% loss according to index.
+func addSiteHost(network *link.Network, index int) (*link.Host, error) {
+	conditions := link.Conditions{BitsPerSecond: 5e6, Delay: time.Duration(150+index%11*25) * time.Millisecond, Loss: float64(index%4) / 100}
+	lan, err := network.AddSite(link.UplinkConfig{Down: conditions, Up: conditions}, link.LANConfig{})
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	err = runClient(config, func(registry *client.Client) error {
-		enrollment, err := client.Call(ctx, registry, protocol.Enroll, protocol.EnrollRequest{Robot: "leader"}.Sign(key, config.Token))
-		robotToken = enrollment.Token
-		return err
-	})
-	return robotToken, err
+	return lan.AddHost()
 }
 
-// downloadInWindow requests a part as an agent does: in small concurrent ranges, within a window that advances in order.
-func (g *generator) downloadInWindow(ctx context.Context, registry *client.Client, epoch uint64, descriptor protocol.Descriptor) error {
-	group, ctx := errgroup.WithContext(ctx)
-	window, previousDone := semaphore.NewWeighted(windowSegmentCount), make(chan struct{})
-	close(previousDone)
+// creditPart requests a part as an agent does, in small concurrent credits. It does not wait for their segments.
+func (g *generator) creditPart(ctx context.Context, registry *client.Client, epoch uint64, descriptor protocol.Descriptor) error {
 	for nextSegment := 0; nextSegment < descriptor.SegmentCount(); {
 		segmentCount := registry.PrepareDownload(g.ContentBytes, stepSegmentCount)
-		if err := window.Acquire(ctx, int64(segmentCount)); err != nil {
-			return errors.Join(group.Wait(), err)
+		if err := g.window.segments.Acquire(ctx, int64(segmentCount)); err != nil {
+			return err
 		}
-		firstSegment, predecessorDone, done := nextSegment, previousDone, make(chan struct{})
-		group.Go(func() error {
+		firstSegment, predecessorDone, done := nextSegment, g.window.latestDone, make(chan struct{})
+		g.window.credits.Go(func() error {
 			defer close(done)
 			err := registry.ReadCredit(ctx, client.Credit{Epoch: epoch, Descriptor: descriptor, FirstSegment: firstSegment, SegmentCount: segmentCount}, g.countSegment)
 			if err == nil {
 				<-predecessorDone
-				window.Release(int64(segmentCount))
+				g.window.segments.Release(int64(segmentCount))
 			}
 			return err
 		})
-		nextSegment, previousDone = nextSegment+segmentCount, done
+		nextSegment, g.window.latestDone = nextSegment+segmentCount, done
 	}
-	return group.Wait()
+	return nil
 }

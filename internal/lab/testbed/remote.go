@@ -50,14 +50,22 @@ func Attach(ctx context.Context, config Config, registry RemoteRegistry) (*Testb
 		return nil, err
 	}
 	t.lifetime, t.cancel = context.WithCancelCause(ctx)
-	for _, endpoint := range registry.Endpoints {
-		address, err := netip.ParseAddrPort(strings.TrimPrefix(endpoint, "https://"))
-		if err == nil {
-			err = t.Network.ConnectGateway(t.lifetime, netip.AddrPortFrom(address.Addr(), registry.GatewayPort))
-		}
-		if err != nil {
-			return nil, errors.Join(fmt.Errorf("registry endpoint %q (https://IPV4:PORT): %w", endpoint, err), t.Close())
-		}
+	if err := registry.ConnectGateways(t.lifetime, t.Network); err != nil {
+		return nil, errors.Join(err, t.Close())
 	}
 	return t, nil
+}
+
+// ConnectGateways calls network.ConnectGateway for the machine of each endpoint.
+func (r RemoteRegistry) ConnectGateways(ctx context.Context, network *link.Network) error {
+	for _, endpoint := range r.Endpoints {
+		address, err := netip.ParseAddrPort(strings.TrimPrefix(endpoint, "https://"))
+		if err == nil {
+			err = network.ConnectGateway(ctx, netip.AddrPortFrom(address.Addr(), r.GatewayPort))
+		}
+		if err != nil {
+			return fmt.Errorf("registry endpoint %q (https://IPV4:PORT): %w", endpoint, err)
+		}
+	}
+	return nil
 }
