@@ -105,6 +105,9 @@ func newRemoveNodeCommand() *cobra.Command {
 		if err == nil {
 			_, err = callRegistry(command, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: node.Name, IsDataLossAccepted: *isLossAccepted})
 		}
+		if err == nil {
+			fmt.Fprintf(command.ErrOrStderr(), "removed node %s. Its directory holds the key that signs tags: erase it, or run \"wisp keys rotate\"\n", node.Name)
+		}
 		return err
 	}
 	return command

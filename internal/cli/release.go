@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -71,6 +73,7 @@ func parseRelease(arguments []string) (target protocol.Reference, request protoc
 }
 
 func createRelease(ctx context.Context, registry *client.Client, request protocol.ReleaseRequest, commit protocol.CommitRequest) (_ push.Result, err error) {
+	commit.Members = slices.Collect(maps.Values(request.Members))
 	var response protocol.CommitResponse
 	for range maxReleaseAttempts {
 		if commit.Version, err = client.Call(ctx, registry, protocol.BuildRelease, request); err == nil {

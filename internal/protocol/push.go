@@ -3,7 +3,7 @@ package protocol
 import "github.com/wisp-registry/wisp/internal/object"
 
 const (
-	// MaxDigestCount is the limit on DigestList.Digests and CommitResponse.Missing.
+	// MaxDigestCount is the limit on DigestList.Digests, MissingRequest.Digests and CommitResponse.Missing.
 	MaxDigestCount = 1 << 16
 	// MaxDigestListSize is the limit on the encoding of MaxDigestCount digests.
 	MaxDigestListSize = 40 * MaxDigestCount
@@ -14,7 +14,7 @@ const (
 // Routes of a push. All are idempotent and keep no session, so each call may go to any node.
 var (
 	// FindMissing returns those of the given objects that a push must upload.
-	FindMissing = NewRoute[DigestList, DigestList]("push/missing", ScopePush).WithRequestLimit(MaxDigestListSize)
+	FindMissing = NewRoute[MissingRequest, DigestList]("push/missing", ScopePush).WithRequestLimit(MaxDigestListSize)
 	// UploadObjects takes a zstd-compressed object stream. Once it succeeds, the objects are durable, but
 	// garbage collection may remove them until a version references them.
 	UploadObjects = NewRoute[Stream, Empty]("push/upload", ScopePush)
@@ -25,6 +25,13 @@ var (
 // DigestList names objects.
 type DigestList struct {
 	Digests []object.Digest `cbor:"1,keyasint,omitempty"`
+}
+
+// MissingRequest names the objects of a push.
+type MissingRequest struct {
+	Digests []object.Digest `cbor:"1,keyasint,omitempty"`
+	// Target is as in CommitRequest, and optional.
+	Target Reference `cbor:"2,keyasint,omitzero"`
 }
 
 // CommitRequest completes a push.
@@ -39,6 +46,8 @@ type CommitRequest struct {
 	Layers []object.Info `cbor:"4,keyasint,omitempty"`
 	// IsForced moves the tag even if robots that follow it lose their platform.
 	IsForced bool `cbor:"5,keyasint,omitempty"`
+	// Members are those of a release. A token with repository patterns may use their files without uploading them.
+	Members []Reference `cbor:"6,keyasint,omitempty"`
 }
 
 // CommitResponse answers a CommitRequest. The version is committed if Missing is empty.

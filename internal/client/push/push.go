@@ -49,7 +49,7 @@ func PublishImages(ctx context.Context, registry *client.Client, images []ociima
 		options.BeginPhase = func(string, int64) ociimage.Meter { return func(int64) {} }
 	}
 	// A wrong token or an unreachable registry must not wait for the scan.
-	if _, err := client.Call(ctx, registry, protocol.FindMissing, protocol.DigestList{}); err != nil {
+	if _, err := client.Call(ctx, registry, protocol.FindMissing, protocol.MissingRequest{}); err != nil {
 		return Result{}, err
 	}
 	session := &session{registry: registry, options: options}
@@ -88,7 +88,7 @@ type session struct {
 func (s *session) uploadAndCommit(ctx context.Context, request protocol.CommitRequest) (Result, error) {
 	var response protocol.CommitResponse
 	for range maxCommitAttempts {
-		missing, err := s.findMissing(ctx)
+		missing, err := s.findMissing(ctx, request.Target)
 		if err != nil {
 			return Result{}, fmt.Errorf("find missing objects: %w", err)
 		}
@@ -105,7 +105,7 @@ func (s *session) uploadAndCommit(ctx context.Context, request protocol.CommitRe
 	return Result{}, fmt.Errorf("commit version %s: object %s is still missing after %d attempts", request.Version, response.Missing[0], maxCommitAttempts)
 }
 
-func (s *session) findMissing(ctx context.Context) ([]object.Digest, error) {
+func (s *session) findMissing(ctx context.Context, target protocol.Reference) ([]object.Digest, error) {
 	var digests []object.Digest
 	for _, info := range slices.Concat(s.imported.Files, s.pages.infos) {
 		digests = append(digests, info.Digest)
@@ -115,7 +115,7 @@ func (s *session) findMissing(ctx context.Context) ([]object.Digest, error) {
 	group.SetLimit(requestConcurrency)
 	for index, chunk := range chunks {
 		group.Go(func() error {
-			response, err := client.Call(ctx, s.registry, protocol.FindMissing, protocol.DigestList{Digests: chunk})
+			response, err := client.Call(ctx, s.registry, protocol.FindMissing, protocol.MissingRequest{Digests: chunk, Target: target})
 			chunks[index] = response.Digests
 			return err
 		})

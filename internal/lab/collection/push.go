@@ -70,7 +70,7 @@ func (b *build) listObjects(entryIndexes []int) []object.Digest {
 func (b *build) pushImage(ctx context.Context, registry *client.Client, candidates []object.Digest) error {
 	target := protocol.Reference{Repository: b.history.repository, Tag: latestTag}
 	request := protocol.CommitRequest{RequestID: protocol.GenerateRequestID(), Target: target, Version: b.version}
-	missing, err := client.Call(ctx, registry, protocol.FindMissing, protocol.DigestList{Digests: candidates})
+	missing, err := client.Call(ctx, registry, protocol.FindMissing, protocol.MissingRequest{Digests: candidates})
 	for err == nil {
 		if err := b.uploadObjects(ctx, registry, missing.Digests); err != nil {
 			return err

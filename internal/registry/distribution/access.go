@@ -2,18 +2,20 @@ package distribution
 
 import (
 	"context"
+	"slices"
 
-	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 // readableRepositoryCount limits Service.readableKeys.
 const readableRepositoryCount = 16
 
-// authorizeBlob hides the blobs of other repositories from a pull token that is limited to some. Digests are not
-// secret: build logs and SBOMs have them. A push token could reference any blob in a manifest, so it is not checked.
-func (s *Service) authorizeBlob(ctx context.Context, repository, key string) error {
-	if caller := access.GetPrincipal(ctx); !caller.IsLimited() || caller.Scope.Includes(protocol.ScopePush) || s.wasReadable(repository, key) {
+// authorizeRecord hides the blobs and manifests of other repositories from a token that is limited to some. Digests are
+// not secret: build logs and SBOMs have them. The token must allow repository.
+func (s *Service) authorizeRecord(ctx context.Context, repository, key string, value record) error {
+	caller := access.GetPrincipal(ctx)
+	if !caller.IsLimited() || slices.ContainsFunc(value.PushedTo, caller.Repositories.Allows) || s.wasReadable(repository, key) {
 		return nil
 	}
 
@@ -34,6 +36,15 @@ func (s *Service) authorizeBlob(ctx context.Context, repository, key string) err
 		return newUnknownError(key)
 	}
 	return nil
+}
+
+// getVisibleRecord is getRecord for a key that a client has named in repository.
+func (s *Service) getVisibleRecord(ctx context.Context, repository, key string) (metadata.Record[record], error) {
+	stored, err := s.getRecord(ctx, key)
+	if err == nil {
+		err = s.authorizeRecord(ctx, repository, key, stored.Value)
+	}
+	return stored, err
 }
 
 func (s *Service) wasReadable(repository, key string) bool {

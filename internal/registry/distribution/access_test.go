@@ -24,3 +24,27 @@ func TestLimitedPullTokenReadsOnlyTheBlobsOfItsRepositories(t *testing.T) {
 	f.setTag("other/app:latest", "acme/app:copy")
 	reader.requirePullable("acme/app", other)
 }
+
+func TestLimitedPushTokenMustUploadTheBlobsOfOtherRepositories(t *testing.T) {
+	f := newFixture(t, 1)
+	other := f.buildSimpleImage(2)
+	f.pushImage("other/app", "latest", other)
+	builder := f
+	builder.token = f.CreateLimitedToken(protocol.CreateTokenRequest{Scope: protocol.ScopePush, Repositories: []string{"acme/*"}})
+
+	for _, blob := range other.children {
+		builder.sendRequest(http.MethodHead, blob.getPath("acme/app"), nil).requireStatus(http.StatusNotFound)
+		builder.sendRequest(http.MethodPost, "/v2/acme/app/blobs/uploads/?from=other/app&mount="+blob.Digest.String(), nil).requireStatus(http.StatusAccepted)
+		builder.sendRequest(http.MethodGet, blob.getPath("acme/app"), nil).requireError(ocihttp.BlobUnknown, "")
+		builder.sendRequest(http.MethodDelete, blob.getPath("acme/app"), nil).requireError(ocihttp.BlobUnknown, "")
+	}
+	builder.putManifest("acme/app", "copy", other).requireError(ocihttp.ManifestBlobUnknown, "")
+	builder.putManifest("acme/app", "copy", f.buildIndex(other)).requireError(ocihttp.ManifestBlobUnknown, "")
+
+	builder.pushImage("acme/app", "latest", f.buildIndex(other))
+	for _, blob := range other.children {
+		builder.sendRequest(http.MethodHead, blob.getPath("acme/second"), nil).requireStatus(http.StatusOK)
+	}
+	builder.putManifest("acme/second", "latest", other).requireStatus(http.StatusCreated)
+	builder.requirePullable("acme/second", other)
+}

@@ -11,14 +11,14 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
-// findBlob returns the blob that e names. A repository has every blob except those deleted from it. A deletion
+// findBlob returns the blob that e names. A repository has every visible blob except those deleted from it. A deletion
 // has no effect while one of its versions needs the blob, so that no race or tag copy can break an image.
 func (s *Service) findBlob(ctx context.Context, e exchange) (stored metadata.Record[record], err error) {
 	blob, err := ocihttp.ParseDigest(e.Reference)
 	if err != nil {
 		return stored, err
 	}
-	if stored, err = s.getRecord(ctx, getBlobKey(blob)); err != nil || !slices.Contains(stored.Value.DeletedFrom, e.Repository) {
+	if stored, err = s.getVisibleRecord(ctx, e.Repository, getBlobKey(blob)); err != nil || !slices.Contains(stored.Value.DeletedFrom, e.Repository) {
 		return stored, err
 	}
 	isUsed, err := s.isUsedInRepository(ctx, e.Repository, stored.Key)
@@ -48,9 +48,6 @@ func (s *Service) pinBlob(ctx context.Context, repository, key string) error {
 
 func (s *Service) serveBlob(ctx context.Context, e exchange) error {
 	stored, err := s.findBlob(ctx, e)
-	if err == nil {
-		err = s.authorizeBlob(ctx, e.Repository, stored.Key)
-	}
 	if err == nil && e.mayPrecedePush() {
 		err = s.pinBlob(ctx, e.Repository, stored.Key)
 	}

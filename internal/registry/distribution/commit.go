@@ -11,6 +11,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
@@ -21,7 +22,7 @@ const maxCommitAttempts = 50
 // commitDocument commits pushed as a version, and moves tag to it unless that is empty. limitation is as in
 // importSession.
 func (s *Service) commitDocument(ctx context.Context, pushed *document, repository, tag string) (limitation string, err error) {
-	childKeys, children, err := s.loadChildren(ctx, pushed)
+	childKeys, children, err := s.loadChildren(ctx, repository, pushed)
 	if err != nil {
 		return "", err
 	}
@@ -43,7 +44,7 @@ func (s *Service) commitDocument(ctx context.Context, pushed *document, reposito
 		err = session.storePages(ctx)
 	}
 	if err == nil {
-		err = s.recordDocument(ctx, pushed, childKeys, object.ComputeDigest(version))
+		err = s.recordDocument(ctx, repository, pushed, childKeys, object.ComputeDigest(version))
 	}
 	if err != nil {
 		return "", err
@@ -74,12 +75,14 @@ func (s *Service) hasSubject(ctx context.Context, repository string, referrer *d
 }
 
 // loadChildren returns the keys of the stored direct children of parent, and the closure of those.
-func (s *Service) loadChildren(ctx context.Context, parent *document) (keys []string, children closure, err error) {
+func (s *Service) loadChildren(ctx context.Context, repository string, parent *document) (keys []string, children closure, err error) {
 	for _, child := range parent.listChildren() {
 		key := parent.getChildKey(child)
-		if !parent.isIndex() && isExternal(child) {
-			if _, err := s.getRecord(ctx, key); isUnknown(err) {
+		if isOptional := !parent.isIndex() && isExternal(child); isOptional || access.GetPrincipal(ctx).IsLimited() {
+			if _, err := s.getVisibleRecord(ctx, repository, key); isOptional && isUnknown(err) {
 				continue
+			} else if err != nil {
+				return nil, nil, err
 			}
 		}
 		keys = append(keys, key)
@@ -96,9 +99,9 @@ func (s *Service) loadChildren(ctx context.Context, parent *document) (keys []st
 	return slices.Compact(keys), children, nil
 }
 
-// recordDocument stores and pins the record of a document whose content is in a pack. version may be zero.
-func (s *Service) recordDocument(ctx context.Context, added *document, childKeys []string, version object.Digest) error {
-	pin, err := s.preparePin(ctx, "")
+// recordDocument stores and pins the record of a document whose content is in a pack. repository and version may be zero.
+func (s *Service) recordDocument(ctx context.Context, repository string, added *document, childKeys []string, version object.Digest) error {
+	pin, err := s.preparePin(ctx, repository)
 	if err != nil {
 		return err
 	}

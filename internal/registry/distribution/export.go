@@ -148,7 +148,7 @@ func (x *exportSession) storeManifest(ctx context.Context, generated flatimage.D
 	if err != nil {
 		return err
 	}
-	childKeys, children, err := x.loadChildren(ctx, parsed)
+	childKeys, children, err := x.loadChildren(ctx, "", parsed)
 	if err != nil {
 		return err
 	}
@@ -156,7 +156,7 @@ func (x *exportSession) storeManifest(ctx context.Context, generated flatimage.D
 		return err
 	}
 	x.pinnedKeys = append(x.pinnedKeys, getManifestKey(generated.Digest))
-	if err := x.recordDocument(ctx, parsed, childKeys, version); err != nil {
+	if err := x.recordDocument(ctx, "", parsed, childKeys, version); err != nil {
 		return err
 	}
 	return x.renewRecords(ctx, parsed, children)

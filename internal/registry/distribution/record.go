@@ -36,6 +36,8 @@ const (
 	// pinDuration is how long an unfinished push keeps its blobs. A slower push may fail, but never commits.
 	pinDuration              = 24 * time.Hour
 	maxConcurrentRecordCalls = 16
+	// maxPushedToCount limits record.PushedTo.
+	maxPushedToCount = 64
 )
 
 // record is a node of a graph. It is live while it is pinned, one of its Versions exists in any repository, or a
@@ -52,6 +54,8 @@ type record struct {
 	Scan layerScan `cbor:"5,keyasint,omitzero"`
 	// DeletedFrom has the repositories in which a client deleted this blob.
 	DeletedFrom []string `cbor:"6,keyasint,omitempty"`
+	// PushedTo has the repositories of the latest pushes that have pinned the record. Their tokens may use it.
+	PushedTo []string `cbor:"14,keyasint,omitempty"`
 
 	MediaType  string          `cbor:"7,keyasint,omitempty"`
 	Versions   []object.Digest `cbor:"8,keyasint,omitempty"`
@@ -77,7 +81,7 @@ func (r *record) isPinned(uptime time.Duration) bool {
 	return r.PinCount > 0 && uptime-r.PinUptime < pinDuration
 }
 
-// preparePin returns the modification that pins a record now. It also reverts a deletion from repository, if that is set.
+// preparePin returns the modification that pins a record now. It also adds the record to repository, if that is set.
 func (s *Service) preparePin(ctx context.Context, repository string) (pin func(*record), err error) {
 	uptime, err := s.Metadata.GetUptime(ctx)
 	return func(r *record) {
@@ -85,7 +89,11 @@ func (s *Service) preparePin(ctx context.Context, repository string) (pin func(*
 			r.PinCount = 0
 		}
 		r.PinCount, r.PinUptime = r.PinCount+1, uptime
-		r.DeletedFrom = slices.DeleteFunc(r.DeletedFrom, func(name string) bool { return name == repository })
+		if repository != "" {
+			isAdded := func(name string) bool { return name == repository }
+			r.DeletedFrom, r.PushedTo = slices.DeleteFunc(r.DeletedFrom, isAdded), append(slices.DeleteFunc(r.PushedTo, isAdded), repository)
+			r.PushedTo = r.PushedTo[max(len(r.PushedTo)-maxPushedToCount, 0):]
+		}
 	}, err
 }
 

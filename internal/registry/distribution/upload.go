@@ -42,9 +42,12 @@ func (s *Service) startUpload(ctx context.Context, e exchange) error {
 	return nil
 }
 
-// mountBlob ignores the source repository, because all repositories share their blobs.
+// mountBlob ignores the source repository, because the repositories of a token share their blobs.
 func (s *Service) mountBlob(ctx context.Context, e exchange, reference string) error {
 	blob, err := ocihttp.ParseDigest(reference)
+	if err == nil {
+		_, err = s.getVisibleRecord(ctx, e.Repository, getBlobKey(blob))
+	}
 	if err == nil {
 		err = s.pinBlob(ctx, e.Repository, getBlobKey(blob))
 	}

@@ -59,7 +59,7 @@ func (c *collection) expireRoots(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	return c.expireDeletedVersions(ctx)
 }
 
 func (c *collection) collectPacks(ctx context.Context) error {

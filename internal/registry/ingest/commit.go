@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,7 +36,10 @@ func (s *Service) validateAndCommit(ctx context.Context, request protocol.Commit
 	if !request.Target.IsTag() && request.Target.Digest != request.Version {
 		return record, protocol.Errorf(protocol.CodeInvalid, "reference %q does not name version %s", request.Target, request.Version)
 	}
-	version, err := s.loadVersion(ctx, request.Version)
+	if len(request.Members) > manifest.MaxMemberCount {
+		return record, protocol.Errorf(protocol.CodeInvalid, "member count %d exceeds the limit of %d", len(request.Members), manifest.MaxMemberCount)
+	}
+	version, err := s.loadVersion(ctx, request)
 	if err != nil {
 		return record, err
 	}
@@ -65,19 +69,26 @@ func (s *Service) validateAndCommit(ctx context.Context, request protocol.Commit
 // validVersion is a version whose manifests are valid. Its files may be missing.
 type validVersion struct {
 	content []byte
-	// digests lists the version object and all pages, files and attachments.
-	digests []object.Digest
+	// pages lists the version object and all pages, parents first. digests adds all files and attachments.
+	pages, digests []object.Digest
 	// statedSizes has the size that the version states for each file and attachment.
 	statedSizes map[object.Digest]int64
 }
 
-func (s *Service) loadVersion(ctx context.Context, digest object.Digest) (*validVersion, error) {
+func (s *Service) loadVersion(ctx context.Context, request protocol.CommitRequest) (*validVersion, error) {
 	if err := s.validations.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer s.validations.Release(1)
-	pages := pageSource{s.packs}
-	version, err := manifest.LoadVersion(ctx, pages, digest)
+
+	pages, valid := pageSource{s.packs}, &validVersion{statedSizes: map[object.Digest]int64{}}
+	walker := manifest.Walker{Source: pages, VisitPages: valid.addPages, VisitObjects: valid.addObjects}
+	walkErr := walker.Walk(ctx, request.Version) // It may describe a hidden page.
+	if err := cmp.Or(s.checkVisibility(ctx, request, valid), walkErr); err != nil {
+		return nil, err
+	}
+
+	version, err := manifest.LoadVersion(ctx, pages, request.Version)
 	if err != nil {
 		return nil, err
 	}
@@ -86,16 +97,25 @@ func (s *Service) loadVersion(ctx context.Context, digest object.Digest) (*valid
 			return nil, fmt.Errorf("platform %s: %w", platform.Platform, err)
 		}
 	}
-	valid := &validVersion{statedSizes: map[object.Digest]int64{}}
-	if valid.content, err = object.ReadAll(ctx, pages, digest, manifest.MaxVersionSize); err != nil {
-		return nil, err
+	valid.content, err = object.ReadAll(ctx, pages, request.Version, manifest.MaxVersionSize)
+	return valid, err
+}
+
+// checkVisibility reports the objects that are hidden from the caller of ctx as missing. Of hidden pages it names only the
+// first, because the digests after it may be its content.
+func (s *Service) checkVisibility(ctx context.Context, request protocol.CommitRequest, version *validVersion) error {
+	isHidden, err := s.Visibility.FindHiddenObjects(ctx, version.digests, append(request.Members, request.Target)...)
+	if err != nil || len(isHidden) == 0 {
+		return err
 	}
-	walker := manifest.Walker{Source: pages, VisitPages: valid.addPages, VisitObjects: valid.addObjects}
-	return valid, walker.Walk(ctx, digest)
+	if pages := selectMembers(version.pages, isHidden); len(pages) > 0 {
+		return missingObjectsError(pages[:1])
+	}
+	return missingObjectsError(selectMembers(version.digests, isHidden))
 }
 
 func (v *validVersion) addPages(_ context.Context, pages []object.Digest) error {
-	v.digests = append(v.digests, pages...)
+	v.pages, v.digests = append(v.pages, pages...), append(v.digests, pages...)
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -17,6 +18,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
+	"github.com/wisp-registry/wisp/internal/registry/visibility"
 )
 
 // These limits bound a node's memory: an upload buffers packs, and a commit holds a whole manifest.
@@ -29,6 +31,8 @@ const (
 type Service struct {
 	// PlatformGuard is optional.
 	PlatformGuard *PlatformGuard
+	// Visibility is required for callers with repository patterns.
+	Visibility *visibility.Index
 
 	metadata    *metadata.Store
 	packs       *packstore.Store
@@ -64,12 +68,36 @@ func (s *Service) RegisterRoutes(router *access.Router) {
 }
 
 // FindMissing implements protocol.FindMissing.
-func (s *Service) FindMissing(ctx context.Context, request protocol.DigestList) (protocol.DigestList, error) {
+func (s *Service) FindMissing(ctx context.Context, request protocol.MissingRequest) (protocol.DigestList, error) {
 	if len(request.Digests) > protocol.MaxDigestCount {
 		return protocol.DigestList{}, protocol.Errorf(protocol.CodeInvalid, "digest count %d exceeds the limit of %d", len(request.Digests), protocol.MaxDigestCount)
 	}
-	missing, err := s.packs.FindMissing(ctx, request.Digests)
+	missing, err := s.findUnusable(ctx, request.Digests, request.Target)
 	return protocol.DigestList{Digests: missing}, err
+}
+
+// findUnusable returns, in order, those of digests that are not stored or are hidden from the caller of ctx.
+func (s *Service) findUnusable(ctx context.Context, digests []object.Digest, sources ...protocol.Reference) ([]object.Digest, error) {
+	isUnusable, err := s.Visibility.FindHiddenObjects(ctx, digests, sources...)
+	if err != nil {
+		return nil, err
+	}
+	missing, err := s.packs.FindMissing(ctx, digests)
+	for _, digest := range missing {
+		isUnusable[digest] = true
+	}
+	return selectMembers(digests, isUnusable), err
+}
+
+func selectMembers(digests []object.Digest, isMember map[object.Digest]bool) []object.Digest {
+	return slices.DeleteFunc(slices.Clone(digests), func(digest object.Digest) bool { return !isMember[digest] })
+}
+
+// newWriter returns a Writer for content that the caller of ctx has supplied or may read.
+func (s *Service) newWriter(ctx context.Context) *packstore.Writer {
+	writer := s.packs.NewWriter()
+	writer.Uploader = access.GetPrincipal(ctx).TokenID
+	return writer
 }
 
 // UploadObjects implements protocol.UploadObjects.
@@ -84,7 +112,7 @@ func (s *Service) UploadObjects(ctx context.Context, input io.Reader) error {
 		return err
 	}
 	defer decoder.Close()
-	writer := s.packs.NewWriter()
+	writer := s.newWriter(ctx)
 	if err := storeObjects(ctx, decoder, writer); err != nil {
 		writer.Close()
 		return err

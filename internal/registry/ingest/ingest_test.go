@@ -143,14 +143,14 @@ func TestInvalidUploadStoresNothing(t *testing.T) {
 		f.requireCode(protocol.CodeInvalid, f.UploadObjects(t.Context(), bytes.NewReader(body)))
 	}
 	expected := protocol.DigestList{Digests: []object.Digest{testFile.Digest, object.ComputeDigest(otherContent)}}
-	actual, err := f.FindMissing(t.Context(), expected)
+	actual, err := f.FindMissing(t.Context(), protocol.MissingRequest{Digests: expected.Digests})
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 }
 
 func TestRequestsPastLimitsAreRefused(t *testing.T) {
 	f := newFixture(t)
-	_, err := f.FindMissing(t.Context(), protocol.DigestList{Digests: make([]object.Digest, protocol.MaxDigestCount+1)})
+	_, err := f.FindMissing(t.Context(), protocol.MissingRequest{Digests: make([]object.Digest, protocol.MaxDigestCount+1)})
 	f.requireCode(protocol.CodeInvalid, err)
 
 	body := f.encodeUpload(testFile, testContent)

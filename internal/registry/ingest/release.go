@@ -24,8 +24,8 @@ func (s *Service) BuildRelease(ctx context.Context, request protocol.ReleaseRequ
 	}
 	defer s.validations.Release(1)
 
-	writer := s.packs.NewWriter()
-	if digest, err = s.storeRelease(ctx, members, pageSink{writer, s.packs}); err == nil {
+	writer := s.newWriter(ctx)
+	if digest, err = s.storeRelease(ctx, members, pageSink{writer, s}); err == nil {
 		err = writer.Commit(ctx)
 	}
 	if err == nil {
@@ -111,9 +111,9 @@ func (s *Service) storePlatform(ctx context.Context, members map[string]*manifes
 // pageSink is a manifest.Reserver. A page that is collected before the commit makes the client repeat the request.
 type pageSink struct {
 	*packstore.Writer
-	packs *packstore.Store
+	service *Service
 }
 
 func (s pageSink) Reserve(ctx context.Context, digests []object.Digest) ([]object.Digest, error) {
-	return s.packs.FindMissing(ctx, digests)
+	return s.service.findUnusable(ctx, digests)
 }

@@ -31,6 +31,11 @@ type Table[V any] struct {
 	keyPrefix string
 }
 
+// NewView returns table for reading, with its values decoded as View.
+func NewView[View, V any](table *Table[V]) *Table[View] {
+	return &Table[View]{store: table.store, keyPrefix: table.keyPrefix}
+}
+
 // NewTable returns the table with the given name, which must not contain a slash. It does no I/O.
 func NewTable[V any](store *Store, name string) *Table[V] {
 	return &Table[V]{store: store, keyPrefix: store.keyPrefix + "tables/" + name + "/"}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
@@ -52,6 +53,16 @@ func (v Version) Reference() protocol.Reference {
 	return protocol.Reference{Repository: v.Repository, Digest: object.ComputeDigest(v.Content)}
 }
 
+// ListManifests returns the manifest of each platform of v, or none if a newer node has committed another format.
+func (v Version) ListManifests() (roots []object.Digest) {
+	if decoded, err := manifest.DecodeVersion(v.Content); err == nil {
+		for _, platform := range decoded.Platforms {
+			roots = append(roots, platform.Manifest)
+		}
+	}
+	return roots
+}
+
 // VersionCommit is the last step of a push.
 type VersionCommit struct {
 	// RequestID is the same for every retry of one push.
@@ -71,6 +82,10 @@ type VersionCommit struct {
 // Versions returns the table of versions, keyed by "repository@digest". Every tag write rewrites the
 // record of its version, so a deletion that compares the record's revision cannot race with tagging.
 func (s *Store) Versions() *Table[Version] { return s.versions }
+
+// DeletedVersions returns the table of the versions that DeleteVersion has removed, and whose manifests may still be stored.
+// They remain delta bases for the tokens of their repositories.
+func (s *Store) DeletedVersions() *Table[Version] { return NewTable[Version](s, "deleted-versions") }
 
 // CommitVersion atomically stores a version and moves its tag, or fails with ErrGenerationChanged.
 // Without a tag, the result has sequence 0.
@@ -137,11 +152,12 @@ func (s *Store) prepareVersionDeletion(ctx context.Context, transaction *Transac
 	if err != nil {
 		return err
 	}
-	target := Version{Repository: reference.Repository, Content: state.Resolution.Version}.Reference()
+	deleted := Version{Repository: reference.Repository, Content: state.Resolution.Version}
+	target := deleted.Reference()
 	if tags := tagsByVersion[target]; len(tags) > 0 {
 		return protocol.Errorf(protocol.CodeConflict, "version %s is tagged as %s: delete or move each tag first", target, strings.Join(tags, ", "))
 	}
-	transaction.Then = append(transaction.Then, s.versions.Delete(target.String()))
+	transaction.Then = append(transaction.Then, s.versions.Delete(target.String()), s.DeletedVersions().Put(target.String(), deleted))
 	return s.checkVersionOwner(ctx, target)
 }
 

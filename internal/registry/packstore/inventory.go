@@ -29,9 +29,8 @@ type selection struct {
 // locator returns the locations that an inventory of digests needs.
 type locator func(digests []object.Digest) ([]index.Location, error)
 
-// buildInventory locates digests in a catalog at least as new as the call, and calls checkPresence for the
-// live packs among the results.
-func (s *Store) buildInventory(ctx context.Context, digests []object.Digest, locate locator, sufficientCount int) (*inventory, error) {
+// locateCurrent locates digests in a catalog at least as new as the call.
+func (s *Store) locateCurrent(ctx context.Context, digests []object.Digest, locate locator) ([]index.Location, error) {
 	resetCount := s.indexer.resetCount.Load()
 	// A pack that cannot be indexed is ignored, which at worst makes the caller write its objects again.
 	if _, err := s.indexer.catchUp(ctx); err != nil {
@@ -43,6 +42,15 @@ func (s *Store) buildInventory(ctx context.Context, digests []object.Digest, loc
 	}
 	if s.indexer.resetCount.Load() != resetCount {
 		return nil, protocol.Errorf(protocol.CodeUnavailable, "the pack index was rebuilt during the lookup")
+	}
+	return locations, nil
+}
+
+// buildInventory calls checkPresence for the live packs among the results of locateCurrent.
+func (s *Store) buildInventory(ctx context.Context, digests []object.Digest, locate locator, sufficientCount int) (*inventory, error) {
+	locations, err := s.locateCurrent(ctx, digests, locate)
+	if err != nil {
+		return nil, err
 	}
 	found := &inventory{locations: locations, records: map[uuid.UUID]catalog.Record{}}
 	var liveRecords []catalog.Record

@@ -34,6 +34,9 @@ var (
 // uploads in the background; once an upload has failed, every later call fails. It stores objects that the
 // cluster already has, so filter them with FindMissing. It is safe for concurrent use.
 type Writer struct {
+	// Uploader is as in catalog.Pack. Set it before the first call.
+	Uploader string
+
 	store *Store
 	// lifetime ends, with the reason as its cause, on Close and when an upload fails.
 	lifetime   context.Context
@@ -152,7 +155,7 @@ func (w *Writer) updatePack(add func(*pack.Builder)) {
 func (w *Writer) startUpload(release func()) {
 	builder, previousDone, done := w.builder, w.uploadsDone, make(chan struct{})
 	w.builder, w.uploadsDone = pack.Builder{}, done
-	created := catalog.Pack{ID: uuid.New(), MayUseReserve: w.mayUseReserve}
+	created := catalog.Pack{ID: uuid.New(), MayUseReserve: w.mayUseReserve, Uploader: w.Uploader}
 	w.store.heldPacks.Store(created.ID, w)
 	context.AfterFunc(w.lifetime, func() { w.store.heldPacks.Delete(created.ID) })
 	w.store.startTask(func() {

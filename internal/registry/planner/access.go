@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -15,8 +14,7 @@ import (
 // errPageFound ends the search for a page.
 var errPageFound = errors.New("page found")
 
-// authorizePart lets a caller that is limited to some repositories read only the parts of a plan. It gets a plan's ID
-// from createPlan, which checks the repository.
+// authorizePart lets a caller that is limited to some repositories read only the parts of their plans.
 func (s *Service) authorizePart(ctx context.Context, request protocol.PartRequest) error {
 	if !access.GetPrincipal(ctx).IsLimited() {
 		return nil
@@ -25,7 +23,7 @@ func (s *Service) authorizePart(ctx context.Context, request protocol.PartReques
 		return protocol.Errorf(protocol.CodeForbidden, "a token with repository patterns must name the plan of part %s: upgrade the client", request.Part)
 	}
 
-	stored, err := s.loadPlan(ctx, request.Plan)
+	stored, err := s.loadVisiblePlan(ctx, request.Plan)
 	if err != nil || request.Index == 0 && request.Part == stored.Recipe {
 		return err
 	}
@@ -39,13 +37,12 @@ func (s *Service) authorizePart(ctx context.Context, request protocol.PartReques
 
 // authorizePage lets a caller that is limited to some repositories read only the pages of their manifests.
 func (s *Service) authorizePage(ctx context.Context, request protocol.PageRequest) error {
-	patterns := access.GetPrincipal(ctx).Repositories
-	if len(patterns) == 0 {
+	if !access.GetPrincipal(ctx).IsLimited() {
 		return nil
 	}
 
-	isAllowed, err := s.hasManifest(ctx, patterns, request.Manifest)
-	if isAllowed {
+	hidden, err := s.config.Visibility.FindHiddenManifests(ctx, request.Manifest)
+	if err == nil && len(hidden) == 0 {
 		_, err = manifest.Loader{Source: s.config.Packs, VisitPages: func(_ context.Context, pages []object.Digest) error {
 			if slices.Contains(pages, request.Page) {
 				return errPageFound
@@ -64,24 +61,32 @@ func (s *Service) authorizePage(ctx context.Context, request protocol.PageReques
 	}
 }
 
-// hasManifest reports whether a version of a repository that patterns allow has the manifest root.
-func (s *Service) hasManifest(ctx context.Context, patterns protocol.RepositoryPatterns, root object.Digest) (bool, error) {
-	for _, pattern := range patterns {
-		prefix, isPrefix := strings.CutSuffix(pattern, "*")
-		if !isPrefix {
-			prefix += "@"
-		}
-		records, _, err := s.config.Metadata.Versions().List(ctx, prefix)
-		if err != nil {
-			return false, err
-		}
+// loadVisiblePlan is loadPlan for a plan that a client has named.
+func (s *Service) loadVisiblePlan(ctx context.Context, id object.Digest) (*storedPlan, error) {
+	stored, err := s.loadPlan(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	hidden, err := s.config.Visibility.FindHiddenManifests(ctx, stored.Plan.Manifest)
+	if len(hidden) > 0 {
+		return nil, protocol.Errorf(protocol.CodeNotFound, "plan has expired: %s is for no manifest of the token's repositories", id)
+	}
+	return stored, err
+}
 
-		for _, record := range records {
-			version, err := manifest.DecodeVersion(record.Value.Content)
-			if err == nil && slices.ContainsFunc(version.Platforms, func(platform manifest.PlatformManifest) bool { return platform.Manifest == root }) {
-				return true, nil
-			}
+// removeHiddenBases limits request to the bases in the repositories of the caller of ctx, because a delta reveals much
+// of its base. The caller must learn of the returned ones only what it learns of absent ones.
+func (s *Service) removeHiddenBases(ctx context.Context, request *protocol.PlanRequest) (hidden []object.Digest, err error) {
+	if request.Base != nil {
+		request.Base = &protocol.BaseDescription{Outline: request.Base.Outline, Diff: request.Base.Diff, Repositories: access.GetPrincipal(ctx).Repositories}
+		return nil, nil
+	}
+
+	if hidden, err = s.config.Visibility.FindHiddenManifests(ctx, request.Bases...); len(hidden) > 0 {
+		request.Bases = slices.DeleteFunc(slices.Clone(request.Bases), func(base object.Digest) bool { return slices.Contains(hidden, base) })
+		if request.Mode == protocol.PlanComplete {
+			request.Mode = protocol.PlanManifestOnly
 		}
 	}
-	return false, nil
+	return hidden, err
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 )
@@ -108,4 +109,53 @@ func TestRobotOfAPausedSiteGetsNoPlan(t *testing.T) {
 	request.Epoch = session.Decision.Epoch
 	require.ErrorContains(t, callForError(f, robot, protocol.CreatePlan, request), "paused")
 	require.ErrorContains(t, callForError(f, robot, protocol.ReadPage, protocol.PageRequest{Epoch: request.Epoch, Page: request.Manifest}), "paused")
+}
+
+func (f fixture) limitClient(scope protocol.Scope) fixture {
+	f.registry = f.cluster.NewClient(f.cluster.CreateLimitedToken(protocol.CreateTokenRequest{Scope: scope, Repositories: []string{"acme/*"}}))
+	return f
+}
+
+func TestLimitedTokenGetsNoDeltaAgainstAnotherRepository(t *testing.T) {
+	f := startFixture(t, 1)
+	allowed, forbidden := f.pushTwoRepositories()
+	limited := f.limitClient(protocol.ScopePull)
+
+	named := allowed
+	named.Bases = []object.Digest{forbidden.Manifest}
+	response := servertest.CallRoute(t, limited.registry, protocol.CreatePlan, named)
+	require.Equal(t, named.Bases, response.UnknownBases)
+	named.Bases = []object.Digest{object.ComputeDigest([]byte("absent"))}
+	require.Equal(t, response.Plan, servertest.CallRoute(t, limited.registry, protocol.CreatePlan, named).Plan, "a hidden base looks like an absent one")
+
+	target, err := manifest.Load(t.Context(), f.cluster.Nodes[0].Packs, allowed.Manifest)
+	require.NoError(t, err)
+	base, err := manifest.Load(t.Context(), f.cluster.Nodes[0].Packs, forbidden.Manifest)
+	require.NoError(t, err)
+	diff, _, err := manifest.EncodeDiff(base, manifest.Bases{target}, nil)
+	require.NoError(t, err)
+	described := allowed
+	described.Mode, described.Base = protocol.PlanContentOnly, &protocol.BaseDescription{Diff: diff}
+	_, deltaSize := f.requestPlan(described, forbidden.Manifest)
+	require.Less(t, deltaSize, int64(programSize/10))
+	_, limitedSize := limited.requestPlan(described, forbidden.Manifest)
+	require.GreaterOrEqual(t, limitedSize, int64(programSize))
+
+	plan, _ := f.requestPlan(forbidden)
+	require.Error(t, callForError(f, limited.registry, protocol.GetDescriptor, protocol.DescriptorRequest{Plan: plan.ID, Index: 1}))
+}
+
+func TestDeletedVersionRemainsABaseForLimitedTokens(t *testing.T) {
+	f := startFixture(t, 1)
+	previous, next := f.pushTwoRepositories()
+	next.Repository = previous.Repository
+	servertest.CallRoute(t, f.registry, protocol.SetTag, protocol.SetTagRequest{RequestID: protocol.GenerateRequestID(), Source: forbiddenTag, Target: allowedTag})
+	require.NoError(t, f.cluster.Nodes[0].Metadata.DeleteVersion(t.Context(), protocol.DeleteRequest{
+		RequestID: protocol.GenerateRequestID(), Reference: protocol.Reference{Repository: previous.Repository, Digest: previous.Version},
+	}))
+	f.cluster.StopNode(0)
+	f.cluster.StartStoppedNodes()
+
+	_, deltaSize := f.limitClient(protocol.ScopePull).requestPlan(next, previous.Manifest)
+	require.Less(t, deltaSize, int64(programSize/10))
 }

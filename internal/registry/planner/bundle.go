@@ -21,7 +21,7 @@ func (s *Service) getDescriptor(ctx context.Context, request protocol.Descriptor
 	if err := s.config.CheckEpoch(ctx, request.Epoch); err != nil {
 		return signed, err
 	}
-	stored, err := s.loadPlan(ctx, request.Plan)
+	stored, err := s.loadVisiblePlan(ctx, request.Plan)
 	if err != nil {
 		return signed, err
 	}

@@ -24,7 +24,7 @@ func (s *Service) CreatePlan(ctx context.Context, request protocol.PlanRequest) 
 // or are not available soon. The client then requests them, and gets any error.
 func (s *Service) readSmallPlan(ctx context.Context, stored *storedPlan, maxBytes int64) ([]protocol.Signed[protocol.Descriptor], [][]byte) {
 	maxBytes = min(maxBytes, protocol.MaxInlineBytes)
-	if maxBytes <= 0 || len(stored.UnknownBases) > 0 { // The client may describe those, and request another plan.
+	if maxBytes <= 0 {
 		return nil, nil
 	}
 	if len(stored.Bundles) > maxInlineBundleCount || stored.countBytesWithoutBase() > maxCompressionRatio*maxBytes {

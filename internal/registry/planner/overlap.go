@@ -18,14 +18,14 @@ func (s *Service) comparePlans(ctx context.Context, request protocol.ComparisonR
 	if len(request.Others) > protocol.MaxComparedPlans {
 		return nil, protocol.Errorf(protocol.CodeInvalid, "a comparison names %d plans; the limit is %d", len(request.Others), protocol.MaxComparedPlans)
 	}
-	stored, err := s.loadPlan(ctx, request.Plan)
+	stored, err := s.loadVisiblePlan(ctx, request.Plan)
 	if err != nil {
 		return nil, err
 	}
 
 	required := stored.indexOutputs()
 	for _, otherID := range request.Others {
-		other, err := s.loadPlan(ctx, otherID)
+		other, err := s.loadVisiblePlan(ctx, otherID)
 		if protocol.HasCode(err, protocol.CodeNotFound) {
 			continue
 		}

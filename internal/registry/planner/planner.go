@@ -18,6 +18,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
+	"github.com/wisp-registry/wisp/internal/registry/visibility"
 )
 
 // Capacities of the in-memory caches, in bytes.
@@ -37,10 +38,11 @@ const encoderMemory = 1536 << 20
 
 // Config holds the dependencies of a Service.
 type Config struct {
-	NodeName string
-	Signer   protocol.Signer
-	Metadata *metadata.Store
-	Packs    *packstore.Store
+	NodeName   string
+	Signer     protocol.Signer
+	Metadata   *metadata.Store
+	Packs      *packstore.Store
+	Visibility *visibility.Index
 	// SpoolDirectory holds the temporary files of encoders. It must be on a disk, which os.TempDir() often is not.
 	SpoolDirectory string
 	// Transport carries requests to other nodes.

@@ -3,11 +3,14 @@ package planner
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/recipe"
+	"github.com/wisp-registry/wisp/internal/registry/access"
 )
 
 // maxDescribedEntryFactor limits the entries of a described base, and thus its memory, relative to those of the target.
@@ -32,7 +35,7 @@ func buildOutlinePlan(request protocol.PlanRequest, target *manifest.Manifest) (
 	return output, nil
 }
 
-// loadBase returns a base of request. If the request describes it, the files that the registry lacks are added to isLost.
+// loadBase returns a base of request. If the request describes it, the files that the registry lacks or hides are added to isLost.
 func (s *Service) loadBase(ctx context.Context, request protocol.PlanRequest, root object.Digest, target *manifest.Manifest, isLost map[object.Digest]bool,
 ) (*manifest.Manifest, error) {
 	if request.Base == nil {
@@ -44,10 +47,18 @@ func (s *Service) loadBase(ctx context.Context, request protocol.PlanRequest, ro
 	}
 
 	inTarget := manifest.Bases{target}.IndexObjects()
-	for _, info := range base.Objects() {
-		if _, found := inTarget[info.Digest]; found {
-			continue
-		}
+	replaced := slices.DeleteFunc(slices.Clone(base.Objects()), func(info object.Info) bool {
+		_, found := inTarget[info.Digest]
+		return found
+	})
+	requester := access.WithPrincipal(ctx, access.Principal{Repositories: request.Base.Repositories})
+	isHidden, err := s.config.Visibility.FindHiddenObjects(requester, object.ListDigests(replaced))
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(isLost, isHidden)
+
+	for _, info := range replaced {
 		reader, err := s.config.Packs.OpenObject(ctx, info.Digest)
 		if err != nil && !errors.Is(err, object.ErrNotFound) {
 			return nil, err

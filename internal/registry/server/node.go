@@ -23,6 +23,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/ingest"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
+	"github.com/wisp-registry/wisp/internal/registry/visibility"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
 
@@ -48,6 +49,7 @@ type Node struct {
 	transport     *http.Transport
 	backend       metadata.Backend
 	platformGuard ingest.PlatformGuard
+	visibility    *visibility.Index
 	// member is nil with external etcd.
 	member      *cluster.Member
 	server      *http.Server

@@ -19,6 +19,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 	"github.com/wisp-registry/wisp/internal/registry/planner"
 	"github.com/wisp-registry/wisp/internal/registry/standby"
+	"github.com/wisp-registry/wisp/internal/registry/visibility"
 )
 
 // openServices opens every service in dependency order and registers its routes. ctx bounds only the call.
@@ -53,8 +54,11 @@ func (n *Node) openStorageServices(ctx context.Context, router *access.Router) (
 	n.Collector = gc.NewService(n.Metadata, n.Packs, n.logger)
 	n.Collector.RegisterRoutes(router)
 	backup.Service{ClusterID: n.config.ClusterID, Metadata: n.Metadata, Packs: n.Packs, Collector: n.Collector}.RegisterRoutes(router)
+	if n.visibility, err = visibility.NewIndex(ctx, n.Metadata, n.Packs); err != nil {
+		return err
+	}
 	ingestService := ingest.New(n.Metadata, n.Packs)
-	ingestService.PlatformGuard = &n.platformGuard
+	ingestService.PlatformGuard, ingestService.Visibility = &n.platformGuard, n.visibility
 	ingestService.RegisterRoutes(router)
 	n.Collector.AddRootProvider(listingcache.Register(router, n.Metadata, n.Packs))
 	ociService := distribution.NewService(distribution.Config{PlatformGuard: &n.platformGuard, Metadata: n.Metadata, Packs: n.Packs, Logger: n.logger, KeepsOriginalLayers: n.config.KeepsOriginalLayers})
@@ -95,7 +99,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 
 	plannerService := planner.NewService(planner.Config{
 		NodeName: n.config.Name, Signer: n.credentials.Signer, Metadata: n.Metadata, Packs: n.Packs, SpoolDirectory: n.dataDirectory,
-		Transport: n.transport, CheckEpoch: leaseService.CheckEpoch, Logger: n.logger,
+		Transport: n.transport, CheckEpoch: leaseService.CheckEpoch, Visibility: n.visibility, Logger: n.logger,
 	})
 	n.deferStop(plannerService.Close)
 	leaseService.SetPlanner(plannerService.CreatePlan)

@@ -52,6 +52,8 @@ type Pack struct {
 	Replicas []Replica    `cbor:"4,keyasint"`
 	// MayUseReserve is set while a collection uploads the pack: see replica.WriteRequest.
 	MayUseReserve bool `cbor:"5,keyasint,omitempty"`
+	// Uploader is the ID of the token that supplied the content of every object in the pack, or empty.
+	Uploader string `cbor:"6,keyasint,omitempty"`
 }
 
 // GetFile returns the file of one of the pack's replicas.

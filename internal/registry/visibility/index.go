@@ -1,0 +1,97 @@
+// Package visibility decides which of the content that all repositories share a token with repository patterns may use.
+// Knowing a digest grants nothing, because build logs and SBOMs publish digests.
+package visibility
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/packstore"
+)
+
+// version is the part of a metadata.Version that every node keeps in memory.
+type version struct {
+	// Version has only the repository and the time of creation.
+	metadata.Version
+	digest    object.Digest
+	manifests []object.Digest
+}
+
+// UnmarshalCBOR decodes a metadata.Version.
+func (v *version) UnmarshalCBOR(encoded []byte) error {
+	if err := protocol.Unmarshal(encoded, &v.Version); err != nil {
+		return err
+	}
+	v.digest, v.manifests = v.Reference().Digest, v.ListManifests()
+	v.Content, v.Layers = nil, nil
+	return nil
+}
+
+// Index knows the manifests of each repository. It is safe for concurrent use. A nil Index serves only callers without
+// repository patterns.
+type Index struct {
+	metadata *metadata.Store
+	packs    *packstore.Store
+	// versions has the existing versions, and deletedVersions those that sites may still hold.
+	versions, deletedVersions *metadata.Mirror[version]
+
+	mutex sync.RWMutex
+	// repositories is keyed by manifest. It only grows, because a repository's tokens could read whatever it once had.
+	repositories map[object.Digest][]string
+}
+
+// NewIndex returns an Index that stays current until store closes.
+func NewIndex(ctx context.Context, store *metadata.Store, packs *packstore.Store) (_ *Index, err error) {
+	x := &Index{metadata: store, packs: packs, repositories: map[object.Digest][]string{}}
+	if x.versions, err = metadata.NewMirror(ctx, metadata.NewView[version](store.Versions())); err != nil {
+		return nil, err
+	}
+	if x.deletedVersions, err = metadata.NewMirror(ctx, metadata.NewView[version](store.DeletedVersions())); err != nil {
+		return nil, err
+	}
+
+	x.versions.Observe(x.addVersion)
+	x.deletedVersions.Observe(x.addVersion)
+	return x, nil
+}
+
+func (x *Index) addVersion(record metadata.Record[version]) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for _, root := range record.Value.manifests {
+		if !slices.Contains(x.repositories[root], record.Value.Repository) {
+			x.repositories[root] = append(x.repositories[root], record.Value.Repository)
+		}
+	}
+}
+
+// FindHiddenManifests returns, in order, those of roots that no repository of the caller of ctx has had. It returns
+// none for a caller without repository patterns, and does no I/O if the result is empty.
+func (x *Index) FindHiddenManifests(ctx context.Context, roots ...object.Digest) ([]object.Digest, error) {
+	patterns := access.GetPrincipal(ctx).Repositories
+	if len(patterns) == 0 {
+		return nil, nil
+	}
+	isVisible := func(root object.Digest) bool {
+		x.mutex.RLock()
+		defer x.mutex.RUnlock()
+		return slices.ContainsFunc(x.repositories[root], patterns.Allows)
+	}
+
+	hidden := slices.DeleteFunc(slices.Clone(roots), isVisible)
+	for _, mirror := range []*metadata.Mirror[version]{x.versions, x.deletedVersions} {
+		if len(hidden) == 0 {
+			break
+		}
+		if err := mirror.Sync(ctx); err != nil {
+			return nil, err
+		}
+		hidden = slices.DeleteFunc(hidden, isVisible)
+	}
+	return hidden, nil
+}
