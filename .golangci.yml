@@ -4,6 +4,7 @@ linters:
   enable: [bodyclose, copyloopvar, depguard, errorlint, gocritic, misspell, nolintlint, revive, unconvert, usestdlibvars]
   settings:
     nolintlint: {require-explanation: true, require-specific: true}
+    errcheck: {exclude-functions: [github.com/wisp-registry/wisp/internal/immutable.RemoveAll]} # The preset exempts os.RemoveAll.
     depguard:
       # Imports point downward: cli, lab, registry and agent, client, transport, protocol, formats, utilities.
       rules:

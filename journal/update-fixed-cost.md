@@ -58,7 +58,7 @@ in its index page bounds its rank; the planner runs that splice itself and sends
 | The immutable flag, and directory mtimes | `rm -r` of a data directory fails halfway, after deleting the identity. It needs root and filesystem support |
 | Directory mtimes alone | They miss a write to a file |
 | fs-verity | Needs a filesystem feature and a kernel option that cannot be assumed |
-| inotify in the agent | Chosen. A start without a running agent, or before its first pass after a boot, still looks up every file |
+| inotify in the agent | Chosen at first; starts now use [the flag](immutable-objects.md). A start without a running agent, or before its first pass after a boot, still looks up every file |
 
 A start asks the agent through a socket, and the agent reads its pending events before it answers, so a write that has returned is never
 missed and a paused agent only costs 200 ms. Files can still be overwritten by root; that is detected, not prevented.

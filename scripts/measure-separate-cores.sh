@@ -6,7 +6,7 @@ set -euo pipefail
 agent_cores=${5:?usage: $0 CORPUS WISP_LAB WISP NODE_CORES AGENT_CORES}
 wisp=$(realpath "$3")
 directory=$(mktemp -d)
-trap 'rm -rf "$directory"' EXIT
+trap 'chattr -R -f -i "$directory" || true; rm -rf "$directory"' EXIT
 
 cat >"$directory/scenario.toml" <<'TOML'
 version = 1

@@ -70,6 +70,7 @@ func getStateDirectory(dataDirectory string) string { return filepath.Join(dataD
 type robot struct {
 	store     *store.Store
 	stopWatch func()
+	logger    *slog.Logger
 	registry  *client.Client
 	// mesh and trustStore are nil, and enrollment has only its Trust, outside of a site.
 	mesh        *peer.Mesh
@@ -86,13 +87,12 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 	if err != nil {
 		return nil, err
 	}
-	r, objects := &robot{store: imageStore}, updater.NewObjects(imageStore)
-	if r.stopWatch, err = imageStore.Watch(); err != nil {
-		r.stopWatch = func() {}
-		config.Logger.Info("updates and starts will look up every file", "cause", err)
-	}
-	if _, err := imageStore.CheckImages(ctx); err != nil {
-		return nil, err
+	r, objects := &robot{store: imageStore, stopWatch: imageStore.Watch(), logger: config.Logger}, updater.NewObjects(imageStore)
+	// The daemon checks a sealed store too, because fsck may remove a file without a change to its directory's inode.
+	if !isTransient || !imageStore.IsSealed() {
+		if _, err := imageStore.CheckImages(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if enrolled != nil {
 		err = r.joinSite(config, enrolled, objects)

@@ -80,7 +80,7 @@ func (o operation[Request, Response]) executeCommand(ctx context.Context, comman
 	}
 	err = r.runTask(ctx, func(ctx context.Context) (err error) {
 		defer command.startProgress(ctx, func(context.Context) Status { return r.getStatus() })()
-		response, err = o.perform(ctx, r, request)
+		r.runSealed(ctx, func() { response, err = o.perform(ctx, r, request) })
 		return err
 	})
 	return response, err

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/immutable"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/testenv"
@@ -97,6 +98,7 @@ func (r *testRobot) corruptFile(path string, size int) {
 	objectPath := r.getObjectPath(path, size)
 	info, err := os.Stat(objectPath)
 	require.NoError(t, err)
+	require.NoError(t, immutable.ClearFlag(objectPath))
 	require.NoError(t, os.Chmod(objectPath, 0o644))
 	require.NoError(t, os.WriteFile(objectPath, make([]byte, size), 0))
 	require.NoError(t, os.Chtimes(objectPath, info.ModTime(), info.ModTime()))

@@ -114,12 +114,13 @@ func (d *daemon) runRobot(ctx context.Context, config Config) error {
 		group.Go(func() { supervisor.Run(ctx) })
 		group.Go(func() { d.robot.maintainStore(ctx, config.Logger) })
 		group.Go(func() { d.robot.keepSpaceFree(ctx, config.Logger) })
-		group.Go(func() { d.robot.keepInodesVerified(ctx, config.Logger) })
+		group.Go(func() { d.robot.keepStoreSealed(ctx) })
 		runScrubs(ctx, func() {
 			_, err := d.robot.store.Verify(ctx)
 			if err = errors.Join(err, d.robot.updater.RepairImages(ctx)); err != nil {
 				config.Logger.Warn("scrub the store", "error", err)
 			}
+			d.robot.sealStore(ctx) // A cleared flag causes no event.
 		})
 		if cause := context.Cause(ctx); errors.Is(cause, selfupdate.ErrRestart) {
 			return cause

@@ -1,12 +1,12 @@
 package agent_test
 
 import (
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/immutable"
 )
 
 const otherTag = "app:other"
@@ -14,7 +14,7 @@ const otherTag = "app:other"
 var damageFunctions = map[string]func(r *testRobot, path string, size int){
 	"corrupt": (*testRobot).corruptFile,
 	"deleted": func(r *testRobot, path string, size int) {
-		require.NoError(r.site, os.Remove(r.getObjectPath(path, size)))
+		require.NoError(r.site, immutable.RemoveAll(r.getObjectPath(path, size)))
 	},
 }
 
@@ -73,7 +73,7 @@ func TestLostManifestPageCostsNoFile(t *testing.T) {
 	require.NoError(t, err)
 	images, err := imageStore.ListImages(t.Context())
 	require.NoError(t, err)
-	require.NoError(t, os.Remove(imageStore.GetObjectPath(images[0].Manifest)))
+	require.NoError(t, immutable.RemoveAll(imageStore.GetObjectPath(images[0].Manifest)))
 	s.uplinkBytes.Store(0)
 	next := fileSizes{"base": 2*mebibyte + 1000, "added": mebibyte}
 	s.requireImage(followedTag, s.pushImage(followedTag, next), next, robot)

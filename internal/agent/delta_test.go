@@ -1,12 +1,12 @@
 package agent_test
 
 import (
-	"os"
 	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/immutable"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -53,7 +53,7 @@ func TestUpdateRestoresReusedFileThatWasDeleted(t *testing.T) {
 			s := startSite(t)
 			robots := s.startAgents(robotCount)
 			s.requireImage(followedTag, s.pushImage(followedTag, firstBuild), firstBuild, robots...)
-			require.NoError(t, os.Remove(robots[0].getObjectPath("base", 2*mebibyte)))
+			require.NoError(t, immutable.RemoveAll(robots[0].getObjectPath("base", 2*mebibyte)))
 			s.uplinkBytes.Store(0)
 			s.requireImage(followedTag, s.pushImage(followedTag, secondBuild), secondBuild, robots...)
 			s.requireUplinkBytes(uplinkBytes)

@@ -8,14 +8,16 @@ import (
 
 	"github.com/cenkalti/backoff/v5"
 
+	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/notify"
 )
 
 const (
 	maintenanceInterval = 2 * time.Second
 	// futileCollectionDelay follows a collection that found all older images in use.
-	futileCollectionDelay     = time.Minute
-	inodeVerificationInterval = time.Minute
+	futileCollectionDelay = time.Minute
+	// minSealingInterval limits the passes over all objects while another process keeps changing the store.
+	minSealingInterval = time.Minute
 	// maxRepairInterval separates the attempts to repair an image whose content is unavailable.
 	maxRepairInterval = 5 * time.Minute
 )
@@ -73,15 +75,32 @@ func (r *robot) keepSpaceFree(ctx context.Context, logger *slog.Logger) {
 	}
 }
 
-// keepInodesVerified spares starts the lookup of each file, also after another process has changed the store.
-func (r *robot) keepInodesVerified(ctx context.Context, logger *slog.Logger) {
-	for delay := time.Duration(0); notify.Sleep(ctx, delay) == nil; delay = inodeVerificationInterval {
-		if !r.store.NeedsInodeVerification() {
-			continue
+// keepStoreSealed spares starts the lookup of each file, also after another process has changed the store.
+func (r *robot) keepStoreSealed(ctx context.Context) {
+	r.sealStore(ctx)
+	for delay := maintenanceInterval; notify.Sleep(ctx, delay) == nil; {
+		if delay = maintenanceInterval; r.store.NeedsSealing() {
+			r.sealStore(ctx)
+			delay = minSealingInterval
 		}
-		if err := r.store.VerifyInodes(ctx); err != nil && ctx.Err() == nil {
-			logger.Warn("verify the store's inodes", "error", err)
-		}
+	}
+}
+
+// runSealed is keepStoreSealed for a command, which no agent may follow.
+func (r *robot) runSealed(ctx context.Context, task func()) {
+	if r.store.NeedsSealing() {
+		r.sealStore(ctx)
+	}
+	if task(); r.store.NeedsSealing() {
+		r.sealStore(ctx)
+	}
+}
+
+func (r *robot) sealStore(ctx context.Context) {
+	if err := r.store.SealObjects(ctx); errors.Is(err, store.ErrUnsealable) {
+		r.logger.Debug("starts will look up every file", "cause", err)
+	} else if err != nil && ctx.Err() == nil {
+		r.logger.Warn("seal the store", "error", err)
 	}
 }
 

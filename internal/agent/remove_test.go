@@ -1,10 +1,15 @@
 package agent_test
 
 import (
+	"errors"
+	"os"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestRemoveDeletesOnlyUnfollowedReferences(t *testing.T) {
@@ -31,4 +36,35 @@ func TestRemoveDeletesOnlyUnfollowedReferences(t *testing.T) {
 	r.isUplinkDown.Store(true)
 	require.NoError(t, removeReference(followedTag))
 	require.Empty(t, r.getStatus().Images)
+}
+
+func TestWipeDeletesImmutableFilesAndKeepsTheIdentity(t *testing.T) {
+	testenv.RequireRoot(t)
+	s := startSite(t)
+	r, mountPoint := s.startAgents(1)[0], t.TempDir()
+	digest := s.pushImage(followedTag, firstBuild)
+	s.requireImage(followedTag, digest, firstBuild, r)
+	runCommand := func(arguments ...string) error {
+		_, err := s.runCommand("", "", append(arguments, "--data-dir", r.directory)...)
+		return err
+	}
+
+	require.ErrorContains(t, runCommand("wipe"), "an agent is already running")
+	r.stopAgent(syscall.SIGTERM)
+	require.NoError(t, runCommand("mount", followedTag, mountPoint))
+	wipeErr, writeErr := runCommand("wipe"), os.Truncate(mountPoint+"/first", 1)
+	require.NoError(t, errors.Join(writeErr, runCommand("unmount", mountPoint)))
+	require.ErrorContains(t, wipeErr, "1 mounts or containers")
+
+	require.ErrorIs(t, os.Remove(r.getObjectPath("first", mebibyte)), syscall.EPERM)
+	require.NoError(t, runCommand("wipe"))
+	require.NoDirExists(t, r.directory+"/store")
+	require.NoDirExists(t, r.directory+"/trees")
+	require.ErrorContains(t, runCommand("wipe"), "has no image store")
+
+	r.token = ""
+	require.Equal(t, digest, r.pullImage(followedTag).Digest)
+	imageStore, err := store.OpenExisting(r.directory)
+	require.NoError(t, err)
+	require.True(t, imageStore.IsSealed())
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/immutable"
 	"github.com/wisp-registry/wisp/internal/localcluster"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
@@ -59,7 +60,7 @@ func TestRegistryThatLostTagMovesIsReportedAndRecovers(t *testing.T) {
 	s.waitUntil("the robot has the last move", func() bool { return r.pullImage(followedTag).Digest == second })
 
 	s.restartRegistry(func(directory string) {
-		require.NoError(t, os.RemoveAll(directory))
+		require.NoError(t, immutable.RemoveAll(directory))
 		require.NoError(t, os.Rename(copyDirectory, directory))
 	})
 	s.waitUntil("the robot reports the loss", func() bool { return strings.Contains(r.getStatus().StallReason, "has lost moves of "+followedTag) })

@@ -48,6 +48,7 @@ func pruneImages(ctx context.Context, dataDirectory string) (store.CollectResult
 	if err != nil {
 		return store.CollectResult{}, err
 	}
+	defer imageStore.Watch()() // A watcher keeps the store sealed.
 	if err := imageStore.ReleaseAdoptedImages(); err != nil {
 		return store.CollectResult{}, err
 	}

@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/immutable"
 	"github.com/wisp-registry/wisp/internal/localcluster"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -51,7 +52,7 @@ func Run(ctx context.Context, executable string, progress io.Writer) ([]Result, 
 	if err != nil {
 		return nil, err
 	}
-	defer os.RemoveAll(directory)
+	defer immutable.RemoveAll(directory)
 	fmt.Fprintf(progress, "Starting %d registry nodes and a site of %d robots\n", localcluster.DefaultNodeCount, RobotCount)
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
 		Executable: executable, Directory: filepath.Join(directory, "registry"), Logger: slog.New(slog.DiscardHandler),

@@ -12,6 +12,8 @@ import (
 
 	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/immutable"
 )
 
 // RequireRoot skips the test unless it runs as root. When CI=true it fails instead.
@@ -41,9 +43,17 @@ func skipOutsideCI(t testing.TB, reason string) {
 	t.Skip(reason)
 }
 
-// BuildWisp returns the path of a wisp binary built from the working tree.
+// AllowImmutableFiles lets t remove its temporary directories although a robot has made files in them immutable.
+// Call it before the robot starts.
+func AllowImmutableFiles(t testing.TB) {
+	root := filepath.Dir(t.TempDir())
+	t.Cleanup(func() { require.NoError(t, immutable.ClearTree(root)) })
+}
+
+// BuildWisp returns the path of a wisp binary built from the working tree. It calls AllowImmutableFiles.
 func BuildWisp(t testing.TB) string {
 	t.Helper()
+	AllowImmutableFiles(t)
 	path, err := buildWispOnce()
 	require.NoError(t, err)
 	return path

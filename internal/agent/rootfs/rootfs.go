@@ -31,6 +31,10 @@ func NewManager(dataDirectory string) (*Manager, error) {
 	if err != nil {
 		return nil, err
 	}
+	return newManager(dataDirectory, imageStore)
+}
+
+func newManager(dataDirectory string, imageStore *store.Store) (*Manager, error) {
 	treesDirectory, err := filepath.Abs(filepath.Join(dataDirectory, "trees"))
 	return &Manager{store: imageStore, treesDirectory: treesDirectory}, err
 }
@@ -64,6 +68,24 @@ func (m *Manager) RemoveUnusedFiles() {
 	if err := m.removeUnusedTrees(); err != nil {
 		slog.Warn("cannot remove the layers of old images", "error", err)
 	}
+}
+
+// RemoveLayers removes all layers of dataDirectory, whose store is imageStore. It fails if a mount or container exists.
+func RemoveLayers(dataDirectory string, imageStore *store.Store) error {
+	m, err := newManager(dataDirectory, imageStore)
+	if err != nil {
+		return err
+	}
+
+	m.removeStaleInstances()
+	instances, err := imageStore.ListInstances()
+	if err != nil {
+		return err
+	}
+	if len(instances) > 0 {
+		return fmt.Errorf("%d mounts or containers use its images; \"findmnt -t overlay\" lists the mounts, with the source %s*", len(instances), mountSourcePrefix)
+	}
+	return os.RemoveAll(m.treesDirectory)
 }
 
 func requireRoot() error {

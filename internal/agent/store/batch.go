@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/wisp-registry/wisp/internal/immutable"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
@@ -236,17 +237,30 @@ func (b *Batch) moveObjects(digests []object.Digest, paths map[object.Digest]str
 		return err
 	}
 	fingerprints := make([]fingerprint, len(digests))
-	for index, digest := range digests {
-		if err := b.store.watcher.changeObject(digest, func() error { return os.Rename(paths[digest], b.store.GetObjectPath(digest)) }); err != nil {
-			return err
-		}
-		b.store.unclaimed.Store(digest, nil)
-		if fingerprints[index], err = b.store.statFingerprint(digest); err != nil {
-			return err
+	err = b.store.changeObjects(digests, func(index int, epoch watchEpoch) (err error) {
+		fingerprints[index], err = b.store.addObject(digests[index], paths[digests[index]], epoch)
+		return err
+	})
+	if err == nil {
+		b.store.recordFingerprints(fingerprints)
+	}
+	return err
+}
+
+// addObject moves a verified file into the store. A watcher also makes it immutable.
+func (s *Store) addObject(digest object.Digest, stagedPath string, epoch watchEpoch) (fingerprint, error) {
+	path := s.GetObjectPath(digest)
+	if err := immutable.RunUnprotected(path, func() error { return unix.Rename(stagedPath, path) }); err != nil {
+		return 0, &os.LinkError{Op: "rename", Old: stagedPath, New: path, Err: err}
+	}
+	s.unclaimed.Store(digest, nil)
+
+	if epoch != 0 && uint64(epoch) != s.watcher.unsealableEpoch.Load() {
+		if _, err := s.protectObject(digest); err != nil {
+			s.watcher.unsealableEpoch.Store(uint64(epoch))
 		}
 	}
-	b.store.recordFingerprints(fingerprints)
-	return nil
+	return s.statFingerprint(digest)
 }
 
 // Close discards uncommitted objects and releases the reservations.

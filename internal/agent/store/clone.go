@@ -13,7 +13,7 @@ import (
 // Clone creates a store in dataDirectory with the tags and images of s and hardlinks to its objects.
 // dataDirectory must be on the same filesystem and must not have a store. Linking changes each object's
 // ctime, so the next OpenImage in each store rehashes the image once; updates rehash nothing.
-// The clone is not synced: it is meant for seeding test robots.
+// Neither store can be sealed while they share an object, and the clone is not synced: it is meant for seeding test robots.
 func (s *Store) Clone(ctx context.Context, dataDirectory string) (*Store, error) {
 	clone, err := newStore(dataDirectory)
 	if err != nil {
@@ -35,7 +35,7 @@ func (s *Store) Clone(ctx context.Context, dataDirectory string) (*Store, error)
 	if err != nil {
 		return nil, err
 	}
-	if err := clone.createLayout(); err != nil {
+	if err := errors.Join(clone.createLayout(), s.UnsealObjects()); err != nil {
 		return nil, err
 	}
 	err = runInParallel(ctx, len(digests), func(index int) error {

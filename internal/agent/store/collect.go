@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/wisp-registry/wisp/internal/immutable"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
@@ -68,10 +69,8 @@ func (s *Store) executeCollection(ctx context.Context, plan *collectionPlan) (Co
 	if err != nil {
 		return CollectResult{}, err
 	}
-	for digest := range plan.garbage {
-		if err := s.removeObject(digest); err != nil {
-			return CollectResult{}, err
-		}
+	if err := s.removeObjects(slices.Collect(maps.Keys(plan.garbage))); err != nil {
+		return CollectResult{}, err
 	}
 
 	if !isAnyInUse {
@@ -105,12 +104,15 @@ func (s *Store) restorePinnedImages(ctx context.Context, plan *collectionPlan) (
 	}))
 }
 
-func (s *Store) removeObject(digest object.Digest) error {
-	err := s.watcher.changeObject(digest, func() error { return os.RemoveAll(s.GetObjectPath(digest)) })
-	if err != nil && s.hasDamagedInode(digest) {
-		return s.replaceShard(int(digest[0]))
+func (s *Store) removeObjects(digests []object.Digest) error {
+	removeObject := func(index int, _ watchEpoch) error { return immutable.RemoveAll(s.GetObjectPath(digests[index])) }
+	if err := s.changeObjects(digests, removeObject); !isDiskError(err) {
+		return err
 	}
-	return err
+	if err := s.freeDamagedNames(digests); err != nil {
+		return err
+	}
+	return s.changeObjects(digests, removeObject)
 }
 
 // scanObjects returns every object with a size of zero, and compacts the fingerprint file.

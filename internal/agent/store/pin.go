@@ -31,7 +31,7 @@ func (s *Store) OpenImage(ctx context.Context, reference string) (*PinnedImage, 
 	return s.openImage(ctx, reference, true)
 }
 
-// PinImage is OpenImage without the manifest. While an agent watches the store, it reads no object.
+// PinImage is OpenImage without the manifest. In a sealed store, it reads no object.
 func (s *Store) PinImage(ctx context.Context, reference string) (*PinnedImage, error) {
 	return s.openImage(ctx, reference, false)
 }
@@ -42,8 +42,8 @@ func (s *Store) openImage(ctx context.Context, reference string, needsManifest b
 		return nil, err
 	}
 
-	// The state is read second, because the watcher may record damage before it answers.
-	isVerified := s.areObjectsVerified(ctx) && s.HoldsImage(pinned.Image)
+	// The state is read second, because the watcher may record damage before it renews the seal.
+	isVerified := s.IsSealed() && s.HoldsImage(pinned.Image)
 	var loaded *manifest.Manifest
 	if needsManifest || !isVerified {
 		loaded, err = manifest.Loader{Source: s}.Load(ctx, pinned.Image.Manifest)

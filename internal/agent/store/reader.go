@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/immutable"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
@@ -209,7 +210,8 @@ func (s *Store) quarantineObject(digest object.Digest, inodeNumber uint64) error
 	err := unix.Stat(path, &current)
 	if err == nil && current.Ino == inodeNumber {
 		_ = os.Mkdir(s.getPath(quarantineDirectory), privateMode) // The rename reports a directory that is absent.
-		if err = os.Rename(path, s.getPath(quarantineDirectory, digest.Hex())); err == nil {
+		err = immutable.RunUnprotected(path, func() error { return os.Rename(path, s.getPath(quarantineDirectory, digest.Hex())) })
+		if err == nil {
 			slog.Warn("quarantined a corrupt object", "digest", digest)
 			s.clearSuspect(digest)
 			s.requestRecheck()

@@ -52,6 +52,7 @@ func (s *Store) CheckImages(ctx context.Context) ([]Damage, error) {
 		s.unrecordedCheck.Store(&unrecordedCheck{generation: current.Generation, requests: requests, damaged: damaged})
 	}
 	s.watcher.checkedEpoch.Store(uint64(epoch))
+	s.renewSeal()
 	return damaged, nil
 }
 

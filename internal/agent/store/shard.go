@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/immutable"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
@@ -37,7 +38,8 @@ func (s *Store) replaceShard(shard int) error {
 		if digest, err := parseHexDigest(name); err != nil || s.hasDamagedInode(digest) {
 			continue
 		}
-		if err := os.Link(s.getPath(shardPath, name), s.getPath(replacement, name)); ignoreAbsence(err) != nil {
+		path := s.getPath(shardPath, name)
+		if err := immutable.RunUnprotected(path, func() error { return os.Link(path, s.getPath(replacement, name)) }); ignoreAbsence(err) != nil {
 			return err
 		}
 	}

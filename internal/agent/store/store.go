@@ -94,6 +94,22 @@ func OpenExisting(dataDirectory string) (*Store, error) {
 	return s, nil
 }
 
+// OpenWithoutState is like OpenExisting, but accepts a store whose state files are lost.
+func OpenWithoutState(dataDirectory string) (*Store, error) {
+	if _, err := os.Stat(filepath.Join(GetDirectory(dataDirectory), layerDirectory)); err != nil {
+		return nil, fmt.Errorf("data directory %s has no image store: %w", dataDirectory, err)
+	}
+	return newStore(dataDirectory)
+}
+
+// RemoveAll deletes the store directory. No other process may be using it.
+func (s *Store) RemoveAll() error {
+	if err := s.UnsealObjects(); err != nil {
+		return err
+	}
+	return os.RemoveAll(s.directory)
+}
+
 // GetDirectory returns the store directory of dataDirectory.
 func GetDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, "store") }
 

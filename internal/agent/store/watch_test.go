@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,16 +13,20 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
 	"github.com/wisp-registry/wisp/internal/object"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func openWatchedStore(t *testing.T, dataDirectory string) *store.Store {
 	s := openStore(t, dataDirectory)
-	stop, err := s.Watch()
-	require.NoError(t, err)
-	t.Cleanup(stop)
-	require.NoError(t, s.VerifyInodes(t.Context()))
+	t.Cleanup(func() { require.NoError(t, s.UnsealObjects()) })
+	t.Cleanup(s.Watch())
+	sealIfPossible(t, s)
 	return s
+}
+
+func sealIfPossible(t *testing.T, s *store.Store) {
+	if err := s.SealObjects(t.Context()); !errors.Is(err, store.ErrUnsealable) {
+		require.NoError(t, err)
+	}
 }
 
 func newLargeImage(name string) *storetest.Image {
@@ -53,14 +58,15 @@ func TestWatchedStoreDetectsEveryChangeToAnObject(t *testing.T) {
 			batch := newBatch(t, s)
 			next := newLargeImage("second").PutObjects(t, batch, reference, 2)
 			require.NoError(t, batch.Commit(t.Context()))
-			require.False(t, s.NeedsInodeVerification(), "the store's own changes keep the watch valid")
+			require.False(t, s.NeedsSealing(), "the store's own changes keep the watch valid")
 
+			require.NoError(t, s.UnsealObjects()) // This is the state of a store without root.
 			damageObject(t, s)
-			require.True(t, s.NeedsInodeVerification())
+			require.True(t, s.NeedsSealing())
 			_, err := openStore(t, dataDirectory).PinImage(t.Context(), reference)
 			require.ErrorIs(t, err, store.ErrIncomplete)
 			require.ErrorIs(t, s.SetReady(t.Context(), next), store.ErrIncomplete)
-			require.NoError(t, s.VerifyInodes(t.Context()))
+			sealIfPossible(t, s)
 			_, err = openStore(t, dataDirectory).PinImage(t.Context(), reference)
 			require.ErrorIs(t, err, store.ErrIncomplete)
 		})
@@ -101,14 +107,6 @@ func TestWatchedStoreLooksUpOnlyChangedObjects(t *testing.T) {
 		require.NoError(t, err)
 	}), 200)
 	require.False(t, getInventory(t, s).HasUnreferencedContent)
-
-	testenv.WaitUntil(t, func() bool { // On a loaded machine the watcher may miss the timeout of a query.
-		return countOpens(t, s, func() {
-			pinned, err := openStore(t, dataDirectory).PinImage(t.Context(), reference)
-			require.NoError(t, err)
-			require.NoError(t, pinned.Close())
-		}) == 0
-	})
 }
 
 func TestDeferredCollectionsKeepTheLimits(t *testing.T) {

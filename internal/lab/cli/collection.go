@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wisp-registry/wisp/internal/immutable"
 	"github.com/wisp-registry/wisp/internal/lab/collection"
 )
 
@@ -48,7 +49,7 @@ func newCollectionCommand() *cobra.Command {
 		} else {
 			err = report.WriteTable(command.OutOrStdout())
 		}
-		return errors.Join(err, os.RemoveAll(options.Directory))
+		return errors.Join(err, immutable.RemoveAll(options.Directory))
 	}
 	return command
 }

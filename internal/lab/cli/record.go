@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wisp-registry/wisp/internal/immutable"
 	"github.com/wisp-registry/wisp/internal/lab/fault"
 	"github.com/wisp-registry/wisp/internal/lab/fault/workload"
 	"github.com/wisp-registry/wisp/internal/lab/history"
@@ -45,7 +46,7 @@ func (o *recordOptions) completeCommand(command *cobra.Command, requiredFlags []
 		if err != nil {
 			return err
 		}
-		defer os.RemoveAll(directory)
+		defer immutable.RemoveAll(directory)
 		recorder, err := history.OpenRecorder(o.historyPath)
 		if err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wisp-registry/wisp/internal/immutable"
 	"github.com/wisp-registry/wisp/internal/lab/scenario"
 	"github.com/wisp-registry/wisp/internal/lab/testbed"
 )
@@ -98,13 +99,13 @@ func removeRunState(options runOptions, hasPassed bool) error {
 	}
 	logDirectory := filepath.Join(options.Directory, testbed.LogDirectory)
 	if logs, _ := os.ReadDir(logDirectory); hasPassed || len(logs) == 0 {
-		return os.RemoveAll(options.Directory)
+		return immutable.RemoveAll(options.Directory)
 	}
 	options.Logger.Info("keeping the logs", "directory", logDirectory)
 	entries, err := os.ReadDir(options.Directory)
 	for _, entry := range entries {
 		if entry.Name() != testbed.LogDirectory {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(options.Directory, entry.Name())))
+			err = errors.Join(err, immutable.RemoveAll(filepath.Join(options.Directory, entry.Name())))
 		}
 	}
 	return err

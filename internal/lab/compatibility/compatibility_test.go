@@ -11,6 +11,7 @@ import (
 	"github.com/google/go-containerregistry/pkg/v1/remote"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/immutable"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/registry/server"
 )
@@ -91,7 +92,7 @@ func (d *deployment) requireRegistryContent() {
 		d.runCommand(d.Tokens["pull"], "pull --data-dir reader "+d.Images[key].getReference()+robotFlags)
 		d.requireExport("reader", d.Images[key].getReference(), key)
 	}
-	require.NoError(d.t, os.RemoveAll(d.getPath("reader")))
+	require.NoError(d.t, immutable.RemoveAll(d.getPath("reader")))
 	d.requireOCIContent()
 	_, err := d.tryCommand(d.Tokens["revoked"], "tag get app:stable")
 	require.ErrorContains(d.t, err, "revoked")

@@ -25,6 +25,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/delta/archivetest"
+	"github.com/wisp-registry/wisp/internal/immutable"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocitest"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
@@ -89,7 +90,7 @@ func (d *deployment) publishBuilds() {
 	d.updateAgentTwice()
 	d.pushBuild("candidate", 2, "app:candidate")
 	d.runCommand(d.Tokens["revoked"], "pull app:stable --data-dir revoked"+robotFlags)
-	require.NoError(d.t, os.RemoveAll(d.getPath("revoked")))
+	require.NoError(d.t, immutable.RemoveAll(d.getPath("revoked")))
 	d.runAsAdmin("tag set app:stable app:deleted")
 	d.runAsAdmin("tag delete app:deleted")
 	d.runAsAdmin("rollout start app:candidate app:stable --site depot")
@@ -108,7 +109,7 @@ func (d *deployment) updateAgentTwice() {
 	require.NoError(d.t, agent.Process.Signal(os.Interrupt))
 	require.NoError(d.t, agent.Wait())
 	require.NoError(d.t, os.RemoveAll(d.getPath("robot/agent/control.sock")))
-	require.NoError(d.t, os.RemoveAll(d.getPath("robot/store/watch.sock")))
+	require.NoError(d.t, os.RemoveAll(d.getPath("robot/store/seal")))
 }
 
 // listMembers returns the files of build 0, 1 or 2. They include an executable, a compressed file and weights.

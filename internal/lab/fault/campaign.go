@@ -8,6 +8,7 @@ import (
 	"os"
 	"sync"
 
+	"github.com/wisp-registry/wisp/internal/immutable"
 	"github.com/wisp-registry/wisp/internal/lab/history"
 )
 
@@ -81,7 +82,7 @@ func (c *Campaign) executeRun(ctx context.Context, options Options) {
 	}
 	verdicts := recorded.RunCheckers(0)
 	if err = errors.Join(err, history.JoinViolations(verdicts)); err == nil && !c.ShouldKeepLogs {
-		err = os.RemoveAll(options.Directory)
+		err = immutable.RemoveAll(options.Directory)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/immutable"
 	"github.com/wisp-registry/wisp/internal/lab/fault/workload"
 	"github.com/wisp-registry/wisp/internal/lab/history"
 	"github.com/wisp-registry/wisp/internal/lab/link"
@@ -190,7 +191,7 @@ func (f *fleet) wipeRobot(target *member) error {
 	if f.hasSharedName(target) {
 		return f.renameRobot(target)
 	}
-	return os.RemoveAll(target.DataDirectory)
+	return immutable.RemoveAll(target.DataDirectory)
 }
 
 func (f *fleet) hasSharedName(target *member) bool {
@@ -218,7 +219,7 @@ func (f *fleet) retireRobot(ctx context.Context, target *member, release func(co
 	}
 	f.members = slices.DeleteFunc(f.members, func(m *member) bool { return m == target })
 	_, err := f.registry.Admin.RunCommand(ctx, "robot", "remove", target.fleetName, "--site", target.site.Name)
-	return errors.Join(err, os.RemoveAll(target.DataDirectory))
+	return errors.Join(err, immutable.RemoveAll(target.DataDirectory))
 }
 
 func (f *fleet) stopRobot(ctx context.Context, target *member, release func(context.Context) error) error {

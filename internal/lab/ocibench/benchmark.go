@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"text/tabwriter"
 	"time"
+
+	"github.com/wisp-registry/wisp/internal/immutable"
 )
 
 // Options describes a benchmark.
@@ -63,7 +65,7 @@ func Run(ctx context.Context, options Options) (results []Result, err error) {
 			err = m.measureCollection(ctx)
 		}
 		m.registry.stop()
-		if err := errors.Join(err, os.RemoveAll(m.Directory)); err != nil {
+		if err := errors.Join(err, immutable.RemoveAll(m.Directory)); err != nil {
 			return nil, fmt.Errorf("measure %s: %w", selected.name, err)
 		}
 		results = append(results, m.Result)
@@ -119,7 +121,7 @@ func (m *measurement) measurePull(ctx context.Context) (float64, error) {
 	if err == nil && actual != m.lastDigest {
 		err = fmt.Errorf("pull: expected digest %s, actual digest %s", m.lastDigest, actual)
 	}
-	return seconds, errors.Join(err, os.RemoveAll(outputDirectory))
+	return seconds, errors.Join(err, immutable.RemoveAll(outputDirectory))
 }
 
 func (m *measurement) measureCollection(ctx context.Context) (err error) {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/agent"
+	"github.com/wisp-registry/wisp/internal/immutable"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
@@ -46,7 +47,7 @@ func (r *robot) verifyRelease(expected *version) {
 		for name, content := range expected.generateFiles(member) {
 			require.True(r.t, bytes.Equal(content, readFile(r.t, filepath.Join(directory, name))), "%s of %s is not from version %d", name, member, expected.number)
 		}
-		require.NoError(r.t, os.RemoveAll(directory))
+		require.NoError(r.t, immutable.RemoveAll(directory))
 	}
 }
 

@@ -20,6 +20,10 @@ func startDockerWithContainerdStore(t *testing.T, snapshotter string, agentFlags
 	f := newFixture(t)
 	f.startDaemon("wisp", append([]string{"agent", "--follow", reference, "--listen", "127.0.0.1:0", "--log-level", "warn"}, agentFlags(f)...)...)
 	f.startDaemon("containerd")
+	return f.startDockerOnContainerd(snapshotter)
+}
+
+func (f *fixture) startDockerOnContainerd(snapshotter string) *engine {
 	f.waitForOutput("", "ctr", "version")
 	return f.startDocker(`{"features": {"containerd-snapshotter": true}, "storage-driver": "`+snapshotter+`", "containerd": "`+f.directory+`/containerd.sock"}`, "--net")
 }

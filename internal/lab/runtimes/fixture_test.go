@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/immutable"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
@@ -73,7 +74,7 @@ func newFixture(t testing.TB) *fixture {
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		require.NoError(t, mount.UnmountRecursive(directory, unix.MNT_DETACH))
-		require.NoError(t, os.RemoveAll(directory))
+		require.NoError(t, immutable.RemoveAll(directory))
 	})
 	f := &fixture{t: t, directory: directory, cluster: servertest.Start(t, 1), ociAddress: findFreeAddress(t)}
 	f.store, err = store.Open(directory + "/data")

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
-	"github.com/wisp-registry/wisp/internal/object"
 )
 
 // podmanRecipe is the script of docs/reference/runtimes.md, for the arguments WISP DIRECTORY PODMAN_RUN...
@@ -123,7 +122,9 @@ func TestContainerdRefusesCorruptImageUntilRepaired(t *testing.T) {
 	f.cluster.StopNode(0)
 	f.startAgent()
 	f.waitForOutput("Committed", "ctr", "snapshots", "--snapshotter", "wisp", "list")
-	storetest.CorruptObject(t, f.store, object.ComputeDigest([]byte("first")), true)
+	objectPath := f.getObjectPath("first")
+	require.ErrorIs(t, os.WriteFile(objectPath, []byte("wrong"), 0), os.ErrPermission)
+	f.runProgram("sh", "-c", `printf wrong >corrupt && touch -r "$0" corrupt && chattr -i "$0" && mv -f corrupt "$0"`, objectPath)
 	command := f.newCommand("ctr run", "--rm", "--snapshotter", "wisp", containerdName, "refused", "true")
 	command.Stderr = nil
 	output, err := command.CombinedOutput()

@@ -41,6 +41,7 @@ func TestFleetRunsThroughAGateway(t *testing.T) {
 		return
 	}
 
+	testenv.AllowImmutableFiles(t)
 	content, err := os.ReadFile(filepath.Join(scenarioDirectory, "fleet", "smoke.toml"))
 	require.NoError(t, err)
 	fleet, err := ParseFleet(content)

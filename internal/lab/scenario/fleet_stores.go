@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/immutable"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/treediff"
@@ -59,7 +60,8 @@ func (i *storedImage) linkToNewStore(ctx context.Context, dataDirectory string) 
 		return err
 	}
 	for _, digest := range i.digests {
-		if err := os.Link(i.store.GetObjectPath(digest), target.GetObjectPath(digest)); err != nil && !errors.Is(err, fs.ErrExist) {
+		path := i.store.GetObjectPath(digest)
+		if err := immutable.RunUnprotected(path, func() error { return os.Link(path, target.GetObjectPath(digest)) }); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/immutable"
 	"github.com/wisp-registry/wisp/internal/lab/link"
 	"github.com/wisp-registry/wisp/internal/treediff"
 )
@@ -137,7 +138,7 @@ func (t *Testbed) SeedRobots(ctx context.Context, reference string, robots []*Ro
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(directory)
+	defer immutable.RemoveAll(directory)
 	if _, err := t.Admin.RunCommand(ctx, "pull", reference, "--data-dir", directory); err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/immutable"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 )
@@ -104,7 +105,7 @@ func (i *Image) MakeReady(t testing.TB, destination *store.Store, reference stri
 	return image
 }
 
-// CorruptObject inverts the first byte of an object. If keepsModTime is set, only the ctime changes.
+// CorruptObject makes an object mutable and inverts its first byte. If keepsModTime is set, only the ctime changes.
 func CorruptObject(t testing.TB, source *store.Store, digest object.Digest, keepsModTime bool) {
 	t.Helper()
 	objectPath := source.GetObjectPath(digest)
@@ -113,6 +114,7 @@ func CorruptObject(t testing.TB, source *store.Store, digest object.Digest, keep
 	content, err := os.ReadFile(objectPath)
 	require.NoError(t, err)
 	content[0] ^= 0xff
+	require.NoError(t, immutable.ClearFlag(objectPath))
 	require.NoError(t, os.Chmod(objectPath, 0o644))
 	require.NoError(t, os.WriteFile(objectPath, content, 0o644))
 	if keepsModTime {

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/immutable"
 	"github.com/wisp-registry/wisp/internal/lab/history"
 	"github.com/wisp-registry/wisp/internal/lab/testbed"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -126,7 +127,7 @@ func (w *worker) auditVersion(ctx context.Context, reference protocol.Reference)
 
 func (w *worker) fetchVersion(ctx context.Context, reference string) history.Operation {
 	directory := filepath.Join(w.Directory, w.name+"-fetch")
-	defer os.RemoveAll(directory)
+	defer immutable.RemoveAll(directory)
 	client, outputDirectory := w.Admin.WithEnvironment("WISP_DATA_DIR="+directory), filepath.Join(directory, "export")
 	return w.recordCall(history.Operation{Kind: history.KindFetch, Reference: reference}, func(operation *history.Operation) error {
 		if _, err := client.RunCommand(ctx, "pull", reference); err != nil {

@@ -1,0 +1,124 @@
+package store_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/immutable"
+	"github.com/wisp-registry/wisp/internal/testenv"
+)
+
+// openSealedStore returns a store with one image and without a watcher.
+func openSealedStore(t *testing.T) *store.Store {
+	testenv.RequireRoot(t)
+	testenv.AllowImmutableFiles(t)
+	dataDirectory := t.TempDir()
+	s := openStore(t, dataDirectory)
+	storetest.NewImage("base", "first").MakeReady(t, s, reference, 1)
+	defer s.Watch()()
+	require.NoError(t, s.SealObjects(t.Context()))
+	return openStore(t, dataDirectory)
+}
+
+func pinReference(t *testing.T, s *store.Store) error {
+	pinned, err := s.PinImage(t.Context(), reference)
+	if err != nil {
+		return err
+	}
+	return pinned.Close()
+}
+
+func TestSealOutlastsUpdatesCollectionsAndItsWatcher(t *testing.T) {
+	t.Parallel()
+	s := openSealedStore(t)
+	for index, content := range []string{"second", "third"} {
+		stopWatch := s.Watch()
+		require.False(t, s.NeedsSealing())
+		storetest.NewImage("base", content).MakeReady(t, s, reference, uint64(index+2))
+		_, err := s.Collect(t.Context(), store.CollectOptions{EvictsAll: true})
+		require.NoError(t, err)
+		stopWatch()
+		require.Zero(t, countOpens(t, s, func() { require.NoError(t, pinReference(t, s)) }))
+	}
+
+	require.Empty(t, selectStored(t, s, "first"))
+	for _, content := range []string{"base", "third"} {
+		path := s.GetObjectPath(computeDigest(content))
+		require.ErrorIs(t, os.WriteFile(path, nil, 0), unix.EPERM)
+		require.ErrorIs(t, os.Remove(path), unix.EPERM)
+	}
+	require.NoError(t, s.RemoveAll())
+	require.NoDirExists(t, s.LayerDirectory())
+}
+
+func TestSealedStoreRefusesImageWithLostObject(t *testing.T) {
+	t.Parallel()
+	for name, loseObject := range map[string]func(path string) error{
+		"removal": os.Remove,
+		"replacement": func(path string) error {
+			return errors.Join(os.Remove(path), os.WriteFile(path, []byte("other"), 0o444))
+		},
+		"renamed shard": func(path string) error { return os.Rename(filepath.Dir(path), filepath.Dir(path)+".old") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := openSealedStore(t)
+			path := s.GetObjectPath(computeDigest("base"))
+			require.NoError(t, immutable.ClearFlag(path))
+			require.NoError(t, loseObject(path))
+			require.ErrorIs(t, pinReference(t, s), store.ErrIncomplete)
+
+			defer s.Watch()()
+			require.NoError(t, s.SealObjects(t.Context()))
+			require.ErrorIs(t, pinReference(t, s), store.ErrIncomplete)
+
+			storetest.NewImage("base", "first").MakeReady(t, s, reference, 1)
+			require.NoError(t, s.SealObjects(t.Context()))
+			require.True(t, s.IsSealed())
+			require.NoError(t, pinReference(t, s))
+		})
+	}
+}
+
+func TestWatcherDoesNotSealTheDeletionOfAnotherProcess(t *testing.T) {
+	t.Parallel()
+	s := openSealedStore(t)
+	defer s.Watch()()
+	require.NoError(t, immutable.RemoveAll(s.GetObjectPath(computeDigest("base"))))
+	storetest.NewImage("unrelated").MakeReady(t, s, "other:stable", 1)
+	require.ErrorIs(t, pinReference(t, s), store.ErrIncomplete)
+}
+
+func TestCorruptImmutableObjectIsQuarantined(t *testing.T) {
+	t.Parallel()
+	s := openSealedStore(t)
+	storetest.CorruptObject(t, s, computeDigest("base"), true)
+	_, err := immutable.SetFlag(s.GetObjectPath(computeDigest("base")))
+	require.NoError(t, err)
+
+	report, err := s.Verify(t.Context())
+	require.NoError(t, err)
+	require.Len(t, report.Quarantined, 1)
+	require.NoFileExists(t, s.GetObjectPath(computeDigest("base")))
+	require.ErrorIs(t, pinReference(t, s), store.ErrIncomplete)
+}
+
+func TestStoreWithHardlinksIsNotSealed(t *testing.T) {
+	t.Parallel()
+	s := openSealedStore(t)
+	clone, err := s.Clone(t.Context(), t.TempDir())
+	require.NoError(t, err)
+	defer clone.Watch()()
+	require.ErrorIs(t, clone.SealObjects(t.Context()), store.ErrUnsealable)
+
+	storetest.CorruptObject(t, s, computeDigest("base"), true)
+	require.ErrorIs(t, pinReference(t, clone), store.ErrIncomplete)
+	require.ErrorIs(t, pinReference(t, s), store.ErrIncomplete)
+}

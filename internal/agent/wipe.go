@@ -1,0 +1,27 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/wisp-registry/wisp/internal/agent/rootfs"
+	"github.com/wisp-registry/wisp/internal/agent/store"
+)
+
+// WipeStore deletes all images of dataDirectory, and keeps the robot's identity. It fails while an agent runs or an image is in use.
+func WipeStore(ctx context.Context, dataDirectory string) error {
+	imageStore, err := store.OpenWithoutState(dataDirectory)
+	if err != nil {
+		return err
+	}
+	lock, err := lockDataDirectory(ctx, dataDirectory)
+	if err != nil {
+		return fmt.Errorf("wipe the store of %s: %w", dataDirectory, err)
+	}
+	defer lock.Close()
+
+	if err := rootfs.RemoveLayers(dataDirectory, imageStore); err != nil {
+		return fmt.Errorf("wipe the store of %s: %w", dataDirectory, err)
+	}
+	return imageStore.RemoveAll()
+}
