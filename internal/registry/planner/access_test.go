@@ -27,7 +27,7 @@ func callForError[Request, Response any](f fixture, registry *client.Client, rou
 func (f fixture) pushTwoRepositories() (allowed, forbidden protocol.PlanRequest) {
 	allowed, forbidden = f.pushBuild("public", 1), f.pushBuild("secret", 2)
 	allowed.Repository = "acme/app"
-	servertest.CallRoute(f.T, f.registry, protocol.SetTag, protocol.SetTagRequest{
+	servertest.CallRoute(f.TB, f.registry, protocol.SetTag, protocol.SetTagRequest{
 		RequestID: protocol.GenerateRequestID(), Source: protocol.Reference{Repository: "app", Tag: "public"}, Target: allowedTag,
 	})
 	return allowed, forbidden
@@ -39,7 +39,7 @@ func (f fixture) enrollLimitedRobot(name string, patterns ...string) client.Conf
 	siteToken := f.cluster.CreateLimitedToken(protocol.CreateTokenRequest{Scope: protocol.ScopeSite, Site: "depot", Repositories: patterns})
 	_, key, err := ed25519.GenerateKey(nil)
 	require.NoError(f, err)
-	enrollment := servertest.CallRoute(f.T, f.cluster.NewClient(siteToken), protocol.Enroll, protocol.EnrollRequest{Robot: name}.Sign(key, siteToken))
+	enrollment := servertest.CallRoute(f.TB, f.cluster.NewClient(siteToken), protocol.Enroll, protocol.EnrollRequest{Robot: name}.Sign(key, siteToken))
 	return f.cluster.NewClientConfig(enrollment.Token)
 }
 

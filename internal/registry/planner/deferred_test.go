@@ -19,13 +19,13 @@ import (
 
 // describeFirstBundle returns the descriptor of part 1 of the plan for request.
 func (f fixture) describeFirstBundle(caller *client.Client, request protocol.PlanRequest) protocol.Descriptor {
-	plan, err := servertest.CallRoute(f.T, caller, protocol.CreatePlan, request).Plan.DecodeUnverified()
+	plan, err := servertest.CallRoute(f.TB, caller, protocol.CreatePlan, request).Plan.DecodeUnverified()
 	require.NoError(f, err)
 	return f.describeBundle(caller, protocol.DescriptorRequest{Epoch: request.Epoch, Plan: plan.ID, Index: 1})
 }
 
 func (f fixture) describeBundle(caller *client.Client, request protocol.DescriptorRequest) protocol.Descriptor {
-	descriptor, err := servertest.CallRoute(f.T, caller, protocol.GetDescriptor, request).DecodeUnverified()
+	descriptor, err := servertest.CallRoute(f.TB, caller, protocol.GetDescriptor, request).DecodeUnverified()
 	require.NoError(f, err)
 	return descriptor
 }

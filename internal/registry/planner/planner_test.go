@@ -25,7 +25,7 @@ import (
 const programSize = 100_000
 
 type fixture struct {
-	*testing.T
+	testing.TB
 	cluster  *servertest.Cluster
 	registry *client.Client
 }
@@ -45,7 +45,11 @@ func (f fixture) pushBuild(tag string, buildNumber int) protocol.PlanRequest {
 }
 
 func (f fixture) pushDirectory(tag, directory string) protocol.PlanRequest {
-	source, err := ociimage.Open(f.Context(), "rootfs:"+directory, "")
+	return f.pushImage(tag, "rootfs:"+directory)
+}
+
+func (f fixture) pushImage(tag, location string) protocol.PlanRequest {
+	source, err := ociimage.Open(f.Context(), location, "")
 	require.NoError(f, err)
 	defer source.Close()
 	result, err := push.PublishImages(f.Context(), f.registry, source.Images, protocol.Reference{Repository: "app", Tag: tag}, push.Options{})

@@ -39,7 +39,7 @@ func (f fixture) corruptPacks(intact []string, minSize int) {
 }
 
 func (f fixture) requireReadableBundle(plan protocol.Plan) {
-	descriptor, err := servertest.CallRoute(f.T, f.registry, protocol.GetDescriptor, protocol.DescriptorRequest{Plan: plan.ID, Index: 1}).DecodeUnverified()
+	descriptor, err := servertest.CallRoute(f.TB, f.registry, protocol.GetDescriptor, protocol.DescriptorRequest{Plan: plan.ID, Index: 1}).DecodeUnverified()
 	require.NoError(f, err)
 
 	var content []byte
