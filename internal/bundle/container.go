@@ -3,6 +3,7 @@ package bundle
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/delta"
 	"github.com/wisp-registry/wisp/internal/delta/container"
+	"github.com/wisp-registry/wisp/internal/delta/parallel"
 	"github.com/wisp-registry/wisp/internal/delta/scratch"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/spool"
@@ -25,10 +27,10 @@ func LoadContainerIndex(ctx context.Context, source object.Source, digest object
 	return containerIndexes.loadIndex(ctx, source, digest)
 }
 
-// expandInputs decompresses the streams of inputs, and reports whether there were any.
-func (e *encoder) expandInputs(ctx context.Context, inputs []*input) (isExpanded bool) {
+// expandInputs decompresses the streams of inputs.
+func (e *encoder) expandInputs(ctx context.Context, inputs []*input) {
 	if !e.isOffered(CodecContainer) {
-		return false
+		return
 	}
 	for _, current := range inputs {
 		if ctx.Err() != nil {
@@ -46,12 +48,11 @@ func (e *encoder) expandInputs(ctx context.Context, inputs []*input) (isExpanded
 		if err != nil {
 			e.recordFallback(fmt.Errorf("expand object %s: %w", current.Target.Digest, err))
 		} else if expansion != nil && len(expansion.Target)+len(current.target) <= DecoderMemory && isRecordSizeAcceptable(ctx, current, expansion) {
-			current.expansion, isExpanded = expansion, true
+			current.expansion = expansion
 			e.expansionBudget -= max(len(expansion.Base), len(expansion.Target))
 			e.memory.addGrowth(len(expansion.Base) + len(expansion.Target) - len(current.base) - len(current.target))
 		}
 	}
-	return isExpanded
 }
 
 // isRecordSizeAcceptable rejects an expansion whose record, which is large for an unknown compressor, exceeds the
@@ -95,16 +96,21 @@ func (e *encoder) expandInput(ctx context.Context, current *input, maxSize int) 
 func (e *encoder) expandWholeInput(ctx context.Context, current *input, maxSize int) (*container.Expansion, error) {
 	// Nested streams are not measured.
 	const nestedFactor, nestedAllowance = 16, 1 << 20
-	var largestSize, growth int
-	for _, content := range [...][]byte{current.base, current.target} {
+	measureExpansion := func(content []byte) (int, error) {
 		index, err := container.BuildIndex(ctx, bytes.NewReader(container.JoinStreams(content)), int64(len(content)))
 		if err != nil {
-			return nil, err
+			return 0, err
 		}
-		size := int(min(index.ExpandedSize(), int64(maxSize)))
-		largestSize, growth = max(largestSize, size), growth+max(size-len(content), 0)
+		return int(min(index.ExpandedSize(), int64(maxSize))), nil
+	}
+	var baseSize, targetSize int
+	var baseErr, targetErr error
+	parallel.RunTasks(func() { baseSize, baseErr = measureExpansion(current.base) }, func() { targetSize, targetErr = measureExpansion(current.target) })
+	if err := cmp.Or(baseErr, targetErr); err != nil {
+		return nil, err
 	}
 
+	largestSize, growth := max(baseSize, targetSize), max(baseSize-len(current.base), 0)+max(targetSize-len(current.target), 0)
 	if err := e.memory.reserveGrowth(growth); err != nil {
 		return nil, err
 	}

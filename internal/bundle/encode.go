@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/delta"
@@ -178,7 +179,11 @@ func (e *encoder) encodeItems(ctx context.Context, output *wire.Writer, spec Spe
 	if err != nil {
 		return err
 	}
-	e.report.Content = object.ComputeInfo(all.content)
+
+	var hashing sync.WaitGroup
+	hashing.Go(func() { e.report.Content = object.ComputeInfo(all.content) })
+	defer hashing.Wait()
+
 	for _, current := range all.inputs {
 		e.recordFallback(current.baseErr)
 	}

@@ -2,7 +2,9 @@ package bundle
 
 import (
 	"context"
+	"errors"
 	"io"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
@@ -49,9 +51,24 @@ func (c *indexCache[Index]) buildIndex(ctx context.Context, source object.Source
 	}
 	defer reader.Close()
 
-	index, err := c.build(ctx, reader, reader.Size())
-	if err == nil {
+	file := &checkedReader{file: reader}
+	index, err := c.build(ctx, file, reader.Size())
+	if err == nil && !file.hasFailed.Load() {
 		c.indexes.Add(digest, index)
 	}
 	return index, err
+}
+
+// checkedReader records a failed read, which a parser may take for the end of its format.
+type checkedReader struct {
+	file      io.ReaderAt
+	hasFailed atomic.Bool
+}
+
+func (r *checkedReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := r.file.ReadAt(buffer, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		r.hasFailed.Store(true)
+	}
+	return count, err
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/delta"
 	"github.com/wisp-registry/wisp/internal/delta/executable"
+	"github.com/wisp-registry/wisp/internal/delta/parallel"
 	"github.com/wisp-registry/wisp/internal/delta/weights"
 )
 
@@ -57,19 +58,37 @@ func (s selection) selectZstdEffort(effort Effort) Effort {
 	return effort
 }
 
-// selectCodecs partitions all into the runs that become sections.
-func (e *encoder) selectCodecs(ctx context.Context, all run) (selections []selection) {
+// divideRun returns the runs that each get one decision.
+func divideRun(all run) (selections []selection) {
 	for len(all.inputs) > 0 {
 		count, size := 1, len(all.inputs[0].target)
 		for ; count < len(all.inputs) && max(len(all.inputs[0].target), len(all.inputs[count].target)) < smallItemSize; count++ {
 			size += len(all.inputs[count].target)
 		}
-		selected := selection{run: run{all.inputs[:count], all.content[:size]}, codec: CodecZstd}
+		selections = append(selections, selection{run: run{all.inputs[:count], all.content[:size]}, codec: CodecZstd})
 		all = run{all.inputs[count:], all.content[size:]}
-		e.recordFallback(e.selectCodec(ctx, &selected))
+	}
+	return selections
+}
+
+// selectCodecs partitions all into the runs that become sections.
+func (e *encoder) selectCodecs(ctx context.Context, all run) (selections []selection) {
+	parts := divideRun(all)
+	failures := make([]error, len(parts))
+	var tasks []func()
+	for index := range parts {
+		var isCandidate bool
+		if isCandidate, failures[index] = e.prepareSelection(ctx, &parts[index]); isCandidate {
+			tasks = append(tasks, func() { failures[index] = e.selectDelta(ctx, &parts[index]) })
+		}
+	}
+	parallel.RunTasks(tasks...)
+
+	for index, selected := range parts {
+		e.recordFallback(failures[index])
 		if last := len(selections) - 1; last >= 0 && selections[last].codec == selected.codec && selected.codec != CodecWeights {
 			previous := &selections[last]
-			previous.run = run{previous.inputs[:len(previous.inputs)+count], previous.content[:len(previous.content)+size]}
+			previous.run = run{previous.inputs[:len(previous.inputs)+len(selected.inputs)], previous.content[:len(previous.content)+len(selected.content)]}
 			previous.zstdSize += selected.zstdSize
 		} else {
 			selections = append(selections, selected)
@@ -78,20 +97,27 @@ func (e *encoder) selectCodecs(ctx context.Context, all run) (selections []selec
 	return selections
 }
 
-// selectCodec replaces the codec of selected if a stronger one is within the budgets.
-func (e *encoder) selectCodec(ctx context.Context, selected *selection) (err error) {
+// prepareSelection selects CodecWeights, or reports whether selected is a candidate for selectDelta and expands it.
+func (e *encoder) prepareSelection(ctx context.Context, selected *selection) (isCandidate bool, err error) {
 	defer RecoverPanic(&err)
 	hasBase := slices.ContainsFunc(selected.inputs, func(current *input) bool { return current.base != nil })
 	if e.isOffered(CodecWeights) && (hasBase || e.effort <= EffortHigh) && len(selected.inputs) == 1 &&
 		measureWeightsMemory(selected.inputs[0].Item) <= DecoderMemory && isWeightsFile(selected.content) {
 		selected.codec, selected.zstdSize = CodecWeights, estimateZstdSize(selected.content)
-		return nil
+		return false, nil
 	}
 	if !e.isOffered(CodecDelta) || !hasBase && e.effort != EffortFull {
-		return nil
+		return false, nil
 	}
+	e.expandInputs(ctx, selected.inputs)
+	return true, nil
+}
+
+// selectDelta selects CodecDelta if that is within the budgets. It does not modify e.
+func (e *encoder) selectDelta(ctx context.Context, selected *selection) (err error) {
+	defer RecoverPanic(&err)
 	selected.zstdSize = estimateZstdSize(selected.content)
-	isExpanded := e.expandInputs(ctx, selected.inputs)
+	isExpanded := slices.ContainsFunc(selected.inputs, func(current *input) bool { return current.expansion != nil })
 	isAccepted, err := e.evaluateDelta(ctx, *selected)
 	if err == nil && !isAccepted && isExpanded {
 		for _, current := range selected.inputs {

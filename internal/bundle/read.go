@@ -27,6 +27,9 @@ func readInputs(ctx context.Context, items []Item, source object.Source) (run, e
 			if err := readTarget(ctx, current.target, item, source); err != nil {
 				return fmt.Errorf("read object %s: %w", item.Target.Digest, err)
 			}
+			return nil
+		})
+		group.Go(func() error {
 			current.base, current.baseErr = ReadBase(ctx, source, item.Base)
 			return ctx.Err()
 		})

@@ -12,14 +12,18 @@ import (
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
+// tensorTables lets the pieces of a model share the parsing of its table.
+var tensorTables = newIndexCache(4, func(_ context.Context, file io.ReaderAt, size int64) (*[]weights.Tensor, error) {
+	return new(weights.ListTensors(file, size)), nil
+})
+
 func (e *encoder) encodeWeights(ctx context.Context, current *input) (section, error) {
-	file, err := e.source.OpenObject(ctx, current.Target.Digest)
+	tensors, err := tensorTables.loadIndex(ctx, e.source, current.Target.Digest)
 	if err != nil {
 		return section{}, err
 	}
-	defer file.Close()
 
-	encoded, err := weights.Encode(ctx, current.base, current.target, weights.ListTensors(file, file.Size()), current.Target.Offset)
+	encoded, err := weights.Encode(ctx, current.base, current.target, *tensors, current.Target.Offset)
 	payload := append([]byte{byte(current.getFlags())}, encoded...)
 	return section{codec: CodecWeights, payload: payload, costs: []ItemCost{{Codec: CodecWeights, Size: int64(len(payload)), UsesBase: current.base != nil}}}, err
 }

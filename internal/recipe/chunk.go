@@ -86,7 +86,7 @@ func readChunks(ctx context.Context, source object.Source, digest object.Digest,
 	}
 	defer reader.Close()
 	maxSize := 4 * meanSize
-	input := bufio.NewReaderSize(reader, int(min(int64(2*maxSize+1<<20), reader.Size())))
+	input := bufio.NewReaderSize(reader, int(min(int64(2*maxSize+4<<20), reader.Size())))
 	signature, _ := input.Peek(len(elfSignature)) // The loop reports a read error.
 	isExecutable := bytes.Equal(signature, elfSignature)
 

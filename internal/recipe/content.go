@@ -32,13 +32,12 @@ type pendingContent struct {
 // startContent obtains the content of a bundle. The first bundle of a group needs no temporary file.
 func (e *extractor) startContent(ctx context.Context, workers *sync.WaitGroup, group bundleGroup, offset int) *pendingContent {
 	pending, index := &pendingContent{isDone: make(chan struct{})}, group.firstBundleIndex+offset
-	decode := func(output io.Writer) error {
-		return e.decodeBundle(ctx, output, index, group.specs[offset].RemoveCopies(), e.source)
-	}
+	spec := group.specs[offset].RemoveCopies()
+	decode := func(output io.Writer) error { return e.decodeBundle(ctx, output, index, spec, e.source) }
 
 	workers.Go(func() {
 		defer close(pending.isDone)
-		if len(group.specs[offset].RemoveCopies().Items) == 0 {
+		if len(spec.Items) == 0 {
 			return
 		}
 		if e.obtainContent != nil {

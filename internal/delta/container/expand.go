@@ -121,11 +121,13 @@ func selectStreams(base, target *side, analyzer deflate.Analyzer) (decodeTime ti
 			decodeTime += time.Duration(len(found.content.data)) * inflateTimePerByte
 			return true
 		})
+		target.retainStreams(func(data []byte, found *stream) bool {
+			return !baseHashes[found.computeHash(data)] || found.isAbbreviationTable(data)
+		})
+		target.analyzeLargeStreams(analyzer)
+
 		nextBaseIndex := 0
 		target.retainStreams(func(data []byte, found *stream) bool {
-			if baseHashes[found.computeHash(data)] && !found.isAbbreviationTable(data) {
-				return false
-			}
 			var oldFrame frameBase
 			if depth == 0 && found.framing.isFrame() {
 				oldFrame = takeFrameBase(&base.root, &nextBaseIndex, found)
@@ -138,6 +140,28 @@ func selectStreams(base, target *side, analyzer deflate.Analyzer) (decodeTime ti
 	return decodeTime
 }
 
+// analyzeLargeStreams works concurrently, each stream with a copy of analyzer. Small streams need its shared state.
+func (s *side) analyzeLargeStreams(analyzer deflate.Analyzer) {
+	const minPlainSize = 512 << 10
+	var tasks []func()
+	for _, parent := range s.level {
+		for index := range parent.streams {
+			if found, own := &parent.streams[index], analyzer; !found.framing.isFrame() && len(found.content.data) >= minPlainSize {
+				tasks = append(tasks, func() { _ = found.analyzeDeflate(&own, parent.data) }) // computeRecord gets the error again.
+			}
+		}
+	}
+	parallel.RunTasks(tasks...)
+}
+
+// analyzeDeflate sets s.record, unless it is set.
+func (s *stream) analyzeDeflate(analyzer *deflate.Analyzer, data []byte) (err error) {
+	if s.record == nil {
+		s.record, err = analyzer.Analyze(data, s.startBit, s.endBit, s.content.data[:s.historySize], len(s.content.data))
+	}
+	return err
+}
+
 // computeRecord sets s.record and reports whether it is small enough for expansion to save bytes. Without
 // a base, the only gain is that of a stronger compressor.
 func (s *stream) computeRecord(analyzer *deflate.Analyzer, data []byte, oldFrame frameBase, hasBase bool) (rebuildTime time.Duration, isUseful bool) {
@@ -148,7 +172,7 @@ func (s *stream) computeRecord(analyzer *deflate.Analyzer, data []byte, oldFrame
 	var err error
 	if s.framing.isFrame() {
 		rebuildTime, err = s.computeFrameRecord(data, oldFrame, hasBase)
-	} else if s.record, err = analyzer.Analyze(data, s.startBit, s.endBit, s.content.data[:s.historySize], len(s.content.data)); err == nil {
+	} else if err = s.analyzeDeflate(analyzer, data); err == nil {
 		rebuildTime = deflate.EstimateRebuildTime(s.record, len(s.content.data))
 	}
 	if err != nil || len(s.record) > maxRecordSize {

@@ -1,10 +1,13 @@
 // Package parallel shortens the encoding of one large file, for which sites may be waiting.
 package parallel
 
-import "sync"
+import (
+	"runtime"
+	"sync"
+)
 
 // workerSlots limits the additional goroutines of the process, so that many encoders do not delay its requests.
-var workerSlots = make(chan struct{}, 3)
+var workerSlots = make(chan struct{}, min(runtime.GOMAXPROCS(0)-1, 8))
 
 // RunTasks calls all tasks, concurrently if there are free slots. It repeats a task's panic in the caller.
 func RunTasks(tasks ...func()) {

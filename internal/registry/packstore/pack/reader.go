@@ -1,15 +1,22 @@
 package pack
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
-const cachedChunkCount = 4
+const (
+	cachedChunkCount = 4
+	// readConcurrency is the number of chunks that one large read decompresses and verifies at once.
+	readConcurrency = 4
+)
 
 // NewChunkListReader returns a reader of entry, whose Size exceeds ChunkSize. loadChunk returns the verified
 // content of one chunk and must be safe for concurrent use.
@@ -29,16 +36,33 @@ type chunkList struct {
 }
 
 // ReadAt relies on the enclosing io.SectionReader to keep the range within the object.
-func (l *chunkList) ReadAt(buffer []byte, offset int64) (count int, err error) {
-	for count < len(buffer) {
-		position := offset + int64(count)
-		content, err := l.getChunk(position / ChunkSize)
-		if err != nil {
-			return count, fmt.Errorf("read object %s at offset %d: %w", l.entry.Digest, position, err)
+func (l *chunkList) ReadAt(buffer []byte, offset int64) (int, error) {
+	var reads errgroup.Group
+	reads.SetLimit(readConcurrency)
+	var hasFailed atomic.Bool
+	for start := 0; start < len(buffer) && !hasFailed.Load(); {
+		position, part := offset+int64(start), buffer[start:]
+		start += int(ChunkSize - position%ChunkSize)
+		readPart := func() error {
+			content, err := l.getChunk(position / ChunkSize)
+			if err != nil {
+				hasFailed.Store(true)
+				return fmt.Errorf("read object %s at offset %d: %w", l.entry.Digest, position, err)
+			}
+			copy(part, content[position%ChunkSize:])
+			return nil
 		}
-		count += copy(buffer[count:], content[position%ChunkSize:])
+		if start < len(buffer) {
+			reads.Go(readPart)
+		} else if err := readPart(); err != nil {
+			return 0, cmp.Or(reads.Wait(), err)
+		}
 	}
-	return count, nil
+
+	if err := reads.Wait(); err != nil {
+		return 0, err
+	}
+	return len(buffer), nil
 }
 
 func (l *chunkList) getChunk(index int64) (content []byte, err error) {
