@@ -34,7 +34,6 @@ type chunkContent struct {
 	entries []Entry
 	// prefixes has the getPrefix of each entry's digest, in a compact form that is fast to scan.
 	prefixes     []uint32
-	hasHardlinks bool
 	variableSize sizeBudget
 }
 
@@ -44,7 +43,6 @@ func newChunkContent(entries []Entry) *chunkContent {
 	content := &chunkContent{entries: entries, prefixes: make([]uint32, 0, len(entries))}
 	for index := range entries {
 		content.prefixes = append(content.prefixes, getPrefix(entries[index].Digest))
-		content.hasHardlinks = content.hasHardlinks || entries[index].HardlinkGroup != ""
 	}
 	return content
 }

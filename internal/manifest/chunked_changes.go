@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -10,9 +11,7 @@ import (
 // but lack directories.
 type Changes struct {
 	Target *Manifest
-	// TargetIndexes has the index in the whole target of each entry of Target.
-	TargetIndexes []int
-	Bases         Bases
+	Bases  Bases
 }
 
 // SelectChanges omits the chunks that all manifests have, except those with a content that the others of target have too.
@@ -30,15 +29,40 @@ func SelectChanges(target *Chunked, bases ...*Chunked) Changes {
 	target.includeDuplicates(isOmitted)
 
 	changes := Changes{Target: target.omitChunks(isOmitted)}
-	for _, current := range target.chunks {
-		for index := current.entries.start; index < current.entries.end && !isOmitted[current.key]; index++ {
-			changes.TargetIndexes = append(changes.TargetIndexes, index)
-		}
-	}
 	for _, base := range bases {
 		changes.Bases = append(changes.Bases, base.omitChunks(isOmitted))
 	}
 	return changes
+}
+
+// Run is consecutive entries of a manifest, from the index Start on. Callers must not modify them.
+type Run struct {
+	Start   int
+	Entries []Entry
+}
+
+// ListUnsharedRuns returns the chunks of c that other lacks.
+func (c *Chunked) ListUnsharedRuns(other *Chunked) (runs []Run) {
+	unshared := newChunkedManifest(c)
+	unshared.selectChunksExcept(newChunkedManifest(other))
+	for index, isSelected := range unshared.isSelected {
+		if isSelected {
+			runs = append(runs, Run{c.chunks[index].entries.start, c.contents[index].entries})
+		}
+	}
+	return runs
+}
+
+// FindMissing returns the set of those digests that no entry of c has.
+func (c *Chunked) FindMissing(digests iter.Seq[object.Digest]) map[object.Digest]bool {
+	var needed neededSet
+	for digest := range digests {
+		needed.addDigest(digest)
+	}
+	for _, content := range c.contents {
+		needed.removeContents(content)
+	}
+	return needed.digests
 }
 
 // includeDuplicates clears isOmitted for one chunk with each content that the other chunks of c have.

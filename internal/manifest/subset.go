@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/wire"
@@ -50,28 +48,6 @@ func (m *chunkedManifest) selectChunksExcept(other *chunkedManifest) {
 	}
 	for index, current := range m.chunks {
 		m.isSelected[index] = m.isSelected[index] || !isKept[current.key]
-	}
-}
-
-// selectHardlinkGroups extends the selection until it has all entries of each of its hardlink groups.
-func (m *chunkedManifest) selectHardlinkGroups() {
-	groupsByChunk, chunksByGroup := map[int][]string{}, map[string][]int{}
-	for chunkIndex, content := range m.contents {
-		for index := 0; index < len(content.entries) && content.hasHardlinks; index++ {
-			if group := content.entries[index].HardlinkGroup; group != "" {
-				groupsByChunk[chunkIndex], chunksByGroup[group] = append(groupsByChunk[chunkIndex], group), append(chunksByGroup[group], chunkIndex)
-			}
-		}
-	}
-
-	pending := slices.DeleteFunc(slices.Collect(maps.Keys(groupsByChunk)), func(index int) bool { return !m.isSelected[index] })
-	for ; len(pending) > 0; pending = pending[1:] {
-		m.isSelected[pending[0]] = true
-		for _, group := range groupsByChunk[pending[0]] {
-			pending = append(pending, chunksByGroup[group]...)
-			delete(chunksByGroup, group)
-		}
-		delete(groupsByChunk, pending[0])
 	}
 }
 
@@ -133,7 +109,6 @@ func selectChunks(target *chunkedManifest, bases []*chunkedManifest, isNeeded ma
 	}
 
 	target.selectChunksExcept(bases[0])
-	target.selectHardlinkGroups()
 	bases[0].selectChunksExcept(target)
 }
 
@@ -163,9 +138,11 @@ func buildSubsets(target *chunkedManifest, bases []*chunkedManifest) *Subsets {
 			}
 		}
 		layout.WriteCount(0)
+		detachHardlinks(subset.Entries)
 		subsets.Bases = append(subsets.Bases, subset)
 	}
 
+	detachHardlinks(subsets.Target.Entries)
 	if subsets.Layout = layout; len(subsets.Target.Entries) == 0 {
 		subsets.Target.Entries = []Entry{newPlaceholder(RootPath)}
 	}
@@ -273,6 +250,7 @@ func (l Loader) loadSubset(ctx context.Context, layout *wire.Reader, root object
 		}
 		subset.Entries, splice.replacements = appendWithAncestors(subset.Entries, entries), append(splice.replacements, run)
 	}
+	detachHardlinks(subset.Entries)
 	return subset, splice, nil
 }
 
@@ -288,7 +266,7 @@ func (s *Splice) encodeTarget(subset *Manifest) (*encodedManifest, error) {
 		if run.entries.end > len(subset.Entries) {
 			return nil, fmt.Errorf("%w: the subset has %d entries, expected at least %d", ErrInvalid, len(subset.Entries), run.entries.end)
 		}
-		leaves := buildLeaves(selectSpan(subset.Entries, run.entries), encoded.addPage)
+		leaves := buildLeaves(attachHardlinks(selectSpan(subset.Entries, run.entries)), encoded.addPage)
 		tree.entryPages = append(append(tree.entryPages, s.base.entryPages[previous.entryPages.end:run.entryPages.start]...), leaves.entryPages...)
 		tree.modTimePages = append(append(tree.modTimePages, s.base.modTimePages[previous.modTimePages.end:run.modTimePages.start]...), leaves.modTimePages...)
 		previous = run

@@ -3,6 +3,7 @@ package recipe
 import (
 	"cmp"
 	"encoding/json"
+	"maps"
 	"math/big"
 	"slices"
 
@@ -29,54 +30,92 @@ type Comparison struct {
 
 // Compare returns the input of SelectBases for one base.
 func Compare(target, base *manifest.Manifest) *Comparison {
-	return compareEntries(target, base, func(index int) int { return index })
+	c := newComparison(target.Config, base.Config)
+	changed := c.compareEntries([]manifest.Run{{Entries: target.Entries}}, []manifest.Run{{Entries: base.Entries}})
+	for index := range base.Entries {
+		delete(changed, base.Entries[index].Digest)
+	}
+	for _, indexes := range changed {
+		c.markMissingContent(indexes)
+	}
+	return c
 }
 
 // CompareChunks is Compare, in time that follows the chunks that differ.
 func CompareChunks(target, base *manifest.Chunked) *Comparison {
 	const equalEntryScore = 3
-	changes := manifest.SelectChanges(target, base)
-	c := compareEntries(changes.Target, changes.Bases[0], func(index int) int { return changes.TargetIndexes[index] })
-	c.score += equalEntryScore * (target.EntryCount() - len(changes.Target.Entries))
+	c, runs := newComparison(target.Config(), base.Config()), target.ListUnsharedRuns(base)
+	c.score = equalEntryScore * target.EntryCount()
+	for _, run := range runs {
+		c.score -= equalEntryScore * len(run.Entries)
+	}
+
+	changed := c.compareEntries(runs, base.ListUnsharedRuns(target))
+	for digest := range base.FindMissing(maps.Keys(changed)) {
+		c.markMissingContent(changed[digest])
+	}
 	return c
 }
 
-// compareEntries uses getBit for the position of a target entry in the bit sets.
-func compareEntries(target, base *manifest.Manifest, getBit func(index int) int) *Comparison {
-	c, otherPaths := &Comparison{isOtherPlatform: readArchitecture(target) != readArchitecture(base)}, object.NewHasher()
-	changed := map[object.Digest][]int{}
-	for index, remaining := 0, base.Entries; index < len(target.Entries) || len(remaining) > 0; {
-		if index == len(target.Entries) || len(remaining) > 0 && manifest.ComparePaths(remaining[0].Path, target.Entries[index].Path) < 0 {
-			if remaining[0].HasObject() {
-				_, _ = otherPaths.Write([]byte(remaining[0].Path)) // Hasher.Write never fails.
+func newComparison(targetConfig, baseConfig []byte) *Comparison {
+	return &Comparison{isOtherPlatform: readArchitecture(targetConfig) != readArchitecture(baseConfig)}
+}
+
+// compareEntries returns the indexes of the target entries for each content that differs from that at its path in base.
+func (c *Comparison) compareEntries(target, base []manifest.Run) map[object.Digest][]int {
+	changed, cursor := map[object.Digest][]int{}, pathCursor{runs: base, skippedPaths: object.NewHasher()}
+	for _, run := range target {
+		for index := range run.Entries {
+			entry := &run.Entries[index]
+			previous := cursor.advanceTo(entry)
+			if previous != nil {
+				c.addCommonPath(entry, previous)
 			}
-			remaining = remaining[1:]
-			continue
-		}
-		entry, previous := &target.Entries[index], &manifest.Entry{}
-		if len(remaining) > 0 && remaining[0].Path == entry.Path {
-			previous, remaining = &remaining[0], remaining[1:]
-			c.addCommonPath(entry, previous)
-		}
-		if entry.HasObject() && entry.Digest != previous.Digest {
-			changed[entry.Digest] = append(changed[entry.Digest], getBit(index))
-			if !previous.HasObject() {
-				c.missingPaths.SetBit(&c.missingPaths, getBit(index), 1)
+			if entry.HasObject() && (previous == nil || entry.Digest != previous.Digest) {
+				changed[entry.Digest] = append(changed[entry.Digest], run.Start+index)
+				if previous == nil || !previous.HasObject() {
+					c.missingPaths.SetBit(&c.missingPaths, run.Start+index, 1)
+				}
 			}
 		}
-		index++
 	}
-	if info := otherPaths.Info(); info.Size > 0 {
+
+	cursor.advanceTo(nil)
+	if info := cursor.skippedPaths.Info(); info.Size > 0 {
 		c.otherPaths = info.Digest
 	}
-	c.markMissingContent(changed, base)
-	return c
+	return changed
 }
 
-// readArchitecture returns "" if the config of image names none.
-func readArchitecture(image *manifest.Manifest) string {
+// pathCursor consumes runs in the order of their paths.
+type pathCursor struct {
+	runs []manifest.Run
+	// skippedPaths hashes the paths of the files that advanceTo did not return.
+	skippedPaths *object.Hasher
+}
+
+// advanceTo returns the entry with the path of target, or nil. A nil target consumes all entries.
+func (c *pathCursor) advanceTo(target *manifest.Entry) *manifest.Entry {
+	for ; len(c.runs) > 0; c.runs = c.runs[1:] {
+		for run := &c.runs[0]; len(run.Entries) > 0; run.Entries = run.Entries[1:] {
+			switch next := &run.Entries[0]; {
+			case target != nil && next.Path == target.Path:
+				run.Entries = run.Entries[1:]
+				return next
+			case target != nil && manifest.ComparePaths(next.Path, target.Path) > 0:
+				return nil
+			case next.HasObject():
+				_, _ = c.skippedPaths.Write([]byte(next.Path)) // Hasher.Write never fails.
+			}
+		}
+	}
+	return nil
+}
+
+// readArchitecture returns "" if an image config names none.
+func readArchitecture(content []byte) string {
 	var config struct{ Architecture string }
-	_ = json.Unmarshal(image.Config, &config)
+	_ = json.Unmarshal(content, &config)
 	return config.Architecture
 }
 
@@ -91,15 +130,9 @@ func (c *Comparison) addCommonPath(entry, previous *manifest.Entry) {
 	c.sizeDistance += max(entry.Size-previous.Size, previous.Size-entry.Size)
 }
 
-// markMissingContent consumes changed, which maps contents to the indexes of their target entries.
-func (c *Comparison) markMissingContent(changed map[object.Digest][]int, base *manifest.Manifest) {
-	for index := range base.Entries {
-		delete(changed, base.Entries[index].Digest)
-	}
-	for _, indexes := range changed {
-		for _, index := range indexes {
-			c.missingContent.SetBit(&c.missingContent, index, 1)
-		}
+func (c *Comparison) markMissingContent(indexes []int) {
+	for _, index := range indexes {
+		c.missingContent.SetBit(&c.missingContent, index, 1)
 	}
 }
 

@@ -3,6 +3,7 @@ package recipe
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -33,7 +34,9 @@ func (r *Recipe) encodeSubsets(ctx context.Context, target *manifest.Chunked, ba
 
 	output := wire.Writer{subsetMarker}
 	output.WriteString(string(subsets.Layout))
-	if output.WriteRaw(inner); len(output) <= maxSubsetOverhead {
+	// Entries that only replace others gain nothing from the omitted ones.
+	isReplacement := len(bases) == 1 && slices.EqualFunc(subsets.Target.Entries, subsets.Bases[0].Entries, func(left, right manifest.Entry) bool { return left.Path == right.Path })
+	if output.WriteRaw(inner); len(output) <= maxSubsetOverhead || isReplacement && len(subsets.Layout) <= maxSubsetOverhead {
 		return output, nil
 	}
 	whole, err := encodeWhole()

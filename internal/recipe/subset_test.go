@@ -194,3 +194,24 @@ func FuzzLoadSubsets(f *testing.F) {
 		}
 	})
 }
+
+func TestHardlinksDoNotEnlargeASubset(t *testing.T) {
+	t.Parallel()
+	f := newSubsetFixture(t, 20_000)
+	f.base = manifesttest.EditEntries(t, f.base, func(index int, entry *manifest.Entry) {
+		if group := fmt.Sprint("group", index%301); entry.HasObject() && index%20 == 0 {
+			*entry = manifesttest.NewFile(entry.Path, f.registry.Add([]byte(group)))
+			entry.HardlinkGroup = group
+		}
+	})
+	var err error
+	f.baseRoot, err = manifest.Store(t.Context(), &f.registry, f.base)
+	require.NoError(t, err)
+
+	update, _ := f.applySubsets(t.Context(), t, manifesttest.EditEntries(t, f.base, func(index int, entry *manifest.Entry) {
+		if index == 10_000 {
+			*entry = manifesttest.NewFile(entry.Path, f.registry.Add([]byte("no longer linked")))
+		}
+	}))
+	require.True(t, update.IsSubset())
+}
