@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"sync"
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
@@ -56,6 +57,10 @@ func (u *Updater) runActions(ctx context.Context) {
 }
 
 func (e *executor) startAction(ctx context.Context, action site.Action) {
+	if _, isCredit := action.Operation.(site.Credit); !isCredit {
+		e.config.Logger.Debug("start action", "id", action.ID, "manifest", action.Manifest, "type", reflect.TypeOf(action.Operation), "operation", action.Operation)
+	}
+
 	switch operation := action.Operation.(type) {
 	case site.CheckRegistry:
 		e.runInBackground(ctx, action, func(*site.Result) error { return e.coordinator.CheckRegistry(ctx) })
@@ -162,7 +167,9 @@ func (e *executor) runInBackground(ctx context.Context, action site.Action, perf
 			e.publishDiskFailure(result.Failure)
 		case site.PlanUnusable:
 			e.config.Logger.Warn("plan is unusable", "manifest", action.Manifest, "error", err)
+		case site.Succeeded:
 		default:
+			e.config.Logger.Debug("action failed", "id", action.ID, "error", err)
 		}
 		e.coordinator.ReportResult(result)
 	})

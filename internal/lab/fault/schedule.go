@@ -26,6 +26,8 @@ type schedule struct {
 	hasEdits bool
 	// hasRetention sets workload.Config.HasRetention.
 	hasRetention bool
+	// hasOverlap sets workload.Config.HasOverlap.
+	hasOverlap bool
 	// nodeCount defaults to defaultNodeCount.
 	nodeCount int
 	// These are keys of actions, for runRegistryFaults, runNodeFaults and runUpdates. Only one of the first two may be set.
@@ -78,8 +80,10 @@ var schedules = map[string]schedule{
 		siteCount: 3, satelliteCount: 3, hasEdits: true, hasRetention: true,
 		siteActions: []string{"uplink-outage", "power-loss-all"}, updatePhases: []updatePhase{phaseLateDownload},
 	},
-	"fleet":         {runOperator: (*run).runFleetOperator},
-	"backup-damage": {nodeCount: 1, runOperator: (*run).runBackupOperator},
+	"overlapping-releases": {siteCount: 4, satelliteCount: 2, hasEdits: true, hasOverlap: true, siteActions: allSiteActions},
+	"overlapping-damage":   {siteCount: 3, hasEdits: true, hasOverlap: true, siteActions: damageActions},
+	"fleet":                {runOperator: (*run).runFleetOperator},
+	"backup-damage":        {nodeCount: 1, runOperator: (*run).runBackupOperator},
 	"failover": {
 		mix: workload.Mix{Pushers: 4}, registryActions: []string{"kill", "pause", "power-loss"},
 		minDuration: 6 * time.Second, stallLimit: 5 * time.Second,

@@ -72,7 +72,7 @@ func (r *run) addSite(ctx context.Context, name string, conditions link.Conditio
 	}
 	s := &site{Site: added, run: r, conditions: conditions, random: workload.NewRandom(r.Seed, name+"-faults")}
 	for index := range robotsPerSite {
-		robot, err := added.AddRobot("--follow", workload.GetFollowedTag(name).String(), "--holder-timeout", holderTimeout.String())
+		robot, err := added.AddRobot("--log-level", "debug", "--follow", workload.GetFollowedTag(name).String(), "--holder-timeout", holderTimeout.String())
 		if err != nil {
 			return nil, err
 		}

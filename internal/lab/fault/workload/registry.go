@@ -50,6 +50,8 @@ type Config struct {
 	// HasRetention sets a policy that keeps every version for 90 days. Sites also supersede builds that they are
 	// downloading, and collect under a policy that keeps only one unused version.
 	HasRetention bool
+	// HasOverlap releases a second build during every update of a site, instead of during one in ten.
+	HasOverlap bool
 }
 
 // Registry is the workload of a cluster in which no other client writes. Histories name the nodes node1,

@@ -111,7 +111,7 @@ func (s *Site) prepareTargets(ctx context.Context) (targets []pushedVersion, mis
 		return s.releases[1:], s.releases[1].files.countBytesMissingFrom(s.releases[0].files), nil
 	}
 	missingBytes, err = s.pushBuild(ctx)
-	if choice == 1 && err == nil {
+	if (choice == 1 || s.HasOverlap) && err == nil {
 		secondBytes, err := s.pushBuild(ctx)
 		return s.releases[count:], missingBytes + secondBytes, err
 	}
