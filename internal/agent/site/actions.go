@@ -127,6 +127,14 @@ func (s PlanState) getAllSegments() protocol.SegmentSet {
 	return protocol.NewPartSet(0, len(s.PartSizes))
 }
 
+// listStoredSegments returns the segments that any robot announces.
+func (s PlanState) listStoredSegments() (segments protocol.SegmentSet) {
+	for _, stored := range s.Copies {
+		segments = segments.Union(stored.Present)
+	}
+	return segments
+}
+
 func (s PlanState) newSegmentSet(segments protocol.SegmentRange) protocol.SegmentSet {
 	return protocol.NewSegmentSet(segments, s.PartSizes[segments.Part])
 }

@@ -23,7 +23,12 @@ func (v View) ListDecoders(reference protocol.Reference, plan protocol.Plan) Dec
 
 // SelectRobot returns the robot that decodes a bundle, by rendezvous hash. The result is a hint and needs no lease: a
 // robot that gets no valid content in time decodes the bundle itself.
-func (d Decoders) SelectRobot(part object.Digest) string {
-	computeScore := func(name string) object.Digest { return object.ComputeDigest(append(part[:], name...)) }
-	return slices.MaxFunc(d, func(left, right string) int { return computeScore(left).Compare(computeScore(right)) })
+func (d Decoders) SelectRobot(part object.Digest) (selected string) {
+	var maxScore object.Digest
+	for _, name := range d {
+		if score := object.ComputeDigest(append(part[:], name...)); score.Compare(maxScore) > 0 {
+			selected, maxScore = name, score
+		}
+	}
+	return selected
 }

@@ -157,18 +157,13 @@ func (l *leader) endDownload(d *download) {
 	if p := d.progress; p != nil && (p.isProvisional() || p.state.countBytes(p.held.Union(p.credited)) == 0) {
 		l.discardPlan(d)
 	}
-	if p := d.progress; p != nil && !l.view.HasManifest(d.target.Manifest) {
-		// The download may resume when its holder returns, and then repeat what that holder lacks.
-		l.repeatableBytes = max(0, l.repeatableBytes-p.state.countBytes(p.withheld))
-	}
 	d.isOpen, d.sharing, d.reusedParts, d.endTime = false, sharing{}, nil, l.now
 }
 
 // abandonActions ignores the results of the running actions of d, except those of its credits.
 func (l *leader) abandonActions(d *download) {
 	maps.DeleteFunc(l.pending, func(_ uint64, action pendingAction) bool {
-		_, isCredit := action.operation.(Credit)
-		return action.download == d && !isCredit
+		return action.download == d && !action.isCredit()
 	})
 	if d.hasJob = false; d.progress != nil {
 		clear(d.progress.isDescriptorRequested)
@@ -200,7 +195,13 @@ func (l *leader) handleResult(result Result) {
 		l.finishJob(d, operation, result)
 	}
 
-	if result.Outcome > NothingMissing && d.isActive && (action.progress == nil || action.progress == d.progress) {
+	switch {
+	case result.Outcome == DiskFull && action.isCredit():
+		// The failure frees its part of the window, and the disk would lose the segments of any other download too.
+		for _, other := range l.downloads {
+			l.handleDownloadFailure(other, result)
+		}
+	case result.Outcome > NothingMissing && d.isActive && (action.progress == nil || action.progress == d.progress):
 		l.handleDownloadFailure(d, result)
 	}
 }

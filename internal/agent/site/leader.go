@@ -55,6 +55,11 @@ type pendingAction struct {
 	operation any
 }
 
+func (a pendingAction) isCredit() bool {
+	_, isCredit := a.operation.(Credit)
+	return isCredit
+}
+
 func newLeader(m *Machine, transfers []protocol.Transfer) *leader {
 	l := &leader{
 		Machine: m, grantTime: m.now, hasSession: true, challengeTimeout: min(max(challengeInterval, 2*(m.now-m.election.requestTime)), maxChallengeTimeout),

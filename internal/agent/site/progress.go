@@ -169,14 +169,19 @@ func (l *leader) readCopies(p *planProgress) {
 }
 
 // continueFromHolder stops waiting for the other former holders. By the invariant of window, they have at most one
-// window more than the one that this leader has reached.
+// window more than the one that this leader has reached. That lag is deducted from repeatableBytes.
 func (l *leader) continueFromHolder(p *planProgress) {
+	var repeated protocol.SegmentSet
 	for _, name := range p.formerHolders {
 		if !p.state.Copies[name].IsUnresponsive {
+			repeated = repeated.Union(p.possibleCopies[name])
 			delete(p.possibleCopies, name)
 		}
 	}
-	p.formerHolders = nil
+	for _, segments := range p.possibleCopies {
+		repeated = repeated.Difference(segments)
+	}
+	p.formerHolders, l.repeatableBytes = nil, max(0, l.repeatableBytes-p.state.countBytes(repeated.Difference(p.held)))
 }
 
 func (l *leader) updateWithheld(p *planProgress) {
@@ -202,7 +207,7 @@ func (l *leader) releaseWithheld(p *planProgress) {
 }
 
 // releaseSmallGaps downloads withheld segments again if they fit into what the latest change of the group may cost.
-// It releases all gaps or none, because a returning holder may lack a window of those that remain.
+// The gaps of all records count, also of those that no download needs now: a returning holder may lack all of a gap.
 func (l *leader) releaseSmallGaps() {
 	var gaps []*download
 	var byteCount int64
@@ -211,11 +216,18 @@ func (l *leader) releaseSmallGaps() {
 			gaps, byteCount = append(gaps, d), byteCount+p.state.countBytes(p.withheld)
 		}
 	}
-	if slices.ContainsFunc(l.downloads, l.isLoadingRecordedPlan) {
+	if len(gaps) == 0 {
 		return
 	}
 
-	isRepeatable := byteCount <= l.repeatableBytes
+	totalBytes := byteCount
+	for _, transfer := range l.transfers {
+		if !slices.ContainsFunc(gaps, func(d *download) bool { return d.planID == transfer.Plan }) {
+			totalBytes += l.countGapBytes(transfer)
+		}
+	}
+
+	isRepeatable := totalBytes <= l.repeatableBytes
 	if isRepeatable {
 		l.repeatableBytes -= byteCount
 	}
@@ -225,6 +237,21 @@ func (l *leader) releaseSmallGaps() {
 		} else if l.canProceed(d) {
 			l.measureWithheld(d)
 		}
+	}
+}
+
+// countGapBytes returns an upper bound of the bytes of a record that have crossed the uplink, and that the group lacks.
+func (l *leader) countGapBytes(transfer protocol.Transfer) int64 {
+	state, isStored := l.plans[transfer.Plan]
+	switch d := l.findDownload(transfer.Manifest); {
+	case transfer.Plan.IsZero():
+		return 0
+	case !isStored:
+		return WindowSize
+	case d != nil && d.planID == transfer.Plan && d.progress != nil:
+		return state.countBytes(d.progress.withheld)
+	default:
+		return state.countBytes(transfer.Sent.Difference(state.listStoredSegments()))
 	}
 }
 

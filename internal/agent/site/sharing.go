@@ -144,11 +144,7 @@ func (l *leader) precedesNewPlans(state PlanState) bool {
 	case d != nil && d.isActive && d.progress != nil && d.planID == state.Plan.ID:
 		return d.progress.isCompared || d.progress.isComparing
 	default:
-		var held protocol.SegmentSet
-		for _, stored := range state.Copies {
-			held = held.Union(stored.Present)
-		}
-		return state.countBytes(held) > maxSharedBytes
+		return state.countBytes(state.listStoredSegments()) > maxSharedBytes
 	}
 }
 

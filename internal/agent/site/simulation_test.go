@@ -38,6 +38,9 @@ func TestSimulatedFaultsCostOneWindowEachAndNeverStall(t *testing.T) {
 func TestSimulatedSchedulesThatHaveFailed(t *testing.T) {
 	t.Parallel()
 	for seed, description := range map[uint64]string{
+		75799:   "a successor lacks a gap of one download, and its own lag in another",
+		81176:   "the credits of a cancelled download fail on a full disk",
+		5004197: "a successor lacks a gap of one download, and a returning holder its lag in the next",
 		2052939: "a finished download loses its record",
 		2053028: "a leader with a firewall loses the lease",
 		2053850: "the only holder of a finished download starts another",
