@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -71,6 +72,29 @@ func TestFollowerNeedsNoUplinkAfterEnrollment(t *testing.T) {
 	s.requireImage(followedTag, s.pushImage(followedTag, firstBuild), firstBuild, robots...)
 	require.Equal(t, s.pushImage("tool:1", secondBuild), robots[1].pullImage("tool:1").Digest)
 	require.Zero(t, robots[1].openConnectionCount.Load())
+}
+
+func TestPullFailsIfTheRegistryHasLostAFile(t *testing.T) {
+	s := startSite(t)
+	s.pushImage("tool:1", fileSizes{"lost": 4 * mebibyte})
+	var packPath string
+	require.NoError(t, filepath.Walk(filepath.Join(s.cluster.Nodes[0].DataDirectory, "packs"), func(path string, info os.FileInfo, err error) error {
+		if err == nil && info.Size() >= 4*mebibyte {
+			packPath = path
+		}
+		return err
+	}))
+	s.restartRegistry(func(string) {
+		content, err := os.ReadFile(packPath)
+		require.NoError(t, err)
+		clear(content[mebibyte : 2*mebibyte])
+		require.NoError(t, os.WriteFile(packPath, content, 0))
+	})
+
+	for _, r := range []*testRobot{s.newDirectRobot(), s.newRobot()} {
+		_, err := r.runCommand("pull", "tool:1")
+		require.ErrorContains(t, err, "the registry has lost or deleted content of the target version")
+	}
 }
 
 func TestCommandErrors(t *testing.T) {

@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"syscall"
@@ -21,17 +22,23 @@ func TestPlanWithBasesFromACancelledBuildIsResumedAfterARestart(t *testing.T) {
 
 	files := fileSizes{"z-library": 3*mebibyte + 64, "added": 12 * mebibyte}
 	digest := s.pushImage("app:second", files)
-	cancelled := s.pushImage("app:cancelled", fileSizes{"a-dump": 64 * mebibyte, "z-library": 3 * mebibyte})
+	cancelledFiles := fileSizes{"a-dump": 64 * mebibyte, "z-library": 3 * mebibyte}
+	for index := range 12_000 { // They need about 100 manifest pages that the site lacks.
+		cancelledFiles[fmt.Sprint("empty-", index)] = 0
+	}
+	cancelled := s.pushImage("app:cancelled", cancelledFiles)
 	s.uplinkBytes.Store(0)
 	s.isUplinkSlow.Store(true)
 	s.moveTag(cancelled)
 	s.waitForUplinkBytes(mebibyte)
 	s.moveTag(digest)
 	s.waitUntil("a content-only plan is open", func() bool { return strings.Contains(readLog(), "mode=2") })
-	s.waitForUplinkBytes(s.uplinkBytes.Load() + 2*mebibyte)
+	s.uplinkBytes.Store(0)
+	s.waitForUplinkBytes(2 * mebibyte)
 
 	r.stopAgent(syscall.SIGKILL)
 	s.isUplinkSlow.Store(false)
 	s.requireImage(followedTag, digest, files, r.startAgent("--follow", followedTag))
-	require.NotContains(t, readLog(), "plan is unusable")
+	require.NotContains(t, readLog(), "is unusable")
+	s.requireUplinkBytes((12 + 1) * mebibyte)
 }

@@ -32,6 +32,8 @@ var (
 	ComparePlans = NewRoute[ComparisonRequest, []SharedParts]("plan/compare", ScopePull)
 	// ReadPage returns a page that a site has lost from one of its manifests.
 	ReadPage = NewRoute[PageRequest, []byte]("page", ScopePull)
+	// ReadManifestDiff returns the manifest of a cancelled update, whose files a site uses as delta bases.
+	ReadManifestDiff = NewRoute[ManifestDiffRequest, ManifestDiff]("manifest-diff", ScopePull)
 )
 
 // PlanMode states what a plan delivers.
@@ -92,6 +94,19 @@ type PageRequest struct {
 	Page  object.Digest `cbor:"2,keyasint"`
 	// Manifest is the root digest of a manifest that has the page.
 	Manifest object.Digest `cbor:"3,keyasint,omitzero"`
+}
+
+// ManifestDiffRequest names a manifest, and the manifests whose pages the site holds.
+type ManifestDiffRequest struct {
+	Epoch    uint64          `cbor:"1,keyasint,omitempty"`
+	Manifest object.Digest   `cbor:"2,keyasint"`
+	Bases    []object.Digest `cbor:"3,keyasint,omitempty"`
+}
+
+// ManifestDiff is a result of manifest.EncodeDiff, against one of the requested bases or, if Base is zero, none.
+type ManifestDiff struct {
+	Base object.Digest `cbor:"1,keyasint,omitzero"`
+	Diff []byte        `cbor:"2,keyasint"`
 }
 
 // PlanResponse answers a PlanRequest.

@@ -24,6 +24,8 @@ type (
 		IsDamaged bool
 		// ReusedParts are decoded first, so that the search finds their files. This robot stores them.
 		ReusedParts []protocol.SharedParts
+		// CancelledBases are unfinished images, which precede Request.Bases in a PlanContentOnly.
+		CancelledBases []object.Digest
 	}
 	// CreatePlan requests a plan from the registry and stores it. Its Result has Plan and InlineBytes.
 	CreatePlan struct{ Request protocol.PlanRequest }
@@ -76,8 +78,9 @@ const (
 	Succeeded Outcome = iota
 	// NothingMissing ends a SearchSite that has found every file of the target.
 	NothingMissing
-	// PlanUnusable reports that a plan has expired, or that the site lacks one of its bases.
+	// PlanUnusable reports that the site lacks a base of a plan, and PlanExpired that the registry lacks a part.
 	PlanUnusable
+	PlanExpired
 	// RegistryFailed is temporary, and RegistryRefused is not expected to end.
 	RegistryFailed
 	RegistryRefused

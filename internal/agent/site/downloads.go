@@ -19,6 +19,8 @@ const (
 	maxDownloadBackoff = 10 * time.Second
 	// maxPermanentBackoff applies when the registry refuses a download, as for a deleted version.
 	maxPermanentBackoff = 10 * time.Minute
+	// maxExpiredPlanCount plans of one download expire only if the registry has lost a file of the target.
+	maxExpiredPlanCount = 3
 	// minYieldInterval keeps a site whose robots all fail from passing the lease around continuously.
 	minYieldInterval = 10 * time.Minute
 )
@@ -40,6 +42,8 @@ type download struct {
 	stall        Stall
 	failureCount int
 	retryTime    time.Duration
+	// expiredPlanCount counts the PlanExpired results.
+	expiredPlanCount int
 }
 
 func (d *download) isRecorded() bool { return d.progress != nil && d.progress.isRecorded }
@@ -208,6 +212,14 @@ func (l *leader) handleResult(result Result) {
 
 func (l *leader) handleDownloadFailure(d *download, result Result) {
 	failure := fmt.Sprintf("download %s@%s: %s", d.target.Repository, d.target.Version, result.Failure)
+	if result.Outcome == PlanExpired {
+		l.finishPlan(d)
+		if d.expiredPlanCount++; d.expiredPlanCount < maxExpiredPlanCount {
+			return
+		}
+		result.Outcome = RegistryRefused
+	}
+
 	switch {
 	case result.Outcome == PlanUnusable:
 		l.finishPlan(d)
@@ -269,8 +281,10 @@ func (l *leader) findStall(d *download) Stall {
 	switch {
 	case l.policy.HoldReason != "":
 		stall.Reason, stall.IsHold = l.policy.HoldReason, true
-	case !l.isDue(d.retryTime):
+	case !l.isDue(d.retryTime), d.stall.IsPermanent && !l.isDue(d.nextJobTime):
 		stall = d.stall
+	case d.planCount > maxExpiredPlanCount && d.searchCount == 0 && !l.isDue(d.nextJobTime):
+		stall.Reason = fmt.Sprintf("%d plans have not completed %s@%s", d.planCount, d.target.Repository, d.target.Version)
 	case d.prerequisite != nil:
 		if source := l.findDownload(d.prerequisite.manifest); source != nil && source.prerequisite == nil {
 			stall.Reason = l.findStall(source).Reason

@@ -20,6 +20,8 @@ const (
 	maxFailureBackoff = 10 * time.Second
 	// maxRefusalBackoff limits the traffic of a split LAN, where each request costs a TLS handshake.
 	maxRefusalBackoff = time.Minute
+	// loneTimeoutPercent is the share of the holder timeout for which a robot without peers waits.
+	loneTimeoutPercent = 30
 	// reconnectDelay is how long a leader with a working uplink may need to start a new connection.
 	reconnectDelay = 3 * time.Second
 )
@@ -38,8 +40,8 @@ type election struct {
 	attemptNumbers map[string]int
 	// duplicateCount counts the leases that were lost to another agent with the identity of this robot.
 	duplicateCount int
-	// isolationTime, unless zero, is when a group that is refused the site's lease may get an isolated one.
-	isolationTime time.Duration
+	// refusalTime, unless zero, is since when the site's lease has been refused to this group.
+	refusalTime time.Duration
 
 	// checkTime, unless zero, is when a follower of a disconnected leader starts, or has started, a CheckRegistry.
 	checkTime time.Duration
@@ -63,8 +65,18 @@ func (m *Machine) BuildLeaseRequest() protocol.LeaseRequest {
 
 	// A peer that reaches the site's leader supplies this robot too.
 	hasRelay := slices.ContainsFunc(m.view, func(member Member) bool { return member.Lease.Leader != "" })
-	request.AcceptsIsolation = m.election.isolationTime != 0 && m.now >= m.election.isolationTime && !hasRelay
+	request.AcceptsIsolation = m.election.refusalTime != 0 && m.now >= m.getIsolationTime() && !hasRelay
 	return request
+}
+
+// getIsolationTime returns when a refused group may get an isolated lease. A gap in Wi-Fi coverage also interrupts the
+// site's uplink, so a lone robot that reaches the registry probably has its own. If it stores a plan, it has lost its
+// peers during a download over the site's uplink.
+func (m *Machine) getIsolationTime() time.Duration {
+	if len(m.view) == 1 && len(m.view[0].Plans) == 0 {
+		return m.election.refusalTime + m.config.HolderTimeout*loneTimeoutPercent/100
+	}
+	return m.election.refusalTime + m.config.HolderTimeout
 }
 
 // HandleDecision applies the registry's answer to a lease request, or its revocation of the lease.
@@ -167,7 +179,7 @@ func (m *Machine) stepLease() {
 	default:
 		m.election.attemptCount, m.election.lastAttempt, m.election.checkTime, m.lease.RegistryDelay = 0, Attempt{}, 0, 0
 		if !leader.Lease.IsIsolated {
-			m.election.isolationTime = 0
+			m.election.refusalTime = 0
 		}
 	}
 }
@@ -238,7 +250,7 @@ func (m *Machine) countAttempts() {
 		if attempt.Leader != "" {
 			// A live holder must reach the registry before the other side's holder timeout ends.
 			limit = max(initialBackoff, min(maxRefusalBackoff, m.config.HolderTimeout/3))
-			e.isolationTime = cmp.Or(e.isolationTime, m.now+m.config.HolderTimeout)
+			e.refusalTime = cmp.Or(e.refusalTime, m.now)
 		}
 		if attempt.IsMismatch {
 			limit = maxMismatchBackoff
@@ -248,6 +260,9 @@ func (m *Machine) countAttempts() {
 			e.attemptCount = max(e.attemptCount, 1+e.duplicateCount)
 		}
 		e.startTime = m.now + m.computeBackoff(e.attemptCount, limit)
+		if isolationTime := m.getIsolationTime(); attempt.Leader != "" && len(m.view) == 1 && e.requestTime < isolationTime {
+			e.startTime = min(e.startTime, isolationTime)
+		}
 		e.attemptCount++
 		e.lastAttempt = attempt
 	}

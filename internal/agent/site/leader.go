@@ -67,7 +67,7 @@ func newLeader(m *Machine, transfers []protocol.Transfer) *leader {
 		offering: offering{completionTime: m.now},
 		window:   window{repeatableBytes: WindowSize, readmissionOffsets: map[string]int64{}},
 	}
-	l.wasRefused = m.election.isolationTime != 0 && !m.lease.IsIsolated
+	l.wasRefused = m.election.refusalTime != 0 && !m.lease.IsIsolated
 	l.inheritRecords(transfers)
 	return l
 }

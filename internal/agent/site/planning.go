@@ -215,12 +215,13 @@ func (l *leader) buildPlanOperation(d *download) any {
 	}
 
 	request.Mode, request.Bases = protocol.PlanContentOnly, view.ListDeltaBases(target)
+	var cancelled orderedSet
 	for _, plan := range view[0].Plans {
 		if l.isReusedAsBase(d, plan) && !view.HasManifest(plan.Manifest) && !slices.Contains(request.Bases, plan.Manifest) {
-			request.Bases = slices.Insert(request.Bases, 0, plan.Manifest)
+			cancelled.addDigests(plan.Manifest)
 		}
 	}
-	return SearchSite{Request: request, IsDamaged: view.isDamaged(target.Manifest), ReusedParts: d.reusedParts}
+	return SearchSite{Request: request, IsDamaged: view.isDamaged(target.Manifest), ReusedParts: d.reusedParts, CancelledBases: cancelled.digests}
 }
 
 // isReusedAsBase reports whether the files that plan has delivered are delta bases for d. Naming an unfinished image

@@ -165,7 +165,7 @@ func (e *executor) runInBackground(ctx context.Context, action site.Action, perf
 		switch result.Outcome {
 		case site.DiskFull:
 			e.publishDiskFailure(result.Failure)
-		case site.PlanUnusable:
+		case site.PlanUnusable, site.PlanExpired:
 			e.config.Logger.Warn("plan is unusable", "manifest", action.Manifest, "error", err)
 		case site.Succeeded:
 		default:
@@ -181,6 +181,8 @@ func classifyError(err error) site.Outcome {
 		return site.Succeeded
 	case errors.Is(err, errNothingMissing):
 		return site.NothingMissing
+	case errors.Is(err, errPlanUnusable) && !isContentUnavailable(err):
+		return site.PlanExpired
 	case errors.Is(err, errPlanUnusable):
 		return site.PlanUnusable
 	case isDiskFull(err):

@@ -6,6 +6,8 @@ import (
 	"io"
 	"slices"
 
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -35,6 +37,35 @@ func (d *download) decodeSharedParts(ctx context.Context, shared protocol.Shared
 	return nil
 }
 
+// obtainCancelledManifest is obtainManifest for an image that the site has never held. Its recipe omits the digests of
+// the new files, so it comes from the registry. The site must have the pages of d.manifest.
+func (s *search) obtainCancelledManifest(ctx context.Context, root object.Digest) (*manifest.Manifest, error) {
+	if held, err := s.bases.obtainManifest(ctx, root); !isContentUnavailable(err) {
+		return held, err
+	}
+
+	roots, _ := s.coordinator.Snapshot().View.ListBases("")
+	request := protocol.ManifestDiffRequest{Epoch: s.epoch, Manifest: root, Bases: append(roots[:min(len(roots), protocol.MaxPlanBases-1)], s.manifest)}
+	response, err := client.Call(ctx, s.config.Registry, protocol.ReadManifestDiff, request)
+	if err != nil {
+		return nil, markNotAtSite(err)
+	}
+
+	var bases manifest.Bases
+	if !response.Base.IsZero() {
+		base, err := s.restoreManifest(ctx, response.Base)
+		if err != nil {
+			return nil, err
+		}
+		bases = append(bases, base)
+	}
+	diff, err := manifest.DecodeDiff(response.Diff, bases)
+	if err != nil {
+		return nil, err
+	}
+	return diff.StoreTarget(ctx, s.bases, root, nil)
+}
+
 // restoreReusedBases restores the manifests and the stored files of the unfinished images that plan has as bases. What
 // the search obtained of them outlasts neither the process nor the lease, and without it the site would drop plan.
 func (d *download) restoreReusedBases(ctx context.Context, plan protocol.Plan) error {
@@ -57,7 +88,7 @@ func (d *download) restoreReusedBases(ctx context.Context, plan protocol.Plan) e
 		if err := d.decodeSharedParts(ctx, shared); err != nil {
 			return err
 		}
-		if _, err := s.restoreManifest(ctx, state.Plan.Manifest); err != nil {
+		if _, err := s.obtainCancelledManifest(ctx, state.Plan.Manifest); err != nil {
 			return err
 		}
 	}

@@ -48,12 +48,12 @@ func (d *download) completeRequest(ctx context.Context, operation site.SearchSit
 	if isContentUnavailable(err) {
 		request.Mode, err = protocol.PlanManifestOnly, nil
 	} else if err == nil {
-		objects = object.ListDigests(targetManifest.Objects())
+		objects, request.Bases = object.ListDigests(targetManifest.Objects()), slices.Concat(operation.CancelledBases, request.Bases)
 		request.Excluded, err = s.findSiteContent(ctx, objects)
 	}
 
 	if err == nil {
-		err = s.checkBases(ctx, &request, objects)
+		err = s.checkBases(ctx, &request, operation.CancelledBases, objects)
 	}
 	return request, s.searchedPeers, err
 }
@@ -84,11 +84,15 @@ func (s *search) findMissing(ctx context.Context, digests []object.Digest) (map[
 
 // checkBases removes from request the bases whose manifests are unavailable. For a PlanContentOnly, it sets
 // request.Lost. A robot may list an image as complete long after it has lost a file.
-func (s *search) checkBases(ctx context.Context, request *protocol.PlanRequest, targetObjects []object.Digest) error {
+func (s *search) checkBases(ctx context.Context, request *protocol.PlanRequest, cancelledBases, targetObjects []object.Digest) error {
 	candidates, isInTarget := request.Bases, newDigestSet(targetObjects)
 	request.Bases, request.Lost = nil, map[object.Digest]protocol.IndexSet{}
 	for _, root := range candidates {
-		base, err := s.restoreManifest(ctx, root)
+		loadManifest := s.restoreManifest
+		if slices.Contains(cancelledBases, root) {
+			loadManifest = s.obtainCancelledManifest
+		}
+		base, err := loadManifest(ctx, root)
 		if isContentUnavailable(err) {
 			s.config.Logger.Warn("base is unusable", "manifest", root, "error", err)
 			continue
@@ -135,15 +139,20 @@ func (s *search) restorePages(ctx context.Context, root object.Digest, pages []o
 	s.restoredPageCount += len(isLost)
 	for page := range isLost {
 		content, err := client.Call(ctx, s.config.Registry, protocol.ReadPage, protocol.PageRequest{Epoch: s.epoch, Page: page, Manifest: root})
-		if protocol.HasCode(err, protocol.CodeNotFound) {
-			return fmt.Errorf("%w: %w", errNotAtSite, err)
-		}
 		if err == nil {
 			_, err = s.bases.PutObject(ctx, bytes.NewReader(content)) // Wrong content gets another digest.
 		}
 		if err != nil {
-			return err
+			return markNotAtSite(err)
 		}
 	}
 	return nil
+}
+
+// markNotAtSite wraps errNotAtSite around err if the registry lacks the content too.
+func markNotAtSite(err error) error {
+	if protocol.HasCode(err, protocol.CodeNotFound) {
+		return fmt.Errorf("%w: %w", errNotAtSite, err)
+	}
+	return err
 }

@@ -69,6 +69,7 @@ func TestRobotReadsOnlyTheRepositoriesOfItsSite(t *testing.T) {
 		"file as a part":             servertest.ReadFirstSegment(t, robot, protocol.PartRequest{Epoch: epoch, Part: secretFile}),
 		"file as a part of a plan":   servertest.ReadFirstSegment(t, robot, protocol.PartRequest{Epoch: epoch, Part: secretFile, Plan: descriptor.Plan, Index: 1}),
 		"file as a page":             callForError(f, robot, protocol.ReadPage, protocol.PageRequest{Epoch: epoch, Page: secretFile, Manifest: allowed.Manifest}),
+		"diff of another manifest":   callForError(f, robot, protocol.ReadManifestDiff, protocol.ManifestDiffRequest{Epoch: epoch, Manifest: forbidden.Manifest}),
 		"page of another manifest":   callForError(f, robot, protocol.ReadPage, protocol.PageRequest{Epoch: epoch, Page: forbidden.Manifest, Manifest: forbidden.Manifest}),
 	} {
 		require.True(t, protocol.HasCode(err, protocol.CodeForbidden) || protocol.HasCode(err, protocol.CodeNotFound), "%s: %v", name, err)

@@ -12,6 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/recipe"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
 
 const (
@@ -194,8 +195,8 @@ func (s *Service) computeLocally(ctx context.Context, job job) (artifact, error)
 
 	for attemptCount := 1; ; attemptCount++ {
 		output, err := encode()
-		if errors.Is(err, object.ErrNotFound) {
-			err = protocol.Errorf(protocol.CodeNotFound, "the target version is no longer stored: %w", err)
+		if packstore.IsDataLoss(err) {
+			err = protocol.Errorf(protocol.CodeNotFound, "the registry has lost or deleted content of the target version: %w", err)
 		}
 		if err != nil {
 			return artifact{}, err

@@ -110,6 +110,7 @@ func (s *Service) RegisterRoutes(router *access.Router) {
 	access.Register(router, protocol.GetDescriptor, addRepair(s, s.getDescriptor))
 	access.Register(router, protocol.ComparePlans, s.comparePlans)
 	access.Register(router, protocol.ReadPage, s.readPage)
+	access.Register(router, protocol.ReadManifestDiff, s.readManifestDiff)
 	access.Register(router, protocol.DiffImages, addRepair(s, s.diffImages))
 	access.Register(router, protocol.DescribeTagHistory, s.describeHistory)
 	access.Register(router, computeRoute, s.computeForPeer)
