@@ -2,6 +2,7 @@ package sitefault_test
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -36,6 +37,8 @@ const (
 type fileSizes map[string]int
 
 var (
+	linkSeed = flag.Uint64("link-seed", 0, "seed of the uplink's packet loss")
+
 	oldBuild = fileSizes{"library": 4 * mebibyte}
 	// newBuild is encoded as a delta against oldBuild.
 	newBuild         = fileSizes{"library": 5 * mebibyte, "model": changeBytes - mebibyte}
@@ -43,7 +46,7 @@ var (
 )
 
 type testSite struct {
-	*testing.T
+	testing.TB
 	site     *testbed.Site
 	testbed  *testbed.Testbed
 	lifetime context.Context
@@ -63,16 +66,21 @@ type testRobot struct {
 func newSite(t *testing.T, buildWisp func(testing.TB) string) *testSite {
 	t.Helper()
 	t.Parallel()
+	return newSiteWithUplink(t, buildWisp, uplinkConditions, testTimeout)
+}
+
+func newSiteWithUplink(t testing.TB, buildWisp func(testing.TB) string, conditions link.Conditions, timeout time.Duration) *testSite {
+	t.Helper()
 	testenv.RequireRoot(t)
 	testenv.RequireProgram(t, "mkfs.ext4")
-	config := testbed.Config{Executable: buildWisp(t), Directory: t.TempDir(), NodeCount: 1}
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	config := testbed.Config{Executable: buildWisp(t), Directory: t.TempDir(), NodeCount: 1, Seed: *linkSeed}
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)
 	started, err := testbed.Start(ctx, config)
 	require.NoError(t, err)
-	s := &testSite{T: t, testbed: started, lifetime: started.Context()}
+	s := &testSite{TB: t, testbed: started, lifetime: started.Context()}
 	t.Cleanup(s.stopProcesses)
-	s.site, err = started.AddSite(ctx, "depot", link.UplinkConfig{Down: uplinkConditions, Up: uplinkConditions}, link.LANConfig{})
+	s.site, err = started.AddSite(ctx, "depot", link.UplinkConfig{Down: conditions, Up: conditions}, link.LANConfig{})
 	require.NoError(t, err)
 	return s
 }
@@ -135,14 +143,19 @@ func (s *testSite) findLeader(peerCount int) (leader *testRobot, followers []*te
 
 func (s *testSite) releaseImage(files fileSizes) {
 	s.Helper()
+	s.initialPayload += s.countPayload()
+	s.files, s.image = files, s.pushImage(followedTag, files)
+}
+
+func (s *testSite) pushImage(reference string, files fileSizes) testbed.Image {
+	s.Helper()
 	directory := s.TempDir()
 	for path, size := range files {
 		require.NoError(s, os.WriteFile(filepath.Join(directory, path), testenv.GenerateContent(path, size), 0o644))
 	}
-	s.initialPayload += s.countPayload()
-	tag, err := testbed.RunJSON[testbed.Tag](s.lifetime, s.testbed.Admin, "push", "rootfs:"+directory, followedTag)
+	tag, err := testbed.RunJSON[testbed.Tag](s.lifetime, s.testbed.Admin, "push", "rootfs:"+directory, reference)
 	require.NoError(s, err)
-	s.files, s.image = files, testbed.Image{Reference: followedTag, Tag: tag}
+	return testbed.Image{Reference: reference, Tag: tag}
 }
 
 // startUpdate returns once the site has received a quarter of newBuild.
