@@ -16,6 +16,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -185,6 +186,35 @@ func (c *Coordinator) WaitForActions(ctx context.Context) (actions []site.Action
 // ReportResult passes the result of an action to the machine.
 func (c *Coordinator) ReportResult(result site.Result) {
 	c.applyEvent(func() { c.machine.HandleResult(c.getTime(), result) })
+}
+
+// AddRequest waits until no other reference is installing the manifest of target, and publishes the request.
+func (c *Coordinator) AddRequest(ctx context.Context, target site.Target) error {
+	for isAdded := false; !isAdded; c.applyEvent(func() { isAdded = c.machine.AddRequest(target) }) {
+		if _, err := c.WaitUntil(ctx, func(snapshot Snapshot) bool { return len(snapshot.View[:1].ListRequests(target.Manifest)) == 0 }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// WaitForInstallation returns the running attempt to install manifest, and the current view.
+func (c *Coordinator) WaitForInstallation(ctx context.Context, manifest object.Digest) (attempt site.Installation, view site.View, err error) {
+	snapshot, err := c.WaitUntil(ctx, func(snapshot Snapshot) (found bool) {
+		attempt, found = snapshot.Decision.Installations[manifest]
+		return found
+	})
+	return attempt, snapshot.View, err
+}
+
+// ReportDecodingStart calls site.Machine.HandleDecodingStart.
+func (c *Coordinator) ReportDecodingStart(manifest object.Digest) {
+	c.applyEvent(func() { c.machine.HandleDecodingStart(manifest) })
+}
+
+// RemoveRequest calls site.Machine.RemoveRequest.
+func (c *Coordinator) RemoveRequest(manifest object.Digest) {
+	c.applyEvent(func() { c.machine.RemoveRequest(manifest) })
 }
 
 func (c *Coordinator) getTime() time.Duration { return time.Since(c.startTime) }

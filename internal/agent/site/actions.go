@@ -78,8 +78,8 @@ const (
 	Succeeded Outcome = iota
 	// NothingMissing ends a SearchSite that has found every file of the target.
 	NothingMissing
-	// PlanUnusable reports that the site lacks a base of a plan, and PlanExpired that the registry lacks a part.
-	PlanUnusable
+	// ContentMissing reports that the site lacks a file or a base, and PlanExpired that the registry lacks a part.
+	ContentMissing
 	PlanExpired
 	// RegistryFailed is temporary, and RegistryRefused is not expected to end.
 	RegistryFailed
@@ -90,7 +90,7 @@ const (
 	RobotFailed
 )
 
-// Result is the end of an Action.
+// Result is the end of an Action or an Installation.
 type Result struct {
 	ID      uint64
 	Outcome Outcome
@@ -102,6 +102,10 @@ type Result struct {
 	// SearchedPeers names the peers whose answers to a search are complete.
 	SearchedPeers []string
 	Shared        []protocol.SharedParts
+	// An Installation that has failed sets these fields of Request.
+	ExhaustedPlans    []object.Digest
+	MissingObject     object.Digest
+	HasDecoderFailure bool
 }
 
 // PlanState is what the site stores of a plan that this robot stores.

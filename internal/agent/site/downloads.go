@@ -221,7 +221,7 @@ func (l *leader) handleDownloadFailure(d *download, result Result) {
 	}
 
 	switch {
-	case result.Outcome == PlanUnusable:
+	case result.Outcome == ContentMissing:
 		l.finishPlan(d)
 	case result.Outcome == EpochRefused && !l.config.IsStandalone:
 		l.HandleFailure(failure)

@@ -46,6 +46,8 @@ type Input struct {
 type Decision struct {
 	// Actions are to be started now, in order. The other fields apply until the next Step.
 	Actions []Action
+	// Installations are the running attempts to install an image, by manifest.
+	Installations map[object.Digest]Installation
 	// Lease is published to peers. The robot keeps a registry session open unless its role is RoleFollower.
 	Lease LeaseState
 	// Update is the latest change of the lease's records. Its ID is zero once the registry has confirmed it.
@@ -76,6 +78,7 @@ type Machine struct {
 	actions []Action
 	lastID  uint64
 
+	requests []*requestState
 	lease    LeaseState
 	election election
 	// leader is nil unless this robot has the lease.
@@ -92,16 +95,18 @@ func NewMachine(config Config) *Machine {
 	return m
 }
 
-// Step returns the decision for input at time now, and sets Lease and StallReason of input.View[0].
+// Step returns the decision for input at time now, and sets Lease, Requests and StallReason of input.View[0].
 func (m *Machine) Step(now time.Duration, input Input) Decision {
 	m.now, m.view, m.decision = now, input.View, Decision{}
 	m.stepLease()
-	if m.leader != nil {
+	m.stepRequests()
+	self := &m.view[0]
+	if self.Lease = m.lease; m.leader != nil {
 		m.leader.step(input.Plans)
+		self.Lease = m.lease
+		m.stepRequests() // A new download is a source.
 	}
 
-	self := &m.view[0]
-	self.Lease = m.lease
 	self.StallReason = cmp.Or(self.TagFailure, findRequestStallReason(m.view), self.DiskFailure, self.ReadFailure, findTagConflict(m.view), m.describeLastAttempt())
 	m.decision.Lease, m.decision.StallReason, m.decision.AttemptCount = m.lease, self.StallReason, m.election.attemptCount
 	m.decision.Actions, m.actions = m.actions, nil
@@ -114,7 +119,9 @@ func (m *Machine) IsLeader() bool { return m.leader != nil }
 // HandleResult reports the end of an action.
 func (m *Machine) HandleResult(now time.Duration, result Result) {
 	m.now = now
-	if result.ID == m.election.checkID {
+	if index := slices.IndexFunc(m.requests, func(r *requestState) bool { return r.running.ID == result.ID }); index >= 0 {
+		m.finishInstallation(m.requests[index], result)
+	} else if result.ID == m.election.checkID {
 		m.finishRegistryCheck(result)
 	} else if m.leader != nil {
 		m.leader.handleResult(result)

@@ -22,6 +22,8 @@ type testMachine struct {
 	*site.Machine
 	site.Input
 	now time.Duration
+	// requests are those of View[0] that the machine has.
+	requests []site.Request
 }
 
 func newTestMachine(members ...site.Member) *testMachine {
@@ -47,7 +49,13 @@ func newRequester(name string, targets ...site.Target) site.Member {
 }
 
 func (m *testMachine) stepAt(now time.Duration) site.Decision {
-	m.now = now
+	for _, request := range m.requests {
+		m.RemoveRequest(request.Target.Manifest)
+	}
+	m.now, m.requests = now, m.View[0].Requests
+	for _, request := range m.requests {
+		m.AddRequest(request.Target)
+	}
 	return m.Step(now, m.Input)
 }
 
@@ -196,7 +204,7 @@ func TestSearchIsRepeatedUntilAHolderOfThePreviousVersionAnswers(t *testing.T) {
 	m := newTestLeader(nil, newRequester("a", testTarget), holder)
 	m.View[1].Plans = []site.Plan{{ID: object.Digest{9}, Manifest: testTarget.Manifest}}
 	m.HandleDecision(0, protocol.LeaseDecision{IsGranted: true, Epoch: 1, Transfers: []protocol.Transfer{{Manifest: testTarget.Manifest, Plan: object.Digest{9}, Holders: []string{"b"}}}})
-	decision := m.finishAction(t, m.stepAt(0), site.Result{Outcome: site.PlanUnusable})
+	decision := m.finishAction(t, m.stepAt(0), site.Result{Outcome: site.ContentMissing})
 	require.Len(t, listOperations[site.SearchSite](decision), 1)
 
 	decision = m.finishAction(t, decision, site.Result{})

@@ -129,5 +129,5 @@ func TestNewPlanHasTheImageOfReusedPartsAsABase(t *testing.T) {
 	shared := protocol.SharedParts{Plan: testPlan.getID(), Parts: testPlan.convertContent(newContent(1))}
 	searches := listOperations[site.SearchSite](m.finishAction(t, m.openPlans(), site.Result{Shared: []protocol.SharedParts{shared}}))
 	require.Len(t, searches, 1)
-	require.Contains(t, searches[0].Request.Bases, testTarget.Manifest)
+	require.Contains(t, searches[0].CancelledBases, testTarget.Manifest)
 }

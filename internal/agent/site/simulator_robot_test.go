@@ -25,6 +25,8 @@ type process struct {
 	startTime time.Duration
 	published site.Member
 	view      site.View
+	// installations is that of the latest decision.
+	installations map[object.Digest]site.Installation
 	// contacts has the latest state from each robot.
 	contacts []contact
 	// describedParts has, by plan, one bit for each part whose descriptor the registry has supplied.
@@ -74,7 +76,7 @@ func (s *simulation) stepRobot(r *robot) {
 	if *hasTrace && (decision.Lease.Role != r.published.Lease.Role || decision.StallReason != r.published.StallReason) {
 		s.tracef("%s has role %d, and stall reason %q", r.name, decision.Lease.Role, decision.StallReason)
 	}
-	r.view, r.published = input.View, input.View[0]
+	r.view, r.published, r.installations = input.View, input.View[0], decision.Installations
 
 	s.maintainSession(r, decision)
 	for _, action := range decision.Actions {
@@ -92,6 +94,9 @@ func (s *simulation) endFault(r *robot) {
 	if r.faultState = (faultState{}); r.process == nil {
 		r.process = &process{startTime: s.now, contacts: make([]contact, len(s.robots)), describedParts: map[plan]uint{}}
 		r.machine = site.NewMachine(site.Config{HolderTimeout: s.holderTimeout, Random: s.random})
+		for _, index := range r.pending {
+			r.machine.AddRequest(getTarget(index))
+		}
 	}
 }
 
@@ -155,19 +160,45 @@ func (s *simulation) installImages(r *robot) {
 	}
 
 	r.pending = slices.DeleteFunc(slices.Clone(r.pending), func(current int) bool {
-		if newContent(images[current].files).subtract(r.synced) == (content{}) {
-			r.ready = slices.Insert(slices.Clone(r.ready), 0, current)
-			return true
-		}
-		return r.view != nil && slices.ContainsFunc(outdated, func(latest int) bool {
+		isEnded := s.attemptInstallation(r, current) || r.view != nil && slices.ContainsFunc(outdated, func(latest int) bool {
 			return images[latest].repository == images[current].repository && r.view.ShouldCancelUpdate(getTarget(current).Manifest, getTarget(latest).Manifest)
 		})
+		if isEnded {
+			r.machine.RemoveRequest(getTarget(current).Manifest)
+		}
+		return isEnded
 	})
 	for _, latest := range s.listOutdatedImages(r) {
 		if !slices.ContainsFunc(r.pending, func(current int) bool { return images[current].repository == images[latest].repository }) {
 			r.pending = append(r.pending, latest)
+			r.machine.AddRequest(getTarget(latest))
 		}
 	}
+}
+
+// attemptInstallation performs one tick of the running site.Installation of an image, if there is one.
+func (s *simulation) attemptInstallation(r *robot, index int) (isReady bool) {
+	manifest := getTarget(index).Manifest
+	attempt, isRunning := r.installations[manifest]
+	if !isRunning {
+		return false
+	}
+
+	files := newContent(images[index].files)
+	result := site.Result{ID: attempt.ID, Outcome: site.ContentMissing, ExhaustedPlans: s.listExhaustedPlans(r, index)}
+	isDecodable := func(planID object.Digest) bool { return !slices.Contains(result.ExhaustedPlans, planID) }
+	switch {
+	case files.subtract(r.synced) == content{}:
+		r.ready = slices.Insert(slices.Clone(r.ready), 0, index)
+		return true
+	case r.isDiskFull:
+		result.Outcome, result.Failure = site.RobotFailed, "the disk is full"
+	case slices.ContainsFunc(r.view.ListUsablePlans(manifest), isDecodable) || images[index].files&^s.findSiteFiles(r) == 0:
+		r.machine.HandleDecodingStart(manifest)
+		return false
+	}
+	r.machine.HandleResult(s.now-r.startTime, result)
+	return false
 }
 
 func (s *simulation) buildView(r *robot) site.View {
@@ -188,7 +219,6 @@ func (s *simulation) buildView(r *robot) site.View {
 		}
 	}
 	for _, index := range r.pending {
-		self.Requests = append(self.Requests, site.Request{Target: getTarget(index), Failure: self.DiskFailure, ExhaustedPlans: s.listExhaustedPlans(r, index)})
 		if index == firstImage && s.now >= s.releaseTimes[secondImage] || index == secondImage && slices.Contains(r.plans, testPlan) {
 			self.Successors = []site.Successor{{Predecessor: getTarget(firstImage).Manifest, Target: getTarget(secondImage)}}
 		}
@@ -332,12 +362,12 @@ func (s *simulation) openPlan(r *robot, opened plan, result site.Result) {
 	case r.isDiskFull:
 		result.Outcome = site.DiskFull
 	case !isStored:
-		result.Outcome = site.PlanUnusable
+		result.Outcome = site.ContentMissing
 	default:
 		if r.addPlan(opened); s.hasBases(r, opened) {
 			r.stored = r.stored.add(newContent(images[opened.image].files &^ opened.files))
 		} else {
-			result.Outcome = site.PlanUnusable
+			result.Outcome = site.ContentMissing
 		}
 	}
 	s.deliverResult(r, 0, result)

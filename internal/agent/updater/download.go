@@ -165,7 +165,7 @@ func (e *executor) runInBackground(ctx context.Context, action site.Action, perf
 		switch result.Outcome {
 		case site.DiskFull:
 			e.publishDiskFailure(result.Failure)
-		case site.PlanUnusable, site.PlanExpired:
+		case site.ContentMissing, site.PlanExpired:
 			e.config.Logger.Warn("plan is unusable", "manifest", action.Manifest, "error", err)
 		case site.Succeeded:
 		default:
@@ -184,7 +184,7 @@ func classifyError(err error) site.Outcome {
 	case errors.Is(err, errPlanUnusable) && !isContentUnavailable(err):
 		return site.PlanExpired
 	case errors.Is(err, errPlanUnusable):
-		return site.PlanUnusable
+		return site.ContentMissing
 	case isDiskFull(err):
 		return site.DiskFull
 	case protocol.HasCode(err, protocol.CodeStaleEpoch):

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
 	"github.com/wisp-registry/wisp/internal/agent/site"
@@ -17,9 +16,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
-
-// maxFailureInterval bounds the recovery time after a local failure, such as a full disk.
-const maxFailureInterval = 15 * time.Second
 
 var errPlanAbandoned = errors.New("the plan is no longer downloaded")
 
@@ -48,8 +44,9 @@ func (u *Updater) describeTarget(image target) site.Target {
 // installation is the state of one installImage call.
 type installation struct {
 	*Updater
-	target  target
-	request site.Request
+	target target
+	// hasDecoderFailure is as in site.Request.
+	hasDecoderFailure bool
 	// appliedPlans lists the plans whose files are in the store.
 	appliedPlans []object.Digest
 	// partialPlans lists the plans whose files are in the store, except those of bundles that lack a base.
@@ -60,20 +57,16 @@ type installation struct {
 	latestPlan protocol.Plan
 }
 
-// installImage returns nil once image is ready, and otherwise retries until ctx ends. It publishes a request
-// for the manifest meanwhile. Verified content is kept if it is cancelled.
+// installImage requests image, and performs the attempts that the site's state machine starts, until the image is
+// ready or ctx ends. Verified content is kept if it is cancelled.
 func (u *Updater) installImage(ctx context.Context, image target) error {
-	i := &installation{Updater: u, target: image, request: site.Request{Target: u.describeTarget(image)}}
-	if err := i.addRequest(ctx); err != nil {
+	if err := u.coordinator.AddRequest(ctx, u.describeTarget(image)); err != nil {
 		return err
 	}
-	err := i.retryUntilReady(ctx)
-	// The request is removed last, so the leader always sees either the request or its result.
+	err := (&installation{Updater: u, target: image}).performAttempts(ctx)
 	ctx = context.WithoutCancel(ctx)
 	cleanupErr := u.publishInventory(ctx, err != nil)
-	u.coordinator.Publish(func(self *site.Member) {
-		self.Requests = slices.DeleteFunc(slices.Clone(self.Requests), i.isOwnRequest)
-	})
+	u.coordinator.RemoveRequest(image.Manifest)
 	if err == nil {
 		u.config.Logger.Info("image is ready", "reference", image.Status.Reference, "digest", image.Status.Digest, "sequence", image.Status.Sequence)
 		_, collectErr := u.store.CollectIfDue(ctx, u.coordinator.Snapshot().View.CountExcessManifests())
@@ -85,63 +78,32 @@ func (u *Updater) installImage(ctx context.Context, image target) error {
 	return err
 }
 
-func (i *installation) isOwnRequest(request site.Request) bool {
-	return request.Target.Manifest == i.target.Manifest
-}
-
-// addRequest waits until no other reference is installing the same manifest, and publishes the request.
-func (i *installation) addRequest(ctx context.Context) error {
-	for isAdded := false; !isAdded; {
-		_, err := i.coordinator.WaitUntil(ctx, func(snapshot coordinator.Snapshot) bool {
-			return !slices.ContainsFunc(snapshot.View[0].Requests, i.isOwnRequest)
-		})
+func (i *installation) performAttempts(ctx context.Context) error {
+	for {
+		attempt, view, err := i.coordinator.WaitForInstallation(ctx, i.target.Manifest)
 		if err != nil {
 			return err
 		}
-		i.coordinator.Publish(func(self *site.Member) {
-			if isAdded = !slices.ContainsFunc(self.Requests, i.isOwnRequest); isAdded {
-				self.Requests = append(slices.Clone(self.Requests), i.request)
-			}
-		})
-	}
-	return nil
-}
-
-func (i *installation) publishRequest(failure string, exhaustedPlans []object.Digest) {
-	i.request.Failure, i.request.ExhaustedPlans = failure, exhaustedPlans
-	i.coordinator.Publish(func(self *site.Member) {
-		self.Requests = slices.Clone(self.Requests)
-		self.Requests[slices.IndexFunc(self.Requests, i.isOwnRequest)] = i.request
-	})
-}
-
-// retryUntilReady makes an attempt whenever the sources of the image change, and after a backoff.
-func (i *installation) retryUntilReady(ctx context.Context) error {
-	delays := newBackoff(maxRetryInterval)
-	for {
-		view := i.coordinator.Snapshot().View
-		i.failedPlans = nil
-		i.publishRequest(i.request.Failure, nil)
-		err := i.attemptInstall(ctx, view)
-		delay := delays.NextBackOff()
-		switch {
-		case err == nil || errors.Is(err, store.ErrStaleSequence):
+		if i.failedPlans = nil; attempt.RepeatsPlans {
+			i.appliedPlans = nil
+		}
+		if err = i.attemptInstall(ctx, view); err == nil || errors.Is(err, store.ErrStaleSequence) {
 			return nil
-		case ctx.Err() != nil:
+		}
+		if ctx.Err() != nil {
 			return context.Cause(ctx)
-		case isContentUnavailable(err):
-			i.config.Logger.Debug("waiting for content", "reference", i.target.Status.Reference, "cause", err)
-			if missing := new(missingObjectsError); errors.As(err, missing) {
-				i.request.MissingObject = missing.first
-			}
-			i.publishRequest("", slices.Concat(i.appliedPlans, i.failedPlans))
-		default:
-			i.publishRequest(fmt.Sprintf("install %s: %v", i.target.Status.Reference, err), nil)
-			delay = min(delay, maxFailureInterval)
 		}
-		if !i.waitForSourceChange(ctx, view, delay) {
-			i.appliedPlans = nil // Their files may have been quarantined since.
+
+		i.config.Logger.Debug("installation failed", "reference", i.target.Status.Reference, "error", err)
+		missing, _ := errors.AsType[missingObjectsError](err)
+		result := site.Result{
+			ID: attempt.ID, Outcome: site.RobotFailed, Failure: fmt.Sprintf("install %s: %v", i.target.Status.Reference, err),
+			ExhaustedPlans: slices.Concat(i.appliedPlans, i.failedPlans), MissingObject: missing.first, HasDecoderFailure: i.hasDecoderFailure,
 		}
+		if isContentUnavailable(err) {
+			result.Outcome = site.ContentMissing
+		}
+		i.coordinator.ReportResult(result)
 	}
 }
 
@@ -151,23 +113,7 @@ func isContentUnavailable(err error) bool {
 	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
-func (i *installation) waitForSourceChange(ctx context.Context, previous site.View, timeout time.Duration) (isChanged bool) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	root := i.target.Manifest
-	_, err := i.coordinator.WaitUntil(ctx, func(snapshot coordinator.Snapshot) bool {
-		return !slices.Equal(previous.ListNames(), snapshot.View.ListNames()) ||
-			len(previous[:1].ListPlans(root)) != len(snapshot.View[:1].ListPlans(root)) ||
-			!slices.Equal(previous.ListHolders(root), snapshot.View.ListHolders(root)) ||
-			!slices.Equal(previous.ListUsablePlans(root), snapshot.View.ListUsablePlans(root))
-	})
-	return err == nil
-}
-
 func (i *installation) attemptInstall(ctx context.Context, view site.View) error {
-	if err := context.Cause(ctx); err != nil {
-		return err
-	}
 	// A return to a held image needs no workspace, and so no free disk space.
 	if image := i.getStoreImage(); i.store.HoldsImage(image) {
 		if err := i.config.SetReady(ctx, image); !errors.Is(err, store.ErrIncomplete) {

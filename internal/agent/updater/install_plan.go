@@ -41,7 +41,7 @@ func (i *installation) applyPlan(ctx context.Context, planID object.Digest, outp
 	}
 	if errors.Is(err, errDecoder) {
 		i.config.Logger.Warn("decode plan", "plan", planID, "error", err)
-		i.request.HasDecoderFailure = true
+		i.hasDecoderFailure = true
 	}
 	return err
 }
@@ -104,7 +104,7 @@ func (i *installation) decodePlan(ctx context.Context, source *transfer.Transfer
 	if err := i.store.EnsureSpace(ctx, store.ComputeSpace(update.ListWrittenSizes())); err != nil {
 		return err
 	}
-	i.publishRequest("", nil)
+	i.coordinator.ReportDecodingStart(i.target.Manifest)
 
 	decoders := i.coordinator.Snapshot().View.ListDecoders(i.target.Status.Reference, source.Plan())
 	defer i.decoders.Start(ctx, decoding.Job{Parts: source, Update: update, Bases: bases, Decoders: decoders})()
