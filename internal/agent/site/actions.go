@@ -22,8 +22,8 @@ type (
 		Request protocol.PlanRequest
 		// IsDamaged reports that a robot has held the target, so that the site may have lost only some of its pages.
 		IsDamaged bool
-		// ReusedParts are decoded first, so that the search finds their files. This robot stores them.
-		ReusedParts []protocol.SharedParts
+		// The bundles that this robot stores of ReusedPlans are decoded first, so that the search finds their files.
+		ReusedPlans []object.Digest
 		// CancelledBases are unfinished images, which precede Request.Bases in a PlanContentOnly.
 		CancelledBases []object.Digest
 	}

@@ -111,7 +111,7 @@ func (l *leader) issueCredit(next demand, freeBytes, totalBytes int64) (byteCoun
 	})
 	added := p.state.newSegmentSet(segments)
 	p.credited, p.inFlight = p.credited.Union(added), p.inFlight.Union(added)
-	byteCount = p.state.countBytes(added)
+	byteCount, p.hasBundleCredit = p.state.countBytes(added), p.hasBundleCredit || segments.Part > 0
 	l.inFlightBytes += byteCount
 	l.chargePolicy(byteCount)
 	return byteCount

@@ -171,7 +171,7 @@ func (l *leader) abandonActions(d *download) {
 	})
 	if d.hasJob = false; d.progress != nil {
 		clear(d.progress.isDescriptorRequested)
-		d.progress.isComparing = false
+		d.progress.isComparing, d.progress.comparedPlans = false, nil
 	}
 }
 

@@ -131,3 +131,27 @@ func TestNewPlanHasTheImageOfReusedPartsAsABase(t *testing.T) {
 	require.Len(t, searches, 1)
 	require.Contains(t, searches[0].CancelledBases, testTarget.Manifest)
 }
+
+func TestSuccessorIsComparedWithAPlanThatArrivesAfterItsOwn(t *testing.T) {
+	t.Parallel()
+	m := newTestLeader(nil, newRequester("a", testTarget))
+	m.View[0].Successors = []site.Successor{{Predecessor: testTarget.Manifest, Target: secondTarget}}
+	creations := m.stepAt(time.Second).Actions
+	m.storePlan(secondPlan, 0)
+	m.HandleResult(m.now, site.Result{ID: creations[1].ID, Plan: secondPlan.getID()})
+	m.openPlans()
+
+	m.storePlan(testPlan, 0)
+	m.HandleResult(m.now, site.Result{ID: creations[0].ID, Plan: testPlan.getID()})
+	expected := protocol.ComparisonRequest{Epoch: 1, Plan: secondPlan.getID(), Others: []object.Digest{testPlan.getID()}}
+	require.Equal(t, []site.ComparePlans{{Request: expected}}, listOperations[site.ComparePlans](m.openPlans()))
+}
+
+func TestSearchDecodesTheBundlesOfADroppedPlan(t *testing.T) {
+	t.Parallel()
+	m := newTestLeader([]protocol.Transfer{{Manifest: testTarget.Manifest, Plan: testPlan.getID(), Holders: []string{"a"}}}, newRequester("a", testTarget))
+	m.storePlan(testPlan, 1)
+	searches := listOperations[site.SearchSite](m.finishAction(t, m.stepAt(time.Second), site.Result{Outcome: site.ContentMissing}))
+	require.Len(t, searches, 1)
+	require.Equal(t, []object.Digest{testPlan.getID()}, searches[0].ReusedPlans)
+}

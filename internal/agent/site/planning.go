@@ -215,17 +215,21 @@ func (l *leader) buildPlanOperation(d *download) any {
 	}
 
 	request.Mode, request.Bases = protocol.PlanContentOnly, view.ListDeltaBases(target)
-	var cancelled orderedSet
+	var reused, cancelled orderedSet
 	for _, plan := range view[0].Plans {
+		isDropped := plan.Manifest == target.Manifest && !plan.IsComplete
+		if isDropped || l.isReusedAsBase(d, plan) || slices.ContainsFunc(d.reusedParts, func(shared protocol.SharedParts) bool { return shared.Plan == plan.ID }) {
+			reused.addDigests(plan.ID)
+		}
 		if l.isReusedAsBase(d, plan) && !view.HasManifest(plan.Manifest) && !slices.Contains(request.Bases, plan.Manifest) {
 			cancelled.addDigests(plan.Manifest)
 		}
 	}
-	return SearchSite{Request: request, IsDamaged: view.isDamaged(target.Manifest), ReusedParts: d.reusedParts, CancelledBases: cancelled.digests}
+	return SearchSite{Request: request, IsDamaged: view.isDamaged(target.Manifest), ReusedPlans: reused.digests, CancelledBases: cancelled.digests}
 }
 
 // isReusedAsBase reports whether the files that plan has delivered are delta bases for d. Naming an unfinished image
-// costs a round trip for each of its new pages, so that of another repository needs a file that is known to be similar.
+// costs the diff of its manifest, so that of another repository needs a file that is known to be similar.
 func (l *leader) isReusedAsBase(d *download, plan Plan) bool {
 	source := l.findDownload(plan.Manifest)
 	isRelated := source == nil || source.target.Repository == d.target.Repository

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -37,6 +38,8 @@ type planProgress struct {
 
 	// isCompared reports that no other plan is known to deliver the same files.
 	isCompared, isComparing bool
+	comparedPlans           []object.Digest
+	hasBundleCredit         bool
 
 	// isRecorded reports that this leader maintains the record of the plan.
 	isRecorded bool

@@ -208,12 +208,6 @@ func (l *leader) recordCompletion(target Target) {
 	l.expiredTransfers = slices.DeleteFunc(l.expiredTransfers, target.mayShareFiles)
 	delete(l.switchedSeries, series)
 	l.completionTime = l.now
-
-	for _, d := range l.downloads {
-		if d.isDormant() && d.progress != nil {
-			d.progress.isCompared = false
-		}
-	}
 }
 
 // listAbsentHolders returns the robots outside of the group that may hold bytes of transfer which the group lacks.

@@ -42,7 +42,7 @@ func (l *leader) stepSharing() {
 		if !d.isActive {
 			continue
 		}
-		if p := d.progress; p != nil && !p.isCompared && !p.isProvisional() && l.canProceed(d) {
+		if p := d.progress; p != nil && !p.isProvisional() && l.canProceed(d) {
 			l.comparePlan(d)
 		}
 		if d.prerequisite != nil {
@@ -54,10 +54,11 @@ func (l *leader) stepSharing() {
 	}
 }
 
+// comparePlan updates isCompared until the first credit for a bundle. Before that, other plans and images may appear.
 func (l *leader) comparePlan(d *download) {
 	p := d.progress
 	switch {
-	case p.isComparing:
+	case p.isComparing, p.isCompared && (!d.isWhollyNeeded() || p.isComplete || p.hasBundleCredit):
 	case !l.listRequiredSegments(d).IsEmpty() || l.isRecordedPlan(p.state.Plan):
 		p.isCompared = true
 	case p.state.countBytes(p.state.getAllSegments()) <= maxSharedBytes || p.state.Plan.Mode == protocol.PlanManifestOnly:
@@ -68,7 +69,7 @@ func (l *leader) comparePlan(d *download) {
 	default:
 		others := l.listOtherPlans(d)
 		if p.isCompared = len(others) == 0; !p.isCompared {
-			p.isComparing = true
+			p.isComparing, p.comparedPlans = true, append(p.comparedPlans, others...)
 			l.startDownloadAction(d, ComparePlans{protocol.ComparisonRequest{Epoch: l.lease.Epoch, Plan: d.planID, Others: others}})
 		}
 	}
@@ -117,7 +118,8 @@ func (l *leader) hasRunningRecord(d *download) bool {
 	return !findTransfer(l.transfers, d.target.Manifest).Plan.IsZero()
 }
 
-// listOtherPlans returns the stored plans that precede that of d, including those of cancelled updates.
+// listOtherPlans returns the stored plans that precede that of d, including those of cancelled updates. Each pair of
+// plans is compared once.
 func (l *leader) listOtherPlans(d *download) (planIDs []object.Digest) {
 	for planID, state := range l.plans {
 		manifest := state.Plan.Manifest
@@ -125,7 +127,10 @@ func (l *leader) listOtherPlans(d *download) (planIDs []object.Digest) {
 			continue
 		}
 
-		if l.precedesNewPlans(state) {
+		other := l.findDownload(manifest)
+		isKnown := slices.Contains(d.progress.comparedPlans, planID) ||
+			other != nil && other.planID == planID && other.progress != nil && slices.Contains(other.progress.comparedPlans, d.planID)
+		if !isKnown && state.countBytes(state.getAllSegments()) > maxSharedBytes && l.precedesNewPlans(state) {
 			planIDs = append(planIDs, planID)
 		}
 	}
@@ -151,6 +156,7 @@ func (l *leader) precedesNewPlans(state PlanState) bool {
 // finishComparison replaces the plan of d by a prerequisite if it would send shared files twice.
 func (l *leader) finishComparison(d *download, result Result) {
 	if d.progress.isComparing = false; result.Outcome != Succeeded {
+		d.progress.comparedPlans = nil
 		return
 	}
 	if l.isPlanOutdated(d) {
@@ -183,14 +189,19 @@ func (l *leader) finishComparison(d *download, result Result) {
 func (l *leader) stepPrerequisite(d *download) {
 	required, source := d.prerequisite, l.findDownload(d.prerequisite.manifest)
 	state, isStored := l.plans[required.Plan]
-	if !isStored || l.view.HasManifest(required.manifest) || source != nil && (source.prerequisite != nil || source.isStarted() && source.planID != required.Plan) {
+	if !isStored || l.view.HasManifest(required.manifest) {
+		d.prerequisite = nil
+		return
+	}
+	if source != nil && (source.prerequisite != nil || source.isStarted() && source.planID != required.Plan) {
 		d.prerequisite, d.reusedPlans = nil, append(d.reusedPlans, required.Plan)
 		return
 	}
 
 	missing := state.getAllSegments().Difference(state.Copies[l.view[0].Name].Present)
 	required.isPartial = required.isPartial || source != nil && !source.isRequested || estimateBytes(state, missing.Difference(required.Parts)) >= WindowSize
-	if required.isPartial && !d.isDormant() && missing.Intersection(required.Parts).IsEmpty() {
+	isDraining := source != nil && !source.isRequested && source.progress != nil && !source.progress.inFlight.IsEmpty()
+	if required.isPartial && !d.isDormant() && !isDraining && missing.Intersection(required.Parts).IsEmpty() {
 		d.prerequisite, d.reusedPlans = nil, append(d.reusedPlans, required.Plan)
 		d.reusedParts = append(d.reusedParts, required.SharedParts)
 	}

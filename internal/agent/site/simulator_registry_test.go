@@ -229,8 +229,8 @@ func (s *simulation) callRegistry(r *robot, result site.Result, latency time.Dur
 	})
 }
 
-func (s *simulation) callWithEpoch(r *robot, result site.Result, epoch uint64, answer func(*site.Result)) {
-	s.callRegistry(r, result, 0, func(result *site.Result) {
+func (s *simulation) callWithEpoch(r *robot, result site.Result, epoch uint64, latency time.Duration, answer func(*site.Result)) {
+	s.callRegistry(r, result, latency, func(result *site.Result) {
 		switch {
 		case !s.registry.record.IsHeldBy(r.name, epoch):
 			result.Outcome = site.EpochRefused

@@ -169,7 +169,8 @@ func (s *simulation) installImages(r *robot) {
 		return isEnded
 	})
 	for _, latest := range s.listOutdatedImages(r) {
-		if !slices.ContainsFunc(r.pending, func(current int) bool { return images[current].repository == images[latest].repository }) {
+		isPulled := r == s.robots[0] && s.now >= s.pullTime && !slices.Contains(r.pending, latest)
+		if isPulled || !slices.ContainsFunc(r.pending, func(current int) bool { return images[current].repository == images[latest].repository }) {
 			r.pending = append(r.pending, latest)
 			r.machine.AddRequest(getTarget(latest))
 		}
@@ -290,13 +291,13 @@ func (s *simulation) performAction(r *robot, action site.Action) {
 	case site.SearchSite:
 		s.searchSite(r, operation, result)
 	case site.CreatePlan:
-		s.callWithEpoch(r, result, operation.Request.Epoch, func(result *site.Result) { result.Plan = s.createPlan(r, operation.Request) })
+		s.requestPlan(r, operation.Request, result)
 	case site.ComparePlans:
-		s.callWithEpoch(r, result, operation.Request.Epoch, func(result *site.Result) { result.Shared = comparePlans(operation.Request) })
+		s.callWithEpoch(r, result, operation.Request.Epoch, 0, func(result *site.Result) { result.Shared = comparePlans(operation.Request) })
 	case site.OpenPlan:
 		s.openPlan(r, decodePlan(operation.Plan), result)
 	case site.FetchDescriptor:
-		s.callWithEpoch(r, result, operation.Epoch, func(*site.Result) { r.describedParts[decodePlan(operation.Plan)] |= 1 << operation.Index })
+		s.callWithEpoch(r, result, operation.Epoch, 0, func(*site.Result) { r.describedParts[decodePlan(operation.Plan)] |= 1 << operation.Index })
 	case site.Credit:
 		s.startCredit(r, operation, result)
 	case site.DiscardPlan:
@@ -337,6 +338,10 @@ func (s *simulation) searchSite(r *robot, operation site.SearchSite, result site
 		result.Outcome = site.NothingMissing
 	}
 	s.deliverResult(r, 0, result)
+}
+
+func (s *simulation) requestPlan(r *robot, request protocol.PlanRequest, result site.Result) {
+	s.callWithEpoch(r, result, request.Epoch, s.drawDuration(s.maxPlanningDelay), func(result *site.Result) { result.Plan = s.createPlan(r, request) })
 }
 
 func (s *simulation) createPlan(r *robot, request protocol.PlanRequest) object.Digest {

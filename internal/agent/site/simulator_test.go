@@ -31,7 +31,11 @@ type simulation struct {
 	// hasDelays adds hung disks, slow peers, stale states, slow lease writes and segments that arrive out of order.
 	hasDelays       bool
 	maxControlDelay time.Duration
-	faultCount      int
+	// maxPlanningDelay limits the time that the registry needs for a plan.
+	maxPlanningDelay time.Duration
+	// From pullTime, the first robot requests the latest version of a tag even while it installs an earlier one.
+	pullTime   time.Duration
+	faultCount int
 	checker
 }
 
@@ -70,7 +74,7 @@ type faultState struct {
 type delayState struct{ syncTime, copyTime, stateTime time.Duration }
 
 func newSimulation(seed uint64, robotCount int, holderTimeout time.Duration) *simulation {
-	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), holderTimeout: holderTimeout, registry: newRegistry()}
+	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), holderTimeout: holderTimeout, registry: newRegistry(), pullTime: forever()}
 	s.sentPlans = map[plan]bool{}
 	s.registry.hasLargeBuffers = s.random.IntN(2) == 0
 	for index := range robotCount {
@@ -91,6 +95,10 @@ func newRandomSimulation(seed uint64, holderTimeout time.Duration) *simulation {
 	}
 	if s.hasDelays = seed%2 == 1; s.hasDelays {
 		s.maxControlDelay = 500 * time.Millisecond << s.random.IntN(5)
+	}
+	if hasOverlap := s.random.IntN(3) == 0; hasOverlap {
+		s.releaseTimes[secondImage], s.releaseTimes[otherImage] = s.drawDuration(10*time.Second), s.drawDuration(20*time.Second)
+		s.pullTime, s.maxPlanningDelay = s.drawDuration(30*time.Second), 2*time.Second
 	}
 	return s
 }

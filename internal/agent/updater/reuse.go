@@ -12,18 +12,20 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// decodeSharedParts puts the files of some bundles of another plan among the bases of d, from where all robots can copy
-// them. A file that cannot be decoded is missing in the next search.
-func (d *download) decodeSharedParts(ctx context.Context, shared protocol.SharedParts) error {
-	source := d.config.Transfers.FindTransfer(shared.Plan)
-	if source == nil || slices.Contains(d.reusedPlans, shared.Plan) {
+// decodeStoredBundles puts the files of the complete bundles of another plan among the bases of d, from where all robots
+// can copy them. A file that cannot be decoded is missing in the next search.
+func (d *download) decodeStoredBundles(ctx context.Context, planID object.Digest) error {
+	present := d.config.Transfers.DescribePlans()[planID].Copies[d.coordinator.Snapshot().View[0].Name].Present
+	hasPart := func(index int) bool { return protocol.NewPartSet(index, index+1).Difference(present).IsEmpty() }
+	source := d.config.Transfers.FindTransfer(planID)
+	if source == nil || !hasPart(0) || slices.Contains(d.reusedPlans, planID) {
 		return nil
 	}
 
 	update, err := d.bases.prepareUpdate(ctx, source)
 	if update != nil {
 		_, err = update.Apply(ctx, func(ctx context.Context, index int) (io.ReadCloser, error) {
-			if !shared.Parts.HasSegment(index+1, 0) {
+			if !hasPart(index + 1) {
 				return nil, fmt.Errorf("%w: the bundle is not downloaded", object.ErrCorrupt) // Apply continues with the others.
 			}
 			return source.OpenPart(ctx, index+1)
@@ -33,7 +35,7 @@ func (d *download) decodeSharedParts(ctx context.Context, shared protocol.Shared
 		return err
 	}
 
-	d.reusedPlans = append(d.reusedPlans, shared.Plan)
+	d.reusedPlans = append(d.reusedPlans, planID)
 	return nil
 }
 
@@ -71,24 +73,14 @@ func (s *search) obtainCancelledManifest(ctx context.Context, root object.Digest
 func (d *download) restoreReusedBases(ctx context.Context, plan protocol.Plan) error {
 	view := d.coordinator.Snapshot().View
 	s := &search{download: d, epoch: view[0].Lease.Epoch}
-	for planID, state := range d.config.Transfers.DescribePlans() {
-		if root := state.Plan.Manifest; root == plan.Manifest || !slices.Contains(plan.Bases, root) || view.HasManifest(root) {
+	for _, stored := range view[0].Plans {
+		if root := stored.Manifest; root == plan.Manifest || !slices.Contains(plan.Bases, root) || view.HasManifest(root) {
 			continue
 		}
-
-		shared := protocol.SharedParts{Plan: planID}
-		for index := range state.PartSizes {
-			if part := protocol.NewPartSet(index, index+1); part.Difference(state.Copies[view[0].Name].Present).IsEmpty() {
-				shared.Parts = shared.Parts.Union(part)
-			}
-		}
-		if !shared.Parts.HasSegment(0, 0) {
-			continue
-		}
-		if err := d.decodeSharedParts(ctx, shared); err != nil {
+		if err := d.decodeStoredBundles(ctx, stored.ID); err != nil {
 			return err
 		}
-		if _, err := s.obtainCancelledManifest(ctx, state.Plan.Manifest); err != nil {
+		if _, err := s.obtainCancelledManifest(ctx, stored.Manifest); err != nil {
 			return err
 		}
 	}

@@ -32,8 +32,8 @@ type search struct {
 func (d *download) completeRequest(ctx context.Context, operation site.SearchSite) (protocol.PlanRequest, []string, error) {
 	request := operation.Request
 	s := &search{download: d, epoch: request.Epoch, searchedPeers: d.coordinator.Snapshot().View.ListPeerNames()}
-	for _, shared := range operation.ReusedParts {
-		if err := d.decodeSharedParts(ctx, shared); err != nil {
+	for _, planID := range operation.ReusedPlans {
+		if err := d.decodeStoredBundles(ctx, planID); err != nil {
 			return request, nil, err
 		}
 	}
