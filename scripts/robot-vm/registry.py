@@ -45,9 +45,9 @@ class Uplink:
 class Registry:
     """A one-node registry, and a series of builds of one image."""
 
-    def __init__(self, directory: Path, binary: Path, seed: int) -> None:
+    def __init__(self, directory: Path, binary: Path, seed: int, static_size: int) -> None:
         self.binary, self.tree, self.generator = binary, directory / "tree", random.Random(seed)
-        self.credentials = directory / "cluster"
+        self.credentials, self.static_size = directory / "cluster", static_size
         self.descriptions: list[list[str]] = []
         self.digests: list[str] = []
         run_command(binary, "registry", "init", "--output-dir", self.credentials,
@@ -79,8 +79,9 @@ class Registry:
         shutil.copy("/bin/busybox", self.tree / "bin/busybox")
         for applet in "sh cat find sort xargs sha256sum stat sleep".split():
             (self.tree / "bin" / applet).symlink_to("busybox")
-        for index in range(300):
+        for index in range(1800):  # With this count, the builds get a thin layer, a patch, a thin layer and a new base.
             self.write_random_file(f"modules/{index % 20}/0-{index}.txt", self.generator.randrange(200, 6000))
+        (self.tree / "app/static.bin").write_bytes(b"x" * self.static_size)
         self.write_random_file("library.bin", MEBIBYTE)
         self.write_random_file("linked-a", 100)
         os.link(self.tree / "app/linked-a", self.tree / "app/linked-b")

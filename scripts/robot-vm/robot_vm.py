@@ -21,7 +21,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from common import run_command
+from common import MEBIBYTE, run_command
 from guest_image import prepare_machine
 from machine import FILESYSTEMS, Machine
 from power_loss import PowerLossTest
@@ -49,6 +49,7 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--filesystem", choices=FILESYSTEMS, default="ext4-ordered")
         command.add_argument("--cgroup-v1", action="store_true", help="use the hybrid cgroup hierarchy under systemd")
         command.add_argument("--ignore-flushes", action="store_true", help="negative control: flushes persist nothing")
+        command.add_argument("--static-mib", type=int, default=0, help="size of a constant file; from 64, Docker gets thin layers, not bases")
         command.add_argument("--keep-files", action="store_true", help="keep the logs and the data disk")
         for option, default in (("seed", 1), ("cpu-count", 1), ("memory-mib", 1024), ("disk-mib", 1024), ("timeout", 240)):
             command.add_argument(f"--{option}", type=int, default=default)
@@ -70,7 +71,7 @@ def main() -> int:
             print(f"keeping files in {directory}", file=sys.stderr)
         else:
             cleanup.callback(shutil.rmtree, directory)
-        registry = Registry(directory, arguments.binary, arguments.seed)
+        registry = Registry(directory, arguments.binary, arguments.seed, arguments.static_mib * MEBIBYTE)
         cleanup.callback(registry.process.wait)
         cleanup.callback(registry.process.kill)
         uplink, machine = Uplink(), Machine(directory, arguments, registry.credentials / "ca.pem")
