@@ -15,25 +15,43 @@ import (
 // maxEntryPageHeaderSize covers the page header and the entry count.
 const maxEntryPageHeaderSize = 16
 
-// LoadChanges returns the entries in which two manifests differ, among equal ones nearby and with all directories
-// above them. An entry that only one result has is absent from the other manifest. Hardlink groups may be incomplete.
-// It decodes only those entries, and reads a few bytes of the other pages.
-func LoadChanges(ctx context.Context, source object.Source, oldRoot, newRoot object.Digest) (oldSubset, newSubset *Manifest, err error) {
+// Counted names a manifest, with what a comparison would otherwise read from each of its leaves.
+type Counted struct {
+	Root object.Digest `json:"manifest"`
+	// LeafCounts is optional. It has the entry count of each entry page, and then that of each mtime page.
+	LeafCounts []int `json:"leaf_counts"`
+}
+
+// Comparison is the result of LoadChanges.
+type Comparison struct {
+	// Old and New have the entries in which the manifests differ, among equal ones nearby and with all directories above
+	// them. An entry that only one has is absent from the other manifest. Hardlink groups may be incomplete.
+	Old, New *Manifest
+	// Counted is the new manifest.
+	Counted Counted
+}
+
+// LoadChanges compares two manifests. With old.LeafCounts, it reads few pages other than index pages and those that differ.
+func LoadChanges(ctx context.Context, source object.Source, old Counted, newRoot object.Digest) (_ Comparison, err error) {
 	reader := changeReader{
 		loader: Loader{Source: source}, entryCounts: map[object.Digest]int{}, entries: map[object.Digest][]Entry{},
-		sideCounts: map[object.Digest]int{}, isAncestor: map[string]bool{RootPath: true},
+		firstPaths: map[object.Digest]string{}, sideCounts: map[object.Digest]int{}, isAncestor: map[string]bool{RootPath: true},
 	}
 	var sides [2]*storedManifest
-	for index, root := range []object.Digest{oldRoot, newRoot} {
-		if sides[index], err = reader.openManifest(ctx, root); err != nil {
-			return nil, nil, fmt.Errorf("load manifest %s: %w", root, err)
+	for index, side := range []Counted{old, {Root: newRoot}} {
+		if sides[index], err = reader.openManifest(ctx, side); err != nil {
+			return Comparison{}, fmt.Errorf("load manifest %s: %w", side.Root, err)
 		}
 	}
-
 	if err := reader.selectEntries(ctx, sides); err != nil {
-		return nil, nil, fmt.Errorf("compare manifests %s and %s: %w", oldRoot, newRoot, err)
+		return Comparison{}, fmt.Errorf("compare manifests %s and %s: %w", old.Root, newRoot, err)
 	}
-	return reader.buildSubset(sides[0]), reader.buildSubset(sides[1]), nil
+
+	result := Comparison{Old: reader.buildSubset(sides[0]), New: reader.buildSubset(sides[1]), Counted: Counted{Root: newRoot}}
+	for _, leaf := range sides[1].tree.listLeafDigests() {
+		result.Counted.LeafCounts = append(result.Counted.LeafCounts, reader.entryCounts[leaf])
+	}
+	return result, nil
 }
 
 // storedManifest is a manifest whose entries are not loaded.
@@ -48,19 +66,22 @@ type changeReader struct {
 	loader      Loader
 	entryCounts map[object.Digest]int
 	entries     map[object.Digest][]Entry
+	firstPaths  map[object.Digest]string
 	budget      sizeBudget
 	// sideCounts has the number of manifests with each chunk, and isAncestor the directories above the unshared ones.
 	sideCounts map[object.Digest]int
 	isAncestor map[string]bool
 }
 
-func (r *changeReader) openManifest(ctx context.Context, root object.Digest) (_ *storedManifest, err error) {
+func (r *changeReader) openManifest(ctx context.Context, counted Counted) (_ *storedManifest, err error) {
 	m := &storedManifest{}
-	if m.config, _, _, err = r.loader.loadRoot(ctx, root); err != nil {
+	if m.config, m.tree, err = r.loader.loadTree(ctx, counted.Root); err != nil {
 		return nil, err
 	}
-	if m.tree, err = r.loader.loadTree(ctx, root); err != nil {
-		return nil, err
+	if leaves := m.tree.listLeafDigests(); len(leaves) == len(counted.LeafCounts) {
+		for index, leaf := range leaves {
+			r.entryCounts[leaf] = counted.LeafCounts[index]
+		}
 	}
 
 	entryCount, entryErr := r.numberLeaves(ctx, m.tree.entryPages, r.countEntries)
@@ -82,6 +103,9 @@ func (r *changeReader) numberLeaves(ctx context.Context, leaves []treeNode, coun
 			if r.entryCounts[leaf.digest], err = count(ctx, leaf.digest); err != nil {
 				return 0, err
 			}
+		}
+		if r.entryCounts[leaf.digest] <= 0 {
+			return 0, fmt.Errorf("%w: page %s has no entry", ErrInvalid, leaf.digest)
 		}
 		end += r.entryCounts[leaf.digest]
 		leaves[index].end = end
@@ -162,14 +186,30 @@ func (r *changeReader) loadWithAncestors(ctx context.Context, m *storedManifest,
 	return err
 }
 
-// loadPath loads the chunk that holds path, by a binary search that visits it.
+// loadPath loads the chunk that holds path.
 func (r *changeReader) loadPath(ctx context.Context, m *storedManifest, path string) (err error) {
-	sort.Search(len(m.chunks), func(index int) bool {
-		entries, loadErr := r.loadChunk(ctx, m, m.chunks[index])
-		err = errors.Join(err, loadErr)
-		return loadErr != nil || ComparePaths(entries[0].Path, path) > 0
+	index := sort.Search(len(m.chunks)-1, func(index int) bool {
+		nextPath, readErr := r.readFirstPath(ctx, m.tree.entryPages[m.chunks[index+1].entryPages.start].digest)
+		err = errors.Join(err, readErr)
+		return readErr != nil || ComparePaths(nextPath, path) > 0
 	})
+	if err == nil {
+		_, err = r.loadChunk(ctx, m, m.chunks[index])
+	}
 	return err
+}
+
+func (r *changeReader) readFirstPath(ctx context.Context, page object.Digest) (_ string, err error) {
+	if r.firstPaths[page] == "" {
+		err = r.loader.readPages(ctx, []object.Digest{page}, maxTreePageSize, func(kind pageKind, body *wire.Reader) {
+			checkKind(body, kindEntries, kind)
+			body.ReadCount(MaxEntryCount)
+			readAttributes(body, &Entry{})
+			r.firstPaths[page] = readPath(body, "")
+			body.ReadRaw(body.Len())
+		})
+	}
+	return r.firstPaths[page], err
 }
 
 func (r *changeReader) buildSubset(m *storedManifest) *Manifest {

@@ -105,11 +105,7 @@ func (c *ChunkCache) Load(ctx context.Context, root object.Digest) (*Chunked, er
 
 func (c *ChunkCache) loadChunks(ctx context.Context, root object.Digest) (*Chunked, error) {
 	loader := c.reader.loader
-	config, _, _, err := loader.loadRoot(ctx, root)
-	if err != nil {
-		return nil, err
-	}
-	tree, err := loader.loadTree(ctx, root)
+	config, tree, err := loader.loadTree(ctx, root)
 	if err != nil {
 		return nil, err
 	}

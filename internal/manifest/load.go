@@ -36,7 +36,7 @@ func Load(ctx context.Context, source object.Source, root object.Digest) (*Manif
 
 // LoadConfig reads and verifies only the OCI config of the manifest with the given root digest.
 func LoadConfig(ctx context.Context, source object.Source, root object.Digest) ([]byte, error) {
-	config, _, _, err := Loader{Source: source}.loadRoot(ctx, root)
+	config, _, err := Loader{Source: source}.loadRoot(ctx, root)
 	if err != nil {
 		return nil, fmt.Errorf("load config of manifest %s: %w", root, err)
 	}
@@ -80,33 +80,39 @@ func compareRoots(expected, actual object.Digest, mismatchError error) error {
 	return nil
 }
 
-func (l Loader) loadRoot(ctx context.Context, root object.Digest) (config []byte, entryTree, modTimeTree object.Digest, err error) {
-	var configPage object.Digest
+// rootPage holds the digests that a root page lists.
+type rootPage struct{ config, entryTree, modTimeTree object.Digest }
+
+func (l Loader) readRootPage(ctx context.Context, root object.Digest) (page rootPage, err error) {
 	err = l.readPages(ctx, []object.Digest{root}, maxTreePageSize, func(kind pageKind, body *wire.Reader) {
 		checkKind(body, kindRoot, kind)
-		configPage, entryTree, modTimeTree = body.ReadDigest(), body.ReadDigest(), body.ReadDigest()
+		page = rootPage{body.ReadDigest(), body.ReadDigest(), body.ReadDigest()}
 	})
-	if err == nil {
-		err = l.readPages(ctx, []object.Digest{configPage}, MaxPageSize, func(kind pageKind, body *wire.Reader) {
+	return page, err
+}
+
+func (l Loader) loadRoot(ctx context.Context, root object.Digest) (config []byte, page rootPage, err error) {
+	if page, err = l.readRootPage(ctx, root); err == nil {
+		err = l.readPages(ctx, []object.Digest{page.config}, MaxPageSize, func(kind pageKind, body *wire.Reader) {
 			checkKind(body, kindConfig, kind)
 			config = append(config, body.ReadRaw(body.Len())...)
 		})
 	}
-	return config, entryTree, modTimeTree, err
+	return config, page, err
 }
 
 func (l Loader) loadPages(ctx context.Context, root object.Digest) (*Manifest, error) {
-	config, entryTree, modTimeTree, err := l.loadRoot(ctx, root)
+	config, page, err := l.loadRoot(ctx, root)
 	if err != nil {
 		return nil, err
 	}
 	m := &Manifest{Config: config}
-	if m.Entries, err = l.loadEntries(ctx, entryTree); err != nil {
+	if m.Entries, err = l.loadEntries(ctx, page.entryTree); err != nil {
 		return nil, err
 	}
 	remaining := m.Entries
 	modTimes := treeReader{loader: l, leafKind: kindModTimes, maxLevelLength: len(m.Entries)}
-	return m, modTimes.readLeaves(ctx, modTimeTree, func(body *wire.Reader) { remaining = readModTimes(body, remaining) })
+	return m, modTimes.readLeaves(ctx, page.modTimeTree, func(body *wire.Reader) { remaining = readModTimes(body, remaining) })
 }
 
 // loadEntries reads all entry pages before it decodes them. The result is then allocated once, with a

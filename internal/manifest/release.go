@@ -38,8 +38,8 @@ func ValidateMemberName(name string) error {
 
 // NewRelease returns the release of members for platform.
 func NewRelease(platform string, members map[string]*Manifest) (*Manifest, error) {
-	parts := append(strings.Split(platform, "/"), "", "")
-	config := releaseConfig{OS: parts[0], Architecture: parts[1], Variant: parts[2], Members: map[string]string{}}
+	parsed := splitPlatform(platform)
+	config := releaseConfig{OS: parsed.OS, Architecture: parsed.Architecture, Variant: parsed.Variant, Members: map[string]string{}}
 	root := newPlaceholder(RootPath)
 	root.Mode = 0o755
 	release := &Manifest{Entries: []Entry{root}}

@@ -227,11 +227,7 @@ func (l Loader) LoadSubsets(ctx context.Context, layout []byte, roots []object.D
 }
 
 func (l Loader) loadSubset(ctx context.Context, layout *wire.Reader, root object.Digest, isFirst bool) (*Manifest, *Splice, error) {
-	config, _, _, err := l.loadRoot(ctx, root)
-	if err != nil {
-		return nil, nil, err
-	}
-	tree, err := l.loadTree(ctx, root)
+	config, tree, err := l.loadTree(ctx, root)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -19,11 +19,20 @@ type pageTree struct {
 
 // ListPages returns the digests of all pages of a manifest. It reads the index pages, which are about 3% of them.
 func ListPages(ctx context.Context, source object.Source, root object.Digest) ([]object.Digest, error) {
-	tree, err := Loader{Source: source}.loadTree(ctx, root)
+	loader := Loader{Source: source}
+	page, err := loader.readRootPage(ctx, root)
 	if err != nil {
 		return nil, err
 	}
-	return slices.Concat(tree.upperPages, listNodeDigests(tree.entryPages), listNodeDigests(tree.modTimePages)), nil
+	tree, err := loader.listTree(ctx, root, page)
+	if err != nil {
+		return nil, err
+	}
+	return slices.Concat(tree.upperPages, tree.listLeafDigests()), nil
+}
+
+func (t *pageTree) listLeafDigests() []object.Digest {
+	return append(listNodeDigests(t.entryPages), listNodeDigests(t.modTimePages)...)
 }
 
 func listNodeDigests(nodes []treeNode) []object.Digest {
@@ -34,20 +43,20 @@ func listNodeDigests(nodes []treeNode) []object.Digest {
 	return digests
 }
 
-// loadTree leaves treeNode.end unset.
-func (l Loader) loadTree(ctx context.Context, root object.Digest) (*pageTree, error) {
-	var configPage, entryTop, modTimeTop object.Digest
-	err := l.readPages(ctx, []object.Digest{root}, maxTreePageSize, func(kind pageKind, body *wire.Reader) {
-		checkKind(body, kindRoot, kind)
-		configPage, entryTop, modTimeTop = body.ReadDigest(), body.ReadDigest(), body.ReadDigest()
-	})
-
-	tree := &pageTree{upperPages: []object.Digest{root, configPage}}
+// loadTree returns the config of a manifest and the result of listTree.
+func (l Loader) loadTree(ctx context.Context, root object.Digest) (config []byte, tree *pageTree, err error) {
+	config, page, err := l.loadRoot(ctx, root)
 	if err == nil {
-		tree.entryPages, err = l.listLeaves(ctx, tree, entryTop, entryPageRank)
+		tree, err = l.listTree(ctx, root, page)
 	}
-	if err == nil {
-		tree.modTimePages, err = l.listLeaves(ctx, tree, modTimeTop, modTimePageRank)
+	return config, tree, err
+}
+
+// listTree leaves treeNode.end unset.
+func (l Loader) listTree(ctx context.Context, root object.Digest, page rootPage) (tree *pageTree, err error) {
+	tree = &pageTree{upperPages: []object.Digest{root, page.config}}
+	if tree.entryPages, err = l.listLeaves(ctx, tree, page.entryTree, entryPageRank); err == nil {
+		tree.modTimePages, err = l.listLeaves(ctx, tree, page.modTimeTree, modTimePageRank)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("list the pages of manifest %s: %w", root, err)

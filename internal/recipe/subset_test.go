@@ -123,6 +123,8 @@ func (f *subsetFixture) applySubsets(ctx context.Context, t require.TestingT, ta
 func TestSubsetsYieldTheTargetAndItsChanges(t *testing.T) {
 	t.Parallel()
 	f := newSubsetFixture(t, 20_000)
+	unchanged, err := manifest.LoadChanges(t.Context(), &f.registry, manifest.Counted{Root: f.baseRoot}, f.baseRoot)
+	require.NoError(t, err)
 	var subsetCount, caseCount int
 	rapid.Check(t, func(t *rapid.T) {
 		target := f.drawTarget(t)
@@ -133,8 +135,9 @@ func TestSubsetsYieldTheTargetAndItsChanges(t *testing.T) {
 
 		root, err := target.ComputeRoot()
 		require.NoError(t, err)
-		oldSubset, newSubset, err := manifest.LoadChanges(t.Context(), &f.registry, f.baseRoot, root)
+		changes, err := manifest.LoadChanges(t.Context(), &f.registry, unchanged.Counted, root)
 		require.NoError(t, err)
+		oldSubset, newSubset := changes.Old, changes.New
 		require.Equal(t, listDifferences(f.base, target), listDifferences(oldSubset, newSubset))
 		require.Equal(t, listDifferences(target, f.base), listDifferences(newSubset, oldSubset))
 		for _, entry := range newSubset.Entries {
@@ -168,9 +171,9 @@ func TestOneChangedFileNeedsFewPages(t *testing.T) {
 
 	root, err := target.ComputeRoot()
 	require.NoError(t, err)
-	_, changed, err := manifest.LoadChanges(t.Context(), &f.registry, f.baseRoot, root)
+	changes, err := manifest.LoadChanges(t.Context(), &f.registry, manifest.Counted{Root: f.baseRoot}, root)
 	require.NoError(t, err)
-	require.Less(t, len(changed.Entries), 5000)
+	require.Less(t, len(changes.New.Entries), 5000)
 }
 
 func FuzzLoadSubsets(f *testing.F) {

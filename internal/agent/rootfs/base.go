@@ -2,7 +2,7 @@ package rootfs
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,20 +18,30 @@ import (
 const (
 	// originFile holds a baseOrigin. No further thin layer is built on a base without it.
 	originFile = "origin"
-	// pagesDirectory has a copy of the pages of the base's manifest, which the store will collect.
+	// pagesDirectory has a copy of the pages of the base's manifest, which the store will collect. A patch omits
+	// those of its whole base.
 	pagesDirectory = "pages"
 )
 
 // baseOrigin describes the manifest that a base was written from.
 type baseOrigin struct {
-	Manifest   object.Digest `json:"manifest"`
-	EntryCount int           `json:"entry_count"`
+	manifest.Counted
+	// EntryCount is zero for a patch.
+	EntryCount int `json:"entry_count"`
 	// IsPartial means that the base omits entries: see selectBaseTree.
 	IsPartial bool `json:"is_partial"`
 }
 
-// createBase writes a base for the requested manifest, and returns it with the entries of that manifest's thin layer.
-func (m *Manager) createBase(ctx context.Context, request layerRequest) (*tree, []manifest.Entry, error) {
+// layerContent has the entries that show the manifest of origin above some base.
+type layerContent struct {
+	entries []manifest.Entry
+	origin  baseOrigin
+	// lowerRoot is the manifest of that base, or zero without one.
+	lowerRoot object.Digest
+}
+
+// createWholeBase writes a base for the requested manifest, and returns it with the entries of that manifest's thin layer.
+func (m *Manager) createWholeBase(ctx context.Context, request layerRequest) (layerStack, []manifest.Entry, error) {
 	image, err := loadTree(ctx, m.store, request.root)
 	if err != nil {
 		return nil, nil, err
@@ -40,19 +50,34 @@ func (m *Manager) createBase(ctx context.Context, request layerRequest) (*tree, 
 	if err != nil {
 		return nil, nil, err
 	}
-	base, err := m.createTree(ctx, request, basePrefix, content.Entries)
+	unchanged, err := manifest.LoadChanges(ctx, m.store, manifest.Counted{Root: request.root}, request.root)
 	if err != nil {
 		return nil, nil, err
 	}
 
-	origin := baseOrigin{Manifest: request.root, EntryCount: len(image.Entries), IsPartial: len(content.Entries) < len(image.Entries)}
-	if err := base.writeOrigin(ctx, m.store, origin); err != nil {
-		return nil, nil, errors.Join(err, base.lock.Close())
-	}
-	return base, image.ComputeLayer(content.Index), nil
+	origin := baseOrigin{Counted: unchanged.Counted, EntryCount: len(image.Entries), IsPartial: len(content.Entries) < len(image.Entries)}
+	base, err := m.createBase(ctx, request, nil, layerContent{entries: content.Entries, origin: origin})
+	return base, image.ComputeLayer(content.Index), err
 }
 
-func (t *tree) writeOrigin(ctx context.Context, source object.Source, origin baseOrigin) error {
+// createBase returns lower with a new base on top. The caller must close the result even after an error.
+func (m *Manager) createBase(ctx context.Context, request layerRequest, lower layerStack, content layerContent) (layerStack, error) {
+	prefix := basePrefix
+	if lower != nil {
+		prefix = lower[0].getName()
+	}
+	base, err := m.createTree(ctx, request, prefix, content.entries)
+	if err != nil {
+		return lower, err
+	}
+
+	if err = base.writeOrigin(ctx, pageSource{lower, m.store}, content); err == nil {
+		err = base.commitEntries(content.entries)
+	}
+	return slices.Insert(lower, 0, base), err
+}
+
+func (t *tree) writeOrigin(ctx context.Context, source object.Source, content layerContent) error {
 	if err := os.Mkdir(t.getPath(pagesDirectory), 0o700); err != nil {
 		return err
 	}
@@ -68,11 +93,15 @@ func (t *tree) writeOrigin(ctx context.Context, source object.Source, origin bas
 		}
 		return nil
 	}}
-	if err := walker.Walk(ctx, origin.Manifest); err != nil {
+	if !content.lowerRoot.IsZero() {
+		lowerPages, _ := manifest.ListPages(ctx, source, content.lowerRoot) // Without them, every page is copied.
+		walker.Skip(lowerPages)
+	}
+	if err := walker.Walk(ctx, content.origin.Root); err != nil {
 		return err
 	}
 
-	encoded, err := durable.EncodeJSON(origin)
+	encoded, err := durable.EncodeJSON(content.origin)
 	if err != nil {
 		return err
 	}
@@ -81,7 +110,7 @@ func (t *tree) writeOrigin(ctx context.Context, source object.Source, origin bas
 
 // pageSource reads the pages of a base and those of the store. Its users verify what they read.
 type pageSource struct {
-	base  *tree
+	base  layerStack
 	store *store.Store
 }
 
@@ -90,38 +119,42 @@ func (s pageSource) OpenObject(ctx context.Context, digest object.Digest) (objec
 	if err == nil {
 		return reader, nil
 	}
-	page, copyErr := os.ReadFile(filepath.Join(s.base.getPath(pagesDirectory), digest.Hex()))
-	if copyErr != nil {
-		return nil, err
-	}
-	return object.NewBytesReader(page), nil
-}
-
-// computeThinLayer returns the entries that show the manifest root above base, or nil if a new base is better.
-func (m *Manager) computeThinLayer(ctx context.Context, base *tree, root object.Digest) ([]manifest.Entry, error) {
-	var origin baseOrigin
-	if err := durable.ReadJSON(base.getPath(originFile), &origin); err != nil {
-		return nil, err
-	}
-	source := pageSource{base, m.store}
-	lowerSubset, upperSubset, err := manifest.LoadChanges(ctx, source, origin.Manifest, root)
-	if err != nil {
-		return nil, err
-	}
-
-	lower, upper := layerdiff.NewTree(lowerSubset), layerdiff.NewTree(upperSubset)
-	entries := upper.ComputeLayer(lower.Index)
-	isTooLarge := func() bool { return len(entries) > origin.EntryCount/rebaseDivisor }
-	// The subsets may lack the other paths of a hardlink, and the entries that the base omits.
-	if !isTooLarge() && (origin.IsPartial || !slices.Equal(lower.IndexHardlinks(), upper.IndexHardlinks())) {
-		if entries, err = computeWholeLayer(ctx, source, origin.Manifest, root); err != nil {
-			return nil, err
+	for _, layer := range s.base {
+		if page, err := os.ReadFile(filepath.Join(layer.getPath(pagesDirectory), digest.Hex())); err == nil {
+			return object.NewBytesReader(page), nil
 		}
 	}
-	if isTooLarge() {
-		return nil, nil
+	return nil, err
+}
+
+// computeLayer returns the layer that shows the manifest root above base. It fails if another base is better.
+func (m *Manager) computeLayer(ctx context.Context, base layerStack, root object.Digest) (layerContent, error) {
+	var origin baseOrigin
+	for _, layer := range slices.Backward(base) { // A tree without an origin is damaged.
+		if err := durable.ReadJSON(layer.getPath(originFile), &origin); err != nil {
+			return layerContent{}, err
+		}
 	}
-	return entries, nil
+	source := pageSource{base, m.store}
+	changes, err := manifest.LoadChanges(ctx, source, origin.Counted, root)
+	if err != nil {
+		return layerContent{}, err
+	}
+
+	maxEntryCount := origin.EntryCount / rebaseDivisor
+	if isPatch := len(base) > 1; isPatch {
+		maxEntryCount = maxThinEntryCount
+	}
+	lower, upper := layerdiff.NewTree(changes.Old), layerdiff.NewTree(changes.New)
+	content := layerContent{entries: upper.ComputeLayer(lower.Index), origin: baseOrigin{Counted: changes.Counted}, lowerRoot: origin.Root}
+	// The subsets may lack the other paths of a hardlink, and the entries that the base omits.
+	if len(content.entries) <= maxEntryCount && (origin.IsPartial || !slices.Equal(lower.IndexHardlinks(), upper.IndexHardlinks())) {
+		content.entries, err = computeWholeLayer(ctx, source, origin.Root, root)
+	}
+	if len(content.entries) > maxEntryCount {
+		return layerContent{}, fmt.Errorf("%d entries differ, expected at most %d", len(content.entries), maxEntryCount)
+	}
+	return content, err
 }
 
 func computeWholeLayer(ctx context.Context, source object.Source, baseRoot, root object.Digest) ([]manifest.Entry, error) {

@@ -3,6 +3,7 @@ package rootfs
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -12,32 +13,68 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
-// A base is named "base-ID", and a thin layer "MANIFEST_HEX-base-ID-SUFFIX". Names are never reused, because a
-// damaged tree may still be mounted when it is replaced.
+// An image is a thin layer above a base, which other images may share. A base is a whole tree, or a patch: the
+// differences from a whole one. Patches keep thin layers small, so a small update does not repeat earlier changes.
+//
+// A whole base is named "base-ID", a patch "WHOLE_BASE-ID", and a thin layer "MANIFEST_HEX-BASE-ID". Names are never
+// reused, because a damaged tree may still be mounted when it is replaced.
 const (
 	basePrefix = "base"
-	// rebaseDivisor limits a thin layer to this fraction of its base's entries.
+	// maxThinEntryCount is the size above which a layer becomes a patch.
+	maxThinEntryCount = 256
+	// rebaseDivisor limits a layer to this fraction of its base's entries.
 	rebaseDivisor = 4
 )
 
-// layerPair shows one image: a thin layer above a base, which other images may share.
-type layerPair struct{ thin, base *tree }
+// layerStack is a locked tree, followed by those below it.
+type layerStack []*tree
 
-func (p layerPair) Close() error { return errors.Join(p.thin.lock.Close(), p.base.lock.Close()) }
-
-// parseThinName returns the manifest and the base that the name of a thin layer states.
-func parseThinName(name string) (manifestHex, baseName string, isThin bool) {
-	fields := strings.Split(name, "-")
-	if len(fields) != 4 {
-		return "", "", false
+func (s layerStack) Close() (err error) {
+	for _, layer := range s {
+		err = errors.Join(err, layer.lock.Close())
 	}
-	return fields[0], fields[1] + "-" + fields[2], true
+	return err
 }
 
+func (s layerStack) listStubDirectories() (directories []string) {
+	for _, layer := range s {
+		directories = append(directories, layer.getPath(stubsDirectory))
+	}
+	return directories
+}
+
+func (s layerStack) verifyRecords() error {
+	for _, layer := range s {
+		if err := layer.verifyRecord(); err != nil {
+			return fmt.Errorf("verify layer %s: %w", layer.lock.Name(), err)
+		}
+	}
+	return nil
+}
+
+// parseTreeName returns the manifest of a thin layer, and the name of the tree below name. Either may be empty.
+func parseTreeName(name string) (manifestHex, lowerName string) {
+	if !isBaseName(name) {
+		manifestHex, name, _ = strings.Cut(name, "-")
+	}
+	if lowerName = name[:max(0, strings.LastIndexByte(name, '-'))]; !isBaseName(lowerName) {
+		return manifestHex, ""
+	}
+	return manifestHex, lowerName
+}
+
+// listStackNames returns name and the names of the trees below it.
+func listStackNames(name string) (names []string) {
+	for ; name != ""; _, name = parseTreeName(name) {
+		names = append(names, name)
+	}
+	return names
+}
+
+// listTreeNames returns each name before those of the trees below it.
 func (m *Manager) listTreeNames() ([]string, error) {
 	entries, err := os.ReadDir(m.treesDirectory)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -47,6 +84,7 @@ func (m *Manager) listTreeNames() ([]string, error) {
 	for _, entry := range entries {
 		names = append(names, entry.Name())
 	}
+	slices.SortStableFunc(names, func(left, right string) int { return len(right) - len(left) })
 	return names, err
 }
 
@@ -60,84 +98,92 @@ type layerRequest struct {
 }
 
 // openLayers returns the requested layers. It writes them if they are absent or damaged.
-func (m *Manager) openLayers(ctx context.Context, request layerRequest) (layerPair, error) {
+func (m *Manager) openLayers(ctx context.Context, request layerRequest) (layerStack, error) {
 	names, err := m.listTreeNames()
 	if err != nil {
-		return layerPair{}, err
+		return nil, err
 	}
 	for _, name := range names {
-		if manifestHex, baseName, _ := parseThinName(name); manifestHex == request.root.Hex() {
-			pair, err := m.openLayerPair(name, baseName)
-			if err == nil {
-				return pair, nil
+		if manifestHex, _ := parseTreeName(name); manifestHex == request.root.Hex() {
+			if stack := m.lockStack(name, layerStack.verifyRecords); stack != nil {
+				return stack, nil
 			}
-			slog.Debug("skipping an unfinished or damaged layer", "error", err)
 		}
 	}
-	return m.createLayers(ctx, request, names)
+
+	stack, err := m.createLayers(ctx, request, names)
+	if err != nil {
+		return nil, errors.Join(err, stack.Close())
+	}
+	return stack, nil
 }
 
-func (m *Manager) openLayerPair(thinName, baseName string) (pair layerPair, err error) {
-	if pair.thin, err = openTree(filepath.Join(m.treesDirectory, thinName)); err != nil {
-		return pair, err
-	}
-	if pair.base, err = openTree(filepath.Join(m.treesDirectory, baseName)); err != nil {
-		return pair, errors.Join(err, pair.thin.lock.Close())
-	}
-	return pair, nil
-}
-
-// createLayers writes a thin layer, and also a base unless treeNames has a similar one.
-func (m *Manager) createLayers(ctx context.Context, request layerRequest, treeNames []string) (pair layerPair, err error) {
-	var created []*tree
-	var thinEntries []manifest.Entry
-	if pair.base, thinEntries = m.selectBase(ctx, request, treeNames); pair.base == nil {
-		if pair.base, thinEntries, err = m.createBase(ctx, request); err != nil {
-			return pair, err
+// lockStack returns the stack whose topmost tree is topName, or nil unless that is finished and passes check.
+func (m *Manager) lockStack(topName string, check func(layerStack) error) (stack layerStack) {
+	var err error
+	for _, name := range listStackNames(topName) {
+		lock, treeErr := lockDirectory(filepath.Join(m.treesDirectory, name), unix.LOCK_SH)
+		if treeErr == nil {
+			stack = append(stack, &tree{lock: lock})
+			_, treeErr = os.Stat(filepath.Join(lock.Name(), recordFile))
 		}
-		created = append(created, pair.base)
+		err = errors.Join(err, treeErr)
+	}
+	if err == nil {
+		err = check(stack)
 	}
 
-	if pair.thin, err = m.createTree(ctx, request, request.root.Hex()+"-"+pair.base.getName(), hideObjectDirectory(thinEntries)); err != nil {
-		return pair, errors.Join(err, pair.base.lock.Close())
+	if err != nil {
+		slog.Debug("skipping a layer", "name", topName, "cause", errors.Join(err, stack.Close()))
+		return nil
 	}
-	if err := commitTrees(append(created, pair.thin)...); err != nil {
-		return pair, errors.Join(err, pair.Close())
-	}
-	return pair, nil
+	return stack
 }
 
-// selectBase locks the first base that is similar to the requested manifest, and returns it with the entries of the thin
-// layer. It returns nil if there is none.
-func (m *Manager) selectBase(ctx context.Context, request layerRequest, treeNames []string) (*tree, []manifest.Entry) {
+// createLayers writes a thin layer, and also a base unless treeNames has a very similar one. The caller must close the
+// result even after an error.
+func (m *Manager) createLayers(ctx context.Context, request layerRequest, treeNames []string) (_ layerStack, err error) {
+	stack, content := m.selectBase(ctx, request, treeNames)
+	if stack == nil {
+		stack, content.entries, err = m.createWholeBase(ctx, request)
+	} else if len(content.entries) > maxThinEntryCount && !hasObjectDirectoryName(content.entries) {
+		stack, err = m.createBase(ctx, request, stack, content)
+		content.entries = content.entries[:1]
+	}
+	if err != nil {
+		return stack, err
+	}
+
+	entries := hideObjectDirectory(content.entries)
+	thin, err := m.createTree(ctx, request, request.root.Hex()+"-"+stack[0].getName(), entries)
+	if err != nil {
+		return stack, err
+	}
+	return slices.Insert(stack, 0, thin), thin.commitEntries(entries)
+}
+
+// selectBase locks the first base that is similar to the requested manifest, and returns it with the layer that shows
+// that manifest above it. It returns nil if there is none.
+func (m *Manager) selectBase(ctx context.Context, request layerRequest, treeNames []string) (base layerStack, content layerContent) {
 	for _, name := range listBaseNames(treeNames, request.previousRoot) {
-		lock, err := lockDirectory(filepath.Join(m.treesDirectory, name), unix.LOCK_SH)
-		if err != nil {
-			continue
+		base = m.lockStack(name, func(stack layerStack) (err error) {
+			if content, err = m.computeLayer(ctx, stack, request.root); err != nil || request.isForLaterStart {
+				return err
+			}
+			return stack.verifyRecords()
+		})
+		if base != nil {
+			break
 		}
-
-		var entries []manifest.Entry
-		base := &tree{lock: lock}
-		if _, err = os.Stat(base.getPath(recordFile)); err == nil {
-			entries, err = m.computeThinLayer(ctx, base, request.root)
-		}
-		if entries != nil && !request.isForLaterStart {
-			err = base.verifyRecord()
-		}
-		if entries != nil && err == nil {
-			return base, entries
-		}
-		slog.Debug("skipping a base", "name", name, "error", err)
-		lock.Close()
 	}
-	return nil, nil
+	return base, content
 }
 
-// listBaseNames puts the base of previousRoot first, because comparing with an unrelated image loads both manifests.
+// listBaseNames puts the bases of previousRoot first, because comparing with an unrelated image loads both manifests.
 func listBaseNames(treeNames []string, previousRoot object.Digest) (names []string) {
 	for _, name := range treeNames {
-		if manifestHex, baseName, _ := parseThinName(name); manifestHex == previousRoot.Hex() {
-			names = append(names, baseName)
+		if manifestHex, baseName := parseTreeName(name); manifestHex == previousRoot.Hex() {
+			names = append(names, listStackNames(baseName)...)
 		}
 	}
 	for _, name := range treeNames {
@@ -150,24 +196,20 @@ func listBaseNames(treeNames []string, previousRoot object.Digest) (names []stri
 
 func isBaseName(name string) bool { return strings.HasPrefix(name, basePrefix+"-") }
 
-// removeUnusedTrees removes thin layers first, and then the bases that have none.
+// removeUnusedTrees removes thin layers first, and then the bases that have no tree above them.
 func (m *Manager) removeUnusedTrees() error {
 	names, err := m.listTreeNames()
-	for _, removesThinLayers := range []bool{true, false} {
-		for _, name := range names {
-			// The test is repeated under the lock, because a start may have selected the tree meanwhile.
-			if _, _, isThin := parseThinName(name); isThin == removesThinLayers {
-				if isUnused, _ := m.isTreeUnused(name); isUnused {
-					err = errors.Join(err, removeUnlessUsed(filepath.Join(m.treesDirectory, name), func() (bool, error) { return m.isTreeUnused(name) }))
-				}
-			}
+	for _, name := range names {
+		// The test is repeated under the lock, because a start may have selected the tree meanwhile.
+		if isUnused, _ := m.isTreeUnused(name); isUnused {
+			err = errors.Join(err, removeUnlessUsed(filepath.Join(m.treesDirectory, name), func() (bool, error) { return m.isTreeUnused(name) }))
 		}
 	}
 	return err
 }
 
 func (m *Manager) isTreeUnused(name string) (bool, error) {
-	if manifestHex, _, isThin := parseThinName(name); isThin {
+	if manifestHex, _ := parseTreeName(name); manifestHex != "" {
 		if _, err := os.Stat(filepath.Join(m.treesDirectory, name, recordFile)); errors.Is(err, fs.ErrNotExist) {
 			return true, nil
 		}
@@ -177,7 +219,7 @@ func (m *Manager) isTreeUnused(name string) (bool, error) {
 
 	names, err := m.listTreeNames()
 	return err == nil && !slices.ContainsFunc(names, func(other string) bool {
-		_, baseName, _ := parseThinName(other)
-		return baseName == name
+		_, lowerName := parseTreeName(other)
+		return lowerName == name
 	}), err
 }

@@ -45,6 +45,44 @@ func TestThinLayerShowsEachVersionExactly(t *testing.T) {
 	}
 }
 
+func TestSmallUpdateAbovePatchRepeatsNoEarlierChange(t *testing.T) {
+	t.Parallel()
+	buildImage := func(seed, firstIndex int) *storetest.Image {
+		allowsPatch := func(image *storetest.Image) bool {
+			return image.BuildManifest(t).FindEntry(store.ObjectDirectoryName) == nil
+		}
+		image := rapid.Custom(storetest.DrawImage).Filter(allowsPatch).Example(seed)
+		for index := firstIndex; index < firstIndex+1600; index++ {
+			image.AddFile(manifest.Entry{Path: fmt.Sprintf("many/%d/%d", index%8, index), Mode: 0o644}, fmt.Sprint(index%3))
+		}
+		return image
+	}
+	f := newFixtureAt(t, t.TempDir(), buildImage(0, 0))
+	requireExactMount := func() {
+		mountPoint := f.mountImage(t, rootfs.MountOptions{})
+		requireEqualTrees(t, f.exportImage(t), mountPoint)
+		require.NoError(t, f.Unmount(mountPoint))
+	}
+	requireExactMount()
+
+	for seed, firstIndex := range []int{130, 131, 120, 0, 135, 136} {
+		buildImage(seed+1, firstIndex).MakeReady(t, f.store, reference, 2)
+		_, err := f.store.Collect(t.Context(), store.CollectOptions{})
+		require.NoError(t, err)
+		requireExactMount()
+	}
+	require.Len(t, f.listTreePaths(t, "base-*-*"), 1)
+	require.Len(t, f.listTreePaths(t, "*-base-*/stubs/many/*/*"), 2)
+
+	for _, pattern := range []string{"base-*-*/stubs/many/0/0", "base-*/stubs/many/0/800"} {
+		require.NoError(t, os.Remove(f.listTreePaths(t, pattern)[0]))
+		requireExactMount()
+	}
+	f.replaceImage(t)
+	f.RemoveUnusedFiles()
+	require.Empty(t, f.listTreePaths(t, "*"))
+}
+
 // The paths of one inode are far apart, so that the pages which a version changes hold only some of them.
 func TestThinLayerRepeatsDistantHardlinksAfterBaseIsCollected(t *testing.T) {
 	t.Parallel()

@@ -78,7 +78,7 @@ func (i *instance) mountTree(ctx context.Context, mountPoint string, options Mou
 	layers, diskErr := i.manager.openLayers(ctx, layerRequest{root: i.image.Manifest})
 	if diskErr == nil {
 		defer layers.Close()
-		return i.mountLayers(mountPoint, options, layers.thin.getPath(stubsDirectory), layers.base.getPath(stubsDirectory))
+		return i.mountLayers(mountPoint, options, layers.listStubDirectories()...)
 	}
 
 	image, err := loadTree(ctx, i.manager.store, i.image.Manifest)

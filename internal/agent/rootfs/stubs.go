@@ -39,9 +39,13 @@ func selectBaseTree(tree layerdiff.Tree) (layerdiff.Tree, error) {
 	return layerdiff.NewTree(remaining), nil
 }
 
+func hasObjectDirectoryName(entries []manifest.Entry) bool {
+	return slices.ContainsFunc(entries, func(entry manifest.Entry) bool { return entry.Path == store.ObjectDirectoryName })
+}
+
 // hideObjectDirectory returns the entries of a topmost layer.
 func hideObjectDirectory(entries []manifest.Entry) []manifest.Entry {
-	if slices.ContainsFunc(entries, func(entry manifest.Entry) bool { return entry.Path == store.ObjectDirectoryName }) {
+	if hasObjectDirectoryName(entries) {
 		return entries
 	}
 	return append(slices.Clip(entries), layerdiff.NewWhiteout(store.ObjectDirectoryName))

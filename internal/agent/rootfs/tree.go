@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/wisp-registry/wisp/internal/agent/layerdiff"
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/wire"
@@ -52,19 +53,6 @@ type treeRecord struct {
 func (t *tree) getName() string { return filepath.Base(t.lock.Name()) }
 
 func (t *tree) getPath(name string) string { return filepath.Join(t.lock.Name(), name) }
-
-// openTree locks the tree in directory and verifies it.
-func openTree(directory string) (*tree, error) {
-	lock, err := lockDirectory(directory, unix.LOCK_SH)
-	if err != nil {
-		return nil, err
-	}
-	opened := &tree{lock: lock}
-	if err := opened.verifyRecord(); err != nil {
-		return nil, errors.Join(fmt.Errorf("verify layer %s: %w", directory, err), lock.Close())
-	}
-	return opened, nil
-}
 
 // verifyRecord also withdraws a damaged base from further use.
 func (t *tree) verifyRecord() error {
@@ -175,27 +163,52 @@ func (t *tree) writeEntries(ctx context.Context, entries []manifest.Entry) (err 
 	return err
 }
 
-// commitTrees syncs new trees and then writes their records. A record that a power loss tears is invalid.
-func commitTrees(trees ...*tree) error {
-	if err := durable.SyncFilesystem(trees[0].lock.Name()); err != nil {
+// commitEntries syncs a new tree with the given entries, and then writes its record. A record that a power loss tears is invalid.
+func (t *tree) commitEntries(entries []manifest.Entry) error {
+	if err := t.syncEntries(entries); err != nil {
 		return err
 	}
-	for _, created := range trees {
-		var record wire.Writer
-		record.WriteCount(treeFormatVersion)
-		record.WriteSigned(int64(created.checksum))
-		record.WriteSigned(int64(created.totalChecksum))
-		record.WriteCount(len(created.checkedPaths))
-		for _, path := range created.checkedPaths {
-			record.WriteString(path)
-		}
-		temporaryPath := created.getPath(recordFile + ".new")
-		if err := os.WriteFile(temporaryPath, record, 0o600); err != nil {
-			return err
-		}
-		if err := os.Rename(temporaryPath, created.getPath(recordFile)); err != nil {
-			return err
-		}
+
+	var record wire.Writer
+	record.WriteCount(treeFormatVersion)
+	record.WriteSigned(int64(t.checksum))
+	record.WriteSigned(int64(t.totalChecksum))
+	record.WriteCount(len(t.checkedPaths))
+	for _, path := range t.checkedPaths {
+		record.WriteString(path)
 	}
-	return nil
+	temporaryPath := t.getPath(recordFile + ".new")
+	if err := os.WriteFile(temporaryPath, record, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(temporaryPath, t.getPath(recordFile))
+}
+
+// syncEntries uses fsync for a small thin layer, because syncfs also waits for other programs' writes. A whiteout has no
+// state that the record does not cover.
+func (t *tree) syncEntries(entries []manifest.Entry) error {
+	isSpecial := func(entry manifest.Entry) bool {
+		return entry.Type != manifest.TypeRegular && entry.Type != manifest.TypeDirectory && !layerdiff.IsWhiteout(entry)
+	}
+	if isBaseName(t.getName()) || len(entries) > maxThinEntryCount || slices.ContainsFunc(entries, isSpecial) {
+		return durable.SyncFilesystem(t.lock.Name())
+	}
+
+	root, err := os.OpenRoot(t.getPath(stubsDirectory))
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	var group errgroup.Group
+	group.SetLimit(statWorkerCount)
+	for _, entry := range slices.DeleteFunc(slices.Clone(entries), layerdiff.IsWhiteout) {
+		group.Go(func() error {
+			file, err := root.Open(entry.Path)
+			if err != nil {
+				return err
+			}
+			return errors.Join(file.Sync(), file.Close())
+		})
+	}
+	return group.Wait()
 }

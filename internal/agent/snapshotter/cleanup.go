@@ -3,6 +3,7 @@ package snapshotter
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 
@@ -41,6 +42,7 @@ func (s *Service) removeObsoleteRecords(ctx context.Context) error {
 			isKeptName[current.formatName()] = true
 		}
 	}
+	maps.DeleteFunc(s.measuredImages, func(name string, _ measuredImage) bool { return !isKeptName[name] })
 	for _, record := range response.GetImages() {
 		isNamed[record.GetTarget().GetDigest()] = isNamed[record.GetTarget().GetDigest()] || !isIDRecord(record)
 	}

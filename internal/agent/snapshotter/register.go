@@ -133,10 +133,7 @@ func (s *Service) createImage(ctx context.Context, image target) (err error) {
 // archive, so another snapshotter refuses the image instead of starting an empty one.
 func (s *Service) buildDocuments(ctx context.Context, image target) (documents flatimage.Image, layer flatimage.Document, diskBytes int64, err error) {
 	imageStore := s.snapshotter.store
-	loaded, err := manifest.Loader{Source: imageStore}.Load(ctx, image.Manifest)
-	if err == nil {
-		loaded, err = loaded.SelectMember(image.member)
-	}
+	config, diskBytes, err := s.measureTarget(ctx, image)
 	if err != nil {
 		return documents, layer, 0, err
 	}
@@ -151,13 +148,13 @@ func (s *Service) buildDocuments(ctx context.Context, image target) (documents f
 	}
 
 	// ctr and CRI show the size in the layer's descriptor. Docker adds the snapshot's usage to that.
-	info := object.Info{Digest: object.ComputeDigest(layer.Content), Size: max(loaded.TotalSize(), int64(len(layer.Content)))}
+	info := object.Info{Digest: object.ComputeDigest(layer.Content), Size: max(diskBytes, int64(len(layer.Content)))}
 	if s.options.Namespace == dockerNamespace {
 		info.Size = int64(len(layer.Content))
 	}
-	documents, err = flatimage.NewImage(platform, loaded.Config, info)
+	documents, err = flatimage.NewImage(platform, config, info)
 	layer.Digest, layer.Size = documents.Layer.Digest, int64(len(layer.Content))
-	return documents, layer, loaded.TotalSize(), err
+	return documents, layer, diskBytes, err
 }
 
 func (s *Service) createSnapshot(ctx context.Context, image target, diskBytes int64) error {

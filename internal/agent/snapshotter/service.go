@@ -45,12 +45,14 @@ type Options struct {
 type Service struct {
 	options     Options
 	snapshotter *snapshotter
+	members     *store.MemberView
 	server      *grpc.Server
 	containerd  *grpc.ClientConn
 	cancel      context.CancelFunc
 	tasks       sync.WaitGroup
 	// registrationMutex keeps an older active image from overwriting the record of a newer one.
 	registrationMutex sync.Mutex
+	measuredImages    map[string]measuredImage
 }
 
 // Start serves the snapshotter of dataDirectory, whose lock the caller must hold. containerd may start later.
@@ -62,10 +64,11 @@ func Start(ctx context.Context, dataDirectory string, options Options, logger *s
 	if err != nil {
 		return nil, err
 	}
-	s := &Service{options: options, server: grpc.NewServer(grpc.WaitForHandlers(true))}
+	s := &Service{options: options, server: grpc.NewServer(grpc.WaitForHandlers(true)), measuredImages: map[string]measuredImage{}}
 	if s.snapshotter, err = openSnapshotter(dataDirectory, directory); err != nil {
 		return nil, err
 	}
+	s.members = store.NewMemberView(s.snapshotter.store)
 	s.containerd, err = grpc.NewClient("unix:"+options.Address, grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff: backoff.Config{BaseDelay: pollInterval, Multiplier: 1, MaxDelay: pollInterval}, MinConnectTimeout: time.Minute,

@@ -54,7 +54,7 @@ func TestRegistrationLeasesSnapshotBeforeLookup(t *testing.T) {
 		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithUnaryInterceptor(handleRequest))
 	require.NoError(t, err)
 	defer connection.Close()
-	service := &Service{snapshotter: newTestSnapshotter(t), containerd: connection}
+	service := &Service{measuredImages: map[string]measuredImage{}, snapshotter: newTestSnapshotter(t), containerd: connection}
 	image := storetest.NewImage("file").MakeReady(t, service.snapshotter.store, "app:stable", 1)
 	require.ErrorIs(t, service.createImage(t.Context(), target{Image: image}), assert.AnError)
 	require.Equal(t, []string{"snapshots/wisp " + image.Version.String()}, leasedResources)

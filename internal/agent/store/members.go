@@ -49,6 +49,15 @@ func (v *MemberView) Expand(ctx context.Context, image Image) (images []Image, e
 	return images, nil
 }
 
+// ListMemberNames returns the sorted names of the members of image. It is empty unless that is a release.
+func (v *MemberView) ListMemberNames(ctx context.Context, image Image) (names []string, err error) {
+	members, err := v.listMembers(ctx, image.getHeldManifest())
+	for _, member := range members {
+		names = append(names, member.Name)
+	}
+	return names, err
+}
+
 // FormatMemberReference returns "REPOSITORY/MEMBER", followed by the tag or digest of reference.
 func FormatMemberReference(reference, member string) string {
 	end := strings.IndexAny(reference, ":@")
