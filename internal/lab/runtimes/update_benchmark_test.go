@@ -87,7 +87,7 @@ func (s *layoutSeries) addBuild(changedCount, fileSize int) string {
 
 // pushTag returns the reference of the pushed build.
 func (s *layoutSeries) pushTag(tag string) string {
-	s.runProgram("admin", "push", "--log-level", "warn", "oci:layout:"+tag, "app:"+tag)
+	s.runProgram("admin", "push", "oci:layout:"+tag, "app:"+tag)
 	return "app:" + tag
 }
 
