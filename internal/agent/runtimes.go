@@ -33,8 +33,9 @@ type RuntimeOptions struct {
 	DockerAddress, PodmanAddress string
 	OCIAddress                   string
 
-	// importers is set by startRuntimeServices.
-	importers []*dockerimport.Importer
+	// snapshotter and importers are set by startRuntimeServices.
+	snapshotter *snapshotter.Service
+	importers   []*dockerimport.Importer
 }
 
 // newReadySetter returns a replacement for imageStore.SetReady that first prepares the image for every runtime.
@@ -45,6 +46,9 @@ func newReadySetter(config Config, imageStore *store.Store) func(context.Context
 			return setReady()
 		}
 
+		if service := config.Runtimes.snapshotter; service != nil {
+			defer service.RefreshImages()
+		}
 		for _, importer := range config.Runtimes.importers {
 			next := setReady
 			setReady = func() error { return importer.PrepareImage(ctx, image, next) }
@@ -153,6 +157,7 @@ func (r *runtimeServices) startSnapshotter(ctx context.Context, config *Config, 
 	if err != nil {
 		return fmt.Errorf("start the containerd snapshotter: %w", err)
 	}
+	config.Runtimes.snapshotter = service
 	r.closers, r.registrars = append(r.closers, service), append(r.registrars, service.RegisterImage)
 	return nil
 }

@@ -23,7 +23,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/rootfs"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/durable"
-	"github.com/wisp-registry/wisp/internal/notify"
 )
 
 const (
@@ -31,6 +30,8 @@ const (
 	pluginName          = "wisp"
 	pollInterval        = time.Second
 	maxSocketPathLength = 107
+	// refreshTimeout limits how long a hung containerd delays the end of an update.
+	refreshTimeout = 2 * time.Second
 )
 
 // Options selects a containerd daemon.
@@ -50,6 +51,8 @@ type Service struct {
 	containerd  *grpc.ClientConn
 	cancel      context.CancelFunc
 	tasks       sync.WaitGroup
+	// refreshRequests starts a poll, which then closes the received channel.
+	refreshRequests chan chan struct{}
 	// registrationMutex keeps an older active image from overwriting the record of a newer one.
 	registrationMutex sync.Mutex
 	measuredImages    map[string]measuredImage
@@ -68,7 +71,7 @@ func Start(ctx context.Context, dataDirectory string, options Options, logger *s
 	if s.snapshotter, err = openSnapshotter(dataDirectory, directory); err != nil {
 		return nil, err
 	}
-	s.members = store.NewMemberView(s.snapshotter.store)
+	s.members, s.refreshRequests = store.NewMemberView(s.snapshotter.store), make(chan chan struct{})
 	s.containerd, err = grpc.NewClient("unix:"+options.Address, grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff: backoff.Config{BaseDelay: pollInterval, Multiplier: 1, MaxDelay: pollInterval}, MinConnectTimeout: time.Minute,
@@ -120,12 +123,36 @@ func listenOnSocket(path string) (net.Listener, error) {
 // followActiveImages logs a failure only when it differs from the previous result.
 func (s *Service) followActiveImages(ctx context.Context, logger *slog.Logger) {
 	var previousErr error
-	for notify.Sleep(ctx, pollInterval) == nil {
+	for {
+		done := make(chan struct{})
+		select {
+		case <-ctx.Done():
+			return
+		case done = <-s.refreshRequests:
+		case <-time.After(pollInterval):
+		}
+
 		err := s.registerImages(ctx, func(store.Image) bool { return false })
+		close(done)
 		if err != nil && ctx.Err() == nil && err.Error() != fmt.Sprint(previousErr) {
 			logger.Warn("image registration failed and will be retried", "error", err)
 		}
 		previousErr = err
+	}
+}
+
+// RefreshImages registers the active images now, and waits at most refreshTimeout for that. A failure is logged and retried.
+func (s *Service) RefreshImages() {
+	done, timeout := make(chan struct{}), time.After(refreshTimeout)
+	select {
+	case s.refreshRequests <- done:
+	case <-timeout:
+		return
+	}
+
+	select {
+	case <-done:
+	case <-timeout:
 	}
 }
 
