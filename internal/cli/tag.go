@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -77,14 +79,10 @@ func newTagHistoryCommand() *cobra.Command {
 
 func runTagHistory(command *cobra.Command, reference protocol.Reference) error {
 	header := []any{"SEQUENCE", "CHANGE", "DIGEST", "TIME", "TOKEN", "DOWNLOAD", "REVISION"}
+	earlier := []protocol.TagEvent{{}}
 	return printListing(command, protocol.DescribeTagHistory, reference, header, func(event protocol.DescribedTagEvent) []any {
-		change := "set"
-		if event.IsDeletion {
-			change = "delete"
-		}
-		if rollout := event.Rollout; !rollout.Candidate.IsZero() {
-			change = fmt.Sprintf("rollout:%.12s", rollout.Candidate.Hex())
-		}
+		change := describeTagChange(earlier, event.TagEvent)
+		earlier = append(earlier, event.TagEvent)
 
 		download := "-"
 		if event.DownloadBytes != nil {
@@ -92,6 +90,31 @@ func runTagHistory(command *cobra.Command, reference protocol.Reference) error {
 		}
 		return []any{event.Sequence, change, event.Version, formatUnixTime(event.UnixTime), event.Actor, download, cmp.Or(event.Revision, "-")}
 	})
+}
+
+// describeTagChange names what distinguishes event from the last of the earlier ones, of which there is at least one.
+func describeTagChange(earlier []protocol.TagEvent, event protocol.TagEvent) string {
+	previous := earlier[len(earlier)-1]
+	before, after, hasMoved := previous.Rollout, event.Rollout, event.Version != previous.Version
+	switch {
+	case event.IsDeletion:
+		return "delete"
+	case len(after.Pins) < len(before.Pins):
+		return "unpin"
+	case !maps.Equal(after.Pins, before.Pins):
+		return "pin"
+	case after.IsPaused && !before.IsPaused:
+		return fmt.Sprintf("pause:%.12s", after.Candidate.Hex())
+	case !after.Candidate.IsZero():
+		return fmt.Sprintf("rollout:%.12s", after.Candidate.Hex())
+	case event.Version == before.Candidate:
+		return "promote"
+	case !hasMoved && !before.Candidate.IsZero(),
+		hasMoved && slices.ContainsFunc(earlier, func(other protocol.TagEvent) bool { return other.Version == event.Version }):
+		return "rollback"
+	default:
+		return "set"
+	}
 }
 
 func newTagDeleteCommand() *cobra.Command {
