@@ -1,6 +1,6 @@
 # Every promise and its check
 
-A reviewer who wrote none of the product read the requirements, the README and `docs/`, listed what they promise, and looked for
+A model that wrote none of the product read the requirements, the README and `docs/`, listed what they promise, and looked for
 a check of each. Lowercase names are [history checkers](../docs/internals/fault-testing.md) or their schedules. Most tests were matched by
 name, not reread. Speed and size figures are measurements, and are in [the benchmarks](../docs/benchmarks.md). The runs are in
 [fault-runs.md](fault-runs.md#deltas-striping-and-the-final-check).
@@ -67,7 +67,7 @@ name, not reread. Speed and size figures are measurements, and are in [the bench
 Checks in bold are new. Three of those promises did not hold:
 
 - **Deltas during a collection**: defects 8 and 9 in [fault-runs.md](fault-runs.md#deltas-striping-and-the-final-check).
-- **Live holders.** Another reviewer noticed that two fields of the probe request shared a CBOR key, so both were dropped. The
+- **Live holders.** Another review found that two fields of the probe request shared a CBOR key, so both were dropped. The
   simulation and the state machine's test bypass that encoding, and passed. An idle leader's probe also took 12 s instead of 2.5 s.
 - **Scrubbing** first ran after 24 hours of uptime, so never on a robot that is powered off every night. The first delay is now random.
 

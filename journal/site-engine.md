@@ -70,7 +70,7 @@ next is not yet counted, and then the lag of a returning holder: 1.3 MiB for one
 
 ## Review of the checker
 
-A second person compared two relaxations of the simulation's checker with the promise.
+An independent review compared two relaxations of the simulation's checker with the promise.
 
 | Relaxation | Verdict |
 |---|---|
