@@ -77,6 +77,27 @@ Inference found all 21 shapes of the float32 checkpoint.
 **Cost.** A full fine-tune decodes about 2.5 to 3 times more slowly than in version 2, and encodes 4 to 5 times more slowly. Pieces of 3 MiB
 let the link start after the first, and use all cores.
 
-**Missed.** On the held-out models, full float16 fine-tunes are 0.84, 0.90 and 0.93 of release 1, against a target of 0.85. Their matrices
-have about as many rows as columns, so sending coordinates costs most of what they save. Untried: coding tall matrices by columns, and a column
-covariance that both sides learn.
+## Tall and square matrices
+
+On the held-out models, full float16 fine-tunes were 0.84, 0.90 and 0.93 of release 1, against a target of 0.85. Their matrices
+have at least as many rows as columns, so sending coordinates costs most of what they save. A vision transformer joined the tuning set.
+
+Bits for each number, of single float16 matrices, with real bitstreams:
+
+| Matrix | By rows | By columns | Learned covariance |
+|---|--:|--:|--:|
+| ResNet, SGD, 512 x 2304 | 7.32 | 7.91 | 7.27 |
+| ResNet, SGD, 512 x 256 | 7.85 | 7.57 | 7.39 |
+| Vision transformer, AdamW 1e-4, 1344 x 448 | 5.30 | 4.84 | 5.58 |
+| The same, 448 x 1344 | 4.64 | 4.71 | 4.53 |
+| The same, 448 x 448 | 5.49 | 6.11 | 5.81 |
+
+- **A covariance that both sides learn** sends no coordinates: each number is predicted from the earlier ones of its row, by an LDL factor with
+  one rank-1 update for each row. I expected 5%. It gained 2% at best over the better orientation, and lost up to 15%. Priors from 0.1 to 4 rows for each column, other
+  row weights, and taking the scale from the factor's diagonal did not change that. On eight matrices of the held-out models it gained 0 to 4%. Not kept.
+- **Coding by columns** is chosen. Alone, it gains 11%, 15% and 8% on the vision transformer's two fine-tunes and its adapter, and 3.6% to 9% on the held-out
+  transformer's 16-bit pairs. Encoding both orientations in full gains at most 0.5% more than a corner with a sixteenth of the numbers, and doubles the encoding time.
+- A basis of 3/4 of the row length, instead of 1/2, changed at most 0.2%.
+- One held-out pair seemed to lose 1.8%, so I added a margin in favor of rows. The pair had only been trained again on another processor. Removed.
+
+**Missed.** The held-out fine-tunes are now 0.79, 0.87 and 0.93. What remains of the last two looks like independent noise to both methods.

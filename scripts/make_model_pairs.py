@@ -1,6 +1,6 @@
 """Trains small models and writes pairs for `wisp-lab delta`. Usage: PAIRS_DIRECTORY tuning|heldout.
 
-The tuning set is a ResNet-18. The held-out set is a transformer and a RegNet. None is a published model.
+The tuning set is a ResNet-18 and a vision transformer. The held-out set is a transformer and a RegNet. None is a published model.
 Requires pytorch, torchvision, onnx, safetensors and scikit-learn.
 """
 
@@ -157,6 +157,8 @@ def main() -> None:
         write_pairs("resnet", torchvision.models.resnet18(num_classes=64), photos, {
             "adam4": "f16 onnx-int8", "adam5": "f32 f16 f32-f16 onnx-f16", "sgd": "f16",
             "head": "onnx-f32 onnx-f16", "lora": "f32 f16"})
+        vision_transformer = torchvision.models.VisionTransformer(CROP_SIZE, 8, 3, 7, 448, 1344, num_classes=64)
+        write_pairs("vit", vision_transformer, photos, {"adam4": "f16", "adam5": "f16", "lora": "f16"})
         return
     texts = [create_text_sampler(path) for path in ("pydoc_data/topics.py", "argparse.py")]
     write_pairs("transformer", Transformer(), texts, {"adam4": "f16 bf16", "adam5": "f16 f32 f32-f16", "lora": "f16"})

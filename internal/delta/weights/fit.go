@@ -103,7 +103,7 @@ func (f *rowFitter) isUnchanged(row []byte) bool {
 	return true
 }
 
-// fitRow implements the type of the same name.
+// fitRow returns the parameters for the numbers in row.
 func (f *rowFitter) fitRow(row []byte) rowParameters {
 	if f.isUnchanged(row) {
 		return rowParameters{isUnchanged: true}

@@ -73,9 +73,6 @@ type matrixCoder struct {
 	kernelGain float64
 }
 
-// fitRow returns the parameters for the numbers in target. It is nil in a decoder.
-type fitRow func(target []byte) rowParameters
-
 func (c *matrixCoder) getRowLength() int {
 	if c.rowLength == 0 {
 		return vectorRowLength
@@ -104,8 +101,14 @@ func (c *matrixCoder) startSegment(current segment) {
 	}
 }
 
-// codeSegment encodes current from target if fit is not nil, and otherwise decodes it into target.
-func (c *matrixCoder) codeSegment(base, target []byte, fit fitRow) {
+// codeSegment encodes the rows of current from target, or decodes them into it.
+func (c *matrixCoder) codeSegment(current segment, base, target []byte) {
+	c.startSegment(current)
+	var fitter *rowFitter
+	if !c.coder.Decoding() {
+		fitter = newRowFitter(c)
+	}
+
 	baseFormat, size := &formats[c.baseFormatID], c.model.size
 	for first := 0; first < c.countNumbers(); first += c.getRowLength() {
 		count := min(c.getRowLength(), c.countNumbers()-first)
@@ -118,8 +121,8 @@ func (c *matrixCoder) codeSegment(base, target []byte, fit fitRow) {
 
 		row := target[c.start+first*size:][:count*size]
 		var parameters rowParameters
-		if fit != nil {
-			parameters = fit(row)
+		if fitter != nil {
+			parameters = fitter.fitRow(row)
 		}
 		c.codeRow(row, oldRow, c.codeParameters(parameters))
 	}
@@ -342,8 +345,12 @@ func adaptWeights(weights, inputs []float64, predictionError, scale float64) {
 func measureMatrixMemory(segments []segment) (size int) {
 	const modelSize, float64Size = 2 << 20, 8
 	for _, current := range segments {
-		basisSize := min(current.countNumbers(), maxBasisCount*current.rowLength, maxBasisSize)
-		size = max(size, float64Size*(2*basisSize+4*current.rowLength))
+		rowLength, copySize := current.getCodedRowLength(), 0
+		if current.isTransposed {
+			copySize = current.countNumbers() * (formats[current.formatID].size + formats[current.baseFormatID].size)
+		}
+		basisSize := min(current.countNumbers(), maxBasisCount*rowLength, maxBasisSize)
+		size = max(size, copySize+float64Size*(2*basisSize+4*rowLength))
 	}
 	return modelSize + size
 }

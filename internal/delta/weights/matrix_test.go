@@ -136,6 +136,24 @@ func generateMixedModels(rowCount int) (base, target []byte) {
 	return buildSafetensors(before...), buildSafetensors(after...)
 }
 
+// generateTallModels returns models whose matrices have many more rows than columns. The first changes by rank 4.
+func generateTallModels() (base, target []byte) {
+	const rowCount, rowLength = 256, 32
+	first, second := generateNumbers(20, rowCount*rowLength, 0.02), generateNumbers(21, rowCount*rowLength, 0.02)
+	return buildSafetensors(testTensor{"a", "F32", rowCount, first}, testTensor{"b", "F16", rowCount, second}),
+		buildSafetensors(testTensor{"a", "F16", rowCount, addLowRank(first, rowLength, 4)}, testTensor{"b", "F16", rowCount, scaleRows(second, rowLength)})
+}
+
+func TestTallMatricesAreTransposedUnlessTheirRowsHaveFactors(t *testing.T) {
+	t.Parallel()
+	base, target := generateTallModels()
+	segments := findSegments(base, target, ListTensors(bytes.NewReader(target), int64(len(target))), 0)
+	require.Len(t, segments, 2)
+	require.True(t, segments[0].isTransposed)
+	require.False(t, segments[1].isTransposed)
+	requireRoundTrip(t, base, target)
+}
+
 func TestEveryRangeOfAModelRoundTrips(t *testing.T) {
 	t.Parallel()
 	base, target := generateMixedModels(24)

@@ -9,6 +9,8 @@ type segment struct {
 	alignment
 	// rowLength is 0 unless the array is a matrix. kernelSize is at least 1.
 	rowLength, kernelSize int
+	// isTransposed means that the matrix is coded column by column.
+	isTransposed bool
 }
 
 // alignment locates similar numbers in the base.
@@ -59,6 +61,7 @@ func findSegments(base, target []byte, tensors []Tensor, offset int64) []segment
 
 	for index := range s.segments {
 		s.segments[index].kernelSize = selectKernelSize(s.segments[index], base, target)
+		s.segments[index].isTransposed = shouldTranspose(s.segments[index], base, target)
 	}
 	return s.segments
 }

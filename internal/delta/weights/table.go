@@ -13,6 +13,7 @@ const (
 	flagOtherFormat = formatFlagCount
 	flagMatrix      = formatFlagCount << 1
 	flagKernels     = formatFlagCount << 2
+	flagTransposed  = formatFlagCount << 3
 )
 
 // predictBaseStart continues the alignment of the previous segment that has a base.
@@ -26,7 +27,7 @@ func encodeSegments(segments []segment) (table wire.Writer) {
 	for _, current := range segments {
 		hasOtherFormat := current.hasBase && current.baseFormatID != current.formatID
 		table.WriteCount(int(uint32(current.formatID)<<1 | arith.ToBit(current.hasBase) | arith.ToBit(hasOtherFormat)*flagOtherFormat |
-			arith.ToBit(current.rowLength > 0)*flagMatrix | arith.ToBit(current.kernelSize > 1)*flagKernels))
+			arith.ToBit(current.rowLength > 0)*flagMatrix | arith.ToBit(current.kernelSize > 1)*flagKernels | arith.ToBit(current.isTransposed)*flagTransposed))
 		table.WriteCount(current.start - position)
 		table.WriteCount(current.countNumbers())
 		position = current.end
@@ -47,7 +48,7 @@ func encodeSegments(segments []segment) (table wire.Writer) {
 
 // decodeSegments also returns the number of target bytes that no segment covers.
 func decodeSegments(data []byte, version, baseSize, targetSize int) (segments []segment, remainderSize int, err error) {
-	maxFlags := flagKernels<<1 - 1
+	maxFlags := flagTransposed<<1 - 1
 	if version == minFormatVersion {
 		maxFlags = int(formatInt8)<<1 - 1
 	}
@@ -80,6 +81,9 @@ func decodeSegments(data []byte, version, baseSize, targetSize int) (segments []
 		}
 		if flags&flagKernels != 0 {
 			current.kernelSize = maxKernelSize
+		}
+		if current.isTransposed = flags&flagTransposed != 0; current.isTransposed && !current.canTranspose() {
+			return nil, 0, fmt.Errorf("segment of %d numbers with row length %d cannot be transposed", current.countNumbers(), current.rowLength)
 		}
 		segments, remainderSize, position = append(segments, current), remainderSize-(current.end-current.start), current.end
 	}

@@ -78,8 +78,7 @@ func encodeNumbers(ctx context.Context, segments []segment, base, target []byte)
 		if err := context.Cause(ctx); err != nil {
 			return nil, err
 		}
-		numbers.startSegment(current)
-		numbers.codeSegment(base, target, newRowFitter(numbers).fitRow)
+		numbers.codeMatrix(current, base, target)
 	}
 	return numbers.coder.Finish(), nil
 }
@@ -88,11 +87,7 @@ func newSegmentDecoder(coder *arith.Coder, version int) (decodeSegment func(curr
 	if version == minFormatVersion {
 		return newVersion2Decoder(coder)
 	}
-	numbers := &matrixCoder{coder: coder}
-	return func(current segment, base, target []byte) {
-		numbers.startSegment(current)
-		numbers.codeSegment(base, target, nil)
-	}
+	return (&matrixCoder{coder: coder}).codeMatrix
 }
 
 // Decoder decodes one payload while it arrives. A payload has no checksum: callers verify the result.

@@ -152,6 +152,11 @@ func TestGoldenMatrices(t *testing.T) {
 	require.True(t, slices.ContainsFunc(segments, func(current segment) bool { return !current.hasBase }))
 }
 
+func TestGoldenTransposedMatrix(t *testing.T) {
+	t.Parallel()
+	require.True(t, checkGoldenNumbers(t, "transposed", FormatVersion, generateTallModels)[0].isTransposed)
+}
+
 func TestRejectsInvalidPayloads(t *testing.T) {
 	t.Parallel()
 	base, target := generateModels(2048)
@@ -176,8 +181,9 @@ func FuzzEncode(f *testing.F) {
 func FuzzDecode(f *testing.F) {
 	base, target := generateModels(1024)
 	matrixBase, matrices := generateMixedModels(8)
-	base = append(base, matrixBase...)
-	for _, seed := range [][]byte{matrices, target, base, target[:len(target)/2], []byte("no floats")} {
+	tallBase, tallMatrices := generateTallModels()
+	base = slices.Concat(base, matrixBase, tallBase)
+	for _, seed := range [][]byte{matrices, tallMatrices, target, base, target[:len(target)/2], []byte("no floats")} {
 		f.Add(requireRoundTrip(f, base, seed), uint16(len(seed)))
 	}
 	f.Fuzz(func(t *testing.T, payload []byte, size uint16) {
