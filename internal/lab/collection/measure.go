@@ -1,18 +1,25 @@
 package collection
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
 	"text/tabwriter"
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/prometheus/procfs"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/lab/testbed"
+	"github.com/wisp-registry/wisp/internal/localcluster"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -36,6 +43,10 @@ type PhaseResult struct {
 	PushSeconds    []float64                 `json:"push_seconds"`
 	ReleaseSeconds []float64                 `json:"release_seconds"`
 	Collection     protocol.CollectionReport `json:"collection"`
+	// These are the largest of any node at the end of the phase. PeakResidentBytes counts from the node's start.
+	ResidentBytes     uint64 `json:"resident_bytes"`
+	PeakResidentBytes uint64 `json:"peak_resident_bytes"`
+	DatabaseBytes     uint64 `json:"database_bytes"`
 }
 
 // Report is the result of Run.
@@ -75,7 +86,24 @@ func (r *run) measurePhase(ctx context.Context, measured phase) (PhaseResult, er
 	result.PushSeconds = slices.Concat(pushSeconds...)
 	slices.Sort(result.PushSeconds)
 	slices.Sort(result.ReleaseSeconds)
+
+	for _, node := range r.cluster.Nodes {
+		err = errors.Join(err, result.measureNode(node))
+	}
 	return result, err
+}
+
+func (p *PhaseResult) measureNode(node *localcluster.Node) error {
+	process, processErr := procfs.NewProc(node.PID)
+	status, statusErr := process.NewStatus()
+	database, databaseErr := os.Stat(datadir.ToBackendFileName(filepath.Join(node.DataDirectory, "etcd")))
+	if err := cmp.Or(processErr, statusErr, databaseErr); err != nil {
+		return fmt.Errorf("measure node %s: %w", node.Name, err)
+	}
+
+	p.ResidentBytes, p.PeakResidentBytes = max(p.ResidentBytes, status.VmRSS), max(p.PeakResidentBytes, status.VmHWM)
+	p.DatabaseBytes = max(p.DatabaseBytes, uint64(database.Size()))
+	return nil
 }
 
 func (r *run) measurePushes(ctx, phaseLifetime context.Context, index int) (seconds []float64, err error) {
@@ -131,14 +159,15 @@ func formatPercentile(sorted []float64, percentile float64) string {
 // WriteTable writes one row for each phase.
 func (r Report) WriteTable(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "PHASE\tTIME\tPUSHES\tP50\tP99\tMAX\tRELEASES\tMAX\tKEPT\tDELETED\tOBJECTS\tFREED\tCOPIED")
+	fmt.Fprintln(table, "PHASE\tTIME\tPUSHES\tP50\tP99\tMAX\tRELEASES\tMAX\tKEPT\tDELETED\tOBJECTS\tFREED\tCOPIED\tRSS\tPEAK RSS\tDATABASE")
 	for _, result := range r.Phases {
 		pushes, collected := result.PushSeconds, result.Collection
-		fmt.Fprintf(table, "%s\t%.1f s\t%d\t%s\t%s\t%s\t%d\t%s\t%d\t%d\t%d\t%s\t%s\n", result.Name, result.Seconds,
+		fmt.Fprintf(table, "%s\t%.1f s\t%d\t%s\t%s\t%s\t%d\t%s\t%d\t%d\t%d\t%s\t%s\t%s\t%s\t%s\n", result.Name, result.Seconds,
 			len(pushes), formatPercentile(pushes, 50), formatPercentile(pushes, 99), formatPercentile(pushes, 100),
 			len(result.ReleaseSeconds), formatPercentile(result.ReleaseSeconds, 100),
 			collected.KeptVersionCount, len(collected.DeletedVersions), collected.KeptObjectCount,
-			humanize.Bytes(uint64(max(collected.FreedBytes, 0))), humanize.Bytes(uint64(collected.CopiedBytes)))
+			humanize.Bytes(uint64(max(collected.FreedBytes, 0))), humanize.Bytes(uint64(collected.CopiedBytes)),
+			humanize.IBytes(result.ResidentBytes), humanize.IBytes(result.PeakResidentBytes), humanize.Bytes(result.DatabaseBytes))
 	}
 	fmt.Fprintf(table, "fsck verified %d versions and %d files in %.1f s\n", r.Check.VersionCount, r.Check.ObjectCount, r.CheckSeconds)
 	return table.Flush()
