@@ -44,6 +44,8 @@ type job struct {
 	isChoice bool
 	// isLastResort means that no node could compute the job as specified.
 	isLastResort bool
+	// planSize is the protocol.Plan.OutputSize of Plan.
+	planSize int64
 }
 
 // jobOutput is a recipe with its encoded storedPlan, or a bundle with its encoded bundle.Report.Costs.

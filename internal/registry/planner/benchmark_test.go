@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
@@ -43,5 +45,28 @@ func BenchmarkEncodeUpdates(b *testing.B) {
 			}
 		}
 		reportTime("all")
+	}
+}
+
+// BenchmarkPlanFor12500Sites has one node answer 12,500 concurrent requests for one plan, with its parts.
+func BenchmarkPlanFor12500Sites(b *testing.B) {
+	const siteCount, concurrency = 12_500, 200
+	cluster := servertest.Start(b, 3)
+	f := fixture{b, cluster, cluster.NewClient(cluster.AdminToken)}
+	base := f.pushBuild("stable", 0).Manifest
+
+	for buildNumber := 1; b.Loop(); buildNumber++ {
+		request := f.pushBuild("stable", buildNumber)
+		request.Bases, request.InlineBytes, base = []object.Digest{base}, protocol.MaxInlineBytes, request.Manifest
+		var sites errgroup.Group
+		sites.SetLimit(concurrency)
+		for range siteCount {
+			sites.Go(func() error {
+				_, err := client.Call(b.Context(), f.registry, protocol.CreatePlan, request)
+				return err
+			})
+		}
+		require.NoError(b, sites.Wait())
+		require.Equal(b, 2*buildNumber, f.countArtifacts())
 	}
 }

@@ -113,6 +113,7 @@ func (s *Service) encodeBundle(ctx context.Context, job job) (jobOutput, error) 
 		return jobOutput{}, err
 	}
 
+	job.planSize = stored.Plan.OutputSize
 	spec := stored.Bundles[job.Index-1]
 	if job.IsQuick {
 		spec = spec.SelectQuick()

@@ -18,6 +18,11 @@ const (
 	overloadRetryDelay = 2 * time.Second
 	// partOrderStep orders the parts of a plan, whose jobs arrive concurrently.
 	partOrderStep = 20 * time.Millisecond
+	// planOrderStep delays the rank of a job for each MiB of its plan. Small updates go first, and none starves.
+	planOrderStep = 100 * time.Millisecond
+	// A job may exceed the workers by maxExtraWorkerCount, and the memory by a third, if the plans of all running jobs
+	// are minPlanSizeRatio times as large as its own. One of those can take a minute.
+	maxExtraWorkerCount, minPlanSizeRatio = 2, 4
 )
 
 // scheduler admits jobs within a number of workers and a memory budget. A job that a client waits for
@@ -32,16 +37,20 @@ type scheduler struct {
 	freeMemory  int64
 	// freeDeferredCount is the number of further deferred jobs that may run.
 	freeDeferredCount int
+	running           []*worker
 	// queue is sorted by rank.
-	queue []*queuedJob
+	queue []*worker
 	// demandCounts has the number of on-demand calls that wait for each job.
 	demandCounts map[object.Digest]int
 }
 
-type queuedJob struct {
-	key    object.Digest
-	memory int64
-	rank   time.Time
+// worker is the share of a scheduler that one job waits for or holds.
+type worker struct {
+	scheduler *scheduler
+	key       object.Digest
+	memory    int64
+	planSize  int64
+	rank      time.Time
 	// isDeferred is cleared if the job starts on demand.
 	isDeferred bool
 }
@@ -78,11 +87,12 @@ func (s *scheduler) hasDemand(key object.Digest) bool {
 // acquireWorker waits until job may run, or fails with protocol.CodeOverloaded if the queue is full. A job
 // whose memory exceeds the budget runs alone.
 func (s *scheduler) acquireWorker(ctx context.Context, job job, memory int64) (*worker, error) {
-	queued := &queuedJob{job.Key, min(memory, s.memoryBudget), time.Now().Add(partOrderStep * time.Duration(min(job.Index, encodeAheadCount))), job.IsDeferred}
+	delay := partOrderStep*time.Duration(min(job.Index, encodeAheadCount)) + planOrderStep*time.Duration(job.planSize>>20)
+	queued := &worker{s, job.Key, min(memory, s.memoryBudget), job.planSize, time.Now().Add(delay), job.IsDeferred}
 	if !s.enqueueJob(queued) {
 		return nil, &protocol.Error{Code: protocol.CodeOverloaded, Message: fmt.Sprintf("%d jobs are queued", maxQueueLength), RetryAfter: overloadRetryDelay}
 	}
-	defer s.updateState(func() { s.queue = slices.DeleteFunc(s.queue, func(other *queuedJob) bool { return other == queued }) })
+	defer s.updateState(func() { s.queue = slices.DeleteFunc(s.queue, func(other *worker) bool { return other == queued }) })
 	if job.LoadLimit > 0 {
 		if !s.tryStart(queued, job.LoadLimit) {
 			return nil, protocol.Errorf(protocol.CodeOverloaded, "no worker is free, or the load is not below %d", job.LoadLimit)
@@ -90,14 +100,7 @@ func (s *scheduler) acquireWorker(ctx context.Context, job job, memory int64) (*
 	} else if err := s.changed.WaitUntil(ctx, func() bool { return s.tryStart(queued, math.MaxInt64) }); err != nil {
 		return nil, err
 	}
-	return &worker{s, queued.memory, queued.isDeferred}, nil
-}
-
-// worker is the share of a scheduler that one running job holds.
-type worker struct {
-	scheduler  *scheduler
-	memory     int64
-	isDeferred bool
+	return queued, nil
 }
 
 // tryGrow raises the memory of w to size if that much is free. Waiting for it could deadlock two jobs.
@@ -106,7 +109,7 @@ func (w *worker) tryGrow(size int64) (isReserved bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	growth := max(size-w.memory, 0)
-	if growth > s.freeMemory {
+	if growth > max(s.freeMemory, 0) {
 		return false
 	}
 	s.freeMemory, w.memory = s.freeMemory-growth, w.memory+growth
@@ -118,6 +121,7 @@ func (w *worker) releaseResources() {
 	s.updateState(func() {
 		*s.selectFreeCount(w.isDeferred)++
 		s.freeMemory += w.memory
+		s.running = slices.DeleteFunc(s.running, func(other *worker) bool { return other == w })
 	})
 }
 
@@ -128,14 +132,14 @@ func (s *scheduler) selectFreeCount(isDeferred bool) *int {
 	return &s.freeWorkers
 }
 
-func (s *scheduler) enqueueJob(queued *queuedJob) bool {
+func (s *scheduler) enqueueJob(queued *worker) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.queue) == maxQueueLength {
 		return false
 	}
 	s.queue = append(s.queue, queued)
-	slices.SortStableFunc(s.queue, func(left, right *queuedJob) int { return left.rank.Compare(right.rank) })
+	slices.SortStableFunc(s.queue, func(left, right *worker) int { return left.rank.Compare(right.rank) })
 	return true
 }
 
@@ -147,15 +151,16 @@ func (s *scheduler) measureLoad() int64 {
 }
 
 // tryStart takes the resources of queued if it has the highest priority and they are free.
-func (s *scheduler) tryStart(queued *queuedJob, loadLimit int64) bool {
+func (s *scheduler) tryStart(queued *worker, loadLimit int64) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	next := slices.IndexFunc(s.queue, func(other *queuedJob) bool { return s.demandCounts[other.key] > 0 })
+	next := slices.IndexFunc(s.queue, func(other *worker) bool { return s.demandCounts[other.key] > 0 })
 	if next < 0 {
-		next = slices.IndexFunc(s.queue, func(other *queuedJob) bool { return !other.isDeferred })
+		next = slices.IndexFunc(s.queue, func(other *worker) bool { return !other.isDeferred })
 	}
 	usedMemory, isDeferred := s.memoryBudget-s.freeMemory, next < 0
-	if s.queue[max(next, 0)] != queued || *s.selectFreeCount(isDeferred) == 0 || s.freeMemory < queued.memory || usedMemory >= loadLimit {
+	isWithinBudget := *s.selectFreeCount(isDeferred) > 0 && s.freeMemory >= queued.memory
+	if s.queue[max(next, 0)] != queued || usedMemory >= loadLimit || !isWithinBudget && (isDeferred || !s.mayExceedBudget(queued)) {
 		return false
 	}
 	if isDeferred && usedMemory > 0 && usedMemory+queued.memory > s.memoryBudget/2 {
@@ -164,5 +169,11 @@ func (s *scheduler) tryStart(queued *queuedJob, loadLimit int64) bool {
 
 	*s.selectFreeCount(isDeferred)--
 	s.freeMemory, queued.isDeferred = s.freeMemory-queued.memory, isDeferred
+	s.running = append(s.running, queued)
 	return true
+}
+
+func (s *scheduler) mayExceedBudget(queued *worker) bool {
+	isComparable := func(other *worker) bool { return other.planSize <= minPlanSizeRatio*queued.planSize }
+	return s.freeWorkers > -maxExtraWorkerCount && s.freeMemory+s.memoryBudget/3 >= queued.memory && !slices.ContainsFunc(s.running, isComparable)
 }

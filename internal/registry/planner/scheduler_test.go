@@ -110,3 +110,14 @@ func TestBackgroundLeavesTheBundlesNearASiteForLast(t *testing.T) {
 	actual := slices.Collect(orderDeferredBundles(bundles, func(index int) bool { return index < 2 }))
 	require.Equal(t, []int{6, 10, 7, 8, 0, 1, 2, 3, 4, 5}, actual)
 }
+
+func TestSmallUpdateDoesNotWaitForALargeOne(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s, large, small := newScheduler(1, 90), job{planSize: 1 << 30}, job{planSize: 1 << 20}
+		running, waiting := queueJob(t, s, large, 90), queueJob(t, s, large, 10)
+		first, second := queueJob(t, s, small, 30), queueJob(t, s, small, 30)
+		requireSerialOrder(t, first, second)
+		requireSerialOrder(t, running, queueJob(t, s, small, 31), waiting)
+	})
+}
