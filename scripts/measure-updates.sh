@@ -8,7 +8,8 @@ action=${1:?usage: $0 generate|run DIRECTORY WISP_LAB [WISP]}
 directory=$(realpath -m "$2")
 wisp_lab=$(realpath "$3")
 scenario_directory=$(dirname "$(realpath "$0")")/../scenarios
-readonly timeout_seconds=175
+# Only a stalled scenario reaches this timeout.
+readonly timeout_seconds=600
 
 # add_layer LAYOUT BASE_TAG TAG adds the directory TAG of the working directory to BASE_TAG.
 add_layer() {
@@ -132,7 +133,7 @@ SCRIPT
     chmod +x "$executable"
   fi
 
-  timeout -s INT -k 10 "$timeout_seconds" taskset -c "$3" "$wisp_lab" run "$directory/$1.toml" "$directory/$2" \
+  timeout -s INT -k 30 "$timeout_seconds" taskset -c "$3" "$wisp_lab" run "$directory/$1.toml" "$directory/$2" \
     --json --wisp "$executable" --work-dir "$results_directory" >"$prefix.json" 2>"$prefix.log" || true
   jq -er --arg name "$1" '
     (.steps[] | "\($name) \(.name): " + (.sites[] |
@@ -150,7 +151,13 @@ run_scenarios() {
   run_scenario cuda cuda 20-23 24-25 >"$results_directory/5.txt" &
   run_scenario model model 26-29 30-31 >"$results_directory/6.txt" &
   wait
+
   cat "$results_directory"/*.txt
+  if grep -q FAILED "$results_directory"/*.txt; then
+    echo "the logs are in $results_directory" >&2
+    exit 1
+  fi
+  rm -r "$results_directory"
 }
 
 case $action in
