@@ -96,13 +96,17 @@ func (r *run) measurePhase(ctx context.Context, measured phase) (PhaseResult, er
 func (p *PhaseResult) measureNode(node *localcluster.Node) error {
 	process, processErr := procfs.NewProc(node.PID)
 	status, statusErr := process.NewStatus()
-	database, databaseErr := os.Stat(datadir.ToBackendFileName(filepath.Join(node.DataDirectory, "etcd")))
+	databasePaths, databaseErr := filepath.Glob(datadir.ToBackendFileName(filepath.Join(node.DataDirectory, "etcd", "*")))
 	if err := cmp.Or(processErr, statusErr, databaseErr); err != nil {
 		return fmt.Errorf("measure node %s: %w", node.Name, err)
 	}
 
 	p.ResidentBytes, p.PeakResidentBytes = max(p.ResidentBytes, status.VmRSS), max(p.PeakResidentBytes, status.VmHWM)
-	p.DatabaseBytes = max(p.DatabaseBytes, uint64(database.Size()))
+	for _, path := range databasePaths {
+		if database, err := os.Stat(path); err == nil { // The node deletes the databases of its earlier starts.
+			p.DatabaseBytes = max(p.DatabaseBytes, uint64(database.Size()))
+		}
+	}
 	return nil
 }
 
