@@ -15,17 +15,27 @@ import (
 	"github.com/wisp-registry/wisp/internal/notify"
 )
 
-// receiveDelay widens the races inside a node, and is below every failure detector's timeout.
-const receiveDelay = 120 * time.Millisecond
+const (
+	// receiveDelay widens the races inside a node, and is below every failure detector's timeout.
+	receiveDelay = 120 * time.Millisecond
+	// slowLinkDelay and narrowLinkRate, in bits per second, describe a degraded network between nodes.
+	slowLinkDelay, narrowLinkRate = 500 * time.Millisecond, 20e6
+	// slowSyncDelay is what a sync takes on a disk with 20 operations per second.
+	slowSyncDelay = 450 * time.Millisecond
+)
 
 // action is one type of fault.
 type action struct {
 	history.Effects
 	// targetCount is the number of peers that the action affects, if that is not one.
 	targetCount int
+	isSlowDisk  bool
 	// inject starts the fault, calls injection.holdFault, and ends the fault.
 	inject func(*injection, context.Context) error
 }
+
+// needsFilesystem reports that the target must have a damage.Filesystem.
+func (a action) needsFilesystem() bool { return a.IsDamage || a.isSlowDisk }
 
 const allPeers = 1 << 10
 
@@ -54,7 +64,10 @@ var actions = map[string]action{
 	"block-outbound":   {Effects: isolation, inject: blockPeers(false, true)},
 	"disconnect":       {Effects: isolation, inject: (*injection).disconnectHost},
 	"partition-pair":   {Effects: partition, inject: (*injection).partitionPair, targetCount: 2},
-	"delay":            {inject: (*injection).delayPackets},
+	"delay":            {inject: delayPackets(receiveDelay)},
+	"slow-link":        {inject: delayPackets(slowLinkDelay)},
+	"narrow-link":      {inject: (*injection).limitRate},
+	"slow-disk":        {inject: (*injection).delaySyncs, isSlowDisk: true},
 	"uplink-outage":    {Effects: partition, inject: (*injection).interruptUplink, targetCount: allPeers},
 	"drop-connections": {Effects: partition, inject: (*injection).dropConnections, targetCount: allPeers},
 	"clock-jump":       {inject: (*injection).shiftClock},
@@ -171,9 +184,23 @@ func (i *injection) partitionPair(ctx context.Context) error {
 	return i.holdCondition(ctx, func(isActive bool) { i.network.SetPartitioned(hosts[:1], hosts[1:], isActive) })
 }
 
-func (i *injection) delayPackets(ctx context.Context) error {
-	i.targets[0].Host.SetReceiveDelay(receiveDelay)
-	defer i.targets[0].Host.SetReceiveDelay(0)
+func delayPackets(delay time.Duration) func(*injection, context.Context) error {
+	return func(i *injection, ctx context.Context) error {
+		i.targets[0].Host.SetReceiveDelay(delay)
+		defer i.targets[0].Host.SetReceiveDelay(0)
+		return i.holdFault(ctx)
+	}
+}
+
+func (i *injection) limitRate(ctx context.Context) error {
+	i.targets[0].Host.SetRate(narrowLinkRate)
+	defer i.targets[0].Host.SetRate(0)
+	return i.holdFault(ctx)
+}
+
+func (i *injection) delaySyncs(ctx context.Context) error {
+	i.targets[0].filesystem.SetSyncDelay(slowSyncDelay)
+	defer i.targets[0].filesystem.SetSyncDelay(0)
 	return i.holdFault(ctx)
 }
 

@@ -12,11 +12,12 @@ import (
 	"github.com/wisp-registry/wisp/internal/lab/history"
 )
 
-// DefaultSchedules omits the failover schedule, whose time limit needs an idle machine.
+// DefaultSchedules omits the failover schedules, whose time limits need an idle machine.
 var DefaultSchedules = []string{
 	MixedSchedule, "sites", MixedSchedule, "registry", "robot-power-loss", "slow-commits", "overlapping-faults",
 	MixedSchedule, "sites", "concurrent-pulls", "five-nodes", "registry-power-loss", "stale-majority", "full-disks",
 	"deltas", "delta-sites", "deltas", "delta-sites", "node-damage", "robot-damage", "backup-damage", "clock-jumps", "retention", "fleet",
+	"slow-nodes",
 }
 
 // Campaign is a series of runs with consecutive seeds.

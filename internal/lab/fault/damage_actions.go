@@ -22,8 +22,8 @@ var (
 	failingOperations = map[string]damage.Operation{"fail-reads": damage.Read, "fail-writes": damage.Write, "fail-syncs": damage.Sync}
 )
 
-func hasDamage(actionNames []string) bool {
-	return slices.ContainsFunc(actionNames, func(name string) bool { return actions[name].IsDamage })
+func needsFilesystem(actionNames []string) bool {
+	return slices.ContainsFunc(actionNames, func(name string) bool { return actions[name].needsFilesystem() })
 }
 
 // selectKind returns the one of kinds that the target has had least often with this action, so a run takes them in turn.

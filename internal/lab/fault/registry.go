@@ -25,7 +25,7 @@ func (r *run) runRegistryFaults(ctx, load context.Context) error {
 	return workload.RepeatUntilDone(load, random, 2*time.Second, func() error {
 		drawn := r.schedule.drawInjection(random, r.schedule.registryActions)
 		phase, nodeIndex := workload.PushPhase(random.IntN(int(workload.PushPhaseCount)+1)), random.IntN(len(r.nodes))
-		if actions[drawn.operation.Fault.Action].IsDamage {
+		if actions[drawn.operation.Fault.Action].needsFilesystem() {
 			nodeIndex, drawn.waitForRepair = 0, r.registry.WaitUntilHealthy
 		}
 		isDiskLoss := actions[drawn.operation.Fault.Action].IsDiskLoss

@@ -88,6 +88,14 @@ var schedules = map[string]schedule{
 		mix: workload.Mix{Pushers: 4}, registryActions: []string{"kill", "pause", "power-loss"},
 		minDuration: 6 * time.Second, stallLimit: 5 * time.Second,
 	},
+	"slow-failover": {
+		mix: workload.Mix{Pushers: 4}, registryActions: []string{"slow-disk", "slow-link", "partition"},
+		minDuration: 12 * time.Second, stallLimit: 5 * time.Second,
+	},
+	"slow-nodes": {
+		mix: workload.DefaultMix, siteCount: 1, minDuration: 4 * time.Second,
+		registryActions: []string{"slow-disk", "slow-disk", "slow-link", "narrow-link", "kill"},
+	},
 	"concurrent-pulls": {
 		mix: workload.Mix{TagWriters: 2}, siteCount: 1, hasPullers: true,
 		siteActions: []string{"delay", "delay", "delay", "pause", "power-loss", "partition", "uplink-outage"},

@@ -76,7 +76,7 @@ func (r *run) addSite(ctx context.Context, name string, conditions link.Conditio
 		if err != nil {
 			return nil, err
 		}
-		m, err := r.addMachine(robot.Process, index == 0 && hasDamage(r.schedule.siteActions))
+		m, err := r.addMachine(robot.Process, index == 0 && needsFilesystem(r.schedule.siteActions))
 		if err != nil {
 			return nil, err
 		}
@@ -126,7 +126,7 @@ func (s *site) runUpdates(ctx, load context.Context) error {
 			return s.workload.RunPlainUpdate(ctx)
 		}
 		faults := s.drawFaults()
-		if hasDamage(s.run.schedule.siteActions) {
+		if needsFilesystem(s.run.schedule.siteActions) {
 			return s.runUpdateWithDamage(ctx, faults[0])
 		}
 		s.resolveLeader(ctx, &faults[0])

@@ -6,7 +6,9 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -34,6 +36,8 @@ type Access struct {
 type Filesystem struct {
 	mountPoint string
 	root       *node
+	// syncDelay is a time.Duration.
+	syncDelay atomic.Int64
 
 	mutex        sync.Mutex
 	failing      Access
@@ -96,6 +100,9 @@ func (f *Filesystem) StopFailing() (failureCount int) {
 	f.failing = Access{}
 	return f.failureCount
 }
+
+// SetSyncDelay adds delay to every later sync.
+func (f *Filesystem) SetSyncDelay(delay time.Duration) { f.syncDelay.Store(int64(delay)) }
 
 // DropCache makes open files and mappings read from the backing directory again.
 func (f *Filesystem) DropCache() { dropCachedPages(&f.root.Inode) }
@@ -175,6 +182,7 @@ func (n *node) Write(ctx context.Context, file fs.FileHandle, data []byte, offse
 
 // Fsync implements fs.NodeFsyncer. As on Linux, a failed sync loses its writes, and the next one succeeds without them.
 func (n *node) Fsync(ctx context.Context, file fs.FileHandle, flags uint32) syscall.Errno {
+	time.Sleep(time.Duration(n.filesystem.syncDelay.Load()))
 	n.mutex.Lock()
 	unsynced := n.unsynced
 	n.unsynced = nil
