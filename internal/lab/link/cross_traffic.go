@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"net"
+	"net/netip"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,11 +17,7 @@ const crossTrafficPort = 9
 // StartCrossTraffic keeps uploadCount and downloadCount cubic connections between a host of a site and one of the
 // data center busy until ctx ends. They compete for the uplink, and are not counted.
 func StartCrossTraffic(ctx context.Context, siteHost, server *Host, uploadCount, downloadCount int) error {
-	var listener net.Listener
-	err := server.Run(func() (err error) {
-		listener, err = net.ListenTCP("tcp4", &net.TCPAddr{IP: server.address.AsSlice(), Port: crossTrafficPort})
-		return err
-	})
+	listener, err := server.listenTCP(ctx, crossTrafficPort)
 	if err != nil {
 		return err
 	}
@@ -34,13 +32,23 @@ func StartCrossTraffic(ctx context.Context, siteHost, server *Host, uploadCount,
 		if index >= uploadCount {
 			sender, receiver = receiver, sender
 		}
-		if err := selectCubic(sender.(*net.TCPConn)); err != nil {
+		if err := selectCongestionControl(sender, "cubic"); err != nil {
 			return err
 		}
 		go func() { _, _ = io.Copy(io.Discard, receiver) }() // It ends with the connection.
-		go sendZeros(sender)
+		go sendZeros(sender, math.MaxInt64)
 	}
 	return nil
+}
+
+func (h *Host) listenTCP(ctx context.Context, port uint16) (listener net.Listener, err error) {
+	var config net.ListenConfig
+	config.SetMultipathTCP(false)
+	err = h.Run(func() (err error) {
+		listener, err = config.Listen(ctx, "tcp4", netip.AddrPortFrom(h.address, port).String())
+		return err
+	})
+	return listener, err
 }
 
 func connectSockets(ctx context.Context, host *Host, listener net.Listener) (dialed, accepted net.Conn, err error) {
@@ -54,20 +62,21 @@ func connectSockets(ctx context.Context, host *Host, listener net.Listener) (dia
 	return dialed, accepted, err
 }
 
-func selectCubic(socket *net.TCPConn) error {
-	raw, err := socket.SyscallConn()
+func selectCongestionControl(socket net.Conn, name string) error {
+	raw, err := socket.(*net.TCPConn).SyscallConn()
 	if err != nil {
 		return err
 	}
 	controlErr := raw.Control(func(descriptor uintptr) {
-		err = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic")
+		err = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
 	})
 	return errors.Join(controlErr, err)
 }
 
-func sendZeros(output io.Writer) {
-	for buffer, err := make([]byte, 64<<10), error(nil); err == nil; {
-		_, err = output.Write(buffer)
+// sendZeros returns early if output fails.
+func sendZeros(output io.Writer, byteCount int64) {
+	for buffer, err := make([]byte, 64<<10), error(nil); err == nil && byteCount > 0; byteCount -= int64(len(buffer)) {
+		_, err = output.Write(buffer[:min(byteCount, int64(len(buffer)))])
 	}
 }
 

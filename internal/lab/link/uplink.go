@@ -73,7 +73,7 @@ func (u *Uplink) sendUpstream(p packet, deliver func(packet)) {
 	}
 	if u.acceptsPacket(p, p.flow) {
 		u.up.sendPacket(p, deliver)
-	} else if u.hasOutage.Load() {
+	} else {
 		u.up.dropPacket(p)
 	}
 }
@@ -84,7 +84,7 @@ func (u *Uplink) sendDownstream(source *Host, p packet, deliver func(packet)) {
 			u.lastSender.Store(source)
 		}
 		u.down.sendPacket(p, deliver)
-	} else if u.hasOutage.Load() {
+	} else {
 		u.down.dropPacket(p)
 	}
 }

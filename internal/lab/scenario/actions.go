@@ -28,13 +28,14 @@ type stepAction struct {
 const actionPush = "push"
 
 var stepActions = map[string]stepAction{
-	actionRelease:  {requiredKeys: []string{"tag"}, isRelease: true, isUpdate: true, prepare: (*runner).stageImage, execute: (*runner).releaseImage},
-	actionPush:     {requiredKeys: []string{"tag"}, isRelease: true, isUpdate: true, execute: (*runner).pushToFollowedTag},
-	"rollback":     {minReleaseCount: 2, isRelease: true, isUpdate: true, execute: (*runner).releasePreviousImage},
-	"join":         {minReleaseCount: 1, isUpdate: true, prepare: (*runner).addEmptyRobots, execute: (*runner).startNewestRobots},
-	"run":          {optionalKeys: []string{"command", "output_pattern"}, minReleaseCount: 1, execute: (*runner).runContainers},
-	"failing-push": {requiredKeys: []string{"tag", "defect", "output_pattern"}, minReleaseCount: 1, execute: (*runner).runFailingPush},
-	actionIdle:     {requiredKeys: []string{"seconds"}, execute: (*runner).waitForStepDuration},
+	actionRelease:       {requiredKeys: []string{"tag"}, isRelease: true, isUpdate: true, prepare: (*runner).stageImage, execute: (*runner).releaseImage},
+	actionPush:          {requiredKeys: []string{"tag"}, isRelease: true, isUpdate: true, execute: (*runner).pushToFollowedTag},
+	"rollback":          {minReleaseCount: 2, isRelease: true, isUpdate: true, execute: (*runner).releasePreviousImage},
+	"join":              {minReleaseCount: 1, isUpdate: true, prepare: (*runner).addEmptyRobots, execute: (*runner).startNewestRobots},
+	"run":               {optionalKeys: []string{"command", "output_pattern"}, minReleaseCount: 1, execute: (*runner).runContainers},
+	"failing-push":      {requiredKeys: []string{"tag", "defect", "output_pattern"}, minReleaseCount: 1, execute: (*runner).runFailingPush},
+	actionPlainDownload: {},
+	actionIdle:          {requiredKeys: []string{"seconds"}, execute: (*runner).waitForStepDuration},
 }
 
 func formatSource(layout, tag string) string { return "oci:" + layout + ":" + tag }

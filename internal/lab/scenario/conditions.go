@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/wisp-registry/wisp/internal/lab/link"
+	"github.com/wisp-registry/wisp/internal/notify"
 )
 
 // Phase is one period of a link whose conditions vary.
@@ -26,7 +27,7 @@ func (s LinkSettings) buildPhases() (phases []link.Phase) {
 	return phases
 }
 
-// startConditions starts the phases, roaming and cross traffic of every site, which last until ctx ends.
+// startConditions starts the phases, roaming, rebinding and cross traffic of every site, which last until ctx ends.
 func (r *runner) startConditions(ctx context.Context) error {
 	for _, s := range r.sites {
 		s.StartRoaming(ctx, link.Roaming{InRange: convertSeconds(s.group.LAN.InRangeSeconds), OutOfRange: convertSeconds(s.group.LAN.OutOfRangeSeconds)})
@@ -36,6 +37,13 @@ func (r *runner) startConditions(ctx context.Context) error {
 			}
 		}
 		s.Uplink().RestartPhases()
+		go s.rebindPeriodically(ctx)
 	}
 	return nil
+}
+
+func (s *site) rebindPeriodically(ctx context.Context) {
+	for interval := convertSeconds(s.group.Uplink.RebindSeconds); interval > 0 && notify.Sleep(ctx, interval) == nil; {
+		s.Uplink().DropConnections()
+	}
 }

@@ -60,6 +60,8 @@ type Uplink struct {
 	// UploadCount and DownloadCount are the competing TCP connections during each step.
 	UploadCount   int `toml:"other_uploads"`
 	DownloadCount int `toml:"other_downloads"`
+	// RebindSeconds, unless zero, is how often the NAT drops all connections during each step.
+	RebindSeconds float64 `toml:"rebind_seconds"`
 }
 
 // LAN describes the network inside a site.

@@ -31,7 +31,11 @@ func (r *runner) runStep(ctx context.Context, step Step, report *Report) error {
 			return err
 		}
 	}
-	result, err := r.measureStep(ctx, step, r.executeWithFaults)
+	execute := r.executeWithFaults
+	if step.Action == actionPlainDownload {
+		execute = r.runPlainDownloads
+	}
+	result, err := r.measureStep(ctx, step, execute)
 	if err != nil {
 		return err
 	}

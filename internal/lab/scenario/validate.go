@@ -47,6 +47,7 @@ func (g SiteGroup) validateGroup() error {
 		g.LAN.buildConfig().Validate(),
 		checkRange("other_uploads", g.Uplink.UploadCount, 0, 100),
 		checkRange("other_downloads", g.Uplink.DownloadCount, 0, 100),
+		checkRange("rebind_seconds", cmp.Or(g.Uplink.RebindSeconds, 1), 1, 1e6),
 		checkRange("in_range_seconds", g.LAN.InRangeSeconds, min(g.LAN.OutOfRangeSeconds, 1), 1e6),
 		checkRange("out_of_range_seconds", g.LAN.OutOfRangeSeconds, 0, 1e6),
 	)
@@ -84,6 +85,9 @@ func (s Step) validateStep(releaseCount int) error {
 	}
 	if err := checkName("defect", s.Defect, pushDefects); s.Defect != "" && err != nil {
 		return err
+	}
+	if s.Action == actionPlainDownload && (s.ChangeBytes == 0 || s.Faults != nil) {
+		return fmt.Errorf("action %q requires the key change_bytes, and accepts no faults", s.Action)
 	}
 	if _, err := regexp.Compile(s.OutputPattern); err != nil {
 		return fmt.Errorf("output_pattern: %w", err)
