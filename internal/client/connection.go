@@ -20,6 +20,7 @@ type connection struct {
 	target  target
 	baseURL string
 	socket  *net.TCPConn
+	wire    net.Conn
 	http    *http.ClientConn
 	// minLatency is the shortest time.Duration of the handshake or until a response. Unlike the kernel's round
 	// trip, it includes the path beyond a proxy.
@@ -48,7 +49,7 @@ type connection struct {
 }
 
 func newConnection(options dialOptions, dialed dialedSocket, httpConnection *http.ClientConn, handshakeTime time.Duration) *connection {
-	c := &connection{options: options, target: dialed.target, baseURL: "https://" + dialed.target.address, socket: dialed.socket, http: httpConnection}
+	c := &connection{options: options, target: dialed.target, baseURL: "https://" + dialed.target.address, socket: dialed.socket, wire: dialed.wire, http: httpConnection}
 	c.acceptsSlowNode = dialed.target.isSlow()
 	c.minLatency.Store(int64(handshakeTime))
 	c.activeTime.Store(new(time.Now()))

@@ -40,8 +40,10 @@ type dialOptions struct {
 
 // dialedSocket is a TCP connection to a target, before its TLS handshake.
 type dialedSocket struct {
-	target      target
-	socket      *net.TCPConn
+	target target
+	socket *net.TCPConn
+	// wire is the result of coalesceWrites for socket.
+	wire        net.Conn
 	connectTime time.Duration
 }
 
@@ -61,7 +63,7 @@ func (o dialOptions) dialSocket(ctx context.Context, destination target) (dialed
 	if err != nil {
 		return dialedSocket{}, fmt.Errorf("connect to %s: %w", destination, err)
 	}
-	return dialedSocket{destination, socket.(*net.TCPConn), time.Since(startTime)}, nil
+	return dialedSocket{destination, socket.(*net.TCPConn), coalesceWrites(socket.(*net.TCPConn)), time.Since(startTime)}, nil
 }
 
 func (o dialOptions) configureSocket(_, _ string, socket syscall.RawConn) (err error) {
@@ -111,7 +113,7 @@ func (o dialOptions) newTransport(dialed dialedSocket) *http.Transport {
 	httpTransport.HTTP2.SendPingTimeout = transport.ComputePingInterval(o.heartbeatInterval)
 	httpTransport.HTTP2.PingTimeout += 2 * o.roundTrip
 
-	stream, proxy := coalesceWrites(dialed.socket), dialed.target.proxy
+	stream, proxy := dialed.wire, dialed.target.proxy
 	if proxy != nil && proxy.Scheme == "https" {
 		// The transport would verify the proxy as if it were the registry.
 		stream = tls.Client(stream, &tls.Config{ServerName: proxy.Hostname()})

@@ -85,7 +85,7 @@ func (c *connection) openStream() *creditStream {
 		// The transport notices a failed connection only after its read of the request body has returned.
 		defer context.AfterFunc(c.lifetime, func() { output.CloseWithError(io.ErrClosedPipe) })()
 		err := c.postRequest(c.lifetime, protocol.StreamSegments.Path, requestBody, func(body io.Reader) error {
-			return c.receiveSegments(stream, bufio.NewReader(body))
+			return c.receiveSegments(stream, bufio.NewReaderSize(deferWindowUpdates(c.wire, body), protocol.MaxSegmentFrameSize))
 		})
 		cancel(err)
 		requestBody.CloseWithError(err)
