@@ -8,7 +8,8 @@ import (
 )
 
 // hedgeDelay is how long a handshake may exceed its expected round trips before another target is tried as well.
-const hedgeDelay = 250 * time.Millisecond
+// connectHedgeDelay replaces it for a TCP handshake, which is cheap and needs no work of the node's process.
+const hedgeDelay, connectHedgeDelay = 250 * time.Millisecond, 100 * time.Millisecond
 
 // hedgedDial returns the first connection to any of its targets. It tries them in order, and starts the next when
 // the previous one fails or is overdue. TLS handshakes cost twenty times the bytes of TCP handshakes, so a socket
@@ -95,7 +96,7 @@ func (h *hedgedDial) startNextStep(ctx context.Context) {
 	case h.startedCount < len(h.targets):
 		destination := h.targets[h.startedCount]
 		h.startedCount++
-		h.timer.Reset(hedgeDelay + h.options.roundTrip)
+		h.timer.Reset(connectHedgeDelay + 5*h.options.roundTrip/4)
 		if h.startedCount < h.urgentCount {
 			h.timer.Reset(0)
 		}
