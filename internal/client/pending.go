@@ -71,7 +71,7 @@ func (c *Client) dialReplacement(silent *connection) *pendingDial {
 	if c.pending == nil {
 		c.path.hasSmallSegments, c.path.roundTrip = silent.mayExceedPathMTU(), silent.getRoundTrip()
 		pending := c.startDialLocked(1)
-		pending.isFailover, pending.needsStripes = true, silent.getStripes() != nil || c.remainingBytes >= smallDownloadSize
+		pending.isFailover, pending.needsStripes = true, silent.getStripes() != nil && silent.getStriping() == protocol.StripingOn
 	}
 	return c.pending
 }

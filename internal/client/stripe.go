@@ -18,8 +18,6 @@ const (
 	stripeCount, stripeSize = 15, 2 * protocol.SegmentSize
 	// smallDownloadSize is the least that justifies the handshakes, or a third of it if one connection lacks BBR.
 	smallDownloadSize = 1.5e6
-	// maxSingleConnectionBytes is what one lossy connection delivers in a round trip.
-	maxSingleConnectionBytes = 250e3
 	// stripeIdleTimeout closes the additional connections after a download, so that they send no pings.
 	stripeIdleTimeout = 6 * time.Second
 	// stripeRetryDelay separates the attempts to replace an additional connection that failed.
@@ -91,7 +89,7 @@ func shouldStripe(remainingBytes int64, roundTrip time.Duration, expectedRate in
 		return remainingBytes >= smallDownloadSize/3 && roundTrip >= transport.MinUplinkRoundTrip
 	}
 	return remainingBytes >= smallDownloadSize && roundTrip >= transport.MinUplinkRoundTrip &&
-		(striping == protocol.StripingOn || float64(expectedRate)*roundTrip.Seconds() >= maxSingleConnectionBytes)
+		(striping == protocol.StripingOn || float64(expectedRate)*roundTrip.Seconds() >= transport.MaxSingleConnectionBytes)
 }
 
 func (c *connection) getStriping() protocol.Striping { return protocol.Striping(c.striping.Load()) }

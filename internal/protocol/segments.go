@@ -27,6 +27,7 @@ type CreditFrame struct {
 	FirstSegment uint32       `cbor:"3,keyasint,omitempty"`
 	SegmentCount uint32       `cbor:"4,keyasint,omitempty"`
 	// Priority orders the credits of all streams with one LinkHint.GroupID: lowest first, then oldest first.
+	// It is the remaining bytes of the download, or zero. The registry raises the rate of a large one faster.
 	Priority uint64 `cbor:"5,keyasint,omitempty"`
 	// Link is set in the first frame.
 	Link LinkHint `cbor:"6,keyasint,omitzero"`

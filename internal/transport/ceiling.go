@@ -1,152 +1,214 @@
 package transport
 
-import "time"
+import (
+	"cmp"
+	"math"
+	"time"
+)
 
-// journal/short-queues.md has the measurements behind these values.
+// journal/pacing.md has the measurements behind these values.
 const (
-	// An epoch, one measurement of delivery and loss, lasts a round trip, and at least minEpochDuration and minEpochBytes.
-	minEpochDuration, minEpochBytes = 400 * time.Millisecond, 40e3
-	// Loss up to randomLossGain times the random loss, plus a tolerance, is expected. A limit is set or reduced once
-	// the unexpected loss adds up to a number of bytes. Both values are lower while a limit applies.
-	randomLossGain                       = 1.3
-	entryTolerance, entryExcessBytes     = 0.05, 14e3
-	ceilingTolerance, ceilingExcessBytes = 0.01, 7e3
-	// A queue that has held deepQueueDelay within deepQueuePeriod suits pacingController. A limit then needs
-	// deepQueueTolerance of loss and overloadDelay of queueing, which other senders to the same site can cause.
-	deepQueueDelay, deepQueuePeriod, deepQueueTolerance = 150 * time.Millisecond, time.Minute, 0.1
-	// The loss that outlasts maxReductionCount reductions is taken to be random, up to maxRandomLoss.
-	maxReductionCount, maxRandomLoss = 2, 0.2
-	// ceilingGain and maxCeilingGain are the limit after a reduction and its maximum, relative to the delivery rate.
-	ceilingGain, maxCeilingGain = 0.975, 1.25
-	// The limit rises by a fraction in each epoch, which is multiplied by growthGain each time. It starts at
-	// entryGrowth after the first reduction, which a burst of random loss may have caused, and then at confirmedGrowth.
-	entryGrowth, confirmedGrowth, growthGain = 0.025, 0.001, 1.2
-	// A sudden loss that exceeds the rise of the rate by burstTolerance is a burst of random loss.
-	burstTolerance = 0.08
-	// An epoch was not congested if the next one delivers rampGain times as much.
-	rampGain = 1.3
-	// Without a deep queue, the random loss decays by this factor in each epoch, so that a wrong value is tested again.
-	randomLossDecay = 0.99
+	// The random loss may be exceeded by lossTolerance, and by half of itself up to maxLossMargin.
+	lossTolerance, maxLossMargin = 0.007, 0.025
+	// The limit is set or reduced once the further loss adds up to maxExcessBytes, or to the random loss of noiseBytes.
+	maxExcessBytes, noiseBytes = 7e3, 330e3
+	// While the random loss is unknown, both are higher by these amounts, which halve with the first initialBytes.
+	initialTolerance, initialExcessBytes, initialBytes = 0.06, 24e3, 150e3
+	// The random loss is the mean of about randomLossBytes. maxRandomLoss is less than pacingController loses at a
+	// short queue. A loss of burstBytes more is a burst.
+	randomLossBytes, maxRandomLoss, burstBytes = 2e6, 0.16, 7e3
+	// A timeout or a burst shows more lost bytes in one sample than were sent in outageTime.
+	outageTime = 4 * pacingInterval
+	// A queue that has held minAllowance is deep, and suits pacingController, until it has been nearly empty for
+	// deepQueueBytes. A limit then needs deepQueueTolerance of loss and overloadDelay of queueing, which other
+	// senders to the same site can cause.
+	deepQueueBytes, deepQueueTolerance = 1.5e6, 0.1
+	// The loss that outlasts maxFailureCount reductions is taken to be random. A new limit assumes at most
+	// maxEntryLoss of it, because the estimate may include congestion.
+	maxFailureCount, maxEntryLoss = 2, 0.03
+	// ceilingGain is the limit after a reduction, relative to the estimated capacity.
+	ceilingGain, minCeiling = 0.975, 30e3
+	// minDeliveryGain bounds an estimate from below, relative to the delivered part of the previous limit.
+	minDeliveryGain = 0.93
+	// In each round trip, or minRoundTime, the limit rises by a fraction, and that fraction by growthGain times itself.
+	// It starts at a third of the difference between the last two estimates, within these bounds.
+	minGrowth, maxGrowth, growthGain, minRoundTime = 0.004, 0.08, 0.28, 500 * time.Millisecond
+	// Each probe costs about 20 KB of drops. After two estimates within agreementFraction, the next waits for holdTime
+	// and holdBytes.
+	agreementFraction, holdTime, holdBytes = 0.05, 4 * time.Second, 2.5e6
+	// The limit stops rising at maxCeilingGain times the delivery rate.
+	maxCeilingGain = 1.25
+	// capacityTime is the shortest period over which the capacity is measured.
+	capacityTime = 400 * time.Millisecond
+	// Loss was random if the link's rate rises to rampGain times its value at that time.
+	rampGain = 1.2
 	// windowSize bytes may have been credited on other connections when a client receives protocol.StripingOff.
 	windowSize = 1 << 20
-	minCeiling = 30e3
 )
 
 // rateCeiling limits the sending rate at a bottleneck that drops packets before it adds measurable delay: a short
-// queue or a policer. Such loss ends when the rate falls to the delivery rate, and random loss does not. The zero
-// value has no limit.
+// queue or a policer. Such loss ends when the rate falls to the capacity, and random loss does not. The zero value has
+// no limit.
 type rateCeiling struct {
 	// limit is in payload bytes per second, retransmissions included, or zero.
-	limit, growth           float64
-	randomLoss, excessBytes float64
-	wasLossExpected         bool
-	// start is the first sample of the current epoch. It is not taken before settleTime.
-	start                     linkSample
-	settleTime, deepQueueTime time.Time
-	// recentRates are the delivery rates of the latest epochs.
-	recentRates [3]float64
-	// rampBytes and rampLostBytes sum the epochs that were not congested. previousBytes and previousLoss describe the latest.
-	rampBytes, rampLostBytes, previousBytes, previousLoss float64
-	// reductionCount counts the reductions since an epoch with only expected loss, and cleanCount such epochs.
-	reductionCount, cleanCount int
-	// fastEpochCount counts the epochs that have delivered maxSingleConnectionBytes in a round trip.
-	fastEpochCount int
+	limit, growth float64
+	// probeTime is when the limit starts to rise.
+	probeTime time.Time
+	// capacity is the estimate of the latest reduction. failureCount counts the reductions since firstReduction,
+	// which all began below it.
+	capacity       float64
+	failureCount   int
+	firstReduction linkSample
+	// randomLoss is the mean of uncongestedBytes.
+	randomLoss, uncongestedBytes float64
+	// excessBytes is the unexpected loss since onset. onsetRate is the link's rate half a round trip later, or zero.
+	excessBytes, onsetRate float64
+	onset, previous        linkSample
+	reduction              reduction
+	// Loss is ignored until settleTime, because its packets were sent before the latest reduction.
+	settleTime time.Time
+	// The queue counts as deep until deepQueueOffset bytes have been delivered.
+	deepQueueOffset float64
 }
 
-// isConfirmed reports that the limit has ended the loss.
-func (c *rateCeiling) isConfirmed() bool { return c.limit > 0 && c.cleanCount > 0 }
-
-func (c *rateCeiling) addSample(latest linkSample) {
-	if latest.roundTripTime > latest.minRoundTripTime+deepQueueDelay && latest.inFlightBytes > minEpochBytes {
-		c.deepQueueTime = latest.time
-	}
-	if c.start.time.IsZero() || latest.time.Before(c.settleTime) || latest.inFlightBytes == 0 || latest.deliveredBytes == c.start.deliveredBytes && c.recentRates[0] == 0 {
-		c.start = latest
-		return
-	}
-
-	elapsed := latest.time.Sub(c.start.time)
-	deliveredBytes, lostBytes := latest.deliveredBytes-c.start.deliveredBytes, latest.lostBytes-c.start.lostBytes
-	if elapsed >= max(minEpochDuration, latest.roundTripTime) && deliveredBytes >= minEpochBytes {
-		c.start, c.recentRates = latest, [3]float64{deliveredBytes / elapsed.Seconds(), c.recentRates[0], c.recentRates[1]}
-		if c.recentRates[0]*latest.minRoundTripTime.Seconds() >= maxSingleConnectionBytes {
-			c.fastEpochCount++
-		}
-		c.finishEpoch(deliveredBytes+lostBytes, lostBytes/(deliveredBytes+lostBytes))
-	}
+// reduction measures the capacity with the packets that were in flight when the loss was detected.
+type reduction struct {
+	// start has a zero time unless the measurement is running.
+	start linkSample
+	// sendRate is the limit at which those packets were sent, or zero.
+	sendRate, maxDeliveryRate float64
 }
 
-func (c *rateCeiling) finishEpoch(sentBytes, loss float64) {
-	c.learnFromRamp(sentBytes, loss)
-	hasDeepQueue := c.start.time.Sub(c.deepQueueTime) < deepQueuePeriod
-	tolerance, maxExcessBytes := ceilingTolerance, ceilingExcessBytes
+func (c *rateCeiling) hasDeepQueue() bool { return c.previous.deliveredBytes < c.deepQueueOffset }
+
+// addSample takes the sample that link has just received.
+func (c *rateCeiling) addSample(latest linkSample, link *pacingController) {
+	if latest.inFlightBytes > link.targetBytes/2 && (link.queueDelay > minAllowance || link.queueDelay > delayNoise && c.hasDeepQueue()) {
+		c.deepQueueOffset = latest.deliveredBytes + deepQueueBytes
+	}
+
+	isOutage := latest.lostBytes-c.previous.lostBytes > max(latest.pacingRate, link.linkRate)*outageTime.Seconds()
 	switch {
-	case hasDeepQueue && c.start.roundTripTime < c.start.minRoundTripTime+overloadDelay && (c.limit == 0 || c.growth > 2*entryGrowth):
-		c.limit, c.excessBytes = 0, 0
-		c.learnRandomLoss(loss)
-		return
-	case hasDeepQueue:
-		tolerance, maxExcessBytes = deepQueueTolerance, entryExcessBytes
-	case c.limit == 0:
-		tolerance, maxExcessBytes = entryTolerance, entryExcessBytes
-	}
-
-	excessLoss := loss - randomLossGain*c.randomLoss - tolerance
-	isBurst := c.isConfirmed() && c.wasLossExpected && excessLoss > 1-c.recentRates[1]/c.limit+burstTolerance
-	if c.wasLossExpected = excessLoss <= 0; isBurst {
-		c.growth = max(c.growth, entryGrowth) // Earlier reductions may have followed bursts too.
-		return
-	}
-
-	switch c.excessBytes = max(c.excessBytes+sentBytes*excessLoss, 0); {
-	case c.excessBytes < maxExcessBytes:
-		if loss < c.randomLoss || c.limit > 0 && c.growth < 3*confirmedGrowth { // At other times the loss may be the sender's.
-			c.learnRandomLoss(loss)
-		} else {
-			c.randomLoss *= randomLossDecay
-		}
-		c.raiseLimit()
-	case c.reductionCount < maxReductionCount:
-		c.reduceLimit()
+	case c.hasDeepQueue() && link.queueDelay < overloadDelay, c.hasRateRisen(latest, max(link.linkRate, link.trainRate)):
+		c.removeLimit()
+		c.acceptLoss(latest)
+	case !c.reduction.start.time.IsZero():
+		c.measureCapacity(latest, link.history.getEarlierSample(capacityTime))
+	case latest.time.Before(c.settleTime) || latest.inFlightBytes == 0 || isOutage:
+		c.resetOnset(latest)
 	default:
-		c.limit, c.randomLoss, c.excessBytes, c.reductionCount = 0, min(loss, maxRandomLoss), 0, 0
+		c.raiseLimit(latest, link)
+		c.detectLoss(latest, link.emptyTime > 0)
+	}
+	c.previous = latest
+}
+
+func (c *rateCeiling) removeLimit() { c.limit, c.capacity, c.reduction = 0, 0, reduction{} }
+
+// hasRateRisen reports that the first unexpected loss began below the capacity.
+func (c *rateCeiling) hasRateRisen(latest linkSample, linkRate float64) bool {
+	if c.onsetRate == 0 && c.excessBytes > 0 && latest.time.Sub(c.onset.time) > latest.roundTripTime/2 {
+		c.onsetRate = linkRate
+	}
+	return c.capacity == 0 && c.onsetRate > 0 && linkRate > rampGain*c.onsetRate
+}
+
+// acceptLoss takes the loss since c.onset to be random, unless it was a burst.
+func (c *rateCeiling) acceptLoss(latest linkSample) {
+	if totalBytes, lostBytes := latest.countBytesSince(c.onset); totalBytes > 0 && lostBytes < maxRandomLoss*totalBytes+burstBytes {
+		c.uncongestedBytes = min(c.uncongestedBytes, randomLossBytes) + totalBytes
+		c.randomLoss = min(c.randomLoss+(lostBytes-c.randomLoss*totalBytes)/c.uncongestedBytes, maxRandomLoss)
+	}
+	c.resetOnset(latest)
+}
+
+func (c *rateCeiling) resetOnset(latest linkSample) {
+	c.onset, c.excessBytes, c.onsetRate = latest, 0, 0
+}
+
+// computeUncertainty returns 1 while the random loss is unknown, and approaches 0.
+func (c *rateCeiling) computeUncertainty() float64 {
+	return initialBytes / (initialBytes + c.uncongestedBytes)
+}
+
+func (c *rateCeiling) detectLoss(latest linkSample, isQueueEmpty bool) {
+	uncertainty := c.computeUncertainty()
+	tolerance, allowedBytes := lossTolerance+uncertainty*initialTolerance, max(maxExcessBytes, c.randomLoss*noiseBytes)
+	if c.limit == 0 {
+		allowedBytes += uncertainty * initialExcessBytes
+	}
+	if c.hasDeepQueue() {
+		tolerance = deepQueueTolerance
+	} else if !isQueueEmpty {
+		tolerance = lossTolerance
+	}
+	totalBytes, lostBytes := latest.countBytesSince(c.previous)
+	c.excessBytes += lostBytes - totalBytes*(c.randomLoss+min(c.randomLoss/2, maxLossMargin)+tolerance)
+
+	switch {
+	case c.excessBytes > allowedBytes:
+		if c.limit == 0 {
+			c.randomLoss, c.uncongestedBytes = min(c.randomLoss, maxEntryLoss), min(c.uncongestedBytes, 2*initialBytes)
+		}
+		c.reduction = reduction{start: latest, sendRate: c.limit / (1 + c.growth/2)}
+		c.measureCapacity(latest, c.onset)
+	case c.excessBytes <= 0 && isQueueEmpty && c.limit <= c.capacity:
+		c.acceptLoss(latest)
+	case c.excessBytes <= 0:
+		c.resetOnset(latest) // The sender may have caused some of the loss.
 	}
 }
 
-// learnFromRamp skips the first epoch, in which the kernel sends an unpaced initial window.
-func (c *rateCeiling) learnFromRamp(sentBytes, loss float64) {
-	if c.limit == 0 && c.recentRates[2] > 0 && c.recentRates[0] > rampGain*max(c.recentRates[1], c.recentRates[2]) {
-		c.rampBytes, c.rampLostBytes = c.rampBytes+c.previousBytes, c.rampLostBytes+c.previousBytes*c.previousLoss
-		c.randomLoss = min(c.rampLostBytes/c.rampBytes, maxRandomLoss)
+// raiseLimit pauses while a queue shows that the link is full, and while the sender does not reach the limit.
+func (c *rateCeiling) raiseLimit(latest linkSample, link *pacingController) {
+	if latest.time.After(c.probeTime) && link.emptyTime > 0 && c.limit*(1-c.randomLoss) < maxCeilingGain*link.deliveryRate {
+		roundCount := float64(pacingInterval) / float64(max(latest.roundTripTime, minRoundTime))
+		c.limit *= 1 + c.growth*roundCount
+		c.growth = min(c.growth*(1+growthGain*roundCount), 1)
 	}
-	c.previousBytes, c.previousLoss = sentBytes, loss
 }
 
-func (c *rateCeiling) learnRandomLoss(loss float64) {
-	c.randomLoss = min(c.randomLoss+min(loss-c.randomLoss, burstTolerance)/10, maxRandomLoss)
+// measureCapacity applies the estimate so far. earlier is the sample of capacityTime ago.
+func (c *rateCeiling) measureCapacity(latest, earlier linkSample) {
+	r := &c.reduction
+	if earlier.time.After(c.onset.time) {
+		r.maxDeliveryRate = max(r.maxDeliveryRate, latest.computeRateSince(earlier))
+	}
+
+	rate := max(r.maxDeliveryRate, latest.computeRateSince(c.onset))
+	if totalBytes, lostBytes := latest.countBytesSince(c.onset); r.sendRate > 0 {
+		// A pause of the sender lowers the delivery rate, but not the fraction that is delivered.
+		deliveredRate := r.sendRate * (1 - lostBytes/totalBytes)
+		rate = min(max(rate, minDeliveryGain*deliveredRate), deliveredRate)
+	}
+	capacity := max(rate/(1-c.randomLoss), minCeiling)
+	c.limit = ceilingGain * capacity
+	if latest.time.Sub(r.start.time) >= max(latest.roundTripTime, capacityTime) {
+		c.finishReduction(latest, capacity)
+	}
 }
 
-func (c *rateCeiling) raiseLimit() {
-	if c.limit == 0 || !c.wasLossExpected {
-		return
-	}
-	c.limit = max(c.limit, min(c.limit*(1+c.growth), maxCeilingGain*c.recentRates[0]/(1-c.randomLoss)))
-	c.growth, c.reductionCount, c.cleanCount = min(c.growth*growthGain, 1), 0, c.cleanCount+1
-}
-
-func (c *rateCeiling) reduceLimit() {
-	rate := max(c.recentRates[0], c.recentRates[1], c.recentRates[2]) / (1 - c.randomLoss)
-	isFirst := c.limit == 0
-	if isFirst {
-		c.growth, c.cleanCount = entryGrowth, 0
-	} else if rate = min(rate, c.limit); c.cleanCount > 0 {
-		c.growth = confirmedGrowth
+func (c *rateCeiling) finishReduction(latest linkSample, capacity float64) {
+	difference := math.Abs(capacity/cmp.Or(c.capacity, capacity) - 1)
+	switch c.growth, c.probeTime = min(max(difference/3, minGrowth), maxGrowth), latest.time; {
+	case capacity < minLinkRate/2:
+		c.growth = maxGrowth // The link will probably recover, and a probe drops little.
+	case c.reduction.sendRate > c.capacity && difference < agreementFraction:
+		c.probeTime = latest.time.Add(holdTime + convertSeconds(holdBytes/capacity))
 	}
 
-	c.limit, c.excessBytes, c.recentRates = max(ceilingGain*rate, minCeiling), 0, [3]float64{}
-	c.settleTime = c.start.time.Add(3 * c.start.roundTripTime / 2)
-	if isFirst && c.start.isShared {
-		c.settleTime = c.settleTime.Add(time.Duration(windowSize / c.limit * float64(time.Second)))
+	c.settleTime = latest.time.Add(latest.roundTripTime / 2)
+	if c.capacity == 0 && latest.isShared {
+		c.settleTime = c.settleTime.Add(convertSeconds(windowSize / c.limit))
 	}
-	c.reductionCount++
+
+	if c.failureCount++; c.capacity == 0 || c.reduction.sendRate > c.capacity {
+		c.failureCount, c.firstReduction = 0, latest
+	}
+	c.capacity, c.reduction = capacity, reduction{}
+	c.resetOnset(latest)
+	if totalBytes, lostBytes := latest.countBytesSince(c.firstReduction); c.failureCount >= maxFailureCount {
+		c.removeLimit()
+		c.randomLoss, c.uncongestedBytes = min(lostBytes/totalBytes, maxRandomLoss), totalBytes
+	}
 }

@@ -11,9 +11,10 @@ import (
 
 const (
 	// restartInterval is shorter than the 10 s after which BBR stops sending for two round trips to measure the
-	// path's delay. Under a ceiling, it is ceilingRestartRoundTrips, so that BBR never leaves its startup phase:
-	// it could not make up for the phases in which it sends less.
-	restartInterval, ceilingRestartRoundTrips = 8 * time.Second, 3
+	// path's delay.
+	restartInterval = 8 * time.Second
+	// BBR paces at over minStartupGain times the delivery rate only in its startup phase.
+	minStartupGain = 1.6
 	// probeWindowPackets is the congestion window during that measurement. A restart would discard the window that
 	// BBR restores afterward.
 	probeWindowPackets = 4
@@ -22,8 +23,8 @@ const (
 	// maxUnsentGain limits the bytes that wait in sockets, relative to the target in flight. Sockets in slow start
 	// would otherwise all take a turn, and then overfill the link together.
 	maxUnsentGain = 2.5
-	// maxBurstGain limits the rate of one socket, relative to the link's rate.
-	maxBurstGain = 2
+	// minTurnGain is the lowest rate of a socket's turn, relative to the link's rate.
+	minTurnGain = 0.7
 	// pacerIdleTimeout stops the sampling of a client that has nothing in flight.
 	pacerIdleTimeout = time.Second
 	// sharingPeriod is how long after a turn of another socket the uplink counts as shared.
@@ -32,12 +33,17 @@ const (
 	unresponsiveDelay = 2 * pacingInterval
 	// payloadFraction converts a rate of IP bytes.
 	payloadFraction = 0.95
-	// One lossy connection delivers about maxSingleConnectionBytes in a round trip: each byte stays in the site's
-	// window for up to three. From minStripedLoss on, retransmissions are often lost too.
-	maxSingleConnectionBytes, minStripedLoss = 250e3, 0.022
-	// minFastEpochCount round trips at that rate would have revealed a short queue, which stripes overflow.
-	minFastEpochCount = 3
+	// Retransmissions are lost too, so each percent of loss beyond baseLoss needs lossWindowGain percent more window.
+	baseLoss, lossWindowGain = 0.015, 40
+	// A round trip beyond maxPathRoundTrip is a queue of other traffic, in which stripes lose their handshakes.
+	maxPathRoundTrip = time.Second
+	// minFastTime at MaxSingleConnectionBytes would have revealed a short queue, which stripes overflow.
+	minFastTime = 3 * time.Second
 )
+
+// MaxSingleConnectionBytes is what one lossy connection delivers in a round trip. A byte behind a lost packet stays
+// in the site's window for more than two.
+const MaxSingleConnectionBytes = 380e3
 
 // pacer sends on all connections of one uplink in sequence, at the rate of that uplink. It is safe for concurrent use.
 type pacer struct {
@@ -51,6 +57,8 @@ type pacer struct {
 	rateLimit, rate, socketRate float64
 	isSampling                  bool
 	unsentBytes                 float64
+	// fastTime is how long the link has been at the limit of one connection.
+	fastTime time.Duration
 	// activeTime is when data was last admitted or in flight.
 	activeTime time.Time
 	// busyUntil is when the admitted bytes will have been sent. The last of them went to lastSocket, which took
@@ -60,7 +68,7 @@ type pacer struct {
 }
 
 func newPacer(expectedRate float64) *pacer {
-	return &pacer{sockets: map[*net.TCPConn]*pacedSocket{}, rate: minLinkRate, controller: pacingController{expectedRate: expectedRate, linkRate: minLinkRate}}
+	return &pacer{sockets: map[*net.TCPConn]*pacedSocket{}, rate: minLinkRate, controller: newPacingController(expectedRate)}
 }
 
 // isShared reports whether several sockets take turns.
@@ -93,7 +101,7 @@ func (p *pacer) selectStriping() protocol.Striping {
 	switch {
 	case p.ceiling.limit > 0:
 		return protocol.StripingOff
-	case p.ceiling.fastEpochCount >= minFastEpochCount || p.ceiling.randomLoss >= minStripedLoss:
+	case p.fastTime >= minFastTime || p.fastTime > 0 && p.ceiling.hasDeepQueue():
 		return protocol.StripingOn
 	default:
 		return 0
@@ -128,6 +136,7 @@ func (p *pacer) requestTurn(sender *Sender, rank Rank, byteCount int) time.Durat
 	}
 
 	p.admitWrite(connection, byteCount, now)
+	p.latest.remainingBytes = float64(rank.Priority)
 	p.queue.latestGroupID = sender.groupID
 	p.queue.removeSender(sender)
 	return 0
@@ -162,7 +171,7 @@ func (p *pacer) admitWrite(connection *net.TCPConn, byteCount int, now time.Time
 }
 
 func (p *pacer) computeSendTime(byteCount float64) time.Duration {
-	return time.Duration(byteCount / p.rate * float64(time.Second))
+	return convertSeconds(byteCount / p.rate)
 }
 
 func (p *pacer) sampleUntilIdle() {
@@ -187,8 +196,7 @@ func (p *pacer) updateRate() bool {
 		}
 	}
 
-	p.ceiling.addSample(p.latest)
-	p.rate = min(p.controller.computeRate(p.latest), p.getMaxRate())
+	p.applySample()
 	p.busyUntil = now.Add(p.computeSendTime(max(unsentBytes, 0)))
 	p.socketRate = p.computeSocketRate(senderCount, now)
 	p.applySocketRate(now)
@@ -197,19 +205,45 @@ func (p *pacer) updateRate() bool {
 	return p.isSampling
 }
 
-func (p *pacer) applySocketRate(now time.Time) {
-	interval := restartInterval
-	if p.ceiling.limit > 0 {
-		interval = ceilingRestartRoundTrips * p.latest.roundTripTime
+// applySample derives p.rate from p.latest.
+func (p *pacer) applySample() {
+	p.latest.pacingRate = p.rate
+	rate := p.controller.computeRate(p.latest)
+	p.ceiling.addSample(p.latest, &p.controller)
+	p.rate = min(rate, p.getMaxRate())
+
+	windowGain := 1 + lossWindowGain*max(p.ceiling.randomLoss*(1-p.ceiling.computeUncertainty())-baseLoss, 0)
+	if p.controller.linkRate*min(p.controller.baseRoundTrip, maxPathRoundTrip).Seconds()*windowGain >= MaxSingleConnectionBytes {
+		p.fastTime += pacingInterval
 	}
+}
+
+func (p *pacer) applySocketRate(now time.Time) {
 	for connection, socket := range p.sockets {
 		if !p.needsSample(connection, now) {
 			continue
 		}
 		socket.limitRate(connection, p.socketRate)
-		if socket.restartTime.IsZero() || now.Sub(socket.restartTime) > interval && (p.controller.isLinkRateMeasured || p.ceiling.limit > 0) {
+		if p.needsRestart(socket, now) {
 			socket.restartBBR(connection, p.controller.baseRoundTrip)
 		}
+	}
+}
+
+// needsRestart keeps BBR in its startup phase, in which the pacer alone sets the rate. During loss recovery, a
+// restart limits the socket to its bytes in flight for a round trip, so it waits until those are enough.
+func (p *pacer) needsRestart(socket *pacedSocket, now time.Time) bool {
+	age, link := now.Sub(socket.restartTime), &p.controller
+	switch {
+	case socket.restartTime.IsZero():
+		return true
+	case socket.info == nil || link.linkRate == minLinkRate && p.ceiling.limit == 0:
+		return false // Below minLinkRate, only BBR limits the queue.
+	case p.latest.inFlightBytes < 0.9*min(link.linkRate, p.rate)*link.baseRoundTrip.Seconds():
+		return age > restartInterval+time.Second
+	default:
+		isSlow := float64(socket.info.Pacing_rate) < min(0.98*float64(socket.info.Max_pacing_rate), minStartupGain*link.deliveryRate)
+		return age > restartInterval || age > 2*link.baseRoundTrip && isSlow && !p.isShared(now)
 	}
 }
 
@@ -247,11 +281,11 @@ func (p *pacer) readSample(now time.Time) (unsentBytes float64, senderCount int)
 // computeSocketRate returns the limit for each of senderCount sockets. Turns normally keep their sum at the pacing
 // rate, so they share it only while too much is in flight.
 func (p *pacer) computeSocketRate(senderCount int, now time.Time) float64 {
-	rate := min(p.rate, maxBurstGain*p.controller.linkRate)
+	rate := p.rate
 	if p.controller.isAboveTarget {
 		rate = p.rate / float64(max(senderCount, 1))
 	} else if p.isShared(now) {
-		rate = max(rate, drainGain*p.controller.linkRate) // A lower limit would last until the socket's next acknowledgment.
+		rate = max(rate, minTurnGain*p.controller.linkRate) // A lower limit would last until the socket's next acknowledgment.
 	}
 	return min(rate, p.getMaxRate())
 }

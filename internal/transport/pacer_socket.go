@@ -47,7 +47,7 @@ func (s *pacedSocket) isUnresponsive() bool { return s.info != nil && s.info.Bac
 func (s *pacedSocket) countNewBytes() (deliveredBytes, lostBytes float64) {
 	segmentSize, previousDelivered, previousLost := uint64(s.info.Snd_mss), s.deliveredBytes, s.lostBytes
 	s.deliveredBytes = max(s.deliveredBytes, s.info.Bytes_acked+uint64(s.info.Sacked)*segmentSize)
-	s.lostBytes = max(s.lostBytes, s.info.Bytes_retrans)
+	s.lostBytes = max(s.lostBytes, s.info.Bytes_retrans+uint64(max(s.info.Lost, s.info.Retrans)-s.info.Retrans)*segmentSize)
 	return float64(s.deliveredBytes - previousDelivered), float64(s.lostBytes - previousLost)
 }
 
@@ -77,7 +77,7 @@ func (s *pacedSocket) restartBBR(connection *net.TCPConn, baseRoundTrip time.Dur
 		return
 	}
 	// A restart takes the kernel's minimum round trip of the last five minutes, which may be that of a shorter route.
-	if baseRoundTrip > 3*convertMicroseconds(info.Min_rtt)/2 {
+	if baseRoundTrip > 5*convertMicroseconds(info.Min_rtt)/2 {
 		return
 	}
 	s.restartTime = time.Now()

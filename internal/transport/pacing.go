@@ -2,165 +2,173 @@ package transport
 
 import (
 	"cmp"
-	"slices"
 	"time"
 )
 
-// Rates are in payload bytes per second. journal/download-engine.md has the measurements.
+// Rates are in payload bytes per second. journal/pacing.md has the measurements.
 const (
-	pacingInterval = 50 * time.Millisecond
-	// minLinkRate is just below the slowest supported uplink, 1 Mbit/s. It is the first estimate, and it keeps
-	// jitter and competing traffic from starving a download.
+	// minLinkRate is just below the slowest supported uplink, 1 Mbit/s. It is the first estimate, and the lowest.
 	minLinkRate = 110e3
+	// A download keeps minYieldRate against a delay of up to maxYieldDelay, which other traffic may cause.
+	minYieldRate, maxYieldDelay = 95e3, 1500 * time.Millisecond
+	// The allowance is maxAllowance while the queueing delay is below delayNoise, and then falls by the excess
+	// to minAllowance, the delay of a full link.
+	minAllowance, maxAllowance, delayNoise = 110 * time.Millisecond, 210 * time.Millisecond, 25 * time.Millisecond
+	// A long download hardly notices one overshoot. The allowance of an empty queue is therefore overshootFraction of
+	// its remaining time if that is more, up to maxGrowthFraction of the base round trip.
+	overshootFraction, maxGrowthFraction = 0.008, 0.9
 	// A queue that has not been empty for drainStart is drained until drainEnd, and refilled until refillEnd. It
-	// would otherwise become part of the minimum round-trip time, and grow in every window.
-	drainStart, drainEnd, refillEnd = 10 * time.Second, 11600 * time.Millisecond, 13 * time.Second
-	// drainGain and refillGain limit the pacing rate in those phases, relative to the link's rate.
-	drainGain, refillGain = 0.7, 1.1
-	// minQueueAllowance is the queueing delay of a full link.
-	minQueueAllowance = 100 * time.Millisecond
-	// growthFraction of the base round trip is the allowance of an empty queue. It falls by allowanceSlope times the
-	// queueing delay beyond delayNoise.
-	growthFraction, allowanceSlope, delayNoise = 0.55, 4, 40 * time.Millisecond
+	// would otherwise become part of the base round trip, and grow in every basePeriod.
+	drainStart, drainEnd, refillEnd = 10 * time.Second, 11 * time.Second, 13 * time.Second
+	// A drain removes the measured queue plus drainMargin.
+	drainMargin = 170 * time.Millisecond
+	// minDrainGain and refillGain limit the pacing rate in those phases, and minPacingGain in others, relative to the link's rate.
+	minDrainGain, refillGain, minPacingGain = 0.5, 1.1, 0.3
 	// overloadDelay is a queueing delay that shows that the link has become slower.
 	overloadDelay = 300 * time.Millisecond
-	// A round trip that exceeds the base by routeChangeDelay, and varies by less than delayNoise while the bytes in
-	// flight fall to routeChangeGain times their maximum, shows a longer route. The download's own queue would shrink.
-	routeChangeDelay, routeChangeGain = 150 * time.Millisecond, 0.7
+	// A round trip that exceeds the base by minAllowance, and is constant while the bytes in flight fall to
+	// routeChangeGain times their maximum, shows a longer route. The download's own queue would shrink.
+	routeChangeGain = 0.75
 	// maxJitter limits the estimate of jitter, which a longer route would inflate.
 	maxJitter = 100 * time.Millisecond
 	// targetTolerance is the excess in flight, as a time at the link's rate, that bursts cause.
 	targetTolerance = 100 * time.Millisecond
 	// correctionTime is the time in which the bytes in flight approach their target.
 	correctionTime = 200 * time.Millisecond
-	// minPacingGain and maxPacingGain bound the pacing rate, relative to the link's rate.
-	minPacingGain, maxPacingGain = 0.3, 6
-	// rateSampleCount and delaySampleCount are the windows of the maximum delivery rate and the minimum
-	// round-trip time. The latter exceeds refillEnd.
-	rateSampleCount, delaySampleCount = int(4 * time.Second / pacingInterval), int(14 * time.Second / pacingInterval)
+	// The kernel's slow start sends trains of packets. Their rate is measured over trainTime, less the
+	// trainErrorBytes that delayed acknowledgments can add.
+	trainTime, trainErrorBytes = 200 * time.Millisecond, 3000
+	// These are the windows of the maximum train rate, the maximum delivery rate and the minimum round trip.
+	trainPeriod, ratePeriod, basePeriod = 1200 * time.Millisecond, 4 * time.Second, 16 * time.Second
 )
 
-// linkSample describes all download connections of one client at one time.
-type linkSample struct {
-	time time.Time
-	// deliveredBytes is cumulative, and includes bytes that arrived out of order.
-	deliveredBytes float64
-	// lostBytes is cumulative.
-	lostBytes     float64
-	inFlightBytes float64
-	// isShared reports that several sockets take turns.
-	isShared bool
-	// roundTripTime is smoothed. It includes the mean jitter, which the kernel's minimum would report as queueing.
-	roundTripTime    time.Duration
-	minRoundTripTime time.Duration
-	// deliveryRate is the mean of the round trip that ends with this sample.
-	deliveryRate float64
+// pacingController limits BBR, which by itself queues up to two round trips of data at the bottleneck. In each base
+// round trip it sends what the link delivers in that time plus an allowance. On a full link the allowance is the
+// queueing delay; on any other, it raises the rate. The estimates outlast idle periods and stalls, so a later
+// download starts at the link's rate.
+type pacingController struct {
+	history sampleHistory
+	// trainRates and deliveryRates have the samples with progress. roundTrips has negated durations.
+	trainRates, deliveryRates, roundTrips windowedMaximum
+	trainRate                             float64
+	// cycleTime is the time since the queue was last empty or refilled, and emptyTime how long it has been empty.
+	cycleTime, emptyTime time.Duration
+	drainRate            float64
+	// lowestRoundTrip is the minimum of all samples, and baseRoundTrip that of basePeriod.
+	lowestRoundTrip, baseRoundTrip time.Duration
+	// expectedRate replaces lower measurements until ratePeriod has passed or a queue appears.
+	expectedRate float64
+	// uncongestedRate is linkRate when the round trip was last near the base.
+	uncongestedRate float64
+	// plateau is the first sample since which the round trip has been constant, with the most bytes in flight since.
+	plateau linkSample
+	// The remaining fields are results of computeRate.
+	linkRate, deliveryRate, targetBytes float64
+	isAboveTarget                       bool
+	// queueDelay is what exceeds jitter and delayNoise.
+	queueDelay time.Duration
 }
 
-// pacingController limits BBR, which by itself queues up to two round trips of data at the bottleneck. It adjusts
-// the bytes in flight to what the link delivers in its base round-trip time plus a queue allowance. On a full link
-// that allowance is the queueing delay; on any other, it raises the rate in each round trip. The estimates
-// outlast idle periods, so a later download starts at the link's rate.
-type pacingController struct {
-	samples     []linkSample
-	sampleCount int
-	// cycleTime is the time since the queue was last empty or refilled.
-	cycleTime time.Duration
-	// lowestRoundTrip is the minimum of all samples.
-	lowestRoundTrip time.Duration
-	// expectedRate replaces lower measurements until the first rate window is full or a queue appears.
-	expectedRate float64
-	// baseRoundTrip is the minimum of the delay window, and uncongestedRate is linkRate when it was last near that.
-	baseRoundTrip   time.Duration
-	uncongestedRate float64
-	// The remaining fields are results of computeRate.
-	linkRate, targetBytes float64
-	isAboveTarget         bool
-	// isLinkRateMeasured is false while the delivery rate is below minLinkRate, where only BBR limits the queue.
-	isLinkRateMeasured bool
+func newPacingController(expectedRate float64) pacingController {
+	return pacingController{expectedRate: expectedRate, linkRate: max(expectedRate, minLinkRate), emptyTime: ratePeriod}
 }
 
 // computeRate returns the pacing rate after one more sample.
 func (c *pacingController) computeRate(latest linkSample) float64 {
-	latest = c.addSample(latest)
+	c.history.addSample(latest)
 	c.followRouteChange(latest)
-	maxRate, baseRoundTrip, peakRoundTrip := c.summarizeSamples()
+	c.lowestRoundTrip = min(cmp.Or(c.lowestRoundTrip, latest.roundTripTime), latest.roundTripTime)
+	c.baseRoundTrip = time.Duration(-c.roundTrips.addValue(-float64(latest.roundTripTime), basePeriod))
+
 	// Packets stay in order, so jitter raises the mean delay with the rate, by about as much as at the lowest rate.
 	jitter := min(max(c.lowestRoundTrip-latest.minRoundTripTime-delayNoise/2, 0), maxJitter)
-	queueDelay := max(peakRoundTrip-baseRoundTrip-2*jitter-delayNoise, 0)
-	allowance := max(time.Duration(growthFraction*float64(baseRoundTrip))-allowanceSlope*queueDelay, minQueueAllowance)
-	if queueDelay > 0 || c.sampleCount > rateSampleCount {
+	c.queueDelay = max(latest.roundTripTime-c.baseRoundTrip-2*jitter-delayNoise, 0)
+	c.measureLinkRate(latest)
+
+	rate, roundTrip := max(c.linkRate, c.trainRate), c.baseRoundTrip+jitter/2
+	minBytes := minYieldRate * min(latest.roundTripTime, roundTrip+maxYieldDelay).Seconds()
+	c.targetBytes = max(rate*(roundTrip+c.computeAllowance(latest)).Seconds(), minBytes)
+	c.isAboveTarget = latest.inFlightBytes > c.targetBytes+rate*targetTolerance.Seconds()
+	rate = c.targetBytes/latest.roundTripTime.Seconds() + (c.targetBytes-latest.inFlightBytes)/correctionTime.Seconds()
+	// A faster rate after a pause would only move the queue to the bottleneck, and overflow a short one.
+	return min(max(rate, c.linkRate*minPacingGain), c.targetBytes/roundTrip.Seconds(), c.advanceCycle(latest.roundTripTime))
+}
+
+func (c *pacingController) measureLinkRate(latest linkSample) {
+	start := c.history.getEarlierSample(c.baseRoundTrip + minAllowance)
+	start.time = start.deliveryTime // The acknowledgments in between may have been lost.
+	c.deliveryRate = latest.computeRateSince(start)
+
+	trainStart := c.history.getEarlierSample(trainTime)
+	if trainStart.deliveredBytes += trainErrorBytes; trainStart.deliveredBytes >= latest.deliveredBytes {
+		return // A stalled or nearly idle link gives no information about its rate.
+	}
+
+	// Acknowledgments that arrive together would show more than was sent.
+	sendRate := c.history.getEarlierSample(latest.roundTripTime).pacingRate
+	c.trainRate = c.trainRates.addValue(min(latest.computeRateSince(trainStart), sendRate), trainPeriod)
+	if c.emptyTime += pacingInterval; c.queueDelay > 0 {
+		c.emptyTime = 0
+	}
+	if c.emptyTime < trainPeriod {
+		c.trainRate = 0
+	}
+	if c.queueDelay > 0 || c.deliveryRates.count > int(ratePeriod/pacingInterval) {
 		c.expectedRate = 0
 	}
-	if latest.roundTripTime > baseRoundTrip+2*jitter+overloadDelay {
-		maxRate = latest.deliveryRate
+
+	rate := c.deliveryRate
+	if latest.inFlightBytes < c.targetBytes/4 {
+		rate = max(rate, 0.9*c.linkRate)
 	}
-	c.linkRate, c.isLinkRateMeasured = max(maxRate, c.expectedRate, minLinkRate), maxRate > minLinkRate
-	if c.baseRoundTrip = baseRoundTrip; latest.roundTripTime < baseRoundTrip+routeChangeDelay {
+	if rate = c.deliveryRates.addValue(rate, ratePeriod); c.queueDelay > overloadDelay {
+		rate = c.deliveryRate
+	}
+	if c.linkRate = max(rate, c.expectedRate, minLinkRate); c.queueDelay < minAllowance {
 		c.uncongestedRate = c.linkRate
 	}
-	c.targetBytes = c.linkRate * (baseRoundTrip + jitter/2 + allowance).Seconds()
-	c.isAboveTarget = latest.inFlightBytes > c.targetBytes+c.linkRate*targetTolerance.Seconds()
-	rate := c.targetBytes/latest.roundTripTime.Seconds() + (c.targetBytes-latest.inFlightBytes)/correctionTime.Seconds()
-	return min(max(rate, c.linkRate*minPacingGain), c.linkRate*c.advanceCycle(latest.roundTripTime))
 }
 
-// followRouteChange discards the samples of a shorter route, and resumes at the rate of that route.
+func (c *pacingController) computeAllowance(latest linkSample) time.Duration {
+	if c.emptyTime >= trainPeriod {
+		seconds := min(overshootFraction*latest.remainingBytes/max(c.linkRate, c.trainRate), maxGrowthFraction*c.baseRoundTrip.Seconds())
+		return max(convertSeconds(seconds), maxAllowance)
+	}
+	return max(maxAllowance-c.queueDelay, minAllowance)
+}
+
+// followRouteChange discards the round trips of a shorter route, and resumes at the rate of that route.
 func (c *pacingController) followRouteChange(latest linkSample) {
-	sampleCount := int(max(3*latest.roundTripTime/2, time.Second) / pacingInterval)
-	if latest.roundTripTime < c.baseRoundTrip+routeChangeDelay || len(c.samples) <= sampleCount {
-		return
+	if latest.roundTripTime < c.baseRoundTrip+minAllowance || (latest.roundTripTime-c.plateau.roundTripTime).Abs() > latest.roundTripTime/20 ||
+		latest.deliveredBytes == c.history.getEarlierSample(latest.roundTripTime).deliveredBytes {
+		c.plateau = linkSample{time: latest.time, roundTripTime: latest.roundTripTime}
 	}
 
-	recent, maxInFlightBytes := c.samples[len(c.samples)-sampleCount:], 0.0
-	for _, sample := range recent {
-		if (sample.roundTripTime - latest.roundTripTime).Abs() > delayNoise/2 {
-			return
-		}
-		maxInFlightBytes = max(maxInFlightBytes, sample.inFlightBytes)
-	}
-	if latest.inFlightBytes < routeChangeGain*maxInFlightBytes && latest.deliveredBytes > recent[0].deliveredBytes {
-		c.samples, c.sampleCount, c.expectedRate = recent, 0, c.uncongestedRate
+	// The smoothed round trip is that of the packets sent between these samples.
+	first, last := c.history.getEarlierSample(latest.roundTripTime+trainTime), c.history.getEarlierSample(latest.roundTripTime)
+	c.plateau.inFlightBytes = max(c.plateau.inFlightBytes, min(first.inFlightBytes, last.inFlightBytes))
+	switch {
+	case latest.time.Sub(c.plateau.time) < latest.roundTripTime:
+	case max(first.inFlightBytes, last.inFlightBytes) < routeChangeGain*c.plateau.inFlightBytes:
+		c.roundTrips, c.deliveryRates, c.expectedRate, c.cycleTime = windowedMaximum{}, windowedMaximum{}, c.uncongestedRate, 0
+	case latest.roundTripTime > c.baseRoundTrip+overloadDelay && c.cycleTime < drainStart:
+		c.cycleTime = min(c.cycleTime+drainStart/20, drainStart) // An early drain tests for a longer route.
 	}
 }
 
-// advanceCycle returns the maximum gain of the current phase.
+// advanceCycle returns the maximum rate of the current phase.
 func (c *pacingController) advanceCycle(roundTripTime time.Duration) float64 {
 	switch c.cycleTime = (c.cycleTime + pacingInterval) % refillEnd; {
 	case c.cycleTime >= drainEnd:
-		return refillGain
+		c.emptyTime = 0
+		return refillGain * c.linkRate
 	case c.cycleTime >= drainStart:
-		return drainGain
-	case roundTripTime < c.lowestRoundTrip+delayNoise/2:
+		return c.drainRate
+	case roundTripTime < c.lowestRoundTrip+delayNoise:
 		c.cycleTime = 0
 	}
-	return maxPacingGain
-}
 
-// summarizeSamples returns the minimum round trip of the delay window, and the maxima of the rate window.
-func (c *pacingController) summarizeSamples() (maxRate float64, baseRoundTrip, peakRoundTrip time.Duration) {
-	baseRoundTrip = c.samples[0].roundTripTime
-	for index, sample := range c.samples {
-		baseRoundTrip = min(baseRoundTrip, sample.roundTripTime)
-		if index >= len(c.samples)-rateSampleCount {
-			maxRate, peakRoundTrip = max(maxRate, sample.deliveryRate), max(peakRoundTrip, sample.roundTripTime)
-		}
-	}
-	return maxRate, baseRoundTrip, peakRoundTrip
-}
-
-func (c *pacingController) addSample(latest linkSample) linkSample {
-	for _, earlier := range slices.Backward(c.samples) {
-		if elapsed := latest.time.Sub(earlier.time); elapsed >= latest.roundTripTime {
-			latest.deliveryRate = (latest.deliveredBytes - earlier.deliveredBytes) / elapsed.Seconds()
-			break
-		}
-	}
-	if latest.inFlightBytes < c.targetBytes/4 { // A nearly idle link gives no information about its rate.
-		latest.deliveryRate = max(latest.deliveryRate, c.linkRate*0.9)
-	}
-	c.lowestRoundTrip = min(cmp.Or(c.lowestRoundTrip, latest.roundTripTime), latest.roundTripTime)
-	c.sampleCount++
-	c.samples = append(c.samples[max(len(c.samples)+1-delaySampleCount, 0):], latest)
-	return latest
+	drainFraction := float64(roundTripTime-c.baseRoundTrip+drainMargin) / float64(drainEnd-drainStart)
+	c.drainRate = min(c.linkRate, c.targetBytes/roundTripTime.Seconds()) * max(1-drainFraction, minDrainGain)
+	return maxSocketRate
 }

@@ -1,58 +1,114 @@
 package transport
 
 import (
+	"cmp"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
+	"github.com/stretchr/testify/assert"
 )
 
-// modelLink is a fluid model of a bottleneck queue.
+// modelLink is a bottleneck that carries packets of modelPacketSize bytes. Times are in seconds.
 type modelLink struct {
-	rate      float64
-	roundTrip time.Duration
-	// From 20 s on, the round trip is longer by extraDelay.
-	extraDelay time.Duration
+	rate, roundTrip, queueTime, loss float64
+	// isPolicer makes the queue a token bucket.
+	isPolicer bool
+	// From modelChangeTime on, the round trip is longer by extraDelay, and the rate is laterRate unless that is zero.
+	extraDelay, laterRate float64
+	// These replace the usual expectations unless they are zero.
+	minUtilization, maxDropFraction float64
 }
 
-// simulatePacing runs the controller for two minutes.
-func (l modelLink) simulatePacing() (utilization float64, p95Delay time.Duration) {
-	const stepCount, changeStep = int(2 * time.Minute / pacingInterval), int(20 * time.Second / pacingInterval)
-	var controller pacingController
-	var queuedBytes, deliveredBytes float64
-	var delays []time.Duration
-	roundTrip := l.roundTrip
-	feedback := slices.Repeat([]linkSample{{roundTripTime: roundTrip}}, int(roundTrip/pacingInterval))
+const modelPacketSize, modelChangeTime, modelDuration = 1448, 20, 90
 
-	for step := range stepCount {
-		if step == changeStep {
-			roundTrip += l.extraDelay
-			feedback = append(feedback, slices.Repeat(feedback[len(feedback)-1:], int(l.extraDelay/pacingInterval))...)
+// modelPacket is acknowledged, or found to be lost, at feedbackTime.
+type modelPacket struct {
+	sendTime, feedbackTime float64
+	isLost                 bool
+}
+
+type modelResult struct{ utilization, dropFraction, p95Delay float64 }
+
+func (s *linkSample) receiveFeedback(packet modelPacket) {
+	if packet.isLost {
+		s.lostBytes += modelPacketSize
+		return
+	}
+	s.deliveredBytes += modelPacketSize
+	s.roundTripTime += (convertSeconds(packet.feedbackTime-packet.sendTime) - s.roundTripTime) / 8
+}
+
+// simulatePacing runs a sender that only the pacer limits.
+func (l modelLink) simulatePacing() modelResult {
+	p, random := newPacer(0), rand.New(rand.NewPCG(1, 1))
+	p.latest.roundTripTime, p.latest.minRoundTripTime = convertSeconds(l.roundTrip), convertSeconds(l.roundTrip)
+	var inFlight []modelPacket
+	var delays []float64
+	var sendTime, busyUntil, busyTime, sentCount, dropCount float64
+
+	for now := 0.0; now < modelDuration; now += pacingInterval.Seconds() {
+		if now > modelChangeTime {
+			l.roundTrip, l.rate = p.latest.minRoundTripTime.Seconds()+l.extraDelay, cmp.Or(l.laterRate, l.rate)
 		}
-		sample := feedback[step]
-		sample.time, sample.minRoundTripTime = time.Time{}.Add(time.Duration(step)*pacingInterval), l.roundTrip
-		sample.inFlightBytes = deliveredBytes + queuedBytes - sample.deliveredBytes
+		for ; len(inFlight) > 0 && inFlight[0].feedbackTime <= now; inFlight = inFlight[1:] {
+			p.latest.receiveFeedback(inFlight[0])
+		}
+		p.latest.time, p.latest.inFlightBytes = time.Unix(1e9, 0).Add(convertSeconds(now)), float64(len(inFlight)*modelPacketSize)
 
-		queuedBytes += controller.computeRate(sample) * pacingInterval.Seconds()
-		sentBytes := min(queuedBytes, l.rate*pacingInterval.Seconds())
-		queuedBytes, deliveredBytes = queuedBytes-sentBytes, deliveredBytes+sentBytes
-		delay := time.Duration(queuedBytes / l.rate * float64(time.Second))
-		feedback, delays = append(feedback, linkSample{deliveredBytes: deliveredBytes, roundTripTime: roundTrip + delay}), append(delays, delay)
+		for p.applySample(); sendTime < now+pacingInterval.Seconds(); sendTime += modelPacketSize / p.rate {
+			delay := max(busyUntil-sendTime, 0)
+			isDropped := delay > l.queueTime
+			if sentCount++; isDropped {
+				dropCount++
+			} else {
+				busyUntil, busyTime = sendTime+delay+modelPacketSize/l.rate, busyTime+modelPacketSize/l.rate
+			}
+			if l.isPolicer {
+				delay = 0
+			}
+			inFlight, delays = append(inFlight, modelPacket{sendTime, sendTime + delay + l.roundTrip, isDropped || random.Float64() < l.loss}), append(delays, delay)
+		}
 	}
 	slices.Sort(delays)
-	return deliveredBytes / l.rate / (float64(stepCount) * pacingInterval.Seconds()), delays[stepCount*95/100]
+	return modelResult{busyTime / modelDuration, dropCount / sentCount, delays[len(delays)*95/100]}
 }
 
-func TestPacingFillsLinkWithLittleDelay(t *testing.T) {
+func TestPacingFillsLinkWithLittleDelayAndFewDrops(t *testing.T) {
 	t.Parallel()
-	links := []modelLink{{rate: 600e3, roundTrip: 300 * time.Millisecond, extraDelay: 400 * time.Millisecond}}
-	for _, rate := range []float64{120e3, 250e3, 600e3, 6e6} {
-		links = append(links, modelLink{rate: rate, roundTrip: 300 * time.Millisecond}, modelLink{rate: rate, roundTrip: 800 * time.Millisecond})
+	for _, link := range []modelLink{
+		{queueTime: 2}, {queueTime: 2, loss: 0.03}, {queueTime: 2, loss: 0.12},
+		{queueTime: 0.02}, {queueTime: 0.02, loss: 0.01}, {queueTime: 0.02, loss: 0.03}, {queueTime: 0.1, loss: 0.01},
+		{queueTime: 0.15, isPolicer: true}, {queueTime: 1, isPolicer: true, loss: 0.01, maxDropFraction: 0.03},
+		{queueTime: 0.15, isPolicer: true, extraDelay: 0.3, maxDropFraction: 0.12},
+		{queueTime: 2, extraDelay: 0.2}, {queueTime: 2, extraDelay: 0.5}, {queueTime: 2, laterRate: 400e3}, {queueTime: 0.02, laterRate: 400e3, minUtilization: 0.75},
+	} {
+		for _, link.rate = range []float64{120e3, 250e3, 600e3} {
+			for _, link.roundTrip = range []float64{0.3, 0.8} {
+				result := link.simulatePacing()
+				assert.Greater(t, result.utilization, cmp.Or(link.minUtilization, 0.88), "%+v", link)
+				assert.Less(t, result.dropFraction, cmp.Or(link.maxDropFraction, 0.022), "%+v", link)
+				assert.Less(t, result.p95Delay, 0.25, "%+v", link)
+			}
+		}
 	}
-	for _, link := range links {
-		utilization, delay := link.simulatePacing()
-		require.Greater(t, utilization, 0.85, "%+v", link)
-		require.Less(t, delay, 250*time.Millisecond, "%+v", link)
+}
+
+func TestRateRecoversAfterLinkWasVerySlow(t *testing.T) {
+	t.Parallel()
+	for _, queueTime := range []float64{0.02, 2} {
+		result := modelLink{rate: 25e3, laterRate: 250e3, roundTrip: 0.6, queueTime: queueTime}.simulatePacing()
+		assert.Greater(t, result.utilization, 0.85, "queue of %g s", queueTime)
 	}
+}
+
+func TestWindowedMaximumDiscardsOldValues(t *testing.T) {
+	t.Parallel()
+	var window windowedMaximum
+	window.addValue(-1, ratePeriod)
+	for range ratePeriod/pacingInterval - 1 {
+		assert.InDelta(t, -1, window.addValue(-2, ratePeriod), 0)
+	}
+	assert.InDelta(t, -2, window.addValue(-2, ratePeriod), 0)
 }

@@ -88,7 +88,7 @@ func (s *PacerSet) getPacer(lifetime context.Context, connection *net.TCPConn, u
 	return p
 }
 
-// Rank orders the writes of one client.
+// Rank orders the writes of one client. Priority is that of protocol.CreditFrame.
 type Rank struct{ Priority, Sequence uint64 }
 
 // Precedes reports whether r is more urgent than other.
