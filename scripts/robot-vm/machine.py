@@ -48,7 +48,7 @@ class Machine:
 
     def boot_guest(self, uses_systemd: bool, token: str) -> None:
         parameters = ["console=ttyS0", "quiet", "panic=-1", "mitigations=off", "net.ifnames=0", "cryptomgr.notests",
-                      "apparmor=0",
+                      "apparmor=0", "tsc=reliable", "highres=off",  # Emulated timers would take over half of the CPU time.
                       "guest_init=" + ("/lib/systemd/systemd" if uses_systemd else "/usr/local/sbin/minimal-init")]
         parameters += ["systemd.unified_cgroup_hierarchy=0"] if self.arguments.cgroup_v1 else []
         source = self.arguments.vm_directory

@@ -51,7 +51,7 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--ignore-flushes", action="store_true", help="negative control: flushes persist nothing")
         command.add_argument("--static-mib", type=int, default=0, help="size of a constant file; from 64, Docker gets thin layers, not bases")
         command.add_argument("--keep-files", action="store_true", help="keep the logs and the data disk")
-        for option, default in (("seed", 1), ("cpu-count", 1), ("memory-mib", 1024), ("disk-mib", 1024), ("timeout", 240)):
+        for option, default in (("seed", 1), ("cpu-count", 1), ("memory-mib", 1024), ("disk-mib", 1024), ("timeout", 480)):
             command.add_argument(f"--{option}", type=int, default=default)
     return parser.parse_args()
 
