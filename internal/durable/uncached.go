@@ -74,6 +74,9 @@ func ReadUncached(path string) ([]byte, error) {
 // On a filesystem without direct I/O it evicts the file's clean, unmapped pages instead.
 func OpenUncached(path string) (io.ReadCloser, error) {
 	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECT, 0)
+	if err == nil && mayBeInlineOnF2FS(file) {
+		err = errors.Join(unix.EINVAL, file.Close())
+	}
 	if errors.Is(err, unix.EINVAL) {
 		if file, err = os.Open(path); err == nil {
 			_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // Advice does not fail on an open regular file.
@@ -83,6 +86,17 @@ func OpenUncached(path string) (io.ReadCloser, error) {
 		return nil, err
 	}
 	return &directReader{file: file, buffer: directBuffers.Get().(*[directBufferSize]byte)}, nil
+}
+
+// mayBeInlineOnF2FS reports whether f2fs may store the content of file in its inode. Linux 5.10 then returns wrong bytes
+// from a direct read.
+func mayBeInlineOnF2FS(file *os.File) bool {
+	var filesystem unix.Statfs_t
+	if unix.Fstatfs(int(file.Fd()), &filesystem) != nil || uint32(filesystem.Type) != unix.F2FS_SUPER_MAGIC {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Size() < directAlignment
 }
 
 // A directReader reads at aligned offsets into an aligned buffer, as O_DIRECT requires.
