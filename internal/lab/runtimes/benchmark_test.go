@@ -21,6 +21,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
 	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 var (
@@ -158,11 +159,14 @@ func BenchmarkStart(b *testing.B) {
 	reportSamples(b, "prepare-s", samples)
 
 	s.measureStart()
-	s.reportStarts(b, "no-agent")
-	s.startDaemon("wisp", "agent", "--listen", "127.0.0.1:0", "--log-level", "warn")
+	s.reportStarts(b, "unsealed")
+	agent := s.startDaemon("wisp", "agent", "--listen", "127.0.0.1:0", "--log-level", "warn")
 	s.waitForOutput(`"is_site_leader":true`, "wisp", "status", "--json")
-	s.measureStart()
+	testenv.WaitUntil(b, s.store.IsSealed)
 	s.reportStarts(b, "agent")
+	killDaemon(agent)
+	s.measureStart()
+	s.reportStarts(b, "no-agent")
 	if *dropsCaches {
 		s.reportKernelMemory(b)
 	}
