@@ -121,6 +121,12 @@ func (r *runtimeServices) startLayerMaintenance(ctx context.Context, config *Con
 		})
 	})
 	r.tasks.Go(func() {
+		// A store that an earlier release or another user has filled has no layers, which would delay its next update.
+		images, _ := imageStore.ListImages(ctx) // The updater reports an unreadable store.
+		for _, image := range images {
+			_ = manager.PrepareImage(ctx, image, func() error { return nil }) // It returns only that function's error.
+		}
+
 		var previousRoots []object.Digest
 		for pollCount := 1; notify.Sleep(ctx, layerPollInterval) == nil; pollCount++ {
 			roots, err := imageStore.ListRequiredManifests()
