@@ -81,7 +81,7 @@ func Listen(config Config) (*Mesh, error) {
 		return nil, err
 	}
 	// Heartbeats and timeouts replace TCP keepalive.
-	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", config.ListenAddress)
+	listener, err := (&net.ListenConfig{KeepAlive: -1, Control: selectReno}).Listen(context.Background(), "tcp", config.ListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}

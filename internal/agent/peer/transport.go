@@ -9,7 +9,10 @@ import (
 	"net/http"
 	"net/netip"
 	"sync/atomic"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/transport"
@@ -95,6 +98,14 @@ func (t *robotTransport) checkRobot(leaf *x509.Certificate) error {
 		return fmt.Errorf("expected robot %q, actual robot %q", expected, name)
 	}
 	return nil
+}
+
+// selectReno is a net.ListenConfig.Control. The system's default may be BBR, whose flows keep the queue of a shared medium
+// full, so that it drops heartbeats. Every process may select Reno. See journal/site-network.md.
+func selectReno(_, _ string, socket syscall.RawConn) error {
+	return socket.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") // A failure costs only throughput.
+	})
 }
 
 // serveRequests answers requests until ctx ends or the listener fails.

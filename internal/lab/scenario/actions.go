@@ -28,7 +28,7 @@ type stepAction struct {
 const actionPush = "push"
 
 var stepActions = map[string]stepAction{
-	actionRelease:       {requiredKeys: []string{"tag"}, isRelease: true, isUpdate: true, prepare: (*runner).stageImage, execute: (*runner).releaseImage},
+	actionRelease:       {requiredKeys: []string{"tag"}, optionalKeys: []string{"seconds"}, isRelease: true, isUpdate: true, prepare: (*runner).stageImage, execute: (*runner).releaseImage},
 	actionPush:          {requiredKeys: []string{"tag"}, isRelease: true, isUpdate: true, execute: (*runner).pushToFollowedTag},
 	"rollback":          {minReleaseCount: 2, isRelease: true, isUpdate: true, execute: (*runner).releasePreviousImage},
 	"join":              {minReleaseCount: 1, isUpdate: true, prepare: (*runner).addEmptyRobots, execute: (*runner).startNewestRobots},
@@ -56,8 +56,10 @@ func (r *runner) stageImage(ctx context.Context, step Step) error {
 	if r.pushedDigests[step.Tag] != "" {
 		return nil
 	}
-	_, err := r.pushImage(ctx, step.Tag, fmt.Sprintf("%s:staged-%d", repository, len(r.pushedDigests)))
-	return err
+	if _, err := r.pushImage(ctx, step.Tag, fmt.Sprintf("%s:staged-%d", repository, len(r.pushedDigests))); err != nil {
+		return err
+	}
+	return notify.Sleep(ctx, convertSeconds(step.Seconds))
 }
 
 func (r *runner) releaseImage(ctx context.Context, step Step) (string, error) {
