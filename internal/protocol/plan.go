@@ -14,7 +14,7 @@ const (
 	// MaxPlanBases is the limit on PlanRequest.Bases.
 	MaxPlanBases = 32
 	// MinSharedDecodeTime is the Descriptor.DecodeTime from which copying content from a peer can be faster than decoding.
-	MinSharedDecodeTime = 500 * time.Millisecond
+	MinSharedDecodeTime = 100 * time.Millisecond
 	// MaxInlineBytes is the limit on PlanRequest.InlineBytes.
 	MaxInlineBytes = 64 << 10
 	// MaxComparedPlans is the limit on ComparisonRequest.Others.
@@ -119,7 +119,7 @@ type PlanResponse struct {
 	UnknownBases []object.Digest `cbor:"3,keyasint,omitempty"`
 	// Bundles has the descriptors of some parts from 1 on, which saves the round trip of GetDescriptor.
 	Bundles []Signed[Descriptor] `cbor:"4,keyasint,omitempty"`
-	// Parts has the content of every part, or of none. See PlanRequest.InlineBytes.
+	// Parts has the content of some of the described parts, in any order. See PlanRequest.InlineBytes.
 	Parts [][]byte `cbor:"5,keyasint,omitempty"`
 }
 
@@ -163,9 +163,11 @@ type Descriptor struct {
 	// Segments has the digest of each segment, or is empty if the whole part is at most one segment.
 	Segments []object.Digest `cbor:"4,keyasint,omitempty"`
 	// Content describes the bytes of a bundle's encoded items, and DecodeTime approximates the CPU time for them on one
-	// server core. Both are zero below MinSharedDecodeTime.
+	// server core. PatchSize approximates the bytes with which a robot sends that content to a peer. All are zero below
+	// MinSharedDecodeTime.
 	Content    object.Info   `cbor:"5,keyasint,omitzero"`
 	DecodeTime time.Duration `cbor:"6,keyasint,omitempty"`
+	PatchSize  int64         `cbor:"7,keyasint,omitempty"`
 }
 
 // NewDescriptor describes content as part index of plan.

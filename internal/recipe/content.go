@@ -118,18 +118,22 @@ func (e *extractor) writeBundle(ctx context.Context, output io.Writer, index int
 // DecodeContent writes the content of one bundle, apart from Apply. It fails if the bundle HasSiblingBase.
 func (u *Update) DecodeContent(ctx context.Context, output io.Writer, index int, openBundle OpenBundleFunc, source object.Source) error {
 	e := extractor{openBundle: openBundle, spoolDirectory: u.SpoolDirectory}
-	return e.decodeBundle(ctx, output, index, u.getSpec(index).RemoveCopies(), source)
+	return e.decodeBundle(ctx, output, index, u.GetSpec(index).RemoveCopies(), source)
 }
 
 // HasSiblingBase reports whether the content of a bundle depends on a file that earlier bundles yield.
 func (u *Update) HasSiblingBase(index int) bool {
-	return slices.ContainsFunc(bundle.ListBaseDigests([]bundle.Spec{u.getSpec(index).RemoveCopies()}), func(digest object.Digest) bool {
-		_, isSibling := u.siblingExtents[digest]
-		return isSibling
-	})
+	return slices.ContainsFunc(bundle.ListBaseDigests([]bundle.Spec{u.GetSpec(index).RemoveCopies()}), u.IsSibling)
 }
 
-func (u *Update) getSpec(index int) bundle.Spec {
+// IsSibling reports whether base stands for a file that a bundle yields.
+func (u *Update) IsSibling(base object.Digest) bool {
+	_, isSibling := u.siblingExtents[base]
+	return isSibling
+}
+
+// GetSpec returns the items of the bundle with the given zero-based index.
+func (u *Update) GetSpec(index int) bundle.Spec {
 	group := u.groups[sort.Search(len(u.groups), func(groupIndex int) bool { return u.groups[groupIndex].firstBundleIndex > index })-1]
 	return group.specs[index-group.firstBundleIndex]
 }

@@ -1,6 +1,7 @@
 package decoding
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"io"
@@ -9,16 +10,15 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/peer"
 	"github.com/wisp-registry/wisp/internal/notify"
-	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/spool"
+	"github.com/wisp-registry/wisp/internal/wire"
 )
 
 const (
 	// waitFactor times its own estimate is how long a robot waits for a peer's decoder. The peer has at most the few
 	// earlier bundles that this robot waits for too.
 	waitFactor = 3
-	// sampleDuration is how long a copy runs before its rate is judged.
+	// sampleDuration is how far a copy may lag behind the rate of decoding.
 	sampleDuration = 500 * time.Millisecond
 )
 
@@ -29,17 +29,17 @@ var (
 
 // copyContent returns the verified content of a bundle from the peer that decodes it, or nil.
 func (s *session) copyContent(ctx context.Context, descriptor protocol.Descriptor) *os.File {
-	name := s.Decoders.SelectRobot(descriptor.Part.Digest)
+	name := s.assignments[descriptor.Index-1]
 	s.mutex.Lock()
 	hasFailed := s.hasFailed[name]
 	s.mutex.Unlock()
-	if hasFailed || !s.pool.IsLANFast() {
+	if hasFailed || !s.pool.isLANFast() {
 		return nil
 	}
 
 	var file *os.File
 	err := s.waitForPeer(ctx, name, descriptor)
-	if err == nil && s.pool.IsLANFast() {
+	if err == nil && s.pool.isLANFast() {
 		file, err = s.readContent(ctx, name, descriptor)
 	}
 	if err != nil && ctx.Err() == nil {
@@ -48,13 +48,11 @@ func (s *session) copyContent(ctx context.Context, descriptor protocol.Descripto
 	return file
 }
 
+// recordFailure does not change the peer's health, because a damaged base on this robot also yields wrong content.
 func (s *session) recordFailure(name string, err error) {
 	s.pool.logger.Info("decoding bundles without a peer", "peer", name, "cause", err)
 	if errors.Is(err, errSlowLAN) {
 		s.pool.recordSlowLAN()
-	}
-	if errors.Is(err, object.ErrCorrupt) {
-		s.pool.mesh.RecordFetch(name, err)
 	}
 
 	s.mutex.Lock()
@@ -82,33 +80,35 @@ func (s *session) readContent(ctx context.Context, name string, descriptor proto
 	limit := s.pool.estimateDuration(descriptor)
 	ctx, cancel := context.WithTimeoutCause(ctx, sampleDuration+limit, errSlowLAN)
 	defer cancel()
-	response, err := peer.OpenCompressedStream(ctx, s.pool.mesh, name, readRoute, bundleID{descriptor.Plan, descriptor.Index - 1})
+	response, err := peer.OpenStream(ctx, s.pool.mesh, name, readRoute, bundleID{descriptor.Plan, descriptor.Index - 1})
 	if err != nil {
 		return nil, err
 	}
 	defer response.Close()
 
-	input := &timedReader{Reader: response, size: descriptor.Content.Size, limit: limit, startTime: time.Now()}
-	return spool.CreateIn(s.Update.SpoolDirectory, func(output io.Writer) error {
-		_, err := io.Copy(output, object.NewVerifyingReader(input, descriptor.Content))
-		return err
+	input := bufio.NewReader(peer.NewDecompressingReader(response))
+	return s.storeContent(descriptor, func(file io.Writer) error {
+		output := &timedWriter{Writer: file, size: descriptor.Content.Size, limit: limit, startTime: time.Now()}
+		if err := s.decodePatch(ctx, output, descriptor.Index-1, input); err != nil {
+			return err
+		}
+		return wire.ExpectEOF(input)
 	})
 }
 
-// timedReader fails with errSlowLAN as soon as its rate would not deliver size bytes within limit.
-type timedReader struct {
-	io.Reader
-	size, readBytes int64
-	limit           time.Duration
-	startTime       time.Time
+// timedWriter fails with errSlowLAN as soon as its rate would not deliver size bytes within limit.
+type timedWriter struct {
+	io.Writer
+	size, writtenBytes int64
+	limit              time.Duration
+	startTime          time.Time
 }
 
-func (r *timedReader) Read(buffer []byte) (int, error) {
-	elapsed := time.Since(r.startTime)
-	if elapsed > sampleDuration && r.readBytes < r.size && float64(r.readBytes)/float64(r.size) < elapsed.Seconds()/r.limit.Seconds() {
+func (w *timedWriter) Write(data []byte) (int, error) {
+	w.writtenBytes += int64(len(data))
+	elapsed := time.Since(w.startTime)
+	if w.writtenBytes < w.size && float64(w.writtenBytes)/float64(w.size) < (elapsed-sampleDuration).Seconds()/w.limit.Seconds() {
 		return 0, errSlowLAN
 	}
-	count, err := r.Reader.Read(buffer)
-	r.readBytes += int64(count)
-	return count, err
+	return w.Writer.Write(data)
 }

@@ -3,19 +3,20 @@ package decoding
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/iotest"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/agent/decoding/patch"
 	"github.com/wisp-registry/wisp/internal/agent/peer"
 	"github.com/wisp-registry/wisp/internal/agent/peer/peertest"
 	"github.com/wisp-registry/wisp/internal/agent/site"
@@ -88,6 +89,7 @@ func (p *testPlan) applyPlan(t *testing.T, pool *Pool, decoders site.Decoders) {
 	update.SpoolDirectory = t.TempDir()
 	t.Cleanup(func() { pool.Release(p.ID()) })
 
+	pool.publishRate(1e12)
 	defer pool.Start(t.Context(), Job{Parts: p, Update: update, Decoders: decoders})()
 	openBundle := func(ctx context.Context, index int) (io.ReadCloser, error) { return p.OpenPart(ctx, index+1) }
 	_, err = update.Apply(t.Context(), openBundle, nil, &object.MemoryStore{})
@@ -135,7 +137,7 @@ func TestRobotDecodesWhatAFaultyPeerDoesNotSupply(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			decodeTime := 10 * time.Millisecond
+			decodeTime := 50 * time.Millisecond
 			if name == "wrong content" {
 				decodeTime = time.Minute
 			}
@@ -147,13 +149,14 @@ func TestRobotDecodesWhatAFaultyPeerDoesNotSupply(t *testing.T) {
 				case <-time.After(test.readDelay):
 				case <-ctx.Done():
 				}
-				return peer.SendCompressed(output, bytes.NewReader(make([]byte, plan.descriptors[id.Index].Content.Size)))
+				size, compressed := plan.descriptors[id.Index].Content.Size, peer.NewCompressingWriter(output)
+				return errors.Join(patch.Encode(compressed, nil, bytes.NewReader(make([]byte, size)), size), compressed.Flush())
 			})
 			peertest.Connect(t, own, faulty)
 
 			plan.applyPlan(t, pool, site.Decoders{"faulty", "faulty"})
 			require.EqualValues(t, len(plan.bundles), plan.openCount.Load())
-			require.Equal(t, test.isLANFast, pool.IsLANFast())
+			require.Equal(t, test.isLANFast, pool.isLANFast())
 		})
 	}
 }
@@ -162,13 +165,40 @@ func TestSlowCopyEndsAfterTheSample(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		for limit, expected := range map[time.Duration]error{time.Minute: errSlowLAN, time.Hour: nil} {
-			input := &timedReader{Reader: iotest.OneByteReader(bytes.NewReader(make([]byte, 1000))), size: 1000, limit: limit, startTime: time.Now()}
+			output := &timedWriter{Writer: io.Discard, size: 1000, limit: limit, startTime: time.Now()}
 			var err error
-			for range 10 {
+			for range 20 {
 				time.Sleep(sampleDuration / 5)
-				_, err = input.Read(make([]byte, 1))
+				_, err = output.Write(make([]byte, 1))
 			}
 			require.Equal(t, expected, err)
 		}
 	})
+}
+
+func TestEveryRobotGetsABundleBeforeAnyGetsAnother(t *testing.T) {
+	t.Parallel()
+	decoders := site.Decoders{"a", "b", "c", "d"}
+	actual := assignBundles(decoders, object.Digest{1}, 8)
+	require.ElementsMatch(t, decoders, actual[:4])
+	require.ElementsMatch(t, decoders, actual[4:])
+	require.Equal(t, actual, assignBundles(site.Decoders{"d", "b", "a", "c"}, object.Digest{1}, 8))
+}
+
+func TestRobotsAgreeOnTheMeasuredRate(t *testing.T) {
+	t.Parallel()
+	first, second := NewPool(startMesh(t, "first"), slog.Default()), NewPool(startMesh(t, "second"), slog.Default())
+	second.publishRate(1) // It measured while it was the first by name.
+	peertest.Connect(t, first.mesh, second.mesh)
+	go first.Run(t.Context())
+	testenv.WaitUntil(t, func() bool { return first.getLANRate() > 1 && second.getLANRate() == first.getLANRate() })
+}
+
+func TestCodeBuildIsNotSharedOnSlowWiFi(t *testing.T) {
+	t.Parallel()
+	descriptor := protocol.Descriptor{Content: object.Info{Size: 14e6}, DecodeTime: time.Second / 2, PatchSize: 1e6}
+	for rate, expected := range map[int64]bool{5e6 / 8: false, 50e6 / 8: false, 1e9 / 8: true} {
+		s := &session{Job: Job{Update: &recipe.Update{}, Decoders: make(site.Decoders, 8)}, pool: NewPool(nil, nil), lanRate: rate}
+		require.Equal(t, expected, s.isShared(descriptor), "%d bytes per second", rate)
+	}
 }

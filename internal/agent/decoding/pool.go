@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/peer"
@@ -29,7 +30,7 @@ const (
 )
 
 var (
-	// waitRoute returns once the content of a bundle is decoded. It is separate from readRoute, so that the duration of
+	// waitRoute returns once the patch of a bundle is ready. It is separate from readRoute, so that the duration of
 	// a read measures the LAN.
 	waitRoute = protocol.NewRoute[bundleID, protocol.Empty]("decoding/wait", "")
 	readRoute = protocol.NewRoute[bundleID, protocol.Stream]("decoding/read", "")
@@ -45,6 +46,8 @@ type Pool struct {
 	mesh   *peer.Mesh
 	logger *slog.Logger
 	added  notify.Signal
+	// ownRate is the rate that this robot last published, or zero.
+	ownRate atomic.Int64
 
 	mutex    sync.Mutex
 	sessions map[object.Digest]*session // by plan ID
@@ -59,12 +62,13 @@ func NewPool(mesh *peer.Mesh, logger *slog.Logger) *Pool {
 	if mesh != nil {
 		peer.Handle(mesh, waitRoute, p.serveWait)
 		peer.HandleStream(mesh, readRoute, p.serveRead)
+		peer.HandleStream(mesh, probeRoute, serveProbe)
 	}
 	return p
 }
 
-// IsLANFast reports whether copying decoded bytes is not known to be slower than decoding.
-func (p *Pool) IsLANFast() bool {
+// isLANFast reports whether copying decoded bytes is not known to be slower than decoding.
+func (p *Pool) isLANFast() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.mesh != nil && (p.slowTime.IsZero() || time.Since(p.slowTime) > slowLANPeriod)
@@ -108,7 +112,7 @@ func (p *Pool) replaceSession(planID object.Digest, next *session) {
 	}
 }
 
-func (p *Pool) waitForContent(ctx context.Context, id bundleID) (*io.SectionReader, error) {
+func (p *Pool) waitForPatch(ctx context.Context, id bundleID) (io.Reader, error) {
 	var current *session
 	startContext, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
@@ -121,18 +125,20 @@ func (p *Pool) waitForContent(ctx context.Context, id bundleID) (*io.SectionRead
 	if err != nil || id.Index < 0 || id.Index >= current.Update.BundleCount() {
 		return nil, protocol.Errorf(protocol.CodeNotFound, "this robot does not decode bundle %d of plan %s", id.Index, id.Plan)
 	}
-	return current.waitForContent(ctx, id.Index, nil)
+	decoded, err := current.waitForContent(ctx, id.Index, nil)
+	return readFromStart(decoded.patch), err
 }
 
 func (p *Pool) serveWait(ctx context.Context, id bundleID) (protocol.Empty, error) {
-	_, err := p.waitForContent(ctx, id)
+	_, err := p.waitForPatch(ctx, id)
 	return protocol.Empty{}, err
 }
 
 func (p *Pool) serveRead(ctx context.Context, id bundleID, output *protocol.ResponseStream) error {
-	content, err := p.waitForContent(ctx, id)
+	patch, err := p.waitForPatch(ctx, id)
 	if err != nil {
 		return err
 	}
-	return peer.SendCompressed(output, content)
+	_, err = io.Copy(output, patch)
+	return err
 }

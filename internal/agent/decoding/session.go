@@ -2,8 +2,10 @@ package decoding
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"sync"
 	"time"
@@ -41,7 +43,10 @@ type Job struct {
 // session is a running Job, and then the content that it has decoded.
 type session struct {
 	Job
-	pool *Pool
+	pool    *Pool
+	lanRate int64
+	// assignments has the decoder of each bundle.
+	assignments []string
 	// lifetime ends when Bases is no longer readable.
 	lifetime context.Context
 	running  sync.WaitGroup
@@ -54,22 +59,23 @@ type session struct {
 	hasFailed map[string]bool
 }
 
-// content is the verified content of a bundle, or the reason why there is none. Both are nil while it is decoded.
+// content is the verified content of a bundle and its patch, or the reason why there is none. All are nil while it is decoded.
 type content struct {
-	file *os.File
-	size int64
-	err  error
+	file, patch *os.File
+	err         error
 }
 
 // Start makes job.Update.Apply share its work with the other decoders. Call stop before job.Bases is closed. What was
 // decoded remains available to peers until Release.
 func (p *Pool) Start(ctx context.Context, job Job) (stop func()) {
-	if len(job.Decoders) < 2 || !p.IsLANFast() {
+	lanRate := p.getLANRate()
+	if len(job.Decoders) < 2 || lanRate == 0 {
 		return func() {}
 	}
 
 	ctx, cancel := context.WithCancel(ctx)
 	s := &session{Job: job, pool: p, lifetime: ctx, contents: map[int]*content{}, hasFailed: map[string]bool{}}
+	s.lanRate, s.assignments = lanRate, assignBundles(job.Decoders, job.Parts.ID(), job.Update.BundleCount())
 	job.Update.ObtainContent = s.obtainContent
 	p.replaceSession(job.Parts.ID(), s)
 	s.running.Go(s.decodeOwnShare)
@@ -88,10 +94,10 @@ func (s *session) decodeOwnShare() {
 	workers.SetLimit(countWorkers())
 	for index := range s.Update.BundleCount() {
 		descriptor, err := s.Parts.WaitForDescriptor(s.lifetime, index+1)
-		if err != nil || !s.pool.IsLANFast() {
+		if err != nil || !s.pool.isLANFast() {
 			break
 		}
-		if descriptor.DecodeTime > 0 && s.isAssigned(descriptor) && !s.Update.HasSiblingBase(index) {
+		if s.isShared(descriptor) && s.isAssigned(descriptor) && !s.Update.HasSiblingBase(index) {
 			workers.Go(func() error {
 				_, err := s.waitForContent(s.lifetime, index, nil)
 				return err
@@ -102,22 +108,25 @@ func (s *session) decodeOwnShare() {
 }
 
 func (s *session) isAssigned(descriptor protocol.Descriptor) bool {
-	return s.Decoders.SelectRobot(descriptor.Part.Digest) == s.pool.mesh.Name()
+	return s.assignments[descriptor.Index-1] == s.pool.mesh.Name()
 }
 
 // obtainContent implements recipe.ObtainContentFunc.
 func (s *session) obtainContent(ctx context.Context, index int, decode func(io.Writer) error) (io.ReadCloser, error) {
 	descriptor, err := s.Parts.WaitForDescriptor(ctx, index+1)
-	if err != nil || descriptor.DecodeTime == 0 {
+	if err != nil {
 		return nil, err
 	}
 
 	s.mutex.Lock()
 	isStarted := s.contents[index] != nil
 	s.mutex.Unlock()
+	if !isStarted && !s.isShared(descriptor) {
+		return nil, context.Cause(ctx)
+	}
 	if isStarted || s.isAssigned(descriptor) {
 		if decoded, err := s.waitForContent(ctx, index, decode); err == nil {
-			return io.NopCloser(decoded), nil
+			return io.NopCloser(readFromStart(decoded.file)), nil
 		}
 	} else if copied := s.copyContent(ctx, descriptor); copied != nil {
 		return copied, nil
@@ -127,14 +136,14 @@ func (s *session) obtainContent(ctx context.Context, index int, decode func(io.W
 
 // waitForContent returns the content of a bundle, which it starts to decode if necessary. A bundle with a sibling base
 // needs decode, so a call without one waits for a call with one.
-func (s *session) waitForContent(ctx context.Context, index int, decode func(io.Writer) error) (decoded *io.SectionReader, err error) {
+func (s *session) waitForContent(ctx context.Context, index int, decode func(io.Writer) error) (decoded content, err error) {
 	defer context.AfterFunc(s.lifetime, s.changed.Broadcast)()
 	waitErr := s.changed.WaitUntil(ctx, func() bool {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		switch current := s.contents[index]; {
 		case current != nil && current.file != nil:
-			decoded = io.NewSectionReader(current.file, 0, current.size)
+			decoded = *current
 		case current != nil:
 			err = current.err
 		case s.lifetime.Err() != nil:
@@ -142,10 +151,10 @@ func (s *session) waitForContent(ctx context.Context, index int, decode func(io.
 		case decode != nil || s.runningCount < maxRunningDecodes && !s.Update.HasSiblingBase(index):
 			s.startDecodeLocked(index, decode)
 		}
-		return decoded != nil || err != nil
+		return decoded.file != nil || err != nil
 	})
 	if waitErr != nil {
-		return nil, waitErr
+		return content{}, waitErr
 	}
 	return decoded, err
 }
@@ -182,18 +191,33 @@ func (s *session) decodeBundle(index int, decode func(io.Writer) error) content 
 	cancel()
 	startTime, isStored := time.Now(), s.Parts.WaitForPart(expired, index+1) == nil
 
-	hasher := object.NewHasher()
-	file, err := spool.CreateIn(s.Update.SpoolDirectory, func(output io.Writer) error {
-		if err := decode(io.MultiWriter(output, hasher)); err != nil || hasher.Info() == descriptor.Content {
-			return err
-		}
-		return fmt.Errorf("%w: bundle %d: expected content %s, actual content %s", object.ErrCorrupt, index, descriptor.Content.Digest, hasher.Info().Digest)
-	})
-	if err == nil && isStored {
+	file, err := s.storeContent(descriptor, decode)
+	if err != nil {
+		return content{err: err}
+	}
+	if isStored {
 		s.pool.recordDuration(descriptor, time.Since(startTime))
 	}
-	return content{file: file, size: descriptor.Content.Size, err: err}
+
+	patch, err := s.encodePatch(index, readFromStart(file))
+	if err != nil {
+		return content{err: errors.Join(err, file.Close())}
+	}
+	return content{file: file, patch: patch}
 }
+
+// storeContent returns a temporary file with the output of write, if that is the content that descriptor states.
+func (s *session) storeContent(descriptor protocol.Descriptor, write func(io.Writer) error) (*os.File, error) {
+	hasher := object.NewHasher()
+	return spool.CreateIn(s.Update.SpoolDirectory, func(output io.Writer) error {
+		if err := write(io.MultiWriter(output, hasher)); err != nil || hasher.Info() == descriptor.Content {
+			return err
+		}
+		return fmt.Errorf("%w: part %d: expected content %s, actual content %s", object.ErrCorrupt, descriptor.Index, descriptor.Content.Digest, hasher.Info().Digest)
+	})
+}
+
+func readFromStart(file *os.File) io.Reader { return io.NewSectionReader(file, 0, math.MaxInt64) }
 
 // closeContents must follow the stop function of the session.
 func (s *session) closeContents() {
@@ -201,7 +225,7 @@ func (s *session) closeContents() {
 	defer s.mutex.Unlock()
 	for _, decoded := range s.contents {
 		if decoded.file != nil {
-			_ = decoded.file.Close() // The file has no name and is not needed.
+			_, _ = decoded.file.Close(), decoded.patch.Close() // The files have no name and are not needed.
 		}
 	}
 	clear(s.contents)

@@ -39,8 +39,8 @@ var (
 	})
 )
 
-// newCompressingWriter returns a writer of a compressed stream. Flush ends a frame.
-func newCompressingWriter(output io.Writer) *bufio.Writer {
+// NewCompressingWriter returns a writer of a compressed stream. Flush ends a frame.
+func NewCompressingWriter(output io.Writer) *bufio.Writer {
 	return bufio.NewWriterSize(&frameWriter{output: output}, frameContentSize)
 }
 
@@ -59,6 +59,11 @@ func (w *frameWriter) Write(data []byte) (count int, err error) {
 		count += len(content)
 	}
 	return count, nil
+}
+
+// NewDecompressingReader returns the content of a compressed stream.
+func NewDecompressingReader(input io.Reader) io.Reader {
+	return &decompressingReader{input: input, reportSaving: func(int64) {}}
 }
 
 // decompressingReader reads a compressed stream.

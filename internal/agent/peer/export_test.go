@@ -3,7 +3,6 @@ package peer
 import (
 	"context"
 	"errors"
-	"io"
 	"net/http"
 	"time"
 
@@ -11,21 +10,14 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-var (
-	ReadObjectsRoute     = readObjectsRoute
-	NewCompressingWriter = newCompressingWriter
-)
-
-func NewDecompressingReader(input io.Reader) io.Reader {
-	return &decompressingReader{input: input, reportSaving: func(int64) {}}
-}
+var ReadObjectsRoute = readObjectsRoute
 
 // ServeUnverified makes m a faulty peer that sends whatever source holds. Call it before Run.
 func (m *Mesh) ServeUnverified(source object.Source) {
 	m.routes = http.NewServeMux()
 	HandleStream(m, subscribeRoute, m.serveSubscription)
 	HandleStream(m, readObjectsRoute, func(ctx context.Context, digests []object.Digest, output *protocol.ResponseStream) error {
-		writer := newCompressingWriter(output)
+		writer := NewCompressingWriter(output)
 		return errors.Join(object.WriteStream(ctx, writer, source, digests...), writer.Flush())
 	})
 }

@@ -126,7 +126,7 @@ func (m *Mesh) serveReadObjects(ctx context.Context, digests []object.Digest, ou
 		return err
 	}
 	defer finishUpload()
-	buffered := newCompressingWriter(output)
+	buffered := NewCompressingWriter(output)
 	for _, digest := range digests {
 		err := object.WriteStream(ctx, buffered, verifyingSource{m.config.Objects}, digest)
 		if errors.Is(err, object.ErrCorrupt) && m.config.ReportCorrupt != nil {

@@ -26,8 +26,17 @@ var ErrStalled = errors.New("peer has stopped sending data")
 // slowStreamFunc judges a stream by its last second, and by the time since its last byte.
 type slowStreamFunc func(bytesPerSecond int64, idleTime time.Duration) bool
 
-// openMonitoredStream invokes a handler that member registered with HandleStream, without retries. Reads fail when
-// ctx ends, the member leaves, its handler fails, it sends nothing for stallTimeout, or isSlow returns true.
+// OpenStream invokes a handler that member registered with HandleStream, without retries. Reads fail when
+// ctx ends, the member leaves, its handler fails, or it sends nothing for stallTimeout.
+func OpenStream[Request any](ctx context.Context, m *Mesh, member string, route protocol.Route[Request, protocol.Stream], request Request) (io.ReadCloser, error) {
+	response, err := m.openMonitoredStream(ctx, member, route.Path, request, func(int64, time.Duration) bool { return false })
+	if err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+// openMonitoredStream is OpenStream that also fails with errSlowMember when isSlow returns true.
 func (m *Mesh) openMonitoredStream(ctx context.Context, member, path string, request any, isSlow slowStreamFunc) (*responseStream, error) {
 	response := newResponseStream(ctx)
 	go response.monitorRate(m, isSlow)

@@ -74,7 +74,7 @@ func (i *installation) isCheaperThanFiles(ctx context.Context, planID object.Dig
 		return false
 	}
 	view := i.coordinator.Snapshot().View
-	if first, _ := source.Descriptor(1); first.DecodeTime > 0 && view.HasManifest(i.target.Manifest) && i.decoders.IsLANFast() && !i.config.Mesh.IsCongested() {
+	if first, _ := source.Descriptor(1); view.HasManifest(i.target.Manifest) && i.decoders.IsCopyFaster(first, len(view.ListRequests(i.target.Manifest))) {
 		return false
 	}
 

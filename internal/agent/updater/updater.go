@@ -107,6 +107,7 @@ func (u *Updater) RunDownloads(ctx context.Context) {
 	group.Go(func() { u.runActions(ctx) })
 	group.Go(func() { u.publishRate(ctx) })
 	group.Go(func() { u.watchPlans(ctx) })
+	group.Go(func() { u.decoders.Run(ctx) })
 	group.Wait()
 }
 

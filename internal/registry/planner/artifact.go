@@ -53,9 +53,10 @@ type jobOutput struct {
 	part, plan, costs []byte
 	// bases lists the objects that the bundles of a plan will read.
 	bases []object.Digest
-	// content and decodeTime are those of a bundle's protocol.Descriptor.
+	// content, decodeTime and patchSize are those of a bundle's protocol.Descriptor.
 	content    object.Info
 	decodeTime time.Duration
+	patchSize  int64
 }
 
 // storedDescriptor is the descriptor of a part, without plan and index.
@@ -221,7 +222,7 @@ func (s *Service) computeLocally(ctx context.Context, job job) (artifact, error)
 func (s *Service) saveArtifact(ctx context.Context, key object.Digest, output jobOutput) (artifact, error) {
 	descriptor := storedDescriptor{protocol.NewDescriptor(object.Digest{}, 0, output.part), output.costs}
 	if output.decodeTime >= protocol.MinSharedDecodeTime {
-		descriptor.Content, descriptor.DecodeTime = output.content, output.decodeTime
+		descriptor.Content, descriptor.DecodeTime, descriptor.PatchSize = output.content, output.decodeTime, output.patchSize
 	}
 	contents := [][]byte{output.part, protocol.Marshal(descriptor)}
 	result := artifact{Part: descriptor.Part, Descriptor: object.ComputeDigest(contents[1])}

@@ -145,5 +145,23 @@ func (s *Service) encodeSpec(ctx context.Context, job job, spec bundle.Spec, cod
 	if len(report.Fallbacks) > 0 {
 		s.config.Logger.Warn("bundle uses a fallback encoding", "plan", job.Plan, "part", job.Index, "count", len(report.Fallbacks), "first_cause", report.Fallbacks[0])
 	}
-	return jobOutput{part: encoded.Bytes(), costs: protocol.Marshal(report.Costs), content: report.Content, decodeTime: report.DecodeTime}, err
+	return jobOutput{
+		part: encoded.Bytes(), costs: protocol.Marshal(report.Costs),
+		content: report.Content, decodeTime: report.DecodeTime, patchSize: estimatePatchSize(spec, report.Costs),
+	}, err
+}
+
+// estimatePatchSize returns protocol.Descriptor.PatchSize. A patch between robots has no model of the data, predicts no
+// addresses and sends recompressed streams whole. See journal/shared-decoding.md.
+func estimatePatchSize(spec bundle.Spec, costs []bundle.ItemCost) (size int64) {
+	const growthFactor, addressDivisor, streamDivisor = 3, 12, 4
+	items := spec.RemoveCopies().Items
+	for index, cost := range costs {
+		divisor, length := int64(addressDivisor), items[index].Target.Length
+		if cost.Codec == bundle.CodecContainer || cost.Codec == bundle.CodecGPU {
+			divisor = streamDivisor
+		}
+		size += min(length, growthFactor*cost.Size+length/divisor)
+	}
+	return size
 }
