@@ -183,6 +183,8 @@ type PushedPlan struct {
 	Response *PlanResponse `cbor:"2,keyasint,omitempty"`
 	// BasesHash identifies the bases of the offer that was used.
 	BasesHash uint64 `cbor:"3,keyasint,omitempty"`
+	// EarlyParts, unless empty, belong to the Response.Parts of a later message, which waits for other parts.
+	EarlyParts [][]byte `cbor:"4,keyasint,omitempty"`
 }
 
 // HashBases returns the value of PushedPlan.BasesHash, which does not depend on the order of bases.

@@ -20,9 +20,10 @@ type pushedPlans struct {
 }
 
 type promise struct {
-	manifest  object.Digest
-	isSettled bool
-	plan      protocol.PushedPlan
+	manifest   object.Digest
+	isSettled  bool
+	plan       protocol.PushedPlan
+	earlyParts [][]byte
 }
 
 func (p *pushedPlans) handleMessage(message protocol.RegistryMessage) {
@@ -34,7 +35,8 @@ func (p *pushedPlans) handleMessage(message protocol.RegistryMessage) {
 
 	for _, waiting := range p.promises {
 		if message.Plan != nil && waiting.manifest == message.Plan.Manifest && !waiting.isSettled {
-			waiting.isSettled, waiting.plan = true, *message.Plan
+			waiting.isSettled, waiting.plan = len(message.Plan.EarlyParts) == 0, *message.Plan
+			waiting.earlyParts = append(waiting.earlyParts, message.Plan.EarlyParts...)
 			p.changed.Broadcast()
 		}
 	}
@@ -61,9 +63,9 @@ func (p *pushedPlans) takeSettled(manifest object.Digest) (settled *promise, isP
 	return settled, false
 }
 
-// WaitForPushedPlan returns the plan that the registry has sent, or promised, for the manifest of request. It returns
-// nil if there is none, or if the site has other images than it has offered and the plan's parts are still to come.
-func (c *Coordinator) WaitForPushedPlan(ctx context.Context, request protocol.PlanRequest) *protocol.PlanResponse {
+// WaitForPushedPlan returns the plan that the registry has sent, or promised, for the manifest of request. It is not usable
+// if there is none, or if the site has other images than it has offered and some parts are still to come.
+func (c *Coordinator) WaitForPushedPlan(ctx context.Context, request protocol.PlanRequest) (response protocol.PlanResponse, isUsable bool) {
 	var settled *promise
 	_ = c.pushed.changed.WaitUntil(ctx, func() (isDone bool) { // The caller's own request reports the end of ctx.
 		var isPending bool
@@ -71,12 +73,12 @@ func (c *Coordinator) WaitForPushedPlan(ctx context.Context, request protocol.Pl
 		return !isPending
 	})
 	if settled == nil || settled.plan.Response == nil {
-		return nil
+		return response, false
 	}
 
+	response = *settled.plan.Response
+	response.Parts = slices.Concat(settled.earlyParts, response.Parts)
+	plan, _ := response.Plan.DecodeUnverified() // The caller verifies the plan.
 	isExact := request.Mode == protocol.PlanComplete && settled.plan.BasesHash == protocol.HashBases(request.Bases)
-	if !isExact && settled.plan.Response.Parts == nil {
-		return nil
-	}
-	return settled.plan.Response
+	return response, isExact || len(response.Parts) == plan.PartCount
 }

@@ -112,7 +112,7 @@ func (l *leader) newPlanProgress(d *download, state PlanState) *planProgress {
 	}
 
 	if d.inlineBytes > 0 {
-		p.credited = state.getAllSegments()
+		p.credited = state.Copies[l.view[0].Name].Present
 	}
 
 	record := findTransfer(l.transfers, d.target.Manifest)

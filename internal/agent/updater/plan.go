@@ -46,22 +46,31 @@ func (d *download) createPlan(ctx context.Context, request protocol.PlanRequest,
 
 // receivePlan uses the plan that came with the tag, if there is one.
 func (d *download) receivePlan(ctx context.Context, request protocol.PlanRequest) (protocol.PlanResponse, error) {
-	if pushed := d.coordinator.WaitForPushedPlan(ctx, request); pushed != nil {
-		return *pushed, nil
+	pushed, isUsable := d.coordinator.WaitForPushedPlan(ctx, request)
+	if isUsable {
+		return pushed, nil
 	}
-	return client.Call(ctx, d.config.Registry, protocol.CreatePlan, request)
+
+	response, err := client.Call(ctx, d.config.Registry, protocol.CreatePlan, request)
+	if response.Parts == nil {
+		response.Parts = pushed.Parts // The two plans may have bundles in common.
+	}
+	return response, err
 }
 
 func storeResponse(created *transfer.Transfer, response protocol.PlanResponse) error {
-	for index, signed := range slices.Insert(response.Bundles, 0, response.Recipe) {
-		if err := created.PutDescriptor(index, signed); err != nil {
-			return err
-		}
+	contents := map[object.Digest][]byte{}
+	for _, content := range response.Parts {
+		contents[object.ComputeDigest(content)] = content
 	}
 
-	for partIndex, content := range response.Parts {
-		for index, data := range slices.Collect(slices.Chunk(content, protocol.SegmentSize)) {
-			if err := created.PutSegment(partIndex, index, data); err != nil {
+	for _, signed := range slices.Insert(response.Bundles, 0, response.Recipe) {
+		descriptor, _ := signed.DecodeUnverified() // PutDescriptor verifies it.
+		if err := created.PutDescriptor(descriptor.Index, signed); err != nil {
+			return err
+		}
+		for index, data := range slices.Collect(slices.Chunk(contents[descriptor.Part.Digest], protocol.SegmentSize)) {
+			if err := created.PutSegment(descriptor.Index, index, data); err != nil {
 				return err
 			}
 		}

@@ -45,7 +45,7 @@ type Service struct {
 	// downloads maps a robotID to the *downloadActivity of its recent requests to this node.
 	downloads sync.Map
 
-	createPlan func(context.Context, protocol.PlanRequest) (protocol.PlanResponse, error)
+	createPlan PlanFunc
 
 	processID ProcessID
 	sentMutex sync.Mutex

@@ -8,6 +8,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 // standingOffer is what remains of a session's protocol.PlanOffer.
@@ -16,8 +17,11 @@ type standingOffer struct {
 	protocol.PlanOffer
 }
 
-// SetPlanner supplies the function that answers offers. It must check the request's epoch. Call it before serving.
-func (s *Service) SetPlanner(createPlan func(context.Context, protocol.PlanRequest) (protocol.PlanResponse, error)) {
+// PlanFunc answers an offer, and must check the request's epoch. It may pass parts to sendParts instead of returning them.
+type PlanFunc func(ctx context.Context, request protocol.PlanRequest, sendParts func([][]byte)) (protocol.PlanResponse, error)
+
+// SetPlanner must be called before serving.
+func (s *Service) SetPlanner(createPlan PlanFunc) {
 	s.createPlan = createPlan
 }
 
@@ -77,6 +81,10 @@ func (s *session) sendRelease(ctx context.Context, record protocol.TagRecord, re
 		requests = s.offer.takeRequests(record, version)
 	}
 
+	if len(requests) > 0 { // A site that downloads makes no offer.
+		transport.GetSocket(ctx).RestartAfterIdle()
+	}
+
 	promised := make([]object.Digest, len(requests))
 	for index, request := range requests {
 		promised[index] = request.Manifest
@@ -94,7 +102,14 @@ func (s *session) sendRelease(ctx context.Context, record protocol.TagRecord, re
 func (s *session) pushPlan(ctx context.Context, request protocol.PlanRequest) {
 	request.Epoch = s.granted.Epoch
 	pushed := protocol.PushedPlan{Manifest: request.Manifest, BasesHash: protocol.HashBases(request.Bases)}
-	if response, err := s.service.createPlan(ctx, request); err == nil { // The leader's own request gets the error.
+	sendParts := func(parts [][]byte) {
+		if s.offer.takeBytes(protocol.PlanResponse{Parts: parts}.CountInlineBytes()) {
+			early := protocol.PushedPlan{Manifest: request.Manifest, EarlyParts: parts}
+			_ = s.sendMessage(ctx, protocol.RegistryMessage{Plan: &early}) // It fails only if the session has ended.
+		}
+	}
+
+	if response, err := s.service.createPlan(ctx, request, sendParts); err == nil { // The leader's own request gets the error.
 		if !s.offer.takeBytes(response.CountInlineBytes()) {
 			response.Parts = nil
 		}

@@ -9,22 +9,57 @@ import (
 
 const (
 	maxInlineBundleCount = 16
-	// inlineTimeout limits the wait for the encoder, which only shows whether a plan is small.
-	inlineTimeout = 2 * time.Second
+	// inlineTimeout limits the wait for the encoders. That wait withholds at most protocol.MaxInlineBytes from the uplink,
+	// and giving it up costs a small plan two round trips.
+	inlineTimeout = 15 * time.Second
+	// earlyPartDelay lets a plan that is encoded at once travel in one message.
+	earlyPartDelay = 100 * time.Millisecond
 	// maxCompressionRatio is more than files without a base achieve. A plan with more of those is not waited for.
 	maxCompressionRatio = 16
 )
 
 // CreatePlan answers a plan request of the caller in ctx.
 func (s *Service) CreatePlan(ctx context.Context, request protocol.PlanRequest) (protocol.PlanResponse, error) {
-	return addRepair(s, s.createPlan)(ctx, request)
+	return s.StreamPlan(ctx, request, nil)
 }
 
-// readSmallPlan returns the descriptors of all bundles and the content of all parts, or nothing if they exceed maxBytes
-// or are not available soon. The client then requests them, and gets any error.
-func (s *Service) readSmallPlan(ctx context.Context, stored *storedPlan, maxBytes int64) ([]protocol.Signed[protocol.Descriptor], [][]byte) {
-	maxBytes = min(maxBytes, protocol.MaxInlineBytes)
-	if maxBytes <= 0 {
+// StreamPlan is CreatePlan that passes parts to sendParts, unless that is nil, while it waits for the others. The response
+// has their descriptors and omits their content.
+func (s *Service) StreamPlan(ctx context.Context, request protocol.PlanRequest, sendParts func([][]byte)) (protocol.PlanResponse, error) {
+	return addRepair(s, func(ctx context.Context, request protocol.PlanRequest) (protocol.PlanResponse, error) {
+		return s.createPlan(ctx, request, sendParts)
+	})(ctx, request)
+}
+
+// inlinePart is a bundle of a plan that may be small. content is nil if the bundle is too large or unavailable: the client
+// then requests it, and gets any error.
+type inlinePart struct {
+	index      int
+	descriptor protocol.Signed[protocol.Descriptor]
+	content    []byte
+}
+
+// listInlineParts returns protocol.PlanResponse.Bundles and Parts. Parts is empty unless the whole plan fits in maxBytes.
+func (s *Service) listInlineParts(ctx context.Context, stored *storedPlan, maxBytes int64, sendParts func([][]byte),
+) (descriptors []protocol.Signed[protocol.Descriptor], parts [][]byte) {
+	bundles, parts := s.collectSmallParts(ctx, stored, maxBytes, sendParts)
+	if len(bundles) < len(stored.Bundles) {
+		descriptors, parts = s.listEncodedBundles(ctx, stored), nil
+	}
+
+	listedCount := len(descriptors)
+	for _, part := range bundles {
+		if part.index > listedCount {
+			descriptors = append(descriptors, part.descriptor)
+		}
+	}
+	return descriptors, parts
+}
+
+// collectSmallParts returns the bundles in the order in which they are encoded, until the next would exceed maxBytes. unsent
+// has the content, of them and the recipe, that it has not passed to sendParts.
+func (s *Service) collectSmallParts(ctx context.Context, stored *storedPlan, maxBytes int64, sendParts func([][]byte)) (bundles []inlinePart, unsent [][]byte) {
+	if maxBytes <= 0 || len(stored.UnknownBases) > 0 { // The client may describe those, and request another plan.
 		return nil, nil
 	}
 	if len(stored.Bundles) > maxInlineBundleCount || stored.countBytesWithoutBase() > maxCompressionRatio*maxBytes {
@@ -34,25 +69,43 @@ func (s *Service) readSmallPlan(ctx context.Context, stored *storedPlan, maxByte
 	defer cancel()
 
 	recipe, err := s.loadObject(ctx, stored.Recipe)
-	if maxBytes -= int64(len(recipe)); err != nil || maxBytes < 0 {
+	remainingBytes := maxBytes - int64(len(recipe))
+	if err != nil || remainingBytes < 0 {
 		return nil, nil
 	}
-
-	var descriptors []protocol.Signed[protocol.Descriptor]
-	parts := [][]byte{recipe}
-	for index := 1; index <= len(stored.Bundles); index++ {
-		result, err := s.getArtifact(ctx, stored.newBundleJob(index))
-		if maxBytes -= result.Part.Size; err != nil || maxBytes < 0 {
-			return nil, nil
-		}
-		descriptor, descriptorErr := s.signDescriptor(ctx, result, stored.Plan.ID, index)
-		content, contentErr := s.loadObject(ctx, result.Part.Digest)
-		if descriptorErr != nil || contentErr != nil {
-			return nil, nil
-		}
-		descriptors, parts = append(descriptors, descriptor), append(parts, content)
+	results := make(chan inlinePart, len(stored.Bundles))
+	for index := range stored.Bundles {
+		go func() { results <- s.readInlinePart(ctx, stored, index+1, maxBytes) }()
 	}
-	return descriptors, parts
+
+	for unsent = [][]byte{recipe}; len(bundles) < len(stored.Bundles); {
+		select {
+		case part := <-results:
+			if remainingBytes -= int64(len(part.content)); part.content == nil || remainingBytes < 0 {
+				return bundles, unsent
+			}
+			bundles, unsent = append(bundles, part), append(unsent, part.content)
+		case <-time.After(earlyPartDelay):
+			if sendParts != nil && len(unsent) > 0 {
+				sendParts(unsent)
+				unsent = nil
+			}
+		}
+	}
+	return bundles, unsent
+}
+
+func (s *Service) readInlinePart(ctx context.Context, stored *storedPlan, index int, maxBytes int64) inlinePart {
+	result, err := s.getArtifact(ctx, stored.newBundleJob(index))
+	if err != nil || result.Part.Size > maxBytes {
+		return inlinePart{}
+	}
+	descriptor, descriptorErr := s.signDescriptor(ctx, result, stored.Plan.ID, index)
+	content, contentErr := s.loadObject(ctx, result.Part.Digest)
+	if descriptorErr != nil || contentErr != nil {
+		return inlinePart{}
+	}
+	return inlinePart{index, descriptor, content}
 }
 
 func (p *storedPlan) countBytesWithoutBase() (byteCount int64) {

@@ -42,7 +42,7 @@ func (p *storedPlan) countItems() (itemCount int) {
 	return itemCount
 }
 
-func (s *Service) createPlan(ctx context.Context, request protocol.PlanRequest) (response protocol.PlanResponse, err error) {
+func (s *Service) createPlan(ctx context.Context, request protocol.PlanRequest, sendParts func([][]byte)) (response protocol.PlanResponse, err error) {
 	if err := s.config.CheckEpoch(ctx, request.Epoch); err != nil {
 		return response, err
 	}
@@ -76,9 +76,7 @@ func (s *Service) createPlan(ctx context.Context, request protocol.PlanRequest) 
 	if len(response.UnknownBases) > 0 { // The client may describe those, and request another plan.
 		request.InlineBytes = 0
 	}
-	if response.Bundles, response.Parts = s.readSmallPlan(ctx, stored, request.InlineBytes); response.Parts == nil {
-		response.Bundles = s.listEncodedBundles(ctx, stored)
-	}
+	response.Bundles, response.Parts = s.listInlineParts(ctx, stored, min(request.InlineBytes, protocol.MaxInlineBytes), sendParts)
 	response.Recipe, err = s.signDescriptor(ctx, result, stored.Plan.ID, 0)
 	return response, err
 }

@@ -102,7 +102,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 		Transport: n.transport, CheckEpoch: leaseService.CheckEpoch, Visibility: n.visibility, Logger: n.logger,
 	})
 	n.deferStop(plannerService.Close)
-	leaseService.SetPlanner(plannerService.CreatePlan)
+	leaseService.SetPlanner(plannerService.StreamPlan)
 	plannerService.RegisterRoutes(router)
 	delivery.NewService(delivery.Config{
 		BeginRead: func(ctx context.Context, epoch uint64) (delivery.SentLog, error) {
