@@ -89,7 +89,7 @@ func (f *fileCoder) codeMatchList() {
 	if len(f.base) == 0 {
 		return
 	}
-	count := f.codeCount(len(f.matches), min(f.maxMatchCount, f.size), fieldMatchCount, getBitLength(max(f.size-len(f.base), len(f.base)-f.size)))
+	count := f.codeCount(len(f.matches), min(f.maxMatchCount, f.size), fieldMatchCount, getLengthContext(max(f.size-len(f.base), len(f.base)-f.size)))
 	if f.coder.Decoding() {
 		f.matches = make([]match.Match, count)
 	}
@@ -98,7 +98,7 @@ func (f *fileCoder) codeMatchList() {
 	for index, m := range f.matches {
 		start := previous.TargetEnd()
 		area := arith.ToBit(index == 0) | arith.ToBit(start >= int(f.targetLayout.CodeStart) && start < int(f.targetLayout.CodeEnd))<<1
-		gap := f.codeCount(int(m.TargetStart)-start, f.size-start, fieldGap, area|uint32(start&3)<<2|getBitLength(int(previous.Length))<<8)
+		gap := f.codeCount(int(m.TargetStart)-start, f.size-start, fieldGap, area|uint32(start&3)<<2|getLengthContext(int(previous.Length))<<8)
 		start += gap
 		baseStart := start + f.codeDiagonal(&diagonals, m.Diagonal(), gap, area)
 		limit := min(f.size-start, len(f.base)-baseStart)
@@ -131,17 +131,17 @@ func (f *fileCoder) codeDiagonal(cache *diagonalCache, diagonal, gap int, area u
 	cache.entries[0] = cache.entries[1] - gap
 	index, lowestCost := uint32(0), ^uint32(0)
 	for candidate, entry := range cache.entries {
-		if cost := 2*getBitLength(max(diagonal-entry, entry-diagonal)) + 3*getBitLength(max(candidate-1, 1-candidate)); cost < lowestCost {
+		if cost := 2*getLengthContext(max(diagonal-entry, entry-diagonal)) + 3*getLengthContext(max(candidate-1, 1-candidate)); cost < lowestCost {
 			index, lowestCost = uint32(candidate), cost
 		}
 	}
-	contexts := [...]uint32{area, getBitLength(gap)<<2 | area, arith.Hash(cache.lastDistance/2, min(cache.lastIndex, 3)<<1|arith.ToBit(gap == 0))}
+	contexts := [...]uint32{area, getLengthContext(gap)<<2 | area, arith.Hash(cache.lastDistance/2, min(cache.lastIndex, 3)<<1|arith.ToBit(gap == 0))}
 	index = f.symbols.Code(f.coder, index, 4, groupDiagonal, contexts[:], nil)
 	context := arith.Hash(fieldDiagonal, min(index, 3)<<2|area)
 	distance := int(f.symbols.CodeSigned(f.coder, int32(diagonal-cache.entries[index]), groupSigned,
 		context, arith.Hash(context, uint32(min(gap, 32))), arith.Hash(context, cache.lastDistance)))
 	diagonal = cache.entries[index] + distance
-	cache.lastIndex, cache.lastDistance = index, getBitLength(max(distance, -distance))
+	cache.lastIndex, cache.lastDistance = index, getLengthContext(max(distance, -distance))
 	if cache.lastDistance > nearDistance {
 		index = recentDiagonalCount
 	}

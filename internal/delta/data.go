@@ -112,7 +112,7 @@ func (f *fileCoder) recordChanges(mask uint64, count int) {
 func (f *fileCoder) codeMatchedBytes(end int) {
 	for f.offset < end {
 		group := f.base[f.getBaseOffset():][:min(end-f.offset, byteGroupSize)]
-		context := f.region.Type + getBitLength(f.offset-f.lastByteChange)<<5 + uint32(len(group))
+		context := f.region.Type + getLengthContext(f.offset-f.lastByteChange)<<5 + uint32(len(group))
 		if len(group) < byteGroupSize {
 			context += f.lastClassKey
 		}
@@ -139,19 +139,19 @@ func (f *fileCoder) codeMatchedBytes(end int) {
 // codeMatchedByte codes one byte and reports whether it changed.
 // A nonzero changeRange means that one of that many bytes is known to change.
 func (f *fileCoder) codeMatchedByte(changeRange int) bool {
-	baseOffset, known := f.getBaseOffset(), getBitLength(changeRange)
+	baseOffset, known := f.getBaseOffset(), getLengthContext(changeRange)
 	if f.isMissExpected() {
-		known = getBitLength(min(f.missEnd-f.offset, missRange))
+		known = getLengthContext(min(f.missEnd-f.offset, missRange))
 	}
 	value, preceding := f.base[baseOffset], loadWord(f.base, baseOffset-8)
 	isChanged, run := f.peekByte() != value, f.offset-f.lastChange
 	pair := uint32(preceding>>56)<<8 | uint32(value)
 	changes := &f.changes[arith.Hash(pair, uint32(preceding>>48))>>16]
-	if counter := f.findRareFlag(flagByte, f.region.Type+getBitLength(run)<<2+uint32(*changes&3)+known<<8); counter.IsRare(rareBytePeriod) {
+	if counter := f.findRareFlag(flagByte, f.region.Type+getLengthContext(run)<<2+uint32(*changes&3)+known<<8); counter.IsRare(rareBytePeriod) {
 		isChanged = counter.Code(f.coder, isChanged)
 	} else {
 		recent, following := uint32(f.byteChanges), uint32(loadWord(f.base, baseOffset))
-		isChanged = f.codeMatchedFlag(isChanged, flagByte, max(min(getBitLength(run), 10), min(known, 1)*10+known)<<2|uint32(*changes&3),
+		isChanged = f.codeMatchedFlag(isChanged, flagByte, max(min(getLengthContext(run), 10), min(known, 1)*10+known)<<2|uint32(*changes&3),
 			recent&0xFFFF+known<<16+f.region.Type,
 			pair|recent&3<<16,
 			hashWord(preceding>>48|uint64(recent&7)<<16),
@@ -159,7 +159,7 @@ func (f *fileCoder) codeMatchedByte(changeRange int) bool {
 			arith.Hash(uint32(run), uint32(f.lastInterval)),
 			following&0xFFFF|f.byteDifferences<<24|recent&1<<16,
 			hashWord(preceding>>32|uint64(value)<<32),
-			uint32(*changes)|getBitLength(run)<<8|min(getBitLength(f.current.TargetEnd()-f.offset), 6)<<16,
+			uint32(*changes)|getLengthContext(run)<<8|min(getLengthContext(f.current.TargetEnd()-f.offset), 6)<<16,
 			arith.Hash(pair>>8|recent&1<<8, uint32(f.outputSize>>10)))
 		counter.Update(isChanged)
 	}

@@ -75,7 +75,7 @@ func (f *fileCoder) predictField(old *field, baseOffset int, label executable.La
 	if predictor != differenceZero {
 		difference, confidence, _ = f.predictDifference(old, predictor)
 	}
-	return difference, f.findRareFlag(flagFieldCandidate, classKey+arith.ToBit(isPartial)+confidence<<1+uint32(predictor)<<3+getBitLength(int(class.hitCount))/2<<7)
+	return difference, f.findRareFlag(flagFieldCandidate, classKey+arith.ToBit(isPartial)+confidence<<1+uint32(predictor)<<3+getLengthContext(int(class.hitCount))/2<<7)
 }
 
 func (f *fileCoder) codeField(baseOffset int, label executable.Label) {
@@ -148,7 +148,7 @@ func (f *fileCoder) codeMissedDifference(difference uint32, old *fieldModel) uin
 	}
 	measureError := func(predictor int) uint32 {
 		distance := int32(difference - proposals.values[predictor])
-		return getBitLength(int(uint32(max(distance, -distance))))
+		return getLengthContext(int(uint32(max(distance, -distance))))
 	}
 	best := slices.MinFunc(predictors[:], func(left, right int) int { return cmp.Compare(measureError(left), measureError(right)) })
 	index := uint32(0)
@@ -179,7 +179,7 @@ func (f *fileCoder) codeFieldFlag(isWrong bool, old *fieldModel, difference, vot
 		arith.Hash(state, f.fieldVotes&0xFFFFFF),
 		arith.Hash(old.keys[2], difference),
 		arith.Hash(old.value, votes&3),
-		hashWord(f.byteChanges<<16>>8|uint64(votes&1|isFirst<<1|min(getBitLength(max(f.current.TargetEnd()-f.offset, 0)), 4)<<2)),
+		hashWord(f.byteChanges<<16>>8|uint64(votes&1|isFirst<<1|min(getLengthContext(max(f.current.TargetEnd()-f.offset, 0)), 4)<<2)),
 		arith.Hash(classState, old.class.votes&0xFFFF),
 		arith.Hash(votes&old.class.votes|votes<<16&old.class.votes, isFirst|votes&1<<1),
 		arith.Hash(old.classKey, difference),

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math/bits"
 
 	"github.com/wisp-registry/wisp/internal/delta/arith"
 	"github.com/wisp-registry/wisp/internal/delta/executable"
@@ -239,12 +238,12 @@ func (f *fileCoder) chooseRangeLengths(remaining int) (copyLength, modelLength i
 
 // codeLength codes a length from 0 to limit. limit itself is cheap.
 func (f *fileCoder) codeLength(length, limit int, field uint32) int {
-	context := getBitLength(limit)<<2 | uint32(f.targetLayout.Architecture)
+	context := getLengthContext(limit)<<2 | uint32(f.targetLayout.Architecture)
 	if f.codeControlFlag(length == limit, field, context) {
 		return limit
 	}
 	return f.codeCount(length, limit, field, context)
 }
 
-// getBitLength returns the bit length of value, which must not be negative.
-func getBitLength(value int) uint32 { return uint32(bits.Len(uint(value))) }
+// getLengthContext returns the bit length of value in the type of a model's context.
+func getLengthContext(value int) uint32 { return uint32(arith.GetBitLength(value)) }

@@ -39,7 +39,7 @@ func (p *predictor) getHintContext() uint8 {
 	if p.location == 0 {
 		return 0
 	}
-	return 1 + uint8(min(getBitLength(p.length), 6))<<2 + uint8(min(bits.OnesCount8(p.misses), 5)+1)/2
+	return 1 + uint8(min(getLengthContext(p.length), 6))<<2 + uint8(min(bits.OnesCount8(p.misses), 5)+1)/2
 }
 
 // resolveLocation returns the buffer of location and the offset in it, which may be out of range.
@@ -132,14 +132,14 @@ func (f *fileCoder) codeInstructionFlag(isChanged bool, aligned *executable.Inst
 	instructionChanges, operandChanges := &f.changes[hash>>16], &f.changes[operand>>16]
 	remaining := f.current.TargetEnd() - f.offset
 	boundary := arith.ToBit(remaining < int(aligned.Length))
-	run, isExpected := getBitLength(f.unchangedCount), arith.ToBit(f.isMissExpected())
+	run, isExpected := getLengthContext(f.unchangedCount), arith.ToBit(f.isMissExpected())
 	summary := uint32(*instructionChanges&3) | uint32(*operandChanges&1)<<2 | boundary<<3
-	if counter := f.findRareFlag(flagInstruction, summary|run<<4|min(getBitLength(remaining)/2, 6)<<10|isExpected<<13); counter.IsRare(rarePeriod) {
+	if counter := f.findRareFlag(flagInstruction, summary|run<<4|min(getLengthContext(remaining)/2, 6)<<10|isExpected<<13); counter.IsRare(rarePeriod) {
 		isChanged = counter.Code(f.coder, isChanged)
 	} else {
 		recent, form := f.changeHistory, uint32(aligned.Opcode)<<8|uint32(aligned.Bytes[aligned.ModRMOffset&15])
 		isChanged = f.codeMatchedFlag(isChanged, flagInstruction+int(isExpected), summary|min(run/2, 3)<<4,
-			recent&0xFFF|boundary<<12|isExpected*(1+getBitLength(max(f.missEnd-f.offset-int(aligned.Length), 0)))<<13,
+			recent&0xFFF|boundary<<12|isExpected*(1+getLengthContext(max(f.missEnd-f.offset-int(aligned.Length), 0)))<<13,
 			arith.Hash(hash, summary),
 			arith.Hash(form, uint32(f.offset>>9)+f.fileNumber<<20),
 			uint32(aligned.Opcode)|uint32(aligned.Length)<<10|recent&7<<14|boundary<<17,
@@ -147,7 +147,7 @@ func (f *fileCoder) codeInstructionFlag(isChanged bool, aligned *executable.Inst
 			f.findRenamedParts(aligned)|summary<<8|min(run, 6)<<12,
 			arith.Hash(hash, f.hashes[0]),
 			uint32(*instructionChanges)|uint32(*operandChanges&15)<<8|min(run, 3)<<12,
-			run|uint32(bits.OnesCount32(recent)+1)/2<<5|getBitLength(remaining)<<10|min(getBitLength(f.offset-int(f.current.TargetStart)), 5)<<16)
+			run|uint32(bits.OnesCount32(recent)+1)/2<<5|getLengthContext(remaining)<<10|min(getLengthContext(f.offset-int(f.current.TargetStart)), 5)<<16)
 		counter.Update(isChanged)
 		if !isChanged {
 			f.clearSubstitutions(aligned)

@@ -74,7 +74,7 @@ func (m *instructionModel) codeRepeat(actual *executable.Instruction) bool {
 	m.decodeTemplate(&template, expected.Bytes)
 	m.decodeTemplate(actual, actual.Bytes)
 	agreement := arith.ToBit(expected.hash == m.expected[predictorSecondary].hash)
-	if m.flags.Code(m.coder, actual.Bytes != template.Bytes, flagRepeat, agreement, getBitLength(length)<<1|agreement, expected.hash, arith.Hash(expected.hash, m.hashes[0])) {
+	if m.flags.Code(m.coder, actual.Bytes != template.Bytes, flagRepeat, agreement, getLengthContext(length)<<1|agreement, expected.hash, arith.Hash(expected.hash, m.hashes[0])) {
 		m.expected[predictorPrimary].hintContext = mispredictedContext
 		return false
 	}

@@ -144,7 +144,7 @@ func (f *fileCoder) codeRepeatedGroup(primary *predictor, context *byteContext) 
 		}
 	}
 	isWrong := !f.coder.Decoding() && !bytes.HasPrefix(f.target[f.offset:], group[:])
-	if f.findRareFlag(flagLongRepeat, getBitLength(primary.length)).Code(f.coder, isWrong) {
+	if f.findRareFlag(flagLongRepeat, getLengthContext(primary.length)).Code(f.coder, isWrong) {
 		return false
 	}
 	for _, value := range group {
@@ -156,7 +156,7 @@ func (f *fileCoder) codeRepeatedGroup(primary *predictor, context *byteContext) 
 // codeRepeatFlag codes whether the primary hint is wrong.
 func (f *fileCoder) codeRepeatFlag(isWrong bool, primary *predictor, recent uint32, hints *[arith.HintCount]arith.Hint) bool {
 	value, secondary := hints[predictorPrimary].Symbol, hints[predictorSecondary]
-	state, text := min(getBitLength(primary.length), 16)<<1|arith.ToBit(value == secondary.Symbol), recent<<8|uint32(value)
+	state, text := min(getLengthContext(primary.length), 16)<<1|arith.ToBit(value == secondary.Symbol), recent<<8|uint32(value)
 	contexts := [...]uint32{
 		1<<31 | state | uint32(primary.misses)<<8 | uint32(secondary.Context)<<16,
 		text & 0xFFFF,
@@ -201,7 +201,7 @@ func (f *fileCoder) codeLiteral(coder *arith.Coder, value byte, c *byteContext, 
 		contexts[7] = uint32(c.oldest>>56) | uint32(c.older>>56)<<8 | recent&0xFF<<16
 		if f.isExecutable() && len(f.matches) > 0 { // The new bytes of a recompiled file are mostly varints.
 			index := 2 + 7*arith.ToBit(f.literalContexts == len(contexts))
-			contexts[index] = 1<<31 | getBitLength(int(recent&0xFF)) | getBitLength(int(recent>>8&0xFF))<<4 | getBitLength(int(recent>>16&0xFF))<<8
+			contexts[index] = 1<<31 | getLengthContext(int(recent&0xFF)) | getLengthContext(int(recent>>8&0xFF))<<4 | getLengthContext(int(recent>>16&0xFF))<<8
 		}
 	}
 	return byte(f.symbols.Code(coder, uint32(value), 8, group, contexts[:f.literalContexts], hints[:f.hintCount]))

@@ -67,7 +67,7 @@ func (m *offsetMap) findShift(offset uint32) (shift, confidence uint32) {
 	}
 	found := &m.intervals[index]
 	if offset < found.end {
-		return found.shift, 1 + min(getBitLength(int(found.matchLength>>4))/3, 2)
+		return found.shift, 1 + min(getLengthContext(int(found.matchLength>>4))/3, 2)
 	}
 	if index+1 < len(m.intervals) && m.intervals[index+1].start-offset <= offset-found.end {
 		found = &m.intervals[index+1]

@@ -99,7 +99,7 @@ func (f *fileCoder) selectReference(field uint32, proposals *candidates, aligned
 		votes := proposals.findVotes(value)
 		state := votes | remaining<<5 | proposals.mask<<10 | confidence<<15
 		isWrong := value != field
-		activity := min(getBitLength(f.unchangedCount)/3, 3) | min(uint32(bits.OnesCount32(f.referenceMisses)), 3)<<2
+		activity := min(getLengthContext(f.unchangedCount)/3, 3) | min(uint32(bits.OnesCount32(f.referenceMisses)), 3)<<2
 		activity |= arith.ToBit(f.isMissExpected()) << 4
 		if counter := f.findRareFlag(flagReference, state|kind<<17|activity<<21); counter.IsRare(rarePeriod) {
 			isWrong = counter.Code(f.coder, isWrong)
@@ -111,7 +111,7 @@ func (f *fileCoder) selectReference(field uint32, proposals *candidates, aligned
 				state|f.referenceMisses&0x3F<<17,
 				arith.Hash(votes|f.fileNumber<<5, aligned.Target),
 				arith.Hash(votes|remaining<<5|f.fileNumber<<10, aligned.Target>>10),
-				votes|confidence<<5|kind<<7|getBitLength(int(uint32(max(change, -change))))<<11|remaining<<17)
+				votes|confidence<<5|kind<<7|getLengthContext(int(uint32(max(change, -change))))<<11|remaining<<17)
 			counter.Update(isWrong)
 		}
 		if !isWrong {
@@ -164,7 +164,7 @@ func (m *instructionModel) codeUnmatchedReference(field uint32, actual *executab
 			arith.Hash(hash+uint32(predictor), m.hashes[0]),
 			arith.Hash(m.fileNumber, target),
 			arith.Hash(m.hashes[0], target),
-			uint32(predictor)|kind<<4|getBitLength(int(uint32(max(distance, -distance))))<<8|uint32(distance)>>31<<16|arith.ToBit(m.isMatched)<<17) {
+			uint32(predictor)|kind<<4|getLengthContext(int(uint32(max(distance, -distance))))<<8|uint32(distance)>>31<<16|arith.ToBit(m.isMatched)<<17) {
 			field = value
 			break
 		}

@@ -59,7 +59,7 @@ func (f *fileCoder) codeRun(end int, context uint32, predictRun func(f *fileCode
 	if !f.coder.Decoding() {
 		equalLength = match.CountEqual(run, f.target[f.offset:])
 	}
-	if f.findRareFlag(flagRun, context+getBitLength(len(run))+getBitLength(missDistance)/2<<4).Code(f.coder, equalLength < len(run)) {
+	if f.findRareFlag(flagRun, context+getLengthContext(len(run))+getLengthContext(missDistance)/2<<4).Code(f.coder, equalLength < len(run)) {
 		length := missRange * f.coder.CodeIndex(equalLength/missRange, (len(run)+missRange-1)/missRange)
 		f.missEnd, f.objectOffset = f.offset+min(length+missRange, len(run)), objectOffset
 		run = f.buildRun(start, predictRun(f, start, start+length))

@@ -127,7 +127,7 @@ type stream struct {
 
 // newStream returns a stream whose bases have at most maxBaseSize bytes.
 func newStream(coder *arith.Coder, level Level, maxBaseSize int) *stream {
-	bitCount := getBitLength(max(maxBaseSize, MaxSize) - 1)
+	bitCount := getLengthContext(max(maxBaseSize, MaxSize) - 1)
 	return &stream{settings: levelSettings[level], coder: coder, historyLocation: 1 << bitCount, locationBits: bitCount + 1}
 }
 
@@ -141,13 +141,13 @@ const modelBytesPerSymbol = 192
 // A table that grows loses its entries, so each grows in few, large steps.
 func (s *stream) reserveTables(fileSize, symbolCount, occurrenceCount int) {
 	s.symbolCount += symbolCount
-	if size := min(1<<getBitLength(s.symbolCount*modelBytesPerSymbol|1<<18), s.maxModelSize); size > s.modelSize {
+	if size := min(1<<getLengthContext(s.symbolCount*modelBytesPerSymbol|1<<18), s.maxModelSize); size > s.modelSize {
 		s.modelSize = min(max(size, 16*s.modelSize), s.maxModelSize)
 		s.symbols.Resize(s.modelSize)
 		s.flags.Resize(min(s.modelSize/4, 2<<20))
 		s.shifts = arith.MakeTable[shiftEntry](min(s.modelSize/32, 1<<17))
 	}
-	if count := min(1<<getBitLength(2*(s.symbolCount+occurrenceCount)|1<<14), s.maxOccurrenceCount); count > len(s.occurrences) {
+	if count := min(1<<getLengthContext(2*(s.symbolCount+occurrenceCount)|1<<14), s.maxOccurrenceCount); count > len(s.occurrences) {
 		// The index is taken from the low bits of a hash, so entries stay valid in every repetition.
 		grown := arith.MakeTable[uint32](count)
 		for offset := 0; offset < count && len(s.occurrences) > 0; {
@@ -155,7 +155,7 @@ func (s *stream) reserveTables(fileSize, symbolCount, occurrenceCount int) {
 		}
 		s.occurrences = grown
 	}
-	if size := min(1<<getBitLength((s.outputSize+fileSize)|1<<10), s.maxHistorySize); size > len(s.history) {
+	if size := min(1<<getLengthContext((s.outputSize+fileSize)|1<<10), s.maxHistorySize); size > len(s.history) {
 		grown := arith.MakeTable[byte](min(max(size, 4*len(s.history)), s.maxHistorySize))
 		copy(grown, s.history)
 		s.history = grown

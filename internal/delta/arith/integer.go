@@ -2,6 +2,9 @@ package arith
 
 import "math/bits"
 
+// GetBitLength returns the number of bits of a non-negative value, or 64 for a negative one.
+func GetBitLength(value int) int { return bits.Len(uint(value)) }
+
 // CodeUnsigned codes value as its bit length and its remaining bits. It uses group and group+1.
 func (m *SymbolModel) CodeUnsigned(coder *Coder, value uint32, group int, contexts ...uint32) uint32 {
 	length := int(m.Code(coder, uint32(min(bits.Len32(value), 31)), 5, group, contexts, nil))

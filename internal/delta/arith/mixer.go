@@ -3,14 +3,17 @@ package arith
 import "math/bits"
 
 const (
-	// MaxMixerInputs is the largest number of contexts and predictions of one Mixer decision.
-	MaxMixerInputs = 16
+	// MaxMixerContexts limits the contexts of one Mixer decision.
+	MaxMixerContexts = 8
+	// MaxMixerFeatures limits its features and predictions together.
+	MaxMixerFeatures = 32
 
 	mixerSelectorCount = 256
-	initialMixerWeight = 12000
-	maxMixerCount      = 60
+	maxMixerCount      = 30
+	initialMixerWeight = 16000
+	maxFeatureCount    = 1 << 20
 	// A bit whose probability is wrong by at most minMixerResidual/65536 updates nothing.
-	minMixerResidual = 256
+	minMixerResidual = 1200
 )
 
 // mixerCounter holds, from the highest bits, a 16-bit probability, an 8-bit checksum and an 8-bit observation count.
@@ -24,41 +27,63 @@ type mixerStep struct {
 
 var mixerSteps = func() (steps [256]mixerStep) {
 	for count := range steps {
-		steps[count] = mixerStep{uint16(1 << 15 / (2*count + 3)), uint8(ToBit(count < maxMixerCount)), uint8(min(bits.Len(uint(count)), 7))}
+		steps[count] = mixerStep{uint16(1 << 15 / (2*count + 3)), uint8(ToBit(count < maxMixerCount)), uint8(min(bits.Len(uint(count)), 6))}
 	}
 	return steps
 }()
 
-type mixerGroup struct {
-	// The weight of an input is the sum of one entry of each table.
-	selectedWeights [mixerSelectorCount][MaxMixerInputs]int32
-	countWeights    [MaxMixerInputs][8]int32
-}
+// feature holds a logit in units of 1/65536, above an 8-bit count of its errors.
+type feature int32
 
-// Mixer codes flags, numbers and bytes by logistic mixing. Unlike SymbolModel, it accepts many predictions of a
+// featureRates holds the learning rate for each count.
+var featureRates = func() (rates [256]int32) {
+	for count := range rates {
+		rates[count] = int32(2816/(count+20) + 2)
+	}
+	return rates
+}()
+
+// mixerWeights has, for each context, one weight for each count class, and a last one that is added to those.
+type mixerWeights [MaxMixerContexts][8]int32
+
+// Mixer codes flags, numbers and bytes from a sum of logits. Unlike SymbolModel, it accepts many predictions of a
 // whole byte and has 16-bit probabilities, which suits content that several bases predict almost always.
+//
+// A context selects a counter, whose logit is weighted. It learns from one observation, so it may have millions of
+// values. A feature selects a logit that is added as it is. It is several times faster, but should have few values.
 //
 // A group is a kind of decision, with its own statistics. A selector, taken modulo 256, chooses a set of weights
 // within the group.
 type Mixer struct {
 	*Coder
 	counters []mixerCounter
-	groups   []mixerGroup
-	// An input's counter is at its index XOR its node. The 16 nodes of an input share a cache line.
-	indexes, nodes [MaxMixerInputs]uint32
-	emptyCounters  [MaxMixerInputs]mixerCounter
-	// weightIndexes holds the position of each input before CodeOtherByte dropped any.
-	weightIndexes [MaxMixerInputs]uint8
+	features []feature
+	weights  [][mixerSelectorCount]mixerWeights
+
+	// The counter of a context is at its index XOR a node. The 16 nodes share a cache line.
+	indexes       [MaxMixerContexts]uint32
+	emptyCounters [MaxMixerContexts]mixerCounter
+	values        [MaxMixerContexts]mixerCounter
+	logits        [MaxMixerContexts]int32
+
+	featureIndexes [MaxMixerFeatures]uint32
+	featureCount   uint
 }
 
-// NewMixer returns a Mixer with groupCount groups, and statistics of tableSize bytes, a power of two up to 64 MiB.
+// NewMixer returns a Mixer with groupCount groups, and counters of tableSize bytes, a power of two up to 64 MiB.
+// The features take as much again, up to 4 MiB.
 func NewMixer(coder *Coder, groupCount, tableSize int) *Mixer {
-	m := &Mixer{Coder: coder, counters: MakeTable[mixerCounter](tableSize / 4), groups: make([]mixerGroup, groupCount)}
-	for group := range m.groups {
-		for input := range MaxMixerInputs {
-			for index := 1; index < 8; index++ {
-				m.groups[group].countWeights[input][index] = initialMixerWeight
-			}
+	m := &Mixer{
+		Coder: coder, counters: MakeTable[mixerCounter](tableSize / 4), features: MakeTable[feature](min(tableSize/4, maxFeatureCount)),
+		weights: make([][mixerSelectorCount]mixerWeights, groupCount),
+	}
+	var initial mixerWeights
+	for input := range initial {
+		initial[input][7] = initialMixerWeight
+	}
+	for group := range m.weights {
+		for selector := range mixerSelectorCount {
+			m.weights[group][selector] = initial
 		}
 	}
 	return m
@@ -73,39 +98,50 @@ func Combine(first, second int) int {
 // ToInt returns 1 for true and 0 for false.
 func ToInt(flag bool) int { return int(ToBit(flag)) }
 
-func (m *Mixer) setInput(input, context, group int) { m.setWeightedInput(input, input, context, group) }
-
-func (m *Mixer) setWeightedInput(input, weightIndex, context, group int) {
-	hash := uint32((uint64(context) + uint64(group*MaxMixerInputs+weightIndex)*0x632BE59BD9B4E019) * 0x9E3779B97F4A7C15 >> 32)
-	input &= MaxMixerInputs - 1
-	m.weightIndexes[input] = uint8(weightIndex)
-	m.indexes[input], m.nodes[input], m.emptyCounters[input] = hash>>8&uint32(len(m.counters)-1), 0, mixerCounter(1<<31|hash&0xFF<<8)
+func hashInput(input, context, group int) uint32 {
+	return uint32((uint64(context) + uint64(group*MaxMixerFeatures+input)*0x632BE59BD9B4E019) * 0x9E3779B97F4A7C15 >> 32)
 }
 
-// codeMixedBit codes bit from the first inputCount inputs. It is the inner loop of the models that use m.
-func (m *Mixer) codeMixedBit(bit uint32, group, selector, inputCount int) uint32 {
-	var (
-		counters [MaxMixerInputs]*mixerCounter
-		values   [MaxMixerInputs]mixerCounter
-		logits   [MaxMixerInputs]int32
-		sum      int64
-	)
-	table, g := m.counters, &m.groups[group]
-	weights := &g.selectedWeights[uint8(selector)]
-	inputCount = min(inputCount, MaxMixerInputs)
+func (m *Mixer) findFeature(input, value, group int) uint32 {
+	return uint32(uint64(hashInput(input, value, group)) * uint64(len(m.features)) >> 32)
+}
+
+func (m *Mixer) setInput(input, context, group int) {
+	hash := hashInput(input, context, group)
+	input &= MaxMixerContexts - 1
+	m.indexes[input], m.emptyCounters[input] = hash>>8&uint32(len(m.counters)-1), mixerCounter(1<<31|hash&0xFF<<8)
+}
+
+func (m *Mixer) getWeights(group, selector int) *mixerWeights {
+	return &m.weights[group][uint8(selector)]
+}
+
+// SetFeatures sets the features of the next decision: a flag, a guess or a number.
+func (m *Mixer) SetFeatures(group int, features ...int) {
+	for input, value := range features {
+		m.featureIndexes[input%MaxMixerFeatures] = m.findFeature(input, value, group)
+	}
+	m.featureCount = uint(len(features))
+}
+
+// codeMixedBit codes bit from the first inputCount contexts and the features, which it resets. It is the inner loop of
+// the models that use m.
+func (m *Mixer) codeMixedBit(bit uint32, weights *mixerWeights, node uint32, inputCount int) uint32 {
+	table, features, featureIndexes := m.counters, m.features, m.featureIndexes[:m.featureCount]
+	inputCount, m.featureCount = min(inputCount, MaxMixerContexts), 0
 	for input := range inputCount { // A short loop without branches overlaps the cache misses.
-		counter := &table[m.indexes[input]^m.nodes[input]]
-		counters[input], values[input] = counter, *counter
+		m.values[input] = table[m.indexes[input]^node]
+	}
+	var sum int64
+	for _, index := range featureIndexes {
+		sum += int64(features[index^node])
 	}
 	for input := range inputCount {
-		value, empty := values[input], m.emptyCounters[input]
-		if (value^empty)&0xFF00 != 0 {
-			value = empty
-		}
+		value, empty := m.values[input], m.emptyCounters[input]
+		value ^= (value ^ empty) & mixerCounter(-int32((value^empty)&0xFF00)>>31) // Another checksum makes it empty.
 		logit := Stretch(uint16(value >> 16))
-		values[input], logits[input] = value, logit
-		weightIndex := m.weightIndexes[input] % MaxMixerInputs
-		sum += int64(logit) * int64(weights[weightIndex]+g.countWeights[weightIndex][mixerSteps[uint8(value)].countClass&7])
+		m.values[input], m.logits[input] = value, logit
+		sum += int64(logit) * int64(weights[input][7]+weights[input][mixerSteps[uint8(value)].countClass&7])
 	}
 
 	probability := Squash(int32(sum >> 16))
@@ -113,19 +149,24 @@ func (m *Mixer) codeMixedBit(bit uint32, group, selector, inputCount int) uint32
 
 	limit := int32(-bit & 0xFFFF)
 	residual := limit - int32(probability)
-	if uint32(residual+minMixerResidual) <= 2*minMixerResidual {
+	magnitude := max(residual, -residual)
+	if magnitude <= minMixerResidual {
 		return bit
 	}
+	for _, index := range featureIndexes {
+		f := &features[index^node]
+		count := int32(uint8(*f))
+		*f = (*f+feature(residual*featureRates[count]))&^0xFF | feature(min(count+1+magnitude>>13, 0xFF))
+	}
 	for input := range inputCount {
-		value, change := values[input], (logits[input]*residual+1<<13)>>14
-		step, weightIndex := mixerSteps[uint8(value)], m.weightIndexes[input]%MaxMixerInputs
-		weights[weightIndex] += change
-		g.countWeights[weightIndex][step.countClass&7] += change / 2
-		if other := *counters[input]; uint8(value) == 0 && uint8(other) > 1 {
-			*counters[input] = other - mixerCounter(uint8(other)/2) // A new context only ages the counter of a frequent one.
-			continue
-		}
-		*counters[input] = value + mixerCounter((limit-int32(value>>16))*int32(step.rate)>>14<<16) + mixerCounter(step.increment)
+		value, product, counter := m.values[input], m.logits[input]*residual, &table[m.indexes[input]^node]
+		step := &mixerSteps[uint8(value)]
+		weights[input][7] += (product + 1<<13) >> 14
+		weights[input][step.countClass&7] += (product + 1<<14) >> 15
+		updated := value + mixerCounter((limit-int32(value>>16))*int32(step.rate)>>14<<16) + mixerCounter(step.increment)
+		// A new context only ages the counter of a frequent one.
+		age := *counter & 0xFF >> 1 & mixerCounter((int32(value&0xFF)-1)>>31)
+		*counter = updated ^ (updated^(*counter-age))&mixerCounter(-int32(age)>>31)
 	}
 	return bit
 }
@@ -135,39 +176,47 @@ func (m *Mixer) CodeFlag(flag bool, group, selector int, contexts ...int) bool {
 	for input, context := range contexts {
 		m.setInput(input, context, group)
 	}
-	return m.codeMixedBit(ToBit(flag), group, selector, len(contexts)) == 1
+	return m.codeMixedBit(ToBit(flag), m.getWeights(group, selector), 0, len(contexts)) == 1
 }
 
 // CodeNumber codes a non-negative value as a zero flag, a bit length and the remaining bits. selector is taken
 // modulo 64, and also separates the statistics. A decoder returns a value below 2^46.
 func (m *Mixer) CodeNumber(value, group, selector int, contexts ...int) int {
-	const longLength = 31 // A longer value has 4 more bits of length.
-	prefix := 1
-	codeBits := func(value, bitCount, stage int) (result int) {
-		for bitCount > 0 {
+	const maxLength = 46
+	featureCount, prefix, node := m.featureCount, 1, uint32(16)
+	codeBit := func(bit, stage int) int {
+		if node >= 16 {
+			node = 1
 			for input, context := range contexts {
 				m.setInput(input, Combine(context, prefix*mixerSelectorCount+selector), group)
 			}
-			for node := uint32(1); bitCount > 0 && node < 16; bitCount-- {
-				for input := range contexts {
-					m.nodes[input] = node
-				}
-				bit := m.codeMixedBit(uint32(value>>(bitCount-1)&1), group, selector*4+stage, len(contexts))
-				node, result, prefix = node*2+bit, result*2+int(bit), prefix*2+int(bit)
+			for input, index := range m.featureIndexes[:featureCount] {
+				m.featureIndexes[input] = m.findFeature(input, prefix<<32|int(index), group)
 			}
 		}
-		return result
+		m.featureCount = featureCount
+		bit = int(m.codeMixedBit(uint32(bit), m.getWeights(group, selector*4+stage), node, len(contexts)))
+		node, prefix = node*2+uint32(bit), prefix*2+bit
+		return bit
 	}
 
-	if codeBits(ToInt(value != 0), 1, 1) == 0 {
-		return 0
+	// The first lengths are unary, because most numbers are small.
+	expectedLength, length := bits.Len(uint(value)), 0
+	for length < 3 && codeBit(ToInt(expectedLength > length), min(length, 1)) == 1 {
+		length++
 	}
-	expectedLength := bits.Len(uint(value)) - 1
-	length := codeBits(min(expectedLength, longLength), 5, 2)
-	if length == longLength {
-		length += min(codeBits(expectedLength-longLength, 4, 0), 14)
+	if length == 3 {
+		for length < maxLength && codeBit(ToInt(expectedLength >= length+4), 2) == 1 {
+			length += 4
+		}
+		length += 2 * codeBit(ToInt(expectedLength >= length+2), 2)
+		length += codeBit(ToInt(expectedLength > length), 2)
 	}
-	return 1<<length | codeBits(value, length, 3)
+	result := min(length, 1)
+	for shift := min(length, maxLength) - 2; shift >= 0; shift-- {
+		result = result*2 + codeBit(value>>shift&1, 3)
+	}
+	return result
 }
 
 // CodeSigned is CodeNumber for a value of either sign.
@@ -187,88 +236,50 @@ func (m *Mixer) CodeGuess(value, guess byte, group, selector int, predictions []
 	for index, context := range contexts {
 		m.setInput(index, context*257+int(guess), group)
 	}
-	for index, prediction := range predictions {
-		m.setInput(len(contexts)+index, prediction.Context*2+ToInt(prediction.Value == guess), group)
+	count := m.featureCount
+	for index := range predictions {
+		p := &predictions[index]
+		m.featureIndexes[count%MaxMixerFeatures] = m.findFeature(int(count), p.Context, group) ^ ToBit(p.Value == guess)
+		count++
 	}
-	return m.codeMixedBit(ToBit(value == guess), group, selector, len(contexts)+len(predictions)) == 1
+	m.featureCount = count
+	return m.codeMixedBit(ToBit(value == guess), m.getWeights(group, selector), 0, len(contexts)) == 1
 }
 
 // CodeOtherByte codes a value that is known to differ from guess. selector is taken modulo 32. It mixes only the
 // predictions that are still possible, and one that excludes guess.
 func (m *Mixer) CodeOtherByte(value, guess byte, group, selector int, predictions []Prediction, contexts []int) byte {
-	var values [MaxMixerInputs]uint32
-	inputCount, hasGuess := len(contexts), false
-	for index, prediction := range predictions {
-		if prediction.Value == guess && hasGuess {
-			continue
-		}
-		hasGuess = hasGuess || prediction.Value == guess
-		m.setWeightedInput(inputCount, len(contexts)+index, prediction.Context*2+ToInt(prediction.Value == guess), group)
-		values[inputCount] = 256 | uint32(prediction.Value)
-		inputCount++
+	// Each element has the index of a cache line of features above a predicted value.
+	var possible [MaxMixerFeatures]uint32
+	possible[0] = m.findFeature(MaxMixerFeatures-1, selector, group)<<8 | uint32(guess)
+	count := uint(1)
+	for index := range predictions {
+		p := &predictions[index]
+		possible[count%MaxMixerFeatures] = m.findFeature(index, p.Context, group)<<8 | uint32(p.Value)
+		count += uint(ToBit(p.Value != guess))
 	}
 
 	prefix, node := uint32(1), uint32(0)
-	for shift := 7; shift >= 0; shift-- {
+	for shift := uint32(7); shift < 8; shift-- {
 		if shift%4 == 3 {
 			node = 1
 			for index, context := range contexts {
 				m.setInput(index, context*257+int(prefix), group)
 			}
 		}
-		for index := range contexts {
-			m.nodes[index] = node
+		for index, element := range possible[:count] {
+			m.featureIndexes[index] = element>>8 ^ (2*shift + element>>shift&1) ^ node
 		}
-		inputCount = m.keepPossible(&values, len(contexts), inputCount, shift, prefix)
-		bit := m.codeMixedBit(uint32(value>>shift&1), group, selector*8+shift, inputCount)
+		m.featureCount = count
+		bit := m.codeMixedBit(uint32(value>>shift&1), m.getWeights(group, selector*8+int(shift)), node, len(contexts))
 		prefix, node = prefix*2+bit, node*2+bit
+
+		keptCount := uint(0)
+		for _, element := range possible[:count] {
+			possible[keptCount%MaxMixerFeatures] = element
+			keptCount += uint(^(element>>shift ^ bit) & 1)
+		}
+		count = keptCount
 	}
 	return byte(prefix)
-}
-
-// keepPossible drops the inputs from start to end whose values contradict prefix, and selects the nodes of the others
-// for the bit at shift. It returns the new end.
-func (m *Mixer) keepPossible(values *[MaxMixerInputs]uint32, start, end, shift int, prefix uint32) int {
-	for input := start; input < min(end, MaxMixerInputs); input++ {
-		value, kept := values[input], start&(MaxMixerInputs-1)
-		remaining := value >> (shift & 7)
-		values[kept], m.nodes[kept] = value, uint32(2+shift&^1)+remaining&1
-		m.indexes[kept], m.emptyCounters[kept], m.weightIndexes[kept] = m.indexes[input], m.emptyCounters[input], m.weightIndexes[input]
-		start += ToInt(remaining>>1 == prefix)
-	}
-	return start
-}
-
-// MissRate estimates how often a prediction fails, in units of 1/65536. While that is rare, its flag is coded
-// without mixing, which is many times faster. The zero value is ready to use.
-type MissRate uint16
-
-const (
-	// initialMissRate is the offset of the stored value.
-	initialMissRate = 5536
-	rareMissRate    = 1 << 16 / 64
-)
-
-// MissRates holds a MissRate for each hash of a context.
-type MissRates [1 << 16]MissRate
-
-// Find returns the estimate of context.
-func (r *MissRates) Find(context int) *MissRate { return &r[uint64(context)*0x9E3779B97F4A7C15>>48] }
-
-// IsRare reports whether fewer than one in 64 predictions fail.
-func (r MissRate) IsRare() bool { return r+initialMissRate < rareMissRate }
-
-// CodeHit codes isHit with this estimate alone. It does not update r.
-func (r MissRate) CodeHit(coder *Coder, isHit bool) bool {
-	return coder.CodeBit(ToBit(isHit), 1<<16-max(uint32(r+initialMissRate), 1)) == 1
-}
-
-// Update records the result of a prediction.
-func (r *MissRate) Update(isHit bool) {
-	rate, shift := uint32(*r+initialMissRate), 5+2*ToBit(r.IsRare())
-	if isHit {
-		*r -= MissRate((rate + 31) >> shift & -ToBit(rate > 0))
-	} else {
-		*r += MissRate((0xFFFF - rate) >> shift)
-	}
 }

@@ -75,7 +75,7 @@ func (a *aligner) tryAlignment(c *byteCursor, source, sourceOffset int) {
 		return
 	}
 	jump := sourceOffset - c.offset - c.shifts[source]
-	penalty := switchPenalty + 2*getBitLength(max(jump, -jump))
+	penalty := switchPenalty + 2*arith.GetBitLength(max(jump, -jump))
 	if scoredLength-penalty <= a.score {
 		return
 	}
@@ -97,7 +97,7 @@ func (a *aligner) searchNearby(c *byteCursor, source int) {
 func (a *aligner) searchSeeds(c *byteCursor, source int) {
 	base, x := c.sources[source], &a.indexes[source]
 	if len(x.heads) == 0 {
-		count := 1 << getBitLength(len(base)/seedStride)
+		count := 1 << arith.GetBitLength(len(base)/seedStride)
 		x.heads = slices.Grow(x.heads, count)[:count]
 		clear(x.heads)
 	}

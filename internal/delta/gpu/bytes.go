@@ -104,13 +104,13 @@ func (m *byteModel) codeChunk(aligned []byte) bool {
 		return false
 	}
 
-	hash, lengthKey := size, getBitLength(m.runLength)
+	hash, lengthKey := size, arith.GetBitLength(m.runLength)
 	for offset := 0; offset < chunkSize; offset += 8 {
 		hash = arith.Combine(hash, int(littleEndian.Uint64(aligned[offset:])))
 	}
 	m.chunkEnd = m.offset + size
 	if !m.CodeFlag(!m.Decoding() && bytes.Equal(aligned[:size], m.target[m.offset:m.chunkEnd]), groupChunk, min(lengthKey, 15)*16+m.class,
-		(lengthKey*32+getBitLength(m.lastRunLength))*16+m.class, hash, arith.Combine(int(m.recent), int(littleEndian.Uint64(aligned)))) {
+		(lengthKey*32+arith.GetBitLength(m.lastRunLength))*16+m.class, hash, arith.Combine(int(m.recent), int(littleEndian.Uint64(aligned)))) {
 		return false
 	}
 
@@ -140,7 +140,7 @@ func (m *byteModel) codeByte(upcoming uint64) {
 	isHit := isRare && missRate.CodeHit(m.Coder, value == guess)
 	if !isHit {
 		inputs := m.computeContexts(upcoming, repeated, column)
-		if isHit = !isRare && m.CodeGuess(value, guess, groupByte, inputs.selector, inputs.predictions[:], inputs.contexts[:4]); !isHit {
+		if isHit = !isRare && m.CodeGuess(value, guess, groupByte, inputs.selector, inputs.predictions[:], inputs.contexts[:3]); !isHit {
 			value = m.codeMismatch(value, guess, column, &inputs)
 		}
 	}
@@ -175,7 +175,7 @@ func (c *byteCursor) computeContexts(upcoming uint64, repeated byte, column int)
 			arith.Combine(int(c.recent&0xFFFFFFFFFF), c.class),
 			arith.Combine(int(c.recent&0xFF), int(guess)*1024+column),
 		},
-		selector: c.class*16 + min(c.runLength, 3)*4 + min(getBitLength(c.missHistory&0xFFF>>3)/3, 3),
+		selector: c.class*16 + min(c.runLength, 3)*4 + min(arith.GetBitLength(c.missHistory&0xFFF>>3)/3, 3),
 	}
 }
 
@@ -186,7 +186,8 @@ func (m *byteModel) codeMismatch(value, guess byte, column int, inputs *byteCont
 		source, shift = m.aligner.findAlignment(&m.byteCursor)
 	}
 	m.lastRunLength, m.runLength = m.runLength, 0
-	if !m.CodeFlag(source >= 0, groupRealignFlag, inputs.selector, m.missHistory&0xFF*1024+column, contexts[0], contexts[1], contexts[2]) {
+	m.SetFeatures(groupRealignFlag, m.missHistory&0xFF*1024+column)
+	if !m.CodeFlag(source >= 0, groupRealignFlag, inputs.selector, contexts[0], contexts[1], contexts[2]) {
 		value = m.CodeOtherByte(value, guess, groupByteBits, m.class, inputs.predictions[:], contexts[:])
 		m.lastDifference = value - guess
 		return value

@@ -34,6 +34,8 @@ func (u *unitEncoder) encodeUnit() error {
 		if old := u.cache.base.Library.findEqual(e, u.getBaseCursor()); old != nil {
 			err = u.encodeGap(int(e.offset))
 			u.addCopy(old.offset, old.size)
+		} else if e.isEncrypted {
+			err = u.storeEntry(e)
 		} else if err = u.encodeEntry(e); errors.Is(err, errUnsupportedEntry) {
 			continue // It becomes part of the next gap.
 		}
@@ -90,6 +92,16 @@ func (u *unitEncoder) encodeGap(end int) error {
 		}
 	}
 	return nil
+}
+
+// storeEntry codes the gap up to the payload of e, and then the payload as it is.
+func (u *unitEncoder) storeEntry(e *entry) error {
+	if err := u.encodeGap(int(e.offset) + e.headerSize); err != nil {
+		return err
+	}
+	u.flushCopy()
+	u.codeOperation(operationStored)
+	return u.codeStored(e.payloadSize)
 }
 
 var errUnsupportedEntry = errors.New("entry cannot be rebuilt")

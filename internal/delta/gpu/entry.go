@@ -24,6 +24,7 @@ const (
 	entryKindPTX       = 1
 	entryFlagLZ4       = 0x2000
 	entryFlagZstd      = 0x8000
+	entryFlagEncrypted = 0x10000
 )
 
 // maxExpansion bounds the ratio of an entry's plain size to its payload size, and thereby the work for a file.
@@ -35,7 +36,9 @@ type entry struct {
 	// size covers the header, the payload and its padding.
 	size, headerSize, payloadSize, plainSize int
 	isCompressed, isPTX                      bool
-	format                                   lz.Format
+	// isEncrypted is set for intermediate code that NVIDIA has made unreadable. Its payload is opaque.
+	isEncrypted bool
+	format      lz.Format
 	// architecture is the compute capability times 10, or 0 in a bare frame.
 	architecture int
 	// isInTarget makes offset relative to the unit, not to the base.
@@ -69,6 +72,7 @@ func parseEntryHeader(data []byte, offset int64) *entry {
 		architecture: int(littleEndian.Uint16(data[entryArchitectureOffset:])),
 	}
 	if flags := littleEndian.Uint64(data[entryFlagsOffset:]); flags&(entryFlagLZ4|entryFlagZstd) != 0 {
+		e.isEncrypted = flags&entryFlagEncrypted != 0
 		e.isCompressed, e.payloadSize = true, min(int(littleEndian.Uint32(data[entryCompressedSizeOffset:])), e.payloadSize)
 		if e.plainSize = int(min(littleEndian.Uint64(data[entryPlainSizeOffset:]), lz.MaxPlainSize+1)); flags&entryFlagLZ4 != 0 {
 			e.format = lz.FormatLZ4Block

@@ -38,6 +38,8 @@ type piecePlan struct {
 	references [slotCount]reference
 	// copySlot is that of a base that equals the piece, or -1.
 	copySlot int
+	// kernel is the index of the piece whose instructions predict one of classMercury, or 0.
+	kernel int
 }
 
 // basePiece is the content of a reference.
@@ -63,7 +65,8 @@ type entryCoder struct {
 	paired  [pairedSlotCount]*entry
 	anchors [pairedSlotCount][]recompress.Anchor
 	// latest holds the indexes of the entry and the piece of the latest reference in each slot.
-	latest [slotCount]struct{ entry, piece int }
+	latest       [slotCount]struct{ entry, piece int }
+	latestKernel int
 }
 
 // codeEntry passes c.target to the cache if it succeeds.
@@ -234,7 +237,7 @@ func (c *entryCoder) codeSize(plan *piecePlan, bases *[slotCount]basePiece) int 
 	if slot := slices.IndexFunc(bases[:], func(base basePiece) bool { return base.data != nil }); slot >= 0 {
 		expected = len(bases[slot].data)
 	}
-	return expected + c.CodeSigned(plan.size-expected, groupStructure, selectorPieceSize, int(plan.class), int(plan.class)*32+getBitLength(expected))
+	return expected + c.CodeSigned(plan.size-expected, groupStructure, selectorPieceSize, int(plan.class), int(plan.class)*32+arith.GetBitLength(expected))
 }
 
 // codeContent codes the piece at offset, and records its alignment with the paired entries.
@@ -257,12 +260,25 @@ func (c *entryCoder) codeContent(offset, size int, plan *piecePlan, bases *[slot
 		copy(data, baseData[plan.copySlot])
 	case plan.class == classCode:
 		c.kernels.codeKernel(data, c.target.architecture, bases, addAnchor)
+	case plan.class == classMercury && c.codeStructureFlag(plan.kernel > 0, selectorHasKernel, 0):
+		err = c.codeMercury(offset, data, plan.kernel, baseData)
 	case plan.class == classPTX:
 		err = c.bytes.codePTX(data, baseData, addAnchor)
 	default:
 		c.bytes.codeBytes(data, plan.class, baseData, addAnchor)
 	}
 	return errors.Join(c.checkInterruption(), err)
+}
+
+// codeMercury codes section, which is at offset, from the earlier piece with the index kernel.
+func (c *entryCoder) codeMercury(offset int, section []byte, kernel int, bases [slotCount][]byte) error {
+	c.latestKernel += c.CodeSigned(kernel-c.latestKernel, groupStructure, selectorKernelJump, 0)
+	if uint(c.latestKernel) >= uint(len(c.target.pieces)) {
+		return newCorruptError("kernel %d does not precede offset %d", c.latestKernel, offset)
+	}
+	p := c.target.pieces[c.latestKernel]
+	// A long kernel continues in the next pieces.
+	return c.mercury.codeSection(section, c.target.plain[p.start:offset], (p.end-p.start)/instructionSize, bases)
 }
 
 // codePayload codes how the plain bytes were compressed. A decoder writes the payload.

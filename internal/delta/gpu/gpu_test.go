@@ -71,6 +71,30 @@ func TestRecompiledCodeCostsAFractionOfNewCode(t *testing.T) {
 	}
 }
 
+func TestAKernelPredictsItsMercurySection(t *testing.T) {
+	t.Parallel()
+	kernel := gputest.Section{Name: ".text.kernel", Data: gputest.GenerateKernel(1, 10_000, 0)}
+	measureSize := func(sections ...gputest.Section) int {
+		return checkRoundTrip(t, nil, gputest.BuildEntry(gputest.BuildELF(sections...), 100, gputest.Stored))
+	}
+	kernelSize := measureSize(kernel)
+	for _, hasLongHeader := range []bool{false, true} {
+		data := gputest.GenerateMercury(kernel.Data, hasLongHeader)
+		unpredictedSize := measureSize(kernel, gputest.Section{Name: ".nv.capmerc.text.absent", Data: data}) - kernelSize
+		require.Less(t, measureSize(kernel, gputest.Section{Name: ".nv.capmerc.text.kernel", Data: data})-kernelSize, unpredictedSize/4)
+	}
+}
+
+func TestEncryptedEntriesCostOnlyTheirPayloads(t *testing.T) {
+	t.Parallel()
+	const entryCount, payloadSize = 50, 2001
+	var target []byte
+	for seed := range byte(entryCount) {
+		target = append(target, gputest.BuildFatbin(gputest.BuildEntry(archivetest.GenerateNoise(seed, payloadSize), 75, gputest.Encrypted))...)
+	}
+	require.Less(t, checkRoundTrip(t, nil, target), entryCount*(payloadSize+8))
+}
+
 func TestUnchangedAndMovedEntriesAreCopied(t *testing.T) {
 	t.Parallel()
 	first, second := gputest.GenerateFatbins(400, 0), gputest.GenerateFatbins(600, 1)

@@ -25,6 +25,7 @@ const (
 	firstSourceByte           = 3
 	secondSourceByte          = 4
 	thirdSourceByte           = 8
+	waitMaskByte              = 14
 	narrowRegisterOpcodeGroup = 5
 )
 

@@ -23,12 +23,19 @@ type kernelModel struct {
 	trackers []*tracker
 	target   []instruction
 
+	recent    signatureWindow
+	inputs    fieldInputs
 	registers registerUses
+	// dataflow has read the instructions before dataflowEnd.
+	dataflow    dataflow
+	dataflowEnd int
 	// latest holds the two latest instructions of each opcode.
 	latest    [opcodeCount][2]instruction
 	missRates arith.MissRates
 	// Each history has one bit for each recent flag.
 	history, runHistory int
+	// lastMissPattern is the missPattern of the latest instruction that was coded by field.
+	lastMissPattern int
 }
 
 // codeKernel codes code, which has whole bundles. It calls onAligned for instructions that a base predicts exactly.
@@ -36,6 +43,7 @@ func (m *kernelModel) codeKernel(code []byte, architecture int, bases *[slotCoun
 	m.target = unpackInstructions(m.target, code, architecture)
 	m.startTrackers(bases)
 	self := &m.allTrackers[sourceSelf]
+	m.dataflowEnd = 0
 
 	for index, runEnd := 0, 0; index < len(m.target) && m.Err() == nil; index++ {
 		self.code = m.target[:index]
@@ -53,7 +61,7 @@ func (m *kernelModel) codeKernel(code []byte, architecture int, bases *[slotCoun
 			}
 		}
 		m.codeInstruction(leader, index)
-		m.learnInstruction(index, architecture)
+		m.learnInstruction(index, architecture, leader.score)
 
 		for slot := range pairedSlotCount {
 			if t := &m.allTrackers[slot]; architecture >= firstWideArchitecture && t.candidate < len(t.code) && t.exactHistory&1 != 0 {
@@ -98,6 +106,9 @@ func (m *kernelModel) codeRun(leader *tracker, index int) bool {
 	}
 
 	*target = run
+	for offset := runLength - realignmentLength; offset < runLength; offset++ {
+		m.recent.addInstruction(&run[offset])
+	}
 	for _, t := range m.trackers {
 		t.skipRun(runLength, index+runLength)
 	}
@@ -139,12 +150,30 @@ func (m *kernelModel) codeWholeFlag(leader *tracker, index int) bool {
 		isHit = missRate.CodeHit(m.Coder, isHit)
 	} else {
 		low, high := guess.getHalves()
+		m.updateDataflow(index)
+		uses, file, previous := m.registers[guess.getOpcode()], guess.getRegisterFile(), m.getEarlier(index, 1)
+		waitMask := m.dataflow.predictWaitMask(guess, uses)
+		m.SetFeatures(groupInstruction, m.history&0x3FF, agreement*2+isAdapted, guess.getOpcode()<<8|leader.score/32*2+isAdapted,
+			waitMask<<6|int(guess.getWaitMask()),
+			m.dataflow.describeRegister(file, guess[destinationByte])&31<<12|guess.getOpcode(),
+			m.dataflow.describeRegister(file, guess[firstSourceByte])<<8|int(guess[0]),
+			int(guess[0])<<16|int(previous[0])<<8|int(previous[13]&0x3E)|m.history&1,
+			m.lastMissPattern<<2|m.history&3, guess.getShape()*4+m.history&3)
 		isHit = m.CodeFlag(isHit, groupInstruction, m.history&7*8+agreementCount,
-			m.history&0xFFF, agreement*2+isAdapted, arith.Combine(guess.getShape(), m.history&3), arith.Combine(guess.getOpcode(), leader.score/16*2+isAdapted),
-			arith.Combine(arith.Combine(int(low), int(high)), m.getEarlier(index, 1).getShape()))
+			arith.Combine(arith.Combine(int(low), int(high)), previous.getShape()),
+			arith.Combine(arith.Combine(guess.getOpcode()<<12|previous.getOpcode(), int(high>>8)), leader.getFollowing(leader.candidate).getShape()*4+m.history&3))
 	}
 	missRate.Update(isHit)
 	return isHit
+}
+
+// updateDataflow advances m.dataflow to index.
+func (m *kernelModel) updateDataflow(index int) {
+	for earlier := max(m.dataflowEnd, index-maxReplayCount); earlier < index; earlier++ {
+		x := &m.target[earlier]
+		m.dataflow.addInstruction(x, m.registers[x.getOpcode()])
+	}
+	m.dataflowEnd = index
 }
 
 // getEarlier returns the instruction at distance before index, or a zero one.
@@ -155,7 +184,7 @@ func (m *kernelModel) getEarlier(index, distance int) *instruction {
 	return &m.target[index-distance]
 }
 
-func (m *kernelModel) learnInstruction(index, architecture int) {
+func (m *kernelModel) learnInstruction(index, architecture, leaderScore int) {
 	x := &m.target[index]
 	if !x.isBranch() {
 		hasSecondSource := x.hasSecondSource() || architecture < firstWideArchitecture && x[0]>>4 == narrowRegisterOpcodeGroup
@@ -163,9 +192,10 @@ func (m *kernelModel) learnInstruction(index, architecture int) {
 			uint16(arith.ToInt(x[secondSourceByte] != 0 && hasSecondSource))<<secondSourceByte | uint16(min(x[thirdSourceByte], 1))<<thirdSourceByte
 	}
 
+	m.recent.addInstruction(x)
 	latest := &m.latest[x.getOpcode()]
 	latest[0], latest[1] = *x, latest[0]
 	for _, t := range m.trackers {
-		t.learnInstruction(m.target[:index+1])
+		t.learnInstruction(m.target[:index+1], &m.recent, leaderScore)
 	}
 }

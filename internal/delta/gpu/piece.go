@@ -25,6 +25,8 @@ const (
 	classDebug
 	classSectionHeaders
 	classPTX
+	// classAnnotations is not that of a piece, but of the records that mercuryModel extracts.
+	classAnnotations
 	classCount
 )
 
@@ -40,17 +42,20 @@ const (
 // maxPieceCount limits the pieces of one entry, before long ones are cut.
 const maxPieceCount = 1 << 16
 
+// mercuryPrefix precedes the name of a kernel's section in that of its classMercury section.
+const mercuryPrefix = ".nv.capmerc"
+
 var sectionClasses = []struct {
 	prefix string
 	class  pieceClass
 }{
-	{".text.", classCode}, {".nv.capmerc", classMercury}, {".nv.info", classInfo}, {".nv.constant", classConstant},
+	{".text.", classCode}, {mercuryPrefix, classMercury}, {".nv.info", classInfo}, {".nv.constant", classConstant},
 	{".strtab", classStrings}, {".shstrtab", classStrings}, {".symtab", classSymbols}, {".debug", classDebug},
 	{".rela", classRelocations}, //nolint:misspell // It is the name of an ELF section.
 }
 
 func (c pieceClass) getRecordSize() int {
-	return max([classCount]int{classInfo: 4, classSymbols: 24, classRelocations: 24, classSectionHeaders: sectionHeaderSize}[c], 1)
+	return max([classCount]int{classInfo: 4, classSymbols: 24, classRelocations: 24, classSectionHeaders: sectionHeaderSize, classAnnotations: annotationSize}[c], 1)
 }
 
 // getMaxSize bounds the memory of the model of c. It is a multiple of the record size.
@@ -65,7 +70,7 @@ func (c pieceClass) getMaxSize() int {
 type piece struct {
 	class      pieceClass
 	start, end int
-	// nameHash is 0 for a run of sections. Decoders do not use it.
+	// nameHash is 0 for a run of sections. That of a section has its class in the lowest byte. Decoders do not use it.
 	nameHash uint64
 }
 
@@ -88,7 +93,7 @@ func splitPieces(plain []byte, isPTX bool) (pieces []piece) {
 			part := remaining
 			part.end = min(part.end, part.start+part.class.getMaxSize())
 			if pieces, remaining.start = append(pieces, part), part.end; remaining.nameHash != 0 {
-				remaining.nameHash++
+				remaining.nameHash += 1 << 8
 			}
 		}
 	}
@@ -154,7 +159,7 @@ func findSections(plain []byte) (sections []piece) {
 
 		section := piece{class: classifySection(name), start: int(start), end: int(start + length)}
 		if section.class == classCode || section.class == classMercury {
-			section.nameHash = xxhash.Sum64(name) | 1
+			section.nameHash = xxhash.Sum64(bytes.TrimPrefix(name, []byte(mercuryPrefix)))<<8 | uint64(section.class)
 		}
 		sections = append(sections, section)
 	}

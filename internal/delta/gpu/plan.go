@@ -35,7 +35,8 @@ type planner struct {
 // entryPlan holds the choices for one entry.
 type entryPlan struct {
 	*planner
-	target *entrySummary
+	target   *entrySummary
+	expanded *expandedEntry
 	// paired holds the entries for slotOld and slotSibling, or nil.
 	paired       [pairedSlotCount]*entrySummary
 	counterparts [pairedSlotCount][]*summary
@@ -51,7 +52,7 @@ func getFamily(e *entrySummary) int {
 
 // planEntry pairs x, whose old version is expected at baseOffset.
 func (p *planner) planEntry(x *expandedEntry, baseOffset int64) *entryPlan {
-	plan := &entryPlan{planner: p, target: summarizeEntry(x)}
+	plan := &entryPlan{planner: p, target: summarizeEntry(x), expanded: x}
 	plan.paired[slotOld] = p.base.pairEntry(plan.target, baseOffset)
 	latest := &p.latest[getFamily(plan.target)]
 	if *latest != nil && (*latest).fatbinIndex == x.fatbinIndex {
@@ -78,6 +79,9 @@ func (p *entryPlan) planPiece(index int) (result piecePlan) {
 	p.earlier.addPiece(s)
 
 	result = piecePlan{class: s.class, size: int(s.size), copySlot: findCopySlot()}
+	if s.class == classMercury && result.copySlot < 0 {
+		result.kernel = p.selectKernel(s)
+	}
 	for slot, base := range bases {
 		// Beside a copy, only the paired entries are of use: they predict the compressor's matches.
 		if base != nil && (result.copySlot < 0 || slot == result.copySlot || slot < pairedSlotCount && base.owner == p.paired[slot]) {
@@ -85,6 +89,16 @@ func (p *entryPlan) planPiece(index int) (result piecePlan) {
 		}
 	}
 	return result
+}
+
+// selectKernel returns the index of the kernel that predicts s, or 0.
+func (p *entryPlan) selectKernel(s *summary) int {
+	section, kernels := p.expanded.pieces[s.index], p.earlier.byName[nameKey{s.nameHash&^0xFF | uint64(classCode), p.target.architecture}]
+	if len(kernels) == 0 || kernels[len(kernels)-1].owner != p.target ||
+		!visitRecords(p.expanded.plain[section.start:section.end], func(mercuryRecord) {}) {
+		return 0
+	}
+	return int(kernels[len(kernels)-1].index)
 }
 
 // keepAffordable returns base, or nil if loading it would exceed the budget of a decoder.

@@ -7,6 +7,7 @@ import (
 	"sort"
 	"strconv"
 
+	"github.com/wisp-registry/wisp/internal/delta/arith"
 	"github.com/wisp-registry/wisp/internal/delta/recompress"
 )
 
@@ -225,7 +226,7 @@ func (m *byteModel) codePTX(text []byte, bases [slotCount][]byte, onAligned alig
 	if !m.Decoding() {
 		tokens, lines = normalizePTX(text)
 	}
-	size := expectedSize + m.CodeSigned(len(tokens)-expectedSize, groupStructure, selectorTokenCount, getBitLength(len(text)))
+	size := expectedSize + m.CodeSigned(len(tokens)-expectedSize, groupStructure, selectorTokenCount, arith.GetBitLength(len(text)))
 	if size < 0 || size > maxTokenGrowth*len(text) {
 		return newCorruptError("%d bytes of PTX have %d tokens", len(text), size)
 	} else if m.Decoding() {

@@ -105,7 +105,7 @@ type pieceIndex struct {
 func newPieceIndex(expectedCount int) *pieceIndex {
 	return &pieceIndex{
 		byName: map[nameKey][]*summary{}, byContent: map[uint64]*summary{},
-		heads: make([]int32, 1<<getBitLength(max(expectedCount, 1)*sketchSize/2)),
+		heads: make([]int32, 1<<arith.GetBitLength(max(expectedCount, 1)*sketchSize/2)),
 	}
 }
 

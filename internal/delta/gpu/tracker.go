@@ -20,7 +20,22 @@ const (
 	// realignmentLength is the number of candidates of a realignment, and of the instructions that score each.
 	realignmentLength = 12
 	shapeIndexBits    = 15
+	windowSize        = 2 * realignmentLength
+	lowestBits        = 0x0101010101010101
 )
+
+// findZeroBytes returns the lowest bit of each byte of word that is zero.
+func findZeroBytes(word uint64) uint64 {
+	const mask = 0x7F * lowestBits
+	return ^(word&mask + mask | word) >> 7 & lowestBits
+}
+
+// signatureWindow holds the signatures of the latest realignmentLength instructions, the last in the highest bits.
+type signatureWindow [windowSize / 8]uint64
+
+func (w *signatureWindow) addInstruction(x *instruction) {
+	w[0], w[1], w[2] = w[0]>>16|w[1]<<48, w[1]>>16|w[2]<<48, w[2]>>16|uint64(x.getSignature())<<48
+}
 
 // registerUses holds, for each opcode, one bit for each of registerBytes that has been nonzero.
 type registerUses [opcodeCount]uint16
@@ -54,6 +69,10 @@ type tracker struct {
 
 	// The index of code by the shapes of three instructions. It is built when a realignment needs it.
 	heads, links []int32
+	// signatures has windowSize zero bytes, and then two bytes for each indexed instruction.
+	signatures []byte
+	// No realignment starts before the target has realignmentIndex instructions.
+	realignmentIndex int
 }
 
 // startKernel prepares t for a base of count instructions.
@@ -62,6 +81,7 @@ func (t *tracker) startKernel(count int) {
 	for index := range count {
 		t.shifts[index], t.branchShifts[index] = unknownShift, unknownShift
 	}
+	t.realignmentIndex = realignmentLength
 	for register := range 256 {
 		t.renaming[0][register], t.renaming[1][register] = byte(register), byte(register)
 	}
@@ -70,8 +90,13 @@ func (t *tracker) startKernel(count int) {
 
 // getCandidate returns the base's instruction from which t.predicted was made, or a zero one.
 func (t *tracker) getCandidate() *instruction {
-	if t.candidate < len(t.code) {
-		return &t.code[t.candidate]
+	return t.getFollowing(t.candidate - 1)
+}
+
+// getFollowing returns the base's instruction after index, or a zero one.
+func (t *tracker) getFollowing(index int) *instruction {
+	if index+1 < len(t.code) {
+		return &t.code[index+1]
 	}
 	return &noInstruction
 }
@@ -143,15 +168,15 @@ func (t *tracker) skipRun(count, end int) {
 }
 
 // learnInstruction updates t from the last instruction of target.
-func (t *tracker) learnInstruction(target []instruction) {
+func (t *tracker) learnInstruction(target []instruction, recent *signatureWindow, leaderScore int) {
 	x := &target[len(target)-1]
 	isExact, equalCount := t.predicted == *x, instructionSize
 	if !isExact {
 		equalCount = 0
-		for field := range x {
-			isEqual := arith.ToInt(t.predicted[field] == x[field])
-			t.fieldHistory[field] = t.fieldHistory[field]<<1 | uint8(isEqual)
-			equalCount += isEqual
+		for offset := 0; offset < instructionSize; offset += 8 {
+			isEqual := findZeroBytes(littleEndian.Uint64(t.predicted[offset:]) ^ littleEndian.Uint64(x[offset:]))
+			littleEndian.PutUint64(t.fieldHistory[offset:], littleEndian.Uint64(t.fieldHistory[offset:])<<1&^lowestBits|isEqual)
+			equalCount += int(isEqual * lowestBits >> 56)
 		}
 	}
 
@@ -163,8 +188,9 @@ func (t *tracker) learnInstruction(target []instruction) {
 		t.learnOperands(x, len(target)-1)
 		t.advance(len(target)-1, isSameShape)
 	}
-	if t.shapeHistory&7 != 0 && t.shapeHistory&0xF8 != 0 && len(target) > 3 {
-		t.realign(target)
+	if t.shapeHistory&7 != 0 && t.shapeHistory&0xF8 != 0 && len(target) >= t.realignmentIndex {
+		t.realign(recent)
+		t.realignmentIndex = len(target) + 1 + 4*arith.ToInt(t.score+60 < leaderScore)
 	}
 }
 
@@ -207,44 +233,46 @@ func (t *tracker) advance(index int, isSameShape bool) {
 	}
 }
 
-// getHead returns the head of the chain for the last three instructions of code.
-func (t *tracker) getHead(code []instruction) *int32 {
-	code = code[len(code)-3:]
-	return &t.heads[arith.Combine(arith.Combine(code[2].getShape(), code[1].getShape()), code[0].getShape())&(len(t.heads)-1)]
+// getSignature packs hashes of the shape and of the destination of x into one byte each.
+func (x *instruction) getSignature() uint16 {
+	return uint16(uint64(x.getShape())*0x9E3779B97F4A7C15>>56) | uint16(x[destinationByte])<<8
+}
+
+// getHead returns the head of the chain for the shapes in the last three of four signatures.
+func (t *tracker) getHead(signatures uint64) *int32 {
+	return &t.heads[int(signatures>>16&0xFF00FF00FF*0x9E3779B97F4A7C15>>40)&(len(t.heads)-1)]
 }
 
 func (t *tracker) updateIndex() {
 	if len(t.links) == 0 {
-		count := 1 << min(getBitLength(len(t.shifts))+1, shapeIndexBits)
-		t.heads, t.links = slices.Grow(t.heads[:0], count)[:count], append(t.links, 0, 0, 0)
+		count := 1 << min(arith.GetBitLength(len(t.shifts))+1, shapeIndexBits)
+		t.heads, t.signatures = slices.Grow(t.heads[:0], count)[:count], append(t.signatures[:0], make([]byte, windowSize)...)
 		clear(t.heads)
 	}
+	latest := littleEndian.Uint64(t.signatures[len(t.signatures)-8:])
 	for index := len(t.links); index < len(t.code); index++ {
-		head := t.getHead(t.code[:index])
+		head, signature := t.getHead(latest), t.code[index].getSignature()
 		t.links, *head = append(t.links, *head), int32(index)
+		t.signatures, latest = littleEndian.AppendUint16(t.signatures, signature), latest>>16|uint64(signature)<<48
 	}
 }
 
-// realign moves t to the occurrence of the latest shapes of target that has the most similar instructions before it.
-func (t *tracker) realign(target []instruction) {
+// realign moves t to the occurrence of the latest shapes that has the most similar instructions before it.
+func (t *tracker) realign(recent *signatureWindow) {
 	const switchPenalty, reusedCount = 12, 64
 	t.updateIndex()
-	next := int(*t.getHead(target))
+	next := int(*t.getHead(recent[len(recent)-1]))
 	if next == 0 {
 		return
 	}
 
-	var shapes [realignmentLength]int
-	recent := target[max(len(target)-realignmentLength, 0):]
-	for age := range recent {
-		shapes[age] = recent[len(recent)-1-age].getShape()
-	}
-	scoreAlignment := func(next int) (score int) {
-		for age := range min(next, len(recent)) {
-			base := &t.code[next-1-age]
-			score += 4*arith.ToInt(base.getShape() == shapes[age]) + arith.ToInt(base[destinationByte] == recent[len(recent)-1-age][destinationByte])
-		}
-		return score - getBitLength(max(next-t.next, t.next-next))/2
+	scoreAlignment := func(next int) int {
+		const shapeBytes = 0x00FF00FF00FF00FF
+		window := t.signatures[2*next:][:windowSize]
+		counts := findZeroBytes(littleEndian.Uint64(window)^recent[0]) + findZeroBytes(littleEndian.Uint64(window[8:])^recent[1]) +
+			findZeroBytes(littleEndian.Uint64(window[16:])^recent[2])
+		// A shape counts four times as much as a destination.
+		return int((counts+3*(counts&shapeBytes))*lowestBits>>56) - arith.GetBitLength(max(next-t.next, t.next-next))/2
 	}
 
 	best, bestScore := t.next, scoreAlignment(min(t.next, len(t.code)))+switchPenalty

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math/bits"
 
 	"github.com/wisp-registry/wisp/internal/delta/arith"
 	"github.com/wisp-registry/wisp/internal/delta/lz"
@@ -18,7 +17,7 @@ const (
 	formatVersionBits = 4
 	// The sizes of the statistics of the plain bytes, and of the compressed streams.
 	modelTableSize  = 16 << 20
-	streamTableSize = 4 << 20
+	streamTableSize = 2 << 20
 )
 
 // The groups of the mixer.
@@ -33,6 +32,8 @@ const (
 	groupByteBits
 	groupRealignFlag
 	groupRealign
+	groupRecord
+	groupRecordBits
 	groupCount
 )
 
@@ -42,6 +43,7 @@ const (
 	selectorCopyOffset
 	selectorCopyLength
 	selectorGapLength
+	selectorStoredLength
 	selectorIsNewEntry
 	selectorEntryJump
 	selectorEntryOffset
@@ -54,6 +56,11 @@ const (
 	selectorPieceJump
 	selectorPieceSize
 	selectorTokenCount
+	selectorHasKernel
+	selectorKernelJump
+	selectorMercuryHeader
+	selectorAnnotationCount
+	selectorGroupLength
 )
 
 // A unit is a sequence of operations, each of which yields the next bytes.
@@ -63,6 +70,8 @@ const (
 	// operationBytes is anything between the supported entries.
 	operationBytes
 	operationEntry
+	// operationStored is the payload of an encrypted entry, which no model predicts.
+	operationStored
 )
 
 // unitCoder holds the state of one stream. Each code method takes the values to encode, which a decoder ignores.
@@ -72,6 +81,7 @@ type unitCoder struct {
 	cache   entryCache
 	kernels *kernelModel
 	bytes   *byteModel
+	mercury *mercuryModel
 	streams *recompress.Coder
 
 	// position is the number of bytes that the operations have yielded. baseCursor corresponds to it in the base.
@@ -79,21 +89,21 @@ type unitCoder struct {
 	baseCursor       int64
 	operationHistory int
 	// entries lists those that were coded or referenced, and entryIndexes is its inverse.
-	entries      []*entry
-	entryIndexes map[*entry]int
-	lastHeader   []byte
-	lastPiece    piecePlan
+	entries             []*entry
+	entryIndexes        map[*entry]int
+	lastHeader, lastGap []byte
+	lastPiece           piecePlan
 }
-
-func getBitLength(value int) int { return bits.Len(uint(value)) }
 
 func newUnitCoder(ctx context.Context, coder *arith.Coder, base Base, target []byte, directory string) *unitCoder {
 	// A small unit needs only small tables.
-	limit := 1 << max(getBitLength(len(target))+4, 16)
+	limit := 1 << max(arith.GetBitLength(len(target))+4, 16)
 	mixer := arith.NewMixer(coder, groupCount, min(modelTableSize, limit))
+	bytes := &byteModel{Mixer: mixer}
 	return &unitCoder{
 		Mixer: mixer, ctx: ctx, cache: entryCache{entrySource: entrySource{base, target, directory}}, entryIndexes: map[*entry]int{},
-		kernels: &kernelModel{Mixer: mixer}, bytes: &byteModel{Mixer: mixer}, streams: recompress.NewCoder(coder, min(streamTableSize, limit)),
+		kernels: &kernelModel{Mixer: mixer}, bytes: bytes, mercury: &mercuryModel{Mixer: mixer, bytes: bytes},
+		streams: recompress.NewCoder(coder, min(streamTableSize, limit)),
 	}
 }
 
@@ -128,6 +138,8 @@ func (u *unitCoder) decodeOperation(output io.Writer) (err error) {
 		return wire.CopyExactly(output, io.NewSectionReader(u.cache.base.File, offset, int64(length)), int64(length))
 	case operationBytes:
 		err = u.codeGap(0)
+	case operationStored:
+		err = u.codeStored(0)
 	default:
 		arena := scratch.Arena{Directory: u.cache.directory}
 		defer arena.Close()
@@ -164,8 +176,23 @@ func (u *unitCoder) codeGap(length int) error {
 		return err
 	}
 
-	u.bytes.codeBytes(u.cache.target[u.position:][:length], classOther, [slotCount][]byte{old}, ignoreAlignment)
-	u.position, u.baseCursor = u.position+length, u.baseCursor+int64(length)
+	gap := u.cache.target[u.position:][:length]
+	u.bytes.codeBytes(gap, classOther, [slotCount][]byte{old, u.lastGap}, ignoreAlignment)
+	u.position, u.baseCursor, u.lastGap = u.position+length, u.baseCursor+int64(length), gap
+	return u.checkInterruption()
+}
+
+// codeStored codes length bytes without a model.
+func (u *unitCoder) codeStored(length int) error {
+	length = 1 + u.CodeNumber(length-1, groupStructure, selectorStoredLength, 0)
+	if length > len(u.cache.target)-u.position {
+		return newCorruptError("%d stored bytes exceed the unit", length)
+	}
+	for end := u.position + length; u.position < end && u.Err() == nil; u.position++ {
+		if value := u.CodeBits(uint32(u.cache.target[u.position]), 8); u.Decoding() {
+			u.cache.target[u.position] = byte(value)
+		}
+	}
 	return u.checkInterruption()
 }
 
@@ -201,7 +228,7 @@ func (u *unitCoder) codeBaseEntry(e *entry, context int) (int, error) {
 
 	found := parseEntryHeader(header, offset)
 	if plainSize, isBare := lz.ReadZstdPlainSize(header); isBare {
-		found = newBareEntry(offset, u.CodeNumber(e.size, groupStructure, selectorBareSize, getBitLength(plainSize)), plainSize)
+		found = newBareEntry(offset, u.CodeNumber(e.size, groupStructure, selectorBareSize, arith.GetBitLength(plainSize)), plainSize)
 	}
 	if found == nil || !found.isWithinLimits() || found.getEnd() > u.cache.base.Size || len(u.entries) >= 2*maxEntryCount {
 		return 0, newCorruptError("base has no entry at offset %d", offset)

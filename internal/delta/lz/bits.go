@@ -2,8 +2,6 @@ package lz
 
 import "math/bits"
 
-func getBitLength(value int) int { return bits.Len(uint(value)) }
-
 // bitReader reads forward or backward from position. Bits outside data are zero.
 type bitReader struct {
 	data     []byte

@@ -23,7 +23,7 @@ func readDistribution(data []byte) (Distribution, []byte, error) {
 	r := bitReader{data: data}
 	d := Distribution{Log: r.readForward(4) + minDistributionLog, Counts: make([]int, 0, maxSymbolCount)}
 	for remaining := 1<<d.Log + 1; remaining > 1 && len(d.Counts) <= maxSymbolCount; {
-		bitCount := getBitLength(remaining) - 1
+		bitCount := arith.GetBitLength(remaining) - 1
 		shortCount := 2<<bitCount - 1 - remaining
 		value := r.readForward(bitCount)
 		if value >= shortCount && r.readForward(1) != 0 {
@@ -47,7 +47,7 @@ func appendDistribution(data []byte, d Distribution) []byte {
 	w := bitWriter{data: data}
 	w.writeBits(d.Log-minDistributionLog, 4)
 	for symbol, remaining := 0, 1<<d.Log+1; remaining > 1; {
-		bitCount, count := getBitLength(remaining)-1, d.Counts[symbol]
+		bitCount, count := arith.GetBitLength(remaining)-1, d.Counts[symbol]
 		shortCount, value := 2<<bitCount-1-remaining, count+1
 		w.writeBits(value+shortCount*arith.ToInt(value >= 1<<bitCount), bitCount+arith.ToInt(value >= shortCount))
 		symbol, remaining = symbol+1, remaining-max(count, -count)
@@ -89,7 +89,7 @@ func (t *fseTable) build(d Distribution, symbolCount int) error {
 		state := &t.states[index]
 		usedCount := usedCounts[state.symbol]
 		rank := int(t.stateCounts[state.symbol] + usedCount)
-		state.bitCount = uint8(d.Log + 1 - getBitLength(rank))
+		state.bitCount = uint8(d.Log + 1 - arith.GetBitLength(rank))
 		state.base = uint16(rank<<state.bitCount - 1<<d.Log)
 		t.sortedStates[t.firstIndexes[state.symbol]+usedCount] = uint16(index)
 		usedCounts[state.symbol]++
@@ -160,7 +160,7 @@ func (t *fseTable) writeSymbol(w *bitWriter, state int, symbol uint8) int {
 		return int(t.sortedStates[first])
 	}
 	state += 1 << (t.log & 63)
-	bitCount := t.log + 1 - getBitLength(count)
+	bitCount := t.log + 1 - arith.GetBitLength(count)
 	bitCount -= arith.ToInt(state>>(bitCount&63) < count)
 	w.writeBits(state, bitCount)
 	return int(t.sortedStates[first+state>>(bitCount&63)-count])

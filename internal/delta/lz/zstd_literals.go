@@ -67,7 +67,7 @@ func (e *Entropy) readWeights(section []byte) error {
 
 	// The last weight completes the code.
 	sum := SumWeights(e.Weights)
-	e.Weights = append(e.Weights, byte(getBitLength(1<<getBitLength(sum)-sum)))
+	e.Weights = append(e.Weights, byte(arith.GetBitLength(1<<arith.GetBitLength(sum)-sum)))
 	return nil
 }
 
@@ -140,7 +140,7 @@ func (c *huffmanCode) build(weights []byte) error {
 	}
 
 	*c = huffmanCode{}
-	lengthSum := getBitLength(positions[MaxWeight+1]) // A weight and its code length add up to it.
+	lengthSum := arith.GetBitLength(positions[MaxWeight+1]) // A weight and its code length add up to it.
 	for symbol, weight := range weights {
 		if weight > 0 {
 			c[symbol].word, c[symbol].bitCount = uint16(positions[weight]>>(weight-1)), uint16(lengthSum-int(weight))

@@ -1,89 +1,19 @@
 package lz
 
 import (
-	"slices"
-
 	"github.com/wisp-registry/wisp/internal/delta/arith"
 	"github.com/wisp-registry/wisp/internal/delta/match"
 )
 
-// The matchers of zstd make the same decisions as lib/compress/zstd_double_fast.c of zstd 1.5.1 to 1.5.7, by Meta
-// Platforms (BSD 3-Clause), with the parameters of clevels.h and the jobs of zstdmt_compress.c. That is the default level.
-
-// inputMode states how the compressor received its input.
-type inputMode int
-
 const (
-	// modeWhole is one call with all input.
-	modeWhole inputMode = iota
-	// modeJobs is the multithreaded mode, which the zstd command always uses. Each job starts with empty tables.
-	modeJobs
-	// modeRing is the single-threaded streaming mode, which copies the input to a ring buffer.
-	modeRing
-	modeCount
-)
-
-// zstdParameters are the fields of a MatcherID.
-type zstdParameters struct {
-	windowLog, shortLog, longLog, minMatch int
-	mode                                   inputMode
-	// isRecent is set from version 1.5.7.
-	isRecent bool
-}
-
-const (
-	minZstdWindowLog, maxZstdWindowLog = 10, 21
-	minZstdTableLog, maxZstdTableLog   = 6, 18
 	// zstdReadSize is the number of bytes that a hash reads.
 	zstdReadSize = 8
 	// zstdStepInterval is the number of literals after which the search takes longer steps.
 	zstdStepInterval = 256
 )
 
-// zstdLevels holds the window, table and match sizes of the levels, by the largest input for which they apply.
-var zstdLevels = []struct {
-	maxSize int
-	levels  [][4]int
-}{
-	{16 << 10, [][4]int{{14, 14, 15, 4}}},
-	{128 << 10, [][4]int{{17, 15, 16, 5}, {17, 17, 17, 4}}},
-	{256 << 10, [][4]int{{18, 16, 16, 4}, {18, 14, 14, 5}}},
-	{MaxPlainSize, [][4]int{{21, 16, 17, 5}, {21, 18, 18, 5}}},
-}
-
-func (p zstdParameters) getID() MatcherID {
-	return MatcherID(p.windowLog<<16 | p.shortLog<<11 | p.longLog<<6 | p.minMatch<<3 | int(p.mode)<<1 | arith.ToInt(p.isRecent))
-}
-
-func listZstdMatchers(frame *Frame) (ids []MatcherID) {
-	size := frame.PlainSize()
-	addLevel := func(level [4]int, maxWindowLog int) {
-		p := zstdParameters{windowLog: min(level[0], maxWindowLog), minMatch: level[3]}
-		p.shortLog, p.longLog = min(level[1], p.windowLog), min(level[2], p.windowLog+1)
-		for p.windowLog = max(p.windowLog, minZstdWindowLog); p.mode < modeCount && (p.mode == modeWhole || size > 1<<p.windowLog); p.mode++ {
-			for _, p.isRecent = range []bool{false, true} {
-				if !slices.Contains(ids, p.getID()) {
-					ids = append(ids, p.getID())
-				}
-			}
-		}
-	}
-
-	// A compressor that knows the size reduces its tables.
-	sized := zstdLevels
-	for size > sized[0].maxSize {
-		sized = sized[1:]
-	}
-	for _, level := range sized[0].levels {
-		addLevel(level, max(getBitLength(size-1), minZstdTableLog))
-	}
-	for _, level := range zstdLevels[len(zstdLevels)-1].levels {
-		addLevel(level, maxZstdWindowLog)
-	}
-	return ids
-}
-
-// zstdMatcher keeps the latest position, plus 1, of each hash of minMatch and of 8 bytes.
+// zstdMatcher makes the same decisions as lib/compress/zstd_double_fast.c of zstd 1.5.1 to 1.5.7, by Meta Platforms
+// (BSD 3-Clause). That is the default level. It keeps the latest position, plus 1, of each hash of minMatch and of 8 bytes.
 type zstdMatcher struct {
 	zstdParameters
 	plain                 []byte
@@ -98,23 +28,11 @@ type zstdMatcher struct {
 	distances [2]int
 }
 
-func newZstdMatcher(id MatcherID, plain []byte) (Matcher, error) {
-	p := zstdParameters{int(id >> 16), int(id >> 11 & 31), int(id >> 6 & 31), int(id >> 3 & 7), inputMode(id >> 1 & 3), id&1 != 0}
-	if p.windowLog < minZstdWindowLog || p.windowLog > maxZstdWindowLog || min(p.shortLog, p.longLog) < minZstdTableLog ||
-		max(p.shortLog, p.longLog) > maxZstdTableLog || p.minMatch != 4 && p.minMatch != 5 || p.mode == modeCount {
-		return nil, newInvalidError("zstd matcher %+v does not exist", p)
-	}
-	return &zstdMatcher{zstdParameters: p, plain: plain, shortTable: make([]int32, 1<<p.shortLog), longTable: make([]int32, 1<<p.longLog)}, nil
-}
-
 func (m *zstdMatcher) load32(position int) uint32 { return littleEndian.Uint32(m.plain[position:]) }
 func (m *zstdMatcher) load64(position int) uint64 { return littleEndian.Uint64(m.plain[position:]) }
 
 func (m *zstdMatcher) getShortSlot(position int) *int32 {
-	if m.minMatch == 4 {
-		return &m.shortTable[m.load32(position)*lz4Prime4>>((32-m.shortLog)&31)]
-	}
-	return &m.shortTable[m.load64(position)<<24*lz4Prime5>>((64-m.shortLog)&63)]
+	return &m.shortTable[m.load64(position)*m.getHashFactor()>>((64-m.shortLog)&63)]
 }
 
 func (m *zstdMatcher) getLongSlot(position int) *int32 {
@@ -129,14 +47,30 @@ func (m *zstdMatcher) exchangeSlots(position int) (shortSource, longSource int) 
 	return shortSource, longSource
 }
 
-func (m *zstdMatcher) FindSequences(start, end int, repeats Repeats) []Sequence {
+// startBlock reports whether the block starts a job, which knows only the bytes from m.historyStart on.
+func (m *zstdMatcher) startBlock(start, end int, repeats Repeats) (isNewJob bool) {
 	m.sequences, m.literalStart, m.end = m.sequences[:0], start, end
 	m.distances = [2]int{int(repeats[0]), int(repeats[1])}
-	windowSize := 1 << m.windowLog
-	if m.mode == modeJobs && start > 0 && start%max(4*windowSize, 1<<20) == 0 {
-		m.startJob(start, windowSize/8)
+	if isNewJob = m.mode == modeJobs && start > 0 && start%m.getJobSize() == 0; isNewJob {
+		m.historyStart, m.distances = start-m.getOverlapSize(), [2]int{}
 	}
+	return isNewJob
+}
 
+// dropDistantRepeats clears the repeated distances that exceed the window at position.
+func (m *zstdMatcher) dropDistantRepeats(position int) {
+	for index, distance := range m.distances {
+		if distance > min(position-m.historyStart, 1<<m.windowLog) {
+			m.distances[index] = 0
+		}
+	}
+}
+
+func (m *zstdMatcher) FindSequences(start, end int, repeats Repeats) []Sequence {
+	if m.startBlock(start, end, repeats) {
+		m.indexOverlap(start)
+	}
+	windowSize := 1 << m.windowLog
 	m.lowLimit = max(m.historyStart, end-windowSize)
 	if ringStart := start - start%(windowSize+MaxZstdBlockSize); m.mode == modeRing && ringStart > m.lowLimit {
 		m.searchWrappedBlock(ringStart)
@@ -144,23 +78,17 @@ func (m *zstdMatcher) FindSequences(start, end int, repeats Repeats) []Sequence 
 	}
 
 	position := start + arith.ToInt(start == m.lowLimit)
-	for index, distance := range m.distances {
-		if distance > min(position-m.historyStart, windowSize) {
-			m.distances[index] = 0
-		}
-	}
-	for position >= 0 {
+	for m.dropDistantRepeats(position); position >= 0; {
 		position = m.searchSequence(position)
 	}
 	return m.sequences
 }
 
-// startJob replaces the tables by those of the overlapSize bytes before start.
-func (m *zstdMatcher) startJob(start, overlapSize int) {
+// indexOverlap replaces the tables by those of the history before start.
+func (m *zstdMatcher) indexOverlap(start int) {
 	const fillStep = 3
 	clear(m.shortTable)
 	clear(m.longTable)
-	m.historyStart, m.distances = start-overlapSize, [2]int{}
 	for position := m.historyStart; position+fillStep-1 <= start-zstdReadSize; position += fillStep {
 		m.exchangeSlots(position)
 	}

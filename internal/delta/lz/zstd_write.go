@@ -85,7 +85,7 @@ func (z *zstdWriter) symbolizeBlock(plain []byte, block *Block) {
 		if offsetValue == 0 {
 			offsetValue = s.Distance + 3
 		}
-		offsetSymbol := uint8(getBitLength(int(offsetValue)) - 1)
+		offsetSymbol := uint8(arith.GetBitLength(int(offsetValue)) - 1)
 		fields := [TableCount]sequenceField{
 			literalLengthTable: literalLengthCode.symbolizeLength(int(s.Start) - position),
 			offsetTable:        {offsetSymbol, offsetSymbol, uint32(offsetValue)},

@@ -20,7 +20,7 @@ const (
 // call it, so it is part of the format.
 func FindAnchors(base, target []byte, arena *scratch.Arena) (anchors []Anchor, _ error) {
 	// A slot holds the index of a seed plus 1.
-	slots, err := scratch.Make[int32](arena, 2<<getBitLength(len(base)/seedSize))
+	slots, err := scratch.Make[int32](arena, 2<<arith.GetBitLength(len(base)/seedSize))
 	if err != nil {
 		return nil, err
 	}

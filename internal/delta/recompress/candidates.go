@@ -31,17 +31,15 @@ func (c candidate) estimateGain() int {
 	if c.getRepeatCode() != 0 {
 		return int(c.length)*8 - c.getRepeatCode()
 	}
-	return int(c.length)*8 - 8 - 2*getBitLength(int(c.distance))
+	return int(c.length)*8 - 8 - 2*arith.GetBitLength(int(c.distance))
 }
-
-func getBitLength(value int) int { return bits.Len(uint(value)) }
 
 // quantizeLength returns a value below 32.
 func quantizeLength(length int32) int {
 	if length < 20 {
 		return int(length)
 	}
-	return min(15+getBitLength(int(length)), 31)
+	return min(15+arith.GetBitLength(int(length)), 31)
 }
 
 // measureMatch returns the number of bytes from position to end that equal those distance bytes earlier.

@@ -27,7 +27,7 @@ const weightTable = lz.TableCount
 type entropyModel struct{ *arith.Mixer }
 
 func (m entropyModel) codeEntropy(e *lz.Entropy, histograms *lz.Histograms) {
-	countKey := getBitLength(histograms.LiteralCount)
+	countKey := arith.GetBitLength(histograms.LiteralCount)
 	e.LiteralsKind = m.CodeNumber(e.LiteralsKind, groupEntropy, selectorLiteralsKind, countKey) & 3
 	if e.LiteralsKind >= lz.LiteralsHuffman {
 		e.HasFourStreams = m.CodeNumber(arith.ToInt(e.HasFourStreams), groupEntropy, selectorStreams, countKey*4+e.LiteralsKind) != 0
@@ -37,7 +37,7 @@ func (m entropyModel) codeEntropy(e *lz.Entropy, histograms *lz.Histograms) {
 	}
 
 	for table, previousMode := 0, 0; table < lz.TableCount && histograms.SequenceCount > 0; table++ {
-		mode := m.CodeNumber(e.Modes[table], groupEntropy, selectorMode, getBitLength(histograms.SequenceCount)*4+table, previousMode*4+table) & 3
+		mode := m.CodeNumber(e.Modes[table], groupEntropy, selectorMode, arith.GetBitLength(histograms.SequenceCount)*4+table, previousMode*4+table) & 3
 		histogram, last := histograms.Symbols[table], histograms.LastSymbols[table]
 		switch e.Modes[table], previousMode = mode, mode; mode {
 		case lz.ModeRepeatedSymbol:
@@ -65,7 +65,7 @@ func (m entropyModel) codeWeights(e *lz.Entropy, histograms *lz.Histograms) {
 	}
 	slices.SortStableFunc(symbols, func(left, right int) int { return frequencies[right] - frequencies[left] })
 
-	weight := m.CodeNumber(getBitLength(lz.SumWeights(e.Weights)>>1), groupEntropy, selectorMaxWeight, getBitLength(histograms.LiteralCount)) & 15
+	weight := m.CodeNumber(arith.GetBitLength(lz.SumWeights(e.Weights)>>1), groupEntropy, selectorMaxWeight, arith.GetBitLength(histograms.LiteralCount)) & 15
 	remainingSpace, remainingCount := 1<<weight, histograms.LiteralCount
 	for index, symbol := range symbols {
 		// share is the symbol's ideal code space, in sixteenths of that of the current weight.
@@ -99,7 +99,7 @@ func (m entropyModel) codeDistribution(d *lz.Distribution, histogram []int, tabl
 	for _, frequency := range histogram {
 		total += frequency
 	}
-	if d.Log = min(m.CodeNumber(d.Log, groupEntropy, selectorLog, table*32+getBitLength(total)), lz.MaxDistributionLog); d.Log == 0 {
+	if d.Log = min(m.CodeNumber(d.Log, groupEntropy, selectorLog, table*32+arith.GetBitLength(total)), lz.MaxDistributionLog); d.Log == 0 {
 		return
 	}
 
@@ -109,7 +109,7 @@ func (m entropyModel) codeDistribution(d *lz.Distribution, histogram []int, tabl
 		counts = predicted
 	} else {
 		for symbol, count := range predicted {
-			counts[symbol] = count + m.CodeSigned(counts[symbol]-count, groupEntropy, selectorCount, min(count, 8), table*64+getBitLength(histogram[symbol]))
+			counts[symbol] = count + m.CodeSigned(counts[symbol]-count, groupEntropy, selectorCount, min(count, 8), table*64+arith.GetBitLength(histogram[symbol]))
 		}
 	}
 	for len(counts) > 0 && counts[len(counts)-1] == 0 {

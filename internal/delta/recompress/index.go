@@ -16,9 +16,6 @@ const (
 	maxDistance  = 1 << distanceBits
 	// codeStride is the distance between the indexed positions of a code range.
 	codeStride = 4
-
-	// IndexMemory bounds the memory of a Coder besides its statistics and its arena.
-	IndexMemory = keyCount << maxRowBits * (4*rowSize + 1)
 )
 
 // matchIndex holds the latest positions of each key, in one cache line for each hash.
@@ -36,7 +33,7 @@ type matchIndex struct {
 // reset empties x. A short stream uses fewer rows, which stay in a CPU cache.
 func (x *matchIndex) reset(plain []byte, codeRanges []Range) {
 	x.plain, x.codeRanges, x.indexedEnd = plain, codeRanges, 0
-	x.rowBits = min(max(getBitLength(len(plain))-5, 4), maxRowBits)
+	x.rowBits = min(max(arith.GetBitLength(len(plain))-5, 4), maxRowBits)
 	if rowCount := keyCount << x.rowBits; rowCount > len(x.rows) {
 		x.rows, x.cursors = arith.MakeTable[[rowSize]uint32](rowCount), make([]uint8, rowCount)
 	} else {

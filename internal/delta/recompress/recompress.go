@@ -68,7 +68,7 @@ type Coder struct {
 	lastCompressor lz.LZ4Compressor
 }
 
-// NewCoder returns a Coder whose statistics take tableSize bytes, a power of two.
+// NewCoder returns a Coder whose statistics take twice tableSize bytes, a power of two.
 func NewCoder(coder *arith.Coder, tableSize int) *Coder {
 	mixer := arith.NewMixer(coder, groupCount, tableSize)
 	return &Coder{mixer: mixer, sequences: sequenceModel{Mixer: mixer}, lastCompressor: 1}

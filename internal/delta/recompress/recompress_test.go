@@ -104,6 +104,7 @@ func TestKnownCompressorsCostAFewBytesForEachBlock(t *testing.T) {
 	}{
 		{"zstd FILE", 3000}, {"zstd FILE", 100_000}, {"zstd FILE", 200_000}, {"zstd -4 FILE", 1 << 20}, {"zstd", 50_000},
 		{"zstd", 10 << 20}, {"zstd --single-thread", 6 << 20},
+		{"zstd -5 FILE", 9000}, {"zstd -5 FILE", 200_000}, {"zstd -6 FILE", 100_000}, {"zstd -8 FILE", 600_000}, {"zstd -5", 9 << 20},
 		{"lz4", 30_000}, {"lz4", 5 << 20}, {"lz4 -B4 -BD", 1 << 20}, {"lz4 -3 -B5 --content-size FILE", 1 << 20}, {"lz4 -8", 300_000},
 	} {
 		target := runCompressor(t, test.command, generateContent(test.size))
@@ -119,7 +120,7 @@ func TestABasePredictsAnUnknownCompressor(t *testing.T) {
 	t.Parallel()
 	before := generateContent(600_000)
 	after := slices.Concat(before[:1000], []byte("inserted"), before[1000:200_000], before[200_100:])
-	for _, command := range []string{"zstd -1", "zstd -7", "zstd -19", "lz4 -12"} {
+	for _, command := range []string{"zstd -1", "zstd -13", "zstd -19", "lz4 -12"} {
 		base, target := runCompressor(t, command, before), runCompressor(t, command, after)
 		withoutBase, _, err := target.encode(t, nil)
 		require.NoError(t, err)
@@ -135,7 +136,7 @@ func TestABasePredictsAnUnknownCompressor(t *testing.T) {
 }
 
 // goldenNames lists the outputs of the compressors that are reproduced or predicted. generate.sh has their commands.
-var goldenNames = []string{"zstd1.5.4-3", "zstd1.5.7-3", "zstd1.5.7-19", "lz4-1.9.4-1", "lz4-1.9.4-3", "lz4-1.10-2"}
+var goldenNames = []string{"zstd1.5.4-3", "zstd1.5.7-3", "zstd1.5.7-5", "zstd1.5.7-19", "lz4-1.9.4-1", "lz4-1.9.4-3", "lz4-1.10-2"}
 
 func readGoldenFrame(t testing.TB, name string) (frame, []byte) {
 	data, err := os.ReadFile(filepath.Join("testdata", name+".frame"))

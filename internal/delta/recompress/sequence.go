@@ -2,6 +2,7 @@ package recompress
 
 import (
 	"fmt"
+	"math/bits"
 
 	"github.com/wisp-registry/wisp/internal/delta/arith"
 	"github.com/wisp-registry/wisp/internal/delta/lz"
@@ -142,9 +143,9 @@ func (m *sequenceModel) codeMatch(actual lz.Sequence, position int32) lz.Sequenc
 	s, context := m.predictSequence(position, &predictions)
 	isPredicted := false
 	if s.Length > 0 {
-		shape := (quantizeLength(s.Length)*4+min(int(s.Start-position), 3))*32 + getBitLength(int(s.Distance))
-		isPredicted = m.CodeFlag(s == actual, groupPredicted, context*16+m.history&15,
-			m.history&0xFFFF*16+context, shape*64+context*4+m.history&3, arith.Combine(int(lz.LoadWord(m.plain[position:])), shape))
+		shape := (quantizeLength(s.Length)*4+min(int(s.Start-position), 3))*32 + arith.GetBitLength(int(s.Distance))
+		m.SetFeatures(groupPredicted, m.history&0xFF*16+context, shape*4+m.history&3, bits.OnesCount64(uint64(m.history))*16+context)
+		isPredicted = m.CodeFlag(s == actual, groupPredicted, 0)
 	}
 	if !isPredicted {
 		s = m.codeUnpredicted(actual, position, s)

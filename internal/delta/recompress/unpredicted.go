@@ -62,8 +62,8 @@ func (m *sequenceModel) codeStartFlag(isStart bool, s *search, literalCount int)
 	// A repeated distance one byte later competes with a match here.
 	nextLength := quantizeLength(m.measureMatch(s.position+1, m.repeats[0], min(m.blockEnd, s.position+40)))
 	cheap := m.getCandidate(0)
-	missRate := m.missRates.Find(((((nextLength/4*8+quantizeLength(cheap.length)/4)*8+literalCount)*16+int(s.position&15))*64+baseKey)*4 +
-		arith.ToInt(s.rejected.Start == s.position)*2 + arith.ToInt(m.usesIndex))
+	missRate := m.missRates.Find(((((nextLength/4*8+quantizeLength(cheap.length)/4)*8+literalCount)*64+baseKey)*4+
+		arith.ToInt(s.rejected.Start == s.position)*2+arith.ToInt(m.usesIndex))*16 + int(s.position&15))
 	if missRate.IsRare() { // Most literals need no search.
 		if isStart = !missRate.CodeHit(m.Coder, !isStart); isStart {
 			m.searchIndex(s.position)
@@ -79,20 +79,17 @@ func (m *sequenceModel) codeStartFlag(isStart bool, s *search, literalCount int)
 func (m *sequenceModel) mixStartFlag(isStart bool, s *search, literalCount, nextLength, baseKey int) bool {
 	best := m.getCandidate(0)
 	length := quantizeLength(best.length)
-	bestKey, selector := length*128+best.getRepeatCode(), literalCount*32+length
+	bestKey := length*128 + best.getRepeatCode()
 	if best.getRepeatCode() == 0 {
-		bestKey += getBitLength(int(best.distance)) / 2 * 8
+		bestKey += arith.GetBitLength(int(best.distance)) / 2 * 8
 	}
-	if !m.usesIndex {
-		selector = 7*32 + length
-	}
-	return m.CodeFlag(isStart, groupMatchStart, selector,
+	m.SetFeatures(groupMatchStart,
 		(bestKey*8+literalCount)*2+arith.ToInt(m.usesIndex),
 		(length*32+nextLength)*32+literalCount*4+best.getRepeatCode(),
 		(bestKey*16+int(s.position&15))*2+min(literalCount, 1),
 		((baseKey*8+literalCount)*32+best.origin)*2+arith.ToInt(s.rejected.Start == s.position),
-		arith.Combine(int(s.word&0xFF), (nextLength/4*32+length)*8+literalCount),
-		arith.Combine(int(s.word&0xFFFFFFFF), bestKey*8+literalCount))
+		int(s.word&0xFF)<<16|(nextLength/4*32+length/2)*8+literalCount)
+	return m.CodeFlag(isStart, groupMatchStart, 0)
 }
 
 // codeChoice codes, for each candidate in turn, whether actual has its distance.
@@ -100,18 +97,17 @@ func (m *sequenceModel) codeChoice(actual lz.Sequence, s *search) (_ candidate, 
 	for index, c := range m.candidates {
 		next, length, end := m.getCandidate(index+1), quantizeLength(c.length), s.position+c.length
 		rank, originKey := min(index, 3)*2+arith.ToInt(next.length == 0), c.origin*4+next.getRepeatCode()
-		distanceKey := getBitLength(int(c.distance))*2 + arith.ToInt(c.distance&15 == 0)
+		distanceKey := arith.GetBitLength(int(c.distance))*2 + arith.ToInt(c.distance&15 == 0)
 		baseKey := arith.ToInt(c.length == s.predicted.Length)*2 + arith.ToInt(s.rejected.Start == s.position && s.rejected.Distance == c.distance)
 		// A compressor prefers a match whose distance continues after one unequal byte.
 		resumedLength := m.measureMatch(end+1, c.distance, min(m.blockEnd, end+33))
-		if m.CodeFlag(actual.Distance == c.distance && actual.Length <= c.length, groupMatchChoice, rank*16+c.origin&15+128*arith.ToInt(!m.usesIndex),
-			(min((c.estimateGain()-next.estimateGain())/4, 24)*128+originKey)*8+rank,
+		m.SetFeatures(groupMatchChoice,
+			(min((c.estimateGain()-next.estimateGain())/4, 24)*128+originKey)*16+rank*2+arith.ToInt(m.usesIndex),
 			((length*32+quantizeLength(next.length))*16+int(end&15))*8+rank,
-			(distanceKey*32+getBitLength(int(next.distance)))*128+originKey,
+			(distanceKey*32+arith.GetBitLength(int(next.distance)))*128+originKey,
 			(quantizeLength(resumedLength)*32+c.origin)*8+rank,
-			arith.Combine(int(s.word), length*8+rank),
-			baseKey*4096+m.history&15*256+c.origin*8+rank,
-			arith.Combine(int(c.distance), rank)) {
+			baseKey*4096+m.history&15*256+c.origin*8+rank)
+		if m.CodeFlag(actual.Distance == c.distance && actual.Length <= c.length, groupMatchChoice, 0) {
 			return c, true
 		}
 	}
@@ -132,13 +128,8 @@ func (m *sequenceModel) codeCut(cut int, chosen candidate, s *search) int {
 		return 0
 	}
 
-	cut = m.CodeNumber(cut, groupMatchCut, length+32*arith.ToInt(baseCut >= 0),
-		(length*16+int(end&15))*4+chosen.getRepeatCode(),
-		(baseCut*16+m.history&15)*2+arith.ToInt(s.rejected.Start == s.position),
-		overlaps*32+length,
-		arith.Combine(int(tail), length),
-		arith.Combine(int(tail>>16&0xFFFFFF), int(min(chosen.length, 64))),
-		arith.Combine(int(s.word), int(chosen.length)))
+	m.SetFeatures(groupMatchCut, (length*16+int(end&15))*4+chosen.getRepeatCode(), (baseCut*16+m.history&15)*2+arith.ToInt(s.rejected.Start == s.position), overlaps*32+length)
+	cut = m.CodeNumber(cut, groupMatchCut, length+32*arith.ToInt(baseCut >= 0), int(tail>>16&0xFFFFFF)<<8|int(min(chosen.length, 64)), arith.Combine(int(s.word), int(chosen.length)))
 	missRate.Update(cut == 0)
 	return cut
 }
@@ -176,10 +167,10 @@ func (m *sequenceModel) codeEscape(actual lz.Sequence, s *search) lz.Sequence {
 
 	if method >= len(scanStrides) {
 		alignment := m.CodeNumber(distance&15, groupEscape, selectorAlignment, phase, int(s.word&0xFFFF))
-		distance = m.CodeNumber(distance>>4, groupEscape, selectorDistance, min(alignment, 1)*32+getBitLength(length), m.lastEscapeDistance>>8)<<4 | alignment
+		distance = m.CodeNumber(distance>>4, groupEscape, selectorDistance, min(alignment, 1)*32+arith.GetBitLength(length), m.lastEscapeDistance>>8)<<4 | alignment
 		m.lastEscapeDistance = distance
 	} else if interval = m.CodeNumber(interval, groupEscape, selectorInterval, quantizeLength(int32(length))*4+method,
-		getBitLength(position)*4+method, arith.Combine(m.lastEscapeInterval, method)); m.Decoding() {
+		arith.GetBitLength(position)*4+method, arith.Combine(m.lastEscapeInterval, method)); m.Decoding() {
 		distance = m.findNearest(position, length, scanStrides[method], min(interval, lz.MaxPlainSize))
 	}
 	m.lastEscapeInterval = interval * arith.ToInt(method < len(scanStrides))

@@ -17,12 +17,13 @@ var littleEndian = binary.LittleEndian
 // Compression is the encoding of an entry's payload.
 type Compression int
 
-// Bare is a zstd frame without an entry header.
+// Bare is a zstd frame without an entry header. Encrypted sets only the flags.
 const (
 	Stored Compression = iota
 	LZ4
 	Zstd
 	Bare
+	Encrypted
 )
 
 // Section is a part of an ELF file.
@@ -83,12 +84,48 @@ func GenerateKernel(seed uint64, count, version int) (code []byte) {
 	return code
 }
 
+// GenerateMercury returns a .nv.capmerc section with records for the loads, stores and branches of code.
+func GenerateMercury(code []byte, hasLongHeader bool) []byte {
+	var bitmap, records []byte
+	itemCount := 0
+	addItem := func(record ...byte) {
+		if itemCount%32 == 0 {
+			bitmap = append(bitmap, 0, 0, 0, 0)
+		}
+		if len(record) == 0 {
+			bitmap[itemCount/8] |= 1 << (itemCount % 8)
+		}
+		records, itemCount = append(records, record...), itemCount+1
+	}
+	for offset := 0; offset < len(code); offset += 16 {
+		switch x := code[offset:]; {
+		case x[0] == 0x81:
+			addItem((&[32]byte{2, 0x22, 10: x[2]<<6 | 1, x[2] >> 2, 17: x[3]<<6 | 2, x[3] >> 2})[:]...)
+		case x[0] == 0x86: // An annotation has no instruction.
+			addItem((&[16]byte{0x31, 2, 5: byte(itemCount / 500)})[:]...)
+			addItem(0x41, 0x0c, 0x44, 4)
+		case x[0] == 0x47 && x[13] == 0: // A group has three instructions.
+			addItem((&[18]byte{0xd1, 1, 1, 0x47})[:]...)
+			offset += 32
+		default:
+			addItem()
+		}
+	}
+
+	header := []byte{1, 0, 0, 0}
+	if hasLongHeader {
+		header = append(header, 1, 0, 0, 0xc0)
+	}
+	return slices.Concat(littleEndian.AppendUint32(header, uint32(itemCount)), bitmap, records)
+}
+
 // GenerateCubin returns a cubin with kernelCount kernels of instructionCount instructions, and their tables.
 func GenerateCubin(seed uint64, kernelCount, instructionCount, version int) []byte {
 	var sections []Section
 	var symbols, info []byte
 	for index := range kernelCount {
-		sections = append(sections, Section{fmt.Sprintf(".text.kernel_%d_%d", seed, index), GenerateKernel(seed<<16+uint64(index), instructionCount, version)})
+		name, code := fmt.Sprintf(".text.kernel_%d_%d", seed, index), GenerateKernel(seed<<16+uint64(index), instructionCount, version)
+		sections = append(sections, Section{name, code}, Section{".nv.capmerc" + name, GenerateMercury(code, index%2 == 0)})
 		symbols = append(littleEndian.AppendUint32(symbols, uint32(20*index+version)), make([]byte, 20)...)
 		info = littleEndian.AppendUint32(littleEndian.AppendUint32(append(info, 4, 0x1c, 8, 0), uint32(16*index)), uint32(16*(index+version+9)))
 	}
@@ -114,6 +151,8 @@ func BuildEntry(plain []byte, architecture int, compression Compression) []byte 
 	switch compression {
 	case LZ4:
 		payload, flags = lz.LZ4Compressor(3).AppendBlock(nil, plain), 0x2000
+	case Encrypted:
+		flags = 0x12000
 	case Zstd, Bare:
 		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBetterCompression), zstd.WithEncoderConcurrency(1)) // The options are valid.
 		if payload, flags = encoder.EncodeAll(plain, nil), 0x8000; compression == Bare {
@@ -148,6 +187,7 @@ func GenerateFatbins(instructionCount, version int) []byte {
 			BuildEntry(GenerateCubin(2, 2, min(instructionCount, 40), version), 52, Stored),
 			BuildEntry(GenerateCubin(3, 2, instructionCount, version), 80, LZ4),
 			BuildEntry(GenerateCubin(3, 3, instructionCount, version), 90, Zstd),
+			BuildEntry(fmt.Appendf(nil, "opaque payload %d", version), 90, Encrypted),
 			BuildEntry(GeneratePTX(4, instructionCount, version), 90, LZ4)),
 		fmt.Appendf(nil, "version %d of the library", version),
 		BuildEntry(GenerateCubin(5, 1, instructionCount, version), 0, Bare))
