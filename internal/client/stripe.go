@@ -78,18 +78,17 @@ func (c *Client) openStripesLocked(primary *connection, remainingBytes int64) *s
 		return nil
 	}
 	if primary.getStripes() == nil && remainingBytes >= smallDownloadSize/3 &&
-		shouldStripe(remainingBytes, primary.getMinRoundTrip(), c.expectedRate.Load(), primary.needsParallelism.Load(), primary.getStriping()) {
+		shouldStripe(remainingBytes, primary.getMinRoundTrip(), primary.needsParallelism.Load(), primary.getStriping()) {
 		primary.stripes.Store(newStripeSet(primary))
 	}
 	return primary.getStripes()
 }
 
-func shouldStripe(remainingBytes int64, roundTrip time.Duration, expectedRate int64, needsParallelism bool, striping protocol.Striping) bool {
+func shouldStripe(remainingBytes int64, roundTrip time.Duration, needsParallelism bool, striping protocol.Striping) bool {
 	if needsParallelism {
 		return remainingBytes >= smallDownloadSize/3 && roundTrip >= transport.MinUplinkRoundTrip
 	}
-	return remainingBytes >= smallDownloadSize && roundTrip >= transport.MinUplinkRoundTrip &&
-		(striping == protocol.StripingOn || float64(expectedRate)*roundTrip.Seconds() >= transport.MaxSingleConnectionBytes)
+	return remainingBytes >= smallDownloadSize && roundTrip >= transport.MinUplinkRoundTrip && striping == protocol.StripingOn
 }
 
 func (c *connection) getStriping() protocol.Striping { return protocol.Striping(c.striping.Load()) }

@@ -91,11 +91,9 @@ func TestFailedStripeResumesOnPrimaryWithoutRepeatingBytes(t *testing.T) {
 func TestShouldStripe(t *testing.T) {
 	t.Parallel()
 	const satellite, cellular = 800 * time.Millisecond, 300 * time.Millisecond
-	require.False(t, shouldStripe(3e6, satellite, 0, false, 0), "the rate is unknown")
-	require.True(t, shouldStripe(3e6, satellite, 0, false, protocol.StripingOn))
-	require.False(t, shouldStripe(10e6, cellular, 600e3, false, 0), "one connection fills a short link")
-	require.True(t, shouldStripe(3e6, satellite, 600e3, false, 0))
-	require.True(t, shouldStripe(3e6, cellular, 0, true, 0))
-	require.False(t, shouldStripe(200e3, satellite, 600e3, true, protocol.StripingOn), "a small update justifies no handshake")
-	require.False(t, shouldStripe(10e6, time.Millisecond, 0, true, 0), "a LAN needs one connection")
+	require.False(t, shouldStripe(3e6, satellite, false, 0), "the registry has given no advice")
+	require.True(t, shouldStripe(3e6, satellite, false, protocol.StripingOn))
+	require.True(t, shouldStripe(3e6, cellular, true, 0))
+	require.False(t, shouldStripe(200e3, satellite, true, protocol.StripingOn), "a small update justifies no handshake")
+	require.False(t, shouldStripe(10e6, time.Millisecond, true, 0), "a LAN needs one connection")
 }

@@ -19,10 +19,12 @@ const (
 	randomLossBytes, maxRandomLoss, burstBytes = 2e6, 0.16, 7e3
 	// A timeout or a burst shows more lost bytes in one sample than were sent in outageTime.
 	outageTime = 4 * pacingInterval
-	// A queue that has held minAllowance is deep, and suits pacingController, until it has been nearly empty for
-	// deepQueueBytes. A limit then needs deepQueueTolerance of loss and overloadDelay of queueing, which other
-	// senders to the same site can cause.
-	deepQueueBytes, deepQueueTolerance = 1.5e6, 0.1
+	// A queue that has delayed minDelayedBytes in a row by deepQueueDelay is deep, and suits pacingController, until
+	// it has been nearly empty for deepQueueBytes.
+	deepQueueDelay, minDelayedBytes, deepQueueBytes = 100 * time.Millisecond, 40e3, 1.5e6
+	// A limit then needs deepQueueTolerance of loss, and either no queue or overloadDelay, which other senders to the
+	// same site can cause.
+	deepQueueTolerance = 0.1
 	// The loss that outlasts maxFailureCount reductions is taken to be random. A new limit assumes at most
 	// maxEntryLoss of it, because the estimate may include congestion.
 	maxFailureCount, maxEntryLoss = 2, 0.03
@@ -68,7 +70,7 @@ type rateCeiling struct {
 	// Loss is ignored until settleTime, because its packets were sent before the latest reduction.
 	settleTime time.Time
 	// The queue counts as deep until deepQueueOffset bytes have been delivered.
-	deepQueueOffset float64
+	deepQueueOffset, delayedBytes float64
 }
 
 // reduction measures the capacity with the packets that were in flight when the loss was detected.
@@ -83,17 +85,14 @@ func (c *rateCeiling) hasDeepQueue() bool { return c.previous.deliveredBytes < c
 
 // addSample takes the sample that link has just received.
 func (c *rateCeiling) addSample(latest linkSample, link *pacingController) {
-	if latest.inFlightBytes > link.targetBytes/2 && (link.queueDelay > minAllowance || link.queueDelay > delayNoise && c.hasDeepQueue()) {
-		c.deepQueueOffset = latest.deliveredBytes + deepQueueBytes
-	}
-
+	c.measureQueue(latest, link)
 	isOutage := latest.lostBytes-c.previous.lostBytes > max(latest.pacingRate, link.linkRate)*outageTime.Seconds()
 	switch {
-	case c.hasDeepQueue() && link.queueDelay < overloadDelay, c.hasRateRisen(latest, max(link.linkRate, link.trainRate)):
+	case c.hasDeepQueue() && link.queueDelay > 0 && link.queueDelay < overloadDelay, c.hasRateRisen(latest, max(link.linkRate, link.trainRate)):
 		c.removeLimit()
 		c.acceptLoss(latest)
 	case !c.reduction.start.time.IsZero():
-		c.measureCapacity(latest, link.history.getEarlierSample(capacityTime))
+		c.continueReduction(latest, link.history.getEarlierSample(capacityTime))
 	case latest.time.Before(c.settleTime) || latest.inFlightBytes == 0 || isOutage:
 		c.resetOnset(latest)
 	default:
@@ -101,6 +100,17 @@ func (c *rateCeiling) addSample(latest linkSample, link *pacingController) {
 		c.detectLoss(latest, link.emptyTime > 0)
 	}
 	c.previous = latest
+}
+
+// measureQueue ignores the few late acknowledgments that follow an outage.
+func (c *rateCeiling) measureQueue(latest linkSample, link *pacingController) {
+	c.delayedBytes += min(latest.deliveredBytes-c.previous.deliveredBytes, link.linkRate*pacingInterval.Seconds())
+	if link.queueDelay < delayNoise || link.queueDelay < deepQueueDelay && !c.hasDeepQueue() {
+		c.delayedBytes = 0
+	}
+	if c.delayedBytes > minDelayedBytes {
+		c.deepQueueOffset = latest.deliveredBytes + deepQueueBytes
+	}
 }
 
 func (c *rateCeiling) removeLimit() { c.limit, c.capacity, c.reduction = 0, 0, reduction{} }
@@ -181,11 +191,24 @@ func (c *rateCeiling) measureCapacity(latest, earlier linkSample) {
 		deliveredRate := r.sendRate * (1 - lostBytes/totalBytes)
 		rate = min(max(rate, minDeliveryGain*deliveredRate), deliveredRate)
 	}
-	capacity := max(rate/(1-c.randomLoss), minCeiling)
-	c.limit = ceilingGain * capacity
-	if latest.time.Sub(r.start.time) >= max(latest.roundTripTime, capacityTime) {
-		c.finishReduction(latest, capacity)
+	c.limit = ceilingGain * max(rate/(1-c.randomLoss), minCeiling)
+}
+
+// continueReduction undoes the reduction if the loss ended by itself, before the limit could have had an effect.
+func (c *rateCeiling) continueReduction(latest, earlier linkSample) {
+	c.measureCapacity(latest, earlier)
+	if latest.time.Sub(c.reduction.start.time) < max(latest.roundTripTime, capacityTime) {
+		return
 	}
+
+	totalBytes, lostBytes := latest.countBytesSince(c.reduction.start)
+	_, initialLostBytes := c.reduction.start.countBytesSince(c.onset)
+	if lostBytes-c.randomLoss*totalBytes < initialLostBytes/4 && c.reduction.start.time.Sub(c.onset.time) <= outageTime {
+		c.limit, c.reduction = c.reduction.sendRate, reduction{}
+		c.resetOnset(latest)
+		return
+	}
+	c.finishReduction(latest, c.limit/ceilingGain)
 }
 
 func (c *rateCeiling) finishReduction(latest linkSample, capacity float64) {
