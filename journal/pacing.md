@@ -1,0 +1,68 @@
+# Pacing by rate
+
+This replaces the control laws of [download-engine.md](download-engine.md) and [short-queues.md](short-queues.md).
+Links are Mbit/s / ms / loss / queue. Cells are offered IP bytes per changed byte, and time over the floor.
+
+## Problem
+
+The first comparison with one plain BBR connection found the pacer more than 10% slower on a third of the conditions.
+Single runs, on machines whose processors were saturated:
+
+| Condition | Pacer | Plain TCP |
+|---|---|---|
+| 5/800/1%/20 ms, 30 MB | 1.12, 1.74 | 1.19, 1.39 |
+| 5/800/1%/100 ms, 30 MB | 1.12, 1.85 | 1.19, 1.33 |
+| Round trip from 300 to 700 ms | 1.08, 1.96 | 1.08, 1.28 |
+| Steps between 0.2 and 5 Mbit/s | 1.12, 1.92 | 1.43, 1.56 |
+| Handovers | 1.11, 1.56 | 1.11, 1.36 |
+| Stall of 8 s in 20 | 1.07, 1.47 | 1.06, 1.26 |
+| A NAT that rebinds silently every 20 s | 1.55, 3.17, with 152 connections | Cannot finish |
+
+Traces of the registry's sockets showed why:
+
+- The pacer steered the bytes in flight, with bursts at twice the link's rate. Bursts and gaps averaged to 460 KB/s on a link of 595, the ceiling was set there, and it rose by 0.1% a round trip.
+- Each restart of BBR during loss recovery cuts the congestion window to the bytes in flight. Restarts ran on a timer, so some hit a gap.
+- Every segment caused one or two packets of HTTP/2 window updates. Losing one delays all later credits by a round trip.
+- Every replaced connection opened 14 stripes, and dead stripes then sent a whole window into the NAT.
+
+## Steps
+
+One to three sites per cell, by `wisp-lab run`, at load averages of 40 to 110 on 32 cores or 2 to 15 on 8.
+
+| Change | Effect |
+|---|---|
+| Window updates wait for the next credit (alone, old pacer) | 2/600/0/20 ms: 1.097 to 1.080 bytes. With loss, the noise hid any gain in time |
+| The rate never exceeds the target divided by the base round trip. The capacity is measured with the packets in flight when loss begins. Restarts wait for a full window. Stalls do not age the estimates. Not measured separately | 5/800/1%/20 ms: 1.74 to 1.44. 5/800/1%/2 s: 1.41 to 1.27. 5/600/1%/50 ms: 1.24 at 30 MB, where 15 MB took 1.50. Handovers: 1.56 to 1.21 |
+| No stripes for a replaced connection | Rebinding: 1.55, 3.17 to 1.17, 1.75 |
+| Probes pause after two estimates agree | 2/600/1%/20 ms: 1.117 to 1.102 bytes |
+| An empty queue allows 210 ms instead of 55% of the round trip, unless the download is long | 450 KB at 1/800: 375 to 163 ms of p95 delay, in the same time |
+| The first limit needs 31 KB of excess loss, and goes if the rate still rises | 2/600/10%: 2.10 to 1.33 |
+| A delivery rate counts from the last acknowledgment before its window, and bursts are no random loss | 5% loss in bursts: 465 to 227 ms of p95 delay |
+| An early drain tests a constant long round trip for a route change; drains grow with the queue | Longer route: 1.28 to 1.20. Handovers: 1.21 to 1.11. 150 ms of jitter: 330 to 240 ms |
+
+## Wrong guesses
+
+- **Capacity as the limit times the delivered fraction.** It is immune to pauses, but came out 3 to 6% high, because a 20 ms queue absorbs the
+  sender's short gaps. The lasting drops were then learned as random loss (7% in the model). The delivery rate is right to 1%, so the fraction now only bounds it.
+- **A tolerance of 1.5% for loss.** The limit lingered just above the capacity. Cheap probes need a low tolerance and long pauses.
+- **Probes paced by bytes.** After a period at 0.2 Mbit/s the limit stayed at 31 KB/s for a minute (2.48 floors). Growth now follows time.
+- **One long round trip proves a deep queue.** The acknowledgments after a 2 s outage removed the ceiling of a 20 ms queue, and 26% of drops
+  passed for random loss (1.40-1.47 bytes). The delay must now last for 40 KB, and the random loss is capped below what the pacer itself would cause.
+- **A client may stripe by its own measured rate.** That ran in the middle of a download, and withheld credits for the two round trips of the handshakes.
+
+The pacer did not become shorter. A sample now takes constant time, and most sites use one socket.
+
+## What remains
+
+**The start.** At 5/800 a first download reaches the link's rate after about 10 s. Three round trips pass before the first bundle is credited.
+The kernel's window then doubles from 26 KB, and stops growing for a round trip at each entry into loss recovery, which no socket option prevents.
+Headers and 1% loss take 1.05 floors, so 10 MB (16 s) cannot meet 1.3; plain TCP needs 1.7 too. Stripes from the first byte would gain about
+2 s, and overflow short queues.
+
+**Lost retransmissions and credits** each idle one connection for a round trip at 5/800, about every 15 s, because the 960 KiB window holds
+only two round trips. Stripes hide that only behind a deep queue.
+
+**A full upstream.** The round trip does not tell which direction queues, so the pacer yields although the downstream is idle. Credits are lost there
+too, where plain TCP loses only acknowledgments. One-way delays would need timestamps that `TCP_INFO` lacks.
+
+**A short queue whose rate varies.** The pause between probes misses faster periods (1.76-1.97 floors; plain TCP 2.27).
