@@ -12,30 +12,29 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 )
 
-// interruptRestore restores the latest snapshot up to the point at which only its tokens are missing.
-func (f *fixture) interruptRestore() {
-	isArmed := true
-	f.Nodes[0].Metadata.AddRestoreHook(func(context.Context) error {
-		if !isArmed {
-			return nil
-		}
-		isArmed = false
-		return protocol.Errorf(protocol.CodeInvalid, "interrupted")
-	})
-	_, err := f.directory.Restore(f.t.Context(), f.NewClientConfig(f.AdminToken), 0)
-	require.ErrorContains(f.t, err, "interrupted")
+// interruptRestore replaces the cluster, and restores its metadata up to the point at which only the tokens are missing.
+// It returns the context of a job that began before the restore.
+func (f *fixture) interruptRestore() (pausedJob context.Context) {
+	exported, err := f.Nodes[0].Metadata.ExportRecords(f.t.Context())
+	require.NoError(f.t, err)
+	records, _ := metadata.SplitTokenRecords(exported, f.AdminToken)
+	f.replaceCluster()
+	pausedJob, err = f.Nodes[0].Metadata.ExcludeRestore(f.t.Context())
+	require.NoError(f.t, err)
+	for index, step := range []protocol.RestoreStep{{CallerKey: metadata.GetTokenRecordKey(f.AdminToken)}, {Records: records}, {CounterFloor: metadata.ComputeCounterFloor(0)}} {
+		step.RestoreID, step.Index = "interrupted", index
+		servertest.CallRoute(f.t, f.NewClient(f.AdminToken), protocol.ApplyRestoreStep, step)
+	}
+	return pausedJob
 }
 
 func TestUnfinishedRestoreExcludesCollectionAndOtherWrites(t *testing.T) {
 	t.Parallel()
 	f, ctx := newFixture(t, t.TempDir()), t.Context()
-	f.replaceCluster()
+	pausedJob := f.interruptRestore()
 	store := f.Nodes[0].Metadata
-	pausedJob, err := store.ExcludeRestore(ctx)
-	require.NoError(t, err)
-	f.interruptRestore()
 
-	_, err = f.Nodes[0].Collector.CollectGarbage(ctx, protocol.CollectionRequest{})
+	_, err := f.Nodes[0].Collector.CollectGarbage(ctx, protocol.CollectionRequest{})
 	require.ErrorIs(t, err, metadata.ErrRestoring)
 	require.True(t, servertest.CallRoute(t, f.NewClient(f.AdminToken), protocol.GetClusterStatus, protocol.Empty{}).IsRestoring)
 	deletion := protocol.DeleteRequest{RequestID: protocol.GenerateRequestID(), Reference: f.images[0].Reference("app")}
@@ -55,7 +54,6 @@ func TestRestoreReplacesInterruptedRestoreOfAnotherSnapshot(t *testing.T) {
 	servertest.CallRoute(t, f.NewClient(f.AdminToken), protocol.SetTag,
 		protocol.SetTagRequest{RequestID: protocol.GenerateRequestID(), Source: stableTag, Target: protocol.Reference{Repository: "app", Tag: "later"}})
 	f.createSnapshot()
-	f.replaceCluster()
 	f.interruptRestore()
 
 	// A node must be able to start in the middle of a restore.

@@ -26,12 +26,6 @@ type restoreState struct {
 	StartRevision int64 `cbor:"4,keyasint,omitempty"`
 }
 
-// AddRestoreHook registers hook to run in each restore, once all records but the tokens are written and the counter
-// floor is raised. hook must be idempotent and commit with the context that it receives. Call it before serving.
-func (s *Store) AddRestoreHook(hook func(context.Context) error) {
-	s.restoreHooks = append(s.restoreHooks, hook)
-}
-
 // ApplyRestoreStep implements protocol.ApplyRestoreStep.
 func (s *Store) ApplyRestoreStep(ctx context.Context, step protocol.RestoreStep) error {
 	var writes []Operation
@@ -90,7 +84,7 @@ func (s *Store) executeRestoreStep(ctx context.Context, state restoreState, step
 		}
 	}
 	if step.CounterFloor != 0 {
-		if err := s.activateRestoredRecords(ctx, step.CounterFloor); err != nil {
+		if err := s.AdvanceCounters(access.WithPrincipal(ctx, access.Principal{}), step.CounterFloor); err != nil { // An entry for each tag would fill the audit log.
 			return err
 		}
 	}
@@ -124,18 +118,6 @@ func (s *Store) deleteRestoredRecords(ctx context.Context, startRevision int64, 
 		}
 	}
 	return err
-}
-
-func (s *Store) activateRestoredRecords(ctx context.Context, counterFloor uint64) error {
-	if err := s.AdvanceCounters(access.WithPrincipal(ctx, access.Principal{}), counterFloor); err != nil { // An entry for each tag would fill the audit log.
-		return err
-	}
-	for _, hook := range s.restoreHooks {
-		if err := hook(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (s *Store) deleteUnusedVersions(ctx context.Context, references []protocol.Reference) error {

@@ -90,8 +90,6 @@ type Store struct {
 	counters   *Table[uint64]
 	restores   *Table[restoreState]
 
-	restoreHooks []func(context.Context) error
-
 	// auditCount counts the audit entries that this process has tried to write.
 	auditCount      atomic.Uint64
 	auditPruningDue notify.Signal
