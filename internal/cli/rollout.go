@@ -98,6 +98,9 @@ func printRolloutStatus(command *cobra.Command, status protocol.RolloutStatus) e
 	}
 
 	status.Behind = replaceNil(status.Behind)
+	if status.RobotCount == 0 && rollout.IsPaused {
+		return printResult(command, status, append(rows, []any{"Robots:", "none gets the new version while the rollout is paused"})...)
+	}
 	return printResult(command, status, append(rows,
 		[]any{"Robots active:", fmt.Sprint(status.ActiveCount, " of ", status.RobotCount)},
 		[]any{"Robots ready:", fmt.Sprint(status.ReadyCount, " of ", status.RobotCount)})...)
