@@ -30,7 +30,7 @@ func TestMonthlyUsageExcludesEarlierMonths(t *testing.T) {
 
 func TestExpansionKeepsSitesAndPauseWithholdsTheCandidate(t *testing.T) {
 	t.Parallel()
-	var change rolloutChange
+	change := rolloutChange{listMembers: newMemberLister(nil)}
 	for index := range 300 {
 		change.allSites = append(change.allSites, fmt.Sprint("site-", index))
 	}
@@ -47,10 +47,17 @@ func TestExpansionKeepsSitesAndPauseWithholdsTheCandidate(t *testing.T) {
 	require.Subset(t, second, first)
 
 	state := protocol.RobotState{Images: []protocol.ImageStatus{{Digest: candidate}}}
-	change.fleet.Robots = []protocol.RobotStatus{{Site: first[0], RobotState: state, ReadyTimes: []int64{1}}}
+	change.listMembers = newMemberLister(map[string]protocol.RobotState{first[0]: state})
 	applyAction(protocol.RolloutPause, 0)
 	require.Equal(t, candidate, event.GetSiteRecord(first[0]).Version)
 	require.Equal(t, event.Version, event.GetSiteRecord(first[1]).Version)
+}
+
+// newMemberLister gives each site one robot, with its state in states.
+func newMemberLister(states map[string]protocol.RobotState) func(string) []member {
+	return func(site string) []member {
+		return []member{{record: robotRecord{State: states[site], IsReported: true}}}
+	}
 }
 
 func TestLayerPullCostExcludesHeldLayers(t *testing.T) {
@@ -72,7 +79,7 @@ func TestPercentSelectsOnlySitesThatFollowTheTag(t *testing.T) {
 	for index := range 300 {
 		change.allSites = append(change.allSites, fmt.Sprint("site-", index))
 	}
-	change.fleet.Robots = []protocol.RobotStatus{{Site: "site-1"}, {Site: "site-7", Tags: []protocol.TagProgress{{Tag: change.Tag}}}}
+	change.listMembers = newMemberLister(map[string]protocol.RobotState{"site-1": {}, "site-7": {AwaitedTags: []protocol.Reference{change.Tag}}})
 	var event protocol.TagEvent
 	require.NoError(t, change.applyChange(&event, object.Digest{1}))
 	require.Equal(t, []string{"site-7"}, event.Rollout.Sites)

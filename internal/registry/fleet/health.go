@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -48,11 +47,14 @@ func (s *Service) pauseIfFailing(ctx context.Context, tag protocol.Reference) er
 		return nil
 	}
 
-	fleet, err := s.GetStatus(ctx, protocol.FleetQuery{})
-	change := rolloutChange{RolloutChange: protocol.RolloutChange{RequestID: protocol.GenerateRequestID(), Action: protocol.RolloutPause, Tag: tag}, fleet: fleet}
-	failed := change.listFailedRobots(checked.Rollout)
-	if err != nil || len(failed) <= checked.Rollout.MaxFailureCount {
+	listMembers, err := s.syncMembers(ctx)
+	if err != nil {
 		return err
+	}
+	change := rolloutChange{RolloutChange: protocol.RolloutChange{RequestID: protocol.GenerateRequestID(), Action: protocol.RolloutPause, Tag: tag}, listMembers: listMembers}
+	failed := change.listFailedRobots(checked.Rollout)
+	if len(failed) <= checked.Rollout.MaxFailureCount {
+		return nil
 	}
 
 	reason := fmt.Sprintf("paused because the health check failed on %d robots, first on %s at %s: %s", len(failed), failed[0].Name, failed[0].Site, failed[0].Reason)
@@ -71,13 +73,11 @@ func (s *Service) pauseIfFailing(ctx context.Context, tag protocol.Reference) er
 
 // listFailedRobots returns the robots at the sites of rollout on which its candidate has failed.
 func (c rolloutChange) listFailedRobots(rollout protocol.Rollout) (failed []protocol.BehindRobot) {
-	for _, robot := range c.fleet.Robots {
-		index, found := robot.FindImage(c.Tag)
-		if !found || robot.Images[index].Digest != rollout.Candidate || robot.Images[index].HealthFailure == "" {
-			continue
-		}
-		if _, isStaged := slices.BinarySearch(rollout.Sites, robot.Site); isStaged {
-			failed = append(failed, protocol.BehindRobot{Name: robot.Name, Site: robot.Site, Reason: robot.Images[index].HealthFailure})
+	for _, site := range rollout.Sites {
+		for _, robot := range c.listMembers(site) {
+			if image := robot.getImage(c.Tag); image.Digest == rollout.Candidate && image.HealthFailure != "" {
+				failed = append(failed, protocol.BehindRobot{Name: robot.enrollment.Name, Site: site, Reason: image.HealthFailure})
+			}
 		}
 	}
 	return failed

@@ -24,7 +24,7 @@ func (s *Service) changeRollout(ctx context.Context, request protocol.RolloutCha
 			return record, err
 		}
 	}
-	if change.fleet, err = s.GetStatus(ctx, protocol.FleetQuery{}); err != nil {
+	if change.listMembers, err = s.syncMembers(ctx); err != nil {
 		return record, err
 	}
 	change.getHistory = func() ([]protocol.TagEvent, error) { return s.store.GetTagHistory(ctx, request.Tag) }
@@ -34,9 +34,9 @@ func (s *Service) changeRollout(ctx context.Context, request protocol.RolloutCha
 // rolloutChange is a request with the facts that deciding it needs.
 type rolloutChange struct {
 	protocol.RolloutChange
-	allSites   []string
-	fleet      protocol.FleetStatus
-	getHistory func() ([]protocol.TagEvent, error)
+	allSites    []string
+	listMembers func(site string) []member
+	getHistory  func() ([]protocol.TagEvent, error)
 }
 
 func (c rolloutChange) applyChange(event *protocol.TagEvent, source object.Digest) error {
@@ -89,9 +89,8 @@ func (c rolloutChange) expandRollout(event *protocol.TagEvent) error {
 		return nil
 	}
 	rollout.Sites = slices.Compact(slices.Sorted(slices.Values(slices.Concat(rollout.Sites, c.Sites))))
-	population := c.selectSites(func(robot protocol.RobotStatus) bool {
-		_, isFollowing := robot.FindTag(c.Tag)
-		return isFollowing
+	population := c.selectSites(c.allSites, func(robot member, siteMembers []member) bool {
+		return slices.Contains(robot.listFollowedTags(siteMembers), c.Tag)
 	})
 	if len(population) == 0 {
 		population = c.allSites
@@ -108,21 +107,20 @@ func (c rolloutChange) expandRollout(event *protocol.TagEvent) error {
 	return nil
 }
 
-// selectSites returns the sorted sites that have a matching robot.
-func (c rolloutChange) selectSites(matches func(protocol.RobotStatus) bool) (sites []string) {
-	for _, robot := range c.fleet.Robots {
-		if matches(robot) {
-			sites = append(sites, robot.Site)
+// selectSites returns those of sites that have a matching robot.
+func (c rolloutChange) selectSites(sites []string, matches func(robot member, siteMembers []member) bool) (selected []string) {
+	for _, site := range sites {
+		if members := c.listMembers(site); slices.ContainsFunc(members, func(robot member) bool { return matches(robot, members) }) {
+			selected = append(selected, site)
 		}
 	}
-	return slices.Compact(sites) // The fleet status is sorted by site.
+	return selected
 }
 
 func (c rolloutChange) listReachedSites(event protocol.TagEvent) []string {
-	return c.selectSites(func(robot protocol.RobotStatus) bool {
-		index, found := robot.FindImage(c.Tag)
-		return found && robot.Images[index].Digest == event.Rollout.Candidate && robot.Images[index].HealthFailure == "" &&
-			!robot.Images[index].IsHealthCheckPending && slices.Contains(event.Rollout.Sites, robot.Site)
+	return c.selectSites(event.Rollout.Sites, func(robot member, _ []member) bool {
+		image := robot.getImage(c.Tag)
+		return image.Digest == event.Rollout.Candidate && image.HealthFailure == "" && !image.IsHealthCheckPending
 	})
 }
 

@@ -58,12 +58,26 @@ func (s *Service) listMembers(site string, counterFloor uint64) (members []membe
 	return members
 }
 
+// syncMembers returns listMembers for the state of the reports at the call, or a later one.
+func (s *Service) syncMembers(ctx context.Context) (func(site string) []member, error) {
+	counterFloor, err := s.store.GetCounterFloor(ctx)
+	return func(site string) []member { return s.listMembers(site, counterFloor) }, errors.Join(err, s.store.SyncRobots(ctx), s.sites.mirror.Sync(ctx))
+}
+
+// getImage returns the reported image of tag, or zero.
+func (m member) getImage(tag protocol.Reference) protocol.ImageStatus {
+	if index, found := m.record.State.FindImage(tag); found && !m.record.IsOutdated {
+		return m.record.State.Images[index]
+	}
+	return protocol.ImageStatus{}
+}
+
 // GetStatus implements protocol.GetFleetStatus.
 func (s *Service) GetStatus(ctx context.Context, query protocol.FleetQuery) (protocol.FleetStatus, error) {
 	return s.computeStatus(ctx, query, func(robots []protocol.RobotStatus) []protocol.RobotStatus { return robots })
 }
 
-// computeStatus is the one computation behind the page, the table and rollouts. The result counts all robots, but lists
+// computeStatus is the one computation behind the page, the table and rollout status. The result counts all robots, but lists
 // only those that selectRobots returns. That is called concurrently, for consecutive runs of robots.
 func (s *Service) computeStatus(ctx context.Context, query protocol.FleetQuery, selectRobots func([]protocol.RobotStatus) []protocol.RobotStatus) (protocol.FleetStatus, error) {
 	sites, err := s.listSites(ctx, query.Sites...)
