@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"sync"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -13,8 +14,12 @@ import (
 // maxUpdateBatchSize keeps a transaction of several records far below etcd's limit on a request.
 const maxUpdateBatchSize = 256 << 10
 
+// A round is followed by a pause of roundDelayPerKey for each key after its first, up to maxRoundDelay. Single updates
+// are not delayed, and a whole fleet's fill their transactions.
+const roundDelayPerKey, maxRoundDelay = 10 * time.Millisecond, 100 * time.Millisecond
+
 // BatchUpdater lets concurrent updates of a table share reads and transactions. While one round is being committed,
-// the next collects, so the number of transactions follows their latency and not the number of callers.
+// the next collects, so the number of transactions follows the elapsed time and not the number of callers.
 // It is safe for concurrent use.
 type BatchUpdater[V any] struct {
 	mirror *Mirror[V]
@@ -71,6 +76,7 @@ func (u *BatchUpdater[V]) runRounds() {
 			return
 		}
 		u.commitRound(u.mirror.table.store.lifetime, round)
+		time.Sleep(min(time.Duration(len(round)-1)*roundDelayPerKey, maxRoundDelay))
 	}
 }
 
