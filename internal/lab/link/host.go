@@ -52,7 +52,7 @@ func readDevice(device *os.File, mtu int, deliver func(packet)) {
 	for {
 		size, err := device.Read(buffer)
 		if errors.Is(err, syscall.EAGAIN) { // See detachFromPoller.
-			time.Sleep(time.Millisecond)
+			time.Sleep(tunnelFlushDelay)
 			continue
 		}
 		if err != nil {

@@ -17,7 +17,7 @@ import (
 
 const (
 	// tunnelFlushDelay is the longest that a packet waits for others to share its write.
-	tunnelFlushDelay = 2 * time.Millisecond
+	tunnelFlushDelay = 5 * time.Millisecond
 	// tunnelBufferSize exceeds the largest IPv4 packet.
 	tunnelBufferSize = 128 << 10
 	// maxTunnelBacklog is the size from which a tunnel drops packets, so that a silent peer blocks no uplink.
