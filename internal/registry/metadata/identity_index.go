@@ -249,6 +249,14 @@ func (s *Store) ListSites() []string {
 	return slices.Compact(sites)
 }
 
+// IsRobotActive reports whether site has a robot with the given name that is neither removed nor revoked.
+func (s *Store) IsRobotActive(site, name string) bool {
+	s.identities.mutex.RLock()
+	defer s.identities.mutex.RUnlock()
+	key := formatRobotKey(site, name)
+	return s.identities.robots[key].Exists() && s.identities.isActiveLocked(key)
+}
+
 func (x *identityIndex) isActiveLocked(key string) bool {
 	robot := x.robots[key].Value
 	_, robot.IsRevoked = x.revokedTokens[robot.TokenID]

@@ -36,6 +36,9 @@ func NewView[View, V any](table *Table[V]) *Table[View] {
 	return &Table[View]{store: table.store, keyPrefix: table.keyPrefix}
 }
 
+// Expander is a value that is stored in a shorter form. A Table calls Expand after decoding it.
+type Expander interface{ Expand() }
+
 // NewTable returns the table with the given name, which must not contain a slash. It does no I/O.
 func NewTable[V any](store *Store, name string) *Table[V] {
 	return &Table[V]{store: store, keyPrefix: store.keyPrefix + "tables/" + name + "/"}
@@ -43,11 +46,19 @@ func NewTable[V any](store *Store, name string) *Table[V] {
 
 // Get reads one record. An absent record is not an error: it has Revision 0.
 func (t *Table[V]) Get(ctx context.Context, key string) (Record[V], error) {
+	record, _, err := t.getWithValueCondition(ctx, key)
+	return record, err
+}
+
+// getWithValueCondition also returns a condition that holds while the record has the same value, or stays absent.
+func (t *Table[V]) getWithValueCondition(ctx context.Context, key string) (Record[V], Condition, error) {
 	response, err := t.store.executeOperation(ctx, clientv3.OpGet(t.keyPrefix+key, clientv3.WithRev(getReadRevision(ctx))))
 	if err != nil || len(response.Get().Kvs) == 0 {
-		return Record[V]{Key: key}, err
+		return Record[V]{Key: key}, t.IfRevision(key, 0), err
 	}
-	return t.decodeRecord(response.Get().Kvs[0])
+	stored := response.Get().Kvs[0]
+	record, err := t.decodeRecord(stored)
+	return record, Condition{key: t.keyPrefix + key, revision: stored.ModRevision, value: string(stored.Value)}, err
 }
 
 // List returns the records whose keys start with prefix, in key order, and the revision of that snapshot.
@@ -111,6 +122,9 @@ func (t *Table[V]) decodeRecord(stored *mvccpb.KeyValue) (Record[V], error) {
 	record := Record[V]{Key: strings.TrimPrefix(string(stored.Key), t.keyPrefix), Revision: stored.ModRevision}
 	if err := t.store.unknownFields.decodeValue(typedKey{string(stored.Key), reflect.TypeFor[V]()}, stored.ModRevision, stored.Value, &record.Value); err != nil {
 		return Record[V]{}, fmt.Errorf("decode record %q: %w", stored.Key, err)
+	}
+	if value, isExpander := any(&record.Value).(Expander); isExpander {
+		value.Expand()
 	}
 	return record, nil
 }

@@ -141,14 +141,18 @@ type copiedVersion struct {
 
 // prepareVersionCopy completes commit with the version that source names, and adds its writes to transaction.
 func (s *Store) prepareVersionCopy(ctx context.Context, transaction *Transaction, source protocol.Reference, commit VersionCommit) (copiedVersion, error) {
+	conditionCount := len(transaction.If)
 	state, err := s.resolveForUpdate(ctx, transaction, source)
 	if err != nil {
 		return copiedVersion{}, err
 	}
 	commit.Content = state.Resolution.Version
-	original, err := s.versions.Get(ctx, Version{Repository: source.Repository, Content: commit.Content}.Reference().String())
+	original, hasSameValue, err := s.versions.getWithValueCondition(ctx, Version{Repository: source.Repository, Content: commit.Content}.Reference().String())
 	if err != nil {
 		return copiedVersion{}, err
+	}
+	if !source.IsTag() && original.Exists() {
+		transaction.If = append(transaction.If[:conditionCount], hasSameValue)
 	}
 	commit.Layers = original.Value.Layers
 	record, err := s.prepareVersionCommit(ctx, transaction, commit)

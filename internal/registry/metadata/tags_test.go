@@ -2,6 +2,7 @@ package metadata_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -216,4 +217,27 @@ func TestReplacingACandidateCancelsUpdatesToIt(t *testing.T) {
 	actual, err := store.GetTag(t.Context(), stableTag)
 	require.NoError(t, err)
 	require.Equal(t, []uint64{ended.Sequence, ended.Sequence}, []uint64{actual.RollbackSequence, actual.ReleaseSequence})
+}
+
+func TestPromotionsOfOneVersionToDifferentTagsDoNotConflict(t *testing.T) {
+	t.Parallel()
+	const tagCount = 16
+	store := metadatatest.NewStore(t)
+	commitVersion(t, store, "one", "")
+	initialRevision, err := store.ReadRevision(t.Context())
+	require.NoError(t, err)
+	var group errgroup.Group
+	for index := range tagCount {
+		request := newSetTagRequest("one", nil)
+		request.Target.Tag = fmt.Sprint("channel-", index)
+		group.Go(func() error {
+			_, err := store.SetTag(t.Context(), request)
+			return err
+		})
+	}
+	require.NoError(t, group.Wait())
+
+	revision, err := store.ReadRevision(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, tagCount, revision-initialRevision, "a rejected transaction takes a revision too")
 }

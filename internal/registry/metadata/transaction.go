@@ -23,9 +23,14 @@ const maxConcurrentTransactions = 128
 type Condition struct {
 	key      string
 	revision int64
+	// value, unless empty, is what the record had at revision. The condition then also holds after rewrites of it.
+	value string
 }
 
 func (c Condition) toComparison() clientv3.Cmp {
+	if c.value != "" {
+		return clientv3.Compare(clientv3.Value(c.key), "=", c.value)
+	}
 	return clientv3.Compare(clientv3.ModRevision(c.key), "=", c.revision)
 }
 
@@ -103,7 +108,7 @@ func (s *Store) commitOnce(ctx context.Context, slot *outcomeSlot, comparisons [
 	readOutcome := clientv3.OpGet(slot.key)
 	for {
 		response, err := s.executeOperation(ctx, clientv3.OpTxn(
-			[]clientv3.Cmp{Condition(*slot).toComparison()},
+			[]clientv3.Cmp{Condition{key: slot.key, revision: slot.revision}.toComparison()},
 			[]clientv3.Op{guarded, readOutcome},
 			[]clientv3.Op{readOutcome}))
 		if err != nil {

@@ -62,7 +62,7 @@ func (u *unknownFields) restoreFields(write Operation, conditions []Condition) c
 	record, exists := u.records[typedKey{key, write.valueType}]
 	u.mutex.Unlock()
 
-	if exists && slices.Contains(conditions, Condition{key: key, revision: record.revision}) {
+	if exists && slices.ContainsFunc(conditions, func(condition Condition) bool { return condition.key == key && condition.revision == record.revision }) {
 		return clientv3.OpPut(key, string(mergeFields(record.stored, record.known, operation.ValueBytes())))
 	}
 	return operation

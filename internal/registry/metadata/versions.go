@@ -81,6 +81,7 @@ type VersionCommit struct {
 
 // Versions returns the table of versions, keyed by "repository@digest". Every tag write rewrites the
 // record of its version, so a deletion that compares the record's revision cannot race with tagging.
+// Tag writes compare its value, so those of different tags do not conflict.
 func (s *Store) Versions() *Table[Version] { return s.versions }
 
 // DeletedVersions returns the table of the versions that DeleteVersion has removed, and whose manifests may still be stored.
@@ -111,10 +112,11 @@ func (s *Store) prepareVersionCommit(ctx context.Context, transaction *Transacti
 		return record, protocol.Errorf(protocol.CodeInvalid, "version size %d exceeds the limit of %d bytes", len(commit.Content), MaxVersionSize)
 	}
 	version := Version{Repository: commit.Repository, Content: commit.Content, Layers: commit.Layers[:min(len(commit.Layers), maxLayerCount)]}
-	existing, err := getForUpdate(ctx, transaction, s.versions, version.Reference().String())
+	existing, hasSameValue, err := s.versions.getWithValueCondition(ctx, version.Reference().String())
 	if err != nil {
 		return record, err
 	}
+	transaction.If = append(transaction.If, hasSameValue)
 	version.UnixTime, version.Creation, version.Owner = existing.Value.UnixTime, existing.Value.Creation, existing.Value.Owner
 	if !existing.Exists() {
 		if s.backend.IsFull() {
