@@ -96,7 +96,7 @@ func (s *Service) Start() (stop func()) {
 	}
 	waitForUpdate := s.store.SubscribeToTags()
 	running.Go(func() { s.recordBaselines(ctx, waitForUpdate) })
-	repeat(reportInterval, s.saveReports)
+	repeat(reportInterval, func(ctx context.Context) { s.saveReports(ctx) })
 	repeat(pollInterval, s.pauseFailingRollouts)
 	repeat(pollInterval, s.pollSockets)
 	repeat(pollInterval, func(ctx context.Context) { s.pollNodes(ctx, &running) })
@@ -107,7 +107,9 @@ func (s *Service) Start() (stop func()) {
 		running.Wait()
 		ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 		defer cancel()
-		s.saveReports(ctx)
+		for hasMore := true; hasMore; {
+			hasMore = s.saveReports(ctx)
+		}
 		s.pollSockets(ctx)
 		s.saveCheckpoint(ctx)
 	}

@@ -67,6 +67,8 @@ type robotRecord struct {
 	LeaseKey string `cbor:"9,keyasint,omitempty"`
 	// IsOutdated reports that later reports may have been lost, as in a restore.
 	IsOutdated bool `cbor:"10,keyasint,omitempty"`
+	// Template is set only in the stored form. It names the robot that has this one's State, PreviousVersions and Agent.
+	Template string `cbor:"11,keyasint,omitempty"`
 }
 
 // matchesRobot reports whether r is about the key of enrolled, and not about an earlier robot with its name.

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// reportInterval separates a node's writes of reports.
-	reportInterval = 250 * time.Millisecond
+	// reportInterval separates a node's writes of reports. With maxBatchSize, it bounds their rate for any number of
+	// sites, so that they do not delay leases and tags. Reports that wait are merged.
+	reportInterval = 200 * time.Millisecond
 	// maxSiteRecordSize and maxBatchSize together stay below etcd's limit on a request.
 	maxSiteRecordSize = 768 << 10
 	maxBatchSize      = 256 << 10
@@ -85,18 +86,19 @@ func (q *reportQueue) delaySite(site string, writtenBytes int) {
 	q.nextWriteTimes[site] = time.Now().Add(time.Duration(writtenBytes) * time.Second / siteWriteRate)
 }
 
-// saveReports writes the queued reports, many sites in each transaction. What it cannot write stays queued.
-func (s *Service) saveReports(ctx context.Context) {
+// saveReports writes one batch of the queued reports. It reports whether another call can write more.
+func (s *Service) saveReports(ctx context.Context) (hasMore bool) {
 	unwritten := s.reports.takeReports()
+	if len(unwritten) == 0 {
+		return false
+	}
 	defer s.reports.returnReports(unwritten)
 
-	findLayers := s.newLayerLookup(ctx)
-	for len(unwritten) > 0 {
-		if err := s.saveBatch(ctx, unwritten, findLayers); err != nil && !errors.Is(err, metadata.ErrConflict) {
-			s.config.Logger.Debug("status reports were not saved", "site_count", len(unwritten), "error", err)
-			return
-		}
+	if err := s.saveBatch(ctx, unwritten, s.newLayerLookup(ctx)); err != nil && !errors.Is(err, metadata.ErrConflict) {
+		s.config.Logger.Debug("status reports were not saved", "site_count", len(unwritten), "error", err)
+		return false
 	}
+	return len(unwritten) > 0
 }
 
 // saveBatch writes some sites of unwritten in one transaction, and deletes them from it.
@@ -113,12 +115,12 @@ func (s *Service) saveBatch(ctx context.Context, unwritten map[string]siteReport
 			return err
 		}
 		stored := s.sites.mirror.Get(site)
-		record := s.applyReports(site, stored.Value.adjustToFloor(counterFloor), reports, findLayers)
+		record := s.applyReports(site, stored.Value.adjustToFloor(counterFloor), reports, findLayers).deduplicate()
 		switch encoded := protocol.Marshal(record); {
 		case len(encoded) > maxSiteRecordSize:
 			s.config.Logger.Warn("a site's status exceeds the limit and was not saved", "site", site, "size", len(encoded), "limit", maxSiteRecordSize)
 			sizes[site] = len(encoded)
-		case slices.Equal(encoded, protocol.Marshal(stored.Value)):
+		case slices.Equal(encoded, protocol.Marshal(stored.Value.deduplicate())):
 			sizes[site] = 0
 		default:
 			transaction.If, transaction.Then = append(transaction.If, s.sites.table.IfUnchanged(stored)), append(transaction.Then, s.sites.table.Put(site, record))

@@ -10,15 +10,21 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// ListSiteVersions returns, for each site, references by digest to the images that its robots report. They may repeat.
-func (s *Service) ListSiteVersions(ctx context.Context) ([][]protocol.Reference, error) {
-	err := errors.Join(s.store.SyncRobots(ctx), s.sites.mirror.Sync(ctx))
-	names := s.store.ListSites()
-	sites := make([][]protocol.Reference, len(names))
-	for index, site := range names {
-		for _, member := range s.listMembers(site, 0) {
-			sites[index] = append(sites[index], listVersions(member.record.State)...)
+// ListSiteVersions returns, for each site, references by digest to the distinct images that its robots report. Every
+// node calls it for every tag that moves, so it does not copy the robots' records.
+func (s *Service) ListSiteVersions(ctx context.Context) (sites [][]protocol.Reference, err error) {
+	err = errors.Join(s.store.SyncRobots(ctx), s.sites.mirror.Sync(ctx))
+	for _, site := range s.sites.mirror.List() {
+		var versions []protocol.Reference
+		for name, robot := range site.Value.Robots {
+			for _, image := range robot.State.Images {
+				version := protocol.Reference{Repository: image.Reference.Repository, Digest: image.Digest}
+				if !slices.Contains(versions, version) && s.store.IsRobotActive(site.Key, name) {
+					versions = append(versions, version)
+				}
+			}
 		}
+		sites = append(sites, versions)
 	}
 	return sites, err
 }
