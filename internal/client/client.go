@@ -86,6 +86,9 @@ func newOrderedClient(config Config) (*Client, error) {
 		if err != nil {
 			return nil, err
 		}
+		if config.PrepareSocket != nil && !parsed.needsLookup {
+			parsed.targets[0].owner = client
+		}
 		client.endpoints.endpoints = append(client.endpoints.endpoints, parsed)
 	}
 	return client, nil

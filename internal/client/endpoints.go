@@ -34,6 +34,8 @@ type target struct {
 	// socketAddress is one of its IP addresses with the port, or the host:port of proxy.
 	socketAddress string
 	proxy         *url.URL
+	// owner is set if the client prepares its sockets. They may take their own path, so it shares no failures.
+	owner *Client
 }
 
 func (t target) String() string {
@@ -47,15 +49,17 @@ func (t target) String() string {
 	}
 }
 
-// targetFailureTimes maps the String of a target to the time.Time of its last failure. All clients of a process
+func (t target) formatKey() string { return fmt.Sprintf("%s %p", t, t.owner) }
+
+// targetFailureTimes maps target.formatKey to the time.Time of its last failure. All clients of a process
 // share it, so a command that changes its token waits for a failed node only once.
 var targetFailureTimes sync.Map
 
-func (t target) recordFailure() { targetFailureTimes.Store(t.String(), time.Now()) }
+func (t target) recordFailure() { targetFailureTimes.Store(t.formatKey(), time.Now()) }
 
 // getFailureTime returns the zero time unless t has failed within targetFailurePeriod.
 func (t target) getFailureTime() time.Time {
-	if stored, found := targetFailureTimes.Load(t.String()); found && time.Since(stored.(time.Time)) < targetFailurePeriod {
+	if stored, found := targetFailureTimes.Load(t.formatKey()); found && time.Since(stored.(time.Time)) < targetFailurePeriod {
 		return stored.(time.Time)
 	}
 	return time.Time{}
@@ -93,7 +97,7 @@ func parseEndpoint(text string, selectProxy func(*http.Request) (*url.URL, error
 		return nil, fmt.Errorf("invalid proxy %s: expected the scheme http, https or socks5", proxy.Redacted())
 	}
 	proxyAddress := net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), defaultProxyPorts[proxy.Scheme]))
-	return &endpoint{address: address, targets: []target{{address, proxyAddress, proxy}}}, nil
+	return &endpoint{address: address, targets: []target{{address: address, socketAddress: proxyAddress, proxy: proxy}}}, nil
 }
 
 // endpointList expands the configured endpoints to targets. It is safe for concurrent use.

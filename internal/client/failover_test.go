@@ -21,8 +21,9 @@ import (
 	"github.com/wisp-registry/wisp/internal/transport"
 )
 
-func TestIdleSessionEndsSoonAfterItsNodeLosesPower(t *testing.T) {
-	t.Parallel()
+// openSessionWithStandby returns an idle session, the relays of its two nodes by endpoint, and the number of running
+// protocol.WatchNodes requests.
+func openSessionWithStandby(t *testing.T) (*Session, map[string]*relay, *atomic.Int32) {
 	routes := http.NewServeMux()
 	server := startServer(t, routes, "127.0.0.1:0")
 	nodes := map[string]*relay{}
@@ -36,7 +37,7 @@ func TestIdleSessionEndsSoonAfterItsNodeLosesPower(t *testing.T) {
 	service, stop := standby.NewService(standby.Config{
 		Transport: transport.NewTransport(tlsConfig), ListEndpoints: func(context.Context) ([]string, error) { return endpoints, nil },
 	})
-	defer stop()
+	t.Cleanup(stop)
 
 	var pingCount, watcherCount atomic.Int32
 	routes.Handle(protocol.OpenSession.Pattern(), protocol.NewRawHandler(serveIdleSession))
@@ -46,17 +47,34 @@ func TestIdleSessionEndsSoonAfterItsNodeLosesPower(t *testing.T) {
 	})
 	routes.HandleFunc(protocol.WatchNodes.Pattern(), func(writer http.ResponseWriter, request *http.Request) {
 		watcherCount.Add(1)
+		defer watcherCount.Add(-1)
 		service.NewHandler().ServeHTTP(writer, request)
 	})
 
 	client := newTestClient(t, server, endpoints...)
 	session, err := client.OpenSession(t.Context(), protocol.LeaseRequest{})
 	require.NoError(t, err)
-	defer session.Close()
-	testenv.WaitUntil(t, func() bool { return watcherCount.Load() > 0 && pingCount.Load() > 8 })
+	t.Cleanup(session.Close)
+	testenv.WaitUntil(t, func() bool { return watcherCount.Load() == 2 && pingCount.Load() > 8 })
+	return session, nodes, &watcherCount
+}
 
+func TestIdleSessionAbandonsStandbyNodeThatLosesPower(t *testing.T) {
+	t.Parallel()
+	session, nodes, watcherCount := openSessionWithStandby(t)
+	delete(nodes, session.connection.baseURL)
+	for _, node := range nodes {
+		node.droppedCount.Store(1 << 20)
+	}
+	testenv.WaitUntil(t, func() bool { return watcherCount.Load() < 2 })
+	require.True(t, session.connection.isOpen())
+}
+
+func TestIdleSessionEndsSoonAfterItsNodeLosesPower(t *testing.T) {
+	t.Parallel()
+	session, nodes, _ := openSessionWithStandby(t)
 	nodes[session.connection.baseURL].droppedCount.Store(1 << 20)
-	_, err = session.Receive()
+	_, err := session.Receive()
 	require.Error(t, err)
 	require.ErrorIs(t, context.Cause(session.connection.lifetime), errNoResponse, "only the 80 s ping detected the failure")
 }

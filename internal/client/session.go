@@ -30,11 +30,12 @@ type Session struct {
 	maxIdleTime time.Duration
 }
 
-// OpenSession requests the site lease. The session lasts until ctx ends or Close is called.
-func (c *Client) OpenSession(ctx context.Context, request protocol.LeaseRequest) (*Session, error) {
+// OpenSession requests the site lease. The session lasts until ctx ends or Close is called. The registry may
+// answer watches right after a grant, or ignore them, so the caller must send them again.
+func (c *Client) OpenSession(ctx context.Context, request protocol.LeaseRequest, watches ...protocol.TagWatch) (*Session, error) {
 	var session *Session
 	err := c.retryCall(ctx, func(current *connection) (err error) {
-		session, err = openSession(ctx, current, request)
+		session, err = openSession(ctx, current, protocol.LeaderMessage{Lease: &request, Watch: watches, Version: protocol.SessionVersion})
 		return err
 	})
 	if err == nil && session.Decision.IsGranted {
@@ -43,12 +44,12 @@ func (c *Client) OpenSession(ctx context.Context, request protocol.LeaseRequest)
 	return session, err
 }
 
-func openSession(ctx context.Context, current *connection, request protocol.LeaseRequest) (*Session, error) {
+func openSession(ctx context.Context, current *connection, first protocol.LeaderMessage) (*Session, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	requestBody, output := io.Pipe()
 	context.AfterFunc(ctx, func() { output.CloseWithError(context.Cause(ctx)) })
 	session := &Session{output: output, lifetime: ctx, cancel: cancel, connection: current}
-	go func() { _ = session.Send(protocol.LeaderMessage{Lease: &request, Version: protocol.SessionVersion}) }() // Post reports the failure.
+	go func() { _ = session.Send(first) }() // Post reports the failure.
 	if err := session.readDecision(ctx, current, requestBody); err != nil {
 		session.Close()
 		return nil, err

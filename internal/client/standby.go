@@ -19,16 +19,18 @@ const (
 	// detects a failure.
 	standbyDelay = time.Second
 	// The delay after a standby connection ends doubles until one lasts for maxStandbyRetryDelay, because a NAT may
-	// drop each of them.
+	// drop each of them. The failure of a node resets it.
 	minStandbyRetryDelay, maxStandbyRetryDelay = 30 * time.Second, 4 * time.Hour
 )
+
+var errNodeFailed = errors.New("another node has reported the failure of this one")
 
 // keepStandby holds a protocol.WatchNodes stream on another node than that of primary, until ctx ends. Only that
 // node's pings keep it open, so a path with a short idle timeout gets none.
 func (c *Client) keepStandby(ctx context.Context, primary *connection) {
 	for delay := minStandbyRetryDelay; primary.options.heartbeatInterval == 0 && primary.waitUntilIdle(ctx) == nil; delay = min(2*delay, maxStandbyRetryDelay) {
 		startTime := time.Now()
-		if c.watchNodes(ctx, primary); time.Since(startTime) > maxStandbyRetryDelay {
+		if c.watchNodes(ctx, primary) || time.Since(startTime) > maxStandbyRetryDelay {
 			delay = minStandbyRetryDelay
 		}
 		if notify.Sleep(ctx, delay) != nil {
@@ -56,23 +58,42 @@ func (c *Client) dialOtherNode(ctx context.Context, current *connection, options
 	return (&hedgedDial{options: options, targets: targets}).runDial(ctx)
 }
 
-// watchNodes tests primary after each alert, until the standby connection fails or ctx ends.
-func (c *Client) watchNodes(ctx context.Context, primary *connection) {
+// watchNodes lets primary and a standby connection each report the failure of the other's node, until the standby
+// connection fails or ctx ends. It reports whether the node of that connection has failed.
+func (c *Client) watchNodes(ctx context.Context, primary *connection) (hasNodeFailed bool) {
 	options := primary.options
 	options.heartbeatInterval = transport.ServerPingInterval
 	standby, err := c.dialOtherNode(ctx, primary, options)
 	if err != nil {
-		return
+		return false
 	}
 	defer standby.close(net.ErrClosed)
 
-	body, err := protocol.WatchNodes.Open(ctx, standby, standby.baseURL, protocol.Empty{})
+	go c.receiveAlerts(standby.lifetime, primary, standby, func(isNamed bool) {
+		if isNamed {
+			standby.target.recordFailure()
+			standby.close(errNodeFailed)
+		} else {
+			standby.testConnection(false)
+		}
+	})
+	c.receiveAlerts(ctx, standby, primary, primary.testConnection)
+	return errors.Is(context.Cause(standby.lifetime), errNodeFailed)
+}
+
+// receiveAlerts starts handleAlert for each alert from source that may concern subject: one that names its endpoint or,
+// as behind a load balancer, none of the configured ones.
+func (c *Client) receiveAlerts(ctx context.Context, source, subject *connection, handleAlert func(isNamed bool)) {
+	body, err := protocol.WatchNodes.Open(ctx, source, source.baseURL, protocol.Empty{})
 	if err != nil {
 		return
 	}
 	defer body.Close()
 	for input, alert := bufio.NewReader(body), (protocol.NodeAlert{}); protocol.ReadFrame(input, &alert) == nil; {
-		go primary.testConnection(alert.Endpoint == primary.baseURL)
+		isConfigured := slices.ContainsFunc(c.endpoints.endpoints, func(e *endpoint) bool { return "https://"+e.address == alert.Endpoint })
+		if isNamed := alert.Endpoint == subject.baseURL; isNamed || !isConfigured {
+			go handleAlert(isNamed)
+		}
 	}
 }
 

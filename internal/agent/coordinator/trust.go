@@ -62,7 +62,12 @@ func (c *Coordinator) openSession(ctx context.Context, request protocol.LeaseReq
 		request.Status = buildCompleteStatus(snapshot.View)
 	}
 
-	session, err := c.config.Registry.OpenSession(ctx, request)
+	var first protocol.LeaderMessage
+	if request.Epoch != 0 { // A leader whose node has failed learns of a release one round trip earlier.
+		first, _ = newReporter().buildMessage(snapshot, false)
+		c.requestRetiredRecords(snapshot, first.Watch)
+	}
+	session, err := c.config.Registry.OpenSession(ctx, request, first.Watch...)
 	switch {
 	case err == nil:
 		c.requests.recordDecision(request, session.Decision)

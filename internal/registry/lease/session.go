@@ -85,6 +85,9 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 	}
 	trust := s.config.Metadata.GetTrustUpdate(caller.Site)
 	decision.TrustUpdate, current.trustVersion = trust.Subtract(first.Lease.TrustVersion), trust.Version()
+	if decision.TrustUpdate != nil || !decision.IsContinued {
+		first.Watch = nil // The robot repeats them once it knows which of its records are valid, and has made an offer.
+	}
 	policy := current.getPolicy()
 	current.policy.sent, current.policy.remainingBytes = policy, policy.RemainingBytes
 	if err := output.SendFrame(protocol.RegistryMessage{Decision: &decision, Uplink: &policy, Version: protocol.SessionVersion}); err != nil || !decision.IsGranted {
