@@ -14,7 +14,7 @@ const (
 )
 
 // CollectIfDue is EnforceLimits for the end of an update. A collection reads every image, so while the updates since the
-// last one have replaced little, this only retires the images beyond the count limit and the oldest excessImageCount.
+// last one fit the budget, this only retires the images beyond the count limit and the oldest excessImageCount.
 func (s *Store) CollectIfDue(ctx context.Context, excessImageCount int) (CollectResult, error) {
 	var isDue bool
 	var limitErr error
@@ -22,7 +22,7 @@ func (s *Store) CollectIfDue(ctx context.Context, excessImageCount int) (Collect
 		options, free, err := s.resolveLimits(current.Limits)
 		retiredCount, isModified := current.retireImages(excessImageCount)
 		isDue, limitErr = retiredCount > maxRetiredImageCount || !free.isAtLeast(options.MinFree) || current.hasUnreferencedContent() ||
-			current.ReplacedBytes >= options.BudgetBytes/deferredBudgetDivisor, err
+			current.ReplacedBytes >= max(options.BudgetBytes/deferredBudgetDivisor, options.BudgetBytes-current.SurplusBytes), err
 		return isModified
 	})
 

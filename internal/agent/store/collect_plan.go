@@ -35,6 +35,8 @@ type marker struct {
 	store    *Store
 	walker   manifest.Walker
 	unmarked objectSizes
+	// surplusBytes is set by markImages: the size of the objects that no ready image uses.
+	surplusBytes int64
 }
 
 func newMarker(source *Store, unmarked objectSizes) *marker {
@@ -88,13 +90,19 @@ func (s *state) isOlderImage(record manifestRecord) bool {
 }
 
 // markImages marks the current, pinned and previous images, and then returns the others, newest first. It
-// measures only the objects that the former do not use.
+// measures only the objects that the current ones do not use.
 func (m *marker) markImages(ctx context.Context, current *state, pinnedRoots []object.Digest) ([]olderImage, error) {
-	requiredRoots := slices.Clone(pinnedRoots)
 	for _, existing := range current.Pointers {
-		requiredRoots = append(requiredRoots, existing.Current.Manifest)
+		if err := m.markImage(ctx, HeldManifest{Manifest: existing.Current.Manifest}, nil); err != nil {
+			return nil, err
+		}
 	}
-	for _, root := range requiredRoots {
+	if err := m.store.measureObjects(ctx, m.unmarked); err != nil {
+		return nil, err
+	}
+	m.surplusBytes = m.unmarked.sumBytes()
+
+	for _, root := range pinnedRoots {
 		if err := m.markImage(ctx, HeldManifest{Manifest: root}, nil); err != nil {
 			return nil, err
 		}
@@ -107,9 +115,6 @@ func (m *marker) markImages(ctx context.Context, current *state, pinnedRoots []o
 		} else if err := m.markImage(ctx, record.HeldManifest, nil); ignoreAbsence(err) != nil || isDiskError(err) {
 			return nil, err
 		}
-	}
-	if err := m.store.measureObjects(ctx, m.unmarked); err != nil {
-		return nil, err
 	}
 	for _, image := range olderImages {
 		if err := m.markImage(ctx, image.HeldManifest, image.objects); err != nil && !errors.Is(err, object.ErrNotFound) {
@@ -125,6 +130,8 @@ type collectionPlan struct {
 	// unreferenced holds the objects that remain although no remaining image uses them.
 	unreferenced objectSizes
 	isReserved   map[object.Digest]bool
+	// surplusBytes is that of the marker, so it includes garbage.
+	surplusBytes int64
 }
 
 // planCollection requires the exclusive object lock.
@@ -144,10 +151,12 @@ func (s *Store) planCollection(ctx context.Context, options CollectOptions) (*co
 	if plan.unreferenced, err = s.scanObjects(ctx); err != nil {
 		return nil, err
 	}
-	olderImages, err := newMarker(s, plan.unreferenced).markImages(ctx, current, pinnedRoots)
+	imageMarker := newMarker(s, plan.unreferenced)
+	olderImages, err := imageMarker.markImages(ctx, current, pinnedRoots)
 	if err != nil {
 		return nil, err
 	}
+	plan.surplusBytes = imageMarker.surplusBytes
 	free, _, err := s.measureFilesystem()
 	if err != nil {
 		return nil, err
@@ -198,15 +207,16 @@ func (p *collectionPlan) discardObjects(objects objectSizes) (freed Space) {
 
 func (p *collectionPlan) applyToState(current *state) (isModified bool) {
 	unreferencedBytes, hasUnreferenced := p.unreferenced.sumBytes(), len(p.unreferenced) > 0
+	surplusBytes := p.surplusBytes - p.garbage.sumBytes()
 	if len(p.evicted) == 0 && unreferencedBytes == current.UnreferencedBytes && hasUnreferenced == current.HasUnreferencedContent &&
-		current.UnclaimedCount == 0 && current.ReplacedBytes == current.LastReplacedBytes {
+		current.UnclaimedCount == 0 && current.ReplacedBytes == current.LastReplacedBytes && current.SurplusBytes == surplusBytes {
 		return false
 	}
 	if unreferencedBytes > current.UnreferencedBytes {
 		current.UnreferencedAge = 0
 	}
 	current.UnreferencedBytes, current.HasUnreferencedContent = unreferencedBytes, hasUnreferenced
-	current.UnclaimedCount, current.ReplacedBytes = 0, current.LastReplacedBytes
+	current.UnclaimedCount, current.ReplacedBytes, current.SurplusBytes = 0, current.LastReplacedBytes, surplusBytes
 	current.Manifests = slices.DeleteFunc(current.Manifests, func(record manifestRecord) bool { return slices.Contains(p.evicted, record) })
 	return true
 }

@@ -148,9 +148,6 @@ func (s *Store) listOwnObjects(ctx context.Context, root, other object.Digest) (
 	sizes := objectSizes{}
 	walker := newSizeWalker(s, sizes)
 	walker.VisitPages = func(_ context.Context, pages []object.Digest) error {
-		if len(pages) > maxMeasuredPageCount {
-			return fmt.Errorf("%d pages differ", len(pages))
-		}
 		for _, page := range pages {
 			sizes[page] = typicalPageSize
 		}
@@ -169,6 +166,3 @@ func newSizeWalker(source object.Source, sizes objectSizes) *manifest.Walker {
 		return nil
 	}}
 }
-
-// maxMeasuredPageCount is the number of changed pages from which measuring them saves little over a collection.
-const maxMeasuredPageCount = 256

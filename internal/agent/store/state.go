@@ -28,6 +28,8 @@ type state struct {
 	// update, which passes to them with the next.
 	ReplacedBytes     int64 `json:"replaced_bytes,omitempty"`
 	LastReplacedBytes int64 `json:"last_replaced_bytes,omitempty"`
+	// SurplusBytes is the space that the last collection left beyond that of the ready images.
+	SurplusBytes int64 `json:"surplus_bytes,omitempty"`
 	// UnreferencedBytes is the size of the unreferenced content that the last collection kept.
 	UnreferencedBytes int64 `json:"unreferenced_bytes"`
 	// UnreferencedAge counts the new images that became ready since UnreferencedBytes last grew.

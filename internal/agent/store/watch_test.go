@@ -12,7 +12,9 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func openWatchedStore(t *testing.T, dataDirectory string) *store.Store {
@@ -130,4 +132,26 @@ func TestDeferredCollectionsKeepTheLimits(t *testing.T) {
 	_, err := s.CollectIfDue(t.Context(), 0)
 	require.NoError(t, err)
 	require.Equal(t, []string{"119"}, selectStored(t, s, "118", "119"))
+}
+
+func TestCollectionIsDeferredOnlyWhileTheBudgetHolds(t *testing.T) {
+	t.Parallel()
+	const budgetBytes, fileSize = 1 << 20, 100 << 10
+	s := openWatchedStore(t, t.TempDir())
+	require.NoError(t, s.SetLimits(store.Limits{BudgetBytes: new(int64(budgetBytes))}))
+
+	var contents []string
+	for index := range 16 {
+		image := storetest.NewImage()
+		contents = append(contents, string(testenv.GenerateContent(index, fileSize)))
+		image.AddFile(manifest.Entry{Path: "file"}, contents[index])
+		image.MakeReady(t, s, reference, 1)
+		openCount := countOpens(t, s, func() {
+			_, err := s.CollectIfDue(t.Context(), 0)
+			require.NoError(t, err)
+		})
+
+		require.False(t, index > 0 && index < 5 && openCount > 0, "update %d has run a collection", index)
+		require.LessOrEqual(t, len(selectStored(t, s, contents...)), 2+budgetBytes/fileSize)
+	}
 }
