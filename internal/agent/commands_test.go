@@ -125,7 +125,9 @@ func (r *testRobot) corruptFile(path string, size int) {
 	require.NoError(t, immutable.ClearFlag(objectPath))
 	require.NoError(t, os.Chmod(objectPath, 0o644))
 	require.NoError(t, os.WriteFile(objectPath, make([]byte, size), 0))
-	require.NoError(t, os.Chtimes(objectPath, info.ModTime(), info.ModTime()))
+	if err := os.Chtimes(objectPath, info.ModTime(), info.ModTime()); err != nil {
+		require.ErrorIs(t, err, os.ErrNotExist, "only a quarantine may precede this")
+	}
 }
 
 func (r *testRobot) getObjectPath(path string, size int) string {
