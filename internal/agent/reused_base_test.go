@@ -8,9 +8,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-func TestPlanWithBasesFromACancelledBuildIsResumedAfterARestart(t *testing.T) {
+func TestPlanWithBasesFromACancelledBuildIsResumedAfterARestartWithCorruptSegments(t *testing.T) {
 	s := startSite(t)
 	r := s.newRobot().startAgent("--follow", followedTag)
 	s.requireImage(followedTag, s.pushImage(followedTag, firstBuild), firstBuild, r)
@@ -37,8 +39,18 @@ func TestPlanWithBasesFromACancelledBuildIsResumedAfterARestart(t *testing.T) {
 	s.waitForUplinkBytes(2 * mebibyte)
 
 	r.stopAgent(syscall.SIGKILL)
+	partPaths, err := filepath.Glob(filepath.Join(r.directory, "agent/transfers/*/parts/*"))
+	require.NoError(t, err)
+	require.NotEmpty(t, partPaths)
+	for _, path := range partPaths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		copy(content, "corrupt")
+		require.NoError(t, os.WriteFile(path, content, 0))
+	}
+
 	s.isUplinkSlow.Store(false)
 	s.requireImage(followedTag, digest, files, r.startAgent("--follow", followedTag))
-	require.NotContains(t, readLog(), "is unusable")
-	s.requireUplinkBytes((12 + 1) * mebibyte)
+	require.NotContains(t, readLog(), "base is unusable")
+	s.requireUplinkBytes((12+1)*mebibyte + int64(len(partPaths))*protocol.SegmentSize)
 }

@@ -31,8 +31,8 @@ type download struct {
 	// isRequested reports that a robot requests the manifest and none has it. A download is also active as a successor,
 	// and for the prerequisite of another. An inactive one remains while its bytes count against the window.
 	isRequested, isActive bool
-	// endTime is when the download became inactive.
-	endTime time.Duration
+	// startTime and endTime are when the download became active and inactive.
+	startTime, endTime time.Duration
 	planning
 	sharing
 	// progress is nil unless this robot stores the current plan.
@@ -121,7 +121,7 @@ func (l *leader) activatePeerPlans() {
 func (l *leader) activateDownload(target Target) *download {
 	d := l.findDownload(target.Manifest)
 	if d == nil {
-		d = &download{target: target}
+		d = &download{target: target, startTime: l.now}
 		l.downloads = append(l.downloads, d)
 	}
 	if d.isActive = true; !target.Version.IsZero() && d.target.Version.IsZero() {
@@ -222,7 +222,9 @@ func (l *leader) handleDownloadFailure(d *download, result Result) {
 
 	switch {
 	case result.Outcome == ContentMissing:
-		l.finishPlan(d)
+		if !l.repairBasePlan(d) {
+			l.finishPlan(d)
+		}
 	case result.Outcome == EpochRefused && !l.config.IsStandalone:
 		l.HandleFailure(failure)
 	case result.Outcome == RobotFailed && len(l.view) > 1 && l.now >= l.election.failureYieldTime:

@@ -23,7 +23,7 @@ type offering struct {
 	offerTime, completionTime time.Duration
 }
 
-// updateOffer changes the offer when that is due. A running download gets the whole window instead.
+// updateOffer changes the offer when that is due.
 func (l *leader) updateOffer() {
 	offer := l.buildOffer()
 	if reflect.DeepEqual(offer, l.offer) {
@@ -34,7 +34,7 @@ func (l *leader) updateOffer() {
 	if l.now < l.completionTime+settlingPeriod {
 		interval = settlingOfferInterval
 	}
-	isWithdrawn := offer.InlineBytes == 0 && slices.ContainsFunc(l.downloads, (*download).isRecorded)
+	isWithdrawn := offer.InlineBytes < l.offer.InlineBytes && slices.ContainsFunc(l.downloads, (*download).isRecorded)
 	if l.offerTime == 0 || isWithdrawn || l.isDue(l.offerTime+interval) {
 		l.offer, l.offerTime = offer, l.now
 	}
@@ -42,8 +42,7 @@ func (l *leader) updateOffer() {
 
 func (l *leader) buildOffer() (offer protocol.PlanOffer) {
 	isWaiting := slices.ContainsFunc(l.transfers, func(transfer protocol.Transfer) bool { return len(l.listAbsentHolders(transfer)) > 0 })
-	isRunning := slices.ContainsFunc(l.downloads, func(d *download) bool { return d.isActive && d.isRecorded() })
-	if isWaiting || isRunning || !l.allowsInlineBytes() {
+	if isWaiting || !l.allowsInlineBytes() {
 		return offer
 	}
 
@@ -61,6 +60,9 @@ func (l *leader) buildOffer() (offer protocol.PlanOffer) {
 
 	slices.SortFunc(bases, object.Digest.Compare)
 	offer.Bases, offer.Codecs, offer.InlineBytes = bases, l.view.ListCommonCodecs(), protocol.MaxInlineBytes
+	if len(offer.Targets) == 1 && slices.ContainsFunc(l.downloads, func(d *download) bool { return d.isActive && d.isRecorded() }) {
+		offer.InlineBytes = 0 // No other tag can overtake that download, so it gets the whole window.
+	}
 	return offer
 }
 

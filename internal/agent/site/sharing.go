@@ -20,6 +20,8 @@ type sharing struct {
 	prerequisite *prerequisite
 	// reusedPlans have supplied their shared files, or cannot.
 	reusedPlans []object.Digest
+	// repairedPlans have had their one repairBasePlan.
+	repairedPlans []object.Digest
 }
 
 // prerequisite is the part of another manifest's plan that yields files of a download.
@@ -225,7 +227,41 @@ func (l *leader) shouldSwitch(d *download) bool {
 	if p == nil || !p.isCompared || p.state.Plan.Mode == protocol.PlanManifestOnly || current == nil || current.progress == nil {
 		return false
 	}
-	return p.state.countBytes(p.listMissing()) <= estimateBytes(current.progress.state, current.progress.listMissing())
+	return min(p.state.countBytes(p.listMissing()), p.state.Plan.OutputSize+p.state.PartSizes[0]) <= estimateBytes(current.progress.state, current.progress.listMissing())
+}
+
+// mayBeSuperseded reports whether the cost of a successor of d is about to be known, while the running credits still
+// keep the uplink busy. Further credits would add to the waste of a switch.
+func (l *leader) mayBeSuperseded(d *download) bool {
+	return l.inFlightBytes > WindowSize/3 && slices.ContainsFunc(l.downloads, func(next *download) bool {
+		isEvaluated := next.prerequisite != nil || next.progress != nil && next.progress.isCompared
+		return next.predecessor == d.target.Manifest && (next.isAccepted || !isEvaluated) && !l.isDue(next.startTime+l.challengeTimeout)
+	})
+}
+
+// repairBasePlan makes d wait for the parts of a cancelled plan that yielded its bases, and that have since lost some
+// segments. It reports whether there are any. Dropping the plan of d instead would repeat its bundles.
+func (l *leader) repairBasePlan(d *download) bool {
+	for _, plan := range l.view[0].Plans {
+		state, isStored := l.plans[plan.ID]
+		if !isStored || d.progress == nil || plan.Manifest == d.target.Manifest || slices.Contains(d.repairedPlans, plan.ID) ||
+			!slices.Contains(d.progress.state.Plan.Bases, plan.Manifest) || l.view.HasManifest(plan.Manifest) {
+			continue
+		}
+
+		parts, stored := protocol.NewPartSet(0, 1), state.listStoredSegments()
+		for index, size := range state.PartSizes {
+			if part := protocol.NewPartSet(index, index+1); size >= 0 && state.countBytes(part.Difference(stored)) <= max(size/2, maxSharedBytes) {
+				parts = parts.Union(part)
+			}
+		}
+		if !parts.Difference(state.Copies[l.view[0].Name].Present).IsEmpty() {
+			d.prerequisite = &prerequisite{protocol.SharedParts{Plan: plan.ID, Parts: parts}, plan.Manifest, true}
+			d.repairedPlans = append(d.repairedPlans, plan.ID)
+			return true
+		}
+	}
+	return false
 }
 
 // listRequiredSegments returns the segments of the plan of source that other downloads wait for.

@@ -37,8 +37,8 @@ type download struct {
 	bases *workspace
 	// restoredPageCount is the number of manifest pages that were requested singly.
 	restoredPageCount int
-	// reusedPlans have been decoded into bases.
-	reusedPlans []object.Digest
+	// reusedSegments has, by plan, the segments that were stored when it was decoded into bases.
+	reusedSegments map[object.Digest]protocol.SegmentSet
 }
 
 // runActions performs actions until ctx ends.
@@ -134,7 +134,7 @@ func (d *download) runJob(ctx context.Context, operation any, result *site.Resul
 		if err != nil {
 			return err
 		}
-		d.bases = bases
+		d.bases, d.reusedSegments = bases, map[object.Digest]protocol.SegmentSet{}
 	}
 
 	switch operation := operation.(type) {

@@ -18,7 +18,7 @@ func (d *download) decodeStoredBundles(ctx context.Context, planID object.Digest
 	present := d.config.Transfers.DescribePlans()[planID].Copies[d.coordinator.Snapshot().View[0].Name].Present
 	hasPart := func(index int) bool { return protocol.NewPartSet(index, index+1).Difference(present).IsEmpty() }
 	source := d.config.Transfers.FindTransfer(planID)
-	if source == nil || !hasPart(0) || slices.Contains(d.reusedPlans, planID) {
+	if source == nil || !hasPart(0) || present.Difference(d.reusedSegments[planID]).IsEmpty() {
 		return nil
 	}
 
@@ -35,7 +35,7 @@ func (d *download) decodeStoredBundles(ctx context.Context, planID object.Digest
 		return err
 	}
 
-	d.reusedPlans = append(d.reusedPlans, planID)
+	d.reusedSegments[planID] = present
 	return nil
 }
 

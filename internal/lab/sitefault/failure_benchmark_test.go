@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/immutable"
 	"github.com/wisp-registry/wisp/internal/lab/link"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -169,6 +170,7 @@ func BenchmarkRepair(b *testing.B) {
 		imageStore, err := store.OpenExisting(r.DataDirectory)
 		require.NoError(b, err)
 		path := imageStore.GetObjectPath(object.ComputeDigest(testenv.GenerateContent("library", megabyte)))
+		require.NoError(b, immutable.ClearFlag(path))
 		info, err := os.Stat(path)
 		require.NoError(b, err)
 		require.NoError(b, os.WriteFile(path, make([]byte, megabyte), 0))

@@ -37,7 +37,8 @@ const (
 type fileSizes map[string]int
 
 var (
-	linkSeed = flag.Uint64("link-seed", 0, "seed of the uplink's packet loss")
+	linkSeed   = flag.Uint64("link-seed", 0, "seed of the uplink's packet loss")
+	printsLogs = flag.Bool("print-logs", false, "print the logs of the agents also without a failure")
 
 	oldBuild = fileSizes{"library": 4 * mebibyte}
 	// newBuild is encoded as a delta against oldBuild.
@@ -88,7 +89,7 @@ func newSiteWithUplink(t testing.TB, buildWisp func(testing.TB) string, conditio
 func (s *testSite) stopProcesses() {
 	require.NoError(s, s.testbed.Close())
 	for _, r := range s.robots {
-		if log, err := os.ReadFile(r.LogPath); err == nil && s.Failed() {
+		if log, err := os.ReadFile(r.LogPath); err == nil && (s.Failed() || *printsLogs) {
 			s.Logf("log of %s:\n%s", r.Name, log)
 		}
 		require.NoError(s, r.disk.Close())

@@ -15,6 +15,8 @@ import (
 const (
 	// sampleCount small updates yield one median.
 	sampleCount = 5
+	// unchangedFileCount files are in every version of a small tag.
+	unchangedFileCount = 100
 	// buildInterval separates the releases of BenchmarkFrequentBuilds.
 	buildInterval = 10 * time.Second
 )
@@ -39,7 +41,11 @@ func startSiteWithSmallTags(b *testing.B) *testSite {
 func (s *testSite) timeSmallUpdates(tags []string, fileSize int) float64 {
 	s.Helper()
 	for _, tag := range tags {
-		s.pushImage(tag+"-next", fileSizes{fmt.Sprint(tag, s.site.Uplink().Traffic().Total().PayloadBytes): fileSize})
+		files := fileSizes{fmt.Sprint(tag, s.site.Uplink().Traffic().Total().PayloadBytes): fileSize}
+		for index := range unchangedFileCount {
+			files[fmt.Sprint(index, tag)] = 100
+		}
+		s.pushImage(tag+"-next", files)
 	}
 	time.Sleep(4 * time.Second) // The reports of the previous update end.
 
