@@ -64,8 +64,8 @@ type DiscardPlan struct{ Plan object.Digest }
 // EndDownload cancels the actions of a download, except its credits, and releases its bases. It has no Result.
 type EndDownload struct{}
 
-// WithdrawCredits cancels all credits, as the end of the lease does. It has no Result.
-type WithdrawCredits struct{}
+// WithdrawCredit cancels the Credit with the given action ID, as the end of the lease does. It has no Result.
+type WithdrawCredit struct{ ID uint64 }
 
 // CheckRegistry tests whether this robot reaches the registry.
 type CheckRegistry struct{}

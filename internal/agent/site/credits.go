@@ -2,10 +2,10 @@ package site
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
-	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -142,14 +142,22 @@ func (l *leader) withdrawCreditsIfHeld() {
 		return
 	}
 
-	l.startAction(object.Digest{}, WithdrawCredits{})
 	for _, d := range l.downloads {
-		if l.endDownload(d); d.progress != nil {
-			d.progress.inFlight = nil
+		l.withdrawCredits(d, nil)
+		l.endDownload(d)
+	}
+}
+
+// withdrawCredits cancels the credits of d that have none of the required segments. Those on the uplink are lost.
+func (l *leader) withdrawCredits(d *download, required protocol.SegmentSet) {
+	for _, id := range slices.Sorted(maps.Keys(l.pending)) {
+		action := l.pending[id]
+		if credit, isCredit := action.operation.(Credit); isCredit && action.download == d && !required.HasSegment(credit.Segments.Part, credit.Segments.FirstSegment) {
+			l.startAction(d.target.Manifest, WithdrawCredit{id})
+			l.finishCredit(d, action.progress, credit, Result{Outcome: RobotFailed})
+			delete(l.pending, id)
 		}
 	}
-	clear(l.pending)
-	l.inFlightBytes = 0
 }
 
 func (l *leader) finishCredit(d *download, p *planProgress, credit Credit, result Result) {

@@ -31,8 +31,10 @@ type download struct {
 	// isRequested reports that a robot requests the manifest and none has it. A download is also active as a successor,
 	// and for the prerequisite of another. An inactive one remains while its bytes count against the window.
 	isRequested, isActive bool
-	// startTime and endTime are when the download became active and inactive.
-	startTime, endTime time.Duration
+	// isSuperseded reports that the robots are switching to a successor.
+	isSuperseded bool
+	// endTime is when the download became inactive.
+	endTime time.Duration
 	planning
 	sharing
 	// progress is nil unless this robot stores the current plan.
@@ -121,7 +123,7 @@ func (l *leader) activatePeerPlans() {
 func (l *leader) activateDownload(target Target) *download {
 	d := l.findDownload(target.Manifest)
 	if d == nil {
-		d = &download{target: target, startTime: l.now}
+		d = &download{target: target}
 		l.downloads = append(l.downloads, d)
 	}
 	if d.isActive = true; !target.Version.IsZero() && d.target.Version.IsZero() {

@@ -260,7 +260,7 @@ func TestOfferTakesItsCreditFromTheWindowUntilItIsWithdrawn(t *testing.T) {
 	first := testPlan.convertContent(content{1})
 	m.Plans[testPlan.getID()].Copies["a"] = site.Copy{Present: first, Synced: first}
 	decision := m.stepAt(time.Second)
-	require.Zero(t, *decision.Update.Offer)
+	require.Zero(t, decision.Update.Offer.InlineBytes)
 	require.Zero(t, countCreditedBytes(decision))
 
 	m.HandleTransfersSaved(decision.Update.ID)

@@ -28,7 +28,7 @@ func (l *leader) listDemands() (demands []demand) {
 		}
 
 		wanted := []protocol.SegmentSet{l.listRequiredSegments(d)}
-		if d.isWhollyNeeded() && !l.mayBeSuperseded(d) {
+		if d.isWhollyNeeded() {
 			wanted = append(wanted, p.state.getAllSegments())
 		}
 		for _, segments := range wanted {

@@ -41,6 +41,10 @@ func (d *download) isWhollyNeeded() bool { return d.isRequested || !d.predecesso
 // stepSharing compares each new plan with the others, and decides whether robots switch to a later version.
 func (l *leader) stepSharing() {
 	for _, d := range l.downloads {
+		if d.isSuperseded && !d.isRequested {
+			l.withdrawCredits(d, l.listRequiredSegments(d))
+			d.isSuperseded = false
+		}
 		if !d.isActive {
 			continue
 		}
@@ -50,8 +54,8 @@ func (l *leader) stepSharing() {
 		if d.prerequisite != nil {
 			l.stepPrerequisite(d)
 		}
-		if d.isDormant() {
-			d.isAccepted = l.shouldSwitch(d)
+		if d.isDormant() && l.shouldSwitch(d) {
+			d.isAccepted, l.findDownload(d.predecessor).isSuperseded = true, true
 		}
 	}
 }
@@ -228,15 +232,6 @@ func (l *leader) shouldSwitch(d *download) bool {
 		return false
 	}
 	return min(p.state.countBytes(p.listMissing()), p.state.Plan.OutputSize+p.state.PartSizes[0]) <= estimateBytes(current.progress.state, current.progress.listMissing())
-}
-
-// mayBeSuperseded reports whether the cost of a successor of d is about to be known, while the running credits still
-// keep the uplink busy. Further credits would add to the waste of a switch.
-func (l *leader) mayBeSuperseded(d *download) bool {
-	return l.inFlightBytes > WindowSize/3 && slices.ContainsFunc(l.downloads, func(next *download) bool {
-		isEvaluated := next.prerequisite != nil || next.progress != nil && next.progress.isCompared
-		return next.predecessor == d.target.Manifest && (next.isAccepted || !isEvaluated) && !l.isDue(next.startTime+l.challengeTimeout)
-	})
 }
 
 // repairBasePlan makes d wait for the parts of a cancelled plan that yielded its bases, and that have since lost some

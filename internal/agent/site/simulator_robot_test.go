@@ -300,6 +300,13 @@ func (s *simulation) performAction(r *robot, action site.Action) {
 		s.callWithEpoch(r, result, operation.Epoch, 0, func(*site.Result) { r.describedParts[decodePlan(operation.Plan)] |= 1 << operation.Index })
 	case site.Credit:
 		s.startCredit(r, operation, result)
+	case site.WithdrawCredit:
+		sender := r.process
+		s.schedule(oneWayLatency, func() {
+			s.registry.queue = slices.DeleteFunc(s.registry.queue, func(queued queuedSegment) bool {
+				return queued.credit.process == sender && queued.credit.result.ID == operation.ID
+			})
+		})
 	case site.DiscardPlan:
 		r.plans = slices.DeleteFunc(slices.Clone(r.plans), func(stored plan) bool { return stored.getID() == operation.Plan })
 	}
@@ -341,7 +348,19 @@ func (s *simulation) searchSite(r *robot, operation site.SearchSite, result site
 }
 
 func (s *simulation) requestPlan(r *robot, request protocol.PlanRequest, result site.Result) {
-	s.callWithEpoch(r, result, request.Epoch, s.drawDuration(s.maxPlanningDelay), func(result *site.Result) { result.Plan = s.createPlan(r, request) })
+	s.callWithEpoch(r, result, request.Epoch, s.drawDuration(s.maxPlanningDelay), func(result *site.Result) {
+		result.Plan = s.createPlan(r, request)
+		if created := decodePlan(result.Plan); created.describe().OutputSize <= request.InlineBytes && s.random.IntN(2) == 0 {
+			result.InlineBytes, r.stored = created.describe().OutputSize, r.stored.add(newContent(created.files))
+			for _, file := range created.listFiles() {
+				for index := range fileSegmentCounts[file] {
+					var segment content
+					segment[file] = 1 << index
+					s.countCrossing(r, created.image, segment)
+				}
+			}
+		}
+	})
 }
 
 func (s *simulation) createPlan(r *robot, request protocol.PlanRequest) object.Digest {

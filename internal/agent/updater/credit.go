@@ -33,16 +33,19 @@ func (u *Updater) fetchDescriptor(ctx context.Context, operation site.FetchDescr
 // startCredit divides a credit into the requests that suit the client's connections.
 func (e *executor) startCredit(ctx context.Context, action site.Action, credit site.Credit) {
 	maxCount := e.config.Registry.PrepareDownload(credit.RemainingBytes, credit.Segments.SegmentCount)
-	leaseContext := e.getLeaseContext(ctx, credit.Epoch)
+	creditContext, cancel := context.WithCancel(e.getLeaseContext(ctx, credit.Epoch))
+	e.creditCancels.Store(action.ID, cancel)
 
 	e.runInBackground(ctx, action, func(*site.Result) error {
+		defer cancel()
+		defer e.creditCancels.Delete(action.ID)
 		var group errgroup.Group
 		for remaining := credit.Segments; remaining.SegmentCount > 0; {
 			next := credit
 			next.Segments, next.Segments.SegmentCount = remaining, min(maxCount, remaining.SegmentCount)
 			remaining.FirstSegment += maxCount
 			remaining.SegmentCount -= maxCount
-			group.Go(func() error { return markUnusable(e.readSegments(leaseContext, next)) })
+			group.Go(func() error { return markUnusable(e.readSegments(creditContext, next)) })
 		}
 		return group.Wait()
 	})
@@ -51,7 +54,7 @@ func (e *executor) startCredit(ctx context.Context, action site.Action, credit s
 // getLeaseContext returns a context that ends with the lease of epoch.
 func (e *executor) getLeaseContext(ctx context.Context, epoch uint64) context.Context {
 	if e.leaseContext == nil || e.leaseContext.Err() != nil || e.leaseEpoch != epoch {
-		e.leaseContext, e.cancelCredits = e.coordinator.WatchLease(ctx, epoch)
+		e.leaseContext, _ = e.coordinator.WatchLease(ctx, epoch) // The end of the lease releases it.
 		e.leaseEpoch = epoch
 	}
 	return e.leaseContext

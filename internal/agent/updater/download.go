@@ -18,10 +18,11 @@ type executor struct {
 	*Updater
 	running   sync.WaitGroup
 	downloads map[object.Digest]*download
-	// leaseContext ends with the lease of leaseEpoch, or with cancelCredits.
-	cancelCredits context.CancelFunc
-	leaseContext  context.Context
-	leaseEpoch    uint64
+	// creditCancels maps the ID of each running credit to its context.CancelFunc.
+	creditCancels sync.Map
+	// leaseContext ends with the lease of leaseEpoch.
+	leaseContext context.Context
+	leaseEpoch   uint64
 }
 
 // download holds the resources for the actions of one manifest.
@@ -43,7 +44,7 @@ type download struct {
 
 // runActions performs actions until ctx ends.
 func (u *Updater) runActions(ctx context.Context) {
-	e := &executor{Updater: u, downloads: map[object.Digest]*download{}, cancelCredits: func() {}}
+	e := &executor{Updater: u, downloads: map[object.Digest]*download{}}
 	defer e.running.Wait()
 
 	for ctx.Err() == nil {
@@ -75,8 +76,10 @@ func (e *executor) startAction(ctx context.Context, action site.Action) {
 			result.Shared, err = client.Call(lifetime, e.config.Registry, protocol.ComparePlans, operation.Request)
 			return markUnusable(err)
 		})
-	case site.WithdrawCredits:
-		e.cancelCredits()
+	case site.WithdrawCredit:
+		if cancel, isRunning := e.creditCancels.Load(operation.ID); isRunning {
+			cancel.(context.CancelFunc)()
+		}
 	case site.DiscardPlan:
 		e.removePlan(operation.Plan)
 	case site.EndDownload:
