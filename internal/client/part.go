@@ -14,6 +14,8 @@ type Credit struct {
 	FirstSegment, SegmentCount int
 	// Priority orders the credits of one Client. The lowest value is served first.
 	Priority uint64
+	// Withdrawn, once closed, ends the credit with an error after the segments that the registry has already sent.
+	Withdrawn <-chan struct{}
 }
 
 // ReadCredit downloads the segments of credit and passes each to receive, in order, once it is verified. receive

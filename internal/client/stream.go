@@ -46,8 +46,9 @@ type segmentReceiver struct {
 }
 
 type segmentResult struct {
-	data []byte
-	err  error
+	data        []byte
+	err         error
+	isWithdrawn bool
 }
 
 // addReceiver returns the connection's stream, which it opens if necessary, and the ID of a new credit.
@@ -155,6 +156,12 @@ func (s *creditStream) sendCredit(frame protocol.CreditFrame) {
 
 // readCredit requests the segments that download lacks, and passes them to it.
 func (c *connection) readCredit(ctx context.Context, download *segmentDownload) error {
+	select {
+	case <-download.Withdrawn:
+		return Permanent(context.Canceled)
+	default:
+	}
+
 	frame := download.buildFrame()
 	receiver := &segmentReceiver{make(chan segmentResult, min(frame.SegmentCount, maxBufferedSegments)), make(chan struct{})}
 	stream, id := c.addReceiver(receiver)
@@ -166,8 +173,11 @@ func (c *connection) readCredit(ctx context.Context, download *segmentDownload) 
 
 	frame.ID = id
 	stream.sendCredit(frame)
-	for !download.isComplete() {
-		if err := download.acceptResult(stream.waitForResult(ctx, receiver)); err != nil {
+	for withdrawn := download.Withdrawn; !download.isComplete(); {
+		if result := stream.waitForResult(ctx, receiver, withdrawn); result.isWithdrawn {
+			withdrawn = nil
+			stream.sendCredit(protocol.CreditFrame{ID: id})
+		} else if err := download.acceptResult(result); err != nil {
 			stream.sendCredit(protocol.CreditFrame{ID: id})
 			return err
 		}
@@ -176,8 +186,10 @@ func (c *connection) readCredit(ctx context.Context, download *segmentDownload) 
 }
 
 // waitForResult returns the segments that have arrived before it reports a failure, so that none is requested again.
-func (s *creditStream) waitForResult(ctx context.Context, receiver *segmentReceiver) segmentResult {
+func (s *creditStream) waitForResult(ctx context.Context, receiver *segmentReceiver, withdrawn <-chan struct{}) segmentResult {
 	select {
+	case <-withdrawn:
+		return segmentResult{isWithdrawn: true}
 	case result := <-receiver.results:
 		return result
 	case <-ctx.Done():

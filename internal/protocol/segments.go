@@ -18,7 +18,8 @@ type PartRequest struct {
 	Index int           `cbor:"6,keyasint,omitempty"`
 }
 
-// CreditFrame allows the registry to send a range of segments. Without SegmentCount, it withdraws the credit ID.
+// CreditFrame allows the registry to send a range of segments. Without SegmentCount, it withdraws the credit ID,
+// which then ends with a SegmentFrame.Error unless it is complete.
 type CreditFrame struct {
 	// ID is unique in its stream.
 	ID uint64 `cbor:"1,keyasint"`

@@ -64,7 +64,7 @@ type DiscardPlan struct{ Plan object.Digest }
 // EndDownload cancels the actions of a download, except its credits, and releases its bases. It has no Result.
 type EndDownload struct{}
 
-// WithdrawCredit cancels the Credit with the given action ID, as the end of the lease does. It has no Result.
+// WithdrawCredit makes the Credit with the given action ID end after the segments that are already sent. It has no Result.
 type WithdrawCredit struct{ ID uint64 }
 
 // CheckRegistry tests whether this robot reaches the registry.

@@ -143,19 +143,22 @@ func (l *leader) withdrawCreditsIfHeld() {
 	}
 
 	for _, d := range l.downloads {
-		l.withdrawCredits(d, nil)
-		l.endDownload(d)
+		if slices.ContainsFunc(slices.Collect(maps.Values(l.pending)), func(action pendingAction) bool { return action.download == d && !action.isWithdrawn }) {
+			l.withdrawCredits(d, nil)
+			l.endDownload(d)
+		}
 	}
 }
 
-// withdrawCredits cancels the credits of d that have none of the required segments. Those on the uplink are lost.
+// withdrawCredits ends the credits of d, except those for the required parts.
 func (l *leader) withdrawCredits(d *download, required protocol.SegmentSet) {
 	for _, id := range slices.Sorted(maps.Keys(l.pending)) {
 		action := l.pending[id]
-		if credit, isCredit := action.operation.(Credit); isCredit && action.download == d && !required.HasSegment(credit.Segments.Part, credit.Segments.FirstSegment) {
+		credit, isCredit := action.operation.(Credit)
+		if isCredit && action.download == d && !action.isWithdrawn && !required.HasSegment(credit.Segments.Part, credit.Segments.FirstSegment) {
 			l.startAction(d.target.Manifest, WithdrawCredit{id})
-			l.finishCredit(d, action.progress, credit, Result{Outcome: RobotFailed})
-			delete(l.pending, id)
+			action.isWithdrawn = true
+			l.pending[id] = action
 		}
 	}
 }

@@ -207,7 +207,7 @@ func (l *leader) handleResult(result Result) {
 		for _, other := range l.downloads {
 			l.handleDownloadFailure(other, result)
 		}
-	case result.Outcome > NothingMissing && d.isActive && (action.progress == nil || action.progress == d.progress):
+	case result.Outcome > NothingMissing && !action.isWithdrawn && d.isActive && (action.progress == nil || action.progress == d.progress):
 		l.handleDownloadFailure(d, result)
 	}
 }

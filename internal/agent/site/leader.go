@@ -53,6 +53,8 @@ type pendingAction struct {
 	download  *download
 	progress  *planProgress
 	operation any
+	// isWithdrawn marks a Credit whose failure is expected.
+	isWithdrawn bool
 }
 
 func (a pendingAction) isCredit() bool {

@@ -220,7 +220,21 @@ func (l *leader) listAbsentHolders(transfer protocol.Transfer) []string {
 	if !l.reachesHolder(transfer) {
 		names = slices.Concat(transfer.Holders, names)
 	}
+	if len(names) == 0 || l.storesAllSent(transfer) {
+		return nil
+	}
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(l.groupNames, name) })
+}
+
+// storesAllSent reports whether this robot, holder or not, has every segment of transfer that has crossed the uplink.
+func (l *leader) storesAllSent(transfer protocol.Transfer) bool {
+	if state, isStored := l.plans[transfer.Plan]; isStored {
+		return state.countBytes(transfer.Sent.Difference(state.Copies[l.view[0].Name].Present)) == 0
+	}
+	return transfer.Plan.IsZero() && slices.ContainsFunc(l.view[0].Plans, func(plan Plan) bool {
+		return plan.Manifest == transfer.Manifest && plan.IsComplete && plan.Mode == protocol.PlanComplete &&
+			!slices.ContainsFunc(l.plans[plan.ID].Plan.Bases, func(base object.Digest) bool { return !l.view.HasManifest(base) })
+	})
 }
 
 // reachesHolder reports whether a holder of transfer is in the group and still has the download.

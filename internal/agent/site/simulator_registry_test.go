@@ -261,6 +261,18 @@ func (s *simulation) startCredit(r *robot, credit site.Credit, result site.Resul
 	}, func() { s.endCredit(running, 0, site.RegistryFailed) })
 }
 
+// withdrawCredit has no effect on the segments that the node has written to its sockets.
+func (s *simulation) withdrawCredit(r *robot, id uint64) {
+	sender := r.process
+	s.schedule(oneWayLatency, func() {
+		for _, queued := range s.registry.queue {
+			if queued.credit.process == sender && queued.credit.result.ID == id && !s.registry.hasLargeBuffers {
+				s.endCredit(queued.credit, oneWayLatency, site.RegistryRefused)
+			}
+		}
+	})
+}
+
 func (s *simulation) recordSent(queued queuedSegment) {
 	credit := queued.credit
 	segments := protocol.SegmentRange{Part: credit.Segments.Part, FirstSegment: queued.index, SegmentCount: 1}

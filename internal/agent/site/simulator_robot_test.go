@@ -301,12 +301,7 @@ func (s *simulation) performAction(r *robot, action site.Action) {
 	case site.Credit:
 		s.startCredit(r, operation, result)
 	case site.WithdrawCredit:
-		sender := r.process
-		s.schedule(oneWayLatency, func() {
-			s.registry.queue = slices.DeleteFunc(s.registry.queue, func(queued queuedSegment) bool {
-				return queued.credit.process == sender && queued.credit.result.ID == operation.ID
-			})
-		})
+		s.withdrawCredit(r, operation.ID)
 	case site.DiscardPlan:
 		r.plans = slices.DeleteFunc(slices.Clone(r.plans), func(stored plan) bool { return stored.getID() == operation.Plan })
 	}

@@ -33,19 +33,18 @@ func (u *Updater) fetchDescriptor(ctx context.Context, operation site.FetchDescr
 // startCredit divides a credit into the requests that suit the client's connections.
 func (e *executor) startCredit(ctx context.Context, action site.Action, credit site.Credit) {
 	maxCount := e.config.Registry.PrepareDownload(credit.RemainingBytes, credit.Segments.SegmentCount)
-	creditContext, cancel := context.WithCancel(e.getLeaseContext(ctx, credit.Epoch))
-	e.creditCancels.Store(action.ID, cancel)
+	leaseContext, withdrawn := e.getLeaseContext(ctx, credit.Epoch), make(chan struct{})
+	e.withdrawals.Store(action.ID, withdrawn)
 
 	e.runInBackground(ctx, action, func(*site.Result) error {
-		defer cancel()
-		defer e.creditCancels.Delete(action.ID)
+		defer e.withdrawals.Delete(action.ID)
 		var group errgroup.Group
 		for remaining := credit.Segments; remaining.SegmentCount > 0; {
 			next := credit
 			next.Segments, next.Segments.SegmentCount = remaining, min(maxCount, remaining.SegmentCount)
 			remaining.FirstSegment += maxCount
 			remaining.SegmentCount -= maxCount
-			group.Go(func() error { return markUnusable(e.readSegments(creditContext, next)) })
+			group.Go(func() error { return markUnusable(e.readSegments(leaseContext, next, withdrawn)) })
 		}
 		return group.Wait()
 	})
@@ -60,7 +59,7 @@ func (e *executor) getLeaseContext(ctx context.Context, epoch uint64) context.Co
 	return e.leaseContext
 }
 
-func (u *Updater) readSegments(ctx context.Context, credit site.Credit) error {
+func (u *Updater) readSegments(ctx context.Context, credit site.Credit, withdrawn <-chan struct{}) error {
 	current, segments := u.config.Transfers.FindTransfer(credit.Plan), credit.Segments
 	if current == nil {
 		return transfer.ErrRemoved
@@ -72,6 +71,7 @@ func (u *Updater) readSegments(ctx context.Context, credit site.Credit) error {
 
 	request := client.Credit{
 		Epoch: credit.Epoch, Descriptor: descriptor, FirstSegment: segments.FirstSegment, SegmentCount: segments.SegmentCount, Priority: credit.Priority,
+		Withdrawn: withdrawn,
 	}
 	return u.config.Registry.ReadCredit(ctx, request, func(index int, data []byte) error {
 		if credit.IsRepeated {

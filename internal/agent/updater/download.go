@@ -18,8 +18,8 @@ type executor struct {
 	*Updater
 	running   sync.WaitGroup
 	downloads map[object.Digest]*download
-	// creditCancels maps the ID of each running credit to its context.CancelFunc.
-	creditCancels sync.Map
+	// withdrawals maps the ID of each running credit to its client.Credit.Withdrawn.
+	withdrawals sync.Map
 	// leaseContext ends with the lease of leaseEpoch.
 	leaseContext context.Context
 	leaseEpoch   uint64
@@ -77,8 +77,8 @@ func (e *executor) startAction(ctx context.Context, action site.Action) {
 			return markUnusable(err)
 		})
 	case site.WithdrawCredit:
-		if cancel, isRunning := e.creditCancels.Load(operation.ID); isRunning {
-			cancel.(context.CancelFunc)()
+		if withdrawn, isRunning := e.withdrawals.LoadAndDelete(operation.ID); isRunning {
+			close(withdrawn.(chan struct{}))
 		}
 	case site.DiscardPlan:
 		e.removePlan(operation.Plan)

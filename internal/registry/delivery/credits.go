@@ -106,7 +106,7 @@ func (s *stream) applyFrames(ctx context.Context, frames []protocol.CreditFrame)
 	var previous *credit
 	for _, frame := range frames {
 		if frame.SegmentCount == 0 {
-			s.removeCredit(frame.ID)
+			s.withdrawCredit(frame.ID)
 			continue
 		}
 		if err := s.selectPart(frame.Part); err != nil {
@@ -169,6 +169,15 @@ func (s *stream) addCredit(added *credit) error {
 	}
 	s.credits = append(s.credits, added)
 	return nil
+}
+
+// withdrawCredit ends an unfinished credit with an error, which tells the client that no further segment follows.
+func (s *stream) withdrawCredit(id uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if index := slices.IndexFunc(s.credits, func(candidate *credit) bool { return candidate.id == id }); index >= 0 {
+		s.credits[index] = &credit{id: id, part: &part{isLoaded: true}, err: protocol.Errorf(protocol.CodeConflict, "credit %d was withdrawn", id)}
+	}
 }
 
 func (s *stream) removeCredit(id uint64) {
