@@ -86,6 +86,8 @@ type SharedParts struct {
 	// Parts yields files that the compared plan yields too, and BaseParts files that resemble its other files.
 	Parts     SegmentSet `cbor:"2,keyasint,omitempty"`
 	BaseParts SegmentSet `cbor:"3,keyasint,omitempty"`
+	// PossibleBases has the parts of each file that resembles one of those only in size.
+	PossibleBases []SegmentSet `cbor:"4,keyasint,omitempty"`
 }
 
 // PageRequest names a manifest page.

@@ -33,6 +33,8 @@ type election struct {
 	hadLeader bool
 	// requestTime is when this robot became a challenger.
 	requestTime time.Duration
+	// requestPeerCount is the number of peers that its latest request named.
+	requestPeerCount int
 
 	// attemptCount and lastAttempt describe all members' unsuccessful requests since a leader was connected.
 	attemptCount   int
@@ -63,6 +65,7 @@ func (m *Machine) BuildLeaseRequest() protocol.LeaseRequest {
 		return request
 	}
 
+	m.election.requestPeerCount = len(request.Peers)
 	// A peer that reaches the site's leader supplies this robot too.
 	hasRelay := slices.ContainsFunc(m.view, func(member Member) bool { return member.Lease.Leader != "" })
 	request.AcceptsIsolation = m.election.refusalTime != 0 && m.now >= m.getIsolationTime() && !hasRelay

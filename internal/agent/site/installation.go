@@ -11,7 +11,8 @@ import (
 const (
 	// maxInstallBackoff bounds how long a robot overlooks content that has returned without a change of its sources.
 	maxInstallBackoff = 5 * time.Minute
-	// maxInstallFailureBackoff bounds the recovery time after a local failure, such as a full disk.
+	// maxInstallFailureBackoff bounds the recovery time after a local failure, such as a full disk, or after a
+	// failure to reach a robot that has the image.
 	maxInstallFailureBackoff = 15 * time.Second
 )
 
@@ -78,6 +79,9 @@ func (m *Machine) stepRequests() {
 			if isUnchanged := reflect.DeepEqual(current, r.sources); !isUnchanged || m.isDue(r.retryTime) {
 				m.lastID++
 				r.running, r.sources, r.ExhaustedPlans = Installation{m.lastID, isUnchanged}, current, nil
+				if !isUnchanged {
+					r.attemptCount = 0
+				}
 			}
 		}
 
@@ -92,7 +96,9 @@ func (m *Machine) finishInstallation(r *requestState, result Result) {
 
 	limit := maxInstallFailureBackoff
 	if result.Outcome == ContentMissing {
-		limit, r.Failure, r.ExhaustedPlans = maxInstallBackoff, "", result.ExhaustedPlans
+		if r.Failure, r.ExhaustedPlans = "", result.ExhaustedPlans; len(r.sources.holderNames) == 0 {
+			limit = maxInstallBackoff
+		}
 		if !result.MissingObject.IsZero() {
 			r.MissingObject = result.MissingObject
 		}

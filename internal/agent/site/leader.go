@@ -162,5 +162,10 @@ func (l *leader) updateGroup() {
 // cannot get.
 func (l *leader) expectsChallenge() bool {
 	maps.DeleteFunc(l.departureTimes, func(_ string, departureTime time.Duration) bool { return l.isDue(departureTime + l.challengeTimeout) })
-	return len(l.departureTimes) > len(l.group) || l.wasRefused && !l.isDue(l.grantTime+l.challengeTimeout)
+	hasShrunk := len(l.view) <= l.election.requestPeerCount && l.hasAbsentHolders()
+	return len(l.departureTimes) > len(l.group) || (l.wasRefused || hasShrunk) && !l.isDue(l.grantTime+l.challengeTimeout)
+}
+
+func (l *leader) hasAbsentHolders() bool {
+	return slices.ContainsFunc(l.transfers, func(transfer protocol.Transfer) bool { return len(l.listAbsentHolders(transfer)) > 0 })
 }

@@ -41,8 +41,7 @@ func (l *leader) updateOffer() {
 }
 
 func (l *leader) buildOffer() (offer protocol.PlanOffer) {
-	isWaiting := slices.ContainsFunc(l.transfers, func(transfer protocol.Transfer) bool { return len(l.listAbsentHolders(transfer)) > 0 })
-	if isWaiting || !l.allowsInlineBytes() {
+	if l.hasAbsentHolders() || !l.allowsInlineBytes() {
 		return offer
 	}
 

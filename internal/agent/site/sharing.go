@@ -10,6 +10,9 @@ import (
 // maxSharedBytes is how much two plans may have in common. Avoiding less would delay a small update by round trips.
 const maxSharedBytes = 64 << 10
 
+// maxSpeculativeBytes, about one bundle, are downloaded to finish a file that may be a base.
+const maxSpeculativeBytes = 4 << 20
+
 // sharing is the state by which a download avoids the files that another plan delivers.
 type sharing struct {
 	// predecessor is zero unless the target is only the next version of that manifest, which robots still install.
@@ -155,7 +158,7 @@ func (l *leader) precedesNewPlans(state PlanState) bool {
 	case d != nil && d.isActive && d.progress != nil && d.planID == state.Plan.ID:
 		return d.progress.isCompared || d.progress.isComparing
 	default:
-		return state.countBytes(state.listStoredSegments()) > maxSharedBytes
+		return !l.listRequestedSegments(state).Difference(protocol.NewPartSet(0, 1)).IsEmpty()
 	}
 }
 
@@ -176,6 +179,12 @@ func (l *leader) finishComparison(d *download, result Result) {
 			continue
 		}
 
+		for _, parts := range shared.PossibleBases {
+			if l.isWorthFinishing(d, state, parts) {
+				shared.BaseParts = shared.BaseParts.Union(parts)
+			}
+		}
+
 		// A base is not worth more than the plan that it would shorten.
 		missing := shared.BaseParts.Difference(shared.Parts).Difference(state.Copies[l.view[0].Name].Present)
 		if estimateBytes(state, missing) > estimateBytes(d.progress.state, d.progress.listMissing()) {
@@ -189,6 +198,24 @@ func (l *leader) finishComparison(d *download, result Result) {
 		}
 	}
 	d.progress.isCompared = true
+}
+
+// isWorthFinishing reports whether d waits for the parts of a file of another version that may be no base at all. If it
+// is one, its requested bytes would cross again. If it is not, its remaining bytes are wasted.
+func (l *leader) isWorthFinishing(d *download, state PlanState, parts protocol.SegmentSet) bool {
+	source, requested := l.findDownload(state.Plan.Manifest), l.listRequestedSegments(state)
+	requestedBytes := state.countBytes(parts.Intersection(requested))
+	return (source == nil || source.target.Repository == d.target.Repository) &&
+		requestedBytes > maxSharedBytes && estimateBytes(state, parts.Difference(requested)) <= max(requestedBytes, maxSpeculativeBytes)
+}
+
+// listRequestedSegments returns the segments of a plan that a robot stores, or that are on their way.
+func (l *leader) listRequestedSegments(state PlanState) protocol.SegmentSet {
+	segments := state.listStoredSegments()
+	if d := l.findDownload(state.Plan.Manifest); d != nil && d.planID == state.Plan.ID && d.progress != nil {
+		return segments.Union(d.progress.inFlight)
+	}
+	return segments
 }
 
 // stepPrerequisite ends the prerequisite of d once the site has its files, or cannot get them from that plan.

@@ -33,9 +33,12 @@ func (s *Service) comparePlans(ctx context.Context, request protocol.ComparisonR
 			return nil, err
 		}
 
-		similar := findSimilarFiles(ctx, s.config.Packs, stored.listLargeOutputs(other.indexOutputs()), other.listLargeOutputs(required))
+		similar, possible := findSimilarFiles(ctx, s.config.Packs, stored.listLargeOutputs(other.indexOutputs()), other.listLargeOutputs(required))
 		parts := protocol.SharedParts{Plan: otherID, Parts: other.selectParts(slices.Collect(maps.Keys(required))), BaseParts: other.selectParts(similar)}
-		if !parts.Parts.IsEmpty() || !parts.BaseParts.IsEmpty() {
+		for _, digest := range possible {
+			parts.PossibleBases = append(parts.PossibleBases, other.selectParts([]object.Digest{digest}))
+		}
+		if !parts.Parts.IsEmpty() || len(similar)+len(possible) > 0 {
 			shared = append(shared, parts)
 		}
 	}

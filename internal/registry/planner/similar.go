@@ -29,20 +29,25 @@ func (p *storedPlan) listLargeOutputs(excluded map[object.Digest][]int) (files [
 	return files
 }
 
-// findSimilarFiles returns those of candidates that would be good bases for large files.
-func findSimilarFiles(ctx context.Context, source object.Source, files, candidates []object.Info) (similar []object.Digest) {
+// findSimilarFiles returns those of candidates that would be good bases for large files, and those that may be although
+// the samples differ, as they do after an edit of a compressed file.
+func findSimilarFiles(ctx context.Context, source object.Source, files, candidates []object.Info) (similar, possible []object.Digest) {
 	for _, file := range files[:min(len(files), maxSimilarFileCount)] {
 		measureDistance := func(other object.Info) int64 { return max(other.Size-file.Size, file.Size-other.Size) }
 		slices.SortStableFunc(candidates, func(left, right object.Info) int { return cmp.Compare(measureDistance(left), measureDistance(right)) })
 
 		for _, candidate := range candidates[:min(len(candidates), similarCandidateCount)] {
-			if measureDistance(candidate) <= file.Size/2 && haveEqualSamples(ctx, source, file, candidate) {
+			if measureDistance(candidate) > file.Size/2 {
+				break
+			}
+			if haveEqualSamples(ctx, source, file, candidate) {
 				similar = append(similar, candidate.Digest)
 				break
 			}
+			possible = append(possible, candidate.Digest)
 		}
 	}
-	return similar
+	return similar, possible
 }
 
 // haveEqualSamples reports whether half of the samples of two files are equal, at the same distance from their starts
