@@ -59,7 +59,7 @@ func (m *Machine) BuildLeaseRequest() protocol.LeaseRequest {
 		IsStalled: m.view[0].IsStalled(), IsIsolated: m.config.IsIsolated,
 	}
 	if m.leader != nil {
-		m.leader.hasSession = false
+		m.leader.prepareReconnection()
 		request.Epoch, request.IsIsolated, request.Transfers = m.lease.Epoch, m.lease.IsIsolated, m.leader.appendUpdate()
 		m.leader.sessionUpdateID = request.Transfers.ID
 		return request

@@ -19,6 +19,8 @@ type planProgress struct {
 	// credited has the segments that this leader has requested, and inFlight those whose Credit is running.
 	credited, inFlight    protocol.SegmentSet
 	isDescriptorRequested map[int]bool
+	// unlogged has the segments that were in flight at a reconnection, after which a takeover does not ask their senders.
+	unlogged protocol.SegmentSet
 	// priorityBytes is the Credit.Priority of the latest credit.
 	priorityBytes int64
 

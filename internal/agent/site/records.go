@@ -56,6 +56,20 @@ func (m *Machine) HandleTransfersSaved(updateID uint64) {
 	}
 }
 
+// prepareReconnection adds the running credits to the records, because the request must state all that may have been sent.
+func (l *leader) prepareReconnection() {
+	l.hasSession = false
+	for _, d := range l.downloads {
+		if p := d.progress; p != nil {
+			p.unlogged = p.unlogged.Union(p.inFlight)
+		}
+		if record := findTransfer(l.transfers, d.target.Manifest); d.isRecorded() && record.Plan == d.planID {
+			record.Sent = record.Sent.Union(d.progress.unlogged)
+			l.setTransfer(record)
+		}
+	}
+}
+
 func (l *leader) handleReconnection() {
 	l.hasSession, l.isSilent = true, false
 	l.HandleTransfersSaved(l.sessionUpdateID)

@@ -68,7 +68,7 @@ func (l *leader) comparePlan(d *download) {
 	p := d.progress
 	switch {
 	case p.isComparing, p.isCompared && (!d.isWhollyNeeded() || p.isComplete || p.hasBundleCredit):
-	case !l.listRequiredSegments(d).IsEmpty() || l.isRecordedPlan(p.state.Plan):
+	case p.isCompared && !l.listRequiredSegments(d).IsEmpty() || l.isRecordedPlan(p.state.Plan):
 		p.isCompared = true
 	case p.state.countBytes(p.state.getAllSegments()) <= maxSharedBytes || p.state.Plan.Mode == protocol.PlanManifestOnly:
 		p.isCompared = true
@@ -143,6 +143,13 @@ func (l *leader) listOtherPlans(d *download) (planIDs []object.Digest) {
 			planIDs = append(planIDs, planID)
 		}
 	}
+	for _, transfer := range l.transfers { // A reachable holder may not have announced its plan yet.
+		_, isStored := l.plans[transfer.Plan]
+		if !isStored && !transfer.Plan.IsZero() && transfer.Manifest != d.target.Manifest && slices.ContainsFunc(transfer.Holders, l.view.hasMember) &&
+			!slices.Contains(d.reusedPlans, transfer.Plan) && !slices.Contains(d.progress.comparedPlans, transfer.Plan) {
+			planIDs = append(planIDs, transfer.Plan)
+		}
+	}
 	slices.SortFunc(planIDs, object.Digest.Compare)
 	return planIDs[:min(len(planIDs), protocol.MaxComparedPlans)]
 }
@@ -157,6 +164,8 @@ func (l *leader) precedesNewPlans(state PlanState) bool {
 		return true
 	case d != nil && d.isActive && d.progress != nil && d.planID == state.Plan.ID:
 		return d.progress.isCompared || d.progress.isComparing
+	case d != nil && d.isWhollyNeeded() && d.progress == nil && d.planCount == 0:
+		return false
 	default:
 		return !l.listRequestedSegments(state).Difference(protocol.NewPartSet(0, 1)).IsEmpty()
 	}
@@ -175,7 +184,11 @@ func (l *leader) finishComparison(d *download, result Result) {
 
 	for _, shared := range result.Shared {
 		state, isStored := l.plans[shared.Plan]
-		if !isStored {
+		if index := slices.IndexFunc(l.transfers, func(transfer protocol.Transfer) bool { return transfer.Plan == shared.Plan }); !isStored {
+			if index >= 0 && !shared.Parts.IsEmpty() {
+				l.waitForParts(d, shared, l.transfers[index].Manifest)
+				return
+			}
 			continue
 		}
 
@@ -191,13 +204,17 @@ func (l *leader) finishComparison(d *download, result Result) {
 			shared.BaseParts = nil
 		}
 		if shared.Parts = shared.Parts.Union(shared.BaseParts); state.countBytes(shared.Parts) > maxSharedBytes {
-			l.discardPlan(d)
-			shared.Parts = shared.Parts.Union(protocol.NewPartSet(0, 1))
-			d.prerequisite = &prerequisite{SharedParts: shared, manifest: state.Plan.Manifest}
+			l.waitForParts(d, shared, state.Plan.Manifest)
 			return
 		}
 	}
 	d.progress.isCompared = true
+}
+
+func (l *leader) waitForParts(d *download, shared protocol.SharedParts, manifest object.Digest) {
+	l.discardPlan(d)
+	shared.Parts = shared.Parts.Union(protocol.NewPartSet(0, 1))
+	d.prerequisite = &prerequisite{SharedParts: shared, manifest: manifest}
 }
 
 // isWorthFinishing reports whether d waits for the parts of a file of another version that may be no base at all. If it
@@ -222,12 +239,14 @@ func (l *leader) listRequestedSegments(state PlanState) protocol.SegmentSet {
 func (l *leader) stepPrerequisite(d *download) {
 	required, source := d.prerequisite, l.findDownload(d.prerequisite.manifest)
 	state, isStored := l.plans[required.Plan]
-	if !isStored || l.view.HasManifest(required.manifest) {
-		d.prerequisite = nil
+	if source != nil && (isStored || source.planCount > 0) && (source.prerequisite != nil || source.isStarted() && source.planID != required.Plan) {
+		d.prerequisite, d.reusedPlans = nil, append(d.reusedPlans, required.Plan)
 		return
 	}
-	if source != nil && (source.prerequisite != nil || source.isStarted() && source.planID != required.Plan) {
-		d.prerequisite, d.reusedPlans = nil, append(d.reusedPlans, required.Plan)
+	if !isStored || l.view.HasManifest(required.manifest) {
+		if source == nil || !l.isLoadingRecordedPlan(source) {
+			d.prerequisite = nil
+		}
 		return
 	}
 

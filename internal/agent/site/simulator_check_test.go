@@ -18,10 +18,11 @@ const (
 
 // checker observes the uplink and the disks. It reads no state of a machine.
 type checker struct {
-	crossed        content
-	crossedByImage [len(images)]content
-	sentPlans      map[plan]bool
-	repeatedCount  int
+	// unsent is what the largest group needs, and has not crossed.
+	crossed, unsent content
+	crossedByImage  [len(images)]content
+	sentPlans       map[plan]bool
+	repeatedCount   int
 	// activityTime is when the uplink last carried a segment, or had a reason not to.
 	activityTime    time.Duration
 	longestIdleTime time.Duration
@@ -70,7 +71,7 @@ func (s *simulation) checkPromises() {
 	case s.repeatedCount > s.faultCount*maxRepeatedSegments:
 		s.violation = fmt.Errorf("at %s, %d segments have crossed the uplink twice after %d faults", s.now, s.repeatedCount, s.faultCount)
 	case idleTime > s.computeIdleLimit():
-		s.violation = fmt.Errorf("at %s, the uplink has been idle for %s although the site could download", s.now, idleTime)
+		s.violation = fmt.Errorf("at %s, the uplink has been idle for %s although the site could download %x", s.now, idleTime, s.unsent)
 	case s.now > maxConvergenceTime:
 		s.violation = fmt.Errorf("at %s, a robot lacks an image", s.now)
 	}
@@ -125,7 +126,8 @@ func (s *simulation) expectsProgress() bool {
 		}
 	}
 	needed = needed.subtract(held)
-	return needed.subtract(s.crossed) != content{} || needed != content{} && len(group) == len(s.robots)
+	s.unsent = needed.subtract(s.crossed)
+	return s.unsent != content{} || needed != content{} && len(group) == len(s.robots)
 }
 
 // mayAwaitHolders reports whether the group cannot know which segments of an image absent robots hold: a node has lost

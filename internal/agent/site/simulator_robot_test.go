@@ -1,6 +1,7 @@
 package site_test
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -93,7 +94,7 @@ func (s *simulation) endFault(r *robot) {
 	}
 	if r.faultState = (faultState{}); r.process == nil {
 		r.process = &process{startTime: s.now, contacts: make([]contact, len(s.robots)), describedParts: map[plan]uint{}}
-		r.machine = site.NewMachine(site.Config{HolderTimeout: s.holderTimeout, Random: s.random})
+		r.machine = site.NewMachine(site.Config{HolderTimeout: s.holderTimeout, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0))})
 		for _, index := range r.pending {
 			r.machine.AddRequest(getTarget(index))
 		}

@@ -136,7 +136,7 @@ func (l *leader) updateHolders() {
 		}
 
 		record := findTransfer(l.transfers, d.target.Manifest)
-		record.Sent = p.held.Union(p.credited).Union(p.withheld)
+		record.Sent = p.held.Union(p.unlogged).Union(p.withheld)
 		l.updateRecordedWithheld(p, &record)
 		if !l.expectsChallenge() {
 			l.replaceHolders(d, &record)
