@@ -67,10 +67,17 @@ func newLeader(m *Machine, transfers []protocol.Transfer) *leader {
 		Machine: m, grantTime: m.now, hasSession: true, challengeTimeout: min(max(challengeInterval, 2*(m.now-m.election.requestTime)), maxChallengeTimeout),
 		departureTimes: map[string]time.Duration{}, pending: map[uint64]pendingAction{}, switchedSeries: map[uint32]bool{},
 		offering: offering{completionTime: m.now},
-		window:   window{repeatableBytes: WindowSize, readmissionOffsets: map[string]int64{}},
+		window:   window{repeatableBytes: WindowSize, readmissionOffsets: map[string]int64{}, unrecordedSizes: map[object.Digest]int64{}},
 	}
 	l.wasRefused = m.election.refusalTime != 0 && !m.lease.IsIsolated
 	l.inheritRecords(transfers)
+	for _, target := range listMissingTargets(m.view) {
+		if !slices.ContainsFunc(transfers, func(transfer protocol.Transfer) bool {
+			return transfer.Manifest == target.Manifest || !transfer.Plan.IsZero()
+		}) {
+			l.unrecordedSizes[target.Manifest] = -1
+		}
+	}
 	return l
 }
 

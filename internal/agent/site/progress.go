@@ -82,6 +82,9 @@ func (l *leader) isBlocked(d *download) bool {
 // updateProgress applies the current copies of the plan of d.
 func (l *leader) updateProgress(d *download) {
 	state, isStored := l.plans[d.planID]
+	if _, found := l.unrecordedSizes[d.target.Manifest]; found && isStored {
+		l.unrecordedSizes[d.target.Manifest] = estimateBytes(state, state.getAllSegments())
+	}
 	switch {
 	case !isStored && !d.isActive && l.view.HasManifest(d.target.Manifest):
 		return
@@ -225,7 +228,7 @@ func (l *leader) releaseSmallGaps() {
 		return
 	}
 
-	totalBytes := byteCount
+	totalBytes := byteCount + l.countUnrecordedBytes(gaps)
 	for _, transfer := range l.transfers {
 		if !slices.ContainsFunc(gaps, func(d *download) bool { return d.planID == transfer.Plan }) {
 			totalBytes += l.countGapBytes(transfer)
@@ -243,6 +246,17 @@ func (l *leader) releaseSmallGaps() {
 			l.measureWithheld(d)
 		}
 	}
+}
+
+// countUnrecordedBytes returns how much the previous leader may have requested, without a record, of the downloads
+// that are not among gaps. Beside a running record, limitUnrecordedBytes has kept that outside of the window.
+func (l *leader) countUnrecordedBytes(gaps []*download) (byteCount int64) {
+	for manifest, size := range l.unrecordedSizes {
+		if d := l.findDownload(manifest); !slices.Contains(gaps, d) && (size >= 0 || d != nil && d.hasJob) {
+			byteCount += int64(min(uint64(size), WindowSize))
+		}
+	}
+	return max(0, byteCount-maxUnrecordedBytes)
 }
 
 // countGapBytes returns an upper bound of the bytes of a record that have crossed the uplink, and that the group lacks.

@@ -245,7 +245,10 @@ func (l *leader) storesAllSent(transfer protocol.Transfer) bool {
 	if state, isStored := l.plans[transfer.Plan]; isStored {
 		return state.countBytes(transfer.Sent.Difference(state.Copies[l.view[0].Name].Present)) == 0
 	}
-	return transfer.Plan.IsZero() && slices.ContainsFunc(l.view[0].Plans, func(plan Plan) bool {
+	if !transfer.Plan.IsZero() {
+		return transfer.Sent.Difference(protocol.NewPartSet(0, 1)).IsEmpty()
+	}
+	return slices.ContainsFunc(l.view[0].Plans, func(plan Plan) bool {
 		return plan.Manifest == transfer.Manifest && plan.IsComplete && plan.Mode == protocol.PlanComplete &&
 			!slices.ContainsFunc(l.plans[plan.ID].Plan.Bases, func(base object.Digest) bool { return !l.view.HasManifest(base) })
 	})

@@ -192,17 +192,24 @@ func (l *leader) finishComparison(d *download, result Result) {
 			continue
 		}
 
+		// A base is not worth more than the plan that it would shorten.
+		isTooLarge := func(parts protocol.SegmentSet) bool {
+			missing := parts.Difference(shared.Parts).Difference(state.Copies[l.view[0].Name].Present)
+			return estimateBytes(state, missing) > estimateBytes(d.progress.state, d.progress.listMissing())
+		}
+		if isTooLarge(shared.BaseParts) {
+			shared.BaseParts = nil
+		}
+		if source := l.findDownload(state.Plan.Manifest); source != nil && source.target.Repository != d.target.Repository {
+			shared.PossibleBases = nil
+		}
+		shared.PossibleBases = slices.DeleteFunc(shared.PossibleBases, isTooLarge)
 		for _, parts := range shared.PossibleBases {
-			if l.isWorthFinishing(d, state, parts) {
+			if l.isWorthFinishing(state, parts) {
 				shared.BaseParts = shared.BaseParts.Union(parts)
 			}
 		}
 
-		// A base is not worth more than the plan that it would shorten.
-		missing := shared.BaseParts.Difference(shared.Parts).Difference(state.Copies[l.view[0].Name].Present)
-		if estimateBytes(state, missing) > estimateBytes(d.progress.state, d.progress.listMissing()) {
-			shared.BaseParts = nil
-		}
 		if shared.Parts = shared.Parts.Union(shared.BaseParts); state.countBytes(shared.Parts) > maxSharedBytes {
 			l.waitForParts(d, shared, state.Plan.Manifest)
 			return
@@ -212,18 +219,17 @@ func (l *leader) finishComparison(d *download, result Result) {
 }
 
 func (l *leader) waitForParts(d *download, shared protocol.SharedParts, manifest object.Digest) {
-	l.discardPlan(d)
+	l.replacePlan(d)
 	shared.Parts = shared.Parts.Union(protocol.NewPartSet(0, 1))
 	d.prerequisite = &prerequisite{SharedParts: shared, manifest: manifest}
 }
 
-// isWorthFinishing reports whether d waits for the parts of a file of another version that may be no base at all. If it
-// is one, its requested bytes would cross again. If it is not, its remaining bytes are wasted.
-func (l *leader) isWorthFinishing(d *download, state PlanState, parts protocol.SegmentSet) bool {
-	source, requested := l.findDownload(state.Plan.Manifest), l.listRequestedSegments(state)
+// isWorthFinishing reports whether to wait for the parts of a file of a cancelled version that may be no base at all. If
+// it is one, its requested bytes would cross again. If it is not, its remaining bytes are wasted.
+func (l *leader) isWorthFinishing(state PlanState, parts protocol.SegmentSet) bool {
+	requested := l.listRequestedSegments(state)
 	requestedBytes := state.countBytes(parts.Intersection(requested))
-	return (source == nil || source.target.Repository == d.target.Repository) &&
-		requestedBytes > maxSharedBytes && estimateBytes(state, parts.Difference(requested)) <= max(requestedBytes, maxSpeculativeBytes)
+	return requestedBytes > maxSharedBytes && estimateBytes(state, parts.Difference(requested)) <= max(requestedBytes, maxSpeculativeBytes)
 }
 
 // listRequestedSegments returns the segments of a plan that a robot stores, or that are on their way.
@@ -253,7 +259,16 @@ func (l *leader) stepPrerequisite(d *download) {
 	missing := state.getAllSegments().Difference(state.Copies[l.view[0].Name].Present)
 	required.isPartial = required.isPartial || source != nil && !source.isRequested || estimateBytes(state, missing.Difference(required.Parts)) >= WindowSize
 	isDraining := source != nil && !source.isRequested && source.progress != nil && !source.progress.inFlight.IsEmpty()
-	if required.isPartial && !d.isDormant() && !isDraining && missing.Intersection(required.Parts).IsEmpty() {
+	if !required.isPartial || d.isDormant() || isDraining || !missing.Intersection(required.Parts).IsEmpty() {
+		return
+	}
+
+	for _, parts := range required.PossibleBases { // They cost nothing if their download continues anyway.
+		if source != nil && source.isRequested || l.isWorthFinishing(state, parts) {
+			required.Parts = required.Parts.Union(parts)
+		}
+	}
+	if missing.Intersection(required.Parts).IsEmpty() {
 		d.prerequisite, d.reusedPlans = nil, append(d.reusedPlans, required.Plan)
 		d.reusedParts = append(d.reusedParts, required.SharedParts)
 	}

@@ -3,6 +3,7 @@ package site
 import (
 	"slices"
 
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -41,6 +42,9 @@ const (
 type window struct {
 	// repeatableBytes is how much of the withheld segments may be downloaded again without a wait.
 	repeatableBytes int64
+	// unrecordedSizes has, by manifest, the size of each download that was requested at the takeover although no record
+	// was running. It is negative until the plan is known.
+	unrecordedSizes map[object.Digest]int64
 	// readmissionOffsets has the value of receivedBytes from which each removed holder is preferred again.
 	readmissionOffsets map[string]int64
 	credits
@@ -63,7 +67,7 @@ func (l *leader) countExposedBytes(d *download) (byteCount int64) {
 	p, needsHolders := d.progress, len(findTransfer(l.transfers, d.target.Manifest).Holders) > 0
 	for _, update := range l.possibleRecords {
 		switch record := findTransfer(update.Transfers, d.target.Manifest); {
-		case record.Plan == d.planID:
+		case record.Plan == d.planID && len(record.Holders) > 0:
 			for _, name := range record.Holders {
 				byteCount = max(byteCount, p.countLag(name))
 			}
