@@ -92,30 +92,11 @@ func (l *leader) activateDownloads() {
 	}
 
 	for _, d := range l.downloads {
-		if required := d.prerequisite; d.isActive && required != nil && !l.view.HasManifest(required.manifest) {
+		if required := d.prerequisite; d.isActive && required != nil && !l.view.HasManifest(required.manifest) && len(l.listPlanHolders(required)) == 0 {
 			source := l.activateDownload(Target{Repository: d.target.Repository, Platform: d.target.Platform, Manifest: required.manifest})
 			if !source.isStarted() && source.prerequisite == nil {
 				source.planID = required.Plan
 			}
-		}
-	}
-	l.activatePeerPlans()
-}
-
-// activatePeerPlans copies the recorded plans that only peers store, so that new plans are compared with them.
-func (l *leader) activatePeerPlans() {
-	if !slices.ContainsFunc(l.downloads, func(d *download) bool { return d.isActive && (d.progress == nil || !d.progress.isCompared) }) {
-		return
-	}
-
-	for _, transfer := range l.transfers {
-		_, isStored := l.plans[transfer.Plan]
-		isListed := slices.ContainsFunc(l.view.ListPlans(transfer.Manifest), func(plan Plan) bool { return plan.ID == transfer.Plan })
-		if isStored || !isListed || l.view.HasManifest(transfer.Manifest) {
-			continue
-		}
-		if source := l.activateDownload(Target{Manifest: transfer.Manifest}); !source.isStarted() && !source.isWhollyNeeded() {
-			source.planID = transfer.Plan
 		}
 	}
 }
@@ -289,15 +270,20 @@ func (l *leader) findStall(d *download) Stall {
 		stall = d.stall
 	case d.planCount > maxExpiredPlanCount && d.searchCount == 0 && !l.isDue(d.nextJobTime):
 		stall.Reason = fmt.Sprintf("%d plans have not completed %s@%s", d.planCount, d.target.Repository, d.target.Version)
+	case d.prerequisite != nil && len(l.listPlanHolders(d.prerequisite)) > 0:
+		stall.Reason = l.describeWait(l.listPlanHolders(d.prerequisite))
 	case d.prerequisite != nil:
 		if source := l.findDownload(d.prerequisite.manifest); source != nil && source.prerequisite == nil {
 			stall.Reason = l.findStall(source).Reason
 		}
 	case l.isBlocked(d) && (!slices.ContainsFunc(d.progress.absentHolders, l.view.hasMember) || l.isDue(l.grantTime+stallReportDelay)):
-		stall.Reason = fmt.Sprintf("waiting up to %s for unreachable robots that hold files of this update: %s",
-			l.config.HolderTimeout, strings.Join(d.progress.absentHolders, ", "))
+		stall.Reason = l.describeWait(d.progress.absentHolders)
 	}
 	return stall
+}
+
+func (l *leader) describeWait(names []string) string {
+	return fmt.Sprintf("waiting up to %s for unreachable robots that hold files of this update: %s", l.config.HolderTimeout, strings.Join(names, ", "))
 }
 
 // listAwaitedHolders returns the robots for which downloads wait, if none has requested anything. Otherwise the

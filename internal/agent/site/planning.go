@@ -65,7 +65,7 @@ func (l *leader) stepPlanning() {
 		if !d.hasJob {
 			d.reservedBytes = 0
 		}
-		if !l.canProceed(d) || !d.needsJob() || !l.isDue(d.nextJobTime) {
+		if !l.canProceed(d) || !l.needsJob(d) || !l.isDue(d.nextJobTime) {
 			continue
 		}
 		if !d.isStarted() {
@@ -78,14 +78,14 @@ func (l *leader) stepPlanning() {
 }
 
 // needsJob reports whether d lacks a plan that it may request, or has one that is to be opened.
-func (d *download) needsJob() bool {
+func (l *leader) needsJob(d *download) bool {
 	switch {
 	case d.hasJob || d.isOpen || d.prerequisite != nil:
 		return false
 	case d.planID.IsZero():
 		return d.isWhollyNeeded()
 	default:
-		return !d.isDormant() || d.progress == nil
+		return !d.isDormant() || d.progress == nil || !l.listRequiredSegments(d).IsEmpty()
 	}
 }
 

@@ -249,11 +249,15 @@ func (l *leader) releaseSmallGaps() {
 }
 
 // countUnrecordedBytes returns how much the previous leader may have requested, without a record, of the downloads
-// that are not among gaps. Beside a running record, limitUnrecordedBytes has kept that outside of the window.
+// that are not among gaps.
 func (l *leader) countUnrecordedBytes(gaps []*download) (byteCount int64) {
 	for manifest, size := range l.unrecordedSizes {
-		if d := l.findDownload(manifest); !slices.Contains(gaps, d) && (size >= 0 || d != nil && d.hasJob) {
-			byteCount += int64(min(uint64(size), WindowSize))
+		switch d := l.findDownload(manifest); {
+		case slices.Contains(gaps, d):
+		case size >= 0:
+			byteCount += min(size, l.maxUnrecordedSize)
+		case d != nil && d.isActive:
+			byteCount += l.maxUnrecordedSize
 		}
 	}
 	return max(0, byteCount-maxUnrecordedBytes)

@@ -16,6 +16,8 @@ type demand struct {
 	segments protocol.SegmentSet
 	// remainingBytes is how much is missing until a robot benefits.
 	remainingBytes int64
+	// isDormant marks a demand that gets only descriptors.
+	isDormant bool
 }
 
 // listDemands returns what the downloads need, with the fewest remaining bytes first. The segments that another
@@ -27,13 +29,13 @@ func (l *leader) listDemands() (demands []demand) {
 			continue
 		}
 
-		wanted := []protocol.SegmentSet{l.listRequiredSegments(d)}
+		needed := []protocol.SegmentSet{l.listRequiredSegments(d)}
 		if d.isWhollyNeeded() {
-			wanted = append(wanted, p.state.getAllSegments())
+			needed = append(needed, p.state.getAllSegments())
 		}
-		for _, segments := range wanted {
+		for index, segments := range needed {
 			if !segments.Intersection(p.listRequestable()).IsEmpty() {
-				demands = append(demands, demand{d, segments, estimateBytes(p.state, segments.Intersection(p.listMissing()))})
+				demands = append(demands, demand{d, segments, estimateBytes(p.state, segments.Intersection(p.listMissing())), index > 0 && d.isDormant()})
 			}
 		}
 	}
@@ -98,7 +100,7 @@ func (next demand) findCreditableRange() (protocol.SegmentRange, bool) {
 	d, p := next.download, next.download.progress
 	for segments := range next.segments.Intersection(p.listRequestable()).Ranges(p.state.PartSizes) {
 		isAllowed := d.isOpen && p.isCompared || segments.Part == 0 && (d.isOpen || d.hasJob)
-		return segments, isAllowed && !d.isDormant() && p.state.PartSizes[segments.Part] >= 0
+		return segments, isAllowed && !next.isDormant && p.state.PartSizes[segments.Part] >= 0
 	}
 	return protocol.SegmentRange{}, false
 }

@@ -127,48 +127,45 @@ func (l *leader) hasRunningRecord(d *download) bool {
 	return !findTransfer(l.transfers, d.target.Manifest).Plan.IsZero()
 }
 
-// listOtherPlans returns the stored plans that precede that of d, including those of cancelled updates. Each pair of
-// plans is compared once.
+// listOtherPlans returns the recorded and stored plans that precede that of d, including those of cancelled updates. Each
+// pair of plans is compared once.
 func (l *leader) listOtherPlans(d *download) (planIDs []object.Digest) {
+	manifests := map[object.Digest]object.Digest{}
+	for _, transfer := range l.transfers {
+		manifests[transfer.Plan] = transfer.Manifest
+	}
+	delete(manifests, object.Digest{})
 	for planID, state := range l.plans {
-		manifest := state.Plan.Manifest
-		if manifest == d.target.Manifest || state.Plan.Mode == protocol.PlanManifestOnly || slices.Contains(d.reusedPlans, planID) || l.view.HasManifest(manifest) {
-			continue
-		}
-
-		other := l.findDownload(manifest)
-		isKnown := slices.Contains(d.progress.comparedPlans, planID) ||
-			other != nil && other.planID == planID && other.progress != nil && slices.Contains(other.progress.comparedPlans, d.planID)
-		if !isKnown && state.countBytes(state.getAllSegments()) > maxSharedBytes && l.precedesNewPlans(state) {
-			planIDs = append(planIDs, planID)
+		if state.Plan.Mode == protocol.PlanManifestOnly || state.countBytes(state.getAllSegments()) <= maxSharedBytes {
+			delete(manifests, planID)
+		} else if l.precedesNewPlans(state) {
+			manifests[planID] = state.Plan.Manifest
 		}
 	}
-	for _, transfer := range l.transfers { // A reachable holder may not have announced its plan yet.
-		_, isStored := l.plans[transfer.Plan]
-		if !isStored && !transfer.Plan.IsZero() && transfer.Manifest != d.target.Manifest && slices.ContainsFunc(transfer.Holders, l.view.hasMember) &&
-			!slices.Contains(d.reusedPlans, transfer.Plan) && !slices.Contains(d.progress.comparedPlans, transfer.Plan) {
-			planIDs = append(planIDs, transfer.Plan)
+
+	for planID, manifest := range manifests {
+		other := l.findDownload(manifest)
+		isKnown := slices.Contains(d.reusedPlans, planID) || slices.Contains(d.progress.comparedPlans, planID) ||
+			other != nil && other.planID == planID && other.progress != nil && slices.Contains(other.progress.comparedPlans, d.planID)
+		if other != d && !isKnown && !l.view.HasManifest(manifest) {
+			planIDs = append(planIDs, planID)
 		}
 	}
 	slices.SortFunc(planIDs, object.Digest.Compare)
 	return planIDs[:min(len(planIDs), protocol.MaxComparedPlans)]
 }
 
-// precedesNewPlans reports whether a plan is running, or has delivered something. A plan whose own comparison is still
-// to come does not, so that two downloads never wait for each other.
+// precedesNewPlans reports whether an unrecorded plan is running, or has delivered something. A plan whose own comparison
+// is still to come does not, so that two downloads never wait for each other.
 func (l *leader) precedesNewPlans(state PlanState) bool {
 	switch d := l.findDownload(state.Plan.Manifest); {
-	case d != nil && d.isActive && (d.prerequisite != nil || d.isDormant()):
+	case d == nil || !d.isActive:
+	case d.prerequisite != nil || d.isDormant() || d.isWhollyNeeded() && d.progress == nil && d.planCount == 0:
 		return false
-	case d != nil && d.isActive && (l.isRecordedPlan(state.Plan) || d.progress != nil && d.progress.isProvisional() && l.hasRunningRecord(d)):
-		return true
-	case d != nil && d.isActive && d.progress != nil && d.planID == state.Plan.ID:
+	case d.progress != nil && d.planID == state.Plan.ID:
 		return d.progress.isCompared || d.progress.isComparing
-	case d != nil && d.isWhollyNeeded() && d.progress == nil && d.planCount == 0:
-		return false
-	default:
-		return !l.listRequestedSegments(state).Difference(protocol.NewPartSet(0, 1)).IsEmpty()
 	}
+	return !l.listRequestedSegments(state).Difference(protocol.NewPartSet(0, 1)).IsEmpty()
 }
 
 // finishComparison replaces the plan of d by a prerequisite if it would send shared files twice.
@@ -185,7 +182,7 @@ func (l *leader) finishComparison(d *download, result Result) {
 	for _, shared := range result.Shared {
 		state, isStored := l.plans[shared.Plan]
 		if index := slices.IndexFunc(l.transfers, func(transfer protocol.Transfer) bool { return transfer.Plan == shared.Plan }); !isStored {
-			if index >= 0 && !shared.Parts.IsEmpty() {
+			if shared.Parts = shared.Parts.Union(shared.BaseParts); index >= 0 && !shared.Parts.IsEmpty() {
 				l.waitForParts(d, shared, l.transfers[index].Manifest)
 				return
 			}
@@ -241,10 +238,22 @@ func (l *leader) listRequestedSegments(state PlanState) protocol.SegmentSet {
 	return segments
 }
 
+// listPlanHolders returns the absent robots for which a prerequisite waits, because this robot lacks its plan.
+func (l *leader) listPlanHolders(required *prerequisite) []string {
+	record := findTransfer(l.transfers, required.manifest)
+	if _, isStored := l.plans[required.Plan]; isStored || record.Plan != required.Plan {
+		return nil
+	}
+	return l.listAbsentHolders(record)
+}
+
 // stepPrerequisite ends the prerequisite of d once the site has its files, or cannot get them from that plan.
 func (l *leader) stepPrerequisite(d *download) {
 	required, source := d.prerequisite, l.findDownload(d.prerequisite.manifest)
 	state, isStored := l.plans[required.Plan]
+	if len(l.listPlanHolders(required)) > 0 {
+		return
+	}
 	if source != nil && (isStored || source.planCount > 0) && (source.prerequisite != nil || source.isStarted() && source.planID != required.Plan) {
 		d.prerequisite, d.reusedPlans = nil, append(d.reusedPlans, required.Plan)
 		return

@@ -42,9 +42,10 @@ const (
 type window struct {
 	// repeatableBytes is how much of the withheld segments may be downloaded again without a wait.
 	repeatableBytes int64
-	// unrecordedSizes has, by manifest, the size of each download that was requested at the takeover although no record
-	// was running. It is negative until the plan is known.
-	unrecordedSizes map[object.Digest]int64
+	// unrecordedSizes has, by manifest, the size of each download that was requested at the takeover and had no record.
+	// It is negative until the plan is known. The previous leader has requested at most maxUnrecordedSize of each.
+	unrecordedSizes   map[object.Digest]int64
+	maxUnrecordedSize int64
 	// readmissionOffsets has the value of receivedBytes from which each removed holder is preferred again.
 	readmissionOffsets map[string]int64
 	credits
