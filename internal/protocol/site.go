@@ -124,6 +124,8 @@ type ProbeReply struct {
 	IsStalled bool `cbor:"2,keyasint,omitempty"`
 	// Followers names the robots that the leader reaches over the LAN, and that reach it.
 	Followers []string `cbor:"3,keyasint,omitempty"`
+	// UnconfirmedPeers names the other robots that it reaches.
+	UnconfirmedPeers []string `cbor:"8,keyasint,omitempty"`
 	// AwaitedHolders names the unreachable robots for whose bytes the leader waits, if it downloads nothing.
 	AwaitedHolders []string `cbor:"5,keyasint,omitempty"`
 }

@@ -72,11 +72,12 @@ func newLeader(m *Machine, transfers []protocol.Transfer) *leader {
 	l.wasRefused = m.election.refusalTime != 0 && !m.lease.IsIsolated
 	l.inheritRecords(transfers)
 	for _, target := range listMissingTargets(m.view) {
-		if !slices.ContainsFunc(transfers, func(transfer protocol.Transfer) bool {
-			return transfer.Manifest == target.Manifest || !transfer.Plan.IsZero()
-		}) {
+		if len(findTransfer(transfers, target.Manifest).Holders) == 0 {
 			l.unrecordedSizes[target.Manifest] = -1
 		}
+	}
+	if l.maxUnrecordedSize = WindowSize; slices.ContainsFunc(transfers, func(transfer protocol.Transfer) bool { return !transfer.Plan.IsZero() }) {
+		l.maxUnrecordedSize = maxUnrecordedBytes
 	}
 	return l
 }
@@ -117,6 +118,7 @@ func (m *Machine) BuildProbeReply(probeID uint64) protocol.ProbeReply {
 	if l := m.leader; l != nil {
 		isNew := m.now < l.grantTime+confirmationTimeout
 		reply.Followers = m.view[1:].selectNames(func(peer Member) bool { return !peer.IsSuspect && (isNew || slices.Contains(l.groupNames, peer.Name)) })
+		reply.UnconfirmedPeers = m.view[1:].selectNames(func(peer Member) bool { return !peer.IsSuspect && !slices.Contains(reply.Followers, peer.Name) })
 		reply.AwaitedHolders = l.listAwaitedHolders()
 	} else if m.lease.Role == RoleChallenger { // The grant is still on its way.
 		reply.Followers = m.view[1:].selectNames(func(peer Member) bool { return !peer.IsSuspect })

@@ -55,7 +55,9 @@ func (r Record) IsOutranked(reply protocol.ProbeReply, challenger string, reques
 
 	// A robot that both sides name is the leader's, because its reply is the later statement.
 	group := slices.DeleteFunc(slices.Clone(request.Peers), func(name string) bool { return slices.Contains(reply.Followers, name) })
-	followers := slices.DeleteFunc(slices.Clone(reply.Followers), func(name string) bool { return name == challenger })
+	// A peer whose confirmation is only late is the leader's too, unless the challenger names it.
+	unclaimed := slices.DeleteFunc(slices.Clone(reply.UnconfirmedPeers), func(name string) bool { return slices.Contains(group, name) })
+	followers := slices.DeleteFunc(slices.Concat(reply.Followers, unclaimed), func(name string) bool { return name == challenger })
 	if len(group) != len(followers) {
 		return len(group) > len(followers)
 	}
