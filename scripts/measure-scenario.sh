@@ -36,5 +36,6 @@ done >"$directory/ticks.json" || tail -n 3 "$directory/log"
 
 jq -er --slurpfile ticks "$directory/ticks.json" --argjson rate "$(getconf CLK_TCK)" '
   def cpu_seconds($step; $column): ($ticks[2 * $step + 1][$column] - $ticks[2 * $step][$column]) / $rate;
-  (.steps | to_entries[] | "\(.value.name): ip \([.value.sites[].ip_bytes]) ready \([.value.sites[].last_ready_seconds]) s," +
+  (.steps | to_entries[] | select($ticks[2 * .key + 1]) |
+    "\(.value.name): ip \([.value.sites[].ip_bytes]) ready \([.value.sites[].last_ready_seconds]) s," +
     " CPU of agents \(cpu_seconds(.key; 0)) s, of nodes \(cpu_seconds(.key; 1)) s"), .passed' "$directory/report.json"
