@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"math"
 	"net"
 	"time"
 
@@ -55,18 +56,38 @@ func extendTimeout(timeout, roundTrip time.Duration) time.Duration {
 type socketKey struct{}
 
 // prepareHeartbeatSocket returns a function that measures the round trip of the request's connection, with its
-// variation. The kernel answers for a paused process, so only the network can raise it.
+// variation and losses. The kernel answers for a paused process, so only the network can raise it.
 func prepareHeartbeatSocket(ctx context.Context) (readRoundTrip func() time.Duration) {
 	socket := ctx.Value(socketKey{}).(*net.TCPConn)
 	// Exponential backoff would turn a few lost packets into seconds of silence.
 	_ = transport.SetSocketOption(socket, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1) // Write reports a closed socket.
+	var losses lossEstimator
 	return func() time.Duration {
 		info, err := transport.ReadTCPInfo(socket)
 		if err != nil {
 			return 0
 		}
-		return time.Duration(info.Rtt+2*info.Rttvar) * time.Microsecond
+		return time.Duration(info.Rtt+2*info.Rttvar)*time.Microsecond + losses.updateDelay(time.Now(), info.Total_retrans)
 	}
+}
+
+// lossEstimator converts the recent losses of heartbeats to a delay. A short queue that overflows adds little to the round
+// trip, although it loses as many packets as a long one.
+type lossEstimator struct {
+	updateTime          time.Time
+	retransmissionCount uint32
+	// lossCount counts the heartbeats that needed a retransmission, and decays with the time constant lossPeriod.
+	lossCount float64
+}
+
+// updateDelay returns lossDelay for each recent loss but one, which a radio may have without congestion.
+func (e *lossEstimator) updateDelay(now time.Time, retransmissionCount uint32) time.Duration {
+	const lossPeriod, lossDelay = 10 * time.Second, 60 * time.Millisecond
+	if e.lossCount *= math.Exp(-now.Sub(e.updateTime).Seconds() / lossPeriod.Seconds()); retransmissionCount != e.retransmissionCount {
+		e.lossCount++
+	}
+	e.updateTime, e.retransmissionCount = now, retransmissionCount
+	return time.Duration(max(e.lossCount-1, 0) * float64(lossDelay))
 }
 
 // probeMembersLocked asks every member for a heartbeat, and removes those that do not answer. An election follows

@@ -40,3 +40,13 @@ func FuzzBuildReply(f *testing.F) {
 		}
 	})
 }
+
+func TestRepeatedLossesCountAsCongestionUntilTheyEnd(t *testing.T) {
+	t.Parallel()
+	var losses lossEstimator
+	startTime := time.Now()
+	require.Zero(t, losses.updateDelay(startTime, 5))
+	losses.updateDelay(startTime.Add(time.Second), 6)
+	require.Greater(t, losses.updateDelay(startTime.Add(2*time.Second), 7), idleRoundTrip)
+	require.Zero(t, losses.updateDelay(startTime.Add(20*time.Second), 7))
+}

@@ -32,7 +32,7 @@ type Member struct {
 	States map[string][]byte
 	// IsSuspect reports that a heartbeat is overdue.
 	IsSuspect bool
-	// RoundTrip is the measured round-trip time to the member, including its variation.
+	// RoundTrip is the measured round-trip time to the member, including its variation and losses.
 	RoundTrip time.Duration
 	Health
 }
