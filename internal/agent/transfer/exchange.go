@@ -25,6 +25,8 @@ var (
 type planResponse struct {
 	Plan        protocol.Signed[protocol.Plan]         `cbor:"1,keyasint"`
 	Descriptors []protocol.Signed[protocol.Descriptor] `cbor:"2,keyasint,omitempty"`
+	// Parts has the content of a plan of at most protocol.MaxInlineBytes, which then needs no other connection.
+	Parts [][]byte `cbor:"3,keyasint,omitempty"`
 }
 
 type itemsRequest struct {
@@ -105,10 +107,10 @@ func (s *Store) receivePlan(ctx context.Context, planID object.Digest, request *
 	}
 
 	added, err := s.Add(response.Plan)
-	for index := 0; index < len(response.Descriptors) && err == nil; index++ {
-		err = added.PutDescriptor(index, response.Descriptors[index])
+	if err != nil {
+		return err
 	}
-	return err
+	return added.PutParts(response.Descriptors, response.Parts)
 }
 
 func (s *Store) servePlan(_ context.Context, planID object.Digest) (response planResponse, err error) {
@@ -117,16 +119,32 @@ func (s *Store) servePlan(_ context.Context, planID object.Digest) (response pla
 		return response, protocol.Errorf(protocol.CodeNotFound, "%w: plan %s", ErrNotFound, planID)
 	}
 
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	response.Plan = t.signedPlan
-	for index, size := 0, 0; t.parts[index] != nil; index++ {
-		if size += len(t.parts[index].signed.Payload); size > protocol.SegmentSize/8 {
+	progress := t.Progress()
+	for index, size := 0, 0; ; index++ {
+		described, err := t.findPart(index)
+		if err != nil {
 			break
 		}
-		response.Descriptors = append(response.Descriptors, t.parts[index].signed)
+		if size += len(described.signed.Payload); size > protocol.SegmentSize/8 {
+			break
+		}
+		response.Descriptors = append(response.Descriptors, described.signed)
+		if progress.IsComplete && progress.LocalBytes <= protocol.MaxInlineBytes {
+			response.Parts = append(response.Parts, t.readPart(described))
+		}
 	}
 	return response, nil
+}
+
+// readPart returns the valid segments of a part, which a receiver ignores unless they are all.
+func (t *Transfer) readPart(described *describedPart) (content []byte) {
+	buffer := make([]byte, protocol.SegmentSize)
+	for index := range described.layout.SegmentCount() {
+		data, _ := t.readSegment(described, index, buffer)
+		content = append(content, data...)
+	}
+	return content
 }
 
 func (s *Store) serveItems(_ context.Context, request itemsRequest, output *protocol.ResponseStream) error {
@@ -157,7 +175,11 @@ func (t *Transfer) readItem(key item, buffer []byte) (message any, isHeld bool) 
 	case key.Segment == descriptorSegment:
 		return described.signed, true
 	}
-	data, isHeld := t.store.readPresentSegment(described.part, key.Segment, buffer)
+	return t.readSegment(described, key.Segment, buffer)
+}
+
+func (t *Transfer) readSegment(described *describedPart, index int, buffer []byte) (data []byte, isHeld bool) {
+	data, isHeld = t.store.readPresentSegment(described.part, index, buffer)
 	t.servedBytes.Add(int64(len(data)))
 	if defect.IsEnabled(defect.CorruptResponses) {
 		clear(data)

@@ -46,7 +46,7 @@ func (r *replicator) runStep(ctx context.Context) {
 	s.announceLocked()
 	r.adoptPlansLocked(ctx)
 	for _, t := range s.transfers {
-		if t.cancelFetch == nil && !t.isCompleteLocked() {
+		if t.cancelFetch == nil && !r.adopting[t.ID()] && !t.isCompleteLocked() {
 			r.startFetchLocked(ctx, t)
 		}
 	}

@@ -79,6 +79,22 @@ func TestEveryRobotReceivesTheOriginsTransfer(t *testing.T) {
 	require.Len(t, robots[0].List(), 1)
 }
 
+func TestSmallPlanArrivesWithItsParts(t *testing.T) {
+	t.Parallel()
+	robots, meshes := startRobots(t, 1)
+	plan := newTestPlan("plan", 300, segmentSize+5)
+	plan.putMissing(t, robots[0].startDownload(t, plan))
+	mesh, _ := startMesh(t, "follower")
+	follower := Open(Config{Directory: t.TempDir(), Trust: testTrust, Mesh: mesh}) // It does not run, and so requests no items.
+	peertest.Connect(t, meshes[0], mesh)
+
+	testenv.WaitUntil(t, func() bool {
+		_, err := follower.Fetch(t.Context(), plan.id)
+		return err == nil
+	})
+	require.True(t, follower.FindTransfer(plan.id).Progress().IsComplete)
+}
+
 func TestSuccessorDownloadsOnlyWhatNoLiveRobotHolds(t *testing.T) {
 	t.Parallel()
 	robots, meshes := startRobots(t, 3)

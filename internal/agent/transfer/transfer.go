@@ -178,6 +178,27 @@ func (t *Transfer) PutSegment(partIndex, segmentIndex int, data []byte) error {
 	return t.recordWriteLocked(err)
 }
 
+// PutParts stores descriptors, and those of contents that are the whole parts which they describe.
+func (t *Transfer) PutParts(descriptors []protocol.Signed[protocol.Descriptor], contents [][]byte) error {
+	contentsByDigest := map[object.Digest][]byte{}
+	for _, content := range contents {
+		contentsByDigest[object.ComputeDigest(content)] = content
+	}
+
+	for _, signed := range descriptors {
+		descriptor, _ := signed.DecodeUnverified() // PutDescriptor verifies it.
+		if err := t.PutDescriptor(descriptor.Index, signed); err != nil {
+			return err
+		}
+		for index, data := range slices.Collect(slices.Chunk(contentsByDigest[descriptor.Part.Digest], protocol.SegmentSize)) {
+			if err := t.PutSegment(descriptor.Index, index, data); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // recordWriteLocked publishes the result of a write, so that no leader waits for a robot whose disk is full.
 func (t *Transfer) recordWriteLocked(err error) error {
 	defer t.store.notifyLocalChange()

@@ -41,7 +41,7 @@ func (d *download) createPlan(ctx context.Context, request protocol.PlanRequest,
 		return fmt.Errorf("verify plan %s: expected manifest %s, actual manifest %s", created.ID(), d.manifest, actual)
 	}
 	result.Plan, result.InlineBytes = created.ID(), response.CountInlineBytes()
-	return storeResponse(created, response)
+	return created.PutParts(slices.Insert(response.Bundles, 0, response.Recipe), response.Parts)
 }
 
 // receivePlan uses the plan that came with the tag, if there is one.
@@ -56,26 +56,6 @@ func (d *download) receivePlan(ctx context.Context, request protocol.PlanRequest
 		response.Parts = pushed.Parts // The two plans may have bundles in common.
 	}
 	return response, err
-}
-
-func storeResponse(created *transfer.Transfer, response protocol.PlanResponse) error {
-	contents := map[object.Digest][]byte{}
-	for _, content := range response.Parts {
-		contents[object.ComputeDigest(content)] = content
-	}
-
-	for _, signed := range slices.Insert(response.Bundles, 0, response.Recipe) {
-		descriptor, _ := signed.DecodeUnverified() // PutDescriptor verifies it.
-		if err := created.PutDescriptor(descriptor.Index, signed); err != nil {
-			return err
-		}
-		for index, data := range slices.Collect(slices.Chunk(contents[descriptor.Part.Digest], protocol.SegmentSize)) {
-			if err := created.PutSegment(descriptor.Index, index, data); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 // openPlan performs a site.OpenPlan.
