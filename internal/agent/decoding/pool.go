@@ -90,7 +90,8 @@ func (p *Pool) estimateDuration(descriptor protocol.Descriptor) time.Duration {
 func (p *Pool) recordDuration(descriptor protocol.Descriptor, duration time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.slowdown = (p.slowdown + float64(duration)/float64(descriptor.DecodeTime)) / 2
+	// A ratio below 1 shows only that the registry was busy while it timed this bundle.
+	p.slowdown = (p.slowdown + max(float64(duration)/float64(descriptor.DecodeTime), 1)) / 2
 }
 
 func countWorkers() int { return min(bundleConcurrency, runtime.GOMAXPROCS(0)) }
