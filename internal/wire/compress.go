@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -23,6 +24,10 @@ type Compressor struct{ encoders sync.Pool }
 
 // NewCompressor returns a Compressor. dictionary is raw content that frames may reference, or nil.
 func NewCompressor(level zstd.EncoderLevel, dictionary []byte) *Compressor {
+	return &Compressor{sync.Pool{New: func() any { return newEncoder(level, dictionary, windowSize) }}}
+}
+
+func newEncoder(level zstd.EncoderLevel, dictionary []byte, windowSize int) *zstd.Encoder {
 	options := []zstd.EOption{
 		zstd.WithEncoderLevel(level), zstd.WithWindowSize(windowSize), zstd.WithEncoderConcurrency(1),
 		zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true),
@@ -30,13 +35,12 @@ func NewCompressor(level zstd.EncoderLevel, dictionary []byte) *Compressor {
 	if len(dictionary) > 0 {
 		options = append(options, zstd.WithEncoderDictRaw(0, dictionary))
 	}
-	return &Compressor{sync.Pool{New: func() any {
-		encoder, err := zstd.NewWriter(nil, options...)
-		if err != nil {
-			panic(fmt.Sprintf("invalid zstd options for level %d: %v", level, err))
-		}
-		return encoder
-	}}}
+
+	encoder, err := zstd.NewWriter(nil, options...)
+	if err != nil {
+		panic(fmt.Sprintf("invalid zstd options for level %d: %v", level, err))
+	}
+	return encoder
 }
 
 // Compress returns content as one zstd frame without a checksum.
@@ -85,15 +89,21 @@ func ExpectEOF(input io.Reader) error {
 
 var blockCompressor = NewCompressor(zstd.SpeedBetterCompression, nil)
 
+// compressBlock uses an encoder with a dictionary only once, so it is as small as possible and in no pool.
+func compressBlock(content, dictionary []byte) []byte {
+	const maxZstdBlockSize = 128 << 10
+	if len(dictionary) == 0 {
+		return blockCompressor.Compress(content)
+	}
+	size := min(1<<bits.Len(uint(len(content)+len(dictionary)+maxZstdBlockSize)), windowSize)
+	return newEncoder(zstd.SpeedBetterCompression, dictionary, size).EncodeAll(content, nil)
+}
+
 // WriteBlock appends content, compressed if that is shorter. dictionary may be nil.
 func (w *Writer) WriteBlock(content, dictionary []byte) {
 	w.WriteCount(len(content))
 	if len(content) >= minCompressedBlockSize {
-		compressor := blockCompressor
-		if len(dictionary) > 0 {
-			compressor = NewCompressor(zstd.SpeedBetterCompression, dictionary)
-		}
-		if compressed := compressor.Compress(content); len(compressed) < len(content) {
+		if compressed := compressBlock(content, dictionary); len(compressed) < len(content) {
 			content = compressed
 		}
 		w.WriteCount(len(content))

@@ -90,7 +90,7 @@ func NewService(config Config) *Service {
 		planners:      newScheduler(2, 0),
 		artifactTable: metadata.NewTable[artifact](config.Metadata, "artifacts"),
 		artifacts:     newCache(tasks, artifactCacheSize, func(artifact) int { return entrySize }),
-		manifests:     newCache(tasks, manifestCacheSize, func(m *manifest.Chunked) int { return m.EntryCount()*entrySize + len(m.Config()) }),
+		manifests:     newCache(tasks, manifestCacheSize, measureManifest),
 		chunks:        manifest.NewChunkCache(config.Packs),
 		comparisons:   newCache(tasks, comparisonCacheSize, func(comparison *recipe.Comparison) int { return entrySize + comparison.MeasureSize() }),
 		plans:         newCache(tasks, planCacheSize, func(plan *storedPlan) int { return (1 + plan.countItems()) * entrySize }),
@@ -99,6 +99,12 @@ func NewService(config Config) *Service {
 	}
 	s.attempts = newAttemptLog(config.Metadata, config.NodeName, s.getProcessID)
 	return s
+}
+
+// measureManifest rounds small manifests up, because they load quickly and would fill the cache with past versions.
+func measureManifest(m *manifest.Chunked) int {
+	const maxManifestCount = 24
+	return max(m.EntryCount()*entrySize+len(m.Config()), manifestCacheSize/maxManifestCount)
 }
 
 // Close cancels running computations and waits for them.

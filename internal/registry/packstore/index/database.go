@@ -26,7 +26,7 @@ const (
 	// databaseName versions the key and value encodings.
 	databaseName   = "v1"
 	discardedInfix = ".discarded-"
-	cacheSize      = 512 << 20
+	cacheSize      = 128 << 20
 	memTableSize   = 16 << 20
 	flushTimeout   = 5 * time.Second
 
