@@ -36,13 +36,21 @@ A robot that is provisioned with a site token on a fast network, after the backg
 
 ## Cost to updates
 
-A tag move starts the modelling of its first pull, whether or not a site needs one. For a 1.2 GB image that took about 750 CPU seconds, and
-[small updates were slower](../docs/benchmarks.md#the-main-job) meanwhile. This is unresolved. Neither alternative has been tried:
+At first, a tag move started the modelling of its first pull 20 s later, whether or not a site needed one. For a 1.2 GB image that took about 750 CPU
+seconds. Pushed builds were 1.0 to 1.6 s slower than in release 1 meanwhile, and up to 5 s slower where the agents shared the nodes' cores.
 
-| Option | Risk |
+| Option | Result |
 |---|---|
-| Model only once a site requests the first pull | That site gets more zstd bundles: 88.0 MB above, against 72.7 MB |
-| Run deferred jobs on threads with nice 19 | Their helper goroutines use other threads, and a starved thread can delay the Go collector for the whole node |
+| Model only once a site requests the first pull | That site gets more zstd bundles: 88.0 MB above, against 72.7 MB. A site on a fast network would still start all of the work, and use none |
+| Threads with nice 19 | Not built. Helper goroutines use other threads, a starved thread delays the Go collector for the whole node, and the job keeps its memory |
+| Pause running jobs | Not built. Every codec would need a pause point, and the job keeps its memory |
+| **Cancel running jobs; model while a site downloads, or after 2 idle minutes** | Chosen. Codecs already check their context, and a cancellation loses only one bundle's work for each encoder |
+
+Every node sees a tag move, so all cancel before the update's first job arrives. They then refuse deferred jobs until 3 s after the last such job started.
+
+Stopping when a site reaches the last bundle exposed a defect: its choices were shared by all later sites, so one robot on a fast network fixed
+zstd for every bundle that was not yet modelled. Choices now belong to a *round*, which ends there. Choices for each site would cost a metadata
+record for each site and bundle.
 
 ## Boundaries
 

@@ -26,9 +26,11 @@ const (
 	// databaseName versions the key and value encodings.
 	databaseName   = "v1"
 	discardedInfix = ".discarded-"
-	cacheSize      = 128 << 20
-	memTableSize   = 16 << 20
-	flushTimeout   = 5 * time.Second
+	// The cache is in the Go heap. A lookup needs one key of a block, so small blocks let it hold more useful keys.
+	cacheSize, blockSize = 160 << 20, 1 << 10
+	indexBlockSize       = 256 << 10
+	memTableSize         = 16 << 20
+	flushTimeout         = 5 * time.Second
 
 	bloomBitsPerKey = 10
 )
@@ -166,7 +168,8 @@ func (x *Index) openDatabase() (err error) {
 			BackgroundError: func(err error) { _ = x.recordFailure(err) },
 		},
 	}
-	// Higher levels inherit the filter policy.
+	// Higher levels inherit the filter policy and the block sizes.
+	options.Levels[0].BlockSize, options.Levels[0].IndexBlockSize = blockSize, indexBlockSize
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	// Digests and pack IDs are incompressible.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })

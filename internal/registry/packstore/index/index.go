@@ -120,6 +120,9 @@ func (x *Index) seekLocations(digests []object.Digest) (locations []Location, er
 				if err != nil {
 					return err
 				}
+				if len(locations) == cap(locations) { // append would grow by only a quarter, and objects may have many copies.
+					locations = slices.Grow(locations, 2*len(locations))
+				}
 				locations = append(locations, Location{PackID: uuid.UUID(iterator.Key()[len(prefix):]), Entry: entry})
 			}
 			// The next seek would clear the error.
