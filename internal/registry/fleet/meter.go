@@ -3,7 +3,9 @@ package fleet
 import (
 	"context"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -118,27 +120,38 @@ type trafficSample struct {
 	reporter    *Reporter
 }
 
+// takeSamples must not run concurrently with itself. It makes no system call under the mutex, which each request needs.
 func (m *meter) takeSamples() (samples []trafficSample) {
+	m.mutex.Lock()
+	sockets := slices.Collect(maps.Keys(m.sockets))
+	m.mutex.Unlock()
+
+	for _, socket := range sockets {
+		samples = m.appendSamples(samples, socket)
+	}
+	return samples
+}
+
+func (m *meter) appendSamples(samples []trafficSample, socket *transport.Socket) []trafficSample {
+	byteCount, isOpen := socket.CountIPBytes()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 
-	for socket, metered := range m.sockets {
-		byteCount, isOpen := socket.CountIPBytes()
-		for caller, traffic := range metered.callers {
-			sample := trafficSample{site: caller.site, byteCount: traffic.payloadBytes.Swap(0), reporter: traffic.reporter.Load()}
-			if traffic.hasReceived.Swap(false) {
-				sample.receiveTime = time.Now()
-			}
-			if len(metered.callers) == 1 {
-				sample.byteCount, sample.receiveTime = byteCount-metered.byteCount, socket.GetLastReceiveTime()
-			}
-			if sample.site != "" && sample.byteCount > 0 {
-				samples = append(samples, sample)
-			}
+	metered := m.sockets[socket]
+	for caller, traffic := range metered.callers {
+		sample := trafficSample{site: caller.site, byteCount: traffic.payloadBytes.Swap(0), reporter: traffic.reporter.Load()}
+		if traffic.hasReceived.Swap(false) {
+			sample.receiveTime = time.Now()
 		}
-		if metered.byteCount = byteCount; !isOpen {
-			delete(m.sockets, socket)
+		if len(metered.callers) == 1 {
+			sample.byteCount, sample.receiveTime = byteCount-metered.byteCount, socket.GetLastReceiveTime()
 		}
+		if sample.site != "" && sample.byteCount > 0 {
+			samples = append(samples, sample)
+		}
+	}
+	if metered.byteCount = byteCount; !isOpen {
+		delete(m.sockets, socket)
 	}
 	return samples
 }
