@@ -24,7 +24,7 @@ for index in 1 2 3; do
 	ip netns add n$index
 	ip link add port$index up master switch type veth peer name lan0 netns n$index
 	ip -n n$index -batch - <<< "address add 192.0.2.$index/24 dev lan0"$'\nlink set lan0 up\nlink set lo up'
-	ip netns exec n$index wisp-lab fleet gateway 192.0.2.$index:7460 2> gateway$index.log &
+	GOMAXPROCS=$node_cores ip netns exec n$index nice -n -10 wisp-lab fleet gateway 192.0.2.$index:7460 2> gateway$index.log &
 	ip netns exec n$index taskset "${masks[index]}" wisp registry serve --config cluster/n$index/config.toml --data-dir n$index 2> n$index.log &
 	pids[index]=$!
 done
@@ -48,10 +48,12 @@ read_ticks() {
 		END {printf "%d %d %d %d\n", now, process, idle[0], idle[1]}' /proc/uptime /proc/stat "/proc/${pids[1]}/stat" "/proc/${pids[2]}/stat"
 }
 
-# steer_packets moves the processing of the sites' packets from the gateways' cores to those of each node.
+# steer_packets makes a node process the packets of each tunnel on one of its own cores, like a network card's queue.
 steer_packets() {
 	for index in 1 2; do
-		ip netns exec n$index sh -c "echo ${masks[index]} | tee /sys/class/net/wisplab*/queues/rx-0/rps_cpus" > /dev/null
+		for ((tunnel = 0; tunnel < shard_count; tunnel++)); do
+			printf 'echo %x > /sys/class/net/wisplab%d/queues/rx-0/rps_cpus\n' $((1 << (index - 1) * node_cores + tunnel % node_cores)) $tunnel
+		done | ip netns exec n$index sh -e
 	done
 }
 
@@ -77,9 +79,9 @@ for site_count in "${@:2}"; do
 		GOMAXPROCS=1 "${load[@]}" --clients $client_count --gateway-port 7460 --skip-subnets $subnet_count > shard$shard.json &
 		clients+=($!) subnet_count=$((subnet_count + client_count))
 	done
-	sleep 2
-	steer_packets
-	sleep $((warmup_seconds - 2))
+	(sleep 5 && steer_packets) &
+	clients+=($!)
+	sleep "$warmup_seconds"
 	initial_ticks=$(read_ticks)
 	sleep "$measured_seconds"
 	final_ticks=$(read_ticks)

@@ -42,18 +42,27 @@ func (g *generator) runSiteLeader(ctx context.Context, index int) error {
 	}
 
 	return runClient(config, func(registry *client.Client) error {
-		session, err := registry.OpenSession(ctx, protocol.LeaseRequest{})
-		if err != nil {
-			return err
+		for {
+			// A lease request that timed out under overload may be granted after its repetition.
+			if err := g.downloadUnderLease(ctx, registry); !protocol.HasCode(err, protocol.CodeStaleEpoch) {
+				return err
+			}
 		}
-		defer session.Close()
-
-		credits, ctx := errgroup.WithContext(ctx)
-		g.window = &creditWindow{credits, semaphore.NewWeighted(windowSegmentCount), make(chan struct{})}
-		close(g.window.latestDone)
-		credits.Go(func() error { return g.downloadPlan(ctx, registry, session.Decision.Epoch) })
-		return credits.Wait()
 	})
+}
+
+func (g *generator) downloadUnderLease(ctx context.Context, registry *client.Client) error {
+	session, err := registry.OpenSession(ctx, protocol.LeaseRequest{})
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+
+	credits, ctx := errgroup.WithContext(ctx)
+	g.window = &creditWindow{credits, semaphore.NewWeighted(windowSegmentCount), make(chan struct{})}
+	close(g.window.latestDone)
+	credits.Go(func() error { return g.downloadPlan(ctx, registry, session.Decision.Epoch) })
+	return credits.Wait()
 }
 
 // addSiteHost returns a new host behind 5 Mbit/s, with 300 to 800 ms and 0 to 3% loss according to index.
