@@ -49,6 +49,7 @@ const MaxSingleConnectionBytes = 380e3
 type pacer struct {
 	mutex      sync.Mutex
 	queue      turnQueue
+	permit     Permit
 	sockets    map[*net.TCPConn]*pacedSocket
 	controller pacingController
 	ceiling    rateCeiling
@@ -79,10 +80,10 @@ func (p *pacer) needsSample(connection *net.TCPConn, now time.Time) bool {
 	return connection == p.lastSocket && !p.isShared(now) || !p.sockets[connection].isInfoCurrent(now)
 }
 
-func (p *pacer) addSocket(connection *net.TCPConn) {
+func (p *pacer) addSocket(connection *net.TCPConn, bursts *burstPacer) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	socket := &pacedSocket{}
+	socket := &pacedSocket{bursts: bursts, rate: maxSocketRate}
 	p.sockets[connection] = socket
 	if info, err := ReadTCPInfo(connection); err == nil {
 		socket.deliveredBytes, socket.lostBytes = info.Bytes_acked, info.Bytes_retrans
@@ -163,8 +164,9 @@ func (p *pacer) admitWrite(connection *net.TCPConn, byteCount int, now time.Time
 		return
 	}
 
-	// BBR paces a socket at its share of the link. After a restart it can send a segment at the whole link's rate.
-	if socket.limitRate(connection, p.computeSocketRate(1, now)); info.Unacked == 0 && p.isShared(now) {
+	socket.limitRate(connection, p.computeSocketRate(1, now), p.allowsBursts())
+	// BBR paces a socket at its share of the link, or not at all after bursts. A restart sets the whole link's rate.
+	if info.Unacked == 0 && (p.isShared(now) || info.Pacing_rate == 0) {
 		socket.restartBBR(connection, p.controller.baseRoundTrip)
 	}
 	socket.recordWrite(info, byteCount, now)
@@ -175,8 +177,10 @@ func (p *pacer) computeSendTime(byteCount float64) time.Duration {
 }
 
 func (p *pacer) sampleUntilIdle() {
+	activePacerCount.Add(1)
+	defer activePacerCount.Add(-1)
 	for p.updateRate() {
-		time.Sleep(pacingInterval)
+		time.Sleep(alignDelay(time.Now(), pacingInterval))
 	}
 }
 
@@ -194,6 +198,10 @@ func (p *pacer) updateRate() bool {
 		if unsentBytes = p.busyUntil.Sub(now).Seconds() * p.rate; p.getMaxRate() < maxSocketRate {
 			unsentBytes += p.latest.lostBytes - previousLostBytes // Retransmissions take no turn.
 		}
+	}
+
+	if p.latest.inFlightBytes > 0 && p.allowsBursts() {
+		p.latest.inFlightBytes += p.rate * (maxBurstTime + maxBurstLateness).Seconds() // A shorter queue makes room for them.
 	}
 
 	p.applySample()
@@ -223,7 +231,7 @@ func (p *pacer) applySocketRate(now time.Time) {
 		if !p.needsSample(connection, now) {
 			continue
 		}
-		socket.limitRate(connection, p.socketRate)
+		socket.limitRate(connection, p.socketRate, p.allowsBursts())
 		if p.needsRestart(socket, now) {
 			socket.restartBBR(connection, p.controller.baseRoundTrip)
 		}

@@ -16,6 +16,7 @@ const (
 )
 
 type pacedSocket struct {
+	bursts                    *burstPacer
 	deliveredBytes, lostBytes uint64
 	rate                      float64
 	restartTime               time.Time
@@ -88,7 +89,12 @@ func (s *pacedSocket) restartBBR(connection *net.TCPConn, baseRoundTrip time.Dur
 	})
 }
 
-func (s *pacedSocket) limitRate(connection *net.TCPConn, rate float64) {
+func (s *pacedSocket) limitRate(connection *net.TCPConn, rate float64, allowsBursts bool) {
+	burstRate := 0.0
+	if allowsBursts {
+		burstRate, rate = rate, 0 // Linux does not pace a socket whose rate is zero, not even under BBR.
+	}
+	s.bursts.rate.Store(int64(burstRate))
 	if math.Abs(rate-s.rate) > rateResolution*rate {
 		s.rate = rate
 		_ = SetSocketOption(connection, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, int(min(rate, maxSocketRate))) // It fails only if the socket is closed.

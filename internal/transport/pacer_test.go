@@ -18,7 +18,8 @@ func addTestSender(lifetime context.Context, t *testing.T, pacers *PacerSet, upl
 	socket, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
 	require.NoError(t, err)
 	t.Cleanup(func() { _, _ = socket.Close(), listener.Close() })
-	return &Sender{pacer: pacers.getPacer(lifetime, socket, uplinkID, protocol.LinkHint{}), socket: &Socket{TCPConn: socket}}
+	accepted := &Socket{TCPConn: socket}
+	return &Sender{pacer: pacers.getPacer(lifetime, accepted, uplinkID, protocol.LinkHint{}), socket: accepted}
 }
 
 func TestConnectionsOfOneUplinkSharePacerUntilTheyClose(t *testing.T) {

@@ -56,11 +56,12 @@ func (s *PacerSet) NewSender(ctx context.Context, site string, hint protocol.Lin
 		site = "/" + strconv.FormatUint(hint.GroupID, 10) // The name of a site has no slash.
 	}
 	lifetime, _ := GetConnectionLifetime(ctx) // A request that has a Socket has a lifetime.
-	return &Sender{pacer: s.getPacer(lifetime, socket.TCPConn, site, hint), socket: socket, groupID: hint.GroupID, wake: wake}
+	return &Sender{pacer: s.getPacer(lifetime, socket, site, hint), socket: socket, groupID: hint.GroupID, wake: wake}
 }
 
-// getPacer assigns connection to the pacer of uplinkID until lifetime ends, unless it has one.
-func (s *PacerSet) getPacer(lifetime context.Context, connection *net.TCPConn, uplinkID string, hint protocol.LinkHint) *pacer {
+// getPacer assigns socket to the pacer of uplinkID until lifetime ends, unless it has one.
+func (s *PacerSet) getPacer(lifetime context.Context, socket *Socket, uplinkID string, hint protocol.LinkHint) *pacer {
+	connection := socket.TCPConn
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if existing := s.bySocket[connection]; existing != nil {
@@ -75,7 +76,7 @@ func (s *PacerSet) getPacer(lifetime context.Context, connection *net.TCPConn, u
 		p = newPacer(float64(hint.ExpectedRate))
 	}
 	s.byUplink[uplinkID], s.bySocket[connection] = p, p
-	p.addSocket(connection)
+	p.addSocket(connection, &socket.bursts)
 
 	context.AfterFunc(lifetime, func() {
 		s.mutex.Lock()

@@ -27,6 +27,7 @@ type Socket struct {
 	// IsOverLimit means that the server should ask the client to retry later, and close the connection.
 	IsOverLimit bool
 
+	bursts      burstPacer
 	slots       chan struct{}
 	releaseSlot func()
 	mutex       sync.Mutex

@@ -20,6 +20,7 @@ type stream struct {
 	service *Service
 	site    string
 	sender  *transport.Sender
+	permit  *transport.Permit
 	// wake has capacity 1. It tells the sending goroutine to select a credit again.
 	wake  chan struct{}
 	tasks sync.WaitGroup
@@ -62,6 +63,7 @@ func (s *Service) serveStream(ctx context.Context, body io.Reader, output *proto
 
 	current := &stream{service: s, site: access.GetPrincipal(ctx).Site, wake: make(chan struct{}, 1), loadSlots: make(chan struct{}, maxLoadCount)}
 	current.sender = s.pacers.NewSender(ctx, current.site, frames[0].Link, current.wake)
+	current.permit = current.sender.GetPermit()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer current.tasks.Wait()
 	defer cancel(nil)

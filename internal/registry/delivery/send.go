@@ -10,9 +10,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// stepSegmentCount segments are sent for each call of Config.WaitForCPU.
-const stepSegmentCount = 8
-
 var frameBuffers = sync.Pool{New: func() any { return bytes.NewBuffer(make([]byte, 0, protocol.MaxSegmentFrameSize)) }}
 
 // sendSegments returns the first error of output, or the cause of ctx.
@@ -21,15 +18,16 @@ func (s *stream) sendSegments(ctx context.Context, output *protocol.ResponseStre
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
 
-	for sentCount := 0; ctx.Err() == nil; {
+	for ctx.Err() == nil {
+		if err := s.permit.Renew(func() error { return s.service.config.WaitForCPU(ctx) }); err != nil {
+			return err
+		}
 		delay, err := s.sendNextSegment(output)
 		if err != nil {
 			return err
 		}
 		if delay == 0 {
-			if sentCount++; sentCount%stepSegmentCount == 0 {
-				_ = s.service.config.WaitForCPU(ctx) // Its only error is that of ctx.
-			}
+			s.permit.CountSegment()
 			continue
 		}
 

@@ -53,9 +53,10 @@ type Node struct {
 	// member is nil with external etcd.
 	member      *cluster.Member
 	server      *http.Server
-	throttle    *cpuThrottle
 	serveErrors chan error
 	closers     []func() error
+	// Handshakes have their own queue, because a client cannot ping a node until its handshake ends.
+	handshakes, downloads *stepQueue
 
 	// nodes is the current list of nodes, or nil until the metadata is open.
 	nodes atomic.Pointer[[]metadata.Node]
@@ -80,7 +81,6 @@ func Start(ctx context.Context, config Config, dataDirectory string, logger *slo
 		logger:        logger.With("node", config.Name),
 		credentials:   nodeCredentials,
 		transport:     transport.NewTransport(nodeCredentials.NewClientTLSConfig()),
-		throttle:      newCPUThrottle(),
 		serveErrors:   make(chan error, 1),
 	}
 	// Traffic between nodes is not metered, so a dead connection is detected in seconds.
@@ -92,10 +92,17 @@ func Start(ctx context.Context, config Config, dataDirectory string, logger *slo
 	return n, nil
 }
 
-func (n *Node) startComponents(ctx context.Context) error {
+func (n *Node) startComponents(ctx context.Context) (err error) {
 	if err := n.lockDataDirectory(); err != nil {
 		return err
 	}
+	if n.handshakes, err = n.openStepQueue(); err != nil {
+		return err
+	}
+	if n.downloads, err = n.openStepQueue(); err != nil {
+		return err
+	}
+
 	startupRouter := access.NewRouter(n.authenticateRequest)
 	n.startupRouter = startupRouter
 	if err := n.createMember(startupRouter); err != nil {
@@ -108,7 +115,7 @@ func (n *Node) startComponents(ctx context.Context) error {
 	access.Register(startupRouter, getNodeStatus, n.getNodeStatus)
 	n.registerHealthRoutes(startupRouter)
 	startupRouter.Handle("/", protocol.ScopePublic, http.HandlerFunc(n.dispatchToServices))
-	n.server = transport.NewServer(startupRouter, n.throttle.throttleHandshakes(n.credentials.NewServerTLSConfig()))
+	n.server = transport.NewServer(startupRouter, n.handshakes.throttleHandshakes(n.credentials.NewServerTLSConfig()))
 	go func() { n.serveErrors <- n.server.ServeTLS(listener, "", "") }()
 	n.deferStop(func() { _ = listener.Close() }) // The server closes it first, unless ServeTLS has not begun.
 	n.deferStop(n.transport.CloseIdleConnections)

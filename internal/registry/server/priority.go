@@ -1,85 +1,98 @@
 package server
 
-// The Go scheduler has no priorities, and a tag read passes through its run queue dozens of times, on two nodes.
-// Handshakes and downloads therefore wait outside that queue while it is long. See journal/tag-read-latency.md.
+// The Go scheduler has no priorities, and it polls the network only when it has nothing to run, or every 10 ms. A
+// tag read needs five such polls, on two nodes. Handshakes and downloads therefore start in small batches, each of
+// which waits for a poll. See journal/tag-read-latency.md.
 
 import (
 	"context"
 	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"os"
 	"runtime"
-	"runtime/metrics"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
 )
 
-// A step is a handshake, or 256 KiB of a download.
+// A step is a handshake, one segment for an uplink, or four for a local network.
 const (
-	saturationPollInterval = 500 * time.Microsecond
-	// minStepRate, per core and second, keeps other work from starving the steps.
+	// batchStepCount steps start for each core after a poll.
+	batchStepCount = 4
+	// Most of a segment's cost comes a round trip later. To leave room for it, a poll that takes longer than
+	// toleratedPollDelay is followed by a pause of pauseGain times the excess.
+	toleratedPollDelay, pauseGain, maxPause = time.Millisecond, 3, 20 * time.Millisecond
+	// minStepRate, per core and second, enlarges a batch that has waited for other work, such as encoders.
 	minStepRate = 500
-	// maxDelayBudget is how far a burst of steps may fall behind minStepRate.
-	maxDelayBudget = 250 * time.Millisecond
-	// The budget is also refilled by the time between steps, divided by refillDivisor.
-	refillDivisor = 10
-
-	// The thresholds are runnable goroutines per core. That of handshakes is lower, because each is followed by
-	// requests that are not throttled.
-	handshakeThreshold = 0.25
-	downloadThreshold  = 1
+	// maxCompensatedDelay limits the wait for which a batch is enlarged.
+	maxCompensatedDelay = 100 * time.Millisecond
 )
 
-// cpuThrottle is a node's admission control for CPU time. Handshakes have their own queue, because a client cannot
-// ping a node until its handshake ends.
-type cpuThrottle struct{ handshakes, downloads *stepQueue }
-
-func newCPUThrottle() *cpuThrottle {
-	return &cpuThrottle{newStepQueue(handshakeThreshold), newStepQueue(downloadThreshold)}
-}
-
-// stepQueue starts steps in order of arrival, and delays them while the CPUs are saturated. A step holds
-// nothing once it has started, so a slow or silent client delays no other. It is safe for concurrent use.
+// stepQueue is a node's admission control for CPU time. It starts steps in order of arrival. A step holds nothing once
+// it has started, so a slow or silent client delays no other. It is safe for concurrent use.
 type stepQueue struct {
-	isSaturated func() bool
-	// queue guards the fields below.
-	queue        *semaphore.Weighted
-	delayBudget  time.Duration
-	lastStepTime time.Time
+	waitForIdleCore func() error
+	// queue guards remainingCount, the rest of the current batch.
+	queue          *semaphore.Weighted
+	remainingCount int
 }
 
-func newStepQueue(threshold float64) *stepQueue {
-	return &stepQueue{isSaturated: func() bool { return measureRunQueue() > threshold }, queue: semaphore.NewWeighted(1)}
+func newStepQueue(waitForIdleCore func() error) *stepQueue {
+	return &stepQueue{waitForIdleCore: waitForIdleCore, queue: semaphore.NewWeighted(1)}
 }
 
-// measureRunQueue returns the number of goroutines that wait for a CPU, per core.
-func measureRunQueue() float64 {
-	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	metrics.Read(samples)
-	return float64(samples[0].Value.Uint64()) / float64(runtime.GOMAXPROCS(0))
+// openStepQueue returns a queue that works until the node closes.
+func (n *Node) openStepQueue() (*stepQueue, error) {
+	descriptor, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("eventfd", err)
+	}
+	event := os.NewFile(uintptr(descriptor), "eventfd")
+	n.deferClose(event.Close)
+
+	raw, err := event.SyscallConn()
+	return newStepQueue(func() error { return waitForNetworkPoll(raw) }), err
 }
 
-func (t *stepQueue) waitForCPU(ctx context.Context) error {
-	if err := t.queue.Acquire(ctx, 1); err != nil {
+// waitForNetworkPoll makes event readable, and returns when the scheduler has noticed that.
+func waitForNetworkPoll(event syscall.RawConn) (err error) {
+	callCount := 0
+	readErr := event.Read(func(descriptor uintptr) (isDone bool) {
+		if callCount++; callCount == 1 { // Read discards a readiness that precedes this call.
+			_, err = unix.Write(int(descriptor), binary.NativeEndian.AppendUint64(nil, 1))
+		}
+		return callCount > 1 || err != nil
+	})
+	return errors.Join(readErr, err)
+}
+
+func (q *stepQueue) waitForCPU(ctx context.Context) error {
+	if err := q.queue.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer t.queue.Release(1)
-	refill := time.Second/time.Duration(minStepRate*runtime.GOMAXPROCS(0)) + time.Since(t.lastStepTime)/refillDivisor
-	deadline := time.Now().Add(min(t.delayBudget+refill, maxDelayBudget))
-	for time.Now().Before(deadline) && t.isSaturated() {
-		time.Sleep(saturationPollInterval)
+	defer q.queue.Release(1)
+
+	if q.remainingCount == 0 {
+		startTime := time.Now()
+		if err := q.waitForIdleCore(); err != nil {
+			return err
+		}
+		time.Sleep(min(pauseGain*(time.Since(startTime)-toleratedPollDelay), maxPause))
+
+		delay := min(time.Since(startTime), maxCompensatedDelay)
+		q.remainingCount = runtime.GOMAXPROCS(0) * max(batchStepCount, int(delay*minStepRate/time.Second))
 	}
-	// After a late wakeup the budget is negative, and the next steps catch up.
-	t.delayBudget, t.lastStepTime = max(time.Until(deadline), -maxDelayBudget), time.Now()
+	q.remainingCount--
 	return nil
 }
 
 // throttleHandshakes delays the key exchange that follows each ClientHello. It returns config.
-func (t *cpuThrottle) throttleHandshakes(config *tls.Config) *tls.Config {
+func (q *stepQueue) throttleHandshakes(config *tls.Config) *tls.Config {
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		return nil, t.handshakes.waitForCPU(hello.Context())
+		return nil, q.waitForCPU(hello.Context())
 	}
 	return config
 }
-
-// waitForDownload delays the next step of a download.
-func (t *cpuThrottle) waitForDownload(ctx context.Context) error { return t.downloads.waitForCPU(ctx) }

@@ -1,10 +1,7 @@
 package server
 
 import (
-	"context"
-	"math"
 	"runtime"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,47 +9,38 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestDownloadsWaitWhileSaturatedButKeepTheMinimumRate(t *testing.T) {
+func TestStepsWaitForAnIdleCoreButKeepTheMinimumRate(t *testing.T) {
 	t.Parallel()
-	const stepCount = 20
-	maxDelay := maxDelayBudget + (stepCount-1)*time.Second/time.Duration(minStepRate*runtime.GOMAXPROCS(0))
-	for name, test := range map[string]struct {
-		// The CPUs are saturated except at every idlePollPeriod-th poll.
-		idlePollPeriod int
-		expectedDelay  time.Duration
+	for pollDelay, expected := range map[time.Duration]struct {
+		interval  time.Duration
+		batchSize int
 	}{
-		"idle":                    {1, 0},
-		"briefly saturated":       {2, stepCount * saturationPollInterval},
-		"nearly always saturated": {100, maxDelay},
-		"always saturated":        {math.MaxInt, maxDelay},
+		time.Millisecond:      {time.Millisecond, batchStepCount},
+		2 * time.Millisecond:  {(2 + pauseGain) * time.Millisecond, batchStepCount},
+		30 * time.Millisecond: {50 * time.Millisecond, minStepRate / 20},
+		time.Minute:           {time.Minute + maxPause, int(minStepRate * maxCompensatedDelay / time.Second)},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			throttle, pollCount := newCPUThrottle(), 0
-			throttle.downloads.isSaturated = func() bool { pollCount++; return pollCount%test.idlePollPeriod != 0 }
-			startTime := time.Now()
-			for range stepCount {
-				require.NoError(t, throttle.waitForDownload(t.Context()))
+			queue, startTime := newStepQueue(func() error { time.Sleep(pollDelay); return nil }), time.Now()
+
+			for batchIndex := range time.Duration(3) {
+				for range expected.batchSize * runtime.GOMAXPROCS(0) {
+					require.NoError(t, queue.waitForCPU(t.Context()))
+					require.Equal(t, (batchIndex+1)*expected.interval, time.Since(startTime))
+				}
 			}
-			require.InDelta(t, test.expectedDelay, time.Since(startTime), float64(saturationPollInterval), name)
 		})
 	}
 }
 
-func TestBusyGoroutinesMakeTheRunQueueLong(t *testing.T) {
+func TestEveryBatchOfAnIdleNodeStarts(t *testing.T) {
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	var group sync.WaitGroup
-	for range 4 * runtime.GOMAXPROCS(0) {
-		group.Go(func() {
-			for ctx.Err() == nil {
-				runtime.Gosched()
-			}
-		})
+	var node Node
+	queue, err := node.openStepQueue()
+	require.NoError(t, err)
+	defer node.Close()
+
+	for range 100 * batchStepCount * runtime.GOMAXPROCS(0) {
+		require.NoError(t, queue.waitForCPU(t.Context()))
 	}
-	for measureRunQueue() <= downloadThreshold {
-		require.NoError(t, ctx.Err())
-	}
-	cancel()
-	group.Wait()
 }

@@ -108,7 +108,7 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 		BeginRead: func(ctx context.Context, epoch uint64) (delivery.SentLog, error) {
 			return leaseService.BeginRead(ctx, epoch)
 		},
-		LoadPart: plannerService.LoadPart, GetUplinkPolicy: fleetService.GetUplinkPolicy, WaitForCPU: n.throttle.waitForDownload,
+		LoadPart: plannerService.LoadPart, GetUplinkPolicy: fleetService.GetUplinkPolicy, WaitForCPU: n.downloads.waitForCPU,
 	}).RegisterRoutes(router)
 	plannerService.StartPrecomputation(fleetService.ListSiteVersions)
 	n.Collector.AddRootProvider(planner.ArtifactRoots{Planner: plannerService, ListPinnedPlans: leaseService.ListPinnedPlans})
