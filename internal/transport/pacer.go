@@ -245,8 +245,8 @@ func (p *pacer) needsRestart(socket *pacedSocket, now time.Time) bool {
 	switch {
 	case socket.restartTime.IsZero():
 		return true
-	case socket.info == nil || link.linkRate == minLinkRate && p.ceiling.limit == 0:
-		return false // Below minLinkRate, only BBR limits the queue.
+	case socket.info == nil || link.isUnpaced() || link.linkRate == minLinkRate && p.ceiling.limit == 0:
+		return false // Only BBR limits the queue.
 	case p.latest.inFlightBytes < 0.9*min(link.linkRate, p.rate)*link.baseRoundTrip.Seconds():
 		return age > restartInterval+time.Second
 	default:

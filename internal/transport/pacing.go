@@ -11,6 +11,9 @@ const (
 	minLinkRate = 110e3
 	// A download keeps minYieldRate against a delay of up to maxYieldDelay, which other traffic may cause.
 	minYieldRate, maxYieldDelay = 95e3, 1500 * time.Millisecond
+	// A base round trip above maxPacedRoundTrip is the standing queue of other traffic. Yielding would not shorten it,
+	// so BBR alone sets the rate, up to unpacedGain times the link's.
+	maxPacedRoundTrip, unpacedGain = 1200 * time.Millisecond, 3
 	// The allowance is maxAllowance while the queueing delay is below delayNoise, and then falls by the excess
 	// to minAllowance, the delay of a full link.
 	minAllowance, maxAllowance, delayNoise = 110 * time.Millisecond, 210 * time.Millisecond, 25 * time.Millisecond
@@ -83,16 +86,26 @@ func (c *pacingController) computeRate(latest linkSample) float64 {
 	// Packets stay in order, so jitter raises the mean delay with the rate, by about as much as at the lowest rate.
 	jitter := min(max(c.lowestRoundTrip-latest.minRoundTripTime-delayNoise/2, 0), maxJitter)
 	c.queueDelay = max(latest.roundTripTime-c.baseRoundTrip-2*jitter-delayNoise, 0)
-	c.measureLinkRate(latest)
+	if c.measureLinkRate(latest); c.isUnpaced() {
+		c.targetBytes, c.isAboveTarget = unpacedGain*c.linkRate*latest.roundTripTime.Seconds(), false
+		return unpacedGain * c.linkRate
+	}
 
 	rate, roundTrip := max(c.linkRate, c.trainRate), c.baseRoundTrip+jitter/2
 	minBytes := minYieldRate * min(latest.roundTripTime, roundTrip+maxYieldDelay).Seconds()
 	c.targetBytes = max(rate*(roundTrip+c.computeAllowance(latest)).Seconds(), minBytes)
 	c.isAboveTarget = latest.inFlightBytes > c.targetBytes+rate*targetTolerance.Seconds()
 	rate = c.targetBytes/latest.roundTripTime.Seconds() + (c.targetBytes-latest.inFlightBytes)/correctionTime.Seconds()
+
 	// A faster rate after a pause would only move the queue to the bottleneck, and overflow a short one.
-	return min(max(rate, c.linkRate*minPacingGain), c.targetBytes/roundTrip.Seconds(), c.advanceCycle(latest.roundTripTime))
+	maxRate := c.targetBytes / roundTrip.Seconds()
+	if latest.isShared {
+		maxRate *= 2 // The congestion window of a new stripe holds only half of its turn.
+	}
+	return min(max(rate, c.linkRate*minPacingGain), maxRate, c.advanceCycle(latest.roundTripTime))
 }
+
+func (c *pacingController) isUnpaced() bool { return c.baseRoundTrip > maxPacedRoundTrip }
 
 func (c *pacingController) measureLinkRate(latest linkSample) {
 	start := c.history.getEarlierSample(c.baseRoundTrip + minAllowance)
