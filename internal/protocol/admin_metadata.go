@@ -19,6 +19,8 @@ type MetadataStatus struct {
 	CommitDuration time.Duration `cbor:"5,keyasint,omitempty" json:"commit_nanoseconds"`
 	// HasRecentSlowCommit reports that the disk was slow for at least one commit in the last 30 seconds.
 	HasRecentSlowCommit bool `cbor:"6,keyasint,omitempty" json:"-"`
+	// QuorumRoundTrip is how long the node has lately waited for the answers of a majority.
+	QuorumRoundTrip time.Duration `cbor:"7,keyasint,omitempty" json:"-"`
 }
 
 // HaveDifferentChecksums reports whether two of statuses, which are of one revision, contradict each other.

@@ -41,6 +41,7 @@ func (m *Member) getChecksum(ctx context.Context, request checksumRequest) (stat
 		return status, nil
 	}
 	status.CommitDuration, status.HasRecentSlowCommit = instance.disk.getCommitDuration(), instance.disk.hasRecentSlowCommit()
+	status.QuorumRoundTrip = time.Duration(m.quorumRoundTrip.Load())
 
 	if request.IsScrub {
 		if err := instance.scrubFiles(ctx); err != nil {
@@ -60,14 +61,20 @@ func (m *Member) getChecksum(ctx context.Context, request checksumRequest) (stat
 // CompareMetadata returns the checksums of one revision, by the names of the nodes that answer. If isScrub is true, each
 // node first verifies its files. If this node differs from a majority, it stops and copies their metadata.
 func (m *Member) CompareMetadata(ctx context.Context, isScrub bool) map[string]protocol.MetadataStatus {
+	statuses, _ := m.compareMetadata(ctx, isScrub)
+	return statuses
+}
+
+// compareMetadata also returns when a majority had answered, or zero if none did.
+func (m *Member) compareMetadata(ctx context.Context, isScrub bool) (_ map[string]protocol.MetadataStatus, quorumRoundTrip time.Duration) {
 	instance := m.getEstablishedInstance()
 	if instance == nil {
-		return nil
+		return nil, 0
 	}
 	nodes := m.ListNodes()
 	request := checksumRequest{Generation: instance.generation, Revision: instance.checksums.GetRevision(), IsScrub: isScrub}
 
-	statuses := map[string]protocol.MetadataStatus{}
+	statuses, startTime := map[string]protocol.MetadataStatus{}, time.Now()
 	var mutex sync.Mutex
 	var queries sync.WaitGroup
 	for _, node := range nodes {
@@ -75,7 +82,9 @@ func (m *Member) CompareMetadata(ctx context.Context, isScrub bool) map[string]p
 			if status, err := callNode(ctx, m, node, getChecksum, m.getChecksum, request); err == nil || protocol.HasCode(err, protocol.CodeNotFound) { // Release 1 lacks the route.
 				mutex.Lock()
 				defer mutex.Unlock()
-				statuses[node.Name] = status
+				if statuses[node.Name] = status; len(statuses) == len(nodes)/2+1 {
+					quorumRoundTrip = time.Since(startTime)
+				}
 			}
 		})
 	}
@@ -85,7 +94,7 @@ func (m *Member) CompareMetadata(ctx context.Context, isScrub bool) map[string]p
 	if agreed := findMajorityChecksum(statuses, len(nodes)); own != "" && agreed != "" && own != agreed {
 		instance.reportDamage(fmt.Errorf("%w: revision %d: expected checksum %s, actual checksum %s", errDiverged, request.Revision, agreed, own))
 	}
-	return statuses
+	return statuses, quorumRoundTrip
 }
 
 // findMajorityChecksum returns "" unless more than half of nodeCount nodes report the same checksum.
@@ -102,16 +111,19 @@ func findMajorityChecksum(statuses map[string]protocol.MetadataStatus, nodeCount
 // runComparisons compares this member with the others until ctx ends. Without a majority, a difference does not show
 // which member is wrong, so each one verifies its own files.
 func (m *Member) runComparisons(ctx context.Context) {
+	var previousRoundTrip time.Duration
 	for silence := new(silenceTimer); notify.Sleep(ctx, comparisonInterval) == nil; {
 		queryContext, cancel := context.WithTimeout(ctx, stateQueryTimeout)
-		statuses := m.CompareMetadata(queryContext, false)
+		statuses, roundTrip := m.compareMetadata(queryContext, false)
 		cancel()
+		m.quorumRoundTrip.Store(int64(min(roundTrip, previousRoundTrip))) // One late answer does not count.
+		previousRoundTrip = roundTrip
 
 		if instance := m.instance.Load(); instance != nil && protocol.HaveDifferentChecksums(slices.Collect(maps.Values(statuses))) {
 			instance.requestScrub()
 		}
 		m.trackSilence(ctx, slices.Collect(maps.Keys(statuses)), silence)
-		m.avoidSlowDisk(ctx, statuses)
+		m.yieldIfSlow(ctx, statuses)
 	}
 }
 

@@ -72,8 +72,10 @@ type Member struct {
 	excludedName atomic.Pointer[string]
 	// exclusionTime is when the member stopped serving to form a pair. It is nil once the member serves again.
 	exclusionTime atomic.Pointer[time.Time]
-	// diskSpeed is never nil.
-	diskSpeed atomic.Pointer[diskSpeedPeriod]
+	// quorumRoundTrip is the time.Duration of protocol.MetadataStatus.
+	quorumRoundTrip atomic.Int64
+	// speed is never nil.
+	speed atomic.Pointer[speedPeriod]
 	// admissionLock serializes the membership changes that this node proposes for others.
 	admissionLock sync.Mutex
 
@@ -108,7 +110,7 @@ type leadership struct {
 // NewMember returns a member that is not running. Serve its routes, then call Start.
 func NewMember(config Config) (*Member, error) {
 	m := &Member{config: config, directory: raftlog.Directory(config.Directory)}
-	m.diskSpeed.Store(newDiskSpeedPeriod())
+	m.speed.Store(newSpeedPeriod())
 	m.updateLeadership(context.Background())
 	return m, m.loadState()
 }

@@ -16,9 +16,10 @@ const (
 	diskProbeInterval = 500 * time.Millisecond
 	// diskSampleCount consecutive commits must be slow, so that one burst of pack writes does not count.
 	diskSampleCount = 3
-	// A disk is slow above slowCommitDuration, if a majority of the nodes are slowCommitFactor times faster.
-	slowCommitDuration = 400 * time.Millisecond
-	slowCommitFactor   = 8
+	// A disk is slow above slowCommitDuration, if a majority of the nodes are slowCommitFactor times faster. The same
+	// holds for the round trip to a majority, with slowLinkFactor.
+	slowCommitDuration               = 400 * time.Millisecond
+	slowCommitFactor, slowLinkFactor = 8, 4
 	// A node does not count as faster for slowCommitRetention after one slow commit. Otherwise the leadership would
 	// circulate among disks that are all slow at times.
 	slowCommitRetention = 30 * time.Second
@@ -92,34 +93,48 @@ func (i *etcdInstance) runDiskProbes() {
 	}
 }
 
-// listFasterNodes returns the serving nodes with much faster disks than that of selfName, if they are a majority.
+func isFaster(other, own protocol.MetadataStatus) bool {
+	hasFasterDisk := !other.HasRecentSlowCommit && own.CommitDuration >= max(slowCommitDuration, slowCommitFactor*other.CommitDuration)
+	hasFasterLink := other.CommitDuration < slowCommitDuration && own.QuorumRoundTrip >= max(slowCommitDuration, slowLinkFactor*other.QuorumRoundTrip)
+	return hasFasterDisk || hasFasterLink
+}
+
+// listFasterNodes returns the serving nodes that are much faster than selfName, if they are a majority.
 func listFasterNodes(statuses map[string]protocol.MetadataStatus, selfName string, nodeCount int) (names []string) {
-	own := statuses[selfName].CommitDuration
+	own := statuses[selfName]
 	for name, status := range statuses {
-		if status.Checksum != "" && !status.HasRecentSlowCommit && status.CommitDuration < own/slowCommitFactor {
+		if status.Checksum != "" && isFaster(status, own) {
 			names = append(names, name)
 		}
 	}
 
-	if own < slowCommitDuration || len(names) <= nodeCount/2 {
+	if len(names) <= nodeCount/2 {
 		return nil
 	}
 	return names
 }
 
-// avoidSlowDisk hands the leadership to a faster node, because every write waits for the leader's disk.
-func (m *Member) avoidSlowDisk(ctx context.Context, statuses map[string]protocol.MetadataStatus) {
+// yieldIfSlow hands the leadership to a faster node, because every write waits for the leader's disk and network.
+func (m *Member) yieldIfSlow(ctx context.Context, statuses map[string]protocol.MetadataStatus) {
+	own, isServing := statuses[m.config.Self.Name]
+	if own.QuorumRoundTrip = time.Duration(m.quorumRoundTrip.Load()); isServing {
+		statuses[m.config.Self.Name] = own // The status preceded the latest measurement.
+	}
+
 	fasterNames := listFasterNodes(statuses, m.config.Self.Name, len(m.ListNodes()))
-	period := m.diskSpeed.Load()
+	period := m.speed.Load()
 	if len(fasterNames) == 0 {
 		if period.lifetime.Err() != nil {
-			m.diskSpeed.Store(newDiskSpeedPeriod())
+			m.speed.Store(newSpeedPeriod())
 		}
 		return
 	}
 
 	if period.lifetime.Err() == nil {
-		reason := fmt.Errorf("this node's disk is slow: a metadata commit takes %s", statuses[m.config.Self.Name].CommitDuration.Round(time.Millisecond))
+		reason := fmt.Errorf("this node's disk is slow: a metadata commit takes %s", own.CommitDuration.Round(time.Millisecond))
+		if own.QuorumRoundTrip > own.CommitDuration {
+			reason = fmt.Errorf("this node's network is slow: a majority of the nodes answers after %s", own.QuorumRoundTrip.Round(time.Millisecond))
+		}
 		period.end(reason)
 		m.config.Logger.Warn("leaving clients and the Raft leadership to other nodes", "reason", reason)
 	}
@@ -137,18 +152,18 @@ func (m *Member) avoidSlowDisk(ctx context.Context, statuses map[string]protocol
 	}
 }
 
-// diskSpeedPeriod is a period in which this node's disk is not slow. The cause of its end describes the slowness.
-type diskSpeedPeriod struct {
+// speedPeriod is a period in which this node is not slow. The cause of its end describes the slowness.
+type speedPeriod struct {
 	lifetime context.Context
 	end      context.CancelCauseFunc
 }
 
-func newDiskSpeedPeriod() *diskSpeedPeriod {
+func newSpeedPeriod() *speedPeriod {
 	lifetime, end := context.WithCancelCause(context.Background())
-	return &diskSpeedPeriod{lifetime: lifetime, end: end}
+	return &speedPeriod{lifetime: lifetime, end: end}
 }
 
-// WatchDiskSpeed returns a context that ends, with the reason as its cause, once this node's disk is much slower than
+// WatchSpeed returns a context that ends, with the reason as its cause, once this node's disk or network is much slower than
 // those of a serving majority. The member still executes requests, but every linearizable read waits until it has
 // applied the earlier writes, so a client that can use another node should do so.
-func (m *Member) WatchDiskSpeed() context.Context { return m.diskSpeed.Load().lifetime }
+func (m *Member) WatchSpeed() context.Context { return m.speed.Load().lifetime }

@@ -2,8 +2,10 @@ package cluster
 
 import (
 	"context"
+	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,17 +37,42 @@ func TestLeaderWithASlowDiskTransfersLeadership(t *testing.T) {
 	slow.instance.Load().disk.durations.Store(&[diskSampleCount]time.Duration{time.Second})
 	var period context.Context
 	require.Eventually(t, func() bool {
-		period = slow.WatchDiskSpeed()
+		period = slow.WatchSpeed()
 		return period.Err() != nil && !slow.IsLeader()
 	}, testTimeout, stepInterval)
 	require.ErrorContains(t, context.Cause(period), "disk is slow")
 	c.execute((index+1)%3, clientv3.OpPut("key", "value"))
 
 	// The member still accepts requests, for callers that cannot use another node.
-	require.Eventually(t, func() bool { return beginAttempt(t, slow) == nil && slow.WatchDiskSpeed().Err() != nil }, testTimeout, stepInterval)
+	require.Eventually(t, func() bool { return beginAttempt(t, slow) == nil && slow.WatchSpeed().Err() != nil }, testTimeout, stepInterval)
 
 	resume()
-	require.Eventually(t, func() bool { return slow.WatchDiskSpeed().Err() == nil }, testTimeout, stepInterval)
+	require.Eventually(t, func() bool { return slow.WatchSpeed().Err() == nil }, testTimeout, stepInterval)
+}
+
+type delayingTransport struct {
+	http.Transport
+	isDelayed atomic.Bool
+}
+
+func (d *delayingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if d.isDelayed.Load() {
+		time.Sleep(500 * time.Millisecond)
+	}
+	return d.Transport.RoundTrip(request)
+}
+
+func TestLeaderWithASlowLinkTransfersLeadership(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3, func(config *Config) { config.Transport = &delayingTransport{} })
+	slow := c.members[slices.IndexFunc(c.members, (*Member).IsLeader)]
+	link := slow.config.Transport.(*delayingTransport)
+
+	link.isDelayed.Store(true)
+	require.Eventually(t, func() bool { return slow.WatchSpeed().Err() != nil && !slow.IsLeader() }, testTimeout, stepInterval)
+
+	link.isDelayed.Store(false)
+	require.Eventually(t, func() bool { return slow.WatchSpeed().Err() == nil }, testTimeout, stepInterval)
 }
 
 func TestDiskIsSlowOnlyBesideAFastServingMajority(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/http"
 	"slices"
 	"time"
 
@@ -24,6 +25,9 @@ const (
 )
 
 var computeRoute = protocol.NewRoute[job, artifact]("node/compute", protocol.ScopeNode)
+
+// IsJobRequest reports whether another node asks for a computation. If that fails, it asks the next node.
+func IsJobRequest(request *http.Request) bool { return request.URL.Path == computeRoute.Path }
 
 // job names a computation: the plan for Request or, if that is nil, the bundle at part Index of Plan.
 type job struct {

@@ -190,7 +190,7 @@ func (n *Node) dispatchToServices(writer http.ResponseWriter, request *http.Requ
 	defer n.requestLock.RUnlock()
 	ctx, cancel := n.cancelOnRevocation(request)
 	defer cancel()
-	serveUnlessSlow(n.watchDiskSpeed(), router, writer, request.WithContext(ctx))
+	serveUnlessSlow(n.watchSpeed(), router, writer, request.WithContext(ctx))
 }
 
 // Wait returns nil when ctx ends, or an error when the node fails.

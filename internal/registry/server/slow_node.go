@@ -7,33 +7,35 @@ import (
 	"sync"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/planner"
 )
 
 // errSlowNode is the cause with which serveUnlessSlow cancels a request.
 var errSlowNode = errors.New("the client should use a faster node")
 
-// watchDiskSpeed is cluster.Member.WatchDiskSpeed. An external etcd never counts as slow.
-func (n *Node) watchDiskSpeed() context.Context {
+// watchSpeed is cluster.Member.WatchSpeed. An external etcd never counts as slow.
+func (n *Node) watchSpeed() context.Context {
 	if n.member == nil {
 		return context.Background()
 	}
-	return n.member.WatchDiskSpeed()
+	return n.member.WatchSpeed()
 }
 
-func (n *Node) checkDiskSpeed() error { return context.Cause(n.watchDiskSpeed()) }
+func (n *Node) checkSpeed() error { return context.Cause(n.watchSpeed()) }
 
-// serveUnlessSlow refuses request if diskSpeed ends before the response begins, and the client will try another node.
-// Every other request is executed however slow the disk is: OCI clients and browsers have only one address.
-func serveUnlessSlow(diskSpeed context.Context, handler http.Handler, writer http.ResponseWriter, request *http.Request) {
-	if request.UserAgent() != protocol.UserAgent || request.Header.Get(protocol.SlowNodeHeader) != "" {
+// serveUnlessSlow refuses request if speed ends before the response begins, and the caller will try another node.
+// Every other request is executed however slow the node is: OCI clients and browsers have only one address.
+func serveUnlessSlow(speed context.Context, handler http.Handler, writer http.ResponseWriter, request *http.Request) {
+	hasOtherNode := request.UserAgent() == protocol.UserAgent && request.Header.Get(protocol.SlowNodeHeader) == ""
+	if !hasOtherNode && !planner.IsJobRequest(request) {
 		handler.ServeHTTP(writer, request)
 		return
 	}
 
-	if diskSpeed.Err() == nil {
+	if speed.Err() == nil {
 		ctx, cancel := context.WithCancelCause(request.Context())
 		defer cancel(nil)
-		beginResponse := sync.OnceValue(context.AfterFunc(diskSpeed, func() { cancel(errSlowNode) }))
+		beginResponse := sync.OnceValue(context.AfterFunc(speed, func() { cancel(errSlowNode) }))
 		defer beginResponse()
 
 		handler.ServeHTTP(refusableWriter{ResponseWriter: writer, beginResponse: beginResponse}, request.WithContext(ctx))
@@ -44,7 +46,7 @@ func serveUnlessSlow(diskSpeed context.Context, handler http.Handler, writer htt
 
 	clear(writer.Header())
 	writer.Header().Set(protocol.SlowNodeHeader, "1")
-	protocol.WriteError(writer, protocol.Errorf(protocol.CodeUnavailable, "%w", context.Cause(diskSpeed)))
+	protocol.WriteError(writer, protocol.Errorf(protocol.CodeUnavailable, "%w", context.Cause(speed)))
 }
 
 // refusableWriter discards the response of a handler that was canceled before its first write.

@@ -30,7 +30,7 @@ func TestSlowNodeRefusesOnlyClientsThatFailOver(t *testing.T) {
 		"waiting OCI request":    {http.Header{"User-Agent": {"containers/5"}}, beforeResponse, false},
 		"request without header": {http.Header{}, beforeRequest, false},
 	} {
-		diskSpeed, end := context.WithCancelCause(t.Context())
+		speed, end := context.WithCancelCause(t.Context())
 		beginStep := func(step int) {
 			if step == test.slownessStep {
 				end(errors.New("disk is slow"))
@@ -49,7 +49,7 @@ func TestSlowNodeRefusesOnlyClientsThatFailOver(t *testing.T) {
 		request, response := httptest.NewRequest(http.MethodPost, "/", nil), httptest.NewRecorder()
 		request.Header = test.header
 		beginStep(beforeRequest)
-		serveUnlessSlow(diskSpeed, handler, response, request)
+		serveUnlessSlow(speed, handler, response, request)
 		end(nil)
 
 		require.Equal(t, test.isRefused, response.Header().Get(protocol.SlowNodeHeader) != "", name)
@@ -59,5 +59,16 @@ func TestSlowNodeRefusesOnlyClientsThatFailOver(t *testing.T) {
 		} else {
 			require.Equal(t, "first,second", response.Body.String(), name)
 		}
+	}
+}
+
+func TestSlowNodeRefusesJobsOfOtherNodes(t *testing.T) {
+	t.Parallel()
+	speed, end := context.WithCancel(t.Context())
+	end()
+	for name, expected := range map[string]int{"node/compute": http.StatusServiceUnavailable, "node/other": http.StatusNotFound} {
+		path, response := protocol.NewRoute[protocol.Empty, protocol.Empty](name, protocol.ScopeNode).Path, httptest.NewRecorder()
+		serveUnlessSlow(speed, http.NotFoundHandler(), response, httptest.NewRequest(http.MethodPost, path, nil))
+		require.Equal(t, expected, response.Code, name)
 	}
 }

@@ -64,7 +64,7 @@ func (n *Node) probeQuorum(ctx context.Context) protocol.NodeStatus {
 	if n.serviceRouter.Load() == nil {
 		return protocol.NodeStatus{State: protocol.NodeJoining, Error: n.getWaitReason()}
 	}
-	if err := n.checkDiskSpeed(); err != nil {
+	if err := n.checkSpeed(); err != nil {
 		return protocol.NodeStatus{State: protocol.NodeVoter, Error: err.Error()}
 	}
 

@@ -22,6 +22,6 @@ func (n *Node) registerHealthRoutes(router *access.Router) {
 		if err == nil && n.serviceRouter.Load() != nil && n.Packs.CheckReadiness() != nil {
 			err = errors.New("the pack index is being rebuilt")
 		}
-		return cmp.Or(err, n.checkDiskSpeed())
+		return cmp.Or(err, n.checkSpeed())
 	}))
 }
