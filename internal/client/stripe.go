@@ -171,7 +171,7 @@ func (s *stripeSet) acquireConnection(byteCount int64) (selected *connection, re
 	for index := 1; index < stripeCount; index++ {
 		switch candidate := &s.stripes[index]; {
 		case candidate.connection != nil && candidate.connection.isOpen():
-			if candidate.requestedBytes < best.requestedBytes {
+			if candidate.requestedBytes <= best.requestedBytes { // On primary, segments would delay the replies to calls.
 				best = candidate
 			}
 		case time.Since(candidate.dialTime) > stripeRetryDelay:
