@@ -11,9 +11,9 @@ const (
 	minLinkRate = 110e3
 	// A download keeps minYieldRate against a delay of up to maxYieldDelay, which other traffic may cause.
 	minYieldRate, maxYieldDelay = 95e3, 1500 * time.Millisecond
-	// A base round trip above maxPacedRoundTrip is the standing queue of other traffic. Yielding would not shorten it,
-	// so BBR alone sets the rate, up to unpacedGain times the link's.
-	maxPacedRoundTrip, unpacedGain = 1200 * time.Millisecond, 3
+	// A base round trip that exceeds the kernel's minimum by standingDelay, or exceeds maxPacedRoundTrip, is the queue
+	// of other traffic. Yielding would not shorten it, so BBR alone sets the rate, up to unpacedGain times the link's.
+	standingDelay, maxPacedRoundTrip, unpacedGain = 650 * time.Millisecond, 1800 * time.Millisecond, 3
 	// The allowance is maxAllowance while the queueing delay is below delayNoise, and then falls by the excess
 	// to minAllowance, the delay of a full link.
 	minAllowance, maxAllowance, delayNoise = 110 * time.Millisecond, 210 * time.Millisecond, 25 * time.Millisecond
@@ -105,7 +105,9 @@ func (c *pacingController) computeRate(latest linkSample) float64 {
 	return min(max(rate, c.linkRate*minPacingGain), maxRate, c.advanceCycle(latest.roundTripTime))
 }
 
-func (c *pacingController) isUnpaced() bool { return c.baseRoundTrip > maxPacedRoundTrip }
+func (c *pacingController) isUnpaced() bool {
+	return c.baseRoundTrip > min(c.history.getEarlierSample(0).minRoundTripTime+standingDelay, maxPacedRoundTrip)
+}
 
 func (c *pacingController) measureLinkRate(latest linkSample) {
 	start := c.history.getEarlierSample(c.baseRoundTrip + minAllowance)
