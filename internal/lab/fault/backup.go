@@ -125,17 +125,12 @@ func (c *backupCase) damageBackup(ctx context.Context, createBackup func(context
 	return isDamaged, nil
 }
 
-// recordRestore falls back to the first snapshot if the damage has destroyed the second one's own file.
 func (c *backupCase) recordRestore(ctx context.Context, directory string, isDamaged bool) error {
-	arguments := []string{directory}
-	if isDamaged && strings.Contains(c.operation.Fault.FileKind, "snapshot") && c.verifyBackup(ctx, directory, "--snapshot", "2") != nil {
-		arguments, c.versions = append(arguments, "--snapshot", "1"), c.versions[:1]
-	}
-
 	operation := history.Operation{Kind: history.KindRestore, Start: time.Now(), Outcome: history.OutcomeOK}
-	operation.Restore = history.Restore{IsDamaged: isDamaged, IsVerified: c.verifyBackup(ctx, arguments...) == nil}
+	_, verifyErr := c.registry.Admin.RunCommand(ctx, "backup", "verify", directory)
+	operation.Restore = history.Restore{IsDamaged: isDamaged, IsVerified: verifyErr == nil}
 	// Standard output lists every damaged version, and the error only the first.
-	if report, err := c.registry.Admin.RunCommand(ctx, append([]string{"backup", "restore"}, arguments...)...); err != nil {
+	if report, err := c.registry.Admin.RunCommand(ctx, "backup", "restore", directory); err != nil {
 		operation.Outcome, operation.Restore.Output = history.OutcomeFailed, report+"\n"+err.Error()
 	}
 
@@ -153,9 +148,4 @@ func (c *backupCase) recordRestore(ctx context.Context, directory string, isDama
 	}
 	c.recorder.RecordOperation(operation)
 	return nil
-}
-
-func (c *backupCase) verifyBackup(ctx context.Context, arguments ...string) error {
-	_, err := c.registry.Admin.RunCommand(ctx, append([]string{"backup", "verify"}, arguments...)...)
-	return err
 }
