@@ -41,6 +41,8 @@ including a registry node that receives it, can make a push publish wrong files.
 One defect: a downloaded listing was copied to the local cache under the layer's key, where pushes with every other
 token found it. A listing that a leaked token wrote thus outlived the token. The copy now has the token's derived name.
 
+The feature was later removed. Its 470 lines saved 9 s of a 12 GB push that meets its target without them, and a CI cache directory does the same.
+
 ## Gzip access points
 
 No defect. Five layers of 179 to 192 MB had 11,278 distinct files and 5 access points each: GNU and PAX archives with

@@ -110,8 +110,7 @@ run_push_stage() {
   measure_push "push, first" build-0
   rm -r cache
   measure_push "push 3%, no local cache" build-1
-  rm -r cache
-  WISP_TOKEN=$("$wisp" token create --scope push) measure_push "push 3%, new token" incompressible
+  measure_push "push 3%, local cache" incompressible
 }
 
 run_pull_stage() {

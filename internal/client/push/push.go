@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,7 +22,7 @@ const maxCommitAttempts = 50
 
 // Options are optional parameters of a push.
 type Options struct {
-	// Cache is consulted before the listings that the registry holds.
+	// Cache saves scanning the layers of earlier pushes.
 	Cache ociimage.ListingCache
 	// IsForced is as in protocol.CommitRequest.
 	IsForced bool
@@ -37,7 +36,7 @@ type Result struct {
 	Digest object.Digest `json:"digest"`
 	// Sequence is zero for a reference by digest.
 	Sequence uint64 `json:"sequence"`
-	// UploadedBytes is the compressed size of the acknowledged batches of files and manifest pages, and of listings.
+	// UploadedBytes is the compressed size of the acknowledged batches of files and manifest pages.
 	UploadedBytes int64 `json:"uploaded_bytes"`
 }
 
@@ -53,8 +52,7 @@ func PublishImages(ctx context.Context, registry *client.Client, images []ociima
 		return Result{}, err
 	}
 	session := &session{registry: registry, options: options}
-	cache := newSharedCache(registry, options.Cache, images)
-	importer := ociimage.Importer{Cache: cache, Meter: options.BeginPhase("scan", ociimage.MeasureLayers(images))}
+	importer := ociimage.Importer{Cache: options.Cache, Meter: options.BeginPhase("scan", ociimage.MeasureLayers(images))}
 	var err error
 	if session.imported, err = importer.Import(ctx, images, &session.pages); err != nil {
 		return Result{}, err
@@ -62,19 +60,10 @@ func PublishImages(ctx context.Context, registry *client.Client, images []ociima
 	if !target.IsTag() && target.Digest != session.imported.Version {
 		return Result{}, fmt.Errorf("expected version digest %s, actual digest %s", target.Digest, session.imported.Version)
 	}
-	result, err := session.uploadAndCommit(ctx, protocol.CommitRequest{
+	return session.uploadAndCommit(ctx, protocol.CommitRequest{
 		RequestID: protocol.GenerateRequestID(), Target: target, Version: session.imported.Version, Layers: images[0].ListLayerSizes(),
 		IsForced: options.IsForced,
 	})
-	if err != nil {
-		return Result{}, err
-	}
-	listingBytes, err := cache.uploadListings(ctx, result.UploadedBytes)
-	if err != nil {
-		slog.WarnContext(ctx, "cannot store layer listings in the registry", "error", err)
-	}
-	result.UploadedBytes += listingBytes
-	return result, nil
 }
 
 type session struct {

@@ -7,8 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 )
 
@@ -59,7 +62,20 @@ func (c *collection) expireRoots(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := c.deleteLayerListings(ctx); err != nil {
+		return err
+	}
 	return c.expireDeletedVersions(ctx)
+}
+
+// deleteLayerListings deletes a cache that release 1 kept for push clients.
+func (c *collection) deleteLayerListings(ctx context.Context) error {
+	table := metadata.NewTable[cbor.RawMessage](c.metadata, "listings")
+	records, _, err := table.List(ctx, "")
+	if err == nil {
+		_, err = DeleteUnchanged(ctx, c.metadata, table, records)
+	}
+	return err
 }
 
 func (c *collection) collectPacks(ctx context.Context) error {

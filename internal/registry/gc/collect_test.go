@@ -17,6 +17,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
 	"github.com/wisp-registry/wisp/internal/registry/gc/gctest"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
 	"github.com/wisp-registry/wisp/internal/testenv"
@@ -199,4 +200,16 @@ func TestRetentionKeepsReportedVersionAndOneTaggedDuringTheRun(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []protocol.Reference{expired.Reference(testRepository)}, report.DeletedVersions)
 	f.requireIntact(2)
+}
+
+func TestCollectionDeletesTheLayerListingsOfRelease1(t *testing.T) {
+	f := newFixture(t, 1)
+	table := metadata.NewTable[map[int]object.Digest](f.Nodes[0].Metadata, "listings")
+	_, err := table.CompareAndPut(t.Context(), "name", 0, map[int]object.Digest{1: {1}})
+	require.NoError(t, err)
+
+	f.collectGarbage()
+	records, _, err := table.List(t.Context(), "")
+	require.NoError(t, err)
+	require.Empty(t, records)
 }

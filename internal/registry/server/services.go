@@ -14,7 +14,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/gc"
 	"github.com/wisp-registry/wisp/internal/registry/ingest"
 	"github.com/wisp-registry/wisp/internal/registry/lease"
-	"github.com/wisp-registry/wisp/internal/registry/listingcache"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 	"github.com/wisp-registry/wisp/internal/registry/planner"
@@ -60,7 +59,6 @@ func (n *Node) openStorageServices(ctx context.Context, router *access.Router) (
 	ingestService := ingest.New(n.Metadata, n.Packs)
 	ingestService.PlatformGuard, ingestService.Visibility = &n.platformGuard, n.visibility
 	ingestService.RegisterRoutes(router)
-	n.Collector.AddRootProvider(listingcache.Register(router, n.Metadata, n.Packs))
 	ociService := distribution.NewService(distribution.Config{PlatformGuard: &n.platformGuard, Metadata: n.Metadata, Packs: n.Packs, Logger: n.logger, KeepsOriginalLayers: n.config.KeepsOriginalLayers})
 	n.deferStop(ociService.Close)
 	ociService.RegisterRoutes(router)
