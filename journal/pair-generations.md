@@ -38,7 +38,19 @@ for the silent node's report, although the pair needed none. The first change al
 Under load, a pair sometimes never formed. With equal logs, the leader started the generation while the other node, which wins the tie by its name, sent
 a later fence. That fence stopped a member that was no longer a witness and had no valid pair yet, so both waited for the third node. Now only the winner of a tie
 proceeds, and a witness remains one through unestablished generations of its own pair: their logs contain the established one, and the process has run throughout.
-That last rule is reasoned and has a regression test, but is not in the model. Requests also failed when forming took over 3 s; they now wait for it.
+Requests also failed when forming took over 3 s; they now wait for it.
+
+The rule for witnesses was later added to the bounded model. There a node may name either its present generation or the one that it witnessed, which covers a node
+that does not yet know that its generation is established. A pair that needs the rule is reachable. Without "of its own pair", 13 steps lose a write.
+With it, no search did:
+
+| Membership entries | Recoveries | Other faults | States |
+|--:|--:|---|--:|
+| 4 | 2 | An old disk and an election | 12.8 million |
+| 4 | 3 | Two successive old disks | 9.8 million |
+| 4 | 3 | An old disk, and a recovery with delayed fences | 41.4 million |
+| 6 | 3 | An old disk, from a formed pair | 2.9 million |
+| 4 | 4 | An old disk | 53.7 million |
 
 ## Slow disks and returning nodes
 
