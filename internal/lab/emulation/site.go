@@ -179,9 +179,10 @@ func (s *Site) installRelease(ctx context.Context, release coordinator.Release) 
 	if err != nil {
 		return err
 	}
-	s.coordinator.Publish(func(self *site.Member) {
-		self.Requests = []site.Request{{Target: site.Target{Repository: release.Reference.Repository, Version: release.Digest, Manifest: root, Platform: platform}}}
-	})
+	if err := s.coordinator.AddRequest(ctx, site.Target{Repository: release.Reference.Repository, Version: release.Digest, Manifest: root, Platform: platform}); err != nil {
+		return err
+	}
+	defer s.coordinator.RemoveRequest(root)
 
 	isComplete := func(plan site.Plan) bool { return plan.Manifest == root && plan.IsComplete }
 	snapshot, err := s.coordinator.WaitUntil(ctx, func(snapshot coordinator.Snapshot) bool {
@@ -198,7 +199,7 @@ func (s *Site) installRelease(ctx context.Context, release coordinator.Release) 
 
 	s.latestDownload.Store(recorded)
 	s.coordinator.Publish(func(self *site.Member) {
-		self.Requests, self.Manifests = nil, slices.Concat([]object.Digest{root}, self.Manifests)
+		self.Manifests = slices.Concat([]object.Digest{root}, self.Manifests)
 		self.Images = []site.Image{self.Images[0], {Status: release.ImageStatus, Manifest: root}}
 	})
 	return nil
