@@ -20,13 +20,16 @@ const (
 )
 
 // opaqueSections hold GPU code, which has its own codec and to which hardly any address refers.
-var opaqueSections = []string{".nv_fatbin", "__nv_relfatbin"}
+var opaqueSections = []string{".nv_fatbin", "__nv_relfatbin", ".cask_resource"}
 
 // rangePair is a range of the target with the range of the base in which its matches are sought.
 type rangePair struct {
 	baseStart, baseEnd, start, end int
-	isOpaque                       bool
+	// name is that of the section, or empty.
+	name string
 }
+
+func (p rangePair) isOpaque() bool { return slices.Contains(opaqueSections, p.name) }
 
 // alignTarget sets the layout and the matches of m.target.
 func (m *windowModel) alignTarget(ctx context.Context) error {
@@ -38,6 +41,8 @@ func (m *windowModel) alignTarget(ctx context.Context) error {
 	}
 	if len(m.base) == 0 {
 		return nil
+	} else if pair, isFound := m.pairWindow(); isFound {
+		return m.alignRange(ctx, m.base, m.target, pair)
 	}
 
 	normalized, err := scratch.New(m.SpoolDirectory, len(m.base)+len(m.target))
@@ -53,26 +58,44 @@ func (m *windowModel) alignTarget(ctx context.Context) error {
 	}
 
 	for _, pair := range m.pairRanges() {
-		if pair.isOpaque {
+		if pair.isOpaque() {
 			pair.start, pair.end = max(pair.start, m.Start), min(pair.end, m.End)
 		}
-		if pair.start >= pair.end {
-			continue
-		}
-		matches, err := match.Find(ctx, base[pair.baseStart:pair.baseEnd], target[pair.start:pair.end])
-		if err != nil {
+		if err := m.alignRange(ctx, base, target, pair); err != nil {
 			return err
-		}
-		for _, found := range matches {
-			m.appendMatch(match.Match{TargetStart: found.TargetStart + int32(pair.start), BaseStart: found.BaseStart + int32(pair.baseStart), Length: found.Length})
 		}
 	}
 
-	if err := m.realignTypeLinks(ctx); err != nil {
-		return err
+	return m.realignTypeLinks(ctx)
+}
+
+// alignRange appends the matches of pair.
+func (m *windowModel) alignRange(ctx context.Context, base, target []byte, pair rangePair) error {
+	if pair.start >= pair.end {
+		return nil
 	}
-	m.limitMatches(maxWindowMatchCount)
-	return nil
+	matches, err := match.Find(ctx, base[pair.baseStart:pair.baseEnd], target[pair.start:pair.end])
+	for _, found := range matches {
+		m.appendMatch(match.Match{TargetStart: found.TargetStart + int32(pair.start), BaseStart: found.BaseStart + int32(pair.baseStart), Length: found.Length})
+	}
+	return err
+}
+
+// pairWindow pairs the window alone if the matches of the rest of the file would not pay: if it is tiny, or lies within
+// one section without addresses, as those between GPU units do.
+func (m *windowModel) pairWindow() (_ rangePair, isFound bool) {
+	const tinyWindowDivisor = 8192
+	isTiny := m.End-m.Start < m.TargetSize/tinyWindowDivisor
+	for _, pair := range append(m.pairRanges(), rangePair{baseEnd: len(m.base), end: len(m.target)}) {
+		if (isTiny || pair.isOpaque() || pair.name == ".ldata") && pair.start <= m.Start && m.End <= pair.end {
+			return rangePair{
+				baseStart: max(min(pair.baseStart+m.Start-pair.start, pair.baseEnd+m.Start-pair.end)-minIndexMargin, pair.baseStart),
+				baseEnd:   min(max(pair.baseStart+m.End-pair.start, pair.baseEnd+m.End-pair.end)+minIndexMargin, pair.baseEnd),
+				start:     m.Start, end: m.End,
+			}, true
+		}
+	}
+	return rangePair{}, false
 }
 
 func (m *windowModel) normalizeBase(result []byte) error {
@@ -108,7 +131,7 @@ func (m *windowModel) pairRanges() (pairs []rangePair) {
 
 		if namesake := baseSections[index]; section.Start >= previous.end && namesake.Start >= previous.baseEnd {
 			between := rangePair{baseStart: previous.baseEnd, baseEnd: namesake.Start, start: previous.end, end: section.Start}
-			previous = rangePair{namesake.Start, namesake.End, section.Start, section.End, slices.Contains(opaqueSections, section.Name)}
+			previous = rangePair{namesake.Start, namesake.End, section.Start, section.End, section.Name}
 			pairs = append(pairs, between, previous)
 		}
 	}

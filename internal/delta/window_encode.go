@@ -51,6 +51,7 @@ func EncodeWindow(ctx context.Context, window Window, base, target []byte, polic
 	if err := model.alignTarget(ctx); err != nil {
 		return nil, err
 	}
+	model.limitMatches(maxWindowMatchCount)
 
 	header := arith.NewEncoder()
 	if err := model.codeHeader(&fileCoder{ctx: ctx}, header, len(model.matches)); err != nil {

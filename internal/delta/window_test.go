@@ -12,6 +12,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/delta"
 	"github.com/wisp-registry/wisp/internal/delta/archivetest"
+	"github.com/wisp-registry/wisp/internal/delta/gpu/gputest"
 )
 
 // windowCase is a window with its inputs.
@@ -78,6 +79,20 @@ func TestSecondBaseHasItsOwnAddresses(t *testing.T) {
 		encoded := c.encode(t, time.Hour, delta.LevelBest)
 		c.requireDecodes(t, encoded)
 		require.Less(t, len(encoded), expectedSize*5/4, "%d bases", len(bases))
+	}
+}
+
+func TestAWindowBetweenGPUUnitsOmitsTheAddressMap(t *testing.T) {
+	t.Parallel()
+	const sectionSize = 8 << 20
+	code, fatbin := archivetest.GenerateNoise(1, 100_000), gputest.Section{Name: ".nv_fatbin", Data: archivetest.GenerateNoise(2, sectionSize)}
+	functions := slices.SortedFunc(slices.Chunk(code, 100), bytes.Compare)
+	c := newWindowCase(gputest.BuildELF(gputest.Section{Name: ".text", Data: slices.Concat(functions...)}, fatbin), gputest.BuildELF(gputest.Section{Name: ".text", Data: code}, fatbin))
+	for _, bounds := range [][2]int{{sectionSize / 2, sectionSize/2 + 100_000}, {c.TargetSize - 400, c.TargetSize}} {
+		c.Start, c.End = bounds[0], bounds[1]
+		encoded := c.encode(t, time.Hour, delta.LevelBest)
+		c.requireDecodes(t, encoded)
+		require.Less(t, len(encoded), 100)
 	}
 }
 

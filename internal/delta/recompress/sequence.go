@@ -29,6 +29,8 @@ type sequenceModel struct {
 
 	// history has one bit for each recent sequence, which is set if it was predicted.
 	history int
+	// baseRepeatCode is the repeat code that the latest result of predictSequence has in its base.
+	baseRepeatCode int
 	// lastCut is the number of bytes by which the previous unpredicted match could have been longer.
 	lastCut                                               int
 	escapeHistory, lastEscapeDistance, lastEscapeInterval int
@@ -102,6 +104,7 @@ func (m *sequenceModel) predictSequence(position int32, predictions *[MaxBaseCou
 			continue
 		}
 		if predictions[index] = s; base.history&0xFF > bestHistory {
+			m.baseRepeatCode = int(base.Frame.Sequences[base.sequenceIndex].RepeatCode)
 			best, bestHistory, context = s, base.history&0xFF, arith.ToInt(length > s.Length)*2+index
 		}
 	}
@@ -141,12 +144,7 @@ func (m *sequenceModel) codeSequences(block *lz.Block) error {
 func (m *sequenceModel) codeMatch(actual lz.Sequence, position int32) lz.Sequence {
 	var predictions [MaxBaseCount]lz.Sequence
 	s, context := m.predictSequence(position, &predictions)
-	isPredicted := false
-	if s.Length > 0 {
-		shape := (quantizeLength(s.Length)*4+min(int(s.Start-position), 3))*32 + arith.GetBitLength(int(s.Distance))
-		m.SetFeatures(groupPredicted, m.history&0xFF*16+context, shape*4+m.history&3, bits.OnesCount64(uint64(m.history))*16+context)
-		isPredicted = m.CodeFlag(s == actual, groupPredicted, 0)
-	}
+	isPredicted := s.Length > 0 && m.codePredictedFlag(s == actual, s, int(s.Start-position), context)
 	if !isPredicted {
 		s = m.codeUnpredicted(actual, position, s)
 	}
@@ -156,6 +154,25 @@ func (m *sequenceModel) codeMatch(actual lz.Sequence, position int32) lz.Sequenc
 		m.bases[index].history = m.bases[index].history<<1 | arith.ToInt(predictions[index] == s)
 	}
 	return s
+}
+
+// codePredictedFlag codes whether the next sequence is s, which follows literalCount literals.
+func (m *sequenceModel) codePredictedFlag(isPredicted bool, s lz.Sequence, literalCount, context int) bool {
+	missRate := m.missRates.Find(1<<40 | bits.TrailingZeros64(^uint64(m.history))/4*16 | context)
+	if missRate.IsRare() {
+		isPredicted = missRate.CodeHit(m.Coder, isPredicted)
+	} else {
+		shape := (quantizeLength(s.Length)*4+min(literalCount, 3))*32 + arith.GetBitLength(int(s.Distance))
+		repeatKey := 0
+		for _, distance := range m.repeats {
+			repeatKey = repeatKey*2 + arith.ToInt(distance == s.Distance)
+		}
+		m.SetFeatures(groupPredicted, m.history&0xFF*16+context, shape*4+m.history&3, bits.OnesCount64(uint64(m.history))*16+context,
+			(repeatKey*4+m.baseRepeatCode)*2+min(literalCount, 1))
+		isPredicted = m.CodeFlag(isPredicted, groupPredicted, 0)
+	}
+	missRate.Update(isPredicted)
+	return isPredicted
 }
 
 // codeRepeatCode codes which of the repeat codes that yield distance was used, if any.
