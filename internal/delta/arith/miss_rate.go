@@ -7,7 +7,7 @@ type MissRate uint16
 const (
 	// initialMissRate is the offset of the stored value.
 	initialMissRate = 5536
-	rareMissRate    = 1 << 16 / 64
+	rareMissRate    = 1 << 16 / 32
 )
 
 // MissRates holds a MissRate for each hash of a context.
@@ -18,8 +18,11 @@ func (r *MissRates) Find(context int) *MissRate {
 	return &r[uint64(context>>4)*0x9E3779B97F4A7C15>>48^uint64(context&15)]
 }
 
-// IsRare reports whether fewer than one in 64 predictions fail.
+// IsRare reports whether fewer than one in 32 predictions fail.
 func (r MissRate) IsRare() bool { return r+initialMissRate < rareMissRate }
+
+// IsBelow reports whether fewer than one in period predictions fail.
+func (r MissRate) IsBelow(period int) bool { return int(r+initialMissRate)*period < 1<<16 }
 
 // CodeHit codes isHit with this estimate alone. It does not update r.
 func (r MissRate) CodeHit(coder *Coder, isHit bool) bool {

@@ -59,6 +59,8 @@ type Mixer struct {
 	counters []mixerCounter
 	features []feature
 	weights  [][mixerSelectorCount]mixerWeights
+	// bitRates holds how often a bit of CodeOtherByte is 1, by group, selector and earlier bits, offset by one half.
+	bitRates [][32][256]int16
 
 	// The counter of a context is at its index XOR a node. The 16 nodes share a cache line.
 	indexes       [MaxMixerContexts]uint32
@@ -75,7 +77,7 @@ type Mixer struct {
 func NewMixer(coder *Coder, groupCount, tableSize int) *Mixer {
 	m := &Mixer{
 		Coder: coder, counters: MakeTable[mixerCounter](tableSize / 4), features: MakeTable[feature](min(tableSize/4, maxFeatureCount)),
-		weights: make([][mixerSelectorCount]mixerWeights, groupCount),
+		weights: make([][mixerSelectorCount]mixerWeights, groupCount), bitRates: make([][32][256]int16, groupCount),
 	}
 	var initial mixerWeights
 	for input := range initial {
@@ -106,6 +108,11 @@ func (m *Mixer) findFeature(input, value, group int) uint32 {
 	return uint32(uint64(hashInput(input, value, group)) * uint64(len(m.features)) >> 32)
 }
 
+// findPackedFeature puts the values that differ in their lowest 4 bits into one cache line.
+func (m *Mixer) findPackedFeature(input, value, group int) uint32 {
+	return m.findFeature(input, value>>4, group) ^ uint32(value&15)
+}
+
 func (m *Mixer) setInput(input, context, group int) {
 	hash := hashInput(input, context, group)
 	input &= MaxMixerContexts - 1
@@ -119,7 +126,7 @@ func (m *Mixer) getWeights(group, selector int) *mixerWeights {
 // SetFeatures sets the features of the next decision: a flag, a guess or a number.
 func (m *Mixer) SetFeatures(group int, features ...int) {
 	for input, value := range features {
-		m.featureIndexes[input%MaxMixerFeatures] = m.findFeature(input, value, group)
+		m.featureIndexes[input%MaxMixerFeatures] = m.findPackedFeature(input, value, group)
 	}
 	m.featureCount = uint(len(features))
 }
@@ -239,7 +246,7 @@ func (m *Mixer) CodeGuess(value, guess byte, group, selector int, predictions []
 	count := m.featureCount
 	for index := range predictions {
 		p := &predictions[index]
-		m.featureIndexes[count%MaxMixerFeatures] = m.findFeature(int(count), p.Context, group) ^ ToBit(p.Value == guess)
+		m.featureIndexes[count%MaxMixerFeatures] = m.findPackedFeature(int(count), p.Context*2+ToInt(p.Value == guess), group)
 		count++
 	}
 	m.featureCount = count
@@ -259,20 +266,26 @@ func (m *Mixer) CodeOtherByte(value, guess byte, group, selector int, prediction
 		count += uint(ToBit(p.Value != guess))
 	}
 
-	prefix, node := uint32(1), uint32(0)
+	for index, context := range contexts {
+		m.setInput(index, context, group)
+	}
+	prefix, node := uint32(1), uint32(1)
 	for shift := uint32(7); shift < 8; shift-- {
-		if shift%4 == 3 {
-			node = 1
-			for index, context := range contexts {
-				m.setInput(index, context*257+int(prefix), group)
+		if shift == 3 { // The second cache line is in the same page, which saves a TLB miss.
+			node = prefix<<4 | 1
+		}
+		bit, rate := uint32(value>>shift&1), &m.bitRates[group][selector&31][uint8(prefix)]
+		if max(*rate, -*rate) > 1<<15-minMixerResidual/2 { // The bit is nearly constant.
+			bit = m.CodeBit(bit, uint32(int32(*rate)+1<<15))
+		} else {
+			for index, element := range possible[:count] {
+				m.featureIndexes[index] = element>>8 ^ (2*shift + element>>shift&1) ^ node
 			}
+			m.featureCount = count
+			bit = m.codeMixedBit(bit, m.getWeights(group, selector*8+int(shift)), node, len(contexts))
 		}
-		for index, element := range possible[:count] {
-			m.featureIndexes[index] = element>>8 ^ (2*shift + element>>shift&1) ^ node
-		}
-		m.featureCount = count
-		bit := m.codeMixedBit(uint32(value>>shift&1), m.getWeights(group, selector*8+int(shift)), node, len(contexts))
-		prefix, node = prefix*2+bit, node*2+bit
+		*rate += int16((int32(bit)*0xFFFE - 0x7FFF - int32(*rate)) / 128)
+		prefix, node = prefix*2+bit, node&^15|node*2&15|bit
 
 		keptCount := uint(0)
 		for _, element := range possible[:count] {

@@ -30,8 +30,12 @@ const (
 
 const labelPrefix = "__BB"
 
-// numberPrefixes has an element for each space. The last space is for the second number of a label.
-var numberPrefixes = [...]string{"%r", "%rd", "%p", "%rs", "%f", "%fd", labelPrefix}
+// The spaces of the registers %r, %rd, %p, %rs, %f and %fd come before these.
+const (
+	spaceFunction = 6 + iota // the first number of a label
+	spaceBlock               // its second number
+	spaceCount
+)
 
 // numberSpace holds the numbers that followed one prefix.
 type numberSpace struct {
@@ -42,20 +46,31 @@ type numberSpace struct {
 	series   [seriesCount]int
 }
 
-type numberSpaces [len(numberPrefixes) + 1]numberSpace
+type numberSpaces [spaceCount]numberSpace
 
 // findSpace returns the space of a number that follows text, or nil.
 func (spaces *numberSpaces) findSpace(text []byte) *numberSpace {
-	if len(text) == 0 || text[len(text)-1] < 'A' {
+	if len(text) < len(labelPrefix) {
 		return nil
 	}
-	for index, prefix := range numberPrefixes {
-		if len(text) >= len(prefix) && text[len(text)-1] == prefix[len(prefix)-1] && string(text[len(text)-len(prefix):]) == prefix {
-			return &spaces[index]
-		}
+	switch suffix := text[len(text)-len(labelPrefix):]; {
+	case string(suffix[2:]) == "%r":
+		return &spaces[0]
+	case string(suffix[1:]) == "%rd":
+		return &spaces[1]
+	case string(suffix[2:]) == "%p":
+		return &spaces[2]
+	case string(suffix[1:]) == "%rs":
+		return &spaces[3]
+	case string(suffix[2:]) == "%f":
+		return &spaces[4]
+	case string(suffix[1:]) == "%fd":
+		return &spaces[5]
+	case string(suffix) == labelPrefix:
+		return &spaces[spaceFunction]
 	}
 	if head, isCut := bytes.CutSuffix(text, []byte("_")); isCut && bytes.HasSuffix(bytes.TrimRight(head, "0123456789"), []byte(labelPrefix)) {
-		return &spaces[len(numberPrefixes)]
+		return &spaces[spaceBlock]
 	}
 	return nil
 }
@@ -159,16 +174,28 @@ func (m lineMap) findOriginal(offset int) int {
 
 func isDigit(value byte) bool { return value-'0' < 10 }
 
+// isOrdinary marks the bytes that normalizePTX copies without any other action.
+var isOrdinary = func() (table [256]bool) {
+	for value := range byte(tokenNext) {
+		table[value] = value != '\n' && !isDigit(value)
+	}
+	return table
+}()
+
 // normalizePTX accepts any text.
 func normalizePTX(text []byte) (tokens []byte, lines lineMap) {
 	var spaces numberSpaces
-	tokens = make([]byte, 0, len(text))
+	tokens, lines = make([]byte, 0, len(text)), make(lineMap, 0, len(text)/32)
 	for offset := 0; offset < len(text); {
 		if value := text[offset]; !isDigit(value) {
 			if value >= tokenNext {
 				tokens = append(tokens, tokenEscape)
 			}
-			if tokens, offset = append(tokens, value), offset+1; value == '\n' {
+			end := offset + 1
+			for value != '\n' && end < len(text) && isOrdinary[text[end]] {
+				end++
+			}
+			if tokens, offset = append(tokens, text[offset:end]...), end; value == '\n' {
 				lines = lines.addLine(len(tokens), offset)
 			}
 			continue

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	keyCount   = 3 // The keys are the next 4, 8 and 16 bytes.
+	keyCount   = 2 // The keys are the next 6 and 14 bytes.
 	maxKeySize = 16
 	maxRowBits = 15
 	rowSize    = 8
@@ -42,12 +42,12 @@ func (x *matchIndex) reset(plain []byte, codeRanges []Range) {
 	}
 }
 
-func (x *matchIndex) hashKeys(position int) (short, medium, long uint32) {
+func (x *matchIndex) hashKeys(position int) (short, long uint32) {
 	const multiplier = 0x9E3779B97F4A7C15
 	key := x.plain[position : position+maxKeySize]
 	first, second := binary.LittleEndian.Uint64(key), binary.LittleEndian.Uint64(key[8:])
 	hash := first * multiplier
-	return uint32(first << 32 * multiplier >> 32), uint32(hash >> 32), uint32((hash ^ hash>>32 + second) * multiplier >> 32)
+	return uint32(first << 16 * multiplier >> 32), uint32((hash ^ hash>>32 + second<<16) * multiplier >> 32)
 }
 
 func (x *matchIndex) findRow(key int, hash uint32) int {
@@ -74,10 +74,9 @@ func (x *matchIndex) indexUpTo(end int) (stride int) {
 
 		limit := min(end, rangeEnd)
 		for position := (x.indexedEnd + stride - 1) & -stride; position < limit; position += stride {
-			short, medium, long := x.hashKeys(position)
+			short, long := x.hashKeys(position)
 			x.insertPosition(0, short, position)
-			x.insertPosition(1, medium, position)
-			x.insertPosition(2, long, position)
+			x.insertPosition(1, long, position)
 		}
 		if x.indexedEnd = max(x.indexedEnd, limit); end < rangeEnd {
 			return stride
@@ -97,8 +96,8 @@ func (x *matchIndex) findDistances(position int, window int32, buffer *[keyCount
 	position = (position + stride - 1) & -stride
 
 	count := 0
-	short, medium, long := x.hashKeys(position)
-	for key, hash := range [...]uint32{short, medium, long} {
+	short, long := x.hashKeys(position)
+	for key, hash := range [...]uint32{short, long} {
 		rowIndex := x.findRow(key, hash)
 		row, cursor, origin := &x.rows[rowIndex], x.cursors[rowIndex], getTag(hash)|uint32(position)%maxDistance
 		for age := range uint8(rowSize) {

@@ -64,7 +64,7 @@ func (m *sequenceModel) codeStartFlag(isStart bool, s *search, literalCount int)
 	cheap := m.getCandidate(0)
 	missRate := m.missRates.Find(((((nextLength/4*8+quantizeLength(cheap.length)/4)*8+literalCount)*64+baseKey)*4+
 		arith.ToInt(s.rejected.Start == s.position)*2+arith.ToInt(m.usesIndex))*16 + int(s.position&15))
-	if missRate.IsRare() { // Most literals need no search.
+	if missRate.IsBelow(16) { // Most literals need no search.
 		if isStart = !missRate.CodeHit(m.Coder, !isStart); isStart {
 			m.searchIndex(s.position)
 		}
@@ -128,8 +128,10 @@ func (m *sequenceModel) codeCut(cut int, chosen candidate, s *search) int {
 		return 0
 	}
 
-	m.SetFeatures(groupMatchCut, (length*16+int(end&15))*4+chosen.getRepeatCode(), (baseCut*16+m.history&15)*2+arith.ToInt(s.rejected.Start == s.position), overlaps*32+length)
-	cut = m.CodeNumber(cut, groupMatchCut, length+32*arith.ToInt(baseCut >= 0), int(tail>>16&0xFFFFFF)<<8|int(min(chosen.length, 64)), arith.Combine(int(s.word), int(chosen.length)))
+	resumedLength := int(m.measureMatch(end+1, chosen.distance, min(m.blockEnd, end+4)))
+	m.SetFeatures(groupMatchCut, (length*16+int(end&15))*4+chosen.getRepeatCode(), (baseCut*16+m.history&15)*2+arith.ToInt(s.rejected.Start == s.position), overlaps*32+length,
+		(resumedLength*16+int(end&15))*32+m.measureOverlap(end, m.repeats[2], chosen.length), int(tail>>24&0xFF)<<8|int(end&15)<<4|length/2)
+	cut = m.CodeNumber(cut, groupMatchCut, length+32*arith.ToInt(baseCut >= 0), arith.Combine(int(s.word), int(chosen.length)))
 	missRate.Update(cut == 0)
 	return cut
 }
@@ -150,9 +152,8 @@ func (m *sequenceModel) measureOverlap(end, distance, limit int32) int {
 // in an interval of distances.
 func (m *sequenceModel) codeEscape(actual lz.Sequence, s *search) lz.Sequence {
 	position, phase, distance := int(s.position), int(s.position&15), int(actual.Distance)
-	length := m.CodeNumber(int(actual.Length), groupEscape, selectorLength,
-		quantizeLength(m.getCandidate(0).length)*16+phase, int(s.predicted.Length)*2+arith.ToInt(m.usesIndex),
-		arith.Combine(int(s.word&0xFFFFFFFF), phase), arith.Combine(int(s.word), phase))
+	m.SetFeatures(groupEscape, quantizeLength(m.getCandidate(0).length)*16+phase, min(int(s.predicted.Length), 256)*2+arith.ToInt(m.usesIndex))
+	length := m.CodeNumber(int(actual.Length), groupEscape, selectorLength, int(s.word&0xFFFF)<<4|phase, arith.Combine(int(s.word), phase))
 	length = min(length, int(m.blockEnd)-position)
 
 	method, interval := 0, 0
