@@ -29,7 +29,8 @@ tuning)
   declare -A jar_packages=([old]=libtomcat10-java=10.1.55-1~deb12u1 [new]=libtomcat10-java=10.1.60-1~deb12u1)
   declare -A wheel_packages=()
   declare -A npm_packages=([old]=typescript@5.6.2 [new]=typescript@5.6.3)
-  cuda_updates=("nccl 2.26.2.1=ha44e49d_0 2.26.5.1=ha44e49d_0" "libcublas 12.9.0.13=h9ab20c4_0 12.9.1.4=h9ab20c4_0" "libcudnn 9.19.0.56=ha4b6413_0 9.20.0.48=ha4b6413_0")
+  cuda_updates=("nccl 2.26.2.1=ha44e49d_0 2.26.5.1=ha44e49d_0" "libcublas 12.9.0.13=h9ab20c4_0 12.9.1.4=h9ab20c4_0" "libcudnn 9.19.0.56=ha4b6413_0 9.20.0.48=ha4b6413_0"
+    "libcurand 10.4.1.81 10.4.2.51" "libnpp 13.0.1.2 13.0.3.3")
   ;;
 heldout)
   cxx_package=catch2=2.13.10-1
@@ -48,7 +49,8 @@ heldout)
     [new]="libzookeeper-java=3.8.0-11+deb12u2 libasync-http-client-java=2.12.3-1+deb12u1 liblibreoffice-java=4:7.4.7-1+deb12u14")
   declare -A wheel_packages=([old]=virtualenv=20.34.0 [new]=virtualenv=20.35.4)
   declare -A npm_packages=([old]="three@0.160.0 webpack@5.96.0" [new]="three@0.160.1 webpack@5.96.1")
-  cuda_updates=("libcurand 10.4.1.81 10.4.2.51" "libcusparse 12.7.3.1 12.7.9.17" "libcufft 12.2.0.46 12.3.0.29" "libnpp 13.0.1.2 13.0.3.3" "libcusolver 12.0.4.66 12.0.9.81")
+  cuda_updates=("libcusparse 12.7.3.1 12.7.9.17" "libcusparse 12.1.0.106 12.1.2.141 -lz4" "libcufft 12.2.0.46 12.3.0.29" "libcusolver 12.0.4.66 12.0.9.81"
+    "cutensor 2.5.0.2 2.6.0.4" "libnvjpeg 13.0.1.86 13.0.3.75")
   ;;
 *)
   echo "unknown set '$pair_set': expected tuning or heldout" >&2
@@ -140,11 +142,11 @@ build_archives_side() {
 }
 
 build_cuda_side() {
-  local update name old_version new_version directory
+  local update name old_version new_version suffix directory
   for update in "${cuda_updates[@]}"; do
-    read -r name old_version new_version <<<"$update"
+    read -r name old_version new_version suffix <<<"$update"
     declare -A versions=([old]=$old_version [new]=$new_version)
-    directory=$(reset_side "cuda-${name#lib}" "$1")
+    directory=$(reset_side "cuda-${name#lib}$suffix" "$1")
     extract_conda_packages "$directory" "$name=${versions[$1]}"
     find "$directory" -name '*.a' -delete
   done
