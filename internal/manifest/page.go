@@ -3,7 +3,7 @@ package manifest
 import (
 	"context"
 	"fmt"
-	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,7 +21,8 @@ const (
 	maxTreePageSize = 512 << 10
 
 	pageConcurrency = 16
-	pageBatchLength = 64
+	// A batch ends after pageBatchLength pages or pageBatchSize bytes.
+	pageBatchLength, pageBatchSize = 512, 4 << 20
 )
 
 // pageKind identifies the body of a page. Its values are part of the stored format.
@@ -73,28 +74,42 @@ type pageVisitor func(kind pageKind, body *wire.Reader)
 
 // readPages reads and verifies pages of at most maxSize bytes concurrently, and visits them in order.
 func readPages(ctx context.Context, source object.Source, digests []object.Digest, maxSize int64, visit pageVisitor) error {
-	for batch := range slices.Chunk(digests, pageBatchLength) {
-		pages := make([][]byte, len(batch))
-		group, groupCtx := errgroup.WithContext(ctx)
-		group.SetLimit(pageConcurrency)
-		for index, digest := range batch {
-			group.Go(func() (err error) {
-				if err = groupCtx.Err(); err == nil {
-					pages[index], err = object.ReadAll(groupCtx, source, digest, maxSize)
-				}
-				return err
-			})
-		}
-		if err := group.Wait(); err != nil {
+	for len(digests) > 0 {
+		pages, err := readBatch(ctx, source, digests, maxSize)
+		if err != nil {
 			return fmt.Errorf("read manifest page: %w", err)
 		}
 		for index, page := range pages {
 			kind, body := parsePage(page)
 			visit(kind, body)
 			if err := body.CheckEnd(); err != nil {
-				return fmt.Errorf("%w: page %s: %w", ErrInvalid, batch[index], err)
+				return fmt.Errorf("%w: page %s: %w", ErrInvalid, digests[index], err)
 			}
 		}
+		digests = digests[len(pages):]
 	}
 	return nil
+}
+
+// readBatch returns the first pages of digests. Batches are long, because on a busy node each waits for the scheduler.
+func readBatch(ctx context.Context, source object.Source, digests []object.Digest, maxSize int64) ([][]byte, error) {
+	pages := make([][]byte, min(len(digests), pageBatchLength))
+	var startedCount, totalSize atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	for range min(len(pages), pageConcurrency) {
+		group.Go(func() (err error) {
+			for err == nil && totalSize.Load() < pageBatchSize {
+				index := int(startedCount.Add(1)) - 1
+				if err = ctx.Err(); err != nil || index >= len(pages) {
+					break
+				}
+				pages[index], err = object.ReadAll(ctx, source, digests[index], maxSize)
+				totalSize.Add(int64(len(pages[index])))
+			}
+			return err
+		})
+	}
+
+	err := group.Wait()
+	return pages[:min(len(pages), int(startedCount.Load()))], err
 }

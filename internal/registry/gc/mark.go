@@ -4,8 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-
-	"golang.org/x/sync/semaphore"
+	"sync"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -33,8 +32,8 @@ type marker struct {
 	// versions walks committed versions, and images the other Roots.Images.
 	versions, images manifest.Walker
 	marks            map[object.Digest]markFlags
-	// marksLock protects marks during a walk.
-	marksLock *semaphore.Weighted
+	// marksLock protects marks during a walk. It is never held during I/O.
+	marksLock sync.Mutex
 	// isExcluded has the keys of the versions that a dry run treats as deleted.
 	isExcluded map[string]bool
 	// versionCount is the number of versions in the latest markRoots.
@@ -42,7 +41,7 @@ type marker struct {
 }
 
 func newMarker(service *Service) *marker {
-	m := &marker{service: service, marks: map[object.Digest]markFlags{}, marksLock: semaphore.NewWeighted(1), isExcluded: map[string]bool{}}
+	m := &marker{service: service, marks: map[object.Digest]markFlags{}, isExcluded: map[string]bool{}}
 	required, cached := treeMarker{m, flagRequired}, treeMarker{m, flagCached}
 	m.versions = manifest.Walker{Source: required, VisitObjects: required.markObjects}
 	m.images = manifest.Walker{Source: cached, VisitObjects: cached.markObjects}
@@ -129,14 +128,19 @@ func (m treeMarker) OpenObject(ctx context.Context, page object.Digest) (object.
 
 // markObjects is safe for concurrent use. A commit has checked the sizes of objects.
 func (m treeMarker) markObjects(ctx context.Context, objects []object.Info) error {
-	if err := m.marksLock.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer m.marksLock.Release(1)
+	var large []object.Digest
+	m.marksLock.Lock()
 	for _, info := range objects {
 		if info.Size <= pack.ChunkSize {
 			m.marks[info.Digest] |= m.flag
-		} else if err := m.markWithChunks(ctx, info.Digest, m.flag); err != nil && (m.flag == flagRequired || !packstore.IsDataLoss(err)) {
+		} else {
+			large = append(large, info.Digest)
+		}
+	}
+	m.marksLock.Unlock()
+
+	for _, digest := range large {
+		if err := m.markWithChunks(ctx, digest, m.flag); err != nil && (m.flag == flagRequired || !packstore.IsDataLoss(err)) {
 			return err
 		}
 	}
@@ -144,13 +148,19 @@ func (m treeMarker) markObjects(ctx context.Context, objects []object.Info) erro
 }
 
 func (m *marker) markWithChunks(ctx context.Context, digest object.Digest, flag markFlags) error {
-	if m.marks[digest]&flag != 0 {
+	m.marksLock.Lock()
+	isMarked := m.marks[digest]&flag != 0
+	m.marksLock.Unlock()
+	if isMarked {
 		return nil
 	}
 	chunks, err := m.service.packs.ListChunks(ctx, digest)
 	if err != nil {
 		return err
 	}
+
+	m.marksLock.Lock()
+	defer m.marksLock.Unlock()
 	for _, chunk := range chunks {
 		m.marks[chunk] |= flag
 	}
