@@ -53,10 +53,19 @@ func (s *keyValueStore) readRange(operation clientv3.Op) *etcdserverpb.RangeResp
 	return response
 }
 
+// evaluateComparison tests for equality. As in etcd, an absent key has revision 0, and equals no value.
+func (s *keyValueStore) evaluateComparison(comparison *etcdserverpb.Compare) bool {
+	stored := s.values[string(comparison.GetKey())]
+	if comparison.GetTarget() == etcdserverpb.Compare_VALUE {
+		return stored != nil && bytes.Equal(stored.GetValue(), comparison.GetValue())
+	}
+	return stored.GetModRevision() == comparison.GetModRevision()
+}
+
 func (s *keyValueStore) executeTransaction(transaction clientv3.Op) *clientv3.TxnResponse {
 	comparisons, operations, alternatives := transaction.Txn()
 	for _, comparison := range comparisons {
-		if s.values[string(comparison.KeyBytes())].GetModRevision() != comparison.GetCompare().GetModRevision() {
+		if !s.evaluateComparison(comparison.GetCompare()) {
 			operations = alternatives
 		}
 	}
