@@ -64,6 +64,16 @@ func (c *Client) IsSilent() bool {
 	return c.pending != nil && c.pending.isFailover && !c.pending.isDone()
 }
 
+// GetRoundTrip returns the current round-trip time to the registry, or zero without a connection.
+func (c *Client) GetRoundTrip() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.current == nil {
+		return 0
+	}
+	return c.current.getRoundTrip()
+}
+
 // dialReplacement returns the dial of a connection that can replace silent.
 func (c *Client) dialReplacement(silent *connection) *pendingDial {
 	c.mutex.Lock()

@@ -227,7 +227,7 @@ func (c *Coordinator) applyEvent(event func()) {
 
 	input := site.Input{View: site.NewView(c.self, c.peers)}
 	if c.machine.IsLeader() {
-		input.Plans = c.config.Transfers.DescribePlans()
+		input.Plans, input.RoundTrip = c.config.Transfers.DescribePlans(), c.config.Registry.GetRoundTrip()
 	}
 	now := c.getTime()
 	decision := c.machine.Step(now, input)

@@ -21,6 +21,8 @@ const (
 	// slowWindowDuration is the time that a window needs at 400 kbit/s. Another robot tries a slower download,
 	// because the cause may be this robot's radio, CPU or disk.
 	slowWindowDuration = 20 * time.Second
+	// slowWindowRoundTripCount extends it behind a congested uplink, where TCP's slow start alone takes that long.
+	slowWindowRoundTripCount = 20
 	// maxArrivalGap separates a slow uplink from an interrupted one.
 	maxArrivalGap = 10 * time.Second
 	// maxSlowLeaderCount is the number of slow leaders in slowLeaderPeriod after which the uplink is taken to be slow.
@@ -44,6 +46,8 @@ type credits struct {
 	// The current measurement of the rate began at measurementTime, when receivedBytes was measurementBytes.
 	measurementTime, arrivalTime time.Duration
 	measurementBytes             int64
+	// roundTrip is the latest Input.RoundTrip.
+	roundTrip time.Duration
 	// isSlow stops further credits, so that the change of leader repeats no byte.
 	isSlow bool
 }
@@ -213,7 +217,8 @@ func (l *leader) measureRate() {
 		l.measurementTime, l.measurementBytes = l.now, l.receivedBytes
 	}
 	l.arrivalTime = l.now
-	l.isSlow = l.isSlow || l.now > l.measurementTime+slowWindowDuration && l.view.hasFasterCandidate()
+	maxDuration := max(slowWindowDuration, slowWindowRoundTripCount*l.roundTrip)
+	l.isSlow = l.isSlow || l.now > l.measurementTime+maxDuration && l.view.hasFasterCandidate()
 }
 
 // hasFasterCandidate reports whether another robot should try a download that is slow on view[0].

@@ -40,6 +40,8 @@ type Input struct {
 	// Plans has the plans that this robot stores, by ID. Only a leader needs it. It must be no older than View, and
 	// than every Result that the Machine has received.
 	Plans map[object.Digest]PlanState
+	// RoundTrip is the current one to the registry, or zero. Only a leader needs it.
+	RoundTrip time.Duration
 }
 
 // Decision is the result of a Step.
@@ -102,6 +104,7 @@ func (m *Machine) Step(now time.Duration, input Input) Decision {
 	m.stepRequests()
 	self := &m.view[0]
 	if self.Lease = m.lease; m.leader != nil {
+		m.leader.roundTrip = input.RoundTrip
 		m.leader.step(input.Plans)
 		self.Lease = m.lease
 		m.stepRequests() // A new download is a source.
