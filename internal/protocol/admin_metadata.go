@@ -21,6 +21,8 @@ type MetadataStatus struct {
 	HasRecentSlowCommit bool `cbor:"6,keyasint,omitempty" json:"-"`
 	// QuorumRoundTrip is how long the node has lately waited for the answers of a majority.
 	QuorumRoundTrip time.Duration `cbor:"7,keyasint,omitempty" json:"-"`
+	// WaitDuration is how long the node needed to reach Revision, which is no part of a round trip.
+	WaitDuration time.Duration `cbor:"8,keyasint,omitempty" json:"-"`
 }
 
 // HaveDifferentChecksums reports whether two of statuses, which are of one revision, contradict each other.

@@ -52,9 +52,11 @@ func (m *Member) getChecksum(ctx context.Context, request checksumRequest) (stat
 
 	ctx, cancel := context.WithTimeout(ctx, checksumTimeout)
 	defer cancel()
+	startTime := time.Now()
 	if checksum, isKnown := instance.checksums.WaitForChecksum(ctx, request.Revision); isKnown {
 		status.Revision, status.Checksum = request.Revision, fmt.Sprintf("%016x", checksum)
 	}
+	status.WaitDuration = time.Since(startTime)
 	return status, nil
 }
 
@@ -65,7 +67,7 @@ func (m *Member) CompareMetadata(ctx context.Context, isScrub bool) map[string]p
 	return statuses
 }
 
-// compareMetadata also returns when a majority had answered, or zero if none did.
+// compareMetadata also returns the round trip to the nearest majority, or zero if none answered.
 func (m *Member) compareMetadata(ctx context.Context, isScrub bool) (_ map[string]protocol.MetadataStatus, quorumRoundTrip time.Duration) {
 	instance := m.getEstablishedInstance()
 	if instance == nil {
@@ -75,6 +77,7 @@ func (m *Member) compareMetadata(ctx context.Context, isScrub bool) (_ map[strin
 	request := checksumRequest{Generation: instance.generation, Revision: instance.checksums.GetRevision(), IsScrub: isScrub}
 
 	statuses, startTime := map[string]protocol.MetadataStatus{}, time.Now()
+	var roundTrips []time.Duration
 	var mutex sync.Mutex
 	var queries sync.WaitGroup
 	for _, node := range nodes {
@@ -82,13 +85,14 @@ func (m *Member) compareMetadata(ctx context.Context, isScrub bool) (_ map[strin
 			if status, err := callNode(ctx, m, node, getChecksum, m.getChecksum, request); err == nil || protocol.HasCode(err, protocol.CodeNotFound) { // Release 1 lacks the route.
 				mutex.Lock()
 				defer mutex.Unlock()
-				if statuses[node.Name] = status; len(statuses) == len(nodes)/2+1 {
-					quorumRoundTrip = time.Since(startTime)
-				}
+				statuses[node.Name], roundTrips = status, append(roundTrips, time.Since(startTime)-status.WaitDuration)
 			}
 		})
 	}
 	queries.Wait()
+	if slices.Sort(roundTrips); len(roundTrips) > len(nodes)/2 {
+		quorumRoundTrip = roundTrips[len(nodes)/2]
+	}
 
 	own := statuses[m.config.Self.Name].Checksum
 	if agreed := findMajorityChecksum(statuses, len(nodes)); own != "" && agreed != "" && own != agreed {
