@@ -227,7 +227,10 @@ func (c *Coordinator) applyEvent(event func()) {
 
 	input := site.Input{View: site.NewView(c.self, c.peers)}
 	if c.machine.IsLeader() {
-		input.Plans, input.RoundTrip = c.config.Transfers.DescribePlans(), c.config.Registry.GetRoundTrip()
+		input.Plans = c.config.Transfers.DescribePlans()
+	}
+	if c.snapshot.Decision.IsDownloading {
+		input.RoundTrip = c.config.Registry.GetRoundTrip()
 	}
 	now := c.getTime()
 	decision := c.machine.Step(now, input)

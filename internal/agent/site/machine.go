@@ -40,7 +40,7 @@ type Input struct {
 	// Plans has the plans that this robot stores, by ID. Only a leader needs it. It must be no older than View, and
 	// than every Result that the Machine has received.
 	Plans map[object.Digest]PlanState
-	// RoundTrip is the current one to the registry, or zero. Only a leader needs it.
+	// RoundTrip is the current one to the registry, or zero. Only a leader that is downloading needs it.
 	RoundTrip time.Duration
 }
 
