@@ -225,6 +225,12 @@ func TestSimulatedSlowLeaderYieldsWithoutRepeatingBytes(t *testing.T) {
 	s.injectFault(slowRadio, s.robots, forever)
 	s.advanceUntilReady(t, s.robots...)
 	require.EqualValues(t, 3, s.registry.record.Epoch, "a slow uplink replaces two leaders")
+
+	s = startDownload(0, 3)
+	s.measuredRoundTrip = 8 * time.Second
+	s.injectFault(slowRadio, s.robots, forever)
+	s.advanceUntilReady(t, s.robots...)
+	require.EqualValues(t, 1, s.registry.record.Epoch, "a congested uplink replaces no leader")
 }
 
 func TestSimulatedSmallUpdateOvertakesALargeOne(t *testing.T) {

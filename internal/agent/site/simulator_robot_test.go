@@ -69,7 +69,7 @@ func (s *simulation) stepRobot(r *robot) {
 	}
 	s.installImages(r)
 
-	input := site.Input{View: s.buildView(r)}
+	input := site.Input{View: s.buildView(r), RoundTrip: s.measuredRoundTrip}
 	if r.machine.IsLeader() {
 		input.Plans = s.describePlans(r)
 	}

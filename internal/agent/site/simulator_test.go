@@ -23,9 +23,11 @@ type simulation struct {
 	random        *rand.Rand
 	now           time.Duration
 	holderTimeout time.Duration
-	robots        []*robot
-	registry      registry
-	events        []event
+	// measuredRoundTrip is that of site.Input.
+	measuredRoundTrip time.Duration
+	robots            []*robot
+	registry          registry
+	events            []event
 	// releaseTimes has the time from which each of the images is the version of its tag.
 	releaseTimes [len(images)]time.Duration
 	// hasDelays adds hung disks, slow peers, stale states, slow lease writes and segments that arrive out of order.
