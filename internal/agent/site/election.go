@@ -31,9 +31,8 @@ type election struct {
 	// startTime is when the robot of rank 0 requests the lease.
 	startTime time.Duration
 	hadLeader bool
-	// requestTime is when this robot became a challenger.
-	requestTime time.Duration
-	// requestPeerCount is the number of peers that its latest request named.
+	// requestTime and requestPeerCount describe this robot's latest lease request.
+	requestTime      time.Duration
 	requestPeerCount int
 
 	// attemptCount and lastAttempt describe all members' unsuccessful requests since a leader was connected.
@@ -58,6 +57,7 @@ func (m *Machine) BuildLeaseRequest() protocol.LeaseRequest {
 		Peers:     m.view[1:].selectNames(func(peer Member) bool { return !peer.IsSuspect }),
 		IsStalled: m.view[0].IsStalled(), IsIsolated: m.config.IsIsolated,
 	}
+	m.election.requestTime, m.election.requestPeerCount = m.now, len(request.Peers)
 	if m.leader != nil {
 		m.leader.prepareReconnection()
 		request.Epoch, request.IsIsolated, request.Transfers = m.lease.Epoch, m.lease.IsIsolated, m.leader.appendUpdate()
@@ -65,7 +65,6 @@ func (m *Machine) BuildLeaseRequest() protocol.LeaseRequest {
 		return request
 	}
 
-	m.election.requestPeerCount = len(request.Peers)
 	// A peer that reaches the site's leader supplies this robot too.
 	hasRelay := slices.ContainsFunc(m.view, func(member Member) bool { return member.Lease.Leader != "" })
 	request.AcceptsIsolation = m.election.refusalTime != 0 && m.now >= m.getIsolationTime() && !hasRelay
@@ -189,7 +188,7 @@ func (m *Machine) stepLease() {
 
 func (m *Machine) challengeWhenDue() {
 	if m.lease.Role == RoleFollower && m.view[0].TagFailure == "" && m.isDue(m.election.startTime+time.Duration(computeRank(m.view))*challengeInterval) {
-		m.lease.Role, m.election.requestTime = RoleChallenger, m.now
+		m.lease.Role = RoleChallenger
 	}
 }
 
