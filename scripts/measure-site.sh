@@ -8,7 +8,7 @@ shift 3
 if [ $# -eq 0 ]; then
 	set -- FrequentBuilds Failure/{leader_paused,leader_off,holders_off,leader_and_holders_off,leader_partitioned_then_off} \
 		UnreachableLeader/{idle,downloading} UplinkOutage Repair SupersededBuild/{independent,shared} \
-		{SmallUpdateDuringALargeOne,FourTags}/{6,5000,40000}_bytes
+		{SmallUpdateDuringALargeOne,FourTags}/{6,5000,40000,200000}_bytes
 fi
 
 for name; do

@@ -52,10 +52,11 @@ type credits struct {
 	isSlow bool
 }
 
-// requestDescriptors requests the descriptors of the next parts of a demand.
+// requestDescriptors requests the descriptors of the next parts of a demand. Those of a large plan wait for its
+// comparison, which may discard it.
 func (l *leader) requestDescriptors(next demand) {
 	d, p := next.download, next.download.progress
-	if !p.isCompared {
+	if !p.isCompared && p.state.Plan.OutputSize > WindowSize {
 		return
 	}
 

@@ -23,7 +23,7 @@ const (
 
 var (
 	smallTags      = []string{"first:stable", "second:stable", "third:stable", "fourth:stable"}
-	smallFileSizes = []int{6, 5_000, 40_000}
+	smallFileSizes = []int{6, 5_000, 40_000, 200_000}
 )
 
 func startSiteWithSmallTags(b *testing.B) *testSite {
@@ -73,7 +73,7 @@ func (s *testSite) measureMedianSeconds(tags []string, fileSize int) float64 {
 }
 
 func BenchmarkSmallUpdateDuringALargeOne(b *testing.B) {
-	const largeBytes = 14 * megabyte
+	const largeBytes = 16 * megabyte
 	for _, fileSize := range smallFileSizes {
 		b.Run(fmt.Sprint(fileSize, "_bytes"), func(b *testing.B) {
 			s := startSiteWithSmallTags(b)
