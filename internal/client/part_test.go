@@ -155,6 +155,22 @@ func TestFailedReceiverWithdrawsItsCredit(t *testing.T) {
 	require.Less(t, server.sentCount.Load(), int64(segmentCount))
 }
 
+func TestWithdrawnCreditReceivesEverySentSegment(t *testing.T) {
+	t.Parallel()
+	server := &partServer{content: make([]byte, 2000*protocol.SegmentSize)}
+	server.beforeSend = func(object.Digest) error { time.Sleep(5 * time.Millisecond); return nil }
+	client, credit := startClient(t, server.newHandler()), server.buildCredit("plan")
+	withdrawn, receivedCount := make(chan struct{}), 0
+	credit.Withdrawn = withdrawn
+	require.ErrorContains(t, client.ReadCredit(t.Context(), credit, func(int, []byte) error {
+		if receivedCount++; receivedCount == 1 {
+			close(withdrawn)
+		}
+		return nil
+	}), "was withdrawn")
+	require.EqualValues(t, server.sentCount.Load(), receivedCount)
+}
+
 func TestMoreCallersThanStreamCredits(t *testing.T) {
 	t.Parallel()
 	server := &partServer{content: []byte("content")}

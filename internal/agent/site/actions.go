@@ -130,6 +130,11 @@ func (s PlanState) countBytes(segments protocol.SegmentSet) int64 {
 	return segments.CountBytes(s.PartSizes)
 }
 
+// countMaxBytes is countBytes with a tighter bound for parts without a descriptor.
+func (s PlanState) countMaxBytes(segments protocol.SegmentSet) int64 {
+	return min(s.countBytes(segments), s.Plan.OutputSize+s.countBytes(protocol.NewPartSet(0, 1)))
+}
+
 func (s PlanState) getAllSegments() protocol.SegmentSet {
 	return protocol.NewPartSet(0, len(s.PartSizes))
 }

@@ -223,6 +223,27 @@ func TestFailedDownloadIsRetriedAfterABackoff(t *testing.T) {
 	require.Len(t, listOperations[site.CreatePlan](m.stepAt(decision.Deadline)), 1)
 }
 
+func TestInstallationIsRetriedAfterABackoffOrWhenItsSourcesChange(t *testing.T) {
+	t.Parallel()
+	m := newTestMachine(site.Member{Name: "b"}, site.Member{Name: "a", Lease: site.LeaseState{Role: site.RoleLeader}})
+	require.True(t, m.AddRequest(testTarget))
+	require.False(t, m.AddRequest(testTarget))
+	failAttempt := func(repeatsPlans bool) site.Decision {
+		attempt, isRunning := m.Step(m.now, m.Input).Installations[testTarget.Manifest]
+		require.True(t, isRunning)
+		require.Equal(t, repeatsPlans, attempt.RepeatsPlans)
+		m.HandleResult(m.now, site.Result{ID: attempt.ID, Outcome: site.ContentMissing})
+		decision := m.Step(m.now, m.Input)
+		require.Empty(t, decision.Installations)
+		return decision
+	}
+
+	m.now = failAttempt(false).Deadline
+	failAttempt(true)
+	m.View[1].Manifests = []object.Digest{testTarget.Manifest}
+	failAttempt(false)
+}
+
 func TestUplinkBudgetHoldsDownloadWithoutCancellingIt(t *testing.T) {
 	t.Parallel()
 	m := newTestLeader(nil, newRequester("a", testTarget))

@@ -147,6 +147,22 @@ func TestSuccessorIsComparedWithAPlanThatArrivesAfterItsOwn(t *testing.T) {
 	require.Equal(t, []site.ComparePlans{{Request: expected}}, listOperations[site.ComparePlans](m.openPlans()))
 }
 
+func TestStartedFileOfACancelledBuildIsFinishedIfItMayBeABase(t *testing.T) {
+	t.Parallel()
+	for file, expected := range map[fileSet]object.Digest{1: testPlan.getID(), 2: secondPlan.getID()} {
+		m := newTestLeader(nil, newRequester("a", secondTarget))
+		m.storePlan(testPlan, 0)
+		m.Plans[testPlan.getID()].Copies["a"] = site.Copy{Present: testPlan.convertContent(content{0xff})}
+		creation := m.stepAt(time.Second).Actions[0]
+		m.storePlan(secondPlan, 0)
+		m.HandleResult(m.now, site.Result{ID: creation.ID, Plan: secondPlan.getID()})
+
+		shared := protocol.SharedParts{Plan: testPlan.getID(), PossibleBases: []protocol.SegmentSet{testPlan.convertContent(newContent(file))}}
+		m.HandleResult(m.now, site.Result{ID: m.openPlans().Actions[0].ID, Shared: []protocol.SharedParts{shared}})
+		require.Equal(t, expected, listOperations[site.Credit](m.openPlans())[0].Plan)
+	}
+}
+
 func TestSearchDecodesTheBundlesOfADroppedPlan(t *testing.T) {
 	t.Parallel()
 	m := newTestLeader([]protocol.Transfer{{Manifest: testTarget.Manifest, Plan: testPlan.getID(), Holders: []string{"a"}}}, newRequester("a", testTarget))

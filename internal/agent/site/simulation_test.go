@@ -38,18 +38,10 @@ func TestSimulatedFaultsCostOneWindowEachAndNeverStall(t *testing.T) {
 func TestSimulatedSchedulesThatHaveFailed(t *testing.T) {
 	t.Parallel()
 	for seed, description := range map[uint64]string{
-		75799:   "a successor lacks a gap of one download, and its own lag in another",
-		81176:   "the credits of a cancelled download fail on a full disk",
-		5004197: "a successor lacks a gap of one download, and a returning holder its lag in the next",
-		2052939: "a finished download loses its record",
-		2053028: "a leader with a firewall loses the lease",
-		2053850: "the only holder of a finished download starts another",
-		2069098: "a download with withheld segments is cancelled and resumed",
-		2074410: "a challenger is refused for a leader that has yielded",
-		2080354: "a probe arrives before the grant",
-		2098229: "only a peer stores the plan of a cancelled update",
-		3005970: "a leader yields to a peer after many failed requests",
-		4005573: "the smaller side of a split LAN gets the lease that the larger one has yielded",
+		12227510: "a holderless gap, an unrecorded plan and an inline plan are all repeated",
+		12259249: "the leader's followers confirm its lease late",
+		13251380: "a paused leader gets a new epoch",
+		22003522: "only an absent robot stores a recorded plan with shared files",
 	} {
 		assert.NoError(t, newRandomSimulation(seed, site.DefaultHolderTimeout).runSchedule(), description)
 	}

@@ -22,6 +22,8 @@ func TestLeaseLeavesALiveLeaderOnlyForABetterGroup(t *testing.T) {
 		"larger group":              {protocol.ProbeReply{Followers: names("a")}, protocol.LeaseRequest{Peers: names("b c")}, true},
 		"stale view of challenger":  {protocol.ProbeReply{Followers: names("a b")}, protocol.LeaseRequest{Peers: names("a b c")}, false},
 		"stale view of leader":      {protocol.ProbeReply{Followers: names("challenger")}, protocol.LeaseRequest{Peers: names("a")}, true},
+		"late confirmation":         {protocol.ProbeReply{UnconfirmedPeers: names("a")}, protocol.LeaseRequest{Peers: names("b")}, false},
+		"leader with a firewall":    {protocol.ProbeReply{UnconfirmedPeers: names("a challenger")}, protocol.LeaseRequest{Peers: names("a")}, true},
 		"reachable leader":          {protocol.ProbeReply{}, protocol.LeaseRequest{Peers: names("leader a")}, false},
 		"stalled leader":            {protocol.ProbeReply{Followers: names("a"), IsStalled: true}, protocol.LeaseRequest{}, true},
 		"stalled challenger":        {protocol.ProbeReply{}, protocol.LeaseRequest{Peers: names("a"), IsStalled: true}, false},

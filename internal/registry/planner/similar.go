@@ -44,7 +44,9 @@ func findSimilarFiles(ctx context.Context, source object.Source, files, candidat
 				similar = append(similar, candidate.Digest)
 				break
 			}
-			possible = append(possible, candidate.Digest)
+			if measureDistance(candidate) <= file.Size/8 {
+				possible = append(possible, candidate.Digest)
+			}
 		}
 	}
 	return similar, possible
