@@ -106,6 +106,9 @@ func (l *leader) activateDownload(target Target) *download {
 	if d == nil {
 		d = &download{target: target}
 		l.downloads = append(l.downloads, d)
+		if l.now < l.grantTime+l.challengeTimeout && len(findTransfer(l.transfers, target.Manifest).Holders) == 0 {
+			l.unrecordedSizes[target.Manifest] = -1
+		}
 	}
 	if d.isActive = true; !target.Version.IsZero() && d.target.Version.IsZero() {
 		d.target = target

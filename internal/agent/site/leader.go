@@ -71,11 +71,6 @@ func newLeader(m *Machine, transfers []protocol.Transfer) *leader {
 	}
 	l.wasRefused = m.election.refusalTime != 0 && !m.lease.IsIsolated
 	l.inheritRecords(transfers)
-	for _, target := range listMissingTargets(m.view) {
-		if len(findTransfer(transfers, target.Manifest).Holders) == 0 {
-			l.unrecordedSizes[target.Manifest] = -1
-		}
-	}
 	if l.maxUnrecordedSize = WindowSize; slices.ContainsFunc(transfers, func(transfer protocol.Transfer) bool { return !transfer.Plan.IsZero() }) {
 		l.maxUnrecordedSize = maxUnrecordedBytes
 	}

@@ -42,7 +42,7 @@ const (
 type window struct {
 	// repeatableBytes is how much of the withheld segments may be downloaded again without a wait.
 	repeatableBytes int64
-	// unrecordedSizes has, by manifest, the size of each download that was requested at the takeover and had no record.
+	// unrecordedSizes has, by manifest, the size of each download that was requested right after the takeover and had no record.
 	// It is negative until the plan is known. The previous leader has requested at most maxUnrecordedSize of each.
 	unrecordedSizes   map[object.Digest]int64
 	maxUnrecordedSize int64
