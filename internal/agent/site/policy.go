@@ -20,6 +20,16 @@ func (v View) CountExcessManifests() int {
 	return max(len(v.listManifests())-maxSiteManifestCount, 0)
 }
 
+// ShouldCollect reports whether view[0] collects its store after an update. It leaves that to another update that has
+// all its segments: a collection would block that one, and take its new files for unreferenced content.
+func (v View) ShouldCollect() bool {
+	return !slices.ContainsFunc(v[0].Requests, func(request Request) bool {
+		return request.Failure == "" && slices.ContainsFunc(v.ListPlans(request.Target.Manifest), func(plan Plan) bool {
+			return plan.IsComplete && plan.Mode != protocol.PlanManifestOnly && !slices.Contains(request.ExhaustedPlans, plan.ID)
+		})
+	})
+}
+
 // listManifests returns the distinct manifests that members hold with all their files.
 func (v View) listManifests() []object.Digest {
 	var set orderedSet

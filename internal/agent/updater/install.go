@@ -69,7 +69,9 @@ func (u *Updater) installImage(ctx context.Context, image target) error {
 	u.coordinator.RemoveRequest(image.Manifest)
 	if err == nil {
 		u.config.Logger.Info("image is ready", "reference", image.Status.Reference, "digest", image.Status.Digest, "sequence", image.Status.Sequence)
-		_, collectErr := u.store.CollectIfDue(ctx, u.coordinator.Snapshot().View.CountExcessManifests())
+	}
+	if view := u.coordinator.Snapshot().View; err == nil && view.ShouldCollect() {
+		_, collectErr := u.store.CollectIfDue(ctx, view.CountExcessManifests())
 		cleanupErr = errors.Join(collectErr, u.publishInventory(ctx, true))
 	}
 	if cleanupErr != nil {

@@ -81,7 +81,7 @@ func (s *session) sendRelease(ctx context.Context, record protocol.TagRecord, re
 		requests = s.offer.takeRequests(record, version)
 	}
 
-	if len(requests) > 0 { // A site that downloads makes no offer.
+	if len(requests) > 0 && !s.service.mirror.Get(s.leaseKey).Value.HasRunningTransfer() {
 		transport.GetSocket(ctx).RestartAfterIdle()
 	}
 
