@@ -28,8 +28,7 @@ var (
 )
 
 // copyContent returns the verified content of a bundle from the peer that decodes it, or nil.
-func (s *session) copyContent(ctx context.Context, descriptor protocol.Descriptor) *os.File {
-	name := s.assignments[descriptor.Index-1]
+func (s *session) copyContent(ctx context.Context, name string, descriptor protocol.Descriptor) *os.File {
 	s.mutex.Lock()
 	hasFailed := s.hasFailed[name]
 	s.mutex.Unlock()

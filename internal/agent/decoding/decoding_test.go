@@ -176,13 +176,16 @@ func TestSlowCopyEndsAfterTheSample(t *testing.T) {
 	})
 }
 
-func TestEveryRobotGetsABundleBeforeAnyGetsAnother(t *testing.T) {
+func TestBundlesGoToTheLeastBusyRobot(t *testing.T) {
 	t.Parallel()
-	decoders := site.Decoders{"a", "b", "c", "d"}
-	actual := assignBundles(decoders, object.Digest{1}, 8)
-	require.ElementsMatch(t, decoders, actual[:4])
-	require.ElementsMatch(t, decoders, actual[4:])
-	require.Equal(t, actual, assignBundles(site.Decoders{"d", "b", "a", "c"}, object.Digest{1}, 8))
+	first, second := newAssigner(site.Decoders{"a", "b", "c"}, 1e6), newAssigner(site.Decoders{"c", "a", "b"}, 1e6)
+	for _, descriptor := range []protocol.Descriptor{{DecodeTime: time.Minute}, {PatchSize: 1e6}, {DecodeTime: time.Second}, {DecodeTime: time.Second}} {
+		first.assignBundle(descriptor)
+		second.assignBundle(descriptor)
+	}
+	require.ElementsMatch(t, first.decoders, first.names[:3])
+	require.Equal(t, first.names[2], first.names[3])
+	require.Equal(t, first.names, second.names)
 }
 
 func TestRobotsAgreeOnTheMeasuredRate(t *testing.T) {
@@ -198,7 +201,7 @@ func TestCodeBuildIsNotSharedOnSlowWiFi(t *testing.T) {
 	t.Parallel()
 	descriptor := protocol.Descriptor{Content: object.Info{Size: 14e6}, DecodeTime: time.Second / 2, PatchSize: 1e6}
 	for rate, expected := range map[int64]bool{5e6 / 8: false, 50e6 / 8: false, 1e9 / 8: true} {
-		s := &session{Job: Job{Update: &recipe.Update{}, Decoders: make(site.Decoders, 8)}, pool: NewPool(nil, nil), lanRate: rate}
+		s := &session{Job: Job{Update: &recipe.Update{}, Decoders: make(site.Decoders, 8)}, pool: NewPool(nil, nil), assigner: newAssigner(nil, rate), slowdown: initialSlowdown}
 		require.Equal(t, expected, s.isShared(descriptor), "%d bytes per second", rate)
 	}
 }

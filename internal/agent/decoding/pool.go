@@ -82,9 +82,13 @@ func (p *Pool) recordSlowLAN() {
 
 // estimateDuration returns how long this robot needs for a bundle, while it also decodes the following ones.
 func (p *Pool) estimateDuration(descriptor protocol.Descriptor) time.Duration {
+	return time.Duration(float64(descriptor.DecodeTime) * p.getSlowdown() * bundleConcurrency / float64(countWorkers()))
+}
+
+func (p *Pool) getSlowdown() float64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return time.Duration(float64(descriptor.DecodeTime) * p.slowdown * bundleConcurrency / float64(countWorkers()))
+	return p.slowdown
 }
 
 func (p *Pool) recordDuration(descriptor protocol.Descriptor, duration time.Duration) {

@@ -43,10 +43,9 @@ type Job struct {
 // session is a running Job, and then the content that it has decoded.
 type session struct {
 	Job
-	pool    *Pool
-	lanRate int64
-	// assignments has the decoder of each bundle.
-	assignments []string
+	pool *Pool
+	// slowdown is that of the pool at the start, so that isShared does not change.
+	slowdown float64
 	// lifetime ends when Bases is no longer readable.
 	lifetime context.Context
 	running  sync.WaitGroup
@@ -55,6 +54,7 @@ type session struct {
 	mutex        sync.Mutex
 	contents     map[int]*content // by bundle index
 	runningCount int
+	assigner
 	// hasFailed has the peers that are not asked again.
 	hasFailed map[string]bool
 }
@@ -75,7 +75,7 @@ func (p *Pool) Start(ctx context.Context, job Job) (stop func()) {
 
 	ctx, cancel := context.WithCancel(ctx)
 	s := &session{Job: job, pool: p, lifetime: ctx, contents: map[int]*content{}, hasFailed: map[string]bool{}}
-	s.lanRate, s.assignments = lanRate, assignBundles(job.Decoders, job.Parts.ID(), job.Update.BundleCount())
+	s.assigner, s.slowdown = newAssigner(job.Decoders, lanRate), p.getSlowdown()
 	job.Update.ObtainContent = s.obtainContent
 	p.replaceSession(job.Parts.ID(), s)
 	s.running.Go(s.decodeOwnShare)
@@ -97,7 +97,8 @@ func (s *session) decodeOwnShare() {
 		if err != nil || !s.pool.isLANFast() {
 			break
 		}
-		if s.isShared(descriptor) && s.isAssigned(descriptor) && !s.Update.HasSiblingBase(index) {
+		name, _ := s.waitForDecoder(s.lifetime, index) // The descriptors have arrived.
+		if name == s.pool.mesh.Name() && s.isShared(descriptor) && !s.Update.HasSiblingBase(index) {
 			workers.Go(func() error {
 				_, err := s.waitForContent(s.lifetime, index, nil)
 				return err
@@ -105,10 +106,6 @@ func (s *session) decodeOwnShare() {
 		}
 	}
 	_ = workers.Wait() // Apply repeats a bundle that has failed, and reports the error.
-}
-
-func (s *session) isAssigned(descriptor protocol.Descriptor) bool {
-	return s.assignments[descriptor.Index-1] == s.pool.mesh.Name()
 }
 
 // obtainContent implements recipe.ObtainContentFunc.
@@ -124,11 +121,16 @@ func (s *session) obtainContent(ctx context.Context, index int, decode func(io.W
 	if !isStarted && !s.isShared(descriptor) {
 		return nil, context.Cause(ctx)
 	}
-	if isStarted || s.isAssigned(descriptor) {
+	name, err := s.waitForDecoder(ctx, index)
+	if err != nil {
+		return nil, err
+	}
+
+	if isStarted || name == s.pool.mesh.Name() {
 		if decoded, err := s.waitForContent(ctx, index, decode); err == nil {
 			return io.NopCloser(readFromStart(decoded.file)), nil
 		}
-	} else if copied := s.copyContent(ctx, descriptor); copied != nil {
+	} else if copied := s.copyContent(ctx, name, descriptor); copied != nil {
 		return copied, nil
 	}
 	return nil, context.Cause(ctx)

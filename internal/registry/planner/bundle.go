@@ -47,7 +47,7 @@ func (s *Service) getBundleDescriptor(ctx context.Context, stored *storedPlan, i
 // listEncodedBundles returns the descriptors of the first bundles of stored, as far as they are known to be encoded.
 // Its limits keep it from delaying the plan, which should fit the initial congestion window.
 func (s *Service) listEncodedBundles(ctx context.Context, stored *storedPlan) (descriptors []protocol.Signed[protocol.Descriptor]) {
-	const maxBundleCount, maxTotalSize, timeout = 8, 8 << 20, 100 * time.Millisecond
+	const maxBundleCount, maxTotalSize, timeout = 32, 8 << 20, 100 * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var totalSize int64
