@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -21,23 +22,28 @@ const (
 type assigner struct {
 	decoders site.Decoders
 	lanRate  int64
-	// names has the decoder of each bundle so far, and busySeconds the time that each robot needs to decode and send its own.
-	names       []string
-	busySeconds map[string]float64
+	// names has the decoder of each bundle so far, and busyTimes the time that each robot needs to decode and send its own.
+	names     []string
+	busyTimes map[string]time.Duration
 }
 
 func newAssigner(decoders site.Decoders, lanRate int64) assigner {
-	return assigner{decoders: decoders, lanRate: lanRate, busySeconds: map[string]float64{}}
+	return assigner{decoders: decoders, lanRate: lanRate, busyTimes: map[string]time.Duration{}}
 }
 
 // assignBundle gives the next bundle to one of the least busy robots.
 func (a *assigner) assignBundle(descriptor protocol.Descriptor) {
-	leastBusy := slices.MinFunc(a.decoders, func(left, right string) int { return cmp.Compare(a.busySeconds[left], a.busySeconds[right]) })
-	candidates := slices.DeleteFunc(slices.Clone(a.decoders), func(name string) bool { return a.busySeconds[name] > a.busySeconds[leastBusy] })
+	leastBusy := slices.MinFunc(a.decoders, func(left, right string) int { return cmp.Compare(a.busyTimes[left], a.busyTimes[right]) })
+	candidates := slices.DeleteFunc(slices.Clone(a.decoders), func(name string) bool { return a.busyTimes[name] > a.busyTimes[leastBusy] })
 
 	name := candidates.SelectRobot(descriptor.Part.Digest)
 	a.names = append(a.names, name)
-	a.busySeconds[name] += descriptor.DecodeTime.Seconds() + float64(descriptor.PatchSize*int64(len(a.decoders)-1))/float64(a.lanRate)
+	a.busyTimes[name] += descriptor.DecodeTime + a.estimateSendTime(descriptor)
+}
+
+// estimateSendTime returns how long one robot needs to send the patch of a bundle to all others.
+func (a *assigner) estimateSendTime(descriptor protocol.Descriptor) time.Duration {
+	return time.Duration(float64(descriptor.PatchSize) * float64(len(a.decoders)-1) / float64(a.lanRate) * float64(time.Second))
 }
 
 // waitForDecoder returns the robot that decodes a bundle, once the descriptors up to that bundle have arrived.
@@ -62,12 +68,12 @@ func (s *session) waitForDecoder(ctx context.Context, index int) (string, error)
 // isShared reports whether the patch of a bundle is expected to reach all decoders in half the time that each would
 // spend on the bundle.
 func (s *session) isShared(descriptor protocol.Descriptor) bool {
-	contentSize, lanBytes := float64(descriptor.Content.Size), float64(descriptor.PatchSize)
+	sendTime := s.estimateSendTime(descriptor)
 	// The LAN may be one shared medium. In a long plan, robots decode their own bundles until a slow copy shows that.
-	if s.Update.BundleCount() < 2*countWorkers()*len(s.Decoders) {
-		lanBytes *= float64(len(s.Decoders) - 1)
+	if s.Update.BundleCount() >= 2*countWorkers()*len(s.decoders) {
+		sendTime /= time.Duration(len(s.decoders) - 1)
 	}
 
 	savedSeconds := descriptor.DecodeTime.Seconds() * s.slowdown / float64(countWorkers())
-	return contentSize/patchRate < descriptor.DecodeTime.Seconds()/2 && lanBytes/float64(s.lanRate) < savedSeconds/2
+	return float64(descriptor.Content.Size)/patchRate < descriptor.DecodeTime.Seconds()/2 && sendTime.Seconds() < savedSeconds/2
 }

@@ -76,7 +76,8 @@ func (s *session) waitForPeer(ctx context.Context, name string, descriptor proto
 }
 
 func (s *session) readContent(ctx context.Context, name string, descriptor protocol.Descriptor) (*os.File, error) {
-	limit := s.pool.estimateDuration(descriptor)
+	// The peer may be sending another patch too.
+	limit := max(s.pool.estimateDuration(descriptor), 2*s.estimateSendTime(descriptor))
 	ctx, cancel := context.WithTimeoutCause(ctx, sampleDuration+limit, errSlowLAN)
 	defer cancel()
 	response, err := peer.OpenStream(ctx, s.pool.mesh, name, readRoute, bundleID{descriptor.Plan, descriptor.Index - 1})

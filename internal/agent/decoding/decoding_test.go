@@ -201,7 +201,7 @@ func TestCodeBuildIsNotSharedOnSlowWiFi(t *testing.T) {
 	t.Parallel()
 	descriptor := protocol.Descriptor{Content: object.Info{Size: 14e6}, DecodeTime: time.Second / 2, PatchSize: 1e6}
 	for rate, expected := range map[int64]bool{5e6 / 8: false, 50e6 / 8: false, 1e9 / 8: true} {
-		s := &session{Job: Job{Update: &recipe.Update{}, Decoders: make(site.Decoders, 8)}, pool: NewPool(nil, nil), assigner: newAssigner(nil, rate), slowdown: initialSlowdown}
+		s := &session{Job: Job{Update: &recipe.Update{}}, pool: NewPool(nil, nil), assigner: newAssigner(make(site.Decoders, 8), rate), slowdown: initialSlowdown}
 		require.Equal(t, expected, s.isShared(descriptor), "%d bytes per second", rate)
 	}
 }

@@ -52,7 +52,12 @@ func (s *Service) listEncodedBundles(ctx context.Context, stored *storedPlan) (d
 	defer cancel()
 	var totalSize int64
 	for index := 1; index <= min(maxBundleCount, len(stored.Bundles)); index++ {
-		result, found := s.artifacts.findValue(stored.newBundleJob(index).Key)
+		key := stored.newBundleJob(index).Key
+		result, found := s.artifacts.findValue(key)
+		if !found { // Another node may have encoded it.
+			record, err := s.artifactTable.Get(ctx, key.Hex())
+			result, found = record.Value, err == nil && record.Exists()
+		}
 		if totalSize += result.Part.Size; !found || totalSize > maxTotalSize {
 			break
 		}
