@@ -6,8 +6,6 @@ import (
 	"net"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/wisp-registry/wisp/internal/transport"
 )
 
@@ -55,18 +53,17 @@ func extendTimeout(timeout, roundTrip time.Duration) time.Duration {
 
 type socketKey struct{}
 
-// prepareHeartbeatSocket returns a function that measures the round trip of the request's connection, with its
+// newRoundTripReader returns a function that measures the round trip of the request's connection, with its
 // variation and losses. The kernel answers for a paused process, so only the network can raise it.
-func prepareHeartbeatSocket(ctx context.Context) (readRoundTrip func() time.Duration) {
+func (m *Mesh) newRoundTripReader(ctx context.Context) (readRoundTrip func() time.Duration) {
 	socket := ctx.Value(socketKey{}).(*net.TCPConn)
-	// Exponential backoff would turn a few lost packets into seconds of silence.
-	_ = transport.SetSocketOption(socket, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1) // Write reports a closed socket.
 	var losses lossEstimator
 	return func() time.Duration {
 		info, err := transport.ReadTCPInfo(socket)
 		if err != nil {
 			return 0
 		}
+		m.recordMinRoundTrip(GetCaller(ctx).Name, time.Duration(info.Min_rtt)*time.Microsecond)
 		return time.Duration(info.Rtt+2*info.Rttvar)*time.Microsecond + losses.updateDelay(time.Now(), info.Total_retrans)
 	}
 }

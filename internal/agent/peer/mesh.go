@@ -62,16 +62,17 @@ type Mesh struct {
 	newCandidates chan *candidate
 	credentials   atomic.Pointer[credentials]
 
-	mutex        sync.Mutex
-	candidates   map[string]*candidate  // by address
-	members      map[string]*liveMember // by name
-	joinCount    int
-	signals      map[string]*notify.Signal
-	states       map[string][]byte
-	subscribers  map[*subscriber]bool
-	isLeader     bool
-	leaderCount  int // of members
-	lastActivity time.Time
+	mutex         sync.Mutex
+	candidates    map[string]*candidate  // by address
+	members       map[string]*liveMember // by name
+	joinCount     int
+	signals       map[string]*notify.Signal
+	states        map[string][]byte
+	subscribers   map[*subscriber]bool
+	minRoundTrips map[string]time.Duration // by name
+	isLeader      bool
+	leaderCount   int // of members
+	lastActivity  time.Time
 }
 
 // Listen binds the listen address. Register routes and set the initial state, then call Run.
@@ -81,7 +82,7 @@ func Listen(config Config) (*Mesh, error) {
 		return nil, err
 	}
 	// Heartbeats and timeouts replace TCP keepalive.
-	listener, err := (&net.ListenConfig{KeepAlive: -1, Control: selectReno}).Listen(context.Background(), "tcp", config.ListenAddress)
+	listener, err := (&net.ListenConfig{KeepAlive: -1, Control: configureSocket}).Listen(context.Background(), "tcp", config.ListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
@@ -92,7 +93,7 @@ func Listen(config Config) (*Mesh, error) {
 		listener: listener, listenAddress: netip.MustParseAddrPort(listener.Addr().String()), routes: http.NewServeMux(),
 		newCandidates: make(chan *candidate, maxCandidateCount), candidates: map[string]*candidate{},
 		members: map[string]*liveMember{}, signals: map[string]*notify.Signal{},
-		states: map[string][]byte{}, subscribers: map[*subscriber]bool{},
+		states: map[string][]byte{}, minRoundTrips: map[string]time.Duration{}, subscribers: map[*subscriber]bool{},
 	}
 	m.SetCredentials(config.Certificate, config.Roots, nil)
 	HandleStream(m, subscribeRoute, m.serveSubscription)

@@ -127,7 +127,7 @@ func (m *Mesh) serveSubscription(ctx context.Context, request subscribeRequest, 
 		delete(m.subscribers, target)
 	}()
 
-	readRoundTrip := prepareHeartbeatSocket(ctx)
+	readRoundTrip := m.newRoundTripReader(ctx)
 	for instance := m.instance; ; instance = "" {
 		next, interval := m.buildUpdate(target, readRoundTrip())
 		next.Instance = instance

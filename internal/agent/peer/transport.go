@@ -82,7 +82,7 @@ type robotTransport struct {
 func (m *Mesh) newRobotTransport() *robotTransport {
 	transport := &robotTransport{}
 	transport.Transport = &http.Transport{
-		DialContext:         (&net.Dialer{KeepAlive: -1, Timeout: connectTimeout}).DialContext,
+		DialContext:         (&net.Dialer{KeepAlive: -1, Timeout: connectTimeout, Control: configureSocket}).DialContext,
 		TLSClientConfig:     m.newTLSConfig(transport.checkRobot),
 		TLSHandshakeTimeout: handshakeTimeout,
 		DisableCompression:  true,
@@ -100,11 +100,13 @@ func (t *robotTransport) checkRobot(leaf *x509.Certificate) error {
 	return nil
 }
 
-// selectReno is a net.ListenConfig.Control. The system's default may be BBR, whose flows keep the queue of a shared medium
-// full, so that it drops heartbeats. Every process may select Reno. See journal/site-network.md.
-func selectReno(_, _ string, socket syscall.RawConn) error {
+// configureSocket adapts a socket to a shared medium. A failure costs only time. See journal/site-network.md.
+func configureSocket(_, _ string, socket syscall.RawConn) error {
 	return socket.Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") // A failure costs only throughput.
+		// The system's default may be BBR, whose flows keep the queue full. Every process may select Reno.
+		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+		// Exponential backoff would turn a few lost packets into seconds of silence.
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 	})
 }
 
@@ -138,5 +140,8 @@ func (m *Mesh) serveRequest(writer http.ResponseWriter, request *http.Request) {
 	defer cancel(nil)
 	go m.cancelWhenRefused(ctx, cancel, leaf)
 	caller := Caller{leaf.Subject.CommonName, netip.MustParseAddrPort(request.RemoteAddr).Addr()}
+	if request.URL.Path != subscribeRoute.Path {
+		go m.paceResponse(ctx, caller.Name, ctx.Value(socketKey{}).(*net.TCPConn))
+	}
 	transport.RequireProgress(m.routes).ServeHTTP(writer, request.WithContext(context.WithValue(ctx, callerKey{}, caller)))
 }
