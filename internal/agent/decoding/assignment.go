@@ -18,6 +18,9 @@ const (
 	patchRate = 300e6
 )
 
+// A LAN that is slower than Fast Ethernet, or has the round trip of a radio, is taken to be one shared medium.
+const minSwitchedRate, maxSwitchedRoundTrip = 8e6, 2 * time.Millisecond
+
 // assigner divides the bundles of a plan. Its result depends only on values that all robots have in common.
 type assigner struct {
 	decoders site.Decoders
@@ -69,8 +72,8 @@ func (s *session) waitForDecoder(ctx context.Context, index int) (string, error)
 // spend on the bundle.
 func (s *session) isShared(descriptor protocol.Descriptor) bool {
 	sendTime := s.estimateSendTime(descriptor)
-	// The LAN may be one shared medium. In a long plan, robots decode their own bundles until a slow copy shows that.
-	if s.Update.BundleCount() >= 2*countWorkers()*len(s.decoders) {
+	// On a switch, the robots send the patches of a long plan at the same time.
+	if s.isSwitched && s.Update.BundleCount() >= 2*countWorkers()*len(s.decoders) {
 		sendTime /= time.Duration(len(s.decoders) - 1)
 	}
 

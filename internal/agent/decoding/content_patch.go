@@ -11,6 +11,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/delta/scratch"
 	"github.com/wisp-registry/wisp/internal/spool"
+	"github.com/wisp-registry/wisp/internal/wire"
 )
 
 // encodePatch returns a file with the compressed patches of the items of a bundle.
@@ -24,9 +25,13 @@ func (s *session) encodePatch(index int, content io.Reader) (*os.File, error) {
 	})
 }
 
-// decodePatch writes the content of a bundle, given the decompressed result of encodePatch.
-func (s *session) decodePatch(ctx context.Context, output io.Writer, index int, input *bufio.Reader) error {
-	return s.visitItems(ctx, index, func(base []byte, size int64) error { return patch.Decode(output, base, input, size) })
+// decodePatch writes the content of a bundle, given the result of encodePatch.
+func (s *session) decodePatch(ctx context.Context, output io.Writer, index int, compressed io.Reader) error {
+	input := bufio.NewReader(peer.NewDecompressingReader(compressed))
+	if err := s.visitItems(ctx, index, func(base []byte, size int64) error { return patch.Decode(output, base, input, size) }); err != nil {
+		return err
+	}
+	return wire.ExpectEOF(input)
 }
 
 // visitItems calls visit with the base and the size of each encoded item of a bundle.

@@ -1,7 +1,6 @@
 package decoding
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"io"
@@ -11,7 +10,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/peer"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/wire"
+	"github.com/wisp-registry/wisp/internal/spool"
 )
 
 const (
@@ -28,7 +27,7 @@ var (
 )
 
 // copyContent returns the verified content of a bundle from the peer that decodes it, or nil.
-func (s *session) copyContent(ctx context.Context, name string, descriptor protocol.Descriptor) *os.File {
+func (s *session) copyContent(ctx context.Context, name string, descriptor protocol.Descriptor) io.ReadCloser {
 	s.mutex.Lock()
 	hasFailed := s.hasFailed[name]
 	s.mutex.Unlock()
@@ -39,12 +38,22 @@ func (s *session) copyContent(ctx context.Context, name string, descriptor proto
 	var file *os.File
 	err := s.waitForPeer(ctx, name, descriptor)
 	if err == nil && s.pool.isLANFast() {
-		file, err = s.readContent(ctx, name, descriptor)
+		file, err = s.downloadPatch(ctx, name, descriptor)
 	}
 	if err != nil && ctx.Err() == nil {
 		s.recordFailure(name, err)
 	}
-	return file
+	if file == nil {
+		return nil
+	}
+
+	// Applying the patch again costs less than storing the content twice.
+	reader, writer := io.Pipe()
+	s.running.Go(func() {
+		defer file.Close()
+		writer.CloseWithError(s.decodePatch(ctx, writer, descriptor.Index-1, file))
+	})
+	return reader
 }
 
 // recordFailure does not change the peer's health, because a damaged base on this robot also yields wrong content.
@@ -75,7 +84,8 @@ func (s *session) waitForPeer(ctx context.Context, name string, descriptor proto
 	return err
 }
 
-func (s *session) readContent(ctx context.Context, name string, descriptor protocol.Descriptor) (*os.File, error) {
+// downloadPatch returns a file with a patch that yields the signed content.
+func (s *session) downloadPatch(ctx context.Context, name string, descriptor protocol.Descriptor) (*os.File, error) {
 	// The peer may be sending another patch too.
 	limit := max(s.pool.estimateDuration(descriptor), 2*s.estimateSendTime(descriptor))
 	ctx, cancel := context.WithTimeoutCause(ctx, sampleDuration+limit, errSlowLAN)
@@ -86,13 +96,11 @@ func (s *session) readContent(ctx context.Context, name string, descriptor proto
 	}
 	defer response.Close()
 
-	input := bufio.NewReader(peer.NewDecompressingReader(response))
-	return s.storeContent(descriptor, func(file io.Writer) error {
-		output := &timedWriter{Writer: file, size: descriptor.Content.Size, limit: limit, startTime: time.Now()}
-		if err := s.decodePatch(ctx, output, descriptor.Index-1, input); err != nil {
-			return err
-		}
-		return wire.ExpectEOF(input)
+	return spool.CreateIn(s.Update.SpoolDirectory, func(file io.Writer) error {
+		output := &timedWriter{Writer: io.Discard, size: descriptor.Content.Size, limit: limit, startTime: time.Now()}
+		return verifyContent(output, descriptor, func(output io.Writer) error {
+			return s.decodePatch(ctx, output, descriptor.Index-1, io.TeeReader(response, file))
+		})
 	})
 }
 

@@ -45,7 +45,8 @@ type session struct {
 	Job
 	pool *Pool
 	// slowdown is that of the pool at the start, so that isShared does not change.
-	slowdown float64
+	slowdown   float64
+	isSwitched bool
 	// lifetime ends when Bases is no longer readable.
 	lifetime context.Context
 	running  sync.WaitGroup
@@ -76,6 +77,7 @@ func (p *Pool) Start(ctx context.Context, job Job) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	s := &session{Job: job, pool: p, lifetime: ctx, contents: map[int]*content{}, hasFailed: map[string]bool{}}
 	s.assigner, s.slowdown = newAssigner(job.Decoders, lanRate), p.getSlowdown()
+	s.isSwitched = lanRate >= minSwitchedRate && p.mesh.GetBaseRoundTrip() < maxSwitchedRoundTrip
 	job.Update.ObtainContent = s.obtainContent
 	p.replaceSession(job.Parts.ID(), s)
 	s.running.Go(s.decodeOwnShare)
@@ -193,7 +195,7 @@ func (s *session) decodeBundle(index int, decode func(io.Writer) error) content 
 	cancel()
 	startTime, isStored := time.Now(), s.Parts.WaitForPart(expired, index+1) == nil
 
-	file, err := s.storeContent(descriptor, decode)
+	file, err := spool.CreateIn(s.Update.SpoolDirectory, func(output io.Writer) error { return verifyContent(output, descriptor, decode) })
 	if err != nil {
 		return content{err: err}
 	}
@@ -208,15 +210,13 @@ func (s *session) decodeBundle(index int, decode func(io.Writer) error) content 
 	return content{file: file, patch: patch}
 }
 
-// storeContent returns a temporary file with the output of write, if that is the content that descriptor states.
-func (s *session) storeContent(descriptor protocol.Descriptor, write func(io.Writer) error) (*os.File, error) {
+// verifyContent calls write with output, and fails unless it writes the content that descriptor states.
+func verifyContent(output io.Writer, descriptor protocol.Descriptor, write func(io.Writer) error) error {
 	hasher := object.NewHasher()
-	return spool.CreateIn(s.Update.SpoolDirectory, func(output io.Writer) error {
-		if err := write(io.MultiWriter(output, hasher)); err != nil || hasher.Info() == descriptor.Content {
-			return err
-		}
-		return fmt.Errorf("%w: part %d: expected content %s, actual content %s", object.ErrCorrupt, descriptor.Index, descriptor.Content.Digest, hasher.Info().Digest)
-	})
+	if err := write(io.MultiWriter(output, hasher)); err != nil || hasher.Info() == descriptor.Content {
+		return err
+	}
+	return fmt.Errorf("%w: part %d: expected content %s, actual content %s", object.ErrCorrupt, descriptor.Index, descriptor.Content.Digest, hasher.Info().Digest)
 }
 
 func readFromStart(file *os.File) io.Reader { return io.NewSectionReader(file, 0, math.MaxInt64) }

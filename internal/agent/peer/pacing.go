@@ -50,3 +50,13 @@ func (m *Mesh) recordMinRoundTrip(name string, roundTrip time.Duration) time.Dur
 	m.minRoundTrips[name] = min(cmp.Or(m.minRoundTrips[name], roundTrip), roundTrip)
 	return m.minRoundTrips[name]
 }
+
+// GetBaseRoundTrip returns the longest round trip to a member, without queueing delay.
+func (m *Mesh) GetBaseRoundTrip() (roundTrip time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for name := range m.members {
+		roundTrip = max(roundTrip, m.minRoundTrips[name])
+	}
+	return roundTrip
+}
