@@ -145,6 +145,8 @@ type Plan struct {
 	Codecs []uint8 `cbor:"6,keyasint,omitempty"`
 	// OutputSize is the total size of the files that the bundles yield.
 	OutputSize int64 `cbor:"7,keyasint,omitempty"`
+	// HasDeferredParts means that a part may be smaller if its descriptor is first requested later.
+	HasDeferredParts bool `cbor:"20,keyasint,omitempty"`
 }
 
 // SignatureDomain implements Signable.

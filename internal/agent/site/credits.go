@@ -15,6 +15,8 @@ const (
 	// descriptorLookahead is the number of parts whose descriptors are requested ahead of their segments, so a
 	// part boundary costs no round trip.
 	descriptorLookahead = 8
+	// deferredLookaheadBytes shortens that for protocol.Plan.HasDeferredParts. A part of unknown size counts as half.
+	deferredLookaheadBytes = 2 << 20
 	// overheadPercent converts payload to the IP bytes that an uplink policy limits.
 	overheadPercent = 10
 
@@ -61,8 +63,17 @@ func (l *leader) requestDescriptors(next demand) {
 	}
 
 	var parts []int
+	var lookaheadBytes int64
 	for segments := range next.segments.Intersection(p.listRequestable()).Ranges(p.state.PartSizes) {
 		if parts = slices.Compact(append(parts, segments.Part)); len(parts) == descriptorLookahead {
+			break
+		}
+		if partSize := p.state.PartSizes[segments.Part]; partSize >= 0 {
+			lookaheadBytes += segments.CountBytes(partSize)
+		} else {
+			lookaheadBytes += deferredLookaheadBytes / 2
+		}
+		if p.state.Plan.HasDeferredParts && lookaheadBytes >= deferredLookaheadBytes {
 			break
 		}
 	}

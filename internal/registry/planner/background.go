@@ -38,7 +38,7 @@ func (s *Service) startDeferredBundles(stored *storedPlan, round int) <-chan sin
 // and the back is of use to one that it cannot overtake. Bundles that a site has reached, or soon will, come last.
 func orderDeferredBundles(bundles []bundle.Spec, isChosen func(index int) bool) iter.Seq[int] {
 	// A site advances by about siteMargin bundles while one is modelled.
-	const siteMargin = 4
+	const siteMargin = 2
 	return func(yield func(int) bool) {
 		var passed []int
 		for front, back, isFront := 0, len(bundles)-1, true; front <= back; {

@@ -136,7 +136,7 @@ func (s *Service) loadVariant(ctx context.Context, id object.Digest, variant *pl
 		case choiceQuick:
 			stored.bundleKeys[index] = parent.newQuickJob(index + 1).Key
 		case choiceFirstReady:
-			stored.bundleKeys[index] = parent.getChoiceKey(variant.Round, index)
+			stored.bundleKeys[index], stored.Plan.HasDeferredParts = parent.getChoiceKey(variant.Round, index), true
 		}
 	}
 	return &stored, nil

@@ -50,6 +50,7 @@ func TestLaterSitesGetTheBundlesOfTheBackground(t *testing.T) {
 	siteRequest.Epoch = session.Decision.Epoch
 	fastPlan, err := servertest.CallRoute(t, robot, protocol.CreatePlan, siteRequest).Plan.DecodeUnverified()
 	require.NoError(t, err)
+	require.True(t, fastPlan.HasDeferredParts)
 	first := f.describeBundle(robot, protocol.DescriptorRequest{Epoch: siteRequest.Epoch, Plan: fastPlan.ID, Index: 1})
 	f.describeBundle(robot, protocol.DescriptorRequest{Epoch: siteRequest.Epoch, Plan: fastPlan.ID, Index: fastPlan.PartCount - 1})
 	testenv.WaitUntil(t, func() bool { return f.describeFirstBundle(robot, siteRequest).Part.Size < quick.Part.Size })

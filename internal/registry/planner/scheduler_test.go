@@ -108,7 +108,7 @@ func TestBackgroundLeavesTheBundlesNearASiteForLast(t *testing.T) {
 	bundles := slices.Repeat([]bundle.Spec{{QuickEffort: bundle.EffortLow}}, 11)
 	bundles[9].QuickEffort = bundle.EffortFull
 	actual := slices.Collect(orderDeferredBundles(bundles, func(index int) bool { return index < 2 }))
-	require.Equal(t, []int{6, 10, 7, 8, 0, 1, 2, 3, 4, 5}, actual)
+	require.Equal(t, []int{4, 10, 5, 8, 6, 7, 0, 1, 2, 3}, actual)
 }
 
 func TestSmallUpdateDoesNotWaitForALargeOne(t *testing.T) {
