@@ -39,6 +39,11 @@ type dataflow struct {
 	pending uint64
 	// consumed holds the latest results that were read for the first time, in the same order.
 	consumed uint64
+	// nextSources holds, for each of sourceBytes, the register that was read after each one.
+	nextSources [len(sourceBytes)][256]byte
+	// nextResults holds the register that was written after each one.
+	nextResults [256]byte
+	lastResult  byte
 }
 
 var sourceBytes = [...]int{firstSourceByte, secondSourceByte, thirdSourceByte}
@@ -67,12 +72,14 @@ func (d *dataflow) addInstruction(x *instruction, uses uint16) {
 			d.pending, d.consumed = removeByte(d.pending, x[field]), d.consumed<<8|uint64(x[field])
 		}
 		r.readTime, r.readCount, r.readBarrier = d.time, min(r.readCount+1, 3), x.getReadBarrier()
+		d.nextSources[slot][byte(d.reused[slot])] = x[field]
 		d.reused[slot] = int(x.getReuseMask()>>slot&1)<<8 | int(x[field])
 	}
 
 	if uses>>destinationByte&1 == 0 || x[destinationByte] == zeroRegister {
 		return
 	} else if file == 0 {
+		d.nextResults[d.lastResult], d.lastResult = x[destinationByte], x[destinationByte]
 		d.pending = removeByte(d.pending, x[destinationByte])<<8 | uint64(x[destinationByte])
 	}
 	for offset := range x.countResults() {

@@ -58,6 +58,8 @@ func (m *kernelModel) predictRegister(f *fieldState) {
 	for age := range 5 {
 		addCandidate(byte(d.pending >> (8 * age)))
 	}
+	inputs.addPrediction(d.nextSources[f.field/4][m.latest[f.opcode][0][f.field]], opcodeKey)
+	addCandidate(d.nextResults[byte(d.consumed)])
 	reused := d.reused[f.field/4]
 	inputs.addPrediction(byte(reused), reused>>8<<16|opcodeKey)
 }

@@ -112,11 +112,12 @@ func (t *tracker) predictInstruction(candidate, index int) {
 	}
 
 	uses, renaming := t.registers[x.getOpcode()], &t.renaming[x.getRegisterFile()]
-	for _, field := range registerBytes {
-		if uses>>field&1 != 0 {
-			t.predicted[field] = renaming[x[field]]
-		}
+	renameField := func(field int) uint64 {
+		return uint64(x[field]^renaming[x[field]]) & -uint64(uses>>field&1) << (field % 8 * 8)
 	}
+	low, high := x.getHalves()
+	littleEndian.PutUint64(t.predicted[:], low^renameField(destinationByte)^renameField(firstSourceByte)^renameField(secondSourceByte))
+	littleEndian.PutUint64(t.predicted[8:], high^renameField(thirdSourceByte))
 	if !x.isBranch() {
 		return
 	}
@@ -190,6 +191,7 @@ func (t *tracker) learnInstruction(target []instruction, recent *signatureWindow
 	}
 	if t.shapeHistory&7 != 0 && t.shapeHistory&0xF8 != 0 && len(target) >= t.realignmentIndex {
 		t.realign(recent)
+		// A tracker that is far behind the leader searches less often.
 		t.realignmentIndex = len(target) + 1 + 4*arith.ToInt(t.score+60 < leaderScore)
 	}
 }
@@ -197,7 +199,7 @@ func (t *tracker) learnInstruction(target []instruction, recent *signatureWindow
 // learnOperands updates the renaming and the branch shifts from x, which has the opcode of the candidate.
 func (t *tracker) learnOperands(x *instruction, index int) {
 	base, file, uses := &t.code[t.candidate], x.getRegisterFile(), t.registers[x.getOpcode()]
-	for _, field := range registerBytes {
+	for _, field := range &registerBytes {
 		if register := base[field]; uses>>field&1 != 0 && register != zeroRegister && x[field] != zeroRegister {
 			history := &t.renamingHistory[file][register]
 			*history = *history<<1 | uint8(arith.ToInt(t.renaming[file][register] == x[field]))
@@ -205,6 +207,13 @@ func (t *tracker) learnOperands(x *instruction, index int) {
 			if field == destinationByte || *history&3 != 2 || t.mismatchCount < 2 {
 				t.renaming[file][register] = x[field]
 			}
+		}
+	}
+
+	// The further registers of a wide result move with the first.
+	if x[destinationByte] < zeroRegister-3 && base[destinationByte] < zeroRegister-3 {
+		for offset := x.countResults() - 1; offset > 0; offset-- {
+			t.renaming[file][base[destinationByte]+offset] = x[destinationByte] + offset
 		}
 	}
 

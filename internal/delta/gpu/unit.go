@@ -17,7 +17,7 @@ const (
 	formatVersionBits = 4
 	// The sizes of the statistics of the plain bytes, and of the compressed streams.
 	modelTableSize  = 16 << 20
-	streamTableSize = 2 << 20
+	streamTableSize = 1 << 20
 )
 
 // The groups of the mixer.

@@ -1,6 +1,8 @@
 package lz
 
 import (
+	"slices"
+
 	"github.com/wisp-registry/wisp/internal/delta/arith"
 	"github.com/wisp-registry/wisp/internal/delta/scratch"
 )
@@ -101,12 +103,25 @@ func (r *lz4Reader) readBlock(kind BlockKind, block []byte) error {
 
 func decompressLZ4(format Format, plain, data []byte) error {
 	r := lz4Reader{maxPlainSize: min(len(plain), MaxPlainSize), visit: func(literals []byte, s Sequence) {
-		copy(plain[int(s.Start)-len(literals):], literals)
+		// Most copies are short, and may write past their end what the next ones overwrite.
+		const chunkSize = 16
+		hasSlack := int(s.End())+chunkSize <= len(plain)
+		if output := plain[int(s.Start)-len(literals):]; hasSlack && len(literals) <= chunkSize && cap(literals) >= chunkSize {
+			*(*[chunkSize]byte)(output) = [chunkSize]byte(literals[:chunkSize])
+		} else {
+			copy(output, literals)
+		}
+		if hasSlack && s.Distance >= chunkSize {
+			for position := s.Start; position < s.End(); position += chunkSize {
+				*(*[chunkSize]byte)(plain[position:]) = [chunkSize]byte(plain[position-s.Distance:])
+			}
+			return
+		}
 		for position, source := s.Start, s.Start-s.Distance; position < s.End(); {
 			position += int32(copy(plain[position:s.End()], plain[source:position]))
 		}
 	}}
-	if _, size, err := r.readStream(format, data); err != nil {
+	if _, size, err := r.readStream(format, slices.Clip(data)); err != nil {
 		return err
 	} else if size != len(data) || r.position != len(plain) {
 		return newInvalidError("stream has %d and %d plain bytes, expected %d and %d", size, r.position, len(data), len(plain))

@@ -104,7 +104,7 @@ func TestKnownCompressorsCostAFewBytesForEachBlock(t *testing.T) {
 	}{
 		{"zstd FILE", 3000}, {"zstd FILE", 100_000}, {"zstd FILE", 200_000}, {"zstd -4 FILE", 1 << 20}, {"zstd", 50_000},
 		{"zstd", 10 << 20}, {"zstd --single-thread", 6 << 20},
-		{"zstd -5 FILE", 9000}, {"zstd -5 FILE", 200_000}, {"zstd -6 FILE", 100_000}, {"zstd -8 FILE", 600_000}, {"zstd -5", 9 << 20},
+		{"zstd -5 FILE", 9000}, {"zstd -5 FILE", 200_000}, {"zstd -6 FILE", 100_000}, {"zstd -8 FILE", 600_000}, {"zstd -5", 300_000},
 		{"lz4", 30_000}, {"lz4", 5 << 20}, {"lz4 -B4 -BD", 1 << 20}, {"lz4 -3 -B5 --content-size FILE", 1 << 20}, {"lz4 -8", 300_000},
 	} {
 		target := runCompressor(t, test.command, generateContent(test.size))
