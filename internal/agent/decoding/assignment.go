@@ -21,6 +21,10 @@ const (
 // A LAN that is slower than Fast Ethernet, or has the round trip of a radio, is taken to be one shared medium.
 const minSwitchedRate, maxSwitchedRoundTrip = 8e6, 2 * time.Millisecond
 
+// minSiblingTime is the protocol.Descriptor.DecodeTime from which a bundle with a sibling base is shared. Its decoder cannot
+// work ahead, so all robots wait for it.
+const minSiblingTime = time.Second
+
 // assigner divides the bundles of a plan. Its result depends only on values that all robots have in common.
 type assigner struct {
 	decoders site.Decoders
@@ -71,6 +75,10 @@ func (s *session) waitForDecoder(ctx context.Context, index int) (string, error)
 // isShared reports whether the patch of a bundle is expected to reach all decoders in half the time that each would
 // spend on the bundle.
 func (s *session) isShared(descriptor protocol.Descriptor) bool {
+	if descriptor.DecodeTime < minSiblingTime && descriptor.Index > 1 && s.Update.HasSiblingBase(descriptor.Index-1) {
+		return false
+	}
+
 	sendTime := s.estimateSendTime(descriptor)
 	// On a switch, the robots send the patches of a long plan at the same time.
 	if s.isSwitched && s.Update.BundleCount() >= 2*countWorkers()*len(s.decoders) {
