@@ -57,7 +57,7 @@ func TestWipeDeletesImmutableFilesAndKeepsTheIdentity(t *testing.T) {
 	require.ErrorContains(t, wipeErr, "1 mounts or containers")
 
 	require.ErrorIs(t, os.Remove(r.getObjectPath("first", mebibyte)), syscall.EPERM)
-	require.NoError(t, runCommand("wipe"))
+	testenv.WaitUntil(t, func() bool { return runCommand("wipe") == nil }) // A new mount namespace of another test may have copied the mount.
 	require.NoDirExists(t, r.directory+"/store")
 	require.NoDirExists(t, r.directory+"/trees")
 	require.ErrorContains(t, runCommand("wipe"), "has no image store")

@@ -17,7 +17,7 @@ const (
 	// maxLayerCount leaves room below Docker's limit of 125 for images that users derive.
 	maxLayerCount = 50
 	// An image's layers may exceed its size by 1/overheadDivisor, or by minOverheadBytes.
-	overheadDivisor  = 8
+	overheadDivisor  = 10
 	minOverheadBytes = 1 << 20
 	// peakFactor covers a layer and the engine's temporary copy of its archive.
 	peakFactor    = 2

@@ -228,8 +228,8 @@ func BenchmarkDockerImport(b *testing.B) {
 		s.collectStore(b)
 		if times = append(times, seconds); build%10 == 9 || build == *buildCount-1 {
 			ratios = append(ratios, s.measureDiskUsage("docker", "data")/imageDiskBytes)
-			e.requireLatestContent(s)
 		}
+		e.requireLatestContent(s)
 	}
 	reportSamples(b, "typical-s", times)
 	reportSamples(b, "disk/image", ratios)
@@ -243,7 +243,13 @@ func BenchmarkDockerImport(b *testing.B) {
 
 func (s *buildSeries) importBuild(importer *dockerimport.Importer, changedIndexes []int) (seconds, changedBytes float64) {
 	image, size := s.storeBuild(changedIndexes)
-	return s.measurePreparation(image, func(setReady func() error) error { return importer.PrepareImage(s.t.Context(), image, setReady) }), float64(size)
+	seconds = s.measurePreparation(image, func(setReady func() error) error { return importer.PrepareImage(s.t.Context(), image, setReady) })
+
+	manager, err := rootfs.NewManager(s.directory + "/data") // The agent also writes stubs, which count as disk usage.
+	require.NoError(s.t, err)
+	require.NoError(s.t, manager.PrepareImage(s.t.Context(), image, func() error { return nil }))
+	manager.RemoveUnusedFiles()
+	return seconds, float64(size)
 }
 
 // requireLatestContent hashes, in a container, the files that typical builds change most.

@@ -177,6 +177,7 @@ func BenchmarkAdoption(b *testing.B) {
 	}
 
 	s.runProgram("admin", "push", "docker-archive:old.tar", "app:1")
+	target = s.pushTag(s.addBuild(1, layoutFileSize)) // The cached plans of the other target state that the base is unknown.
 	reportPull("ordinary", "--token-file", "token", "pull", "app:1")
 	for runtime, source := range sources {
 		reportPull("known-"+runtime, "adopt", source)
