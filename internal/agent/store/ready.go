@@ -64,7 +64,7 @@ func (s *Store) checkReadiness(ctx context.Context, current *state, image Image)
 
 	finder := newDamageFinder(s)
 	if base, found := current.selectCompleteBase(image); found && s.areImagesChecked() {
-		pages, _ := manifest.ListPages(ctx, s, base) // Without them, every page is checked.
+		pages, _ := s.listPages(ctx, base) // Without them, every page is checked.
 		finder.walker.Skip(pages)
 	}
 	damage, err := finder.findDamage(ctx, image.getHeldManifest())
@@ -83,6 +83,24 @@ func (s *Store) checkReadiness(ctx context.Context, current *state, image Image)
 		return nil, fmt.Errorf("the version does not contain manifest %s", image.Manifest)
 	}
 	return slices.Collect(maps.Keys(finder.isPresent)), nil
+}
+
+// pageList is a result of manifest.ListPages.
+type pageList struct {
+	root  object.Digest
+	pages []object.Digest
+}
+
+// listPages keeps its latest result: an update lists the pages of its image last, and the next one needs them twice.
+func (s *Store) listPages(ctx context.Context, root object.Digest) ([]object.Digest, error) {
+	if latest := s.latestPages.Load(); latest != nil && latest.root == root {
+		return latest.pages, nil
+	}
+	pages, err := manifest.ListPages(ctx, s, root)
+	if err == nil {
+		s.latestPages.Store(&pageList{root, pages})
+	}
+	return pages, err
 }
 
 // selectCompleteBase returns the root digest of the complete image that probably shares most pages with image.
@@ -139,7 +157,7 @@ func (s *Store) measureReplacedBytes(ctx context.Context, replaced, image Image)
 
 // listOwnObjects returns the pages of root that other lacks, with a typical size, and the objects on them.
 func (s *Store) listOwnObjects(ctx context.Context, root, other object.Digest) (objectSizes, error) {
-	pages, err := manifest.ListPages(ctx, s, other)
+	pages, err := s.listPages(ctx, other)
 	if err != nil {
 		return nil, err
 	}

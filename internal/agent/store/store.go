@@ -57,6 +57,7 @@ type Store struct {
 	isRecheckRequested atomic.Bool
 	unrecordedCheck    atomic.Pointer[unrecordedCheck]
 	watcher            watcher
+	latestPages        atomic.Pointer[pageList]
 	// unclaimed holds the digests that this Store has added to state.UnclaimedCount.
 	unclaimed sync.Map
 }

@@ -22,7 +22,10 @@ import (
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
-var hasNanoseconds = flag.Bool("nanoseconds", false, "give the files of an OCI layout random mtimes with nanoseconds")
+var (
+	hasNanoseconds  = flag.Bool("nanoseconds", false, "give the files of an OCI layout random mtimes with nanoseconds")
+	changedFileSize = flag.Int("changed-file-size", 1000, "bytes of each file that changes after an adoption")
+)
 
 const (
 	// layoutFileSize is small, so that the costs for each file dominate.
@@ -151,19 +154,18 @@ func BenchmarkUpdate(b *testing.B) {
 }
 
 // BenchmarkAdoption counts the TCP payload of the first pull after an adoption, in both directions. That build
-// replaces 3% of the files with 20 KB of random bytes each. Use -benchtime 1x.
+// replaces 3% of the files with random bytes. Use -benchtime 1x.
 func BenchmarkAdoption(b *testing.B) {
-	const changedFileSize = 20_000
 	s, uplink := newLayoutSeries(newFixture(b)), &relay.Uplink{}
 	changedCount := *fileCount * 3 / 100
-	target := s.pushTag(s.addBuild(changedCount, changedFileSize))
+	target := s.pushTag(s.addBuild(changedCount, *changedFileSize))
 	endpoint, err := uplink.AddEndpoint(b.Context(), "127.0.0.1:0", s.cluster.Endpoints[0])
 	require.NoError(b, err)
 	reportPull := func(name string, preparation ...string) {
 		s.runProgram("wisp", append(preparation, "--data-dir", name)...)
 		previousCount := uplink.CountBytes()
 		s.runProgram("admin", "pull", target, "--registry", endpoint, "--data-dir", name)
-		b.ReportMetric(float64(uplink.CountBytes()-previousCount-int64(changedCount*changedFileSize))/1e6, name+"-extra-MB")
+		b.ReportMetric(float64(uplink.CountBytes()-previousCount-int64(*changedFileSize*changedCount))/1e6, name+"-extra-MB")
 		s.runProgram("wisp", "wipe", "--data-dir", name)
 	}
 
