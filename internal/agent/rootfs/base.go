@@ -19,14 +19,14 @@ const (
 	// originFile holds a baseOrigin. No further thin layer is built on a base without it.
 	originFile = "origin"
 	// pagesDirectory has a copy of the pages of the base's manifest, which the store will collect. A patch omits
-	// those of its whole base.
+	// those of the base below it.
 	pagesDirectory = "pages"
 )
 
 // baseOrigin describes the manifest that a base was written from.
 type baseOrigin struct {
 	manifest.Counted
-	// EntryCount is zero for a patch.
+	// EntryCount is that of the manifest for a whole base, and that of the layer for a patch.
 	EntryCount int `json:"entry_count"`
 	// IsPartial means that the base omits entries: see selectBaseTree.
 	IsPartial bool `json:"is_partial"`
@@ -142,7 +142,7 @@ func (m *Manager) computeLayer(ctx context.Context, base layerStack, root object
 	}
 
 	maxEntryCount := origin.EntryCount / rebaseDivisor
-	if isPatch := len(base) > 1; isPatch {
+	if len(base) > maxPatchCount || len(base) > 1 && maxEntryCount < maxThinEntryCount {
 		maxEntryCount = maxThinEntryCount
 	}
 	lower, upper := layerdiff.NewTree(changes.Old), layerdiff.NewTree(changes.New)
@@ -154,6 +154,7 @@ func (m *Manager) computeLayer(ctx context.Context, base layerStack, root object
 	if len(content.entries) > maxEntryCount {
 		return layerContent{}, fmt.Errorf("%d entries differ, expected at most %d", len(content.entries), maxEntryCount)
 	}
+	content.origin.EntryCount = len(content.entries)
 	return content, err
 }
 

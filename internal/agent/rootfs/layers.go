@@ -17,15 +17,17 @@ import (
 )
 
 // An image is a thin layer above a base, which other images may share. A base is a whole tree, or a patch: the
-// differences from a whole one. Patches keep thin layers small, so a small update does not repeat earlier changes.
+// differences from another base. Patches keep thin layers small, so a small update does not repeat earlier changes.
 //
-// A whole base is named "base-ID", a patch "WHOLE_BASE-ID", and a thin layer "MANIFEST_HEX-BASE-ID". Names are never
+// A whole base is named "base-ID", a patch "LOWER_BASE-ID", and a thin layer "MANIFEST_HEX-BASE-ID". Names are never
 // reused, because a damaged tree may still be mounted when it is replaced.
 const (
 	basePrefix = "base"
 	// maxThinEntryCount is the size above which a layer becomes a patch.
 	maxThinEntryCount = 256
-	// rebaseDivisor limits a layer to this fraction of its base's entries.
+	// maxPatchCount limits the patches of one image, each of which lengthens lookups and the names of trees.
+	maxPatchCount = 3
+	// rebaseDivisor limits a layer to this fraction of the entries of the tree below it.
 	rebaseDivisor = 4
 )
 

@@ -83,6 +83,28 @@ func TestSmallUpdateAbovePatchRepeatsNoEarlierChange(t *testing.T) {
 	require.Empty(t, f.listTreePaths(t, "*"))
 }
 
+func TestPatchAbovePatchShowsTheExactTree(t *testing.T) {
+	t.Parallel()
+	buildImage := func(firstIndex int) *storetest.Image {
+		image := storetest.NewImage(fmt.Sprint(firstIndex))
+		for index := firstIndex; index < 5000; index++ {
+			image.AddFile(manifest.Entry{Path: fmt.Sprintf("many/%d/%d", index%4, index), Mode: 0o644}, "")
+		}
+		return image
+	}
+	f := newFixtureAt(t, t.TempDir(), buildImage(0))
+	for _, firstIndex := range []int{1200, 930, 931} {
+		require.NoError(t, f.Unmount(f.mountImage(t, rootfs.MountOptions{})))
+		buildImage(firstIndex).MakeReady(t, f.store, reference, 2)
+		_, err := f.store.Collect(t.Context(), store.CollectOptions{})
+		require.NoError(t, err)
+	}
+
+	requireEqualTrees(t, f.exportImage(t), f.mountImage(t, rootfs.MountOptions{}))
+	require.Len(t, f.listTreePaths(t, "base-*"), 3)
+	require.Len(t, f.listTreePaths(t, "base-*-*-*"), 1)
+}
+
 // The paths of one inode are far apart, so that the pages which a version changes hold only some of them.
 func TestThinLayerRepeatsDistantHardlinksAfterBaseIsCollected(t *testing.T) {
 	t.Parallel()
