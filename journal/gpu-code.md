@@ -67,7 +67,7 @@ The existing `SymbolModel` has 3 hints and 12-bit counters; a byte of an instruc
 nearly certain. `arith.Mixer` shares the coder and the logistic tables with it. Package `match` aligns one base over a whole file,
 whereas a piece has four sources and is often 100 bytes long, so the byte model has a small search of its own.
 
-## Pairs on which nothing was tuned
+## The first five held-out pairs, at 62b570f
 
 | Update | Release 1, MB | HDiffPatch | Now | Decode CPU s, now and release 1 |
 |---|--:|--:|--:|--:|
@@ -77,8 +77,7 @@ whereas a piece has four sources and is often 100 bytes long, so the byte model 
 | cuSOLVER 12.0.4 to 12.0.9 | 88.2 | 132.9 | 13.9 | 166, 80 |
 | cuFFT 12.2.0 to 12.3.0 | 50.0 | 49.9 | 45.1 | 107, 15 |
 
-cuFFT gains almost nothing for its decoding time, and the cause is not known. No unit is refused for a poor gain, and there is no faster
-level, so one core on a 5 Mbit/s link can take longer than it did with release 1.
+[gpu-streams.md](gpu-streams.md) explains cuFFT, and has the later changes.
 
 ## zstd and LZ4 anywhere
 
