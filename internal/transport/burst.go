@@ -14,6 +14,8 @@ const (
 	maxBurstTime, packetSize = 20 * time.Millisecond, 1500
 	// The kernel paces up to maxKernelPacedUplinks for each core, which costs about a quarter of that core.
 	maxKernelPacedUplinks = 16
+	// Bursts slow a link whose random loss exceeds maxBurstLoss.
+	maxBurstLoss = 0.06
 	// wakeupInterval aligns the timers of all uplinks, so that one wakeup of a thread serves many.
 	wakeupInterval = 5 * time.Millisecond
 	// A burst that is up to maxBurstLateness late does not lower the rate.
@@ -37,7 +39,8 @@ func (p *pacer) allowsBursts() bool {
 // toleratesBursts reports whether the link's queue has room for them, or the node is too busy to find out. Below
 // minLinkRate, only BBR limits that queue.
 func (p *pacer) toleratesBursts() bool {
-	return p.getMaxRate() == maxSocketRate && (p.ceiling.hasDeepQueue() && p.controller.linkRate > minLinkRate || p.permit.isThrottled())
+	return p.getMaxRate() == maxSocketRate && p.ceiling.randomLoss < maxBurstLoss &&
+		(p.ceiling.hasDeepQueue() && p.controller.linkRate > minLinkRate || p.permit.isThrottled())
 }
 
 // burstPacer paces a socket's writes in place of the kernel, whose timer interrupt for every second packet costs a

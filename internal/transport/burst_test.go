@@ -77,6 +77,7 @@ func TestOnlyLinksWithoutALimitTolerateBursts(t *testing.T) {
 			p.permit.throttleTime.Store(new(time.Now().Add(time.Hour)))
 		}, true},
 		"short queue": {func(p *pacer) { p.ceiling.limit = 500e3 }, false},
+		"heavy loss":  {func(p *pacer) { p.ceiling.randomLoss = 0.1 }, false},
 		"rate limit":  {func(p *pacer) { p.rateLimit = 500e3 }, false},
 		"slow link":   {func(p *pacer) { p.controller.linkRate = minLinkRate }, false},
 	} {
