@@ -12,7 +12,7 @@ two nodes, and at each switch it waits in Go's run queue behind all runnable han
 |---|---|
 | A semaphore around handshakes and writes | Not built. Both block on the client, so a few slow clients would hold every slot |
 | A fixed limit on bytes or handshakes per second | Not built. The right value depends on the machine and on what else the node does |
-| Delay the start of each step while the run queue is long | Chosen. The runtime reports the queue's length, and a started step holds nothing |
+| Delay the start of each step while the run queue is long | Chosen first, and replaced below. The runtime reports the queue's length, and a started step holds nothing |
 
 A step is a handshake, a plan, a descriptor or 256 KiB of a download. Steps also have a minimum rate, because pushes and encoders can
 keep the queue long.
@@ -42,6 +42,34 @@ Beside unpaced downloads, a steady reader's p99 fell from 1.5-2.0 s to 50-70 ms,
 - The 100 ms stop restarted whenever the queue was short for a moment, so the minimum rate did not hold. The row with threshold 0 shows it. The
   budget instead bounds the total delay of n steps by 250 ms plus n divided by the minimum rate, plus a tenth of the time between steps.
 - The script began its unpaced run right after killing a node, so an election could count as load. It now waits for a tag read first, in all rows.
+
+## Paced sites defeated that throttle
+
+With 1,000 paced sites, tag reads had a p99 of 1.6 s. There were three causes:
+
+- A step was 256 KiB, so the minimum rate was 1 Gbit/s for each core, four times what a core could send to sites. It was counted for each stream, and a site has 1 or 15.
+- A short run queue is not enough. While it is not empty, Go polls the network only every 10 ms, and a tag read needs five polls.
+- The traffic meter read every socket's counters under a mutex that each request takes. That gain was not measured alone.
+
+Now a step is one paced segment, and all streams of a site share one entry in the queue. After four steps for each core, the queue signals an
+eventfd and waits for the runtime to notice it, which it does when a core has nothing else to run. Creating that eventfd for each batch cost 3% of the CPU time.
+
+| Two 1-core nodes, 250 sites, kernel pacing | Gbit/s | Mbit/s of a site, p1 to p99 | Tag read p50; p99, ms |
+|---|--:|--:|--:|
+| Run queue length | 0.51 | 0.85 to 3.60 | 1,365; 1,665 |
+| Batches that wait for a poll | 0.64 | 1.84 to 2.89 | 49; 125 |
+
+That still fills the cores, because acknowledgments and credits follow a round trip later. A pause after a slow poll leaves room. With bursts,
+260 sites on one 1-core node, and one run on each of two machines:
+
+| Pause | Gbit/s | Tag read p99, ms |
+|---|---|---|
+| None | 0.67, 0.47 | 46, 57 |
+| 3 times the poll's delay | 0.50, 0.40 | 19, 33 |
+| 4 times its excess over 0.5 ms | 0.54, 0.42 | 27, 41 |
+| 8 times its excess over 1 ms | 0.52, 0.49 | 29, 29 |
+
+The chosen value, 3 times the excess over 1 ms, lies between the first row and the others.
 
 ## A client gave up
 
