@@ -39,6 +39,13 @@ func (s *shard) seedDisks(ctx context.Context, robotsByTag map[string][]*testbed
 	if err := s.pullInitialImages(ctx, s.fleet, directory); err != nil {
 		return err
 	}
+	pulled, err := store.OpenExisting(directory)
+	if err != nil {
+		return err
+	}
+	if err := pulled.UnsealObjects(); err != nil { // Seeds link the same objects concurrently.
+		return err
+	}
 	err = testbed.RunForEach(ctx, -1, slices.Collect(maps.Keys(robotsByTag)), func(ctx context.Context, tag string) error {
 		image, err := readStoredImage(ctx, directory, formatStagedReference(tag))
 		if err != nil {

@@ -11,7 +11,6 @@ import (
 	"sync"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
-	"github.com/wisp-registry/wisp/internal/immutable"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/treediff"
@@ -53,15 +52,14 @@ func readStoredImage(ctx context.Context, dataDirectory, reference string) (*sto
 	return image, walker.Walk(ctx, image.Manifest)
 }
 
-// linkToNewStore creates a store in dataDirectory that holds only this image, as hardlinks.
+// linkToNewStore creates a store in dataDirectory that holds only this image, as hardlinks. i.store must not be sealed.
 func (i *storedImage) linkToNewStore(ctx context.Context, dataDirectory string) error {
 	target, err := store.Open(dataDirectory)
 	if err != nil {
 		return err
 	}
 	for _, digest := range i.digests {
-		path := i.store.GetObjectPath(digest)
-		if err := immutable.RunUnprotected(path, func() error { return os.Link(path, target.GetObjectPath(digest)) }); err != nil && !errors.Is(err, fs.ErrExist) {
+		if err := os.Link(i.store.GetObjectPath(digest), target.GetObjectPath(digest)); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 	}
