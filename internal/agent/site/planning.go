@@ -102,7 +102,7 @@ func (l *leader) checkPlan(d *download) {
 
 	manifest := d.target.Manifest
 	switch {
-	case p.isProvisional() && len(l.listAwaitedRobots(d)) == 0:
+	case p.isProvisional() && (len(l.listAwaitedRobots(d)) == 0 || l.canResumeRecordedPlan(d)):
 		// The site has content again that the plan ignores, perhaps an earlier plan.
 		l.discardPlan(d)
 	case !p.isComplete && l.view.IsPlanSuperseded(d.planID):
@@ -112,6 +112,12 @@ func (l *leader) checkPlan(d *download) {
 		// Robots retry an earlier plan before they apply a PlanManifestOnly, and succeed if it lacked only restored pages.
 		l.finishPlan(d)
 	}
+}
+
+// canResumeRecordedPlan reports whether startJob would select the recorded plan, whose unsent segments need no holder.
+func (l *leader) canResumeRecordedPlan(d *download) bool {
+	recordedPlan := findTransfer(l.transfers, d.target.Manifest).Plan
+	return !recordedPlan.IsZero() && recordedPlan != d.planID && d.planCount == 0 && len(d.reusedPlans) == 0 && l.selectStoredPlan(d) == recordedPlan
 }
 
 // finishPlan makes d request a plan for what is still missing.

@@ -41,6 +41,7 @@ func TestSimulatedSchedulesThatHaveFailed(t *testing.T) {
 		12227510: "a holderless gap, an unrecorded plan and an inline plan are all repeated",
 		12259249: "the leader's followers confirm its lease late",
 		13251380: "a paused leader gets a new epoch",
+		16226636: "a robot that is no holder returns with the recorded plan",
 		22003522: "only an absent robot stores a recorded plan with shared files",
 	} {
 		assert.NoError(t, newRandomSimulation(seed, site.DefaultHolderTimeout).runSchedule(), description)
