@@ -22,4 +22,23 @@ violations, so the comparison now returns the bundles with similar files too, un
 After the notification, a small update took one round trip for its plan and another for its bytes. An idle leader now tells the registry its bases and reserves
 64 KiB of its window, so both arrive with the notification. Bytes pushed outside the window would break the bound on what a leader's failure costs.
 
-With 8 robots, no loss and a loaded machine, a 1 KB update took 1.4 s and a 45 KB one 3.0 s. An idle machine has not been measured.
+With 8 robots, no loss and a loaded machine, a 1 KB update took 1.4 s and a 45 KB one 3.0 s. 
+## The scheduling targets
+
+The first [measurement](../docs/benchmarks.md#failures-and-scheduling-at-a-site) missed three of the four.
+
+| Target | Attempt | Result |
+|---|---|---|
+| A superseded build wastes one window, 0.98 MB | As it was | 1.5 to 2.0 MB: credits continued while the successor was planned and compared, and then the window drained |
+| | No credits during that time | 1.26 MB. Removed |
+| | Cancelling the credits at the switch | 0.60 MB. The simulation then repeated the segments on the uplink when a returning robot still requested the build |
+| | The registry confirms a withdrawal, and the leader stores what precedes that | Kept |
+| A small update is 1 s later during a large one | As it was | 1.6 to 2.8 s later: the standing credit was withdrawn |
+| | Sites with several tags keep it, at 7% of their window | 0.4 to 1.0 s. I attribute the rest to the notification sharing a connection with segments and their retransmissions |
+| Four tags take 1.3 times as long as one | As it was, on a saturated machine | 1.4 to 3.3 |
+| | One collection after the last of them, instead of one after each | See the benchmarks |
+
+Four updates that fit the standing credit arrive in the same one-way trip. One takes only 0.5 s, so the target leaves 0.15 s for three more plans and
+installations, which take about 0.1 s each, also on a disk in memory. Four of 40 KB need 0.5 s more of the link than one, so no design meets the ratio.
+An update above 64 KiB waits for its comparison and its record, each a round trip behind the large download. Sending the comparison with the
+notification would save one; that was not built.

@@ -191,7 +191,7 @@ Runs of two minutes, two at once on each of 16 machines of 8 cores. docs/benchma
 
 Of 100,000 simulated site schedules, 20 failed at 06594d7. At 77213fc, seeds 32944, 51018, 75799, 77607, 81176, 82546, 93805, 94110 and 97738 fail, of the first 102,000.
 
-Open findings in `robot-damage`:
+Findings in `robot-damage`, whose repeated bytes are [since fixed](site-engine.md#overlapping-releases):
 
 - Seeds 7300 and 7301, together on one machine: the peers needed 15.005 s and 21.0 s more than the uplink (limit 15 s). Both passed in two shorter
   repetitions. The limit includes planning and decoding, and 7301 had two releases in a row. Seed 2 also exceeds it on an overloaded machine.
@@ -199,9 +199,12 @@ Open findings in `robot-damage`:
   the new leader requested another plan. It passed once at b8d23ef, which restores such bases.
 - Seed 8501, at b8d23ef: 2.0 MB too many for two overlapping updates. The second one had three plans. The cause is not established.
 
+The late peers followed CPU saturation. With two runs of `overlapping-damage` or `overlapping-releases` on 8 cores, some beside simulations, a tag move took up to 2.5 s, and 6 of 8
+runs of the former missed the 15 s. With one run on each machine none did, and seeds 7300 and 7301 passed. The limit is unchanged.
+
 Two `backup-damage` runs at b8d23ef reported a version as not retrievable. In the one whose output was logged, the restore had listed that version as
 damaged on standard output, and the harness read only the error, which names the first. They also showed that `wisp pull` of a version whose file
-the registry has lost waits without giving a reason.
+the registry has lost waited without giving a reason. It now fails with the registry's error after three plans.
 
 **Review,** by someone who did not write the changes, by reading: both that correction and running the campaigns after the other packages' tests are
 accepted. Nothing checks that a version which a restore reports as damaged really is.

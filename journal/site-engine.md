@@ -26,7 +26,11 @@ Times below are from a machine with a load average of 60 to 150, and only show t
 | Where the time waited is kept | In the lease, as a duration | On the robot, whose clock and disk may be reset |
 
 With these, a leader that loses the LAN lets the others finish in 30 s with 1.095 times the update's bytes, and the slow uplink has two lease changes.
-A lone robot whose modem works but whose leader is unreachable still waits for the holder timeout, since nothing distinguishes it from a short Wi-Fi gap.
+
+A lone robot with its own modem first waited for the whole holder timeout. I looked for evidence of a separate uplink and found none that is reliable: carrier NAT
+gives one uplink several addresses, and a short queue shows no shared delay. But a gap in Wi-Fi coverage also cuts the site's uplink, so a robot that reaches
+the registry and no peer for 90 s now downloads for itself, unless it stores a plan. It was ready 95 s after the release, and its former peers after 31 s.
+The cost: one robot that shares the uplink, and is cut off from its peers for 90 s to 5 minutes from before a release, repeats that update.
 
 ## What the simulation found
 
@@ -58,15 +62,39 @@ notification, and it was wrong. The simulation had missed all four causes, becau
 | After reusing bundles of a cancelled build, the new plan named that build as a base only if samples at equal offsets matched | A build of the same repository is always named |
 | The manifest and files of such a base did not outlast a restart, so the plan was dropped | Opening a plan restores them |
 
-One case remains: a build with more than 64 new manifest pages cannot be a base until it is complete, so only its identical files are reused.
+## Overlapping releases
+
+Fault runs still exceeded the limit about once in 400 faults. Only one update in ten had a second release, and agents did not log their decisions. With a second
+release in every update (`overlapping-releases`, `overlapping-damage`) and a log of the actions, half an hour of runs showed five causes. Three needed no fault.
+
+| Excess | Cause | Rule now |
+|--:|---|---|
+| 2.3 MB | The successor's plan arrived first and had nothing to be compared with. The predecessor's ignored it as dormant. A `wisp pull` then ran both | A plan is compared with every plan that appears until its first credit |
+| 1.5, 1.7 MB | A partly downloaded file of the cancelled build was lost as a base. By the requests it was one file, whose samples the registry found unequal | A started file of nearly the same size is finished, if at most 4 MiB or half of it remain. If it is no base, that is wasted |
+| 2.0 MB | The earlier build continued for other robots, and its successor was planned without three of its files | Such files are awaited while their download continues anyway |
+| 6.8 MB | After a restart with corrupt segments, the bases could not be decoded again, and a nearly complete plan was dropped | The base plan is repaired first. A dropped plan yields its complete bundles |
+| | A cancelled build's manifest was read page by page, and was no base beyond 64 pages | It comes as one diff |
+
+Seeds 8501 and 8801 left no logs. They match the first and fourth row, and passed once each afterwards.
 
 ## Schedules from new seeds
 
 20 of 100,000 schedules failed. `TestSimulatedSchedulesThatHaveFailed` has one seed for each cause that was found and fixed. The worst was a
 deadlock: a finished download whose record had been dropped counted against the window forever.
 
-Seed 5004197 still fails, as the only one of a further 10,000. A successor without a holder repeats a small gap of one version while the record of the
-next is not yet counted, and then the lag of a returning holder: 1.3 MiB for one power loss.
+Of ten further seeds that failed, six had been fixed by other changes. The simulation then gained installation retries, concurrent pulls, slow planning and inline
+plans, and about one schedule in 8,000 failed. Changes of the simulator give old seeds other schedules.
+
+| Kind | Instances | Rule now |
+|---|---|---|
+| Several repeats each had a whole window | A holder's lag, a gap without a holder, the gap of a dormant download, and the first credits of unrecorded and inline plans | A gap is repeated only if all of these fit together |
+| Bytes left the window early | Credits that failed on a full disk; a record without holders | Both pause or count |
+| Two plans were never compared | One had only segments in flight, or was recorded but not stored by the leader, or was stored before its result arrived | Every recorded plan is compared by its ID, which replaced the copying of peers' plans |
+| Waiting for segments that nobody had | Requested segments counted as sent; the leader had all sent ones without being a holder; a robot that was no holder returned with the recorded plan | Only the registry's log states what is sent |
+| The lease moved needlessly | Followers whose confirmation was late did not count; a challenger's group shrank during its request | They count unless the challenger names them; that leader expects a challenge |
+| A robot retried an installation after four minutes | Its backoff grew with every change of its sources | A change resets it |
+
+Eight processes with `GOMAXPROCS=1 GOGC=800` run 64,000 schedules in about 4 minutes on 8 cores. One process had needed 6 to 9 minutes for 17,000.
 
 ## Review of the checker
 
