@@ -65,7 +65,7 @@ notification, and it was wrong. The simulation had missed all four causes, becau
 ## Overlapping releases
 
 Fault runs still exceeded the limit about once in 400 faults. Only one update in ten had a second release, and agents did not log their decisions. With a second
-release in every update (`overlapping-releases`, `overlapping-damage`) and a log of the actions, half an hour of runs showed five causes. Three needed no fault.
+release in every update (`overlapping-releases`, `overlapping-damage`) and a log of the actions, half an hour of runs showed the first four causes below. Three needed no fault.
 
 | Excess | Cause | Rule now |
 |--:|---|---|
@@ -75,7 +75,7 @@ release in every update (`overlapping-releases`, `overlapping-damage`) and a log
 | 6.8 MB | After a restart with corrupt segments, the bases could not be decoded again, and a nearly complete plan was dropped | The base plan is repaired first. A dropped plan yields its complete bundles |
 | | A cancelled build's manifest was read page by page, and was no base beyond 64 pages | It comes as one diff |
 
-Seeds 8501 and 8801 left no logs. They match the first and fourth row, and passed once each afterwards.
+Seeds 8501 and 8801 left no logs. Their descriptions resemble the second and fourth row, and passed once each afterwards.
 
 ## Schedules from new seeds
 

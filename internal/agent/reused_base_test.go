@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestPlanWithBasesFromACancelledBuildIsResumedAfterARestartWithCorruptSegments(t *testing.T) {
@@ -40,18 +41,9 @@ func TestPlanWithBasesFromACancelledBuildIsResumedAfterARestartWithCorruptSegmen
 	s.waitForUplinkBytes(2 * mebibyte)
 
 	r.stopAgent(syscall.SIGKILL)
-	partPaths, err := filepath.Glob(filepath.Join(r.directory, "agent/transfers/*/parts/*"))
-	require.NoError(t, err)
-	require.NotEmpty(t, partPaths)
-	for _, path := range partPaths {
-		content, err := os.ReadFile(path)
-		require.NoError(t, err)
-		copy(content, "corrupt")
-		require.NoError(t, os.WriteFile(path, content, 0))
-	}
-
+	corruptCount := testenv.CorruptFiles(t, filepath.Join(r.directory, "agent/transfers/*/parts/*"))
 	s.isUplinkSlow.Store(false)
 	s.requireImage(followedTag, digest, files, r.startAgent("--follow", followedTag))
 	require.NotContains(t, readLog(), "base is unusable")
-	s.requireUplinkBytes((12+1)*mebibyte + int64(len(partPaths))*protocol.SegmentSize)
+	s.requireUplinkBytes((12+1)*mebibyte + corruptCount*protocol.SegmentSize)
 }

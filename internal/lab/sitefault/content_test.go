@@ -52,18 +52,10 @@ func TestCorruptStoredSegmentIsDownloadedAgain(t *testing.T) {
 	s := startSite(t, 1)
 	r, _ := s.startUpdate()
 	s.cutPower(r)
-	paths, err := filepath.Glob(filepath.Join(r.DataDirectory, "agent/transfers/v1/parts/*"))
-	require.NoError(t, err)
-	require.NotEmpty(t, paths)
-	for _, path := range paths {
-		content, err := os.ReadFile(path)
-		require.NoError(t, err)
-		copy(content, "corrupt")
-		require.NoError(t, os.WriteFile(path, content, 0))
-	}
+	corruptCount := testenv.CorruptFiles(t, filepath.Join(r.DataDirectory, "agent/transfers/v1/parts/*"))
 	s.restorePower(r)
 	s.requireImage(r)
-	s.requirePayload(changeBytes + mebibyte + int64(len(paths))<<16)
+	s.requirePayload(changeBytes + mebibyte + corruptCount<<16)
 }
 
 func TestCorruptPeerIsSkipped(t *testing.T) {
