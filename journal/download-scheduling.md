@@ -32,13 +32,13 @@ The first [measurement](../docs/benchmarks.md#failures-and-scheduling-at-a-site)
 | A superseded build wastes one window, 0.98 MB | As it was | 1.5 to 2.0 MB: credits continued while the successor was planned and compared, and then the window drained |
 | | No credits during that time | 1.26 MB. Removed |
 | | Cancelling the credits at the switch | 0.60 MB. The simulation then repeated the segments on the uplink when a returning robot still requested the build |
-| | The registry confirms a withdrawal, and the leader stores what precedes that | Kept |
+| | The registry confirms a withdrawal, and the leader stores what precedes that | 0.64 to 1.01 MB. Kept |
 | A small update is 1 s later during a large one | As it was | 1.6 to 2.8 s later: the standing credit was withdrawn |
 | | Sites with several tags keep it, at 7% of their window | 0.4 to 1.0 s. I attribute the rest to the notification sharing a connection with segments and their retransmissions |
 | Four tags take 1.3 times as long as one | As it was, on a saturated machine | 1.4 to 3.3 |
-| | One collection after the last of them, instead of one after each | See the benchmarks |
+| | One collection after the last of them, instead of one after each | 1.6 to 2.7 up to 5 KB: no measurable gain with images of 100 files. Kept, because a collection takes longer with large ones |
 
 Four updates that fit the standing credit arrive in the same one-way trip. One takes only 0.5 s, so the target leaves 0.15 s for three more plans and
-installations, which take about 0.1 s each, also on a disk in memory. Four of 40 KB need 0.5 s more of the link than one, so no design meets the ratio.
+installations, which take about 0.1 s each, also on a disk in memory. Four of 40 KB need 0.5 s more of the link than one, so no design meets the ratio. They also exceed the standing credit, which costs round trips.
 An update above 64 KiB waits for its comparison and its record, each a round trip behind the large download. Sending the comparison with the
 notification would save one; that was not built.

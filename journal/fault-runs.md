@@ -202,6 +202,10 @@ Findings in `robot-damage`, whose repeated bytes are [since fixed](site-engine.m
 The late peers followed CPU saturation. With two runs of `overlapping-damage` or `overlapping-releases` on 8 cores, some beside simulations, a tag move took up to 2.5 s, and 6 of 8
 runs of the former missed the 15 s. With one run on each machine none did, and seeds 7300 and 7301 passed. The limit is unchanged.
 
+**Open.** Of 1,490 faults in runs with a machine each, during and after those fixes, one failed: `robot-damage` seed 50304 exceeded the limit by 97 KB, in a single update. The fault killed all three agents,
+and restarted the leader with failing reads. That robot got the lease again, requested a window, and yielded 0.4 s later. The promise allows 1 MiB for each of these two failures of a leader,
+but the checker counts one fault. The checker is unchanged. A new leader could request less until a peer has copied its first segment, which would delay every takeover.
+
 Two `backup-damage` runs at b8d23ef reported a version as not retrievable. In the one whose output was logged, the restore had listed that version as
 damaged on standard output, and the harness read only the error, which names the first. They also showed that `wisp pull` of a version whose file
 the registry has lost waited without giving a reason. It now fails with the registry's error after three plans.

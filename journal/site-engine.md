@@ -110,14 +110,17 @@ An independent review compared two relaxations of the simulation's checker with 
 I expected the redesign to shrink the code. It did not, because it came with concurrent downloads, the standing credit and shared decoding.
 Lines without tests, including other work in the same packages:
 
-| Package | Release 1 | Now |
-|---|---|---|
-| `agent/site` | 1,285 | 3,275 |
-| `agent/coordinator` | 1,052 | 1,337 |
-| `agent/updater` | 2,079 | 2,154 |
-| `agent/transfer` | 1,723 | 1,795 |
-| `agent/peer` | 2,009 | 2,373 |
-| `agent/decoding` | 0 | 460 |
-| `registry/lease` | 698 | 1,193 |
+| Package | Release 1 | First version | Now |
+|---|---|---|---|
+| `agent/site` | 1,285 | 3,275 | 3,841 |
+| `agent/coordinator` | 1,052 | 1,337 | 1,409 |
+| `agent/updater` | 2,079 | 2,154 | 2,179 |
+| `agent/transfer` | 1,723 | 1,795 | 1,625 |
+| `agent/peer` | 2,009 | 2,373 | 2,639 |
+| `agent/decoding` | 0 | 460 | 958 |
+| `registry/lease` | 698 | 1,193 | 1,230 |
+| Total | 8,846 | 12,587 | 13,881 |
 
-Still outside the machine are the retries of an installation. Files and segments share one table of peer health, but each has its own fetch scheduler.
+The retries of an installation have since moved into the machine, which saved no lines, and the rules for overlapping releases added some.
+Still outside it are the choice between a plan and a peer's files, the abandonment of a plan, and the pacing of sessions and reports. The probe and the wait for
+a challenge follow the measured path. The 6 s between the ranks of an election and the limits of backoffs are fixed.
