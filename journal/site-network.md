@@ -79,3 +79,28 @@ A batch goes to the least busy peer, which sends what it has; the rest goes to t
 In the bad run, congestion had also demoted the fast peer. With every peer demoted, no request had anywhere to move,
 and the slow peer kept its batches. The last row therefore also looks for an alternative each second, instead of once
 when the request starts.
+
+## One scheduler
+
+Files, plans and segments each had rules for batching, source selection and slow peers. `peer.Fetch` now has them once; a caller lists its missing items and
+their sources. That removed only 41 lines, because what a caller knows about sources differs: segments are announced, files are not.
+
+## Thirty flows on one slow channel
+
+`scenarios/shared-wifi.toml`, 3 MB; the copies need 139 s. The machine's default congestion control was BBR, whose least window of 4 packets, times 29, exceeds the
+queue of 83. Single runs, several at once on loaded machines, except the last row.
+
+| Sender | Seconds | Uplink bytes per changed byte |
+|---|--:|--:|
+| BBR: 18 leaders in the first five minutes | 500 | 1.65 |
+| Reno | 179-186 | 1.16-1.18 |
+| BBR, paced to queue 1,000 bytes beyond 50 ms | 205 | 1.11 |
+| Reno, 1,000; 1,500; 2,500 bytes | 210; 194; 185 | 1.11; 1.11; 1.12 |
+| **Reno, 2,500 bytes, at least 0.7 of the delivery rate** | 184-186 | 1.12-1.13 |
+
+Reno alone costs uplink retransmissions, probably because those packets cross the same full queue. Pacing without the lower limit cut a fill over 100 Mbps with a 300 ms queue
+from 11.3 to 7.1 MB/s; with it, the fill reaches 10.9.
+
+A 50 ms queue overflows before the delay shows congestion. Counting lost heartbeats as delay lowered its uplink ratio from 1.58 to between 1.20 and 1.37. Pacing does not react to it.
+
+For 40 KB, sending the parts with the plan gained nothing measurable (7.5-10.0 s against 6.4-9.8). Linear retransmission timeouts on all sockets, added together with pacing, gave 4.5-7.8 s.
