@@ -25,6 +25,9 @@ const (
 	slowWindowDuration = 20 * time.Second
 	// slowWindowRoundTripCount extends it behind a congested uplink, where TCP's slow start alone takes that long.
 	slowWindowRoundTripCount = 20
+	// sharedWindowDuration for each robot extends it while the window waits for holders. A shared channel of
+	// 2.6 Mbit/s needs that long whichever robot leads.
+	sharedWindowDuration = 3 * time.Second
 	// maxArrivalGap separates a slow uplink from an interrupted one.
 	maxArrivalGap = 10 * time.Second
 	// maxSlowLeaderCount is the number of slow leaders in slowLeaderPeriod after which the uplink is taken to be slow.
@@ -225,11 +228,15 @@ func (l *leader) measureRate() {
 	}
 
 	l.receivedBytes += arrivedBytes
-	if inFlightBytes < WindowSize/2 || l.lease.IsDisconnected || l.now > l.arrivalTime+maxArrivalGap || l.receivedBytes > l.measurementBytes+WindowSize {
+	usedBytes, maxDuration := inFlightBytes, max(slowWindowDuration, slowWindowRoundTripCount*l.roundTrip)
+	if inFlightBytes < WindowSize/2 && len(l.group) > 2 { // If several peers are all slow, the cause may be this robot's radio.
+		usedBytes, maxDuration = l.countUsedBytes(), max(maxDuration, time.Duration(len(l.view))*sharedWindowDuration)
+	}
+
+	if usedBytes < WindowSize/2 || l.lease.IsDisconnected || l.now > l.arrivalTime+maxArrivalGap || l.receivedBytes > l.measurementBytes+WindowSize {
 		l.measurementTime, l.measurementBytes = l.now, l.receivedBytes
 	}
 	l.arrivalTime = l.now
-	maxDuration := max(slowWindowDuration, slowWindowRoundTripCount*l.roundTrip)
 	l.isSlow = l.isSlow || l.now > l.measurementTime+maxDuration && l.view.hasFasterCandidate()
 }
 
