@@ -52,6 +52,32 @@ One to three sites per cell, by `wisp-lab run`, at load averages of 40 to 110 on
 
 The pacer did not become shorter. A sample now takes constant time, and most sites use one socket.
 
+## Further conditions
+
+Single runs at 7b7e3ee on a packet-level emulator outside this repository, at 2/600/1%. "Before" ran on saturated processors.
+
+| Condition | Before | Now | Plain TCP, three runs |
+|---|---|---|---|
+| Full upstream of 128 kbit/s, 16 KB queue | 1.07, 1.81 | 1.07, 1.73 | 1.14-1.27, 1.41-1.45 |
+| The same, 32 KB | 1.09, 2.99 | 1.18, 3.74 | 1.20-1.25, 1.74-1.86 |
+| The same, 128 KB | 1.08, 7.19 | 1.11, 6.17 | 1.33-1.42, 5.93-7.20 |
+| Full upstream of 64 kbit/s | 1.09, 4.58 | 1.12, 4.24 | 1.11-1.18, 3.12-3.44 |
+| Fades between 0.2 and 5 Mbit/s | 1.09, 1.47 | 1.10, 1.10 | 1.21, 1.48 (one run) |
+| 20% reordered by 200 ms | 1.11, 1.26 | 1.10, 1.13 | 1.12, 1.26 (one run) |
+| TCP-splitting proxies, six variants | 1.09-1.21, 1.14-1.63 | 1.09-1.19, 1.12-1.21 | |
+| Captive portals, four kinds | 1.09-1.12, 1.14-1.21 | 1.12-1.14, 1.13-1.16 | |
+| 40 KB released during an outage | 1.9, 1.12-1.17 | 1.9, 1.12-1.17 | |
+
+22 LAN conditions (roaming, firewalls, changing addresses, slow robots, shifts, second modems) finished, except a leader on 0.6 Mbit/s of Wi-Fi.
+Its window waited for holders, which the test for a slow leader ignored. With that counted, it takes 1.79 floors, against 1.28 in release 1.
+An agent that meets a self-signed portal at its first enrollment still exits, and relies on its service manager.
+
+Behind a full upstream the new pacer at first did not finish in 400 s. Leaving the rate to BBR there did not fix that: slow start at a round trip of 8 s made
+two leaders in a row count as slow. The limit for a window is now at least 20 round trips.
+
+After a takeover at 2/800/3% (`leader-takeover-lossy.toml`, 12 MB), sites finish after 67.0 s on average, as before. The control sites became 1.6 s faster,
+and two of 16 sites exceeded the control site by 12 s, over that scenario's limit of 10.
+
 ## What remains
 
 **The start.** At 5/800 a first download reaches the link's rate after about 10 s. Three round trips pass before the first bundle is credited.
@@ -62,7 +88,7 @@ Headers and 1% loss take 1.05 floors, so 10 MB (16 s) cannot meet 1.3; plain TCP
 **Lost retransmissions and credits** each idle one connection for a round trip at 5/800, about every 15 s, because the 960 KiB window holds
 only two round trips. Stripes hide that only behind a deep queue.
 
-**A full upstream.** The round trip does not tell which direction queues, so the pacer yields although the downstream is idle. Credits are lost there
+**A full upstream.** The round trip does not tell which direction queues, so the pacer yields until the queue has stood for 16 s. BBR then pauses for half of the time to measure the delay. Credits are lost there
 too, where plain TCP loses only acknowledgments. One-way delays would need timestamps that `TCP_INFO` lacks.
 
 **A short queue whose rate varies.** The pause between probes misses faster periods (1.76-1.97 floors; plain TCP 2.27).
