@@ -69,7 +69,8 @@ Single runs at 7b7e3ee on a packet-level emulator outside this repository, at 2/
 | 40 KB released during an outage | 1.9, 1.12-1.17 | 1.9, 1.12-1.17 | |
 
 22 LAN conditions (roaming, firewalls, changing addresses, slow robots, shifts, second modems) finished, except a leader on 0.6 Mbit/s of Wi-Fi.
-Its window waited for holders, which the test for a slow leader ignored. With that counted, it takes 1.79 floors, against 1.28 in release 1.
+Its window waited for holders, which the test for a slow leader ignored. With that counted, it takes 1.78 to 1.92 floors, against 1.28 in release 1,
+and 10 to 30 robots on 5 Mbit/s of shared Wi-Fi still keep their leader.
 An agent that meets a self-signed portal at its first enrollment still exits, and relies on its service manager.
 
 Behind a full upstream the new pacer at first did not finish in 400 s. Leaving the rate to BBR there did not fix that: slow start at a round trip of 8 s made
