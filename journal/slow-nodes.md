@@ -13,3 +13,5 @@ node's slow disk then went unnoticed (16 s). The round trip also excludes the ti
 Hedging a TCP handshake after 100 ms instead of 250 lowered the longest `tag get` beside a silent node from 0.32 s to 0.19 s.
 
 Forming a pair, and restarting one of its members, became 2 s slower between 1,000 and 2,000 pushes. Each rewrites the metadata database; that cause was not profiled.
+
+With one node at a sixth of the bandwidth, one pull of three took 3.4 times as long. Its cause was not found. Nodes forget a peer's speed after 10 s, and a client compares nodes only once.
