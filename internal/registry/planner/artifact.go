@@ -9,11 +9,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/recipe"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
 )
 
 const (
@@ -138,7 +140,25 @@ func (s *Service) rankNodes(ctx context.Context, job job) ([]metadata.Node, erro
 	return append(fastNodes, slowNodes...), err
 }
 
-func (s *Service) computeOnNode(ctx context.Context, node metadata.Node, job job, timeout time.Duration) (result artifact, err error) {
+// computeOnNode rejoins a long job after an interruption. A busy node can miss a ping, and computing all its jobs again
+// elsewhere would overload the other nodes too.
+func (s *Service) computeOnNode(ctx context.Context, node metadata.Node, job job, timeout time.Duration) (artifact, error) {
+	const maxRejoinTime, rejoinInterval = 3 * time.Second, 250 * time.Millisecond
+	startTime := time.Now()
+	var deadline time.Time
+	for {
+		callTime := time.Now()
+		result, err := s.sendJob(ctx, node, job, timeout-time.Since(startTime))
+		if time.Since(callTime) > maxRejoinTime {
+			deadline = time.Now().Add(maxRejoinTime)
+		}
+		if !errors.Is(err, replica.ErrUnresponsive) || time.Now().After(deadline) || notify.Sleep(ctx, rejoinInterval) != nil {
+			return result, err
+		}
+	}
+}
+
+func (s *Service) sendJob(ctx context.Context, node metadata.Node, job job, timeout time.Duration) (result artifact, err error) {
 	err = s.config.Packs.CallNode(ctx, node.Name, timeout, func(ctx context.Context) (err error) {
 		result, err = computeRoute.Invoke(ctx, s.config.Transport, node.Endpoint, job)
 		return err

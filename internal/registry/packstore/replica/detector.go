@@ -14,7 +14,8 @@ const (
 	pingTimeout  = 1500 * time.Millisecond
 )
 
-var errUnresponsive = errors.New("the node does not answer pings")
+// ErrUnresponsive ends the requests to a node that has missed a ping. The node may still be working on them.
+var ErrUnresponsive = errors.New("the node does not answer pings")
 
 // failureDetector distinguishes a slow request from a paused or partitioned node. It pings the node continuously.
 // If a ping times out, it cancels all requests, and refuses new ones until a ping succeeds. An outage thus delays
@@ -50,14 +51,14 @@ func (d *failureDetector) IsResponsive() bool { return d.period.Load().Err() == 
 func (d *failureDetector) RunRequest(ctx context.Context, timeout time.Duration, send func(context.Context) error) error {
 	period := d.period.Load()
 	if period.Err() != nil {
-		return errUnresponsive
+		return ErrUnresponsive
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	defer context.AfterFunc(period, cancel)()
 	switch err := send(ctx); {
 	case err != nil && period.Err() != nil:
-		return errUnresponsive
+		return ErrUnresponsive
 	case err != nil && ctx.Err() != nil:
 		// err may be the cause of ctx, which callers could mistake for the node's answer.
 		return ctx.Err()

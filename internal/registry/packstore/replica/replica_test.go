@@ -30,12 +30,12 @@ func TestPausedNodeDelaysCallersOnce(t *testing.T) {
 		detector := newFailureDetector(t.Context(), sendRequest)
 		isPaused.Store(true)
 		startTime := time.Now()
-		require.ErrorIs(t, detector.RunRequest(t.Context(), time.Hour, sendRequest), errUnresponsive)
+		require.ErrorIs(t, detector.RunRequest(t.Context(), time.Hour, sendRequest), ErrUnresponsive)
 		require.Less(t, time.Since(startTime), 2*time.Second)
 		for range 100 {
 			time.Sleep(time.Second)
 			startTime = time.Now()
-			require.ErrorIs(t, detector.RunRequest(t.Context(), time.Hour, sendRequest), errUnresponsive)
+			require.ErrorIs(t, detector.RunRequest(t.Context(), time.Hour, sendRequest), ErrUnresponsive)
 			require.Zero(t, time.Since(startTime))
 		}
 		isPaused.Store(false)
