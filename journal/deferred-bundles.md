@@ -56,3 +56,12 @@ record for each site and bundle.
 
 A bundle ends after a file with a probability of the file's size divided by 6 MiB, drawn from the hash of its path, once it has 6 MiB. The hash of the content
 would move the boundary with each edit. In a test with 4,000 files, one changed file yields at most 4 new bundles of about 30.
+
+## Descriptors fix the encoding
+
+A first pull of NPP at 5 Mbit/s, started at the push, cost 98 MB against 25 MB once modelled.
+The site requested 8 descriptors ahead, about 60 MB, and each request fixes a bundle. For such plans it now looks only 2 MiB ahead, and the
+background leaves 2 bundles to it instead of 4. The pull then cost 70 MB and 182 s instead of 207 s, with 6 background encoders instead of 9.
+
+Not built: a choice of encoding by the site's cores. On a loaded machine, the modelled bundles of cuFFT and cuRAND decoded in 0.3 and 0.4 of their zstd
+bytes' time at 5 Mbit/s, and those of NPP in about 0.9. A site would pay up to five times the bytes to save little time, and none on a slower link.

@@ -139,3 +139,20 @@ A plan's bases were roots only from the moment that a lease recorded the plan. T
 - A record for each site at each plan request. It is exact, but adds a metadata write for each site and release.
 - **The plan's own record is the root, for the bases of bundles that are not recorded yet.** It needs no time and no further write,
   and keeps nothing once the bundles exist. The commit confirms the bases at its generation, as a push does.
+
+## A node's memory
+
+The full-size run on 8 saturated cores, one run for each row. Each row adds to the one above. The second and third had a profiler running.
+
+| Change | RSS of a node that does not collect | Collection that keeps all |
+|---|---|--:|
+| None | 1.9 to 2.0 GiB | 140 s |
+| An index cache of 128 MiB instead of 512, which is in the Go heap without cgo; a GC percentage of 50 | About 1.1 GiB | 259 s |
+| 160 MiB with blocks of 1 KiB; at most 24 cached manifests; no pool for the 20 MB zstd encoder of each recipe's config | About 0.95 GiB | 210 s |
+| Marking reads 512 pages in a batch instead of 64, under a mutex instead of a semaphore | 0.9 GiB before the collection | 138 s |
+
+Wrong guess: that cache misses slowed the collection. They were under 10% of the CPU time in the third row. Marking waited for the scheduler at every batch,
+and more garbage collections made that longer. The collection that deletes half still went from 136 s to 173 s.
+
+The collecting node peaks at 1.8 GiB instead of 3.0, for its map of 3.7 million digests. Shorter keys were not tried: a pack with a lost table needs whole digests.
+Release 1's collections took 71 and 61 s on 32 idle cores, with a push p99 of 0.69 and 0.75 s.
