@@ -24,6 +24,7 @@ const (
 
 // NodeResult is what one registry process did during a step. ResidentBytes and DatabaseBytes are those at its end.
 type NodeResult struct {
+	StartTime        float64 `json:"start_unix_time"`
 	CPUSeconds       float64 `json:"cpu_seconds"`
 	SegmentBytes     float64 `json:"segment_bytes"`
 	TransactionCount float64 `json:"metadata_transactions"`
@@ -72,7 +73,12 @@ func scrapeNode(ctx context.Context, config client.Config, endpoint string, earl
 		}
 		return sum
 	}
+	startTime := sumValues("process_start_time_seconds")
+	if startTime > earlier.StartTime+1 { // The counters of a restarted node began during the step. The value varies by up to 1 s.
+		earlier = NodeResult{TransactionCount: earlier.TransactionCount}
+	}
 	return NodeResult{
+		StartTime:        startTime,
 		CPUSeconds:       sumValues("process_cpu_seconds_total") - earlier.CPUSeconds,
 		SegmentBytes:     sumValues("wisp_registry_segment_bytes_total") - earlier.SegmentBytes,
 		TransactionCount: sumValues("etcd_server_proposals_applied_total") - earlier.TransactionCount,
