@@ -119,3 +119,45 @@ larger sites, and the larger LAN MTU. The effects were not separated. Seconds ov
   2 Mbit/s. One yielded without any fault, which gave the promotion's maximum of 33.3 s. Commit `ae418ab` narrows that rule,
   and was not measured on a fleet.
 - The slowest sites of the 2 MB updates often had an empty uplink queue, so they still leave a fast, long link partly idle.
+
+## Emulating 12,500 sites
+
+| Option | Why not, or result |
+|---|---|
+| 100,000 agent processes | About 1,000 machines |
+| One whole agent for each site | Installation would saturate the hosts, and the registry would see an eighth of the robots |
+| A load generator that speaks the protocol | A second copy of the leader's rules. It would have had none of the reconnection defects below |
+| **The agent's coordinator, executor and client, with emulated peers** | Chosen. 780 sites on 8 cores, which fill at 0.6 Gbit/s |
+
+Clients of one process shared their record of failed nodes, so in the first run each site learned from the other 776. They no longer do.
+Three starts on the full set of machines gave nothing: shards started before the gateways, a changed state machine ignored the emulated
+requests, and seeds raced on an immutable flag. The smoke test would have shown the second. Run it on the very binary that is deployed.
+
+## What 12,500 sites cost the registry
+
+With 1,569 sites and no fault, 200 KB had a p99 of 5.1 to 8.2 s. With 12,500 it was 13.1 s, but 21.2 s when the Raft leader lost power, and 51.3 s when
+another node did so 3.5 minutes later. I had expected handshakes and takeovers to dominate. Neither was prominent in the profile.
+
+| Finding | Change | Effect |
+|---|---|---|
+| 882 sites had their standby connection on the node that had failed first. Nothing told them, and they waited 40 s for a ping | Each connection carries alerts about the other's node | Second failure: 51.3 s, then 13.1 s like the first |
+| Eight concurrent promotions each rewrote the version's record and compared its revision, so they ran in turn, behind the fleet's own load | Compare its value. A deletion still compares the revision | Moving the tags: 1.5 to 7.8 s, then 0.5 s |
+| A site's record held each robot's whole state. Sessions on one node started 10 s late, probably because its reads waited for those writes | Equal states are stored once, and a node writes one batch of reports in 200 ms | History for a release: 66, then 40 MB. Longest reconnection: 15.9, then 7.4 s |
+| Lease writes left as soon as the previous round ended: 1,100 to 1,300 transactions for only 1,569 sites | A pause of up to 100 ms after a round with many keys | 720 to 870 for 12,500 sites |
+| Each node copied every robot's record for each tag that moved | It reads the versions in place | 5.5% of the profile, then not among its entries |
+| A reconnecting leader sent its watches after the grant, and every site pinged its node after any alert | Watches go with the request. Only the named node's sites ping | One round trip, by calculation |
+| Four releases in five minutes left 359 MB, mostly history | One minute of history instead of ten. A backup's export must read its snapshot in that time | See docs/benchmarks.md |
+
+These were measured together, and with the lower cost of serving (serving-cost.md) and tunnels that batch for 5 ms instead of 2. Apart from the tag moves and the sizes, the effects were not separated.
+
+**The 10 s target was still missed.** What remains is CPU: the 2.5 GB of a 200 KB release arrive as one burst, and the registry's machines are 70 to 95% busy for 8 s.
+The node had half of their samples, and the gateway and the test network a sixth. Within the node, garbage collection had 22%, the pacer's sampling 11%,
+socket writes 10% and etcd's apply loop 3%. A collection ran every 3 s and took 2.5 CPU seconds. `TCP_INFO` buffers were the largest source of allocation time, at 16%.
+
+Not tried:
+
+- Reusing those buffers, and a higher `GOGC` while a node has thousands of sessions. Its RSS is already near the 3 GiB limit.
+- Moving idle sessions to a node that has returned. It gets none until another fails, so in the 10 MB step the nodes sent 12, 24, 44 and 45 GB.
+- One linearizable read for a whole session start. By the code, about 13 follow each other before the first segment.
+
+Transactions no longer follow the number of sites: 300 sites took 700 to 900 as well. The keys written do, at four a site, because a lease's transfers must be durable.
