@@ -26,9 +26,8 @@ import (
 const (
 	heartbeatInterval = 50 * time.Millisecond
 	// electionTimeout is randomized by Raft to between one and two times its value.
-	electionTimeout = 500 * time.Millisecond
-	// A release to 12,500 sites adds 40 MB of history, or 100 MB if it lasts for minutes.
-	compactionRetention = "1m"
+	electionTimeout     = 500 * time.Millisecond
+	compactionRetention = "10m"
 )
 
 // etcdInstance is one run of an etcd member. Its Raft identity is never started again.
