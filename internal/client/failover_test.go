@@ -22,7 +22,7 @@ import (
 )
 
 // openSessionWithStandby returns an idle session, the relays of its two nodes by endpoint, and the number of running
-// protocol.WatchNodes requests.
+// protocol.WatchNodes requests. The first standby connection is refused, as by a node that is joining.
 func openSessionWithStandby(t *testing.T) (*Session, map[string]*relay, *atomic.Int32) {
 	routes := http.NewServeMux()
 	server := startServer(t, routes, "127.0.0.1:0")
@@ -40,12 +40,21 @@ func openSessionWithStandby(t *testing.T) (*Session, map[string]*relay, *atomic.
 	t.Cleanup(stop)
 
 	var pingCount, watcherCount atomic.Int32
-	routes.Handle(protocol.OpenSession.Pattern(), protocol.NewRawHandler(serveIdleSession))
+	var sessionHost atomic.Value
+	var hasRefused atomic.Bool
+	routes.HandleFunc(protocol.OpenSession.Pattern(), func(writer http.ResponseWriter, request *http.Request) {
+		sessionHost.Store(request.Host)
+		protocol.NewRawHandler(serveIdleSession).ServeHTTP(writer, request)
+	})
 	routes.HandleFunc(protocol.Ping.Pattern(), func(writer http.ResponseWriter, _ *http.Request) {
 		pingCount.Add(1)
 		_, _ = writer.Write(protocol.Marshal(protocol.Empty{})) // A failure is that of the node.
 	})
 	routes.HandleFunc(protocol.WatchNodes.Pattern(), func(writer http.ResponseWriter, request *http.Request) {
+		if request.Host != sessionHost.Load() && !hasRefused.Swap(true) {
+			protocol.WriteError(writer, protocol.Errorf(protocol.CodeUnavailable, "the node is joining"))
+			return
+		}
 		watcherCount.Add(1)
 		defer watcherCount.Add(-1)
 		service.NewHandler().ServeHTTP(writer, request)

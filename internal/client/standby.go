@@ -30,7 +30,11 @@ var errNodeFailed = errors.New("another node has reported the failure of this on
 func (c *Client) keepStandby(ctx context.Context, primary *connection) {
 	for delay := minStandbyRetryDelay; primary.options.heartbeatInterval == 0 && primary.waitUntilIdle(ctx) == nil; delay = min(2*delay, maxStandbyRetryDelay) {
 		startTime := time.Now()
-		if c.watchNodes(ctx, primary) || time.Since(startTime) > maxStandbyRetryDelay {
+		err := c.watchNodes(ctx, primary)
+		if _, isRefusal := findRefusal(err); isRefusal { // A node that is joining refuses. It now comes last.
+			err = c.watchNodes(ctx, primary)
+		}
+		if errors.Is(err, errNodeFailed) || time.Since(startTime) > maxStandbyRetryDelay {
 			delay = minStandbyRetryDelay
 		}
 		if notify.Sleep(ctx, delay) != nil {
@@ -59,37 +63,45 @@ func (c *Client) dialOtherNode(ctx context.Context, current *connection, options
 }
 
 // watchNodes lets primary and a standby connection each report the failure of the other's node, until the standby
-// connection fails or ctx ends. It reports whether the node of that connection has failed.
-func (c *Client) watchNodes(ctx context.Context, primary *connection) (hasNodeFailed bool) {
+// connection fails or ctx ends. It returns the reason.
+func (c *Client) watchNodes(ctx context.Context, primary *connection) error {
 	options := primary.options
 	options.heartbeatInterval = transport.ServerPingInterval
 	standby, err := c.dialOtherNode(ctx, primary, options)
 	if err != nil {
-		return false
+		return err
 	}
 	defer standby.close(net.ErrClosed)
 
-	go c.receiveAlerts(standby.lifetime, primary, standby, func(isNamed bool) {
+	testStandby := func(isNamed bool) {
 		if isNamed {
 			standby.target.recordFailure()
 			standby.close(errNodeFailed)
 		} else {
 			standby.testConnection(false)
 		}
-	})
-	c.receiveAlerts(ctx, standby, primary, primary.testConnection)
-	return errors.Is(context.Cause(standby.lifetime), errNodeFailed)
+	}
+	go func() { _ = c.receiveAlerts(standby.lifetime, primary, standby, testStandby) }() // The session fails with primary.
+	err = c.receiveAlerts(ctx, standby, primary, primary.testConnection)
+	if _, isRefusal := findRefusal(err); isRefusal {
+		standby.target.recordFailure()
+	}
+	return cmp.Or(context.Cause(standby.lifetime), err)
 }
 
 // receiveAlerts starts handleAlert for each alert from source that may concern subject: one that names its endpoint or,
-// as behind a load balancer, none of the configured ones.
-func (c *Client) receiveAlerts(ctx context.Context, source, subject *connection, handleAlert func(isNamed bool)) {
+// as behind a load balancer, none of the configured ones. It always returns an error.
+func (c *Client) receiveAlerts(ctx context.Context, source, subject *connection, handleAlert func(isNamed bool)) error {
 	body, err := protocol.WatchNodes.Open(ctx, source, source.baseURL, protocol.Empty{})
 	if err != nil {
-		return
+		return err
 	}
 	defer body.Close()
-	for input, alert := bufio.NewReader(body), (protocol.NodeAlert{}); protocol.ReadFrame(input, &alert) == nil; {
+	for input := bufio.NewReader(body); ; {
+		var alert protocol.NodeAlert
+		if err := protocol.ReadFrame(input, &alert); err != nil {
+			return err
+		}
 		isConfigured := slices.ContainsFunc(c.endpoints.endpoints, func(e *endpoint) bool { return "https://"+e.address == alert.Endpoint })
 		if isNamed := alert.Endpoint == subject.baseURL; isNamed || !isConfigured {
 			go handleAlert(isNamed)
