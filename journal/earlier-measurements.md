@@ -169,3 +169,55 @@ if its base's version is deleted and collected just as the update starts ([journ
 
 `wisp-lab mutate` detects all 12 removed guards (826396b). 100,000 simulated site schedules (826396b) and 100,000 collection
 schedules (1ca5ec7) had no violation.
+
+## Whole fleets of release 1
+
+Real agent processes on 104 virtual machines of 8 cores (AMD EPYC; speeds differ by up to a factor of 2), one run each, at
+commit `220076b`. [Measuring a whole fleet](../docs/internals/fleet-testing.md) gives the commands, seeding and verification. Sites have 4 to 30
+robots and follow 8 Zipf tags, moved together. Uplinks are 1-5 Mbit/s, 300-800 ms and 0-3% loss. LANs are 50-100 Mbit/s, with an
+MTU of 9,000. Each registry node is pinned to 4 cores of another machine. "Excess" is time to ready minus 1.25 times the site's
+floor; the target for its p99 is 10 s, or 30 s with failures. "Saturated" is the median host's time at 90% CPU or more.
+
+After every step, every robot's image hashed correctly, and one mounted tree at each site equalled umoci's. Unchanged seed files
+were hashed once on each host, and these runs did not check that each robot had them.
+
+**2,400 robots in 300 sites** (`scenarios/fleet/2400-robots.toml`): 1.2 GB image, 4 starting versions, 3 nodes, whose RSS peaked
+at 1.8 GiB. A host ran 22 to 30 robots, except that six sites of 4 robots had a host each.
+
+| Update | Payload, p50 | Ready p50 / p99, s | Excess p50 / p99 / max, s | Saturated, s | Target |
+|---|--:|--:|--:|--:|---|
+| Real build, moved by the push | 129 KB | 17.9 / 31.3 | 17.4 / 31.0 / 32.4 | 12 | **Missed** |
+| Real build and model, promoted 15 s after the push | 2.61 MB | 15.6 / 29.6 | 5.5 / 14.9 / 33.3 | 11 | **Missed** |
+| One file | 3,717 B | 2.4 / 4.2 | 2.4 / 4.2 / 5.6 | 0 | Met |
+| 10 MB of random data, moved by the push | 10.11 MB | 34.0 / 86.5 | -1.0 / 5.8 / 6.1 | 0 | Met |
+| 10 MB, promoted; a node and 10% of leaders killed after 10 s | 10.11 MB (worst 10.90) | 37.0 / 87.9 | 0.9 / 12.3 / 18.0 | 0 | Met |
+| 10 MB, promoted; every connection silently dropped after 10 s | 10.26 MB (worst 10.72) | 41.1 / 98.7 | 5.9 / 15.6 / 17.4 | 0 | Met |
+
+A real build costs each robot about 4.5 CPU seconds, and most robots had a third of a core. At the six sites with 2 cores a
+robot, the last robot's excess was 7.2 to **10.3 s** for the push, and -0.4 to 3.7 s for the promotion. The 30 killed leaders were
+restarted and verified, but not timed.
+
+**10,000 robots in 1,250 sites** (`10000-robots.toml`): **50 MB image, no changed executables, robots' disks in memory**, 3 starting
+versions, about 96 robots a host with `GOMAXPROCS=1`. One of 5 nodes is killed as the tags move. Node RSS peaked at 1.1 GiB.
+
+| Update | Payload, p50 | Ready p50 / p99, s | Excess p50 / p99 / max, s | Saturated, s | Target (30 s) |
+|---|--:|--:|--:|--:|---|
+| Small files, moved by the push | 3,777 B | 2.7 / 6.3 | 2.7 / 6.3 / 8.4 | 0 | Met |
+| 2 MB of random data, moved by the push | 2.02 MB | 11.8 / 20.5 | 3.5 / 10.1 / 13.2 | 0 | Met |
+| 10 MB of random data, promoted | 10.11 MB | 38.0 / 88.4 | 2.0 / 16.7 / 22.3 | 0 | Met |
+
+In the last step, the nodes used 1.3 to 2.9 cores each at the peak, on machines that the test network's tunnels brought to about 70-85% busy.
+That is **5 cores for each Gbit/s**.
+
+Over both runs' updates above 1 MB, IP bytes were at most 1.099 times the payload at sites with up to 1% loss, and 1.136 at up to 3%.
+The added p95 delay was 130 to 204 ms at the median site. It **exceeded 250 ms at 2% to 14% of the sites**, by step (worst: 396 ms).
+
+**One 2-core machine per robot** (commit `2b725d0`, during an earlier 2,400-robot run), with 100 Mbit/s LANs. Seconds until the last robot
+was ready, with 1.25 x floor + 10 s in parentheses. All 42 trees were correct at the end; agent RSS peaked at 217 MiB. Uplink bytes
+were not counted, and these agents started too late for the first step.
+
+| Site | Real build and model | One file | 10 MB, by the push |
+|---|--:|--:|--:|
+| 30 robots, 2 Mbit/s, 600 ms, 1% | 15.4 (23.3) | 2.9 (10) | 49.0 (60) |
+| 8 robots, 5 Mbit/s, 300 ms, 0% | 8.5 (15.3) | 1.7 (10) | 20.8 (30) |
+| 4 robots, 1 Mbit/s, 800 ms, 3% | 31.7 (36.6) | 3.3 (10) | 92.3 (110) |

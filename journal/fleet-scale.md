@@ -140,15 +140,21 @@ another node did so 3.5 minutes later. I had expected handshakes and takeovers t
 
 | Finding | Change | Effect |
 |---|---|---|
-| 882 sites had their standby connection on the node that had failed first. Nothing told them, and they waited 40 s for a ping | Each connection carries alerts about the other's node | Second failure: 51.3 s, then 13.1 s like the first |
+| 882 sites had their standby connection on the node that had failed first. Nothing told them, and they waited 40 s for a ping | Each connection carries alerts about the other's node | Second failure: 51.3 s, then 13.1 s; but see below |
 | Eight concurrent promotions each rewrote the version's record and compared its revision, so they ran in turn, behind the fleet's own load | Compare its value. A deletion still compares the revision | Moving the tags: 1.5 to 7.8 s, then 0.5 s |
 | A site's record held each robot's whole state. Sessions on one node started 10 s late, probably because its reads waited for those writes | Equal states are stored once, and a node writes one batch of reports in 200 ms | History for a release: 66, then 40 MB. Longest reconnection: 15.9, then 7.4 s |
 | Lease writes left as soon as the previous round ended: 1,100 to 1,300 transactions for only 1,569 sites | A pause of up to 100 ms after a round with many keys | 720 to 870 for 12,500 sites |
 | Each node copied every robot's record for each tag that moved | It reads the versions in place | 5.5% of the profile, then not among its entries |
 | A reconnecting leader sent its watches after the grant, and every site pinged its node after any alert | Watches go with the request. Only the named node's sites ping | One round trip, by calculation |
-| Four releases in five minutes left 359 MB, mostly history | One minute of history instead of ten. A backup's export must read its snapshot in that time | See docs/benchmarks.md |
 
 These were measured together, and with the lower cost of serving (serving-cost.md) and tunnels that batch for 5 ms instead of 2. Apart from the tag moves and the sizes, the effects were not separated.
+
+Four releases in five minutes then left 359 MB, mostly history. A third run kept one minute of history instead of ten (commit 4a44089). Three releases left 227 MB
+instead of 253, but each compaction took 4 to 8 s, and the first release had a p99 of 20.7 s. By its time it overlapped one. So did the 21.2 s above, by its profile, which makes
+compaction the likelier cause of those late sessions. Ten minutes are back: the database is larger, and a tenth as many releases meet a compaction.
+
+In that run the second failure took 54.1 s again, for 520 sites. Their number and the timing fit one cause: after 30 s they chose the restarted node for their standby connection,
+it refused because it was still joining, and they waited another 60 s. A refusal now leads to another node at once. Only a unit test covers that.
 
 **The 10 s target was still missed.** What remains is CPU: the 2.5 GB of a 200 KB release arrive as one burst, and the registry's machines are 70 to 95% busy for 8 s.
 The node had half of their samples, and the gateway and the test network a sixth. Within the node, garbage collection had 22%, the pacer's sampling 11%,
@@ -161,3 +167,8 @@ Not tried:
 - One linearizable read for a whole session start. By the code, about 13 follow each other before the first segment.
 
 Transactions no longer follow the number of sites: 300 sites took 700 to 900 as well. The keys written do, at four a site, because a lease's transfers must be durable.
+
+In the 10 MB step the nodes were the limit, at 320 kbit/s a site, and 8,101 leaders took that for their own slowness and yielded once. Each takeover is more writes on a saturated
+registry. The rule for slow leaders has changed since (commit 7b7e3ee), and the step was not repeated.
+
+For 2,400 real agents I chose the 50 MB image so that 30 robots would not saturate a host. In two of three steps they still did.

@@ -64,7 +64,7 @@ func openSessionWithStandby(t *testing.T) (*Session, map[string]*relay, *atomic.
 	session, err := client.OpenSession(t.Context(), protocol.LeaseRequest{})
 	require.NoError(t, err)
 	t.Cleanup(session.Close)
-	testenv.WaitUntil(t, func() bool { return watcherCount.Load() == 2 && pingCount.Load() > 8 })
+	require.Eventually(t, func() bool { return watcherCount.Load() == 2 && pingCount.Load() > 8 }, minStandbyRetryDelay, 5*time.Millisecond)
 	return session, nodes, &watcherCount
 }
 
