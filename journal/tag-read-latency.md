@@ -69,7 +69,11 @@ That still fills the cores, because acknowledgments and credits follow a round t
 | 4 times its excess over 0.5 ms | 0.54, 0.42 | 27, 41 |
 | 8 times its excess over 1 ms | 0.52, 0.49 | 29, 29 |
 
-The chosen value, 3 times the excess over 1 ms, lies between the first row and the others.
+The chosen value, 3 times the excess over 1 ms, lies between the first row and the others. **With both nodes saturated it misses the target:**
+the p99 is 107 to 169 ms on 4 cores, at a median of 6 to 12 ms. The cause of that tail is unknown; garbage collection is an untested guess.
+
+Local clients lost nothing. In three alternating runs against a 2-core node, one client got 3.1 to 3.6 Gbit/s before and 3.4 to 4.1 after, and 300 clients
+got 4.5 to 4.6 and 6.7 to 8.8. The later build also had unrelated changes.
 
 ## A client gave up
 
