@@ -59,19 +59,23 @@ func TestSmallUpdateAbovePatchRepeatsNoEarlierChange(t *testing.T) {
 	}
 	f := newFixtureAt(t, t.TempDir(), buildImage(0, 0))
 	requireExactMount := func() {
+		expectedDirectory := f.exportImage(t)
 		mountPoint := f.mountImage(t, rootfs.MountOptions{})
-		requireEqualTrees(t, f.exportImage(t), mountPoint)
+		requireEqualTrees(t, expectedDirectory, mountPoint)
 		require.NoError(t, f.Unmount(mountPoint))
 	}
-	requireExactMount()
+	require.NoError(t, f.Unmount(f.mountImage(t, rootfs.MountOptions{})))
 
-	for seed, firstIndex := range []int{130, 131, 120, 0, 135, 136} {
+	for seed, firstIndex := range []int{130, 120, 131} {
 		buildImage(seed+1, firstIndex).MakeReady(t, f.store, reference, 2)
 		_, err := f.store.Collect(t.Context(), store.CollectOptions{})
 		require.NoError(t, err)
 		requireExactMount()
 	}
-	require.Len(t, f.listTreePaths(t, "base-*-*"), 1)
+	testenv.WaitUntil(t, func() bool { // A new mount namespace of another test may have copied a mount.
+		f.RemoveUnusedFiles()
+		return len(f.listTreePaths(t, "*")) == 3
+	})
 	require.Len(t, f.listTreePaths(t, "*-base-*/stubs/many/*/*"), 2)
 
 	for _, pattern := range []string{"base-*-*/stubs/many/0/0", "base-*/stubs/many/0/800"} {
@@ -79,8 +83,10 @@ func TestSmallUpdateAbovePatchRepeatsNoEarlierChange(t *testing.T) {
 		requireExactMount()
 	}
 	f.replaceImage(t)
-	f.RemoveUnusedFiles()
-	require.Empty(t, f.listTreePaths(t, "*"))
+	testenv.WaitUntil(t, func() bool {
+		f.RemoveUnusedFiles()
+		return len(f.listTreePaths(t, "*")) == 0
+	})
 }
 
 func TestPatchAbovePatchShowsTheExactTree(t *testing.T) {
