@@ -250,7 +250,10 @@ func (b *Batch) moveObjects(digests []object.Digest, paths map[object.Digest]str
 // addObject moves a verified file into the store. A watcher also makes it immutable.
 func (s *Store) addObject(digest object.Digest, stagedPath string, epoch watchEpoch) (fingerprint, error) {
 	path := s.GetObjectPath(digest)
-	if err := immutable.RunUnprotected(path, func() error { return unix.Rename(stagedPath, path) }); err != nil {
+	s.renameMutex.Lock()
+	err := immutable.RunUnprotected(path, func() error { return unix.Rename(stagedPath, path) })
+	s.renameMutex.Unlock()
+	if err != nil {
 		return 0, &os.LinkError{Op: "rename", Old: stagedPath, New: path, Err: err}
 	}
 	s.unclaimed.Store(digest, nil)

@@ -58,6 +58,8 @@ type Store struct {
 	unrecordedCheck    atomic.Pointer[unrecordedCheck]
 	watcher            watcher
 	latestPages        atomic.Pointer[pageList]
+	// renameMutex keeps threads from spinning on the kernel's lock for renames between directories.
+	renameMutex sync.Mutex
 	// unclaimed holds the digests that this Store has added to state.UnclaimedCount.
 	unclaimed sync.Map
 }
