@@ -28,3 +28,27 @@ the missing bytes, because the registry may have none of the old files.
 
 The runtimes' own clients export the image, so their contexts, namespaces and storage settings apply. podman converts the config when it
 saves in the other format, which would change the manifest's digest, so the format follows the image.
+
+## The whole first pull
+
+`BenchmarkAdoption` counts all bytes. With 5,400 of 180,000 files replaced by 108 MB of random bytes, and an image that the registry never had,
+1.75 MB are added to the content, so the limit of 1 MB is missed:
+
+| Part | MB |
+|---|--:|
+| Outline | 0.67 |
+| Manifest diff | 0.20 |
+| Diff that describes the base, wasted if the registry has no old file | 0.19 |
+| Requests and the recipe of the content | 0.05 |
+| Credits and framing, which an ordinary update of that size has too | 0.6 |
+
+With 5.4 MB of content it is 0.94 MB. Attempts to reduce it:
+
+| Attempt | Result |
+|---|---|
+| Groups of 4, 6 or 16 mtimes instead of 8 | Random nanoseconds: 1.08, 1.09 and 1.33 MB instead of 1.13. Whole seconds: 1.01 and 0.96 MB for 4 and 6, instead of 0.93 |
+| Asking for a sample of the old files before describing the base | Not built. That diff is sent only above 10 MB, and from 15 MB framing exceeds the limit anyway |
+| One byte for each entry, and Reed-Solomon check symbols for each 16 | Not built. By calculation it saves 0.3 MB at 3%, and nothing at 10% |
+
+The first version of the benchmark found equal costs for known and unknown images. A cached plan keeps stating that a base is unknown after
+that base has been pushed. That affects only the target for which a site had already asked.

@@ -61,3 +61,8 @@ One rule replaces separate squash and rebase intervals: take the smallest new la
 
 Docker omitted snapshotter images from its list because their layer blob was absent. The version object is now that blob. An empty tar
 archive would have been listed too, but another snapshotter would then start an empty container instead of failing.
+
+## 200 builds, with stubs
+
+The first benchmark left out the stubs, which are 0.07 of the image, and reached 2.16 times the image. With them the limit of 2.2 would be exceeded, so the allowed
+waste went from an eighth to a tenth, at the cost of a quarter more rebases. The highest ratio is now 2.19. The full 12 GB needs about 50 GB at a rebase, and was not run.

@@ -28,6 +28,17 @@ prevents a write while no process runs.
 - **Wrong guess:** setting that mtime would cause only `IN_ATTRIB`. Without the atime, the kernel reports `IN_MODIFY`, and each seal invalidated itself.
 - **The seal is not synced.** After a power loss it is equal or it is not; the second costs one slow start.
 
+## Result
+
+180,000 files on 4 cores of an idle VM, medians:
+
+| | Unsealed | Sealed |
+|---|--:|--:|
+| `wisp run` without an agent, warm | 0.63 s | 0.18 s |
+| The same, cold | 1.68 s | 0.35 s |
+
+Setting the flags was 5% of the samples in a first pull of small files. `wisp pull` without an agent also trusts the seal, and skips its check of all images.
+
 ## What was lost
 
 A start by root beside an unprivileged agent now looks up every file. And a write after `chattr -i` is found by the agent's next poll, not by

@@ -45,3 +45,11 @@ Each run had 206 cuts inside activations and binary switches. One container ran 
 
 Not covered: agents without root, the members' tags in Docker and containerd, sites of several robots, torn sectors, and systemd
 itself, whose restart rule the testbed imitates. Correct binaries are adopted, so no cut hits their download.
+
+## What the virtual robot did not cover
+
+Its builds changed over a quarter of the entries and most bytes, so each of the first 84 cuts interrupted a new base, for stubs and for Docker alike. The image now
+has 1,800 files and optionally a large constant one. Emulated timers made the guest slow: `tsc=reliable` gave 61 s for a first image, and `highres=off` with it 45 s.
+
+The first run on f2fs could not enroll: reading back the identity with `O_DIRECT` returned other bytes. f2fs keeps small files in their inodes, and on 5.10 a direct read
+of those is wrong. A scrub reads objects in the same way. Files below 4 KiB on f2fs are now evicted from the cache and read normally.

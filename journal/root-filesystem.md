@@ -96,6 +96,18 @@ What each step gained at 180,000 files: the layers on disk removed the 7-8 s of 
 of each file took a start from 0.51-0.61 s to 0.16-0.17 s, and a cold one from 1.2 s to 0.27 s. Comparing only the manifest pages that differ
 from the base's left 0.2 s for preparing a typical build; the full comparison that it replaced was not timed on an idle machine.
 
+## Patches
+
+A cumulative thin layer repeats every change since its base, so [one file after a 3% build](update-fixed-cost.md#a-small-update-after-a-large-one) cost 4 CPU seconds.
+A layer of over 256 entries now becomes a patch: a base above another base, which belongs to no version. So versions still do not depend on each other,
+which was the objection to chained thin layers. A thin layer cannot itself be reused below another, because its whiteout of `objects` would block the redirects.
+
+With one level, each typical build would still rewrite the whole patch. So a patch may have a quarter of the entries of the one below it, up to three levels.
+Over 100 typical builds, preparation took 0.27 s at the median and 1.39 s at most; one level was not timed over that many. A start checks the patches' directories too,
+which raised it from 0.18 to 0.205 s without an agent, and not at all in the same runs with one.
+
+An image with its own `/objects` gets no patches, and keeps a cumulative thin layer.
+
 ## A container dies with `wisp run`
 
 runc put containers beside the caller's cgroup v2, and forwarded a killed `wisp run` only as SIGTERM. Two restarts left three copies.

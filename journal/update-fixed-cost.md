@@ -77,3 +77,36 @@ The first version gained nothing. To give the stub layer the directories above a
 that hold them. Each of those began inside another directory, so the closure reached back to the first chunk. It now adds single entries.
 The target of 0.25 s is missed. Half of the remaining install time is `LoadChanges` reading the entry count of each page, which index
 pages do not store.
+
+## A small update after a large one
+
+All figures above were for the first updates after a base of stubs. `BenchmarkUpdate` also changes one file after a scattered 3% build. That
+cost 4 CPU seconds, because the cumulative thin layer repeated the 3%. Medians of CPU seconds at 180,000 files, on 4 idle cores, with 5 s of idle time:
+
+| Change | One file | One file after 3% | The same by `wisp pull`, without an agent |
+|---|--:|--:|--:|
+| Before | 0.29 | 4.06 | 4.44 |
+| The seal, [patches](root-filesystem.md#patches), and the three below, measured together | 0.18 | 0.21; at most 0.85 | 0.30 |
+
+- A base stores the entry count of each leaf, so `LoadChanges` no longer opens every page. Putting the counts into index pages would change every digest.
+- Its search for an ancestor reads one path of each probed chunk. It used to decode them.
+- A small thin layer is synced file by file. `syncfs` also waited for the application's writes.
+
+That run was a fast one: its idle cost was half that of the first row and of later runs. Three of those, with the next changes too, gave 0.22-0.25, 0.27-0.36
+and 0.41-0.51 s. Go's collector is then a quarter of the samples, because the heap is small.
+
+The 0.85 s was a collection: an update of over 256 pages counted as replacing unlimited bytes, at that update and the next. It is now measured,
+and a collection is due only if the budget may be exceeded. One still runs after 32 retired images, and it reads every page.
+
+At 1.8 million files the cost was 0.59 s. The profile is flat: reading the index pages several times is 17%, and Go's collector 19%.
+`SetReady` now keeps the page list of its last image, which saves two of its three listings. A cache of all index pages was rejected, because it would hide a lost one.
+
+## A first pull of small files
+
+180,000 files of 100 bytes take 23 to 38 s and 44 to 71 CPU seconds, against 35 and 56 in one run before, so no gain is shown. Of the samples while objects
+were written, renames were 26%, creations 22% and writes 16%; the stubs then take 8 s. Renames and flags now run in parallel, although the kernel serializes
+renames between directories. Writing the stubs during the download does not work: a recipe omits the digests of the files that it carries, so the manifest
+is known only at the end. The target of 5 s would need fewer than two inodes for each file.
+
+At 1.8 million files a first pull took 13 times as long, and 37 times the CPU time on twice the cores. The cause was not profiled. The parallel renames spun on the
+kernel's lock (7% of the samples at 180,000 files), so they now wait for a mutex of the process. The large image was not measured after that.
