@@ -13,6 +13,19 @@ import (
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
+func TestLimitedTokenIsRefusedByEveryNodeUntilTheLastIsUpgraded(t *testing.T) {
+	t.Parallel()
+	cluster := startRelease1Cluster(t, 3)
+	cluster.upgradeNode(cluster.Nodes[0])
+	cluster.executable = ""
+	for _, node := range cluster.Nodes[:2] {
+		for _, limit := range []string{"--repository=app", "--expires=1d"} {
+			cluster.requireFailure("upgrade", "token", "create", "--scope", "push", limit, "--registry", node.Endpoint)
+		}
+	}
+	require.NotRegexp(t, "push.*false", cluster.requireSuccess("token", "list"), "a token without its limits must be revoked")
+}
+
 // Release 1 pushes, moves and reads tags through all nodes throughout. A download needs a node of the client's own release.
 func TestRollingUpgradeFromRelease1KeepsServing(t *testing.T) {
 	t.Parallel()
