@@ -50,6 +50,11 @@ func TestInstalledPackageRunsTheDemo(t *testing.T) {
 	require.Regexp(t, `update +[0-9.]+ kB +[0-9.]+ MB`, runProgram(t, root, "usr/bin/wisp", "demo"))
 }
 
+// Every robot has edited its conffile. If the package's copy changes too, dpkg prompts, and an unattended upgrade fails.
+func TestConffileEqualsThatOfRelease1(t *testing.T) {
+	require.Contains(t, runProgram(t, "root", "sha256sum", "etc/wisp/wisp.toml"), "8dd2f69a123cbf8c5b8185016ce264cac19016192299047805113cbac1d6ad0a")
+}
+
 func TestRobotBuildOmitsTheRegistry(t *testing.T) {
 	packages := runProgram(t, "..", "go", "list", "-tags", "robot", "-deps", "./cmd/wisp")
 	require.Contains(t, packages, "internal/agent")
