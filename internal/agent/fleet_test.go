@@ -175,6 +175,10 @@ func TestFleetStatusPageAndMetrics(t *testing.T) {
 		require.Equal(t, test.expectedCode, code, test.url)
 		require.Contains(t, body, test.expectedText)
 	}
+	_, agentMetrics := s.fetchURL(agentURL+"/metrics", "")
+	for line := range strings.Lines(agentMetrics) {
+		require.Regexp(t, "^(#|go_|process_|wisp_agent_)", line)
+	}
 	log, err := os.ReadFile(robot.logPath)
 	require.NoError(t, err)
 	require.Contains(t, string(log), `"msg":"agent started"`)

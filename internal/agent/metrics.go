@@ -23,7 +23,8 @@ func startTelemetry(config Config) (*http.Server, error) {
 	}
 	mux.Handle(telemetry.LivenessPattern, telemetry.LivenessHandler)
 	mux.Handle(telemetry.ReadinessPattern, telemetry.NewReadinessHandler(config.checkReadiness))
-	mux.Handle(telemetry.MetricsPattern, telemetry.NewMetricsHandler(config.readGauges))
+	// The full binary also links the registry, whose packages register their metrics during initialization.
+	mux.Handle(telemetry.MetricsPattern, telemetry.NewMetricsHandler(config.readGauges, "etcd_", "os_fd_", "wisp_registry_"))
 	listener, err := net.Listen("tcp", config.MetricsAddress)
 	if err != nil {
 		return nil, fmt.Errorf("serve metrics: %w", err)

@@ -6,9 +6,12 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
 )
 
 // The http.ServeMux patterns of the endpoints.
@@ -35,8 +38,16 @@ func (g *Gauges) AddFlag(name, help string, isSet bool, labels prometheus.Labels
 	g.Add(name, help, value, labels)
 }
 
-// NewMetricsHandler serves the default registry and the gauges that readGauges adds.
-func NewMetricsHandler(readGauges func(context.Context, *Gauges)) http.Handler {
+// NewMetricsHandler serves the gauges that readGauges adds, and the metrics of the default registry whose names
+// have none of omittedPrefixes.
+func NewMetricsHandler(readGauges func(context.Context, *Gauges), omittedPrefixes ...string) http.Handler {
+	defaultMetrics := prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) {
+		families, err := prometheus.DefaultGatherer.Gather()
+		return slices.DeleteFunc(families, func(family *dto.MetricFamily) bool {
+			return slices.ContainsFunc(omittedPrefixes, func(prefix string) bool { return strings.HasPrefix(family.GetName(), prefix) })
+		}), err
+	})
+
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var gauges Gauges
 		readGauges(request.Context(), &gauges)
@@ -46,7 +57,7 @@ func NewMetricsHandler(readGauges func(context.Context, *Gauges)) http.Handler {
 				output <- metric
 			}
 		}))
-		promhttp.HandlerFor(prometheus.Gatherers{prometheus.DefaultGatherer, registry}, promhttp.HandlerOpts{}).ServeHTTP(writer, request)
+		promhttp.HandlerFor(prometheus.Gatherers{defaultMetrics, registry}, promhttp.HandlerOpts{}).ServeHTTP(writer, request)
 	})
 }
 
