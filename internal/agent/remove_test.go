@@ -54,7 +54,7 @@ func TestWipeDeletesImmutableFilesAndKeepsTheIdentity(t *testing.T) {
 	require.NoError(t, runCommand("mount", followedTag, mountPoint))
 	wipeErr, writeErr := runCommand("wipe"), os.Truncate(mountPoint+"/first", 1)
 	require.NoError(t, errors.Join(writeErr, runCommand("unmount", mountPoint)))
-	require.ErrorContains(t, wipeErr, "1 mounts or containers")
+	require.ErrorContains(t, wipeErr, "1 mount or container uses")
 
 	require.ErrorIs(t, os.Remove(r.getObjectPath("first", mebibyte)), syscall.EPERM)
 	testenv.WaitUntil(t, func() bool { return runCommand("wipe") == nil }) // A new mount namespace of another test may have copied the mount.

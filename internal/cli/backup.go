@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/wisp-registry/wisp/internal/registry/backup"
@@ -42,7 +43,7 @@ func newSnapshotCommand(name, summary, label, remedy string, run func(*cobra.Com
 }
 
 func describeSnapshot(snapshot backup.Snapshot) string {
-	return fmt.Sprintf("snapshot %d of %s, %d versions", snapshot.Number, formatUnixTime(snapshot.Time.Unix()), snapshot.VersionCount)
+	return fmt.Sprintf("snapshot %d of %s, %s", snapshot.Number, formatUnixTime(snapshot.Time.Unix()), english.Plural(snapshot.VersionCount, "version", ""))
 }
 
 func newBackupCreateCommand() *cobra.Command {

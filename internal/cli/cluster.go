@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/wisp-registry/wisp/internal/localcluster"
@@ -99,7 +100,7 @@ func describeNode(node protocol.NodeStatus) string {
 		details = append(details, "leader")
 	}
 	if node.IsDraining {
-		details = append(details, fmt.Sprintf("draining, %d packs left", node.NeededPackCount))
+		details = append(details, fmt.Sprintf("draining, %s left", english.Plural(node.NeededPackCount, "pack", "")))
 	}
 	if node.IsDiskFull {
 		details = append(details, "disk full")

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -88,5 +89,6 @@ func printDamageReport(command *cobra.Command, result any, versions []protocol.D
 	if err := printResult(command, result, rows...); err != nil || len(descriptions) == 0 {
 		return err
 	}
-	return fmt.Errorf("%d versions and %d blobs are damaged: %s; the first is %s", len(versions), len(blobs), remedy, descriptions[0])
+	return fmt.Errorf("%s and %s are damaged: %s; the first is %s",
+		english.Plural(len(versions), "version", ""), english.Plural(len(blobs), "blob", ""), remedy, descriptions[0])
 }

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/wisp-registry/wisp/internal/agent/layerdiff"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/manifest"
@@ -92,7 +94,7 @@ func (i *Importer) planLayer(ctx context.Context, image store.Image, tree layerd
 
 	missing, err := i.config.Store.FindMissing(ctx, object.ListDigests((&manifest.Manifest{Entries: plan.entries}).Objects()))
 	if err == nil && len(missing) > 0 {
-		err = fmt.Errorf("%w: %d objects are missing", store.ErrIncomplete, len(missing))
+		err = fmt.Errorf("%w: %s missing", store.ErrIncomplete, english.Plural(len(missing), "object is", "objects are"))
 	}
 	return plan, err
 }

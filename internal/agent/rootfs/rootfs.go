@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/object"
 )
@@ -83,7 +85,8 @@ func RemoveLayers(dataDirectory string, imageStore *store.Store) error {
 		return err
 	}
 	if len(instances) > 0 {
-		return fmt.Errorf("%d mounts or containers use its images; \"findmnt -t overlay\" lists the mounts, with the source %s*", len(instances), mountSourcePrefix)
+		return fmt.Errorf("%s its images; \"findmnt -t overlay\" lists the mounts, with the source %s*",
+			english.Plural(len(instances), "mount or container uses", "mounts or containers use"), mountSourcePrefix)
 	}
 	return os.RemoveAll(m.treesDirectory)
 }

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
@@ -72,7 +73,7 @@ func (s *Store) checkReadiness(ctx context.Context, current *state, image Image)
 		return nil, err
 	}
 	if missingCount := damage.countMissing(); missingCount > 0 {
-		return nil, fmt.Errorf("%w: %d objects are missing or corrupt", ErrIncomplete, missingCount)
+		return nil, fmt.Errorf("%w: %s missing or corrupt", ErrIncomplete, english.Plural(missingCount, "object is", "objects are"))
 	}
 
 	version, err := manifest.LoadVersion(ctx, s, image.Version)

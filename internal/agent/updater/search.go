@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/manifest"
@@ -134,7 +136,7 @@ func (s *search) restorePages(ctx context.Context, root object.Digest, pages []o
 		return err
 	}
 	if s.restoredPageCount+len(isLost) > maxRestoredPageCount {
-		return fmt.Errorf("%w: %d manifest pages", errNotAtSite, len(isLost))
+		return fmt.Errorf("%w: %s", errNotAtSite, english.Plural(len(isLost), "manifest page", ""))
 	}
 	s.restoredPageCount += len(isLost)
 	for page := range isLost {

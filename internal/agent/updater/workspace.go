@@ -7,6 +7,8 @@ import (
 	"io"
 	"slices"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/wisp-registry/wisp/internal/agent/peer"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/manifest"
@@ -25,7 +27,7 @@ type missingObjectsError struct {
 }
 
 func (e missingObjectsError) Error() string {
-	return fmt.Sprintf("%v: %d objects, including %s", errNotAtSite, e.count, e.first)
+	return fmt.Sprintf("%v: %s, including %s", errNotAtSite, english.Plural(e.count, "object", ""), e.first)
 }
 
 func (missingObjectsError) Unwrap() error { return errNotAtSite }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
@@ -57,7 +59,8 @@ func (s *Service) pauseIfFailing(ctx context.Context, tag protocol.Reference) er
 		return nil
 	}
 
-	reason := fmt.Sprintf("paused because the health check failed on %d robots, first on %s at %s: %s", len(failed), failed[0].Name, failed[0].Site, failed[0].Reason)
+	reason := fmt.Sprintf("paused because the health check failed on %s, first on %s at %s: %s",
+		english.Plural(len(failed), "robot", ""), failed[0].Name, failed[0].Site, failed[0].Reason)
 	_, err = s.store.ChangeRollout(ctx, change.RolloutChange, func(event *protocol.TagEvent, source object.Digest) error {
 		if event.Sequence != checked.GetLastSequence()+1 {
 			return errRolloutChanged
