@@ -226,6 +226,16 @@ func TestSimulatedSlowLeaderYieldsWithoutRepeatingBytes(t *testing.T) {
 	require.EqualValues(t, 1, s.registry.record.Epoch, "a congested uplink replaces no leader")
 }
 
+func TestSimulatedLeaderYieldsIfItsLANLinkLimitsTheWindow(t *testing.T) {
+	t.Parallel()
+	s := startDownload(0, 4)
+	slowLeader := s.findLeader()
+	slowLeader.lanSegmentInterval, slowLeader.faultEndTime = time.Second, forever()
+	require.Less(t, s.advanceUntilReady(t, s.robots[1:]...), 100*time.Second)
+	require.NotSame(t, slowLeader, s.findLeader())
+	require.Zero(t, s.repeatedCount)
+}
+
 func TestSimulatedSmallUpdateOvertakesALargeOne(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(20) {

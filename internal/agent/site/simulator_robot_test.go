@@ -134,8 +134,24 @@ func (s *simulation) exchangeWithPeers(r *robot) {
 				files |= stored.files
 			}
 		}
-		r.stored = r.stored.add(other.stored.intersect(newContent(files)))
+		r.stored = r.stored.add(s.limitCopyRate(r, other, other.stored.intersect(newContent(files))))
 	}
+}
+
+// limitCopyRate returns the offered segments that r receives from sender in this tick.
+func (s *simulation) limitCopyRate(r, sender *robot, offered content) (received content) {
+	interval := max(r.lanSegmentInterval, sender.lanSegmentInterval)
+	if interval == 0 {
+		return offered
+	}
+
+	for file, segments := range offered.subtract(r.stored) {
+		if segments != 0 && s.now%interval == 0 {
+			received[file] = segments & -segments
+			break
+		}
+	}
+	return received
 }
 
 func (s *simulation) isLive(peer *contact) bool {

@@ -69,6 +69,8 @@ type faultState struct {
 	isPaused, hasFailedUplink, isDiskFull, isSlow, hasFirewall bool
 	// missesProbe makes a live leader lose the lease to the next challenger.
 	missesProbe bool
+	// lanSegmentInterval, unless zero, is the time that each segment to or from a peer takes.
+	lanSegmentInterval time.Duration
 }
 
 // delayState has the times until which a robot does not sync, does not copy segments, and receives only heartbeats.
