@@ -134,7 +134,7 @@ func (d *daemon) waitForEnrollment(ctx context.Context, config Config) (*identit
 	delays.MaxInterval = maxEnrollmentInterval
 	for {
 		enrolled, err := establishIdentity(ctx, config)
-		if !protocol.IsRetryable(err) {
+		if !isRegistryUnavailable(err) {
 			return enrolled, err
 		}
 		config.Logger.Warn("enrollment failed and will be retried", "error", err)

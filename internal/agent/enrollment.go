@@ -23,7 +23,7 @@ func establishIdentity(ctx context.Context, config Config) (*identity, error) {
 	}
 
 	enrolled, err := current.enrollRobot(ctx, config)
-	if current.isEnrolled() && (protocol.IsRetryable(err) || protocol.HasCode(err, protocol.CodeUnauthenticated)) {
+	if current.isEnrolled() && (isRegistryUnavailable(err) || protocol.HasCode(err, protocol.CodeUnauthenticated)) {
 		config.Logger.Warn("the robot keeps its previous enrollment", "name", current.Enrollment.Robot, "site", current.Enrollment.Site, "error", err)
 		return current, nil
 	}
@@ -31,6 +31,11 @@ func establishIdentity(ctx context.Context, config Config) (*identity, error) {
 		return nil, err
 	}
 	return enrolled, enrolled.writeFile(getIdentityPath(config.DataDirectory))
+}
+
+// isRegistryUnavailable includes an untrusted certificate, which may be that of a captive portal.
+func isRegistryUnavailable(err error) bool {
+	return protocol.IsRetryable(err) || client.IsUntrusted(err)
 }
 
 // openIdentity persists a new key before it is enrolled, so an interrupted enrollment is repeated with the same key.

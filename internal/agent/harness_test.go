@@ -219,6 +219,14 @@ func (r *testRobot) forwardBytes(output io.Writer, input io.Reader) {
 }
 
 func (r *testRobot) startAgent(arguments ...string) *testRobot {
+	r.site.Helper()
+	r.startProcess(arguments...)
+	r.site.waitUntil("the agent has started", func() bool { return r.getStatus().Name != "" })
+	return r
+}
+
+// startProcess does not wait for the agent's enrollment.
+func (r *testRobot) startProcess(arguments ...string) {
 	s := r.site
 	s.Helper()
 	log, err := os.OpenFile(r.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
@@ -228,8 +236,6 @@ func (r *testRobot) startAgent(arguments ...string) *testRobot {
 	r.process = s.buildCommand(s.Context(), r.endpoint, r.token, arguments...)
 	r.process.Stderr = log
 	require.NoError(s, r.process.Start())
-	s.waitUntil("the agent has started", func() bool { return r.getStatus().Name != "" })
-	return r
 }
 
 // stopAgent returns the agent's exit code.

@@ -119,9 +119,11 @@ func (c *Client) describeFailure(err, lastRefusal error) error {
 
 func findRefusal(err error) (*protocol.Error, bool) { return errors.AsType[*protocol.Error](err) }
 
+// IsUntrusted reports whether err is a failure to verify a server's certificate. Calls do not retry it.
+func IsUntrusted(err error) bool { return errors.As(err, new(*tls.CertificateVerificationError)) }
+
 func isPermanent(err error) bool {
 	_, isMarked := errors.AsType[*backoff.PermanentError](err)
-	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	_, isRefusal := findRefusal(err)
-	return isMarked || isUntrusted || isRefusal && !protocol.IsRetryable(err)
+	return isMarked || IsUntrusted(err) || isRefusal && !protocol.IsRetryable(err)
 }
