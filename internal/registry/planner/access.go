@@ -74,19 +74,19 @@ func (s *Service) loadVisiblePlan(ctx context.Context, id object.Digest) (*store
 	return stored, err
 }
 
-// removeHiddenBases limits request to the bases in the repositories of the caller of ctx, because a delta reveals much
-// of its base. The caller must learn of the returned ones only what it learns of absent ones.
-func (s *Service) removeHiddenBases(ctx context.Context, request *protocol.PlanRequest) (hidden []object.Digest, err error) {
+// removeUnknownBases limits request to the bases in the repositories of the caller of ctx, because a delta reveals much
+// of its base. Absent bases are removed too, so they look the same, and no cached plan says that they are absent.
+func (s *Service) removeUnknownBases(ctx context.Context, request *protocol.PlanRequest) (unknown []object.Digest, err error) {
 	if request.Base != nil {
 		request.Base = &protocol.BaseDescription{Outline: request.Base.Outline, Diff: request.Base.Diff, Repositories: access.GetPrincipal(ctx).Repositories}
 		return nil, nil
 	}
 
-	if hidden, err = s.config.Visibility.FindHiddenManifests(ctx, request.Bases...); len(hidden) > 0 {
-		request.Bases = slices.DeleteFunc(slices.Clone(request.Bases), func(base object.Digest) bool { return slices.Contains(hidden, base) })
+	if unknown, err = s.config.Visibility.FindUnknownManifests(ctx, request.Bases...); len(unknown) > 0 {
+		request.Bases = slices.DeleteFunc(slices.Clone(request.Bases), func(base object.Digest) bool { return slices.Contains(unknown, base) })
 		if request.Mode == protocol.PlanComplete {
 			request.Mode = protocol.PlanManifestOnly
 		}
 	}
-	return hidden, err
+	return unknown, err
 }

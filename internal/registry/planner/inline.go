@@ -59,7 +59,7 @@ func (s *Service) listInlineParts(ctx context.Context, stored *storedPlan, maxBy
 // collectSmallParts returns the bundles in the order in which they are encoded, until the next would exceed maxBytes. unsent
 // has the content, of them and the recipe, that it has not passed to sendParts.
 func (s *Service) collectSmallParts(ctx context.Context, stored *storedPlan, maxBytes int64, sendParts func([][]byte)) (bundles []inlinePart, unsent [][]byte) {
-	if maxBytes <= 0 || len(stored.UnknownBases) > 0 { // The client may describe those, and request another plan.
+	if maxBytes <= 0 {
 		return nil, nil
 	}
 	if len(stored.Bundles) > maxInlineBundleCount || stored.countBytesWithoutBase() > maxCompressionRatio*maxBytes {

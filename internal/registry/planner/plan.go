@@ -53,7 +53,7 @@ func (s *Service) createPlan(ctx context.Context, request protocol.PlanRequest, 
 		s.config.Logger.Warn("site downloads changed files whole, because it requests fewer codecs: compare the releases in wisp fleet status",
 			"site", access.GetPrincipal(ctx).Site, "codecs", convertCodecs(request.Codecs))
 	}
-	hiddenBases, err := s.removeHiddenBases(ctx, &request)
+	removedBases, err := s.removeUnknownBases(ctx, &request)
 	if err != nil {
 		return response, err
 	}
@@ -72,7 +72,7 @@ func (s *Service) createPlan(ctx context.Context, request protocol.PlanRequest, 
 		return response, err
 	}
 	s.startBundles(stored, 1)
-	response.Plan, response.UnknownBases = protocol.Sign(s.config.Signer, stored.Plan), slices.Concat(stored.UnknownBases, hiddenBases)
+	response.Plan, response.UnknownBases = protocol.Sign(s.config.Signer, stored.Plan), slices.Concat(stored.UnknownBases, removedBases)
 	if len(response.UnknownBases) > 0 { // The client may describe those, and request another plan.
 		request.InlineBytes = 0
 	}

@@ -38,10 +38,14 @@ func startFixture(t *testing.T, nodeCount int) fixture {
 
 // pushBuild pushes one incompressible file that grows with buildNumber, and returns a request without bases.
 func (f fixture) pushBuild(tag string, buildNumber int) protocol.PlanRequest {
+	return f.pushDirectory(tag, f.writeBuild(buildNumber))
+}
+
+func (f fixture) writeBuild(buildNumber int) string {
 	directory, content := f.TempDir(), make([]byte, programSize)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
 	require.NoError(f, os.WriteFile(filepath.Join(directory, "program"), append(content, bytes.Repeat([]byte("code"), buildNumber)...), 0o600))
-	return f.pushDirectory(tag, directory)
+	return directory
 }
 
 func (f fixture) pushDirectory(tag, directory string) protocol.PlanRequest {
@@ -118,4 +122,24 @@ func TestPlanIncludesDescriptorsOfEncodedBundles(t *testing.T) {
 		require.NoError(collector, err)
 		require.Equal(collector, expectedSize, descriptor.Part.Size)
 	}, time.Minute, 10*time.Millisecond)
+}
+
+func TestUnknownBaseIsUsedOnceItIsPushed(t *testing.T) {
+	f := startFixture(t, 1)
+	base, err := ociimage.Open(t.Context(), "rootfs:"+f.writeBuild(1), "")
+	require.NoError(t, err)
+	defer base.Close()
+	var pages object.MemoryStore
+	imported, err := ociimage.Importer{}.Import(t.Context(), base.Images, &pages)
+	require.NoError(t, err)
+	version, err := manifest.LoadVersion(t.Context(), &pages, imported.Version)
+	require.NoError(t, err)
+
+	request := f.pushBuild("next", 2)
+	request.Bases = []object.Digest{version.Platforms[0].Manifest}
+	require.Equal(t, request.Bases, servertest.CallRoute(t, f.registry, protocol.CreatePlan, request).UnknownBases)
+
+	_, err = push.PublishImages(t.Context(), f.registry, base.Images, protocol.Reference{Repository: "app", Tag: "base"}, push.Options{})
+	require.NoError(t, err)
+	require.Empty(t, servertest.CallRoute(t, f.registry, protocol.CreatePlan, request).UnknownBases)
 }

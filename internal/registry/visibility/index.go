@@ -32,8 +32,8 @@ func (v *version) UnmarshalCBOR(encoded []byte) error {
 	return nil
 }
 
-// Index knows the manifests of each repository. It is safe for concurrent use. A nil Index serves only callers without
-// repository patterns.
+// Index knows the manifests of each repository. It is safe for concurrent use. A nil Index hides nothing from callers
+// without repository patterns.
 type Index struct {
 	metadata *metadata.Store
 	packs    *packstore.Store
@@ -73,10 +73,26 @@ func (x *Index) addVersion(record metadata.Record[version]) {
 // FindHiddenManifests returns, in order, those of roots that no repository of the caller of ctx has had. It returns
 // none for a caller without repository patterns, and does no I/O if the result is empty.
 func (x *Index) FindHiddenManifests(ctx context.Context, roots ...object.Digest) ([]object.Digest, error) {
-	patterns := access.GetPrincipal(ctx).Repositories
-	if len(patterns) == 0 {
-		return nil, nil
+	if caller := access.GetPrincipal(ctx); caller.IsLimited() {
+		return x.findUnlisted(ctx, caller.Repositories, roots)
 	}
+	return nil, nil
+}
+
+// FindUnknownManifests is FindHiddenManifests, but for a caller without repository patterns it returns those that are not stored.
+func (x *Index) FindUnknownManifests(ctx context.Context, roots ...object.Digest) ([]object.Digest, error) {
+	caller := access.GetPrincipal(ctx)
+	unlisted, err := x.findUnlisted(ctx, caller.Repositories, roots)
+	if len(unlisted) == 0 || caller.IsLimited() {
+		return unlisted, err
+	}
+
+	origins, err := x.packs.FindOrigins(ctx, unlisted, "")
+	return slices.DeleteFunc(unlisted, func(root object.Digest) bool { return origins[root].Size > 0 }), err
+}
+
+// findUnlisted returns those of roots that no repository which patterns allow has had.
+func (x *Index) findUnlisted(ctx context.Context, patterns protocol.RepositoryPatterns, roots []object.Digest) ([]object.Digest, error) {
 	isVisible := func(root object.Digest) bool {
 		x.mutex.RLock()
 		defer x.mutex.RUnlock()
