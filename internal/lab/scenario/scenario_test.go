@@ -68,7 +68,7 @@ func TestParseRefusesInvalidScenarios(t *testing.T) {
 		replace("release", "rollback"):    "requires 2 earlier releases",
 		replace(`tag = "a"`, ""):          "requires the key tag",
 
-		validScenario + "seconds = 1":                                            "does not accept the key seconds",
+		replace("release", "push") + "seconds = 1":                               "does not accept the key seconds",
 		validScenario + "limits.ip_ratio = 1.1":                                  "requires change_bytes",
 		validScenario + "limits.extra_seconds = 1":                               "require each other",
 		validScenario + `faults = [{ action = "outage" }]`:                       "requires duration_seconds",
@@ -76,7 +76,7 @@ func TestParseRefusesInvalidScenarios(t *testing.T) {
 		validScenario + `faults = [{ action = "kill-node", at_fraction = 0.5 }]`: "requires change_bytes",
 	} {
 		_, err := Parse([]byte(text))
-		require.ErrorContains(t, err, expected)
+		require.ErrorContains(t, err, expected, text)
 	}
 }
 
