@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -24,10 +25,13 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/delta/archivetest"
+	"github.com/wisp-registry/wisp/internal/delta/gpu/gputest"
 	"github.com/wisp-registry/wisp/internal/immutable"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocitest"
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
 )
 
@@ -60,6 +64,7 @@ func TestGenerateRelease(t *testing.T) {
 	d.runAsAdmin("gc --min-garbage-percent 0")
 	d.publishBuilds()
 	d.runAsAdmin("archive save app:candidate seed --base app:stable --platform linux/amd64")
+	d.requireEveryDeltaCodec()
 	d.runAsAdmin("backup create backup")
 	for file := range describeTree(t, d.getPath("backup")) {
 		require.NotContains(t, file, layerHex, "the collection must replace the layer with a layer recipe")
@@ -76,11 +81,24 @@ func TestGenerateRelease(t *testing.T) {
 	checkRegistry(t, openRelease(t, path))
 }
 
+// requireEveryDeltaCodec checks the plan that the seed archive contains.
+func (d *deployment) requireEveryDeltaCodec() {
+	var codecNames []string
+	for _, file := range decodeJSON[protocol.ImageDiff](d.t, d.runAsAdmin("diff app:stable app:candidate --json")).Files {
+		codecNames = append(codecNames, file.Codecs...)
+	}
+	for _, codec := range bundle.SupportedCodecs() {
+		if codec != bundle.CodecStored && codec != bundle.CodecZstd {
+			require.Contains(d.t, codecNames, codec.String())
+		}
+	}
+}
+
 func (d *deployment) createSettings() {
 	// A scheduled collection would be due or not, depending on the date on which the data is opened.
 	d.runAsAdmin("gc schedule off")
 	d.runAsAdmin("retention set app --keep-last 5 --keep-days 30")
-	d.Tokens["site"] = d.runAsAdmin("token create --site depot --description test-only")
+	d.Tokens["site"] = d.runAsAdmin("token create --site depot --repository app --description test-only")
 	d.Tokens["pull"] = d.runAsAdmin("token create --scope pull --description test-only")
 	d.Tokens["revoked"] = d.runAsAdmin("token create --site lab --description test-only")
 	d.runAsAdmin("uplink set depot --mbps 100 --monthly-budget 20GB")
@@ -112,16 +130,21 @@ func (d *deployment) updateAgentTwice() {
 	require.NoError(d.t, os.RemoveAll(d.getPath("robot/store/seal")))
 }
 
-// listMembers returns the files of build 0, 1 or 2. They include an executable, a compressed file and weights.
+// listMembers returns the files of build 0, 1 or 2. They include an input of each codec.
 func listMembers(t *testing.T, buildIndex int) []ocitest.Member {
 	symlink := ocitest.NewSymlink("symlink", "etc/build")
 	symlink.Mode = 0o777
+	fatbins := gputest.GenerateFatbins(100, buildIndex)
 	members := []ocitest.Member{
 		ocitest.NewDirectory("etc"), ocitest.NewFile("etc/build", fmt.Sprint(buildIndex)), ocitest.NewFile("etc/empty", ""),
 		symlink, ocitest.NewFile("chunked", strings.Repeat("01234567", pack.ChunkSize/8+1)),
 		ocitest.NewFile("weights", string(generateWeights(buildIndex == 2))),
+		ocitest.NewFile("libkernels.so", string(gputest.BuildELF(
+			// The GPU codec needs a file of 256 KiB whose fatbins span 32 KiB. The rest then gets the executable codec.
+			gputest.Section{Name: ".rodata", Data: bytes.Repeat(archivetest.GenerateText(1, 4096), 64)[buildIndex:]},
+			gputest.Section{Name: ".nv_fatbin", Data: slices.Concat(fatbins, make([]byte, 32<<10), fatbins)}))),
 	}
-	for _, prefix := range []string{"delta/testdata/amd64", "bundle/testdata/container"} {
+	for _, prefix := range []string{"delta/testdata/amd64", "bundle/testdata/container", "delta/container/testdata/frames", "delta/container/testdata/png"} {
 		content, err := os.ReadFile("../../" + prefix + []string{".base", ".base", ".target"}[buildIndex])
 		require.NoError(t, err)
 		if buildIndex == 0 {
