@@ -83,6 +83,11 @@ type reduction struct {
 
 func (c *rateCeiling) hasDeepQueue() bool { return c.previous.deliveredBytes < c.deepQueueOffset }
 
+// hasSeenCongestion reports whether the link has ever had a deep queue, or needed a limit.
+func (c *rateCeiling) hasSeenCongestion() bool {
+	return c.deepQueueOffset > 0 || !c.firstReduction.time.IsZero()
+}
+
 // addSample takes the sample that link has just received.
 func (c *rateCeiling) addSample(latest linkSample, link *pacingController) {
 	c.measureQueue(latest, link)

@@ -27,7 +27,7 @@ const (
 	minTurnGain = 0.7
 	// pacerIdleTimeout stops the sampling of a client that has nothing in flight.
 	pacerIdleTimeout = time.Second
-	// sharingPeriod is how long after a turn of another socket the uplink counts as shared.
+	// sharingPeriod is how long after a request of another socket the uplink counts as shared.
 	sharingPeriod = 3 * time.Second
 	// unresponsiveDelay is how often a socket that waits for a retransmission timeout asks for a turn.
 	unresponsiveDelay = 2 * pacingInterval
@@ -62,8 +62,8 @@ type pacer struct {
 	fastTime time.Duration
 	// activeTime is when data was last admitted or in flight.
 	activeTime time.Time
-	// busyUntil is when the admitted bytes will have been sent. The last of them went to lastSocket, which took
-	// over from another at switchTime.
+	// busyUntil is when the admitted bytes will have been sent. The last of them went to lastSocket. switchTime is
+	// the latest request of a socket other than lastSocket.
 	busyUntil, switchTime time.Time
 	lastSocket            *net.TCPConn
 }
@@ -127,6 +127,9 @@ func (p *pacer) requestTurn(sender *Sender, rank Rank, byteCount int) time.Durat
 		return unresponsiveDelay
 	}
 
+	if p.lastSocket != nil && connection != p.lastSocket {
+		p.switchTime = now // Otherwise its turn would wait until the congestion window of lastSocket has admitted every byte.
+	}
 	sender.rank = rank
 	if p.queue.addSender(sender); p.queue.selectNext() != sender {
 		p.queue.wakeNext()
@@ -154,9 +157,6 @@ func (p *pacer) computeDelay(connection *net.TCPConn, now time.Time) time.Durati
 }
 
 func (p *pacer) admitWrite(connection *net.TCPConn, byteCount int, now time.Time) {
-	if p.lastSocket != nil && connection != p.lastSocket {
-		p.switchTime = now
-	}
 	p.busyUntil, p.lastSocket = now.Add(max(p.busyUntil.Sub(now), 0)+p.computeSendTime(float64(byteCount))), connection
 	socket := p.sockets[connection]
 	info, err := ReadTCPInfo(connection)
@@ -245,14 +245,18 @@ func (p *pacer) needsRestart(socket *pacedSocket, now time.Time) bool {
 	switch {
 	case socket.restartTime.IsZero():
 		return true
-	case socket.info == nil || link.isUnpaced() || link.linkRate == minLinkRate && p.ceiling.limit == 0:
+	case socket.info == nil || link.isUnpaced():
 		return false // Only BBR limits the queue.
+	case link.linkRate == minLinkRate && p.ceiling.limit == 0:
+		if p.ceiling.hasSeenCongestion() { // Otherwise random loss has ended the startup, and the link is faster.
+			return false
+		}
 	case p.latest.inFlightBytes < 0.9*min(link.linkRate, p.rate)*link.baseRoundTrip.Seconds():
 		return age > restartInterval+time.Second
-	default:
-		isSlow := float64(socket.info.Pacing_rate) < min(0.98*float64(socket.info.Max_pacing_rate), minStartupGain*link.deliveryRate)
-		return age > restartInterval || age > 2*link.baseRoundTrip && isSlow && !p.isShared(now)
 	}
+
+	isSlow := float64(socket.info.Pacing_rate) < min(0.98*float64(socket.info.Max_pacing_rate), minStartupGain*link.deliveryRate)
+	return age > restartInterval || age > 2*link.baseRoundTrip && isSlow && !p.isShared(now)
 }
 
 // readSample updates p.latest, and returns the bytes that the kernel has yet to send and the number of sockets

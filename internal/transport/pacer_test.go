@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -47,6 +48,41 @@ func TestWriteWaitsForAnotherSocketOfItsUplink(t *testing.T) {
 	first.pacer.isSampling = true // A sample would find that nothing was written.
 	require.Zero(t, first.RequestTurn(Rank{}, 1<<30))
 	require.Positive(t, second.RequestTurn(Rank{}, 1))
+}
+
+func TestUnsentBytesOfOneSocketDoNotBlockAnother(t *testing.T) {
+	t.Parallel()
+	var pacers PacerSet
+	first, second := addTestSender(t.Context(), t, &pacers, "site"), addTestSender(t.Context(), t, &pacers, "site")
+	p := first.pacer
+	p.rateLimit, p.isSampling = 1, true // The test takes the samples.
+	require.Zero(t, first.RequestTurn(Rank{}, 1))
+	for range 20 { // The kernel paces all but the first 10 packets.
+		_, err := first.socket.Write(make([]byte, 500))
+		require.NoError(t, err)
+	}
+
+	p.busyUntil = time.Now().Add(time.Hour)
+	require.Positive(t, second.RequestTurn(Rank{}, 1))
+	p.busyUntil = time.Now() // The turn of first has ended.
+	p.updateRate()
+	require.Positive(t, p.unsentBytes)
+	require.False(t, p.busyUntil.After(time.Now()))
+}
+
+func TestStartupThatEndsBelowMinLinkRateRestartsOnlyWithoutCongestion(t *testing.T) {
+	t.Parallel()
+	now, p := time.Now(), newPacer(0)
+	p.applySample()
+	p.controller.baseRoundTrip, p.controller.deliveryRate = 600*time.Millisecond, 90e3
+	socket := &pacedSocket{restartTime: now.Add(-5 * time.Second), info: &unix.TCPInfo{Pacing_rate: 209e3, Max_pacing_rate: 209e3}}
+	require.False(t, p.needsRestart(socket, now), "BBR is still in its startup phase")
+
+	socket.info.Pacing_rate = 97e3
+	require.True(t, p.needsRestart(socket, now))
+	for _, p.ceiling = range []rateCeiling{{deepQueueOffset: 1}, {firstReduction: linkSample{time: now}}} {
+		require.False(t, p.needsRestart(socket, now))
+	}
 }
 
 func TestClientsTakeTurnsAndEachIsServedByRank(t *testing.T) {
