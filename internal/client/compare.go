@@ -14,14 +14,16 @@ const (
 	// A connection that carries more than minComparedRate for measurementTime is compared with one to another
 	// node. The uplink of a site is slower than that, and is its own bottleneck.
 	minComparedRate, measurementTime = 4e6, 3 * time.Second
+	// warmupTime at that rate precedes the measurement. With the wait for the first bytes, a fast node would look slow.
+	warmupTime = 500 * time.Millisecond
 	// drainTimeout limits the wait for the calls that started before a change of node.
 	drainTimeout = 4 * time.Second
 	// slowFactor separates a slow node from the variation of a transfer's rate.
 	slowFactor = 2
 )
 
-// measureRate returns the bytes per second that c carries in both directions during measurementTime.
-func (c *connection) measureRate() float64 {
+// measureRate returns the bytes per second that c carries in both directions during duration.
+func (c *connection) measureRate(duration time.Duration) float64 {
 	countBytes := func() float64 {
 		info, err := transport.ReadTCPInfo(c.socket)
 		if err != nil {
@@ -30,8 +32,8 @@ func (c *connection) measureRate() float64 {
 		return float64(info.Bytes_acked + info.Bytes_received)
 	}
 	initialBytes := countBytes()
-	_ = notify.Sleep(c.lifetime, measurementTime) // A closed connection has a negative rate.
-	return (countBytes() - initialBytes) / measurementTime.Seconds()
+	_ = notify.Sleep(c.lifetime, duration) // A closed connection has a negative rate.
+	return (countBytes() - initialBytes) / duration.Seconds()
 }
 
 // avoidSlowNode moves a large transfer to another node once, and back if that is slower. Running calls stay on
@@ -42,7 +44,9 @@ func (c *Client) avoidSlowNode(first *connection) {
 		if first.callStarted.WaitUntil(first.lifetime, func() bool { return first.callCount.Load() > 0 }) != nil || !first.isOpen() {
 			return
 		}
-		firstRate = first.measureRate()
+		if firstRate = first.measureRate(warmupTime); firstRate >= minComparedRate {
+			firstRate = first.measureRate(measurementTime)
+		}
 	}
 
 	second, err := c.dialOtherNode(first.lifetime, first, first.options)
@@ -57,12 +61,15 @@ func (c *Client) avoidSlowNode(first *connection) {
 	}
 
 	first.waitUntilDrained()
-	switch secondRate := second.measureRate(); {
+	switch secondRate := second.measureRate(measurementTime); {
 	case secondRate > slowFactor*firstRate:
 		first.abandonCalls()
-	case secondRate < firstRate/slowFactor && second.callCount.Load() > 0 && c.switchConnection(second, first):
-		second.waitUntilDrained()
-		second.abandonCalls()
+	case secondRate < firstRate && second.callCount.Load() > 0 && c.switchConnection(second, first):
+		// A pull accelerates while its bundles are encoded, so even a slightly lower rate may be that of a slow node.
+		if secondRate < firstRate/slowFactor {
+			second.waitUntilDrained()
+			second.abandonCalls()
+		}
 	}
 }
 

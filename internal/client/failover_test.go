@@ -2,11 +2,13 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -100,42 +102,56 @@ func serveAtRate(bytesPerSecond float64) http.HandlerFunc {
 
 func TestLargeTransferLeavesSlowNode(t *testing.T) {
 	t.Parallel()
-	for _, rates := range [][2]float64{{6e6, 36e6}, {36e6, 6e6}} {
-		handlers, firstAddress := [2]http.Handler{serveAtRate(rates[0]), serveAtRate(rates[1])}, new(atomic.Value)
-		server := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if firstAddress.CompareAndSwap(nil, request.Host); firstAddress.Load() == request.Host {
-				handlers[0].ServeHTTP(writer, request)
-			} else {
-				handlers[1].ServeHTTP(writer, request)
-			}
-		}), "127.0.0.1:0")
-		client := newTestClient(t, server, server.URL, "https://"+startRelay(t, server.Listener.Addr().String()).address)
-
-		ctx, cancel := context.WithCancel(t.Context())
-		var group errgroup.Group
-		for range 4 {
-			group.Go(func() (err error) {
-				for err == nil {
-					err = client.Do(ctx, "/", func() io.Reader { return strings.NewReader("") }, func(input io.Reader) error {
-						_, err := io.Copy(io.Discard, input)
-						return err
-					})
+	for _, rates := range [][2]float64{{6e6, 36e6}, {36e6, 6e6}, {11e6, 6e6}} {
+		t.Run(fmt.Sprint(rates), func(t *testing.T) {
+			t.Parallel()
+			var hasSwitched atomic.Bool
+			handlers, firstAddress := [2]http.Handler{serveAtRate(rates[0]), serveAtRate(rates[1])}, new(atomic.Value)
+			waitForEncoding := sync.OnceFunc(func() { time.Sleep(measurementTime * 3 / 4) }) // It must not count as the first node's rate.
+			server := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if request.URL.Path == "/" {
+					waitForEncoding()
 				}
-				return err
-			})
-		}
+				if firstAddress.CompareAndSwap(nil, request.Host); firstAddress.Load() == request.Host {
+					handlers[0].ServeHTTP(writer, request)
+				} else {
+					hasSwitched.CompareAndSwap(false, request.URL.Path == "/")
+					handlers[1].ServeHTTP(writer, request)
+				}
+			}), "127.0.0.1:0")
+			client := newTestClient(t, server, server.URL, "https://"+startRelay(t, server.Listener.Addr().String()).address)
 
-		isFirstSlow := rates[0] < rates[1]
-		testenv.WaitUntil(t, func() bool {
-			targets, _, _ := client.endpoints.readTargets()
-			return slices.ContainsFunc(targets, func(candidate target) bool {
-				return time.Since(candidate.getFailureTime()) < time.Second && (candidate.address == firstAddress.Load()) == isFirstSlow
+			ctx, cancel := context.WithCancel(t.Context())
+			var group errgroup.Group
+			for range 4 {
+				group.Go(func() (err error) {
+					for err == nil {
+						err = client.Do(ctx, "/", func() io.Reader { return strings.NewReader("") }, func(input io.Reader) error {
+							_, err := io.Copy(io.Discard, input)
+							return err
+						})
+					}
+					return err
+				})
+			}
+
+			isFirstSlow := rates[0] < rates[1]
+			testenv.WaitUntil(t, func() bool {
+				if !isFirstSlow && rates[0] < slowFactor*rates[1] { // Neither node counts as failed.
+					wasSwitched := hasSwitched.Load()
+					current, err := client.getConnection(ctx)
+					return wasSwitched && err == nil && current.target.address == firstAddress.Load()
+				}
+				targets, _, _ := client.endpoints.readTargets()
+				return slices.ContainsFunc(targets, func(candidate target) bool {
+					return time.Since(candidate.getFailureTime()) < time.Second && (candidate.address == firstAddress.Load()) == isFirstSlow
+				})
 			})
+			current, err := client.getConnection(ctx)
+			require.NoError(t, err)
+			require.Equal(t, isFirstSlow, current.target.address != firstAddress.Load())
+			cancel()
+			require.ErrorIs(t, group.Wait(), context.Canceled)
 		})
-		current, err := client.getConnection(ctx)
-		require.NoError(t, err)
-		require.Equal(t, isFirstSlow, current.target.address != firstAddress.Load())
-		cancel()
-		require.ErrorIs(t, group.Wait(), context.Canceled)
 	}
 }
