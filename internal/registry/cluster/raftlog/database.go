@@ -22,7 +22,10 @@ import (
 )
 
 // rewriteBatchBytes bounds the memory of one bbolt transaction of rewriteDatabase.
-const rewriteBatchBytes = 16 << 20
+const rewriteBatchBytes = 256 << 10
+
+// rewriteMappingBytes reserves address space only. bbolt copies every pending entry whenever it extends its mapping.
+const rewriteMappingBytes = 1 << 30
 
 const readBufferSize = 1 << 20
 
@@ -102,7 +105,9 @@ func viewDatabase(path string, view func(checksum.Reader) error) error {
 // a copy of the file, that leaves behind damage in bbolt's own structures and free pages. An empty sourcePath
 // stands for an empty database. If state is not nil, it replaces the Raft state.
 func rewriteDatabase(sourcePath, targetPath string, state *checksum.RaftState) error {
-	target, err := bbolt.Open(targetPath, 0o600, &bbolt.Options{NoSync: true, NoGrowSync: true, NoFreelistSync: true, FreelistType: bbolt.FreelistMapType})
+	target, err := bbolt.Open(targetPath, 0o600, &bbolt.Options{
+		NoSync: true, NoGrowSync: true, NoFreelistSync: true, FreelistType: bbolt.FreelistMapType, InitialMmapSize: rewriteMappingBytes,
+	})
 	if err != nil {
 		return err
 	}
@@ -140,7 +145,7 @@ func (w *databaseWriter) putEntry(bucket backend.Bucket, key, value []byte) {
 
 func (w *databaseWriter) flushEntries() error {
 	entries := w.entries
-	w.entries, w.pendingBytes = nil, 0
+	w.entries, w.pendingBytes = entries[:0], 0
 	if w.err != nil {
 		return w.err
 	}

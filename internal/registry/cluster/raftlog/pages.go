@@ -85,7 +85,7 @@ func (c pageChecker) checkPage(page []byte) (err error) {
 
 // checkLeafElement takes the rest of a page from the element on, to which its offset is relative.
 func (c pageChecker) checkLeafElement(remainder []byte) error {
-	element := decodeHeader[leafElement](remainder)
+	element := decodeLeafElement(remainder)
 	valueOffset := uint64(element.KeyOffset) + uint64(element.KeySize)
 	if valueOffset+uint64(element.ValueSize) > uint64(len(remainder)) {
 		return errMalformedPage
@@ -102,6 +102,12 @@ func (c pageChecker) checkLeafElement(remainder []byte) error {
 		return c.checkTree(rootID)
 	}
 	return c.checkPage(bucket[headerSize:]) // A small bucket is stored inside its parent's page.
+}
+
+// decodeLeafElement avoids the reflection of decodeHeader, because it runs for every entry.
+func decodeLeafElement(content []byte) leafElement {
+	readField := func(index int) uint32 { return binary.NativeEndian.Uint32(content[4*index:]) }
+	return leafElement{Flags: readField(0), KeyOffset: readField(1), KeySize: readField(2), ValueSize: readField(3)}
 }
 
 // decodeHeader returns the zero value if content is too short.
