@@ -55,7 +55,7 @@ generate_model() {
   micromamba create -q -y -r "$PWD/mamba" -p "$PWD/python" -c conda-forge python=3.12 numpy
   python/bin/python - <<'PYTHON'
 import json, numpy
-generator = numpy.random.default_rng(21)
+generator = numpy.random.default_rng(47)
 
 def write_model(path, matrices):
     size = 2 * 1024 * 1024
@@ -75,7 +75,7 @@ PYTHON
   create_layout model old lora folded
 }
 
-generate_corpus() { "$wisp_lab" corpus --size medium --seed 21 --builds 3 --variants one-file "$directory/corpus"; }
+generate_corpus() { "$wisp_lab" corpus --size medium --seed 47 --builds 3 --variants one-file "$directory/corpus"; }
 
 # write_scenario NAME INITIAL_TAG ROBOT_COUNT QUEUE_MS STEPS
 write_scenario() {
@@ -107,6 +107,7 @@ sites = [
 steps = [{ action = "release", tag = "new", change_bytes = 20_000_000 }]
 TOML
   write_scenario cuda old 1 600 '{ action = "push", tag = "new" }'
+  write_scenario first-pull "" 1 600 '{ action = "push", tag = "new" }'
   write_scenario model old 1 600 '{ action = "push", tag = "lora" }, { action = "push", tag = "folded" }'
 
   for name in corpus random cuda model; do
@@ -149,7 +150,10 @@ run_scenarios() {
   run_scenario short-queue random 15-16 >"$results_directory/3.txt" &
   run_scenario links random 17-19 >"$results_directory/4.txt" &
   run_scenario cuda cuda 20-23 24-25 >"$results_directory/5.txt" &
-  run_scenario model model 26-29 30-31 >"$results_directory/6.txt" &
+  {
+    run_scenario model model 26-29 30-31
+    run_scenario first-pull cuda 26-29 30-31
+  } >"$results_directory/6.txt" &
   wait
 
   cat "$results_directory"/*.txt
