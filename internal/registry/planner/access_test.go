@@ -146,6 +146,19 @@ func TestLimitedTokenGetsNoDeltaAgainstAnotherRepository(t *testing.T) {
 	require.Error(t, callForError(f, limited.registry, protocol.GetDescriptor, protocol.DescriptorRequest{Plan: plan.ID, Index: 1}))
 }
 
+func TestLimitedTokenGetsNoManifestDiffAgainstAnotherRepository(t *testing.T) {
+	f := startFixture(t, 1)
+	allowed, forbidden := f.pushTwoRepositories()
+	limited := f.limitClient(protocol.ScopePull)
+	readDiff := func(base object.Digest) protocol.ManifestDiff {
+		return servertest.CallRoute(t, limited.registry, protocol.ReadManifestDiff, protocol.ManifestDiffRequest{Manifest: allowed.Manifest, Bases: []object.Digest{base}})
+	}
+	require.Equal(t, readDiff(object.ComputeDigest([]byte("absent"))), readDiff(forbidden.Manifest), "a hidden base looks like an absent one")
+
+	servertest.CallRoute(t, f.registry, protocol.SetTag, protocol.SetTagRequest{RequestID: protocol.GenerateRequestID(), Source: forbiddenTag, Target: allowedTag})
+	require.Equal(t, forbidden.Manifest, readDiff(forbidden.Manifest).Base)
+}
+
 func TestDeletedVersionRemainsABaseForLimitedTokens(t *testing.T) {
 	f := startFixture(t, 1)
 	previous, next := f.pushTwoRepositories()

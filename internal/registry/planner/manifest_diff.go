@@ -3,6 +3,7 @@ package planner
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -19,6 +20,11 @@ func (s *Service) readManifestDiff(ctx context.Context, request protocol.Manifes
 	if err := s.authorizePage(ctx, protocol.PageRequest{Page: request.Manifest, Manifest: request.Manifest}); err != nil {
 		return response, err
 	}
+	hidden, err := s.config.Visibility.FindHiddenManifests(ctx, request.Bases...)
+	if err != nil {
+		return response, err
+	}
+	request.Bases = slices.DeleteFunc(request.Bases, func(base object.Digest) bool { return slices.Contains(hidden, base) })
 
 	if response, err = s.encodeManifestDiff(ctx, request); errors.Is(err, object.ErrNotFound) {
 		return response, protocol.Errorf(protocol.CodeNotFound, "read manifest %s: %w", request.Manifest, err)
