@@ -43,6 +43,7 @@ func (s *Service) measureTarget(ctx context.Context, image target) (config []byt
 	imageStore, previous := s.snapshotter.store, s.measuredImages[image.formatName()]
 	changes, err := manifest.LoadChanges(ctx, imageStore, previous.counted, image.Manifest)
 	if err != nil { // There is no previous manifest, or it has been collected.
+		previous.size = 0
 		changes = manifest.Comparison{Old: &manifest.Manifest{}, Counted: manifest.Counted{Root: image.Manifest}}
 		if changes.New, err = (manifest.Loader{Source: imageStore}).Load(ctx, image.Manifest); err != nil {
 			return nil, 0, err
