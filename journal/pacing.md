@@ -71,13 +71,13 @@ Single runs at 7b7e3ee on a packet-level emulator outside this repository, at 2/
 22 LAN conditions (roaming, firewalls, changing addresses, slow robots, shifts, second modems) finished, except a leader on 0.6 Mbit/s of Wi-Fi.
 Its window waited for holders, which the test for a slow leader ignored. With that counted, it takes 1.78 to 1.92 floors, against 1.28 in release 1,
 and 10 to 30 robots on 5 Mbit/s of shared Wi-Fi still keep their leader.
-An agent that meets a self-signed portal at its first enrollment still exits, and relies on its service manager.
+An agent that meets a self-signed portal at its first enrollment exited; it now retries.
 
 Behind a full upstream the new pacer at first did not finish in 400 s. Leaving the rate to BBR there did not fix that: slow start at a round trip of 8 s made
 two leaders in a row count as slow. The limit for a window is now at least 20 round trips.
 
 After a takeover at 2/800/3% (`leader-takeover-lossy.toml`, 12 MB), sites finish after 67.0 s on average, as before. The control sites became 1.6 s faster,
-and two of 16 sites exceeded the control site by 12 s, over that scenario's limit of 10.
+and two of 16 sites exceeded the control site by 12 s, over that scenario's limit of 10. [takeover.md](takeover.md#with-pacing-by-rate) has the causes.
 
 ## What remains
 

@@ -12,6 +12,22 @@ node's slow disk then went unnoticed (16 s). The round trip also excludes the ti
 
 Hedging a TCP handshake after 100 ms instead of 250 lowered the longest `tag get` beside a silent node from 0.32 s to 0.19 s.
 
-Forming a pair, and restarting one of its members, became 2 s slower between 1,000 and 2,000 pushes. Each rewrites the metadata database; that cause was not profiled.
+## Restarting a member of a pair
 
-With one node at a sixth of the bandwidth, one pull of three took 3.4 times as long. Its cause was not found. Nodes forget a peer's speed after 10 s, and a client compares nodes only once.
+That became 2 s slower between 1,000 and 2,000 pushes. We profiled two members in one process, with 100,000 rows (54 MB).
+A restart verifies the log, and then each member in turn rewrites the database, verifies the result and starts etcd.
+
+The rewrites were the largest cost, with 1.9 CPU s a restart. A third of that was bbolt copying all pending entries whenever it extended its mapping.
+A large initial mapping and batches of 256 KiB left 1.0 s. The page check also lost its reflection; that was not measured separately.
+
+The elapsed time gained little. In 12 alternating restarts each on an 8-core virtual machine, the median fell from 7.3 s (5.4-9.4) to 6.7 s (5.3-8.6),
+which is within the noise. Staging on both members at once is the next option.
+
+## A sixth of the bandwidth
+
+One pull of three took 3.4 times as long. A client compares two nodes once, and stayed on the second unless it had under half the first's rate.
+The first measurement included the wait for the first bundle. A test with that wait stays on the slow node; the original run has no trace to confirm it.
+
+With a warm-up before the measurement, six pulls took 1.0 to 1.24 times as long. A fast first node still measured only 12 to 34 MB/s, and a fast second one 30 to 38,
+so the client now returns from any slower node. Only one pull ran with that rule before the fast nodes' disks were full. It took 1.63 times as long, for an unknown reason.
+By then the others reported that the slow node did not answer pings.

@@ -63,3 +63,26 @@ a leader yields only if the whole download is slow.
 
 **Open.** In the last row, no takeover lost more than 7.1 s of link time. The site with 11.4 s lost 4.7 s in its takeover, and 6 s
 waiting for the download's last request. Repeating a stalled request on another connection is the next option.
+
+## With pacing by rate
+
+We guessed that a successor probed the rate from scratch. It does not. Traces of every pacer sample showed two other causes.
+
+- **The first stripe blocked the others for 2 s.** An uplink counted as shared only once a second socket had written. That socket waited
+  until the first, in slow start, had no unsent bytes. A request for a turn now suffices.
+- **The worst sites were late before their fault.** At 4 of 76 sites, early losses ended BBR's startup near 90 KB/s. The pacer never restarted BBR below
+  its lowest estimate, so that rate lasted for up to 20 s. It now does, unless the link has shown a deep queue or needed a limit.
+
+2/800/3%, one 12 MB file, 8 cores; runs of 16 takeovers, in seconds more than control site 17:
+
+| Change, cumulative | Mean time | Maxima | Over 10 s |
+|---|--:|---|--:|
+| Before | 67.3 | 11.2, 18.0, 19.2, 20.2 | 11 of 64 |
+| A request makes the uplink shared | 66.2 | 8.5, 14.1 | 2 of 32 |
+| Restarts below the lowest estimate | 66.1 | 8.4, 10.4, 10.5, 11.6, 12.2, 15.6 | 7 of 96 |
+
+The second change removed the plateau from all 114 traces, but these runs show no fewer misses. The worst site's p95 delay rose with the first,
+from 208-213 ms to 215-320 ms. On 26 other links, from 0.6 to 5 Mbps, bytes and times mostly stayed within their variation; 5/800/3% took 34.4 to 40.5 s, against 34.0 and 35.4.
+
+**Open.** A takeover costs 5 to 8 s, and one lossy connection's start varies by 5 s more, because its window does not grow in a round trip that enters loss recovery.
+Release 1 hid that with stripes from the first byte, which overflow short queues.
