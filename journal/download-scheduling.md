@@ -42,3 +42,9 @@ Four updates that fit the standing credit arrive in the same one-way trip. One t
 installations, which take about 0.1 s each, also on a disk in memory. Four of 40 KB need 0.5 s more of the link than one, so no design meets the ratio. They also exceed the standing credit, which costs round trips.
 An update above 64 KiB waits for its comparison and its record, each a round trip behind the large download. Sending the comparison with the
 notification would save one; that was not built.
+
+## An estimate that dropped a base
+
+Under load, `TestPinToABuildThatHasAPartlyDownloadedFileResumesIt` repeated 4.5 MB in 9 of 24 runs. The leader finishes a cancelled build's similar file only
+if that costs less than the new plan, and it estimated the new plan from the mean size of its described bundles. On a busy node only a 64-byte bundle
+was encoded by then. It now uses the plan's upper bound.

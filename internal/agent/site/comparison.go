@@ -145,10 +145,11 @@ func (l *leader) finishComparison(d *download, result Result) {
 			continue
 		}
 
-		// A base is not worth more than the plan that it would shorten.
+		// A base is not worth more than the plan that it would shorten. The mean size of that plan's described bundles
+		// is no estimate of it, because the smallest are encoded first.
 		isTooLarge := func(parts protocol.SegmentSet) bool {
 			missing := parts.Difference(shared.Parts).Difference(state.Copies[l.view[0].Name].Present)
-			return estimateBytes(state, missing) > estimateBytes(d.progress.state, d.progress.listMissing())
+			return estimateBytes(state, missing) > d.progress.state.countMaxBytes(d.progress.listMissing())
 		}
 		if isTooLarge(shared.BaseParts) {
 			shared.BaseParts = nil

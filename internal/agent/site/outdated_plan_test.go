@@ -1,6 +1,7 @@
 package site_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -170,4 +171,22 @@ func TestSearchDecodesTheBundlesOfADroppedPlan(t *testing.T) {
 	searches := listOperations[site.SearchSite](m.finishAction(t, m.stepAt(time.Second), site.Result{Outcome: site.ContentMissing}))
 	require.Len(t, searches, 1)
 	require.Equal(t, []object.Digest{testPlan.getID()}, searches[0].ReusedPlans)
+}
+
+func TestBaseIsFinishedAlthoughOnlyASmallBundleOfTheNewPlanIsDescribed(t *testing.T) {
+	t.Parallel()
+	m := newTestLeader(nil, newRequester("a", secondTarget))
+	m.storePlan(testPlan, 0)
+	m.Plans[testPlan.getID()].Copies["a"] = site.Copy{Present: testPlan.convertContent(content{0xff})}
+	creation := m.stepAt(time.Second).Actions[0]
+	m.storePlan(secondPlan, 0)
+	sizes := m.Plans[secondPlan.getID()].PartSizes
+	copy(sizes[1:], append(slices.Repeat([]int64{-1}, len(sizes)-2), 64))
+	m.HandleResult(m.now, site.Result{ID: creation.ID, Plan: secondPlan.getID()})
+
+	shared := protocol.SharedParts{Plan: testPlan.getID(), BaseParts: testPlan.convertContent(newContent(1))}
+	m.HandleResult(m.now, site.Result{ID: m.openPlans().Actions[0].ID, Shared: []protocol.SharedParts{shared}})
+	credits := listOperations[site.Credit](m.openPlans())
+	require.NotEmpty(t, credits)
+	require.Equal(t, testPlan.getID(), credits[0].Plan)
 }
