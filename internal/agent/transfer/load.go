@@ -98,11 +98,14 @@ func (s *Store) loadPart(path string) error {
 	}
 	buffer := make([]byte, protocol.SegmentSize)
 	for index := range p.layout.SegmentCount() {
-		if _, err := p.readSegment(index, buffer); err == nil {
-			s.mutex.Lock()
+		_, err := p.readSegment(index, buffer)
+		s.mutex.Lock()
+		if err == nil {
 			s.addSegmentLocked(p, index)
-			s.mutex.Unlock()
+		} else if errors.As(err, new(*os.PathError)) { // Unlike a hole or the file's end, an I/O error means that the disk fails.
+			s.recordDiscardLocked(err)
 		}
+		s.mutex.Unlock()
 	}
 	return nil
 }

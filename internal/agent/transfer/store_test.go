@@ -270,3 +270,16 @@ func TestRepeatedLossOfSegmentsIsAReadFailure(t *testing.T) {
 		require.Empty(t, store.GetReadFailure())
 	})
 }
+
+func TestReadErrorsDuringARestartAreAReadFailure(t *testing.T) {
+	t.Parallel()
+	directory, plan := t.TempDir(), newTestPlan("plan", 2*maxDiscardCount*segmentSize)
+	transfer := plan.addTo(t, openStore(t, directory))
+	path := transfer.parts[0].path
+	require.NoError(t, writeFileAt(path, make([]byte, maxDiscardCount*segmentSize), 0))
+	require.Empty(t, openStore(t, directory).GetReadFailure(), "an unfinished part has holes and ends early")
+
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, os.Mkdir(path, 0o700)) // Reads fail with EISDIR.
+	require.Contains(t, openStore(t, directory).GetReadFailure(), "does not return")
+}
