@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/lab/fault/damage"
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
@@ -64,6 +65,8 @@ func TestAgentRepairsAnImageThatItDoesNotFollow(t *testing.T) {
 	robot := s.newRobot().startAgent()
 	robot.pullImage(followedTag)
 	robot.corruptFile("first", mebibyte)
-	s.requireAdminError("digest", "export", followedTag, filepath.Join(t.TempDir(), "rootfs"), "--data-dir", robot.directory)
+	// The object is corrupt or, if the agent has already quarantined it, missing.
+	corruptDigest := object.ComputeDigest(testenv.GenerateContent("first", mebibyte))
+	s.requireAdminError(corruptDigest.String(), "export", followedTag, filepath.Join(t.TempDir(), "rootfs"), "--data-dir", robot.directory)
 	s.requireImage(followedTag, digest, firstBuild, robot)
 }
