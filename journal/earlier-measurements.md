@@ -1,7 +1,7 @@
 # Earlier measurements
 
-Figures of release 1 (581ed7f) and earlier commits that newer ones in [the benchmarks](../docs/benchmarks.md) replaced. They no longer describe
-the product. `baseline` is the first commit that did the whole job, with whole files in zstd. IP bytes exclude packets that a full queue dropped.
+Figures of release 1 (581ed7f) and other commits that newer ones in [the benchmarks](../docs/benchmarks.md) replaced. They no longer describe
+the product. `baseline` is the first commit that did the whole job, with whole files in zstd. Unless stated, IP bytes exclude packets that a full queue dropped.
 
 ## The main job
 
@@ -19,6 +19,28 @@ each commit, alternately. The machine was otherwise idle, except that the layer 
 | C++, Go and Python | 37,892; 38,447; 37,300 | 3.5; 3.7; 3.9 | 22,040,102; 22,049,991; 22,041,378 | 100.4; 97.3; 99.2 |
 | C++ | 51,649; 51,975; 51,409 | 3.4; 3.8; 3.8 | 6,286,840; 6,282,858; 6,284,463 | 30.1; 29.0; 29.3 |
 | Python | 5,115; 5,596; 5,089 | 3.1; 3.0; 2.3 | 11,241; 11,293; 11,397 | 2.7; 2.6; 2.9 |
+
+## The main job after release 1
+
+`scripts/measure-updates.sh` with seed 21: three alternating runs of commit cd7a347 and release 1 on an idle 32-core AMD EPYC virtual machine,
+behind 2 Mbps, 600 ms and 1% loss. IP bytes in this section include dropped packets.
+
+| Update | IP bytes, cd7a347 | IP bytes, release 1 | Seconds, cd7a347 | Seconds, release 1 |
+|---|--:|--:|---|---|
+| Three CUDA libraries, 18 MB | 1.28-1.29 MB | 8.62 MB | 33.3, 33.3, 31.9 | 48.2, 46.6, 46.9 |
+| Model with a merged rank-8 adapter, 8 MB | 1.05 MB | 4.81-4.82 MB | 9.6, 9.8, 9.6 | 22.3, 22.1, 22.3 |
+| Model with rescaled rows, 8 MB | 0.44-0.45 MB | 3.87-3.88 MB | 5.3, 5.0, 4.2 | 17.9, 17.3, 17.4 |
+
+The rescaled model's download added **336 to 347 ms** of p95 delay (target 250; release 1: 157 to 251).
+
+`scenarios/pushed-builds.toml` at fd1d313, with the nodes and 8 agents on 8 cores:
+
+| Update | IP bytes | Target | Seconds |
+|---|--:|--:|---|
+| One file, pushed twice and promoted once | 2,724-2,776 | 0.8 | 0.71, 0.63, 0.66 |
+| Edited C++, Go and Python, pushed | 48,596-48,752 | 3.5 | **5.7, 5.1** |
+
+An hour earlier, at 48134dc, one file took 0.53 s and the build **4.0 s**. On 16 cores, release 1 took 2.4 s and 4.6 to 4.9 s.
 
 ## Download engine
 
