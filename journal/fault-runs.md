@@ -176,7 +176,7 @@ The faults and the final bound are unchanged, so the three relaxations of the ne
 
 ## Damage, clocks and fleet changes
 
-Runs of two minutes, two at once on each of 16 machines of 8 cores. docs/benchmarks.md has those at b8d23ef.
+Runs of two minutes, two at once on each of 16 machines of 8 cores.
 
 | Commit | Schedules | Faults | Violations |
 |---|---|--:|---|
@@ -202,9 +202,10 @@ Findings in `robot-damage`, whose repeated bytes are [since fixed](site-engine.m
 The late peers followed CPU saturation. With two runs of `overlapping-damage` or `overlapping-releases` on 8 cores, some beside simulations, a tag move took up to 2.5 s, and 6 of 8
 runs of the former missed the 15 s. With one run on each machine none did, and seeds 7300 and 7301 passed. The limit is unchanged.
 
-**Open.** Of 1,490 faults in runs with a machine each, during and after those fixes, one failed: `robot-damage` seed 50304 exceeded the limit by 97 KB, in a single update. The fault killed all three agents,
+Of 1,490 faults in runs with a machine each, during and after those fixes, one failed: `robot-damage` seed 50304 exceeded the limit by 97 KB, in a single update. The fault killed all three agents,
 and restarted the leader with failing reads. That robot got the lease again, requested a window, and yielded 0.4 s later. The promise allows 1 MiB for each of these two failures of a leader,
 but the checker counts one fault. The checker is unchanged. A new leader could request less until a peer has copied its first segment, which would delay every takeover.
+The [next section](#the-check-of-release-2) has the change that was made instead.
 
 Two `backup-damage` runs at b8d23ef reported a version as not retrievable. In the one whose output was logged, the restore had listed that version as
 damaged on standard output, and the harness read only the error, which names the first. They also showed that `wisp pull` of a version whose file
@@ -212,6 +213,44 @@ the registry has lost waited without giving a reason. It now fails with the regi
 
 **Review,** by someone who did not write the changes, by reading: both that correction and running the campaigns after the other packages' tests are
 accepted. Nothing checks that a version which a restore reports as damaged really is.
+
+## The check of release 2
+
+New seeds, and runs of 90 s on machines of 8 cores. docs/benchmarks.md has those at 5b51fc4, from seed 77000000.
+
+| Commit | Schedules, first seed | Runs | Faults | Power losses | Failed runs |
+|---|---|--:|--:|--:|---|
+| cba5024 | All 27, 71000000; longest stall 4.9 s, in a partition | 54 | 1,831 | 494 | 0 |
+| cba5024 | Seven separate machines, 72000000; 3 partitions, a slow disk, 33 updates | 1 | 21 | 18 | 0 |
+| cba5024 | Site simulation, 71000000 | 100,000 | | | 0 |
+| def5f10 | All 27, 73000000, and 50304 three times; longest stall 4.6 s | 60 | 2,000 | 529 | 0 |
+| def5f10 | Site simulation, 73000000 | 100,000 | | | **1** |
+| 3339911 before its rebase | `robot-damage` and `overlapping-damage` for 2 minutes, 75020100 and 50304 | 16 | 475 | 0 | 0 |
+
+**Seed 50304: the system was changed, not the checker.** A starting agent verifies its stored segments, but took read errors for holes, so it could
+lead again with a failing disk. Since 3339911 it counts them, as a running agent does. Only the unit test shows the gain, because the seed also passed
+three times without the change. A robot that stores no segment still learns of its failing disk only after it has requested a window.
+
+**Open: `overlapping-damage` seed 77001001 at 5b51fc4,** 7.1 MB beyond the missing bytes. After restarts at the end of an update, the leader still stored
+407 bytes of the plan of a cancelled build, whose successor was ready. It compared the next update's plan with that one, discarded the new plan, and downloaded
+from the cancelled one for 3 s, before that update's fault. eaaca70 had just raised the size of a base that is worth finishing. Whether that is the cause was not tested.
+
+**Open: simulation seed 73020999.** One fault stops four of five robots. The survivor, which is no holder, repeats 5 segments of a download that the others had finished.
+When one holder returns, the new plan of another image repeats at least 28 more. The limit is 32, and the two losses appear to be counted separately.
+
+**Open: two removed guards go undetected,** in 113 and 116 power losses. The mutation `object-fsync` no longer removes the per-file syncs of small batches, but a
+build without those also passed 300 power losses. Probably the `syncfs` that prepares an image's root filesystem covers its objects. `directory-fsync` probably has no effect because
+the state files are now overwritten in place. Until both mutations are replaced, nothing shows that `atomic-image` and `monotonic-robots` detect a missing sync.
+
+**Review of the changes to tests since 62b570f,** by reading. No checker of package `history` and no limit of a simulation has changed.
+
+| Change | Verdict |
+|---|---|
+| `backup-damage` no longer falls back to the first snapshot | As strict or stricter |
+| The collection simulation compares values | Accepted: it models etcd more closely |
+| The site simulation adds overlapping releases, inline plans, withdrawn credits and installations | Stricter |
+| Nine regression seeds of the site simulation were replaced | Accepted, because the draws have changed. All nine still pass |
+| A withdrawn offer must have no inline bytes, instead of being empty | Accepted: only those bytes count against the window |
 
 ## Mistakes in the harness
 
