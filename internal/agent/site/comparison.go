@@ -151,10 +151,13 @@ func (l *leader) finishComparison(d *download, result Result) {
 			missing := parts.Difference(shared.Parts).Difference(state.Copies[l.view[0].Name].Present)
 			return estimateBytes(state, missing) > d.progress.state.countMaxBytes(d.progress.listMissing())
 		}
-		if isTooLarge(shared.BaseParts) {
+		// Fetching a base that the site has not begun, and will not download anyway, prevents no repetition.
+		source := l.findDownload(state.Plan.Manifest)
+		isAbandoned := (source == nil || !source.isActive) && state.countBytes(shared.BaseParts.Intersection(l.listRequestedSegments(state))) <= maxSharedBytes
+		if isAbandoned || isTooLarge(shared.BaseParts) {
 			shared.BaseParts = nil
 		}
-		if source := l.findDownload(state.Plan.Manifest); source != nil && source.target.Repository != d.target.Repository {
+		if source != nil && source.target.Repository != d.target.Repository {
 			shared.PossibleBases = nil
 		}
 		shared.PossibleBases = slices.DeleteFunc(shared.PossibleBases, isTooLarge)

@@ -173,20 +173,22 @@ func TestSearchDecodesTheBundlesOfADroppedPlan(t *testing.T) {
 	require.Equal(t, []object.Digest{testPlan.getID()}, searches[0].ReusedPlans)
 }
 
-func TestBaseIsFinishedAlthoughOnlyASmallBundleOfTheNewPlanIsDescribed(t *testing.T) {
+// The new plan's only described bundle is small, as on a node that is still encoding the others.
+func TestSimilarFileOfACancelledBuildIsFinishedOnlyIfItHasBegun(t *testing.T) {
 	t.Parallel()
-	m := newTestLeader(nil, newRequester("a", secondTarget))
-	m.storePlan(testPlan, 0)
-	m.Plans[testPlan.getID()].Copies["a"] = site.Copy{Present: testPlan.convertContent(content{0xff})}
-	creation := m.stepAt(time.Second).Actions[0]
-	m.storePlan(secondPlan, 0)
-	sizes := m.Plans[secondPlan.getID()].PartSizes
-	copy(sizes[1:], append(slices.Repeat([]int64{-1}, len(sizes)-2), 64))
-	m.HandleResult(m.now, site.Result{ID: creation.ID, Plan: secondPlan.getID()})
+	for stored, isExpected := range map[content]bool{{0xff}: true, {}: false} {
+		m := newTestLeader(nil, newRequester("a", secondTarget))
+		m.storePlan(testPlan, 0)
+		m.Plans[testPlan.getID()].Copies["a"] = site.Copy{Present: testPlan.convertContent(stored)}
+		creation := m.stepAt(time.Second).Actions[0]
+		m.storePlan(secondPlan, 0)
+		sizes := m.Plans[secondPlan.getID()].PartSizes
+		copy(sizes[1:], append(slices.Repeat([]int64{-1}, len(sizes)-2), 64))
+		m.HandleResult(m.now, site.Result{ID: creation.ID, Plan: secondPlan.getID()})
 
-	shared := protocol.SharedParts{Plan: testPlan.getID(), BaseParts: testPlan.convertContent(newContent(1))}
-	m.HandleResult(m.now, site.Result{ID: m.openPlans().Actions[0].ID, Shared: []protocol.SharedParts{shared}})
-	credits := listOperations[site.Credit](m.openPlans())
-	require.NotEmpty(t, credits)
-	require.Equal(t, testPlan.getID(), credits[0].Plan)
+		shared := protocol.SharedParts{Plan: testPlan.getID(), BaseParts: testPlan.convertContent(newContent(1))}
+		m.HandleResult(m.now, site.Result{ID: m.openPlans().Actions[0].ID, Shared: []protocol.SharedParts{shared}})
+		isFinished := slices.ContainsFunc(listOperations[site.Credit](m.openPlans()), func(credit site.Credit) bool { return credit.Plan == testPlan.getID() })
+		require.Equal(t, isExpected, isFinished)
+	}
 }
