@@ -1,11 +1,14 @@
 package localcluster_test
 
 import (
+	"bufio"
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -169,7 +172,27 @@ func TestRobotsFollowKeyRotations(t *testing.T) {
 	cluster.CAFile = currentCAFile
 	cluster.waitForFailure("unknown authority", "tag", "list")
 	stopProcess(t, alone.command)
-	cluster.requireFailure("unknown authority", append(alone.arguments[1:], "--name", "renamed")...)
+	require.Contains(t, alone.runUntilLogLine("keeps its previous enrollment", "--name", "renamed"), "unknown authority")
+}
+
+// runUntilLogLine runs the agent until it logs a line that contains text, and returns that line, or "" after waitTimeout.
+func (r *robotProcess) runUntilLogLine(text string, arguments ...string) string {
+	ctx, cancel := context.WithTimeout(r.cluster.t.Context(), waitTimeout)
+	command := exec.CommandContext(ctx, r.arguments[0], slices.Concat(r.arguments[1:], arguments)...)
+	defer func() {
+		cancel()
+		_ = command.Wait() // It reports the cancellation.
+	}()
+	log, err := command.StderrPipe()
+	require.NoError(r.cluster.t, err)
+	require.NoError(r.cluster.t, command.Start())
+
+	for lines := bufio.NewScanner(log); lines.Scan(); {
+		if strings.Contains(lines.Text(), text) {
+			return lines.Text()
+		}
+	}
+	return ""
 }
 
 func TestRestoreListsLaterRobotsAndReadmitsNothing(t *testing.T) {
