@@ -43,11 +43,20 @@ func skipOutsideCI(t testing.TB, reason string) {
 	t.Skip(reason)
 }
 
+// testsWithImmutableFiles keeps a test that runs thousands of commands from walking its directories once for each.
+var testsWithImmutableFiles sync.Map
+
 // AllowImmutableFiles lets t remove its temporary directories although a robot has made files in them immutable.
 // Call it before the robot starts.
 func AllowImmutableFiles(t testing.TB) {
+	if _, isRegistered := testsWithImmutableFiles.LoadOrStore(t.Name(), true); isRegistered {
+		return
+	}
 	root := filepath.Dir(t.TempDir())
-	t.Cleanup(func() { require.NoError(t, immutable.ClearTree(root)) })
+	t.Cleanup(func() {
+		testsWithImmutableFiles.Delete(t.Name())
+		require.NoError(t, immutable.ClearTree(root))
+	})
 }
 
 // BuildWisp returns the path of a wisp binary built from the working tree. It calls AllowImmutableFiles.
