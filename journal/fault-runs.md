@@ -234,6 +234,8 @@ three times without the change. A robot that stores no segment still learns of i
 **Open: `overlapping-damage` seed 77001001 at 5b51fc4,** 7.1 MB beyond the missing bytes. After restarts at the end of an update, the leader still stored
 407 bytes of the plan of a cancelled build, whose successor was ready. It compared the next update's plan with that one, discarded the new plan, and downloaded
 from the cancelled one for 3 s, before that update's fault. eaaca70 had just raised the size of a base that is worth finishing. Whether that is the cause was not tested.
+A leader now ignores a similar file of a cancelled plan unless the site has begun it. A unit test covers that. One further run of the seed had 1.5 MB of excess in 25 faults,
+but its timing does not repeat, so that is weak evidence.
 
 **Open: simulation seed 73020999.** One fault stops four of five robots. The survivor, which is no holder, repeats 5 segments of a download that the others had finished.
 When one holder returns, the new plan of another image repeats at least 28 more. The limit is 32, and the two losses appear to be counted separately.
