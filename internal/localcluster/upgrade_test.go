@@ -79,5 +79,5 @@ func TestRollingUpgradeFromRelease1KeepsServing(t *testing.T) {
 	previousCommand[slices.Index(previousCommand, "--data-dir")+1] = t.TempDir()
 	output, err := exec.CommandContext(t.Context(), previous, previousCommand[1:]...).CombinedOutput()
 	require.Error(t, err)
-	require.Contains(t, string(output), "expected format version 1, actual format version 2")
+	require.Contains(t, string(output), "expected format version 1, actual format version 3")
 }

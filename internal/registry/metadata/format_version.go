@@ -4,14 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
-// FormatVersion is the version of the records that this release writes. It also reads those of version 1.
-const FormatVersion = 2
+// The versions of the records that each release writes. A release also reads those of all earlier ones.
+const (
+	Release2FormatVersion = 2
+	Release3FormatVersion = 3
+	// FormatVersion is that of this release.
+	FormatVersion = Release3FormatVersion
+)
 
 const formatVersionKey = "version"
 
@@ -31,32 +37,36 @@ func (s *Store) CheckFormatVersion(ctx context.Context) error {
 	return nil
 }
 
-// RequireUpgradedNodes fails with protocol.CodeConflict while a node runs an earlier release. Call it before a write that
-// such a node would misread, such as a restriction that it would ignore.
-func (s *Store) RequireUpgradedNodes(ctx context.Context) error {
+// RequireUpgradedNodes fails with protocol.CodeConflict while a node runs a release below formatVersion. Call it before
+// a write that such a node would misread, such as a restriction that it would ignore.
+func (s *Store) RequireUpgradedNodes(ctx context.Context, formatVersion int) error {
 	nodes, err := s.ListNodes(ctx)
-	var names []string
-	for _, node := range nodes {
-		if node.FormatVersion < FormatVersion {
-			names = append(names, node.Name)
-		}
-	}
-
-	if len(names) > 0 {
-		return protocol.Errorf(protocol.CodeConflict, "this needs the current release on all nodes: upgrade or remove %s first", strings.Join(names, ", "))
+	if nodes = slices.DeleteFunc(nodes, func(node Node) bool { return node.FormatVersion >= formatVersion }); len(nodes) > 0 {
+		return protocol.Errorf(protocol.CodeConflict, "this needs the current release on all nodes: upgrade or remove %s first", strings.Join(ListNodeNames(nodes), ", "))
 	}
 	return err
 }
 
-// CompleteUpgrade records FormatVersion if all nodes have reached it. Earlier releases then refuse to start.
+// GetCommonFormatVersion returns the highest format version that every node has reached.
+func (s *Store) GetCommonFormatVersion(ctx context.Context) (int, error) {
+	nodes, err := s.ListNodes(ctx)
+	if err != nil {
+		return 0, err
+	}
+	version := FormatVersion
+	for _, node := range nodes {
+		version = min(version, max(node.FormatVersion, 1))
+	}
+	return version, nil
+}
+
+// CompleteUpgrade records the format version that all nodes have reached. Earlier releases then refuse to start.
 func (s *Store) CompleteUpgrade(ctx context.Context) error {
-	if err := s.RequireUpgradedNodes(ctx); protocol.HasCode(err, protocol.CodeConflict) {
-		return nil
-	} else if err != nil {
+	version, err := s.GetCommonFormatVersion(ctx)
+	if err != nil || version < Release2FormatVersion {
 		return err
 	}
-
-	_, err := s.getFormatTable().Update(ctx, formatVersionKey, func(previous int) int { return max(previous, FormatVersion) })
+	_, err = s.getFormatTable().Update(ctx, formatVersionKey, func(previous int) int { return max(previous, version) })
 	if errors.Is(err, ErrRestoring) {
 		return nil // The next start of a node repeats it.
 	}

@@ -43,7 +43,7 @@ func (s *Store) CreateToken(ctx context.Context, request protocol.CreateTokenReq
 		return protocol.TokenInfo{}, err
 	}
 	if len(request.Repositories) > 0 || request.Lifetime != 0 {
-		if err := s.RequireUpgradedNodes(ctx); err != nil {
+		if err := s.RequireUpgradedNodes(ctx, Release2FormatVersion); err != nil {
 			return protocol.TokenInfo{}, err
 		}
 	}
