@@ -66,13 +66,19 @@ type Config struct {
 
 func getStateDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, "agent") }
 
+func getPendingDirectory(dataDirectory string) string {
+	return filepath.Join(getStateDirectory(dataDirectory), pendingDirectory)
+}
+
 // robot holds the components of one process. Its creator must hold the data directory's lock.
 type robot struct {
 	store     *store.Store
 	stopWatch func()
 	logger    *slog.Logger
 	registry  *client.Client
-	// mesh and trustStore are nil, and enrollment has only its Trust, outside of a site.
+	// siteRegistry is as in coordinator.Config.
+	siteRegistry *client.Client
+	// mesh and trustStore are nil, and enrollment has only its Trust and Site, in a standalone robot.
 	mesh        *peer.Mesh
 	enrollment  protocol.Enrollment
 	trustStore  *trustStore
@@ -96,8 +102,8 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 	}
 	if enrolled != nil {
 		err = r.joinSite(config, enrolled, objects)
-	} else if r.registry, err = client.New(config.Registry); err == nil {
-		r.enrollment.Trust, err = client.Call(ctx, r.registry, protocol.GetTrust, protocol.Empty{})
+	} else {
+		err = r.connectDirectly(ctx, config)
 	}
 	if err != nil {
 		return nil, err
@@ -110,8 +116,8 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 	r.coordinator, err = coordinator.New(coordinator.Config{
 		Transfers: r.transfers,
 		Mesh:      r.mesh, Registry: r.registry, Store: imageStore, Trust: trust, HolderTimeout: config.HolderTimeout, Logger: config.Logger,
-		TrustStore: r.trustStore,
-		Site:       r.enrollment.Site, IsIsolated: config.IsIsolated, FormerNames: r.enrollment.FormerNames,
+		TrustStore: r.trustStore, SiteRegistry: r.siteRegistry,
+		Site: r.enrollment.Site, IsIsolated: config.IsIsolated, FormerNames: r.enrollment.FormerNames,
 	})
 	if err != nil {
 		return nil, err
@@ -120,10 +126,29 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 	r.updater, err = updater.New(ctx, updater.Config{
 		Coordinator: r.coordinator, Mesh: r.mesh, Registry: r.registry, Objects: objects, Transfers: r.transfers, Trust: trust,
 		SetReady: newReadySetter(config, imageStore),
-		Platform: config.Platform, Followed: config.Followed, PendingDirectory: filepath.Join(directory, pendingDirectory), Logger: config.Logger,
+		Platform: config.Platform, Followed: config.Followed, PendingDirectory: getPendingDirectory(config.DataDirectory), Logger: config.Logger,
 		DiskProbePath: filepath.Join(directory, diskProbeFile), Site: r.enrollment.Site,
 	})
 	return r, err
+}
+
+// connectDirectly prepares a standalone robot. An enrolled data directory keeps its site's view of the tags, because its
+// agent relays the stored records later.
+func (r *robot) connectDirectly(ctx context.Context, config Config) (err error) {
+	if r.registry, err = client.New(config.Registry); err != nil {
+		return err
+	}
+	if r.enrollment.Trust, err = client.Call(ctx, r.registry, protocol.GetTrust, protocol.Empty{}); err != nil {
+		return err
+	}
+
+	stored, _, err := loadIdentity(getIdentityPath(config.DataDirectory), config.Logger)
+	if err != nil || stored.Enrollment.Trust.ClusterID != r.enrollment.Trust.ClusterID {
+		return err
+	}
+	r.enrollment.Site, config.Registry.Token = stored.Enrollment.Site, stored.Enrollment.Token
+	r.siteRegistry, err = client.New(config.Registry)
+	return err
 }
 
 func (r *robot) joinSite(config Config, enrolled *identity, objects *updater.Objects) error {
@@ -154,6 +179,9 @@ func (r *robot) joinSite(config Config, enrolled *identity, objects *updater.Obj
 func (r *robot) runTask(ctx context.Context, task func(context.Context) error) error {
 	defer r.stopWatch()
 	defer r.registry.Close()
+	if r.siteRegistry != nil {
+		defer r.siteRegistry.Close()
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	var meshErr, transferErr, identityErr error

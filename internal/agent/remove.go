@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/agent/updater"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -30,5 +31,5 @@ func RemoveReference(ctx context.Context, dataDirectory string, reference protoc
 		return err
 	}
 	defer lock.Close()
-	return imageStore.RemoveReference(ctx, reference.String())
+	return errors.Join(updater.RemovePendingReleases(getPendingDirectory(dataDirectory), reference), imageStore.RemoveReference(ctx, reference.String()))
 }

@@ -2,7 +2,9 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
 
 	"github.com/wisp-registry/wisp/internal/agent/rootfs"
 	"github.com/wisp-registry/wisp/internal/agent/store"
@@ -23,5 +25,5 @@ func WipeStore(ctx context.Context, dataDirectory string) error {
 	if err := rootfs.RemoveLayers(dataDirectory, imageStore); err != nil {
 		return fmt.Errorf("wipe the store of %s: %w", dataDirectory, err)
 	}
-	return imageStore.RemoveAll()
+	return errors.Join(os.RemoveAll(getPendingDirectory(dataDirectory)), imageStore.RemoveAll())
 }

@@ -21,6 +21,17 @@ type TagRecord struct {
 	RollbackSequence uint64 `cbor:"6,keyasint,omitempty" json:"-"`
 	// RetrySequence is the latest sequence that set the tag to the version it had. Robots on which that failed try it again.
 	RetrySequence uint64 `cbor:"9,keyasint,omitempty" json:"-"`
+	// Recipient is the site for which the registry read a record without Site. It proves that this site has no override.
+	// It is never stored in the registry.
+	Recipient string `cbor:"22,keyasint,omitempty" json:"-"`
+}
+
+// GetEventSequence returns the sequence of the change that produced r, which is comparable between sites.
+func (r TagRecord) GetEventSequence() uint64 {
+	if r.Site != "" {
+		return r.Sequence - 1
+	}
+	return r.Sequence
 }
 
 // SignatureDomain implements Signable.

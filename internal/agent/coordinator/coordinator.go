@@ -40,6 +40,8 @@ type Config struct {
 	HolderTimeout time.Duration
 	// Site is the name of the robot's site, or empty.
 	Site string
+	// SiteRegistry has the token of an enrolled robot if Registry has another one, and is nil otherwise.
+	SiteRegistry *client.Client
 	// FormerNames is as in protocol.Enrollment.
 	FormerNames []string
 	// IsIsolated is as in protocol.LeaseRequest.
@@ -64,9 +66,11 @@ type Coordinator struct {
 	resolver    *resolver
 	tagReceived notify.Signal
 	pushed      pushedPlans
-	// recordMutex guards needsReset: the tags for which store.Store.ResetTag has failed.
-	recordMutex sync.Mutex
-	needsReset  map[string]bool
+	// recordMutex guards failedResets: the writes of loadTags that have failed, by tag.
+	recordMutex  sync.Mutex
+	failedResets map[string]func() error
+	// minSequences has the latest change of each tag that the robot saw at its previous site. It is constant after New.
+	minSequences map[protocol.Reference]uint64
 	// Only openSession uses requests.
 	requests requestHistory
 
@@ -80,11 +84,16 @@ type Coordinator struct {
 	snapshot  Snapshot
 	// receivedTags holds the highest relayed record of each tag, which may not be persisted yet.
 	receivedTags map[protocol.Reference]Release
+	// refusedSequences has the highest relayed sequence of each tag that an override has excluded.
+	refusedSequences map[protocol.Reference]uint64
 }
 
 // New loads the persisted tag records and registers the LAN routes. Call it before Mesh.Run.
 func New(config Config) (*Coordinator, error) {
-	c := &Coordinator{config: config, startTime: time.Now(), stepTimer: time.NewTimer(0), needsReset: map[string]bool{}}
+	c := &Coordinator{
+		config: config, startTime: time.Now(), stepTimer: time.NewTimer(0), failedResets: map[string]func() error{},
+		minSequences: map[protocol.Reference]uint64{}, refusedSequences: map[protocol.Reference]uint64{},
+	}
 	tags, err := c.loadTags()
 	if err != nil {
 		return nil, err
@@ -97,7 +106,7 @@ func New(config Config) (*Coordinator, error) {
 		IsStandalone:  config.Mesh == nil,
 		Random:        rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})
-	c.resolver, c.receivedTags = newResolver(config.Registry), maps.Clone(tags)
+	c.resolver, c.receivedTags = newResolver(config), maps.Clone(tags)
 	if config.Mesh != nil {
 		c.self.Name = config.Mesh.Name()
 		peer.Handle(config.Mesh, resolveRoute, c.serveResolve)
@@ -115,6 +124,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 		group.Go(func() { c.watchConnection(ctx) })
 		group.Go(func() { c.watchPeers(ctx) })
 		group.Go(func() { c.recordQueuedTags(ctx) })
+		group.Go(func() { c.confirmOverrides(ctx) })
 		group.Go(func() { c.runSessions(ctx) })
 	}
 	for {

@@ -26,11 +26,17 @@ var resolveRoute = protocol.NewRoute[protocol.Reference, protocol.Resolution]("s
 
 type resolver = batch.Reader[protocol.Reference, protocol.Resolution]
 
-func newResolver(registry *client.Client) *resolver {
+func newResolver(config Config) *resolver {
 	return batch.NewReader(func(ctx context.Context, reference protocol.Reference) (protocol.Resolution, error) {
 		ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
 		defer cancel()
-		return client.Call(ctx, registry, protocol.Resolve, reference)
+		if config.SiteRegistry != nil && reference.IsTag() {
+			// The other token may read repositories that the robot's cannot.
+			if resolution, err := client.Call(ctx, config.SiteRegistry, protocol.Resolve, reference); !IsRefusal(err) {
+				return resolution, err
+			}
+		}
+		return client.Call(ctx, config.Registry, protocol.Resolve, reference)
 	})
 }
 

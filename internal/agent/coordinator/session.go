@@ -194,7 +194,7 @@ func (c *Coordinator) receiveMessages(session *client.Session) error {
 		}
 		c.pushed.handleMessage(message) // A promise precedes the request that its tag causes.
 		if message.Tag != nil {
-			c.queueTags(*message.Tag)
+			c.queueSessionTag(*message.Tag)
 		}
 		if message.TagConflict != nil {
 			c.recordTagConflict(*message.TagConflict)

@@ -1,8 +1,8 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -26,6 +26,9 @@ type Release struct {
 	Record protocol.TagRecord
 	// trustNumber identifies the protocol.Trust that verified Resolution.
 	trustNumber int
+	// isForSite reports that the registry has applied the pins and rollouts of this robot's site to Record. A record
+	// from an archive, a direct pull or another site may name a version that this site must not have.
+	isForSite bool
 }
 
 // PersistRelease durably stores the tag record of release, unless the store has a higher one.
@@ -34,11 +37,11 @@ func (c *Coordinator) PersistRelease(release Release) error {
 	defer c.recordMutex.Unlock()
 
 	name := release.Reference.String()
-	if c.needsReset[name] {
-		if err := c.config.Store.ResetTag(name); err != nil {
+	if reset, found := c.failedResets[name]; found {
+		if err := reset(); err != nil {
 			return err
 		}
-		delete(c.needsReset, name)
+		delete(c.failedResets, name)
 	}
 
 	_, err := c.config.Store.RecordTag(name, store.TagRecord{
@@ -76,41 +79,22 @@ func (c *Coordinator) verifyRelease(reference protocol.Reference, resolution pro
 	if actual := release.Record.Site; actual != "" && actual != c.config.Site {
 		return Release{}, fmt.Errorf("verify the record of %s: expected site %q, actual site %q", reference, c.config.Site, actual)
 	}
+	release.isForSite = c.isSignedForSite(release.Record)
 	return release, err
 }
 
-// loadTags resets the tags whose records are invalid, or were read for another site or cluster. Even a record that
-// names no site does not apply after a move, because the new site may be pinned.
-func (c *Coordinator) loadTags() (map[protocol.Reference]Release, error) {
-	records, err := c.config.Store.ListTags()
-	if err != nil {
-		return nil, err
-	}
-
-	tags := map[protocol.Reference]Release{}
-	for name, stored := range records {
-		release, err := c.decodeStoredRecord(name, stored)
-		if err == nil {
-			tags[release.Reference] = release
-			continue
-		}
-		c.config.Logger.Warn("discard a stored tag record", "reference", name, "error", err)
-		c.needsReset[name] = c.config.Store.ResetTag(name) != nil // PersistRelease repeats a failed write.
-	}
-	return tags, nil
+func (c *Coordinator) isSignedForSite(record protocol.TagRecord) bool {
+	return c.config.Site != "" && cmp.Or(record.Site, record.Recipient) == c.config.Site
 }
 
-func (c *Coordinator) decodeStoredRecord(name string, stored store.TagRecord) (Release, error) {
-	if stored.Site != "" && c.config.Site != "" && stored.Site != c.config.Site {
-		return Release{}, fmt.Errorf("expected site %q, actual site %q", c.config.Site, stored.Site)
+// isSuperseded reports whether next should replace known. Only a record for this site ends an override. An equal record
+// replaces one that peers may refuse, because its key is retired or it names no recipient.
+func (c *Coordinator) isSuperseded(known, next Release) bool {
+	if next.Record.Sequence != known.Sequence {
+		return next.Record.Sequence > known.Sequence && (known.Record.Site == "" || next.isForSite)
 	}
-
-	var resolution protocol.Resolution
-	reference, err := protocol.ParseReference(name)
-	if err = errors.Join(err, protocol.Unmarshal(stored.Signed, &resolution)); err != nil {
-		return Release{}, err
-	}
-	return c.verifyRelease(reference, resolution, c.config.Trust.GetTrust().WithRetiredKeys())
+	return next.Record.Version == known.Digest &&
+		(c.isSignedForSite(next.Record) && !c.isSignedForSite(known.Record) || !known.isSignedBy(c.config.Trust.GetTrust()))
 }
 
 // recordResolution verifies the result of a read that began when known was the tag's record. It persists a tag
@@ -123,11 +107,12 @@ func (c *Coordinator) recordResolution(reference protocol.Reference, resolution 
 	if err := release.Record.CheckFollows(known.Record); err != nil {
 		return Release{}, err
 	}
+	release.isForSite = release.isForSite || c.config.Mesh != nil // Nodes of release 2 sign no recipient.
 	return c.recordRelease(release)
 }
 
 func (c *Coordinator) recordRelease(release Release) (Release, error) {
-	if known := c.Snapshot().Tags[release.Reference]; !c.isSuperseded(known, release.Record) {
+	if known := c.Snapshot().Tags[release.Reference]; !c.isSuperseded(known, release) {
 		return known, nil
 	}
 	if err := c.PersistRelease(release); err != nil {
@@ -135,12 +120,15 @@ func (c *Coordinator) recordRelease(release Release) (Release, error) {
 	}
 
 	c.applyEvent(func() {
-		if known := c.snapshot.Tags[release.Reference]; !c.isSuperseded(known, release.Record) {
+		if known := c.snapshot.Tags[release.Reference]; !c.isSuperseded(known, release) {
 			release = known
 			return
 		}
 		c.snapshot.Tags = maps.Clone(c.snapshot.Tags)
 		c.snapshot.Tags[release.Reference] = release
+		if c.isSuperseded(c.receivedTags[release.Reference], release) {
+			c.receivedTags[release.Reference] = release
+		}
 		c.self.TagConflicts = slices.DeleteFunc(slices.Clone(c.self.TagConflicts), func(conflict protocol.TagConflict) bool {
 			return conflict.Reference == release.Reference && conflict.Sequence < release.Sequence
 		})
@@ -156,24 +144,53 @@ func (c *Coordinator) recordTagConflict(conflict protocol.TagConflict) {
 	})
 }
 
-// queueTags passes the valid resolutions that move a tag forward to recordQueuedTags. It performs no I/O, so
+// queueTags passes the valid relayed resolutions that move a tag forward to recordQueuedTags. It performs no I/O, so
 // a slow disk delays neither probe replies nor failure detection.
 func (c *Coordinator) queueTags(resolutions ...protocol.Resolution) {
+	var candidates []Release
+	for _, resolution := range resolutions {
+		if record, err := resolution.Record.DecodeUnverified(); err == nil && record.Sequence >= c.minSequences[record.Reference()] {
+			candidates = append(candidates, Release{Resolution: resolution, Record: record, isForSite: c.isSignedForSite(record)})
+		}
+	}
+
+	// Overrides come first, because they exclude the records that are not for this site.
+	slices.SortStableFunc(candidates, func(left, right Release) int { return strings.Compare(right.Record.Site, left.Record.Site) })
+	for _, candidate := range candidates {
+		c.queueRelease(candidate)
+	}
+}
+
+// queueSessionTag is queueTags for a resolution from this robot's own session, which is always for its site.
+func (c *Coordinator) queueSessionTag(resolution protocol.Resolution) {
+	if record, err := resolution.Record.DecodeUnverified(); err == nil {
+		c.queueRelease(Release{Resolution: resolution, Record: record, isForSite: true})
+	}
+}
+
+// queueRelease verifies candidate only if it has an effect, because peers relay the same records with every state.
+func (c *Coordinator) queueRelease(candidate Release) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, resolution := range resolutions {
-		record, err := resolution.Record.DecodeUnverified()
-		if err != nil || !c.isSuperseded(c.receivedTags[record.Reference()], record) {
-			continue
-		}
-		release, err := c.verifyRelease(record.Reference(), resolution, c.config.Trust)
-		if err != nil {
-			c.config.Logger.Debug("ignore invalid tag record", "error", err)
-			continue
-		}
-		c.receivedTags[release.Reference] = release
-		c.tagReceived.Broadcast()
+	reference := candidate.Record.Reference()
+	known := c.receivedTags[reference]
+	isAccepted := c.isSuperseded(known, candidate)
+	if !isAccepted && candidate.Record.Sequence <= max(known.Sequence, c.refusedSequences[reference]) {
+		return
 	}
+
+	release, err := c.verifyRelease(reference, candidate.Resolution, c.config.Trust)
+	if err != nil {
+		c.config.Logger.Debug("ignore invalid tag record", "error", err)
+		return
+	}
+	if isAccepted {
+		release.isForSite = candidate.isForSite
+		c.receivedTags[reference] = release
+	} else {
+		c.refusedSequences[reference] = release.Sequence
+	}
+	c.tagReceived.Broadcast()
 }
 
 // recordQueuedTags persists received records, with retries, until ctx ends.

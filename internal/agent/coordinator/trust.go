@@ -86,12 +86,6 @@ func (c *Coordinator) openSession(ctx context.Context, request protocol.LeaseReq
 	return session, nil
 }
 
-// isSuperseded reports whether record should replace known. That includes an equal
-// sequence if the key of known is retired, because peers then refuse known.
-func (c *Coordinator) isSuperseded(known Release, record protocol.TagRecord) bool {
-	return record.Sequence > known.Sequence || record == known.Record && !known.isSignedBy(c.config.Trust.GetTrust())
-}
-
 // requestRetiredRecords makes the registry send those tags again whose known records have a retired signature.
 func (c *Coordinator) requestRetiredRecords(snapshot Snapshot, watches []protocol.TagWatch) {
 	for index, watch := range watches {

@@ -18,11 +18,11 @@ type TagRecord struct {
 	Signed []byte `json:"signed"`
 }
 
-// RecordTag durably stores record unless reference has a record with an equal or higher sequence.
+// RecordTag durably stores record unless reference has a record of the same site with a higher sequence.
 // It returns the highest record, which is the one to show and act on.
 func (s *Store) RecordTag(reference string, record TagRecord) (TagRecord, error) {
 	err := s.updateState(func(current *state) bool {
-		if highest, found := current.Tags[reference]; found && highest.Sequence >= record.Sequence {
+		if highest, found := current.Tags[reference]; found && highest.Site == record.Site && highest.Sequence > record.Sequence {
 			record = highest
 			return false
 		}
@@ -36,16 +36,28 @@ func (s *Store) RecordTag(reference string, record TagRecord) (TagRecord, error)
 }
 
 // ResetTag deletes the record of reference and the sequence of its ready image, which stays ready. Sequences from
-// different sites or clusters are not comparable.
+// different clusters are not comparable.
 func (s *Store) ResetTag(reference string) error {
 	return s.updateState(func(current *state) bool {
 		delete(current.Tags, reference)
-		if pointer, found := current.Pointers[reference]; found {
-			pointer.Current.Sequence, pointer.Active.Sequence = 0, 0
-			current.Pointers[reference] = pointer
-		}
+		current.clearSequencesAbove(reference, 0)
 		return true
 	})
+}
+
+// ClearSequencesAbove deletes the sequences of the ready and active images of reference if they exceed maxSequence.
+func (s *Store) ClearSequencesAbove(reference string, maxSequence uint64) error {
+	return s.updateState(func(current *state) bool { return current.clearSequencesAbove(reference, maxSequence) })
+}
+
+func (s *state) clearSequencesAbove(reference string, maxSequence uint64) (isModified bool) {
+	pointer := s.Pointers[reference]
+	if pointer.Current.Sequence <= maxSequence {
+		return false
+	}
+	pointer.Current.Sequence, pointer.Active.Sequence = 0, 0
+	s.Pointers[reference] = pointer
+	return true
 }
 
 // ListTags returns the highest record seen for each reference.

@@ -25,11 +25,6 @@ func (u *Updater) LoadArchive(ctx context.Context, directory string) (status pro
 	if err != nil {
 		return status, err
 	}
-	known := u.coordinator.Snapshot().Tags[release.Reference] // Only the registry can end a pin or a staged rollout.
-	if release.Record.Site != "" || known.Record.Site != "" || release.Record.CheckFollows(known.Record) != nil {
-		// The tag names another version at this site. The image still serves as the base of that update.
-		release.Reference, release.Sequence = protocol.Reference{Repository: release.Reference.Repository, Digest: release.Digest}, 0
-	}
 	image, err := u.selectTarget(release)
 	if err == nil && image.Manifest != source.Plan().Manifest {
 		err = fmt.Errorf("the archive is not for platform %s: save it with --platform", u.config.Platform)
@@ -46,6 +41,16 @@ func (u *Updater) LoadArchive(ctx context.Context, directory string) (status pro
 		return status, fmt.Errorf("the archive is incremental, and this site lacks its base image: %w", err)
 	} else if err != nil {
 		return status, err
+	}
+
+	if release.Reference.IsTag() && u.coordinator.CanImport(release.Record) {
+		if err := u.coordinator.RecordOverride(ctx, release.Reference); err != nil {
+			return status, err
+		}
+	}
+	if !u.coordinator.CanImport(release.Record) {
+		// The tag names another version at this site. The image still serves as the base of that update.
+		release.Reference, release.Sequence = protocol.Reference{Repository: release.Reference.Repository, Digest: release.Digest}, 0
 	}
 	return release.ImageStatus, u.publishArchive(ctx, release, image.Manifest, source.Reference)
 }

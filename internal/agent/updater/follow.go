@@ -4,13 +4,10 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
 	"github.com/wisp-registry/wisp/internal/agent/site"
-	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -146,33 +143,4 @@ func (u *Updater) publishSuccessor(reference protocol.Reference, successors ...s
 		isReplaced := func(other site.Successor) bool { return other.Reference == reference }
 		self.Successors = append(slices.DeleteFunc(slices.Clone(self.Successors), isReplaced), successors...)
 	})
-}
-
-// getPendingPath depends on the site, so that a moved robot does not finish the update of its former site.
-func (u *Updater) getPendingPath(reference protocol.Reference) string {
-	return filepath.Join(u.config.PendingDirectory, "v1-"+object.ComputeDigest([]byte(u.config.Site+" "+reference.String())).Hex())
-}
-
-// savePendingRelease lets a restarted robot finish the update even if the tag has moved on. The store keeps
-// only the highest record.
-func (u *Updater) savePendingRelease(release coordinator.Release) {
-	err := durable.MakeDirectory(u.config.PendingDirectory, 0o700)
-	if err == nil {
-		err = durable.WriteFile(u.getPendingPath(release.Reference), protocol.Marshal(release.Resolution), 0o600)
-	}
-	if err != nil {
-		u.config.Logger.Warn("save pending release", "reference", release.Reference, "error", err)
-	}
-}
-
-// loadPendingRelease returns the release of an interrupted update, if a valid one is saved.
-func (u *Updater) loadPendingRelease(reference protocol.Reference) (coordinator.Release, bool) {
-	var resolution protocol.Resolution
-	data, err := os.ReadFile(u.getPendingPath(reference))
-	if err != nil || protocol.Unmarshal(data, &resolution) != nil {
-		return coordinator.Release{}, false
-	}
-	release, err := coordinator.VerifyResolution(reference, resolution, u.config.Trust)
-	_, isReady := findReadyImage(u.coordinator.Snapshot(), release.ImageStatus)
-	return release, err == nil && !isReady
 }

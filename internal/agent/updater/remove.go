@@ -13,5 +13,5 @@ func (u *Updater) RemoveReference(ctx context.Context, reference protocol.Refere
 	if slices.Contains(u.config.Followed, reference) {
 		return protocol.Errorf(protocol.CodeConflict, "the agent follows %s: first restart it without that --follow value", reference)
 	}
-	return errors.Join(u.store.RemoveReference(ctx, reference.String()), u.publishInventory(ctx, true))
+	return errors.Join(RemovePendingReleases(u.config.PendingDirectory, reference), u.store.RemoveReference(ctx, reference.String()), u.publishInventory(ctx, true))
 }

@@ -25,6 +25,7 @@ func (s *Store) selectResolution(state tagState, site string) protocol.Resolutio
 	// The stored signature is not used, because its key may be retired.
 	record := state.Event.GetSiteRecord(site)
 	if record.Site == "" {
+		record.Recipient = site
 		return protocol.Resolution{Record: protocol.Sign(s.signer, record), Version: state.Resolution.Version}
 	}
 	return protocol.Resolution{Record: protocol.Sign(s.signer, record), Version: state.OverrideVersions[record.Version.Hex()]}

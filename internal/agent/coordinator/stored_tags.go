@@ -1,0 +1,52 @@
+package coordinator
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// loadTags resets the tags whose records are invalid or of another cluster. A record that was read for another site
+// does not apply, even if it names no site, because this site may be pinned. It stays as a lower bound until it is replaced.
+func (c *Coordinator) loadTags() (map[protocol.Reference]Release, error) {
+	records, err := c.config.Store.ListTags()
+	if err != nil {
+		return nil, err
+	}
+
+	tags := map[protocol.Reference]Release{}
+	for name, stored := range records {
+		release, err := c.decodeStoredRecord(name, stored)
+		switch storedSite := cmp.Or(release.Record.Site, stored.Site); {
+		case err != nil:
+			c.config.Logger.Warn("discard a stored tag record", "reference", name, "error", err)
+			c.resetStoredTag(name, func() error { return c.config.Store.ResetTag(name) })
+		case storedSite != "" && storedSite != c.config.Site:
+			minSequence := release.Record.GetEventSequence()
+			c.minSequences[release.Reference] = minSequence
+			// The sequence of an override may name another version at this site.
+			c.resetStoredTag(name, func() error { return c.config.Store.ClearSequencesAbove(name, minSequence) })
+		default:
+			tags[release.Reference] = release
+		}
+	}
+	return tags, nil
+}
+
+// resetStoredTag leaves a failed reset to PersistRelease, so that an agent starts with a full disk.
+func (c *Coordinator) resetStoredTag(name string, reset func() error) {
+	if reset() != nil {
+		c.failedResets[name] = reset
+	}
+}
+
+func (c *Coordinator) decodeStoredRecord(name string, stored store.TagRecord) (Release, error) {
+	var resolution protocol.Resolution
+	reference, err := protocol.ParseReference(name)
+	if err = errors.Join(err, protocol.Unmarshal(stored.Signed, &resolution)); err != nil {
+		return Release{}, err
+	}
+	return VerifyResolution(reference, resolution, c.config.Trust.GetTrust().WithRetiredKeys())
+}
