@@ -128,6 +128,9 @@ func checkClusterHealth(status protocol.ClusterStatus) error {
 		if node.State != protocol.NodeVoter {
 			problems = append(problems, fmt.Sprintf("%s has state %s", node.Name, node.State))
 		}
+		if node.Metadata.IsSeparate {
+			problems = append(problems, node.Name+" serves a separate copy of the metadata")
+		}
 		if node.StorageError != "" {
 			problems = append(problems, node.Name+": "+node.StorageError)
 		}

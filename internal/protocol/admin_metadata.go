@@ -23,6 +23,8 @@ type MetadataStatus struct {
 	QuorumRoundTrip time.Duration `cbor:"7,keyasint,omitempty" json:"-"`
 	// WaitDuration is how long the node needed to reach Revision, which is no part of a round trip.
 	WaitDuration time.Duration `cbor:"8,keyasint,omitempty" json:"-"`
+	// IsSeparate reports that the node serves clients in another Raft cluster than the node that asked it.
+	IsSeparate bool `cbor:"9,keyasint,omitempty" json:"is_separate,omitempty"`
 }
 
 // HaveDifferentChecksums reports whether two of statuses, which are of one revision, contradict each other.

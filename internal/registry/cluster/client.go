@@ -7,25 +7,40 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// Client returns a client that calls the member without a socket. It stays valid when the member replaces etcd.
+// Client returns a client that calls the member without a socket. It stays valid when the member replaces etcd, until
+// the epoch changes.
 func (m *Member) Client() *clientv3.Client {
-	return &clientv3.Client{KV: currentKV{member: m}, Watcher: currentWatcher{member: m}}
+	target := clientTarget{member: m, epoch: m.GetEpoch()}
+	return &clientv3.Client{KV: currentKV{clientTarget: target}, Watcher: currentWatcher{clientTarget: target}}
+}
+
+type clientTarget struct {
+	member *Member
+	epoch  uint64
+}
+
+// getInstance returns the established instance, or nil if it is of another epoch.
+func (c clientTarget) getInstance() *etcdInstance {
+	if instance := c.member.getEstablishedInstance(); instance != nil && instance.lineage.Epoch == c.epoch {
+		return instance
+	}
+	return nil
 }
 
 // currentKV and currentWatcher forward to the established etcd instance. Their embedded interfaces are nil.
 type currentKV struct {
 	clientv3.KV
-	member *Member
+	clientTarget
 }
 
 type currentWatcher struct {
 	clientv3.Watcher
-	member *Member
+	clientTarget
 }
 
 // Do returns only verified rows.
 func (c currentKV) Do(ctx context.Context, operation clientv3.Op) (clientv3.OpResponse, error) {
-	instance := c.member.getEstablishedInstance()
+	instance := c.getInstance()
 	return callEtcd(ctx, instance, func(ctx context.Context) (response clientv3.OpResponse, err error) {
 		err = instance.recoverFromPanic(func() error {
 			response, err = instance.client.Do(ctx, operation)
@@ -66,7 +81,7 @@ func (i *etcdInstance) verifyEvents(ctx context.Context, responses clientv3.Watc
 
 // Watch returns a channel that closes when etcd stops or returns a damaged row.
 func (c currentWatcher) Watch(ctx context.Context, key string, options ...clientv3.OpOption) clientv3.WatchChan {
-	instance := c.member.getEstablishedInstance()
+	instance := c.getInstance()
 	responses, err := callEtcd(ctx, instance, func(context.Context) (clientv3.WatchChan, error) {
 		// The watch outlives this call.
 		ctx, cancel := context.WithCancel(ctx)
@@ -90,7 +105,7 @@ func (c currentWatcher) Watch(ctx context.Context, key string, options ...client
 }
 
 func (c currentWatcher) RequestProgress(ctx context.Context) error {
-	instance := c.member.getEstablishedInstance()
+	instance := c.getInstance()
 	_, err := callEtcd(ctx, instance, func(ctx context.Context) (struct{}, error) { return struct{}{}, instance.client.RequestProgress(ctx) })
 	return err
 }

@@ -29,15 +29,18 @@ type checksumRequest struct {
 	Generation uint64 `cbor:"1,keyasint"`
 	Revision   int64  `cbor:"2,keyasint"`
 	// IsScrub makes the member verify its files first.
-	IsScrub bool `cbor:"3,keyasint,omitempty"`
+	IsScrub bool       `cbor:"3,keyasint,omitempty"`
+	Caller  callerInfo `cbor:"4,keyasint,omitzero"`
 }
 
 func (m *Member) getChecksum(ctx context.Context, request checksumRequest) (status protocol.MetadataStatus, _ error) {
+	m.recordCaller(request.Caller)
 	if damage := m.lastDamage.Load(); damage != nil {
 		status.LastDamage = *damage
 	}
 	instance := m.getEstablishedInstance()
 	if instance == nil || instance.generation != request.Generation {
+		status.IsSeparate = instance.isServing()
 		return status, nil
 	}
 	status.CommitDuration, status.HasRecentSlowCommit = instance.disk.getCommitDuration(), instance.disk.hasRecentSlowCommit()
@@ -74,7 +77,7 @@ func (m *Member) compareMetadata(ctx context.Context, isScrub bool) (_ map[strin
 		return nil, 0
 	}
 	nodes := m.ListNodes()
-	request := checksumRequest{Generation: instance.generation, Revision: instance.checksums.GetRevision(), IsScrub: isScrub}
+	request := checksumRequest{Generation: instance.generation, Revision: instance.checksums.GetRevision(), IsScrub: isScrub, Caller: m.getCallerInfo()}
 
 	statuses, startTime := map[string]protocol.MetadataStatus{}, time.Now()
 	var roundTrips []time.Duration

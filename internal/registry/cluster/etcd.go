@@ -37,6 +37,9 @@ type etcdInstance struct {
 	client     *clientv3.Client
 	logLevel   zap.AtomicLevel
 	generation uint64
+	// lineage is that of the staged log, whose history may not be final yet.
+	lineage        raftlog.Lineage
+	isLineageSaved atomic.Bool
 	// path is etcd's data directory.
 	path          string
 	closeListener func()
@@ -81,7 +84,7 @@ func startEtcd(config Config, path string, staged raftlog.StagedMember, authoriz
 		return nil, err
 	}
 	instance.EtcdServer, instance.client = instance.etcd.Server, v3client.New(instance.etcd.Server)
-	instance.generation, instance.pair = uint64(instance.Cluster().ID()), staged.Pair
+	instance.generation, instance.lineage, instance.pair = uint64(instance.Cluster().ID()), staged.Lineage, staged.Pair
 	instance.lifetime, instance.end = context.WithCancel(context.Background())
 
 	instance.checksums = checksum.NewTracker(instance.EtcdServer, staged.History)

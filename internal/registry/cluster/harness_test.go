@@ -72,7 +72,7 @@ func startTestCluster(t *testing.T, memberCount int, options ...func(*Config)) *
 		require.NoError(t, keys.WriteNode(directory, node.Name, []string{host}))
 		c.configs = append(c.configs, Config{
 			Directory: t.TempDir(), Self: node, Peers: slices.Delete(slices.Clone(nodes), index, index+1), ListenAddress: node.RaftAddress,
-			exclusionDelay: time.Hour, Transport: &http.Transport{}, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", node.Name),
+			exclusionDelay: time.Hour, Transport: &blockableTransport{}, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", node.Name),
 			TLS: TLSFiles{
 				CAFile:          filepath.Join(directory, credentials.CAFileName),
 				CertificateFile: filepath.Join(directory, credentials.NodeCertificateFileName),
@@ -87,6 +87,25 @@ func startTestCluster(t *testing.T, memberCount int, options ...func(*Config)) *
 	t.Cleanup(c.stopAll)
 	c.startStopped()
 	return c
+}
+
+type blockableTransport struct {
+	http.Transport
+	isBlocked atomic.Bool
+}
+
+func (b *blockableTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if b.isBlocked.Load() {
+		return nil, net.ErrClosed
+	}
+	return b.Transport.RoundTrip(request)
+}
+
+// disconnectMember makes all requests from and to a member fail, except those of Raft.
+func (c *testCluster) disconnectMember(index int) (reconnect func()) {
+	transport, router := c.configs[index].Transport.(*blockableTransport), c.routers[index].Swap(nil)
+	transport.isBlocked.Store(true)
+	return func() { c.routers[index].Store(router); transport.isBlocked.Store(false) }
 }
 
 func (c *testCluster) serveRoutes(index int, member *Member) {

@@ -48,10 +48,10 @@ func newRaftMember(n metadata.Node, memberID uint64, isLearner bool) membership.
 
 // joinAsLearner keeps the previous log on disk until the copy from source is durable.
 func (m *Member) joinAsLearner(ctx context.Context, source memberState) error {
-	m.mutex.Lock()
-	m.stopInstance()
-	promised := m.stored.PromisedGeneration
-	m.mutex.Unlock()
+	promised, err := m.stopForJoin(source)
+	if err != nil {
+		return fmt.Errorf("join through node %s: %w", source.Node.Name, err)
+	}
 	request := admissionRequest{
 		Name: m.config.Self.Name, RaftAddress: m.config.Self.RaftAddress, Generation: source.Position.Generation,
 		PreviousID: source.MemberIDs[m.config.Self.Name], MemberID: generateMemberID(),
@@ -72,14 +72,34 @@ func (m *Member) joinAsLearner(ctx context.Context, source memberState) error {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if err := m.checkSource(staged.Lineage); err != nil {
+		return fmt.Errorf("%w of node %s: %w", errStaging, source.Node.Name, err)
+	}
 	if !m.hasNodeSource {
 		m.storeNodes(source.Nodes)
 	}
 	if m.stored.PromisedGeneration != promised {
 		return errSuperseded
 	}
+	if err := m.keepUnrelatedLog(staged.Lineage); err != nil {
+		return fmt.Errorf("%w: %w", errStaging, err)
+	}
 	m.config.Logger.Info("joining as a learner", "through", source.Node.Name)
 	return m.startStagedInstance(staged, source.IsEstablished, source.RequiredNames)
+}
+
+// stopForJoin stops the member and returns its promise, unless the log of source must not replace its own. A source of
+// release 1 or 2 shows its lineage only in the copy of its database.
+func (m *Member) stopForJoin(source memberState) (promisedGeneration uint64, err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if source.HasLineage {
+		if err := m.checkSource(source.getLineage()); err != nil {
+			return 0, err
+		}
+	}
+	m.stopInstance()
+	return m.stored.PromisedGeneration, nil
 }
 
 func (m *Member) admitLearner(ctx context.Context, request admissionRequest, output *protocol.ResponseStream) error {

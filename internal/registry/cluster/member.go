@@ -74,6 +74,10 @@ type Member struct {
 	exclusionTime atomic.Pointer[time.Time]
 	// quorumRoundTrip is the time.Duration of protocol.MetadataStatus.
 	quorumRoundTrip atomic.Int64
+	epoch           atomic.Uint64
+	epochChanged    notify.Signal
+	// callers maps the name of each node that has sent its address to its metadata.Node. The stored list may be outdated.
+	callers sync.Map
 	// speed is never nil.
 	speed atomic.Pointer[speedPeriod]
 	// admissionLock serializes the membership changes that this node proposes for others.
@@ -87,8 +91,6 @@ type Member struct {
 	logExpiryTime time.Time
 	// witness is nil unless the member is a witness (see pair.go). It is ignored while instance is established.
 	witness *witness
-	// recoveryNode fenced this member last. An outdated node list may lack it.
-	recoveryNode metadata.Node
 	// forcedNodeNames, if not empty, are the nodes with which the operator allowed a recovery.
 	forcedNodeNames []string
 	// hasNodeSource is set once SetNodes is called. Until then, the list of the node through which this one joins is newer.
@@ -213,6 +215,8 @@ func (m *Member) startStagedInstance(staged raftlog.StagedMember, isEstablished 
 	instance.isEstablished.Store(isEstablished)
 	instance.requiredNames = requiredNames
 	m.witness = previousWitness.recordStart(staged.Pair)
+	m.epoch.Store(staged.Lineage.Epoch)
+	m.epochChanged.Broadcast()
 	m.instance.Store(instance)
 	return nil
 }

@@ -138,7 +138,8 @@ func includesAll(names, required []string) bool {
 	return !slices.ContainsFunc(required, func(name string) bool { return !slices.Contains(names, name) })
 }
 
-// isPairComplete reports whether states has both nodes of a pair that can proceed without the third node's report.
+// isPairComplete reports whether states has both nodes of a pair that need not wait for the third node's report. If both have
+// restarted, they wait for it briefly, because that node may have a forced quorum.
 func isPairComplete(states []memberState) bool {
 	if len(states) != 2 {
 		return false
@@ -147,7 +148,7 @@ func isPairComplete(states []memberState) bool {
 
 	isForming := slices.Equal(states[0].WitnessPairNames, names) && slices.Equal(states[1].WitnessPairNames, names)
 	return isForming && states[0].getWitnessGeneration() == states[1].getWitnessGeneration() ||
-		slices.Equal(newest.Pair.Names, names) && (newest.Pair.IsValid || newest.RunningID != 0)
+		slices.Equal(newest.Pair.Names, names) && (newest.RunningID != 0 || newest.Pair.IsValid && (states[0].IsWitness || states[1].IsWitness))
 }
 
 // getPairState ignores entries that the instance has not applied.

@@ -18,9 +18,7 @@ import (
 const (
 	// generationStep separates a generation's counter from its random low bits, which keep two nodes from choosing the same value.
 	generationStep = 1 << 16
-	// forcedGenerationStep makes a forced generation newer than any that the absent nodes can hold.
-	forcedGenerationStep = 1 << 44
-	fenceTimeout         = 30 * time.Second
+	fenceTimeout   = 30 * time.Second
 )
 
 var (
@@ -35,6 +33,8 @@ type fenceRequest struct {
 	PairNames []string `cbor:"3,keyasint,omitempty"`
 	// IsExclusion stops even a member that is serving.
 	IsExclusion bool `cbor:"4,keyasint,omitempty"`
+	// Lineage is that of the sender's log. It is nil for releases 1 and 2.
+	Lineage *raftlog.Lineage `cbor:"5,keyasint,omitempty"`
 }
 
 func (m *Member) getRecoveryRule() recoveryRule {
@@ -60,6 +60,9 @@ func (m *Member) recoverQuorum(ctx context.Context, states []memberState, timer 
 	} else {
 		err = rule.checkReports(states, log)
 	}
+	if known := m.getKnownEpochs(); err == nil {
+		err = known.checkEpoch(rule.chooseLineage(states, 0, known, time.Now()))
+	}
 	if err == nil && isElectionPossible(states) && !timer.isExpired() {
 		return errWaitingForRaft
 	}
@@ -73,12 +76,13 @@ func (m *Member) recoverQuorum(ctx context.Context, states []memberState, timer 
 
 // fenceAndStart fences the nodes of states, and starts a generation if their reports allow it.
 func (m *Member) fenceAndStart(ctx context.Context, rule recoveryRule, states []memberState) error {
+	own, _ := findState(states, rule.selfName)
 	request := fenceRequest{
-		Sender: m.config.Self, PairNames: rule.choosePair(states).Names, IsExclusion: includesServingNode(states),
+		Sender: m.config.Self, Lineage: new(own.getLineage()), PairNames: rule.choosePair(states).Names, IsExclusion: includesServingNode(states),
 		Generation: (getHighestPromise(states)/generationStep+1)*generationStep + rand.Uint64N(generationStep),
 	}
 	if len(rule.forcedNodeNames) > 0 {
-		request.Generation += forcedGenerationStep
+		request.Generation += raftlog.ForcedGenerationStep
 	}
 
 	ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
@@ -104,11 +108,12 @@ func (m *Member) startGeneration(rule recoveryRule, fenced []memberState, fence 
 	} else {
 		err = rule.checkReports(fenced, log)
 	}
-	if err != nil {
+	lineage := rule.chooseLineage(fenced, fence.Generation, m.stored.KnownEpochs, time.Now())
+	if err := cmp.Or(err, m.stored.KnownEpochs.checkEpoch(lineage)); err != nil {
 		return err
 	}
 
-	staged, err := m.directory.StageGeneration(log, fence.Generation, pair, newRaftMember(m.config.Self, generateMemberID(), false))
+	staged, err := m.directory.StageGeneration(log, lineage, pair, newRaftMember(m.config.Self, generateMemberID(), false))
 	if err != nil {
 		err = fmt.Errorf("%w: %w", errStaging, err)
 		m.withholdLog(err, time.Now().Add(logRetryInterval))
@@ -120,18 +125,24 @@ func (m *Member) startGeneration(rule recoveryRule, fenced []memberState, fence 
 
 // fenceMember stops the member, and promises not to help establish an earlier generation.
 func (m *Member) fenceMember(ctx context.Context, request fenceRequest) (memberState, error) {
+	m.recordCaller(callerInfo{Node: request.Sender})
 	if !request.IsExclusion {
-		if state, _ := m.getState(ctx, protocol.Empty{}); state.isServing() {
+		if state, _ := m.getState(ctx, callerInfo{}); state.isServing() {
 			return memberState{}, protocol.Errorf(protocol.CodeConflict, "node %s has a quorum", m.config.Self.Name)
 		}
 	}
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if ctx.Err() != nil || request.Generation <= getHighestPromise([]memberState{m.getLocalState()}) {
+	state := m.getLocalState()
+	isForeign := request.Lineage != nil && !state.getLineage().AcceptsHistory(*request.Lineage)
+	if isForeign && request.Lineage.HistoryID.IsFinal() {
+		return state, nil // This node helps no generation of that history, so its promise is not needed.
+	}
+	if isForeign || ctx.Err() != nil || request.Generation <= getHighestPromise([]memberState{state}) {
 		return memberState{}, errSuperseded
 	}
-	m.stored.PromisedGeneration, m.recoveryNode = request.Generation, request.Sender
+	m.stored.PromisedGeneration = request.Generation
 	m.saveState()
 
 	if request.IsExclusion {
@@ -155,7 +166,11 @@ func (m *Member) ForceQuorum(ctx context.Context) ([]string, error) {
 	if findNewestState(states).Position == (raftlog.Position{}) {
 		return nil, protocol.Errorf(protocol.CodeConflict, "no reachable node has readable metadata: start one that has, or restore a backup")
 	}
-	nodes := listReportingNodes(states)
+	isForeign := func(state memberState) bool { return state.isForeign }
+	if own, _ := findState(states, m.config.Self.Name); !own.HistoryID.IsFinal() && slices.ContainsFunc(states, isForeign) {
+		return nil, protocol.Errorf(protocol.CodeConflict, "the other nodes have metadata of different histories: run the command for a node whose metadata is to continue")
+	}
+	nodes := listReportingNodes(slices.DeleteFunc(states, isForeign))
 	names := metadata.ListNodeNames(nodes)
 	if responses := collectStates(ctx, m, nodes, allowRecovery, m.allowRecovery, names, includesServingNode); len(responses) < len(nodes) {
 		return nil, protocol.Errorf(protocol.CodeUnavailable, "only %d of the nodes %v accepted the override: repeat it", len(responses), names)
@@ -212,6 +227,19 @@ func (r recoveryRule) checkReports(states []memberState, log raftlog.Log) error 
 		return nil
 	}
 	return checkVoterReports(states, log)
+}
+
+// chooseLineage returns the lineage of a generation that starts from the newest log of states. The clock orders
+// forced recoveries that do not know of each other.
+func (r recoveryRule) chooseLineage(states []memberState, generation uint64, known knownEpochs, now time.Time) raftlog.Lineage {
+	lineage := findNewestState(states).getLineage()
+	if len(r.forcedNodeNames) > 0 {
+		lineage.Epoch = max(lineage.Epoch+1, known[lineage.HistoryID]+1, uint64(max(0, now.UnixMilli())))
+	} else if lineage.Generation == 0 {
+		lineage.Epoch = known[lineage.HistoryID]
+	}
+	lineage.Generation = generation
+	return lineage
 }
 
 func (r recoveryRule) checkNewest(states []memberState) error {
@@ -283,9 +311,9 @@ func findNewestState(states []memberState) memberState {
 // classifyNodes returns the names without a report, and those whose report has no log.
 func classifyNodes(names []string, states []memberState) (absent, empty []string) {
 	for _, name := range names {
-		if index := slices.IndexFunc(states, func(state memberState) bool { return state.Node.Name == name }); index < 0 {
+		if state, isFound := findState(states, name); !isFound {
 			absent = append(absent, name)
-		} else if states[index].Position == (raftlog.Position{}) {
+		} else if state.Position == (raftlog.Position{}) {
 			empty = append(empty, name)
 		}
 	}

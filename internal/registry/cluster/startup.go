@@ -6,7 +6,7 @@ package cluster
 // a Raft identity runs once. If the other nodes have a quorum, the node copies their database, joins as a new
 // learner and is promoted (join.go). Otherwise enough nodes stop and report their logs, and the node with the
 // newest log starts a new generation, a Raft cluster that the others then join (recovery.go). pair.go lets
-// two of three nodes do so.
+// two of three nodes do so. lineage.go decides which logs are comparable.
 //
 // Timeouts here decide only when a step is tried. Every step is safe at any time.
 
@@ -20,7 +20,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wisp-registry/wisp/internal/notify"
-	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -90,6 +89,7 @@ func (m *Member) advanceMembership(ctx context.Context, timers *stallTimers) err
 	}
 	if instance.isServing() {
 		*timers = stallTimers{}
+		m.saveLineage(instance)
 		return m.excludeSilentNode(ctx)
 	}
 	states := m.queryStates(ctx)
@@ -161,7 +161,7 @@ func (m *Member) listConfirmedVoters(ctx context.Context, instance *etcdInstance
 
 	ctx, cancel := context.WithTimeout(ctx, stateQueryTimeout)
 	defer cancel()
-	return selectConfirmedVoters(collectStates(ctx, m, voters, getMemberState, m.getState, protocol.Empty{}, includesServingNode), instance.generation)
+	return selectConfirmedVoters(collectStates(ctx, m, voters, getMemberState, m.getState, m.getCallerInfo(), includesServingNode), instance.generation)
 }
 
 func selectConfirmedVoters(states []memberState, generation uint64) (names []string) {

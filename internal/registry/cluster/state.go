@@ -12,13 +12,35 @@ import (
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
 	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 const stateFileName = "gate-state.v1"
 
-var getMemberState = protocol.NewRoute[protocol.Empty, memberState]("members/state", protocol.ScopeNode)
+var getMemberState = protocol.NewRoute[callerInfo, memberState]("members/state", protocol.ScopeNode)
+
+// callerInfo accompanies the requests that members send each other periodically. Releases 1 and 2 send none.
+type callerInfo struct {
+	Node        metadata.Node `cbor:"1,keyasint"`
+	KnownEpochs knownEpochs   `cbor:"2,keyasint,omitempty"`
+}
+
+func (m *Member) getCallerInfo() callerInfo {
+	epochs := m.getKnownEpochs()
+	if instance := m.instance.Load(); instance != nil {
+		epochs = epochs.addLineage(instance.getLineage())
+	}
+	return callerInfo{Node: m.config.Self, KnownEpochs: epochs}
+}
+
+func (m *Member) recordCaller(caller callerInfo) {
+	if caller.Node.Name != "" {
+		m.callers.Store(caller.Node.Name, caller.Node)
+	}
+	m.learnEpochs(caller.KnownEpochs)
+}
 
 // storedState is what a member keeps on disk beside the log.
 type storedState struct {
@@ -27,7 +49,8 @@ type storedState struct {
 	// Nodes is the last known list of the cluster's nodes.
 	Nodes []metadata.Node `cbor:"2,keyasint"`
 	// RemovedNames are the nodes that have left that list.
-	RemovedNames []string `cbor:"3,keyasint,omitempty"`
+	RemovedNames []string    `cbor:"3,keyasint,omitempty"`
+	KnownEpochs  knownEpochs `cbor:"4,keyasint,omitempty"`
 }
 
 // memberState is a node's report to another node.
@@ -47,7 +70,7 @@ type memberState struct {
 	// VoterIDs is the running member's view of the voters, which may be outdated.
 	VoterIDs []types.ID `cbor:"9,keyasint,omitempty"`
 
-	// The remaining fields are explained in pair.go. Like Position, they are exact only for a stopped member.
+	// The next fields are explained in pair.go. Like Position, they are exact only for a stopped member.
 	Pair             raftlog.PairState `cbor:"10,keyasint,omitzero"`
 	IsWitness        bool              `cbor:"11,keyasint,omitempty"`
 	WitnessPairNames []string          `cbor:"12,keyasint,omitempty"`
@@ -55,6 +78,20 @@ type memberState struct {
 	ExcludedName     string            `cbor:"14,keyasint,omitempty"`
 	// WitnessGeneration, if zero, equals Position.Generation.
 	WitnessGeneration uint64 `cbor:"15,keyasint,omitempty"`
+
+	// HasLineage is false for releases 1 and 2, which report neither the next fields (see lineage.go) nor Position.Epoch.
+	HasLineage  bool               `cbor:"16,keyasint,omitempty"`
+	HistoryID   checksum.HistoryID `cbor:"17,keyasint,omitempty"`
+	KnownEpochs knownEpochs        `cbor:"18,keyasint,omitempty"`
+	// isForeign is set by normalizeStates for a node that will not join this one's history.
+	isForeign bool
+}
+
+func findState(states []memberState, name string) (state memberState, isFound bool) {
+	if index := slices.IndexFunc(states, func(state memberState) bool { return state.Node.Name == name }); index >= 0 {
+		return states[index], true
+	}
+	return memberState{}, false
 }
 
 func (s memberState) hasQuorum() bool { return len(s.MemberIDs) > 0 }
@@ -139,7 +176,8 @@ func (m *Member) storeNodes(nodes []metadata.Node) {
 	}
 }
 
-func (m *Member) getState(ctx context.Context, _ protocol.Empty) (memberState, error) {
+func (m *Member) getState(ctx context.Context, caller callerInfo) (memberState, error) {
+	m.recordCaller(caller)
 	m.mutex.Lock()
 	instance, state := m.instance.Load(), m.getLocalState()
 	m.mutex.Unlock()
@@ -149,14 +187,18 @@ func (m *Member) getState(ctx context.Context, _ protocol.Empty) (memberState, e
 
 // getLocalState needs m.mutex.
 func (m *Member) getLocalState() memberState {
-	state := memberState{Node: m.config.Self, PromisedGeneration: m.stored.PromisedGeneration, Nodes: m.stored.Nodes}
+	lineage, _ := m.getLineage() // LogError has the error.
+	state := memberState{
+		Node: m.config.Self, PromisedGeneration: m.stored.PromisedGeneration, Nodes: m.stored.Nodes,
+		HasLineage: true, HistoryID: lineage.HistoryID, KnownEpochs: m.stored.KnownEpochs.addLineage(lineage),
+	}
 	if instance := m.instance.Load(); instance != nil {
 		if !isClosed(instance.StoppingNotify()) {
 			state.RunningID, state.VoterIDs = instance.MemberID(), instance.listVoterIDs()
 		}
 		state.IsEstablished, state.RequiredNames = instance.isEstablished.Load(), instance.requiredNames
 		state.Pair, state.IsWitness, state.ExcludedName = instance.getPairState(), state.IsEstablished, m.getExcludedName()
-		state.Position = raftlog.Position{Generation: instance.generation, Term: instance.Term(), Index: instance.AppliedIndex()}
+		state.Position = raftlog.Position{Epoch: lineage.Epoch, Generation: instance.generation, Term: instance.Term(), Index: instance.AppliedIndex()}
 		if !state.IsEstablished {
 			m.witness.addToState(&state)
 		}
@@ -183,7 +225,7 @@ func includesServingNode(states []memberState) bool {
 func (m *Member) queryStatesUntil(ctx context.Context, isComplete func([]memberState) bool) []memberState {
 	ctx, cancel := context.WithTimeout(ctx, stateQueryTimeout)
 	defer cancel()
-	return collectStates(ctx, m, m.listAddresses(), getMemberState, m.getState, protocol.Empty{}, isComplete)
+	return collectStates(ctx, m, m.listAddresses(), getMemberState, m.getState, m.getCallerInfo(), isComplete)
 }
 
 // findServingPeer spares a node that has just started the verification of its own log, which a join does not need.
@@ -191,7 +233,7 @@ func (m *Member) findServingPeer(ctx context.Context) (source memberState, isFou
 	ctx, cancel := context.WithTimeout(ctx, peerSearchTimeout)
 	defer cancel()
 	peers := slices.DeleteFunc(m.listAddresses(), func(node metadata.Node) bool { return node.Name == m.config.Self.Name })
-	states := collectStates(ctx, m, peers, getMemberState, m.getState, protocol.Empty{}, includesServingNode)
+	states := collectStates(ctx, m, peers, getMemberState, m.getState, m.getCallerInfo(), includesServingNode)
 
 	if index := slices.IndexFunc(states, memberState.isServing); index >= 0 {
 		return states[index], true
@@ -202,22 +244,29 @@ func (m *Member) findServingPeer(ctx context.Context) (source memberState, isFou
 // listAddresses returns each address at which a node may answer. If the stored and the configured one differ, either can be
 // outdated: the nodes may have moved while they were stopped, or one may have moved since this configuration was written.
 func (m *Member) listAddresses() []metadata.Node {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-
-	nodes := slices.Clone(m.stored.Nodes)
-	for _, node := range append([]metadata.Node{m.config.Self, m.recoveryNode}, m.config.Peers...) {
-		stored, isListed := metadata.FindNode(nodes, node.Name)
-		isRemoved := !isListed && node != m.config.Self && node != m.recoveryNode
-		if node.Name != "" && !isRemoved && stored.Endpoint != node.Endpoint {
+	nodes := m.ListNodes()
+	addAddress := func(node metadata.Node) {
+		if !slices.ContainsFunc(nodes, func(other metadata.Node) bool { return other.Name == node.Name && other.Endpoint == node.Endpoint }) {
 			nodes = append(nodes, node)
+		}
+	}
+
+	addAddress(m.config.Self)
+	for _, node := range m.config.Peers {
+		if _, isListed := metadata.FindNode(nodes, node.Name); isListed {
+			addAddress(node)
+		}
+	}
+	for _, caller := range m.callers.Range {
+		if node := caller.(metadata.Node); m.AuthorizeNode(node.Name) == nil {
+			addAddress(node)
 		}
 	}
 	return nodes
 }
 
-// collectStates sends request to nodes concurrently and returns one answer for each name, in order of arrival. It returns
-// early once isComplete holds for them. This node's own answer comes from handle.
+// collectStates sends request to nodes concurrently and returns one normalized answer for each name, in order of arrival.
+// It returns early once isComplete holds for them. This node's own answer comes from handle.
 func collectStates[Request any](ctx context.Context, m *Member, nodes []metadata.Node, route protocol.Route[Request, memberState],
 	handle func(context.Context, Request) (memberState, error), request Request, isComplete func([]memberState) bool,
 ) (states []memberState) {
@@ -234,10 +283,13 @@ func collectStates[Request any](ctx context.Context, m *Member, nodes []metadata
 		}()
 	}
 
+	var reports []memberState
 	for range nodes {
 		if state := <-responses; state != nil && isAwaited[state.Node.Name] {
 			delete(isAwaited, state.Node.Name)
-			if states = append(states, *state); isComplete(states) || len(isAwaited) == 0 {
+			m.learnEpochs(state.KnownEpochs)
+			reports = append(reports, *state)
+			if states = normalizeStates(reports, m.config.Self.Name); isComplete(states) || len(isAwaited) == 0 {
 				break
 			}
 		}

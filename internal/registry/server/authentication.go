@@ -27,9 +27,6 @@ func (n *Node) authenticateRequest(request *http.Request) (access.Principal, err
 	if token == "" {
 		return access.Principal{}, protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: the request has no token")
 	}
-	if n.serviceRouter.Load() == nil {
-		return access.Principal{}, errNotServing
-	}
 
 	// A revocation cancels the request, but must be reported as such.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(request.Context()))
@@ -51,6 +48,18 @@ func (n *Node) authenticateRequest(request *http.Request) (access.Principal, err
 	return access.Principal{Scope: info.Scope, Site: info.Site, Robot: info.Robot, TokenID: info.ID, Repositories: n.Metadata.ListAllowedRepositories(info)}, err
 }
 
+// authenticateStartupRequest is authenticateRequest for the routes that are served also while the services are closed.
+func (n *Node) authenticateStartupRequest(request *http.Request) (principal access.Principal, err error) {
+	if getToken(request) == "" {
+		return n.authenticateRequest(request)
+	}
+	err = n.useServices(request.Context(), func(ctx context.Context) (err error) {
+		principal, err = n.authenticateRequest(request.WithContext(ctx))
+		return err
+	})
+	return principal, err
+}
+
 // getToken returns the bearer token, or the password of basic authentication.
 func getToken(request *http.Request) string {
 	if _, password, isBasic := request.BasicAuth(); isBasic {
@@ -64,8 +73,8 @@ func getToken(request *http.Request) string {
 
 // cancelOnRevocation returns a context that also ends when the request's token is revoked, so that
 // revocation ends site sessions and downloads.
-func (n *Node) cancelOnRevocation(request *http.Request) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(request.Context())
+func (n *Node) cancelOnRevocation(ctx context.Context, request *http.Request) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
 	// A request that revokes its own token must still report its success.
 	if token := getToken(request); token != "" && request.URL.Path != protocol.RevokeToken.Path && request.URL.Path != protocol.ApplyRestoreStep.Path {
 		go func() {

@@ -4,5 +4,5 @@ import "slices"
 
 // ListRoutePatterns returns the pattern of every route that a started node serves.
 func (n *Node) ListRoutePatterns() []string {
-	return slices.Concat(n.startupRouter.ListPatterns(), n.serviceRouter.Load().ListPatterns())
+	return slices.Concat(n.startupRouter.ListPatterns(), n.services.Load().router.ListPatterns())
 }

@@ -13,12 +13,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/cluster"
 	"github.com/wisp-registry/wisp/internal/registry/credentials"
-	"github.com/wisp-registry/wisp/internal/registry/dashboard"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
 	"github.com/wisp-registry/wisp/internal/registry/ingest"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
@@ -37,7 +35,7 @@ var errNotServing = protocol.Errorf(protocol.CodeUnavailable, "this node is not 
 
 // Node is a running registry node.
 type Node struct {
-	// Metadata, Packs and Collector are valid from Start until Close.
+	// Metadata, Packs and Collector are valid from Start until Close. A forced recovery replaces them.
 	Metadata  *metadata.Store
 	Packs     *packstore.Store
 	Collector *gc.Service
@@ -60,11 +58,15 @@ type Node struct {
 
 	// nodes is the current list of nodes, or nil until the metadata is open.
 	nodes atomic.Pointer[[]metadata.Node]
-	// serviceRouter is nil until all services are open.
-	serviceRouter atomic.Pointer[access.Router]
+	// services is nil unless all services are open.
+	services atomic.Pointer[serviceSet]
+	// epoch is that of the metadata on which the services were opened.
+	epoch uint64
+	// stopEpochWatch, unless nil, returns once the services are no longer opened again.
+	stopEpochWatch func()
 	// startupRouter serves the routes that need no metadata.
 	startupRouter *access.Router
-	// requestLock is read-locked by each service request, and locked permanently before services close.
+	// requestLock is read-locked by each user of the services, and locked while they close.
 	requestLock sync.RWMutex
 }
 
@@ -81,7 +83,7 @@ func Start(ctx context.Context, config Config, dataDirectory string, logger *slo
 		logger:        logger.With("node", config.Name),
 		credentials:   nodeCredentials,
 		transport:     transport.NewTransport(nodeCredentials.NewClientTLSConfig()),
-		serveErrors:   make(chan error, 1),
+		serveErrors:   make(chan error, 2),
 	}
 	// Traffic between nodes is not metered, so a dead connection is detected in seconds.
 	n.transport.HTTP2.SendPingTimeout, n.transport.HTTP2.PingTimeout = nodePingInterval, nodePingTimeout
@@ -103,7 +105,7 @@ func (n *Node) startComponents(ctx context.Context) (err error) {
 		return err
 	}
 
-	startupRouter := access.NewRouter(n.authenticateRequest)
+	startupRouter := access.NewRouter(n.authenticateStartupRequest)
 	n.startupRouter = startupRouter
 	if err := n.createMember(startupRouter); err != nil {
 		return err
@@ -124,7 +126,7 @@ func (n *Node) startComponents(ctx context.Context) (err error) {
 		return err
 	}
 	n.deferStop(n.backend.Close)
-	return n.openServicesWithRetry(ctx)
+	return n.startServices(ctx)
 }
 
 func (n *Node) startBackend(ctx context.Context) (metadata.Backend, error) {
@@ -161,38 +163,6 @@ func (n *Node) createMember(router *access.Router) (err error) {
 	return err
 }
 
-// openServicesWithRetry waits through a loss of quorum, which must not end the process.
-func (n *Node) openServicesWithRetry(ctx context.Context) error {
-	for closerCount := len(n.closers); ; {
-		router := access.NewRouter(n.authenticateRequest)
-		err := n.openServices(ctx, router)
-		if err == nil {
-			n.serviceRouter.Store(router)
-		}
-		if !errors.Is(err, metadata.ErrUnavailable) {
-			return err
-		}
-		n.logger.Warn("waiting for metadata", "error", err)
-		if err := errors.Join(n.runClosers(closerCount), notify.Sleep(ctx, openRetryInterval)); err != nil {
-			return err
-		}
-	}
-}
-
-func (n *Node) dispatchToServices(writer http.ResponseWriter, request *http.Request) {
-	router := n.serviceRouter.Load()
-	if router == nil || !n.requestLock.TryRLock() {
-		if !dashboard.WriteFailure(writer, request, errNotServing) {
-			protocol.WriteError(writer, errNotServing)
-		}
-		return
-	}
-	defer n.requestLock.RUnlock()
-	ctx, cancel := n.cancelOnRevocation(request)
-	defer cancel()
-	serveUnlessSlow(n.watchSpeed(), router, writer, request.WithContext(ctx))
-}
-
 // Wait returns nil when ctx ends, or an error when the node fails.
 func (n *Node) Wait(ctx context.Context) error {
 	select {
@@ -208,8 +178,10 @@ func (n *Node) Close() error {
 	if n.server != nil {
 		_ = n.server.Close() // Fails only if the listener is already closed.
 	}
-	n.requestLock.Lock()
-	return n.runClosers(0)
+	if n.stopEpochWatch != nil {
+		n.stopEpochWatch()
+	}
+	return n.closeServices(0)
 }
 
 // deferClose registers a function for Close, which calls them in reverse order.

@@ -19,7 +19,7 @@ const overrideTimeout = 10 * time.Minute
 
 var forceQuorum = protocol.NewRoute[protocol.Empty, []string]("members/force-quorum", protocol.ScopeNode)
 
-// forceQuorum also advances sequences and epochs past those that may be lost, even if the caller disconnects.
+// forceQuorum returns once this node serves the new epoch, and so has advanced the counters.
 func (n *Node) forceQuorum(ctx context.Context, _ protocol.Empty) ([]string, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), overrideTimeout)
 	defer cancel()
@@ -28,22 +28,10 @@ func (n *Node) forceQuorum(ctx context.Context, _ protocol.Empty) ([]string, err
 		return nil, err
 	}
 	for {
-		if err := n.advanceCounters(ctx); err == nil || notify.Sleep(ctx, overridePollInterval) != nil {
+		if err := n.useServices(ctx, n.checkQuorum); err == nil || notify.Sleep(ctx, overridePollInterval) != nil {
 			return nodeNames, err
 		}
 	}
-}
-
-func (n *Node) advanceCounters(ctx context.Context) error {
-	if n.serviceRouter.Load() == nil || !n.requestLock.TryRLock() {
-		return errNotServing
-	}
-	defer n.requestLock.RUnlock()
-	floor, err := n.Metadata.GetCounterFloor(ctx)
-	if err != nil {
-		return err
-	}
-	return n.Metadata.AdvanceCounters(ctx, metadata.ComputeCounterFloor(floor))
 }
 
 // ForceQuorum overrides the recovery rule of the running node of config, and waits until it serves. It

@@ -132,12 +132,7 @@ func TestOperatorOverridesRecoveryRule(t *testing.T) {
 	lostSequence := advanceTag(t, registry)
 	stopNodes(cluster, 1, 2)
 
-	waitUntilServing := cluster.LaunchNodes(0)
-	require.Eventually(t, func() bool {
-		_, err := server.ForceQuorum(t.Context(), cluster.Configs[0])
-		return err == nil
-	}, time.Minute, 50*time.Millisecond)
-	waitUntilServing()
+	startForced(t, cluster, 0)
 	expected := advanceTag(t, registry)
 	require.Greater(t, expected, lostSequence)
 

@@ -128,10 +128,17 @@ func (n *Node) openMetadata(ctx context.Context) (err error) {
 		return err
 	}
 	n.deferStop(n.Metadata.Close)
+	if n.member != nil {
+		n.epoch = n.member.GetEpoch() // If it has changed since Open, the next call fails.
+	}
 	if err := n.registerNode(ctx); err != nil {
 		return err
 	}
 	if err := n.Metadata.PublishTrustChain(ctx, n.credentials.Chain); err != nil {
+		return err
+	}
+
+	if err := n.Metadata.BeginEpoch(ctx, n.epoch); err != nil {
 		return err
 	}
 

@@ -37,13 +37,15 @@ func getReadiness(context.Context, protocol.Empty) (Readiness, error) {
 }
 
 func (n *Node) getNodeStatus(ctx context.Context, _ protocol.Empty) (protocol.NodeStatus, error) {
-	status := n.probeQuorum(ctx)
-	status.TrustNumber = n.credentials.Trust.Number
-	if n.serviceRouter.Load() != nil {
+	status := protocol.NodeStatus{State: protocol.NodeJoining, Error: n.getWaitReason()}
+	_ = n.useServices(ctx, func(ctx context.Context) error { // Without services, the node is joining.
+		status = n.probeQuorum(ctx)
 		if err := n.Packs.CheckHealth(); err != nil {
 			status.StorageError = err.Error()
 		}
-	}
+		return nil
+	})
+	status.TrustNumber = n.credentials.Trust.Number
 	return status, nil
 }
 
@@ -61,19 +63,20 @@ func (n *Node) listNodes(ctx context.Context) []metadata.Node {
 }
 
 func (n *Node) probeQuorum(ctx context.Context) protocol.NodeStatus {
-	if n.serviceRouter.Load() == nil {
-		return protocol.NodeStatus{State: protocol.NodeJoining, Error: n.getWaitReason()}
-	}
 	if err := n.checkSpeed(); err != nil {
 		return protocol.NodeStatus{State: protocol.NodeVoter, Error: err.Error()}
 	}
-
-	ctx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
-	defer cancel()
-	if _, err := n.Metadata.ReadRevision(ctx); err != nil {
+	if err := n.checkQuorum(ctx); err != nil {
 		return protocol.NodeStatus{State: protocol.NodeNoQuorum, Error: cmp.Or(n.getWaitReason(), err.Error())}
 	}
 	return protocol.NodeStatus{State: protocol.NodeVoter, IsLeader: n.backend.IsLeader()}
+}
+
+func (n *Node) checkQuorum(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
+	defer cancel()
+	_, err := n.Metadata.ReadRevision(ctx)
+	return err
 }
 
 func (n *Node) getWaitReason() string {

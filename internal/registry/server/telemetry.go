@@ -19,7 +19,7 @@ func (n *Node) registerHealthRoutes(router *access.Router) {
 		if err == nil && (status.State == protocol.NodeJoining || status.State == protocol.NodeNoQuorum) {
 			err = fmt.Errorf("node state is %s", status.State)
 		}
-		if err == nil && n.serviceRouter.Load() != nil && n.Packs.CheckReadiness() != nil {
+		if err == nil && n.useServices(ctx, func(context.Context) error { return n.Packs.CheckReadiness() }) != nil {
 			err = errors.New("the pack index is being rebuilt")
 		}
 		return cmp.Or(err, n.checkSpeed())

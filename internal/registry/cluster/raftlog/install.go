@@ -61,6 +61,7 @@ func (d Directory) findCurrentNumber() (current int, err error) {
 type StagedMember struct {
 	History *checksum.History
 	Pair    Pair
+	Lineage Lineage
 }
 
 // StageCopy prepares the member memberID from a copy of another member's database, which must list it.
@@ -78,14 +79,15 @@ func (d Directory) StageCopy(content io.Reader, generation, memberID uint64) (St
 }
 
 // StageGeneration prepares the only member of a new generation, in which every entry of log is committed.
-func (d Directory) StageGeneration(log Log, generation uint64, pair Pair, self membership.Member) (StagedMember, error) {
-	pair.Generation = generation
-	encodedPair, err := durable.EncodeJSON(pair)
-	if err != nil {
+func (d Directory) StageGeneration(log Log, lineage Lineage, pair Pair, self membership.Member) (StagedMember, error) {
+	pair.Generation = lineage.Generation
+	encodedPair, pairErr := durable.EncodeJSON(pair)
+	encodedLineage, lineageErr := durable.EncodeJSON(lineage)
+	if err := errors.Join(pairErr, lineageErr); err != nil {
 		return StagedMember{}, err
 	}
 
-	state := checksum.RaftState{Term: 1, Index: 1, Members: []membership.Member{self}, Settings: map[string][]byte{pairKey: encodedPair}}
+	state := checksum.RaftState{Term: 1, Index: 1, Members: []membership.Member{self}, Settings: map[string][]byte{pairKey: encodedPair, lineageKey: encodedLineage}}
 	var entries []*raftpb.Entry
 	if len(log.entries) > 0 {
 		state.Term, state.Index, entries = log.entries[0].GetTerm(), log.entries[0].GetIndex(), slices.Clone(log.entries[1:])
@@ -96,7 +98,7 @@ func (d Directory) StageGeneration(log Log, generation uint64, pair Pair, self m
 		}
 	}
 
-	return d.stageMember(generation, uint64(self.ID), entries, func(path string) error { return rewriteDatabase(log.databasePath, path, &state) })
+	return d.stageMember(lineage.Generation, uint64(self.ID), entries, func(path string) error { return rewriteDatabase(log.databasePath, path, &state) })
 }
 
 // refersToMember reports whether entry has a meaning only in its own generation.
@@ -123,6 +125,9 @@ func (d Directory) stageMember(generation, memberID uint64, entries []*raftpb.En
 		if err == nil {
 			staged.History = stored.History
 			staged.Pair, err = readPair(stored.RaftState, generation)
+		}
+		if err == nil {
+			staged.Lineage, err = readLineage(stored, generation)
 		}
 		if err != nil {
 			return err
@@ -152,9 +157,32 @@ func (d Directory) InstallStaged() (string, error) {
 		return "", err
 	}
 	for _, number := range previousNumbers {
-		_ = os.RemoveAll(d.getMemberPath(number)) // The next installation repeats it.
+		_ = d.retireMember(number) // The next installation repeats it.
 	}
 	return path, nil
+}
+
+// GetArchivePath returns the directory of the members that KeepCurrent has preserved. No member reads it.
+func (d Directory) GetArchivePath() string { return filepath.Join(string(d), "replaced") }
+
+func (d Directory) getKeepMarkerPath(number int) string {
+	return filepath.Join(d.getMemberPath(number), "keep")
+}
+
+// KeepCurrent makes InstallStaged move the current member to GetArchivePath instead of deleting it.
+func (d Directory) KeepCurrent() error {
+	number, err := d.findCurrentNumber()
+	if number == 0 || err != nil {
+		return err
+	}
+	return errors.Join(durable.MakeDirectory(d.GetArchivePath(), 0o700), durable.WriteFile(d.getKeepMarkerPath(number), nil, 0o600))
+}
+
+func (d Directory) retireMember(number int) error {
+	if _, err := os.Stat(d.getKeepMarkerPath(number)); errors.Is(err, fs.ErrNotExist) {
+		return os.RemoveAll(d.getMemberPath(number))
+	}
+	return os.Rename(d.getMemberPath(number), filepath.Join(d.GetArchivePath(), strconv.Itoa(number)))
 }
 
 // writeLog creates a write-ahead log that starts after the database's last entry.

@@ -33,16 +33,19 @@ type Position struct {
 	Generation uint64 `cbor:"1,keyasint"`
 	Term       uint64 `cbor:"2,keyasint"`
 	Index      uint64 `cbor:"3,keyasint"`
+	// Epoch is that of the log's Lineage.
+	Epoch uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // Compare returns a positive number if p is newer than other, and a negative one if it is older.
 func (p Position) Compare(other Position) int {
-	return cmp.Or(cmp.Compare(p.Generation, other.Generation), cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
+	return cmp.Or(cmp.Compare(p.Epoch, other.Epoch), cmp.Compare(p.Generation, other.Generation), cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
 }
 
 // Log is the state of a stopped member. The zero Log is that of an empty directory.
 type Log struct {
 	Position Position
+	Lineage  Lineage
 	// MemberNames lists the nodes that are voters or learners at the end of the log, or were so since the database's last entry.
 	MemberNames []string
 	// VoterNames lists those of MemberNames that were voters in that period, or whose promotion is in the log.
@@ -98,6 +101,9 @@ func (l *Log) loadDirectory(path string) error {
 		l.databasePath = filepath.Join(datadir.ToSnapDir(path), fmt.Sprintf("%016x.snap.db", snapshot.GetIndex()))
 		stored, err = ScanDatabase(l.databasePath)
 	}
+	if err == nil {
+		l.Lineage, err = readLineage(stored, generation)
+	}
 	if err != nil {
 		return err
 	}
@@ -110,7 +116,7 @@ func (l *Log) loadDirectory(path string) error {
 		return min(max(index, snapshot.GetIndex()), last.GetIndex()) - snapshot.GetIndex()
 	}
 
-	l.Position = Position{Generation: generation, Term: last.GetTerm(), Index: last.GetIndex()}
+	l.Position = Position{Epoch: l.Lineage.Epoch, Generation: generation, Term: last.GetTerm(), Index: last.GetIndex()}
 	l.entries = entries[getOffset(min(cmp.Or(stored.CheckedIndex, stored.Index), stored.Index)):]
 
 	isLogged := snapshot.GetIndex() <= stored.CheckedIndex && stored.Index <= last.GetIndex()

@@ -1,0 +1,47 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+)
+
+const epochKey = "epoch"
+
+// epochState records the progress of BeginEpoch.
+type epochState struct {
+	Epoch        uint64 `cbor:"1,keyasint"`
+	CounterFloor uint64 `cbor:"2,keyasint"`
+	IsFinished   bool   `cbor:"3,keyasint,omitempty"`
+}
+
+// BeginEpoch advances the counters once for each epoch, past those that the forced recovery of that epoch may have lost.
+// Every node calls it before it serves, and finishes an interrupted call. Epoch 0 had no forced recovery.
+func (s *Store) BeginEpoch(ctx context.Context, epoch uint64) error {
+	if epoch == 0 {
+		return nil
+	}
+	floor, err := s.GetCounterFloor(ctx)
+	if err != nil {
+		return err
+	}
+
+	table := NewTable[epochState](s, "pack-history") // Release 2 also omits this table from backups.
+	state, err := table.Update(ctx, epochKey, func(state epochState) epochState {
+		if state.Epoch == epoch {
+			return state
+		}
+		return epochState{Epoch: epoch, CounterFloor: ComputeCounterFloor(floor)}
+	})
+	if err != nil || state.IsFinished {
+		return err
+	}
+
+	if err := s.AdvanceCounters(ctx, state.CounterFloor); errors.Is(err, ErrRestoring) {
+		return nil // The restore advances the counters itself.
+	} else if err != nil {
+		return err
+	}
+	state.IsFinished = true
+	_, err = table.Update(ctx, epochKey, func(epochState) epochState { return state })
+	return err
+}
