@@ -30,6 +30,13 @@ const containerdConfig = `version = 2
 disabled_plugins = ["io.containerd.grpc.v1.cri", "io.containerd.internal.v1.opt"]
 `
 
+// WritePodmanConfig writes a file into directory, and returns the environment variable that selects it. It keeps podman's
+// locks in its --tmpdir. By default all instances share one segment of /dev/shm, and of two that create it together, one fails.
+func WritePodmanConfig(directory string) (variable string, err error) {
+	path := filepath.Join(directory, "containers.conf")
+	return "CONTAINERS_CONF=" + path, os.WriteFile(path, []byte("[engine]\nlock_type = \"file\"\n"), 0o600)
+}
+
 // ErrRefused reports that a runtime does not accept an image.
 var ErrRefused = errors.New("the runtime refuses the image")
 
@@ -38,6 +45,7 @@ type Runtimes struct {
 	// runDirectory has a short path, as sockets and podman's run root need.
 	directory, runDirectory string
 	containerd              *exec.Cmd
+	podmanVariable          string
 	imageCount              int
 }
 
@@ -49,6 +57,9 @@ func Start(ctx context.Context, parentDirectory string) (_ *Runtimes, err error)
 	}
 	if err == nil {
 		r.runDirectory, err = os.MkdirTemp("/tmp", "reference")
+	}
+	if err == nil {
+		r.podmanVariable, err = WritePodmanConfig(r.directory)
 	}
 	if err == nil {
 		err = r.startContainerd(ctx)
@@ -99,6 +110,7 @@ func (r *Runtimes) getCtrArguments(arguments ...string) []string {
 
 func (r *Runtimes) getPodmanArguments(arguments ...string) []string {
 	return slices.Concat([]string{
+		"env", r.podmanVariable,
 		"podman", "--root", r.directory + "/podman", "--runroot", r.runDirectory + "/run", "--tmpdir", r.runDirectory + "/tmp", "--storage-driver", "overlay",
 		"--network-config-dir", r.runDirectory + "/networks", "--cgroup-manager", "cgroupfs", "--events-backend", "none", "--runtime", "runc",
 	}, arguments)

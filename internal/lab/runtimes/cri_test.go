@@ -42,12 +42,14 @@ func TestCRIListsRealSizeAndReleasesOldVersions(t *testing.T) {
 		})
 	}
 	require.Regexp(t, ` [12]\.\d MiB `, f.runProgram("ctr", "images", "list"))
-	require.Regexp(t, ` [12]\.\d MiB `, f.runProgram("ctr", "snapshots", "--snapshotter", "wisp", "usage"))
 	require.Error(t, f.newCommand("ctr", "images", "mount", "--snapshotter", "native", containerdName, t.TempDir()).Run())
 	f.waitUntil(func(t *assert.CollectT) {
 		f.collectStore(t)
 		require.NoFileExists(t, f.getObjectPath("first"))
+		require.Equal(t, 1, strings.Count(f.runProgram("ctr", "snapshots", "--snapshotter", "wisp", "list"), "Committed"))
 	})
+	// This command lists the snapshots and then measures each, so it fails while containerd removes those of old versions.
+	require.Regexp(t, ` [12]\.\d MiB `, f.runProgram("ctr", "snapshots", "--snapshotter", "wisp", "usage"))
 
 	killDaemon(agent)
 	f.runProgram("wisp", "remove", reference)

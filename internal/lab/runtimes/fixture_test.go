@@ -23,6 +23,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/immutable"
+	labreference "github.com/wisp-registry/wisp/internal/lab/reference"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
@@ -81,9 +82,11 @@ func newFixture(t testing.TB) *fixture {
 	require.NoError(t, err)
 	f.registryHost = strings.TrimPrefix(f.cluster.Endpoints[0], "https://")
 	expandFields := func(text string) []string { return strings.Fields(strings.ReplaceAll(text, "@", directory)) }
+	podmanVariable, err := labreference.WritePodmanConfig(directory)
+	require.NoError(t, err)
 	f.environment = slices.Concat(os.Environ(), expandFields("WISP_DATA_DIR=@/data REGISTRY_AUTH_FILE=@/auth.json"), []string{
 		"WISP_REGISTRY=" + f.cluster.Endpoints[0], "WISP_TOKEN=" + f.cluster.CreateToken(protocol.ScopeSite, "depot"),
-		"WISP_CA_FILE=" + f.cluster.Directory.CAPath(), "SSL_CERT_FILE=" + f.cluster.Directory.CAPath(),
+		"WISP_CA_FILE=" + f.cluster.Directory.CAPath(), "SSL_CERT_FILE=" + f.cluster.Directory.CAPath(), podmanVariable,
 	})
 	f.prefixes = map[string][]string{
 		"wisp":       {testenv.BuildWisp(t)},

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/lab/reference"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocitest"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
@@ -112,6 +113,9 @@ func TestBuildahAndPodman(t *testing.T) {
 	state, err := os.MkdirTemp("/tmp", "wisp-oci-")
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(state)) })
+	podmanVariable, err := reference.WritePodmanConfig(state)
+	require.NoError(t, err)
+	c.variables = append(c.variables, podmanVariable)
 	runTool := func(program string, arguments ...string) string {
 		flags := []string{program, "--root", state + "/" + program, "--runroot", state + "/" + program + "-run", "--storage-driver", "vfs"}
 		if program == "podman" {
