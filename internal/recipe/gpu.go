@@ -4,11 +4,10 @@ import (
 	"context"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/delta"
 	"github.com/wisp-registry/wisp/internal/delta/gpu"
+	"github.com/wisp-registry/wisp/internal/delta/parallel"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
@@ -21,7 +20,7 @@ const (
 // findGPUUnits sets the gpuUnits of the files that have fatbins. An unreadable base counts as none here, and an
 // unreadable file fails the encoding of its bundle.
 func findGPUUnits(ctx context.Context, source object.Source, files []*file) {
-	var group errgroup.Group
+	var group parallel.Group
 	group.SetLimit(splitConcurrency)
 	for _, current := range files {
 		if current.Size < minGPUFileSize {

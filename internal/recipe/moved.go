@@ -4,8 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/wisp-registry/wisp/internal/delta/parallel"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
@@ -108,7 +107,7 @@ func (s *movedContentSearch) readObjects(ctx context.Context, source object.Sour
 		totalSize += info.Size
 	}
 	lists := make([]*chunkList, len(objects))
-	var reads errgroup.Group
+	var reads parallel.Group
 	reads.SetLimit(readConcurrency)
 	for index, info := range objects {
 		reads.Go(func() (err error) {

@@ -8,11 +8,10 @@ import (
 	"os"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/delta"
 	"github.com/wisp-registry/wisp/internal/delta/match"
+	"github.com/wisp-registry/wisp/internal/delta/parallel"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
@@ -56,7 +55,7 @@ func splitNewFiles(ctx context.Context, source object.Source, files []*file, chu
 		pieces[index] = []piece{{Item: bundle.NewItem(current.Object(), object.Info{}), workSize: current.estimateWorkSize(), path: current.Path}}
 		totalSize += current.Size
 	}
-	var group errgroup.Group
+	var group parallel.Group
 	group.SetLimit(splitConcurrency)
 	for index, current := range files {
 		if current.gpuUnits != nil {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/delta/parallel"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
@@ -85,7 +85,7 @@ type sketchSet struct {
 	source   object.Source
 	sketches map[object.Digest]*sketch
 	budget   int64
-	reads    errgroup.Group
+	reads    parallel.Group
 }
 
 // addObject reports whether info is new to s and within its budget.

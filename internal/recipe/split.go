@@ -5,11 +5,10 @@ import (
 	"context"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/delta/container"
 	"github.com/wisp-registry/wisp/internal/delta/lz"
+	"github.com/wisp-registry/wisp/internal/delta/parallel"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
@@ -68,7 +67,7 @@ type splitter struct {
 // or whose windows exceed the limit of the item table.
 func (s splitter) splitFiles(ctx context.Context, files []*file) []piece {
 	pieces := make([][]piece, len(files))
-	var group errgroup.Group
+	var group parallel.Group
 	group.SetLimit(splitConcurrency)
 	isExcerpt := map[int]bool{}
 	for base, indexes := range findExcerpts(files) {
@@ -175,7 +174,7 @@ func measureContent(pieces []piece) (size int64) {
 
 // readBothSides calls read concurrently for the base and the content of current.
 func readBothSides[Result any](current *file, read func(object.Digest) (Result, error)) (base, target Result, err error) {
-	var group errgroup.Group
+	var group parallel.Group
 	group.Go(func() (err error) {
 		base, err = read(current.base.Digest)
 		return err

@@ -3,6 +3,7 @@ package parallel
 
 import (
 	"runtime"
+	"runtime/debug"
 	"sync"
 )
 
@@ -14,10 +15,7 @@ func RunTasks(tasks ...func()) {
 	panics := make([]any, len(tasks))
 	var workers sync.WaitGroup
 	for index, task := range tasks {
-		runTask := func() {
-			defer func() { panics[index] = recover() }()
-			task()
-		}
+		runTask := func() { panics[index] = catchPanic(task) }
 		if index < len(tasks)-1 && tryAcquireSlot() {
 			workers.Go(func() {
 				runTask()
@@ -33,6 +31,14 @@ func RunTasks(tasks ...func()) {
 			panic(value)
 		}
 	}
+}
+
+// catchPanic returns the panic of task, or its fault on a mapped file, or nil.
+func catchPanic(task func()) (value any) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() { value = recover() }()
+	task()
+	return nil
 }
 
 func tryAcquireSlot() bool {

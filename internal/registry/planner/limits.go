@@ -11,7 +11,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// encodingTier is how much of an encoder a job may use. Each attempt that exceeds its bounds, or is lost with its
+// encodingTier is how much of an encoder a job may use. Each attempt that exceeds its bounds, fails on its content or is lost with its
 // node, lowers it by one. See journal/job-bounds.md.
 type encodingTier int
 
@@ -31,8 +31,9 @@ const minTimeLimit = 2 * time.Minute
 const maxTimeLimit = jobTimeout * 2 / 5
 
 var (
-	errTimeLimit   = errors.New("the time limit is exceeded")
-	errMemoryLimit = errors.New("the memory limit is exceeded")
+	errTimeLimit     = errors.New("the time limit is exceeded")
+	errMemoryLimit   = errors.New("the memory limit is exceeded")
+	errEncoderDefect = errors.New("the encoder fails on this content")
 	// errNoSpoolSpace passes a job to the next node.
 	errNoSpoolSpace = protocol.Errorf(protocol.CodeUnavailable, "this node has no space for the temporary files of the job")
 	// errMemoryInUse returns a job to the queue, because it needs more memory than other jobs leave.
@@ -75,7 +76,7 @@ func (s *Service) runBounded(ctx context.Context, task boundedTask) (jobOutput, 
 			return output, fmt.Errorf("%w: %w", errNoSpoolSpace, err)
 		case (errors.Is(err, errMemoryLimit) || errors.Is(err, scratch.ErrTemporaryFile)) && tier < tierPlain:
 			tier = tierPlain
-		case errors.Is(err, errTimeLimit):
+		case errors.Is(err, errTimeLimit) || errors.Is(err, errEncoderDefect) && tier < tierPlain:
 			tier++
 		default:
 			return output, err
