@@ -20,8 +20,11 @@ import (
 // followUpPingDelay is when a ping follows the only request on an uplink, for the same reason as sendStartupPings.
 const followUpPingDelay = 250 * time.Millisecond
 
-// Call invokes route with retries and failover, so the operation must be idempotent.
+// Call invokes route with retries and failover, so a write needs a request ID, in its message or its header.
 func Call[Request, Response any](ctx context.Context, client *Client, route protocol.Route[Request, Response], request Request) (Response, error) {
+	if route.HasRequestIDHeader {
+		ctx = protocol.WithOutgoingRequestID(ctx, protocol.GenerateRequestID())
+	}
 	var response Response
 	body := protocol.Marshal(request)
 	err := client.Do(ctx, route.Path,

@@ -18,11 +18,11 @@ var (
 	DeleteImage = NewRoute[DeleteRequest, Empty]("images/delete", ScopePush)
 )
 
-// Routes that manage tokens. All are idempotent.
+// Routes that manage tokens.
 var (
-	CreateToken = NewRoute[CreateTokenRequest, TokenInfo]("tokens/create", ScopeAdmin)
+	CreateToken = NewRoute[CreateTokenRequest, TokenInfo]("tokens/create", ScopeAdmin).WithRequestIDHeader()
 	ListTokens  = NewRoute[Empty, []TokenInfo]("tokens/list", ScopeAdmin)
-	RevokeToken = NewRoute[RevokeTokenRequest, Empty]("tokens/revoke", ScopeAdmin)
+	RevokeToken = NewRoute[RevokeTokenRequest, Empty]("tokens/revoke", ScopeAdmin).WithRequestIDHeader()
 )
 
 // TokenPrefix starts every token, so that secret scanners can recognize one.

@@ -3,12 +3,12 @@ package protocol
 // GetClusterStatus answers also without quorum.
 var GetClusterStatus = NewRoute[Empty, ClusterStatus]("cluster/status", ScopeAdmin)
 
-// Routes that change the nodes of a cluster. All are idempotent.
+// Routes that change the nodes of a cluster.
 var (
-	AddNode   = NewRoute[AddNodeRequest, Empty]("cluster/add", ScopeAdmin)
-	DrainNode = NewRoute[DrainNodeRequest, Empty]("cluster/drain", ScopeAdmin)
+	AddNode   = NewRoute[AddNodeRequest, Empty]("cluster/add", ScopeAdmin).WithRequestIDHeader()
+	DrainNode = NewRoute[DrainNodeRequest, Empty]("cluster/drain", ScopeAdmin).WithRequestIDHeader()
 	// RemoveNode fails with CodeConflict unless the node is drained and the others have a quorum.
-	RemoveNode = NewRoute[RemoveNodeRequest, Empty]("cluster/remove", ScopeAdmin)
+	RemoveNode = NewRoute[RemoveNodeRequest, Empty]("cluster/remove", ScopeAdmin).WithRequestIDHeader()
 )
 
 // AddNodeRequest allows a node to join. Both addresses are host:port.

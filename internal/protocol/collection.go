@@ -6,16 +6,16 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
-// Routes that maintain the registry's storage. All are idempotent.
+// Routes that maintain the registry's storage.
 var (
 	// CollectGarbage returns when the collection is complete.
 	CollectGarbage = NewRoute[CollectionRequest, CollectionReport]("gc/run", ScopeAdmin)
 	// UpdateCollectionSchedule returns the schedule, after setting its interval unless the request is nil.
-	UpdateCollectionSchedule = NewRoute[*time.Duration, CollectionSchedule]("gc/schedule", ScopeAdmin)
+	UpdateCollectionSchedule = NewRoute[*time.Duration, CollectionSchedule]("gc/schedule", ScopeAdmin).WithRequestIDHeader()
 	CheckStorage             = NewRoute[Empty, CheckReport]("fsck", ScopeAdmin)
-	SetRetentionPolicy       = NewRoute[RetentionPolicy, Empty]("retention/set", ScopeAdmin)
+	SetRetentionPolicy       = NewRoute[RetentionPolicy, Empty]("retention/set", ScopeAdmin).WithRequestIDHeader()
 	// DeleteRetentionPolicy takes a RetentionPolicy.Pattern.
-	DeleteRetentionPolicy = NewRoute[string, Empty]("retention/delete", ScopeAdmin)
+	DeleteRetentionPolicy = NewRoute[string, Empty]("retention/delete", ScopeAdmin).WithRequestIDHeader()
 	ListRetentionPolicies = NewRoute[Empty, []RetentionPolicy]("retention/list", ScopeAdmin)
 )
 

@@ -46,7 +46,7 @@ func (s Scope) Includes(required Scope) bool {
 // Routes that establish a robot's identity and trust.
 var (
 	// Enroll takes a site token. A key has one enrollment, so a request with another name or site replaces the last.
-	Enroll   = NewRoute[EnrollRequest, Enrollment]("enroll", ScopeSite)
+	Enroll   = NewRoute[EnrollRequest, Enrollment]("enroll", ScopeSite).WithRequestIDHeader()
 	GetTrust = NewRoute[Empty, Trust]("trust", ScopePull)
 )
 

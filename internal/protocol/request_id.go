@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"context"
 	"crypto/rand"
 	"strconv"
 	"strings"
@@ -12,6 +13,16 @@ const (
 	TimedRequestIDPrefix = "t"
 	requestTimeLength    = 10
 )
+
+// RequestIDHeader carries the request ID of a route with HasRequestIDHeader. It is optional.
+const RequestIDHeader = "Wisp-Request-Id"
+
+type outgoingRequestIDKey struct{}
+
+// WithOutgoingRequestID returns a context in which Post sends requestID as RequestIDHeader.
+func WithOutgoingRequestID(ctx context.Context, requestID string) context.Context {
+	return context.WithValue(ctx, outgoingRequestIDKey{}, requestID)
+}
 
 // GenerateRequestID returns the ID of one write. The registry applies all requests that carry it at most
 // once, and gives each the result of the first. The ID states the time, which lets the registry prune its

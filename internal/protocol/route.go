@@ -17,6 +17,8 @@ type Route[Request, Response any] struct {
 	Scope Scope
 	// MaxRequestSize limits the encoded request. A larger one is refused with CodeInvalid.
 	MaxRequestSize int
+	// HasRequestIDHeader is set for a write whose request message has no request ID.
+	HasRequestIDHeader bool
 }
 
 const (
@@ -41,6 +43,12 @@ func NewRoute[Request, Response any](name string, scope Scope) Route[Request, Re
 // WithRequestLimit returns r with another MaxRequestSize.
 func (r Route[Request, Response]) WithRequestLimit(maxRequestSize int) Route[Request, Response] {
 	r.MaxRequestSize = maxRequestSize
+	return r
+}
+
+// WithRequestIDHeader returns r with HasRequestIDHeader set.
+func (r Route[Request, Response]) WithRequestIDHeader() Route[Request, Response] {
+	r.HasRequestIDHeader = true
 	return r
 }
 
@@ -147,6 +155,9 @@ func Post(ctx context.Context, transport http.RoundTripper, url string, body io.
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, body)
 	if err != nil {
 		return nil, err
+	}
+	if requestID, found := ctx.Value(outgoingRequestIDKey{}).(string); found {
+		request.Header.Set(RequestIDHeader, requestID)
 	}
 	response, err := transport.RoundTrip(request)
 	if err != nil {

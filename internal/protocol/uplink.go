@@ -1,7 +1,7 @@
 package protocol
 
 // ChangeUplinkSettings returns a site's settings after the change, which may be empty.
-var ChangeUplinkSettings = NewRoute[UplinkChange, UplinkSettings]("uplink", ScopeAdmin)
+var ChangeUplinkSettings = NewRoute[UplinkChange, UplinkSettings]("uplink", ScopeAdmin).WithRequestIDHeader()
 
 // UplinkSettings is what an operator allows a site to download. The zero value has no limit.
 type UplinkSettings struct {

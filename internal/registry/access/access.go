@@ -40,6 +40,9 @@ func Register[Request, Response any](router *Router, route protocol.Route[Reques
 		return handle(ctx, request)
 	})
 
+	if route.HasRequestIDHeader {
+		handler = readRequestID(handler)
+	}
 	if _, isEmpty := any(*new(Request)).(protocol.Empty); route.Scope == protocol.ScopePublic && !isEmpty {
 		handler = limitAnonymousRequests(handler)
 	}

@@ -62,7 +62,7 @@ func (s *Service) pauseIfFailing(ctx context.Context, tag protocol.Reference) er
 	reason := fmt.Sprintf("paused because the health check failed on %s, first on %s at %s: %s",
 		english.Plural(len(failed), "robot", ""), failed[0].Name, failed[0].Site, failed[0].Reason)
 	_, err = s.store.ChangeRollout(ctx, change.RolloutChange, func(event *protocol.TagEvent, source object.Digest) error {
-		if event.Sequence != checked.GetLastSequence()+1 {
+		if event.Sequence != checked.Sequence {
 			return errRolloutChanged
 		}
 		event.Rollout.PauseReason = reason

@@ -19,16 +19,18 @@ func (s *Service) changeRollout(ctx context.Context, request protocol.RolloutCha
 	}
 
 	change := rolloutChange{RolloutChange: request}
-	if request.Action != protocol.RolloutUnpin { // A site that no longer exists can be unpinned.
-		if change.allSites, err = s.listSites(ctx, request.Sites...); err != nil {
-			return record, err
-		}
-	}
-	if change.listMembers, err = s.syncMembers(ctx); err != nil {
-		return record, err
-	}
 	change.getHistory = func() ([]protocol.TagEvent, error) { return s.store.GetTagHistory(ctx, request.Tag) }
-	return s.store.ChangeRollout(ctx, request, change.applyChange)
+	return s.store.ChangeRollout(ctx, request, func(event *protocol.TagEvent, source object.Digest) (err error) {
+		if request.Action != protocol.RolloutUnpin { // A site that no longer exists can be unpinned.
+			if change.allSites, err = s.listSites(ctx, request.Sites...); err != nil {
+				return err
+			}
+		}
+		if change.listMembers, err = s.syncMembers(ctx); err != nil {
+			return err
+		}
+		return change.applyChange(event, source)
+	})
 }
 
 // rolloutChange is a request with the facts that deciding it needs.

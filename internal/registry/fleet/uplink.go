@@ -22,8 +22,10 @@ const (
 )
 
 func (s *Service) changeUplinkSettings(ctx context.Context, change protocol.UplinkChange) (settings protocol.UplinkSettings, err error) {
-	if _, err := s.listSites(ctx, change.Site); err != nil {
-		return settings, err
+	if change == (protocol.UplinkChange{Site: change.Site}) {
+		_, siteErr := s.listSites(ctx, change.Site)
+		record, err := s.settings.table.Get(ctx, change.Site)
+		return record.Value, cmp.Or(siteErr, err)
 	}
 	applyChange := func(settings protocol.UplinkSettings) protocol.UplinkSettings {
 		assignIfSet(&settings.BitsPerSecond, change.BitsPerSecond)
@@ -36,7 +38,10 @@ func (s *Service) changeUplinkSettings(ctx context.Context, change protocol.Upli
 	if err := validateSettings(applyChange(settings)); err != nil {
 		return settings, protocol.Errorf(protocol.CodeInvalid, "%w", err)
 	}
-	return s.settings.table.Update(ctx, change.Site, applyChange)
+	return s.settings.table.UpdateOnce(ctx, change.Site, func(settings protocol.UplinkSettings) (protocol.UplinkSettings, error) {
+		_, err := s.listSites(ctx, change.Site)
+		return applyChange(settings), err
+	})
 }
 
 func assignIfSet[Value any](target, value *Value) {

@@ -36,6 +36,11 @@ func (s *Service) CheckStorage(ctx context.Context, _ protocol.Empty) (report pr
 	if err := c.checkVersions(ctx); err != nil {
 		return report, err
 	}
+	dangling, err := s.metadata.ListDanglingVersions(ctx)
+	if err != nil {
+		return report, err
+	}
+	c.report.DamagedVersions = append(c.report.DamagedVersions, dangling...)
 	err = c.checkProviderRoots(ctx)
 	c.report.ObjectCount = len(c.isVerified)
 	return c.report, err

@@ -15,7 +15,10 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
-const day = 24 * time.Hour
+const (
+	day             = 24 * time.Hour
+	policyChangeKey = "latest"
+)
 
 type versionRecord = metadata.Record[metadata.Version]
 
@@ -24,20 +27,31 @@ func (s *Service) SetPolicy(ctx context.Context, policy protocol.RetentionPolicy
 	if err := protocol.ValidateRepository(strings.TrimSuffix(policy.Pattern, "/*")); err != nil && policy.Pattern != "*" {
 		return protocol.Empty{}, protocol.Errorf(protocol.CodeInvalid, "invalid pattern: expected REPOSITORY, PREFIX/* or *: %w", err)
 	}
-	_, err := s.metadata.Commit(ctx, metadata.Transaction{Then: []metadata.Operation{s.policies.Put(policy.Pattern, policy)}})
-	return protocol.Empty{}, err
+	return metadata.ApplyRequest(ctx, s.metadata, func(transaction *metadata.Transaction) (protocol.Empty, error) {
+		s.appendPolicyWrite(transaction, s.policies.Put(policy.Pattern, policy))
+		return protocol.Empty{}, nil
+	})
 }
 
 func (s *Service) deletePolicy(ctx context.Context, pattern string) (protocol.Empty, error) {
-	record, err := s.policies.Get(ctx, pattern)
-	if err != nil {
+	return metadata.ApplyRequest(ctx, s.metadata, func(transaction *metadata.Transaction) (protocol.Empty, error) {
+		record, err := s.policies.Get(ctx, pattern)
+		if err == nil && !record.Exists() {
+			err = protocol.Errorf(protocol.CodeNotFound, "no retention policy has the pattern %q", pattern)
+		}
+		transaction.If = append(transaction.If, s.policies.IfUnchanged(record))
+		s.appendPolicyWrite(transaction, s.policies.Delete(pattern))
 		return protocol.Empty{}, err
-	}
-	if !record.Exists() {
-		return protocol.Empty{}, protocol.Errorf(protocol.CodeNotFound, "no retention policy has the pattern %q", pattern)
-	}
-	_, err = s.metadata.Commit(ctx, metadata.Transaction{Then: []metadata.Operation{s.policies.Delete(pattern)}})
-	return protocol.Empty{}, err
+	})
+}
+
+// getPolicyChangeTable holds one record, under policyChangeKey, which every write of a policy rewrites.
+func (s *Service) getPolicyChangeTable() *metadata.Table[protocol.Empty] {
+	return metadata.NewTable[protocol.Empty](s.metadata, "retention-change")
+}
+
+func (s *Service) appendPolicyWrite(transaction *metadata.Transaction, write metadata.Operation) {
+	transaction.Then = append(transaction.Then, write, s.getPolicyChangeTable().Put(policyChangeKey, protocol.Empty{}))
 }
 
 func (s *Service) listPolicies(ctx context.Context, _ protocol.Empty) ([]protocol.RetentionPolicy, error) {
@@ -143,14 +157,26 @@ func (s *Service) readRetentionInput(ctx context.Context) (retentionInput, error
 	return input, err
 }
 
+// applyRetention starts again if a policy, or a version that it is about to delete, has changed.
 func (c *collection) applyRetention(ctx context.Context) error {
+	_, err := metadata.RetryOnConflict(func() (protocol.Empty, error) {
+		change, err := c.getPolicyChangeTable().Get(ctx, policyChangeKey)
+		if err == nil {
+			err = c.deleteExpiredVersions(ctx, c.getPolicyChangeTable().IfUnchanged(change))
+		}
+		return protocol.Empty{}, err
+	})
+	return err
+}
+
+func (c *collection) deleteExpiredVersions(ctx context.Context, hasSamePolicies metadata.Condition) error {
 	input, err := c.readRetentionInput(ctx)
 	if err != nil {
 		return err
 	}
 	expired, err := input.selectExpired()
 	if err == nil && !c.request.IsDryRun {
-		expired, err = DeleteUnchanged(ctx, c.metadata, c.metadata.Versions(), expired)
+		expired, err = DeleteUnchanged(ctx, c.metadata, c.metadata.Versions(), expired, hasSamePolicies)
 	}
 
 	for _, record := range expired {

@@ -94,11 +94,13 @@ func (s *Service) updateSchedule(ctx context.Context, interval *time.Duration) (
 		return protocol.CollectionSchedule{}, err
 	}
 
-	updated, err := s.schedules.Update(ctx, scheduleKey, func(current schedule) schedule {
-		if interval != nil {
-			current.Interval, current.NextUnixTime, current.StartUptime = *interval, time.Now().Add(*interval).Unix(), uptime
-		}
-		return current
+	if interval == nil {
+		record, err := s.schedules.Get(ctx, scheduleKey)
+		return record.Value.convertToWallClock(uptime), err
+	}
+	updated, err := s.schedules.UpdateOnce(ctx, scheduleKey, func(current schedule) (schedule, error) {
+		current.Interval, current.NextUnixTime, current.StartUptime = *interval, time.Now().Add(*interval).Unix(), uptime
+		return current, nil
 	})
 	return updated.convertToWallClock(uptime), err
 }

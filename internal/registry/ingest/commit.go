@@ -43,13 +43,9 @@ func (s *Service) validateAndCommit(ctx context.Context, request protocol.Commit
 	if err != nil {
 		return record, err
 	}
-	if !request.IsForced {
-		if err := s.PlatformGuard.CheckTagMove(ctx, request.Target, version.content); err != nil {
-			return record, err
-		}
-	}
 
 	commit := metadata.VersionCommit{RequestID: request.RequestID, Repository: request.Target.Repository, Tag: request.Target.Tag, Content: version.content, Layers: request.Layers}
+	commit.Guards = s.PlatformGuard.SelectGuards(request.IsForced)
 	for {
 		confirmation, err := s.confirmObjects(ctx, version)
 		if err != nil {

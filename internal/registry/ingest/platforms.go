@@ -10,7 +10,7 @@ import (
 )
 
 // PlatformGuard refuses a tag move that would stall robots: one that drops a platform which followers of the tag use.
-// It reads outside of the move's transaction, because it prevents a mistake and protects no invariant.
+// The followers are no condition of the move's transaction, because it prevents a mistake and protects no invariant.
 type PlatformGuard struct {
 	Metadata              *metadata.Store
 	ListFollowerPlatforms func(ctx context.Context, tag protocol.Reference) ([]string, error)
@@ -44,16 +44,15 @@ func (g *PlatformGuard) CheckTagMove(ctx context.Context, tag protocol.Reference
 
 // SetTag implements protocol.SetTag.
 func (g *PlatformGuard) SetTag(ctx context.Context, request protocol.SetTagRequest) (protocol.TagRecord, error) {
-	if !request.IsForced {
-		source, err := g.Metadata.Resolve(ctx, request.Source)
-		if err == nil {
-			err = g.CheckTagMove(ctx, request.Target, source.Version)
-		}
-		if ignoreNotFound(err) != nil { // A repeated request succeeds even if its source has been deleted since.
-			return protocol.TagRecord{}, err
-		}
+	return g.Metadata.SetTag(ctx, request, g.SelectGuards(request.IsForced)...)
+}
+
+// SelectGuards returns the guards of a write: CheckTagMove, unless isForced.
+func (g *PlatformGuard) SelectGuards(isForced bool) []metadata.TagGuard {
+	if isForced {
+		return nil
 	}
-	return g.Metadata.SetTag(ctx, request)
+	return []metadata.TagGuard{g.CheckTagMove}
 }
 
 func servesPlatform(version *manifest.Version, platform string) bool {

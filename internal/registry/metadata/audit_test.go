@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
 )
@@ -17,7 +16,7 @@ func TestAuditHasCommittedChangesWithinALimitForEachScope(t *testing.T) {
 	store := metadatatest.NewStore(t)
 	table := metadata.NewTable[int](store, "retention")
 	for index, scope := range []protocol.Scope{protocol.ScopeAdmin, protocol.ScopePush, protocol.ScopePush, protocol.ScopePush} {
-		ctx := access.WithPrincipal(t.Context(), access.Principal{Scope: scope, TokenID: "token"})
+		ctx := createCaller(t, store, protocol.GenerateToken(), protocol.CreateTokenRequest{Scope: scope})
 		_, err := table.CompareAndPut(ctx, fmt.Sprint(index), 0, index)
 		require.NoError(t, err)
 		_, err = table.CompareAndPut(ctx, fmt.Sprint(index), 0, -1)

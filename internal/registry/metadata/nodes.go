@@ -58,36 +58,41 @@ func (s *Store) ListNodes(ctx context.Context) ([]Node, error) {
 }
 
 // UpdateNodes atomically replaces the list of nodes with the result of modify, which may be called several times.
+// It calls ApplyRequest.
 func (s *Store) UpdateNodes(ctx context.Context, modify func([]Node) ([]Node, error)) error {
-	const changeCountKey = "node-changes"
-	_, err := RetryOnConflict(func() (int64, error) {
-		var transaction Transaction
-		changeCount, countErr := getForUpdate(ctx, &transaction, s.counters, changeCountKey)
-		previous, listErr := s.ListNodes(ctx)
-		if err := errors.Join(countErr, listErr); err != nil {
-			return 0, err
-		}
-		nodes, err := modify(slices.Clone(previous))
-		if err != nil || slices.Equal(previous, nodes) {
-			return 0, err
-		}
-		transaction.Then = []Operation{s.counters.Put(changeCountKey, changeCount.Value+1)}
-		for _, node := range nodes {
-			if !slices.Contains(previous, node) {
-				if _, err := getForUpdate(ctx, &transaction, s.nodes, node.Name); err != nil {
-					return 0, err
-				}
-				transaction.Then = append(transaction.Then, s.nodes.Put(node.Name, node))
-			}
-		}
-		for _, node := range previous {
-			if _, isKept := FindNode(nodes, node.Name); !isKept {
-				transaction.Then = append(transaction.Then, s.nodes.Delete(node.Name))
-			}
-		}
-		return s.commitTransaction(ctx, transaction) // An unfinished restore must not keep a node from starting.
+	_, err := ApplyRequest(ctx, s, func(transaction *Transaction) (protocol.Empty, error) {
+		transaction.ignoresRestore = true // An unfinished restore must not keep a node from starting.
+		return protocol.Empty{}, s.prepareNodeUpdate(ctx, transaction, modify)
 	})
 	return err
+}
+
+func (s *Store) prepareNodeUpdate(ctx context.Context, transaction *Transaction, modify func([]Node) ([]Node, error)) error {
+	const changeCountKey = "node-changes"
+	changeCount, countErr := getForUpdate(ctx, transaction, s.counters, changeCountKey)
+	previous, listErr := s.ListNodes(ctx)
+	if err := errors.Join(countErr, listErr); err != nil {
+		return err
+	}
+	nodes, err := modify(slices.Clone(previous))
+	if err != nil || slices.Equal(previous, nodes) {
+		return err
+	}
+	transaction.Then = []Operation{s.counters.Put(changeCountKey, changeCount.Value+1)}
+	for _, node := range nodes {
+		if !slices.Contains(previous, node) {
+			if _, err := getForUpdate(ctx, transaction, s.nodes, node.Name); err != nil {
+				return err
+			}
+			transaction.Then = append(transaction.Then, s.nodes.Put(node.Name, node))
+		}
+	}
+	for _, node := range previous {
+		if _, isKept := FindNode(nodes, node.Name); !isKept {
+			transaction.Then = append(transaction.Then, s.nodes.Delete(node.Name))
+		}
+	}
+	return nil
 }
 
 // FollowNodes calls apply with the list of nodes, now and after each change, until the store closes.

@@ -9,41 +9,58 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// RevokeRobot implements protocol.RevokeRobot. Repeating it is safe: site tokens are revoked only together with
-// the robot, so those that were created afterwards stay valid.
+// RevokeRobot implements protocol.RevokeRobot. It revokes the site's tokens once for each robot, so that those which
+// were created afterwards stay valid if it is repeated.
 func (s *Store) RevokeRobot(ctx context.Context, request protocol.RobotRequest) ([]protocol.TokenInfo, error) {
-	robot, err := s.getRobotForUpdate(ctx, &Transaction{}, request)
-	if err != nil {
-		return nil, err
-	}
-
-	revoked := selectTokensToRevoke(s.tokenMirror.List(), robot.Value)
-	for index, token := range revoked {
-		if err := s.RevokeToken(ctx, protocol.RevokeTokenRequest{ID: token.ID}); err != nil {
+	committed := []protocol.TokenInfo{}
+	return ApplyRequest(ctx, s, func(transaction *Transaction) ([]protocol.TokenInfo, error) {
+		robot, err := s.getRobotForUpdate(ctx, transaction, request)
+		if err != nil {
 			return nil, err
 		}
-		revoked[index].IsRevoked = true
+
+		// Each transaction revokes only as many tokens as its audit entry can name.
+		transaction.ignoresRestore = true
+		tokens := selectTokensToRevoke(s.tokenMirror.List(), robot.Value)
+		for ; len(tokens) > maxAuditChangeCount; tokens = tokens[maxAuditChangeCount:] {
+			batch := Transaction{If: slices.Clone(transaction.If)}
+			revoked := s.appendRobotRevocations(&batch, tokens[:maxAuditChangeCount], false)
+			if _, err := s.Commit(ctx, batch); err != nil {
+				return nil, err
+			}
+			committed = append(committed, revoked...)
+		}
+		return append(committed, s.appendRobotRevocations(transaction, tokens, true)...), nil
+	})
+}
+
+// appendRobotRevocations adds the revocation of a batch of selectTokensToRevoke to transaction.
+func (s *Store) appendRobotRevocations(transaction *Transaction, tokens []Record[tokenState], isLastBatch bool) (revoked []protocol.TokenInfo) {
+	for _, token := range tokens {
+		token.Value.Info.IsRevoked, token.Value.AreSiteTokensRevoked = true, isLastBatch && !token.Value.RobotKey.IsZero()
+		transaction.If, transaction.Then = append(transaction.If, s.tokens.IfUnchanged(token)), append(transaction.Then, s.tokens.Put(token.Key, token.Value))
+		revoked = append(revoked, token.Value.Info)
 	}
-	return revoked, nil
+	return revoked
 }
 
 // selectTokensToRevoke puts the robot's own tokens last, so that an interrupted revocation is completed by a retry.
-// They include retired ones, so that the robot's former sites refuse its certificates too.
-func selectTokensToRevoke(tokens []Record[tokenState], robot Robot) []protocol.TokenInfo {
-	var siteTokens, robotTokens []protocol.TokenInfo
+// They include retired ones, so that the robot's former sites refuse its certificates too, and those that RevokeToken
+// has revoked without the site's tokens.
+func selectTokensToRevoke(tokens []Record[tokenState], robot Robot) []Record[tokenState] {
+	var siteTokens, robotTokens []Record[tokenState]
 	key := object.ComputeDigest(robot.PublicKey)
 	for _, record := range tokens {
 		switch token := record.Value; {
-		case token.Info.IsRevoked:
 		case token.RobotKey == key:
-			robotTokens = append(robotTokens, token.Info)
-		case token.RobotKey.IsZero() && token.Info.Site == robot.Site:
-			siteTokens = append(siteTokens, token.Info)
+			robotTokens = append(robotTokens, record)
+		case token.RobotKey.IsZero() && token.Info.Site == robot.Site && !token.Info.IsRevoked:
+			siteTokens = append(siteTokens, record)
 		}
 	}
 
-	if len(robotTokens) == 0 {
-		return []protocol.TokenInfo{}
+	if slices.ContainsFunc(robotTokens, func(token Record[tokenState]) bool { return token.Value.AreSiteTokensRevoked }) {
+		return slices.DeleteFunc(robotTokens, func(token Record[tokenState]) bool { return token.Value.Info.IsRevoked })
 	}
 	return append(siteTokens, robotTokens...)
 }
@@ -100,10 +117,13 @@ func (s *Store) repeatRevocation(ctx context.Context, token tokenState) error {
 
 	token.Info.IsRevoked = true
 	_, err := RetryOnConflict(func() (int64, error) {
-		if err := s.RevokeToken(ctx, protocol.RevokeTokenRequest{ID: token.Info.ID}); !protocol.HasCode(err, protocol.CodeNotFound) {
+		var transaction Transaction
+		if err := s.prepareRevocation(ctx, &transaction, token.Info.ID); protocol.HasCode(err, protocol.CodeNotFound) {
+			transaction.Then = append(transaction.Then, s.tokens.Put(token.Info.ID, token))
+		} else if err != nil {
 			return 0, err
 		}
-		return s.tokens.CompareAndPut(ctx, token.Info.ID, 0, token)
+		return s.Commit(ctx, transaction)
 	})
 	if protocol.HasCode(err, protocol.CodeConflict) {
 		s.logger.Warn("a revoked admin token is valid again because the backup has no other: create one, and revoke this one", "token_id", token.Info.ID)

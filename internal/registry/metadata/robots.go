@@ -65,24 +65,29 @@ func formatRobotKey(site, name string) string { return site + "/" + name }
 // replaces those with the same key and, for a new store, those with the same store location. If another active
 // robot holds the name, the name gets a suffix.
 func (s *Store) EnrollRobot(ctx context.Context, siteToken protocol.TokenInfo, request protocol.EnrollRequest) (robot Robot, token string, err error) {
-	_, err = RetryOnConflict(func() (int64, error) {
+	token, err = RetryOnConflict(func() (string, error) {
 		var transaction Transaction
 		robot = NewRobot(siteToken.Site, request)
 		robot.Repositories = siteToken.Repositories
 		predecessors, err := s.listPredecessors(ctx, robot, request.IsNewStore)
 		if err != nil {
-			return 0, err
+			return "", err
 		}
 		if robot.Name, err = s.chooseRobotName(ctx, &transaction, robot, predecessors); err != nil {
-			return 0, err
+			return "", err
 		}
 
-		token = s.deriveRobotToken(robot, request.TokenSeed)
+		token := s.deriveRobotToken(robot, request.TokenSeed)
 		state, err := s.getRobotToken(ctx, &transaction, robot, protocol.HashToken(token))
 		if err != nil {
-			return 0, err
+			return "", err
 		}
-		return s.commitEnrollment(ctx, transaction, &robot, state.Value, predecessors)
+		isDuplicate, err := s.commitEnrollment(ctx, transaction, &robot, state.Value, predecessors)
+		if isDuplicate && (!state.Exists() || state.Value.IsRetired) {
+			// The enrollment was replaced, or a node with another signing key derived its token, or it followed the reads above.
+			return "", protocol.Errorf(protocol.CodeUnavailable, "another attempt of this request has enrolled robot %s", robot.Name)
+		}
+		return token, err
 	})
 	return robot, token, err
 }
@@ -152,8 +157,9 @@ func (s *Store) getRobotToken(ctx context.Context, transaction *Transaction, rob
 	return record, nil
 }
 
-// commitEnrollment commits transaction with the writes that make robot and token replace predecessors.
-func (s *Store) commitEnrollment(ctx context.Context, transaction Transaction, robot *Robot, token tokenState, predecessors []Record[Robot]) (int64, error) {
+// commitEnrollment commits transaction with the writes that make robot and token replace predecessors, unless
+// the request of ctx is a duplicate.
+func (s *Store) commitEnrollment(ctx context.Context, transaction Transaction, robot *Robot, token tokenState, predecessors []Record[Robot]) (isDuplicate bool, err error) {
 	key := formatRobotKey(robot.Site, robot.Name)
 	robot.TokenID, token.IsRetired, token.Info.Repositories = token.Info.ID, false, robot.Repositories
 
@@ -169,23 +175,25 @@ func (s *Store) commitEnrollment(ctx context.Context, transaction Transaction, r
 			transaction.Then = append(transaction.Then, s.robots.Delete(predecessor.Key))
 		}
 		if predecessor.Value.TokenID != robot.TokenID {
-			if err := s.retireToken(ctx, &transaction, predecessor.Value.TokenID); err != nil {
-				return 0, err
+			if isRevoked, err := s.retireToken(ctx, &transaction, predecessor.Value.TokenID); err != nil {
+				return false, err
+			} else if isRevoked && robot.hasKeyOf(predecessor.Value) { // The revocation followed listPredecessors.
+				return false, newRevokedError(*robot)
 			}
 		}
 	}
 
 	transaction.Then = append(transaction.Then, s.tokens.Put(robot.TokenID, token), s.robots.Put(key, *robot))
-	return s.Commit(ctx, transaction)
+	return s.commitRobotRequest(ctx, transaction, *robot)
 }
 
-func (s *Store) retireToken(ctx context.Context, transaction *Transaction, id string) error {
+func (s *Store) retireToken(ctx context.Context, transaction *Transaction, id string) (isRevoked bool, err error) {
 	token, err := getForUpdate(ctx, transaction, s.tokens, id)
 	if token.Exists() && !token.Value.isDisabled() {
 		token.Value.IsRetired = true
 		transaction.Then = append(transaction.Then, s.tokens.Put(id, token.Value))
 	}
-	return err
+	return token.Value.Info.IsRevoked, err
 }
 
 // ConfirmRobot makes robot and its token the only enrollment of its key, and returns that. The key must hold the name
@@ -214,7 +222,9 @@ func (s *Store) ConfirmRobot(ctx context.Context, robot Robot, tokenHash object.
 		confirmed, isRegistered := robot, token.Exists() && holder.Value.hasKeyOf(robot)
 		switch {
 		case isRegistered && !token.Value.IsRetired && !holder.Value.IsRemoved && len(predecessors) == 1:
-			return holder.Value, nil
+			transaction.ignoresRestore = true
+			_, err = s.commitRobotRequest(ctx, transaction, robot)
+			return holder.Value, err
 		case isRegistered:
 			confirmed.Address, confirmed.Repositories = holder.Value.Address, holder.Value.Repositories
 		case !isCertified || !hasLostWrites:
@@ -243,21 +253,18 @@ func (s *Store) ReadmitRobot(ctx context.Context, request protocol.RobotRequest)
 }
 
 func (s *Store) setRobotRemoved(ctx context.Context, request protocol.RobotRequest, isRemoved bool) error {
-	_, err := RetryOnConflict(func() (int64, error) {
-		var transaction Transaction
-		robot, err := s.getRobotForUpdate(ctx, &transaction, request)
+	_, err := ApplyRequest(ctx, s, func(transaction *Transaction) (protocol.Empty, error) {
+		robot, err := s.getRobotForUpdate(ctx, transaction, request)
 		if err != nil || robot.Value.IsRemoved == isRemoved {
-			return 0, err
+			return protocol.Empty{}, err
 		}
 		if isRemoved {
-			if err := s.retireToken(ctx, &transaction, robot.Value.TokenID); err != nil {
-				return 0, err
-			}
+			_, err = s.retireToken(ctx, transaction, robot.Value.TokenID)
 		}
 
 		robot.Value.IsRemoved = isRemoved
 		transaction.Then = append(transaction.Then, s.robots.Put(robot.Key, robot.Value))
-		return s.Commit(ctx, transaction)
+		return protocol.Empty{}, err
 	})
 	return err
 }

@@ -3,7 +3,6 @@ package metadata
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -40,60 +39,66 @@ func (s *Store) GetTag(ctx context.Context, reference protocol.Reference) (proto
 	return state.Event, err
 }
 
+// A RolloutModifier sets the version and rollout of event, which is the tag's latest. source is the version that
+// protocol.RolloutChange.Source names, or zero. It may be called several times.
+type RolloutModifier func(event *protocol.TagEvent, source object.Digest) error
+
 // ChangeRollout atomically replaces the version and rollout of change.Tag with those that modify sets, at a new
-// sequence. modify receives the version that change.Source names, or zero, and may be called several times.
-func (s *Store) ChangeRollout(ctx context.Context, change protocol.RolloutChange, modify func(event *protocol.TagEvent, source object.Digest) error) (protocol.TagRecord, error) {
+// sequence. guards must allow the version that the change gives to further sites.
+func (s *Store) ChangeRollout(ctx context.Context, change protocol.RolloutChange, modify RolloutModifier, guards ...TagGuard) (protocol.TagRecord, error) {
 	if err := requireTag(change.Tag); err != nil {
 		return protocol.TagRecord{}, err
 	}
-	return s.applyOnce(ctx, change.RequestID, func(transaction *Transaction) (record protocol.TagRecord, err error) {
+	return applyOnce(ctx, s, change.RequestID, func(transaction *Transaction) (record protocol.TagRecord, err error) {
 		current, err := s.getLiveTagForUpdate(ctx, transaction, change.Tag)
+		if err == nil && change.Action != protocol.RolloutPause {
+			err = checkRolloutProtection(ctx, current.Event)
+		}
 		if err != nil {
 			return record, err
 		}
-		if change.Action != protocol.RolloutPause {
-			if err := checkRolloutProtection(ctx, current.Event); err != nil {
-				return record, err
-			}
+		next, err := s.buildRolloutChange(ctx, transaction, current, change, modify, guards)
+		if err != nil {
+			return record, err
 		}
-
 		transaction.auditPrefix = strings.TrimSpace(fmt.Sprint(change.Action, " ", strings.Join(change.Sites, ","))) + ": "
-		contents := map[string][]byte{current.Event.Version.Hex(): current.Resolution.Version}
-		maps.Copy(contents, current.OverrideVersions)
-		addVersion := func(reference protocol.Reference) (protocol.TagRecord, error) {
-			added, err := s.prepareVersionCopy(ctx, transaction, reference, VersionCommit{Repository: change.Tag.Repository})
-			contents[added.record.Version.Hex()] = added.content
-			return added.record, err
-		}
-		if change.Source != (protocol.Reference{}) {
-			if record, err = addVersion(change.Source); err != nil {
-				return record, err
-			}
-			if err := checkReplacementIsRunnable(change.Tag, current, contents[record.Version.Hex()]); err != nil {
-				return record, err
-			}
-		}
-		event := current.Event
-		event.Sequence = event.GetLastSequence() + 1
-		if err = modify(&event, record.Version); err == nil && contents[event.Version.Hex()] == nil {
-			_, err = addVersion(protocol.Reference{Repository: event.Repository, Digest: event.Version})
-			if protocol.HasCode(err, protocol.CodeNotFound) {
-				return record, protocol.Errorf(protocol.CodeNotFound, "the previous version %s of %s was deleted: push it again, or select another with 'wisp tag set'", event.Version, change.Tag)
-			}
-		}
-		event = current.deriveSequences(event)
-		if !change.Action.ChangesPins() && !event.Rollout.Candidate.IsZero() && access.GetPrincipal(ctx).Scope == protocol.ScopeAdmin {
-			event.Rollout.IsProtected = true
-		}
-		if change.Action == protocol.RolloutRollBack || change.Action == protocol.RolloutPause || change.Action == protocol.RolloutPin {
-			event.RollbackSequence = event.Sequence
-		}
-		resolution := protocol.Resolution{Record: protocol.Sign(s.signer, event.TagRecord), Version: contents[event.Version.Hex()]}
-		overrides := event.Rollout.ListVersions()
-		maps.DeleteFunc(contents, func(_ string, content []byte) bool { return !slices.Contains(overrides, object.ComputeDigest(content)) })
-		s.appendTagWrites(ctx, transaction, tagState{Event: event, Resolution: resolution, OverrideVersions: contents, EarlierVersions: current.listNamedVersions(), Owner: current.deriveOwner(ctx)})
-		return event.TagRecord, err
+		return s.prepareTagChange(ctx, transaction, current, next)
 	})
+}
+
+// buildRolloutChange applies modify to current. It adds the record of the source, or of the earlier version that modify
+// selects, to transaction.
+func (s *Store) buildRolloutChange(ctx context.Context, transaction *Transaction, current tagState, change protocol.RolloutChange, modify RolloutModifier, guards []TagGuard) (_ tagChange, err error) {
+	var added copiedVersion
+	addVersion := func(reference protocol.Reference) (err error) {
+		if added, err = s.prepareVersionCopy(ctx, transaction, reference, VersionCommit{Repository: change.Tag.Repository}); err != nil {
+			return err
+		}
+		return checkReplacement(ctx, change.Tag, current, added.content, guards)
+	}
+	if candidate := current.Event.Rollout.Candidate; change.Action == protocol.RolloutExpand && !candidate.IsZero() {
+		err = checkReplacement(ctx, change.Tag, current, current.findContent(candidate), guards)
+	} else if change.Source != (protocol.Reference{}) {
+		err = addVersion(change.Source)
+	}
+	if err != nil {
+		return tagChange{}, err
+	}
+
+	event := current.Event
+	if err := modify(&event, added.record.Version); err != nil {
+		return tagChange{}, err
+	}
+	if !slices.Contains([]object.Digest{current.Event.Version, current.Event.Rollout.Candidate, added.record.Version}, event.Version) {
+		err = addVersion(protocol.Reference{Repository: event.Repository, Digest: event.Version})
+		if protocol.HasCode(err, protocol.CodeNotFound) {
+			err = protocol.Errorf(protocol.CodeNotFound, "the previous version %s of %s was deleted: push it again, or select another with 'wisp tag set'", event.Version, change.Tag)
+		}
+	}
+	if !change.Action.ChangesPins() && !event.Rollout.Candidate.IsZero() && access.GetPrincipal(ctx).Scope == protocol.ScopeAdmin {
+		event.Rollout.IsProtected = true
+	}
+	return tagChange{event: event, action: change.Action, addedVersion: added.content}, err
 }
 
 // SyncTags makes GetCachedTag reflect every change that completed before the call.

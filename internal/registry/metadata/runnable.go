@@ -1,9 +1,25 @@
 package metadata
 
 import (
+	"context"
+
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
+
+// A TagGuard fails if the robots that follow tag must not get encodedVersion. It runs while the write is prepared, so
+// its refusal is recorded, and a request that has been applied is not refused.
+type TagGuard func(ctx context.Context, tag protocol.Reference, encodedVersion []byte) error
+
+// checkReplacement applies checkReplacementIsRunnable and guards.
+func checkReplacement(ctx context.Context, tag protocol.Reference, current tagState, replacement []byte, guards []TagGuard) error {
+	for _, guard := range guards {
+		if err := guard(ctx, tag, replacement); err != nil {
+			return err
+		}
+	}
+	return checkReplacementIsRunnable(tag, current, replacement)
+}
 
 // checkReplacementIsRunnable refuses to give an artifact to the robots that follow tag. replacement is an encoded version.
 func checkReplacementIsRunnable(tag protocol.Reference, current tagState, replacement []byte) error {

@@ -122,13 +122,13 @@ func (s *Store) checkQuorum() {
 
 // SetTag atomically points a tag at the version that another reference names. It needs no generation
 // check: the source version exists at the commit, so its objects are live.
-func (s *Store) SetTag(ctx context.Context, request protocol.SetTagRequest) (protocol.TagRecord, error) {
+func (s *Store) SetTag(ctx context.Context, request protocol.SetTagRequest, guards ...TagGuard) (protocol.TagRecord, error) {
 	if err := requireTag(request.Target); err != nil {
 		return protocol.TagRecord{}, err
 	}
-	return s.applyOnce(ctx, request.RequestID, func(transaction *Transaction) (protocol.TagRecord, error) {
+	return applyOnce(ctx, s, request.RequestID, func(transaction *Transaction) (protocol.TagRecord, error) {
 		copied, err := s.prepareVersionCopy(ctx, transaction, request.Source, VersionCommit{
-			Repository: request.Target.Repository, Tag: request.Target.Tag, IfSequence: request.IfSequence,
+			Repository: request.Target.Repository, Tag: request.Target.Tag, IfSequence: request.IfSequence, Guards: guards,
 		})
 		return copied.record, err
 	})
@@ -151,7 +151,11 @@ func (s *Store) prepareVersionCopy(ctx context.Context, transaction *Transaction
 	if err != nil {
 		return copiedVersion{}, err
 	}
-	if !source.IsTag() && original.Exists() {
+	if !original.Exists() {
+		transaction.If = append(transaction.If, hasSameValue)
+		return copiedVersion{}, protocol.Errorf(protocol.CodeNotFound, "%s names the deleted version %s: push it again, or select another", source, original.Key)
+	}
+	if !source.IsTag() {
 		transaction.If = append(transaction.If[:conditionCount], hasSameValue)
 	}
 	commit.Layers = original.Value.Layers
@@ -180,27 +184,11 @@ func (s *Store) prepareTagUpdate(ctx context.Context, transaction *Transaction, 
 	if err := checkRolloutProtection(ctx, current.Value.Event); err != nil {
 		return record, err
 	}
-	if err := checkReplacementIsRunnable(record.Reference(), current.Value, commit.Content); err != nil {
+	if err := checkReplacement(ctx, record.Reference(), current.Value, commit.Content, commit.Guards); err != nil {
 		return record, err
 	}
-	floor, err := getForUpdate(ctx, transaction, s.counters, counterFloorKey)
-	if err != nil {
-		return record, err
-	}
-	record.Sequence = max(current.Value.Event.GetLastSequence(), floor.Value) + 1
-	if record.Version == current.Value.Event.GetNewestVersion() {
-		record.RetrySequence = record.Sequence
-	}
-	event := current.Value.deriveSequences(protocol.TagEvent{TagRecord: record, Rollout: protocol.Rollout{Pins: current.Value.Event.Rollout.Pins}})
-	record = event.TagRecord
-	s.appendTagWrites(ctx, transaction, tagState{
-		Owner:            current.Value.deriveOwner(ctx),
-		EarlierVersions:  current.Value.listNamedVersions(),
-		Event:            event,
-		OverrideVersions: current.Value.OverrideVersions,
-		Resolution:       protocol.Resolution{Record: protocol.Sign(s.signer, record), Version: commit.Content},
-	})
-	return record, nil
+	event := protocol.TagEvent{TagRecord: record, Rollout: protocol.Rollout{Pins: current.Value.Event.Rollout.Pins}}
+	return s.prepareTagChange(ctx, transaction, current.Value, tagChange{event: event, addedVersion: commit.Content})
 }
 
 // DeleteTag deletes a tag. Its version, its history and its sequence remain.
@@ -208,7 +196,7 @@ func (s *Store) DeleteTag(ctx context.Context, request protocol.DeleteRequest) e
 	if err := requireTag(request.Reference); err != nil {
 		return err
 	}
-	_, err := s.applyOnce(ctx, request.RequestID, func(transaction *Transaction) (protocol.TagRecord, error) {
+	_, err := applyOnce(ctx, s, request.RequestID, func(transaction *Transaction) (protocol.TagRecord, error) {
 		current, err := s.getLiveTagForUpdate(ctx, transaction, request.Reference)
 		if !current.Event.Rollout.IsZero() {
 			err = protocol.Errorf(protocol.CodeConflict, "tag %s has a staged rollout or pinned sites: roll back and unpin first", request.Reference)

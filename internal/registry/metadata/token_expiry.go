@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/object"
 )
 
 const (
@@ -26,6 +27,19 @@ func (s *Store) getTime() time.Time {
 
 func (s *Store) isExpired(token tokenState) bool {
 	return token.Info.ExpiryTime != 0 && s.getTime().Unix() >= token.Info.ExpiryTime
+}
+
+// recordExpiry sets IsExpiryObserved if the token with hash has expired.
+func (s *Store) recordExpiry(ctx context.Context, hash object.Digest) error {
+	token := s.tokenMirror.Get(getTokenID(hash))
+	if token.Value.Hash != hash || token.Value.IsExpiryObserved || !s.isExpired(token.Value) {
+		return nil
+	}
+	token.Value.IsExpiryObserved = true
+	if _, err := s.tokens.CompareAndPut(ctx, token.Key, token.Revision, token.Value); !errors.Is(err, ErrConflict) {
+		return err
+	}
+	return nil // Another write has changed the revision.
 }
 
 // StartTokenPruning deletes expired tokens until the store closes.

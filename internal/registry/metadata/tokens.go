@@ -1,8 +1,8 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -26,7 +26,14 @@ type tokenState struct {
 	IsRetired bool `cbor:"4,keyasint,omitempty"`
 	// ExpiryUptime is Info.ExpiryTime as a result of GetUptime.
 	ExpiryUptime time.Duration `cbor:"5,keyasint,omitempty"`
+	// IsExpiryObserved is set before the first refusal of an expired token, which changes the record's revision and so
+	// rejects the token's delayed transactions. The clock alone decides whether the token is valid.
+	IsExpiryObserved bool `cbor:"10,keyasint,omitempty"`
+	// AreSiteTokensRevoked is set in a robot's token once RevokeRobot has finished.
+	AreSiteTokensRevoked bool `cbor:"11,keyasint,omitempty"`
 }
+
+var errUnknownToken = protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: the token is not valid for this registry")
 
 func (t tokenState) isDisabled() bool { return t.Info.IsRevoked || t.IsRetired }
 
@@ -41,6 +48,16 @@ func newTokenState(hash object.Digest, info protocol.TokenInfo) tokenState {
 func (s *Store) CreateToken(ctx context.Context, request protocol.CreateTokenRequest) (protocol.TokenInfo, error) {
 	if err := validateTokenRequest(request); err != nil {
 		return protocol.TokenInfo{}, err
+	}
+	return ApplyRequest(ctx, s, func(transaction *Transaction) (protocol.TokenInfo, error) {
+		transaction.ignoresRestore = true
+		return s.prepareTokenCreation(ctx, transaction, request)
+	})
+}
+
+func (s *Store) prepareTokenCreation(ctx context.Context, transaction *Transaction, request protocol.CreateTokenRequest) (protocol.TokenInfo, error) {
+	if existing, err := getForUpdate(ctx, transaction, s.tokens, getTokenID(request.Hash)); err != nil || existing.Exists() {
+		return existing.Value.Info, err
 	}
 	if len(request.Repositories) > 0 || request.Lifetime != 0 {
 		if err := s.RequireUpgradedNodes(ctx, Release2FormatVersion); err != nil {
@@ -57,11 +74,8 @@ func (s *Store) CreateToken(ctx context.Context, request protocol.CreateTokenReq
 		state.Info.ExpiryTime, state.ExpiryUptime = s.getTime().Add(request.Lifetime+time.Second-1).Unix(), uptime+request.Lifetime
 	}
 
-	if _, err := s.tokens.CompareAndPut(ctx, state.Info.ID, 0, state); !errors.Is(err, ErrConflict) {
-		return state.Info, err
-	}
-	existing, err := s.tokens.Get(ctx, state.Info.ID)
-	return existing.Value.Info, err
+	transaction.Then = append(transaction.Then, s.tokens.Put(state.Info.ID, state))
+	return state.Info, nil
 }
 
 func validateTokenRequest(request protocol.CreateTokenRequest) error {
@@ -94,24 +108,40 @@ func (s *Store) AuthenticateToken(ctx context.Context, token string) (protocol.T
 	if err := s.tokenMirror.Sync(ctx); err != nil {
 		return protocol.TokenInfo{}, err
 	}
-	return s.AuthenticateCachedToken(token)
+	info, refusal := s.AuthenticateCachedToken(token)
+	if refusal != nil {
+		return info, cmp.Or(s.recordExpiry(ctx, protocol.HashToken(token)), refusal)
+	}
+	return info, nil
 }
 
 // AuthenticateCachedToken is AuthenticateToken on this node's possibly stale state. It needs no quorum.
 func (s *Store) AuthenticateCachedToken(token string) (protocol.TokenInfo, error) {
 	hash := protocol.HashToken(token)
-	switch state := s.tokenMirror.Get(getTokenID(hash)).Value; {
-	case state.Hash != hash:
-		return protocol.TokenInfo{}, protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: the token is not valid for this registry")
+	state := s.tokenMirror.Get(getTokenID(hash)).Value
+	if state.Hash != hash {
+		return protocol.TokenInfo{}, errUnknownToken
+	}
+	if err := s.checkToken(state); err != nil {
+		return protocol.TokenInfo{}, err
+	}
+	return state.Info, nil
+}
+
+// checkToken fails with protocol.CodeUnauthenticated unless state is that of a valid token.
+func (s *Store) checkToken(state tokenState) error {
+	switch {
+	case state.Hash.IsZero():
+		return errUnknownToken
 	case state.Info.IsRevoked:
-		return protocol.TokenInfo{}, protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: token %s is revoked", state.Info.ID)
+		return protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: token %s is revoked", state.Info.ID)
 	case s.isExpired(state):
-		return protocol.TokenInfo{}, protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: token %s expired at %s",
+		return protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: token %s expired at %s",
 			state.Info.ID, time.Unix(state.Info.ExpiryTime, 0).UTC().Format(time.RFC3339))
 	case state.IsRetired:
-		return protocol.TokenInfo{}, protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: robot %s of site %s was removed or enrolled again", state.Info.Robot, state.Info.Site)
+		return protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: robot %s of site %s was removed or enrolled again", state.Info.Robot, state.Info.Site)
 	default:
-		return state.Info, nil
+		return nil
 	}
 }
 
@@ -139,26 +169,30 @@ func (s *Store) ListTokens(ctx context.Context) ([]protocol.TokenInfo, error) {
 
 // RevokeToken permanently disables a token. It refuses to revoke the last admin token.
 func (s *Store) RevokeToken(ctx context.Context, request protocol.RevokeTokenRequest) error {
-	_, err := RetryOnConflict(func() (int64, error) {
-		var transaction Transaction
-		token, err := getForUpdate(ctx, &transaction, s.tokens, request.ID)
-		if err != nil {
-			return 0, err
-		}
-		if !token.Exists() {
-			// The argument is truncated because it may be a token that was passed instead of its ID.
-			return 0, protocol.Errorf(protocol.CodeNotFound, "token with ID %.*q not found", protocol.TokenIDLength, request.ID)
-		}
-		if token.Value.Info.Scope == protocol.ScopeAdmin {
-			if err := s.requireOtherAdminToken(ctx, &transaction, request.ID); err != nil {
-				return 0, err
-			}
-		}
-		token.Value.Info.IsRevoked = true
-		transaction.Then = []Operation{s.tokens.Put(token.Key, token.Value)}
-		return s.Commit(ctx, transaction)
+	_, err := ApplyRequest(ctx, s, func(transaction *Transaction) (protocol.Empty, error) {
+		transaction.ignoresRestore = true
+		return protocol.Empty{}, s.prepareRevocation(ctx, transaction, request.ID)
 	})
 	return err
+}
+
+func (s *Store) prepareRevocation(ctx context.Context, transaction *Transaction, id string) error {
+	token, err := getForUpdate(ctx, transaction, s.tokens, id)
+	if err != nil {
+		return err
+	}
+	if !token.Exists() {
+		// The argument is truncated because it may be a token that was passed instead of its ID.
+		return protocol.Errorf(protocol.CodeNotFound, "token with ID %.*q not found", protocol.TokenIDLength, id)
+	}
+	if token.Value.Info.Scope == protocol.ScopeAdmin {
+		if err := s.requireOtherAdminToken(ctx, transaction, id); err != nil {
+			return err
+		}
+	}
+	token.Value.Info.IsRevoked = true
+	transaction.Then = append(transaction.Then, s.tokens.Put(token.Key, token.Value))
+	return nil
 }
 
 func (s *Store) requireOtherAdminToken(ctx context.Context, transaction *Transaction, id string) error {

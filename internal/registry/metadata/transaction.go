@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -10,6 +11,8 @@ import (
 	"strconv"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/wisp-registry/wisp/internal/registry/access"
 )
 
 // MaxTransactionSize limits the conditions of a transaction, and separately its operations. It fits
@@ -50,6 +53,8 @@ type Transaction struct {
 	Then []Operation
 	// auditPrefix starts the detail of each audited change.
 	auditPrefix string
+	// ignoresRestore lets the transaction commit during an unfinished restore.
+	ignoresRestore bool
 }
 
 // outcomeSlot is a key in which one transaction at a time records its ID and outcome. Each attempt
@@ -71,17 +76,43 @@ func newOutcomeSlots(keyPrefix string) chan *outcomeSlot {
 // Commit applies transaction at most once, also across leader elections, and returns the revision of
 // the records that it wrote. They are then durable on a majority. ErrConflict means that the
 // transaction has no effect, now or later. After any other error the outcome is unknown.
+//
+// The validity of the token of access.GetPrincipal is a further condition, so work that callers share needs a context
+// without a principal.
 func (s *Store) Commit(ctx context.Context, transaction Transaction) (int64, error) {
 	if size := max(len(transaction.If), len(transaction.Then)); size > MaxTransactionSize {
 		return 0, fmt.Errorf("transaction size %d exceeds the limit of %d", size, MaxTransactionSize)
 	}
-	if fence, isFenced := s.selectRestoreFence(ctx, transaction); isFenced {
+	if fence, isFenced := s.selectRestoreFence(ctx, transaction); isFenced && !transaction.ignoresRestore {
 		return s.commitFenced(ctx, transaction, fence)
 	}
 	return s.commitTransaction(ctx, transaction)
 }
 
+// commitTransaction makes the caller's token a condition, so that no delay lets a write commit after its revocation.
 func (s *Store) commitTransaction(ctx context.Context, transaction Transaction) (int64, error) {
+	tokenID := access.GetPrincipal(ctx).TokenID
+	if tokenID == "" {
+		return s.sendTransaction(ctx, transaction)
+	}
+	for {
+		token, authorized := s.tokenMirror.Get(tokenID), transaction
+		if err := s.checkToken(token.Value); err != nil {
+			return 0, err
+		}
+		authorized.If = append(slices.Clip(transaction.If), s.tokens.IfRevision(tokenID, token.Revision))
+		revision, err := s.sendTransaction(ctx, authorized)
+		if !errors.Is(err, ErrConflict) {
+			return revision, err
+		}
+		// Enrollments and restores rewrite valid tokens, which is no conflict for the caller.
+		if err := s.tokenMirror.Sync(AtRevision(ctx, 0)); err != nil || s.tokenMirror.Get(tokenID).Revision == token.Revision {
+			return 0, cmp.Or(err, ErrConflict)
+		}
+	}
+}
+
+func (s *Store) sendTransaction(ctx context.Context, transaction Transaction) (int64, error) {
 	var comparisons []clientv3.Cmp
 	for _, condition := range transaction.If {
 		comparisons = append(comparisons, condition.toComparison())

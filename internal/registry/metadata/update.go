@@ -23,3 +23,19 @@ func (t *Table[V]) Update(ctx context.Context, key string, modify func(V) V) (V,
 		return value, err
 	})
 }
+
+// UpdateOnce is Update through ApplyRequest. An error of modify refuses the request.
+func (t *Table[V]) UpdateOnce(ctx context.Context, key string, modify func(V) (V, error)) (V, error) {
+	return ApplyRequest(ctx, t.store, func(transaction *Transaction) (V, error) {
+		record, err := getForUpdate(ctx, transaction, t, key)
+		if err != nil {
+			return record.Value, err
+		}
+		original := protocol.Marshal(record.Value)
+		value, err := modify(record.Value)
+		if !bytes.Equal(original, protocol.Marshal(value)) {
+			transaction.Then = append(transaction.Then, t.Put(key, value))
+		}
+		return value, err
+	})
+}

@@ -77,6 +77,8 @@ type VersionCommit struct {
 	IfSequence *uint64
 	// Generation is the one at which every object of the version was in a live pack.
 	Generation Generation
+	// Guards must allow the move of Tag.
+	Guards []TagGuard
 }
 
 // Versions returns the table of versions, keyed by "repository@digest". Every tag write rewrites the
@@ -91,7 +93,7 @@ func (s *Store) DeletedVersions() *Table[Version] { return NewTable[Version](s, 
 // CommitVersion atomically stores a version and moves its tag, or fails with ErrGenerationChanged.
 // Without a tag, the result has sequence 0.
 func (s *Store) CommitVersion(ctx context.Context, commit VersionCommit) (protocol.TagRecord, error) {
-	return s.applyOnce(ctx, commit.RequestID, func(transaction *Transaction) (protocol.TagRecord, error) {
+	return applyOnce(ctx, s, commit.RequestID, func(transaction *Transaction) (protocol.TagRecord, error) {
 		generation, err := getForUpdate(ctx, transaction, s.generation, generationKey)
 		if err != nil {
 			return protocol.TagRecord{}, err
@@ -139,7 +141,7 @@ func (s *Store) prepareVersionCommit(ctx context.Context, transaction *Transacti
 
 // DeleteVersion deletes the version that reference names, unless a tag names it.
 func (s *Store) DeleteVersion(ctx context.Context, request protocol.DeleteRequest) error {
-	_, err := s.applyOnce(ctx, request.RequestID, func(transaction *Transaction) (protocol.TagRecord, error) {
+	_, err := applyOnce(ctx, s, request.RequestID, func(transaction *Transaction) (protocol.TagRecord, error) {
 		return protocol.TagRecord{}, s.prepareVersionDeletion(ctx, transaction, request.Reference)
 	})
 	return err

@@ -1,8 +1,14 @@
 package server
 
-import "slices"
+import (
+	"net/http"
+	"slices"
+)
 
 // ListRoutePatterns returns the pattern of every route that a started node serves.
 func (n *Node) ListRoutePatterns() []string {
 	return slices.Concat(n.startupRouter.ListPatterns(), n.services.Load().router.ListPatterns())
 }
+
+// GetServiceRouter returns a handler whose requests no revocation cancels, like those of a paused node.
+func (n *Node) GetServiceRouter() http.Handler { return n.serviceRouter.Load() }
