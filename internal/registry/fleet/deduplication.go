@@ -35,6 +35,6 @@ func (r siteRecord) Expand() {
 }
 
 func (r robotRecord) copySharedFields(source robotRecord) robotRecord {
-	r.State, r.PreviousVersions, r.Agent = source.State, source.PreviousVersions, source.Agent
+	r.State, r.PreviousVersions, r.ReplacedImages, r.Agent = source.State, source.PreviousVersions, source.ReplacedImages, source.Agent
 	return r
 }

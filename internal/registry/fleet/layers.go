@@ -22,13 +22,6 @@ func (s *Service) newLayerLookup(ctx context.Context) layerLookup {
 	}
 }
 
-func updatePreviousVersions(previous, before, after []protocol.Reference) []protocol.Reference {
-	replaced := slices.DeleteFunc(slices.Clone(before), func(version protocol.Reference) bool { return slices.Contains(after, version) })
-	return append(slices.DeleteFunc(slices.Clone(previous), func(old protocol.Reference) bool {
-		return slices.ContainsFunc(replaced, func(version protocol.Reference) bool { return version.Repository == old.Repository })
-	}), replaced...)
-}
-
 func listVersions(state protocol.RobotState) (versions []protocol.Reference) {
 	for _, image := range state.Images {
 		versions = append(versions, protocol.Reference{Repository: image.Reference.Repository, Digest: image.Digest})

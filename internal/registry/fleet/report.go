@@ -56,7 +56,7 @@ type robotRecord struct {
 	// through the session of its lease.
 	ContactTime    int64 `cbor:"3,keyasint,omitempty"`
 	LayerPullBytes int64 `cbor:"4,keyasint,omitempty"`
-	// PreviousVersions were replaced by the latest update of each repository. The robot still holds them.
+	// PreviousVersions were replaced by the latest update of each reference. The robot still holds them.
 	PreviousVersions []protocol.Reference `cbor:"5,keyasint,omitempty"`
 	// IsReported is false only in the zero value.
 	IsReported bool `cbor:"6,keyasint"`
@@ -67,8 +67,10 @@ type robotRecord struct {
 	LeaseKey string `cbor:"9,keyasint,omitempty"`
 	// IsOutdated reports that later reports may have been lost, as in a restore.
 	IsOutdated bool `cbor:"10,keyasint,omitempty"`
-	// Template is set only in the stored form. It names the robot that has this one's State, PreviousVersions and Agent.
+	// Template is set only in the stored form. It names the robot that has this one's State, previous versions and Agent.
 	Template string `cbor:"11,keyasint,omitempty"`
+	// ReplacedImages assigns PreviousVersions to references. Use listReplacedImages: nodes of release 2 do not update it.
+	ReplacedImages []replacedImage `cbor:"12,keyasint,omitempty"`
 }
 
 // matchesRobot reports whether r is about the key of enrolled, and not about an earlier robot with its name.
@@ -140,19 +142,23 @@ func mergeGrants(left, right []grantRecord) (merged []grantRecord) {
 }
 
 // applyReports returns stored after reports, without the entries that no longer describe a robot of site.
-func (s *Service) applyReports(site string, stored siteRecord, reports siteReports, findLayers layerLookup) siteRecord {
+func (s *Service) applyReports(site string, stored siteRecord, reports siteReports, findLayers layerLookup, findRecords recordLookup) siteRecord {
 	record := siteRecord{Robots: map[string]robotRecord{}, Grants: map[string][]grantRecord{}, CounterFloor: stored.CounterFloor}
 	maps.Copy(record.Robots, stored.Robots)
 	maps.Copy(record.Grants, stored.Grants)
 	for _, leaseKey := range slices.Sorted(maps.Keys(reports)) {
 		record.applyReport(site, leaseKey, reports[leaseKey], findLayers)
 	}
+	record.inheritPreviousVersions(stored, findRecords)
 
 	enrolled, unenrolledCount := s.store.ListRobots(site), 0
 	for _, name := range slices.Sorted(maps.Keys(record.Robots)) {
 		robot := record.Robots[name]
 		if enrollment, found := findRobot(enrolled, name); found && robot.matchesRobot(enrollment) {
 			continue
+		}
+		if s.store.IsKeyEnrolled(robot.KeyID) && stored.Robots[name].KeyID == robot.KeyID && len(findRecords(robot.KeyID)) == 1 {
+			continue // The robot was renamed or moved, and its first report inherits from this record.
 		}
 		if !s.isUnenrolled(robot) || unenrolledCount == maxUnenrolledCount {
 			delete(record.Robots, name)
@@ -237,8 +243,7 @@ func (r robotRecord) applyState(state protocol.RobotState, now int64, findLayers
 	// The images of a first report may come from a seed archive, so they are not counted.
 	if before, after := listVersions(r.State), listVersions(state); r.IsReported && !slices.Equal(before, after) {
 		next.LayerPullBytes += measureLayerPull(slices.Concat(before, r.PreviousVersions), after, findLayers)
-		previous := updatePreviousVersions(r.PreviousVersions, before, after)
-		next.PreviousVersions = previous[max(0, len(previous)-protocol.MaxRobotImageCount):]
+		next.derivePreviousVersions(r)
 	}
 	return next
 }

@@ -109,13 +109,13 @@ func (s *Service) saveBatch(ctx context.Context, unwritten map[string]siteReport
 	}
 
 	var transaction metadata.Transaction
-	sizes, batchSize := map[string]int{}, 0
+	sizes, batchSize, findRecords := map[string]int{}, 0, s.newRecordLookup()
 	for site, reports := range unwritten {
 		if err := s.readmitRobots(ctx, site, reports); err != nil {
 			return err
 		}
 		stored := s.sites.mirror.Get(site)
-		record := s.applyReports(site, stored.Value.adjustToFloor(counterFloor), reports, findLayers).deduplicate()
+		record := s.applyReports(site, stored.Value.adjustToFloor(counterFloor), reports, findLayers, findRecords).deduplicate()
 		switch encoded := protocol.Marshal(record); {
 		case len(encoded) > maxSiteRecordSize:
 			s.config.Logger.Warn("a site's status exceeds the limit and was not saved", "site", site, "size", len(encoded), "limit", maxSiteRecordSize)

@@ -1,0 +1,70 @@
+package fleet
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// tagVersions maps tags of one repository to versions. A robot awaits a tag whose version is 0.
+type tagVersions map[string]byte
+
+func (v tagVersions) buildState() (state protocol.RobotState) {
+	for _, tag := range slices.Sorted(maps.Keys(v)) {
+		if reference := (protocol.Reference{Repository: "app", Tag: tag}); v[tag] == 0 {
+			state.AwaitedTags = append(state.AwaitedTags, reference)
+		} else {
+			state.Images = append(state.Images, protocol.ImageStatus{Reference: reference, Digest: object.Digest{v[tag]}})
+		}
+	}
+	return state
+}
+
+func TestPreviousVersionOfEachReferenceIsProtected(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		reports  []tagVersions
+		expected []object.Digest
+	}{
+		"two tags":               {[]tagVersions{{"a": 1, "b": 11}, {"a": 2, "b": 11}, {"a": 2, "b": 12}, {"a": 2, "b": 13}}, []object.Digest{{1}, {2}, {12}, {13}}},
+		"pull and remove":        {[]tagVersions{{"a": 1}, {"a": 2}, {"a": 2, "debug": 11}, {"a": 2}}, []object.Digest{{1}, {2}, {11}}},
+		"update after a removal": {[]tagVersions{{"a": 1, "debug": 11}, {"a": 1}, {"a": 2}, {"a": 3}}, []object.Digest{{2}, {3}}},
+		"damaged image":          {[]tagVersions{{"a": 1, "b": 11}, {"a": 2, "b": 11}, {"a": 0, "b": 11}, {"a": 0, "b": 12}, {"a": 2, "b": 12}}, []object.Digest{{1}, {2}, {11}, {12}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newTestFleet(t)
+			robot := f.addRobot("picker")
+			session := f.openSession(robot, 1)
+			for _, versions := range test.reports {
+				session.HandleMessage(buildReport(versions.buildState(), robot))
+				f.flushReports()
+			}
+			require.ElementsMatch(t, test.expected, f.listProtectedVersions())
+		})
+	}
+}
+
+func TestRenamedOrMovedRobotKeepsItsPreviousVersion(t *testing.T) {
+	t.Parallel()
+	for _, site := range []string{"depot", "harbor"} {
+		f := newTestFleet(t)
+		leader, robot := f.addRobot("leader"), f.addRobot("picker")
+		session := f.openSession(leader, 1)
+		for _, version := range []byte{1, 2} {
+			session.HandleMessage(buildReport(buildState(version), robot))
+			f.flushReports()
+		}
+
+		robot.Site, robot.Robot = site, "renamed"
+		robot = f.enrollRobot(robot)
+		session.HandleMessage(buildReport(buildState(9), leader))
+		require.ElementsMatch(t, []object.Digest{{1}, {2}, {9}}, f.listProtectedVersions(), "before the first report at %s", site)
+		f.openSession(robot, 2).HandleMessage(buildReport(buildState(2), robot))
+		require.ElementsMatch(t, []object.Digest{{1}, {2}, {9}}, f.listProtectedVersions(), "after the first report at %s", site)
+	}
+}
