@@ -11,4 +11,4 @@ func (n *Node) ListRoutePatterns() []string {
 }
 
 // GetServiceRouter returns a handler whose requests no revocation cancels, like those of a paused node.
-func (n *Node) GetServiceRouter() http.Handler { return n.serviceRouter.Load() }
+func (n *Node) GetServiceRouter() http.Handler { return n.services.Load().router }
