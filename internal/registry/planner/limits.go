@@ -85,7 +85,7 @@ func (s *Service) runBounded(ctx context.Context, task boundedTask) (jobOutput, 
 	}
 }
 
-// runTier makes one attempt. It raises task.memory if the encoder needs more.
+// runTier makes one attempt. It raises the memory estimate of task if the encoder needs more.
 func (s *Service) runTier(ctx context.Context, task *boundedTask, tier encodingTier) (jobOutput, error) {
 	budget := task.queue.memoryBudget
 	checkMemory := func() error {
@@ -119,7 +119,11 @@ func (s *Service) runTier(ctx context.Context, task *boundedTask, tier encodingT
 		go cancelAfterRunning(ctx, task.timeLimit, cancel)
 	}
 	output, err := task.encode(ctx, tier, func(size int64) error {
-		task.memory = max(task.memory, size)
+		if tier == tierPlain {
+			task.plainMemory = max(task.plainMemory, size)
+		} else {
+			task.memory = max(task.memory, size)
+		}
 		if err := checkMemory(); err != nil || worker.tryGrow(size) {
 			return err
 		}

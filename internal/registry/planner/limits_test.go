@@ -135,3 +135,16 @@ func TestUpdatePreemptsDeferredJobsThatNoClientWaitsFor(t *testing.T) {
 	defer s.workers.addDemand(deferred.job.Key)()
 	require.Equal(t, []encodingTier{tierFull}, listTiers(t, s, deferred, succeed))
 }
+
+func TestPlainJobMayReserveMoreThanTheBudget(t *testing.T) {
+	t.Parallel()
+	s := newBoundedService(metadatatest.NewStore(t), "node1", map[string]string{})
+	for _, plainMemory := range []int64{1, 2 * testMemoryBudget} {
+		tiers := listTiers(t, s, boundedTask{memory: 2 * testMemoryBudget, plainMemory: plainMemory}, func(_ context.Context, _ encodingTier, reserveMemory func(int64) error) error {
+			require.NoError(t, reserveMemory(2*testMemoryBudget), "no other job runs, so a retry cannot succeed")
+			return nil
+		})
+		require.Equal(t, []encodingTier{tierPlain}, tiers)
+	}
+	require.Zero(t, s.workers.measureLoad())
+}

@@ -104,11 +104,12 @@ func (s *scheduler) acquireWorker(ctx context.Context, job job, memory int64) (*
 }
 
 // tryGrow raises the memory of w to size if that much is free. Waiting for it could deadlock two jobs.
+// As in acquireWorker, a size above the budget takes all of it.
 func (w *worker) tryGrow(size int64) (isReserved bool) {
 	s := w.scheduler
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	growth := max(size-w.memory, 0)
+	growth := max(min(size, s.memoryBudget)-w.memory, 0)
 	if growth > max(s.freeMemory, 0) {
 		return false
 	}
