@@ -50,10 +50,18 @@ func Open(ctx context.Context, location, platform string) (*Source, error) {
 	return nil, fmt.Errorf("open source %s: %w", location, err)
 }
 
-func openTransport(ctx context.Context, location, platform string) (*Source, error) {
-	resolveSelected := func(ctx context.Context, files fs.FS, tag string) ([]Image, error) {
+// resolver returns the images of tag, which may be empty.
+type resolver func(ctx context.Context, files fs.FS, tag string) ([]Image, error)
+
+// newLayoutResolver returns the resolver of OCI layouts that have at least the blobs which platform selects.
+func newLayoutResolver(platform string) resolver {
+	return func(ctx context.Context, files fs.FS, tag string) ([]Image, error) {
 		return resolveLayout(ctx, layout{files, func(candidate string) bool { return !isPlatformSelected(candidate, platform) }}, tag)
 	}
+}
+
+func openTransport(ctx context.Context, location, platform string) (*Source, error) {
+	resolveSelected := newLayoutResolver(platform)
 	switch transport, name, _ := strings.Cut(location, ":"); {
 	case name == "":
 	case transport == "oci":
@@ -67,8 +75,12 @@ func openTransport(ctx context.Context, location, platform string) (*Source, err
 	case transport == "docker" && strings.HasPrefix(name, "//"):
 		images, err := resolveRemote(ctx, name[len("//"):])
 		return &Source{Images: images}, err
-	case transport == "docker-daemon" || transport == "containerd" || transport == "containers-storage":
-		return exportImage(ctx, transport, name, platform)
+	case transport == "docker-daemon":
+		return exportDockerImage(ctx, name)
+	case transport == "containerd":
+		return exportContainerdImage(ctx, name, platform)
+	case transport == "containers-storage":
+		return exportPodmanImage(ctx, name, platform)
 	case transport == "rootfs":
 		return openDirectory(name, platform)
 	}
@@ -76,7 +88,7 @@ func openTransport(ctx context.Context, location, platform string) (*Source, err
 		"or docker-daemon:, containerd: or containers-storage: and a reference")
 }
 
-func openArchiveSource(ctx context.Context, name string, resolve func(context.Context, fs.FS, string) ([]Image, error)) (*Source, error) {
+func openArchiveSource(ctx context.Context, name string, resolve resolver) (*Source, error) {
 	filePath, tag := splitTag(name)
 	files, err := openArchive(ctx, filePath)
 	if err != nil {
