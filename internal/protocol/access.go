@@ -20,6 +20,11 @@ func (p RepositoryPatterns) Allows(repository string) bool {
 	})
 }
 
+// Covers reports whether each pattern of other matches only repositories that one pattern of p matches.
+func (p RepositoryPatterns) Covers(other RepositoryPatterns) bool {
+	return len(p) == 0 || len(other) > 0 && !slices.ContainsFunc(other, func(pattern string) bool { return !p.Allows(pattern) })
+}
+
 // Validate checks that each pattern can match a repository.
 func (p RepositoryPatterns) Validate() error {
 	if len(p) > maxRepositoryPatternCount {

@@ -9,6 +9,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 // errPageFound ends the search for a page.
@@ -61,17 +62,61 @@ func (s *Service) authorizePage(ctx context.Context, request protocol.PageReques
 	}
 }
 
-// loadVisiblePlan is loadPlan for a plan that a client has named.
-func (s *Service) loadVisiblePlan(ctx context.Context, id object.Digest) (*storedPlan, error) {
-	stored, err := s.loadPlan(ctx, id)
-	if err != nil {
-		return nil, err
+// loadVisiblePlan is loadPlan for a plan that a client has named. Absent objects, other objects and hidden plans look the same.
+func (s *Service) loadVisiblePlan(ctx context.Context, id object.Digest) (stored *storedPlan, err error) {
+	isVisible, err := s.recordedPlans.checkCurrent(ctx, func() bool { return s.recordedPlans.hasPlan(id) })
+	if err == nil && isVisible {
+		stored, err = s.loadPlan(ctx, id)
 	}
-	hidden, err := s.config.Visibility.FindHiddenManifests(ctx, stored.Plan.Manifest)
-	if len(hidden) > 0 {
-		return nil, protocol.Errorf(protocol.CodeNotFound, "plan has expired: %s is for no manifest of the token's repositories", id)
+	if err == nil && isVisible {
+		isVisible, err = s.isPlanVisible(ctx, stored)
+	}
+	if err == nil && !isVisible {
+		return nil, protocol.Errorf(protocol.CodeNotFound, "plan has expired: the token's repositories have no plan %s", id)
 	}
 	return stored, err
+}
+
+// isPlanVisible reports whether the caller of ctx may read the target of stored, and its bases, of which a delta reveals much.
+func (s *Service) isPlanVisible(ctx context.Context, stored *storedPlan) (bool, error) {
+	if hidden, err := s.config.Visibility.FindHiddenManifests(ctx, stored.Plan.Manifest); err != nil || len(hidden) > 0 {
+		return false, err
+	}
+	isReader := func() bool { return s.isReader(ctx, stored) }
+	if isReader() {
+		return true, nil
+	}
+	if hidden, err := s.config.Visibility.FindHiddenManifests(ctx, stored.Plan.Bases...); err != nil || len(hidden) == 0 {
+		return err == nil, err
+	}
+	return s.recordedPlans.checkCurrent(ctx, isReader)
+}
+
+// isReader reports whether the caller of ctx is known to have had access to the bases of stored.
+func (s *Service) isReader(ctx context.Context, stored *storedPlan) bool {
+	caller := access.GetPrincipal(ctx)
+	return !caller.IsLimited() || len(stored.Plan.Bases) == 0 || s.recordedPlans.hasReader(stored, caller.Repositories)
+}
+
+// recordReader keeps stored, the result of planJob, readable for the caller of ctx after its bases are collected. It
+// names repositories where it can, so that sites with different patterns share one write.
+func (s *Service) recordReader(ctx context.Context, planJob job, stored *storedPlan) error {
+	if s.isReader(ctx, stored) {
+		return nil
+	}
+	reader := access.GetPrincipal(ctx).Repositories
+	if planJob.Request.Base == nil {
+		reader = s.config.Visibility.NarrowPatterns(reader, stored.Plan.Bases)
+	}
+	_, err := metadata.RetryOnConflict(func() (int64, error) {
+		record, err := s.artifactTable.Get(ctx, planJob.Key.Hex())
+		if err != nil || record.Value.Plan != stored.Plan.ID || slices.ContainsFunc(record.Value.Readers, reader.Covers) {
+			return 0, err
+		}
+		record.Value.Readers = append(record.Value.Readers, reader)
+		return s.artifactTable.CompareAndPut(ctx, record.Key, record.Revision, record.Value)
+	})
+	return err
 }
 
 // removeUnknownBases limits request to the bases in the repositories of the caller of ctx, because a delta reveals much

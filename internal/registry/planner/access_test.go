@@ -12,6 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 )
 
@@ -172,4 +173,25 @@ func TestDeletedVersionRemainsABaseForLimitedTokens(t *testing.T) {
 
 	_, deltaSize := f.limitClient(protocol.ScopePull).requestPlan(next, previous.Manifest)
 	require.Less(t, deltaSize, int64(programSize/10))
+}
+
+func TestLimitedTokenFinishesPlanWhoseBaseNoVersionHas(t *testing.T) {
+	f := startFixture(t, 1)
+	previous, next := f.pushTwoRepositories()
+	next.Repository = previous.Repository
+	for _, target := range []protocol.Reference{allowedTag, {Repository: "shared/app", Tag: "stable"}} {
+		servertest.CallRoute(t, f.registry, protocol.SetTag, protocol.SetTagRequest{RequestID: protocol.GenerateRequestID(), Source: forbiddenTag, Target: target})
+	}
+	plan, _ := f.limitClient(protocol.ScopePull).requestPlan(next, previous.Manifest)
+
+	// Retention deletes a version in this way.
+	store, base := f.cluster.Nodes[0].Metadata, protocol.Reference{Repository: previous.Repository, Digest: previous.Version}
+	_, err := store.Commit(t.Context(), metadata.Transaction{Then: []metadata.Operation{store.Versions().Delete(base.String())}})
+	require.NoError(t, err)
+	f.cluster.StopNode(0)
+	f.cluster.StartStoppedNodes()
+
+	f.limitClient(protocol.ScopePull).requireReadableBundle(plan)
+	other := f.cluster.NewClient(f.cluster.CreateLimitedToken(protocol.CreateTokenRequest{Scope: protocol.ScopePull, Repositories: []string{"shared/*"}}))
+	require.ErrorContains(t, callForError(f, other, protocol.GetDescriptor, protocol.DescriptorRequest{Plan: plan.ID, Index: 1}), "plan has expired")
 }

@@ -81,6 +81,9 @@ type artifact struct {
 	Plan object.Digest `cbor:"3,keyasint,omitzero"`
 	// Uptime is that of the commit. Key 4 held a wall-clock time in release 1.
 	Uptime time.Duration `cbor:"5,keyasint"`
+	// Readers has sets of repositories. Each set has had everything that Plan uses of its bases, so its tokens may
+	// read Plan even if no stored version has a base.
+	Readers []protocol.RepositoryPatterns `cbor:"6,keyasint,omitempty"`
 }
 
 func (s *Service) getArtifact(ctx context.Context, job job) (artifact, error) {

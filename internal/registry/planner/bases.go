@@ -3,7 +3,6 @@ package planner
 import (
 	"context"
 	"errors"
-	"io"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -51,7 +50,7 @@ func (s *Service) findLostObjects(ctx context.Context, roots []object.Digest, is
 			return err
 		}
 		for _, digest := range missing {
-			if err := s.readObject(ctx, digest); packstore.IsDataLoss(err) {
+			if err := s.config.Packs.VerifyObject(ctx, digest); packstore.IsDataLoss(err) {
 				isLost[digest] = true
 			} else if err != nil {
 				return err
@@ -59,16 +58,4 @@ func (s *Service) findLostObjects(ctx context.Context, roots []object.Digest, is
 		}
 	}
 	return nil
-}
-
-// readObject reads an object to its end.
-func (s *Service) readObject(ctx context.Context, digest object.Digest) error {
-	reader, err := s.config.Packs.OpenObject(ctx, digest)
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-
-	_, err = io.Copy(io.Discard, reader)
-	return err
 }

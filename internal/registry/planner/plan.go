@@ -63,6 +63,9 @@ func (s *Service) createPlan(ctx context.Context, request protocol.PlanRequest, 
 	}
 	result, stored, err := s.computePlan(ctx, planJob, s.getArtifact)
 	if err == nil {
+		err = s.recordReader(ctx, planJob, stored)
+	}
+	if err == nil {
 		result, err = s.selectVariant(ctx, result, stored)
 	}
 	if err == nil {

@@ -61,6 +61,7 @@ type Service struct {
 	// planners is separate from workers, so that a plan does not queue behind bundles.
 	planners      *scheduler
 	artifactTable *metadata.Table[artifact]
+	recordedPlans *planIndex
 	attempts      *attemptLog
 	// repairSlot admits one search for the records of a lost object.
 	repairSlot *semaphore.Weighted
@@ -78,8 +79,13 @@ type Service struct {
 	objects     *cache[[]byte]
 }
 
-// NewService returns a Service. The caller closes it before its dependencies.
-func NewService(config Config) *Service {
+// NewService returns a Service. The caller closes it before its dependencies. ctx bounds only the call.
+func NewService(ctx context.Context, config Config) (*Service, error) {
+	artifactTable := metadata.NewTable[artifact](config.Metadata, "artifacts")
+	recordedPlans, err := newPlanIndex(ctx, artifactTable)
+	if err != nil {
+		return nil, err
+	}
 	tasks := newTaskGroup()
 	s := &Service{
 		repairSlot:    semaphore.NewWeighted(1),
@@ -88,7 +94,8 @@ func NewService(config Config) *Service {
 		tasks:         tasks,
 		workers:       newScheduler(min(max(runtime.GOMAXPROCS(0)-1, 1), 8), encoderMemory),
 		planners:      newScheduler(2, 0),
-		artifactTable: metadata.NewTable[artifact](config.Metadata, "artifacts"),
+		artifactTable: artifactTable,
+		recordedPlans: recordedPlans,
 		artifacts:     newCache(tasks, artifactCacheSize, func(artifact) int { return entrySize }),
 		manifests:     newCache(tasks, manifestCacheSize, measureManifest),
 		chunks:        manifest.NewChunkCache(config.Packs),
@@ -98,7 +105,7 @@ func NewService(config Config) *Service {
 		objects:       newCache(tasks, partCacheSize, func(content []byte) int { return entrySize + len(content) }),
 	}
 	s.attempts = newAttemptLog(config.Metadata, config.NodeName, s.getProcessID)
-	return s
+	return s, nil
 }
 
 // measureManifest rounds small manifests up, because they load quickly and would fill the cache with past versions.

@@ -59,7 +59,7 @@ func (s *Service) deleteLostRecords(ctx context.Context, lost object.Digest) (bu
 		return !slices.Contains(listArtifactObjects(record), lost)
 	})
 	// Another request may have repaired the object before the listing.
-	if err != nil || len(damaged) == 0 || s.readObject(ctx, lost) == nil {
+	if err != nil || len(damaged) == 0 || s.config.Packs.VerifyObject(ctx, lost) == nil {
 		return nil, err
 	}
 	s.config.Logger.Warn("cached part is lost, and is computed again", "object", lost)

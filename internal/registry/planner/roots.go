@@ -84,7 +84,7 @@ func (r ArtifactRoots) expireLostArtifacts(ctx context.Context) error {
 	// A missing object may only be in a condemned pack, or on an unreachable node.
 	isLost := map[object.Digest]bool{}
 	for _, digest := range missing {
-		isLost[digest] = packstore.IsDataLoss(r.Planner.readObject(ctx, digest))
+		isLost[digest] = packstore.IsDataLoss(r.Planner.config.Packs.VerifyObject(ctx, digest))
 	}
 	return r.Planner.deleteRecords(ctx, slices.DeleteFunc(records, func(record metadata.Record[artifact]) bool {
 		return !slices.ContainsFunc(listArtifactObjects(record), func(digest object.Digest) bool { return isLost[digest] })

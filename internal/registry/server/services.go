@@ -95,10 +95,13 @@ func (n *Node) openSiteServices(ctx context.Context, router *access.Router) erro
 	n.deferStop(stopStandby)
 	standbyService.RegisterRoutes(router)
 
-	plannerService := planner.NewService(planner.Config{
+	plannerService, err := planner.NewService(ctx, planner.Config{
 		NodeName: n.config.Name, Signer: n.credentials.Signer, Metadata: n.Metadata, Packs: n.Packs, SpoolDirectory: n.dataDirectory,
 		Transport: n.transport, CheckEpoch: leaseService.CheckEpoch, Visibility: n.visibility, Logger: n.logger,
 	})
+	if err != nil {
+		return err
+	}
 	n.deferStop(plannerService.Close)
 	leaseService.SetPlanner(plannerService.StreamPlan)
 	plannerService.RegisterRoutes(router)

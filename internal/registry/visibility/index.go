@@ -79,6 +79,21 @@ func (x *Index) FindHiddenManifests(ctx context.Context, roots ...object.Digest)
 	return nil, nil
 }
 
+// NarrowPatterns returns a few repositories that patterns allow and that together have had roots, or else patterns.
+func (x *Index) NarrowPatterns(patterns protocol.RepositoryPatterns, roots []object.Digest) (narrowed protocol.RepositoryPatterns) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	for _, root := range roots {
+		index := slices.IndexFunc(x.repositories[root], patterns.Allows)
+		if index < 0 {
+			return patterns
+		}
+		narrowed = append(narrowed, x.repositories[root][index])
+	}
+	slices.Sort(narrowed)
+	return slices.Compact(narrowed)
+}
+
 // FindUnknownManifests is FindHiddenManifests, but for a caller without repository patterns it returns those that are not stored.
 func (x *Index) FindUnknownManifests(ctx context.Context, roots ...object.Digest) ([]object.Digest, error) {
 	caller := access.GetPrincipal(ctx)

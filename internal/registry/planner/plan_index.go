@@ -1,0 +1,73 @@
+package planner
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+)
+
+// planIndex knows which objects the registry has recorded as plans. A pushed file can have the same format, and name
+// any object as its recipe. It is safe for concurrent use.
+type planIndex struct {
+	artifacts *metadata.Mirror[artifact]
+
+	mutex sync.RWMutex
+	// readers has the artifact.Readers of each plan. It only grows, because a site may pin a plan just after its record expired.
+	readers map[object.Digest][]protocol.RepositoryPatterns
+}
+
+func newPlanIndex(ctx context.Context, table *metadata.Table[artifact]) (_ *planIndex, err error) {
+	x := &planIndex{readers: map[object.Digest][]protocol.RepositoryPatterns{}}
+	if x.artifacts, err = metadata.NewMirror(ctx, table); err != nil {
+		return nil, err
+	}
+	x.artifacts.Observe(x.addArtifact)
+	return x, nil
+}
+
+func (x *planIndex) addArtifact(record metadata.Record[artifact]) {
+	if record.Value.Plan.IsZero() {
+		return
+	}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	readers := x.readers[record.Value.Plan]
+	for _, patterns := range record.Value.Readers {
+		readers = addReader(readers, patterns)
+	}
+	x.readers[record.Value.Plan] = readers
+}
+
+func addReader(readers []protocol.RepositoryPatterns, patterns protocol.RepositoryPatterns) []protocol.RepositoryPatterns {
+	if slices.ContainsFunc(readers, patterns.Covers) {
+		return readers
+	}
+	return append(readers, patterns)
+}
+
+func (x *planIndex) hasPlan(id object.Digest) bool {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	_, found := x.readers[id]
+	return found
+}
+
+// hasReader reports whether patterns cover one of the artifact.Readers of stored or of its parent.
+func (x *planIndex) hasReader(stored *storedPlan, patterns protocol.RepositoryPatterns) bool {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return slices.ContainsFunc(x.readers[stored.Plan.ID], patterns.Covers) || stored.parent != nil && slices.ContainsFunc(x.readers[stored.parent.Plan.ID], patterns.Covers)
+}
+
+// checkCurrent evaluates condition, which reads x, linearizably. It does no I/O if condition already holds.
+func (x *planIndex) checkCurrent(ctx context.Context, condition func() bool) (bool, error) {
+	if condition() {
+		return true, nil
+	}
+	err := x.artifacts.Sync(ctx)
+	return condition(), err
+}
