@@ -18,7 +18,7 @@ func (s *Service) findBlob(ctx context.Context, e exchange) (stored metadata.Rec
 	if err != nil {
 		return stored, err
 	}
-	if stored, err = s.getVisibleRecord(ctx, e.Repository, getBlobKey(blob)); err != nil || !slices.Contains(stored.Value.DeletedFrom, e.Repository) {
+	if stored, err = s.getVisibleRecord(ctx, getBlobKey(blob)); err != nil || !slices.Contains(stored.Value.DeletedFrom, e.Repository) {
 		return stored, err
 	}
 	isUsed, err := s.isUsedInRepository(ctx, e.Repository, stored.Key)
@@ -46,10 +46,19 @@ func (s *Service) pinBlob(ctx context.Context, repository, key string) error {
 	return s.checkIntact(ctx, key, closure{key: pinned})
 }
 
+// renewBlob is pinBlob for a read request, which must give no further repository access to the blob.
+func (s *Service) renewBlob(ctx context.Context, stored metadata.Record[record]) error {
+	repository, err := s.authorizeRecord(ctx, stored)
+	if err != nil {
+		return err
+	}
+	return s.pinBlob(ctx, repository, stored.Key)
+}
+
 func (s *Service) serveBlob(ctx context.Context, e exchange) error {
 	stored, err := s.findBlob(ctx, e)
 	if err == nil && e.mayPrecedePush() {
-		err = s.pinBlob(ctx, e.Repository, stored.Key)
+		err = s.renewBlob(ctx, stored)
 	}
 	if err == nil {
 		s.serveContent(ctx, e, stored, ocihttp.BlobMediaType)
@@ -74,7 +83,9 @@ func (s *Service) deleteBlob(ctx context.Context, e exchange) error {
 		return ocihttp.Errorf(ocihttp.Unsupported, "a manifest of repository %s references blob %s: delete the manifest first", e.Repository, e.Reference)
 	}
 	_, err = s.rewriteRecord(ctx, stored.Key, func(blob *record) {
-		blob.DeletedFrom, blob.PinCount = append(blob.DeletedFrom, e.Repository), max(blob.PinCount-1, 0)
+		// The pins stay, because they may be those of a push to another repository.
+		blob.DeletedFrom = append(blob.DeletedFrom, e.Repository)
+		blob.removeGrant(e.Repository)
 	})
 	if err == nil {
 		e.writer.WriteHeader(http.StatusAccepted)

@@ -17,6 +17,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/distribution"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
@@ -152,5 +153,27 @@ func (f fixture) pushAndDeleteRepeatedly(seed uint64, hasPins bool) {
 		f.requireTagged(repository, "latest", image)
 		require.Equal(f.t, map[string]string{"base": generateText(100), "file": generateText(seed)}, f.readFiles(repository+":latest", "amd64"))
 		f.sendRequest(http.MethodDelete, image.getPath(repository), nil).requireStatus(http.StatusAccepted)
+	}
+}
+
+// condemnAllPacks leaves the packs as a collection does that is interrupted before it has copied their objects.
+func (f fixture) condemnAllPacks() {
+	records, err := f.Nodes[0].Packs.ListPacks(f.t.Context())
+	require.NoError(f.t, err)
+	require.NoError(f.t, f.Nodes[0].Packs.Catalog().Condemn(f.t.Context(), catalog.ListIDs(records)))
+}
+
+func TestImageInCondemnedPacksIsPresent(t *testing.T) {
+	f := newFixture(t, 3)
+	image := f.buildSimpleImage(1)
+	f.pushImage("app", "latest", image)
+	for _, repository := range []string{"original", "converted"} {
+		f.condemnAllPacks()
+		for _, named := range append([]content{image}, image.children...) {
+			f.sendRequest(http.MethodHead, named.getPath("app"), nil).requireStatus(http.StatusOK)
+		}
+		f.putManifest(repository, "latest", f.buildIndex(image)).requireStatus(http.StatusCreated)
+		f.collectGarbage()
+		f.requireTagged(repository, "latest", f.buildIndex(image))
 	}
 }

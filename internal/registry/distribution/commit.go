@@ -11,7 +11,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
 	"github.com/wisp-registry/wisp/internal/protocol"
-	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
@@ -22,10 +21,11 @@ const maxCommitAttempts = 50
 // commitDocument commits pushed as a version, and moves tag to it unless that is empty. limitation is as in
 // importSession.
 func (s *Service) commitDocument(ctx context.Context, pushed *document, repository, tag string) (limitation string, err error) {
-	childKeys, children, err := s.loadChildren(ctx, repository, pushed)
-	if err != nil {
+	tree, err := s.loadTree(ctx, pushed)
+	if err = cmp.Or(err, tree.checkChildSizes()); err != nil {
 		return "", err
 	}
+	childKeys := tree.listChildKeys()
 	existingVersions, err := s.listVersions(ctx, repository, pushed.digest)
 	if err != nil {
 		return "", err
@@ -34,7 +34,7 @@ func (s *Service) commitDocument(ctx context.Context, pushed *document, reposito
 		return "", err
 	}
 	defer s.imports.Release(1)
-	session := &importSession{Service: s, document: pushed, children: children, sink: newDeduplicatingSink(ctx, s.Packs)}
+	session := &importSession{Service: s, documentTree: tree, sink: newDeduplicatingSink(ctx, s.Packs)}
 	defer session.sink.Close()
 	version, err := session.buildVersion(ctx)
 	if err == nil && tag != "" {
@@ -44,7 +44,7 @@ func (s *Service) commitDocument(ctx context.Context, pushed *document, reposito
 		err = session.storePages(ctx)
 	}
 	if err == nil {
-		err = s.recordDocument(ctx, repository, pushed, childKeys, object.ComputeDigest(version))
+		err = s.recordDocument(ctx, pushed, childKeys, object.ComputeDigest(version))
 	}
 	if err != nil {
 		return "", err
@@ -62,6 +62,9 @@ func (s *Service) commitDocument(ctx context.Context, pushed *document, reposito
 		pinnedKeys = append(pinnedKeys, childKeys...)
 	}
 	s.releasePins(ctx, pinnedKeys)
+	if err == nil { // The version of an artifact is the same with and without its external layers.
+		err = s.addGrants(ctx, repository, tree.listExternalKeys())
+	}
 	return session.limitation, err
 }
 
@@ -74,43 +77,15 @@ func (s *Service) hasSubject(ctx context.Context, repository string, referrer *d
 	return err == nil
 }
 
-// loadChildren returns the keys of the stored direct children of parent, and the closure of those.
-func (s *Service) loadChildren(ctx context.Context, repository string, parent *document) (keys []string, children closure, err error) {
-	for _, child := range parent.listChildren() {
-		key := parent.getChildKey(child)
-		if isOptional := !parent.isIndex() && isExternal(child); isOptional || access.GetPrincipal(ctx).IsLimited() {
-			if _, err := s.getVisibleRecord(ctx, repository, key); isOptional && isUnknown(err) {
-				continue
-			} else if err != nil {
-				return nil, nil, err
-			}
-		}
-		keys = append(keys, key)
-	}
-	if children, err = s.loadClosure(ctx, keys); err != nil {
-		return nil, nil, err
-	}
-	for _, child := range parent.listChildren() {
-		if stored, found := children[parent.getChildKey(child)]; found && stored.Content.Size != child.Size {
-			return nil, nil, ocihttp.Errorf(ocihttp.ManifestInvalid, "descriptor %s: stated size %d, actual size %d", child.Digest, child.Size, stored.Content.Size)
-		}
-	}
-	slices.Sort(keys)
-	return slices.Compact(keys), children, nil
-}
-
-// recordDocument stores and pins the record of a document whose content is in a pack. repository and version may be zero.
-func (s *Service) recordDocument(ctx context.Context, repository string, added *document, childKeys []string, version object.Digest) error {
-	pin, err := s.preparePin(ctx, repository)
+// recordDocument stores and pins the record of a document whose content is in a pack. version may be zero.
+func (s *Service) recordDocument(ctx context.Context, added *document, childKeys []string, version object.Digest) error {
+	pin, err := s.preparePin(ctx, "")
 	if err != nil {
 		return err
 	}
 	content := object.ComputeInfo(added.content)
 	return s.storeRecord(ctx, getManifestKey(added.digest), []object.Digest{content.Digest}, func(stored *metadata.Record[record], _ *metadata.Transaction) error {
 		value := &stored.Value
-		if stored.Exists() && value.MediaType != added.MediaType {
-			return ocihttp.Errorf(ocihttp.ManifestInvalid, "manifest %s is stored with media type %s, not %s", added.digest, value.MediaType, added.MediaType)
-		}
 		value.Content, value.Parts, value.MediaType = content, []object.Info{content}, added.MediaType
 		value.References = slices.Compact(slices.Sorted(slices.Values(slices.Concat(value.References, childKeys, added.listLinkKeys()))))
 		if !version.IsZero() && !slices.Contains(value.Versions, version) {
@@ -121,14 +96,10 @@ func (s *Service) recordDocument(ctx context.Context, repository string, added *
 	})
 }
 
-// renewRecords writes the links of parent, and changes the revision of every record that it needs, or fails if one
+// renewRecords writes the links of tree, and changes the revision of every record that it needs, or fails if one
 // is absent. See deleteDeadRecords.
-func (s *Service) renewRecords(ctx context.Context, parent *document, children closure) error {
-	keys := append(children.listKeys(), getManifestKey(parent.digest))
-	for _, child := range children {
-		keys = append(keys, child.References...)
-	}
-	keys = slices.Compact(slices.Sorted(slices.Values(append(keys, parent.listLinkKeys()...))))
+func (s *Service) renewRecords(ctx context.Context, tree *documentTree) error {
+	keys := slices.Concat(tree.children.listKeys(), tree.linkKeys, []string{getManifestKey(tree.document.digest)})
 	_, err := mapRecords(ctx, keys, func(ctx context.Context, key string) (record, error) {
 		if !isLink(key) {
 			return s.rewriteRecord(ctx, key, func(*record) {})
@@ -211,7 +182,7 @@ func (i *importSession) attemptCommit(ctx context.Context, commit metadata.Versi
 		return cmp.Or(i.writeObjects(ctx, confirmation.Missing), metadata.ErrGenerationChanged)
 	}
 	return i.Packs.CommitConfirmed(ctx, confirmation, func(generation metadata.Generation) error {
-		if err := i.renewRecords(ctx, i.document, i.children); err != nil {
+		if err := i.renewRecords(ctx, i.documentTree); err != nil {
 			return err
 		}
 		commit.Generation = generation
@@ -222,7 +193,7 @@ func (i *importSession) attemptCommit(ctx context.Context, commit metadata.Versi
 
 // reloadChildren succeeds if a blob has changed its stored form, which may explain readErr.
 func (i *importSession) reloadChildren(ctx context.Context, readErr error) error {
-	current, err := i.loadClosure(ctx, i.children.listKeys())
+	current, err := i.loadRecords(ctx, i.children.listKeys())
 	if err == nil && maps.EqualFunc(i.children, current, hasSameObjects) {
 		err = ocihttp.Errorf(ocihttp.BlobUnknown, "a referenced blob is damaged (%v)", readErr)
 	}

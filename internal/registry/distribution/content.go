@@ -1,9 +1,11 @@
 package distribution
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -91,16 +93,23 @@ func (s *Service) listObjects(ctx context.Context, records closure) ([]object.Di
 	return lister.Objects, nil
 }
 
-// checkIntact reports key as unknown if the content of records is incomplete, so that a push repairs it.
+// checkIntact reports key as unknown if content of records is lost, so that a push repairs it.
 func (s *Service) checkIntact(ctx context.Context, key string, records closure) error {
-	digests, err := s.listObjects(ctx, records)
-	if err == nil {
-		digests, err = s.Packs.FindMissing(ctx, digests)
+	for {
+		digests, err := s.listObjects(ctx, records)
+		if err == nil {
+			err = s.Packs.CheckReadable(ctx, digests)
+		}
+		if !packstore.IsDataLoss(err) {
+			return err
+		}
+		// A collection may have replaced a layer with its recipe.
+		current, err := s.loadRecords(ctx, records.listKeys())
+		if err != nil || maps.EqualFunc(records, current, hasSameObjects) {
+			return cmp.Or(err, newUnknownError(key))
+		}
+		records = current
 	}
-	if len(digests) > 0 || packstore.IsDataLoss(err) {
-		return newUnknownError(key)
-	}
-	return err
 }
 
 // confirmObjects is packstore.Store.Confirm, but copies an object of a condemned pack to writer, instead of waiting

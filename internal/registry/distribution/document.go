@@ -27,6 +27,8 @@ type document struct {
 
 	content []byte
 	digest  digest.Digest
+	// statesMediaType is false if MediaType is not from content.
+	statesMediaType bool
 }
 
 // parseDocument uses contentType only if content states no media type.
@@ -36,7 +38,7 @@ func parseDocument(content []byte, contentType string, algorithm digest.Algorith
 		return nil, ocihttp.Errorf(ocihttp.ManifestInvalid, "decode manifest: %v", err)
 	}
 	contentType, _, _ = mime.ParseMediaType(contentType) // An invalid header is an absent one.
-	d.MediaType = cmp.Or(d.MediaType, contentType)
+	d.statesMediaType, d.MediaType = d.MediaType != "", cmp.Or(d.MediaType, contentType)
 	switch {
 	case d.SchemaVersion != 2:
 		return nil, ocihttp.Errorf(ocihttp.ManifestInvalid, "expected schema version 2, actual version %d", d.SchemaVersion)
@@ -57,6 +59,15 @@ func parseDocument(content []byte, contentType string, algorithm digest.Algorith
 		}
 	}
 	return d, nil
+}
+
+// checkMediaType makes the content of a manifest determine its media type, which all repositories share. Only the OCI
+// formats may omit the field, and no content is valid in both of them.
+func (d *document) checkMediaType() error {
+	if !d.statesMediaType && d.MediaType != v1.MediaTypeImageManifest && d.MediaType != v1.MediaTypeImageIndex {
+		return ocihttp.Errorf(ocihttp.ManifestInvalid, "a manifest of media type %s must state it in the field mediaType", d.MediaType)
+	}
+	return nil
 }
 
 func (d *document) isIndex() bool { return types.MediaType(d.MediaType).IsIndex() }

@@ -2,6 +2,7 @@ package distribution
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 
@@ -11,49 +12,102 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage/flatimage"
 	"github.com/wisp-registry/wisp/internal/ociimage/layerrecipe"
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
-// waitForExport returns the key of the manifest generated from a version. Generating it reads every file, and
-// continues if ctx ends, so that a client that times out succeeds when it retries.
-func (s *Service) waitForExport(ctx context.Context, versionDigest object.Digest, version *manifest.Version) (string, error) {
-	var key any
-	var err error
-	done := make(chan struct{})
+// maxExportAttempts limits how often collections may remove records of a generated image before it is served.
+const maxExportAttempts = 4
+
+// findGeneratedManifest returns the manifest generated from version, which reference names.
+//
+// The commit of such a version renews no record, so a collection that saw the version deleted may have removed, or may
+// still remove, any of its records. An export therefore counts only if it is newer than the version's record.
+func (s *Service) findGeneratedManifest(ctx context.Context, reference protocol.Reference, version *manifest.Version) (stored metadata.Record[record], err error) {
+	committed, err := s.Metadata.Versions().Get(ctx, reference.String())
+	for attemptCount := 0; err == nil; attemptCount++ {
+		if stored, err = s.getExport(ctx, reference.Digest, committed.Revision); !isUnknown(err) {
+			return stored, err
+		}
+		if attemptCount == maxExportAttempts {
+			return stored, protocol.Errorf(protocol.CodeUnavailable, "the OCI image of %s is incomplete after %d attempts: %v", reference, attemptCount, err)
+		}
+		if err = s.waitForExport(ctx, reference.Digest, version); isUnknown(err) {
+			err = nil
+		}
+	}
+	return stored, err
+}
+
+// getExport returns the manifest of a complete export that was recorded after minRevision.
+func (s *Service) getExport(ctx context.Context, version object.Digest, minRevision int64) (stored metadata.Record[record], err error) {
+	export, err := s.records.Get(ctx, exportPrefix+version.String())
+	if err != nil || export.Revision <= minRevision {
+		return stored, cmp.Or(err, newUnlistedError(version))
+	}
+	if err := s.checkRecords(ctx, export.Value.References[0], version); err != nil {
+		return stored, err
+	}
+	return s.getRecord(ctx, export.Value.References[0])
+}
+
+// waitForExport calls ensureExport, which continues if ctx ends, so that a client that times out succeeds when it retries.
+func (s *Service) waitForExport(ctx context.Context, versionDigest object.Digest, version *manifest.Version) error {
+	done := make(chan error, 1)
 	s.background.Go(func() {
-		defer close(done)
-		key, err, _ = s.runningExports.Do(versionDigest.String(), func() (any, error) { return s.ensureExport(s.lifetime, versionDigest, version) })
+		_, err, _ := s.runningExports.Do(versionDigest.String(), func() (any, error) { return nil, s.ensureExport(s.lifetime, versionDigest, version) })
+		done <- err
 	})
 	select {
-	case <-done:
-		return key.(string), err
+	case err := <-done:
+		return err
 	case <-ctx.Done():
-		return "", ctx.Err()
+		return ctx.Err()
 	}
 }
 
-// ensureExport also repeats an export that a collection left incomplete because its version was briefly deleted.
-func (s *Service) ensureExport(ctx context.Context, versionDigest object.Digest, version *manifest.Version) (string, error) {
-	exportKey := exportPrefix + versionDigest.String()
-	if existing, err := s.loadClosure(ctx, []string{exportKey}); err == nil {
-		return existing[exportKey].References[0], nil
-	} else if !isUnknown(err) {
-		return "", err
+// ensureExport renews the records of the image generated from version. If one is absent, it generates the image, which
+// reads every file.
+func (s *Service) ensureExport(ctx context.Context, versionDigest object.Digest, version *manifest.Version) error {
+	existing, err := s.getRecord(ctx, exportPrefix+versionDigest.String())
+	if err == nil {
+		err = s.recordExport(ctx, versionDigest, existing.Value.References[0])
+	}
+	if !isUnknown(err) {
+		return err
 	}
 	if err := s.exports.Acquire(ctx, 1); err != nil {
-		return "", err
+		return err
 	}
 	defer s.exports.Release(1)
 	session := &exportSession{Service: s, sink: newDeduplicatingSink(ctx, s.Packs)}
 	defer session.sink.Close()
 	defer func() { s.releasePins(ctx, session.pinnedKeys) }()
 	rootKey, err := session.storeVersion(ctx, versionDigest, version)
-	if err == nil {
-		_, err = s.records.Update(ctx, exportKey, func(record) record {
-			return record{Versions: []object.Digest{versionDigest}, References: []string{rootKey}}
-		})
+	if err != nil {
+		return err
 	}
-	return rootKey, err
+	return s.recordExport(ctx, versionDigest, rootKey)
+}
+
+// recordExport commits an export as a push commits a version. See deleteDeadRecords.
+func (s *Service) recordExport(ctx context.Context, version object.Digest, rootKey string) error {
+	tree, err := s.loadVersionTree(ctx, rootKey, version)
+	if err != nil {
+		return err
+	}
+	write := s.records.Put(exportPrefix+version.String(), record{Versions: []object.Digest{version}, References: []string{rootKey}})
+	_, err = metadata.RetryOnConflict(func() (int64, error) {
+		generation, err := s.Metadata.GetGeneration(ctx)
+		if err == nil {
+			err = s.renewRecords(ctx, tree)
+		}
+		if err != nil {
+			return 0, err
+		}
+		return s.Metadata.Commit(ctx, metadata.Transaction{If: []metadata.Condition{s.Metadata.IfGeneration(generation)}, Then: []metadata.Operation{write}})
+	})
+	return err
 }
 
 // exportSession stores a generated image in the same records as a pushed one, so other images may reuse its blobs.
@@ -148,7 +202,7 @@ func (x *exportSession) storeManifest(ctx context.Context, generated flatimage.D
 	if err != nil {
 		return err
 	}
-	childKeys, children, err := x.loadChildren(ctx, "", parsed)
+	tree, err := x.loadTree(ctx, parsed)
 	if err != nil {
 		return err
 	}
@@ -156,8 +210,5 @@ func (x *exportSession) storeManifest(ctx context.Context, generated flatimage.D
 		return err
 	}
 	x.pinnedKeys = append(x.pinnedKeys, getManifestKey(generated.Digest))
-	if err := x.recordDocument(ctx, "", parsed, childKeys, version); err != nil {
-		return err
-	}
-	return x.renewRecords(ctx, parsed, children)
+	return x.recordDocument(ctx, parsed, tree.listChildKeys(), version)
 }

@@ -40,6 +40,10 @@ type fixture struct {
 
 func newFixture(t *testing.T, nodeCount int) fixture {
 	t.Parallel()
+	return startFixture(t, nodeCount)
+}
+
+func startFixture(t *testing.T, nodeCount int) fixture {
 	cluster := servertest.Start(t, nodeCount)
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: cluster.Roots}, ForceAttemptHTTP2: true}
 	t.Cleanup(transport.CloseIdleConnections)

@@ -19,10 +19,8 @@ const maxListingSize = 2 << 30
 // importSession converts one pushed document to a version. It is the importer's BlobStore and ListingCache.
 type importSession struct {
 	*Service
-	document *document
-	// children has the manifests and blobs below document.
-	children closure
-	sink     *deduplicatingSink
+	*documentTree
+	sink *deduplicatingSink
 	// pages has the manifest pages, the version object and document.
 	pages object.MemoryStore
 	// layers is keyed by the listing key.
@@ -53,9 +51,19 @@ func (i *importSession) buildVersion(ctx context.Context) ([]byte, error) {
 	return encoded, err
 }
 
+func (i *importSession) resolveImages(ctx context.Context) ([]ociimage.Image, error) {
+	return ociimage.ResolveImages(ctx, i, v1.Descriptor{Digest: i.document.digest, Size: int64(len(i.document.content))})
+}
+
+func getLayerKey(layer *ociimage.BlobLayer) string { return blobPrefix + layer.Blob.Digest.String() }
+
+func newExternalLayerError(layer fmt.Stringer) error {
+	return fmt.Errorf("%w: external layer %s was not pushed", ociimage.ErrUnsupported, layer)
+}
+
 // importImages returns nil if the document has no Linux image.
 func (i *importSession) importImages(ctx context.Context) (*manifest.Version, error) {
-	images, err := ociimage.ResolveImages(ctx, i, v1.Descriptor{Digest: i.document.digest, Size: int64(len(i.document.content))})
+	images, err := i.resolveImages(ctx)
 	if err != nil || len(images) == 0 {
 		return nil, err
 	}
@@ -63,6 +71,10 @@ func (i *importSession) importImages(ctx context.Context) (*manifest.Version, er
 	for _, image := range images {
 		for _, layer := range image.Layers {
 			blob := layer.(*ociimage.BlobLayer)
+			// The node may have scanned a layer that is hidden from the caller.
+			if _, found := i.children[getLayerKey(blob)]; !found {
+				return nil, newExternalLayerError(blob.Blob.Digest)
+			}
 			blob.LimitsExpansion, i.layers[blob.GetListingKey()] = true, blob
 			if i.waitForScan(ctx, blob.Blob.Digest).hasTooManyMembers {
 				return nil, fmt.Errorf("layer %s: %w", blob.Blob.Digest, ociimage.ErrTooManyMembers)
@@ -96,13 +108,13 @@ func (i *importSession) OpenBlob(ctx context.Context, descriptor v1.Descriptor) 
 			return i.openContent(ctx, key, child), nil
 		}
 	}
-	return nil, fmt.Errorf("%w: external layer %s was not pushed", ociimage.ErrUnsupported, descriptor.Digest)
+	return nil, newExternalLayerError(descriptor.Digest)
 }
 
 // GetListing implements ociimage.ListingCache.
 func (i *importSession) GetListing(ctx context.Context, key object.Digest) *ociimage.Listing {
 	blob := i.layers[key].Blob.Digest
-	scan := i.children[blobPrefix+blob.String()].Scan
+	scan := i.children[getLayerKey(i.layers[key])].Scan
 	if scan.Listing.IsZero() {
 		scan = i.waitForScan(ctx, blob).result
 		i.recordScan(ctx, blob, scan)

@@ -8,7 +8,6 @@ import (
 	"github.com/opencontainers/image-spec/specs-go"
 	v1 "github.com/opencontainers/image-spec/specs-go/v1"
 
-	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 )
@@ -96,11 +95,7 @@ func (s *Service) describeReferrer(ctx context.Context, repository string, refer
 	if err != nil {
 		return v1.Descriptor{}, err
 	}
-	content, err := object.ReadAll(ctx, s.Packs, stored.Value.Content.Digest, maxManifestSize)
-	if err != nil {
-		return v1.Descriptor{}, err
-	}
-	parsed, err := parseDocument(content, stored.Value.MediaType, referrer.Algorithm())
+	parsed, err := s.loadDocument(ctx, stored.Key, stored.Value)
 	if err != nil {
 		return v1.Descriptor{}, err
 	}

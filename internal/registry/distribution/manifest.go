@@ -73,8 +73,10 @@ func readManifestRequest(e exchange) (pushed *document, tag string, err error) {
 			return nil, "", err
 		}
 	}
-	pushed, err = parseDocument(content, e.request.Header.Get("Content-Type"), algorithm)
-	return pushed, tag, err
+	if pushed, err = parseDocument(content, e.request.Header.Get("Content-Type"), algorithm); err != nil {
+		return nil, "", err
+	}
+	return pushed, tag, pushed.checkMediaType()
 }
 
 func (s *Service) serveManifest(ctx context.Context, e exchange) error {
@@ -84,7 +86,7 @@ func (s *Service) serveManifest(ctx context.Context, e exchange) error {
 	if isTag {
 		stored, err = s.findTaggedManifest(ctx, tag)
 	} else if stored, err = s.findManifest(ctx, e.Repository, e.Reference); err == nil && e.mayPrecedePush() {
-		err = s.pinManifest(ctx, stored.Key)
+		err = s.pinManifest(ctx, e.Repository, stored.Key)
 	}
 	if err == nil {
 		s.serveContent(ctx, e, stored, stored.Value.MediaType)
@@ -92,20 +94,22 @@ func (s *Service) serveManifest(ctx context.Context, e exchange) error {
 	return err
 }
 
-// pinManifest keeps a manifest and its blobs for a client that will push only an index of it.
-func (s *Service) pinManifest(ctx context.Context, key string) error {
-	pin, err := s.preparePin(ctx, "")
+// pinManifest keeps a manifest of repository, and its blobs, for a client that will push only an index of it.
+func (s *Service) pinManifest(ctx context.Context, repository, key string) error {
+	pin, err := s.preparePin(ctx, repository)
 	if err != nil {
 		return err
 	}
-	if _, err := s.rewriteRecord(ctx, key, pin); err != nil {
-		return err
-	}
-	records, err := s.loadClosure(ctx, []string{key})
+	pinned, err := s.rewriteRecord(ctx, key, pin)
 	if err != nil {
 		return err
 	}
-	return s.checkIntact(ctx, key, records)
+	tree, err := s.loadStoredTree(ctx, key, pinned)
+	if err != nil {
+		return err
+	}
+	tree.children[key] = pinned
+	return s.checkIntact(ctx, key, tree.children)
 }
 
 // findTaggedManifest reads tag again if it moved, and its version was collected, during the call.
@@ -119,7 +123,7 @@ func (s *Service) findTaggedManifest(ctx context.Context, tag protocol.Reference
 		if current == previous {
 			return stored, failure
 		}
-		if stored, failure = s.findVersionManifest(ctx, resolution.Version); failure == nil {
+		if stored, failure = s.findVersionManifest(ctx, metadata.Version{Repository: tag.Repository, Content: resolution.Version}); failure == nil {
 			return stored, nil
 		}
 		previous = current
@@ -127,25 +131,30 @@ func (s *Service) findTaggedManifest(ctx context.Context, tag protocol.Reference
 }
 
 // findVersionManifest returns the manifest that was pushed as a version, or else the one generated from it.
-func (s *Service) findVersionManifest(ctx context.Context, encodedVersion []byte) (stored metadata.Record[record], err error) {
-	version, err := manifest.DecodeVersion(encodedVersion)
+func (s *Service) findVersionManifest(ctx context.Context, committed metadata.Version) (stored metadata.Record[record], err error) {
+	version, err := manifest.DecodeVersion(committed.Content)
 	if err != nil {
 		return stored, err
 	}
+	attachment, algorithm, isPushed := findAttachment(version)
+	if !isPushed {
+		return s.findGeneratedManifest(ctx, committed.Reference(), version)
+	}
+	content, err := object.ReadAll(ctx, s.Packs, attachment, maxManifestSize)
+	if err != nil {
+		return stored, err
+	}
+	return s.getVersionRecord(ctx, getManifestKey(algorithm.FromBytes(content)), committed.Reference().Digest)
+}
+
+// findAttachment returns the object that holds the OCI manifest of version, and the algorithm of its OCI digest.
+func findAttachment(version *manifest.Version) (_ object.Digest, _ digest.Algorithm, found bool) {
 	for _, attachment := range version.Attachments {
 		if name, found := strings.CutPrefix(attachment.Name, attachmentPrefix); found && digest.Algorithm(name).Available() {
-			content, err := object.ReadAll(ctx, s.Packs, attachment.Object.Digest, maxManifestSize)
-			if err != nil {
-				return stored, err
-			}
-			return s.getRecord(ctx, getManifestKey(digest.Algorithm(name).FromBytes(content)))
+			return attachment.Object.Digest, digest.Algorithm(name), true
 		}
 	}
-	key, err := s.waitForExport(ctx, object.ComputeDigest(encodedVersion), version)
-	if err != nil {
-		return stored, err
-	}
-	return s.getRecord(ctx, key)
+	return object.Digest{}, "", false
 }
 
 // findManifest returns a manifest by digest. A repository has the manifests of its versions, and their children.
@@ -218,24 +227,32 @@ func (s *Service) deleteManifest(ctx context.Context, e exchange) (err error) {
 
 // deleteVersions deletes the versions and tags of the manifest with the digest reference.
 func (s *Service) deleteVersions(ctx context.Context, repository, reference string) error {
-	if _, err := s.findManifest(ctx, repository, reference); err != nil {
-		return err
+	err := s.Metadata.DeleteVersionsAndTags(ctx, func(transaction *metadata.Transaction) ([]protocol.Reference, error) {
+		stored, err := s.findManifest(ctx, repository, reference)
+		if err == nil {
+			err = s.checkWithoutIndex(ctx, repository, digest.Digest(reference))
+		}
+		if err != nil {
+			return nil, err
+		}
+		// The push of an index, and a further version of the manifest, rewrite its record.
+		transaction.If = append(transaction.If, s.records.IfUnchanged(stored))
+		return s.listVersions(ctx, repository, digest.Digest(reference))
+	})
+	if err == nil {
+		s.releasePins(ctx, []string{getManifestKey(digest.Digest(reference))})
 	}
-	parents, err := s.listLinks(ctx, parentPrefix, digest.Digest(reference))
+	return err
+}
+
+func (s *Service) checkWithoutIndex(ctx context.Context, repository string, child digest.Digest) error {
+	parents, err := s.listLinks(ctx, parentPrefix, child)
 	if err != nil {
 		return err
 	}
-	if isChild, err := s.hasAnyManifest(ctx, repository, parents); err != nil {
-		return err
-	} else if isChild {
-		return ocihttp.Errorf(ocihttp.Conflict, "an index of repository %s references manifest %s: delete the index first", repository, reference)
-	}
-	versions, err := s.listVersions(ctx, repository, digest.Digest(reference))
-	for ; err == nil && len(versions) > 0; versions = versions[1:] {
-		err = s.Metadata.DeleteVersionAndTags(ctx, versions[0])
-	}
-	if err == nil {
-		s.releasePins(ctx, []string{getManifestKey(digest.Digest(reference))})
+	isChild, err := s.hasAnyManifest(ctx, repository, parents)
+	if isChild {
+		return ocihttp.Errorf(ocihttp.Conflict, "an index of repository %s references manifest %s: delete the index first", repository, child)
 	}
 	return err
 }

@@ -36,8 +36,6 @@ const (
 	// pinDuration is how long an unfinished push keeps its blobs. A slower push may fail, but never commits.
 	pinDuration              = 24 * time.Hour
 	maxConcurrentRecordCalls = 16
-	// maxPushedToCount limits record.PushedTo.
-	maxPushedToCount = 64
 )
 
 // record is a node of a graph. It is live while it is pinned, one of its Versions exists in any repository, or a
@@ -54,8 +52,10 @@ type record struct {
 	Scan layerScan `cbor:"5,keyasint,omitzero"`
 	// DeletedFrom has the repositories in which a client deleted this blob.
 	DeletedFrom []string `cbor:"6,keyasint,omitempty"`
-	// PushedTo has the repositories of the latest pushes that have pinned the record. Their tokens may use it.
+	// PushedTo has the grants: repositories that were given the content by a caller who had it. Their tokens may use it.
 	PushedTo []string `cbor:"14,keyasint,omitempty"`
+	// UnusedGrants has, for each grant that a collection found without a version, the PinUptime at that time.
+	UnusedGrants map[string]time.Duration `cbor:"15,keyasint,omitempty"`
 
 	MediaType  string          `cbor:"7,keyasint,omitempty"`
 	Versions   []object.Digest `cbor:"8,keyasint,omitempty"`
@@ -81,7 +81,7 @@ func (r *record) isPinned(uptime time.Duration) bool {
 	return r.PinCount > 0 && uptime-r.PinUptime < pinDuration
 }
 
-// preparePin returns the modification that pins a record now. It also adds the record to repository, if that is set.
+// preparePin returns the modification that pins a record now. It also calls addGrant, if repository is set.
 func (s *Service) preparePin(ctx context.Context, repository string) (pin func(*record), err error) {
 	uptime, err := s.Metadata.GetUptime(ctx)
 	return func(r *record) {
@@ -90,9 +90,7 @@ func (s *Service) preparePin(ctx context.Context, repository string) (pin func(*
 		}
 		r.PinCount, r.PinUptime = r.PinCount+1, uptime
 		if repository != "" {
-			isAdded := func(name string) bool { return name == repository }
-			r.DeletedFrom, r.PushedTo = slices.DeleteFunc(r.DeletedFrom, isAdded), append(slices.DeleteFunc(r.PushedTo, isAdded), repository)
-			r.PushedTo = r.PushedTo[max(len(r.PushedTo)-maxPushedToCount, 0):]
+			r.addGrant(ctx, repository)
 		}
 	}, err
 }
@@ -103,6 +101,8 @@ func hasSameObjects(left, right record) bool {
 
 func isLink(key string) bool { return strings.HasPrefix(key, linkPrefix) }
 
+func isManifestKey(key string) bool { return strings.HasPrefix(key, manifestPrefix) }
+
 func getBlobKey(blob digest.Digest) string { return blobPrefix + blob.String() }
 
 func getManifestKey(manifest digest.Digest) string { return manifestPrefix + manifest.String() }
@@ -112,10 +112,13 @@ func getKeyDigest(key string) digest.Digest {
 	return digest.Digest(key[strings.LastIndexByte(key, '/')+1:])
 }
 
-// newUnknownError reports that the blob or manifest with the given key is absent.
+// newUnknownError reports that the record with the given key is absent.
 func newUnknownError(key string) error {
 	if strings.HasPrefix(key, blobPrefix) {
 		return ocihttp.Errorf(ocihttp.BlobUnknown, "blob %s is unknown", getKeyDigest(key))
+	}
+	if isLink(key) {
+		return ocihttp.Errorf(ocihttp.ManifestUnknown, "record %s is absent", key)
 	}
 	return ocihttp.Errorf(ocihttp.ManifestUnknown, "manifest %s is unknown", getKeyDigest(key))
 }
@@ -195,31 +198,12 @@ func mapRecords(ctx context.Context, keys []string, visit func(ctx context.Conte
 
 func (c closure) listKeys() []string { return slices.Collect(maps.Keys(c)) }
 
-// loadClosure fails with newUnknownError if a record is absent.
-func (s *Service) loadClosure(ctx context.Context, keys []string) (closure, error) {
-	loaded := closure{}
-	for keys = slices.Clone(keys); len(keys) > 0; {
-		slices.Sort(keys)
-		keys = slices.DeleteFunc(slices.Compact(keys), func(key string) bool {
-			_, isLoaded := loaded[key]
-			return isLoaded || isLink(key)
-		})
-		if len(loaded)+len(keys) > maxClosureSize {
-			return nil, ocihttp.Errorf(ocihttp.ManifestInvalid, "the referenced manifests and blobs exceed the limit of %d", maxClosureSize)
-		}
-		level, err := mapRecords(ctx, keys, func(ctx context.Context, key string) (record, error) {
-			stored, err := s.getRecord(ctx, key)
-			return stored.Value, err
-		})
-		if err != nil {
-			return nil, err
-		}
-		keys = nil
-		for key, value := range level {
-			loaded[key], keys = value, append(keys, value.References...)
-		}
-	}
-	return loaded, nil
+// loadRecords fails with newUnknownError if a record is absent.
+func (s *Service) loadRecords(ctx context.Context, keys []string) (closure, error) {
+	return mapRecords(ctx, keys, func(ctx context.Context, key string) (record, error) {
+		stored, err := s.getRecord(ctx, key)
+		return stored.Value, err
+	})
 }
 
 // releasePins removes one pin from each record. A failure only delays its collection.

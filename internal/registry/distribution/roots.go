@@ -3,7 +3,6 @@ package distribution
 import (
 	"context"
 	"path"
-	"slices"
 	"strings"
 	"time"
 
@@ -34,10 +33,15 @@ func (s *Service) ListRoots(ctx context.Context) (roots gc.Roots, err error) {
 	return roots, err
 }
 
-// ExpireRoots implements gc.RootProvider. It deletes dead records, and replaces layers with recipes.
+// ExpireRoots implements gc.RootProvider. It also repairs generated images, and replaces layers with recipes.
 func (s *Service) ExpireRoots(ctx context.Context) error {
-	if err := s.deleteDeadRecords(ctx); err != nil || s.KeepsOriginalLayers {
-		return err
+	for _, step := range []func(context.Context) error{s.deleteDeadRecords, s.expireGrants, s.repairExports} {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	if s.KeepsOriginalLayers {
+		return nil
 	}
 	return s.convertLayers(ctx)
 }
@@ -98,30 +102,17 @@ func (s *Service) listDeadRecords(ctx context.Context) (map[string]metadata.Reco
 // markRecords returns all records, and the keys that are reachable from the records that satisfy isRoot or have
 // a version whose key starts with versionPrefix.
 func (s *Service) markRecords(ctx context.Context, versionPrefix string, isRoot func(*record) bool) ([]metadata.Record[record], map[string]bool, error) {
-	// Versions are read first, because the records of a version are written before it.
-	versions, _, err := s.Metadata.Versions().List(ctx, versionPrefix)
-	if err != nil {
-		return nil, nil, err
+	graph, err := s.loadGraph(ctx, versionPrefix)
+	isLive := map[string]bool{}
+	for _, version := range graph.versions {
+		graph.markKeys(isLive, graph.rootKeys[version.Value.Reference().Digest]...)
 	}
-	isCommitted := map[object.Digest]bool{}
-	for _, version := range versions {
-		isCommitted[version.Value.Reference().Digest] = true
-	}
-	records, _, err := s.records.List(ctx, "")
-	references, isLive := map[string][]string{}, map[string]bool{}
-	var pending []string
-	for _, stored := range records {
-		references[stored.Key] = stored.Value.References
-		if isRoot(&stored.Value) || slices.ContainsFunc(stored.Value.Versions, func(version object.Digest) bool { return isCommitted[version] }) {
-			pending = append(pending, stored.Key)
+	for _, stored := range graph.records {
+		if isRoot(&stored.Value) {
+			graph.markKeys(isLive, stored.Key)
 		}
 	}
-	for ; len(pending) > 0; pending = pending[1:] {
-		if key := pending[0]; !isLive[key] {
-			isLive[key], pending = true, append(pending, references[key]...)
-		}
-	}
-	return records, isLive, err
+	return graph.records, isLive, err
 }
 
 // listDependentVersions returns the versions of the children of live indexes and of the referrers of live manifests.

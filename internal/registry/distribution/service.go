@@ -53,8 +53,8 @@ type Service struct {
 	uploads, scans, imports, exports *semaphore.Weighted
 	recentScans                      *lru.Cache[object.Digest, *scanOutcome]
 	runningExports                   singleflight.Group
-	// readableKeys has, by repository, the keys that its versions reached at the last of the blobChecks.
-	readableKeys *lru.Cache[string, map[string]bool]
+	// readableKeys has the repository in which one of the blobChecks found a record.
+	readableKeys *lru.Cache[accessKey, string]
 	blobChecks   *semaphore.Weighted
 
 	// lifetime ends the goroutines counted by background.
@@ -72,7 +72,7 @@ func NewService(config Config) *Service {
 		blobChecks: semaphore.NewWeighted(1),
 	}
 	s.recentScans, _ = lru.New[object.Digest, *scanOutcome](recentScanCount) // Fails only if the size is not positive.
-	s.readableKeys, _ = lru.New[string, map[string]bool](readableRepositoryCount)
+	s.readableKeys, _ = lru.New[accessKey, string](readableKeyCount)
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	return s
 }

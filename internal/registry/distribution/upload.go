@@ -46,7 +46,7 @@ func (s *Service) startUpload(ctx context.Context, e exchange) error {
 func (s *Service) mountBlob(ctx context.Context, e exchange, reference string) error {
 	blob, err := ocihttp.ParseDigest(reference)
 	if err == nil {
-		_, err = s.getVisibleRecord(ctx, e.Repository, getBlobKey(blob))
+		_, err = s.getVisibleRecord(ctx, getBlobKey(blob))
 	}
 	if err == nil {
 		err = s.pinBlob(ctx, e.Repository, getBlobKey(blob))

@@ -41,6 +41,9 @@ func (s *Service) CheckStorage(ctx context.Context, _ protocol.Empty) (report pr
 		return report, err
 	}
 	c.report.DamagedVersions = append(c.report.DamagedVersions, dangling...)
+	if err := c.checkProviderVersions(ctx); err != nil {
+		return report, err
+	}
 	err = c.checkProviderRoots(ctx)
 	c.report.ObjectCount = len(c.isVerified)
 	return c.report, err

@@ -88,6 +88,10 @@ func (s *Service) loadVersion(ctx context.Context, request protocol.CommitReques
 	if err != nil {
 		return nil, err
 	}
+	// An attachment makes a version an OCI image, whose blobs only the OCI API checks.
+	if len(version.Attachments) > 0 {
+		return nil, fmt.Errorf("%w: it has the attachment %.100q, and can be pushed only with an OCI client", manifest.ErrInvalid, version.Attachments[0].Name)
+	}
 	for _, platform := range version.Platforms {
 		if _, err := manifest.Load(ctx, pages, platform.Manifest); err != nil {
 			return nil, fmt.Errorf("platform %s: %w", platform.Platform, err)

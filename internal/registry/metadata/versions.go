@@ -161,8 +161,13 @@ func (s *Store) prepareVersionDeletion(ctx context.Context, transaction *Transac
 	if tags := tagsByVersion[target]; len(tags) > 0 {
 		return protocol.Errorf(protocol.CodeConflict, "version %s is tagged as %s: delete or move each tag first", target, strings.Join(tags, ", "))
 	}
-	transaction.Then = append(transaction.Then, s.versions.Delete(target.String()), s.DeletedVersions().Put(target.String(), deleted))
+	s.appendVersionDeletion(transaction, deleted)
 	return s.checkVersionOwner(ctx, target)
+}
+
+func (s *Store) appendVersionDeletion(transaction *Transaction, version Version) {
+	key, deleted := version.Reference().String(), Version{Repository: version.Repository, Content: version.Content}
+	transaction.Then = append(transaction.Then, s.versions.Delete(key), s.DeletedVersions().Put(key, deleted))
 }
 
 // ListImages returns the versions of repository, or of all repositories if it is empty, oldest first.

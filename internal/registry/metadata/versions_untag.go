@@ -1,44 +1,89 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// DeleteVersionAndTags deletes each tag that still names version, and then version. It is not atomic. It fails
-// with protocol.CodeConflict if such a tag has a staged rollout or pinned sites, or is set during the call.
-func (s *Store) DeleteVersionAndTags(ctx context.Context, version protocol.Reference) error {
-	if err := s.checkVersionOwner(ctx, version); err != nil {
-		return err
-	}
-	tags, err := s.ListTags(ctx, version.Repository)
-	if err != nil {
-		return err
-	}
-	tags = slices.DeleteFunc(tags, func(tag protocol.TagEvent) bool { return !slices.Contains(tag.ListVersions(), version) })
-	if slices.ContainsFunc(tags, func(tag protocol.TagEvent) bool { return !tag.Rollout.IsZero() }) {
-		tags = nil // DeleteVersion reports the conflict.
-	}
-	for _, tag := range tags {
-		if _, err := RetryOnConflict(func() (int64, error) { return s.deleteTagAtSequence(ctx, tag.TagRecord) }); err != nil {
+// deletionBatchSize is the number of tags and versions that one transaction deletes. Each takes two writes.
+const deletionBatchSize = MaxTransactionSize / 2
+
+// DeleteVersionsAndTags deletes the versions that selectVersions returns, and their tags. selectVersions may be called
+// several times, and may add a few conditions. Nothing is deleted unless the caller of ctx may delete everything.
+//
+// Up to deletionBatchSize tags and versions are deleted atomically. More take several transactions, and if a concurrent
+// write makes a later one impossible, the error says that tags were deleted.
+func (s *Store) DeleteVersionsAndTags(ctx context.Context, selectVersions func(*Transaction) ([]protocol.Reference, error)) error {
+	for deletedCount := 0; ; deletedCount += deletionBatchSize {
+		isComplete, err := RetryOnConflict(func() (bool, error) { return s.deleteBatch(ctx, selectVersions) })
+		if err != nil && deletedCount > 0 {
+			return protocol.Errorf(protocol.CodeUnavailable, "the deletion stopped after %d tags and versions: %v", deletedCount, err)
+		}
+		if err != nil || isComplete {
 			return err
 		}
 	}
-	return s.DeleteVersion(ctx, protocol.DeleteRequest{RequestID: protocol.GenerateRequestID(), Reference: version})
 }
 
-// deleteTagAtSequence does nothing unless record is the tag's current record.
-func (s *Store) deleteTagAtSequence(ctx context.Context, record protocol.TagRecord) (int64, error) {
+func (s *Store) deleteBatch(ctx context.Context, selectVersions func(*Transaction) ([]protocol.Reference, error)) (isComplete bool, err error) {
 	var transaction Transaction
-	current, err := getForUpdate(ctx, &transaction, s.tags, record.Reference().String())
-	if err != nil || !current.Value.isLive() || current.Value.Event.Sequence != record.Sequence {
-		return 0, err
+	versions, err := selectVersions(&transaction)
+	if err != nil || len(versions) == 0 {
+		return true, err
 	}
-	if err := checkOwner(ctx, record.Reference(), current.Value.Owner); err != nil {
-		return 0, err
+	// Versions are read first: a tag that the later read misses has changed its version's revision.
+	versionDeletions, err := s.prepareVersionDeletions(ctx, versions)
+	if err != nil {
+		return false, err
 	}
-	s.appendTagWrites(ctx, &transaction, tagState{Event: protocol.TagEvent{TagRecord: record, IsDeletion: true}})
-	return s.Commit(ctx, transaction)
+	deletions, err := s.prepareTagDeletions(ctx, versions)
+	if err != nil {
+		return false, err
+	}
+	deletions = append(deletions, versionDeletions...)
+	for _, deletion := range deletions[:min(len(deletions), deletionBatchSize)] {
+		transaction.If, transaction.Then = append(transaction.If, deletion.If...), append(transaction.Then, deletion.Then...)
+	}
+	_, err = s.Commit(ctx, transaction)
+	return len(deletions) <= deletionBatchSize, err
+}
+
+func (s *Store) prepareVersionDeletions(ctx context.Context, versions []protocol.Reference) ([]Transaction, error) {
+	deletions := make([]Transaction, len(versions))
+	for index, reference := range versions {
+		stored, err := getForUpdate(ctx, &deletions[index], s.versions, reference.String())
+		if err == nil && !stored.Exists() {
+			err = ErrConflict
+		}
+		if err = cmp.Or(err, checkOwner(ctx, reference, stored.Value.Owner)); err != nil {
+			return nil, err
+		}
+		s.appendVersionDeletion(&deletions[index], stored.Value)
+	}
+	return deletions, nil
+}
+
+// prepareTagDeletions returns the deletion of each tag that names one of versions, which are of one repository.
+func (s *Store) prepareTagDeletions(ctx context.Context, versions []protocol.Reference) (deletions []Transaction, err error) {
+	tags, _, err := s.tags.List(ctx, versions[0].Repository+":")
+	isDeleted := func(version protocol.Reference) bool { return slices.Contains(versions, version) }
+	for _, tag := range tags {
+		event := tag.Value.Event
+		if !tag.Value.isLive() || !slices.ContainsFunc(event.ListVersions(), isDeleted) {
+			continue
+		}
+		if !event.Rollout.IsZero() {
+			return nil, protocol.Errorf(protocol.CodeConflict, "the image is tagged as %s, which has a staged rollout or pinned sites: roll back and unpin first", event.Tag)
+		}
+		if err := checkOwner(ctx, event.Reference(), tag.Value.Owner); err != nil {
+			return nil, err
+		}
+		deletion := Transaction{If: []Condition{s.tags.IfUnchanged(tag)}}
+		s.appendTagWrites(ctx, &deletion, tagState{Event: protocol.TagEvent{TagRecord: event.TagRecord, IsDeletion: true}})
+		deletions = append(deletions, deletion)
+	}
+	return deletions, err
 }

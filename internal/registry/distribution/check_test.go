@@ -1,0 +1,116 @@
+package distribution_test
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/fxamacker/cbor/v2"
+	v1 "github.com/opencontainers/image-spec/specs-go/v1"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/ociimage/ocitest"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/gc"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+)
+
+// pushGeneratedIndex pushes app:latest natively, and returns its OCI image.
+func (f fixture) pushGeneratedIndex() content {
+	layout := ocitest.NewLayout(f.t, f.t.TempDir())
+	addImage := func(architecture string) v1.Descriptor {
+		return layout.AddImage(architecture, ocitest.BuildLayer(f.t, ocitest.NewFile("file", architecture)))
+	}
+	f.pushNatively(layout.AddTag("latest", layout.AddIndex(addImage("amd64"), addImage("arm64"))), "app:latest")
+	return f.pullManifest("app", "latest")
+}
+
+// getRecordTable returns the OCI records as maps of their fields.
+func (f fixture) getRecordTable() *metadata.Table[map[int]cbor.RawMessage] {
+	return metadata.NewTable[map[int]cbor.RawMessage](f.Nodes[0].Metadata, "oci")
+}
+
+func (f fixture) deleteRecord(key string) {
+	_, err := f.Nodes[0].Metadata.Commit(f.t.Context(), metadata.Transaction{Then: []metadata.Operation{f.getRecordTable().Delete(key)}})
+	require.NoError(f.t, err)
+}
+
+func (f fixture) listDamagedVersions() []protocol.DamagedVersion {
+	return callRoute(f, protocol.CheckStorage, protocol.Empty{}).DamagedVersions
+}
+
+// An interrupted collection leaves any subset of the records of a deleted version, which may then be pushed again.
+func TestGeneratedIndexSurvivesTheLossOfAnyRecord(t *testing.T) {
+	f := newFixture(t, 1)
+	generated := f.pushGeneratedIndex()
+	records, _, err := f.getRecordTable().List(t.Context(), "")
+	require.NoError(t, err)
+	require.Len(t, records, 10)
+	for _, lost := range records {
+		f.deleteRecord(lost.Key)
+		require.Equal(t, generated, f.pullManifest("app", "latest"), lost.Key)
+	}
+
+	const versionsField = 8
+	_, err = f.getRecordTable().Update(t.Context(), "manifest/"+generated.Digest.String(), func(fields map[int]cbor.RawMessage) map[int]cbor.RawMessage {
+		delete(fields, versionsField)
+		return fields
+	})
+	require.NoError(t, err)
+	require.Len(t, f.listDamagedVersions(), 1)
+	require.Equal(t, generated, f.pullManifest("app", "latest"))
+	require.Empty(t, f.listDamagedVersions())
+}
+
+func TestCheckNamesAndCollectionRepairsIncompleteGeneratedIndex(t *testing.T) {
+	f := newFixture(t, 1)
+	generated := f.pushGeneratedIndex()
+	child := generated.children[0].Digest.String()
+	for _, key := range []string{"link/parent/" + child + "/" + generated.Digest.String(), "manifest/" + child} {
+		f.deleteRecord(key)
+		damaged := f.listDamagedVersions()
+		require.Len(t, damaged, 1)
+		require.Contains(t, damaged[0].Error, child)
+
+		f.collectGarbage()
+		f.requirePullable("app", generated)
+		require.Empty(t, f.listDamagedVersions())
+	}
+}
+
+func TestCheckNamesIncompletePushedImage(t *testing.T) {
+	f := newFixture(t, 1)
+	image := f.buildSimpleImage(1)
+	f.pushImage("app", "latest", image)
+	for _, key := range []string{"manifest/" + image.Digest.String(), "blob/" + image.children[0].Digest.String()} {
+		f.deleteRecord(key)
+		require.Len(t, f.listDamagedVersions(), 1)
+		f.pushImage("app", "latest", image)
+		require.Empty(t, f.listDamagedVersions())
+	}
+}
+
+func TestDelayedCollectionKeepsGeneratedIndexThatWasPushedAndRequestedAgain(t *testing.T) {
+	f := newFixture(t, 1)
+	f.token = f.AdminToken
+	f.sendRequest(http.MethodDelete, f.pushGeneratedIndex().getPath("app"), nil).requireStatus(http.StatusAccepted)
+	dead, _, err := f.getRecordTable().List(t.Context(), "")
+	require.NoError(t, err)
+
+	generated := f.pushGeneratedIndex()
+	_, err = gc.DeleteUnchanged(t.Context(), f.Nodes[0].Metadata, f.getRecordTable(), dead)
+	require.NoError(t, err)
+	f.requirePullable("app", generated)
+}
+
+func TestCollectedExternalLayerBlocksNoIndex(t *testing.T) {
+	f := newFixture(t, 1)
+	image := f.buildExternalImage(1)
+	f.pushImage("app", "latest", image)
+	f.sendRequest(http.MethodDelete, image.getPath("app"), nil).requireStatus(http.StatusAccepted)
+	f.deleteRecord("blob/" + image.children[0].Digest.String())
+
+	f.putManifest("app", "", image).requireStatus(http.StatusCreated)
+	f.sendRequest(http.MethodHead, image.getPath("app"), nil).requireStatus(http.StatusOK)
+	f.putManifest("app", "latest", f.buildIndex(image)).requireStatus(http.StatusCreated)
+	require.Empty(t, f.listDamagedVersions())
+}

@@ -1,0 +1,62 @@
+package distribution
+
+import (
+	"context"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+)
+
+// recordGraph is a snapshot of all records, and an earlier one of some versions.
+type recordGraph struct {
+	versions []metadata.Record[metadata.Version]
+	records  []metadata.Record[record]
+	values   closure
+	// rootKeys has the keys of the records that list each version digest.
+	rootKeys map[object.Digest][]string
+}
+
+// loadGraph reads the versions whose keys start with versionPrefix.
+func (s *Service) loadGraph(ctx context.Context, versionPrefix string) (g recordGraph, err error) {
+	// Versions are read first, because the records of a version are written before it.
+	if g.versions, _, err = s.Metadata.Versions().List(ctx, versionPrefix); err != nil {
+		return g, err
+	}
+	g.records, _, err = s.records.List(ctx, "")
+	g.values, g.rootKeys = closure{}, map[object.Digest][]string{}
+	for _, stored := range g.records {
+		g.values[stored.Key] = stored.Value
+		for _, version := range stored.Value.Versions {
+			g.rootKeys[version] = append(g.rootKeys[version], stored.Key)
+		}
+	}
+	return g, err
+}
+
+// markKeys adds keys, and all keys that are reachable from them, to isMarked.
+func (g recordGraph) markKeys(isMarked map[string]bool, keys ...string) {
+	for pending := slices.Clone(keys); len(pending) > 0; pending = pending[1:] {
+		if key := pending[0]; !isMarked[key] {
+			isMarked[key], pending = true, append(pending, g.values[key].References...)
+		}
+	}
+}
+
+// markVersion returns the keys that are reachable from version. They include the external layers of all pushes of
+// its manifests, so they prove no access.
+func (g recordGraph) markVersion(version metadata.Version) map[string]bool {
+	isMarked := map[string]bool{}
+	g.markKeys(isMarked, g.rootKeys[version.Reference().Digest]...)
+	return isMarked
+}
+
+// findManifestKey returns the key of the manifest that was pushed as version, or generated from it.
+func (g recordGraph) findManifestKey(version metadata.Version) (key string, found bool) {
+	for _, key := range g.rootKeys[version.Reference().Digest] {
+		if isManifestKey(key) {
+			return key, true
+		}
+	}
+	return "", false
+}

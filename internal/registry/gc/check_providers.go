@@ -1,0 +1,33 @@
+package gc
+
+import (
+	"context"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// VersionChecker is a RootProvider without whose records some clients cannot pull a version.
+type VersionChecker interface {
+	// CheckVersions returns the versions that lack such a record.
+	CheckVersions(ctx context.Context) ([]protocol.DamagedVersion, error)
+}
+
+func (c *storageCheck) checkProviderVersions(ctx context.Context) error {
+	for _, provider := range c.providers {
+		checker, isChecker := provider.(VersionChecker)
+		if !isChecker {
+			continue
+		}
+		damaged, err := checker.CheckVersions(ctx)
+		if err != nil {
+			return err
+		}
+		for _, version := range damaged {
+			if !slices.ContainsFunc(c.report.DamagedVersions, func(other protocol.DamagedVersion) bool { return other.Reference == version.Reference }) {
+				c.report.DamagedVersions = append(c.report.DamagedVersions, version)
+			}
+		}
+	}
+	return nil
+}
