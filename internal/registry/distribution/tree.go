@@ -74,13 +74,24 @@ func (s *Service) loadLevel(ctx context.Context, tree *documentTree, parent *doc
 		if err == nil && (parent == tree.document || !tree.isRequired[key]) {
 			_, err = s.authorizeRecord(ctx, stored)
 		}
-		if !tree.isRequired[key] && isUnknown(err) {
+		if isUnknown(err) {
 			return record{}, nil
 		}
 		return stored.Value, err
 	})
-	maps.DeleteFunc(level, func(_ string, value record) bool { return value.Content.Digest.IsZero() })
-	return level, err
+	if err != nil {
+		return nil, err
+	}
+	// The order is that of parent, because the first lookup to fail would distinguish absent children from hidden ones.
+	for _, child := range parent.listChildren() {
+		key := parent.getChildKey(child)
+		if value, found := level[key]; found && value.Content.Digest.IsZero() {
+			if delete(level, key); tree.isRequired[key] {
+				return nil, newUnknownError(key)
+			}
+		}
+	}
+	return level, nil
 }
 
 func (s *Service) loadDocument(ctx context.Context, key string, value record) (*document, error) {
