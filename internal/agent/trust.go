@@ -83,8 +83,8 @@ func (i *identity) getRevocationList() protocol.RevocationList {
 	return list
 }
 
-// applyUpdate does not modify the slices of i. A list replaces the relayed one only if it is newer or from the
-// registry, so that robots do not pass lists back and forth.
+// applyUpdate does not modify the slices of i. A list replaces the relayed one only if it is newer, has a newer signing
+// key or is from the registry, so that robots do not pass lists back and forth.
 func (i *identity) applyUpdate(update protocol.TrustUpdate, isFromRegistry bool) {
 	enrollment := &i.Enrollment
 	previousNumber := enrollment.Trust.Number
@@ -102,9 +102,16 @@ func (i *identity) applyUpdate(update protocol.TrustUpdate, isFromRegistry bool)
 		earlier := append(slices.Clone(i.EarlierRevocations), enrollment.Update.Revocations)
 		i.EarlierRevocations = earlier[:min(len(earlier), protocol.MaxRevocationListCount-1)]
 	}
-	if list.IsNewerThan(relayed) || isFromRegistry {
+	hasNewerKey := isSignedByNewestKey(update.Revocations, enrollment.Trust) && !isSignedByNewestKey(enrollment.Update.Revocations, enrollment.Trust)
+	if list.IsNewerThan(relayed) || hasNewerKey && !relayed.IsNewerThan(list) || isFromRegistry {
 		enrollment.Update.Revocations = update.Revocations
 	}
+}
+
+func isSignedByNewestKey(list protocol.Signed[protocol.RevocationList], trust protocol.Trust) bool {
+	trust.SigningKeys = trust.SigningKeys[:1]
+	_, err := list.Verify(trust)
+	return err == nil
 }
 
 // modifyIdentity persists new keys before they are used, because records that they verify are persisted too.

@@ -92,6 +92,10 @@ func newBackupRestoreCommand() *cobra.Command {
 			if err != nil {
 				return backup.Report{}, err
 			}
-			return directory.Restore(command.Context(), config, number)
+			report, err := directory.Restore(command.Context(), config, number)
+			if err == nil {
+				command.PrintErrln("The snapshot's tokens can only read. Revoke those that were revoked after it, then run 'wisp token confirm --all'.")
+			}
+			return report, err
 		})
 }

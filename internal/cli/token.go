@@ -15,7 +15,7 @@ import (
 )
 
 func init() {
-	registerGroup("token", "Create, list and revoke access tokens", newTokenCreateCommand, newTokenListCommand, newTokenRevokeCommand)
+	registerGroup("token", "Create, list and revoke access tokens", newTokenCreateCommand, newTokenListCommand, newTokenRevokeCommand, newTokenConfirmCommand)
 }
 
 func newTokenCreateCommand() *cobra.Command {
@@ -107,6 +107,38 @@ func newTokenRevokeCommand() *cobra.Command {
 	}
 }
 
+func newTokenConfirmCommand() *cobra.Command {
+	var includesAll bool
+	command := &cobra.Command{
+		Use:   "confirm (ID... | --all)",
+		Short: "Let tokens that a restore has suspended write again",
+		Args:  cobra.ArbitraryArgs,
+		RunE: func(command *cobra.Command, ids []string) (err error) {
+			if includesAll == (len(ids) > 0) {
+				return errors.New("expected either IDs from 'wisp token list' or --all")
+			}
+			if includesAll {
+				if ids, err = listSuspendedTokens(command); err != nil {
+					return err
+				}
+			}
+			return printListing(command, protocol.ConfirmTokens, protocol.ConfirmTokensRequest{IDs: ids}, tokenHeader, formatToken)
+		},
+	}
+	command.Flags().BoolVar(&includesAll, "all", false, "confirm every suspended token; first revoke those that were revoked after the snapshot")
+	return addJSONFlag(command)
+}
+
+func listSuspendedTokens(command *cobra.Command) (ids []string, err error) {
+	tokens, err := callRegistry(command, protocol.ListTokens, protocol.Empty{})
+	for _, token := range tokens {
+		if token.IsSuspended && !token.IsRevoked {
+			ids = append(ids, token.ID)
+		}
+	}
+	return ids, err
+}
+
 var tokenHeader = []any{"ID", "SCOPE", "SITE", "ROBOT", "REPOSITORIES", "CREATED", "EXPIRES", "REVOKED", "DESCRIPTION"}
 
 func formatToken(token protocol.TokenInfo) []any {
@@ -114,8 +146,12 @@ func formatToken(token protocol.TokenInfo) []any {
 	if token.ExpiryTime != 0 {
 		expiry = formatUnixTime(token.ExpiryTime)
 	}
+	revocation := strconv.FormatBool(token.IsRevoked)
+	if token.IsSuspended && !token.IsRevoked {
+		revocation = "suspended"
+	}
 	return []any{
 		token.ID, token.Scope, cmp.Or(token.Site, "-"), cmp.Or(token.Robot, "-"), cmp.Or(strings.Join(token.Repositories, ","), "*"),
-		formatUnixTime(token.UnixTime), expiry, token.IsRevoked, token.Description,
+		formatUnixTime(token.UnixTime), expiry, revocation, token.Description,
 	}
 }

@@ -2,6 +2,7 @@ package localcluster_test
 
 import (
 	"encoding/json"
+	"os"
 	"os/exec"
 	"slices"
 	"testing"
@@ -80,4 +81,22 @@ func TestRollingUpgradeFromRelease1KeepsServing(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(), previous, previousCommand[1:]...).CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(output), "expected format version 1, actual format version 3")
+}
+
+func TestRelease1RestoresOnlySnapshotsFromBeforeTheUpgrade(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startRelease1Cluster(t, 1), t.TempDir()
+	node := cluster.Nodes[0]
+	expected, previousCommand := cluster.pushFile("one", "app:stable"), slices.Clone(node.Command)
+	cluster.requireSuccess("backup", "create", directory)
+	cluster.upgradeNode(node)
+	cluster.requireSuccess("backup", "create", directory)
+
+	cluster.stopAllNodes()
+	require.NoError(t, os.RemoveAll(node.DataDirectory))
+	node.Command = previousCommand
+	cluster.startAllNodes()
+	cluster.requireFailure("this snapshot needs release 3", "backup", "restore", directory)
+	cluster.requireSuccess("backup", "restore", directory, "--snapshot", "1")
+	require.Equal(t, expected.Digest, cluster.runTagCommand("tag", "get", "app:stable").Digest)
 }

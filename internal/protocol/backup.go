@@ -11,7 +11,9 @@ var (
 	// ConfirmObjects returns those of the given objects that are not durable in live packs.
 	ConfirmObjects = NewRoute[DigestList, DigestList]("backup/confirm", ScopeAdmin).WithRequestLimit(MaxDigestListSize)
 	// ApplyRestoreStep fails with CodeConflict unless the cluster is empty or has an unfinished restore.
-	ApplyRestoreStep = NewRoute[RestoreStep, Empty]("backup/restore", ScopeAdmin).WithRequestLimit(MaxMessageSize)
+	ApplyRestoreStep = NewRoute[RestoreStep, RestoreStepResponse]("backup/restore", ScopeAdmin).WithRequestLimit(MaxMessageSize)
+	// ConfirmTokens clears TokenInfo.IsSuspended of the tokens with the given IDs, and returns those tokens.
+	ConfirmTokens = NewRoute[ConfirmTokensRequest, []TokenInfo]("tokens/confirm", ScopeAdmin).WithRequestLimit(MaxDigestListSize)
 )
 
 // MetadataRecord is one encoded record.
@@ -43,4 +45,15 @@ type RestoreStep struct {
 	CallerKey string `cbor:"6,keyasint,omitempty"`
 	// DamagedVersions are deleted, except those that are in use.
 	DamagedVersions []Reference `cbor:"7,keyasint,omitempty"`
+}
+
+// RestoreStepResponse answers a RestoreStep.
+type RestoreStepResponse struct {
+	// MinCounterFloor is the lowest RestoreStep.CounterFloor that the nodes' clocks and records allow.
+	MinCounterFloor uint64 `cbor:"1,keyasint,omitempty"`
+}
+
+// ConfirmTokensRequest names tokens by TokenInfo.ID.
+type ConfirmTokensRequest struct {
+	IDs []string `cbor:"1,keyasint"`
 }

@@ -11,7 +11,7 @@ import (
 var (
 	// RenewIdentity gives an enrolled robot a certificate from the newest robot CA. It also registers a robot that
 	// was removed, or that a restored backup lacks. The robot's key authenticates it, and the response holds no secret.
-	RenewIdentity = NewRoute[Signed[RenewalRequest], Renewal]("identity/renew", ScopePublic).WithRequestLimit(64 << 10).WithRequestIDHeader()
+	RenewIdentity = NewRoute[Signed[RenewalRequest], Renewal]("identity/renew", ScopePublic).WithRequestLimit(128 << 10).WithRequestIDHeader()
 	// RevokeRobot revokes a robot, and the site tokens of its site, because its disk holds one. It returns them all.
 	RevokeRobot = NewRoute[RobotRequest, []TokenInfo]("robots/revoke", ScopeAdmin).WithRequestIDHeader()
 	// RemoveRobot excludes a robot from fleet status and rollouts until it returns.

@@ -25,6 +25,15 @@ func (r *run) replaceCluster(ctx context.Context) error {
 	return err
 }
 
+// restoreAndConfirm restores the latest snapshot of directory, and confirms its tokens.
+func (r *run) restoreAndConfirm(ctx context.Context, directory string) error {
+	if _, err := r.testbed.Admin.RunCommand(ctx, "backup", "restore", directory); err != nil {
+		return err
+	}
+	_, err := r.testbed.Admin.RunCommand(ctx, "token", "confirm", "--all")
+	return err
+}
+
 // backupCase is one backup directory with one fault. It ends with a restore.
 type backupCase struct {
 	*run
@@ -92,7 +101,7 @@ func (c *backupCase) runCase(ctx context.Context, mountPoint string) error {
 	if err := c.replaceCluster(ctx); err != nil {
 		return err
 	}
-	if _, err := c.registry.Admin.RunCommand(ctx, "backup", "restore", intactDirectory); err != nil {
+	if err := c.restoreAndConfirm(ctx, intactDirectory); err != nil {
 		return err
 	}
 	return c.operator.RecordRestoredTags(ctx, c.operator.Version)

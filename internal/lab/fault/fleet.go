@@ -268,7 +268,7 @@ func (f *fleet) restoreEarlierBackup(ctx context.Context, target *member, releas
 		if added != nil {
 			added.isListed = false
 		}
-		if _, err := f.testbed.Admin.RunCommand(ctx, "backup", "restore", directory); err != nil {
+		if err := f.restoreAndConfirm(ctx, directory); err != nil {
 			return err
 		}
 		return f.operator.RecordRestoredTags(ctx, version)

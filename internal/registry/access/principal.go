@@ -18,6 +18,8 @@ type Principal struct {
 	TokenID string
 	// Repositories are those of the token or, for a robot, of all robots of its site, because any of them may lead.
 	Repositories protocol.RepositoryPatterns
+	// IsSuspended is as in protocol.TokenInfo.
+	IsSuspended bool
 }
 
 type principalKey struct{}
@@ -51,10 +53,17 @@ func (p Principal) CheckScope(scope protocol.Scope) error {
 	switch {
 	case !p.Scope.Includes(scope):
 		return protocol.Errorf(protocol.CodeForbidden, "this operation needs scope %s, but the token has scope %s", scope, p.Scope)
+	case p.IsSuspended && scope.Includes(protocol.ScopePush):
+		return p.NewSuspensionError(protocol.CodeForbidden)
 	case scope == protocol.ScopeFleet && p.IsLimited():
 		return protocol.Errorf(protocol.CodeForbidden, "this operation covers all repositories, but the token allows only %s", strings.Join(p.Repositories, ", "))
 	}
 	return nil
+}
+
+// NewSuspensionError refuses a write of a suspended token.
+func (p Principal) NewSuspensionError(code protocol.Code) error {
+	return protocol.Errorf(code, `token %s can only read since the registry was restored: an admin must run "wisp token confirm %[1]s"`, p.TokenID)
 }
 
 // SelectAllowed returns the elements whose repositories the caller of the request that ctx belongs to has access to.

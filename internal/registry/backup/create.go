@@ -79,7 +79,7 @@ func (s *downloader) addSnapshot(ctx context.Context, current index) (report Rep
 			return report, fmt.Errorf("in each of %d attempts, a collection removed a version before it was copied", attemptCount)
 		}
 		missingCount, report.Time = len(s.missing), time.Now().UTC().Truncate(time.Second)
-		if encoded, content, err = s.exportMetadata(ctx, current.ClusterID); err != nil {
+		if encoded, content, err = s.exportMetadata(ctx, current); err != nil {
 			return report, err
 		}
 		if report.Damage, err = s.directory.findDamage(ctx, content, copyObjects); err != nil {
@@ -103,8 +103,8 @@ func (s *downloader) addSnapshot(ctx context.Context, current index) (report Rep
 	return report, s.directory.writeIndex(current)
 }
 
-// exportMetadata refuses a cluster other than clusterID, unless that is empty.
-func (s *downloader) exportMetadata(ctx context.Context, clusterID string) (encoded []byte, content protocol.MetadataSnapshot, err error) {
+// exportMetadata refuses a cluster other than that of the snapshots of current.
+func (s *downloader) exportMetadata(ctx context.Context, current index) (encoded []byte, content protocol.MetadataSnapshot, err error) {
 	err = s.registry.Do(ctx, protocol.ExportMetadata.Path,
 		func() io.Reader { return bytes.NewReader(protocol.Marshal(protocol.Empty{})) },
 		func(response io.Reader) (err error) {
@@ -115,10 +115,13 @@ func (s *downloader) exportMetadata(ctx context.Context, clusterID string) (enco
 		content, err = decodeMetadata(encoded)
 	}
 
-	if err != nil {
+	switch {
+	case err != nil:
 		err = fmt.Errorf("export the metadata: %w", err)
-	} else if clusterID != "" && clusterID != content.ClusterID {
-		err = fmt.Errorf("backup %s belongs to cluster %s, not to cluster %s", s.directory, clusterID, content.ClusterID)
+	case current.ClusterID != "" && current.ClusterID != content.ClusterID:
+		err = fmt.Errorf("backup %s belongs to cluster %s, not to cluster %s", s.directory, current.ClusterID, content.ClusterID)
+	default:
+		err = s.directory.checkContinuation(current.Snapshots, content)
 	}
 	return encoded, content, err
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 const (
@@ -101,12 +102,17 @@ func (d Directory) readSnapshot(ctx context.Context, number int) (snapshot Snaps
 	if err != nil {
 		return snapshot, content, err
 	}
+	isDefault := number == 0
 	if number = cmp.Or(number, len(snapshots)); number < 1 || number > len(snapshots) {
 		return snapshot, content, fmt.Errorf("backup %s has no snapshot %d: it has %d complete snapshots", d, number, len(snapshots))
 	}
 
 	if content, err = d.readMetadata(snapshots[number-1].Metadata); err != nil {
-		err = fmt.Errorf("the metadata of snapshot %d is damaged; select another with --snapshot: %w", number, err)
+		return snapshot, content, fmt.Errorf("the metadata of snapshot %d is damaged; select another with --snapshot: %w", number, err)
+	}
+	if err = metadata.CheckRestorable(content.Records); err == nil && isDefault {
+		d.reportUnlistedMetadata(snapshots)
+		err = d.checkLatestSnapshot(snapshots, content)
 	}
 	return snapshots[number-1], content, err
 }

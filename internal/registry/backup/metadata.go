@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"iter"
 	"log/slog"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -40,6 +41,19 @@ func (d Directory) readMetadata(digest object.Digest) (protocol.MetadataSnapshot
 		return protocol.MetadataSnapshot{}, err
 	}
 	return decodeMetadata(encoded)
+}
+
+// readAllMetadata yields each of snapshots whose metadata is readable, with that metadata.
+func (d Directory) readAllMetadata(snapshots iter.Seq2[int, Snapshot]) iter.Seq2[Snapshot, protocol.MetadataSnapshot] {
+	return func(yield func(Snapshot, protocol.MetadataSnapshot) bool) {
+		for _, snapshot := range snapshots {
+			if content, err := d.readMetadata(snapshot.Metadata); err != nil {
+				slog.Warn("the metadata of a snapshot, with its revocations, is unreadable", "snapshot", snapshot.Number, "error", err)
+			} else if !yield(snapshot, content) {
+				return
+			}
+		}
+	}
 }
 
 func decodeMetadata(encoded []byte) (all protocol.MetadataSnapshot, err error) {

@@ -2,10 +2,12 @@ package backup
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
 // maxHeaderFrameSize exceeds the first frame of a metadata object, which has only the cluster ID and the counter floor.
@@ -23,26 +26,25 @@ type candidate struct {
 	Snapshot
 	clusterID    string
 	counterFloor uint64
-	isComplete   bool
+	summary      metadata.SnapshotSummary
 }
 
-// rebuildIndex finds the snapshots among the objects, and orders them by the modification time of their metadata.
+// rebuildIndex finds the snapshots among the objects, also those that lack objects. It orders them by their content first,
+// because a copy of the directory has other modification times.
 func (d Directory) rebuildIndex(ctx context.Context) (rebuilt index, err error) {
 	candidates, err := d.listCandidates(ctx)
 	if err != nil {
 		return rebuilt, err
 	}
-	if slices.ContainsFunc(candidates, func(found candidate) bool { return found.isComplete }) {
-		// An interrupted run leaves metadata without its objects.
-		candidates = slices.DeleteFunc(candidates, func(found candidate) bool { return !found.isComplete })
+	slices.SortStableFunc(candidates, func(left, right candidate) int {
+		return cmp.Or(left.summary.Compare(right.summary), left.Time.Compare(right.Time))
+	})
+	if len(candidates) > 0 {
+		rebuilt.ClusterID = slices.MinFunc(candidates, func(left, right candidate) int { return left.Time.Compare(right.Time) }).clusterID
 	}
-	slices.SortStableFunc(candidates, func(left, right candidate) int { return left.Time.Compare(right.Time) })
 
 	rebuilt.FormatVersion = formatVersion
 	for _, found := range candidates {
-		if rebuilt.ClusterID == "" {
-			rebuilt.ClusterID = found.clusterID
-		}
 		// With release 1, a run against the wrong cluster left that cluster's metadata.
 		if found.clusterID == rebuilt.ClusterID {
 			found.Number, found.Time = len(rebuilt.Snapshots)+1, found.Time.UTC().Truncate(time.Second)
@@ -83,6 +85,16 @@ func (d Directory) listCandidates(ctx context.Context) (candidates []candidate, 
 	return slices.DeleteFunc(candidates, func(found candidate) bool { return isReferenced[found.Metadata] }), ctx.Err()
 }
 
+// reportUnlistedMetadata names the metadata of runs that were interrupted at their end, and of snapshots that release 2
+// omitted when it rebuilt the index.
+func (d Directory) reportUnlistedMetadata(snapshots []Snapshot) {
+	for _, digest := range d.listDigests(metadataDirectoryName + "/*") {
+		if !slices.ContainsFunc(snapshots, func(snapshot Snapshot) bool { return snapshot.Metadata == digest }) {
+			slog.Warn("the backup has a snapshot that its index omits; to list it, delete "+indexFileName+" and "+indexCopyFileName, "path", d.getPath(metadataDirectoryName, digest.Hex()))
+		}
+	}
+}
+
 // listDigests returns the digests that name the files matching pattern.
 func (d Directory) listDigests(pattern string) (digests []object.Digest) {
 	paths, _ := fs.Glob(os.DirFS(string(d)), pattern) // The only error is an invalid pattern.
@@ -106,15 +118,21 @@ func (d Directory) checkMetadataHeader(digest object.Digest) error {
 }
 
 func (d Directory) readCandidate(ctx context.Context, digest object.Digest, findAbsentObjects objectCheck) (candidate, error) {
-	info, statErr := os.Stat(d.getObjectPath(digest))
-	content, readErr := d.readMetadata(digest)
-	if err := errors.Join(statErr, readErr); err != nil {
+	content, err := d.readMetadata(digest)
+	if err != nil {
+		slog.Warn("omitted a snapshot whose metadata is unreadable", "error", err)
 		return candidate{}, err
 	}
-
-	damage, err := d.findDamage(ctx, content, findAbsentObjects)
-	return candidate{
-		Snapshot:  Snapshot{Time: info.ModTime(), VersionCount: len(content.Versions), Metadata: digest},
-		clusterID: content.ClusterID, counterFloor: content.CounterFloor, isComplete: err == nil && damage.IsEmpty(),
-	}, nil
+	found := candidate{
+		Snapshot:  Snapshot{VersionCount: len(content.Versions), Metadata: digest},
+		clusterID: content.ClusterID, counterFloor: content.CounterFloor, summary: metadata.SummarizeSnapshot(content),
+	}
+	for _, path := range d.listMetadataPaths(digest) {
+		// A copy that was repaired is newer than the snapshot.
+		if info, err := os.Stat(path); err == nil && (found.Time.IsZero() || info.ModTime().Before(found.Time)) {
+			found.Time = info.ModTime()
+		}
+	}
+	_, _ = d.findDamage(ctx, content, findAbsentObjects) // Verify and Restore report the damage.
+	return found, nil
 }

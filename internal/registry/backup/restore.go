@@ -2,9 +2,9 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"os"
 	"slices"
 
@@ -23,11 +23,13 @@ type restorer struct {
 	callerToken string
 	restoreID   string
 	stepCount   int
+	// minCounterFloor is that of the latest protocol.RestoreStepResponse.
+	minCounterFloor uint64
 }
 
 // Restore copies the snapshot with the given number, or the latest one for 0, into an empty cluster with the same ID.
-// Every tag gets a sequence above all that were issued before. The snapshot's tokens become valid only at the end.
-// An interrupted restore can be repeated, also with another snapshot.
+// Every tag gets a sequence above all that were issued before. The snapshot's tokens become valid only at the end,
+// and can only read until protocol.ConfirmTokens. An interrupted restore can be repeated, also with another snapshot.
 //
 // Damage is part of the report. A damaged version is left out unless it is in use, as by a tag.
 func (d Directory) Restore(ctx context.Context, config client.Config, number int) (Report, error) {
@@ -35,8 +37,11 @@ func (d Directory) Restore(ctx context.Context, config client.Config, number int
 	if err != nil {
 		return Report{}, err
 	}
-	if content.Records, err = d.addLaterRevocations(ctx, content.Records, snapshot.Number); err != nil {
+	if content.Records, err = d.addRevocations(ctx, content.Records); err != nil {
 		return Report{}, err
+	}
+	if metadata.IsTokenRevoked(content.Records, config.Token) {
+		return Report{}, errors.New(`the backup has this admin token as revoked, so it could not confirm the restored tokens: restore with one from "wisp token create --scope admin"`)
 	}
 
 	registry, err := client.New(config)
@@ -55,24 +60,17 @@ func (d Directory) Restore(ctx context.Context, config client.Config, number int
 	return Report{Snapshot: snapshot, Damage: damage}, err
 }
 
-// addLaterRevocations uses the newest readable snapshot, which has the revocations of all earlier ones.
-func (d Directory) addLaterRevocations(ctx context.Context, records []protocol.MetadataRecord, number int) ([]protocol.MetadataRecord, error) {
+// addRevocations uses every snapshot, because one of a restored or emptied cluster may lack those of earlier ones.
+func (d Directory) addRevocations(ctx context.Context, records []protocol.MetadataRecord) ([]protocol.MetadataRecord, error) {
 	snapshots, err := d.ListSnapshots(ctx)
-	for _, later := range slices.Backward(snapshots) {
-		if later.Number <= number {
-			break
-		}
-		content, err := d.readMetadata(later.Metadata)
-		if err == nil {
-			return metadata.MergeRevocations(records, content.Records), nil
-		}
-		slog.Warn("the revocations of a later snapshot are unreadable", "snapshot", later.Number, "error", err)
+	for _, content := range d.readAllMetadata(slices.All(snapshots)) {
+		records = metadata.MergeRevocations(records, content.Records)
 	}
 	return records, err
 }
 
-// reserveCounterFloor durably records the floor of a new restore.
-func (d Directory) reserveCounterFloor(ctx context.Context) (uint64, error) {
+// updateCounterFloor durably replaces the floor of the index with the result of update, and returns that.
+func (d Directory) updateCounterFloor(ctx context.Context, update func(previous uint64) uint64) (uint64, error) {
 	lock, err := d.acquireLock()
 	if err != nil {
 		return 0, err
@@ -83,20 +81,29 @@ func (d Directory) reserveCounterFloor(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	current.CounterFloor = metadata.ComputeCounterFloor(current.CounterFloor)
+	current.CounterFloor = update(current.CounterFloor)
 	if err := d.writeIndex(current); err != nil {
 		return 0, fmt.Errorf("record the restore in the backup, which must be writable: %w", err)
 	}
 	return current.CounterFloor, nil
 }
 
-func (r *restorer) restoreContent(ctx context.Context, content protocol.MetadataSnapshot) (damage Damage, err error) {
-	floor, err := r.directory.reserveCounterFloor(ctx)
-	if err != nil {
-		return damage, err
+// beginRestore returns the counter floor of the restore, which it has recorded in the backup.
+func (r *restorer) beginRestore(ctx context.Context) (uint64, error) {
+	// A backup that is not writable must fail before the cluster changes.
+	if _, err := r.directory.updateCounterFloor(ctx, func(previous uint64) uint64 { return previous }); err != nil {
+		return 0, err
 	}
 	// From this step to the last, the cluster collects nothing and accepts no other writes.
 	if err := r.applyStep(ctx, protocol.RestoreStep{CallerKey: metadata.GetTokenRecordKey(r.callerToken)}); err != nil {
+		return 0, err
+	}
+	return r.directory.updateCounterFloor(ctx, func(previous uint64) uint64 { return max(metadata.ComputeCounterFloor(previous), r.minCounterFloor) })
+}
+
+func (r *restorer) restoreContent(ctx context.Context, content protocol.MetadataSnapshot) (damage Damage, err error) {
+	floor, err := r.beginRestore(ctx)
+	if err != nil {
 		return damage, err
 	}
 	if damage, err = r.restoreObjects(ctx, content); err != nil {
@@ -157,7 +164,8 @@ func (r *restorer) deleteVersions(ctx context.Context, versions []protocol.Damag
 func (r *restorer) applyStep(ctx context.Context, step protocol.RestoreStep) error {
 	step.RestoreID, step.Index = r.restoreID, r.stepCount
 	r.stepCount++
-	_, err := client.Call(ctx, r.registry, protocol.ApplyRestoreStep, step)
+	response, err := client.Call(ctx, r.registry, protocol.ApplyRestoreStep, step)
+	r.minCounterFloor = response.MinCounterFloor
 	return err
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
@@ -68,20 +67,4 @@ func TestRestoreReplacesInterruptedRestoreOfAnotherSnapshot(t *testing.T) {
 	report := f.checkStorage()
 	require.Equal(t, 1, report.VersionCount)
 	require.Empty(t, report.DamagedVersions)
-}
-
-func TestRestoreOfOlderSnapshotKeepsLaterRevocations(t *testing.T) {
-	t.Parallel()
-	f, ctx := newFixture(t, t.TempDir()), t.Context()
-	token := f.CreateToken(protocol.ScopePull, "")
-	older := f.createSnapshot()
-	info, err := f.Nodes[0].Metadata.AuthenticateToken(ctx, token)
-	require.NoError(t, err)
-	servertest.CallRoute(t, f.NewClient(f.AdminToken), protocol.RevokeToken, protocol.RevokeTokenRequest{ID: info.ID})
-	f.createSnapshot()
-
-	f.replaceCluster()
-	f.restoreSnapshot(older.Number)
-	_, err = client.Call(ctx, f.NewClient(token), protocol.Resolve, stableTag)
-	require.ErrorContains(t, err, "is revoked")
 }

@@ -136,7 +136,7 @@ func (s *Service) readRetentionInput(ctx context.Context) (retentionInput, error
 	}
 
 	// Versions are read first: a tag that the later read misses has changed its version's revision.
-	if input.versions, _, err = s.metadata.Versions().List(ctx, ""); err != nil {
+	if input.versions, err = s.metadata.ListVersionsByCreation(ctx, ""); err != nil {
 		return input, err
 	}
 	tags, err := s.metadata.ListTags(ctx, "")

@@ -120,6 +120,8 @@ func (t tokenState) describeWrite() string {
 		return "revoked, with robot " + formatRobotKey(info.Site, info.Robot)
 	case info.IsRevoked:
 		return "revoked"
+	case t.HasDeferredRevocation:
+		return "to be revoked once another admin token is confirmed"
 	case info.Robot != "": // The robot's record describes the change.
 		return ""
 	default:

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -13,6 +14,10 @@ import (
 
 // clusterLocalTables describe one set of nodes, their disks or their caches. A backup has every other table.
 var clusterLocalTables = []string{"nodes", "trust", "restore", "packs", "pack-history", "retired-replicas", "collection", "artifacts", "latest-plan", "job-attempts", "leases"}
+
+// earlierReleaseGuard is the first record of a snapshot that releases 1 and 2 would misread. They do not check its
+// format version, but refuse a cluster-local record, with its key in the error.
+var earlierReleaseGuard = protocol.MetadataRecord{Key: "restore/this snapshot needs release 3 or later", Value: protocol.Marshal(true)}
 
 type revisionKey struct{}
 
@@ -37,15 +42,28 @@ func isClusterLocal(key string) bool {
 	return slices.Contains(clusterLocalTables, table)
 }
 
-// ExportRecords returns the records that a backup needs.
+// ExportRecords returns the records that a backup needs. Call it with AtRevision.
 func (s *Store) ExportRecords(ctx context.Context) (exported []protocol.MetadataRecord, err error) {
-	records, _, err := s.getAllTables().List(ctx, "")
-	for _, record := range records {
+	records, _, recordsErr := s.getAllTables().List(ctx, "")
+	versions, versionsErr := s.ListVersionsByCreation(ctx, "")
+	creations := map[string]Instant{}
+	for _, version := range versions {
+		creations["versions/"+version.Key] = version.Value.Creation
+	}
+	for _, stored := range records {
+		record := protocol.MetadataRecord{Key: stored.Key, Value: stored.Value}
+		// A restore loses the revisions from which these creations are derived.
+		if creation, isVersion := creations[record.Key]; isVersion {
+			record = editRecord(record, func(version *Version) { version.Creation = creation })
+		}
 		if !isClusterLocal(record.Key) {
-			exported = append(exported, protocol.MetadataRecord{Key: record.Key, Value: record.Value})
+			exported = append(exported, record)
 		}
 	}
-	return exported, err
+	if findValue[int](exported, formatVersionRecordKey) >= Release3FormatVersion {
+		exported = slices.Insert(exported, 0, earlierReleaseGuard)
+	}
+	return exported, errors.Join(recordsErr, versionsErr)
 }
 
 // SplitTokenRecords separates the tokens, which a restore writes last because they admit clients. The record of
@@ -73,12 +91,9 @@ func GetTokenRecordKey(token string) string { return "tokens/" + getTokenID(prot
 // ListVersionReferences returns the references of the versions among records, by version digest.
 func ListVersionReferences(records []protocol.MetadataRecord) map[object.Digest][]protocol.Reference {
 	references := map[object.Digest][]protocol.Reference{}
-	for _, record := range records {
-		var version Version
-		if strings.HasPrefix(record.Key, "versions/") && protocol.Unmarshal(record.Value, &version) == nil {
-			reference := version.Reference()
-			references[reference.Digest] = append(references[reference.Digest], reference)
-		}
+	for _, version := range decodeTable[Version](records, "versions") {
+		reference := version.Reference()
+		references[reference.Digest] = append(references[reference.Digest], reference)
 	}
 	return references
 }

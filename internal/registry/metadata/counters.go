@@ -9,8 +9,9 @@ import (
 
 const (
 	counterFloorKey = "floor"
-	// counterFloorStep exceeds the number of moves of one tag, or grants of one lease, in a registry's lifetime.
-	counterFloorStep = 1_000_000_000
+	// counterFloorStep exceeds the number of moves of one tag, or grants of one lease, above one floor. It is only one
+	// second of the clock's term, because a floor that is ahead of the clock is not covered by it.
+	counterFloorStep = counterFloorPerSecond
 	// counterFloorPerSecond keeps floors exact in JSON, below 2^53, until the year 2255.
 	counterFloorPerSecond = 1_000_000
 )
@@ -18,7 +19,11 @@ const (
 // ComputeCounterFloor returns a number above every tag sequence and lease epoch of a cluster whose highest floor
 // was previous. The clock additionally covers floors of which no record survived.
 func ComputeCounterFloor(previous uint64) uint64 {
-	return max(previous+counterFloorStep, uint64(max(0, time.Now().Unix()))*counterFloorPerSecond)
+	return max(previous+counterFloorStep, convertToCounterFloor(time.Now()))
+}
+
+func convertToCounterFloor(now time.Time) uint64 {
+	return uint64(max(0, now.Unix())) * counterFloorPerSecond
 }
 
 // GetCounterFloor returns the number that new tag sequences and lease epochs exceed. It is 0 unless the cluster

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// maxListedTokenCount limits protocol.RevocationList.TokenIDs.
-	maxListedTokenCount = 64
+	// maxListedTokenCount limits protocol.RevocationList.TokenIDs, and so a site's list to about 9 KB.
+	maxListedTokenCount = 1024
 	// revocationPushCount is the number of a node's sessions that receive another site's revocation at once, to keep it
 	// for a restore. All others receive it when they next reconnect.
 	revocationPushCount = 16
@@ -71,6 +71,9 @@ func (s *Store) openIdentityIndex(ctx context.Context) (err error) {
 		return err
 	}
 	if s.robotMirror, err = NewMirror(ctx, s.robots); err != nil {
+		return err
+	}
+	if s.restoreMirror, err = NewMirror(ctx, s.restores); err != nil {
 		return err
 	}
 	counterMirror, err := NewMirror(ctx, s.counters)
@@ -130,11 +133,11 @@ func (x *identityIndex) addRevocationLocked(record Record[tokenState]) {
 	}
 
 	x.revokedTokens[record.Key] = record.Revision
-	latest := append(x.latestRevoked, record.Key) //nolint:gocritic // The result is stored below.
-	slices.SortFunc(latest, func(left, right string) int {
+	latest := slices.DeleteFunc(x.latestRevoked, func(id string) bool { return id == record.Key })
+	index, _ := slices.BinarySearchFunc(latest, record.Key, func(left, right string) int {
 		return cmp.Or(cmp.Compare(x.revokedTokens[left], x.revokedTokens[right]), cmp.Compare(left, right))
 	})
-	latest = slices.Compact(latest)
+	latest = slices.Insert(latest, index, record.Key)
 	x.latestRevoked = latest[max(0, len(latest)-maxListedTokenCount):]
 
 	x.siteChanged.Get(record.Value.Info.Site).Broadcast()

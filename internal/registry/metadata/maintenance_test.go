@@ -97,22 +97,3 @@ func TestPrunedRequestIsNotAppliedAgain(t *testing.T) {
 	requireSequence(3, newTime)
 	requireSequence(4, newTime+1)
 }
-
-func TestDelayedRestoreStepHasNoEffect(t *testing.T) {
-	t.Parallel()
-	source, target := metadatatest.NewStore(t), metadatatest.NewStore(t)
-	record, err := source.CommitVersion(t.Context(), metadata.VersionCommit{RequestID: "push", Repository: "app", Tag: "stable"})
-	require.NoError(t, err)
-	records, err := source.ExportRecords(t.Context())
-	require.NoError(t, err)
-	require.NoError(t, target.ApplyRestoreStep(t.Context(), protocol.RestoreStep{RestoreID: "interrupted", Records: records}))
-
-	steps := []protocol.RestoreStep{{RestoreID: "id", Records: records}, {RestoreID: "id", Index: 1, CounterFloor: 1000, IsLast: true}}
-	require.NoError(t, target.ApplyRestoreStep(t.Context(), steps[0]))
-	require.ErrorContains(t, target.ApplyRestoreStep(t.Context(), protocol.RestoreStep{RestoreID: "interrupted", Index: 1}), "another restore")
-	require.NoError(t, target.ApplyRestoreStep(t.Context(), steps[1]))
-	require.NoError(t, target.ApplyRestoreStep(t.Context(), steps[0]))
-	actual, err := target.GetTag(t.Context(), record.Reference())
-	require.NoError(t, err)
-	require.EqualValues(t, 1001, actual.Sequence)
-}

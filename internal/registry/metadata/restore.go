@@ -5,8 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 )
@@ -26,18 +24,43 @@ type restoreState struct {
 	StartRevision int64 `cbor:"4,keyasint,omitempty"`
 }
 
-// ApplyRestoreStep implements protocol.ApplyRestoreStep.
-func (s *Store) ApplyRestoreStep(ctx context.Context, step protocol.RestoreStep) error {
-	var writes []Operation
-	for _, record := range step.Records {
-		if err := cbor.Wellformed(record.Value); err != nil || isClusterLocal(record.Key) {
-			return protocol.Errorf(protocol.CodeInvalid, "metadata record %.200q cannot be restored", record.Key)
-		}
-		writes = append(writes, s.getAllTables().Put(record.Key, record.Value))
-	}
+func (r restoreState) isActive() bool { return r != restoreState{} && !r.IsFinished }
 
+// getRestoreState returns the zero value for an unfinished restore of release 1. That has no activeRestoreKey and
+// excluded no other write, so the cluster's records are not its to replace.
+func (s *Store) getRestoreState(ctx context.Context) (state Record[restoreState], err error) {
+	records, _, err := s.restores.List(ctx, "")
+	hasActiveKey := false
+	for _, record := range records {
+		switch record.Key {
+		case activeRestoreKey:
+			hasActiveKey = true
+		case restoreStateKey:
+			state = record
+		}
+	}
+	if !hasActiveKey && !state.Value.IsFinished {
+		state.Value = restoreState{}
+	}
+	return state, err
+}
+
+// ApplyRestoreStep implements protocol.ApplyRestoreStep.
+func (s *Store) ApplyRestoreStep(ctx context.Context, step protocol.RestoreStep) (protocol.RestoreStepResponse, error) {
+	if err := s.applyRestoreStepOnce(ctx, step); err != nil {
+		return protocol.RestoreStepResponse{}, err
+	}
+	floor, err := s.GetCounterFloor(ctx)
+	return protocol.RestoreStepResponse{MinCounterFloor: max(ComputeCounterFloor(floor), convertToCounterFloor(s.getTime()))}, err
+}
+
+func (s *Store) applyRestoreStepOnce(ctx context.Context, step protocol.RestoreStep) error {
+	writes, err := s.buildRestoreWrites(ctx, step.Records)
+	if err != nil {
+		return err
+	}
 	for {
-		state, err := s.restores.Get(ctx, restoreStateKey)
+		state, err := s.getRestoreState(ctx)
 		if err != nil || state.Value.ID == step.RestoreID && step.Index < state.Value.NextStep {
 			return err
 		}
@@ -60,9 +83,29 @@ func (s *Store) ApplyRestoreStep(ctx context.Context, step protocol.RestoreStep)
 	}
 }
 
+// buildRestoreWrites omits the format version, which describes the nodes, and cluster-local records, which a node
+// exports if a later release has added their table.
+func (s *Store) buildRestoreWrites(ctx context.Context, records []protocol.MetadataRecord) (writes []Operation, err error) {
+	if err := errors.Join(CheckRestorable(records), s.tokenMirror.Sync(ctx)); err != nil {
+		return nil, err
+	}
+	if err := s.RequireUpgradedNodes(ctx, findValue[int](records, formatVersionRecordKey)); err != nil {
+		return nil, err
+	}
+	for _, record := range records {
+		if isTokenRecord(record.Key) {
+			record = editRecord(record, s.adjustRestoredToken)
+		}
+		if !isClusterLocal(record.Key) && record.Key != formatVersionRecordKey {
+			writes = append(writes, s.getAllTables().Put(record.Key, record.Value))
+		}
+	}
+	return writes, nil
+}
+
 func (s *Store) beginRestore(ctx context.Context, previous Record[restoreState], restoreID string) error {
 	state := restoreState{ID: restoreID, StartRevision: previous.Value.StartRevision}
-	if !previous.Exists() {
+	if !previous.Value.isActive() {
 		versions, revision, err := s.versions.List(ctx, "")
 		if err != nil {
 			return err
@@ -136,6 +179,6 @@ func (s *Store) hasLostWrites(ctx context.Context) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	state, err := s.restores.Get(ctx, restoreStateKey)
-	return floor != 0 && (!state.Exists() || state.Value.IsFinished), err
+	state, err := s.getRestoreState(ctx)
+	return floor != 0 && !state.Value.isActive(), err
 }

@@ -27,8 +27,8 @@ func withRestoreFence(ctx context.Context, stateRevision int64) context.Context 
 // ExcludeRestore fails with ErrRestoring while a restore is unfinished. So does every Commit under the returned
 // context once a restore has started, however long the caller pauses in between.
 func (s *Store) ExcludeRestore(ctx context.Context) (context.Context, error) {
-	state, err := s.restores.Get(ctx, restoreStateKey)
-	if err == nil && state.Exists() && !state.Value.IsFinished {
+	state, err := s.getRestoreState(ctx)
+	if err == nil && state.Value.isActive() {
 		err = ErrRestoring
 	}
 	return withRestoreFence(ctx, state.Revision), err

@@ -126,8 +126,11 @@ func (s *Store) repeatRevocation(ctx context.Context, token tokenState) error {
 		return s.Commit(ctx, transaction)
 	})
 	if protocol.HasCode(err, protocol.CodeConflict) {
-		s.logger.Warn("a revoked admin token is valid again because the backup has no other: create one, and revoke this one", "token_id", token.Info.ID)
-		return nil
+		s.logger.Warn("a revoked admin token is valid again because there is no other: confirm one, or create one and revoke this one", "token_id", token.Info.ID)
+		_, err = s.tokens.Update(ctx, token.Info.ID, func(stored tokenState) tokenState {
+			stored.HasDeferredRevocation = true
+			return stored
+		})
 	}
 	return err
 }

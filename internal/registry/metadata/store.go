@@ -98,13 +98,14 @@ type Store struct {
 	quorumLost        notify.Signal
 
 	// clock is nil until SetClock.
-	clock       atomic.Pointer[func() time.Time]
-	identities  *identityIndex
-	trustMirror *Mirror[protocol.TrustChain]
-	robotMirror *Mirror[Robot]
-	tagMirror   *Mirror[tagState]
-	tokenMirror *Mirror[tokenState]
-	resolutions *batch.Reader[protocol.Reference, tagState]
+	clock         atomic.Pointer[func() time.Time]
+	identities    *identityIndex
+	trustMirror   *Mirror[protocol.TrustChain]
+	robotMirror   *Mirror[Robot]
+	tagMirror     *Mirror[tagState]
+	tokenMirror   *Mirror[tokenState]
+	restoreMirror *Mirror[restoreState]
+	resolutions   *batch.Reader[protocol.Reference, tagState]
 }
 
 // Open returns a Store on backend, which the caller closes after the Store.

@@ -63,13 +63,21 @@ func (t *Table[V]) getWithValueCondition(ctx context.Context, key string) (Recor
 
 // List returns the records whose keys start with prefix, in key order, and the revision of that snapshot.
 func (t *Table[V]) List(ctx context.Context, prefix string) (records []Record[V], revision int64, err error) {
+	if revision, err = t.visitRecords(ctx, prefix, func(record Record[V], _ int64) { records = append(records, record) }); err != nil {
+		return nil, 0, err
+	}
+	return records, revision, nil
+}
+
+// visitRecords passes each record of List to visit, with the revision of the write that created its key.
+func (t *Table[V]) visitRecords(ctx context.Context, prefix string, visit func(record Record[V], createRevision int64)) (int64, error) {
 	startKey, revision := t.keyPrefix+prefix, getReadRevision(ctx)
 	endKey := clientv3.GetPrefixRangeEnd(startKey)
 	for hasMore := true; hasMore; {
 		response, err := t.store.executeOperation(ctx, clientv3.OpGet(startKey,
 			clientv3.WithRange(endKey), clientv3.WithLimit(listPageSize), clientv3.WithRev(revision)))
 		if err != nil {
-			return nil, 0, err
+			return 0, err
 		}
 		page := response.Get()
 		if revision == 0 {
@@ -78,14 +86,14 @@ func (t *Table[V]) List(ctx context.Context, prefix string) (records []Record[V]
 		for _, stored := range page.Kvs {
 			record, err := t.decodeRecord(stored)
 			if err != nil {
-				return nil, 0, err
+				return 0, err
 			}
-			records = append(records, record)
+			visit(record, stored.CreateRevision)
 			startKey = string(stored.Key) + "\x00"
 		}
 		hasMore = page.More
 	}
-	return records, revision, nil
+	return revision, nil
 }
 
 // IfRevision holds if the record was last written at revision, or is absent and revision is 0.

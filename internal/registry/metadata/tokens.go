@@ -31,6 +31,8 @@ type tokenState struct {
 	IsExpiryObserved bool `cbor:"10,keyasint,omitempty"`
 	// AreSiteTokensRevoked is set in a robot's token once RevokeRobot has finished.
 	AreSiteTokensRevoked bool `cbor:"11,keyasint,omitempty"`
+	// HasDeferredRevocation is set if robots returned a revocation while no other admin token was usable.
+	HasDeferredRevocation bool `cbor:"15,keyasint,omitempty"`
 }
 
 var errUnknownToken = protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: the token is not valid for this registry")
@@ -112,6 +114,9 @@ func (s *Store) AuthenticateToken(ctx context.Context, token string) (protocol.T
 	if refusal != nil {
 		return info, cmp.Or(s.recordExpiry(ctx, protocol.HashToken(token)), refusal)
 	}
+	if err := s.checkRestoreFinished(ctx, info.ID); err != nil {
+		return protocol.TokenInfo{}, err
+	}
 	return info, nil
 }
 
@@ -182,8 +187,7 @@ func (s *Store) prepareRevocation(ctx context.Context, transaction *Transaction,
 		return err
 	}
 	if !token.Exists() {
-		// The argument is truncated because it may be a token that was passed instead of its ID.
-		return protocol.Errorf(protocol.CodeNotFound, "token with ID %.*q not found", protocol.TokenIDLength, id)
+		return newUnknownTokenError(id)
 	}
 	if token.Value.Info.Scope == protocol.ScopeAdmin {
 		if err := s.requireOtherAdminToken(ctx, transaction, id); err != nil {
@@ -195,13 +199,18 @@ func (s *Store) prepareRevocation(ctx context.Context, transaction *Transaction,
 	return nil
 }
 
+// newUnknownTokenError truncates id, because it may be a token that was passed instead of its ID.
+func newUnknownTokenError(id string) error {
+	return protocol.Errorf(protocol.CodeNotFound, "token with ID %.*q not found", protocol.TokenIDLength, id)
+}
+
 func (s *Store) requireOtherAdminToken(ctx context.Context, transaction *Transaction, id string) error {
 	tokens, _, err := s.tokens.List(ctx, "")
 	if err != nil {
 		return err
 	}
 	for _, token := range tokens {
-		if info := token.Value.Info; info.Scope == protocol.ScopeAdmin && !info.IsRevoked && info.ExpiryTime == 0 && info.ID != id {
+		if info := token.Value.Info; info.Scope == protocol.ScopeAdmin && !info.IsRevoked && !info.IsSuspended && info.ExpiryTime == 0 && info.ID != id {
 			transaction.If = append(transaction.If, s.tokens.IfUnchanged(token))
 			return nil
 		}

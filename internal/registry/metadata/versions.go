@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"strings"
 	"time"
 
@@ -36,7 +35,7 @@ type Version struct {
 	UnixTime int64 `cbor:"3,keyasint"`
 	// Layers is as in protocol.CommitRequest.
 	Layers []object.Info `cbor:"4,keyasint,omitempty"`
-	// Creation is the instant of the first commit, or zero if release 1 made it.
+	// Creation is the instant of the first commit, or zero if release 1 wrote the record. See ListVersionsByCreation.
 	Creation Instant `cbor:"5,keyasint,omitzero"`
 	// Owner is the ID of the token of the first commit, or empty.
 	Owner string `cbor:"20,keyasint,omitempty"`
@@ -172,7 +171,11 @@ func (s *Store) appendVersionDeletion(transaction *Transaction, version Version)
 
 // ListImages returns the versions of repository, or of all repositories if it is empty, oldest first.
 func (s *Store) ListImages(ctx context.Context, repository string) ([]protocol.ImageInfo, error) {
-	versions, err := listRepository(ctx, s.versions, repository, "@")
+	prefix, err := getRepositoryPrefix(repository, "@")
+	if err != nil {
+		return nil, err
+	}
+	versions, err := s.ListVersionsByCreation(ctx, prefix)
 	if err != nil {
 		return nil, err
 	}
@@ -180,12 +183,11 @@ func (s *Store) ListImages(ctx context.Context, repository string) ([]protocol.I
 	if err != nil {
 		return nil, err
 	}
-	slices.SortStableFunc(versions, Version.CompareCreation)
 	images := make([]protocol.ImageInfo, len(versions))
 	for index, version := range versions {
-		reference := version.Reference()
+		reference := version.Value.Reference()
 		images[index] = protocol.ImageInfo{
-			Repository: version.Repository, Digest: reference.Digest, UnixTime: version.UnixTime,
+			Repository: reference.Repository, Digest: reference.Digest, UnixTime: version.Value.UnixTime,
 			Tags: append([]string{}, tagsByVersion[reference]...),
 		}
 	}
@@ -205,11 +207,17 @@ func (s *Store) groupTagsByVersion(ctx context.Context, repository string) (map[
 
 // listRepository lists a table whose keys start with a repository and separator.
 func listRepository[V any](ctx context.Context, table *Table[V], repository, separator string) ([]V, error) {
-	if repository == "" {
-		return listValues(ctx, table, "")
-	}
-	if err := protocol.ValidateRepository(repository); err != nil {
+	prefix, err := getRepositoryPrefix(repository, separator)
+	if err != nil {
 		return nil, err
 	}
-	return listValues(ctx, table, repository+separator)
+	return listValues(ctx, table, prefix)
+}
+
+// getRepositoryPrefix returns the start of the keys of repository, or of all keys if it is empty.
+func getRepositoryPrefix(repository, separator string) (string, error) {
+	if repository == "" {
+		return "", nil
+	}
+	return repository + separator, protocol.ValidateRepository(repository)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 
 	"golang.org/x/time/rate"
@@ -45,7 +46,7 @@ func (n *Node) authenticateRequest(request *http.Request) (access.Principal, err
 	if protocol.HasCode(err, protocol.CodeUnauthenticated) && refusalLogLimiter.Allow() {
 		n.logger.Warn("refused a token", "address", request.RemoteAddr, "path", protocol.TruncateText(request.URL.Path, maxLoggedPathLength), "error", err)
 	}
-	return access.Principal{Scope: info.Scope, Site: info.Site, Robot: info.Robot, TokenID: info.ID, Repositories: n.Metadata.ListAllowedRepositories(info)}, err
+	return access.Principal{Scope: info.Scope, Site: info.Site, Robot: info.Robot, TokenID: info.ID, IsSuspended: info.IsSuspended, Repositories: n.Metadata.ListAllowedRepositories(info)}, err
 }
 
 // authenticateStartupRequest is authenticateRequest for the routes that are served also while the services are closed.
@@ -76,7 +77,7 @@ func getToken(request *http.Request) string {
 func (n *Node) cancelOnRevocation(ctx context.Context, request *http.Request) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	// A request that revokes its own token must still report its success.
-	if token := getToken(request); token != "" && request.URL.Path != protocol.RevokeToken.Path && request.URL.Path != protocol.ApplyRestoreStep.Path {
+	if token := getToken(request); token != "" && !slices.Contains([]string{protocol.RevokeToken.Path, protocol.ConfirmTokens.Path, protocol.ApplyRestoreStep.Path}, request.URL.Path) {
 		go func() {
 			defer cancel()
 			n.Metadata.WaitForRevocation(ctx, token)

@@ -51,6 +51,9 @@ func validateEnrollRequest(caller access.Principal, request protocol.EnrollReque
 		// Otherwise a robot could create identities that outlive its revocation.
 		return protocol.Errorf(protocol.CodeForbidden, "enrollment needs a site token, but this token belongs to robot %s", caller.Robot)
 	}
+	if caller.IsSuspended {
+		return caller.NewSuspensionError(protocol.CodeUnavailable) // An agent repeats its request after this code.
+	}
 	if _, _, err := net.SplitHostPort(request.Address); request.Address != "" && (err != nil || len(request.Address) > maxRobotAddressLength) {
 		return protocol.Errorf(protocol.CodeInvalid, "invalid robot address %.*q: expected HOST:PORT", maxRobotAddressLength, request.Address)
 	}
@@ -77,7 +80,7 @@ func (n *Node) renewIdentity(ctx context.Context, signed protocol.Signed[protoco
 	if !trust.UpdateKey.Equal(n.credentials.Trust.UpdateKey) {
 		return renewal, protocol.Errorf(protocol.CodeUnavailable, "node %s has not been restarted with the newest keys", n.config.Name)
 	}
-	if renewal.CounterFloor, err = n.Metadata.RecoverRevocations(ctx, selectValidLists(request.Revocations, trust)); err != nil {
+	if renewal.CounterFloor, err = n.Metadata.RecoverRevocations(ctx, n.selectValidLists(request.Revocations, trust)); err != nil {
 		return renewal, err
 	}
 
@@ -100,10 +103,12 @@ func (n *Node) renewIdentity(ctx context.Context, signed protocol.Signed[protoco
 }
 
 // selectValidLists omits lists with the signature of a retired key, which may have been stolen.
-func selectValidLists(signedLists []protocol.Signed[protocol.RevocationList], trust protocol.Trust) (lists []protocol.RevocationList) {
+func (n *Node) selectValidLists(signedLists []protocol.Signed[protocol.RevocationList], trust protocol.Trust) (lists []protocol.RevocationList) {
 	for _, signed := range signedLists {
 		if list, err := signed.Verify(trust); err == nil {
 			lists = append(lists, list)
+		} else if !signed.IsZero() && refusalLogLimiter.Allow() {
+			n.logger.Warn("ignored a robot's revocation list: no current key has signed it", "error", err)
 		}
 	}
 	return lists

@@ -26,6 +26,7 @@ func (n *Node) registerRoutes(router *access.Router) {
 		return access.SelectAllowed(ctx, images, func(image protocol.ImageInfo) string { return image.Repository }), err
 	})
 	access.Register(router, protocol.CreateToken, store.CreateToken)
+	access.Register(router, protocol.ConfirmTokens, store.ConfirmTokens)
 	access.Register(router, protocol.RevokeToken, withEmptyResponse(store.RevokeToken))
 	access.Register(router, protocol.ListTokens, func(ctx context.Context, _ protocol.Empty) ([]protocol.TokenInfo, error) {
 		return store.ListTokens(ctx)
@@ -38,7 +39,7 @@ func (n *Node) registerRoutes(router *access.Router) {
 	access.Register(router, protocol.AddNode, withEmptyResponse(n.addNode))
 	access.Register(router, protocol.DrainNode, withEmptyResponse(n.drainNode))
 	access.Register(router, protocol.RemoveNode, withEmptyResponse(n.removeNode))
-	access.Register(router, protocol.ApplyRestoreStep, withEmptyResponse(store.ApplyRestoreStep))
+	access.Register(router, protocol.ApplyRestoreStep, store.ApplyRestoreStep)
 	access.Register(router, protocol.Enroll, n.enrollRobot)
 	access.Register(router, protocol.GetClusterStatus, n.getClusterStatus)
 	access.Register(router, protocol.CheckMetadata, n.checkMetadata)

@@ -1,0 +1,34 @@
+package backup
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+)
+
+// checkContinuation refuses content of a cluster that has started on empty disks since snapshots. As the latest
+// snapshot, it would hide the others from a restore.
+func (d Directory) checkContinuation(snapshots []Snapshot, content protocol.MetadataSnapshot) (err error) {
+	summary := metadata.SummarizeSnapshot(content)
+	for _, earlier := range d.readAllMetadata(slices.Backward(snapshots)) {
+		if summary.SharesHistory(metadata.SummarizeSnapshot(earlier)) {
+			return nil
+		}
+		err = fmt.Errorf("the registry has started with empty disks since the snapshots of backup %s: restore one, or back up to a new directory", d)
+	}
+	return err
+}
+
+// checkLatestSnapshot refuses content, that of the last of snapshots, as the default if it does not continue the first.
+func (d Directory) checkLatestSnapshot(snapshots []Snapshot, content protocol.MetadataSnapshot) (err error) {
+	summary := metadata.SummarizeSnapshot(content)
+	for snapshot, earlier := range d.readAllMetadata(slices.All(snapshots)) {
+		if summary.SharesHistory(metadata.SummarizeSnapshot(earlier)) {
+			break
+		}
+		err = fmt.Errorf("the registry of snapshot %d does not continue that of snapshot %d, because one started with empty disks: select one with --snapshot", len(snapshots), snapshot.Number)
+	}
+	return err
+}

@@ -1,0 +1,67 @@
+package backup_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/registry/backup"
+)
+
+func TestSnapshotOfEmptiedClusterHidesNoOther(t *testing.T) {
+	t.Parallel()
+	f, otherDirectory := newFixture(t, t.TempDir()), t.TempDir()
+	time.Sleep(time.Second) // The first starts of the two clusters need different times.
+	f.replaceCluster()
+	_, err := f.directory.CreateSnapshot(t.Context(), f.NewClient(f.AdminToken))
+	require.ErrorContains(t, err, "started with empty disks")
+
+	// Release 2 added such a snapshot.
+	empty, err := backup.Directory(otherDirectory).CreateSnapshot(t.Context(), f.NewClient(f.AdminToken))
+	require.NoError(t, err)
+	require.NoError(t, os.CopyFS(filepath.Join(string(f.directory), "metadata"), os.DirFS(filepath.Join(otherDirectory, "metadata"))))
+	indexPath, index := filepath.Join(string(f.directory), "wisp-backup.json"), map[string]any{}
+	require.NoError(t, durable.ReadJSON(indexPath, &index))
+	delete(index, "checksum")
+	empty.Number = 3
+	index["snapshots"] = append(index["snapshots"].([]any), empty.Snapshot)
+	require.NoError(t, durable.WriteJSON(indexPath, index, 0o600))
+
+	_, err = f.directory.Restore(t.Context(), f.NewClientConfig(f.AdminToken), 0)
+	require.ErrorContains(t, err, "does not continue that of snapshot 2")
+	f.restoreSnapshot(2)
+	f.createSnapshot()
+	_, err = f.directory.Verify(t.Context(), 0)
+	require.NoError(t, err)
+}
+
+func TestRebuiltIndexHasIncompleteSnapshotsInOrder(t *testing.T) {
+	t.Parallel()
+	for _, isRelease1 := range []bool{false, true} {
+		f := newFixture(t, t.TempDir())
+		snapshots, err := f.directory.ListSnapshots(t.Context())
+		require.NoError(t, err)
+		metadataPath := f.getObjectPath(snapshots[1].Metadata)
+		if isRelease1 {
+			f.convertToRelease1()
+		} else {
+			require.NoError(t, os.Remove(metadataPath))
+			metadataPath = filepath.Join(string(f.directory), "metadata", snapshots[1].Metadata.Hex())
+		}
+		require.NoError(t, os.Chtimes(metadataPath, time.Time{}, time.Unix(1, 0)))
+		require.NoError(t, os.Remove(f.getObjectPath(object.ComputeDigest(generateFile(1)))))
+		for _, name := range []string{"wisp-backup.json", "wisp-backup.copy.json"} {
+			require.NoError(t, os.RemoveAll(filepath.Join(string(f.directory), name)))
+		}
+
+		report, err := f.directory.Verify(t.Context(), 0)
+		require.NoError(t, err)
+		require.Equal(t, 2, report.Number)
+		require.Equal(t, []object.Digest{f.images[1].Version}, listVersions(report.Versions))
+	}
+}

@@ -1,0 +1,137 @@
+package backup_test
+
+import (
+	"crypto/ed25519"
+	"encoding/hex"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/backup"
+	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+)
+
+func getTokenID(token string) string { return protocol.ComputeTokenID(protocol.HashToken(token)) }
+
+func (f *fixture) revokeToken(token string) {
+	servertest.CallRoute(f.t, f.NewClient(f.AdminToken), protocol.RevokeToken, protocol.RevokeTokenRequest{ID: getTokenID(token)})
+}
+
+func (f *fixture) confirmToken(callerToken, token string) error {
+	_, err := client.Call(f.t.Context(), f.NewClient(callerToken), protocol.ConfirmTokens, protocol.ConfirmTokensRequest{IDs: []string{getTokenID(token)}})
+	return err
+}
+
+func (f *fixture) setTag(token string) error {
+	_, err := client.Call(f.t.Context(), f.NewClient(token), protocol.SetTag, protocol.SetTagRequest{RequestID: protocol.GenerateRequestID(), Source: stableTag, Target: stableTag})
+	return err
+}
+
+func TestRestoreOfOlderSnapshotKeepsLaterRevocations(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	token := f.CreateToken(protocol.ScopePull, "")
+	older := f.createSnapshot()
+	f.revokeToken(token)
+	f.createSnapshot()
+
+	f.replaceCluster()
+	f.restoreSnapshot(older.Number)
+	_, err := client.Call(t.Context(), f.NewClient(token), protocol.Resolve, stableTag)
+	require.ErrorContains(t, err, "is revoked")
+}
+
+func TestRestoreKeepsRevocationsThatTheLatestSnapshotLacks(t *testing.T) {
+	t.Parallel()
+	f, olderCopy := newFixture(t, t.TempDir()), t.TempDir()
+	token := f.CreateToken(protocol.ScopePush, "")
+	older := f.createSnapshot()
+	require.NoError(t, os.CopyFS(olderCopy, os.DirFS(string(f.directory))))
+	f.revokeToken(token)
+	f.createSnapshot()
+	f.replaceCluster()
+	_, err := backup.Directory(olderCopy).Restore(t.Context(), f.NewClientConfig(f.AdminToken), 0)
+	require.NoError(t, err)
+
+	for _, number := range []int{older.Number, f.createSnapshot().Number} {
+		f.replaceCluster()
+		f.restoreSnapshot(number)
+		require.ErrorContains(t, f.setTag(token), "is revoked")
+	}
+}
+
+func TestRestoredTokensOnlyReadUntilTheyAreConfirmed(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	tokens := []string{f.CreateToken(protocol.ScopePush, ""), f.CreateToken(protocol.ScopeAdmin, "")}
+	f.createSnapshot()
+	f.replaceCluster()
+	f.restoreSnapshot(0)
+
+	for _, token := range tokens {
+		servertest.CallRoute(t, f.NewClient(token), protocol.Resolve, stableTag)
+		require.ErrorContains(t, f.setTag(token), "wisp token confirm")
+		require.True(t, protocol.HasCode(f.confirmToken(token, token), protocol.CodeForbidden))
+		require.NoError(t, f.confirmToken(f.AdminToken, token))
+		require.NoError(t, f.setTag(token))
+	}
+	require.ErrorContains(t, f.confirmToken(f.AdminToken, "unknown"), "not found")
+}
+
+func TestRestoredSiteTokenEnrollsNoRobotUntilItIsConfirmed(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	token := f.CreateToken(protocol.ScopeSite, "depot")
+	f.createSnapshot()
+	f.replaceCluster()
+	f.restoreSnapshot(0)
+
+	config := f.NewClientConfig(token)
+	config.RetryTimeout = time.Second
+	registry, err := client.New(config)
+	require.NoError(t, err)
+	defer registry.Close()
+	request := protocol.EnrollRequest{Robot: "picker"}.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), token)
+	_, err = client.Call(t.Context(), registry, protocol.Enroll, request)
+	require.ErrorContains(t, err, "wisp token confirm")
+	require.True(t, protocol.IsRetryable(err), "an agent must wait for the confirmation")
+
+	require.NoError(t, f.confirmToken(f.AdminToken, token))
+	servertest.CallRoute(t, f.NewClient(token), protocol.Enroll, request)
+}
+
+func TestRestoreRefusesAdminTokenThatItWouldRevoke(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	second := f.CreateToken(protocol.ScopeAdmin, "")
+	f.revokeToken(f.AdminToken)
+	_, err := f.directory.CreateSnapshot(t.Context(), f.NewClient(second))
+	require.NoError(t, err)
+	f.replaceCluster()
+
+	_, err = f.directory.Restore(t.Context(), f.NewClientConfig(f.AdminToken), 0)
+	require.ErrorContains(t, err, "wisp token create")
+	_, err = f.directory.Restore(t.Context(), f.NewClientConfig(f.CreateToken(protocol.ScopeAdmin, "")), 0)
+	require.NoError(t, err)
+	require.ErrorContains(t, f.setTag(f.AdminToken), "is revoked")
+}
+
+func TestRevocationOfTheOnlyUsableAdminTokenFollowsAConfirmation(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	second := f.CreateToken(protocol.ScopeAdmin, "")
+	f.createSnapshot()
+	f.replaceCluster()
+	f.restoreSnapshot(0)
+
+	id, err := hex.DecodeString(getTokenID(f.AdminToken))
+	require.NoError(t, err)
+	_, err = f.Nodes[0].Metadata.RecoverRevocations(t.Context(), []protocol.RevocationList{{TokenIDs: [][8]byte{[8]byte(id)}}})
+	require.NoError(t, err)
+	require.NoError(t, f.confirmToken(f.AdminToken, second))
+	require.ErrorContains(t, f.setTag(f.AdminToken), "is revoked")
+}

@@ -1,0 +1,147 @@
+package metadata_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
+)
+
+func applyRestoreStep(t *testing.T, store *metadata.Store, step protocol.RestoreStep) error {
+	_, err := store.ApplyRestoreStep(t.Context(), step)
+	return err
+}
+
+func exportRecords(t *testing.T, store *metadata.Store) []protocol.MetadataRecord {
+	records, err := store.ExportRecords(t.Context())
+	require.NoError(t, err)
+	return records
+}
+
+// restoreRecords returns a new store that results from a restore of records.
+func restoreRecords(t *testing.T, records []protocol.MetadataRecord) *metadata.Store {
+	store := metadatatest.NewStore(t)
+	require.NoError(t, applyRestoreStep(t, store, protocol.RestoreStep{RestoreID: "id", Records: records, IsLast: true}))
+	return store
+}
+
+func commitBuild(t *testing.T, store *metadata.Store, content string) {
+	_, err := store.CommitVersion(t.Context(), metadata.VersionCommit{RequestID: protocol.GenerateRequestID(), Repository: "app", Content: []byte(content)})
+	require.NoError(t, err)
+}
+
+func putRecord[V any](t *testing.T, store *metadata.Store, table, key string, value V) {
+	_, err := store.Commit(t.Context(), metadata.Transaction{Then: []metadata.Operation{metadata.NewTable[V](store, table).Put(key, value)}})
+	require.NoError(t, err)
+}
+
+func TestDelayedRestoreStepHasNoEffect(t *testing.T) {
+	t.Parallel()
+	source, target := metadatatest.NewStore(t), metadatatest.NewStore(t)
+	record, err := source.CommitVersion(t.Context(), metadata.VersionCommit{RequestID: "push", Repository: "app", Tag: "stable"})
+	require.NoError(t, err)
+	records, err := source.ExportRecords(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, applyRestoreStep(t, target, protocol.RestoreStep{RestoreID: "interrupted", Records: records}))
+
+	steps := []protocol.RestoreStep{{RestoreID: "id", Records: records}, {RestoreID: "id", Index: 1, CounterFloor: 1000, IsLast: true}}
+	require.NoError(t, applyRestoreStep(t, target, steps[0]))
+	require.ErrorContains(t, applyRestoreStep(t, target, protocol.RestoreStep{RestoreID: "interrupted", Index: 1}), "another restore")
+	require.NoError(t, applyRestoreStep(t, target, steps[1]))
+	require.NoError(t, applyRestoreStep(t, target, steps[0]))
+	actual, err := target.GetTag(t.Context(), record.Reference())
+	require.NoError(t, err)
+	require.EqualValues(t, 1001, actual.Sequence)
+}
+
+func TestRestoreSkipsClusterLocalRecords(t *testing.T) {
+	t.Parallel()
+	var records []protocol.MetadataRecord
+	for _, key := range []string{"counters/kept", "pack-history/id", "retired-replicas/id", "job-attempts/id", "format/version"} {
+		records = append(records, protocol.MetadataRecord{Key: key, Value: protocol.Marshal(2)})
+	}
+	store := restoreRecords(t, records)
+	require.Equal(t, records[:1], exportRecords(t, store))
+	history, err := metadata.NewTable[int](store, "pack-history").Get(t.Context(), "id")
+	require.NoError(t, err)
+	require.False(t, history.Exists())
+}
+
+func TestRestoreRefusesSnapshotThatANodeWouldMisread(t *testing.T) {
+	t.Parallel()
+	source, target := metadatatest.NewStore(t), metadatatest.NewStore(t)
+	require.NoError(t, source.CompleteUpgrade(t.Context()))
+	putRecord(t, target, "nodes", "old", metadata.Node{Name: "old", FormatVersion: metadata.FormatVersion - 1})
+	require.ErrorContains(t, applyRestoreStep(t, target, protocol.RestoreStep{RestoreID: "id", Records: exportRecords(t, source)}), "upgrade or remove old")
+
+	putRecord(t, source, "format", "version", metadata.FormatVersion+1)
+	require.ErrorContains(t, applyRestoreStep(t, target, protocol.RestoreStep{RestoreID: "id", Records: exportRecords(t, source)}), "needs a later release")
+}
+
+func TestAbandonedRestoreOfRelease1IsIgnored(t *testing.T) {
+	t.Parallel()
+	store := metadatatest.NewStore(t)
+	putRecord(t, store, "restore", "state", map[int]any{1: "abandoned", 2: 1})
+	commitBuild(t, store, "live")
+
+	require.ErrorContains(t, applyRestoreStep(t, store, protocol.RestoreStep{RestoreID: "id"}), "holds 1 versions")
+	_, err := store.ExcludeRestore(t.Context())
+	require.NoError(t, err)
+	requireBuildOrder(t, store, "live")
+}
+
+func TestRestoredTokenIsRefusedUntilTheLastStep(t *testing.T) {
+	t.Parallel()
+	source, target := metadatatest.NewStore(t), metadatatest.NewStore(t)
+	for token, store := range map[string]*metadata.Store{"restored": source, "own": target} {
+		_, err := store.CreateToken(t.Context(), protocol.CreateTokenRequest{Hash: protocol.HashToken(token), Scope: protocol.ScopePull})
+		require.NoError(t, err)
+	}
+
+	require.NoError(t, applyRestoreStep(t, target, protocol.RestoreStep{RestoreID: "id", Records: exportRecords(t, source)}))
+	_, err := target.AuthenticateToken(t.Context(), "restored")
+	require.True(t, protocol.HasCode(err, protocol.CodeUnauthenticated), err)
+	_, err = target.AuthenticateToken(t.Context(), "own")
+	require.NoError(t, err)
+
+	require.NoError(t, applyRestoreStep(t, target, protocol.RestoreStep{RestoreID: "id", Index: 1, IsLast: true}))
+	_, err = target.AuthenticateToken(t.Context(), "restored")
+	require.NoError(t, err)
+}
+
+func TestRevocationListHasEveryRevokedToken(t *testing.T) {
+	t.Parallel()
+	const tokenCount = 100
+	store := metadatatest.NewStore(t)
+	for index := range tokenCount {
+		info, err := store.CreateToken(t.Context(), protocol.CreateTokenRequest{Hash: protocol.HashToken(fmt.Sprint("token", index)), Scope: protocol.ScopePush})
+		require.NoError(t, err)
+		require.NoError(t, store.RevokeToken(t.Context(), protocol.RevokeTokenRequest{ID: info.ID}))
+	}
+	require.NoError(t, store.SyncRobots(t.Context()))
+	list, err := store.GetTrustUpdate("depot").Revocations.Verify(metadatatest.Trust)
+	require.NoError(t, err)
+	require.Len(t, list.TokenIDs, tokenCount)
+}
+
+func TestRepeatedCounterFloorsStayNearTheClock(t *testing.T) {
+	t.Parallel()
+	var floor uint64
+	for range 5 {
+		previous := floor
+		floor = metadata.ComputeCounterFloor(previous)
+		require.Greater(t, floor, previous)
+	}
+
+	// The backup knows none of these floors, so only the nodes' clock covers them.
+	store := metadatatest.NewStore(t)
+	store.SetClock(func() time.Time { return time.Now().Add(10 * time.Second) })
+	response, err := store.ApplyRestoreStep(t.Context(), protocol.RestoreStep{RestoreID: "id"})
+	require.NoError(t, err)
+	require.Greater(t, response.MinCounterFloor, floor)
+}

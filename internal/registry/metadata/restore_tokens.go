@@ -1,0 +1,102 @@
+package metadata
+
+import (
+	"context"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// MergeRevocations returns restored with the revocations of other, the records of another snapshot. It modifies restored.
+func MergeRevocations(restored, other []protocol.MetadataRecord) []protocol.MetadataRecord {
+	indexes := map[string]int{}
+	for index, record := range restored {
+		if isTokenRecord(record.Key) {
+			indexes[record.Key] = index
+		}
+	}
+	for _, record := range other {
+		var token tokenState
+		if !isTokenRecord(record.Key) || protocol.Unmarshal(record.Value, &token) != nil || !token.Info.IsRevoked {
+			continue
+		}
+		if index, exists := indexes[record.Key]; exists {
+			restored[index] = editRecord(restored[index], func(token *tokenState) { token.Info.IsRevoked = true })
+		} else {
+			restored = append(restored, record)
+		}
+	}
+	return restored
+}
+
+// IsTokenRevoked reports whether records hold a revocation of token.
+func IsTokenRevoked(records []protocol.MetadataRecord, token string) bool {
+	return findValue[tokenState](records, GetTokenRecordKey(token)).Info.IsRevoked
+}
+
+// adjustRestoredToken suspends a token that can write, unless the cluster has registered it too.
+func (s *Store) adjustRestoredToken(token *tokenState) {
+	own := s.tokenMirror.Get(token.Info.ID).Value
+	canWrite := token.Info.Scope != protocol.ScopePull && token.Info.Robot == ""
+	token.Info.IsRevoked = token.Info.IsRevoked || own.Info.IsRevoked
+	token.Info.IsSuspended = canWrite && !token.Info.IsRevoked && own.Hash != token.Hash
+}
+
+// checkRestoreFinished refuses a token whose record an unfinished restore has written.
+func (s *Store) checkRestoreFinished(ctx context.Context, tokenID string) error {
+	revision := s.tokenMirror.Get(tokenID).Revision
+	isPartOfRestore := func() bool {
+		active := s.restoreMirror.Get(activeRestoreKey)
+		return active.Exists() && revision > active.Value.StartRevision
+	}
+	if err := s.restoreMirror.WaitForRevision(ctx, revision); err != nil || !isPartOfRestore() {
+		return err
+	}
+	if err := s.restoreMirror.Sync(ctx); err != nil || !isPartOfRestore() {
+		return err
+	}
+	return protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: token %s is not valid until the restore of this registry has finished", tokenID)
+}
+
+// ConfirmTokens implements protocol.ConfirmTokens.
+func (s *Store) ConfirmTokens(ctx context.Context, request protocol.ConfirmTokensRequest) ([]protocol.TokenInfo, error) {
+	if err := s.tokenMirror.Sync(ctx); err != nil {
+		return nil, err
+	}
+	for _, id := range request.IDs {
+		if !s.tokenMirror.Get(id).Exists() {
+			return nil, newUnknownTokenError(id)
+		}
+	}
+	confirmed := []protocol.TokenInfo{}
+	for _, id := range request.IDs {
+		info, err := RetryOnConflict(func() (protocol.TokenInfo, error) { return s.confirmToken(ctx, id) })
+		if err != nil {
+			return nil, err
+		}
+		confirmed = append(confirmed, info)
+	}
+	return confirmed, s.repeatDeferredRevocations(ctx)
+}
+
+func (s *Store) confirmToken(ctx context.Context, id string) (protocol.TokenInfo, error) {
+	transaction := Transaction{auditPrefix: "confirmed; "}
+	token, err := getForUpdate(ctx, &transaction, s.tokens, id)
+	if err == nil && token.Value.Info.IsSuspended {
+		token.Value.Info.IsSuspended = false
+		transaction.Then = []Operation{s.tokens.Put(id, token.Value)}
+		_, err = s.Commit(ctx, transaction)
+	}
+	return token.Value.Info, err
+}
+
+func (s *Store) repeatDeferredRevocations(ctx context.Context) error {
+	for _, token := range s.tokenMirror.List() {
+		if !token.Value.HasDeferredRevocation {
+			continue
+		}
+		if err := s.repeatRevocation(ctx, token.Value); err != nil {
+			return err
+		}
+	}
+	return nil
+}

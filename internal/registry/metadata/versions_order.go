@@ -1,0 +1,74 @@
+package metadata
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+)
+
+type createdVersion struct {
+	Record[Version]
+	createRevision int64
+}
+
+// ListVersionsByCreation returns the versions whose keys start with prefix, oldest first, each with a Creation that
+// gives this order. The stored one does not if a node of release 1 wrote the record, or across a restore.
+func (s *Store) ListVersionsByCreation(ctx context.Context, prefix string) ([]Record[Version], error) {
+	var versions []createdVersion
+	_, listErr := s.versions.visitRecords(ctx, prefix, func(record Record[Version], createRevision int64) {
+		versions = append(versions, createdVersion{record, createRevision})
+	})
+	var uptime time.Duration
+	var firstUptimeRevision int64
+	_, uptimeErr := s.getUptimeTable().visitRecords(ctx, uptimeKey, func(record Record[time.Duration], createRevision int64) {
+		uptime, firstUptimeRevision = record.Value, createRevision
+	})
+	restore, restoreErr := s.restores.Get(ctx, restoreStateKey)
+	if err := errors.Join(listErr, uptimeErr, restoreErr); err != nil {
+		return nil, err
+	}
+
+	slices.SortStableFunc(versions, func(left, right createdVersion) int { return cmp.Compare(left.createRevision, right.createRevision) })
+	restoredCount, _ := slices.BinarySearchFunc(versions, restore.Revision+1, func(version createdVersion, revision int64) int {
+		return cmp.Compare(version.createRevision, revision)
+	})
+	minUptime := deriveRestoredCreations(versions[:restoredCount])
+	derivePushedCreations(versions[restoredCount:], minUptime, uptime, firstUptimeRevision)
+
+	records := make([]Record[Version], len(versions))
+	for index, version := range versions {
+		records[index] = version.Record
+	}
+	slices.SortStableFunc(records, func(left, right Record[Version]) int { return left.Value.CompareCreation(right.Value) })
+	return records, nil
+}
+
+// deriveRestoredCreations returns an uptime above those of versions, because revisions start again at a restore.
+// Only a snapshot from release 1 or 2 has versions without a Creation, and only their UnixTime orders those.
+func deriveRestoredCreations(versions []createdVersion) (nextUptime time.Duration) {
+	slices.SortStableFunc(versions, func(left, right createdVersion) int {
+		return cmp.Or(cmp.Compare(left.Value.UnixTime, right.Value.UnixTime), left.Value.CompareCreation(right.Value))
+	})
+	var previous Instant
+	for index := range versions {
+		previous = cmp.Or(versions[index].Value.Creation, previous)
+		versions[index].Value.Creation, nextUptime = previous, max(nextUptime, previous.Uptime+1)
+	}
+	return nextUptime
+}
+
+// derivePushedCreations takes versions in the order of their commits. One without a Creation gets the uptime of its
+// successor, which never overstates its age, or 0 if it precedes the first count of the uptime.
+func derivePushedCreations(versions []createdVersion, minUptime, currentUptime time.Duration, firstUptimeRevision int64) {
+	nextUptime := currentUptime
+	for index, version := range slices.Backward(versions) {
+		if version.createRevision < firstUptimeRevision {
+			nextUptime = 0
+		}
+		creation := cmp.Or(version.Value.Creation, Instant{Uptime: nextUptime, Revision: version.createRevision - 1})
+		creation.Uptime = max(creation.Uptime, minUptime)
+		versions[index].Value.Creation, nextUptime = creation, creation.Uptime
+	}
+}
