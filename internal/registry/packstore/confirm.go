@@ -37,11 +37,25 @@ func (s *Store) FindMissing(ctx context.Context, digests []object.Digest) ([]obj
 	})
 }
 
-// Confirm checks that each object is in live packs that 2 nodes (1 in a one-node cluster) hold now, fsynced.
-// It copies a pack that only one reachable node holds, and fails if no second node accepts the copy. The
+// Confirm checks that each object is in live packs that 2 nodes (1 in a one-node cluster) hold now, fsynced, and read
+// intact from their disks. It copies a pack that only one reachable node holds, and fails if no second node accepts the copy. The
 // objects are kept if a reference to them is committed at the returned generation. It does not follow references.
 func (s *Store) Confirm(ctx context.Context, digests []object.Digest) (Confirmation, error) {
-	return retryWhileUnavailable(ctx, func() (Confirmation, error) { return s.confirmOnce(ctx, digests, s.findLocationsWithChunks) })
+	return s.confirmObjects(ctx, digests, confirmationMethod{locate: s.findLocationsWithChunks, readsContent: true})
+}
+
+// ConfirmCached is Confirm for objects that can be computed again. It reads no replica.
+func (s *Store) ConfirmCached(ctx context.Context, digests []object.Digest) (Confirmation, error) {
+	return s.confirmObjects(ctx, digests, confirmationMethod{locate: s.findLocationsWithChunks})
+}
+
+type confirmationMethod struct {
+	locate       locator
+	readsContent bool
+}
+
+func (s *Store) confirmObjects(ctx context.Context, digests []object.Digest, method confirmationMethod) (Confirmation, error) {
+	return retryWhileUnavailable(ctx, func() (Confirmation, error) { return s.confirmOnce(ctx, digests, method) })
 }
 
 // CommitConfirmed calls commit with a generation at which confirmation holds, and again whenever commit fails with
@@ -72,7 +86,7 @@ func (s *Store) renewConfirmation(ctx context.Context, previous Confirmation) (c
 	return current, nil
 }
 
-func (s *Store) confirmOnce(ctx context.Context, digests []object.Digest, locate locator) (Confirmation, error) {
+func (s *Store) confirmOnce(ctx context.Context, digests []object.Digest, method confirmationMethod) (Confirmation, error) {
 	// The generation is read before the catalog. In the other order, a pack could be condemned in between.
 	generation, err := s.metadata.GetGeneration(ctx)
 	if err != nil {
@@ -82,26 +96,32 @@ func (s *Store) confirmOnce(ctx context.Context, digests []object.Digest, locate
 		return Confirmation{}, err
 	}
 	quorum := s.cluster.limitToNodeCount(writeQuorum)
-	found, err := s.buildInventory(ctx, digests, locate, quorum)
+	found, err := s.buildInventory(ctx, digests, method.locate, quorum)
 	if err != nil {
 		return Confirmation{}, err
 	}
-	// Each iteration leaves every selected pack with a quorum or with no holder, so the loop ends.
-	for {
+	// Each iteration verifies further packs, or leaves every selected one with a quorum or with no holder, so the loop ends.
+	isVerified := map[uuid.UUID]bool{}
+	for err == nil {
 		selected := found.selectCopies(digests)
-		var belowQuorum []uuid.UUID
+		var unverified, belowQuorum []uuid.UUID
 		for packID := range selected.packIDs {
-			if len(found.holders[packID]) < quorum {
+			if method.readsContent && !isVerified[packID] {
+				unverified, isVerified[packID] = append(unverified, packID), true
+			} else if len(found.holders[packID]) < quorum {
 				belowQuorum = append(belowQuorum, packID)
 			}
 		}
-		if len(belowQuorum) == 0 {
+		switch {
+		case len(unverified) > 0:
+			err = s.verifyPacks(ctx, found, unverified, quorum)
+		case len(belowQuorum) > 0:
+			err = s.copyPacks(ctx, found, belowQuorum, quorum)
+		default:
 			return Confirmation{Generation: generation, Missing: selected.missing, Sizes: selected.sizes, packIDs: selected.packIDs}, nil
 		}
-		if err := s.copyPacks(ctx, found, belowQuorum, quorum); err != nil {
-			return Confirmation{}, err
-		}
 	}
+	return Confirmation{}, err
 }
 
 // copyPacks brings each pack to quorum holders and updates found. A pack with no intact replica gets no holder.

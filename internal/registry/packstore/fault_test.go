@@ -13,6 +13,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
 	"github.com/wisp-registry/wisp/internal/testenv"
@@ -249,4 +250,19 @@ func TestIndexIsRebuilt(t *testing.T) {
 			nodes[0].requireMissing(t, digests)
 		})
 	}
+}
+
+func TestFullNodeFailsAWriteOnlyIfTooFewOthersHaveSpace(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 3)
+	fullRouter := access.NewRouter(nil)
+	fullRouter.Handle("/", protocol.ScopePublic, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		protocol.WriteError(writer, protocol.Errorf(protocol.CodeNoSpace, "disk is full"))
+	}))
+
+	nodes[1].router.Store(fullRouter)
+	nodes[2].stopStore(t)
+	require.True(t, protocol.IsRetryable(tryCommit(t, nodes[0])))
+	nodes[2].router.Store(fullRouter)
+	require.True(t, protocol.HasCode(tryCommit(t, nodes[0]), protocol.CodeNoSpace))
 }

@@ -58,7 +58,7 @@ func (s *Store) RepackObjects(ctx context.Context, digests []object.Digest) (res
 	defer r.writer.Close()
 	r.writer.mayUseReserve = true
 	r.buffers, _ = lru.New[uuid.UUID, readAheadBuffer](readAheadBufferCount) // Fails only if the size is not positive.
-	confirmation, err := retryWhileUnavailable(ctx, func() (Confirmation, error) { return s.confirmOnce(ctx, digests, r.locateObjects) })
+	confirmation, err := s.confirmObjects(ctx, digests, confirmationMethod{locate: r.locateObjects, readsContent: true})
 	if err != nil {
 		return result, err
 	}
@@ -97,7 +97,7 @@ func (r *repacker) locateObjects(digests []object.Digest) (all []index.Location,
 	return all, nil
 }
 
-// loadUnlessDuplicated returns nil if the object is confirmed and intact in a live pack. Confirm reads no content.
+// loadUnlessDuplicated returns nil if the object is confirmed and intact in a live pack.
 func (r *repacker) loadUnlessDuplicated(ctx context.Context, digest object.Digest, isConfirmed bool) (*loadedObject, error) {
 	if isConfirmed {
 		isLive := func(state catalog.State) bool { return state == catalog.Live }

@@ -95,11 +95,12 @@ func (s *Store) writeInitialReplicas(ctx context.Context, created catalog.Pack, 
 }
 
 // replicatePack copies content to nodes other than holders until replicaCount nodes hold the pack.
-// It tries each node once, and returns the extended holders also on failure.
+// It tries each node once, and returns the extended holders also on failure. That has protocol.CodeNoSpace, which
+// no client retries, only if too few nodes would have space with all of them running.
 func (s *Store) replicatePack(ctx context.Context, record catalog.Record, content []byte, holders []string, replicaCount int) ([]string, error) {
 	var failures error
-	code := protocol.CodeUnavailable
-	for _, node := range s.cluster.rankNodes(record.Value.ID) {
+	code, nodes, fullCount := protocol.CodeUnavailable, s.cluster.rankNodes(record.Value.ID), 0
+	for _, node := range nodes {
 		if len(holders) >= replicaCount || slices.Contains(holders, node) {
 			continue
 		}
@@ -110,7 +111,9 @@ func (s *Store) replicatePack(ctx context.Context, record catalog.Record, conten
 		case errors.Is(err, catalog.ErrRetired), errors.Is(err, metadata.ErrUnavailable):
 			return holders, err
 		case protocol.HasCode(err, protocol.CodeNoSpace):
-			code = protocol.CodeNoSpace
+			if fullCount++; len(nodes)-fullCount < replicaCount {
+				code = protocol.CodeNoSpace
+			}
 		}
 		failures = errors.Join(failures, err)
 	}

@@ -297,7 +297,7 @@ func (s *Service) storeObjects(ctx context.Context, contents [][]byte, bases []o
 	if err := writer.Commit(ctx); err != nil {
 		return metadata.Generation{}, err
 	}
-	confirmation, err := s.config.Packs.Confirm(ctx, append(digests, bases...))
+	confirmation, err := s.config.Packs.ConfirmCached(ctx, append(digests, bases...))
 	if err == nil && len(confirmation.Missing) > 0 {
 		missingBases := slices.DeleteFunc(confirmation.Missing, func(digest object.Digest) bool { return slices.Contains(digests, digest) })
 		err = cmp.Or(s.rescueBases(ctx, missingBases), metadata.ErrConflict)

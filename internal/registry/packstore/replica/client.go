@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
 )
 
 const (
@@ -90,6 +91,20 @@ func (c *Client) CheckFiles(ctx context.Context, files []File) (isPresent []bool
 		return nil, fmt.Errorf("check replicas at %s: expected %d results, actual %d", c.endpoint, len(files), len(isPresent))
 	}
 	return isPresent, nil
+}
+
+// CheckContent implements Node. A node of release 1 or 2 refuses the route, so its file is read and checked here.
+func (c *Client) CheckContent(ctx context.Context, file File, summary pack.Summary) (bool, error) {
+	isIntact, err := Call(ctx, c, readTimeout, contentCheckRoute, contentCheckRequest{File: file, Summary: summary})
+	if !protocol.HasCode(err, protocol.CodeInvalid) {
+		return isIntact, err
+	}
+	isPresent, err := c.CheckFiles(ctx, []File{file})
+	if err != nil || !isPresent[0] {
+		return false, err
+	}
+	content, err := c.ReadRange(ctx, Range{File: file, Length: file.Size})
+	return err == nil && summary.Verify(content) == nil, err
 }
 
 func (c *Client) sendPing(ctx context.Context) error { return c.postBody(ctx, pingRoute.Path, nil) }

@@ -63,6 +63,8 @@ type Node interface {
 	// CheckFiles reports for each file whether it is present now, fsynced, of the stated size and not known
 	// to be corrupt.
 	CheckFiles(ctx context.Context, files []File) ([]bool, error)
+	// CheckContent reports whether file passes CheckFiles, and the disk returns the content of summary now.
+	CheckContent(ctx context.Context, file File, summary pack.Summary) (bool, error)
 }
 
 // Directory is the Node on the local disk.

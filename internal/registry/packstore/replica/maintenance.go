@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"io"
 	"io/fs"
@@ -71,6 +72,15 @@ func (d *Directory) VerifyFile(file File, summary pack.Summary) (damage, err err
 	}
 	_ = os.Chtimes(d.getPath(file), time.Time{}, verificationTime) // A failure changes only the time of the next check.
 	return err, nil
+}
+
+// CheckContent implements Node.
+func (d *Directory) CheckContent(ctx context.Context, file File, summary pack.Summary) (bool, error) {
+	isPresent, err := d.CheckFiles(ctx, []File{file})
+	if err != nil || !isPresent[0] {
+		return false, err
+	}
+	return errors.Join(d.VerifyFile(file, summary)) == nil, nil
 }
 
 // IsDiskError reports whether err comes from a bad sector, or from filesystem metadata that fails its checks.

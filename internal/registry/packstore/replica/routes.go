@@ -7,6 +7,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
 )
 
 // MaxRangeLength limits one read. It exceeds the size of every pack.
@@ -16,11 +17,17 @@ var (
 	// pingRoute has no request body, so HTTP/2 flow control cannot queue it behind uploads.
 	pingRoute = protocol.NewRoute[protocol.Stream, protocol.Stream]("replicas/ping", protocol.ScopeNode)
 	// writeRoute takes a WriteRequest frame followed by the pack.
-	writeRoute = protocol.NewRoute[protocol.Stream, protocol.Stream]("replicas/write", protocol.ScopeNode)
-	readRoute  = protocol.NewRoute[Range, protocol.Stream]("replicas/read", protocol.ScopeNode)
-	spaceRoute = protocol.NewRoute[protocol.Empty, bool]("replicas/space", protocol.ScopeNode)
-	checkRoute = protocol.NewRoute[checkRequest, checkResponse]("replicas/check", protocol.ScopeNode)
+	writeRoute        = protocol.NewRoute[protocol.Stream, protocol.Stream]("replicas/write", protocol.ScopeNode)
+	readRoute         = protocol.NewRoute[Range, protocol.Stream]("replicas/read", protocol.ScopeNode)
+	spaceRoute        = protocol.NewRoute[protocol.Empty, bool]("replicas/space", protocol.ScopeNode)
+	checkRoute        = protocol.NewRoute[checkRequest, checkResponse]("replicas/check", protocol.ScopeNode)
+	contentCheckRoute = protocol.NewRoute[contentCheckRequest, bool]("replicas/check-content", protocol.ScopeNode)
 )
+
+type contentCheckRequest struct {
+	File    File         `cbor:"1,keyasint"`
+	Summary pack.Summary `cbor:"2,keyasint"`
+}
 
 type checkRequest struct {
 	Files []File `cbor:"1,keyasint"`
@@ -36,6 +43,9 @@ func (d *Directory) RegisterRoutes(router *access.Router) {
 	router.Handle(writeRoute.Pattern(), writeRoute.Scope, protocol.NewRawHandler(d.handleWrite))
 	router.Handle(readRoute.Pattern(), readRoute.Scope, readRoute.NewStreamHandler(d.handleRead))
 	access.Register(router, checkRoute, d.handleCheck)
+	access.Register(router, contentCheckRoute, func(ctx context.Context, request contentCheckRequest) (bool, error) {
+		return d.CheckContent(ctx, request.File, request.Summary)
+	})
 	access.Register(router, spaceRoute, func(ctx context.Context, _ protocol.Empty) (bool, error) { return d.HasSpace(ctx) })
 }
 

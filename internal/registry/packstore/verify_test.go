@@ -1,0 +1,68 @@
+package packstore
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// removeContentCheckRoute makes the node answer like one of release 2.
+func (n *testNode) removeContentCheckRoute() {
+	n.interceptRequests(func(request *http.Request) {
+		request.URL.Path = strings.Replace(request.URL.Path, "check-content", "unknown", 1)
+	})
+}
+
+func TestConfirmedObjectSurvivesLossOfItsOnlyIntactReplica(t *testing.T) {
+	t.Parallel()
+	for _, hasRoute := range []bool{true, false} {
+		t.Run(fmt.Sprint("has route ", hasRoute), func(t *testing.T) {
+			t.Parallel()
+			nodes, digests := startClusterWithPack(t)
+			for _, node := range nodes[:2] {
+				node.corruptFiles(t, "replicas/*")
+			}
+			if !hasRoute {
+				nodes[1].removeContentCheckRoute()
+				nodes[2].removeContentCheckRoute()
+			}
+			nodes[0].requireMissing(t, digests)
+			nodes[2].stopStore(t)
+			nodes[0].requireObjects(t, testContent)
+		})
+	}
+}
+
+func TestObjectWithOnlyCorruptReplicasIsNotConfirmed(t *testing.T) {
+	t.Parallel()
+	nodes, digests := startClusterWithPack(t)
+	for _, node := range nodes {
+		node.corruptFiles(t, "replicas/*")
+	}
+	confirmation, err := nodes[0].Confirm(t.Context(), digests)
+	require.NoError(t, err)
+	require.Equal(t, digests, confirmation.Missing)
+
+	nodes[0].commitObjects(t, testContent)
+	nodes[0].requireMissing(t, digests)
+}
+
+func TestRepackDoesNotRelyOnCorruptReplicasOfADuplicate(t *testing.T) {
+	t.Parallel()
+	nodes, digests := startClusterWithPack(t)
+	original := nodes[0].listPacks(t)[0]
+	nodes[0].commitObjects(t, testContent)
+	completeReplication(t, nodes)
+	for _, node := range nodes[:2] {
+		node.corruptFiles(t, "replicas/*")
+	}
+
+	nodes[0].condemnPacks(t, original)
+	_, err := nodes[0].RepackObjects(t.Context(), digests)
+	require.NoError(t, err)
+	nodes[2].stopStore(t)
+	nodes[0].requireObjects(t, testContent)
+}
