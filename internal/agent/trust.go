@@ -128,9 +128,17 @@ func (k *trustStore) modifyIdentity(modify func(*identity)) error {
 	if err == nil || next.Enrollment.Trust.Number == previous.Enrollment.Trust.Number {
 		k.current.Store(&next)
 		k.publishIdentity()
-		k.config.Logger.Info("updated the robot's credentials", "trust_number", next.Enrollment.Trust.Number, "revoked_robot_count", len(next.RevokedKeys))
+		k.logChange(*previous, next)
 	}
 	return err
+}
+
+// logChange omits a change of only the relayed revocation list, which affects no credential of the site.
+func (k *trustStore) logChange(previous, next identity) {
+	previous.Enrollment.Update.Revocations = next.Enrollment.Update.Revocations
+	if !slices.Equal(protocol.Marshal(next), protocol.Marshal(previous)) {
+		k.config.Logger.Info("updated the robot's credentials", "trust_number", next.Enrollment.Trust.Number, "revoked_robot_count", len(next.RevokedKeys))
+	}
 }
 
 func (k *trustStore) publishIdentity() {
