@@ -31,6 +31,8 @@ var routesWithoutRequestID = []string{
 	"push/upload", "push/release",
 	// Epochs and step numbers order their writes, and a collection may run at any time.
 	"session", "backup/restore", "gc/run",
+	// Nothing undoes its write.
+	"tokens/confirm",
 }
 
 // writeFixture sends the requests of clients to a node through a proxy that keeps the latest.
