@@ -1,6 +1,7 @@
 package rootfs
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io/fs"
@@ -9,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
@@ -20,6 +20,8 @@ const (
 	writableDirectory = "writable"
 	// stackedDirectory is the temporary mount point of an overlay that becomes a lower layer.
 	stackedDirectory = "image"
+	// memoryDirectory is the temporary mount point of a tmpfs for the writable layer.
+	memoryDirectory = "memory"
 	// minWritableInodeCount is the space that the writable layer of a container needs to start.
 	minWritableInodeCount = 256
 )
@@ -33,37 +35,66 @@ type instance struct {
 	lock      *os.File
 	// isInMemory means that the data directory cannot hold a writable layer.
 	isInMemory bool
+	// hasStarted means that the container may have run, so its start must not be repeated.
+	hasStarted bool
 }
 
-// openInstance verifies an image and creates its instance. The caller must call closeInstance.
-func (m *Manager) openInstance(ctx context.Context, reference string) (*instance, error) {
+// useInstance verifies an image and calls use with a new instance, which remains afterwards if it is mounted. If the
+// disk refuses a write, it repeats that in memory: statfs shows neither a filesystem error nor a lack of metadata space.
+func (m *Manager) useInstance(ctx context.Context, reference string, use func(*instance) error) error {
 	if err := requireRoot(); err != nil {
-		return nil, err
+		return err
 	}
 	m.removeStaleInstances()
+	defer m.removeStaleInstances()
 	pinned, err := m.store.PinImage(ctx, reference)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer pinned.Close()
 
-	opened := &instance{manager: m, image: pinned.Image}
 	onDisk, inMemory := m.store.InstanceDirectories()
-	parent := onDisk
-	if opened.isInMemory = !canHoldLayer(filepath.Dir(onDisk), minWritableInodeCount, 0); opened.isInMemory {
-		parent = inMemory
+	if canHoldLayer(filepath.Dir(onDisk), minWritableInodeCount, 0) {
+		created := &instance{manager: m, image: pinned.Image}
+		if err := created.useDirectory(onDisk, use); created.hasStarted || !isWriteFailure(err) {
+			return err
+		}
 	}
-	if opened.lock, err = createLockedDirectory(parent, pinned.Image.Manifest.Hex()); err != nil {
-		return nil, err
-	}
-	opened.directory = opened.lock.Name()
-	return opened, nil
+	return (&instance{manager: m, image: pinned.Image, isInMemory: true}).useDirectory(inMemory, use)
 }
 
-// closeInstance releases this process's lock. A mounted instance remains.
-func (m *Manager) closeInstance(opened *instance) {
-	opened.lock.Close()
-	m.removeStaleInstances()
+func isWriteFailure(err error) bool {
+	return slices.ContainsFunc([]error{unix.EROFS, unix.ENOSPC, unix.EDQUOT, unix.EIO}, func(cause error) bool { return errors.Is(err, cause) })
+}
+
+// useDirectory creates the directory of i in parent, and holds its lock while use runs.
+func (i *instance) useDirectory(parent string, use func(*instance) error) (err error) {
+	if i.lock, err = createLockedDirectory(parent, i.image.Manifest.Hex()); err != nil {
+		return err
+	}
+	defer i.lock.Close()
+	i.directory = i.lock.Name()
+
+	if i.isInMemory {
+		_ = i.manager.store.MarkMemoryInstance(i.directory) // A disk that refuses this must still start its images.
+	} else if err := i.createFormerLink(); err != nil {
+		return err
+	}
+	return use(i)
+}
+
+// getFormerLinkPath returns the symlink through which release 2 finds the instance in directory.
+func (m *Manager) getFormerLinkPath(directory string) string {
+	return filepath.Join(m.store.FormerInstanceDirectory(), filepath.Base(directory))
+}
+
+func (i *instance) createFormerLink() error {
+	parent := i.manager.store.FormerInstanceDirectory()
+	target, err := filepath.Rel(parent, i.directory)
+	if err := errors.Join(err, createListableDirectory(parent)); err != nil {
+		return err
+	}
+	return os.Symlink(target, i.manager.getFormerLinkPath(i.directory))
 }
 
 // removeStaleInstances removes the instances that neither a process nor a mount holds, whether they ended
@@ -71,15 +102,16 @@ func (m *Manager) closeInstance(opened *instance) {
 func (m *Manager) removeStaleInstances() {
 	directories, err := m.store.ListInstances()
 	for _, directory := range directories {
-		err = errors.Join(err, removeUnlessUsed(directory, func() (bool, error) { return releaseInstance(directory) }))
+		err = errors.Join(err, removeUnlessUsed(directory, func() (bool, error) { return m.releaseInstance(directory) }))
 	}
-	if err != nil && !errors.Is(err, unix.EROFS) {
+	_, markerErr := m.store.PruneMemoryMarkers()
+	if err = errors.Join(err, markerErr); err != nil && !errors.Is(err, unix.EROFS) {
 		slog.Warn("cannot remove the files of ended mounts and containers", "error", err)
 	}
 }
 
 // releaseInstance removes the container and the auxiliary mounts of an instance, unless it is still mounted.
-func releaseInstance(directory string) (isUnused bool, err error) {
+func (m *Manager) releaseInstance(directory string) (isUnused bool, err error) {
 	if isUsed, err := releaseFormerPin(directory); isUsed || err != nil {
 		return false, err
 	}
@@ -89,8 +121,11 @@ func releaseInstance(directory string) (isUnused bool, err error) {
 	if isUsed, err := isMountedAnywhere(directory); isUsed || err != nil {
 		return false, err
 	}
-	for _, name := range []string{releaseDirectory, writableDirectory, stubsDirectory, stackedDirectory} {
+	for _, name := range []string{releaseDirectory, writableDirectory, stubsDirectory, stackedDirectory, memoryDirectory} {
 		_ = unix.Unmount(filepath.Join(directory, name), unix.MNT_DETACH) // It fails if nothing is mounted there.
+	}
+	if target, _ := os.Readlink(m.getFormerLinkPath(directory)); target != "" {
+		return true, os.RemoveAll(m.getFormerLinkPath(directory))
 	}
 	return true, nil
 }
@@ -111,18 +146,16 @@ func releaseFormerPin(directory string) (isUsed bool, err error) {
 func isMountedAnywhere(directory string) (bool, error) {
 	writable := filepath.Join(directory, writableDirectory)
 	if _, err := os.Stat(filepath.Join(writable, workDirectory)); errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+		_, err := os.Stat(writable) // Another namespace may have a tmpfs on it.
+		return err == nil && isInMountTables("/proc/[0-9]*/mountinfo", directory), nil
 	}
-
-	// The kernel logs each refusal, so the mounts of this namespace are looked up first.
-	mounts, err := mountinfo.GetMounts(nil)
-	if err != nil || slices.ContainsFunc(mounts, func(info *mountinfo.Info) bool { return info.Source == formatMountSource(directory) }) {
-		return true, err
+	if isInMountTables("/proc/thread-self/mountinfo", directory) { // This spares a probe, whose refusal the kernel logs.
+		return true, nil
 	}
 
 	mountPoint := filepath.Join(writable, emptyDirectory)
 	probe := overlay{source: "wisp-probe", features: "index=on", lowerDirectories: []string{mountPoint}, writableDirectory: writable, isReadOnly: true}
-	err = runInMountNamespace(func() error {
+	err := runInMountNamespace(func() error {
 		if err := probe.mountOn(mountPoint); err != nil {
 			return err
 		}
@@ -133,6 +166,17 @@ func isMountedAnywhere(directory string) (bool, error) {
 		return true, nil
 	case errors.Is(err, fs.ErrNotExist): // A crash interrupted the creation or removal of the instance.
 		return false, nil
+	case errors.Is(err, unix.ENOSPC), errors.Is(err, unix.EDQUOT): // The kernel takes the lock before it writes.
+		return false, nil
 	}
 	return false, err
+}
+
+// isInMountTables reports whether a mountinfo file that matches pattern has the overlay of the instance in directory.
+func isInMountTables(pattern, directory string) bool {
+	paths, _ := filepath.Glob(pattern) // It fails only for a malformed pattern.
+	return slices.ContainsFunc(paths, func(path string) bool {
+		table, _ := os.ReadFile(path) // It fails if the process has exited.
+		return bytes.Contains(table, []byte(" - overlay "+formatMountSource(directory)+" "))
+	})
 }

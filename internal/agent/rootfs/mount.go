@@ -32,19 +32,18 @@ type MountOptions struct {
 
 // Mount mounts the image that reference names on directory, which must be empty or absent. It needs root.
 // The image stays pinned until the mount is removed from every mount namespace, by any means.
-func (m *Manager) Mount(ctx context.Context, reference, directory string, options MountOptions) (store.Image, error) {
-	opened, err := m.openInstance(ctx, reference)
-	if err != nil {
-		return store.Image{}, err
-	}
-	defer m.closeInstance(opened)
-	if err := os.MkdirAll(directory, 0o755); err != nil {
-		return store.Image{}, err
-	}
-	if err := requireEmptyDirectory(directory); err != nil {
-		return store.Image{}, err
-	}
-	return opened.image, opened.mountImage(ctx, directory, options)
+func (m *Manager) Mount(ctx context.Context, reference, directory string, options MountOptions) (image store.Image, err error) {
+	err = m.useInstance(ctx, reference, func(created *instance) error {
+		if err := os.MkdirAll(directory, 0o755); err != nil {
+			return err
+		}
+		if err := requireEmptyDirectory(directory); err != nil {
+			return err
+		}
+		image = created.image
+		return created.mountImage(ctx, directory, options)
+	})
+	return image, err
 }
 
 // Unmount removes a mount made by Mount, and what was written to it. It refuses any other mount.
@@ -99,7 +98,8 @@ func (i *instance) mountTree(ctx context.Context, mountPoint string, options Mou
 func (i *instance) mountLayers(mountPoint string, options MountOptions, stubDirectories ...string) error {
 	writable := filepath.Join(i.directory, writableDirectory)
 	err := os.Mkdir(writable, 0o700)
-	if err == nil && i.isInMemory {
+	needsTmpfs := i.isInMemory && !canHoldLayer(i.directory, minWritableInodeCount, 0)
+	if err == nil && needsTmpfs {
 		err = mountTmpfs(writable)
 	}
 	if err == nil {
@@ -113,6 +113,9 @@ func (i *instance) mountLayers(mountPoint string, options MountOptions, stubDire
 		source: formatMountSource(i.directory), features: imageFeatures, lowerDirectories: append(stubDirectories, i.manager.store.LayerDirectory()),
 		writableDirectory: writable, isReadOnly: options.IsReadOnly,
 	}
+	if i.isInMemory && !needsTmpfs && !options.IsReadOnly {
+		return i.mountWithPrivateTmpfs(image, mountPoint)
+	}
 	if options.IsReadOnly || i.isInMemory || reportsMetacopyExtents() {
 		return image.mountOn(mountPoint)
 	}
@@ -121,6 +124,22 @@ func (i *instance) mountLayers(mountPoint string, options MountOptions, stubDire
 	return i.useTemporaryMount(stackedDirectory, lower.mountOn, func(directory string) error {
 		image.features, image.lowerDirectories = stackedFeatures, []string{directory}
 		return image.mountOn(mountPoint)
+	})
+}
+
+// mountWithPrivateTmpfs keeps the writes to image from filling /run. Other mount namespaces cannot see that tmpfs, so
+// an empty overlay, as the lowest layer, holds the lock that isMountedAnywhere tests.
+func (i *instance) mountWithPrivateTmpfs(image overlay, mountPoint string) error {
+	lockHolder := image
+	lockHolder.lowerDirectories, lockHolder.isReadOnly = []string{filepath.Join(image.writableDirectory, emptyDirectory)}, true
+	return i.useTemporaryMount(stackedDirectory, lockHolder.mountOn, func(lowestDirectory string) error {
+		return i.useTemporaryMount(memoryDirectory, mountTmpfs, func(writable string) error {
+			if err := createWritableDirectory(writable); err != nil {
+				return err
+			}
+			image.lowerDirectories, image.writableDirectory = append(image.lowerDirectories, lowestDirectory), writable
+			return image.mountOn(mountPoint)
+		})
 	})
 }
 

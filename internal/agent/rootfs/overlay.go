@@ -73,7 +73,7 @@ func (o overlay) mountOn(mountPoint string) error {
 
 	// If overlayfs cannot write to the work directory, it mounts read-only instead of failing.
 	if !o.isReadOnly && errors.Is(unix.Access(mountPoint, unix.W_OK), unix.EROFS) {
-		err := fmt.Errorf("mount overlayfs on %s: the kernel cannot write to %s; check its free space", mountPoint, o.writableDirectory)
+		err := fmt.Errorf("mount overlayfs on %s: the kernel cannot write to %s; check its free space: %w", mountPoint, o.writableDirectory, unix.EROFS)
 		return errors.Join(err, unix.Unmount(mountPoint, unix.MNT_DETACH))
 	}
 	return nil

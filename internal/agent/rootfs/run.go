@@ -27,9 +27,11 @@ const (
 	defaultRuntime = "runc"
 	// runtimeAnnotation names, in a specification, the program that must delete its container.
 	runtimeAnnotation = "wisp.runtime"
-	// specFile and rootDirectory are the entries of an instance directory that make it a runc bundle.
-	specFile      = "config.json"
-	rootDirectory = "rootfs"
+	// bundleDirectory is the entry of an instance directory that holds specFile and rootDirectory. Releases 1 and 2 have
+	// both in the instance directory itself, where release 1 would delete the container.
+	bundleDirectory = "bundle"
+	specFile        = "config.json"
+	rootDirectory   = "rootfs"
 )
 
 // RunOptions configures a container. The zero value applies the image's config without network access.
@@ -89,15 +91,11 @@ func (m *Manager) Run(ctx context.Context, reference string, options RunOptions)
 	if options.Runtime, err = findRuntime(cmp.Or(options.Runtime, defaultRuntime)); err != nil {
 		return 0, err
 	}
-	opened, err := m.openInstance(ctx, reference)
-	if err != nil {
-		return 0, err
-	}
-	defer m.closeInstance(opened)
-
-	err = runInMountNamespace(func() (err error) {
-		exitCode, err = opened.runContainer(ctx, options)
-		return err
+	err = m.useInstance(ctx, reference, func(created *instance) error {
+		return runInMountNamespace(func() (err error) {
+			exitCode, err = created.runContainer(ctx, options)
+			return err
+		})
 	})
 	return exitCode, err
 }
@@ -141,8 +139,8 @@ func (i *instance) runContainer(ctx context.Context, options RunOptions) (exitCo
 		return 0, errors.New("cgroup v2 has no real-time budget: omit --cpu-rt-runtime and --cpu-rt-period")
 	}
 
-	mountPoint := filepath.Join(i.directory, rootDirectory)
-	if err := os.Mkdir(mountPoint, 0o700); err != nil {
+	mountPoint := filepath.Join(i.directory, bundleDirectory, rootDirectory)
+	if err := os.MkdirAll(mountPoint, 0o700); err != nil {
 		return 0, err
 	}
 	// runc creates mount points in the root filesystem before it makes it read-only.
@@ -157,6 +155,7 @@ func (i *instance) runContainer(ctx context.Context, options RunOptions) (exitCo
 		return 0, err
 	}
 
+	i.hasStarted = true
 	go debug.FreeOSMemory() // This process lives as long as the container.
 	exitCode, err = i.runSupervised(ctx, supervisor, options)
 	return exitCode, errors.Join(err, deleteContainer(i.directory))
@@ -267,7 +266,13 @@ func waitForSupervisor(ctx context.Context, command *exec.Cmd, control io.Writer
 
 // deleteContainer removes the cgroups and runc state of an instance, if it has any.
 func deleteContainer(directory string) error {
-	specPath := filepath.Join(directory, specFile)
+	containerID := formatMountSource(directory)
+	return errors.Join(
+		deleteSpecifiedContainer(containerID, filepath.Join(directory, bundleDirectory, specFile)),
+		deleteSpecifiedContainer(containerID, filepath.Join(directory, specFile)))
+}
+
+func deleteSpecifiedContainer(containerID, specPath string) error {
 	content, err := os.ReadFile(specPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -275,7 +280,7 @@ func deleteContainer(directory string) error {
 
 	var spec specs.Spec
 	_ = json.Unmarshal(content, &spec) // A power loss may have torn the file, but has then also removed the container.
-	command := exec.Command(cmp.Or(spec.Annotations[runtimeAnnotation], defaultRuntime), "delete", "--force", formatMountSource(directory))
+	command := exec.Command(cmp.Or(spec.Annotations[runtimeAnnotation], defaultRuntime), "delete", "--force", containerID)
 	if output, err := command.CombinedOutput(); err != nil && command.ProcessState != nil { // An uninstalled runtime has no state.
 		return fmt.Errorf("%s: %w: %s", command, err, bytes.TrimSpace(output))
 	}

@@ -32,7 +32,7 @@ func newVirtualMount(destination, filesystem, options string) specs.Mount {
 
 // writeSpec writes the runtime specification of an instance whose root filesystem is mounted.
 func writeSpec(supervisor supervisorConfig, config imageConfig, options RunOptions) error {
-	process, err := buildProcess(filepath.Join(supervisor.Directory, rootDirectory), config, options)
+	process, err := buildProcess(filepath.Join(supervisor.Directory, bundleDirectory, rootDirectory), config, options)
 	if err != nil {
 		return err
 	}
@@ -59,7 +59,7 @@ func writeSpec(supervisor supervisorConfig, config imageConfig, options RunOptio
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(supervisor.Directory, specFile), data, 0o600)
+	return os.WriteFile(filepath.Join(supervisor.Directory, bundleDirectory, specFile), data, 0o600)
 }
 
 func configureCgroup(spec *specs.Spec, instanceCgroup string, options RunOptions) {

@@ -74,7 +74,7 @@ func runSupervisor(config supervisorConfig) (exitCode int, err error) {
 // It avoids "run", in which runc would repeat the signals of systemd, and which NVIDIA's runtime passes on unmodified.
 func startContainer(config supervisorConfig) (processID, exitCode int, err error) {
 	containerID, pidPath := formatMountSource(config.Directory), filepath.Join(config.Directory, pidFile)
-	creation := []string{"create", "--bundle", config.Directory, "--pid-file", pidPath}
+	creation := []string{"create", "--bundle", filepath.Join(config.Directory, bundleDirectory), "--pid-file", pidPath}
 	if config.HasTerminal {
 		creation = append(creation, "--console-socket", fmt.Sprintf("/proc/1/fd/%d/%s", lockDescriptor, consoleSocket))
 	}

@@ -11,6 +11,9 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
+// memoryMarkerPrefix starts the name of a file in the store directory that stands for an instance in memory.
+const memoryMarkerPrefix = "instance."
+
 // InstanceDirectories returns the two directories whose entries stand for mounts and containers: one in the data
 // directory, and one for when that is full or read-only. An entry named "MANIFEST_HEX-SUFFIX" keeps its image from
 // collection without a process. Its creator must hold a pin until the entry exists.
@@ -19,35 +22,77 @@ func (s *Store) InstanceDirectories() (onDisk, inMemory string) {
 	if resolved, err := filepath.EvalSymlinks(dataDirectory); err == nil {
 		dataDirectory = resolved
 	}
-	return filepath.Join(dataDirectory, "instances"), "/run/wisp-instances/" + object.ComputeDigest([]byte(dataDirectory)).Hex()[:16]
+	return filepath.Join(dataDirectory, "instances.v2"), "/run/wisp-instances/" + object.ComputeDigest([]byte(dataDirectory)).Hex()[:16]
 }
 
-// ListInstances returns the paths of the entries of InstanceDirectories.
+// FormerInstanceDirectory returns the directory with the instances of releases 1 and 2. Release 1 deletes every entry
+// that it did not create, so an instance on the disk has only a symlink there, which release 2 follows.
+func (s *Store) FormerInstanceDirectory() string {
+	onDisk, _ := s.InstanceDirectories()
+	return filepath.Join(filepath.Dir(onDisk), "instances")
+}
+
+// ListInstances returns the paths of the instances in InstanceDirectories and FormerInstanceDirectory.
 func (s *Store) ListInstances() ([]string, error) {
 	var paths []string
 	onDisk, inMemory := s.InstanceDirectories()
-	for _, directory := range []string{onDisk, inMemory} {
+	for _, directory := range []string{onDisk, inMemory, s.FormerInstanceDirectory()} {
 		entries, err := os.ReadDir(directory)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
 			return nil, err
 		}
 		for _, entry := range entries {
-			paths = append(paths, filepath.Join(directory, entry.Name()))
+			if entry.Type() != fs.ModeSymlink {
+				paths = append(paths, filepath.Join(directory, entry.Name()))
+			}
 		}
 	}
 	return paths, nil
 }
 
+// MarkMemoryInstance shows the existing instance at path to processes that have another /run, or another path of the
+// data directory. The marker is a hardlink, because that needs no inode and no block.
+func (s *Store) MarkMemoryInstance(path string) error {
+	return os.Link(s.getPath(updateLockFile), s.getPath(s.formatMemoryMarkerPrefix()+filepath.Base(path)))
+}
+
+// formatMemoryMarkerPrefix identifies this boot, and the directory of instances in memory that this process sees.
+func (s *Store) formatMemoryMarkerPrefix() string {
+	_, inMemory := s.InstanceDirectories()
+	return memoryMarkerPrefix + readBootID() + "." + formatInodeID(inMemory) + "."
+}
+
+// PruneMemoryMarkers removes the markers of instances that are known to have ended, and returns the other instances' names.
+func (s *Store) PruneMemoryMarkers() (instanceNames []string, err error) {
+	names, err := s.listNames(".")
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, memoryMarkerPrefix) }) {
+		hasEnded := !strings.HasPrefix(name, memoryMarkerPrefix+readBootID())
+		if instanceName, isVisible := strings.CutPrefix(name, s.formatMemoryMarkerPrefix()); isVisible {
+			_, inMemory := s.InstanceDirectories()
+			_, err := os.Lstat(filepath.Join(inMemory, instanceName))
+			hasEnded = errors.Is(err, fs.ErrNotExist)
+		}
+
+		if hasEnded {
+			_ = os.Remove(s.getPath(name)) // The disk may be read-only.
+		} else {
+			instanceNames = append(instanceNames, filepath.Ext(name)[1:])
+		}
+	}
+	return instanceNames, err
+}
+
 func (s *Store) listInstanceManifests() ([]object.Digest, error) {
-	paths, err := s.ListInstances()
+	paths, listErr := s.ListInstances()
+	markedNames, markerErr := s.PruneMemoryMarkers()
 	var roots []object.Digest
-	for _, path := range paths {
+	for _, path := range append(paths, markedNames...) {
 		encoded, _, _ := strings.Cut(filepath.Base(path), "-")
 		if root, err := parseHexDigest(encoded); err == nil {
 			roots = append(roots, root)
 		}
 	}
-	return roots, err
+	return roots, errors.Join(listErr, markerErr)
 }
 
 // ListRequiredManifests returns the root digests of the images that are in use, or that a start or a rollback may

@@ -11,6 +11,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 const mebibyte = 1 << 20
@@ -30,7 +31,7 @@ func TestOlderImagesYieldInodesAndWholeBlocks(t *testing.T) {
 	for resource, arguments := range map[string][]string{"inodes": {"64M", "-N", "1280"}, "blocks": {"12M", "-N", "4096"}} {
 		t.Run(resource, func(t *testing.T) {
 			t.Parallel()
-			s := openStore(t, createLoopFilesystem(t, arguments[0], arguments[1:]...).mountPoint)
+			s := openStore(t, testenv.CreateLoopFilesystem(t, arguments[0], arguments[1:]...).MountPoint)
 			installSmallFiles(t, s, 8, 200)
 			require.Less(t, len(getInventory(t, s).Manifests), 8)
 
@@ -43,8 +44,8 @@ func TestOlderImagesYieldInodesAndWholeBlocks(t *testing.T) {
 
 func TestOlderImagesYieldToTheApplication(t *testing.T) {
 	t.Parallel()
-	filesystem := createLoopFilesystem(t, "32M")
-	s := openStore(t, filesystem.mountPoint)
+	filesystem := testenv.CreateLoopFilesystem(t, "32M")
+	s := openStore(t, filesystem.MountPoint)
 	installSmallFiles(t, s, 4, 100)
 	requireShouldFreeSpace := func(expected bool) {
 		actual, err := s.ShouldFreeSpace()
@@ -55,7 +56,7 @@ func TestOlderImagesYieldToTheApplication(t *testing.T) {
 		if shouldFree, _ := s.ShouldFreeSpace(); shouldFree {
 			break
 		}
-		require.NoError(t, os.WriteFile(filepath.Join(filesystem.mountPoint, fmt.Sprint(index)), make([]byte, mebibyte/4), 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(filesystem.MountPoint, fmt.Sprint(index)), make([]byte, mebibyte/4), 0o600))
 	}
 
 	result, err := s.EnforceLimits(t.Context())

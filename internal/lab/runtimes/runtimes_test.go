@@ -92,7 +92,7 @@ func TestStoppedContainerSurvivesRebootAndCollection(t *testing.T) {
 	containerd, agent := f.startDaemon("containerd"), f.startAgent()
 	f.rollOutBuild("first")
 	require.Equal(t, "first", f.runProgram("ctr run", "--snapshotter", "wisp", containerdName, "stopped", "busybox", "sh", "-c", "busybox cat /version >> log; busybox cat log"))
-	require.Empty(t, f.runProgram("find", "root", "data/containerd", "data/instances", "-xdev", "-type", "f", "-size", "+1500k"), "a copy of busybox exists")
+	require.Empty(t, f.runProgram("find", "root", "data/containerd", "data/instances.v2", "-xdev", "-type", "f", "-size", "+1500k"), "a copy of busybox exists")
 	f.rollOutBuild("second")
 	f.rollOutBuild("third")
 

@@ -1,0 +1,106 @@
+package rootfs_test
+
+import (
+	"bufio"
+	"cmp"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/agent/rootfs"
+	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/testenv"
+)
+
+func TestCleanupOfRelease1LeavesLaterInstances(t *testing.T) {
+	t.Parallel()
+	f, volume := newFixture(t, buildBusyboxImage(t, `{}`)), t.TempDir()
+	release1 := testenv.BuildRelease1(t)
+	mountPoint := f.mountImage(t, rootfs.MountOptions{})
+	require.NoError(t, os.WriteFile(filepath.Join(mountPoint, "written"), nil, 0o600))
+	container := f.startScript(t, `trap "echo > /created && exit 0; exit 1" TERM; `+waitScript, "--stop-timeout", "1m")
+
+	// Release 1 cannot open the current state, so it gets a store of its own beside the same instances.
+	require.NoError(t, os.MkdirAll(filepath.Join(volume, "store/pins"), 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(volume, "store/state.json"), []byte(`{"format_version": 1, "tags": {}, "pointers": {}}`), 0o600))
+	for _, name := range []string{"instances", "instances.v2"} {
+		require.NoError(t, os.Symlink(filepath.Join(f.dataDirectory, name), filepath.Join(volume, name)))
+	}
+	output, _ := exec.CommandContext(t.Context(), release1, "unmount", "--data-dir", volume, t.TempDir()).CombinedOutput()
+	require.Contains(t, string(output), "no image is mounted")
+
+	require.NoError(t, os.Rename(filepath.Join(mountPoint, "written"), filepath.Join(mountPoint, "renamed")))
+	require.NoError(t, container.Process.Signal(unix.SIGTERM))
+	require.NoError(t, container.Wait())
+}
+
+// mountInPrivateNamespace runs script, with the data directory as $0, and then mounts from dataDirectory. It returns a
+// path of the mount, and a function that ends the namespace.
+func (f *fixture) mountInPrivateNamespace(t *testing.T, script, dataDirectory string) (root string, endNamespace func()) {
+	mountPoint := t.TempDir()
+	command := exec.CommandContext(t.Context(), "unshare", "--mount", "sh", "-c", script+` && "$@" >&2 && echo mounted && exec sleep 600`,
+		f.dataDirectory, testenv.BuildWisp(t), "mount", "--data-dir", dataDirectory, reference, mountPoint)
+	command.Stderr = t.Output()
+	output, err := command.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	endNamespace = func() { _, _ = command.Process.Kill(), command.Wait() }
+	t.Cleanup(endNamespace)
+	_, err = bufio.NewReader(output).ReadString('\n')
+	require.NoError(t, err)
+	return fmt.Sprintf("/proc/%d/root%s", command.Process.Pid, mountPoint), endNamespace
+}
+
+func TestMountOnFullDiskKeepsItsImageFromOtherNamespaces(t *testing.T) {
+	t.Parallel()
+	otherPath := t.TempDir()
+	for name, testCase := range map[string]struct{ script, dataDirectory string }{
+		"same /run":  {script: "true"},
+		"other /run": {script: "mount -t tmpfs tmpfs /run"},
+		"other path": {script: `mount --bind "$0" ` + otherPath, dataDirectory: otherPath},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			filesystem := testenv.CreateLoopFilesystem(t, "16M")
+			f := newFixtureAt(t, filesystem.MountPoint, storetest.NewImage("first"))
+			fillerPath := filesystem.FillSpace()
+			root, endNamespace := f.mountInPrivateNamespace(t, testCase.script, cmp.Or(testCase.dataDirectory, f.dataDirectory))
+			require.NoError(t, os.Remove(fillerPath))
+
+			f.RemoveUnusedFiles()
+			f.replaceImage(t)
+			require.Equal(t, "first", readText(t, root, "first"))
+
+			if endNamespace(); name == "same /run" {
+				f.waitUntilReleased(t)
+				f.replaceImage(t)
+				require.NoFileExists(t, f.store.GetObjectPath(object.ComputeDigest([]byte("first"))))
+			}
+		})
+	}
+}
+
+func TestStartWorksAfterFilesystemError(t *testing.T) {
+	t.Parallel()
+	filesystem := testenv.CreateLoopFilesystem(t, "16M", "-e", "remount-ro")
+	f := newFixtureAt(t, filesystem.MountPoint, buildBusyboxImage(t, `{}`))
+	_ = unix.Mount("", filesystem.MountPoint, "", unix.MS_REMOUNT, "abort") // Some kernels report the abort as an error.
+	require.ErrorIs(t, os.Mkdir(filepath.Join(filesystem.MountPoint, "probe"), 0o700), unix.EROFS)
+
+	require.Equal(t, "first", f.getRunOutput(t, "--", "cat", "/first"))
+	require.Equal(t, "first", readText(t, f.mountImage(t, rootfs.MountOptions{}), "first"))
+}
+
+func TestWritesThatUsedEveryInodeAreDiscarded(t *testing.T) {
+	t.Parallel()
+	filesystem := testenv.CreateLoopFilesystem(t, "16M", "-N", "1024")
+	f := newFixtureAt(t, filesystem.MountPoint, buildBusyboxImage(t, `{}`))
+	require.Contains(t, f.getRunOutput(t, "--", "sh", "-c", "exec 2>&1; i=0; while [ $i -lt 2000 ] && true > /$i; do i=$((i+1)); done"), "No space left")
+	f.waitUntilReleased(t)
+}
