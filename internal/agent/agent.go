@@ -94,7 +94,7 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 		return nil, err
 	}
 	r, objects := &robot{store: imageStore, stopWatch: imageStore.Watch(), logger: config.Logger}, updater.NewObjects(imageStore)
-	// The daemon checks a sealed store too, because fsck may remove a file without a change to its directory's inode.
+	// The daemon checks a sealed store too, because a write after "chattr -i" does not change its directory's inode.
 	if !isTransient || !imageStore.IsSealed() {
 		if _, err := imageStore.CheckImages(ctx); err != nil {
 			return nil, err

@@ -24,6 +24,7 @@ type LoopFilesystem struct {
 // CreateLoopFilesystem mounts a new filesystem until the end of the test.
 func CreateLoopFilesystem(t testing.TB, size string, mkfsOptions ...string) *LoopFilesystem {
 	RequireRoot(t)
+	AllowImmutableFiles(t) // Its cleanup must follow the unmount, because it cannot read a damaged inode.
 	f := &LoopFilesystem{t: t, imagePath: filepath.Join(t.TempDir(), "image"), MountPoint: t.TempDir()}
 	f.runProgram("mkfs.ext4", append(mkfsOptions, "-q", "-b", "4096", "-m", "0", f.imagePath, size)...)
 	f.mountImage()

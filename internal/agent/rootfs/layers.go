@@ -126,7 +126,7 @@ func (m *Manager) lockStack(topName string, check func(layerStack) error) (stack
 	for _, name := range listStackNames(topName) {
 		lock, treeErr := lockDirectory(filepath.Join(m.treesDirectory, name), unix.LOCK_SH)
 		if treeErr == nil {
-			stack = append(stack, &tree{lock: lock})
+			stack = append(stack, &tree{lock: lock, store: m.store})
 			_, treeErr = os.Stat(filepath.Join(lock.Name(), recordFile))
 		}
 		err = errors.Join(err, treeErr)

@@ -206,3 +206,19 @@ func TestVerificationReplacesBaseWithModifiedStub(t *testing.T) {
 	require.NoError(t, f.VerifyLayers(t.Context()))
 	requireEqualTrees(t, f.exportImage(t), f.mountImage(t, rootfs.MountOptions{}))
 }
+
+func TestFirstStartAfterMountVerifiesStubsAndFilesOnce(t *testing.T) {
+	t.Parallel()
+	filesystem := testenv.CreateLoopFilesystem(t, "16M")
+	f := newFixtureAt(t, filesystem.MountPoint, buildVersion("file"))
+	require.NoError(t, f.Unmount(f.mountImage(t, rootfs.MountOptions{})))
+	filesystem.MountAgain(f.listTreePaths(t, "base-*/stubs/file")...)
+
+	var fingerprints []string
+	for range 2 {
+		root, _ := f.mountInPrivateNamespace(t, "true", f.dataDirectory)
+		require.Equal(t, "file", readText(t, root, "file"))
+		fingerprints = append(fingerprints, readText(t, store.GetDirectory(f.dataDirectory), "fingerprints"))
+	}
+	require.Equal(t, fingerprints[0], fingerprints[1], "a start in another mount namespace has hashed files again")
+}

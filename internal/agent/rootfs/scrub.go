@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// VerifyLayers compares every stub of each base with its recorded state, whereas a start compares only the directories.
+// VerifyLayers compares every stub of each base with its recorded state, which starts do only once for each mount of the filesystem.
 // It withdraws a base that differs, so the next start writes another. It does nothing without root.
 func (m *Manager) VerifyLayers(ctx context.Context) error {
 	if requireRoot() != nil {
@@ -20,13 +20,13 @@ func (m *Manager) VerifyLayers(ctx context.Context) error {
 	names, err := m.listTreeNames()
 	for _, name := range names {
 		if isBaseName(name) && ctx.Err() == nil {
-			err = errors.Join(err, verifyBase(filepath.Join(m.treesDirectory, name)))
+			err = errors.Join(err, m.verifyBase(filepath.Join(m.treesDirectory, name)))
 		}
 	}
 	return errors.Join(err, ctx.Err())
 }
 
-func verifyBase(directory string) error {
+func (m *Manager) verifyBase(directory string) error {
 	lock, err := lockDirectory(directory, unix.LOCK_SH)
 	if isLockedOrRemoved(err) {
 		return nil
@@ -35,19 +35,12 @@ func verifyBase(directory string) error {
 		return err
 	}
 	defer lock.Close()
-	base := &tree{lock: lock}
+	base := &tree{lock: lock, store: m.store}
 	if base.verifyRecord() != nil {
 		return nil //nolint:nilerr // A start does not use this base either.
 	}
 
-	root, err := os.OpenRoot(base.getPath(stubsDirectory))
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-	paths, err := appendSubtree(nil, root, ".")
-	actual, sumErr := sumInodeStates(root.Name(), paths)
-	if err = errors.Join(err, sumErr); err == nil && actual == base.totalChecksum {
+	if err = base.compareAllStubs(); err == nil {
 		return nil
 	}
 	slog.Warn("a base layer has changed and will be rebuilt", "directory", directory, "error", err)

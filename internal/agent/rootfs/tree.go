@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/agent/layerdiff"
+	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/wire"
@@ -26,6 +27,8 @@ const (
 	stubsDirectory = "stubs"
 	// recordFile appears after all other entries are synced. A tree without it is not used.
 	recordFile = "record"
+	// verifiedFile states that all stubs of a base have been written or compared since the filesystem was mounted.
+	verifiedFile = "verified"
 )
 
 const (
@@ -38,7 +41,8 @@ var errNoSpaceForTree = errors.New("the data directory cannot hold a layer")
 
 // tree is a locked directory with one overlay layer of stubs. It never changes once it has a record.
 type tree struct {
-	lock *os.File
+	lock  *os.File
+	store *store.Store
 	treeRecord
 }
 
@@ -60,7 +64,10 @@ func (t *tree) verifyRecord() error {
 	if err != nil {
 		return err
 	}
-	if err := t.compareWithRecord(data); err != nil {
+	if err = t.compareWithRecord(data); err == nil && isBaseName(t.getName()) && !t.store.IsMarkedVerified(t.getPath(verifiedFile)) {
+		err = t.compareAllStubs() // fsck removes a stub without a change to its directory's inode.
+	}
+	if err != nil {
 		return errors.Join(err, os.RemoveAll(t.getPath(originFile)))
 	}
 	return nil
@@ -78,8 +85,26 @@ func (t *tree) compareWithRecord(data []byte) error {
 		return err
 	}
 
-	actual, err := sumInodeStates(t.getPath(stubsDirectory), t.checkedPaths)
-	if err == nil && actual != t.checksum {
+	return t.compareInodeStates(t.checkedPaths, t.checksum)
+}
+
+// compareAllStubs requires the record to be loaded.
+func (t *tree) compareAllStubs() error {
+	root, err := os.OpenRoot(t.getPath(stubsDirectory))
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	paths, err := appendSubtree(nil, root, ".")
+	if err = errors.Join(err, t.compareInodeStates(paths, t.totalChecksum)); err == nil {
+		t.store.MarkVerified(t.getPath(verifiedFile))
+	}
+	return err
+}
+
+func (t *tree) compareInodeStates(paths []string, expected uint64) error {
+	actual, err := sumInodeStates(t.getPath(stubsDirectory), paths)
+	if err == nil && actual != expected {
 		return errors.New("its files have changed since they were written")
 	}
 	return err
@@ -131,7 +156,7 @@ func (m *Manager) createTree(ctx context.Context, request layerRequest, prefix s
 	if err != nil {
 		return nil, err
 	}
-	created := &tree{lock: lock}
+	created := &tree{lock: lock, store: m.store}
 	if err := created.writeEntries(ctx, entries); err != nil {
 		return nil, errors.Join(fmt.Errorf("write layer %s: %w", lock.Name(), err), os.RemoveAll(lock.Name()), lock.Close())
 	}
@@ -176,6 +201,9 @@ func (t *tree) commitEntries(entries []manifest.Entry) error {
 	record.WriteCount(len(t.checkedPaths))
 	for _, path := range t.checkedPaths {
 		record.WriteString(path)
+	}
+	if isBaseName(t.getName()) {
+		t.store.MarkVerified(t.getPath(verifiedFile))
 	}
 	temporaryPath := t.getPath(recordFile + ".new")
 	if err := os.WriteFile(temporaryPath, record, 0o600); err != nil {

@@ -20,6 +20,8 @@ const (
 	// count because a cold disk needs queue depth.
 	workerCount    = 8
 	copyBufferSize = 128 << 10
+	// fingerprintBatchCount bounds the hashing that is lost when a start is killed, as by a timeout of its unit.
+	fingerprintBatchCount = 8192
 )
 
 var readBufferPool = sync.Pool{New: func() any { return new([copyBufferSize]byte) }}
@@ -61,6 +63,39 @@ func (s *Store) VerifyObjects(ctx context.Context, digests []object.Digest) ([]o
 	return result.missing, err
 }
 
+// checkFingerprints is like FindMissing, but rehashes each object whose fingerprint is not recorded.
+func (s *Store) checkFingerprints(ctx context.Context, digests []object.Digest) (missing []object.Digest, err error) {
+	isRecorded := s.readFingerprints()
+	isTrusted := func(digest object.Digest, stat *unix.Stat_t) bool {
+		return isRecorded[s.computeFingerprint(digest, stat)]
+	}
+	for batch := range slices.Chunk(digests, fingerprintBatchCount) {
+		result, err := s.checkObjects(ctx, batch, isTrusted, readFromCache)
+		if s.recordFingerprints(result.fingerprints); err != nil {
+			return nil, err
+		}
+		if missing = append(missing, result.missing...); len(result.fingerprints) > 0 {
+			isRecorded = s.readFingerprints() // After a boot, the agent and the starts hash at the same time.
+		}
+	}
+	return missing, nil
+}
+
+// verifyOncePerMount hashes the objects that have not been hashed since the filesystem was mounted.
+func (s *Store) verifyOncePerMount(ctx context.Context) error {
+	if s.IsMarkedVerified(s.getPath(verifiedFile)) {
+		return nil
+	}
+	digests, err := s.listObjects(ctx)
+	if err != nil {
+		return err
+	}
+	if _, err = s.checkFingerprints(ctx, digests); err == nil && len(s.loadSuspects()) == 0 {
+		s.MarkVerified(s.getPath(verifiedFile))
+	}
+	return err
+}
+
 // trustFunc reports whether an object with the given inode state is accepted without a rehash.
 type trustFunc func(object.Digest, *unix.Stat_t) bool
 
@@ -72,6 +107,7 @@ type checkResult struct {
 }
 
 // checkObjects rehashes the suspect objects and those that isTrusted rejects, or all objects if isTrusted is nil.
+// After an error, the result has only fingerprints.
 func (s *Store) checkObjects(ctx context.Context, digests []object.Digest, isTrusted trustFunc, source readSource) (checkResult, error) {
 	suspects := s.loadSuspects()
 	statuses := make([]objectStatus, len(digests))
@@ -84,16 +120,20 @@ func (s *Store) checkObjects(ctx context.Context, digests []object.Digest, isTru
 		status.isIntact = status.err == nil
 		return ignoreAbsence(status.err)
 	})
-	if err != nil {
-		return checkResult{}, err
-	}
 
 	var result checkResult
+	for _, status := range statuses {
+		if status.fingerprint != 0 {
+			result.fingerprints = append(result.fingerprints, status.fingerprint)
+		}
+	}
+	if err != nil {
+		return result, err
+	}
+
 	for index, status := range statuses {
 		digest := digests[index]
 		switch {
-		case status.fingerprint != 0:
-			result.fingerprints = append(result.fingerprints, status.fingerprint)
 		case errors.Is(status.err, errDigestMismatch):
 			result.corrupt = append(result.corrupt, digest)
 		case isDiskError(status.err):

@@ -44,5 +44,8 @@ func (s *Store) Clone(ctx context.Context, dataDirectory string) (*Store, error)
 	if err != nil {
 		return nil, fmt.Errorf("clone store: %w", err)
 	}
+	if s.IsMarkedVerified(s.getPath(verifiedFile)) {
+		clone.MarkVerified(clone.getPath(verifiedFile))
+	}
 	return clone, clone.readStateCopies().writeState(current)
 }

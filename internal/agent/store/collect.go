@@ -152,7 +152,7 @@ func (s *Store) compactFingerprints(ctx context.Context, digests []object.Digest
 	fingerprints := make([]fingerprint, len(digests))
 	err := s.statObjects(ctx, digests, func(index int, stat *unix.Stat_t) error {
 		if stat != nil {
-			fingerprints[index] = computeFingerprint(digests[index], stat)
+			fingerprints[index] = s.computeFingerprint(digests[index], stat)
 		}
 		return nil
 	})

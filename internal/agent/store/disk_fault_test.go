@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -75,4 +76,46 @@ func TestDamagedInodeIsReplacedOrCollected(t *testing.T) {
 	require.False(t, getInventory(t, s).HasUnreferencedContent)
 	require.Equal(t, []store.Image{expected}, listImages(t, s))
 	requireStartable(t, s, reference)
+}
+
+func TestDamageToUnmountedDiskIsNeitherStartedNorReused(t *testing.T) {
+	t.Parallel()
+	const content = "the speed limit"
+	buildImage := func(name string) *storetest.Image {
+		image := newLargeImage(name)
+		image.AddFile(manifest.Entry{Path: "limit"}, content)
+		return image
+	}
+	for _, name := range []string{"flip start", "flip update", "flip seal start", "flip seal update", "inode start", "inode update"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			filesystem := testenv.CreateLoopFilesystem(t, "24M")
+			s := openStore(t, filesystem.MountPoint)
+			buildImage("first").MakeReady(t, s, reference, 1)
+			stopWatch := s.Watch()
+			require.NoError(t, s.SealObjects(t.Context()))
+			stopWatch()
+			if strings.Contains(name, "flip") {
+				filesystem.CorruptOnDisk(content)
+				filesystem.MountAgain()
+			} else {
+				filesystem.MountAgain(s.GetObjectPath(computeDigest(content)))
+			}
+
+			s = openStore(t, filesystem.MountPoint)
+			defer s.Watch()()
+			if strings.Contains(name, "seal") {
+				require.NoError(t, s.SealObjects(t.Context()))
+			}
+			if strings.Contains(name, "start") {
+				require.ErrorIs(t, pinReference(t, s), store.ErrIncomplete)
+				return
+			}
+			batch, next := newBatch(t, s), buildImage("second")
+			delete(next.Contents, computeDigest(content))
+			image := next.PutObjects(t, batch, reference, 2)
+			require.NoError(t, batch.Commit(t.Context()))
+			require.ErrorIs(t, s.SetReady(t.Context(), image), store.ErrIncomplete)
+		})
+	}
 }

@@ -21,6 +21,9 @@ import (
 //
 // Starting an image tests the fingerprint, which also covers the inode number and the ctime, so it
 // detects a write that restored the mtime.
+//
+// No inode shows what happened to an unmounted disk. So a fingerprint also covers the mount ID, and updates test
+// fingerprints too until verifiedFile matches.
 
 func computeVerifiedModTime(digest object.Digest, size int64) time.Time {
 	const firstSecond, secondCount = 1 << 28, 1 << 29 // The years 1978 to 1995.
@@ -35,14 +38,15 @@ func setVerifiedModTime(path string, info object.Info) error {
 	return os.Chtimes(path, time.Time{}, computeVerifiedModTime(info.Digest, info.Size))
 }
 
-// A fingerprint is a hash of an object's digest and inode state. The fingerprint file is an unordered
+// A fingerprint is a hash of an object's digest, its inode state and the mount ID. The fingerprint file is an unordered
 // array of the fingerprints of verified objects. It is a cache: a lost or torn record costs one rehash.
 type fingerprint uint64
 
 const fingerprintSize = 8
 
-func computeFingerprint(digest object.Digest, stat *unix.Stat_t) fingerprint {
-	input := append(make([]byte, 0, 64), digest[:]...)
+func (s *Store) computeFingerprint(digest object.Digest, stat *unix.Stat_t) fingerprint {
+	mountID := s.getMountID()
+	input := append(append(make([]byte, 0, 96), digest[:]...), mountID[:]...)
 	for _, value := range [...]uint64{stat.Ino, uint64(stat.Size), uint64(stat.Mtim.Nano()), uint64(stat.Ctim.Nano())} {
 		input = binary.LittleEndian.AppendUint64(input, value)
 	}
@@ -55,7 +59,7 @@ func (s *Store) statFingerprint(digest object.Digest) (fingerprint, error) {
 	if err := unix.Stat(s.GetObjectPath(digest), &stat); err != nil {
 		return 0, fmt.Errorf("stat object %s: %w", digest, err)
 	}
-	return computeFingerprint(digest, &stat), nil
+	return s.computeFingerprint(digest, &stat), nil
 }
 
 func (s *Store) readFingerprints() map[fingerprint]bool {
@@ -67,10 +71,13 @@ func (s *Store) readFingerprints() map[fingerprint]bool {
 	for ; len(data) >= fingerprintSize; data = data[fingerprintSize:] {
 		fingerprints[fingerprint(binary.LittleEndian.Uint64(data))] = true
 	}
+	for value := range s.unrecordedFingerprints.Range {
+		fingerprints[value.(fingerprint)] = true
+	}
 	return fingerprints
 }
 
-// recordFingerprints appends to the fingerprint file. A failure, such as a full disk, is only logged.
+// recordFingerprints appends to the fingerprint file. After a failure, such as a full disk, only this Store has them.
 func (s *Store) recordFingerprints(fingerprints []fingerprint) {
 	if len(fingerprints) == 0 {
 		return
@@ -81,6 +88,9 @@ func (s *Store) recordFingerprints(fingerprints []fingerprint) {
 	}
 	if err != nil {
 		slog.Warn("cannot record fingerprints; objects will be rehashed", "error", err)
+		for _, value := range fingerprints {
+			s.unrecordedFingerprints.Store(value, nil)
+		}
 	}
 }
 

@@ -25,7 +25,7 @@ type PinnedImage struct {
 func (p *PinnedImage) Close() error { return p.pin.Close() }
 
 // OpenImage pins the image that reference names and verifies it: every object is present, and either
-// has an unchanged inode since it was last hashed or is rehashed now. It waits for no lock, so a paused
+// is unchanged since it was hashed during this mount of the filesystem, or is rehashed. It waits for no lock, so a paused
 // agent cannot block it. The error wraps ErrImageNotFound or ErrIncomplete where they apply.
 func (s *Store) OpenImage(ctx context.Context, reference string) (*PinnedImage, error) {
 	return s.openImage(ctx, reference, true)
@@ -66,18 +66,11 @@ func (s *Store) openImage(ctx context.Context, reference string, needsManifest b
 }
 
 func (s *Store) verifyFiles(ctx context.Context, image *manifest.Manifest) error {
-	isRecorded := s.readFingerprints()
-	result, err := s.checkObjects(ctx, object.ListDigests(image.Objects()), func(digest object.Digest, stat *unix.Stat_t) bool {
-		return isRecorded[computeFingerprint(digest, stat)]
-	}, readFromCache)
-	if err != nil {
-		return err
+	missing, err := s.checkFingerprints(ctx, object.ListDigests(image.Objects()))
+	if err == nil && len(missing) > 0 {
+		return fmt.Errorf("%w: %s (%d missing, corrupt or unreadable in total)", object.ErrNotFound, missing[0], len(missing))
 	}
-	s.recordFingerprints(result.fingerprints)
-	if len(result.missing) > 0 {
-		return fmt.Errorf("%w: %s (%d missing, corrupt or unreadable in total)", object.ErrNotFound, result.missing[0], len(result.missing))
-	}
-	return nil
+	return err
 }
 
 // pinImage creates the pin and then rereads the state. Collect writes the state and then rereads the

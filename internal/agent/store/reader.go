@@ -162,7 +162,7 @@ func (s *Store) rehashObject(ctx context.Context, digest object.Digest, source r
 	s.clearSuspect(digest)
 	// On a read-only filesystem the mtime remains, and the next lookup rehashes the object again.
 	if hasVerifiedModTime(digest, &stat) || setVerifiedModTime(path, object.Info{Digest: digest, Size: stat.Size}) != nil {
-		return computeFingerprint(digest, &stat), nil
+		return s.computeFingerprint(digest, &stat), nil
 	}
 	return s.statFingerprint(digest)
 }

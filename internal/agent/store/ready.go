@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -26,6 +27,9 @@ func (s *Store) SetReady(ctx context.Context, image Image) error {
 }
 
 func (s *Store) setReady(ctx context.Context, image Image, modify func(*state)) error {
+	if err := s.verifyReusedFiles(ctx, image); err != nil {
+		return err
+	}
 	lock, err := s.lockObjects(unix.LOCK_EX)
 	if err != nil {
 		return err
@@ -55,6 +59,22 @@ func (s *Store) setReady(ctx context.Context, image Image, modify func(*state)) 
 			updated.ReplacedBytes, updated.LastReplacedBytes = min(updated.ReplacedBytes+replacedBytes, unknownReplacedBytes), replacedBytes
 		}
 	})
+}
+
+// verifyReusedFiles quarantines the files of image that were corrupted while the filesystem was not mounted. It may read
+// the whole image, so it holds no lock. checkReadiness reports what is missing.
+func (s *Store) verifyReusedFiles(ctx context.Context, image Image) error {
+	if s.IsMarkedVerified(s.getPath(verifiedFile)) {
+		return nil
+	}
+	files := objectSizes{}
+	if err := newSizeWalker(s, files).Walk(ctx, image.Manifest); errors.Is(err, object.ErrNotFound) {
+		return fmt.Errorf("%w: %w", ErrIncomplete, err)
+	} else if err != nil {
+		return err
+	}
+	_, err := s.checkFingerprints(ctx, slices.Collect(maps.Keys(files)))
+	return err
 }
 
 // checkReadiness returns the objects that it has looked up.

@@ -17,8 +17,8 @@ import (
 )
 
 // A store is sealed if every object is verified and immutable, and the state shows which images are complete. The
-// watcher records that in the seal file, as a checksum of the shard directories' inodes. While that matches, no object
-// has been written, added or deleted, so no process needs to look one up. See journal/immutable-objects.md.
+// watcher records that in the seal file, as a checksum of the mount ID and the shard directories' inodes. While that
+// matches, no object has been written, added or deleted, so no process needs to look one up. See journal/immutable-objects.md.
 
 const (
 	sealFile = "seal"
@@ -32,7 +32,8 @@ var ErrUnsealable = errors.New("the store's objects cannot be made immutable")
 
 // computeSeal returns the expected content of the seal file. Only the watcher may set resetsModTimes.
 func (s *Store) computeSeal(resetsModTimes bool) ([]byte, error) {
-	var states []byte
+	mountID := s.getMountID()
+	states := mountID[:]
 	for shard := range shardCount {
 		var stat unix.Stat_t
 		path, sealedTime := s.getPath(formatShardPath(shard)), unix.Timespec{Sec: sealedShardSecond}
@@ -75,10 +76,7 @@ func (s *Store) renewSeal() {
 	if err != nil || uint64(w.readEventsLocked(nil)) != epoch {
 		return
 	}
-	if file, err := os.OpenFile(s.getPath(sealFile), os.O_WRONLY|os.O_CREATE, sharedFileMode); err == nil {
-		_, _ = file.Write(seal)
-		file.Close()
-	}
+	overwriteUnsynced(s.getPath(sealFile), seal)
 }
 
 // NeedsSealing reports whether SealObjects would spare updates or starts their lookups.
@@ -88,9 +86,12 @@ func (s *Store) NeedsSealing() bool {
 	return epoch != 0 && epoch != w.sealedEpoch.Load() && epoch != w.unsealableEpoch.Load()
 }
 
-// SealObjects verifies all objects as OpenImage does, makes them immutable and seals the store. It does nothing
-// without Watch. The error wraps ErrUnsealable where that applies; the images are checked nevertheless.
+// SealObjects verifies all objects as OpenImage does, makes them immutable and seals the store. Without Watch, it
+// only verifies them. The error wraps ErrUnsealable where that applies; the images are checked nevertheless.
 func (s *Store) SealObjects(ctx context.Context) error {
+	if err := s.verifyOncePerMount(ctx); err != nil {
+		return err
+	}
 	epoch := s.beginCheck()
 	if epoch == 0 {
 		return nil
@@ -125,7 +126,7 @@ func (s *Store) protectObjects(ctx context.Context, digests []object.Digest) err
 		if stat != nil && stat.Nlink > 1 { // The flag would also apply to the other names, whose owner could clear it.
 			return fmt.Errorf("it has %d hardlinks", stat.Nlink)
 		}
-		if stat == nil || !isRecorded[computeFingerprint(digest, stat)] {
+		if stat == nil || !isRecorded[s.computeFingerprint(digest, stat)] {
 			fingerprints[index], err = s.rehashObject(ctx, digest, readFromCache)
 			if _, isSuspect := s.findSuspect(digest); isSuspect {
 				return errors.New("it is unreadable")

@@ -31,7 +31,9 @@ const ObjectDirectoryName = "objects"
 
 // Entries of the store directory.
 const (
-	fingerprintFile     = "fingerprints"
+	fingerprintFile = "fingerprints"
+	// verifiedFile states that every object has been hashed since the filesystem was mounted.
+	verifiedFile        = "verified"
 	layerDirectory      = "layer"
 	batchDirectory      = "batches"
 	quarantineDirectory = "quarantine"
@@ -52,6 +54,8 @@ const (
 // Store is an object.Source over the "store" subdirectory of a data directory.
 type Store struct {
 	directory string
+	// getMountID returns the result of computeMountID. The directory must exist.
+	getMountID func() object.Digest
 
 	suspects           suspectSet
 	isRecheckRequested atomic.Bool
@@ -62,6 +66,8 @@ type Store struct {
 	renameMutex sync.Mutex
 	// unclaimed holds the digests that this Store has added to state.UnclaimedCount.
 	unclaimed sync.Map
+	// unrecordedFingerprints holds those that the disk has refused.
+	unrecordedFingerprints sync.Map
 }
 
 // Open opens the store of dataDirectory, and creates, migrates or repairs its directories and state files as necessary.
@@ -123,7 +129,8 @@ func GetStatePath(dataDirectory string) string {
 
 func newStore(dataDirectory string) (*Store, error) {
 	directory, err := filepath.Abs(GetDirectory(dataDirectory))
-	return &Store{directory: directory, suspects: suspectSet{suspects: map[object.Digest]suspect{}}}, err
+	getMountID := sync.OnceValue(func() object.Digest { return computeMountID(directory) })
+	return &Store{directory: directory, getMountID: getMountID, suspects: suspectSet{suspects: map[object.Digest]suspect{}}}, err
 }
 
 // createLayout also restores deleted directories, so that their objects can be repaired.
