@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
 	"github.com/wisp-registry/wisp/internal/immutable"
 )
 
@@ -78,4 +79,25 @@ func TestLostManifestPageCostsNoFile(t *testing.T) {
 	next := fileSizes{"base": 2*mebibyte + 1000, "added": mebibyte}
 	s.requireImage(followedTag, s.pushImage(followedTag, next), next, robot)
 	s.requireUplinkBytes(mebibyte)
+}
+
+func TestOlderImageInUseIsRepaired(t *testing.T) {
+	s := startSite(t)
+	robot := s.startAgents(1)[0]
+	s.requireImage(followedTag, s.pushImage(followedTag, firstBuild), firstBuild, robot)
+	imageStore, err := store.OpenExisting(robot.directory)
+	require.NoError(t, err)
+	pinned, err := imageStore.PinImage(t.Context(), followedTag)
+	require.NoError(t, err)
+	defer pinned.Close()
+	for _, files := range []fileSizes{{"second": 100}, {"third": 100}} {
+		s.requireImage(followedTag, s.pushImage(followedTag, files), files, robot)
+	}
+
+	storetest.CorruptObject(t, imageStore, pinned.Image.Manifest, true)
+	s.waitUntil("a collection succeeds", func() bool {
+		_, err := imageStore.Collect(t.Context(), store.CollectOptions{})
+		return err == nil
+	})
+	require.Len(t, robot.getStatus().Images, 1)
 }

@@ -33,8 +33,9 @@ func (r *robot) maintainStore(ctx context.Context, logger *slog.Logger) {
 			logger.Warn("repair the store", "error", err)
 		}
 
-		// A running update may replace the damaged image, and then the repair would waste the uplink.
-		if isDamaged && stopRepair == nil && len(r.updater.ListProgress()) == 0 {
+		// A running update may replace the damaged image, and then the repair would waste the uplink. But that update
+		// may be waiting for the space of a collection.
+		if isDamaged && stopRepair == nil && (len(r.updater.ListProgress()) == 0 || r.store.IsCollectionBlocked()) {
 			stopRepair = startTask(ctx, func(ctx context.Context) { r.repairImages(ctx, logger) })
 		} else if !isDamaged && stopRepair != nil {
 			stopRepair()

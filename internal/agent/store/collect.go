@@ -36,7 +36,7 @@ type CollectResult struct {
 
 // Collect removes older images that exceed the limits, oldest first, and the files of crashed processes.
 // Unreferenced content is kept for an interrupted update until maxUnreferencedAge newer images are
-// ready. Collect fails without deleting objects if a page of a current or pinned image is unreadable.
+// ready. Collect fails without deleting objects if a page of a ready, active, fallback or used image is unreadable.
 // It also recomputes Inventory.HasUnreferencedContent.
 func (s *Store) Collect(ctx context.Context, options CollectOptions) (CollectResult, error) {
 	lock, err := s.lockObjects(unix.LOCK_EX)
@@ -45,11 +45,18 @@ func (s *Store) Collect(ctx context.Context, options CollectOptions) (CollectRes
 	}
 	defer lock.Close()
 	plan, err := s.planCollection(ctx, options)
+	s.isCollectionBlocked.Store(errors.Is(err, object.ErrNotFound))
+	if s.IsCollectionBlocked() {
+		return CollectResult{}, fmt.Errorf(`no file is collected until the agent or "wisp verify" repairs this version, or it is no longer in use: %w`, err)
+	}
 	if err != nil {
 		return CollectResult{}, fmt.Errorf("plan local collection: %w", err)
 	}
 	return s.executeCollection(ctx, plan)
 }
+
+// IsCollectionBlocked reports whether the latest Collect of this Store failed at an unreadable page.
+func (s *Store) IsCollectionBlocked() bool { return s.isCollectionBlocked.Load() }
 
 // WaitForCollection returns once no process is collecting or checking the store.
 func (s *Store) WaitForCollection() error {

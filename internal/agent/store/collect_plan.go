@@ -37,6 +37,8 @@ type marker struct {
 	unmarked objectSizes
 	// surplusBytes is set by markImages: the size of the objects that no ready image uses.
 	surplusBytes int64
+	// isPartial is set by markImages if a previous or adopted image may use an unmarked object.
+	isPartial bool
 }
 
 func newMarker(source *Store, unmarked objectSizes) *marker {
@@ -63,7 +65,7 @@ func (m *marker) markImage(ctx context.Context, held HeldManifest, marked object
 	}
 	markDigests(held.Version)
 	if err := m.walker.Walk(ctx, held.Manifest); err != nil {
-		return fmt.Errorf("mark manifest %s: %w", held.Manifest, err)
+		return fmt.Errorf("mark manifest %s of version %s: %w", held.Manifest, held.Version, err)
 	}
 	return nil
 }
@@ -89,11 +91,17 @@ func (s *state) isOlderImage(record manifestRecord) bool {
 	return !slices.Contains(s.RetainedVersions, record.Version)
 }
 
-// markImages marks the current, pinned and previous images, and then returns the others, newest first. It
+// isRequired reports whether record is in use, or a start or rollback may select it. Such an image is repaired.
+func (s *state) isRequired(record manifestRecord, pinnedRoots []object.Digest) bool {
+	return slices.Contains(pinnedRoots, record.Manifest) || slices.Contains(s.RetainedVersions, record.Version) ||
+		slices.ContainsFunc(s.listRequiredImages(), func(image Image) bool { return image.getHeldManifest() == record.HeldManifest })
+}
+
+// markImages marks the required and previous images, and then returns the others, newest first. It
 // measures only the objects that the current ones do not use.
 func (m *marker) markImages(ctx context.Context, current *state, pinnedRoots []object.Digest) ([]olderImage, error) {
 	for _, existing := range current.Pointers {
-		if err := m.markImage(ctx, HeldManifest{Manifest: existing.Current.Manifest}, nil); err != nil {
+		if err := m.markImage(ctx, existing.Current.getHeldManifest(), nil); err != nil {
 			return nil, err
 		}
 	}
@@ -102,18 +110,27 @@ func (m *marker) markImages(ctx context.Context, current *state, pinnedRoots []o
 	}
 	m.surplusBytes = m.unmarked.sumBytes()
 
-	for _, root := range pinnedRoots {
+	for _, record := range current.Manifests {
+		if current.isRequired(record, pinnedRoots) {
+			if err := m.markImage(ctx, record.HeldManifest, nil); err != nil {
+				return nil, err
+			}
+		}
+	}
+	for _, root := range pinnedRoots { // A rebuilt state may lack them.
 		if err := m.markImage(ctx, HeldManifest{Manifest: root}, nil); err != nil {
 			return nil, err
 		}
 	}
-	// The remaining images may be beyond repair, so their absent pages must not block collection. A failed read does.
+	// The registry does not repair the remaining images, so their absent pages must not block collection. A failed read does.
 	var olderImages []olderImage
 	for _, record := range current.Manifests {
 		if current.isOlderImage(record) && !slices.Contains(pinnedRoots, record.Manifest) {
 			olderImages = append(olderImages, olderImage{record, objectSizes{}})
 		} else if err := m.markImage(ctx, record.HeldManifest, nil); ignoreAbsence(err) != nil || isDiskError(err) {
 			return nil, err
+		} else if err != nil {
+			m.isPartial = true
 		}
 	}
 	for _, image := range olderImages {
@@ -130,6 +147,8 @@ type collectionPlan struct {
 	// unreferenced holds the objects that remain although no remaining image uses them.
 	unreferenced objectSizes
 	isReserved   map[object.Digest]bool
+	// keepsObjects means that an unreadable page may list any object, so only RequiredFree justifies a deletion.
+	keepsObjects bool
 	// surplusBytes is that of the marker, so it includes garbage.
 	surplusBytes int64
 }
@@ -156,13 +175,13 @@ func (s *Store) planCollection(ctx context.Context, options CollectOptions) (*co
 	if err != nil {
 		return nil, err
 	}
-	plan.surplusBytes = imageMarker.surplusBytes
+	plan.surplusBytes, plan.keepsObjects = imageMarker.surplusBytes, imageMarker.isPartial
 	free, _, err := s.measureFilesystem()
 	if err != nil {
 		return nil, err
 	}
 
-	if current.UnreferencedAge >= maxUnreferencedAge && plan.unreferenced.sumBytes() <= current.UnreferencedBytes {
+	if !plan.keepsObjects && current.UnreferencedAge >= maxUnreferencedAge && plan.unreferenced.sumBytes() <= current.UnreferencedBytes {
 		free = free.Add(plan.discardObjects(plan.selectUnreserved(plan.unreferenced)))
 	}
 	free = plan.evictImages(olderImages, options, free)
@@ -186,7 +205,9 @@ func (p *collectionPlan) evictImages(images []olderImage, options CollectOptions
 		p.evicted = append(p.evicted, image.manifestRecord)
 		maps.Copy(p.unreferenced, image.objects)
 		usedBytes -= image.objects.sumBytes()
-		free = free.Add(p.discardObjects(p.selectUnreserved(image.objects)))
+		if !p.keepsObjects {
+			free = free.Add(p.discardObjects(p.selectUnreserved(image.objects)))
+		}
 	}
 	return free
 }

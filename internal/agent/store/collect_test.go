@@ -11,6 +11,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
@@ -146,4 +147,38 @@ func TestEnsureFreeSpaceEvictsOlderImagesAndReportsMissingBytes(t *testing.T) {
 	require.ErrorIs(t, err, store.ErrInsufficientSpace)
 	require.ErrorContains(t, err, "4.0 EiB required")
 	require.Equal(t, []string{"previous", "current"}, selectStored(t, s, "older", "previous", "current"))
+}
+
+func TestCollectionKeepsTheFilesBelowAnUnreadablePage(t *testing.T) {
+	t.Parallel()
+	for role, keepImage := range map[string]func(*testing.T, *store.Store, store.Image){
+		"active": func(t *testing.T, s *store.Store, _ store.Image) {
+			require.NoError(t, s.ConfigureActivation(true, nil))
+		},
+		"fallback": func(t *testing.T, s *store.Store, _ store.Image) {
+			require.NoError(t, s.ConfigureActivation(false, []string{reference}))
+		},
+		"retained": func(t *testing.T, s *store.Store, image store.Image) {
+			require.NoError(t, s.SetRetainedVersions([]object.Digest{image.Version}))
+		},
+		"previous": nil,
+	} {
+		t.Run(role, func(t *testing.T) {
+			t.Parallel()
+			s := openStore(t, t.TempDir())
+			storetest.NewImage("shared", "older").MakeReady(t, s, reference, 1)
+			damaged := storetest.NewImage("shared", "own").MakeReady(t, s, reference, 1)
+			if keepImage != nil {
+				keepImage(t, s, damaged)
+				addBuilds(t, s, "1", "2")
+			}
+			addBuilds(t, s, "current")
+			storetest.CorruptObject(t, s, damaged.Manifest, true)
+
+			if _, err := s.Collect(t.Context(), store.CollectOptions{EvictsAll: true}); err != nil {
+				require.ErrorContains(t, err, damaged.Version.String())
+			}
+			require.Len(t, selectStored(t, s, "shared", "own"), 2)
+		})
+	}
 }

@@ -100,12 +100,14 @@ func (s *Store) readCheckedState(ctx context.Context) (*state, error) {
 }
 
 // RepairLocally restores what needs no other robot: state files, and objects that are readable again.
-// It reports whether an image that a reference needs remains damaged. It costs little in an intact store.
+// It reports whether an image that a reference, mount or container needs remains damaged. It costs little in an intact store.
 func (s *Store) RepairLocally(ctx context.Context) (isDamaged bool, err error) {
 	err = errors.Join(s.repairState(), s.retestSuspects(ctx))
 	current, readErr := s.readCheckedState(ctx)
 	if readErr != nil {
 		return false, readErr
 	}
-	return slices.ContainsFunc(current.listRequiredImages(), func(image Image) bool { return !current.isComplete(image) }), err
+	damaged := slices.DeleteFunc(slices.Clone(current.Manifests), func(record manifestRecord) bool { return !record.IsDamaged })
+	pinnedRoots, pinErr := s.listPinnedManifests(damaged)
+	return slices.ContainsFunc(damaged, func(record manifestRecord) bool { return current.isRequired(record, pinnedRoots) }), errors.Join(err, pinErr)
 }

@@ -57,11 +57,12 @@ type Store struct {
 	// getMountID returns the result of computeMountID. The directory must exist.
 	getMountID func() object.Digest
 
-	suspects           suspectSet
-	isRecheckRequested atomic.Bool
-	unrecordedCheck    atomic.Pointer[unrecordedCheck]
-	watcher            watcher
-	latestPages        atomic.Pointer[pageList]
+	suspects            suspectSet
+	isRecheckRequested  atomic.Bool
+	isCollectionBlocked atomic.Bool
+	unrecordedCheck     atomic.Pointer[unrecordedCheck]
+	watcher             watcher
+	latestPages         atomic.Pointer[pageList]
 	// renameMutex keeps threads from spinning on the kernel's lock for renames between directories.
 	renameMutex sync.Mutex
 	// unclaimed holds the digests that this Store has added to state.UnclaimedCount.

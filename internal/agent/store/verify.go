@@ -17,6 +17,8 @@ type Damage struct {
 	HeldManifest
 	// Images lists the references whose ready, active or fallback image this is.
 	Images []Image
+	// IsOnlyInUse means that no reference needs the image, but a mount or container does.
+	IsOnlyInUse bool
 	// MissingPages lists the version object and the manifest pages that are missing or corrupt. Objects
 	// below a missing page are unknown, so a check after their repair may report more.
 	MissingPages []object.Digest
@@ -72,6 +74,7 @@ func (s *Store) removeEntries(directory string, names []string) error {
 func (s *Store) findDamagedImages(ctx context.Context, current *state) ([]Damage, error) {
 	var damaged []Damage
 	finder := newDamageFinder(s)
+	pinnedRoots, _ := s.listPinnedManifests(current.Manifests) // RepairLocally reports a failure.
 	for _, record := range current.Manifests {
 		damage, err := finder.findDamage(ctx, record.HeldManifest)
 		if err != nil {
@@ -81,6 +84,7 @@ func (s *Store) findDamagedImages(ctx context.Context, current *state) ([]Damage
 			damage.Images = slices.DeleteFunc(current.listRequiredImages(), func(image Image) bool {
 				return image.getHeldManifest() != record.HeldManifest
 			})
+			damage.IsOnlyInUse = len(damage.Images) == 0 && current.isRequired(record, pinnedRoots)
 			damaged = append(damaged, damage)
 		}
 	}

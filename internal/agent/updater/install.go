@@ -23,6 +23,8 @@ var errPlanAbandoned = errors.New("the plan is no longer downloaded")
 type target struct {
 	site.Image
 	encodedVersion []byte
+	// isOnlyHeld keeps the installation from creating the reference.
+	isOnlyHeld bool
 }
 
 func (u *Updater) selectTarget(release coordinator.Release) (target, error) {
@@ -186,6 +188,9 @@ func (i *installation) setReady(ctx context.Context, output *workspace) error {
 
 func (i *installation) getStoreImage() store.Image {
 	status := i.target.Status
+	if i.target.isOnlyHeld {
+		status.Reference = protocol.Reference{}
+	}
 	return store.Image{Reference: status.Reference.String(), Version: status.Digest, Manifest: i.target.Manifest, Sequence: status.Sequence}
 }
 

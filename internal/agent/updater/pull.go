@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
 	"github.com/wisp-registry/wisp/internal/agent/store"
@@ -59,7 +62,7 @@ func (u *Updater) installOnce(ctx context.Context, image target, maxSequence uin
 	return nil
 }
 
-// RepairImages restores the damaged images that a reference names, from peers or else from the registry, and
+// RepairImages restores the damaged images that are referenced or in use, from peers or else from the registry, and
 // older images from peers only. It returns the failures of the former. Run must be running.
 func (u *Updater) RepairImages(ctx context.Context) error {
 	damaged, err := u.store.CheckImages(ctx)
@@ -76,8 +79,11 @@ func (u *Updater) RepairImages(ctx context.Context) error {
 		if u.repairFromPeers(ctx, damage.HeldManifest) == nil {
 			continue
 		}
+		if damage.IsOnlyInUse {
+			failures = append(failures, u.repairUsedImage(ctx, damage.HeldManifest))
+		}
 		for _, image := range damage.Images {
-			if err := u.repairFromRegistry(ctx, image); err != nil {
+			if err := u.repairFromRegistry(ctx, image, false); err != nil {
 				failures = append(failures, fmt.Errorf("repair %s: %w", image.Reference, err))
 			}
 		}
@@ -95,7 +101,26 @@ func (u *Updater) repairFromPeers(ctx context.Context, held store.HeldManifest) 
 	return errors.Join(output.obtainPages(ctx, []object.Digest{held.Version}), output.obtainImage(ctx, held.Manifest), output.Commit(ctx))
 }
 
-func (u *Updater) repairFromRegistry(ctx context.Context, damaged store.Image) error {
+// repairUsedImage tries the repository of each reference, because the store does not record that of an older image.
+func (u *Updater) repairUsedImage(ctx context.Context, held store.HeldManifest) error {
+	references, err := u.store.ListReferences()
+	isTried := map[string]bool{}
+	for _, reference := range slices.Sorted(maps.Keys(references)) {
+		name := reference[:strings.IndexAny(reference, ":@")] + "@" + held.Version.String()
+		if isTried[name] {
+			continue
+		}
+		isTried[name] = true
+		repairErr := u.repairFromRegistry(ctx, store.Image{Reference: name, Version: held.Version, Manifest: held.Manifest}, true)
+		if repairErr == nil {
+			return nil
+		}
+		err = errors.Join(err, fmt.Errorf("repair %s: %w", name, repairErr))
+	}
+	return err
+}
+
+func (u *Updater) repairFromRegistry(ctx context.Context, damaged store.Image, isOnlyHeld bool) error {
 	image, err := convertImage(damaged)
 	if err != nil {
 		return err
@@ -112,7 +137,7 @@ func (u *Updater) repairFromRegistry(ctx context.Context, damaged store.Image) e
 		return err
 	}
 	ready, _ := findReadyImage(u.coordinator.Snapshot(), image.Status) // An active image may be older than the ready one.
-	return u.installOnce(ctx, target{Image: image, encodedVersion: release.Resolution.Version}, max(ready.Sequence, damaged.Sequence))
+	return u.installOnce(ctx, target{Image: image, encodedVersion: release.Resolution.Version, isOnlyHeld: isOnlyHeld}, max(ready.Sequence, damaged.Sequence))
 }
 
 // Progress describes a running update.
