@@ -16,6 +16,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/activation"
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
 	"github.com/wisp-registry/wisp/internal/agent/selfupdate"
+	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/transport"
@@ -32,6 +33,8 @@ type daemon struct {
 	// started is closed once robot is set.
 	started chan struct{}
 	robot   *robot
+	// runtimeNames is set before robot, unless no container runtime receives the images.
+	runtimeNames *store.MemberView
 	// enrollmentErr is the latest failure to enroll, and enrollmentFailed reports a new one.
 	enrollmentErr    atomic.Pointer[error]
 	enrollmentFailed notify.Signal
@@ -75,6 +78,7 @@ func runDaemon(ctx context.Context, config Config) error {
 		return err
 	}
 	defer services.Close()
+	d.runtimeNames = services.names
 
 	// The variable is unset, because a container runtime that a hook starts would wait for a notification of its own.
 	if _, err := systemd.SdNotify(true, systemd.SdNotifyReady); err != nil {
@@ -186,11 +190,14 @@ func (d *daemon) newHandler() http.Handler {
 	return mux
 }
 
-func (d *daemon) serveStatus(context.Context, protocol.Empty) (Status, error) {
+func (d *daemon) serveStatus(ctx context.Context, _ protocol.Empty) (Status, error) {
 	select {
 	case <-d.started:
 		status := d.robot.getStatus()
 		status.Addresses = d.robot.mesh.Addresses()
+		if d.runtimeNames != nil {
+			status.NameConflicts = d.runtimeNames.DescribeConflicts(ctx)
+		}
 		return status, nil
 	default:
 	}

@@ -68,6 +68,15 @@ type runtimeServices struct {
 	tasks   sync.WaitGroup
 	// registrars give the active image of a reference to one runtime each.
 	registrars []func(ctx context.Context, reference string) error
+	// names is nil without a registrar.
+	names *store.MemberView
+}
+
+func (c *Config) formatFollowed() (references []string) {
+	for _, reference := range c.Followed {
+		references = append(references, reference.String())
+	}
+	return references
 }
 
 func (r *runtimeServices) Close() (err error) {
@@ -104,6 +113,7 @@ func startRuntimeServices(ctx context.Context, config *Config) (*runtimeServices
 
 	if len(services.registrars) > 0 {
 		config.Activation.RegisterImage = services.registerImage
+		services.names = store.NewMemberView(imageStore, config.formatFollowed())
 	}
 	return services, nil
 }
@@ -159,7 +169,7 @@ func (r *runtimeServices) startSnapshotter(ctx context.Context, config *Config, 
 	if config.Runtimes.Containerd.Address == "" {
 		return nil
 	}
-	service, err := snapshotter.Start(ctx, config.DataDirectory, config.Runtimes.Containerd, config.Logger)
+	service, err := snapshotter.Start(ctx, config.DataDirectory, config.Runtimes.Containerd, config.formatFollowed(), config.Logger)
 	if err != nil {
 		return fmt.Errorf("start the containerd snapshotter: %w", err)
 	}
@@ -175,6 +185,7 @@ func (r *runtimeServices) startImporters(ctx context.Context, config *Config, im
 		}
 		importer, err := dockerimport.New(dockerimport.Config{
 			SocketPath: socketPath, Directory: filepath.Join(config.DataDirectory, name), Store: imageStore, Logger: config.Logger.With("engine", name),
+			Followed: config.formatFollowed(),
 		})
 		if err != nil {
 			return fmt.Errorf("start imports into %s: %w", name, err)

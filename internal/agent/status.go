@@ -40,6 +40,8 @@ type Status struct {
 	Addresses []string `cbor:"8,keyasint" json:"addresses,omitempty"`
 	// RepeatedBytes is the payload that this agent has downloaded after a holder timeout since it started.
 	RepeatedBytes int64 `cbor:"9,keyasint" json:"repeated_bytes"`
+	// NameConflicts describes the names in container runtimes that more than one reference needs.
+	NameConflicts []string `cbor:"10,keyasint,omitempty" json:"name_conflicts,omitempty"`
 }
 
 // GetStatus returns the state of dataDirectory, with or without an agent. It uses no network.

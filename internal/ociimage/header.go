@@ -86,7 +86,7 @@ func parseEntry(header *tar.Header) (manifest.Entry, error) {
 	}
 	for key, value := range header.PAXRecords {
 		// In PAX, an empty value deletes the record.
-		if name, isXattr := strings.CutPrefix(key, xattrRecordPrefix); isXattr && value != "" && IsPortableXattr(name, entry.Type) {
+		if name, isXattr := strings.CutPrefix(key, xattrRecordPrefix); isXattr && value != "" && !isEmptyACL(name, value) && IsPortableXattr(name, entry.Type) {
 			entry.Xattrs = append(entry.Xattrs, manifest.Xattr{Name: strings.Clone(name), Value: strings.Clone(value)})
 		}
 	}

@@ -59,8 +59,24 @@ func (f *LoopFilesystem) MountAgain(damagedPaths ...string) {
 	f.runProgram("fsfreeze", "--freeze", f.MountPoint)
 	image, err := os.ReadFile(f.imagePath)
 	f.runProgram("fsfreeze", "--unfreeze", f.MountPoint)
+	require.NoError(f.t, err)
+	f.mountCopy(image, damagedPaths)
+}
+
+// CutPower replaces the mount by one without the writes that have not reached the device.
+func (f *LoopFilesystem) CutPower() {
+	const shutdownRequest, skipsJournal = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN and EXT4_GOING_FLAGS_NOLOGFLUSH.
+	directory, err := os.Open(f.MountPoint)
+	require.NoError(f.t, err)
+	require.NoError(f.t, errors.Join(unix.IoctlSetPointerInt(int(directory.Fd()), shutdownRequest, skipsJournal), directory.Close()))
+	image, err := os.ReadFile(f.imagePath)
+	require.NoError(f.t, err)
+	f.mountCopy(image, nil)
+}
+
+func (f *LoopFilesystem) mountCopy(image []byte, damagedPaths []string) {
 	f.imagePath += "-copy"
-	require.NoError(f.t, errors.Join(err, os.WriteFile(f.imagePath, image, 0o600)))
+	require.NoError(f.t, os.WriteFile(f.imagePath, image, 0o600))
 
 	var stat unix.Stat_t
 	for _, path := range damagedPaths {

@@ -25,14 +25,15 @@ const (
 
 // layerArchive generates the tar archive of one layer.
 type layerArchive struct {
-	entries []manifest.Entry
+	entries     []manifest.Entry
+	defaultACLs ociimage.DefaultACLs
 	// salt gives each attempt another diff ID. An engine would reuse a layer of the same diff ID that a power loss
 	// left with empty files.
 	salt string
 }
 
 func newLayerArchive(entries []manifest.Entry) layerArchive {
-	return layerArchive{entries, rand.Text()}
+	return layerArchive{entries, ociimage.FindDefaultACLs(entries), rand.Text()}
 }
 
 func (l layerArchive) formatHeader(entry *manifest.Entry) (*tar.Header, error) {
@@ -43,7 +44,7 @@ func (l layerArchive) formatHeader(entry *manifest.Entry) (*tar.Header, error) {
 		return &tar.Header{Typeflag: tar.TypeDir, Name: "./", Mode: 0o755, ModTime: time.Unix(0, 0), PAXRecords: map[string]string{"comment": l.salt}}, nil
 	}
 
-	header, err := ociimage.FormatHeader(entry)
+	header, err := l.defaultACLs.FormatHeader(entry)
 	if err != nil {
 		return nil, fmt.Errorf("entry %q: %w", entry.Path, err)
 	}

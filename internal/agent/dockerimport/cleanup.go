@@ -7,7 +7,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/ociimage"
 )
 
 // removeObsoleteImages removes the tags of removed references, and each imported image that is neither ready, nor active,
@@ -76,4 +78,39 @@ func (i *Importer) forgetRemovedImages(ctx context.Context, references []string)
 		}
 	}
 	return i.removeUnusedIndexes()
+}
+
+// forgetInexactImages causes another import of the images of release 2 that have a default ACL, and keeps later ones
+// from building on their layers. It requires importMutex.
+func (i *Importer) forgetInexactImages(ctx context.Context) error {
+	records := i.state.Load().Images
+	unchecked := maps.Clone(records)
+	if maps.DeleteFunc(unchecked, func(_ object.Digest, record imageRecord) bool { return record.HasExactACLs }); len(unchecked) == 0 {
+		return nil
+	}
+
+	isExact := map[object.Digest]bool{}
+	pointers, _ := i.images.ListPointers(ctx) // An image that cannot be read counts as inexact.
+	for _, pointer := range pointers {
+		for _, image := range []store.Image{pointer.Current, pointer.Active, pointer.Fallback} {
+			if _, found := unchecked[image.Manifest]; found {
+				loaded, err := i.images.LoadManifest(ctx, image)
+				isExact[image.Manifest] = err == nil && len(ociimage.FindDefaultACLs(loaded.Entries)) == 0
+				delete(unchecked, image.Manifest)
+			}
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+
+	return i.updateState(func(current *state) {
+		for root, record := range records {
+			if record.HasExactACLs = record.HasExactACLs || isExact[root]; record.HasExactACLs {
+				current.Images[root] = record
+			} else {
+				delete(current.Images, root)
+			}
+		}
+	})
 }

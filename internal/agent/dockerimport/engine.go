@@ -1,6 +1,7 @@
 package dockerimport
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/json"
@@ -32,7 +33,10 @@ var errInUse = errors.New("conflict")
 
 // engine is a client of the Docker Engine API, which podman also serves. Its requests have no version prefix, because
 // no version is accepted by both Docker 20.10 and 29, and the fields used here are the same in all.
-type engine struct{ client *http.Client }
+type engine struct {
+	client     *http.Client
+	socketPath string
+}
 
 func newEngine(socketPath string) engine {
 	return engine{&http.Client{Transport: &http.Transport{
@@ -40,7 +44,7 @@ func newEngine(socketPath string) engine {
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 			return (&net.Dialer{}).DialContext(ctx, "unix", socketPath)
 		},
-	}}}
+	}}, socketPath}
 }
 
 // sendRequest passes the body of a successful response to consume.
@@ -53,8 +57,11 @@ func (e engine) sendRequest(ctx context.Context, method, path string, body io.Re
 	if err != nil {
 		return err
 	}
-	defer response.Body.Close()
+	return readResponse(response, consume)
+}
 
+func readResponse(response *http.Response, consume func(*json.Decoder) error) error {
+	defer response.Body.Close()
 	if response.StatusCode < http.StatusMultipleChoices {
 		return consume(json.NewDecoder(response.Body))
 	}
@@ -63,7 +70,7 @@ func (e engine) sendRequest(ctx context.Context, method, path string, body io.Re
 	if response.StatusCode == http.StatusConflict {
 		status = errInUse
 	}
-	return fmt.Errorf("%s %s: %w: %s", method, path, status, bytes.TrimSpace(message))
+	return fmt.Errorf("%s %s: %w: %s", response.Request.Method, response.Request.URL.RequestURI(), status, bytes.TrimSpace(message))
 }
 
 // callEndpoint sends a request without a body, and decodes the response into result unless that is nil.
@@ -103,9 +110,46 @@ func (e engine) inspectImage(ctx context.Context, name string) (imageID string, 
 	return image.ID, image.RootFS.Layers, err
 }
 
-func (e engine) tagImage(ctx context.Context, existingName, newName string) error {
-	repository, tag, _ := strings.Cut(newName, ":")
-	return e.callEndpoint(ctx, http.MethodPost, "/images/"+existingName+"/tag?"+url.Values{"repo": {repository}, "tag": {tag}}.Encode(), nil)
+// tagChange gives name to the image of source, or removes name if source is empty.
+type tagChange struct{ name, source string }
+
+func (c tagChange) buildRequest(ctx context.Context) (*http.Request, error) {
+	if c.source == "" {
+		return http.NewRequestWithContext(ctx, http.MethodDelete, "http://engine/images/"+c.name, nil)
+	}
+	repository, tag, _ := strings.Cut(c.name, ":")
+	return http.NewRequestWithContext(ctx, http.MethodPost, "http://engine/images/"+c.source+"/tag?"+url.Values{"repo": {repository}, "tag": {tag}}.Encode(), nil)
+}
+
+// changeTags writes all requests before it reads a response, so that the engine finishes them even if this process
+// dies. No two may affect one image, because podman rewrites the list of an image's names without a lock.
+func (e engine) changeTags(ctx context.Context, changes []tagChange) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel() // It closes the connections.
+	connections, requests := make([]net.Conn, len(changes)), make([]*http.Request, len(changes))
+	for index, change := range changes {
+		if requests[index], err = change.buildRequest(ctx); err != nil {
+			return err
+		}
+		if connections[index], err = (&net.Dialer{}).DialContext(ctx, "unix", e.socketPath); err != nil {
+			return err
+		}
+		context.AfterFunc(ctx, func() { connections[index].Close() })
+	}
+	for index, request := range requests {
+		err = errors.Join(err, request.Write(connections[index]))
+	}
+
+	for index, request := range requests {
+		response, responseErr := http.ReadResponse(bufio.NewReader(connections[index]), request)
+		if responseErr == nil {
+			responseErr = readResponse(response, func(*json.Decoder) error { return nil })
+		}
+		if changes[index].source != "" || !errors.Is(responseErr, errInUse) {
+			err = errors.Join(err, responseErr)
+		}
+	}
+	return err
 }
 
 // removeTag also removes the image if that was its last tag. The error then wraps errInUse if a container uses it.

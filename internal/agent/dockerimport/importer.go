@@ -42,7 +42,9 @@ type Config struct {
 	// Directory holds the importer's records. One Importer at a time may use it and the engine.
 	Directory string
 	Store     *store.Store
-	Logger    *slog.Logger
+	// Followed is the argument of store.NewMemberView.
+	Followed []string
+	Logger   *slog.Logger
 }
 
 // Importer is safe for concurrent use.
@@ -62,7 +64,7 @@ func New(config Config) (*Importer, error) {
 	if err := durable.MakeDirectory(filepath.Join(config.Directory, indexDirectory), 0o700); err != nil {
 		return nil, err
 	}
-	i := &Importer{config: config, images: store.NewMemberView(config.Store), engine: newEngine(config.SocketPath)}
+	i := &Importer{config: config, images: store.NewMemberView(config.Store, config.Followed), engine: newEngine(config.SocketPath)}
 	return i, i.loadState()
 }
 
@@ -86,30 +88,29 @@ func (i *Importer) PrepareImage(ctx context.Context, image store.Image, setReady
 			return i.wrapError(member.Reference, err)
 		}
 	}
+	if members[0] != image {
+		if err := i.addVersionTags(ctx, members); err != nil {
+			return i.wrapError(image.Reference, err)
+		}
+	}
+	if err := i.recordNames(members); err != nil {
+		return err
+	}
 	if err := setReady(); err != nil {
 		return err
 	}
 
-	for _, member := range members {
-		if _, err := i.moveTag(ctx, member.Reference); err != nil {
-			i.config.Logger.Warn("the tag will be moved later", "error", i.wrapError(member.Reference, err))
-		}
+	if _, err := i.moveTags(ctx, image.Reference); err != nil {
+		i.config.Logger.Warn("the tag will be moved later", "error", i.wrapError(image.Reference, err))
 	}
 	return nil
 }
 
-// RegisterImage durably points the engine's tag of reference, or of each of its members, to the active image.
+// RegisterImage durably points the engine's tag of reference, or of each of its members, to the active image, and
+// removes the tags that the active image does not have.
 func (i *Importer) RegisterImage(ctx context.Context, reference string) error {
-	names, err := i.images.ListActiveNames(ctx, reference)
-	for _, name := range names {
-		err = errors.Join(err, i.registerName(ctx, name))
-	}
-	return err
-}
-
-func (i *Importer) registerName(ctx context.Context, reference string) error {
 	for {
-		absent, err := i.moveTag(ctx, reference)
+		absent, err := i.moveTags(ctx, reference)
 		if err == nil && absent != nil {
 			i.importMutex.Lock()
 			err = i.ensureImported(ctx, *absent)
@@ -126,37 +127,6 @@ func (i *Importer) wrapError(reference string, err error) error {
 		return nil
 	}
 	return fmt.Errorf("import %s into the engine at %s: %w", reference, i.config.SocketPath, err)
-}
-
-// moveTag returns the active image of reference instead of tagging it if that is not imported.
-func (i *Importer) moveTag(ctx context.Context, reference string) (absent *store.Image, err error) {
-	i.tagMutex.Lock()
-	defer i.tagMutex.Unlock()
-	pointers, err := i.images.ListPointers(ctx)
-	active, name := pointers[reference].Active, formatName(reference)
-	if active.Manifest.IsZero() {
-		return nil, err
-	}
-
-	imageIDs, err := i.engine.listTags(ctx)
-	switch holdingName := formatHoldingName(active.Manifest); {
-	case err != nil:
-		return nil, err
-	case !i.isImported(active.Manifest, imageIDs):
-		return &active, nil
-	case imageIDs[name] == imageIDs[holdingName]:
-		return nil, nil
-	default:
-		if err := i.engine.tagImage(ctx, holdingName, name); err != nil {
-			return nil, err
-		}
-	}
-
-	location, err := i.engine.getStorage(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return nil, location.syncImages()
 }
 
 // Run keeps the engine consistent with the store until ctx ends. It logs a failure only when it differs from the last.
@@ -187,10 +157,16 @@ func (i *Importer) Run(ctx context.Context) {
 
 // Reconcile tags the active image of each reference, imports the ready ones, and removes what is obsolete.
 func (i *Importer) Reconcile(ctx context.Context) error {
+	i.importMutex.Lock()
+	forgetErr := i.forgetInexactImages(ctx)
+	i.importMutex.Unlock()
+
 	pointers, err := i.images.ListPointers(ctx)
-	references := slices.Sorted(maps.Keys(pointers))
+	references, isRegistered := slices.Sorted(maps.Keys(pointers)), map[string]bool{}
 	for _, reference := range references {
-		err = errors.Join(err, i.registerName(ctx, reference))
+		if owner := pointers[reference].Owner; !isRegistered[owner] {
+			isRegistered[owner], err = true, errors.Join(err, i.RegisterImage(ctx, owner))
+		}
 	}
 
 	i.importMutex.Lock()
@@ -200,5 +176,5 @@ func (i *Importer) Reconcile(ctx context.Context) error {
 			err = errors.Join(err, i.wrapError(reference, i.ensureImported(ctx, pointer.Current)))
 		}
 	}
-	return errors.Join(err, i.removeObsoleteImages(ctx))
+	return errors.Join(forgetErr, err, i.removeObsoleteImages(ctx))
 }

@@ -20,6 +20,9 @@ import (
 
 // ensureImported loads image unless the engine holds it durably. It requires importMutex.
 func (i *Importer) ensureImported(ctx context.Context, image store.Image) error {
+	if err := i.forgetInexactImages(ctx); err != nil {
+		return err
+	}
 	imageIDs, err := i.engine.listTags(ctx)
 	if err != nil || i.isImported(image.Manifest, imageIDs) {
 		return err
@@ -140,7 +143,7 @@ func (i *Importer) recordImage(ctx context.Context, root object.Digest) error {
 	}
 
 	return i.updateState(func(current *state) {
-		current.Images[root], current.UnfinishedLayers = imageRecord{ID: imageID, Layers: current.UnfinishedLayers}, nil
+		current.Images[root], current.UnfinishedLayers = imageRecord{ID: imageID, Layers: current.UnfinishedLayers, HasExactACLs: true}, nil
 	})
 }
 

@@ -33,6 +33,8 @@ type imageRecord struct {
 	// ID is the engine's image ID.
 	ID     string        `json:"id"`
 	Layers []layerRecord `json:"layers"`
+	// HasExactACLs is false for an import of release 2, whose files inherit default ACLs, until it is known to have none.
+	HasExactACLs bool `json:"has_exact_acls,omitempty"`
 }
 
 type layerRecord struct {

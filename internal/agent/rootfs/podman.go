@@ -39,7 +39,7 @@ func (m *Manager) WritePodmanArguments(ctx context.Context, image store.Image, d
 	for _, name := range slices.Sorted(maps.Keys(config.Labels)) {
 		labels = append(labels, name+"="+config.Labels[name])
 	}
-	environmentFlags, environmentErr := writePodmanPairs("env", mergeEnvironment(config.Env), outputPath)
+	environmentFlags, environmentErr := writePodmanPairs("env", MergeEnvironment(config.Env), outputPath)
 	labelFlags, labelErr := writePodmanPairs("label", labels, outputPath)
 	if err := errors.Join(environmentErr, labelErr, createWorkingDirectory(directory, config)); err != nil {
 		return err

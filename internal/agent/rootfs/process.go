@@ -91,7 +91,7 @@ func buildProcess(mountPoint string, config imageConfig, options RunOptions) (*s
 		Terminal: options.HasTerminal,
 		User:     specs.User{UID: uint32(account.Uid), GID: uint32(account.Gid)},
 		Args:     arguments,
-		Env:      mergeEnvironment(slices.Concat(defaults, config.Env, options.Environment)),
+		Env:      MergeEnvironment(slices.Concat(defaults, config.Env, options.Environment)),
 		Cwd:      path.Join("/", cmp.Or(options.WorkingDirectory, config.WorkingDir)),
 		Rlimits:  limits,
 		// execve clears the permitted and effective sets unless the user is root.
@@ -115,8 +115,8 @@ func buildArguments(config imageConfig, options RunOptions) []string {
 	}
 }
 
-// mergeEnvironment keeps the last value of each variable. As in Docker and containerd, a name without "=" removes it.
-func mergeEnvironment(variables []string) []string {
+// MergeEnvironment keeps the last value of each variable. As in Docker and containerd, a name without "=" removes it.
+func MergeEnvironment(variables []string) []string {
 	var merged []string
 	indexesByName := map[string]int{}
 	for _, variable := range variables {

@@ -22,27 +22,17 @@ func isIDRecord(record *imagesapi.Image) bool {
 
 // removeObsoleteRecords removes the records of removed references and members, and the ID records of versions that no longer have a
 // name, which would keep each version for good. A container keeps its snapshot without a record.
-func (s *Service) removeObsoleteRecords(ctx context.Context) error {
+func (s *Service) removeObsoleteRecords(ctx context.Context, kept []target) error {
 	client := imagesapi.NewImagesClient(s.containerd)
 	response, err := client.List(ctx, &imagesapi.ListImagesRequest{})
 	if err != nil {
 		return err
 	}
-	references, err := s.snapshotter.store.ListReferences()
-	if err != nil {
-		return err
+	isKeptName, isKeptSeries, isNamed := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	for _, current := range kept {
+		isKeptName[current.formatName()], isKeptSeries[current.getSeries()] = true, true
 	}
-	isKeptName, isNamed := map[string]bool{}, map[string]bool{}
-	for _, status := range references {
-		targets, err := s.listTargets(ctx, status.Active)
-		if err != nil {
-			return nil //nolint:nilerr // The names of a damaged image are unknown until it is repaired.
-		}
-		for _, current := range targets {
-			isKeptName[current.formatName()] = true
-		}
-	}
-	maps.DeleteFunc(s.measuredImages, func(name string, _ measuredImage) bool { return !isKeptName[name] })
+	maps.DeleteFunc(s.measuredImages, func(series string, _ measuredImage) bool { return !isKeptSeries[series] })
 	for _, record := range response.GetImages() {
 		isNamed[record.GetTarget().GetDigest()] = isNamed[record.GetTarget().GetDigest()] || !isIDRecord(record)
 	}

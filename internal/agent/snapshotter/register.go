@@ -5,13 +5,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
-	"runtime/debug"
+	"maps"
 	"slices"
 	"strconv"
 	"time"
 
-	contentapi "github.com/containerd/containerd/api/services/content/v1"
 	imagesapi "github.com/containerd/containerd/api/services/images/v1"
 	leasesapi "github.com/containerd/containerd/api/services/leases/v1"
 	snapshotsapi "github.com/containerd/containerd/api/services/snapshots/v1"
@@ -19,11 +17,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
-
-	"github.com/wisp-registry/wisp/internal/agent/store"
-	"github.com/wisp-registry/wisp/internal/manifest"
-	"github.com/wisp-registry/wisp/internal/object"
-	"github.com/wisp-registry/wisp/internal/ociimage/flatimage"
 )
 
 const (
@@ -48,124 +41,165 @@ const (
 
 // RegisterImage points containerd's record of reference to its active image, without waiting for the next poll.
 func (s *Service) RegisterImage(ctx context.Context, reference string) error {
-	return s.registerImages(ctx, func(image store.Image) bool { return image.Reference != reference })
+	return s.registerImages(ctx, func(other string) bool { return other == reference })
 }
 
-func (s *Service) registerImages(ctx context.Context, isExcluded func(store.Image) bool) error {
+func (s *Service) registerImages(ctx context.Context, isSelected func(reference string) bool) (err error) {
 	s.registrationMutex.Lock()
 	defer s.registrationMutex.Unlock()
 	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(ctx, "containerd-namespace", s.options.Namespace), registrationTimeout)
 	defer cancel()
-	images, err := s.snapshotter.store.ListActiveImages(ctx)
-	for _, image := range slices.DeleteFunc(images, isExcluded) {
-		if imageErr := s.registerTargets(ctx, image); imageErr != nil {
-			err = errors.Join(err, fmt.Errorf("register %s with containerd at %s: %w", image.Reference, s.options.Address, imageErr))
+
+	var kept []target
+	var isFound bool
+	targetsByReference, listErr := s.listTargets(ctx)
+	for _, reference := range slices.Sorted(maps.Keys(targetsByReference)) {
+		if kept = append(kept, targetsByReference[reference]...); !isSelected(reference) {
+			continue
+		}
+		isFound = true
+		if imageErr := s.registerTargets(ctx, targetsByReference[reference]); imageErr != nil {
+			err = errors.Join(err, fmt.Errorf("register %s with containerd at %s: %w", reference, s.options.Address, imageErr))
 		}
 	}
-	if err == nil {
-		err = s.removeObsoleteRecords(ctx)
+
+	switch {
+	case err == nil && listErr == nil: // The names of a damaged image are unknown until it is repaired.
+		return s.removeObsoleteRecords(ctx, kept)
+	case !isFound:
+		return listErr
 	}
 	return err
 }
 
-func (s *Service) registerTargets(ctx context.Context, image store.Image) error {
-	targets, err := s.listTargets(ctx, image)
-	for _, current := range targets {
-		isRegistered, targetErr := s.isRegistered(ctx, current)
-		if targetErr == nil && !isRegistered {
-			targetErr = s.createImage(ctx, current)
-			debug.FreeOSMemory()
-		}
-		err = errors.Join(err, targetErr)
-	}
-	return err
-}
-
-func (s *Service) isRegistered(ctx context.Context, image target) (bool, error) {
-	record, err := imagesapi.NewImagesClient(s.containerd).Get(ctx, &imagesapi.GetImageRequest{Name: image.formatName()})
-	if record.GetImage().GetLabels()[versionLabel] != image.Version.String() || record.GetImage().GetLabels()[nameLabel] == "" {
-		return false, ignoreCode(err, codes.NotFound)
-	}
-	return s.hasSnapshot(ctx, image)
-}
-
-func (s *Service) hasSnapshot(ctx context.Context, image target) (bool, error) {
-	_, err := snapshotsapi.NewSnapshotsClient(s.containerd).Stat(ctx, &snapshotsapi.StatSnapshotRequest{Snapshotter: pluginName, Key: image.getSnapshotName()})
-	return err == nil, ignoreCode(err, codes.NotFound)
-}
-
-// createImage creates the snapshot, config, manifest and record, each of which keeps the previous one from
-// containerd's garbage collector. A lease does so until the record exists.
-func (s *Service) createImage(ctx context.Context, image target) (err error) {
-	documents, layer, diskBytes, err := s.buildDocuments(ctx, image)
+// registerTargets stores the content of all targets before it writes a record, so that the names of a release move in
+// quick succession, and a power loss leaves no record without its content.
+func (s *Service) registerTargets(ctx context.Context, targets []target) (err error) {
+	manifests, pending, err := s.findRegistered(ctx, targets)
 	if err != nil {
 		return err
 	}
-	leases := leasesapi.NewLeasesClient(s.containerd)
-	if _, err := leases.Create(ctx, &leasesapi.CreateRequest{ID: leaseID}); ignoreCode(err, codes.AlreadyExists) != nil {
+
+	if slices.ContainsFunc(pending, func(image target) bool { return manifests[image.getSnapshotName()] == nil }) {
+		if err := s.createLease(ctx, leaseID); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, s.deleteLease(ctx, leaseID, false)) }()
+		if err := s.createImages(ctx, pending, manifests); err != nil {
+			return err
+		}
+	}
+	for _, image := range pending {
+		if descriptor := manifests[image.getSnapshotName()]; descriptor != nil {
+			err = errors.Join(err, s.writeRecord(ctx, image, descriptor))
+		}
+	}
+	return err
+}
+
+// manifestsBySnapshot has the OCI manifest of each image that containerd can start.
+type manifestsBySnapshot map[string]*types.Descriptor
+
+// findRegistered returns those images of targets that any record keeps, and the targets whose own record must be written.
+func (s *Service) findRegistered(ctx context.Context, targets []target) (_ manifestsBySnapshot, pending []target, _ error) {
+	response, err := imagesapi.NewImagesClient(s.containerd).List(ctx, &imagesapi.ListImagesRequest{})
+	if err != nil {
+		return nil, nil, err
+	}
+	manifests, snapshotNames := manifestsBySnapshot{}, map[string]string{}
+	for _, image := range targets {
+		manifests[image.getSnapshotName()] = nil
+	}
+
+	for _, record := range response.GetImages() {
+		snapshotName := formatSnapshotName(record.GetLabels())
+		known, isNeeded := manifests[snapshotName]
+		if !isNeeded || record.GetLabels()[nameLabel] != record.GetName() {
+			continue
+		}
+		if known.GetDigest() != record.GetTarget().GetDigest() {
+			if exists, err := s.hasSnapshot(ctx, snapshotName); err != nil {
+				return nil, nil, err
+			} else if !exists || !s.hasUsableDocuments(ctx, record.GetTarget().GetDigest()) {
+				continue
+			}
+		}
+		manifests[snapshotName], snapshotNames[record.GetName()] = record.GetTarget(), snapshotName
+	}
+	return manifests, slices.DeleteFunc(targets, func(image target) bool { return snapshotNames[image.formatName()] == image.getSnapshotName() }), nil
+}
+
+// createImages durably adds the images of targets to manifests. One that has only a version name may be omitted,
+// because it must not delay the active image.
+func (s *Service) createImages(ctx context.Context, targets []target, manifests manifestsBySnapshot) (err error) {
+	var needsSync bool
+	for _, image := range targets {
+		if name := image.getSnapshotName(); manifests[name] == nil {
+			if manifests[name], err = s.createImage(ctx, image); err != nil && !image.isVersionName {
+				return err
+			}
+			needsSync = needsSync || err == nil
+		}
+	}
+	if needsSync {
+		s.syncContent(ctx)
+	}
+	return nil
+}
+
+func (s *Service) createLease(ctx context.Context, id string) error {
+	if _, err := leasesapi.NewLeasesClient(s.containerd).Create(ctx, &leasesapi.CreateRequest{ID: id}); ignoreCode(err, codes.AlreadyExists) != nil {
 		return fmt.Errorf("create lease: %w", err)
 	}
-	defer func() {
-		_, deleteErr := leases.Delete(ctx, &leasesapi.DeleteRequest{ID: leaseID})
-		err = errors.Join(err, deleteErr)
-	}()
+	return nil
+}
+
+func (s *Service) deleteLease(ctx context.Context, id string, waitsForCollection bool) error {
+	_, err := leasesapi.NewLeasesClient(s.containerd).Delete(ctx, &leasesapi.DeleteRequest{ID: id, Sync: waitsForCollection})
+	return err
+}
+
+func (s *Service) hasSnapshot(ctx context.Context, name string) (bool, error) {
+	_, err := snapshotsapi.NewSnapshotsClient(s.containerd).Stat(ctx, &snapshotsapi.StatSnapshotRequest{Snapshotter: pluginName, Key: name})
+	return err == nil, ignoreCode(err, codes.NotFound)
+}
+
+// createImage creates the snapshot, config and manifest, each of which keeps the previous one from containerd's
+// garbage collector. The lease leaseID, which must exist, keeps them until a record does.
+func (s *Service) createImage(ctx context.Context, image target) (*types.Descriptor, error) {
+	documents, layer, diskBytes, err := s.buildDocuments(ctx, image)
+	if err != nil {
+		return nil, err
+	}
 	// containerd adds only a new snapshot to the lease by itself, and could collect an existing one.
 	snapshot := &leasesapi.Resource{Type: "snapshots/" + pluginName, ID: image.getSnapshotName()}
-	if _, err := leases.AddResource(ctx, &leasesapi.AddResourceRequest{ID: leaseID, Resource: snapshot}); err != nil {
-		return fmt.Errorf("add snapshot to lease: %w", err)
+	if _, err := leasesapi.NewLeasesClient(s.containerd).AddResource(ctx, &leasesapi.AddResourceRequest{ID: leaseID, Resource: snapshot}); err != nil {
+		return nil, fmt.Errorf("add snapshot to lease: %w", err)
 	}
 	leaseContext := metadata.AppendToOutgoingContext(ctx, "containerd-lease", leaseID)
 	if err := s.createSnapshot(leaseContext, image, diskBytes); err != nil {
-		return fmt.Errorf("create snapshot with the proxy plugin %q: %w", pluginName, err)
+		return nil, fmt.Errorf("create snapshot with the proxy plugin %q: %w", pluginName, err)
 	}
 	err = errors.Join(
+		s.removeDamagedDocuments(ctx, layer, documents.Config, documents.Manifest),
 		s.writeDocument(leaseContext, layer, nil),
 		s.writeDocument(leaseContext, documents.Config, map[string]string{snapshotReference: image.getSnapshotName()}),
 		s.writeDocument(leaseContext, documents.Manifest, map[string]string{configReference: documents.Config.Digest.String(), layerReference: image.getSnapshotName()}))
 	if err != nil {
-		return fmt.Errorf("write documents: %w", err)
+		return nil, fmt.Errorf("write documents: %w", err)
 	}
-	return s.writeRecord(ctx, image, documents.Manifest)
-}
-
-// buildDocuments uses a placeholder as the only layer, so that no file has to be read. containerd treats an image as
-// unpacked if a snapshot has the layer's digest as its name, and Docker lists it if the blob exists. The blob is no tar
-// archive, so another snapshotter refuses the image instead of starting an empty one.
-func (s *Service) buildDocuments(ctx context.Context, image target) (documents flatimage.Image, layer flatimage.Document, diskBytes int64, err error) {
-	imageStore := s.snapshotter.store
-	config, diskBytes, err := s.measureTarget(ctx, image)
-	if err != nil {
-		return documents, layer, 0, err
-	}
-	platform, platformErr := imageStore.GetPlatform(ctx, image.Image)
-	layer.Content, err = object.ReadAll(ctx, imageStore, image.Version, manifest.MaxVersionSize)
-	if err := errors.Join(platformErr, err); err != nil {
-		return documents, layer, 0, err
-	}
-
-	if image.member != "" {
-		layer.Content = formatMemberLayer(image.getLabels())
-	}
-
-	// ctr and CRI show the size in the layer's descriptor. Docker adds the snapshot's usage to that.
-	info := object.Info{Digest: object.ComputeDigest(layer.Content), Size: max(diskBytes, int64(len(layer.Content)))}
-	if s.options.Namespace == dockerNamespace {
-		info.Size = int64(len(layer.Content))
-	}
-	documents, err = flatimage.NewImage(platform, config, info)
-	layer.Digest, layer.Size = documents.Layer.Digest, int64(len(layer.Content))
-	return documents, layer, diskBytes, err
+	return &types.Descriptor{MediaType: documents.Manifest.MediaType, Digest: documents.Manifest.Digest.String(), Size: documents.Manifest.Size}, nil
 }
 
 func (s *Service) createSnapshot(ctx context.Context, image target, diskBytes int64) error {
-	if exists, err := s.hasSnapshot(ctx, image); exists || err != nil {
+	if exists, err := s.hasSnapshot(ctx, image.getSnapshotName()); exists || err != nil {
 		return err
 	}
 	client, key, labels := snapshotsapi.NewSnapshotsClient(s.containerd), rand.Text(), image.getLabels()
 	labels[sizeLabel] = strconv.FormatInt(diskBytes, 10)
 	// containerd still lists the snapshot if the data directory was emptied.
 	if _, err := client.Remove(ctx, &snapshotsapi.RemoveSnapshotRequest{Snapshotter: pluginName, Key: image.getSnapshotName()}); ignoreCode(err, codes.NotFound) != nil {
-		return err
+		return fmt.Errorf("replace the lost snapshot %s, whose containers must be removed first: %w", image.getSnapshotName(), err)
 	}
 	if _, err := client.Prepare(ctx, &snapshotsapi.PrepareSnapshotRequest{Snapshotter: pluginName, Key: key, Labels: labels}); err != nil {
 		return err
@@ -174,36 +208,10 @@ func (s *Service) createSnapshot(ctx context.Context, image target, diskBytes in
 	return err
 }
 
-// writeDocument stores document with a garbage collection reference to each of targets, which is keyed by type.
-func (s *Service) writeDocument(ctx context.Context, document flatimage.Document, targets map[string]string) error {
-	labels := map[string]string{}
-	for targetType, name := range targets {
-		labels[referenceLabelPrefix+targetType] = name
-	}
-
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stream, err := contentapi.NewContentClient(s.containerd).Write(ctx)
-	if err != nil {
-		return err
-	}
-	err = stream.Send(&contentapi.WriteContentRequest{
-		Action: contentapi.WriteAction_COMMIT, Ref: rand.Text(), Total: document.Size, Expected: document.Digest.String(), Data: document.Content,
-		Labels: labels,
-	})
-	if err == nil || errors.Is(err, io.EOF) { // After io.EOF, Recv returns the server's error.
-		_, err = stream.Recv()
-	}
-	return ignoreCode(err, codes.AlreadyExists)
-}
-
-func (s *Service) writeRecord(ctx context.Context, image target, document flatimage.Document) error {
+func (s *Service) writeRecord(ctx context.Context, image target, descriptor *types.Descriptor) error {
 	labels := image.getLabels()
 	labels[nameLabel] = image.formatName()
-	client, record := imagesapi.NewImagesClient(s.containerd), &imagesapi.Image{
-		Name: image.formatName(), Labels: labels,
-		Target: &types.Descriptor{MediaType: document.MediaType, Digest: document.Digest.String(), Size: document.Size},
-	}
+	client, record := imagesapi.NewImagesClient(s.containerd), &imagesapi.Image{Name: image.formatName(), Labels: labels, Target: descriptor}
 	_, err := client.Update(ctx, &imagesapi.UpdateImageRequest{Image: record})
 	if status.Code(err) == codes.NotFound {
 		_, err = client.Create(ctx, &imagesapi.CreateImageRequest{Image: record})

@@ -15,7 +15,6 @@ import (
 
 	snapshotsapi "github.com/containerd/containerd/api/services/snapshots/v1"
 	"github.com/containerd/containerd/v2/contrib/snapshotservice"
-	"github.com/containerd/containerd/v2/plugins/snapshots/overlay"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials/insecure"
@@ -59,7 +58,8 @@ type Service struct {
 }
 
 // Start serves the snapshotter of dataDirectory, whose lock the caller must hold. containerd may start later.
-func Start(ctx context.Context, dataDirectory string, options Options, logger *slog.Logger) (_ *Service, err error) {
+// followed is the argument of store.NewMemberView.
+func Start(ctx context.Context, dataDirectory string, options Options, followed []string, logger *slog.Logger) (_ *Service, err error) {
 	if userID := os.Geteuid(); userID != 0 {
 		return nil, fmt.Errorf("it needs root, but the user ID is %d", userID)
 	}
@@ -68,10 +68,10 @@ func Start(ctx context.Context, dataDirectory string, options Options, logger *s
 		return nil, err
 	}
 	s := &Service{options: options, server: grpc.NewServer(grpc.WaitForHandlers(true)), measuredImages: map[string]measuredImage{}}
-	if s.snapshotter, err = openSnapshotter(dataDirectory, directory); err != nil {
+	if s.snapshotter, err = openSnapshotter(ctx, dataDirectory, directory); err != nil {
 		return nil, err
 	}
-	s.members, s.refreshRequests = store.NewMemberView(s.snapshotter.store), make(chan chan struct{})
+	s.members, s.refreshRequests = store.NewMemberView(s.snapshotter.store, followed), make(chan chan struct{})
 	s.containerd, err = grpc.NewClient("unix:"+options.Address, grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff: backoff.Config{BaseDelay: pollInterval, Multiplier: 1, MaxDelay: pollInterval}, MinConnectTimeout: time.Minute,
@@ -93,8 +93,8 @@ func Start(ctx context.Context, dataDirectory string, options Options, logger *s
 	return s, nil
 }
 
-func openSnapshotter(dataDirectory, directory string) (_ *snapshotter, err error) {
-	s := &snapshotter{}
+func openSnapshotter(ctx context.Context, dataDirectory, directory string) (_ *snapshotter, err error) {
+	s := &snapshotter{directory: directory, mountStamps: map[string]string{}}
 	if s.store, err = store.Open(dataDirectory); err != nil {
 		return nil, err
 	}
@@ -105,9 +105,7 @@ func openSnapshotter(dataDirectory, directory string) (_ *snapshotter, err error
 	if err := durable.MakeDirectory(directory, 0o700); err != nil {
 		return nil, err
 	}
-	// An image is another filesystem than the writable layer, so only xino gives a container's files one st_dev.
-	s.Snapshotter, err = overlay.NewSnapshotter(directory, overlay.WithUpperdirLabel, overlay.WithMountOptions([]string{"xino=on"}))
-	return s, err
+	return s, s.openDatabase(ctx)
 }
 
 func listenOnSocket(path string) (net.Listener, error) {
@@ -132,7 +130,7 @@ func (s *Service) followActiveImages(ctx context.Context, logger *slog.Logger) {
 		case <-time.After(pollInterval):
 		}
 
-		err := s.registerImages(ctx, func(store.Image) bool { return false })
+		err := s.registerImages(ctx, func(string) bool { return true })
 		close(done)
 		if err != nil && ctx.Err() == nil && err.Error() != fmt.Sprint(previousErr) {
 			logger.Warn("image registration failed and will be retried", "error", err)

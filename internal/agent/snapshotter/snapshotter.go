@@ -19,6 +19,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/rootfs"
 	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
@@ -31,8 +32,6 @@ const (
 	sizeLabel = "containerd.io/snapshot/wisp.size"
 	// directoryLabel is the label in which the overlay snapshotter reports a snapshot's directory.
 	directoryLabel = "containerd.io/snapshot/overlay.upperdir"
-	// stampFile, beside a mount point, holds the store's quarantine stamp from before the mount.
-	stampFile = "quarantine-stamp"
 )
 
 // snapshotter is containerd's overlay snapshotter, plus image snapshots: empty snapshots on whose directory a
@@ -43,13 +42,15 @@ type snapshotter struct {
 	manager *rootfs.Manager
 	// mutex serializes mounting and updates of retained versions.
 	mutex sync.Mutex
+	// mountStamps has, for each mount point, the store's quarantine stamp from before this process mounted it.
+	mountStamps map[string]string
+	directory   string
+	// databaseMutex keeps the database unchanged while it is copied.
+	databaseMutex sync.Mutex
 }
 
 func (s *snapshotter) Prepare(ctx context.Context, key, parent string, options ...snapshots.Opt) ([]mount.Mount, error) {
-	if err := s.mountBaseImage(ctx, parent); err != nil {
-		return nil, err
-	}
-	mounts, err := s.Snapshotter.Prepare(ctx, key, parent, options...)
+	mounts, err := s.addSnapshot(ctx, key, parent, func() ([]mount.Mount, error) { return s.Snapshotter.Prepare(ctx, key, parent, options...) })
 	if err != nil || parent != "" {
 		return mounts, err
 	}
@@ -57,15 +58,49 @@ func (s *snapshotter) Prepare(ctx context.Context, key, parent string, options .
 }
 
 func (s *snapshotter) View(ctx context.Context, key, parent string, options ...snapshots.Opt) ([]mount.Mount, error) {
+	return s.addSnapshot(ctx, key, parent, func() ([]mount.Mount, error) { return s.Snapshotter.View(ctx, key, parent, options...) })
+}
+
+// addSnapshot calls create, and syncs the new directories. The overlay snapshotter syncs only its database.
+func (s *snapshotter) addSnapshot(ctx context.Context, key, parent string, create func() ([]mount.Mount, error)) (mounts []mount.Mount, err error) {
 	if err := s.mountBaseImage(ctx, parent); err != nil {
 		return nil, err
 	}
-	return s.Snapshotter.View(ctx, key, parent, options...)
+	err = s.changeDatabase(func() (err error) {
+		mounts, err = create()
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	info, err := s.Stat(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	directory := filepath.Dir(info.Labels[directoryLabel])
+	return mounts, errors.Join(durable.SyncDirectory(directory), durable.SyncDirectory(filepath.Dir(directory)))
+}
+
+// Commit first syncs the files of an ordinary layer, which would otherwise be empty after a power loss.
+func (s *snapshotter) Commit(ctx context.Context, name, key string, options ...snapshots.Opt) error {
+	if info, err := s.Stat(ctx, key); err == nil && formatSnapshotName(info.Labels) != path.Base(name) {
+		if err := durable.SyncFilesystem(s.directory); err != nil {
+			return err
+		}
+	}
+	return s.changeDatabase(func() error { return s.Snapshotter.Commit(ctx, name, key, options...) })
 }
 
 func (s *snapshotter) Mounts(ctx context.Context, key string) ([]mount.Mount, error) {
 	if err := s.mountBaseImage(ctx, key); err != nil {
 		return nil, err
+	}
+	// Under release 2, a power loss could lose the directories of a new container, before any of its writes was durable.
+	if info, err := s.Stat(ctx, key); err == nil && info.Kind == snapshots.KindActive {
+		upper := info.Labels[directoryLabel]
+		if err := errors.Join(os.MkdirAll(upper, 0o755), os.MkdirAll(filepath.Join(upper, "../work"), 0o711)); err != nil {
+			return nil, err
+		}
 	}
 	return s.Snapshotter.Mounts(ctx, key)
 }
@@ -81,14 +116,18 @@ func (s *snapshotter) Usage(ctx context.Context, key string) (snapshots.Usage, e
 
 // Remove is called by containerd's garbage collector, for children before their parent.
 func (s *snapshotter) Remove(ctx context.Context, key string) error {
+	removeSnapshot := func() error { return s.Snapshotter.Remove(ctx, key) }
 	info, err := s.Stat(ctx, key)
 	if err != nil || info.Labels[versionLabel] == "" {
-		return s.Snapshotter.Remove(ctx, key)
+		return s.changeDatabase(removeSnapshot)
 	}
 	if err := mount.UnmountAll(info.Labels[directoryLabel], unix.MNT_DETACH); err != nil {
 		return err
 	}
-	if err := s.Snapshotter.Remove(ctx, key); err != nil {
+	s.mutex.Lock()
+	delete(s.mountStamps, info.Labels[directoryLabel])
+	s.mutex.Unlock()
+	if err := s.changeDatabase(removeSnapshot); err != nil {
 		return err
 	}
 	return s.updateRetainedVersions(ctx)
@@ -118,13 +157,11 @@ func (s *snapshotter) mountImage(ctx context.Context, reference, member, mountPo
 	if err != nil {
 		return err
 	}
-	stampPath := filepath.Join(filepath.Dir(mountPoint), stampFile)
-	isMounted, mountErr := mountinfo.Mounted(mountPoint)
-	mountStamp, err := os.ReadFile(stampPath)
-	if err := errors.Join(mountErr, err); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	isMounted, err := mountinfo.Mounted(mountPoint)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if isMounted && string(mountStamp) == stamp {
+	if isMounted && s.mountStamps[mountPoint] == stamp {
 		pinned, err := s.store.PinImage(ctx, reference)
 		if err != nil {
 			return err
@@ -137,7 +174,8 @@ func (s *snapshotter) mountImage(ctx context.Context, reference, member, mountPo
 	if _, err := s.manager.SelectMember(member).Mount(ctx, reference, mountPoint, rootfs.MountOptions{IsReadOnly: true}); err != nil {
 		return err
 	}
-	return os.WriteFile(stampPath, []byte(stamp), 0o600) // It needs no sync, because no mount survives power loss.
+	s.mountStamps[mountPoint] = stamp
+	return nil
 }
 
 func (s *snapshotter) updateRetainedVersions(ctx context.Context) error {

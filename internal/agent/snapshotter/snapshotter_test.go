@@ -19,7 +19,7 @@ import (
 
 func newTestSnapshotter(t *testing.T) *snapshotter {
 	dataDirectory := t.TempDir()
-	opened, err := openSnapshotter(dataDirectory, filepath.Join(dataDirectory, "containerd"))
+	opened, err := openSnapshotter(t.Context(), dataDirectory, filepath.Join(dataDirectory, "containerd"))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, opened.Close()) })
 	return opened
@@ -56,6 +56,7 @@ func TestRegistrationLeasesSnapshotBeforeLookup(t *testing.T) {
 	defer connection.Close()
 	service := &Service{measuredImages: map[string]measuredImage{}, snapshotter: newTestSnapshotter(t), containerd: connection}
 	image := storetest.NewImage("file").MakeReady(t, service.snapshotter.store, "app:stable", 1)
-	require.ErrorIs(t, service.createImage(t.Context(), target{Image: image}), assert.AnError)
+	_, err = service.createImage(t.Context(), target{Image: image})
+	require.ErrorIs(t, err, assert.AnError)
 	require.Equal(t, []string{"snapshots/wisp " + image.Version.String()}, leasedResources)
 }

@@ -3,6 +3,7 @@ package snapshotter
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
@@ -14,33 +15,46 @@ import (
 type target struct {
 	store.Image
 	member string
+	// name is that of the record, without namePrefix.
+	name string
+	// isVersionName is as in store.NamedPointer.
+	isVersionName bool
 }
 
-// listTargets returns image itself, or each of its members.
-func (s *Service) listTargets(ctx context.Context, image store.Image) (targets []target, err error) {
-	members, err := s.members.ListMemberNames(ctx, image)
-	if err != nil {
-		return nil, err
+// listTargets returns the records that each reference needs. Those with a version name are first, because they keep an
+// image when the other names leave it. The error reports images that are omitted.
+func (s *Service) listTargets(ctx context.Context) (map[string][]target, error) {
+	pointers, err := s.members.ListPointers(ctx)
+	for _, pointer := range maps.Clone(pointers) {
+		// Without a record, a rollback would have to create a snapshot, which needs disk space.
+		if fallback := pointer.Fallback; !fallback.Version.IsZero() && fallback.Version != pointer.Active.Version {
+			pointers[s.members.FormatVersionName(fallback)] = store.NamedPointer{Active: fallback, Owner: pointer.Owner, IsVersionName: true}
+		}
 	}
-	for _, member := range members {
-		targets = append(targets, target{image, member})
+
+	targets := map[string][]target{}
+	for _, isVersionName := range []bool{true, false} {
+		for _, name := range slices.Sorted(maps.Keys(pointers)) {
+			if pointer := pointers[name]; pointer.IsVersionName == isVersionName && !pointer.Active.Version.IsZero() {
+				origin, member := s.members.GetOrigin(pointer.Active)
+				image := store.Image{Reference: pointer.Owner, Version: pointer.Active.Version, Manifest: origin.Manifest}
+				targets[pointer.Owner] = append(targets[pointer.Owner], target{image, member, name, isVersionName})
+			}
+		}
 	}
-	if len(targets) == 0 {
-		return []target{{Image: image}}, nil
-	}
-	return targets, nil
+	return targets, err
 }
 
-// measuredImage is the latest result of measureTarget for one name.
+// measuredImage is the latest result of measureTarget for one series.
 type measuredImage struct {
 	counted manifest.Counted
 	size    int64
 }
 
-// measureTarget returns the config of image and the size of its files. After the first call for a name, it decodes
+// measureTarget returns the config of image and the size of its files. After the first call for a series, it decodes
 // only the entries that have changed. It requires registrationMutex.
 func (s *Service) measureTarget(ctx context.Context, image target) (config []byte, size int64, err error) {
-	imageStore, previous := s.snapshotter.store, s.measuredImages[image.formatName()]
+	imageStore, previous := s.snapshotter.store, s.measuredImages[image.getSeries()]
 	changes, err := manifest.LoadChanges(ctx, imageStore, previous.counted, image.Manifest)
 	if err != nil { // There is no previous manifest, or it has been collected.
 		previous.size = 0
@@ -51,7 +65,7 @@ func (s *Service) measureTarget(ctx context.Context, image target) (config []byt
 	}
 
 	size = previous.size + image.sumFileSizes(changes.New) - image.sumFileSizes(changes.Old)
-	s.measuredImages[image.formatName()] = measuredImage{changes.Counted, size}
+	s.measuredImages[image.getSeries()] = measuredImage{changes.Counted, size}
 	config, err = manifest.SelectMemberConfig(changes.New.Config, image.member)
 	return config, size, err
 }
@@ -62,13 +76,10 @@ func (t target) sumFileSizes(subset *manifest.Manifest) int64 {
 	return subset.TotalSize()
 }
 
-// formatName returns "localhost/REPOSITORY[/MEMBER]", followed by the reference's tag or digest.
-func (t target) formatName() string {
-	if t.member == "" {
-		return namePrefix + t.Reference
-	}
-	return namePrefix + store.FormatMemberReference(t.Reference, t.member)
-}
+func (t target) formatName() string { return namePrefix + t.name }
+
+// getSeries identifies the successive versions of t.
+func (t target) getSeries() string { return t.Reference + " " + t.member }
 
 func (t target) getLabels() map[string]string {
 	labels := map[string]string{versionLabel: t.Version.String()}

@@ -1,12 +1,10 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
@@ -17,7 +15,8 @@ import (
 // A member has the version digest of its release, and a derived manifest digest that names no object.
 // It is safe for concurrent use.
 type MemberView struct {
-	store *Store
+	store    *Store
+	followed []string
 	// members maps a HeldManifest of the store to a []memberOrigin, and origins the Manifest of a member's image to its memberOrigin.
 	members, origins sync.Map
 }
@@ -29,8 +28,10 @@ type memberOrigin struct {
 	root   object.Digest
 }
 
-// NewMemberView returns a view of s.
-func NewMemberView(s *Store) *MemberView { return &MemberView{store: s} }
+// NewMemberView returns a view of s. If two references need one name, those in followed have precedence.
+func NewMemberView(s *Store, followed []string) *MemberView {
+	return &MemberView{store: s, followed: followed}
+}
 
 // Expand returns the members of image, or image itself.
 func (v *MemberView) Expand(ctx context.Context, image Image) (images []Image, err error) {
@@ -43,25 +44,10 @@ func (v *MemberView) Expand(ctx context.Context, image Image) (images []Image, e
 	}
 
 	for _, member := range members {
-		reference := FormatMemberReference(image.Reference, member.Name)
+		reference := formatMemberReference(image.Reference, member.Name)
 		images = append(images, Image{Reference: reference, Version: image.Version, Manifest: member.root, Sequence: image.Sequence})
 	}
 	return images, nil
-}
-
-// ListMemberNames returns the sorted names of the members of image. It is empty unless that is a release.
-func (v *MemberView) ListMemberNames(ctx context.Context, image Image) (names []string, err error) {
-	members, err := v.listMembers(ctx, image.getHeldManifest())
-	for _, member := range members {
-		names = append(names, member.Name)
-	}
-	return names, err
-}
-
-// FormatMemberReference returns "REPOSITORY/MEMBER", followed by the tag or digest of reference.
-func FormatMemberReference(reference, member string) string {
-	end := strings.IndexAny(reference, ":@")
-	return reference[:end] + "/" + member + reference[end:]
 }
 
 func (v *MemberView) listMembers(ctx context.Context, held HeldManifest) (members []memberOrigin, err error) {
@@ -90,44 +76,10 @@ func (v *MemberView) getMember(image Image) memberOrigin {
 	return memberOrigin{Origin: image.getHeldManifest()}
 }
 
-// ListPointers returns the ready, active and fallback image of each name. A name may lack some of them. The error
-// reports images that are omitted.
-func (v *MemberView) ListPointers(ctx context.Context) (map[string]Pointer, error) {
-	statuses, err := v.store.ListReferences()
-	pointers := map[string]Pointer{}
-	add := func(image Image, set func(*Pointer, Image)) {
-		if image.Manifest.IsZero() {
-			return
-		}
-		members, expandErr := v.Expand(ctx, image)
-		for _, member := range members {
-			pointer := pointers[member.Reference]
-			set(&pointer, member)
-			pointers[member.Reference] = pointer
-		}
-		err = cmp.Or(err, expandErr)
-	}
-
-	for _, reference := range slices.Sorted(maps.Keys(statuses)) {
-		add(statuses[reference].Current, func(p *Pointer, image Image) { p.Current = image })
-		add(statuses[reference].Active, func(p *Pointer, image Image) { p.Active = image })
-		add(statuses[reference].Fallback, func(p *Pointer, image Image) { p.Fallback = image })
-	}
-	return pointers, err
-}
-
-// ListActiveNames returns the names of the images of v that the active image of reference consists of.
-func (v *MemberView) ListActiveNames(ctx context.Context, reference string) (names []string, err error) {
-	statuses, err := v.store.ListReferences()
-	if _, found := statuses[reference]; !found {
-		return nil, err
-	}
-
-	images, err := v.Expand(ctx, statuses[reference].Active)
-	for _, image := range images {
-		names = append(names, image.Reference)
-	}
-	return names, err
+// GetOrigin returns the stored image that holds an image of v, and the name of the member, if that is a release.
+func (v *MemberView) GetOrigin(image Image) (_ HeldManifest, memberName string) {
+	member := v.getMember(image)
+	return member.Origin, member.Name
 }
 
 // LoadManifest returns the manifest of an image of v.

@@ -2,10 +2,15 @@ package runtimes_test
 
 import (
 	"crypto/rand"
+	"encoding/json"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestRuntimesSeeEachMemberOfARelease(t *testing.T) {
@@ -34,5 +39,98 @@ func TestRuntimesSeeEachMemberOfARelease(t *testing.T) {
 				require.Equal(t, member+build, string(output))
 			})
 		}
+	}
+}
+
+// pushTree pushes an image whose /version is content.
+func (f *fixture) pushTree(reference, content string) {
+	f.writeFile("token", f.cluster.AdminToken)
+	f.writeFile("tree/version", content)
+	f.runProgram("install", "-D", "build/busybox", "tree/bin/busybox")
+	f.runProgram("wisp", "--token-file", "token", "push", "rootfs:tree", reference)
+}
+
+// createRelease moves stack:stable to a release whose members have build as their /version, and returns its version tag.
+func (f *fixture) createRelease(build string, members ...string) (versionTag string) {
+	f.pushTree("member:latest", build)
+	arguments := []string{"--token-file", "token", "release", "create", "--json", "stack:stable"}
+	for _, member := range members {
+		arguments = append(arguments, member+"=member:latest")
+	}
+	var release struct{ Digest string }
+	require.NoError(f.t, json.Unmarshal([]byte(f.runProgram("wisp", arguments...)), &release))
+	return strings.Replace(release.Digest, ":", "-", 1)
+}
+
+// requireMemberVersion starts localhost/NAME in the engine and in containerd.
+func (e *engine) requireMemberVersion(expected, name string) {
+	e.t.Helper()
+	name = "localhost/" + name
+	require.Equal(e.t, expected, e.runProgram(e.name+" run", "--pull=never", name, "/bin/busybox", "cat", "/version"))
+	require.Equal(e.t, expected, e.runProgram("ctr run", "--rm", "--snapshotter", "wisp", name, rand.Text(), "/bin/busybox", "cat", "/version"))
+}
+
+func TestRollbackRemovesTheTagOfAnAddedMemberBeforeTheHook(t *testing.T) {
+	forEachEngine(t, func(t *testing.T, e *engine) {
+		e.writeFile("tags", "")
+		listTags := strings.Join(e.prefixes[e.name], " ") + " images --format '{{.Repository}}:{{.Tag}}' | grep -o '[a-z]*:stable' | sort"
+		e.startDaemon("wisp", "agent", "--follow", "stack:stable", "--listen", "127.0.0.1:0", "--log-level", "warn", "--"+e.name+"-address", e.socketPath,
+			"--on-activate", "echo $("+listTags+") >> tags; test $(wc -l < tags) != 2")
+		e.createRelease("1", "arm")
+		e.waitForOutput("1 tags", "wc", "-l", "tags")
+		testenv.WaitUntil(t, func() bool {
+			references, _ := e.store.ListReferences()
+			return references["stack:stable"].Phase == store.PhaseHealthy
+		})
+		e.createRelease("2", "arm", "camera")
+		e.waitForOutput("3 tags", "wc", "-l", "tags")
+		require.Equal(t, "arm:stable\narm:stable camera:stable\narm:stable", e.runProgram("cat", "tags"))
+	})
+}
+
+func TestVersionTagsSelectOneReleaseWhateverTheOtherTagsName(t *testing.T) {
+	forEachEngine(t, func(t *testing.T, e *engine) {
+		e.startDaemon("containerd")
+		flags := []string{"--follow", "stack:stable", "--manual-activation", "--" + e.name + "-address", e.socketPath}
+		agent, versionTags := e.startAgent(flags...), map[string]string{}
+		e.waitForOutput(`"is_site_leader":true`, "wisp", "status", "--json")
+		for _, build := range []string{"1", "2"} {
+			versionTags[build] = e.createRelease(build, "arm", "camera")
+			e.runProgram("wisp", "pull", "stack:stable")
+		}
+
+		killDaemon(agent) // No tag has moved when release 2 becomes active.
+		e.runProgram("wisp", "activate", "stack:stable")
+		e.startAgent("--follow", "stack:stable", "--manual-activation", "--health-check", "sleep 100")
+		for build, versionTag := range versionTags {
+			e.waitForOutput("camera:"+versionTag, "ctr", "images", "list")
+			e.waitForOutput("Committed", "ctr", "snapshots", "--snapshotter", "wisp", "list")
+			e.requireMemberVersion(build, "wisp-versions/arm:"+versionTag)
+			e.requireMemberVersion(build, "wisp-versions/camera:"+versionTag)
+		}
+	})
+}
+
+func TestFollowedReferenceOwnsANameThatTwoNeed(t *testing.T) {
+	t.Parallel()
+	e := newFixture(t).startEngine("docker")
+	e.startDaemon("containerd")
+	e.pushTree("stack/arm:stable", "stack/arm:stable")
+	e.createRelease("stack:stable", "arm", "camera")
+	references := []string{"stack/arm:stable", "stack:stable"}
+	for _, pulled := range references {
+		e.runProgram("wisp", "pull", pulled)
+	}
+
+	for _, followed := range references {
+		agent := e.startAgent("--follow", followed, "--docker-address", e.socketPath)
+		e.waitForOutput(followed, "docker run", "--pull=never", "localhost/stack/arm:stable", "/bin/busybox", "cat", "/version")
+		e.waitForOutput("localhost/stack/arm:stable starts the image of "+followed, "wisp", "status")
+		statuses, err := e.store.ListReferences()
+		require.NoError(t, err)
+		e.waitForOutput(statuses[followed].Active.Version.String(), "ctr", "images", "list", "name==localhost/stack/arm:stable")
+		e.waitForOutput("Committed", "ctr", "snapshots", "--snapshotter", "wisp", "list")
+		e.requireMemberVersion(followed, "stack/arm:stable")
+		killDaemon(agent)
 	}
 }

@@ -57,3 +57,17 @@ func TestWhiteoutNameIsRefused(t *testing.T) {
 	_, err := NewLayer(manifesttest.NewManifest(t, manifesttest.NewDirectory(".wh.name")))
 	require.ErrorIs(t, err, ociimage.ErrInvalid)
 }
+
+func TestLayerRemovesInheritedACLs(t *testing.T) {
+	t.Parallel()
+	directory := tar.Header{Name: "data", Typeflag: tar.TypeDir, PAXRecords: map[string]string{"SCHILY.xattr.system.posix_acl_default": "entries"}}
+	var files object.MemoryStore
+	expected := importArchive(t, bytes.NewReader(ocitest.BuildArchive(t, ocitest.Member{Header: directory}, ocitest.NewFile("data/key", "key"))), &files)
+	layer, err := NewLayer(expected)
+	require.NoError(t, err)
+
+	archive, err := io.ReadAll(layer.Open(t.Context(), &files))
+	require.NoError(t, err)
+	require.Equal(t, 1, bytes.Count(archive, []byte("system.posix_acl_access=\x02\x00\x00\x00\n")))
+	require.Equal(t, expected, importArchive(t, bytes.NewReader(archive), &files))
+}

@@ -19,7 +19,8 @@ const (
 
 // Layer is the uncompressed PAX archive of a manifest. It is generated as it is read, and safe for concurrent use.
 type Layer struct {
-	entries []manifest.Entry
+	entries     []manifest.Entry
+	defaultACLs ociimage.DefaultACLs
 	// Part 2i is the padding of entry i-1 and the header of entry i, or the trailer. Part 2i+1 is the content of entry i.
 	extents object.Extents
 }
@@ -27,7 +28,7 @@ type Layer struct {
 // NewLayer returns the layer of image, without reading any file. It fails with ociimage.ErrInvalid if a layer
 // cannot represent an entry.
 func NewLayer(image *manifest.Manifest) (*Layer, error) {
-	layer := &Layer{entries: image.Entries}
+	layer := &Layer{entries: image.Entries, defaultACLs: ociimage.FindDefaultACLs(image.Entries)}
 	for index := range len(image.Entries) + 1 {
 		framing, err := layer.encodeFraming(index)
 		if err != nil {
@@ -77,7 +78,7 @@ func (l *Layer) encodeFraming(index int) ([]byte, error) {
 	if index == len(l.entries) {
 		return make([]byte, paddingSize+tarTrailerSize), nil
 	}
-	header, err := ociimage.FormatHeader(&l.entries[index])
+	header, err := l.defaultACLs.FormatHeader(&l.entries[index])
 	if err != nil {
 		return nil, err
 	}

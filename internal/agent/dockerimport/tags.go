@@ -1,0 +1,104 @@
+package dockerimport
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/agent/store"
+)
+
+// recordNames lets a later rollback or cleanup find the tags of images. It requires importMutex.
+func (i *Importer) recordNames(images []store.Image) error {
+	names := slices.Clone(i.state.Load().References)
+	for _, image := range images {
+		names = append(names, image.Reference)
+	}
+	slices.Sort(names)
+	if names = slices.Compact(names); slices.Equal(names, i.state.Load().References) {
+		return nil
+	}
+	return i.updateState(func(current *state) { current.References = names })
+}
+
+// addVersionTags durably gives the imported members of a release their version names. It requires importMutex.
+func (i *Importer) addVersionTags(ctx context.Context, members []store.Image) error {
+	var changes []tagChange
+	named := slices.Clone(members)
+	for index, member := range members {
+		named[index].Reference = i.images.FormatVersionName(member)
+		changes = append(changes, tagChange{name: formatName(named[index].Reference), source: formatHoldingName(member.Manifest)})
+	}
+	if err := i.recordNames(named); err != nil {
+		return err
+	}
+	i.tagMutex.Lock()
+	defer i.tagMutex.Unlock()
+	return i.applyTagChanges(ctx, changes, nil)
+}
+
+// moveTags makes the tags of reference match the store. If part of its active image is not imported, it changes
+// nothing and returns that part.
+func (i *Importer) moveTags(ctx context.Context, reference string) (absent *store.Image, err error) {
+	i.tagMutex.Lock()
+	defer i.tagMutex.Unlock()
+	pointers, listErr := i.images.ListPointers(ctx)
+	maps.DeleteFunc(pointers, func(name string, pointer store.NamedPointer) bool {
+		return pointer.Owner != reference && !store.IsNameOf(name, reference)
+	})
+	if len(pointers) == 0 {
+		return nil, listErr
+	}
+	imageIDs, err := i.engine.listTags(ctx)
+	if err != nil {
+		return nil, err
+	}
+
+	var versionTags []tagChange
+	moves := i.listUnusedTags(ctx, reference, pointers, imageIDs)
+	for _, name := range slices.Sorted(maps.Keys(pointers)) {
+		pointer := pointers[name]
+		change := tagChange{name: formatName(name), source: formatHoldingName(pointer.Active.Manifest)}
+		switch {
+		case !i.isImported(pointer.Active.Manifest, imageIDs):
+			if !pointer.Active.Manifest.IsZero() && !pointer.IsVersionName && pointer.Owner == reference {
+				return &pointer.Active, nil
+			}
+		case imageIDs[change.name] == imageIDs[change.source]:
+		case pointer.IsVersionName:
+			versionTags = append(versionTags, change)
+		default:
+			moves = append(moves, change)
+		}
+	}
+	return nil, i.applyTagChanges(ctx, versionTags, moves)
+}
+
+// listUnusedTags returns the removals of the tags that reference has had, and that no active image has.
+func (i *Importer) listUnusedTags(ctx context.Context, reference string, pointers map[string]store.NamedPointer, imageIDs map[string]string) (removals []tagChange) {
+	names := slices.AppendSeq(slices.Clone(i.state.Load().References), maps.Keys(pointers))
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		if store.IsNameOf(name, reference) && imageIDs[formatName(name)] != "" && pointers[name].Active.Manifest.IsZero() && i.images.IsUnused(ctx, name) {
+			removals = append(removals, tagChange{name: formatName(name)})
+		}
+	}
+	return removals
+}
+
+// applyTagChanges durably adds versionTags one by one, and then applies all moves at once. It requires tagMutex.
+func (i *Importer) applyTagChanges(ctx context.Context, versionTags, moves []tagChange) error {
+	if len(versionTags)+len(moves) == 0 {
+		return nil
+	}
+	for _, changes := range append(slices.Collect(slices.Chunk(versionTags, 1)), moves) {
+		if err := i.engine.changeTags(ctx, changes); err != nil {
+			return err
+		}
+	}
+	location, err := i.engine.getStorage(ctx)
+	if err != nil {
+		return err
+	}
+	return location.syncImages()
+}

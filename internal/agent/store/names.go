@@ -1,0 +1,151 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+)
+
+// NamedPointer has the ready, active and fallback image of one name in a container runtime. Any of them may be zero.
+type NamedPointer struct {
+	Current, Active, Fallback Image
+	// Owner is the reference that the name belongs to.
+	Owner string
+	// IsVersionName marks a result of FormatVersionName, which never moves. Only Active is set.
+	IsVersionName bool
+	// Displaced lists the other references whose active image would have this name.
+	Displaced []string
+}
+
+func splitReference(reference string) (repository, suffix string) {
+	end := strings.IndexAny(reference, ":@")
+	return reference[:end], reference[end:]
+}
+
+// formatMemberReference returns "REPOSITORY/MEMBER", followed by the tag or digest of reference.
+func formatMemberReference(reference, member string) string {
+	repository, suffix := splitReference(reference)
+	return repository + "/" + member + suffix
+}
+
+// IsNameOf reports whether name is reference, or would be the name of one of its members.
+func IsNameOf(name, reference string) bool {
+	repository, suffix := splitReference(name)
+	return name == reference || path.Dir(repository)+suffix == reference
+}
+
+// FormatVersionName returns "wisp-versions[/MEMBER]:sha256-HEX" for an image of v. A runtime moves tags one at a time, so
+// only such names select the members of one release at all times.
+func (v *MemberView) FormatVersionName(image Image) string {
+	return path.Join("wisp-versions", v.getMember(image).Name) + ":sha256-" + image.Version.Hex()
+}
+
+// ListPointers returns the images of each name, including the version names of members. The error reports images that are
+// omitted. If an active image is unreadable, so are all names that it may have.
+func (v *MemberView) ListPointers(ctx context.Context) (map[string]NamedPointer, error) {
+	statuses, err := v.store.ListReferences()
+	pointers := map[string]NamedPointer{}
+	var unreadable []string
+	for _, reference := range slices.Sorted(maps.Keys(statuses)) {
+		own, expandErr := v.expandPointer(ctx, statuses[reference].Pointer)
+		if err = cmp.Or(err, expandErr); own == nil {
+			unreadable = append(unreadable, reference)
+		}
+		for name, pointer := range own {
+			pointer.Owner = reference
+			pointers[name] = v.selectOwner(name, pointers[name], pointer)
+		}
+	}
+
+	for _, reference := range unreadable {
+		maps.DeleteFunc(pointers, func(name string, pointer NamedPointer) bool {
+			return IsNameOf(name, reference) && v.rankOwner(name, reference) > v.rankOwner(name, pointer.Owner)
+		})
+	}
+	return pointers, err
+}
+
+// expandPointer returns the names of one reference, or nil if its active image is unreadable.
+func (v *MemberView) expandPointer(ctx context.Context, source Pointer) (map[string]NamedPointer, error) {
+	pointers := map[string]NamedPointer{}
+	addImage := func(image Image, set func(*NamedPointer, Image)) error {
+		if image.Manifest.IsZero() {
+			return nil
+		}
+		members, err := v.Expand(ctx, image)
+		for _, member := range members {
+			pointer := pointers[member.Reference]
+			set(&pointer, member)
+			if pointers[member.Reference] = pointer; member != image {
+				pointers[v.FormatVersionName(member)] = NamedPointer{Active: member, IsVersionName: true}
+			}
+		}
+		return err
+	}
+
+	if err := addImage(source.Active, func(p *NamedPointer, image Image) { p.Active = image }); err != nil {
+		return nil, err
+	}
+	return pointers, errors.Join(
+		addImage(source.Current, func(p *NamedPointer, image Image) { p.Current = image }),
+		addImage(source.Fallback, func(p *NamedPointer, image Image) { p.Fallback = image }))
+}
+
+// selectOwner returns the one of two pointers that gets name. first may be zero.
+func (v *MemberView) selectOwner(name string, first, second NamedPointer) NamedPointer {
+	switch {
+	case first.Active == Image{}:
+		return second
+	case second.Active == Image{}:
+		return first
+	case v.rankOwner(name, second.Owner) > v.rankOwner(name, first.Owner):
+		first, second = second, first
+	}
+	first.Displaced = slices.Concat(first.Displaced, second.Displaced)
+	if first.Active.Manifest != second.Active.Manifest {
+		first.Displaced = append(first.Displaced, second.Owner)
+	}
+	return first
+}
+
+// rankOwner prefers a followed reference, and then a release, whose members must not be mixed with another image.
+func (v *MemberView) rankOwner(name, reference string) (rank int) {
+	if slices.Contains(v.followed, reference) {
+		rank += 2
+	}
+	if name != reference {
+		rank++
+	}
+	return rank
+}
+
+// IsUnused reports whether name is known to have no active image, even if ListPointers has omitted some.
+func (v *MemberView) IsUnused(ctx context.Context, name string) bool {
+	statuses, err := v.store.ListReferences()
+	for reference, status := range statuses {
+		if !IsNameOf(name, reference) {
+			continue
+		}
+		images, err := v.Expand(ctx, status.Active)
+		if err != nil || slices.ContainsFunc(images, func(image Image) bool { return image.Reference == name }) {
+			return false
+		}
+	}
+	return err == nil
+}
+
+// DescribeConflicts returns one sentence for each name that more than one reference needs.
+func (v *MemberView) DescribeConflicts(ctx context.Context) (conflicts []string) {
+	pointers, _ := v.ListPointers(ctx) // An unreadable image is reported as damaged.
+	for _, name := range slices.Sorted(maps.Keys(pointers)) {
+		for _, displaced := range pointers[name].Displaced {
+			conflicts = append(conflicts, fmt.Sprintf(`localhost/%s starts the image of %s, not that of %s; "wisp remove" one of them`, name, pointers[name].Owner, displaced))
+		}
+	}
+	return conflicts
+}

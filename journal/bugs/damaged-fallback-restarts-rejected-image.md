@@ -1,0 +1,13 @@
+# A rollback to a damaged image started the rejected one
+
+**Found by** an independent tester (a model), testing clients.
+
+**Symptom.** The fallback lacked a file. The rollback's hook ran, and containerd started the rejected version again.
+
+**Cause.** The registration skipped damaged images, and reported success.
+
+**Fix.** The record follows the active image even if that is damaged. The snapshotter refuses its start until the repair, as `wisp run` does.
+
+**Cost.** None.
+
+**Test.** `TestContainerdNameLeavesItsVersionForADamagedOne`.
