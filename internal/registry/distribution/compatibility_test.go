@@ -1,6 +1,7 @@
 package distribution_test
 
 import (
+	"archive/tar"
 	"net/http"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/ociimage/ocitest"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/backup"
+	"github.com/wisp-registry/wisp/internal/registry/distribution"
 )
 
 func TestArtifactCannotReplaceImage(t *testing.T) {
@@ -100,5 +102,17 @@ func TestRestoreKeepsPushedImages(t *testing.T) {
 		require.Contains(t, string(f.sendRequest(http.MethodGet, "/v2/app/referrers/"+converted.Digest.String(), nil).body), signature.Digest.String())
 		require.Equal(t, map[string]string{"base": generateText(1), "file": generateText(3)}, f.readFiles("app:derived", "amd64"))
 		f.collectGarbage()
+	}
+}
+
+func TestExportOfRelease2IsReplacedIfItHasADefaultACL(t *testing.T) {
+	f := newFixture(t, 1)
+	source := f.pushNatively(ocitest.BuildSource(t, f.buildLayer("file", 1)), "app:source")
+	former := f.pullManifest("app", "source")
+	for xattr, isReplaced := range map[string]bool{"user.other": false, "system.posix_acl_default": true} {
+		directory := tar.Header{Name: "data", Typeflag: tar.TypeDir, PAXRecords: map[string]string{"SCHILY.xattr." + xattr: "value"}}
+		target := f.pushNatively(ocitest.BuildSource(t, ocitest.BuildLayer(t, ocitest.Member{Header: directory})), "app:target")
+		require.NoError(t, distribution.ForgeFormerExport(t.Context(), f.Nodes[0].Metadata, source.Digest, target.Digest))
+		require.Equal(t, isReplaced, f.pullManifest("app", "target").Digest != former.Digest, xattr)
 	}
 }

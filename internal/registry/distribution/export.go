@@ -5,11 +5,13 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"slices"
 
 	"github.com/opencontainers/go-digest"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/ociimage"
 	"github.com/wisp-registry/wisp/internal/ociimage/flatimage"
 	"github.com/wisp-registry/wisp/internal/ociimage/layerrecipe"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -42,7 +44,7 @@ func (s *Service) findGeneratedManifest(ctx context.Context, reference protocol.
 // getExport returns the manifest of a complete export that was recorded after minRevision.
 func (s *Service) getExport(ctx context.Context, version object.Digest, minRevision int64) (stored metadata.Record[record], err error) {
 	export, err := s.records.Get(ctx, exportPrefix+version.String())
-	if err != nil || export.Revision <= minRevision {
+	if err != nil || export.Revision <= minRevision || !export.Value.isExactExport() {
 		return stored, cmp.Or(err, newUnlistedError(version))
 	}
 	if err := s.checkRecords(ctx, export.Value.References[0], version); err != nil {
@@ -70,6 +72,9 @@ func (s *Service) waitForExport(ctx context.Context, versionDigest object.Digest
 // reads every file.
 func (s *Service) ensureExport(ctx context.Context, versionDigest object.Digest, version *manifest.Version) error {
 	existing, err := s.getRecord(ctx, exportPrefix+versionDigest.String())
+	if err == nil && !existing.Value.isExactExport() {
+		err = s.checkFormerExport(ctx, versionDigest, version)
+	}
 	if err == nil {
 		err = s.recordExport(ctx, versionDigest, existing.Value.References[0])
 	}
@@ -90,13 +95,25 @@ func (s *Service) ensureExport(ctx context.Context, versionDigest object.Digest,
 	return s.recordExport(ctx, versionDigest, rootKey)
 }
 
+func (r record) isExactExport() bool { return slices.Contains(r.References, r.ExactKey) }
+
+// checkFormerExport returns an error that satisfies isUnknown if version has a default ACL, so that it is generated again.
+func (s *Service) checkFormerExport(ctx context.Context, versionDigest object.Digest, version *manifest.Version) error {
+	for _, platform := range version.Platforms {
+		if files, err := manifest.Load(ctx, s.Packs, platform.Manifest); err != nil || len(ociimage.FindDefaultACLs(files.Entries)) > 0 {
+			return cmp.Or(err, newUnlistedError(versionDigest))
+		}
+	}
+	return nil
+}
+
 // recordExport commits an export as a push commits a version. See deleteDeadRecords.
 func (s *Service) recordExport(ctx context.Context, version object.Digest, rootKey string) error {
 	tree, err := s.loadVersionTree(ctx, rootKey, version)
 	if err != nil {
 		return err
 	}
-	write := s.records.Put(exportPrefix+version.String(), record{Versions: []object.Digest{version}, References: []string{rootKey}})
+	write := s.records.Put(exportPrefix+version.String(), record{Versions: []object.Digest{version}, References: []string{rootKey}, ExactKey: rootKey})
 	_, err = metadata.RetryOnConflict(func() (int64, error) {
 		generation, err := s.Metadata.GetGeneration(ctx)
 		if err == nil {

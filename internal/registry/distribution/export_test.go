@@ -2,11 +2,13 @@ package distribution
 
 import (
 	"context"
+	"errors"
 	"io"
 	"slices"
 
 	"github.com/opencontainers/go-digest"
 
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -38,4 +40,19 @@ func CopyListing(ctx context.Context, store *metadata.Store, source, target dige
 func (s *Service) OpenBlob(ctx context.Context, blob digest.Digest) (io.ReadCloser, error) {
 	stored, err := s.getRecord(ctx, getBlobKey(blob))
 	return s.openContent(ctx, stored.Key, stored.Value), err
+}
+
+// ForgeFormerExport gives the version target an export of release 2, with the image that was generated from source.
+func ForgeFormerExport(ctx context.Context, store *metadata.Store, source, target object.Digest) error {
+	service := NewService(Config{Metadata: store})
+	defer service.Close()
+	export, err := service.getRecord(ctx, exportPrefix+source.String())
+	if err != nil {
+		return err
+	}
+	_, rootErr := service.rewriteRecord(ctx, export.Value.References[0], func(value *record) { value.Versions = append(value.Versions, target) })
+	_, err = service.records.Update(ctx, exportPrefix+target.String(), func(record) record {
+		return record{Versions: []object.Digest{target}, References: export.Value.References}
+	})
+	return errors.Join(rootErr, err)
 }

@@ -60,6 +60,8 @@ type record struct {
 	MediaType  string          `cbor:"7,keyasint,omitempty"`
 	Versions   []object.Digest `cbor:"8,keyasint,omitempty"`
 	References []string        `cbor:"9,keyasint,omitempty"`
+	// ExactKey repeats the reference of an export, unless release 1 or 2 generated it and its files may inherit default ACLs.
+	ExactKey string `cbor:"20,keyasint,omitempty"`
 
 	// PinCount estimates the unfinished pushes that rely on the record. PinUptime is the cluster's uptime at the
 	// last pin. Key 11 held a wall-clock time in release 1.
