@@ -97,11 +97,8 @@ func (e *encoder) expandWholeInput(ctx context.Context, current *input, maxSize 
 	// Nested streams are not measured.
 	const nestedFactor, nestedAllowance = 16, 1 << 20
 	measureExpansion := func(content []byte) (int, error) {
-		index, err := container.BuildIndex(ctx, bytes.NewReader(container.JoinStreams(content)), int64(len(content)))
-		if err != nil {
-			return 0, err
-		}
-		return int(min(index.ExpandedSize(), int64(maxSize))), nil
+		size, err := container.MeasureExpandedSize(ctx, content)
+		return int(min(size, int64(maxSize))), err
 	}
 	var baseSize, targetSize int
 	var baseErr, targetErr error

@@ -227,6 +227,9 @@ func (e *encoder) encodeRun(ctx context.Context, selected selection) section {
 	if selected.codec > CodecZstd {
 		tryCodec(selected.codec)
 	}
+	if selected.codec == CodecWeights && e.mayDeltaBeShorter(ctx, selected, len(best.payload)) {
+		tryCodec(CodecDelta)
+	}
 	if e.isOffered(CodecZstd) && ctx.Err() == nil && (best.codec == CodecStored || selected.mayZstdBeShorter(len(best.payload))) {
 		tryCodec(CodecZstd)
 	}

@@ -131,6 +131,16 @@ func (e *encoder) selectDelta(ctx context.Context, selected *selection) (err err
 	return err
 }
 
+// mayDeltaBeShorter aligns the input of selected, and reports whether its base predicts all but size bytes. CodecWeights
+// aligns a tensor only as a whole, so it misses the unchanged rows of one that was resized.
+func (e *encoder) mayDeltaBeShorter(ctx context.Context, selected selection, size int) bool {
+	if !e.isOffered(CodecDelta) || selected.inputs[0].base == nil || size < minMatchedSize {
+		return false
+	}
+	e.recordFallback(e.selectDelta(ctx, &selected))
+	return selected.codec == CodecDelta && len(selected.content)-selected.estimateCost(delta.LevelFast).MatchedBytes < size
+}
+
 // isWeightsFile excludes executables, whose tables can resemble weights.
 func isWeightsFile(content []byte) bool {
 	return weights.Detect(content) && len(executable.ParseLayout(content).Segments) == 0

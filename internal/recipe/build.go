@@ -135,7 +135,7 @@ func buildBundles(ctx context.Context, source object.Source, files []*file, targ
 	if hasDelta {
 		chunks = selectFileBases(ctx, source, files, target, bases)
 		if slices.Contains(codecs, bundle.CodecWeights) {
-			selectModelBases(ctx, source, files, bases)
+			selectModelBases(ctx, source, files, bases, chunks)
 		}
 		if slices.Contains(codecs, bundle.CodecGPU) {
 			findGPUUnits(ctx, source, files)

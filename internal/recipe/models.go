@@ -28,7 +28,7 @@ const (
 
 // modelSearch reads each object at most once. It is not safe for concurrent use.
 type modelSearch struct {
-	source  object.Source
+	splitter
 	models  map[object.Digest]*weights.Model
 	readers []object.Reader
 }
@@ -61,8 +61,8 @@ func canBeModel(entry *manifest.Entry) bool {
 
 // selectModelBases gives each model the base whose numbers are nearest, whatever its name and precision, and sets
 // its modelPieces. That base can be a wider model of the same update.
-func selectModelBases(ctx context.Context, source object.Source, files []*file, bases []*manifest.Manifest) {
-	search := &modelSearch{source: source, models: map[object.Digest]*weights.Model{}}
+func selectModelBases(ctx context.Context, source object.Source, files []*file, bases []*manifest.Manifest, chunks map[object.Digest]*chunkList) {
+	search := &modelSearch{splitter: splitter{source: source, chunks: chunks}, models: map[object.Digest]*weights.Model{}}
 	defer func() {
 		for _, reader := range search.readers {
 			_ = reader.Close() // It was only read.
@@ -122,6 +122,8 @@ func listModelCandidates(size int64, objects sizeIndex) (candidates []object.Inf
 // selectBase keeps the base of current unless one of candidates is clearly better.
 func (s *modelSearch) selectBase(ctx context.Context, current *file, candidates []object.Info) {
 	var requiredGain float64
+	var best object.Info
+	var bestPair weights.Pair
 	for _, candidate := range slices.Insert(candidates, 0, current.base) {
 		base := s.readModel(ctx, candidate)
 		if base == nil {
@@ -129,11 +131,52 @@ func (s *modelSearch) selectBase(ctx context.Context, current *file, candidates 
 		}
 		pair := weights.MatchModels(base, s.models[current.Digest])
 		if gain := pair.EstimateGain(); gain > requiredGain {
-			requiredGain = gain + minModelGain
-			current.base, current.isBaseWeak, current.regions = candidate, false, nil
-			current.modelPieces = splitModel(current, pair)
+			requiredGain, best, bestPair = gain+minModelGain, candidate, pair
 		}
 	}
+	if best.Size == 0 {
+		return
+	}
+
+	if current.modelPieces = s.splitUnchangedModel(ctx, current, best, bestPair); current.modelPieces == nil {
+		current.base, current.isBaseWeak, current.regions = best, false, nil
+		current.modelPieces = splitModel(current, bestPair)
+	}
+}
+
+// splitUnchangedModel returns the pieces that chunks give, or nil unless they find much that pair, whose base is
+// pairBase, would send again: the rows of resized tensors, and the tensors of other files.
+func (s splitter) splitUnchangedModel(ctx context.Context, current *file, pairBase object.Info, pair weights.Pair) (pieces []piece) {
+	// Pieces that ignore the tensors' bounds cost at most this fraction of the changed bytes.
+	const lossDivisor = 8
+	if current.base.Size == 0 || !current.hasOtherBases() && pair.IsComplete() {
+		return nil
+	}
+
+	regions, bases := current.regions, s.chunks
+	if !current.hasOtherBases() {
+		base, target, err := s.loadChunks(ctx, current)
+		if err != nil {
+			return nil
+		}
+		regions, bases = []region{{current.base, target.chunks}}, map[object.Digest]*chunkList{current.base.Digest: base}
+	}
+
+	var missedSize, changedSize int64
+	for _, part := range regions {
+		for _, aligned := range bases[part.base.Digest].alignChunks(part.chunks) {
+			if !aligned.isEqual {
+				changedSize += aligned.Length
+			} else if part.base != pairBase || !pair.HasCounterpart(aligned.Offset) {
+				missedSize += aligned.Length
+			}
+		}
+		pieces = append(pieces, splitRegion(current, part, bases[part.base.Digest])...)
+	}
+	if missedSize <= changedSize/lossDivisor {
+		return nil
+	}
+	return pieces
 }
 
 func splitModel(current *file, pair weights.Pair) (pieces []piece) {

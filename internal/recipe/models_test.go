@@ -2,13 +2,13 @@ package recipe_test
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/wisp-registry/wisp/internal/object"
 )
 
 const modelWeightCount = 200_000
@@ -28,11 +28,7 @@ func TestModelFindsItsBaseByItsNumbers(t *testing.T) {
 	old, oldNarrow := generateModel(1, 0)
 	tuned, tunedNarrow := generateModel(1, 0.0002)
 	unrelated, _ := generateModel(2, 0)
-	measureUpdate := func(target, base fileContents) int {
-		registry := &object.MemoryStore{}
-		return measureDownload(t, buildRecipe(t, registry, target.storeImage(t, registry), base.storeImage(t, registry)), registry)
-	}
-	tuningCost := measureUpdate(fileContents{"model": tuned}, fileContents{"model": old})
+	tuningCost := measureUpdate(t, fileContents{"model": tuned}, fileContents{"model": old})
 	require.Less(t, tuningCost, modelWeightCount*21/8)
 
 	const allowance = 1000
@@ -45,6 +41,33 @@ func TestModelFindsItsBaseByItsNumbers(t *testing.T) {
 		"two precisions":      {fileContents{"a.bin": tuned, "b.bin": tunedNarrow}, fileContents{"a.bin": old, "b.bin": oldNarrow}, tuningCost},
 		"rounded copy is new": {fileContents{"a.bin": old, "b.bin": oldNarrow}, fileContents{"a.bin": old}, 0},
 	} {
-		require.Less(t, measureUpdate(testCase.target, testCase.base), testCase.expected+allowance, name)
+		require.Less(t, measureUpdate(t, testCase.target, testCase.base), testCase.expected+allowance, name)
+	}
+}
+
+// buildNpy returns a NumPy file with rows of four float32 numbers.
+func buildNpy(parts ...[]byte) []byte {
+	numbers := slices.Concat(parts...)
+	header := fmt.Sprintf("{'descr': '<f4', 'fortran_order': False, 'shape': (%d, 4), }", len(numbers)/16)
+	return append(fmt.Appendf(nil, "\x93NUMPY\x01\x00\x76\x00%-117s\n", header), numbers...)
+}
+
+func TestUnchangedNumbersAreNotSent(t *testing.T) {
+	t.Parallel()
+	first, _ := generateModel(1, 0)
+	second, _ := generateModel(2, 0)
+	const rowSize, smallSize = 16, 160_000
+	row := second[:rowSize]
+	for name, images := range map[string][2]fileContents{
+		"appended row":  {{"a.npy": buildNpy(first, row)}, {"a.npy": buildNpy(first)}},
+		"small file":    {{"a.npy": buildNpy(first[:smallSize], row)}, {"a.npy": buildNpy(first[:smallSize])}},
+		"inserted row":  {{"a.npy": buildNpy(first, row, second)}, {"a.npy": buildNpy(first, second)}},
+		"removed rows":  {{"a.npy": buildNpy(first, second[smallSize:])}, {"a.npy": buildNpy(first, second)}},
+		"joined shards": {{"model.npy": buildNpy(first, second)}, {"model-1.npy": buildNpy(first), "model-2.npy": buildNpy(second)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			require.Less(t, measureUpdate(t, images[0], images[1]), 20_000)
+		})
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
-	"github.com/wisp-registry/wisp/internal/delta/container"
 	"github.com/wisp-registry/wisp/internal/delta/lz"
 	"github.com/wisp-registry/wisp/internal/delta/parallel"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -117,7 +116,10 @@ func (s splitter) splitFile(ctx context.Context, current *file) (pieces []piece,
 	}
 	defer bundle.RecoverPanic(&err)
 	if current.gpuUnits != nil {
-		return s.splitGPUUpdate(current), nil
+		if pieces = s.splitGPUUpdate(current); s.canExpand && len(current.gpuUnits) > 0 && max(current.Size, current.base.Size) <= maxIndexedSize {
+			pieces = s.expandFinalSections(ctx, current, pieces)
+		}
+		return pieces, nil
 	}
 	size := max(current.Size, current.base.Size)
 	var signature []byte
@@ -134,16 +136,22 @@ func (s splitter) splitFile(ctx context.Context, current *file) (pieces []piece,
 	if hasOtherBases && !isExecutable && !isArchive {
 		return s.splitRegions(current), nil
 	}
+	canExpand, isChunked := s.canExpand && size <= maxIndexedSize, false
 	if isExecutable && s.canSplitExecutable(current) && (size > maxWholeSize || len(current.listOtherBases()) > 0) {
 		pieces = splitExecutable(current, bundle.Extent{Length: current.Size})
 	} else if size <= maxWholeSize || isExecutable && size <= bundle.MaxBaseSize {
-		pieces = []piece{{Item: bundle.NewItem(current.Object(), current.base), workSize: current.estimateWorkSize()}}
+		pieces = []piece{{Item: bundle.NewItem(current.Object(), current.base), workSize: s.measureWholeWork(ctx, current)}}
 	} else if pieces, err = s.splitByChunks(ctx, current); err != nil {
 		return nil, err
+	} else {
+		isChunked = true
 	}
 	// In a mostly unchanged archive, chunks align the changed members better than container.Split does.
-	if s.canExpand && (isArchive || isExecutable && (size > maxWholeSize || hasOtherBases)) && size <= maxIndexedSize && measureWork(pieces) > size/2 {
+	if canExpand && (isArchive || isExecutable && (size > maxWholeSize || hasOtherBases)) && measureWork(pieces) > size/2 {
 		return s.splitContainer(ctx, current, isExecutable, pieces), nil
+	}
+	if canExpand && isChunked {
+		pieces = s.expandCutStreams(ctx, current, pieces)
 	}
 	return pieces, nil
 }
@@ -187,14 +195,18 @@ func readBothSides[Result any](current *file, read func(object.Digest) (Result, 
 	return base, target, err
 }
 
-func (s splitter) splitByChunks(ctx context.Context, current *file) (pieces []piece, err error) {
-	base, target := s.chunks[current.base.Digest], s.chunks[current.Digest]
-	if base == nil || target == nil {
-		meanSize := selectMeanChunkSize(max(current.Size, current.base.Size))
-		base, target, err = readBothSides(current, func(digest object.Digest) (*chunkList, error) { return readChunks(ctx, s.source, digest, meanSize) })
-		if err != nil {
-			return nil, err
-		}
+func (s splitter) loadChunks(ctx context.Context, current *file) (base, target *chunkList, err error) {
+	if base, target = s.chunks[current.base.Digest], s.chunks[current.Digest]; base != nil && target != nil {
+		return base, target, nil
+	}
+	meanSize := selectMeanChunkSize(max(current.Size, current.base.Size))
+	return readBothSides(current, func(digest object.Digest) (*chunkList, error) { return readChunks(ctx, s.source, digest, meanSize) })
+}
+
+func (s splitter) splitByChunks(ctx context.Context, current *file) ([]piece, error) {
+	base, target, err := s.loadChunks(ctx, current)
+	if err != nil {
+		return nil, err
 	}
 	return splitRegion(current, region{current.base, target.chunks}, base), nil
 }
@@ -214,41 +226,4 @@ func splitRegion(current *file, part region, base *chunkList) []piece {
 	aligned := base.alignChunks(part.chunks)
 	markRepeats(part.chunks, aligned)
 	return listAlignedPieces(current.Object(), part.base, aligned)
-}
-
-// splitContainer returns pieces whose expanded forms fit a decoder, or plain if current has no deflate streams.
-func (s splitter) splitContainer(ctx context.Context, current *file, isExecutable bool, plain []piece) (pieces []piece) {
-	base, target, err := readBothSides(current, func(digest object.Digest) (*container.Index, error) {
-		return bundle.LoadContainerIndex(ctx, s.source, digest)
-	})
-	if err != nil || !target.HasStreams() {
-		return plain
-	}
-	// The small streams of an executable are probably unchanged if they expand by as much as before. Tiny ones
-	// stay compressed in any case.
-	growth := target.ExpandedSize() - current.Size
-	isUnchanged := growth == base.ExpandedSize()-current.base.Size
-	if plain[0].Kind == bundle.KindExecutable && growth < current.Size/16 && (isUnchanged || growth < minExpandedGrowth || len(plain[0].otherBases) > 0) {
-		return plain
-	}
-
-	size, expandedSize := max(current.Size, current.base.Size), max(target.ExpandedSize(), base.ExpandedSize())
-	isIndivisible := isExecutable || target.MaxFrameSize() > maxWholeSize
-	if max(size, expandedSize) <= maxWholeArchiveSize || isIndivisible && expandedSize <= bundle.MaxExpandedSize && size+expandedSize <= bundle.DecoderMemory {
-		return []piece{{Item: bundle.NewItem(current.Object(), current.base), workSize: target.ExpandedSize()}}
-	}
-	// A few small streams, such as embedded icons, do not justify the loss of whole-file prediction, and nor does a
-	// frame that stays compressed.
-	if growth < current.Size/16 || target.MaxFrameSize() > bundle.MaxExpandedSize {
-		return plain
-	}
-	for _, part := range container.Split(base, target, maxWholeSize, maxWholeArchiveSize) {
-		item := bundle.NewItem(current.Object(), object.Info{})
-		item.Kind, item.Target.Offset, item.Target.Length = bundle.KindContainerPiece, part.TargetOffset, part.TargetLength
-		if part.BaseLength > 0 {
-			item.Base = bundle.Base{Digest: current.base.Digest, Extents: []bundle.Extent{{Offset: part.BaseOffset, Length: part.BaseLength}}}
-		}
-		pieces = append(pieces, piece{Item: item, workSize: part.ExpandedSize})
-	}
-	return pieces
 }

@@ -1,6 +1,7 @@
 package container
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -48,6 +49,51 @@ func (i *Index) MaxFrameSize() int64 { return i.maxFrameSize }
 
 // HasStreams reports whether the file contains a stream.
 func (i *Index) HasStreams() bool { return i.hasStreams }
+
+// MeasureExpandedSize returns the size of content with its outermost streams expanded, including one that a PNG file divides.
+func MeasureExpandedSize(ctx context.Context, content []byte) (int64, error) {
+	index, err := BuildIndex(ctx, bytes.NewReader(JoinStreams(content)), int64(len(content)))
+	if err != nil {
+		return 0, err
+	}
+	return index.ExpandedSize(), nil
+}
+
+// GetRange returns the offsets in the file between which i has split points.
+func (i *Index) GetRange() (start, end int64) {
+	return i.points[0].offset, i.points[len(i.points)-1].offset
+}
+
+// ListStreams returns an argument for Split for each stream with split points, in order. It extends to the points
+// before and after the stream, so two may overlap.
+func (i *Index) ListStreams() (streams []*Index) {
+	getStreamStart := func(index int) int64 { return i.points[index].offset - i.points[index].lookback }
+	first := 0
+	for index := 1; index < len(i.points)-1; index++ {
+		if getStreamStart(index) != getStreamStart(index-1) {
+			first = index - 1
+		}
+		if i.points[index].lookback > 0 && getStreamStart(index) != getStreamStart(index+1) {
+			streams = append(streams, newPartialIndex(i.points[first:index+2]))
+		}
+	}
+	return streams
+}
+
+// SelectSuffix returns the argument for Split that covers the file from offset, which must be before its end and outside of streams.
+func (i *Index) SelectSuffix(offset int64) *Index {
+	next := slices.IndexFunc(i.points, func(point splitPoint) bool { return point.offset > offset })
+	first := splitPoint{offset: offset, expandedOffset: i.points[next-1].expandedOffset + offset - i.points[next-1].offset}
+	return newPartialIndex(append([]splitPoint{first}, i.points[next:]...))
+}
+
+func newPartialIndex(points []splitPoint) *Index {
+	partial := &Index{points: slices.Clone(points)}
+	for index := range points {
+		partial.points[index].expandedOffset -= points[0].expandedOffset
+	}
+	return partial
+}
 
 // findLookback returns the lookback of the split point at offset, or zero. i may be nil.
 func (i *Index) findLookback(offset int64) int64 {

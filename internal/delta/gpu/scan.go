@@ -38,13 +38,7 @@ type Library struct {
 
 // HasFatbinSection reports, from a few small reads, whether a file is an ELF file or a static library with fatbins.
 func HasFatbinSection(file io.ReaderAt, size int64) bool {
-	const maxSampleSize = 1 << 20
-	readRange := func(offset, length uint64) []byte {
-		data := make([]byte, min(length, maxSampleSize))
-		count, _ := io.NewSectionReader(file, 0, size).ReadAt(data, int64(min(offset, uint64(size))))
-		return data[:count]
-	}
-
+	readRange := newRangeReader(file, size)
 	var sample []byte
 	switch header := readRange(0, elfHeaderSize); {
 	case bytes.HasPrefix(header, []byte("!<arch>\n")):
@@ -56,6 +50,37 @@ func HasFatbinSection(file io.ReaderAt, size int64) bool {
 		}
 	}
 	return bytes.Contains(sample, []byte("nv_fatbin")) || bytes.Contains(sample, []byte("nv_relfatbin")) || bytes.Contains(sample, []byte(fatbinSignature))
+}
+
+const maxSampleSize = 1 << 20
+
+// newRangeReader returns a function that reads what file has of a range, up to maxSampleSize bytes.
+func newRangeReader(file io.ReaderAt, size int64) func(offset, length uint64) []byte {
+	return func(offset, length uint64) []byte {
+		data := make([]byte, min(length, maxSampleSize))
+		count, _ := io.NewSectionReader(file, 0, size).ReadAt(data, int64(min(offset, uint64(size))))
+		return data[:count]
+	}
+}
+
+// FindCompressedSections returns the lowest offset and the total size of the compressed sections of a 64-bit ELF file.
+func FindCompressedSections(file io.ReaderAt, size int64) (start, totalSize int64) {
+	const sectionFlagsField = 8
+	readRange := newRangeReader(file, size)
+	header := readRange(0, elfHeaderSize)
+	if !isCubin(header) || elf.Class(header[elf.EI_CLASS]) != elf.ELFCLASS64 {
+		return 0, 0
+	}
+
+	start = size
+	tableOffset, sectionCount, _ := parseELFHeader(header)
+	for table := readRange(tableOffset, uint64(sectionCount)*sectionHeaderSize); len(table) >= sectionHeaderSize; table = table[sectionHeaderSize:] {
+		offset, length := littleEndian.Uint64(table[sectionOffsetField:]), littleEndian.Uint64(table[sectionSizeField:])
+		if littleEndian.Uint64(table[sectionFlagsField:])&uint64(elf.SHF_COMPRESSED) != 0 && offset < uint64(size) && length <= uint64(size)-offset {
+			start, totalSize = min(start, int64(offset)), totalSize+int64(length)
+		}
+	}
+	return start, totalSize
 }
 
 // scanner reads a file in ascending order.

@@ -3,6 +3,7 @@ package weights
 import (
 	"io"
 	"slices"
+	"sort"
 )
 
 // Model is a file of weights. A read error only makes the results for it worse.
@@ -44,6 +45,8 @@ type Pair struct {
 	base, target *Model
 	// links covers the target in order. It is empty if no tensor has a counterpart.
 	links []link
+	// matched has the tensors of the target that have a counterpart, in order.
+	matched []Range
 }
 
 // MatchModels finds the counterpart of each tensor.
@@ -64,13 +67,22 @@ func MatchModels(base, target *Model) Pair {
 		counterpart := base.tensors[baseIndex]
 		header := Range{max(counterpart.Start-(tensor.Start-position), 0), counterpart.Start}
 		pair.links = append(pair.links, link{Range{position, tensor.Start}, header}, link{Range{tensor.Start, tensor.End}, Range{counterpart.Start, counterpart.End}})
-		position = tensor.End
+		position, pair.matched = tensor.End, append(pair.matched, Range{tensor.Start, tensor.End})
 	}
 
 	if len(pair.links) > 0 {
 		pair.links = append(pair.links, link{Range{position, target.size}, Range{base.tensors[len(base.tensors)-1].End, base.size}})
 	}
 	return pair
+}
+
+// IsComplete reports whether the target has tensors, and each has a counterpart.
+func (p Pair) IsComplete() bool { return len(p.matched) > 0 && len(p.matched) == len(p.target.tensors) }
+
+// HasCounterpart reports whether the target has a tensor with a counterpart at offset.
+func (p Pair) HasCounterpart(offset int64) bool {
+	index := sort.Search(len(p.matched), func(index int) bool { return p.matched[index].End > offset })
+	return index < len(p.matched) && p.matched[index].Start <= offset
 }
 
 // findCounterpart returns one of the indexes of base tensors, or -1. An equal name is enough unless the numbers are unrelated.

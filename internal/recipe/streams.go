@@ -1,0 +1,207 @@
+package recipe
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/delta/container"
+	"github.com/wisp-registry/wisp/internal/delta/gpu"
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+// This file selects the pieces of files with compressed streams.
+
+const (
+	// minCutSize is the number of changed bytes from which a stream that a window cannot expand gets its own pieces.
+	minCutSize = 32 << 10
+	// bundleExpansionFactor is the ratio at which a full bundle is still within bundle.MaxExpandedSize.
+	bundleExpansionFactor = bundle.MaxExpandedSize/maxBundleCapacity - 1
+)
+
+// measuredTypes are compressed formats that, unlike archiveTypes, usually expand little.
+var measuredTypes = []string{".png", ".npz"}
+
+func (s splitter) loadIndexes(ctx context.Context, current *file) (base, target *container.Index, err error) {
+	return readBothSides(current, func(digest object.Digest) (*container.Index, error) {
+		return bundle.LoadContainerIndex(ctx, s.source, digest)
+	})
+}
+
+// measureWholeWork returns the workSize of current as one item. The items of a bundle share one budget for expansion.
+func (s splitter) measureWholeWork(ctx context.Context, current *file) int64 {
+	if !s.canExpand || !slices.Contains(archiveTypes, current.fileType) && !slices.Contains(measuredTypes, current.fileType) {
+		return current.estimateWorkSize()
+	}
+	// An unreadable file fails the encoding of its bundle.
+	content, _ := object.ReadAll(ctx, s.source, current.Digest, current.Size)
+	expandedSize, _ := container.MeasureExpandedSize(ctx, content)
+	return max(current.estimateWorkSize(), expandedSize/bundleExpansionFactor)
+}
+
+// splitContainer returns pieces whose expanded forms fit a decoder, or plain if current has no deflate streams.
+func (s splitter) splitContainer(ctx context.Context, current *file, isExecutable bool, plain []piece) (pieces []piece) {
+	base, target, err := s.loadIndexes(ctx, current)
+	if err != nil || !target.HasStreams() {
+		return plain
+	}
+	// The small streams of an executable are probably unchanged if they expand by as much as before. Tiny ones
+	// stay compressed in any case.
+	growth := target.ExpandedSize() - current.Size
+	isUnchanged := growth == base.ExpandedSize()-current.base.Size
+	if plain[0].Kind == bundle.KindExecutable && growth < current.Size/16 && (isUnchanged || growth < minExpandedGrowth || len(plain[0].otherBases) > 0) {
+		return plain
+	}
+
+	size, expandedSize := max(current.Size, current.base.Size), max(target.ExpandedSize(), base.ExpandedSize())
+	isIndivisible := isExecutable || target.MaxFrameSize() > maxWholeSize
+	if max(size, expandedSize) <= maxWholeArchiveSize || isIndivisible && expandedSize <= bundle.MaxExpandedSize && size+expandedSize <= bundle.DecoderMemory {
+		return []piece{{Item: bundle.NewItem(current.Object(), current.base), workSize: target.ExpandedSize()}}
+	}
+	// A few small streams, such as embedded icons, do not justify the loss of whole-file prediction, and nor does a
+	// frame that stays compressed.
+	if growth < current.Size/16 || target.MaxFrameSize() > bundle.MaxExpandedSize {
+		return plain
+	}
+	if pieces = listContainerPieces(current, base, target); s.isReordered(ctx, current, pieces) {
+		return plain
+	}
+	return pieces
+}
+
+func listContainerPieces(current *file, base, target *container.Index) (pieces []piece) {
+	// zlib's fastest levels cannot be reproduced from the middle of a stream, so a range that fits is not divided.
+	targetLimit := int64(maxWholeSize)
+	if max(base.ExpandedSize(), target.ExpandedSize()) <= maxWholeArchiveSize {
+		targetLimit = maxWholeArchiveSize
+	}
+	for _, part := range container.Split(base, target, targetLimit, maxWholeArchiveSize) {
+		item := bundle.NewItem(current.Object(), object.Info{})
+		item.Kind, item.Target.Offset, item.Target.Length = bundle.KindContainerPiece, part.TargetOffset, part.TargetLength
+		if part.BaseLength > 0 {
+			item.Base = bundle.Base{Digest: current.base.Digest, Extents: []bundle.Extent{{Offset: part.BaseOffset, Length: part.BaseLength}}}
+		}
+		pieces = append(pieces, piece{Item: item, workSize: part.ExpandedSize})
+	}
+	return pieces
+}
+
+// isReordered reports whether more of current has moved out of the base ranges of pieces than has changed.
+func (s splitter) isReordered(ctx context.Context, current *file, pieces []piece) bool {
+	meanSize := int(max(minExcerptChunkSize, max(current.Size, current.base.Size)/maxChunkCount))
+	base, target, err := readBothSides(current, func(digest object.Digest) (*chunkList, error) { return readChunks(ctx, s.source, digest, meanSize) })
+	if err != nil {
+		return false
+	}
+
+	_, byAnchor := base.getIndexes()
+	var movedCount, changedCount int
+	for _, sample := range target.chunks {
+		for sample.End() > pieces[0].getExtent().End() {
+			pieces = pieces[1:]
+		}
+		if index, found := byAnchor[sample.anchor]; !found {
+			changedCount++
+		} else if index != ambiguousAnchor && !slices.ContainsFunc(pieces[0].Base.Extents, func(extent bundle.Extent) bool {
+			return intersectExtents(extent, base.chunks[index].Extent).Length > 0
+		}) {
+			movedCount++
+		}
+	}
+	return movedCount > changedCount
+}
+
+// expandCutStreams replaces the parts of plain, a result of splitByChunks, that have only some of a changed stream.
+func (s splitter) expandCutStreams(ctx context.Context, current *file, plain []piece) []piece {
+	if measureWork(plain) < minCutSize {
+		return plain
+	}
+	base, target, err := s.loadIndexes(ctx, current)
+	if err != nil {
+		return plain
+	}
+
+	pieces, baseStreams := plain, base.ListStreams()
+	for _, stream := range target.ListStreams() {
+		start, end := stream.GetRange()
+		parts := clipPieces(plain, start, end)
+		if len(parts) < 2 || measureWork(parts[1:]) < minCutSize || len(parts[0].Base.Extents) == 0 || len(baseStreams) == 0 {
+			continue
+		}
+
+		first := plain[slices.IndexFunc(plain, func(p piece) bool { return p.getExtent().End() > start })]
+		measureDistance := func(candidate *container.Index) int64 {
+			actualStart, _ := candidate.GetRange()
+			expectedStart := start + first.Base.Extents[0].Offset - first.Target.Offset
+			return max(actualStart-expectedStart, expectedStart-actualStart)
+		}
+		nearest := slices.MinFunc(baseStreams, func(left, right *container.Index) int {
+			return cmp.Compare(measureDistance(left), measureDistance(right))
+		})
+		pieces = replacePieces(pieces, listContainerPieces(current, nearest, stream))
+	}
+	return pieces
+}
+
+// expandFinalSections replaces the end of plain, a result of splitGPUUpdate, if it has compressed sections.
+// Linkers put debug sections after all that is loaded.
+func (s splitter) expandFinalSections(ctx context.Context, current *file, plain []piece) []piece {
+	base, target, err := readBothSides(current, func(digest object.Digest) (*container.Index, error) {
+		reader, err := s.source.OpenObject(ctx, digest)
+		if err != nil {
+			return nil, err
+		}
+		defer reader.Close()
+		start, size := gpu.FindCompressedSections(reader, reader.Size())
+		if size < minCutSize {
+			return nil, nil
+		}
+		index, err := bundle.LoadContainerIndex(ctx, s.source, digest)
+		if err != nil {
+			return nil, err
+		}
+		return index.SelectSuffix(start), nil
+	})
+	if err != nil || base == nil || target == nil {
+		return plain
+	}
+
+	lastUnit := current.gpuUnits[len(current.gpuUnits)-1]
+	if start, _ := target.GetRange(); start < lastUnit.Offset+lastUnit.Length {
+		return plain
+	}
+	return replacePieces(plain, listContainerPieces(current, base, target))
+}
+
+func (p piece) getExtent() bundle.Extent {
+	return bundle.Extent{Offset: p.Target.Offset, Length: p.Target.Length}
+}
+
+// intersectExtents returns an extent whose length is not positive if left and right are disjoint.
+func intersectExtents(left, right bundle.Extent) bundle.Extent {
+	start := max(left.Offset, right.Offset)
+	return bundle.Extent{Offset: start, Length: min(left.End(), right.End()) - start}
+}
+
+// clipPieces returns the parts of the pieces of one file that are between the offsets start and end.
+func clipPieces(pieces []piece, start, end int64) (clipped []piece) {
+	for _, part := range pieces {
+		extent := intersectExtents(part.getExtent(), bundle.Extent{Offset: start, Length: end - start})
+		if extent.Length <= 0 {
+			continue
+		}
+		if part.Kind == bundle.KindCopied {
+			part.Base.Extents = []bundle.Extent{{Offset: part.Base.Extents[0].Offset + extent.Offset - part.Target.Offset, Length: extent.Length}}
+		}
+		part.Target.Offset, part.Target.Length, part.workSize = extent.Offset, extent.Length, part.workSize*extent.Length/part.Target.Length
+		clipped = append(clipped, part)
+	}
+	return clipped
+}
+
+// replacePieces puts replacement, which is contiguous, in place of the same range of pieces.
+func replacePieces(pieces, replacement []piece) []piece {
+	start, end := replacement[0].Target.Offset, replacement[len(replacement)-1].getExtent().End()
+	return slices.Concat(clipPieces(pieces, 0, start), replacement, clipPieces(pieces, end, pieces[len(pieces)-1].getExtent().End()))
+}

@@ -1,0 +1,77 @@
+package recipe_test
+
+import (
+	"archive/zip"
+	"compress/zlib"
+	"debug/elf"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/delta/archivetest"
+	"github.com/wisp-registry/wisp/internal/delta/gpu/gputest"
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+func planUpdate(t *testing.T, target, base fileContents) []bundle.Spec {
+	registry := &object.MemoryStore{}
+	return buildRecipe(t, registry, target.storeImage(t, registry), base.storeImage(t, registry)).Bundles
+}
+
+func measureUpdate(t *testing.T, target, base fileContents) int {
+	registry := &object.MemoryStore{}
+	return measureDownload(t, buildRecipe(t, registry, target.storeImage(t, registry), base.storeImage(t, registry)), registry)
+}
+
+func TestReorderedMembersOfLargeArchiveAreNotSent(t *testing.T) {
+	t.Parallel()
+	var members [][]byte
+	for seed := range byte(24) {
+		members = append(members, append(archivetest.GenerateNoise(seed, 100_000), make([]byte, 4<<20)...))
+	}
+	base := archivetest.BuildZip(t, zip.Deflate, members...)
+	slices.Reverse(members)
+	require.Less(t, measureUpdate(t, fileContents{"a.zip": archivetest.BuildZip(t, zip.Deflate, members...)}, fileContents{"a.zip": base}), 10_000)
+}
+
+func TestChangedStreamInLargeFileIsExpanded(t *testing.T) {
+	t.Parallel()
+	text, noise := archivetest.GenerateText(1, 4<<20), archivetest.GenerateNoise(1, 33<<20)
+	buildFile := func(plain []byte) fileContents {
+		return fileContents{"firmware": slices.Concat(noise[1<<20:], archivetest.BuildGzip(t, plain), noise[:1<<20])}
+	}
+	require.Less(t, measureUpdate(t, buildFile(editContent(text)), buildFile(text)), 10_000)
+}
+
+func TestCompressedSectionsAfterGPUCodeAreExpanded(t *testing.T) {
+	t.Parallel()
+	text := archivetest.GenerateText(1, 1<<20)
+	buildFile := func(version int, names []byte) fileContents {
+		file := gputest.BuildELF(
+			gputest.Section{Name: ".nv_fatbin", Data: gputest.GenerateFatbins(2000, version)},
+			gputest.Section{Name: ".debug_str", Data: archivetest.Compress(t, zlib.NewWriterLevel, 6, names)})
+		const sectionHeaderSize, flagsOffset = 64, 8 // The file ends with the headers of .debug_str and .shstrtab.
+		binary.LittleEndian.PutUint64(file[len(file)-2*sectionHeaderSize+flagsOffset:], uint64(elf.SHF_COMPRESSED))
+		return fileContents{"libkernels.so": file}
+	}
+	kernelCost := measureUpdate(t, buildFile(1, text), buildFile(0, text))
+	require.Less(t, measureUpdate(t, buildFile(1, editContent(text)), buildFile(0, text)), kernelCost+2000)
+}
+
+func TestBundleOfWellCompressedFilesFitsTheExpansionBudget(t *testing.T) {
+	t.Parallel()
+	const plainSize = 16 << 20
+	shared, base, target := archivetest.BuildGzip(t, make([]byte, plainSize)), fileContents{}, fileContents{}
+	for index := range 12 {
+		name := fmt.Sprint("map-", index, ".gz")
+		base[name] = slices.Concat(shared, archivetest.BuildGzip(t, []byte(name)))
+		target[name] = slices.Concat(shared, archivetest.BuildGzip(t, []byte("edited "+name)))
+	}
+	for _, spec := range planUpdate(t, target, base) {
+		require.Less(t, len(spec.Items)*plainSize, bundle.MaxExpandedSize)
+	}
+}
