@@ -1,6 +1,8 @@
 package agent_test
 
 import (
+	"os"
+	"path/filepath"
 	"strconv"
 	"testing"
 
@@ -8,6 +10,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/immutable"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 // extendedBuild appends to one file of firstBuild and adds another.
@@ -58,5 +61,24 @@ func TestUpdateRestoresReusedFileThatWasDeleted(t *testing.T) {
 			s.requireImage(followedTag, s.pushImage(followedTag, secondBuild), secondBuild, robots...)
 			s.requireUplinkBytes(uplinkBytes)
 		})
+	}
+}
+
+func TestEachBuildIsADeltaAgainstThePreviousOne(t *testing.T) {
+	s := startSite(t)
+	const buildCount, editSize = 8, 256 << 10
+	r, directory, content := s.startAgents(1)[0], t.TempDir(), testenv.GenerateContent("map", buildCount*editSize)
+	for build := range buildCount {
+		copy(content[build*editSize:], testenv.GenerateContent(build, editSize))
+		// The setting alternates, so the build before the previous one has more equal files.
+		for name, data := range map[string][]byte{"map": content, "setting": {byte(build % 2)}} {
+			require.NoError(t, os.WriteFile(filepath.Join(directory, name), data, 0o644))
+		}
+		digest := s.pushSource("rootfs:"+directory, followedTag)
+		require.Equal(t, digest, r.pullImage(followedTag).Digest)
+		if build == 0 {
+			s.uplinkBytes.Store(0)
+		}
+		s.requireUplinkBytes(editSize)
 	}
 }

@@ -26,6 +26,8 @@ type Comparison struct {
 	missingContent, missingPaths big.Int
 	// otherPaths is the digest of the base's file paths that the target lacks, or zero if there are none.
 	otherPaths object.Digest
+	// versions has, by index, the content at the path of each large target file, if it differs and has a similar size.
+	versions map[int]object.Digest
 }
 
 // Compare returns the input of SelectBases for one base.
@@ -58,7 +60,7 @@ func CompareChunks(target, base *manifest.Chunked) *Comparison {
 }
 
 func newComparison(targetConfig, baseConfig []byte) *Comparison {
-	return &Comparison{isOtherPlatform: readArchitecture(targetConfig) != readArchitecture(baseConfig)}
+	return &Comparison{isOtherPlatform: readArchitecture(targetConfig) != readArchitecture(baseConfig), versions: map[int]object.Digest{}}
 }
 
 // compareEntries returns the indexes of the target entries for each content that differs from that at its path in base.
@@ -75,6 +77,8 @@ func (c *Comparison) compareEntries(target, base []manifest.Run) map[object.Dige
 				changed[entry.Digest] = append(changed[entry.Digest], run.Start+index)
 				if previous == nil || !previous.HasObject() {
 					c.missingPaths.SetBit(&c.missingPaths, run.Start+index, 1)
+				} else if canBeVersions(entry, previous) {
+					c.versions[run.Start+index] = previous.Digest
 				}
 			}
 		}
@@ -136,14 +140,15 @@ func (c *Comparison) markMissingContent(indexes []int) {
 	}
 }
 
-// MeasureSize returns the bytes that the bit sets of c occupy.
+// MeasureSize returns about the bytes that c occupies.
 func (c *Comparison) MeasureSize() int {
-	return (c.missingContent.BitLen() + c.missingPaths.BitLen()) / 8
+	const versionSize = 64
+	return (c.missingContent.BitLen()+c.missingPaths.BitLen())/8 + versionSize*len(c.versions)
 }
 
 // SelectBases returns the indexes of the bases that affect a recipe: the most similar one, each that adds a
-// content of the target, and a few that may have a file similar to one at a new path. Build gives the same
-// result for these bases as for all, so sites with different histories can share a recipe.
+// content of the target, and a few that may have a file similar to one at a new path. Sites with different
+// histories can therefore share a recipe. Of equally similar bases, it takes the first.
 func SelectBases(comparisons []*Comparison) []int {
 	ranked := make([]int, len(comparisons))
 	for index := range ranked {

@@ -243,3 +243,18 @@ func TestSelectBasesIsIdempotent(t *testing.T) {
 		require.Equal(t, expected, recipe.SelectBases(selected))
 	})
 }
+
+func TestFileUsesItsBestEarlierVersion(t *testing.T) {
+	t.Parallel()
+	registry, original := &object.MemoryStore{}, archivetest.GenerateNoise(1, 200_000)
+	var images []*manifest.Manifest
+	for _, files := range []fileContents{
+		{"map": editContent(original), "speed": []byte("slow")},
+		{"map": []byte("stub"), "speed": []byte("fast")},
+		{"map": original, "speed": []byte("fast")},
+		{"map": archivetest.GenerateNoise(2, 200_000), "speed": []byte("slow")},
+	} {
+		images = append(images, files.storeImage(t, registry))
+	}
+	require.Less(t, measureDownload(t, buildRecipe(t, registry, images[0], images[1:]...), registry), 300)
+}

@@ -56,6 +56,7 @@ func selectFileBases(ctx context.Context, source object.Source, files []*file, t
 	if unmatched := matchPaths(files, bases); len(unmatched) > 0 {
 		matchNames(unmatched, entries)
 	}
+	selectBestVersions(ctx, source, files, bases)
 	set := &sketchSet{source: source, sketches: map[object.Digest]*sketch{}, budget: maxReadBudget}
 	set.reads.SetLimit(readConcurrency)
 	listRemoved := sync.OnceValue(func() sizeIndex { return listRemovedContents(target, entries) })

@@ -125,11 +125,11 @@ func (s *Service) newPlanJob(ctx context.Context, request protocol.PlanRequest) 
 	return job{Key: object.ComputeDigest(protocol.Marshal(request)), Request: &request}, err
 }
 
-// selectBases returns the result of recipe.SelectBases, followed by the bases that the registry does not hold.
+// selectBases returns the result of recipe.SelectNearestBases, followed by the bases that the registry does not hold.
 func (s *Service) selectBases(ctx context.Context, target object.Digest, bases []object.Digest) (selected []object.Digest, err error) {
 	var known, unknown []object.Digest
 	var comparisons []*recipe.Comparison
-	for _, base := range slices.SortedFunc(slices.Values(bases), object.Digest.Compare) {
+	for _, base := range s.config.Visibility.SortByDistance(target, bases) {
 		switch comparison, err := s.compareManifests(ctx, target, base); {
 		case errors.Is(err, object.ErrNotFound):
 			unknown = append(unknown, base)
@@ -139,7 +139,7 @@ func (s *Service) selectBases(ctx context.Context, target object.Digest, bases [
 			known, comparisons = append(known, base), append(comparisons, comparison)
 		}
 	}
-	for _, index := range recipe.SelectBases(comparisons) {
+	for _, index := range recipe.SelectNearestBases(comparisons) {
 		selected = append(selected, known[index])
 	}
 	return append(selected, unknown...), nil

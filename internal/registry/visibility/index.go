@@ -43,11 +43,13 @@ type Index struct {
 	mutex sync.RWMutex
 	// repositories is keyed by manifest. It only grows, because a repository's tokens could read whatever it once had.
 	repositories map[object.Digest][]string
+	// firstVersions has the earliest version of each manifest.
+	firstVersions map[object.Digest]metadata.Version
 }
 
 // NewIndex returns an Index that stays current until store closes.
 func NewIndex(ctx context.Context, store *metadata.Store, packs *packstore.Store) (_ *Index, err error) {
-	x := &Index{metadata: store, packs: packs, repositories: map[object.Digest][]string{}}
+	x := &Index{metadata: store, packs: packs, repositories: map[object.Digest][]string{}, firstVersions: map[object.Digest]metadata.Version{}}
 	if x.versions, err = metadata.NewMirror(ctx, metadata.NewView[version](store.Versions())); err != nil {
 		return nil, err
 	}
@@ -64,10 +66,42 @@ func (x *Index) addVersion(record metadata.Record[version]) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	for _, root := range record.Value.manifests {
+		if first, found := x.firstVersions[root]; !found || record.Value.CompareCreation(first) < 0 {
+			x.firstVersions[root] = record.Value.Version
+		}
 		if !slices.Contains(x.repositories[root], record.Value.Repository) {
 			x.repositories[root] = append(x.repositories[root], record.Value.Repository)
 		}
 	}
+}
+
+// SortByDistance returns the manifests roots that were pushed before target, the latest first, then those that were
+// pushed after it, the earliest first, and then the unknown ones.
+func (x *Index) SortByDistance(target object.Digest, roots []object.Digest) []object.Digest {
+	sorted := slices.SortedFunc(slices.Values(roots), object.Digest.Compare)
+	if x == nil {
+		return sorted
+	}
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+
+	slices.SortStableFunc(sorted, func(left, right object.Digest) int {
+		return x.firstVersions[left].CompareCreation(x.firstVersions[right])
+	})
+	var earlier, later, unknown []object.Digest
+	targetVersion, isTargetKnown := x.firstVersions[target] // The mirror may lack the latest push.
+	for _, root := range sorted {
+		switch first, found := x.firstVersions[root]; {
+		case !found:
+			unknown = append(unknown, root)
+		case isTargetKnown && first.CompareCreation(targetVersion) > 0:
+			later = append(later, root)
+		default:
+			earlier = append(earlier, root)
+		}
+	}
+	slices.Reverse(earlier)
+	return slices.Concat(earlier, later, unknown)
 }
 
 // FindHiddenManifests returns, in order, those of roots that no repository of the caller of ctx has had. It returns
