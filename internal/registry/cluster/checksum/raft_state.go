@@ -47,8 +47,16 @@ func EncodeRaftChecksum(index uint64, members []membership.Member) []byte {
 		membersHash += xxhash.Sum64(fmt.Appendln(nil, member.ID, member.IsLearner, member.Name, member.PeerURLs))
 	}
 
-	encoded := binary.BigEndian.AppendUint64(encodeNumber(index), membersHash)
+	return appendHash(binary.BigEndian.AppendUint64(encodeNumber(index), membersHash))
+}
+
+func appendHash(encoded []byte) []byte {
 	return binary.BigEndian.AppendUint64(encoded, xxhash.Sum64(encoded))
+}
+
+// isHashedPair reports whether encoded is the result of appendHash for two numbers.
+func isHashedPair(encoded []byte) bool {
+	return len(encoded) == 24 && xxhash.Sum64(encoded[:16]) == binary.BigEndian.Uint64(encoded[16:])
 }
 
 // readRaftState also refuses the values at which etcd would panic when it starts.
@@ -99,7 +107,7 @@ func (s *RaftState) verifyChecksum(encoded []byte) error {
 	if encoded == nil {
 		return nil
 	}
-	if len(encoded) != 24 || xxhash.Sum64(encoded[:16]) != binary.BigEndian.Uint64(encoded[16:]) {
+	if !isHashedPair(encoded) {
 		return errors.New("the checksum of the Raft state is malformed")
 	}
 

@@ -33,6 +33,10 @@ type Reader func(bucket backend.Bucket, visit func(key, value []byte) error) err
 type Database struct {
 	RaftState
 	History *History
+	// CheckedRevision is the last revision with a stored checksum, or 0.
+	CheckedRevision int64
+	// ReplayIndex, unless 0, is a Raft index that precedes the entries of all later revisions.
+	ReplayIndex uint64
 }
 
 // Scan reads a whole database, and fails with ErrDamaged unless it matches its checksums. Revisions without a stored
@@ -42,7 +46,10 @@ func Scan(read Reader) (database Database, err error) {
 		database.History, err = readHistory(read, database.compactedRevision)
 	}
 	if err == nil {
-		err = read(Bucket, database.History.verifyEntry)
+		err = read(Bucket, database.verifyEntry)
+	}
+	if err == nil {
+		err = database.readCheckpoint()
 	}
 	if err != nil {
 		return Database{}, fmt.Errorf("%w: %w", ErrDamaged, err)
@@ -91,12 +98,13 @@ func isKeyOfRow(key []byte, row *mvccpb.KeyValue) bool {
 	return row.ModRevision > 0 && row.ModRevision == decodeRevision(key) && row.Version > 0
 }
 
-// verifyEntry compares h with an entry of Bucket.
-func (h *History) verifyEntry(key, value []byte) error {
+// verifyEntry compares the history with an entry of Bucket.
+func (d *Database) verifyEntry(key, value []byte) error {
 	if len(key) != 8 || len(value) != 8 {
 		return fmt.Errorf("checksum entry %.8x is malformed", key)
 	}
-	return h.verifyChecksum(int64(binary.BigEndian.Uint64(key)), binary.BigEndian.Uint64(value))
+	d.CheckedRevision = max(d.CheckedRevision, int64(binary.BigEndian.Uint64(key)))
+	return d.History.verifyChecksum(int64(binary.BigEndian.Uint64(key)), binary.BigEndian.Uint64(value))
 }
 
 func (h *History) verifyChecksum(revision int64, expected uint64) error {

@@ -35,6 +35,8 @@ type Tracker struct {
 
 	// stored describes the last call of storeChecksums.
 	stored storedRange
+	// pending is the next checkpoint to store, once history has reached it.
+	pending checkpoint
 }
 
 // storedRange is the Raft index and the revisions whose checksums are in the database.
@@ -112,7 +114,7 @@ func (t *Tracker) storeChecksums() {
 		members = append(members, *member)
 	}
 
-	compactedRevision := t.server.KV().FirstRev()
+	current, compactedRevision := checkpoint{index: index, revision: t.server.KV().Rev()}, t.server.KV().FirstRev()
 	t.mutex.Lock()
 	t.history.discardBefore(compactedRevision)
 	t.mutex.Unlock()
@@ -123,6 +125,15 @@ func (t *Tracker) storeChecksums() {
 	transaction.UnsafeCreateBucket(Bucket)
 	transaction.UnsafePut(schema.Meta, RaftChecksumKey, EncodeRaftChecksum(index, members))
 	t.history.exportChecksums(t.stored.lastRevision, func(key, value []byte) { transaction.UnsafeSeqPut(Bucket, key, value) })
+	if current.revision <= t.history.revision {
+		t.pending = current
+	}
+	if t.pending.revision <= t.history.revision {
+		if t.pending.index != 0 {
+			transaction.UnsafePut(schema.Meta, checkpointKey, t.pending.encode())
+		}
+		t.pending = current
+	}
 
 	firstRevision := t.history.getFirstRevision()
 	if firstRevision != t.stored.firstRevision {

@@ -103,24 +103,42 @@ func viewDatabase(path string, view func(checksum.Reader) error) error {
 
 // rewriteDatabase writes the entries of the database at sourcePath, with their checksums, to a new one. Unlike
 // a copy of the file, that leaves behind damage in bbolt's own structures and free pages. An empty sourcePath
-// stands for an empty database. If state is not nil, it replaces the Raft state.
-func rewriteDatabase(sourcePath, targetPath string, state *checksum.RaftState) error {
-	target, err := bbolt.Open(targetPath, 0o600, &bbolt.Options{
+// stands for an empty database. If state is not nil, it replaces the Raft state. Rows after lastRevision are omitted.
+func rewriteDatabase(sourcePath, targetPath string, lastRevision int64, state *checksum.RaftState) error {
+	return updateDatabase(targetPath, func(writer *databaseWriter) (err error) {
+		if sourcePath != "" {
+			err = viewDatabase(sourcePath, func(read checksum.Reader) error {
+				return writer.copyBuckets(read.OmitRowsAfter(lastRevision), state == nil)
+			})
+		}
+		if err == nil && state != nil {
+			err = writer.writeRaftState(*state)
+		}
+		return errors.Join(err, durable.SyncDirectory(filepath.Dir(targetPath)))
+	})
+}
+
+// addMissingChecksums covers the unchecked rows of a new member, whose write-ahead log could not write them again.
+func addMissingChecksums(path string, stored checksum.Database) error {
+	if !stored.HasUncheckedRows() {
+		return nil
+	}
+	return updateDatabase(path, func(writer *databaseWriter) error {
+		stored.ExportMissingChecksums(writer.putEntry)
+		return writer.flushEntries()
+	})
+}
+
+// updateDatabase creates the database if it is absent, and syncs it after update.
+func updateDatabase(path string, update func(*databaseWriter) error) error {
+	database, err := bbolt.Open(path, 0o600, &bbolt.Options{
 		NoSync: true, NoGrowSync: true, NoFreelistSync: true, FreelistType: bbolt.FreelistMapType, InitialMmapSize: rewriteMappingBytes,
 	})
 	if err != nil {
 		return err
 	}
-	defer target.Close()
-
-	writer := &databaseWriter{database: target}
-	if sourcePath != "" {
-		err = viewDatabase(sourcePath, func(read checksum.Reader) error { return writer.copyBuckets(read, state == nil) })
-	}
-	if err == nil && state != nil {
-		err = writer.writeRaftState(*state)
-	}
-	return errors.Join(err, target.Sync(), durable.SyncDirectory(filepath.Dir(targetPath)))
+	defer database.Close()
+	return errors.Join(update(&databaseWriter{database: database}), database.Sync())
 }
 
 // databaseWriter writes entries in batches. After a failure it writes nothing, and flushEntries returns the error.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -74,7 +75,7 @@ func (d Directory) StageCopy(content io.Reader, generation, memberID uint64) (St
 		if err := ReceiveDatabase(receivedPath, content); err != nil {
 			return err
 		}
-		return rewriteDatabase(receivedPath, path, nil)
+		return rewriteDatabase(receivedPath, path, math.MaxInt64, nil)
 	})
 }
 
@@ -98,7 +99,7 @@ func (d Directory) StageGeneration(log Log, lineage Lineage, pair Pair, self mem
 		}
 	}
 
-	return d.stageMember(lineage.Generation, uint64(self.ID), entries, func(path string) error { return rewriteDatabase(log.databasePath, path, &state) })
+	return d.stageMember(lineage.Generation, uint64(self.ID), entries, func(path string) error { return rewriteDatabase(log.databasePath, path, log.lastRevision, &state) })
 }
 
 // refersToMember reports whether entry has a meaning only in its own generation.
@@ -128,6 +129,9 @@ func (d Directory) stageMember(generation, memberID uint64, entries []*raftpb.En
 		}
 		if err == nil {
 			staged.Lineage, err = readLineage(stored, generation)
+		}
+		if err == nil {
+			err = addMissingChecksums(databasePath, stored)
 		}
 		if err != nil {
 			return err

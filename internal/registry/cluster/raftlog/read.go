@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -55,6 +56,8 @@ type Log struct {
 	Pair          PairState
 
 	databasePath string
+	// lastRevision is the last revision of the database to keep. entries write the later ones again.
+	lastRevision int64
 	// entries[0] is an entry that the database certainly includes. It may include some of the next ones too, because
 	// no checksum covers its last index. Applying a transaction again has no effect. The last ones may be uncommitted.
 	entries []*raftpb.Entry
@@ -89,7 +92,7 @@ func (d Directory) MarkDamaged(reason error) {
 
 // loadDirectory reads the database in etcd's data directory path, and the log entries that it has not applied.
 func (l *Log) loadDirectory(path string) error {
-	snapshot, generation, entries, err := readWriteAheadLog(path)
+	snapshot, generation, entries, err := readWriteAheadLog(path, math.MaxUint64)
 	if err != nil {
 		return err
 	}
@@ -108,6 +111,15 @@ func (l *Log) loadDirectory(path string) error {
 		return err
 	}
 
+	if stored.CanDiscardUncheckedRows() && stored.ReplayIndex < snapshot.GetIndex() {
+		// The entries before a snapshot exist unless it came from the leader.
+		earlier, _, earlierEntries, err := readWriteAheadLog(path, stored.ReplayIndex)
+		if err == nil && getLastIndex(earlier, earlierEntries) == getLastIndex(snapshot, entries) &&
+			earlierEntries[snapshot.GetIndex()-earlier.GetIndex()-1].GetTerm() == snapshot.GetTerm() {
+			snapshot, entries = earlier, earlierEntries
+		}
+	}
+
 	// The position comes from the write-ahead log, because no checksum covers the last index and term of the database.
 	// A follower can apply an entry before it has logged it, but no commit depends on that follower then.
 	entries = slices.Insert(entries, 0, &raftpb.Entry{Term: snapshot.Term, Index: snapshot.Index})
@@ -117,7 +129,11 @@ func (l *Log) loadDirectory(path string) error {
 	}
 
 	l.Position = Position{Epoch: l.Lineage.Epoch, Generation: generation, Term: last.GetTerm(), Index: last.GetIndex()}
-	l.entries = entries[getOffset(min(cmp.Or(stored.CheckedIndex, stored.Index), stored.Index)):]
+	l.entries = entries[getOffset(min(cmp.Or(stored.CheckedIndex, stored.Index), cmp.Or(stored.ReplayIndex, stored.Index), stored.Index)):]
+	l.lastRevision = math.MaxInt64
+	if stored.CanDiscardUncheckedRows() && snapshot.GetIndex() <= stored.ReplayIndex && stored.Index <= last.GetIndex() {
+		l.lastRevision = stored.CheckedRevision
+	}
 
 	isLogged := snapshot.GetIndex() <= stored.CheckedIndex && stored.Index <= last.GetIndex()
 	if stored.HaveMembersChanged && isLogged && !slices.ContainsFunc(l.entries[1:], isMembershipChange) {
@@ -130,14 +146,16 @@ func (l *Log) loadDirectory(path string) error {
 
 func isMembershipChange(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal }
 
-// readWriteAheadLog returns the entries after the last snapshot in etcd's data directory path, verified by their CRCs.
-func readWriteAheadLog(path string) (snapshot *walpb.Snapshot, generation uint64, entries []*raftpb.Entry, err error) {
+// readWriteAheadLog returns the entries after the last snapshot up to maxSnapshotIndex in etcd's data directory path,
+// verified by their CRCs.
+func readWriteAheadLog(path string, maxSnapshotIndex uint64) (snapshot *walpb.Snapshot, generation uint64, entries []*raftpb.Entry, err error) {
 	segments, _ := os.ReadDir(datadir.ToWALDir(path)) // The functions below report a missing log.
 	for _, segment := range segments {
 		dropCachedPages(filepath.Join(datadir.ToWALDir(path), segment.Name()))
 	}
 
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), datadir.ToWALDir(path))
+	snapshots = slices.DeleteFunc(snapshots, func(snapshot *walpb.Snapshot) bool { return snapshot.GetIndex() > maxSnapshotIndex })
 	if len(snapshots) == 0 {
 		return nil, 0, nil, cmp.Or(err, wal.ErrSnapshotNotFound)
 	}
@@ -153,6 +171,10 @@ func readWriteAheadLog(path string) (snapshot *walpb.Snapshot, generation uint64
 	var identity etcdserverpb.Metadata
 	err = errors.Join(err, proto.Unmarshal(header, &identity))
 	return snapshot, identity.GetClusterID(), entries, err
+}
+
+func getLastIndex(snapshot *walpb.Snapshot, entries []*raftpb.Entry) uint64 {
+	return snapshot.GetIndex() + uint64(len(entries))
 }
 
 // CheckFiles reads the files of the running member in path, and fails if its write-ahead log is damaged or ends before
@@ -171,8 +193,8 @@ func CheckFiles(path string, index uint64) error {
 
 func checkWriteAheadLog(path string, index uint64) error {
 	return ConvertPanic(func() error {
-		snapshot, _, entries, err := readWriteAheadLog(path)
-		if lastIndex := snapshot.GetIndex() + uint64(len(entries)); err == nil && lastIndex < index {
+		snapshot, _, entries, err := readWriteAheadLog(path, math.MaxUint64)
+		if lastIndex := getLastIndex(snapshot, entries); err == nil && lastIndex < index {
 			return fmt.Errorf("write-ahead log in %s: expected last index at least %d, actual last index %d", path, index, lastIndex)
 		}
 		return err
