@@ -56,6 +56,9 @@ type Error struct {
 	cause      error
 }
 
+// ErrUnknownRoute is wrapped by the error of a server that lacks the requested route.
+var ErrUnknownRoute = errors.New("unknown route")
+
 // Errorf returns an Error with a message formatted as by fmt.Errorf, including %w.
 func Errorf(code Code, format string, arguments ...any) error {
 	cause := fmt.Errorf(format, arguments...)
@@ -118,6 +121,7 @@ func readError(response *http.Response) error {
 		if response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusTooManyRequests {
 			wireError.Code = CodeUnavailable
 		} else if response.StatusCode == http.StatusNotFound {
+			wireError.cause = ErrUnknownRoute
 			wireError.Message += ": the server lacks this route below " + PathPrefix + ", so it is another release or not Wisp"
 		}
 	}

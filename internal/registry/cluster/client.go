@@ -38,7 +38,7 @@ type currentWatcher struct {
 	clientTarget
 }
 
-// Do returns only verified rows.
+// Do returns only verified rows of a confirmed state.
 func (c currentKV) Do(ctx context.Context, operation clientv3.Op) (clientv3.OpResponse, error) {
 	instance := c.getInstance()
 	return callEtcd(ctx, instance, func(ctx context.Context) (response clientv3.OpResponse, err error) {
@@ -48,26 +48,33 @@ func (c currentKV) Do(ctx context.Context, operation clientv3.Op) (clientv3.OpRe
 		})
 
 		if read := response.Get(); err == nil && read != nil {
-			err = instance.verifyRows(ctx, read.Header.Revision, read.Kvs)
+			err = c.verifyResult(ctx, instance, read.Header.Revision, read.Kvs)
 		} else if transaction := response.Txn(); err == nil && transaction != nil {
 			var rows []*mvccpb.KeyValue
 			for _, result := range transaction.Responses {
 				rows = append(rows, result.GetResponseRange().GetKvs()...)
 			}
-			err = instance.verifyRows(ctx, transaction.Header.Revision, rows)
+			err = c.verifyResult(ctx, instance, transaction.Header.Revision, rows)
 		}
 		return response, err
 	})
 }
 
+func (c clientTarget) verifyResult(ctx context.Context, instance *etcdInstance, revision int64, rows []*mvccpb.KeyValue) error {
+	if err := instance.verifyRows(ctx, revision, rows); err != nil {
+		return err
+	}
+	return c.member.confirmState(ctx, instance, instance.AppliedIndex(), revision)
+}
+
 // verifyEvents forwards responses until one has a damaged row. A watch that is behind reads its events from the disk.
-func (i *etcdInstance) verifyEvents(ctx context.Context, responses clientv3.WatchChan, verified chan<- clientv3.WatchResponse) {
+func (c currentWatcher) verifyEvents(ctx context.Context, instance *etcdInstance, responses clientv3.WatchChan, verified chan<- clientv3.WatchResponse) {
 	for response := range responses {
 		rows := make([]*mvccpb.KeyValue, len(response.Events))
 		for index, event := range response.Events {
 			rows[index] = event.Kv
 		}
-		if i.verifyRows(ctx, response.Header.GetRevision(), rows) != nil {
+		if c.verifyResult(ctx, instance, response.Header.GetRevision(), rows) != nil {
 			return
 		}
 
@@ -92,7 +99,7 @@ func (c currentWatcher) Watch(ctx context.Context, key string, options ...client
 		go func() {
 			defer close(verified)
 			defer cancel()
-			instance.verifyEvents(ctx, responses, verified)
+			c.verifyEvents(ctx, instance, responses, verified)
 		}()
 		return verified, nil
 	})

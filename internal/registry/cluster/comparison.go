@@ -31,6 +31,8 @@ type checksumRequest struct {
 	// IsScrub makes the member verify its files first.
 	IsScrub bool       `cbor:"3,keyasint,omitempty"`
 	Caller  callerInfo `cbor:"4,keyasint,omitzero"`
+	// Index, unless 0, raises Revision to the member's own once it has applied that entry. Release 2 ignores it.
+	Index uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 func (m *Member) getChecksum(ctx context.Context, request checksumRequest) (status protocol.MetadataStatus, _ error) {
@@ -38,8 +40,8 @@ func (m *Member) getChecksum(ctx context.Context, request checksumRequest) (stat
 	if damage := m.lastDamage.Load(); damage != nil {
 		status.LastDamage = *damage
 	}
-	instance := m.getEstablishedInstance()
-	if instance == nil || instance.generation != request.Generation {
+	instance := m.instance.Load()
+	if instance == nil || instance.generation != request.Generation || instance.getDamage() != nil {
 		status.IsSeparate = instance.isServing()
 		return status, nil
 	}
@@ -53,14 +55,29 @@ func (m *Member) getChecksum(ctx context.Context, request checksumRequest) (stat
 		}
 	}
 
-	ctx, cancel := context.WithTimeout(ctx, checksumTimeout)
-	defer cancel()
 	startTime := time.Now()
-	if checksum, isKnown := instance.checksums.WaitForChecksum(ctx, request.Revision); isKnown {
-		status.Revision, status.Checksum = request.Revision, fmt.Sprintf("%016x", checksum)
+	if request.Index != 0 {
+		revision, err := instance.readRevisionAfter(ctx, request.Index)
+		if err != nil {
+			return status, metadata.ErrUnavailable
+		}
+		request.Revision = max(request.Revision, revision)
+	}
+	if status.Checksum = instance.waitForChecksum(ctx, request.Revision); status.Checksum != "" {
+		status.Revision = request.Revision
 	}
 	status.WaitDuration = time.Since(startTime)
 	return status, nil
+}
+
+// waitForChecksum returns "" if revision is compacted, or is not reached within checksumTimeout.
+func (i *etcdInstance) waitForChecksum(ctx context.Context, revision int64) string {
+	ctx, cancel := context.WithTimeout(ctx, checksumTimeout)
+	defer cancel()
+	if checksum, isKnown := i.checksums.WaitForChecksum(ctx, revision); isKnown {
+		return fmt.Sprintf("%016x", checksum)
+	}
+	return ""
 }
 
 // CompareMetadata returns the checksums of one revision, by the names of the nodes that answer. If isScrub is true, each

@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
 	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
@@ -45,6 +46,7 @@ type etcdInstance struct {
 	closeListener func()
 
 	checksums     *checksum.Tracker
+	confirmation  confirmation
 	scrubRequests chan struct{}
 	damage        atomic.Pointer[error]
 	// loggedIndex was applied a scrub interval ago. A follower can apply an entry just before it logs it.
@@ -60,10 +62,17 @@ type etcdInstance struct {
 	versionQueryFailureTime atomic.Pointer[time.Time]
 	disk                    diskMonitor
 
-	// lifetime ends when the instance begins to stop. It then locks usage, which every caller read-locks.
-	lifetime context.Context
-	end      context.CancelFunc
-	usage    sync.RWMutex
+	// endLifetime ends lifetime and locks usage, which every caller read-locks.
+	lifetime    context.Context
+	endLifetime func()
+	usage       sync.RWMutex
+}
+
+// beginLifetime also covers a removed member, whose etcd stops and closes the database by itself.
+func (i *etcdInstance) beginLifetime() {
+	lifetime, cancel := context.WithCancel(context.Background())
+	i.lifetime, i.endLifetime = lifetime, sync.OnceFunc(func() { cancel(); i.usage.Lock() })
+	i.GoAttach(func() { <-i.StoppingNotify(); i.endLifetime() })
 }
 
 func getRaftURL(n metadata.Node) *url.URL { return &url.URL{Scheme: "https", Host: n.RaftAddress} }
@@ -85,8 +94,9 @@ func startEtcd(config Config, path string, staged raftlog.StagedMember, authoriz
 	}
 	instance.EtcdServer, instance.client = instance.etcd.Server, v3client.New(instance.etcd.Server)
 	instance.generation, instance.lineage, instance.pair = uint64(instance.Cluster().ID()), staged.Lineage, staged.Pair
-	instance.lifetime, instance.end = context.WithCancel(context.Background())
+	instance.beginLifetime()
 
+	instance.confirmation.lock = semaphore.NewWeighted(1)
 	instance.checksums = checksum.NewTracker(instance.EtcdServer, staged.History)
 	instance.GoAttach(func() { instance.reportDamage(instance.recoverFromPanic(instance.checksums.Run)) })
 	instance.GoAttach(func() {
@@ -154,8 +164,7 @@ func callEtcd[T any](ctx context.Context, instance *etcdInstance, call func(cont
 
 // stopServer bounds the leadership transfer, which cannot succeed if the other members are stopping too.
 func (i *etcdInstance) stopServer() {
-	i.end()
-	i.usage.Lock()
+	i.endLifetime()
 	_ = i.client.Close()                // Reports only the cancellation of its own context.
 	i.logLevel.SetLevel(zap.PanicLevel) // etcd logs the closing of its own listener as an error.
 	if i.skipsTransfer.Load() {

@@ -232,8 +232,7 @@ func (m *Member) queryStatesUntil(ctx context.Context, isComplete func([]memberS
 func (m *Member) findServingPeer(ctx context.Context) (source memberState, isFound bool) {
 	ctx, cancel := context.WithTimeout(ctx, peerSearchTimeout)
 	defer cancel()
-	peers := slices.DeleteFunc(m.listAddresses(), func(node metadata.Node) bool { return node.Name == m.config.Self.Name })
-	states := collectStates(ctx, m, peers, getMemberState, m.getState, m.getCallerInfo(), includesServingNode)
+	states := collectStates(ctx, m, m.listPeerAddresses(), getMemberState, m.getState, m.getCallerInfo(), includesServingNode)
 
 	if index := slices.IndexFunc(states, memberState.isServing); index >= 0 {
 		return states[index], true
@@ -263,6 +262,10 @@ func (m *Member) listAddresses() []metadata.Node {
 		}
 	}
 	return nodes
+}
+
+func (m *Member) listPeerAddresses() []metadata.Node {
+	return slices.DeleteFunc(m.listAddresses(), func(node metadata.Node) bool { return node.Name == m.config.Self.Name })
 }
 
 // collectStates sends request to nodes concurrently and returns one normalized answer for each name, in order of arrival.

@@ -28,7 +28,7 @@ func (c checkpoint) encode() []byte {
 // readCheckpoint sets ReplayIndex. It needs CheckedRevision.
 func (d *Database) readCheckpoint() error {
 	encoded := d.Settings[string(checkpointKey)]
-	if encoded == nil {
+	if encoded == nil || d.CheckedRevision == 0 {
 		return nil
 	}
 	if !isHashedPair(encoded) {
