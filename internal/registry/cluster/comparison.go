@@ -12,6 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 const (
@@ -102,7 +103,7 @@ func (m *Member) compareMetadata(ctx context.Context, isScrub bool) (_ map[strin
 	var queries sync.WaitGroup
 	for _, node := range nodes {
 		queries.Go(func() {
-			if status, err := callNode(ctx, m, node, getChecksum, m.getChecksum, request); err == nil || protocol.HasCode(err, protocol.CodeNotFound) { // Release 1 lacks the route.
+			if status, err := callNode(ctx, m, node, getChecksum, m.getChecksum, request); err == nil || errors.Is(err, protocol.ErrUnknownRoute) { // Release 1 lacks the route.
 				mutex.Lock()
 				defer mutex.Unlock()
 				statuses[node.Name], roundTrips = status, append(roundTrips, time.Since(startTime)-status.WaitDuration)
@@ -158,5 +159,5 @@ func callNode[Request, Response any](ctx context.Context, m *Member, node metada
 	if node.Name == m.config.Self.Name {
 		return handle(ctx, request)
 	}
-	return route.Invoke(ctx, m.config.Transport, node.Endpoint, request)
+	return route.Invoke(ctx, transport.RequirePeer(m.config.Transport, node.Name), node.Endpoint, request)
 }

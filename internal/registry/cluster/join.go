@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -17,6 +18,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 // admitLearner replaces a stopped node's Raft identity with a new learner, and returns a copy of the database
@@ -60,7 +62,7 @@ func (m *Member) joinAsLearner(ctx context.Context, source memberState) error {
 		return errSuperseded
 	}
 	var staged raftlog.StagedMember
-	database, err := admitLearner.Open(ctx, m.config.Transport, source.Node.Endpoint, request)
+	database, err := admitLearner.Open(ctx, transport.RequirePeer(m.config.Transport, source.Node.Name), source.Node.Endpoint, request)
 	if err == nil {
 		defer database.Close()
 		if staged, err = m.directory.StageCopy(database, request.Generation, request.MemberID); err != nil {
@@ -167,7 +169,14 @@ func (m *Member) replaceMember(ctx context.Context, instance *etcdInstance, prev
 		case uint64(learner.ID):
 			return nil
 		case 0:
-			err = changeMembership(ctx, instance, instance.AddMember, learner)
+			switch holder := instance.findMemberAt(learner.PeerURLs); {
+			case holder == nil || holder.Name == learner.Name:
+				err = changeMembership(ctx, instance, instance.AddMember, learner)
+			case m.isMemberRunning(ctx, holder):
+				return protocol.Errorf(protocol.CodeConflict, "node %s runs at the Raft address %s of node %s", holder.Name, learner.PeerURLs[0], learner.Name)
+			default:
+				err = changeMembership(ctx, instance, instance.RemoveMember, uint64(holder.ID))
+			}
 		case previousID:
 			err = changeMembership(ctx, instance, instance.RemoveMember, previousID)
 		default:
@@ -177,4 +186,20 @@ func (m *Member) replaceMember(ctx context.Context, instance *etcdInstance, prev
 			m.config.Logger.Debug("repeating a membership change", "peer", learner.Name, "error", err)
 		}
 	}
+}
+
+// findMemberAt returns the member that has peerURLs, or nil. etcd admits no second one, even if that member has stopped.
+func (i *etcdInstance) findMemberAt(peerURLs []string) *membership.Member {
+	for _, member := range i.Cluster().Members() {
+		if slices.Equal(member.PeerURLs, peerURLs) {
+			return member
+		}
+	}
+	return nil
+}
+
+func (m *Member) isMemberRunning(ctx context.Context, member *membership.Member) bool {
+	hasAnswered := func(states []memberState) bool { _, isFound := findState(states, member.Name); return isFound }
+	state, _ := findState(m.queryStatesUntil(ctx, hasAnswered), member.Name)
+	return state.RunningID == member.ID
 }

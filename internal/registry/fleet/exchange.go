@@ -11,6 +11,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 const (
@@ -68,7 +69,7 @@ func (s *Service) pollNodes(ctx context.Context, running *sync.WaitGroup) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 
-	for _, node := range t.nodes {
+	for name, node := range t.nodes {
 		if node == t.self || node.endpoint == "" || node.isPolling {
 			continue
 		}
@@ -77,7 +78,7 @@ func (s *Service) pollNodes(ctx context.Context, running *sync.WaitGroup) {
 		running.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 			defer cancel()
-			changes, err := activityRoute.Invoke(ctx, s.config.Transport, endpoint, cursor)
+			changes, err := activityRoute.Invoke(ctx, transport.RequirePeer(s.config.Transport, name), endpoint, cursor)
 			t.finishPoll(node, changes, err)
 		})
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/fleet"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 type robotID struct {
@@ -120,7 +121,7 @@ func callAllNodes[Request, Response any](ctx context.Context, s *Service, route 
 		results := make(chan *Response, len(nodes))
 		for _, node := range nodes {
 			go func() {
-				if response, err := route.Invoke(ctx, s.config.Transport, node.Endpoint, request); err == nil {
+				if response, err := route.Invoke(ctx, transport.RequirePeer(s.config.Transport, node.Name), node.Endpoint, request); err == nil {
 					results <- &response
 				} else {
 					results <- nil

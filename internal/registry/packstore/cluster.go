@@ -16,6 +16,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 const (
@@ -37,7 +38,7 @@ type cluster struct {
 	readSpeeds, writeSpeeds nodeSpeeds
 
 	mutex   sync.Mutex
-	clients map[string]*replica.Client // by endpoint
+	clients map[string]*replica.Client // by name and endpoint
 }
 
 func openCluster(ctx, lifetime context.Context, config Config) (*cluster, error) {
@@ -71,11 +72,11 @@ func (c *cluster) getNode(name string) (replica.Node, error) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	endpoint := member.Value.Endpoint
-	if c.clients[endpoint] == nil {
-		c.clients[endpoint] = replica.NewClient(c.lifetime, c.transport, endpoint)
+	key := name + " " + member.Value.Endpoint
+	if c.clients[key] == nil {
+		c.clients[key] = replica.NewClient(c.lifetime, transport.RequirePeer(c.transport, name), member.Value.Endpoint)
 	}
-	return c.clients[endpoint], nil
+	return c.clients[key], nil
 }
 
 // callNode calls use with the named node, and adds the name to its error.

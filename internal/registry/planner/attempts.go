@@ -13,6 +13,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 const (
@@ -105,7 +106,7 @@ func (s *Service) getProcessID(ctx context.Context, nodeName string) (processID 
 		return "", err
 	}
 	err = s.config.Packs.CallNode(ctx, nodeName, attemptCallTimeout, func(ctx context.Context) (err error) {
-		processID, err = processRoute.Invoke(ctx, s.config.Transport, node.Value.Endpoint, protocol.Empty{})
+		processID, err = processRoute.Invoke(ctx, transport.RequirePeer(s.config.Transport, node.Key), node.Value.Endpoint, protocol.Empty{})
 		return err
 	})
 	return processID, err

@@ -55,6 +55,29 @@ func TestNodesMoveToNewAddresses(t *testing.T) {
 	requireSequence(4)
 }
 
+func TestNodeAtAnotherNodesAddressCountsOnce(t *testing.T) {
+	t.Parallel()
+	for name, stoppedIndexes := range map[string][]int{"all nodes restart": {4, 3, 2, 1, 0}, "one node moves": {4, 3}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := servertest.Start(t, 5)
+			registry := createTag(t, cluster)
+			stopNodes(cluster, stoppedIndexes...)
+			moved, former := &cluster.Configs[3], cluster.Configs[4]
+			moved.Listen, moved.RaftListen = former.Listen, former.RaftListen
+			for _, index := range stoppedIndexes {
+				nodes := cluster.Configs[index].Nodes
+				nodes[3].Address, nodes[3].RaftAddress = nodes[4].Address, nodes[4].RaftAddress
+			}
+			cluster.LaunchNodes(stoppedIndexes[1:]...)()
+
+			status := servertest.CallRoute(t, registry, protocol.GetClusterStatus, protocol.Empty{})
+			require.Equal(t, protocol.NodeUnreachable, status.Nodes[4].State)
+			require.Empty(t, status.Nodes[4].Metadata.Checksum)
+		})
+	}
+}
+
 func TestRemovedNodeIsRefused(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 4)

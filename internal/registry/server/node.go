@@ -44,7 +44,7 @@ type Node struct {
 	dataDirectory string
 	logger        *slog.Logger
 	credentials   *credentials.Node
-	transport     *http.Transport
+	transport     *transport.PeerPool
 	backend       metadata.Backend
 	platformGuard ingest.PlatformGuard
 	visibility    *visibility.Index
@@ -82,16 +82,23 @@ func Start(ctx context.Context, config Config, dataDirectory string, logger *slo
 		dataDirectory: dataDirectory,
 		logger:        logger.With("node", config.Name),
 		credentials:   nodeCredentials,
-		transport:     transport.NewTransport(nodeCredentials.NewClientTLSConfig()),
+		transport:     newNodePool(nodeCredentials),
 		serveErrors:   make(chan error, 2),
 	}
-	// Traffic between nodes is not metered, so a dead connection is detected in seconds.
-	n.transport.HTTP2.SendPingTimeout, n.transport.HTTP2.PingTimeout = nodePingInterval, nodePingTimeout
 	if err := n.startComponents(ctx); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
 	n.logger.Info("registry node is ready", "listen", config.Listen, "cluster_id", config.ClusterID)
 	return n, nil
+}
+
+// newNodePool detects a dead connection in seconds, because traffic between nodes is not metered.
+func newNodePool(nodeCredentials *credentials.Node) *transport.PeerPool {
+	return &transport.PeerPool{NewTransport: func() *http.Transport {
+		created := transport.NewTransport(nodeCredentials.NewClientTLSConfig())
+		created.HTTP2.SendPingTimeout, created.HTTP2.PingTimeout = nodePingInterval, nodePingTimeout
+		return created
+	}}
 }
 
 func (n *Node) startComponents(ctx context.Context) (err error) {

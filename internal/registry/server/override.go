@@ -41,10 +41,10 @@ func ForceQuorum(ctx context.Context, config Config) (nodeNames []string, err er
 	if err != nil {
 		return nil, err
 	}
-	transport := transport.NewTransport(nodeCredentials.NewClientTLSConfig())
-	defer transport.CloseIdleConnections()
+	pool := newNodePool(nodeCredentials)
+	defer pool.CloseIdleConnections()
 	self, _ := metadata.FindNode(config.listNodes(), config.Name)
-	if nodeNames, err = forceQuorum.Invoke(ctx, transport, self.Endpoint, protocol.Empty{}); err != nil {
+	if nodeNames, err = forceQuorum.Invoke(ctx, transport.RequirePeer(pool, config.Name), self.Endpoint, protocol.Empty{}); err != nil {
 		return nil, fmt.Errorf("override the recovery rule of node %s: %w", config.Name, err)
 	}
 	return nodeNames, nil

@@ -12,6 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 // A node reports a missing quorum before its caller times out.
@@ -148,7 +149,7 @@ func (n *Node) queryNodeStatus(ctx context.Context, node metadata.Node) (status 
 	if node.Name == n.config.Name {
 		status, err = n.getNodeStatus(ctx, protocol.Empty{})
 	} else {
-		status, err = getNodeStatus.Invoke(ctx, n.transport, node.Endpoint, protocol.Empty{})
+		status, err = getNodeStatus.Invoke(ctx, transport.RequirePeer(n.transport, node.Name), node.Endpoint, protocol.Empty{})
 	}
 	if err != nil {
 		status = protocol.NodeStatus{State: protocol.NodeUnreachable, Error: err.Error()}

@@ -1,0 +1,58 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net/http"
+	"sync"
+)
+
+type peerNameKey struct{}
+
+type peerRequirement struct {
+	pool http.RoundTripper
+	name string
+}
+
+// RequirePeer returns pool, which is or wraps a PeerPool, for requests that only the server with the common name name
+// may receive. An address does not identify a server: another one may have taken it over.
+func RequirePeer(pool http.RoundTripper, name string) http.RoundTripper {
+	return peerRequirement{pool: pool, name: name}
+}
+
+func (p peerRequirement) RoundTrip(request *http.Request) (*http.Response, error) {
+	return p.pool.RoundTrip(request.WithContext(context.WithValue(request.Context(), peerNameKey{}, p.name)))
+}
+
+// PeerPool keeps separate connections for each name of RequirePeer, and checks that name in their handshakes.
+// It is safe for concurrent use.
+type PeerPool struct {
+	// NewTransport must return a transport with a TLS configuration of its own, without VerifyConnection.
+	NewTransport func() *http.Transport
+	transports   sync.Map
+}
+
+// RoundTrip implements http.RoundTripper.
+func (p *PeerPool) RoundTrip(request *http.Request) (*http.Response, error) {
+	expected, _ := request.Context().Value(peerNameKey{}).(string)
+	transport, isFound := p.transports.Load(expected)
+	if !isFound {
+		created := p.NewTransport()
+		created.TLSClientConfig.VerifyConnection = func(state tls.ConnectionState) error {
+			if actual := state.PeerCertificates[0].Subject.CommonName; expected != "" && actual != expected {
+				return fmt.Errorf("another node answers at this address: expected name %q, actual name %q", expected, actual)
+			}
+			return nil
+		}
+		transport, _ = p.transports.LoadOrStore(expected, created)
+	}
+	return transport.(*http.Transport).RoundTrip(request)
+}
+
+// CloseIdleConnections closes the idle connections to all peers.
+func (p *PeerPool) CloseIdleConnections() {
+	for _, transport := range p.transports.Range {
+		transport.(*http.Transport).CloseIdleConnections()
+	}
+}
