@@ -126,3 +126,16 @@ func TestRenamedFileIsABetterBaseThanAnOlderFileAtItsPath(t *testing.T) {
 		fileContents{"kept": kept, "also": kept, "localizer": previous}.storeImage(t, registry), fileContents{"planner": oldest}.storeImage(t, registry))
 	require.Less(t, measureDownload(t, built, registry), 300)
 }
+
+func TestRenumberedSmallFilesFindTheirBases(t *testing.T) {
+	t.Parallel()
+	buildFiles := func(firstNumber int) fileContents {
+		files := fileContents{}
+		for index := range 100 {
+			name := fmt.Sprint(firstNumber+index, ".tile")
+			files[name] = append([]byte(name), archivetest.GenerateNoise(byte(index), 5000)...)
+		}
+		return files
+	}
+	require.Less(t, measureUpdate(t, buildFiles(1), buildFiles(0)), 5000)
+}

@@ -25,7 +25,7 @@ const (
 
 	// minSearchedSize is the size below which a base saves less than its reference costs.
 	minSearchedSize = 256
-	// minCheckedSize is the size from which a base that the path identifies is compared by content too.
+	// minCheckedSize is the size from which a base that the path identifies is always compared by content too.
 	minCheckedSize   = 64 << 10
 	maxCandidateRank = 64
 
@@ -85,20 +85,55 @@ func listRemovedContents(target *manifest.Manifest, entries []*manifest.Entry) (
 // findUncertainFiles sketches and returns the files whose base is absent, ambiguous or dissimilar, largest first.
 func (s *sketchSet) findUncertainFiles(ctx context.Context, files []*file) []*file {
 	files = slices.SortedFunc(slices.Values(files), func(left, right *file) int { return compareBySize(right.Object(), left.Object()) })
+	var ambiguous, large, small []*file
 	for _, current := range files {
-		if !current.isBaseUnique && current.Size >= minSearchedSize && s.addObject(ctx, current.Object()) {
-			s.addObject(ctx, current.base)
+		switch {
+		case current.Size < minSearchedSize:
+		case !current.isBaseUnique:
+			ambiguous = append(ambiguous, current)
+		case current.Size >= minCheckedSize:
+			large = append(large, current)
+		default:
+			small = append(small, current)
 		}
 	}
+	s.addFiles(ctx, slices.Concat(ambiguous, large))
+
+	if sample := sampleSmallFiles(small); len(sample) > 0 {
+		if s.addFiles(ctx, sample); slices.ContainsFunc(sample, s.isUncertain) {
+			s.addFiles(ctx, small)
+		}
+	}
+	return slices.DeleteFunc(files, func(current *file) bool { return !s.isUncertain(current) })
+}
+
+// sampleSmallFiles returns evenly spaced elements of files, or none if sending all of them costs little.
+func sampleSmallFiles(files []*file) (sample []*file) {
+	const sampleCount, minTotalSize = 16, 2 * minCheckedSize
+	var totalSize int64
+	for index, current := range files {
+		if totalSize += current.Size; index%(len(files)/sampleCount+1) == 0 {
+			sample = append(sample, current)
+		}
+	}
+	if totalSize < minTotalSize {
+		return nil
+	}
+	return sample
+}
+
+// addFiles sketches files and their bases, within the budget, and waits for the reads.
+func (s *sketchSet) addFiles(ctx context.Context, files []*file) {
 	for _, current := range files {
-		if current.Size >= minCheckedSize && s.addObject(ctx, current.Object()) {
+		if s.addObject(ctx, current.Object()) {
 			s.addObject(ctx, current.base)
 		}
 	}
 	_ = s.reads.Wait() // No read returns an error.
-	return slices.DeleteFunc(files, func(current *file) bool {
-		return s.sketches[current.Digest] == nil || current.isBaseUnique && s.measureSimilarity(current.Object(), current.base) >= minSimilarity
-	})
+}
+
+func (s *sketchSet) isUncertain(current *file) bool {
+	return s.sketches[current.Digest] != nil && (!current.isBaseUnique || s.measureSimilarity(current.Object(), current.base) < minSimilarity)
 }
 
 // addCandidates sketches and returns the base contents that are closest in size to each file, among those with
