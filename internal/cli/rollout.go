@@ -18,12 +18,12 @@ const rolloutPollInterval = time.Second
 
 func init() {
 	registerGroup("rollout", "Release a tag to some sites first; pause, roll back and pin",
-		defineRolloutCommand("start SOURCE_REF TAG_REF", "Give the version of SOURCE_REF to some sites that follow TAG_REF", cobra.ExactArgs(2), "site", "percent", "max-failures"),
-		defineRolloutCommand("expand TAG_REF", "Add sites to the rollout; --percent 100 completes it and moves the tag", cobra.ExactArgs(1), "site", "percent", "max-failures"),
+		defineRolloutCommand("start SOURCE_REF TAG_REF", "Give the version of SOURCE_REF to some sites that follow TAG_REF", cobra.ExactArgs(2), "site", "percent", "max-failures", "force"),
+		defineRolloutCommand("expand TAG_REF", "Add sites to the rollout; --percent 100 completes it and moves the tag", cobra.ExactArgs(1), "site", "percent", "max-failures", "force"),
 		defineRolloutCommand("pause TAG_REF", "Withhold the new version from every site where no robot has it yet", cobra.ExactArgs(1)),
 		defineRolloutCommand("resume TAG_REF", "Continue a paused rollout", cobra.ExactArgs(1), "max-failures"),
-		defineRolloutCommand("rollback TAG_REF", "Withdraw the rollout or, without one, return the tag to its previous version", cobra.ExactArgs(1)),
-		defineRolloutCommand("pin [SOURCE_REF] TAG_REF", "Keep sites at the version of SOURCE_REF, or at their current one", cobra.RangeArgs(1, 2), "site"),
+		defineRolloutCommand("rollback TAG_REF", "Withdraw the rollout or, without one, return the tag to its previous version", cobra.ExactArgs(1), "force"),
+		defineRolloutCommand("pin [SOURCE_REF] TAG_REF", "Keep sites at the version of SOURCE_REF, or at their current one", cobra.RangeArgs(1, 2), "site", "force"),
 		defineRolloutCommand("unpin TAG_REF", "Let pinned sites follow the tag again", cobra.ExactArgs(1), "site"),
 		newRolloutStatusCommand, newRolloutWaitCommand)
 }
@@ -38,6 +38,9 @@ func defineRolloutCommand(usage, summary string, checkArguments cobra.Positional
 		}
 		if slices.Contains(flagNames, "percent") {
 			command.Flags().IntVar(&change.Percent, "percent", 0, "share of the sites that follow the tag, 1 to 100")
+		}
+		if slices.Contains(flagNames, "force") {
+			command.Flags().BoolVar(&change.IsForced, "force", false, "release the version even if it lacks a platform that the tag's followers use")
 		}
 		var maxFailureCount int
 		if slices.Contains(flagNames, "max-failures") {
@@ -178,7 +181,7 @@ func waitForRollout(command *cobra.Command, tag protocol.Reference, goal rollout
 			return fmt.Errorf("the rollout of %s was %s", tag, status.Tag.Rollout.PauseReason)
 		case status.RobotCount > 0 && !status.Tag.Rollout.IsPaused && goal.isMetBy(count, status):
 			return printRolloutStatus(command, status)
-		case !goal.isMetBy(status.RobotCount-status.FailedCount, status):
+		case !goal.isMetBy(status.RobotCount-status.FailedCount+status.Tag.Rollout.CountWithheldFailures(), status):
 			return fmt.Errorf("the health check of %s failed on %d of %d robots, with %s", tag, status.FailedCount, status.RobotCount, goal.describeShortfall(status))
 		case expected.IsZero() || status.RolloutCounts != previous.RolloutCounts:
 			fmt.Fprintf(command.ErrOrStderr(), "%d of %d robots are %s\n", count, status.RobotCount, state)

@@ -29,7 +29,7 @@ func Call[Request, Response any](ctx context.Context, client *Client, route prot
 	body := protocol.Marshal(request)
 	err := client.Do(ctx, route.Path,
 		func() io.Reader { return bytes.NewReader(body) },
-		func(input io.Reader) error { return protocol.ReadMessage(input, &response) })
+		func(input io.Reader) error { return route.ReadResponse(input, &response) })
 	return response, err
 }
 

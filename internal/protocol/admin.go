@@ -74,6 +74,11 @@ type TagEvent struct {
 	// ReleaseTime is the UnixTime of that change, or zero if release 1 made it.
 	ReleaseTime int64 `cbor:"20,keyasint,omitempty" json:"release_unix_time,omitempty"`
 	Actor       Actor `cbor:"21,keyasint,omitzero" json:"actor,omitzero"`
+	// IsExplicitMove marks a push, a SetTag or the completion of a rollout. It is reliable only in a tag's history, and
+	// releases 1 and 2 did not set it.
+	IsExplicitMove bool `cbor:"23,keyasint,omitempty" json:"-"`
+	// SiteSequences is set only within a node, for a tag's latest event.
+	SiteSequences *SiteSequenceTable `cbor:"-" json:"-"`
 }
 
 // ImageInfo describes a committed version.

@@ -1,5 +1,7 @@
 package protocol
 
+import "math"
+
 // MaxDiffFileCount is the limit on DiffRequest.FileLimit.
 const MaxDiffFileCount = 100_000
 
@@ -54,7 +56,7 @@ type FileCost struct {
 }
 
 // DescribeTagHistory is GetTagHistory with the description of each move.
-var DescribeTagHistory = NewRoute[Reference, []DescribedTagEvent]("tags/describe", ScopeInspect)
+var DescribeTagHistory = NewRoute[Reference, []DescribedTagEvent]("tags/describe", ScopeInspect).WithResponseLimit(math.MaxInt32)
 
 // DescribedTagEvent has a zero MoveDescription unless the event changes the tag's newest version.
 type DescribedTagEvent struct {

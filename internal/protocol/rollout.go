@@ -44,6 +44,8 @@ type RolloutChange struct {
 	Percent int       `cbor:"6,keyasint,omitempty"`
 	// MaxFailureCount, unless nil, replaces Rollout.MaxFailureCount.
 	MaxFailureCount *int `cbor:"7,keyasint,omitempty"`
+	// IsForced is as in CommitRequest.
+	IsForced bool `cbor:"8,keyasint,omitempty"`
 }
 
 // Rollout gives some sites a version other than their tag's.
@@ -62,6 +64,19 @@ type Rollout struct {
 	// PauseReason then describes them.
 	MaxFailureCount int    `cbor:"7,keyasint,omitempty" json:"max_failure_count,omitempty"`
 	PauseReason     string `cbor:"8,keyasint,omitempty" json:"pause_reason,omitempty"`
+	// While IsPaused, FailureCounts has, by site, the number of robots on which Candidate had failed at the pause. A
+	// robot whose site has returned to the tag's version does not report that failure.
+	FailureCounts map[string]int `cbor:"9,keyasint,omitempty" json:"-"`
+}
+
+// CountWithheldFailures returns the sum of FailureCounts over the sites from which a pause withholds the candidate.
+func (r Rollout) CountWithheldFailures() (sum int) {
+	for site, count := range r.FailureCounts {
+		if _, hasOverride := r.FindOverride(site); r.IsPaused && !hasOverride {
+			sum += count
+		}
+	}
+	return sum
 }
 
 // FindOverride returns the version that site gets instead of the tag's.
@@ -92,9 +107,10 @@ func (r Rollout) IsZero() bool { return r.Candidate.IsZero() && len(r.Pins) == 0
 // GetSiteRecord returns the record that site sees. An override takes the sequence after e's, which no later
 // event uses, so every site sees increasing sequences and the tag's own record cannot displace the override.
 func (e TagEvent) GetSiteRecord(site string) TagRecord {
-	record := e.TagRecord
+	record, sequences := e.TagRecord, e.GetSiteSequences(site)
+	record.RollbackSequence, record.RetrySequence = sequences.Rollback, sequences.Retry
 	if version, found := e.Rollout.FindOverride(site); found {
-		record.Sequence, record.Version, record.Site = e.GetLastSequence(), version, site
+		record.Sequence, record.Version, record.Site, record.RetrySequence = e.GetLastSequence(), version, site, sequences.OverrideRetry
 	}
 	return record
 }
@@ -132,7 +148,8 @@ type RolloutCounts struct {
 	// ReadyCount counts the robots that hold the version, and ActiveCount those of them whose starts use it.
 	ReadyCount  int `cbor:"3,keyasint" json:"ready_count"`
 	ActiveCount int `cbor:"5,keyasint" json:"active_count"`
-	// FailedCount counts the robots on which the version failed its health check.
+	// FailedCount counts the robots on which the version failed its health check. That of a RolloutStatus includes
+	// Rollout.CountWithheldFailures.
 	FailedCount int `cbor:"4,keyasint" json:"failed_count"`
 }
 

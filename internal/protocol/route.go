@@ -17,6 +17,8 @@ type Route[Request, Response any] struct {
 	Scope Scope
 	// MaxRequestSize limits the encoded request. A larger one is refused with CodeInvalid.
 	MaxRequestSize int
+	// MaxResponseSize limits the encoded response.
+	MaxResponseSize int
 	// HasRequestIDHeader is set for a write whose request message has no request ID.
 	HasRequestIDHeader bool
 }
@@ -29,7 +31,7 @@ const (
 
 // NewRoute returns the route at PathPrefix + name. Its request limit is small, unless only nodes can call it.
 func NewRoute[Request, Response any](name string, scope Scope) Route[Request, Response] {
-	route := Route[Request, Response]{Path: PathPrefix + name, Scope: scope, MaxRequestSize: defaultMaxRequestSize}
+	route := Route[Request, Response]{Path: PathPrefix + name, Scope: scope, MaxRequestSize: defaultMaxRequestSize, MaxResponseSize: MaxMessageSize}
 	switch scope {
 	case ScopePublic:
 		return route.WithRequestLimit(maxPublicRequestSize)
@@ -44,6 +46,17 @@ func NewRoute[Request, Response any](name string, scope Scope) Route[Request, Re
 func (r Route[Request, Response]) WithRequestLimit(maxRequestSize int) Route[Request, Response] {
 	r.MaxRequestSize = maxRequestSize
 	return r
+}
+
+// WithResponseLimit returns r with another MaxResponseSize.
+func (r Route[Request, Response]) WithResponseLimit(maxResponseSize int) Route[Request, Response] {
+	r.MaxResponseSize = maxResponseSize
+	return r
+}
+
+// ReadResponse decodes all of input into response.
+func (r Route[Request, Response]) ReadResponse(input io.Reader, response *Response) error {
+	return readLimitedMessage(input, response, r.MaxResponseSize)
 }
 
 // WithRequestIDHeader returns r with HasRequestIDHeader set.
@@ -141,7 +154,7 @@ func (r Route[Request, Response]) Invoke(ctx context.Context, transport http.Rou
 		return response, err
 	}
 	defer body.Close()
-	err = ReadMessage(body, &response)
+	err = r.ReadResponse(body, &response)
 	return response, err
 }
 

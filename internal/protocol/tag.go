@@ -17,9 +17,10 @@ type TagRecord struct {
 	Version    object.Digest `cbor:"4,keyasint" json:"digest"`
 	// Site is set if a rollout or pin gives that site its own version. Robots of other sites refuse the record.
 	Site string `cbor:"5,keyasint,omitempty" json:"site,omitempty"`
-	// RollbackSequence is the latest sequence that withdrew a version. Robots cancel updates to earlier sequences.
+	// RollbackSequence is the latest sequence that withdrew a version from the site. Robots cancel updates to earlier sequences.
 	RollbackSequence uint64 `cbor:"6,keyasint,omitempty" json:"-"`
-	// RetrySequence is the latest sequence that set the tag to the version it had. Robots on which that failed try it again.
+	// RetrySequence is the latest sequence that released Version to the site, which a pause, a resume or the withdrawal of
+	// a candidate does not. Robots on which Version failed at an earlier sequence try it again.
 	RetrySequence uint64 `cbor:"9,keyasint,omitempty" json:"-"`
 	// Recipient is the site for which the registry read a record without Site. It proves that this site has no override.
 	// It is never stored in the registry.

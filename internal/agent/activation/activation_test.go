@@ -290,6 +290,29 @@ func TestRejectedVersionStaysInactiveUntilActivated(t *testing.T) {
 	require.Empty(t, r.requireRunning(second).HealthFailure)
 }
 
+func TestRejectionOutlastsAnotherVersionUntilARelease(t *testing.T) {
+	t.Parallel()
+	r := newTestRobot(t)
+	releaseImage := func(name string, retrySequence uint64) store.Image {
+		_, err := r.store.RecordTag(followedTag, store.TagRecord{Sequence: r.sequence + 1, RetrySequence: retrySequence})
+		require.NoError(t, err)
+		return r.releaseImage(name)
+	}
+	r.requireRunning(releaseImage("first", 1))
+	clearFault := r.setFault("activate", releaseImage("second", 2), "failure")
+	require.NotEmpty(t, r.runSteps(3).HealthFailure)
+	clearFault()
+
+	first := releaseImage("first", 1) // A rollout pauses and resumes.
+	releaseImage("second", 2)
+	require.NotEmpty(t, r.requireRunning(first).HealthFailure)
+
+	r.sequence++ // The robot misses the start of another rollout, which also pauses and resumes.
+	startSequence := r.sequence
+	r.requireRunning(releaseImage("first", 1))
+	r.requireRunning(releaseImage("second", startSequence))
+}
+
 func TestManualActivationHasNoPendingCheck(t *testing.T) {
 	t.Parallel()
 	r := newTestRobot(t)

@@ -52,14 +52,23 @@ type Inventory struct {
 	HasUnreferencedContent bool
 }
 
+// isReleasedAgain reports whether the registry has released the version of image since it was last the ready one.
+// retrySequence is that of the tag's highest record. A registry of release 2 may leave it 0.
+func (p *Pointer) isReleasedAgain(image Image, retrySequence uint64) bool {
+	if image.Version == p.Current.Version {
+		return p.Current.Sequence < retrySequence && retrySequence <= image.Sequence
+	}
+	// ResetTag resets only the sequence of Current.
+	return image.Version != p.Previous.Version || retrySequence == 0 || min(p.Previous.Sequence, p.Current.Sequence) < retrySequence
+}
+
 func (s *state) setPointer(image Image) {
 	updated := s.Pointers[image.Reference]
+	if updated.isReleasedAgain(image, s.Tags[image.Reference].RetrySequence) {
+		updated.removeRejection(image)
+	}
 	if updated.Current.Manifest != image.Manifest {
 		updated.Previous = updated.Current
-	}
-	if retrySequence := s.Tags[image.Reference].RetrySequence; updated.Current.Version != image.Version ||
-		updated.Current.Sequence < retrySequence && retrySequence <= image.Sequence {
-		updated.removeRejection(image)
 	}
 	updated.Current = image
 	if updated.Active.Version.IsZero() || updated.Active.Version == image.Version {

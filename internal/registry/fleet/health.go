@@ -54,7 +54,7 @@ func (s *Service) pauseIfFailing(ctx context.Context, tag protocol.Reference) er
 		return err
 	}
 	change := rolloutChange{RolloutChange: protocol.RolloutChange{RequestID: protocol.GenerateRequestID(), Action: protocol.RolloutPause, Tag: tag}, listMembers: listMembers}
-	failed := change.listFailedRobots(checked.Rollout)
+	failed := change.listFailedRobots(checked)
 	if len(failed) <= checked.Rollout.MaxFailureCount {
 		return nil
 	}
@@ -74,14 +74,29 @@ func (s *Service) pauseIfFailing(ctx context.Context, tag protocol.Reference) er
 	return err
 }
 
-// listFailedRobots returns the robots at the sites of rollout on which its candidate has failed.
-func (c rolloutChange) listFailedRobots(rollout protocol.Rollout) (failed []protocol.BehindRobot) {
-	for _, site := range rollout.Sites {
+// listFailedRobots returns the robots on which the candidate of event has failed since their site was selected for it.
+func (c rolloutChange) listFailedRobots(event protocol.TagEvent) (failed []protocol.BehindRobot) {
+	for _, site := range event.Rollout.Sites {
+		minSequence := event.GetSiteSequences(site).OverrideRetry
 		for _, robot := range c.listMembers(site) {
-			if image := robot.getImage(c.Tag); image.Digest == rollout.Candidate && image.HealthFailure != "" {
+			if image := robot.getImage(c.Tag); image.Digest == event.Rollout.Candidate && image.HealthFailure != "" && image.Sequence >= minSequence {
 				failed = append(failed, protocol.BehindRobot{Name: robot.enrollment.Name, Site: site, Reason: image.HealthFailure})
 			}
 		}
 	}
 	return failed
+}
+
+// countKnownFailures returns, by site, the number of listFailedRobots or, if higher, the number at the rollout's pause.
+func (c rolloutChange) countKnownFailures(event protocol.TagEvent) map[string]int {
+	counts := map[string]int{}
+	for _, robot := range c.listFailedRobots(event) {
+		counts[robot.Site]++
+	}
+	if event.Rollout.IsPaused {
+		for site, count := range event.Rollout.FailureCounts {
+			counts[site] = max(counts[site], count)
+		}
+	}
+	return counts
 }

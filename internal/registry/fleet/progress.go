@@ -100,9 +100,12 @@ func (t *tagTally) assessProgress(robot *protocol.RobotStatus, record robotRecor
 	}
 
 	// A report from before a rollback or restore may name the target although the robot has since left it.
-	minSequence := tag.Event.RollbackSequence
+	minSequence := tag.Event.GetSiteSequences(robot.Site).Change
 	if progress.IsCounted {
-		minSequence = tag.Event.ReleaseSequence
+		minSequence = max(minSequence, tag.Event.ReleaseSequence)
+	}
+	if image.HealthFailure != "" { // The robot tries the version again at RetrySequence.
+		minSequence = max(minSequence, target.RetrySequence)
 	}
 	switch {
 	case tag.IsMissing:
@@ -204,6 +207,7 @@ func (s *Service) getRolloutStatus(ctx context.Context, reference protocol.Refer
 			status.Tag, status.RolloutCounts = tag.Event, tag.RolloutCounts
 		}
 	}
+	status.FailedCount += status.Tag.Rollout.CountWithheldFailures()
 	return status, nil
 }
 

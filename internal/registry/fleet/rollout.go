@@ -1,14 +1,13 @@
 package fleet
 
 import (
-	"cmp"
 	"context"
-	"maps"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/ingest"
 )
 
 func (s *Service) changeRollout(ctx context.Context, request protocol.RolloutChange) (record protocol.TagRecord, err error) {
@@ -18,8 +17,17 @@ func (s *Service) changeRollout(ctx context.Context, request protocol.RolloutCha
 		}
 	}
 
+	guard := ingest.PlatformGuard{Metadata: s.store, ListFollowerPlatforms: s.ListFollowerPlatforms}
+	if request.Action == protocol.RolloutPin {
+		guard.ListFollowerPlatforms = func(ctx context.Context, tag protocol.Reference) ([]string, error) {
+			return s.listPlatformsAtSites(ctx, tag, func() []string { return request.Sites })
+		}
+	}
 	change := rolloutChange{RolloutChange: request}
-	change.getHistory = func() ([]protocol.TagEvent, error) { return s.store.GetTagHistory(ctx, request.Tag) }
+	change.getHistory = func() ([]protocol.TagEvent, error) { return s.store.ListTagVersions(ctx, request.Tag) }
+	if request.Action == protocol.RolloutPin && request.Source == (protocol.Reference{}) {
+		s.waitForCurrentReports(ctx, change)
+	}
 	return s.store.ChangeRollout(ctx, request, func(event *protocol.TagEvent, source object.Digest) (err error) {
 		if request.Action != protocol.RolloutUnpin { // A site that no longer exists can be unpinned.
 			if change.allSites, err = s.listSites(ctx, request.Sites...); err != nil {
@@ -30,7 +38,7 @@ func (s *Service) changeRollout(ctx context.Context, request protocol.RolloutCha
 			return err
 		}
 		return change.applyChange(event, source)
-	})
+	}, guard.SelectGuards(request.IsForced)...)
 }
 
 // rolloutChange is a request with the facts that deciding it needs.
@@ -65,11 +73,15 @@ func (c rolloutChange) applyChange(event *protocol.TagEvent, source object.Diges
 	case protocol.RolloutStart, protocol.RolloutExpand:
 		return c.expandRollout(event)
 	case protocol.RolloutPause:
-		rollout.ReachedSites, rollout.IsPaused = c.listReachedSites(*event), true
+		rollout.ReachedSites, rollout.FailureCounts, rollout.IsPaused = c.listReachedSites(*event), c.countKnownFailures(*event), true
 	case protocol.RolloutResume:
 		// The failures that the operator has seen must not pause the rollout again.
-		rollout.MaxFailureCount = max(rollout.MaxFailureCount, len(c.listFailedRobots(*rollout)))
-		rollout.ReachedSites, rollout.IsPaused, rollout.PauseReason = nil, false, ""
+		failureCount := 0
+		for _, count := range c.countKnownFailures(*event) {
+			failureCount += count
+		}
+		rollout.MaxFailureCount = max(rollout.MaxFailureCount, failureCount)
+		rollout.ReachedSites, rollout.FailureCounts, rollout.IsPaused, rollout.PauseReason = nil, nil, false, ""
 	default:
 		return protocol.Errorf(protocol.CodeInvalid, "unknown rollout action %q", c.Action)
 	}
@@ -84,7 +96,7 @@ func (c rolloutChange) expandRollout(event *protocol.TagEvent) error {
 		return protocol.Errorf(protocol.CodeInvalid, "invalid percent %d: expected 1 to 100, or named sites", c.Percent)
 	case rollout.IsPaused:
 		return protocol.Errorf(protocol.CodeConflict, "the rollout of %s is paused: resume it first", c.Tag)
-	case c.Action == protocol.RolloutExpand && len(c.listFailedRobots(*rollout)) > rollout.MaxFailureCount: // The pause may not be written yet.
+	case c.Action == protocol.RolloutExpand && len(c.listFailedRobots(*event)) > rollout.MaxFailureCount: // The pause may not be written yet.
 		return protocol.Errorf(protocol.CodeConflict, "the rollout of %s has failed its health check: see 'wisp rollout status', or raise --max-failures", c.Tag)
 	case c.Percent == 100:
 		event.Version, *rollout = rollout.Candidate, protocol.Rollout{Pins: rollout.Pins}
@@ -97,13 +109,17 @@ func (c rolloutChange) expandRollout(event *protocol.TagEvent) error {
 	if len(population) == 0 {
 		population = c.allSites
 	}
-	others := slices.DeleteFunc(slices.Clone(population), func(site string) bool {
-		_, hasOverride := rollout.FindOverride(site)
-		return hasOverride
-	})
+	var others []string
+	addedCount := (len(population)*c.Percent + 99) / 100
+	for _, site := range population {
+		if version, hasOverride := rollout.FindOverride(site); !hasOverride {
+			others = append(others, site)
+		} else if version == rollout.Candidate {
+			addedCount--
+		}
+	}
 	computeRank := func(site string) object.Digest { return object.ComputeDigest([]byte(rollout.Candidate.Hex() + site)) }
 	slices.SortFunc(others, func(left, right string) int { return computeRank(left).Compare(computeRank(right)) })
-	addedCount := (len(population)*c.Percent+99)/100 - len(rollout.Sites)
 	rollout.Sites = append(rollout.Sites, others[:max(0, min(addedCount, len(others)))]...)
 	slices.Sort(rollout.Sites)
 	return nil
@@ -124,45 +140,6 @@ func (c rolloutChange) listReachedSites(event protocol.TagEvent) []string {
 		image := robot.getImage(c.Tag)
 		return image.Digest == event.Rollout.Candidate && image.HealthFailure == "" && !image.IsHealthCheckPending
 	})
-}
-
-// rollBack withdraws the candidate or, without one, returns the tag to the version that it named before.
-func (c rolloutChange) rollBack(event *protocol.TagEvent) error {
-	if !event.Rollout.Candidate.IsZero() {
-		event.Rollout = protocol.Rollout{Pins: event.Rollout.Pins}
-		return nil
-	}
-	history, err := c.getHistory()
-	// A return to an earlier version withdraws the later ones, so a second rollback does not release them again.
-	var versions []object.Digest
-	for _, earlier := range append(history, *event) {
-		if index := slices.Index(versions, earlier.Version); index >= 0 {
-			versions = versions[:index]
-		}
-		versions = append(versions, earlier.Version)
-	}
-	if len(versions) < 2 {
-		return cmp.Or(err, protocol.Errorf(protocol.CodeConflict, "tag %s has no earlier version: select one with 'wisp tag set'", c.Tag))
-	}
-	event.Version = versions[len(versions)-2]
-	return err
-}
-
-func (c rolloutChange) changePins(event *protocol.TagEvent, source object.Digest) error {
-	if len(c.Sites) == 0 {
-		return protocol.Errorf(protocol.CodeInvalid, "%s needs at least one site", c.Action)
-	}
-	pins := map[string]object.Digest{}
-	maps.Copy(pins, event.Rollout.Pins)
-	for _, site := range c.Sites {
-		if c.Action == protocol.RolloutPin {
-			pins[site] = cmp.Or(source, event.GetSiteRecord(site).Version)
-		} else if delete(pins, site); event.Rollout.Pins[site].IsZero() {
-			return protocol.Errorf(protocol.CodeNotFound, "site %q is not pinned for %s", site, c.Tag)
-		}
-	}
-	event.Rollout.Pins = pins
-	return nil
 }
 
 // listSites returns the sorted names of all sites, and fails unless they include required.

@@ -56,9 +56,13 @@ func (s *Service) ListReportedVersions(ctx context.Context) ([]object.Digest, er
 
 // ListFollowerPlatforms returns the sorted platforms that the robots which follow tag have reported.
 func (s *Service) ListFollowerPlatforms(ctx context.Context, tag protocol.Reference) ([]string, error) {
+	return s.listPlatformsAtSites(ctx, tag, s.store.ListSites)
+}
+
+func (s *Service) listPlatformsAtSites(ctx context.Context, tag protocol.Reference, listSites func() []string) ([]string, error) {
 	err := errors.Join(s.store.SyncRobots(ctx), s.sites.mirror.Sync(ctx))
 	platforms := map[string]bool{}
-	for _, site := range s.store.ListSites() {
+	for _, site := range listSites() {
 		for _, member := range s.listMembers(site, 0) {
 			if platform := member.record.Agent.Platform; platform != "" && !platforms[platform] && slices.Contains(member.record.State.ListFollowedTags(), tag) {
 				platforms[platform] = true

@@ -36,7 +36,7 @@ func (g *PlatformGuard) CheckTagMove(ctx context.Context, tag protocol.Reference
 	for _, platform := range platforms {
 		if servesPlatform(current, platform) && !servesPlatform(next, platform) {
 			return protocol.Errorf(protocol.CodeConflict,
-				`robots of platform %s follow %s, and the new version has no image for them: add one, or use --force with "wisp push" or "wisp tag set"`, platform, tag)
+				`robots of platform %s follow %s, and the new version has no image for them: add one, or use --force with "wisp push", "wisp tag set" or "wisp rollout"`, platform, tag)
 		}
 	}
 	return err

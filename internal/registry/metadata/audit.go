@@ -6,9 +6,11 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 )
@@ -18,7 +20,9 @@ const (
 	AuditEntryLimit = 10_000
 	// auditPruningInterval is the number of entries that a node writes between two prunings.
 	auditPruningInterval = 200
-	maxAuditChangeCount  = 8
+	// An entry counts toward AuditEntryLimit once for every auditChangesPerEntry changes.
+	auditChangesPerEntry = 8
+	maxAuditSiteCount    = 50
 	maxAuditDetailLength = 400
 )
 
@@ -59,22 +63,19 @@ func (s *Store) buildAuditWrites(ctx context.Context, transaction Transaction) [
 	var changes []protocol.AuditChange
 	for _, operation := range transaction.Then {
 		if change := s.describeOperation(operation); change.Detail != "" {
-			change.Detail = protocol.TruncateText(transaction.auditPrefix+change.Detail, maxAuditDetailLength)
+			change.Detail = transaction.auditPrefix + protocol.TruncateText(change.Detail, maxAuditDetailLength)
 			changes = append(changes, change)
 		}
 	}
 	if len(changes) == 0 {
 		return nil
 	}
-	if len(changes) > maxAuditChangeCount {
-		changes[maxAuditChangeCount-1].Detail += fmt.Sprintf(", and %d more changes", len(changes)-maxAuditChangeCount)
-	}
 
 	if s.auditCount.Add(1)%auditPruningInterval == 0 {
 		s.auditPruningDue.Broadcast()
 	}
 	now, actor := s.getTime(), s.getActor(ctx)
-	entry := protocol.AuditEntry{UnixTime: now.Unix(), Actor: actor, Changes: changes[:min(len(changes), maxAuditChangeCount)]}
+	entry := protocol.AuditEntry{UnixTime: now.Unix(), Actor: actor, Changes: changes}
 	return []Operation{s.getAuditTable().Put(fmt.Sprintf("%s/%020d-%.8s", actor.Scope, now.UnixNano(), rand.Text()), entry)}
 }
 
@@ -95,6 +96,14 @@ func (s *Store) describeOperation(operation Operation) protocol.AuditChange {
 	return change
 }
 
+func formatAuditPrefix(change protocol.RolloutChange) string {
+	sites := strings.Join(change.Sites[:min(len(change.Sites), maxAuditSiteCount)], ",")
+	if len(change.Sites) > maxAuditSiteCount {
+		sites += fmt.Sprintf(" and %d more sites", len(change.Sites)-maxAuditSiteCount)
+	}
+	return strings.TrimSpace(fmt.Sprint(change.Action, " ", sites)) + ": "
+}
+
 func (t tagState) describeWrite() string {
 	event, rollout := t.Event, t.Event.Rollout
 	if event.IsDeletion {
@@ -107,6 +116,9 @@ func (t tagState) describeWrite() string {
 	}
 	if rollout.IsPaused {
 		detail += "; " + cmp.Or(rollout.PauseReason, "paused")
+	}
+	for _, version := range slices.Compact(slices.SortedFunc(maps.Values(rollout.Pins), object.Digest.Compare)) {
+		detail += fmt.Sprintf("; %.12s is pinned", version.Hex())
 	}
 	return detail
 }
@@ -180,7 +192,8 @@ func (s *Store) PruneAuditEntries(ctx context.Context, keptCount int) error {
 	var deletions []Operation
 	counts := map[protocol.Scope]int{}
 	for _, record := range slices.Backward(records) {
-		if counts[record.Value.Actor.Scope]++; counts[record.Value.Actor.Scope] > keptCount {
+		counts[record.Value.Actor.Scope] += 1 + (len(record.Value.Changes)-1)/auditChangesPerEntry
+		if counts[record.Value.Actor.Scope] > keptCount {
 			deletions = append(deletions, table.Delete(record.Key))
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
@@ -31,4 +32,28 @@ func TestAuditHasCommittedChangesWithinALimitForEachScope(t *testing.T) {
 		actual = append(actual, entry.Changes[0].Detail)
 	}
 	require.Equal(t, []string{"set to 0", "set to 2", "set to 3"}, actual)
+}
+
+func TestAuditNamesEveryChangeOfLargeTransactions(t *testing.T) {
+	t.Parallel()
+	store := metadatatest.NewStore(t)
+	commitVersion(t, store, "one", "stable")
+	ctx := createCaller(t, store, "token", protocol.CreateTokenRequest{Scope: protocol.ScopeAdmin})
+	var deletions metadata.Transaction
+	pin := protocol.RolloutChange{RequestID: "pin", Action: protocol.RolloutPin, Tag: stableTag}
+	for index := range metadata.MaxTransactionSize {
+		deletions.Then, pin.Sites = append(deletions.Then, store.Versions().Delete(fmt.Sprint(index))), append(pin.Sites, fmt.Sprint("warehouse-", index))
+	}
+	_, err := store.Commit(ctx, deletions)
+	require.NoError(t, err)
+	record, err := store.ChangeRollout(ctx, pin, func(event *protocol.TagEvent, _ object.Digest) error {
+		event.Rollout.Pins = map[string]object.Digest{pin.Sites[0]: event.Version}
+		return nil
+	})
+	require.NoError(t, err)
+
+	entries, err := store.ListAuditEntries(t.Context(), protocol.Empty{})
+	require.NoError(t, err)
+	require.Len(t, entries[0].Changes, metadata.MaxTransactionSize)
+	require.Contains(t, entries[1].Changes[0].Detail, fmt.Sprintf("sequence 2 names %s; %.12s is pinned", record.Version, record.Version.Hex()))
 }

@@ -76,7 +76,7 @@ func TestRewriteOfValidTokenIsNoConflict(t *testing.T) {
 func TestRobotRevocationRevokesSiteTokensOnceEvenIfRobotTokenIsRevoked(t *testing.T) {
 	t.Parallel()
 	store, siteRequest := metadatatest.NewStore(t), protocol.CreateTokenRequest{Scope: protocol.ScopeSite, Site: "depot"}
-	siteTokens := make([]string, 20) // One transaction revokes fewer.
+	siteTokens := make([]string, metadata.MaxTransactionSize)
 	for index := range siteTokens {
 		siteTokens[index] = protocol.GenerateToken()
 		createCaller(t, store, siteTokens[index], siteRequest)

@@ -9,6 +9,9 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
+// revocationBatchSize leaves room for the conditions on the request and the robot.
+const revocationBatchSize = MaxTransactionSize - 2
+
 // RevokeRobot implements protocol.RevokeRobot. It revokes the site's tokens once for each robot, so that those which
 // were created afterwards stay valid if it is repeated.
 func (s *Store) RevokeRobot(ctx context.Context, request protocol.RobotRequest) ([]protocol.TokenInfo, error) {
@@ -19,12 +22,11 @@ func (s *Store) RevokeRobot(ctx context.Context, request protocol.RobotRequest) 
 			return nil, err
 		}
 
-		// Each transaction revokes only as many tokens as its audit entry can name.
 		transaction.ignoresRestore = true
 		tokens := selectTokensToRevoke(s.tokenMirror.List(), robot.Value)
-		for ; len(tokens) > maxAuditChangeCount; tokens = tokens[maxAuditChangeCount:] {
+		for ; len(tokens) > revocationBatchSize; tokens = tokens[revocationBatchSize:] {
 			batch := Transaction{If: slices.Clone(transaction.If)}
-			revoked := s.appendRobotRevocations(&batch, tokens[:maxAuditChangeCount], false)
+			revoked := s.appendRobotRevocations(&batch, tokens[:revocationBatchSize], false)
 			if _, err := s.Commit(ctx, batch); err != nil {
 				return nil, err
 			}

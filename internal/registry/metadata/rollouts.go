@@ -2,9 +2,7 @@ package metadata
 
 import (
 	"context"
-	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -61,7 +59,7 @@ func (s *Store) ChangeRollout(ctx context.Context, change protocol.RolloutChange
 		if err != nil {
 			return record, err
 		}
-		transaction.auditPrefix = strings.TrimSpace(fmt.Sprint(change.Action, " ", strings.Join(change.Sites, ","))) + ": "
+		transaction.auditPrefix = formatAuditPrefix(change)
 		return s.prepareTagChange(ctx, transaction, current, next)
 	})
 }
@@ -98,7 +96,11 @@ func (s *Store) buildRolloutChange(ctx context.Context, transaction *Transaction
 	if !change.Action.ChangesPins() && !event.Rollout.Candidate.IsZero() && access.GetPrincipal(ctx).Scope == protocol.ScopeAdmin {
 		event.Rollout.IsProtected = true
 	}
-	return tagChange{event: event, action: change.Action, addedVersion: added.content}, err
+	next := tagChange{event: event, action: change.Action, addedVersion: added.content}
+	if change.Action == protocol.RolloutPin && added.content != nil {
+		next.sitesPinnedToSource = change.Sites
+	}
+	return next, err
 }
 
 // SyncTags makes GetCachedTag reflect every change that completed before the call.

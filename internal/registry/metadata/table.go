@@ -1,12 +1,15 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"reflect"
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -63,37 +66,52 @@ func (t *Table[V]) getWithValueCondition(ctx context.Context, key string) (Recor
 
 // List returns the records whose keys start with prefix, in key order, and the revision of that snapshot.
 func (t *Table[V]) List(ctx context.Context, prefix string) (records []Record[V], revision int64, err error) {
-	if revision, err = t.visitRecords(ctx, prefix, func(record Record[V], _ int64) { records = append(records, record) }); err != nil {
-		return nil, 0, err
-	}
-	return records, revision, nil
+	listing, err := t.readAllPages(ctx, prefix)
+	return listing.records, listing.revision, err
 }
 
-// visitRecords passes each record of List to visit, with the revision of the write that created its key.
-func (t *Table[V]) visitRecords(ctx context.Context, prefix string, visit func(record Record[V], createRevision int64)) (int64, error) {
-	startKey, revision := t.keyPrefix+prefix, getReadRevision(ctx)
-	endKey := clientv3.GetPrefixRangeEnd(startKey)
-	for hasMore := true; hasMore; {
-		response, err := t.store.executeOperation(ctx, clientv3.OpGet(startKey,
-			clientv3.WithRange(endKey), clientv3.WithLimit(listPageSize), clientv3.WithRev(revision)))
-		if err != nil {
-			return 0, err
+func (t *Table[V]) readAllPages(ctx context.Context, prefix string) (tablePage[V], error) {
+	all, err := t.readPage(ctx, prefix, prefix, listPageSize)
+	for all.nextKey != "" {
+		page, err := t.readPage(AtRevision(ctx, all.revision), prefix, all.nextKey, listPageSize)
+		if errors.Is(err, rpctypes.ErrCompacted) {
+			return t.readPage(ctx, prefix, prefix, 0) // No compaction can interrupt a single page.
+		} else if err != nil {
+			return page, err
 		}
-		page := response.Get()
-		if revision == 0 {
-			revision = page.Header.Revision
-		}
-		for _, stored := range page.Kvs {
-			record, err := t.decodeRecord(stored)
-			if err != nil {
-				return 0, err
-			}
-			visit(record, stored.CreateRevision)
-			startKey = string(stored.Key) + "\x00"
-		}
-		hasMore = page.More
+		all.records, all.createRevisions, all.nextKey = append(all.records, page.records...), append(all.createRevisions, page.createRevisions...), page.nextKey
 	}
-	return revision, nil
+	return all, err
+}
+
+// tablePage is a part of a listing. nextKey is empty in the last one.
+type tablePage[V any] struct {
+	records []Record[V]
+	// createRevisions has, for each of records, the revision of the write that created its key.
+	createRevisions []int64
+	revision        int64
+	nextKey         string
+}
+
+// readPage reads the records with prefix from startKey on: at most limit, unless that is 0.
+func (t *Table[V]) readPage(ctx context.Context, prefix, startKey string, limit int64) (tablePage[V], error) {
+	response, err := t.store.executeOperation(ctx, clientv3.OpGet(t.keyPrefix+startKey,
+		clientv3.WithRange(clientv3.GetPrefixRangeEnd(t.keyPrefix+prefix)), clientv3.WithLimit(limit), clientv3.WithRev(getReadRevision(ctx))))
+	if err != nil {
+		return tablePage[V]{}, err
+	}
+	page := tablePage[V]{revision: cmp.Or(getReadRevision(ctx), response.Get().Header.Revision)}
+	for _, stored := range response.Get().Kvs {
+		record, err := t.decodeRecord(stored)
+		if err != nil {
+			return tablePage[V]{}, err
+		}
+		page.records, page.createRevisions = append(page.records, record), append(page.createRevisions, stored.CreateRevision)
+		if response.Get().More {
+			page.nextKey = record.Key + "\x00"
+		}
+	}
+	return page, nil
 }
 
 // IfRevision holds if the record was last written at revision, or is absent and revision is 0.

@@ -9,15 +9,19 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
+// actionSetTag is the action of a push or a SetTag.
+const actionSetTag protocol.RolloutAction = ""
+
 // tagChange is a push, a move or a rollout change of a tag.
 type tagChange struct {
 	// event has the tag's next version and rollout. Its sequences are ignored.
-	event protocol.TagEvent
-	// action is empty for a push or move.
+	event  protocol.TagEvent
 	action protocol.RolloutAction
 	// addedVersion, unless nil, is an encoded version whose record the transaction compares and rewrites. It is the only
 	// version that event may name for the first time.
 	addedVersion []byte
+	// sitesPinnedToSource are those of a pin with a source, which they try again if it has failed.
+	sitesPinnedToSource []string
 }
 
 // prepareTagChange adds the writes that replace current to transaction, and returns the new record.
@@ -26,15 +30,9 @@ func (s *Store) prepareTagChange(ctx context.Context, transaction *Transaction, 
 	if err != nil {
 		return protocol.TagRecord{}, err
 	}
-	event := change.event
-	event.Sequence = max(current.Event.GetLastSequence(), floor.Value) + 1
-	if change.action == "" && event.Version == current.Event.GetNewestVersion() {
-		event.RetrySequence = event.Sequence
-	}
-	event = current.deriveSequences(event)
-	if change.action == protocol.RolloutRollBack || change.action == protocol.RolloutPause || change.action == protocol.RolloutPin {
-		event.RollbackSequence = event.Sequence
-	}
+	change.event.Sequence = max(current.Event.GetLastSequence(), floor.Value) + 1
+	change.event.IsExplicitMove = change.action == actionSetTag || change.action != protocol.RolloutRollBack && change.event.Version != current.Event.Version
+	event := current.deriveSequences(change)
 
 	next := tagState{Event: event, EarlierVersions: current.listNamedVersions(), Owner: current.deriveOwner(ctx)}
 	next.Resolution.Record = protocol.Sign(s.signer, event.TagRecord)
@@ -42,6 +40,7 @@ func (s *Store) prepareTagChange(ctx context.Context, transaction *Transaction, 
 		return protocol.TagRecord{}, err
 	}
 	s.appendTagWrites(ctx, transaction, next)
+	event.RetrySequence = event.SiteSequences.Default.Retry
 	return event.TagRecord, nil
 }
 

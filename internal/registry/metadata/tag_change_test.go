@@ -67,3 +67,21 @@ func TestEveryWayOfNamingAVersionExcludesItsDeletion(t *testing.T) {
 		}
 	}
 }
+
+func TestSiteSequencesOfAnEarlierEventAreIgnored(t *testing.T) {
+	t.Parallel()
+	store := metadatatest.NewStore(t)
+	commitVersion(t, store, "first", "stable")
+	// release2State keeps the fields that it lacks when it is rewritten.
+	type release2State struct {
+		Event protocol.TagEvent `cbor:"1,keyasint"`
+	}
+	_, err := metadata.NewTable[release2State](store, "tags").Update(t.Context(), stableTag.String(), func(state release2State) release2State {
+		state.Event.Sequence, state.Event.RetrySequence = 2, 2
+		return state
+	})
+	require.NoError(t, err)
+	event, err := store.GetTag(t.Context(), stableTag)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, event.GetSiteRecord("depot").RetrySequence)
+}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/notify"
@@ -25,32 +24,8 @@ type tagState struct {
 	EarlierVersions []versionPrefix `cbor:"4,keyasint,omitempty"`
 	// Owner is the ID of the token that has made every change since the tag's creation, or empty.
 	Owner string `cbor:"20,keyasint,omitempty"`
-}
-
-// maxEarlierVersions is how far back a move of a tag is recognized as a rollback.
-const maxEarlierVersions = 100
-
-type versionPrefix [6]byte
-
-// listNamedVersions returns the EarlierVersions of the state that follows t.
-func (t tagState) listNamedVersions() []versionPrefix {
-	versions := slices.Compact(append(slices.Clone(t.EarlierVersions), versionPrefix(t.Event.Version[:])))
-	return versions[max(len(versions)-maxEarlierVersions, 0):]
-}
-
-// deriveSequences sets the RollbackSequence and ReleaseSequence of next, the event that follows t.
-func (t tagState) deriveSequences(next protocol.TagEvent) protocol.TagEvent {
-	next.RollbackSequence, next.ReleaseSequence, next.ReleaseTime = t.Event.RollbackSequence, t.Event.ReleaseSequence, t.Event.ReleaseTime
-	next.RetrySequence = max(next.RetrySequence, t.Event.RetrySequence)
-	if next.GetNewestVersion() != t.Event.GetNewestVersion() {
-		next.ReleaseSequence = next.Sequence
-	}
-	isMoved := next.Version != t.Event.Version
-	isCandidateWithdrawn := !t.Event.Rollout.Candidate.IsZero() && t.Event.Rollout.Candidate != next.Rollout.Candidate
-	if isMoved && slices.Contains(t.EarlierVersions, versionPrefix(next.Version[:])) || !isMoved && isCandidateWithdrawn {
-		next.RollbackSequence = next.Sequence
-	}
-	return next
+	// StoredSiteSequences is the stored form of Event.SiteSequences.
+	StoredSiteSequences storedSiteSequences `cbor:"21,keyasint,omitzero"`
 }
 
 func (t tagState) isLive() bool { return !t.Resolution.Record.IsZero() }
@@ -214,6 +189,7 @@ func (s *Store) appendTagWrites(ctx context.Context, transaction *Transaction, s
 	if state.Event.ReleaseSequence == state.Event.Sequence {
 		state.Event.ReleaseTime = state.Event.UnixTime
 	}
+	state.StoredSiteSequences = storedSiteSequences{state.Event.Sequence, state.Event.SiteSequences}
 	key := state.Event.Reference().String()
 	historyKey := fmt.Sprintf("%s/%020d", key, state.Event.Sequence)
 	if state.Event.IsDeletion {
@@ -230,18 +206,6 @@ func (s *Store) ListTags(ctx context.Context, repository string) ([]protocol.Tag
 		if state.isLive() {
 			events = append(events, state.Event)
 		}
-	}
-	return events, err
-}
-
-// GetTagHistory returns every change of a tag, oldest first.
-func (s *Store) GetTagHistory(ctx context.Context, reference protocol.Reference) ([]protocol.TagEvent, error) {
-	if err := requireTag(reference); err != nil {
-		return nil, err
-	}
-	events, err := listValues(ctx, s.history, reference.String()+"/")
-	if err == nil && len(events) == 0 {
-		err = protocol.Errorf(protocol.CodeNotFound, "tag %s not found", reference)
 	}
 	return events, err
 }

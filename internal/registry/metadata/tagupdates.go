@@ -2,11 +2,9 @@ package metadata
 
 import (
 	"context"
-	"fmt"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -36,10 +34,4 @@ func (s *Store) SubscribeToTags() (waitForUpdate func(context.Context) (protocol
 		}
 		return protocol.TagEvent{}, context.Cause(ctx)
 	}
-}
-
-// GetPreviousVersion returns the version that the tag of record named at the preceding sequence, or zero.
-func (s *Store) GetPreviousVersion(ctx context.Context, record protocol.TagRecord) (object.Digest, error) {
-	event, err := s.history.Get(ctx, fmt.Sprintf("%s/%020d", record.Reference(), record.Sequence-1))
-	return event.Value.Version, err
 }

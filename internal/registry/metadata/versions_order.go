@@ -16,15 +16,17 @@ type createdVersion struct {
 // ListVersionsByCreation returns the versions whose keys start with prefix, oldest first, each with a Creation that
 // gives this order. The stored one does not if a node of release 1 wrote the record, or across a restore.
 func (s *Store) ListVersionsByCreation(ctx context.Context, prefix string) ([]Record[Version], error) {
-	var versions []createdVersion
-	_, listErr := s.versions.visitRecords(ctx, prefix, func(record Record[Version], createRevision int64) {
-		versions = append(versions, createdVersion{record, createRevision})
-	})
+	listing, listErr := s.versions.readAllPages(ctx, prefix)
+	versions := make([]createdVersion, len(listing.records))
+	for index, record := range listing.records {
+		versions[index] = createdVersion{record, listing.createRevisions[index]}
+	}
 	var uptime time.Duration
 	var firstUptimeRevision int64
-	_, uptimeErr := s.getUptimeTable().visitRecords(ctx, uptimeKey, func(record Record[time.Duration], createRevision int64) {
-		uptime, firstUptimeRevision = record.Value, createRevision
-	})
+	uptimes, uptimeErr := s.getUptimeTable().readAllPages(ctx, uptimeKey)
+	if len(uptimes.records) > 0 {
+		uptime, firstUptimeRevision = uptimes.records[0].Value, uptimes.createRevisions[0]
+	}
 	restore, restoreErr := s.restores.Get(ctx, restoreStateKey)
 	if err := errors.Join(listErr, uptimeErr, restoreErr); err != nil {
 		return nil, err

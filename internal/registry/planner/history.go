@@ -9,12 +9,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
 	v1 "github.com/opencontainers/image-spec/specs-go/v1"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -41,21 +43,54 @@ func (s *Service) getMoveTable() *metadata.Table[protocol.MoveDescription] {
 	return metadata.NewTable[protocol.MoveDescription](s.config.Metadata, "tag-moves")
 }
 
-// listMoves returns, for each of events, the move that it makes, or the zero move.
+// listMoves returns, for each of events, the move that it makes, or the zero move. The base of a move is the tag's
+// version, which most sites have, except for the withdrawal of a candidate.
 func listMoves(events []protocol.TagEvent) []tagMove {
 	moves := make([]tagMove, len(events))
-	var previous object.Digest
+	var previous protocol.TagEvent
 	for index, event := range events {
-		if version := event.GetNewestVersion(); !event.IsDeletion && version != previous {
-			moves[index], previous = tagMove{event.Repository, previous, version}, version
+		switch version := event.GetNewestVersion(); version {
+		case previous.GetNewestVersion():
+		case previous.Version:
+			moves[index] = tagMove{event.Repository, previous.Rollout.Candidate, version}
+		default:
+			moves[index] = tagMove{event.Repository, previous.Version, version}
 		}
+		previous = event
 	}
 	return moves
 }
 
-// describeHistory implements protocol.DescribeTagHistory.
-func (s *Service) describeHistory(ctx context.Context, reference protocol.Reference) ([]protocol.DescribedTagEvent, error) {
-	events, eventsErr := s.config.Metadata.GetTagHistory(ctx, reference)
+// describeHistory implements protocol.DescribeTagHistory. It encodes one event at a time, because the sites and pins of
+// all events may take hundreds of megabytes.
+func (s *Service) describeHistory(ctx context.Context, reference protocol.Reference, output *protocol.ResponseStream) error {
+	if err := access.GetPrincipal(ctx).CheckRepositories(reference.Repository); err != nil {
+		return err
+	}
+	descriptions, err := s.describeMoves(ctx, reference)
+	if err != nil {
+		return err
+	}
+	encoder := cbor.NewEncoder(output)
+	if err := encoder.StartIndefiniteArray(); err != nil {
+		return err
+	}
+	err = s.config.Metadata.ScanTagHistory(ctx, reference, func(event protocol.TagEvent) error {
+		described := protocol.DescribedTagEvent{TagEvent: event}
+		if len(descriptions) > 0 { // The tag may have moved meanwhile.
+			described.MoveDescription, descriptions = descriptions[0], descriptions[1:]
+		}
+		return encoder.Encode(cbor.RawMessage(protocol.Marshal(described)))
+	})
+	if err != nil {
+		return err
+	}
+	return encoder.EndIndefinite()
+}
+
+// describeMoves returns the description of each event of a tag.
+func (s *Service) describeMoves(ctx context.Context, reference protocol.Reference) ([]protocol.MoveDescription, error) {
+	events, eventsErr := s.config.Metadata.ListTagVersions(ctx, reference)
 	records, _, recordsErr := s.getMoveTable().List(ctx, reference.Repository+"@")
 	if err := errors.Join(eventsErr, recordsErr); err != nil {
 		return nil, err
@@ -68,16 +103,16 @@ func (s *Service) describeHistory(ctx context.Context, reference protocol.Refere
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
 	var group errgroup.Group
-	described, moveCount := make([]protocol.DescribedTagEvent, len(events)), 0
+	described, moveCount := make([]protocol.MoveDescription, len(events)), 0
 	for index, move := range slices.Backward(listMoves(events)) {
 		description, isRecorded := recorded[move.getKey()]
-		described[index] = protocol.DescribedTagEvent{TagEvent: events[index], MoveDescription: description}
+		described[index] = description
 		if move.version.IsZero() {
 			continue
 		}
 		if moveCount++; !isRecorded && moveCount <= maxDescribedMoveCount {
 			group.Go(func() (err error) {
-				described[index].MoveDescription, err = s.describeMove(ctx, move)
+				described[index], err = s.describeMove(ctx, move)
 				return err
 			})
 		}

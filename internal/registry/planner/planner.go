@@ -125,7 +125,7 @@ func (s *Service) RegisterRoutes(router *access.Router) {
 	access.Register(router, protocol.ReadPage, s.readPage)
 	access.Register(router, protocol.ReadManifestDiff, s.readManifestDiff)
 	access.Register(router, protocol.DiffImages, addRepair(s, s.diffImages))
-	access.Register(router, protocol.DescribeTagHistory, s.describeHistory)
+	router.Handle(protocol.DescribeTagHistory.Pattern(), protocol.DescribeTagHistory.Scope, protocol.DescribeTagHistory.NewStreamHandler(s.describeHistory))
 	access.Register(router, computeRoute, s.computeForPeer)
 	access.Register(router, processRoute, func(context.Context, protocol.Empty) (string, error) { return s.attempts.processID, nil })
 }

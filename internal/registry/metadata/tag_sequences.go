@@ -1,0 +1,116 @@
+package metadata
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// storedSiteSequences names the event that Table describes, because a node of release 2 keeps it while it moves the tag.
+type storedSiteSequences struct {
+	EventSequence uint64                      `cbor:"1,keyasint"`
+	Table         *protocol.SiteSequenceTable `cbor:"2,keyasint,omitempty"`
+}
+
+// Expand implements Expander.
+func (t *tagState) Expand() {
+	if t.StoredSiteSequences.EventSequence == t.Event.Sequence {
+		t.Event.SiteSequences = t.StoredSiteSequences.Table
+	}
+}
+
+// maxEarlierVersions is how far back a move of a tag is recognized as a rollback.
+const maxEarlierVersions = 100
+
+type versionPrefix [6]byte
+
+// listNamedVersions returns the EarlierVersions of the state that follows t.
+func (t tagState) listNamedVersions() []versionPrefix {
+	versions := slices.Compact(append(slices.Clone(t.EarlierVersions), versionPrefix(t.Event.Version[:])))
+	return versions[max(len(versions)-maxEarlierVersions, 0):]
+}
+
+// isReturnedBy reports whether next moves the tag to a version that it named before.
+func (t tagState) isReturnedBy(next protocol.TagEvent) bool {
+	return next.Version != t.Event.Version && slices.Contains(t.EarlierVersions, versionPrefix(next.Version[:]))
+}
+
+// deriveSequences returns the event of change, which follows t, with its derived sequences. Its own RollbackSequence and
+// RetrySequence cover all sites, for nodes of release 2.
+func (t tagState) deriveSequences(change tagChange) protocol.TagEvent {
+	previous, next, action := t.Event, change.event, change.action
+	next.RollbackSequence, next.RetrySequence = previous.RollbackSequence, previous.RetrySequence
+	next.ReleaseSequence, next.ReleaseTime = previous.ReleaseSequence, previous.ReleaseTime
+	isRepeated := next.GetNewestVersion() == previous.GetNewestVersion()
+	if !isRepeated || !t.isLive() {
+		next.ReleaseSequence = next.Sequence
+	}
+	if isRepeated && action == actionSetTag {
+		next.RetrySequence = next.Sequence
+	}
+	isCandidateWithdrawn := next.Version == previous.Version && !previous.Rollout.Candidate.IsZero() && previous.Rollout.Candidate != next.Rollout.Candidate
+	if t.isReturnedBy(next) || isCandidateWithdrawn || action == protocol.RolloutRollBack || action == protocol.RolloutPause || action == protocol.RolloutPin {
+		next.RollbackSequence = next.Sequence
+	}
+	next.SiteSequences = t.deriveSiteSequenceTable(change)
+	return next
+}
+
+func (t tagState) deriveSiteSequenceTable(change tagChange) *protocol.SiteSequenceTable {
+	var sites []string
+	for _, rollout := range []protocol.Rollout{t.Event.Rollout, change.event.Rollout} {
+		sites = slices.AppendSeq(append(sites, rollout.Sites...), maps.Keys(rollout.Pins))
+	}
+	if t.Event.SiteSequences != nil {
+		for _, group := range t.Event.SiteSequences.Groups {
+			sites = append(sites, group.Sites...)
+		}
+	}
+	slices.Sort(sites)
+
+	table := &protocol.SiteSequenceTable{Default: t.deriveSiteSequences(change, "")}
+	for _, site := range slices.Compact(sites) {
+		sequences := t.deriveSiteSequences(change, site)
+		if index := slices.IndexFunc(table.Groups, func(group protocol.SiteSequenceGroup) bool { return group.Sequences == sequences }); index >= 0 {
+			table.Groups[index].Sites = append(table.Groups[index].Sites, site)
+		} else if sequences != table.Default {
+			table.Groups = append(table.Groups, protocol.SiteSequenceGroup{Sequences: sequences, Sites: []string{site}})
+		}
+	}
+	return table
+}
+
+func (t tagState) deriveSiteSequences(change tagChange, site string) protocol.SiteSequences {
+	next, action := change.event, change.action
+	sequences, before, after := t.Event.GetSiteSequences(site), t.Event.GetSiteRecord(site), next.GetSiteRecord(site)
+	isChanged := after.Version != before.Version || !t.isLive()
+	isPinned, isPinChanged := !next.Rollout.Pins[site].IsZero(), next.Rollout.Pins[site] != t.Event.Rollout.Pins[site]
+	retrySequence := before.RetrySequence
+	if isChanged {
+		sequences.Change, retrySequence = next.Sequence, next.Sequence
+	}
+	// An override that ends for another version is withdrawn, whatever ends it.
+	if isPinned && isPinChanged || isChanged && (before.Site != "" || action == protocol.RolloutRollBack || t.isReturnedBy(next)) {
+		sequences.Rollback = next.Sequence
+	}
+
+	_, wasSelected := slices.BinarySearch(t.Event.Rollout.Sites, site)
+	_, isSelected := slices.BinarySearch(next.Rollout.Sites, site)
+	switch {
+	case !isPinned && !isSelected:
+		sequences.OverrideRetry = 0
+	case slices.Contains(change.sitesPinnedToSource, site):
+		sequences.OverrideRetry = next.Sequence
+	case isPinChanged:
+		sequences.OverrideRetry = retrySequence
+	case !isPinned && (!wasSelected || action == protocol.RolloutStart):
+		sequences.OverrideRetry = next.Sequence
+	}
+	if action == actionSetTag {
+		sequences.Retry = next.Sequence
+	} else if after.Site == "" && (isPinChanged || next.Version != t.Event.Version) {
+		sequences.Retry = retrySequence
+	}
+	return sequences
+}
