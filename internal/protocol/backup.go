@@ -5,7 +5,9 @@ import "github.com/wisp-registry/wisp/internal/object"
 // Routes of backup and restore. All are idempotent.
 var (
 	// ExportMetadata responds with MetadataSnapshot frames, whose lists are to be concatenated.
-	ExportMetadata = NewRoute[Empty, Stream]("backup/metadata", ScopeAdmin)
+	ExportMetadata = NewRoute[ExportRequest, Stream]("backup/metadata", ScopeAdmin)
+	// UpdateBackupPin renews or releases the pin of an ExportRequest, if it exists.
+	UpdateBackupPin = NewRoute[BackupPinRequest, Empty]("backup/pin", ScopeAdmin)
 	// ExportObjects responds with an object stream. It leaves out objects of which the registry has no intact copy.
 	ExportObjects = NewRoute[DigestList, Stream]("backup/objects", ScopeAdmin).WithRequestLimit(MaxDigestListSize)
 	// ConfirmObjects returns those of the given objects that are not durable in live packs.
@@ -15,6 +17,18 @@ var (
 	// ConfirmTokens clears TokenInfo.IsSuspended of the tokens with the given IDs, and returns those tokens.
 	ConfirmTokens = NewRoute[ConfirmTokensRequest, []TokenInfo]("tokens/confirm", ScopeAdmin).WithRequestLimit(MaxDigestListSize)
 )
+
+// ExportRequest asks for a MetadataSnapshot.
+type ExportRequest struct {
+	// PinID, unless zero, names a pin that keeps the snapshot's objects from collections until it is released or expires.
+	PinID object.Digest `cbor:"1,keyasint,omitzero"`
+}
+
+// BackupPinRequest names the pin of an ExportRequest.
+type BackupPinRequest struct {
+	PinID      object.Digest `cbor:"1,keyasint"`
+	IsReleased bool          `cbor:"2,keyasint,omitempty"`
+}
 
 // MetadataRecord is one encoded record.
 type MetadataRecord struct {
@@ -31,6 +45,8 @@ type MetadataSnapshot struct {
 	// Versions reference further objects. Objects do not.
 	Versions []object.Digest `cbor:"4,keyasint,omitempty"`
 	Objects  []object.Digest `cbor:"5,keyasint,omitempty"`
+	// UnreadableRecipes are the roots of the layer recipes whose references the registry could not add to Objects.
+	UnreadableRecipes []object.Digest `cbor:"6,keyasint,omitempty"`
 }
 
 // RestoreStep writes records atomically. Steps apply once each, in order; index 0 supersedes an unfinished restore.

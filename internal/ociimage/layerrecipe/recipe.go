@@ -139,8 +139,9 @@ type Lister struct {
 	isVisited map[object.Digest]bool
 }
 
-// AddRecipe adds root and everything that it references. After an error, the Lister must be discarded.
+// AddRecipe adds root and everything that it references. After an error, Objects has the one that it could not read.
 func (l *Lister) AddRecipe(ctx context.Context, root object.Digest) error {
+	l.Objects = append(l.Objects, root)
 	r, err := loadRecipe(ctx, l.Source, root)
 	if err != nil {
 		return err
@@ -148,15 +149,16 @@ func (l *Lister) AddRecipe(ctx context.Context, root object.Digest) error {
 	if l.isVisited == nil {
 		l.isVisited = map[object.Digest]bool{}
 	}
-	l.Objects = append(l.Objects, root, r.framing.Digest, r.records.Digest)
+	l.Objects = append(l.Objects, r.framing.Digest, r.records.Digest)
 	for _, page := range r.pages {
 		if l.isVisited[page] {
 			continue
 		}
-		l.isVisited[page], l.Objects = true, append(l.Objects, page)
+		l.Objects = append(l.Objects, page)
 		if err := visitPage(ctx, l.Source, page, func(current member) { l.Objects = append(l.Objects, current.file.Digest) }); err != nil {
 			return err
 		}
+		l.isVisited[page] = true
 	}
 	return nil
 }

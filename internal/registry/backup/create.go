@@ -38,6 +38,7 @@ type Result struct {
 type downloader struct {
 	*objectWriter
 	registry    *client.Client
+	pinID       object.Digest
 	copiedBytes atomic.Int64
 	// missing has the objects that the registry has left out in any attempt.
 	missing failures
@@ -47,7 +48,7 @@ type downloader struct {
 // the objects that d holds, and copies those that are absent or corrupt. The snapshot is listed only after all its
 // files have been read from the disk.
 //
-// It pins nothing in the registry. If a version is deleted and collected before it is copied, the backup
+// It pins the snapshot in the registry. If that fails, and a version is collected before it is copied, the backup
 // continues with newer metadata, and keeps what it has copied.
 func (d Directory) CreateSnapshot(ctx context.Context, registry *client.Client) (Result, error) {
 	lock, err := d.openForWriting()
@@ -64,7 +65,8 @@ func (d Directory) CreateSnapshot(ctx context.Context, registry *client.Client) 
 		return Result{}, err
 	}
 
-	source := &downloader{objectWriter: writer, registry: registry, missing: failures{}}
+	source := &downloader{objectWriter: writer, registry: registry, pinID: object.ComputeDigest([]byte(protocol.GenerateRequestID())), missing: failures{}}
+	defer maintainPin(ctx, registry, source.pinID)()
 	report, err := source.addSnapshot(ctx, current)
 	return Result{Report: report, CopiedBytes: source.copiedBytes.Load()}, err
 }
@@ -106,7 +108,7 @@ func (s *downloader) addSnapshot(ctx context.Context, current index) (report Rep
 // exportMetadata refuses a cluster other than that of the snapshots of current.
 func (s *downloader) exportMetadata(ctx context.Context, current index) (encoded []byte, content protocol.MetadataSnapshot, err error) {
 	err = s.registry.Do(ctx, protocol.ExportMetadata.Path,
-		func() io.Reader { return bytes.NewReader(protocol.Marshal(protocol.Empty{})) },
+		func() io.Reader { return bytes.NewReader(protocol.Marshal(protocol.ExportRequest{PinID: s.pinID})) },
 		func(response io.Reader) (err error) {
 			encoded, err = io.ReadAll(response)
 			return err

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -11,7 +12,9 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/ociimage/layerrecipe"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/distribution"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -78,10 +81,28 @@ func (d Directory) findDamage(ctx context.Context, content protocol.MetadataSnap
 		}
 	}
 
+	// The backup may hold what the registry has lost.
+	lister := layerrecipe.Lister{Source: s, Objects: slices.Clip(content.Objects)}
+	for _, root := range content.UnreadableRecipes {
+		if err := lister.AddRecipe(ctx, root); err != nil && !errors.Is(err, errFailedCheck) {
+			return Damage{}, err
+		}
+	}
+	content.Objects = lister.Objects
 	if err := s.checkOnce(ctx, content.Objects); err != nil {
 		return Damage{}, err
 	}
-	return s.describeDamage(content), nil
+	return s.describeDamage(ctx, content), nil
+}
+
+var errFailedCheck = errors.New("the object is not intact in the backup")
+
+// OpenObject implements object.Source for objects that pass the check.
+func (s *damageSearch) OpenObject(ctx context.Context, digest object.Digest) (object.Reader, error) {
+	if err := s.checkOnce(ctx, []object.Digest{digest}); err != nil || s.failed[digest] != nil {
+		return nil, cmp.Or(err, errFailedCheck)
+	}
+	return s.directory.OpenObject(ctx, digest)
 }
 
 // addPages appends those of pages that are new to pending.
@@ -147,28 +168,37 @@ func (s *damageSearch) findFailure(page object.Digest) error {
 	return node.failure
 }
 
-func (s *damageSearch) describeDamage(content protocol.MetadataSnapshot) Damage {
+func (s *damageSearch) describeDamage(ctx context.Context, content protocol.MetadataSnapshot) Damage {
 	damage := Damage{Versions: []protocol.DamagedVersion{}, Blobs: []object.Digest{}}
 	if len(s.failed) == 0 {
 		return damage
 	}
 
+	imageFailures := distribution.FindDamagedVersions(ctx, content.Records, s.directory, s.failed)
 	for version, references := range metadata.ListVersionReferences(content.Records) {
-		if s.pages[version] == nil || s.findFailure(version) == nil {
+		failure := imageFailures[version]
+		if s.pages[version] != nil {
+			failure = cmp.Or(s.findFailure(version), failure)
+		}
+		if failure == nil {
 			continue
 		}
 		for _, reference := range references {
-			damage.Versions = append(damage.Versions, protocol.DamagedVersion{Reference: reference, Error: s.findFailure(version).Error()})
+			damage.Versions = append(damage.Versions, protocol.DamagedVersion{Reference: reference, Error: failure.Error()})
 		}
 	}
 	slices.SortFunc(damage.Versions, func(left, right protocol.DamagedVersion) int {
 		return strings.Compare(left.Reference.String(), right.Reference.String())
 	})
 
-	for _, blob := range slices.Compact(slices.SortedFunc(slices.Values(content.Objects), object.Digest.Compare)) {
+	for _, blob := range listDistinctDigests(content.Objects) {
 		if s.failed[blob] != nil {
 			damage.Blobs = append(damage.Blobs, blob)
 		}
 	}
 	return damage
+}
+
+func listDistinctDigests(digests []object.Digest) []object.Digest {
+	return slices.Compact(slices.SortedFunc(slices.Values(digests), object.Digest.Compare))
 }

@@ -62,6 +62,7 @@ func decodeMetadata(encoded []byte) (all protocol.MetadataSnapshot, err error) {
 		var frame protocol.MetadataSnapshot
 		err = protocol.ReadFrame(input, &frame)
 		all.Records, all.Versions, all.Objects = append(all.Records, frame.Records...), append(all.Versions, frame.Versions...), append(all.Objects, frame.Objects...)
+		all.UnreadableRecipes = append(all.UnreadableRecipes, frame.UnreadableRecipes...)
 	}
 	if errors.Is(err, io.EOF) {
 		return all, nil

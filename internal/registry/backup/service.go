@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log/slog"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -23,42 +24,55 @@ type Service struct {
 	Metadata  *metadata.Store
 	Packs     *packstore.Store
 	Collector *gc.Service
+	Logger    *slog.Logger
 }
 
 // RegisterRoutes serves exports and confirmations.
 func (s Service) RegisterRoutes(router *access.Router) {
 	router.Handle(protocol.ExportMetadata.Pattern(), protocol.ExportMetadata.Scope, protocol.ExportMetadata.NewStreamHandler(s.exportMetadata))
 	router.Handle(protocol.ExportObjects.Pattern(), protocol.ExportObjects.Scope, protocol.ExportObjects.NewStreamHandler(s.exportObjects))
+	access.Register(router, protocol.UpdateBackupPin, s.updatePin)
 	access.Register(router, protocol.ConfirmObjects, func(ctx context.Context, request protocol.DigestList) (protocol.DigestList, error) {
 		confirmation, err := s.Packs.Confirm(ctx, request.Digests)
 		return protocol.DigestList{Digests: confirmation.Missing}, err
 	})
 }
 
-func (s Service) exportMetadata(ctx context.Context, _ protocol.Empty, output *protocol.ResponseStream) error {
+// readSnapshot returns the metadata at the current revision.
+func (s Service) readSnapshot(ctx context.Context) (content protocol.MetadataSnapshot, err error) {
 	revision, err := s.Metadata.ReadRevision(ctx)
 	if err != nil {
-		return err
+		return content, err
 	}
 	ctx, err = s.Metadata.ExcludeRestore(metadata.AtRevision(ctx, revision))
 	if err != nil {
-		return err
+		return content, err
 	}
+
 	records, recordsErr := s.Metadata.ExportRecords(ctx)
-	versions, _, versionsErr := s.Metadata.Versions().List(ctx, "")
 	roots, rootsErr := s.Collector.ListProviderRoots(ctx)
 	floor, floorErr := s.Metadata.GetCounterFloor(ctx)
-	if err := errors.Join(recordsErr, versionsErr, rootsErr, floorErr); err != nil {
+	content = protocol.MetadataSnapshot{ClusterID: s.ClusterID, CounterFloor: floor, Records: records, Objects: roots.Objects, UnreadableRecipes: roots.UnreadableRecipes}
+	for _, version := range metadata.DecodeRecords[metadata.Version](records, "versions") {
+		content.Versions = append(content.Versions, version.Value.Reference().Digest)
+	}
+	return content, errors.Join(recordsErr, rootsErr, floorErr)
+}
+
+func (s Service) exportMetadata(ctx context.Context, request protocol.ExportRequest, output *protocol.ResponseStream) error {
+	content, err := s.readPinnedSnapshot(ctx, request.PinID)
+	if err != nil {
 		return err
 	}
-	frames := []protocol.MetadataSnapshot{{ClusterID: s.ClusterID, CounterFloor: floor}}
-	for _, version := range versions {
-		frames = append(frames, protocol.MetadataSnapshot{Versions: []object.Digest{version.Value.Reference().Digest}})
+
+	frames := []protocol.MetadataSnapshot{{ClusterID: content.ClusterID, CounterFloor: content.CounterFloor}, {UnreadableRecipes: content.UnreadableRecipes}}
+	for _, digest := range content.Versions {
+		frames = append(frames, protocol.MetadataSnapshot{Versions: []object.Digest{digest}})
 	}
-	for _, digest := range roots.Objects {
+	for _, digest := range content.Objects {
 		frames = append(frames, protocol.MetadataSnapshot{Objects: []object.Digest{digest}})
 	}
-	for _, batch := range splitRecords(records) {
+	for _, batch := range splitRecords(content.Records) {
 		frames = append(frames, protocol.MetadataSnapshot{Records: batch})
 	}
 	for _, frame := range frames {

@@ -2,6 +2,7 @@ package distribution
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -12,7 +13,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
-// incompleteVersion is a version that OCI clients cannot pull, because a record is absent.
+// incompleteVersion is a version that OCI clients cannot pull, because a record or its content is absent.
 type incompleteVersion struct {
 	metadata.Version
 	isGenerated bool
@@ -20,8 +21,10 @@ type incompleteVersion struct {
 }
 
 // CheckVersions implements gc.VersionChecker.
-func (s *Service) CheckVersions(ctx context.Context) (damaged []protocol.DamagedVersion, err error) {
-	incomplete, err := s.listIncompleteVersions(ctx)
+func (s *Service) CheckVersions(ctx context.Context, failures map[object.Digest]error) (damaged []protocol.DamagedVersion, err error) {
+	incomplete, incompleteErr := s.listIncompleteVersions(ctx)
+	graph, graphErr := s.loadGraph(ctx, "")
+	incomplete, err = append(incomplete, graph.findLostContent(ctx, s.Packs, failures)...), errors.Join(incompleteErr, graphErr)
 	for _, version := range incomplete {
 		remedy := "push it again with an OCI client"
 		if version.isGenerated {

@@ -177,3 +177,40 @@ func TestImageInCondemnedPacksIsPresent(t *testing.T) {
 		f.requireTagged(repository, "latest", f.buildIndex(image))
 	}
 }
+
+func TestDryRunCountsConvertedAndDeletedLayers(t *testing.T) {
+	f := newFixture(t, 1)
+	callRoute(f, protocol.SetRetentionPolicy, protocol.RetentionPolicy{Pattern: "*"})
+	f.pushImage("app", "latest", f.buildSimpleImage(1))
+	f.pushImage("other", "latest", f.buildSimpleImage(2))
+	f.sendRequest(http.MethodDelete, "/v2/other/manifests/latest", nil).requireStatus(http.StatusAccepted)
+	estimate := callRoute(f, protocol.CollectGarbage, protocol.CollectionRequest{IsDryRun: true})
+	actual := f.collectGarbage()
+	require.InEpsilon(t, actual.FreedBytes, estimate.FreedBytes, 0.1, "estimate %+v, actual %+v", estimate, actual)
+}
+
+func TestPinsHoldWhileReleasesDiffer(t *testing.T) {
+	const wallClockField, uptimeField = 11, 13
+	f := newFixture(t, 1)
+	store, image := f.Nodes[0].Metadata, f.buildSimpleImage(1)
+	metadatatest.AdvanceUptime(t, store, 48*time.Hour)
+	f.pushChildren("app", image)
+
+	// Release 1 reads only the first field, and drops the second.
+	records, _, err := f.getRecordTable().List(t.Context(), "blob/")
+	require.NoError(t, err)
+	for _, stored := range records {
+		var unixTime int64
+		require.NoError(t, protocol.Unmarshal(stored.Value[wallClockField], &unixTime))
+		require.WithinDuration(t, time.Now(), time.Unix(unixTime, 0), time.Hour)
+		delete(stored.Value, uptimeField)
+		_, err := f.getRecordTable().CompareAndPut(t.Context(), stored.Key, stored.Revision, stored.Value)
+		require.NoError(t, err)
+	}
+
+	f.collectGarbage()
+	require.Positive(t, f.getStoredSize())
+	metadatatest.AdvanceUptime(t, store, 24*time.Hour)
+	f.collectGarbage()
+	testenv.WaitUntil(t, func() bool { return f.getStoredSize() == 0 })
+}

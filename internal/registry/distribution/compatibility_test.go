@@ -84,15 +84,9 @@ func TestRestoreKeepsPushedImages(t *testing.T) {
 	f.pushImage("app", "", signature)
 	f.collectGarbage()
 	f.pushImage("app", "original", original)
-	_, err := directory.CreateSnapshot(t.Context(), f.admin)
-	require.NoError(t, err)
+	f.createSnapshot(directory)
+	f.restoreBackup(directory)
 
-	f.transport.CloseIdleConnections()
-	f.StopNode(0)
-	f.DataDirectories[0] += "-restored"
-	f.StartStoppedNodes()
-	_, err = directory.Restore(t.Context(), f.NewClientConfig(f.AdminToken), 0)
-	require.NoError(t, err)
 	// A backup has no cached listings, so this push unpacks the recipe of base.
 	f.pushImage("app", "derived", f.buildImage("amd64", base, f.buildLayer("file", 3)))
 	for range 2 {

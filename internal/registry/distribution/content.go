@@ -84,13 +84,19 @@ func (s *Service) openParts(ctx context.Context, parts []object.Info) io.ReadSee
 func (s *Service) listObjects(ctx context.Context, records closure) ([]object.Digest, error) {
 	lister := layerrecipe.Lister{Source: s.Packs}
 	for _, value := range records {
-		if value.Recipe.IsZero() {
-			lister.Objects = append(lister.Objects, object.ListDigests(value.Parts)...)
-		} else if err := lister.AddRecipe(ctx, value.Recipe); err != nil {
+		if err := value.addObjects(ctx, &lister); err != nil {
 			return nil, err
 		}
 	}
 	return lister.Objects, nil
+}
+
+func (r *record) addObjects(ctx context.Context, lister *layerrecipe.Lister) error {
+	if !r.Recipe.IsZero() {
+		return lister.AddRecipe(ctx, r.Recipe)
+	}
+	lister.Objects = append(lister.Objects, object.ListDigests(r.Parts)...)
+	return nil
 }
 
 // checkIntact reports key as unknown if content of records is lost, so that a push repairs it.

@@ -17,6 +17,10 @@ import (
 // minConvertedSize is the size below which a recipe would save too little.
 const minConvertedSize = 16 << 10
 
+func (r *record) isConvertible() bool {
+	return r.Recipe.IsZero() && !r.IsUnsuitableForRecipe && !r.Scan.Listing.IsZero() && r.Content.Size >= minConvertedSize
+}
+
 // convertLayers replaces original layers with recipes. It runs in a collection, because only that frees their
 // space. A failure, such as a full disk, must not stop the collection; the next one tries again.
 func (s *Service) convertLayers(ctx context.Context) error {
@@ -27,8 +31,8 @@ func (s *Service) convertLayers(ctx context.Context) error {
 	conversions, conversionContext := errgroup.WithContext(ctx)
 	conversions.SetLimit(min(max(runtime.GOMAXPROCS(0)/8, 2), 4))
 	for _, blob := range blobs {
-		if value := blob.Value; value.Recipe.IsZero() && !value.IsUnsuitableForRecipe && !value.Scan.Listing.IsZero() && value.Content.Size >= minConvertedSize {
-			conversions.Go(func() error { return s.convertLayer(conversionContext, blob.Key, value) })
+		if blob.Value.isConvertible() {
+			conversions.Go(func() error { return s.convertLayer(conversionContext, blob.Key, blob.Value) })
 		}
 	}
 	if err := conversions.Wait(); err != nil {

@@ -18,20 +18,25 @@ type recordGraph struct {
 }
 
 // loadGraph reads the versions whose keys start with versionPrefix.
-func (s *Service) loadGraph(ctx context.Context, versionPrefix string) (g recordGraph, err error) {
+func (s *Service) loadGraph(ctx context.Context, versionPrefix string) (recordGraph, error) {
 	// Versions are read first, because the records of a version are written before it.
-	if g.versions, _, err = s.Metadata.Versions().List(ctx, versionPrefix); err != nil {
-		return g, err
+	versions, _, err := s.Metadata.Versions().List(ctx, versionPrefix)
+	if err != nil {
+		return recordGraph{}, err
 	}
-	g.records, _, err = s.records.List(ctx, "")
-	g.values, g.rootKeys = closure{}, map[object.Digest][]string{}
+	records, _, err := s.records.List(ctx, "")
+	return newRecordGraph(versions, records), err
+}
+
+func newRecordGraph(versions []metadata.Record[metadata.Version], records []metadata.Record[record]) recordGraph {
+	g := recordGraph{versions: versions, records: records, values: closure{}, rootKeys: map[object.Digest][]string{}}
 	for _, stored := range g.records {
 		g.values[stored.Key] = stored.Value
 		for _, version := range stored.Value.Versions {
 			g.rootKeys[version] = append(g.rootKeys[version], stored.Key)
 		}
 	}
-	return g, err
+	return g
 }
 
 // markKeys adds keys, and all keys that are reachable from them, to isMarked.
@@ -41,6 +46,20 @@ func (g recordGraph) markKeys(isMarked map[string]bool, keys ...string) {
 			isMarked[key], pending = true, append(pending, g.values[key].References...)
 		}
 	}
+}
+
+// markLiveKeys returns the keys that are reachable from the versions, and from the records that satisfy isRoot.
+func (g recordGraph) markLiveKeys(isRoot func(*record) bool) map[string]bool {
+	isLive := map[string]bool{}
+	for _, version := range g.versions {
+		g.markKeys(isLive, g.rootKeys[version.Value.Reference().Digest]...)
+	}
+	for _, stored := range g.records {
+		if isRoot(&stored.Value) {
+			g.markKeys(isLive, stored.Key)
+		}
+	}
+	return isLive
 }
 
 // markVersion returns the keys that are reachable from version. They include the external layers of all pushes of

@@ -17,6 +17,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
+const recordTableName = "oci"
+
 // Prefixes of record keys.
 const (
 	// blobPrefix and manifestPrefix precede an OCI digest.
@@ -26,7 +28,7 @@ const (
 	uploadPrefix = "upload/"
 	// exportPrefix precedes the digest of a version from `wisp push`. The record references its generated manifest.
 	exportPrefix = "export/"
-	// parentPrefix precedes "CHILD/INDEX", and referrerPrefix "SUBJECT/REFERRER". These links have empty values.
+	// parentPrefix precedes "CHILD/INDEX", and referrerPrefix "SUBJECT/REFERRER".
 	parentPrefix   = linkPrefix + "parent/"
 	referrerPrefix = linkPrefix + "referrer/"
 	linkPrefix     = "link/"
@@ -64,9 +66,13 @@ type record struct {
 	ExactKey string `cbor:"20,keyasint,omitempty"`
 
 	// PinCount estimates the unfinished pushes that rely on the record. PinUptime is the cluster's uptime at the
-	// last pin. Key 11 held a wall-clock time in release 1.
-	PinCount  int           `cbor:"10,keyasint,omitempty"`
-	PinUptime time.Duration `cbor:"13,keyasint,omitempty"`
+	// last pin. Release 1 drops it, and reads only PinUnixTime.
+	PinCount    int           `cbor:"10,keyasint,omitempty"`
+	PinUptime   time.Duration `cbor:"13,keyasint,omitempty"`
+	PinUnixTime int64         `cbor:"11,keyasint,omitempty"`
+
+	// HasDeletedSubject is set in the link of a referrer before the record of its subject is deleted.
+	HasDeletedSubject bool `cbor:"25,keyasint,omitempty"`
 
 	// ChunkCount is the number of non-empty chunks of an upload.
 	ChunkCount int `cbor:"12,keyasint,omitempty"`
@@ -80,7 +86,12 @@ type layerScan struct {
 }
 
 func (r *record) isPinned(uptime time.Duration) bool {
-	return r.PinCount > 0 && uptime-r.PinUptime < pinDuration
+	return r.hasRelease1Pin() || r.PinCount > 0 && uptime-r.PinUptime < pinDuration
+}
+
+// hasRelease1Pin reports a pin whose age is unknown until convertRelease1Pins.
+func (r *record) hasRelease1Pin() bool {
+	return r.PinCount > 0 && r.PinUptime == 0 && r.PinUnixTime != 0
 }
 
 // preparePin returns the modification that pins a record now. It also calls addGrant, if repository is set.
@@ -90,7 +101,7 @@ func (s *Service) preparePin(ctx context.Context, repository string) (pin func(*
 		if !r.isPinned(uptime) {
 			r.PinCount = 0
 		}
-		r.PinCount, r.PinUptime = r.PinCount+1, uptime
+		r.PinCount, r.PinUptime, r.PinUnixTime = r.PinCount+1, max(uptime, 1), time.Now().Unix()
 		if repository != "" {
 			r.addGrant(ctx, repository)
 		}

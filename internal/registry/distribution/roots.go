@@ -2,40 +2,67 @@ package distribution
 
 import (
 	"context"
-	"path"
-	"strings"
-	"time"
+	"errors"
 
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/ociimage/layerrecipe"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
 
 // ListRoots implements gc.RootProvider.
-func (s *Service) ListRoots(ctx context.Context) (roots gc.Roots, err error) {
-	uptime, err := s.Metadata.GetUptime(ctx)
-	if err != nil {
-		return roots, err
+func (s *Service) ListRoots(ctx context.Context) (gc.Roots, error) {
+	uptime, uptimeErr := s.Metadata.GetUptime(ctx)
+	graph, graphErr := s.loadGraph(ctx, "")
+	if err := errors.Join(uptimeErr, graphErr); err != nil {
+		return gc.Roots{}, err
 	}
-	records, isLive, err := s.markRecords(ctx, "", func(value *record) bool { return value.isPinned(uptime) })
-	if err != nil {
-		return roots, err
-	}
+	roots, err := listContentRoots(ctx, s.Packs, graph.values)
+	roots.Images = graph.listDependentVersions(uptime)
+	return roots, err
+}
 
-	roots.Images = listDependentVersions(records, isLive, uptime)
-	all := closure{}
-	for _, stored := range records {
-		if all[stored.Key] = stored.Value; !stored.Value.Scan.Listing.IsZero() {
-			roots.CachedObjects = append(roots.CachedObjects, stored.Value.Scan.Listing)
+// EstimateRoots implements gc.RootEstimator. It assumes that every conversion succeeds, and needs no further file.
+func (s *Service) EstimateRoots(ctx context.Context, versions []metadata.Record[metadata.Version]) (gc.Roots, error) {
+	uptime, uptimeErr := s.Metadata.GetUptime(ctx)
+	records, _, recordsErr := s.records.List(ctx, "")
+	if err := errors.Join(uptimeErr, recordsErr); err != nil {
+		return gc.Roots{}, err
+	}
+	graph, remaining := newRecordGraph(versions, records), closure{}
+	for key := range graph.markLiveKeys(func(value *record) bool { return value.isPinned(uptime) }) {
+		value := graph.values[key]
+		if value.isConvertible() && !s.KeepsOriginalLayers {
+			value.Parts = nil
+		}
+		remaining[key] = value
+	}
+	roots, err := listContentRoots(ctx, s.Packs, remaining)
+	roots.Images = graph.listDependentVersions(uptime)
+	return roots, err
+}
+
+// listContentRoots is listObjects that continues past unreadable recipes, and adds the cached listings.
+func listContentRoots(ctx context.Context, source object.Source, records closure) (roots gc.Roots, err error) {
+	lister := layerrecipe.Lister{Source: source}
+	for _, value := range records {
+		if !value.Scan.Listing.IsZero() {
+			roots.CachedObjects = append(roots.CachedObjects, value.Scan.Listing)
+		}
+		if err := value.addObjects(ctx, &lister); packstore.IsDataLoss(err) {
+			roots.UnreadableRecipes = append(roots.UnreadableRecipes, value.Recipe)
+		} else if err != nil {
+			return roots, err
 		}
 	}
-	roots.Objects, err = s.listObjects(ctx, all)
-	return roots, err
+	roots.Objects = lister.Objects
+	return roots, nil
 }
 
 // ExpireRoots implements gc.RootProvider. It also repairs generated images, and replaces layers with recipes.
 func (s *Service) ExpireRoots(ctx context.Context) error {
-	for _, step := range []func(context.Context) error{s.deleteDeadRecords, s.expireGrants, s.repairExports} {
+	for _, step := range []func(context.Context) error{s.convertRelease1Pins, s.deleteDeadRecords, s.expireGrants, s.repairExports, s.regenerateLostContent} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -44,6 +71,31 @@ func (s *Service) ExpireRoots(ctx context.Context) error {
 		return nil
 	}
 	return s.convertLayers(ctx)
+}
+
+// convertRelease1Pins lets the pins that a node of release 1 has written expire pinDuration from now.
+func (s *Service) convertRelease1Pins(ctx context.Context) error {
+	uptime, err := s.Metadata.GetUptime(ctx)
+	if err != nil {
+		return err
+	}
+	return s.rewriteRecords(ctx, "",
+		func(stored metadata.Record[record]) bool { return stored.Value.hasRelease1Pin() },
+		func(value *record) { value.PinUptime = max(uptime, 1) })
+}
+
+// rewriteRecords applies modify to each record whose key starts with prefix and that satisfies isSelected.
+func (s *Service) rewriteRecords(ctx context.Context, prefix string, isSelected func(metadata.Record[record]) bool, modify func(*record)) error {
+	records, _, err := s.records.List(ctx, prefix)
+	for _, stored := range records {
+		if !isSelected(stored) {
+			continue
+		}
+		if _, err := s.rewriteRecord(ctx, stored.Key, modify); err != nil && !isUnknown(err) {
+			return err
+		}
+	}
+	return err
 }
 
 // deleteDeadRecords deletes the records that are dead, at one revision, both before and after an increment of the
@@ -67,6 +119,9 @@ func (s *Service) deleteDeadRecords(ctx context.Context) error {
 		if confirmed[key].Revision == candidate.Revision {
 			dead = append(dead, candidate)
 		}
+	}
+	if err := s.recordDeletedSubjects(ctx, dead); err != nil {
+		return err
 	}
 	_, err = gc.DeleteUnchanged(ctx, s.Metadata, s.records, dead)
 	return err
@@ -103,34 +158,5 @@ func (s *Service) listDeadRecords(ctx context.Context) (map[string]metadata.Reco
 // a version whose key starts with versionPrefix.
 func (s *Service) markRecords(ctx context.Context, versionPrefix string, isRoot func(*record) bool) ([]metadata.Record[record], map[string]bool, error) {
 	graph, err := s.loadGraph(ctx, versionPrefix)
-	isLive := map[string]bool{}
-	for _, version := range graph.versions {
-		graph.markKeys(isLive, graph.rootKeys[version.Value.Reference().Digest]...)
-	}
-	for _, stored := range graph.records {
-		if isRoot(&stored.Value) {
-			graph.markKeys(isLive, stored.Key)
-		}
-	}
-	return graph.records, isLive, err
-}
-
-// listDependentVersions returns the versions of the children of live indexes and of the referrers of live manifests.
-// It includes pinned referrers, because a client may push a referrer before its subject.
-func listDependentVersions(records []metadata.Record[record], isLive map[string]bool, uptime time.Duration) (versions []object.Digest) {
-	isDependent, isReferrer := map[string]bool{}, map[string]bool{}
-	for _, stored := range records {
-		target, source := getManifestKey(getKeyDigest(path.Dir(stored.Key))), getManifestKey(getKeyDigest(stored.Key))
-		if strings.HasPrefix(stored.Key, parentPrefix) && isLive[source] {
-			isDependent[target] = true
-		} else if strings.HasPrefix(stored.Key, referrerPrefix) {
-			isReferrer[source], isDependent[source] = true, isDependent[source] || isLive[target]
-		}
-	}
-	for _, stored := range records {
-		if isDependent[stored.Key] || isReferrer[stored.Key] && stored.Value.isPinned(uptime) {
-			versions = append(versions, stored.Value.Versions...)
-		}
-	}
-	return versions
+	return graph.records, graph.markLiveKeys(isRoot), err
 }

@@ -66,7 +66,7 @@ type Service struct {
 // NewService returns the Service of one node.
 func NewService(config Config) *Service {
 	s := &Service{
-		Config: config, records: metadata.NewTable[record](config.Metadata, "oci"),
+		Config: config, records: metadata.NewTable[record](config.Metadata, recordTableName),
 		uploads: semaphore.NewWeighted(maxConcurrentUploads), scans: semaphore.NewWeighted(maxConcurrentScans),
 		imports: semaphore.NewWeighted(maxConcurrentImports), exports: semaphore.NewWeighted(maxConcurrentExports),
 		blobChecks: semaphore.NewWeighted(1),

@@ -21,13 +21,15 @@ type storageCheck struct {
 	*Service
 	walker     manifest.Walker
 	isVerified map[object.Digest]bool
-	report     protocol.CheckReport
+	// rootFailures has the error of each lost object of Roots.Objects.
+	rootFailures map[object.Digest]error
+	report       protocol.CheckReport
 }
 
 // CheckStorage implements protocol.CheckStorage. Damage is part of the report. An error means that the check is
 // incomplete, for example because the nodes that may hold an object are unreachable.
 func (s *Service) CheckStorage(ctx context.Context, _ protocol.Empty) (report protocol.CheckReport, err error) {
-	c := &storageCheck{Service: s, isVerified: map[object.Digest]bool{}}
+	c := &storageCheck{Service: s, isVerified: map[object.Digest]bool{}, rootFailures: map[object.Digest]error{}}
 	c.walker = manifest.Walker{Source: s.packs, VisitObjects: c.verifyFiles}
 	c.report = protocol.CheckReport{DamagedVersions: []protocol.DamagedVersion{}, DamagedBlobs: []object.Digest{}}
 	if c.report.CorruptReplicaCount, c.report.UncheckedNodes, err = s.packs.VerifyReplicas(ctx); err != nil {
@@ -41,10 +43,10 @@ func (s *Service) CheckStorage(ctx context.Context, _ protocol.Empty) (report pr
 		return report, err
 	}
 	c.report.DamagedVersions = append(c.report.DamagedVersions, dangling...)
-	if err := c.checkProviderVersions(ctx); err != nil {
+	if err := c.checkProviderRoots(ctx); err != nil {
 		return report, err
 	}
-	err = c.checkProviderRoots(ctx)
+	err = c.checkProviderVersions(ctx)
 	c.report.ObjectCount = len(c.isVerified)
 	return c.report, err
 }
@@ -83,21 +85,20 @@ func (c *storageCheck) checkVersion(ctx context.Context, record versionRecord) e
 
 func (c *storageCheck) checkProviderRoots(ctx context.Context) error {
 	roots, err := c.ListProviderRoots(ctx)
-	isLost := map[object.Digest]bool{}
 	for _, digest := range roots.Objects {
 		if err := c.verifyFiles(ctx, []object.Info{{Digest: digest}}); packstore.IsDataLoss(err) {
-			isLost[digest] = true
+			c.rootFailures[digest] = err
 		} else if err != nil {
 			return err
 		}
 	}
-	if len(isLost) == 0 {
+	if len(c.rootFailures) == 0 {
 		return err
 	}
 	// A root that has expired since the first listing may have been collected.
 	roots, err = c.ListProviderRoots(ctx)
 	slices.SortFunc(roots.Objects, object.Digest.Compare)
-	c.report.DamagedBlobs = slices.DeleteFunc(slices.Compact(roots.Objects), func(digest object.Digest) bool { return !isLost[digest] })
+	c.report.DamagedBlobs = slices.DeleteFunc(slices.Compact(roots.Objects), func(digest object.Digest) bool { return c.rootFailures[digest] == nil })
 	return err
 }
 

@@ -4,13 +4,14 @@ import (
 	"context"
 	"slices"
 
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 // VersionChecker is a RootProvider without whose records some clients cannot pull a version.
 type VersionChecker interface {
-	// CheckVersions returns the versions that lack such a record.
-	CheckVersions(ctx context.Context) ([]protocol.DamagedVersion, error)
+	// CheckVersions returns the versions that lack such a record, or whose records need an object of failures.
+	CheckVersions(ctx context.Context, failures map[object.Digest]error) ([]protocol.DamagedVersion, error)
 }
 
 func (c *storageCheck) checkProviderVersions(ctx context.Context) error {
@@ -19,7 +20,7 @@ func (c *storageCheck) checkProviderVersions(ctx context.Context) error {
 		if !isChecker {
 			continue
 		}
-		damaged, err := checker.CheckVersions(ctx)
+		damaged, err := checker.CheckVersions(ctx, c.rootFailures)
 		if err != nil {
 			return err
 		}

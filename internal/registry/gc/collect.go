@@ -38,7 +38,7 @@ func (s *Service) CollectGarbage(ctx context.Context, request protocol.Collectio
 	}
 	defer s.collectionSlot.Release(1)
 	startTime := time.Now()
-	c := &collection{Service: s, request: request, marker: newMarker(s)}
+	c := &collection{Service: s, request: request, marker: newMarker(s, request.IsDryRun)}
 	c.report = protocol.CollectionReport{IsDryRun: request.IsDryRun, DeletedVersions: []protocol.Reference{}}
 	err := c.expireRoots(ctx)
 	if err == nil {
@@ -47,7 +47,7 @@ func (s *Service) CollectGarbage(ctx context.Context, request protocol.Collectio
 	if err != nil {
 		return c.report, fmt.Errorf("collect garbage: %w", err)
 	}
-	c.report.KeptVersionCount, c.report.KeptObjectCount = c.marker.versionCount, len(c.marker.marks)
+	c.report.KeptVersionCount, c.report.KeptObjectCount = len(c.marker.keptVersions), len(c.marker.marks)
 	s.logger.Info("collection is complete", "is_dry_run", request.IsDryRun, "deleted_version_count", len(c.report.DeletedVersions),
 		"freed_bytes", c.report.FreedBytes, "copied_bytes", c.report.CopiedBytes, "duration", time.Since(startTime))
 	return c.report, nil
@@ -142,9 +142,23 @@ func (c *collection) removePacks(ctx context.Context, records []catalog.Record) 
 	if err != nil {
 		return fmt.Errorf("repack objects: %w", err)
 	}
-	c.report.DamagedPackCount += len(records) - len(removable)
 	c.countRemoval(copiedBytes, removable...)
-	return c.packs.Catalog().RemoveCondemned(ctx, catalog.ListIDs(removable))
+	if err := c.packs.Catalog().RemoveCondemned(ctx, catalog.ListIDs(removable)); err != nil || len(removable) == len(records) {
+		return err
+	}
+	return c.countDamagedPacks(ctx, records)
+}
+
+// countDamagedPacks counts those of records that remain. Another collection may have removed a pack, with marked objects
+// of a version that was deleted since.
+func (c *collection) countDamagedPacks(ctx context.Context, records []catalog.Record) error {
+	err := c.packs.Catalog().Sync(ctx)
+	for _, record := range records {
+		if c.packs.Catalog().GetPack(record.Value.ID).Exists() {
+			c.report.DamagedPackCount++
+		}
+	}
+	return err
 }
 
 // repackMarkedObjects returns the records whose required objects now all have a copy in another pack.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
@@ -34,14 +36,15 @@ type marker struct {
 	marks            map[object.Digest]markFlags
 	// marksLock protects marks during a walk. It is never held during I/O.
 	marksLock sync.Mutex
+	isDryRun  bool
 	// isExcluded has the keys of the versions that a dry run treats as deleted.
 	isExcluded map[string]bool
-	// versionCount is the number of versions in the latest markRoots.
-	versionCount int
+	// keptVersions are those of the latest markRoots.
+	keptVersions []versionRecord
 }
 
-func newMarker(service *Service) *marker {
-	m := &marker{service: service, marks: map[object.Digest]markFlags{}, isExcluded: map[string]bool{}}
+func newMarker(service *Service, isDryRun bool) *marker {
+	m := &marker{service: service, isDryRun: isDryRun, marks: map[object.Digest]markFlags{}, isExcluded: map[string]bool{}}
 	required, cached := treeMarker{m, flagRequired}, treeMarker{m, flagCached}
 	m.versions = manifest.Walker{Source: required, VisitObjects: required.markObjects}
 	m.images = manifest.Walker{Source: cached, VisitObjects: cached.markObjects}
@@ -67,23 +70,31 @@ func (m *marker) markVersions(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	m.keptVersions = slices.DeleteFunc(records, func(record versionRecord) bool { return m.isExcluded[record.Key] })
 	var versions []object.Digest
-	for _, record := range records {
-		if !m.isExcluded[record.Key] {
-			versions = append(versions, record.Value.Reference().Digest)
-		}
+	for _, record := range m.keptVersions {
+		versions = append(versions, record.Value.Reference().Digest)
 	}
-	m.versionCount = len(versions)
 	return m.versions.Walk(ctx, versions...)
 }
 
+func (m *marker) listProviderRoots(ctx context.Context) (Roots, error) {
+	if m.isDryRun {
+		return m.service.estimateProviderRoots(ctx, m.keptVersions)
+	}
+	return m.service.ListProviderRoots(ctx)
+}
+
 func (m *marker) markProviderRoots(ctx context.Context) error {
-	roots, err := m.service.ListProviderRoots(ctx)
+	roots, err := m.listProviderRoots(ctx)
 	if err != nil {
 		return err
 	}
+	if len(roots.UnreadableRecipes) > 0 {
+		return fmt.Errorf("read layer recipe %s: %w", roots.UnreadableRecipes[0], object.ErrNotFound)
+	}
 	for _, digest := range roots.Objects {
-		if err := m.markWithChunks(ctx, digest, flagRequired); err != nil {
+		if err := m.markUnlessAbsent(ctx, digest); err != nil {
 			return err
 		}
 	}
@@ -92,7 +103,16 @@ func (m *marker) markProviderRoots(ctx context.Context) error {
 			return err
 		}
 	}
-	return m.markImages(ctx, roots.Images)
+	return m.markImages(ctx, slices.Concat(roots.Images, roots.CachedImages))
+}
+
+// markUnlessAbsent skips an object that no pack lists, because it has no chunks to keep.
+func (m *marker) markUnlessAbsent(ctx context.Context, digest object.Digest) error {
+	err := m.markWithChunks(ctx, digest, flagRequired)
+	if packstore.IsDataLoss(err) && m.service.packs.IsUnlisted(ctx, digest) {
+		return nil
+	}
+	return err
 }
 
 // markImages marks what remains of the images whose versions were deleted. Robots may report any digest.

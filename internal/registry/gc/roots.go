@@ -15,8 +15,13 @@ type Roots struct {
 	// Images are digests of versions or of manifests. Retention keeps each version that is or contains one, in every
 	// repository. If its version is deleted by hand, an image's readable files are kept like CachedObjects.
 	Images []object.Digest
+	// CachedImages are like Images, but retention may delete their versions.
+	CachedImages []object.Digest
 	// Objects are kept with their chunks. They are not parsed as manifest pages.
 	Objects []object.Digest
+	// UnreadableRecipes are the roots of the layer recipes whose references are not all in Objects, because one of their
+	// objects is lost. No pack may be removed while there is one.
+	UnreadableRecipes []object.Digest
 	// CachedObjects are kept like Objects, but their absence costs only time or bytes, and is not an error.
 	CachedObjects []object.Digest
 }
@@ -29,6 +34,12 @@ type RootProvider interface {
 	ExpireRoots(ctx context.Context) error
 	// ListRoots returns the roots of every record committed before the call. It must read linearizably.
 	ListRoots(ctx context.Context) (Roots, error)
+}
+
+// RootEstimator is a RootProvider whose ExpireRoots releases objects, which a dry run must count.
+type RootEstimator interface {
+	// EstimateRoots returns the roots that ExpireRoots would leave if only versions existed.
+	EstimateRoots(ctx context.Context, versions []metadata.Record[metadata.Version]) (Roots, error)
 }
 
 // ImageLister is a RootProvider that has only Roots.Images, which do not expire.
@@ -47,13 +58,29 @@ func (list ImageLister) ListRoots(ctx context.Context) (Roots, error) {
 func (s *Service) AddRootProvider(provider RootProvider) { s.providers = append(s.providers, provider) }
 
 // ListProviderRoots returns the roots of all providers. Images are sorted and distinct.
-func (s *Service) ListProviderRoots(ctx context.Context) (all Roots, err error) {
+func (s *Service) ListProviderRoots(ctx context.Context) (Roots, error) {
+	return s.mergeRoots(func(provider RootProvider) (Roots, error) { return provider.ListRoots(ctx) })
+}
+
+// estimateProviderRoots is ListProviderRoots for a dry run that keeps versions.
+func (s *Service) estimateProviderRoots(ctx context.Context, versions []versionRecord) (Roots, error) {
+	return s.mergeRoots(func(provider RootProvider) (Roots, error) {
+		if estimator, isEstimator := provider.(RootEstimator); isEstimator {
+			return estimator.EstimateRoots(ctx, versions)
+		}
+		return provider.ListRoots(ctx)
+	})
+}
+
+func (s *Service) mergeRoots(listRoots func(RootProvider) (Roots, error)) (all Roots, err error) {
 	for _, provider := range s.providers {
-		roots, err := provider.ListRoots(ctx)
+		roots, err := listRoots(provider)
 		if err != nil {
 			return Roots{}, err
 		}
 		all.Images = append(all.Images, roots.Images...)
+		all.CachedImages = append(all.CachedImages, roots.CachedImages...)
+		all.UnreadableRecipes = append(all.UnreadableRecipes, roots.UnreadableRecipes...)
 		all.Objects = append(all.Objects, roots.Objects...)
 		all.CachedObjects = append(all.CachedObjects, roots.CachedObjects...)
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // clusterLocalTables describe one set of nodes, their disks or their caches. A backup has every other table.
-var clusterLocalTables = []string{"nodes", "trust", "restore", "packs", "pack-history", "retired-replicas", "collection", "artifacts", "latest-plan", "job-attempts", "leases"}
+var clusterLocalTables = []string{"nodes", "trust", "restore", "packs", "pack-history", "retired-replicas", "collection", "artifacts", "latest-plan", "job-attempts", "leases", "backup-pins"}
 
 // earlierReleaseGuard is the first record of a snapshot that releases 1 and 2 would misread. They do not check its
 // format version, but refuse a cluster-local record, with its key in the error.
@@ -91,8 +91,8 @@ func GetTokenRecordKey(token string) string { return "tokens/" + getTokenID(prot
 // ListVersionReferences returns the references of the versions among records, by version digest.
 func ListVersionReferences(records []protocol.MetadataRecord) map[object.Digest][]protocol.Reference {
 	references := map[object.Digest][]protocol.Reference{}
-	for _, version := range decodeTable[Version](records, "versions") {
-		reference := version.Reference()
+	for _, version := range DecodeRecords[Version](records, "versions") {
+		reference := version.Value.Reference()
 		references[reference.Digest] = append(references[reference.Digest], reference)
 	}
 	return references

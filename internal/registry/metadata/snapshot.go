@@ -21,16 +21,16 @@ func findValue[V any](records []protocol.MetadataRecord, key string) (value V) {
 	return value
 }
 
-// decodeTable returns the values of those records that belong to the named table and have type V.
-func decodeTable[V any](records []protocol.MetadataRecord, table string) (values []V) {
+// DecodeRecords returns, without revisions, those records of a snapshot that belong to the named table and have type V.
+func DecodeRecords[V any](records []protocol.MetadataRecord, table string) (decoded []Record[V]) {
 	prefix := table + "/"
 	for _, record := range records {
 		var value V
-		if strings.HasPrefix(record.Key, prefix) && protocol.Unmarshal(record.Value, &value) == nil {
-			values = append(values, value)
+		if key, isInTable := strings.CutPrefix(record.Key, prefix); isInTable && protocol.Unmarshal(record.Value, &value) == nil {
+			decoded = append(decoded, Record[V]{Key: key, Value: value})
 		}
 	}
-	return values
+	return decoded
 }
 
 // editRecord applies edit to the value of record, if that has type V, and keeps its unknown fields.
@@ -71,15 +71,15 @@ type SnapshotSummary struct {
 func SummarizeSnapshot(content protocol.MetadataSnapshot) SnapshotSummary {
 	records, counterFloor := content.Records, content.CounterFloor
 	summary := SnapshotSummary{tokenTimes: map[string]int64{}, counterFloor: counterFloor, uptime: findValue[time.Duration](records, "uptime/"+uptimeKey)}
-	for _, tag := range decodeTable[tagState](records, "tags") {
-		summary.changeCount += tag.Event.Sequence - min(tag.Event.Sequence, counterFloor)
+	for _, tag := range DecodeRecords[tagState](records, "tags") {
+		summary.changeCount += tag.Value.Event.Sequence - min(tag.Value.Event.Sequence, counterFloor)
 	}
-	for _, token := range decodeTable[tokenState](records, "tokens") {
-		if summary.changeCount++; token.Info.IsRevoked {
+	for _, token := range DecodeRecords[tokenState](records, "tokens") {
+		if summary.changeCount++; token.Value.Info.IsRevoked {
 			summary.changeCount++
 		}
-		if !token.Hash.IsZero() {
-			summary.tokenTimes[token.Info.ID] = token.Info.UnixTime
+		if !token.Value.Hash.IsZero() {
+			summary.tokenTimes[token.Value.Info.ID] = token.Value.Info.UnixTime
 		}
 	}
 	return summary

@@ -66,3 +66,12 @@ func (s *Store) ListChunks(ctx context.Context, digest object.Digest) ([]object.
 	loaded, err := s.loadObject(ctx, digest)
 	return loaded.Chunks, err
 }
+
+// IsUnlisted reports whether the table of every readable pack is known, and none lists digest. It is false after any failure.
+func (s *Store) IsUnlisted(ctx context.Context, digest object.Digest) bool {
+	countChanges := func() uint64 { return s.indexer.resetCount.Load() + s.indexer.removalCount.Load() }
+	changeCount := countChanges()
+	status, statusErr := s.indexer.catchUp(ctx)
+	locations, err := s.findLocations(digest)
+	return statusErr == nil && err == nil && status.isComplete && len(locations) == 0 && countChanges() == changeCount
+}

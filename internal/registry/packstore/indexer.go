@@ -47,6 +47,8 @@ type indexer struct {
 type indexStatus struct {
 	// unavailable is the error of a pack that is not indexed because its nodes are unreachable, or nil.
 	unavailable error
+	// isComplete reports that every readable pack is indexed.
+	isComplete bool
 }
 
 func newIndexer(store *Store) (*indexer, error) {
@@ -121,6 +123,7 @@ func (x *indexer) runPass() (status indexStatus, err error) {
 		return status, err
 	}
 	var setUnavailable sync.Once
+	var hasFailed atomic.Bool
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentTableReads)
 	for _, key := range x.dirtyKeys.takeKeys() {
@@ -128,6 +131,7 @@ func (x *indexer) runPass() (status indexStatus, err error) {
 			err := x.updatePack(key)
 			if err != nil {
 				x.dirtyKeys.addKey(key)
+				hasFailed.Store(true)
 			}
 			if protocol.HasCode(err, protocol.CodeUnavailable) {
 				setUnavailable.Do(func() { status.unavailable = err })
@@ -140,6 +144,7 @@ func (x *indexer) runPass() (status indexStatus, err error) {
 	if err = group.Wait(); err == nil {
 		x.isRebuilding.Store(false)
 	}
+	status.isComplete = !hasFailed.Load()
 	return status, err
 }
 

@@ -176,7 +176,8 @@ func (s *Store) copyPack(ctx context.Context, record catalog.Record, holders []s
 	return s.replicatePack(ctx, record, content, holders, replicaCount)
 }
 
-// readPack returns the verified pack file. If no replica is intact, it combines their intact chunks.
+// readPack returns the verified pack file. If no replica is intact, it combines their intact chunks, and
+// those that a later push has stored in other packs.
 func (s *Store) readPack(ctx context.Context, record catalog.Record) ([]byte, error) {
 	verifyContent := func(content []byte) ([]byte, error) { return content, record.Value.Summary.Verify(content) }
 	content, err := readPackRange(ctx, s, record, 0, record.Value.Summary.Size, verifyContent)
@@ -191,7 +192,10 @@ func (s *Store) readPack(ctx context.Context, record catalog.Record) ([]byte, er
 	for _, entry := range entries {
 		loaded := loadedObject{Entry: entry}
 		if entry.Chunks == nil {
-			if loaded, err = s.readChunk(ctx, record, entry); err != nil {
+			if loaded, err = s.readChunk(ctx, record, entry); IsDataLoss(err) {
+				loaded, err = s.loadObject(ctx, entry.Digest)
+			}
+			if err != nil {
 				return nil, err
 			}
 		}

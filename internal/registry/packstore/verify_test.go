@@ -48,6 +48,7 @@ func TestObjectWithOnlyCorruptReplicasIsNotConfirmed(t *testing.T) {
 
 	nodes[0].commitObjects(t, testContent)
 	nodes[0].requireMissing(t, digests)
+	completeReplication(t, nodes)
 }
 
 func TestRepackDoesNotRelyOnCorruptReplicasOfADuplicate(t *testing.T) {

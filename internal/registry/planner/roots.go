@@ -33,13 +33,38 @@ type ArtifactRoots struct {
 
 // ListRoots implements gc.RootProvider. Bundles are encoded on demand, and would lose their deltas with the version
 // that has their bases. So a plan keeps those bases from its commit until the bundle is recorded, and while it is pinned.
-func (r ArtifactRoots) ListRoots(ctx context.Context) (roots gc.Roots, err error) {
+func (r ArtifactRoots) ListRoots(ctx context.Context) (gc.Roots, error) {
+	records, pinnedIDs, err := r.listArtifacts(ctx)
+	if err != nil {
+		return gc.Roots{}, err
+	}
+	return r.buildRoots(ctx, records, pinnedIDs)
+}
+
+// EstimateRoots implements gc.RootEstimator.
+func (r ArtifactRoots) EstimateRoots(ctx context.Context, versions []metadata.Record[metadata.Version]) (gc.Roots, error) {
+	records, pinnedIDs, listErr := r.listArtifacts(ctx)
+	plans, plansErr := r.selectExpiredPlans(ctx, records, pinnedIDs, versions)
+	records = subtractRecords(records, plans)
+	bundles, bundlesErr := r.selectUnusedBundles(ctx, records, pinnedIDs)
+	if err := errors.Join(listErr, plansErr, bundlesErr); err != nil {
+		return gc.Roots{}, err
+	}
+	return r.buildRoots(ctx, subtractRecords(records, bundles), pinnedIDs)
+}
+
+func subtractRecords(records, removed []metadata.Record[artifact]) []metadata.Record[artifact] {
+	isRemoved := indexKeys(removed)
+	return slices.DeleteFunc(records, func(record metadata.Record[artifact]) bool { return isRemoved[record.Key] })
+}
+
+func (r ArtifactRoots) listArtifacts(ctx context.Context) (records []metadata.Record[artifact], pinnedIDs []object.Digest, err error) {
 	records, _, recordsErr := r.Planner.artifactTable.List(ctx, "")
 	pinnedIDs, pinsErr := r.ListPinnedPlans(ctx)
-	if err := errors.Join(recordsErr, pinsErr); err != nil {
-		return roots, err
-	}
+	return records, pinnedIDs, errors.Join(recordsErr, pinsErr)
+}
 
+func (r ArtifactRoots) buildRoots(ctx context.Context, records []metadata.Record[artifact], pinnedIDs []object.Digest) (roots gc.Roots, err error) {
 	roots.CachedObjects = listArtifactObjects(records...)
 	isRecorded := indexKeys(records)
 	// A site may pin a plan just after its record expired.
@@ -108,26 +133,39 @@ func listArtifactObjects(records ...metadata.Record[artifact]) (digests []object
 
 func (r ArtifactRoots) expirePlans(ctx context.Context) error {
 	records, _, recordsErr := r.Planner.artifactTable.List(ctx, "")
-	isCommitted, manifestsErr := r.listCommittedManifests(ctx)
+	versions, _, versionsErr := r.Planner.config.Metadata.Versions().List(ctx, "")
 	pinnedIDs, pinsErr := r.ListPinnedPlans(ctx)
-	uptime, uptimeErr := r.Planner.config.Metadata.GetUptime(ctx)
-	if err := errors.Join(recordsErr, manifestsErr, pinsErr, uptimeErr); err != nil {
+	if err := errors.Join(recordsErr, versionsErr, pinsErr); err != nil {
 		return err
 	}
-	var expired []metadata.Record[artifact]
+	expired, err := r.selectExpiredPlans(ctx, records, pinnedIDs, versions)
+	if err != nil {
+		return err
+	}
+	return r.Planner.deleteRecords(ctx, expired)
+}
+
+func (r ArtifactRoots) selectExpiredPlans(ctx context.Context, records []metadata.Record[artifact], pinnedIDs []object.Digest, versions []metadata.Record[metadata.Version],
+) (expired []metadata.Record[artifact], err error) {
+	isCommitted, manifestsErr := listManifests(versions)
+	uptime, uptimeErr := r.Planner.config.Metadata.GetUptime(ctx)
+	if err := errors.Join(manifestsErr, uptimeErr); err != nil {
+		return nil, err
+	}
+
 	for _, record := range records {
 		if record.Value.Plan.IsZero() || slices.Contains(pinnedIDs, record.Value.Plan) {
 			continue
 		}
 		stored, err := r.Planner.loadPlan(ctx, record.Value.Plan)
 		if err != nil && !isPlanLost(err) {
-			return err
+			return nil, err
 		}
 		if err != nil || !isCommitted[stored.Plan.Manifest] || uptime-record.Value.Uptime > planLifetime {
 			expired = append(expired, record)
 		}
 	}
-	return r.Planner.deleteRecords(ctx, expired)
+	return expired, nil
 }
 
 // expireBundles fails with metadata.ErrConflict if a plan, which may contain any bundle, is recorded meanwhile.
@@ -137,28 +175,27 @@ func (r ArtifactRoots) expireBundles(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	records, _, err := r.Planner.artifactTable.List(ctx, "")
+	records, pinnedIDs, err := r.listArtifacts(ctx)
 	if err != nil {
 		return err
 	}
-	pinnedIDs, err := r.ListPinnedPlans(ctx)
+	unused, err := r.selectUnusedBundles(ctx, records, pinnedIDs)
 	if err != nil {
 		return err
 	}
+	return r.Planner.deleteRecords(ctx, unused, latestPlanTable.IfUnchanged(latestPlan))
+}
 
+func (r ArtifactRoots) selectUnusedBundles(ctx context.Context, records []metadata.Record[artifact], pinnedIDs []object.Digest) ([]metadata.Record[artifact], error) {
 	isUsed := map[string]bool{}
-	err = r.Planner.visitPlans(ctx, records, pinnedIDs, func(stored *storedPlan) {
+	err := r.Planner.visitPlans(ctx, records, pinnedIDs, func(stored *storedPlan) {
 		for _, key := range stored.bundleKeys {
 			isUsed[key.Hex()] = true
 		}
 	})
-	if err != nil {
-		return err
-	}
-	unused := slices.DeleteFunc(records, func(record metadata.Record[artifact]) bool {
+	return slices.DeleteFunc(slices.Clone(records), func(record metadata.Record[artifact]) bool {
 		return !record.Value.Plan.IsZero() || isUsed[record.Key]
-	})
-	return r.Planner.deleteRecords(ctx, unused, latestPlanTable.IfUnchanged(latestPlan))
+	}), err
 }
 
 // visitPlans visits the plans of records and of otherIDs once each, except those that are no longer stored.
@@ -181,8 +218,7 @@ func (s *Service) visitPlans(ctx context.Context, records []metadata.Record[arti
 
 func isPlanLost(err error) bool { return protocol.HasCode(err, protocol.CodeNotFound) }
 
-func (r ArtifactRoots) listCommittedManifests(ctx context.Context) (map[object.Digest]bool, error) {
-	records, _, err := r.Planner.config.Metadata.Versions().List(ctx, "")
+func listManifests(records []metadata.Record[metadata.Version]) (map[object.Digest]bool, error) {
 	manifests := map[object.Digest]bool{}
 	for _, record := range records {
 		version, err := manifest.DecodeVersion(record.Value.Content)
@@ -193,7 +229,7 @@ func (r ArtifactRoots) listCommittedManifests(ctx context.Context) (map[object.D
 			manifests[platform.Manifest] = true
 		}
 	}
-	return manifests, err
+	return manifests, nil
 }
 
 func (s *Service) deleteRecords(ctx context.Context, records []metadata.Record[artifact], conditions ...metadata.Condition) error {

@@ -52,7 +52,9 @@ func (n *Node) openStorageServices(ctx context.Context, router *access.Router) (
 	n.Packs.StartMaintenance()
 	n.Collector = gc.NewService(n.Metadata, n.Packs, n.logger)
 	n.Collector.RegisterRoutes(router)
-	backup.Service{ClusterID: n.config.ClusterID, Metadata: n.Metadata, Packs: n.Packs, Collector: n.Collector}.RegisterRoutes(router)
+	backupService := backup.Service{ClusterID: n.config.ClusterID, Metadata: n.Metadata, Packs: n.Packs, Collector: n.Collector, Logger: n.logger}
+	backupService.RegisterRoutes(router)
+	n.Collector.AddRootProvider(backupService)
 	if n.visibility, err = visibility.NewIndex(ctx, n.Metadata, n.Packs); err != nil {
 		return err
 	}

@@ -78,8 +78,9 @@ type simulation struct {
 	lifetime   context.Context
 	stopActors context.CancelFunc
 
-	hasFaults     atomic.Bool
-	corruptsReads atomic.Bool
+	hasFaults         atomic.Bool
+	corruptsReads     atomic.Bool
+	hasCorruptedReads atomic.Bool
 	// delayedMessageCount counts the messages in transit that were sent while hasFaults was set.
 	delayedMessageCount atomic.Int64
 

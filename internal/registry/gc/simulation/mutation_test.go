@@ -20,17 +20,17 @@ var runsMutations = flag.Bool("mutations", false, "rebuild the simulation withou
 var mutations = map[string]struct{ path, original, replacement string }{
 	"commit compares the generation":               {"metadata/versions.go", "generation.Revision != commit.Generation.Revision", "generation.Revision < 0"},
 	"condemning increments the generation":         {"packstore/catalog/catalog.go", "return c.incrementGeneration(ctx)", "return nil"},
-	"generation is read before the catalog":        {"packstore/confirm.go", "	// Each iteration leaves", "generation, _ = s.metadata.GetGeneration(ctx)\n//"},
+	"generation is read before the catalog":        {"packstore/confirm.go", "	// Each iteration verifies", "generation, _ = s.metadata.GetGeneration(ctx)\n//"},
 	"commit reads a current catalog":               {"packstore/inventory.go", "s.indexer.catchUp(ctx)", "s.indexer.passes.Read(ctx, struct{}{})"},
 	"condemned pack counts as missing":             {"packstore/inventory.go", "record.Value.State == catalog.Live", "record.Value.State.IsReadable()"},
 	"renewal reads a current catalog":              {"packstore/confirm.go", "s.catalog.Sync(ctx)", "ctx.Err()"},
 	"second mark":                                  {"gc/collect.go", "err := c.marker.markRoots(ctx); err != nil {\n\t\treturn fmt", "err := ctx.Err(); err != nil {\n\t\treturn fmt"},
 	"duplicate must be in a live pack":             {"packstore/repack.go", "	if isConfirmed {", "if copies, _ := r.store.findLocations(digest); len(copies) > 1 {\nreturn nil, nil\n} else if isConfirmed {"},
-	"unreadable page aborts the collection":        {"gc/mark.go", "return m.walker.Walk(ctx, versions...)", "_ = m.walker.Walk(ctx, versions...)\nreturn nil"},
+	"unreadable page aborts the collection":        {"gc/mark.go", "return m.versions.Walk(ctx, versions...)", "_ = m.versions.Walk(ctx, versions...)\nreturn nil"},
 	"chunks are marked":                            {"gc/mark.go", "m.marks[chunk] |= flag", "_ = chunk"},
 	"state change compares the revision":           {"packstore/catalog/catalog.go", "transaction.If = append(transaction.If, c.table.IfUnchanged(record))", ""},
 	"registration and repair compare the revision": {"packstore/catalog/catalog.go", "[]metadata.Condition{c.table.IfUnchanged(previous)}", "nil"},
-	"retention compares the version revision":      {"gc/retention.go", "transaction.If = append(transaction.If, c.metadata.Versions().IfUnchanged(record))", ""},
+	"retention compares the version revision":      {"gc/roots.go", "transaction.If = append(transaction.If, table.IfUnchanged(record))", ""},
 	"write quorum":                                 {"packstore/cluster.go", "writeQuorum       = 2", "writeQuorum = 1"},
 }
 

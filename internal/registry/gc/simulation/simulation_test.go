@@ -134,6 +134,9 @@ func moveTag(ctx context.Context, n *node, random *rand.Rand) {
 
 func collectGarbage(ctx context.Context, n *node, random *rand.Rand) {
 	if report, err := n.collector.CollectGarbage(ctx, protocol.CollectionRequest{MinGarbagePercent: random.IntN(2) * 30}); err == nil {
+		if s := n.simulation; report.DamagedPackCount > 0 && !s.hasCorruptedReads.Load() {
+			s.t.Errorf("seed %d: a collection reported %d intact packs as damaged", s.seed, report.DamagedPackCount)
+		}
 		totals.collectionCount.Add(1)
 		totals.removedPackCount.Add(int64(report.RemovedPackCount))
 		totals.deletedVersionCount.Add(int64(len(report.DeletedVersions)))
@@ -154,6 +157,7 @@ func injectFault(ctx context.Context, n *node, random *rand.Rand) {
 	case 1, 2:
 		enableFault(&n.isIsolated)
 	case 3:
+		n.simulation.hasCorruptedReads.Store(true)
 		enableFault(&n.simulation.corruptsReads)
 	default:
 		_, _ = n.metadata.Nodes().Update(ctx, "node0", func(member metadata.Node) metadata.Node {

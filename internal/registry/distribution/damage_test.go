@@ -1,0 +1,117 @@
+package distribution_test
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/backup"
+)
+
+// restoreBackup replaces the only node with an empty one, and restores directory.
+func (f fixture) restoreBackup(directory backup.Directory) backup.Report {
+	f.transport.CloseIdleConnections()
+	f.StopNode(0)
+	f.DataDirectories[0] += "-restored"
+	f.StartStoppedNodes()
+	report, err := directory.Restore(f.t.Context(), f.NewClientConfig(f.AdminToken), 0)
+	require.NoError(f.t, err)
+	callRoute(f, protocol.ConfirmTokens, protocol.ConfirmTokensRequest{IDs: []string{protocol.ComputeTokenID(protocol.HashToken(f.token))}})
+	return report
+}
+
+func (f fixture) createSnapshot(directory backup.Directory) backup.Result {
+	result, err := directory.CreateSnapshot(f.t.Context(), f.admin)
+	require.NoError(f.t, err)
+	return result
+}
+
+// restoreWithoutBlob restores a new backup that lacks blob or, if that was converted, the root of its recipe.
+func (f fixture) restoreWithoutBlob(blob content) backup.Report {
+	const recipeField = 3
+	lost, directory := object.ComputeDigest(blob.data), f.t.TempDir()
+	stored, err := f.getRecordTable().Get(f.t.Context(), "blob/"+blob.Digest.String())
+	require.NoError(f.t, err)
+	if recipe := stored.Value[recipeField]; recipe != nil {
+		require.NoError(f.t, protocol.Unmarshal(recipe, &lost))
+	}
+	f.createSnapshot(backup.Directory(directory))
+	require.NoError(f.t, os.Remove(filepath.Join(directory, "objects", lost.Hex()[:2], lost.Hex())))
+	return f.restoreBackup(backup.Directory(directory))
+}
+
+// forEachLayerForm runs test on a registry that has image as app:latest, with its original layer and with its recipe.
+func forEachLayerForm(t *testing.T, test func(f fixture, image content, isConverted bool)) {
+	t.Parallel()
+	for name, isConverted := range map[string]bool{"original": false, "recipe": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1)
+			image := f.buildSimpleImage(1)
+			f.pushImage("app", "latest", image)
+			f.pushImage("other", "latest", f.buildSimpleImage(2))
+			if isConverted {
+				f.collectGarbage()
+			}
+			test(f, image, isConverted)
+		})
+	}
+}
+
+func (f fixture) requireOnlyDamage(damaged []protocol.DamagedVersion, expectedRepository string) {
+	f.t.Helper()
+	require.Len(f.t, damaged, 1)
+	require.Equal(f.t, expectedRepository, damaged[0].Reference.Repository)
+}
+
+func TestRestoreOmitsUntaggedImageWithLostLayer(t *testing.T) {
+	forEachLayerForm(t, func(f fixture, image content, _ bool) {
+		f.sendRequest(http.MethodDelete, "/v2/app/manifests/latest", nil).requireStatus(http.StatusAccepted)
+		f.requireOnlyDamage(f.restoreWithoutBlob(image.children[0]).Versions, "app")
+		require.Equal(f.t, 1, f.collectGarbage().KeptVersionCount)
+		require.Empty(f.t, callRoute(f, protocol.CheckStorage, protocol.Empty{}).DamagedBlobs)
+	})
+}
+
+func TestTaggedImageWithLostLayerIsNamedUntilItIsPushedAgain(t *testing.T) {
+	forEachLayerForm(t, func(f fixture, image content, isConverted bool) {
+		f.restoreWithoutBlob(image.children[0])
+		f.requireOnlyDamage(f.listDamagedVersions(), "app")
+		f.requireOnlyDamage(f.createSnapshot(backup.Directory(f.t.TempDir())).Versions, "app")
+		_, err := f.Nodes[0].Collector.CollectGarbage(f.t.Context(), protocol.CollectionRequest{})
+		require.Equal(f.t, isConverted, err != nil, "only the references of a recipe are unknown: %v", err)
+
+		f.pushImage("app", "latest", image)
+		f.collectGarbage()
+		f.requireTagged("app", "latest", image)
+	})
+}
+
+func TestBackupKeepsLayerThatTheRegistryHasLost(t *testing.T) {
+	forEachLayerForm(t, func(f fixture, image content, _ bool) {
+		directory := backup.Directory(f.t.TempDir())
+		f.createSnapshot(directory)
+		f.restoreWithoutBlob(image.children[0])
+		require.True(f.t, f.createSnapshot(directory).IsEmpty())
+		require.True(f.t, f.restoreBackup(directory).IsEmpty())
+		f.requireTagged("app", "latest", image)
+	})
+}
+
+func TestCollectionGeneratesLostLayerAgain(t *testing.T) {
+	f := newFixture(t, 1)
+	f.pushNatively("rootfs:"+t.TempDir(), "app:latest")
+	image := f.pullManifest("app", "latest")
+	callRoute(f, protocol.DeleteTag, protocol.DeleteRequest{RequestID: protocol.GenerateRequestID(), Reference: f.parseReference("app:latest")})
+
+	for _, blob := range image.children {
+		require.Empty(t, f.restoreWithoutBlob(blob).Versions)
+		f.requireOnlyDamage(f.listDamagedVersions(), "app")
+		f.collectGarbage()
+		f.requirePullable("app", image)
+	}
+}
