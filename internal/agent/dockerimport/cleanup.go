@@ -18,11 +18,13 @@ func (i *Importer) removeObsoleteImages(ctx context.Context) error {
 	if err := i.removeUnfinishedImport(ctx); err != nil {
 		return err
 	}
+	i.tagMutex.Lock() // A removed holding tag must not be restored before its image is forgotten.
+	defer i.tagMutex.Unlock()
 	pointers, err := i.images.ListPointers(ctx)
 	if err != nil {
 		return err
 	}
-	imageIDs, err := i.engine.listTags(ctx)
+	imageIDs, err := i.restoreHoldingTagsLocked(ctx)
 	if err != nil {
 		return err
 	}

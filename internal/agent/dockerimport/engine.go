@@ -17,15 +17,18 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/wisp-registry/wisp/internal/agent/rootfs"
 	"github.com/wisp-registry/wisp/internal/durable"
-	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/manifest"
 )
 
 const (
 	// requestTimeout limits every request. A load gets a second more for every minLoadRate bytes.
 	requestTimeout = 10 * time.Minute
-	minLoadRate    = 500_000
-	maxErrorSize   = 4 << 10
+	// responseTimeout is the time after which an update reports that the engine does not answer.
+	responseTimeout = 30 * time.Second
+	minLoadRate     = 500_000
+	maxErrorSize    = 4 << 10
 )
 
 // errInUse reports that a container uses an image.
@@ -85,7 +88,7 @@ func (e engine) callEndpoint(ctx context.Context, method, path string, result an
 	})
 }
 
-// listTags returns the image ID of each "repository:tag".
+// listTags returns the image ID of each "repository:tag". It also maps each ID to itself.
 func (e engine) listTags(ctx context.Context) (map[string]string, error) {
 	var images []struct {
 		ID       string
@@ -94,6 +97,7 @@ func (e engine) listTags(ctx context.Context) (map[string]string, error) {
 	err := e.callEndpoint(ctx, http.MethodGet, "/images/json", &images)
 	imageIDs := map[string]string{}
 	for _, image := range images {
+		imageIDs[image.ID] = image.ID
 		for _, name := range image.RepoTags {
 			imageIDs[name] = image.ID
 		}
@@ -101,13 +105,12 @@ func (e engine) listTags(ctx context.Context) (map[string]string, error) {
 	return imageIDs, err
 }
 
-func (e engine) inspectImage(ctx context.Context, name string) (imageID string, diffIDs []object.Digest, err error) {
-	var image struct {
-		ID     string
-		RootFS struct{ Layers []object.Digest }
-	}
-	err = e.callEndpoint(ctx, http.MethodGet, "/images/"+name+"/json", &image)
-	return image.ID, image.RootFS.Layers, err
+// checkResponse fails if the engine hangs, which other requests tolerate for requestTimeout.
+func (e engine) checkResponse(ctx context.Context) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, responseTimeout, fmt.Errorf("no answer within %s", responseTimeout))
+	defer cancel()
+	_, err := e.listTags(ctx)
+	return err
 }
 
 // tagChange gives name to the image of source, or removes name if source is empty.
@@ -190,6 +193,8 @@ func (e engine) loadArchive(ctx context.Context, writeArchive func(io.Writer) er
 type storage struct {
 	DockerRootDir string
 	DriverStatus  [][2]string
+	// BuildahVersion is set only by podman.
+	BuildahVersion string
 }
 
 func (e engine) getStorage(ctx context.Context) (result storage, err error) {
@@ -197,12 +202,26 @@ func (e engine) getStorage(ctx context.Context) (result storage, err error) {
 	return result, err
 }
 
-func (s storage) getFreeBytes() (int64, error) {
-	var filesystem unix.Statfs_t
+func (s storage) measureSpace() (spaceLimit, error) {
+	var filesystem, temporary unix.Statfs_t
 	if err := unix.Statfs(s.DockerRootDir, &filesystem); err != nil {
-		return 0, fmt.Errorf("get free space of %s: %w", s.DockerRootDir, err)
+		return spaceLimit{}, fmt.Errorf("get free space of %s: %w", s.DockerRootDir, err)
 	}
-	return int64(filesystem.Bavail) * filesystem.Frsize, nil
+	limit := spaceLimit{freeBytes: int64(filesystem.Bavail) * filesystem.Frsize, peakFactor: 2}
+	// Docker keeps one temporary copy beside its layers, and podman two in /var/tmp.
+	if s.BuildahVersion != "" && unix.Statfs("/var/tmp", &temporary) == nil && temporary.Fsid == filesystem.Fsid {
+		limit.peakFactor = 3
+	}
+	return limit, nil
+}
+
+// omitOversizedXattrs returns entries without the xattrs that the engine's filesystem cannot store, as a mount omits them.
+func (s storage) omitOversizedXattrs(entries []manifest.Entry) []manifest.Entry {
+	entries = slices.Clone(entries)
+	for index := range entries {
+		entries[index].Xattrs = rootfs.SelectStorableXattrs(s.DockerRootDir, &entries[index])
+	}
+	return entries
 }
 
 // syncImages makes the engine's layers and tags durable, which the engine does not do.

@@ -57,6 +57,9 @@ type Importer struct {
 	importMutex sync.Mutex
 	// tagMutex keeps an older active image from overwriting the tag of a newer one. A rollback needs only this mutex.
 	tagMutex sync.Mutex
+	// exhaustedLoad is the latest load that seemed to fit, but ran out of inodes or temporary space. Smaller layers are
+	// preferred until its size is free in addition. It requires importMutex.
+	exhaustedLoad struct{ freeBytes, diskBytes int64 }
 }
 
 // New returns an Importer without contacting the engine.
@@ -77,6 +80,9 @@ func formatName(reference string) string {
 
 // PrepareImage imports image, calls setReady, and moves the tag if that has activated the image.
 func (i *Importer) PrepareImage(ctx context.Context, image store.Image, setReady func() error) error {
+	if err := i.engine.checkResponse(ctx); err != nil {
+		return i.wrapError(image.Reference, err)
+	}
 	i.importMutex.Lock()
 	defer i.importMutex.Unlock()
 	members, err := i.images.Expand(ctx, image)
@@ -155,7 +161,7 @@ func (i *Importer) Run(ctx context.Context) {
 	}
 }
 
-// Reconcile tags the active image of each reference, imports the ready ones, and removes what is obsolete.
+// Reconcile tags the active image of each reference, imports the ready and fallback ones, and removes what is obsolete.
 func (i *Importer) Reconcile(ctx context.Context) error {
 	i.importMutex.Lock()
 	forgetErr := i.forgetInexactImages(ctx)
@@ -172,8 +178,10 @@ func (i *Importer) Reconcile(ctx context.Context) error {
 	i.importMutex.Lock()
 	defer i.importMutex.Unlock()
 	for _, reference := range references {
-		if pointer := pointers[reference]; !pointer.Current.Manifest.IsZero() && pointer.Current.Manifest != pointer.Active.Manifest {
-			err = errors.Join(err, i.wrapError(reference, i.ensureImported(ctx, pointer.Current)))
+		for _, image := range []store.Image{pointers[reference].Current, pointers[reference].Fallback} {
+			if !image.Manifest.IsZero() && image.Manifest != pointers[reference].Active.Manifest {
+				err = errors.Join(err, i.wrapError(reference, i.ensureImported(ctx, image)))
+			}
 		}
 	}
 	return errors.Join(forgetErr, err, i.removeObsoleteImages(ctx))

@@ -8,9 +8,11 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
+	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/agent/layerdiff"
 	"github.com/wisp-registry/wisp/internal/agent/store"
@@ -23,7 +25,7 @@ func (i *Importer) ensureImported(ctx context.Context, image store.Image) error 
 	if err := i.forgetInexactImages(ctx); err != nil {
 		return err
 	}
-	imageIDs, err := i.engine.listTags(ctx)
+	imageIDs, err := i.restoreHoldingTags(ctx)
 	if err != nil || i.isImported(image.Manifest, imageIDs) {
 		return err
 	}
@@ -43,16 +45,24 @@ func (i *Importer) ensureImported(ctx context.Context, image store.Image) error 
 	if err != nil {
 		return err
 	}
-	tree := layerdiff.NewTree(loaded)
-	plan, err := i.planLayer(ctx, image, tree, imageIDs, location)
+	space, err := location.measureSpace()
 	if err != nil {
 		return err
+	}
+	tree := layerdiff.NewTree(loaded)
+	plan, err := i.planLayer(ctx, image, tree, imageIDs, space)
+	if err != nil {
+		return fmt.Errorf("%s: %w", location.DockerRootDir, err)
 	}
 	if err := i.writeIndex(image.Manifest, tree.Index); err != nil {
 		return err
 	}
 
+	plan.entries = location.omitOversizedXattrs(plan.entries)
 	if err := i.loadImage(ctx, image, loaded.Config, plan); err != nil {
+		if strings.Contains(err.Error(), unix.ENOSPC.Error()) {
+			i.exhaustedLoad.freeBytes, i.exhaustedLoad.diskBytes = space.freeBytes, plan.diskBytes
+		}
 		return err
 	}
 	if err := location.syncImages(); err != nil {
@@ -68,7 +78,7 @@ func (i *Importer) isImported(root object.Digest, imageIDs map[string]string) bo
 	return found && imageIDs[formatHoldingName(root)] == record.ID
 }
 
-func (i *Importer) planLayer(ctx context.Context, image store.Image, tree layerdiff.Tree, imageIDs map[string]string, location storage) (layerPlan, error) {
+func (i *Importer) planLayer(ctx context.Context, image store.Image, tree layerdiff.Tree, imageIDs map[string]string, space spaceLimit) (layerPlan, error) {
 	pointers, _ := i.images.ListPointers(ctx) // An omitted image only makes its layers seem unshared.
 	var existing []imageRecord
 	isShared := map[object.Digest]bool{}
@@ -86,13 +96,9 @@ func (i *Importer) planLayer(ctx context.Context, image store.Image, tree layerd
 		}
 	}
 
-	freeBytes, err := location.getFreeBytes()
+	plan, err := i.selectFittingPlan(i.listPlans(tree, existing), isShared, space, isRollback(image, pointers[image.Reference]))
 	if err != nil {
-		return layerPlan{}, err
-	}
-	plan, err := selectPlan(i.listPlans(tree, existing), isShared, freeBytes-i.config.Store.GetConfiguredMinFreeBytes())
-	if err != nil {
-		return plan, fmt.Errorf("%s: %w", location.DockerRootDir, err)
+		return plan, err
 	}
 
 	missing, err := i.config.Store.FindMissing(ctx, object.ListDigests((&manifest.Manifest{Entries: plan.entries}).Objects()))
@@ -102,7 +108,26 @@ func (i *Importer) planLayer(ctx context.Context, image store.Image, tree layerd
 	return plan, err
 }
 
+func isRollback(image store.Image, pointer store.NamedPointer) bool {
+	return image == pointer.Active && image.Version == pointer.Fallback.Version && image.Version != pointer.Current.Version
+}
+
+// selectFittingPlan is selectPlan within --min-free and exhaustedLoad. If mayUseReserve is set, the first may be exceeded.
+func (i *Importer) selectFittingPlan(plans []layerPlan, isShared map[object.Digest]bool, space spaceLimit, mayUseReserve bool) (layerPlan, error) {
+	limit, thinnest := space, slices.MinFunc(plans, compareWrittenBytes)
+	limit.freeBytes -= i.config.Store.GetConfiguredMinFreeBytes()
+	if failed := i.exhaustedLoad; space.freeBytes < failed.freeBytes+failed.diskBytes {
+		limit.freeBytes = min(limit.freeBytes, space.peakFactor*max(failed.diskBytes/2, thinnest.diskBytes))
+	}
+	plan, err := selectPlan(plans, isShared, limit)
+	if err != nil && mayUseReserve && space.getSpareBytes(thinnest) >= 0 {
+		return thinnest, nil
+	}
+	return plan, err
+}
+
 // loadImage records the new stack as unfinished before it ends the archive, which is when the engine starts to unpack.
+// Each attempt has its own tag, because the engine may still finish a cancelled one.
 func (i *Importer) loadImage(ctx context.Context, image store.Image, config []byte, plan layerPlan) error {
 	platform, err := i.images.GetPlatform(ctx, image)
 	if err != nil {
@@ -127,24 +152,31 @@ func (i *Importer) loadImage(ctx context.Context, image store.Image, config []by
 		if err != nil {
 			return err
 		}
-		return archive.finishImage(formatHoldingName(image.Manifest), platform, config)
+		return archive.finishImage(formatHoldingName(layer.DiffID), platform, config)
 	})
 }
 
 // recordImage turns the unfinished stack, which must be synced, into the image of the manifest root.
 func (i *Importer) recordImage(ctx context.Context, root object.Digest) error {
-	imageID, diffIDs, err := i.engine.inspectImage(ctx, formatHoldingName(root))
+	layers := i.state.Load().UnfinishedLayers
+	attemptName := formatHoldingName(layers[len(layers)-1].DiffID)
+	imageIDs, err := i.engine.listTags(ctx)
+	if imageIDs[attemptName] == "" {
+		return errors.Join(fmt.Errorf("the engine lacks the loaded image %s", attemptName), err)
+	}
+
+	err = i.updateState(func(current *state) {
+		current.Images[root], current.UnfinishedLayers = imageRecord{ID: imageIDs[attemptName], Layers: layers, HasExactACLs: true}, nil
+	})
 	if err != nil {
 		return err
 	}
-	// The engine may have finished a cancelled load of the same name meanwhile.
-	if !slices.EqualFunc(diffIDs, i.state.Load().UnfinishedLayers, func(diffID object.Digest, layer layerRecord) bool { return diffID == layer.DiffID }) {
-		return fmt.Errorf("image %s has other layers than were loaded", formatHoldingName(root))
+	i.tagMutex.Lock()
+	defer i.tagMutex.Unlock()
+	if _, err := i.restoreHoldingTagsLocked(ctx); err != nil {
+		return err
 	}
-
-	return i.updateState(func(current *state) {
-		current.Images[root], current.UnfinishedLayers = imageRecord{ID: imageID, Layers: current.UnfinishedLayers, HasExactACLs: true}, nil
-	})
+	return i.removeTag(ctx, attemptName)
 }
 
 // removeUnfinishedImport frees what an interrupted import left. Docker never removes a layer that no image has used,
@@ -158,7 +190,7 @@ func (i *Importer) removeUnfinishedImport(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if name := formatHoldingName(layers[len(layers)-1].Manifest); imageIDs[name] != "" {
+	if name := formatHoldingName(layers[len(layers)-1].DiffID); imageIDs[name] != "" {
 		if err := i.removeTag(ctx, name); err != nil {
 			return err
 		}

@@ -19,9 +19,7 @@ const (
 	// An image's layers may exceed its size by 1/overheadDivisor, or by minOverheadBytes.
 	overheadDivisor  = 10
 	minOverheadBytes = 1 << 20
-	// peakFactor covers a layer and the engine's temporary copy of its archive.
-	peakFactor    = 2
-	diskBlockSize = 4 << 10
+	diskBlockSize    = 4 << 10
 )
 
 // layerPlan is one way to add an image: a new layer above existing ones. Above a whole image it extends a chain, above
@@ -66,30 +64,57 @@ func (i *Importer) listPlans(tree layerdiff.Tree, images []imageRecord) []layerP
 	return plans
 }
 
-// selectPlan returns the plan that writes least, of those that waste little space. plans[0] is a new base. isShared
-// has the diff IDs that other references need in any case. If freeBytes allows only a wasteful plan, it returns that.
-func selectPlan(plans []layerPlan, isShared map[object.Digest]bool, freeBytes int64) (layerPlan, error) {
-	imageBytes := plans[0].diskBytes
-	isEfficient := func(plan layerPlan) bool {
-		totalBytes := plan.diskBytes
-		for _, layer := range plan.lowerLayers {
-			if !isShared[layer.DiffID] {
-				totalBytes += layer.DiskBytes
-			}
+// spaceLimit describes the room for a new layer.
+type spaceLimit struct {
+	freeBytes int64
+	// peakFactor covers a layer and the engine's temporary copies of it.
+	peakFactor int64
+}
+
+// getSpareBytes is negative if plan does not fit.
+func (l spaceLimit) getSpareBytes(plan layerPlan) int64 {
+	return l.freeBytes - l.peakFactor*plan.diskBytes
+}
+
+// sumOwnBytes returns the size of the resulting stack, without the layers in isShared.
+func (p layerPlan) sumOwnBytes(isShared map[object.Digest]bool) int64 {
+	totalBytes := p.diskBytes
+	for _, layer := range p.lowerLayers {
+		if !isShared[layer.DiffID] {
+			totalBytes += layer.DiskBytes
 		}
+	}
+	return totalBytes
+}
+
+func compareWrittenBytes(left, right layerPlan) int {
+	return cmp.Or(cmp.Compare(left.diskBytes, right.diskBytes), len(left.lowerLayers)-len(right.lowerLayers))
+}
+
+// selectPlan returns the plan that writes least, of those that waste little space. plans[0] is a new base. isShared
+// has the diff IDs that other references need in any case. If limit allows only wasteful plans, it selects among those.
+func selectPlan(plans []layerPlan, isShared map[object.Digest]bool, limit spaceLimit) (layerPlan, error) {
+	imageBytes := plans[0].diskBytes
+	overheadBytes := max(imageBytes/overheadDivisor, minOverheadBytes)
+	plans = slices.SortedStableFunc(slices.Values(plans), compareWrittenBytes)
+	efficient := plans[slices.IndexFunc(plans, func(plan layerPlan) bool {
 		// An unrelated image must not depend on layers that it hardly uses.
 		usesLowerLayers := plan.diskBytes <= imageBytes-imageBytes/overheadDivisor
-		return plan.lowerLayers == nil || usesLowerLayers && totalBytes <= imageBytes+max(imageBytes/overheadDivisor, minOverheadBytes)
+		return plan.lowerLayers == nil || usesLowerLayers && plan.sumOwnBytes(isShared) <= imageBytes+overheadBytes
+	})]
+	if limit.getSpareBytes(efficient) >= 0 {
+		return efficient, nil
+	}
+	if limit.getSpareBytes(plans[0]) < 0 {
+		return layerPlan{}, fmt.Errorf("%w: %s required, %s free beyond --min-free", store.ErrInsufficientSpace,
+			humanize.IBytes(uint64(limit.peakFactor*plans[0].diskBytes)), humanize.IBytes(uint64(max(limit.freeBytes, 0))))
 	}
 
-	plans = slices.SortedStableFunc(slices.Values(plans), func(left, right layerPlan) int {
-		return cmp.Or(cmp.Compare(left.diskBytes, right.diskBytes), len(left.lowerLayers)-len(right.lowerLayers))
+	// A chain must be squashed while that still fits.
+	plans = slices.DeleteFunc(plans, func(plan layerPlan) bool { return limit.getSpareBytes(plan) < 0 })
+	smallest := slices.MinFunc(plans, func(left, right layerPlan) int {
+		return cmp.Compare(left.sumOwnBytes(isShared), right.sumOwnBytes(isShared))
 	})
-	for _, plan := range []layerPlan{plans[slices.IndexFunc(plans, isEfficient)], plans[0]} {
-		if peakFactor*plan.diskBytes <= freeBytes {
-			return plan, nil
-		}
-	}
-	return layerPlan{}, fmt.Errorf("%w: %s required, %s free beyond --min-free", store.ErrInsufficientSpace,
-		humanize.IBytes(uint64(peakFactor*plans[0].diskBytes)), humanize.IBytes(uint64(max(freeBytes, 0))))
+	maxBytes := smallest.sumOwnBytes(isShared) + min(overheadBytes, limit.getSpareBytes(smallest)/2)
+	return plans[slices.IndexFunc(plans, func(plan layerPlan) bool { return plan.sumOwnBytes(isShared) <= maxBytes })], nil
 }

@@ -26,18 +26,20 @@ func TestSelectPlan(t *testing.T) {
 		freeSize                int64
 		expectedLowerLayerCount int
 	}{
-		"chain":                         {buildPlans(50, 10, 30), false, 2000, 2},
-		"squash":                        {buildPlans(95, 10, 30), false, 2000, 1},
-		"rebase":                        {buildPlans(95, 10, 105), false, 1600, 0},
-		"no space for a rebase":         {buildPlans(95, 10, 105), false, 1599, 2},
-		"base of another reference":     {buildPlans(300, 350, 300), true, 2000, 1},
-		"image without common contents": {buildPlans(10, 790, 790), true, 2000, 0},
+		"chain":                             {buildPlans(50, 10, 30), false, 2000, 2},
+		"squash":                            {buildPlans(95, 10, 30), false, 2000, 1},
+		"rebase":                            {buildPlans(95, 10, 105), false, 1600, 0},
+		"no space for a rebase":             {buildPlans(95, 10, 105), false, 1599, 2},
+		"squash without space for a rebase": {buildPlans(200, 10, 105), false, 1000, 1},
+		"squash that barely fits":           {buildPlans(110, 10, 105), false, 220, 1},
+		"base of another reference":         {buildPlans(300, 350, 300), true, 2000, 1},
+		"image without common contents":     {buildPlans(10, 790, 790), true, 2000, 0},
 	} {
-		plan, err := selectPlan(testCase.plans, map[object.Digest]bool{base.DiffID: testCase.isBaseShared}, testCase.freeSize*megabyte)
+		plan, err := selectPlan(testCase.plans, map[object.Digest]bool{base.DiffID: testCase.isBaseShared}, spaceLimit{testCase.freeSize * megabyte, 2})
 		require.NoError(t, err, name)
 		require.Len(t, plan.lowerLayers, testCase.expectedLowerLayerCount, name)
 	}
 
-	_, err := selectPlan(buildPlans(50, 10, 30), nil, 19*megabyte)
+	_, err := selectPlan(buildPlans(50, 10, 30), nil, spaceLimit{19 * megabyte, 2})
 	require.ErrorIs(t, err, store.ErrInsufficientSpace)
 }

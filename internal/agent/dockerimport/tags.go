@@ -4,9 +4,37 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 )
+
+// restoreHoldingTags gives each recorded image that the engine has its holding tag, which "docker image prune" may have
+// removed, and returns the result of listTags.
+func (i *Importer) restoreHoldingTags(ctx context.Context) (map[string]string, error) {
+	i.tagMutex.Lock()
+	defer i.tagMutex.Unlock()
+	return i.restoreHoldingTagsLocked(ctx)
+}
+
+func (i *Importer) restoreHoldingTagsLocked(ctx context.Context) (map[string]string, error) {
+	imageIDs, err := i.engine.listTags(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var additions []tagChange
+	for root, record := range i.state.Load().Images {
+		name := formatHoldingName(root)
+		if imageIDs[record.ID] == "" || imageIDs[name] == record.ID {
+			continue
+		}
+		if replacedID := imageIDs[name]; replacedID != "" { // An image without a tag would never be removed.
+			additions = append(additions, tagChange{name: holdingRepository + ":" + strings.TrimPrefix(replacedID, "sha256:"), source: replacedID})
+		}
+		additions, imageIDs[name] = append(additions, tagChange{name: name, source: record.ID}), record.ID
+	}
+	return imageIDs, i.applyTagChanges(ctx, additions, nil)
+}
 
 // recordNames lets a later rollback or cleanup find the tags of images. It requires importMutex.
 func (i *Importer) recordNames(images []store.Image) error {
@@ -49,7 +77,7 @@ func (i *Importer) moveTags(ctx context.Context, reference string) (absent *stor
 	if len(pointers) == 0 {
 		return nil, listErr
 	}
-	imageIDs, err := i.engine.listTags(ctx)
+	imageIDs, err := i.restoreHoldingTagsLocked(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -86,12 +114,12 @@ func (i *Importer) listUnusedTags(ctx context.Context, reference string, pointer
 	return removals
 }
 
-// applyTagChanges durably adds versionTags one by one, and then applies all moves at once. It requires tagMutex.
-func (i *Importer) applyTagChanges(ctx context.Context, versionTags, moves []tagChange) error {
-	if len(versionTags)+len(moves) == 0 {
+// applyTagChanges durably applies additions one by one, and then all moves at once. It requires tagMutex.
+func (i *Importer) applyTagChanges(ctx context.Context, additions, moves []tagChange) error {
+	if len(additions)+len(moves) == 0 {
 		return nil
 	}
-	for _, changes := range append(slices.Collect(slices.Chunk(versionTags, 1)), moves) {
+	for _, changes := range append(slices.Collect(slices.Chunk(additions, 1)), moves) {
 		if err := i.engine.changeTags(ctx, changes); err != nil {
 			return err
 		}

@@ -16,6 +16,7 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
+	"regexp"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
@@ -25,14 +26,19 @@ import (
 	"github.com/wisp-registry/wisp/internal/transport"
 )
 
+// runtimePattern matches the User-Agent of Docker, containerd, CRI-O and podman.
+var runtimePattern = regexp.MustCompile(`^(docker|containerd|cri-o|libpod|containers)/`)
+
 // Config configures the endpoint.
 type Config struct {
 	// Address is a loopback IP address and a port.
 	Address string
 	// PasswordPath is the file with the password that clients must send. Start creates it if it is absent.
 	PasswordPath string
-	Store        *store.Store
-	Logger       *slog.Logger
+	// AllowsRuntimes also serves container runtimes, whose pulls do not survive a power loss.
+	AllowsRuntimes bool
+	Store          *store.Store
+	Logger         *slog.Logger
 }
 
 type handler struct {
@@ -104,6 +110,9 @@ func (h *handler) serveRequest(writer http.ResponseWriter, request *http.Request
 		return ocihttp.Errorf(ocihttp.NameUnknown, "repository %q has no complete, active image on this robot", route.Repository)
 	case route.Endpoint == ocihttp.EndpointTags:
 		return ocihttp.ServeNames(writer, request, route, slices.Collect(maps.Keys(imagesByTag)))
+	case !h.AllowsRuntimes && runtimePattern.MatchString(request.UserAgent()):
+		return ocihttp.Errorf(ocihttp.Denied, "a power loss can empty the files that a container runtime has pulled: "+
+			"start the agent with --docker-address, --podman-address or --containerd-address instead, or accept that with --oci-allow-runtimes")
 	case route.Endpoint == ocihttp.EndpointManifest:
 		return h.serveManifest(writer, request, imagesByTag, route.Reference)
 	case route.Endpoint == ocihttp.EndpointBlob:

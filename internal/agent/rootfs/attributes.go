@@ -17,6 +17,8 @@ import (
 // portableXattrsSize is the space for the xattrs of one file that ext4, the most limited filesystem, always has.
 const portableXattrsSize = 3700
 
+const xattrOverhead = 24
+
 // aclHeader is the version of every ACL. Linux reports another one as unsupported.
 const aclHeader = "\x02\x00\x00\x00"
 
@@ -33,7 +35,7 @@ func applyAttributes(path string, entry *manifest.Entry, isExact bool) error {
 		mode &^= unix.S_ISUID | unix.S_ISGID
 	}
 
-	if err := applyXattrs(path, entry); err != nil && isExact {
+	if _, err := applyXattrs(path, entry); err != nil && isExact {
 		return err
 	}
 	if entry.Type != manifest.TypeSymlink {
@@ -51,13 +53,12 @@ func applyAttributes(path string, entry *manifest.Entry, isExact bool) error {
 
 // applyXattrs omits an xattr that the filesystem cannot store, so that every accepted image can start, unless it is a
 // valid ACL, whose absence could grant access. Sorted order puts capabilities and ACLs before the other xattrs.
-func applyXattrs(path string, entry *manifest.Entry) (failure error) {
+func applyXattrs(path string, entry *manifest.Entry) (kept []manifest.Xattr, failure error) {
 	totalSize := 0
 	for _, xattr := range entry.Xattrs {
 		if !ociimage.IsPortableXattr(xattr.Name, entry.Type) {
 			continue
 		}
-		const xattrOverhead = 24
 		totalSize += xattrOverhead + len(xattr.Name) + len(xattr.Value)
 
 		err := unix.Lsetxattr(path, xattr.Name, []byte(xattr.Value), 0)
@@ -65,11 +66,32 @@ func applyXattrs(path string, entry *manifest.Entry) (failure error) {
 		isMalformed := errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EOPNOTSUPP) && !strings.HasPrefix(xattr.Value, aclHeader)
 		if isMalformed || (isTooLarge || errors.Is(err, unix.EOPNOTSUPP)) && !strings.HasPrefix(xattr.Name, "system.") {
 			slog.Warn("omitting an xattr that the filesystem cannot store", "path", entry.Path, "name", xattr.Name, "size", len(xattr.Value))
-		} else if err != nil {
+			continue
+		}
+		if kept = append(kept, xattr); err != nil {
 			failure = fmt.Errorf("set xattr %q: %w", xattr.Name, err)
 		}
 	}
-	return failure
+	return kept, failure
+}
+
+// SelectStorableXattrs returns the xattrs of entry, without those that are too large for the filesystem of directory.
+func SelectStorableXattrs(directory string, entry *manifest.Entry) []manifest.Xattr {
+	totalSize := 0
+	for _, xattr := range entry.Xattrs {
+		totalSize += xattrOverhead + len(xattr.Name) + len(xattr.Value)
+	}
+	if totalSize <= portableXattrsSize {
+		return entry.Xattrs
+	}
+
+	probe, err := os.MkdirTemp(directory, "wisp-probe-")
+	if err != nil {
+		return entry.Xattrs
+	}
+	defer os.Remove(probe)
+	kept, _ := applyXattrs(probe, entry) // Storing the real file reports any other failure.
+	return kept
 }
 
 // removeACLs keeps directory and the files that will be created in it from inheriting a default ACL of the host.

@@ -48,8 +48,9 @@ func (s layerStack) listStubDirectories() (directories []string) {
 	return directories
 }
 
+// verifyRecords begins with the lowest layer, so that a damaged base is withdrawn even if the layers above are damaged too.
 func (s layerStack) verifyRecords() error {
-	for _, layer := range s {
+	for _, layer := range slices.Backward(s) {
 		if err := layer.verifyRecord(); err != nil {
 			return fmt.Errorf("verify layer %s: %w", layer.lock.Name(), err)
 		}
@@ -210,12 +211,22 @@ func (m *Manager) removeUnusedTrees() error {
 	return err
 }
 
+// isWithdrawn reports whether a tree is unfinished, or was found to be damaged.
+func (m *Manager) isWithdrawn(name string) bool {
+	_, err := os.Stat(filepath.Join(m.treesDirectory, name, recordFile))
+	if err == nil && isBaseName(name) {
+		_, err = os.Stat(filepath.Join(m.treesDirectory, name, originFile))
+	}
+	return errors.Is(err, fs.ErrNotExist)
+}
+
 func (m *Manager) isTreeUnused(name string) (bool, error) {
 	if manifestHex, _ := parseTreeName(name); manifestHex != "" {
-		if _, err := os.Stat(filepath.Join(m.treesDirectory, name, recordFile)); errors.Is(err, fs.ErrNotExist) {
-			return true, nil
+		listRequired := m.store.ListRequiredManifests
+		if slices.ContainsFunc(listStackNames(name), m.isWithdrawn) {
+			listRequired = m.store.ListInstanceManifests
 		}
-		required, err := m.store.ListRequiredManifests()
+		required, err := listRequired()
 		return err == nil && !slices.ContainsFunc(required, func(root object.Digest) bool { return root.Hex() == manifestHex }), err
 	}
 

@@ -1,6 +1,7 @@
 package rootfs_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -192,7 +193,25 @@ func TestCopiedDataDirectoryRebuildsItsLayers(t *testing.T) {
 
 	manager, err := rootfs.NewManager(copyDirectory)
 	require.NoError(t, err)
-	requireEqualTrees(t, f.exportImage(t), (&fixture{Manager: manager}).mountImage(t, rootfs.MountOptions{}))
+	copied := &fixture{Manager: manager}
+	requireEqualTrees(t, f.exportImage(t), copied.mountImage(t, rootfs.MountOptions{}))
+}
+
+func TestWithdrawnLayersLastAsLongAsTheirMounts(t *testing.T) {
+	t.Parallel()
+	f := newFixtureAt(t, t.TempDir(), buildVersion("file"))
+	for _, pattern := range []string{"*-base-*/record", "base-*/origin"} {
+		mountPoint := f.mountImage(t, rootfs.MountOptions{})
+		require.NoError(t, os.Remove(f.listTreePaths(t, pattern)[0]))
+		f.RemoveUnusedFiles()
+		require.Equal(t, "file", readText(t, mountPoint, "file"))
+
+		require.NoError(t, errors.Join(f.Unmount(mountPoint), os.Remove(mountPoint)))
+		testenv.WaitUntil(t, func() bool {
+			f.RemoveUnusedFiles()
+			return len(f.listTreePaths(t, "*")) == 0
+		})
+	}
 }
 
 func TestVerificationReplacesBaseWithModifiedStub(t *testing.T) {

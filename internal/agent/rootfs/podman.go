@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"os"
 	"path"
@@ -59,6 +60,8 @@ func writePodmanPairs(flagName string, pairs []string, outputPath string) (flags
 		if len(pair) <= maxPodmanLineLength && podmanLinePattern.MatchString(pair) {
 			lines.WriteString(pair + "\n")
 		} else {
+			name, _, _ := strings.Cut(pair, "=")
+			slog.Warn("only a podman flag just before --rootfs overrides this value of the image", flagName, name)
 			flags = append(flags, "--"+flagName+"="+pair)
 		}
 	}

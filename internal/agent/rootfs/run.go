@@ -215,13 +215,24 @@ func (i *instance) runSupervised(ctx context.Context, config supervisorConfig, o
 	return waitForSupervisor(ctx, command, control, options)
 }
 
+// lossyWriter discards what its destination refuses, as on a full disk, unless the reader has gone. An error would
+// close the container's pipe for good.
+type lossyWriter struct{ destination io.Writer }
+
+func (w lossyWriter) Write(data []byte) (int, error) {
+	if count, err := w.destination.Write(data); errors.Is(err, unix.EPIPE) {
+		return count, err
+	}
+	return len(data), nil
+}
+
 // connectStreams gives the container pipes, because runc changes the owner of the descriptors that it
 // passes on, and because /dev/stdout cannot be opened if it is a socket of the journal.
 func connectStreams(command *exec.Cmd, options RunOptions) error {
 	command.Stdout, command.Stderr = options.Stdout, options.Stderr
 	for _, output := range []*io.Writer{&command.Stdout, &command.Stderr} {
 		if *output != nil {
-			*output = struct{ io.Writer }{*output}
+			*output = lossyWriter{*output}
 		}
 	}
 	if options.Stdin == nil {

@@ -208,3 +208,13 @@ func TestRootDirectoryAdmitsEveryUser(t *testing.T) {
 	f := newFixture(t, addBusybox(t, image, `{"User": "robot"}`))
 	require.Equal(t, "755 0\n", f.getRunOutput(t, "--", "busybox", "stat", "-c", "%a %u", "/"))
 }
+
+func TestContainerOutlivesAFullOutputFile(t *testing.T) {
+	t.Parallel()
+	command := newFixture(t, buildBusyboxImage(t, `{}`)).newRunCommand(t, "--", "sh", "-c", "cat /bin/busybox; exit $?")
+	output, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer output.Close()
+	command.Stdout = output
+	require.NoError(t, command.Run())
+}

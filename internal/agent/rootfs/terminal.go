@@ -84,7 +84,7 @@ func relayTerminal(terminal *os.File, options RunOptions) error {
 	if options.Stdin != nil {
 		go func() { _, _ = io.Copy(terminal, options.Stdin) }() // It fails if the container exits first.
 	}
-	if _, err := io.Copy(options.Stdout, terminal); !errors.Is(err, unix.EIO) {
+	if _, err := io.Copy(lossyWriter{options.Stdout}, terminal); !errors.Is(err, unix.EIO) {
 		return err
 	}
 	return nil

@@ -2,15 +2,18 @@ package store
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 
+	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
 // adoptionLifetime is the number of new images for which collection keeps an adopted image that none of them replaces.
 const adoptionLifetime = 16
+
+// maxUnmatchedPart is the part of an adopted image that a later build of the same application may lack.
+const maxUnmatchedPart = 0.01
 
 // AdoptImage is SetReady for an image without a reference, which is kept beyond the Limits until its files are reused.
 func (s *Store) AdoptImage(ctx context.Context, held HeldManifest) error {
@@ -29,39 +32,64 @@ func (s *Store) ReleaseAdoptedImages() error {
 	})
 }
 
-// listReusedAdoptions returns the adopted images of which the first image of a reference uses more than half the bytes.
-func (s *Store) listReusedAdoptions(ctx context.Context, current *state, image Image) (reused []HeldManifest) {
+// reusedAdoption is the adopted image from which the first image of a reference probably descends.
+type reusedAdoption struct {
+	HeldManifest
+	// isReplaced is false if it may be another application on the same base.
+	isReplaced bool
+}
+
+// findReusedAdoption returns the adopted image of which the first image of a reference uses the largest part, if that
+// is more than half of its bytes.
+func (s *Store) findReusedAdoption(ctx context.Context, current *state, image Image) (reused reusedAdoption) {
 	if _, isUpdate := current.Pointers[image.Reference]; isUpdate || image.Reference == "" {
-		return nil
+		return reused
 	}
 
-	listObjects := func(root object.Digest) objectSizes {
-		sizes := objectSizes{}
-		_ = newSizeWalker(s, sizes).Walk(ctx, root) // After an error the adopted image stays for its lifetime.
-		return sizes
-	}
-	listUsedObjects := sync.OnceValue(func() objectSizes { return listObjects(image.Manifest) })
+	loadImage := sync.OnceValues(func() (*manifest.Manifest, error) { return manifest.Load(ctx, s, image.Manifest) })
+	minUnusedPart := 0.5
 	for _, record := range current.Manifests {
 		if record.AdoptionCount == 0 {
 			continue
 		}
-		unused := listObjects(record.Manifest)
-		totalBytes := unused.sumBytes()
-		maps.DeleteFunc(unused, func(digest object.Digest, _ int64) bool { return listUsedObjects()[digest] > 0 })
-		if unused.sumBytes() < totalBytes/2 {
-			reused = append(reused, record.HeldManifest)
+		pulled, pulledErr := loadImage()
+		adopted, err := manifest.Load(ctx, s, record.Manifest)
+		if pulledErr != nil || err != nil { // The adopted image stays for its lifetime.
+			continue
+		}
+		if unusedPart, unmatchedPart := compareAdoption(adopted, pulled); unusedPart < minUnusedPart {
+			reused, minUnusedPart = reusedAdoption{record.HeldManifest, unmatchedPart < maxUnmatchedPart}, unusedPart
 		}
 	}
 	return reused
 }
 
-// ageAdoptions follows setPointer. It retires the reused images, which as bases would cost each plan a round trip.
-func (s *state) ageAdoptions(reused []HeldManifest) {
+// compareAdoption returns the part of the bytes of adopted that pulled does not use, and the part that it has not
+// replaced at the same path either.
+func compareAdoption(adopted, pulled *manifest.Manifest) (unusedPart, unmatchedPart float64) {
+	isUsed := map[object.Digest]bool{}
+	for _, info := range pulled.Objects() {
+		isUsed[info.Digest] = true
+	}
+	totalBytes := float64(max(adopted.TotalSize(), 1))
+	for _, entry := range adopted.Entries {
+		if !entry.HasObject() || entry.IsHardlink() || isUsed[entry.Digest] {
+			continue
+		}
+		if unusedPart += float64(entry.Size) / totalBytes; pulled.FindEntry(entry.Path) == nil {
+			unmatchedPart += float64(entry.Size) / totalBytes
+		}
+	}
+	return unusedPart, unmatchedPart
+}
+
+// ageAdoptions follows setPointer. It retires a replaced image, which as a base would cost each plan a round trip.
+func (s *state) ageAdoptions(reused reusedAdoption) {
 	for index := 1; index < len(s.Manifests); index++ {
 		record := &s.Manifests[index]
-		if record.AdoptionCount = max(0, record.AdoptionCount-1); slices.Contains(reused, record.HeldManifest) {
+		if record.AdoptionCount = max(0, record.AdoptionCount-1); reused.HeldManifest == record.HeldManifest {
 			record.AdoptionCount = 0
-			record.IsRetired, s.ReplacedBytes = !s.isReferenced(record.HeldManifest), unknownReplacedBytes
+			record.IsRetired, s.ReplacedBytes = reused.isReplaced && !s.isReferenced(record.HeldManifest), unknownReplacedBytes
 		}
 	}
 }

@@ -58,7 +58,7 @@ func (s *Store) NewBatch() (*Batch, error) {
 		return nil, fmt.Errorf("create batch: %w", err)
 	}
 	directory, err := createLockedEntry(s.getPath(batchDirectory)+"/", func(path string) error {
-		return os.Mkdir(path, privateMode)
+		return errors.Join(os.Mkdir(path, privateMode), ignoreAbsence(s.applyStoreOwner(path)))
 	})
 	if err != nil {
 		return nil, fmt.Errorf("create batch: %w", err)
@@ -106,6 +106,9 @@ func (b *Batch) createStagedFile() (*os.File, error) {
 		return file, err
 	}
 	if err := os.Mkdir(directory, privateMode); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	if err := b.store.applyStoreOwner(directory); err != nil {
 		return nil, err
 	}
 	return os.CreateTemp(directory, "")

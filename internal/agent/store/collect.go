@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -111,15 +112,26 @@ func (s *Store) restorePinnedImages(ctx context.Context, plan *collectionPlan) (
 	}))
 }
 
+// removeObjects continues after an object that this process may not delete.
 func (s *Store) removeObjects(digests []object.Digest) error {
-	removeObject := func(index int, _ watchEpoch) error { return immutable.RemoveAll(s.GetObjectPath(digests[index])) }
-	if err := s.changeObjects(digests, removeObject); !isDiskError(err) {
-		return err
+	var refusedCount atomic.Int64
+	removeObject := func(index int, _ watchEpoch) error {
+		if err := immutable.RemoveAll(s.GetObjectPath(digests[index])); !errors.Is(err, unix.EPERM) {
+			return err
+		}
+		refusedCount.Add(1)
+		return nil
 	}
-	if err := s.freeDamagedNames(digests); err != nil {
-		return err
+	err := s.changeObjects(digests, removeObject)
+	if isDiskError(err) {
+		if err = s.freeDamagedNames(digests); err == nil {
+			err = s.changeObjects(digests, removeObject)
+		}
 	}
-	return s.changeObjects(digests, removeObject)
+	if count := refusedCount.Load(); err == nil && count > 0 {
+		return fmt.Errorf(`cannot delete %d immutable files: run "sudo chattr -R -i %s"`, count, s.LayerDirectory())
+	}
+	return err
 }
 
 // scanObjects returns every object with a size of zero, and compacts the fingerprint file.

@@ -82,7 +82,8 @@ func (s *Store) PruneMemoryMarkers() (instanceNames []string, err error) {
 	return instanceNames, err
 }
 
-func (s *Store) listInstanceManifests() ([]object.Digest, error) {
+// ListInstanceManifests returns the root digests of the images of all mounts and containers.
+func (s *Store) ListInstanceManifests() ([]object.Digest, error) {
 	paths, listErr := s.ListInstances()
 	markedNames, markerErr := s.PruneMemoryMarkers()
 	var roots []object.Digest

@@ -133,6 +133,6 @@ func (s *Store) listPinnedManifests(records []manifestRecord) (roots []object.Di
 		}
 	}
 
-	instanceRoots, err := s.listInstanceManifests() // An instance is created under a pin, so it is listed second.
+	instanceRoots, err := s.ListInstanceManifests() // An instance is created under a pin, so it is listed second.
 	return append(roots, instanceRoots...), err
 }

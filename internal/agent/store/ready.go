@@ -49,10 +49,10 @@ func (s *Store) setReady(ctx context.Context, image Image, modify func(*state)) 
 	}
 
 	replacedBytes, claimedCount := s.measureReplacedBytes(ctx, current.Pointers[image.Reference].Current, image), s.claimObjects(checked)
-	reusedAdoptions := s.listReusedAdoptions(ctx, current, image)
+	reused := s.findReusedAdoption(ctx, current, image)
 	return s.storePointer(image, func(updated *state) {
 		if modify(updated); image.Reference != "" {
-			updated.ageAdoptions(reusedAdoptions)
+			updated.ageAdoptions(reused)
 		}
 		updated.UnclaimedCount = max(0, updated.UnclaimedCount-claimedCount)
 		if replacedBytes > 0 {

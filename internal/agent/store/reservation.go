@@ -54,7 +54,7 @@ func (b *Batch) appendReservations(digests []object.Digest) error {
 		return err
 	}
 	_, err = file.Write(data)
-	return errors.Join(err, file.Close())
+	return errors.Join(err, file.Close(), b.store.applyStoreOwner(file.Name()))
 }
 
 // readReservations returns the objects that open batches protect, and removes abandoned batches.

@@ -146,8 +146,8 @@ func (s *Store) protectObjects(ctx context.Context, digests []object.Digest) err
 }
 
 func (s *Store) protectObject(digest object.Digest) (isChanged bool, err error) {
-	if s.watcher.isOverlay {
-		return false, errors.New("overlayfs would copy a file of a lower layer to set its flag")
+	if err := s.watcher.protectionErr; err != nil {
+		return false, err
 	}
 	return immutable.SetFlag(s.GetObjectPath(digest))
 }

@@ -2,8 +2,11 @@ package store_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +15,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
 	"github.com/wisp-registry/wisp/internal/immutable"
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
@@ -121,4 +125,27 @@ func TestStoreWithHardlinksIsNotSealed(t *testing.T) {
 	storetest.CorruptObject(t, s, computeDigest("base"), true)
 	require.ErrorIs(t, pinReference(t, clone), store.ErrIncomplete)
 	require.ErrorIs(t, pinReference(t, s), store.ErrIncomplete)
+}
+
+func TestRootLeavesTheStoreOfAnotherUserCollectable(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	const userID = 12345
+	dataDirectory, wisp := t.TempDir(), filepath.Join(t.TempDir(), "wisp")
+	s := openStore(t, dataDirectory)
+	addBuilds(t, s, "immutable")
+	testenv.RunCommand(t, exec.CommandContext(t.Context(), "cp", testenv.BuildWisp(t), wisp))
+	testenv.RunCommand(t, exec.CommandContext(t.Context(), "chown", "-R", fmt.Sprint(userID), filepath.Dir(dataDirectory)))
+	_, err := immutable.SetFlag(s.GetObjectPath(computeDigest("immutable")))
+	require.NoError(t, err)
+
+	defer s.Watch()()
+	addBuilds(t, s, "older", "previous", "current")
+	_, err = newBatch(t, s).Reserve(t.Context(), []object.Digest{{}})
+	require.NoError(t, err)
+	prune := exec.CommandContext(t.Context(), wisp, "prune", "--data-dir", dataDirectory)
+	prune.Env, prune.SysProcAttr = []string{}, &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: userID}}
+	output, _ := prune.CombinedOutput()
+	require.Empty(t, selectStored(t, s, "older"), "%s", output)
+	require.Contains(t, string(output), "cannot delete 1 immutable")
 }

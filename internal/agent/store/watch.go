@@ -39,7 +39,8 @@ type watcher struct {
 	descriptor int
 	epoch      watchEpoch
 	buffer     []byte
-	isOverlay  bool
+	// protectionErr is a reason not to set the immutable flag although the kernel allows it.
+	protectionErr error
 
 	// checkedEpoch is the latest epoch that includes a whole CheckImages, sealedEpoch the latest in which all objects
 	// were immutable, and unsealableEpoch the latest in which one could not be made so.
@@ -70,7 +71,11 @@ func (s *Store) startWatcher() (stop func(), err error) {
 	w := &s.watcher
 	w.mutex.Lock()
 	w.descriptor, w.epoch, w.buffer = descriptor, 1, make([]byte, 16<<10)
-	w.isOverlay = filesystem.Type == unix.OVERLAYFS_SUPER_MAGIC
+	if userID, _, found := s.findOtherOwner(); found {
+		w.protectionErr = fmt.Errorf("the store belongs to user %d, who could not clear the flag", userID)
+	} else if filesystem.Type == unix.OVERLAYFS_SUPER_MAGIC {
+		w.protectionErr = errors.New("overlayfs would copy a file of a lower layer to set its flag")
+	}
 	w.mutex.Unlock()
 	if epoch := s.beginCheck(); s.IsSealed() {
 		w.checkedEpoch.Store(uint64(epoch))

@@ -290,3 +290,17 @@ func TestFilesDoNotInheritDefaultACL(t *testing.T) {
 		require.NotContains(t, e.listDiffIDs(reference), formerLayers[0], "the import of release 2 is still used")
 	})
 }
+
+func TestOCIEndpointRefusesRuntimesByDefault(t *testing.T) {
+	t.Parallel()
+	e := newFixture(t)
+	storetest.NewImage("file").MakeReady(t, e.store, reference, 1)
+	e.startDaemon("containerd")
+	e.startAgent()
+	e.waitForOutput(containerdName, "ctr", "images", "list")
+	name, credentials := e.ociAddress+"/"+reference, "user:"+e.runProgram("cat", "data/agent/oci-password")
+
+	e.runProgram("skopeo", "copy", "--src-tls-verify=false", "--src-creds", credentials, "docker://"+name, "dir:copy")
+	require.Error(t, e.newCommand("podman", "pull", "--tls-verify=false", "--creds", credentials, name).Run())
+	require.Error(t, e.newCommand("ctr", "images", "pull", "--plain-http", "--user", credentials, name).Run())
+}

@@ -89,7 +89,7 @@ func TestRollbackRemovesTheTagOfAnAddedMemberBeforeTheHook(t *testing.T) {
 }
 
 func TestVersionTagsSelectOneReleaseWhateverTheOtherTagsName(t *testing.T) {
-	forEachEngine(t, func(t *testing.T, e *engine) {
+	forEachEngine(t, func(_ *testing.T, e *engine) {
 		e.startDaemon("containerd")
 		flags := []string{"--follow", "stack:stable", "--manual-activation", "--" + e.name + "-address", e.socketPath}
 		agent, versionTags := e.startAgent(flags...), map[string]string{}

@@ -19,7 +19,8 @@ import (
 const podmanRecipe = `set -e
 "$1" mount app:stable "$2" --podman-arguments "$2.arguments" >/dev/null
 mapfile -d '' arguments < "$2.arguments"
-"${@:3}" "${arguments[@]}"
+for index in "${!arguments[@]}"; do [[ ${arguments[index]} == --rootfs ]] && break; done
+"${@:3}" "${arguments[@]:0:index}" $USER_FLAGS "${arguments[@]:index}"
 "$1" unmount "$2"
 rmdir "$2"`
 
@@ -48,7 +49,7 @@ func requireVersions(t *testing.T, expected string, containers []*container) {
 func TestEveryRuntimeKeepsRunningDuringUpdates(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	f.startAgent()
+	f.startAgent("--oci-allow-runtimes")
 	f.startDaemon("containerd")
 	f.rollOutBuild("first")
 	oldContainers := f.startEveryRuntime()
@@ -84,6 +85,11 @@ func TestPodmanArgumentsYieldToUserAndKeepHealthCheck(t *testing.T) {
 
 	containerID := runRecipe(append(f.prefixes["podman"], "create", "--network", "none")...)
 	require.Equal(t, "[CMD /bin/busybox true]", f.runProgram("podman", "inspect", "--format", "{{.Config.Healthcheck.Test}}", containerID))
+
+	image.Config = strings.Replace(image.Config, "MODE=image", `MODE=two\nlines`, 1)
+	image.MakeReady(t, f.store, reference, 2)
+	f.environment = append(f.environment, "USER_FLAGS=--env=MODE=user")
+	require.Equal(t, "user a=b .", runRecipe(f.prefixes["podman run"]...))
 }
 
 func TestStoppedContainerSurvivesRebootAndCollection(t *testing.T) {

@@ -1,0 +1,94 @@
+package runtimes_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/agent/dockerimport"
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/testenv"
+)
+
+// startEngineOnSmallDisk returns an engine with a first image, whose layers are on an ext4 filesystem of their own.
+func startEngineOnSmallDisk(t *testing.T, mkfsOptions ...string) (*engine, *dockerimport.Importer) {
+	t.Parallel()
+	filesystem := testenv.CreateLoopFilesystem(t, "64M", mkfsOptions...)
+	f := newFixture(t)
+	f.runProgram("mount", "--mkdir", "--bind", filesystem.MountPoint, "docker")
+	e := f.startEngine("docker")
+	importer := e.newImporter(e.socketPath)
+	require.NoError(t, e.importImage(importer, newBusyboxImage(t, storetest.NewImage(), "first"), reference))
+	return e, importer
+}
+
+func TestImportOmitsAnOversizedXattr(t *testing.T) {
+	e, importer := startEngineOnSmallDisk(t)
+	image := newBusyboxImage(t, storetest.NewImage(), "second")
+	image.AddFile(manifest.Entry{Path: "file", Xattrs: []manifest.Xattr{{Name: "user.large", Value: strings.Repeat("v", 65536)}}}, "")
+	require.NoError(t, e.importImage(importer, image, reference))
+	require.Equal(t, "second", e.readVersion())
+}
+
+func TestThinLayerFollowsABaseThatRanOutOfInodes(t *testing.T) {
+	e, importer := startEngineOnSmallDisk(t, "-N", "1024")
+	var failures []error
+	for build := range 2 {
+		image := newBusyboxImage(t, storetest.NewImage(), fmt.Sprint(build))
+		image.AddSourceFiles(0, 500)
+		image.AddFile(manifest.Entry{Path: "application"}, strings.Repeat(fmt.Sprint(build), 4<<20))
+		if build == 0 {
+			e.runProgram("docker", "image", "prune", "--all", "--force")
+		}
+		if err := e.importImage(importer, image, reference); err != nil {
+			failures = append(failures, err)
+			require.NoError(t, e.importImage(importer, image, reference))
+		}
+	}
+	require.ErrorContains(t, errors.Join(failures...), "no space left")
+	require.Equal(t, "1", e.readVersion())
+}
+
+func TestImportsSurviveTheLossOfTheirHoldingTags(t *testing.T) {
+	forEachEngine(t, func(t *testing.T, e *engine) {
+		importer := e.newImporter(e.socketPath)
+		require.NoError(t, e.store.ConfigureActivation(false, []string{reference}))
+		removeHoldingTags := func() {
+			for _, name := range strings.Fields(e.runProgram(e.name, "images", "--format", "{{.Repository}}:{{.Tag}}")) {
+				if name != containerdName {
+					e.runProgram(e.name, "rmi", name)
+				}
+			}
+		}
+		for _, version := range []string{"first", "second"} {
+			require.NoError(t, e.importImage(importer, newBusyboxImage(t, storetest.NewImage(), version), reference))
+			removeHoldingTags()
+		}
+		require.Len(t, e.listDiffIDs(reference), 2, "the update is no thin layer")
+		require.NoError(t, importer.Reconcile(t.Context()))
+		require.Len(t, e.listLayers(), 3, "the fallback is not restored")
+
+		removeHoldingTags()
+		require.NoError(t, e.store.SetLimits(store.Limits{MinFreeBytes: new(int64(1 << 50))}))
+		references, err := e.store.ListReferences()
+		require.NoError(t, errors.Join(err, e.store.FinishStep(references[reference].Activation, assert.AnError), e.store.ActivatePending()))
+		require.NoError(t, importer.RegisterImage(t.Context(), reference))
+		require.Equal(t, "first", e.readVersion())
+	})
+}
+
+func TestRepeatedImportLeavesOneCopy(t *testing.T) {
+	forEachEngine(t, func(t *testing.T, e *engine) {
+		require.NoError(t, e.importImage(e.newImporter(e.socketPath), newBusyboxImage(t, storetest.NewImage(), "first"), reference))
+		require.NoError(t, os.Remove(e.directory+"/data/"+e.name+"/state.json"))
+		require.NoError(t, e.newImporter(e.socketPath).Reconcile(t.Context()))
+		require.Len(t, e.listLayers(), 1)
+	})
+}
