@@ -12,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/client/push"
 	"github.com/wisp-registry/wisp/internal/ociimage"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -51,7 +52,11 @@ func runPush(command *cobra.Command, arguments []string) error {
 	if err != nil {
 		return err
 	}
-	registry, err := newClient(command)
+	config, err := loadClientConfig(command)
+	if err != nil {
+		return err
+	}
+	registry, err := client.New(config)
 	if err != nil {
 		return err
 	}
@@ -66,7 +71,7 @@ func runPush(command *cobra.Command, arguments []string) error {
 		return newProgressMeter(command.ErrOrStderr(), name, totalSize)
 	}}
 	options.IsForced = command.Flag("force").Value.String() == "true"
-	if options.Cache, err = openListingCache(); err != nil {
+	if options.Cache, err = openListingCache(config.Token); err != nil {
 		slog.Warn("the layer cache is unavailable, so every layer is scanned", "error", err)
 	}
 	result, err := push.PublishImages(command.Context(), registry, source.Images, target, options)
@@ -77,12 +82,12 @@ func runPush(command *cobra.Command, arguments []string) error {
 		[]any{"digest", result.Digest}, []any{"sequence", result.Sequence}, []any{"uploaded", humanize.Bytes(uint64(result.UploadedBytes))})
 }
 
-func openListingCache() (ociimage.ListingCache, error) {
+func openListingCache(token string) (ociimage.ListingCache, error) {
 	directory, err := os.UserCacheDir()
 	if err != nil {
 		return nil, err
 	}
-	return ociimage.OpenDiskCache(filepath.Join(directory, "wisp", "layers"))
+	return ociimage.OpenDiskCache(filepath.Join(directory, "wisp", "layers"), token)
 }
 
 // newProgressMeter prints a line when a phase starts, about every second, and when it reaches totalSize. Whole

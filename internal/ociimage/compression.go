@@ -3,6 +3,7 @@ package ociimage
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"io"
 
 	"github.com/klauspost/compress/gzip"
@@ -57,7 +58,7 @@ func DetectCompression(input *bufio.Reader) Compression {
 func detectDecompressor(input *bufio.Reader) decompressor {
 	switch DetectCompression(input) {
 	case CompressionGzip:
-		return func(input io.Reader) (io.ReadCloser, error) { return gzip.NewReader(input) }
+		return NewGzipReader
 	case CompressionZstd:
 		return func(input io.Reader) (io.ReadCloser, error) {
 			decoder, err := zstd.NewReader(input, zstd.WithDecoderMaxWindow(maxZstdWindow), zstd.WithDecoderConcurrency(1), zstd.WithDecoderLowmem(false))
@@ -69,6 +70,30 @@ func detectDecompressor(input *bufio.Reader) decompressor {
 	}
 	return nil
 }
+
+// NewGzipReader decodes all members of input, which may end with zero padding.
+func NewGzipReader(input io.Reader) (io.ReadCloser, error) {
+	buffered := bufio.NewReader(input)
+	member, err := gzip.NewReader(buffered)
+	return gzipReader{member, buffered}, err
+}
+
+type gzipReader struct {
+	member *gzip.Reader
+	input  *bufio.Reader
+}
+
+func (r gzipReader) Read(buffer []byte) (count int, err error) {
+	for count == 0 && err == nil && len(buffer) > 0 {
+		r.member.Multistream(false)
+		if count, err = r.member.Read(buffer); err == io.EOF {
+			err = cmp.Or(deflate.SkipGzipPadding(r.input), r.member.Reset(r.input))
+		}
+	}
+	return count, err
+}
+
+func (r gzipReader) Close() error { return r.member.Close() }
 
 // copyDecompressedFast is copyDecompressed with the block size limit of deflate.CopyGzip. The caller limits the output.
 func copyDecompressedFast(output io.Writer, input io.Reader, options deflate.GzipOptions) error {

@@ -139,7 +139,7 @@ func readXattrs(filePath string, fileType manifest.Type) ([]manifest.Xattr, erro
 	for _, name := range names {
 		if IsPortableXattr(name, fileType) {
 			value, err := xattr.LGet(filePath, name)
-			if err != nil {
+			if err := cmp.Or(err, checkXattrName(name)); err != nil {
 				return nil, err
 			}
 			xattrs = append(xattrs, manifest.Xattr{Name: name, Value: string(value)})

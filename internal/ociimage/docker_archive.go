@@ -53,6 +53,10 @@ func resolveDockerArchive(ctx context.Context, files fs.FS, tag string) ([]Image
 	for _, candidate := range candidates {
 		var config imageConfig
 		rawConfig, err := readFileDocument(files, candidate.Config, parseDigestName(candidate.Config), &config)
+		if errors.Is(err, object.ErrCorrupt) {
+			return nil, newInvalidError(`the config %.200q does not have the digest in its file name: if it was edited on purpose, `+
+				`run "docker load" and "docker save" to write a consistent archive`, candidate.Config)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -114,6 +114,14 @@ func IsPortableXattr(name string, fileType manifest.Type) bool {
 	return false
 }
 
+// checkXattrName refuses a name that cannot be the key of a PAX record.
+func checkXattrName(name string) error {
+	if strings.Contains(name, "=") {
+		return newInvalidError(`a layer cannot hold the xattr %q, because its name contains "=": remove or rename it, and push again`, name)
+	}
+	return nil
+}
+
 var flagByType = map[manifest.Type]byte{
 	manifest.TypeRegular:     tar.TypeReg,
 	manifest.TypeDirectory:   tar.TypeDir,
@@ -140,6 +148,9 @@ func FormatHeader(entry *manifest.Entry) (*tar.Header, error) {
 		Devmajor: int64(entry.DeviceMajor), Devminor: int64(entry.DeviceMinor), PAXRecords: map[string]string{},
 	}
 	for _, xattr := range entry.Xattrs {
+		if err := checkXattrName(xattr.Name); err != nil {
+			return nil, err
+		}
 		header.PAXRecords[xattrRecordPrefix+xattr.Name] = xattr.Value
 	}
 	if entry.IsHardlink() {

@@ -111,9 +111,11 @@ func IsManifest(child v1.Descriptor) bool {
 	return mediaType == "" || mediaType.IsImage() || mediaType.IsIndex() || mediaType.IsSchema1()
 }
 
-// isArtifactLayer detects artifacts that have an image config, such as the signatures of cosign.
+// isArtifactLayer detects artifacts that have an image config, such as the signatures of cosign, and layers that
+// are no tar archives, such as those of Nydus.
 func isArtifactLayer(layer v1.Descriptor) bool {
-	isArchive := strings.HasPrefix(layer.MediaType, "application/vnd.oci.image.layer.") || strings.HasPrefix(layer.MediaType, "application/vnd.docker.image.rootfs.")
+	isArchive := strings.HasPrefix(layer.MediaType, "application/vnd.oci.image.layer.") && strings.Contains(layer.MediaType, ".tar") ||
+		strings.HasPrefix(layer.MediaType, "application/vnd.docker.image.rootfs.")
 	return layer.MediaType != "" && !isArchive || strings.HasSuffix(layer.MediaType, "+encrypted")
 }
 

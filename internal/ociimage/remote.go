@@ -35,7 +35,7 @@ func resolveRemote(ctx context.Context, text string) ([]Image, error) {
 	}
 	transport := remote.DefaultTransport.(*http.Transport).Clone()
 	transport.ResponseHeaderTimeout = remoteResponseTimeout
-	puller, err := remote.NewPuller(remote.WithAuthFromKeychain(authn.DefaultKeychain), remote.WithTransport(credentialFilter{transport}), remote.WithUserAgent("wisp"))
+	puller, err := remote.NewPuller(remote.WithAuthFromKeychain(authn.DefaultKeychain), remote.WithTransport(credentialFilter{rangeTransport{transport}}), remote.WithUserAgent("wisp"))
 	if err != nil {
 		return nil, err
 	}
@@ -73,6 +73,15 @@ func (r remoteRepository) OpenBlob(ctx context.Context, descriptor v1.Descriptor
 		}
 		return io.NopCloser(bytes.NewReader(document.Manifest)), nil
 	}
+	open := func(ctx context.Context) (io.ReadCloser, error) { return r.openLayer(ctx, reference) }
+	body, err := open(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &resumingReader{ctx: ctx, open: open, blob: descriptor, body: body}, nil
+}
+
+func (r remoteRepository) openLayer(ctx context.Context, reference name.Digest) (io.ReadCloser, error) {
 	blob, err := r.puller.Layer(ctx, reference)
 	if err != nil {
 		return nil, err

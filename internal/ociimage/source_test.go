@@ -130,35 +130,40 @@ func TestDockerArchiveWithLinkedAndCompressedLayers(t *testing.T) {
 	}
 }
 
-func TestRemoteSourceFetchesCachedLayersOnce(t *testing.T) {
+// serveLayout copies layout to a registry whose requests pass through intercept, and returns its location there.
+func serveLayout(t *testing.T, layout *ocitest.Layout, intercept func(http.ResponseWriter, *http.Request, http.Handler)) string {
 	for _, variable := range []string{"HOME", "DOCKER_CONFIG", "XDG_RUNTIME_DIR", "XDG_CONFIG_HOME", "REGISTRY_AUTH_FILE"} {
 		t.Setenv(variable, t.TempDir()) // The user's credentials and credential helpers must not take part.
 	}
-	layers := buildSampleLayers(t)
-	var downloadCount atomic.Int32
 	handler := registry.New(registry.Logger(log.New(io.Discard, "", 0)))
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.Method == http.MethodGet && strings.HasSuffix(request.URL.Path, digest.FromBytes(layers[0].Blob).String()) {
-			downloadCount.Add(1)
-		}
-		handler.ServeHTTP(writer, request)
-	}))
-	defer server.Close()
-	layout := ocitest.NewLayout(t, t.TempDir())
-	expected := importVersion(t, Importer{}, layout.AddTag("1", layout.AddIndex(layout.AddImage("amd64", layers...), layout.AddImage("arm64", layers[0]))))
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { intercept(writer, request, handler) }))
+	t.Cleanup(server.Close)
 	index, err := ocilayout.ImageIndexFromPath(layout.Directory)
 	require.NoError(t, err)
 	reference, err := name.ParseReference(server.Listener.Addr().String() + "/robot/app:1")
 	require.NoError(t, err)
 	require.NoError(t, remote.WriteIndex(reference, index))
+	return "docker://" + reference.String()
+}
 
-	cache, err := OpenDiskCache(t.TempDir())
+func TestRemoteSourceFetchesCachedLayersOnce(t *testing.T) {
+	layers, layout := buildSampleLayers(t), ocitest.NewLayout(t, t.TempDir())
+	expected := importVersion(t, Importer{}, layout.AddTag("1", layout.AddIndex(layout.AddImage("amd64", layers...), layout.AddImage("arm64", layers[0]))))
+	var downloadCount atomic.Int32
+	location := serveLayout(t, layout, func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if request.Method == http.MethodGet && strings.HasSuffix(request.URL.Path, digest.FromBytes(layers[0].Blob).String()) {
+			downloadCount.Add(1)
+		}
+		next.ServeHTTP(writer, request)
+	})
+
+	cache, err := OpenDiskCache(t.TempDir(), "secret")
 	require.NoError(t, err)
 	for range 2 {
-		require.Equal(t, expected, importVersion(t, Importer{Cache: cache}, "docker://"+reference.String()))
+		require.Equal(t, expected, importVersion(t, Importer{Cache: cache}, location))
 		require.EqualValues(t, 1, downloadCount.Load())
 	}
-	_, err = Open(t.Context(), "docker://"+reference.String()+"-missing", "")
+	_, err = Open(t.Context(), location+"-missing", "")
 	require.ErrorContains(t, err, "MANIFEST_UNKNOWN")
 }
 
@@ -244,7 +249,7 @@ func TestCacheSkipsScanButDetectsDamage(t *testing.T) {
 	t.Parallel()
 	layout, layers, cacheDirectory := ocitest.NewLayout(t, t.TempDir()), buildSampleLayers(t), t.TempDir()
 	location := layout.AddTag("1", layout.AddImage("amd64", layers...))
-	cache, err := OpenDiskCache(cacheDirectory)
+	cache, err := OpenDiskCache(cacheDirectory, "secret")
 	require.NoError(t, err)
 	expected := importVersion(t, Importer{}, location)
 	isScanned := func() bool {

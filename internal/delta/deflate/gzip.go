@@ -63,6 +63,26 @@ func CopyGzip(output io.Writer, input io.Reader, options GzipOptions) error {
 		if err := c.copyMember(output, start, plain); err != nil {
 			return err
 		}
+		if err := SkipGzipPadding(c.input); err != nil {
+			return err
+		}
+	}
+}
+
+// SkipGzipPadding consumes the remainder of input if it starts with a zero byte, and fails unless all of it is zero.
+// Archivers that write whole blocks, such as bsdtar, pad the last member.
+func SkipGzipPadding(input *bufio.Reader) error {
+	for hasPadding := false; ; hasPadding = true {
+		switch value, err := input.ReadByte(); {
+		case err == io.EOF:
+			return nil
+		case err != nil:
+			return err
+		case value != 0 && hasPadding:
+			return gzip.ErrHeader
+		case value != 0:
+			return input.UnreadByte()
+		}
 	}
 }
 

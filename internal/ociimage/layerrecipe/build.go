@@ -10,7 +10,6 @@ import (
 	"io"
 	"strings"
 
-	"github.com/klauspost/compress/gzip"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -34,7 +33,7 @@ func Build(ctx context.Context, openLayer func() io.ReadCloser, sink object.Sink
 	passes.Go(func() (err error) {
 		var archive io.Reader = input
 		if compression == ociimage.CompressionGzip {
-			if archive, err = gzip.NewReader(input); err != nil {
+			if archive, err = ociimage.NewGzipReader(input); err != nil {
 				return err
 			}
 		}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"runtime"
 	"sync"
 
@@ -22,6 +21,21 @@ const maxReadAhead = 8
 // rebuildSlots bounds the CPU and memory of all readers of the process.
 var rebuildSlots = semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)-1, 1)))
 
+// readAheadBudget bounds the bytes of the segments that all readers of the process hold besides their current ones.
+var readAheadBudget = semaphore.NewWeighted(256 << 20)
+
+// rebuild is a segment that is being rebuilt, or has been.
+type rebuild struct {
+	getOutput func() ([]byte, error)
+	// reservedSize is its share of readAheadBudget.
+	reservedSize int64
+}
+
+func (b *rebuild) releaseBudget() {
+	readAheadBudget.Release(b.reservedSize)
+	b.reservedSize = 0
+}
+
 // layerReader rebuilds a layer. Only its methods of io.ReadSeekCloser modify it.
 type layerReader struct {
 	io.ReadSeekCloser
@@ -36,7 +50,7 @@ type layerReader struct {
 	// These have one part for each segment.
 	plainExtents, recordExtents, outputExtents object.Extents
 
-	rebuilds   map[int]func() ([]byte, error)
+	rebuilds   map[int]*rebuild
 	background sync.WaitGroup
 }
 
@@ -47,7 +61,7 @@ func Open(ctx context.Context, source object.Source, root object.Digest) (io.Rea
 	if err != nil {
 		return nil, err
 	}
-	r := &layerReader{recipe: loaded, source: source, rebuilds: map[int]func() ([]byte, error){}}
+	r := &layerReader{recipe: loaded, source: source, rebuilds: map[int]*rebuild{}}
 	if err := r.loadExtents(ctx); err != nil {
 		return nil, err
 	}
@@ -117,20 +131,38 @@ func (r *layerReader) openArchive() io.ReadSeekCloser {
 
 // openSegment doubles the read-ahead with each sequential call, so a short range rebuilds few segments.
 func (r *layerReader) openSegment(index int) (io.ReaderAt, error) {
-	maps.DeleteFunc(r.rebuilds, func(other int, _ func() ([]byte, error)) bool { return other < index-1 || other >= index+maxReadAhead })
-	endIndex := min(index+max(2*len(r.rebuilds), 1), index+maxReadAhead, len(r.segments))
-	for next := index; next < endIndex; next++ {
-		if r.rebuilds[next] == nil {
-			rebuild := sync.OnceValues(func() ([]byte, error) { return r.rebuildSegment(next) })
-			r.rebuilds[next] = rebuild
-			r.background.Go(func() { _, _ = rebuild() }) // The call for that segment receives the result.
+	r.retainRebuilds(index-1, index+maxReadAhead)
+	endIndex := min(index+2*len(r.rebuilds), index+maxReadAhead, len(r.segments))
+	if r.retainRebuilds(index, index+maxReadAhead); r.rebuilds[index] == nil {
+		r.startRebuild(index, 0)
+	}
+	r.rebuilds[index].releaseBudget()
+	for next := index + 1; next < endIndex; next++ {
+		if size := r.segments[next].output.Size; r.rebuilds[next] == nil && readAheadBudget.TryAcquire(size) {
+			r.startRebuild(next, size)
 		}
 	}
-	output, err := r.rebuilds[index]()
+	output, err := r.rebuilds[index].getOutput()
 	if err != nil {
 		return nil, fmt.Errorf("rebuild segment %d of a layer: %w", index, err)
 	}
 	return bytes.NewReader(output), nil
+}
+
+func (r *layerReader) startRebuild(index int, reservedSize int64) {
+	getOutput := sync.OnceValues(func() ([]byte, error) { return r.rebuildSegment(index) })
+	r.rebuilds[index] = &rebuild{getOutput, reservedSize}
+	r.background.Go(func() { _, _ = getOutput() }) // The call for that segment receives the result.
+}
+
+// retainRebuilds discards the rebuilds before startIndex and from endIndex on.
+func (r *layerReader) retainRebuilds(startIndex, endIndex int) {
+	for index, discarded := range r.rebuilds {
+		if index < startIndex || index >= endIndex {
+			discarded.releaseBudget()
+			delete(r.rebuilds, index)
+		}
+	}
 }
 
 func (r *layerReader) rebuildSegment(index int) ([]byte, error) {
@@ -165,5 +197,6 @@ func (r *layerReader) rebuildSegment(index int) ([]byte, error) {
 func (r *layerReader) Close() error {
 	r.cancel()
 	r.background.Wait()
+	r.retainRebuilds(0, 0)
 	return errors.Join(r.ReadSeekCloser.Close(), r.framingReader.Close(), r.recordsReader.Close())
 }
