@@ -12,6 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/client/push"
 	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -73,6 +74,14 @@ func parseRelease(arguments []string) (target protocol.Reference, request protoc
 }
 
 func createRelease(ctx context.Context, registry *client.Client, request protocol.ReleaseRequest, commit protocol.CommitRequest) (_ push.Result, err error) {
+	// Every attempt must build the same version, because they share a request ID.
+	for name, source := range request.Members {
+		resolution, err := client.Call(ctx, registry, protocol.Resolve, source)
+		if err != nil {
+			return push.Result{}, fmt.Errorf("member %q: %w", name, err)
+		}
+		request.Members[name] = protocol.Reference{Repository: source.Repository, Digest: object.ComputeDigest(resolution.Version)}
+	}
 	commit.Members = slices.Collect(maps.Values(request.Members))
 	var response protocol.CommitResponse
 	for range maxReleaseAttempts {

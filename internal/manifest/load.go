@@ -43,6 +43,12 @@ func LoadConfig(ctx context.Context, source object.Source, root object.Digest) (
 	return config, nil
 }
 
+// LoadTreeDigest returns a digest of all entries of the manifest with the given root digest, without its config. It reads one page.
+func LoadTreeDigest(ctx context.Context, source object.Source, root object.Digest) (object.Digest, error) {
+	page, err := Loader{Source: source}.readRootPage(ctx, root)
+	return object.ComputeDigest(slices.Concat(page.entryTree[:], page.modTimeTree[:])), err
+}
+
 // Loader reads manifests that a registry has accepted. It verifies and validates them as Load does, but does not
 // encode them again to check that their pages are canonical.
 type Loader struct {

@@ -86,7 +86,7 @@ type gzipReader struct {
 func (r gzipReader) Read(buffer []byte) (count int, err error) {
 	for count == 0 && err == nil && len(buffer) > 0 {
 		r.member.Multistream(false)
-		if count, err = r.member.Read(buffer); err == io.EOF {
+		if count, err = r.member.Read(buffer); err == io.EOF { //nolint:errorlint // Only the bare io.EOF ends a stream.
 			err = cmp.Or(deflate.SkipGzipPadding(r.input), r.member.Reset(r.input))
 		}
 	}

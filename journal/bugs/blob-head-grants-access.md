@@ -10,9 +10,9 @@
 could otherwise do what the admin did. A `DELETE` removes the grant. A collection removes grants that are a day old and that no version of the repository uses,
 which also withdraws those that the bug left.
 
-Three ways to fail another repository's push are closed too. A token's mounts displace only its own grants. A blob's `DELETE` releases no pin. The first pusher cannot
+Three ways to fail another repository's push are closed too. A token's mounts displace only its own grants. A blob's `DELETE` releases only [its repository's pin](manifest-delete-releases-foreign-pin.md). The first pusher cannot
 choose the media type of a manifest without `mediaType`, because only the OCI formats may omit it, and content is valid in at most one of those.
 
-**Cost.** A deleted blob that no manifest ever referenced keeps its space for up to 24 hours. Each collection lists the OCI records once more. One new field, which older nodes ignore.
+**Cost.** Each collection lists the OCI records once more. One new field, which older nodes ignore.
 
 **Test.** `TestLimitedTokenCannotTellHiddenContentFromAbsentContent`, `TestMountWithoutManifestEndsWithDeletionOrAfterADay`, `TestLimitedTokenCannotFailThePushOfAnotherRepository`.

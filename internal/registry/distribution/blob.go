@@ -33,13 +33,9 @@ func (s *Service) isUsedInRepository(ctx context.Context, repository, key string
 	return isLive[key], err
 }
 
-// pinBlob keeps a blob for a client that will not upload it.
-func (s *Service) pinBlob(ctx context.Context, repository, key string) error {
-	pin, err := s.preparePin(ctx, repository)
-	if err != nil {
-		return err
-	}
-	pinned, err := s.rewriteRecord(ctx, key, pin)
+// pinBlob is pinRecord for a blob that a client will not upload.
+func (s *Service) pinBlob(ctx context.Context, repository, grant, key string) error {
+	pinned, err := s.pinRecord(ctx, repository, grant, key)
 	if err != nil {
 		return err
 	}
@@ -47,23 +43,30 @@ func (s *Service) pinBlob(ctx context.Context, repository, key string) error {
 }
 
 // renewBlob is pinBlob for a read request, which must give no further repository access to the blob.
-func (s *Service) renewBlob(ctx context.Context, stored metadata.Record[record]) error {
-	repository, err := s.authorizeRecord(ctx, stored)
+func (s *Service) renewBlob(ctx context.Context, repository string, stored metadata.Record[record]) error {
+	grant, err := s.authorizeRecord(ctx, stored)
 	if err != nil {
 		return err
 	}
-	return s.pinBlob(ctx, repository, stored.Key)
+	return s.pinBlob(ctx, repository, grant, stored.Key)
 }
 
 func (s *Service) serveBlob(ctx context.Context, e exchange) error {
 	stored, err := s.findBlob(ctx, e)
 	if err == nil && e.mayPrecedePush() {
-		err = s.renewBlob(ctx, stored)
+		err = s.renewBlob(ctx, e.Repository, stored)
 	}
-	if err == nil {
-		s.serveContent(ctx, e, stored, ocihttp.BlobMediaType)
+	if err != nil {
+		return err
 	}
-	return err
+	if e.request.Method == http.MethodGet && stored.Value.Content.Size >= minLimitedDownloadSize {
+		if err := s.downloads.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer s.downloads.Release(1)
+	}
+	s.serveContent(ctx, e, stored, ocihttp.BlobMediaType)
+	return nil
 }
 
 func (s *Service) serveContent(ctx context.Context, e exchange, stored metadata.Record[record], mediaType string) {
@@ -83,9 +86,9 @@ func (s *Service) deleteBlob(ctx context.Context, e exchange) error {
 		return ocihttp.Errorf(ocihttp.Unsupported, "a manifest of repository %s references blob %s: delete the manifest first", e.Repository, e.Reference)
 	}
 	_, err = s.rewriteRecord(ctx, stored.Key, func(blob *record) {
-		// The pins stay, because they may be those of a push to another repository.
 		blob.DeletedFrom = append(blob.DeletedFrom, e.Repository)
 		blob.removeGrant(e.Repository)
+		blob.releasePin(e.Repository)
 	})
 	if err == nil {
 		e.writer.WriteHeader(http.StatusAccepted)

@@ -2,13 +2,16 @@ package distribution_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -213,4 +216,28 @@ func TestPinsHoldWhileReleasesDiffer(t *testing.T) {
 	metadatatest.AdvanceUptime(t, store, 24*time.Hour)
 	f.collectGarbage()
 	testenv.WaitUntil(t, func() bool { return f.getStoredSize() == 0 })
+}
+
+func TestGeneratedImageUsesNoGarbage(t *testing.T) {
+	f := newFixture(t, 1)
+	packs := f.Nodes[0].Packs
+	listPacks := func() []uuid.UUID {
+		records, err := packs.ListPacks(t.Context())
+		require.NoError(t, err)
+		return catalog.ListIDs(records)
+	}
+	f.pushNatively(ocitest.BuildSource(t, f.buildLayer("file", 1)), "app:latest")
+	versionPacks := listPacks()
+	f.pullManifest("app", "latest")
+	garbage := slices.DeleteFunc(listPacks(), func(id uuid.UUID) bool { return slices.Contains(versionPacks, id) })
+	records, _, err := f.getRecordTable().List(t.Context(), "")
+	require.NoError(t, err)
+	for _, dead := range records {
+		f.deleteRecord(dead.Key)
+	}
+
+	// A collection may remove those packs at any time before the new image is recorded.
+	generated := f.pullManifest("app", "latest")
+	require.NoError(t, errors.Join(packs.Catalog().Condemn(t.Context(), garbage), packs.Catalog().RemoveCondemned(t.Context(), garbage)))
+	f.requirePullable("app", generated)
 }

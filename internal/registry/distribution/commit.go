@@ -43,8 +43,13 @@ func (s *Service) commitDocument(ctx context.Context, pushed *document, reposito
 	if err == nil {
 		err = session.storePages(ctx)
 	}
+	// A manifest without a tag stays pinned for its index or subject.
+	var pinHolder string
+	if tag == "" {
+		pinHolder = repository
+	}
 	if err == nil {
-		err = s.recordDocument(ctx, pushed, childKeys, object.ComputeDigest(version))
+		err = s.recordDocument(ctx, pinHolder, pushed, childKeys, object.ComputeDigest(version))
 	}
 	if err != nil {
 		return "", err
@@ -52,16 +57,13 @@ func (s *Service) commitDocument(ctx context.Context, pushed *document, reposito
 	err = session.commitVersion(ctx, metadata.VersionCommit{
 		RequestID: protocol.GenerateRequestID(), Repository: repository, Tag: tag, Content: version, Layers: session.layerSizes,
 	})
-	var pinnedKeys []string
-	// A manifest without a tag stays pinned for its index or subject, because retention may delete its version.
 	if err != nil || tag != "" || s.hasSubject(ctx, repository, pushed) {
-		pinnedKeys = append(pinnedKeys, getManifestKey(pushed.digest))
+		s.releasePins(ctx, pinHolder, []string{getManifestKey(pushed.digest)})
 	}
 	// A client that only adds a tag has pinned nothing, and must not release the pins of others.
 	if err == nil && len(existingVersions) == 0 {
-		pinnedKeys = append(pinnedKeys, childKeys...)
+		s.releasePins(ctx, repository, childKeys)
 	}
-	s.releasePins(ctx, pinnedKeys)
 	if err == nil { // The version of an artifact is the same with and without its external layers.
 		err = s.addGrants(ctx, repository, tree.listExternalKeys())
 	}
@@ -78,8 +80,8 @@ func (s *Service) hasSubject(ctx context.Context, repository string, referrer *d
 }
 
 // recordDocument stores and pins the record of a document whose content is in a pack. version may be zero.
-func (s *Service) recordDocument(ctx context.Context, added *document, childKeys []string, version object.Digest) error {
-	pin, err := s.preparePin(ctx, "")
+func (s *Service) recordDocument(ctx context.Context, pinHolder string, added *document, childKeys []string, version object.Digest) error {
+	pin, err := s.preparePin(ctx, pinHolder)
 	if err != nil {
 		return err
 	}

@@ -110,3 +110,16 @@ func TestExportOfRelease2IsReplacedIfItHasADefaultACL(t *testing.T) {
 		require.Equal(t, isReplaced, f.pullManifest("app", "target").Digest != former.Digest, xattr)
 	}
 }
+
+func TestUnusualLayersAreStored(t *testing.T) {
+	f := newFixture(t, 1)
+	padded, nydus := f.buildLayer("file", 1), ocitest.Layer{MediaType: "application/vnd.oci.image.layer.nydus.blob.v1", Blob: []byte(generateText(2))}
+	padded.Blob, nydus.Archive = append(padded.Blob, make([]byte, 1000)...), nydus.Blob
+	for tag, layer := range map[string]ocitest.Layer{"padded": padded, "nydus": nydus} {
+		image := f.buildImage("amd64", layer)
+		f.pushImage("app", tag, image)
+		f.collectGarbage()
+		f.requireTagged("app", tag, image)
+	}
+	require.Equal(t, map[string]string{"file": generateText(1)}, f.readFiles("app:padded", "amd64"))
+}

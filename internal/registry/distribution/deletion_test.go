@@ -54,3 +54,16 @@ func (f fixture) requireAtomicDeletion(repository string, image content) {
 	require.Empty(f.t, callRoute(f, protocol.ListImages, request))
 	require.Empty(f.t, callRoute(f, protocol.ListTags, request))
 }
+
+func TestDeletedGeneratedManifestDoesNotReturnThroughAnEqualVersion(t *testing.T) {
+	f := newFixture(t, 1)
+	f.token = f.AdminToken
+	layer := f.buildLayer("file", 1)
+	f.pushNatively(ocitest.BuildSource(t, layer), "app:first")
+	f.pushNatively(ocitest.BuildSource(t, layer, layer), "app:equal")
+	f.pushNatively(ocitest.BuildSource(t, f.buildLayer("file", 2)), "app:other")
+
+	f.sendRequest(http.MethodDelete, f.pullManifest("app", "first").getPath("app"), nil).requireStatus(http.StatusAccepted)
+	f.sendRequest(http.MethodGet, "/v2/app/manifests/equal", nil).requireError(ocihttp.ManifestUnknown, "")
+	f.pullManifest("app", "other")
+}

@@ -17,7 +17,7 @@ func splitLinkKey(key string) (target, source string) {
 }
 
 // listDependentVersions returns the versions of the children of live indexes and of the referrers of live manifests.
-// It includes pinned referrers, because a client may push a referrer before its subject, and referrers whose unknown
+// It includes pinned manifests, which wait for their index or subject, and referrers whose unknown
 // subject may be a manifest that has not been generated yet.
 func (g recordGraph) listDependentVersions(uptime time.Duration) (versions []object.Digest) {
 	isLive := g.markLiveKeys(func(value *record) bool { return value.isPinned(uptime) })
@@ -27,7 +27,7 @@ func (g recordGraph) listDependentVersions(uptime time.Duration) (versions []obj
 		if strings.HasPrefix(link.Key, parentPrefix) && isLive[source] {
 			isDependent[target] = true
 		} else if referrer := g.values[source]; strings.HasPrefix(link.Key, referrerPrefix) {
-			isDependent[source] = isDependent[source] || isLive[target] || referrer.isPinned(uptime)
+			isDependent[source] = isDependent[source] || isLive[target]
 			_, isKnown := g.values[target]
 			for _, version := range referrer.Versions {
 				hasUnknownSubject[version] = !isKnown && !link.Value.HasDeletedSubject
@@ -35,7 +35,7 @@ func (g recordGraph) listDependentVersions(uptime time.Duration) (versions []obj
 		}
 	}
 	for _, stored := range g.records {
-		if isDependent[stored.Key] {
+		if isDependent[stored.Key] || stored.Value.isPinned(uptime) {
 			versions = append(versions, stored.Value.Versions...)
 		}
 	}

@@ -86,8 +86,9 @@ func (s *Service) ensureExport(ctx context.Context, versionDigest object.Digest,
 	}
 	defer s.exports.Release(1)
 	session := &exportSession{Service: s, sink: newDeduplicatingSink(ctx, s.Packs)}
+	session.sink.writesStoredObjects = true
 	defer session.sink.Close()
-	defer func() { s.releasePins(ctx, session.pinnedKeys) }()
+	defer func() { s.releasePins(ctx, "", session.pinnedKeys) }()
 	rootKey, err := session.storeVersion(ctx, versionDigest, version)
 	if err != nil {
 		return err
@@ -153,6 +154,7 @@ func (x *exportSession) storeImage(ctx context.Context, platform manifest.Platfo
 	if err != nil {
 		return image, err
 	}
+	x.sink.skipObjects(files.Objects()) // The version keeps them.
 	layer, err := x.storeLayer(ctx, files)
 	if err != nil {
 		return image, err
@@ -227,5 +229,5 @@ func (x *exportSession) storeManifest(ctx context.Context, generated flatimage.D
 		return err
 	}
 	x.pinnedKeys = append(x.pinnedKeys, getManifestKey(generated.Digest))
-	return x.recordDocument(ctx, parsed, tree.listChildKeys(), version)
+	return x.recordDocument(ctx, "", parsed, tree.listChildKeys(), version)
 }

@@ -96,11 +96,7 @@ func (s *Service) serveManifest(ctx context.Context, e exchange) error {
 
 // pinManifest keeps a manifest of repository, and its blobs, for a client that will push only an index of it.
 func (s *Service) pinManifest(ctx context.Context, repository, key string) error {
-	pin, err := s.preparePin(ctx, repository)
-	if err != nil {
-		return err
-	}
-	pinned, err := s.rewriteRecord(ctx, key, pin)
+	pinned, err := s.pinRecord(ctx, repository, repository, key)
 	if err != nil {
 		return err
 	}
@@ -227,6 +223,9 @@ func (s *Service) deleteManifest(ctx context.Context, e exchange) (err error) {
 
 // deleteVersions deletes the versions and tags of the manifest with the digest reference.
 func (s *Service) deleteVersions(ctx context.Context, repository, reference string) error {
+	if err := s.exportEqualVersions(ctx, repository, reference); err != nil {
+		return err
+	}
 	err := s.Metadata.DeleteVersionsAndTags(ctx, func(transaction *metadata.Transaction) ([]protocol.Reference, error) {
 		stored, err := s.findManifest(ctx, repository, reference)
 		if err == nil {
@@ -240,7 +239,7 @@ func (s *Service) deleteVersions(ctx context.Context, repository, reference stri
 		return s.listVersions(ctx, repository, digest.Digest(reference))
 	})
 	if err == nil {
-		s.releasePins(ctx, []string{getManifestKey(digest.Digest(reference))})
+		s.releasePins(ctx, repository, []string{getManifestKey(digest.Digest(reference))})
 	}
 	return err
 }

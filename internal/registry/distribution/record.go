@@ -70,6 +70,8 @@ type record struct {
 	PinCount    int           `cbor:"10,keyasint,omitempty"`
 	PinUptime   time.Duration `cbor:"13,keyasint,omitempty"`
 	PinUnixTime int64         `cbor:"11,keyasint,omitempty"`
+	// HeldPins has the part of PinCount that each holder may release: a repository, or "" for running requests.
+	HeldPins map[string]int `cbor:"18,keyasint,omitempty"`
 
 	// HasDeletedSubject is set in the link of a referrer before the record of its subject is deleted.
 	HasDeletedSubject bool `cbor:"25,keyasint,omitempty"`
@@ -83,29 +85,6 @@ type layerScan struct {
 	_       struct{} `cbor:",toarray"`
 	DiffID  object.Digest
 	Listing object.Digest
-}
-
-func (r *record) isPinned(uptime time.Duration) bool {
-	return r.hasRelease1Pin() || r.PinCount > 0 && uptime-r.PinUptime < pinDuration
-}
-
-// hasRelease1Pin reports a pin whose age is unknown until convertRelease1Pins.
-func (r *record) hasRelease1Pin() bool {
-	return r.PinCount > 0 && r.PinUptime == 0 && r.PinUnixTime != 0
-}
-
-// preparePin returns the modification that pins a record now. It also calls addGrant, if repository is set.
-func (s *Service) preparePin(ctx context.Context, repository string) (pin func(*record), err error) {
-	uptime, err := s.Metadata.GetUptime(ctx)
-	return func(r *record) {
-		if !r.isPinned(uptime) {
-			r.PinCount = 0
-		}
-		r.PinCount, r.PinUptime, r.PinUnixTime = r.PinCount+1, max(uptime, 1), time.Now().Unix()
-		if repository != "" {
-			r.addGrant(ctx, repository)
-		}
-	}, err
 }
 
 func hasSameObjects(left, right record) bool {
@@ -217,14 +196,4 @@ func (s *Service) loadRecords(ctx context.Context, keys []string) (closure, erro
 		stored, err := s.getRecord(ctx, key)
 		return stored.Value, err
 	})
-}
-
-// releasePins removes one pin from each record. A failure only delays its collection.
-func (s *Service) releasePins(ctx context.Context, keys []string) {
-	_, err := mapRecords(ctx, keys, func(ctx context.Context, key string) (record, error) {
-		return s.rewriteRecord(ctx, key, func(value *record) { value.PinCount = max(value.PinCount-1, 0) })
-	})
-	if err != nil {
-		s.Logger.Debug("cannot release the pins of a push", "error", err)
-	}
 }

@@ -31,6 +31,9 @@ const (
 	maxConcurrentScans   = 12
 	maxConcurrentImports = 4
 	maxConcurrentExports = 2
+	// A download of at least minLimitedDownloadSize bytes holds several megabytes.
+	maxConcurrentDownloads = 192
+	minLimitedDownloadSize = 256 << 10
 )
 
 // Config has the dependencies and options of a Service.
@@ -49,10 +52,11 @@ type Config struct {
 // Service is safe for concurrent use. It implements gc.RootProvider.
 type Service struct {
 	Config
-	records                          *metadata.Table[record]
-	uploads, scans, imports, exports *semaphore.Weighted
-	recentScans                      *lru.Cache[object.Digest, *scanOutcome]
-	runningExports                   singleflight.Group
+	records                 *metadata.Table[record]
+	uploads, downloads      *semaphore.Weighted
+	scans, imports, exports *semaphore.Weighted
+	recentScans             *lru.Cache[object.Digest, *scanOutcome]
+	runningExports          singleflight.Group
 	// readableKeys has the repository in which one of the blobChecks found a record.
 	readableKeys *lru.Cache[accessKey, string]
 	blobChecks   *semaphore.Weighted
@@ -69,7 +73,7 @@ func NewService(config Config) *Service {
 		Config: config, records: metadata.NewTable[record](config.Metadata, recordTableName),
 		uploads: semaphore.NewWeighted(maxConcurrentUploads), scans: semaphore.NewWeighted(maxConcurrentScans),
 		imports: semaphore.NewWeighted(maxConcurrentImports), exports: semaphore.NewWeighted(maxConcurrentExports),
-		blobChecks: semaphore.NewWeighted(1),
+		downloads: semaphore.NewWeighted(maxConcurrentDownloads), blobChecks: semaphore.NewWeighted(1),
 	}
 	s.recentScans, _ = lru.New[object.Digest, *scanOutcome](recentScanCount) // Fails only if the size is not positive.
 	s.readableKeys, _ = lru.New[accessKey, string](readableKeyCount)

@@ -30,6 +30,8 @@ type deduplicatingSink struct {
 	lifetime context.Context
 	packs    *packstore.Store
 	writer   *packstore.Writer
+	// writesStoredObjects also writes what the cluster has, because a collection may remove that before it is referenced.
+	writesStoredObjects bool
 
 	mutex    sync.Mutex
 	isSeen   map[object.Digest]bool
@@ -43,6 +45,15 @@ type deduplicatingSink struct {
 
 func newDeduplicatingSink(lifetime context.Context, packs *packstore.Store) *deduplicatingSink {
 	return &deduplicatingSink{lifetime: lifetime, packs: packs, writer: packs.NewWriter(), isSeen: map[object.Digest]bool{}, batch: map[object.Digest]io.Reader{}}
+}
+
+// skipObjects excludes objects from all later writes.
+func (d *deduplicatingSink) skipObjects(objects []object.Info) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, info := range objects {
+		d.isSeen[info.Digest] = true
+	}
 }
 
 // PutObject implements object.Sink. The object is durable after commitObjects.
@@ -104,8 +115,10 @@ func (d *deduplicatingSink) startFlush(contents map[object.Digest]io.Reader, rel
 	}
 	d.background.Go(func() {
 		defer release()
-		var missing []object.Digest
-		missing, d.flushErr = d.packs.FindMissing(d.lifetime, slices.Collect(maps.Keys(contents)))
+		missing := slices.Collect(maps.Keys(contents))
+		if !d.writesStoredObjects {
+			missing, d.flushErr = d.packs.FindMissing(d.lifetime, missing)
+		}
 		for ; d.flushErr == nil && len(missing) > 0; missing = missing[1:] {
 			_, d.flushErr = d.writer.PutObject(d.lifetime, contents[missing[0]])
 		}

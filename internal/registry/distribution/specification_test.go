@@ -67,3 +67,11 @@ func TestInvalidTagIsUnknownManifest(t *testing.T) {
 		f.sendRequest(method, "/v2/app/manifests/-tag", nil).requireError(ocihttp.ManifestUnknown, "")
 	}
 }
+
+func TestMountWithMalformedDigestStartsAnUpload(t *testing.T) {
+	f := newFixture(t, 1)
+	for _, malformed := range []string{"", "sha256:malformed", "unregistered:0123"} {
+		location := f.sendRequest(http.MethodPost, "/v2/app/blobs/uploads/?from=other&mount="+malformed, nil).requireStatus(http.StatusAccepted).header.Get("Location")
+		f.sendRequest(http.MethodGet, location, nil).requireStatus(http.StatusNoContent)
+	}
+}

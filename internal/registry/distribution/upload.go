@@ -45,11 +45,11 @@ func (s *Service) startUpload(ctx context.Context, e exchange) error {
 // mountBlob ignores the source repository, because the repositories of a token share their blobs.
 func (s *Service) mountBlob(ctx context.Context, e exchange, reference string) error {
 	blob, err := ocihttp.ParseDigest(reference)
-	if err == nil {
-		_, err = s.getVisibleRecord(ctx, getBlobKey(blob))
+	if err != nil {
+		return ocihttp.Errorf(ocihttp.BlobUnknown, "%v", err)
 	}
-	if err == nil {
-		err = s.pinBlob(ctx, e.Repository, getBlobKey(blob))
+	if _, err = s.getVisibleRecord(ctx, getBlobKey(blob)); err == nil {
+		err = s.pinBlob(ctx, e.Repository, e.Repository, getBlobKey(blob))
 	}
 	if err == nil {
 		writeCreated(e, ocihttp.EndpointBlob, blob)
@@ -156,6 +156,7 @@ func (s *Service) finishUpload(ctx context.Context, e exchange, previous upload,
 		blob := &stored.Value
 		blob.Content, blob.Parts, blob.Recipe = state.Content, state.Parts, object.Digest{}
 		pin(blob)
+		blob.addGrant(ctx, e.Repository)
 		if previous.Exists() {
 			transaction.Then = append(transaction.Then, s.records.Delete(previous.Key))
 		}

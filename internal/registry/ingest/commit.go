@@ -18,11 +18,17 @@ import (
 func (s *Service) CommitVersion(ctx context.Context, request protocol.CommitRequest) (protocol.CommitResponse, error) {
 	record, err := s.validateAndCommit(ctx, request)
 	if missing, found := errors.AsType[missingObjectsError](err); found {
-		return protocol.CommitResponse{Missing: missing[:min(len(missing), protocol.MaxDigestCount)]}, nil
+		// The objects of a repeated request may have been collected since its commit.
+		if record, found, err = s.metadata.FindCommitOutcome(ctx, request.RequestID); err == nil && !found {
+			return protocol.CommitResponse{Missing: missing[:min(len(missing), protocol.MaxDigestCount)]}, nil
+		}
 	}
 	s.pending.releaseWriters(ctx)
 	if errors.Is(err, manifest.ErrInvalid) {
 		err = protocol.Errorf(protocol.CodeInvalid, "version %s: %w", request.Version, err)
+	}
+	if err == nil && record.Version != request.Version {
+		err = protocol.Errorf(protocol.CodeConflict, "an earlier attempt of this request has committed a version other than %s", request.Version)
 	}
 	return protocol.CommitResponse{Sequence: record.Sequence}, err
 }
@@ -46,8 +52,12 @@ func (s *Service) validateAndCommit(ctx context.Context, request protocol.Commit
 
 	commit := metadata.VersionCommit{RequestID: request.RequestID, Repository: request.Target.Repository, Tag: request.Target.Tag, Content: version.content, Layers: request.Layers}
 	commit.Guards = s.PlatformGuard.SelectGuards(request.IsForced)
+	confirm := s.confirmObjects
+	if len(request.Members) > 0 {
+		confirm = s.confirmRelease
+	}
 	for {
-		confirmation, err := s.confirmObjects(ctx, version)
+		confirmation, err := confirm(ctx, version)
 		if err != nil {
 			return record, err
 		}

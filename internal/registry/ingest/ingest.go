@@ -72,16 +72,16 @@ func (s *Service) FindMissing(ctx context.Context, request protocol.MissingReque
 	if len(request.Digests) > protocol.MaxDigestCount {
 		return protocol.DigestList{}, protocol.Errorf(protocol.CodeInvalid, "digest count %d exceeds the limit of %d", len(request.Digests), protocol.MaxDigestCount)
 	}
-	missing, err := s.findUnusable(ctx, request.Digests, request.Target)
+	isHidden, err := s.Visibility.FindHiddenObjects(ctx, request.Digests, request.Target)
+	if err != nil {
+		return protocol.DigestList{}, err
+	}
+	missing, err := s.findUnusable(ctx, request.Digests, isHidden)
 	return protocol.DigestList{Digests: missing}, err
 }
 
-// findUnusable returns, in order, those of digests that are not stored or are hidden from the caller of ctx.
-func (s *Service) findUnusable(ctx context.Context, digests []object.Digest, sources ...protocol.Reference) ([]object.Digest, error) {
-	isUnusable, err := s.Visibility.FindHiddenObjects(ctx, digests, sources...)
-	if err != nil {
-		return nil, err
-	}
+// findUnusable returns, in order, those of digests that are in isUnusable, after it has added those that are not stored.
+func (s *Service) findUnusable(ctx context.Context, digests []object.Digest, isUnusable map[object.Digest]bool) ([]object.Digest, error) {
 	missing, err := s.packs.FindMissing(ctx, digests)
 	for _, digest := range missing {
 		isUnusable[digest] = true

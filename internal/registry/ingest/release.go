@@ -10,6 +10,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
 
@@ -114,6 +115,35 @@ type pageSink struct {
 	service *Service
 }
 
+// Reserve has a token with repository patterns write each page that it has not written itself. The commit's search
+// for the others is bounded, and the versions that have them may be deleted before it.
 func (s pageSink) Reserve(ctx context.Context, digests []object.Digest) ([]object.Digest, error) {
-	return s.service.findUnusable(ctx, digests)
+	caller, isUnusable := access.GetPrincipal(ctx), map[object.Digest]bool{}
+	if caller.IsLimited() {
+		origins, err := s.service.packs.FindOrigins(ctx, digests, caller.TokenID)
+		if err != nil {
+			return nil, err
+		}
+		for _, digest := range digests {
+			isUnusable[digest] = !origins[digest].IsOwn
+		}
+	}
+	return s.service.findUnusable(ctx, digests, isUnusable)
+}
+
+// confirmRelease is confirmObjects, but copies objects out of condemned packs, because the client of a release has no files.
+func (s *Service) confirmRelease(ctx context.Context, version *validVersion) (packstore.Confirmation, error) {
+	const maxAttemptCount = 50
+	for range maxAttemptCount {
+		confirmation, err := s.confirmObjects(ctx, version)
+		if len(confirmation.Missing) == 0 {
+			return confirmation, err
+		}
+		if lost, err := s.packs.RepackWithChunks(ctx, confirmation.Missing); err != nil {
+			return confirmation, err
+		} else if len(lost) > 0 {
+			return confirmation, missingObjectsError(lost)
+		}
+	}
+	return packstore.Confirmation{}, protocol.Errorf(protocol.CodeUnavailable, "files of the release are still in condemned packs after %d attempts", maxAttemptCount)
 }

@@ -82,6 +82,15 @@ func (s *Store) commitOutcome(ctx context.Context, transaction Transaction, requ
 	return outcome, err
 }
 
+// FindCommitOutcome returns the result of the CommitVersion with requestID, if that is recorded.
+func (s *Store) FindCommitOutcome(ctx context.Context, requestID string) (record protocol.TagRecord, found bool, err error) {
+	outcome, err := s.requests.Get(ctx, requestID)
+	if outcome.Exists() {
+		err = outcome.Value.decodeResult(&record)
+	}
+	return record, outcome.Exists(), err
+}
+
 // requestOutcome is the recorded result of a write.
 type requestOutcome struct {
 	Record  protocol.TagRecord `cbor:"1,keyasint,omitzero"`

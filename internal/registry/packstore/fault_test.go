@@ -227,6 +227,8 @@ func TestUnreachablePackIsUnavailableInsteadOfAbsent(t *testing.T) {
 	_, err := nodes[2].OpenObject(t.Context(), digests[0])
 	require.True(t, protocol.HasCode(err, protocol.CodeUnavailable), err)
 	require.NotErrorIs(t, err, object.ErrNotFound)
+	err = nodes[2].CheckReadable(t.Context(), digests)
+	require.True(t, protocol.HasCode(err, protocol.CodeUnavailable), err)
 	nodes[1].startStore(t)
 	nodes[2].requireObjects(t, testContent)
 }

@@ -47,3 +47,20 @@ func (s *Store) VerifyObject(ctx context.Context, digest object.Digest) error {
 	_, err = io.Copy(io.Discard, reader)
 	return err
 }
+
+// RepackWithChunks is RepackObjects for whole objects. If an object or chunk is lost, it returns at least one such digest.
+func (s *Store) RepackWithChunks(ctx context.Context, objects []object.Digest) (lost []object.Digest, err error) {
+	var digests []object.Digest
+	for _, digest := range objects {
+		chunks, err := s.ListChunks(ctx, digest)
+		if IsDataLoss(err) {
+			return []object.Digest{digest}, nil
+		} else if err != nil {
+			return nil, err
+		}
+		digests = append(append(digests, chunks...), digest)
+	}
+
+	result, err := s.RepackObjects(ctx, digests)
+	return result.Lost, err
+}

@@ -16,19 +16,8 @@ var errBaseLost = protocol.Errorf(protocol.CodeUnavailable, "an object that the 
 
 // rescueBases copies bases out of condemned packs, or fails with errBaseLost.
 func (s *Service) rescueBases(ctx context.Context, bases []object.Digest) error {
-	var digests []object.Digest
-	for _, base := range bases {
-		chunks, err := s.config.Packs.ListChunks(ctx, base)
-		if packstore.IsDataLoss(err) {
-			return errBaseLost
-		} else if err != nil {
-			return err
-		}
-		digests = append(append(digests, chunks...), base)
-	}
-
-	result, err := s.config.Packs.RepackObjects(ctx, digests)
-	if err == nil && len(result.Lost) > 0 {
+	lost, err := s.config.Packs.RepackWithChunks(ctx, bases)
+	if err == nil && len(lost) > 0 {
 		return errBaseLost
 	}
 	return err

@@ -12,7 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/access"
 )
 
-// A search ends after minSearchedEntries manifest entries, and one more for each bytesPerSearchedEntry that it has not
+// Beyond its sources, a search ends after minSearchedEntries manifest entries, and one more for each bytesPerSearchedEntry that it has not
 // found. Uploading the rest is then about as fast as searching on.
 const (
 	minSearchedEntries    = 1 << 20
@@ -50,6 +50,7 @@ func (x *Index) FindHiddenObjects(ctx context.Context, digests []object.Digest, 
 		}
 	}
 
+	s.entryCount = 0
 	s.searchVersions(ctx, versions[requiredCount:], func() bool {
 		return len(s.storedSizes) > 0 && s.entryCount < minSearchedEntries+s.storedBytes/bytesPerSearchedEntry
 	})

@@ -1,0 +1,69 @@
+package distribution
+
+import (
+	"context"
+	"time"
+)
+
+// maxPinHolderCount limits record.HeldPins. The pins of further holders only expire.
+const maxPinHolderCount = 64
+
+func (r *record) isPinned(uptime time.Duration) bool {
+	return r.hasRelease1Pin() || r.PinCount > 0 && uptime-r.PinUptime < pinDuration
+}
+
+// hasRelease1Pin reports a pin whose age is unknown until convertRelease1Pins.
+func (r *record) hasRelease1Pin() bool {
+	return r.PinCount > 0 && r.PinUptime == 0 && r.PinUnixTime != 0
+}
+
+// preparePin returns the modification that pins a record now. holder is as in record.HeldPins.
+func (s *Service) preparePin(ctx context.Context, holder string) (pin func(*record), err error) {
+	uptime, err := s.Metadata.GetUptime(ctx)
+	return func(r *record) {
+		if !r.isPinned(uptime) {
+			r.PinCount, r.HeldPins = 0, nil
+		}
+		r.PinCount, r.PinUptime, r.PinUnixTime = r.PinCount+1, max(uptime, 1), time.Now().Unix()
+		if r.HeldPins == nil {
+			r.HeldPins = map[string]int{}
+		}
+		if r.HeldPins[holder] > 0 || len(r.HeldPins) < maxPinHolderCount {
+			r.HeldPins[holder]++
+		}
+	}, err
+}
+
+// pinRecord pins a record for a push to repository. It also calls addGrant, unless grant is empty.
+func (s *Service) pinRecord(ctx context.Context, repository, grant, key string) (record, error) {
+	pin, err := s.preparePin(ctx, repository)
+	if err != nil {
+		return record{}, err
+	}
+	return s.rewriteRecord(ctx, key, func(value *record) {
+		if pin(value); grant != "" {
+			value.addGrant(ctx, grant)
+		}
+	})
+}
+
+// releasePin removes one pin of holder, if it has any.
+func (r *record) releasePin(holder string) {
+	if r.HeldPins[holder] == 0 {
+		return
+	}
+	r.PinCount = max(r.PinCount-1, 0)
+	if r.HeldPins[holder]--; r.HeldPins[holder] == 0 {
+		delete(r.HeldPins, holder)
+	}
+}
+
+// releasePins calls releasePin for each record. A failure only delays its collection.
+func (s *Service) releasePins(ctx context.Context, holder string, keys []string) {
+	_, err := mapRecords(ctx, keys, func(ctx context.Context, key string) (record, error) {
+		return s.rewriteRecord(ctx, key, func(value *record) { value.releasePin(holder) })
+	})
+	if err != nil {
+		s.Logger.Debug("cannot release the pins of a push", "error", err)
+	}
+}
