@@ -85,17 +85,20 @@ func newBackupVerifyCommand() *cobra.Command {
 }
 
 func newBackupRestoreCommand() *cobra.Command {
-	return newSnapshotCommand("restore", "Copy a snapshot into an empty cluster that has the original keys", "Restored:",
+	var acceptsOutdatedKeys bool
+	command := newSnapshotCommand("restore", "Copy a snapshot into an empty cluster that has the original keys", "Restored:",
 		"the restore is finished without them; push them again, or delete those that wisp fsck names",
 		func(command *cobra.Command, directory backup.Directory, number int) (backup.Report, error) {
 			config, err := loadClientConfig(command)
 			if err != nil {
 				return backup.Report{}, err
 			}
-			report, err := directory.Restore(command.Context(), config, number)
+			report, err := directory.Restore(command.Context(), config, backup.RestoreOptions{Number: number, AcceptsOutdatedKeys: acceptsOutdatedKeys})
 			if err == nil {
 				command.PrintErrln("The snapshot's tokens can only read. Revoke those that were revoked after it, then run 'wisp token confirm --all'.")
 			}
 			return report, err
 		})
+	command.Flags().BoolVar(&acceptsOutdatedKeys, "accept-outdated-keys", false, "restore although the newest keys are lost; robots that know them follow no further rotation")
+	return command
 }

@@ -100,3 +100,23 @@ func TestRelease1RestoresOnlySnapshotsFromBeforeTheUpgrade(t *testing.T) {
 	cluster.requireSuccess("backup", "restore", directory, "--snapshot", "1")
 	require.Equal(t, expected.Digest, cluster.runTagCommand("tag", "get", "app:stable").Digest)
 }
+
+func TestNodeThatIsReplacedByRelease1CountsAsNotUpgraded(t *testing.T) {
+	t.Parallel()
+	cluster := startRelease1Cluster(t, 3)
+	replaced := cluster.Nodes[0]
+	cluster.upgradeNode(replaced)
+	cluster.stopNode(replaced)
+	require.NoError(t, os.RemoveAll(replaced.DataDirectory))
+	replaced.Command[0] = cluster.executable
+	cluster.startNode(replaced)
+	cluster.waitUntilHealthy()
+	for _, node := range cluster.Nodes[1:] {
+		cluster.upgradeNode(node)
+	}
+
+	cluster.executable = ""
+	cluster.requireFailure("upgrade or remove", "token", "create", "--scope", "push", "--expires=1d", "--registry", cluster.Nodes[1].Endpoint)
+	cluster.upgradeNode(replaced)
+	cluster.requireSuccess("token", "create", "--scope", "push", "--expires=1d")
+}

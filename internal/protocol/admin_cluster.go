@@ -60,6 +60,8 @@ type NodeStatus struct {
 	StorageError string `cbor:"19,keyasint,omitempty" json:"storage_error,omitempty"`
 	// Metadata is of the same revision for all nodes of a ClusterStatus.
 	Metadata MetadataStatus `cbor:"20,keyasint,omitzero" json:"metadata"`
+	// FormatVersion is that of the node's metadata records. Releases 1 and 2 omit it.
+	FormatVersion int `cbor:"25,keyasint,omitempty" json:"-"`
 }
 
 // ReplicationStatus counts live packs by the replicas that reachable nodes confirm.

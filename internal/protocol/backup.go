@@ -47,6 +47,8 @@ type MetadataSnapshot struct {
 	Objects  []object.Digest `cbor:"5,keyasint,omitempty"`
 	// UnreadableRecipes are the roots of the layer recipes whose references the registry could not add to Objects.
 	UnreadableRecipes []object.Digest `cbor:"6,keyasint,omitempty"`
+	// TrustNumber is the cluster's Trust.Number. Releases 1 and 2 omit it.
+	TrustNumber int `cbor:"7,keyasint,omitempty"`
 }
 
 // RestoreStep writes records atomically. Steps apply once each, in order; index 0 supersedes an unfinished restore.

@@ -65,7 +65,7 @@ func (f *fixture) replaceCluster() {
 }
 
 func (f *fixture) restoreSnapshot(number int) backup.Report {
-	report, err := f.directory.Restore(f.t.Context(), f.NewClientConfig(f.AdminToken), number)
+	report, err := f.directory.Restore(f.t.Context(), f.NewClientConfig(f.AdminToken), backup.RestoreOptions{Number: number})
 	require.NoError(f.t, err)
 	return report
 }

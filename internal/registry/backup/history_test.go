@@ -10,7 +10,10 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/backup"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestSnapshotOfEmptiedClusterHidesNoOther(t *testing.T) {
@@ -32,7 +35,7 @@ func TestSnapshotOfEmptiedClusterHidesNoOther(t *testing.T) {
 	index["snapshots"] = append(index["snapshots"].([]any), empty.Snapshot)
 	require.NoError(t, durable.WriteJSON(indexPath, index, 0o600))
 
-	_, err = f.directory.Restore(t.Context(), f.NewClientConfig(f.AdminToken), 0)
+	_, err = f.directory.Restore(t.Context(), f.NewClientConfig(f.AdminToken), backup.RestoreOptions{})
 	require.ErrorContains(t, err, "does not continue that of snapshot 2")
 	f.restoreSnapshot(2)
 	f.createSnapshot()
@@ -64,4 +67,21 @@ func TestRebuiltIndexHasIncompleteSnapshotsInOrder(t *testing.T) {
 		require.Equal(t, 2, report.Number)
 		require.Equal(t, []object.Digest{f.images[1].Version}, listVersions(report.Versions))
 	}
+}
+
+func TestRestoreRefusesOutdatedKeys(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	// The registry announces a key change that the node's own files lack.
+	table := metadata.NewTable[protocol.TrustChain](f.Nodes[0].Metadata, "trust")
+	_, err := table.Update(t.Context(), "chain", func(protocol.TrustChain) protocol.TrustChain { return make(protocol.TrustChain, 1) })
+	require.NoError(t, err)
+	testenv.WaitUntil(t, func() bool { return len(f.Nodes[0].Metadata.GetTrustUpdate("").Chain) == 1 })
+	f.createSnapshot()
+	f.replaceCluster()
+
+	_, err = f.directory.Restore(t.Context(), f.NewClientConfig(f.AdminToken), backup.RestoreOptions{})
+	require.ErrorContains(t, err, "has 0 of the snapshot's 1 key changes")
+	_, err = f.directory.Restore(t.Context(), f.NewClientConfig(f.AdminToken), backup.RestoreOptions{AcceptsOutdatedKeys: true})
+	require.NoError(t, err)
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"syscall"
 
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/wire"
@@ -102,4 +103,15 @@ func (d Directory) writeIndex(content index) error {
 		return err
 	}
 	return durable.WriteJSON(d.getPath(indexCopyFileName), content, 0o600)
+}
+
+// rewriteIndex is writeIndex that uses the space of the copy if the disk is full.
+func (d Directory) rewriteIndex(content index) error {
+	if err := d.writeIndex(content); !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		return err
+	}
+	if err := errors.Join(os.RemoveAll(d.getPath(indexCopyFileName)), durable.SyncFilesystem(string(d))); err != nil {
+		return err
+	}
+	return d.writeIndex(content)
 }

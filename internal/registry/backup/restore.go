@@ -27,13 +27,21 @@ type restorer struct {
 	minCounterFloor uint64
 }
 
-// Restore copies the snapshot with the given number, or the latest one for 0, into an empty cluster with the same ID.
+// RestoreOptions configures Directory.Restore.
+type RestoreOptions struct {
+	// Number is that of the snapshot, or 0 for the latest.
+	Number int
+	// AcceptsOutdatedKeys permits a cluster that lacks key changes of the snapshot's.
+	AcceptsOutdatedKeys bool
+}
+
+// Restore copies a snapshot into an empty cluster with the same ID.
 // Every tag gets a sequence above all that were issued before. The snapshot's tokens become valid only at the end,
 // and can only read until protocol.ConfirmTokens. An interrupted restore can be repeated, also with another snapshot.
 //
 // Damage is part of the report. A damaged version is left out unless it is in use, as by a tag.
-func (d Directory) Restore(ctx context.Context, config client.Config, number int) (Report, error) {
-	snapshot, content, err := d.readSnapshot(ctx, number)
+func (d Directory) Restore(ctx context.Context, config client.Config, options RestoreOptions) (Report, error) {
+	snapshot, content, err := d.readSnapshot(ctx, options.Number)
 	if err != nil {
 		return Report{}, err
 	}
@@ -49,15 +57,26 @@ func (d Directory) Restore(ctx context.Context, config client.Config, number int
 		return Report{}, err
 	}
 	defer registry.Close()
-	if trust, err := client.Call(ctx, registry, protocol.GetTrust, protocol.Empty{}); err != nil {
+	if err := checkKeys(ctx, registry, content, options.AcceptsOutdatedKeys); err != nil {
 		return Report{}, err
-	} else if trust.ClusterID != content.ClusterID {
-		return Report{}, fmt.Errorf("the backup is of cluster %s, but the registry is cluster %s: create it with \"wisp registry init --keys-from\"", content.ClusterID, trust.ClusterID)
 	}
 
 	r := &restorer{directory: d, registry: registry, callerToken: config.Token, restoreID: protocol.GenerateRequestID()}
 	damage, err := r.restoreContent(ctx, content)
 	return Report{Snapshot: snapshot, Damage: damage}, err
+}
+
+func checkKeys(ctx context.Context, registry *client.Client, content protocol.MetadataSnapshot, acceptsOutdatedKeys bool) error {
+	switch trust, err := client.Call(ctx, registry, protocol.GetTrust, protocol.Empty{}); {
+	case err != nil:
+		return err
+	case trust.ClusterID != content.ClusterID:
+		return fmt.Errorf("the backup is of cluster %s, but the registry is cluster %s: create it with \"wisp registry init --keys-from\"", content.ClusterID, trust.ClusterID)
+	case trust.Number < content.TrustNumber && !acceptsOutdatedKeys:
+		return fmt.Errorf("the registry has %d of the snapshot's %d key changes, so robots would not follow its next rotation: "+
+			`create it from a current copy of the cluster directory, or repeat a missing "wisp keys retire"`, trust.Number, content.TrustNumber)
+	}
+	return nil
 }
 
 // addRevocations uses every snapshot, because one of a restored or emptied cluster may lack those of earlier ones.
@@ -82,7 +101,7 @@ func (d Directory) updateCounterFloor(ctx context.Context, update func(previous 
 		return 0, err
 	}
 	current.CounterFloor = update(current.CounterFloor)
-	if err := d.writeIndex(current); err != nil {
+	if err := d.rewriteIndex(current); err != nil {
 		return 0, fmt.Errorf("record the restore in the backup, which must be writable: %w", err)
 	}
 	return current.CounterFloor, nil

@@ -2,13 +2,17 @@ package backup_test
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 // interruptRestore replaces the cluster, and restores its metadata up to the point at which only the tokens are missing.
@@ -67,4 +71,17 @@ func TestRestoreReplacesInterruptedRestoreOfAnotherSnapshot(t *testing.T) {
 	report := f.checkStorage()
 	require.Equal(t, 1, report.VersionCount)
 	require.Empty(t, report.DamagedVersions)
+}
+
+func TestSnapshotIsRestoredFromAFullDisk(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	mountPoint := t.TempDir()
+	require.NoError(t, unix.Mount("tmpfs", mountPoint, "tmpfs", 0, "size=1m"))
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH)) })
+	f := newFixture(t, mountPoint)
+	require.ErrorIs(t, os.WriteFile(filepath.Join(mountPoint, "filler"), make([]byte, 1<<20), 0o600), unix.ENOSPC)
+
+	f.replaceCluster()
+	require.True(t, f.restoreSnapshot(0).IsEmpty())
 }

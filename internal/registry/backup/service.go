@@ -53,6 +53,7 @@ func (s Service) readSnapshot(ctx context.Context) (content protocol.MetadataSna
 	roots, rootsErr := s.Collector.ListProviderRoots(ctx)
 	floor, floorErr := s.Metadata.GetCounterFloor(ctx)
 	content = protocol.MetadataSnapshot{ClusterID: s.ClusterID, CounterFloor: floor, Records: records, Objects: roots.Objects, UnreadableRecipes: roots.UnreadableRecipes}
+	content.TrustNumber = len(s.Metadata.GetTrustUpdate("").Chain)
 	for _, version := range metadata.DecodeRecords[metadata.Version](records, "versions") {
 		content.Versions = append(content.Versions, version.Value.Reference().Digest)
 	}
@@ -65,7 +66,7 @@ func (s Service) exportMetadata(ctx context.Context, request protocol.ExportRequ
 		return err
 	}
 
-	frames := []protocol.MetadataSnapshot{{ClusterID: content.ClusterID, CounterFloor: content.CounterFloor}, {UnreadableRecipes: content.UnreadableRecipes}}
+	frames := []protocol.MetadataSnapshot{{ClusterID: content.ClusterID, CounterFloor: content.CounterFloor, TrustNumber: content.TrustNumber}, {UnreadableRecipes: content.UnreadableRecipes}}
 	for _, digest := range content.Versions {
 		frames = append(frames, protocol.MetadataSnapshot{Versions: []object.Digest{digest}})
 	}

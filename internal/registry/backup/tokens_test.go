@@ -54,7 +54,7 @@ func TestRestoreKeepsRevocationsThatTheLatestSnapshotLacks(t *testing.T) {
 	f.revokeToken(token)
 	f.createSnapshot()
 	f.replaceCluster()
-	_, err := backup.Directory(olderCopy).Restore(t.Context(), f.NewClientConfig(f.AdminToken), 0)
+	_, err := backup.Directory(olderCopy).Restore(t.Context(), f.NewClientConfig(f.AdminToken), backup.RestoreOptions{})
 	require.NoError(t, err)
 
 	for _, number := range []int{older.Number, f.createSnapshot().Number} {
@@ -113,9 +113,9 @@ func TestRestoreRefusesAdminTokenThatItWouldRevoke(t *testing.T) {
 	require.NoError(t, err)
 	f.replaceCluster()
 
-	_, err = f.directory.Restore(t.Context(), f.NewClientConfig(f.AdminToken), 0)
+	_, err = f.directory.Restore(t.Context(), f.NewClientConfig(f.AdminToken), backup.RestoreOptions{})
 	require.ErrorContains(t, err, "wisp token create")
-	_, err = f.directory.Restore(t.Context(), f.NewClientConfig(f.CreateToken(protocol.ScopeAdmin, "")), 0)
+	_, err = f.directory.Restore(t.Context(), f.NewClientConfig(f.CreateToken(protocol.ScopeAdmin, "")), backup.RestoreOptions{})
 	require.NoError(t, err)
 	require.ErrorContains(t, f.setTag(f.AdminToken), "is revoked")
 }

@@ -16,6 +16,8 @@ const (
 	defaultInterval = 24 * time.Hour
 	// schedulePollInterval is also the shortest interval between collections.
 	schedulePollInterval = metadata.UptimeStep
+	// failureDelay is how long a node whose last scheduled collection failed leaves the next to the other nodes.
+	failureDelay = 3 * schedulePollInterval
 )
 
 // schedule is the stored form of protocol.CollectionSchedule, whose wall-clock times are only displayed.
@@ -66,6 +68,9 @@ func (s *Service) collectIfDue(ctx context.Context) error {
 	if err := errors.Join(recordErr, uptimeErr); err != nil || interval == 0 || uptime-record.Value.StartUptime < interval {
 		return err
 	}
+	if s.hasFailedCollection.Load() && uptime-record.Value.StartUptime < interval+failureDelay {
+		return nil
+	}
 
 	record.Value.StartUptime = uptime
 	if _, err := s.schedules.CompareAndPut(ctx, scheduleKey, record.Revision, record.Value); errors.Is(err, metadata.ErrConflict) {
@@ -75,6 +80,7 @@ func (s *Service) collectIfDue(ctx context.Context) error {
 	}
 
 	report, failure := s.CollectGarbage(ctx, protocol.CollectionRequest{MinGarbagePercent: protocol.DefaultMinGarbagePercent})
+	s.hasFailedCollection.Store(failure != nil)
 	_, err := s.schedules.Update(ctx, scheduleKey, func(current schedule) schedule {
 		current.LastUnixTime, current.LastFreedBytes, current.LastError = time.Now().Unix(), report.FreedBytes, ""
 		if failure != nil {

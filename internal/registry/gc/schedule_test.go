@@ -1,11 +1,14 @@
 package gc_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/gc"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
@@ -33,4 +36,19 @@ func TestScheduledCollectionRunsDailyUnlessDisabled(t *testing.T) {
 	callRoute(f, protocol.UpdateCollectionSchedule, new(time.Duration))
 	require.Zero(t, callRoute(f, protocol.UpdateCollectionSchedule, nil).Interval)
 	require.Equal(t, 1, countFilesAfter(100*time.Hour))
+}
+
+func TestNodeWithAFailedCollectionLeavesTheNextToOthers(t *testing.T) {
+	f := newFixture(t, 1)
+	store := metadatatest.NewStore(t) // No other scheduler uses it.
+	collector := gc.NewService(store, f.Nodes[0].Packs, nil)
+	collector.AddRootProvider(gc.ImageLister(func(context.Context) ([]object.Digest, error) { return nil, assert.AnError }))
+	collectAfter := func(delay time.Duration) error {
+		metadatatest.AdvanceUptime(t, store, delay)
+		return gc.CollectIfDue(collector, t.Context())
+	}
+
+	require.ErrorIs(t, collectAfter(24*time.Hour), assert.AnError)
+	require.NoError(t, collectAfter(24*time.Hour))
+	require.ErrorIs(t, collectAfter(time.Minute), assert.AnError)
 }

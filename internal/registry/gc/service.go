@@ -7,6 +7,7 @@ package gc
 import (
 	"cmp"
 	"log/slog"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -26,6 +27,8 @@ type Service struct {
 	providers []RootProvider
 	// collectionSlot limits this node's memory to that of one collection.
 	collectionSlot *semaphore.Weighted
+	// hasFailedCollection describes the last scheduled collection of this node.
+	hasFailedCollection atomic.Bool
 }
 
 // NewService returns the Service of one node.

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -50,13 +51,14 @@ func (s *Store) ExportRecords(ctx context.Context) (exported []protocol.Metadata
 	for _, version := range versions {
 		creations["versions/"+version.Key] = version.Value.Creation
 	}
+	isSuperseded := findSupersededEnrollments(records)
 	for _, stored := range records {
 		record := protocol.MetadataRecord{Key: stored.Key, Value: stored.Value}
 		// A restore loses the revisions from which these creations are derived.
 		if creation, isVersion := creations[record.Key]; isVersion {
 			record = editRecord(record, func(version *Version) { version.Creation = creation })
 		}
-		if !isClusterLocal(record.Key) {
+		if !isClusterLocal(record.Key) && !isSuperseded[record.Key] {
 			exported = append(exported, record)
 		}
 	}
@@ -64,6 +66,23 @@ func (s *Store) ExportRecords(ctx context.Context) (exported []protocol.Metadata
 		exported = slices.Insert(exported, 0, earlierReleaseGuard)
 	}
 	return exported, errors.Join(recordsErr, versionsErr)
+}
+
+// findSupersededEnrollments returns the keys of the enrollments that release 1 left under the former names of robots.
+// Only their revisions tell them from the current ones.
+func findSupersededEnrollments(records []Record[cbor.RawMessage]) map[string]bool {
+	records = slices.DeleteFunc(slices.Clone(records), func(record Record[cbor.RawMessage]) bool { return !strings.HasPrefix(record.Key, "robots/") })
+	slices.SortFunc(records, func(left, right Record[cbor.RawMessage]) int { return cmp.Compare(right.Revision, left.Revision) })
+	isSuperseded, latestRevisions := map[string]bool{}, map[string]int64{}
+	for _, record := range records {
+		var robot Robot
+		if protocol.Unmarshal(record.Value, &robot) == nil {
+			publicKey := string(robot.PublicKey)
+			latestRevisions[publicKey] = max(latestRevisions[publicKey], record.Revision)
+			isSuperseded[record.Key] = record.Revision < latestRevisions[publicKey]
+		}
+	}
+	return isSuperseded
 }
 
 // SplitTokenRecords separates the tokens, which a restore writes last because they admit clients. The record of

@@ -24,14 +24,20 @@ const formatVersionKey = "version"
 // getFormatTable holds the version that every node has reached. Release 1 wrote none.
 func (s *Store) getFormatTable() *Table[int] { return NewTable[int](s, "format") }
 
+// GetMinFormatVersion returns the format version below which a node refuses to start, or 0.
+func (s *Store) GetMinFormatVersion(ctx context.Context) (int, error) {
+	record, err := s.getFormatTable().Get(ctx, formatVersionKey)
+	return record.Value, err
+}
+
 // CheckFormatVersion refuses metadata that a later release has converted. Otherwise a node with an empty data
 // directory would take converted metadata for an empty registry.
 func (s *Store) CheckFormatVersion(ctx context.Context) error {
-	record, err := s.getFormatTable().Get(ctx, formatVersionKey)
+	version, err := s.GetMinFormatVersion(ctx)
 	if err != nil {
 		return err
 	}
-	if err := wire.CheckFormatVersion(FormatVersion, max(record.Value, FormatVersion), nil); err != nil {
+	if err := wire.CheckFormatVersion(FormatVersion, max(version, FormatVersion), nil); err != nil {
 		return fmt.Errorf("open metadata: %w", err)
 	}
 	return nil

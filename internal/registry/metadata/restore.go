@@ -77,7 +77,7 @@ func (s *Store) applyRestoreStepOnce(ctx context.Context, step protocol.RestoreS
 		default:
 			return protocol.Errorf(protocol.CodeConflict, "another restore of this cluster has started")
 		}
-		if err != nil && !errors.Is(err, ErrRestoring) {
+		if err != nil && !errors.Is(err, ErrRestoring) && !errors.Is(err, ErrConflict) {
 			return err
 		}
 	}
@@ -105,6 +105,7 @@ func (s *Store) buildRestoreWrites(ctx context.Context, records []protocol.Metad
 
 func (s *Store) beginRestore(ctx context.Context, previous Record[restoreState], restoreID string) error {
 	state := restoreState{ID: restoreID, StartRevision: previous.Value.StartRevision}
+	var conditions []Condition
 	if !previous.Value.isActive() {
 		versions, revision, err := s.versions.List(ctx, "")
 		if err != nil {
@@ -113,10 +114,11 @@ func (s *Store) beginRestore(ctx context.Context, previous Record[restoreState],
 		if len(versions) > 0 {
 			return protocol.Errorf(protocol.CodeConflict, "this cluster holds %d versions: a restore needs nodes with empty data directories", len(versions))
 		}
-		state.StartRevision = revision
+		// The first step would delete a version that a push commits after the listing.
+		state.StartRevision, conditions = revision, []Condition{{key: s.versions.keyPrefix, isPrefix: true}}
 	}
 
-	_, err := s.Commit(ctx, Transaction{Then: []Operation{s.restores.Put(restoreStateKey, state), s.restores.Put(activeRestoreKey, state)}})
+	_, err := s.Commit(ctx, Transaction{If: conditions, Then: []Operation{s.restores.Put(restoreStateKey, state), s.restores.Put(activeRestoreKey, state)}})
 	return err
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
@@ -144,4 +145,26 @@ func TestRepeatedCounterFloorsStayNearTheClock(t *testing.T) {
 	response, err := store.ApplyRestoreStep(t.Context(), protocol.RestoreStep{RestoreID: "id"})
 	require.NoError(t, err)
 	require.Greater(t, response.MinCounterFloor, floor)
+}
+
+func TestRobotThatRelease1RenamedIsListedOnceAfterARestore(t *testing.T) {
+	t.Parallel()
+	store := metadatatest.NewStore(t)
+	for _, name := range []string{"former", "current"} {
+		putRecord(t, store, "robots", "depot/"+name, metadata.Robot{Site: "depot", Name: name, PublicKey: []byte("key")})
+	}
+	store = restoreRecords(t, exportRecords(t, store))
+	require.NoError(t, store.SyncRobots(t.Context()))
+	robots := store.ListRobots("depot")
+	require.Len(t, robots, 1)
+	require.Equal(t, "current", robots[0].Name)
+}
+
+func TestRestoreDeletesNoConcurrentPush(t *testing.T) {
+	t.Parallel()
+	backend := startFaultyBackend(t)
+	store, other := metadatatest.OpenStore(t, backend, "node1"), metadatatest.OpenStore(t, backend.Backend, "node2")
+	backend.interceptors <- func(clientv3.Op) { commitBuild(t, other, "concurrent") }
+	require.ErrorContains(t, applyRestoreStep(t, store, protocol.RestoreStep{RestoreID: "id"}), "holds 1 versions")
+	requireBuildOrder(t, store, "concurrent")
 }

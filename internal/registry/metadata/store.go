@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,6 +58,8 @@ type Backend interface {
 type Options struct {
 	// Signer signs tag records. Its ClusterID separates this registry's keys from others in the same etcd.
 	Signer protocol.Signer
+	// InstanceID, unless empty, separates the keys of registries with one ClusterID.
+	InstanceID string
 	// NodeName must be unique among the open stores of a cluster.
 	NodeName string
 	Logger   *slog.Logger
@@ -115,7 +118,7 @@ func Open(ctx context.Context, backend Backend, options Options) (*Store, error)
 		client:    backend.Client(),
 		logger:    options.Logger,
 		signer:    options.Signer,
-		keyPrefix: "/wisp/v1/" + options.Signer.ClusterID + "/",
+		keyPrefix: path.Join("/wisp/v1", options.Signer.ClusterID, options.InstanceID) + "/",
 
 		conflictRetries: semaphore.NewWeighted(1),
 	}

@@ -28,13 +28,19 @@ type Condition struct {
 	revision int64
 	// value, unless empty, is what the record had at revision. The condition then also holds after rewrites of it.
 	value string
+	// isPrefix applies the comparison of revision to every key that starts with key.
+	isPrefix bool
 }
 
 func (c Condition) toComparison() clientv3.Cmp {
 	if c.value != "" {
 		return clientv3.Compare(clientv3.Value(c.key), "=", c.value)
 	}
-	return clientv3.Compare(clientv3.ModRevision(c.key), "=", c.revision)
+	comparison := clientv3.Compare(clientv3.ModRevision(c.key), "=", c.revision)
+	if c.isPrefix {
+		return comparison.WithPrefix()
+	}
+	return comparison
 }
 
 // Operation is a write of a transaction. Table.Put and Table.Delete create one.

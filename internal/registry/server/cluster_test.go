@@ -139,8 +139,7 @@ func TestDataDirectoryBelongsToOneNode(t *testing.T) {
 	require.ErrorContains(t, err, "expected identity")
 }
 
-func TestNodesShareExternalEtcd(t *testing.T) {
-	t.Parallel()
+func startExternalEtcd(t *testing.T) *server.ExternalEtcd {
 	config := embed.NewConfig()
 	config.Dir, config.LogLevel = filepath.Join(t.TempDir(), "etcd"), "panic"
 	config.ListenPeerUrls, config.ListenClientUrls = nil, []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
@@ -148,10 +147,35 @@ func TestNodesShareExternalEtcd(t *testing.T) {
 	etcd, err := embed.StartEtcd(config)
 	require.NoError(t, err)
 	t.Cleanup(etcd.Close)
+	return &server.ExternalEtcd{Endpoints: []string{"http://" + etcd.Clients[0].Addr().String()}}
+}
 
+func TestReplacementClusterIsEmptyInTheSameExternalEtcd(t *testing.T) {
+	t.Parallel()
+	cluster, etcd := servertest.New(t, 1), startExternalEtcd(t)
+	cluster.Configs[0].ExternalEtcd = etcd
+	cluster.StartStoppedNodes()
+	createTag(t, cluster)
+	cluster.StopNode(0)
+
+	replacement := server.ClusterDirectory(t.TempDir())
+	require.NoError(t, replacement.InitializeFrom(cluster.Directory, cluster.Configs[0].Nodes, nil))
+	config, err := server.LoadConfig(replacement.ConfigPath(cluster.Configs[0].Name))
+	require.NoError(t, err)
+	config.ExternalEtcd = etcd
+	cluster.Configs[0], cluster.DataDirectories[0] = config, cluster.DataDirectories[0]+"-replaced"
+	cluster.StartStoppedNodes()
+	tags, err := cluster.Nodes[0].Metadata.ListTags(t.Context(), "")
+	require.NoError(t, err)
+	require.Empty(t, tags)
+}
+
+func TestNodesShareExternalEtcd(t *testing.T) {
+	t.Parallel()
+	etcd := startExternalEtcd(t)
 	cluster := servertest.New(t, 3)
 	for index := range cluster.Configs {
-		cluster.Configs[index].ExternalEtcd = &server.ExternalEtcd{Endpoints: []string{"http://" + etcd.Clients[0].Addr().String()}}
+		cluster.Configs[index].ExternalEtcd = etcd
 	}
 	cluster.StartStoppedNodes()
 	registry := createTag(t, cluster)

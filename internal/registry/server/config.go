@@ -37,6 +37,7 @@ type Config struct {
 	Listen         string        `toml:"listen" comment:"IP:port for clients and for other nodes."`
 	RaftListen     string        `toml:"raft_listen" comment:"IP:port for metadata replication between nodes."`
 	AdminTokenHash object.Digest `toml:"admin_token_hash" comment:"SHA-256 of the first admin token."`
+	InstanceID     string        `toml:"instance_id,omitempty" comment:"Separates this cluster from the one that it replaces in an external etcd."`
 	// KeepsOriginalLayers is as in distribution.Config.
 	KeepsOriginalLayers bool          `toml:"keep_original_layers,omitempty"`
 	ExternalEtcd        *ExternalEtcd `toml:"external_etcd,omitempty"`

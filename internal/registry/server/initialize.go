@@ -1,6 +1,7 @@
 package server
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
@@ -28,6 +29,7 @@ type clusterSecrets struct {
 	Keys           credentials.Cluster `cbor:"1,keyasint"`
 	ExtraHosts     []string            `cbor:"2,keyasint,omitempty"`
 	AdminTokenHash object.Digest       `cbor:"3,keyasint"`
+	InstanceID     string              `cbor:"4,keyasint,omitempty"`
 }
 
 // ClusterDirectory is a directory with the credentials and node configurations of one cluster.
@@ -59,7 +61,7 @@ func (d ClusterDirectory) Initialize(nodes []NodeAddress, extraHosts []string) e
 	if err != nil {
 		return err
 	}
-	return d.initializeWithKeys(*keys, nodes, extraHosts)
+	return d.initializeWithKeys(clusterSecrets{Keys: *keys, ExtraHosts: extraHosts}, nodes)
 }
 
 // InitializeFrom is Initialize for a cluster that replaces the one of source: it has the same ID and keys, so
@@ -69,12 +71,12 @@ func (d ClusterDirectory) InitializeFrom(source ClusterDirectory, nodes []NodeAd
 	if err != nil {
 		return err
 	}
-	return d.initializeWithKeys(secrets.Keys, nodes, append(secrets.ExtraHosts, extraHosts...))
+	return d.initializeWithKeys(clusterSecrets{Keys: secrets.Keys, ExtraHosts: append(secrets.ExtraHosts, extraHosts...), InstanceID: rand.Text()}, nodes)
 }
 
-func (d ClusterDirectory) initializeWithKeys(keys credentials.Cluster, nodes []NodeAddress, extraHosts []string) error {
+func (d ClusterDirectory) initializeWithKeys(secrets clusterSecrets, nodes []NodeAddress) error {
 	failures := []error{validateNodes(nodes)}
-	for _, host := range extraHosts {
+	for _, host := range secrets.ExtraHosts {
 		failures = append(failures, validateHost(host))
 	}
 	if err := errors.Join(failures...); err != nil {
@@ -84,7 +86,8 @@ func (d ClusterDirectory) initializeWithKeys(keys credentials.Cluster, nodes []N
 		return err
 	}
 	adminToken := protocol.GenerateToken()
-	if err := d.writeFiles(clusterSecrets{Keys: keys, ExtraHosts: extraHosts, AdminTokenHash: protocol.HashToken(adminToken)}, nodes); err != nil {
+	secrets.AdminTokenHash = protocol.HashToken(adminToken)
+	if err := d.writeFiles(secrets, nodes); err != nil {
 		return err
 	}
 	return durable.WriteFile(d.AdminTokenPath(), []byte(adminToken+"\n"), 0o600)
@@ -136,7 +139,7 @@ func (d ClusterDirectory) writeNode(secrets clusterSecrets, nodes []NodeAddress,
 	}
 	if !slices.Contains(config.Nodes, node) {
 		config = Config{
-			Version: configVersion, ClusterID: secrets.Keys.Trust.ClusterID, AdminTokenHash: secrets.AdminTokenHash,
+			Version: configVersion, ClusterID: secrets.Keys.Trust.ClusterID, AdminTokenHash: secrets.AdminTokenHash, InstanceID: secrets.InstanceID,
 			Name: node.Name, Listen: chooseListenAddress(host, port), RaftListen: chooseListenAddress(raftHost, raftPort),
 		}
 	}

@@ -41,7 +41,10 @@ func (n *Node) registerNode(ctx context.Context) error {
 	if err := n.Metadata.CheckFormatVersion(ctx); err != nil {
 		return err
 	}
-	if err := n.Metadata.UpdateNodes(ctx, n.recordOwnAddress); err != nil {
+	if err := n.Metadata.UpdateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
+		err := n.detectRelease1Nodes(ctx, nodes)
+		return n.recordOwnAddress(nodes), err
+	}); err != nil {
 		return err
 	}
 	if err := n.Metadata.CompleteUpgrade(ctx); err != nil {
@@ -68,9 +71,9 @@ func (n *Node) authorizeNode(name string) error {
 }
 
 // recordOwnAddress makes this node's configuration the source of its address. The first start records all configured nodes.
-func (n *Node) recordOwnAddress(nodes []metadata.Node) ([]metadata.Node, error) {
+func (n *Node) recordOwnAddress(nodes []metadata.Node) []metadata.Node {
 	if len(nodes) == 0 {
-		return n.config.listNodes(), nil
+		return n.config.listNodes()
 	}
 
 	self, _ := metadata.FindNode(n.config.listNodes(), n.config.Name)
@@ -78,7 +81,7 @@ func (n *Node) recordOwnAddress(nodes []metadata.Node) ([]metadata.Node, error) 
 		self.IsDraining = nodes[index].IsDraining
 		nodes[index] = self
 	}
-	return nodes, nil
+	return nodes
 }
 
 // updateNodes refuses a result that is not a valid cluster.
@@ -95,7 +98,7 @@ func (n *Node) updateNodes(ctx context.Context, modify func([]metadata.Node) ([]
 		if err := validateNodes(addresses); err != nil {
 			return nil, protocol.Errorf(protocol.CodeInvalid, "%w", err)
 		}
-		return nodes, nil
+		return nodes, n.detectRelease1Nodes(ctx, nodes)
 	})
 }
 
@@ -105,7 +108,11 @@ func (n *Node) addNode(ctx context.Context, request protocol.AddNodeRequest) err
 		if existing, _ := metadata.FindNode(nodes, added.Name); existing.Name != "" && toAddress(existing) == added {
 			return nodes, nil
 		}
-		return append(nodes, added.toNode()), nil
+		// The node may run any release that accepts the metadata, until it records its own.
+		version, err := n.Metadata.GetMinFormatVersion(ctx)
+		node := added.toNode()
+		node.FormatVersion = version
+		return append(nodes, node), err
 	})
 }
 

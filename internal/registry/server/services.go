@@ -128,7 +128,11 @@ func (n *Node) listEndpoints(ctx context.Context) (endpoints []string, err error
 
 // openMetadata opens the store and records the configured nodes and admin token, unless they are recorded.
 func (n *Node) openMetadata(ctx context.Context) (err error) {
-	n.Metadata, err = metadata.Open(ctx, n.backend, metadata.Options{Signer: n.credentials.Signer, NodeName: n.config.Name, Logger: n.logger})
+	options := metadata.Options{Signer: n.credentials.Signer, NodeName: n.config.Name, Logger: n.logger}
+	if n.config.ExternalEtcd != nil {
+		options.InstanceID = n.config.InstanceID
+	}
+	n.Metadata, err = metadata.Open(ctx, n.backend, options)
 	if err != nil {
 		return err
 	}

@@ -46,7 +46,7 @@ func (n *Node) getNodeStatus(ctx context.Context, _ protocol.Empty) (protocol.No
 		}
 		return nil
 	})
-	status.TrustNumber = n.credentials.Trust.Number
+	status.TrustNumber, status.FormatVersion = n.credentials.Trust.Number, metadata.FormatVersion
 	return status, nil
 }
 
