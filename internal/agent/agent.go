@@ -135,7 +135,7 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 // connectDirectly prepares a standalone robot. An enrolled data directory keeps its site's view of the tags, because its
 // agent relays the stored records later.
 func (r *robot) connectDirectly(ctx context.Context, config Config) (err error) {
-	config.Registry.RetriesRefusedDials = true
+	config.Registry.IsCommand = true
 	if r.registry, err = client.New(config.Registry); err != nil {
 		return err
 	}

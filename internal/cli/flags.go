@@ -54,7 +54,7 @@ func getDataDirectory(command *cobra.Command) (string, error) {
 // loadClientConfig reads --registry, --token-file and --ca-file.
 func loadClientConfig(command *cobra.Command) (client.Config, error) {
 	config, err := loadRegistryConfig(command)
-	config.RetriesRefusedDials = true
+	config.IsCommand = true
 	if err == nil {
 		config.Token, err = loadToken(command)
 	}

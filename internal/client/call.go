@@ -20,6 +20,13 @@ import (
 // followUpPingDelay is when a ping follows the only request on an uplink, for the same reason as sendStartupPings.
 const followUpPingDelay = 250 * time.Millisecond
 
+// An attempt is interrupted if it fails without an answer after minInterruptedTime on a connection. A command tolerates
+// maxInterruptionCount of those, because a proxy may end every long request.
+const (
+	minInterruptedTime   = time.Second
+	maxInterruptionCount = 16
+)
+
 // Call invokes route with retries and failover, so a write needs a request ID, in its message or its header.
 func Call[Request, Response any](ctx context.Context, client *Client, route protocol.Route[Request, Response], request Request) (Response, error) {
 	if route.HasRequestIDHeader {
@@ -57,19 +64,21 @@ func (c *connection) postRequest(ctx context.Context, path string, requestBody i
 func Permanent(err error) error { return backoff.Permanent(err) }
 
 // retryCall runs attempt until it succeeds, fails permanently, or has failed for Config.RetryTimeout. An overloaded
-// registry is alive, so its delays do not count toward that timeout.
+// registry is alive, so its delays do not count toward that timeout. See also Config.IsCommand.
 func (c *Client) retryCall(ctx context.Context, attempt func(*connection) error) error {
 	delays := backoff.ExponentialBackOff{InitialInterval: 20 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 2, MaxInterval: time.Second}
 	var deadline time.Time
 	var lastRefusal error
-	for {
+	for interruptionCount := 0; ; {
 		attemptTime := time.Now()
-		err := c.runAttempt(ctx, attempt)
+		connectedTime, err := c.runAttempt(ctx, attempt)
 		if err == nil || isPermanent(err) {
 			return err
 		}
 		if _, isRefusal := findRefusal(err); isRefusal {
 			lastRefusal = err
+		} else if c.config.IsCommand && connectedTime >= minInterruptedTime && interruptionCount < maxInterruptionCount {
+			interruptionCount, deadline = interruptionCount+1, time.Time{}
 		}
 		isOverloaded := protocol.HasCode(err, protocol.CodeOverloaded)
 		if deadline.IsZero() || isOverloaded {
@@ -96,17 +105,18 @@ func (c *Client) retryCall(ctx context.Context, attempt func(*connection) error)
 	}
 }
 
-func (c *Client) runAttempt(ctx context.Context, attempt func(*connection) error) error {
+// runAttempt also returns the duration of attempt, without that of a dial.
+func (c *Client) runAttempt(ctx context.Context, attempt func(*connection) error) (time.Duration, error) {
 	current, err := c.getConnection(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer current.beginCall()()
-	err = attempt(current)
-	if err == nil || ctx.Err() != nil || isPermanent(err) {
-		return err
+	startTime := time.Now()
+	if err = attempt(current); err != nil && ctx.Err() == nil && !isPermanent(err) {
+		err = current.handleFailure(err)
 	}
-	return current.handleFailure(err)
+	return time.Since(startTime), err
 }
 
 // describeFailure includes lastRefusal, if any, because the last attempt may have dialed a stopped node.

@@ -17,7 +17,7 @@ import (
 
 const (
 	defaultRetryTimeout = 20 * time.Second
-	// Without Config.RetriesRefusedDials, a Client that has never connected gives up after unreachableDialCount dials of all endpoints.
+	// Without Config.IsCommand, a Client that has never connected gives up after unreachableDialCount dials of all endpoints.
 	unreachableDialCount = 2
 )
 
@@ -36,9 +36,9 @@ type Config struct {
 	SelectProxy func(*http.Request) (*url.URL, error)
 	// RetryTimeout is how long a call is retried after its first failure. Zero selects 20 seconds.
 	RetryTimeout time.Duration
-	// RetriesRefusedDials applies RetryTimeout also if no endpoint has ever accepted a connection. Otherwise such a call
-	// fails at once, which lets a robot start offline.
-	RetriesRefusedDials bool
+	// IsCommand means that a failed call is final. RetryTimeout then applies also if no endpoint has ever accepted a
+	// connection, and begins again after an interrupted attempt. A site's robot instead starts offline, or lets another lead.
+	IsCommand bool
 	// PrepareSocket, unless nil, receives the descriptor of each new socket before any option is set.
 	PrepareSocket func(descriptor int) error
 }
@@ -114,5 +114,5 @@ func (c *Client) SetExpectedRate(bytesPerSecond int64) { c.expectedRate.Store(by
 func (c *Client) isUnreachable() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return !c.config.RetriesRefusedDials && !c.hasConnected && c.failedDialCount >= unreachableDialCount
+	return !c.config.IsCommand && !c.hasConnected && c.failedDialCount >= unreachableDialCount
 }
