@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
@@ -26,6 +27,8 @@ const shutdownTimeout = 2 * time.Second
 // Config holds the dependencies of a Service.
 type Config struct {
 	Metadata *metadata.Store
+	// Pages is as in ingest.PlatformGuard.
+	Pages    object.Source
 	NodeName string
 	// Transport carries requests to other nodes.
 	Transport http.RoundTripper

@@ -17,7 +17,7 @@ func (s *Service) changeRollout(ctx context.Context, request protocol.RolloutCha
 		}
 	}
 
-	guard := ingest.PlatformGuard{Metadata: s.store, ListFollowerPlatforms: s.ListFollowerPlatforms}
+	guard := ingest.PlatformGuard{Metadata: s.store, ListFollowerPlatforms: s.ListFollowerPlatforms, Pages: s.config.Pages}
 	if request.Action == protocol.RolloutPin {
 		guard.ListFollowerPlatforms = func(ctx context.Context, tag protocol.Reference) ([]string, error) {
 			return s.listPlatformsAtSites(ctx, tag, func() []string { return request.Sites })

@@ -2,9 +2,13 @@ package ingest
 
 import (
 	"context"
+	"encoding/json"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
@@ -14,6 +18,8 @@ import (
 type PlatformGuard struct {
 	Metadata              *metadata.Store
 	ListFollowerPlatforms func(ctx context.Context, tag protocol.Reference) ([]string, error)
+	// Pages is optional. Without it, the members of releases are not compared.
+	Pages object.Source
 }
 
 // CheckTagMove returns an error with protocol.CodeConflict if tag must not move to encodedVersion. A nil guard allows all.
@@ -28,13 +34,13 @@ func (g *PlatformGuard) CheckTagMove(ctx context.Context, tag protocol.Reference
 	current, currentErr := manifest.DecodeVersion(resolution.Version)
 	next, nextErr := manifest.DecodeVersion(encodedVersion)
 	isComparable := currentErr == nil && nextErr == nil // A newer node may have committed a format that this one cannot read.
-	if !isComparable || !slices.ContainsFunc(current.Platforms, func(p manifest.PlatformManifest) bool { return !servesPlatform(next, p.Platform) }) {
+	if !isComparable || !slices.ContainsFunc(current.Platforms, func(p manifest.PlatformManifest) bool { return g.dropsPlatform(ctx, current, next, p.Platform) }) {
 		return nil
 	}
 
 	platforms, err := g.ListFollowerPlatforms(ctx, tag)
 	for _, platform := range platforms {
-		if servesPlatform(current, platform) && !servesPlatform(next, platform) {
+		if g.dropsPlatform(ctx, current, next, platform) {
 			return protocol.Errorf(protocol.CodeConflict,
 				`robots of platform %s follow %s, and the new version has no image for them: add one, or use --force with "wisp push", "wisp tag set" or "wisp rollout"`, platform, tag)
 		}
@@ -55,9 +61,46 @@ func (g *PlatformGuard) SelectGuards(isForced bool) []metadata.TagGuard {
 	return []metadata.TagGuard{g.CheckTagMove}
 }
 
-func servesPlatform(version *manifest.Version, platform string) bool {
-	_, err := version.SelectPlatform(platform)
-	return err == nil
+// dropsPlatform reports whether robots of platform would get no image from next, or would newly fall back to a 32-bit
+// architecture, for the image or for a member of a release.
+func (g *PlatformGuard) dropsPlatform(ctx context.Context, current, next *manifest.Version, platform string) bool {
+	before, beforeErr := current.MatchPlatform(platform)
+	after, afterErr := next.MatchPlatform(platform)
+	if beforeErr != nil || afterErr != nil {
+		return beforeErr == nil
+	}
+	architecture := getArchitecture(platform)
+	if getArchitecture(after.Platform) != architecture {
+		return getArchitecture(before.Platform) == architecture
+	}
+	for name, actual := range g.loadMemberArchitectures(ctx, after.Manifest) {
+		if actual != architecture && g.loadMemberArchitectures(ctx, before.Manifest)[name] == architecture {
+			return true
+		}
+	}
+	return false
+}
+
+func getArchitecture(platform string) string { return strings.Split(platform+"/", "/")[1] }
+
+// loadMemberArchitectures returns none if the config of root is unreadable, because a tag must stay movable without the packs.
+func (g *PlatformGuard) loadMemberArchitectures(ctx context.Context, root object.Digest) map[string]string {
+	if g.Pages == nil {
+		return nil
+	}
+	const timeout = 2 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	config, _ := manifest.LoadConfig(ctx, g.Pages, root)
+
+	architectures := map[string]string{}
+	for name, memberConfig := range manifest.ListMembers(config) {
+		var member struct{ Architecture string }
+		if json.Unmarshal([]byte(memberConfig), &member) == nil {
+			architectures[name] = member.Architecture
+		}
+	}
+	return architectures
 }
 
 func ignoreNotFound(err error) error {

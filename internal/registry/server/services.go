@@ -70,14 +70,14 @@ func (n *Node) openStorageServices(ctx context.Context, router *access.Router) (
 
 // openSiteServices opens the services that deliver updates to sites.
 func (n *Node) openSiteServices(ctx context.Context, router *access.Router) error {
-	fleetService, err := fleet.NewService(ctx, fleet.Config{Metadata: n.Metadata, NodeName: n.config.Name, Transport: n.transport, Logger: n.logger})
+	fleetService, err := fleet.NewService(ctx, fleet.Config{Metadata: n.Metadata, Pages: n.Packs, NodeName: n.config.Name, Transport: n.transport, Logger: n.logger})
 	if err != nil {
 		return err
 	}
 	n.deferStop(fleetService.Start())
 	n.Metadata.SetClock(fleetService.Now)
 	n.Metadata.StartTokenPruning()
-	n.platformGuard = ingest.PlatformGuard{Metadata: n.Metadata, ListFollowerPlatforms: fleetService.ListFollowerPlatforms}
+	n.platformGuard = ingest.PlatformGuard{Metadata: n.Metadata, ListFollowerPlatforms: fleetService.ListFollowerPlatforms, Pages: n.Packs}
 	n.Metadata.StartAuditPruning()
 	fleetService.RegisterRoutes(router)
 	dashboard.RegisterRoutes(router, fleetService.GetStatus)
