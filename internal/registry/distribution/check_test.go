@@ -1,10 +1,13 @@
 package distribution_test
 
 import (
+	"cmp"
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/fxamacker/cbor/v2"
+	"github.com/google/uuid"
 	v1 "github.com/opencontainers/image-spec/specs-go/v1"
 	"github.com/stretchr/testify/require"
 
@@ -16,12 +19,16 @@ import (
 
 // pushGeneratedIndex pushes app:latest natively, and returns its OCI image.
 func (f fixture) pushGeneratedIndex() content {
+	f.pushTwoPlatforms()
+	return f.pullManifest("app", "latest")
+}
+
+func (f fixture) pushTwoPlatforms() {
 	layout := ocitest.NewLayout(f.t, f.t.TempDir())
 	addImage := func(architecture string) v1.Descriptor {
 		return layout.AddImage(architecture, ocitest.BuildLayer(f.t, ocitest.NewFile("file", architecture)))
 	}
 	f.pushNatively(layout.AddTag("latest", layout.AddIndex(addImage("amd64"), addImage("arm64"))), "app:latest")
-	return f.pullManifest("app", "latest")
 }
 
 // getRecordTable returns the OCI records as maps of their fields.
@@ -92,14 +99,43 @@ func TestCheckNamesIncompletePushedImage(t *testing.T) {
 func TestDelayedCollectionKeepsGeneratedIndexThatWasPushedAndRequestedAgain(t *testing.T) {
 	f := newFixture(t, 1)
 	f.token = f.AdminToken
-	f.sendRequest(http.MethodDelete, f.pushGeneratedIndex().getPath("app"), nil).requireStatus(http.StatusAccepted)
-	dead, _, err := f.getRecordTable().List(t.Context(), "")
-	require.NoError(t, err)
-
 	generated := f.pushGeneratedIndex()
-	_, err = gc.DeleteUnchanged(t.Context(), f.Nodes[0].Metadata, f.getRecordTable(), dead)
-	require.NoError(t, err)
-	f.requirePullable("app", generated)
+	for name, useImage := range map[string]func(fixture){
+		"tag":    func(f fixture) { f.pullManifest("app", "latest") },
+		"digest": func(f fixture) { f.requirePullable("app", generated.children[0]) },
+		"referrer": func(f fixture) {
+			f.pushImage("app", "sbom", f.buildReferrer(generated.children[0], "application/sbom", ""))
+		},
+	} {
+		f.runSubtest(name, func(f fixture) {
+			f.sendRequest(http.MethodDelete, f.pullManifest("app", "latest").getPath("app"), nil).requireStatus(http.StatusAccepted)
+			dead, _, err := f.getRecordTable().List(t.Context(), "")
+			require.NoError(f.t, err)
+
+			f.pushTwoPlatforms()
+			useImage(f)
+			_, err = gc.DeleteUnchanged(t.Context(), f.Nodes[0].Metadata, f.getRecordTable(), dead)
+			require.NoError(f.t, err)
+			f.requirePullable("app", generated)
+		})
+	}
+}
+
+func TestNativePushRepairsLostContentOfGeneratedImage(t *testing.T) {
+	f := newFixture(t, 1)
+	f.pushTwoPlatforms()
+	versionPacks := f.listPacks()
+	generated := f.pullManifest("app", "latest")
+	exportPacks := f.listPacks(versionPacks...)
+	// The pack with most objects has a layer's recipe, which no request for a manifest reads.
+	packs := f.Nodes[0].Packs.Catalog()
+	f.removePacks(slices.MaxFunc(exportPacks, func(left, right uuid.UUID) int {
+		return cmp.Compare(packs.GetPack(left).Value.Summary.TableSize(), packs.GetPack(right).Value.Summary.TableSize())
+	}))
+	require.Len(t, f.listDamagedVersions(), 1)
+
+	require.Equal(t, generated, f.pushGeneratedIndex())
+	require.Empty(t, f.listDamagedVersions())
 }
 
 func TestCollectedExternalLayerBlocksNoIndex(t *testing.T) {

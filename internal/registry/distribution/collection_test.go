@@ -2,7 +2,6 @@ package distribution_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"runtime"
@@ -159,11 +158,20 @@ func (f fixture) pushAndDeleteRepeatedly(seed uint64, hasPins bool) {
 	}
 }
 
-// condemnAllPacks leaves the packs as a collection does that is interrupted before it has copied their objects.
-func (f fixture) condemnAllPacks() {
+func (f fixture) listPacks(excluded ...uuid.UUID) []uuid.UUID {
 	records, err := f.Nodes[0].Packs.ListPacks(f.t.Context())
 	require.NoError(f.t, err)
-	require.NoError(f.t, f.Nodes[0].Packs.Catalog().Condemn(f.t.Context(), catalog.ListIDs(records)))
+	return slices.DeleteFunc(catalog.ListIDs(records), func(id uuid.UUID) bool { return slices.Contains(excluded, id) })
+}
+
+// condemnPacks leaves packs as a collection does that is interrupted before it has copied their objects.
+func (f fixture) condemnPacks(ids ...uuid.UUID) {
+	require.NoError(f.t, f.Nodes[0].Packs.Catalog().Condemn(f.t.Context(), ids))
+}
+
+func (f fixture) removePacks(ids ...uuid.UUID) {
+	f.condemnPacks(ids...)
+	require.NoError(f.t, f.Nodes[0].Packs.Catalog().RemoveCondemned(f.t.Context(), ids))
 }
 
 func TestImageInCondemnedPacksIsPresent(t *testing.T) {
@@ -171,7 +179,7 @@ func TestImageInCondemnedPacksIsPresent(t *testing.T) {
 	image := f.buildSimpleImage(1)
 	f.pushImage("app", "latest", image)
 	for _, repository := range []string{"original", "converted"} {
-		f.condemnAllPacks()
+		f.condemnPacks(f.listPacks()...)
 		for _, named := range append([]content{image}, image.children...) {
 			f.sendRequest(http.MethodHead, named.getPath("app"), nil).requireStatus(http.StatusOK)
 		}
@@ -220,16 +228,10 @@ func TestPinsHoldWhileReleasesDiffer(t *testing.T) {
 
 func TestGeneratedImageUsesNoGarbage(t *testing.T) {
 	f := newFixture(t, 1)
-	packs := f.Nodes[0].Packs
-	listPacks := func() []uuid.UUID {
-		records, err := packs.ListPacks(t.Context())
-		require.NoError(t, err)
-		return catalog.ListIDs(records)
-	}
 	f.pushNatively(ocitest.BuildSource(t, f.buildLayer("file", 1)), "app:latest")
-	versionPacks := listPacks()
+	versionPacks := f.listPacks()
 	f.pullManifest("app", "latest")
-	garbage := slices.DeleteFunc(listPacks(), func(id uuid.UUID) bool { return slices.Contains(versionPacks, id) })
+	garbage := f.listPacks(versionPacks...)
 	records, _, err := f.getRecordTable().List(t.Context(), "")
 	require.NoError(t, err)
 	for _, dead := range records {
@@ -238,6 +240,6 @@ func TestGeneratedImageUsesNoGarbage(t *testing.T) {
 
 	// A collection may remove those packs at any time before the new image is recorded.
 	generated := f.pullManifest("app", "latest")
-	require.NoError(t, errors.Join(packs.Catalog().Condemn(t.Context(), garbage), packs.Catalog().RemoveCondemned(t.Context(), garbage)))
+	f.removePacks(garbage...)
 	f.requirePullable("app", generated)
 }

@@ -30,6 +30,10 @@ func (s *Service) commitDocument(ctx context.Context, pushed *document, reposito
 	if err != nil {
 		return "", err
 	}
+	hasSubject, err := s.renewSubject(ctx, repository, pushed)
+	if err != nil {
+		return "", err
+	}
 	if err := s.imports.Acquire(ctx, 1); err != nil {
 		return "", err
 	}
@@ -57,7 +61,7 @@ func (s *Service) commitDocument(ctx context.Context, pushed *document, reposito
 	err = session.commitVersion(ctx, metadata.VersionCommit{
 		RequestID: protocol.GenerateRequestID(), Repository: repository, Tag: tag, Content: version, Layers: session.layerSizes,
 	})
-	if err != nil || tag != "" || s.hasSubject(ctx, repository, pushed) {
+	if err != nil || tag != "" || hasSubject {
 		s.releasePins(ctx, pinHolder, []string{getManifestKey(pushed.digest)})
 	}
 	// A client that only adds a tag has pinned nothing, and must not release the pins of others.
@@ -70,13 +74,15 @@ func (s *Service) commitDocument(ctx context.Context, pushed *document, reposito
 	return session.limitation, err
 }
 
-// hasSubject reports whether referrer has a subject that is known to be in repository.
-func (s *Service) hasSubject(ctx context.Context, repository string, referrer *document) bool {
+// renewSubject reports whether referrer has a subject that is known to be in repository.
+func (s *Service) renewSubject(ctx context.Context, repository string, referrer *document) (hasSubject bool, err error) {
 	if referrer.Subject == nil {
-		return false
+		return false, nil
 	}
-	_, err := s.findManifest(ctx, repository, referrer.Subject.Digest.String())
-	return err == nil
+	if _, err = s.findRenewedManifest(ctx, repository, referrer.Subject.Digest.String()); isUnknown(err) {
+		return false, nil
+	}
+	return err == nil, ignoreDataLoss(err)
 }
 
 // recordDocument stores and pins the record of a document whose content is in a pack. version may be zero.

@@ -15,7 +15,7 @@ import (
 // exportEqualVersions generates the images of the versions of repository that may yield the manifest with the digest
 // reference. Versions that differ only in their layers do, and one that was never requested would restore a deleted manifest.
 func (s *Service) exportEqualVersions(ctx context.Context, repository, reference string) error {
-	stored, err := s.findManifest(ctx, repository, reference)
+	stored, _, err := s.findManifest(ctx, repository, reference)
 	if err != nil {
 		return err
 	}

@@ -68,7 +68,7 @@ func (s *Service) waitForExport(ctx context.Context, versionDigest object.Digest
 	}
 }
 
-// ensureExport renews the records of the image generated from version. If one is absent, it generates the image, which
+// ensureExport renews the records of the image generated from version. If one is absent or damaged, it generates the image, which
 // reads every file.
 func (s *Service) ensureExport(ctx context.Context, versionDigest object.Digest, version *manifest.Version) error {
 	existing, err := s.getRecord(ctx, exportPrefix+versionDigest.String())
@@ -111,6 +111,9 @@ func (s *Service) checkFormerExport(ctx context.Context, versionDigest object.Di
 // recordExport commits an export as a push commits a version. See deleteDeadRecords.
 func (s *Service) recordExport(ctx context.Context, version object.Digest, rootKey string) error {
 	tree, err := s.loadVersionTree(ctx, rootKey, version)
+	if err == nil {
+		err = s.checkIntact(ctx, rootKey, tree.children)
+	}
 	if err != nil {
 		return err
 	}

@@ -91,7 +91,7 @@ func (s *Service) serveReferrers(ctx context.Context, e exchange) error {
 }
 
 func (s *Service) describeReferrer(ctx context.Context, repository string, referrer digest.Digest) (v1.Descriptor, error) {
-	stored, err := s.findManifest(ctx, repository, referrer.String())
+	stored, _, err := s.findManifest(ctx, repository, referrer.String())
 	if err != nil {
 		return v1.Descriptor{}, err
 	}

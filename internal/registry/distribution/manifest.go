@@ -1,6 +1,7 @@
 package distribution
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -85,7 +86,7 @@ func (s *Service) serveManifest(ctx context.Context, e exchange) error {
 	var err error
 	if isTag {
 		stored, err = s.findTaggedManifest(ctx, tag)
-	} else if stored, err = s.findManifest(ctx, e.Repository, e.Reference); err == nil && e.mayPrecedePush() {
+	} else if stored, err = s.findRenewedManifest(ctx, e.Repository, e.Reference); err == nil && e.mayPrecedePush() {
 		err = s.pinManifest(ctx, e.Repository, stored.Key)
 	}
 	if err == nil {
@@ -153,48 +154,59 @@ func findAttachment(version *manifest.Version) (_ object.Digest, _ digest.Algori
 	return object.Digest{}, "", false
 }
 
-// findManifest returns a manifest by digest. A repository has the manifests of its versions, and their children.
-func (s *Service) findManifest(ctx context.Context, repository, reference string) (stored metadata.Record[record], err error) {
+// findManifest returns a manifest by digest, and a version of repository that has it as its own manifest or below that.
+func (s *Service) findManifest(ctx context.Context, repository, reference string) (stored metadata.Record[record], version metadata.Version, err error) {
 	target, err := ocihttp.ParseDigest(reference)
 	if err != nil {
-		return stored, err
+		return stored, version, err
 	}
-	if isPresent, err := s.hasAnyManifest(ctx, repository, []digest.Digest{target}); err != nil {
-		return stored, err
-	} else if !isPresent {
-		return stored, newUnknownError(getManifestKey(target))
+	version, found, err := s.findAncestorVersion(ctx, repository, []digest.Digest{target})
+	if err != nil || !found {
+		return stored, version, cmp.Or(err, newUnknownError(getManifestKey(target)))
 	}
-	return s.getRecord(ctx, getManifestKey(target))
+	stored, err = s.getRecord(ctx, getManifestKey(target))
+	return stored, version, err
 }
 
-// hasAnyManifest searches pending and their ancestors for a version of repository.
-func (s *Service) hasAnyManifest(ctx context.Context, repository string, pending []digest.Digest) (bool, error) {
+// findRenewedManifest is findManifest for a client that will rely on the manifest. See findGeneratedManifest.
+func (s *Service) findRenewedManifest(ctx context.Context, repository, reference string) (metadata.Record[record], error) {
+	stored, version, err := s.findManifest(ctx, repository, reference)
+	if err == nil && hasGeneratedImage(version) {
+		_, err = s.findVersionManifest(ctx, version)
+	}
+	return stored, err
+}
+
+// findAncestorVersion searches the manifests pending and their ancestors for a version of repository.
+func (s *Service) findAncestorVersion(ctx context.Context, repository string, pending []digest.Digest) (version metadata.Version, found bool, err error) {
 	for isVisited := map[digest.Digest]bool{}; len(pending) > 0; pending = pending[1:] {
 		if isVisited[pending[0]] {
 			continue
 		}
 		isVisited[pending[0]] = true
-		if versions, err := s.listVersions(ctx, repository, pending[0]); err != nil || len(versions) > 0 {
-			return err == nil, err
+		if versions, err := s.listVersions(ctx, repository, pending[0]); err != nil {
+			return version, false, err
+		} else if len(versions) > 0 {
+			return versions[0], true, nil
 		}
 		parents, err := s.listLinks(ctx, parentPrefix, pending[0])
 		if err != nil {
-			return false, err
+			return version, false, err
 		}
 		pending = append(pending, parents...)
 	}
-	return false, nil
+	return version, false, nil
 }
 
 // listVersions returns the versions of repository whose own manifest is target.
-func (s *Service) listVersions(ctx context.Context, repository string, target digest.Digest) (versions []protocol.Reference, err error) {
+func (s *Service) listVersions(ctx context.Context, repository string, target digest.Digest) (versions []metadata.Version, err error) {
 	stored, err := s.records.Get(ctx, getManifestKey(target))
 	for _, versionDigest := range stored.Value.Versions {
 		reference := protocol.Reference{Repository: repository, Digest: versionDigest}
 		if version, err := s.Metadata.Versions().Get(ctx, reference.String()); err != nil {
 			return nil, err
 		} else if version.Exists() {
-			versions = append(versions, reference)
+			versions = append(versions, version.Value)
 		}
 	}
 	return versions, err
@@ -226,8 +238,8 @@ func (s *Service) deleteVersions(ctx context.Context, repository, reference stri
 	if err := s.exportEqualVersions(ctx, repository, reference); err != nil {
 		return err
 	}
-	err := s.Metadata.DeleteVersionsAndTags(ctx, func(transaction *metadata.Transaction) ([]protocol.Reference, error) {
-		stored, err := s.findManifest(ctx, repository, reference)
+	err := s.Metadata.DeleteVersionsAndTags(ctx, func(transaction *metadata.Transaction) ([]metadata.Version, error) {
+		stored, _, err := s.findManifest(ctx, repository, reference)
 		if err == nil {
 			err = s.checkWithoutIndex(ctx, repository, digest.Digest(reference))
 		}
@@ -249,7 +261,7 @@ func (s *Service) checkWithoutIndex(ctx context.Context, repository string, chil
 	if err != nil {
 		return err
 	}
-	isChild, err := s.hasAnyManifest(ctx, repository, parents)
+	_, isChild, err := s.findAncestorVersion(ctx, repository, parents)
 	if isChild {
 		return ocihttp.Errorf(ocihttp.Conflict, "an index of repository %s references manifest %s: delete the index first", repository, child)
 	}

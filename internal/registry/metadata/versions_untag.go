@@ -16,7 +16,7 @@ const deletionBatchSize = MaxTransactionSize / 2
 //
 // Up to deletionBatchSize tags and versions are deleted atomically. More take several transactions, and if a concurrent
 // write makes a later one impossible, the error says that tags were deleted.
-func (s *Store) DeleteVersionsAndTags(ctx context.Context, selectVersions func(*Transaction) ([]protocol.Reference, error)) error {
+func (s *Store) DeleteVersionsAndTags(ctx context.Context, selectVersions func(*Transaction) ([]Version, error)) error {
 	for deletedCount := 0; ; deletedCount += deletionBatchSize {
 		isComplete, err := RetryOnConflict(func() (bool, error) { return s.deleteBatch(ctx, selectVersions) })
 		if err != nil && deletedCount > 0 {
@@ -28,11 +28,15 @@ func (s *Store) DeleteVersionsAndTags(ctx context.Context, selectVersions func(*
 	}
 }
 
-func (s *Store) deleteBatch(ctx context.Context, selectVersions func(*Transaction) ([]protocol.Reference, error)) (isComplete bool, err error) {
+func (s *Store) deleteBatch(ctx context.Context, selectVersions func(*Transaction) ([]Version, error)) (isComplete bool, err error) {
 	var transaction Transaction
-	versions, err := selectVersions(&transaction)
-	if err != nil || len(versions) == 0 {
+	selected, err := selectVersions(&transaction)
+	if err != nil || len(selected) == 0 {
 		return true, err
+	}
+	var versions []protocol.Reference
+	for _, version := range selected {
+		versions = append(versions, version.Reference())
 	}
 	// Versions are read first: a tag that the later read misses has changed its version's revision.
 	versionDeletions, err := s.prepareVersionDeletions(ctx, versions)
