@@ -25,6 +25,12 @@ func (p RepositoryPatterns) Covers(other RepositoryPatterns) bool {
 	return len(p) == 0 || len(other) > 0 && !slices.ContainsFunc(other, func(pattern string) bool { return !p.Allows(pattern) })
 }
 
+// Includes reports whether p allows every repository that other allows.
+func (p RepositoryPatterns) Includes(other RepositoryPatterns) bool {
+	// Only a prefix matches the final "*" of a pattern.
+	return len(p) == 0 || len(other) > 0 && !slices.ContainsFunc(other, func(pattern string) bool { return !p.Allows(pattern) })
+}
+
 // Validate checks that each pattern can match a repository.
 func (p RepositoryPatterns) Validate() error {
 	if len(p) > maxRepositoryPatternCount {

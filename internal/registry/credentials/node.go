@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/transport"
@@ -111,7 +112,10 @@ func (n *Node) NewClientTLSConfig() *tls.Config {
 
 // IssueRobotCertificate returns the DER certificate with which a robot authenticates to its peers. It names no host.
 // Its organizations are the robot's repository patterns, so that they outlast a restore of a backup that lacks the robot.
-func (n *Node) IssueRobotCertificate(site, robot string, repositories protocol.RepositoryPatterns, publicKey any) ([]byte, error) {
+func (n *Node) IssueRobotCertificate(site, robot string, repositories protocol.RepositoryPatterns, patternsVersion uint64, publicKey any) ([]byte, error) {
 	subject := pkix.Name{CommonName: robot, OrganizationalUnit: []string{site}, Organization: repositories}
+	if patternsVersion != 0 {
+		subject.SerialNumber = strconv.FormatUint(patternsVersion, 10)
+	}
 	return issueCertificate(newLeafTemplate(subject, nil), publicKey, &n.robotCA)
 }

@@ -28,7 +28,7 @@ const (
 
 // auditedKinds maps each audited table to its protocol.AuditChange.Kind.
 var auditedKinds = map[string]string{
-	"tags": "tag", "versions": "version", "tokens": "token", "robots": "robot", "site-uplinks": "uplink",
+	"tags": "tag", "versions": "version", "tokens": "token", "robots": "robot", "revoked-robot-names": "robot", "site-uplinks": "uplink",
 	"retention": "retention", "collection-schedule": "schedule", "nodes": "node", "restore": "restore",
 }
 

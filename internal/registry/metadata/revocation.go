@@ -16,13 +16,20 @@ const revocationBatchSize = MaxTransactionSize - 2
 // were created afterwards stay valid if it is repeated.
 func (s *Store) RevokeRobot(ctx context.Context, request protocol.RobotRequest) ([]protocol.TokenInfo, error) {
 	committed := []protocol.TokenInfo{}
-	return ApplyRequest(ctx, s, func(transaction *Transaction) ([]protocol.TokenInfo, error) {
-		robot, err := s.getRobotForUpdate(ctx, transaction, request)
+	// The result is nil if only the name was revoked.
+	result, err := ApplyRequest(ctx, s, func(transaction *Transaction) ([]protocol.TokenInfo, error) {
+		transaction.ignoresRestore = true
+		isNameRevoked, err := s.prepareNameRevocation(ctx, transaction, request)
 		if err != nil {
 			return nil, err
 		}
+		robot, err := s.getRobotForUpdate(ctx, transaction, request)
+		if isNameRevoked && protocol.HasCode(err, protocol.CodeNotFound) {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
 
-		transaction.ignoresRestore = true
 		tokens := selectTokensToRevoke(s.tokenMirror.List(), robot.Value)
 		for ; len(tokens) > revocationBatchSize; tokens = tokens[revocationBatchSize:] {
 			batch := Transaction{If: slices.Clone(transaction.If)}
@@ -34,6 +41,11 @@ func (s *Store) RevokeRobot(ctx context.Context, request protocol.RobotRequest) 
 		}
 		return append(committed, s.appendRobotRevocations(transaction, tokens, true)...), nil
 	})
+	if err == nil && result == nil { // The name may be misspelled, so this is no success.
+		err = protocol.Errorf(protocol.CodeNotFound, "robot %q of site %q not found; in case the registry has lost its enrollment, it will be revoked when it returns: "+
+			"check the name, and revoke the site's tokens with 'wisp token revoke'", request.Robot, request.Site)
+	}
+	return result, err
 }
 
 // appendRobotRevocations adds the revocation of a batch of selectTokensToRevoke to transaction.

@@ -40,6 +40,8 @@ type Robot struct {
 	FormerNames []string `cbor:"9,keyasint,omitempty"`
 	// Repositories are those of the site token of the latest enrollment.
 	Repositories protocol.RepositoryPatterns `cbor:"10,keyasint,omitempty"`
+	// PatternsVersion increases with each enrollment that changes the Repositories of the key. Certificates state it too.
+	PatternsVersion uint64 `cbor:"11,keyasint,omitempty"`
 
 	// KeyID and IsRevoked are set only by ListRobots.
 	KeyID     protocol.KeyID `cbor:"-"`
@@ -74,6 +76,9 @@ func (s *Store) EnrollRobot(ctx context.Context, siteToken protocol.TokenInfo, r
 			return "", err
 		}
 		if robot.Name, err = s.chooseRobotName(ctx, &transaction, robot, predecessors); err != nil {
+			return "", err
+		}
+		if err := s.derivePatternsVersion(ctx, &robot, predecessors); err != nil {
 			return "", err
 		}
 
@@ -220,18 +225,26 @@ func (s *Store) ConfirmRobot(ctx context.Context, robot Robot, tokenHash object.
 		}
 
 		confirmed, isRegistered := robot, token.Exists() && holder.Value.hasKeyOf(robot)
+		if !isRegistered && isCertified && hasLostWrites {
+			if err := s.checkNameRevocation(ctx, &transaction, robot, token); err != nil {
+				return confirmed, err
+			}
+		}
+		// An earlier certificate must not widen the patterns.
+		hasLaterPatterns := isCertified && hasLostWrites && robot.hasLaterPatterns(holder.Value)
+		if holder.Value.hasKeyOf(robot) && !hasLaterPatterns {
+			confirmed.Repositories, confirmed.PatternsVersion = holder.Value.Repositories, holder.Value.PatternsVersion
+		}
 		switch {
-		case isRegistered && !token.Value.IsRetired && !holder.Value.IsRemoved && len(predecessors) == 1:
+		case isRegistered && !hasLaterPatterns && !token.Value.IsRetired && !holder.Value.IsRemoved && len(predecessors) == 1:
 			transaction.ignoresRestore = true
 			_, err = s.commitRobotRequest(ctx, transaction, robot)
 			return holder.Value, err
 		case isRegistered:
-			confirmed.Address, confirmed.Repositories = holder.Value.Address, holder.Value.Repositories
+			confirmed.Address = holder.Value.Address
 		case !isCertified || !hasLostWrites:
 			return confirmed, protocol.Errorf(protocol.CodeUnauthenticated, "robot %s of site %s is not enrolled in this registry", robot.Name, robot.Site)
-		case holder.Value.hasKeyOf(robot): // An earlier certificate must not widen the patterns.
-			confirmed.Repositories = holder.Value.Repositories
-		case s.isNameAvailable(holder):
+		case holder.Value.hasKeyOf(robot) || s.isNameAvailable(holder):
 		case holder.Value.StoreLocation == robot.StoreLocation && !robot.StoreLocation.IsZero():
 			predecessors = append(predecessors, holder) // The robot was wiped after the backup.
 		default:

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"net"
 	"slices"
+	"strconv"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
@@ -42,7 +43,7 @@ func (n *Node) enrollRobot(ctx context.Context, request protocol.EnrollRequest) 
 		}
 	}
 
-	enrollment.Certificate, err = n.credentials.IssueRobotCertificate(robot.Site, robot.Name, robot.Repositories, publicKey)
+	enrollment.Certificate, err = n.credentials.IssueRobotCertificate(robot.Site, robot.Name, robot.Repositories, robot.PatternsVersion, publicKey)
 	return enrollment, err
 }
 
@@ -94,11 +95,12 @@ func (n *Node) renewIdentity(ctx context.Context, signed protocol.Signed[protoco
 		Robot: leaf.Subject.CommonName, PublicKey: leaf.RawSubjectPublicKeyInfo, StoreLocation: request.StoreLocation, FollowedTags: request.FollowedTags,
 	})
 	robot.Repositories = leaf.Subject.Organization
+	robot.PatternsVersion, _ = strconv.ParseUint(leaf.Subject.SerialNumber, 10, 64) // It is absent for 0.
 	if robot, err = n.Metadata.ConfirmRobot(ctx, robot, request.TokenHash, isCertified); err != nil {
 		return renewal, err
 	}
 
-	renewal.Certificate, err = n.credentials.IssueRobotCertificate(robot.Site, robot.Name, robot.Repositories, leaf.PublicKey)
+	renewal.Certificate, err = n.credentials.IssueRobotCertificate(robot.Site, robot.Name, robot.Repositories, robot.PatternsVersion, leaf.PublicKey)
 	return renewal, err
 }
 

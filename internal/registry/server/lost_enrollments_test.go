@@ -1,0 +1,82 @@
+package server_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+)
+
+// loseEnrollments calls enroll, and then resets all robots and tokens as a forced quorum may.
+func loseEnrollments(t *testing.T, cluster *servertest.Cluster, enroll func()) {
+	store := cluster.Nodes[0].Metadata
+	revision, err := store.ReadRevision(t.Context())
+	require.NoError(t, err)
+	enroll()
+	var reset metadata.Transaction
+	for _, name := range []string{"robots", "tokens"} {
+		table := metadata.NewTable[any](store, name)
+		records, _, err := table.List(t.Context(), "")
+		require.NoError(t, err)
+		for _, record := range records {
+			saved, err := table.Get(metadata.AtRevision(t.Context(), revision), record.Key)
+			require.NoError(t, err)
+			if saved.Exists() {
+				reset.Then = append(reset.Then, table.Put(saved.Key, saved.Value))
+			} else {
+				reset.Then = append(reset.Then, table.Delete(saved.Key))
+			}
+		}
+	}
+	_, err = store.Commit(t.Context(), reset)
+	require.NoError(t, err)
+	require.NoError(t, store.AdvanceCounters(t.Context(), 1000))
+}
+
+func TestLatestPatternsOfARobotSurviveLostWrites(t *testing.T) {
+	t.Parallel()
+	for _, patterns := range [][2][]string{{nil, {"app"}}, {{"app"}, {"a*"}}} {
+		cluster, key := servertest.Start(t, 1), generateKey(t)
+		enroll := func(repositories []string) protocol.Enrollment {
+			token := cluster.CreateLimitedToken(protocol.CreateTokenRequest{Scope: protocol.ScopeSite, Site: "depot", Repositories: repositories})
+			return enroller{t, token, cluster.NewClient(token)}.enrollRobot(key, protocol.EnrollRequest{Robot: "picker"})
+		}
+		earlier, latest := enroll(patterns[0]), protocol.Enrollment{}
+		loseEnrollments(t, cluster, func() { latest = enroll(patterns[1]) })
+
+		for _, enrollment := range []protocol.Enrollment{latest, earlier} {
+			require.NoError(t, renewIdentity(t, cluster, key, enrollment))
+			token, err := cluster.Nodes[0].Metadata.AuthenticateToken(t.Context(), latest.Token)
+			require.NoError(t, err)
+			require.EqualValues(t, patterns[1], token.Repositories)
+		}
+	}
+}
+
+func TestRobotWithLostEnrollmentCanBeRevokedByName(t *testing.T) {
+	t.Parallel()
+	for _, hasEarlierKey := range []bool{false, true} {
+		cluster, key := servertest.Start(t, 1), generateKey(t)
+		depot, request := newEnroller(t, cluster, "depot"), protocol.EnrollRequest{Robot: "picker", IsNewStore: true, StoreLocation: object.Digest{1}}
+		if hasEarlierKey {
+			depot.enrollRobot(generateKey(t), request)
+		}
+		var enrollment protocol.Enrollment
+		loseEnrollments(t, cluster, func() { enrollment = depot.enrollRobot(key, request) })
+
+		_, err := client.Call(t.Context(), cluster.NewClient(cluster.AdminToken), protocol.RevokeRobot, protocol.RobotRequest{Site: "depot", Robot: "picker"})
+		require.Equal(t, hasEarlierKey, err == nil, "error: %v", err)
+		require.ErrorContains(t, renewIdentity(t, cluster, key, enrollment), "is revoked")
+		list, err := cluster.Nodes[0].Metadata.GetTrustUpdate("depot").Revocations.Verify(enrollment.Trust)
+		require.NoError(t, err)
+		require.Contains(t, list.Keys, object.ComputeDigest(protocol.EncodeRobotKey(key)))
+
+		key = generateKey(t)
+		require.NoError(t, renewIdentity(t, cluster, key, newEnroller(t, cluster, "depot").enrollRobot(key, request)))
+	}
+}
