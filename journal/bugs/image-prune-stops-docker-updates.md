@@ -6,8 +6,8 @@
 
 **Cause.** An image counted as imported only while it had that tag.
 
-**Fix.** The agent restores the tag of each recorded image ID that the engine still has.
+**Fix.** The agent restores the tag of each recorded image ID that the engine still has. Losing the file of those records had the same effect, so it has a copy.
 
 **Cost.** None.
 
-**Test.** `TestImportsSurviveTheLossOfTheirHoldingTags`.
+**Test.** `TestImportsSurviveTheLossOfTheirHoldingTags`, `TestRepeatedImportLeavesOneCopy`.

@@ -15,6 +15,8 @@ import (
 
 const (
 	stateFile = "state.json"
+	// stateCopyFile may be outdated, which is safe because records are compared with the engine's images.
+	stateCopyFile = "state-copy.json"
 	// indexDirectory has the layerdiff.Index of each tree that a later layer may build on.
 	indexDirectory = "indexes"
 )
@@ -45,17 +47,25 @@ type layerRecord struct {
 	Manifest object.Digest `json:"manifest"`
 }
 
-func (i *Importer) loadState() error {
-	loaded := state{Images: map[object.Digest]imageRecord{}}
-	err := durable.ReadJSON(filepath.Join(i.config.Directory, stateFile), &loaded)
+func (i *Importer) loadState() (err error) {
+	for _, name := range []string{stateFile, stateCopyFile} {
+		loaded := state{Images: map[object.Digest]imageRecord{}}
+		readErr := durable.ReadJSON(filepath.Join(i.config.Directory, name), &loaded)
+		if readErr == nil {
+			i.state.Store(&loaded)
+			return nil
+		}
+		if !errors.Is(readErr, fs.ErrNotExist) {
+			err = errors.Join(err, readErr)
+		}
+	}
+
+	i.state.Store(&state{Images: map[object.Digest]imageRecord{}})
 	if errors.Is(err, durable.ErrDamaged) {
 		i.config.Logger.Warn("the images will be imported again", "error", err)
-		loaded = state{Images: map[object.Digest]imageRecord{}}
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+		return nil
 	}
-	i.state.Store(&loaded)
-	return nil
+	return err
 }
 
 // updateState durably applies modify to a copy of the state. It requires importMutex.
@@ -67,6 +77,7 @@ func (i *Importer) updateState(modify func(*state)) error {
 		return err
 	}
 	i.state.Store(&updated)
+	_ = durable.WriteJSON(filepath.Join(i.config.Directory, stateCopyFile), &updated, 0o600) // See stateCopyFile.
 	return nil
 }
 

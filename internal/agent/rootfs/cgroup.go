@@ -7,6 +7,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -18,22 +19,42 @@ const (
 	supervisorCgroup = "supervisor"
 	containerCgroup  = "container"
 	cgroupMountPoint = "/sys/fs/cgroup"
+	hybridMountPoint = cgroupMountPoint + "/unified"
 )
 
 // selectInstanceCgroup returns the cgroup v2 path for the instance in directory, or "" on cgroup v1.
 func selectInstanceCgroup(directory string) (string, error) {
+	current, err := findOwnCgroup(cgroupMountPoint)
+	if current == "" {
+		return "", err
+	}
+	return path.Join(current, formatMountSource(directory)), nil
+}
+
+// findOwnCgroup returns the cgroup v2 path of this process, or "" unless mountPoint has that hierarchy.
+func findOwnCgroup(mountPoint string) (string, error) {
 	var filesystem unix.Statfs_t
-	if err := unix.Statfs(cgroupMountPoint, &filesystem); err != nil || filesystem.Type != unix.CGROUP2_SUPER_MAGIC {
+	if err := unix.Statfs(mountPoint, &filesystem); err != nil || filesystem.Type != unix.CGROUP2_SUPER_MAGIC {
 		return "", nil //nolint:nilerr // runc reports a missing hierarchy.
 	}
 
 	content, err := os.ReadFile("/proc/self/cgroup")
 	for line := range strings.Lines(string(content)) {
 		if current, found := strings.CutPrefix(line, "0::"); found {
-			return path.Join(strings.TrimSuffix(current, "\n"), formatMountSource(directory)), nil
+			return strings.TrimSuffix(current, "\n"), nil
 		}
 	}
 	return "", errors.Join(errors.New("/proc/self/cgroup names no cgroup v2"), err)
+}
+
+// moveToOwnHybridCgroup returns a container to its unit. With hybrid cgroups, systemd tracks a unit's processes in the
+// v2 hierarchy, at whose top runc places a container.
+func moveToOwnHybridCgroup(processID int) error {
+	current, err := findOwnCgroup(hybridMountPoint)
+	if current == "" {
+		return err
+	}
+	return os.WriteFile(filepath.Join(hybridMountPoint, current, "cgroup.procs"), []byte(strconv.Itoa(processID)), 0)
 }
 
 // enterSupervisorCgroup must precede runc, which enables every controller that it can in the caller's cgroup. Without

@@ -28,6 +28,9 @@ const (
 // As root the copy is exact. Otherwise the files belong to the caller, and device nodes, setuid and setgid
 // bits of files, and xattrs that the caller may not set are omitted.
 func (m *Manager) Export(ctx context.Context, reference, directory string) (store.Image, error) {
+	if err := durable.CheckLocalPath(directory); err != nil {
+		return store.Image{}, err
+	}
 	directory = filepath.Clean(directory)
 	export := exportInPlace
 	if err := requireEmptyDirectory(directory); errors.Is(err, fs.ErrNotExist) {

@@ -218,3 +218,13 @@ func TestContainerOutlivesAFullOutputFile(t *testing.T) {
 	command.Stdout = output
 	require.NoError(t, command.Run())
 }
+
+func TestContainerStaysInTheHybridCgroupOfItsCaller(t *testing.T) {
+	t.Parallel()
+	if _, err := os.Stat("/sys/fs/cgroup/unified/cgroup.procs"); err != nil {
+		t.Skip("this test needs a kernel that was booted with hybrid cgroups")
+	}
+	_, expected, _ := strings.Cut(readText(t, "/proc/self/cgroup"), "\n0::")
+	_, actual, _ := strings.Cut(newFixture(t, buildBusyboxImage(t, `{}`)).getRunOutput(t, "--", "cat", "/proc/self/cgroup"), "\n0::")
+	require.Equal(t, expected, actual)
+}

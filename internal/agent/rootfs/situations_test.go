@@ -3,6 +3,7 @@ package rootfs_test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/rootfs"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
 	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestIdenticalFilesHaveSeparateInodesAndLocks(t *testing.T) {
@@ -67,4 +69,13 @@ func TestPodmanArgumentsKeepConfigText(t *testing.T) {
 		require.Equal(t, strings.ReplaceAll(expected, "|", "\x00")+directory+"\x00", readText(t, outputPath))
 		require.DirExists(t, filepath.Join(directory, "new"))
 	}
+}
+
+func TestExportRefusesAURL(t *testing.T) {
+	t.Parallel()
+	command := exec.CommandContext(t.Context(), testenv.BuildWisp(t), "export", "--data-dir", newFixture(t, storetest.NewImage("file")).dataDirectory, reference, "s3://bucket/image")
+	command.Dir = t.TempDir()
+	output, err := command.CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "is not a local path")
 }

@@ -78,21 +78,31 @@ func startContainer(config supervisorConfig) (processID, exitCode int, err error
 	if config.HasTerminal {
 		creation = append(creation, "--console-socket", fmt.Sprintf("/proc/1/fd/%d/%s", lockDescriptor, consoleSocket))
 	}
-	for _, arguments := range [][]string{creation, {"start"}} {
-		command := exec.Command(config.Runtime, append(arguments, containerID)...)
-		command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
-		if err := command.Run(); command.ProcessState == nil {
-			return 0, 0, err
-		} else if err != nil {
-			return 0, max(command.ProcessState.ExitCode(), 1), nil
-		}
+	if exitCode, err := callRuntime(config.Runtime, append(creation, containerID)...); exitCode != 0 || err != nil {
+		return 0, exitCode, err
 	}
 
 	content, err := os.ReadFile(pidPath)
 	if err == nil {
 		processID, err = strconv.Atoi(strings.TrimSpace(string(content)))
 	}
-	return processID, 0, err
+	if err != nil {
+		return 0, 0, err
+	}
+	if err := moveToOwnHybridCgroup(processID); err != nil {
+		slog.Warn("systemd will not list the container's processes", "error", err)
+	}
+	exitCode, err = callRuntime(config.Runtime, "start", containerID)
+	return processID, exitCode, err
+}
+
+func callRuntime(runtime string, arguments ...string) (exitCode int, err error) {
+	command := exec.Command(runtime, arguments...)
+	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
+	if err := command.Run(); err == nil || command.ProcessState == nil {
+		return 0, err
+	}
+	return max(command.ProcessState.ExitCode(), 1), nil
 }
 
 func convertWaitStatus(status syscall.WaitStatus) int {

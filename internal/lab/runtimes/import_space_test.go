@@ -87,7 +87,12 @@ func TestImportsSurviveTheLossOfTheirHoldingTags(t *testing.T) {
 func TestRepeatedImportLeavesOneCopy(t *testing.T) {
 	forEachEngine(t, func(t *testing.T, e *engine) {
 		require.NoError(t, e.importImage(e.newImporter(e.socketPath), newBusyboxImage(t, storetest.NewImage(), "first"), reference))
+		layers := e.listLayers()
 		require.NoError(t, os.Remove(e.directory+"/data/"+e.name+"/state.json"))
+		require.NoError(t, e.newImporter(e.socketPath).Reconcile(t.Context()))
+		require.Equal(t, layers, e.listLayers(), "the loss of one file has cost an import")
+
+		require.NoError(t, os.RemoveAll(e.directory+"/data/"+e.name))
 		require.NoError(t, e.newImporter(e.socketPath).Reconcile(t.Context()))
 		require.Len(t, e.listLayers(), 1)
 	})
