@@ -1,0 +1,18 @@
+# A restore let revoked tokens write
+
+**Found by.** An independent tester (a model), in the part "known".
+
+**How it showed.** 65 push tokens were revoked after the snapshot. All moved tags until a robot reported, and one did so afterwards.
+
+**Cause.** The restore enabled every token, and robots held only the 64 latest revocations.
+
+**Fix.** Restored push, admin and site tokens only read until `wisp token confirm`. No automatic fix exists, because no reachable machine
+need have the revocation. Robots hold 1,024 revocations; an unbounded list would not fit the limit of a request without a token. Suspension
+could have locked the operator out of a cluster with its old configuration. So a restore refuses an admin token that the backup revokes, and
+a revocation of the only usable admin token takes effect when another is confirmed.
+
+**Cost.** One more step after a restore, until which CI cannot push and new robots wait. 9 bytes for each revoked token when a site receives
+the list.
+
+**Test.** `TestRestoredTokensOnlyReadUntilTheyAreConfirmed`, `TestRestoredSiteTokenEnrollsNoRobotUntilItIsConfirmed`,
+`TestRevocationListHasEveryRevokedToken`.
