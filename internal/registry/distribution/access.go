@@ -56,19 +56,20 @@ func (s *Service) searchVersions(ctx context.Context, patterns protocol.Reposito
 		return "", err
 	}
 	for _, version := range graph.versions {
-		rootKey, found := graph.findManifestKey(version.Value)
-		if repository = version.Value.Repository; !found || !patterns.Allows(repository) || !graph.markVersion(version.Value)[key] {
+		if repository = version.Value.Repository; !patterns.Allows(repository) {
 			continue
 		}
-		keys, err := s.listReadableKeys(ctx, version.Value, rootKey, graph.values[rootKey])
-		if err != nil {
-			return "", err
-		}
-		for _, readableKey := range keys {
-			s.readableKeys.Add(newAccessKey(patterns, readableKey), repository)
-		}
-		if slices.Contains(keys, key) {
-			return repository, nil
+		for _, rootKey := range graph.listManifestsAbove(version.Value, key) {
+			keys, err := s.listReadableKeys(ctx, version.Value, rootKey, graph.values[rootKey])
+			if err != nil {
+				return "", err
+			}
+			for _, readableKey := range keys {
+				s.readableKeys.Add(newAccessKey(patterns, readableKey), repository)
+			}
+			if slices.Contains(keys, key) {
+				return repository, nil
+			}
 		}
 	}
 	return "", newUnknownError(key)

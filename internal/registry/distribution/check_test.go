@@ -2,8 +2,10 @@ package distribution_test
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/fxamacker/cbor/v2"
@@ -149,4 +151,19 @@ func TestCollectedExternalLayerBlocksNoIndex(t *testing.T) {
 	f.sendRequest(http.MethodHead, image.getPath("app"), nil).requireStatus(http.StatusOK)
 	f.putManifest("app", "latest", f.buildIndex(image)).requireStatus(http.StatusCreated)
 	require.Empty(t, f.listDamagedVersions())
+}
+
+func TestGeneratedIndexKeepsItsIntactPlatformsAfterTheLossOfAFile(t *testing.T) {
+	f := newFixture(t, 1)
+	writer := f.Nodes[0].Packs.NewWriter()
+	defer writer.Close()
+	_, err := writer.PutObject(t.Context(), strings.NewReader("arm64"))
+	require.NoError(t, errors.Join(err, writer.Commit(t.Context())))
+	filePacks := f.listPacks()
+	generated := f.pushGeneratedIndex()
+
+	f.removePacks(filePacks...)
+	f.setTag("app:latest", "app:stable")
+	f.sendRequest(http.MethodGet, "/v2/app/manifests/stable", nil).requireStatus(http.StatusOK)
+	f.requirePullable("app", generated.children[0])
 }

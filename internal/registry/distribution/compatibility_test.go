@@ -108,6 +108,11 @@ func TestExportOfRelease2IsReplacedIfItHasADefaultACL(t *testing.T) {
 		target := f.pushNatively(ocitest.BuildSource(t, ocitest.BuildLayer(t, ocitest.Member{Header: directory})), "app:target")
 		require.NoError(t, distribution.ForgeFormerExport(t.Context(), f.Nodes[0].Metadata, source.Digest, target.Digest))
 		require.Equal(t, isReplaced, f.pullManifest("app", "target").Digest != former.Digest, xattr)
+
+		f.setTag("app:target", xattr+":latest")
+		reader := f.limitToken(protocol.ScopePull, xattr)
+		reader.pullManifest(xattr, "latest")
+		reader.requirePullable(xattr, former)
 	}
 }
 

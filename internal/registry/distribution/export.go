@@ -16,6 +16,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/ociimage/layerrecipe"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
 
 // maxExportAttempts limits how often collections may remove records of a generated image before it is served.
@@ -68,19 +69,38 @@ func (s *Service) waitForExport(ctx context.Context, versionDigest object.Digest
 	}
 }
 
-// ensureExport renews the records of the image generated from version. If one is absent or damaged, it generates the image, which
-// reads every file.
+// ensureExport renews the records of the image generated from version. If one is absent or damaged, it generates the image.
 func (s *Service) ensureExport(ctx context.Context, versionDigest object.Digest, version *manifest.Version) error {
+	tree, err := s.loadExportTree(ctx, versionDigest, version)
+	if isUnknown(err) {
+		return s.generateExport(ctx, versionDigest, version)
+	} else if err != nil {
+		return err
+	}
+	if err := s.checkIntact(ctx, getManifestKey(tree.document.digest), tree.children); isUnknown(err) {
+		// If a file of the version itself is lost, its other platforms stay pullable.
+		if err := s.generateExport(ctx, versionDigest, version); !packstore.IsDataLoss(err) {
+			return err
+		}
+	} else if err != nil {
+		return err
+	}
+	return s.recordExport(ctx, versionDigest, tree)
+}
+
+func (s *Service) loadExportTree(ctx context.Context, versionDigest object.Digest, version *manifest.Version) (*documentTree, error) {
 	existing, err := s.getRecord(ctx, exportPrefix+versionDigest.String())
 	if err == nil && !existing.Value.isExactExport() {
 		err = s.checkFormerExport(ctx, versionDigest, version)
 	}
-	if err == nil {
-		err = s.recordExport(ctx, versionDigest, existing.Value.References[0])
+	if err != nil {
+		return nil, err
 	}
-	if !isUnknown(err) {
-		return err
-	}
+	return s.loadVersionTree(ctx, existing.Value.References[0], versionDigest)
+}
+
+// generateExport reads every file of version.
+func (s *Service) generateExport(ctx context.Context, versionDigest object.Digest, version *manifest.Version) error {
 	if err := s.exports.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -93,7 +113,11 @@ func (s *Service) ensureExport(ctx context.Context, versionDigest object.Digest,
 	if err != nil {
 		return err
 	}
-	return s.recordExport(ctx, versionDigest, rootKey)
+	tree, err := s.loadVersionTree(ctx, rootKey, versionDigest)
+	if err != nil {
+		return err
+	}
+	return s.recordExport(ctx, versionDigest, tree)
 }
 
 func (r record) isExactExport() bool { return slices.Contains(r.References, r.ExactKey) }
@@ -109,16 +133,10 @@ func (s *Service) checkFormerExport(ctx context.Context, versionDigest object.Di
 }
 
 // recordExport commits an export as a push commits a version. See deleteDeadRecords.
-func (s *Service) recordExport(ctx context.Context, version object.Digest, rootKey string) error {
-	tree, err := s.loadVersionTree(ctx, rootKey, version)
-	if err == nil {
-		err = s.checkIntact(ctx, rootKey, tree.children)
-	}
-	if err != nil {
-		return err
-	}
+func (s *Service) recordExport(ctx context.Context, version object.Digest, tree *documentTree) error {
+	rootKey := getManifestKey(tree.document.digest)
 	write := s.records.Put(exportPrefix+version.String(), record{Versions: []object.Digest{version}, References: []string{rootKey}, ExactKey: rootKey})
-	_, err = metadata.RetryOnConflict(func() (int64, error) {
+	_, err := metadata.RetryOnConflict(func() (int64, error) {
 		generation, err := s.Metadata.GetGeneration(ctx)
 		if err == nil {
 			err = s.renewRecords(ctx, tree)

@@ -70,6 +70,16 @@ func (g recordGraph) markVersion(version metadata.Version) map[string]bool {
 	return isMarked
 }
 
+// listManifestsAbove returns those manifests of version from which key is reachable. A version has several if releases
+// have generated different images from it.
+func (g recordGraph) listManifestsAbove(version metadata.Version, key string) []string {
+	return slices.DeleteFunc(slices.Clone(g.rootKeys[version.Reference().Digest]), func(rootKey string) bool {
+		isMarked := map[string]bool{}
+		g.markKeys(isMarked, rootKey)
+		return !isManifestKey(rootKey) || !isMarked[key]
+	})
+}
+
 // findManifestKey returns the key of the manifest that was pushed as version, or generated from it.
 func (g recordGraph) findManifestKey(version metadata.Version) (key string, found bool) {
 	for _, key := range g.rootKeys[version.Reference().Digest] {
