@@ -43,6 +43,14 @@ func (f fixture) deleteRecord(key string) {
 	require.NoError(f.t, err)
 }
 
+func (f fixture) deleteField(key string, field int) {
+	_, err := f.getRecordTable().Update(f.t.Context(), key, func(fields map[int]cbor.RawMessage) map[int]cbor.RawMessage {
+		delete(fields, field)
+		return fields
+	})
+	require.NoError(f.t, err)
+}
+
 func (f fixture) listDamagedVersions() []protocol.DamagedVersion {
 	return callRoute(f, protocol.CheckStorage, protocol.Empty{}).DamagedVersions
 }
@@ -60,11 +68,7 @@ func TestGeneratedIndexSurvivesTheLossOfAnyRecord(t *testing.T) {
 	}
 
 	const versionsField = 8
-	_, err = f.getRecordTable().Update(t.Context(), "manifest/"+generated.Digest.String(), func(fields map[int]cbor.RawMessage) map[int]cbor.RawMessage {
-		delete(fields, versionsField)
-		return fields
-	})
-	require.NoError(t, err)
+	f.deleteField("manifest/"+generated.Digest.String(), versionsField)
 	require.Len(t, f.listDamagedVersions(), 1)
 	require.Equal(t, generated, f.pullManifest("app", "latest"))
 	require.Empty(t, f.listDamagedVersions())

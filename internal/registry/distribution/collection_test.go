@@ -214,9 +214,7 @@ func TestPinsHoldWhileReleasesDiffer(t *testing.T) {
 		var unixTime int64
 		require.NoError(t, protocol.Unmarshal(stored.Value[wallClockField], &unixTime))
 		require.WithinDuration(t, time.Now(), time.Unix(unixTime, 0), time.Hour)
-		delete(stored.Value, uptimeField)
-		_, err := f.getRecordTable().CompareAndPut(t.Context(), stored.Key, stored.Revision, stored.Value)
-		require.NoError(t, err)
+		f.deleteField(stored.Key, uptimeField)
 	}
 
 	f.collectGarbage()
