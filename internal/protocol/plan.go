@@ -32,7 +32,7 @@ var (
 	ComparePlans = NewRoute[ComparisonRequest, []SharedParts]("plan/compare", ScopePull)
 	// ReadPage returns a page that a site has lost from one of its manifests.
 	ReadPage = NewRoute[PageRequest, []byte]("page", ScopePull)
-	// ReadManifestDiff returns the manifest of a cancelled update, whose files a site uses as delta bases.
+	// ReadManifestDiff returns a manifest that no reachable robot holds, such as that of a cancelled update with delta bases.
 	ReadManifestDiff = NewRoute[ManifestDiffRequest, ManifestDiff]("manifest-diff", ScopePull)
 )
 
@@ -78,6 +78,8 @@ type ComparisonRequest struct {
 	Epoch  uint64          `cbor:"1,keyasint,omitempty"`
 	Plan   object.Digest   `cbor:"2,keyasint"`
 	Others []object.Digest `cbor:"3,keyasint"`
+	// Started has the segments of Plan that have crossed the site's uplink.
+	Started SegmentSet `cbor:"4,keyasint,omitempty"`
 }
 
 // SharedParts are sets of bundles of a plan. Each set can be decoded without the other bundles.
@@ -88,6 +90,26 @@ type SharedParts struct {
 	BaseParts SegmentSet `cbor:"3,keyasint,omitempty"`
 	// PossibleBases has the parts of each file that resembles one of those only in size.
 	PossibleBases []SegmentSet `cbor:"4,keyasint,omitempty"`
+	// Files divides Parts by file, and BaseGroups divides BaseParts. A node of release 2 omits them and StartedFiles.
+	Files      FileParts    `cbor:"5,keyasint,omitzero"`
+	BaseGroups []SegmentSet `cbor:"6,keyasint,omitempty"`
+	// StartedFiles has parts of the compared plan: those of its files in ComparisonRequest.Started for which Plan has no
+	// equal or similar file.
+	StartedFiles FileParts `cbor:"7,keyasint,omitzero"`
+}
+
+// FileParts describes the bundles that yield some files of a plan.
+type FileParts struct {
+	// Groups has the distinct sets of parts that decoding one of the files needs.
+	Groups []SegmentSet `cbor:"1,keyasint,omitempty"`
+	// Shares has, by part index, what another plan needs for the files in that part. Without an entry, it is the part's size.
+	Shares map[int]PartShare `cbor:"2,keyasint,omitempty"`
+}
+
+// PartShare is a fraction of a part's size, plus DeltaBytes for the files that the other plan encodes with other bases.
+type PartShare struct {
+	Permille   int64 `cbor:"1,keyasint,omitempty"`
+	DeltaBytes int64 `cbor:"2,keyasint,omitempty"`
 }
 
 // PageRequest names a manifest page.

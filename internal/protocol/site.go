@@ -48,6 +48,8 @@ type RegistryMessage struct {
 	Probe uint64 `cbor:"3,keyasint,omitempty"`
 	// TransfersSaved is the ID of a TransferUpdate that is now committed.
 	TransfersSaved uint64 `cbor:"4,keyasint,omitempty"`
+	// Challengers comes with Probe. It names the robot that requests the lease, and its peers.
+	Challengers []string `cbor:"10,keyasint,omitempty"`
 	// PeerAddresses relays the LAN addresses of challengers.
 	PeerAddresses []string     `cbor:"5,keyasint,omitempty"`
 	TagConflict   *TagConflict `cbor:"7,keyasint,omitempty"`
@@ -63,7 +65,7 @@ type RegistryMessage struct {
 // MaxLeaseAddresses is the limit on LeaseRequest.Addresses.
 const MaxLeaseAddresses = 8
 
-// LeaseRequest asks for the site lease.
+// LeaseRequest asks for the site lease. Key 8 is reserved.
 type LeaseRequest struct {
 	// Addresses are the robot's LAN addresses, as host:port.
 	Addresses []string `cbor:"5,keyasint,omitempty"`
@@ -72,8 +74,6 @@ type LeaseRequest struct {
 	// Epoch is that of a leader that reconnects, or zero. Such a leader keeps its epoch, and states Transfers.
 	Epoch     uint64         `cbor:"6,keyasint,omitempty"`
 	Transfers TransferUpdate `cbor:"7,keyasint,omitzero"`
-	// AcceptsIsolation asks for the lease of IsIsolated if that of the site is refused.
-	AcceptsIsolation bool `cbor:"8,keyasint,omitempty"`
 	// IsStalled is as in ProbeReply.
 	IsStalled bool `cbor:"3,keyasint,omitempty"`
 	// IsIsolated requests a lease that is separate from that of the site.
@@ -216,10 +216,12 @@ type Transfer struct {
 	AbsentHolders []string   `cbor:"8,keyasint,omitempty"`
 	// WaitDuration is how much of the holder timeout has passed. It lets leaders with short uptimes reach the timeout.
 	WaitDuration time.Duration `cbor:"9,keyasint,omitempty"`
+	// IsSuspended reports that the site has stopped downloading Plan, so that later plans may have the same files.
+	IsSuspended bool `cbor:"10,keyasint,omitempty"`
 }
 
 // Equal reports whether t and other differ at most in Sent, which the registry tracks itself.
 func (t Transfer) Equal(other Transfer) bool {
 	return t.Manifest == other.Manifest && t.Plan == other.Plan && t.Series == other.Series && t.WaitDuration == other.WaitDuration &&
-		slices.Equal(t.Holders, other.Holders) && slices.Equal(t.Withheld, other.Withheld) && slices.Equal(t.AbsentHolders, other.AbsentHolders)
+		t.IsSuspended == other.IsSuspended && slices.Equal(t.Holders, other.Holders) && slices.Equal(t.Withheld, other.Withheld) && slices.Equal(t.AbsentHolders, other.AbsentHolders)
 }

@@ -73,6 +73,27 @@ func (u *Update) ListWrittenSizes() []int64 {
 // BaseObjects returns the distinct objects that Apply may read from its source.
 func (u *Update) BaseObjects() []object.Info { return slices.Clone(u.baseObjects) }
 
+// ListDecodableBundles returns the indexes of the bundles whose files Apply yields if its source has only those of
+// BaseObjects that hasBase accepts.
+func (u *Update) ListDecodableBundles(hasBase func(object.Digest) bool) (indexes []int) {
+	isMissing := map[object.Digest]bool{}
+	for _, base := range u.baseObjects {
+		isMissing[base.Digest] = !hasBase(base.Digest)
+	}
+
+	isBlocked := make([]bool, len(u.groups))
+	for groupIndex, group := range u.groups {
+		isBlocked[groupIndex] = slices.ContainsFunc(bundle.ListBaseDigests(group.specs), func(base object.Digest) bool { return isMissing[base] }) ||
+			slices.ContainsFunc(group.dependencies, func(dependency int) bool { return isBlocked[dependency] })
+		for offset := range group.specs {
+			if !isBlocked[groupIndex] {
+				indexes = append(indexes, group.firstBundleIndex+offset)
+			}
+		}
+	}
+	return indexes
+}
+
 // ReusedObjects returns the distinct file contents of the target that no bundle yields.
 func (u *Update) ReusedObjects() []object.Info { return u.diff.KnownObjects() }
 

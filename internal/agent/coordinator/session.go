@@ -180,7 +180,10 @@ func (c *Coordinator) receiveMessages(session *client.Session) error {
 		}
 		if message.Probe != 0 {
 			var reply protocol.ProbeReply
-			c.applyEvent(func() { reply = c.machine.BuildProbeReply(message.Probe) })
+			c.applyEvent(func() {
+				c.machine.HandleChallenge(c.getTime(), message.Challengers)
+				reply = c.machine.BuildProbeReply(message.Probe)
+			})
 			if err := session.Send(protocol.LeaderMessage{ProbeReply: &reply}); err != nil {
 				return err
 			}

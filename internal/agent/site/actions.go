@@ -15,7 +15,7 @@ type Action struct {
 	Operation any
 }
 
-// A download runs one of SearchSite, CreatePlan and OpenPlan at a time. Each cancels the previous one.
+// A download runs one of SearchSite, CreatePlan, OpenPlan and ReviewPlan at a time. Each cancels the previous one.
 type (
 	// SearchSite completes Request from the files that robots hold. Its Result has Request and SearchedPeers.
 	SearchSite struct {
@@ -26,12 +26,21 @@ type (
 		ReusedPlans []object.Digest
 		// CancelledBases are unfinished images, which precede Request.Bases in a PlanContentOnly.
 		CancelledBases []object.Digest
+		// ManifestBases follow Request.Bases in a PlanManifestOnly, without a check of their pages.
+		ManifestBases []object.Digest
 	}
 	// CreatePlan requests a plan from the registry and stores it. Its Result has Plan and InlineBytes.
 	CreatePlan struct{ Request protocol.PlanRequest }
 	// OpenPlan copies a plan from a peer if this robot lacks it, and obtains the bases and the disk space for its
-	// bundles. It may wait for part 0.
+	// bundles. It may wait for part 0. If the site lacks bases of some bundles, its Result has DecodableParts.
 	OpenPlan struct{ Plan object.Digest }
+	// ReviewPlan requests another plan, without storing it, and compares it with Plan. Its Result has that Plan, and
+	// Shared unless the two are equal. DeltaBases replace Request.Bases if the site must be searched.
+	ReviewPlan struct {
+		Plan       object.Digest
+		Request    protocol.PlanRequest
+		DeltaBases []object.Digest
+	}
 )
 
 // ComparePlans asks the registry which files a plan shares with others. Its Result has Shared.
@@ -100,8 +109,9 @@ type Result struct {
 	// InlineBytes is the size of the parts that came with a plan.
 	InlineBytes int64
 	// SearchedPeers names the peers whose answers to a search are complete.
-	SearchedPeers []string
-	Shared        []protocol.SharedParts
+	SearchedPeers  []string
+	Shared         []protocol.SharedParts
+	DecodableParts protocol.SegmentSet
 	// An Installation that has failed sets these fields of Request.
 	ExhaustedPlans    []object.Digest
 	MissingObject     object.Digest

@@ -1,6 +1,7 @@
 package site
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -14,19 +15,64 @@ const maxSharedBytes = 64 << 10
 func (l *leader) comparePlan(d *download) {
 	p := d.progress
 	switch {
-	case p.isComparing, p.isCompared && (!d.isWhollyNeeded() || p.isComplete || p.hasBundleCredit):
+	case p.isComparing, p.isCompared && (!d.isWhollyNeeded() || p.isComplete || p.hasBundleCredit || !p.finalParts.IsEmpty()):
 	case p.isCompared && !l.listRequiredSegments(d).IsEmpty() || l.isRecordedPlan(p.state.Plan):
 		p.isCompared = true
-	case !p.state.needsComparison():
+	case !p.state.needsComparison() || p.listMissing().IsEmpty():
 		p.isCompared = true
 	case l.isPlanOutdated(d):
 		l.replacePlan(d)
-	case slices.ContainsFunc(l.downloads, l.isLoadingRecordedPlan):
+	case l.isAwaitingSwitch(d), slices.ContainsFunc(l.downloads, l.isLoadingRecordedPlan):
 	default:
-		others := l.listOtherPlans(d)
-		if p.isCompared = len(others) == 0; !p.isCompared {
-			p.isComparing, p.comparedPlans = true, append(p.comparedPlans, others...)
-			l.startDownloadAction(d, ComparePlans{protocol.ComparisonRequest{Epoch: l.lease.Epoch, Plan: d.planID, Others: others}})
+		request := protocol.ComparisonRequest{Epoch: l.lease.Epoch, Plan: d.planID, Others: l.listOtherPlans(d)}
+		if p.isCompared = len(request.Others) == 0; p.isCompared {
+			return
+		}
+		if l.isPlanStarted(d) {
+			request.Started = l.listRequestedSegments(p.state)
+		}
+		p.isComparing, p.comparedPlans = true, append(p.comparedPlans, request.Others...)
+		l.startDownloadAction(d, ComparePlans{request})
+	}
+}
+
+// isRunning reports whether d is going to download all of its plan.
+func (d *download) isRunning() bool {
+	return d.isActive && d.isWhollyNeeded() && !d.isDormant() && (d.progress == nil || d.progress.finalParts.IsEmpty())
+}
+
+// isRunningPlan reports whether a running download has the given plan, or is about to resume it.
+func (l *leader) isRunningPlan(manifest, planID object.Digest) bool {
+	d := l.findDownload(manifest)
+	return d != nil && d.isRunning() && (d.planID == planID || !d.isStarted() && d.prerequisite == nil && l.isRecordedPlan(protocol.Plan{ID: planID, Manifest: manifest}))
+}
+
+// updateRunningPlans voids the comparisons of each plan that has started or stopped running. Another plan omits all shared
+// files of a running plan, but only the received ones of a stopped plan.
+func (l *leader) updateRunningPlans() {
+	for _, d := range l.downloads {
+		p := d.progress
+		if p == nil || p.wasRunning == d.isRunning() {
+			continue
+		}
+		l.forgetComparisons(d.planID)
+		if p.wasRunning = d.isRunning(); !p.wasRunning {
+			continue
+		}
+
+		p.isTakenOver = l.isRecordedPlan(p.state.Plan)
+		p.isCompared, p.hasBundleCredit, p.comparedPlans = p.isTakenOver, false, nil
+		for _, other := range l.downloads {
+			other.reusedPlans = slices.DeleteFunc(other.reusedPlans, func(planID object.Digest) bool { return planID == d.planID })
+		}
+	}
+}
+
+// forgetComparisons makes the other plans count as not compared with planID, which a later plan may have again.
+func (l *leader) forgetComparisons(planID object.Digest) {
+	for _, d := range l.downloads {
+		if p := d.progress; p != nil {
+			p.comparedPlans = slices.DeleteFunc(p.comparedPlans, func(other object.Digest) bool { return other == planID })
 		}
 	}
 }
@@ -35,27 +81,31 @@ func (s PlanState) needsComparison() bool {
 	return s.Plan.Mode != protocol.PlanManifestOnly && s.countMaxBytes(s.getAllSegments()) > maxSharedBytes
 }
 
-// isPlanOutdated reports whether the site may hold an image that the request for the unrecorded plan of d did not name.
-func (l *leader) isPlanOutdated(d *download) bool {
+// isPlanStarted reports whether replacing the plan of d could lose received bytes. The segments of a plan that this
+// leader has requested are no evidence, because plans share the storage of identical bundles.
+func (l *leader) isPlanStarted(d *download) bool {
 	p := d.progress
-	if slices.ContainsFunc(l.view, func(member Member) bool { return member.HasCompletePlan(d.planID) }) {
+	if p == nil {
 		return false
-	}
-	if slices.ContainsFunc(l.view.listManifests(), func(manifest object.Digest) bool { return !slices.Contains(d.knownManifests, manifest) }) {
-		return true
-	}
-
-	// The request of a resumed plan is unknown. Its segments do not prove that a leader has accepted it, because plans
-	// share the storage of identical bundles.
-	isIgnoredVersion := func(transfer protocol.Transfer) bool {
-		return d.target.mayShareFiles(transfer) && l.view.HasManifest(transfer.Manifest) && !slices.Contains(p.state.Plan.Bases, transfer.Manifest)
 	}
 	hasUnknownCopy := func(member Member) bool {
 		_, isUsable := l.findCopy(p, member.Name)
-		return !isUsable && member.hasPlanFor(d.target.Manifest)
+		return !isUsable && slices.ContainsFunc(member.Plans, func(plan Plan) bool { return plan.ID == d.planID })
 	}
-	isUnstarted := p.state.countBytes(p.held) <= maxSharedBytes && !slices.ContainsFunc(l.view, hasUnknownCopy)
-	return d.isResumed && (isUnstarted || slices.ContainsFunc(l.transfers, isIgnoredVersion))
+	isRecorded := findTransfer(l.transfers, d.target.Manifest).Plan == d.planID
+	return p.state.countBundleBytes(p.credited) > 0 ||
+		d.isResumed && (isRecorded || p.state.countBundleBytes(l.listRequestedSegments(p.state)) > maxSharedBytes || slices.ContainsFunc(l.view, hasUnknownCopy))
+}
+
+func (s PlanState) countBundleBytes(segments protocol.SegmentSet) int64 {
+	return s.countBytes(segments.Difference(protocol.NewPartSet(0, 1)))
+}
+
+// isPlanOutdated reports whether the plan of d is not started, and the site may hold an image that its request did not
+// name. The request of a resumed plan is unknown.
+func (l *leader) isPlanOutdated(d *download) bool {
+	return (d.isResumed || l.view.hasManifestBesides(d.knownManifests)) && !l.isPlanStarted(d) &&
+		!slices.ContainsFunc(l.view, func(member Member) bool { return member.HasCompletePlan(d.planID) })
 }
 
 // replacePlan makes d request a plan for the current content of the site.
@@ -64,9 +114,10 @@ func (l *leader) replacePlan(d *download) {
 	l.discardPlan(d)
 }
 
-// isRecordedPlan reports whether a leader has started plan, although only absent robots may have its bytes.
+// isRecordedPlan reports whether a leader has started plan and not suspended it. Only absent robots may have its bytes.
 func (l *leader) isRecordedPlan(plan protocol.Plan) bool {
-	return findTransfer(l.transfers, plan.Manifest).Plan == plan.ID
+	record := findTransfer(l.transfers, plan.Manifest)
+	return record.Plan == plan.ID && !record.IsSuspended
 }
 
 // isLoadingRecordedPlan reports whether d may be about to get a plan that an earlier leader has started.
@@ -74,8 +125,8 @@ func (l *leader) isLoadingRecordedPlan(d *download) bool {
 	return d.isActive && d.progress == nil && (d.hasJob || !d.planID.IsZero()) && !findTransfer(l.transfers, d.target.Manifest).Plan.IsZero()
 }
 
-// listOtherPlans returns the recorded and stored plans that precede that of d, including those of cancelled updates. Each
-// pair of plans is compared once.
+// listOtherPlans returns the recorded and stored plans that precede that of d, including those of cancelled updates
+// unless d is dormant. Each pair of plans is compared once.
 func (l *leader) listOtherPlans(d *download) (planIDs []object.Digest) {
 	manifests := map[object.Digest]object.Digest{}
 	for _, transfer := range l.transfers {
@@ -94,83 +145,94 @@ func (l *leader) listOtherPlans(d *download) (planIDs []object.Digest) {
 		other := l.findDownload(manifest)
 		isKnown := slices.Contains(d.reusedPlans, planID) || slices.Contains(d.progress.comparedPlans, planID) ||
 			other != nil && other.planID == planID && other.progress != nil && slices.Contains(other.progress.comparedPlans, d.planID)
-		if other != d && !isKnown && !l.view.HasManifest(manifest) {
+		if other != d && !isKnown && !l.view.HasManifest(manifest) && (!d.isDormant() || l.isRunningPlan(manifest, planID)) {
 			planIDs = append(planIDs, planID)
 		}
 	}
-	slices.SortFunc(planIDs, object.Digest.Compare)
+	slices.SortFunc(planIDs, object.Digest.Compare) // A later comparison has those beyond the limit.
 	return planIDs[:min(len(planIDs), protocol.MaxComparedPlans)]
 }
 
 // precedesNewPlans reports whether an unrecorded plan is running, or has delivered something. A plan whose own comparison
 // is still to come does not, so that two downloads never wait for each other.
 func (l *leader) precedesNewPlans(state PlanState) bool {
-	switch d := l.findDownload(state.Plan.Manifest); {
-	case d == nil || !d.isActive:
-	case d.prerequisite != nil || d.isDormant() || d.isWhollyNeeded() && d.progress == nil && d.planCount == 0:
-		return false
-	case d.progress != nil && d.planID == state.Plan.ID:
-		return d.progress.isCompared || d.progress.isComparing
+	if d := l.findDownload(state.Plan.Manifest); d != nil && d.isRunning() && d.planID == state.Plan.ID {
+		return d.progress != nil && (d.progress.isCompared || d.progress.isComparing)
 	}
-	return !l.listRequestedSegments(state).Difference(protocol.NewPartSet(0, 1)).IsEmpty()
+	return state.countBundleBytes(l.listRequestedSegments(state)) > 0
 }
 
-// listRequestedSegments returns the segments of a plan that a robot stores, or that are on their way.
-func (l *leader) listRequestedSegments(state PlanState) protocol.SegmentSet {
-	segments := state.listStoredSegments()
-	if d := l.findDownload(state.Plan.Manifest); d != nil && d.planID == state.Plan.ID && d.progress != nil {
-		return segments.Union(d.progress.inFlight)
-	}
-	return segments
-}
-
-// finishComparison replaces the plan of d by a prerequisite if it would send shared files twice.
-func (l *leader) finishComparison(d *download, result Result) {
-	if d.progress.isComparing = false; result.Outcome != Succeeded {
-		d.progress.comparedPlans = nil
+// finishComparison ends the plan of d if it would send files that another plan delivers, or has delivered.
+func (l *leader) finishComparison(d *download, request protocol.ComparisonRequest, result Result) {
+	p := d.progress
+	if p.isComparing = false; result.Outcome != Succeeded {
+		p.comparedPlans = nil
 		return
 	}
-	if l.isPlanOutdated(d) {
+	if d.isWhollyNeeded() && l.isPlanOutdated(d) {
 		l.replacePlan(d)
 		return
 	}
 
-	for _, shared := range result.Shared {
-		state, isStored := l.plans[shared.Plan]
-		if index := slices.IndexFunc(l.transfers, func(transfer protocol.Transfer) bool { return transfer.Plan == shared.Plan }); !isStored {
-			if shared.Parts = shared.Parts.Union(shared.BaseParts); index >= 0 && !shared.Parts.IsEmpty() {
-				l.waitForParts(d, shared, l.transfers[index].Manifest)
-				return
-			}
-			continue
-		}
+	switch required := l.selectPrerequisite(d, request.Others, result.Shared); {
+	case required == nil || !d.isWhollyNeeded() || d.isDormant() && l.isPlanStarted(d):
+		p.isCompared = true
+	case l.isPlanStarted(d):
+		l.limitPlan(d, selectStartedFiles(p.state, required.StartedFiles, l.listRequestedSegments(p.state), required.overlap.maxBytes))
+	default:
+		l.replacePlan(d)
+		d.prerequisite = required
+	}
+}
 
-		// A base is not worth more than the plan that it would shorten. The mean size of that plan's described bundles
-		// is no estimate of it, because the smallest are encoded first.
-		isTooLarge := func(parts protocol.SegmentSet) bool {
-			missing := parts.Difference(shared.Parts).Difference(state.Copies[l.view[0].Name].Present)
-			return estimateBytes(state, missing) > d.progress.state.countMaxBytes(d.progress.listMissing())
+// selectPrerequisite returns the best of the compared plans that d should reuse, or nil. Running plans have no file in
+// common. Of several stopped plans with one file, that with the most received bytes is finished.
+func (l *leader) selectPrerequisite(d *download, planIDs []object.Digest, shared []protocol.SharedParts) *prerequisite {
+	var candidates []*prerequisite
+	for _, planID := range planIDs {
+		// The mean size of the described bundles is no estimate of a new plan, because the smallest are encoded first.
+		found := overlap{protocol.SharedParts{Plan: planID}, d.progress.state.countMaxBytes(d.progress.listMissing())}
+		if index := slices.IndexFunc(shared, func(parts protocol.SharedParts) bool { return parts.Plan == planID }); index >= 0 {
+			found.SharedParts = shared[index]
 		}
-		// Fetching a base that the site has not begun, and will not download anyway, prevents no repetition.
-		source := l.findDownload(state.Plan.Manifest)
-		isAbandoned := (source == nil || !source.isActive) && state.countBytes(shared.BaseParts.Intersection(l.listRequestedSegments(state))) <= maxSharedBytes
-		if isAbandoned || isTooLarge(shared.BaseParts) {
-			shared.BaseParts = nil
-		}
-		if source != nil && source.target.Repository != d.target.Repository {
-			shared.PossibleBases = nil
-		}
-		shared.PossibleBases = slices.DeleteFunc(shared.PossibleBases, isTooLarge)
-		for _, parts := range shared.PossibleBases {
-			if l.isWorthFinishing(state, parts) {
-				shared.BaseParts = shared.BaseParts.Union(parts)
-			}
-		}
-
-		if shared.Parts = shared.Parts.Union(shared.BaseParts); state.countBytes(shared.Parts) > maxSharedBytes {
-			l.waitForParts(d, shared, state.Plan.Manifest)
-			return
+		if required := l.newPrerequisite(d, found); required != nil && slices.Contains(d.progress.comparedPlans, planID) {
+			candidates = append(candidates, required)
 		}
 	}
-	d.progress.isCompared = true
+	if len(candidates) == 0 {
+		return nil
+	}
+
+	countReceivedBytes := func(required *prerequisite) int64 {
+		state := l.plans[required.Plan]
+		return state.countBytes(required.Parts.Intersection(state.listStoredSegments()))
+	}
+	return slices.MinFunc(candidates, func(left, right *prerequisite) int {
+		return cmp.Or(
+			compareTrueFirst(l.isRunningPlan(left.manifest, left.Plan), l.isRunningPlan(right.manifest, right.Plan)),
+			cmp.Compare(countReceivedBytes(right), countReceivedBytes(left)))
+	})
+}
+
+// newPrerequisite returns nil if the other plan of found saves d too little.
+func (l *leader) newPrerequisite(d *download, found overlap) *prerequisite {
+	var record protocol.Transfer
+	if index := slices.IndexFunc(l.transfers, func(transfer protocol.Transfer) bool { return transfer.Plan == found.Plan }); index >= 0 {
+		record = l.transfers[index]
+	}
+	if l.isStaleRecord(record) { // The later image has bases that are as good.
+		found.BaseParts, found.BaseGroups = nil, nil
+	}
+
+	required := &prerequisite{SharedParts: found.SharedParts, overlap: &found, manifest: record.Manifest}
+	if state, isStored := l.plans[found.Plan]; isStored {
+		required.SharedParts, required.manifest = l.selectReusedParts(d, found, state), state.Plan.Manifest
+		if state.countBytes(required.Parts) <= maxSharedBytes {
+			return nil
+		}
+	} else if required.Parts = found.Parts.Union(found.BaseParts); record.Plan.IsZero() || required.Parts.IsEmpty() {
+		return nil
+	}
+	required.Parts = required.Parts.Union(protocol.NewPartSet(0, 1))
+	return required
 }

@@ -21,6 +21,8 @@ const (
 	maxPermanentBackoff = 10 * time.Minute
 	// maxExpiredPlanCount plans of one download expire only if the registry has lost a file of the target.
 	maxExpiredPlanCount = 3
+	// maxVersionFailureCount failures in one session with the registry are particular to the version, and no outage.
+	maxVersionFailureCount = 3
 	// minYieldInterval keeps a site whose robots all fail from passing the lease around continuously.
 	minYieldInterval = 10 * time.Minute
 )
@@ -33,8 +35,8 @@ type download struct {
 	isRequested, isActive bool
 	// isSuperseded reports that the robots are switching to a successor.
 	isSuperseded bool
-	// endTime is when the download became inactive.
-	endTime time.Duration
+	// requestTime is since when the site requests the manifest, and endTime when the download became inactive.
+	requestTime, endTime time.Duration
 	planning
 	sharing
 	// progress is nil unless this robot stores the current plan.
@@ -63,6 +65,12 @@ func (l *leader) findDownload(manifest object.Digest) *download {
 func (l *leader) updateDownloads() {
 	wasActive := make([]bool, len(l.downloads))
 	for index, d := range l.downloads {
+		if !d.isRequested {
+			d.requestTime = l.now
+		}
+		if l.lease.IsDisconnected && !d.stall.IsPermanent {
+			d.failureCount = 0
+		}
 		wasActive[index], d.isRequested, d.isActive, d.predecessor = d.isActive, false, false, object.Digest{}
 	}
 	l.activateDownloads()
@@ -95,7 +103,7 @@ func (l *leader) activateDownloads() {
 		if required := d.prerequisite; d.isActive && required != nil && !l.view.HasManifest(required.manifest) && len(l.listPlanHolders(required)) == 0 {
 			source := l.activateDownload(Target{Repository: d.target.Repository, Platform: d.target.Platform, Manifest: required.manifest})
 			if !source.isStarted() && source.prerequisite == nil {
-				source.planID = required.Plan
+				source.planID, source.isResumed = required.Plan, true
 			}
 		}
 	}
@@ -104,7 +112,10 @@ func (l *leader) activateDownloads() {
 func (l *leader) activateDownload(target Target) *download {
 	d := l.findDownload(target.Manifest)
 	if d == nil {
-		d = &download{target: target}
+		d = &download{target: target, requestTime: l.now}
+		if isRunningRecord(findTransfer(l.transfers, target.Manifest)) {
+			d.requestTime = 0
+		}
 		l.downloads = append(l.downloads, d)
 		if l.now < l.grantTime+l.challengeTimeout && len(findTransfer(l.transfers, target.Manifest).Holders) == 0 {
 			l.unrecordedSizes[target.Manifest] = -1
@@ -144,7 +155,7 @@ func (l *leader) endDownloads() {
 func (l *leader) endDownload(d *download) {
 	l.abandonActions(d)
 	l.startAction(d.target.Manifest, EndDownload{})
-	if p := d.progress; p != nil && (p.isProvisional() || p.state.countBytes(p.held.Union(p.credited)) == 0) {
+	if p := d.progress; p != nil && (p.isProvisional() || l.isPlanUnused(d) || p.state.countBytes(p.held.Union(p.credited)) == 0) {
 		l.discardPlan(d)
 	}
 	d.isOpen, d.sharing, d.reusedParts, d.endTime = false, sharing{}, nil, l.now
@@ -153,6 +164,9 @@ func (l *leader) endDownload(d *download) {
 // abandonActions ignores the results of the running actions of d, except those of its credits.
 func (l *leader) abandonActions(d *download) {
 	maps.DeleteFunc(l.pending, func(_ uint64, action pendingAction) bool {
+		if _, isReview := action.operation.(ReviewPlan); isReview && action.download == d {
+			action.progress.needsReview, action.progress.pauseEndTime = true, 0
+		}
 		return action.download == d && !action.isCredit()
 	})
 	if d.hasJob = false; d.progress != nil {
@@ -177,7 +191,11 @@ func (l *leader) handleResult(result Result) {
 	case Credit:
 		l.finishCredit(d, action.progress, operation, result)
 	case ComparePlans:
-		l.finishComparison(d, result)
+		l.finishComparison(d, operation.Request, result)
+	case ReviewPlan:
+		d.hasJob = false
+		l.finishReview(d, result)
+		return
 	case FetchDescriptor:
 		delete(action.progress.isDescriptorRequested, operation.Index)
 	default:
@@ -208,9 +226,7 @@ func (l *leader) handleDownloadFailure(d *download, result Result) {
 
 	switch {
 	case result.Outcome == ContentMissing:
-		if !l.repairBasePlan(d) {
-			l.finishPlan(d)
-		}
+		l.handleMissingBases(d, result.DecodableParts)
 	case result.Outcome == EpochRefused && !l.config.IsStandalone:
 		l.HandleFailure(failure)
 	case result.Outcome == RobotFailed && len(l.view) > 1 && l.now >= l.election.failureYieldTime:
@@ -218,12 +234,24 @@ func (l *leader) handleDownloadFailure(d *download, result Result) {
 		l.HandleFailure(failure)
 	case l.now >= d.retryTime: // The other running actions fail for the same reason.
 		limit := maxDownloadBackoff
-		d.stall = Stall{Manifest: d.target.Manifest, Reason: failure, IsPermanent: result.Outcome == RegistryRefused}
+		d.stall = Stall{Manifest: d.target.Manifest, Reason: failure, IsPermanent: result.Outcome == RegistryRefused, IsOutage: result.Outcome == RegistryFailed}
 		if d.stall.IsPermanent {
 			limit = maxPermanentBackoff
 		}
 		d.failureCount++
 		d.retryTime, d.isOpen = l.now+l.computeBackoff(d.failureCount, limit), false
+	}
+}
+
+// handleMissingBases continues the plan of d as far as the site can decode it, because a new plan would repeat its
+// started files.
+func (l *leader) handleMissingBases(d *download, decodable protocol.SegmentSet) {
+	switch p := d.progress; {
+	case l.repairBasePlan(d):
+	case decodable.IsEmpty() || !l.isPlanStarted(d):
+		l.finishPlan(d)
+	default:
+		d.isOpen, p.decodableParts = true, decodable
 	}
 }
 
@@ -234,13 +262,21 @@ func (l *leader) canProceed(d *download) bool {
 
 // publishDownloads states which plans this robot downloads, and why it does not download the other manifests.
 func (l *leader) publishDownloads() {
-	l.lease.Downloads, l.lease.AcceptedManifests, l.lease.Stalls = nil, nil, nil
+	l.lease.clearDownloads()
 	for _, d := range l.downloads {
 		if !d.isActive || d.isDormant() {
 			continue
 		}
 		if d.isAccepted {
 			l.lease.AcceptedManifests = append(l.lease.AcceptedManifests, d.target.Manifest)
+		}
+		if l.isObsolete(d) {
+			l.lease.ObsoleteManifests = append(l.lease.ObsoleteManifests, d.target.Manifest)
+		}
+		for _, planID := range d.droppedPlans {
+			if planID != d.planID {
+				l.lease.DroppedPlans = append(l.lease.DroppedPlans, Download{Manifest: d.target.Manifest, Plan: planID})
+			}
 		}
 		if stall := l.findStall(d); stall.Reason != "" {
 			l.lease.Stalls = append(l.lease.Stalls, stall)
@@ -251,6 +287,10 @@ func (l *leader) publishDownloads() {
 			l.lease.Downloads = append(l.lease.Downloads, Download{Manifest: d.target.Manifest, Plan: d.planID})
 		}
 	}
+}
+
+func (s *LeaseState) clearDownloads() {
+	s.Downloads, s.DroppedPlans, s.AcceptedManifests, s.ObsoleteManifests, s.Stalls = nil, nil, nil, nil, nil
 }
 
 func (l *leader) distributePlans() {
@@ -277,7 +317,8 @@ func (l *leader) findStall(d *download) Stall {
 		stall.Reason = l.describeWait(l.listPlanHolders(d.prerequisite))
 	case d.prerequisite != nil:
 		if source := l.findDownload(d.prerequisite.manifest); source != nil && source.prerequisite == nil {
-			stall.Reason = l.findStall(source).Reason
+			cause := l.findStall(source)
+			stall.Reason, stall.IsOutage = cause.Reason, cause.IsOutage
 		}
 	case l.isBlocked(d) && (!slices.ContainsFunc(d.progress.absentHolders, l.view.hasMember) || l.isDue(l.grantTime+stallReportDelay)):
 		stall.Reason = l.describeWait(d.progress.absentHolders)
@@ -286,7 +327,11 @@ func (l *leader) findStall(d *download) Stall {
 }
 
 func (l *leader) describeWait(names []string) string {
-	return fmt.Sprintf("waiting up to %s for unreachable robots that hold files of this update: %s", l.config.HolderTimeout, strings.Join(names, ", "))
+	reason := fmt.Sprintf("waiting up to %s for unreachable robots that hold files of this update: %s", l.config.HolderTimeout, strings.Join(names, ", "))
+	if slices.ContainsFunc(names, l.isAcrossSplit) {
+		reason += " (the LAN is split: the wait restarts whenever they reach the registry)"
+	}
+	return reason
 }
 
 // listAwaitedHolders returns the robots for which downloads wait, if none has requested anything. Otherwise the

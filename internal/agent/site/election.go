@@ -20,8 +20,6 @@ const (
 	maxFailureBackoff = 10 * time.Second
 	// maxRefusalBackoff limits the traffic of a split LAN, where each request costs a TLS handshake.
 	maxRefusalBackoff = time.Minute
-	// loneTimeoutPercent is the share of the holder timeout for which a robot without peers waits.
-	loneTimeoutPercent = 30
 	// reconnectDelay is how long a leader with a working uplink may need to start a new connection.
 	reconnectDelay = 3 * time.Second
 )
@@ -41,8 +39,8 @@ type election struct {
 	attemptNumbers map[string]int
 	// duplicateCount counts the leases that were lost to another agent with the identity of this robot.
 	duplicateCount int
-	// refusalTime, unless zero, is since when the site's lease has been refused to this group.
-	refusalTime time.Duration
+	// wasRefused reports that the site's lease has been refused to this group since it last reached the leader.
+	wasRefused bool
 
 	// checkTime, unless zero, is when a follower of a disconnected leader starts, or has started, a CheckRegistry.
 	checkTime time.Duration
@@ -62,23 +60,8 @@ func (m *Machine) BuildLeaseRequest() protocol.LeaseRequest {
 		m.leader.prepareReconnection()
 		request.Epoch, request.IsIsolated, request.Transfers = m.lease.Epoch, m.lease.IsIsolated, m.leader.appendUpdate()
 		m.leader.sessionUpdateID = request.Transfers.ID
-		return request
 	}
-
-	// A peer that reaches the site's leader supplies this robot too.
-	hasRelay := slices.ContainsFunc(m.view, func(member Member) bool { return member.Lease.Leader != "" })
-	request.AcceptsIsolation = m.election.refusalTime != 0 && m.now >= m.getIsolationTime() && !hasRelay
 	return request
-}
-
-// getIsolationTime returns when a refused group may get an isolated lease. A gap in Wi-Fi coverage also interrupts the
-// site's uplink, so a lone robot that reaches the registry probably has its own. If it stores a plan, it has lost its
-// peers during a download over the site's uplink.
-func (m *Machine) getIsolationTime() time.Duration {
-	if len(m.view) == 1 && len(m.view[0].Plans) == 0 {
-		return m.election.refusalTime + m.config.HolderTimeout*loneTimeoutPercent/100
-	}
-	return m.election.refusalTime + m.config.HolderTimeout
 }
 
 // HandleDecision applies the registry's answer to a lease request, or its revocation of the lease.
@@ -150,7 +133,8 @@ func (m *Machine) endLease() {
 		m.leader.endDownloads()
 	}
 	m.leader, m.lease.Role, m.lease.IsDisconnected = nil, RoleFollower, false
-	m.lease.Grant, m.lease.Downloads, m.lease.AcceptedManifests, m.lease.Stalls = protocol.Signed[protocol.LeaseGrant]{}, nil, nil, nil
+	m.lease.Grant = protocol.Signed[protocol.LeaseGrant]{}
+	m.lease.clearDownloads()
 }
 
 // stepLease updates this robot's role and the leader that it follows.
@@ -181,7 +165,7 @@ func (m *Machine) stepLease() {
 	default:
 		m.election.attemptCount, m.election.lastAttempt, m.election.checkTime, m.lease.RegistryDelay = 0, Attempt{}, 0, 0
 		if !leader.Lease.IsIsolated {
-			m.election.refusalTime = 0
+			m.election.wasRefused = false
 		}
 	}
 }
@@ -252,7 +236,7 @@ func (m *Machine) countAttempts() {
 		if attempt.Leader != "" {
 			// A live holder must reach the registry before the other side's holder timeout ends.
 			limit = max(initialBackoff, min(maxRefusalBackoff, m.config.HolderTimeout/3))
-			e.refusalTime = cmp.Or(e.refusalTime, m.now)
+			e.wasRefused = true
 		}
 		if attempt.IsMismatch {
 			limit = maxMismatchBackoff
@@ -262,9 +246,6 @@ func (m *Machine) countAttempts() {
 			e.attemptCount = max(e.attemptCount, 1+e.duplicateCount)
 		}
 		e.startTime = m.now + m.computeBackoff(e.attemptCount, limit)
-		if isolationTime := m.getIsolationTime(); attempt.Leader != "" && len(m.view) == 1 && e.requestTime < isolationTime {
-			e.startTime = min(e.startTime, isolationTime)
-		}
 		e.attemptCount++
 		e.lastAttempt = attempt
 	}

@@ -69,9 +69,9 @@ func newLeader(m *Machine, transfers []protocol.Transfer) *leader {
 		offering: offering{completionTime: m.now},
 		window:   window{repeatableBytes: WindowSize, readmissionOffsets: map[string]int64{}, unrecordedSizes: map[object.Digest]int64{}},
 	}
-	l.wasRefused = m.election.refusalTime != 0 && !m.lease.IsIsolated
+	l.wasRefused = m.election.wasRefused && !m.lease.IsIsolated
 	l.inheritRecords(transfers)
-	if l.maxUnrecordedSize = WindowSize; slices.ContainsFunc(transfers, func(transfer protocol.Transfer) bool { return !transfer.Plan.IsZero() }) {
+	if l.maxUnrecordedSize = WindowSize; slices.ContainsFunc(transfers, isRunningRecord) {
 		l.maxUnrecordedSize = maxUnrecordedBytes
 	}
 	return l
@@ -131,6 +131,7 @@ func (l *leader) step(plans map[object.Digest]PlanState) {
 	l.stepSharing()
 	l.stepPlanning()
 	l.updateHolders()
+	l.markSuspendedRecords()
 	l.updateOffer()
 	l.proposeRecords()
 	l.issueCredits()

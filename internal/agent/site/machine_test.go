@@ -141,32 +141,6 @@ func TestRefusalIsAStallOnlyIfTheLeaderIsUnreachable(t *testing.T) {
 	}
 }
 
-func TestRefusedGroupAcceptsAnIsolatedLeaseAfterTheHolderTimeout(t *testing.T) {
-	t.Parallel()
-	m := newTestMachine(site.Member{Name: "a"}, site.Member{Name: "b"})
-	m.stepAt(time.Second)
-	m.HandleDecision(time.Second, protocol.LeaseDecision{Leader: "c"})
-	m.stepAt(time.Second)
-	m.stepAt(site.DefaultHolderTimeout)
-	require.False(t, m.BuildLeaseRequest().AcceptsIsolation)
-	m.stepAt(time.Second + site.DefaultHolderTimeout)
-	require.True(t, m.BuildLeaseRequest().AcceptsIsolation)
-
-	m.View[1].Lease.Leader = "c"
-	require.False(t, m.BuildLeaseRequest().AcceptsIsolation, "robot b relays the site's downloads")
-}
-
-func TestLoneRobotAcceptsAnIsolatedLeaseSoonerUnlessItHasLeftDuringADownload(t *testing.T) {
-	t.Parallel()
-	for expected, plans := range map[time.Duration][]site.Plan{90 * time.Second: nil, site.DefaultHolderTimeout: {{ID: testPlan.getID()}}} {
-		m := newTestMachine(site.Member{Name: "a", Plans: plans})
-		for m.stepAt(time.Second); !m.BuildLeaseRequest().AcceptsIsolation; m.stepAt(m.stepAt(m.now).Deadline) {
-			m.HandleDecision(m.now, protocol.LeaseDecision{Leader: "c"})
-		}
-		require.Equal(t, time.Second+expected, m.now)
-	}
-}
-
 func TestAbsentHolderPostponesOnlyLargeDownloadsOfItsManifest(t *testing.T) {
 	t.Parallel()
 	m := newTestLeader([]protocol.Transfer{{Manifest: testTarget.Manifest, Holders: []string{"absent-robot"}}}, newRequester("a", testTarget))

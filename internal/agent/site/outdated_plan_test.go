@@ -41,6 +41,16 @@ func (m *testMachine) openPlans() (others site.Decision) {
 	return others
 }
 
+// answerReview answers the only action of decision, which must be a ReviewPlan, as the registry does.
+func (m *testMachine) answerReview(t *testing.T, decision site.Decision) site.Decision {
+	t.Helper()
+	reviews := listOperations[site.ReviewPlan](decision)
+	require.Len(t, reviews, 1)
+	var result site.Result
+	reviewPlan(reviews[0], &result)
+	return m.finishAction(t, decision, result)
+}
+
 func requireNewPlanRequest(t *testing.T, decision site.Decision, expectedBase object.Digest) {
 	t.Helper()
 	require.Zero(t, countCreditedBytes(decision))
@@ -71,7 +81,12 @@ func TestStoredPlanThatIgnoresThePreviousVersionIsNotResumed(t *testing.T) {
 
 		m.storePlan(secondPlan, sharedFiles)
 		m.View[0].Requests = []site.Request{{Target: secondTarget}}
-		requireNewPlanRequest(t, m.openPlans(), testTarget.Manifest)
+		decision := m.openPlans()
+		if sharedFiles != 0 {
+			decision = m.answerReview(t, decision)
+			decision = m.finishAction(t, decision, site.Result{Request: listOperations[site.SearchSite](decision)[0].Request})
+		}
+		requireNewPlanRequest(t, decision, testTarget.Manifest)
 	}
 }
 
@@ -90,6 +105,9 @@ func TestStartedPlanIsResumedWithOrWithoutARecord(t *testing.T) {
 		m.View[0].Manifests = []object.Digest{otherTarget.Manifest}
 		m.storePlan(secondPlan, 1)
 		decision := m.openPlans()
+		if transfers == nil {
+			decision = m.answerReview(t, decision)
+		}
 		require.Empty(t, listOperations[site.CreatePlan](decision))
 		require.Positive(t, countCreditedBytes(decision))
 	}

@@ -27,6 +27,8 @@ type planning struct {
 	// knownManifests are those that the site held when the plan was requested or, if isResumed, found on a robot.
 	knownManifests []object.Digest
 	isResumed      bool
+	// earlierPlans are those that robots stored for the manifest at that time.
+	earlierPlans []Plan
 	// needsNewPlan reports that a plan was outdated. Only a recorded plan is resumed after that.
 	needsNewPlan bool
 	// reusedParts yield files that the next search must find.
@@ -36,7 +38,7 @@ type planning struct {
 	reservedBytes, inlineBytes int64
 	// discardedPlan is not resumed, although the view may still list it.
 	discardedPlan object.Digest
-	// hasJob reports a running SearchSite, CreatePlan or OpenPlan, and nextJobTime postpones the next.
+	// hasJob reports a running SearchSite, CreatePlan, OpenPlan or ReviewPlan, and nextJobTime postpones the next.
 	hasJob      bool
 	nextJobTime time.Duration
 
@@ -105,7 +107,10 @@ func (l *leader) checkPlan(d *download) {
 	case p.isProvisional() && (len(l.listAwaitedRobots(d)) == 0 || l.canResumeRecordedPlan(d)):
 		// The site has content again that the plan ignores, perhaps an earlier plan.
 		l.discardPlan(d)
-	case !p.isComplete && l.view.IsPlanSuperseded(d.planID):
+	case d.isWhollyNeeded() && l.hasFinalParts(d):
+		if !p.finalParts.IsEmpty() {
+			d.planCount = 0 // The plan has not failed, so the next needs no backoff.
+		}
 		l.finishPlan(d)
 	case !p.isComplete || !d.isOpen || !d.isRequested:
 	case p.state.Plan.Mode == protocol.PlanManifestOnly && len(l.view.ListUsablePlans(manifest)) <= 1, l.view.IsPlanExhausted(manifest, d.planID):
@@ -127,6 +132,9 @@ func (l *leader) finishPlan(d *download) {
 		var bases orderedSet
 		bases.addDigests(slices.Concat(d.previousBases, d.progress.state.Plan.Bases)...)
 		d.previousBases = bases.digests
+		if !d.progress.isComplete && !slices.Contains(d.droppedPlans, d.planID) {
+			d.droppedPlans = append(d.droppedPlans, d.planID)
+		}
 	}
 
 	if d.planCount++; d.planCount > freePlanCount {
@@ -135,11 +143,21 @@ func (l *leader) finishPlan(d *download) {
 	d.planID, d.progress, d.isOpen, d.searchCount, d.inlineBytes = object.Digest{}, nil, false, 0, 0
 }
 
-// discardPlan deletes a plan of which the site has no bundle bytes, and restarts the planning of d.
+// isPlanUnused reports whether d has created its plan and requested no bundle. Any stored bundle then belongs to another
+// plan too.
+func (l *leader) isPlanUnused(d *download) bool {
+	p := d.progress
+	isEarlier := d.isResumed || slices.ContainsFunc(d.earlierPlans, func(plan Plan) bool { return plan.ID == d.planID })
+	return !isEarlier && !p.isComplete && len(p.state.Copies) == 1 && p.state.countBundleBytes(p.credited) == 0 &&
+		findTransfer(l.transfers, d.target.Manifest).Plan != d.planID
+}
+
+// discardPlan deletes a plan for which the site has received no bundle bytes, and restarts the planning of d.
 func (l *leader) discardPlan(d *download) {
 	l.abandonActions(d)
+	l.forgetComparisons(d.planID)
 	restarted := planning{previousBases: d.previousBases, reusedParts: d.reusedParts, needsNewPlan: d.needsNewPlan}
-	if p := d.progress; p.state.countBytes(p.held.Union(p.credited).Difference(protocol.NewPartSet(0, 1))) == 0 {
+	if p := d.progress; p.state.countBundleBytes(p.held.Union(p.credited)) == 0 || l.isPlanUnused(d) {
 		l.startAction(d.target.Manifest, DiscardPlan{d.planID})
 		restarted.discardedPlan = d.planID
 	}
@@ -155,7 +173,7 @@ func (l *leader) startJob(d *download) {
 		if !d.isStarted() && len(d.reusedPlans) == 0 {
 			d.planID = l.selectStoredPlan(d)
 		}
-		d.knownManifests, d.isResumed = l.view.listManifests(), !d.planID.IsZero()
+		d.knownManifests, d.isResumed, d.earlierPlans = l.view.listManifests(), !d.planID.IsZero(), l.view.ListPlans(d.target.Manifest)
 	}
 
 	var operation any = OpenPlan{d.planID}
@@ -199,11 +217,10 @@ func (l *leader) listAwaitedRobots(d *download) (names []string) {
 	return slices.Compact(names)
 }
 
-// buildPlanOperation describes the site's content by its manifests where that is exact. Otherwise the site must be
-// searched for each file.
-func (l *leader) buildPlanOperation(d *download) any {
+// buildPlanRequest returns the request that describes the site's content by its manifests.
+func (l *leader) buildPlanRequest(d *download) protocol.PlanRequest {
 	view, target := l.view, d.target
-	bases, isExhaustive := view.ListBases(target.Repository)
+	bases, _ := view.ListBases(target.Repository)
 	request := protocol.PlanRequest{
 		Epoch: l.lease.Epoch, Repository: target.Repository, Version: target.Version, Manifest: target.Manifest,
 		Bases: bases, Codecs: view.ListCommonCodecs(),
@@ -212,15 +229,38 @@ func (l *leader) buildPlanOperation(d *download) any {
 		// A defect in a codec costs bytes, not availability.
 		request.Codecs = slices.DeleteFunc(request.Codecs, func(codec uint8) bool { return bundle.Codec(codec) > bundle.CodecZstd })
 	}
+	return request
+}
 
-	// A superseded plan may have delivered files, and an identical request may yield that plan again.
-	isReplacement := slices.ContainsFunc(view[0].Plans, func(plan Plan) bool { return plan.Manifest == target.Manifest && view.IsPlanSuperseded(plan.ID) })
+// listDeltaBases prefers the images that the registry has selected for earlier plans of d. Only
+// it knows which images resemble the target.
+func (l *leader) listDeltaBases(d *download) []object.Digest {
+	var bases orderedSet
+	plans := l.view[:1].ListPlans(d.target.Manifest)
+	slices.SortStableFunc(plans, func(left, right Plan) int {
+		return compareTrueFirst(left.Mode == protocol.PlanManifestOnly, right.Mode == protocol.PlanManifestOnly)
+	})
+	for _, plan := range plans {
+		bases.addDigests(l.plans[plan.ID].Plan.Bases...)
+	}
+	bases.addDigests(d.previousBases...)
+	return l.view.ListDeltaBases(d.target, slices.DeleteFunc(bases.digests, func(base object.Digest) bool { return !l.view.HasManifest(base) }))
+}
+
+// buildPlanOperation describes the site's content by its manifests where that is exact. Otherwise the site must be
+// searched for each file.
+func (l *leader) buildPlanOperation(d *download) any {
+	view, target, request := l.view, d.target, l.buildPlanRequest(d)
+	bases, isExhaustive := view.ListBases(target.Repository)
+
+	// An earlier plan may have delivered files, and an identical request may yield that plan again.
+	isReplacement := len(d.droppedPlans) > 0
 	// The cost of a successor is judged by the site's images alone, because a search would download its manifest.
 	if d.isDormant() || d.planCount == 0 && d.searchCount == 0 && isExhaustive && !isReplacement && len(d.reusedParts) == 0 {
 		return CreatePlan{request}
 	}
 
-	request.Mode, request.Bases = protocol.PlanContentOnly, view.ListDeltaBases(target)
+	request.Mode, request.Bases = protocol.PlanContentOnly, l.listDeltaBases(d)
 	var reused, cancelled orderedSet
 	for _, plan := range view[0].Plans {
 		isDropped := plan.Manifest == target.Manifest && !plan.IsComplete
@@ -231,7 +271,11 @@ func (l *leader) buildPlanOperation(d *download) any {
 			cancelled.addDigests(plan.Manifest)
 		}
 	}
-	return SearchSite{Request: request, IsDamaged: view.isDamaged(target.Manifest), ReusedPlans: reused.digests, CancelledBases: cancelled.digests}
+	search := SearchSite{Request: request, IsDamaged: view.isDamaged(target.Manifest), ReusedPlans: reused.digests, CancelledBases: cancelled.digests}
+	if d.planCount <= freePlanCount { // A later plan may follow one that has failed for a lost page.
+		search.ManifestBases = slices.DeleteFunc(bases, func(base object.Digest) bool { return slices.Contains(request.Bases, base) })
+	}
+	return search
 }
 
 // isReusedAsBase reports whether the files that plan has delivered are delta bases for d. Naming an unfinished image

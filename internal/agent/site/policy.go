@@ -1,6 +1,7 @@
 package site
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -12,6 +13,8 @@ const (
 	maxSiteManifestCount = protocol.MaxPlanBases - 4
 	// maxDeltaBaseCount limits the complete bases of a request that needs them only for diffs and deltas.
 	maxDeltaBaseCount = 4
+	// maxCancelledUpdateCount limits the paused or cancelled updates whose plans a robot keeps.
+	maxCancelledUpdateCount = 8
 )
 
 // CountExcessManifests returns how many older images view[0] should evict, so that one plan request can name
@@ -41,7 +44,7 @@ func (v View) listManifests() []object.Digest {
 
 // ShouldCancelUpdate reports whether view[0], which is installing the manifest current, switches at once
 // when its tag names the manifest latest. A started update is finished first, so that frequent builds cannot
-// starve a slow site, unless it is stalled, or the site already holds latest, or the leader has accepted that.
+// starve a slow site, unless a stall is particular to it, or the site already holds latest, or the leader says so.
 func (v View) ShouldCancelUpdate(current, latest object.Digest) bool {
 	if current == latest {
 		return false
@@ -50,7 +53,17 @@ func (v View) ShouldCancelUpdate(current, latest object.Digest) bool {
 	hasFailed := slices.ContainsFunc(v[:1].ListRequests(current), func(request Request) bool { return request.Failure != "" })
 	isStarted := v.HasManifest(current) || len(v.ListPlans(current)) > 0
 	leader, _ := v.FindLeader()
-	return v.HasManifest(latest) || slices.Contains(leader.Lease.AcceptedManifests, latest) || !isStarted || isStalled && !stall.IsHold || hasFailed
+	return v.HasManifest(latest) || slices.Contains(leader.Lease.AcceptedManifests, latest) || slices.Contains(leader.Lease.ObsoleteManifests, current) ||
+		!isStarted || isStalled && !stall.IsHold && !stall.IsOutage || hasFailed
+}
+
+// HasSkippedImage reports whether the site lacks image, and a robot of the platform of view[0] has a later one of its tag.
+func (v View) HasSkippedImage(image Image) bool {
+	return !v.HasManifest(image.Manifest) && slices.ContainsFunc(v, func(member Member) bool {
+		return member.Agent.Platform == v[0].Agent.Platform && slices.ContainsFunc(member.Images, func(other Image) bool {
+			return other.Status.Reference == image.Status.Reference && other.Status.Sequence > image.Status.Sequence
+		})
+	})
 }
 
 // ListUsablePlans returns the IDs of the plans for manifest that are complete or being downloaded.
@@ -66,13 +79,14 @@ func (v View) ListUsablePlans(manifest object.Digest) []object.Digest {
 }
 
 // ShouldAbandonPlan reports whether view[0] stops waiting for the segments of a plan, because no robot stores all of
-// them and a peer has the files, or the leader downloads another plan. A change of leader does not interrupt decoding.
+// them and a peer has the files, or the leader has replaced the plan. A change of leader does not interrupt decoding.
 func (v View) ShouldAbandonPlan(manifest, planID object.Digest) bool {
 	if slices.ContainsFunc(v, func(member Member) bool { return member.HasCompletePlan(planID) }) {
 		return false
 	}
 	downloaded, isDownloaded := v.FindDownload(manifest)
-	return v.HasManifest(manifest) || isDownloaded && downloaded != planID
+	leader, _ := v.FindLeader()
+	return v.HasManifest(manifest) || isDownloaded && downloaded != planID || slices.Contains(leader.Lease.DroppedPlans, Download{manifest, planID})
 }
 
 // IsPlanExhausted reports whether no robot can complete manifest with the plan.
@@ -104,11 +118,30 @@ func (v View) ListBases(repository string) (bases []object.Digest, isExhaustive 
 	return set.digests, isExhaustive
 }
 
-// ListDeltaBases returns the first results of ListBases, and some damaged manifests: their other files are still bases.
-func (v View) ListDeltaBases(target Target) []object.Digest {
-	var set orderedSet
+// listPreviousImages returns the ready images of the repository of target on the robots that request it, newest first.
+func (v View) listPreviousImages(target Target) (manifests []object.Digest) {
+	for index, member := range v {
+		for _, manifest := range member.Manifests {
+			isPrevious := func(image Image) bool {
+				return image.Manifest == manifest && image.Status.Reference.Repository == target.Repository
+			}
+			if slices.ContainsFunc(member.Images, isPrevious) && len(v[index:index+1].ListRequests(target.Manifest)) > 0 {
+				manifests = append(manifests, manifest)
+			}
+		}
+	}
+	return manifests
+}
+
+// ListDeltaBases returns the first of preferred, the images that are most likely to precede target, and some damaged
+// manifests: their other files are still bases.
+func (v View) ListDeltaBases(target Target, preferred []object.Digest) []object.Digest {
+	var set, likely orderedSet
 	complete, _ := v.ListBases(target.Repository)
-	set.addDigests(complete[:min(len(complete), maxDeltaBaseCount)]...)
+	likely.addDigests(slices.Concat(v.listPreviousImages(target), complete)...)
+	set.addDigests(preferred[:min(len(preferred), 2*maxDeltaBaseCount)]...)
+	set.addDigests(likely.digests[:min(len(likely.digests), maxDeltaBaseCount)]...)
+	maxCount := max(len(set.digests), maxDeltaBaseCount) + maxDeltaBaseCount
 	for rank := range maxDeltaBaseCount {
 		for _, member := range v {
 			if rank < len(member.DamagedManifests) && member.DamagedManifests[rank] != target.Manifest {
@@ -116,7 +149,7 @@ func (v View) ListDeltaBases(target Target) []object.Digest {
 			}
 		}
 	}
-	return set.digests[:min(len(set.digests), 2*maxDeltaBaseCount)]
+	return set.digests[:min(len(set.digests), maxCount)]
 }
 
 // ListSuspectObjects returns the objects that members cannot obtain for manifests that view[0] lists as complete.
@@ -138,8 +171,15 @@ func (v View) ListCommonCodecs() []uint8 {
 	})
 }
 
-// ListObsoletePlans returns the plans that view[0] deletes. The plan of a cancelled update is kept, for resumption and
-// for the files that it shares with later versions, until a download is finished and no other is requested.
+// ListCancelledPlans returns the plans of view[0] for manifests that no member holds or requests, newest first.
+func (v View) ListCancelledPlans() []Plan {
+	plans := slices.DeleteFunc(slices.Clone(v[0].Plans), func(plan Plan) bool { return v.HasManifest(plan.Manifest) || len(v.ListRequests(plan.Manifest)) > 0 })
+	slices.SortStableFunc(plans, func(left, right Plan) int { return cmp.Compare(right.StartTime, left.StartTime) })
+	return plans
+}
+
+// ListObsoletePlans returns the plans that view[0] deletes once a download is finished. The started plans of the latest
+// cancelled updates are kept, for resumption and for the files that they share with later versions.
 func (v View) ListObsoletePlans() []Plan {
 	// Only the leader learns of every request at once, so the others keep what it keeps.
 	leader, _ := v.FindLeader()
@@ -153,11 +193,20 @@ func (v View) ListObsoletePlans() []Plan {
 	if len(listMissingTargets(v)) > 0 {
 		return slices.DeleteFunc(unrequested, func(plan Plan) bool { return !v.HasManifest(plan.Manifest) })
 	}
-	return unrequested
+
+	var kept orderedSet
+	for _, plan := range v.ListCancelledPlans() {
+		if plan.StartTime != 0 && len(kept.digests) < maxCancelledUpdateCount {
+			kept.addDigests(plan.Manifest)
+		}
+	}
+	return slices.DeleteFunc(unrequested, func(plan Plan) bool { return kept.isListed[plan.Manifest] })
 }
 
 // MayHoldPages reports whether a member may hold the pages of manifest. If not, no peer needs to be queried.
 func (v View) MayHoldPages(manifest object.Digest) bool {
-	return slices.ContainsFunc(v, func(member Member) bool { return member.HasUnreferencedContent || member.HasManifest(manifest) }) ||
+	leader, _ := v.FindLeader()
+	return slices.ContainsFunc(leader.Lease.DroppedPlans, func(dropped Download) bool { return dropped.Manifest == manifest }) ||
+		slices.ContainsFunc(v, func(member Member) bool { return member.HasUnreferencedContent || member.HasManifest(manifest) }) ||
 		slices.ContainsFunc(v.ListPlans(manifest), func(plan Plan) bool { return plan.Mode == protocol.PlanContentOnly })
 }

@@ -42,6 +42,9 @@ type planProgress struct {
 	isCompared, isComparing bool
 	comparedPlans           []object.Digest
 	hasBundleCredit         bool
+	// wasRunning is download.isRunning at the latest step.
+	wasRunning bool
+	review
 
 	// isRecorded reports that this leader maintains the record of the plan.
 	isRecorded bool
@@ -72,10 +75,11 @@ func (l *leader) isBlocked(d *download) bool {
 		return false
 	}
 
-	needed := p.listMissing()
-	if !d.isWhollyNeeded() {
-		needed = needed.Intersection(l.listRequiredSegments(d))
+	needed := l.listRequiredSegments(d)
+	if d.isWhollyNeeded() {
+		needed = needed.Union(p.listNeededParts())
 	}
+	needed = needed.Intersection(p.listMissing())
 	return !needed.IsEmpty() && needed.Difference(p.withheld).IsEmpty()
 }
 
@@ -121,7 +125,7 @@ func (l *leader) newPlanProgress(d *download, state PlanState) *planProgress {
 	}
 
 	record := findTransfer(l.transfers, d.target.Manifest)
-	p.isCompared = record.Plan == state.Plan.ID || !d.isWhollyNeeded()
+	p.isCompared, p.needsReview = l.isRecordedPlan(state.Plan) || !d.isWhollyNeeded(), d.isResumed
 	switch {
 	case l.view.isDamaged(d.target.Manifest):
 	case record.Plan == state.Plan.ID:
@@ -267,7 +271,7 @@ func (l *leader) countUnrecordedBytes(gaps []*download) (byteCount int64) {
 func (l *leader) countGapBytes(transfer protocol.Transfer) int64 {
 	state, isStored := l.plans[transfer.Plan]
 	switch d := l.findDownload(transfer.Manifest); {
-	case transfer.Plan.IsZero():
+	case transfer.Plan.IsZero(), l.isStaleRecord(transfer) && len(l.listAbsentHolders(transfer)) == 0:
 		return 0
 	case !isStored:
 		return WindowSize

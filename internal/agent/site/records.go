@@ -33,12 +33,15 @@ type records struct {
 	// waitStartTimes has the holder timeouts that run, by manifest. It includes the waits of earlier leaders, so a
 	// time may be negative.
 	waitStartTimes map[object.Digest]time.Duration
+	// challengeTimes has, by name, when robots outside of the LAN last reached the registry.
+	challengeTimes map[string]time.Duration
 	// expiredTransfers are the latest records whose holder timeout has ended, oldest first.
 	expiredTransfers []protocol.Transfer
 }
 
 func (l *leader) inheritRecords(transfers []protocol.Transfer) {
 	l.possibleRecords, l.waitStartTimes = []protocol.TransferUpdate{{Transfers: transfers, Offer: &protocol.PlanOffer{}}}, map[object.Digest]time.Duration{}
+	l.challengeTimes = map[string]time.Duration{}
 
 	isFormerName := func(name string) bool { return slices.Contains(l.config.FormerNames, name) }
 	for _, transfer := range transfers {
@@ -148,6 +151,7 @@ func (l *leader) updateRecords() {
 	for _, d := range l.downloads {
 		if d.isActive && l.view.HasManifest(d.target.Manifest) {
 			l.recordCompletion(d.target)
+			l.skipReviews(d)
 		}
 	}
 }
@@ -207,21 +211,57 @@ func (l *leader) selectFinishedHolders(transfer protocol.Transfer) []string {
 	return holders
 }
 
-// recordCompletion makes target the latest download of its series.
+// recordCompletion makes target the latest download of its series, unless only transient robots hold it. The images of
+// other references stay in the series: their next versions need them, and may not need target.
 func (l *leader) recordCompletion(target Target) {
 	series, finished := target.computeSeries(), findTransfer(l.transfers, target.Manifest)
-	for index := range l.transfers {
-		if l.transfers[index].Series == series {
-			l.transfers[index].Series = 0
-		}
-	}
-
 	if finished.Series, finished.Holders = series, l.selectFinishedHolders(finished); len(finished.Holders) > 0 {
+		for index, transfer := range l.transfers {
+			if transfer.Series == series && !l.view.staysFollowed(transfer.Manifest, target.Manifest) {
+				l.transfers[index].Series = 0
+			}
+		}
 		l.setTransfer(finished)
 	}
 	l.expiredTransfers = slices.DeleteFunc(l.expiredTransfers, target.mayShareFiles)
 	delete(l.switchedSeries, series)
 	l.completionTime = l.now
+}
+
+// staysFollowed reports whether manifest is the ready image of a followed tag that no member has moved to finished.
+func (v View) staysFollowed(manifest, finished object.Digest) bool {
+	hasImage := func(reference protocol.Reference, root object.Digest) func(Member) bool {
+		return func(member Member) bool {
+			return slices.ContainsFunc(member.Images, func(image Image) bool { return image.Status.Reference == reference && image.Manifest == root })
+		}
+	}
+	return slices.ContainsFunc(v, func(member Member) bool {
+		return slices.ContainsFunc(member.FollowedTags, func(tag protocol.Reference) bool {
+			return hasImage(tag, manifest)(member) && !slices.ContainsFunc(v, hasImage(tag, finished))
+		})
+	})
+}
+
+// markSuspendedRecords sets IsSuspended from when a plan stops running until it has been compared again.
+func (l *leader) markSuspendedRecords() {
+	for index, transfer := range l.transfers {
+		switch d := l.findDownload(transfer.Manifest); {
+		case transfer.Plan.IsZero():
+		case !l.isRunningPlan(transfer.Manifest, transfer.Plan):
+			l.transfers[index].IsSuspended = true
+		case d.progress != nil && d.progress.wasRunning && d.progress.isCompared:
+			l.transfers[index].IsSuspended = false
+		}
+	}
+}
+
+func isRunningRecord(transfer protocol.Transfer) bool {
+	return !transfer.Plan.IsZero() && !transfer.IsSuspended
+}
+
+// isStaleRecord reports whether the site has finished another download of the series since it stopped the plan of transfer.
+func (l *leader) isStaleRecord(transfer protocol.Transfer) bool {
+	return transfer.IsSuspended && transfer.Series == 0 && !l.isRunningPlan(transfer.Manifest, transfer.Plan)
 }
 
 // listAbsentHolders returns the robots outside of the group that may hold bytes of transfer which the group lacks.
@@ -281,6 +321,36 @@ func (l *leader) waitForHolders(transfer *protocol.Transfer) (isWaiting bool) {
 		l.isDue(l.now + interval)
 	}
 	return true
+}
+
+// HandleChallenge reports that the named robots have reached the registry. Those that hold awaited bytes are on the other
+// side of a split LAN, and have not crashed, so their holder timeouts start again.
+func (m *Machine) HandleChallenge(now time.Duration, names []string) {
+	l := m.leader
+	if l == nil {
+		return
+	}
+	names = slices.DeleteFunc(slices.Clone(names), m.view.hasMember)
+	for _, name := range names {
+		l.challengeTimes[name] = now
+	}
+
+	for index, transfer := range l.transfers {
+		holders := l.listAbsentHolders(transfer)
+		if d := l.findDownload(transfer.Manifest); d != nil && d.isRecorded() {
+			holders = d.progress.absentHolders
+		}
+		if slices.ContainsFunc(holders, func(name string) bool { return slices.Contains(names, name) }) {
+			delete(l.waitStartTimes, transfer.Manifest)
+			l.transfers[index].WaitDuration = 0
+		}
+	}
+}
+
+// isAcrossSplit reports whether an absent robot has reached the registry within the holder timeout.
+func (l *leader) isAcrossSplit(name string) bool {
+	challengeTime, found := l.challengeTimes[name]
+	return found && l.now < challengeTime+l.config.HolderTimeout
 }
 
 // isNeeded reports whether manifest is ready or requested on a member.

@@ -30,8 +30,8 @@ func (l *leader) listDemands() (demands []demand) {
 		}
 
 		needed := []protocol.SegmentSet{l.listRequiredSegments(d)}
-		if d.isWhollyNeeded() {
-			needed = append(needed, p.state.getAllSegments())
+		if d.isWhollyNeeded() && l.isDue(p.pauseEndTime) {
+			needed = append(needed, p.listNeededParts())
 		}
 		for index, segments := range needed {
 			if !segments.Intersection(p.listRequestable()).IsEmpty() {

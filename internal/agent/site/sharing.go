@@ -2,13 +2,14 @@ package site
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// maxSpeculativeBytes, about one bundle, are downloaded to finish a file that may be a base.
-const maxSpeculativeBytes = 4 << 20
+// switchTimeout is how long robots may need to cancel an update whose successor is accepted.
+const switchTimeout = 2 * time.Second
 
 // sharing is the state by which a download avoids the files that another plan delivers.
 type sharing struct {
@@ -16,18 +17,23 @@ type sharing struct {
 	predecessor object.Digest
 	// isAccepted reports that those robots are to switch to the target at once.
 	isAccepted bool
+	acceptTime time.Duration
 	// prerequisite, unless nil, must be stored before the download requests another plan.
 	prerequisite *prerequisite
 	// reusedPlans have supplied their shared files, or cannot.
 	reusedPlans []object.Digest
 	// repairedPlans have had their one repairBasePlan.
 	repairedPlans []object.Digest
+	// droppedPlans are the unfinished plans of the download that others have replaced.
+	droppedPlans []object.Digest
 }
 
 // prerequisite is the part of another manifest's plan that yields files of a download.
 type prerequisite struct {
 	protocol.SharedParts
 	manifest object.Digest
+	// overlap, unless nil, is the comparison from which SharedParts is selected.
+	overlap *overlap
 	// isPartial reports that these parts are worth decoding by themselves, instead of waiting for the whole plan.
 	isPartial bool
 }
@@ -40,38 +46,61 @@ func (d *download) isWhollyNeeded() bool { return d.isRequested || !d.predecesso
 
 // stepSharing compares each new plan with the others, and decides whether robots switch to a later version.
 func (l *leader) stepSharing() {
+	l.updateRunningPlans()
 	for _, d := range l.downloads {
-		if d.isSuperseded && !d.isRequested {
-			l.withdrawCredits(d, l.listRequiredSegments(d))
-			d.isSuperseded = false
-		}
 		if !d.isActive {
 			continue
 		}
 		if p := d.progress; p != nil && !p.isProvisional() && l.canProceed(d) {
 			l.comparePlan(d)
+			l.reviewPlan(d)
 		}
 		if d.prerequisite != nil {
 			l.stepPrerequisite(d)
 		}
 		if d.isDormant() && l.shouldSwitch(d) {
-			d.isAccepted, l.findDownload(d.predecessor).isSuperseded = true, true
+			d.isAccepted, d.acceptTime, l.findDownload(d.predecessor).isSuperseded = true, l.now, true
+			l.updateRunningPlans()
+			l.isDue(d.acceptTime + switchTimeout)
+		}
+	}
+
+	for _, d := range l.downloads {
+		if d.isSuperseded = d.isSuperseded || l.isObsolete(d); d.isSuperseded && !d.isRequested {
+			l.withdrawCredits(d, l.listRequiredSegments(d))
+			d.isSuperseded = false
 		}
 	}
 }
 
-func (l *leader) waitForParts(d *download, shared protocol.SharedParts, manifest object.Digest) {
-	l.replacePlan(d)
-	shared.Parts = shared.Parts.Union(protocol.NewPartSet(0, 1))
-	d.prerequisite = &prerequisite{SharedParts: shared, manifest: manifest}
+// isAwaitingSwitch reports whether the predecessor of d is about to be cancelled, which changes what d reuses of it.
+func (l *leader) isAwaitingSwitch(d *download) bool {
+	return d.isAccepted && slices.ContainsFunc(l.downloads, func(other *download) bool { return other.isSuperseded && other.isRequested }) &&
+		!l.isDue(d.acceptTime+switchTimeout)
 }
 
-// isWorthFinishing reports whether to wait for the parts of a file of a cancelled version that may be no base at all. If
-// it is one, its requested bytes would cross again. If it is not, its remaining bytes are wasted.
-func (l *leader) isWorthFinishing(state PlanState, parts protocol.SegmentSet) bool {
-	requested := l.listRequestedSegments(state)
-	requestedBytes := state.countBytes(parts.Intersection(requested))
-	return requestedBytes > maxSharedBytes && estimateBytes(state, parts.Difference(requested)) <= max(requestedBytes, maxSpeculativeBytes)
+// isObsolete reports whether the site was already on its way to a later version of the tag when a robot requested d,
+// as one does that was switched off during an update.
+func (l *leader) isObsolete(d *download) bool {
+	successors := l.view.listSuccessors(d.target.Manifest)
+	return d.isRequested && len(successors) > 0 && slices.ContainsFunc(l.downloads, func(other *download) bool {
+		return other.isRequested && other.requestTime < d.requestTime &&
+			slices.ContainsFunc(append(l.view.listSuccessors(other.target.Manifest), other.target.Manifest), func(manifest object.Digest) bool {
+				return slices.Contains(successors, manifest)
+			})
+	})
+}
+
+// listSuccessors returns the manifests that members install after predecessor.
+func (v View) listSuccessors(predecessor object.Digest) (manifests []object.Digest) {
+	for index := range v {
+		for _, successor := range v[index].Successors {
+			if manifest := successor.Target.Manifest; successor.Predecessor == predecessor && manifest != predecessor && !slices.Contains(manifests, manifest) {
+				manifests = append(manifests, manifest)
+			}
+		}
+	}
+	return manifests
 }
 
 // listPlanHolders returns the absent robots for which a prerequisite waits, because this robot lacks its plan.
@@ -87,36 +116,49 @@ func (l *leader) listPlanHolders(required *prerequisite) []string {
 func (l *leader) stepPrerequisite(d *download) {
 	required, source := d.prerequisite, l.findDownload(d.prerequisite.manifest)
 	state, isStored := l.plans[required.Plan]
-	if len(l.listPlanHolders(required)) > 0 {
-		return
-	}
-	if source != nil && (isStored || source.planCount > 0) && (source.prerequisite != nil || source.isStarted() && source.planID != required.Plan) {
-		d.prerequisite, d.reusedPlans = nil, append(d.reusedPlans, required.Plan)
-		return
-	}
-	if !isStored || l.view.HasManifest(required.manifest) {
+	switch {
+	case len(l.listPlanHolders(required)) > 0:
+	case source != nil && (isStored || source.planCount > 0) && (source.prerequisite != nil || source.isStarted() && source.planID != required.Plan):
+		d.finishPrerequisite()
+	case !isStored || l.view.HasManifest(required.manifest):
 		if source == nil || !l.isLoadingRecordedPlan(source) {
 			d.prerequisite = nil
 		}
-		return
+	case d.isDormant() && !l.isRunningPlan(required.manifest, required.Plan):
+		d.prerequisite = nil
+	case l.updateRequiredParts(d, source, state):
+		d.finishPrerequisite()
+	}
+}
+
+// finishPrerequisite makes the next search of d decode what the site stores of the required plan.
+func (d *download) finishPrerequisite() {
+	d.reusedPlans, d.reusedParts = append(d.reusedPlans, d.prerequisite.Plan), append(d.reusedParts, d.prerequisite.SharedParts)
+	d.prerequisite = nil
+}
+
+// updateRequiredParts selects the parts of the prerequisite of d again, because their plan may have stopped or resumed.
+// It reports whether they are ready to be decoded.
+func (l *leader) updateRequiredParts(d, source *download, state PlanState) (isReady bool) {
+	required, isRunning := d.prerequisite, l.isRunningPlan(state.Plan.Manifest, state.Plan.ID)
+	if required.overlap != nil {
+		required.SharedParts = l.selectReusedParts(d, *required.overlap, state)
+		required.Parts = required.Parts.Union(protocol.NewPartSet(0, 1))
 	}
 
 	missing := state.getAllSegments().Difference(state.Copies[l.view[0].Name].Present)
-	required.isPartial = required.isPartial || source != nil && !source.isRequested || estimateBytes(state, missing.Difference(required.Parts)) >= WindowSize
-	isDraining := source != nil && !source.isRequested && source.progress != nil && !source.progress.inFlight.IsEmpty()
+	required.isPartial = required.isPartial || !isRunning || estimateBytes(state, missing.Difference(required.Parts)) >= WindowSize
+	isDraining := source != nil && !isRunning && source.progress != nil && !source.progress.inFlight.IsEmpty()
 	if !required.isPartial || d.isDormant() || isDraining || !missing.Intersection(required.Parts).IsEmpty() {
-		return
+		return false
 	}
 
-	for _, parts := range required.PossibleBases { // They cost nothing if their download continues anyway.
-		if source != nil && source.isRequested || l.isWorthFinishing(state, parts) {
+	for _, parts := range required.PossibleBases {
+		if isRunning { // They cost nothing, because their download continues anyway.
 			required.Parts = required.Parts.Union(parts)
 		}
 	}
-	if missing.Intersection(required.Parts).IsEmpty() {
-		d.prerequisite, d.reusedPlans = nil, append(d.reusedPlans, required.Plan)
-		d.reusedParts = append(d.reusedParts, required.SharedParts)
-	}
+	return missing.Intersection(required.Parts).IsEmpty()
 }
 
 // shouldSwitch reports whether the robots that install the predecessor of d should cancel that. Switching to every
@@ -137,7 +179,7 @@ func (l *leader) shouldSwitch(d *download) bool {
 	if p == nil || !p.isCompared || p.state.Plan.Mode == protocol.PlanManifestOnly || current == nil || current.progress == nil {
 		return false
 	}
-	return p.state.countMaxBytes(p.listMissing()) <= estimateBytes(current.progress.state, current.progress.listMissing())
+	return current.failureCount >= maxVersionFailureCount || p.state.countMaxBytes(p.listMissing()) <= estimateBytes(current.progress.state, current.progress.listMissing())
 }
 
 // repairBasePlan makes d wait for the parts of a cancelled plan that yielded its bases, and that have since lost some
@@ -157,7 +199,7 @@ func (l *leader) repairBasePlan(d *download) bool {
 			}
 		}
 		if !parts.Difference(state.Copies[l.view[0].Name].Present).IsEmpty() {
-			d.prerequisite = &prerequisite{protocol.SharedParts{Plan: plan.ID, Parts: parts}, plan.Manifest, true}
+			d.prerequisite = &prerequisite{SharedParts: protocol.SharedParts{Plan: plan.ID, Parts: parts}, manifest: plan.Manifest, isPartial: true}
 			d.repairedPlans = append(d.repairedPlans, plan.ID)
 			return true
 		}

@@ -207,6 +207,37 @@ func TestSimulatedHolderRegainsLeaseFromAGroupOfEqualSize(t *testing.T) {
 	}
 }
 
+func TestSimulatedSplitSiteDownloadsOnceWhileBothSidesReachTheRegistry(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		s := startDownload(seed, 5)
+		larger, smaller := s.robots[:3+seed%2], s.robots[3+seed%2:]
+		s.injectFault(split, smaller, func() time.Duration { return 3 * site.DefaultHolderTimeout })
+		s.advanceUntilReady(t, larger...)
+		s.advanceBy(2 * site.DefaultHolderTimeout)
+		require.Zero(t, s.repeatedCount, "seed %d", seed)
+		require.Contains(t, smaller[0].published.StallReason, "is unreachable over the LAN")
+		s.advanceUntilReady(t, s.robots...)
+		require.Zero(t, s.repeatedCount, "seed %d", seed)
+	}
+}
+
+func TestSimulatedHolderTimeoutStartsWhenTheHolderLeavesTheRegistry(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		s := startDownload(seed, 3)
+		holder, others := s.robots[:1], s.robots[1:]
+		s.injectFault(powerLoss, others, func() time.Duration { return time.Duration(16+seed*15) * time.Second })
+		s.injectFault(split, holder, forever)
+		s.advanceBy(3 * site.DefaultHolderTimeout)
+		require.Zero(t, s.repeatedCount, "seed %d", seed)
+		require.Contains(t, others[0].published.StallReason, "the LAN is split")
+
+		s.injectFault(powerLoss, holder, forever)
+		require.Less(t, s.advanceUntilReady(t, others...), site.DefaultHolderTimeout+time.Minute)
+	}
+}
+
 func TestSimulatedSlowLeaderYieldsWithoutRepeatingBytes(t *testing.T) {
 	t.Parallel()
 	s := startDownload(0, 3)

@@ -168,7 +168,7 @@ func (s *simulation) answerLeaseRequest(r *robot, sender *process, request proto
 	probed, latency := node.record, time.Duration(0)
 	var reply *protocol.ProbeReply
 	if probed.NeedsProbe(r.name) {
-		if reply, latency = s.probeLeader(), 2*oneWayLatency; reply == nil {
+		if reply, latency = s.probeLeader(append([]string{r.name}, request.Peers...)), 2*oneWayLatency; reply == nil {
 			latency = probeTimeout
 		}
 	}
@@ -189,7 +189,7 @@ func (s *simulation) answerLeaseRequest(r *robot, sender *process, request proto
 	})
 }
 
-func (s *simulation) probeLeader() *protocol.ProbeReply {
+func (s *simulation) probeLeader(challengers []string) *protocol.ProbeReply {
 	leader := s.findLeader()
 	if !leader.isRunning() || leader.missesProbe || leader.hasFailedUplink || !leader.isRequesting && (leader.session == nil || leader.session.isBroken) {
 		if leader.missesProbe {
@@ -198,6 +198,7 @@ func (s *simulation) probeLeader() *protocol.ProbeReply {
 		}
 		return nil
 	}
+	leader.machine.HandleChallenge(s.now-leader.startTime, challengers)
 	return new(leader.machine.BuildProbeReply(1))
 }
 

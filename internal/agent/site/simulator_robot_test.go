@@ -311,6 +311,8 @@ func (s *simulation) performAction(r *robot, action site.Action) {
 		s.requestPlan(r, operation.Request, result)
 	case site.ComparePlans:
 		s.callWithEpoch(r, result, operation.Request.Epoch, 0, func(result *site.Result) { result.Shared = comparePlans(operation.Request) })
+	case site.ReviewPlan:
+		s.callWithEpoch(r, result, operation.Request.Epoch, 2*oneWayLatency, func(result *site.Result) { reviewPlan(operation, result) })
 	case site.OpenPlan:
 		s.openPlan(r, decodePlan(operation.Plan), result)
 	case site.FetchDescriptor:
@@ -322,6 +324,11 @@ func (s *simulation) performAction(r *robot, action site.Action) {
 	case site.DiscardPlan:
 		r.plans = slices.DeleteFunc(slices.Clone(r.plans), func(stored plan) bool { return stored.getID() == operation.Plan })
 	}
+}
+
+func reviewPlan(operation site.ReviewPlan, result *site.Result) {
+	result.Plan = computePlan(operation.Request).getID()
+	result.Shared = comparePlans(protocol.ComparisonRequest{Plan: result.Plan, Others: []object.Digest{operation.Plan}})
 }
 
 func comparePlans(request protocol.ComparisonRequest) (shared []protocol.SharedParts) {
@@ -361,8 +368,9 @@ func (s *simulation) searchSite(r *robot, operation site.SearchSite, result site
 
 func (s *simulation) requestPlan(r *robot, request protocol.PlanRequest, result site.Result) {
 	s.callWithEpoch(r, result, request.Epoch, s.drawDuration(s.maxPlanningDelay), func(result *site.Result) {
-		result.Plan = s.createPlan(r, request)
-		if created := decodePlan(result.Plan); created.describe().OutputSize <= request.InlineBytes && s.random.IntN(2) == 0 {
+		created := computePlan(request)
+		r.addPlan(created)
+		if result.Plan = created.getID(); created.describe().OutputSize <= request.InlineBytes && s.random.IntN(2) == 0 {
 			result.InlineBytes, r.stored = created.describe().OutputSize, r.stored.add(newContent(created.files))
 			for _, file := range created.listFiles() {
 				for index := range fileSegmentCounts[file] {
@@ -375,7 +383,7 @@ func (s *simulation) requestPlan(r *robot, request protocol.PlanRequest, result 
 	})
 }
 
-func (s *simulation) createPlan(r *robot, request protocol.PlanRequest) object.Digest {
+func computePlan(request protocol.PlanRequest) plan {
 	created := plan{image: getImageIndex(request.Manifest)}
 	var excluded fileSet
 	for _, base := range request.Bases {
@@ -388,8 +396,7 @@ func (s *simulation) createPlan(r *robot, request protocol.PlanRequest) object.D
 		excluded = fileSet(request.Excluded[0])
 	}
 	created.files = images[created.image].files &^ excluded
-	r.addPlan(created)
-	return created.getID()
+	return created
 }
 
 func (s *simulation) openPlan(r *robot, opened plan, result site.Result) {

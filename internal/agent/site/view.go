@@ -24,7 +24,7 @@ const (
 	RoleLeader
 )
 
-// Member is the state that a robot publishes to its peers. Its slices are replaced, never modified.
+// Member is the state that a robot publishes to its peers. Its slices are replaced, never modified. Key 30 is reserved.
 type Member struct {
 	// Name comes from the robot's certificate.
 	Name  string     `cbor:"-"`
@@ -57,8 +57,6 @@ type Member struct {
 	IsDistrusted bool `cbor:"-"`
 	// DistrustedPeers names the peers that have done so to the member.
 	DistrustedPeers []string `cbor:"15,keyasint,omitempty"`
-	// SupersededPlans are unfinished plans that the site drops, because this robot has loaded a better base.
-	SupersededPlans []object.Digest `cbor:"30,keyasint,omitempty"`
 	// DownloadRate is the latest rate, in bytes per second, that the robot measured as leader.
 	DownloadRate int64 `cbor:"31,keyasint,omitempty"`
 	// TagConflicts are those that the registry has reported to this robot.
@@ -97,6 +95,10 @@ type LeaseState struct {
 	Downloads []Download `cbor:"12,keyasint,omitempty"`
 	// AcceptedManifests are the successors to which robots switch at once.
 	AcceptedManifests []object.Digest `cbor:"13,keyasint,omitempty"`
+	// ObsoleteManifests are those whose updates robots cancel if they know a later version.
+	ObsoleteManifests []object.Digest `cbor:"14,keyasint,omitempty"`
+	// DroppedPlans are the unfinished plans that the leader has replaced.
+	DroppedPlans []Download `cbor:"15,keyasint,omitempty"`
 	// Stalls lists the requested manifests that a leader does not download.
 	Stalls []Stall `cbor:"5,keyasint,omitempty"`
 }
@@ -120,6 +122,8 @@ type Stall struct {
 	IsPermanent bool `cbor:"3,keyasint,omitempty"`
 	// IsHold reports that the site's uplink policy postpones the download.
 	IsHold bool `cbor:"4,keyasint,omitempty"`
+	// IsOutage reports that the registry does not answer, which stalls any other version too.
+	IsOutage bool `cbor:"10,keyasint,omitempty"`
 }
 
 // Image is a ready image.
@@ -168,6 +172,8 @@ type Plan struct {
 	Mode     protocol.PlanMode `cbor:"3,keyasint,omitempty"`
 	// IsComplete reports that the robot holds every segment.
 	IsComplete bool `cbor:"4,keyasint,omitempty"`
+	// StartTime orders this robot's plans, in Unix seconds. It is zero for a plan with too few or too old bytes to be kept.
+	StartTime int64 `cbor:"-"`
 }
 
 // Download is a plan that the leader is downloading.
@@ -315,7 +321,7 @@ func (v View) ListRequests(manifest object.Digest) []Request {
 }
 
 // ListPlans returns the distinct plans for manifest, ordered by mode and ID. A plan is complete if it is
-// complete on any member. Other plans are omitted if they are superseded.
+// complete on any member.
 func (v View) ListPlans(manifest object.Digest) []Plan {
 	var plans []Plan
 	for _, member := range v {
@@ -327,16 +333,10 @@ func (v View) ListPlans(manifest object.Digest) []Plan {
 			}
 		}
 	}
-	plans = slices.DeleteFunc(plans, func(plan Plan) bool { return !plan.IsComplete && v.IsPlanSuperseded(plan.ID) })
 	slices.SortFunc(plans, func(left, right Plan) int {
 		return cmp.Or(cmp.Compare(left.Mode, right.Mode), left.ID.Compare(right.ID))
 	})
 	return plans
-}
-
-// IsPlanSuperseded reports whether a member lists the plan in SupersededPlans.
-func (v View) IsPlanSuperseded(planID object.Digest) bool {
-	return slices.ContainsFunc(v, func(member Member) bool { return slices.Contains(member.SupersededPlans, planID) })
 }
 
 // FindStall returns the leader's reason for not downloading manifest.

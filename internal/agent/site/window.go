@@ -174,7 +174,9 @@ func (l *leader) limitUnrecordedBytes(d *download, freeBytes int64) int64 {
 		p := other.progress
 		return other.isActive && p != nil && !p.isComplete && !p.ignoresHolders && findTransfer(l.possibleRecords[0].Transfers, other.target.Manifest).Plan != other.planID
 	}
-	if !isUnrecorded(d) || !slices.ContainsFunc(l.downloads, func(other *download) bool { return other.isRecorded() && !isUnrecorded(other) }) {
+	isConfirmed := func(other *download) bool { return other.isRecorded() && !isUnrecorded(other) }
+	isOtherRunning := func(transfer protocol.Transfer) bool { return isRunningRecord(transfer) && transfer.Plan != d.planID }
+	if !isUnrecorded(d) || !slices.ContainsFunc(l.downloads, isConfirmed) && !slices.ContainsFunc(l.possibleRecords[0].Transfers, isOtherRunning) {
 		return freeBytes
 	}
 
@@ -193,9 +195,11 @@ func (l *leader) limitUnrecordedBytes(d *download, freeBytes int64) int64 {
 func (l *leader) takeOverRecord(d *download) {
 	record := findTransfer(l.transfers, d.target.Manifest)
 	if record.Plan != d.planID {
-		record = protocol.Transfer{Manifest: d.target.Manifest, Plan: d.planID}
+		record = protocol.Transfer{Manifest: d.target.Manifest, Plan: d.planID, Series: d.target.computeSeries()}
 	}
-	record.Series = d.target.computeSeries()
+	if d.isWhollyNeeded() {
+		record.Series = d.target.computeSeries()
+	}
 	d.progress.isRecorded = l.setTransfer(record)
 }
 

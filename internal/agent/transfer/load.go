@@ -36,6 +36,17 @@ func (s *Store) loadTransfers() {
 	if err := errors.Join(logErr, partErr, group.Wait()); err != nil {
 		s.logger.Warn("load stored plans", "error", err)
 	}
+	for _, t := range s.transfers {
+		t.loadStartTime()
+	}
+}
+
+func (t *Transfer) loadStartTime() {
+	for _, described := range t.parts {
+		if info, err := os.Stat(described.path); err == nil && info.ModTime().After(t.startTime) {
+			t.startTime = info.ModTime()
+		}
+	}
 }
 
 // visitFiles creates directory if necessary, and calls visit for each entry.

@@ -6,7 +6,11 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
 )
+
+// maxCancelledPlanAge limits how long the bytes of an update that no robot requests occupy the disk.
+const maxCancelledPlanAge = 30 * 24 * time.Hour
 
 // Progress is a snapshot of a transfer.
 type Progress struct {
@@ -44,9 +48,23 @@ func (s *Store) ListPlans() (plans []site.Plan) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, t := range s.listLocked() {
-		plans = append(plans, site.Plan{ID: t.ID(), Manifest: t.plan.Manifest, Mode: t.plan.Mode, IsComplete: t.isCompleteLocked()})
+		plans = append(plans, site.Plan{ID: t.ID(), Manifest: t.plan.Manifest, Mode: t.plan.Mode, IsComplete: t.isCompleteLocked(), StartTime: t.getStartTimeLocked()})
 	}
 	return plans
+}
+
+// getStartTimeLocked returns the value of site.Plan.StartTime.
+func (t *Transfer) getStartTimeLocked() int64 {
+	var byteCount int64
+	for index, described := range t.parts {
+		if index > 0 {
+			byteCount += described.countBytes(described.present)
+		}
+	}
+	if byteCount <= protocol.MaxInlineBytes || time.Since(t.startTime) > maxCancelledPlanAge {
+		return 0
+	}
+	return max(t.startTime.Unix(), 1)
 }
 
 // DescribePlans returns the value of site.Input.Plans.

@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -117,6 +118,7 @@ func (s *Store) Add(signed protocol.Signed[protocol.Plan]) (*Transfer, error) {
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	t.startTime = time.Now()
 	s.transfers[t.ID()], s.unsynced.paths[t.logPath], s.unsynced.paths[s.planDirectory] = t, true, true
 	s.notifyLocalChange()
 	return t, nil

@@ -29,6 +29,8 @@ type Transfer struct {
 	parts     map[int]*describedPart // by index in the plan
 	isOrigin  bool
 	isRemoved bool
+	// startTime is when this process added the plan, or else when a segment of it was last written.
+	startTime time.Time
 	// writeFailure is the time of the last write, if that failed.
 	writeFailure time.Time
 	tree         treePosition

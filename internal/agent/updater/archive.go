@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
-	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/client/archive"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -91,17 +89,4 @@ func (u *Updater) publishArchive(ctx context.Context, release coordinator.Releas
 		return err
 	}
 	return u.AnnounceContent(ctx)
-}
-
-// supersedePlans makes the site plan its running downloads again, with the content that it now holds.
-func (u *Updater) supersedePlans() {
-	var planIDs []object.Digest
-	for _, member := range u.coordinator.Snapshot().View {
-		for _, plan := range member.Plans {
-			if plan.Mode == protocol.PlanComplete && !plan.IsComplete && !slices.Contains(planIDs, plan.ID) {
-				planIDs = append(planIDs, plan.ID)
-			}
-		}
-	}
-	u.coordinator.Publish(func(self *site.Member) { self.SupersededPlans = planIDs })
 }

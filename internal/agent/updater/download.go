@@ -146,7 +146,9 @@ func (d *download) runJob(ctx context.Context, operation any, result *site.Resul
 	case site.CreatePlan:
 		err = d.createPlan(ctx, operation.Request, result)
 	case site.OpenPlan:
-		err = d.openPlan(ctx, operation.Plan)
+		err = d.openPlan(ctx, operation.Plan, result)
+	case site.ReviewPlan:
+		err = d.reviewPlan(ctx, operation, result)
 	default:
 		panic(fmt.Sprintf("unknown operation %T", operation))
 	}
@@ -167,6 +169,7 @@ func (e *executor) runInBackground(ctx context.Context, action site.Action, perf
 		}
 		switch result.Outcome {
 		case site.DiskFull:
+			e.removeCancelledPlans()
 			e.publishDiskFailure(result.Failure)
 		case site.ContentMissing, site.PlanExpired:
 			e.config.Logger.Warn("plan is unusable", "manifest", action.Manifest, "error", err)

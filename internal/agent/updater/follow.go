@@ -118,8 +118,8 @@ func (u *Updater) installRelease(ctx context.Context, release coordinator.Releas
 		}
 
 		next, err := u.selectTarget(latest)
-		isRolledBack := latest.Record.RollbackSequence > release.Sequence && next.Manifest != image.Manifest
-		if isRolledBack || err == nil && snapshot.View.ShouldCancelUpdate(image.Manifest, next.Manifest) {
+		isAbandoned := latest.Record.RollbackSequence > release.Sequence || snapshot.View.HasSkippedImage(image.Image)
+		if isAbandoned && next.Manifest != image.Manifest || err == nil && snapshot.View.ShouldCancelUpdate(image.Manifest, next.Manifest) {
 			return errSuperseded
 		}
 		if successor := (site.Successor{Reference: release.Reference, Predecessor: image.Manifest, Target: u.describeTarget(next)}); err == nil &&

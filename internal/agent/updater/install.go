@@ -107,6 +107,9 @@ func (i *installation) performAttempts(ctx context.Context) error {
 		if isContentUnavailable(err) {
 			result.Outcome = site.ContentMissing
 		}
+		if isDiskFull(err) {
+			i.removeCancelledPlans()
+		}
 		i.coordinator.ReportResult(result)
 	}
 }

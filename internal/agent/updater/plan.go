@@ -11,6 +11,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/recipe"
 )
 
 var errPlanUnusable = errors.New("another plan is needed")
@@ -59,7 +60,7 @@ func (d *download) receivePlan(ctx context.Context, request protocol.PlanRequest
 }
 
 // openPlan performs a site.OpenPlan.
-func (d *download) openPlan(ctx context.Context, planID object.Digest) error {
+func (d *download) openPlan(ctx context.Context, planID object.Digest, result *site.Result) error {
 	current, err := d.config.Transfers.Fetch(ctx, planID)
 	if err != nil {
 		return markUnusable(err)
@@ -71,7 +72,7 @@ func (d *download) openPlan(ctx context.Context, planID object.Digest) error {
 	// A robot that holds the base images need not wait for the recipe.
 	lacksBase := slices.ContainsFunc(plan.Bases, func(base object.Digest) bool { return base != plan.Manifest && !self.HasManifest(base) })
 	if lacksBase || plan.Mode == protocol.PlanManifestOnly {
-		if err := d.obtainBases(ctx, current); err != nil {
+		if err := d.obtainBases(ctx, current, result); err != nil {
 			return markUnusable(err)
 		}
 	}
@@ -83,14 +84,26 @@ func (d *download) openPlan(ctx context.Context, planID object.Digest) error {
 }
 
 // obtainBases copies the bases of a plan to this robot. It yields the manifest of a PlanManifestOnly.
-func (d *download) obtainBases(ctx context.Context, current *transfer.Transfer) error {
-	if err := d.restoreReusedBases(ctx, current.Plan()); err != nil {
+func (d *download) obtainBases(ctx context.Context, current *transfer.Transfer, result *site.Result) error {
+	if err := d.restoreBases(ctx, current.Plan()); err != nil {
 		return err
 	}
 
 	update, err := d.bases.prepareUpdate(ctx, current)
+	if update != nil && errors.Is(err, errNotAtSite) {
+		result.DecodableParts = d.listDecodableParts(ctx, update)
+	}
 	if err != nil || current.Plan().Mode != protocol.PlanManifestOnly {
 		return err
 	}
 	return d.bases.decodeBundles(ctx, update, current, d.bases)
+}
+
+// listDecodableParts returns the recipe and the bundles of update whose bases d has obtained.
+func (d *download) listDecodableParts(ctx context.Context, update *recipe.Update) protocol.SegmentSet {
+	parts := protocol.NewPartSet(0, 1)
+	for _, index := range update.ListDecodableBundles(func(base object.Digest) bool { return hasObject(ctx, d.bases, base) }) {
+		parts = parts.Union(protocol.NewPartSet(index+1, index+2))
+	}
+	return parts
 }

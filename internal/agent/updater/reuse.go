@@ -10,6 +10,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/recipe"
 )
 
 // decodeStoredBundles puts the files of the complete bundles of another plan among the bases of d, from where all robots
@@ -22,7 +23,12 @@ func (d *download) decodeStoredBundles(ctx context.Context, planID object.Digest
 		return nil
 	}
 
-	update, err := d.bases.prepareUpdate(ctx, source)
+	d.reusedSegments[planID] = present // It also ends the recursion through restoreBases.
+	var update *recipe.Update
+	err := d.restoreBases(ctx, source.Plan())
+	if err == nil {
+		update, err = d.bases.prepareUpdate(ctx, source)
+	}
 	if update != nil {
 		_, err = update.Apply(ctx, func(ctx context.Context, index int) (io.ReadCloser, error) {
 			if !hasPart(index + 1) {
@@ -32,22 +38,21 @@ func (d *download) decodeStoredBundles(ctx context.Context, planID object.Digest
 		}, d.bases, d.bases)
 	}
 	if err != nil && !isContentUnavailable(err) {
+		delete(d.reusedSegments, planID)
 		return err
 	}
-
-	d.reusedSegments[planID] = present
 	return nil
 }
 
-// obtainCancelledManifest is obtainManifest for an image that the site has never held. Its recipe omits the digests of
-// the new files, so it comes from the registry. The site must have the pages of d.manifest.
-func (s *search) obtainCancelledManifest(ctx context.Context, root object.Digest) (*manifest.Manifest, error) {
+// downloadManifest is obtainManifest for an image that no reachable robot may hold. The recipe of an unfinished image
+// omits the digests of its new files, so it comes from the registry, as a diff from an image or from one of otherBases.
+func (s *search) downloadManifest(ctx context.Context, root object.Digest, otherBases ...object.Digest) (*manifest.Manifest, error) {
 	if held, err := s.bases.obtainManifest(ctx, root); !isContentUnavailable(err) {
 		return held, err
 	}
 
 	roots, _ := s.coordinator.Snapshot().View.ListBases("")
-	request := protocol.ManifestDiffRequest{Epoch: s.epoch, Manifest: root, Bases: append(roots[:min(len(roots), protocol.MaxPlanBases-1)], s.manifest)}
+	request := protocol.ManifestDiffRequest{Epoch: s.epoch, Manifest: root, Bases: append(roots[:min(len(roots), protocol.MaxPlanBases-len(otherBases))], otherBases...)}
 	response, err := client.Call(ctx, s.config.Registry, protocol.ReadManifestDiff, request)
 	if err != nil {
 		return nil, markNotAtSite(err)
@@ -68,21 +73,26 @@ func (s *search) obtainCancelledManifest(ctx context.Context, root object.Digest
 	return diff.StoreTarget(ctx, s.bases, root, nil)
 }
 
-// restoreReusedBases restores the manifests and the stored files of the unfinished images that plan has as bases. What
-// the search obtained of them outlasts neither the process nor the lease, and without it the site would drop plan.
-func (d *download) restoreReusedBases(ctx context.Context, plan protocol.Plan) error {
+// restoreBases restores the manifests of those bases of plan that no robot holds: unfinished images, with their stored
+// files, and images of robots that have left. Copies of them outlast neither the process nor the lease, and without them
+// the site would drop plan.
+func (d *download) restoreBases(ctx context.Context, plan protocol.Plan) error {
 	view := d.coordinator.Snapshot().View
 	s := &search{download: d, epoch: view[0].Lease.Epoch}
-	for _, stored := range view[0].Plans {
-		if root := stored.Manifest; root == plan.Manifest || !slices.Contains(plan.Bases, root) || view.HasManifest(root) {
-			continue
+	var restored []object.Digest
+	for _, root := range slices.DeleteFunc(slices.Clone(plan.Bases), view.HasManifest) {
+		for _, stored := range view[:1].ListPlans(root) {
+			if stored.ID == plan.ID {
+				continue
+			}
+			if err := d.decodeStoredBundles(ctx, stored.ID); err != nil {
+				return err
+			}
 		}
-		if err := d.decodeStoredBundles(ctx, stored.ID); err != nil {
+		if _, err := s.downloadManifest(ctx, root, restored...); err != nil {
 			return err
 		}
-		if _, err := s.obtainCancelledManifest(ctx, stored.Manifest); err != nil {
-			return err
-		}
+		restored = append(restored, root)
 	}
 	return nil
 }

@@ -57,6 +57,10 @@ func (d *download) completeRequest(ctx context.Context, operation site.SearchSit
 	if err == nil {
 		err = s.checkBases(ctx, &request, operation.CancelledBases, objects)
 	}
+	if request.Mode == protocol.PlanManifestOnly {
+		request.Bases = append(request.Bases, operation.ManifestBases...)
+	}
+	request.Bases = request.Bases[:min(len(request.Bases), protocol.MaxPlanBases)]
 	return request, s.searchedPeers, err
 }
 
@@ -92,7 +96,9 @@ func (s *search) checkBases(ctx context.Context, request *protocol.PlanRequest, 
 	for _, root := range candidates {
 		loadManifest := s.restoreManifest
 		if slices.Contains(cancelledBases, root) {
-			loadManifest = s.obtainCancelledManifest
+			loadManifest = func(ctx context.Context, root object.Digest) (*manifest.Manifest, error) {
+				return s.downloadManifest(ctx, root, s.manifest)
+			}
 		}
 		base, err := loadManifest(ctx, root)
 		if isContentUnavailable(err) {

@@ -97,8 +97,7 @@ func (d *download) describeByDiff(ctx context.Context, request protocol.PlanRequ
 	return request, nil
 }
 
-// AnnounceContent tells the site about images that another process has added, and replans its downloads with them.
+// AnnounceContent tells the site about images that another process has added.
 func (u *Updater) AnnounceContent(ctx context.Context) error {
-	defer u.supersedePlans()
 	return u.publishInventory(ctx, false)
 }

@@ -197,6 +197,13 @@ func (u *Updater) removeObsoletePlans() {
 	}
 }
 
+// removeCancelledPlans frees the disk space of the updates that no robot requests.
+func (u *Updater) removeCancelledPlans() {
+	for _, plan := range u.coordinator.Snapshot().View.ListCancelledPlans() {
+		u.removePlan(plan.ID)
+	}
+}
+
 func (u *Updater) removePlan(planID object.Digest) {
 	u.decoders.Release(planID)
 	if err := u.config.Transfers.Remove(planID); err != nil {

@@ -14,7 +14,7 @@ type acquisition struct {
 	decision protocol.LeaseDecision
 }
 
-// acquireLease answers a request with the site's lease or, if the request allows it, with an isolated one.
+// acquireLease answers a request with the site's lease or, if it asks for that, with an isolated one.
 func (s *Service) acquireLease(ctx context.Context, caller access.Principal, request protocol.LeaseRequest) (acquisition, error) {
 	if len(request.Addresses) > protocol.MaxLeaseAddresses || len(request.Transfers.Transfers) > protocol.MaxTransfers {
 		return acquisition{}, protocol.Errorf(protocol.CodeInvalid, "a lease request has %d addresses and %d transfers; the limits are %d and %d",
@@ -22,11 +22,6 @@ func (s *Service) acquireLease(ctx context.Context, caller access.Principal, req
 	}
 
 	result, err := s.requestLease(ctx, caller, request)
-	if err == nil && !result.decision.IsGranted && request.AcceptsIsolation {
-		request.IsIsolated = true
-		result, err = s.requestLease(ctx, caller, request)
-	}
-
 	if decision := &result.decision; decision.IsGranted && !decision.IsContinued {
 		grant := protocol.LeaseGrant{Site: caller.Site, Leader: caller.Robot, Epoch: decision.Epoch, IsIsolated: request.IsIsolated}
 		decision.Grant, decision.IsIsolated = protocol.Sign(s.config.Signer, grant), request.IsIsolated
@@ -53,7 +48,7 @@ func (s *Service) requestLease(ctx context.Context, caller access.Principal, req
 	}
 
 	if previous.NeedsProbe(caller.Robot) {
-		reply, err := s.probeLeader(ctx, robotID{caller.Site, previous.Leader}, request.Addresses)
+		reply, err := s.probeLeader(ctx, robotID{caller.Site, previous.Leader}, caller.Robot, request)
 		if err != nil || reply != nil && !previous.IsOutranked(*reply, caller.Robot, request) {
 			result.record, result.decision = previous, previous.DescribeRefusal()
 			return result, err

@@ -54,7 +54,7 @@ func answerProbes(session *client.Session, followers ...string) {
 	}
 }
 
-func TestRefusedGroupGetsAnIsolatedLeaseAndALargerOneThatOfTheSite(t *testing.T) {
+func TestOnlyALargerGroupOrAnIsolatedRobotGetsALease(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 1)
 	leader, err := enrollRobot(cluster, "leader").OpenSession(t.Context(), protocol.LeaseRequest{Addresses: []string{"a:1", "b:1"}})
@@ -68,9 +68,9 @@ func TestRefusedGroupGetsAnIsolatedLeaseAndALargerOneThatOfTheSite(t *testing.T)
 	}
 
 	require.Equal(t, protocol.LeaseDecision{Epoch: 1, Leader: "leader", LeaderAddresses: []string{"a:1", "b:1"}}, requestLease(protocol.LeaseRequest{Peers: []string{"a"}}))
-	isolated := requestLease(protocol.LeaseRequest{AcceptsIsolation: true})
+	isolated := requestLease(protocol.LeaseRequest{IsIsolated: true})
 	require.True(t, isolated.IsGranted && isolated.IsIsolated)
-	larger := requestLease(protocol.LeaseRequest{Peers: []string{"a", "b"}, AcceptsIsolation: true})
+	larger := requestLease(protocol.LeaseRequest{Peers: []string{"a", "b"}})
 	require.True(t, larger.IsGranted && !larger.IsIsolated)
 }
 

@@ -36,6 +36,7 @@ var probeRoute = protocol.NewRoute[probeRequest, probeResult]("node/probe", prot
 type probeRequest struct {
 	Leader              robotID  `cbor:"1,keyasint"`
 	ChallengerAddresses []string `cbor:"6,keyasint,omitempty"`
+	Challengers         []string `cbor:"7,keyasint,omitempty"`
 	// Timeout is how long the node waits for the leader's reply.
 	Timeout time.Duration `cbor:"3,keyasint"`
 	// Elapsed is the duration of the earlier rounds.
@@ -51,9 +52,12 @@ type probeResult struct {
 // probeLeader returns nil if the leader's reply does not arrive in time. It probes in rounds, so that a paused
 // node delays the result by one short timeout only. The challenger shares the leader's uplink, so the round trip of
 // its connection includes the queues in which the reply may wait.
-func (s *Service) probeLeader(ctx context.Context, leader robotID, challengerAddresses []string) (*protocol.ProbeReply, error) {
+func (s *Service) probeLeader(ctx context.Context, leader robotID, challenger string, challenge protocol.LeaseRequest) (*protocol.ProbeReply, error) {
 	pathTimeout := min(measureRoundTrip(transport.GetSocket(ctx))*3/2, maxProbeTimeout)
-	request := probeRequest{Leader: leader, ChallengerAddresses: challengerAddresses, Timeout: max(minProbeTimeout, pathTimeout)}
+	request := probeRequest{
+		Leader: leader, Challengers: append([]string{challenger}, challenge.Peers...), ChallengerAddresses: challenge.Addresses,
+		Timeout: max(minProbeTimeout, pathTimeout),
+	}
 	if pathTimeout > idleProbeTimeout { // A full queue also drops packets.
 		request.Timeout *= congestedTimeoutFactor
 	}

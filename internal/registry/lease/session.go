@@ -242,7 +242,7 @@ func (s *session) sendRevocation(ctx context.Context, record Record) error {
 
 // sendProbe asks the leader for a reply, and describes the challenger to it.
 func (s *session) sendProbe(ctx context.Context, request probeRequest) (protocol.ProbeReply, error) {
-	message := protocol.RegistryMessage{Probe: s.lastProbeID.Add(1), PeerAddresses: request.ChallengerAddresses}
+	message := protocol.RegistryMessage{Probe: s.lastProbeID.Add(1), Challengers: request.Challengers, PeerAddresses: request.ChallengerAddresses}
 	previous := s.lastReply.Load()
 	if err := s.sendMessage(ctx, message); err != nil {
 		return protocol.ProbeReply{}, err

@@ -10,7 +10,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// comparePlans reads only the plans and a few samples, so its work is in proportion to their changes.
+// comparePlans reads the plans and a few samples, and encodes only the files whose bases differ between them.
 func (s *Service) comparePlans(ctx context.Context, request protocol.ComparisonRequest) (shared []protocol.SharedParts, err error) {
 	if err := s.config.CheckEpoch(ctx, request.Epoch); err != nil {
 		return nil, err
@@ -23,7 +23,7 @@ func (s *Service) comparePlans(ctx context.Context, request protocol.ComparisonR
 		return nil, err
 	}
 
-	required := stored.indexOutputs()
+	compared := stored.indexOutputs()
 	for _, otherID := range request.Others {
 		other, err := s.loadVisiblePlan(ctx, otherID)
 		if protocol.HasCode(err, protocol.CodeNotFound) {
@@ -33,39 +33,143 @@ func (s *Service) comparePlans(ctx context.Context, request protocol.ComparisonR
 			return nil, err
 		}
 
-		similar, possible := findSimilarFiles(ctx, s.config.Packs, stored.listLargeOutputs(other.indexOutputs()), other.listLargeOutputs(required))
-		parts := protocol.SharedParts{Plan: otherID, Parts: other.selectParts(slices.Collect(maps.Keys(required))), BaseParts: other.selectParts(similar)}
-		for _, digest := range possible {
-			parts.PossibleBases = append(parts.PossibleBases, other.selectParts([]object.Digest{digest}))
-		}
-		if !parts.Parts.IsEmpty() || len(similar)+len(possible) > 0 {
+		parts := s.findSharedParts(ctx, compared, other.indexOutputs(), request.Started)
+		if parts.Plan = otherID; !parts.Parts.IsEmpty() || len(parts.BaseGroups)+len(parts.PossibleBases) > 0 {
 			shared = append(shared, parts)
 		}
 	}
 	return shared, nil
 }
 
-// indexOutputs returns, for each file that p yields, the indexes of the bundles that yield its ranges.
-func (p *storedPlan) indexOutputs() map[object.Digest][]int {
+func (s *Service) findSharedParts(ctx context.Context, compared, other indexedPlan, started protocol.SegmentSet) protocol.SharedParts {
+	similar, possible := findSimilarFiles(ctx, s.config.Packs, compared.listLargeOutputs(other.outputs), other.listLargeOutputs(compared.outputs))
+	equal := slices.DeleteFunc(other.listFiles(), func(file object.Digest) bool { return compared.outputs[file] == nil })
+	parts := protocol.SharedParts{
+		Parts: other.selectParts(equal...), Files: other.describeFiles(equal, s.measureRebasedFiles(ctx, compared, other)),
+		BaseParts: other.selectParts(slices.Collect(maps.Values(similar))...), BaseGroups: other.listGroups(slices.Collect(maps.Values(similar))),
+		PossibleBases: other.listGroups(possible),
+	}
+
+	if !started.IsEmpty() {
+		isStarted := func(index int) bool { return !started.Intersection(protocol.NewPartSet(index+1, index+2)).IsEmpty() }
+		parts.StartedFiles = compared.describeFiles(slices.DeleteFunc(compared.listFiles(), func(file object.Digest) bool {
+			return other.outputs[file] != nil || !similar[file].IsZero() || !slices.ContainsFunc(compared.outputs[file], isStarted)
+		}), nil)
+	}
+	return parts
+}
+
+// measureRebasedFiles returns the encoded size, in compared, of each file that other yields without one of its bases.
+// Only encoding shows whether a base is useful. A file whose bundle cannot be encoded is omitted.
+func (s *Service) measureRebasedFiles(ctx context.Context, compared, other indexedPlan) map[object.Digest]int64 {
+	sizes, otherBases := map[object.Digest]int64{}, other.indexBases()
+	for file, bases := range compared.indexBases() {
+		if other.outputs[file] != nil && slices.ContainsFunc(bases, func(base object.Digest) bool {
+			return compared.outputs[base] == nil && !slices.Contains(otherBases[file], base)
+		}) {
+			sizes[file] = 0
+		}
+	}
+
+	isRebased := func(item bundle.Item) bool {
+		_, found := sizes[item.Target.Digest]
+		return found
+	}
+	for index, spec := range compared.Bundles {
+		if !slices.ContainsFunc(spec.Items, isRebased) {
+			continue
+		}
+		s.startBundles(compared.storedPlan, index+1)
+		encoded, err := s.getArtifact(ctx, compared.newBundleJob(index+1))
+		ratio := float64(encoded.Part.Size) / float64(spec.DecodedSize())
+		for _, item := range spec.Items {
+			if err != nil {
+				delete(sizes, item.Target.Digest)
+			} else if isRebased(item) {
+				sizes[item.Target.Digest] += int64(ratio * float64(item.Target.Length))
+			}
+		}
+	}
+	return sizes
+}
+
+// indexedPlan has, for each file that a plan yields, the indexes of the bundles that yield its ranges.
+type indexedPlan struct {
+	*storedPlan
+	outputs map[object.Digest][]int
+}
+
+func (p *storedPlan) indexOutputs() indexedPlan {
 	outputs := map[object.Digest][]int{}
 	for index, spec := range p.Bundles {
 		for _, item := range spec.Items {
 			outputs[item.Target.Digest] = append(outputs[item.Target.Digest], index)
 		}
 	}
-	return outputs
+	return indexedPlan{p, outputs}
 }
 
-// selectParts returns the parts of p that decoding the files of required needs: their bundles, and those that yield bases
-// of any item in a selected bundle.
-func (p *storedPlan) selectParts(required []object.Digest) (parts protocol.SegmentSet) {
-	outputs, isSelected := p.indexOutputs(), make([]bool, len(p.Bundles))
+// indexBases returns the bases of each file that has one.
+func (p *storedPlan) indexBases() map[object.Digest][]object.Digest {
+	bases := map[object.Digest][]object.Digest{}
+	for _, spec := range p.Bundles {
+		for _, item := range spec.Items {
+			if item.HasBase() {
+				bases[item.Target.Digest] = append(bases[item.Target.Digest], item.Base.Digest)
+			}
+		}
+	}
+	return bases
+}
+
+func (p indexedPlan) listFiles() []object.Digest { return slices.Collect(maps.Keys(p.outputs)) }
+
+// describeFiles returns the bundles of files. Another plan needs deltaSizes for some of them, and as much as p for the rest.
+func (p indexedPlan) describeFiles(files []object.Digest, deltaSizes map[object.Digest]int64) protocol.FileParts {
+	isListed := map[object.Digest]bool{}
+	for _, file := range files {
+		isListed[file] = true
+	}
+
+	described, parts := protocol.FileParts{Groups: p.listGroups(files), Shares: map[int]protocol.PartShare{}}, p.selectParts(files...)
+	for index, spec := range p.Bundles {
+		var share protocol.PartShare
+		var sharedSize int64
+		for _, item := range spec.Items {
+			if deltaSize, isDelta := deltaSizes[item.Target.Digest]; isDelta {
+				share.DeltaBytes += int64(float64(deltaSize) * float64(item.Target.Length) / float64(item.TargetSize))
+			} else if isListed[item.Target.Digest] {
+				sharedSize += item.Target.Length
+			}
+		}
+		if size := spec.DecodedSize(); sharedSize < size && parts.HasSegment(index+1, 0) {
+			share.Permille = (1000*sharedSize + size - 1) / size
+			described.Shares[index+1] = share
+		}
+	}
+	return described
+}
+
+// listGroups returns the distinct results of selectParts for each of files, in the order of their bundles.
+func (p indexedPlan) listGroups(files []object.Digest) (groups []protocol.SegmentSet) {
+	files = slices.SortedFunc(slices.Values(files), func(left, right object.Digest) int { return slices.Compare(p.outputs[left], p.outputs[right]) })
+	for _, file := range slices.CompactFunc(files, func(left, right object.Digest) bool { return slices.Equal(p.outputs[left], p.outputs[right]) }) {
+		groups = append(groups, p.selectParts(file))
+	}
+	return groups
+}
+
+// selectParts returns the parts of p that decoding files needs: their bundles, and those that yield bases of any item in
+// a selected bundle.
+func (p indexedPlan) selectParts(files ...object.Digest) (parts protocol.SegmentSet) {
+	isVisited, isSelected := map[object.Digest]bool{}, make([]bool, len(p.Bundles))
 	var unvisited []int
 	selectFile := func(digest object.Digest) {
-		unvisited = append(unvisited, outputs[digest]...)
-		delete(outputs, digest)
+		if !isVisited[digest] {
+			isVisited[digest], unvisited = true, append(unvisited, p.outputs[digest]...)
+		}
 	}
-	for _, digest := range required {
+	for _, digest := range files {
 		selectFile(digest)
 	}
 

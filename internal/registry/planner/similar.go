@@ -29,9 +29,10 @@ func (p *storedPlan) listLargeOutputs(excluded map[object.Digest][]int) (files [
 	return files
 }
 
-// findSimilarFiles returns those of candidates that would be good bases for large files, and those that may be although
+// findSimilarFiles returns, by file, one of candidates that would be a good base, and the candidates that may be although
 // the samples differ, as they do after an edit of a compressed file.
-func findSimilarFiles(ctx context.Context, source object.Source, files, candidates []object.Info) (similar, possible []object.Digest) {
+func findSimilarFiles(ctx context.Context, source object.Source, files, candidates []object.Info) (similar map[object.Digest]object.Digest, possible []object.Digest) {
+	similar = map[object.Digest]object.Digest{}
 	for _, file := range files[:min(len(files), maxSimilarFileCount)] {
 		measureDistance := func(other object.Info) int64 { return max(other.Size-file.Size, file.Size-other.Size) }
 		slices.SortStableFunc(candidates, func(left, right object.Info) int { return cmp.Compare(measureDistance(left), measureDistance(right)) })
@@ -41,7 +42,7 @@ func findSimilarFiles(ctx context.Context, source object.Source, files, candidat
 				break
 			}
 			if haveEqualSamples(ctx, source, file, candidate) {
-				similar = append(similar, candidate.Digest)
+				similar[file.Digest] = candidate.Digest
 				break
 			}
 			if measureDistance(candidate) <= file.Size/8 {

@@ -1,0 +1,134 @@
+package site
+
+import (
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// maxSpeculativeBytes, about one bundle, are downloaded to finish a file that may be a base.
+const maxSpeculativeBytes = 4 << 20
+
+// overlap is what the plan of a download has in common with another plan.
+type overlap struct {
+	protocol.SharedParts
+	// maxBytes is an upper bound of what the download costs without the other plan.
+	maxBytes int64
+}
+
+// listRequestedSegments returns the segments of a plan that a robot stores, that are on their way, or that the lease
+// records as sent.
+func (l *leader) listRequestedSegments(state PlanState) protocol.SegmentSet {
+	segments := state.listStoredSegments()
+	if record := findTransfer(l.transfers, state.Plan.Manifest); record.Plan == state.Plan.ID && len(l.listAbsentHolders(record)) > 0 {
+		segments = segments.Union(record.Sent.Intersection(state.getAllSegments()))
+	}
+	if d := l.findDownload(state.Plan.Manifest); d != nil && d.planID == state.Plan.ID && d.progress != nil {
+		return segments.Union(d.progress.inFlight)
+	}
+	return segments
+}
+
+// estimateReplacementBytes returns what the compared plan needs for those of files that parts yield.
+func estimateReplacementBytes(state PlanState, files protocol.FileParts, parts protocol.SegmentSet) (byteCount int64) {
+	for run := range parts.Ranges(state.PartSizes) {
+		partBytes := estimateBytes(state, protocol.NewPartSet(run.Part, run.Part+1))
+		if share, isPartial := files.Shares[run.Part]; isPartial {
+			partBytes = partBytes*share.Permille/1000 + share.DeltaBytes
+		}
+		byteCount += partBytes
+	}
+	return byteCount
+}
+
+// selectStartedFiles returns the parts of those files that have arrived, or whose rest costs less than the compared plan
+// needs for them. A file of which nothing is requested costs the same in either plan, without the other files of its bundles.
+func selectStartedFiles(state PlanState, files protocol.FileParts, requested protocol.SegmentSet, maxBytes int64) (selected protocol.SegmentSet) {
+	for _, group := range files.Groups {
+		if group.Difference(requested).IsEmpty() {
+			selected = selected.Union(group)
+		}
+	}
+	for _, group := range files.Groups {
+		if group = group.Difference(selected); state.countBundleBytes(group.Intersection(requested)) > 0 &&
+			estimateBytes(state, group.Difference(requested)) <= min(maxBytes, estimateReplacementBytes(state, files, group)) {
+			selected = selected.Union(group)
+		}
+	}
+	return selected
+}
+
+// listGroups returns groups, or their union as one group if the registry node states only that.
+func listGroups(groups []protocol.SegmentSet, union protocol.SegmentSet) []protocol.SegmentSet {
+	if len(groups) == 0 {
+		return []protocol.SegmentSet{union}
+	}
+	return groups
+}
+
+func getSharedFiles(shared protocol.SharedParts) protocol.FileParts {
+	return protocol.FileParts{Groups: listGroups(shared.Files.Groups, shared.Parts), Shares: shared.Files.Shares}
+}
+
+// selectReusedParts returns what d takes from the plan of state. The Parts of the result include its BaseParts.
+func (l *leader) selectReusedParts(d *download, found overlap, state PlanState) protocol.SharedParts {
+	reused, requested := found.SharedParts, l.listRequestedSegments(state)
+	isRunning, isRelated := l.isRunningPlan(state.Plan.Manifest, state.Plan.ID), l.isRelatedBuild(d, state.Plan.Manifest)
+	if !isRunning {
+		reused.Parts, reused.BaseParts = selectStartedFiles(state, getSharedFiles(reused), requested, found.maxBytes), nil
+		for _, group := range listGroups(found.BaseGroups, found.BaseParts) {
+			if state.countBytes(group.Intersection(requested)) > maxSharedBytes {
+				reused.BaseParts = reused.BaseParts.Union(group)
+			}
+		}
+	}
+
+	// A base is not worth more than the plan that it would shorten.
+	isTooLarge := func(parts protocol.SegmentSet) bool {
+		return estimateBytes(state, parts.Difference(reused.Parts).Difference(state.Copies[l.view[0].Name].Present)) > found.maxBytes
+	}
+	if isTooLarge(reused.BaseParts) {
+		reused.BaseParts = nil
+	}
+	reused.PossibleBases = slices.DeleteFunc(slices.Clone(found.PossibleBases), func(parts protocol.SegmentSet) bool { return !isRelated || isTooLarge(parts) })
+	for _, parts := range reused.PossibleBases {
+		if l.isWorthFinishing(state, parts) {
+			reused.BaseParts = reused.BaseParts.Union(parts)
+		}
+	}
+
+	// The registry samples only a few large files, but any received file of the previous build may be a base.
+	if !isRunning && !l.isPlanStarted(d) && findTransfer(l.transfers, state.Plan.Manifest).Series == d.target.computeSeries() {
+		reused.BaseParts = reused.BaseParts.Union(state.selectWholeBundles(requested))
+	}
+	reused.Parts = reused.Parts.Union(reused.BaseParts)
+	return reused
+}
+
+// isRelatedBuild reports whether manifest may be the previous build of the target of d.
+func (l *leader) isRelatedBuild(d *download, manifest object.Digest) bool {
+	if source := l.findDownload(manifest); source != nil && source.isWhollyNeeded() {
+		return source.target.Repository == d.target.Repository
+	}
+	record := findTransfer(l.transfers, manifest)
+	return record.Plan.IsZero() || record.Series == d.target.computeSeries()
+}
+
+// selectWholeBundles returns the bundles of which segments has every segment.
+func (s PlanState) selectWholeBundles(segments protocol.SegmentSet) (bundles protocol.SegmentSet) {
+	for run := range segments.Ranges(s.PartSizes) {
+		if part := protocol.NewPartSet(run.Part, run.Part+1); run.Part > 0 && part.Difference(segments).IsEmpty() {
+			bundles = bundles.Union(part)
+		}
+	}
+	return bundles
+}
+
+// isWorthFinishing reports whether to wait for the parts of a file of a cancelled version that may be no base at all. If
+// it is one, its requested bytes would cross again. If it is not, its remaining bytes are wasted.
+func (l *leader) isWorthFinishing(state PlanState, parts protocol.SegmentSet) bool {
+	requested := l.listRequestedSegments(state)
+	requestedBytes := state.countBytes(parts.Intersection(requested))
+	return requestedBytes > maxSharedBytes && estimateBytes(state, parts.Difference(requested)) <= max(requestedBytes, maxSpeculativeBytes)
+}
