@@ -26,6 +26,8 @@ const (
 // CodeNotFound once a plan has expired; the client then requests a new plan.
 var (
 	CreatePlan = NewRoute[PlanRequest, PlanResponse]("plan", ScopePull).WithRequestLimit(8 << 20)
+	// GetPlan signs a stored plan with the current key. It ignores the request's Index.
+	GetPlan = NewRoute[DescriptorRequest, Signed[Plan]]("plan/get", ScopePull)
 	// GetDescriptor blocks until the part is encoded and replicated.
 	GetDescriptor = NewRoute[DescriptorRequest, Signed[Descriptor]]("descriptor", ScopePull)
 	// ComparePlans returns the parts of other plans that yield files of one plan. It omits expired plans.

@@ -125,6 +125,8 @@ type PlanState struct {
 	PartSizes []int64
 	// Copies has the robots that store the plan, this one included, by name.
 	Copies map[string]Copy
+	// UnsignedParts has segments of the stored parts for which this robot lacks a descriptor under a current key.
+	UnsignedParts protocol.SegmentSet
 }
 
 // Copy is one robot's copy of a plan.

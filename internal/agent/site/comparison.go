@@ -220,9 +220,6 @@ func (l *leader) newPrerequisite(d *download, found overlap) *prerequisite {
 	if index := slices.IndexFunc(l.transfers, func(transfer protocol.Transfer) bool { return transfer.Plan == found.Plan }); index >= 0 {
 		record = l.transfers[index]
 	}
-	if l.isStaleRecord(record) { // The later image has bases that are as good.
-		found.BaseParts, found.BaseGroups = nil, nil
-	}
 
 	required := &prerequisite{SharedParts: found.SharedParts, overlap: &found, manifest: record.Manifest}
 	if state, isStored := l.plans[found.Plan]; isStored {

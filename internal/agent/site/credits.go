@@ -100,10 +100,25 @@ func (l *leader) measureWithheld(d *download) {
 	l.fetchDescriptors(d, parts)
 }
 
+// renewSignatures requests again the descriptors that a retired key has signed, without which a robot that lacks those
+// parts cannot copy them from its peers.
+func (l *leader) renewSignatures() {
+	for _, d := range l.downloads {
+		if p := d.progress; p != nil && !p.state.UnsignedParts.IsEmpty() && l.canProceed(d) {
+			var parts []int
+			for segments := range p.state.UnsignedParts.Ranges(p.state.PartSizes) {
+				parts = append(parts, segments.Part)
+			}
+			l.fetchDescriptors(d, parts[:min(len(parts), descriptorLookahead)])
+		}
+	}
+}
+
 func (l *leader) fetchDescriptors(d *download, parts []int) {
 	p := d.progress
 	for _, index := range parts {
-		if p.state.PartSizes[index] < 0 && !p.isDescriptorRequested[index] {
+		isUnsigned := !p.state.UnsignedParts.Intersection(protocol.NewPartSet(index, index+1)).IsEmpty()
+		if (p.state.PartSizes[index] < 0 || isUnsigned) && !p.isDescriptorRequested[index] {
 			p.isDescriptorRequested[index] = true
 			l.startDownloadAction(d, FetchDescriptor{Epoch: l.lease.Epoch, Plan: d.planID, Index: index})
 		}

@@ -52,6 +52,7 @@ func (l *leader) issueCredits() {
 		return
 	}
 
+	l.renewSignatures()
 	demands := l.listDemands()
 	var totalBytes int64
 	for _, next := range demands {

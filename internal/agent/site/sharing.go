@@ -120,7 +120,9 @@ func (l *leader) stepPrerequisite(d *download) {
 	case len(l.listPlanHolders(required)) > 0:
 	case source != nil && (isStored || source.planCount > 0) && (source.prerequisite != nil || source.isStarted() && source.planID != required.Plan):
 		d.finishPrerequisite()
-	case !isStored || l.view.HasManifest(required.manifest):
+	case l.view.HasManifest(required.manifest):
+		d.prerequisite, d.previousBases = nil, append(d.previousBases, required.manifest)
+	case !isStored:
 		if source == nil || !l.isLoadingRecordedPlan(source) {
 			d.prerequisite = nil
 		}

@@ -21,17 +21,27 @@ var (
 	hasTrace      = flag.Bool("trace-schedules", false, "print the events of each simulated fault schedule")
 )
 
-func TestSimulatedFaultsCostOneWindowEachAndNeverStall(t *testing.T) {
-	t.Parallel()
+func runSchedules(t *testing.T, runSchedule func(seed uint64) error) {
+	t.Helper()
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*scheduleCount; seed++ {
 		group.Go(func() error {
-			assert.NoError(t, newRandomSimulation(seed, site.DefaultHolderTimeout).runSchedule(), "seed %d", seed)
+			assert.NoError(t, runSchedule(seed), "seed %d", seed)
 			return nil
 		})
 	}
 	require.NoError(t, group.Wait())
+}
+
+func TestSimulatedFaultsCostOneWindowEachAndNeverStall(t *testing.T) {
+	t.Parallel()
+	runSchedules(t, func(seed uint64) error { return newRandomSimulation(seed, site.DefaultHolderTimeout).runSchedule() })
+}
+
+func TestSimulatedReleasesCostOnlyTheirMissingBytes(t *testing.T) {
+	t.Parallel()
+	runSchedules(t, func(seed uint64) error { return newWorkload(seed, 1+int(seed%4)).runRandomReleases() })
 }
 
 // A change of the simulator gives these seeds other schedules, which must pass too.

@@ -119,12 +119,18 @@ func (p plan) listPartSizes() []int64 {
 func (p plan) convertContent(c content) protocol.SegmentSet {
 	set := protocol.NewPartSet(0, 1)
 	for index, file := range p.listFiles() {
-		for segments := c[file]; segments != 0; {
-			first := bits.TrailingZeros64(segments)
-			count := bits.TrailingZeros64(^(segments >> first))
-			run := protocol.SegmentRange{Part: 1 + index, FirstSegment: first, SegmentCount: count}
-			set, segments = set.Union(protocol.NewSegmentSet(run, int64(fileSegmentCounts[file])*segmentSize)), segments&^(1<<(first+count)-1)
-		}
+		set = addSegmentBits(set, 1+index, fileSegmentCounts[file], c[file])
+	}
+	return set
+}
+
+// addSegmentBits adds to set those segments of a part of segmentCount segments whose bits are set.
+func addSegmentBits(set protocol.SegmentSet, part, segmentCount int, segments uint64) protocol.SegmentSet {
+	for segments != 0 {
+		first := bits.TrailingZeros64(segments)
+		count := bits.TrailingZeros64(^(segments >> first))
+		run := protocol.SegmentRange{Part: part, FirstSegment: first, SegmentCount: count}
+		set, segments = set.Union(protocol.NewSegmentSet(run, int64(segmentCount)*segmentSize)), segments&^(1<<(first+count)-1)
 	}
 	return set
 }

@@ -60,9 +60,7 @@ func (s *simulation) stepRobot(r *robot) {
 		return
 	}
 
-	for ; len(r.inbox) > 0; r.inbox = r.inbox[1:] {
-		r.inbox[0]()
-	}
+	r.handleInbox()
 	s.exchangeWithPeers(r)
 	if s.now >= r.syncTime {
 		r.synced = r.stored
@@ -73,6 +71,18 @@ func (s *simulation) stepRobot(r *robot) {
 	if r.machine.IsLeader() {
 		input.Plans = s.describePlans(r)
 	}
+	for _, action := range s.stepMachine(r, input) {
+		s.performAction(r, action)
+	}
+}
+
+func (r *robot) handleInbox() {
+	for ; len(r.inbox) > 0; r.inbox = r.inbox[1:] {
+		r.inbox[0]()
+	}
+}
+
+func (s *simulation) stepMachine(r *robot, input site.Input) []site.Action {
 	decision := r.machine.Step(s.now-r.startTime, input)
 	if *hasTrace && (decision.Lease.Role != r.published.Lease.Role || decision.StallReason != r.published.StallReason) {
 		s.tracef("%s has role %d, and stall reason %q", r.name, decision.Lease.Role, decision.StallReason)
@@ -80,9 +90,7 @@ func (s *simulation) stepRobot(r *robot) {
 	r.view, r.published, r.installations = input.View, input.View[0], decision.Installations
 
 	s.maintainSession(r, decision)
-	for _, action := range decision.Actions {
-		s.performAction(r, action)
-	}
+	return decision.Actions
 }
 
 func (s *simulation) endFault(r *robot) {

@@ -141,6 +141,15 @@ func (s *simulation) advanceBy(duration time.Duration) {
 }
 
 func (s *simulation) advanceTime() {
+	s.runDueEvents()
+	s.transmitSegments()
+	for _, index := range s.random.Perm(len(s.robots)) {
+		s.stepRobot(s.robots[index])
+	}
+}
+
+// runDueEvents starts the next tick.
+func (s *simulation) runDueEvents() {
 	s.now += tickDuration
 	due := s.events
 	s.events = nil
@@ -150,11 +159,6 @@ func (s *simulation) advanceTime() {
 		} else {
 			s.events = append(s.events, next)
 		}
-	}
-
-	s.transmitSegments()
-	for _, index := range s.random.Perm(len(s.robots)) {
-		s.stepRobot(s.robots[index])
 	}
 }
 

@@ -119,11 +119,11 @@ func (s *Store) servePlan(_ context.Context, planID object.Digest) (response pla
 		return response, protocol.Errorf(protocol.CodeNotFound, "%w: plan %s", ErrNotFound, planID)
 	}
 
-	response.Plan = t.signedPlan
+	response.Plan = t.getSignedPlan()
 	progress := t.Progress()
 	for index, size := 0, 0; ; index++ {
 		described, err := t.findPart(index)
-		if err != nil {
+		if _, isCurrent := t.readItem(item{Part: index, Segment: descriptorSegment}, nil); err != nil || !isCurrent {
 			break
 		}
 		if size += len(described.signed.Payload); size > protocol.SegmentSize/8 {

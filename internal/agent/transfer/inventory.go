@@ -18,7 +18,7 @@ type item struct {
 
 // inventory is an immutable set of items. Its size depends on the number of gaps, not of segments.
 type inventory struct {
-	// Described has the parts whose descriptors are stored, with all their segments.
+	// Described has the parts whose descriptors are stored under a current key, with all their segments.
 	Described protocol.SegmentSet `cbor:"4,keyasint,omitempty"`
 	// Synced is the part of Present that survives a power loss.
 	Present protocol.SegmentSet `cbor:"5,keyasint,omitempty"`
@@ -28,7 +28,9 @@ type inventory struct {
 func (t *Transfer) buildInventoryLocked() (held inventory) {
 	for index := range t.plan.PartCount {
 		if described := t.parts[index]; described != nil {
-			held.Described = held.Described.Union(protocol.NewPartSet(index, index+1))
+			if !described.isRetired {
+				held.Described = held.Described.Union(protocol.NewPartSet(index, index+1))
+			}
 			held.Present = held.Present.Union(described.convertSegments(described.present))
 			held.Synced = held.Synced.Union(described.convertSegments(described.synced))
 		}

@@ -4,9 +4,11 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,22 +17,32 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// loadTransfers reads every log and verifies every segment. It deletes files that belong to no valid plan, and skips
-// what it cannot read: the site can download it again. What it finds counts as unsynced, because the previous process
-// may have left it in the page cache.
+// errPartialLog reports a log with a valid plan and an unreadable descriptor.
+var errPartialLog = errors.New("read descriptor")
+
+// loadTransfers reads every log and verifies every segment. It deletes files that belong to no valid plan, and keeps
+// what it cannot read. What it finds counts as unsynced, because the previous process may have left it in the page cache.
 func (s *Store) loadTransfers() {
 	logErr := visitFiles(s.planDirectory, func(path string) error {
-		if err := s.loadLog(path); err != nil {
-			s.logger.Warn("discard stored plan", "path", path, "error", err)
-			return os.RemoveAll(path)
+		err := s.loadLog(path)
+		if err == nil || errors.Is(err, errPartialLog) || errors.As(err, new(*os.PathError)) && !errors.Is(err, syscall.EISDIR) {
+			return err
 		}
-		return nil
+		s.logger.Warn("discard stored plan", "path", path, "error", err)
+		return os.RemoveAll(path)
 	})
 
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	partErr := visitFiles(s.partDirectory, func(path string) error {
-		group.Go(func() error { return s.loadPart(path) })
+		switch digest, err := object.ParseDigest("sha256:" + filepath.Base(path)); {
+		case s.parts[digest] != nil:
+			group.Go(func() error { s.loadSegments(s.parts[digest]); return nil })
+		case err == nil && logErr != nil:
+			s.orphans[digest] = path
+		default:
+			return os.RemoveAll(path)
+		}
 		return nil
 	})
 	if err := errors.Join(logErr, partErr, group.Wait()); err != nil {
@@ -73,7 +85,8 @@ func (s *Store) loadLog(path string) error {
 	if err := protocol.ReadFrame(input, &signedPlan); err != nil {
 		return err
 	}
-	t, err := s.newTransfer(signedPlan)
+	trust := s.trust.GetTrust().WithRetiredKeys() // The keys were current when this robot stored the log.
+	t, err := s.newTransfer(signedPlan, trust)
 	if err != nil {
 		return err
 	}
@@ -82,31 +95,47 @@ func (s *Store) loadLog(path string) error {
 	}
 	t.logContent = encodeFrame(signedPlan)
 	s.transfers[t.ID()], s.unsynced.paths[path], s.unsynced.paths[s.planDirectory] = t, true, true
-	t.loadDescriptors(input)
+	if err := t.loadDescriptors(input, trust); !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) { // A torn record was never synced.
+		return fmt.Errorf("%w of plan %s: %w", errPartialLog, t.ID(), err)
+	}
 	return nil
 }
 
-func (t *Transfer) loadDescriptors(input *bufio.Reader) {
+// loadDescriptors returns io.EOF at the end of the log. A later descriptor of a part has a newer signature.
+func (t *Transfer) loadDescriptors(input *bufio.Reader, trust protocol.Trust) error {
 	for {
 		var signed protocol.Signed[protocol.Descriptor]
-		if protocol.ReadFrame(input, &signed) != nil {
-			return
+		if err := protocol.ReadFrame(input, &signed); err != nil {
+			return err
 		}
-		descriptor, err := signed.Verify(t.store.trust)
-		if err != nil || descriptor.Plan != t.ID() || descriptor.Index >= t.plan.PartCount || t.parts[descriptor.Index] != nil {
-			return
+		descriptor, err := signed.Verify(trust)
+		if err != nil {
+			return err
+		}
+		if existing := t.parts[descriptor.Index]; descriptor.Plan != t.ID() || descriptor.Index >= t.plan.PartCount || existing != nil && existing.descriptor.Part != descriptor.Part {
+			return fmt.Errorf("unexpected part %d of plan %s", descriptor.Index, descriptor.Plan)
 		}
 		t.attachPartLocked(descriptor, signed)
 		t.logContent = append(t.logContent, encodeFrame(signed)...)
 	}
 }
 
-func (s *Store) loadPart(path string) error {
-	digest, err := object.ParseDigest("sha256:" + filepath.Base(path))
-	p := s.parts[digest]
-	if err != nil || p == nil {
-		return os.RemoveAll(path)
+// adoptOrphan loads the stored segments of the part of descriptor, if it is an orphan. The caller holds logMutex.
+func (s *Store) adoptOrphan(descriptor protocol.Descriptor) {
+	path, isOrphan := s.orphans[descriptor.Part.Digest]
+	if !isOrphan {
+		return
 	}
+	delete(s.orphans, descriptor.Part.Digest)
+	p := newPart(path, descriptor)
+	s.loadSegments(p)
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.parts[descriptor.Part.Digest] = p
+}
+
+func (s *Store) loadSegments(p *part) {
 	buffer := make([]byte, protocol.SegmentSize)
 	for index := range p.layout.SegmentCount() {
 		_, err := p.readSegment(index, buffer)
@@ -118,5 +147,4 @@ func (s *Store) loadPart(path string) error {
 		}
 		s.mutex.Unlock()
 	}
-	return nil
 }

@@ -79,7 +79,7 @@ func (s *Store) DescribePlans() map[object.Digest]site.PlanState {
 		for index, described := range t.parts {
 			partSizes[index] = described.descriptor.Part.Size
 		}
-		plans[planID] = site.PlanState{Plan: t.plan, PartSizes: partSizes, Copies: t.listCopiesLocked()}
+		plans[planID] = site.PlanState{Plan: t.plan, PartSizes: partSizes, Copies: t.listCopiesLocked(), UnsignedParts: t.listUnsignedPartsLocked()}
 	}
 	return plans
 }

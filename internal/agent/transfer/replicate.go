@@ -39,9 +39,10 @@ func (s *Store) runReplication(ctx context.Context) {
 }
 
 func (r *replicator) runStep(ctx context.Context) {
-	s := r.store
+	s, trust := r.store, r.store.trust.GetTrust()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.markRetiredLocked(trust)
 	s.refreshMembersLocked()
 	s.announceLocked()
 	r.adoptPlansLocked(ctx)

@@ -63,6 +63,10 @@ type Store struct {
 	// removed has the removed plans that an origin still announces, which must not be adopted again.
 	removed  map[object.Digest]bool
 	unsynced syncBatch
+	// orphans has the paths of the parts that may belong to a log which could not be read whole. logMutex guards it.
+	orphans map[object.Digest]string
+	// trustNumber identifies the keys for which markRetiredLocked has run.
+	trustNumber int
 	reliability
 	// members has the decoded announcements of the live members, sorted by name.
 	members []memberState
@@ -74,7 +78,7 @@ func Open(config Config) *Store {
 		planDirectory: filepath.Join(config.Directory, "v1", "plans"), partDirectory: filepath.Join(config.Directory, "v1", "parts"),
 		trust: config.Trust, mesh: config.Mesh, logger: cmp.Or(config.Logger, slog.Default()),
 		transfers: map[object.Digest]*Transfer{}, parts: map[object.Digest]*part{}, removed: map[object.Digest]bool{},
-		unsynced: newSyncBatch(),
+		unsynced: newSyncBatch(), orphans: map[object.Digest]string{},
 	}
 	s.loadTransfers()
 	if s.mesh != nil {
@@ -102,7 +106,7 @@ func (s *Store) Changed() <-chan struct{} { return s.changed.Wait() }
 // Add verifies and stores a plan, or returns the transfer that has its ID. From then on the transfer copies
 // every descriptor and segment of that plan that a peer holds.
 func (s *Store) Add(signed protocol.Signed[protocol.Plan]) (*Transfer, error) {
-	t, err := s.newTransfer(signed)
+	t, err := s.newTransfer(signed, s.trust)
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +114,7 @@ func (s *Store) Add(signed protocol.Signed[protocol.Plan]) (*Transfer, error) {
 	s.logMutex.Lock()
 	defer s.logMutex.Unlock()
 	if existing := s.FindTransfer(t.ID()); existing != nil {
-		return existing, nil
+		return existing, existing.replaceSignature(signed)
 	}
 	if err := t.appendRecord(signed); err != nil {
 		return nil, fmt.Errorf("store plan %s: %w", t.ID(), err)
@@ -147,7 +151,12 @@ func (s *Store) FindTransfer(planID object.Digest) *Transfer {
 func (s *Store) Remove(planID object.Digest) (err error) {
 	s.logMutex.Lock()
 	defer s.logMutex.Unlock()
-	for _, path := range s.detachTransfer(planID) {
+	paths := s.detachTransfer(planID)
+	if len(s.List()) == 0 {
+		paths = slices.AppendSeq(paths, maps.Values(s.orphans))
+		clear(s.orphans)
+	}
+	for _, path := range paths {
 		err = errors.Join(err, os.RemoveAll(path))
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -282,4 +283,23 @@ func TestReadErrorsDuringARestartAreAReadFailure(t *testing.T) {
 	require.NoError(t, os.Remove(path))
 	require.NoError(t, os.Mkdir(path, 0o700)) // Reads fail with EISDIR.
 	require.Contains(t, openStore(t, directory).GetReadFailure(), "does not return")
+}
+
+func TestSegmentsOutliveAnUnreadableLog(t *testing.T) {
+	t.Parallel()
+	for name, damageLog := range map[string]func(path string, plan testPlan) error{
+		"damaged descriptor": func(path string, plan testPlan) error {
+			return writeFileAt(path, []byte("damage"), int64(len(encodeFrame(plan.signed)))+20)
+		},
+		"failing open": func(path string, _ testPlan) error { return errors.Join(os.Remove(path), os.Symlink(path, path)) },
+	} {
+		directory, plan := t.TempDir(), newTestPlan("plan", 300, 8*segmentSize)
+		path := plan.addTo(t, openStore(t, directory)).logPath
+		plan.putMissing(t, openStore(t, directory).List()[0])
+		require.NoError(t, damageLog(path, plan))
+
+		reopened := openStore(t, directory)
+		require.NoError(t, os.RemoveAll(path))
+		require.True(t, plan.addTo(t, reopened).Progress().IsComplete, name)
+	}
 }

@@ -43,10 +43,12 @@ type describedPart struct {
 	*part
 	descriptor protocol.Descriptor
 	signed     protocol.Signed[protocol.Descriptor]
+	// isRetired reports that the key of signed is retired.
+	isRetired bool
 }
 
-func (s *Store) newTransfer(signed protocol.Signed[protocol.Plan]) (*Transfer, error) {
-	plan, err := signed.Verify(s.trust)
+func (s *Store) newTransfer(signed protocol.Signed[protocol.Plan], trust protocol.TrustSource) (*Transfer, error) {
+	plan, err := signed.Verify(trust)
 	if err != nil {
 		return nil, err
 	}
@@ -114,11 +116,13 @@ func (t *Transfer) PutDescriptor(index int, signed protocol.Signed[protocol.Desc
 		return err
 	case err == nil && existing.descriptor.Part != descriptor.Part:
 		return fmt.Errorf("part %d of plan %s: expected digest %s, actual digest %s", index, t.ID(), existing.descriptor.Part.Digest, descriptor.Part.Digest)
-	case err == nil:
+	case err == nil && bytes.Equal(existing.signed.Signature, signed.Signature):
 		return nil
 	}
 
-	err = t.appendRecord(signed)
+	if err = t.appendRecord(signed); err == nil {
+		t.store.adoptOrphan(descriptor)
+	}
 	t.store.mutex.Lock()
 	defer t.store.mutex.Unlock()
 	if err == nil {
@@ -133,8 +137,10 @@ func (t *Transfer) attachPartLocked(descriptor protocol.Descriptor, signed proto
 	if t.store.parts[digest] == nil {
 		t.store.parts[digest] = newPart(filepath.Join(t.store.partDirectory, digest.Hex()), descriptor)
 	}
-	t.store.parts[digest].referenceCount++
-	t.parts[descriptor.Index] = &describedPart{t.store.parts[digest], descriptor, signed}
+	if t.parts[descriptor.Index] == nil {
+		t.store.parts[digest].referenceCount++
+	}
+	t.parts[descriptor.Index] = &describedPart{part: t.store.parts[digest], descriptor: descriptor, signed: signed}
 }
 
 // appendRecord appends to the log. The next record overwrites whatever a failed write left. The caller holds logMutex.
@@ -215,5 +221,5 @@ func (t *Transfer) recordWriteLocked(err error) error {
 // hasItemLocked reports whether this robot holds a descriptor or segment.
 func (t *Transfer) hasItemLocked(key item) bool {
 	described := t.parts[key.Part]
-	return described != nil && (key.Segment == descriptorSegment || described.present.Test(uint(key.Segment)))
+	return described != nil && (key.Segment == descriptorSegment && !described.isRetired || key.Segment >= 0 && described.present.Test(uint(key.Segment)))
 }

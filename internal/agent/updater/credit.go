@@ -11,6 +11,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/transfer"
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -22,12 +23,29 @@ func (u *Updater) fetchDescriptor(ctx context.Context, operation site.FetchDescr
 		return markUnusable(transfer.ErrRemoved)
 	}
 
+	if current.HasRetiredSignature() {
+		if err := u.downloadPlan(ctx, operation.Epoch, operation.Plan); err != nil {
+			return err
+		}
+	}
+
 	request := protocol.DescriptorRequest{Epoch: operation.Epoch, Plan: operation.Plan, Index: operation.Index}
 	signed, err := client.Call(ctx, u.config.Registry, protocol.GetDescriptor, request)
 	if err == nil {
 		err = current.PutDescriptor(operation.Index, signed)
 	}
 	return markUnusable(err)
+}
+
+// downloadPlan stores a plan with a signature of the current key, unless it has expired or the node is of release 2.
+func (u *Updater) downloadPlan(ctx context.Context, epoch uint64, planID object.Digest) error {
+	signed, err := client.Call(ctx, u.config.Registry, protocol.GetPlan, protocol.DescriptorRequest{Epoch: epoch, Plan: planID})
+	if err == nil {
+		_, err = u.config.Transfers.Add(signed)
+	} else if classifyError(err) == site.RegistryRefused {
+		return nil
+	}
+	return err
 }
 
 // startCredit divides a credit into the requests that suit the client's connections.

@@ -104,6 +104,11 @@ func (u *Updater) installRelease(ctx context.Context, release coordinator.Releas
 		return err
 	}
 	u.publishFollowFailure(release.Reference, "")
+	if slices.ContainsFunc(u.coordinator.Snapshot().View[0].Successors, func(successor site.Successor) bool {
+		return successor.Reference == release.Reference && successor.Target.Manifest != image.Manifest
+	}) {
+		u.publishSuccessor(release.Reference) // The tag has moved again, and the leader would still download that version.
+	}
 	saved := make(chan struct{})
 	go func() { // The request does not wait for this fsync.
 		defer close(saved)

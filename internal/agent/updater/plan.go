@@ -61,7 +61,7 @@ func (d *download) receivePlan(ctx context.Context, request protocol.PlanRequest
 
 // openPlan performs a site.OpenPlan.
 func (d *download) openPlan(ctx context.Context, planID object.Digest, result *site.Result) error {
-	current, err := d.config.Transfers.Fetch(ctx, planID)
+	current, err := d.obtainPlan(ctx, planID)
 	if err != nil {
 		return markUnusable(err)
 	}
@@ -81,6 +81,18 @@ func (d *download) openPlan(ctx context.Context, planID object.Digest, result *s
 		return d.ensureDownloadSpace(ctx, max(plan.OutputSize-progress.LocalBytes, site.WindowSize))
 	}
 	return nil
+}
+
+// obtainPlan returns a plan from this robot or a peer, or else from the registry: a peer's copy may have a retired signature.
+func (d *download) obtainPlan(ctx context.Context, planID object.Digest) (*transfer.Transfer, error) {
+	current, err := d.config.Transfers.Fetch(ctx, planID)
+	if !errors.Is(err, transfer.ErrNotFound) {
+		return current, err
+	}
+	if err := d.downloadPlan(ctx, d.coordinator.Snapshot().View[0].Lease.Epoch, planID); err != nil {
+		return nil, err
+	}
+	return d.config.Transfers.Fetch(ctx, planID)
 }
 
 // obtainBases copies the bases of a plan to this robot. It yields the manifest of a PlanManifestOnly.

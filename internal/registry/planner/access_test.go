@@ -63,10 +63,13 @@ func TestRobotReadsOnlyTheRepositoriesOfItsSite(t *testing.T) {
 	require.NoError(t, err)
 	secretFile, renamed := secret.Objects()[0].Digest, forbidden
 	renamed.Repository = allowed.Repository
+	forbiddenPlan, err := servertest.CallRoute(t, f.registry, protocol.CreatePlan, forbidden).Plan.DecodeUnverified()
+	require.NoError(t, err)
 	for name, err := range map[string]error{
 		"tag":                        callForError(f, robot, protocol.Resolve, forbiddenTag),
 		"plan":                       callForError(f, robot, protocol.CreatePlan, forbidden),
 		"plan under an allowed name": callForError(f, robot, protocol.CreatePlan, renamed),
+		"stored plan":                callForError(f, robot, protocol.GetPlan, protocol.DescriptorRequest{Epoch: epoch, Plan: forbiddenPlan.ID}),
 		"file as a part":             servertest.ReadFirstSegment(t, robot, protocol.PartRequest{Epoch: epoch, Part: secretFile}),
 		"file as a part of a plan":   servertest.ReadFirstSegment(t, robot, protocol.PartRequest{Epoch: epoch, Part: secretFile, Plan: descriptor.Plan, Index: 1}),
 		"file as a page":             callForError(f, robot, protocol.ReadPage, protocol.PageRequest{Epoch: epoch, Page: secretFile, Manifest: allowed.Manifest}),

@@ -10,6 +10,9 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
+// goodDeltaDivisor is the ratio of a file to its delta from which the file needs no base from another plan.
+const goodDeltaDivisor = 8
+
 // comparePlans reads the plans and a few samples, and encodes only the files whose bases differ between them.
 func (s *Service) comparePlans(ctx context.Context, request protocol.ComparisonRequest) (shared []protocol.SharedParts, err error) {
 	if err := s.config.CheckEpoch(ctx, request.Epoch); err != nil {
@@ -42,30 +45,52 @@ func (s *Service) comparePlans(ctx context.Context, request protocol.ComparisonR
 }
 
 func (s *Service) findSharedParts(ctx context.Context, compared, other indexedPlan, started protocol.SegmentSet) protocol.SharedParts {
-	similar, possible := findSimilarFiles(ctx, s.config.Packs, compared.listLargeOutputs(other.outputs), other.listLargeOutputs(compared.outputs))
 	equal := slices.DeleteFunc(other.listFiles(), func(file object.Digest) bool { return compared.outputs[file] == nil })
+	matches := findSimilarFiles(ctx, s.config.Packs, compared.listLargeOutputs(other.outputs), other.listLargeOutputs(compared.outputs))
+	counterparts := map[object.Digest]object.Digest{}
+	for _, file := range equal {
+		counterparts[file] = file
+	}
+	for _, match := range matches {
+		counterparts[match.file.Digest] = match.candidate
+	}
+	deltaSizes, bases := s.measureRebasedFiles(ctx, compared, other, counterparts), compared.indexBases()
+
+	var similar, possible []object.Digest
+	for _, match := range matches {
+		switch deltaSize, isRebased := deltaSizes[match.file.Digest]; {
+		case isRebased && deltaSize < match.file.Size/goodDeltaDivisor, slices.Contains(bases[match.file.Digest], match.candidate):
+			delete(counterparts, match.file.Digest)
+		case match.isSimilar:
+			similar = append(similar, match.candidate)
+		default:
+			possible = append(possible, match.candidate)
+			if counterparts[match.file.Digest] == match.candidate {
+				delete(counterparts, match.file.Digest)
+			}
+		}
+	}
 	parts := protocol.SharedParts{
-		Parts: other.selectParts(equal...), Files: other.describeFiles(equal, s.measureRebasedFiles(ctx, compared, other)),
-		BaseParts: other.selectParts(slices.Collect(maps.Values(similar))...), BaseGroups: other.listGroups(slices.Collect(maps.Values(similar))),
-		PossibleBases: other.listGroups(possible),
+		Parts: other.selectParts(equal...), Files: other.describeFiles(equal, deltaSizes),
+		BaseParts: other.selectParts(similar...), BaseGroups: other.listGroups(similar), PossibleBases: other.listGroups(possible),
 	}
 
 	if !started.IsEmpty() {
 		isStarted := func(index int) bool { return !started.Intersection(protocol.NewPartSet(index+1, index+2)).IsEmpty() }
 		parts.StartedFiles = compared.describeFiles(slices.DeleteFunc(compared.listFiles(), func(file object.Digest) bool {
-			return other.outputs[file] != nil || !similar[file].IsZero() || !slices.ContainsFunc(compared.outputs[file], isStarted)
+			return !counterparts[file].IsZero() || !slices.ContainsFunc(compared.outputs[file], isStarted)
 		}), nil)
 	}
 	return parts
 }
 
-// measureRebasedFiles returns the encoded size, in compared, of each file that other yields without one of its bases.
+// measureRebasedFiles returns the encoded size, in compared, of each file with a base that its counterpart in other lacks.
 // Only encoding shows whether a base is useful. A file whose bundle cannot be encoded is omitted.
-func (s *Service) measureRebasedFiles(ctx context.Context, compared, other indexedPlan) map[object.Digest]int64 {
+func (s *Service) measureRebasedFiles(ctx context.Context, compared, other indexedPlan, counterparts map[object.Digest]object.Digest) map[object.Digest]int64 {
 	sizes, otherBases := map[object.Digest]int64{}, other.indexBases()
 	for file, bases := range compared.indexBases() {
-		if other.outputs[file] != nil && slices.ContainsFunc(bases, func(base object.Digest) bool {
-			return compared.outputs[base] == nil && !slices.Contains(otherBases[file], base)
+		if counterpart, found := counterparts[file]; found && slices.ContainsFunc(bases, func(base object.Digest) bool {
+			return compared.outputs[base] == nil && !slices.Contains(otherBases[counterpart], base)
 		}) {
 			sizes[file] = 0
 		}

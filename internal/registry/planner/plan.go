@@ -84,6 +84,17 @@ func (s *Service) createPlan(ctx context.Context, request protocol.PlanRequest, 
 	return response, err
 }
 
+func (s *Service) getPlan(ctx context.Context, request protocol.DescriptorRequest) (signed protocol.Signed[protocol.Plan], err error) {
+	if err := s.config.CheckEpoch(ctx, request.Epoch); err != nil {
+		return signed, err
+	}
+	stored, err := s.loadVisiblePlan(ctx, request.Plan)
+	if err != nil {
+		return signed, err
+	}
+	return protocol.Sign(s.config.Signer, stored.Plan), nil
+}
+
 func (s *Service) validateRequest(ctx context.Context, request protocol.PlanRequest) error {
 	switch {
 	case len(request.Bases) > protocol.MaxPlanBases:

@@ -120,6 +120,7 @@ func (s *Service) Close() { s.tasks.stopTasks() }
 // RegisterRoutes serves plans, descriptors and pages.
 func (s *Service) RegisterRoutes(router *access.Router) {
 	access.Register(router, protocol.CreatePlan, s.CreatePlan)
+	access.Register(router, protocol.GetPlan, s.getPlan)
 	access.Register(router, protocol.GetDescriptor, addRepair(s, s.getDescriptor))
 	access.Register(router, protocol.ComparePlans, s.comparePlans)
 	access.Register(router, protocol.ReadPage, s.readPage)

@@ -29,10 +29,16 @@ func (p *storedPlan) listLargeOutputs(excluded map[object.Digest][]int) (files [
 	return files
 }
 
-// findSimilarFiles returns, by file, one of candidates that would be a good base, and the candidates that may be although
-// the samples differ, as they do after an edit of a compressed file.
-func findSimilarFiles(ctx context.Context, source object.Source, files, candidates []object.Info) (similar map[object.Digest]object.Digest, possible []object.Digest) {
-	similar = map[object.Digest]object.Digest{}
+// fileMatch is a candidate that would be a good base for a file if isSimilar, and otherwise may be one although the
+// samples differ, as they do after an edit of a compressed file.
+type fileMatch struct {
+	file      object.Info
+	candidate object.Digest
+	isSimilar bool
+}
+
+// findSimilarFiles returns the matches of large files among candidates. A similar one is the last for its file.
+func findSimilarFiles(ctx context.Context, source object.Source, files, candidates []object.Info) (matches []fileMatch) {
 	for _, file := range files[:min(len(files), maxSimilarFileCount)] {
 		measureDistance := func(other object.Info) int64 { return max(other.Size-file.Size, file.Size-other.Size) }
 		slices.SortStableFunc(candidates, func(left, right object.Info) int { return cmp.Compare(measureDistance(left), measureDistance(right)) })
@@ -42,15 +48,15 @@ func findSimilarFiles(ctx context.Context, source object.Source, files, candidat
 				break
 			}
 			if haveEqualSamples(ctx, source, file, candidate) {
-				similar[file.Digest] = candidate.Digest
+				matches = append(matches, fileMatch{file, candidate.Digest, true})
 				break
 			}
 			if measureDistance(candidate) <= file.Size/8 {
-				possible = append(possible, candidate.Digest)
+				matches = append(matches, fileMatch{file, candidate.Digest, false})
 			}
 		}
 	}
-	return similar, possible
+	return matches
 }
 
 // haveEqualSamples reports whether half of the samples of two files are equal, at the same distance from their starts

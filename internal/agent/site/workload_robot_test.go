@@ -1,0 +1,325 @@
+package site_test
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// workloadRobot does what packages updater and transfer do. Its disk loses nothing, and its LAN has no delay.
+type workloadRobot struct {
+	*robot
+	platform string
+	tags     []*followedTag
+	// images is newest first. files has their files, and those of unfinished updates until a collection.
+	images               []object.Digest
+	files                map[buildFile]bool
+	hasUnreferencedFiles bool
+	storedPlans          []site.Plan
+	// segments has one bit for each stored segment of a bundle whose descriptor is stored.
+	segments map[*encodedBundle]uint64
+	// searchResults has, by manifest, the files that the latest search has found.
+	searchResults map[object.Digest]map[buildFile]bool
+}
+
+type followedTag struct {
+	*workloadTag
+	ready, pending release
+	successor      site.Successor
+}
+
+func (r *workloadRobot) getBuild(version release) *build { return version.builds[r.platform] }
+
+func (r *workloadRobot) describeImage(tag *followedTag, version release) site.Image {
+	return site.Image{Status: protocol.ImageStatus{Reference: tag.reference, Sequence: version.sequence}, Manifest: r.getBuild(version).Manifest}
+}
+
+func (r *workloadRobot) hasPlan(planID object.Digest) bool {
+	return slices.ContainsFunc(r.storedPlans, func(stored site.Plan) bool { return stored.ID == planID })
+}
+
+func (r *workloadRobot) listPresentSegments(stored *buildPlan) protocol.SegmentSet {
+	present := protocol.NewPartSet(0, 1)
+	for index, next := range stored.bundles {
+		present = addSegmentBits(present, index+1, next.size, r.segments[next])
+	}
+	return present
+}
+
+func (w *workload) storePlan(r *workloadRobot, added *buildPlan) {
+	if !r.hasPlan(added.ID) {
+		r.storedPlans = append(r.storedPlans, site.Plan{ID: added.ID, Manifest: added.Manifest, Mode: added.Mode, StartTime: int64(w.now)})
+	}
+}
+
+func (w *workload) removePlan(r *workloadRobot, planID object.Digest) {
+	r.storedPlans = slices.DeleteFunc(r.storedPlans, func(stored site.Plan) bool { return stored.ID == planID })
+	maps.DeleteFunc(r.segments, func(next *encodedBundle, _ uint64) bool {
+		return !slices.ContainsFunc(r.storedPlans, func(stored site.Plan) bool { return slices.Contains(w.plans[stored.ID].bundles, next) })
+	})
+}
+
+func (w *workload) stepMember(r *workloadRobot) {
+	if r.process == nil {
+		if w.now < r.faultEndTime {
+			return
+		}
+		w.endFault(r.robot)
+		for _, tag := range r.tags {
+			if tag.pending.sequence != 0 {
+				r.machine.AddRequest(r.getBuild(tag.pending).Target)
+			}
+		}
+	}
+	r.handleInbox()
+	w.copyPlans(r)
+	if r.view != nil {
+		for _, obsolete := range r.view.ListObsoletePlans() {
+			w.removePlan(r, obsolete.ID)
+		}
+		for _, tag := range r.tags {
+			w.followTag(r, tag)
+		}
+	}
+
+	input := site.Input{View: w.buildMemberView(r)}
+	if r.machine.IsLeader() {
+		input.Plans = w.describeStoredPlans(r)
+	}
+	for _, action := range w.stepMachine(r.robot, input) {
+		w.performMemberAction(r, action)
+	}
+}
+
+func (w *workload) listRunningMembers() []*workloadRobot {
+	return slices.DeleteFunc(slices.Clone(w.members), func(r *workloadRobot) bool { return r.process == nil || r.view == nil })
+}
+
+func (w *workload) isAtSite(file buildFile) bool {
+	return slices.ContainsFunc(w.members, func(r *workloadRobot) bool { return r.process != nil && r.files[file] })
+}
+
+func (w *workload) copyPlans(r *workloadRobot) {
+	for _, other := range w.listRunningMembers() {
+		for _, download := range other.published.Lease.Downloads {
+			if other.hasPlan(download.Plan) {
+				w.storePlan(r, w.plans[download.Plan])
+			}
+		}
+		for _, stored := range r.storedPlans {
+			for _, next := range w.plans[stored.ID].bundles {
+				if segments, isDescribed := other.segments[next]; isDescribed && other.hasPlan(stored.ID) {
+					r.segments[next] |= segments
+				}
+			}
+		}
+	}
+}
+
+// decodePlan stores the files whose bundles r has, and whose bases the site has.
+func (w *workload) decodePlan(r *workloadRobot, decoded *buildPlan) {
+	present := r.listPresentSegments(decoded)
+	for _, file := range decoded.files {
+		if base, isDelta := decoded.bases[file]; !r.files[file] && decoded.parts[file].Difference(present).IsEmpty() && (!isDelta || w.isAtSite(base)) {
+			r.files[file] = true
+		}
+	}
+}
+
+func (w *workload) followTag(r *workloadRobot, tag *followedTag) {
+	latest := r.getBuild(tag.latest)
+	if current := r.getBuild(tag.pending); current != nil {
+		isAbandoned := tag.rollbackSequence > tag.pending.sequence || r.view.HasSkippedImage(r.describeImage(tag, tag.pending))
+		switch {
+		case w.installBuild(r, current):
+			tag.ready, tag.successor = tag.pending, site.Successor{}
+		case isAbandoned && current != latest || r.view.ShouldCancelUpdate(current.Manifest, latest.Manifest):
+			w.tracef("%s cancels %.4s", r.name, current.Manifest.Hex())
+			r.hasUnreferencedFiles, w.cancelledSequences[tag.pending.sequence] = true, true
+		default:
+			if tag.latest.sequence > tag.pending.sequence {
+				tag.successor = site.Successor{Predecessor: current.Manifest, Target: latest.Target}
+			}
+			return
+		}
+		r.machine.RemoveRequest(current.Manifest)
+		if tag.pending = (release{}); current == r.getBuild(tag.ready) {
+			w.collectFiles(r)
+		}
+	}
+	if tag.ready.sequence < tag.latest.sequence && r.machine.AddRequest(latest.Target) {
+		if tag.pending = tag.latest; tag.successor.Target != latest.Target {
+			tag.successor = site.Successor{}
+		}
+	}
+}
+
+// collectFiles deletes the files of no image, unless an update may use them.
+func (w *workload) collectFiles(r *workloadRobot) {
+	isMissing := func(request site.Request) bool { return !slices.Contains(r.images, request.Target.Manifest) }
+	if slices.ContainsFunc(r.view, func(member site.Member) bool { return slices.ContainsFunc(member.Requests, isMissing) }) {
+		return
+	}
+	r.files, r.hasUnreferencedFiles = map[buildFile]bool{}, false
+	for _, manifest := range r.images {
+		for _, file := range w.builds[manifest].files {
+			r.files[file] = true
+		}
+	}
+}
+
+// installBuild performs one tick of the running site.Installation of target, if there is one.
+func (w *workload) installBuild(r *workloadRobot, target *build) (isReady bool) {
+	attempt, isRunning := r.installations[target.Manifest]
+	if !isRunning {
+		return false
+	}
+
+	planIDs := r.view.ListUsablePlans(target.Manifest)
+	for _, planID := range planIDs {
+		w.storePlan(r, w.plans[planID])
+		w.decodePlan(r, w.plans[planID])
+	}
+	isReady = true
+	for _, file := range target.files {
+		if !r.files[file] && w.isAtSite(file) {
+			r.files[file] = true
+		}
+		isReady = isReady && r.files[file]
+	}
+
+	if isReady && !slices.Contains(r.images, target.Manifest) {
+		w.tracef("%s has %.4s", r.name, target.Manifest.Hex())
+		r.images = slices.Concat([]object.Digest{target.Manifest}, r.images)
+	} else if !isReady && !slices.ContainsFunc(planIDs, func(planID object.Digest) bool { return !r.view[0].HasCompletePlan(planID) }) {
+		r.machine.HandleResult(w.now-r.startTime, site.Result{ID: attempt.ID, Outcome: site.ContentMissing, ExhaustedPlans: planIDs})
+	}
+	return isReady
+}
+
+func (w *workload) buildMemberView(r *workloadRobot) site.View {
+	self := site.Member{Name: r.name, Manifests: r.images, HasUnreferencedContent: r.hasUnreferencedFiles, Agent: protocol.AgentInfo{Platform: r.platform}}
+	for _, tag := range r.tags {
+		self.FollowedTags, self.Images = append(self.FollowedTags, tag.reference), append(self.Images, r.describeImage(tag, tag.ready))
+		if tag.successor != (site.Successor{}) {
+			self.Successors = append(self.Successors, tag.successor)
+		}
+	}
+	for _, stored := range r.storedPlans {
+		bundles := w.plans[stored.ID].bundles
+		stored.IsComplete = !slices.ContainsFunc(bundles, func(next *encodedBundle) bool { return r.segments[next] != 1<<next.size-1 })
+		if !slices.ContainsFunc(bundles, func(next *encodedBundle) bool { return r.segments[next] != 0 }) {
+			stored.StartTime = 0
+		}
+		self.Plans = append(self.Plans, stored)
+	}
+
+	view := site.View{self}
+	for _, other := range w.listRunningMembers() {
+		if other != r {
+			view = append(view, other.published)
+		}
+	}
+	return view
+}
+
+func (w *workload) describeStoredPlans(r *workloadRobot) map[object.Digest]site.PlanState {
+	states := map[object.Digest]site.PlanState{}
+	for _, stored := range r.storedPlans {
+		described := w.plans[stored.ID]
+		state := site.PlanState{Plan: described.Plan, PartSizes: make([]int64, 1+len(described.bundles)), Copies: map[string]site.Copy{}}
+		for index, next := range described.bundles {
+			state.PartSizes[index+1] = -1
+			if _, isDescribed := r.segments[next]; isDescribed {
+				state.PartSizes[index+1] = int64(next.size) * segmentSize
+			}
+		}
+		for _, other := range w.listRunningMembers() {
+			if other.hasPlan(stored.ID) {
+				present := other.listPresentSegments(described)
+				state.Copies[other.name] = site.Copy{Present: present, Synced: present}
+			}
+		}
+		states[stored.ID] = state
+	}
+	return states
+}
+
+func (w *workload) performMemberAction(r *workloadRobot, action site.Action) {
+	w.tracef("%s starts %T %.4s", r.name, action.Operation, action.Manifest.Hex())
+	result := site.Result{ID: action.ID}
+	callRegistry := func(answer func(*site.Result)) {
+		w.callWithEpoch(r.robot, result, r.published.Lease.Epoch, w.drawDuration(w.maxPlanningDelay), answer)
+	}
+
+	switch operation := action.Operation.(type) {
+	case site.SearchSite:
+		w.searchFiles(r, operation, result)
+	case site.CreatePlan:
+		callRegistry(func(result *site.Result) {
+			var found map[buildFile]bool
+			if operation.Request.Mode == protocol.PlanContentOnly {
+				found = r.searchResults[action.Manifest]
+			}
+			created := w.createPlan(operation.Request, found)
+			w.tracef("plan %.4s of %.4s has %d files in %d bundles", created.ID.Hex(), created.Manifest.Hex(), len(created.files), len(created.bundles))
+			w.storePlan(r, created)
+			result.Plan = created.ID
+		})
+	case site.ReviewPlan:
+		callRegistry(func(result *site.Result) {
+			result.Plan = w.createPlan(operation.Request, nil).ID
+			result.Shared = w.comparePlans(protocol.ComparisonRequest{Plan: result.Plan, Others: []object.Digest{operation.Plan}})
+		})
+	case site.ComparePlans:
+		callRegistry(func(result *site.Result) { result.Shared = w.comparePlans(operation.Request) })
+	case site.OpenPlan:
+		w.openStoredPlan(r, w.plans[operation.Plan], result)
+	case site.FetchDescriptor:
+		callRegistry(func(*site.Result) { r.segments[w.plans[operation.Plan].bundles[operation.Index-1]] |= 0 })
+	case site.Credit:
+		w.queueCredit(r, operation, result)
+	case site.DiscardPlan:
+		w.removePlan(r, operation.Plan)
+	}
+}
+
+func (w *workload) searchFiles(r *workloadRobot, operation site.SearchSite, result site.Result) {
+	for _, planID := range operation.ReusedPlans {
+		w.decodePlan(r, w.plans[planID])
+	}
+	found := map[buildFile]bool{}
+	for _, other := range w.listRunningMembers() {
+		maps.Copy(found, other.files)
+		result.SearchedPeers = append(result.SearchedPeers, other.name)
+	}
+
+	result.Request, r.searchResults[operation.Request.Manifest] = operation.Request, found
+	result.Request.Bases = slices.Concat(operation.CancelledBases, operation.Request.Bases, operation.ManifestBases)
+	if !slices.ContainsFunc(w.builds[operation.Request.Manifest].files, func(file buildFile) bool { return !found[file] }) {
+		result.Outcome = site.NothingMissing
+	}
+	w.deliverResult(r.robot, 0, result)
+}
+
+func (w *workload) openStoredPlan(r *workloadRobot, opened *buildPlan, result site.Result) {
+	w.storePlan(r, opened)
+	for _, stored := range r.storedPlans {
+		if slices.Contains(opened.Bases, stored.Manifest) {
+			w.decodePlan(r, w.plans[stored.ID])
+		}
+	}
+
+	result.DecodableParts = protocol.NewPartSet(0, len(opened.bundles)+1)
+	for file, base := range opened.bases {
+		if w.isAtSite(base) {
+			r.files[base] = true
+		} else {
+			result.Outcome, result.DecodableParts = site.ContentMissing, result.DecodableParts.Difference(opened.parts[file])
+		}
+	}
+	w.deliverResult(r.robot, 0, result)
+}
