@@ -24,9 +24,9 @@ func TestPlanWithBasesFromACancelledBuildIsResumedAfterARestartWithCorruptSegmen
 		return string(content)
 	}
 
-	files := fileSizes{"z-library": 3*mebibyte + 64, "added": 12 * mebibyte}
+	files := fileSizes{"a-library": 3*mebibyte + 64, "added": 12 * mebibyte}
 	digest := s.pushImage("app:second", files)
-	cancelledFiles := fileSizes{"a-dump": 64 * mebibyte, "z-library": 3 * mebibyte}
+	cancelledFiles := fileSizes{"z-dump": 64 * mebibyte, "a-library": 3 * mebibyte}
 	for index := range 12_000 { // They need about 100 manifest pages that the site lacks.
 		cancelledFiles[fmt.Sprint("empty-", index)] = 0
 	}

@@ -261,3 +261,20 @@ func TestOfferTakesItsCreditFromTheWindowUntilItIsWithdrawn(t *testing.T) {
 	m.HandleTransfersSaved(decision.Update.ID)
 	require.Equal(t, protocol.MaxInlineBytes+segmentSize, countCreditedBytes(m.stepAt(time.Second)))
 }
+
+func TestPullKeepsTheFollowedImageInItsSeries(t *testing.T) {
+	t.Parallel()
+	for _, isTransient := range []bool{false, true} {
+		m := newTestLeader(nil, newRequester("a", testTarget), site.Member{Name: "b", IsTransient: isTransient})
+		m.stepAt(0)
+		self, puller := &m.View[0], &m.View[1]
+		self.Requests, self.Manifests, puller.Requests = nil, []object.Digest{testTarget.Manifest}, []site.Request{{Target: secondTarget}}
+		self.FollowedTags, self.Images = followedTags, []site.Image{{Status: protocol.ImageStatus{Reference: followedTags[0]}, Manifest: testTarget.Manifest}}
+		m.stepAt(0)
+		puller.Requests, puller.Manifests = nil, []object.Digest{secondTarget.Manifest}
+
+		record := m.stepAt(0).Update.Transfers[0]
+		require.Equal(t, testTarget.Manifest, record.Manifest)
+		require.NotZero(t, record.Series)
+	}
+}

@@ -59,16 +59,12 @@ func selectStartedFiles(state PlanState, files protocol.FileParts, requested pro
 	return selected
 }
 
-// listGroups returns groups, or their union as one group if the registry node states only that.
-func listGroups(groups []protocol.SegmentSet, union protocol.SegmentSet) []protocol.SegmentSet {
-	if len(groups) == 0 {
-		return []protocol.SegmentSet{union}
+// completeFileParts makes parts one group if the registry node has not divided them into files.
+func completeFileParts(files protocol.FileParts, parts protocol.SegmentSet) protocol.FileParts {
+	if len(files.Groups) == 0 {
+		files.Groups = []protocol.SegmentSet{parts}
 	}
-	return groups
-}
-
-func getSharedFiles(shared protocol.SharedParts) protocol.FileParts {
-	return protocol.FileParts{Groups: listGroups(shared.Files.Groups, shared.Parts), Shares: shared.Files.Shares}
+	return files
 }
 
 // selectReusedParts returns what d takes from the plan of state. The Parts of the result include its BaseParts.
@@ -76,12 +72,8 @@ func (l *leader) selectReusedParts(d *download, found overlap, state PlanState) 
 	reused, requested := found.SharedParts, l.listRequestedSegments(state)
 	isRunning, isRelated := l.isRunningPlan(state.Plan.Manifest, state.Plan.ID), l.isRelatedBuild(d, state.Plan.Manifest)
 	if !isRunning {
-		reused.Parts, reused.BaseParts = selectStartedFiles(state, getSharedFiles(reused), requested, found.maxBytes), nil
-		for _, group := range listGroups(found.BaseGroups, found.BaseParts) {
-			if state.countBytes(group.Intersection(requested)) > maxSharedBytes {
-				reused.BaseParts = reused.BaseParts.Union(group)
-			}
-		}
+		reused.Parts = selectStartedFiles(state, completeFileParts(found.Files, found.Parts), requested, found.maxBytes)
+		reused.BaseParts = selectStartedFiles(state, completeFileParts(found.BaseFiles, found.BaseParts), requested, found.maxBytes)
 	}
 
 	// A base is not worth more than the plan that it would shorten.

@@ -84,7 +84,7 @@ func (l *leader) finishReview(d *download, result Result) {
 	if len(result.Shared) > 0 {
 		shared = result.Shared[0]
 	}
-	requested, files := l.listRequestedSegments(p.state), getSharedFiles(shared)
+	requested, files := l.listRequestedSegments(p.state), completeFileParts(shared.Files, shared.Parts)
 	remainingBytes := estimateBytes(p.state, p.state.getAllSegments().Difference(requested))
 	started := selectStartedFiles(p.state, files, requested, remainingBytes)
 	byteCount := estimateBytes(p.state, started.Difference(requested)) + estimateReplacementBytes(p.state, files, shared.Parts.Difference(started))

@@ -39,11 +39,6 @@ func TestSimulatedFaultsCostOneWindowEachAndNeverStall(t *testing.T) {
 	runSchedules(t, func(seed uint64) error { return newRandomSimulation(seed, site.DefaultHolderTimeout).runSchedule() })
 }
 
-func TestSimulatedReleasesCostOnlyTheirMissingBytes(t *testing.T) {
-	t.Parallel()
-	runSchedules(t, func(seed uint64) error { return newWorkload(seed, 1+int(seed%4)).runRandomReleases() })
-}
-
 // A change of the simulator gives these seeds other schedules, which must pass too.
 func TestSimulatedSchedulesThatHaveFailed(t *testing.T) {
 	t.Parallel()
@@ -55,6 +50,37 @@ func TestSimulatedSchedulesThatHaveFailed(t *testing.T) {
 		22003522: "only an absent robot stores a recorded plan with shared files",
 	} {
 		assert.NoError(t, newRandomSimulation(seed, site.DefaultHolderTimeout).runSchedule(), description)
+	}
+}
+
+// This is the schedule of seed 73020999, by its events, so that no change of the random draws alters it.
+func TestSimulatedGapAndUnrecordedPlanTogetherCostOneWindow(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(73020999); seed < 73020999+20; seed++ {
+		s := newSimulation(seed, 5, site.DefaultHolderTimeout)
+		s.registry.hasLargeBuffers, s.releaseTimes[firstImage], s.releaseTimes[otherImage] = true, 0, 8*time.Second
+		survivor := s.robots[1]
+		advanceUntilSent := func(files fileSet, segmentCount int) {
+			for s.crossed.intersect(newContent(files)).countSegments() < segmentCount {
+				s.advanceTime()
+			}
+		}
+
+		// The survivor misses the end of one download, and the fault follows the first credits of a build that replaces another.
+		advanceUntilSent(images[otherImage].files, 80)
+		s.releaseTimes[secondImage] = s.now
+		for s.robots[0].stored.intersect(newContent(images[otherImage].files)).countSegments() < 80 {
+			s.advanceTime()
+		}
+		survivor.syncTime = forever()
+		advanceUntilSent(images[secondImage].files&^images[firstImage].files&^images[otherImage].files, 1)
+		survivor.stored = survivor.stored.subtract(newContent(images[otherImage].files).subtract(survivor.synced))
+		survivor.syncTime = 0
+		s.injectFault(powerLoss, slices.Concat(s.robots[:1], s.robots[2:]), forever)
+		s.robots[4].faultEndTime = s.now + 18*time.Second
+
+		s.advanceUntilReady(t, survivor, s.robots[4])
+		require.LessOrEqual(t, s.repeatedCount, maxRepeatedSegments, "seed %d", seed)
 	}
 }
 

@@ -23,6 +23,8 @@ type checker struct {
 	crossedByImage  [len(images)]content
 	sentPlans       map[plan]bool
 	repeatedCount   int
+	// interruptionCount counts the faults that may each cost maxRepeatedSegments.
+	interruptionCount int
 	// activityTime is when the uplink last carried a segment, or had a reason not to.
 	activityTime    time.Duration
 	longestIdleTime time.Duration
@@ -64,12 +66,25 @@ func (s *simulation) isKnownDownload(receiver *robot, index int) bool {
 	return !slices.ContainsFunc(s.robots, hasImage) && slices.ContainsFunc(s.robots, hasPlan)
 }
 
+// countInterruption gives a fault its allowance once a download is exposed to it: bytes are on the uplink, or some robot
+// has not synced them.
+func (s *simulation) countInterruption(endTime time.Duration) {
+	isBehind := func(r *robot) bool {
+		return s.crossed.subtract(r.synced) != content{} && len(s.listOutdatedImages(r)) > 0
+	}
+	if len(s.registry.queue) > 0 || slices.ContainsFunc(s.robots, isBehind) {
+		s.interruptionCount++
+	} else if s.now < endTime {
+		s.schedule(tickDuration, func() { s.countInterruption(endTime) })
+	}
+}
+
 func (s *simulation) recordDisturbance() { s.activityTime = s.now }
 
 func (s *simulation) checkPromises() {
 	switch idleTime := s.measureIdleTime(); {
-	case s.repeatedCount > s.faultCount*maxRepeatedSegments:
-		s.violation = fmt.Errorf("at %s, %d segments have crossed the uplink twice after %d faults", s.now, s.repeatedCount, s.faultCount)
+	case s.repeatedCount > s.interruptionCount*maxRepeatedSegments:
+		s.violation = fmt.Errorf("at %s, %d segments have crossed the uplink twice after %d interruptions", s.now, s.repeatedCount, s.interruptionCount)
 	case idleTime > s.computeIdleLimit():
 		s.violation = fmt.Errorf("at %s, the uplink has been idle for %s although the site could download %x", s.now, idleTime, s.unsent)
 	case s.now > maxConvergenceTime:

@@ -75,6 +75,13 @@ func (c content) subtract(other content) content {
 
 func (c content) intersect(other content) content { return c.subtract(c.subtract(other)) }
 
+func (c content) countSegments() (count int) {
+	for _, segments := range c {
+		count += bits.OnesCount64(segments)
+	}
+	return count
+}
+
 // plan delivers some files of an image. Its recipe is empty, and its ID encodes it.
 type plan struct {
 	image int

@@ -179,7 +179,7 @@ func (s *simulation) answerLeaseRequest(r *robot, sender *process, request proto
 			return
 		}
 		if reply != nil && s.hasRegrouped {
-			s.faultCount++ // The lease moves once more, to the side of a split LAN that is now the larger one.
+			s.countInterruption(s.now) // The lease moves once more, to the side of a split LAN that is now the larger one.
 		}
 		s.hasRegrouped = reply == nil && probed.Leader != ""
 		node.record = node.record.TakeOver(r.name, request, node.process, map[lease.ProcessID]lease.SentSegments{node.process: node.sent})
@@ -194,7 +194,7 @@ func (s *simulation) probeLeader(challengers []string) *protocol.ProbeReply {
 	if !leader.isRunning() || leader.missesProbe || leader.hasFailedUplink || !leader.isRequesting && (leader.session == nil || leader.session.isBroken) {
 		if leader.missesProbe {
 			leader.missesProbe = false
-			s.faultCount++
+			s.countInterruption(s.now + probeTimeout)
 		}
 		return nil
 	}

@@ -179,13 +179,16 @@ func (s *simulation) injectFault(kind faultKind, affected []*robot, drawDuration
 	s.recordDisturbance()
 	s.tracef("fault %d of %d robots", kind, len(affected))
 	if kind == nodeFailure {
+		s.countInterruption(s.now)
 		s.restartNode()
 		return
 	}
 
+	endTime := s.now
 	for _, r := range affected {
 		if kind != droppedConnection {
 			r.faultEndTime = s.now + drawDuration()
+			endTime = max(endTime, r.faultEndTime)
 		}
 		switch kind {
 		case crash:
@@ -208,6 +211,9 @@ func (s *simulation) injectFault(kind faultKind, affected []*robot, drawDuration
 		default:
 			r.lanSide, r.missesProbe = s.faultCount, kind == splitWithMissedProbe && r.name == s.registry.record.Leader
 		}
+	}
+	if len(affected) > 0 && kind != slowRadio {
+		s.countInterruption(endTime)
 	}
 }
 

@@ -149,15 +149,14 @@ func (p *planner) comparePlans(request protocol.ComparisonRequest) (results []pr
 	compared := p.plans[request.Plan]
 	for _, otherID := range request.Others {
 		other, shared := p.plans[otherID], protocol.SharedParts{Plan: otherID}
-		isEqual, isStarted := map[buildFile]bool{}, map[buildFile]bool{}
+		isEqual, isSimilar, isStarted := map[buildFile]bool{}, map[buildFile]bool{}, map[buildFile]bool{}
 		for _, file := range compared.files {
 			index := slices.IndexFunc(other.files, file.resembles)
 			switch base, isDelta := compared.bases[file]; {
 			case other.parts[file] != nil:
 				isEqual[file], shared.Parts = true, shared.Parts.Union(other.parts[file])
 			case file.size > smallFileSize && index >= 0 && (!isDelta || base == other.bases[other.files[index]]):
-				parts := other.parts[other.files[index]]
-				shared.BaseParts, shared.BaseGroups = shared.BaseParts.Union(parts), append(shared.BaseGroups, parts)
+				isSimilar[other.files[index]], shared.BaseParts = true, shared.BaseParts.Union(other.parts[other.files[index]])
 			default:
 				isStarted[file] = !compared.parts[file].Intersection(request.Started).IsEmpty()
 			}
@@ -165,6 +164,7 @@ func (p *planner) comparePlans(request protocol.ComparisonRequest) (results []pr
 
 		if !shared.Parts.IsEmpty() || !shared.BaseParts.IsEmpty() {
 			shared.Files, shared.StartedFiles = other.describeFiles(isEqual, compared), compared.describeFiles(isStarted, compared)
+			shared.BaseFiles = other.describeFiles(isSimilar, other)
 			results = append(results, shared)
 		}
 	}

@@ -37,7 +37,7 @@ func (s *Service) comparePlans(ctx context.Context, request protocol.ComparisonR
 		}
 
 		parts := s.findSharedParts(ctx, compared, other.indexOutputs(), request.Started)
-		if parts.Plan = otherID; !parts.Parts.IsEmpty() || len(parts.BaseGroups)+len(parts.PossibleBases) > 0 {
+		if parts.Plan = otherID; !parts.Parts.IsEmpty() || !parts.BaseParts.IsEmpty() || len(parts.PossibleBases) > 0 {
 			shared = append(shared, parts)
 		}
 	}
@@ -72,7 +72,7 @@ func (s *Service) findSharedParts(ctx context.Context, compared, other indexedPl
 	}
 	parts := protocol.SharedParts{
 		Parts: other.selectParts(equal...), Files: other.describeFiles(equal, deltaSizes),
-		BaseParts: other.selectParts(similar...), BaseGroups: other.listGroups(similar), PossibleBases: other.listGroups(possible),
+		BaseParts: other.selectParts(similar...), BaseFiles: other.describeFiles(similar, nil), PossibleBases: other.listGroups(possible),
 	}
 
 	if !started.IsEmpty() {

@@ -1,0 +1,48 @@
+package planner_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+	"github.com/wisp-registry/wisp/internal/testenv"
+)
+
+func TestComparisonStatesWhatEachSharedBundleSaves(t *testing.T) {
+	f := startFixture(t, 1)
+	createPlan := func(sizes map[string]int, bases ...object.Digest) protocol.Plan {
+		directory := t.TempDir()
+		for path, size := range sizes {
+			require.NoError(t, os.WriteFile(filepath.Join(directory, path), testenv.GenerateContent(path, size), 0o600))
+		}
+		request := f.pushDirectory("stable", directory)
+		request.Bases = bases
+		plan, err := servertest.CallRoute(t, f.registry, protocol.CreatePlan, request).Plan.DecodeUnverified()
+		require.NoError(t, err)
+		return plan
+	}
+	// Part 1 has the first two files, and parts 2 and 3 have the model.
+	other := createPlan(map[string]int{"a-kept": 100_000, "b-removed": 300_000, "model": 2_000_000})
+	comparePlan := func(plan protocol.Plan, started protocol.SegmentSet) []protocol.SharedParts {
+		return servertest.CallRoute(t, f.registry, protocol.ComparePlans, protocol.ComparisonRequest{Plan: plan.ID, Others: []object.Digest{other.ID}, Started: started})
+	}
+	first, model := protocol.NewPartSet(1, 2), protocol.NewPartSet(2, 4)
+
+	shared := comparePlan(createPlan(map[string]int{"a-kept": 100_000, "c-added": 400_000, "model": 2_000_000}), first)[0]
+	require.Equal(t, protocol.FileParts{Groups: []protocol.SegmentSet{first, model}, Shares: map[int]protocol.PartShare{1: {Permille: 250}}}, shared.Files)
+	require.Equal(t, protocol.FileParts{Groups: []protocol.SegmentSet{first}, Shares: map[int]protocol.PartShare{1: {Permille: 800}}}, shared.StartedFiles)
+
+	edited := createPlan(map[string]int{"model": 2_000_064})
+	require.Equal(t, []protocol.SegmentSet{model}, comparePlan(edited, nil)[0].BaseFiles.Groups)
+	require.Empty(t, comparePlan(createPlan(map[string]int{"model": 2_000_128}, edited.Manifest), nil), "a file with a good base needs no other")
+
+	shares := comparePlan(createPlan(map[string]int{"model": 2_000_000}, edited.Manifest), nil)[0].Files.Shares
+	require.Len(t, shares, 2)
+	require.Zero(t, shares[2].Permille)
+	require.Less(t, shares[2].DeltaBytes, int64(1000))
+}
