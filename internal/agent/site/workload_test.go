@@ -23,11 +23,12 @@ type workload struct {
 	lastFileName int
 	credits      []*workloadCredit
 	// requestCounts has how often each segment of a file name has been requested without a base.
-	requestCounts map[[2]int]int
-	// A cancelled update, or a robot that returns during one, may leave a bundle of small files unfinished.
-	cancelledSequences               map[uint64]bool
-	shiftCount                       int
-	largeWasteCount, smallWasteCount int
+	requestCounts      map[[2]int]int
+	cancelledSequences map[uint64]bool
+	shiftCount         int
+	// A cancelled update or a shift may waste one bundle: its other files are finished too, or else the start of a file is
+	// repeated. bundleWasteCount counts the segments that this could explain, and fileWasteCount the others.
+	fileWasteCount, bundleWasteCount int
 }
 
 type release struct {
@@ -186,10 +187,10 @@ func (w *workload) queueCredit(r *workloadRobot, credit site.Credit, result site
 		if w.requestCounts[key]++; !isRepeated && w.isNeeded(file) {
 			return
 		}
-		if w.tracef("plan %.4s wastes a segment of a file of size %d; repeated: %t", credit.Plan.Hex(), file.size, isRepeated); file.size > smallFileSize {
-			w.largeWasteCount++
+		if w.tracef("plan %.4s wastes a segment of a file of size %d; repeated: %t", credit.Plan.Hex(), file.size, isRepeated); len(queued.bundle.pieces) == 1 && offset >= maxBundleSize {
+			w.fileWasteCount++
 		} else {
-			w.smallWasteCount++
+			w.bundleWasteCount++
 		}
 	})
 }
@@ -232,9 +233,9 @@ func (w *workload) finishUpdates() error {
 
 	const maxSharedSegments = 64 << 10 / segmentSize
 	sharedCount, interruptionCount := int(w.lastSequence)*maxSharedSegments, len(w.cancelledSequences)+w.shiftCount
-	if w.largeWasteCount > sharedCount || w.smallWasteCount > sharedCount+interruptionCount*maxBundleSize {
-		return fmt.Errorf("%d segments of large files and %d of small files were repeated or not needed, after %d interruptions",
-			w.largeWasteCount, w.smallWasteCount, interruptionCount)
+	if w.fileWasteCount > sharedCount || w.bundleWasteCount > sharedCount+interruptionCount*maxBundleSize {
+		return fmt.Errorf("%d segments within large files and %d others were repeated or not needed, after %d interruptions",
+			w.fileWasteCount, w.bundleWasteCount, interruptionCount)
 	}
 	return nil
 }

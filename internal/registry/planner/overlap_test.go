@@ -26,23 +26,23 @@ func TestComparisonStatesWhatEachSharedBundleSaves(t *testing.T) {
 		require.NoError(t, err)
 		return plan
 	}
-	// Part 1 has the first two files, and parts 2 and 3 have the model.
+	// Parts 1 to 3 have the model, and part 4 has the other files.
 	other := createPlan(map[string]int{"a-kept": 100_000, "b-removed": 300_000, "model": 2_000_000})
 	comparePlan := func(plan protocol.Plan, started protocol.SegmentSet) []protocol.SharedParts {
 		return servertest.CallRoute(t, f.registry, protocol.ComparePlans, protocol.ComparisonRequest{Plan: plan.ID, Others: []object.Digest{other.ID}, Started: started})
 	}
-	first, model := protocol.NewPartSet(1, 2), protocol.NewPartSet(2, 4)
+	model, last := protocol.NewPartSet(1, 4), protocol.NewPartSet(4, 5)
 
-	shared := comparePlan(createPlan(map[string]int{"a-kept": 100_000, "c-added": 400_000, "model": 2_000_000}), first)[0]
-	require.Equal(t, protocol.FileParts{Groups: []protocol.SegmentSet{first, model}, Shares: map[int]protocol.PartShare{1: {Permille: 250}}}, shared.Files)
-	require.Equal(t, protocol.FileParts{Groups: []protocol.SegmentSet{first}, Shares: map[int]protocol.PartShare{1: {Permille: 800}}}, shared.StartedFiles)
+	shared := comparePlan(createPlan(map[string]int{"a-kept": 100_000, "c-added": 400_000, "model": 2_000_000}), last)[0]
+	require.Equal(t, protocol.FileParts{Groups: []protocol.SegmentSet{model, last}, Shares: map[int]protocol.PartShare{4: {Permille: 250}}}, shared.Files)
+	require.Equal(t, protocol.FileParts{Groups: []protocol.SegmentSet{last}, Shares: map[int]protocol.PartShare{4: {Permille: 800}}}, shared.StartedFiles)
 
 	edited := createPlan(map[string]int{"model": 2_000_064})
 	require.Equal(t, []protocol.SegmentSet{model}, comparePlan(edited, nil)[0].BaseFiles.Groups)
 	require.Empty(t, comparePlan(createPlan(map[string]int{"model": 2_000_128}, edited.Manifest), nil), "a file with a good base needs no other")
 
 	shares := comparePlan(createPlan(map[string]int{"model": 2_000_000}, edited.Manifest), nil)[0].Files.Shares
-	require.Len(t, shares, 2)
+	require.Len(t, shares, 3)
 	require.Zero(t, shares[2].Permille)
 	require.Less(t, shares[2].DeltaBytes, int64(1000))
 }
