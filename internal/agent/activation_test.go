@@ -9,9 +9,11 @@ import (
 	"syscall"
 	"testing"
 
+	v1 "github.com/opencontainers/image-spec/specs-go/v1"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/ociimage/ocitest"
 )
 
 // getActiveDigest returns the version that a start of followedTag uses.
@@ -161,4 +163,29 @@ func TestVerifyRepairsAnActiveImageThatIsNoLongerTheReadyOne(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, active, robot.getActiveDigest())
 	require.Equal(t, ready, robot.getStatus().Images[0].Digest)
+}
+
+func TestChangeOfPlatformIsAnActivation(t *testing.T) {
+	s := startSite(t)
+	layout := ocitest.NewLayout(t, s.TempDir())
+	buildImage := func(architecture string) v1.Descriptor {
+		return layout.AddImage(architecture, ocitest.BuildLayer(t, ocitest.NewFile(architecture, architecture)))
+	}
+	version := s.pushSource(layout.AddTag("latest", layout.AddIndex(buildImage("amd64"), buildImage("arm64"))), followedTag)
+	hook, waitForHook := s.newHookLog()
+	robot := s.newRobot().startAgent("--follow", followedTag, "--on-activate", hook, "--platform", "linux/arm64")
+	requireActive := func(architecture string) {
+		directory := filepath.Join(s.TempDir(), "rootfs")
+		s.runAdmin("export", followedTag, directory, "--data-dir", robot.directory)
+		require.FileExists(t, filepath.Join(directory, architecture))
+	}
+	waitForHook(version)
+
+	lock := robot.lockUpdates()
+	robot.stopAgent(syscall.SIGTERM)
+	robot.startAgent("--follow", followedTag, "--on-activate", hook, "--platform", "linux/amd64").waitForReason("holds the update lock")
+	requireActive("arm64")
+	require.NoError(t, lock.Close())
+	waitForHook(version, version)
+	requireActive("amd64")
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/wisp-registry/wisp/internal/agent/selfupdate"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -64,7 +65,17 @@ func (o operation[Request, Response]) registerRoute(mux *http.ServeMux, d *daemo
 	}))
 }
 
-func (o operation[Request, Response]) executeCommand(ctx context.Context, command Command, request Request) (response Response, err error) {
+// executeCommand repeats an operation that a self-update has interrupted.
+func (o operation[Request, Response]) executeCommand(ctx context.Context, command Command, request Request) (Response, error) {
+	for {
+		response, err := o.executeOnce(ctx, command, request)
+		if !errors.Is(err, errNoAnswer) || !selfupdate.IsLauncherRunning(command.DataDirectory) || notify.Sleep(ctx, lockPollInterval) != nil {
+			return response, err
+		}
+	}
+}
+
+func (o operation[Request, Response]) executeOnce(ctx context.Context, command Command, request Request) (response Response, err error) {
 	lock, err := lockDataDirectory(ctx, command.DataDirectory)
 	if errors.Is(err, errAgentRunning) {
 		defer command.startProgress(ctx, func(ctx context.Context) Status { return queryAgentStatus(ctx, command.DataDirectory) })()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/wisp-registry/wisp/internal/agent/selfupdate"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/notify"
@@ -23,11 +24,30 @@ import (
 
 const lockPollInterval = 100 * time.Millisecond
 
-var errAgentRunning = errors.New("an agent is already running")
+var (
+	errAgentRunning = errors.New("an agent is already running")
+	errNoAnswer     = errors.New("did not answer")
+)
 
 // lockDataDirectory waits until no other command updates dataDirectory. It returns errAgentRunning if the
-// holder of the lock is an agent.
+// holder of the lock is an agent, and waits for an agent that its launcher is starting.
 func lockDataDirectory(ctx context.Context, dataDirectory string) (*flock.Flock, error) {
+	return lockUnlessReserved(ctx, dataDirectory, selfupdate.IsLauncherRunning)
+}
+
+// lockForAgent is lockDataDirectory for an agent.
+func lockForAgent(ctx context.Context, dataDirectory string) (*flock.Flock, error) {
+	return lockUnlessReserved(ctx, dataDirectory, func(string) bool { return false })
+}
+
+// WaitForCommands implements selfupdate.Launcher.WaitForCommands.
+func WaitForCommands(ctx context.Context, dataDirectory string) {
+	if lock, err := lockForAgent(ctx, dataDirectory); err == nil { // The agent reports an error.
+		lock.Close()
+	}
+}
+
+func lockUnlessReserved(ctx context.Context, dataDirectory string, isReserved func(dataDirectory string) bool) (*flock.Flock, error) {
 	// No file is migrated if another needs a later release.
 	_, storeErr := store.OpenExisting(dataDirectory)
 	_, identityErr := readIdentity(getIdentityPath(dataDirectory))
@@ -47,8 +67,10 @@ func lockDataDirectory(ctx context.Context, dataDirectory string) (*flock.Flock,
 		if connection, err := dialControlSocket(ctx, dataDirectory); err == nil {
 			return nil, errors.Join(errAgentRunning, connection.Close())
 		}
-		if isLocked, err := lock.TryLock(); isLocked || err != nil {
-			return lock, err
+		if !isReserved(dataDirectory) {
+			if isLocked, err := lock.TryLock(); isLocked || err != nil {
+				return lock, err
+			}
 		}
 		if err := notify.Sleep(ctx, lockPollInterval); err != nil {
 			return nil, err
@@ -76,7 +98,7 @@ func callAgent[Request, Response any](ctx context.Context, dataDirectory string,
 	}
 	response, err := route.Invoke(ctx, transport, "http://agent", request)
 	if err != nil && !errors.As(err, new(*protocol.Error)) {
-		err = fmt.Errorf("the agent of %s did not answer: %w", dataDirectory, err)
+		err = fmt.Errorf("the agent of %s %w: %w", dataDirectory, errNoAnswer, err)
 	}
 	return response, err
 }

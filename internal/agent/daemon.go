@@ -54,7 +54,7 @@ func Run(ctx context.Context, config Config) error {
 
 // runDaemon locks the data directory and starts the local servers before the robot, whose enrollment may wait.
 func runDaemon(ctx context.Context, config Config) error {
-	lock, err := lockDataDirectory(ctx, config.DataDirectory)
+	lock, err := lockForAgent(ctx, config.DataDirectory)
 	if err != nil {
 		return fmt.Errorf("lock data directory %s: %w", config.DataDirectory, err)
 	}
@@ -101,12 +101,18 @@ func (d *daemon) runRobot(ctx context.Context, config Config) error {
 	defer cancel(nil)
 	if config.SelfUpdate != (protocol.Reference{}) {
 		installer := selfupdate.Installer{
-			DataDirectory: config.DataDirectory, Store: d.robot.store, Restart: func() { cancel(selfupdate.ErrRestart) },
+			DataDirectory: config.DataDirectory, Store: d.robot.store, Restart: func() { cancel(selfupdate.ErrRestart) }, StartTime: time.Now(),
 			HasLeader: func() bool { return d.robot.getStatus().SiteLeader != "" },
 		}
 		supervisor.StepFuncs = map[string]activation.StepFunc{config.SelfUpdate.String(): installer.RunStep}
+		if err := installer.VerifyRunningBinary(ctx, config.SelfUpdate.String()); err != nil {
+			config.Logger.Warn("compare the agent's binary with its image", "error", err)
+		}
 	}
 	if err := errors.Join(supervisor.ConfigureStore(), d.robot.store.SetLimits(config.DiskLimits)); err != nil {
+		return err
+	}
+	if err := d.robot.updater.PublishImages(ctx); err != nil {
 		return err
 	}
 	close(d.started)

@@ -58,7 +58,10 @@ func TestWipeDeletesImmutableFilesAndKeepsTheIdentity(t *testing.T) {
 
 	require.ErrorIs(t, os.Remove(r.getObjectPath("first", mebibyte)), syscall.EPERM)
 	testenv.WaitUntil(t, func() bool { return runCommand("wipe") == nil }) // A new mount namespace of another test may have copied the mount.
-	require.NoDirExists(t, r.directory+"/store")
+	entries, err := os.ReadDir(r.directory + "/store")
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
+	require.Equal(t, "update.lock", entries[0].Name())
 	require.NoDirExists(t, r.directory+"/trees")
 	require.ErrorContains(t, runCommand("wipe"), "has no image store")
 

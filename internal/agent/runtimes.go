@@ -175,7 +175,7 @@ func (r *runtimeServices) startSnapshotter(ctx context.Context, config *Config, 
 	if err != nil {
 		return fmt.Errorf("start the containerd snapshotter: %w", err)
 	}
-	config.Runtimes.snapshotter = service
+	config.Runtimes.snapshotter, config.Activation.Runtimes = service, append(config.Activation.Runtimes, service)
 	r.closers, r.registrars = append(r.closers, service), append(r.registrars, service.RegisterImage)
 	return nil
 }
@@ -193,6 +193,7 @@ func (r *runtimeServices) startImporters(ctx context.Context, config *Config, im
 			return fmt.Errorf("start imports into %s: %w", name, err)
 		}
 		config.Runtimes.importers, r.registrars = append(config.Runtimes.importers, importer), append(r.registrars, importer.RegisterImage)
+		config.Activation.Runtimes = append(config.Activation.Runtimes, importer)
 		r.tasks.Go(func() { importer.Run(ctx) })
 	}
 	return nil

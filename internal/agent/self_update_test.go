@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
@@ -70,4 +71,40 @@ func TestAgentReturnsFromABinaryThatHangs(t *testing.T) {
 	s := startSite(t)
 	robot := s.newRobot().startAgent("--self-update", agentTag, "--hook-timeout", "1s")
 	require.Contains(t, robot.waitForActivationResult(robot.pushAgent([]byte("#!/bin/sh\nexec sleep 600"))), "not healthy within 11s")
+}
+
+func TestAgentRunsTheBinaryOfItsReference(t *testing.T) {
+	s := startSite(t)
+	installed, err := os.ReadFile(s.executable)
+	require.NoError(t, err)
+	updated := slices.Concat(installed, []byte("next release"))
+	robot := s.newRobot().startAgent("--follow", agentTag)
+	version := robot.pushAgent(updated)
+	imageStore, err := store.OpenExisting(robot.directory)
+	require.NoError(t, err)
+	s.waitUntil("the image has passed its steps", func() bool {
+		statuses, err := imageStore.ListReferences()
+		return err == nil && statuses[agentTag].Phase == store.PhaseHealthy
+	})
+	robot.stopAgent(syscall.SIGTERM)
+	require.Empty(t, robot.startAgent("--self-update", agentTag).waitForActivationResult(version))
+	require.True(t, robot.isRunningBinary(updated))
+}
+
+func TestPullOutlastsTheRestartsOfASelfUpdate(t *testing.T) {
+	s := startSite(t)
+	robot := s.newRobot().startAgent("--self-update", agentTag, "--manual-activation")
+	require.NotEmpty(t, robot.waitForActivationResult(robot.pushAgent([]byte("#!/bin/sh\nsleep 2"))))
+	s.pushImage(followedTag, fileSizes{"map": 4 * mebibyte})
+	robot.isRadioWeak.Store(true)
+	result := make(chan error)
+	go func() {
+		_, err := s.runCommand("", "", "pull", followedTag, "--data-dir", robot.directory) // Without a token, it needs the agent.
+		result <- err
+	}()
+	s.waitUntil("the pull runs", func() bool { return len(robot.getStatus().Updates) > 0 })
+	s.runAdmin("activate", agentTag, "--data-dir", robot.directory)
+	s.waitUntil("the trial has ended", func() bool { return robot.getStatus().Images[0].HealthFailure != "" })
+	robot.isRadioWeak.Store(false)
+	require.NoError(t, <-result)
 }

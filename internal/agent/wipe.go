@@ -10,7 +10,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/store"
 )
 
-// WipeStore deletes all images of dataDirectory, and keeps the robot's identity. It fails while an agent runs or an image is in use.
+// WipeStore deletes all images of dataDirectory, and keeps the robot's identity. It fails while an agent runs, an image is in use
+// or the update lock is held.
 func WipeStore(ctx context.Context, dataDirectory string) error {
 	imageStore, err := store.OpenWithoutState(dataDirectory)
 	if err != nil {
@@ -22,8 +23,14 @@ func WipeStore(ctx context.Context, dataDirectory string) error {
 	}
 	defer lock.Close()
 
-	if err := rootfs.RemoveLayers(dataDirectory, imageStore); err != nil {
+	err = imageStore.RunUnlessLocked(func() error {
+		if err := rootfs.RemoveLayers(dataDirectory, imageStore); err != nil {
+			return err
+		}
+		return errors.Join(os.RemoveAll(getPendingDirectory(dataDirectory)), imageStore.RemoveAll())
+	})
+	if err != nil {
 		return fmt.Errorf("wipe the store of %s: %w", dataDirectory, err)
 	}
-	return errors.Join(os.RemoveAll(getPendingDirectory(dataDirectory)), imageStore.RemoveAll())
+	return nil
 }

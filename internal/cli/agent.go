@@ -74,7 +74,7 @@ func runSelfUpdatingAgent(ctx context.Context, config agent.Config, reference st
 		return err
 	}
 	if !selfupdate.ClaimLaunch() {
-		err := selfupdate.Launcher{DataDirectory: config.DataDirectory, TrialTimeout: config.Activation.Timeout, Logger: config.Logger}.Run(ctx)
+		err := selfupdate.Launcher{DataDirectory: config.DataDirectory, TrialTimeout: config.Activation.Timeout, WaitForCommands: agent.WaitForCommands, Logger: config.Logger}.Run(ctx)
 		if exit, found := errors.AsType[*exec.ExitError](err); found && exit.Exited() {
 			return exitCodeError(exit.ExitCode())
 		}

@@ -9,8 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
-
-	"github.com/wisp-registry/wisp/internal/agent/store"
 )
 
 // holdLockCommandName inherits the update lock as descriptor 3, and a pidfd of the locking command as descriptor 4.
@@ -47,7 +45,7 @@ func runLock(command *cobra.Command, arguments []string) error {
 	child.Stdin, child.Stdout, child.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
 	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
 	runErr := runWithLock(child, lock)
-	if err := errors.Join(lock.Close(), imageStore.ActivatePending()); err != nil && !errors.Is(err, store.ErrUpdatesLocked) {
+	if err := imageStore.UnlockUpdates(lock); err != nil {
 		return errors.Join(runErr, err)
 	}
 

@@ -63,11 +63,13 @@ func formatImageRows(images []protocol.ImageStatus) [][]any {
 		if image.IsUpdateLocked {
 			rows = append(rows, []any{"", "waiting:", "an application holds the update lock"})
 		}
-		if image.IsHealthCheckPending {
+		if image.WaitReason != "" {
+			rows = append(rows, []any{"", "waiting:", image.WaitReason})
+		} else if image.IsHealthCheckPending {
 			rows = append(rows, []any{"", "health check:", "pending"})
 		}
-		if image.HealthFailure != "" {
-			rows = append(rows, []any{"", "failure:", image.HealthFailure})
+		if failure := cmp.Or(image.HealthFailure, image.ActiveFailure); failure != "" {
+			rows = append(rows, []any{"", "failure:", failure})
 		}
 	}
 	return rows

@@ -20,14 +20,18 @@ type ImageStatus struct {
 	Reference Reference     `cbor:"1,keyasint" json:"reference"`
 	Digest    object.Digest `cbor:"2,keyasint" json:"digest"`
 	Sequence  uint64        `cbor:"3,keyasint,omitempty" json:"sequence"`
-	// ActiveDigest is set while starts use another version than Digest.
+	// ActiveDigest is set while starts use another version than Digest, or another platform of it.
 	ActiveDigest object.Digest `cbor:"4,keyasint,omitzero" json:"active_digest,omitzero"`
 	// HealthFailure states how Digest failed after its activation, or is empty.
 	HealthFailure string `cbor:"5,keyasint,omitempty" json:"health_failure,omitempty"`
 	// IsHealthCheckPending is set until the health check of Digest has a result, unless Digest awaits manual activation.
 	IsHealthCheckPending bool `cbor:"6,keyasint,omitempty" json:"is_health_check_pending,omitempty"`
-	// IsUpdateLocked reports that an application holds the update lock, so the active image cannot change.
+	// IsUpdateLocked reports that an application holds the update lock, so the active image cannot change or its hook cannot run.
 	IsUpdateLocked bool `cbor:"7,keyasint,omitempty" json:"is_update_locked,omitempty"`
+	// WaitReason states what else delays the activation steps while IsHealthCheckPending, or is empty.
+	WaitReason string `cbor:"8,keyasint,omitempty" json:"wait_reason,omitempty"`
+	// ActiveFailure states how ActiveDigest has failed, unless HealthFailure is set.
+	ActiveFailure string `cbor:"9,keyasint,omitempty" json:"active_failure,omitempty"`
 }
 
 // RobotState is what a site leader reports about a robot.
@@ -92,6 +96,8 @@ func (s RobotState) Truncate() RobotState {
 
 	for index, image := range s.Images {
 		s.Images[index].HealthFailure = TruncateText(image.HealthFailure, maxReasonLength)
+		s.Images[index].WaitReason = TruncateText(image.WaitReason, maxReasonLength)
+		s.Images[index].ActiveFailure = TruncateText(image.ActiveFailure, maxReasonLength)
 	}
 	s.StallReason = TruncateText(s.StallReason, maxReasonLength)
 	s.PendingVersions = slices.Clone(s.PendingVersions[:min(len(s.PendingVersions), MaxRobotImageCount)])

@@ -1,6 +1,28 @@
 package protocol
 
-import "slices"
+import (
+	"slices"
+	"strings"
+
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+const (
+	versionPrefixLength   = 12
+	maxVersionPrefixCount = 8
+)
+
+// VersionPrefixes is a comparable list: the first hexadecimal digits of some versions, separated by spaces.
+type VersionPrefixes string
+
+// ListPrefixes returns the elements of p.
+func (p VersionPrefixes) ListPrefixes() []string { return strings.Fields(string(p)) }
+
+// AppendVersion returns the last maxVersionPrefixCount elements of p followed by version.
+func (p VersionPrefixes) AppendVersion(version object.Digest) VersionPrefixes {
+	prefixes := append(p.ListPrefixes(), version.Hex()[:versionPrefixLength])
+	return VersionPrefixes(strings.Join(prefixes[max(0, len(prefixes)-maxVersionPrefixCount):], " "))
+}
 
 // SiteSequences are the sequences of the latest changes of a tag that concerned one site.
 type SiteSequences struct {
@@ -11,6 +33,8 @@ type SiteSequences struct {
 	// Retry is the site's TagRecord.RetrySequence for the tag's version, and OverrideRetry that for a candidate or pin.
 	Retry         uint64 `cbor:"3,keyasint,omitempty"`
 	OverrideRetry uint64 `cbor:"4,keyasint,omitempty"`
+	// Withdrawn is the site's TagRecord.Withdrawn.
+	Withdrawn VersionPrefixes `cbor:"9,keyasint,omitempty"`
 }
 
 // SiteSequenceTable has the SiteSequences of every site.

@@ -22,6 +22,8 @@ type TagRecord struct {
 	// RetrySequence is the latest sequence that released Version to the site, which a pause, a resume or the withdrawal of
 	// a candidate does not. Robots on which Version failed at an earlier sequence try it again.
 	RetrySequence uint64 `cbor:"9,keyasint,omitempty" json:"-"`
+	// Withdrawn has the versions from which the site has returned to Version. A robot on which Version fails does not start them.
+	Withdrawn VersionPrefixes `cbor:"23,keyasint,omitempty" json:"-"`
 	// Recipient is the site for which the registry read a record without Site. It proves that this site has no override.
 	// It is never stored in the registry.
 	Recipient string `cbor:"22,keyasint,omitempty" json:"-"`

@@ -18,7 +18,13 @@ const (
 	pollInterval = time.Second
 	// maxRetryDelay separates the repetitions of a failed step when there is no image to return to.
 	maxRetryDelay = time.Minute
+	// stopSignalDelay is how long the agent may take to notice a signal that has also ended its hook.
+	stopSignalDelay = time.Second
+	// slowRegistrationDelay limits how long a container runtime keeps applications from taking the update lock.
+	slowRegistrationDelay = 5 * time.Second
 )
+
+var errSlowRegistration = errors.New("containerd, Docker or podman has not yet accepted the image")
 
 // Options selects how images are activated. Commands are for sh -c; an empty one succeeds.
 type Options struct {
@@ -31,6 +37,8 @@ type Options struct {
 	Timeout time.Duration
 	// RegisterImage, unless nil, gives the active image of reference to a container runtime. ActivationHook waits for its success.
 	RegisterImage func(ctx context.Context, reference string) error
+	// Runtimes are those in which a command may start a container.
+	Runtimes []Runtime
 }
 
 // StepFunc performs the step of step.Phase. failure is its result, and err states why it has none.
@@ -40,10 +48,12 @@ type StepFunc func(ctx context.Context, step store.Activation) (failure, err err
 type Store interface {
 	ConfigureActivation(isManual bool, checkedReferences []string) error
 	ListReferences() (map[string]store.ReferenceStatus, error)
-	RunUnlessLocked(action func() error) error
+	TryLockExclusive() (*store.ExclusiveLock, error)
+	LockExclusive() (*store.ExclusiveLock, error)
 	ActivatePending() error
 	BeginAnnouncement(reference string) error
 	FinishAnnouncement(image store.Image) error
+	SetWaitReason(step store.Activation, reason string) error
 	BeginStep(step store.Activation) error
 	FinishStep(step store.Activation, failure error) error
 }
@@ -60,6 +70,10 @@ type Supervisor struct {
 	// storeResult, unless nil, writes a result that the disk has refused. No step begins until it succeeds.
 	storeResult func() error
 	retries     map[string]retry
+	// lock, unless nil, is kept from a change of the active image until its hook has ended.
+	lock *store.ExclusiveLock
+	// lockRequest, unless nil, is the result of requestLock.
+	lockRequest <-chan *store.ExclusiveLock
 	// maxCheckCount, unless zero, ends a health check before its timeout. Tests set it.
 	maxCheckCount int
 }
@@ -84,6 +98,7 @@ func (s *Supervisor) ConfigureStore() error {
 
 // Run supervises until ctx ends.
 func (s *Supervisor) Run(ctx context.Context) {
+	defer s.releaseLock()
 	for lastFailure := ""; ctx.Err() == nil; {
 		hasAdvanced, err := s.advanceAll(ctx)
 		if err != nil && err.Error() != lastFailure && ctx.Err() == nil {
@@ -92,13 +107,18 @@ func (s *Supervisor) Run(ctx context.Context) {
 		lastFailure = fmt.Sprint(err)
 
 		if !hasAdvanced {
-			_ = notify.Sleep(ctx, pollInterval) // The loop checks ctx.
+			s.waitForLockOrPoll(ctx, errors.Is(err, store.ErrUpdatesLocked))
 		}
 	}
 }
 
 // advanceAll performs the first step that is due and possible. The error states why others are not.
 func (s *Supervisor) advanceAll(ctx context.Context) (hasAdvanced bool, err error) {
+	defer func() {
+		if !hasAdvanced {
+			s.releaseLock()
+		}
+	}()
 	if s.storeResult != nil {
 		err := s.recordResult(ctx, s.storeResult)
 		return err == nil, err
@@ -120,25 +140,51 @@ func (s *Supervisor) advanceAll(ctx context.Context) (hasAdvanced bool, err erro
 	return false, err
 }
 
-// listSteps returns what is due. A change of the active image precedes the steps of the image that it replaces.
-func (s *Supervisor) listSteps(statuses map[string]store.ReferenceStatus) (steps []func(context.Context) error) {
+// listSteps returns what is due. A change of the active image precedes the steps of the image that it replaces. While the
+// update lock is held, the steps that need it precede those that release it.
+func (s *Supervisor) listSteps(statuses map[string]store.ReferenceStatus) []func(context.Context) error {
+	var lockedSteps, steps []func(context.Context) error
 	for _, status := range statuses {
 		if status.Selected != status.Active {
-			steps = append(steps, func(context.Context) error { return s.Store.ActivatePending() })
+			lockedSteps = append(lockedSteps, s.activatePending)
 			break
 		}
 	}
 
 	for _, reference := range s.Followed {
 		status, found := statuses[reference.String()]
-		if found && status.Current.Version != status.AnnouncedVersion {
+		isAnnounced := !found || status.Current.Version == status.AnnouncedVersion
+		if !isAnnounced {
 			steps = append(steps, func(ctx context.Context) error { return s.announceImage(ctx, status.Pointer) })
 		}
-		if last := s.retries[reference.String()]; status.NeedsStep() && (last.activationNumber != status.Number || time.Now().After(last.time)) {
-			steps = append(steps, func(ctx context.Context) error { return s.runStep(ctx, status.Activation) })
+		step := func(ctx context.Context) error {
+			err := s.runStep(ctx, status.Activation)
+			s.recordWait(ctx, status.Activation, err)
+			return err
+		}
+		switch last := s.retries[reference.String()]; {
+		case !status.NeedsStep() || last.activationNumber == status.Number && time.Now().Before(last.time):
+		case s.lock != nil && isAnnounced && status.Phase == store.PhaseApplying && s.StepFuncs[reference.String()] == nil:
+			lockedSteps = append(lockedSteps, step)
+		default:
+			steps = append(steps, step)
 		}
 	}
-	return steps
+	return append(lockedSteps, steps...)
+}
+
+func (s *Supervisor) activatePending(context.Context) error {
+	if err := s.acquireLock(); err != nil {
+		return err
+	}
+	return s.Store.ActivatePending()
+}
+
+// recordWait stores cause, unless it is nil, as the reason why step has no result.
+func (s *Supervisor) recordWait(ctx context.Context, step store.Activation, cause error) {
+	if cause != nil && ctx.Err() == nil && cause.Error() != step.WaitReason {
+		_ = s.Store.SetWaitReason(step, cause.Error()) // The next attempt of the step repeats it.
+	}
 }
 
 func (s *Supervisor) announceImage(ctx context.Context, pointer store.Pointer) error {
@@ -146,6 +192,7 @@ func (s *Supervisor) announceImage(ctx context.Context, pointer store.Pointer) e
 	if s.ReadyHook == "" || s.StepFuncs[ready.Reference] != nil {
 		failure = nil
 	} else if pointer.AnnouncementCount < store.MaxAttemptCount {
+		s.releaseLock()
 		if err := s.Store.BeginAnnouncement(ready.Reference); err != nil {
 			return err
 		}
@@ -161,6 +208,7 @@ func (s *Supervisor) announceImage(ctx context.Context, pointer store.Pointer) e
 func (s *Supervisor) runStep(ctx context.Context, step store.Activation) error {
 	switch runOwnStep := s.StepFuncs[step.Active.Reference]; {
 	case runOwnStep != nil:
+		s.releaseLock()
 		failure, err := runOwnStep(ctx, step)
 		if err != nil {
 			return err
@@ -185,37 +233,61 @@ func (s *Supervisor) finishStep(ctx context.Context, step store.Activation, fail
 
 // applyImage runs the activation hook. It records the result under the update lock, whose next holder may restart the agent.
 func (s *Supervisor) applyImage(ctx context.Context, step store.Activation) error {
-	if s.RegisterImage != nil {
-		if err := s.RegisterImage(ctx, step.Active.Reference); err != nil {
-			return err
-		}
-	}
 	if s.ActivationHook == "" { // Holding the lock would delay the activation of a concurrent update.
+		s.releaseLock()
+	}
+	if err := s.registerImage(ctx, step); err != nil {
+		return err
+	}
+	if s.ActivationHook == "" {
 		return s.finishStep(ctx, step, nil)
 	}
 
-	return s.Store.RunUnlessLocked(func() error {
-		if err := s.Store.BeginStep(step); err != nil {
-			return err
-		}
-		failure := s.runHook(ctx, hook{script: s.ActivationHook, mayStartDaemons: true}, step.Active)
-		if failure != nil {
-			failure = fmt.Errorf("--on-activate: %w", failure)
-		}
-		return s.finishStep(ctx, step, failure)
-	})
+	if err := s.acquireLock(); err != nil {
+		return err
+	}
+	if err := s.Store.BeginStep(step); err != nil {
+		return err
+	}
+	failure := s.runHook(ctx, hook{script: s.ActivationHook, mayStartDaemons: true, lock: s.lock.File}, step.Active)
+	if failure != nil {
+		failure = fmt.Errorf("--on-activate: %w", failure)
+		_ = notify.Sleep(ctx, stopSignalDelay) // finishStep checks ctx.
+	}
+	if failure != nil && step.Failure != "" { // The repeated hooks of two references could otherwise keep the lock forever.
+		defer s.releaseLock()
+	}
+	return s.finishStep(ctx, step, failure)
+}
+
+// registerImage calls RegisterImage. It releases the update lock if that is slow.
+func (s *Supervisor) registerImage(ctx context.Context, step store.Activation) error {
+	if s.RegisterImage == nil {
+		return nil
+	}
+	result := make(chan error, 1)
+	go func() { result <- s.RegisterImage(ctx, step.Active.Reference) }()
+
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(slowRegistrationDelay):
+		s.releaseLock()
+		s.recordWait(ctx, step, errSlowRegistration)
+		return <-result
+	}
 }
 
 // checkHealth repeats the check until the timeout, unless the image is known to fail or is replaced.
 func (s *Supervisor) checkHealth(ctx context.Context, step store.Activation) error {
-	if s.HealthCheck == "" {
+	if s.releaseLock(); s.HealthCheck == "" {
 		return s.finishStep(ctx, step, nil)
 	}
 	if err := s.Store.BeginStep(step); err != nil {
 		return err
 	}
 
-	checkContext, cancel := context.WithTimeout(ctx, s.Timeout)
+	checkContext, cancel := notify.WithPausableTimeout(ctx, s.Timeout)
 	defer cancel()
 	for checkCount := 1; ; checkCount++ {
 		failure := s.runHook(checkContext, hook{script: s.HealthCheck}, step.Active)

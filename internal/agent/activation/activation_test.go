@@ -358,3 +358,27 @@ func TestHealthCheckLeavesNoProcess(t *testing.T) {
 		})
 	}
 }
+
+func TestMovedRobotDoesNotReturnToTheCanaryOfItsFormerSite(t *testing.T) {
+	t.Parallel()
+	r := newTestRobot(t)
+	r.requireRunning(r.releaseImage("first"))
+	r.requireRunning(r.releaseImage("canary"))
+	require.NoError(t, r.store.ClearSequencesAbove(followedTag, 1))
+	first := r.releaseImage("first")
+	clearFault := r.setFault("activate", first, "failure")
+	require.Equal(t, first, r.runSteps(3).Active)
+	clearFault()
+	r.requireRunning(first)
+}
+
+func TestHookRunsForAReferenceThatIsFollowedAgain(t *testing.T) {
+	t.Parallel()
+	r := newTestRobot(t)
+	first := r.releaseImage("first")
+	r.requireRunning(first)
+	require.NoError(t, r.store.ConfigureActivation(false, []string{"app:beta"}))
+	require.NoError(t, os.Remove(filepath.Join(r.directory, "running")))
+	r.startSupervisor(r.supervisor.Options)
+	r.requireRunning(first)
+}

@@ -45,8 +45,8 @@ func (c *Coordinator) PersistRelease(release Release) error {
 	}
 
 	_, err := c.config.Store.RecordTag(name, store.TagRecord{
-		RetrySequence: release.Record.RetrySequence,
-		Site:          c.config.Site, Sequence: release.Sequence, Version: release.Digest, Signed: protocol.Marshal(release.Resolution),
+		RetrySequence: release.Record.RetrySequence, WithdrawnPrefixes: release.Record.Withdrawn.ListPrefixes(),
+		Site: c.config.Site, Sequence: release.Sequence, Version: release.Digest, Signed: protocol.Marshal(release.Resolution),
 	})
 	return err
 }

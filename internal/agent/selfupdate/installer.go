@@ -1,11 +1,11 @@
 package selfupdate
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
@@ -15,10 +15,16 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
-const maxBinarySize = 512 << 20
+const (
+	maxBinarySize = 512 << 20
+	// retryDelay is how long an agent runs before it repeats the trial of a binary that has failed.
+	retryDelay = time.Minute
+)
 
 // binaryPaths are the locations of the agent in its image.
 var binaryPaths = []string{"wisp", "usr/bin/wisp", "usr/local/bin/wisp", "bin/wisp"}
+
+var hashRunningBinary = sync.OnceValues(func() (object.Digest, error) { return hashFile(runningBinaryPath) })
 
 // ErrRestart ends an agent whose launcher must start another binary.
 var ErrRestart = errors.New("the agent restarts with a new binary")
@@ -31,46 +37,72 @@ type Installer struct {
 	HasLeader func() bool
 	// Restart makes the process exit with RestartExitCode.
 	Restart func()
+	// StartTime is when the agent started. Each failure of a binary starts a new agent.
+	StartTime time.Time
+}
+
+// VerifyRunningBinary makes the steps of reference due again if they have passed, but another binary is running.
+func (i Installer) VerifyRunningBinary(ctx context.Context, reference string) error {
+	statuses, err := i.Store.ListReferences()
+	step := statuses[reference].Activation
+	if err != nil || step.Phase != store.PhaseHealthy {
+		return err
+	}
+	expected, running, err := i.identifyBinaries(ctx, step.Active)
+	if err == nil && expected == running { // RunStep reports an error.
+		return nil
+	}
+	return i.Store.RestartSteps(step)
+}
+
+// identifyBinaries returns the binary of image, which is zero if it has none, and that of this process.
+func (i Installer) identifyBinaries(ctx context.Context, image store.Image) (expected, running object.Digest, err error) {
+	loaded, err := manifest.Loader{Source: i.Store}.Load(ctx, image.Manifest)
+	if err != nil {
+		return expected, running, err
+	}
+	running, err = hashRunningBinary()
+	return findBinary(loaded), running, err
 }
 
 // RunStep implements activation.StepFunc. The step of PhaseApplying starts a trial unless the binary of step.Active is
 // running, and that of PhaseChecking confirms it.
 func (i Installer) RunStep(ctx context.Context, step store.Activation) (failure, err error) {
-	image, err := manifest.Loader{Source: i.Store}.Load(ctx, step.Active.Manifest)
+	binary, running, err := i.identifyBinaries(ctx, step.Active)
 	if err != nil {
 		return nil, err
 	}
-	binary, found := findBinary(image)
-	if !found {
+	if binary.IsZero() {
 		return fmt.Errorf("the image has no regular file at /%s", strings.Join(binaryPaths, " or /")), nil
-	}
-	running, err := hashFile(runningBinaryPath)
-	if err != nil {
-		return nil, err
 	}
 
 	directory := newBinaryDirectory(i.DataDirectory)
 	current, _ := directory.readSelection() // A damaged selection is replaced.
-	switch {
+	hasFailed := current.Trial.Binary == binary && current.Trial.ActivationNumber == step.Number
+	switch hasLeader := i.HasLeader(); {
 	case running == binary && step.Phase == store.PhaseApplying:
 		return nil, nil
 	case running == binary:
 		return nil, i.confirmBinary(ctx, directory, current, binary)
-	case current.Trial.Binary != binary || current.Trial.ActivationNumber != step.Number:
-		current.Trial = trial{Binary: binary, ActivationNumber: step.Number, NeedsLeader: i.HasLeader()}
-		return nil, i.startTrial(ctx, directory, current)
+	case hasFailed && (step.Failure == "" || current.Trial.isInterrupted()):
+		return fmt.Errorf("the new agent: %w", current.Trial.getFailure()), nil
+	case (hasFailed || current.Confirmed == binary && !current.Trial.isRunning()) && time.Since(i.StartTime) < retryDelay:
+		return nil, fmt.Errorf("the agent's binary has failed, and is started again after %s", retryDelay)
+	case hasFailed && current.Trial.NeedsLeader && !hasLeader:
+		return nil, errors.New("the agent's binary has failed, and is started again once the site has a leader")
 	default:
-		return fmt.Errorf("the new agent: %s", cmp.Or(current.Trial.Failure, "the disk could not record its start")), nil
+		current.Trial = trial{Binary: binary, ActivationNumber: step.Number, NeedsLeader: hasLeader}
+		return nil, i.startTrial(ctx, directory, current)
 	}
 }
 
-func findBinary(image *manifest.Manifest) (_ object.Digest, found bool) {
+func findBinary(image *manifest.Manifest) object.Digest {
 	for _, path := range binaryPaths {
 		if entry := image.FindEntry(path); entry != nil && entry.HasObject() {
-			return entry.Digest, true
+			return entry.Digest
 		}
 	}
-	return object.Digest{}, false
+	return object.Digest{}
 }
 
 func (i Installer) startTrial(ctx context.Context, directory binaryDirectory, updated selection) error {

@@ -11,13 +11,17 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/gofrs/flock"
+
+	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/osthread"
 )
 
 const (
-	// maxStartCount ends the trial of a binary that reboots the robot.
-	maxStartCount = 3
+	// stopSignalDelay is how long the launcher may take to notice a signal that has also ended its agent.
+	stopSignalDelay = time.Second
 	// stopTimeout separates SIGTERM from SIGKILL. It exceeds the time that an agent gives its hooks.
 	stopTimeout = 20 * time.Second
 	// minUptime is how long a binary runs before its trial passes. A confirmed one that exits earlier is replaced too.
@@ -30,17 +34,39 @@ func ClaimLaunch() bool {
 	return os.Getenv(childVariable) != ""
 }
 
+// newLauncherLock returns the lock that each Launcher holds in shared mode.
+func newLauncherLock(directory binaryDirectory) *flock.Flock {
+	return flock.New(string(directory), flock.SetFlag(os.O_RDONLY))
+}
+
+// IsLauncherRunning reports whether an agent of dataDirectory that is absent is about to start.
+func IsLauncherRunning(dataDirectory string) bool {
+	lock := newLauncherLock(newBinaryDirectory(dataDirectory))
+	defer lock.Close()
+	isLocked, err := lock.TryLock()
+	return err == nil && !isLocked
+}
+
 // Launcher runs agents with the arguments of this process.
 type Launcher struct {
 	DataDirectory string
 	// TrialTimeout limits the time from the end of minUptime until an agent has confirmed its binary.
 	TrialTimeout time.Duration
-	Logger       *slog.Logger
+	// WaitForCommands returns once no command holds the data directory, which would use up the time of a trial.
+	WaitForCommands func(ctx context.Context, dataDirectory string)
+	Logger          *slog.Logger
 }
 
 // Run returns the result of the first agent that ends for a reason which another binary would not fix.
 func (l Launcher) Run(ctx context.Context) error {
 	directory := newBinaryDirectory(l.DataDirectory)
+	lock := newLauncherLock(directory)
+	defer lock.Close()
+	l.WaitForCommands(ctx, l.DataDirectory)
+	if err := cmp.Or(durable.MakeDirectory(string(directory), 0o700), lock.RLock()); err != nil {
+		l.Logger.Warn("commands do not wait while the agent restarts", "error", err)
+	}
+
 	var unusable object.Digest
 	for ctx.Err() == nil {
 		current, err := directory.readSelection()
@@ -69,8 +95,8 @@ func (l Launcher) Run(ctx context.Context) error {
 
 // runTrial runs the binary of the trial until it exits or fails. It returns false if the disk cannot record the trial.
 func (l Launcher) runTrial(ctx context.Context, directory binaryDirectory, current selection) (isRecorded bool) {
-	if current.Trial.StartCount++; current.Trial.StartCount > maxStartCount {
-		return l.recordFailure(directory, current, fmt.Errorf("restarts interrupted %d attempts", maxStartCount))
+	if current.Trial.StartCount++; current.Trial.isInterrupted() {
+		return l.recordFailure(directory, current, current.Trial.getFailure())
 	}
 	if err := directory.writeSelection(current); err != nil {
 		l.Logger.Warn("cannot start the new agent", "error", err)
@@ -83,15 +109,16 @@ func (l Launcher) runTrial(ctx context.Context, directory binaryDirectory, curre
 
 	trialContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timer := time.AfterFunc(minUptime+l.TrialTimeout, func() {
+	timeout, stopTimeout := notify.WithPausableTimeout(ctx, minUptime+l.TrialTimeout)
+	defer stopTimeout()
+	stopCheck := context.AfterFunc(timeout, func() {
 		if isUnconfirmed() {
 			cancel(fmt.Errorf("it was not healthy within %s", minUptime+l.TrialTimeout))
 		}
 	})
-	defer timer.Stop()
 
 	err := runAgent(trialContext, directory, current.Trial.Binary)
-	if ctx.Err() != nil || !isUnconfirmed() {
+	if stopCheck(); !isUnconfirmed() || notify.Sleep(ctx, stopSignalDelay) != nil {
 		return true
 	}
 	return l.recordFailure(directory, current, cmp.Or(context.Cause(trialContext), err, errors.New("it has exited")))

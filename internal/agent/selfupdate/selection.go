@@ -4,12 +4,14 @@
 package selfupdate
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 
+	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/object"
 )
@@ -45,6 +47,16 @@ type trial struct {
 }
 
 func (t trial) isRunning() bool { return !t.Binary.IsZero() && t.Failure == "" }
+
+func (t trial) isInterrupted() bool { return t.StartCount > store.MaxAttemptCount }
+
+// getFailure returns store.ErrInterrupted for a binary that reboots the robot, so that its trial is not repeated.
+func (t trial) getFailure() error {
+	if t.isInterrupted() {
+		return store.ErrInterrupted
+	}
+	return errors.New(cmp.Or(t.Failure, "the disk could not record its start"))
+}
 
 // binaryDirectory is the path of the directory that holds selectionFile.
 type binaryDirectory string

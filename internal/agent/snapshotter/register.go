@@ -47,7 +47,7 @@ func (s *Service) RegisterImage(ctx context.Context, reference string) error {
 func (s *Service) registerImages(ctx context.Context, isSelected func(reference string) bool) (err error) {
 	s.registrationMutex.Lock()
 	defer s.registrationMutex.Unlock()
-	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(ctx, "containerd-namespace", s.options.Namespace), registrationTimeout)
+	ctx, cancel := context.WithTimeout(s.addNamespace(ctx), registrationTimeout)
 	defer cancel()
 
 	var kept []target

@@ -1,9 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/wisp-registry/wisp/internal/object"
 )
@@ -43,9 +45,11 @@ type Activation struct {
 	AttemptCount int `json:"attempt_count,omitempty"`
 	// Failure is the latest failure of Active if there was no image to return to. It lasts until PhaseHealthy.
 	Failure string `json:"failure,omitempty"`
+	// WaitReason states why the step of Phase has not begun, if that is known.
+	WaitReason string `json:"wait_reason,omitempty"`
 
 	// Fallback is the latest image that reached PhaseHealthy or, if none did, the first that was replaced.
-	// Collection keeps it, and Active.
+	// An image to which the registry has returned replaces a withdrawn one. Collection keeps it, and Active.
 	Fallback Image `json:"fallback,omitzero"`
 	// Rejections lists the failed versions among the ready, previous and active images. One ends with Activate, or when
 	// the tag is set to its version again.
@@ -72,7 +76,12 @@ type ReferenceStatus struct {
 	// HealthFailure and IsHealthCheckPending describe Current, as in protocol.ImageStatus.
 	HealthFailure        string
 	IsHealthCheckPending bool
+	// ActiveFailure is as in protocol.ImageStatus.
+	ActiveFailure string
 }
+
+// IsCurrentActive reports whether starts use the content of the ready image.
+func (p *Pointer) IsCurrentActive() bool { return p.Active.hasContentOf(p.Current) }
 
 // NeedsStep reports whether the hook or the health check of the active image is due.
 func (r ReferenceStatus) NeedsStep() bool {
@@ -83,13 +92,15 @@ func (s *state) describeReference(reference string) ReferenceStatus {
 	p := s.Pointers[reference]
 	status := ReferenceStatus{Pointer: p, Selected: s.selectActive(p), HealthFailure: p.findRejection(p.Current)}
 	status.IsDamaged = !s.isComplete(p.Current) || !s.isComplete(p.Active)
-	isCurrentActive := p.Active.Version == p.Current.Version
+	isCurrentActive := p.IsCurrentActive()
 
 	switch {
 	case status.HealthFailure != "" && p.Failure != "":
 		status.HealthFailure += "; after the rollback, " + p.Failure
 	case status.HealthFailure == "" && isCurrentActive:
 		status.HealthFailure = p.Failure
+	case status.HealthFailure == "":
+		status.ActiveFailure = cmp.Or(p.findRejection(p.Active), p.Failure)
 	}
 	status.IsHealthCheckPending = s.isChecked(reference) && status.HealthFailure == "" &&
 		status.Selected.Version == p.Current.Version && (!isCurrentActive || p.Phase != PhaseHealthy)
@@ -98,6 +109,24 @@ func (s *state) describeReference(reference string) ReferenceStatus {
 
 func (s *state) isChecked(reference string) bool {
 	return slices.Contains(s.CheckedReferences, reference)
+}
+
+// restartReplacingReferences repeats the steps of the references that checkedReferences has in place of others, whose
+// hooks may have started another image since.
+func (s *state) restartReplacingReferences(checkedReferences []string) {
+	if !slices.ContainsFunc(s.CheckedReferences, func(reference string) bool { return !slices.Contains(checkedReferences, reference) }) {
+		return
+	}
+	for _, reference := range checkedReferences {
+		if p := s.Pointers[reference]; p.Phase == PhaseHealthy && !s.isChecked(reference) {
+			p.restartSteps()
+			s.Pointers[reference] = p
+		}
+	}
+}
+
+func (s *state) isWithdrawn(image Image) bool {
+	return slices.ContainsFunc(s.Tags[image.Reference].WithdrawnPrefixes, func(prefix string) bool { return strings.HasPrefix(image.Version.Hex(), prefix) })
 }
 
 // findRejection returns the reason for which image was rejected, or "".
@@ -131,27 +160,30 @@ func (s *state) selectFallback(p Pointer) (_ Image, found bool) {
 	}
 
 	for _, candidate := range candidates {
-		if s.isComplete(candidate) && candidate.Version != p.Active.Version && p.findRejection(candidate) == "" {
+		if s.isComplete(candidate) && candidate.Version != p.Active.Version && p.findRejection(candidate) == "" && !s.isWithdrawn(candidate) {
 			return candidate, true
 		}
 	}
 	return p.Fallback, p.Fallback != Image{} && p.findRejection(p.Fallback) == ""
 }
 
-// setActive makes starts use image. The steps begin anew for another version, and for a new sequence of a failing one.
+// setActive makes starts use image. The steps begin anew for other content, and for a new sequence of a failing one.
 func (s *state) setActive(p *Pointer, image Image) {
-	isOtherVersion := image.Version != p.Active.Version
-	if isOtherVersion && p.Fallback == (Image{}) && p.findRejection(p.Active) == "" && s.isChecked(image.Reference) {
+	isOtherContent := !image.hasContentOf(p.Active)
+	if isOtherContent && p.Fallback == (Image{}) && p.findRejection(p.Active) == "" && s.isChecked(image.Reference) {
 		p.Fallback = p.Active
 	}
-	if isOtherVersion || p.Failure != "" && image != p.Active {
+	if s.isWithdrawn(p.Fallback) && !s.isWithdrawn(image) {
+		p.Fallback = image
+	}
+	if isOtherContent || p.Failure != "" && image != p.Active {
 		p.restartSteps()
 	}
 	p.Active = image
 }
 
 func (a *Activation) restartSteps() {
-	a.Number, a.Phase, a.AttemptCount, a.Failure = a.Number+1, PhaseApplying, 0, ""
+	a.Number, a.Phase, a.AttemptCount, a.Failure, a.WaitReason = a.Number+1, PhaseApplying, 0, "", ""
 }
 
 // removeRejection lets image be activated again.
@@ -190,7 +222,7 @@ func (s *state) finishStep(p *Pointer, failure error) {
 	default:
 		p.Phase, p.Failure, p.Fallback = PhaseHealthy, "", p.Active
 	}
-	p.AttemptCount = 0
+	p.AttemptCount, p.WaitReason = 0, ""
 }
 
 func (s *state) failStep(p *Pointer, failure error) {

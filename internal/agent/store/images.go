@@ -41,6 +41,9 @@ func (i Image) getHeldManifest() HeldManifest {
 	return HeldManifest{Version: i.Version, Manifest: i.Manifest}
 }
 
+// hasContentOf also tells the platforms of one version apart.
+func (i Image) hasContentOf(other Image) bool { return i.getHeldManifest() == other.getHeldManifest() }
+
 // Inventory summarizes the content that an update can reuse.
 type Inventory struct {
 	// Manifests lists the complete images, newest first. Two versions may share a manifest.
@@ -52,18 +55,30 @@ type Inventory struct {
 	HasUnreferencedContent bool
 }
 
-// isReleasedAgain reports whether the registry has released the version of image since it was last the ready one.
+// isReleasedAgain reports whether the registry has released the version of image since it was last the ready one,
+// or image is another platform of it.
 // retrySequence is that of the tag's highest record. A registry of release 2 may leave it 0.
 func (p *Pointer) isReleasedAgain(image Image, retrySequence uint64) bool {
 	if image.Version == p.Current.Version {
-		return p.Current.Sequence < retrySequence && retrySequence <= image.Sequence
+		return image.Manifest != p.Current.Manifest || p.Current.Sequence < retrySequence && retrySequence <= image.Sequence
 	}
 	// ResetTag resets only the sequence of Current.
 	return image.Version != p.Previous.Version || retrySequence == 0 || min(p.Previous.Sequence, p.Current.Sequence) < retrySequence
 }
 
+// isReturnAfterMove reports whether image preceded a ready image that only the robot's former site gets.
+func (p *Pointer) isReturnAfterMove(image Image) bool {
+	return p.Current.Sequence == 0 && image.Sequence != 0 && image.hasContentOf(p.Previous) && p.findRejection(image) == "" && p.Fallback.hasContentOf(p.Current)
+}
+
 func (s *state) setPointer(image Image) {
 	updated := s.Pointers[image.Reference]
+	if updated.isReturnAfterMove(image) {
+		updated.Fallback = image
+	}
+	if image.Version == updated.Current.Version && image.Manifest != updated.Current.Manifest {
+		updated.AnnouncedVersion = object.Digest{}
+	}
 	if updated.isReleasedAgain(image, s.Tags[image.Reference].RetrySequence) {
 		updated.removeRejection(image)
 	}
@@ -71,7 +86,7 @@ func (s *state) setPointer(image Image) {
 		updated.Previous = updated.Current
 	}
 	updated.Current = image
-	if updated.Active.Version.IsZero() || updated.Active.Version == image.Version {
+	if updated.Active.Version.IsZero() || updated.Active.hasContentOf(image) {
 		s.setActive(&updated, image)
 	}
 	updated.pruneRejections()
@@ -102,10 +117,10 @@ func (s *state) listRequiredImages() []Image {
 	images := s.listCurrentImages()
 	for _, ready := range images {
 		p := s.Pointers[ready.Reference]
-		if p.Active.Version != ready.Version {
+		if !p.IsCurrentActive() {
 			images = append(images, p.Active)
 		}
-		if !slices.Contains([]object.Digest{{}, ready.Version, p.Active.Version}, p.Fallback.Version) {
+		if !slices.ContainsFunc([]Image{{}, ready, p.Active}, p.Fallback.hasContentOf) {
 			images = append(images, p.Fallback)
 		}
 	}

@@ -25,6 +25,7 @@ func (s *Store) ListReferences() (map[string]ReferenceStatus, error) {
 func (s *Store) ConfigureActivation(isManual bool, checkedReferences []string) error {
 	return s.updateState(func(current *state) (isModified bool) {
 		isModified = current.IsActivationManual != isManual || !slices.Equal(current.CheckedReferences, checkedReferences)
+		current.restartReplacingReferences(checkedReferences)
 		current.IsActivationManual, current.CheckedReferences = isManual, checkedReferences
 		return isModified
 	})
@@ -59,7 +60,17 @@ func (s *Store) updateStep(step Activation, modify func(*state, *Pointer)) error
 
 // BeginStep durably counts an attempt at the step of step.Phase. Call it before the step has any effect.
 func (s *Store) BeginStep(step Activation) error {
-	return s.updateStep(step, func(_ *state, p *Pointer) { p.AttemptCount++ })
+	return s.updateStep(step, func(_ *state, p *Pointer) { p.AttemptCount, p.WaitReason = p.AttemptCount+1, "" })
+}
+
+// SetWaitReason stores why the step of step.Phase cannot begin.
+func (s *Store) SetWaitReason(step Activation, reason string) error {
+	return s.updateStep(step, func(_ *state, p *Pointer) { p.WaitReason = reason })
+}
+
+// RestartSteps makes all steps of step.Active due again.
+func (s *Store) RestartSteps(step Activation) error {
+	return s.updateStep(step, func(_ *state, p *Pointer) { p.restartSteps() })
 }
 
 // FinishStep durably stores the result of the step of step.Phase. failure is nil for a success.
@@ -85,7 +96,7 @@ func (s *Store) FinishAnnouncement(image Image) error {
 
 // Activate makes starts use the ready image of reference. If that has failed, its hook and health check run again.
 func (s *Store) Activate(reference string) (active Image, err error) {
-	err = s.RunUnlessLocked(func() error {
+	err = s.runAfterActivation(func() error {
 		return s.updatePointer(reference, func(current *state, p *Pointer) error {
 			current.activateCurrent(p)
 			active = p.Active
@@ -95,10 +106,8 @@ func (s *Store) Activate(reference string) (active Image, err error) {
 	return active, err
 }
 
-// ActivatePending activates the selected image of every reference, or returns ErrUpdatesLocked.
-func (s *Store) ActivatePending() error {
-	return s.RunUnlessLocked(func() error { return s.updateState((*state).activatePending) })
-}
+// ActivatePending activates the selected image of every reference. The caller must hold an ExclusiveLock.
+func (s *Store) ActivatePending() error { return s.updateState((*state).activatePending) }
 
 // storePointer makes image ready and, unless the update lock is held, activates it, in one write with modify.
 func (s *Store) storePointer(image Image, modify func(*state)) error {

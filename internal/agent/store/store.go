@@ -112,12 +112,18 @@ func OpenWithoutState(dataDirectory string) (*Store, error) {
 	return newStore(dataDirectory)
 }
 
-// RemoveAll deletes the store directory. No other process may be using it.
+// RemoveAll deletes all but the update lock, which a container may have mounted. No other process may be using the store.
 func (s *Store) RemoveAll() error {
 	if err := s.UnsealObjects(); err != nil {
 		return err
 	}
-	return os.RemoveAll(s.directory)
+	entries, err := os.ReadDir(s.directory)
+	for _, entry := range entries {
+		if entry.Name() != updateLockFile {
+			err = errors.Join(err, os.RemoveAll(s.getPath(entry.Name())))
+		}
+	}
+	return err
 }
 
 // GetDirectory returns the store directory of dataDirectory.

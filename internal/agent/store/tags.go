@@ -14,6 +14,8 @@ type TagRecord struct {
 	Version  object.Digest `json:"version"`
 	// RetrySequence is as in protocol.TagRecord.
 	RetrySequence uint64 `json:"retry_sequence,omitempty"`
+	// WithdrawnPrefixes are the elements of protocol.TagRecord.Withdrawn.
+	WithdrawnPrefixes []string `json:"withdrawn_prefixes,omitempty"`
 	// Signed is the encoding of the registry's signed record, which the agent relays to peers.
 	Signed []byte `json:"signed"`
 }

@@ -2,12 +2,20 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-const updateLockFile = "update.lock"
+const (
+	updateLockFile = "update.lock"
+	// exclusiveLockTimeout limits the wait for another activation, whose hook may be the caller.
+	exclusiveLockTimeout      = 5 * time.Second
+	exclusiveLockPollInterval = 20 * time.Millisecond
+)
 
 // ErrUpdatesLocked reports that an application holds the update lock.
 var ErrUpdatesLocked = errors.New("an application holds the update lock")
@@ -16,6 +24,14 @@ var ErrUpdatesLocked = errors.New("an application holds the update lock")
 // processes. It waits for a running activation hook.
 func (s *Store) LockUpdates() (*os.File, error) { return s.openUpdateLock(unix.LOCK_SH) }
 
+// UnlockUpdates closes a result of LockUpdates. Its last holder first activates the selected images.
+func (s *Store) UnlockUpdates(lock *os.File) error {
+	if err := runIfOnlyHolder(lock, s.ActivatePending); !errors.Is(err, ErrUpdatesLocked) {
+		return err
+	}
+	return nil
+}
+
 func (s *Store) openUpdateLock(operation int) (*os.File, error) {
 	if err := s.ensureFile(updateLockFile); err != nil {
 		return nil, err
@@ -23,16 +39,70 @@ func (s *Store) openUpdateLock(operation int) (*os.File, error) {
 	return lockPath(s.getPath(updateLockFile), operation)
 }
 
+// ExclusiveLock is the side of the update lock that excludes applications.
+type ExclusiveLock struct {
+	// File keeps the lock after a crash, while a child process has it open.
+	File *os.File
+	// Release may be called repeatedly and concurrently.
+	Release func()
+}
+
+// TryLockExclusive returns ErrUpdatesLocked if the update lock is held.
+func (s *Store) TryLockExclusive() (*ExclusiveLock, error) { return s.lockExclusive(unix.LOCK_NB) }
+
+// LockExclusive waits until the update lock is free.
+func (s *Store) LockExclusive() (*ExclusiveLock, error) { return s.lockExclusive(0) }
+
+func (s *Store) lockExclusive(flags int) (*ExclusiveLock, error) {
+	file, err := s.openUpdateLock(unix.LOCK_EX | flags)
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		return nil, ErrUpdatesLocked
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &ExclusiveLock{File: file, Release: sync.OnceFunc(func() { unlockFile(file) })}, nil
+}
+
 // RunUnlessLocked calls action while no application can take the update lock, or returns ErrUpdatesLocked.
 func (s *Store) RunUnlessLocked(action func() error) error {
-	lock, err := s.openUpdateLock(unix.LOCK_EX | unix.LOCK_NB)
-	if errors.Is(err, unix.EWOULDBLOCK) {
-		return ErrUpdatesLocked
-	}
+	lock, err := s.TryLockExclusive()
 	if err != nil {
 		return err
 	}
-	defer lock.Close()
-	// A child process holds a copy of the descriptor between fork and exec, so closing alone may not unlock.
-	return errors.Join(action(), unix.Flock(int(lock.Fd()), unix.LOCK_UN))
+	defer lock.Release()
+	return action()
+}
+
+// runAfterActivation is RunUnlessLocked that waits for the holder of an ExclusiveLock, which is no application.
+func (s *Store) runAfterActivation(action func() error) error {
+	for deadline := time.Now().Add(exclusiveLockTimeout); time.Now().Before(deadline); time.Sleep(exclusiveLockPollInterval) {
+		lock, err := s.openUpdateLock(unix.LOCK_SH | unix.LOCK_NB)
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		return runIfOnlyHolder(lock, action)
+	}
+	return fmt.Errorf("an --on-activate hook has not ended within %s", exclusiveLockTimeout)
+}
+
+// runIfOnlyHolder calls action after it has made the shared lock exclusive, or returns ErrUpdatesLocked. It closes lock.
+func runIfOnlyHolder(lock *os.File, action func() error) error {
+	defer unlockFile(lock)
+	switch err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); {
+	case errors.Is(err, unix.EWOULDBLOCK):
+		return ErrUpdatesLocked
+	case err != nil:
+		return err
+	}
+	return action()
+}
+
+// unlockFile also closes file. A child process holds a copy of the descriptor between fork and exec, so closing alone may not unlock.
+func unlockFile(file *os.File) {
+	_ = unix.Flock(int(file.Fd()), unix.LOCK_UN) // It fails only for an invalid descriptor.
+	file.Close()
 }

@@ -26,6 +26,19 @@ func findReadyImage(snapshot coordinator.Snapshot, minimum protocol.ImageStatus)
 	return protocol.ImageStatus{}, false
 }
 
+// hasWrongPlatform reports whether image is followed, and is not the one that Config.Platform selects from its version.
+func (u *Updater) hasWrongPlatform(ctx context.Context, image site.Image) bool {
+	if !slices.Contains(u.config.Followed, image.Status.Reference) {
+		return false
+	}
+	encoded, err := object.ReadAll(ctx, u.store, image.Status.Digest, manifest.MaxVersionSize)
+	if err != nil {
+		return false // The store reports damage.
+	}
+	selected, _ := u.selectTarget(coordinator.Release{Resolution: protocol.Resolution{Version: encoded}}) // It is zero if the version lacks the platform.
+	return selected.Manifest != image.Manifest
+}
+
 // followReference installs reference whenever it is out of date or damaged, until ctx ends.
 func (u *Updater) followReference(ctx context.Context, reference protocol.Reference) {
 	release, isPending := u.loadPendingRelease(reference)

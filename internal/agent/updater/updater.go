@@ -125,6 +125,9 @@ func (u *Updater) watchInventory(ctx context.Context) {
 	}
 }
 
+// PublishImages publishes a change of the store that u has not made, without waiting for inventoryInterval.
+func (u *Updater) PublishImages(ctx context.Context) error { return u.publishInventory(ctx, false) }
+
 // publishInventory publishes the store's images. The store overstates HasUnreferencedContent between an
 // update and its collection, so that field is published only if includeUnreferenced is set.
 func (u *Updater) publishInventory(ctx context.Context, includeUnreferenced bool) error {
@@ -134,6 +137,7 @@ func (u *Updater) publishInventory(ctx context.Context, includeUnreferenced bool
 	if err != nil {
 		return err
 	}
+	images = slices.DeleteFunc(images, func(image site.Image) bool { return u.hasWrongPlatform(ctx, image) })
 	inventory, err := u.store.GetInventory(ctx)
 	if err != nil {
 		return err
@@ -167,11 +171,14 @@ func ListImages(ctx context.Context, imageStore *store.Store) ([]site.Image, err
 			return nil, err
 		}
 		pointer, status := pointers[image.Reference], &images[index].Status
-		if pointer.Active.Version != pointer.Current.Version {
+		if !pointer.IsCurrentActive() {
 			status.ActiveDigest = pointer.Active.Version
 		}
 		status.IsHealthCheckPending, status.HealthFailure = pointer.IsHealthCheckPending, pointer.HealthFailure
-		status.IsUpdateLocked = pointer.Selected != pointer.Active
+		status.IsUpdateLocked = pointer.Selected != pointer.Active || pointer.IsHealthCheckPending && pointer.WaitReason == store.ErrUpdatesLocked.Error()
+		if status.ActiveFailure = pointer.ActiveFailure; pointer.IsHealthCheckPending && !status.IsUpdateLocked {
+			status.WaitReason = pointer.WaitReason
+		}
 	}
 	return images, nil
 }

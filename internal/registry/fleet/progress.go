@@ -117,10 +117,10 @@ func (t *tagTally) assessProgress(robot *protocol.RobotStatus, record robotRecor
 	case image.HealthFailure != "":
 		progress.State, progress.Reason = protocol.StateFailed, image.HealthFailure
 	case image.IsHealthCheckPending:
-		progress.Reason = cmp.Or(explainAbsence(robot, record), explainLock(image), "the health check has not finished")
+		progress.Reason = cmp.Or(explainAbsence(robot, record), explainLock(image), image.WaitReason, "the health check has not finished") + formatActiveFailure(image)
 	default:
-		if progress.State = protocol.StateReady; progress.ActiveDigest != target.Version {
-			progress.InactiveReason = cmp.Or(explainLock(image), "the version awaits activation")
+		if progress.State = protocol.StateReady; !image.ActiveDigest.IsZero() {
+			progress.InactiveReason = cmp.Or(explainLock(image), "the version awaits activation") + formatActiveFailure(image)
 		}
 	}
 	return progress
@@ -166,6 +166,14 @@ func explainLock(image protocol.ImageStatus) string {
 		return "an application holds the update lock"
 	}
 	return ""
+}
+
+// formatActiveFailure returns a suffix for the reason why image is not active.
+func formatActiveFailure(image protocol.ImageStatus) string {
+	if image.ActiveFailure == "" {
+		return ""
+	}
+	return "; the active image has a failure: " + image.ActiveFailure
 }
 
 func countProgress(tag *protocol.TagStatus, progress protocol.TagProgress) {

@@ -1,0 +1,33 @@
+package dockerimport
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/agent/activation"
+)
+
+// ListContainers implements activation.Runtime.
+func (i *Importer) ListContainers(ctx context.Context) (containers []activation.Container, err error) {
+	var summaries []struct{ ID string }
+	err = i.engine.callEndpoint(ctx, http.MethodGet, "/containers/json", &summaries)
+	for _, summary := range summaries {
+		var details struct {
+			Created time.Time
+			Config  struct {
+				Image string
+				Cmd   []string
+			}
+		}
+		path := "/containers/" + summary.ID
+		if i.engine.callEndpoint(ctx, http.MethodGet, path+"/json", &details) != nil {
+			continue // The container has been removed.
+		}
+		containers = append(containers, activation.Container{
+			ID: summary.ID, Image: details.Config.Image, Command: details.Config.Cmd, CreationTime: details.Created,
+			Kill: func(ctx context.Context) error { return i.engine.callEndpoint(ctx, http.MethodPost, path+"/kill", nil) },
+		})
+	}
+	return containers, err
+}
