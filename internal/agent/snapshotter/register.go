@@ -27,6 +27,8 @@ const (
 	registrationTimeout = 10 * time.Minute
 	// nameLabel repeats the name of a record that the agent wrote. A copy under another name keeps the label.
 	nameLabel = "wisp.name"
+	// manifestLabel tells the platforms of one version apart.
+	manifestLabel = "wisp.manifest"
 	// dockerNamespace is where Docker keeps its images.
 	dockerNamespace = "moby"
 )
@@ -106,18 +108,18 @@ func (s *Service) findRegistered(ctx context.Context, targets []target) (_ manif
 	if err != nil {
 		return nil, nil, err
 	}
-	manifests, snapshotNames := manifestsBySnapshot{}, map[string]string{}
+	manifests, snapshotNames, roots := manifestsBySnapshot{}, map[string]string{}, map[string]string{}
 	for _, image := range targets {
-		manifests[image.getSnapshotName()] = nil
+		roots[image.getSnapshotName()] = image.Manifest.String()
 	}
 
 	for _, record := range response.GetImages() {
 		snapshotName := formatSnapshotName(record.GetLabels())
-		known, isNeeded := manifests[snapshotName]
-		if !isNeeded || record.GetLabels()[nameLabel] != record.GetName() {
+		root, isNeeded := roots[snapshotName]
+		if !isNeeded || record.GetLabels()[manifestLabel] != root || record.GetLabels()[nameLabel] != record.GetName() {
 			continue
 		}
-		if known.GetDigest() != record.GetTarget().GetDigest() {
+		if manifests[snapshotName].GetDigest() != record.GetTarget().GetDigest() {
 			if exists, err := s.hasSnapshot(ctx, snapshotName); err != nil {
 				return nil, nil, err
 			} else if !exists || !s.hasUsableDocuments(ctx, record.GetTarget().GetDigest()) {
@@ -210,7 +212,7 @@ func (s *Service) createSnapshot(ctx context.Context, image target, diskBytes in
 
 func (s *Service) writeRecord(ctx context.Context, image target, descriptor *types.Descriptor) error {
 	labels := image.getLabels()
-	labels[nameLabel] = image.formatName()
+	labels[nameLabel], labels[manifestLabel] = image.formatName(), image.Manifest.String()
 	client, record := imagesapi.NewImagesClient(s.containerd), &imagesapi.Image{Name: image.formatName(), Labels: labels, Target: descriptor}
 	_, err := client.Update(ctx, &imagesapi.UpdateImageRequest{Image: record})
 	if status.Code(err) == codes.NotFound {

@@ -42,7 +42,7 @@ type snapshotter struct {
 	manager *rootfs.Manager
 	// mutex serializes mounting and updates of retained versions.
 	mutex sync.Mutex
-	// mountStamps has, for each mount point, the store's quarantine stamp from before this process mounted it.
+	// mountStamps has, for each mount point, its manifest and the store's quarantine stamp from before this process mounted it.
 	mountStamps map[string]string
 	directory   string
 	// databaseMutex keeps the database unchanged while it is copied.
@@ -157,16 +157,19 @@ func (s *snapshotter) mountImage(ctx context.Context, reference, member, mountPo
 	if err != nil {
 		return err
 	}
+	pinned, err := s.store.PinImage(ctx, reference)
+	if err != nil {
+		return err
+	}
+	defer pinned.Close()
+	stamp += pinned.Image.Manifest.String()
+
 	isMounted, err := mountinfo.Mounted(mountPoint)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if isMounted && s.mountStamps[mountPoint] == stamp {
-		pinned, err := s.store.PinImage(ctx, reference)
-		if err != nil {
-			return err
-		}
-		return pinned.Close()
+		return nil
 	}
 	if err := mount.UnmountAll(mountPoint, unix.MNT_DETACH); err != nil {
 		return err

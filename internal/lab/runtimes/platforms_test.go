@@ -1,10 +1,16 @@
 package runtimes_test
 
 import (
+	"crypto/rand"
+	"errors"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocitest"
 )
 
@@ -39,4 +45,31 @@ func TestTagKeepsPlatformOfItsFollowersUnlessForced(t *testing.T) {
 	f.runProgram("admin", "tag", "set", "app:candidate", reference, "--force")
 	f.runProgram("admin", "push", both, reference)
 	f.runProgram("admin", "push", amd64Only, reference, "--force")
+}
+
+func TestContainerdFollowsAnotherPlatformOfTheSameVersion(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	batch, err := f.store.NewBatch()
+	require.NoError(t, err)
+	defer batch.Close()
+	var version manifest.Version
+	for _, platform := range []string{"linux/amd64", "linux/amd64/v2"} {
+		image := newBusyboxImage(t, storetest.NewImage(), platform)
+		image.Config = `{"config": {"Env": ["PLATFORM=` + platform + `"]}}`
+		version.Platforms = append(version.Platforms, manifest.PlatformManifest{Platform: platform, Manifest: image.PutObjects(t, batch, reference, 1).Manifest})
+	}
+	digest, err := manifest.StoreVersion(t.Context(), batch, &version)
+	require.NoError(t, errors.Join(err, batch.Commit(t.Context())))
+
+	f.startDaemon("containerd")
+	f.startAgent()
+	for _, platform := range version.Platforms {
+		require.NoError(t, f.store.SetReady(t.Context(), store.Image{Reference: "other:stable", Version: digest, Manifest: platform.Manifest}))
+		f.waitUntil(func(t *assert.CollectT) {
+			output, _ := f.newCommand("ctr run", "--rm", "--snapshotter", "wisp", "localhost/other:stable", rand.Text(),
+				"/bin/busybox", "sh", "-c", "echo $PLATFORM; /bin/busybox cat /version").Output()
+			require.Equal(t, platform.Platform+"\n"+platform.Platform, string(output))
+		})
+	}
 }
