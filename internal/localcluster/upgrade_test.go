@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -34,6 +35,7 @@ func TestRollingUpgradeFromRelease1KeepsServing(t *testing.T) {
 	previous := cluster.executable
 
 	cluster.pushFile("one", "app:stable")
+	time.Sleep(time.Second) // Release 1 lists the versions of one second by digest, not in the order of their pushes.
 	expected := cluster.pushFile("two", "app:stable")
 	cluster.requireSuccess("token", "create", "--site", "depot")
 	listRecords := func() (outputs []string) {
