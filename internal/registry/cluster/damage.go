@@ -152,6 +152,10 @@ func (m *Member) readLog() (raftlog.Log, error) {
 		m.recordDamage(err)
 		m.logExpiryTime = time.Now().Add(logRetryInterval)
 	}
+	m.adoptLoggedNodes(log)
+	if m.stored.AppliedVoters.coversLog(log) {
+		log.MinVoterCount = len(log.FinalVoterIDs)
+	}
 	return log, err
 }
 

@@ -230,10 +230,14 @@ func (i *etcdInstance) canRead(ctx context.Context) bool {
 
 // readMemberIDs maps node names to Raft IDs. The read is linearizable, so its success proves a quorum.
 func (i *etcdInstance) readMemberIDs(ctx context.Context) (map[string]uint64, error) {
+	return i.readMemberIDsWithin(ctx, quorumProbeTimeout)
+}
+
+func (i *etcdInstance) readMemberIDsWithin(ctx context.Context, timeout time.Duration) (map[string]uint64, error) {
 	if !i.hasLeader() {
 		return nil, errNoQuorum
 	}
-	ctx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return callEtcd(ctx, i, func(ctx context.Context) (map[string]uint64, error) {
 		members, err := i.MemberList(ctx, &etcdserverpb.MemberListRequest{Linearizable: true})

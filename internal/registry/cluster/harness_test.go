@@ -138,6 +138,15 @@ func (c *testCluster) startMembers(timeout time.Duration, indexes ...int) error 
 	return starts.Wait()
 }
 
+// launchMember runs a member that need not serve, until the test ends.
+func (c *testCluster) launchMember(index int) {
+	member, err := NewMember(c.configs[index])
+	require.NoError(c.t, err)
+	c.serveRoutes(index, member)
+	member.startBackgroundTasks(c.t.Context())
+	c.members[index] = member
+}
+
 func (c *testCluster) startStopped() {
 	var indexes []int
 	for index, member := range c.members {

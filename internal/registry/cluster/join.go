@@ -77,9 +77,7 @@ func (m *Member) joinAsLearner(ctx context.Context, source memberState) error {
 	if err := m.checkSource(staged.Lineage); err != nil {
 		return fmt.Errorf("%w of node %s: %w", errStaging, source.Node.Name, err)
 	}
-	if !m.hasNodeSource {
-		m.storeNodes(source.Nodes)
-	}
+	m.adoptNodes(source.Nodes)
 	if m.stored.PromisedGeneration != promised {
 		return errSuperseded
 	}
@@ -161,7 +159,8 @@ func (m *Member) replaceMember(ctx context.Context, instance *etcdInstance, prev
 	m.admissionLock.Lock()
 	defer m.admissionLock.Unlock()
 	for {
-		memberIDs, err := instance.readMemberIDs(ctx)
+		// The read waits for the syncs of the previous change.
+		memberIDs, err := instance.readMemberIDsWithin(ctx, quorumProbeTimeout+slowCommitFactor*instance.disk.getCommitDuration())
 		if err != nil {
 			return fmt.Errorf("%w: %s", metadata.ErrUnavailable, err.Error())
 		}

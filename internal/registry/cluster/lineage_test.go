@@ -2,10 +2,8 @@ package cluster
 
 import (
 	"context"
-	"sync"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
@@ -40,19 +38,6 @@ func TestEmptyMetadataNeverReplacesMountedDisks(t *testing.T) {
 	}
 }
 
-// startForced starts the stopped member at index alone.
-func (c *testCluster) startForced(index int) {
-	member, err := NewMember(c.configs[index])
-	require.NoError(c.t, err)
-	c.serveRoutes(index, member)
-	var start sync.WaitGroup
-	start.Go(func() { assert.NoError(c.t, member.Start(c.t.Context())) })
-	_, err = member.ForceQuorum(c.t.Context())
-	require.NoError(c.t, err)
-	start.Wait()
-	c.members[index] = member
-}
-
 // forceBesidePair returns a cluster in which a and b are a stopped pair, and c serves a forced quorum with expected.
 func forceBesidePair(t *testing.T) (c *testCluster, expected map[string]string) {
 	c = startTestCluster(t, 3, excludeQuickly)
@@ -62,7 +47,9 @@ func forceBesidePair(t *testing.T) (c *testCluster, expected map[string]string) 
 	c.waitForPair()
 	c.execute(0, clientv3.OpPut("lost", "value"))
 	c.stopAll()
-	c.startForced(2)
+	c.launchMember(2)
+	_, err := c.members[2].ForceQuorum(t.Context())
+	require.NoError(t, err)
 	c.execute(2, clientv3.OpPut("forced", "value"))
 	return c, map[string]string{historyIDKey: "id", "forced": "value"}
 }

@@ -36,6 +36,7 @@ func (m *Member) runMaintenance(ctx context.Context) {
 		if !instance.isServing() {
 			continue
 		}
+		m.recordAppliedVoters(ctx, instance)
 		nodes := m.ListNodes()
 		_, err := callEtcd(ctx, instance, func(ctx context.Context) (_ struct{}, err error) {
 			if instance.Backend().SizeInUse() > maxDatabaseFactor*m.getQuotaBytes() && time.Now().After(quotaCheckTime) {

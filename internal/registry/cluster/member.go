@@ -76,6 +76,8 @@ type Member struct {
 	quorumRoundTrip atomic.Int64
 	epoch           atomic.Uint64
 	epochChanged    notify.Signal
+	// loggedNames are the members in the log that was read last. It is nil once the member serves.
+	loggedNames atomic.Pointer[[]string]
 	// callers maps the name of each node that has sent its address to its metadata.Node. The stored list may be outdated.
 	callers sync.Map
 	// speed is never nil.
@@ -210,7 +212,7 @@ func (m *Member) startStagedInstance(staged raftlog.StagedMember, isEstablished 
 	}
 	instance, err := startEtcd(m.config, path, staged, m.AuthorizeNode)
 	if err != nil {
-		return fmt.Errorf("start etcd member in %s: %w", path, err)
+		return fmt.Errorf("%w: start etcd member in %s: %w", errStaging, path, err)
 	}
 	instance.isEstablished.Store(isEstablished)
 	instance.requiredNames = requiredNames

@@ -35,6 +35,8 @@ type fenceRequest struct {
 	IsExclusion bool `cbor:"4,keyasint,omitempty"`
 	// Lineage is that of the sender's log. It is nil for releases 1 and 2.
 	Lineage *raftlog.Lineage `cbor:"5,keyasint,omitempty"`
+	// CommittedRevision is the highest of the reports. Fenced nodes store it, in case the sender's disk is rolled back next.
+	CommittedRevision int64 `cbor:"6,keyasint,omitempty"`
 }
 
 func (m *Member) getRecoveryRule() recoveryRule {
@@ -46,14 +48,17 @@ func (m *Member) getRecoveryRule() recoveryRule {
 // recoverQuorum starts a new generation if this node has the newest log. states are only an estimate: the
 // decision rests on the reports of fenced members, whose logs can no longer grow.
 func (m *Member) recoverQuorum(ctx context.Context, states []memberState, timer *stallTimer) error {
-	rule := m.getRecoveryRule()
 	m.mutex.Lock()
 	var log raftlog.Log
 	if m.instance.Load() == nil {
 		log, _ = m.getStoppedLog() // states has the error.
 	}
+	if newest := findNewestState(states); newest.HasLineage && newest.Position.Compare(log.Position) > 0 {
+		m.adoptNodes(newest.Nodes)
+	}
 	m.mutex.Unlock()
 
+	rule := m.getRecoveryRule()
 	var err error
 	if len(rule.choosePair(states).Names) > 0 {
 		err = rule.checkNewest(states)
@@ -61,7 +66,7 @@ func (m *Member) recoverQuorum(ctx context.Context, states []memberState, timer 
 		err = rule.checkReports(states, log)
 	}
 	if known := m.getKnownEpochs(); err == nil {
-		err = known.checkEpoch(rule.chooseLineage(states, 0, known, time.Now()))
+		err = cmp.Or(rule.checkRevision(states, log), known.checkEpoch(rule.chooseLineage(states, 0, known, time.Now())))
 	}
 	if err == nil && isElectionPossible(states) && !timer.isExpired() {
 		return errWaitingForRaft
@@ -79,7 +84,7 @@ func (m *Member) fenceAndStart(ctx context.Context, rule recoveryRule, states []
 	own, _ := findState(states, rule.selfName)
 	request := fenceRequest{
 		Sender: m.config.Self, Lineage: new(own.getLineage()), PairNames: rule.choosePair(states).Names, IsExclusion: includesServingNode(states),
-		Generation: (getHighestPromise(states)/generationStep+1)*generationStep + rand.Uint64N(generationStep),
+		Generation: (getHighestPromise(states)/generationStep+1)*generationStep + rand.Uint64N(generationStep), CommittedRevision: getCommittedRevision(states, own.Position.Epoch),
 	}
 	if len(rule.forcedNodeNames) > 0 {
 		request.Generation += raftlog.ForcedGenerationStep
@@ -109,7 +114,7 @@ func (m *Member) startGeneration(rule recoveryRule, fenced []memberState, fence 
 		err = rule.checkReports(fenced, log)
 	}
 	lineage := rule.chooseLineage(fenced, fence.Generation, m.stored.KnownEpochs, time.Now())
-	if err := cmp.Or(err, m.stored.KnownEpochs.checkEpoch(lineage)); err != nil {
+	if err := cmp.Or(err, rule.checkRevision(fenced, log), m.stored.KnownEpochs.checkEpoch(lineage)); err != nil {
 		return err
 	}
 
@@ -120,7 +125,10 @@ func (m *Member) startGeneration(rule recoveryRule, fenced []memberState, fence 
 		return err
 	}
 	m.config.Logger.Info("starting a metadata generation from this node's log", "generation", fence.Generation, "position", log.Position, "pair", pair.Names)
-	return m.startStagedInstance(staged, false, listRequiredNames(pair, fenced))
+	if err = m.startStagedInstance(staged, false, listRequiredNames(pair, fenced)); err != nil {
+		m.withholdLog(err, time.Now().Add(logRetryInterval))
+	}
+	return err
 }
 
 // fenceMember stops the member, and promises not to help establish an earlier generation.
@@ -143,6 +151,9 @@ func (m *Member) fenceMember(ctx context.Context, request fenceRequest) (memberS
 		return memberState{}, errSuperseded
 	}
 	m.stored.PromisedGeneration = request.Generation
+	if request.Lineage != nil && request.Lineage.HistoryID.IsFinal() {
+		m.stored.FencedLineage, m.stored.FencedRevision = *request.Lineage, request.CommittedRevision
+	}
 	m.saveState()
 
 	if request.IsExclusion {
@@ -170,7 +181,7 @@ func (m *Member) ForceQuorum(ctx context.Context) ([]string, error) {
 	if own, _ := findState(states, m.config.Self.Name); !own.HistoryID.IsFinal() && slices.ContainsFunc(states, isForeign) {
 		return nil, protocol.Errorf(protocol.CodeConflict, "the other nodes have metadata of different histories: run the command for a node whose metadata is to continue")
 	}
-	nodes := listReportingNodes(slices.DeleteFunc(states, isForeign))
+	nodes := listReportingNodes(slices.DeleteFunc(omitFormerNodes(states), isForeign))
 	names := metadata.ListNodeNames(nodes)
 	if responses := collectStates(ctx, m, nodes, allowRecovery, m.allowRecovery, names, includesServingNode); len(responses) < len(nodes) {
 		return nil, protocol.Errorf(protocol.CodeUnavailable, "only %d of the nodes %v accepted the override: repeat it", len(responses), names)
@@ -229,6 +240,25 @@ func (r recoveryRule) checkReports(states []memberState, log raftlog.Log) error 
 	return checkVoterReports(states, log)
 }
 
+// checkRevision refuses a log that lacks a revision which a reporter knows to be committed.
+func (r recoveryRule) checkRevision(states []memberState, log raftlog.Log) error {
+	expected := getCommittedRevision(states, log.Position.Epoch)
+	if len(r.forcedNodeNames) > 0 || log.Position == (raftlog.Position{}) || log.MaxRevision >= expected {
+		return nil
+	}
+	return fmt.Errorf("more than one disk was rolled back: expected metadata revision %d, actual revision at most %d; restore the current disks, "+
+		"or run \"wisp registry force-quorum\" to accept the loss", expected, log.MaxRevision)
+}
+
+func getCommittedRevision(states []memberState, epoch uint64) (revision int64) {
+	for _, state := range states {
+		if state.Position.Epoch == epoch {
+			revision = max(revision, state.CommittedRevision)
+		}
+	}
+	return revision
+}
+
 // chooseLineage returns the lineage of a generation that starts from the newest log of states. The clock orders
 // forced recoveries that do not know of each other.
 func (r recoveryRule) chooseLineage(states []memberState, generation uint64, known knownEpochs, now time.Time) raftlog.Lineage {
@@ -251,24 +281,6 @@ func (r recoveryRule) checkNewest(states []memberState) error {
 
 func newWaitingError(newest memberState) error {
 	return fmt.Errorf("waiting for node %s, which has the newest metadata log", newest.Node.Name)
-}
-
-// checkVoterReports applies the rule of checkReports to the voters of log. While nodes rejoin there are fewer
-// voters than nodes, and a commit is on fewer disks. The leader may not have applied the last promotion, so
-// one voter less is assumed.
-func checkVoterReports(states []memberState, log raftlog.Log) error {
-	spareCount := getSpareCount(log.MinVoterCount - 1)
-	absent, empty := classifyNodes(log.MemberNames, states)
-	if len(absent) > spareCount {
-		return fmt.Errorf("no node has a quorum, and the last commits may be only on nodes that do not answer: %s", strings.Join(absent, ", "))
-	}
-	// No commit depends on a learner, and its disk is empty from its first admission until it has copied the database.
-	empty = slices.DeleteFunc(empty, func(name string) bool { return !slices.Contains(log.VoterNames, name) })
-	if len(absent)+len(empty) > spareCount+1 {
-		return fmt.Errorf("the last commits may be lost, because these nodes have no readable metadata or do not answer: %s; "+
-			"to accept that, run \"wisp registry force-quorum\"", strings.Join(append(empty, absent...), ", "))
-	}
-	return nil
 }
 
 // isElectionPossible reports whether Raft may get a quorum by itself: the newest generation is established or can

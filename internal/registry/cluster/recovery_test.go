@@ -1,11 +1,13 @@
 package cluster
 
 import (
+	"context"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/client/pkg/v3/types"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
@@ -90,4 +92,32 @@ func TestElectionNeedsAMajorityOfRunningVoters(t *testing.T) {
 		}
 		require.Equal(t, test.expected, isElectionPossible(states), name)
 	}
+}
+
+func TestFencedNodesRefuseTheLogAfterASecondRollback(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	c.execute(0, clientv3.OpPut(historyIDKey, "id"))
+	c.waitForStoredChecksums()
+	c.stopAll()
+	rollBackFirst, rollBackSecond := c.saveDisk(1), c.saveDisk(0)
+	c.startStopped()
+	c.stopMembers(2)
+	writeRecords(c)
+	c.stopAll()
+	rollBackFirst()
+
+	// Member a fences the others and starts a generation, which they do not join.
+	var members []*Member
+	for index, config := range c.configs {
+		member, err := NewMember(config)
+		require.NoError(t, err)
+		c.serveRoutes(index, member)
+		members = append(members, member)
+	}
+	require.Eventually(t, func() bool { return members[0].advanceMembership(t.Context(), &stallTimers{}) == nil }, testTimeout, stepInterval)
+	members[0].instance.Load().stopServer()
+	rollBackSecond()
+
+	require.ErrorIs(t, c.startMembers(refusalTimeout, 0, 1, 2), context.DeadlineExceeded)
 }

@@ -37,7 +37,7 @@ const (
 
 var (
 	errWaitingForRaft = errors.New("waiting for a Raft leader and a majority of voters")
-	errStaging        = errors.New("cannot write a copy of the metadata database")
+	errStaging        = errors.New("cannot install a copy of the metadata database")
 )
 
 // stallTimer measures for how many consecutive steps, and how long, a condition has held.
@@ -56,7 +56,10 @@ func (t *stallTimer) isExpired() bool {
 }
 
 // stallTimers belong to the goroutine of maintainMembership.
-type stallTimers struct{ withoutLeader, withoutQuorum stallTimer }
+type stallTimers struct {
+	withoutLeader, withoutQuorum stallTimer
+	withoutPromotion             promotionTimer
+}
 
 // maintainMembership makes the member a voter of an established generation, at the start and whenever it ceases to be one.
 func (m *Member) maintainMembership(ctx context.Context) {
@@ -89,14 +92,19 @@ func (m *Member) advanceMembership(ctx context.Context, timers *stallTimers) err
 	}
 	if instance.isServing() {
 		*timers = stallTimers{}
+		m.loggedNames.Store(nil)
 		m.saveLineage(instance)
 		return m.excludeSilentNode(ctx)
 	}
 	states := m.queryStates(ctx)
+	if timers.withoutPromotion.isExpired(instance, states, len(m.ListNodes())) {
+		m.abandonGeneration(instance)
+		return errNoPromotion
+	}
 	source, hasSource := chooseSource(states)
 	if !hasSource {
 		timers.withoutLeader = stallTimer{}
-		return m.recoverQuorum(ctx, states, &timers.withoutQuorum)
+		return m.recoverQuorum(ctx, omitFormerNodes(states), &timers.withoutQuorum)
 	}
 	timers.withoutQuorum = stallTimer{}
 	if instance == nil || source.MemberIDs[m.config.Self.Name] != uint64(instance.MemberID()) || timers.withoutLeader.isExpired() {
@@ -147,7 +155,13 @@ func (m *Member) completeJoin(ctx context.Context, instance *etcdInstance) {
 	if len(m.forcedNodeNames) > 0 {
 		requiredCount = min(requiredCount, len(m.forcedNodeNames))
 	}
-	instance.isEstablished.Store(len(confirmedNames) >= requiredCount && includesAll(confirmedNames, instance.requiredNames))
+	listedCount := 0
+	for _, node := range m.stored.Nodes {
+		if slices.Contains(confirmedNames, node.Name) {
+			listedCount++
+		}
+	}
+	instance.isEstablished.Store(listedCount >= requiredCount && includesAll(confirmedNames, instance.requiredNames))
 }
 
 // listConfirmedVoters returns the nodes that have applied their own promotion. The log of each one therefore lists all

@@ -49,8 +49,12 @@ type storedState struct {
 	// Nodes is the last known list of the cluster's nodes.
 	Nodes []metadata.Node `cbor:"2,keyasint"`
 	// RemovedNames are the nodes that have left that list.
-	RemovedNames []string    `cbor:"3,keyasint,omitempty"`
-	KnownEpochs  knownEpochs `cbor:"4,keyasint,omitempty"`
+	RemovedNames  []string      `cbor:"3,keyasint,omitempty"`
+	KnownEpochs   knownEpochs   `cbor:"4,keyasint,omitempty"`
+	AppliedVoters appliedVoters `cbor:"5,keyasint,omitzero"`
+	// FencedRevision and FencedLineage are the CommittedRevision and Lineage of the last fenceRequest.
+	FencedRevision int64           `cbor:"6,keyasint,omitempty"`
+	FencedLineage  raftlog.Lineage `cbor:"7,keyasint,omitzero"`
 }
 
 // memberState is a node's report to another node.
@@ -83,6 +87,10 @@ type memberState struct {
 	HasLineage  bool               `cbor:"16,keyasint,omitempty"`
 	HistoryID   checksum.HistoryID `cbor:"17,keyasint,omitempty"`
 	KnownEpochs knownEpochs        `cbor:"18,keyasint,omitempty"`
+	// MinVoterCount is that of a stopped member's log.
+	MinVoterCount int `cbor:"19,keyasint,omitempty"`
+	// CommittedRevision was on at least two disks, so a log without it shows that more than one was rolled back.
+	CommittedRevision int64 `cbor:"20,keyasint,omitempty"`
 	// isForeign is set by normalizeStates for a node that will not join this one's history.
 	isForeign bool
 }
@@ -142,40 +150,6 @@ func (m *Member) saveState() {
 	}
 }
 
-// ListNodes returns the last known nodes of the cluster. It needs no quorum.
-func (m *Member) ListNodes() []metadata.Node { return slices.Clone(m.publishedState.Load().Nodes) }
-
-// AuthorizeNode refuses the certificate of a node that was removed from the cluster. Without a quorum, the list of nodes
-// may lack one that was added, so only the nodes whose removal this one has seen are refused.
-func (m *Member) AuthorizeNode(name string) error {
-	state := m.publishedState.Load()
-	_, isListed := metadata.FindNode(state.Nodes, name)
-	if slices.Contains(state.RemovedNames, name) || !isListed && m.instance.Load().isServing() {
-		return metadata.NewUnknownNodeError(name)
-	}
-	return nil
-}
-
-// SetNodes records the current nodes of the cluster. Only they are admitted, and a recovery waits for them.
-func (m *Member) SetNodes(nodes []metadata.Node) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.hasNodeSource = true
-	m.storeNodes(nodes)
-}
-
-// storeNodes needs m.mutex.
-func (m *Member) storeNodes(nodes []metadata.Node) {
-	if !slices.Equal(nodes, m.stored.Nodes) {
-		m.stored.RemovedNames = slices.DeleteFunc(append(metadata.ListNodeNames(m.stored.Nodes), m.stored.RemovedNames...), func(name string) bool {
-			_, isListed := metadata.FindNode(nodes, name)
-			return isListed
-		})
-		m.stored.Nodes = nodes
-		m.saveState()
-	}
-}
-
 func (m *Member) getState(ctx context.Context, caller callerInfo) (memberState, error) {
 	m.recordCaller(caller)
 	m.mutex.Lock()
@@ -189,7 +163,7 @@ func (m *Member) getState(ctx context.Context, caller callerInfo) (memberState, 
 func (m *Member) getLocalState() memberState {
 	lineage, _ := m.getLineage() // LogError has the error.
 	state := memberState{
-		Node: m.config.Self, PromisedGeneration: m.stored.PromisedGeneration, Nodes: m.stored.Nodes,
+		Node: m.config.Self, PromisedGeneration: m.stored.PromisedGeneration,
 		HasLineage: true, HistoryID: lineage.HistoryID, KnownEpochs: m.stored.KnownEpochs.addLineage(lineage),
 	}
 	if instance := m.instance.Load(); instance != nil {
@@ -199,17 +173,27 @@ func (m *Member) getLocalState() memberState {
 		state.IsEstablished, state.RequiredNames = instance.isEstablished.Load(), instance.requiredNames
 		state.Pair, state.IsWitness, state.ExcludedName = instance.getPairState(), state.IsEstablished, m.getExcludedName()
 		state.Position = raftlog.Position{Epoch: lineage.Epoch, Generation: instance.generation, Term: instance.Term(), Index: instance.AppliedIndex()}
+		if len(state.VoterIDs) > 1 {
+			state.CommittedRevision = instance.confirmation.revision.Load()
+		}
 		if !state.IsEstablished {
 			m.witness.addToState(&state)
 		}
 	} else if log, err := m.getStoppedLog(); err != nil {
 		state.LogError = err.Error()
 	} else {
-		state.Position, state.Pair = log.Position, log.Pair
+		state.Position, state.Pair, state.MinVoterCount = log.Position, log.Pair, log.MinVoterCount
+		if len(log.FinalVoterIDs) > 1 {
+			state.CommittedRevision = log.AppliedRevision
+		}
 		if m.witness != nil && log.Position.Generation == m.witness.logGeneration && log.Position.Index >= m.witness.appliedIndex {
 			m.witness.addToState(&state)
 		}
 	}
+	if fenced := m.stored.FencedLineage; fenced.HistoryID == lineage.HistoryID && fenced.Epoch == state.Position.Epoch {
+		state.CommittedRevision = max(state.CommittedRevision, m.stored.FencedRevision)
+	}
+	state.Nodes = m.stored.Nodes // Reading the log may have replaced them.
 	return state
 }
 
@@ -238,34 +222,6 @@ func (m *Member) findServingPeer(ctx context.Context) (source memberState, isFou
 		return states[index], true
 	}
 	return memberState{}, false
-}
-
-// listAddresses returns each address at which a node may answer. If the stored and the configured one differ, either can be
-// outdated: the nodes may have moved while they were stopped, or one may have moved since this configuration was written.
-func (m *Member) listAddresses() []metadata.Node {
-	nodes := m.ListNodes()
-	addAddress := func(node metadata.Node) {
-		if !slices.ContainsFunc(nodes, func(other metadata.Node) bool { return other.Name == node.Name && other.Endpoint == node.Endpoint }) {
-			nodes = append(nodes, node)
-		}
-	}
-
-	addAddress(m.config.Self)
-	for _, node := range m.config.Peers {
-		if _, isListed := metadata.FindNode(nodes, node.Name); isListed {
-			addAddress(node)
-		}
-	}
-	for _, caller := range m.callers.Range {
-		if node := caller.(metadata.Node); m.AuthorizeNode(node.Name) == nil {
-			addAddress(node)
-		}
-	}
-	return nodes
-}
-
-func (m *Member) listPeerAddresses() []metadata.Node {
-	return slices.DeleteFunc(m.listAddresses(), func(node metadata.Node) bool { return node.Name == m.config.Self.Name })
 }
 
 // collectStates sends request to nodes concurrently and returns one normalized answer for each name, in order of arrival.

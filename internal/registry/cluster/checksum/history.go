@@ -18,8 +18,9 @@ const emptyRevision = 1
 
 // History has the checksums of the revisions since the last compaction, and the hashes of their rows.
 type History struct {
-	id       HistoryID
-	revision int64
+	nodeRecords map[string][]byte
+	id          HistoryID
+	revision    int64
 	// checksums has one element for each revision, up to revision.
 	checksums []uint64
 	// liveRows maps the hash of each existing key to its newest row. recordBytes is the sum of their sizes.
@@ -36,7 +37,10 @@ type rowSummary struct {
 
 // newHistory returns a History that merges all writes up to firstRevision into that revision.
 func newHistory(firstRevision int64) *History {
-	return &History{revision: firstRevision, checksums: []uint64{0}, liveRows: map[uint64]rowSummary{}, obsoleteRevisions: map[uint64]int64{}}
+	return &History{
+		revision: firstRevision, checksums: []uint64{0},
+		liveRows: map[uint64]rowSummary{}, obsoleteRevisions: map[uint64]int64{}, nodeRecords: map[string][]byte{},
+	}
 }
 
 func hashRow(row *mvccpb.KeyValue) uint64 {
@@ -78,6 +82,9 @@ func (h *History) applyRow(row *mvccpb.KeyValue) {
 		h.liveRows[keyHash], h.obsoleteRevisions[rowHash] = summary, 0
 	}
 }
+
+// GetRevision returns the last revision.
+func (h *History) GetRevision() int64 { return h.revision }
 
 func (h *History) getFirstRevision() int64 { return h.revision - int64(len(h.checksums)) + 1 }
 

@@ -71,6 +71,7 @@ func readHistory(read Reader, compactedRevision int64) (*History, error) {
 
 		previousKey = key
 		history.applyRow(&row)
+		history.collectNodeRecord(&row)
 		return nil
 	})
 

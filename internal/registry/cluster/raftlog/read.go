@@ -6,7 +6,6 @@ package raftlog
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -16,7 +15,7 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
@@ -51,9 +50,17 @@ type Log struct {
 	MemberNames []string
 	// VoterNames lists those of MemberNames that were voters in that period, or whose promotion is in the log.
 	VoterNames []string
-	// MinVoterCount is a lower bound of the number of voters in the same period.
+	// FinalVoterIDs are the voters at the end of the log, in ascending order.
+	FinalVoterIDs []types.ID
+	// MinVoterCount is a lower bound of the number of voters with which a leader can have committed a later entry.
 	MinVoterCount int
-	Pair          PairState
+	// LeavingName is the voter that the last membership change removes, if it is still in MemberNames.
+	LeavingName string
+	// NodeRecords are the encoded records of the cluster's nodes in the database.
+	NodeRecords [][]byte
+	// AppliedRevision is that of the database. The remaining entries raise it to at most MaxRevision.
+	AppliedRevision, MaxRevision int64
+	Pair                         PairState
 
 	databasePath string
 	// lastRevision is the last revision of the database to keep. entries write the later ones again.
@@ -140,8 +147,10 @@ func (l *Log) loadDirectory(path string) error {
 		return fmt.Errorf("%w: the members do not match their checksum of Raft index %d", checksum.ErrDamaged, stored.CheckedIndex)
 	}
 
+	l.NodeRecords, l.AppliedRevision = stored.History.ListNodeRecords(), stored.History.GetRevision()
+	l.MaxRevision = l.AppliedRevision + int64(len(l.entries)-1)
 	pair, err := readPair(stored.RaftState, generation)
-	return errors.Join(err, l.summarizeEntries(stored.Members, entries[getOffset(stored.Index)+1:], pair))
+	return errors.Join(err, l.summarizeEntries(stored.Members, entries[getOffset(stored.Index)+1:], pair), l.applyLastChange(entries))
 }
 
 func isMembershipChange(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal }
@@ -199,44 +208,4 @@ func checkWriteAheadLog(path string, index uint64) error {
 		}
 		return err
 	})
-}
-
-// summarizeEntries advances the membership through the pending entries.
-func (l *Log) summarizeEntries(members []membership.Member, pendingEntries []*raftpb.Entry, pair Pair) error {
-	isPromoted := map[uint64]bool{}
-	for _, entry := range pendingEntries {
-		if entry.GetType() != raftpb.EntryConfChange {
-			continue
-		}
-		var change raftpb.ConfChange
-		if err := proto.Unmarshal(entry.GetData(), &change); err != nil {
-			return err
-		}
-		switch change.GetType() {
-		case raftpb.ConfChangeRemoveNode:
-			l.MinVoterCount, pair = l.MinVoterCount-1, Pair{}
-		case raftpb.ConfChangeAddNode:
-			isPromoted[change.GetNodeId()] = true
-		case raftpb.ConfChangeUpdateNode:
-		case raftpb.ConfChangeAddLearnerNode:
-			var learner membership.Member
-			if err := json.Unmarshal(change.GetContext(), &learner); err != nil {
-				return err
-			}
-			members = append(members, learner)
-		}
-	}
-	for _, member := range members {
-		l.MemberNames = append(l.MemberNames, member.Name)
-		if !member.IsLearner || isPromoted[uint64(member.ID)] {
-			l.VoterNames = append(l.VoterNames, member.Name)
-		}
-		if !member.IsLearner {
-			l.MinVoterCount++
-		}
-	}
-	slices.Sort(l.MemberNames)
-	l.MemberNames = slices.Compact(l.MemberNames)
-	l.Pair = pair.GetState(l.MemberNames, len(l.VoterNames))
-	return nil
 }

@@ -1,0 +1,47 @@
+package cluster
+
+import (
+	"errors"
+	"slices"
+	"time"
+)
+
+var errNoPromotion = errors.New("no other node has caught up with the generation that this node started: check its Raft port and its disk")
+
+// promotionTimer measures for how long the only voter of a new generation has had a learner with a copy of its log.
+type promotionTimer struct {
+	instance  *etcdInstance
+	startTime time.Time
+	// expiryCount doubles the timeout, so that nodes which are all slow do not take turns forever.
+	expiryCount int
+}
+
+// isExpired is false unless the other nodes of states are a majority.
+func (t *promotionTimer) isExpired(instance *etcdInstance, states []memberState, nodeCount int) bool {
+	if instance == nil || instance.isEstablished.Load() || !instance.isVoter() || len(instance.listVoterIDs()) > 1 {
+		return false
+	}
+	if t.instance != instance && slices.ContainsFunc(states, func(state memberState) bool {
+		return state.Position.Generation == instance.generation && state.RunningID != 0 && state.RunningID != instance.MemberID()
+	}) {
+		t.instance, t.startTime = instance, time.Now()
+	}
+	if t.instance != instance || len(states)-1 <= nodeCount/2 || time.Since(t.startTime) < stallTimeout<<t.expiryCount {
+		return false
+	}
+	t.expiryCount++
+	return true
+}
+
+// abandonGeneration lets another node start the next generation from its copy. Nothing was acknowledged in this one.
+func (m *Member) abandonGeneration(instance *etcdInstance) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.instance.Load() != instance {
+		return
+	}
+	m.stopInstance()
+	if log, _ := m.getStoppedLog(); len(log.VoterNames) == 1 {
+		m.withholdLog(errNoPromotion, time.Now().Add(fenceTimeout))
+	}
+}

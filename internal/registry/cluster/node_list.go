@@ -1,0 +1,103 @@
+package cluster
+
+import (
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+)
+
+// ListNodes returns the last known nodes of the cluster. It needs no quorum.
+func (m *Member) ListNodes() []metadata.Node { return slices.Clone(m.publishedState.Load().Nodes) }
+
+// AuthorizeNode refuses the certificate of a node that was removed from the cluster. Without a quorum, the list of nodes
+// may lack one that was added, so only the nodes whose removal this one has seen are refused. A removed node is accepted while
+// it is a member in the log from which this one recovers, because its report may be needed.
+func (m *Member) AuthorizeNode(name string) error {
+	if names := m.loggedNames.Load(); names != nil && slices.Contains(*names, name) {
+		return nil
+	}
+	state := m.publishedState.Load()
+	_, isListed := metadata.FindNode(state.Nodes, name)
+	if slices.Contains(state.RemovedNames, name) || !isListed && m.instance.Load().isServing() {
+		return metadata.NewUnknownNodeError(name)
+	}
+	return nil
+}
+
+// SetNodes records the current nodes of the cluster. Only they are admitted, and a recovery waits for them.
+func (m *Member) SetNodes(nodes []metadata.Node) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.hasNodeSource = true
+	m.storeNodes(nodes)
+}
+
+// storeNodes needs m.mutex.
+func (m *Member) storeNodes(nodes []metadata.Node) {
+	if !slices.Equal(nodes, m.stored.Nodes) {
+		m.stored.RemovedNames = slices.DeleteFunc(append(metadata.ListNodeNames(m.stored.Nodes), m.stored.RemovedNames...), func(name string) bool {
+			_, isListed := metadata.FindNode(nodes, name)
+			return isListed
+		})
+		m.stored.Nodes = nodes
+		m.saveState()
+	}
+}
+
+// listAddresses returns each address at which a node may answer. If the stored and the configured one differ, either can be
+// outdated: the nodes may have moved while they were stopped, or one may have moved since this configuration was written.
+func (m *Member) listAddresses() []metadata.Node {
+	nodes := m.ListNodes()
+	addAddress := func(node metadata.Node) {
+		if !slices.ContainsFunc(nodes, func(other metadata.Node) bool { return other.Name == node.Name && other.Endpoint == node.Endpoint }) {
+			nodes = append(nodes, node)
+		}
+	}
+
+	addAddress(m.config.Self)
+	for _, node := range m.config.Peers {
+		if _, isListed := metadata.FindNode(nodes, node.Name); isListed {
+			addAddress(node)
+		}
+	}
+	for _, caller := range m.callers.Range {
+		if node := caller.(metadata.Node); m.AuthorizeNode(node.Name) == nil {
+			addAddress(node)
+		}
+	}
+	return nodes
+}
+
+func (m *Member) listPeerAddresses() []metadata.Node {
+	return slices.DeleteFunc(m.listAddresses(), func(node metadata.Node) bool { return node.Name == m.config.Self.Name })
+}
+
+// adoptLoggedNodes replaces the stored list, which may be lost or outdated, with that of log. It needs m.mutex.
+func (m *Member) adoptLoggedNodes(log raftlog.Log) {
+	m.loggedNames.Store(&log.MemberNames)
+	nodes := make([]metadata.Node, len(log.NodeRecords))
+	for index, record := range log.NodeRecords {
+		if protocol.Unmarshal(record, &nodes[index]) != nil {
+			return
+		}
+	}
+	m.adoptNodes(nodes)
+}
+
+// adoptNodes stores nodes unless SetNodes keeps the list current. It needs m.mutex.
+func (m *Member) adoptNodes(nodes []metadata.Node) {
+	if !m.hasNodeSource && len(nodes) > 0 {
+		m.storeNodes(nodes)
+	}
+}
+
+// omitFormerNodes drops the reports of nodes that left the cluster before the newest generation.
+func omitFormerNodes(states []memberState) []memberState {
+	newest := findNewestState(states)
+	return slices.DeleteFunc(states, func(state memberState) bool {
+		_, isListed := metadata.FindNode(newest.Nodes, state.Node.Name)
+		return !isListed && newest.HasLineage && state.Position.Generation != newest.Position.Generation
+	})
+}
