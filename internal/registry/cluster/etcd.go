@@ -204,6 +204,11 @@ func (i *etcdInstance) isVoter() bool {
 	return member != nil && !member.IsLearner
 }
 
+// isFirstVoter reports whether the instance is the only voter of a generation that is not established.
+func (i *etcdInstance) isFirstVoter() bool {
+	return i != nil && !i.isEstablished.Load() && i.isVoter() && len(i.listVoterIDs()) == 1
+}
+
 func (i *etcdInstance) isServing() bool {
 	return i.hasLeader() && i.isEstablished.Load() && i.isVoter()
 }
@@ -214,8 +219,9 @@ func (i *etcdInstance) hasCaughtUp(ctx context.Context) bool {
 	if isClosed(i.ReadyNotify()) {
 		return true
 	}
-	_, err := i.readMemberIDs(ctx)
-	return err == nil
+	ctx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
+	defer cancel()
+	return i.canRead(ctx)
 }
 
 // canRead reports whether a linearizable read succeeds within the time for which a request waits.
@@ -239,8 +245,9 @@ func (i *etcdInstance) readMemberIDsWithin(ctx context.Context, timeout time.Dur
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	// The first voter of a generation is its own quorum. On a slow disk, a read would wait for the syncs of its start.
 	return callEtcd(ctx, i, func(ctx context.Context) (map[string]uint64, error) {
-		members, err := i.MemberList(ctx, &etcdserverpb.MemberListRequest{Linearizable: true})
+		members, err := i.MemberList(ctx, &etcdserverpb.MemberListRequest{Linearizable: !i.isFirstVoter()})
 		memberIDs := map[string]uint64{}
 		for _, member := range members {
 			memberIDs[member.Name] = uint64(member.ID)
@@ -251,7 +258,7 @@ func (i *etcdInstance) readMemberIDsWithin(ctx context.Context, timeout time.Dur
 
 // changeMembership makes one attempt. Raft silently drops a change while another is pending, hence the timeout.
 func changeMembership[Argument, Result any](ctx context.Context, instance *etcdInstance, change func(context.Context, Argument) (Result, error), argument Argument) error {
-	ctx, cancel := context.WithTimeout(ctx, electionTimeout)
+	ctx, cancel := context.WithTimeout(ctx, instance.disk.extendTimeout(electionTimeout))
 	defer cancel()
 	_, err := callEtcd(ctx, instance, func(ctx context.Context) (Result, error) { return change(ctx, argument) })
 	return err

@@ -6,7 +6,22 @@ import (
 	"time"
 )
 
-var errNoPromotion = errors.New("no other node has caught up with the generation that this node started: check its Raft port and its disk")
+var (
+	errSlowDisk    = errors.New("this node's disk is slow, so another node with the same log starts the generation")
+	errNoPromotion = errors.New("no other node has caught up with the generation that this node started: check its Raft port and its disk")
+)
+
+// hasFasterEqual reports whether a majority has saved the fence much faster than this node, and one of them has the same log.
+func (r recoveryRule) hasFasterEqual(fenced []memberState) bool {
+	own, _ := findState(fenced, r.selfName)
+	fasterCount, hasEqual := 0, false
+	for _, state := range fenced {
+		if state.SaveDuration > 0 && state.Position.Generation != 0 && own.SaveDuration >= max(quorumProbeTimeout, slowCommitFactor*state.SaveDuration) {
+			fasterCount, hasEqual = fasterCount+1, hasEqual || state.Position == own.Position
+		}
+	}
+	return hasEqual && fasterCount > len(r.nodeNames)/2
+}
 
 // promotionTimer measures for how long the only voter of a new generation has had a learner with a copy of its log.
 type promotionTimer struct {
@@ -18,7 +33,7 @@ type promotionTimer struct {
 
 // isExpired is false unless the other nodes of states are a majority.
 func (t *promotionTimer) isExpired(instance *etcdInstance, states []memberState, nodeCount int) bool {
-	if instance == nil || instance.isEstablished.Load() || !instance.isVoter() || len(instance.listVoterIDs()) > 1 {
+	if !instance.isFirstVoter() {
 		return false
 	}
 	if t.instance != instance && slices.ContainsFunc(states, func(state memberState) bool {

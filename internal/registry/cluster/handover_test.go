@@ -2,9 +2,12 @@ package cluster
 
 import (
 	"net"
+	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/wisp-registry/wisp/internal/testenv"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
@@ -30,4 +33,21 @@ func TestNewestNodeWithoutRaftDoesNotBlockRecovery(t *testing.T) {
 			require.Equal(t, map[string]string{"key": "value"}, c.readAll(2))
 		})
 	}
+}
+
+func TestSlowDiskDoesNotBlockRecovery(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	c := startTestCluster(t, 3)
+	c.execute(0, clientv3.OpPut("key", "value"))
+	c.stopMembers(2, 1, 0)
+	c.configs[1].Directory = t.TempDir() // Member a wins the tie between equal logs.
+	require.NoError(t, os.CopyFS(c.configs[1].Directory, os.DirFS(c.configs[0].Directory)))
+	disk := c.moveToFaultyDisk(0)
+	disk.SetSyncDelay(1500 * time.Millisecond)
+	defer disk.SetSyncDelay(0)
+
+	c.launchMember(0)
+	require.NoError(t, c.startMembers(testTimeout, 1, 2))
+	require.Equal(t, map[string]string{"key": "value"}, c.readAll(2))
 }

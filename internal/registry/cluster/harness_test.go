@@ -19,6 +19,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wisp-registry/wisp/internal/lab/fault/damage"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
@@ -84,7 +85,6 @@ func startTestCluster(t *testing.T, memberCount int, options ...func(*Config)) *
 		}
 	}
 
-	t.Cleanup(c.stopAll)
 	c.startStopped()
 	return c
 }
@@ -116,6 +116,7 @@ func (c *testCluster) serveRoutes(index int, member *Member) {
 
 // startMembers returns once the members serve, or after timeout. Those that do not serve by then are stopped.
 func (c *testCluster) startMembers(timeout time.Duration, indexes ...int) error {
+	c.t.Cleanup(c.stopAll) // It must precede the removal of directories that the test has created since.
 	ctx, cancel := context.WithTimeout(c.t.Context(), timeout)
 	defer cancel()
 
@@ -171,6 +172,16 @@ func (c *testCluster) stopAll() {
 	for index := range c.members {
 		c.stopMembers(index)
 	}
+}
+
+// moveToFaultyDisk needs root and a stopped member.
+func (c *testCluster) moveToFaultyDisk(index int) *damage.Filesystem {
+	mountPoint := filepath.Join(c.t.TempDir(), "disk")
+	disk, err := damage.Mount(c.configs[index].Directory, mountPoint)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { c.stopAll(); require.NoError(c.t, disk.Unmount()) })
+	c.configs[index].Directory = mountPoint
+	return disk
 }
 
 func (c *testCluster) findFile(index int, pattern string) string {

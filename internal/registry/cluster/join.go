@@ -160,7 +160,7 @@ func (m *Member) replaceMember(ctx context.Context, instance *etcdInstance, prev
 	defer m.admissionLock.Unlock()
 	for {
 		// The read waits for the syncs of the previous change.
-		memberIDs, err := instance.readMemberIDsWithin(ctx, quorumProbeTimeout+slowCommitFactor*instance.disk.getCommitDuration())
+		memberIDs, err := instance.readMemberIDsWithin(ctx, instance.disk.extendTimeout(quorumProbeTimeout))
 		if err != nil {
 			return fmt.Errorf("%w: %s", metadata.ErrUnavailable, err.Error())
 		}

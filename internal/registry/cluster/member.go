@@ -86,8 +86,11 @@ type Member struct {
 	admissionLock sync.Mutex
 
 	// mutex guards the fields below, and is held while etcd starts or stops.
-	mutex  sync.Mutex
-	stored storedState
+	mutex        sync.Mutex
+	stored       storedState
+	saveDuration time.Duration
+	// hasDeclined is set once the member has left a generation to a faster node. It starts the next one itself.
+	hasDeclined bool
 	// stoppedLog caches the result of getStoppedLog, until logExpiryTime unless that is zero.
 	stoppedLog    func() (raftlog.Log, error)
 	logExpiryTime time.Time

@@ -117,6 +117,11 @@ func (m *Member) startGeneration(rule recoveryRule, fenced []memberState, fence 
 	if err := cmp.Or(err, rule.checkRevision(fenced, log), m.stored.KnownEpochs.checkEpoch(lineage)); err != nil {
 		return err
 	}
+	if !m.hasDeclined && rule.hasFasterEqual(fenced) {
+		m.hasDeclined = true
+		m.withholdLog(errSlowDisk, time.Now().Add(fenceTimeout))
+		return errSlowDisk
+	}
 
 	staged, err := m.directory.StageGeneration(log, lineage, pair, newRaftMember(m.config.Self, generateMemberID(), false))
 	if err != nil {

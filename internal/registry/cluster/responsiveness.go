@@ -63,6 +63,11 @@ func (d *diskMonitor) getCommitDuration() (duration time.Duration) {
 	return duration
 }
 
+// extendTimeout adds the time for the syncs that a membership change waits for.
+func (d *diskMonitor) extendTimeout(timeout time.Duration) time.Duration {
+	return timeout + min(slowCommitFactor*d.getCommitDuration(), fenceTimeout)
+}
+
 // hasRecentSlowCommit includes a commit that is still running.
 func (d *diskMonitor) hasRecentSlowCommit() bool {
 	startTime, slowCommitTime := d.startTime.Load(), d.slowCommitTime.Load()

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 
@@ -91,6 +92,8 @@ type memberState struct {
 	MinVoterCount int `cbor:"19,keyasint,omitempty"`
 	// CommittedRevision was on at least two disks, so a log without it shows that more than one was rolled back.
 	CommittedRevision int64 `cbor:"20,keyasint,omitempty"`
+	// SaveDuration is how long the last write of the stored state took.
+	SaveDuration time.Duration `cbor:"21,keyasint,omitempty"`
 	// isForeign is set by normalizeStates for a node that will not join this one's history.
 	isForeign bool
 }
@@ -144,6 +147,7 @@ func (m *Member) loadState() error {
 // saveState needs m.mutex. It tolerates a failure, so that one full disk does not block a recovery: the state
 // then lasts until the process ends, after which the node counts as one with a rolled-back disk.
 func (m *Member) saveState() {
+	defer func(startTime time.Time) { m.saveDuration = time.Since(startTime) }(time.Now())
 	m.publishedState.Store(new(m.stored))
 	if err := durable.WriteChecksummed(filepath.Join(m.config.Directory, stateFileName), protocol.Marshal(m.stored), 0o600); err != nil {
 		m.config.Logger.Warn("cannot save the recovery state", "error", err)
@@ -163,7 +167,7 @@ func (m *Member) getState(ctx context.Context, caller callerInfo) (memberState, 
 func (m *Member) getLocalState() memberState {
 	lineage, _ := m.getLineage() // LogError has the error.
 	state := memberState{
-		Node: m.config.Self, PromisedGeneration: m.stored.PromisedGeneration,
+		Node: m.config.Self, PromisedGeneration: m.stored.PromisedGeneration, SaveDuration: m.saveDuration,
 		HasLineage: true, HistoryID: lineage.HistoryID, KnownEpochs: m.stored.KnownEpochs.addLineage(lineage),
 	}
 	if instance := m.instance.Load(); instance != nil {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/server"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 )
@@ -45,6 +46,7 @@ func TestDiskOfAnotherHistoryNeitherReplacesNorIsReplaced(t *testing.T) {
 	stopNodes(cluster, 0, 1, 2)
 	earlier := cluster.DataDirectories
 	cluster.DataDirectories = []string{t.TempDir(), t.TempDir(), t.TempDir()}
+	defer stopNodes(cluster, 0, 1, 2)
 	cluster.StartStoppedNodes()
 	createTag(t, cluster)
 	require.EqualValues(t, 2, advanceTag(t, registry))
@@ -135,4 +137,17 @@ func TestRunningNodeAdvancesSequencesOncePerForcedQuorum(t *testing.T) {
 	cluster.StopNode(0)
 	cluster.StartStoppedNodes()
 	require.Equal(t, sequence+1, advanceTag(t, registry))
+}
+
+func TestForcedQuorumEndsDuringAnUnfinishedRestore(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 3)
+	registry := cluster.NewClient(cluster.AdminToken)
+	servertest.CallRoute(t, registry, protocol.ApplyRestoreStep, protocol.RestoreStep{RestoreID: "id", CallerKey: metadata.GetTokenRecordKey(cluster.AdminToken)})
+	_, err := cluster.Nodes[0].Metadata.ReadRevision(t.Context())
+	require.NoError(t, err)
+	stopNodes(cluster, 0, 1, 2)
+
+	startForced(t, cluster, 0)
+	require.True(t, servertest.CallRoute(t, registry, protocol.GetClusterStatus, protocol.Empty{}).IsRestoring)
 }
