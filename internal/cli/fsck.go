@@ -64,7 +64,7 @@ func runStorageCheck(command *cobra.Command, _ []string) error {
 
 func formatMetadataCopies(copies map[string]protocol.MetadataStatus) (rows [][]any) {
 	for _, name := range slices.Sorted(maps.Keys(copies)) {
-		description := "not verified: the node is catching up"
+		description := "not verified: the node is catching up, or its disk hangs"
 		if status := copies[name]; status.Error != "" {
 			description = "damaged, scheduled for repair: " + status.Error
 		} else if status.Checksum != "" {

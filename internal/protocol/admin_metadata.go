@@ -25,6 +25,8 @@ type MetadataStatus struct {
 	WaitDuration time.Duration `cbor:"8,keyasint,omitempty" json:"-"`
 	// IsSeparate reports that the node serves clients in another Raft cluster than the node that asked it.
 	IsSeparate bool `cbor:"9,keyasint,omitempty" json:"is_separate,omitempty"`
+	// StallDuration is how long the node has been waiting for a read of the metadata, or for a write to its disk.
+	StallDuration time.Duration `cbor:"10,keyasint,omitempty" json:"-"`
 }
 
 // HaveDifferentChecksums reports whether two of statuses, which are of one revision, contradict each other.

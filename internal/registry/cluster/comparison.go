@@ -38,6 +38,7 @@ type checksumRequest struct {
 
 func (m *Member) getChecksum(ctx context.Context, request checksumRequest) (status protocol.MetadataStatus, _ error) {
 	m.recordCaller(request.Caller)
+	status.StallDuration = m.getStallDuration()
 	if damage := m.lastDamage.Load(); damage != nil {
 		status.LastDamage = *damage
 	}
@@ -50,7 +51,9 @@ func (m *Member) getChecksum(ctx context.Context, request checksumRequest) (stat
 	status.QuorumRoundTrip = time.Duration(m.quorumRoundTrip.Load())
 
 	if request.IsScrub {
-		if err := instance.scrubFiles(ctx); err != nil {
+		if err := m.scrubUnlessHung(ctx, instance); errors.Is(err, errHung) {
+			return status, nil
+		} else if err != nil {
 			status.Error = err.Error()
 			return status, nil
 		}
@@ -147,7 +150,7 @@ func (m *Member) runComparisons(ctx context.Context) {
 		if instance := m.instance.Load(); instance != nil && protocol.HaveDifferentChecksums(slices.Collect(maps.Values(statuses))) {
 			instance.requestScrub()
 		}
-		m.trackSilence(ctx, slices.Collect(maps.Keys(statuses)), silence)
+		m.trackSilence(ctx, statuses, silence)
 		m.yieldIfSlow(ctx, statuses)
 	}
 }

@@ -70,6 +70,8 @@ type Member struct {
 	lastDamage     atomic.Pointer[string]
 	// excludedName is the silent node without which this member offers to continue, or "".
 	excludedName atomic.Pointer[string]
+	// hasSilentNode is also set if the database is too large for that offer.
+	hasSilentNode atomic.Bool
 	// exclusionTime is when the member stopped serving to form a pair. It is nil once the member serves again.
 	exclusionTime atomic.Pointer[time.Time]
 	// quorumRoundTrip is the time.Duration of protocol.MetadataStatus.
@@ -79,7 +81,8 @@ type Member struct {
 	// loggedNames are the members in the log that was read last. It is nil once the member serves.
 	loggedNames atomic.Pointer[[]string]
 	// callers maps the name of each node that has sent its address to its metadata.Node. The stored list may be outdated.
-	callers sync.Map
+	callers               sync.Map
+	readProbe, writeProbe probeTimer
 	// speed is never nil.
 	speed atomic.Pointer[speedPeriod]
 	// admissionLock serializes the membership changes that this node proposes for others.
@@ -144,6 +147,8 @@ func (m *Member) startBackgroundTasks(ctx context.Context) {
 	m.background.Go(func() { m.maintainMembership(lifetime) })
 	m.background.Go(func() { m.runMaintenance(lifetime) })
 	m.background.Go(func() { m.runComparisons(lifetime) })
+	m.background.Go(func() { m.runReadProbes(lifetime) })
+	m.background.Go(func() { m.runWriteProbes(lifetime) })
 	m.background.Go(func() {
 		// etcd has no notification for the loss of a leader.
 		for notify.Sleep(lifetime, stepInterval) == nil {

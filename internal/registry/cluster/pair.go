@@ -19,6 +19,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"golang.org/x/sys/unix"
 
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
@@ -164,12 +165,12 @@ func (i *etcdInstance) getPairState() raftlog.PairState {
 	return i.pair.GetState(memberNames, len(i.listVoterIDs()))
 }
 
-// needsPair reports whether the instance has no valid pair, and is small enough to start one.
-func (i *etcdInstance) needsPair(ctx context.Context) bool {
+// needsPair reports whether the instance has no valid pair, and has the space and at most maxSize bytes to start one.
+func (i *etcdInstance) needsPair(ctx context.Context, maxSize int64) bool {
 	isNeeded, _ := callEtcd(ctx, i, func(context.Context) (bool, error) {
 		size := i.Backend().SizeInUse()
 		var disk unix.Statfs_t
-		if err := unix.Statfs(i.path, &disk); err != nil || size > maxExclusionBytes || int64(disk.Bavail)*disk.Bsize < stagingSpaceFactor*size+maxExclusionBytes {
+		if err := unix.Statfs(i.path, &disk); err != nil || size > maxSize || int64(disk.Bavail)*disk.Bsize < stagingSpaceFactor*size+maxExclusionBytes {
 			return false, err
 		}
 
@@ -179,11 +180,14 @@ func (i *etcdInstance) needsPair(ctx context.Context) bool {
 	return isNeeded
 }
 
-// trackSilence notes for how long exactly one of three nodes has not answered the comparisons. Once that exceeds the
+// trackSilence notes for how long exactly one of three nodes has not answered the comparisons, or hangs. Once that exceeds the
 // delay, the member offers to exclude it. silence belongs to the caller.
-func (m *Member) trackSilence(ctx context.Context, answeredNames []string, silence *silenceTimer) {
+func (m *Member) trackSilence(ctx context.Context, statuses map[string]protocol.MetadataStatus, silence *silenceTimer) {
 	nodeNames := metadata.ListNodeNames(m.ListNodes())
-	silentNames := slices.DeleteFunc(slices.Clone(nodeNames), func(name string) bool { return slices.Contains(answeredNames, name) })
+	silentNames := slices.DeleteFunc(slices.Clone(nodeNames), func(name string) bool {
+		status, hasAnswered := statuses[name]
+		return hasAnswered && status.StallDuration < slowProbeDuration
+	})
 	if len(nodeNames) != pairedNodeCount || len(silentNames) != 1 || silentNames[0] != silence.name {
 		*silence = silenceTimer{startTime: time.Now()}
 		if len(silentNames) == 1 {
@@ -192,7 +196,9 @@ func (m *Member) trackSilence(ctx context.Context, answeredNames []string, silen
 	}
 
 	var excludedName string
-	if silence.name != "" && time.Since(silence.startTime) >= cmp.Or(m.config.exclusionDelay, defaultExclusionDelay) && m.instance.Load().needsPair(ctx) {
+	isSilent := silence.name != "" && silence.name != m.config.Self.Name && time.Since(silence.startTime) >= cmp.Or(m.config.exclusionDelay, defaultExclusionDelay)
+	m.hasSilentNode.Store(isSilent)
+	if isSilent && m.instance.Load().needsPair(ctx, maxExclusionBytes) {
 		excludedName = silence.name
 	}
 	m.excludedName.Store(&excludedName)
@@ -218,11 +224,15 @@ func (m *Member) excludeSilentNode(ctx context.Context) error {
 		return nil
 	}
 
-	states := m.queryStatesUntil(ctx, func(states []memberState) bool { return len(states) == 2 })
-	excludedName := *m.excludedName.Swap(new("")) // The next comparison renews the offer.
+	excludedName := m.getExcludedName()
+	omitExcluded := func(states []memberState) []memberState {
+		return slices.DeleteFunc(slices.Clone(states), func(state memberState) bool { return state.Node.Name == excludedName })
+	}
+	states := omitExcluded(m.queryStatesUntil(ctx, func(states []memberState) bool { return len(omitExcluded(states)) == 2 }))
+	isOffered := *m.excludedName.Swap(new("")) != "" // The next comparison renews the offer.
 	rule := m.getRecoveryRule()
 	isAgreed := !slices.ContainsFunc(states, func(state memberState) bool { return !state.isServing() || state.ExcludedName != excludedName })
-	if excludedName == "" || !isAgreed || len(rule.choosePair(states).Names) == 0 {
+	if excludedName == "" || !isOffered || !isAgreed || len(rule.choosePair(states).Names) == 0 {
 		return nil
 	}
 

@@ -163,7 +163,7 @@ func TestRunningNodeRejoinsAfterItsExclusion(t *testing.T) {
 	c := startTestCluster(t, 3, excludeQuickly)
 	excluded := c.members[2].instance.Load()
 
-	// Only the requests to c fail, so it rejoins at once and is excluded again.
+	// Only the requests to c fail, so it tries to rejoin at once.
 	router := c.routers[2].Swap(nil)
 	require.Eventually(t, func() bool { return c.members[2].instance.Load() != excluded }, testTimeout, stepInterval)
 	c.routers[2].Store(router)

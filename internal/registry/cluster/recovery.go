@@ -81,6 +81,11 @@ func (m *Member) recoverQuorum(ctx context.Context, states []memberState, timer 
 
 // fenceAndStart fences the nodes of states, and starts a generation if their reports allow it.
 func (m *Member) fenceAndStart(ctx context.Context, rule recoveryRule, states []memberState) error {
+	fenced, request := m.fenceNodes(ctx, rule, states)
+	return m.startGeneration(rule, fenced, request)
+}
+
+func (m *Member) fenceNodes(ctx context.Context, rule recoveryRule, states []memberState) ([]memberState, fenceRequest) {
 	own, _ := findState(states, rule.selfName)
 	request := fenceRequest{
 		Sender: m.config.Self, Lineage: new(own.getLineage()), PairNames: rule.choosePair(states).Names, IsExclusion: includesServingNode(states),
@@ -92,7 +97,7 @@ func (m *Member) fenceAndStart(ctx context.Context, rule recoveryRule, states []
 
 	ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
 	defer cancel()
-	return m.startGeneration(rule, collectStates(ctx, m, listReportingNodes(states), fenceMember, m.fenceMember, request, includesServingNode), request)
+	return collectStates(ctx, m, listReportingNodes(states), fenceMember, m.fenceMember, request, includesServingNode), request
 }
 
 func (m *Member) startGeneration(rule recoveryRule, fenced []memberState, fence fenceRequest) error {

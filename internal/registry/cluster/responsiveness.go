@@ -128,7 +128,7 @@ func (m *Member) yieldIfSlow(ctx context.Context, statuses map[string]protocol.M
 
 	fasterNames := listFasterNodes(statuses, m.config.Self.Name, len(m.ListNodes()))
 	period := m.speed.Load()
-	if len(fasterNames) == 0 {
+	if len(fasterNames) == 0 && (len(m.ListNodes()) == 1 || !isStalledAlone(statuses, m.config.Self.Name)) {
 		if period.lifetime.Err() != nil {
 			m.speed.Store(newSpeedPeriod())
 		}
@@ -137,7 +137,9 @@ func (m *Member) yieldIfSlow(ctx context.Context, statuses map[string]protocol.M
 
 	if period.lifetime.Err() == nil {
 		reason := fmt.Errorf("this node's disk is slow: a metadata commit takes %s", own.CommitDuration.Round(time.Millisecond))
-		if own.QuorumRoundTrip > own.CommitDuration {
+		if len(fasterNames) == 0 {
+			reason = errHung
+		} else if own.QuorumRoundTrip > own.CommitDuration {
 			reason = fmt.Errorf("this node's network is slow: a majority of the nodes answers after %s", own.QuorumRoundTrip.Round(time.Millisecond))
 		}
 		period.end(reason)
@@ -145,7 +147,7 @@ func (m *Member) yieldIfSlow(ctx context.Context, statuses map[string]protocol.M
 	}
 
 	instance := m.getEstablishedInstance()
-	if instance == nil || !m.IsLeader() {
+	if instance == nil || !m.IsLeader() || len(fasterNames) == 0 {
 		return
 	}
 	for _, member := range instance.Cluster().Members() {
@@ -169,6 +171,6 @@ func newSpeedPeriod() *speedPeriod {
 }
 
 // WatchSpeed returns a context that ends, with the reason as its cause, once this node's disk or network is much slower than
-// those of a serving majority. The member still executes requests, but every linearizable read waits until it has
+// those of a serving majority, or hangs. The member still executes requests, but every linearizable read waits until it has
 // applied the earlier writes, so a client that can use another node should do so.
 func (m *Member) WatchSpeed() context.Context { return m.speed.Load().lifetime }

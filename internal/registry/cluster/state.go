@@ -155,6 +155,9 @@ func (m *Member) saveState() {
 }
 
 func (m *Member) getState(ctx context.Context, caller callerInfo) (memberState, error) {
+	if m.IsHung() {
+		return memberState{}, errHung // A recovery would wait for this node's fence.
+	}
 	m.recordCaller(caller)
 	m.mutex.Lock()
 	instance, state := m.instance.Load(), m.getLocalState()

@@ -1,6 +1,7 @@
 package packstore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -20,8 +21,11 @@ func (s *Store) CheckReadiness() error {
 	if s.indexer.isRebuilding.Load() {
 		return errIndexRebuilding
 	}
-	return nil
+	return context.Cause(s.WatchDisk())
 }
+
+// WatchDisk returns a context that ends once this node's disk hangs.
+func (s *Store) WatchDisk() context.Context { return s.cluster.local.WatchDisk() }
 
 // CheckHealth is CheckReadiness, and also fails while this node cannot store replicas. Such a node still serves
 // clients, through the disks of the others.

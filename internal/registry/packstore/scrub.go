@@ -14,6 +14,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
 )
 
 const (
@@ -98,7 +99,9 @@ func (s *Store) verifyLocalReplicas(ctx context.Context, packIDs []uuid.UUID) (r
 			break
 		}
 		damagedCount, err := s.verifyPack(packID)
-		if result.DamagedCount += damagedCount; err != nil {
+		if result.DamagedCount += damagedCount; errors.Is(err, replica.ErrDiskHung) {
+			return result, err
+		} else if err != nil {
 			result.Failure = cmp.Or(result.Failure, err.Error())
 		}
 	}

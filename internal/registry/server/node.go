@@ -170,10 +170,13 @@ func (n *Node) createMember(router *access.Router) (err error) {
 	return err
 }
 
-// Wait returns nil when ctx ends, or an error when the node fails.
+// Wait returns an error when the node fails. When ctx ends, it prepares the other nodes for this one's stop and returns nil.
 func (n *Node) Wait(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
+		if n.member != nil {
+			n.member.PrepareStop(context.WithoutCancel(ctx))
+		}
 		return nil
 	case err := <-n.serveErrors:
 		return fmt.Errorf("serve %s: %w", n.config.Listen, err)

@@ -104,6 +104,23 @@ func TestRunningMinorityTakesPartInRecovery(t *testing.T) {
 	require.EqualValues(t, 4, advanceTag(t, cluster.NewClient(cluster.CreateToken(protocol.ScopePush, ""))))
 }
 
+func TestNodeFormsAPairBeforeItStops(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 3)
+	registry := createTag(t, cluster)
+	cluster.StopNode(2)
+	require.EqualValues(t, 2, advanceTag(t, registry))
+	_, err := cluster.Nodes[1].Metadata.ReadRevision(t.Context())
+	require.NoError(t, err)
+
+	terminated, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.NoError(t, cluster.Nodes[1].Wait(terminated))
+	cluster.StopNode(1)
+	cluster.LaunchNodes(1)()
+	require.EqualValues(t, 3, advanceTag(t, registry))
+}
+
 func TestWholeClusterRestarts(t *testing.T) {
 	t.Parallel()
 	for _, nodeCount := range []int{1, 3, 5} {

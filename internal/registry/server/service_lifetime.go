@@ -109,7 +109,10 @@ func (n *Node) dispatchToServices(writer http.ResponseWriter, request *http.Requ
 	err := n.holdServices(func(router *access.Router) error {
 		ctx, cancel := n.cancelOnRevocation(ctx, request)
 		defer cancel()
-		serveUnlessSlow(n.watchSpeed(), router, writer, request.WithContext(ctx))
+		handler := func(writer http.ResponseWriter, request *http.Request) {
+			serveUnlessSlow(n.Packs.WatchDisk(), router, writer, request)
+		}
+		serveUnlessSlow(n.watchSpeed(), http.HandlerFunc(handler), writer, request.WithContext(ctx))
 		return nil
 	}, func() {
 		// The client sees a broken stream, as when the node stops, and repeats its request.

@@ -64,7 +64,9 @@ func (n *Node) listNodes(ctx context.Context) []metadata.Node {
 }
 
 func (n *Node) probeQuorum(ctx context.Context) protocol.NodeStatus {
-	if err := n.checkSpeed(); err != nil {
+	if err := n.checkSpeed(); err != nil && n.member.IsHung() {
+		return protocol.NodeStatus{State: protocol.NodeNoQuorum, Error: err.Error()}
+	} else if err != nil {
 		return protocol.NodeStatus{State: protocol.NodeVoter, Error: err.Error()}
 	}
 	if err := n.checkQuorum(ctx); err != nil {

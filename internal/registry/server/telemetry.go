@@ -20,7 +20,7 @@ func (n *Node) registerHealthRoutes(router *access.Router) {
 			err = fmt.Errorf("node state is %s", status.State)
 		}
 		if err == nil && n.useServices(ctx, func(context.Context) error { return n.Packs.CheckReadiness() }) != nil {
-			err = errors.New("the pack index is being rebuilt")
+			err = errors.New("the pack index is being rebuilt, or its disk hangs")
 		}
 		return cmp.Or(err, n.checkSpeed())
 	}))

@@ -3,6 +3,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/wisp-registry/wisp/internal/durable"
+	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
 )
@@ -78,12 +80,14 @@ type Directory struct {
 	// corruptFiles has the names of the files that failed VerifyFile.
 	corruptFiles sync.Map
 	health       writeHealth
+	hangs        hangDetector
 }
 
 // OpenDirectory prepares path, which no other process may be using, and discards interrupted writes. An error becomes
 // its WriteFailure, because the replicas may still be readable.
 func OpenDirectory(path string) *Directory {
 	d := &Directory{replicaDirectory: filepath.Join(path, "replicas"), temporaryDirectory: filepath.Join(path, "temporary")}
+	d.hangs.addOverdue(0)
 	_ = os.RemoveAll(d.temporaryDirectory) // A file that remains costs only its space.
 	// The previous process may have stopped between a rename and its sync.
 	err := errors.Join(d.createDirectories(), durable.SyncDirectory(d.replicaDirectory))
@@ -95,14 +99,24 @@ func (d *Directory) createDirectories() error {
 	return errors.Join(durable.MakeDirectory(d.temporaryDirectory, 0o700), durable.MakeDirectory(d.replicaDirectory, 0o700))
 }
 
-// Ping implements Node.
-func (*Directory) Ping(context.Context) error { return nil }
+// Ping implements Node. It does not answer while the disk hangs, so other nodes treat this one as paused.
+func (d *Directory) Ping(ctx context.Context) error {
+	if d.IsResponsive() {
+		return nil
+	}
+	return cmp.Or(notify.Sleep(ctx, 2*pingTimeout), ErrDiskHung)
+}
 
 // IsResponsive implements Node.
-func (*Directory) IsResponsive() bool { return true }
+func (d *Directory) IsResponsive() bool { return d.WatchDisk().Err() == nil }
 
 // WriteFile implements Node.
 func (d *Directory) WriteFile(_ context.Context, request WriteRequest, content io.Reader) error {
+	_, err := callUnlessHung(d, func() (struct{}, error) { return struct{}{}, d.writeFile(request, content) })
+	return err
+}
+
+func (d *Directory) writeFile(request WriteRequest, content io.Reader) error {
 	file := request.File
 	if _, isActive := d.activeWrites.LoadOrStore(file.Name(), nil); isActive {
 		return protocol.Errorf(protocol.CodeConflict, "replica %s is already being written", file.Name())
@@ -113,7 +127,7 @@ func (d *Directory) WriteFile(_ context.Context, request WriteRequest, content i
 	defer d.pendingBytes.Add(-file.Size)
 	err := d.checkSpace(d.pendingBytes.Add(file.Size), request.MayUseReserve)
 	if err == nil {
-		err = writeVerifiedFile(temporaryPath, request.Summary, content)
+		err = d.writeVerifiedFile(temporaryPath, request.Summary, content)
 	}
 	if err == nil {
 		err = d.publishFile(temporaryPath, file)
@@ -124,15 +138,18 @@ func (d *Directory) WriteFile(_ context.Context, request WriteRequest, content i
 	return nil
 }
 
-func writeVerifiedFile(path string, summary pack.Summary, content io.Reader) error {
+func (d *Directory) writeVerifiedFile(path string, summary pack.Summary, content io.Reader) error {
+	endOperation := d.hangs.beginOperation(diskWriteTimeout)
 	output, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	endOperation()
 	if err != nil {
 		return err
 	}
 	defer output.Close()
-	if err := copyVerified(output, content, summary); err != nil {
+	if err := copyVerified(monitoredWriter{output: output, hangs: &d.hangs}, content, summary); err != nil {
 		return err
 	}
+	defer d.hangs.beginOperation(diskWriteTimeout)()
 	return output.Sync()
 }
 
@@ -147,6 +164,7 @@ func copyVerified(output io.Writer, content io.Reader, summary pack.Summary) err
 }
 
 func (d *Directory) publishFile(temporaryPath string, file File) error {
+	defer d.hangs.beginOperation(diskWriteTimeout)()
 	if err := os.Rename(temporaryPath, d.getPath(file)); err != nil {
 		return err
 	}
@@ -161,6 +179,10 @@ func (d *Directory) ReadRange(_ context.Context, selected Range) ([]byte, error)
 	if selected.Offset < 0 || selected.Length < 0 || selected.Length > MaxRangeLength {
 		return nil, protocol.Errorf(protocol.CodeInvalid, "invalid range: offset %d, length %d, length limit %d", selected.Offset, selected.Length, MaxRangeLength)
 	}
+	return accessDisk(d, diskReadTimeout, func() ([]byte, error) { return d.readRange(selected) })
+}
+
+func (d *Directory) readRange(selected Range) ([]byte, error) {
 	input, err := os.Open(d.getPath(selected.File))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, protocol.Errorf(protocol.CodeNotFound, "replica %s is absent", selected.File.Name())
@@ -178,15 +200,21 @@ func (d *Directory) ReadRange(_ context.Context, selected Range) ([]byte, error)
 
 // CheckFiles implements Node.
 func (d *Directory) CheckFiles(_ context.Context, files []File) ([]bool, error) {
+	return callUnlessHung(d, func() ([]bool, error) { return d.checkFiles(files), nil })
+}
+
+func (d *Directory) checkFiles(files []File) []bool {
 	isPresent := make([]bool, len(files))
 	for index, file := range files {
 		// The order matters: a file that is visible before its write ends has been synced after it.
+		endOperation := d.hangs.beginOperation(diskReadTimeout)
 		info, err := os.Stat(d.getPath(file))
+		endOperation()
 		_, isActive := d.activeWrites.Load(file.Name())
 		_, isCorrupt := d.corruptFiles.Load(file.Name())
 		isPresent[index] = err == nil && info.Size() == file.Size && !isActive && !isCorrupt
 	}
-	return isPresent, nil
+	return isPresent
 }
 
 func (d *Directory) getPath(file File) string { return filepath.Join(d.replicaDirectory, file.Name()) }

@@ -19,7 +19,7 @@ import (
 
 // ListFiles returns the replicas on disk in name order, with Size zero. It ignores files with other names.
 func (d *Directory) ListFiles() (files []File, err error) {
-	entries, err := os.ReadDir(d.replicaDirectory)
+	entries, err := accessDisk(d, diskWriteTimeout, func() ([]os.DirEntry, error) { return os.ReadDir(d.replicaDirectory) }) // It is many reads.
 	for _, entry := range entries {
 		packText, replicaText, _ := strings.Cut(strings.TrimSuffix(entry.Name(), ".pack"), ".")
 		// An invalid ID fails the comparison of the names.
@@ -34,7 +34,7 @@ func (d *Directory) ListFiles() (files []File, err error) {
 
 // DeleteFile deletes file if it exists. A crash may undo it until SyncDeletions.
 func (d *Directory) DeleteFile(file File) error {
-	if err := os.Remove(d.getPath(file)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := d.modifyDisk(func() error { return os.Remove(d.getPath(file)) }); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	d.corruptFiles.Delete(file.Name())
@@ -54,11 +54,14 @@ func (d *Directory) GetVerificationTime(file File) (time.Time, error) {
 // read, no longer passes CheckFiles, but stays for its intact chunks until repair has written a verified replacement.
 // Its verification time is reset, so the first scrub after a restart finds it. Any other error decides nothing.
 func (d *Directory) VerifyFile(file File, summary pack.Summary) (damage, err error) {
-	input, err := durable.OpenUncached(d.getPath(file))
-	if err == nil {
-		defer input.Close()
-		err = copyVerified(io.Discard, input, summary)
-	}
+	_, err = accessDisk(d, diskReadTimeout, func() (struct{}, error) {
+		input, err := durable.OpenUncached(d.getPath(file))
+		if err == nil {
+			defer input.Close()
+			err = copyVerified(io.Discard, input, summary)
+		}
+		return struct{}{}, err
+	})
 
 	verificationTime := time.Now()
 	switch {
@@ -70,7 +73,7 @@ func (d *Directory) VerifyFile(file File, summary pack.Summary) (damage, err err
 	default:
 		d.corruptFiles.Delete(file.Name())
 	}
-	_ = os.Chtimes(d.getPath(file), time.Time{}, verificationTime) // A failure changes only the time of the next check.
+	_ = d.modifyDisk(func() error { return os.Chtimes(d.getPath(file), time.Time{}, verificationTime) }) // A failure changes only the time of the next check.
 	return err, nil
 }
 
@@ -80,7 +83,10 @@ func (d *Directory) CheckContent(ctx context.Context, file File, summary pack.Su
 	if err != nil || !isPresent[0] {
 		return false, err
 	}
-	return errors.Join(d.VerifyFile(file, summary)) == nil, nil
+	if err = errors.Join(d.VerifyFile(file, summary)); errors.Is(err, ErrDiskHung) {
+		return false, err
+	}
+	return err == nil, nil
 }
 
 // IsDiskError reports whether err comes from a bad sector, or from filesystem metadata that fails its checks.
@@ -89,7 +95,11 @@ func IsDiskError(err error) bool {
 }
 
 // ReadFile returns the unverified content of file.
-func (d *Directory) ReadFile(file File) ([]byte, error) { return os.ReadFile(d.getPath(file)) }
+func (d *Directory) ReadFile(file File) ([]byte, error) {
+	return accessDisk(d, diskReadTimeout, func() ([]byte, error) { return os.ReadFile(d.getPath(file)) })
+}
 
 // SyncDeletions makes the earlier calls of DeleteFile durable.
-func (d *Directory) SyncDeletions() error { return durable.SyncDirectory(d.replicaDirectory) }
+func (d *Directory) SyncDeletions() error {
+	return d.modifyDisk(func() error { return durable.SyncDirectory(d.replicaDirectory) })
+}

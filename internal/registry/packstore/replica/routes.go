@@ -53,13 +53,13 @@ func (d *Directory) handlePing(ctx context.Context, _ io.Reader, _ *protocol.Res
 	return d.Ping(ctx)
 }
 
-func (d *Directory) handleWrite(ctx context.Context, input io.Reader, _ *protocol.ResponseStream) error {
+func (d *Directory) handleWrite(_ context.Context, input io.Reader, _ *protocol.ResponseStream) error {
 	buffered := bufio.NewReader(input)
 	var header WriteRequest
 	if err := protocol.ReadFrame(buffered, &header); err != nil {
 		return err
 	}
-	return d.WriteFile(ctx, header, buffered)
+	return d.writeFile(header, buffered) // The sender would take ErrDiskHung for a refusal.
 }
 
 func (d *Directory) handleRead(ctx context.Context, selected Range, output *protocol.ResponseStream) error {

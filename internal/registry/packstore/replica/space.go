@@ -21,6 +21,10 @@ const (
 
 // HasSpace implements Node.
 func (d *Directory) HasSpace(context.Context) (bool, error) {
+	return accessDisk(d, diskReadTimeout, d.hasSpace)
+}
+
+func (d *Directory) hasSpace() (bool, error) {
 	freeBytes, reserveBytes, err := d.measureSpace()
 	if err != nil {
 		d.health.recordWrite(err)

@@ -1,0 +1,80 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+)
+
+// stopPreparationTimeout is below the 90 seconds after which systemd kills a service.
+const stopPreparationTimeout = time.Minute
+
+// PrepareStop forms a pair if the third node is down, so that this one can restart without it. The stop ends the
+// quorum anyway, so neither the size of the database nor the exclusion delay applies. The routes must still be served.
+func (m *Member) PrepareStop(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, stopPreparationTimeout)
+	defer cancel()
+	rule, previous := m.getRecoveryRule(), m.instance.Load()
+	if len(rule.nodeNames) != pairedNodeCount || !previous.isServing() || !previous.needsPair(ctx, math.MaxInt64) {
+		return
+	}
+	states := m.queryStatesUntil(ctx, func([]memberState) bool { return false })
+	names := rule.choosePair(states).Names
+	absentNames, _ := classifyNodes(rule.nodeNames, states)
+	// A node that is only briefly silent may return with its vote, which a pair would discard.
+	if len(names) == 0 || !m.hasSilentNode.Load() && !errors.Is(m.probeNode(ctx, absentNames[0]), syscall.ECONNREFUSED) {
+		return
+	}
+
+	m.config.Logger.Warn("continuing as a pair before this node stops, so that it can restart while the third is down", "silent_node", absentNames[0])
+	m.fenceNodes(ctx, rule, states)
+	for notify.Sleep(ctx, stepInterval) == nil && m.probeNode(ctx, names[0]) == nil && m.probeNode(ctx, names[1]) == nil {
+		if instance := m.instance.Load(); instance.isServing() {
+			return
+		}
+	}
+}
+
+// checkPairEnd refuses the admission of a third node that the pair would exclude again at once.
+func (m *Member) checkPairEnd(ctx context.Context, instance *etcdInstance, name string) error {
+	if names := instance.getPairState().Names; len(names) == 0 || slices.Contains(names, name) {
+		return nil
+	}
+	if err := m.probeNode(ctx, name); err != nil {
+		return protocol.Errorf(protocol.CodeUnavailable, "node %s cannot reach node %s: %v", m.config.Self.Name, name, err)
+	}
+	return nil
+}
+
+// probeNode returns nil if the named node answers at one of its addresses, and does not hang.
+func (m *Member) probeNode(ctx context.Context, name string) (failures error) {
+	ctx, cancel := context.WithTimeout(ctx, stateQueryTimeout)
+	defer cancel()
+	nodes := slices.DeleteFunc(m.listAddresses(), func(node metadata.Node) bool { return node.Name != name })
+	results := make(chan error, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			status, err := callNode(ctx, m, node, getChecksum, m.getChecksum, checksumRequest{})
+			if status.StallDuration >= hungProbeDuration {
+				err = errHung
+			}
+			results <- err
+		}()
+	}
+
+	for range nodes {
+		err := <-results
+		if err == nil || errors.Is(err, protocol.ErrUnknownRoute) {
+			return nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return failures
+}

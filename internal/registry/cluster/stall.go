@@ -1,0 +1,101 @@
+package cluster
+
+// A node whose disk hangs still answers from memory. Two probes show it: a linearizable read, and a write to its disk.
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const (
+	readProbeInterval  = 500 * time.Millisecond
+	writeProbeInterval = 5 * time.Second
+	writeProbeFileName = "write-probe"
+	// A node leaves clients to the others once a probe has taken slowProbeDuration. After hungProbeDuration, it also gives no reports.
+	slowProbeDuration = 2 * time.Second
+	hungProbeDuration = 10 * time.Second
+)
+
+var errHung = protocol.Errorf(protocol.CodeUnavailable, "this node's metadata disk or its replication hangs")
+
+// probeTimer measures a probe that has not succeeded yet. One goroutine starts and stops it.
+type probeTimer struct{ startTime atomic.Pointer[time.Time] }
+
+func (p *probeTimer) startProbe() { p.startTime.CompareAndSwap(nil, new(time.Now())) }
+func (p *probeTimer) stopProbe()  { p.startTime.Store(nil) }
+
+func (p *probeTimer) getDuration() time.Duration {
+	if startTime := p.startTime.Load(); startTime != nil {
+		return time.Since(*startTime)
+	}
+	return 0
+}
+
+func (m *Member) getStallDuration() time.Duration {
+	return max(m.readProbe.getDuration(), m.writeProbe.getDuration())
+}
+
+// IsHung reports whether the member counts as down, because its disk or its replication makes no progress.
+func (m *Member) IsHung() bool { return m.getStallDuration() >= hungProbeDuration }
+
+func (m *Member) runReadProbes(ctx context.Context) {
+	defer m.readProbe.stopProbe()
+	for notify.Sleep(ctx, readProbeInterval) == nil {
+		if m.readProbe.startProbe(); !m.instance.Load().isServing() || m.canAnswer(ctx) {
+			m.readProbe.stopProbe()
+		}
+	}
+}
+
+func (m *Member) canAnswer(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	_, err := m.Client().Do(ctx, clientv3.OpGet("\x00", clientv3.WithCountOnly()))
+	return err == nil
+}
+
+// runWriteProbes ignores errors: a disk that fails delays no other node.
+func (m *Member) runWriteProbes(ctx context.Context) {
+	for notify.Sleep(ctx, writeProbeInterval) == nil {
+		m.writeProbe.startProbe()
+		if file, err := os.OpenFile(filepath.Join(m.config.Directory, writeProbeFileName), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
+			_, _ = file.WriteString("\n")
+			_, _ = file.Sync(), file.Close()
+		}
+		m.writeProbe.stopProbe()
+	}
+}
+
+// isStalledAlone reports whether the probes of selfName are overdue, and those of no other node that answers.
+func isStalledAlone(statuses map[string]protocol.MetadataStatus, selfName string) bool {
+	for name, status := range statuses {
+		if name != selfName && status.StallDuration >= slowProbeDuration/2 {
+			return false
+		}
+	}
+	return statuses[selfName].StallDuration >= slowProbeDuration
+}
+
+// scrubUnlessHung is scrubFiles, but returns errHung instead of waiting for a system call that does not end.
+func (m *Member) scrubUnlessHung(ctx context.Context, instance *etcdInstance) error {
+	const minScrubBytesPerSecond = 1 << 20
+	deadline := time.Now().Add(time.Minute + time.Duration(instance.checksums.GetRecordBytes()/minScrubBytesPerSecond)*time.Second)
+	finished := make(chan error, 1)
+	go func() { finished <- instance.scrubFiles(ctx) }()
+	for !m.IsHung() && time.Now().Before(deadline) {
+		select {
+		case err := <-finished:
+			return err
+		case <-time.After(readProbeInterval):
+		}
+	}
+	return errHung
+}

@@ -1,0 +1,57 @@
+package cluster
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// hangDatabase blocks the database of member c, which keeps answering from memory.
+func (c *testCluster) hangDatabase() (resume func()) {
+	require.Eventually(c.t, func() bool {
+		instance := c.members[2].instance.Load()
+		return !c.members[2].IsLeader() || instance.TryTransferLeadershipOnShutdown() == nil
+	}, testTimeout, stepInterval)
+	c.waitForStoredChecksums()
+	time.Sleep(2 * diskProbeInterval) // The last sample of the commit duration ends.
+	transaction := c.members[2].instance.Load().Backend().BatchTx()
+	transaction.LockOutsideApply()
+	c.execute(0, clientv3.OpPut("key", "value"))
+	return sync.OnceFunc(transaction.Unlock)
+}
+
+func TestHungMemberLeavesClientsAndChecksToOthers(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	defer c.hangDatabase()()
+
+	t.Run("clients", func(t *testing.T) {
+		require.Eventually(t, func() bool { return c.members[2].WatchSpeed().Err() != nil }, testTimeout, stepInterval)
+	})
+	t.Run("scrub", func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+		defer cancel()
+		statuses := c.members[0].CompareMetadata(ctx, true)
+		require.NoError(t, ctx.Err())
+		require.NotEmpty(t, statuses["b"].Checksum)
+		require.Empty(t, statuses["c"].Checksum)
+	})
+}
+
+func TestPairFormsWithoutAHungMember(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3, excludeQuickly)
+	resume := c.hangDatabase()
+	defer resume()
+	c.waitForPair()
+	c.stopMembers(1)
+	c.startStopped()
+
+	resume()
+	c.waitUntilEqual()
+	require.Equal(t, map[string]string{"key": "value"}, c.readAll(2))
+}

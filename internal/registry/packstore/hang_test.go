@@ -1,0 +1,41 @@
+package packstore
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/testenv"
+)
+
+func TestHungDiskCountsAsANodeThatIsDown(t *testing.T) {
+	t.Parallel()
+	nodes, _ := startClusterWithPack(t)
+
+	// Opening a named pipe blocks until it has a writer.
+	path := listReplicaFiles(t, nodes[0])[0]
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, unix.Mkfifo(path, 0o600))
+	resumeDisk := func() {
+		if pipe, err := os.OpenFile(path, os.O_RDWR, 0); err == nil {
+			_, _ = os.Remove(path), pipe.Close()
+		}
+	}
+	defer resumeDisk()
+	deadline := time.AfterFunc(2*time.Minute, resumeDisk)
+
+	nodes[0].requireObjects(t, testContent)
+	require.Error(t, nodes[0].CheckReadiness())
+	for _, node := range nodes[:2] {
+		_, unchecked, err := node.VerifyReplicas(t.Context())
+		require.NoError(t, err)
+		require.Len(t, unchecked, 1)
+	}
+	require.True(t, deadline.Stop(), "a call waited for the hung disk")
+
+	resumeDisk()
+	testenv.WaitUntil(t, func() bool { return nodes[0].CheckReadiness() == nil })
+}

@@ -1,0 +1,16 @@
+# A restart with one node down stopped a large registry
+
+**Found by** an independent tester (a model), whose part was known issues.
+
+**Symptom.** With 160 MB of metadata and one node dead, restarting another with SIGTERM stopped the registry. So did a restart within 12 s of the failure, at any size.
+
+**Cause.** A pair forms only after 12 s and below 128 MiB, because forming it pauses requests while the database is copied.
+
+**Fix.** A node that gets SIGTERM forms the pair before it exits, if the third node refuses connections or has been silent for 12 s. Its stop ends the quorum anyway.
+
+A crash is not covered. In the first 12 s it cannot be: the remaining node cannot exclude that the crashed disk lost a write which only the third node has. Above 128 MiB, it needs a pair that forms without
+a copy during the pause, which was not built. Removing the limit would stall requests for over 5 s at every single failure.
+
+**Cost.** Such a stop takes as long as a restart of both nodes, and at most about a minute.
+
+**Test.** `TestNodeFormsAPairBeforeItStops`.
