@@ -153,10 +153,7 @@ func (m *Member) readLog() (raftlog.Log, error) {
 		m.logExpiryTime = time.Now().Add(logRetryInterval)
 	}
 	m.adoptLoggedNodes(log)
-	if m.stored.AppliedVoters.coversLog(log) {
-		log.MinVoterCount = len(log.FinalVoterIDs)
-	}
-	return log, err
+	return m.stored.AppliedVoters.refineLog(log), err
 }
 
 // getStoppedLog returns the log on disk, or why it counts as an empty disk. It needs m.mutex and a nil instance.

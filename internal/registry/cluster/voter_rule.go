@@ -21,7 +21,7 @@ func checkVoterReports(states []memberState, log raftlog.Log) error {
 		}
 	}
 	absent, empty := classifyNodes(log.MemberNames, states)
-	if slices.Contains(absent, log.LeavingName) {
+	if log.LeavingVoter != nil && slices.Contains(absent, log.LeavingVoter.Name) {
 		voterCount++ // That node holds only commits for which it was an additional voter.
 	}
 
@@ -45,8 +45,19 @@ type appliedVoters struct {
 	VoterIDs   []types.ID `cbor:"3,keyasint"`
 }
 
-func (a appliedVoters) coversLog(log raftlog.Log) bool {
-	return a.Generation == log.Position.Generation && a.Index <= log.Position.Index && slices.Equal(a.VoterIDs, log.FinalVoterIDs)
+// refineLog returns log with what a proves about its voters. It keeps LeavingVoter only if a includes that voter.
+func (a appliedVoters) refineLog(log raftlog.Log) raftlog.Log {
+	voterIDs := slices.Clone(log.FinalVoterIDs)
+	if log.LeavingVoter != nil {
+		voterIDs = append(voterIDs, log.LeavingVoter.ID)
+		slices.Sort(voterIDs)
+	}
+	if a.Generation == log.Position.Generation && a.Index <= log.Position.Index && slices.Equal(a.VoterIDs, voterIDs) {
+		log.MinVoterCount = len(log.FinalVoterIDs)
+	} else {
+		log.LeavingVoter = nil
+	}
+	return log
 }
 
 // recordAppliedVoters stores the voters of instance once all have applied the last promotion, if that lets a recovery

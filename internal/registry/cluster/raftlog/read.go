@@ -16,6 +16,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
@@ -54,8 +55,8 @@ type Log struct {
 	FinalVoterIDs []types.ID
 	// MinVoterCount is a lower bound of the number of voters with which a leader can have committed a later entry.
 	MinVoterCount int
-	// LeavingName is the voter that the last membership change removes, if it is still in MemberNames.
-	LeavingName string
+	// LeavingVoter is the voter that the last membership change removes, unless the database has applied that.
+	LeavingVoter *membership.Member
 	// NodeRecords are the encoded records of the cluster's nodes in the database.
 	NodeRecords [][]byte
 	// AppliedRevision is that of the database. The remaining entries raise it to at most MaxRevision.
@@ -150,7 +151,7 @@ func (l *Log) loadDirectory(path string) error {
 	l.NodeRecords, l.AppliedRevision = stored.History.ListNodeRecords(), stored.History.GetRevision()
 	l.MaxRevision = l.AppliedRevision + int64(len(l.entries)-1)
 	pair, err := readPair(stored.RaftState, generation)
-	return errors.Join(err, l.summarizeEntries(stored.Members, entries[getOffset(stored.Index)+1:], pair), l.applyLastChange(entries))
+	return errors.Join(err, l.summarizeEntries(stored.Members, entries[getOffset(stored.Index)+1:], pair), l.applyLastChanges(entries, stored.Index))
 }
 
 func isMembershipChange(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal }

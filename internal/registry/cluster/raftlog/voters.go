@@ -45,7 +45,7 @@ func (l *Log) summarizeEntries(members []membership.Member, pendingEntries []*ra
 		if l.VoterNames = append(l.VoterNames, member.Name); !isRemoved[member.ID] {
 			l.FinalVoterIDs = append(l.FinalVoterIDs, member.ID)
 		} else if member.ID == leavingID {
-			l.LeavingName = member.Name
+			l.LeavingVoter = &member
 		}
 	}
 	slices.Sort(l.MemberNames)
@@ -56,19 +56,28 @@ func (l *Log) summarizeEntries(members []membership.Member, pendingEntries []*ra
 	return nil
 }
 
-// applyLastChange raises MinVoterCount if another membership change follows the last promotion in entries. A leader
-// proposes one only after it has applied the previous one.
-func (l *Log) applyLastChange(entries []*raftpb.Entry) error {
+// applyLastChanges sets MinVoterCount. A leader may not have applied the last committed membership change, but has
+// applied all earlier ones. If the last change is after appliedIndex, only the one before it is known to be committed.
+func (l *Log) applyLastChanges(entries []*raftpb.Entry, appliedIndex uint64) error {
+	isLast := true
+	l.MinVoterCount = len(l.FinalVoterIDs)
 	for _, entry := range slices.Backward(entries) {
 		if entry.GetType() != raftpb.EntryConfChange {
 			continue
 		}
 		var change raftpb.ConfChange
-		err := proto.Unmarshal(entry.GetData(), &change)
-		if change.GetType() != raftpb.ConfChangeAddNode {
-			l.MinVoterCount = len(l.FinalVoterIDs)
+		if err := proto.Unmarshal(entry.GetData(), &change); err != nil {
+			return err
 		}
-		return err
+		if change.GetType() == raftpb.ConfChangeAddNode {
+			l.MinVoterCount--
+		}
+		// The removal of a voter offsets a promotion before it.
+		if !isLast || entry.GetIndex() <= appliedIndex || l.LeavingVoter != nil {
+			return nil
+		}
+		isLast = false
 	}
+	l.MinVoterCount-- // A change before the first entry may be a promotion.
 	return nil
 }
