@@ -14,6 +14,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
+	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/localcluster"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/server"
@@ -69,13 +70,21 @@ func newClusterStatusCommand() *cobra.Command {
 		Short: "Show nodes, quorum and replication; fail unless all nodes vote and all packs are fully replicated",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			status, err := callRegistry(command, protocol.GetClusterStatus, protocol.Empty{})
+			status, err := getClusterStatus(command)
 			if err != nil {
 				return err
 			}
 			return errors.Join(printResult(command, status, formatClusterStatus(status)...), checkClusterHealth(status))
 		},
 	})
+}
+
+func getClusterStatus(command *cobra.Command) (protocol.ClusterStatus, error) {
+	config, err := loadClientConfig(command)
+	if err != nil {
+		return protocol.ClusterStatus{}, err
+	}
+	return client.GetClusterStatus(command.Context(), config)
 }
 
 func formatClusterStatus(status protocol.ClusterStatus) [][]any {

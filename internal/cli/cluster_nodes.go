@@ -23,7 +23,7 @@ func addClusterDirectoryFlag(command *cobra.Command, run func(server.ClusterDire
 	directory := command.Flags().String("cluster-dir", "", "directory that 'wisp registry init' created")
 	cobra.CheckErr(command.MarkFlagRequired("cluster-dir"))
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		status, err := callRegistry(command, protocol.GetClusterStatus, protocol.Empty{})
+		status, err := getClusterStatus(command)
 		if err != nil {
 			return err
 		}
@@ -66,6 +66,9 @@ func newDrainNodeCommand() *cobra.Command {
 		_, err := callRegistry(command, protocol.DrainNode, protocol.DrainNodeRequest{Name: arguments[0], IsDraining: !*isCancelled})
 		for ; err == nil && !*isCancelled; err = notify.Sleep(command.Context(), drainPollInterval) {
 			node, err := getNodeStatus(command, arguments[0])
+			if err == nil && !node.IsDraining {
+				return fmt.Errorf("node %s is no longer draining: another command has cancelled that", node.Name)
+			}
 			if err != nil || node.NeededPackCount == 0 {
 				return err
 			}
@@ -80,7 +83,7 @@ func newDrainNodeCommand() *cobra.Command {
 func getNodeStatus(command *cobra.Command, name string) (protocol.NodeStatus, error) {
 	const quorumTimeout = 20 * time.Second
 	status, err := backoff.Retry(command.Context(), func() (protocol.ClusterStatus, error) {
-		status, err := callRegistry(command, protocol.GetClusterStatus, protocol.Empty{})
+		status, err := getClusterStatus(command)
 		if err == nil && !status.HasQuorum {
 			return status, checkClusterHealth(status)
 		}

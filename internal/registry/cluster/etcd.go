@@ -49,6 +49,8 @@ type etcdInstance struct {
 	confirmation  confirmation
 	scrubRequests chan struct{}
 	damage        atomic.Pointer[error]
+	// copyLock is read-locked while the database is copied to another node.
+	copyLock sync.RWMutex
 	// loggedIndex was applied a scrub interval ago. A follower can apply an entry just before it logs it.
 	loggedIndex atomic.Uint64
 

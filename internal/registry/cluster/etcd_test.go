@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"io"
 	"log/slog"
 	"path/filepath"
 	"sync"
@@ -38,4 +39,20 @@ func TestDefragmentationLocksBackend(t *testing.T) {
 	lockAcquired := make(chan struct{})
 	tasks.Go(func() { instance.Backend(); close(lockAcquired) })
 	require.Never(t, func() bool { return isClosed(lockAcquired) }, 100*time.Millisecond, time.Millisecond)
+}
+
+func TestDefragmentationDoesNotWaitForACopy(t *testing.T) {
+	t.Parallel()
+	instance := startTestCluster(t, 1).members[0].instance.Load()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	tasks.Go(func() { _, _ = instance.copyDatabase(writer) }) // It fails when reader closes.
+	_, err := reader.Read(make([]byte, 1))
+	require.NoError(t, err)
+
+	finished := make(chan struct{})
+	tasks.Go(func() { assert.NoError(t, instance.defragmentDatabase(-1)); close(finished) })
+	require.Eventually(t, func() bool { return isClosed(finished) }, time.Minute, time.Millisecond)
 }

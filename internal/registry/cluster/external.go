@@ -12,6 +12,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"golang.org/x/mod/semver"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
 
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
@@ -28,9 +30,17 @@ const (
 	minEtcdVersion   = "v3.6.9"
 )
 
+// externalConnectParams limit gRPC's delay between connection attempts, which would otherwise grow to 2 minutes.
+var externalConnectParams = grpc.ConnectParams{
+	Backoff: backoff.Config{BaseDelay: time.Second, Multiplier: 1, MaxDelay: time.Second}, MinConnectTimeout: stallTimeout,
+}
+
 type externalBackend struct {
 	client           *clientv3.Client
 	isVersionChecked atomic.Bool
+	probes           []*endpointProbe
+	period           atomic.Pointer[endpointPeriod]
+	background       sync.WaitGroup
 }
 
 // ConnectExternal returns a Backend for a separately operated etcd cluster. files applies to https endpoints.
@@ -39,17 +49,33 @@ func ConnectExternal(endpoints []string, files TLSFiles) (metadata.Backend, erro
 	if err != nil {
 		return nil, fmt.Errorf("load TLS files for external etcd: %w", err)
 	}
-	client, err := clientv3.New(clientv3.Config{
-		Endpoints:            endpoints,
-		TLS:                  tlsConfig,
-		DialKeepAliveTime:    externalKeepaliveInterval,
-		DialKeepAliveTimeout: externalAttemptTimeout,
-		Logger:               zap.NewNop(),
-	})
-	if err != nil {
+	connect := func(endpoints ...string) (*clientv3.Client, error) {
+		return clientv3.New(clientv3.Config{
+			Endpoints:            endpoints,
+			TLS:                  tlsConfig,
+			DialKeepAliveTime:    externalKeepaliveInterval,
+			DialKeepAliveTimeout: externalAttemptTimeout,
+			DialOptions:          []grpc.DialOption{grpc.WithConnectParams(externalConnectParams)},
+			Logger:               zap.NewNop(),
+		})
+	}
+	b := &externalBackend{}
+	if b.client, err = connect(endpoints...); err != nil {
 		return nil, fmt.Errorf("connect to external etcd at %v: %w", endpoints, err)
 	}
-	return &externalBackend{client: client}, nil
+	b.client.Watcher = periodWatcher{Watcher: b.client.Watcher, backend: b}
+	b.startPeriod()
+	for _, endpoint := range endpoints {
+		probe := &endpointProbe{endpoint: endpoint}
+		if probe.client, err = connect(endpoint); err != nil {
+			b.Close()
+			return nil, fmt.Errorf("connect to external etcd at %s: %w", endpoint, err)
+		}
+		b.probes = append(b.probes, probe)
+		b.background.Go(func() { defer probe.client.Close(); probe.runProbes(b.client.Ctx()) })
+	}
+	b.background.Go(func() { b.selectEndpoints(b.client.Ctx()) })
+	return b, nil
 }
 
 func (b *externalBackend) Client() *clientv3.Client { return b.client }
@@ -61,9 +87,11 @@ func (b *externalBackend) BeginAttempt(ctx context.Context, timeoutCount int) (c
 			return nil, nil, err
 		}
 		b.isVersionChecked.Store(true)
+	} else if len(b.listAnsweringEndpoints(quorumTimeout)) == 0 {
+		return nil, nil, errNoExternalQuorum
 	}
 	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), timeout)
-	return ctx, cancel, nil
+	return b.limitToPeriod(ctx), cancel, nil
 }
 
 // checkVersions succeeds if at least one endpoint answers, and each one that does has a supported version.
@@ -103,4 +131,5 @@ func (*externalBackend) IsFull() bool { return false }
 
 func (b *externalBackend) Close() {
 	_ = b.client.Close() // Nothing is buffered, so a failure loses nothing.
+	b.background.Wait()
 }

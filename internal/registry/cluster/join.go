@@ -153,6 +153,8 @@ func (i *etcdInstance) sendDatabase(ctx context.Context, output io.Writer) error
 // copyDatabase writes the database with every applied entry: Backend.Snapshot commits them. It must not call
 // KV.Commit, whose exclusive lock deadlocks with a concurrent write and watch progress request.
 func (i *etcdInstance) copyDatabase(output io.Writer) (int64, error) {
+	i.copyLock.RLock()
+	defer i.copyLock.RUnlock()
 	snapshot := i.Backend().Snapshot()
 	defer snapshot.Close()
 	return snapshot.WriteTo(output)

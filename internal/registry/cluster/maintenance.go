@@ -71,6 +71,10 @@ func (m *Member) evictRemovedNodes(ctx context.Context, instance *etcdInstance, 
 // defragmentDatabase rewrites the database file if that frees more than minFreedBytes. It must not call
 // Backend.Defrag, which can overwrite a snapshot that the member receives from the leader meanwhile.
 func (i *etcdInstance) defragmentDatabase(minFreedBytes int64) error {
+	if !i.copyLock.TryLock() {
+		return nil // It would block the member until the receiver has read the copy.
+	}
+	defer i.copyLock.Unlock()
 	if database := i.Backend(); database.Size()-database.SizeInUse() > minFreedBytes {
 		return i.Defragment()
 	}

@@ -5,16 +5,13 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"log/slog"
-	"net/url"
 	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/etcd/server/v3/embed"
 
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -137,51 +134,6 @@ func TestDataDirectoryBelongsToOneNode(t *testing.T) {
 	cluster.StopNode(0)
 	_, err = server.Start(t.Context(), otherCluster.Configs[0], cluster.DataDirectories[0], slog.Default())
 	require.ErrorContains(t, err, "expected identity")
-}
-
-func startExternalEtcd(t *testing.T) *server.ExternalEtcd {
-	config := embed.NewConfig()
-	config.Dir, config.LogLevel = filepath.Join(t.TempDir(), "etcd"), "panic"
-	config.ListenPeerUrls, config.ListenClientUrls = nil, []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
-	config.EnableGRPCGateway = false
-	etcd, err := embed.StartEtcd(config)
-	require.NoError(t, err)
-	t.Cleanup(etcd.Close)
-	return &server.ExternalEtcd{Endpoints: []string{"http://" + etcd.Clients[0].Addr().String()}}
-}
-
-func TestReplacementClusterIsEmptyInTheSameExternalEtcd(t *testing.T) {
-	t.Parallel()
-	cluster, etcd := servertest.New(t, 1), startExternalEtcd(t)
-	cluster.Configs[0].ExternalEtcd = etcd
-	cluster.StartStoppedNodes()
-	createTag(t, cluster)
-	cluster.StopNode(0)
-
-	replacement := server.ClusterDirectory(t.TempDir())
-	require.NoError(t, replacement.InitializeFrom(cluster.Directory, cluster.Configs[0].Nodes, nil))
-	config, err := server.LoadConfig(replacement.ConfigPath(cluster.Configs[0].Name))
-	require.NoError(t, err)
-	config.ExternalEtcd = etcd
-	cluster.Configs[0], cluster.DataDirectories[0] = config, cluster.DataDirectories[0]+"-replaced"
-	cluster.StartStoppedNodes()
-	tags, err := cluster.Nodes[0].Metadata.ListTags(t.Context(), "")
-	require.NoError(t, err)
-	require.Empty(t, tags)
-}
-
-func TestNodesShareExternalEtcd(t *testing.T) {
-	t.Parallel()
-	etcd := startExternalEtcd(t)
-	cluster := servertest.New(t, 3)
-	for index := range cluster.Configs {
-		cluster.Configs[index].ExternalEtcd = etcd
-	}
-	cluster.StartStoppedNodes()
-	registry := createTag(t, cluster)
-	cluster.StopNode(0)
-	require.EqualValues(t, 2, advanceTag(t, registry))
-	require.NoDirExists(t, filepath.Join(cluster.DataDirectories[1], "etcd"))
 }
 
 // BenchmarkResolve measures authenticated linearizable tag reads over TLS against 3 nodes.

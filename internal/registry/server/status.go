@@ -50,17 +50,18 @@ func (n *Node) getNodeStatus(ctx context.Context, _ protocol.Empty) (protocol.No
 	return status, nil
 }
 
-// listNodes falls back on the last known nodes if there is no quorum.
-func (n *Node) listNodes(ctx context.Context) []metadata.Node {
+// listNodes returns the last known nodes with its error.
+func (n *Node) listNodes(ctx context.Context) ([]metadata.Node, error) {
 	ctx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
 	defer cancel()
-	if nodes, err := n.Metadata.ListNodes(ctx); err == nil {
-		return nodes
+	switch nodes, err := n.Metadata.ListNodes(ctx); {
+	case err == nil:
+		return nodes, nil
+	case n.member != nil:
+		return n.member.ListNodes(), err
+	default:
+		return n.config.listNodes(), err
 	}
-	if n.member != nil {
-		return n.member.ListNodes()
-	}
-	return n.config.listNodes()
 }
 
 func (n *Node) probeQuorum(ctx context.Context) protocol.NodeStatus {
@@ -91,8 +92,7 @@ func (n *Node) getWaitReason() string {
 	return ""
 }
 
-func (n *Node) getClusterStatus(ctx context.Context, _ protocol.Empty) (protocol.ClusterStatus, error) {
-	nodes := n.listNodes(ctx)
+func (n *Node) queryNodeStatuses(ctx context.Context, nodes []metadata.Node) protocol.ClusterStatus {
 	status := protocol.ClusterStatus{ClusterID: n.config.ClusterID, Nodes: make([]protocol.NodeStatus, len(nodes))}
 	var queries sync.WaitGroup
 	var copies map[string]protocol.MetadataStatus
@@ -110,7 +110,19 @@ func (n *Node) getClusterStatus(ctx context.Context, _ protocol.Empty) (protocol
 		status.Nodes[index].Metadata = copies[node.Name]
 		status.HasQuorum = status.HasQuorum || node.State == protocol.NodeVoter
 	}
-	if !status.HasQuorum {
+	return status
+}
+
+// getClusterStatus reports a quorum only with the current list of nodes, because commands act on that list.
+func (n *Node) getClusterStatus(ctx context.Context, _ protocol.Empty) (protocol.ClusterStatus, error) {
+	nodes, err := n.listNodes(ctx)
+	status := n.queryNodeStatuses(ctx, nodes)
+	if status.HasQuorum && err != nil {
+		if nodes, err = n.Metadata.ListNodes(ctx); err == nil {
+			status = n.queryNodeStatuses(ctx, nodes)
+		}
+	}
+	if status.HasQuorum = status.HasQuorum && err == nil; !status.HasQuorum {
 		return status, nil
 	}
 	_, restoreErr := n.Metadata.ExcludeRestore(ctx)

@@ -1,0 +1,168 @@
+package server_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/url"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/embed"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
+	"github.com/wisp-registry/wisp/internal/registry/server"
+	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+	"github.com/wisp-registry/wisp/internal/testenv"
+)
+
+// hangFilter reports whether an etcd endpoint holds a request, or the response of a stream, for which request is nil.
+type hangFilter func(endpoint string, request any) bool
+
+func (isHung hangFilter) waitWhileHung(ctx context.Context, request any) {
+	connection, _ := peer.FromContext(ctx)
+	for isHung != nil && isHung("http://"+connection.LocalAddr.String(), request) && ctx.Err() == nil {
+		_ = notify.Sleep(ctx, 10*time.Millisecond)
+	}
+}
+
+type filteredStream struct {
+	grpc.ServerStream
+	filter hangFilter
+}
+
+func (s filteredStream) SendMsg(message any) error {
+	s.filter.waitWhileHung(s.Context(), nil)
+	return s.ServerStream.SendMsg(message)
+}
+
+// startExternalEtcd returns one etcd with two endpoints. filter may be nil.
+func startExternalEtcd(t *testing.T, filter hangFilter) *server.ExternalEtcd {
+	config := embed.NewConfig()
+	config.Dir, config.LogLevel = filepath.Join(t.TempDir(), "etcd"), "panic"
+	config.ListenPeerUrls, config.ListenClientUrls = nil, []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}, {Scheme: "http", Host: "127.0.0.2:0"}}
+	config.EnableGRPCGateway = false
+	config.GRPCAdditionalServerOptions = []grpc.ServerOption{
+		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+			filter.waitWhileHung(ctx, request)
+			return handle(ctx, request)
+		}),
+		grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+			return handle(service, filteredStream{ServerStream: stream, filter: filter})
+		}),
+	}
+	etcd, err := embed.StartEtcd(config)
+	require.NoError(t, err)
+	t.Cleanup(etcd.Close)
+
+	external := &server.ExternalEtcd{}
+	for _, listener := range etcd.Clients {
+		external.Endpoints = append(external.Endpoints, "http://"+listener.Addr().String())
+	}
+	return external
+}
+
+func startWithExternalEtcd(t *testing.T, nodeCount int, filter hangFilter) *servertest.Cluster {
+	external, cluster := startExternalEtcd(t, filter), servertest.New(t, nodeCount)
+	for index := range cluster.Configs {
+		cluster.Configs[index].ExternalEtcd = external
+	}
+	cluster.StartStoppedNodes()
+	return cluster
+}
+
+func TestNodesShareExternalEtcd(t *testing.T) {
+	t.Parallel()
+	cluster := startWithExternalEtcd(t, 3, nil)
+	registry := createTag(t, cluster)
+	cluster.StopNode(0)
+	require.EqualValues(t, 2, advanceTag(t, registry))
+	require.NoDirExists(t, filepath.Join(cluster.DataDirectories[1], "etcd"))
+}
+
+func TestWatchesLeaveAHungMemberOfExternalEtcd(t *testing.T) {
+	t.Parallel()
+	var hungEndpoint atomic.Value
+	cluster := startWithExternalEtcd(t, 1, func(endpoint string, _ any) bool { return endpoint == hungEndpoint.Load() })
+	defer hungEndpoint.Store("")
+	table := metadata.NewTable[int](cluster.Nodes[0].Metadata, "test")
+	var mirrors []*metadata.Mirror[int]
+	for index := range 8 {
+		mirror, err := metadata.NewMirror(t.Context(), table)
+		require.NoError(t, err)
+		mirrors = append(mirrors, mirror)
+		for range index { // The calls alternate between the endpoints.
+			_, err := table.Get(t.Context(), "key")
+			require.NoError(t, err)
+		}
+	}
+
+	hungEndpoint.Store(cluster.Configs[0].ExternalEtcd.Endpoints[0])
+	revision, err := table.CompareAndPut(t.Context(), "key", 0, 1)
+	require.NoError(t, err)
+	for _, mirror := range mirrors {
+		require.NoError(t, mirror.WaitForRevision(t.Context(), revision))
+	}
+}
+
+func TestNodeWithoutExternalEtcdRefusesRequests(t *testing.T) {
+	t.Parallel()
+	var isHung atomic.Bool
+	cluster := startWithExternalEtcd(t, 1, func(string, any) bool { return isHung.Load() })
+	defer isHung.Store(false)
+	readRevision := func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := cluster.Nodes[0].Metadata.ReadRevision(ctx)
+		return err
+	}
+
+	isHung.Store(true)
+	testenv.WaitUntil(t, func() bool { return errors.Is(readRevision(), metadata.ErrUnavailable) })
+	isHung.Store(false)
+	testenv.WaitUntil(t, func() bool { return readRevision() == nil })
+}
+
+func TestStatusWithAQuorumHasTheCurrentNodes(t *testing.T) {
+	t.Parallel()
+	var hangEnd atomic.Int64
+	cluster := startWithExternalEtcd(t, 4, func(_ string, request any) bool {
+		read, _ := request.(*etcdserverpb.RangeRequest)
+		return bytes.HasSuffix(read.GetKey(), []byte("/tables/nodes/")) && time.Now().UnixNano() < hangEnd.Load()
+	})
+	registry := cluster.NewClient(cluster.AdminToken)
+	servertest.CallRoute(t, registry, protocol.DrainNode, protocol.DrainNodeRequest{Name: "node1", IsDraining: true})
+
+	hangEnd.Store(time.Now().Add(3 * time.Second).UnixNano())
+	status := servertest.CallRoute(t, registry, protocol.GetClusterStatus, protocol.Empty{})
+	require.True(t, status.HasQuorum)
+	require.True(t, status.Nodes[0].IsDraining)
+}
+
+func TestReplacementClusterIsEmptyInTheSameExternalEtcd(t *testing.T) {
+	t.Parallel()
+	cluster, etcd := servertest.New(t, 1), startExternalEtcd(t, nil)
+	cluster.Configs[0].ExternalEtcd = etcd
+	cluster.StartStoppedNodes()
+	createTag(t, cluster)
+	cluster.StopNode(0)
+
+	replacement := server.ClusterDirectory(t.TempDir())
+	require.NoError(t, replacement.InitializeFrom(cluster.Directory, cluster.Configs[0].Nodes, nil))
+	config, err := server.LoadConfig(replacement.ConfigPath(cluster.Configs[0].Name))
+	require.NoError(t, err)
+	config.ExternalEtcd = etcd
+	cluster.Configs[0], cluster.DataDirectories[0] = config, cluster.DataDirectories[0]+"-replaced"
+	cluster.StartStoppedNodes()
+	tags, err := cluster.Nodes[0].Metadata.ListTags(t.Context(), "")
+	require.NoError(t, err)
+	require.Empty(t, tags)
+}
