@@ -51,7 +51,7 @@ func (m *Member) getChecksum(ctx context.Context, request checksumRequest) (stat
 	status.QuorumRoundTrip = time.Duration(m.quorumRoundTrip.Load())
 
 	if request.IsScrub {
-		if err := m.scrubUnlessHung(ctx, instance); errors.Is(err, errHung) {
+		if err := m.scrubUnlessHung(ctx, instance); errors.Is(err, ErrStalled) {
 			return status, nil
 		} else if err != nil {
 			status.Error = err.Error()

@@ -63,7 +63,7 @@ func (m *Member) probeNode(ctx context.Context, name string) (failures error) {
 		go func() {
 			status, err := callNode(ctx, m, node, getChecksum, m.getChecksum, checksumRequest{})
 			if status.StallDuration >= hungProbeDuration {
-				err = errHung
+				err = ErrStalled
 			}
 			results <- err
 		}()

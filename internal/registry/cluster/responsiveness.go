@@ -138,7 +138,7 @@ func (m *Member) yieldIfSlow(ctx context.Context, statuses map[string]protocol.M
 	if period.lifetime.Err() == nil {
 		reason := fmt.Errorf("this node's disk is slow: a metadata commit takes %s", own.CommitDuration.Round(time.Millisecond))
 		if len(fasterNames) == 0 {
-			reason = errHung
+			reason = ErrStalled
 		} else if own.QuorumRoundTrip > own.CommitDuration {
 			reason = fmt.Errorf("this node's network is slow: a majority of the nodes answers after %s", own.QuorumRoundTrip.Round(time.Millisecond))
 		}

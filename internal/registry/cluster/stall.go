@@ -18,13 +18,16 @@ import (
 const (
 	readProbeInterval  = 500 * time.Millisecond
 	writeProbeInterval = 5 * time.Second
-	writeProbeFileName = "write-probe"
+	// writeProbeGracePeriod allows for a sync behind a burst of pack writes.
+	writeProbeGracePeriod = 3 * time.Second
+	writeProbeFileName    = "write-probe"
 	// A node leaves clients to the others once a probe has taken slowProbeDuration. After hungProbeDuration, it also gives no reports.
 	slowProbeDuration = 2 * time.Second
 	hungProbeDuration = 10 * time.Second
 )
 
-var errHung = protocol.Errorf(protocol.CodeUnavailable, "this node's metadata disk or its replication hangs")
+// ErrStalled reports that a probe is overdue. The member may have lost its quorum.
+var ErrStalled = protocol.Errorf(protocol.CodeUnavailable, "this node's metadata disk or its replication hangs")
 
 // probeTimer measures a probe that has not succeeded yet. One goroutine starts and stops it.
 type probeTimer struct{ startTime atomic.Pointer[time.Time] }
@@ -40,7 +43,7 @@ func (p *probeTimer) getDuration() time.Duration {
 }
 
 func (m *Member) getStallDuration() time.Duration {
-	return max(m.readProbe.getDuration(), m.writeProbe.getDuration())
+	return max(m.readProbe.getDuration(), m.writeProbe.getDuration()-writeProbeGracePeriod)
 }
 
 // IsHung reports whether the member counts as down, because its disk or its replication makes no progress.
@@ -84,7 +87,7 @@ func isStalledAlone(statuses map[string]protocol.MetadataStatus, selfName string
 	return statuses[selfName].StallDuration >= slowProbeDuration
 }
 
-// scrubUnlessHung is scrubFiles, but returns errHung instead of waiting for a system call that does not end.
+// scrubUnlessHung is scrubFiles, but returns ErrStalled instead of waiting for a system call that does not end.
 func (m *Member) scrubUnlessHung(ctx context.Context, instance *etcdInstance) error {
 	const minScrubBytesPerSecond = 1 << 20
 	deadline := time.Now().Add(time.Minute + time.Duration(instance.checksums.GetRecordBytes()/minScrubBytesPerSecond)*time.Second)
@@ -97,5 +100,5 @@ func (m *Member) scrubUnlessHung(ctx context.Context, instance *etcdInstance) er
 		case <-time.After(readProbeInterval):
 		}
 	}
-	return errHung
+	return ErrStalled
 }

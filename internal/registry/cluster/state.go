@@ -156,7 +156,7 @@ func (m *Member) saveState() {
 
 func (m *Member) getState(ctx context.Context, caller callerInfo) (memberState, error) {
 	if m.IsHung() {
-		return memberState{}, errHung // A recovery would wait for this node's fence.
+		return memberState{}, ErrStalled // A recovery would wait for this node's fence.
 	}
 	m.recordCaller(caller)
 	m.mutex.Lock()

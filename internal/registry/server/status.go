@@ -11,6 +11,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/cluster"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
@@ -65,9 +66,10 @@ func (n *Node) listNodes(ctx context.Context) ([]metadata.Node, error) {
 }
 
 func (n *Node) probeQuorum(ctx context.Context) protocol.NodeStatus {
-	if err := n.checkSpeed(); err != nil && n.member.IsHung() {
-		return protocol.NodeStatus{State: protocol.NodeNoQuorum, Error: err.Error()}
-	} else if err != nil {
+	if n.member != nil && n.member.IsHung() {
+		return protocol.NodeStatus{State: protocol.NodeNoQuorum, Error: cluster.ErrStalled.Error()}
+	}
+	if err := n.checkSpeed(); err != nil && !errors.Is(err, cluster.ErrStalled) {
 		return protocol.NodeStatus{State: protocol.NodeVoter, Error: err.Error()}
 	}
 	if err := n.checkQuorum(ctx); err != nil {
