@@ -166,7 +166,7 @@ func generateWeights(isFineTuned bool) (content []byte) {
 			seed = index
 		}
 		value := float32(rand.New(rand.NewPCG(seed, 1)).NormFloat64() / 50)
-		if isFineTuned && index%4 == 0 {
+		if isFineTuned { // With many unchanged values, the delta codec would be shorter.
 			value *= 1.1
 		}
 		content = binary.LittleEndian.AppendUint32(content, math.Float32bits(value)&0xffff0000)
