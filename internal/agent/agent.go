@@ -122,6 +122,10 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 	if err != nil {
 		return nil, err
 	}
+	if enrolled != nil {
+		r.trustStore.repeatStatus = r.coordinator.RepeatStatus
+		r.coordinator.RepeatStatus() // The robot may have been removed while it was off.
+	}
 	r.coordinator.Publish(func(self *site.Member) { self.IsTransient = isTransient })
 	r.updater, err = updater.New(ctx, updater.Config{
 		Coordinator: r.coordinator, Mesh: r.mesh, Registry: r.registry, Objects: objects, Transfers: r.transfers, Trust: trust,
@@ -166,7 +170,8 @@ func (r *robot) joinSite(config Config, enrolled *identity, objects *updater.Obj
 	r.mesh, err = peer.Listen(peer.Config{
 		ListenAddress: config.ListenAddress, Certificate: enrolled.buildCertificate(), Roots: roots, StaticPeers: config.Peers,
 		AddressFile: filepath.Join(getStateDirectory(config.DataDirectory), peerAddressFile), Logger: config.Logger,
-		Objects: objects, HasObject: objects.HasObject, ReportCorrupt: objects.ReportCorrupt, HandleNamesake: r.trustStore.handleNamesake,
+		Objects: objects, HasObject: objects.HasObject, ReportCorrupt: objects.ReportCorrupt,
+		HandleNamesake: r.trustStore.handleNamesake, IsDuplicate: r.trustStore.isDuplicate,
 	})
 	if err == nil {
 		r.trustStore.mesh = r.mesh

@@ -7,11 +7,16 @@ import (
 	"net/netip"
 	"reflect"
 	"slices"
+	"sync/atomic"
 
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
+
+// hasProcessEnrolled is set by an enrollment or renewal. A data directory has one process at a time, so only another
+// robot can replace the enrollment afterwards.
+var hasProcessEnrolled atomic.Bool
 
 // establishIdentity returns an enrolled identity. It contacts the registry only at the first start, after a change of
 // the token or name, and for a copied identity. An enrolled robot keeps its enrollment if the registry is unreachable
@@ -83,11 +88,12 @@ func (i *identity) enrollRobot(ctx context.Context, config Config) (*identity, e
 	}
 	next, name := *i, cmp.Or(config.Name, i.Enrollment.Robot, getDefaultName())
 	if i.isDuplicate() {
-		next.KeySeed, next.NextKeySeed, name = i.NextKeySeed, nil, cmp.Or(config.Name, getDefaultName())
+		next.KeySeed, next.NextKeySeed, next.IsKeyChangeOptional, name = i.NextKeySeed, nil, false, cmp.Or(config.Name, getDefaultName())
 	}
 
 	config.Registry.GetClusterRoots = i.getClusterRoots
-	enrollment, err := callRegistry(ctx, config, protocol.Enroll, next.buildEnrollRequest(config, name))
+	request := next.buildEnrollRequest(config, name)
+	enrollment, err := callRegistry(ctx, config, protocol.Enroll, request)
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +101,8 @@ func (i *identity) enrollRobot(ctx context.Context, config Config) (*identity, e
 		return nil, fmt.Errorf("data directory %s belongs to registry cluster %s, not to cluster %s", config.DataDirectory, expected, actual)
 	}
 
-	next.Enrollment, next.SettingsDigest = enrollment, computeSettingsDigest(config)
+	hasProcessEnrolled.Store(true)
+	next.Enrollment, next.SettingsDigest, next.StoreLocation = enrollment, computeSettingsDigest(config), request.StoreLocation
 	next.Enrollment.Update.Revocations = i.Enrollment.Update.Revocations
 	next.applyUpdate(enrollment.Update, true)
 	if !i.isEnrolled() {

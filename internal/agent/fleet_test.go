@@ -8,16 +8,19 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage/ocitest"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/testenv"
+	"github.com/wisp-registry/wisp/internal/testenv/browser"
 )
 
 func (s *testSite) startRobotAtSite(site string) *testRobot {
@@ -193,4 +196,30 @@ func TestNewLeaderClearsTheProgressOfItsPredecessor(t *testing.T) {
 	robot.stopAgent(syscall.SIGKILL)
 	robot.startAgent()
 	s.waitUntil("no progress is shown", func() bool { return s.getFleetStatus().Sites[0].Download == nil })
+}
+
+func TestFleetPageNamesAnUplinkThatIsSilentlyLostAtARelease(t *testing.T) {
+	s := startSite(t)
+	s.requireRollout("first", s.startAgents(1)...)
+	tab := browser.Start(t)
+	s.upstreamMutex.Lock()
+	restoreUplink := sync.OnceFunc(s.upstreamMutex.Unlock)
+	defer restoreUplink()
+
+	s.pushImage(followedTag, fileSizes{"second": 100})
+	tab.RunActions(chromedp.Navigate(strings.Replace(s.cluster.Nodes[0].Endpoint, "//", "//operator:"+s.cluster.AdminToken+"@", 1) + "/fleet"))
+	tab.WaitForText("0 of 1.*its uplink may be down")
+	restoreUplink()
+	tab.WaitForText("Active 1 of 1")
+}
+
+func TestQueuedBuildLeavesTheFinishTimeUnknown(t *testing.T) {
+	s := startSite(t)
+	s.requireRollout("first", s.startAgents(1)...)
+	s.runAdmin("uplink", "set", "depot", "--mbps", "0.25")
+	s.pushImage(followedTag, fileSizes{"map": 6 * mebibyte})
+	s.waitUntil("progress is reported", func() bool { return s.getFleetStatus().Sites[0].Download != nil })
+	s.pushImage(followedTag, fileSizes{"map": 6 * mebibyte, "model": 4 * mebibyte})
+	s.waitUntil("the second build is reported", func() bool { return strings.Contains(s.runAdmin("fleet", "status"), "another update follows") })
+	require.Zero(t, s.getFleetStatus().Sites[0].Download.FinishTime)
 }

@@ -74,7 +74,7 @@ func TestPauseOfTheAgentIsNoHookTimeout(t *testing.T) {
 	time.Sleep(timeout)
 	require.NoError(t, hook.robot.process.Process.Signal(syscall.SIGCONT))
 	hook.robot.getStatus()
-	require.NoError(t, syscall.Kill(hook.processID, syscall.SIGUSR1))
+	require.NoError(t, syscall.Kill(hook.processID, syscall.SIGUSR1), "the agent has terminated the hook")
 	require.Empty(t, hook.robot.waitForActivationResult(hook.version))
 }
 

@@ -43,6 +43,11 @@ type identity struct {
 	ConfirmedFloor uint64 `cbor:"8,keyasint,omitempty"`
 	// EarlierRevocations are the last lists from before restores, until the registry has received them.
 	EarlierRevocations []protocol.Signed[protocol.RevocationList] `cbor:"9,keyasint,omitempty"`
+	// StoreLocation is the latest that the registry has stored for the robot.
+	StoreLocation object.Digest `cbor:"20,keyasint,omitzero"`
+	// IsKeyChangeOptional reports that the other robot with KeySeed knows that it is a copy. NextKeySeed is then
+	// discarded if the site token is refused.
+	IsKeyChangeOptional bool `cbor:"21,keyasint,omitempty"`
 
 	// isUnsaved reports that the identity has changed since it was read.
 	isUnsaved bool

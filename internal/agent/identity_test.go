@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -64,4 +66,18 @@ func TestDamagedIdentityIsReplaced(t *testing.T) {
 		require.Equal(t, original.KeySeed, damageAndOpen(path))
 	}
 	require.NotEqual(t, original.KeySeed, damageAndOpen(path, path+identityCopySuffix))
+}
+
+func TestRefusedSessionShortensTheRenewalBackoff(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		trust := newTrustStore(Config{}, &identity{})
+		inputs := trust.getRenewalInputs()
+		for _, expected := range []time.Duration{maxRenewalInterval, urgentRenewalInterval} {
+			startTime := time.Now()
+			require.NoError(t, trust.waitForRetry(t.Context(), maxRenewalInterval, inputs))
+			require.Equal(t, expected, time.Since(startTime))
+			trust.ReportUnknownToken()
+		}
+	})
 }

@@ -49,7 +49,7 @@ func (i *identity) updateInstallation(current installation) {
 
 	i.Installation = current
 	if i.isEnrolled() {
-		i.NextKeySeed = generateKeySeed()
+		i.NextKeySeed, i.IsKeyChangeOptional = generateKeySeed(), false
 	} else {
 		i.KeySeed = generateKeySeed()
 	}

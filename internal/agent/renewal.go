@@ -18,11 +18,17 @@ import (
 	"github.com/wisp-registry/wisp/internal/transport"
 )
 
-// maxRenewalInterval limits the uplink traffic of a robot whose renewal keeps failing.
-const maxRenewalInterval = time.Hour
+const (
+	// maxRenewalInterval limits the uplink traffic of a robot whose renewal keeps failing.
+	maxRenewalInterval = time.Hour
+	// urgentRenewalInterval replaces it while the robot's sessions are refused, and after a restore.
+	urgentRenewalInterval = 30 * time.Second
+)
 
 // errIdentityChanged ends a robot whose key, name or site has changed. The daemon starts it again.
 var errIdentityChanged = errors.New("the robot has enrolled again")
+
+var errEnrolledElsewhere = protocol.Errorf(protocol.CodeConflict, "duplicate identity: the robot's key is enrolled under another name or at another site")
 
 // maintainIdentity renews or replaces the robot's enrollment whenever that is needed. It returns errIdentityChanged,
 // or nil when ctx ends.
@@ -32,6 +38,7 @@ func (k *trustStore) maintainIdentity(ctx context.Context) error {
 	delays := backoff.NewExponentialBackOff()
 	delays.MaxInterval = maxRenewalInterval
 	for k.changed.WaitUntil(ctx, k.needsRegistry) == nil {
+		inputs := k.getRenewalInputs()
 		err := k.updateIdentity(ctx)
 		switch {
 		case errors.Is(err, errIdentityChanged):
@@ -41,11 +48,28 @@ func (k *trustStore) maintainIdentity(ctx context.Context) error {
 		case !k.needsRegistry():
 			delays.Reset()
 		}
-		if notify.Sleep(ctx, delays.NextBackOff()) != nil {
+		if k.waitForRetry(ctx, delays.NextBackOff(), inputs) != nil {
 			break
 		}
 	}
 	return nil
+}
+
+// renewalInputs change when a failed renewal is worth repeating.
+type renewalInputs struct{ refusalCount, counterFloor uint64 }
+
+func (k *trustStore) getRenewalInputs() renewalInputs {
+	return renewalInputs{k.refusalCount.Load(), k.current.Load().getRevocationList().CounterFloor}
+}
+
+// waitForRetry waits for delay, or for only urgentRenewalInterval once previous is outdated. It returns the error of ctx.
+func (k *trustStore) waitForRetry(ctx context.Context, delay time.Duration, previous renewalInputs) error {
+	timeout, cancel := context.WithTimeout(ctx, delay)
+	defer cancel()
+	if notify.Sleep(timeout, urgentRenewalInterval) == nil {
+		_ = k.changed.WaitUntil(timeout, func() bool { return k.getRenewalInputs() != previous }) // The timeout also ends the wait.
+	}
+	return ctx.Err()
 }
 
 func (k *trustStore) saveIfChanged() {
@@ -75,8 +99,15 @@ func (k *trustStore) updateIdentity(ctx context.Context) error {
 	}
 
 	err := k.renewIdentity(ctx)
-	if !protocol.IsRetryable(err) {
+	if !isRegistryUnavailable(err) {
 		k.isUnconfirmed.Store(false)
+	}
+	if coordinator.IsRefusal(err) {
+		k.refusal.Store(&err)
+	}
+	// The first time, this robot may have lost the answer to its own enrollment, or its disk may be an older copy.
+	if errors.Is(err, errEnrolledElsewhere) && hasProcessEnrolled.Load() {
+		k.ReportDuplicate(false)
 	}
 	if isReplaced := protocol.HasCode(err, protocol.CodeUnauthenticated) || protocol.HasCode(err, protocol.CodeConflict); isReplaced && !k.isSiteTokenRefused.Load() {
 		return errors.Join(err, k.replaceEnrollment(ctx))
@@ -84,14 +115,31 @@ func (k *trustStore) updateIdentity(ctx context.Context) error {
 	return err
 }
 
+// describeRefusal returns why the registry does not list this robot, or "". k may be nil.
+func (k *trustStore) describeRefusal() string {
+	if k == nil {
+		return ""
+	}
+	if err := k.refusal.Load(); err != nil {
+		return fmt.Sprint("the registry refuses this robot: ", *err)
+	}
+	return ""
+}
+
 // replaceEnrollment enrolls with the site token, and returns errIdentityChanged if that succeeds.
 func (k *trustStore) replaceEnrollment(ctx context.Context) error {
 	enrolled, err := k.current.Load().enrollRobot(ctx, k.config)
 	if err != nil {
-		k.isSiteTokenRefused.Store(coordinator.IsRefusal(err))
+		if k.isSiteTokenRefused.Store(coordinator.IsRefusal(err)); k.isSiteTokenRefused.Load() && k.current.Load().IsKeyChangeOptional {
+			k.setNextKey(nil, false)
+		}
 		return fmt.Errorf("enroll with a site token: %w", err)
 	}
+	return k.replaceIdentity(enrolled)
+}
 
+// replaceIdentity stores enrolled, and returns errIdentityChanged if that succeeds.
+func (k *trustStore) replaceIdentity(enrolled *identity) error {
 	k.writeLock.Lock()
 	defer k.writeLock.Unlock()
 	if err := enrolled.writeFile(getIdentityPath(k.config.DataDirectory)); err != nil {
@@ -117,6 +165,10 @@ func (k *trustStore) renewIdentity(ctx context.Context) error {
 		StoreLocation: computeStoreLocation(k.config), FollowedTags: listFollowedTags(k.config),
 		Revocations: slices.Concat(current.EarlierRevocations, []protocol.Signed[protocol.RevocationList]{current.Enrollment.Update.Revocations}),
 	}
+	request.AcceptsChanges, request.ConfirmedFloor, request.IsFirstOfProcess = true, current.ConfirmedFloor, !hasProcessEnrolled.Load()
+	if current.isDuplicate() {
+		request.StoreLocation = current.StoreLocation // The enrollment describes the other robot.
+	}
 	signer := protocol.Signer{ClusterID: current.Enrollment.Trust.ClusterID, Key: current.getKey()}
 	config := k.config
 	config.Registry.Token = "" // The site token may be revoked.
@@ -124,28 +176,61 @@ func (k *trustStore) renewIdentity(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("request a certificate: %w", err)
 	}
+	if renewal.IsEnrolledElsewhere {
+		return errEnrolledElsewhere
+	}
+	return k.applyRenewal(request, renewal)
+}
 
-	return k.modifyIdentity(func(next *identity) {
-		next.Enrollment.Certificate, next.ConfirmedFloor = renewal.Certificate, max(next.ConfirmedFloor, renewal.CounterFloor)
-		if next.ConfirmedFloor >= next.getRevocationList().CounterFloor {
-			next.EarlierRevocations = nil
-		}
-	})
+func (k *trustStore) applyRenewal(request protocol.RenewalRequest, renewal protocol.Renewal) error {
+	hasProcessEnrolled.Store(true)
+	k.refusal.Store(nil)
+	if renewal.CounterFloor > request.ConfirmedFloor { // An unfinished restore may have refused the site token.
+		k.isSiteTokenRefused.Store(false)
+	}
+
+	renamed := *k.current.Load()
+	if renamed.recordRenewal(request, renewal); renamed.Enrollment.Robot != k.current.Load().Enrollment.Robot {
+		renamed.Enrollment.FormerNames = nil
+		return k.replaceIdentity(&renamed)
+	}
+	k.repeatStatus() // The registry has ignored the reports of a robot that it did not list.
+	return k.modifyIdentity(func(next *identity) { next.recordRenewal(request, renewal) })
+}
+
+func (i *identity) recordRenewal(request protocol.RenewalRequest, renewal protocol.Renewal) {
+	i.Enrollment.Certificate, i.ConfirmedFloor = renewal.Certificate, max(i.ConfirmedFloor, renewal.CounterFloor)
+	if i.ConfirmedFloor >= i.getRevocationList().CounterFloor {
+		i.EarlierRevocations = nil
+	}
+	if renewal.Robot != "" {
+		i.Enrollment.Robot, i.StoreLocation = renewal.Robot, request.StoreLocation
+	}
 }
 
 // ReportUnknownToken implements coordinator.TrustStore.
 func (k *trustStore) ReportUnknownToken() {
+	k.refusalCount.Add(1)
+	k.requestRenewal()
+}
+
+func (k *trustStore) requestRenewal() {
 	k.isUnconfirmed.Store(true)
 	k.changed.Broadcast()
 }
 
 // ReportDuplicate implements coordinator.TrustStore.
-func (k *trustStore) ReportDuplicate() {
-	if k.current.Load().isDuplicate() {
-		return
+func (k *trustStore) ReportDuplicate(isOtherACopy bool) {
+	if !k.isDuplicate() {
+		k.config.Logger.Warn("duplicate identity: another robot has the same key, so this robot enrolls separately")
+		k.setNextKey(generateKeySeed(), isOtherACopy)
 	}
-	k.config.Logger.Warn("duplicate identity: another robot has the same key, so this robot enrolls separately")
-	if err := k.modifyIdentity(func(next *identity) { next.NextKeySeed = generateKeySeed() }); err != nil {
+}
+
+func (k *trustStore) isDuplicate() bool { return k.current.Load().isDuplicate() }
+
+func (k *trustStore) setNextKey(seed []byte, isOptional bool) {
+	if err := k.modifyIdentity(func(next *identity) { next.NextKeySeed, next.IsKeyChangeOptional = seed, isOptional }); err != nil {
 		k.config.Logger.Warn("save the robot's identity", "error", err)
 	}
 }
@@ -159,9 +244,9 @@ func (k *trustStore) IsReplacingKey() bool {
 // keys, both ask the registry, which refuses one.
 func (k *trustStore) handleNamesake(publicKey []byte, isFirst bool) {
 	if !slices.Equal(publicKey, protocol.EncodeRobotKey(k.current.Load().getKey())) {
-		k.ReportUnknownToken()
+		k.requestRenewal()
 	} else if !isFirst {
-		k.ReportDuplicate()
+		k.ReportDuplicate(false)
 	}
 }
 

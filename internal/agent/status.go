@@ -88,7 +88,7 @@ func (r *robot) getStatus() Status {
 		SiteLeader:    leader.Name,
 		PeerCount:     len(snapshot.View) - 1,
 		Updates:       r.updater.ListProgress(),
-		StallReason:   cmp.Or(snapshot.View[0].Agent.DescribeDuplicate(), snapshot.Decision.StallReason),
+		StallReason:   cmp.Or(snapshot.View[0].Agent.DescribeDuplicate(), snapshot.Decision.StallReason, r.trustStore.describeRefusal()),
 		RepeatedBytes: r.updater.GetRepeatedBytes(),
 	}
 }

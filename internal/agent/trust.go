@@ -23,8 +23,9 @@ const (
 // and keeps its enrollment valid. It implements coordinator.TrustStore and is safe for concurrent use.
 type trustStore struct {
 	config Config
-	// mesh is set before any update is applied.
-	mesh *peer.Mesh
+	// mesh and repeatStatus, which is Coordinator.RepeatStatus, are set before any update is applied.
+	mesh         *peer.Mesh
+	repeatStatus func()
 	// current is replaced, under writeLock, and never modified.
 	current   atomic.Pointer[identity]
 	writeLock sync.Mutex
@@ -36,12 +37,17 @@ type trustStore struct {
 	isUnconfirmed atomic.Bool
 	// isSiteTokenRefused reports that the configured token cannot enroll this robot.
 	isSiteTokenRefused atomic.Bool
+	// refusalCount counts the calls of ReportUnknownToken.
+	refusalCount atomic.Uint64
+	// refusal, unless nil, is the registry's final answer to the latest renewal.
+	refusal atomic.Pointer[error]
 }
 
 // newTrustStore takes a config with the site token.
 func newTrustStore(config Config, enrolled *identity) *trustStore {
 	k := &trustStore{config: config}
 	k.current.Store(enrolled)
+	k.isUnconfirmed.Store(!enrolled.isDuplicate() && enrolled.StoreLocation != computeStoreLocation(config))
 	k.config.Registry.GetClusterRoots = func() (current, all *x509.CertPool) { return k.current.Load().getClusterRoots() }
 	return k
 }

@@ -88,7 +88,7 @@ func formatSites(status protocol.FleetStatus) [][]any {
 			activity = append(activity, "offline")
 		}
 		if download := site.Download; download != nil {
-			activity = append(activity, fmt.Sprintf("%d%% downloaded", download.Percent))
+			activity = append(activity, fmt.Sprintf("%d%% downloaded%s", download.Percent, download.FormatQueueSuffix()))
 			if download.FinishTime != 0 {
 				activity = append(activity, "done "+protocol.FormatAge(download.FinishTime, status.UnixTime))
 			}

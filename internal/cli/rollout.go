@@ -181,7 +181,7 @@ func waitForRollout(command *cobra.Command, tag protocol.Reference, goal rollout
 			return fmt.Errorf("the rollout of %s was %s", tag, status.Tag.Rollout.PauseReason)
 		case status.RobotCount > 0 && !status.Tag.Rollout.IsPaused && goal.isMetBy(count, status):
 			return printRolloutStatus(command, status)
-		case !goal.isMetBy(status.RobotCount-status.FailedCount+status.Tag.Rollout.CountWithheldFailures(), status):
+		case !goal.isMetBy(status.RobotCount-status.FailedCount+status.Tag.Rollout.CountWithheldFailures(status.Tag.Rollout.Sites...), status):
 			return fmt.Errorf("the health check of %s failed on %d of %d robots, with %s", tag, status.FailedCount, status.RobotCount, goal.describeShortfall(status))
 		case expected.IsZero() || status.RolloutCounts != previous.RolloutCounts:
 			fmt.Fprintf(command.ErrOrStderr(), "%d of %d robots are %s\n", count, status.RobotCount, state)

@@ -145,10 +145,12 @@ type StatusGroup struct {
 	AbsentSeconds uint32 `cbor:"5,keyasint,omitempty"`
 }
 
-// DownloadProgress is a leader's estimate of its running download. The zero value means that none runs.
+// DownloadProgress is a leader's estimate of its running downloads. The zero value means that none runs.
 type DownloadProgress struct {
 	IsRunning bool `cbor:"1,keyasint,omitempty"`
 	Percent   int  `cbor:"2,keyasint,omitempty"`
 	// RemainingSeconds is zero if it is unknown.
 	RemainingSeconds int64 `cbor:"3,keyasint,omitempty"`
+	// HasQueuedUpdate reports that a download of unknown size follows, which Percent excludes.
+	HasQueuedUpdate bool `cbor:"4,keyasint,omitempty"`
 }

@@ -75,8 +75,17 @@ type TagProgress struct {
 
 // DownloadStatus is DownloadProgress by the registry's clock.
 type DownloadStatus struct {
-	Percent    int   `cbor:"1,keyasint" json:"percent"`
-	FinishTime int64 `cbor:"2,keyasint,omitempty" json:"estimated_finish_unix_time,omitempty"`
+	Percent         int   `cbor:"1,keyasint" json:"percent"`
+	FinishTime      int64 `cbor:"2,keyasint,omitempty" json:"estimated_finish_unix_time,omitempty"`
+	HasQueuedUpdate bool  `cbor:"3,keyasint,omitempty" json:"has_queued_update,omitempty"`
+}
+
+// FormatQueueSuffix returns the text that follows Percent.
+func (d DownloadStatus) FormatQueueSuffix() string {
+	if d.HasQueuedUpdate {
+		return ", and another update follows"
+	}
+	return ""
 }
 
 // RobotStatus is one robot's enrollment and last reported state.

@@ -69,14 +69,31 @@ type Rollout struct {
 	FailureCounts map[string]int `cbor:"9,keyasint,omitempty" json:"-"`
 }
 
-// CountWithheldFailures returns the sum of FailureCounts over the sites from which a pause withholds the candidate.
-func (r Rollout) CountWithheldFailures() (sum int) {
-	for site, count := range r.FailureCounts {
-		if _, hasOverride := r.FindOverride(site); r.IsPaused && !hasOverride {
-			sum += count
+// CountWithheldFailures returns the sum of FailureCounts over those of sites from which a pause withholds the candidate.
+func (r Rollout) CountWithheldFailures(sites ...string) (sum int) {
+	for _, site := range sites {
+		if r.IsWithheld(site) {
+			sum += r.FailureCounts[site]
 		}
 	}
 	return sum
+}
+
+// IsWithheld reports whether site would get the candidate without the pause.
+func (r Rollout) IsWithheld(site string) bool {
+	_, isSelected := slices.BinarySearch(r.Sites, site)
+	_, hasOverride := r.FindOverride(site)
+	return isSelected && !hasOverride
+}
+
+// CountReceivingSites returns the number of Sites that get the candidate despite pins and a pause.
+func (r Rollout) CountReceivingSites() (count int) {
+	for _, site := range r.Sites {
+		if version, found := r.FindOverride(site); found && version == r.Candidate {
+			count++
+		}
+	}
+	return count
 }
 
 // FindOverride returns the version that site gets instead of the tag's.
@@ -148,7 +165,7 @@ type RolloutCounts struct {
 	// ReadyCount counts the robots that hold the version, and ActiveCount those of them whose starts use it.
 	ReadyCount  int `cbor:"3,keyasint" json:"ready_count"`
 	ActiveCount int `cbor:"5,keyasint" json:"active_count"`
-	// FailedCount counts the robots on which the version failed its health check. That of a RolloutStatus includes
+	// FailedCount counts the robots on which the version failed its health check. It includes
 	// Rollout.CountWithheldFailures.
 	FailedCount int `cbor:"4,keyasint" json:"failed_count"`
 }

@@ -58,6 +58,8 @@ type RegistryMessage struct {
 	Plan              *PushedPlan     `cbor:"9,keyasint,omitempty"`
 	// Uplink comes with a granted Decision, and again whenever it changes.
 	Uplink *UplinkPolicy `cbor:"16,keyasint,omitempty"`
+	// UnlistedKeys, unless nil, replaces the keys of the reported robots that must renew their identities to be listed.
+	UnlistedKeys *[]KeyID `cbor:"30,keyasint,omitempty"`
 	// Version is SessionVersion. It comes with the first Decision.
 	Version int `cbor:"23,keyasint,omitempty"`
 }
@@ -87,6 +89,9 @@ type LeaseRequest struct {
 	Instance    uint32 `cbor:"22,keyasint,omitempty"`
 	IsDuplicate bool   `cbor:"23,keyasint,omitempty"`
 }
+
+// KnownCopyReason is part of the conflict of LeaseRequest.Instance if the other process has stated IsDuplicate.
+const KnownCopyReason = "and has no site token to enroll separately"
 
 // LeaseGrant proves to the robots of a site that one of them has obtained the lease.
 type LeaseGrant struct {

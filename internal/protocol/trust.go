@@ -119,6 +119,13 @@ type RenewalRequest struct {
 	FollowedTags  []Reference   `cbor:"4,keyasint,omitempty"`
 	// Revocations are the lists that the robot holds.
 	Revocations []Signed[RevocationList] `cbor:"5,keyasint,omitempty"`
+	// AcceptsChanges reports that the robot acts on Renewal.Robot and Renewal.IsEnrolledElsewhere, which release 2 ignores.
+	AcceptsChanges bool `cbor:"10,keyasint,omitempty"`
+	// ConfirmedFloor is the CounterFloor of the robot's latest enrollment or renewal.
+	ConfirmedFloor uint64 `cbor:"11,keyasint,omitempty"`
+	// IsFirstOfProcess is false once the process has enrolled or renewed. A robot that has replaced it since then runs at
+	// the same time, so it is not the same machine with another disk.
+	IsFirstOfProcess bool `cbor:"12,keyasint,omitempty"`
 }
 
 // SignatureDomain implements Signable.
@@ -129,6 +136,11 @@ type Renewal struct {
 	Certificate []byte `cbor:"1,keyasint"`
 	// CounterFloor is the RevocationList.CounterFloor at which the registry has confirmed the robot.
 	CounterFloor uint64 `cbor:"2,keyasint,omitempty"`
+	// Robot is the name in Certificate, which changes if another robot has taken it. A node of release 2 omits it, and
+	// does not store RenewalRequest.StoreLocation.
+	Robot string `cbor:"10,keyasint,omitempty"`
+	// IsEnrolledElsewhere replaces Certificate if a later enrollment has given the key another site or name.
+	IsEnrolledElsewhere bool `cbor:"11,keyasint,omitempty"`
 }
 
 // RobotRequest names a robot.

@@ -141,12 +141,12 @@ func (s *Supervisor) advanceAll(ctx context.Context) (hasAdvanced bool, err erro
 }
 
 // listSteps returns what is due. A change of the active image precedes the steps of the image that it replaces. While the
-// update lock is held, the steps that need it precede those that release it.
+// update lock is held, the urgent steps precede the others, which release it.
 func (s *Supervisor) listSteps(statuses map[string]store.ReferenceStatus) []func(context.Context) error {
-	var lockedSteps, steps []func(context.Context) error
+	var urgentSteps, steps []func(context.Context) error
 	for _, status := range statuses {
 		if status.Selected != status.Active {
-			lockedSteps = append(lockedSteps, s.activatePending)
+			urgentSteps = append(urgentSteps, s.activatePending)
 			break
 		}
 	}
@@ -164,13 +164,21 @@ func (s *Supervisor) listSteps(statuses map[string]store.ReferenceStatus) []func
 		}
 		switch last := s.retries[reference.String()]; {
 		case !status.NeedsStep() || last.activationNumber == status.Number && time.Now().Before(last.time):
-		case s.lock != nil && isAnnounced && status.Phase == store.PhaseApplying && s.StepFuncs[reference.String()] == nil:
-			lockedSteps = append(lockedSteps, step)
+		case s.lock != nil && isAnnounced && s.isUrgent(status.Activation):
+			urgentSteps = append(urgentSteps, step)
 		default:
 			steps = append(steps, step)
 		}
 	}
-	return append(lockedSteps, steps...)
+	return append(urgentSteps, steps...)
+}
+
+// isUrgent reports whether step needs the update lock, or is a StepFunc that can proceed, which may have a deadline.
+func (s *Supervisor) isUrgent(step store.Activation) bool {
+	if s.StepFuncs[step.Active.Reference] != nil {
+		return step.WaitReason == ""
+	}
+	return step.Phase == store.PhaseApplying
 }
 
 func (s *Supervisor) activatePending(context.Context) error {

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"github.com/wisp-registry/wisp/internal/agent/peer"
 	"github.com/wisp-registry/wisp/internal/agent/site"
@@ -21,7 +22,7 @@ type peerState struct {
 // watchPeers passes the peers' states to the machine until ctx ends.
 func (c *Coordinator) watchPeers(ctx context.Context) {
 	states := map[string]peerState{}
-	for ctx.Err() == nil {
+	for wasUnlisted := false; ctx.Err() == nil; {
 		// A relayed record may arrive before the key that verifies it.
 		changed, trustChanged := c.config.Mesh.Changed(stateTopic), c.config.TrustStore.Changed()
 		members := c.config.Mesh.Members()
@@ -31,6 +32,12 @@ func (c *Coordinator) watchPeers(ctx context.Context) {
 		peers, tags := c.readPeers(members, states)
 		c.SetPeers(peers)
 		c.queueTags(tags...)
+		keyID := c.Snapshot().View[0].KeyID
+		isUnlisted := slices.ContainsFunc(peers, func(member site.Member) bool { return slices.Contains(member.UnlistedKeys, keyID) })
+		if isUnlisted && !wasUnlisted {
+			c.config.TrustStore.ReportUnknownToken()
+		}
+		wasUnlisted = isUnlisted
 		select {
 		case <-trustChanged:
 		case <-changed:

@@ -8,7 +8,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/notify"
-	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -158,6 +157,7 @@ func (c *Coordinator) serveLease(ctx context.Context, session *client.Session) {
 	stopSending()
 	endLease()
 	c.pushed.endSession()
+	c.endReports(ctx)
 	c.applyEvent(func() { c.machine.HandleDisconnection("") })
 }
 
@@ -189,6 +189,9 @@ func (c *Coordinator) receiveMessages(session *client.Session) error {
 			}
 		}
 		c.config.Mesh.AddAddresses(message.PeerAddresses...)
+		if message.UnlistedKeys != nil {
+			c.Publish(func(self *site.Member) { self.UnlistedKeys = *message.UnlistedKeys })
+		}
 		if message.Uplink != nil {
 			c.applyUplinkPolicy(*message.Uplink)
 		}
@@ -219,7 +222,7 @@ func (c *Coordinator) sendReports(ctx context.Context, leaseEnded <-chan struct{
 		message, hasChanges := reporter.buildMessage(snapshot, isStatusDue || isYielding)
 		c.requestRetiredRecords(snapshot, message.Watch)
 		message.Yield = isYielding
-		message.Progress = reporter.progress.buildReport(findReportedPlan(snapshot), c.config.Transfers.EstimateFraction)
+		message.Progress = reporter.progress.buildReport(listReportedPlans(snapshot), func() bool { return hasQueuedUpdate(snapshot) }, c.config.Transfers.EstimateSize)
 		if (hasChanges || message.Progress != nil || isYielding) && session.Send(message) != nil || isYielding {
 			return
 		}
@@ -237,14 +240,4 @@ func (c *Coordinator) sendReports(ctx context.Context, leaseEnded <-chan struct{
 			return
 		}
 	}
-}
-
-// findReportedPlan returns the plan of the oldest download that is not stalled, or zero.
-func findReportedPlan(snapshot Snapshot) object.Digest {
-	for _, download := range snapshot.Decision.Lease.Downloads {
-		if _, isStalled := snapshot.View.FindStall(download.Manifest); !isStalled {
-			return download.Plan
-		}
-	}
-	return object.Digest{}
 }

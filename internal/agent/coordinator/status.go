@@ -2,7 +2,9 @@ package coordinator
 
 import (
 	"cmp"
+	"context"
 	"maps"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"strings"
@@ -10,7 +12,6 @@ import (
 	"unicode"
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
-	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -19,10 +20,27 @@ const (
 	stallReportInterval = 10 * time.Minute
 	// offlineDelay keeps a robot that briefly leaves Wi-Fi coverage from costing two reports.
 	offlineDelay = 5 * time.Minute
-	// The progress of a download is reported after firstProgressDelay, then at intervals that double.
-	firstProgressDelay  = 3 * time.Second
-	maxProgressInterval = time.Minute
+	// missedUpdateDelay replaces it for a robot that is missing an update.
+	missedUpdateDelay = 10 * time.Second
+	// reportWriteTimeout is how long a node may take to write the last report of a session.
+	reportWriteTimeout = 30 * time.Second
 )
+
+// RepeatStatus makes the site leader report every robot again.
+func (c *Coordinator) RepeatStatus() {
+	c.Publish(func(self *site.Member) { self.StatusID = rand.Uint32() })
+}
+
+// endReports follows a session, whose reports may have replaced those of the leader of another lease.
+func (c *Coordinator) endReports(ctx context.Context) {
+	c.Publish(func(self *site.Member) { self.UnlistedKeys = nil })
+	c.RepeatStatus()
+	time.AfterFunc(reportWriteTimeout, func() {
+		if ctx.Err() == nil && !needsSession(c.Snapshot()) {
+			c.RepeatStatus()
+		}
+	})
+}
 
 // statusReporter holds the robot states that the registry has received in one session.
 type statusReporter map[string]*reportedRobot
@@ -32,6 +50,8 @@ type robotReport struct {
 	state protocol.RobotState
 	agent protocol.AgentInfo
 	keyID protocol.KeyID
+	// statusID is not sent.
+	statusID uint32
 }
 
 type reportedRobot struct {
@@ -45,8 +65,11 @@ type reportedRobot struct {
 // or earlier together with another change, so that the operator learns why a robot misses an update.
 func (r statusReporter) listChanges(view site.View, isDownloadReported bool) map[string]robotReport {
 	changes := map[string]robotReport{}
+	isComplete := slices.ContainsFunc(view, func(member site.Member) bool {
+		return r[member.Name] != nil && r[member.Name].statusID != member.StatusID
+	})
 	for _, member := range view {
-		if report, sent := buildRobotReport(member, isDownloadReported), r[member.Name]; sent == nil || sent.differsFrom(report) {
+		if report, sent := buildRobotReport(member, isDownloadReported), r[member.Name]; sent == nil || isComplete || sent.differsFrom(report) {
 			changes[member.Name] = report
 		}
 	}
@@ -58,11 +81,24 @@ func (r statusReporter) listChanges(view site.View, isDownloadReported bool) map
 			continue
 		}
 		sent.absenceTime = cmp.Or(sent.absenceTime, time.Now())
-		if !sent.state.IsOffline && (hasOtherChanges || time.Since(sent.absenceTime) >= offlineDelay) {
-			changes[name] = robotReport{protocol.RobotState{IsOffline: true}, sent.agent, sent.keyID}
+		if !sent.state.IsOffline && (hasOtherChanges || time.Since(sent.absenceTime) >= sent.selectOfflineDelay(view)) {
+			changes[name] = robotReport{protocol.RobotState{IsOffline: true}, sent.agent, sent.keyID, sent.statusID}
 		}
 	}
 	return changes
+}
+
+func (r *reportedRobot) selectOfflineDelay(view site.View) time.Duration {
+	for _, tag := range r.state.ListFollowedTags() {
+		index, found := r.state.FindImage(tag)
+		isLater := func(image site.Image) bool {
+			return image.Status.Reference == tag && (!found || image.Status.Sequence > r.state.Images[index].Sequence)
+		}
+		if found && r.state.Images[index].IsHealthCheckPending || slices.ContainsFunc(view, func(member site.Member) bool { return slices.ContainsFunc(member.Images, isLater) }) {
+			return missedUpdateDelay
+		}
+	}
+	return offlineDelay
 }
 
 func (r *reportedRobot) differsFrom(report robotReport) bool {
@@ -128,37 +164,5 @@ func buildRobotReport(member site.Member, isDownloadReported bool) robotReport {
 	}
 
 	member.Agent.Codecs = member.Codecs
-	return robotReport{state.Truncate(), member.Agent, member.KeyID}
-}
-
-// progressReporter decides when a download's progress is worth its uplink bytes.
-type progressReporter struct {
-	plan          object.Digest
-	sent          protocol.DownloadProgress
-	interval      time.Duration
-	startTime     time.Time
-	startFraction float64
-}
-
-// buildReport returns the progress to send, or nil. plan is zero if no download runs.
-func (r *progressReporter) buildReport(plan object.Digest, estimateFraction func(plan object.Digest) float64) *protocol.DownloadProgress {
-	var progress protocol.DownloadProgress
-	elapsed := time.Since(r.startTime)
-	if plan == r.plan && (plan.IsZero() || elapsed < r.interval) {
-		return nil
-	}
-	fraction := estimateFraction(plan)
-	if plan != r.plan {
-		r.plan, r.interval = plan, firstProgressDelay
-	} else {
-		progress, r.interval = protocol.DownloadProgress{IsRunning: true, Percent: int(100 * fraction)}, min(2*r.interval, maxProgressInterval)
-		if fraction > r.startFraction {
-			progress.RemainingSeconds = 1 + int64(elapsed.Seconds()*(1-fraction)/(fraction-r.startFraction))
-		}
-	}
-	if r.startTime, r.startFraction = time.Now(), fraction; progress == r.sent {
-		return nil
-	}
-	r.sent = progress
-	return &progress
+	return robotReport{state.Truncate(), member.Agent, member.KeyID, member.StatusID}
 }

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/agent/transfer"
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
@@ -10,7 +11,7 @@ type TransferStore interface {
 	Changed() <-chan struct{}
 	DescribePlans() map[object.Digest]site.PlanState
 	ListPlans() []site.Plan
-	EstimateFraction(plan object.Digest) float64
+	EstimateSize(plan object.Digest) transfer.SizeEstimate
 	GetReadFailure() string
 	SetOrigins(planIDs ...object.Digest)
 }

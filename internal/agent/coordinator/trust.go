@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/peer"
@@ -18,8 +19,8 @@ type TrustStore interface {
 	ApplyUpdate(update protocol.TrustUpdate) error
 	// ReportUnknownToken reports that the registry has refused the robot's token.
 	ReportUnknownToken()
-	// ReportDuplicate reports that another running robot has the same key.
-	ReportDuplicate()
+	// ReportDuplicate reports that another running robot has the same key. isOtherACopy reports that it knows that.
+	ReportDuplicate(isOtherACopy bool)
 	// IsReplacingKey reports that the robot is a duplicate, and is about to enroll with a new key.
 	IsReplacingKey() bool
 	// Changed returns a channel that is closed when the trust next changes.
@@ -34,6 +35,8 @@ type requestHistory struct {
 	wasRefused bool
 	// wasOutdated reports that the latest answer came from a node of release 1.
 	wasOutdated bool
+	// hasKnownCopy is set by protocol.KnownCopyReason. The robot keeps its key if it cannot enroll another.
+	hasKnownCopy bool
 	// A robot with a duplicate identity makes no request for duplicateDelay after grantTime.
 	grantTime      time.Time
 	duplicateDelay time.Duration
@@ -52,6 +55,9 @@ func (c *Coordinator) openSession(ctx context.Context, request protocol.LeaseReq
 	request.TrustVersion = trustStore.GetUpdate().Version()
 	snapshot := c.Snapshot()
 	request.Instance, request.IsDuplicate = peer.ProcessInstance, snapshot.View[0].Agent.IsDuplicate
+	if c.requests.hasKnownCopy {
+		request.Instance = 0
+	}
 	if trustStore.IsReplacingKey() { // A request would make the other robot give up the key too.
 		return nil, errors.New("duplicate identity: the robot is enrolling with a new key")
 	}
@@ -74,7 +80,8 @@ func (c *Coordinator) openSession(ctx context.Context, request protocol.LeaseReq
 	case protocol.HasCode(err, protocol.CodeUnauthenticated):
 		trustStore.ReportUnknownToken()
 	case protocol.HasCode(err, protocol.CodeConflict):
-		trustStore.ReportDuplicate()
+		c.requests.hasKnownCopy = strings.Contains(err.Error(), protocol.KnownCopyReason)
+		trustStore.ReportDuplicate(c.requests.hasKnownCopy)
 	}
 	if err != nil || session.Decision.TrustUpdate == nil {
 		return session, err

@@ -109,7 +109,7 @@ func (m *Mesh) runSubscription(ctx context.Context, address string) (wasConnecte
 	case name == m.name:
 		m.logger.Warn("another agent has this robot's name, so the two cannot share data", "name", name, "address", address)
 		if m.config.HandleNamesake != nil {
-			m.config.HandleNamesake(transport.certificate.Load().RawSubjectPublicKeyInfo, m.instance < next.Instance)
+			m.config.HandleNamesake(transport.certificate.Load().RawSubjectPublicKeyInfo, next.IsDuplicate || m.instance < next.Instance)
 		}
 		return false, errOwnAddress
 	}

@@ -45,6 +45,8 @@ type Config struct {
 	// HandleNamesake, if not nil, is called when another agent has this robot's name. publicKey is that agent's, in
 	// PKIX DER form. isFirst is true for exactly one of the two agents.
 	HandleNamesake func(publicKey []byte, isFirst bool)
+	// IsDuplicate, if not nil, reports that this robot is giving up its key. Its namesakes are then first.
+	IsDuplicate func() bool
 }
 
 // Mesh is this agent's view of its site. Its methods are safe for concurrent use.

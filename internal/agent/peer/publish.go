@@ -30,6 +30,8 @@ type update struct {
 	IsLeader  bool              `cbor:"6,keyasint,omitempty"`
 	// NeedsReply asks the subscriber to publish an update in return, at once.
 	NeedsReply bool `cbor:"7,keyasint,omitempty"`
+	// IsDuplicate is the result of Config.IsDuplicate. It comes with Instance.
+	IsDuplicate bool `cbor:"20,keyasint,omitempty"`
 }
 
 // subscriber is an agent that receives this agent's updates.
@@ -130,7 +132,7 @@ func (m *Mesh) serveSubscription(ctx context.Context, request subscribeRequest, 
 	readRoundTrip := m.newRoundTripReader(ctx)
 	for instance := m.instance; ; instance = "" {
 		next, interval := m.buildUpdate(target, readRoundTrip())
-		next.Instance = instance
+		next.Instance, next.IsDuplicate = instance, instance != "" && m.config.IsDuplicate != nil && m.config.IsDuplicate()
 		if err := output.SendFrame(next); err != nil {
 			return err
 		}

@@ -68,6 +68,10 @@ type Member struct {
 	// Agent, without its Codecs, and KeyID are for the leader's status report.
 	Agent protocol.AgentInfo `cbor:"40,keyasint,omitzero"`
 	KeyID protocol.KeyID     `cbor:"41,keyasint,omitempty"`
+	// StatusID changes when the registry may no longer have what the leader has reported, which then reports every robot again.
+	StatusID uint32 `cbor:"42,keyasint,omitempty"`
+	// UnlistedKeys repeats protocol.RegistryMessage.UnlistedKeys for the duration of a session.
+	UnlistedKeys []protocol.KeyID `cbor:"43,keyasint,omitempty"`
 }
 
 // LeaseState is the part of a Member that its Machine computes.

@@ -95,6 +95,6 @@ type fixedTrust struct{ update protocol.TrustUpdate }
 func (t fixedTrust) GetUpdate() protocol.TrustUpdate      { return t.update }
 func (fixedTrust) ApplyUpdate(protocol.TrustUpdate) error { return nil }
 func (fixedTrust) ReportUnknownToken()                    {}
-func (fixedTrust) ReportDuplicate()                       {}
+func (fixedTrust) ReportDuplicate(bool)                   {}
 func (fixedTrust) IsReplacingKey() bool                   { return false }
 func (fixedTrust) Changed() <-chan struct{}               { return nil }

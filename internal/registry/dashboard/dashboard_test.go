@@ -82,6 +82,8 @@ func newSyntheticFleet(siteCount int, stallReason string) StatusSource {
 type testServer struct {
 	*httptest.Server
 	hasNoQuorum atomic.Bool
+	// isSilent leaves requests without an answer.
+	isSilent atomic.Bool
 }
 
 func startServer(t *testing.T, getStatus StatusSource) *testServer {
@@ -95,7 +97,13 @@ func startServer(t *testing.T, getStatus StatusSource) *testServer {
 		return access.Principal{Scope: protocol.Scope(token)}, nil
 	})
 	RegisterRoutes(router, getStatus)
-	server.Server = httptest.NewServer(router)
+	server.Server = httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if server.isSilent.Load() {
+			<-request.Context().Done()
+			return
+		}
+		router.ServeHTTP(writer, request)
+	}))
 	t.Cleanup(server.Close)
 	return server
 }
@@ -198,4 +206,29 @@ func TestSiteTokenGetsAnotherLoginAndLogoutForgetsTheToken(t *testing.T) {
 	tab.WaitForText("^You are logged out")
 	tab.RunActions(chromedp.Click(chromedp.CSS("a")))
 	require.NotContains(t, tab.WaitForText("Log in with any user name"), "depot")
+}
+
+func TestPageRefreshesAfterALogoutWithoutAnAnswer(t *testing.T) {
+	server, tab := startServer(t, newSyntheticFleet(3, "")), browser.Start(t)
+	server.openPage(tab, "")
+	server.isSilent.Store(true)
+	tab.RunActions(chromedp.Click(chromedp.CSS("#logout")))
+	tab.Evaluate(`document.querySelector("main").prepend("first load")`)
+	tab.WaitForText("The logout failed.*first load")
+
+	server.isSilent.Store(false)
+	tab.Evaluate(triggerRefresh)
+	tab.WaitForText("close the browser. Data of")
+}
+
+func TestPageCountsOnlyTheSitesThatGetACandidate(t *testing.T) {
+	status, err := newSyntheticFleet(3, "")(t.Context(), protocol.FleetQuery{})
+	require.NoError(t, err)
+	sites := []string{"depot-000", "depot-001", "depot-002"}
+	status.Tags[0].Event.Rollout = protocol.Rollout{
+		Candidate: status.Tags[0].NewestDigest, Sites: sites, IsPaused: true, ReachedSites: sites[:2], Pins: map[string]object.Digest{sites[0]: {1}},
+	}
+	server, tab := startServer(t, func(context.Context, protocol.FleetQuery) (protocol.FleetStatus, error) { return status, nil }), browser.Start(t)
+	server.openPage(tab, "")
+	require.Contains(t, tab.WaitForText("was released"), "to 1 of its 3 sites")
 }

@@ -1,6 +1,8 @@
 const refreshIntervalMilliseconds = 15000;
 const outage = document.getElementById("outage");
-const stopped = new AbortController();
+const logoutButton = document.getElementById("logout");
+const logoutFailure = document.getElementById("logout-failure");
+let stopped = new AbortController();
 // fetch refuses a URL with credentials, which location.href may have.
 const pageURL = location.origin + location.pathname;
 
@@ -36,11 +38,15 @@ async function refreshPage() {
 // A browser forgets a password only for another that the server has accepted, so the server accepts an empty login.
 function logOut() {
   stopped.abort();
+  logoutButton.disabled = true;
   const request = new XMLHttpRequest();
   request.open("GET", pageURL + "?logout", true, "logout", "logout");
+  request.timeout = refreshIntervalMilliseconds;
   request.onloadend = () => {
     if (request.status !== 204) {
-      outage.textContent = "The logout failed, because the registry does not answer. Try again, or close the browser.";
+      stopped = new AbortController();
+      logoutButton.disabled = false;
+      logoutFailure.textContent = "The logout failed, because the registry did not answer. Try again, or close the browser.";
       return;
     }
     const link = Object.assign(document.createElement("a"), { href: pageURL, textContent: "Log in again" });
@@ -51,4 +57,4 @@ function logOut() {
 
 setInterval(refreshPage, refreshIntervalMilliseconds);
 document.addEventListener("visibilitychange", refreshPage);
-document.getElementById("logout").addEventListener("click", logOut);
+logoutButton.addEventListener("click", logOut);

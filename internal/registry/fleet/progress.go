@@ -30,10 +30,12 @@ type tagTally struct {
 	getTag       tagLookup
 	counterFloor uint64
 	tags         map[protocol.Reference]*protocol.TagStatus
+	// unixTime is that of the status.
+	unixTime int64
 }
 
 func newTagTally(getTag tagLookup, counterFloor uint64) *tagTally {
-	return &tagTally{getTag, counterFloor, map[protocol.Reference]*protocol.TagStatus{}}
+	return &tagTally{getTag: getTag, counterFloor: counterFloor, tags: map[protocol.Reference]*protocol.TagStatus{}}
 }
 
 func (t *tagTally) getStatus(tag protocol.Reference) *protocol.TagStatus {
@@ -107,13 +109,16 @@ func (t *tagTally) assessProgress(robot *protocol.RobotStatus, record robotRecor
 	if image.HealthFailure != "" { // The robot tries the version again at RetrySequence.
 		minSequence = max(minSequence, target.RetrySequence)
 	}
+	if target.Sequence >= t.counterFloor { // A robot's record can raise the floor without a new sequence for every tag.
+		minSequence = max(minSequence, t.counterFloor)
+	}
 	switch {
 	case tag.IsMissing:
 		progress.Reason = fmt.Sprintf("tag %s does not exist", tag.Tag)
 	case record.Agent.IsDuplicate:
 		progress.Reason = record.Agent.DescribeDuplicate()
-	case image.Digest != target.Version || image.Sequence < max(minSequence, t.counterFloor):
-		progress.Reason = explainDelay(robot, record, target.Sequence)
+	case image.Digest != target.Version || image.Sequence < minSequence:
+		progress.Reason = explainDelay(robot, record, target.Sequence, t.isUnanswered(robot, tag.Event))
 	case image.HealthFailure != "":
 		progress.State, progress.Reason = protocol.StateFailed, image.HealthFailure
 	case image.IsHealthCheckPending:
@@ -126,8 +131,13 @@ func (t *tagTally) assessProgress(robot *protocol.RobotStatus, record robotRecor
 	return progress
 }
 
+// isUnanswered reports whether the site of robot has sent nothing for reconnectTimeout after event.
+func (t *tagTally) isUnanswered(robot *protocol.RobotStatus, event protocol.TagEvent) bool {
+	return robot.ContactTime <= event.UnixTime && t.unixTime-event.UnixTime >= int64(reconnectTimeout.Seconds())
+}
+
 // explainDelay states why robot has not reported the version of sequence.
-func explainDelay(robot *protocol.RobotStatus, record robotRecord, sequence uint64) string {
+func explainDelay(robot *protocol.RobotStatus, record robotRecord, sequence uint64, isUnanswered bool) string {
 	isHealthFailure := slices.ContainsFunc(robot.Images, func(image protocol.ImageStatus) bool { return image.HealthFailure == robot.StallReason })
 	switch absence := explainAbsence(robot, record); {
 	case absence != "":
@@ -138,8 +148,10 @@ func explainDelay(robot *protocol.RobotStatus, record robotRecord, sequence uint
 		return robot.StallReason
 	case record.LeaseKey == refusedLeaseKey:
 		return "the robot does not reach the site leader over the LAN"
+	case isUnanswered:
+		return "the site has not answered since the tag changed, so its uplink may be down"
 	case robot.Download != nil:
-		return fmt.Sprintf("the site has downloaded %d%%", robot.Download.Percent)
+		return fmt.Sprintf("the site has downloaded %d%%%s", robot.Download.Percent, robot.Download.FormatQueueSuffix())
 	default:
 		return fmt.Sprintf("the robot has not yet reported sequence %d", sequence)
 	}
@@ -215,7 +227,6 @@ func (s *Service) getRolloutStatus(ctx context.Context, reference protocol.Refer
 			status.Tag, status.RolloutCounts = tag.Event, tag.RolloutCounts
 		}
 	}
-	status.FailedCount += status.Tag.Rollout.CountWithheldFailures()
 	return status, nil
 }
 

@@ -65,7 +65,7 @@ func (m releaseMeter) addReleaseCosts(status protocol.FleetStatus) {
 		var uplinkBytes int64
 		robots := status.Robots
 		for _, site := range status.Sites {
-			if hasCountedRobot(robots[:site.RobotCount], tag.Tag) {
+			if hasCountedRobot(robots[:site.RobotCount], tag.Tag) || tag.Event.Rollout.IsWithheld(site.Name) {
 				uplinkBytes += max(0, site.UplinkBytes-baseline.totalBytes[site.Name])
 			}
 			robots = robots[site.RobotCount:]

@@ -25,6 +25,8 @@ type siteRecord struct {
 	Grants map[string][]grantRecord `cbor:"2,keyasint,omitempty"`
 	// CounterFloor is that of the cluster at the latest write.
 	CounterFloor uint64 `cbor:"3,keyasint,omitempty"`
+	// FormerLayerPullBytes sums the LayerPullBytes of the records that Robots no longer has.
+	FormerLayerPullBytes int64 `cbor:"4,keyasint,omitempty"`
 }
 
 // adjustToFloor returns r, or if the cluster has lost writes since r was written, a copy whose robots are outdated.
@@ -143,15 +145,15 @@ func mergeGrants(left, right []grantRecord) (merged []grantRecord) {
 
 // applyReports returns stored after reports, without the entries that no longer describe a robot of site.
 func (s *Service) applyReports(site string, stored siteRecord, reports siteReports, findLayers layerLookup, findRecords recordLookup) siteRecord {
-	record := siteRecord{Robots: map[string]robotRecord{}, Grants: map[string][]grantRecord{}, CounterFloor: stored.CounterFloor}
+	record := siteRecord{Robots: map[string]robotRecord{}, Grants: map[string][]grantRecord{}, CounterFloor: stored.CounterFloor, FormerLayerPullBytes: stored.FormerLayerPullBytes}
 	maps.Copy(record.Robots, stored.Robots)
 	maps.Copy(record.Grants, stored.Grants)
+	enrolled, unenrolledCount := s.store.ListRobots(site), 0
 	for _, leaseKey := range slices.Sorted(maps.Keys(reports)) {
-		record.applyReport(site, leaseKey, reports[leaseKey], findLayers)
+		record.applyReport(site, leaseKey, s.excludeNamesakes(reports[leaseKey], stored, enrolled), findLayers)
 	}
 	record.inheritPreviousVersions(stored, findRecords)
 
-	enrolled, unenrolledCount := s.store.ListRobots(site), 0
 	for _, name := range slices.Sorted(maps.Keys(record.Robots)) {
 		robot := record.Robots[name]
 		if enrollment, found := findRobot(enrolled, name); found && robot.matchesRobot(enrollment) {
@@ -166,7 +168,34 @@ func (s *Service) applyReports(site string, stored siteRecord, reports siteRepor
 			unenrolledCount++
 		}
 	}
+	for name, former := range stored.Robots {
+		if robot := record.Robots[name]; !robot.IsReported || robot.KeyID != cmp.Or(former.KeyID, robot.KeyID) {
+			record.FormerLayerPullBytes += former.LayerPullBytes
+		}
+	}
 	return record
+}
+
+// excludeNamesakes returns report with an absence in place of each robot that has an enrolled robot's name, but not its key.
+// After a restore, an unknown key may instead be the successor of the enrolled one.
+func (s *Service) excludeNamesakes(report leaseReport, stored siteRecord, enrolled []metadata.Robot) leaseReport {
+	report.robots = maps.Clone(report.robots)
+	for name, robot := range report.robots {
+		holder, _ := findRobot(enrolled, name)
+		if record := stored.Robots[name]; holder.KeyID != robot.keyID && record.matchesRobot(holder) && (!record.IsOutdated || s.store.IsKeyEnrolled(robot.keyID)) {
+			report.robots[name] = robotReport{state: protocol.RobotState{IsOffline: true}, contactTime: robot.contactTime}
+		}
+	}
+	return report
+}
+
+// sumLayerPullBytes includes the robots that have left the site, as its uplink bytes do.
+func (r siteRecord) sumLayerPullBytes() int64 {
+	sum := r.FormerLayerPullBytes
+	for _, robot := range r.Robots {
+		sum += robot.LayerPullBytes
+	}
+	return sum
 }
 
 // isUnenrolled reports whether robot is present with a key that the registry does not know, as after a restore.

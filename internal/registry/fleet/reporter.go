@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
@@ -16,6 +17,8 @@ const (
 	maxReportedRobotCount = 1024
 	maxAgentTextLength    = 64
 	maxCodecCount         = 64
+	// knownCopyInstance is the lowest. Its process could not enroll again, so any other with its key should.
+	knownCopyInstance = 1
 	// maxRemainingSeconds limits the estimate of a download to a year.
 	maxRemainingSeconds = 365 * 24 * 3600
 )
@@ -47,6 +50,8 @@ type Reporter struct {
 	// hasStatus is set by the first report, which names every robot that the leader reaches.
 	hasStatus, isClosed bool
 	agents              agentCache
+	// keysChanged reports a change of agents.
+	keysChanged notify.Signal
 }
 
 // OpenReporter starts the reports of the session that ctx belongs to. The caller closes the result.
@@ -55,7 +60,7 @@ func (s *Service) OpenReporter(ctx context.Context, caller access.Principal, gra
 	r.session.Order = grantOrder{Epoch: grant.Epoch, SessionCount: grant.SessionCount}
 	s.meter.getTraffic(ctx, caller).reporter.Store(r)
 	if request.IsDuplicate {
-		request.Instance = 1 // The process could not enroll again, so any other with its key must.
+		request.Instance = knownCopyInstance
 	}
 	s.reports.addReport(caller.Site, grant.Key, leaseReport{grants: []grantRecord{{Order: r.session.Order, TokenID: caller.TokenID, Instance: request.Instance}}})
 	return r
@@ -73,8 +78,12 @@ func (s *Service) CheckInstance(ctx context.Context, caller access.Principal, re
 
 	for _, grants := range s.sites.mirror.Get(caller.Site).Value.Grants {
 		grants = slices.DeleteFunc(slices.Clone(grants), func(grant grantRecord) bool { return grant.TokenID != caller.TokenID })
-		if index := slices.IndexFunc(grants, func(grant grantRecord) bool { return grant.Instance == request.Instance }); index >= 0 &&
-			slices.ContainsFunc(grants[index+1:], func(later grantRecord) bool { return later.Instance < request.Instance }) {
+		index := slices.IndexFunc(grants, func(grant grantRecord) bool { return grant.Instance == request.Instance })
+		switch {
+		case index < 0:
+		case slices.ContainsFunc(grants[index+1:], func(later grantRecord) bool { return later.Instance == knownCopyInstance }):
+			return protocol.Errorf(protocol.CodeConflict, "duplicate identity: another robot has the key of robot %s, %s", caller.Robot, protocol.KnownCopyReason)
+		case slices.ContainsFunc(grants[index+1:], func(later grantRecord) bool { return later.Instance < request.Instance }):
 			return protocol.Errorf(protocol.CodeConflict, "duplicate identity: another robot has the key of robot %s", caller.Robot)
 		}
 	}
@@ -105,6 +114,9 @@ func (r *Reporter) HandleMessage(message protocol.LeaderMessage) {
 		}
 		r.service.reports.addReport(r.site, r.leaseKey, report)
 		r.hasStatus = true
+		if slices.ContainsFunc(message.Status, func(group protocol.StatusGroup) bool { return len(group.KeyIDs) > 0 }) {
+			r.keysChanged.Broadcast()
+		}
 	}
 	if message.Progress != nil {
 		r.session.Download = convertProgress(*message.Progress, now.Unix())
@@ -114,11 +126,46 @@ func (r *Reporter) HandleMessage(message protocol.LeaderMessage) {
 	r.publishSessionLocked()
 }
 
+// FollowUnlistedKeys sends protocol.RegistryMessage.UnlistedKeys whenever it changes, until ctx ends or send fails. A
+// follower makes no request of its own, so no refusal tells it that another robot has replaced its enrollment.
+func (r *Reporter) FollowUnlistedKeys(ctx context.Context, send func(context.Context, protocol.RegistryMessage) error) error {
+	var sent []protocol.KeyID
+	for {
+		keysChanged, robotsChanged := r.keysChanged.Wait(), r.service.store.RobotsChanged(r.site)
+		if keys := r.listUnlistedKeys(); !slices.Equal(keys, sent) {
+			if err := send(ctx, protocol.RegistryMessage{UnlistedKeys: &keys}); err != nil {
+				return err
+			}
+			sent = keys
+		}
+		select {
+		case <-keysChanged:
+		case <-robotsChanged:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// listUnlistedKeys omits the robots that an operator has removed, which may be running until they are switched off.
+func (r *Reporter) listUnlistedKeys() []protocol.KeyID {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	keys, enrolled := []protocol.KeyID{}, r.service.store.ListRobots(r.site)
+	for name, report := range r.agents {
+		if robot, _ := findRobot(enrolled, name); report.keyID != 0 && (robot.KeyID != report.keyID || robot.IsRemoved && robot.IsDisplaced) {
+			keys = append(keys, report.keyID)
+		}
+	}
+	slices.Sort(keys)
+	return keys
+}
+
 func convertProgress(progress protocol.DownloadProgress, now int64) *protocol.DownloadStatus {
 	if !progress.IsRunning {
 		return nil
 	}
-	download := &protocol.DownloadStatus{Percent: min(max(progress.Percent, 0), 100)}
+	download := &protocol.DownloadStatus{Percent: min(max(progress.Percent, 0), 100), HasQueuedUpdate: progress.HasQueuedUpdate}
 	if progress.RemainingSeconds > 0 {
 		download.FinishTime = now + min(progress.RemainingSeconds, maxRemainingSeconds)
 	}

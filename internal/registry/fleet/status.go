@@ -102,6 +102,7 @@ func (s *Service) computeStatus(ctx context.Context, query protocol.FleetQuery, 
 }
 
 func (s *Service) describeSites(names []string, tags *tagTally, now time.Time) (status protocol.FleetStatus) {
+	tags.unixTime = now.Unix()
 	members, robotCount := make([][]member, len(names)), 0
 	for index, name := range names {
 		members[index] = s.listMembers(name, tags.counterFloor)
@@ -112,6 +113,7 @@ func (s *Service) describeSites(names []string, tags *tagTally, now time.Time) (
 	remaining := status.Robots
 	for index, name := range names {
 		status.Sites = append(status.Sites, describeSite(name, members[index], remaining, s.activity.sumActivity(name, now), tags, now))
+		status.Sites[index].LayerPullBytes = s.sites.mirror.Get(name).Value.sumLayerPullBytes()
 		remaining = remaining[len(members[index]):]
 	}
 	status.Tags = tags.listTags()
@@ -129,6 +131,11 @@ func mergeChunks(chunks []protocol.FleetStatus, now time.Time) protocol.FleetSta
 		}
 	}
 	status.Robots, status.Tags = slices.Concat(robots...), tags.listTags()
+	for index, tag := range status.Tags {
+		for _, site := range status.Sites {
+			status.Tags[index].FailedCount += tag.Event.Rollout.CountWithheldFailures(site.Name)
+		}
+	}
 	return status
 }
 
@@ -145,7 +152,6 @@ func describeSite(name string, members []member, robots []protocol.RobotStatus, 
 		*robot = describeRobot(name, member, session, now)
 		tags.assessRobot(robot, member, member.listFollowedTags(members))
 
-		site.LayerPullBytes += robot.LayerPullBytes
 		site.ContactTime = max(site.ContactTime, robot.ContactTime)
 		if !robot.IsOffline {
 			site.IsOffline, site.StallReason = false, cmp.Or(site.StallReason, robot.StallReason)
@@ -181,7 +187,7 @@ func describeRobot(site string, member member, session sessionActivity, now time
 // describeDownload omits an estimate that has passed or does not apply.
 func describeDownload(session sessionActivity, stallReason string, now time.Time) *protocol.DownloadStatus {
 	if download := session.Download; download != nil && (stallReason != "" || download.FinishTime < now.Unix()) {
-		return &protocol.DownloadStatus{Percent: download.Percent}
+		return &protocol.DownloadStatus{Percent: download.Percent, HasQueuedUpdate: download.HasQueuedUpdate}
 	}
 	return session.Download
 }

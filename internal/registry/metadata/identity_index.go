@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -53,9 +54,10 @@ type identityIndex struct {
 	// siteTokens maps the IDs of the unrevoked tokens that enroll robots to their sites.
 	siteTokens map[string]string
 	// revokedTokens maps token IDs to the revisions of their revocations. latestRevoked has the latest IDs, oldest first.
-	revokedTokens     map[string]int64
-	latestRevoked     []string
-	revokedKeys       map[object.Digest]bool
+	revokedTokens map[string]int64
+	latestRevoked []string
+	// revokedKeys has the creation time of the latest revoked token of each robot key.
+	revokedKeys       map[object.Digest]int64
 	revokedKeysBySite multimap[string, object.Digest]
 	counterFloor      uint64
 }
@@ -64,7 +66,7 @@ func (s *Store) openIdentityIndex(ctx context.Context) (err error) {
 	s.identities = &identityIndex{
 		robots: map[string]Record[Robot]{}, robotsBySite: multimap[string, string]{}, robotsByKeyID: multimap[protocol.KeyID, string]{},
 		robotsByLocation: multimap[object.Digest, string]{}, siteTokens: map[string]string{}, revokedTokens: map[string]int64{},
-		revokedKeys: map[object.Digest]bool{}, revokedKeysBySite: multimap[string, object.Digest]{},
+		revokedKeys: map[object.Digest]int64{}, revokedKeysBySite: multimap[string, object.Digest]{},
 		revocationPushes: make(chan struct{}, revocationPushCount),
 	}
 	if s.tokenMirror, err = NewMirror(ctx, s.tokens); err != nil {
@@ -94,6 +96,7 @@ func (x *identityIndex) observeRobot(record Record[Robot]) {
 	if previous, found := x.robots[record.Key]; found {
 		x.indexRobotLocked(previous, false)
 		delete(x.robots, record.Key)
+		x.siteChanged.Get(previous.Value.Site).Broadcast()
 	}
 	if record.Exists() {
 		record.Value.KeyID = protocol.ComputeKeyID(record.Value.PublicKey)
@@ -128,7 +131,7 @@ func (x *identityIndex) observeToken(record Record[tokenState]) {
 
 func (x *identityIndex) addRevocationLocked(record Record[tokenState]) {
 	if token := record.Value; !token.RobotKey.IsZero() {
-		x.revokedKeys[token.RobotKey] = true
+		x.revokedKeys[token.RobotKey] = max(x.revokedKeys[token.RobotKey], cmp.Or(token.Info.UnixTime, math.MaxInt64))
 		x.revokedKeysBySite.setMember(token.Info.Site, token.RobotKey, true)
 	}
 
@@ -169,10 +172,17 @@ func (x *identityIndex) buildRevocationList(site string) protocol.RevocationList
 	return list
 }
 
-func (x *identityIndex) isKeyRevoked(key object.Digest) bool {
+// isKeyRevoked reports whether the site of robot must refuse its key. Release 1 revoked a key for one site, so the
+// revocation of a former enrollment does not affect other sites while the key's later enrollment is valid.
+func (s *Store) isKeyRevoked(robot Robot) bool {
+	x, key := s.identities, object.ComputeDigest(robot.PublicKey)
+	token := s.tokenMirror.Get(findLatestEnrollment(x.listPredecessors(robot, false), robot).Value.TokenID)
+
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	return x.revokedKeys[key]
+	revokedCreationTime, isRevoked := x.revokedKeys[key]
+	hasLaterEnrollment := token.Exists() && !token.Value.Info.IsRevoked && token.Value.Info.UnixTime >= revokedCreationTime
+	return isRevoked && (!hasLaterEnrollment || slices.Contains(x.revokedKeysBySite[robot.Site], key))
 }
 
 // listByKeyLocked returns the enrollments of the key of robot. Release 1 left one for each of a key's names.
@@ -185,7 +195,7 @@ func (x *identityIndex) listByKeyLocked(robot Robot) (records []Record[Robot]) {
 	return records
 }
 
-// listPredecessors returns the enrollments with the key of robot and, if isNewStore, those with its store location.
+// listPredecessors returns the enrollments with the key of robot and, if isNewStore, the unremoved ones with its store location.
 func (x *identityIndex) listPredecessors(robot Robot, isNewStore bool) []Record[Robot] {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
@@ -193,7 +203,7 @@ func (x *identityIndex) listPredecessors(robot Robot, isNewStore bool) []Record[
 	robot.KeyID = protocol.ComputeKeyID(robot.PublicKey)
 	records := x.listByKeyLocked(robot)
 	for _, key := range x.robotsByLocation[robot.StoreLocation] {
-		if record := x.robots[key]; isNewStore && !record.Value.hasKeyOf(robot) {
+		if record := x.robots[key]; isNewStore && !record.Value.hasKeyOf(robot) && !record.Value.IsRemoved {
 			records = append(records, record)
 		}
 	}
@@ -228,6 +238,11 @@ func (s *Store) SyncRobots(ctx context.Context) error {
 
 // ListRobots returns the latest enrollments at site, sorted by name, including removed and revoked ones.
 func (s *Store) ListRobots(site string) []Robot { return s.identities.listRobots(site) }
+
+// RobotsChanged returns a channel that is closed when the result of ListRobots may have changed.
+func (s *Store) RobotsChanged(site string) <-chan struct{} {
+	return s.identities.siteChanged.Get(site).Wait()
+}
 
 // IsKeyEnrolled reports whether any site has an enrollment, in any state, of a key with the given ID.
 func (s *Store) IsKeyEnrolled(id protocol.KeyID) bool {

@@ -30,7 +30,7 @@ func (s *Store) RevokeRobot(ctx context.Context, request protocol.RobotRequest) 
 			return nil, err
 		}
 
-		tokens := selectTokensToRevoke(s.tokenMirror.List(), robot.Value)
+		tokens := append(s.listDisplacedTokens(request), selectTokensToRevoke(s.tokenMirror.List(), robot.Value)...)
 		for ; len(tokens) > revocationBatchSize; tokens = tokens[revocationBatchSize:] {
 			batch := Transaction{If: slices.Clone(transaction.If)}
 			revoked := s.appendRobotRevocations(&batch, tokens[:revocationBatchSize], false)
@@ -46,6 +46,16 @@ func (s *Store) RevokeRobot(ctx context.Context, request protocol.RobotRequest) 
 			"check the name, and revoke the site's tokens with 'wisp token revoke'", request.Robot, request.Site)
 	}
 	return result, err
+}
+
+// listDisplacedTokens returns the unrevoked tokens of the unlisted robots that had the name of request, such as its earlier disks.
+func (s *Store) listDisplacedTokens(request protocol.RobotRequest) (tokens []Record[tokenState]) {
+	for _, robot := range s.ListRobots(request.Site) {
+		if token := s.tokenMirror.Get(robot.TokenID); robot.IsRemoved && !robot.IsRevoked && robot.Name != request.Robot && token.Value.Info.Robot == request.Robot {
+			tokens = append(tokens, token)
+		}
+	}
+	return tokens
 }
 
 // appendRobotRevocations adds the revocation of a batch of selectTokensToRevoke to transaction.

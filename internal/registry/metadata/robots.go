@@ -42,6 +42,8 @@ type Robot struct {
 	Repositories protocol.RepositoryPatterns `cbor:"10,keyasint,omitempty"`
 	// PatternsVersion increases with each enrollment that changes the Repositories of the key. Certificates state it too.
 	PatternsVersion uint64 `cbor:"11,keyasint,omitempty"`
+	// IsDisplaced qualifies IsRemoved: the enrollment of another key has set it, or has changed Name.
+	IsDisplaced bool `cbor:"12,keyasint,omitempty"`
 
 	// KeyID and IsRevoked are set only by ListRobots.
 	KeyID     protocol.KeyID `cbor:"-"`
@@ -61,10 +63,14 @@ func (r Robot) IsActive() bool { return !r.IsRemoved && !r.IsRevoked }
 
 func (r Robot) hasKeyOf(other Robot) bool { return bytes.Equal(r.PublicKey, other.PublicKey) }
 
+func (r Robot) formatSuffixedName() string {
+	return r.Name[:min(len(r.Name), robotNamePrefixLength)] + "-" + object.ComputeDigest(r.PublicKey).Hex()[:robotNameSuffixLength]
+}
+
 func formatRobotKey(site, name string) string { return site + "/" + name }
 
 // EnrollRobot records a robot and returns it with its token. The same request yields the same result. The record
-// replaces those with the same key and, for a new store, those with the same store location. If another active
+// replaces those with the same key and, for a new store, displaces those with the same store location. If another active
 // robot holds the name, the name gets a suffix.
 func (s *Store) EnrollRobot(ctx context.Context, siteToken protocol.TokenInfo, request protocol.EnrollRequest) (robot Robot, token string, err error) {
 	token, err = RetryOnConflict(func() (string, error) {
@@ -102,7 +108,7 @@ func (s *Store) listPredecessors(ctx context.Context, robot Robot, isNewStore bo
 	if err := s.SyncRobots(ctx); err != nil {
 		return nil, err
 	}
-	if s.identities.isKeyRevoked(object.ComputeDigest(robot.PublicKey)) {
+	if s.isKeyRevoked(robot) {
 		return nil, newRevokedError(robot)
 	}
 	records := s.identities.listPredecessors(robot, isNewStore)
@@ -115,11 +121,11 @@ func newRevokedError(robot Robot) error {
 
 // chooseRobotName returns the name that the key of robot already holds, or else the first available one.
 func (s *Store) chooseRobotName(ctx context.Context, transaction *Transaction, robot Robot, predecessors []Record[Robot]) (string, error) {
-	suffixedName := robot.Name[:min(len(robot.Name), robotNamePrefixLength)] + "-" + object.ComputeDigest(robot.PublicKey).Hex()[:robotNameSuffixLength]
+	suffixedName := robot.formatSuffixedName()
 	var availableName string
 	for _, name := range []string{robot.Name, suffixedName} {
 		holder, err := getForUpdate(ctx, transaction, s.robots, formatRobotKey(robot.Site, name))
-		if err != nil || holder.Value.hasKeyOf(robot) {
+		if err != nil || holder.Value.hasKeyOf(robot) && !holder.Value.IsRemoved {
 			return name, err
 		}
 		if s.isNameAvailable(holder) || slices.ContainsFunc(predecessors, func(record Record[Robot]) bool { return record.Key == holder.Key }) {
@@ -156,40 +162,84 @@ func (s *Store) getRobotToken(ctx context.Context, transaction *Transaction, rob
 		record.Value.RobotKey = key
 	case info.IsRevoked:
 		return record, newRevokedError(robot)
-	case record.Value.RobotKey != key || info.Site != robot.Site || info.Robot != robot.Name:
+	case record.Value.RobotKey != key || info.Site != robot.Site:
 		return record, protocol.Errorf(protocol.CodeForbidden, "token %s does not belong to robot %s of site %s", info.ID, robot.Name, robot.Site)
 	}
 	return record, nil
 }
 
-// commitEnrollment commits transaction with the writes that make robot and token replace predecessors, unless
-// the request of ctx is a duplicate.
+// commitEnrollment commits transaction with the writes that make robot and token replace predecessors and the holder of
+// the name, unless the request of ctx is a duplicate.
 func (s *Store) commitEnrollment(ctx context.Context, transaction Transaction, robot *Robot, token tokenState, predecessors []Record[Robot]) (isDuplicate bool, err error) {
-	key := formatRobotKey(robot.Site, robot.Name)
-	robot.TokenID, token.IsRetired, token.Info.Repositories = token.Info.ID, false, robot.Repositories
+	holder, err := getForUpdate(ctx, &transaction, s.robots, formatRobotKey(robot.Site, robot.Name))
+	if err != nil {
+		return false, err
+	}
+	if holder.Exists() && !slices.ContainsFunc(predecessors, func(record Record[Robot]) bool { return record.Key == holder.Key }) {
+		predecessors = append(predecessors, holder)
+	}
+	robot.TokenID, token.IsRetired, token.Info.Robot, token.Info.Repositories = token.Info.ID, false, robot.Name, robot.Repositories
+	robot.FormerNames = listFormerNames(*robot, predecessors)
 
+	latest := findLatestEnrollment(predecessors, *robot)
 	for _, predecessor := range predecessors {
 		transaction.If = append(transaction.If, s.robots.IfUnchanged(predecessor))
-		switch previous := predecessor.Value; {
-		case predecessor.Key == key: // A repeated request returns the same names.
-			robot.FormerNames = append(robot.FormerNames, previous.FormerNames...)
-		case previous.Site == robot.Site:
-			robot.FormerNames = append(robot.FormerNames, previous.Name)
-			fallthrough
-		default:
+		var isRevoked bool
+		if predecessor.Value.TokenID != robot.TokenID {
+			isRevoked, err = s.retireToken(ctx, &transaction, predecessor.Value.TokenID)
+		}
+		switch {
+		case err != nil:
+		case isRevoked && predecessor.Key == latest.Key: // The revocation followed listPredecessors.
+			err = newRevokedError(*robot)
+		case !isRevoked && !robot.hasKeyOf(predecessor.Value):
+			err = s.displaceRobot(ctx, &transaction, predecessor.Value, predecessor.Key == holder.Key)
+		case predecessor.Key != holder.Key:
 			transaction.Then = append(transaction.Then, s.robots.Delete(predecessor.Key))
 		}
-		if predecessor.Value.TokenID != robot.TokenID {
-			if isRevoked, err := s.retireToken(ctx, &transaction, predecessor.Value.TokenID); err != nil {
-				return false, err
-			} else if isRevoked && robot.hasKeyOf(predecessor.Value) { // The revocation followed listPredecessors.
-				return false, newRevokedError(*robot)
-			}
+		if err != nil {
+			return false, err
 		}
 	}
 
-	transaction.Then = append(transaction.Then, s.tokens.Put(robot.TokenID, token), s.robots.Put(key, *robot))
+	transaction.Then = append(transaction.Then, s.tokens.Put(robot.TokenID, token), s.robots.Put(holder.Key, *robot))
 	return s.commitRobotRequest(ctx, transaction, *robot)
+}
+
+func listFormerNames(robot Robot, predecessors []Record[Robot]) (names []string) {
+	for _, predecessor := range predecessors {
+		switch previous := predecessor.Value; {
+		case previous.Site != robot.Site:
+		case previous.Name == robot.Name: // A repeated request returns the same names.
+			names = append(names, previous.FormerNames...)
+		default:
+			names = append(names, previous.Name)
+		}
+	}
+	return names
+}
+
+// findLatestEnrollment returns the last written of the records with the key of robot, or zero.
+func findLatestEnrollment(records []Record[Robot], robot Robot) (latest Record[Robot]) {
+	for _, record := range records {
+		if record.Value.hasKeyOf(robot) && record.Revision > latest.Revision {
+			latest = record
+		}
+	}
+	return latest
+}
+
+// displaceRobot keeps robot as a removed one, because it may still exist, and must be able to return without a site token.
+func (s *Store) displaceRobot(ctx context.Context, transaction *Transaction, robot Robot, isNameTaken bool) error {
+	robot.IsRemoved, robot.IsDisplaced = true, true
+	if isNameTaken {
+		robot.Name = robot.formatSuffixedName()
+		if holder, err := getForUpdate(ctx, transaction, s.robots, formatRobotKey(robot.Site, robot.Name)); err != nil || holder.Exists() {
+			return err
+		}
+	}
+	transaction.Then = append(transaction.Then, s.robots.Put(formatRobotKey(robot.Site, robot.Name), robot))
+	return nil
 }
 
 func (s *Store) retireToken(ctx context.Context, transaction *Transaction, id string) (isRevoked bool, err error) {
@@ -199,60 +249,6 @@ func (s *Store) retireToken(ctx context.Context, transaction *Transaction, id st
 		transaction.Then = append(transaction.Then, s.tokens.Put(id, token.Value))
 	}
 	return token.Value.Info.IsRevoked, err
-}
-
-// ConfirmRobot makes robot and its token the only enrollment of its key, and returns that. The key must hold the name
-// already, unless the cluster has lost writes and isCertified, meaning that a trusted robot CA has certified robot.
-func (s *Store) ConfirmRobot(ctx context.Context, robot Robot, tokenHash object.Digest, isCertified bool) (Robot, error) {
-	return RetryOnConflict(func() (confirmed Robot, err error) {
-		// This read comes first, so that the following ones see all restored revocations.
-		hasLostWrites, err := s.hasLostWrites(ctx)
-		if err != nil {
-			return confirmed, err
-		}
-		predecessors, err := s.listPredecessors(ctx, robot, false)
-		if err != nil {
-			return confirmed, err
-		}
-		var transaction Transaction
-		token, err := s.getRobotToken(ctx, &transaction, robot, tokenHash)
-		if err != nil {
-			return confirmed, err
-		}
-		holder, err := getForUpdate(ctx, &transaction, s.robots, formatRobotKey(robot.Site, robot.Name))
-		if err != nil {
-			return confirmed, err
-		}
-
-		confirmed, isRegistered := robot, token.Exists() && holder.Value.hasKeyOf(robot)
-		if !isRegistered && isCertified && hasLostWrites {
-			if err := s.checkNameRevocation(ctx, &transaction, robot, token); err != nil {
-				return confirmed, err
-			}
-		}
-		// An earlier certificate must not widen the patterns.
-		hasLaterPatterns := isCertified && hasLostWrites && robot.hasLaterPatterns(holder.Value)
-		if holder.Value.hasKeyOf(robot) && !hasLaterPatterns {
-			confirmed.Repositories, confirmed.PatternsVersion = holder.Value.Repositories, holder.Value.PatternsVersion
-		}
-		switch {
-		case isRegistered && !hasLaterPatterns && !token.Value.IsRetired && !holder.Value.IsRemoved && len(predecessors) == 1:
-			transaction.ignoresRestore = true
-			_, err = s.commitRobotRequest(ctx, transaction, robot)
-			return holder.Value, err
-		case isRegistered:
-			confirmed.Address = holder.Value.Address
-		case !isCertified || !hasLostWrites:
-			return confirmed, protocol.Errorf(protocol.CodeUnauthenticated, "robot %s of site %s is not enrolled in this registry", robot.Name, robot.Site)
-		case holder.Value.hasKeyOf(robot) || s.isNameAvailable(holder):
-		case holder.Value.StoreLocation == robot.StoreLocation && !robot.StoreLocation.IsZero():
-			predecessors = append(predecessors, holder) // The robot was wiped after the backup.
-		default:
-			return confirmed, protocol.Errorf(protocol.CodeConflict, "another robot of site %s has the name %s", robot.Site, robot.Name)
-		}
-		_, err = s.commitEnrollment(ctx, transaction, &confirmed, token.Value, predecessors)
-		return confirmed, err
-	})
 }
 
 // RemoveRobot implements protocol.RemoveRobot.
@@ -275,7 +271,7 @@ func (s *Store) setRobotRemoved(ctx context.Context, request protocol.RobotReque
 			_, err = s.retireToken(ctx, transaction, robot.Value.TokenID)
 		}
 
-		robot.Value.IsRemoved = isRemoved
+		robot.Value.IsRemoved, robot.Value.IsDisplaced = isRemoved, false
 		transaction.Then = append(transaction.Then, s.robots.Put(robot.Key, robot.Value))
 		return protocol.Empty{}, err
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/x509"
+	"errors"
 	"net"
 	"slices"
 	"strconv"
@@ -96,10 +97,15 @@ func (n *Node) renewIdentity(ctx context.Context, signed protocol.Signed[protoco
 	})
 	robot.Repositories = leaf.Subject.Organization
 	robot.PatternsVersion, _ = strconv.ParseUint(leaf.Subject.SerialNumber, 10, 64) // It is absent for 0.
-	if robot, err = n.Metadata.ConfirmRobot(ctx, robot, request.TokenHash, isCertified); err != nil {
+	robot, err = n.Metadata.ConfirmRobot(ctx, robot, request, isCertified)
+	if errors.Is(err, metadata.ErrEnrolledElsewhere) && request.AcceptsChanges {
+		return protocol.Renewal{IsEnrolledElsewhere: true}, nil
+	}
+	if err != nil {
 		return renewal, err
 	}
 
+	renewal.Robot = robot.Name
 	renewal.Certificate, err = n.credentials.IssueRobotCertificate(robot.Site, robot.Name, robot.Repositories, robot.PatternsVersion, leaf.PublicKey)
 	return renewal, err
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 )
 
@@ -182,4 +183,59 @@ func TestRenewalNeedsKeyAndCertificate(t *testing.T) {
 	require.ErrorContains(t, renew(key, enrollment.Certificate, "another"), "is revoked")
 	cluster.CreateToken(protocol.ScopeSite, "depot")
 	require.Empty(t, servertest.CallRoute(t, admin, protocol.RevokeRobot, revocation))
+}
+
+// renewAcceptingChanges renews as a current agent does, and returns the robot's name.
+func renewAcceptingChanges(t *testing.T, cluster *servertest.Cluster, key ed25519.PrivateKey, enrollment protocol.Enrollment) string {
+	request := protocol.RenewalRequest{Certificate: enrollment.Certificate, TokenHash: protocol.HashToken(enrollment.Token), AcceptsChanges: true}
+	signer := protocol.Signer{ClusterID: cluster.Configs[0].ClusterID, Key: key}
+	return servertest.CallRoute(t, cluster.NewClient(""), protocol.RenewIdentity, protocol.Sign(signer, request)).Robot
+}
+
+func TestDisplacedRobotReturnsWithItsKeyUnlessRevoked(t *testing.T) {
+	t.Parallel()
+	cluster, key := servertest.Start(t, 1), generateKey(t)
+	depot, request := newEnroller(t, cluster, "depot"), protocol.EnrollRequest{Robot: "robot", StoreLocation: object.Digest{1}, IsNewStore: true}
+	first := depot.enrollRobot(key, request)
+	newEnroller(t, cluster, "harbor").enrollRobot(generateKey(t), request)
+	require.NoError(t, renewIdentity(t, cluster, key, first))
+	require.NoError(t, checkToken(t, cluster, first.Token))
+	require.Equal(t, []string{"depot/robot", "harbor/robot"}, listActiveRobots(t, cluster))
+
+	depot.enrollRobot(generateKey(t), request)
+	requireCode(t, protocol.CodeConflict, renewIdentity(t, cluster, key, first)) // An agent of release 2 takes no other name.
+	servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.RevokeRobot, protocol.RobotRequest{Site: "depot", Robot: "robot"})
+	require.ErrorContains(t, renewIdentity(t, cluster, key, first), "is revoked")
+}
+
+func TestRobotWhoseNameARestoreHasReturnedGetsASuffix(t *testing.T) {
+	t.Parallel()
+	cluster, key := servertest.Start(t, 1), generateKey(t)
+	depot, store := newEnroller(t, cluster, "depot"), cluster.Nodes[0].Metadata
+	replacement := depot.enrollRobot(key, protocol.EnrollRequest{Robot: "picker"})
+	_, err := store.Commit(t.Context(), metadata.Transaction{Then: []metadata.Operation{metadata.NewTable[metadata.Robot](store, "robots").Delete("depot/picker")}})
+	require.NoError(t, err)
+	depot.enrollRobot(generateKey(t), protocol.EnrollRequest{Robot: "picker"})
+	require.NoError(t, store.AdvanceCounters(t.Context(), 1000))
+
+	name := renewAcceptingChanges(t, cluster, key, replacement)
+	require.Equal(t, name, renewAcceptingChanges(t, cluster, key, replacement), "the first answer was lost")
+	require.Equal(t, []string{"depot/picker", "depot/" + name}, listActiveRobots(t, cluster))
+	require.NoError(t, checkToken(t, cluster, replacement.Token))
+}
+
+func TestRevokedEnrollmentAtAFormerSiteAffectsOnlyThatSite(t *testing.T) {
+	t.Parallel()
+	cluster, key, request := servertest.Start(t, 1), generateKey(t), protocol.EnrollRequest{Robot: "picker"}
+	workshop, depot, admin := newEnroller(t, cluster, "workshop"), newEnroller(t, cluster, "depot"), cluster.NewClient(cluster.AdminToken)
+	former, moved := workshop.enrollRobot(key, request), depot.enrollRobot(key, request)
+	servertest.CallRoute(t, admin, protocol.RevokeToken, newRevokeRequest(former.Token)) // So did "robot revoke" of release 1.
+	require.NoError(t, renewIdentity(t, cluster, key, depot.enrollRobot(key, request)))
+	_, err := client.Call(t.Context(), workshop.registry, protocol.Enroll, request.Sign(key, workshop.token))
+	require.ErrorContains(t, err, "is revoked")
+
+	servertest.CallRoute(t, admin, protocol.RevokeToken, newRevokeRequest(moved.Token))
+	harbor := newEnroller(t, cluster, "harbor")
+	_, err = client.Call(t.Context(), harbor.registry, protocol.Enroll, request.Sign(key, harbor.token))
+	require.ErrorContains(t, err, "is revoked")
 }

@@ -1,0 +1,145 @@
+package agent_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// startFollower starts a leader and a follower named "picker", and returns the follower's arguments.
+func (s *testSite) startFollower() (leader, follower *testRobot, arguments []string) {
+	leader = s.startAgents(1)[0]
+	arguments = []string{"--follow", followedTag, "--name", "picker", leader.formatPeersFlag()}
+	follower = s.newRobot().startAgent(arguments...)
+	s.requireRollout("first", leader, follower)
+	return leader, follower, arguments
+}
+
+// waitForOnlineRobots waits until the fleet has expectedCount robots, all of which are online.
+func (s *testSite) waitForOnlineRobots(expectedCount int) {
+	s.Helper()
+	s.waitUntil("all robots are listed and online", func() bool {
+		robots := s.getFleetStatus().Robots
+		return len(robots) == expectedCount && !slices.ContainsFunc(robots, func(robot protocol.RobotStatus) bool { return robot.IsOffline })
+	})
+}
+
+// cloneRobot copies the data directory of r, which must be stopped.
+func (r *testRobot) cloneRobot() *testRobot {
+	clone := r.site.newRobot()
+	require.NoError(r.site, exec.Command("cp", "-aT", r.directory, clone.directory).Run())
+	return clone
+}
+
+func (r *testRobot) waitForLogText(expected string) {
+	r.site.Helper()
+	r.site.waitUntil("the log contains "+expected, func() bool {
+		log, err := os.ReadFile(r.logPath)
+		return err == nil && strings.Contains(string(log), expected)
+	})
+}
+
+func (r *testRobot) moveDataDirectory() {
+	require.NoError(r.site, os.Rename(r.directory, r.directory+"-moved"))
+	r.directory += "-moved"
+}
+
+func TestRemovedFollowerIsListedAgainWithoutASiteToken(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"alone", "beside its replacement"} {
+		t.Run(name, func(t *testing.T) {
+			s := startSite(t)
+			leader, repaired, arguments := s.startFollower()
+			repaired.stopAgent(syscall.SIGTERM)
+			s.runAdmin("robot", "remove", "picker", "--site", "depot")
+			robots := []*testRobot{leader, repaired}
+			if name != "alone" {
+				robots = append(robots, s.newRobot().startAgent(arguments...))
+			}
+
+			repaired.token = ""
+			repaired.startAgent(arguments...)
+			s.waitForOnlineRobots(len(robots))
+			s.requireRollout("second", robots...)
+		})
+	}
+}
+
+func TestFollowerWithItsEarlierDiskTakesItsEntryBack(t *testing.T) {
+	s := startSite(t)
+	leader, robot, arguments := s.startFollower()
+	robot.stopAgent(syscall.SIGTERM)
+	require.NoError(t, os.Rename(robot.directory, robot.directory+"-first"))
+	require.NoError(t, os.Mkdir(robot.directory, 0o755))
+	s.requireRollout("second", leader, robot.startAgent(arguments...))
+
+	robot.stopAgent(syscall.SIGTERM)
+	require.NoError(t, os.Rename(robot.directory, robot.directory+"-second"))
+	require.NoError(t, os.Rename(robot.directory+"-first", robot.directory))
+	s.requireRollout("third", leader, robot.startAgent(arguments...))
+	require.Equal(t, "picker", robot.getStatus().Name)
+}
+
+func TestRobotThatIsWipedAfterItsDirectoryMovedKeepsOneEntry(t *testing.T) {
+	s := startSite(t)
+	robot := s.startAgents(1)[0]
+	robot.stopAgent(syscall.SIGTERM)
+	robot.moveDataDirectory()
+	s.requireRollout("first", robot.startAgent("--follow", followedTag))
+	robot.stopAgent(syscall.SIGTERM)
+	require.NoError(t, os.RemoveAll(filepath.Join(robot.directory, "agent")))
+	robot.startAgent("--follow", followedTag)
+	require.Len(t, s.getFleetStatus().Robots, 1)
+}
+
+func TestCloneAtAnotherSiteGetsItsOwnKey(t *testing.T) {
+	t.Parallel()
+	for _, role := range []string{"leader", "follower"} {
+		t.Run(role, func(t *testing.T) {
+			s := startSite(t)
+			robots := s.startAgents(map[string]int{"leader": 1, "follower": 2}[role])
+			original, peersFlag := robots[len(robots)-1], robots[0].formatPeersFlag()
+			original.stopAgent(syscall.SIGTERM)
+			clone := original.cloneRobot()
+			original.moveDataDirectory() // The clone cannot recognize itself.
+			s.requireRollout("first", append(robots[:len(robots)-1], original.startAgent("--follow", followedTag, peersFlag))...)
+
+			clone.token = strings.TrimSpace(s.runAdmin("token", "create", "--site", "harbor"))
+			robots = append(robots, clone.startAgent("--follow", followedTag))
+			s.waitForOnlineRobots(len(robots))
+			s.requireRollout("second", robots...)
+		})
+	}
+}
+
+func TestKnownCopyNeverMakesTheOriginalADuplicate(t *testing.T) {
+	s := startSite(t)
+	original := s.startAgents(1)[0]
+	original.stopAgent(syscall.SIGTERM)
+	clone := original.cloneRobot()
+	original.token, clone.token = "", ""
+
+	for range 6 { // The order of two processes is random.
+		require.NoError(t, os.Remove(original.logPath))
+		original.startAgent("--follow", followedTag)
+		s.waitUntil("the original leads", func() bool { return original.getStatus().IsSiteLeader })
+		clone.startAgent("--follow", followedTag, original.formatPeersFlag())
+		original.waitForLogText("another agent has this robot's name")
+		clone.stopAgent(syscall.SIGTERM)
+		original.stopAgent(syscall.SIGTERM)
+	}
+
+	s.requireRollout("first", original.startAgent("--follow", followedTag))
+	clone.startAgent("--follow", followedTag)
+	original.waitForLogText("another robot has the same key") // They have met at the registry.
+	clone.stopAgent(syscall.SIGTERM)
+	s.requireRollout("second", original)
+}
