@@ -115,7 +115,7 @@ func (s *Supervisor) Run(ctx context.Context) {
 // advanceAll performs the first step that is due and possible. The error states why others are not.
 func (s *Supervisor) advanceAll(ctx context.Context) (hasAdvanced bool, err error) {
 	defer func() {
-		if !hasAdvanced {
+		if !hasAdvanced || ctx.Err() != nil {
 			s.releaseLock()
 		}
 	}()
