@@ -76,5 +76,5 @@ func (s *Store) checkNameRevocation(ctx context.Context, transaction *Transactio
 	}
 	token.Value.Info.IsRevoked = true
 	_, err = s.tokens.CompareAndPut(ctx, token.Key, token.Revision, token.Value)
-	return cmp.Or(err, newRevokedError(robot))
+	return cmp.Or(err, s.tokenMirror.Sync(ctx), newRevokedError(robot))
 }
