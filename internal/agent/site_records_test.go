@@ -157,3 +157,62 @@ func TestReturnedRobotDoesNotResumeAnEarlierRelease(t *testing.T) {
 		})
 	}
 }
+
+func TestDirectPullOfRevokedRobotReturnsTheTagsVersion(t *testing.T) {
+	s := startSite(t)
+	_, revoked, _ := s.startPinnedAgents()
+	name := revoked.getStatus().Name
+	revoked.stopAgent(syscall.SIGTERM)
+	s.runAdmin("robot", "revoke", name, "--site", "depot")
+	s.runAdmin("rollout", "unpin", followedTag, "--site", "depot")
+	expected := s.pushImage(followedTag, secondBuild)
+
+	revoked.token = strings.TrimSpace(s.runAdmin("token", "create", "--scope", "pull"))
+	require.Equal(t, expected, revoked.pullImage(followedTag).Digest)
+}
+
+func TestArchiveDoesNotHideAnUnpinFromPeers(t *testing.T) {
+	s := startSite(t)
+	loader, absent, _ := s.startPinnedAgents()
+	absent.stopAgent(syscall.SIGTERM)
+	s.runAdmin("rollout", "unpin", followedTag, "--site", "depot")
+	loader.pullImage(followedTag)
+	loader.restartWithoutUplink()
+
+	expected := s.pushImage(followedTag, secondBuild)
+	directory, _ := s.saveArchive()
+	s.runAdmin("archive", "load", directory, "--data-dir", loader.directory)
+	loader.restartWithoutUplink()
+	absent.restartWithoutUplink(loader)
+	s.requireImage(followedTag, expected, secondBuild, absent)
+}
+
+func TestArchiveLoadAsksTheRegistryForARollback(t *testing.T) {
+	s := startSite(t)
+	r, expected := s.newRobot(), s.pushImage(followedTag, firstBuild)
+	r.pullImage(followedTag)
+	s.pushImage(followedTag, secondBuild)
+	directory, _ := s.saveArchive()
+	s.runAdmin("rollout", "rollback", followedTag)
+
+	_, err := r.runCommand("archive", "load", directory)
+	require.NoError(t, err)
+	require.Equal(t, expected, r.getActiveDigest())
+}
+
+func TestArchiveLoadAsksTheRegistryIfTheLeaderHasNoUplink(t *testing.T) {
+	s := startSite(t)
+	leader, r := s.newRobot().startAgent(), s.newRobot()
+	s.waitUntil("the first agent leads", func() bool { return leader.getStatus().IsSiteLeader })
+	s.pushImage(followedTag, firstBuild)
+	s.runAdmin("rollout", "pin", followedTag, "--site", "depot")
+	s.pushImage(followedTag, secondBuild)
+	directory, _ := s.saveArchive()
+
+	s.upstreamMutex.Lock()
+	defer s.upstreamMutex.Unlock()
+	r.endpoint = s.registryEndpoint
+	_, err := r.runCommand("archive", "load", directory, leader.formatPeersFlag())
+	require.NoError(t, err)
+	require.Empty(t, r.getStatus().Images)
+}

@@ -2,7 +2,7 @@ package coordinator
 
 import (
 	"context"
-	"errors"
+	"sync"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/notify"
@@ -41,17 +41,35 @@ func (c *Coordinator) confirmOverrides(ctx context.Context) {
 	}
 }
 
-// RecordOverride records the pin or rollout that gives this site its own version of tag, if there is one and the
-// registry answers within overrideReadTimeout.
-func (c *Coordinator) RecordOverride(ctx context.Context, tag protocol.Reference) error {
-	ctx, cancel := context.WithTimeout(ctx, overrideReadTimeout)
-	defer cancel()
+// RecordOverride records what keeps this site from the version of imported: a pin, a rollout or a later rollback. It
+// does nothing unless the registry answers within overrideReadTimeout.
+func (c *Coordinator) RecordOverride(ctx context.Context, imported protocol.TagRecord) error {
+	tag := imported.Reference()
 	known := c.Snapshot().Tags[tag]
-	resolution, readErr := c.resolveThroughLeader(ctx, tag)
-	record, err := resolution.Record.DecodeUnverified()
-	if hasOverride := errors.Join(readErr, err) == nil && record.Site != ""; !hasOverride {
+	resolution := c.resolveByAnyRoute(ctx, tag)
+	if record, _ := resolution.Record.DecodeUnverified(); record.Site == "" && record.RollbackSequence <= imported.Sequence { // It is zero without an answer.
 		return nil
 	}
-	_, err = c.recordResolution(tag, resolution, known)
+	_, err := c.recordResolution(tag, resolution, known)
 	return err
+}
+
+// resolveByAnyRoute returns the first result of a direct read and one through the leader, or zero.
+func (c *Coordinator) resolveByAnyRoute(ctx context.Context, tag protocol.Reference) (first protocol.Resolution) {
+	ctx, cancel := context.WithTimeout(ctx, overrideReadTimeout)
+	defer cancel()
+	var reads sync.WaitGroup
+	var setResult sync.Once
+	for _, resolve := range []func(context.Context, protocol.Reference) (protocol.Resolution, error){c.resolver.Read, c.resolveThroughLeader} {
+		reads.Go(func() {
+			for ; ctx.Err() == nil; _ = notify.Sleep(ctx, resolveRetryInterval) {
+				if resolution, err := resolve(ctx, tag); err == nil || IsRefusal(err) {
+					setResult.Do(func() { first = resolution })
+					cancel()
+				}
+			}
+		})
+	}
+	reads.Wait()
+	return first
 }

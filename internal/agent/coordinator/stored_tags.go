@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 
-	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -18,7 +17,7 @@ func (c *Coordinator) loadTags() (map[protocol.Reference]Release, error) {
 
 	tags := map[protocol.Reference]Release{}
 	for name, stored := range records {
-		release, err := c.decodeStoredRecord(name, stored)
+		release, err := c.decodeStoredRecord(name, stored.Signed)
 		switch storedSite := cmp.Or(release.Record.Site, stored.Site); {
 		case err != nil:
 			c.config.Logger.Warn("discard a stored tag record", "reference", name, "error", err)
@@ -29,6 +28,9 @@ func (c *Coordinator) loadTags() (map[protocol.Reference]Release, error) {
 			// The sequence of an override may name another version at this site.
 			c.resetStoredTag(name, func() error { return c.config.Store.ClearSequencesAbove(name, minSequence) })
 		default:
+			if proof, err := c.decodeStoredRecord(name, stored.SignedProof); err == nil {
+				release.proof = &proof
+			}
 			tags[release.Reference] = release
 		}
 	}
@@ -42,10 +44,10 @@ func (c *Coordinator) resetStoredTag(name string, reset func() error) {
 	}
 }
 
-func (c *Coordinator) decodeStoredRecord(name string, stored store.TagRecord) (Release, error) {
+func (c *Coordinator) decodeStoredRecord(name string, signed []byte) (Release, error) {
 	var resolution protocol.Resolution
 	reference, err := protocol.ParseReference(name)
-	if err = errors.Join(err, protocol.Unmarshal(stored.Signed, &resolution)); err != nil {
+	if err = errors.Join(err, protocol.Unmarshal(signed, &resolution)); err != nil {
 		return Release{}, err
 	}
 	return VerifyResolution(reference, resolution, c.config.Trust.GetTrust().WithRetiredKeys())

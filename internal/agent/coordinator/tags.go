@@ -29,6 +29,8 @@ type Release struct {
 	// isForSite reports that the registry has applied the pins and rollouts of this robot's site to Record. A record
 	// from an archive, a direct pull or another site may name a version that this site must not have.
 	isForSite bool
+	// proof is the latest earlier release that names this site as its recipient, if Record does not. It ends earlier overrides.
+	proof *Release
 }
 
 // PersistRelease durably stores the tag record of release, unless the store has a higher one.
@@ -44,9 +46,13 @@ func (c *Coordinator) PersistRelease(release Release) error {
 		delete(c.failedResets, name)
 	}
 
+	var signedProof []byte
+	if proof := c.selectProof(c.Snapshot().Tags[release.Reference], release); proof != nil {
+		signedProof = protocol.Marshal(proof.Resolution)
+	}
 	_, err := c.config.Store.RecordTag(name, store.TagRecord{
 		RetrySequence: release.Record.RetrySequence, WithdrawnPrefixes: release.Record.Withdrawn.ListPrefixes(),
-		Site: c.config.Site, Sequence: release.Sequence, Version: release.Digest, Signed: protocol.Marshal(release.Resolution),
+		Site: c.config.Site, Sequence: release.Sequence, Version: release.Digest, Signed: protocol.Marshal(release.Resolution), SignedProof: signedProof,
 	})
 	return err
 }
@@ -87,11 +93,22 @@ func (c *Coordinator) isSignedForSite(record protocol.TagRecord) bool {
 	return c.config.Site != "" && cmp.Or(record.Site, record.Recipient) == c.config.Site
 }
 
+// selectProof returns the proof of next, which replaces known.
+func (c *Coordinator) selectProof(known, next Release) *Release {
+	switch {
+	case c.isSignedForSite(next.Record):
+		return nil
+	case next.proof == nil && c.isSignedForSite(known.Record) && known.Record.Site == "":
+		return &known
+	}
+	return cmp.Or(next.proof, known.proof)
+}
+
 // isSuperseded reports whether next should replace known. Only a record for this site ends an override. An equal record
 // replaces one that peers may refuse, because its key is retired or it names no recipient.
 func (c *Coordinator) isSuperseded(known, next Release) bool {
 	if next.Record.Sequence != known.Sequence {
-		return next.Record.Sequence > known.Sequence && (known.Record.Site == "" || next.isForSite)
+		return next.Record.Sequence > known.Sequence && (known.Record.Site == "" || next.isForSite || next.proof != nil && next.proof.Sequence > known.Sequence)
 	}
 	return next.Record.Version == known.Digest &&
 		(c.isSignedForSite(next.Record) && !c.isSignedForSite(known.Record) || !known.isSignedBy(c.config.Trust.GetTrust()))
@@ -107,7 +124,7 @@ func (c *Coordinator) recordResolution(reference protocol.Reference, resolution 
 	if err := release.Record.CheckFollows(known.Record); err != nil {
 		return Release{}, err
 	}
-	release.isForSite = release.isForSite || c.config.Mesh != nil // Nodes of release 2 sign no recipient.
+	release.isForSite = c.config.Site != "" // The record names no recipient if its node is of release 2, or has refused the robot's token.
 	return c.recordRelease(release)
 }
 
@@ -124,6 +141,7 @@ func (c *Coordinator) recordRelease(release Release) (Release, error) {
 			release = known
 			return
 		}
+		release.proof = c.selectProof(c.snapshot.Tags[release.Reference], release)
 		c.snapshot.Tags = maps.Clone(c.snapshot.Tags)
 		c.snapshot.Tags[release.Reference] = release
 		if c.isSuperseded(c.receivedTags[release.Reference], release) {
@@ -185,7 +203,7 @@ func (c *Coordinator) queueRelease(candidate Release) {
 		return
 	}
 	if isAccepted {
-		release.isForSite = candidate.isForSite
+		release.isForSite, release.proof = candidate.isForSite, c.selectProof(known, release)
 		c.receivedTags[reference] = release
 	} else {
 		c.refusedSequences[reference] = release.Sequence
@@ -235,6 +253,9 @@ func (s Snapshot) listRelayedTags() []protocol.Resolution {
 	var resolutions []protocol.Resolution
 	for _, reference := range s.listFollowedTags() {
 		if release, found := s.Tags[reference]; found {
+			if release.proof != nil {
+				resolutions = append(resolutions, release.proof.Resolution)
+			}
 			resolutions = append(resolutions, release.Resolution)
 		}
 	}

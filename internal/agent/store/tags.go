@@ -18,6 +18,8 @@ type TagRecord struct {
 	WithdrawnPrefixes []string `json:"withdrawn_prefixes,omitempty"`
 	// Signed is the encoding of the registry's signed record, which the agent relays to peers.
 	Signed []byte `json:"signed"`
+	// SignedProof is an earlier record that shows the site to have no override, if Signed does not.
+	SignedProof []byte `json:"signed_proof,omitempty"`
 }
 
 // RecordTag durably stores record unless reference has a record of the same site with a higher sequence.

@@ -42,7 +42,7 @@ func (u *Updater) LoadArchive(ctx context.Context, directory string) (status pro
 	}
 
 	if release.Reference.IsTag() && u.coordinator.CanImport(release.Record) {
-		if err := u.coordinator.RecordOverride(ctx, release.Reference); err != nil {
+		if err := u.coordinator.RecordOverride(ctx, release.Record); err != nil {
 			return status, err
 		}
 	}
