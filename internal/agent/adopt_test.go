@@ -62,3 +62,25 @@ func TestFirstPullReusesAnAdoptedImage(t *testing.T) {
 		})
 	}
 }
+
+func TestEveryAdoptedImageSuppliesDeltaBases(t *testing.T) {
+	s := startSite(t)
+	robot, releaseArguments := s.newRobot().startAgent(), []string{"release", "create", "robot:stable"}
+	for _, name := range []string{"navigation", "vision", "speech"} {
+		directory := t.TempDir()
+		writeTree(t, directory, fileSizes{name: mebibyte})
+		s.pushSource("rootfs:"+directory, name+":old")
+		writeTree(t, directory, fileSizes{name + "-hotfix": 10})
+		s.runAdmin("adopt", "rootfs:"+directory, "--data-dir", robot.directory)
+		writeTree(t, directory, fileSizes{name: mebibyte + 1})
+		s.pushSource("rootfs:"+directory, name+":stable")
+		releaseArguments = append(releaseArguments, name+"="+name+":stable")
+	}
+	s.runAdmin(releaseArguments...)
+
+	// The second pull has one known base, and needs two adopted ones.
+	for _, reference := range []string{"navigation:stable", "robot:stable"} {
+		robot.pullImage(reference)
+		s.requireUplinkBytes(0)
+	}
+}

@@ -3,14 +3,31 @@ package agent
 import (
 	"context"
 
+	"github.com/wisp-registry/wisp/internal/client/archive"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 var loadOperation = operation[string, protocol.ImageStatus]{
 	route: protocol.NewRoute[string, protocol.ImageStatus]("agent/load", ""),
 	perform: func(ctx context.Context, r *robot, directory string) (protocol.ImageStatus, error) {
-		return r.updater.LoadArchive(ctx, directory)
+		source, err := r.openArchive(directory)
+		if err != nil {
+			return protocol.ImageStatus{}, err
+		}
+		return r.updater.LoadArchive(ctx, source)
 	},
+}
+
+// openArchive applies the key rotations of a valid archive, as if a peer had relayed them.
+func (r *robot) openArchive(directory string) (*archive.Archive, error) {
+	if r.trustStore == nil {
+		return archive.Open(directory, r.enrollment.Trust)
+	}
+	source, err := archive.Open(directory, r.trustStore.GetTrust())
+	if err != nil {
+		return nil, err
+	}
+	return source, r.trustStore.modifyIdentity(func(next *identity) { next.applyUpdate(protocol.TrustUpdate{Chain: source.TrustChain}, false) })
 }
 
 // LoadArchive installs the archive at an absolute path. An enrolled robot needs no uplink for it.

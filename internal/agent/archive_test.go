@@ -1,12 +1,16 @@
 package agent_test
 
 import (
+	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/wisp-registry/wisp/internal/relay"
 )
 
 func (s *testSite) saveArchive(arguments ...string) (directory string, size int64) {
@@ -82,4 +86,82 @@ func TestArchiveDoesNotOverrideAPin(t *testing.T) {
 	directory, _ := s.saveArchive()
 	s.runAdmin("archive", "load", directory, "--data-dir", robot.directory)
 	require.Equal(t, pinned, robot.getActiveDigest())
+}
+
+func TestArchiveLoadWithoutAnAgentTakesTheBaseFromPeers(t *testing.T) {
+	s := startSite(t)
+	robots := s.startAgents(2)
+	robots[1].stopAgent(syscall.SIGTERM)
+	first := s.pushImage(followedTag, firstBuild)
+	s.requireImage(followedTag, first, firstBuild, robots[0])
+	robots[0].stopAgent(syscall.SIGTERM)
+	second := s.pushImage(followedTag, extendedBuild)
+	directory, _ := s.saveArchive("--base", "app@"+first.String())
+
+	holderAddress := robots[0].startAgent().getStatus().Addresses[0]
+	s.waitUntil("the holder leads", func() bool { return robots[0].getStatus().IsSiteLeader })
+	slowAddress, err := relay.Listen(t.Context(), "127.0.0.1:0", func(connection net.Conn) {
+		time.Sleep(300 * time.Millisecond)
+		relay.ForwardConnection(connection, holderAddress, robots[1].forwardBytes, robots[1].forwardBytes)
+	})
+	require.NoError(t, err)
+	_, err = robots[1].runCommand("archive", "load", directory, "--peers", strings.TrimPrefix(slowAddress, "https://"))
+	require.NoError(t, err)
+	s.requireImage(followedTag, second, extendedBuild, robots[1])
+}
+
+func TestArchiveOfAPinnedSiteOutlastsCollections(t *testing.T) {
+	s := startSite(t)
+	s.pushImage(followedTag, fileSizes{"pinned": 100})
+	s.runAdmin("rollout", "pin", followedTag, "--site", "depot")
+	robot := s.newRobot().startAgent("--follow", followedTag, "--disk-budget", "0")
+	robot.pullImage(followedTag)
+	digest := s.pushImage(followedTag, firstBuild)
+	directory, _ := s.saveArchive()
+	s.runAdmin("archive", "load", directory, "--data-dir", robot.directory)
+
+	for index := range 20 { // An adopted image is kept for 16.
+		s.pushImage(otherTag, fileSizes{"setting": 100 + index})
+		robot.pullImage(otherTag)
+	}
+	s.uplinkBytes.Store(0)
+	s.runAdmin("rollout", "unpin", followedTag, "--site", "depot")
+	s.requireImage(followedTag, digest, firstBuild, robot)
+	s.requireUplinkBytes(0)
+}
+
+func TestArchiveCarriesAKeyRotationToASiteWithoutUplink(t *testing.T) {
+	s := startSite(t)
+	robots := s.startAgents(2)
+	for _, robot := range robots {
+		robot.isUplinkDown.Store(true)
+	}
+	restartNode := func() {
+		s.cluster.Nodes[0].Stop()
+		require.NoError(t, s.cluster.Nodes[0].Start(t.Context()))
+		s.waitUntil("the node answers", func() bool {
+			_, err := s.runCommand(s.registryEndpoint, s.cluster.AdminToken, "token", "list")
+			return err == nil
+		})
+	}
+	restartNode() // It closes the open connections.
+	s.runAdmin("keys", "rotate", "--cluster-dir", filepath.Join(s.clusterDirectory, "config"))
+	restartNode()
+
+	digest := s.pushImage(followedTag, firstBuild)
+	directory, _ := s.saveArchive()
+	s.runAdmin("archive", "load", directory, "--data-dir", robots[1].directory)
+	s.requireImage(followedTag, digest, firstBuild, robots...)
+}
+
+func TestPeersGetAnArchiveThatTheContainerRuntimeRefuses(t *testing.T) {
+	s := startSite(t)
+	digest := s.pushImage(followedTag, firstBuild)
+	directory, _ := s.saveArchive()
+	loader := s.newRobot().startAgent("--docker-address", filepath.Join(t.TempDir(), "absent.sock"))
+	_, err := loader.runCommand("archive", "load", directory)
+	require.Error(t, err)
+
+	s.requireImage(followedTag, digest, firstBuild, s.newRobot().startAgent("--follow", followedTag, loader.formatPeersFlag()))
+	s.requireUplinkBytes(0)
 }

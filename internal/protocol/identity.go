@@ -48,6 +48,8 @@ var (
 	// Enroll takes a site token. A key has one enrollment, so a request with another name or site replaces the last.
 	Enroll   = NewRoute[EnrollRequest, Enrollment]("enroll", ScopeSite).WithRequestIDHeader()
 	GetTrust = NewRoute[Empty, Trust]("trust", ScopePull)
+	// GetTrustChain supplies the rotations that an archive carries to robots without an uplink.
+	GetTrustChain = NewRoute[Empty, TrustChain]("trust/chain", ScopePull)
 )
 
 // EnrollRequest registers a robot at the site of the caller's token.

@@ -69,7 +69,7 @@ type PlanRequest struct {
 	// Lost selects, by base and among its Manifest.Objects(), those that neither the site nor the target has. A
 	// PlanContentOnly has no delta against them.
 	Lost map[object.Digest]IndexSet `cbor:"9,keyasint,omitempty"`
-	// Base is set if the registry has named the only one of Bases in PlanResponse.UnknownBases.
+	// Base is set if the registry has named the first of Bases in PlanResponse.UnknownBases.
 	Base *BaseDescription `cbor:"16,keyasint,omitempty"`
 	// InlineBytes is a credit: a plan of at most that size comes with all its parts.
 	InlineBytes int64 `cbor:"20,keyasint,omitempty"`

@@ -56,18 +56,40 @@ func (u *Update) BundleCount() int { return u.bundleCount }
 // SiblingSize returns the size of the copies of decoded files that Apply keeps in SpoolDirectory.
 func (u *Update) SiblingSize() int64 { return u.siblingSize }
 
-// ListWrittenSizes returns the size of each file that Apply writes: the bundled objects, and its temporary files.
-func (u *Update) ListWrittenSizes() []int64 {
+// ListObjectSizes returns the size of each object that Apply puts into its sink.
+func (u *Update) ListObjectSizes() []int64 { return slices.Clone(u.diff.OmittedSizes()) }
+
+// EstimateTemporarySize returns the size of the files that Apply has in SpoolDirectory at one time.
+func (u *Update) EstimateTemporarySize() int64 {
+	groupSizes := make([]int64, len(u.groups))
+	for index, group := range u.groups {
+		groupSizes[index] = group.estimateTemporarySize()
+	}
+	return u.SiblingSize() + sumConcurrentSizes(groupSizes)
+}
+
+func (g bundleGroup) estimateTemporarySize() int64 {
 	// A large bundle is decoded into a file, beside the labels of its bases or a copy of them.
-	var largestSize int64
-	for _, group := range u.groups {
-		for _, spec := range group.specs {
-			if len(group.specs) > 1 || spec.MeasureInput() > 2*maxWholeSize || len(spec.OtherBases) > 0 {
-				largestSize = max(largestSize, spec.MeasureInput(), decodeConcurrency*min(spec.MeasureInput(), maxBundleCapacity))
-			}
+	var largestSize, repeatedSize int64
+	var bundleSizes []int64
+	for _, spec := range g.specs {
+		if size := spec.MeasureInput(); len(g.specs) > 1 || size > 2*maxWholeSize || len(spec.OtherBases) > 0 {
+			largestSize, bundleSizes = max(largestSize, size), append(bundleSizes, min(size, maxBundleCapacity))
 		}
 	}
-	return append(slices.Clone(u.diff.OmittedSizes()), u.SiblingSize()+largestSize)
+	for _, extent := range g.repeatedExtents {
+		repeatedSize += extent.End() - extent.Offset
+	}
+	return max(largestSize, sumConcurrentSizes(bundleSizes)) + min(repeatedSize, max(0, g.outputSize-repeatedSize))
+}
+
+// sumConcurrentSizes sorts sizes, and returns the sum of the decodeConcurrency largest.
+func sumConcurrentSizes(sizes []int64) (total int64) {
+	slices.Sort(sizes)
+	for _, size := range sizes[max(0, len(sizes)-decodeConcurrency):] {
+		total += size
+	}
+	return total
 }
 
 // BaseObjects returns the distinct objects that Apply may read from its source.

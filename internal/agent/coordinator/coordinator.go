@@ -200,7 +200,16 @@ func (c *Coordinator) ReportResult(result site.Result) {
 
 // AddRequest waits until no other reference is installing the manifest of target, and publishes the request.
 func (c *Coordinator) AddRequest(ctx context.Context, target site.Target) error {
-	for isAdded := false; !isAdded; c.applyEvent(func() { isAdded = c.machine.AddRequest(target) }) {
+	if err := context.Cause(ctx); err != nil {
+		return err
+	}
+	var isAdded bool
+	addRequest := func() { isAdded = c.machine.AddRequest(target) }
+	if c.applyEvent(addRequest); !isAdded {
+		c.applyEvent(func() { c.machine.QueueTarget(target) })
+		defer c.applyEvent(func() { c.machine.DequeueTarget(target) })
+	}
+	for ; !isAdded; c.applyEvent(addRequest) {
 		if _, err := c.WaitUntil(ctx, func(snapshot Snapshot) bool { return len(snapshot.View[:1].ListRequests(target.Manifest)) == 0 }); err != nil {
 			return err
 		}

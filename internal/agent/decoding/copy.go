@@ -86,6 +86,12 @@ func (s *session) waitForPeer(ctx context.Context, name string, descriptor proto
 
 // downloadPatch returns a file with a patch that yields the signed content.
 func (s *session) downloadPatch(ctx context.Context, name string, descriptor protocol.Descriptor) (*os.File, error) {
+	release, err := s.ReserveSpace(descriptor.Content.Size)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+
 	// The peer may be sending another patch too.
 	limit := max(s.pool.estimateDuration(descriptor), 2*s.estimateSendTime(descriptor))
 	ctx, cancel := context.WithTimeoutCause(ctx, sampleDuration+limit, errSlowLAN)

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,6 +37,8 @@ type testPlan struct {
 	bundles       [][]byte
 	descriptors   []protocol.Descriptor
 	openCount     atomic.Int64
+	// spaceErr is the result of reserveSpace.
+	spaceErr error
 }
 
 func newTestPlan(t *testing.T, decodeTime time.Duration) *testPlan {
@@ -80,6 +83,8 @@ func (p *testPlan) OpenPart(_ context.Context, index int) (io.ReadCloser, error)
 	return object.NewBytesReader(p.bundles[index-1]), nil
 }
 
+func (p *testPlan) reserveSpace(int64) (release func(), err error) { return func() {}, p.spaceErr }
+
 // applyPlan succeeds only if the decoded files match the root digest.
 func (p *testPlan) applyPlan(t *testing.T, pool *Pool, decoders site.Decoders) {
 	update, err := recipe.Decode(p.encodedRecipe, p.root, nil)
@@ -90,7 +95,7 @@ func (p *testPlan) applyPlan(t *testing.T, pool *Pool, decoders site.Decoders) {
 	t.Cleanup(func() { pool.Release(p.ID()) })
 
 	pool.publishRate(1e12)
-	defer pool.Start(t.Context(), Job{Parts: p, Update: update, Decoders: decoders})()
+	defer pool.Start(t.Context(), Job{Parts: p, Update: update, Decoders: decoders, ReserveSpace: p.reserveSpace})()
 	openBundle := func(ctx context.Context, index int) (io.ReadCloser, error) { return p.OpenPart(ctx, index+1) }
 	_, err = update.Apply(t.Context(), openBundle, nil, &object.MemoryStore{})
 	assert.NoError(t, err)
@@ -203,5 +208,16 @@ func TestCodeBuildIsNotSharedOnSlowWiFi(t *testing.T) {
 	for rate, expected := range map[int64]bool{5e6 / 8: false, 50e6 / 8: false, 1e9 / 8: true} {
 		s := &session{Job: Job{Update: &recipe.Update{}}, pool: NewPool(nil, nil), assigner: newAssigner(make(site.Decoders, 8), rate), slowdown: initialSlowdown}
 		require.Equal(t, expected, s.isShared(descriptor), "%d bytes per second", rate)
+	}
+}
+
+func TestRobotWithoutSpareSpaceKeepsNoContent(t *testing.T) {
+	t.Parallel()
+	plan, pool := newTestPlan(t, time.Minute), NewPool(startMesh(t, "own"), slog.Default())
+	plan.spaceErr = syscall.ENOSPC
+	plan.applyPlan(t, pool, site.Decoders{"own", "absent"})
+	require.NotEmpty(t, pool.sessions[plan.ID()].contents)
+	for _, decoded := range pool.sessions[plan.ID()].contents {
+		require.Nil(t, decoded.file)
 	}
 }

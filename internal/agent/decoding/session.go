@@ -38,6 +38,8 @@ type Job struct {
 	// Bases supplies Update.BaseObjects.
 	Bases    object.Source
 	Decoders site.Decoders
+	// ReserveSpace reserves disk space for temporary files, beyond what the update needs. If it fails, the bundle is not shared.
+	ReserveSpace func(byteCount int64) (release func(), err error)
 }
 
 // session is a running Job, and then the content that it has decoded.
@@ -183,6 +185,11 @@ func (s *session) decodeBundle(index int, decode func(io.Writer) error) content 
 	if err != nil || descriptor.DecodeTime == 0 {
 		return content{err: protocol.Errorf(protocol.CodeNotFound, "bundle %d has no descriptor with the digest of its content", index)}
 	}
+	release, err := s.ReserveSpace(2 * descriptor.Content.Size) // The patch may be as large as the content.
+	if err != nil {
+		return content{err: err}
+	}
+	defer release()
 	if decode == nil {
 		openBundle := func(ctx context.Context, index int) (io.ReadCloser, error) { return s.Parts.OpenPart(ctx, index+1) }
 		decode = func(output io.Writer) error {

@@ -39,6 +39,7 @@ type download struct {
 	requestTime, endTime time.Duration
 	planning
 	sharing
+	refusals
 	// progress is nil unless this robot stores the current plan.
 	progress *planProgress
 
@@ -86,7 +87,9 @@ func (l *leader) updateDownloads() {
 
 func (l *leader) activateDownloads() {
 	for _, target := range listMissingTargets(l.view) {
-		l.activateDownload(target).isRequested = true
+		d := l.activateDownload(target)
+		d.isRequested = true
+		l.selectTarget(d)
 	}
 
 	for index := range l.view {
@@ -236,7 +239,7 @@ func (l *leader) handleDownloadFailure(d *download, result Result) {
 		limit := maxDownloadBackoff
 		d.stall = Stall{Manifest: d.target.Manifest, Reason: failure, IsPermanent: result.Outcome == RegistryRefused, IsOutage: result.Outcome == RegistryFailed}
 		if d.stall.IsPermanent {
-			limit = maxPermanentBackoff
+			limit, d.stall.RefusedRequestIDs = maxPermanentBackoff, d.recordRefusal()
 		}
 		d.failureCount++
 		d.retryTime, d.isOpen = l.now+l.computeBackoff(d.failureCount, limit), false
@@ -267,6 +270,9 @@ func (l *leader) publishDownloads() {
 		if !d.isActive || d.isDormant() {
 			continue
 		}
+		if d.isFoundAtSite {
+			l.lease.FoundManifests = append(l.lease.FoundManifests, d.target.Manifest)
+		}
 		if d.isAccepted {
 			l.lease.AcceptedManifests = append(l.lease.AcceptedManifests, d.target.Manifest)
 		}
@@ -290,7 +296,7 @@ func (l *leader) publishDownloads() {
 }
 
 func (s *LeaseState) clearDownloads() {
-	s.Downloads, s.DroppedPlans, s.AcceptedManifests, s.ObsoleteManifests, s.Stalls = nil, nil, nil, nil, nil
+	s.Downloads, s.DroppedPlans, s.AcceptedManifests, s.ObsoleteManifests, s.FoundManifests, s.Stalls = nil, nil, nil, nil, nil, nil
 }
 
 func (l *leader) distributePlans() {

@@ -109,9 +109,17 @@ func (m *Machine) HandleFailure(failure string) {
 		return
 	}
 	m.endLease()
-	m.lease.FailureCount++
+	m.recordFailure()
 	m.lease.RegistryDelay = 0
 	m.recordAttempt(Attempt{Failure: failure})
+}
+
+// recordFailure ranks this robot after its peers, however often they have failed before.
+func (m *Machine) recordFailure() {
+	for index := range m.view {
+		m.lease.FailureCount = max(m.lease.FailureCount, m.view[index].Lease.FailureCount)
+	}
+	m.lease.FailureCount++
 }
 
 func (m *Machine) recordAttempt(attempt Attempt) {
@@ -123,7 +131,7 @@ func (m *Machine) recordAttempt(attempt Attempt) {
 // unreachable for them, so they rank before it: each of its epochs could cost a window.
 func (m *Machine) loseLease() {
 	if l := m.leader; l != nil && 2*len(l.group) <= len(m.view) {
-		m.lease.FailureCount++
+		m.recordFailure()
 	}
 	m.endLease()
 }

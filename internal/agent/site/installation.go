@@ -28,9 +28,10 @@ type Installation struct {
 type requestState struct {
 	Request
 	// running is zero between attempts.
-	running      Installation
-	attemptCount int
-	retryTime    time.Duration
+	running Installation
+	// attemptCount restarts when the sources change. failureCount counts all local failures.
+	attemptCount, failureCount int
+	retryTime                  time.Duration
 	// sources are those at the start of the latest attempt.
 	sources sources
 }
@@ -40,19 +41,39 @@ type sources struct {
 	memberNames, holderNames []string
 	usablePlans              []object.Digest
 	storedPlanCount          int
-	isStalled                bool
+	isStalled, isFoundAtSite bool
 }
 
 func (v View) describeSources(manifest object.Digest) sources {
-	return sources{v.ListNames(), v.ListHolders(manifest), v.ListUsablePlans(manifest), len(v[:1].ListPlans(manifest)), v[0].IsStalled()}
+	leader, _ := v.FindLeader()
+	return sources{
+		v.ListNames(), v.ListHolders(manifest), v.ListUsablePlans(manifest), len(v[:1].ListPlans(manifest)), v[0].IsStalled(),
+		slices.Contains(leader.Lease.FoundManifests, manifest),
+	}
 }
 
 // AddRequest starts to install target. It fails if this robot already requests that manifest.
 func (m *Machine) AddRequest(target Target) (isAdded bool) {
 	if isAdded = m.findRequestIndex(target.Manifest) < 0; isAdded {
-		m.requests = append(m.requests, &requestState{Request: Request{Target: target}})
+		m.lastID++
+		m.requests = append(m.requests, &requestState{Request: Request{Target: target, ID: m.lastID}})
 	}
 	return isAdded
+}
+
+// QueueTarget states that target waits for the running request of its manifest, so that the leader tries it after a refusal.
+func (m *Machine) QueueTarget(target Target) {
+	m.queuedTargets = append(m.queuedTargets, target)
+	if index := m.findRequestIndex(target.Manifest); index >= 0 {
+		m.lastID++
+		m.requests[index].ID = m.lastID
+	}
+}
+
+// DequeueTarget reverts one QueueTarget.
+func (m *Machine) DequeueTarget(target Target) {
+	index := slices.Index(m.queuedTargets, target)
+	m.queuedTargets = slices.Delete(m.queuedTargets, index, index+1)
 }
 
 // RemoveRequest ends an added request. The view must already have its result, so that the leader sees one or the other.
@@ -76,7 +97,9 @@ func (m *Machine) stepRequests() {
 	for _, r := range m.requests {
 		if manifest := r.Target.Manifest; r.running.ID == 0 {
 			current := m.view.describeSources(manifest)
-			if isUnchanged := reflect.DeepEqual(current, r.sources); !isUnchanged || m.isDue(r.retryTime) {
+			// A local failure ends the download. Taking that for a change would restart it at once, without end.
+			isPostponed := r.Failure != "" && len(current.holderNames)+len(current.usablePlans) == 0
+			if isUnchanged := reflect.DeepEqual(current, r.sources); !isUnchanged && !isPostponed || m.isDue(r.retryTime) {
 				m.lastID++
 				r.running, r.sources, r.ExhaustedPlans = Installation{m.lastID, isUnchanged}, current, nil
 				if !isUnchanged {
@@ -85,6 +108,7 @@ func (m *Machine) stepRequests() {
 			}
 		}
 
+		r.QueuedTargets = slices.DeleteFunc(slices.Clone(m.queuedTargets), func(queued Target) bool { return queued.Manifest != r.Target.Manifest })
 		if m.view[0].Requests = append(m.view[0].Requests, r.Request); r.running.ID != 0 {
 			m.decision.Installations[r.Target.Manifest] = r.running
 		}
@@ -103,6 +127,9 @@ func (m *Machine) finishInstallation(r *requestState, result Result) {
 			r.MissingObject = result.MissingObject
 		}
 	}
-	r.attemptCount++
+	if r.attemptCount++; r.Failure != "" {
+		r.failureCount++
+		r.attemptCount = max(r.attemptCount, r.failureCount)
+	}
 	r.retryTime = m.now + m.computeBackoff(r.attemptCount, limit)
 }

@@ -80,9 +80,10 @@ type Machine struct {
 	actions []Action
 	lastID  uint64
 
-	requests []*requestState
-	lease    LeaseState
-	election election
+	requests      []*requestState
+	queuedTargets []Target
+	lease         LeaseState
+	election      election
 	// leader is nil unless this robot has the lease.
 	leader *leader
 	policy protocol.UplinkPolicy

@@ -2,6 +2,7 @@ package site_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -50,7 +51,9 @@ func newRequester(name string, targets ...site.Target) site.Member {
 
 func (m *testMachine) stepAt(now time.Duration) site.Decision {
 	for _, request := range m.requests {
-		m.RemoveRequest(request.Target.Manifest)
+		if !slices.ContainsFunc(m.View[0].Requests, func(other site.Request) bool { return other.Target == request.Target }) {
+			m.RemoveRequest(request.Target.Manifest)
+		}
 	}
 	m.now, m.requests = now, m.View[0].Requests
 	for _, request := range m.requests {
@@ -277,4 +280,53 @@ func TestPullKeepsTheFollowedImageInItsSeries(t *testing.T) {
 		require.Equal(t, testTarget.Manifest, record.Manifest)
 		require.NotZero(t, record.Series)
 	}
+}
+
+func TestFailedRobotRanksAfterAPeerWithManyEarlierFailures(t *testing.T) {
+	t.Parallel()
+	m := newTestLeader(nil, site.Member{Name: "a"}, site.Member{Name: "b"})
+	m.View[1].Lease.FailureCount = 50
+	m.stepAt(0)
+	m.HandleFailure("token is revoked")
+	m.stepAt(0)
+	require.Equal(t, site.RoleChallenger, newTestMachine(m.View[1], m.View[0]).stepAt(2*time.Second).Lease.Role)
+	require.Equal(t, site.RoleFollower, m.stepAt(2*time.Second).Lease.Role)
+}
+
+func TestEndOfADownloadDoesNotShortenTheBackoffOfALocalFailure(t *testing.T) {
+	t.Parallel()
+	leader := site.Member{Name: "a", Plans: []site.Plan{{ID: testPlan.getID(), Manifest: testTarget.Manifest}}}
+	leader.Lease = site.LeaseState{Role: site.RoleLeader, Downloads: []site.Download{{Manifest: testTarget.Manifest, Plan: testPlan.getID()}}}
+	m := newTestMachine(newRequester("b", testTarget), leader)
+	m.HandleResult(0, site.Result{ID: m.stepAt(0).Installations[testTarget.Manifest].ID, Outcome: site.RobotFailed, Failure: "no inodes"})
+	m.View[1].Lease.Downloads = nil
+	decision := m.stepAt(0)
+	require.Empty(t, decision.Installations)
+	require.Len(t, m.stepAt(decision.Deadline).Installations, 1)
+}
+
+func TestInstallationIsRetriedOnceTheSearchFindsEveryFile(t *testing.T) {
+	t.Parallel()
+	m := newTestLeader(nil, newRequester("a", testTarget), site.Member{Name: "b", HasUnreferencedContent: true})
+	decision := m.stepAt(0)
+	require.Len(t, listOperations[site.SearchSite](decision), 1)
+	m.HandleResult(0, site.Result{ID: decision.Installations[testTarget.Manifest].ID, Outcome: site.ContentMissing})
+	require.Empty(t, m.stepAt(0).Installations)
+	require.Len(t, m.finishAction(t, decision, site.Result{Outcome: site.NothingMissing}).Installations, 1)
+}
+
+func TestRefusedVersionIsReplacedByALaterOneWithTheSameManifest(t *testing.T) {
+	t.Parallel()
+	m := newTestLeader(nil, newRequester("a", testTarget))
+	decision := m.stepAt(0)
+	require.False(t, m.View.ShouldCancelUpdate(testTarget.Manifest, testTarget.Manifest))
+	m.finishAction(t, decision, site.Result{Outcome: site.RegistryRefused, Failure: "version was deleted"})
+	require.True(t, m.View.ShouldCancelUpdate(testTarget.Manifest, testTarget.Manifest))
+
+	later := testTarget
+	later.Version = object.Digest{7}
+	m.View[0].Requests = []site.Request{{Target: later}}
+	creations := listOperations[site.CreatePlan](m.stepAt(0))
+	require.Len(t, creations, 1)
+	require.Equal(t, later.Version, creations[0].Request.Version)
 }

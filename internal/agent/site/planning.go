@@ -49,6 +49,8 @@ type planning struct {
 	// that does not answer them.
 	searchCount    int
 	searchDeadline time.Duration
+	// isFoundAtSite reports that the latest search has ended with NothingMissing.
+	isFoundAtSite bool
 	// awaitedHolders names the robots that were absent when the request for the next plan was made.
 	awaitedHolders []string
 }
@@ -304,7 +306,7 @@ func (l *leader) finishJob(d *download, operation any, result Result) {
 
 // finishSearch requests the plan, or repeats the search while nothing is missing or a holder has not answered.
 func (l *leader) finishSearch(d *download, result Result) {
-	if result.Outcome > NothingMissing {
+	if d.isFoundAtSite = result.Outcome == NothingMissing; result.Outcome > NothingMissing {
 		return
 	}
 	if result.Outcome == Succeeded && l.isSearchComplete(d, result.SearchedPeers) {

@@ -46,10 +46,10 @@ func (v View) listManifests() []object.Digest {
 // when its tag names the manifest latest. A started update is finished first, so that frequent builds cannot
 // starve a slow site, unless a stall is particular to it, or the site already holds latest, or the leader says so.
 func (v View) ShouldCancelUpdate(current, latest object.Digest) bool {
-	if current == latest {
-		return false
-	}
 	stall, isStalled := v.FindStall(current)
+	if current == latest {
+		return stall.IsPermanent // The registry may supply the manifest under the later version.
+	}
 	hasFailed := slices.ContainsFunc(v[:1].ListRequests(current), func(request Request) bool { return request.Failure != "" })
 	isStarted := v.HasManifest(current) || len(v.ListPlans(current)) > 0
 	leader, _ := v.FindLeader()
@@ -118,6 +118,14 @@ func (v View) ListBases(repository string) (bases []object.Digest, isExhaustive 
 	return set.digests, isExhaustive
 }
 
+// HasReadyImage reports whether one of manifests is a member's ready image of repository.
+func (v View) HasReadyImage(repository string, manifests []object.Digest) bool {
+	isMatch := func(image Image) bool {
+		return image.Status.Reference.Repository == repository && slices.Contains(manifests, image.Manifest)
+	}
+	return slices.ContainsFunc(v, func(member Member) bool { return slices.ContainsFunc(member.Images, isMatch) })
+}
+
 // listPreviousImages returns the ready images of the repository of target on the robots that request it, newest first.
 func (v View) listPreviousImages(target Target) (manifests []object.Digest) {
 	for index, member := range v {
@@ -178,6 +186,27 @@ func (v View) ListCancelledPlans() []Plan {
 	return plans
 }
 
+// ListEvictablePlans returns the plans that view[0] deletes when it lacks disk space: the cancelled ones, those whose images the
+// site holds, and those that it stores only as a replica of a peer's.
+func (v View) ListEvictablePlans() []Plan {
+	plans := v.ListCancelledPlans()
+	for _, plan := range v[0].Plans {
+		isReplica := v[0].Lease.Role != RoleLeader && len(v[:1].ListRequests(plan.Manifest)) == 0 &&
+			slices.ContainsFunc(v[1:], func(peer Member) bool {
+				return peer.hasPlanFor(plan.Manifest) && View{peer}.NeedsDownload(plan.Manifest)
+			})
+		if isReplica || v.HasManifest(plan.Manifest) {
+			plans = append(plans, plan)
+		}
+	}
+	return plans
+}
+
+// NeedsDownload reports whether no member holds manifest, and one has a request for it that has not failed.
+func (v View) NeedsDownload(manifest object.Digest) bool {
+	return !v.HasManifest(manifest) && len(v.listRequestedTargets(manifest)) > 0
+}
+
 // ListObsoletePlans returns the plans that view[0] deletes once a download is finished. The started plans of the latest
 // cancelled updates are kept, for resumption and for the files that they share with later versions.
 func (v View) ListObsoletePlans() []Plan {
@@ -207,6 +236,7 @@ func (v View) ListObsoletePlans() []Plan {
 func (v View) MayHoldPages(manifest object.Digest) bool {
 	leader, _ := v.FindLeader()
 	return slices.ContainsFunc(leader.Lease.DroppedPlans, func(dropped Download) bool { return dropped.Manifest == manifest }) ||
+		slices.Contains(leader.Lease.FoundManifests, manifest) ||
 		slices.ContainsFunc(v, func(member Member) bool { return member.HasUnreferencedContent || member.HasManifest(manifest) }) ||
 		slices.ContainsFunc(v.ListPlans(manifest), func(plan Plan) bool { return plan.Mode == protocol.PlanContentOnly })
 }

@@ -89,7 +89,7 @@ type LeaseState struct {
 	IsDisconnected bool `cbor:"9,keyasint,omitempty"`
 	// RegistryDelay, unless zero, is how long a follower of such a leader needed to reach the registry.
 	RegistryDelay time.Duration `cbor:"10,keyasint,omitempty"`
-	// FailureCount counts the robot's failures as leader. Robots with fewer request the lease first.
+	// FailureCount rises above that of every peer when the robot fails as leader. Robots with a lower one request the lease first.
 	FailureCount int `cbor:"3,keyasint,omitempty"`
 	// WasSlow reports that the robot recently yielded because its download was slow.
 	WasSlow bool `cbor:"11,keyasint,omitempty"`
@@ -103,6 +103,8 @@ type LeaseState struct {
 	ObsoleteManifests []object.Digest `cbor:"14,keyasint,omitempty"`
 	// DroppedPlans are the unfinished plans that the leader has replaced.
 	DroppedPlans []Download `cbor:"15,keyasint,omitempty"`
+	// FoundManifests are those of which the leader's search has found every file at the site.
+	FoundManifests []object.Digest `cbor:"20,keyasint,omitempty"`
 	// Stalls lists the requested manifests that a leader does not download.
 	Stalls []Stall `cbor:"5,keyasint,omitempty"`
 }
@@ -128,6 +130,8 @@ type Stall struct {
 	IsHold bool `cbor:"4,keyasint,omitempty"`
 	// IsOutage reports that the registry does not answer, which stalls any other version too.
 	IsOutage bool `cbor:"10,keyasint,omitempty"`
+	// RefusedRequestIDs has, by robot name, the Request.ID that a permanent stall answers.
+	RefusedRequestIDs map[string]uint64 `cbor:"11,keyasint,omitempty"`
 }
 
 // Image is a ready image.
@@ -160,6 +164,10 @@ type Request struct {
 	HasDecoderFailure bool `cbor:"4,keyasint,omitempty"`
 	// MissingObject is an object that no peer supplied, or zero. Each holder of the target checks that it has it.
 	MissingObject object.Digest `cbor:"5,keyasint,omitzero"`
+	// ID changes whenever a pull or a followed reference of the robot requests the manifest. It is zero in release 2.
+	ID uint64 `cbor:"6,keyasint,omitempty"`
+	// QueuedTargets have the same manifest, and are installed after Target.
+	QueuedTargets []Target `cbor:"7,keyasint,omitempty"`
 }
 
 // Successor is the version that a robot installs after Predecessor, or instead of it if the leader says so.

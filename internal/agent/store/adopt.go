@@ -22,6 +22,24 @@ func (s *Store) AdoptImage(ctx context.Context, held HeldManifest) error {
 	})
 }
 
+// SeedImage is AdoptImage for an image that supplies the files of the next image of reference. It is kept at least until that
+// image is ready, or another image is seeded for reference.
+func (s *Store) SeedImage(ctx context.Context, held HeldManifest, reference string) error {
+	return s.setReady(ctx, Image{Version: held.Version, Manifest: held.Manifest}, func(current *state) {
+		current.endSeeding(reference, 0)
+		current.Manifests[0].AdoptionCount, current.Manifests[0].SeededReference = adoptionLifetime, reference
+	})
+}
+
+// endSeeding keeps the image that is seeded for reference for at most imageCount new images.
+func (s *state) endSeeding(reference string, imageCount int) {
+	for index := range s.Manifests {
+		if record := &s.Manifests[index]; record.SeededReference == reference {
+			record.SeededReference, record.AdoptionCount, s.ReplacedBytes = "", min(record.AdoptionCount, imageCount), unknownReplacedBytes
+		}
+	}
+}
+
 // ReleaseAdoptedImages turns the adopted images into older images.
 func (s *Store) ReleaseAdoptedImages() error {
 	return s.updateState(func(current *state) (isModified bool) {
@@ -87,6 +105,9 @@ func compareAdoption(adopted, pulled *manifest.Manifest) (unusedPart, unmatchedP
 func (s *state) ageAdoptions(reused reusedAdoption) {
 	for index := 1; index < len(s.Manifests); index++ {
 		record := &s.Manifests[index]
+		if record.SeededReference != "" {
+			continue
+		}
 		if record.AdoptionCount = max(0, record.AdoptionCount-1); reused.HeldManifest == record.HeldManifest {
 			record.AdoptionCount = 0
 			record.IsRetired, s.ReplacedBytes = reused.isReplaced && !s.isReferenced(record.HeldManifest), unknownReplacedBytes

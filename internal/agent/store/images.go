@@ -83,7 +83,9 @@ func (s *state) setPointer(image Image) {
 		updated.removeRejection(image)
 	}
 	if updated.Current.Manifest != image.Manifest {
-		updated.Previous = updated.Current
+		if updated.Previous = updated.Current; image.Reference != "" {
+			s.endSeeding(image.Reference, adoptionLifetime)
+		}
 	}
 	updated.Current = image
 	if updated.Active.Version.IsZero() || updated.Active.hasContentOf(image) {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"sync"
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
@@ -119,42 +120,103 @@ func (s *Store) ShouldFreeSpace() (bool, error) {
 	return err == nil && !free.isAtLeast(options.MinFree) && slices.ContainsFunc(current.Manifests, current.isOlderImage), err
 }
 
-// EnsureFreeSpace is EnsureSpace for a few large files.
-func (s *Store) EnsureFreeSpace(ctx context.Context, requiredBytes int64) error {
-	return s.EnsureSpace(ctx, Space{Bytes: requiredBytes, Inodes: transientInodeCount})
-}
-
 // transientInodeCount covers the directories and temporary files of a batch or a download.
 const transientInodeCount = 2 * stagingDirectoryCount
 
-// EnsureSpace checks that required can be written within the stored Limits, and collects older content if necessary.
-// Call Batch.Reserve first for the objects that the update reuses. If the space is still lacking, the
-// error wraps ErrInsufficientSpace.
+// SpaceRequest describes the writes for which an update needs space.
+type SpaceRequest struct {
+	Required Space
+	// Accounted is what the same update has already written or reserved. It counts towards the default margin.
+	Accounted Space
+	// IgnoresReservations is for small writes, which must not depend on the progress of another update.
+	IgnoresReservations bool
+}
+
+// spaceReservations holds a function for each running update of this process, which returns what that will still write.
+type spaceReservations struct {
+	// admissionMutex makes a check and the following reservation atomic.
+	admissionMutex sync.Mutex
+	// functions has keys of type *func() Space.
+	functions sync.Map
+}
+
+func (r *spaceReservations) sumSpace() (total Space) {
+	for getRemaining := range r.functions.Range {
+		total = total.Add((*getRemaining.(*func() Space))())
+	}
+	return total
+}
+
+// ReserveSpace calls CheckSpace. If that succeeds, the checks of this Store deduct the current result of getRemaining from the
+// free space until release is called.
+func (s *Store) ReserveSpace(request SpaceRequest, getRemaining func() Space) (release func(), err error) {
+	s.reservations.admissionMutex.Lock()
+	defer s.reservations.admissionMutex.Unlock()
+	if err := s.CheckSpace(request); err != nil {
+		return nil, err
+	}
+	s.reservations.functions.Store(&getRemaining, nil)
+	return func() { s.reservations.functions.Delete(&getRemaining) }, nil
+}
+
+// CheckSpace returns an error that wraps ErrInsufficientSpace unless request fits within the stored Limits. It collects nothing.
+func (s *Store) CheckSpace(request SpaceRequest) error {
+	_, err := s.assessSpace(request)
+	return err
+}
+
+// EnsureFreeSpace is EnsureSpace for a few files, with SpaceRequest.IgnoresReservations.
+func (s *Store) EnsureFreeSpace(ctx context.Context, requiredBytes int64) error {
+	return s.EnsureRequestedSpace(ctx, SpaceRequest{Required: Space{requiredBytes, transientInodeCount}, IgnoresReservations: true})
+}
+
+// EnsureSpace is EnsureRequestedSpace for an update that has written nothing.
 func (s *Store) EnsureSpace(ctx context.Context, required Space) error {
+	return s.EnsureRequestedSpace(ctx, SpaceRequest{Required: required})
+}
+
+// EnsureRequestedSpace is CheckSpace after a collection of older content, if that is necessary. Call Batch.Reserve first for
+// the objects that the update reuses.
+func (s *Store) EnsureRequestedSpace(ctx context.Context, request SpaceRequest) error {
+	collection, err := s.assessSpace(request)
+	if collection == nil {
+		return err
+	}
+	_, collectErr := s.Collect(ctx, *collection)
+	if err := s.CheckSpace(request); err != nil {
+		return errors.Join(err, collectErr)
+	}
+	return nil
+}
+
+// assessSpace returns the collection that request calls for, or nil, and the result of CheckSpace.
+func (s *Store) assessSpace(request SpaceRequest) (*CollectOptions, error) {
 	current, err := s.readState()
 	if err != nil {
-		return err
+		return nil, err
+	}
+	required := request.Required
+	if !request.IgnoresReservations { // They are read before the free space, so that no concurrent write is missed.
+		required = required.Add(s.reservations.sumSpace())
 	}
 	options, free, err := s.resolveLimits(current.Limits)
 	if err != nil {
-		return err
+		return nil, err
 	}
 
 	// By default a small update proceeds on a nearly full disk: it may be the fix for what has filled the disk.
-	margin := options.MinFree.limitTo(required)
+	margin := options.MinFree.limitTo(request.Required.Add(request.Accounted))
 	if current.Limits.MinFreeBytes != nil {
 		margin.Bytes = options.MinFree.Bytes
 	}
 	options.MinFree, options.RequiredFree = options.MinFree.Add(required), margin.Add(required)
-	if free.isAtLeast(options.RequiredFree) && (free.isAtLeast(options.MinFree) || !slices.ContainsFunc(current.Manifests, current.isOlderImage)) {
-		return nil
+	switch {
+	case !free.isAtLeast(options.RequiredFree):
+		return &options, fmt.Errorf("%w in %s: %s", ErrInsufficientSpace, s.directory, describeShortage(required, margin, free))
+	case !free.isAtLeast(options.MinFree) && slices.ContainsFunc(current.Manifests, current.isOlderImage):
+		return &options, nil
 	}
-
-	_, collectErr := s.Collect(ctx, options)
-	if free, _, err = s.measureFilesystem(); err != nil || free.isAtLeast(options.RequiredFree) {
-		return err
-	}
-	return errors.Join(fmt.Errorf("%w in %s: %s", ErrInsufficientSpace, s.directory, describeShortage(required, margin, free)), collectErr)
+	return nil, nil
 }
 
 func describeShortage(required, margin, free Space) string {

@@ -56,6 +56,8 @@ type manifestRecord struct {
 	IsRetired bool `json:"is_retired,omitempty"`
 	// AdoptionCount is the number of new images for which an adopted image is still kept.
 	AdoptionCount int `json:"adoption_count,omitempty"`
+	// SeededReference, unless empty, is the reference whose next image starts the countdown of AdoptionCount.
+	SeededReference string `json:"seeded_reference,omitempty"`
 }
 
 func (r manifestRecord) isComplete() bool { return !r.IsDamaged && !r.IsRetired }

@@ -62,6 +62,7 @@ type Store struct {
 	isCollectionBlocked atomic.Bool
 	unrecordedCheck     atomic.Pointer[unrecordedCheck]
 	watcher             watcher
+	reservations        spaceReservations
 	latestPages         atomic.Pointer[pageList]
 	// renameMutex keeps threads from spinning on the kernel's lock for renames between directories.
 	renameMutex sync.Mutex

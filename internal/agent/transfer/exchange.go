@@ -189,6 +189,9 @@ func (t *Transfer) readSegment(described *describedPart, index int, buffer []byt
 
 // receiveItems sends a request and stores each item as it arrives.
 func (t *Transfer) receiveItems(ctx context.Context, request *peer.Request[item]) error {
+	if !t.hasSpace() {
+		return nil
+	}
 	response, err := request.Open(ctx, itemsRoute.Path, itemsRequest{t.ID(), request.Keys})
 	if err != nil {
 		return err

@@ -34,6 +34,16 @@ func (t *Transfer) Progress() Progress {
 	return progress
 }
 
+// CountMissingBytes returns the size of the segments that this robot lacks of the parts whose descriptors it holds.
+func (t *Transfer) CountMissingBytes() (byteCount int64) {
+	t.store.mutex.Lock()
+	defer t.store.mutex.Unlock()
+	for _, described := range t.parts {
+		byteCount += described.descriptor.Part.Size - described.countBytes(described.present)
+	}
+	return byteCount
+}
+
 func (t *Transfer) isCompleteLocked() bool {
 	for _, described := range t.parts {
 		if !described.isComplete(described.present) {

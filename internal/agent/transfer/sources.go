@@ -71,3 +71,14 @@ func (p treePosition) listSources(replicas []replica, key item) (sources []peer.
 	}
 	return sources
 }
+
+// SetSpaceCheck suspends the replication of each transfer while checkSpace fails for it. Call it before Run.
+func (s *Store) SetSpaceCheck(checkSpace func(*Transfer) error) { s.checkSpace = checkSpace }
+
+// hasSpace treats a lack of space as a failed write, so that the leader does not wait for this robot.
+func (t *Transfer) hasSpace() bool {
+	err := t.store.checkSpace(t)
+	t.store.mutex.Lock()
+	defer t.store.mutex.Unlock()
+	return err == nil || t.recordWriteLocked(err) == nil
+}

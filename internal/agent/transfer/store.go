@@ -47,6 +47,7 @@ type Store struct {
 	trust                        protocol.TrustSource
 	mesh                         *peer.Mesh
 	logger                       *slog.Logger
+	checkSpace                   func(*Transfer) error
 
 	changed      notify.Signal // any change, here or at a peer
 	localChanged notify.Signal // a change here
@@ -78,7 +79,7 @@ func Open(config Config) *Store {
 		planDirectory: filepath.Join(config.Directory, "v1", "plans"), partDirectory: filepath.Join(config.Directory, "v1", "parts"),
 		trust: config.Trust, mesh: config.Mesh, logger: cmp.Or(config.Logger, slog.Default()),
 		transfers: map[object.Digest]*Transfer{}, parts: map[object.Digest]*part{}, removed: map[object.Digest]bool{},
-		unsynced: newSyncBatch(), orphans: map[object.Digest]string{},
+		unsynced: newSyncBatch(), orphans: map[object.Digest]string{}, checkSpace: func(*Transfer) error { return nil },
 	}
 	s.loadTransfers()
 	if s.mesh != nil {

@@ -14,11 +14,7 @@ import (
 
 // LoadArchive makes the image of an archive ready, with bases from this robot or its peers. The site learns of
 // the tag record only afterwards, so that it downloads nothing.
-func (u *Updater) LoadArchive(ctx context.Context, directory string) (status protocol.ImageStatus, err error) {
-	source, err := archive.Open(directory, u.config.Trust.GetTrust())
-	if err != nil {
-		return status, err
-	}
+func (u *Updater) LoadArchive(ctx context.Context, source *archive.Archive) (status protocol.ImageStatus, err error) {
 	release, err := coordinator.VerifyResolution(source.Reference, source.Resolution, u.config.Trust)
 	if err != nil {
 		return status, err
@@ -28,6 +24,9 @@ func (u *Updater) LoadArchive(ctx context.Context, directory string) (status pro
 		err = fmt.Errorf("the archive is not for platform %s: save it with --platform", u.config.Platform)
 	}
 	if err != nil {
+		return status, err
+	}
+	if err := u.waitForPeers(ctx); err != nil {
 		return status, err
 	}
 	output, err := u.openWorkspace()
@@ -58,10 +57,15 @@ func (w *workspace) decodeArchive(ctx context.Context, source *archive.Archive) 
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(w.obtainObjects(ctx, update.ReusedObjects()), w.objects.store.EnsureSpace(ctx, store.ComputeSpace(update.ListWrittenSizes()))); err != nil {
+	if err := w.obtainObjects(ctx, update.ReusedObjects()); err != nil {
 		return err
 	}
-	if err := w.decodeBundles(ctx, update, source, w); err != nil {
+	sink, err := w.reserveSpace(ctx, estimateUsage(update))
+	if err != nil {
+		return err
+	}
+	defer sink.release()
+	if err := w.decodeBundles(ctx, update, source, sink); err != nil {
 		return err
 	}
 	if update.IsSubset() {
@@ -75,10 +79,15 @@ func (w *workspace) decodeArchive(ctx context.Context, source *archive.Archive) 
 
 // publishArchive points savedReference at the image if release is still for it. Otherwise it only holds the image.
 func (u *Updater) publishArchive(ctx context.Context, release coordinator.Release, root object.Digest, savedReference protocol.Reference) error {
-	image := store.Image{Version: release.Digest, Manifest: root, Sequence: release.Sequence}
-	if release.Reference == savedReference {
-		image.Reference = savedReference.String()
+	// The site must hold the image before it learns of the record, also if a container runtime then fails.
+	if err := u.store.SeedImage(ctx, store.HeldManifest{Version: release.Digest, Manifest: root}, savedReference.String()); err != nil {
+		return err
 	}
+	if err := u.AnnounceContent(ctx); err != nil || release.Reference != savedReference {
+		return err
+	}
+
+	image := store.Image{Reference: savedReference.String(), Version: release.Digest, Manifest: root, Sequence: release.Sequence}
 	if release.Reference.IsTag() {
 		defer u.coordinator.ImportResolution(release.Resolution)
 		if err := u.coordinator.PersistRelease(release); err != nil {

@@ -34,7 +34,10 @@ func (u *Updater) fetchDescriptor(ctx context.Context, operation site.FetchDescr
 	if err == nil {
 		err = current.PutDescriptor(operation.Index, signed)
 	}
-	return markUnusable(err)
+	if err != nil {
+		return markUnusable(err)
+	}
+	return u.ensureSegmentSpace(ctx, current)
 }
 
 // downloadPlan stores a plan with a signature of the current key, unless it has expired or the node is of release 2.

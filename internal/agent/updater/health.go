@@ -2,9 +2,7 @@ package updater
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,7 +10,6 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
 	"github.com/wisp-registry/wisp/internal/agent/site"
-	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/notify"
 )
@@ -27,10 +24,6 @@ const (
 var repeatedBytesCounter = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "wisp_agent_repeated_bytes_total", Help: "Payload downloaded after a holder timeout, which an unreachable robot may already hold.",
 })
-
-func isDiskFull(err error) bool {
-	return errors.Is(err, store.ErrInsufficientSpace) || errors.Is(err, syscall.ENOSPC)
-}
 
 // watchDisk keeps the published DiskFailure current until ctx ends. It tests the disk only while a download
 // makes no progress or a failure is published.
@@ -70,13 +63,21 @@ func (u *Updater) probeDisk(ctx context.Context, hasProgressed func() bool) erro
 	if err != nil || view[0].DiskFailure == "" || !slices.ContainsFunc(view, func(member site.Member) bool { return len(member.Requests) > 0 }) {
 		return err
 	}
-	return u.store.EnsureFreeSpace(ctx, u.requiredBytes.Load())
+	return u.ensureDownloadSpace(ctx, view)
 }
 
-// ensureDownloadSpace checks for byteCount free bytes, and makes that the condition for the end of a DiskFailure.
-func (u *Updater) ensureDownloadSpace(ctx context.Context, byteCount int64) error {
-	u.requiredBytes.Store(byteCount)
-	return u.store.EnsureFreeSpace(ctx, byteCount)
+// ensureDownloadSpace checks the space for the downloads that the site needs. A manifest that no robot has space to install
+// is not among them, so it does not keep this robot from downloading the others.
+func (u *Updater) ensureDownloadSpace(ctx context.Context, view site.View) error {
+	for _, stored := range u.config.Transfers.List() {
+		if !view.NeedsDownload(stored.Plan().Manifest) {
+			continue
+		}
+		if err := u.ensureSegmentSpace(ctx, stored); err != nil {
+			return err
+		}
+	}
+	return u.store.EnsureFreeSpace(ctx, site.WindowSize)
 }
 
 func (u *Updater) publishDiskFailure(reason string) {

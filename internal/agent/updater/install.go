@@ -57,6 +57,8 @@ type installation struct {
 	failedPlans []object.Digest
 	// latestPlan is the plan that was last decoded, successfully or not.
 	latestPlan protocol.Plan
+	// shortage is nil until a plan has lacked disk space.
+	shortage *spaceShortage
 }
 
 // installImage requests image, and performs the attempts that the site's state machine starts, until the image is
@@ -91,7 +93,11 @@ func (i *installation) performAttempts(ctx context.Context) error {
 		if i.failedPlans = nil; attempt.RepeatsPlans {
 			i.appliedPlans = nil
 		}
-		if err = i.attemptInstall(ctx, view); err == nil || errors.Is(err, store.ErrStaleSequence) {
+		if err = i.attemptInstall(ctx, view); isDiskFull(err) && i.evictPlans() > 0 {
+			i.failedPlans = nil
+			err = i.attemptInstall(ctx, i.coordinator.Snapshot().View)
+		}
+		if err == nil || errors.Is(err, store.ErrStaleSequence) {
 			return nil
 		}
 		if ctx.Err() != nil {
@@ -106,9 +112,6 @@ func (i *installation) performAttempts(ctx context.Context) error {
 		}
 		if isContentUnavailable(err) {
 			result.Outcome = site.ContentMissing
-		}
-		if isDiskFull(err) {
-			i.removeCancelledPlans()
 		}
 		i.coordinator.ReportResult(result)
 	}
@@ -142,9 +145,15 @@ func (i *installation) attemptInstall(ctx context.Context, view site.View) error
 // installContent makes the target ready, with pages and files from peers and from the usable plans.
 func (i *installation) installContent(ctx context.Context, view site.View, output *workspace) error {
 	root, err := i.target.Manifest, errNotAtSite
+	if i.shortage != nil && !view.HasManifest(root) {
+		if err := i.checkShortage(ctx, output); err != nil {
+			return err
+		}
+	}
 	planIDs := view.ListUsablePlans(root)
-	// Deltas are far smaller than the files that a peer would send.
-	prefersPlan := len(i.appliedPlans) == 0 && len(planIDs) == 1 && !slices.Contains(view[0].DamagedManifests, root) && !view[0].HasManifest(root) && i.isCheaperThanFiles(ctx, planIDs[0])
+	// Deltas are far smaller than the files that a peer would send, but need disk space beside them.
+	prefersPlan := i.shortage == nil && len(i.appliedPlans) == 0 && len(planIDs) == 1 && !slices.Contains(view[0].DamagedManifests, root) &&
+		!view[0].HasManifest(root) && i.isCheaperThanFiles(ctx, planIDs[0])
 	if !prefersPlan && (len(i.appliedPlans) > 0 || view.MayHoldPages(root)) {
 		err = i.installFromSite(ctx, output)
 	}

@@ -9,11 +9,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/agent/decoding"
-	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/transfer"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/recipe"
 )
 
 const (
@@ -47,7 +47,8 @@ func (i *installation) applyPlan(ctx context.Context, planID object.Digest, outp
 }
 
 // waitUntilAbandoned returns errPlanAbandoned once the segments of a plan have stopped arriving, and the site no
-// longer needs it or has the files. Copying files costs the LAN far more than the rest of a plan.
+// longer needs it or has the files. Copying files costs the LAN far more than the rest of a plan. If this robot has no space
+// for the segments, it returns that error.
 func (i *installation) waitUntilAbandoned(ctx context.Context, planID object.Digest) error {
 	storedFraction, arrivalTime := 0.0, time.Now()
 	for notify.Sleep(ctx, abandonTimeout) == nil {
@@ -58,6 +59,9 @@ func (i *installation) waitUntilAbandoned(ctx context.Context, planID object.Dig
 			continue
 		}
 
+		if err := i.ensureSegmentSpace(ctx, i.config.Transfers.FindTransfer(planID)); isDiskFull(err) {
+			return err
+		}
 		isStuck := view.HasManifest(i.target.Manifest) && (view[0].ReadFailure != "" || time.Since(arrivalTime) >= replicationTimeout)
 		if isStuck || view.ShouldAbandonPlan(i.target.Manifest, planID) {
 			return errPlanAbandoned
@@ -101,16 +105,36 @@ func (i *installation) decodePlan(ctx context.Context, source *transfer.Transfer
 	if err != nil {
 		return err
 	}
-	if err := i.store.EnsureSpace(ctx, store.ComputeSpace(update.ListWrittenSizes())); err != nil {
+
+	usage := estimateUsage(update)
+	usage.headroom, usage.source = usage.headroom.Add(computeObjectSpace(missing)), source
+	err = i.decodeUpdate(ctx, update, usage, missing, bases, output)
+	if err != nil && isDiskFull(errors.Join(err, context.Cause(ctx))) {
+		i.shortage = newSpaceShortage(usage, update, bases, output)
+		i.decoders.Release(source.ID())
+	}
+	return err
+}
+
+// decodeUpdate reserves usage, decodes the bundles of usage.source and copies the missing objects from peers.
+func (i *installation) decodeUpdate(ctx context.Context, update *recipe.Update, usage spaceUsage, missing []object.Info, bases, output *workspace) error {
+	source := usage.source
+	sink, err := output.reserveSpace(ctx, usage)
+	if err != nil {
 		return err
 	}
+	i.decodedPlans.Store(source.ID(), usage.files)
+	defer i.decodedPlans.Delete(source.ID())
+	defer sink.release()
 	i.coordinator.ReportDecodingStart(i.target.Manifest)
 
-	decoders := i.coordinator.Snapshot().View.ListDecoders(i.target.Status.Reference, source.Plan())
-	defer i.decoders.Start(ctx, decoding.Job{Parts: source, Update: update, Bases: bases, Decoders: decoders})()
+	if i.shortage == nil { // Shared content may have taken the space of later segments.
+		decoders := i.coordinator.Snapshot().View.ListDecoders(i.target.Status.Reference, source.Plan())
+		defer i.decoders.Start(ctx, decoding.Job{Parts: source, Update: update, Bases: bases, Decoders: decoders, ReserveSpace: i.reserveSharingSpace(usage)})()
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		err := bases.decodeBundles(ctx, update, source, output)
+		err := bases.decodeBundles(ctx, update, source, sink)
 		if errors.Is(err, errNotAtSite) {
 			i.partialPlans = append(i.partialPlans, source.ID())
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -15,6 +16,8 @@ import (
 type Objects struct {
 	store             *store.Store
 	corruptionReports chan struct{}
+	// committedBytes is the size of the files that the workspaces of this process have passed to Commit.
+	committedBytes atomic.Int64
 
 	mutex sync.Mutex
 	// batches is replaced, never modified.

@@ -26,7 +26,7 @@ func markUnusable(err error) error {
 
 // createPlan performs a site.CreatePlan.
 func (d *download) createPlan(ctx context.Context, request protocol.PlanRequest, result *site.Result) error {
-	if err := d.ensureDownloadSpace(ctx, site.WindowSize); err != nil {
+	if err := d.store.EnsureFreeSpace(ctx, site.WindowSize); err != nil {
 		return err
 	}
 	response, err := d.requestPlan(ctx, request)
@@ -77,10 +77,7 @@ func (d *download) openPlan(ctx context.Context, planID object.Digest, result *s
 		}
 	}
 
-	if progress := current.Progress(); !progress.IsComplete {
-		return d.ensureDownloadSpace(ctx, max(plan.OutputSize-progress.LocalBytes, site.WindowSize))
-	}
-	return nil
+	return d.ensureSegmentSpace(ctx, current)
 }
 
 // obtainPlan returns a plan from this robot or a peer, or else from the registry: a peer's copy may have a retired signature.

@@ -41,6 +41,7 @@ func (u *Updater) Pull(ctx context.Context, reference protocol.Reference) (proto
 // installOnce is installImage for a caller that waits: it returns the failures that need an operator. It returns
 // nil once the reference is ready at a sequence above maxSequence.
 func (u *Updater) installOnce(ctx context.Context, image target, maxSequence uint64) error {
+	earlierRequestID := u.coordinator.Snapshot().View.GetRequestID(image.Manifest)
 	ctx, cancel := u.coordinator.CancelWhen(ctx, func(snapshot coordinator.Snapshot) error {
 		if ready, _ := findReadyImage(snapshot, image.Status); ready.Sequence > maxSequence {
 			return errSuperseded
@@ -50,7 +51,7 @@ func (u *Updater) installOnce(ctx context.Context, image target, maxSequence uin
 				return errors.New(request.Failure)
 			}
 		}
-		if stall, found := snapshot.View.FindStall(image.Manifest); found && (stall.IsPermanent || u.config.Mesh == nil || snapshot.View[0].DiskFailure != "") {
+		if stall, found := snapshot.View.FindStallAfter(image.Manifest, earlierRequestID); found && (stall.IsPermanent || u.config.Mesh == nil || snapshot.View[0].DiskFailure != "") {
 			return errors.New(stall.Reason)
 		}
 		return nil
@@ -69,12 +70,7 @@ func (u *Updater) RepairImages(ctx context.Context) error {
 	if err = errors.Join(err, u.publishInventory(ctx, true)); err != nil {
 		return err
 	}
-	// Once the first election has a result, the peers are known.
-	_, err = u.coordinator.WaitUntil(ctx, func(snapshot coordinator.Snapshot) bool {
-		_, hasLeader := snapshot.View.FindLeader()
-		return hasLeader || snapshot.Decision.AttemptCount > 0
-	})
-	failures := []error{err}
+	failures := []error{u.waitForPeers(ctx)}
 	for _, damage := range damaged {
 		if u.repairFromPeers(ctx, damage.HeldManifest) == nil {
 			continue
@@ -90,6 +86,19 @@ func (u *Updater) RepairImages(ctx context.Context) error {
 	}
 	_, err = u.store.CheckImages(ctx)
 	return errors.Join(append(failures, err, u.publishInventory(ctx, true))...)
+}
+
+// waitForPeers waits for a result of the first election, by which time the peers are known. A robot with a TagFailure starts none.
+func (u *Updater) waitForPeers(ctx context.Context) error {
+	_, err := u.coordinator.WaitUntil(ctx, func(snapshot coordinator.Snapshot) bool {
+		_, hasLeader := snapshot.View.FindLeader()
+		minAttemptCount := 1
+		if snapshot.View[0].Lease.LastAttempt.Leader != "" { // The refusal has supplied the addresses of that robot.
+			minAttemptCount = 2
+		}
+		return hasLeader || snapshot.Decision.AttemptCount >= minAttemptCount || snapshot.View[0].TagFailure != ""
+	})
+	return err
 }
 
 func (u *Updater) repairFromPeers(ctx context.Context, held store.HeldManifest) error {

@@ -30,18 +30,36 @@ func (d *download) decodeStoredBundles(ctx context.Context, planID object.Digest
 		update, err = d.bases.prepareUpdate(ctx, source)
 	}
 	if update != nil {
-		_, err = update.Apply(ctx, func(ctx context.Context, index int) (io.ReadCloser, error) {
-			if !hasPart(index + 1) {
-				return nil, fmt.Errorf("%w: the bundle is not downloaded", object.ErrCorrupt) // Apply continues with the others.
-			}
-			return source.OpenPart(ctx, index+1)
-		}, d.bases, d.bases)
+		err = d.bases.decodePresentBundles(ctx, update, source, hasPart)
 	}
 	if err != nil && !isContentUnavailable(err) {
 		delete(d.reusedSegments, planID)
 		return err
 	}
 	return nil
+}
+
+// decodePresentBundles decodes into w the bundles of source whose part indexes hasPart accepts.
+func (w *workspace) decodePresentBundles(ctx context.Context, update *recipe.Update, source planSource, hasPart func(int) bool) error {
+	var usage spaceUsage
+	for index := range update.BundleCount() {
+		if hasPart(index + 1) {
+			usage.files.Bytes += update.GetSpec(index).DecodedSize()
+		}
+	}
+	sink, err := w.reserveSpace(ctx, usage)
+	if err != nil {
+		return err
+	}
+	defer sink.release()
+
+	_, err = update.Apply(ctx, func(ctx context.Context, index int) (io.ReadCloser, error) {
+		if !hasPart(index + 1) {
+			return nil, fmt.Errorf("%w: the bundle is not downloaded", object.ErrCorrupt) // Apply continues with the others.
+		}
+		return source.OpenPart(ctx, index+1)
+	}, w, sink)
+	return err
 }
 
 // downloadManifest is obtainManifest for an image that no reachable robot may hold. The recipe of an unfinished image

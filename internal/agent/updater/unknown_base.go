@@ -1,7 +1,10 @@
 package updater
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/manifest"
@@ -27,9 +30,9 @@ func (d *download) requestPlan(ctx context.Context, request protocol.PlanRequest
 	}
 
 	described, err := d.describeBase(ctx, request, response)
-	if err == nil && described.Base != nil {
+	for _, candidate := range described {
 		var better protocol.PlanResponse
-		if better, err = client.Call(ctx, d.config.Registry, protocol.CreatePlan, described); err == nil || protocol.IsRetryable(err) {
+		if better, err = client.Call(ctx, d.config.Registry, protocol.CreatePlan, candidate); err == nil || protocol.IsRetryable(err) {
 			return better, err
 		}
 	}
@@ -39,25 +42,29 @@ func (d *download) requestPlan(ctx context.Context, request protocol.PlanRequest
 	return response, ctx.Err()
 }
 
-// describeBase sets request.Base for the unknown base that suits the target best, if any does.
-func (d *download) describeBase(ctx context.Context, request protocol.PlanRequest, response protocol.PlanResponse) (protocol.PlanRequest, error) {
+// describeBase returns the variants of request that describe the unknown bases which suit the target, the best first.
+func (d *download) describeBase(ctx context.Context, request protocol.PlanRequest, response protocol.PlanResponse) ([]protocol.PlanRequest, error) {
 	plan, err := response.Plan.Verify(d.config.Trust.GetTrust())
 	if err != nil {
-		return request, err
+		return nil, err
 	}
 	if request.Mode = plan.Mode; plan.Mode == protocol.PlanContentOnly {
-		// A plan with a known base already has deltas.
-		if len(plan.Bases) > 1 || plan.OutputSize < minDescribedPlanSize {
-			return request, nil
+		knownBases := slices.DeleteFunc(plan.Bases, func(base object.Digest) bool { return base == request.Manifest })
+		// A plan with the previous version as a base already has deltas.
+		if d.coordinator.Snapshot().View.HasReadyImage(request.Repository, knownBases) || plan.OutputSize < minDescribedPlanSize {
+			return nil, nil
 		}
-		return d.describeByDiff(ctx, request, response.UnknownBases, plan.OutputSize/diffSizeDivisor)
+		return d.describeByDiff(ctx, request, response.UnknownBases, knownBases, plan.OutputSize/diffSizeDivisor)
 	}
 
 	recipe, err := response.Recipe.Verify(d.config.Trust.GetTrust())
 	if err != nil || recipe.Part.Size < minDescribedPlanSize {
-		return request, err
+		return nil, err
 	}
-	return d.describeByOutline(ctx, request, response.UnknownBases, recipe.Part.Size/outlineSizeDivisor)
+	if request, err = d.describeByOutline(ctx, request, response.UnknownBases, recipe.Part.Size/outlineSizeDivisor); err != nil || request.Base == nil {
+		return nil, err
+	}
+	return []protocol.PlanRequest{request}, nil
 }
 
 // describeByOutline selects the largest base, because nothing is known about the target but its size.
@@ -74,27 +81,55 @@ func (d *download) describeByOutline(ctx context.Context, request protocol.PlanR
 	return request, nil
 }
 
-// describeByDiff selects the base with the smallest diff.
-func (d *download) describeByDiff(ctx context.Context, request protocol.PlanRequest, roots []object.Digest, maxSize int64) (protocol.PlanRequest, error) {
-	target, err := d.bases.obtainManifest(ctx, request.Manifest)
+// describeByDiff describes the roots with the smallest diffs, up to maxSize in total, and names knownBases beside them. The last
+// variant has only the nearest root, which a node of release 2 accepts too.
+func (d *download) describeByDiff(ctx context.Context, request protocol.PlanRequest, roots, knownBases []object.Digest, maxSize int64) ([]protocol.PlanRequest, error) {
+	diffs, err := d.encodeBaseDiffs(ctx, roots, maxSize)
+	if err != nil || len(diffs) == 0 {
+		return nil, err
+	}
+	roots = slices.SortedFunc(maps.Keys(diffs), func(left, right object.Digest) int {
+		return cmp.Or(cmp.Compare(len(diffs[left]), len(diffs[right])), left.Compare(right))
+	})
+	request.Bases, request.Base = []object.Digest{roots[0]}, &protocol.BaseDescription{Diff: diffs[roots[0]]}
+
+	extended := request
+	extended.Base = &protocol.BaseDescription{Diff: request.Base.Diff, OtherDiffs: map[object.Digest][]byte{}}
+	maxSize -= int64(len(request.Base.Diff))
+	knownBases = knownBases[:min(len(knownBases), protocol.MaxDescribedRequestBases/2)]
+	for _, root := range roots[1:min(len(roots), protocol.MaxDescribedRequestBases-len(knownBases))] {
+		if maxSize -= int64(len(diffs[root])); maxSize > 0 {
+			extended.Bases, extended.Base.OtherDiffs[root] = append(extended.Bases, root), diffs[root]
+		}
+	}
+	if extended.Bases = append(extended.Bases, knownBases...); len(extended.Bases) == 1 {
+		return []protocol.PlanRequest{request}, nil
+	}
+	return []protocol.PlanRequest{extended, request}, nil
+}
+
+// encodeBaseDiffs returns, by root, the diffs against the target that are smaller than maxSize.
+func (d *download) encodeBaseDiffs(ctx context.Context, roots []object.Digest, maxSize int64) (map[object.Digest][]byte, error) {
+	target, err := d.bases.obtainManifest(ctx, d.manifest)
 	if err != nil {
-		return request, err
+		return nil, err
 	}
 
+	diffs := map[object.Digest][]byte{}
 	for _, root := range roots {
 		base, err := d.bases.obtainManifest(ctx, root)
 		if err != nil {
-			return request, err
+			return nil, err
 		}
 		diff, _, err := manifest.EncodeDiff(base, manifest.Bases{target}, nil)
 		if err != nil {
-			return request, err
+			return nil, err
 		}
 		if int64(len(diff)) < maxSize {
-			request.Bases, request.Base, maxSize = []object.Digest{root}, &protocol.BaseDescription{Diff: diff}, int64(len(diff))
+			diffs[root] = diff
 		}
 	}
-	return request, nil
+	return diffs, nil
 }
 
 // AnnounceContent tells the site about images that another process has added.

@@ -70,13 +70,14 @@ type Updater struct {
 
 	// downloadedBytes counts the stored segments from the registry, and repeatedBytes a subset of them.
 	downloadedBytes, repeatedBytes atomic.Int64
-	// requiredBytes is the disk space that the latest download needed.
-	requiredBytes atomic.Int64
+	// decodedPlans maps the ID of each plan that is being decoded to the store.Space of its files.
+	decodedPlans sync.Map
 }
 
 // New publishes what this robot holds. Call it before Mesh.Run, so no leader plans without that content.
 func New(ctx context.Context, config Config) (*Updater, error) {
 	u := &Updater{config: config, coordinator: config.Coordinator, store: config.Objects.store, decoders: decoding.NewPool(config.Mesh, config.Logger)}
+	config.Transfers.SetSpaceCheck(u.checkReplicationSpace)
 	u.coordinator.Publish(func(self *site.Member) {
 		self.FollowedTags = slices.DeleteFunc(slices.Clone(config.Followed), func(reference protocol.Reference) bool { return !reference.IsTag() })
 		self.Codecs = protocol.ListCodecIDs(bundle.SupportedCodecs())
@@ -200,13 +201,6 @@ func (u *Updater) watchPlans(ctx context.Context) {
 
 func (u *Updater) removeObsoletePlans() {
 	for _, plan := range u.coordinator.Snapshot().View.ListObsoletePlans() {
-		u.removePlan(plan.ID)
-	}
-}
-
-// removeCancelledPlans frees the disk space of the updates that no robot requests.
-func (u *Updater) removeCancelledPlans() {
-	for _, plan := range u.coordinator.Snapshot().View.ListCancelledPlans() {
 		u.removePlan(plan.ID)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -40,6 +41,8 @@ type workspace struct {
 	*store.Batch
 	objects *Objects
 	mesh    *peer.Mesh
+	// uncommittedBytes is the size of the decoded and copied files since the last Commit.
+	uncommittedBytes atomic.Int64
 }
 
 func (u *Updater) openWorkspace() (*workspace, error) {
@@ -49,6 +52,12 @@ func (u *Updater) openWorkspace() (*workspace, error) {
 
 // Close discards the objects that are not committed.
 func (w *workspace) Close() error { return w.objects.closeBatch(w.Batch) }
+
+// Commit calls store.Batch.Commit.
+func (w *workspace) Commit(ctx context.Context) error {
+	w.objects.committedBytes.Add(w.uncommittedBytes.Swap(0))
+	return w.Batch.Commit(ctx)
+}
 
 // reserveObjects protects objects from collection and returns those that are neither stored nor staged.
 func (w *workspace) reserveObjects(ctx context.Context, objects []object.Info) ([]object.Info, error) {
@@ -68,18 +77,21 @@ func (w *workspace) obtainObjects(ctx context.Context, objects []object.Info) er
 	missing, err := w.reserveObjects(ctx, objects)
 	missing = slices.DeleteFunc(missing, func(info object.Info) bool { return w.copyStagedObject(ctx, info.Digest) })
 	if err == nil && len(missing) > 0 && w.mesh != nil {
-		sizes := make([]int64, len(missing))
-		for index, info := range missing {
-			sizes[index] = info.Size
-		}
-		if err = w.objects.store.EnsureSpace(ctx, store.ComputeSpace(sizes)); err == nil {
-			missing, err = w.mesh.FetchObjects(ctx, missing, w)
-		}
+		missing, err = w.fetchObjects(ctx, missing)
 	}
 	if err == nil && len(missing) > 0 {
 		return missingObjectsError{len(missing), missing[0].Digest}
 	}
 	return err
+}
+
+func (w *workspace) fetchObjects(ctx context.Context, objects []object.Info) (missing []object.Info, err error) {
+	sink, err := w.reserveSpace(ctx, spaceUsage{files: computeObjectSpace(objects)})
+	if err != nil {
+		return nil, err
+	}
+	defer sink.release()
+	return w.mesh.FetchObjects(ctx, objects, sink)
 }
 
 // copyStagedObject copies an object from another workspace of this robot, such as a base that a new leader

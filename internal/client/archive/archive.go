@@ -28,19 +28,21 @@ type index struct {
 	Resolution    protocol.Resolution                    `cbor:"3,keyasint"`
 	Plan          protocol.Signed[protocol.Plan]         `cbor:"4,keyasint"`
 	Descriptors   []protocol.Signed[protocol.Descriptor] `cbor:"5,keyasint"`
+	TrustChain    protocol.TrustChain                    `cbor:"6,keyasint,omitempty"`
 }
 
 // Archive is an archive whose plan and descriptors are verified.
 type Archive struct {
 	Reference protocol.Reference
-	// Resolution is not verified.
+	// Resolution and TrustChain are not verified.
 	Resolution protocol.Resolution
+	TrustChain protocol.TrustChain
 	directory  string
 	plan       protocol.Plan
 	parts      []object.Info
 }
 
-// Open reads the index of the archive in directory.
+// Open reads the index of the archive in directory. It verifies it with trust, after the valid rotations that the index lists.
 func Open(directory string, trust protocol.Trust) (*Archive, error) {
 	file, err := os.Open(filepath.Join(directory, indexFileName))
 	if err != nil {
@@ -52,8 +54,8 @@ func Open(directory string, trust protocol.Trust) (*Archive, error) {
 	if err := wire.CheckFormatVersion(formatVersion, stored.FormatVersion, err); err != nil {
 		return nil, fmt.Errorf("read %s: %w", file.Name(), err)
 	}
-	opened := &Archive{Reference: stored.Reference, Resolution: stored.Resolution, directory: directory}
-	if err := opened.verifyIndex(stored, trust); err != nil {
+	opened := &Archive{Reference: stored.Reference, Resolution: stored.Resolution, TrustChain: stored.TrustChain, directory: directory}
+	if err := opened.verifyIndex(stored, trust.ApplyChain(stored.TrustChain)); err != nil {
 		return nil, fmt.Errorf("read %s: %w", file.Name(), err)
 	}
 	return opened, nil

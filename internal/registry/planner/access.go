@@ -123,11 +123,16 @@ func (s *Service) recordReader(ctx context.Context, planJob job, stored *storedP
 // of its base. Absent bases are removed too, so they look the same, and no cached plan says that they are absent.
 func (s *Service) removeUnknownBases(ctx context.Context, request *protocol.PlanRequest) (unknown []object.Digest, err error) {
 	if request.Base != nil {
-		request.Base = &protocol.BaseDescription{Outline: request.Base.Outline, Diff: request.Base.Diff, Repositories: access.GetPrincipal(ctx).Repositories}
-		return nil, nil
+		description := *request.Base
+		description.Repositories = access.GetPrincipal(ctx).Repositories
+		request.Base = &description
 	}
 
-	if unknown, err = s.config.Visibility.FindUnknownManifests(ctx, request.Bases...); len(unknown) > 0 {
+	undescribed := slices.DeleteFunc(slices.Clone(request.Bases), func(base object.Digest) bool {
+		_, isDescribed := request.FindBaseDiff(base)
+		return isDescribed
+	})
+	if unknown, err = s.config.Visibility.FindUnknownManifests(ctx, undescribed...); len(unknown) > 0 {
 		request.Bases = slices.DeleteFunc(slices.Clone(request.Bases), func(base object.Digest) bool { return slices.Contains(unknown, base) })
 		if request.Mode == protocol.PlanComplete {
 			request.Mode = protocol.PlanManifestOnly

@@ -130,7 +130,7 @@ func (s *Service) resolveVersion(ctx context.Context, reference protocol.Referen
 func (s *Service) newPlanJob(ctx context.Context, request protocol.PlanRequest) (_ job, err error) {
 	request.InlineBytes = 0
 	request.Epoch, request.Repository, request.Version, request.Codecs = 0, "", object.Digest{}, protocol.ListCodecIDs(selectCodecs(request.Codecs))
-	if len(request.Bases) > 1 {
+	if len(request.Bases) > 1 && request.Base == nil {
 		request.Bases, err = s.selectBases(ctx, request.Manifest, request.Bases)
 	}
 	return job{Key: object.ComputeDigest(protocol.Marshal(request)), Request: &request}, err
@@ -232,8 +232,9 @@ func (s *Service) buildPlan(ctx context.Context, request protocol.PlanRequest, c
 	var unknownBases []object.Digest
 	roots := map[*manifest.Manifest]object.Digest{target: request.Manifest}
 	var bases []*manifest.Manifest
+	remainingEntryCount := maxDescribedEntryFactor * len(target.Entries)
 	for _, root := range request.Bases {
-		switch base, err := s.loadBase(ctx, request, root, target, isLost); {
+		switch base, err := s.loadBase(ctx, request, root, target, isLost, &remainingEntryCount); {
 		case errors.Is(err, object.ErrNotFound):
 			unknownBases = append(unknownBases, root)
 		case err != nil:

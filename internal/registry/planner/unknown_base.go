@@ -13,11 +13,12 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/access"
 )
 
-// maxDescribedEntryFactor limits the entries of a described base, and thus its memory, relative to those of the target.
+// maxDescribedEntryFactor limits the entries of the described bases, and thus their memory, relative to those of the target.
 const maxDescribedEntryFactor = 4
 
 func validateDescription(request protocol.PlanRequest) error {
-	if request.Base != nil && (len(request.Bases) != 1 || request.Mode == protocol.PlanComplete) {
+	maxBaseCount := map[protocol.PlanMode]int{protocol.PlanManifestOnly: 1, protocol.PlanContentOnly: protocol.MaxDescribedRequestBases}[request.Mode]
+	if request.Base != nil && (len(request.Bases) == 0 || len(request.Bases) > maxBaseCount) {
 		return protocol.Errorf(protocol.CodeInvalid, "a plan request that describes its base has %d bases and mode %d", len(request.Bases), request.Mode)
 	}
 	return nil
@@ -35,16 +36,20 @@ func buildOutlinePlan(request protocol.PlanRequest, target *manifest.Manifest) (
 	return output, nil
 }
 
-// loadBase returns a base of request. If the request describes it, the files that the registry lacks or hides are added to isLost.
+// loadBase returns a base of request. If the request describes it, the files that the registry lacks or hides are added to isLost,
+// and its entries are deducted from remainingEntryCount.
 func (s *Service) loadBase(ctx context.Context, request protocol.PlanRequest, root object.Digest, target *manifest.Manifest, isLost map[object.Digest]bool,
+	remainingEntryCount *int,
 ) (*manifest.Manifest, error) {
-	if request.Base == nil {
+	diff, isDescribed := request.FindBaseDiff(root)
+	if !isDescribed {
 		return s.loadManifest(ctx, root)
 	}
-	base, err := manifest.RestoreManifest(root, request.Base.Diff, target, maxDescribedEntryFactor*len(target.Entries))
+	base, err := manifest.RestoreManifest(root, diff, target, *remainingEntryCount)
 	if err != nil {
 		return nil, protocol.Errorf(protocol.CodeInvalid, "base %s: %v", root, err)
 	}
+	*remainingEntryCount -= len(base.Entries)
 
 	inTarget := manifest.Bases{target}.IndexObjects()
 	replaced := slices.DeleteFunc(slices.Clone(base.Objects()), func(info object.Info) bool {

@@ -22,6 +22,10 @@ func (n *Node) getTrust(context.Context, protocol.Empty) (protocol.Trust, error)
 	return n.credentials.Trust.ApplyChain(n.Metadata.GetTrustUpdate("").Chain), nil
 }
 
+func (n *Node) getTrustChain(context.Context, protocol.Empty) (protocol.TrustChain, error) {
+	return n.Metadata.GetTrustUpdate("").Chain, nil
+}
+
 func (n *Node) enrollRobot(ctx context.Context, request protocol.EnrollRequest) (enrollment protocol.Enrollment, err error) {
 	caller := access.GetPrincipal(ctx)
 	if err := validateEnrollRequest(caller, request); err != nil {

@@ -33,6 +33,7 @@ func (n *Node) registerRoutes(router *access.Router) {
 	})
 	access.Register(router, protocol.ListAuditEntries, store.ListAuditEntries)
 	access.Register(router, protocol.GetTrust, n.getTrust)
+	access.Register(router, protocol.GetTrustChain, n.getTrustChain)
 	access.Register(router, protocol.RenewIdentity, n.renewIdentity)
 	access.Register(router, protocol.RevokeRobot, store.RevokeRobot)
 	access.Register(router, protocol.RemoveRobot, withEmptyResponse(store.RemoveRobot))

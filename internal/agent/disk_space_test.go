@@ -1,0 +1,128 @@
+package agent_test
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/notify"
+	"github.com/wisp-registry/wisp/internal/testenv"
+)
+
+const (
+	minFreeBytes = 16 * mebibyte
+	// maxUncheckedBytes covers the download window and the state files.
+	maxUncheckedBytes = 2 * mebibyte
+)
+
+// startSmallRobot starts an agent whose filesystem has usableBytes above --min-free. The test fails if it uses more.
+func (s *testSite) startSmallRobot(usableBytes int, arguments ...string) *testRobot {
+	testenv.RequireRoot(s)
+	r := s.newRobot()
+	require.NoError(s, unix.Mount("tmpfs", r.directory, "tmpfs", 0, fmt.Sprint("size=", minFreeBytes+usableBytes)))
+	var leastFreeBytes atomic.Int64
+	leastFreeBytes.Store(math.MaxInt64)
+	go func() {
+		var stat unix.Statfs_t
+		for notify.Sleep(s.Context(), time.Millisecond) == nil && unix.Statfs(r.directory, &stat) == nil {
+			leastFreeBytes.Store(min(leastFreeBytes.Load(), int64(stat.Bavail)*stat.Frsize))
+		}
+	}()
+	s.Cleanup(func() {
+		r.stopAgent(syscall.SIGKILL)
+		require.NoError(s, unix.Unmount(r.directory, unix.MNT_DETACH))
+		require.GreaterOrEqual(s, leastFreeBytes.Load(), int64(minFreeBytes-maxUncheckedBytes), "least free bytes")
+	})
+	return r.startAgent(append(arguments, fmt.Sprint("--min-free=", minFreeBytes))...)
+}
+
+func generateLargeBuild(prefix string, byteCount int) fileSizes {
+	files := fileSizes{}
+	for index := range byteCount / (2 * mebibyte) {
+		files[fmt.Sprint(prefix, index)] = 2 * mebibyte
+	}
+	return files
+}
+
+func (r *testRobot) waitForStallReason(expected string) {
+	r.site.Helper()
+	r.site.waitUntil("the stall reason contains "+expected, func() bool { return strings.Contains(r.getStatus().StallReason, expected) })
+}
+
+func TestUpdateWaitsUntilItsSegmentsAndFilesFitTogether(t *testing.T) {
+	s := startSite(t)
+	robot, files := s.startSmallRobot(30*mebibyte, "--follow", followedTag), generateLargeBuild("video", 24*mebibyte)
+	digest := s.pushImage(followedTag, files)
+	robot.waitForStallReason("insufficient disk space")
+
+	require.NoError(t, unix.Mount("", robot.directory, "", unix.MS_REMOUNT, fmt.Sprint("size=", minFreeBytes+52*mebibyte)))
+	s.requireImage(followedTag, digest, files, robot)
+	s.requireUplinkBytes(25 * mebibyte)
+}
+
+func TestConcurrentCopiesDoNotCountTheSameFreeSpace(t *testing.T) {
+	s := startSite(t)
+	holder := s.startAgents(1)[0]
+	for _, reference := range []string{followedTag, otherTag} {
+		s.pushImage(reference, generateLargeBuild(reference, 16*mebibyte))
+		holder.pullImage(reference)
+	}
+	robot := s.startSmallRobot(20*mebibyte, "--follow", followedTag, "--follow", otherTag, holder.formatPeersFlag())
+	robot.waitForStallReason("insufficient disk space")
+	s.waitUntil("one image is ready", func() bool { return len(robot.getStatus().Images) == 1 })
+}
+
+func TestFollowersReplicateOnlyWhatFits(t *testing.T) {
+	s := startSite(t)
+	leader, files := s.startAgents(1)[0], generateLargeBuild("model", 16*mebibyte)
+	s.startSmallRobot(4*mebibyte, leader.formatPeersFlag())
+	// This robot has space for the files, but not for the segments too.
+	follower := s.startSmallRobot(20*mebibyte, "--follow", followedTag, leader.formatPeersFlag())
+	s.waitUntil("the agents are connected", func() bool { return leader.getStatus().PeerCount == 2 })
+	s.requireImage(followedTag, s.pushImage(followedTag, files), files, leader, follower)
+	s.requireUplinkBytes(16 * mebibyte)
+}
+
+func TestOversizedBuildCostsOtherTagsNothing(t *testing.T) {
+	s := startSite(t)
+	arguments := []string{"--follow", followedTag, "--follow", otherTag}
+	first := s.startSmallRobot(12*mebibyte, arguments...)
+	robots := []*testRobot{first, s.startSmallRobot(12*mebibyte, append(arguments, first.formatPeersFlag())...)}
+	s.pushImage(otherTag, generateLargeBuild("map", 16*mebibyte))
+	for _, robot := range robots {
+		robot.waitForStallReason("insufficient disk space")
+	}
+
+	files := fileSizes{"model": 3 * mebibyte}
+	s.requireImage(followedTag, s.pushImage(followedTag, files), files, robots...)
+}
+
+func TestRobotWithoutSpaceLeavesTheUplinkIdle(t *testing.T) {
+	s := startSite(t)
+	robot := s.startSmallRobot(12*mebibyte, "--follow", otherTag, s.startAgents(1)[0].formatPeersFlag())
+	s.isUplinkSlow.Store(true)
+	s.pushImage(otherTag, generateLargeBuild("map", 32*mebibyte))
+	robot.waitForStallReason("insufficient disk space")
+	waitForRetries := func(retryCount int) {
+		countFailures := func() int {
+			log, err := os.ReadFile(robot.logPath)
+			require.NoError(t, err)
+			return strings.Count(string(log), "installation failed")
+		}
+		expected := countFailures() + retryCount
+		s.waitUntil("the installation is retried", func() bool { return countFailures() >= expected })
+	}
+
+	waitForRetries(2)
+	s.uplinkBytes.Store(0)
+	waitForRetries(2)
+	require.Less(t, s.uplinkBytes.Load(), int64(8<<10))
+}

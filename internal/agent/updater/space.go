@@ -1,0 +1,158 @@
+package updater
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/agent/transfer"
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/recipe"
+)
+
+func isDiskFull(err error) bool {
+	return errors.Is(err, store.ErrInsufficientSpace) || errors.Is(err, syscall.ENOSPC)
+}
+
+// spaceUsage is the disk space for decoding a plan, or for copying files.
+type spaceUsage struct {
+	// files is reserved. headroom, for temporary files and later copies, must only be free at the start.
+	files, headroom store.Space
+	// source, unless nil, is the plan whose segments arrive meanwhile. A part counts once its descriptor states its size.
+	source *transfer.Transfer
+}
+
+func estimateUsage(update *recipe.Update) spaceUsage {
+	return spaceUsage{files: store.ComputeSpace(update.ListObjectSizes()), headroom: store.ComputeSpace([]int64{update.EstimateTemporarySize()})}
+}
+
+func computeObjectSpace(objects []object.Info) store.Space {
+	sizes := make([]int64, len(objects))
+	for index, info := range objects {
+		sizes[index] = info.Size
+	}
+	return store.ComputeSpace(sizes)
+}
+
+func (s spaceUsage) buildRequest() store.SpaceRequest {
+	request := store.SpaceRequest{Required: s.files.Add(s.headroom)}
+	if s.source != nil {
+		request.Required.Bytes += s.source.CountMissingBytes()
+		request.Accounted.Bytes = s.source.Progress().LocalBytes
+	}
+	return request
+}
+
+// reservedSink writes to a workspace, and deducts what it has written from a reservation.
+type reservedSink struct {
+	workspace            *workspace
+	byteCount, fileCount atomic.Int64
+	release              func()
+}
+
+// reserveSpace returns the sink for the files of usage. The caller must call its release function.
+func (w *workspace) reserveSpace(ctx context.Context, usage spaceUsage) (sink *reservedSink, err error) {
+	if err := w.objects.store.EnsureRequestedSpace(ctx, usage.buildRequest()); err != nil {
+		return nil, err
+	}
+	sink = &reservedSink{workspace: w}
+	sink.release, err = w.objects.store.ReserveSpace(usage.buildRequest(), func() store.Space {
+		unwritten := store.Space{Bytes: max(0, usage.files.Bytes-sink.byteCount.Load()), Inodes: max(0, usage.files.Inodes-sink.fileCount.Load())}
+		return spaceUsage{files: unwritten, source: usage.source}.buildRequest().Required
+	})
+	return sink, err
+}
+
+// PutObject implements object.Sink.
+func (s *reservedSink) PutObject(ctx context.Context, content io.Reader) (object.Info, error) {
+	s.fileCount.Add(1)
+	info, err := s.workspace.PutObject(ctx, io.TeeReader(content, s))
+	s.byteCount.Add(store.ComputeSpace([]int64{info.Size}).Bytes - info.Size)
+	s.workspace.uncommittedBytes.Add(info.Size)
+	return info, err
+}
+
+// Write counts the content of a file while it is written.
+func (s *reservedSink) Write(data []byte) (int, error) {
+	s.byteCount.Add(int64(len(data)))
+	return len(data), nil
+}
+
+// reserveSharingSpace returns the value of decoding.Job.ReserveSpace for a decoder that has reserved usage.
+func (u *Updater) reserveSharingSpace(usage spaceUsage) func(int64) (func(), error) {
+	return func(byteCount int64) (release func(), err error) {
+		// The reservation does not shrink while its files are written, so they count twice.
+		request := store.SpaceRequest{Required: usage.headroom.Add(store.Space{Bytes: 2 * byteCount}), Accounted: usage.files}
+		return u.store.ReserveSpace(request, func() store.Space { return store.Space{Bytes: byteCount} })
+	}
+}
+
+// buildSegmentRequest returns the space for the segments of source whose sizes are known.
+func (u *Updater) buildSegmentRequest(source *transfer.Transfer) store.SpaceRequest {
+	request := spaceUsage{source: source}.buildRequest()
+	if files, isReserved := u.decodedPlans.Load(source.ID()); isReserved {
+		return store.SpaceRequest{Accounted: files.(store.Space).Add(request.Required).Add(request.Accounted)}
+	}
+	return request
+}
+
+// ensureSegmentSpace collects older content if the segments of source need that.
+func (u *Updater) ensureSegmentSpace(ctx context.Context, source *transfer.Transfer) error {
+	if source == nil || source.Progress().IsComplete {
+		return nil
+	}
+	return u.store.EnsureRequestedSpace(ctx, u.buildSegmentRequest(source))
+}
+
+// checkReplicationSpace collects nothing, because this robot may not need the plan.
+func (u *Updater) checkReplicationSpace(source *transfer.Transfer) error {
+	if err := u.store.CheckSpace(u.buildSegmentRequest(source)); isDiskFull(err) {
+		return err
+	}
+	return nil
+}
+
+// evictPlans frees the disk space of the plans that neither this robot nor the site depends on.
+func (u *Updater) evictPlans() (planCount int) {
+	plans := u.coordinator.Snapshot().View.ListEvictablePlans()
+	for _, plan := range plans {
+		u.removePlan(plan.ID)
+	}
+	return len(plans)
+}
+
+// spaceShortage is what an installation lacked. Once all requests have failed, the leader ends the download, and the recipe
+// is not usable. The installation checks this instead, so that waiting costs no uplink bytes.
+type spaceShortage struct {
+	usage spaceUsage
+	// inputs are the stored objects that the update reuses or needs as bases.
+	inputs []object.Digest
+	// committedBytes is Objects.committedBytes after the failed attempt. Later files may be those of this update.
+	committedBytes int64
+}
+
+func newSpaceShortage(usage spaceUsage, update *recipe.Update, bases, output *workspace) *spaceShortage {
+	usage.headroom.Bytes += bases.uncommittedBytes.Load()
+	return &spaceShortage{
+		usage: usage, inputs: object.ListDigests(slices.Concat(update.BaseObjects(), update.ReusedObjects())),
+		committedBytes: output.objects.committedBytes.Load() + output.uncommittedBytes.Load(),
+	}
+}
+
+// checkShortage returns an error for as long as the update cannot fit.
+func (i *installation) checkShortage(ctx context.Context, output *workspace) error {
+	if _, err := output.Reserve(ctx, i.shortage.inputs); err != nil {
+		return err
+	}
+	usage := i.shortage.usage
+	request := usage.buildRequest()
+	if i.config.Transfers.FindTransfer(usage.source.ID()) == nil {
+		request = store.SpaceRequest{Required: request.Required.Add(request.Accounted)}
+	}
+	request.Required.Bytes = max(0, request.Required.Bytes-(i.config.Objects.committedBytes.Load()-i.shortage.committedBytes))
+	return i.store.EnsureRequestedSpace(ctx, request)
+}
