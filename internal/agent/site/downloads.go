@@ -249,6 +249,9 @@ func (l *leader) handleDownloadFailure(d *download, result Result) {
 // handleMissingBases continues the plan of d as far as the site can decode it, because a new plan would repeat its
 // started files.
 func (l *leader) handleMissingBases(d *download, decodable protocol.SegmentSet) {
+	if d.progress == nil { // No Step has followed the one that selected the stored plan.
+		l.updateProgress(d)
+	}
 	switch p := d.progress; {
 	case l.repairBasePlan(d):
 	case decodable.IsEmpty() || !l.isPlanStarted(d):

@@ -330,3 +330,13 @@ func TestRefusedVersionIsReplacedByALaterOneWithTheSameManifest(t *testing.T) {
 	require.Len(t, creations, 1)
 	require.Equal(t, later.Version, creations[0].Request.Version)
 }
+
+func TestResumedPlanContinuesIfItsOpeningLacksABaseBeforeTheNextStep(t *testing.T) {
+	t.Parallel()
+	self := newRequester("a", testTarget)
+	self.Plans = []site.Plan{{ID: testPlan.getID(), Manifest: testTarget.Manifest}}
+	m := newTestLeader([]protocol.Transfer{{Manifest: testTarget.Manifest, Plan: testPlan.getID(), Holders: []string{"a"}}}, self)
+	m.Plans[testPlan.getID()] = site.PlanState{Plan: testPlan.describe(), PartSizes: testPlan.listPartSizes(), Copies: map[string]site.Copy{"a": {}}}
+	decision := m.finishAction(t, m.stepAt(0), site.Result{Outcome: site.ContentMissing, DecodableParts: protocol.NewPartSet(0, 2)})
+	require.Positive(t, countCreditedBytes(decision))
+}
