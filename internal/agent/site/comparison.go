@@ -144,7 +144,8 @@ func (l *leader) listOtherPlans(d *download) (planIDs []object.Digest) {
 	for planID, manifest := range manifests {
 		other := l.findDownload(manifest)
 		isKnown := slices.Contains(d.reusedPlans, planID) || slices.Contains(d.progress.comparedPlans, planID) ||
-			other != nil && other.planID == planID && other.progress != nil && slices.Contains(other.progress.comparedPlans, d.planID)
+			other != nil && other.planID == planID && other.progress != nil &&
+				(slices.Contains(other.progress.comparedPlans, d.planID) || l.isPlanStarted(d) && l.isReplaceable(other))
 		if other != d && !isKnown && !l.view.HasManifest(manifest) && (!d.isDormant() || l.isRunningPlan(manifest, planID)) {
 			planIDs = append(planIDs, planID)
 		}
@@ -153,13 +154,18 @@ func (l *leader) listOtherPlans(d *download) (planIDs []object.Digest) {
 	return planIDs[:min(len(planIDs), protocol.MaxComparedPlans)]
 }
 
-// precedesNewPlans reports whether an unrecorded plan is running, or has delivered something. A plan whose own comparison
-// is still to come does not, so that two downloads never wait for each other.
+// precedesNewPlans reports whether an unrecorded plan is running, or has delivered something. A new plan whose own
+// comparison is still to come does not, so that two downloads never wait for each other.
 func (l *leader) precedesNewPlans(state PlanState) bool {
 	if d := l.findDownload(state.Plan.Manifest); d != nil && d.isRunning() && d.planID == state.Plan.ID {
-		return d.progress != nil && (d.progress.isCompared || d.progress.isComparing)
+		return d.progress != nil && (d.progress.isCompared || d.progress.isComparing || l.isPlanStarted(d))
 	}
 	return state.countBundleBytes(l.listRequestedSegments(state)) > 0
+}
+
+// isReplaceable reports whether d runs a plan that comparePlan would still replace, which loses no byte.
+func (l *leader) isReplaceable(d *download) bool {
+	return d.isRunning() && !d.progress.hasBundleCredit && !l.isPlanStarted(d) && l.listRequiredSegments(d).IsEmpty()
 }
 
 // finishComparison ends the plan of d if it would send files that another plan delivers, or has delivered.
@@ -175,18 +181,20 @@ func (l *leader) finishComparison(d *download, request protocol.ComparisonReques
 	}
 
 	switch required := l.selectPrerequisite(d, request.Others, result.Shared); {
-	case required == nil || !d.isWhollyNeeded() || d.isDormant() && l.isPlanStarted(d):
+	case !d.isWhollyNeeded() || d.isDormant() && l.isPlanStarted(d):
 		p.isCompared = true
+	case required == nil: // comparePlan finds any plan that has appeared or changed meanwhile.
 	case l.isPlanStarted(d):
 		l.limitPlan(d, selectStartedFiles(p.state, required.StartedFiles, l.listRequestedSegments(p.state), required.overlap.maxBytes))
 	default:
 		l.replacePlan(d)
+		required.knownManifests, required.isQueued = l.view.listManifests(), l.isFinishingFiles(required) && l.isFinishingOtherPlan(required)
 		d.prerequisite = required
 	}
 }
 
 // selectPrerequisite returns the best of the compared plans that d should reuse, or nil. Running plans have no file in
-// common. Of several stopped plans with one file, that with the most received bytes is finished.
+// common. Of several stopped plans with one file, that which lacks the least is finished.
 func (l *leader) selectPrerequisite(d *download, planIDs []object.Digest, shared []protocol.SharedParts) *prerequisite {
 	var candidates []*prerequisite
 	for _, planID := range planIDs {
@@ -203,14 +211,10 @@ func (l *leader) selectPrerequisite(d *download, planIDs []object.Digest, shared
 		return nil
 	}
 
-	countReceivedBytes := func(required *prerequisite) int64 {
-		state := l.plans[required.Plan]
-		return state.countBytes(required.Parts.Intersection(state.listStoredSegments()))
-	}
 	return slices.MinFunc(candidates, func(left, right *prerequisite) int {
 		return cmp.Or(
 			compareTrueFirst(l.isRunningPlan(left.manifest, left.Plan), l.isRunningPlan(right.manifest, right.Plan)),
-			cmp.Compare(countReceivedBytes(right), countReceivedBytes(left)))
+			cmp.Compare(l.estimateMissingBytes(left), l.estimateMissingBytes(right)))
 	})
 }
 

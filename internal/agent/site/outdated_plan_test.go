@@ -210,3 +210,31 @@ func TestSimilarFileOfACancelledBuildIsFinishedOnlyIfItHasBegun(t *testing.T) {
 		require.Equal(t, isExpected, isFinished)
 	}
 }
+
+func TestPlanThatIsDiscardedAndCreatedAgainIsComparedAgain(t *testing.T) {
+	t.Parallel()
+	m := newTestLeader(nil, newRequester("a", testTarget, secondTarget))
+	creations := m.stepAt(time.Second).Actions
+	for index, created := range []plan{testPlan, secondPlan} {
+		m.storePlan(created, 0)
+		m.HandleResult(m.now, site.Result{ID: creations[index].ID, Plan: created.getID()})
+	}
+	started := m.stepAt(m.now)
+	require.Len(t, listOperations[site.ComparePlans](started), 1)
+
+	m.View[0].Requests = m.View[0].Requests[1:]
+	require.Len(t, listOperations[site.DiscardPlan](m.stepAt(m.now)), 1)
+	delete(m.Plans, testPlan.getID())
+	m.View[0].Plans = m.View[0].Plans[1:]
+	for _, action := range started.Actions {
+		m.HandleResult(m.now, site.Result{ID: action.ID})
+	}
+	m.HandlePolicy(protocol.UplinkPolicy{BitsPerSecond: segmentSize})
+	require.Positive(t, countCreditedBytes(m.stepAt(m.now)))
+
+	m.View[0].Requests = append(m.View[0].Requests, site.Request{Target: testTarget})
+	creation := m.stepAt(m.now).Actions[0]
+	m.storePlan(testPlan, 0)
+	m.HandleResult(m.now, site.Result{ID: creation.ID, Plan: testPlan.getID()})
+	require.Len(t, listOperations[site.ComparePlans](m.stepAt(m.now)), 1)
+}

@@ -151,7 +151,7 @@ func (l *leader) updateRecords() {
 	for _, d := range l.downloads {
 		if d.isActive && l.view.HasManifest(d.target.Manifest) {
 			l.recordCompletion(d.target)
-			l.skipReviews(d)
+			l.noteFinishedImage(d)
 		}
 	}
 }

@@ -76,12 +76,9 @@ func (l *leader) selectReusedParts(d *download, found overlap, state PlanState) 
 		reused.BaseParts = selectStartedFiles(state, completeFileParts(found.BaseFiles, found.BaseParts), requested, found.maxBytes)
 	}
 
-	// A base is not worth more than the plan that it would shorten.
+	// A possible base is not worth more than the plan that it may shorten.
 	isTooLarge := func(parts protocol.SegmentSet) bool {
 		return estimateBytes(state, parts.Difference(reused.Parts).Difference(state.Copies[l.view[0].Name].Present)) > found.maxBytes
-	}
-	if isTooLarge(reused.BaseParts) {
-		reused.BaseParts = nil
 	}
 	reused.PossibleBases = slices.DeleteFunc(slices.Clone(found.PossibleBases), func(parts protocol.SegmentSet) bool { return !isRelated || isTooLarge(parts) })
 	for _, parts := range reused.PossibleBases {

@@ -40,12 +40,12 @@ func (v View) hasManifestBesides(known []object.Digest) bool {
 // reviewPlan starts a ReviewPlan if the site may hold an image that the request for the plan of d did not name.
 func (l *leader) reviewPlan(d *download) {
 	p := d.progress
-	if p == nil || !d.isRunning() || !d.isOpen || d.hasJob || !p.isCompared || p.state.Plan.Mode == protocol.PlanManifestOnly {
+	if p == nil || !d.isWhollyNeeded() || d.isDormant() || !d.isOpen || d.hasJob || !p.isCompared || p.state.Plan.Mode == protocol.PlanManifestOnly {
 		return
 	}
 	hasNewImage := l.view.hasManifestBesides(d.knownManifests)
 	p.needsReview = p.needsReview && l.view.hasManifestBesides(p.state.Plan.Bases)
-	if !hasNewImage && (!p.needsReview || !l.isDue(p.nextReviewTime)) || p.state.countMaxBytes(p.listMissing().Difference(p.inFlight)) <= maxSharedBytes {
+	if !hasNewImage && (!p.needsReview || !l.isDue(p.nextReviewTime)) || p.state.countMaxBytes(p.listNeededParts().Difference(p.held.Union(p.inFlight))) <= maxSharedBytes {
 		return
 	}
 
@@ -58,14 +58,16 @@ func (l *leader) reviewPlan(d *download) {
 	l.startDownloadAction(d, ReviewPlan{Plan: d.planID, Request: l.buildPlanRequest(d), DeltaBases: l.listDeltaBases(d)})
 }
 
-// skipReviews spares the running plans a review for the image of finished, if they have been compared with its plan.
-func (l *leader) skipReviews(finished *download) {
-	if finished.progress == nil || !finished.progress.isComplete {
+// noteFinishedImage spares the running plans a pause for the image of finished, because they have been compared with its
+// plan. They still need a review if its files are enough to be worth using as delta bases.
+func (l *leader) noteFinishedImage(finished *download) {
+	if finished.progress == nil || !finished.progress.listMissing().Difference(finished.progress.inFlight).IsEmpty() {
 		return
 	}
 	for _, d := range l.downloads {
-		if d.isRunning() && d.progress != nil && d.progress.hasBundleCredit {
+		if p := d.progress; d.isRunning() && p != nil && p.hasBundleCredit {
 			d.knownManifests = append(d.knownManifests, finished.target.Manifest)
+			p.needsReview, p.nextReviewTime = p.needsReview || finished.progress.state.needsComparison(), l.now
 		}
 	}
 }
@@ -90,8 +92,8 @@ func (l *leader) finishReview(d *download, result Result) {
 	byteCount := estimateBytes(p.state, started.Difference(requested)) + estimateReplacementBytes(p.state, files, shared.Parts.Difference(started))
 
 	// The replacement needs two recipes: those of a PlanManifestOnly and of a PlanContentOnly.
-	if byteCount+2*max(p.state.PartSizes[0], 0)+maxSharedBytes < remainingBytes {
-		l.limitPlan(d, started)
+	if byteCount+2*max(p.state.PartSizes[0], 0)+maxSharedBytes < remainingBytes || !p.finalParts.IsEmpty() {
+		l.limitPlan(d, started.Intersection(p.listNeededParts()))
 	}
 }
 

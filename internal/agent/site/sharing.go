@@ -1,6 +1,7 @@
 package site
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -36,6 +37,10 @@ type prerequisite struct {
 	overlap *overlap
 	// isPartial reports that these parts are worth decoding by themselves, instead of waiting for the whole plan.
 	isPartial bool
+	// isQueued reports that the download only waits until another stopped plan has finished its files, which may be the same.
+	isQueued bool
+	// knownManifests are those that the site held at the comparison.
+	knownManifests []object.Digest
 }
 
 // isDormant reports whether d only finds out what its target would cost.
@@ -126,11 +131,43 @@ func (l *leader) stepPrerequisite(d *download) {
 		if source == nil || !l.isLoadingRecordedPlan(source) {
 			d.prerequisite = nil
 		}
-	case d.isDormant() && !l.isRunningPlan(required.manifest, required.Plan):
+	case l.isPrerequisiteOutdated(d):
 		d.prerequisite = nil
+	case required.isQueued:
 	case l.updateRequiredParts(d, source, state):
 		d.finishPrerequisite()
 	}
+}
+
+// isPrerequisiteOutdated reports whether d needs a new comparison before it takes files from a stopped plan.
+func (l *leader) isPrerequisiteOutdated(d *download) bool {
+	required := d.prerequisite
+	if required.isQueued {
+		return !l.isFinishingOtherPlan(required)
+	}
+	return !l.isRunningPlan(required.manifest, required.Plan) && (d.isDormant() || required.overlap != nil && l.view.hasManifestBesides(required.knownManifests))
+}
+
+// estimateMissingBytes returns how much of required the site has not requested.
+func (l *leader) estimateMissingBytes(required *prerequisite) int64 {
+	state, isStored := l.plans[required.Plan]
+	if !isStored {
+		return math.MaxInt64
+	}
+	return estimateBytes(state, required.Parts.Difference(l.listRequestedSegments(state)))
+}
+
+// isFinishingFiles reports whether required makes the site download more of a stopped plan.
+func (l *leader) isFinishingFiles(required *prerequisite) bool {
+	return !l.isRunningPlan(required.manifest, required.Plan) && l.estimateMissingBytes(required) > 0
+}
+
+// isFinishingOtherPlan reports whether the site is downloading files of another stopped plan than that of required.
+func (l *leader) isFinishingOtherPlan(required *prerequisite) bool {
+	return slices.ContainsFunc(l.downloads, func(d *download) bool {
+		other := d.prerequisite
+		return other != nil && !other.isQueued && other.Plan != required.Plan && l.isFinishingFiles(other) && l.findStall(d).Reason == ""
+	})
 }
 
 // finishPrerequisite makes the next search of d decode what the site stores of the required plan.
@@ -212,7 +249,7 @@ func (l *leader) repairBasePlan(d *download) bool {
 // listRequiredSegments returns the segments of the plan of source that other downloads wait for.
 func (l *leader) listRequiredSegments(source *download) (required protocol.SegmentSet) {
 	for _, d := range l.downloads {
-		if d.isActive && !d.isDormant() && d.prerequisite != nil && d.prerequisite.Plan == source.planID {
+		if d.isActive && !d.isDormant() && d.prerequisite != nil && !d.prerequisite.isQueued && d.prerequisite.Plan == source.planID {
 			required = required.Union(d.prerequisite.Parts)
 		}
 	}

@@ -162,14 +162,20 @@ func (r *workloadRobot) holdsSegment(file buildFile, offset int) bool {
 	return false
 }
 
-// isNeeded reports whether a running robot installs a revision of file, or does so next.
-func (w *workload) isNeeded(file buildFile) bool {
+// hasRequestedFile reports whether a running robot is installing a matching file, or does so next.
+func (w *workload) hasRequestedFile(isMatch func(buildFile) bool) bool {
 	return slices.ContainsFunc(w.listRunningMembers(), func(r *workloadRobot) bool {
 		return slices.ContainsFunc(r.tags, func(tag *followedTag) bool {
-			return slices.ContainsFunc(r.getBuild(tag.latest).files, file.resembles) ||
-				tag.pending.sequence != 0 && slices.ContainsFunc(r.getBuild(tag.pending).files, file.resembles)
+			return tag.ready.sequence < tag.latest.sequence && slices.ContainsFunc(r.getBuild(tag.latest).files, isMatch) ||
+				tag.pending.sequence != 0 && slices.ContainsFunc(r.getBuild(tag.pending).files, isMatch)
 		})
 	})
+}
+
+// hasConcurrentRevision reports whether file is small, and a robot is installing another revision of it. Neither update
+// waits for the other, because the registry compares only large files for resemblance.
+func (w *workload) hasConcurrentRevision(file buildFile) bool {
+	return file.size <= smallFileSize && w.hasRequestedFile(func(other buildFile) bool { return other.resembles(file) && other != file })
 }
 
 // isOnlyOnAbsentRobot leaves the waits for holders to the checker of the fault simulation.
@@ -183,8 +189,8 @@ func (w *workload) queueCredit(r *workloadRobot, credit site.Credit, result site
 	w.credits = append(w.credits, queued)
 	queued.visitSegments(func(file buildFile, offset int) {
 		key := [2]int{file.name, offset}
-		isRepeated := w.requestCounts[key] > 0 && !w.isOnlyOnAbsentRobot(file, offset)
-		if w.requestCounts[key]++; !isRepeated && w.isNeeded(file) {
+		isRepeated := w.requestCounts[key] > 0 && !w.isOnlyOnAbsentRobot(file, offset) && !w.hasConcurrentRevision(file)
+		if w.requestCounts[key]++; !isRepeated && w.hasRequestedFile(file.resembles) {
 			return
 		}
 		if w.tracef("plan %.4s wastes a segment of a file of size %d; repeated: %t", credit.Plan.Hex(), file.size, isRepeated); len(queued.bundle.pieces) == 1 && offset >= maxBundleSize {

@@ -158,6 +158,22 @@ func TestSplitLANDownloadsOnceAndKeepsItsLeader(t *testing.T) {
 	require.Equal(t, 1, strings.Count(s.readLog(leader), "acquired the site lease"))
 }
 
+func TestSmallerSideOfASplitLANWaitsBeyondTheHolderTimeout(t *testing.T) {
+	s := startSite(t, 3, "--holder-timeout", "1s")
+	s.requirePayload(4 * mebibyte)
+	leader, followers := s.findLeader(2)
+	s.splitLAN(leader, followers[0])
+	s.waitForStall(followers[1], "is unreachable")
+
+	s.releaseImage(fileSizes{"library": 5 * mebibyte})
+	s.requireImage(leader, followers[0])
+	time.Sleep(5 * time.Second)
+	require.NotContains(t, s.readLog(followers[1]), "is_isolated=true")
+	s.testbed.Network.HealPartitions()
+	s.requireImage(s.robots...)
+	s.requirePayload(mebibyte)
+}
+
 func TestIsolatedRobotsDownloadSeparately(t *testing.T) {
 	s := startSite(t, 2, "--isolated")
 	s.requirePayload(4 * mebibyte)

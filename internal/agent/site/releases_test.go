@@ -1,0 +1,112 @@
+package site_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/agent/site"
+)
+
+func TestSimulatedReleasesCostOnlyTheirMissingBytes(t *testing.T) {
+	t.Parallel()
+	runSchedules(t, func(seed uint64) error { return newWorkload(seed, 1+int(seed%4)).runRandomReleases() })
+}
+
+// releaseSequences run on three robots that follow stable and maps. Only the last one follows canary.
+var releaseSequences = map[string]func(w *workload, stable, canary, maps *workloadTag){
+	"skipped build with an edited file": func(w *workload, stable, _, _ *workloadTag) {
+		library, model := w.generateFiles(1, 100), w.generateFiles(1, 600)
+		w.pushFiles(stable, library, model)
+		w.runFor(12 * time.Second)
+		w.pushFiles(stable, library, w.editFiles(model, 1))
+		w.runFor(12 * time.Second)
+		w.pushFiles(stable, stable.files, w.generateFiles(1, 10))
+	},
+	"concurrent tags after a rollback": func(w *workload, stable, _, maps *workloadTag) {
+		tool, model := w.generateFiles(1, 40), w.generateFiles(1, 400)
+		w.pushFiles(stable, tool, w.generateFiles(1, 300))
+		w.runFor(5 * time.Second)
+		w.revertTag(stable)
+		w.runFor(5 * time.Second)
+		w.pushFiles(stable, w.editFiles(tool, 1), model)
+		w.runFor(w.drawDuration(time.Second))
+		w.pushFiles(maps, model)
+	},
+	"few files of a rolled-back or superseded build": func(w *workload, stable, _, _ *workloadTag) {
+		w.pushFiles(stable, w.generateFiles(300, smallFileSize))
+		w.runFor(4 * time.Second)
+		if w.random.IntN(2) == 0 {
+			w.revertTag(stable)
+			w.runFor(5 * time.Second)
+		}
+		w.pushFiles(stable, slices.DeleteFunc(slices.Clone(stable.files), func(file buildFile) bool { return file.name%60 != 15 }))
+	},
+	"edited small files of a rolled-back build": func(w *workload, stable, _, _ *workloadTag) {
+		w.pushFiles(stable, w.generateFiles(300, smallFileSize))
+		w.runFor(25 * time.Second)
+		w.revertTag(stable)
+		w.runFor(5 * time.Second)
+		w.pushFiles(stable, w.editFiles(stable.files, 1))
+	},
+	"other updates during a pause": func(w *workload, stable, canary, maps *workloadTag) {
+		shared := w.generateFiles(1, 100)
+		w.pushFiles(stable, w.generateFiles(1, 600), shared)
+		w.runFor(20 * time.Second)
+		w.revertTag(stable)
+		for _, tag := range []*workloadTag{maps, canary, maps, maps} {
+			w.pushFiles(tag, shared, w.generateFiles(1, 1))
+			w.runFor(15 * time.Second)
+		}
+		w.revertTag(stable)
+	},
+	"robot returns to its own download": func(w *workload, stable, canary, _ *workloadTag) {
+		fix := w.generateFiles(1, 1+w.random.IntN(30))
+		w.switchOff(w.members[0], 30*time.Second)
+		w.switchOff(w.members[1], 30*time.Second)
+		w.pushFiles(canary, fix, w.generateFiles(1, 450))
+		w.runFor(25 * time.Second)
+		w.switchOff(w.members[2], site.DefaultHolderTimeout+time.Minute)
+		w.runFor(site.DefaultHolderTimeout + 30*time.Second)
+		w.pushFiles(stable, fix)
+	},
+	"robot returns to an abandoned build": func(w *workload, stable, _, _ *workloadTag) {
+		w.pushFiles(stable, w.generateFiles(1, 500))
+		w.runFor(4 * time.Second)
+		w.switchOff(w.members[2], 45*time.Second)
+		w.runFor(15 * time.Second)
+		for range 4 {
+			w.pushFiles(stable, w.generateFiles(1, 1))
+			w.runFor(6 * time.Second)
+		}
+		w.pushFiles(stable, w.generateFiles(1, 900))
+	},
+	"peers return with most files": func(w *workload, stable, _, _ *workloadTag) {
+		w.switchOff(w.members[2], 70*time.Second)
+		w.pushFiles(stable, w.generateFiles(1, 300), w.generateFiles(50, 7))
+		w.runFor(time.Minute)
+		w.switchOff(w.members[0], site.DefaultHolderTimeout+20*time.Second)
+		w.switchOff(w.members[1], site.DefaultHolderTimeout+20*time.Second)
+		w.pushFiles(stable, w.editFiles(stable.files, 100))
+	},
+}
+
+func TestSimulatedReleaseSequencesCostOnlyTheirMissingBytes(t *testing.T) {
+	t.Parallel()
+	for name, runSequence := range releaseSequences {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(8) {
+				w := newWorkload(seed, 3)
+				for _, r := range w.members {
+					r.addTags(w.tags[0], w.tags[2])
+				}
+				w.members[2].addTags(w.tags[1])
+				w.runFor(15 * time.Second)
+				runSequence(w, w.tags[0], w.tags[1], w.tags[2])
+				require.NoError(t, w.finishUpdates(), "seed %d", seed)
+			}
+		})
+	}
+}
