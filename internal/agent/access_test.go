@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -89,4 +90,25 @@ func TestPushTokenCannotUndoAnOperatorsDecision(t *testing.T) {
 	s.runAdmin("rollout", "rollback", followedTag)
 	s.requireResults(token, [2]string{"tag set app:next app:stable", ""})
 	require.Contains(t, s.runAdmin("rollout", "status", followedTag), "harbor")
+}
+
+func TestPullOutsideOfASiteOutlastsAKeyRotation(t *testing.T) {
+	s := startSite(t)
+	s.pushImage(followedTag, fileSizes{"base": 1})
+	r, result := s.newRobot(), make(chan error, 1)
+	r.token = s.cluster.AdminToken
+	r.pullImage(followedTag)
+	s.pushImage(followedTag, fileSizes{"base": 1, "model": 24 * mebibyte}) // Its last descriptors are requested late.
+	r.isRadioWeak.Store(true)
+	go func() {
+		_, err := r.runCommand("pull", followedTag)
+		result <- err
+	}()
+	s.waitForUplinkBytes(200_000)
+
+	s.runAdmin("keys", "rotate", "--cluster-dir", filepath.Join(s.clusterDirectory, "config"))
+	s.cluster.Nodes[0].Stop()
+	require.NoError(t, s.cluster.Nodes[0].Start(t.Context()))
+	r.isRadioWeak.Store(false)
+	require.NoError(t, <-result)
 }

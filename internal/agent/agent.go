@@ -82,6 +82,7 @@ type robot struct {
 	mesh        *peer.Mesh
 	enrollment  protocol.Enrollment
 	trustStore  *trustStore
+	directTrust *directTrust // nil in a site
 	transfers   *transfer.Store
 	coordinator *coordinator.Coordinator
 	updater     *updater.Updater
@@ -108,9 +109,10 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 	if err != nil {
 		return nil, err
 	}
-	directory, trust := getStateDirectory(config.DataDirectory), protocol.TrustSource(r.enrollment.Trust)
-	if enrolled != nil {
-		trust = r.trustStore
+	directory, trust := getStateDirectory(config.DataDirectory), protocol.TrustSource(r.trustStore)
+	var refreshTrust func(context.Context) error
+	if enrolled == nil {
+		trust, refreshTrust = r.directTrust, r.directTrust.readTrust
 	}
 	r.transfers = transfer.Open(transfer.Config{Directory: filepath.Join(directory, transferDirectory), Trust: trust, Mesh: r.mesh, Logger: config.Logger})
 	r.coordinator, err = coordinator.New(coordinator.Config{
@@ -129,7 +131,7 @@ func newRobot(ctx context.Context, config Config, enrolled *identity, isTransien
 	r.coordinator.Publish(func(self *site.Member) { self.IsTransient = isTransient })
 	r.updater, err = updater.New(ctx, updater.Config{
 		Coordinator: r.coordinator, Mesh: r.mesh, Registry: r.registry, Objects: objects, Transfers: r.transfers, Trust: trust,
-		SetReady: newReadySetter(config, imageStore),
+		SetReady: newReadySetter(config, imageStore), RefreshTrust: refreshTrust,
 		Platform: config.Platform, Followed: config.Followed, PendingDirectory: getPendingDirectory(config.DataDirectory), Logger: config.Logger,
 		DiskProbePath: filepath.Join(directory, diskProbeFile), Site: r.enrollment.Site,
 	})
@@ -143,9 +145,11 @@ func (r *robot) connectDirectly(ctx context.Context, config Config) (err error) 
 	if r.registry, err = client.New(config.Registry); err != nil {
 		return err
 	}
-	if r.enrollment.Trust, err = client.Call(ctx, r.registry, protocol.GetTrust, protocol.Empty{}); err != nil {
+	r.directTrust = &directTrust{registry: r.registry}
+	if err := r.directTrust.readTrust(ctx); err != nil {
 		return err
 	}
+	r.enrollment.Trust = r.directTrust.GetTrust()
 
 	stored, _, err := loadIdentity(getIdentityPath(config.DataDirectory), config.Logger)
 	if err != nil || stored.Enrollment.Trust.ClusterID != r.enrollment.Trust.ClusterID {

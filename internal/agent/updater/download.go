@@ -121,7 +121,6 @@ func (e *executor) startJob(ctx context.Context, action site.Action) {
 	d.cancelJob = cancel
 
 	e.runInBackground(ctx, action, func(result *site.Result) error {
-		defer cancel()
 		d.jobMutex.Lock()
 		defer d.jobMutex.Unlock()
 		if err := context.Cause(jobContext); err != nil {
@@ -160,6 +159,11 @@ func (e *executor) runInBackground(ctx context.Context, action site.Action, perf
 	e.running.Go(func() {
 		result := site.Result{ID: action.ID}
 		err := perform(&result)
+		if errors.Is(err, protocol.ErrBadSignature) && e.config.RefreshTrust != nil { // The keys may have been rotated.
+			if err = e.config.RefreshTrust(ctx); err == nil {
+				err = perform(&result)
+			}
+		}
 		if ctx.Err() != nil {
 			return
 		}

@@ -43,6 +43,8 @@ type Config struct {
 	Objects   *Objects
 	Transfers *transfer.Store
 	Trust     protocol.TrustSource
+	// RefreshTrust, unless nil, makes Trust read the registry's keys again.
+	RefreshTrust func(context.Context) error
 	// Site is the name of the robot's site, or empty.
 	Site string
 	// SetReady replaces Store.SetReady. It also prepares the image for container runtimes, which may take minutes.
