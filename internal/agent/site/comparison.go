@@ -62,9 +62,14 @@ func (l *leader) updateRunningPlans() {
 
 		p.isTakenOver = l.isRecordedPlan(p.state.Plan)
 		p.isCompared, p.hasBundleCredit, p.comparedPlans = p.isTakenOver, false, nil
-		for _, other := range l.downloads {
-			other.reusedPlans = slices.DeleteFunc(other.reusedPlans, func(planID object.Digest) bool { return planID == d.planID })
-		}
+		l.forgetReuse(d.planID)
+	}
+}
+
+// forgetReuse lets the downloads that have reused a plan do so again, because it is going to deliver more files.
+func (l *leader) forgetReuse(planID object.Digest) {
+	for _, d := range l.downloads {
+		d.reusedPlans = slices.DeleteFunc(d.reusedPlans, func(other object.Digest) bool { return other == planID })
 	}
 }
 
@@ -157,8 +162,8 @@ func (l *leader) listOtherPlans(d *download) (planIDs []object.Digest) {
 // precedesNewPlans reports whether an unrecorded plan is running, or has delivered something. A new plan whose own
 // comparison is still to come does not, so that two downloads never wait for each other.
 func (l *leader) precedesNewPlans(state PlanState) bool {
-	if d := l.findDownload(state.Plan.Manifest); d != nil && d.isRunning() && d.planID == state.Plan.ID {
-		return d.progress != nil && (d.progress.isCompared || d.progress.isComparing || l.isPlanStarted(d))
+	if d := l.findDownload(state.Plan.Manifest); d != nil && d.isWhollyNeeded() && d.planID == state.Plan.ID {
+		return l.isPlanStarted(d) || d.progress != nil && d.isRunning() && (d.progress.isCompared || d.progress.isComparing)
 	}
 	return state.countBundleBytes(l.listRequestedSegments(state)) > 0
 }

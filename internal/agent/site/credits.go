@@ -146,6 +146,10 @@ func (l *leader) issueCredit(next demand, freeBytes, totalBytes int64) (byteCoun
 	added := p.state.newSegmentSet(segments)
 	p.credited, p.inFlight = p.credited.Union(added), p.inFlight.Union(added)
 	byteCount, p.hasBundleCredit = p.state.countBytes(added), p.hasBundleCredit || segments.Part > 0
+	if !d.isRunning() && segments.Part > 0 && (segments.FirstSegment == 0 || slices.Equal(p.inFlight, added)) { // It may start a file.
+		l.forgetComparisons(d.planID)
+		l.forgetReuse(d.planID)
+	}
 	l.inFlightBytes += byteCount
 	l.chargePolicy(byteCount)
 	return byteCount

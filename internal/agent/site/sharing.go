@@ -166,7 +166,8 @@ func (l *leader) isFinishingFiles(required *prerequisite) bool {
 func (l *leader) isFinishingOtherPlan(required *prerequisite) bool {
 	return slices.ContainsFunc(l.downloads, func(d *download) bool {
 		other := d.prerequisite
-		return other != nil && !other.isQueued && other.Plan != required.Plan && l.isFinishingFiles(other) && l.findStall(d).Reason == ""
+		isLimited := d.isWhollyNeeded() && !d.isDormant() && !d.isRunning() && d.planID != required.Plan
+		return (isLimited || other != nil && !other.isQueued && other.Plan != required.Plan && l.isFinishingFiles(other)) && l.findStall(d).Reason == ""
 	})
 }
 
