@@ -249,15 +249,15 @@ func (l *leader) handleDownloadFailure(d *download, result Result) {
 // handleMissingBases continues the plan of d as far as the site can decode it, because a new plan would repeat its
 // started files.
 func (l *leader) handleMissingBases(d *download, decodable protocol.SegmentSet) {
-	if d.progress == nil { // No Step has followed the one that selected the stored plan.
+	if d.progress == nil { // The result may precede the first step with the plan.
 		l.updateProgress(d)
 	}
-	switch p := d.progress; {
+	switch {
 	case l.repairBasePlan(d):
-	case decodable.IsEmpty() || !l.isPlanStarted(d):
+	case decodable.IsEmpty() || !d.isResumed && !l.isPlanStarted(d):
 		l.finishPlan(d)
 	default:
-		d.isOpen, p.decodableParts = true, decodable
+		d.isOpen, d.decodableParts = true, decodable
 	}
 }
 

@@ -29,6 +29,8 @@ type planning struct {
 	isResumed      bool
 	// earlierPlans are those that robots stored for the manifest at that time.
 	earlierPlans []Plan
+	// decodableParts, unless empty, are the parts of the plan that need none of the bases which the site has lost.
+	decodableParts protocol.SegmentSet
 	// needsNewPlan reports that a plan was outdated. Only a recorded plan is resumed after that.
 	needsNewPlan bool
 	// reusedParts yield files that the next search must find.
@@ -142,7 +144,7 @@ func (l *leader) finishPlan(d *download) {
 	if d.planCount++; d.planCount > freePlanCount {
 		d.nextJobTime = l.now + l.computeBackoff(d.planCount-freePlanCount, maxPlanInterval)
 	}
-	d.planID, d.progress, d.isOpen, d.searchCount, d.inlineBytes = object.Digest{}, nil, false, 0, 0
+	d.planID, d.progress, d.isOpen, d.searchCount, d.inlineBytes, d.decodableParts = object.Digest{}, nil, false, 0, 0, nil
 }
 
 // isPlanUnused reports whether d has created its plan and requested no bundle. Any stored bundle then belongs to another

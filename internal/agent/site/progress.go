@@ -77,7 +77,7 @@ func (l *leader) isBlocked(d *download) bool {
 
 	needed := l.listRequiredSegments(d)
 	if d.isWhollyNeeded() {
-		needed = needed.Union(p.listNeededParts())
+		needed = needed.Union(d.listNeededParts())
 	}
 	needed = needed.Intersection(p.listMissing())
 	return !needed.IsEmpty() && needed.Difference(p.withheld).IsEmpty()

@@ -26,8 +26,6 @@ type review struct {
 	pauseEndTime time.Duration
 	// finalParts, unless empty, are all that is downloaded of the plan before another one replaces it.
 	finalParts protocol.SegmentSet
-	// decodableParts, unless empty, are the parts that need none of the bases which the site has lost.
-	decodableParts protocol.SegmentSet
 }
 
 // hasManifestBesides reports whether the site holds a manifest that is not among known.
@@ -45,7 +43,7 @@ func (l *leader) reviewPlan(d *download) {
 	}
 	hasNewImage := l.view.hasManifestBesides(d.knownManifests)
 	p.needsReview = p.needsReview && l.view.hasManifestBesides(p.state.Plan.Bases)
-	if !hasNewImage && (!p.needsReview || !l.isDue(p.nextReviewTime)) || p.state.countMaxBytes(p.listNeededParts().Difference(p.held.Union(p.inFlight))) <= maxSharedBytes {
+	if !hasNewImage && (!p.needsReview || !l.isDue(p.nextReviewTime)) || p.state.countMaxBytes(d.listNeededParts().Difference(p.held.Union(p.inFlight))) <= maxSharedBytes {
 		return
 	}
 
@@ -93,7 +91,7 @@ func (l *leader) finishReview(d *download, result Result) {
 
 	// The replacement needs two recipes: those of a PlanManifestOnly and of a PlanContentOnly.
 	if byteCount+2*max(p.state.PartSizes[0], 0)+maxSharedBytes < remainingBytes || !p.finalParts.IsEmpty() {
-		l.limitPlan(d, started.Intersection(p.listNeededParts()))
+		l.limitPlan(d, started.Intersection(d.listNeededParts()))
 	}
 }
 
@@ -107,13 +105,13 @@ func (l *leader) limitPlan(d *download, parts protocol.SegmentSet) {
 // hasFinalParts reports whether the site needs only some parts of the plan of d, and this robot stores them.
 func (l *leader) hasFinalParts(d *download) bool {
 	p := d.progress
-	return !p.isComplete && p.inFlight.IsEmpty() && p.listNeededParts().Union(l.listRequiredSegments(d)).Difference(p.state.Copies[l.view[0].Name].Present).IsEmpty()
+	return !p.isComplete && p.inFlight.IsEmpty() && d.listNeededParts().Union(l.listRequiredSegments(d)).Difference(p.state.Copies[l.view[0].Name].Present).IsEmpty()
 }
 
-// listNeededParts returns the parts that the download of the plan needs for its own target.
-func (p *planProgress) listNeededParts() protocol.SegmentSet {
-	parts := p.state.getAllSegments()
-	for _, limit := range []protocol.SegmentSet{p.finalParts, p.decodableParts} {
+// listNeededParts returns the parts of its plan that d needs for its own target.
+func (d *download) listNeededParts() protocol.SegmentSet {
+	parts := d.progress.state.getAllSegments()
+	for _, limit := range []protocol.SegmentSet{d.progress.finalParts, d.decodableParts} {
 		if !limit.IsEmpty() {
 			parts = parts.Intersection(limit)
 		}

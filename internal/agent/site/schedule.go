@@ -31,7 +31,7 @@ func (l *leader) listDemands() (demands []demand) {
 
 		needed := []protocol.SegmentSet{l.listRequiredSegments(d)}
 		if d.isWhollyNeeded() && l.isDue(p.pauseEndTime) {
-			needed = append(needed, p.listNeededParts())
+			needed = append(needed, d.listNeededParts())
 		}
 		for index, segments := range needed {
 			if !segments.Intersection(p.listRequestable()).IsEmpty() {

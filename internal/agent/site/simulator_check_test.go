@@ -67,14 +67,17 @@ func (s *simulation) isKnownDownload(receiver *robot, index int) bool {
 }
 
 // countInterruption gives a fault its allowance once a download is exposed to it: bytes are on the uplink, or some robot
-// has not synced them.
+// has not synced them. A fault lasts until endTime, and until the lease requests that it has caused are answered.
 func (s *simulation) countInterruption(endTime time.Duration) {
 	isBehind := func(r *robot) bool {
 		return s.crossed.subtract(r.synced) != content{} && len(s.listOutdatedImages(r)) > 0
 	}
+	isRecovering := func(r *robot) bool {
+		return r.process != nil && (r.isRequesting || r.session != nil && r.session.isBroken)
+	}
 	if len(s.registry.queue) > 0 || slices.ContainsFunc(s.robots, isBehind) {
 		s.interruptionCount++
-	} else if s.now < endTime {
+	} else if s.now < endTime || slices.ContainsFunc(s.robots, isRecovering) {
 		s.schedule(tickDuration, func() { s.countInterruption(endTime) })
 	}
 }
