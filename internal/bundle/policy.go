@@ -131,14 +131,17 @@ func (e *encoder) selectDelta(ctx context.Context, selected *selection) (err err
 	return err
 }
 
-// mayDeltaBeShorter aligns the input of selected, and reports whether its base predicts all but size bytes. CodecWeights
+// mayDeltaBeShorter aligns the input of selected, and reports whether fewer than size bytes differ from its base. CodecWeights
 // aligns a tensor only as a whole, so it misses the unchanged rows of one that was resized.
 func (e *encoder) mayDeltaBeShorter(ctx context.Context, selected selection, size int) bool {
 	if !e.isOffered(CodecDelta) || selected.inputs[0].base == nil || size < minMatchedSize {
 		return false
 	}
-	e.recordFallback(e.selectDelta(ctx, &selected))
-	return selected.codec == CodecDelta && len(selected.content)-selected.estimateCost(delta.LevelFast).MatchedBytes < size
+	if e.recordFallback(e.selectDelta(ctx, &selected)); selected.codec != CodecDelta {
+		return false
+	}
+	cost := selected.inputs[0].alignment.EstimateCost(delta.LevelFast)
+	return cost.SymbolCount+cost.ChangedBytes < size
 }
 
 // isWeightsFile excludes executables, whose tables can resemble weights.

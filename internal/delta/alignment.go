@@ -55,6 +55,8 @@ func (a *Alignment) limitMatches(maxCount int) {
 type Cost struct {
 	// MatchedBytes of the target have an approximate match in the base.
 	MatchedBytes int
+	// ChangedBytes are the matched bytes that differ from the base.
+	ChangedBytes int
 	// IncompressibleBytes of the target have no match and would be stored.
 	IncompressibleBytes int
 	// Time is the CPU time of Encode, and equally of Decode, on one server core.
@@ -113,7 +115,8 @@ func (w work) estimateCost(a *Alignment, level Level) Cost {
 	settings := levelSettings[level]
 	literalBytes := w.literalBytes + settings.measurePriming(a, w.literalBytes)
 	return Cost{
-		MatchedBytes: w.matchedBytes, IncompressibleBytes: w.incompressibleBytes, SymbolCount: w.size - w.matchedBytes + symbolsPerMatch*w.matchCount,
+		MatchedBytes: w.matchedBytes, ChangedBytes: w.changedBytes, IncompressibleBytes: w.incompressibleBytes,
+		SymbolCount: w.size - w.matchedBytes + symbolsPerMatch*w.matchCount,
 		Time: time.Duration(literalBytes)*settings.literalTime + time.Duration(matchedTime*w.matchedBytes+modeledTime*w.modeledBytes+
 			storedTime*w.incompressibleBytes+changedTime*w.changedBytes+matchTime*w.matchCount),
 	}
