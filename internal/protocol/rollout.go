@@ -64,16 +64,16 @@ type Rollout struct {
 	// PauseReason then describes them.
 	MaxFailureCount int    `cbor:"7,keyasint,omitempty" json:"max_failure_count,omitempty"`
 	PauseReason     string `cbor:"8,keyasint,omitempty" json:"pause_reason,omitempty"`
-	// While IsPaused, FailureCounts has, by site, the number of robots on which Candidate had failed at the pause. A
-	// robot whose site has returned to the tag's version does not report that failure.
-	FailureCounts map[string]int `cbor:"9,keyasint,omitempty" json:"-"`
+	// FailedKeys has, by site, the robots on which Candidate had failed at a pause or resume. A robot whose site has
+	// returned to the tag's version does not report that failure, and may never report again.
+	FailedKeys map[string][]KeyID `cbor:"10,keyasint,omitempty" json:"-"`
 }
 
-// CountWithheldFailures returns the sum of FailureCounts over those of sites from which a pause withholds the candidate.
+// CountWithheldFailures returns the number of FailedKeys at those of sites from which a pause withholds the candidate.
 func (r Rollout) CountWithheldFailures(sites ...string) (sum int) {
 	for _, site := range sites {
 		if r.IsWithheld(site) {
-			sum += r.FailureCounts[site]
+			sum += len(r.FailedKeys[site])
 		}
 	}
 	return sum

@@ -307,6 +307,13 @@ func TestRejectionOutlastsAnotherVersionUntilARelease(t *testing.T) {
 	releaseImage("second", 2)
 	require.NotEmpty(t, r.requireRunning(first).HealthFailure)
 
+	for _, name := range []string{"first fix", "second fix"} { // Both are staged, and then withdrawn.
+		r.setFault("activate", releaseImage(name, r.sequence+1), "failure")
+		r.requireRunning(first)
+	}
+	releaseImage("second", 2)
+	require.NotEmpty(t, r.requireRunning(first).HealthFailure)
+
 	r.sequence++ // The robot misses the start of another rollout, which also pauses and resumes.
 	startSequence := r.sequence
 	r.requireRunning(releaseImage("first", 1))

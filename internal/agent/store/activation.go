@@ -31,6 +31,9 @@ const (
 // MaxAttemptCount ends the loop of a hook or health check that reboots the robot.
 const MaxAttemptCount = 3
 
+// maxRejectionCount limits the rejections of versions that are no longer ready, previous or active.
+const maxRejectionCount = 32
+
 // ErrStepObsolete reports a step whose image was replaced or activated again.
 var ErrStepObsolete = errors.New("the activation has been superseded")
 
@@ -51,7 +54,7 @@ type Activation struct {
 	// Fallback is the latest image that reached PhaseHealthy or, if none did, the first that was replaced.
 	// An image to which the registry has returned replaces a withdrawn one. Collection keeps it, and Active.
 	Fallback Image `json:"fallback,omitzero"`
-	// Rejections lists the failed versions among the ready, previous and active images. One ends with Activate, or when
+	// Rejections lists the latest failed versions, oldest first. One ends with Activate, or when
 	// the tag is set to its version again.
 	Rejections []Rejection `json:"rejections,omitempty"`
 
@@ -64,6 +67,8 @@ type Activation struct {
 type Rejection struct {
 	Version object.Digest `json:"version"`
 	Reason  string        `json:"reason"`
+	// Sequence is the one at which Version failed, or 0 if that is unknown.
+	Sequence uint64 `json:"sequence,omitempty"`
 }
 
 // ReferenceStatus is a Pointer and what follows from the rest of the store's state.
@@ -130,13 +135,15 @@ func (s *state) isWithdrawn(image Image) bool {
 }
 
 // findRejection returns the reason for which image was rejected, or "".
-func (a *Activation) findRejection(image Image) string {
+func (a *Activation) findRejection(image Image) string { return a.getRejection(image).Reason }
+
+func (a *Activation) getRejection(image Image) Rejection {
 	for _, rejection := range a.Rejections {
 		if rejection.Version == image.Version {
-			return rejection.Reason
+			return rejection
 		}
 	}
-	return ""
+	return Rejection{}
 }
 
 func (s *state) selectActive(p Pointer) Image {
@@ -228,7 +235,7 @@ func (s *state) finishStep(p *Pointer, failure error) {
 func (s *state) failStep(p *Pointer, failure error) {
 	reason := fmt.Sprintf("health check of %s at %.12s failed: %v", p.Active.Reference, p.Active.Version.Hex(), failure)
 	if _, found := s.selectFallback(*p); found {
-		p.Rejections, p.Failure = append(p.Rejections, Rejection{Version: p.Active.Version, Reason: reason}), ""
+		p.Rejections, p.Failure = append(p.Rejections, Rejection{Version: p.Active.Version, Reason: reason, Sequence: p.Active.Sequence}), ""
 		return
 	}
 
@@ -241,8 +248,11 @@ func (s *state) failStep(p *Pointer, failure error) {
 // ErrInterrupted is the failure of a step that has begun MaxAttemptCount times without a result.
 var ErrInterrupted = fmt.Errorf("restarts interrupted %d attempts", MaxAttemptCount)
 
-// pruneRejections keeps those that selectActive reads.
+// pruneRejections keeps the last maxRejectionCount, and those that selectActive reads.
 func (p *Pointer) pruneRejections() {
 	needed := []object.Digest{p.Current.Version, p.Previous.Version, p.Active.Version}
+	for _, rejection := range p.Rejections[max(0, len(p.Rejections)-maxRejectionCount):] {
+		needed = append(needed, rejection.Version)
+	}
 	p.Rejections = slices.DeleteFunc(p.Rejections, func(r Rejection) bool { return !slices.Contains(needed, r.Version) })
 }

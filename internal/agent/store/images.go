@@ -62,8 +62,11 @@ func (p *Pointer) isReleasedAgain(image Image, retrySequence uint64) bool {
 	if image.Version == p.Current.Version {
 		return image.Manifest != p.Current.Manifest || p.Current.Sequence < retrySequence && retrySequence <= image.Sequence
 	}
-	// ResetTag resets only the sequence of Current.
-	return image.Version != p.Previous.Version || retrySequence == 0 || min(p.Previous.Sequence, p.Current.Sequence) < retrySequence
+	lastSequence := p.getRejection(image).Sequence
+	if image.Version == p.Previous.Version {
+		lastSequence = min(p.Previous.Sequence, p.Current.Sequence) // ResetTag keeps the sequence of Previous.
+	}
+	return retrySequence == 0 || lastSequence < retrySequence
 }
 
 // isReturnAfterMove reports whether image preceded a ready image that only the robot's former site gets.

@@ -60,6 +60,9 @@ func (s *state) clearSequencesAbove(reference string, maxSequence uint64) (isMod
 		return false
 	}
 	pointer.Current.Sequence, pointer.Active.Sequence = 0, 0
+	for index, rejection := range pointer.Rejections {
+		pointer.Rejections[index].Sequence = min(rejection.Sequence, maxSequence)
+	}
 	s.Pointers[reference] = pointer
 	return true
 }

@@ -1,9 +1,11 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -54,13 +56,14 @@ func (s *Service) pauseIfFailing(ctx context.Context, tag protocol.Reference) er
 		return err
 	}
 	change := rolloutChange{RolloutChange: protocol.RolloutChange{RequestID: protocol.GenerateRequestID(), Action: protocol.RolloutPause, Tag: tag}, listMembers: listMembers}
-	failed := change.listFailedRobots(checked)
-	if len(failed) <= checked.Rollout.MaxFailureCount {
+	failures := change.collectFailures(checked)
+	if !failures.exceedsLimit(checked.Rollout.MaxFailureCount) {
 		return nil
 	}
 
+	first := failures.reported[0]
 	reason := fmt.Sprintf("paused because the health check failed on %s, first on %s at %s: %s",
-		english.Plural(len(failed), "robot", ""), failed[0].Name, failed[0].Site, failed[0].Reason)
+		english.Plural(failures.count, "robot", ""), first.Name, first.Site, first.Reason)
 	_, err = s.store.ChangeRollout(ctx, change.RolloutChange, func(event *protocol.TagEvent, source object.Digest) error {
 		if event.Sequence != checked.Sequence {
 			return errRolloutChanged
@@ -74,29 +77,33 @@ func (s *Service) pauseIfFailing(ctx context.Context, tag protocol.Reference) er
 	return err
 }
 
-// listFailedRobots returns the robots on which the candidate of event has failed since their site was selected for it.
-func (c rolloutChange) listFailedRobots(event protocol.TagEvent) (failed []protocol.BehindRobot) {
-	for _, site := range event.Rollout.Sites {
-		minSequence := event.GetSiteSequences(site).OverrideRetry
-		for _, robot := range c.listMembers(site) {
-			if image := robot.getImage(c.Tag); image.Digest == event.Rollout.Candidate && image.HealthFailure != "" && image.Sequence >= minSequence {
-				failed = append(failed, protocol.BehindRobot{Name: robot.enrollment.Name, Site: site, Reason: image.HealthFailure})
-			}
-		}
-	}
-	return failed
+// candidateFailures are the robots on which the candidate of a rollout has failed since their site was selected for it.
+type candidateFailures struct {
+	// keys is the union of protocol.Rollout.FailedKeys and reported, and count its size.
+	keys  map[string][]protocol.KeyID
+	count int
+	// reported has those whose latest report shows the failure.
+	reported []protocol.BehindRobot
 }
 
-// countKnownFailures returns, by site, the number of listFailedRobots or, if higher, the number at the rollout's pause.
-func (c rolloutChange) countKnownFailures(event protocol.TagEvent) map[string]int {
-	counts := map[string]int{}
-	for _, robot := range c.listFailedRobots(event) {
-		counts[robot.Site]++
-	}
-	if event.Rollout.IsPaused {
-		for site, count := range event.Rollout.FailureCounts {
-			counts[site] = max(counts[site], count)
+func (f candidateFailures) exceedsLimit(maxCount int) bool {
+	return len(f.reported) > 0 && f.count > maxCount
+}
+
+func (c rolloutChange) collectFailures(event protocol.TagEvent) candidateFailures {
+	failures := candidateFailures{keys: map[string][]protocol.KeyID{}}
+	for _, site := range event.Rollout.Sites {
+		keys, minSequence := slices.Clone(event.Rollout.FailedKeys[site]), event.GetSiteSequences(site).OverrideRetry
+		for _, robot := range c.listMembers(site) {
+			if image := robot.getImage(c.Tag); image.Digest == event.Rollout.Candidate && image.HealthFailure != "" && image.Sequence >= minSequence {
+				failures.reported = append(failures.reported, protocol.BehindRobot{Name: robot.enrollment.Name, Site: site, Reason: image.HealthFailure})
+				keys = append(keys, cmp.Or(robot.enrollment.KeyID, robot.record.KeyID))
+			}
+		}
+		if slices.Sort(keys); len(keys) > 0 {
+			failures.keys[site] = slices.Compact(keys)
+			failures.count += len(failures.keys[site])
 		}
 	}
-	return counts
+	return failures
 }

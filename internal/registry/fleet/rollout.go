@@ -73,15 +73,12 @@ func (c rolloutChange) applyChange(event *protocol.TagEvent, source object.Diges
 	case protocol.RolloutStart, protocol.RolloutExpand:
 		return c.expandRollout(event)
 	case protocol.RolloutPause:
-		rollout.ReachedSites, rollout.FailureCounts, rollout.IsPaused = c.listReachedSites(*event), c.countKnownFailures(*event), true
+		rollout.ReachedSites, rollout.FailedKeys, rollout.IsPaused = c.listReachedSites(*event), c.collectFailures(*event).keys, true
 	case protocol.RolloutResume:
 		// The failures that the operator has seen must not pause the rollout again.
-		failureCount := 0
-		for _, count := range c.countKnownFailures(*event) {
-			failureCount += count
-		}
-		rollout.MaxFailureCount = max(rollout.MaxFailureCount, failureCount)
-		rollout.ReachedSites, rollout.FailureCounts, rollout.IsPaused, rollout.PauseReason = nil, nil, false, ""
+		failures := c.collectFailures(*event)
+		rollout.FailedKeys, rollout.MaxFailureCount = failures.keys, max(rollout.MaxFailureCount, failures.count)
+		rollout.ReachedSites, rollout.IsPaused, rollout.PauseReason = nil, false, ""
 	default:
 		return protocol.Errorf(protocol.CodeInvalid, "unknown rollout action %q", c.Action)
 	}
@@ -96,7 +93,7 @@ func (c rolloutChange) expandRollout(event *protocol.TagEvent) error {
 		return protocol.Errorf(protocol.CodeInvalid, "invalid percent %d: expected 1 to 100, or named sites", c.Percent)
 	case rollout.IsPaused:
 		return protocol.Errorf(protocol.CodeConflict, "the rollout of %s is paused: resume it first", c.Tag)
-	case c.Action == protocol.RolloutExpand && len(c.listFailedRobots(*event)) > rollout.MaxFailureCount: // The pause may not be written yet.
+	case c.Action == protocol.RolloutExpand && c.collectFailures(*event).exceedsLimit(rollout.MaxFailureCount): // The pause may not be written yet.
 		return protocol.Errorf(protocol.CodeConflict, "the rollout of %s has failed its health check: see 'wisp rollout status', or raise --max-failures", c.Tag)
 	case c.Percent == 100:
 		event.Version, *rollout = rollout.Candidate, protocol.Rollout{Pins: rollout.Pins}

@@ -196,6 +196,25 @@ func TestKnownFailureDoesNotPauseAResumedRollout(t *testing.T) {
 	require.True(t, f.checkRollout().Tag.Rollout.IsPaused)
 }
 
+func TestAcceptedFailureIsNoAllowanceForAnotherRobot(t *testing.T) {
+	t.Parallel()
+	for _, site := range []string{"lab", "depot"} {
+		t.Run(site, func(t *testing.T) {
+			f := newRolloutFleet(t, "push v1", "start v2 @lab @depot")
+			f.reportVersion("lab", "failed")
+			require.True(t, f.checkRollout().Tag.Rollout.IsPaused)
+			f.reportVersion("lab", "") // The robot returns to v1, and is switched off.
+			f.runCommands("resume")
+			require.False(t, f.checkRollout().Tag.Rollout.IsPaused)
+
+			f.robots[site] = f.enrollRobot(newTestRobot(site, "second"))
+			f.reportVersion(site, "failed")
+			require.ErrorContains(t, f.tryCommand("expand 100%"), "has failed its health check")
+			require.Contains(t, f.checkRollout().Tag.Rollout.PauseReason, "2 robots, first on second")
+		})
+	}
+}
+
 func TestRollbackUndoesTheLatestMoveThatWasNoRollback(t *testing.T) {
 	f := newRolloutFleet(t, "push v1", "push v2", "push v3", "start v4 100%", "push v2", "pin @depot")
 	for _, expected := range []string{"v4", "v3"} {
