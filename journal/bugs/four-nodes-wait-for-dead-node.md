@@ -10,7 +10,7 @@
 That fact is permanent, because a Raft identity runs once. With that record, an absent voter whose removal is the last change counts as the additional voter that it was.
 
 In the bounded model, simply dropping the assumption loses a write. So does trusting an uncommitted change, which a deposed leader may have appended; that shows only with an election.
-With these conditions, it finds no loss for four or five nodes with one old disk.
+With these conditions, it finds no loss for four or five nodes with one old disk (445 million states, with up to 6 membership changes, 2 recoveries or 1 election).
 
 **Cost.** One more write of the recovery state after a change to an even number of voters.
 

@@ -11,7 +11,7 @@ each history, and pass it on with every report, query and comparison. A node sto
 A pair whose nodes have both restarted waits up to 2 s for the third report. A replaced log of a lower epoch is kept in `etcd/replaced/`.
 
 Comparing only generations fails in the bounded model: the forced node fences the pair and stops, and the pair restarts above that promise. With epochs, the model holds for one
-and two overrides. The epoch becomes known when its log is installed, not with the fence, so a refused fence stops no cluster.
+and two overrides. The epoch becomes known when its generation is established, not with the fence, so a refused fence stops no cluster.
 
 One part has no fix. A pair that reaches no node of the override cannot distinguish it from that node being down, in which case it must serve. It loses its writes on contact.
 For the same reason, an abandoned forced disk wins if it returns.

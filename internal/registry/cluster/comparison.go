@@ -162,5 +162,11 @@ func callNode[Request, Response any](ctx context.Context, m *Member, node metada
 	if node.Name == m.config.Self.Name {
 		return handle(ctx, request)
 	}
-	return route.Invoke(ctx, transport.RequirePeer(m.config.Transport, node.Name), node.Endpoint, request)
+	peer := transport.RequirePeer(m.config.Transport, node.Name)
+	response, err := route.Invoke(ctx, peer, node.Endpoint, request)
+	if protocol.HasCode(err, protocol.CodeForbidden) {
+		epochs, _ := getKnownEpochs.Invoke(ctx, peer, node.Endpoint, protocol.Empty{}) // The next call repeats it.
+		m.learnEpochs(epochs)
+	}
+	return response, err
 }

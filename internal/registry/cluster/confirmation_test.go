@@ -32,3 +32,14 @@ func TestDamagedConditionChangesNoAnswer(t *testing.T) {
 		})
 	}
 }
+
+func TestMemberWithoutConfirmationsLeavesClientsToOthers(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	reconnect := c.disconnectMember(2)
+	c.execute(0, clientv3.OpPut("key", "value"))
+	require.Eventually(t, func() bool { return c.members[2].WatchSpeed().Err() != nil }, testTimeout, stepInterval)
+
+	reconnect()
+	require.Eventually(t, func() bool { return c.members[2].WatchSpeed().Err() == nil }, testTimeout, stepInterval)
+}

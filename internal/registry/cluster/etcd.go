@@ -56,6 +56,8 @@ type etcdInstance struct {
 
 	// isEstablished is set once a majority of the nodes have been voters of the generation. Until then, no client is served.
 	isEstablished atomic.Bool
+	// isProvisional is set until a forced generation is established. A stop then returns the node to its previous log.
+	isProvisional atomic.Bool
 	// requiredNames must be among those voters.
 	requiredNames []string
 	pair          raftlog.Pair

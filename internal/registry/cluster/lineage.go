@@ -5,7 +5,8 @@ package cluster
 // Generations order only the logs of one history. A disk from before a restore, or the directory below a missing mount,
 // has another history: it counts as empty for the other nodes, and neither replaces their logs nor is replaced by them.
 //
-// A forced recovery starts a new epoch. Nodes pass on the highest epoch that they know with every report and comparison.
+// A forced recovery starts a new epoch once its generation is established; an interrupted one leaves the logs as they were.
+// Nodes pass on the highest epoch that they know with every report and comparison.
 // A log of a lower epoch is not served, and only another forced recovery starts a generation from it.
 
 import (
@@ -16,11 +17,17 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
 	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
 )
 
 var errOtherHistory = errors.New("metadata of another history")
+
+var getKnownEpochs = protocol.NewRoute[protocol.Empty, knownEpochs]("members/epochs", protocol.ScopeNode)
+
+// IsOpenToRemovedNodes reports whether path is the route from which a removed node learns of a forced quorum. It changes nothing.
+func IsOpenToRemovedNodes(path string) bool { return path == getKnownEpochs.Path }
 
 // knownEpochs has the highest epoch of each history that had a forced recovery. It is never modified in place.
 type knownEpochs map[checksum.HistoryID]uint64
@@ -103,11 +110,20 @@ func (m *Member) getLineage() (raftlog.Lineage, error) {
 
 // checkSource returns nil if a log of source may replace this node's. It needs m.mutex.
 func (m *Member) checkSource(source raftlog.Lineage) error {
-	if own, _ := m.getLineage(); !own.AcceptsHistory(source) { // keepUnrelatedLog preserves a log of unknown lineage.
+	own, _ := m.getLineage() // keepUnrelatedLog preserves a log of unknown lineage.
+	if !own.AcceptsHistory(source) {
 		return fmt.Errorf("it has %w (expected ID %q, actual ID %q), so a disk is not mounted or is from before a restore; "+
 			"to discard this node's data, stop it and move its data directory away", errOtherHistory, own.HistoryID, source.HistoryID)
 	}
-	return m.stored.KnownEpochs.checkEpoch(source)
+	return m.listEpochs(own).checkEpoch(source)
+}
+
+// listEpochs returns the known epochs with that of this node's log, which the stored state may have lost. It needs m.mutex.
+func (m *Member) listEpochs(own raftlog.Lineage) knownEpochs {
+	if instance := m.instance.Load(); instance != nil && instance.isProvisional.Load() {
+		return m.stored.KnownEpochs
+	}
+	return m.stored.KnownEpochs.addLineage(own)
 }
 
 // keepUnrelatedLog preserves this node's log for the operator if it may have commits that source lacks. It needs m.mutex.
@@ -153,13 +169,18 @@ func (s *memberState) inferLineage(states []memberState) {
 	if generation == 0 {
 		return
 	}
-	for _, other := range append([]memberState{{}}, states...) {
+	var nearest raftlog.Lineage
+	for _, other := range states {
 		if other.Position.Generation == generation {
 			s.HistoryID = s.getLineage().AdoptHistory(other.HistoryID).HistoryID
 		}
-		if !s.HasLineage && other.Position.Generation/raftlog.ForcedGenerationStep <= generation/raftlog.ForcedGenerationStep {
-			s.Position.Epoch = max(s.Position.Epoch, other.getLineage().AdvanceTo(generation).Epoch)
+		mayPrecede := other.Position.Generation/raftlog.ForcedGenerationStep <= generation/raftlog.ForcedGenerationStep
+		if other.HasLineage && mayPrecede && other.Position.Generation > nearest.Generation {
+			nearest = other.getLineage()
 		}
+	}
+	if !s.HasLineage {
+		s.Position.Epoch = nearest.AdvanceTo(generation).Epoch
 	}
 }
 

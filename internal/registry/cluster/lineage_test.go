@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -88,4 +89,51 @@ func TestPairThatKnowsOfForcedQuorumDoesNotRestart(t *testing.T) {
 	require.ErrorIs(t, c.startMembers(refusalTimeout, 0, 1), context.DeadlineExceeded)
 	c.startStopped()
 	require.Equal(t, expected, c.readAll(0))
+}
+
+func TestForcedNodeWithoutItsStoredStateDoesNotJoinThePair(t *testing.T) {
+	t.Parallel()
+	c, expected := forceBesidePair(t)
+	c.stopMembers(2)
+	require.NoError(t, os.Remove(c.findFile(2, stateFileName)))
+	require.NoError(t, c.startMembers(testTimeout, 0, 1))
+
+	c.startStopped()
+	require.Equal(t, expected, c.readAll(2))
+}
+
+func TestInterruptedOverrideReplacesNothing(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3, excludeQuickly)
+	c.stopMembers(2)
+	interrupted, err := NewMember(c.configs[2])
+	require.NoError(t, err)
+	reconnect := c.disconnectMember(2)
+	_, err = interrupted.ForceQuorum(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, interrupted.advanceMembership(t.Context(), &stallTimers{}))
+	interrupted.instance.Load().stopServer()
+	reconnect()
+
+	c.waitForPair()
+	c.execute(0, clientv3.OpPut("key", "value"))
+	c.stopAll()
+	c.launchMember(2)
+	c.startStopped()
+	require.Equal(t, map[string]string{"key": "value"}, c.readAll(2))
+}
+
+func TestOverrideThatLacksANodeAllowsAnOrdinaryRecovery(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 5)
+	c.execute(0, clientv3.OpPut("key", "value"))
+	c.stopMembers(4, 3, 2, 1, 0)
+	for index := range 3 {
+		c.launchMember(index)
+		_, err := c.members[index].allowRecovery(t.Context(), []string{"a", "b", "c", "e"})
+		require.NoError(t, err)
+	}
+
+	require.NoError(t, c.startMembers(testTimeout, 3))
+	require.Equal(t, map[string]string{"key": "value"}, c.readAll(3))
 }

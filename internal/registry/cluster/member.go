@@ -100,7 +100,8 @@ type Member struct {
 	// witness is nil unless the member is a witness (see pair.go). It is ignored while instance is established.
 	witness *witness
 	// forcedNodeNames, if not empty, are the nodes with which the operator allowed a recovery.
-	forcedNodeNames []string
+	forcedNodeNames    []string
+	overrideExpiryTime time.Time
 	// hasNodeSource is set once SetNodes is called. Until then, the list of the node through which this one joins is newer.
 	hasNodeSource bool
 
@@ -214,7 +215,8 @@ func (m *Member) stopInstance() {
 func (m *Member) startStagedInstance(staged raftlog.StagedMember, isEstablished bool, requiredNames []string) error {
 	previousWitness := m.witness
 	m.stoppedLog, m.witness = nil, nil
-	path, err := m.directory.InstallStaged()
+	isProvisional := !isEstablished && staged.Lineage.Epoch > m.stored.KnownEpochs[staged.Lineage.HistoryID]
+	path, err := m.directory.InstallStaged(isProvisional)
 	if err != nil {
 		return err
 	}
@@ -222,13 +224,32 @@ func (m *Member) startStagedInstance(staged raftlog.StagedMember, isEstablished 
 	if err != nil {
 		return fmt.Errorf("%w: start etcd member in %s: %w", errStaging, path, err)
 	}
-	instance.isEstablished.Store(isEstablished)
+	instance.isProvisional.Store(isProvisional)
 	instance.requiredNames = requiredNames
 	m.witness = previousWitness.recordStart(staged.Pair)
-	m.epoch.Store(staged.Lineage.Epoch)
-	m.epochChanged.Broadcast()
 	m.instance.Store(instance)
+	if isEstablished {
+		m.establishInstance(instance)
+	}
 	return nil
+}
+
+// establishInstance lets instance serve, unless it has stopped. It needs m.mutex.
+func (m *Member) establishInstance(instance *etcdInstance) {
+	if m.instance.Load() != instance {
+		return
+	}
+	if instance.isProvisional.Load() {
+		if err := m.directory.ConfirmMember(instance.path); err != nil {
+			instance.reportDamage(err)
+			return
+		}
+	}
+	m.forcedNodeNames = nil
+	instance.isProvisional.Store(false)
+	m.epoch.Store(instance.lineage.Epoch)
+	m.epochChanged.Broadcast()
+	instance.isEstablished.Store(true)
 }
 
 // updateLeadership lets a member that had no leader serve only after a linearizable read. After a partition, it hears the

@@ -85,6 +85,7 @@ func (m *Member) maintainMembership(ctx context.Context) {
 
 func (m *Member) advanceMembership(ctx context.Context, timers *stallTimers) error {
 	m.stopDamagedInstance()
+	m.expireOverride()
 	instance := m.instance.Load()
 	if instance.hasLeader() {
 		m.completeJoin(ctx, instance)
@@ -112,7 +113,9 @@ func (m *Member) advanceMembership(ctx context.Context, timers *stallTimers) err
 		return m.joinAsLearner(ctx, source)
 	}
 	if source.IsEstablished {
-		instance.isEstablished.Store(true)
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.establishInstance(instance)
 	}
 	return errWaitingForRaft
 }
@@ -148,11 +151,10 @@ func (m *Member) completeJoin(ctx context.Context, instance *etcdInstance) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if instance.isEstablished.Load() {
-		m.forcedNodeNames = nil
 		return
 	}
 	requiredCount := len(m.stored.Nodes)/2 + 1
-	if len(m.forcedNodeNames) > 0 {
+	if len(m.forcedNodeNames) > 0 && instance.isProvisional.Load() {
 		requiredCount = min(requiredCount, len(m.forcedNodeNames))
 	}
 	listedCount := 0
@@ -161,7 +163,9 @@ func (m *Member) completeJoin(ctx context.Context, instance *etcdInstance) {
 			listedCount++
 		}
 	}
-	instance.isEstablished.Store(listedCount >= requiredCount && includesAll(confirmedNames, instance.requiredNames))
+	if listedCount >= requiredCount && includesAll(confirmedNames, instance.requiredNames) {
+		m.establishInstance(instance)
+	}
 }
 
 // listConfirmedVoters returns the nodes that have applied their own promotion. The log of each one therefore lists all

@@ -30,7 +30,7 @@ type callerInfo struct {
 
 func (m *Member) getCallerInfo() callerInfo {
 	epochs := m.getKnownEpochs()
-	if instance := m.instance.Load(); instance != nil {
+	if instance := m.instance.Load(); instance != nil && !instance.isProvisional.Load() {
 		epochs = epochs.addLineage(instance.getLineage())
 	}
 	return callerInfo{Node: m.config.Self, KnownEpochs: epochs}
@@ -120,6 +120,7 @@ func getHighestPromise(states []memberState) (generation uint64) {
 func (m *Member) RegisterRoutes(router *access.Router) {
 	access.Register(router, getMemberState, m.getState)
 	access.Register(router, getChecksum, m.getChecksum)
+	access.Register(router, getKnownEpochs, func(context.Context, protocol.Empty) (knownEpochs, error) { return m.getKnownEpochs(), nil })
 	access.Register(router, fenceMember, m.fenceMember)
 	access.Register(router, allowRecovery, m.allowRecovery)
 	router.Handle(admitLearner.Pattern(), admitLearner.Scope, admitLearner.NewStreamHandler(m.admitLearner))
@@ -171,7 +172,7 @@ func (m *Member) getLocalState() memberState {
 	lineage, _ := m.getLineage() // LogError has the error.
 	state := memberState{
 		Node: m.config.Self, PromisedGeneration: m.stored.PromisedGeneration, SaveDuration: m.saveDuration,
-		HasLineage: true, HistoryID: lineage.HistoryID, KnownEpochs: m.stored.KnownEpochs.addLineage(lineage),
+		HasLineage: true, HistoryID: lineage.HistoryID, KnownEpochs: m.listEpochs(lineage),
 	}
 	if instance := m.instance.Load(); instance != nil {
 		if !isClosed(instance.StoppingNotify()) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
+	"github.com/wisp-registry/wisp/internal/registry/cluster"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -22,6 +23,9 @@ var refusalLogLimiter = rate.NewLimiter(1, 60)
 // authenticateRequest identifies a node by its TLS client certificate, and any other caller by its token.
 func (n *Node) authenticateRequest(request *http.Request) (access.Principal, error) {
 	if len(request.TLS.VerifiedChains) > 0 {
+		if cluster.IsOpenToRemovedNodes(request.URL.Path) {
+			return access.Principal{Scope: protocol.ScopeNode}, nil
+		}
 		return access.Principal{Scope: protocol.ScopeNode}, n.authorizeNode(request.TLS.PeerCertificates[0].Subject.CommonName)
 	}
 	token := getToken(request)

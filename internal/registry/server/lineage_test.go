@@ -151,3 +151,28 @@ func TestForcedQuorumEndsDuringAnUnfinishedRestore(t *testing.T) {
 	startForced(t, cluster, 0)
 	require.True(t, servertest.CallRoute(t, registry, protocol.GetClusterStatus, protocol.Empty{}).IsRestoring)
 }
+
+func TestRemovedPairLearnsOfForcedQuorum(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 3)
+	createTag(t, cluster)
+	cluster.StopNode(0)
+	terminateNode(t, cluster, 1)
+	cluster.StopNode(2)
+	startForced(t, cluster, 0)
+	require.NoError(t, cluster.Nodes[0].Metadata.UpdateNodes(t.Context(), func(nodes []metadata.Node) ([]metadata.Node, error) { return nodes[:1], nil }))
+	cluster.StopNode(0) // After a restart, the node has certainly applied the removal.
+	cluster.LaunchNodes(0)()
+
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	var starts sync.WaitGroup
+	for _, index := range []int{1, 2} {
+		starts.Go(func() {
+			var err error
+			cluster.Nodes[index], err = server.Start(ctx, cluster.Configs[index], cluster.DataDirectories[index], slog.New(slog.DiscardHandler))
+			assert.ErrorIs(t, err, context.DeadlineExceeded)
+		})
+	}
+	starts.Wait()
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/cluster"
 	"github.com/wisp-registry/wisp/internal/registry/credentials"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/transport"
@@ -14,14 +15,11 @@ import (
 
 const overridePollInterval = 10 * time.Millisecond
 
-// overrideTimeout limits the wait for the recovery that an override allows.
-const overrideTimeout = 10 * time.Minute
-
 var forceQuorum = protocol.NewRoute[protocol.Empty, []string]("members/force-quorum", protocol.ScopeNode)
 
 // forceQuorum returns once this node serves the new epoch, and so has advanced the counters.
 func (n *Node) forceQuorum(ctx context.Context, _ protocol.Empty) ([]string, error) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), overrideTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cluster.OverrideTimeout)
 	defer cancel()
 	nodeNames, err := n.member.ForceQuorum(ctx)
 	if err != nil {

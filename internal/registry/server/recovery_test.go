@@ -36,6 +36,16 @@ func stopNodes(cluster *servertest.Cluster, indexes ...int) {
 	}
 }
 
+// terminateNode stops a node that has a quorum as SIGTERM does.
+func terminateNode(t *testing.T, cluster *servertest.Cluster, index int) {
+	_, err := cluster.Nodes[index].Metadata.ReadRevision(t.Context())
+	require.NoError(t, err)
+	terminated, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.NoError(t, cluster.Nodes[index].Wait(terminated))
+	cluster.StopNode(index)
+}
+
 // requireNoResponse fails if the cluster resolves stableTag within several election timeouts.
 func requireNoResponse(t *testing.T, registry *client.Client) {
 	t.Helper()
@@ -110,13 +120,7 @@ func TestNodeFormsAPairBeforeItStops(t *testing.T) {
 	registry := createTag(t, cluster)
 	cluster.StopNode(2)
 	require.EqualValues(t, 2, advanceTag(t, registry))
-	_, err := cluster.Nodes[1].Metadata.ReadRevision(t.Context())
-	require.NoError(t, err)
-
-	terminated, cancel := context.WithCancel(t.Context())
-	cancel()
-	require.NoError(t, cluster.Nodes[1].Wait(terminated))
-	cluster.StopNode(1)
+	terminateNode(t, cluster, 1)
 	cluster.LaunchNodes(1)()
 	require.EqualValues(t, 3, advanceTag(t, registry))
 }

@@ -26,7 +26,9 @@ import (
 // etcd preallocates two segments for each member, and a node holds two members while it starts.
 func init() { wal.SegmentSizeBytes = 8 << 20 }
 
-// Directory holds numbered etcd data directories, of which the highest is current. Its methods must not be
+const provisionalFileName = "provisional"
+
+// Directory holds numbered etcd data directories, of which the highest that is not provisional is current. Its methods must not be
 // called concurrently, except that ReadLog may run beside StageCopy.
 type Directory string
 
@@ -53,7 +55,9 @@ func (d Directory) listNumbers() (numbers []int, err error) {
 func (d Directory) findCurrentNumber() (current int, err error) {
 	numbers, err := d.listNumbers()
 	for _, number := range numbers {
-		current = max(current, number)
+		if _, err := os.Stat(filepath.Join(d.getMemberPath(number), provisionalFileName)); err != nil {
+			current = max(current, number)
+		}
 	}
 	return current, err
 }
@@ -150,20 +154,48 @@ func (d Directory) stageMember(generation, memberID uint64, entries []*raftpb.En
 }
 
 // InstallStaged durably makes the staged member current, deletes earlier ones, and returns its etcd data directory.
-func (d Directory) InstallStaged() (string, error) {
-	current, err := d.findCurrentNumber()
+// If isProvisional is true, the previous member stays current until ConfirmMember.
+func (d Directory) InstallStaged(isProvisional bool) (string, error) {
+	numbers, err := d.listNumbers()
+	if err == nil && isProvisional {
+		err = durable.WriteFile(filepath.Join(d.getStagingPath(), provisionalFileName), nil, 0o600)
+	}
 	if err != nil {
 		return "", err
 	}
-	previousNumbers, _ := d.listNumbers()
-	path := d.getMemberPath(current + 1)
+	path := d.getMemberPath(slices.Max(append(numbers, 0)) + 1)
 	if err := errors.Join(os.Rename(d.getStagingPath(), path), durable.SyncDirectory(string(d))); err != nil {
 		return "", err
 	}
-	for _, number := range previousNumbers {
-		_ = d.retireMember(number) // The next installation repeats it.
+	keptPaths := []string{path}
+	if isProvisional {
+		current, err := d.findCurrentNumber()
+		if err != nil {
+			return "", err
+		}
+		keptPaths = append(keptPaths, d.getMemberPath(current))
 	}
+	d.retireOthers(keptPaths...)
 	return path, nil
+}
+
+// ConfirmMember durably makes the provisional member in path current, and deletes earlier ones.
+func (d Directory) ConfirmMember(path string) error {
+	if err := errors.Join(os.RemoveAll(filepath.Join(path, provisionalFileName)), durable.SyncDirectory(path)); err != nil {
+		return err
+	}
+	d.retireOthers(path)
+	return nil
+}
+
+// retireOthers ignores errors, because the next installation repeats it.
+func (d Directory) retireOthers(keptPaths ...string) {
+	numbers, _ := d.listNumbers()
+	for _, number := range numbers {
+		if !slices.Contains(keptPaths, d.getMemberPath(number)) {
+			_ = d.retireMember(number)
+		}
+	}
 }
 
 // GetArchivePath returns the directory of the members that KeepCurrent has preserved. No member reads it.
