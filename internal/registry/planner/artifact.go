@@ -16,6 +16,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
+	"github.com/wisp-registry/wisp/internal/transport"
 )
 
 const (
@@ -163,7 +164,7 @@ func (s *Service) computeOnNode(ctx context.Context, node metadata.Node, job job
 
 func (s *Service) sendJob(ctx context.Context, node metadata.Node, job job, timeout time.Duration) (result artifact, err error) {
 	err = s.config.Packs.CallNode(ctx, node.Name, timeout, func(ctx context.Context) (err error) {
-		result, err = computeRoute.Invoke(ctx, s.config.Transport, node.Endpoint, job)
+		result, err = computeRoute.Invoke(ctx, transport.RequirePeer(s.config.Transport, node.Name), node.Endpoint, job)
 		return err
 	})
 	return result, err
