@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"context"
 	"net"
+	"net/http"
 	"os"
 	"testing"
 	"time"
@@ -33,6 +35,41 @@ func TestNewestNodeWithoutRaftDoesNotBlockRecovery(t *testing.T) {
 			require.Equal(t, map[string]string{"key": "value"}, c.readAll(2))
 		})
 	}
+}
+
+func TestFormerPairMemberThatCannotJoinDoesNotBlockRecovery(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3, excludeQuickly)
+	c.stopMembers(2)
+	c.waitForPair()
+	c.stopMembers(1, 0)
+	rollBack := c.saveDisk(0)
+	for index := range c.configs {
+		c.configs[index].exclusionDelay = time.Hour
+	}
+
+	c.configs[1].Transport = refusingTransport{path: admitLearner.Path}
+	c.launchMember(2)
+	c.launchMember(1)
+	require.NoError(t, c.startMembers(testTimeout, 0))
+	c.execute(0, clientv3.OpPut("key", "value"))
+
+	// Both disks of the former pair lack the write.
+	c.stopAll()
+	rollBack()
+	c.configs[1].Transport = &http.Transport{}
+	require.ErrorIs(t, c.startMembers(refusalTimeout, 0, 1), context.DeadlineExceeded)
+	c.startStopped()
+	require.Equal(t, map[string]string{"key": "value"}, c.readAll(1))
+}
+
+type refusingTransport struct{ path string }
+
+func (r refusingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path == r.path {
+		return nil, net.ErrClosed
+	}
+	return http.DefaultTransport.RoundTrip(request)
 }
 
 func TestSlowDiskDoesNotBlockRecovery(t *testing.T) {

@@ -99,6 +99,9 @@ func (m *Member) stopForJoin(source memberState) (promisedGeneration uint64, err
 		}
 	}
 	m.stopInstance()
+	if !source.IsEstablished && len(source.Pair.Names) == 0 && slices.Contains(source.RequiredNames, m.config.Self.Name) {
+		_ = m.directory.EndPair() // Otherwise the generation waits until this node has installed its log.
+	}
 	return m.stored.PromisedGeneration, nil
 }
 

@@ -135,6 +135,17 @@ func listRequiredNames(pair raftlog.Pair, fenced []memberState) []string {
 	return names
 }
 
+// hasRequiredNodes reports whether each required node votes, or can no longer recover as part of a pair.
+func (i *etcdInstance) hasRequiredNodes(voterNames []string, states []memberState) bool {
+	names := slices.Clone(voterNames)
+	for _, state := range states {
+		if state.IsPairEnded || state.Position.Generation == i.generation && len(state.Pair.Names) == 0 {
+			names = append(names, state.Node.Name)
+		}
+	}
+	return includesAll(names, i.requiredNames)
+}
+
 func includesAll(names, required []string) bool {
 	return !slices.ContainsFunc(required, func(name string) bool { return !slices.Contains(names, name) })
 }

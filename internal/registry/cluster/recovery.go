@@ -160,7 +160,7 @@ func (m *Member) fenceMember(ctx context.Context, request fenceRequest) (memberS
 	if isForeign && request.Lineage.HistoryID.IsFinal() {
 		return state, nil // This node helps no generation of that history, so its promise is not needed.
 	}
-	if isForeign || ctx.Err() != nil || request.Generation <= getHighestPromise([]memberState{state}) {
+	if isForeign || state.IsPairEnded && len(request.PairNames) > 0 || ctx.Err() != nil || request.Generation <= getHighestPromise([]memberState{state}) {
 		return memberState{}, errSuperseded
 	}
 	m.stored.PromisedGeneration = request.Generation

@@ -143,16 +143,14 @@ func (m *Member) completeJoin(ctx context.Context, instance *etcdInstance) {
 		_ = changeMembership(ctx, instance, instance.PromoteMember, uint64(instance.MemberID())) // The next step repeats it.
 	}
 
-	var confirmedNames []string
-	if !instance.isEstablished.Load() {
-		confirmedNames = m.listConfirmedVoters(ctx, instance)
-	}
-
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
 	if instance.isEstablished.Load() {
 		return
 	}
+	states := m.queryVoters(ctx, instance)
+	confirmedNames := selectConfirmedVoters(states, instance.generation)
+
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	requiredCount := len(m.stored.Nodes)/2 + 1
 	if len(m.forcedNodeNames) > 0 && instance.isProvisional.Load() {
 		requiredCount = min(requiredCount, len(m.forcedNodeNames))
@@ -163,25 +161,27 @@ func (m *Member) completeJoin(ctx context.Context, instance *etcdInstance) {
 			listedCount++
 		}
 	}
-	if listedCount >= requiredCount && includesAll(confirmedNames, instance.requiredNames) {
+	if listedCount >= requiredCount && instance.hasRequiredNodes(confirmedNames, states) {
 		m.establishInstance(instance)
 	}
 }
 
-// listConfirmedVoters returns the nodes that have applied their own promotion. The log of each one therefore lists all
-// voters that were promoted before it, which a recovery needs to know whom to wait for. A promotion that is merely
-// committed is not enough: it can be committed without its own member.
-func (m *Member) listConfirmedVoters(ctx context.Context, instance *etcdInstance) (names []string) {
+// queryVoters returns the reports of the voters and the required nodes of instance.
+func (m *Member) queryVoters(ctx context.Context, instance *etcdInstance) []memberState {
 	members := instance.Cluster().Members()
-	voters := slices.DeleteFunc(m.listAddresses(), func(node metadata.Node) bool {
-		return !slices.ContainsFunc(members, func(member *membership.Member) bool { return member.Name == node.Name && !member.IsLearner })
+	nodes := slices.DeleteFunc(m.listAddresses(), func(node metadata.Node) bool {
+		return !slices.Contains(instance.requiredNames, node.Name) &&
+			!slices.ContainsFunc(members, func(member *membership.Member) bool { return member.Name == node.Name && !member.IsLearner })
 	})
 
 	ctx, cancel := context.WithTimeout(ctx, stateQueryTimeout)
 	defer cancel()
-	return selectConfirmedVoters(collectStates(ctx, m, voters, getMemberState, m.getState, m.getCallerInfo(), includesServingNode), instance.generation)
+	return collectStates(ctx, m, nodes, getMemberState, m.getState, m.getCallerInfo(), includesServingNode)
 }
 
+// selectConfirmedVoters returns the nodes that have applied their own promotion. The log of each one therefore lists all
+// voters that were promoted before it, which a recovery needs to know whom to wait for. A promotion that is merely
+// committed is not enough: it can be committed without its own member.
 func selectConfirmedVoters(states []memberState, generation uint64) (names []string) {
 	for _, state := range states {
 		if state.Position.Generation != generation {

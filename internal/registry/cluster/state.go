@@ -94,6 +94,7 @@ type memberState struct {
 	CommittedRevision int64 `cbor:"20,keyasint,omitempty"`
 	// SaveDuration is how long the last write of the stored state took.
 	SaveDuration time.Duration `cbor:"21,keyasint,omitempty"`
+	IsPairEnded  bool          `cbor:"22,keyasint,omitempty"`
 	// isForeign is set by normalizeStates for a node that will not join this one's history.
 	isForeign bool
 }
@@ -201,6 +202,7 @@ func (m *Member) getLocalState() memberState {
 	if fenced := m.stored.FencedLineage; fenced.HistoryID == lineage.HistoryID && fenced.Epoch == state.Position.Epoch {
 		state.CommittedRevision = max(state.CommittedRevision, m.stored.FencedRevision)
 	}
+	state.IsPairEnded = m.instance.Load() == nil && m.directory.IsPairEnded()
 	state.Nodes = m.stored.Nodes // Reading the log may have replaced them.
 	return state
 }

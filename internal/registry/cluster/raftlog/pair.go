@@ -1,6 +1,8 @@
 package raftlog
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/durable"
@@ -44,4 +46,18 @@ func (p Pair) GetState(memberNames []string, voterCount int) PairState {
 		return PairState{}
 	}
 	return PairState{Names: p.Names, IsValid: len(p.Names) > 0 && (p.IsInherited || voterCount == len(p.Names))}
+}
+
+func (d Directory) getPairEndPath() string {
+	number, _ := d.findCurrentNumber() // The path then does not exist.
+	return filepath.Join(d.getMemberPath(number), "pair-ended")
+}
+
+// EndPair makes IsPairEnded true until the current member is replaced. Its marker is empty, so that it fits on a full disk.
+func (d Directory) EndPair() error { return durable.WriteFile(d.getPairEndPath(), nil, 0o600) }
+
+// IsPairEnded reports whether the current member must not take part in the recovery of a pair.
+func (d Directory) IsPairEnded() bool {
+	_, err := os.Stat(d.getPairEndPath())
+	return err == nil
 }
