@@ -64,6 +64,7 @@ func TestUpdateWaitsUntilItsSegmentsAndFilesFitTogether(t *testing.T) {
 	robot.waitForStallReason("insufficient disk space")
 
 	require.NoError(t, unix.Mount("", robot.directory, "", unix.MS_REMOUNT, fmt.Sprint("size=", minFreeBytes+52*mebibyte)))
+	robot.pullImage(followedTag) // It must not return the earlier failure.
 	s.requireImage(followedTag, digest, files, robot)
 	s.requireUplinkBytes(25 * mebibyte)
 }

@@ -10,6 +10,8 @@
 [deleted-source-blocks-promoted-tag](deleted-source-blocks-promoted-tag.md)), and a pull accepts only a refusal that names its ID. A new tag record
 renews a follower's request.
 
+A pull also returned the last local failure of a follower, such as a lack of disk space that had since been freed. It starts a new attempt instead.
+
 **Cost.** That of the linked fix. A leader of release 2 still returns its earlier refusal.
 
-**Tests.** `TestRefusalAppliesOnlyToItsOwnRequest`.
+**Tests.** `TestRefusalAppliesOnlyToItsOwnRequest`, `TestUpdateWaitsUntilItsSegmentsAndFilesFitTogether`.

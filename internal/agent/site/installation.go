@@ -62,11 +62,13 @@ func (m *Machine) AddRequest(target Target) (isAdded bool) {
 }
 
 // QueueTarget states that target waits for the running request of its manifest, so that the leader tries it after a refusal.
+// That request is attempted again at once, because the cause of its failure may be gone.
 func (m *Machine) QueueTarget(target Target) {
 	m.queuedTargets = append(m.queuedTargets, target)
 	if index := m.findRequestIndex(target.Manifest); index >= 0 {
 		m.lastID++
-		m.requests[index].ID = m.lastID
+		r := m.requests[index]
+		r.ID, r.Failure, r.retryTime = m.lastID, "", 0
 	}
 }
 

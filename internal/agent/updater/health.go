@@ -3,6 +3,8 @@ package updater
 import (
 	"context"
 	"slices"
+	"strings"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/coordinator"
 	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/notify"
 )
@@ -64,6 +67,15 @@ func (u *Updater) probeDisk(ctx context.Context, hasProgressed func() bool) erro
 		return err
 	}
 	return u.ensureDownloadSpace(ctx, view)
+}
+
+// recheckDiskSpace ends a DiskFailure for lack of space ahead of the next probe, if space has been freed.
+func (u *Updater) recheckDiskSpace(ctx context.Context) {
+	failure := u.coordinator.Snapshot().View[0].DiskFailure
+	isShortage := strings.Contains(failure, store.ErrInsufficientSpace.Error()) || strings.Contains(failure, syscall.ENOSPC.Error())
+	if isShortage && u.probeDisk(ctx, func() bool { return false }) == nil {
+		u.publishDiskFailure("")
+	}
 }
 
 // ensureDownloadSpace checks the space for the downloads that the site needs. A manifest that no robot has space to install

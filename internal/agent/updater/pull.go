@@ -41,13 +41,14 @@ func (u *Updater) Pull(ctx context.Context, reference protocol.Reference) (proto
 // installOnce is installImage for a caller that waits: it returns the failures that need an operator. It returns
 // nil once the reference is ready at a sequence above maxSequence.
 func (u *Updater) installOnce(ctx context.Context, image target, maxSequence uint64) error {
+	u.recheckDiskSpace(ctx)
 	earlierRequestID := u.coordinator.Snapshot().View.GetRequestID(image.Manifest)
 	ctx, cancel := u.coordinator.CancelWhen(ctx, func(snapshot coordinator.Snapshot) error {
 		if ready, _ := findReadyImage(snapshot, image.Status); ready.Sequence > maxSequence {
 			return errSuperseded
 		}
 		for _, request := range snapshot.View[:1].ListRequests(image.Manifest) {
-			if request.Failure != "" {
+			if request.Failure != "" && request.ID > earlierRequestID {
 				return errors.New(request.Failure)
 			}
 		}
