@@ -56,17 +56,21 @@ func (l *leader) reviewPlan(d *download) {
 	l.startDownloadAction(d, ReviewPlan{Plan: d.planID, Request: l.buildPlanRequest(d), DeltaBases: l.listDeltaBases(d)})
 }
 
-// noteFinishedImage spares the running plans a pause for the image of finished, because they have been compared with its
-// plan. They still need a review if its files are enough to be worth using as delta bases.
+// noteFinishedImage keeps the image of finished from delaying other downloads. A small plan saves none of them enough.
+// A larger one has been compared with the started plans, which need only a review without a pause, for delta bases.
 func (l *leader) noteFinishedImage(finished *download) {
-	if finished.progress == nil || !finished.progress.listMissing().Difference(finished.progress.inFlight).IsEmpty() {
+	state, isStored := l.plans[finished.planID]
+	if !isStored || !state.getAllSegments().Difference(state.listStoredSegments()).IsEmpty() {
 		return
 	}
+	isSmall := state.Plan.Mode == protocol.PlanComplete && !state.needsComparison()
 	for _, d := range l.downloads {
-		if p := d.progress; d.isRunning() && p != nil && p.hasBundleCredit {
-			d.knownManifests = append(d.knownManifests, finished.target.Manifest)
-			p.needsReview, p.nextReviewTime = p.needsReview || finished.progress.state.needsComparison(), l.now
+		if p := d.progress; !isSmall && d.isRunning() && p != nil && p.hasBundleCredit {
+			p.needsReview, p.nextReviewTime = true, l.now
+		} else if !isSmall {
+			continue
 		}
+		d.knownManifests = append(d.knownManifests, finished.target.Manifest)
 	}
 }
 

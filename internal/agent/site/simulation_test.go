@@ -47,6 +47,7 @@ func TestSimulatedSchedulesThatHaveFailed(t *testing.T) {
 		12259249: "the leader's followers confirm its lease late",
 		13251380: "a paused leader gets a new epoch",
 		16226636: "a robot that is no holder returns with the recorded plan",
+		91015026: "a small update finishes between the plan requests of a new leader",
 		22003522: "only an absent robot stores a recorded plan with shared files",
 	} {
 		assert.NoError(t, newRandomSimulation(seed, site.DefaultHolderTimeout).runSchedule(), description)

@@ -103,9 +103,13 @@ func (s *simulation) measureIdleTime() time.Duration {
 	return s.now - s.activityTime
 }
 
-// computeIdleLimit allows for two steps of recovery, because a fault may interrupt the first.
+// computeIdleLimit allows for a second step of recovery only if another fault may have interrupted the first, or if
+// followers must test their uplinks before a takeover.
 func (s *simulation) computeIdleLimit() time.Duration {
 	limit := 2*maxIdleDuration + 4*s.maxControlDelay
+	if s.faultCount <= 1 && !slices.ContainsFunc(s.robots, func(r *robot) bool { return r.hasFailedUplink }) {
+		limit -= maxIdleDuration - 4*s.maxPlanningDelay
+	}
 	isSplit := s.splitEndTime != 0 && s.now < s.splitEndTime+refusalBackoff+limit
 	for _, r := range s.robots {
 		if r.hasFailedUplink || r.isDiskFull {
