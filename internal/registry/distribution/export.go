@@ -85,7 +85,7 @@ func (s *Service) ensureExport(ctx context.Context, versionDigest object.Digest,
 	} else if err != nil {
 		return err
 	}
-	return s.recordExport(ctx, versionDigest, tree)
+	return s.recordExport(ctx, versionDigest, version, tree)
 }
 
 func (s *Service) loadExportTree(ctx context.Context, versionDigest object.Digest, version *manifest.Version) (*documentTree, error) {
@@ -117,7 +117,7 @@ func (s *Service) generateExport(ctx context.Context, versionDigest object.Diges
 	if err != nil {
 		return err
 	}
-	return s.recordExport(ctx, versionDigest, tree)
+	return s.recordExport(ctx, versionDigest, version, tree)
 }
 
 func (r record) isExactExport() bool { return slices.Contains(r.References, r.ExactKey) }
@@ -133,9 +133,17 @@ func (s *Service) checkFormerExport(ctx context.Context, versionDigest object.Di
 }
 
 // recordExport commits an export as a push commits a version. See deleteDeadRecords.
-func (s *Service) recordExport(ctx context.Context, version object.Digest, tree *documentTree) error {
+func (s *Service) recordExport(ctx context.Context, versionDigest object.Digest, version *manifest.Version, tree *documentTree) error {
+	var sources []object.Digest
+	for _, platform := range version.Platforms {
+		if digest, err := manifest.LoadTreeDigest(ctx, s.Packs, platform.Manifest); err == nil {
+			sources = append(sources, digest)
+		} else if !packstore.IsDataLoss(err) {
+			return err
+		}
+	}
 	rootKey := getManifestKey(tree.document.digest)
-	write := s.records.Put(exportPrefix+version.String(), record{Versions: []object.Digest{version}, References: []string{rootKey}, ExactKey: rootKey})
+	write := s.records.Put(exportPrefix+versionDigest.String(), record{Versions: []object.Digest{versionDigest}, References: []string{rootKey}, ExactKey: rootKey, Sources: sources})
 	_, err := metadata.RetryOnConflict(func() (int64, error) {
 		generation, err := s.Metadata.GetGeneration(ctx)
 		if err == nil {

@@ -75,6 +75,9 @@ type record struct {
 
 	// HasDeletedSubject is set in the link of a referrer before the record of its subject is deleted.
 	HasDeletedSubject bool `cbor:"25,keyasint,omitempty"`
+	// Sources identifies the versions that may generate a manifest again. An export has the tree digests of its version.
+	// The link of a referrer has the Versions and Sources of the deleted exports of its subject.
+	Sources []object.Digest `cbor:"26,keyasint,omitempty"`
 
 	// ChunkCount is the number of non-empty chunks of an upload.
 	ChunkCount int `cbor:"12,keyasint,omitempty"`

@@ -19,7 +19,9 @@ func (s *Service) ListRoots(ctx context.Context) (gc.Roots, error) {
 		return gc.Roots{}, err
 	}
 	roots, err := listContentRoots(ctx, s.Packs, graph.values)
-	roots.Images = graph.listDependentVersions(uptime)
+	if err == nil {
+		roots.Images, err = s.listRetainedVersions(ctx, graph, uptime)
+	}
 	return roots, err
 }
 
@@ -39,7 +41,9 @@ func (s *Service) EstimateRoots(ctx context.Context, versions []metadata.Record[
 		remaining[key] = value
 	}
 	roots, err := listContentRoots(ctx, s.Packs, remaining)
-	roots.Images = graph.listDependentVersions(uptime)
+	if err == nil {
+		roots.Images, err = s.listRetainedVersions(ctx, graph, uptime)
+	}
 	return roots, err
 }
 
@@ -79,14 +83,14 @@ func (s *Service) convertRelease1Pins(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.rewriteRecords(ctx, "",
+	return s.rewriteRecords(ctx,
 		func(stored metadata.Record[record]) bool { return stored.Value.hasRelease1Pin() },
 		func(value *record) { value.PinUptime = max(uptime, 1) })
 }
 
-// rewriteRecords applies modify to each record whose key starts with prefix and that satisfies isSelected.
-func (s *Service) rewriteRecords(ctx context.Context, prefix string, isSelected func(metadata.Record[record]) bool, modify func(*record)) error {
-	records, _, err := s.records.List(ctx, prefix)
+// rewriteRecords applies modify to each record that satisfies isSelected.
+func (s *Service) rewriteRecords(ctx context.Context, isSelected func(metadata.Record[record]) bool, modify func(*record)) error {
+	records, _, err := s.records.List(ctx, "")
 	for _, stored := range records {
 		if !isSelected(stored) {
 			continue
