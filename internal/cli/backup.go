@@ -94,8 +94,10 @@ func newBackupRestoreCommand() *cobra.Command {
 				return backup.Report{}, err
 			}
 			report, err := directory.Restore(command.Context(), config, backup.RestoreOptions{Number: number, AcceptsOutdatedKeys: acceptsOutdatedKeys})
-			if err == nil {
+			if err == nil && report.AreTokensSuspended {
 				command.PrintErrln("The snapshot's tokens can only read. Revoke those that were revoked after it, then run 'wisp token confirm --all'.")
+			} else if err == nil {
+				command.PrintErrln("The nodes run an earlier release, so the snapshot's tokens can write. Revoke those that were revoked after it.")
 			}
 			return report, err
 		})

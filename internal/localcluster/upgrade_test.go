@@ -103,6 +103,17 @@ func TestRelease1RestoresOnlySnapshotsFromBeforeTheUpgrade(t *testing.T) {
 	require.Equal(t, expected.Digest, cluster.runTagCommand("tag", "get", "app:stable").Digest)
 }
 
+func TestEveryNodeOfMixedClusterRefusesRestore(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startRelease1Cluster(t, 3), t.TempDir()
+	cluster.requireSuccess("backup", "create", directory)
+	cluster.upgradeNode(cluster.Nodes[0])
+	cluster.executable = ""
+	for _, node := range cluster.Nodes {
+		cluster.requireFailure("needs the current release on all nodes", "backup", "restore", directory, "--registry", node.Endpoint)
+	}
+}
+
 func TestNodeThatIsReplacedByRelease1CountsAsNotUpgraded(t *testing.T) {
 	t.Parallel()
 	cluster := startRelease1Cluster(t, 3)

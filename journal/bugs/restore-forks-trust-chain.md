@@ -8,7 +8,7 @@ no release.
 **Cause.** The restore compared only the cluster ID.
 
 **Fix.** A snapshot has the number of key changes, and a restore refuses a cluster with fewer. `--accept-outdated-keys` keeps the data
-reachable if the newest keys are lost. Changes after the snapshot, and snapshots of earlier releases, are not covered: the backup has no
+reachable if the newest keys are lost. Changes after the newest snapshot, and snapshots of earlier releases, are not covered: the backup has no
 record of them.
 
 **Cost.** One field and one flag.

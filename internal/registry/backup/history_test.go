@@ -58,9 +58,7 @@ func TestRebuiltIndexHasIncompleteSnapshotsInOrder(t *testing.T) {
 		}
 		require.NoError(t, os.Chtimes(metadataPath, time.Time{}, time.Unix(1, 0)))
 		require.NoError(t, os.Remove(f.getObjectPath(object.ComputeDigest(generateFile(1)))))
-		for _, name := range []string{"wisp-backup.json", "wisp-backup.copy.json"} {
-			require.NoError(t, os.RemoveAll(filepath.Join(string(f.directory), name)))
-		}
+		f.deleteIndex()
 
 		report, err := f.directory.Verify(t.Context(), 0)
 		require.NoError(t, err)
@@ -80,8 +78,36 @@ func TestRestoreRefusesOutdatedKeys(t *testing.T) {
 	f.createSnapshot()
 	f.replaceCluster()
 
-	_, err = f.directory.Restore(t.Context(), f.NewClientConfig(f.AdminToken), backup.RestoreOptions{})
-	require.ErrorContains(t, err, "has 0 of the snapshot's 1 key changes")
+	for _, number := range []int{0, 1} {
+		_, err = f.directory.Restore(t.Context(), f.NewClientConfig(f.AdminToken), backup.RestoreOptions{Number: number})
+		require.ErrorContains(t, err, "has 0 of the backup's 1 key changes")
+	}
 	_, err = f.directory.Restore(t.Context(), f.NewClientConfig(f.AdminToken), backup.RestoreOptions{AcceptsOutdatedKeys: true})
 	require.NoError(t, err)
+}
+
+func TestRebuiltIndexHasSnapshotWithEitherCopyOfItsMetadata(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	expected, err := f.directory.ListSnapshots(t.Context())
+	require.NoError(t, err)
+	f.deleteIndex()
+
+	movedPath := filepath.Join(t.TempDir(), "moved")
+	for _, snapshot := range expected {
+		for _, path := range []string{f.getObjectPath(snapshot.Metadata), filepath.Join(string(f.directory), "metadata", snapshot.Metadata.Hex())} {
+			require.NoError(t, os.Rename(path, movedPath))
+			actual, err := f.directory.ListSnapshots(t.Context())
+			require.NoError(t, err)
+			require.Len(t, actual, len(expected))
+			require.Equal(t, snapshot.Metadata, actual[snapshot.Number-1].Metadata)
+			require.NoError(t, os.Rename(movedPath, path))
+		}
+	}
+}
+
+func (f *fixture) deleteIndex() {
+	for _, name := range []string{"wisp-backup.json", "wisp-backup.copy.json"} {
+		require.NoError(f.t, os.RemoveAll(filepath.Join(string(f.directory), name)))
+	}
 }

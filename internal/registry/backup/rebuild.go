@@ -27,6 +27,8 @@ type candidate struct {
 	clusterID    string
 	counterFloor uint64
 	summary      metadata.SnapshotSummary
+	// isOnlyObject reports that metadataDirectoryName has no copy.
+	isOnlyObject bool
 }
 
 // rebuildIndex finds the snapshots among the objects, also those that lack objects. It orders them by their content first,
@@ -40,7 +42,7 @@ func (d Directory) rebuildIndex(ctx context.Context) (rebuilt index, err error) 
 		return cmp.Or(left.summary.Compare(right.summary), left.Time.Compare(right.Time))
 	})
 	if len(candidates) > 0 {
-		rebuilt.ClusterID = slices.MinFunc(candidates, func(left, right candidate) int { return left.Time.Compare(right.Time) }).clusterID
+		rebuilt.ClusterID = selectClusterID(candidates)
 	}
 
 	rebuilt.FormatVersion = formatVersion
@@ -54,18 +56,23 @@ func (d Directory) rebuildIndex(ctx context.Context) (rebuilt index, err error) 
 	return rebuilt, nil
 }
 
+// selectClusterID prefers the candidates in metadataDirectoryName, which has no metadata of other clusters.
+func selectClusterID(candidates []candidate) string {
+	if copied := slices.DeleteFunc(slices.Clone(candidates), func(found candidate) bool { return found.isOnlyObject }); len(copied) > 0 {
+		candidates = copied
+	}
+	return slices.MinFunc(candidates, func(left, right candidate) int { return left.Time.Compare(right.Time) }).clusterID
+}
+
 // listCandidates omits the objects that a candidate references: a file of an image may imitate metadata.
 func (d Directory) listCandidates(ctx context.Context) (candidates []candidate, err error) {
-	digests := d.listDigests(metadataDirectoryName + "/*")
-	if len(digests) == 0 {
-		// Release 1 stored metadata only among the objects.
-		digests = d.listDigests(objectDirectoryName + "/*/*")
-		others, err := checkObjects(ctx, digests, d.checkMetadataHeader)
-		if err != nil {
-			return nil, err
-		}
-		digests = others.removeFailed(digests)
+	// Metadata is only among the objects if release 1 stored it, or its other copy is lost.
+	copied, objects := d.listDigests(metadataDirectoryName+"/*"), d.listDigests(objectDirectoryName+"/*/*")
+	others, err := checkObjects(ctx, objects, d.checkMetadataHeader)
+	if err != nil {
+		return nil, err
 	}
+	digests := listDistinctDigests(slices.Concat(copied, others.removeFailed(objects)))
 
 	isReferenced := map[object.Digest]bool{}
 	findAbsentObjects := func(ctx context.Context, digests []object.Digest) (failures, error) {
@@ -79,6 +86,7 @@ func (d Directory) listCandidates(ctx context.Context) (candidates []candidate, 
 	}
 	for _, digest := range digests {
 		if found, err := d.readCandidate(ctx, digest, findAbsentObjects); err == nil {
+			found.isOnlyObject = !slices.Contains(copied, digest)
 			candidates = append(candidates, found)
 		}
 	}

@@ -31,7 +31,7 @@ type restorer struct {
 type RestoreOptions struct {
 	// Number is that of the snapshot, or 0 for the latest.
 	Number int
-	// AcceptsOutdatedKeys permits a cluster that lacks key changes of the snapshot's.
+	// AcceptsOutdatedKeys permits a cluster that lacks key changes that the backup records.
 	AcceptsOutdatedKeys bool
 }
 
@@ -45,7 +45,7 @@ func (d Directory) Restore(ctx context.Context, config client.Config, options Re
 	if err != nil {
 		return Report{}, err
 	}
-	if content.Records, err = d.addRevocations(ctx, content.Records); err != nil {
+	if err := d.mergeOtherSnapshots(ctx, &content); err != nil {
 		return Report{}, err
 	}
 	if metadata.IsTokenRevoked(content.Records, config.Token) {
@@ -60,10 +60,14 @@ func (d Directory) Restore(ctx context.Context, config client.Config, options Re
 	if err := checkKeys(ctx, registry, content, options.AcceptsOutdatedKeys); err != nil {
 		return Report{}, err
 	}
+	isUpgraded, err := checkReleases(ctx, registry, config)
+	if err != nil {
+		return Report{}, err
+	}
 
 	r := &restorer{directory: d, registry: registry, callerToken: config.Token, restoreID: protocol.GenerateRequestID()}
 	damage, err := r.restoreContent(ctx, content)
-	return Report{Snapshot: snapshot, Damage: damage}, err
+	return Report{Snapshot: snapshot, Damage: damage, AreTokensSuspended: isUpgraded}, err
 }
 
 func checkKeys(ctx context.Context, registry *client.Client, content protocol.MetadataSnapshot, acceptsOutdatedKeys bool) error {
@@ -73,19 +77,21 @@ func checkKeys(ctx context.Context, registry *client.Client, content protocol.Me
 	case trust.ClusterID != content.ClusterID:
 		return fmt.Errorf("the backup is of cluster %s, but the registry is cluster %s: create it with \"wisp registry init --keys-from\"", content.ClusterID, trust.ClusterID)
 	case trust.Number < content.TrustNumber && !acceptsOutdatedKeys:
-		return fmt.Errorf("the registry has %d of the snapshot's %d key changes, so robots would not follow its next rotation: "+
+		return fmt.Errorf("the registry has %d of the backup's %d key changes, so robots would not follow its next rotation: "+
 			`create it from a current copy of the cluster directory, or repeat a missing "wisp keys retire"`, trust.Number, content.TrustNumber)
 	}
 	return nil
 }
 
-// addRevocations uses every snapshot, because one of a restored or emptied cluster may lack those of earlier ones.
-func (d Directory) addRevocations(ctx context.Context, records []protocol.MetadataRecord) ([]protocol.MetadataRecord, error) {
+// mergeOtherSnapshots adds the revocations and key changes of every snapshot to restored, because one of a restored or
+// emptied cluster may lack those of earlier ones.
+func (d Directory) mergeOtherSnapshots(ctx context.Context, restored *protocol.MetadataSnapshot) error {
 	snapshots, err := d.ListSnapshots(ctx)
 	for _, content := range d.readAllMetadata(slices.All(snapshots)) {
-		records = metadata.MergeRevocations(records, content.Records)
+		restored.Records = metadata.MergeRevocations(restored.Records, content.Records)
+		restored.TrustNumber = max(restored.TrustNumber, content.TrustNumber)
 	}
-	return records, err
+	return err
 }
 
 // updateCounterFloor durably replaces the floor of the index with the result of update, and returns that.

@@ -89,7 +89,8 @@ func (s *Store) buildRestoreWrites(ctx context.Context, records []protocol.Metad
 	if err := errors.Join(CheckRestorable(records), s.tokenMirror.Sync(ctx)); err != nil {
 		return nil, err
 	}
-	if err := s.RequireUpgradedNodes(ctx, findValue[int](records, formatVersionRecordKey)); err != nil {
+	// Earlier releases ignore the suspension of a token.
+	if err := s.RequireUpgradedNodes(ctx, max(Release3FormatVersion, findValue[int](records, formatVersionRecordKey))); err != nil {
 		return nil, err
 	}
 	for _, record := range records {

@@ -84,6 +84,15 @@ func TestRestoreRefusesSnapshotThatANodeWouldMisread(t *testing.T) {
 	require.ErrorContains(t, applyRestoreStep(t, target, protocol.RestoreStep{RestoreID: "id", Records: exportRecords(t, source)}), "needs a later release")
 }
 
+func TestRestoreRefusesNodeThatIgnoresSuspensions(t *testing.T) {
+	t.Parallel()
+	for _, version := range []int{0, metadata.Release2FormatVersion} {
+		store := metadatatest.NewStore(t)
+		putRecord(t, store, "nodes", "old", metadata.Node{Name: "old", FormatVersion: version})
+		require.ErrorContains(t, applyRestoreStep(t, store, protocol.RestoreStep{RestoreID: "id"}), "upgrade or remove old")
+	}
+}
+
 func TestAbandonedRestoreOfRelease1IsIgnored(t *testing.T) {
 	t.Parallel()
 	store := metadatatest.NewStore(t)
