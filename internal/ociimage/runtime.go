@@ -15,6 +15,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/containerd/platforms"
+
 	"github.com/wisp-registry/wisp/internal/spool"
 )
 
@@ -111,12 +113,12 @@ func exportPodmanImage(ctx context.Context, name, platform string) (*Source, err
 
 	// The other commands would resolve a manifest list to this machine's image.
 	err := runClient(ctx, io.Discard, buildCommand("manifest", "exists", "--", name)...)
-	if err == nil {
+	if err == nil && (platform == "" || !isPlatformSelected(platforms.DefaultString(), platform)) {
 		return exportBlobDirectory(ctx, func(directory string) error {
 			return runClient(ctx, io.Discard, buildCommand("manifest", "push", "--quiet", "--all", "--", name, "dir:"+directory)...)
 		})
 	}
-	if exit, hasExited := errors.AsType[*exec.ExitError](err); !hasExited || exit.ExitCode() != 1 && !strings.Contains(err.Error(), "not a manifest list") {
+	if exit, hasExited := errors.AsType[*exec.ExitError](err); err != nil && (!hasExited || exit.ExitCode() != 1 && !strings.Contains(err.Error(), "not a manifest list")) {
 		return nil, err
 	}
 

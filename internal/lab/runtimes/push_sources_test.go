@@ -2,6 +2,7 @@ package runtimes_test
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -66,4 +67,18 @@ func TestRuntimeSourceHasAllItsPlatforms(t *testing.T) {
 		require.NoError(t, err)
 		f.runProgram("ctr", "content", "delete", object.ComputeDigest(removed.Config).String())
 	}
+}
+
+func TestPodmanListNeedsOnlyTheSelectedPlatform(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.startAdoptionSources()
+	f.writeFile("build/Containerfile", "FROM scratch\nCOPY passwd /etc/\n")
+	f.runProgram("buildah", "build", "--quiet", "--manifest", "list", "build")
+	f.runProgram("buildah", "build", "--quiet", "--platform", "linux/riscv64", "--tag", "oci:other", "build")
+	f.runProgram("buildah", "manifest", "add", "list", "oci:"+f.directory+"/other")
+	f.runProgram("rm", "-r", "other")
+	source := fmt.Sprintf("containers-storage:[vfs@%[1]s/buildah+%[1]s/buildah-run]list", f.directory)
+	f.writeFile("admin.token", f.cluster.AdminToken)
+	f.runProgram("wisp", "push", "--token-file", "admin.token", "--platform", "linux/"+runtime.GOARCH, source, reference)
 }
