@@ -82,3 +82,28 @@ func TestEachBuildIsADeltaAgainstThePreviousOne(t *testing.T) {
 		s.requireUplinkBytes(editSize)
 	}
 }
+
+func TestEditedFilesUseTheirClosestHeldVersion(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		fileCount int
+		// seeds and settings have one element for each build.
+		seeds    []int
+		settings string
+	}{"reverted file": {1, []int{0, 1, 0}, "aaa"}, "small files": {50, []int{0, 1, 1}, "aba"}} {
+		t.Run(name, func(t *testing.T) {
+			s := startSite(t)
+			r, directory := s.startAgents(1)[0], t.TempDir()
+			for build, seed := range testCase.seeds {
+				require.NoError(t, os.WriteFile(filepath.Join(directory, "setting"), []byte{testCase.settings[build]}, 0o644))
+				for index := range testCase.fileCount {
+					content := append(testenv.GenerateContent(1000*seed+index, mebibyte/testCase.fileCount), byte(build))
+					require.NoError(t, os.WriteFile(filepath.Join(directory, strconv.Itoa(index)), content, 0o644))
+				}
+				s.uplinkBytes.Store(0)
+				require.Equal(t, s.pushSource("rootfs:"+directory, followedTag), r.pullImage(followedTag).Digest)
+			}
+			s.requireUplinkBytes(0)
+		})
+	}
+}

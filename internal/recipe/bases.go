@@ -26,8 +26,8 @@ type Comparison struct {
 	missingContent, missingPaths big.Int
 	// otherPaths is the digest of the base's file paths that the target lacks, or zero if there are none.
 	otherPaths object.Digest
-	// versions has, by index, the content at the path of each large target file, if it differs and has a similar size.
-	versions map[int]object.Digest
+	// versions has, by index, the changed target files that isSampled selects, unless the base has only a placeholder.
+	versions map[int]fileVersion
 }
 
 // Compare returns the input of SelectBases for one base.
@@ -60,7 +60,7 @@ func CompareChunks(target, base *manifest.Chunked) *Comparison {
 }
 
 func newComparison(targetConfig, baseConfig []byte) *Comparison {
-	return &Comparison{isOtherPlatform: readArchitecture(targetConfig) != readArchitecture(baseConfig), versions: map[int]object.Digest{}}
+	return &Comparison{isOtherPlatform: readArchitecture(targetConfig) != readArchitecture(baseConfig), versions: map[int]fileVersion{}}
 }
 
 // compareEntries returns the indexes of the target entries for each content that differs from that at its path in base.
@@ -77,8 +77,8 @@ func (c *Comparison) compareEntries(target, base []manifest.Run) map[object.Dige
 				changed[entry.Digest] = append(changed[entry.Digest], run.Start+index)
 				if previous == nil || !previous.HasObject() {
 					c.missingPaths.SetBit(&c.missingPaths, run.Start+index, 1)
-				} else if canBeVersions(entry, previous) {
-					c.versions[run.Start+index] = previous.Digest
+				} else if isSampled(entry) && canBeVersions(entry, previous) {
+					c.versions[run.Start+index] = fileVersion{target: entry.Object(), base: previous.Object()}
 				}
 			}
 		}
@@ -142,7 +142,7 @@ func (c *Comparison) markMissingContent(indexes []int) {
 
 // MeasureSize returns about the bytes that c occupies.
 func (c *Comparison) MeasureSize() int {
-	const versionSize = 64
+	const versionSize = 128
 	return (c.missingContent.BitLen()+c.missingPaths.BitLen())/8 + versionSize*len(c.versions)
 }
 

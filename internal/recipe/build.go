@@ -87,13 +87,13 @@ func BuildManifestOnly(target *manifest.Manifest, bases []*manifest.Manifest) *R
 	return newRecipe(target, selectManifests(target, bases), nil)
 }
 
-// selectManifests returns the result of SelectBases, and the bases with other versions of large files, as a new slice.
+// selectManifests returns the result of SelectBases, and the bases with other versions of missing files, as a new slice.
 func selectManifests(target *manifest.Manifest, bases []*manifest.Manifest) (selected []*manifest.Manifest) {
 	comparisons := make([]*Comparison, len(bases))
 	for index, base := range bases {
 		comparisons[index] = Compare(target, base)
 	}
-	for _, index := range addVersions(SelectBases(comparisons), comparisons, maxVersionCount, 0) {
+	for _, index := range AddEarlierVersions(SelectBases(comparisons), comparisons) {
 		selected = append(selected, bases[index])
 	}
 	return selected

@@ -57,8 +57,7 @@ func selectFileBases(ctx context.Context, source object.Source, files []*file, t
 		matchNames(unmatched, entries)
 	}
 	selectBestVersions(ctx, source, files, bases)
-	set := &sketchSet{source: source, sketches: map[object.Digest]*sketch{}, budget: maxReadBudget}
-	set.reads.SetLimit(readConcurrency)
+	set := newSketchSet(source)
 	listRemoved := sync.OnceValue(func() sizeIndex { return listRemovedContents(target, entries) })
 	if searched := set.findUncertainFiles(ctx, files); len(searched) > 0 {
 		set.matchContents(searched, set.addCandidates(ctx, searched, listRemoved(), entries))

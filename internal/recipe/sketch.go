@@ -103,6 +103,12 @@ func (s *sketchSet) addObject(ctx context.Context, info object.Info) bool {
 	return true
 }
 
+func newSketchSet(source object.Source) *sketchSet {
+	set := &sketchSet{source: source, sketches: map[object.Digest]*sketch{}, budget: maxReadBudget}
+	set.reads.SetLimit(readConcurrency)
+	return set
+}
+
 func (s *sketchSet) measureSimilarity(left, right object.Info) int {
 	return s.sketches[left.Digest].measureSimilarity(s.sketches[right.Digest])
 }

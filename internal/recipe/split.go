@@ -136,22 +136,21 @@ func (s splitter) splitFile(ctx context.Context, current *file) (pieces []piece,
 	if hasOtherBases && !isExecutable && !isArchive {
 		return s.splitRegions(current), nil
 	}
-	canExpand, isChunked := s.canExpand && size <= maxIndexedSize, false
+	canExpand := s.canExpand && size <= maxIndexedSize
+	var chunks []alignedChunk
 	if isExecutable && s.canSplitExecutable(current) && (size > maxWholeSize || len(current.listOtherBases()) > 0) {
 		pieces = splitExecutable(current, bundle.Extent{Length: current.Size})
 	} else if size <= maxWholeSize || isExecutable && size <= bundle.MaxBaseSize {
 		pieces = []piece{{Item: bundle.NewItem(current.Object(), current.base), workSize: s.measureWholeWork(ctx, current)}}
-	} else if pieces, err = s.splitByChunks(ctx, current); err != nil {
+	} else if pieces, chunks, err = s.splitByChunks(ctx, current); err != nil {
 		return nil, err
-	} else {
-		isChunked = true
 	}
 	// In a mostly unchanged archive, chunks align the changed members better than container.Split does.
 	if canExpand && (isArchive || isExecutable && (size > maxWholeSize || hasOtherBases)) && measureWork(pieces) > size/2 {
 		return s.splitContainer(ctx, current, isExecutable, pieces), nil
 	}
-	if canExpand && isChunked {
-		pieces = s.expandCutStreams(ctx, current, pieces)
+	if canExpand && chunks != nil {
+		pieces = s.expandCutStreams(ctx, current, chunks, pieces)
 	}
 	return pieces, nil
 }
@@ -203,12 +202,12 @@ func (s splitter) loadChunks(ctx context.Context, current *file) (base, target *
 	return readBothSides(current, func(digest object.Digest) (*chunkList, error) { return readChunks(ctx, s.source, digest, meanSize) })
 }
 
-func (s splitter) splitByChunks(ctx context.Context, current *file) ([]piece, error) {
+func (s splitter) splitByChunks(ctx context.Context, current *file) ([]piece, []alignedChunk, error) {
 	base, target, err := s.loadChunks(ctx, current)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return splitRegion(current, region{current.base, target.chunks}, base), nil
+	return splitRegion(current, region{current.base, target.chunks}, base), base.alignChunks(target.chunks), nil
 }
 
 func (f *file) hasOtherBases() bool {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sort"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/delta/container"
@@ -112,8 +113,10 @@ func (s splitter) isReordered(ctx context.Context, current *file, pieces []piece
 	return movedCount > changedCount
 }
 
-// expandCutStreams replaces the parts of plain, a result of splitByChunks, that have only some of a changed stream.
-func (s splitter) expandCutStreams(ctx context.Context, current *file, plain []piece) []piece {
+// expandCutStreams replaces the parts of plain, which are the pieces for chunks, that have only some of a changed stream.
+func (s splitter) expandCutStreams(ctx context.Context, current *file, chunks []alignedChunk, plain []piece) []piece {
+	// A stream is encoded from its start if at least this fraction of it has changed. See listContainerPieces.
+	const wholeStreamDivisor = 8
 	if measureWork(plain) < minCutSize {
 		return plain
 	}
@@ -125,23 +128,58 @@ func (s splitter) expandCutStreams(ctx context.Context, current *file, plain []p
 	pieces, baseStreams := plain, base.ListStreams()
 	for _, stream := range target.ListStreams() {
 		start, end := stream.GetRange()
-		parts := clipPieces(plain, start, end)
-		if len(parts) < 2 || measureWork(parts[1:]) < minCutSize || len(parts[0].Base.Extents) == 0 || len(baseStreams) == 0 {
+		streamChunks := chunks[findChunk(chunks, start) : findChunk(chunks, end-1)+1]
+		changeIndex, isChanged := findChangedSuffix(streamChunks)
+		if !isChanged || len(clipPieces(plain, start, end)) < 2 || len(baseStreams) == 0 {
 			continue
 		}
 
-		first := plain[slices.IndexFunc(plain, func(p piece) bool { return p.getExtent().End() > start })]
-		measureDistance := func(candidate *container.Index) int64 {
-			actualStart, _ := candidate.GetRange()
-			expectedStart := start + first.Base.Extents[0].Offset - first.Target.Offset
-			return max(actualStart-expectedStart, expectedStart-actualStart)
-		}
-		nearest := slices.MinFunc(baseStreams, func(left, right *container.Index) int {
-			return cmp.Compare(measureDistance(left), measureDistance(right))
+		change := streamChunks[changeIndex]
+		baseOffset, hasEqualStart := change.Offset+change.shifts[0], change.Offset-start >= minCopySize
+		baseStream := slices.MinFunc(baseStreams, func(left, right *container.Index) int {
+			if hasEqualStart { // The ranges of adjacent streams overlap, so the offset is taken from within the equal part.
+				return cmp.Compare(measureDistance(left, baseOffset-minCopySize/2), measureDistance(right, baseOffset-minCopySize/2))
+			}
+			return cmp.Or(cmp.Compare(compareSizes(left, stream), compareSizes(right, stream)),
+				cmp.Compare(measureDistance(left, baseOffset+(end-start)/2), measureDistance(right, baseOffset+(end-start)/2)))
 		})
-		pieces = replacePieces(pieces, listContainerPieces(current, nearest, stream))
+		if hasEqualStart && end-change.Offset < (end-start)/wholeStreamDivisor {
+			stream, baseStream = stream.SkipPointsBefore(change.Offset), baseStream.SkipPointsBefore(baseOffset)
+		}
+		pieces = replacePieces(pieces, listContainerPieces(current, baseStream, stream))
 	}
 	return pieces
+}
+
+// findChunk returns the index of the chunk that contains offset.
+func findChunk(chunks []alignedChunk, offset int64) int {
+	return sort.Search(len(chunks), func(index int) bool { return chunks[index].End() > offset })
+}
+
+// findChangedSuffix returns the index from which the changed bytes exceed the equal ones by most, and whether that is by
+// minCutSize. One edit usually changes all later bytes of a stream. Where it does not, chunks are the better alignment.
+func findChangedSuffix(chunks []alignedChunk) (firstIndex int, found bool) {
+	var excess, maxExcess int64
+	for index, current := range slices.Backward(chunks) {
+		if current.isEqual {
+			excess -= current.Length
+		} else if excess += current.Length; excess > maxExcess {
+			firstIndex, maxExcess = index, excess
+		}
+	}
+	return firstIndex, maxExcess >= minCutSize
+}
+
+// measureDistance returns how far offset is outside of stream.
+func measureDistance(stream *container.Index, offset int64) int64 {
+	start, end := stream.GetRange()
+	return max(start-offset, offset-end, 0)
+}
+
+// compareSizes returns the difference of two expanded sizes, in units that exceed the imprecision of a stream's bounds.
+func compareSizes(left, right *container.Index) int64 {
+	const unitSize = 256 << 10
+	return max(left.ExpandedSize()-right.ExpandedSize(), right.ExpandedSize()-left.ExpandedSize()) / unitSize
 }
 
 // expandFinalSections replaces the end of plain, a result of splitGPUUpdate, if it has compressed sections.

@@ -75,3 +75,15 @@ func TestBundleOfWellCompressedFilesFitsTheExpansionBudget(t *testing.T) {
 		require.Less(t, len(spec.Items)*plainSize, bundle.MaxExpandedSize)
 	}
 }
+
+func TestChangedStreamFindsItsBaseAfterARemovedOne(t *testing.T) {
+	t.Parallel()
+	text, noise := archivetest.GenerateText(1, 4<<20), archivetest.GenerateNoise(1, 33<<20)
+	base := fileContents{"firmware": slices.Concat(noise, archivetest.BuildGzip(t, archivetest.GenerateText(2, 3<<20), text))}
+	for name, edited := range map[string][]byte{"start": append([]byte("edit"), text...), "end": slices.Concat(text, text[:300_000])} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			require.Less(t, measureUpdate(t, fileContents{"firmware": slices.Concat(noise, archivetest.BuildGzip(t, edited))}, base), 100_000)
+		})
+	}
+}

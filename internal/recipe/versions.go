@@ -2,7 +2,9 @@ package recipe
 
 import (
 	"context"
+	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/delta/parallel"
@@ -10,7 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
-// The image with the most equal files may be many builds old, so a large file may have a better base in another.
+// The image with the most equal files may be many builds old, so a file may have a better base in another.
 
 const (
 	// maxVersionCount limits the contents at one path that Build adds bases for, and compares.
@@ -20,11 +22,20 @@ const (
 )
 
 func canBeVersions(target, base *manifest.Entry) bool {
-	return target.Size >= minCheckedSize && base.Size >= target.Size/maxVersionSizeRatio
+	return target.Size >= minSearchedSize && base.Size >= target.Size/maxVersionSizeRatio
+}
+
+// fileVersion is the content at one path of a target and of a base.
+type fileVersion struct{ target, base object.Info }
+
+// isSampled selects a small file with a probability in proportion to its size, and equally for all bases.
+func isSampled(entry *manifest.Entry) bool {
+	const bytesPerSample = 16 << 10
+	return int64(binary.BigEndian.Uint16(entry.Digest[:])%bytesPerSample) < entry.Size
 }
 
 // SelectNearestBases is SelectBases for comparisons that are ordered by the distance of their builds from the target's.
-// It adds the first base with a version of each large missing file, and the first among the most similar bases.
+// It adds the first base with a version of each missing file, and the first among the most similar bases.
 func SelectNearestBases(comparisons []*Comparison) []int {
 	selected := addVersions(SelectBases(comparisons), comparisons, 1, 0)
 	if len(selected) == 0 {
@@ -33,9 +44,39 @@ func SelectNearestBases(comparisons []*Comparison) []int {
 	return addVersions(selected, comparisons, 1, comparisons[selected[0]].score)
 }
 
+// AddEarlierVersions adds bases with further versions of the missing files to selected. They help if HasReplacedFile.
+func AddEarlierVersions(selected []int, comparisons []*Comparison) []int {
+	return addVersions(slices.Clone(selected), comparisons, maxVersionCount, 0)
+}
+
+// HasReplacedFile reports whether one of the largest missing files resembles none of its versions in the selected bases.
+func HasReplacedFile(ctx context.Context, source object.Source, selected []int, comparisons []*Comparison) bool {
+	const maxFileCount = 64
+	bases := map[object.Info][]object.Info{}
+	for _, index := range selected {
+		for entryIndex, version := range comparisons[index].versions {
+			if !slices.ContainsFunc(selected, func(other int) bool { return comparisons[other].missingContent.Bit(entryIndex) == 0 }) {
+				bases[version.target] = append(bases[version.target], version.base)
+			}
+		}
+	}
+
+	targets, set := slices.SortedFunc(maps.Keys(bases), func(left, right object.Info) int { return compareBySize(right, left) }), newSketchSet(source)
+	targets, set.budget = targets[:min(len(targets), maxFileCount)], math.MaxInt64
+	for _, target := range targets {
+		for _, info := range append(bases[target], target) {
+			set.addObject(ctx, info)
+		}
+	}
+	_ = set.reads.Wait() // No read returns an error.
+	return slices.ContainsFunc(targets, func(target object.Info) bool {
+		return !slices.ContainsFunc(bases[target], func(base object.Info) bool { return set.measureSimilarity(target, base) >= minStrongSimilarity })
+	})
+}
+
 // addVersions adds to selected the bases with the first versionCount versions of each missing file, among those with minScore.
 func addVersions(selected []int, comparisons []*Comparison, versionCount, minScore int) []int {
-	seen := map[int][]object.Digest{}
+	seen := map[int][]fileVersion{}
 	for index, current := range comparisons {
 		if current.isOtherPlatform || current.score < minScore {
 			continue
@@ -56,10 +97,10 @@ func addVersions(selected []int, comparisons []*Comparison, versionCount, minSco
 	return selected
 }
 
-// selectBestVersions replaces the base of each large file if another of bases has a closer content at its path.
+// selectBestVersions replaces the base of each file if another of bases has a closer content at its path.
 func selectBestVersions(ctx context.Context, source object.Source, files []*file, bases []*manifest.Manifest) {
 	var group parallel.Group
-	group.SetLimit(splitConcurrency)
+	group.SetLimit(readConcurrency)
 	for _, current := range files {
 		var versions []object.Info
 		for _, base := range slices.Backward(bases) { // addVersions appends the nearest builds.
@@ -77,6 +118,9 @@ func selectBestVersions(ctx context.Context, source object.Source, files []*file
 
 func (f *file) selectBestVersion(ctx context.Context, source object.Source, versions []object.Info) error {
 	meanSize := selectMeanChunkSize(f.Size)
+	if f.Size < minCheckedSize {
+		meanSize = minExcerptChunkSize
+	}
 	target, err := readChunks(ctx, source, f.Digest, meanSize)
 	if err != nil {
 		return err

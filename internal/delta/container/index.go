@@ -87,6 +87,12 @@ func (i *Index) SelectSuffix(offset int64) *Index {
 	return newPartialIndex(append([]splitPoint{first}, i.points[next:]...))
 }
 
+// SkipPointsBefore returns the argument for Split that starts at the last split point at or before offset, and is not empty.
+func (i *Index) SkipPointsBefore(offset int64) *Index {
+	next := sort.Search(len(i.points)-1, func(index int) bool { return i.points[index].offset > offset })
+	return newPartialIndex(i.points[max(next-1, 0):])
+}
+
 func newPartialIndex(points []splitPoint) *Index {
 	partial := &Index{points: slices.Clone(points)}
 	for index := range points {

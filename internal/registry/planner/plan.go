@@ -136,7 +136,9 @@ func (s *Service) newPlanJob(ctx context.Context, request protocol.PlanRequest) 
 	return job{Key: object.ComputeDigest(protocol.Marshal(request)), Request: &request}, err
 }
 
-// selectBases returns the result of recipe.SelectNearestBases, followed by the bases that the registry does not hold.
+const maxCachedReplacements = 4096
+
+// selectBases returns the bases that affect the plan, followed by the bases that the registry does not hold.
 func (s *Service) selectBases(ctx context.Context, target object.Digest, bases []object.Digest) (selected []object.Digest, err error) {
 	var known, unknown []object.Digest
 	var comparisons []*recipe.Comparison
@@ -150,10 +152,28 @@ func (s *Service) selectBases(ctx context.Context, target object.Digest, bases [
 			known, comparisons = append(known, base), append(comparisons, comparison)
 		}
 	}
-	for _, index := range recipe.SelectNearestBases(comparisons) {
+
+	nearest := recipe.SelectNearestBases(comparisons)
+	for _, index := range recipe.AddEarlierVersions(nearest, comparisons) {
 		selected = append(selected, known[index])
 	}
-	return append(selected, unknown...), nil
+	if len(selected) == len(nearest) {
+		return append(selected, unknown...), nil
+	}
+
+	key := object.ComputeDigest(protocol.Marshal(append([]object.Digest{target}, selected[:len(nearest)]...)))
+	hasReplacedFile, err := s.replacements.getValue(ctx, key, func(ctx context.Context) (bool, error) {
+		return encodeFromSource(ctx, s.config.Packs, func(ctx context.Context, source object.Source) (bool, error) {
+			return recipe.HasReplacedFile(ctx, source, nearest, comparisons), nil
+		})
+	})
+	if !hasReplacedFile {
+		selected = selected[:len(nearest)]
+	}
+	if errors.Is(err, errEncoderDefect) { // The plan's job falls back by itself.
+		err = nil
+	}
+	return append(selected, unknown...), err
 }
 
 func (s *Service) compareManifests(ctx context.Context, targetRoot, baseRoot object.Digest) (*recipe.Comparison, error) {

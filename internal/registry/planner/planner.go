@@ -74,9 +74,11 @@ type Service struct {
 	chunks      *manifest.ChunkCache
 	manifests   *cache[*manifest.Chunked]
 	comparisons *cache[*recipe.Comparison]
-	plans       *cache[*storedPlan]
-	variants    *cache[planVariant]
-	objects     *cache[[]byte]
+	// replacements has the results of recipe.HasReplacedFile.
+	replacements *cache[bool]
+	plans        *cache[*storedPlan]
+	variants     *cache[planVariant]
+	objects      *cache[[]byte]
 }
 
 // NewService returns a Service. The caller closes it before its dependencies. ctx bounds only the call.
@@ -99,6 +101,7 @@ func NewService(ctx context.Context, config Config) (*Service, error) {
 		artifacts:     newCache(tasks, artifactCacheSize, func(artifact) int { return entrySize }),
 		manifests:     newCache(tasks, manifestCacheSize, measureManifest),
 		chunks:        manifest.NewChunkCache(config.Packs),
+		replacements:  newCache(tasks, maxCachedReplacements, func(bool) int { return 1 }),
 		comparisons:   newCache(tasks, comparisonCacheSize, func(comparison *recipe.Comparison) int { return entrySize + comparison.MeasureSize() }),
 		plans:         newCache(tasks, planCacheSize, func(plan *storedPlan) int { return (1 + plan.countItems()) * entrySize }),
 		variants:      newCache(tasks, variantCacheSize, func(variant planVariant) int { return entrySize + len(variant.Choices) }),
