@@ -13,3 +13,6 @@ The simulation had no bundles or deltas, and could not see this kind of bug. A s
 **Cost.** A comparison has about 25 more bytes for each shared bundle. A pause costs one metadata write, and a resumption one round trip. Nodes of release 2 state no files, so with them a started plan supplies all its shared bundles. The start of a file crosses again if finishing it would need more bytes of other files.
 
 **Test.** `TestSimulatedReleaseSequencesCostOnlyTheirMissingBytes`, `TestSimulatedReleasesCostOnlyTheirMissingBytes`, `TestComparisonStatesWhatEachSharedBundleSaves`.
+
+**What remains.** About one in 1,000 random workloads, such as seeds 1902, 2125, 3335, 4048 and 5829, still repeats part of one large file. Each has
+several stopped or replaced plans. Their causes are not established, and none has been seen on real processes. `-run ReleasesCost -first-seed 4048 -schedules 1 -trace-schedules` shows one.

@@ -194,7 +194,7 @@ func (l *leader) finishComparison(d *download, request protocol.ComparisonReques
 	default:
 		l.replacePlan(d)
 		required.knownManifests, required.isQueued = l.view.listManifests(), l.isFinishingFiles(required) && l.isFinishingOtherPlan(required)
-		d.prerequisite = required
+		d.prerequisite, required.receivedBytes = required, l.receivedBytes
 	}
 }
 

@@ -39,6 +39,8 @@ type prerequisite struct {
 	isPartial bool
 	// isQueued reports that the download only waits until another stopped plan has finished its files, which may be the same.
 	isQueued bool
+	// receivedBytes is credits.receivedBytes at the comparison.
+	receivedBytes int64
 	// knownManifests are those that the site held at the comparison.
 	knownManifests []object.Digest
 }
@@ -121,6 +123,10 @@ func (l *leader) listPlanHolders(required *prerequisite) []string {
 func (l *leader) stepPrerequisite(d *download) {
 	required, source := d.prerequisite, l.findDownload(d.prerequisite.manifest)
 	state, isStored := l.plans[required.Plan]
+	if required.isQueued && required.receivedBytes == l.receivedBytes && !l.hasRunningCredit() { // The comparison still holds.
+		required.isQueued = l.isFinishingOtherPlan(required)
+	}
+
 	switch {
 	case len(l.listPlanHolders(required)) > 0:
 	case source != nil && (isStored || source.planCount > 0) && (source.prerequisite != nil || source.isStarted() && source.planID != required.Plan):

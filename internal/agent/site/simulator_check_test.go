@@ -103,11 +103,11 @@ func (s *simulation) measureIdleTime() time.Duration {
 	return s.now - s.activityTime
 }
 
-// computeIdleLimit allows for a second step of recovery only if another fault may have interrupted the first, or if
-// followers must test their uplinks before a takeover.
+// computeIdleLimit is the promised delay for one crash, pause or power loss. Other faults, and those that interrupt a
+// recovery, may need a second step.
 func (s *simulation) computeIdleLimit() time.Duration {
 	limit := 2*maxIdleDuration + 4*s.maxControlDelay
-	if s.faultCount <= 1 && !slices.ContainsFunc(s.robots, func(r *robot) bool { return r.hasFailedUplink }) {
+	if s.faultCount <= 1 && slices.Contains([]faultKind{crash, pause, powerLoss}, s.lastFaultKind) {
 		limit -= maxIdleDuration - 4*s.maxPlanningDelay
 	}
 	isSplit := s.splitEndTime != 0 && s.now < s.splitEndTime+refusalBackoff+limit

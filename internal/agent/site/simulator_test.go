@@ -36,8 +36,9 @@ type simulation struct {
 	// maxPlanningDelay limits the time that the registry needs for a plan.
 	maxPlanningDelay time.Duration
 	// From pullTime, the first robot requests the latest version of a tag even while it installs an earlier one.
-	pullTime   time.Duration
-	faultCount int
+	pullTime      time.Duration
+	faultCount    int
+	lastFaultKind faultKind
 	checker
 }
 
@@ -175,7 +176,7 @@ func (s *simulation) injectRandomFault() {
 }
 
 func (s *simulation) injectFault(kind faultKind, affected []*robot, drawDuration func() time.Duration) {
-	s.faultCount++
+	s.faultCount, s.lastFaultKind = s.faultCount+1, kind
 	s.recordDisturbance()
 	s.tracef("fault %d of %d robots", kind, len(affected))
 	if kind == nodeFailure {
