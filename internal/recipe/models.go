@@ -138,51 +138,75 @@ func (s *modelSearch) selectBase(ctx context.Context, current *file, candidates 
 		return
 	}
 
-	if current.modelPieces = s.splitUnchangedModel(ctx, current, best, bestPair); current.modelPieces == nil {
-		current.base, current.isBaseWeak, current.regions = best, false, nil
-		current.modelPieces = splitModel(current, bestPair)
+	unchanged, regions := s.splitUnchangedRanges(ctx, current, best, bestPair)
+	current.base, current.isBaseWeak, current.regions = best, false, regions
+	var start int64
+	for _, next := range unchanged {
+		current.modelPieces = append(append(current.modelPieces, splitModel(current, bestPair, start, next.Target.Offset)...), next)
+		start = next.getExtent().End()
 	}
+	current.modelPieces = append(current.modelPieces, splitModel(current, bestPair, start, current.Size)...)
 }
 
-// splitUnchangedModel returns the pieces that chunks give, or nil unless they find much that pair, whose base is
-// pairBase, would send again: the rows of resized tensors, and the tensors of other files.
-func (s splitter) splitUnchangedModel(ctx context.Context, current *file, pairBase object.Info, pair weights.Pair) (pieces []piece) {
-	// Pieces that ignore the tensors' bounds cost at most this fraction of the changed bytes.
-	const lossDivisor = 8
-	if current.base.Size == 0 || !current.hasOtherBases() && pair.IsComplete() {
-		return nil
+// splitUnchangedRanges returns pieces, in order, for the ranges in which chunks find much that pair would send again: the
+// rows of resized tensors, and the tensors of other files than pairBase. regions has their bases.
+func (s splitter) splitUnchangedRanges(ctx context.Context, current *file, pairBase object.Info, pair weights.Pair) (pieces []piece, regions []region) {
+	if current.base.Size == 0 || current.base == pairBase && !current.hasOtherBases() && pair.IsComplete() {
+		return nil, nil
 	}
 
 	regions, bases := current.regions, s.chunks
 	if !current.hasOtherBases() {
 		base, target, err := s.loadChunks(ctx, current)
 		if err != nil {
-			return nil
+			return nil, nil
 		}
 		regions, bases = []region{{current.base, target.chunks}}, map[object.Digest]*chunkList{current.base.Digest: base}
 	}
 
-	var missedSize, changedSize int64
 	for _, part := range regions {
-		for _, aligned := range bases[part.base.Digest].alignChunks(part.chunks) {
-			if !aligned.isEqual {
-				changedSize += aligned.Length
-			} else if part.base != pairBase || !pair.HasCounterpart(aligned.Offset) {
-				missedSize += aligned.Length
-			}
+		isPaired := func(aligned alignedChunk) bool {
+			return pair.HasCounterpart(aligned.Offset) && (part.base == pairBase || !aligned.isEqual)
 		}
-		pieces = append(pieces, splitRegion(current, part, bases[part.base.Digest])...)
+		for remaining := bases[part.base.Digest].alignChunks(part.chunks); len(remaining) > 0; {
+			count := slices.IndexFunc(remaining, isPaired)
+			if count < 0 {
+				count = len(remaining)
+			}
+			if hasManyEqualBytes(remaining[:count]) {
+				pieces = append(pieces, listAlignedPieces(current.Object(), part.base, remaining[:count])...)
+			}
+			remaining = remaining[max(count, 1):]
+		}
 	}
-	if missedSize <= changedSize/lossDivisor {
-		return nil
+	if len(pieces) == 0 {
+		return nil, nil
 	}
-	return pieces
+	return pieces, regions
 }
 
-func splitModel(current *file, pair weights.Pair) (pieces []piece) {
+// hasManyEqualBytes reports whether the equal chunks outweigh what pieces lose by ignoring the bounds of tensors.
+func hasManyEqualBytes(chunks []alignedChunk) bool {
+	const lossDivisor = 8
+	var equalSize, changedSize int64
+	for _, aligned := range chunks {
+		if aligned.isEqual {
+			equalSize += aligned.Length
+		} else {
+			changedSize += aligned.Length
+		}
+	}
+	return equalSize >= minCutSize+changedSize/lossDivisor
+}
+
+// splitModel returns the pieces between the offsets start and end.
+func splitModel(current *file, pair weights.Pair, start, end int64) (pieces []piece) {
 	// Each tensor has up to two extents, and the base of a narrow piece is up to four times as large.
 	const maxTensorCount, maxPieceSize = bundle.MaxExtentCount/2 - 2, maxWholeSize / 2
 	for _, part := range pair.Split(minModelPieceSize, maxPieceSize, maxTensorCount) {
+		if part.Start, part.End = max(part.Start, start), min(part.End, end); part.Start >= part.End {
+			continue
+		}
 		item := bundle.NewItem(current.Object(), object.Info{})
 		item.Target.Offset, item.Target.Length = part.Start, part.End-part.Start
 		for _, next := range pair.ListBaseRanges(part) {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -70,4 +71,27 @@ func TestUnchangedNumbersAreNotSent(t *testing.T) {
 			require.Less(t, measureUpdate(t, images[0], images[1]), 20_000)
 		})
 	}
+}
+
+// buildSafetensors returns a file of float32 tensors, which are named by their sizes.
+func buildSafetensors(tensors ...[]byte) []byte {
+	var fields []string
+	offset := 0
+	for _, tensor := range tensors {
+		fields = append(fields, fmt.Sprintf(`"%d":{"dtype":"F32","shape":[%d],"data_offsets":[%d,%d]}`, len(tensor), len(tensor)/4, offset, offset+len(tensor)))
+		offset += len(tensor)
+	}
+	header := "{" + strings.Join(fields, ",") + "}"
+	return slices.Concat(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), []byte(header), slices.Concat(tensors...))
+}
+
+func TestJoinedShardsKeepTheBaseOfTunedTensors(t *testing.T) {
+	t.Parallel()
+	old, _ := generateModel(1, 0)
+	tuned, _ := generateModel(1, 0.000002)
+	frozen, _ := generateModel(2, 0)
+	frozen = frozen[:len(frozen)/4]
+	base := fileContents{"a.safetensors": buildSafetensors(frozen), "b.safetensors": buildSafetensors(old)}
+	expected := measureUpdate(t, fileContents{"b.safetensors": buildSafetensors(tuned)}, base)
+	require.Less(t, measureUpdate(t, fileContents{"model.safetensors": buildSafetensors(frozen, tuned)}, base), expected+20_000)
 }
