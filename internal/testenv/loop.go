@@ -56,11 +56,23 @@ func (f *LoopFilesystem) CorruptOnDisk(content string) {
 // MountAgain replaces the mount as a reboot does. In between, it clears the inodes of damagedPaths, so that ext4 fails
 // their lookups. It mounts a copy of the image, because the mount namespace of any other process may keep the original mounted.
 func (f *LoopFilesystem) MountAgain(damagedPaths ...string) {
+	f.mountCopy(f.readFrozenImage(), damagedPaths)
+}
+
+// MountAgainWithCorruption is MountAgain with a changed first byte in every occurrence of content.
+func (f *LoopFilesystem) MountAgainWithCorruption(content string) {
+	image, corrupted := f.readFrozenImage(), []byte(content)
+	require.True(f.t, bytes.Contains(image, corrupted))
+	corrupted[0] ^= 1
+	f.mountCopy(bytes.ReplaceAll(image, []byte(content), corrupted), nil)
+}
+
+func (f *LoopFilesystem) readFrozenImage() []byte {
 	f.runProgram("fsfreeze", "--freeze", f.MountPoint)
 	image, err := os.ReadFile(f.imagePath)
 	f.runProgram("fsfreeze", "--unfreeze", f.MountPoint)
 	require.NoError(f.t, err)
-	f.mountCopy(image, damagedPaths)
+	return image
 }
 
 // CutPower replaces the mount by one without the writes that have not reached the device.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,6 +16,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
 	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
@@ -240,4 +242,32 @@ func TestFirstStartAfterMountVerifiesStubsAndFilesOnce(t *testing.T) {
 		fingerprints = append(fingerprints, readText(t, store.GetDirectory(f.dataDirectory), "fingerprints"))
 	}
 	require.Equal(t, fingerprints[0], fingerprints[1], "a start in another mount namespace has hashed files again")
+}
+
+func TestStubsThatAreCorruptedOnTheDiskAreRebuilt(t *testing.T) {
+	t.Parallel()
+	const padding = "\x00\x00\x00"                           // It follows a value in a stub, but not in the manifest.
+	linkTarget := strings.Repeat("directory/", 8) + "target" // ext4 has no checksum for a target outside of the inode.
+	for layer, baseCount := range map[string]int{"base": 0, "thin layer": 1} {
+		for _, content := range []string{"target" + padding, "xattr-content" + padding, store.FormatObjectPath(object.ComputeDigest([]byte("content")))} {
+			t.Run(layer+" "+content, func(t *testing.T) {
+				t.Parallel()
+				image := buildVersion()
+				image.AddEntry(manifest.Entry{Path: "link", Type: manifest.TypeSymlink, Mode: 0o777, LinkTarget: linkTarget})
+				image.AddFile(manifest.Entry{Path: "file", Mode: 0o644, Xattrs: []manifest.Xattr{{Name: "user.name", Value: "xattr-content"}}}, "content")
+				filesystem := testenv.CreateLoopFilesystem(t, "16M", "-O", "^metadata_csum")
+				f := newFixtureAt(t, filesystem.MountPoint, buildVersion())
+				for range baseCount {
+					require.NoError(t, f.Unmount(f.mountImage(t, rootfs.MountOptions{})))
+				}
+				image.MakeReady(t, f.store, reference, 2)
+				require.NoError(t, f.Unmount(f.mountImage(t, rootfs.MountOptions{})))
+				expectedDirectory := f.exportImage(t)
+
+				filesystem.MountAgainWithCorruption(content)
+				root, _ := f.mountInPrivateNamespace(t, "true", f.dataDirectory)
+				requireEqualTrees(t, expectedDirectory, root)
+			})
+		}
+	}
 }

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// VerifyLayers compares every stub of each base with its recorded state, which starts do only once for each mount of the filesystem.
-// It withdraws a base that differs, so the next start writes another. It does nothing without root.
+// VerifyLayers compares every stub of each layer with its recorded state, which starts do only once for each mount of the filesystem.
+// It withdraws a layer that differs, so the next start writes another. It does nothing without root.
 func (m *Manager) VerifyLayers(ctx context.Context) error {
 	if requireRoot() != nil {
 		return nil
@@ -19,14 +19,14 @@ func (m *Manager) VerifyLayers(ctx context.Context) error {
 
 	names, err := m.listTreeNames()
 	for _, name := range names {
-		if isBaseName(name) && ctx.Err() == nil {
-			err = errors.Join(err, m.verifyBase(filepath.Join(m.treesDirectory, name)))
+		if ctx.Err() == nil {
+			err = errors.Join(err, m.verifyTree(filepath.Join(m.treesDirectory, name)))
 		}
 	}
 	return errors.Join(err, ctx.Err())
 }
 
-func (m *Manager) verifyBase(directory string) error {
+func (m *Manager) verifyTree(directory string) error {
 	lock, err := lockDirectory(directory, unix.LOCK_SH)
 	if isLockedOrRemoved(err) {
 		return nil
@@ -35,16 +35,16 @@ func (m *Manager) verifyBase(directory string) error {
 		return err
 	}
 	defer lock.Close()
-	base := &tree{lock: lock, store: m.store}
-	if base.verifyRecord() != nil {
-		return nil //nolint:nilerr // A start does not use this base either.
+	layer := &tree{lock: lock, store: m.store}
+	if layer.verifyRecord() != nil {
+		return nil //nolint:nilerr // A start does not use this layer either.
 	}
 
-	if err = base.compareAllStubs(); err == nil {
+	if err = layer.compareAllStubs(); err == nil {
 		return nil
 	}
-	slog.Warn("a base layer has changed and will be rebuilt", "directory", directory, "error", err)
-	return os.RemoveAll(base.getPath(recordFile))
+	slog.Warn("a layer has changed and will be rebuilt", "directory", directory, "error", err)
+	return os.RemoveAll(layer.getPath(recordFile))
 }
 
 // appendSubtree appends directory and the paths below it, relative to root. An absolute path could exceed PATH_MAX, and

@@ -2,18 +2,14 @@ package rootfs
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 
-	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"github.com/wisp-registry/wisp/internal/agent/layerdiff"
 	"github.com/wisp-registry/wisp/internal/agent/store"
@@ -27,7 +23,9 @@ const (
 	stubsDirectory = "stubs"
 	// recordFile appears after all other entries are synced. A tree without it is not used.
 	recordFile = "record"
-	// verifiedFile states that all stubs of a base have been written or compared since the filesystem was mounted.
+	// checksumFile has the sum of appendStubState over all paths. It is separate from recordFile, which release 2 reads.
+	checksumFile = "checksum"
+	// verifiedFile states that all stubs of a tree have been written or compared since the filesystem was mounted.
 	verifiedFile = "verified"
 )
 
@@ -50,7 +48,7 @@ type tree struct {
 type treeRecord struct {
 	// checkedPaths has all paths of a thin layer, and the directories of a base.
 	checkedPaths []string
-	// checksum is the result of sumInodeStates for checkedPaths, and totalChecksum that for all paths.
+	// checksum is the sum of appendInodeState over checkedPaths. totalChecksum, which only release 2 compares, is that over all paths.
 	checksum, totalChecksum uint64
 }
 
@@ -64,8 +62,8 @@ func (t *tree) verifyRecord() error {
 	if err != nil {
 		return err
 	}
-	if err = t.compareWithRecord(data); err == nil && isBaseName(t.getName()) && !t.store.IsMarkedVerified(t.getPath(verifiedFile)) {
-		err = t.compareAllStubs() // fsck removes a stub without a change to its directory's inode.
+	if err = t.compareWithRecord(data); err == nil && !t.store.IsMarkedVerified(t.getPath(verifiedFile)) {
+		err = t.compareAllStubs() // Neither a disk fault nor fsck changes the times of an inode.
 	}
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(t.getPath(originFile)))
@@ -85,62 +83,7 @@ func (t *tree) compareWithRecord(data []byte) error {
 		return err
 	}
 
-	return t.compareInodeStates(t.checkedPaths, t.checksum)
-}
-
-// compareAllStubs requires the record to be loaded.
-func (t *tree) compareAllStubs() error {
-	root, err := os.OpenRoot(t.getPath(stubsDirectory))
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-	paths, err := appendSubtree(nil, root, ".")
-	if err = errors.Join(err, t.compareInodeStates(paths, t.totalChecksum)); err == nil {
-		t.store.MarkVerified(t.getPath(verifiedFile))
-	}
-	return err
-}
-
-func (t *tree) compareInodeStates(paths []string, expected uint64) error {
-	actual, err := sumInodeStates(t.getPath(stubsDirectory), paths)
-	if err == nil && actual != expected {
-		return errors.New("its files have changed since they were written")
-	}
-	return err
-}
-
-// sumInodeStates returns a checksum of the inode number, mtime and ctime of paths, which are absolute or relative to
-// directory. It is a sum, so their order does not matter.
-func sumInodeStates(directory string, paths []string) (uint64, error) {
-	root, err := os.Open(directory)
-	if err != nil {
-		return 0, err
-	}
-	defer root.Close()
-
-	var checksum atomic.Uint64
-	var group errgroup.Group
-	descriptor := int(root.Fd())
-	for batch := range slices.Chunk(paths, len(paths)/statWorkerCount+1) {
-		group.Go(func() error {
-			var stat unix.Stat_t
-			state := make([]byte, 0, 24)
-			for _, path := range batch {
-				if err := unix.Fstatat(descriptor, path, &stat, unix.AT_SYMLINK_NOFOLLOW); err != nil {
-					return fmt.Errorf("stat %q: %w", path, err)
-				}
-				state = state[:0]
-				for _, value := range [...]uint64{stat.Ino, uint64(stat.Mtim.Nano()), uint64(stat.Ctim.Nano())} {
-					state = binary.LittleEndian.AppendUint64(state, value)
-				}
-				checksum.Add(xxhash.Sum64(state))
-			}
-			return nil
-		})
-	}
-	err = group.Wait()
-	return checksum.Load(), err
+	return t.compareStates(t.checkedPaths, appendInodeState, t.checksum)
 }
 
 // createTree writes the stubs of entries into a new tree. Call commitTrees next.
@@ -180,12 +123,12 @@ func (t *tree) writeEntries(ctx context.Context, entries []manifest.Entry) (err 
 			otherPaths = append(otherPaths, entries[position].Path)
 		}
 	}
-	if t.checksum, err = sumInodeStates(t.getPath(stubsDirectory), t.checkedPaths); err != nil {
+	if t.checksum, err = t.sumStates(t.checkedPaths, appendInodeState); err != nil {
 		return err
 	}
-	otherChecksum, err := sumInodeStates(t.getPath(stubsDirectory), otherPaths)
+	otherChecksum, err := t.sumStates(otherPaths, appendInodeState)
 	t.totalChecksum = t.checksum + otherChecksum
-	return err
+	return errors.Join(err, t.writeStubChecksum(append(otherPaths, t.checkedPaths...)))
 }
 
 // commitEntries syncs a new tree with the given entries, and then writes its record. A record that a power loss tears is invalid.
@@ -202,9 +145,7 @@ func (t *tree) commitEntries(entries []manifest.Entry) error {
 	for _, path := range t.checkedPaths {
 		record.WriteString(path)
 	}
-	if isBaseName(t.getName()) {
-		t.store.MarkVerified(t.getPath(verifiedFile))
-	}
+	t.store.MarkVerified(t.getPath(verifiedFile))
 	temporaryPath := t.getPath(recordFile + ".new")
 	if err := os.WriteFile(temporaryPath, record, 0o600); err != nil {
 		return err
