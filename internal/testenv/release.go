@@ -11,15 +11,18 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const release1Commit = "581ed7f"
-
 // BuildRelease1 returns the path of the wisp binary of release 1: WISP_RELEASE_1, or one built from the Git history.
 // Without that history it skips the test. When CI=true it fails instead.
-func BuildRelease1(t testing.TB) string {
+func BuildRelease1(t testing.TB) string { return buildRelease(t, "1", "581ed7f") }
+
+// BuildRelease2 is BuildRelease1 for release 2 and WISP_RELEASE_2.
+func BuildRelease2(t testing.TB) string { return buildRelease(t, "2", "2eab043") }
+
+func buildRelease(t testing.TB, number, commit string) string {
 	t.Helper()
 	directory := filepath.Dir(BuildWisp(t))
-	path := cmp.Or(os.Getenv("WISP_RELEASE_1"), filepath.Join(directory, "wisp-release-1"))
-	lock := flock.New(filepath.Join(directory, "wisp-release-1.lock"))
+	path := cmp.Or(os.Getenv("WISP_RELEASE_"+number), filepath.Join(directory, "wisp-release-"+number))
+	lock := flock.New(filepath.Join(directory, "wisp-release-"+number+".lock"))
 	require.NoError(t, lock.Lock())
 	defer lock.Close()
 	if _, err := os.Stat(path); err == nil {
@@ -28,8 +31,8 @@ func BuildRelease1(t testing.TB) string {
 
 	source := t.TempDir()
 	archive := filepath.Join(source, "source.tar")
-	if exec.CommandContext(t.Context(), RequireProgram(t, "git"), "-C", filepath.Join(directory, "../.."), "archive", "-o", archive, release1Commit).Run() != nil {
-		skipOutsideCI(t, "this test needs the Git history with commit "+release1Commit)
+	if exec.CommandContext(t.Context(), RequireProgram(t, "git"), "-C", filepath.Join(directory, "../.."), "archive", "-o", archive, commit).Run() != nil {
+		skipOutsideCI(t, "this test needs the Git history with commit "+commit)
 	}
 
 	for _, arguments := range [][]string{{"tar", "-xf", archive}, {"go", "build", "-trimpath", "-o", path, "./cmd/wisp"}} {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/object"
-	"github.com/wisp-registry/wisp/internal/ociimage"
 )
 
 // removeObsoleteImages removes the tags of removed references, and each imported image that is neither ready, nor active,
@@ -20,7 +19,7 @@ func (i *Importer) removeObsoleteImages(ctx context.Context) error {
 	}
 	i.tagMutex.Lock() // A removed holding tag must not be restored before its image is forgotten.
 	defer i.tagMutex.Unlock()
-	pointers, err := i.images.ListPointers(ctx)
+	pointers, err := i.listKeptPointers(ctx)
 	if err != nil {
 		return err
 	}
@@ -33,8 +32,8 @@ func (i *Importer) removeObsoleteImages(ctx context.Context) error {
 	var requiredIDs []string
 	for reference, pointer := range pointers {
 		requiredIDs = append(requiredIDs, imageIDs[formatName(reference)])
-		for _, root := range []object.Digest{pointer.Current.Manifest, pointer.Active.Manifest, pointer.Fallback.Manifest} {
-			requiredIDs = append(requiredIDs, imageIDs[formatHoldingName(root)])
+		for _, image := range pointer.ListImages() {
+			requiredIDs = append(requiredIDs, imageIDs[formatHoldingName(image.Manifest)])
 		}
 	}
 
@@ -55,6 +54,27 @@ func (i *Importer) removeObsoleteImages(ctx context.Context) error {
 		}
 	}
 	return i.forgetRemovedImages(ctx, slices.Sorted(maps.Keys(pointers)))
+}
+
+// listKeptPointers is ListPointers, plus the names and images that it may have omitted because a manifest is damaged.
+func (i *Importer) listKeptPointers(ctx context.Context) (map[string]store.NamedPointer, error) {
+	pointers, err := i.images.ListPointers(ctx)
+	if err == nil {
+		return pointers, nil
+	}
+	for _, name := range i.state.Load().References {
+		if _, isListed := pointers[name]; !isListed && !i.images.IsUnused(ctx, name) {
+			pointers[name] = store.NamedPointer{}
+		}
+	}
+
+	statuses, err := i.config.Store.ListReferences()
+	for reference, status := range statuses {
+		pointer := pointers[reference]
+		pointer.DisplacedImages = append(pointer.DisplacedImages, status.Current, status.Active, status.Fallback)
+		pointers[reference] = pointer
+	}
+	return pointers, err
 }
 
 // removeTag succeeds without effect while a container needs the tag.
@@ -80,39 +100,4 @@ func (i *Importer) forgetRemovedImages(ctx context.Context, references []string)
 		}
 	}
 	return i.removeUnusedIndexes()
-}
-
-// forgetInexactImages causes another import of the images of release 2 that have a default ACL, and keeps later ones
-// from building on their layers. It requires importMutex.
-func (i *Importer) forgetInexactImages(ctx context.Context) error {
-	records := i.state.Load().Images
-	unchecked := maps.Clone(records)
-	if maps.DeleteFunc(unchecked, func(_ object.Digest, record imageRecord) bool { return record.HasExactACLs }); len(unchecked) == 0 {
-		return nil
-	}
-
-	isExact := map[object.Digest]bool{}
-	pointers, _ := i.images.ListPointers(ctx) // An image that cannot be read counts as inexact.
-	for _, pointer := range pointers {
-		for _, image := range []store.Image{pointer.Current, pointer.Active, pointer.Fallback} {
-			if _, found := unchecked[image.Manifest]; found {
-				loaded, err := i.images.LoadManifest(ctx, image)
-				isExact[image.Manifest] = err == nil && len(ociimage.FindDefaultACLs(loaded.Entries)) == 0
-				delete(unchecked, image.Manifest)
-			}
-		}
-	}
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-
-	return i.updateState(func(current *state) {
-		for root, record := range records {
-			if record.HasExactACLs = record.HasExactACLs || isExact[root]; record.HasExactACLs {
-				current.Images[root] = record
-			} else {
-				delete(current.Images, root)
-			}
-		}
-	})
 }

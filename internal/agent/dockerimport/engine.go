@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -103,6 +104,17 @@ func (e engine) listTags(ctx context.Context) (map[string]string, error) {
 		}
 	}
 	return imageIDs, err
+}
+
+// listLayerDirectories returns the unpacked layers of an image, or nothing unless the engine uses an overlay driver.
+func (e engine) listLayerDirectories(ctx context.Context, imageID string) ([]string, error) {
+	var image struct {
+		GraphDriver struct {
+			Data struct{ LowerDir, UpperDir string }
+		}
+	}
+	err := e.callEndpoint(ctx, http.MethodGet, "/images/"+imageID+"/json", &image)
+	return slices.Concat(filepath.SplitList(image.GraphDriver.Data.LowerDir), filepath.SplitList(image.GraphDriver.Data.UpperDir)), err
 }
 
 // checkResponse fails if the engine hangs, which other requests tolerate for requestTimeout.

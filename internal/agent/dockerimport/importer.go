@@ -163,26 +163,38 @@ func (i *Importer) Run(ctx context.Context) {
 
 // Reconcile tags the active image of each reference, imports the ready and fallback ones, and removes what is obsolete.
 func (i *Importer) Reconcile(ctx context.Context) error {
-	i.importMutex.Lock()
-	forgetErr := i.forgetInexactImages(ctx)
-	i.importMutex.Unlock()
-
 	pointers, err := i.images.ListPointers(ctx)
-	references, isRegistered := slices.Sorted(maps.Keys(pointers)), map[string]bool{}
-	for _, reference := range references {
-		if owner := pointers[reference].Owner; !isRegistered[owner] {
-			isRegistered[owner], err = true, errors.Join(err, i.RegisterImage(ctx, owner))
-		}
+	err = errors.Join(err, i.registerOwners(ctx, pointers))
+	previousState := i.state.Load()
+	if err = errors.Join(err, i.importAll(ctx, pointers)); i.state.Load() != previousState {
+		err = errors.Join(err, i.registerOwners(ctx, pointers)) // An active image may have been repaired.
 	}
 
 	i.importMutex.Lock()
 	defer i.importMutex.Unlock()
-	for _, reference := range references {
-		for _, image := range []store.Image{pointers[reference].Current, pointers[reference].Fallback} {
-			if !image.Manifest.IsZero() && image.Manifest != pointers[reference].Active.Manifest {
-				err = errors.Join(err, i.wrapError(reference, i.ensureImported(ctx, image)))
+	return errors.Join(err, i.removeObsoleteImages(ctx))
+}
+
+func (i *Importer) registerOwners(ctx context.Context, pointers map[string]store.NamedPointer) (err error) {
+	isRegistered := map[string]bool{}
+	for _, name := range slices.Sorted(maps.Keys(pointers)) {
+		if owner := pointers[name].Owner; !isRegistered[owner] {
+			isRegistered[owner], err = true, errors.Join(err, i.RegisterImage(ctx, owner))
+		}
+	}
+	return err
+}
+
+func (i *Importer) importAll(ctx context.Context, pointers map[string]store.NamedPointer) (err error) {
+	i.importMutex.Lock()
+	defer i.importMutex.Unlock()
+	isAttempted := map[object.Digest]bool{}
+	for _, name := range slices.Sorted(maps.Keys(pointers)) {
+		for _, image := range pointers[name].ListImages() {
+			if !isAttempted[image.Manifest] {
+				isAttempted[image.Manifest], err = true, errors.Join(err, i.wrapError(name, i.ensureImported(ctx, image)))
 			}
 		}
 	}
-	return errors.Join(forgetErr, err, i.removeObsoleteImages(ctx))
+	return err
 }

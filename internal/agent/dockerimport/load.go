@@ -22,11 +22,11 @@ import (
 
 // ensureImported loads image unless the engine holds it durably. It requires importMutex.
 func (i *Importer) ensureImported(ctx context.Context, image store.Image) error {
-	if err := i.forgetInexactImages(ctx); err != nil {
-		return err
-	}
 	imageIDs, err := i.restoreHoldingTags(ctx)
-	if err != nil || i.isImported(image.Manifest, imageIDs) {
+	if err == nil {
+		err = i.markInexactLayers(ctx, imageIDs)
+	}
+	if err != nil || i.isImported(image.Manifest, imageIDs) && i.state.Load().Images[image.Manifest].HasExactACLs {
 		return err
 	}
 	defer debug.FreeOSMemory()
@@ -109,7 +109,8 @@ func (i *Importer) planLayer(ctx context.Context, image store.Image, tree layerd
 }
 
 func isRollback(image store.Image, pointer store.NamedPointer) bool {
-	return image == pointer.Active && image.Version == pointer.Fallback.Version && image.Version != pointer.Current.Version
+	return image == pointer.Active && image.Manifest == pointer.Fallback.Manifest &&
+		(image.Version != pointer.Current.Version || image.Manifest != pointer.Current.Manifest)
 }
 
 // selectFittingPlan is selectPlan within --min-free and exhaustedLoad. If mayUseReserve is set, the first may be exceeded.
@@ -146,7 +147,6 @@ func (i *Importer) loadImage(ctx context.Context, image store.Image, config []by
 		}
 
 		err = i.updateState(func(current *state) {
-			delete(current.Images, image.Manifest)
 			current.UnfinishedLayers = append(slices.Clone(plan.lowerLayers), layer)
 		})
 		if err != nil {

@@ -58,6 +58,7 @@ func (i *Importer) listPlans(tree layerdiff.Tree, images []imageRecord) []layerP
 				i.config.Logger.Warn("cannot build on an imported layer", "error", err)
 				continue
 			}
+			tree.InvalidateSubtrees(index, top.InexactDirectories)
 			plans = append(plans, newLayerPlan(stack, tree.ComputeLayer(index)))
 		}
 	}

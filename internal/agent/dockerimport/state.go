@@ -45,6 +45,8 @@ type layerRecord struct {
 	DiskBytes int64 `json:"disk_bytes"`
 	// Manifest is the tree that the stack shows up to this layer.
 	Manifest object.Digest `json:"manifest"`
+	// InexactDirectories lists the directories below which that tree may have inherited ACLs. A path need not be UTF-8.
+	InexactDirectories [][]byte `json:"inexact_directories,omitempty"`
 }
 
 func (i *Importer) loadState() (err error) {

@@ -53,8 +53,12 @@ func (i *Importer) recordNames(images []store.Image) error {
 func (i *Importer) addVersionTags(ctx context.Context, members []store.Image) error {
 	var changes []tagChange
 	named := slices.Clone(members)
+	pointers, _ := i.images.ListPointers(ctx) // An omitted image is damaged, and need not keep its name.
 	for index, member := range members {
 		named[index].Reference = i.images.FormatVersionName(member)
+		if existing := pointers[named[index].Reference]; existing.IsVersionName && existing.Active.Manifest != member.Manifest {
+			continue // Another platform keeps the name until an activation.
+		}
 		changes = append(changes, tagChange{name: formatName(named[index].Reference), source: formatHoldingName(member.Manifest)})
 	}
 	if err := i.recordNames(named); err != nil {
@@ -92,6 +96,9 @@ func (i *Importer) moveTags(ctx context.Context, reference string) (absent *stor
 			if !pointer.Active.Manifest.IsZero() && !pointer.IsVersionName && pointer.Owner == reference {
 				return &pointer.Active, nil
 			}
+			if i.isImportOfAny(imageIDs[change.name], pointer.DisplacedImages) && !pointer.Active.Manifest.IsZero() {
+				moves = append(moves, tagChange{name: change.name})
+			}
 		case imageIDs[change.name] == imageIDs[change.source]:
 		case pointer.IsVersionName:
 			versionTags = append(versionTags, change)
@@ -100,6 +107,10 @@ func (i *Importer) moveTags(ctx context.Context, reference string) (absent *stor
 		}
 	}
 	return nil, i.applyTagChanges(ctx, versionTags, moves)
+}
+
+func (i *Importer) isImportOfAny(imageID string, images []store.Image) bool {
+	return imageID != "" && slices.ContainsFunc(images, func(image store.Image) bool { return i.state.Load().Images[image.Manifest].ID == imageID })
 }
 
 // listUnusedTags returns the removals of the tags that reference has had, and that no active image has.

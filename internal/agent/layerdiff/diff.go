@@ -1,6 +1,8 @@
 package layerdiff
 
 import (
+	"cmp"
+	"path"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/manifest"
@@ -71,6 +73,31 @@ func (t Tree) ComputeLayer(lower Index) []manifest.Entry {
 		builder.addEntry(NewWhiteout(lower[0].path))
 	}
 	return builder.entries
+}
+
+// InvalidateSubtrees modifies lower so that ComputeLayer repeats every entry below directories, with its other hardlinks.
+func (t Tree) InvalidateSubtrees(lower Index, directories [][]byte) {
+	if len(directories) == 0 {
+		return
+	}
+	isListed, isInvalid := map[string]bool{}, map[string]bool{}
+	for _, directory := range directories {
+		isListed[string(directory)] = true
+	}
+	groupsByPath := map[string]string{}
+	for _, entry := range t.Entries {
+		group := cmp.Or(entry.HardlinkGroup, entry.Path)
+		groupsByPath[entry.Path] = group
+		if parent := path.Dir(entry.Path); isListed[parent] || isInvalid[parent] {
+			isInvalid[group] = true
+		}
+	}
+
+	for position := range lower {
+		if isInvalid[groupsByPath[lower[position].path]] {
+			clear(lower[position].signature[:])
+		}
+	}
 }
 
 // skipSubtree returns index without its first record and that record's descendants.

@@ -22,23 +22,30 @@ func isIDRecord(record *imagesapi.Image) bool {
 
 // removeObsoleteRecords removes the records of removed references and members, and the ID records of versions that no longer have a
 // name, which would keep each version for good. A container keeps its snapshot without a record.
-func (s *Service) removeObsoleteRecords(ctx context.Context, kept []target) error {
+// isComplete is false if kept omits the names of a damaged image.
+func (s *Service) removeObsoleteRecords(ctx context.Context, kept []target, isComplete bool) error {
 	client := imagesapi.NewImagesClient(s.containerd)
 	response, err := client.List(ctx, &imagesapi.ListImagesRequest{})
 	if err != nil {
 		return err
 	}
-	isKeptName, isKeptSeries, isNamed := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	keptVersions, isKeptSeries, isNamed := map[string]string{}, map[string]bool{}, map[string]bool{}
 	for _, current := range kept {
-		isKeptName[current.formatName()], isKeptSeries[current.getSeries()] = true, true
+		keptVersions[current.formatName()], isKeptSeries[current.getSeries()] = current.Version.String(), true
 	}
 	maps.DeleteFunc(s.measuredImages, func(series string, _ measuredImage) bool { return !isKeptSeries[series] })
+	// A release keeps all of its records until the registration of its successor has moved them.
+	isAwaitingMove := map[string]bool{}
 	for _, record := range response.GetImages() {
 		isNamed[record.GetTarget().GetDigest()] = isNamed[record.GetTarget().GetDigest()] || !isIDRecord(record)
+		if expected, isKept := keptVersions[record.GetName()]; isKept && expected != record.GetLabels()[versionLabel] {
+			isAwaitingMove[record.GetLabels()[versionLabel]] = true
+		}
 	}
 
 	for _, record := range response.GetImages() {
-		isObsolete := record.GetLabels()[nameLabel] == record.GetName() && !isKeptName[record.GetName()]
+		isObsolete := record.GetLabels()[nameLabel] == record.GetName() && keptVersions[record.GetName()] == "" && !isAwaitingMove[record.GetLabels()[versionLabel]] &&
+			(isComplete || s.members.IsUnused(ctx, strings.TrimPrefix(record.GetName(), namePrefix)))
 		if isIDRecord(record) && !isNamed[record.GetTarget().GetDigest()] {
 			isObsolete = s.isRegisteredManifest(ctx, record.GetTarget().GetDigest())
 		}

@@ -16,7 +16,6 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/rootfs"
 	"github.com/wisp-registry/wisp/internal/durable"
-	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage/flatimage"
 )
@@ -25,20 +24,15 @@ import (
 // unpacked if a snapshot has the layer's digest as its name, and Docker lists it if the blob exists. The blob is no tar
 // archive, so another snapshotter refuses the image instead of starting an empty one.
 func (s *Service) buildDocuments(ctx context.Context, image target) (documents flatimage.Image, layer flatimage.Document, diskBytes int64, err error) {
-	imageStore := s.snapshotter.store
 	config, diskBytes, err := s.measureTarget(ctx, image)
 	if err != nil {
 		return documents, layer, 0, err
 	}
-	platform, platformErr := imageStore.GetPlatform(ctx, image.Image)
-	layer.Content, err = object.ReadAll(ctx, imageStore, image.Version, manifest.MaxVersionSize)
-	if err := errors.Join(platformErr, err); err != nil {
+	platform, err := s.snapshotter.store.GetPlatform(ctx, image.Image)
+	if err != nil {
 		return documents, layer, 0, err
 	}
-
-	if image.member != "" {
-		layer.Content = formatMemberLayer(image.getLabels())
-	}
+	layer.Content = formatLayer(image.getLabels())
 
 	// ctr and CRI show the size in the layer's descriptor. Docker adds the snapshot's usage to that.
 	info := object.Info{Digest: object.ComputeDigest(layer.Content), Size: max(diskBytes, int64(len(layer.Content)))}

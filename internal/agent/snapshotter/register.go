@@ -1,6 +1,7 @@
 package snapshotter
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -17,6 +18,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"github.com/wisp-registry/wisp/internal/agent/store"
 )
 
 const (
@@ -27,8 +30,6 @@ const (
 	registrationTimeout = 10 * time.Minute
 	// nameLabel repeats the name of a record that the agent wrote. A copy under another name keeps the label.
 	nameLabel = "wisp.name"
-	// manifestLabel tells the platforms of one version apart.
-	manifestLabel = "wisp.manifest"
 	// dockerNamespace is where Docker keeps its images.
 	dockerNamespace = "moby"
 )
@@ -43,10 +44,12 @@ const (
 
 // RegisterImage points containerd's record of reference to its active image, without waiting for the next poll.
 func (s *Service) RegisterImage(ctx context.Context, reference string) error {
-	return s.registerImages(ctx, func(other string) bool { return other == reference })
+	return s.registerImages(ctx, func(image target) bool {
+		return image.Reference == reference || image.isShared && store.IsNameOf(image.name, reference)
+	})
 }
 
-func (s *Service) registerImages(ctx context.Context, isSelected func(reference string) bool) (err error) {
+func (s *Service) registerImages(ctx context.Context, isSelected func(target) bool) (err error) {
 	s.registrationMutex.Lock()
 	defer s.registrationMutex.Unlock()
 	ctx, cancel := context.WithTimeout(s.addNamespace(ctx), registrationTimeout)
@@ -56,7 +59,7 @@ func (s *Service) registerImages(ctx context.Context, isSelected func(reference 
 	var isFound bool
 	targetsByReference, listErr := s.listTargets(ctx)
 	for _, reference := range slices.Sorted(maps.Keys(targetsByReference)) {
-		if kept = append(kept, targetsByReference[reference]...); !isSelected(reference) {
+		if kept = append(kept, targetsByReference[reference]...); !slices.ContainsFunc(targetsByReference[reference], isSelected) {
 			continue
 		}
 		isFound = true
@@ -65,13 +68,10 @@ func (s *Service) registerImages(ctx context.Context, isSelected func(reference 
 		}
 	}
 
-	switch {
-	case err == nil && listErr == nil: // The names of a damaged image are unknown until it is repaired.
-		return s.removeObsoleteRecords(ctx, kept)
-	case !isFound:
-		return listErr
+	if !isFound {
+		err = listErr
 	}
-	return err
+	return cmp.Or(err, s.removeObsoleteRecords(ctx, kept, listErr == nil))
 }
 
 // registerTargets stores the content of all targets before it writes a record, so that the names of a release move in
@@ -108,15 +108,14 @@ func (s *Service) findRegistered(ctx context.Context, targets []target) (_ manif
 	if err != nil {
 		return nil, nil, err
 	}
-	manifests, snapshotNames, roots := manifestsBySnapshot{}, map[string]string{}, map[string]string{}
+	manifests, snapshotNames, isNeeded := manifestsBySnapshot{}, map[string]string{}, map[string]bool{}
 	for _, image := range targets {
-		roots[image.getSnapshotName()] = image.Manifest.String()
+		isNeeded[image.getSnapshotName()] = true
 	}
 
 	for _, record := range response.GetImages() {
 		snapshotName := formatSnapshotName(record.GetLabels())
-		root, isNeeded := roots[snapshotName]
-		if !isNeeded || record.GetLabels()[manifestLabel] != root || record.GetLabels()[nameLabel] != record.GetName() {
+		if !isNeeded[snapshotName] || record.GetLabels()[nameLabel] != record.GetName() {
 			continue
 		}
 		if manifests[snapshotName].GetDigest() != record.GetTarget().GetDigest() {
@@ -212,7 +211,7 @@ func (s *Service) createSnapshot(ctx context.Context, image target, diskBytes in
 
 func (s *Service) writeRecord(ctx context.Context, image target, descriptor *types.Descriptor) error {
 	labels := image.getLabels()
-	labels[nameLabel], labels[manifestLabel] = image.formatName(), image.Manifest.String()
+	labels[nameLabel] = image.formatName()
 	client, record := imagesapi.NewImagesClient(s.containerd), &imagesapi.Image{Name: image.formatName(), Labels: labels, Target: descriptor}
 	_, err := client.Update(ctx, &imagesapi.UpdateImageRequest{Image: record})
 	if status.Code(err) == codes.NotFound {

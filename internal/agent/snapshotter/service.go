@@ -130,7 +130,7 @@ func (s *Service) followActiveImages(ctx context.Context, logger *slog.Logger) {
 		case <-time.After(pollInterval):
 		}
 
-		err := s.registerImages(ctx, func(string) bool { return true })
+		err := s.registerImages(ctx, func(target) bool { return true })
 		close(done)
 		if err != nil && ctx.Err() == nil && err.Error() != fmt.Sprint(previousErr) {
 			logger.Warn("image registration failed and will be retried", "error", err)

@@ -26,6 +26,8 @@ import (
 const (
 	// versionLabel marks an image snapshot. containerd passes only labels with this prefix to a snapshotter.
 	versionLabel = "containerd.io/snapshot/wisp.version"
+	// manifestLabel selects the platform. A snapshot of release 2 lacks it.
+	manifestLabel = "containerd.io/snapshot/wisp.manifest"
 	// memberLabel selects a member if the version is a release.
 	memberLabel = "containerd.io/snapshot/wisp.member"
 	// sizeLabel has the total size of the files of an image snapshot.
@@ -142,7 +144,8 @@ func (s *snapshotter) mountBaseImage(ctx context.Context, key string) error {
 		}
 		// The annotations of a pulled layer can set the label, but not the name, which containerd puts last in key.
 		if formatSnapshotName(info.Labels) == path.Base(key) {
-			return s.mountImage(ctx, "snapshot@"+info.Labels[versionLabel], info.Labels[memberLabel], info.Labels[directoryLabel])
+			reference := store.FormatHeldReference(info.Labels[versionLabel], info.Labels[manifestLabel])
+			return s.mountImage(ctx, reference, info.Labels[memberLabel], info.Labels[directoryLabel])
 		}
 		key = info.Parent
 	}

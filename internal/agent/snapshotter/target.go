@@ -19,6 +19,8 @@ type target struct {
 	name string
 	// isVersionName is as in store.NamedPointer.
 	isVersionName bool
+	// isShared means that an activation of another reference may have released the name.
+	isShared bool
 }
 
 // listTargets returns the records that each reference needs. Those with a version name are first, because they keep an
@@ -27,8 +29,11 @@ func (s *Service) listTargets(ctx context.Context) (map[string][]target, error) 
 	pointers, err := s.members.ListPointers(ctx)
 	for _, pointer := range maps.Clone(pointers) {
 		// Without a record, a rollback would have to create a snapshot, which needs disk space.
-		if fallback := pointer.Fallback; !fallback.Version.IsZero() && fallback.Version != pointer.Active.Version {
-			pointers[s.members.FormatVersionName(fallback)] = store.NamedPointer{Active: fallback, Owner: pointer.Owner, IsVersionName: true}
+		for _, image := range append([]store.Image{pointer.Fallback}, pointer.DisplacedImages...) {
+			if name := s.members.FormatVersionName(image); !image.Version.IsZero() && !pointers[name].IsVersionName &&
+				(image.Version != pointer.Active.Version || image.Manifest != pointer.Active.Manifest) {
+				pointers[name] = store.NamedPointer{Active: image, Owner: image.Reference, IsVersionName: true}
+			}
 		}
 	}
 
@@ -38,7 +43,7 @@ func (s *Service) listTargets(ctx context.Context) (map[string][]target, error) 
 			if pointer := pointers[name]; pointer.IsVersionName == isVersionName && !pointer.Active.Version.IsZero() {
 				origin, member := s.members.GetOrigin(pointer.Active)
 				image := store.Image{Reference: pointer.Owner, Version: pointer.Active.Version, Manifest: origin.Manifest}
-				targets[pointer.Owner] = append(targets[pointer.Owner], target{image, member, name, isVersionName})
+				targets[pointer.Owner] = append(targets[pointer.Owner], target{image, member, name, isVersionName, len(pointer.DisplacedImages) > 0})
 			}
 		}
 	}
@@ -82,7 +87,7 @@ func (t target) formatName() string { return namePrefix + t.name }
 func (t target) getSeries() string { return t.Reference + " " + t.member }
 
 func (t target) getLabels() map[string]string {
-	labels := map[string]string{versionLabel: t.Version.String()}
+	labels := map[string]string{versionLabel: t.Version.String(), manifestLabel: t.Manifest.String()}
 	if t.member != "" {
 		labels[memberLabel] = t.member
 	}
@@ -92,14 +97,14 @@ func (t target) getLabels() map[string]string {
 func (t target) getSnapshotName() string { return formatSnapshotName(t.getLabels()) }
 
 // formatSnapshotName returns the only name that an image snapshot with labels may have: the digest of its placeholder
-// layer, which is the version object or the result of formatMemberLayer.
+// layer. That is the result of formatLayer or, for an image of release 2 that is no member, the version object.
 func formatSnapshotName(labels map[string]string) string {
-	if labels[memberLabel] == "" {
+	if labels[memberLabel] == "" && labels[manifestLabel] == "" {
 		return labels[versionLabel]
 	}
-	return object.ComputeDigest(formatMemberLayer(labels)).String()
+	return object.ComputeDigest(formatLayer(labels)).String()
 }
 
-func formatMemberLayer(labels map[string]string) []byte {
-	return fmt.Appendf(nil, "member %s of Wisp version %s\n", labels[memberLabel], labels[versionLabel])
+func formatLayer(labels map[string]string) []byte {
+	return fmt.Appendf(nil, "member %s of Wisp version %s\n%s", labels[memberLabel], labels[versionLabel], labels[manifestLabel])
 }

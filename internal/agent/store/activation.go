@@ -66,9 +66,15 @@ type Activation struct {
 // Rejection records why a version failed.
 type Rejection struct {
 	Version object.Digest `json:"version"`
-	Reason  string        `json:"reason"`
+	// Manifest is that of the platform that failed. Zero, as release 2 stores it, stands for every platform.
+	Manifest object.Digest `json:"manifest,omitzero"`
+	Reason   string        `json:"reason"`
 	// Sequence is the one at which Version failed, or 0 if that is unknown.
 	Sequence uint64 `json:"sequence,omitempty"`
+}
+
+func (r Rejection) matchesImage(image Image) bool {
+	return r.Version == image.Version && (r.Manifest.IsZero() || r.Manifest == image.Manifest)
 }
 
 // ReferenceStatus is a Pointer and what follows from the rest of the store's state.
@@ -108,7 +114,7 @@ func (s *state) describeReference(reference string) ReferenceStatus {
 		status.ActiveFailure = cmp.Or(p.findRejection(p.Active), p.Failure)
 	}
 	status.IsHealthCheckPending = s.isChecked(reference) && status.HealthFailure == "" &&
-		status.Selected.Version == p.Current.Version && (!isCurrentActive || p.Phase != PhaseHealthy)
+		status.Selected.hasContentOf(p.Current) && (!isCurrentActive || p.Phase != PhaseHealthy)
 	return status
 }
 
@@ -139,7 +145,7 @@ func (a *Activation) findRejection(image Image) string { return a.getRejection(i
 
 func (a *Activation) getRejection(image Image) Rejection {
 	for _, rejection := range a.Rejections {
-		if rejection.Version == image.Version {
+		if rejection.matchesImage(image) {
 			return rejection
 		}
 	}
@@ -158,7 +164,7 @@ func (s *state) selectActive(p Pointer) Image {
 
 // selectFallback returns the image that replaces p.Active if that fails. It prefers one that is complete.
 func (s *state) selectFallback(p Pointer) (_ Image, found bool) {
-	if p.Fallback.Version == p.Active.Version {
+	if p.Fallback.hasContentOf(p.Active) {
 		return Image{}, false
 	}
 	candidates := []Image{p.Fallback}
@@ -167,7 +173,7 @@ func (s *state) selectFallback(p Pointer) (_ Image, found bool) {
 	}
 
 	for _, candidate := range candidates {
-		if s.isComplete(candidate) && candidate.Version != p.Active.Version && p.findRejection(candidate) == "" && !s.isWithdrawn(candidate) {
+		if s.isComplete(candidate) && !candidate.hasContentOf(p.Active) && p.findRejection(candidate) == "" && !s.isWithdrawn(candidate) {
 			return candidate, true
 		}
 	}
@@ -195,15 +201,15 @@ func (a *Activation) restartSteps() {
 
 // removeRejection lets image be activated again.
 func (a *Activation) removeRejection(image Image) {
-	if a.findRejection(image) != "" && a.Active.Version == image.Version {
+	if a.findRejection(image) != "" && a.Active.hasContentOf(image) {
 		a.restartSteps()
 	}
-	a.Rejections = slices.DeleteFunc(a.Rejections, func(r Rejection) bool { return r.Version == image.Version })
+	a.Rejections = slices.DeleteFunc(a.Rejections, func(r Rejection) bool { return r.matchesImage(image) })
 }
 
 // activateCurrent selects the ready image even if it has failed.
 func (s *state) activateCurrent(p *Pointer) {
-	if p.removeRejection(p.Current); p.Active.Version == p.Current.Version && p.Failure != "" {
+	if p.removeRejection(p.Current); p.IsCurrentActive() && p.Failure != "" {
 		p.restartSteps()
 	}
 	s.setActive(p, p.Current)
@@ -235,7 +241,7 @@ func (s *state) finishStep(p *Pointer, failure error) {
 func (s *state) failStep(p *Pointer, failure error) {
 	reason := fmt.Sprintf("health check of %s at %.12s failed: %v", p.Active.Reference, p.Active.Version.Hex(), failure)
 	if _, found := s.selectFallback(*p); found {
-		p.Rejections, p.Failure = append(p.Rejections, Rejection{Version: p.Active.Version, Reason: reason, Sequence: p.Active.Sequence}), ""
+		p.Rejections, p.Failure = append(p.Rejections, Rejection{Version: p.Active.Version, Manifest: p.Active.Manifest, Reason: reason, Sequence: p.Active.Sequence}), ""
 		return
 	}
 

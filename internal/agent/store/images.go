@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
@@ -137,15 +138,31 @@ func (s *state) isComplete(image Image) bool {
 	return slices.ContainsFunc(s.Manifests, func(r manifestRecord) bool { return r.HeldManifest == image.getHeldManifest() && r.isComplete() })
 }
 
-// resolveImage also resolves a digest reference to any held version, such as a tag's previous image.
+// FormatHeldReference returns a reference by which OpenImage finds one platform of a held version, given both digests.
+// If manifestDigest is empty, it selects the platform as a digest reference does.
+func FormatHeldReference(versionDigest, manifestDigest string) string {
+	return "held@" + path.Join(versionDigest, manifestDigest)
+}
+
+// resolveImage also resolves a digest reference to any held version, such as a tag's previous image. Of several
+// platforms, it prefers an active one.
 func (s *state) resolveImage(reference string) (Image, error) {
 	if existing, found := s.Pointers[reference]; found {
 		return existing.Active, nil
 	}
 	_, digest, _ := strings.Cut(reference, "@")
+	versionDigest, manifestDigest, _ := strings.Cut(digest, "/")
+	var candidates []HeldManifest
+	for _, name := range slices.Sorted(maps.Keys(s.Pointers)) {
+		candidates = append(candidates, s.Pointers[name].Active.getHeldManifest())
+	}
 	for _, record := range s.Manifests {
-		if record.Version.String() == digest {
-			return Image{Reference: reference, Version: record.Version, Manifest: record.Manifest}, nil
+		candidates = append(candidates, record.HeldManifest)
+	}
+
+	for _, held := range candidates {
+		if held.Version.String() == versionDigest && (manifestDigest == "" || held.Manifest.String() == manifestDigest) {
+			return Image{Reference: reference, Version: held.Version, Manifest: held.Manifest}, nil
 		}
 	}
 	return Image{}, fmt.Errorf("%w: %s; fetch it with \"wisp pull\"", ErrImageNotFound, reference)

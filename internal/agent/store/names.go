@@ -11,15 +11,24 @@ import (
 	"strings"
 )
 
+const versionRepository = "wisp-versions"
+
 // NamedPointer has the ready, active and fallback image of one name in a container runtime. Any of them may be zero.
 type NamedPointer struct {
 	Current, Active, Fallback Image
 	// Owner is the reference that the name belongs to.
 	Owner string
-	// IsVersionName marks a result of FormatVersionName, which never moves. Only Active is set.
+	// IsVersionName marks a result of FormatVersionName, which never leaves its version. Only Active is set.
 	IsVersionName bool
 	// Displaced lists the other references whose active image would have this name.
 	Displaced []string
+	// DisplacedImages lists the ready, active and fallback images of other references that would have this name.
+	DisplacedImages []Image
+}
+
+// ListImages returns the images that have the name, or that an activation or a rollback may give it to.
+func (p NamedPointer) ListImages() []Image {
+	return slices.DeleteFunc(append([]Image{p.Active, p.Current, p.Fallback}, p.DisplacedImages...), func(image Image) bool { return image.Manifest.IsZero() })
 }
 
 func splitReference(reference string) (repository, suffix string) {
@@ -42,7 +51,11 @@ func IsNameOf(name, reference string) bool {
 // FormatVersionName returns "wisp-versions[/MEMBER]:sha256-HEX" for an image of v. A runtime moves tags one at a time, so
 // only such names select the members of one release at all times.
 func (v *MemberView) FormatVersionName(image Image) string {
-	return path.Join("wisp-versions", v.getMember(image).Name) + ":sha256-" + image.Version.Hex()
+	return path.Join(versionRepository, v.getMember(image).Name) + ":sha256-" + image.Version.Hex()
+}
+
+func isVersionNameOf(name string, images ...Image) bool {
+	return slices.ContainsFunc(images, func(image Image) bool { return IsNameOf(name, versionRepository+":sha256-"+image.Version.Hex()) })
 }
 
 // ListPointers returns the images of each name, including the version names of members. The error reports images that are
@@ -81,8 +94,10 @@ func (v *MemberView) expandPointer(ctx context.Context, source Pointer) (map[str
 		for _, member := range members {
 			pointer := pointers[member.Reference]
 			set(&pointer, member)
-			if pointers[member.Reference] = pointer; member != image {
-				pointers[v.FormatVersionName(member)] = NamedPointer{Active: member, IsVersionName: true}
+			pointers[member.Reference] = pointer
+			// Of two platforms of one version, the first keeps the name.
+			if name := v.FormatVersionName(member); member != image && !pointers[name].IsVersionName {
+				pointers[name] = NamedPointer{Active: member, IsVersionName: true}
 			}
 		}
 		return err
@@ -98,16 +113,13 @@ func (v *MemberView) expandPointer(ctx context.Context, source Pointer) (map[str
 
 // selectOwner returns the one of two pointers that gets name. first may be zero.
 func (v *MemberView) selectOwner(name string, first, second NamedPointer) NamedPointer {
-	switch {
-	case first.Active == Image{}:
-		return second
-	case second.Active == Image{}:
-		return first
-	case v.rankOwner(name, second.Owner) > v.rankOwner(name, first.Owner):
+	isContested := second.Active != Image{}
+	if first.Active == (Image{}) || isContested && v.rankOwner(name, second.Owner) > v.rankOwner(name, first.Owner) {
 		first, second = second, first
 	}
 	first.Displaced = slices.Concat(first.Displaced, second.Displaced)
-	if first.Active.Manifest != second.Active.Manifest {
+	first.DisplacedImages = slices.Concat(first.DisplacedImages, second.ListImages())
+	if second.Active != (Image{}) && first.Active.Manifest != second.Active.Manifest {
 		first.Displaced = append(first.Displaced, second.Owner)
 	}
 	return first
@@ -124,10 +136,14 @@ func (v *MemberView) rankOwner(name, reference string) (rank int) {
 	return rank
 }
 
-// IsUnused reports whether name is known to have no active image, even if ListPointers has omitted some.
+// IsUnused reports whether name is known to have no active image, and to be no version name of a ready or fallback
+// image, even if ListPointers has omitted some.
 func (v *MemberView) IsUnused(ctx context.Context, name string) bool {
 	statuses, err := v.store.ListReferences()
 	for reference, status := range statuses {
+		if isVersionNameOf(name, status.Current, status.Active, status.Fallback) {
+			return false
+		}
 		if !IsNameOf(name, reference) {
 			continue
 		}

@@ -24,7 +24,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/dockerimport"
 	"github.com/wisp-registry/wisp/internal/agent/rootfs"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
-	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/testenv"
 	"github.com/wisp-registry/wisp/internal/treediff"
@@ -260,35 +259,6 @@ func TestComposeRecreatesServiceAfterUpdate(t *testing.T) {
 		e.waitForOutput(content, "compose", "logs")
 	}
 	e.runProgram("compose", "down")
-}
-
-func TestFilesDoNotInheritDefaultACL(t *testing.T) {
-	// user::rwx,user:1000:rwx,group::r-x,mask::rwx,other::r-x
-	const acl = "\x02\x00\x00\x00" + "\x01\x00\x07\x00\xff\xff\xff\xff" + "\x02\x00\x07\x00\xe8\x03\x00\x00" +
-		"\x04\x00\x05\x00\xff\xff\xff\xff" + "\x10\x00\x07\x00\xff\xff\xff\xff" + "\x20\x00\x05\x00\xff\xff\xff\xff"
-	forEachEngine(t, func(t *testing.T, e *engine) {
-		image := newBusyboxImage(t, storetest.NewImage(), "first")
-		image.AddEntry(manifest.Entry{Path: "a", Type: manifest.TypeDirectory, Mode: 0o755, Xattrs: []manifest.Xattr{{Name: "system.posix_acl_default", Value: acl}}})
-		image.AddFile(manifest.Entry{Path: "a/own", Mode: 0o775, Xattrs: []manifest.Xattr{{Name: "system.posix_acl_access", Value: acl}}}, "own")
-		image.AddEntry(manifest.Entry{Path: "a/link", Type: manifest.TypeSymlink, Mode: 0o777, LinkTarget: "own"})
-		for _, path := range []string{"a/key", "a/directory/key"} {
-			image.AddFile(manifest.Entry{Path: path, Mode: 0o640, HardlinkGroup: "key"}, "key")
-			require.NoError(t, e.importImage(e.newImporter(e.socketPath), image, reference))
-			e.requireEqualTree()
-		}
-
-		var state struct {
-			Images map[string]map[string]any `json:"images"`
-		}
-		statePath, formerLayers := e.directory+"/data/"+e.name+"/state.json", e.listDiffIDs(reference)
-		require.NoError(t, durable.ReadJSON(statePath, &state))
-		for _, record := range state.Images {
-			delete(record, "has_exact_acls")
-		}
-		require.NoError(t, durable.WriteJSON(statePath, state, 0o600))
-		require.NoError(t, e.newImporter(e.socketPath).Reconcile(t.Context()))
-		require.NotContains(t, e.listDiffIDs(reference), formerLayers[0], "the import of release 2 is still used")
-	})
 }
 
 func TestOCIEndpointRefusesRuntimesByDefault(t *testing.T) {

@@ -194,6 +194,15 @@ func (f *fixture) collectStore(t require.TestingT) {
 	require.NoError(t, err)
 }
 
+// rejectActiveImage fails the pending step of reference, and returns the resulting status.
+func (f *fixture) rejectActiveImage(reference string) store.ReferenceStatus {
+	statuses, err := f.store.ListReferences()
+	require.NoError(f.t, errors.Join(err, f.store.FinishStep(statuses[reference].Activation, assert.AnError), f.store.ActivatePending()))
+	statuses, err = f.store.ListReferences()
+	require.NoError(f.t, err)
+	return statuses[reference]
+}
+
 // container is a running container with the default command of containerfile.
 type container struct {
 	command *exec.Cmd

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/agent/dockerimport"
@@ -77,8 +76,7 @@ func TestImportsSurviveTheLossOfTheirHoldingTags(t *testing.T) {
 
 		removeHoldingTags()
 		require.NoError(t, e.store.SetLimits(store.Limits{MinFreeBytes: new(int64(1 << 50))}))
-		references, err := e.store.ListReferences()
-		require.NoError(t, errors.Join(err, e.store.FinishStep(references[reference].Activation, assert.AnError), e.store.ActivatePending()))
+		e.rejectActiveImage(reference)
 		require.NoError(t, importer.RegisterImage(t.Context(), reference))
 		require.Equal(t, "first", e.readVersion())
 	})

@@ -47,14 +47,13 @@ func TestTagKeepsPlatformOfItsFollowersUnlessForced(t *testing.T) {
 	f.runProgram("admin", "push", amd64Only, reference, "--force")
 }
 
-func TestContainerdFollowsAnotherPlatformOfTheSameVersion(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t)
+// storePlatforms returns the images of one version, whose $PLATFORM and /version are the elements of platforms.
+func (f *fixture) storePlatforms(t *testing.T, platforms []string) (images []store.Image) {
 	batch, err := f.store.NewBatch()
 	require.NoError(t, err)
 	defer batch.Close()
 	var version manifest.Version
-	for _, platform := range []string{"linux/amd64", "linux/amd64/v2"} {
+	for _, platform := range platforms {
 		image := newBusyboxImage(t, storetest.NewImage(), platform)
 		image.Config = `{"config": {"Env": ["PLATFORM=` + platform + `"]}}`
 		version.Platforms = append(version.Platforms, manifest.PlatformManifest{Platform: platform, Manifest: image.PutObjects(t, batch, reference, 1).Manifest})
@@ -62,14 +61,56 @@ func TestContainerdFollowsAnotherPlatformOfTheSameVersion(t *testing.T) {
 	digest, err := manifest.StoreVersion(t.Context(), batch, &version)
 	require.NoError(t, errors.Join(err, batch.Commit(t.Context())))
 
+	for _, platform := range version.Platforms {
+		images = append(images, store.Image{Reference: "other:stable", Version: digest, Manifest: platform.Manifest})
+	}
+	return images
+}
+
+func (f *fixture) readContainerdPlatform() string {
+	output, _ := f.newCommand("ctr run", "--rm", "--snapshotter", "wisp", "localhost/other:stable", rand.Text(),
+		"/bin/busybox", "sh", "-c", "echo $PLATFORM; /bin/busybox cat /version").Output()
+	return string(output)
+}
+
+func (f *fixture) waitForContainerdPlatform(expected string) {
+	f.waitUntil(func(t *assert.CollectT) { require.Equal(t, expected+"\n"+expected, f.readContainerdPlatform()) })
+}
+
+func TestContainerdFollowsAnotherPlatformOfTheSameVersion(t *testing.T) {
+	t.Parallel()
+	f, platforms := newFixture(t), []string{"linux/amd64", "linux/amd64/v2"}
+	images := f.storePlatforms(t, platforms)
 	f.startDaemon("containerd")
 	f.startAgent()
-	for _, platform := range version.Platforms {
-		require.NoError(t, f.store.SetReady(t.Context(), store.Image{Reference: "other:stable", Version: digest, Manifest: platform.Manifest}))
-		f.waitUntil(func(t *assert.CollectT) {
-			output, _ := f.newCommand("ctr run", "--rm", "--snapshotter", "wisp", "localhost/other:stable", rand.Text(),
-				"/bin/busybox", "sh", "-c", "echo $PLATFORM; /bin/busybox cat /version").Output()
-			require.Equal(t, platform.Platform+"\n"+platform.Platform, string(output))
-		})
+	for index, image := range images {
+		require.NoError(t, f.store.SetReady(t.Context(), image))
+		f.waitForContainerdPlatform(platforms[index])
 	}
+}
+
+func TestStartsIgnoreAPlatformThatIsOnlyReady(t *testing.T) {
+	t.Parallel()
+	f, platforms := newFixture(t), []string{"linux/amd64", "linux/amd64/v2"}
+	images := f.storePlatforms(t, platforms)
+	require.NoError(t, errors.Join(f.store.ConfigureActivation(true, nil), f.store.SetReady(t.Context(), images[0]), f.store.SetReady(t.Context(), images[1])))
+	f.startDaemon("containerd")
+	f.startAgent("--manual-activation")
+	f.waitForOutput("other:stable", "ctr", "images", "list")
+	require.Equal(t, platforms[0]+"\n"+platforms[0], f.readContainerdPlatform())
+	require.Equal(t, platforms[0], f.runProgram("wisp", "run", "other@"+images[0].Version.String(), "--", "/bin/busybox", "cat", "/version"))
+
+	f.runProgram("wisp", "activate", "other:stable")
+	f.waitForContainerdPlatform(platforms[1])
+}
+
+func TestFailedPlatformIsRolledBack(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	images := f.storePlatforms(t, []string{"linux/amd64", "linux/amd64/v2"})
+	require.NoError(t, errors.Join(f.store.ConfigureActivation(false, []string{"other:stable"}), f.store.SetReady(t.Context(), images[0]), f.store.SetReady(t.Context(), images[1])))
+	status := f.rejectActiveImage("other:stable")
+	require.Equal(t, images[0], status.Active)
+	require.NotEmpty(t, status.HealthFailure)
+	require.True(t, status.NeedsStep())
 }

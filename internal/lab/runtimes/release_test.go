@@ -3,13 +3,18 @@ package runtimes_test
 import (
 	"crypto/rand"
 	"encoding/json"
+	"fmt"
+	"log/slog"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/agent/snapshotter"
 	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
@@ -133,4 +138,70 @@ func TestFollowedReferenceOwnsANameThatTwoNeed(t *testing.T) {
 		e.requireMemberVersion(followed, "stack/arm:stable")
 		killDaemon(agent)
 	}
+}
+
+// pullReleaseWithAddedMember activates a release that adds the member "camera" to its fallback. It calls register after each pull.
+func (f *fixture) pullReleaseWithAddedMember(register func()) {
+	require.NoError(f.t, f.store.ConfigureActivation(false, []string{"stack:stable"}))
+	for _, members := range [][]string{{"arm"}, {"arm", "camera"}} {
+		f.createRelease(fmt.Sprint(len(members)), members...)
+		f.runProgram("wisp", "pull", "stack:stable")
+		register()
+	}
+}
+
+func TestRollbackReturnsADisplacedNameWithoutAnImport(t *testing.T) {
+	forEachEngine(t, func(t *testing.T, e *engine) {
+		importer := e.newImporter(e.socketPath)
+		require.NoError(t, e.importImage(importer, newBusyboxImage(t, storetest.NewImage(), "separate"), "stack/camera:stable"))
+		e.pullReleaseWithAddedMember(func() { require.NoError(t, importer.Reconcile(t.Context())) })
+		arguments := []string{"--pull=never", "localhost/stack/camera:stable", "/bin/busybox", "cat", "/version"}
+		require.Equal(t, "2", e.runProgram(e.name+" run", arguments...))
+
+		require.NoError(t, e.store.SetLimits(store.Limits{MinFreeBytes: new(int64(1 << 50))}))
+		e.rejectActiveImage("stack:stable")
+		require.NoError(t, importer.RegisterImage(t.Context(), "stack:stable"))
+		require.Equal(t, "separate", e.runProgram(e.name+" run", arguments...))
+	})
+}
+
+func TestRejectedMemberLosesANameWhoseOwnerIsNotImported(t *testing.T) {
+	t.Parallel()
+	e := newFixture(t).startEngine("docker")
+	importer := e.newImporter(e.socketPath)
+	e.pullReleaseWithAddedMember(func() { require.NoError(t, importer.Reconcile(t.Context())) })
+	storetest.NewImage("separate").MakeReady(t, e.store, "stack/camera:stable", 1)
+	e.rejectActiveImage("stack:stable")
+	require.NoError(t, importer.RegisterImage(t.Context(), "stack:stable"))
+	require.NotContains(t, e.runProgram("docker", "images"), "stack/camera")
+}
+
+func TestDamagedManifestKeepsOnlyItsOwnNames(t *testing.T) {
+	t.Parallel()
+	e := newFixture(t).startEngine("docker")
+	e.startDaemon("containerd")
+	register := func(reference string) { // A new service has no manifest in its cache.
+		options := snapshotter.Options{Address: e.directory + "/containerd.sock", Namespace: filepath.Base(e.directory)}
+		service, err := snapshotter.Start(t.Context(), e.directory+"/data", options, nil, slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		defer service.Close()
+		e.waitUntil(func(c *assert.CollectT) { require.NoError(c, service.RegisterImage(t.Context(), reference)) })
+	}
+	damaged := storetest.NewImage("tool").MakeReady(t, e.store, "tool:stable", 1)
+	register("tool:stable")
+	e.pullReleaseWithAddedMember(func() { register("stack:stable") })
+	require.NoError(t, e.newImporter(e.socketPath).Reconcile(t.Context()))
+
+	e.runProgram("chattr", "-i", e.store.GetObjectPath(damaged.Manifest))
+	testenv.CorruptFiles(t, e.store.GetObjectPath(damaged.Manifest))
+	e.rejectActiveImage("stack:stable")
+	register("stack:stable")
+	names := e.runProgram("ctr", "images", "list", "--quiet")
+	require.NotContains(t, names, "stack/camera")
+	require.Contains(t, names, "tool:stable")
+
+	_ = e.newCommand("wisp", "remove", "stack:stable").Run() // Its collection stops at the damaged page.
+	require.ErrorIs(t, e.newImporter(e.socketPath).Reconcile(t.Context()), store.ErrIncomplete)
+	require.Len(t, e.listLayers(), 1)
+	require.Len(t, e.listDiffIDs("tool:stable"), 1)
 }

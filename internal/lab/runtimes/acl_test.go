@@ -1,0 +1,61 @@
+package runtimes_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/testenv"
+)
+
+// user::rwx,user:1000:rwx,group::r-x,mask::rwx,other::r-x
+const acl = "\x02\x00\x00\x00" + "\x01\x00\x07\x00\xff\xff\xff\xff" + "\x02\x00\x07\x00\xe8\x03\x00\x00" +
+	"\x04\x00\x05\x00\xff\xff\xff\xff" + "\x10\x00\x07\x00\xff\xff\xff\xff" + "\x20\x00\x05\x00\xff\xff\xff\xff"
+
+func TestFilesDoNotInheritDefaultACL(t *testing.T) {
+	forEachEngine(t, func(t *testing.T, e *engine) {
+		image := newBusyboxImage(t, storetest.NewImage(), "first")
+		image.AddEntry(manifest.Entry{Path: "a", Type: manifest.TypeDirectory, Mode: 0o755, Xattrs: []manifest.Xattr{{Name: "system.posix_acl_default", Value: acl}}})
+		image.AddFile(manifest.Entry{Path: "a/own", Mode: 0o775, Xattrs: []manifest.Xattr{{Name: "system.posix_acl_access", Value: acl}}}, "own")
+		image.AddEntry(manifest.Entry{Path: "a/link", Type: manifest.TypeSymlink, Mode: 0o777, LinkTarget: "own"})
+		for _, path := range []string{"a/key", "a/directory/key"} {
+			image.AddFile(manifest.Entry{Path: path, Mode: 0o640, HardlinkGroup: "key"}, "key")
+			require.NoError(t, e.importImage(e.newImporter(e.socketPath), image, reference))
+			e.requireEqualTree()
+		}
+	})
+}
+
+func TestThinLayerRepairsTheInheritedACLsOfRelease2(t *testing.T) {
+	forEachEngine(t, func(t *testing.T, e *engine) {
+		const name = "system.posix_acl_default"
+		for _, directory := range []string{"tree/a/shared", "tree/b"} {
+			e.writeFile(directory+"/directory/key", "key")
+			require.NoError(t, unix.Setxattr(e.directory+"/"+directory, name, []byte(acl), 0))
+		}
+		e.runProgram("ln", "tree/a/shared/directory/key", "tree/a/unshared-link")
+		agent := e.startDaemon(testenv.BuildRelease2(t), "agent", "--follow", reference, "--listen", "127.0.0.1:0", "--log-level", "warn", "--"+e.name+"-address", e.socketPath)
+		for _, version := range []string{"first", "second"} {
+			if version == "second" {
+				require.NoError(t, unix.Removexattr(e.directory+"/tree/b", name))
+			}
+			e.pushTree(reference, version)
+			e.waitForOutput(version, e.name+" run", "--pull=never", containerdName, "/bin/busybox", "cat", "/version")
+		}
+		killDaemon(agent)
+
+		importer, formerLayers := e.newImporter(e.socketPath), e.listDiffIDs(reference)
+		require.NoError(t, e.store.SetLimits(store.Limits{MinFreeBytes: new(int64(1 << 50))}))
+		require.ErrorIs(t, importer.Reconcile(t.Context()), store.ErrInsufficientSpace)
+		require.NoError(t, importer.RegisterImage(t.Context(), reference), "an activation waits for the repair")
+
+		require.NoError(t, e.store.SetLimits(store.Limits{}))
+		require.NoError(t, importer.Reconcile(t.Context()))
+		e.requireEqualTree()
+		require.Equal(t, formerLayers[0], e.listDiffIDs(reference)[0])
+	})
+}

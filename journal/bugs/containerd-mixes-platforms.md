@@ -1,0 +1,13 @@
+# containerd mixed two platforms of a version
+
+**Found by** an independent tester (a model), testing robots.
+
+**Symptom.** While another platform was ready but not active, a container had its files and the active platform's config.
+
+**Cause.** Snapshots, digest references and the members' version names identified an image by its version alone, and selected the newest platform.
+
+**Fix.** A snapshot's labels and name include its manifest, so a stopped container keeps its platform too. Digest references and version names prefer the active platform.
+
+**Cost.** After an upgrade from release 2, each image is registered again and gets another image ID in containerd. Existing containers keep their snapshots.
+
+**Test.** `TestStartsIgnoreAPlatformThatIsOnlyReady`.
