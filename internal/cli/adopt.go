@@ -30,7 +30,7 @@ It needs no registry and no enrollment. SOURCE is any source of "wisp push", suc
 		Args:    cobra.ExactArgs(1),
 		RunE:    runAdopt,
 	}
-	command.Flags().String("platform", "", "platform to select from a multi-platform image (default: this machine's)")
+	command.Flags().String("platform", "", "platform to select from a multi-platform image (default: the agent's in the config file, or this machine's)")
 	return addJSONFlag(command)
 }
 

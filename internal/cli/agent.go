@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"runtime"
 	"slices"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -118,9 +119,10 @@ func addRobotFlags(command *cobra.Command, listenAddress string, logLevel slog.L
 }
 
 func verifyRobotFlags(config agent.Config) error {
-	for _, address := range append([]string{config.ListenAddress}, config.Peers...) {
-		if _, _, err := net.SplitHostPort(address); err != nil {
-			return fmt.Errorf("invalid address %q in --listen or --peers: expected HOST:PORT", address)
+	for index, address := range append([]string{config.ListenAddress}, config.Peers...) {
+		_, portText, _ := net.SplitHostPort(address) // It is empty after an error.
+		if port, err := strconv.ParseUint(portText, 10, 16); err != nil || port == 0 && index > 0 {
+			return fmt.Errorf("invalid address %q in --listen or --peers: expected HOST:PORT, with a port from 1 to 65535", address)
 		}
 	}
 	if config.HolderTimeout < 0 {

@@ -14,6 +14,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/wisp-registry/wisp/internal/manifest"
 )
 
 const (
@@ -24,9 +26,22 @@ const (
 	configVersion int64 = 1
 )
 
+// prepareFlags applies the config file, and validates the flags that many commands have.
+func prepareFlags(command *cobra.Command, _ []string) error {
+	if err := applyConfigFile(command); err != nil {
+		return err
+	}
+	if flag := command.Flag("platform"); flag != nil && flag.Value.String() != flag.DefValue {
+		if err := manifest.ValidatePlatform(flag.Value.String()); err != nil {
+			return fmt.Errorf("invalid --platform: %w", err)
+		}
+	}
+	return nil
+}
+
 // applyConfigFile gives flags the values of the config file, unless the command line or environment sets them.
 // Top-level keys are the global flags, and the keys of the agent table are those of "wisp agent".
-func applyConfigFile(command *cobra.Command, _ []string) error {
+func applyConfigFile(command *cobra.Command) error {
 	explicitPath := getSetting(command, "config-file")
 	path := cmp.Or(explicitPath, defaultConfigPath)
 	content, err := readTextFile(path)
@@ -60,7 +75,7 @@ func applyConfig(command *cobra.Command, content []byte, directory string) error
 		if err := errors.Join(err, applyTable(agentCommand.LocalFlags(), agentTable, directory)); err != nil {
 			return fmt.Errorf("in [%s]: %w", agentTableName, err)
 		}
-		if command != agentCommand && command.Flag("peers") != nil {
+		if command != agentCommand && command.Flag("peers") != nil || command.Name() == "adopt" {
 			if err := applyRobotKeys(command.LocalFlags(), agentTable, directory); err != nil {
 				return err
 			}
@@ -70,7 +85,7 @@ func applyConfig(command *cobra.Command, content []byte, directory string) error
 	return applyTable(root.PersistentFlags(), table, directory, versionKey, "["+agentTableName+"]")
 }
 
-// applyRobotKeys gives a command that joins the site in place of the agent the agent's name, platform and peers.
+// applyRobotKeys gives a command that fills the store in place of the agent the agent's name, platform and peers.
 func applyRobotKeys(flags *pflag.FlagSet, agentTable map[string]any, directory string) error {
 	maps.DeleteFunc(agentTable, func(key string, _ any) bool { return flags.Lookup(strings.ReplaceAll(key, "_", "-")) == nil })
 	return applyTable(flags, agentTable, directory)
@@ -101,12 +116,21 @@ func setFlag(flag *pflag.Flag, value any, directory string) (err error) {
 	_, isListFlag := flag.Value.(pflag.SliceValue)
 	switch value := value.(type) {
 	case string:
-		if isPath := strings.HasSuffix(flag.Name, "-file") || strings.HasSuffix(flag.Name, "-dir"); isPath && value != "" && !filepath.IsAbs(value) {
+		isPath := strings.HasSuffix(flag.Name, "-file") || strings.HasSuffix(flag.Name, "-dir")
+		if (isPath || strings.HasSuffix(flag.Name, "-address")) && strings.HasPrefix(value, "~") {
+			if _, err := os.Stat(filepath.Join(directory, value)); err != nil { // Release 2 may have stored data there.
+				return errors.New("~ is not expanded, so write the absolute path")
+			}
+		}
+		if isPath && value != "" && !filepath.IsAbs(value) {
 			value = filepath.Join(directory, value)
 		}
 		return flag.Value.Set(value)
 	case bool, int64, float64:
-		return flag.Value.Set(fmt.Sprint(value))
+		// A robot's name may be a number.
+		if _, isInteger := value.(int64); !strings.HasPrefix(flag.Value.Type(), "string") || isInteger && flag.Name == "name" {
+			return flag.Value.Set(fmt.Sprint(value))
+		}
 	case []any:
 		if isListFlag {
 			for _, element := range value {

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
@@ -16,7 +18,7 @@ func parseCommand(t *testing.T, name, config string, arguments ...string) (*cobr
 	command, _, err := NewRootCommand().Find([]string{name})
 	require.NoError(t, err)
 	require.NoError(t, command.ParseFlags(append(arguments, "--config-file", path)))
-	return command, applyConfigFile(command, nil)
+	return command, command.Root().PersistentPreRunE(command, nil)
 }
 
 func TestConfigFileYieldsToFlagsAndEnvironment(t *testing.T) {
@@ -34,13 +36,17 @@ func TestConfigFileYieldsToFlagsAndEnvironment(t *testing.T) {
 func TestConfigErrorsNameKeyValueAndAlternatives(t *testing.T) {
 	t.Parallel()
 	for config, expected := range map[string]string{
-		"servers = 'a'":                `unknown key servers = a: expected one of .*registry.*\[agent\]`,
-		"version = 2":                  `invalid value version = 2: expected 1`,
-		"[agent]\nfolow = 'a'":         `in \[agent\]: unknown key folow = a: expected one of .*follow`,
-		"[agent]\nholder_timeout = 5":  `holder_timeout = 5: .*expected type duration`,
-		"[agent]\nlog_level = 'loud'":  `log_level = loud: .*debug, info, warn or error`,
-		"[agent]\nname = ['a', 'b']":   `name = \[a b\]: wrong type; expected type string`,
-		"[agent]\nfollow = app:stable": `(?s)invalid TOML.*2\| follow = app:stable`,
+		"servers = 'a'":                 `unknown key servers = a: expected one of .*registry.*\[agent\]`,
+		"[agent]\nhealth_check = false": `health_check = false: wrong type; expected type string`,
+		"[agent]\non_activate = 0":      `on_activate = 0: wrong type`,
+		"[agent]\nplatform = 'arm64'":   `invalid --platform: .*os/architecture`,
+		"token_file = '~/token'":        `~ is not expanded`,
+		"version = 2":                   `invalid value version = 2: expected 1`,
+		"[agent]\nfolow = 'a'":          `in \[agent\]: unknown key folow = a: expected one of .*follow`,
+		"[agent]\nholder_timeout = 5":   `holder_timeout = 5: .*expected type duration`,
+		"[agent]\nlog_level = 'loud'":   `log_level = loud: .*debug, info, warn or error`,
+		"[agent]\nname = ['a', 'b']":    `name = \[a b\]: wrong type; expected type string`,
+		"[agent]\nfollow = app:stable":  `(?s)invalid TOML.*2\| follow = app:stable`,
 	} {
 		_, err := parseCommand(t, "agent", config)
 		require.Error(t, err, config)
@@ -54,4 +60,22 @@ func TestPullWithoutAnAgentUsesTheAgentTable(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "picker", getSetting(command, "name"))
 	require.Equal(t, "linux/arm/v7", getSetting(command, "platform"))
+}
+
+func TestAdoptUsesThePlatformOfTheAgent(t *testing.T) {
+	t.Parallel()
+	command, err := parseCommand(t, "adopt", "[agent]\nplatform = 'linux/arm/v7'")
+	require.NoError(t, err)
+	require.Equal(t, "linux/arm/v7", getSetting(command, "platform"))
+}
+
+func TestInvalidPortsAreRefused(t *testing.T) {
+	t.Setenv("WISP_TOKEN", "token")
+	for _, flag := range []string{"--peers=127.0.0.1:70000", "--peers=127.0.0.1:", "--peers=127.0.0.1:0", "--registry=https://127.0.0.1:70000"} {
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		command := NewRootCommand()
+		command.SetArgs([]string{"agent", "--listen=127.0.0.1:0", "--registry=https://127.0.0.1:1", "--data-dir", t.TempDir(), flag})
+		require.ErrorContains(t, command.ExecuteContext(ctx), "port from 1 to 65535", flag)
+		cancel()
+	}
 }

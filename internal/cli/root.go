@@ -38,7 +38,7 @@ func NewRootCommand() *cobra.Command {
 		Use:               "wisp",
 		Short:             "A container registry and pull client that moves images as files",
 		Version:           releaseVersion,
-		PersistentPreRunE: applyConfigFile,
+		PersistentPreRunE: prepareFlags,
 		SilenceUsage:      true,
 		SilenceErrors:     true,
 	}

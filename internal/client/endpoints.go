@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -83,7 +84,11 @@ func parseEndpoint(text string, selectProxy func(*http.Request) (*url.URL, error
 	if err != nil || parsed.Scheme != "https" || parsed.Hostname() == "" || strings.Trim(parsed.Path, "/") != "" {
 		return nil, fmt.Errorf("invalid registry endpoint %q: expected https://host:port", text)
 	}
-	address := net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), "443"))
+	portText := cmp.Or(parsed.Port(), "443")
+	if port, err := strconv.ParseUint(portText, 10, 16); err != nil || port == 0 {
+		return nil, fmt.Errorf("invalid registry endpoint %q: expected a port from 1 to 65535", text)
+	}
+	address := net.JoinHostPort(parsed.Hostname(), portText)
 
 	proxy, err := selectProxy(&http.Request{URL: parsed})
 	switch _, addressErr := netip.ParseAddrPort(address); {

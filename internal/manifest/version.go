@@ -65,16 +65,24 @@ func (v *Version) Encode() ([]byte, error) {
 	return page, nil
 }
 
+// ValidatePlatform returns an error unless a version can have platform.
+func ValidatePlatform(platform string) error {
+	if !platformPattern.MatchString(platform) {
+		return fmt.Errorf("platform %q is not of the form os/architecture[/variant]", platform)
+	}
+	return nil
+}
+
 func writePlatforms(page *wire.Writer, platforms []PlatformManifest) error {
 	platforms = slices.SortedFunc(slices.Values(platforms), func(left, right PlatformManifest) int {
 		return strings.Compare(left.Platform, right.Platform)
 	})
 	page.WriteCount(len(platforms))
 	for index, platform := range platforms {
-		switch {
-		case !platformPattern.MatchString(platform.Platform):
-			return fmt.Errorf("platform %q is not of the form os/architecture[/variant]", platform.Platform)
-		case index > 0 && platforms[index-1].Platform == platform.Platform:
+		if err := ValidatePlatform(platform.Platform); err != nil {
+			return err
+		}
+		if index > 0 && platforms[index-1].Platform == platform.Platform {
 			return fmt.Errorf("duplicate platform %q", platform.Platform)
 		}
 		page.WriteString(platform.Platform)
