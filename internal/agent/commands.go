@@ -3,10 +3,12 @@ package agent
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net/http"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/selfupdate"
+	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -85,6 +87,7 @@ func (o operation[Request, Response]) executeOnce(ctx context.Context, command C
 		return response, err
 	}
 	defer lock.Close()
+	defer command.restoreStateOwner()
 	r, err := command.newTransientRobot(ctx)
 	if err != nil {
 		return response, err
@@ -95,6 +98,15 @@ func (o operation[Request, Response]) executeOnce(ctx context.Context, command C
 		return err
 	})
 	return response, err
+}
+
+// restoreStateOwner lets an agent without root use the files that a command of root has created.
+func (c Command) restoreStateOwner() {
+	if imageStore, err := store.OpenExisting(c.DataDirectory); err == nil {
+		if err := imageStore.ApplyOwnerToTree(getStateDirectory(c.DataDirectory)); err != nil {
+			slog.Warn("cannot give the agent's files to the owner of the store", "error", err)
+		}
+	}
 }
 
 func (c Command) newTransientRobot(ctx context.Context) (*robot, error) {

@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -172,4 +173,16 @@ func TestVerifyFailsWithoutSource(t *testing.T) {
 	require.ErrorContains(t, err, followedTag)
 	require.ErrorContains(t, err, "registry is unreachable")
 	require.Empty(t, r.getStatus().Images)
+}
+
+func TestPullOfRootLeavesTheAgentFilesToTheOwnerOfTheStore(t *testing.T) {
+	testenv.RequireRoot(t)
+	s := startSite(t)
+	r := s.newRobot()
+	_, err := store.Open(r.directory)
+	require.NoError(t, err)
+	testenv.RunCommand(t, exec.CommandContext(t.Context(), "chown", "-R", "1234", r.directory))
+	s.pushImage(followedTag, firstBuild)
+	r.pullImage(followedTag)
+	require.Empty(t, testenv.RunCommand(t, exec.CommandContext(t.Context(), "find", filepath.Join(r.directory, "agent"), "!", "-uid", "1234")))
 }

@@ -14,7 +14,7 @@ work directory is the mount's lowest layer. For mounts of release 2, and if `/ru
 For another `/run` or path, a hardlink in the store directory names the instance; it needs no inode or block. Only a process that sees the instance's
 directory, or any after a reboot, removes it. `wisp run` also keeps its pin until the container ends.
 
-**Cost.** A mount whose private `/run` vanishes without `wisp unmount` keeps its image until the next boot. A read-only disk refuses the hardlink, so a mount
-made there is not protected from an agent with another `/run` after the disk becomes writable again.
+**Cost.** A mount whose private `/run` vanishes without `wisp unmount` keeps its image until the next boot. A read-only disk refuses the hardlink, so `wisp mount`
+leaves a process that holds the pin and retries it. If that is killed, an agent with another `/run` can collect the image once the disk is writable.
 
-**Test.** `TestMountOnFullDiskKeepsItsImageFromOtherNamespaces`.
+**Test.** `TestMountOnFullDiskKeepsItsImageFromOtherNamespaces`, `TestMountOnReadOnlyDiskKeepsItsImageFromAnotherRunDirectory`.

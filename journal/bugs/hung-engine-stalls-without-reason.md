@@ -6,8 +6,8 @@
 
 **Cause.** Only a failed request became a reason, and each may take 10 minutes.
 
-**Fix.** An update first lists the engine's images, with a timeout of 30 s.
+**Fix.** An update first lists the engine's images, with a timeout of 30 s. An import ends if a concurrent ping has no answer for a minute.
 
-**Cost.** An engine that hangs in the middle of an import is still reported only after that request's timeout.
+**Cost.** An engine whose load hangs while it answers pings is still reported only after that request's timeout.
 
-**Test.** `TestUpdateReportsAHungEngineWithinAMinute`.
+**Test.** `TestUpdateReportsAHungEngineWithinAMinute`, `TestUpdateReportsAnEngineThatHangsDuringTheLoad`.

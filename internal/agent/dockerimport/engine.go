@@ -21,6 +21,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/rootfs"
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/notify"
 )
 
 const (
@@ -28,8 +29,10 @@ const (
 	requestTimeout = 10 * time.Minute
 	// responseTimeout is the time after which an update reports that the engine does not answer.
 	responseTimeout = 30 * time.Second
-	minLoadRate     = 500_000
-	maxErrorSize    = 4 << 10
+	// pingTimeout is longer, because it cancels an import that may be nearly complete.
+	pingTimeout  = time.Minute
+	minLoadRate  = 500_000
+	maxErrorSize = 4 << 10
 )
 
 // errInUse reports that a container uses an image.
@@ -123,6 +126,21 @@ func (e engine) checkResponse(ctx context.Context) error {
 	defer cancel()
 	_, err := e.listTags(ctx)
 	return err
+}
+
+// cancelOnHang returns a context that ends when a ping gets no answer. An engine answers pings during a load, however long that takes.
+func (e engine) cancelOnHang(ctx context.Context) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		for notify.Sleep(ctx, retryInterval) == nil {
+			pingContext, cancelPing := context.WithTimeout(ctx, pingTimeout)
+			if errors.Is(e.callEndpoint(pingContext, http.MethodGet, "/_ping", nil), context.DeadlineExceeded) {
+				cancel(fmt.Errorf("no answer to a ping within %s", pingTimeout))
+			}
+			cancelPing()
+		}
+	}()
+	return ctx, func() { cancel(nil) }
 }
 
 // tagChange gives name to the image of source, or removes name if source is empty.

@@ -2,9 +2,11 @@ package dockerimport
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -35,25 +37,37 @@ func TestEngineHasEveryTagChangeBeforeItAnswersOne(t *testing.T) {
 	require.NoError(t, newEngine(listener.Addr().String()).changeTags(ctx, changes))
 }
 
-type hungTransport struct{}
+// hungTransport answers only the paths that it has a body for.
+type hungTransport map[string]string
 
-func (hungTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+func (h hungTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if body, found := h[request.URL.Path]; found {
+		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(body))}, nil
+	}
 	<-request.Context().Done()
 	return nil, context.Cause(request.Context())
 }
 
-func TestUpdateReportsAHungEngineWithinAMinute(t *testing.T) {
+func requireUpdateFailsWithin(t *testing.T, timeout time.Duration, transport hungTransport) {
 	synctest.Test(t, func(t *testing.T) {
 		imageStore, err := store.Open(t.TempDir())
 		require.NoError(t, err)
 		importer, err := New(Config{Directory: t.TempDir(), Store: imageStore})
 		require.NoError(t, err)
-		importer.engine.client.Transport = hungTransport{}
+		importer.engine.client.Transport = transport
 
 		start := time.Now()
-		require.ErrorContains(t, importer.PrepareImage(t.Context(), storetest.NewImage("file").MakeReady(t, imageStore, "app:stable", 1), nil), "engine")
-		require.Less(t, time.Since(start), time.Minute)
+		require.ErrorContains(t, importer.PrepareImage(t.Context(), storetest.NewImage("file").MakeReady(t, imageStore, "app:stable", 1), nil), "no answer")
+		require.Less(t, time.Since(start), timeout)
 	})
+}
+
+func TestUpdateReportsAHungEngineWithinAMinute(t *testing.T) {
+	requireUpdateFailsWithin(t, time.Minute, hungTransport{})
+}
+
+func TestUpdateReportsAnEngineThatHangsDuringTheLoad(t *testing.T) {
+	requireUpdateFailsWithin(t, 2*time.Minute, hungTransport{"/images/json": "[]", "/info": `{"DockerRootDir": "` + t.TempDir() + `"}`})
 }
 
 func TestPodmanNeedsRoomForTwoCopies(t *testing.T) {

@@ -28,6 +28,8 @@ const (
 	namePrefix = "localhost/"
 	// holdingRepository has one tag for each imported manifest.
 	holdingRepository = namePrefix + "wisp-imports"
+	// flushName is added and removed to make the engine store all of its tags.
+	flushName = holdingRepository + ":flush"
 
 	pollInterval  = time.Second
 	retryInterval = 5 * time.Second
@@ -57,6 +59,9 @@ type Importer struct {
 	importMutex sync.Mutex
 	// tagMutex keeps an older active image from overwriting the tag of a newer one. A rollback needs only this mutex.
 	tagMutex sync.Mutex
+	// areTagsStored is false at first and after a failed change, which an engine lists although it has not stored it.
+	// It requires tagMutex.
+	areTagsStored bool
 	// exhaustedLoad is the latest load that seemed to fit, but ran out of inodes or temporary space. Smaller layers are
 	// preferred until its size is free in addition. It requires importMutex.
 	exhaustedLoad struct{ freeBytes, diskBytes int64 }

@@ -30,6 +30,8 @@ func (i *Importer) ensureImported(ctx context.Context, image store.Image) error 
 		return err
 	}
 	defer debug.FreeOSMemory()
+	ctx, stop := i.engine.cancelOnHang(ctx)
+	defer stop()
 	if err := i.removeUnfinishedImport(ctx); err != nil {
 		return err
 	}

@@ -106,7 +106,22 @@ func (i *Importer) moveTags(ctx context.Context, reference string) (absent *stor
 			moves = append(moves, change)
 		}
 	}
-	return nil, i.applyTagChanges(ctx, versionTags, moves)
+	if err := i.applyTagChanges(ctx, versionTags, moves); err != nil {
+		return nil, err
+	}
+	return nil, i.flushTags(ctx, imageIDs)
+}
+
+// flushTags makes the tags that the engine lists durable, unless they are known to be. It requires tagMutex.
+func (i *Importer) flushTags(ctx context.Context, imageIDs map[string]string) error {
+	for root := range i.state.Load().Images {
+		if !i.areTagsStored && i.isImported(root, imageIDs) {
+			err := i.applyTagChanges(ctx, []tagChange{{name: flushName, source: formatHoldingName(root)}}, []tagChange{{name: flushName}})
+			i.areTagsStored = err == nil
+			return err
+		}
+	}
+	return nil
 }
 
 func (i *Importer) isImportOfAny(imageID string, images []store.Image) bool {
@@ -126,18 +141,22 @@ func (i *Importer) listUnusedTags(ctx context.Context, reference string, pointer
 }
 
 // applyTagChanges durably applies additions one by one, and then all moves at once. It requires tagMutex.
-func (i *Importer) applyTagChanges(ctx context.Context, additions, moves []tagChange) error {
+func (i *Importer) applyTagChanges(ctx context.Context, additions, moves []tagChange) (err error) {
 	if len(additions)+len(moves) == 0 {
 		return nil
 	}
+	defer func() { i.areTagsStored = i.areTagsStored && err == nil }()
+	location, err := i.engine.getStorage(ctx)
+	if err != nil {
+		return err
+	}
+
+	location.releaseReserve()
+	defer location.allocateReserve()
 	for _, changes := range append(slices.Collect(slices.Chunk(additions, 1)), moves) {
 		if err := i.engine.changeTags(ctx, changes); err != nil {
 			return err
 		}
-	}
-	location, err := i.engine.getStorage(ctx)
-	if err != nil {
-		return err
 	}
 	return location.syncImages()
 }

@@ -35,6 +35,10 @@ type instance struct {
 	lock      *os.File
 	// isInMemory means that the data directory cannot hold a writable layer.
 	isInMemory bool
+	// pin is the result of store.PinnedImage.GetPinFile.
+	pin *os.File
+	// lacksMarker means that store.MarkMemoryInstance has failed.
+	lacksMarker bool
 	// hasStarted means that the container may have run, so its start must not be repeated.
 	hasStarted bool
 }
@@ -60,7 +64,7 @@ func (m *Manager) useInstance(ctx context.Context, reference string, use func(*i
 			return err
 		}
 	}
-	return (&instance{manager: m, image: pinned.Image, isInMemory: true}).useDirectory(inMemory, use)
+	return (&instance{manager: m, image: pinned.Image, pin: pinned.GetPinFile(), isInMemory: true}).useDirectory(inMemory, use)
 }
 
 func isWriteFailure(err error) bool {
@@ -76,7 +80,7 @@ func (i *instance) useDirectory(parent string, use func(*instance) error) (err e
 	i.directory = i.lock.Name()
 
 	if i.isInMemory {
-		_ = i.manager.store.MarkMemoryInstance(i.directory) // A disk that refuses this must still start its images.
+		i.lacksMarker = i.manager.store.MarkMemoryInstance(i.directory) != nil // A disk that refuses this must still start its images.
 	} else if err := i.createFormerLink(); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -84,6 +85,24 @@ func TestMountOnFullDiskKeepsItsImageFromOtherNamespaces(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestMountOnReadOnlyDiskKeepsItsImageFromAnotherRunDirectory(t *testing.T) {
+	t.Parallel()
+	f := newFixtureAt(t, t.TempDir(), storetest.NewImage("first"))
+	root, _ := f.mountInPrivateNamespace(t, `mount -t tmpfs tmpfs /run && mount --bind -o ro "$0" "$0"`, f.dataDirectory)
+	f.replaceImage(t)
+	content, err := os.ReadFile(filepath.Join(root, "first"))
+
+	processDirectory, mountPoint, _ := strings.Cut(root, "/root")
+	testenv.RunCommand(t, exec.CommandContext(t.Context(), "nsenter", "--mount="+processDirectory+"/ns/mnt", "umount", mountPoint))
+	require.NoError(t, err)
+	require.Equal(t, "first", string(content))
+	testenv.WaitUntil(t, func() bool {
+		f.replaceImage(t)
+		_, err := os.Stat(f.store.GetObjectPath(object.ComputeDigest(content)))
+		return err != nil
+	})
 }
 
 func TestStartWorksAfterFilesystemError(t *testing.T) {

@@ -41,7 +41,11 @@ func (m *Manager) Mount(ctx context.Context, reference, directory string, option
 			return err
 		}
 		image = created.image
-		return created.mountImage(ctx, directory, options)
+		err := created.mountImage(ctx, directory, options)
+		if err == nil && created.lacksMarker {
+			created.startPinHolder()
+		}
+		return err
 	})
 	return image, err
 }

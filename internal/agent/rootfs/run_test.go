@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -219,12 +220,33 @@ func TestContainerOutlivesAFullOutputFile(t *testing.T) {
 	require.NoError(t, command.Run())
 }
 
+// hybridRuntime imitates runc with hybrid cgroups, which creates a container outside of its caller's v2 cgroup.
+const hybridRuntime = `#!/bin/sh
+case $1 in
+create)
+	mkfifo "$0.start"
+	cat "$0.start" /proc/self/cgroup &
+	echo $! > "$5"
+	mkdir "$CGROUP" && echo $! > "$CGROUP/cgroup.procs";;
+start) : > "$0.start";;
+esac
+`
+
 func TestContainerStaysInTheHybridCgroupOfItsCaller(t *testing.T) {
 	t.Parallel()
-	if _, err := os.Stat("/sys/fs/cgroup/unified/cgroup.procs"); err != nil {
-		t.Skip("this test needs a kernel that was booted with hybrid cgroups")
+	f, runtimePath := newFixture(t, buildBusyboxImage(t, `{}`)), filepath.Join(t.TempDir(), "runtime")
+	require.NoError(t, os.WriteFile(runtimePath, []byte(hybridRuntime), 0o755))
+	requireSameCgroup := func(setup string, flags ...string) {
+		arguments := f.newRunCommand(t, append(flags, "--", "cat", "/proc/self/cgroup")...).Args
+		arguments = append([]string{"--mount", "sh", "-ec", setup + `; cat /proc/self/cgroup; "$@"`, "sh"}, arguments...)
+		cgroups := regexp.MustCompile("(?m)^0::.*").FindAllString(testenv.RunCommand(t, exec.CommandContext(t.Context(), "unshare", arguments...)), -1)
+		require.Len(t, cgroups, 2)
+		require.Equal(t, cgroups[0], cgroups[1])
 	}
-	_, expected, _ := strings.Cut(readText(t, "/proc/self/cgroup"), "\n0::")
-	_, actual, _ := strings.Cut(newFixture(t, buildBusyboxImage(t, `{}`)).getRunOutput(t, "--", "cat", "/proc/self/cgroup"), "\n0::")
-	require.Equal(t, expected, actual)
+
+	requireSameCgroup(`mount -t tmpfs tmpfs /sys/fs/cgroup; mount --mkdir -t cgroup2 cgroup2 /sys/fs/cgroup/unified -o "$(findmnt -fnt cgroup2 -o FS-OPTIONS)"
+		export CGROUP=/sys/fs/cgroup/unified$(sed -n s/^0:://p /proc/self/cgroup)/wisp-test-$$; trap 'rmdir $CGROUP' EXIT`, "--runtime", runtimePath)
+	if _, err := os.Stat("/sys/fs/cgroup/unified/cgroup.procs"); err == nil { // runc also needs the v1 controllers.
+		requireSameCgroup("true")
+	}
 }

@@ -50,6 +50,8 @@ type Activation struct {
 	Failure string `json:"failure,omitempty"`
 	// WaitReason states why the step of Phase has not begun, if that is known.
 	WaitReason string `json:"wait_reason,omitempty"`
+	// WasDamaged means that Active has lacked an object since its steps began.
+	WasDamaged bool `json:"was_damaged,omitempty"`
 
 	// Fallback is the latest image that reached PhaseHealthy or, if none did, the first that was replaced.
 	// An image to which the registry has returned replaces a withdrawn one. Collection keeps it, and Active.
@@ -71,6 +73,8 @@ type Rejection struct {
 	Reason   string        `json:"reason"`
 	// Sequence is the one at which Version failed, or 0 if that is unknown.
 	Sequence uint64 `json:"sequence,omitempty"`
+	// EndsWithRepair marks a failure that damage to the stored image may have caused.
+	EndsWithRepair bool `json:"ends_with_repair,omitempty"`
 }
 
 func (r Rejection) matchesImage(image Image) bool {
@@ -197,6 +201,7 @@ func (s *state) setActive(p *Pointer, image Image) {
 
 func (a *Activation) restartSteps() {
 	a.Number, a.Phase, a.AttemptCount, a.Failure, a.WaitReason = a.Number+1, PhaseApplying, 0, "", ""
+	a.WasDamaged = false
 }
 
 // removeRejection lets image be activated again.
@@ -241,13 +246,34 @@ func (s *state) finishStep(p *Pointer, failure error) {
 func (s *state) failStep(p *Pointer, failure error) {
 	reason := fmt.Sprintf("health check of %s at %.12s failed: %v", p.Active.Reference, p.Active.Version.Hex(), failure)
 	if _, found := s.selectFallback(*p); found {
-		p.Rejections, p.Failure = append(p.Rejections, Rejection{Version: p.Active.Version, Manifest: p.Active.Manifest, Reason: reason, Sequence: p.Active.Sequence}), ""
+		p.Rejections, p.Failure = append(p.Rejections, Rejection{
+			Version: p.Active.Version, Manifest: p.Active.Manifest, Reason: reason, Sequence: p.Active.Sequence,
+			EndsWithRepair: p.WasDamaged || !s.isComplete(p.Active),
+		}), ""
+		s.removeRepairedRejections(p)
 		return
 	}
 
 	p.Failure = reason
 	if errors.Is(failure, ErrInterrupted) {
 		p.Phase = PhaseHalted
+	}
+}
+
+// recordDamageChange updates the activations after held has been marked as damaged or as repaired.
+func (s *state) recordDamageChange(held HeldManifest) {
+	for reference, p := range s.Pointers {
+		p.WasDamaged = p.WasDamaged || p.Phase != PhaseHealthy && p.Active.getHeldManifest() == held
+		s.removeRepairedRejections(&p)
+		s.Pointers[reference] = p
+	}
+}
+
+func (s *state) removeRepairedRejections(p *Pointer) {
+	for _, rejection := range slices.Clone(p.Rejections) {
+		if image := (Image{Version: rejection.Version, Manifest: rejection.Manifest}); rejection.EndsWithRepair && s.isComplete(image) {
+			p.removeRejection(image)
+		}
 	}
 }
 

@@ -102,6 +102,9 @@ func (s *state) setPointer(image Image) {
 
 	held := image.getHeldManifest()
 	if index := slices.IndexFunc(s.Manifests, func(r manifestRecord) bool { return r.HeldManifest == held }); index >= 0 {
+		if s.Manifests[index].IsDamaged {
+			defer s.recordDamageChange(held)
+		}
 		s.Manifests = slices.Delete(s.Manifests, index, index+1)
 	} else {
 		s.UnreferencedAge++

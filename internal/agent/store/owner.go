@@ -1,7 +1,10 @@
 package store
 
 import (
+	"errors"
+	"io/fs"
 	"os"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,4 +23,20 @@ func (s *Store) applyStoreOwner(path string) error {
 		return os.Lchown(path, userID, groupID)
 	}
 	return nil
+}
+
+// ApplyOwnerToTree is applyStoreOwner for directory and everything below it.
+func (s *Store) ApplyOwnerToTree(directory string) error {
+	userID, groupID, found := s.findOtherOwner()
+	if !found || os.Geteuid() != 0 {
+		return nil
+	}
+	parent, err := os.OpenRoot(filepath.Dir(directory))
+	if err != nil {
+		return err
+	}
+	defer parent.Close()
+	return fs.WalkDir(parent.FS(), filepath.Base(directory), func(path string, _ fs.DirEntry, err error) error {
+		return errors.Join(err, parent.Lchown(path, userID, groupID))
+	})
 }

@@ -24,6 +24,9 @@ type PinnedImage struct {
 // Close releases the pin.
 func (p *PinnedImage) Close() error { return p.pin.Close() }
 
+// GetPinFile returns the file that holds the pin. A child process that inherits it keeps the pin after Close.
+func (p *PinnedImage) GetPinFile() *os.File { return p.pin }
+
 // OpenImage pins the image that reference names and verifies it: every object is present, and either
 // is unchanged since it was hashed during this mount of the filesystem, or is rehashed. It waits for no lock, so a paused
 // agent cannot block it. The error wraps ErrImageNotFound or ErrIncomplete where they apply.

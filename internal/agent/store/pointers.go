@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -75,6 +76,9 @@ func (s *Store) RestartSteps(step Activation) error {
 
 // FinishStep durably stores the result of the step of step.Phase. failure is nil for a success.
 func (s *Store) FinishStep(step Activation, failure error) error {
+	if failure != nil {
+		_, _ = s.readCheckedState(context.Background()) // It records damage that a start has found. Its failure must not delay a rollback.
+	}
 	return s.updateStep(step, func(current *state, p *Pointer) { current.finishStep(p, failure) })
 }
 

@@ -59,8 +59,10 @@ func (s *Store) CheckImages(ctx context.Context) ([]Damage, error) {
 func (s *state) markDamaged(damaged []Damage) (isModified bool) {
 	for index, record := range s.Manifests {
 		isDamaged := slices.ContainsFunc(damaged, func(d Damage) bool { return d.HeldManifest == record.HeldManifest })
-		isModified = isModified || isDamaged != record.IsDamaged
-		s.Manifests[index].IsDamaged = isDamaged
+		if isDamaged != record.IsDamaged {
+			s.Manifests[index].IsDamaged, isModified = isDamaged, true
+			s.recordDamageChange(record.HeldManifest)
+		}
 	}
 	return isModified
 }

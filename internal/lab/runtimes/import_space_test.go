@@ -19,10 +19,13 @@ import (
 // startEngineOnSmallDisk returns an engine with a first image, whose layers are on an ext4 filesystem of their own.
 func startEngineOnSmallDisk(t *testing.T, mkfsOptions ...string) (*engine, *dockerimport.Importer) {
 	t.Parallel()
-	filesystem := testenv.CreateLoopFilesystem(t, "64M", mkfsOptions...)
+	return startEngineOn(t, testenv.CreateLoopFilesystem(t, "64M", mkfsOptions...), "docker")
+}
+
+func startEngineOn(t *testing.T, filesystem *testenv.LoopFilesystem, name string) (*engine, *dockerimport.Importer) {
 	f := newFixture(t)
-	f.runProgram("mount", "--mkdir", "--bind", filesystem.MountPoint, "docker")
-	e := f.startEngine("docker")
+	f.runProgram("mount", "--mkdir", "--bind", filesystem.MountPoint, name)
+	e := f.startEngine(name)
 	importer := e.newImporter(e.socketPath)
 	require.NoError(t, e.importImage(importer, newBusyboxImage(t, storetest.NewImage(), "first"), reference))
 	return e, importer
@@ -94,4 +97,35 @@ func TestRepeatedImportLeavesOneCopy(t *testing.T) {
 		require.NoError(t, e.newImporter(e.socketPath).Reconcile(t.Context()))
 		require.Len(t, e.listLayers(), 1)
 	})
+}
+
+func TestRollbackOnAFullDiskSucceedsOnlyWithAStoredTag(t *testing.T) {
+	t.Parallel()
+	for name, tagFile := range map[string]string{"docker": "docker/image/overlay2/repositories.json", "podman": "podman/overlay-images/images.json"} {
+		for _, hasReserve := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, " ", hasReserve), func(t *testing.T) {
+				t.Parallel()
+				filesystem := testenv.CreateLoopFilesystem(t, "64M")
+				e, importer := startEngineOn(t, filesystem, name)
+				require.NoError(t, e.store.ConfigureActivation(false, []string{reference}))
+				require.NoError(t, e.importImage(importer, newBusyboxImage(t, storetest.NewImage(), "second"), reference))
+				if !hasReserve {
+					e.runProgram("sh", "-c", "rm -f "+name+"/wisp-reserve-*")
+				}
+				rejectedTags, fillerPath := e.runProgram("cat", tagFile), filesystem.FillSpace()
+				e.rejectActiveImage(reference)
+
+				if !hasReserve {
+					for _, attempt := range []*dockerimport.Importer{importer, importer, e.newImporter(e.socketPath)} {
+						require.ErrorContains(t, attempt.RegisterImage(t.Context(), reference), "no space left")
+					}
+					require.NoError(t, os.Remove(fillerPath))
+				}
+				require.NoError(t, importer.RegisterImage(t.Context(), reference))
+				require.NotEqual(t, rejectedTags, e.runProgram("cat", tagFile))
+				require.NoError(t, os.RemoveAll(fillerPath))
+				require.Equal(t, "first", e.readVersion())
+			})
+		}
+	}
 }

@@ -1,0 +1,46 @@
+package dockerimport
+
+import (
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/durable"
+)
+
+// An engine writes a new file for each tag change, so the agent reserves space on its filesystem. Each attempt releases
+// one file, because another program may take the space first. A failure here only leaves a later attempt without space.
+const (
+	reserveFileCount = 4
+	reserveFileSize  = 512 << 10
+)
+
+func (s storage) getReservePath(index int) string {
+	return filepath.Join(s.DockerRootDir, "wisp-reserve-"+strconv.Itoa(index))
+}
+
+func (s storage) allocateReserve() {
+	for index := range reserveFileCount {
+		if file, err := os.OpenFile(s.getReservePath(index), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
+			_ = unix.Fallocate(int(file.Fd()), 0, 0, reserveFileSize)
+			file.Close()
+		}
+	}
+}
+
+// releaseReserve removes one file of the reserve if the filesystem is nearly full.
+func (s storage) releaseReserve() {
+	var filesystem unix.Statfs_t
+	if unix.Statfs(s.DockerRootDir, &filesystem) != nil ||
+		int64(filesystem.Bavail)*filesystem.Frsize >= reserveFileSize && (filesystem.Files == 0 || filesystem.Ffree > 0) {
+		return
+	}
+	for index := range reserveFileCount {
+		if os.Remove(s.getReservePath(index)) == nil {
+			_ = durable.SyncDirectory(s.DockerRootDir) // ext4 reuses the blocks only after a commit.
+			return
+		}
+	}
+}
