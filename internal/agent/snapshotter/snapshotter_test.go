@@ -58,5 +58,5 @@ func TestRegistrationLeasesSnapshotBeforeLookup(t *testing.T) {
 	image := storetest.NewImage("file").MakeReady(t, service.snapshotter.store, "app:stable", 1)
 	_, err = service.createImage(t.Context(), target{Image: image})
 	require.ErrorIs(t, err, assert.AnError)
-	require.Equal(t, []string{"snapshots/wisp " + image.Version.String()}, leasedResources)
+	require.Equal(t, []string{"snapshots/wisp " + target{Image: image}.getSnapshotName()}, leasedResources)
 }

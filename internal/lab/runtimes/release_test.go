@@ -205,3 +205,25 @@ func TestDamagedManifestKeepsOnlyItsOwnNames(t *testing.T) {
 	require.Len(t, e.listLayers(), 1)
 	require.Len(t, e.listDiffIDs("tool:stable"), 1)
 }
+
+func TestContainersOfRelease2StartAfterTheirImagesAreRegisteredAgain(t *testing.T) {
+	t.Parallel()
+	f, names := newFixture(t), map[string]string{"image": containerdName, "member": "localhost/stack/arm:stable"}
+	f.startDaemon("containerd")
+	f.pushTree(reference, "image")
+	f.createRelease("member", "arm")
+	f.prefixes["wisp"][0] = testenv.BuildRelease2(t)
+	agent := f.startAgent("--follow", "stack:stable")
+	for containerID, name := range names {
+		f.waitForOutput(name, "ctr", "images", "list")
+		f.runProgram("ctr", "containers", "create", "--snapshotter", "wisp", name, containerID, "/bin/busybox", "cat", "/version")
+	}
+	killDaemon(agent)
+
+	f.prefixes["wisp"][0] = testenv.BuildWisp(t)
+	f.startAgent("--follow", "stack:stable")
+	for containerID, name := range names {
+		f.waitForOutput("wisp.manifest", "ctr", "images", "list", "name=="+name)
+		require.Equal(t, containerID, f.runProgram("ctr", "tasks", "start", "--fifo-dir", f.directory+"/fifo", containerID))
+	}
+}
