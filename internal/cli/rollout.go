@@ -63,10 +63,16 @@ func runRolloutChange(command *cobra.Command, change protocol.RolloutChange, arg
 			return err
 		}
 	}
-	if _, err := callRegistry(command, protocol.ChangeRollout, change); err != nil {
+	record, err := callRegistry(command, protocol.ChangeRollout, change)
+	if err != nil {
 		return err
 	}
-	return runRolloutStatus(command, change.Tag)
+	status, err := callRegistry(command, protocol.GetRolloutStatus, change.Tag)
+	if err != nil { // After a failure, the caller would repeat the change, and so roll back twice.
+		command.PrintErrf("The change of %s is committed with sequence %d, but its status is unavailable: %q\n", change.Tag, record.Sequence, err)
+		return nil
+	}
+	return printRolloutStatus(command, status)
 }
 
 func newRolloutStatusCommand() *cobra.Command {

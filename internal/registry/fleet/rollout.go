@@ -132,8 +132,13 @@ func (c rolloutChange) selectSites(sites []string, matches func(robot member, si
 	return selected
 }
 
+// listReachedSites adds no site to a rollout that is already paused.
 func (c rolloutChange) listReachedSites(event protocol.TagEvent) []string {
-	return c.selectSites(event.Rollout.Sites, func(robot member, _ []member) bool {
+	sites := event.Rollout.Sites
+	if event.Rollout.IsPaused {
+		sites = event.Rollout.ReachedSites
+	}
+	return c.selectSites(sites, func(robot member, _ []member) bool {
 		image := robot.getImage(c.Tag)
 		return image.Digest == event.Rollout.Candidate && image.HealthFailure == "" && !image.IsHealthCheckPending
 	})

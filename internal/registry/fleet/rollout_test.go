@@ -89,7 +89,10 @@ func (f rolloutFleet) resolveTag(site string) protocol.TagRecord {
 
 // reportVersion reports that the robot of site has its site's version, and returns the record of that.
 func (f rolloutFleet) reportVersion(site, healthFailure string) protocol.TagRecord {
-	record := f.resolveTag(site)
+	return f.reportRecord(site, f.resolveTag(site), healthFailure)
+}
+
+func (f rolloutFleet) reportRecord(site string, record protocol.TagRecord, healthFailure string) protocol.TagRecord {
 	image := protocol.ImageStatus{Reference: stableTag, Digest: record.Version, Sequence: record.Sequence, HealthFailure: healthFailure}
 	report := buildReport(protocol.RobotState{Images: []protocol.ImageStatus{image}}, f.robots[site])
 	report.Status[0].Agent.Platform = "linux/arm64"
@@ -267,4 +270,13 @@ func TestPinWithoutSourceRefusesASiteThatIsBehind(t *testing.T) {
 	require.ErrorContains(t, f.tryCommand("pin @lab"), f.pushVersion("v1", "").String())
 	f.reportVersion("lab", "")
 	f.runCommands("pin @lab")
+}
+
+func TestRepeatedPauseReleasesTheCandidateToNoFurtherSite(t *testing.T) {
+	f := newRolloutFleet(t, "push v1", "start v2 @lab")
+	candidate := f.resolveTag("lab")
+	f.runCommands("pause")
+	f.reportRecord("lab", candidate, "")
+	f.runCommands("pause")
+	require.Empty(t, f.checkRollout().Tag.Rollout.ReachedSites)
 }
