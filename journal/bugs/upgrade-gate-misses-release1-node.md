@@ -8,8 +8,7 @@ ignored their limits.
 **Cause.** `cluster add` recorded the answering node's version, and release 1 never writes its own.
 
 **Fix.** An added node has the lowest version that could start. While release 1 can still start, each start and each change of the nodes
-asks the running nodes for their version. A node of release 1 that is unreachable at the last such query is missed; if it is stopped, it
-refuses its next start.
+asks the running nodes for their version. For one that does not answer, see [upgrade-gate-misses-paused-node](upgrade-gate-misses-paused-node.md).
 
 **Cost.** Up to 3 s at a start during an upgrade from release 1, if a node does not answer.
 

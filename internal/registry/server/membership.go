@@ -41,15 +41,10 @@ func (n *Node) registerNode(ctx context.Context) error {
 	if err := n.Metadata.CheckFormatVersion(ctx); err != nil {
 		return err
 	}
-	if err := n.Metadata.UpdateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
-		err := n.detectRelease1Nodes(ctx, nodes)
-		return n.recordOwnAddress(nodes), err
-	}); err != nil {
+	if err := n.recordNode(ctx); err != nil {
 		return err
 	}
-	if err := n.Metadata.CompleteUpgrade(ctx); err != nil {
-		return err
-	}
+	n.deferStop(n.maintainOwnRecord())
 
 	return n.Metadata.FollowNodes(ctx, func(nodes []metadata.Node) {
 		n.nodes.Store(&nodes)
@@ -57,6 +52,16 @@ func (n *Node) registerNode(ctx context.Context) error {
 			n.member.SetNodes(nodes)
 		}
 	})
+}
+
+func (n *Node) recordNode(ctx context.Context) error {
+	if err := n.Metadata.UpdateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
+		err := n.detectRelease1Nodes(ctx, nodes)
+		return n.recordOwnAddress(nodes), err
+	}); err != nil {
+		return err
+	}
+	return n.Metadata.CompleteUpgrade(ctx)
 }
 
 // authorizeNode refuses a removed node, whose certificate stays valid until the keys are retired.

@@ -3,13 +3,17 @@ package server
 import (
 	"context"
 	"sync"
+	"time"
 
-	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
+const ownRecordCheckInterval = time.Second
+
 // detectRelease1Nodes corrects the format versions in nodes while an upgrade is incomplete. Release 1 does not write its
-// version, so a machine that runs it in place of an upgraded node keeps that node's.
+// version, so a machine that runs it in place of an upgraded node keeps that node's. A node that does not answer counts
+// as one of release 1 until its maintainOwnRecord.
 func (n *Node) detectRelease1Nodes(ctx context.Context, nodes []metadata.Node) error {
 	if version, err := n.Metadata.GetMinFormatVersion(ctx); err != nil || version >= metadata.Release2FormatVersion {
 		return err
@@ -21,11 +25,35 @@ func (n *Node) detectRelease1Nodes(ctx context.Context, nodes []metadata.Node) e
 		}
 		queries.Go(func() {
 			// Release 2 reports no version either, but records its own before it serves.
-			if status := n.queryNodeStatus(ctx, node); status.State != protocol.NodeUnreachable && status.FormatVersion == 0 {
+			if n.queryNodeStatus(ctx, node).FormatVersion == 0 {
 				nodes[index].FormatVersion = 0
 			}
 		})
 	}
 	queries.Wait()
 	return nil
+}
+
+// maintainOwnRecord repeats recordNode whenever another node has lowered this one's format version, until stop is called.
+func (n *Node) maintainOwnRecord() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var task sync.WaitGroup
+	task.Go(func() {
+		var err error
+		for notify.Sleep(ctx, ownRecordCheckInterval) == nil {
+			if err != nil || n.isOwnRecordOutdated() {
+				err = n.recordNode(ctx)
+			}
+		}
+	})
+	return func() { cancel(); task.Wait() }
+}
+
+func (n *Node) isOwnRecordOutdated() bool {
+	nodes := n.nodes.Load()
+	if nodes == nil {
+		return false
+	}
+	self, isListed := metadata.FindNode(*nodes, n.config.Name)
+	return isListed && self.FormatVersion < metadata.FormatVersion
 }
