@@ -35,6 +35,8 @@ type identity struct {
 	SettingsDigest object.Digest `cbor:"4,keyasint"`
 	// RevokedKeys is the union of all revocation lists that the robot has verified.
 	RevokedKeys []object.Digest `cbor:"5,keyasint,omitempty"`
+	// RevokedNames has the highest values of their protocol.RevocationList.Names.
+	RevokedNames map[string]uint64 `cbor:"30,keyasint,omitempty"`
 	// Installation is where the file was last used.
 	Installation installation `cbor:"6,keyasint,omitzero"`
 	// NextKeySeed is set while another robot has KeySeed too. It is the key of the next enrollment.

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"crypto/x509"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -89,7 +90,7 @@ func (i *identity) getRevocationList() protocol.RevocationList {
 	return list
 }
 
-// applyUpdate does not modify the slices of i. A list replaces the relayed one only if it is newer, has a newer signing
+// applyUpdate does not modify the slices or maps of i. A list replaces the relayed one only if it is newer, has a newer signing
 // key or is from the registry, so that robots do not pass lists back and forth.
 func (i *identity) applyUpdate(update protocol.TrustUpdate, isFromRegistry bool) {
 	enrollment := &i.Enrollment
@@ -103,6 +104,11 @@ func (i *identity) applyUpdate(update protocol.TrustUpdate, isFromRegistry bool)
 	}
 
 	i.RevokedKeys = slices.Concat(i.RevokedKeys, slices.DeleteFunc(list.Keys, i.isRevoked))
+	for name, floor := range list.Names {
+		merged := map[string]uint64{}
+		maps.Copy(merged, i.RevokedNames)
+		merged[name], i.RevokedNames = max(merged[name], floor), merged
+	}
 	relayed := i.getRevocationList()
 	if list.CounterFloor > relayed.CounterFloor && !enrollment.Update.Revocations.IsZero() {
 		earlier := append(slices.Clone(i.EarlierRevocations), enrollment.Update.Revocations)
@@ -149,7 +155,7 @@ func (k *trustStore) logChange(previous, next identity) {
 
 func (k *trustStore) publishIdentity() {
 	current := k.current.Load()
-	k.mesh.SetCredentials(current.buildCertificate(), newCertificatePool(current.Enrollment.Trust.Authorities), current.RevokedKeys)
+	k.mesh.SetCredentials(current.buildCertificate(), newCertificatePool(current.Enrollment.Trust.Authorities), current.RevokedKeys, current.RevokedNames)
 	k.mesh.SetState(trustTopic, protocol.Marshal(current.Enrollment.Update))
 	k.changed.Broadcast()
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -214,10 +215,7 @@ func TestRestoreListsLaterRobotsAndReadmitsNothing(t *testing.T) {
 	cluster.requireSuccess("robot", "revoke", "stolen", "--site", "depot")
 	waitForPeerCount(1, leader, follower)
 
-	cluster.stopAllNodes()
-	require.NoError(t, os.RemoveAll(cluster.Nodes[0].DataDirectory))
-	cluster.startAllNodes()
-	cluster.requireSuccess("backup", "restore", backupDirectory)
+	cluster.restoreOnEmptyDisk(backupDirectory)
 
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		output, err := cluster.runWisp("fleet", "status", "--json")
@@ -235,4 +233,35 @@ func TestRestoreListsLaterRobotsAndReadmitsNothing(t *testing.T) {
 	}
 	cluster.requireSuccess("robot", "revoke", "stolen", "--site", "depot")
 	cluster.requireSuccess("robot", "revoke", "follower", "--site", "depot")
+}
+
+func TestPeersExcludeRobotThatIsRevokedByName(t *testing.T) {
+	t.Parallel()
+	cluster, backupDirectory := startCluster(t, t.TempDir(), "--nodes", "1"), t.TempDir()
+	siteToken := cluster.requireSuccess("token", "create", "--site", "depot")
+	leader := cluster.startRobot("leader", siteToken)
+	waitForImage(cluster.pushFile("one", "app:stable"), leader)
+	cluster.requireSuccess("backup", "create", backupDirectory)
+	stolen := cluster.startRobot("picker", siteToken, leader)
+	waitForPeerCount(1, leader, stolen)
+	stopProcess(t, stolen.command)
+
+	cluster.restoreOnEmptyDisk(backupDirectory)
+	untrusted := httptest.NewTLSServer(nil)
+	defer untrusted.Close()
+	stolen.arguments[slices.Index(stolen.arguments, "--registry")+1] = untrusted.URL
+	stolen.startAgent(leader)
+	waitForImage(cluster.pushFile("two", "app:stable"), leader, stolen)
+	cluster.requireFailure("not found", "robot", "revoke", "picker", "--site", "depot")
+	waitForPeerCount(0, leader, stolen)
+
+	replacement := cluster.startRobot("picker", cluster.requireSuccess("token", "create", "--site", "depot"), leader)
+	waitForPeerCount(1, leader, replacement)
+}
+
+func (c *clusterProcess) restoreOnEmptyDisk(backupDirectory string) {
+	c.stopAllNodes()
+	require.NoError(c.t, os.RemoveAll(c.Nodes[0].DataDirectory))
+	c.startAllNodes()
+	c.requireSuccess("backup", "restore", backupDirectory)
 }

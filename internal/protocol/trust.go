@@ -59,6 +59,9 @@ type RevocationList struct {
 	Revision int64 `cbor:"4,keyasint,omitempty"`
 	// TokenIDs are the binary IDs of the cluster's most recently revoked tokens, which a backup may lack.
 	TokenIDs [][TokenIDLength / 2]byte `cbor:"5,keyasint,omitempty"`
+	// Names covers robots whose keys the registry may have lost. A certificate for such a name is revoked if the serial
+	// number of its subject is below the value.
+	Names map[string]uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 // IsNewerThan reports whether the registry issued l after other.

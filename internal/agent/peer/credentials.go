@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"slices"
+	"strconv"
 	"sync"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -14,18 +15,20 @@ import (
 
 // credentials determine how this robot authenticates, and whom it accepts, until replaced is closed.
 type credentials struct {
-	certificate tls.Certificate
-	roots       *x509.CertPool
-	revokedKeys []object.Digest
-	replaced    chan struct{}
+	certificate  tls.Certificate
+	roots        *x509.CertPool
+	revokedKeys  []object.Digest
+	revokedNames map[string]uint64
+	replaced     chan struct{}
 	// accepted has the digests of the certificates that passed checkCertificate.
 	accepted sync.Map
 }
 
 // SetCredentials replaces Config.Certificate, with one for the same robot, and Config.Roots. revokedKeys are
-// digests of PKIX DER public keys. Requests to and from robots that are no longer accepted end at once.
-func (m *Mesh) SetCredentials(certificate tls.Certificate, roots *x509.CertPool, revokedKeys []object.Digest) {
-	next := &credentials{certificate: certificate, roots: roots, revokedKeys: revokedKeys, replaced: make(chan struct{})}
+// digests of PKIX DER public keys, and revokedNames is as protocol.RevocationList.Names.
+// Requests to and from robots that are no longer accepted end at once.
+func (m *Mesh) SetCredentials(certificate tls.Certificate, roots *x509.CertPool, revokedKeys []object.Digest, revokedNames map[string]uint64) {
+	next := &credentials{certificate: certificate, roots: roots, revokedKeys: revokedKeys, revokedNames: revokedNames, replaced: make(chan struct{})}
 	if previous := m.credentials.Swap(next); previous != nil {
 		close(previous.replaced)
 	}
@@ -40,12 +43,13 @@ func (c *credentials) checkCertificate(leaf *x509.Certificate, site string) erro
 	if err := transport.VerifyChain([]*x509.Certificate{leaf}, c.roots); err != nil {
 		return err
 	}
+	serialNumber, _ := strconv.ParseUint(leaf.Subject.SerialNumber, 10, 64) // It is absent for 0.
 	switch name, actualSite, err := parseIdentity(leaf); {
 	case err != nil:
 		return err
 	case actualSite != site:
 		return fmt.Errorf("robot %q: expected site %q, actual site %q", name, site, actualSite)
-	case slices.Contains(c.revokedKeys, object.ComputeDigest(leaf.RawSubjectPublicKeyInfo)):
+	case slices.Contains(c.revokedKeys, object.ComputeDigest(leaf.RawSubjectPublicKeyInfo)), serialNumber < c.revokedNames[name]:
 		return fmt.Errorf("robot %q is revoked", name)
 	}
 	c.accepted.Store(digest, true)

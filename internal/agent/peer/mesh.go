@@ -97,7 +97,7 @@ func Listen(config Config) (*Mesh, error) {
 		members: map[string]*liveMember{}, signals: map[string]*notify.Signal{},
 		states: map[string][]byte{}, minRoundTrips: map[string]time.Duration{}, subscribers: map[*subscriber]bool{},
 	}
-	m.SetCredentials(config.Certificate, config.Roots, nil)
+	m.SetCredentials(config.Certificate, config.Roots, nil, nil)
 	HandleStream(m, subscribeRoute, m.serveSubscription)
 	Handle(m, findObjectsRoute, m.serveFindObjects)
 	HandleStream(m, readObjectsRoute, m.serveReadObjects)

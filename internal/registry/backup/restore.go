@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -48,8 +47,8 @@ func (d Directory) Restore(ctx context.Context, config client.Config, options Re
 	if err := d.mergeOtherSnapshots(ctx, &content); err != nil {
 		return Report{}, err
 	}
-	if metadata.IsTokenRevoked(content.Records, config.Token) {
-		return Report{}, errors.New(`the backup has this admin token as revoked, so it could not confirm the restored tokens: restore with one from "wisp token create --scope admin"`)
+	if err := metadata.CheckRestoringToken(content.Records, protocol.ComputeTokenID(protocol.HashToken(config.Token))); err != nil {
+		return Report{}, err
 	}
 
 	registry, err := client.New(config)

@@ -12,6 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/backup"
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
 )
 
@@ -133,5 +134,51 @@ func TestRevocationOfTheOnlyUsableAdminTokenFollowsAConfirmation(t *testing.T) {
 	_, err = f.Nodes[0].Metadata.RecoverRevocations(t.Context(), []protocol.RevocationList{{TokenIDs: [][8]byte{[8]byte(id)}}})
 	require.NoError(t, err)
 	require.NoError(t, f.confirmToken(f.AdminToken, second))
+	require.ErrorContains(t, f.setTag(f.AdminToken), "is revoked")
+}
+
+func TestRestoreOfOlderSnapshotKeepsRevokedNames(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	f.replaceCluster()
+	f.restoreSnapshot(0)
+	_, err := f.Nodes[0].Metadata.RevokeRobot(t.Context(), protocol.RobotRequest{Site: "depot", Robot: "picker"})
+	require.ErrorContains(t, err, "not found")
+	f.createSnapshot()
+
+	f.replaceCluster()
+	f.restoreSnapshot(1)
+	record, err := metadata.NewTable[any](f.Nodes[0].Metadata, "revoked-robot-names").Get(t.Context(), "depot/picker")
+	require.NoError(t, err)
+	require.True(t, record.Exists())
+}
+
+// The command of release 2 does not check its token.
+func TestNodeRefusesRestoreStepThatRevokesItsCaller(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	f.CreateToken(protocol.ScopeAdmin, "")
+	f.revokeToken(f.AdminToken)
+	records, err := f.Nodes[0].Metadata.ExportRecords(t.Context())
+	require.NoError(t, err)
+	f.replaceCluster()
+
+	_, tokens := metadata.SplitTokenRecords(records, f.AdminToken)
+	_, err = client.Call(t.Context(), f.NewClient(f.AdminToken), protocol.ApplyRestoreStep, protocol.RestoreStep{RestoreID: "id", Records: tokens, IsLast: true})
+	require.ErrorContains(t, err, "wisp token create")
+	_, err = f.directory.Restore(t.Context(), f.NewClientConfig(f.CreateToken(protocol.ScopeAdmin, "")), backup.RestoreOptions{})
+	require.NoError(t, err)
+}
+
+func TestRepeatedRestoreKeepsRevocationsOfTheInterruptedOne(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	f.replaceCluster()
+	servertest.CallRoute(t, f.NewClient(f.AdminToken), protocol.ApplyRestoreStep, protocol.RestoreStep{RestoreID: "id"})
+	second := f.CreateToken(protocol.ScopeAdmin, "")
+	f.revokeToken(f.AdminToken)
+
+	_, err := f.directory.Restore(t.Context(), f.NewClientConfig(second), backup.RestoreOptions{})
+	require.NoError(t, err)
 	require.ErrorContains(t, f.setTag(f.AdminToken), "is revoked")
 }

@@ -27,7 +27,7 @@ import (
 
 // routesWithoutDigest take no digest. A session passes its bases to the handler of "plan", and answers no other digest.
 var routesWithoutDigest = []string{
-	"ping", "node/readiness", "identity/renew", "enroll", "session", "lease/check", "standby", "trust", "tags/list", "images/list", "fleet/status",
+	"ping", "node/readiness", "identity/renew", "enroll", "session", "lease/check", "standby", "trust", "trust/chain", "tags/list", "images/list", "fleet/status",
 }
 
 // TestLimitedTokenCannotTellHiddenContentFromAbsentContent sends the same requests, which name content of other/app by

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/wisp-registry/wisp/internal/notify"
@@ -59,7 +60,9 @@ type identityIndex struct {
 	// revokedKeys has the creation time of the latest revoked token of each robot key.
 	revokedKeys       map[object.Digest]int64
 	revokedKeysBySite multimap[string, object.Digest]
-	counterFloor      uint64
+	// revokedNames has the protocol.RevocationList.Names of each site.
+	revokedNames map[string]map[string]Record[nameRevocation]
+	counterFloor uint64
 }
 
 func (s *Store) openIdentityIndex(ctx context.Context) (err error) {
@@ -67,7 +70,7 @@ func (s *Store) openIdentityIndex(ctx context.Context) (err error) {
 		robots: map[string]Record[Robot]{}, robotsBySite: multimap[string, string]{}, robotsByKeyID: multimap[protocol.KeyID, string]{},
 		robotsByLocation: multimap[object.Digest, string]{}, siteTokens: map[string]string{}, revokedTokens: map[string]int64{},
 		revokedKeys: map[object.Digest]int64{}, revokedKeysBySite: multimap[string, object.Digest]{},
-		revocationPushes: make(chan struct{}, revocationPushCount),
+		revokedNames: map[string]map[string]Record[nameRevocation]{}, revocationPushes: make(chan struct{}, revocationPushCount),
 	}
 	if s.tokenMirror, err = NewMirror(ctx, s.tokens); err != nil {
 		return err
@@ -82,7 +85,12 @@ func (s *Store) openIdentityIndex(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	nameMirror, err := NewMirror(ctx, s.getNameRevocationTable())
+	if err != nil {
+		return err
+	}
 
+	nameMirror.Observe(s.identities.observeNameRevocation)
 	s.tokenMirror.Observe(s.identities.observeToken)
 	s.robotMirror.Observe(s.identities.observeRobot)
 	counterMirror.Observe(s.identities.observeCounter)
@@ -149,6 +157,20 @@ func (x *identityIndex) addRevocationLocked(record Record[tokenState]) {
 	}
 }
 
+func (x *identityIndex) observeNameRevocation(record Record[nameRevocation]) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+
+	site, name, _ := strings.Cut(record.Key, "/")
+	if x.revokedNames[site] == nil {
+		x.revokedNames[site] = map[string]Record[nameRevocation]{}
+	}
+	if x.revokedNames[site][name] = record; !record.Exists() || record.Value.PeerFloor == 0 {
+		delete(x.revokedNames[site], name)
+	}
+	x.siteChanged.Get(site).Broadcast()
+}
+
 func (x *identityIndex) observeCounter(record Record[uint64]) {
 	if record.Key == counterFloorKey {
 		x.mutex.Lock()
@@ -162,12 +184,15 @@ func (x *identityIndex) buildRevocationList(site string) protocol.RevocationList
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 
-	list := protocol.RevocationList{Site: site, CounterFloor: x.counterFloor}
+	list := protocol.RevocationList{Site: site, CounterFloor: x.counterFloor, Names: map[string]uint64{}}
 	list.Keys = slices.SortedFunc(slices.Values(x.revokedKeysBySite[site]), object.Digest.Compare)
 	for _, id := range x.latestRevoked {
 		if decoded, err := hex.DecodeString(id); err == nil && len(id) == protocol.TokenIDLength {
 			list.TokenIDs, list.Revision = append(list.TokenIDs, [protocol.TokenIDLength / 2]byte(decoded)), x.revokedTokens[id]
 		}
+	}
+	for name, record := range x.revokedNames[site] {
+		list.Names[name], list.Revision = record.Value.PeerFloor, list.Revision+record.Revision // A sum rises with each of the two mirrors.
 	}
 	return list
 }

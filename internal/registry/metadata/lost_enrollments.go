@@ -12,20 +12,18 @@ import (
 
 // derivePatternsVersion sets the PatternsVersion of robot, an enrollment that replaces predecessors.
 func (s *Store) derivePatternsVersion(ctx context.Context, robot *Robot, predecessors []Record[Robot]) error {
+	floor, err := s.GetCounterFloor(ctx)
+	robot.PatternsVersion = floor
 	for _, predecessor := range predecessors {
 		if !robot.hasKeyOf(predecessor.Value) {
 			continue
 		}
 		robot.PatternsVersion = max(robot.PatternsVersion, predecessor.Value.PatternsVersion)
 		if !slices.Equal(robot.Repositories, predecessor.Value.Repositories) {
-			floor, err := s.GetCounterFloor(ctx)
-			if err != nil {
-				return err
-			}
-			robot.PatternsVersion = max(robot.PatternsVersion, floor) + 1
+			robot.PatternsVersion++
 		}
 	}
-	return nil
+	return err
 }
 
 // hasLaterPatterns reports whether the patterns of r, which come from a trusted certificate, must replace those of
@@ -37,10 +35,20 @@ func (r Robot) hasLaterPatterns(stored Robot) bool {
 	return !slices.Equal(r.Repositories, stored.Repositories) && stored.Repositories.Includes(r.Repositories)
 }
 
-// nameRevocation excludes every unregistered key that presents a certificate for a robot's name.
+const nameRevocationTableName = "revoked-robot-names"
+
+// nameRevocation excludes every unregistered key that presents an earlier certificate for a robot's name.
 type nameRevocation struct {
-	// CounterFloor is the one at which it applies. After a later loss of writes, the name may belong to a replacement.
+	// CounterFloor is the one at the revocation. It exceeds the Robot.PatternsVersion of each enrollment that was lost by
+	// then, but not that of a replacement.
 	CounterFloor uint64 `cbor:"1,keyasint"`
+	// PeerFloor is the value in protocol.RevocationList.Names. It is the latest CounterFloor at which all nodes were
+	// upgraded, because the certificate that release 2 gives a replacement has no version.
+	PeerFloor uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+func (r nameRevocation) mergeWith(other nameRevocation) nameRevocation {
+	return nameRevocation{CounterFloor: max(r.CounterFloor, other.CounterFloor), PeerFloor: max(r.PeerFloor, other.PeerFloor)}
 }
 
 func (nameRevocation) describeWrite() string {
@@ -48,30 +56,59 @@ func (nameRevocation) describeWrite() string {
 }
 
 func (s *Store) getNameRevocationTable() *Table[nameRevocation] {
-	return NewTable[nameRevocation](s, "revoked-robot-names")
+	return NewTable[nameRevocation](s, nameRevocationTableName)
 }
 
-// prepareNameRevocation adds a nameRevocation to transaction if the cluster has lost writes.
-func (s *Store) prepareNameRevocation(ctx context.Context, transaction *Transaction, request protocol.RobotRequest) (isAdded bool, err error) {
+// prepareNameRevocation adds a nameRevocation to transaction if the cluster has lost writes. isNew reports that it is
+// the first for the name since the latest loss.
+func (s *Store) prepareNameRevocation(ctx context.Context, transaction *Transaction, request protocol.RobotRequest) (isAdded, isNew bool, err error) {
 	floor, err := s.GetCounterFloor(ctx)
 	if err != nil || floor == 0 {
-		return false, err
+		return false, false, err
 	}
 	if err := cmp.Or(protocol.ValidateName("site", request.Site), protocol.ValidateName("robot", request.Robot)); err != nil {
-		return false, err
+		return false, false, err
 	}
-	transaction.Then = append(transaction.Then, s.getNameRevocationTable().Put(formatRobotKey(request.Site, request.Robot), nameRevocation{floor}))
-	return true, nil
+	table, key := s.getNameRevocationTable(), formatRobotKey(request.Site, request.Robot)
+	stored, storedErr := getForUpdate(ctx, transaction, table, key)
+	version, versionErr := s.GetCommonFormatVersion(ctx)
+	revocation := nameRevocation{CounterFloor: floor}
+	if version >= Release3FormatVersion {
+		revocation.PeerFloor = floor
+	}
+	transaction.Then = append(transaction.Then, table.Put(key, revocation.mergeWith(stored.Value)))
+	return true, stored.Value.CounterFloor < floor, cmp.Or(storedErr, versionErr)
+}
+
+// recoverNameRevocations repeats those of list that the cluster has lost.
+func (s *Store) recoverNameRevocations(ctx context.Context, list protocol.RevocationList) error {
+	known := s.identities.buildRevocationList(list.Site).Names
+	for name, floor := range list.Names {
+		if floor <= known[name] {
+			continue
+		}
+		if _, err := s.getNameRevocationTable().Update(ctx, formatRobotKey(list.Site, name), nameRevocation{CounterFloor: floor, PeerFloor: floor}.mergeWith); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mergeNameRevocations is the part of MergeRevocations for names.
+func mergeNameRevocations(restored, other []protocol.MetadataRecord) []protocol.MetadataRecord {
+	for _, revocation := range DecodeRecords[nameRevocation](other, nameRevocationTableName) {
+		key := nameRevocationTableName + "/" + revocation.Key
+		merged := protocol.MetadataRecord{Key: key, Value: protocol.Marshal(revocation.Value.mergeWith(findValue[nameRevocation](restored, key)))}
+		restored = append(slices.DeleteFunc(restored, func(record protocol.MetadataRecord) bool { return record.Key == key }), merged)
+	}
+	return restored
 }
 
 // checkNameRevocation fails if the name of robot, whose key is not registered under it, is revoked. It then revokes token
 // and thereby the key, so that peers refuse it too. Otherwise it makes that a condition of transaction.
 func (s *Store) checkNameRevocation(ctx context.Context, transaction *Transaction, robot Robot, token Record[tokenState]) error {
 	revocation, err := getForUpdate(ctx, transaction, s.getNameRevocationTable(), formatRobotKey(robot.Site, robot.Name))
-	if err != nil || !revocation.Exists() {
-		return err
-	}
-	if floor, err := s.GetCounterFloor(ctx); err != nil || floor != revocation.Value.CounterFloor {
+	if err != nil || robot.PatternsVersion >= revocation.Value.CounterFloor {
 		return err
 	}
 	token.Value.Info.IsRevoked = true

@@ -86,7 +86,7 @@ func (s *Store) applyRestoreStepOnce(ctx context.Context, step protocol.RestoreS
 // buildRestoreWrites omits the format version, which describes the nodes, and cluster-local records, which a node
 // exports if a later release has added their table.
 func (s *Store) buildRestoreWrites(ctx context.Context, records []protocol.MetadataRecord) (writes []Operation, err error) {
-	if err := errors.Join(CheckRestorable(records), s.tokenMirror.Sync(ctx)); err != nil {
+	if err := errors.Join(CheckRestorable(records), CheckRestoringToken(records, access.GetPrincipal(ctx).TokenID), s.tokenMirror.Sync(ctx)); err != nil {
 		return nil, err
 	}
 	// Earlier releases ignore the suspension of a token.
@@ -153,7 +153,7 @@ func (s *Store) deleteRestoredRecords(ctx context.Context, startRevision int64, 
 	records, _, err := table.List(ctx, "")
 	var deletions []Operation
 	for _, record := range records {
-		if record.Revision > startRevision && record.Key != keptKey && !isClusterLocal(record.Key) {
+		if record.Revision > startRevision && record.Key != keptKey && !isClusterLocal(record.Key) && !outlastsRestore(protocol.MetadataRecord{Key: record.Key, Value: record.Value}) {
 			deletions = append(deletions, table.Delete(record.Key))
 		}
 	}

@@ -93,6 +93,16 @@ func TestRestoreRefusesNodeThatIgnoresSuspensions(t *testing.T) {
 	}
 }
 
+func TestUnfinishedRestoreRefusesRobotRevocation(t *testing.T) {
+	t.Parallel()
+	store := metadatatest.NewStore(t)
+	// The robot's token follows in a later step.
+	robot := protocol.MetadataRecord{Key: "robots/depot/picker", Value: protocol.Marshal(metadata.Robot{Site: "depot", Name: "picker", PublicKey: []byte{1}, TokenID: "id"})}
+	require.NoError(t, applyRestoreStep(t, store, protocol.RestoreStep{RestoreID: "id", Records: []protocol.MetadataRecord{robot}}))
+	_, err := store.RevokeRobot(t.Context(), protocol.RobotRequest{Site: "depot", Robot: "picker"})
+	require.ErrorIs(t, err, metadata.ErrRestoring)
+}
+
 func TestAbandonedRestoreOfRelease1IsIgnored(t *testing.T) {
 	t.Parallel()
 	store := metadatatest.NewStore(t)

@@ -25,12 +25,21 @@ func MergeRevocations(restored, other []protocol.MetadataRecord) []protocol.Meta
 			restored = append(restored, record)
 		}
 	}
-	return restored
+	return mergeNameRevocations(restored, other)
 }
 
-// IsTokenRevoked reports whether records hold a revocation of token.
-func IsTokenRevoked(records []protocol.MetadataRecord, token string) bool {
-	return findValue[tokenState](records, GetTokenRecordKey(token)).Info.IsRevoked
+// CheckRestoringToken fails if records revoke the token that restores them.
+func CheckRestoringToken(records []protocol.MetadataRecord, tokenID string) error {
+	if findValue[tokenState](records, "tokens/"+tokenID).Info.IsRevoked {
+		return protocol.Errorf(protocol.CodeConflict, `the backup has this admin token as revoked, so it could not confirm the restored tokens: restore with one from "wisp token create --scope admin"`)
+	}
+	return nil
+}
+
+// outlastsRestore reports whether record is a token that the repetition of an unfinished restore must not delete.
+func outlastsRestore(record protocol.MetadataRecord) bool {
+	var token tokenState
+	return isTokenRecord(record.Key) && protocol.Unmarshal(record.Value, &token) == nil && (token.Info.IsRevoked || token.IsCreatedDuringRestore)
 }
 
 // adjustRestoredToken suspends a token that can write, unless the cluster has registered it too.
@@ -38,17 +47,18 @@ func (s *Store) adjustRestoredToken(token *tokenState) {
 	own := s.tokenMirror.Get(token.Info.ID).Value
 	canWrite := token.Info.Scope != protocol.ScopePull && token.Info.Robot == ""
 	token.Info.IsRevoked = token.Info.IsRevoked || own.Info.IsRevoked
+	token.IsCreatedDuringRestore = own.IsCreatedDuringRestore
 	token.Info.IsSuspended = canWrite && !token.Info.IsRevoked && own.Hash != token.Hash
 }
 
 // checkRestoreFinished refuses a token whose record an unfinished restore has written.
 func (s *Store) checkRestoreFinished(ctx context.Context, tokenID string) error {
-	revision := s.tokenMirror.Get(tokenID).Revision
+	token := s.tokenMirror.Get(tokenID)
 	isPartOfRestore := func() bool {
 		active := s.restoreMirror.Get(activeRestoreKey)
-		return active.Exists() && revision > active.Value.StartRevision
+		return active.Exists() && token.Revision > active.Value.StartRevision && !token.Value.IsCreatedDuringRestore
 	}
-	if err := s.restoreMirror.WaitForRevision(ctx, revision); err != nil || !isPartOfRestore() {
+	if err := s.restoreMirror.WaitForRevision(ctx, token.Revision); err != nil || !isPartOfRestore() {
 		return err
 	}
 	if err := s.restoreMirror.Sync(ctx); err != nil || !isPartOfRestore() {

@@ -9,17 +9,20 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// revocationBatchSize leaves room for the conditions on the request and the robot.
-const revocationBatchSize = MaxTransactionSize - 2
+// revocationBatchSize leaves room for the conditions on the request, the robot and its name.
+const revocationBatchSize = MaxTransactionSize - 3
 
 // RevokeRobot implements protocol.RevokeRobot. It revokes the site's tokens once for each robot, so that those which
-// were created afterwards stay valid if it is repeated.
+// were created afterwards stay valid if it is repeated. After a loss of writes, the name may stand for another robot.
 func (s *Store) RevokeRobot(ctx context.Context, request protocol.RobotRequest) ([]protocol.TokenInfo, error) {
+	ctx, err := s.ExcludeRestore(ctx) // A restore writes the tokens after the robots.
+	if err != nil {
+		return nil, err
+	}
 	committed := []protocol.TokenInfo{}
 	// The result is nil if only the name was revoked.
 	result, err := ApplyRequest(ctx, s, func(transaction *Transaction) ([]protocol.TokenInfo, error) {
-		transaction.ignoresRestore = true
-		isNameRevoked, err := s.prepareNameRevocation(ctx, transaction, request)
+		isNameRevoked, isNameNew, err := s.prepareNameRevocation(ctx, transaction, request)
 		if err != nil {
 			return nil, err
 		}
@@ -30,7 +33,7 @@ func (s *Store) RevokeRobot(ctx context.Context, request protocol.RobotRequest) 
 			return nil, err
 		}
 
-		tokens := append(s.listDisplacedTokens(request), selectTokensToRevoke(s.tokenMirror.List(), robot.Value)...)
+		tokens := append(s.listDisplacedTokens(request), selectTokensToRevoke(s.tokenMirror.List(), robot.Value, isNameNew)...)
 		for ; len(tokens) > revocationBatchSize; tokens = tokens[revocationBatchSize:] {
 			batch := Transaction{If: slices.Clone(transaction.If)}
 			revoked := s.appendRobotRevocations(&batch, tokens[:revocationBatchSize], false)
@@ -71,7 +74,7 @@ func (s *Store) appendRobotRevocations(transaction *Transaction, tokens []Record
 // selectTokensToRevoke puts the robot's own tokens last, so that an interrupted revocation is completed by a retry.
 // They include retired ones, so that the robot's former sites refuse its certificates too, and those that RevokeToken
 // has revoked without the site's tokens.
-func selectTokensToRevoke(tokens []Record[tokenState], robot Robot) []Record[tokenState] {
+func selectTokensToRevoke(tokens []Record[tokenState], robot Robot, includesSiteTokens bool) []Record[tokenState] {
 	var siteTokens, robotTokens []Record[tokenState]
 	key := object.ComputeDigest(robot.PublicKey)
 	for _, record := range tokens {
@@ -83,7 +86,7 @@ func selectTokensToRevoke(tokens []Record[tokenState], robot Robot) []Record[tok
 		}
 	}
 
-	if slices.ContainsFunc(robotTokens, func(token Record[tokenState]) bool { return token.Value.AreSiteTokensRevoked }) {
+	if !includesSiteTokens && slices.ContainsFunc(robotTokens, func(token Record[tokenState]) bool { return token.Value.AreSiteTokensRevoked }) {
 		return slices.DeleteFunc(robotTokens, func(token Record[tokenState]) bool { return token.Value.Info.IsRevoked })
 	}
 	return append(siteTokens, robotTokens...)
@@ -129,7 +132,7 @@ func (s *Store) recoverRevocationList(ctx context.Context, list protocol.Revocat
 			return err
 		}
 	}
-	return nil
+	return s.recoverNameRevocations(ctx, list)
 }
 
 // repeatRevocation revokes a token, or records its revocation if the restored backup lacks it. The last admin token

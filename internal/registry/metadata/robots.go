@@ -40,7 +40,8 @@ type Robot struct {
 	FormerNames []string `cbor:"9,keyasint,omitempty"`
 	// Repositories are those of the site token of the latest enrollment.
 	Repositories protocol.RepositoryPatterns `cbor:"10,keyasint,omitempty"`
-	// PatternsVersion increases with each enrollment that changes the Repositories of the key. Certificates state it too.
+	// PatternsVersion increases with each enrollment that changes the Repositories of the key, and is at least the counter
+	// floor of the latest enrollment. Certificates state it too.
 	PatternsVersion uint64 `cbor:"11,keyasint,omitempty"`
 	// IsDisplaced qualifies IsRemoved: the enrollment of another key has set it, or has changed Name.
 	IsDisplaced bool `cbor:"12,keyasint,omitempty"`

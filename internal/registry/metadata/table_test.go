@@ -199,7 +199,7 @@ func TestMirrorReportsDifferencesAfterWatchFailure(t *testing.T) {
 	mirror.Observe(func(record metadata.Record[int]) { observed = append(observed, record) })
 	require.Len(t, observed, 2)
 
-	const mirrorCount = 6 // The store mirrors tags, tokens, robots, restores and counters.
+	const mirrorCount = 7 // The store mirrors tags, tokens, robots, revoked names, restores and counters.
 	require.Eventually(t, func() bool { return len(backend.watchCancels) == mirrorCount }, time.Minute, time.Millisecond)
 	backend.isWatchRefused.Store(true)
 	for range mirrorCount {

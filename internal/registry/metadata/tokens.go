@@ -33,6 +33,8 @@ type tokenState struct {
 	AreSiteTokensRevoked bool `cbor:"11,keyasint,omitempty"`
 	// HasDeferredRevocation is set if robots returned a revocation while no other admin token was usable.
 	HasDeferredRevocation bool `cbor:"15,keyasint,omitempty"`
+	// IsCreatedDuringRestore distinguishes the cluster's own token from those that its unfinished restore has written.
+	IsCreatedDuringRestore bool `cbor:"16,keyasint,omitempty"`
 }
 
 var errUnknownToken = protocol.Errorf(protocol.CodeUnauthenticated, "authentication failed: the token is not valid for this registry")
@@ -76,8 +78,10 @@ func (s *Store) prepareTokenCreation(ctx context.Context, transaction *Transacti
 		state.Info.ExpiryTime, state.ExpiryUptime = s.getTime().Add(request.Lifetime+time.Second-1).Unix(), uptime+request.Lifetime
 	}
 
+	restore, err := getForUpdate(ctx, transaction, s.restores, activeRestoreKey)
+	state.IsCreatedDuringRestore = restore.Exists()
 	transaction.Then = append(transaction.Then, s.tokens.Put(state.Info.ID, state))
-	return state.Info, nil
+	return state.Info, err
 }
 
 func validateTokenRequest(request protocol.CreateTokenRequest) error {

@@ -35,7 +35,9 @@ func loseEnrollments(t *testing.T, cluster *servertest.Cluster, enroll func()) {
 	}
 	_, err = store.Commit(t.Context(), reset)
 	require.NoError(t, err)
-	require.NoError(t, store.AdvanceCounters(t.Context(), 1000))
+	floor, err := store.GetCounterFloor(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, store.AdvanceCounters(t.Context(), floor+1000))
 }
 
 func TestLatestPatternsOfARobotSurviveLostWrites(t *testing.T) {
@@ -69,14 +71,52 @@ func TestRobotWithLostEnrollmentCanBeRevokedByName(t *testing.T) {
 		var enrollment protocol.Enrollment
 		loseEnrollments(t, cluster, func() { enrollment = depot.enrollRobot(key, request) })
 
-		_, err := client.Call(t.Context(), cluster.NewClient(cluster.AdminToken), protocol.RevokeRobot, protocol.RobotRequest{Site: "depot", Robot: "picker"})
+		_, err := revokePicker(t, cluster)
 		require.Equal(t, hasEarlierKey, err == nil, "error: %v", err)
 		require.ErrorContains(t, renewIdentity(t, cluster, key, enrollment), "is revoked")
+		require.NoError(t, cluster.Nodes[0].Metadata.SyncRobots(t.Context()))
 		list, err := cluster.Nodes[0].Metadata.GetTrustUpdate("depot").Revocations.Verify(enrollment.Trust)
 		require.NoError(t, err)
 		require.Contains(t, list.Keys, object.ComputeDigest(protocol.EncodeRobotKey(key)))
 
 		key = generateKey(t)
 		require.NoError(t, renewIdentity(t, cluster, key, newEnroller(t, cluster, "depot").enrollRobot(key, request)))
+	}
+}
+
+func revokePicker(t *testing.T, cluster *servertest.Cluster) ([]protocol.TokenInfo, error) {
+	return client.Call(t.Context(), cluster.NewClient(cluster.AdminToken), protocol.RevokeRobot, protocol.RobotRequest{Site: "depot", Robot: "picker"})
+}
+
+func TestNameRevocationOutlastsLaterLossAndExcludesNoReplacement(t *testing.T) {
+	t.Parallel()
+	cluster, stolenKey, replacementKey := servertest.Start(t, 1), generateKey(t), generateKey(t)
+	request := protocol.EnrollRequest{Robot: "picker"}
+	var stolen, replacement protocol.Enrollment
+	loseEnrollments(t, cluster, func() { stolen = newEnroller(t, cluster, "depot").enrollRobot(stolenKey, request) })
+	_, err := revokePicker(t, cluster)
+	require.ErrorContains(t, err, "not found")
+	loseEnrollments(t, cluster, func() { replacement = newEnroller(t, cluster, "depot").enrollRobot(replacementKey, request) })
+
+	require.ErrorContains(t, renewIdentity(t, cluster, stolenKey, stolen), "is revoked")
+	require.NoError(t, renewIdentity(t, cluster, replacementKey, replacement))
+}
+
+func TestRevocationOfLostReplacementRevokesSiteTokensOnce(t *testing.T) {
+	t.Parallel()
+	cluster, request := servertest.Start(t, 1), protocol.EnrollRequest{Robot: "picker"}
+	newEnroller(t, cluster, "depot").enrollRobot(generateKey(t), request)
+	_, err := revokePicker(t, cluster)
+	require.NoError(t, err)
+	depot := newEnroller(t, cluster, "depot")
+	loseEnrollments(t, cluster, func() { depot.enrollRobot(generateKey(t), request) })
+
+	for _, isRevocationExpected := range []bool{true, false} {
+		token := cluster.CreateToken(protocol.ScopeSite, "depot")
+		_, err = revokePicker(t, cluster)
+		require.NoError(t, err)
+		require.NoError(t, cluster.Nodes[0].Metadata.SyncRobots(t.Context()))
+		_, err = cluster.Nodes[0].Metadata.AuthenticateToken(t.Context(), token)
+		require.Equal(t, isRevocationExpected, err != nil, "error: %v", err)
 	}
 }
