@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -48,13 +49,13 @@ func runAdopt(command *cobra.Command, arguments []string) error {
 		return err
 	}
 
-	platform := command.Flag("platform").Value.String()
-	source, err := ociimage.Open(command.Context(), arguments[0], platform)
+	platform := cmp.Or(command.Flag("platform").Value.String(), "linux/"+runtime.GOARCH)
+	source, err := openAdoptedSource(command, arguments[0], platform)
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	image, err := selectImage(source.Images, cmp.Or(platform, "linux/"+runtime.GOARCH))
+	image, err := selectImage(source.Images, platform)
 	if err != nil {
 		return err
 	}
@@ -65,6 +66,18 @@ func runAdopt(command *cobra.Command, arguments []string) error {
 		return fmt.Errorf("adopt %s: %w", arguments[0], err)
 	}
 	return printResult(command, result, []any{"digest", result.Digest}, []any{"added", humanize.Bytes(uint64(result.AddedBytes))})
+}
+
+// openAdoptedSource keeps every platform of location unless --platform is set, because the robot may run a compatible one.
+func openAdoptedSource(command *cobra.Command, location, platform string) (*ociimage.Source, error) {
+	isExplicit := command.Flag("platform").Changed
+	// podman would download the other platforms of a list.
+	if isExplicit || strings.HasPrefix(location, "containers-storage:") || strings.HasPrefix(location, "rootfs:") {
+		if source, err := ociimage.Open(command.Context(), location, platform); err == nil || isExplicit {
+			return source, err
+		}
+	}
+	return ociimage.Open(command.Context(), location, "")
 }
 
 // selectImage matches platform as a pull does.

@@ -7,7 +7,7 @@ for dropped platforms](podman-source-drops-platforms.md).
 
 **Cause.** Every platform of a list was exported, also if one was selected.
 
-**Fix.** If this machine's platform is selected, only that image is exported.
+**Fix.** If this machine's platform is selected, only that image is exported. `wisp adopt` tries the robot's platform first.
 
 **Cost.** None.
 

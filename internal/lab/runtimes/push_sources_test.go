@@ -81,4 +81,9 @@ func TestPodmanListNeedsOnlyTheSelectedPlatform(t *testing.T) {
 	source := fmt.Sprintf("containers-storage:[vfs@%[1]s/buildah+%[1]s/buildah-run]list", f.directory)
 	f.writeFile("admin.token", f.cluster.AdminToken)
 	f.runProgram("wisp", "push", "--token-file", "admin.token", "--platform", "linux/"+runtime.GOARCH, source, reference)
+	f.runProgram("wisp", "adopt", source)
+
+	f.runProgram("buildah", "build", "--quiet", "--platform", "linux/amd64", "--tag", "oci:compatible", "build")
+	f.writeFile("wisp.toml", "[agent]\nplatform = 'linux/amd64/v2'")
+	f.runProgram("wisp", "adopt", "--config-file", "wisp.toml", "oci:compatible")
 }
