@@ -126,6 +126,7 @@ func runScenarios[Result any](t *testing.T, healthFailure string, scenarios map[
 func TestOnlyAReleaseToItsSiteMakesARobotRetry(t *testing.T) {
 	runScenarios(t, "failed", map[string]bool{
 		"push v1, push v2 | push v2":                            true,
+		"push v1, push v2 | start v2 100%":                      true,
 		"push v1, push v2 | rollback, push v2":                  true,
 		"push v1, push v2 | push v3, rollback":                  true,
 		"push v1, start v2 @lab | rollback, start v2 @lab":      true,

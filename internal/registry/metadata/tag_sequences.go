@@ -55,7 +55,7 @@ func (t tagState) deriveSequences(change tagChange) protocol.TagEvent {
 	if !isRepeated || !t.isLive() {
 		next.ReleaseSequence = next.Sequence
 	}
-	if isRepeated && action == actionSetTag {
+	if isRepeated && change.isReleaseToAllSites() {
 		next.RetrySequence = next.Sequence
 	}
 	isCandidateWithdrawn := next.Version == previous.Version && !previous.Rollout.Candidate.IsZero() && previous.Rollout.Candidate != next.Rollout.Candidate
@@ -119,10 +119,14 @@ func (t tagState) deriveSiteSequences(change tagChange, site string) protocol.Si
 	case !isPinned && (!wasSelected || action == protocol.RolloutStart):
 		sequences.OverrideRetry = next.Sequence
 	}
-	if action == actionSetTag {
+	if change.isReleaseToAllSites() {
 		sequences.Retry = next.Sequence
 	} else if after.Site == "" && (isPinChanged || next.Version != t.Event.Version) {
 		sequences.Retry = retrySequence
 	}
 	return sequences
+}
+
+func (c tagChange) isReleaseToAllSites() bool {
+	return c.action == actionSetTag || c.action == protocol.RolloutStart && c.event.Rollout.Candidate.IsZero()
 }
