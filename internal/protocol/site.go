@@ -210,7 +210,7 @@ type Transfer struct {
 	// Holders names robots that have each synced all requested bytes of Plan, except Withheld and the download
 	// window. For a finished download, they are some of the robots that have the image.
 	Holders []string `cbor:"3,keyasint,omitempty"`
-	// Series identifies the manifest's repository and platform, until a later download for them is finished.
+	// Series identifies the manifest's repository and platform. A finished download loses it to the next one for them.
 	Series uint32 `cbor:"4,keyasint,omitempty"`
 	// Sent includes every segment of Plan that crossed the uplink before the current session. The registry extends
 	// it when the lease changes owner: to all segments, if a node that has sent some does not answer.
@@ -223,10 +223,13 @@ type Transfer struct {
 	WaitDuration time.Duration `cbor:"9,keyasint,omitempty"`
 	// IsSuspended reports that the site has stopped downloading Plan, so that later plans may have the same files.
 	IsSuspended bool `cbor:"10,keyasint,omitempty"`
+	// IsStale reports that the site has finished another download of Series since then.
+	IsStale bool `cbor:"11,keyasint,omitempty"`
 }
 
 // Equal reports whether t and other differ at most in Sent, which the registry tracks itself.
 func (t Transfer) Equal(other Transfer) bool {
 	return t.Manifest == other.Manifest && t.Plan == other.Plan && t.Series == other.Series && t.WaitDuration == other.WaitDuration &&
-		t.IsSuspended == other.IsSuspended && slices.Equal(t.Holders, other.Holders) && slices.Equal(t.Withheld, other.Withheld) && slices.Equal(t.AbsentHolders, other.AbsentHolders)
+		t.IsSuspended == other.IsSuspended && t.IsStale == other.IsStale &&
+		slices.Equal(t.Holders, other.Holders) && slices.Equal(t.Withheld, other.Withheld) && slices.Equal(t.AbsentHolders, other.AbsentHolders)
 }

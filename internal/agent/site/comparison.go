@@ -62,7 +62,10 @@ func (l *leader) updateRunningPlans() {
 
 		p.isTakenOver = l.isRecordedPlan(p.state.Plan)
 		p.isCompared, p.hasBundleCredit, p.comparedPlans = p.isTakenOver, false, nil
-		l.forgetReuse(d.planID)
+		if l.receivedBytes >= d.nextReuseOffset { // Without new bytes, two downloads could reuse each other's plans without end.
+			d.nextReuseOffset = l.receivedBytes + 1
+			l.forgetReuse(d.planID)
+		}
 	}
 }
 

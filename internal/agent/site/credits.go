@@ -143,6 +143,9 @@ func (l *leader) issueCredit(next demand, freeBytes, totalBytes int64) (byteCoun
 	l.startDownloadAction(d, Credit{
 		Epoch: l.lease.Epoch, Plan: d.planID, Segments: segments, Priority: l.computePriority(next), RemainingBytes: totalBytes, IsRepeated: p.isRepeated,
 	})
+	if segments.Part > 0 && !p.hasBundleCredit {
+		l.forgetReuse(d.planID)
+	}
 	added := p.state.newSegmentSet(segments)
 	p.credited, p.inFlight = p.credited.Union(added), p.inFlight.Union(added)
 	byteCount, p.hasBundleCredit = p.state.countBytes(added), p.hasBundleCredit || segments.Part > 0

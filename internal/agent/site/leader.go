@@ -132,6 +132,7 @@ func (l *leader) step(plans map[object.Digest]PlanState) {
 	l.stepPlanning()
 	l.updateHolders()
 	l.markSuspendedRecords()
+	l.updateNeededManifests()
 	l.updateOffer()
 	l.proposeRecords()
 	l.issueCredits()

@@ -340,3 +340,16 @@ func TestResumedPlanContinuesIfItsOpeningLacksABaseBeforeTheNextStep(t *testing.
 	decision := m.finishAction(t, m.stepAt(0), site.Result{Outcome: site.ContentMissing, DecodableParts: protocol.NewPartSet(0, 2)})
 	require.Positive(t, countCreditedBytes(decision))
 }
+
+func TestSplitPostponesAnotherImageOfTheSeriesForOneHolderTimeout(t *testing.T) {
+	t.Parallel()
+	m := newTestLeader(nil, site.Member{Name: "a"}, newRequester("canary", testTarget))
+	m.stepAt(0)
+	m.View[1].Requests, m.View[1].Manifests = nil, []object.Digest{testTarget.Manifest}
+	m.stepAt(0)
+	m.View = site.View{newRequester("a", secondTarget)}
+	require.Contains(t, m.supplyPlan(t, m.stepAt(time.Minute), secondPlan).StallReason, "canary")
+
+	m.HandleChallenge(2*time.Minute, []string{"canary"})
+	require.Empty(t, m.stepAt(time.Minute+site.DefaultHolderTimeout).StallReason)
+}

@@ -35,13 +35,15 @@ type records struct {
 	waitStartTimes map[object.Digest]time.Duration
 	// challengeTimes has, by name, when robots outside of the LAN last reached the registry.
 	challengeTimes map[string]time.Duration
+	// neededManifests has the manifests whose bytes the group has needed while only absent robots held them.
+	neededManifests map[object.Digest]bool
 	// expiredTransfers are the latest records whose holder timeout has ended, oldest first.
 	expiredTransfers []protocol.Transfer
 }
 
 func (l *leader) inheritRecords(transfers []protocol.Transfer) {
 	l.possibleRecords, l.waitStartTimes = []protocol.TransferUpdate{{Transfers: transfers, Offer: &protocol.PlanOffer{}}}, map[object.Digest]time.Duration{}
-	l.challengeTimes = map[string]time.Duration{}
+	l.challengeTimes, l.neededManifests = map[string]time.Duration{}, map[object.Digest]bool{}
 
 	isFormerName := func(name string) bool { return slices.Contains(l.config.FormerNames, name) }
 	for _, transfer := range transfers {
@@ -217,7 +219,11 @@ func (l *leader) recordCompletion(target Target) {
 	series, finished := target.computeSeries(), findTransfer(l.transfers, target.Manifest)
 	if finished.Series, finished.Holders = series, l.selectFinishedHolders(finished); len(finished.Holders) > 0 {
 		for index, transfer := range l.transfers {
-			if transfer.Series == series && !l.view.staysFollowed(transfer.Manifest, target.Manifest) {
+			switch {
+			case transfer.Series != series:
+			case !transfer.Plan.IsZero():
+				l.transfers[index].IsStale = transfer.IsSuspended
+			case !l.view.staysFollowed(transfer.Manifest, target.Manifest):
 				l.transfers[index].Series = 0
 			}
 		}
@@ -250,7 +256,7 @@ func (l *leader) markSuspendedRecords() {
 		case !l.isRunningPlan(transfer.Manifest, transfer.Plan):
 			l.transfers[index].IsSuspended = true
 		case d.progress != nil && d.progress.wasRunning && d.progress.isCompared:
-			l.transfers[index].IsSuspended = false
+			l.transfers[index].IsSuspended, l.transfers[index].IsStale = false, false
 		}
 	}
 }
@@ -261,7 +267,7 @@ func isRunningRecord(transfer protocol.Transfer) bool {
 
 // isStaleRecord reports whether the site has finished another download of the series since it stopped the plan of transfer.
 func (l *leader) isStaleRecord(transfer protocol.Transfer) bool {
-	return transfer.IsSuspended && transfer.Series == 0 && !l.isRunningPlan(transfer.Manifest, transfer.Plan)
+	return transfer.IsStale && !l.isRunningPlan(transfer.Manifest, transfer.Plan)
 }
 
 // listAbsentHolders returns the robots outside of the group that may hold bytes of transfer which the group lacks.
@@ -336,21 +342,44 @@ func (m *Machine) HandleChallenge(now time.Duration, names []string) {
 	}
 
 	for index, transfer := range l.transfers {
-		holders := l.listAbsentHolders(transfer)
-		if d := l.findDownload(transfer.Manifest); d != nil && d.isRecorded() {
-			holders = d.progress.absentHolders
-		}
-		if slices.ContainsFunc(holders, func(name string) bool { return slices.Contains(names, name) }) {
+		if l.neededManifests[transfer.Manifest] && slices.ContainsFunc(l.listWithholders(transfer), func(name string) bool { return slices.Contains(names, name) }) {
 			delete(l.waitStartTimes, transfer.Manifest)
 			l.transfers[index].WaitDuration = 0
 		}
 	}
 }
 
+// listWithholders is listAbsentHolders, with what this leader knows about the copies of a plan that it downloads.
+func (l *leader) listWithholders(transfer protocol.Transfer) []string {
+	if d := l.findDownload(transfer.Manifest); d != nil && d.isRecorded() {
+		return d.progress.absentHolders
+	}
+	return l.listAbsentHolders(transfer)
+}
+
+// updateNeededManifests omits a record that only has the series of a download. That is a guess, and worth one holder timeout.
+func (l *leader) updateNeededManifests() {
+	for _, d := range l.downloads {
+		if !d.isRequested {
+			continue
+		}
+		l.neededManifests[d.target.Manifest] = true
+		for _, base := range d.previousBases {
+			l.neededManifests[base] = true
+		}
+		if d.prerequisite != nil {
+			l.neededManifests[d.prerequisite.manifest] = true
+		}
+	}
+	maps.DeleteFunc(l.neededManifests, func(manifest object.Digest, _ bool) bool {
+		return len(l.listWithholders(findTransfer(l.transfers, manifest))) == 0
+	})
+}
+
 // isAcrossSplit reports whether an absent robot has reached the registry within the holder timeout.
 func (l *leader) isAcrossSplit(name string) bool {
 	challengeTime, found := l.challengeTimes[name]
-	return found && l.now < challengeTime+l.config.HolderTimeout
+	return found && len(l.neededManifests) > 0 && l.now < challengeTime+l.config.HolderTimeout
 }
 
 // isNeeded reports whether manifest is ready or requested on a member.
@@ -362,5 +391,5 @@ func (v View) isNeeded(manifest object.Digest) bool {
 }
 
 func (t Target) mayShareFiles(transfer protocol.Transfer) bool {
-	return transfer.Manifest == t.Manifest || transfer.Series == t.computeSeries()
+	return transfer.Manifest == t.Manifest || transfer.Series == t.computeSeries() && !transfer.IsStale
 }

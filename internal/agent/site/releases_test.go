@@ -15,6 +15,11 @@ func TestSimulatedReleasesCostOnlyTheirMissingBytes(t *testing.T) {
 	runSchedules(t, func(seed uint64) error { return newWorkload(seed, 1+int(seed%4)).runRandomReleases() })
 }
 
+func TestSimulatedDownloadsDoNotReuseEachOtherWithoutEnd(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, newWorkload(14979, 4).runRandomReleases())
+}
+
 // releaseSequences run on three robots that follow stable and maps. Only the last one follows canary.
 var releaseSequences = map[string]func(w *workload, stable, canary, maps *workloadTag){
 	"skipped build with an edited file": func(w *workload, stable, _, _ *workloadTag) {
@@ -49,7 +54,12 @@ var releaseSequences = map[string]func(w *workload, stable, canary, maps *worklo
 		w.runFor(25 * time.Second)
 		w.revertTag(stable)
 		w.runFor(5 * time.Second)
-		w.pushFiles(stable, w.editFiles(stable.files, 1))
+		files := stable.files
+		if hasHotfix := w.random.IntN(2) == 0; hasHotfix {
+			w.pushFiles(stable, w.generateFiles(1, 1))
+			w.runFor(10 * time.Second)
+		}
+		w.pushFiles(stable, w.editFiles(files, 1))
 	},
 	"other updates during a pause": func(w *workload, stable, canary, maps *workloadTag) {
 		shared := w.generateFiles(1, 100)

@@ -88,7 +88,9 @@ func (l *leader) selectReusedParts(d *download, found overlap, state PlanState) 
 	}
 
 	// The registry samples only a few large files, but any received file of the previous build may be a base.
-	if !isRunning && !l.isPlanStarted(d) && findTransfer(l.transfers, state.Plan.Manifest).Series == d.target.computeSeries() {
+	// After another build, that is worth the manifest's diff only for a large plan.
+	record := findTransfer(l.transfers, state.Plan.Manifest)
+	if !isRunning && !l.isPlanStarted(d) && record.Series == d.target.computeSeries() && (!record.IsStale || found.maxBytes > WindowSize) {
 		reused.BaseParts = reused.BaseParts.Union(state.selectWholeBundles(requested))
 	}
 	reused.Parts = reused.Parts.Union(reused.BaseParts)
@@ -101,7 +103,7 @@ func (l *leader) isRelatedBuild(d *download, manifest object.Digest) bool {
 		return source.target.Repository == d.target.Repository
 	}
 	record := findTransfer(l.transfers, manifest)
-	return record.Plan.IsZero() || record.Series == d.target.computeSeries()
+	return record.Plan.IsZero() || d.target.mayShareFiles(record)
 }
 
 // selectWholeBundles returns the bundles of which segments has every segment.

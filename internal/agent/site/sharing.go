@@ -25,6 +25,8 @@ type sharing struct {
 	reusedPlans []object.Digest
 	// repairedPlans have had their one repairBasePlan.
 	repairedPlans []object.Digest
+	// nextReuseOffset is the value of credits.receivedBytes from which other downloads may reuse a plan of this one again.
+	nextReuseOffset int64
 	// droppedPlans are the unfinished plans of the download that others have replaced.
 	droppedPlans []object.Digest
 }
