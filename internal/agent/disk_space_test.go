@@ -127,3 +127,53 @@ func TestRobotWithoutSpaceLeavesTheUplinkIdle(t *testing.T) {
 	waitForRetries(2)
 	require.Less(t, s.uplinkBytes.Load(), int64(8<<10))
 }
+
+// startRolledBackRobot returns a small robot that has received at least 5 MiB of files before their rollback.
+func (s *testSite) startRolledBackRobot() (robot *testRobot, files fileSizes) {
+	robot, files = s.startSmallRobot(48*mebibyte, "--follow", followedTag, "--follow", otherTag), generateLargeBuild("model", 16*mebibyte)
+	s.requireImage(followedTag, s.pushImage(followedTag, fileSizes{"base": 1}), fileSizes{"base": 1}, robot)
+	digest := s.pushImage("app:next", files)
+	s.isUplinkSlow.Store(true)
+	s.moveTag(digest)
+	s.waitForUplinkBytes(5 * mebibyte)
+
+	s.upstreamMutex.Lock()
+	s.runAdmin("rollout", "rollback", followedTag)
+	s.upstreamMutex.Unlock()
+	s.waitUntil("the robot has rolled back", func() bool { return robot.getStatus().Images[0].Sequence == 3 })
+	s.isUplinkSlow.Store(false)
+	return robot, files
+}
+
+func TestCancelledDownloadOutlivesABuildThatCannotFit(t *testing.T) {
+	s := startSite(t)
+	robot, files := s.startRolledBackRobot()
+	s.pushImage(otherTag, generateLargeBuild("map", 64*mebibyte))
+	robot.waitForStallReason("insufficient disk space")
+	s.requireImage(otherTag, s.pushImage(otherTag, fileSizes{"map": 1}), fileSizes{"map": 1}, robot)
+
+	s.uplinkBytes.Store(0)
+	s.requireImage(followedTag, s.pushImage(followedTag, files), files, robot)
+	s.requireUplinkBytes(12 * mebibyte)
+}
+
+func TestCancelledDownloadBlocksNoSmallUpdateAndRespectsMinFree(t *testing.T) {
+	s := startSite(t)
+	robot, _ := s.startRolledBackRobot()
+	var stat unix.Statfs_t
+	measureFreeBytes := func() int64 {
+		require.NoError(t, unix.Statfs(robot.directory, &stat))
+		return int64(stat.Bavail) * stat.Frsize
+	}
+	setFreeBytes := func(byteCount int64) {
+		excessBytes := measureFreeBytes() - byteCount
+		require.NoError(t, unix.Mount("", robot.directory, "", unix.MS_REMOUNT, fmt.Sprint("size=", int64(stat.Blocks)*stat.Frsize-excessBytes)))
+	}
+
+	setFreeBytes(minFreeBytes + 3*mebibyte)
+	s.requireImage(followedTag, s.pushImage(followedTag, fileSizes{"fix": 200_000}), fileSizes{"fix": 200_000}, robot)
+	require.Less(t, measureFreeBytes(), int64(minFreeBytes+3*mebibyte), "the cancelled download is kept")
+
+	setFreeBytes(minFreeBytes - mebibyte)
+	s.waitUntil("the cancelled download is deleted", func() bool { return measureFreeBytes() >= minFreeBytes })
+}

@@ -91,7 +91,7 @@ func (l *leader) needsJob(d *download) bool {
 	case d.planID.IsZero():
 		return d.isWhollyNeeded()
 	default:
-		return !d.isDormant() || d.progress == nil || !l.listRequiredSegments(d).IsEmpty()
+		return d.isWhollyNeeded() && !d.isDormant() || d.progress == nil || !l.listRequiredSegments(d).IsEmpty()
 	}
 }
 

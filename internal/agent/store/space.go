@@ -27,6 +27,14 @@ var maxDefaultMinFree = Space{Bytes: 4 << 30, Inodes: 1 << 16}
 // ErrInsufficientSpace reports that the store's filesystem cannot hold an update.
 var ErrInsufficientSpace = errors.New("insufficient disk space")
 
+// ShortageError wraps ErrInsufficientSpace. MissingBytes is not positive if only inodes are lacking.
+type ShortageError struct {
+	error
+	MissingBytes int64
+}
+
+func (e ShortageError) Unwrap() error { return e.error }
+
 // Limits is the use of the disk that an operator has configured. A nil field selects its default.
 type Limits struct {
 	// BudgetBytes is the disk space for objects that only older images use.
@@ -212,7 +220,8 @@ func (s *Store) assessSpace(request SpaceRequest) (*CollectOptions, error) {
 	options.MinFree, options.RequiredFree = options.MinFree.Add(required), margin.Add(required)
 	switch {
 	case !free.isAtLeast(options.RequiredFree):
-		return &options, fmt.Errorf("%w in %s: %s", ErrInsufficientSpace, s.directory, describeShortage(required, margin, free))
+		err := fmt.Errorf("%w in %s: %s", ErrInsufficientSpace, s.directory, describeShortage(required, margin, free))
+		return &options, ShortageError{err, options.RequiredFree.Bytes - free.Bytes}
 	case !free.isAtLeast(options.MinFree) && slices.ContainsFunc(current.Manifests, current.isOlderImage):
 		return &options, nil
 	}

@@ -173,7 +173,7 @@ func (e *executor) runInBackground(ctx context.Context, action site.Action, perf
 		}
 		switch result.Outcome {
 		case site.DiskFull:
-			e.evictPlans()
+			e.evictPlans(err)
 			e.publishDiskFailure(result.Failure)
 		case site.ContentMissing, site.PlanExpired:
 			e.config.Logger.Warn("plan is unusable", "manifest", action.Manifest, "error", err)

@@ -93,7 +93,7 @@ func (i *installation) performAttempts(ctx context.Context) error {
 		if i.failedPlans = nil; attempt.RepeatsPlans {
 			i.appliedPlans = nil
 		}
-		if err = i.attemptInstall(ctx, view); isDiskFull(err) && i.evictPlans() > 0 {
+		if err = i.attemptInstall(ctx, view); isDiskFull(err) && i.evictPlans(err) > 0 {
 			i.failedPlans = nil
 			err = i.attemptInstall(ctx, i.coordinator.Snapshot().View)
 		}

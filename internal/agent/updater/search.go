@@ -35,7 +35,10 @@ func (d *download) completeRequest(ctx context.Context, operation site.SearchSit
 	request := operation.Request
 	s := &search{download: d, epoch: request.Epoch, searchedPeers: d.coordinator.Snapshot().View.ListPeerNames()}
 	for _, planID := range operation.ReusedPlans {
-		if err := d.decodeStoredBundles(ctx, planID); err != nil {
+		// A small update may fit although the files of another build do not.
+		stored := d.config.Transfers.FindTransfer(planID)
+		isOptional := stored == nil || stored.Plan().Manifest != d.manifest
+		if err := d.decodeStoredBundles(ctx, planID); err != nil && (!isOptional || !isDiskFull(err)) {
 			return request, nil, err
 		}
 	}
