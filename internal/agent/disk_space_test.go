@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -160,20 +161,24 @@ func TestCancelledDownloadOutlivesABuildThatCannotFit(t *testing.T) {
 func TestCancelledDownloadBlocksNoSmallUpdateAndRespectsMinFree(t *testing.T) {
 	s := startSite(t)
 	robot, _ := s.startRolledBackRobot()
-	var stat unix.Statfs_t
-	measureFreeBytes := func() int64 {
-		require.NoError(t, unix.Statfs(robot.directory, &stat))
-		return int64(stat.Bavail) * stat.Frsize
-	}
 	setFreeBytes := func(byteCount int64) {
-		excessBytes := measureFreeBytes() - byteCount
+		var stat unix.Statfs_t
+		require.NoError(t, unix.Statfs(robot.directory, &stat))
+		excessBytes := int64(stat.Bavail)*stat.Frsize - byteCount
 		require.NoError(t, unix.Mount("", robot.directory, "", unix.MS_REMOUNT, fmt.Sprint("size=", int64(stat.Blocks)*stat.Frsize-excessBytes)))
 	}
 
 	setFreeBytes(minFreeBytes + 3*mebibyte)
 	s.requireImage(followedTag, s.pushImage(followedTag, fileSizes{"fix": 200_000}), fileSizes{"fix": 200_000}, robot)
-	require.Less(t, measureFreeBytes(), int64(minFreeBytes+3*mebibyte), "the cancelled download is kept")
+	countParts := func() int {
+		paths, err := filepath.Glob(filepath.Join(robot.directory, "agent/transfers/*/parts/*"))
+		require.NoError(t, err)
+		return len(paths)
+	}
+	require.Greater(t, countParts(), 3, "the cancelled download is kept")
 
-	setFreeBytes(minFreeBytes - mebibyte)
-	s.waitUntil("the cancelled download is deleted", func() bool { return measureFreeBytes() >= minFreeBytes })
+	s.waitUntil("the cancelled download is deleted", func() bool {
+		setFreeBytes(minFreeBytes - mebibyte) // A collection may have freed other files.
+		return countParts() == 0
+	})
 }

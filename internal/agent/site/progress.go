@@ -184,10 +184,13 @@ func (l *leader) readCopies(p *planProgress) {
 // window more than the one that this leader has reached. That lag is deducted from repeatableBytes.
 func (l *leader) continueFromHolder(p *planProgress) {
 	var repeated protocol.SegmentSet
+	record := findTransfer(l.transfers, p.state.Plan.Manifest)
 	for _, name := range p.formerHolders {
 		if !p.state.Copies[name].IsUnresponsive {
 			repeated = repeated.Union(p.possibleCopies[name])
-			delete(p.possibleCopies, name)
+			if delete(p.possibleCopies, name); slices.Contains(record.AbsentHolders, name) { // No holder need have the withheld segments.
+				p.possibleCopies[name] = record.Withheld
+			}
 		}
 	}
 	for _, segments := range p.possibleCopies {

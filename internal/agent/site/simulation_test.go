@@ -49,6 +49,7 @@ func TestSimulatedSchedulesThatHaveFailed(t *testing.T) {
 		16226636: "a robot that is no holder returns with the recorded plan",
 		91015026: "a small update finishes between the plan requests of a new leader",
 		92013838: "a download is queued behind one that waits for its own discarded plan",
+		94004102: "the robot with the withheld segments becomes a holder, and leaves again",
 		22003522: "only an absent robot stores a recorded plan with shared files",
 	} {
 		assert.NoError(t, newRandomSimulation(seed, site.DefaultHolderTimeout).runSchedule(), description)

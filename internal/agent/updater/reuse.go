@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/client"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -42,6 +43,7 @@ func (d *download) decodeStoredBundles(ctx context.Context, planID object.Digest
 // decodePresentBundles decodes into w the bundles of source whose part indexes hasPart accepts.
 func (w *workspace) decodePresentBundles(ctx context.Context, update *recipe.Update, source planSource, hasPart func(int) bool) error {
 	var usage spaceUsage
+	usage.headroom.Bytes = 2 * site.WindowSize // The download that reuses the files must still be able to start.
 	for index := range update.BundleCount() {
 		if hasPart(index + 1) {
 			usage.files.Bytes += update.GetSpec(index).DecodedSize()
