@@ -16,6 +16,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/store/storetest"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestEngineHasEveryTagChangeBeforeItAnswersOne(t *testing.T) {
@@ -48,7 +49,7 @@ func (h hungTransport) RoundTrip(request *http.Request) (*http.Response, error) 
 	return nil, context.Cause(request.Context())
 }
 
-func requireUpdateFailsWithin(t *testing.T, timeout time.Duration, transport hungTransport) {
+func measureFailedUpdate(t *testing.T, transport hungTransport) (duration time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		imageStore, err := store.Open(t.TempDir())
 		require.NoError(t, err)
@@ -57,17 +58,29 @@ func requireUpdateFailsWithin(t *testing.T, timeout time.Duration, transport hun
 		importer.engine.client.Transport = transport
 
 		start := time.Now()
-		require.ErrorContains(t, importer.PrepareImage(t.Context(), storetest.NewImage("file").MakeReady(t, imageStore, "app:stable", 1), nil), "no answer")
-		require.Less(t, time.Since(start), timeout)
+		require.ErrorContains(t, importer.PrepareImage(t.Context(), storetest.NewImage("file").MakeReady(t, imageStore, "app:stable", 1), nil), "engine")
+		duration = time.Since(start)
 	})
+	return duration
 }
 
 func TestUpdateReportsAHungEngineWithinAMinute(t *testing.T) {
-	requireUpdateFailsWithin(t, time.Minute, hungTransport{})
+	require.Less(t, measureFailedUpdate(t, hungTransport{}), time.Minute)
+}
+
+func newHungLoadTransport(t *testing.T) hungTransport {
+	return hungTransport{"/images/json": "[]", "/info": `{"DockerRootDir": "` + t.TempDir() + `"}`}
 }
 
 func TestUpdateReportsAnEngineThatHangsDuringTheLoad(t *testing.T) {
-	requireUpdateFailsWithin(t, 2*time.Minute, hungTransport{"/images/json": "[]", "/info": `{"DockerRootDir": "` + t.TempDir() + `"}`})
+	require.Less(t, measureFailedUpdate(t, newHungLoadTransport(t)), 2*time.Minute)
+}
+
+func TestKnownIssueHungLoadOfAResponsiveEngineIsReportedLate(t *testing.T) {
+	transport := newHungLoadTransport(t)
+	transport["/_ping"] = "OK"
+	duration := measureFailedUpdate(t, transport)
+	testenv.ExpectFailure(t, duration < 2*time.Minute, duration.String())
 }
 
 func TestPodmanNeedsRoomForTwoCopies(t *testing.T) {

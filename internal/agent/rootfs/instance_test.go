@@ -87,10 +87,12 @@ func TestMountOnFullDiskKeepsItsImageFromOtherNamespaces(t *testing.T) {
 	}
 }
 
+const readOnlyDiskScript = `mount -t tmpfs tmpfs /run && mount --bind -o ro "$0" "$0"`
+
 func TestMountOnReadOnlyDiskKeepsItsImageFromAnotherRunDirectory(t *testing.T) {
 	t.Parallel()
 	f := newFixtureAt(t, t.TempDir(), storetest.NewImage("first"))
-	root, _ := f.mountInPrivateNamespace(t, `mount -t tmpfs tmpfs /run && mount --bind -o ro "$0" "$0"`, f.dataDirectory)
+	root, _ := f.mountInPrivateNamespace(t, readOnlyDiskScript, f.dataDirectory)
 	f.replaceImage(t)
 	content, err := os.ReadFile(filepath.Join(root, "first"))
 
@@ -103,6 +105,16 @@ func TestMountOnReadOnlyDiskKeepsItsImageFromAnotherRunDirectory(t *testing.T) {
 		_, err := os.Stat(f.store.GetObjectPath(object.ComputeDigest(content)))
 		return err != nil
 	})
+}
+
+func TestKnownIssueMountOnReadOnlyDiskLosesItsImageWithItsPinHolder(t *testing.T) {
+	t.Parallel()
+	f := newFixtureAt(t, t.TempDir(), storetest.NewImage("first"))
+	// The end of the PID namespace kills the pin holder.
+	root, _ := f.mountInPrivateNamespace(t, readOnlyDiskScript+` && set -- unshare --pid --fork "$@"`, f.dataDirectory)
+	f.replaceImage(t)
+	_, err := os.ReadFile(filepath.Join(root, "first"))
+	testenv.ExpectFailure(t, err == nil, fmt.Sprint(err))
 }
 
 func TestStartWorksAfterFilesystemError(t *testing.T) {

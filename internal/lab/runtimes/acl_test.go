@@ -1,6 +1,8 @@
 package runtimes_test
 
 import (
+	"net/http"
+	"path"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,24 +32,30 @@ func TestFilesDoNotInheritDefaultACL(t *testing.T) {
 	})
 }
 
+// importACLsWithRelease2 imports two builds. The second removes the default ACL of the directory b.
+func (e *engine) importACLsWithRelease2(t *testing.T) {
+	const name = "system.posix_acl_default"
+	for _, directory := range []string{"tree/a/shared", "tree/b"} {
+		e.writeFile(directory+"/directory/key", "key")
+		require.NoError(t, unix.Setxattr(e.directory+"/"+directory, name, []byte(acl), 0))
+	}
+	e.runProgram("ln", "tree/a/shared/directory/key", "tree/a/unshared-link")
+	agent := e.startDaemon(testenv.BuildRelease2(t), "agent", "--follow", reference, "--listen", "127.0.0.1:0", "--log-level", "warn", "--"+e.name+"-address", e.socketPath)
+	arguments := []string{"--pull=never", containerdName, "/bin/busybox", "cat", "/version"}
+	e.pushTree(reference, "first")
+	e.waitForOutput("first", e.name+" run", arguments...)
+
+	require.NoError(t, unix.Removexattr(e.directory+"/tree/b", name))
+	e.writeFile("tree/version", "second")
+	e.runProgram("wisp", "--token-file", "token", "push", "rootfs:tree", reference)
+	e.waitForOutput("second", e.name+" run", arguments...)
+	killDaemon(agent)
+	require.Len(t, e.listDiffIDs(reference), 2, "the second build is no thin layer")
+}
+
 func TestThinLayerRepairsTheInheritedACLsOfRelease2(t *testing.T) {
 	forEachEngine(t, func(t *testing.T, e *engine) {
-		const name = "system.posix_acl_default"
-		for _, directory := range []string{"tree/a/shared", "tree/b"} {
-			e.writeFile(directory+"/directory/key", "key")
-			require.NoError(t, unix.Setxattr(e.directory+"/"+directory, name, []byte(acl), 0))
-		}
-		e.runProgram("ln", "tree/a/shared/directory/key", "tree/a/unshared-link")
-		agent := e.startDaemon(testenv.BuildRelease2(t), "agent", "--follow", reference, "--listen", "127.0.0.1:0", "--log-level", "warn", "--"+e.name+"-address", e.socketPath)
-		for _, version := range []string{"first", "second"} {
-			if version == "second" {
-				require.NoError(t, unix.Removexattr(e.directory+"/tree/b", name))
-			}
-			e.pushTree(reference, version)
-			e.waitForOutput(version, e.name+" run", "--pull=never", containerdName, "/bin/busybox", "cat", "/version")
-		}
-		killDaemon(agent)
-
+		e.importACLsWithRelease2(t)
 		importer, formerLayers := e.newImporter(e.socketPath), e.listDiffIDs(reference)
 		require.NoError(t, e.store.SetLimits(store.Limits{MinFreeBytes: new(int64(1 << 50))}))
 		require.ErrorIs(t, importer.Reconcile(t.Context()), store.ErrInsufficientSpace)
@@ -58,4 +66,25 @@ func TestThinLayerRepairsTheInheritedACLsOfRelease2(t *testing.T) {
 		e.requireEqualTree()
 		require.Equal(t, formerLayers[0], e.listDiffIDs(reference)[0])
 	})
+}
+
+func TestKnownIssueRemovedDefaultACLStaysInheritedWithoutOverlayDriver(t *testing.T) {
+	t.Parallel()
+	e := newFixture(t).startEngine("docker")
+	e.importACLsWithRelease2(t)
+	socketPath := e.startProxy(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		if isInspection, _ := path.Match("/images/*/json", request.URL.Path); isInspection {
+			_, _ = response.Write([]byte("{}")) // Other drivers name no layer directories.
+			return
+		}
+		forward.ServeHTTP(response, request)
+	})
+	require.NoError(t, e.newImporter(socketPath).Reconcile(t.Context()))
+
+	e.runProgram("docker run", "--detach", "--name", "app", "--stop-signal", "KILL", containerdName, "/bin/busybox", "sleep", "600")
+	defer e.runProgram("docker", "rm", "--force", "app")
+	keyPath := "/proc/" + e.runProgram("docker", "inspect", "--format", "{{.State.Pid}}", "app") + "/root/b/directory/key"
+	require.FileExists(t, keyPath)
+	size, _ := unix.Getxattr(keyPath, "system.posix_acl_access", nil)
+	testenv.ExpectFailure(t, size <= 0, "the file has an inherited ACL")
 }

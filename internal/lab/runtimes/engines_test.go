@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -183,23 +182,28 @@ func TestObsoleteImagesAreRemovedAndBasesAreShared(t *testing.T) {
 
 // startInterruptingProxy returns a socket that forwards to the engine, and fails each request that follows a load.
 func (e *engine) startInterruptingProxy() (socketPath string) {
+	var hasLoaded atomic.Bool
+	return e.startProxy(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		if hasLoaded.Load() {
+			response.WriteHeader(http.StatusBadGateway)
+			return
+		}
+		hasLoaded.CompareAndSwap(false, request.URL.Path == "/images/load")
+		forward.ServeHTTP(response, request)
+	})
+}
+
+// startProxy returns a socket whose requests handle may forward to the engine.
+func (e *engine) startProxy(handle func(response http.ResponseWriter, request *http.Request, forward http.Handler)) (socketPath string) {
 	listener, err := net.Listen("unix", e.directory+"/proxy.sock")
 	require.NoError(e.t, err)
-	var hasLoaded atomic.Bool
 	proxy := &httputil.ReverseProxy{
 		Rewrite: func(request *httputil.ProxyRequest) { request.Out.URL.Scheme, request.Out.URL.Host = "http", "engine" },
 		Transport: &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) {
-			if hasLoaded.Load() {
-				return nil, io.ErrUnexpectedEOF
-			}
 			return net.Dial("unix", e.socketPath)
 		}, DisableKeepAlives: true},
-		ModifyResponse: func(response *http.Response) error {
-			hasLoaded.Store(response.Request.URL.Path == "/images/load")
-			return nil
-		},
 	}
-	server := &http.Server{Handler: proxy}
+	server := &http.Server{Handler: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) { handle(response, request, proxy) })}
 	go func() { _ = server.Serve(listener) }() // It returns when the server is closed.
 	e.t.Cleanup(func() { require.NoError(e.t, server.Close()) })
 	return listener.Addr().String()

@@ -129,3 +129,20 @@ func TestRollbackOnAFullDiskSucceedsOnlyWithAStoredTag(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownIssueSparseFileNeedsItsApparentSize(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.writeFile("tree/lastlog", "root")
+	f.runProgram("truncate", "--size", "64M", "tree/lastlog")
+	f.pushTree(reference, "first")
+	f.runProgram("mount", "--mkdir", "-t", "tmpfs", "-o", "size=32M", "tmpfs", "small")
+
+	command := f.newCommand("wisp", "pull", "--data-dir", "small", reference)
+	command.Stderr = nil
+	output, err := command.CombinedOutput()
+	if err != nil {
+		require.Contains(t, string(output), store.ErrInsufficientSpace.Error())
+	}
+	testenv.ExpectFailure(t, err == nil, string(output))
+}
