@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
 )
 
 var (
@@ -57,6 +59,19 @@ func (m *Member) abandonGeneration(instance *etcdInstance) {
 	}
 	m.stopInstance()
 	if log, _ := m.getStoppedLog(); len(log.VoterNames) == 1 {
-		m.withholdLog(errNoPromotion, time.Now().Add(fenceTimeout))
+		m.handOverLog(errNoPromotion, log, raftlog.Position{Epoch: log.Position.Epoch, Generation: log.Position.Generation})
 	}
+}
+
+// handOverLog withholds an intact log in favor of any that reaches position. That is no disk fault, so another disk
+// may still be rolled back: no older log may start a generation, and the log's pair must end. It needs m.mutex.
+func (m *Member) handOverLog(reason error, log raftlog.Log, position raftlog.Position) {
+	if len(log.Pair.Names) == 0 || m.directory.EndPair() == nil {
+		m.withholdLog(handoverError{error: reason, position: position}, time.Now().Add(fenceTimeout))
+	}
+}
+
+type handoverError struct {
+	error
+	position raftlog.Position
 }

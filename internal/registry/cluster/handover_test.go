@@ -8,8 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"github.com/wisp-registry/wisp/internal/testenv"
+	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
@@ -72,19 +73,45 @@ func (r refusingTransport) RoundTrip(request *http.Request) (*http.Response, err
 	return http.DefaultTransport.RoundTrip(request)
 }
 
+// fenceSlowMember returns the stopped member a, after it has won a tie as the only node with a slow disk.
+func (c *testCluster) fenceSlowMember() *Member {
+	slow, err := NewMember(c.configs[0])
+	require.NoError(c.t, err)
+	fence := fenceRequest{Generation: 100 * generationStep}
+	own, err := slow.fenceMember(c.t.Context(), fence)
+	require.NoError(c.t, err)
+	own.SaveDuration = time.Minute
+	states := []memberState{own}
+	for _, config := range c.configs[1:] {
+		states = append(states, memberState{Node: config.Self, Position: own.Position, SaveDuration: time.Millisecond})
+	}
+	require.ErrorIs(c.t, slow.startGeneration(slow.getRecoveryRule(), states, fence), errSlowDisk)
+	return slow
+}
+
 func TestSlowDiskDoesNotBlockRecovery(t *testing.T) {
 	t.Parallel()
-	testenv.RequireRoot(t)
 	c := startTestCluster(t, 3)
 	c.execute(0, clientv3.OpPut("key", "value"))
 	c.stopMembers(2, 1, 0)
-	c.configs[1].Directory = t.TempDir() // Member a wins the tie between equal logs.
+	c.configs[1].Directory = t.TempDir() // Member b gets the same log.
 	require.NoError(t, os.CopyFS(c.configs[1].Directory, os.DirFS(c.configs[0].Directory)))
-	disk := c.moveToFaultyDisk(0)
-	disk.SetSyncDelay(1500 * time.Millisecond)
-	defer disk.SetSyncDelay(0)
 
-	c.launchMember(0)
+	c.serveRoutes(0, c.fenceSlowMember()) // It reports, but takes no further step.
 	require.NoError(t, c.startMembers(testTimeout, 1, 2))
 	require.Equal(t, map[string]string{"key": "value"}, c.readAll(2))
+}
+
+func TestHandedOverLogToleratesARolledBackDisk(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3, excludeQuickly)
+	c.stopMembers(2)
+	c.waitForPair()
+	c.stopAll()
+	withheld := c.fenceSlowMember().getLocalState()
+
+	assert.ErrorIs(t, c.startMembers(refusalTimeout, 0, 1), context.DeadlineExceeded, "the pair has ended")
+	older := memberState{Position: own.Position}
+	older.Position.Index--
+	assert.ErrorContains(t, recoveryRule{}.checkRevision([]memberState{withheld, older}, raftlog.Log{Position: older.Position}), "waiting for node a")
 }

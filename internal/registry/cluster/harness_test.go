@@ -19,7 +19,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/wisp-registry/wisp/internal/lab/fault/damage"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/cluster/checksum"
@@ -172,16 +171,6 @@ func (c *testCluster) stopAll() {
 	for index := range c.members {
 		c.stopMembers(index)
 	}
-}
-
-// moveToFaultyDisk needs root and a stopped member.
-func (c *testCluster) moveToFaultyDisk(index int) *damage.Filesystem {
-	mountPoint := filepath.Join(c.t.TempDir(), "disk")
-	disk, err := damage.Mount(c.configs[index].Directory, mountPoint)
-	require.NoError(c.t, err)
-	c.t.Cleanup(func() { c.stopAll(); require.NoError(c.t, disk.Unmount()) })
-	c.configs[index].Directory = mountPoint
-	return disk
 }
 
 func (c *testCluster) findFile(index int, pattern string) string {

@@ -127,7 +127,7 @@ func (m *Member) startGeneration(rule recoveryRule, fenced []memberState, fence 
 	}
 	if !m.hasDeclined && rule.hasFasterEqual(fenced) {
 		m.hasDeclined = true
-		m.withholdLog(errSlowDisk, time.Now().Add(fenceTimeout))
+		m.handOverLog(errSlowDisk, log, log.Position)
 		return errSlowDisk
 	}
 
@@ -222,8 +222,13 @@ func (r recoveryRule) checkReports(states []memberState, log raftlog.Log) error 
 	return checkVoterReports(states, log)
 }
 
-// checkRevision refuses a log that lacks a revision which a reporter knows to be committed.
+// checkRevision refuses a log that lacks a revision which a reporter knows to be committed, or is older than a withheld log.
 func (r recoveryRule) checkRevision(states []memberState, log raftlog.Log) error {
+	for _, state := range states {
+		if findNewestState(states).Position.Compare(state.HandedOverPosition) < 0 {
+			return newWaitingError(state)
+		}
+	}
 	expected := getCommittedRevision(states, log.Position.Epoch)
 	if len(r.forcedNodeNames) > 0 || log.Position == (raftlog.Position{}) || log.MaxRevision >= expected {
 		return nil

@@ -95,6 +95,8 @@ type memberState struct {
 	// SaveDuration is how long the last write of the stored state took.
 	SaveDuration time.Duration `cbor:"21,keyasint,omitempty"`
 	IsPairEnded  bool          `cbor:"22,keyasint,omitempty"`
+	// HandedOverPosition is the oldest log that may start a generation in place of this node's (see handover.go).
+	HandedOverPosition raftlog.Position `cbor:"23,keyasint,omitzero"`
 	// isForeign is set by normalizeStates for a node that will not join this one's history.
 	isForeign bool
 }
@@ -189,7 +191,8 @@ func (m *Member) getLocalState() memberState {
 			m.witness.addToState(&state)
 		}
 	} else if log, err := m.getStoppedLog(); err != nil {
-		state.LogError = err.Error()
+		handover, _ := errors.AsType[handoverError](err)
+		state.LogError, state.HandedOverPosition = err.Error(), handover.position
 	} else {
 		state.Position, state.Pair, state.MinVoterCount = log.Position, log.Pair, log.MinVoterCount
 		if len(log.FinalVoterIDs) > 1 {
