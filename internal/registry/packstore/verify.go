@@ -7,15 +7,13 @@ import (
 	"github.com/google/uuid"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/catalog"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
 )
 
-// maxConcurrentContentChecks applies to each node, for one confirmation.
-const maxConcurrentContentChecks = 4
-
 // verifyPacks replaces the holders of packIDs in found with the nodes that read them intact from their disks. It stops
-// waiting once every pack has quorum such nodes.
+// waiting once every pack has quorum such nodes. It fails if a pack has none, and a former holder did not answer.
 func (s *Store) verifyPacks(ctx context.Context, found *inventory, packIDs []uuid.UUID, quorum int) error {
 	records, recordsByID := []catalog.Record{}, map[uuid.UUID]catalog.Record{}
 	for _, packID := range packIDs {
@@ -24,7 +22,7 @@ func (s *Store) verifyPacks(ctx context.Context, found *inventory, packIDs []uui
 	verified, err := s.queryReplicas(ctx, records, quorum, func(node replica.Node, ctx context.Context, files []replica.File) ([]bool, error) {
 		isIntact := make([]bool, len(files))
 		checks, ctx := errgroup.WithContext(ctx)
-		checks.SetLimit(maxConcurrentContentChecks)
+		checks.SetLimit(replica.MaxConcurrentContentChecks)
 		for index, file := range files {
 			checks.Go(func() (err error) {
 				isIntact[index], err = s.checkContent(ctx, node, recordsByID[file.PackID], file)
@@ -33,7 +31,11 @@ func (s *Store) verifyPacks(ctx context.Context, found *inventory, packIDs []uui
 		}
 		return isIntact, checks.Wait()
 	})
+	isUnreachable := func(name string) bool { return slices.Contains(verified.unreachableNodes, name) }
 	for _, packID := range packIDs {
+		if err == nil && len(verified.holders[packID]) == 0 && slices.ContainsFunc(found.holders[packID], isUnreachable) {
+			return protocol.Errorf(protocol.CodeUnavailable, "verify pack %s: nodes %v did not answer", packID, verified.unreachableNodes)
+		}
 		found.holders[packID] = verified.holders[packID]
 	}
 	return err

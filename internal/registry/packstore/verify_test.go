@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -66,4 +67,21 @@ func TestRepackDoesNotRelyOnCorruptReplicasOfADuplicate(t *testing.T) {
 	require.NoError(t, err)
 	nodes[2].stopStore(t)
 	nodes[0].requireObjects(t, testContent)
+}
+
+func TestFailedContentCheckDoesNotMakeAnObjectMissing(t *testing.T) {
+	t.Parallel()
+	nodes, digests := startClusterWithPack(t)
+	nodes[0].corruptFiles(t, "replicas/*")
+	for _, node := range nodes[1:] {
+		var hasFailed atomic.Bool
+		node.interceptRequests(func(request *http.Request) {
+			if strings.HasSuffix(request.URL.Path, "check-content") && !hasFailed.Swap(true) {
+				panic(http.ErrAbortHandler)
+			}
+		})
+	}
+	confirmation, err := nodes[0].Confirm(t.Context(), digests)
+	require.NoError(t, err)
+	require.Empty(t, confirmation.Missing)
 }

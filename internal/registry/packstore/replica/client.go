@@ -17,6 +17,8 @@ const (
 	// These timeouts apply to a node that answers pings but not the request, as when its disk hangs.
 	readTimeout  = 15 * time.Second
 	writeTimeout = 2 * time.Minute
+	// contentCheckTimeout includes the wait in the node's checkQueue.
+	contentCheckTimeout = 10 * time.Minute
 
 	maxFilesPerCheck = 20_000
 )
@@ -26,11 +28,13 @@ type Client struct {
 	*failureDetector
 	transport http.RoundTripper
 	endpoint  string
+	// checks is used for a node of release 1 or 2.
+	checks *checkQueue
 }
 
 // NewClient returns a client of the node at endpoint ("https://host:port"). Its background pings end with lifetime.
 func NewClient(lifetime context.Context, transport http.RoundTripper, endpoint string) *Client {
-	c := &Client{transport: transport, endpoint: endpoint}
+	c := &Client{transport: transport, endpoint: endpoint, checks: newCheckQueue()}
 	c.failureDetector = newFailureDetector(lifetime, c.sendPing)
 	return c
 }
@@ -95,7 +99,7 @@ func (c *Client) CheckFiles(ctx context.Context, files []File) (isPresent []bool
 
 // CheckContent implements Node. A node of release 1 or 2 refuses the route, so its file is read and checked here.
 func (c *Client) CheckContent(ctx context.Context, file File, summary pack.Summary) (bool, error) {
-	isIntact, err := Call(ctx, c, readTimeout, contentCheckRoute, contentCheckRequest{File: file, Summary: summary})
+	isIntact, err := Call(ctx, c, contentCheckTimeout, contentCheckRoute, contentCheckRequest{File: file, Summary: summary})
 	if !protocol.HasCode(err, protocol.CodeInvalid) {
 		return isIntact, err
 	}
@@ -103,8 +107,10 @@ func (c *Client) CheckContent(ctx context.Context, file File, summary pack.Summa
 	if err != nil || !isPresent[0] {
 		return false, err
 	}
-	content, err := c.ReadRange(ctx, Range{File: file, Length: file.Size})
-	return err == nil && summary.Verify(content) == nil, err
+	return c.checks.runCheck(ctx, file, func() (bool, error) {
+		content, err := c.ReadRange(c.lifetime, Range{File: file, Length: file.Size})
+		return err == nil && summary.Verify(content) == nil, err
+	})
 }
 
 func (c *Client) sendPing(ctx context.Context) error { return c.postBody(ctx, pingRoute.Path, nil) }

@@ -81,12 +81,13 @@ type Directory struct {
 	corruptFiles sync.Map
 	health       writeHealth
 	hangs        hangDetector
+	checks       *checkQueue
 }
 
 // OpenDirectory prepares path, which no other process may be using, and discards interrupted writes. An error becomes
 // its WriteFailure, because the replicas may still be readable.
 func OpenDirectory(path string) *Directory {
-	d := &Directory{replicaDirectory: filepath.Join(path, "replicas"), temporaryDirectory: filepath.Join(path, "temporary")}
+	d := &Directory{replicaDirectory: filepath.Join(path, "replicas"), temporaryDirectory: filepath.Join(path, "temporary"), checks: newCheckQueue()}
 	d.hangs.addOverdue(0)
 	_ = os.RemoveAll(d.temporaryDirectory) // A file that remains costs only its space.
 	// The previous process may have stopped between a rename and its sync.

@@ -99,3 +99,14 @@ func (w monitoredWriter) Write(data []byte) (int, error) {
 	defer w.hangs.beginOperation(diskWriteTimeout)()
 	return w.output.Write(data)
 }
+
+// monitoredReader makes each read one operation, so that a busy disk does not count as hung.
+type monitoredReader struct {
+	input io.Reader
+	hangs *hangDetector
+}
+
+func (r monitoredReader) Read(buffer []byte) (int, error) {
+	defer r.hangs.beginOperation(diskReadTimeout)()
+	return r.input.Read(buffer)
+}

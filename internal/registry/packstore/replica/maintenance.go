@@ -54,11 +54,13 @@ func (d *Directory) GetVerificationTime(file File) (time.Time, error) {
 // read, no longer passes CheckFiles, but stays for its intact chunks until repair has written a verified replacement.
 // Its verification time is reset, so the first scrub after a restart finds it. Any other error decides nothing.
 func (d *Directory) VerifyFile(file File, summary pack.Summary) (damage, err error) {
-	_, err = accessDisk(d, diskReadTimeout, func() (struct{}, error) {
+	_, err = callUnlessHung(d, func() (struct{}, error) {
+		endOperation := d.hangs.beginOperation(diskReadTimeout)
 		input, err := durable.OpenUncached(d.getPath(file))
+		endOperation()
 		if err == nil {
 			defer input.Close()
-			err = copyVerified(io.Discard, input, summary)
+			err = copyVerified(io.Discard, monitoredReader{input, &d.hangs}, summary)
 		}
 		return struct{}{}, err
 	})
@@ -83,10 +85,13 @@ func (d *Directory) CheckContent(ctx context.Context, file File, summary pack.Su
 	if err != nil || !isPresent[0] {
 		return false, err
 	}
-	if err = errors.Join(d.VerifyFile(file, summary)); errors.Is(err, ErrDiskHung) {
-		return false, err
-	}
-	return err == nil, nil
+	return d.checks.runCheck(ctx, file, func() (bool, error) {
+		err := errors.Join(d.VerifyFile(file, summary))
+		if errors.Is(err, ErrDiskHung) {
+			return false, err
+		}
+		return err == nil, nil
+	})
 }
 
 // IsDiskError reports whether err comes from a bad sector, or from filesystem metadata that fails its checks.

@@ -1,0 +1,38 @@
+package replica
+
+import (
+	"context"
+
+	"golang.org/x/sync/singleflight"
+)
+
+// MaxConcurrentContentChecks is the number of whole replicas that CheckContent reads from one disk at a time.
+const MaxConcurrentContentChecks = 4
+
+// checkQueue limits the content checks of one disk. It is safe for concurrent use.
+type checkQueue struct {
+	semaphore chan struct{}
+	waiting   singleflight.Group
+}
+
+func newCheckQueue() *checkQueue {
+	return &checkQueue{semaphore: make(chan struct{}, MaxConcurrentContentChecks)}
+}
+
+// runCheck returns the result of a check of file that starts after the call. Callers share a check while it waits, so
+// it runs even if ctx ends.
+func (q *checkQueue) runCheck(ctx context.Context, file File, check func() (bool, error)) (bool, error) {
+	results := q.waiting.DoChan(file.Name(), func() (any, error) {
+		q.semaphore <- struct{}{}
+		defer func() { <-q.semaphore }()
+		q.waiting.Forget(file.Name())
+		return check()
+	})
+	select {
+	case result := <-results:
+		isIntact, _ := result.Val.(bool)
+		return isIntact, result.Err
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+}
