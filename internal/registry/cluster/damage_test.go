@@ -239,8 +239,8 @@ func TestDamagedMemberDoesNotLendItsDatabase(t *testing.T) {
 	expected := writeRecords(c)
 
 	c.stopMembers(2)
-	flipMatches(t, c.findFile(0, databasePattern), "value-40")
 	instance := c.members[0].instance.Load()
+	flipMatches(t, c.findFile(0, databasePattern), "value-40")
 	require.ErrorIs(t, instance.sendDatabase(t.Context(), io.Discard), checksum.ErrDamaged)
 	require.ErrorIs(t, instance.getDamage(), checksum.ErrDamaged)
 

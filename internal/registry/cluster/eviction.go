@@ -17,7 +17,11 @@ func (m *Member) WaitForEviction(ctx context.Context, nodeName string) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, evictionTimeout, metadata.ErrUnavailable)
 	defer cancel()
 	for {
-		if instance := m.instance.Load(); instance != nil {
+		instance := m.instance.Load()
+		if nodeName == m.config.Self.Name && (instance == nil || isClosed(instance.StoppingNotify())) {
+			return nil // An evicted member stops, and can read nothing.
+		}
+		if instance != nil {
 			if memberIDs, err := instance.readMemberIDs(ctx); err == nil && memberIDs[nodeName] == 0 {
 				return nil
 			}

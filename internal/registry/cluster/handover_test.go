@@ -111,7 +111,9 @@ func TestHandedOverLogToleratesARolledBackDisk(t *testing.T) {
 	withheld := c.fenceSlowMember().getLocalState()
 
 	assert.ErrorIs(t, c.startMembers(refusalTimeout, 0, 1), context.DeadlineExceeded, "the pair has ended")
-	older := memberState{Position: own.Position}
+	log, err := raftlog.Directory(c.configs[0].Directory).ReadLog()
+	require.NoError(t, err)
+	older := memberState{Position: log.Position}
 	older.Position.Index--
 	assert.ErrorContains(t, recoveryRule{}.checkRevision([]memberState{withheld, older}, raftlog.Log{Position: older.Position}), "waiting for node a")
 }

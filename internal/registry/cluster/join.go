@@ -77,7 +77,9 @@ func (m *Member) joinAsLearner(ctx context.Context, source memberState) error {
 	if err := m.checkSource(staged.Lineage); err != nil {
 		return fmt.Errorf("%w of node %s: %w", errStaging, source.Node.Name, err)
 	}
-	m.adoptNodes(source.Nodes)
+	if !m.hasNodeSource {
+		m.storeNodes(source.Nodes)
+	}
 	if m.stored.PromisedGeneration != promised {
 		return errSuperseded
 	}

@@ -44,12 +44,16 @@ func (i *etcdInstance) listenForRaft(config Config, authorizeNode func(name stri
 	return func() { _ = server.Close(); serving.Wait() }, nil
 }
 
-// authorizeMembers accepts a removed node until Raft has removed it too, because that change may need its vote.
+func (i *etcdInstance) hasMember(name string) bool {
+	return i != nil && slices.ContainsFunc(i.Cluster().Members(), func(member *membership.Member) bool { return member.Name == name })
+}
+
+// authorizeMembers accepts the instance's members also before Member has stored it.
 func (i *etcdInstance) authorizeMembers(next http.Handler, authorizeNode func(name string) error) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		name := request.TLS.PeerCertificates[0].Subject.CommonName
 		err := authorizeNode(name)
-		if err != nil && !slices.ContainsFunc(i.Cluster().Members(), func(member *membership.Member) bool { return member.Name == name }) {
+		if err != nil && !i.hasMember(name) {
 			// A Raft member stops for good at status 403, also if this node's list is merely outdated.
 			http.Error(writer, err.Error(), http.StatusUnauthorized)
 			return

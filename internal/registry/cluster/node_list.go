@@ -13,14 +13,15 @@ func (m *Member) ListNodes() []metadata.Node { return slices.Clone(m.publishedSt
 
 // AuthorizeNode refuses the certificate of a node that was removed from the cluster. Without a quorum, the list of nodes
 // may lack one that was added, so only the nodes whose removal this one has seen are refused. A removed node is accepted while
-// it is a member in the log from which this one recovers, because its report may be needed.
+// it is a Raft member, running or in the log from which this one recovers: its eviction needs its vote, and a recovery its report.
 func (m *Member) AuthorizeNode(name string) error {
 	if names := m.loggedNames.Load(); names != nil && slices.Contains(*names, name) {
 		return nil
 	}
 	state := m.publishedState.Load()
 	_, isListed := metadata.FindNode(state.Nodes, name)
-	if slices.Contains(state.RemovedNames, name) || !isListed && m.instance.Load().isServing() {
+	instance := m.instance.Load()
+	if (slices.Contains(state.RemovedNames, name) || !isListed && instance.isServing()) && !instance.hasMember(name) {
 		return metadata.NewUnknownNodeError(name)
 	}
 	return nil
@@ -86,9 +87,11 @@ func (m *Member) adoptLoggedNodes(log raftlog.Log) {
 	m.adoptNodes(nodes)
 }
 
-// adoptNodes stores nodes unless SetNodes keeps the list current. It needs m.mutex.
+// adoptNodes stores nodes unless SetNodes keeps the list current. They may be outdated, so no node that they lack counts
+// as removed. It needs m.mutex.
 func (m *Member) adoptNodes(nodes []metadata.Node) {
-	if !m.hasNodeSource && len(nodes) > 0 {
+	if !m.hasNodeSource && len(nodes) > 0 && !slices.Equal(nodes, m.stored.Nodes) {
+		m.stored.Nodes = nil
 		m.storeNodes(nodes)
 	}
 }

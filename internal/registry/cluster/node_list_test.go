@@ -8,6 +8,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -56,4 +57,27 @@ func TestNodesRecoverBeforeTheEvictionOfARemovedNode(t *testing.T) {
 		require.NoError(t, c.startMembers(testTimeout, keptIndexes...))
 		require.Equal(t, map[string]string{"key": "value"}, c.readAll(1))
 	}
+}
+
+func TestReportOfAFormerNodeRemovesNoNode(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	c.stopAll()
+	c.configs[0].Directory = t.TempDir()
+	empty, err := NewMember(c.configs[0])
+	require.NoError(t, err)
+	former := memberState{Node: formerPeers[0], Nodes: formerPeers, Position: raftlog.Position{Generation: 1}, HasLineage: true}
+	require.Error(t, empty.recoverQuorum(t.Context(), []memberState{former}, &stallTimer{}))
+	require.NoError(t, empty.AuthorizeNode("b"))
+}
+
+func TestRemovedNodeIsAcceptedUntilItsEviction(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	c.waitUntilEqual()
+	member := c.members[1]
+	member.stop()
+	member.background.Wait()
+	member.SetNodes(c.configs[0].Peers)
+	require.NoError(t, member.AuthorizeNode("a"))
 }

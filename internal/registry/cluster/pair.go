@@ -163,6 +163,16 @@ func isPairComplete(states []memberState) bool {
 		slices.Equal(newest.Pair.Names, names) && (newest.RunningID != 0 || newest.Pair.IsValid && (states[0].IsWitness || states[1].IsWitness))
 }
 
+// omitExcludedNode drops the third report while two witnesses are fenced for their pair. That node may hang, and a
+// fence for all nodes would end the witnesses.
+func omitExcludedNode(states []memberState) []memberState {
+	fenced := slices.DeleteFunc(slices.Clone(states), func(state memberState) bool { return state.WitnessPairNames == nil })
+	if isPairComplete(fenced) {
+		return fenced
+	}
+	return states
+}
+
 // getPairState ignores entries that the instance has not applied.
 func (i *etcdInstance) getPairState() raftlog.PairState {
 	if len(i.pair.Names) == 0 {

@@ -105,7 +105,7 @@ func (m *Member) advanceMembership(ctx context.Context, timers *stallTimers) err
 	source, hasSource := chooseSource(states)
 	if !hasSource {
 		timers.withoutLeader = stallTimer{}
-		return m.recoverQuorum(ctx, omitFormerNodes(states), &timers.withoutQuorum)
+		return m.recoverQuorum(ctx, omitExcludedNode(omitFormerNodes(states)), &timers.withoutQuorum)
 	}
 	timers.withoutQuorum = stallTimer{}
 	if instance == nil || source.MemberIDs[m.config.Self.Name] != uint64(instance.MemberID()) || timers.withoutLeader.isExpired() {

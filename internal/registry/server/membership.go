@@ -142,13 +142,13 @@ func (n *Node) drainNode(ctx context.Context, request protocol.DrainNodeRequest)
 	})
 }
 
-// removeNode deletes the node's record and waits until the Raft leader has removed its member. The removed node
-// cannot observe that, so it answers with protocol.CodeUnavailable and the client asks another.
+// removeNode deletes the node's record and waits until the Raft leader has removed its member.
 func (n *Node) removeNode(ctx context.Context, request protocol.RemoveNodeRequest) error {
 	if err := n.deleteNodeRecord(ctx, request); err != nil {
 		return err
 	}
-	if err := n.Metadata.CompleteUpgrade(ctx); err != nil || n.member == nil {
+	// This node's own eviction may interrupt CompleteUpgrade. The next start of a node repeats it.
+	if err := n.Metadata.CompleteUpgrade(ctx); err != nil && request.Name != n.config.Name || n.member == nil {
 		return err
 	}
 	return n.member.WaitForEviction(ctx, request.Name)

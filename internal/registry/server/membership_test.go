@@ -78,6 +78,15 @@ func TestNodeAtAnotherNodesAddressCountsOnce(t *testing.T) {
 	}
 }
 
+func TestNodeRemovesItself(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 4)
+	cluster.Endpoints = cluster.Endpoints[:1]
+	registry := cluster.NewClient(cluster.AdminToken)
+	servertest.CallRoute(t, registry, protocol.DrainNode, protocol.DrainNodeRequest{Name: "node1", IsDraining: true})
+	servertest.CallRoute(t, registry, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: "node1"})
+}
+
 func TestRemovedNodeIsRefused(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 4)
