@@ -46,7 +46,7 @@ func (s *Service) diffImages(ctx context.Context, request protocol.DiffRequest) 
 	files, err := s.listFileCosts(ctx, stored, parts, manifests[0], manifests[1])
 	diff = protocol.ImageDiff{
 		Platform: request.Platform, MetadataBytes: parts[0].Part.Size, ImageBytes: manifests[0].TotalSize(),
-		ChangedBytes: stored.Plan.OutputSize, ChangedFileCount: len(files),
+		ChangedBytes: stored.Plan.OutputSize, ChangedFileCount: len(files), DownloadBytes: sumDistinctParts(parts),
 	}
 	for index, file := range files {
 		if index < min(request.FileLimit, maxExplainedCount) {
@@ -56,10 +56,19 @@ func (s *Service) diffImages(ctx context.Context, request protocol.DiffRequest) 
 	}
 	diff.Directories = sumByDirectory(diff.Files)
 	diff.Files, diff.Directories = diff.Files[:min(len(files), request.FileLimit)], diff.Directories[:min(len(diff.Directories), request.FileLimit)]
-	for _, part := range parts {
-		diff.DownloadBytes += part.Part.Size
-	}
 	return diff, err
+}
+
+// sumDistinctParts returns the bytes that a site receives for parts. It downloads equal parts once.
+func sumDistinctParts(parts []artifact) (size int64) {
+	isCounted := map[object.Digest]bool{}
+	for _, part := range parts {
+		if !isCounted[part.Part.Digest] {
+			size += part.Part.Size
+		}
+		isCounted[part.Part.Digest] = true
+	}
+	return size
 }
 
 // fileCost has what explains a protocol.FileCost.
@@ -70,9 +79,9 @@ type fileCost struct {
 	hasBase bool
 }
 
-// listFileCosts returns the cost of each bundled content, the highest first.
+// listFileCosts returns the cost of each bundled content, the highest first. Of equal parts, only the first has a cost.
 func (s *Service) listFileCosts(ctx context.Context, stored *storedPlan, parts []artifact, target, base *manifest.Manifest) ([]fileCost, error) {
-	files := map[object.Digest]fileCost{}
+	files, isCounted := map[object.Digest]fileCost{}, map[object.Digest]bool{}
 	targetIndexes, baseIndexes := manifest.Bases{target}.IndexObjects(), manifest.Bases{base}.IndexObjects()
 	for index, spec := range stored.Bundles {
 		descriptor, err := s.loadDescriptor(ctx, parts[index+1])
@@ -90,7 +99,9 @@ func (s *Service) listFileCosts(ctx context.Context, stored *storedPlan, parts [
 			}
 			file := files[item.Target.Digest]
 			file.Path, file.Size = target.Entries[targetIndexes[item.Target.Digest]].Path, item.TargetSize
-			file.DownloadBytes += cost.Size
+			if !isCounted[descriptor.Part.Digest] {
+				file.DownloadBytes += cost.Size
+			}
 			file.digest, file.hasBase = item.Target.Digest, file.hasBase || item.HasBase() && item.Base.Digest != item.Target.Digest
 			if baseIndex, isOld := baseIndexes[item.Base.Digest]; cost.UsesBase && isOld {
 				file.BasePath = base.Entries[baseIndex].Path
@@ -102,6 +113,7 @@ func (s *Service) listFileCosts(ctx context.Context, stored *storedPlan, parts [
 			}
 			files[item.Target.Digest] = file
 		}
+		isCounted[descriptor.Part.Digest] = true
 	}
 	return slices.SortedFunc(maps.Values(files), func(left, right fileCost) int {
 		return cmp.Or(cmp.Compare(right.DownloadBytes, left.DownloadBytes), cmp.Compare(left.Path, right.Path))

@@ -51,14 +51,34 @@ func TestHistoryKeepsTheCostOfAMoveBeyondItsVersions(t *testing.T) {
 	f := startFixture(t, 1)
 	oldVersion, newVersion := f.pushFiles("stable", map[string][]byte{"a": []byte("old")}), f.pushFiles("stable", map[string][]byte{"a": []byte("new")})
 	expected := servertest.CallRoute(t, f.registry, protocol.DiffImages, protocol.DiffRequest{Old: oldVersion, New: newVersion}).DownloadBytes
-	describe := func() []protocol.DescribedTagEvent {
-		return servertest.CallRoute(t, f.registry, protocol.DescribeTagHistory, protocol.Reference{Repository: "app", Tag: "stable"})
-	}
-	testenv.WaitUntil(t, func() bool { return describe()[1].DownloadBytes != nil })
+	f.waitForMoveCost()
 
 	servertest.CallRoute(t, f.registry, protocol.DeleteImage, protocol.DeleteRequest{RequestID: protocol.GenerateRequestID(), Reference: oldVersion})
-	events := describe()
+	events := f.waitForMoveCost()
 	require.Nil(t, events[0].DownloadBytes)
 	require.Equal(t, &expected, events[1].DownloadBytes)
 	require.Equal(t, newVersion.Digest, events[1].Version)
+}
+
+func TestDiffAndHistoryCountEqualPartsOnce(t *testing.T) {
+	f, oldFiles, newFiles := startFixture(t, 1), map[string][]byte{}, map[string][]byte{}
+	for seed, name := range []string{"a", "b"} {
+		oldFiles[name] = testenv.GenerateContent(seed, 9<<20)
+		newFiles[name] = slices.Concat(oldFiles[name], testenv.GenerateContent(9, 50_000))
+	}
+	oldVersion, newVersion := f.pushFiles("stable", oldFiles), f.pushFiles("stable", newFiles)
+
+	diff := servertest.CallRoute(t, f.registry, protocol.DiffImages, protocol.DiffRequest{Old: oldVersion, New: newVersion, FileLimit: 2})
+	require.InDelta(t, 50_000, diff.DownloadBytes, 2000)
+	require.InDelta(t, 50_000, diff.Files[0].DownloadBytes+diff.Files[1].DownloadBytes, 2000)
+	require.Equal(t, &diff.DownloadBytes, f.waitForMoveCost()[1].DownloadBytes)
+}
+
+// waitForMoveCost returns the history of app:stable once its second event has a cost.
+func (f fixture) waitForMoveCost() (events []protocol.DescribedTagEvent) {
+	testenv.WaitUntil(f.TB, func() bool {
+		events = servertest.CallRoute(f.TB, f.registry, protocol.DescribeTagHistory, protocol.Reference{Repository: "app", Tag: "stable"})
+		return events[1].DownloadBytes != nil
+	})
+	return events
 }

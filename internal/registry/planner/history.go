@@ -162,8 +162,8 @@ func (s *Service) readRevision(ctx context.Context, root object.Digest) (string,
 	return strings.ToValidUTF8(revision[:min(len(revision), maxRevisionLength)], ""), err
 }
 
-// measureUpdate returns the size of all parts of a plan. It waits for them at the priority of precomputation.
-func (s *Service) measureUpdate(ctx context.Context, target object.Digest, bases []object.Digest) (size int64, err error) {
+// measureUpdate returns the size of the distinct parts of a plan. It waits for them at the priority of precomputation.
+func (s *Service) measureUpdate(ctx context.Context, target object.Digest, bases []object.Digest) (int64, error) {
 	if slices.Contains(bases, target) {
 		return 0, nil
 	}
@@ -183,13 +183,12 @@ func (s *Service) measureUpdate(ctx context.Context, target object.Digest, bases
 			case <-ctx.Done():
 			}
 			record, err := s.artifactTable.Get(ctx, stored.bundleKeys[index-1].Hex())
-			if part = record.Value; !record.Exists() {
+			if parts[index] = record.Value; !record.Exists() {
 				return 0, cmp.Or(err, errors.New("a deferred bundle is not encoded"))
 			}
 		}
-		size += part.Part.Size
 	}
-	return size, nil
+	return sumDistinctParts(parts), nil
 }
 
 // recordMove describes the move that event makes, in the background. A failure only leaves the description to a listing.
