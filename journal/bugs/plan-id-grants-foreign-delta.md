@@ -10,6 +10,6 @@
 to a limited token adds the repositories that had the bases to the plan's record, and any token that covers them may read the plan. Patterns inside the plan
 were rejected: they would change its ID with a site's tokens, and defeat precomputation.
 
-**Cost.** One metadata write for each plan and set of repositories, in a new field that older nodes ignore. A limited site that began a plan on an older node, with a described or already collected base, must request the plan again.
+**Cost.** One metadata write for each plan and set of repositories, in a new field that older nodes ignore. [Plans that began on an older node](upgrade-restarts-limited-download.md) have no such record.
 
 **Test.** `TestLimitedTokenCannotTellHiddenContentFromAbsentContent`, `TestLimitedTokenFinishesPlanWhoseBaseNoVersionHas`.

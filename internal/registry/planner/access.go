@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
@@ -89,28 +90,56 @@ func (s *Service) isPlanVisible(ctx context.Context, stored *storedPlan) (bool, 
 	if hidden, err := s.config.Visibility.FindHiddenManifests(ctx, stored.Plan.Bases...); err != nil || len(hidden) == 0 {
 		return err == nil, err
 	}
-	return s.recordedPlans.checkCurrent(ctx, isReader)
+	if isRecorded, err := s.recordedPlans.checkCurrent(ctx, isReader); err != nil || isRecorded {
+		return isRecorded, err
+	}
+	return s.authorizeByBaseFiles(ctx, stored)
+}
+
+// authorizeByBaseFiles makes the caller of ctx a reader of a PlanContentOnly if its repositories have the base of every
+// delta. A node of release 2 records no readers, and no repository has a described base. The other modes do not qualify,
+// because their recipes are diffs against the manifests of the bases.
+func (s *Service) authorizeByBaseFiles(ctx context.Context, stored *storedPlan) (bool, error) {
+	if stored.Plan.Mode != protocol.PlanContentOnly {
+		return false, nil
+	}
+	// Without a token ID, the caller's own uploads grant nothing to the other tokens of its repositories.
+	reader := access.Principal{Repositories: access.GetPrincipal(ctx).Repositories}
+	hidden, err := s.config.Visibility.FindHiddenObjects(access.WithPrincipal(ctx, reader), bundle.ListBaseDigests(stored.Bundles))
+	if err != nil || len(hidden) > 0 {
+		return false, err
+	}
+	return true, s.saveReader(ctx, s.recordedPlans.getRecordKey(stored.Plan.ID), stored.Plan.ID, reader.Repositories)
 }
 
 // isReader reports whether the caller of ctx is known to have had access to the bases of stored.
 func (s *Service) isReader(ctx context.Context, stored *storedPlan) bool {
 	caller := access.GetPrincipal(ctx)
-	return !caller.IsLimited() || len(stored.Plan.Bases) == 0 || s.recordedPlans.hasReader(stored, caller.Repositories)
+	return !caller.IsLimited() || len(stored.Plan.Bases) == 0 || s.recordedPlans.hasReader(stored.Plan.ID, caller.Repositories)
 }
 
-// recordReader keeps stored, the result of planJob, readable for the caller of ctx after its bases are collected. It
-// names repositories where it can, so that sites with different patterns share one write.
-func (s *Service) recordReader(ctx context.Context, planJob job, stored *storedPlan) error {
-	if s.isReader(ctx, stored) {
+// recordReader keeps stored, which is the plan of planJob or a variant, readable for the caller of ctx after its bases are
+// collected. result is its current record. It names repositories where it can, so that sites with different patterns share one write.
+func (s *Service) recordReader(ctx context.Context, planJob job, result artifact, stored *storedPlan) error {
+	caller := access.GetPrincipal(ctx)
+	if !caller.IsLimited() || len(stored.Plan.Bases) == 0 || slices.ContainsFunc(result.Readers, caller.Repositories.Covers) {
 		return nil
 	}
-	reader := access.GetPrincipal(ctx).Repositories
+	key, reader := planJob.Key, caller.Repositories
+	if stored.Variant != nil {
+		key = stored.Variant.computeKey()
+	}
 	if planJob.Request.Base == nil {
 		reader = s.config.Visibility.NarrowPatterns(reader, stored.Plan.Bases)
 	}
+	return s.saveReader(ctx, key.Hex(), stored.Plan.ID, reader)
+}
+
+// saveReader adds reader to the record of key, if that has the plan planID.
+func (s *Service) saveReader(ctx context.Context, key string, planID object.Digest, reader protocol.RepositoryPatterns) error {
 	_, err := metadata.RetryOnConflict(func() (int64, error) {
-		record, err := s.artifactTable.Get(ctx, planJob.Key.Hex())
-		if err != nil || record.Value.Plan != stored.Plan.ID || slices.ContainsFunc(record.Value.Readers, reader.Covers) {
+		record, err := s.artifactTable.Get(ctx, key)
+		if err != nil || record.Value.Plan != planID || slices.ContainsFunc(record.Value.Readers, reader.Covers) {
 			return 0, err
 		}
 		record.Value.Readers = append(record.Value.Readers, reader)

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"io"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -121,6 +123,18 @@ func (f fixture) limitClient(scope protocol.Scope) fixture {
 	return f
 }
 
+// describeBase returns request with the description of the stored manifest root.
+func (f fixture) describeBase(request protocol.PlanRequest, root object.Digest) protocol.PlanRequest {
+	target, err := manifest.Load(f.Context(), f.cluster.Nodes[0].Packs, request.Manifest)
+	require.NoError(f, err)
+	base, err := manifest.Load(f.Context(), f.cluster.Nodes[0].Packs, root)
+	require.NoError(f, err)
+	diff, _, err := manifest.EncodeDiff(base, manifest.Bases{target}, nil)
+	require.NoError(f, err)
+	request.Mode, request.Base = protocol.PlanContentOnly, &protocol.BaseDescription{Diff: diff}
+	return request
+}
+
 func TestLimitedTokenGetsNoDeltaAgainstAnotherRepository(t *testing.T) {
 	f := startFixture(t, 1)
 	allowed, forbidden := f.pushTwoRepositories()
@@ -133,14 +147,7 @@ func TestLimitedTokenGetsNoDeltaAgainstAnotherRepository(t *testing.T) {
 	named.Bases = []object.Digest{object.ComputeDigest([]byte("absent"))}
 	require.Equal(t, response.Plan, servertest.CallRoute(t, limited.registry, protocol.CreatePlan, named).Plan, "a hidden base looks like an absent one")
 
-	target, err := manifest.Load(t.Context(), f.cluster.Nodes[0].Packs, allowed.Manifest)
-	require.NoError(t, err)
-	base, err := manifest.Load(t.Context(), f.cluster.Nodes[0].Packs, forbidden.Manifest)
-	require.NoError(t, err)
-	diff, _, err := manifest.EncodeDiff(base, manifest.Bases{target}, nil)
-	require.NoError(t, err)
-	described := allowed
-	described.Mode, described.Base = protocol.PlanContentOnly, &protocol.BaseDescription{Diff: diff}
+	described := f.describeBase(allowed, forbidden.Manifest)
 	_, deltaSize := f.requestPlan(described, forbidden.Manifest)
 	require.Less(t, deltaSize, int64(programSize/10))
 	_, limitedSize := limited.requestPlan(described, forbidden.Manifest)
@@ -187,14 +194,72 @@ func TestLimitedTokenFinishesPlanWhoseBaseNoVersionHas(t *testing.T) {
 	}
 	plan, _ := f.limitClient(protocol.ScopePull).requestPlan(next, previous.Manifest)
 
-	// Retention deletes a version in this way.
-	store, base := f.cluster.Nodes[0].Metadata, protocol.Reference{Repository: previous.Repository, Digest: previous.Version}
-	_, err := store.Commit(t.Context(), metadata.Transaction{Then: []metadata.Operation{store.Versions().Delete(base.String())}})
-	require.NoError(t, err)
-	f.cluster.StopNode(0)
-	f.cluster.StartStoppedNodes()
-
+	f.expireVersionAndRestart(previous)
 	f.limitClient(protocol.ScopePull).requireReadableBundle(plan)
 	other := f.cluster.NewClient(f.cluster.CreateLimitedToken(protocol.CreateTokenRequest{Scope: protocol.ScopePull, Repositories: []string{"shared/*"}}))
 	require.ErrorContains(t, callForError(f, other, protocol.GetDescriptor, protocol.DescriptorRequest{Plan: plan.ID, Index: 1}), "plan has expired")
+}
+
+// expireVersionAndRestart deletes the version of request as retention does, and restarts the only node.
+func (f fixture) expireVersionAndRestart(request protocol.PlanRequest) {
+	store, version := f.cluster.Nodes[0].Metadata, protocol.Reference{Repository: request.Repository, Digest: request.Version}
+	_, err := store.Commit(f.Context(), metadata.Transaction{Then: []metadata.Operation{store.Versions().Delete(version.String())}})
+	require.NoError(f, err)
+	f.cluster.StopNode(0)
+	f.cluster.StartStoppedNodes()
+}
+
+// removeReaders gives all artifact records the form that a new record, or one of release 2, has.
+func (f fixture) removeReaders() {
+	const readersField = 6
+	table := metadata.NewTable[map[int]any](f.cluster.Nodes[0].Metadata, "artifacts")
+	records, _, err := table.List(f.Context(), "")
+	require.NoError(f, err)
+	for _, record := range records {
+		delete(record.Value, readersField)
+		_, err := f.cluster.Nodes[0].Metadata.Commit(f.Context(), metadata.Transaction{Then: []metadata.Operation{table.Put(record.Key, record.Value)}})
+		require.NoError(f, err)
+	}
+}
+
+func TestRecreatedPlanRecordGetsItsReaderAgain(t *testing.T) {
+	f := startFixture(t, 1)
+	previous, next := f.pushTwoRepositories()
+	next = f.copyToAllowedRepository(next)
+	f.limitClient(protocol.ScopePull).requestPlan(next, previous.Manifest)
+	f.removeReaders()
+	plan, _ := f.limitClient(protocol.ScopePull).requestPlan(next, previous.Manifest)
+
+	f.expireVersionAndRestart(previous)
+	f.limitClient(protocol.ScopePull).requireReadableBundle(plan)
+}
+
+// copyToAllowedRepository sets allowedTag to the version of request, and returns the request for that repository.
+func (f fixture) copyToAllowedRepository(request protocol.PlanRequest) protocol.PlanRequest {
+	source := protocol.Reference{Repository: request.Repository, Digest: request.Version}
+	servertest.CallRoute(f.TB, f.registry, protocol.SetTag, protocol.SetTagRequest{RequestID: protocol.GenerateRequestID(), Source: source, Target: allowedTag})
+	request.Repository = allowedTag.Repository
+	return request
+}
+
+func TestPlanWithDescribedBaseAndNoReadersNeedsOnlyItsBaseFiles(t *testing.T) {
+	f := startFixture(t, 1)
+	previous, next := f.pushBuild("previous", 1), f.copyToAllowedRepository(f.pushBuild("next", 2))
+	directory := f.writeBuild(1)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "local"), []byte("local"), 0o600))
+	adopted := f.pushDirectory("adopted", directory).Manifest
+	described, _ := f.requestPlan(f.describeBase(next, adopted), adopted)
+	complete, _ := f.requestPlan(next, adopted)
+	requireRefusal := func(plan protocol.Plan) {
+		request := protocol.DescriptorRequest{Plan: plan.ID, Index: 1}
+		require.ErrorContains(t, callForError(f, f.limitClient(protocol.ScopePull).registry, protocol.GetDescriptor, request), "plan has expired")
+	}
+	requireRefusal(described)
+
+	previous = f.copyToAllowedRepository(previous)
+	f.limitClient(protocol.ScopePull).requireReadableBundle(described)
+	requireRefusal(complete) // Its recipe is a diff against the hidden manifest.
+
+	f.expireVersionAndRestart(previous)
+	f.limitClient(protocol.ScopePull).requireReadableBundle(described)
 }

@@ -40,6 +40,9 @@ type planVariant struct {
 	Round int `cbor:"3,keyasint,omitempty"`
 }
 
+// computeKey returns the key of the record of v.
+func (v planVariant) computeKey() object.Digest { return object.ComputeDigest(protocol.Marshal(v)) }
+
 // selectVariant returns the artifact of the plan that the caller downloads, given that of stored. Only sites are behind
 // slow links: any other caller would decode the models more slowly than it receives the quick encoding.
 func (s *Service) selectVariant(ctx context.Context, result artifact, stored *storedPlan) (_ artifact, err error) {
@@ -58,7 +61,7 @@ func (s *Service) selectVariant(ctx context.Context, result artifact, stored *st
 		s.startDeferredBundles(stored, variant.Round)
 	}
 
-	key := object.ComputeDigest(protocol.Marshal(variant))
+	key := variant.computeKey()
 	return s.getRecordedArtifact(ctx, key, key, func(ctx context.Context) (artifact, error) {
 		content := protocol.Marshal(storedPlan{Format: variantFormat, Variant: &variant})
 		result.Plan = object.ComputeDigest(content)

@@ -63,13 +63,13 @@ func (s *Service) createPlan(ctx context.Context, request protocol.PlanRequest, 
 	}
 	result, stored, err := s.computePlan(ctx, planJob, s.getArtifact)
 	if err == nil {
-		err = s.recordReader(ctx, planJob, stored)
-	}
-	if err == nil {
 		result, err = s.selectVariant(ctx, result, stored)
 	}
 	if err == nil {
 		stored, err = s.loadPlan(ctx, result.Plan)
+	}
+	if err == nil {
+		err = s.recordReader(ctx, planJob, result, stored)
 	}
 	if err != nil {
 		return response, err

@@ -18,10 +18,12 @@ type planIndex struct {
 	mutex sync.RWMutex
 	// readers has the artifact.Readers of each plan. It only grows, because a site may pin a plan just after its record expired.
 	readers map[object.Digest][]protocol.RepositoryPatterns
+	// recordKeys has the key of the latest record of each plan.
+	recordKeys map[object.Digest]string
 }
 
 func newPlanIndex(ctx context.Context, table *metadata.Table[artifact]) (_ *planIndex, err error) {
-	x := &planIndex{readers: map[object.Digest][]protocol.RepositoryPatterns{}}
+	x := &planIndex{readers: map[object.Digest][]protocol.RepositoryPatterns{}, recordKeys: map[object.Digest]string{}}
 	if x.artifacts, err = metadata.NewMirror(ctx, table); err != nil {
 		return nil, err
 	}
@@ -39,7 +41,7 @@ func (x *planIndex) addArtifact(record metadata.Record[artifact]) {
 	for _, patterns := range record.Value.Readers {
 		readers = addReader(readers, patterns)
 	}
-	x.readers[record.Value.Plan] = readers
+	x.readers[record.Value.Plan], x.recordKeys[record.Value.Plan] = readers, record.Key
 }
 
 func addReader(readers []protocol.RepositoryPatterns, patterns protocol.RepositoryPatterns) []protocol.RepositoryPatterns {
@@ -56,11 +58,17 @@ func (x *planIndex) hasPlan(id object.Digest) bool {
 	return found
 }
 
-// hasReader reports whether patterns cover one of the artifact.Readers of stored or of its parent.
-func (x *planIndex) hasReader(stored *storedPlan, patterns protocol.RepositoryPatterns) bool {
+func (x *planIndex) getRecordKey(id object.Digest) string {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	return slices.ContainsFunc(x.readers[stored.Plan.ID], patterns.Covers) || stored.parent != nil && slices.ContainsFunc(x.readers[stored.parent.Plan.ID], patterns.Covers)
+	return x.recordKeys[id]
+}
+
+// hasReader reports whether patterns cover one of the artifact.Readers of the plan id.
+func (x *planIndex) hasReader(id object.Digest, patterns protocol.RepositoryPatterns) bool {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return slices.ContainsFunc(x.readers[id], patterns.Covers)
 }
 
 // checkCurrent evaluates condition, which reads x, linearizably. It does no I/O if condition already holds.

@@ -1,0 +1,18 @@
+# An upgrade restarted the download of a limited site
+
+**Found by** an independent tester (a model) of the OCI and access fixes. It was a regression of [checking a plan's bases](plan-id-grants-foreign-delta.md).
+
+**Symptom.** A site with a limited token downloaded against an adopted image while the nodes were upgraded from release 2. Its plan was refused, and 30 MB cost 36.
+
+**Cause.** Release 2 records no readers of a plan, and no repository has a described base. Readers were also missing from a record that had expired and was
+created again, because the node still had them in memory, and from the record of a variant, which can outlive that of its parent.
+
+**Fix.** A token becomes a reader of a content-only plan, the only mode with bundles and a described base, if its repositories have the base file of every delta.
+The recipe of that mode is a diff against the target. A plan request consults the record instead of the memory, and writes to the record of the variant that it returns.
+Trusting the site's pin was rejected, because the client writes it.
+
+**Cost.** One search of the token's manifests and one write for such a plan. A token that knows its ID sees the digests of its base manifests, and the entry indexes
+that the token's own files have there. A plan of release 2 whose base version retention has already deleted is still refused, which costs at most its partial file:
+nothing records which repository had that base, so it cannot be told from a hidden one.
+
+**Test.** `TestPlanWithDescribedBaseAndNoReadersNeedsOnlyItsBaseFiles`, `TestRecreatedPlanRecordGetsItsReaderAgain`.
