@@ -88,7 +88,7 @@ func (e *encoder) expandInput(ctx context.Context, current *input, maxSize int) 
 		defer reader.Close()
 		sides[side] = container.Input{File: reader, Offset: byteRange.Offset, Length: byteRange.Length, Index: index}
 	}
-	return container.Expand(sides[1], sides[0], maxSize)
+	return container.Expand(ctx, sides[1], sides[0], maxSize)
 }
 
 // expandWholeInput measures the expansion and reserves its memory first, because no Spec foresees a stream that
@@ -111,7 +111,7 @@ func (e *encoder) expandWholeInput(ctx context.Context, current *input, maxSize 
 	if err := e.memory.reserveGrowth(growth); err != nil {
 		return nil, err
 	}
-	return container.Expand(newContainerInput(current.base), newContainerInput(current.target), min(maxSize, nestedFactor*largestSize+nestedAllowance))
+	return container.Expand(ctx, newContainerInput(current.base), newContainerInput(current.target), min(maxSize, nestedFactor*largestSize+nestedAllowance))
 }
 
 // measureJoinedBase returns the bytes of base that a decoder holds beside its expansion.

@@ -44,7 +44,7 @@ func requireDecodes(t testing.TB, expansion *Expansion, base Input, expected []b
 
 func expandFiles(t testing.TB, base, target []byte) *Expansion {
 	t.Helper()
-	expansion, err := Expand(newInput(base), newInput(target), testMaxSize)
+	expansion, err := Expand(t.Context(), newInput(base), newInput(target), testMaxSize)
 	require.NoError(t, err)
 	if expansion != nil {
 		require.LessOrEqual(t, max(len(expansion.Base), len(expansion.Target)), testMaxSize)
@@ -179,7 +179,7 @@ func expandPieces(t *testing.T, base, target []byte, limit int) (pieces []Piece,
 	pieces = Split(baseInput.Index, targetInput.Index, int64(limit), int64(2*limit))
 	for _, piece := range pieces {
 		baseInput.Offset, baseInput.Length, targetInput.Offset, targetInput.Length = piece.BaseOffset, piece.BaseLength, piece.TargetOffset, piece.TargetLength
-		expansion, err := Expand(baseInput, targetInput, 2*limit)
+		expansion, err := Expand(t.Context(), baseInput, targetInput, 2*limit)
 		require.NoError(t, err)
 		if expansion != nil {
 			requireDecodes(t, expansion, baseInput, target[:piece.TargetLength])

@@ -3,6 +3,7 @@ package container
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/delta/deflate"
 	"github.com/wisp-registry/wisp/internal/delta/executable"
 	"github.com/wisp-registry/wisp/internal/delta/parallel"
+	"github.com/wisp-registry/wisp/internal/delta/recompress"
 	"github.com/wisp-registry/wisp/internal/wire"
 )
 
@@ -36,8 +38,8 @@ type side struct {
 
 // Expand returns the expanded forms of base, which may be empty, and target, each of at most maxSize bytes.
 // Streams that both have, and streams that do not fit, stay compressed. The result is nil if expansion
-// would not change target. It depends only on the arguments.
-func Expand(base, target Input, maxSize int) (*Expansion, error) {
+// would not change target. It depends only on the arguments. After ctx ends, no further stream is analyzed.
+func Expand(ctx context.Context, base, target Input, maxSize int) (*Expansion, error) {
 	// A range that ends within a stream shares the last byte of its last block with the next range.
 	hasTrailingByte := target.Index.findLookback(target.Offset+target.Length) > 0
 	if hasTrailingByte {
@@ -62,7 +64,10 @@ func Expand(base, target Input, maxSize int) (*Expansion, error) {
 	if err := cmp.Or(targetErr, baseErr); err != nil || len(targetSide.root.streams) == 0 {
 		return nil, err
 	}
-	result := &Expansion{DecodeTime: selectStreams(baseSide, targetSide, deflate.Analyzer{IsImage: isImage})}
+	result := &Expansion{DecodeTime: selectStreams(ctx, baseSide, targetSide, &streamAnalyzer{deflate: deflate.Analyzer{IsImage: isImage}, losses: recompress.MatcherLosses{}})}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
 	parallel.RunTasks(baseSide.root.enableMasks, targetSide.root.enableMasks)
 	if len(targetSide.root.streams) == 0 && !targetSide.root.isMasked {
 		return nil, nil
@@ -105,8 +110,14 @@ func openSide(input Input, data []byte, maxSize int) (*side, error) {
 	return result, nil
 }
 
+// streamAnalyzer has what the analysis of a stream learns from the earlier ones.
+type streamAnalyzer struct {
+	deflate deflate.Analyzer
+	losses  recompress.MatcherLosses
+}
+
 // selectStreams decides, depth by depth, which streams are expanded. It returns the estimated decode time.
-func selectStreams(base, target *side, analyzer deflate.Analyzer) (decodeTime time.Duration) {
+func selectStreams(ctx context.Context, base, target *side, analyzer *streamAnalyzer) (decodeTime time.Duration) {
 	for depth := range maxDepth {
 		if depth > 0 {
 			base.descendLevel()
@@ -124,7 +135,7 @@ func selectStreams(base, target *side, analyzer deflate.Analyzer) (decodeTime ti
 		target.retainStreams(func(data []byte, found *stream) bool {
 			return !baseHashes[found.computeHash(data)] || found.isAbbreviationTable(data)
 		})
-		target.analyzeLargeStreams(analyzer)
+		target.analyzeLargeStreams(ctx, analyzer.deflate)
 
 		nextBaseIndex := 0
 		target.retainStreams(func(data []byte, found *stream) bool {
@@ -132,7 +143,7 @@ func selectStreams(base, target *side, analyzer deflate.Analyzer) (decodeTime ti
 			if depth == 0 && found.framing.isFrame() {
 				oldFrame = takeFrameBase(&base.root, &nextBaseIndex, found)
 			}
-			rebuildTime, isUseful := found.computeRecord(&analyzer, data, oldFrame, changedBaseCount > 0)
+			rebuildTime, isUseful := found.computeRecord(ctx, analyzer, data, oldFrame, changedBaseCount > 0)
 			decodeTime += rebuildTime
 			return isUseful
 		})
@@ -141,13 +152,17 @@ func selectStreams(base, target *side, analyzer deflate.Analyzer) (decodeTime ti
 }
 
 // analyzeLargeStreams works concurrently, each stream with a copy of analyzer. Small streams need its shared state.
-func (s *side) analyzeLargeStreams(analyzer deflate.Analyzer) {
+func (s *side) analyzeLargeStreams(ctx context.Context, analyzer deflate.Analyzer) {
 	const minPlainSize = 512 << 10
 	var tasks []func()
 	for _, parent := range s.level {
 		for index := range parent.streams {
 			if found, own := &parent.streams[index], analyzer; !found.framing.isFrame() && len(found.content.data) >= minPlainSize {
-				tasks = append(tasks, func() { _ = found.analyzeDeflate(&own, parent.data) }) // computeRecord gets the error again.
+				tasks = append(tasks, func() {
+					if ctx.Err() == nil {
+						_ = found.analyzeDeflate(&own, parent.data) // computeRecord gets the error again.
+					}
+				})
 			}
 		}
 	}
@@ -164,15 +179,18 @@ func (s *stream) analyzeDeflate(analyzer *deflate.Analyzer, data []byte) (err er
 
 // computeRecord sets s.record and reports whether it is small enough for expansion to save bytes. Without
 // a base, the only gain is that of a stronger compressor.
-func (s *stream) computeRecord(analyzer *deflate.Analyzer, data []byte, oldFrame frameBase, hasBase bool) (rebuildTime time.Duration, isUseful bool) {
+func (s *stream) computeRecord(ctx context.Context, analyzer *streamAnalyzer, data []byte, oldFrame frameBase, hasBase bool) (rebuildTime time.Duration, isUseful bool) {
+	if ctx.Err() != nil {
+		return 0, false
+	}
 	maxRecordSize := s.getSize() / 8
 	if hasBase {
 		maxRecordSize *= 8
 	}
 	var err error
 	if s.framing.isFrame() {
-		rebuildTime, err = s.computeFrameRecord(data, oldFrame, hasBase)
-	} else if err = s.analyzeDeflate(analyzer, data); err == nil {
+		rebuildTime, err = s.computeFrameRecord(ctx, analyzer.losses, data, oldFrame, hasBase)
+	} else if err = s.analyzeDeflate(&analyzer.deflate, data); err == nil {
 		rebuildTime = deflate.EstimateRebuildTime(s.record, len(s.content.data))
 	}
 	if err != nil || len(s.record) > maxRecordSize {

@@ -143,11 +143,12 @@ func newFrameCoder(coder *arith.Coder, plain []byte) *recompress.Coder {
 }
 
 // computeFrameRecord sets s.record, unless s is not worth its description, and returns the time to rebuild s.
-func (s *stream) computeFrameRecord(data []byte, base frameBase, hasBase bool) (time.Duration, error) {
+func (s *stream) computeFrameRecord(ctx context.Context, losses recompress.MatcherLosses, data []byte, base frameBase, hasBase bool) (time.Duration, error) {
 	var arena scratch.Arena
 	defer arena.Close()
 	plain, output := s.content.data, arith.NewEncoder()
 	coder, description := newFrameCoder(output, plain), newFrameStream(s.framing.getFormat(), plain, &arena, func() (frameBase, error) { return base, nil })
+	coder.Losses = losses
 	analysis, err := coder.Analyze(description, data[s.getStartOffset():s.getEndOffset()])
 	if err != nil {
 		return 0, err
@@ -159,7 +160,7 @@ func (s *stream) computeFrameRecord(data []byte, base frameBase, hasBase bool) (
 	} else if !hasBase {
 		return 0, errors.New("the matches of an unknown compressor cost more than a stronger model gains")
 	}
-	if err := coder.Encode(context.Background(), description, analysis); err != nil {
+	if err := coder.Encode(ctx, description, analysis); err != nil {
 		return 0, err
 	}
 

@@ -2,9 +2,12 @@ package container
 
 import (
 	"bytes"
+	"context"
 	"debug/elf"
 	"encoding/binary"
+	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
@@ -95,4 +98,44 @@ func TestGoldenFrames(t *testing.T) {
 	base := archivetest.ReadGolden(t, "frames.base", func() []byte { return build(oldText) })
 	target := archivetest.ReadGolden(t, "frames.target", func() []byte { return build(newText) })
 	requireDecodes(t, readGoldenExpansion(t, "frames", expandFiles(t, base, target)), newInput(base), target)
+}
+
+// expiringContext is canceled after remainingCount calls of Err.
+type expiringContext struct {
+	context.Context
+	remainingCount atomic.Int64
+}
+
+func (c *expiringContext) Err() error {
+	if c.remainingCount.Add(-1) < 0 {
+		return context.Canceled
+	}
+	return nil
+}
+
+// The test is not parallel, because it measures the allocations of the process.
+func TestWorkForManySmallFramesIsBoundedAndCancelable(t *testing.T) {
+	const frameCount, plainSize = 2500, 300
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
+	require.NoError(t, err)
+	frame, base := encoder.EncodeAll(oldText[:plainSize], nil), newInput(buildZstd(t, sharedText))
+	measureAllocation := func(ctx context.Context, count int) (uint64, error) {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := Expand(ctx, base, newInput(bytes.Repeat(frame, count)), testMaxSize)
+		runtime.ReadMemStats(&after)
+		return (after.TotalAlloc - before.TotalAlloc) / uint64(count), err
+	}
+
+	firstBytes, err := measureAllocation(t.Context(), 10)
+	require.NoError(t, err)
+	averageBytes, err := measureAllocation(t.Context(), frameCount)
+	require.NoError(t, err)
+	require.Less(t, averageBytes, firstBytes/4)
+
+	ctx := &expiringContext{Context: t.Context()}
+	ctx.remainingCount.Store(10)
+	canceledBytes, err := measureAllocation(ctx, frameCount)
+	require.ErrorIs(t, err, context.Canceled)
+	require.Less(t, canceledBytes, averageBytes/10)
 }

@@ -43,7 +43,7 @@ func (c *Coder) Analyze(stream Stream, data []byte) (*Analysis, error) {
 		return nil, fmt.Errorf("%w: rewriting %d bytes changes them", lz.ErrInvalid, len(data))
 	}
 	if stream.Format != lz.FormatLZ4Frame || !c.findCompressor(stream, analysis, data, output) {
-		analysis.matcherID = findMatcher(stream, analysis.frame)
+		analysis.matcherID = findMatcher(stream, analysis.frame, c.Losses)
 	}
 	return analysis, nil
 }
@@ -86,11 +86,29 @@ func (c *Coder) findCompressor(stream Stream, analysis *Analysis, data, output [
 	return false
 }
 
+// MatcherLosses counts, for each matcher, the consecutive small streams for which it was a candidate and not selected.
+// Trying all matchers takes milliseconds, however small a stream is, because each one allocates its tables.
+type MatcherLosses map[lz.MatcherID]int
+
+// admitAttempt reports whether the matcher id is tried on stream. It counts a loss in advance.
+func (l MatcherLosses) admitAttempt(id lz.MatcherID, stream Stream) bool {
+	const maxLossCount, maxSmallSize = 256, 4 << 10
+	if l == nil || len(stream.Plain) > maxSmallSize {
+		return true
+	}
+	l[id]++
+	// The periodic attempt finds a compressor that only the later streams have.
+	return l[id] <= maxLossCount || l[id]%maxLossCount == 0
+}
+
 // findMatcher returns the matcher that predicts most sequences of frame, or 0 if none predicts nearly all.
-func findMatcher(stream Stream, frame *lz.Frame) (best lz.MatcherID) {
+func findMatcher(stream Stream, frame *lz.Frame, losses MatcherLosses) (best lz.MatcherID) {
 	const maxMissDivisor = 16
 	fewestMisses := len(frame.Sequences)/maxMissDivisor + 1
 	for _, id := range lz.ListMatchers(stream.Format, frame) {
+		if !losses.admitAttempt(id, stream) {
+			continue
+		}
 		if missCount := countMatcherMisses(stream, frame, id, fewestMisses); missCount < fewestMisses {
 			best, fewestMisses = id, missCount
 		}
@@ -98,6 +116,7 @@ func findMatcher(stream Stream, frame *lz.Frame) (best lz.MatcherID) {
 			break
 		}
 	}
+	delete(losses, best)
 	return best
 }
 

@@ -61,6 +61,9 @@ type Stream struct {
 // Coder encodes or decodes the descriptions of streams, which share its statistics. It is unusable after an error
 // of Encode or Decode.
 type Coder struct {
+	// Losses is optional. Analyze updates it, and skips the matchers that keep losing on small streams.
+	Losses MatcherLosses
+
 	mixer      *arith.Mixer
 	sequences  sequenceModel
 	lastHeader [lz.MaxHeaderSize]byte
