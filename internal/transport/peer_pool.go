@@ -30,13 +30,22 @@ func (p peerRequirement) RoundTrip(request *http.Request) (*http.Response, error
 type PeerPool struct {
 	// NewTransport must return a transport with a TLS configuration of its own, without VerifyConnection.
 	NewTransport func() *http.Transport
-	transports   sync.Map
+	// IsBulk selects the requests that use a second connection, so that no other request waits behind their bytes in a
+	// socket's buffer.
+	IsBulk     func(*http.Request) bool
+	transports sync.Map
+}
+
+type transportKey struct {
+	peerName string
+	isBulk   bool
 }
 
 // RoundTrip implements http.RoundTripper.
 func (p *PeerPool) RoundTrip(request *http.Request) (*http.Response, error) {
 	expected, _ := request.Context().Value(peerNameKey{}).(string)
-	transport, isFound := p.transports.Load(expected)
+	key := transportKey{expected, p.IsBulk(request)}
+	transport, isFound := p.transports.Load(key)
 	if !isFound {
 		created := p.NewTransport()
 		created.TLSClientConfig.VerifyConnection = func(state tls.ConnectionState) error {
@@ -45,7 +54,7 @@ func (p *PeerPool) RoundTrip(request *http.Request) (*http.Response, error) {
 			}
 			return nil
 		}
-		transport, _ = p.transports.LoadOrStore(expected, created)
+		transport, _ = p.transports.LoadOrStore(key, created)
 	}
 	return transport.(*http.Transport).RoundTrip(request)
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/ingest"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
 	"github.com/wisp-registry/wisp/internal/registry/visibility"
 	"github.com/wisp-registry/wisp/internal/transport"
 )
@@ -94,7 +95,7 @@ func Start(ctx context.Context, config Config, dataDirectory string, logger *slo
 
 // newNodePool detects a dead connection in seconds, because traffic between nodes is not metered.
 func newNodePool(nodeCredentials *credentials.Node) *transport.PeerPool {
-	return &transport.PeerPool{NewTransport: func() *http.Transport {
+	return &transport.PeerPool{IsBulk: replica.IsTransferRequest, NewTransport: func() *http.Transport {
 		created := transport.NewTransport(nodeCredentials.NewClientTLSConfig())
 		created.HTTP2.SendPingTimeout, created.HTTP2.PingTimeout = nodePingInterval, nodePingTimeout
 		return created

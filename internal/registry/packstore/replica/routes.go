@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"io"
+	"net/http"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
@@ -73,4 +74,9 @@ func (d *Directory) handleRead(ctx context.Context, selected Range, output *prot
 func (d *Directory) handleCheck(ctx context.Context, request checkRequest) (checkResponse, error) {
 	isPresent, err := d.CheckFiles(ctx, request.Files)
 	return checkResponse{IsPresent: isPresent}, err
+}
+
+// IsTransferRequest reports whether request or its response carries the content of a pack.
+func IsTransferRequest(request *http.Request) bool {
+	return request.URL.Path == writeRoute.Path || request.URL.Path == readRoute.Path
 }
