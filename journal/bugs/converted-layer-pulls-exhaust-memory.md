@@ -10,4 +10,4 @@
 
 **Cost.** Beyond about eight downloads, each rebuilds fewer segments in parallel. Downloads beyond the limit wait.
 
-**Test.** `TestIdleReadersShareOneReadAheadBudget`.
+**Test.** `TestIdleReadersShareOneReadAheadBudget`, `TestOnlyLargeDownloadsBeyondTheLimitWait`.

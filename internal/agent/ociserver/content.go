@@ -32,7 +32,7 @@ func (h *handler) serveManifest(writer http.ResponseWriter, request *http.Reques
 	}
 	documents, err := h.documents.getDocuments(image)
 	if err == nil {
-		ocihttp.ServeContent(writer, request, documents.Manifest.Descriptor, bytes.NewReader(documents.Manifest.Content))
+		err = ocihttp.ServeContent(writer, request, documents.Manifest.Descriptor, bytes.NewReader(documents.Manifest.Content))
 	}
 	return err
 }
@@ -54,14 +54,12 @@ func (h *handler) serveBlob(writer http.ResponseWriter, request *http.Request, i
 	}
 	descriptor := v1.Descriptor{MediaType: ocihttp.BlobMediaType, Digest: digest}
 	if digest == documents.Config.Digest {
-		ocihttp.ServeContent(writer, request, descriptor, bytes.NewReader(documents.Config.Content))
-		return nil
+		return ocihttp.ServeContent(writer, request, descriptor, bytes.NewReader(documents.Config.Content))
 	}
 	defer debug.FreeOSMemory()
 	return useLayer(request.Context(), h.Store, image, func(layer *flatimage.Layer, _ []byte) error {
 		archive := layer.Open(request.Context(), verifyingSource{h.Store})
-		ocihttp.ServeContent(writer, request, descriptor, archive)
-		return archive.Close()
+		return errors.Join(ocihttp.ServeContent(writer, request, descriptor, archive), archive.Close())
 	})
 }
 

@@ -27,8 +27,9 @@ func SetCommonHeaders(writer http.ResponseWriter) {
 }
 
 // ServeContent answers GET or HEAD for a blob or manifest. It ignores a request for several ranges, because each
-// seek may be expensive. A read error truncates the response, which the client detects by its Content-Length.
-func ServeContent(writer http.ResponseWriter, request *http.Request, descriptor v1.Descriptor, content io.ReadSeeker) {
+// seek may be expensive. If the first read fails, it sends nothing and returns the error. A later one truncates the
+// response, which the client detects by its Content-Length.
+func ServeContent(writer http.ResponseWriter, request *http.Request, descriptor v1.Descriptor, content io.ReadSeeker) error {
 	if strings.Contains(request.Header.Get("Range"), ",") {
 		request = request.Clone(request.Context())
 		request.Header.Del("Range")
@@ -36,7 +37,44 @@ func ServeContent(writer http.ResponseWriter, request *http.Request, descriptor 
 	writer.Header().Set("Content-Type", descriptor.MediaType)
 	writer.Header().Set(DigestHeader, descriptor.Digest.String())
 	writer.Header().Set("ETag", strconv.Quote(descriptor.Digest.String()))
-	http.ServeContent(writer, request, "", time.Time{}, content)
+	response := &contentResponse{ResponseWriter: writer, ReadSeeker: content, status: http.StatusOK}
+	http.ServeContent(response, request, "", time.Time{}, response)
+	if response.isStarted || response.readErr == nil {
+		response.sendHeader()
+		return nil
+	}
+	for _, name := range []string{"Content-Length", "Content-Range", "ETag", DigestHeader} {
+		writer.Header().Del(name)
+	}
+	return response.readErr
+}
+
+// contentResponse is the output and the input of http.ServeContent. It delays the status until the first byte of the body.
+type contentResponse struct {
+	http.ResponseWriter
+	io.ReadSeeker
+	status    int
+	isStarted bool
+	readErr   error
+}
+
+func (r *contentResponse) Read(buffer []byte) (count int, _ error) {
+	count, r.readErr = r.ReadSeeker.Read(buffer)
+	return count, r.readErr
+}
+
+func (r *contentResponse) WriteHeader(status int) { r.status = status }
+
+func (r *contentResponse) Write(data []byte) (int, error) {
+	r.sendHeader()
+	return r.ResponseWriter.Write(data)
+}
+
+func (r *contentResponse) sendHeader() {
+	if !r.isStarted {
+		r.isStarted = true
+		r.ResponseWriter.WriteHeader(r.status)
+	}
 }
 
 // WriteJSON sends value with status 200.

@@ -65,14 +65,13 @@ func (s *Service) serveBlob(ctx context.Context, e exchange) error {
 		}
 		defer s.downloads.Release(1)
 	}
-	s.serveContent(ctx, e, stored, ocihttp.BlobMediaType)
-	return nil
+	return s.serveContent(ctx, e, stored, ocihttp.BlobMediaType)
 }
 
-func (s *Service) serveContent(ctx context.Context, e exchange, stored metadata.Record[record], mediaType string) {
+func (s *Service) serveContent(ctx context.Context, e exchange, stored metadata.Record[record], mediaType string) error {
 	content := s.openContent(ctx, stored.Key, stored.Value)
 	defer content.Close()
-	ocihttp.ServeContent(e.writer, e.request, v1.Descriptor{MediaType: mediaType, Digest: getKeyDigest(stored.Key)}, content)
+	return ocihttp.ServeContent(e.writer, e.request, v1.Descriptor{MediaType: mediaType, Digest: getKeyDigest(stored.Key)}, content)
 }
 
 func (s *Service) deleteBlob(ctx context.Context, e exchange) error {

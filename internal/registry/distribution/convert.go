@@ -10,6 +10,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage/layerrecipe"
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
 )
@@ -41,6 +42,7 @@ func (s *Service) convertLayers(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// convertLayer returns only the errors that the other conversions would have too: a full disk, and the end of ctx.
 func (s *Service) convertLayer(ctx context.Context, key string, blob record) error {
 	if err := ctx.Err(); err != nil {
 		return err
@@ -50,10 +52,13 @@ func (s *Service) convertLayer(ctx context.Context, key string, blob record) err
 		s.Logger.Info("layer keeps its original form", "layer", getKeyDigest(key), "reason", err)
 		_, err = s.rewriteRecord(ctx, key, func(value *record) { value.IsUnsuitableForRecipe = true })
 	}
-	if isUnknown(err) || packstore.IsDataLoss(err) {
-		return nil // A deleted or damaged layer does not affect the others.
+	if err == nil || ctx.Err() != nil || protocol.HasCode(err, protocol.CodeNoSpace) {
+		return err
 	}
-	return err
+	if !isUnknown(err) && !packstore.IsDataLoss(err) {
+		s.Logger.Warn("cannot replace layer with a recipe", "layer", getKeyDigest(key), "error", err)
+	}
+	return nil
 }
 
 // replaceWithRecipe changes the record of a blob only after the stored recipe has yielded exactly its content.

@@ -1,17 +1,24 @@
 package distribution_test
 
 import (
+	"cmp"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/backup"
+	"github.com/wisp-registry/wisp/internal/registry/distribution"
 )
+
+// recipeField is the key of a record's recipe.
+const recipeField = 3
 
 // restoreBackup replaces the only node with an empty one, and restores directory.
 func (f fixture) restoreBackup(directory backup.Directory) backup.Report {
@@ -33,7 +40,6 @@ func (f fixture) createSnapshot(directory backup.Directory) backup.Result {
 
 // restoreWithoutBlob restores a new backup that lacks blob or, if that was converted, the root of its recipe.
 func (f fixture) restoreWithoutBlob(blob content) backup.Report {
-	const recipeField = 3
 	lost, directory := object.ComputeDigest(blob.data), f.t.TempDir()
 	stored, err := f.getRecordTable().Get(f.t.Context(), "blob/"+blob.Digest.String())
 	require.NoError(f.t, err)
@@ -114,4 +120,59 @@ func TestCollectionGeneratesLostLayerAgain(t *testing.T) {
 		f.collectGarbage()
 		f.requirePullable("app", image)
 	}
+}
+
+// replaceStoredForm makes the registry read target from the object with the content data, which need not be stored.
+func (f fixture) replaceStoredForm(target content, data []byte) {
+	part := object.Info{Digest: object.ComputeDigest(data), Size: target.Size}
+	require.NoError(f.t, distribution.ReplaceStoredForm(f.t.Context(), f.Nodes[0].Metadata, target.Digest, part))
+}
+
+func TestFailedFirstReadGivesAnErrorStatus(t *testing.T) {
+	f := newFixture(t, 1)
+	image := f.buildSimpleImage(1)
+	f.pushImage("app", "latest", image)
+	for code, lost := range map[ocihttp.Code]content{ocihttp.BlobUnknown: image.children[0], ocihttp.ManifestUnknown: image} {
+		f.replaceStoredForm(lost, []byte("absent"))
+		for _, byteRange := range []string{"", "bytes=10-"} {
+			actual := f.sendRequest(http.MethodGet, lost.getPath("app"), nil, "Range", byteRange)
+			actual.requireError(code, lost.Digest.String())
+			require.Empty(t, actual.header.Get("Content-Range")+actual.header.Get("ETag")+actual.header.Get(ocihttp.DigestHeader))
+		}
+	}
+}
+
+func TestReferrerWithoutContentHidesNoOtherReferrer(t *testing.T) {
+	f := newFixture(t, 1)
+	image := f.buildSimpleImage(1)
+	intact, collected := f.buildReferrer(image, "application/signature", "intact"), f.buildReferrer(image, "application/signature", "collected")
+	for _, pushed := range []content{image, intact, collected} {
+		f.pushImage("app", "", pushed)
+	}
+	f.replaceStoredForm(collected, []byte("absent"))
+
+	list := string(f.sendRequest(http.MethodGet, "/v2/app/referrers/"+image.Digest.String(), nil).requireStatus(http.StatusOK).body)
+	require.Contains(t, list, intact.Digest.String())
+	require.NotContains(t, list, collected.Digest.String())
+}
+
+func TestFailedConversionsCancelNoOtherConversion(t *testing.T) {
+	f := newFixture(t, 1)
+	var images []content
+	for seed := range uint64(6) {
+		images = append(images, f.buildSimpleImage(seed))
+		f.pushImage("app", "latest", images[seed])
+	}
+	// Conversions start in the order of the digests, and at most four run at once.
+	slices.SortFunc(images, func(left, right content) int { return cmp.Compare(right.children[0].Digest, left.children[0].Digest) })
+	for _, image := range images[1:] {
+		invalid := newContent("", []byte(generateText(0)[:image.children[0].Size]))
+		f.pushChildren("app", content{children: []content{invalid}})
+		f.replaceStoredForm(image.children[0], invalid.data)
+	}
+
+	f.collectGarbage()
+	stored, err := f.getRecordTable().Get(t.Context(), "blob/"+images[0].children[0].Digest.String())
+	require.NoError(t, err)
+	require.NotNil(t, stored.Value[recipeField])
 }

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/http"
 	"slices"
 
 	"github.com/opencontainers/go-digest"
 
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/ociimage/ocihttp"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 )
 
@@ -55,4 +57,24 @@ func ForgeFormerExport(ctx context.Context, store *metadata.Store, source, targe
 		return record{Versions: []object.Digest{target}, References: export.Value.References}
 	})
 	return errors.Join(rootErr, err)
+}
+
+// ReplaceStoredForm makes the record of target, a blob or manifest, read its content from part.
+func ReplaceStoredForm(ctx context.Context, store *metadata.Store, target digest.Digest, part object.Info) error {
+	service := NewService(Config{Metadata: store})
+	defer service.Close()
+	key := getManifestKey(target)
+	if _, err := service.getRecord(ctx, key); isUnknown(err) {
+		key = getBlobKey(target)
+	}
+	_, err := service.rewriteRecord(ctx, key, func(value *record) { value.Content.Digest, value.Parts = part.Digest, []object.Info{part} })
+	return err
+}
+
+// The limits of downloads.
+const MaxConcurrentDownloads, MinLimitedDownloadSize = maxConcurrentDownloads, minLimitedDownloadSize
+
+// ServeBlob answers an authorized request for blob.
+func (s *Service) ServeBlob(writer http.ResponseWriter, request *http.Request, blob digest.Digest) error {
+	return s.serveBlob(request.Context(), exchange{Route: ocihttp.Route{Reference: blob.String()}, request: request, writer: writer})
 }

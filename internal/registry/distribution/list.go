@@ -97,7 +97,7 @@ func (s *Service) describeReferrer(ctx context.Context, repository string, refer
 	}
 	parsed, err := s.loadDocument(ctx, stored.Key, stored.Value)
 	if err != nil {
-		return v1.Descriptor{}, err
+		return v1.Descriptor{}, convertDataLoss(stored.Key, err) // A collection may have deleted it since findManifest.
 	}
 	return parsed.describeAsReferrer(), nil
 }

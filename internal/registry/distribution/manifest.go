@@ -90,7 +90,7 @@ func (s *Service) serveManifest(ctx context.Context, e exchange) error {
 		err = s.pinManifest(ctx, e.Repository, stored.Key)
 	}
 	if err == nil {
-		s.serveContent(ctx, e, stored, stored.Value.MediaType)
+		err = s.serveContent(ctx, e, stored, stored.Value.MediaType)
 	}
 	return err
 }
