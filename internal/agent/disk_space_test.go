@@ -170,15 +170,39 @@ func TestCancelledDownloadBlocksNoSmallUpdateAndRespectsMinFree(t *testing.T) {
 
 	setFreeBytes(minFreeBytes + 3*mebibyte)
 	s.requireImage(followedTag, s.pushImage(followedTag, fileSizes{"fix": 200_000}), fileSizes{"fix": 200_000}, robot)
-	countParts := func() int {
-		paths, err := filepath.Glob(filepath.Join(robot.directory, "agent/transfers/*/parts/*"))
-		require.NoError(t, err)
-		return len(paths)
-	}
-	require.Greater(t, countParts(), 3, "the cancelled download is kept")
+	require.Greater(t, robot.countParts(), 3, "the cancelled download is kept")
 
 	s.waitUntil("the cancelled download is deleted", func() bool {
 		setFreeBytes(minFreeBytes - mebibyte) // A collection may have freed other files.
-		return countParts() == 0
+		return robot.countParts() == 0
 	})
+}
+
+func (r *testRobot) countParts() int {
+	paths, err := filepath.Glob(filepath.Join(r.directory, "agent/transfers/*/parts/*"))
+	require.NoError(r.site, err)
+	return len(paths)
+}
+
+func TestKnownIssuePruneKeepsCancelledDownloads(t *testing.T) {
+	s := startSite(t)
+	robot, _ := s.startRolledBackRobot()
+	s.runAdmin("prune", "--data-dir", robot.directory)
+	testenv.ExpectFailure(t, robot.countParts() == 0, robot.countParts(), "parts remain")
+}
+
+func TestSegmentsDoNotEnlargeTheDefaultMargin(t *testing.T) {
+	s := startSite(t)
+	testenv.RequireRoot(t)
+	robot, files := s.newRobot(), fileSizes{}
+	for index := range 16 {
+		files[fmt.Sprint("video", index)] = mebibyte / 2
+	}
+	require.NoError(t, unix.Mount("tmpfs", robot.directory, "tmpfs", 0, fmt.Sprint("size=", 200*mebibyte)))
+	t.Cleanup(func() {
+		robot.stopAgent(syscall.SIGKILL)
+		require.NoError(t, unix.Unmount(robot.directory, unix.MNT_DETACH))
+	})
+	require.NoError(t, os.WriteFile(filepath.Join(robot.directory, "filler"), make([]byte, 176*mebibyte), 0o600))
+	s.requireImage(followedTag, s.pushImage(followedTag, files), files, robot.startAgent("--follow", followedTag))
 }

@@ -14,5 +14,5 @@ The simulation had no bundles or deltas, and could not see this kind of bug. A s
 
 **Test.** `TestSimulatedReleaseSequencesCostOnlyTheirMissingBytes`, `TestSimulatedReleasesCostOnlyTheirMissingBytes`, `TestComparisonStatesWhatEachSharedBundleSaves`.
 
-**What remains.** About one in 1,000 random workloads, such as seeds 1902, 2125, 3335, 4048 and 5829, still repeats part of one large file. Each has
-several stopped or replaced plans. Their causes are not established, and none has been seen on real processes. `-run ReleasesCost -first-seed 4048 -schedules 1 -trace-schedules` shows one.
+**What remains.** About one in 1,000 random workloads still repeats part of one large file. Each has
+several stopped or replaced plans. Their causes are not established, and none has been seen on real processes. `TestKnownIssueSeveralStoppedPlansRepeatPartOfAFile` has their seeds.

@@ -239,7 +239,8 @@ func (l *leader) newPrerequisite(d *download, found overlap) *prerequisite {
 		if state.countBytes(required.Parts) <= maxSharedBytes {
 			return nil
 		}
-	} else if required.Parts = found.Parts.Union(found.BaseParts); record.Plan.IsZero() || required.Parts.IsEmpty() {
+	} else if required.Parts = found.Parts.Union(found.BaseParts); record.Plan.IsZero() ||
+		required.Parts.IsEmpty() && (!record.IsSuspended || !l.reachesHolder(record) || !l.mayHaveBases(record, d, found)) {
 		return nil
 	}
 	required.Parts = required.Parts.Union(protocol.NewPartSet(0, 1))

@@ -1,6 +1,7 @@
 package site_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestSimulatedReleasesCostOnlyTheirMissingBytes(t *testing.T) {
@@ -60,6 +62,17 @@ var releaseSequences = map[string]func(w *workload, stable, canary, maps *worklo
 			w.runFor(10 * time.Second)
 		}
 		w.pushFiles(stable, w.editFiles(files, 1))
+	},
+	"new leader that has missed the rolled-back build": func(w *workload, stable, _, _ *workloadTag) {
+		w.switchOff(w.members[0], 40*time.Second)
+		w.pushFiles(stable, w.generateFiles(300, smallFileSize))
+		w.runFor(30 * time.Second)
+		w.revertTag(stable)
+		w.runFor(5 * time.Second)
+		w.switchOff(w.members[1], 20*time.Second)
+		w.switchOff(w.members[2], 20*time.Second)
+		w.runFor(30 * time.Second)
+		w.pushFiles(stable, w.editFiles(stable.files, 1))
 	},
 	"other updates during a pause": func(w *workload, stable, canary, maps *workloadTag) {
 		shared := w.generateFiles(1, 100)
@@ -119,4 +132,14 @@ func TestSimulatedReleaseSequencesCostOnlyTheirMissingBytes(t *testing.T) {
 			}
 		})
 	}
+}
+
+// These are some of the few random workloads in which several stopped plans make part of a file cross twice.
+func TestKnownIssueSeveralStoppedPlansRepeatPartOfAFile(t *testing.T) {
+	t.Parallel()
+	var err error
+	for _, seed := range []uint64{1902, 2125, 3335, 4048, 5829, 6245, 8783, 10814, 12138, 13174} {
+		err = errors.Join(err, newWorkload(seed, 1+int(seed%4)).runRandomReleases())
+	}
+	testenv.ExpectFailure(t, err == nil, err)
 }

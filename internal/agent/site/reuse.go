@@ -87,14 +87,17 @@ func (l *leader) selectReusedParts(d *download, found overlap, state PlanState) 
 		}
 	}
 
-	// The registry samples only a few large files, but any received file of the previous build may be a base.
-	// After another build, that is worth the manifest's diff only for a large plan.
-	record := findTransfer(l.transfers, state.Plan.Manifest)
-	if !isRunning && !l.isPlanStarted(d) && record.Series == d.target.computeSeries() && (!record.IsStale || found.maxBytes > WindowSize) {
+	if !isRunning && l.mayHaveBases(findTransfer(l.transfers, state.Plan.Manifest), d, found) {
 		reused.BaseParts = reused.BaseParts.Union(state.selectWholeBundles(requested))
 	}
 	reused.Parts = reused.Parts.Union(reused.BaseParts)
 	return reused
+}
+
+// mayHaveBases reports whether d takes all received files of the stopped plan of record as bases, because the registry
+// samples only a few large ones. After another build, that is worth the manifest's diff only for a large plan.
+func (l *leader) mayHaveBases(record protocol.Transfer, d *download, found overlap) bool {
+	return !l.isPlanStarted(d) && record.Series == d.target.computeSeries() && (!record.IsStale || found.maxBytes > WindowSize)
 }
 
 // isRelatedBuild reports whether manifest may be the previous build of the target of d.

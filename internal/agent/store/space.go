@@ -136,6 +136,8 @@ type SpaceRequest struct {
 	Required Space
 	// Accounted is what the same update has already written or reserved. It counts towards the default margin.
 	Accounted Space
+	// TemporaryBytes is the part of Required and Accounted that is released after the update. It may use most of the default margin.
+	TemporaryBytes int64
 	// IgnoresReservations is for small writes, which must not depend on the progress of another update.
 	IgnoresReservations bool
 }
@@ -213,7 +215,8 @@ func (s *Store) assessSpace(request SpaceRequest) (*CollectOptions, error) {
 	}
 
 	// By default a small update proceeds on a nearly full disk: it may be the fix for what has filled the disk.
-	margin := options.MinFree.limitTo(request.Required.Add(request.Accounted))
+	margin := options.MinFree.limitTo(request.Required.Add(request.Accounted).Add(Space{Bytes: -request.TemporaryBytes}))
+	margin.Bytes = max(margin.Bytes-request.TemporaryBytes, margin.Bytes/4)
 	if current.Limits.MinFreeBytes != nil {
 		margin.Bytes = options.MinFree.Bytes
 	}

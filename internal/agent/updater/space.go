@@ -44,6 +44,9 @@ func (s spaceUsage) buildRequest() store.SpaceRequest {
 		request.Required.Bytes += s.source.CountMissingBytes()
 		request.Accounted.Bytes = s.source.Progress().LocalBytes
 	}
+	if s.files.Bytes > 0 { // The segments of a plan that this robot only replicates get the whole margin.
+		request.TemporaryBytes = request.Required.Bytes + request.Accounted.Bytes - s.files.Bytes
+	}
 	return request
 }
 
@@ -95,7 +98,8 @@ func (u *Updater) reserveSharingSpace(usage spaceUsage) func(int64) (func(), err
 func (u *Updater) buildSegmentRequest(source *transfer.Transfer) store.SpaceRequest {
 	request := spaceUsage{source: source}.buildRequest()
 	if files, isReserved := u.decodedPlans.Load(source.ID()); isReserved {
-		return store.SpaceRequest{Accounted: files.(store.Space).Add(request.Required).Add(request.Accounted)}
+		segments := request.Required.Add(request.Accounted)
+		return store.SpaceRequest{Accounted: files.(store.Space).Add(segments), TemporaryBytes: segments.Bytes}
 	}
 	return request
 }
@@ -175,7 +179,7 @@ func (i *installation) checkShortage(ctx context.Context, output *workspace) err
 	usage := i.shortage.usage
 	request := usage.buildRequest()
 	if i.config.Transfers.FindTransfer(usage.source.ID()) == nil {
-		request = store.SpaceRequest{Required: request.Required.Add(request.Accounted)}
+		request.Required, request.Accounted = request.Required.Add(request.Accounted), store.Space{}
 	}
 	request.Required.Bytes = max(0, request.Required.Bytes-(i.config.Objects.committedBytes.Load()-i.shortage.committedBytes))
 	return i.store.EnsureRequestedSpace(ctx, request)
