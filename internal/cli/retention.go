@@ -23,8 +23,8 @@ func newRetentionSetCommand() *cobra.Command {
 			return err
 		},
 	}
-	command.Flags().Uint32Var(&policy.KeepLast, "keep-last", 0, "keep this many of the newest untagged versions of each repository")
-	command.Flags().Uint32Var(&policy.KeepDays, "keep-days", 0, "keep versions for this many days after their first push")
+	command.Flags().Uint32Var(&policy.KeepLast, "keep-last", 0, "keep this many of the newest images of each repository that are neither tagged nor in use")
+	command.Flags().Uint32Var(&policy.KeepDays, "keep-days", 0, "keep versions for this many days of registry uptime after their first push")
 	command.MarkFlagsOneRequired("keep-last", "keep-days")
 	return command
 }
