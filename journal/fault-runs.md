@@ -212,7 +212,7 @@ damaged on standard output, and the harness read only the error, which names the
 the registry has lost waited without giving a reason. It now fails with the registry's error after three plans.
 
 **Review,** by someone who did not write the changes, by reading: both that correction and running the campaigns after the other packages' tests are
-accepted. Nothing checks that a version which a restore reports as damaged really is.
+accepted. Nothing checked that a version which a restore reports as damaged really is ([since fixed](bugs/restore-damage-report-is-unchecked.md)).
 
 ## The check of release 2
 
@@ -240,9 +240,9 @@ but its timing does not repeat, so that is weak evidence.
 **Open: simulation seed 73020999.** One fault stops four of five robots. The survivor, which is no holder, repeats 5 segments of a download that the others had finished.
 When one holder returns, the new plan of another image repeats at least 28 more. The limit is 32, and the two losses appear to be counted separately.
 
-**Open: two removed guards go undetected,** in 113 and 116 power losses. The mutation `object-fsync` no longer removes the per-file syncs of small batches, but a
+**Two removed guards went undetected** ([since fixed](bugs/fault-runs-miss-removed-syncs.md)), in 113 and 116 power losses. The mutation `object-fsync` no longer removes the per-file syncs of small batches, but a
 build without those also passed 300 power losses. Probably the `syncfs` that prepares an image's root filesystem covers its objects. `directory-fsync` probably has no effect because
-the state files are now overwritten in place. Until both mutations are replaced, nothing shows that `atomic-image` and `monotonic-robots` detect a missing sync.
+the state files are now overwritten in place.
 
 **Review of the changes to tests since 62b570f,** by reading. No checker of package `history` and no limit of a simulation has changed.
 

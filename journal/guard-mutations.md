@@ -34,3 +34,22 @@ unmodified product also exceeded the stall limit in some runs ([defect 3](fault-
   clients that ignore revocations test it directly.
 - **Segment verification.** Decoded files are verified again, so no wrong image appears. With the stored segments of all robots
   corrupt, the update never finishes instead.
+
+## The syncs of a robot
+
+In release 2, the removals of `object-fsync` and `directory-fsync` went undetected ([why](bugs/fault-runs-miss-removed-syncs.md)).
+These are the syncs between a download and a ready image. The counts are of the first run, with seed 74000000, on the product of 59fbad2. Each named test
+was seen to fail without that sync alone.
+
+| Sync | What else covers it on ext4 | Guard: faults, violations | Test |
+|---|---|---|---|
+| fsync of each object | The `syncfs` of a new base layer, or setting the immutable flag | `object-fsync`: 27, 65 | `TestPowerLossLeavesOldOrNewImage/fsync` |
+| `syncfs` of a batch of over 512 objects | The same | None: the workload's batches are smaller | `TestPowerLossLeavesOldOrNewImage/syncfs` |
+| fsync of the objects' directories | The layer's sync, which commits the journal. An agent without root writes no layer | `directory-fsync` removes both: 27, 38 | `TestPowerLossLeavesOldOrNewImage` |
+| Sync of a layer | The fsync of the objects' directories, which follows it. Stubs are only metadata | The same | None |
+| `fdatasync` of the state files | Nothing | `state-fsync`: 27, 46 | `TestPowerLossLeavesOldOrNewImage` |
+| A reader's fsync of a newer state file | Nothing | None: its writer must crash between a write and a sync | `TestPowerLossKeepsStateThatWasRead` |
+| `syncfs` of a new store, and the directory fsync of new state files | Any later journal commit, at the latest that of the first objects | None | None |
+
+That the layer's sync and the directories' cover each other, and the last row, follow from reading the code: ext4 commits all metadata in order.
+Those syncs stay because other filesystems do not promise that.

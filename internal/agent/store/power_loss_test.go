@@ -67,18 +67,30 @@ func TestPowerLossKeepsStateThatWasRead(t *testing.T) {
 
 func TestPowerLossLeavesOldOrNewImage(t *testing.T) {
 	t.Parallel()
+	for name, newFileCount := range map[string]int{"fsync": 1, "syncfs": 600} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkUpdateUnderPowerLoss(t, newFileCount)
+		})
+	}
+}
+
+func checkUpdateUnderPowerLoss(t *testing.T, newFileCount int) {
+	names := []string{"base"}
+	for index := range newFileCount {
+		names = append(names, fmt.Sprint("new", index))
+	}
 	mounted, dataDirectory := createDisk(t)
 	s := openStore(t, dataDirectory)
 	oldImage := storetest.NewImage("base", "old").MakeReady(t, s, reference, 1)
 
 	batch := newBatch(t, s)
-	newImage := storetest.NewImage("base", "new").PutObjects(t, batch, reference, 2)
+	newImage := storetest.NewImage(names...).PutObjects(t, batch, reference, 2)
 	require.Equal(t, []store.Image{oldImage}, listImages(t, openAfterPowerLoss(t, mounted)))
 
 	require.NoError(t, batch.Commit(t.Context()))
 	require.Equal(t, []store.Image{oldImage}, listImages(t, openAfterPowerLoss(t, mounted)))
 
-	// This sync also commits the renames to the journal, whether or not the objects' content is on disk.
 	record, err := s.RecordTag(reference, store.TagRecord{Sequence: 3})
 	require.NoError(t, err)
 	recovered := openAfterPowerLoss(t, mounted)

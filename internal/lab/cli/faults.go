@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"os"
-	"runtime"
 	"strings"
 	"time"
 
@@ -15,12 +14,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/lab/history"
 )
 
-// coresPerFaultRun sets the default number of parallel runs.
-const coresPerFaultRun = 4
-
 func init() { registerCommand(newFaultsCommand) }
-
-func getDefaultParallelCount() int { return max(runtime.GOMAXPROCS(0)/coresPerFaultRun, 1) }
 
 func newFaultsCommand() *cobra.Command {
 	var campaign fault.Campaign
@@ -45,7 +39,7 @@ func newFaultsCommand() *cobra.Command {
 	flags.StringSliceVar(&campaign.Schedules, "schedule", fault.DefaultSchedules, "schedules to run in rotation, each at least once")
 	flags.Uint64Var(&campaign.Seed, "seed", 1, "seed of the first run; each further run adds 1")
 	flags.DurationVar(&campaign.Duration, "duration", time.Minute, "how long each run injects faults")
-	flags.IntVar(&campaign.ParallelCount, "parallel", getDefaultParallelCount(), "number of concurrent runs")
+	flags.IntVar(&campaign.ParallelCount, "parallel", fault.GetDefaultParallelCount(), "number of concurrent runs")
 	flags.IntVar(&campaign.MinFaultCount, "min-faults", 0, "start runs until this many faults have been injected")
 	flags.IntVar(&campaign.MinPowerLossCount, "min-power-losses", 0, "start runs until this many power losses have been injected")
 	flags.BoolVar(&campaign.ShouldKeepLogs, "keep", false, "keep the histories and logs of all runs (default: of failed runs)")

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wisp-registry/wisp/internal/lab/fault"
 	"github.com/wisp-registry/wisp/internal/lab/fault/mutation"
 )
 
@@ -39,6 +40,6 @@ func newMutateCommand() *cobra.Command {
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of each guard's first run; each further run adds 1")
 	flags.DurationVar(&options.Duration, "duration", 40*time.Second, "how long each run injects faults")
 	flags.IntVar(&options.MaxRunCount, "max-runs", 4, "runs after which a removed guard counts as undetected")
-	flags.IntVar(&options.ParallelCount, "parallel", getDefaultParallelCount(), "number of guards to test concurrently")
+	flags.IntVar(&options.ParallelCount, "parallel", fault.GetDefaultParallelCount(), "number of guards to test concurrently")
 	return command
 }

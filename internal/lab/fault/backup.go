@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -14,8 +16,13 @@ import (
 	"github.com/wisp-registry/wisp/internal/lab/fault/disk"
 	"github.com/wisp-registry/wisp/internal/lab/fault/workload"
 	"github.com/wisp-registry/wisp/internal/lab/history"
+	"github.com/wisp-registry/wisp/internal/manifest"
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/backup"
 )
+
+var versionReferencePattern = regexp.MustCompile(`@(sha256:[0-9a-f]{64})`)
 
 // replaceCluster starts an empty cluster with the old keys and addresses.
 func (r *run) replaceCluster(ctx context.Context) error {
@@ -63,8 +70,12 @@ func (r *run) runBackupOperator(ctx, load context.Context) error {
 	if err != nil {
 		return err
 	}
+	actionNames := damageActions
+	if r.schedule.corruptedSubdirectory != "" {
+		actionNames = slices.Sorted(maps.Keys(corruptions))
+	}
 	return workload.RepeatUntilDone(load, random, time.Millisecond, func() error {
-		c := &backupCase{run: r, injection: r.schedule.drawInjection(random, damageActions), operator: operator, storage: storage}
+		c := &backupCase{run: r, injection: r.schedule.drawInjection(random, actionNames), operator: operator, storage: storage}
 		c.targets = machines{storage}
 		return c.runCase(ctx, mountPoint)
 	})
@@ -93,7 +104,7 @@ func (c *backupCase) runCase(ctx context.Context, mountPoint string) error {
 	if err != nil {
 		return err
 	}
-	if err := runSteps(ctx, c.replaceCluster, func(ctx context.Context) error { return c.recordRestore(ctx, directory, isDamaged) }); err != nil {
+	if err := runSteps(ctx, c.replaceCluster, func(ctx context.Context) error { return c.recordRestore(ctx, directory, intactDirectory, isDamaged) }); err != nil {
 		return err
 	}
 
@@ -122,19 +133,19 @@ func (c *backupCase) damageBackup(ctx context.Context, createBackup func(context
 		if err := createBackup(ctx); err != nil {
 			return false, err
 		}
-		if err := c.corruptDrawnFile(corruptions[name]); err != nil {
+		if err := c.corruptDrawnFile(c.schedule.corruptedSubdirectory, corruptions[name]); err != nil {
 			return false, err
 		}
 		isDamaged = true
 	}
 
-	if c.random.IntN(2) == 0 {
+	if c.schedule.corruptedSubdirectory == "" && c.random.IntN(2) == 0 {
 		return false, createBackup(ctx) // A further backup must repair the directory.
 	}
 	return isDamaged, nil
 }
 
-func (c *backupCase) recordRestore(ctx context.Context, directory string, isDamaged bool) error {
+func (c *backupCase) recordRestore(ctx context.Context, directory, intactDirectory string, isDamaged bool) error {
 	operation := history.Operation{Kind: history.KindRestore, Start: time.Now(), Outcome: history.OutcomeOK}
 	_, verifyErr := c.registry.Admin.RunCommand(ctx, "backup", "verify", directory)
 	operation.Restore = history.Restore{IsDamaged: isDamaged, IsVerified: verifyErr == nil}
@@ -155,6 +166,34 @@ func (c *backupCase) recordRestore(ctx context.Context, directory string, isDama
 			return err
 		}
 	}
+	operation.Restore.MisreportedVersions, err = findMisreportedVersions(ctx, operation.Restore.Output, backup.Directory(intactDirectory), c.corruptedPath)
 	c.recorder.RecordOperation(operation)
-	return nil
+	return err
+}
+
+// findMisreportedVersions returns the versions that output names, although they do not reference the object at corruptedPath.
+func findMisreportedVersions(ctx context.Context, output string, intactBackup object.Source, corruptedPath string) (misreported []string, err error) {
+	for _, match := range versionReferencePattern.FindAllStringSubmatch(output, -1) {
+		version, err := object.ParseDigest(match[1])
+		if err != nil {
+			return nil, err
+		}
+		isReferenced := map[string]bool{}
+		markDigests := func(_ context.Context, digests []object.Digest) error {
+			for _, digest := range digests {
+				isReferenced[digest.Hex()] = true
+			}
+			return nil
+		}
+		walker := manifest.Walker{Source: intactBackup, VisitPages: markDigests, VisitObjects: func(ctx context.Context, objects []object.Info) error {
+			return markDigests(ctx, object.ListDigests(objects))
+		}}
+		if err := walker.Walk(ctx, version); err != nil {
+			return nil, fmt.Errorf("read version %s from the intact backup: %w", version, err)
+		}
+		if !isReferenced[filepath.Base(corruptedPath)] {
+			misreported = append(misreported, version.String())
+		}
+	}
+	return misreported, nil
 }

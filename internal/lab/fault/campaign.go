@@ -6,26 +6,36 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 	"sync"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/wisp-registry/wisp/internal/immutable"
 	"github.com/wisp-registry/wisp/internal/lab/history"
 )
 
-// DefaultSchedules omits the failover schedules, whose time limits need an idle machine.
+// DefaultSchedules has every schedule. Append new ones, because the index determines a run's seed.
 var DefaultSchedules = []string{
 	MixedSchedule, "sites", MixedSchedule, "registry", "robot-power-loss", "slow-commits", "overlapping-faults",
 	MixedSchedule, "sites", "concurrent-pulls", "five-nodes", "registry-power-loss", "stale-majority", "full-disks",
 	"deltas", "delta-sites", "deltas", "delta-sites", "node-damage", "robot-damage", "backup-damage", "clock-jumps", "retention", "fleet",
-	"slow-nodes",
+	"slow-nodes", "overlapping-releases", "overlapping-damage", "site-power-loss", "unsealed-power-loss", "corrupt-segments", "isolated-nodes",
+	"backup-object-damage", "failover", "slow-failover",
 }
+
+const coresPerSlot = 4
+
+// GetDefaultParallelCount returns the Campaign.ParallelCount that uses all cores.
+func GetDefaultParallelCount() int { return max(runtime.GOMAXPROCS(0)/coresPerSlot, 1) }
 
 // Campaign is a series of runs with consecutive seeds.
 type Campaign struct {
 	// Options has the first seed and the parent of the runs' directories. Its Schedule is ignored.
 	Options
 	// Schedules are used in rotation, each at least once.
-	Schedules     []string
+	Schedules []string
+	// ParallelCount is the number of slots for concurrent runs. See schedule.slotCount.
 	ParallelCount int
 	// Runs start until the finished ones have reached both counts, or one has failed.
 	MinFaultCount, MinPowerLossCount int
@@ -50,11 +60,16 @@ func (c *Campaign) ExecuteRuns(ctx context.Context) (*history.Report, error) {
 			return c.report, err
 		}
 	}
+	slots := semaphore.NewWeighted(int64(c.ParallelCount))
 	var workers sync.WaitGroup
 	for range c.ParallelCount {
 		workers.Go(func() {
 			for options, hasNext := c.takeNextRun(); hasNext && ctx.Err() == nil; options, hasNext = c.takeNextRun() {
-				c.executeRun(ctx, options)
+				slotCount := int64(min(max(schedules[options.Schedule].slotCount, 1), c.ParallelCount))
+				if slots.Acquire(ctx, slotCount) == nil {
+					c.executeRun(ctx, options)
+					slots.Release(slotCount)
+				}
 			}
 		})
 	}

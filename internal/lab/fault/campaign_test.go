@@ -19,7 +19,7 @@ func runShortCampaign(t *testing.T, campaign *Campaign) *history.Report {
 	for _, program := range []string{"mkfs.ext4", "runc", "busybox"} {
 		testenv.RequireProgram(t, program)
 	}
-	campaign.Directory, campaign.Seed, campaign.Duration, campaign.ParallelCount = t.TempDir(), 1, 15*time.Second, 1
+	campaign.Directory, campaign.Seed, campaign.Duration, campaign.ParallelCount = t.TempDir(), 1, 15*time.Second, max(campaign.ParallelCount, 1)
 	campaign.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 
 	report, err := campaign.ExecuteRuns(t.Context())
@@ -27,6 +27,15 @@ func runShortCampaign(t *testing.T, campaign *Campaign) *history.Report {
 	require.NoError(t, report.WriteTable(t.Output()))
 	require.NoError(t, err)
 	return report
+}
+
+// This test is not parallel, so that it takes no cores from the other campaigns.
+func TestPromisesHoldUnderSchedulesThatFoundViolations(t *testing.T) {
+	testenv.RequireRoot(t)
+	runShortCampaign(t, &Campaign{
+		Options: Options{Executable: testenv.BuildWisp(t)}, ParallelCount: GetDefaultParallelCount(),
+		Schedules: []string{"overlapping-releases", "retention", "deltas", "full-disks", "stale-majority", "unsealed-power-loss", "backup-object-damage"},
+	})
 }
 
 func TestDamageIsContained(t *testing.T) {
@@ -66,7 +75,7 @@ func TestPromisesHoldUnderSeededFaults(t *testing.T) {
 
 func TestSchedulesNameKnownActions(t *testing.T) {
 	t.Parallel()
-	require.Subset(t, ListSchedules(), DefaultSchedules)
+	require.Equal(t, ListSchedules(), slices.Compact(slices.Sorted(slices.Values(DefaultSchedules))))
 	for name, listed := range schedules {
 		for _, actionNames := range [][]string{listed.registryActions, listed.nodeActions, listed.siteActions} {
 			for _, actionName := range actionNames {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -40,17 +41,18 @@ func (i *injection) selectKind(kinds []damage.Kind) damage.Kind {
 	return selected
 }
 
-// corruptDrawnFile applies corrupt to one of the target's files.
-func (i *injection) corruptDrawnFile(corrupt damage.Corruption) error {
+// corruptDrawnFile applies corrupt to one of the target's files under subdirectory.
+func (i *injection) corruptDrawnFile(subdirectory string, corrupt damage.Corruption) error {
 	target := i.targets[0]
 	defer target.filesystem.DropCache()
-	paths, err := damage.ListFiles(target.diskDirectory)
+	paths, err := damage.ListFiles(filepath.Join(target.diskDirectory, subdirectory))
 	if err != nil || len(paths) == 0 {
 		return err
 	}
 
 	kind := i.selectKind(slices.Sorted(maps.Keys(paths)))
-	err = corrupt(drawElement(i.random, paths[kind]), i.random)
+	i.corruptedPath = drawElement(i.random, paths[kind])
+	err = corrupt(i.corruptedPath, i.random)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil // The running daemon has removed it.
 	}
@@ -70,7 +72,7 @@ func (i *injection) drawFailure(operation damage.Operation) (start, stop func())
 }
 
 func (i *injection) corruptFile(ctx context.Context) error {
-	start := func(context.Context) error { return i.corruptDrawnFile(corruptions[i.operation.Fault.Action]) }
+	start := func(context.Context) error { return i.corruptDrawnFile(".", corruptions[i.operation.Fault.Action]) }
 	return runSteps(ctx, i.drawRestarts(start), i.holdDamage, i.waitForRepair)
 }
 

@@ -102,7 +102,7 @@ func (r *run) startWorkload(ctx context.Context) error {
 	}
 	config := workload.Config{
 		Admin: r.testbed.Admin, Recorder: r.recorder, Directory: directory, Seed: r.Seed, Mix: r.schedule.mix, HasEdits: r.schedule.hasEdits,
-		HasRetention: r.schedule.hasRetention, HasOverlap: r.schedule.hasOverlap,
+		HasRetention: r.schedule.hasRetention, HasOverlap: r.schedule.hasOverlap, ConstantFileCount: r.schedule.constantFileCount,
 	}
 	if r.registry, err = workload.NewRegistry(ctx, config); err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -28,6 +29,12 @@ type schedule struct {
 	hasRetention bool
 	// hasOverlap sets workload.Config.HasOverlap.
 	hasOverlap bool
+	// constantFileCount sets workload.Config.ConstantFileCount. An update that changes much of an image writes a new
+	// base layer, whose syncfs hides a missing fsync.
+	constantFileCount int
+	// hasUnsealedStores keeps agents from setting the immutable flag. ext4 writes a file back when it gets that flag,
+	// which hides a missing fsync.
+	hasUnsealedStores bool
 	// nodeCount defaults to defaultNodeCount.
 	nodeCount int
 	// These are keys of actions, for runRegistryFaults, runNodeFaults and runUpdates. Only one of the first two may be set.
@@ -38,11 +45,17 @@ type schedule struct {
 	hasPullers bool
 	// runOperator, unless nil, is a sequential client that brings its own robots and faults.
 	runOperator func(r *run, ctx, load context.Context) error
+	// corruptedSubdirectory, unless empty, makes runBackupOperator corrupt a file there in every case, and never repair it.
+	corruptedSubdirectory string
 	// minDuration is added to the random duration of each fault.
 	minDuration time.Duration
 	// stallLimit, unless zero, makes each fault wait for a healthy registry, and bounds the stall that it causes.
 	stallLimit time.Duration
+	// slotCount is how much of Campaign.ParallelCount a run occupies, if its time limits need more than one run's cores.
+	slotCount int
 }
+
+const allSlots = math.MaxInt
 
 var (
 	singleMachineActions = strings.Fields("kill restart pause power-loss power-loss power-loss disk-wipe disk-rollback disconnect")
@@ -81,16 +94,17 @@ var schedules = map[string]schedule{
 		siteActions: []string{"uplink-outage", "power-loss-all"}, updatePhases: []updatePhase{phaseLateDownload},
 	},
 	"overlapping-releases": {siteCount: 4, satelliteCount: 2, hasEdits: true, hasOverlap: true, siteActions: allSiteActions},
-	"overlapping-damage":   {siteCount: 3, hasEdits: true, hasOverlap: true, siteActions: damageActions},
+	"overlapping-damage":   {siteCount: 3, hasEdits: true, hasOverlap: true, siteActions: damageActions, slotCount: 2},
 	"fleet":                {runOperator: (*run).runFleetOperator},
 	"backup-damage":        {nodeCount: 1, runOperator: (*run).runBackupOperator},
+	"backup-object-damage": {nodeCount: 1, runOperator: (*run).runBackupOperator, corruptedSubdirectory: "wisp/objects"},
 	"failover": {
 		mix: workload.Mix{Pushers: 4}, registryActions: []string{"kill", "pause", "power-loss"},
-		minDuration: 6 * time.Second, stallLimit: 5 * time.Second,
+		minDuration: 6 * time.Second, stallLimit: 5 * time.Second, slotCount: allSlots,
 	},
 	"slow-failover": {
 		mix: workload.Mix{Pushers: 4}, registryActions: []string{"slow-disk", "slow-link", "partition"},
-		minDuration: 12 * time.Second, stallLimit: 5 * time.Second,
+		minDuration: 12 * time.Second, stallLimit: 5 * time.Second, slotCount: allSlots,
 	},
 	"slow-nodes": {
 		mix: workload.DefaultMix, siteCount: 1, minDuration: 4 * time.Second,
@@ -104,9 +118,13 @@ var schedules = map[string]schedule{
 	"slow-commits":        {mix: workload.Mix{TagWriters: 1, Pushers: 8, Collectors: 3}, registryActions: []string{"delay"}, minDuration: 8 * time.Second},
 	"registry-power-loss": {mix: workload.Mix{TagWriters: 1, Pushers: 3}, registryActions: []string{"power-loss-all"}},
 	"robot-power-loss":    {siteCount: 3, siteActions: []string{"power-loss", "power-loss-all"}},
-	"site-power-loss":     {siteCount: 2, siteActions: []string{"power-loss-all"}, updatePhases: []updatePhase{phaseLateDownload}},
-	"isolated-nodes":      {mix: tagMix, registryActions: []string{"partition", "block-inbound", "block-outbound"}, minDuration: time.Second},
-	"corrupt-segments":    {siteCount: 2, siteActions: []string{"corrupt-segments"}, updatePhases: []updatePhase{phaseLateDownload}},
+	"unsealed-power-loss": {
+		siteCount: 3, hasUnsealedStores: true, constantFileCount: 200,
+		siteActions: []string{"power-loss", "power-loss-all"}, updatePhases: []updatePhase{phaseInstall, phaseReady},
+	},
+	"site-power-loss":  {siteCount: 2, siteActions: []string{"power-loss-all"}, updatePhases: []updatePhase{phaseLateDownload}},
+	"isolated-nodes":   {mix: tagMix, registryActions: []string{"partition", "block-inbound", "block-outbound"}, minDuration: time.Second},
+	"corrupt-segments": {siteCount: 2, siteActions: []string{"corrupt-segments"}, updatePhases: []updatePhase{phaseLateDownload}},
 }
 
 // ListSchedules returns the names of all schedules.

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/lab/fault/workload"
 	"github.com/wisp-registry/wisp/internal/lab/link"
@@ -75,6 +77,9 @@ func (r *run) addSite(ctx context.Context, name string, conditions link.Conditio
 		robot, err := added.AddRobot("--log-level", "debug", "--follow", workload.GetFollowedTag(name).String(), "--holder-timeout", holderTimeout.String())
 		if err != nil {
 			return nil, err
+		}
+		if r.schedule.hasUnsealedStores {
+			robot.DroppedCapabilities = []uintptr{unix.CAP_LINUX_IMMUTABLE}
 		}
 		m, err := r.addMachine(robot.Process, index == 0 && needsFilesystem(r.schedule.siteActions))
 		if err != nil {

@@ -36,7 +36,7 @@ func checkRestorableBackup(h History, verdict *Verdict) {
 			continue
 		}
 		isUnnamed := func(digest string) bool { return !strings.Contains(restore.Output, digest) }
-		verdict.requireCondition(!slices.ContainsFunc(restore.LostVersions, isUnnamed),
-			"expected the restore to name the lost versions and restore the others, actual result %s", operation)
+		verdict.requireCondition(!slices.ContainsFunc(restore.LostVersions, isUnnamed) && len(restore.MisreportedVersions) == 0,
+			"expected the restore to name exactly the damaged versions and restore the others, actual result %s", operation)
 	}
 }

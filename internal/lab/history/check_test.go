@@ -123,6 +123,7 @@ func TestCheckersClassifyHistories(t *testing.T) {
 		"restore names its loss":            {operations: History{newRestore(OutcomeFailed, Restore{IsDamaged: true, LostVersions: []string{"a"}, Output: "lost a"})}},
 		"restore hides its loss":            {History{newRestore(OutcomeOK, Restore{IsDamaged: true, LostVersions: []string{"a"}})}, []string{RestorableBackup}},
 		"restore loses more than it names":  {History{newRestore(OutcomeFailed, Restore{IsDamaged: true, LostVersions: []string{"a", "b"}, Output: "lost a"})}, []string{RestorableBackup}},
+		"restore names an intact version":   {History{newRestore(OutcomeFailed, Restore{IsDamaged: true, LostVersions: []string{"a"}, MisreportedVersions: []string{"a"}, Output: "lost a"})}, []string{RestorableBackup}},
 		"verified backup is not restored":   {History{newRestore(OutcomeFailed, Restore{IsDamaged: true, IsVerified: true})}, []string{RestorableBackup}},
 		"daemon crashes":                    {History{withInterval(5, 6, Operation{Kind: KindCrash, Outcome: OutcomeFailed})}, []string{Convergence}},
 	} {

@@ -135,6 +135,8 @@ type Restore struct {
 	IsVerified bool `json:"is_verified,omitempty"`
 	// LostVersions are in the snapshot, but absent from the new cluster or reported as damaged.
 	LostVersions []string `json:"lost_versions,omitempty"`
+	// MisreportedVersions are reported as damaged, but do not reference the corrupted file.
+	MisreportedVersions []string `json:"misreported_versions,omitempty"`
 	// Output is what the command printed.
 	Output string `json:"output,omitempty"`
 }

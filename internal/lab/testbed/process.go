@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/wisp-registry/wisp/internal/notify"
 )
 
@@ -30,6 +32,8 @@ type Process struct {
 	LogPath       string
 	// Niceness, unless zero, is the nice value of the process from its next start.
 	Niceness int
+	// DroppedCapabilities are removed from the bounding set of the process from its next start.
+	DroppedCapabilities []uintptr
 	// IsSupervised makes the process restart after it exits by itself, instead of failing the testbed.
 	IsSupervised bool
 
@@ -85,10 +89,8 @@ func (p *Process) startExecution() error {
 	started := make(chan error, 2)
 	p.testbed.processes.Go(func() {
 		started <- p.Host.Run(func() error {
-			if p.Niceness != 0 { // The child inherits it from this disposable thread.
-				if err := syscall.Setpriority(syscall.PRIO_PROCESS, 0, p.Niceness); err != nil {
-					return err
-				}
+			if err := p.configureThread(); err != nil {
+				return err
 			}
 			if err := run.command.Start(); err != nil {
 				return err
@@ -103,6 +105,19 @@ func (p *Process) startExecution() error {
 	}
 	p.running = run
 	return nil
+}
+
+// configureThread sets the attributes that the child inherits from the calling thread, which must be disposable.
+func (p *Process) configureThread() error {
+	for _, capability := range p.DroppedCapabilities {
+		if err := unix.Prctl(unix.PR_CAPBSET_DROP, capability, 0, 0, 0); err != nil {
+			return fmt.Errorf("drop capability %d: %w", capability, err)
+		}
+	}
+	if p.Niceness == 0 {
+		return nil
+	}
+	return syscall.Setpriority(syscall.PRIO_PROCESS, 0, p.Niceness)
 }
 
 func (p *Process) waitForExit(run *execution) {

@@ -5,7 +5,7 @@ import "github.com/wisp-registry/wisp/internal/lab/history"
 // Mutation removes one guard. Checker must then fail under Schedule.
 type Mutation struct {
 	Guard, Schedule, Checker string
-	// Each match of pattern in the source files of directory becomes replacement, as in regexp.ReplaceAll.
+	// Each match of pattern in the source files of directory, which is a glob, becomes replacement, as in regexp.ReplaceAll.
 	directory, pattern, replacement string
 }
 
@@ -49,14 +49,18 @@ var mutations = []Mutation{
 		directory: "internal/registry/lease", pattern: `func \(s \*Service\) CheckEpoch\(.*{`, replacement: returnNil,
 	},
 	{
-		Guard: "object-fsync", Schedule: "robot-power-loss", Checker: history.AtomicImage,
-		directory: "internal/agent/store", pattern: `durable\.SyncFilesystem\([\w.]+\)|unix\.Syncfs\(int\([\w.]+\(\)\)\)`,
-		replacement: "func() error { if false { return $0 }; return nil }()",
+		Guard: "object-fsync", Schedule: "unsealed-power-loss", Checker: history.AtomicImage,
+		directory: "internal/agent/store", pattern: `func \(b \*Batch\) syncStagedFiles\(.*{`, replacement: returnNil,
 	},
 	{
-		Guard: "directory-fsync", Schedule: "robot-power-loss", Checker: history.MonotonicRobots,
-		directory: "internal/durable", pattern: `func SyncDirectory\(directory string\) error {`,
-		replacement: "$0\n\tif info, err := os.Stat(directory); err == nil && info.IsDir() { return nil }",
+		// On ext4, the sync of either the objects' directories or the image's layer commits the journal, with all names.
+		Guard: "directory-fsync", Schedule: "unsealed-power-loss", Checker: history.AtomicImage,
+		directory: "internal/agent/*", pattern: `func \((s \*Store\) syncShards|t \*tree\) syncEntries)\(.*{`, replacement: returnNil,
+	},
+	{
+		Guard: "state-fsync", Schedule: "robot-power-loss", Checker: history.MonotonicRobots,
+		directory: "internal/agent/store", pattern: `unix\.Fdatasync\(int\(file\.Fd\(\)\)\)`,
+		replacement: "func() error { if false { return $0 }; return nil }()",
 	},
 	{
 		Guard: "segment-fsync", Schedule: "site-power-loss", Checker: history.SingleTransfer,
@@ -70,6 +74,11 @@ var mutations = []Mutation{
 	{
 		Guard: "segment-verification", Schedule: "corrupt-segments", Checker: history.Convergence,
 		directory: "internal/protocol", pattern: `func \(d Descriptor\) VerifySegment\(.*{`, replacement: returnNil,
+	},
+	{
+		// Damage to any object counts against every version.
+		Guard: "damage-attribution", Schedule: "backup-object-damage", Checker: history.RestorableBackup,
+		directory: "internal/registry/backup", pattern: `failure := imageFailures\[version\]`, replacement: "$0\n\tfor _, failure = range s.failed {}",
 	},
 	{
 		Guard: "connection-watchdog", Schedule: "failover", Checker: history.BoundedStall,

@@ -2,6 +2,7 @@ package mutation
 
 import (
 	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,7 +22,8 @@ func TestEveryMutationMatchesAndCompiles(t *testing.T) {
 			require.Contains(t, fault.ListSchedules(), mutation.Schedule)
 			overlayPath, err := mutation.writeOverlay(moduleDirectory, t.TempDir())
 			require.NoError(t, err)
-			testenv.RunCommand(t, exec.CommandContext(t.Context(), "go", "build", "-C", moduleDirectory, "-overlay", overlayPath, "./"+mutation.directory))
+			packages := "./" + strings.ReplaceAll(mutation.directory, "*", "...")
+			testenv.RunCommand(t, exec.CommandContext(t.Context(), "go", "build", "-C", moduleDirectory, "-overlay", overlayPath, packages))
 		})
 	}
 }

@@ -52,6 +52,8 @@ type Config struct {
 	HasRetention bool
 	// HasOverlap releases a second build during every update of a site, instead of during one in ten.
 	HasOverlap bool
+	// ConstantFileCount is the number of empty files that every build of a site contains.
+	ConstantFileCount int
 }
 
 // Registry is the workload of a cluster in which no other client writes. Histories name the nodes node1,

@@ -125,6 +125,9 @@ func (s *Site) pushBuild(ctx context.Context) (missingBytes int64, err error) {
 		base = s.releases[len(s.releases)-1].files
 	} else {
 		missingBytes = int64(len(s.shell))
+		for index := range s.ConstantFileCount {
+			base[fmt.Sprintf("constant%d", index)] = file{}
+		}
 	}
 	files := maps.Clone(base)
 	files["model"] = drawFile(s.random, releaseFileSize)
