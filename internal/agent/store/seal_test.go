@@ -100,6 +100,14 @@ func TestWatcherDoesNotSealTheDeletionOfAnotherProcess(t *testing.T) {
 	require.ErrorIs(t, pinReference(t, s), store.ErrIncomplete)
 }
 
+func TestKnownIssueSealedStoreStartsARewrittenObject(t *testing.T) {
+	t.Parallel()
+	s := openSealedStore(t)
+	require.NoError(t, pinReference(t, s))
+	storetest.CorruptObject(t, s, computeDigest("base"), false)
+	testenv.ExpectFailure(t, pinReference(t, s) != nil, "PinImage accepted an object that was rewritten after its immutable flag was cleared")
+}
+
 func TestCorruptImmutableObjectIsQuarantined(t *testing.T) {
 	t.Parallel()
 	s := openSealedStore(t)

@@ -11,19 +11,34 @@ import (
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
-func TestHungDiskCountsAsANodeThatIsDown(t *testing.T) {
-	t.Parallel()
-	nodes, _ := startClusterWithPack(t)
-
+func blockReplicaReads(t *testing.T, path string) (resumeDisk func()) {
 	// Opening a named pipe blocks until it has a writer.
-	path := listReplicaFiles(t, nodes[0])[0]
 	require.NoError(t, os.Remove(path))
 	require.NoError(t, unix.Mkfifo(path, 0o600))
-	resumeDisk := func() {
+	return func() {
 		if pipe, err := os.OpenFile(path, os.O_RDWR, 0); err == nil {
 			_, _ = os.Remove(path), pipe.Close()
 		}
 	}
+}
+
+func TestKnownIssueFirstReadFromAHungDiskExceedsTheStallLimit(t *testing.T) {
+	t.Parallel()
+	nodes, _ := startClusterWithPack(t)
+	resumeDisk := blockReplicaReads(t, listReplicaFiles(t, nodes[0])[0])
+	defer resumeDisk()
+
+	start := time.Now()
+	nodes[0].requireObjects(t, testContent)
+	elapsed := time.Since(start)
+	testenv.ExpectFailure(t, elapsed <= 5*time.Second, "the read took", elapsed)
+}
+
+func TestHungDiskCountsAsANodeThatIsDown(t *testing.T) {
+	t.Parallel()
+	nodes, _ := startClusterWithPack(t)
+
+	resumeDisk := blockReplicaReads(t, listReplicaFiles(t, nodes[0])[0])
 	defer resumeDisk()
 	deadline := time.AfterFunc(2*time.Minute, resumeDisk)
 
