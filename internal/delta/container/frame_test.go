@@ -9,12 +9,14 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/delta/archivetest"
 	"github.com/wisp-registry/wisp/internal/delta/lz"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 // buildZstd uses a compressor that no matcher predicts, and states no plain size.
@@ -138,4 +140,12 @@ func TestWorkForManySmallFramesIsBoundedAndCancelable(t *testing.T) {
 	canceledBytes, err := measureAllocation(ctx, frameCount)
 	require.ErrorIs(t, err, context.Canceled)
 	require.Less(t, canceledBytes, averageBytes/10)
+}
+
+func TestKnownIssueDecodeTimeOmitsTheSetupOfEachFrame(t *testing.T) {
+	t.Parallel()
+	const frameCount, minSetupTime = 10, 100 * time.Microsecond
+	expansion := expandFiles(t, buildZstd(t, sharedText), bytes.Repeat(buildZstd(t, oldText[:300]), frameCount))
+	require.NotNil(t, expansion)
+	testenv.ExpectFailure(t, expansion.DecodeTime >= frameCount*minSetupTime, expansion.DecodeTime.String())
 }

@@ -3,6 +3,7 @@ package planner_test
 import (
 	"bytes"
 	"crypto/ed25519"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func callForError[Request, Response any](f fixture, registry *client.Client, route protocol.Route[Request, Response], request Request) error {
@@ -262,4 +264,15 @@ func TestPlanWithDescribedBaseAndNoReadersNeedsOnlyItsBaseFiles(t *testing.T) {
 
 	f.expireVersionAndRestart(previous)
 	f.limitClient(protocol.ScopePull).requireReadableBundle(described)
+}
+
+func TestKnownIssuePlanOfRelease2WithDeletedBaseIsRefused(t *testing.T) {
+	f := startFixture(t, 1)
+	previous, next := f.pushTwoRepositories()
+	plan, _ := f.limitClient(protocol.ScopePull).requestPlan(f.copyToAllowedRepository(next), previous.Manifest)
+	f.removeReaders()
+	f.expireVersionAndRestart(previous)
+
+	err := callForError(f, f.limitClient(protocol.ScopePull).registry, protocol.GetDescriptor, protocol.DescriptorRequest{Plan: plan.ID, Index: 1})
+	testenv.ExpectFailure(t, err == nil, fmt.Sprint(err))
 }
