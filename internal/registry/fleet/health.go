@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/dustin/go-humanize/english"
@@ -56,6 +57,7 @@ func (s *Service) pauseIfFailing(ctx context.Context, tag protocol.Reference) er
 		return err
 	}
 	change := rolloutChange{RolloutChange: protocol.RolloutChange{RequestID: protocol.GenerateRequestID(), Action: protocol.RolloutPause, Tag: tag}, listMembers: listMembers}
+	change.getLatestKeyID = s.store.GetLatestKeyID
 	failures := change.collectFailures(checked)
 	if !failures.exceedsLimit(checked.Rollout.MaxFailureCount) {
 		return nil
@@ -92,18 +94,25 @@ func (f candidateFailures) exceedsLimit(maxCount int) bool {
 
 func (c rolloutChange) collectFailures(event protocol.TagEvent) candidateFailures {
 	failures := candidateFailures{keys: map[string][]protocol.KeyID{}}
+	siteByKey := map[protocol.KeyID]string{} // A robot counts once, also after a wipe or a move.
 	for _, site := range event.Rollout.Sites {
-		keys, minSequence := slices.Clone(event.Rollout.FailedKeys[site]), event.GetSiteSequences(site).OverrideRetry
+		for _, key := range event.Rollout.FailedKeys[site] {
+			siteByKey[c.getLatestKeyID(key)] = site
+		}
+	}
+	for _, site := range event.Rollout.Sites {
+		minSequence := event.GetSiteSequences(site).OverrideRetry
 		for _, robot := range c.listMembers(site) {
 			if image := robot.getImage(c.Tag); image.Digest == event.Rollout.Candidate && image.HealthFailure != "" && image.Sequence >= minSequence {
 				failures.reported = append(failures.reported, protocol.BehindRobot{Name: robot.enrollment.Name, Site: site, Reason: image.HealthFailure})
-				keys = append(keys, cmp.Or(robot.enrollment.KeyID, robot.record.KeyID))
+				siteByKey[cmp.Or(robot.enrollment.KeyID, robot.record.KeyID)] = site
 			}
 		}
-		if slices.Sort(keys); len(keys) > 0 {
-			failures.keys[site] = slices.Compact(keys)
-			failures.count += len(failures.keys[site])
-		}
 	}
+
+	for _, key := range slices.Sorted(maps.Keys(siteByKey)) {
+		failures.keys[siteByKey[key]] = append(failures.keys[siteByKey[key]], key)
+	}
+	failures.count = len(siteByKey)
 	return failures
 }

@@ -23,7 +23,7 @@ func (s *Service) changeRollout(ctx context.Context, request protocol.RolloutCha
 			return s.listPlatformsAtSites(ctx, tag, func() []string { return request.Sites })
 		}
 	}
-	change := rolloutChange{RolloutChange: request}
+	change := rolloutChange{RolloutChange: request, getLatestKeyID: s.store.GetLatestKeyID}
 	change.getHistory = func() ([]protocol.TagEvent, error) { return s.store.ListTagVersions(ctx, request.Tag) }
 	if request.Action == protocol.RolloutPin && request.Source == (protocol.Reference{}) {
 		s.waitForCurrentReports(ctx, change)
@@ -47,6 +47,8 @@ type rolloutChange struct {
 	allSites    []string
 	listMembers func(site string) []member
 	getHistory  func() ([]protocol.TagEvent, error)
+	// getLatestKeyID is metadata.Store.GetLatestKeyID.
+	getLatestKeyID func(protocol.KeyID) protocol.KeyID
 }
 
 func (c rolloutChange) applyChange(event *protocol.TagEvent, source object.Digest) error {

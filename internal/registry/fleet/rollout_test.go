@@ -281,3 +281,21 @@ func TestRepeatedPauseReleasesTheCandidateToNoFurtherSite(t *testing.T) {
 	f.runCommands("pause")
 	require.Empty(t, f.checkRollout().Tag.Rollout.ReachedSites)
 }
+
+func TestFailedRobotCountsOnceAfterAWipeOrAMove(t *testing.T) {
+	f := newRolloutFleet(t, "push v1", "start v2 @lab @depot")
+	f.reportVersion("lab", "failed")
+	require.True(t, f.checkRollout().Tag.Rollout.IsPaused)
+	f.runCommands("resume")
+	for range 2 {
+		f.robots["lab"] = f.enrollRobot(newTestRobot("lab", "picker"))
+		f.reportVersion("lab", "failed")
+		require.False(t, f.checkRollout().Tag.Rollout.IsPaused)
+	}
+
+	moved := f.robots["lab"]
+	moved.Site, moved.Robot = "depot", "moved"
+	f.robots["depot"] = f.enrollRobot(moved)
+	f.reportVersion("depot", "failed")
+	require.False(t, f.checkRollout().Tag.Rollout.IsPaused)
+}

@@ -33,16 +33,16 @@ func (s *Store) RevokeRobot(ctx context.Context, request protocol.RobotRequest) 
 			return nil, err
 		}
 
-		tokens := append(s.listDisplacedTokens(request), selectTokensToRevoke(s.tokenMirror.List(), robot.Value, isNameNew)...)
+		tokens := append(s.listDisplacedTokens(robot.Value), selectTokensToRevoke(s.tokenMirror.List(), robot.Value, isNameNew)...)
 		for ; len(tokens) > revocationBatchSize; tokens = tokens[revocationBatchSize:] {
 			batch := Transaction{If: slices.Clone(transaction.If)}
-			revoked := s.appendRobotRevocations(&batch, tokens[:revocationBatchSize], false)
+			revoked := s.appendRobotRevocations(&batch, tokens[:revocationBatchSize], object.Digest{})
 			if _, err := s.Commit(ctx, batch); err != nil {
 				return nil, err
 			}
 			committed = append(committed, revoked...)
 		}
-		return append(committed, s.appendRobotRevocations(transaction, tokens, true)...), nil
+		return append(committed, s.appendRobotRevocations(transaction, tokens, object.ComputeDigest(robot.Value.PublicKey))...), nil
 	})
 	if err == nil && result == nil { // The name may be misspelled, so this is no success.
 		err = protocol.Errorf(protocol.CodeNotFound, "robot %q of site %q not found; in case the registry has lost its enrollment, it will be revoked when it returns: "+
@@ -51,20 +51,27 @@ func (s *Store) RevokeRobot(ctx context.Context, request protocol.RobotRequest) 
 	return result, err
 }
 
-// listDisplacedTokens returns the unrevoked tokens of the unlisted robots that had the name of request, such as its earlier disks.
-func (s *Store) listDisplacedTokens(request protocol.RobotRequest) (tokens []Record[tokenState]) {
-	for _, robot := range s.ListRobots(request.Site) {
-		if token := s.tokenMirror.Get(robot.TokenID); robot.IsRemoved && !robot.IsRevoked && robot.Name != request.Robot && token.Value.Info.Robot == request.Robot {
-			tokens = append(tokens, token)
+// listDisplacedTokens returns the unrevoked tokens of the earlier disks of robot, and of the unlisted robots that had its name.
+func (s *Store) listDisplacedTokens(robot Robot) []Record[tokenState] {
+	isDisplaced := map[object.Digest]bool{}
+	for _, disk := range s.identities.listEarlierDisks(robot) {
+		isDisplaced[object.ComputeDigest(disk.PublicKey)] = true
+	}
+	for _, other := range s.ListRobots(robot.Site) {
+		if other.IsRemoved && other.Name != robot.Name && s.tokenMirror.Get(other.TokenID).Value.Info.Robot == robot.Name {
+			isDisplaced[object.ComputeDigest(other.PublicKey)] = true
 		}
 	}
-	return tokens
+	return slices.DeleteFunc(s.tokenMirror.List(), func(token Record[tokenState]) bool {
+		return !isDisplaced[token.Value.RobotKey] || token.Value.Info.IsRevoked
+	})
 }
 
-// appendRobotRevocations adds the revocation of a batch of selectTokensToRevoke to transaction.
-func (s *Store) appendRobotRevocations(transaction *Transaction, tokens []Record[tokenState], isLastBatch bool) (revoked []protocol.TokenInfo) {
+// appendRobotRevocations adds the revocation of a batch of selectTokensToRevoke to transaction. finishedKey is the robot's
+// key in the last batch, and otherwise zero.
+func (s *Store) appendRobotRevocations(transaction *Transaction, tokens []Record[tokenState], finishedKey object.Digest) (revoked []protocol.TokenInfo) {
 	for _, token := range tokens {
-		token.Value.Info.IsRevoked, token.Value.AreSiteTokensRevoked = true, isLastBatch && !token.Value.RobotKey.IsZero()
+		token.Value.Info.IsRevoked, token.Value.AreSiteTokensRevoked = true, !finishedKey.IsZero() && token.Value.RobotKey == finishedKey
 		transaction.If, transaction.Then = append(transaction.If, s.tokens.IfUnchanged(token)), append(transaction.Then, s.tokens.Put(token.Key, token.Value))
 		revoked = append(revoked, token.Value.Info)
 	}

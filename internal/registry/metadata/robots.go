@@ -45,6 +45,8 @@ type Robot struct {
 	PatternsVersion uint64 `cbor:"11,keyasint,omitempty"`
 	// IsDisplaced qualifies IsRemoved: the enrollment of another key has set it, or has changed Name.
 	IsDisplaced bool `cbor:"12,keyasint,omitempty"`
+	// SuccessorKey qualifies IsRemoved: it is the PublicKey of the enrollment with the same StoreLocation that has set it.
+	SuccessorKey []byte `cbor:"20,keyasint,omitempty"`
 
 	// KeyID and IsRevoked are set only by ListRobots.
 	KeyID     protocol.KeyID `cbor:"-"`
@@ -194,7 +196,7 @@ func (s *Store) commitEnrollment(ctx context.Context, transaction Transaction, r
 		case isRevoked && predecessor.Key == latest.Key: // The revocation followed listPredecessors.
 			err = newRevokedError(*robot)
 		case !isRevoked && !robot.hasKeyOf(predecessor.Value):
-			err = s.displaceRobot(ctx, &transaction, predecessor.Value, predecessor.Key == holder.Key)
+			err = s.displaceRobot(ctx, &transaction, predecessor.Value, *robot)
 		case predecessor.Key != holder.Key:
 			transaction.Then = append(transaction.Then, s.robots.Delete(predecessor.Key))
 		}
@@ -231,9 +233,12 @@ func findLatestEnrollment(records []Record[Robot], robot Robot) (latest Record[R
 }
 
 // displaceRobot keeps robot as a removed one, because it may still exist, and must be able to return without a site token.
-func (s *Store) displaceRobot(ctx context.Context, transaction *Transaction, robot Robot, isNameTaken bool) error {
+func (s *Store) displaceRobot(ctx context.Context, transaction *Transaction, robot, successor Robot) error {
 	robot.IsRemoved, robot.IsDisplaced = true, true
-	if isNameTaken {
+	if robot.hasLocationOf(successor) {
+		robot.SuccessorKey = successor.PublicKey
+	}
+	if robot.Site == successor.Site && robot.Name == successor.Name {
 		robot.Name = robot.formatSuffixedName()
 		if holder, err := getForUpdate(ctx, transaction, s.robots, formatRobotKey(robot.Site, robot.Name)); err != nil || holder.Exists() {
 			return err
@@ -272,7 +277,7 @@ func (s *Store) setRobotRemoved(ctx context.Context, request protocol.RobotReque
 			_, err = s.retireToken(ctx, transaction, robot.Value.TokenID)
 		}
 
-		robot.Value.IsRemoved, robot.Value.IsDisplaced = isRemoved, false
+		robot.Value.IsRemoved, robot.Value.IsDisplaced, robot.Value.SuccessorKey = isRemoved, false, nil
 		transaction.Then = append(transaction.Then, s.robots.Put(robot.Key, robot.Value))
 		return protocol.Empty{}, err
 	})

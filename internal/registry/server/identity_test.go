@@ -239,3 +239,25 @@ func TestRevokedEnrollmentAtAFormerSiteAffectsOnlyThatSite(t *testing.T) {
 	_, err = client.Call(t.Context(), harbor.registry, protocol.Enroll, request.Sign(key, harbor.token))
 	require.ErrorContains(t, err, "is revoked")
 }
+
+func TestRevocationCoversEarlierDisksUnderAnyNameAndSite(t *testing.T) {
+	t.Parallel()
+	cluster, namesakeKey := servertest.Start(t, 1), generateKey(t)
+	depot, harbor := newEnroller(t, cluster, "depot"), newEnroller(t, cluster, "harbor")
+	buildRequest := func(name string, location byte, isNewStore bool) protocol.EnrollRequest {
+		return protocol.EnrollRequest{Robot: name, StoreLocation: object.Digest{location}, IsNewStore: isNewStore}
+	}
+	namesake := depot.enrollRobot(namesakeKey, buildRequest("robot", 9, true))
+
+	firstKey, secondKey, thirdKey := generateKey(t), generateKey(t), generateKey(t)
+	first := depot.enrollRobot(firstKey, buildRequest("robot", 1, true))
+	depot.enrollRobot(secondKey, buildRequest("robot", 1, true))
+	second := depot.enrollRobot(secondKey, buildRequest("renamed", 2, false))
+	harbor.enrollRobot(thirdKey, buildRequest("renamed", 2, true))
+	harbor.enrollRobot(thirdKey, buildRequest("moved", 3, false))
+
+	servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.RevokeRobot, protocol.RobotRequest{Site: "harbor", Robot: "moved"})
+	require.ErrorContains(t, renewIdentity(t, cluster, firstKey, first), "is revoked")
+	require.ErrorContains(t, renewIdentity(t, cluster, secondKey, second), "is revoked")
+	require.NoError(t, renewIdentity(t, cluster, namesakeKey, namesake))
+}
