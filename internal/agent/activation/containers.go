@@ -3,6 +3,7 @@ package activation
 import (
 	"context"
 	"errors"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -44,12 +45,34 @@ type runClient struct {
 
 // matchesContainer reports whether container was created after c, with the image and the command or ID that c names.
 func (c runClient) matchesContainer(container Container) bool {
-	index := slices.IndexFunc(c.arguments, func(argument string) bool { return shortenImageName(argument) == shortenImageName(container.Image) })
-	if index < 0 || container.CreationTime.Before(c.startTime) {
+	if container.CreationTime.Before(c.startTime) {
 		return false
 	}
-	command := c.arguments[index+1:]
-	return slices.Equal(command, container.Command[max(0, len(container.Command)-len(command)):]) || command[0] == container.ID
+	for index, argument := range c.arguments {
+		switch {
+		case shortenImageName(argument) != shortenImageName(container.Image):
+		case container.matchesCommand(c.arguments[index+1:]):
+			return true
+		case !mayBeOptionValue(c.arguments, index): // It is the image, so the remaining arguments are the command.
+			return false
+		}
+	}
+	return false
+}
+
+// booleanOption matches the common options of "run" that take no value.
+var booleanOption = regexp.MustCompile(`^(--(rm|init|interactive|tty|privileged|read-only|net-host|quiet)|-[itqP]+)$`)
+
+func mayBeOptionValue(arguments []string, index int) bool {
+	if index == 0 || strings.Contains(arguments[index], "/") {
+		return false
+	}
+	option := arguments[index-1]
+	return strings.HasPrefix(option, "-") && !strings.Contains(option, "=") && !booleanOption.MatchString(option)
+}
+
+func (c Container) matchesCommand(command []string) bool {
+	return slices.Equal(command, c.Command[max(0, len(c.Command)-len(command)):]) || command[0] == c.ID
 }
 
 func shortenImageName(name string) string {
