@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"encoding/hex"
 	"slices"
 	"strings"
 
@@ -15,13 +16,29 @@ const (
 // VersionPrefixes is a comparable list: the first hexadecimal digits of some versions, separated by spaces.
 type VersionPrefixes string
 
-// ListPrefixes returns the elements of p.
-func (p VersionPrefixes) ListPrefixes() []string { return strings.Fields(string(p)) }
+// FormatVersionPrefix returns the list of one version, of which digest has at least the first 6 bytes.
+func FormatVersionPrefix(digest []byte) VersionPrefixes {
+	return VersionPrefixes(hex.EncodeToString(digest)[:versionPrefixLength])
+}
 
-// AppendVersion returns the last maxVersionPrefixCount elements of p followed by version.
-func (p VersionPrefixes) AppendVersion(version object.Digest) VersionPrefixes {
-	prefixes := append(p.ListPrefixes(), version.Hex()[:versionPrefixLength])
-	return VersionPrefixes(strings.Join(prefixes[max(0, len(prefixes)-maxVersionPrefixCount):], " "))
+func (p VersionPrefixes) listPrefixes() []string { return strings.Fields(string(p)) }
+
+// HasVersion reports whether p has the prefix of version.
+func (p VersionPrefixes) HasVersion(version object.Digest) bool {
+	return strings.Contains(string(p), string(FormatVersionPrefix(version[:])))
+}
+
+// RemovePrefixes returns p without the elements of removed.
+func (p VersionPrefixes) RemovePrefixes(removed VersionPrefixes) VersionPrefixes {
+	isRemoved := func(prefix string) bool { return strings.Contains(string(removed), prefix) }
+	return VersionPrefixes(strings.Join(slices.DeleteFunc(p.listPrefixes(), isRemoved), " "))
+}
+
+// AppendPrefixes returns the last maxVersionPrefixCount distinct elements of p followed by added.
+func (p VersionPrefixes) AppendPrefixes(added VersionPrefixes) (_ VersionPrefixes, isTruncated bool) {
+	prefixes := append(p.RemovePrefixes(added).listPrefixes(), added.listPrefixes()...)
+	start := max(0, len(prefixes)-maxVersionPrefixCount)
+	return VersionPrefixes(strings.Join(prefixes[start:], " ")), start > 0
 }
 
 // SiteSequences are the sequences of the latest changes of a tag that concerned one site.
@@ -35,6 +52,19 @@ type SiteSequences struct {
 	OverrideRetry uint64 `cbor:"4,keyasint,omitempty"`
 	// Withdrawn is the site's TagRecord.Withdrawn.
 	Withdrawn VersionPrefixes `cbor:"9,keyasint,omitempty"`
+	// UnlistedWithdrawal is the site's TagRecord.UnlistedWithdrawalSequence.
+	UnlistedWithdrawal uint64 `cbor:"10,keyasint,omitempty"`
+	// ReplacedOverrides are the candidates and pinned versions that directly preceded the site's version, and that the tag
+	// has never named. The site's return to a version of the tag withdraws them too.
+	ReplacedOverrides VersionPrefixes `cbor:"11,keyasint,omitempty"`
+}
+
+// WithdrawVersions adds versions to s.Withdrawn for the change with the given sequence.
+func (s *SiteSequences) WithdrawVersions(versions VersionPrefixes, sequence uint64) {
+	var isTruncated bool
+	if s.Withdrawn, isTruncated = s.Withdrawn.AppendPrefixes(versions); isTruncated {
+		s.UnlistedWithdrawal = sequence
+	}
 }
 
 // SiteSequenceTable has the SiteSequences of every site.
@@ -53,7 +83,10 @@ type SiteSequenceGroup struct {
 // GetSiteSequences returns the sequences of site. Without e.SiteSequences, those of e stand for every site.
 func (e TagEvent) GetSiteSequences(site string) SiteSequences {
 	if e.SiteSequences == nil {
-		return SiteSequences{Change: e.RollbackSequence, Rollback: e.RollbackSequence, Retry: e.RetrySequence, OverrideRetry: e.RetrySequence}
+		return SiteSequences{
+			Change: e.RollbackSequence, Rollback: e.RollbackSequence, UnlistedWithdrawal: e.RollbackSequence,
+			Retry: e.RetrySequence, OverrideRetry: e.RetrySequence,
+		}
 	}
 	for _, group := range e.SiteSequences.Groups {
 		if _, found := slices.BinarySearch(group.Sites, site); found {

@@ -22,8 +22,10 @@ type TagRecord struct {
 	// RetrySequence is the latest sequence that released Version to the site, which a pause, a resume or the withdrawal of
 	// a candidate does not. Robots on which Version failed at an earlier sequence try it again.
 	RetrySequence uint64 `cbor:"9,keyasint,omitempty" json:"-"`
-	// Withdrawn has the versions from which the site has returned to Version. A robot on which Version fails does not start them.
+	// Withdrawn has the latest versions that were withdrawn from the site and not given to it since. Its robots do not start them.
 	Withdrawn VersionPrefixes `cbor:"23,keyasint,omitempty" json:"-"`
+	// UnlistedWithdrawalSequence is the latest sequence that may have withdrawn a version which Withdrawn lacks.
+	UnlistedWithdrawalSequence uint64 `cbor:"24,keyasint,omitempty" json:"-"`
 	// Recipient is the site for which the registry read a record without Site. It proves that this site has no override.
 	// It is never stored in the registry.
 	Recipient string `cbor:"22,keyasint,omitempty" json:"-"`
@@ -35,6 +37,13 @@ func (r TagRecord) GetEventSequence() uint64 {
 		return r.Sequence - 1
 	}
 	return r.Sequence
+}
+
+// MayWithdraw reports whether a change up to r may have withdrawn the version of earlier. A record without Recipient
+// may be from a node of release 2, which omits Withdrawn.
+func (r TagRecord) MayWithdraw(earlier TagRecord) bool {
+	isListIncomplete := r.Recipient == "" || r.UnlistedWithdrawalSequence > earlier.Sequence
+	return r.Withdrawn.HasVersion(earlier.Version) || isListIncomplete && r.RollbackSequence > earlier.Sequence
 }
 
 // SignatureDomain implements Signable.

@@ -9,6 +9,6 @@
 **Fix.** It also keeps a record that withdraws the archive's sequence. Other later records are still discarded, so that a new robot can start the
 archive's image.
 
-**Cost.** None.
+**Cost.** See [unrelated-rollback-voids-archive](unrelated-rollback-voids-archive.md).
 
 **Test.** `TestArchiveLoadAsksTheRegistryForARollback`.

@@ -41,13 +41,13 @@ func (c *Coordinator) confirmOverrides(ctx context.Context) {
 	}
 }
 
-// RecordOverride records what keeps this site from the version of imported: a pin, a rollout or a later rollback. It
+// RecordOverride records what keeps this site from the version of imported: a pin, a rollout or its rollback. It
 // does nothing unless the registry answers within overrideReadTimeout.
 func (c *Coordinator) RecordOverride(ctx context.Context, imported protocol.TagRecord) error {
 	tag := imported.Reference()
 	known := c.Snapshot().Tags[tag]
 	resolution := c.resolveByAnyRoute(ctx, tag)
-	if record, _ := resolution.Record.DecodeUnverified(); record.Site == "" && record.RollbackSequence <= imported.Sequence { // It is zero without an answer.
+	if record, _ := resolution.Record.DecodeUnverified(); record.Site == "" && !record.MayWithdraw(imported) { // It is zero without an answer.
 		return nil
 	}
 	_, err := c.recordResolution(tag, resolution, known)

@@ -51,8 +51,8 @@ func (c *Coordinator) PersistRelease(release Release) error {
 		signedProof = protocol.Marshal(proof.Resolution)
 	}
 	_, err := c.config.Store.RecordTag(name, store.TagRecord{
-		RetrySequence: release.Record.RetrySequence, WithdrawnPrefixes: release.Record.Withdrawn.ListPrefixes(),
-		Site: c.config.Site, Sequence: release.Sequence, Version: release.Digest, Signed: protocol.Marshal(release.Resolution), SignedProof: signedProof,
+		Site: c.config.Site, Sequence: release.Sequence, Version: release.Digest, RetrySequence: release.Record.RetrySequence,
+		Signed: protocol.Marshal(release.Resolution), SignedProof: signedProof,
 	})
 	return err
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/wisp-registry/wisp/internal/object"
 )
@@ -54,8 +53,11 @@ type Activation struct {
 	WasDamaged bool `json:"was_damaged,omitempty"`
 
 	// Fallback is the latest image that reached PhaseHealthy or, if none did, the first that was replaced.
-	// An image to which the registry has returned replaces a withdrawn one. Collection keeps it, and Active.
+	// The latest usable one of PassedImages replaces it while it is withdrawn. Collection keeps it, and Active.
 	Fallback Image `json:"fallback,omitzero"`
+	// PassedImages are the latest images that reached PhaseHealthy, ordered by their last pass or rollback to them.
+	// Collection may have removed them.
+	PassedImages []Image `json:"passed_images,omitempty"`
 	// Rejections lists the latest failed versions, oldest first. One ends with Activate, or when
 	// the tag is set to its version again.
 	Rejections []Rejection `json:"rejections,omitempty"`
@@ -140,10 +142,6 @@ func (s *state) restartReplacingReferences(checkedReferences []string) {
 	}
 }
 
-func (s *state) isWithdrawn(image Image) bool {
-	return slices.ContainsFunc(s.Tags[image.Reference].WithdrawnPrefixes, func(prefix string) bool { return strings.HasPrefix(image.Version.Hex(), prefix) })
-}
-
 // findRejection returns the reason for which image was rejected, or "".
 func (a *Activation) findRejection(image Image) string { return a.getRejection(image).Reason }
 
@@ -157,18 +155,23 @@ func (a *Activation) getRejection(image Image) Rejection {
 }
 
 func (s *state) selectActive(p Pointer) Image {
-	if !s.IsActivationManual && p.findRejection(p.Current) == "" {
+	isAutomatic := !s.IsActivationManual
+	if isAutomatic && p.findRejection(p.Current) == "" && (p.IsCurrentActive() || !s.isWithdrawn(p.Current)) {
 		return p.Current
 	}
-	if fallback, found := s.selectFallback(p); found && p.findRejection(p.Active) != "" {
+	isWithdrawn := isAutomatic && s.isWithdrawn(p.Active)
+	if fallback, found := s.selectFallback(p); found && (isWithdrawn || p.findRejection(p.Active) != "") {
 		return fallback
+	}
+	if isWithdrawn && !s.isWithdrawn(p.Current) { // It is rejected, but no other image can replace p.Active.
+		return p.Current
 	}
 	return p.Active
 }
 
 // selectFallback returns the image that replaces p.Active if that fails. It prefers one that is complete.
 func (s *state) selectFallback(p Pointer) (_ Image, found bool) {
-	if p.Fallback.hasContentOf(p.Active) {
+	if p.Fallback.hasContentOf(p.Active) || s.isWithdrawn(p.Fallback) {
 		return Image{}, false
 	}
 	candidates := []Image{p.Fallback}
@@ -177,7 +180,7 @@ func (s *state) selectFallback(p Pointer) (_ Image, found bool) {
 	}
 
 	for _, candidate := range candidates {
-		if s.isComplete(candidate) && !candidate.hasContentOf(p.Active) && p.findRejection(candidate) == "" && !s.isWithdrawn(candidate) {
+		if !candidate.hasContentOf(p.Active) && s.isUsableFallback(&p, candidate) {
 			return candidate, true
 		}
 	}
@@ -190,8 +193,8 @@ func (s *state) setActive(p *Pointer, image Image) {
 	if isOtherContent && p.Fallback == (Image{}) && p.findRejection(p.Active) == "" && s.isChecked(image.Reference) {
 		p.Fallback = p.Active
 	}
-	if s.isWithdrawn(p.Fallback) && !s.isWithdrawn(image) {
-		p.Fallback = image
+	if isOtherContent {
+		s.recordReplacement(p, image)
 	}
 	if isOtherContent || p.Failure != "" && image != p.Active {
 		p.restartSteps()
@@ -223,7 +226,9 @@ func (s *state) activateCurrent(p *Pointer) {
 func (s *state) activatePending() (isModified bool) {
 	for reference, p := range s.Pointers {
 		if selected := s.selectActive(p); selected != p.Active {
+			p.removeRejection(selected)
 			s.setActive(&p, selected)
+			s.updateFallback(&p)
 			s.Pointers[reference], isModified = p, true
 		}
 	}
@@ -239,6 +244,8 @@ func (s *state) finishStep(p *Pointer, failure error) {
 		p.Phase = PhaseChecking
 	default:
 		p.Phase, p.Failure, p.Fallback = PhaseHealthy, "", p.Active
+		s.recordPass(p)
+		s.updateFallback(p)
 	}
 	p.AttemptCount, p.WaitReason = 0, ""
 }

@@ -78,7 +78,7 @@ func (p *Pointer) isReturnAfterMove(image Image) bool {
 func (s *state) setPointer(image Image) {
 	updated := s.Pointers[image.Reference]
 	if updated.isReturnAfterMove(image) {
-		updated.Fallback = image
+		updated.Fallback, updated.PassedImages = image, nil
 	}
 	if image.Version == updated.Current.Version && image.Manifest != updated.Current.Manifest {
 		updated.AnnouncedVersion = object.Digest{}
@@ -96,9 +96,6 @@ func (s *state) setPointer(image Image) {
 		s.setActive(&updated, image)
 	}
 	updated.pruneRejections()
-	if image.Reference != "" {
-		s.Pointers[image.Reference] = updated
-	}
 
 	held := image.getHeldManifest()
 	if index := slices.IndexFunc(s.Manifests, func(r manifestRecord) bool { return r.HeldManifest == held }); index >= 0 {
@@ -110,6 +107,10 @@ func (s *state) setPointer(image Image) {
 		s.UnreferencedAge++
 	}
 	s.Manifests = slices.Insert(s.Manifests, 0, manifestRecord{HeldManifest: held})
+	if image.Reference != "" {
+		s.updateFallback(&updated)
+		s.Pointers[image.Reference] = updated
+	}
 }
 
 // listCurrentImages returns the image of every reference, damaged or not, sorted by reference.

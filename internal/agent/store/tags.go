@@ -6,7 +6,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 )
 
-// TagRecord is a value of a tag. The caller verifies the signature; the store does not interpret Signed.
+// TagRecord is a value of a tag. The caller verifies the signature; the store reads only the withdrawn versions from Signed.
 type TagRecord struct {
 	// Site is the site for which the record was read, or empty.
 	Site     string        `json:"site,omitempty"`
@@ -14,8 +14,6 @@ type TagRecord struct {
 	Version  object.Digest `json:"version"`
 	// RetrySequence is as in protocol.TagRecord.
 	RetrySequence uint64 `json:"retry_sequence,omitempty"`
-	// WithdrawnPrefixes are the elements of protocol.TagRecord.Withdrawn.
-	WithdrawnPrefixes []string `json:"withdrawn_prefixes,omitempty"`
 	// Signed is the encoding of the registry's signed record, which the agent relays to peers.
 	Signed []byte `json:"signed"`
 	// SignedProof is an earlier record that shows the site to have no override, if Signed does not.
@@ -30,13 +28,21 @@ func (s *Store) RecordTag(reference string, record TagRecord) (TagRecord, error)
 			record = highest
 			return false
 		}
-		current.Tags[reference] = record
+		current.setTag(reference, record)
 		return true
 	})
 	if err != nil {
 		return TagRecord{}, fmt.Errorf("record sequence %d of %s: %w", record.Sequence, reference, err)
 	}
 	return record, nil
+}
+
+func (s *state) setTag(reference string, record TagRecord) {
+	s.Tags[reference] = record
+	if p, found := s.Pointers[reference]; found {
+		s.updateFallback(&p)
+		s.Pointers[reference] = p
+	}
 }
 
 // ResetTag deletes the record of reference and the sequence of its ready image, which stays ready. Sequences from

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -35,14 +34,6 @@ func (t tagState) listNamedVersions() []versionPrefix {
 // isReturnedBy reports whether next moves the tag to a version that it named before.
 func (t tagState) isReturnedBy(next protocol.TagEvent) bool {
 	return next.Version != t.Event.Version && slices.Contains(t.EarlierVersions, versionPrefix(next.Version[:]))
-}
-
-// isSiteReturned reports whether action, which changes a site's version from before to after, withdraws before. Versions
-// are ordered by when the tag first named them, so that the release of a withdrawn version does not withdraw its predecessor.
-func (t tagState) isSiteReturned(action protocol.RolloutAction, before, after object.Digest) bool {
-	order := append(slices.Clone(t.listNamedVersions()), versionPrefix(t.Event.Rollout.Candidate[:]))
-	afterIndex := slices.Index(order, versionPrefix(after[:]))
-	return action == protocol.RolloutRollBack || 0 <= afterIndex && afterIndex < slices.Index(order, versionPrefix(before[:]))
 }
 
 // deriveSequences returns the event of change, which follows t, with its derived sequences. Its own RollbackSequence and
@@ -98,10 +89,8 @@ func (t tagState) deriveSiteSequences(change tagChange, site string) protocol.Si
 	retrySequence := before.RetrySequence
 	if isChanged {
 		sequences.Change, retrySequence = next.Sequence, next.Sequence
-		if sequences.Withdrawn = sequences.Withdrawn.AppendVersion(before.Version); !t.isSiteReturned(action, before.Version, after.Version) {
-			sequences.Withdrawn = ""
-		}
 	}
+	t.recordWithdrawals(&sequences, change, site)
 	// An override that ends for another version is withdrawn, whatever ends it.
 	if isPinned && isPinChanged || isChanged && (before.Site != "" || action == protocol.RolloutRollBack || t.isReturnedBy(next)) {
 		sequences.Rollback = next.Sequence

@@ -1,0 +1,67 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// maxPassedImageCount limits Activation.PassedImages.
+const maxPassedImageCount = 5
+
+// isWithdrawn reads the signed record, because a command of release 2 drops other fields when it writes the state.
+func (s *state) isWithdrawn(image Image) bool {
+	var resolution protocol.Resolution
+	if protocol.Unmarshal(s.Tags[image.Reference].Signed, &resolution) != nil { // The reference may have no record.
+		return false
+	}
+	record, err := resolution.Record.DecodeUnverified()
+	return err == nil && record.Withdrawn.HasVersion(image.Version)
+}
+
+func (s *state) isUsableFallback(p *Pointer, image Image) bool {
+	return s.isComplete(image) && p.findRejection(image) == "" && !s.isWithdrawn(image)
+}
+
+// recordPass makes a healthy p.Active the last of p.PassedImages.
+func (s *state) recordPass(p *Pointer) {
+	if p.Phase == PhaseHealthy && s.isChecked(p.Active.Reference) {
+		p.appendPassedImage(p.Active)
+	}
+}
+
+// recordReplacement precedes the activation of image in place of other content. A fallback to which the robot returns
+// stays the fallback if the replaced image is released again.
+func (s *state) recordReplacement(p *Pointer, image Image) {
+	s.recordPass(p) // Release 2 may have dropped p.PassedImages.
+	if image.hasContentOf(p.Fallback) && slices.ContainsFunc(p.PassedImages, image.hasContentOf) {
+		p.appendPassedImage(image)
+	}
+}
+
+func (a *Activation) appendPassedImage(image Image) {
+	images := append(slices.DeleteFunc(slices.Clone(a.PassedImages), image.hasContentOf), image)
+	a.PassedImages = images[max(0, len(images)-maxPassedImageCount):]
+}
+
+// updateFallback replaces a withdrawn p.Fallback with the latest usable image that has passed, and undoes that when
+// the withdrawal ends.
+func (s *state) updateFallback(p *Pointer) {
+	candidates := p.PassedImages
+	if !s.isWithdrawn(p.Fallback) && p.findRejection(p.Fallback) == "" {
+		index := slices.IndexFunc(candidates, p.Fallback.hasContentOf)
+		if index < 0 {
+			return
+		}
+		candidates = candidates[index+1:]
+	}
+	for _, image := range candidates {
+		if s.isUsableFallback(p, image) {
+			p.Fallback = image
+		}
+	}
+
+	if _, found := s.selectFallback(*p); !found { // A rollback that waits for the update lock may have lost its image.
+		p.removeRejection(p.Active)
+	}
+}

@@ -1,0 +1,156 @@
+package store
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+const modelReference = "app:stable"
+
+var modelSigner = protocol.Signer{Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
+
+// activationModel drives the state machine of one reference, and knows what has happened to each version.
+type activationModel struct {
+	*testing.T
+	random *rand.Rand
+	state  *state
+	record protocol.TagRecord
+	// releases are the site's versions that no rollback has undone, oldest first.
+	releases  []object.Digest
+	hasPassed map[object.Digest]bool
+	// lastPassed is the latest version that passed, or that had passed before and was returned to.
+	lastPassed object.Digest
+	isLocked   bool
+	trace      []string
+}
+
+func (m *activationModel) getPointer() Pointer { return m.state.Pointers[modelReference] }
+
+func (m *activationModel) isWithdrawn(image Image) bool {
+	return m.record.Withdrawn.HasVersion(image.Version)
+}
+
+// recordRelease gives the robot the record of the last of m.releases.
+func (m *activationModel) recordRelease(isRetry bool) {
+	m.record.Sequence, m.record.Version = m.record.Sequence+1, m.releases[len(m.releases)-1]
+	m.record.Withdrawn = m.record.Withdrawn.RemovePrefixes(protocol.FormatVersionPrefix(m.record.Version[:]))
+	if isRetry {
+		m.record.RetrySequence = m.record.Sequence
+	}
+	m.state.setTag(modelReference, TagRecord{
+		Sequence: m.record.Sequence, Version: m.record.Version, RetrySequence: m.record.RetrySequence,
+		Signed: protocol.Marshal(protocol.Resolution{Record: protocol.Sign(modelSigner, m.record)}),
+	})
+}
+
+// releaseVersion is a push, or the start of a rollout.
+func (m *activationModel) releaseVersion() {
+	m.releases = slices.Compact(append(m.releases, object.Digest{byte(1 + m.random.IntN(maxPassedImageCount))}))
+	m.recordRelease(true)
+}
+
+// withdrawVersion is the rollback of a push, which is a retry, or of a rollout, which is not.
+func (m *activationModel) withdrawVersion() {
+	if len(m.releases) > 1 {
+		m.record.Withdrawn, _ = m.record.Withdrawn.AppendPrefixes(protocol.FormatVersionPrefix(m.record.Version[:]))
+		m.releases = m.releases[:len(m.releases)-1]
+		m.recordRelease(m.random.IntN(2) == 0)
+	}
+}
+
+func (m *activationModel) finishDownload() {
+	m.state.setPointer(Image{Reference: modelReference, Version: m.record.Version, Manifest: m.record.Version, Sequence: m.record.Sequence})
+}
+
+func (m *activationModel) collectImages() {
+	required := m.state.listRequiredImages()
+	m.state.Manifests = slices.DeleteFunc(m.state.Manifests, func(record manifestRecord) bool {
+		return !slices.ContainsFunc(required, func(image Image) bool { return image.Version == record.Version })
+	})
+}
+
+func (m *activationModel) runSteps(failure error) {
+	for m.state.describeReference(modelReference).NeedsStep() && (!m.isLocked || m.getPointer().Phase == PhaseChecking) {
+		p := m.getPointer()
+		m.state.finishStep(&p, failure)
+		m.state.Pointers[modelReference] = p
+		if p.Phase == PhaseHealthy {
+			m.hasPassed[p.Active.Version], m.lastPassed = true, p.Active.Version
+		}
+		if failure != nil && p.Failure != "" && !m.hasPassed[p.Active.Version] {
+			require.False(m, m.holdsPassedImage(), "a failed image stays although another has passed: %q", m.trace)
+		}
+		if failure != nil || m.random.IntN(4) == 0 {
+			return
+		}
+	}
+}
+
+// holdsPassedImage reports whether a complete image has passed, and is neither withdrawn nor rejected.
+func (m *activationModel) holdsPassedImage() bool {
+	p := m.getPointer()
+	return slices.ContainsFunc(m.state.Manifests, func(record manifestRecord) bool {
+		image := Image{Version: record.Version, Manifest: record.Manifest}
+		return m.hasPassed[image.Version] && !m.isWithdrawn(image) && p.findRejection(image) == ""
+	})
+}
+
+// activatePending also checks the invariants of an activation.
+func (m *activationModel) activatePending() {
+	before := m.getPointer().Active
+	m.state.activatePending()
+	p := m.getPointer()
+	require.True(m, m.state.isComplete(p.Active), "the active image is incomplete: %q", m.trace)
+	if p.Active.Version != before.Version {
+		require.False(m, m.isWithdrawn(p.Active), "a withdrawn version was started: %q", m.trace)
+	}
+	if p.Active.Version != before.Version && !p.IsCurrentActive() {
+		require.True(m, m.hasPassed[p.Active.Version], "the fallback has never passed: %q", m.trace)
+		if last := (Image{Version: m.lastPassed, Manifest: m.lastPassed}); m.state.isComplete(last) && !m.isWithdrawn(last) && p.findRejection(last) == "" {
+			require.Equal(m, m.lastPassed, p.Active.Version, "the fallback is not the last image that passed: %q", m.trace)
+		}
+	}
+	if p.Active.Version != before.Version && p.Active.Version == p.Fallback.Version {
+		m.lastPassed = p.Active.Version
+	}
+	if p.Current.Sequence == m.record.Sequence {
+		require.False(m, m.isWithdrawn(p.Active), "a withdrawn version stays active: %q", m.trace)
+		require.Empty(m, p.findRejection(p.Active), "a rejected version stays active without steps: %q", m.trace)
+	}
+	require.False(m, m.state.activatePending(), "the selection is not stable: %q", m.trace)
+}
+
+func TestActivationInvariantsHoldForRandomHistories(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(400) {
+		m := &activationModel{T: t, random: rand.New(rand.NewPCG(seed, 0)), state: newState(), hasPassed: map[object.Digest]bool{}}
+		m.state.CheckedReferences = []string{modelReference}
+		m.releaseVersion()
+		for m.finishDownload(); m.lastPassed.IsZero(); {
+			m.runSteps(nil)
+		}
+		operations := map[string]func(){
+			"release": m.releaseVersion, "withdraw": m.withdrawVersion, "download": m.finishDownload, "collect": m.collectImages,
+			"pass": func() { m.runSteps(nil) }, "fail": func() { m.runSteps(errors.New("exit status 1")) },
+			"lock": func() { m.isLocked = true }, "unlock": func() { m.isLocked = false },
+		}
+		names := []string{"release", "release", "withdraw", "download", "download", "download", "collect", "pass", "pass", "fail", "fail", "lock", "unlock", "unlock"}
+		for range 150 {
+			name := names[m.random.IntN(len(names))]
+			operations[name]()
+			m.trace = append(m.trace, fmt.Sprintf("%s (tag %d, active %d)", name, m.record.Version[0], m.getPointer().Active.Version[0]))
+			if !m.isLocked {
+				m.activatePending()
+			}
+		}
+	}
+}

@@ -1,0 +1,57 @@
+package fleet
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+func TestRecordListsTheVersionsWithdrawnFromItsSite(t *testing.T) {
+	runScenarios(t, "failed", map[string]string{
+		"push v1, push v2 | rollback, push v3":                        "v2",
+		"push v1, push v2 | rollback, push v2":                        "",
+		"push v1, push v2 | push v3, push v1":                         "v2 v3",
+		"push v1, push v2 | delete, push v2, push v3":                 "",
+		"push v1, push v2, rollback, push v3 | start v2 @lab":         "",
+		"push v1, push v2, rollback, push v3 | start v2 100%":         "",
+		"push v1, push v2, start v1 @depot | expand @lab":             "",
+		"push v1, push v2, start v1 @lab | pause":                     "v1",
+		"push v1, push v2, start v1 @lab | start v3 @depot":           "v1",
+		"push v1, start v2 @lab | pause, resume":                      "",
+		"push v1, start v2 @lab | rollback, push v3":                  "v2",
+		"push v1, start v2 @lab | start v3 @lab":                      "",
+		"push v1, start v2 @lab | start v3 @lab, rollback":            "v2 v3",
+		"push v1, start v2 @lab | push v3, rollback":                  "v2 v3",
+		"push v1, start v2 @lab | pin v1 @lab":                        "v2",
+		"push v1, pin v2 @lab | unpin @lab":                           "v2",
+		"push v1, pin v2 @lab | push v3, unpin @lab":                  "",
+		"push v1, push v2 | pin v1 @lab, unpin @lab":                  "",
+		"push v1, push v2 | pin v3 @lab, rollback":                    "v2",
+		"push v1, push v2 | pin v2 @lab, rollback":                    "",
+		"push v1, push v2 | pin v1 @depot, start v3 @depot, rollback": "",
+	}, func(f rolloutFleet, _ protocol.TagRecord) string {
+		var names []string
+		for _, name := range []string{"v1", "v2", "v3"} {
+			if f.resolveTag("lab").Withdrawn.HasVersion(f.pushVersion(name, "").Digest) {
+				names = append(names, name)
+			}
+		}
+		return strings.Join(names, " ")
+	})
+}
+
+func TestRecordWithdrawsAnEarlierOneOnlyByItsVersion(t *testing.T) {
+	overflow := "push v1, push v2 | rollback"
+	for index := range 8 {
+		overflow += fmt.Sprintf(", push fix%d, rollback", index)
+	}
+	runScenarios(t, "", map[string]bool{
+		"push v1 | push v2, rollback, push v3":                   false,
+		"push v1 | start v2 @lab, push v3":                       false,
+		"push v1, push v2 | rollback, push v3, rollback":         true,
+		"push v1, push v2 | push v3, push v1, push v4, rollback": true,
+		overflow: true,
+	}, func(f rolloutFleet, earlier protocol.TagRecord) bool { return f.resolveTag("lab").MayWithdraw(earlier) })
+}

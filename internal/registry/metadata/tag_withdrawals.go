@@ -1,0 +1,59 @@
+package metadata
+
+import (
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+)
+
+// recordWithdrawals applies change, which follows t, to the withdrawn versions of site in sequences.
+func (t tagState) recordWithdrawals(sequences *protocol.SiteSequences, change tagChange, site string) {
+	before, after := t.Event.GetSiteRecord(site), change.event.GetSiteRecord(site)
+	withdrawn := t.listWithdrawnVersions(change, site)
+	switch {
+	case before.Version == after.Version:
+	case len(withdrawn) > 0 && slices.Contains(t.listNamedVersions(), versionPrefix(after.Version[:])):
+		sequences.WithdrawVersions(sequences.ReplacedOverrides, change.event.Sequence)
+		sequences.ReplacedOverrides = ""
+	case slices.Contains(t.listNamedVersions(), versionPrefix(before.Version[:])):
+		sequences.ReplacedOverrides = ""
+	default:
+		sequences.ReplacedOverrides, _ = sequences.ReplacedOverrides.AppendPrefixes(protocol.FormatVersionPrefix(before.Version[:]))
+	}
+
+	// What is withdrawn from the tag is withdrawn from a site with an override too, unless it is that site's version.
+	for _, version := range slices.Concat(t.listWithdrawnVersions(change, ""), withdrawn) {
+		sequences.WithdrawVersions(protocol.FormatVersionPrefix(version[:]), change.event.Sequence)
+	}
+	sequences.Withdrawn = sequences.Withdrawn.RemovePrefixes(protocol.FormatVersionPrefix(after.Version[:]))
+}
+
+// listWithdrawnVersions returns the versions from which change returns site. Versions are ordered by when the tag first
+// named them, so that the release of a withdrawn version does not withdraw its predecessor.
+func (t tagState) listWithdrawnVersions(change tagChange, site string) []versionPrefix {
+	next, order := change.event, t.listNamedVersions()
+	before, after := t.Event.GetSiteRecord(site).Version, next.GetSiteRecord(site).Version
+	beforeIndex, afterIndex := slices.Index(order, versionPrefix(before[:])), slices.Index(order, versionPrefix(after[:]))
+	isCompletion := next.Version != t.Event.Version && (change.action == protocol.RolloutStart || change.action == protocol.RolloutExpand)
+	switch {
+	case before == after || !t.isLive():
+		return nil
+	case change.action == protocol.RolloutRollBack || t.isOverrideUndone(next, site):
+		return []versionPrefix{versionPrefix(before[:])}
+	case isCompletion || after == next.Rollout.Candidate || afterIndex < 0:
+		return nil
+	case beforeIndex < 0 && change.action != protocol.RolloutUnpin:
+		return append(order[afterIndex+1:], versionPrefix(before[:]))
+	}
+	return order[afterIndex+1 : max(afterIndex, beforeIndex)+1]
+}
+
+// isOverrideUndone reports whether next returns site to the tag's version from a candidate, or from a version that the
+// tag has never named and that was pinned after the tag's latest move.
+func (t tagState) isOverrideUndone(next protocol.TagEvent, site string) bool {
+	if next.Version != t.Event.Version || next.GetSiteRecord(site).Version != next.Version {
+		return false
+	}
+	pin, isPinned := t.Event.Rollout.Pins[site]
+	return !isPinned || !slices.Contains(t.listNamedVersions(), versionPrefix(pin[:])) && t.Event.GetSiteSequences(site).Change > t.Event.GetSiteSequences("").Change
+}
