@@ -6,7 +6,7 @@
 
 **Cause.** The second leader had moved the records to its lease and then yielded. The first reports only changes, and saw none.
 
-**Fix.** Each robot publishes a number that changes when it starts, renews its identity or ends a session, and once more 30 s later for a node that writes late. The leader then reports every robot again.
+**Fix.** Each robot publishes a number that changes when it starts, renews its identity or ends a session, and once more 30 s later for a node that writes late. The leader then reports every robot again or, [after a start or renewal](peer-restart-relists-removed-robot.md), only that one.
 
 **Cost.** One report of the site, without keys, for each of those events.
 

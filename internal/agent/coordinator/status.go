@@ -26,18 +26,23 @@ const (
 	reportWriteTimeout = 30 * time.Second
 )
 
-// RepeatStatus makes the site leader report every robot again.
+// RepeatStatus makes the site leader report this robot again.
 func (c *Coordinator) RepeatStatus() {
+	c.Publish(func(self *site.Member) { self.RobotStatusID = rand.Uint32() })
+}
+
+// repeatSiteStatus makes the site leader report every robot again.
+func (c *Coordinator) repeatSiteStatus() {
 	c.Publish(func(self *site.Member) { self.StatusID = rand.Uint32() })
 }
 
 // endReports follows a session, whose reports may have replaced those of the leader of another lease.
 func (c *Coordinator) endReports(ctx context.Context) {
 	c.Publish(func(self *site.Member) { self.UnlistedKeys = nil })
-	c.RepeatStatus()
+	c.repeatSiteStatus()
 	time.AfterFunc(reportWriteTimeout, func() {
 		if ctx.Err() == nil && !needsSession(c.Snapshot()) {
-			c.RepeatStatus()
+			c.repeatSiteStatus()
 		}
 	})
 }
@@ -50,8 +55,8 @@ type robotReport struct {
 	state protocol.RobotState
 	agent protocol.AgentInfo
 	keyID protocol.KeyID
-	// statusID is not sent.
-	statusID uint32
+	// statusID and robotStatusID are not sent.
+	statusID, robotStatusID uint32
 }
 
 type reportedRobot struct {
@@ -66,7 +71,7 @@ type reportedRobot struct {
 func (r statusReporter) listChanges(view site.View, isDownloadReported bool) map[string]robotReport {
 	changes := map[string]robotReport{}
 	isComplete := slices.ContainsFunc(view, func(member site.Member) bool {
-		return r[member.Name] != nil && r[member.Name].statusID != member.StatusID
+		return member.StatusID != 0 && r[member.Name] != nil && r[member.Name].statusID != member.StatusID
 	})
 	for _, member := range view {
 		if report, sent := buildRobotReport(member, isDownloadReported), r[member.Name]; sent == nil || isComplete || sent.differsFrom(report) {
@@ -82,7 +87,7 @@ func (r statusReporter) listChanges(view site.View, isDownloadReported bool) map
 		}
 		sent.absenceTime = cmp.Or(sent.absenceTime, time.Now())
 		if !sent.state.IsOffline && (hasOtherChanges || time.Since(sent.absenceTime) >= sent.selectOfflineDelay(view)) {
-			changes[name] = robotReport{protocol.RobotState{IsOffline: true}, sent.agent, sent.keyID, sent.statusID}
+			changes[name] = robotReport{protocol.RobotState{IsOffline: true}, sent.agent, sent.keyID, sent.statusID, sent.robotStatusID}
 		}
 	}
 	return changes
@@ -164,5 +169,5 @@ func buildRobotReport(member site.Member, isDownloadReported bool) robotReport {
 	}
 
 	member.Agent.Codecs = member.Codecs
-	return robotReport{state.Truncate(), member.Agent, member.KeyID, member.StatusID}
+	return robotReport{state.Truncate(), member.Agent, member.KeyID, member.StatusID, member.RobotStatusID}
 }

@@ -61,3 +61,13 @@ func TestProgressCoversAllDownloadsOfTheSite(t *testing.T) {
 		requireReport(0, 0)
 	})
 }
+
+func TestRestartOfAFollowerReportsNoOtherRobot(t *testing.T) {
+	t.Parallel()
+	reporter, view := statusReporter{}, site.View{{Name: "leader"}, {Name: "removed"}, {Name: "restarted", StatusID: 1}}
+	reporter.buildGroups(reporter.listChanges(view, false))
+	for startCount := range uint32(2) {
+		view[2] = site.Member{Name: "restarted", RobotStatusID: startCount + 1}
+		require.Equal(t, []protocol.StatusGroup{{Robots: []string{"restarted"}}}, reporter.buildGroups(reporter.listChanges(view, false)))
+	}
+}

@@ -69,7 +69,10 @@ type Member struct {
 	Agent protocol.AgentInfo `cbor:"40,keyasint,omitzero"`
 	KeyID protocol.KeyID     `cbor:"41,keyasint,omitempty"`
 	// StatusID changes when the registry may no longer have what the leader has reported, which then reports every robot again.
+	// It is 0 until the process ends a session.
 	StatusID uint32 `cbor:"42,keyasint,omitempty"`
+	// RobotStatusID changes when the leader must report only this robot again.
+	RobotStatusID uint32 `cbor:"44,keyasint,omitempty"`
 	// UnlistedKeys repeats protocol.RegistryMessage.UnlistedKeys for the duration of a session.
 	UnlistedKeys []protocol.KeyID `cbor:"43,keyasint,omitempty"`
 }
