@@ -11,6 +11,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/packstore"
+	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
 )
 
 // CommitVersion implements protocol.CommitVersion. It commits only if every manifest of the version is valid
@@ -57,7 +58,7 @@ func (s *Service) validateAndCommit(ctx context.Context, request protocol.Commit
 		confirm = s.confirmRelease
 	}
 	for {
-		confirmation, err := confirm(ctx, version)
+		confirmation, err := confirm(replica.WithRequestID(ctx, request.RequestID), version)
 		if err != nil {
 			return record, err
 		}

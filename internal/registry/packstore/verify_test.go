@@ -3,11 +3,15 @@ package packstore
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/registry/packstore/replica"
 )
 
 // removeContentCheckRoute makes the node answer like one of release 2.
@@ -84,4 +88,26 @@ func TestFailedContentCheckDoesNotMakeAnObjectMissing(t *testing.T) {
 	confirmation, err := nodes[0].Confirm(t.Context(), digests)
 	require.NoError(t, err)
 	require.Empty(t, confirmation.Missing)
+}
+
+func TestOnlyARepeatedRequestReusesContentChecks(t *testing.T) {
+	t.Parallel()
+	nodes, digests := startClusterWithPack(t)
+	nodes[2].stopStore(t)
+	paths := append(listReplicaFiles(t, nodes[0]), listReplicaFiles(t, nodes[1])...)
+	// A check sets the modification time.
+	earlierTime := time.Now().Add(-time.Minute).Truncate(time.Second)
+	for index, requestID := range []string{"first", "first", "second"} {
+		for _, path := range paths {
+			require.NoError(t, os.Chtimes(path, time.Time{}, earlierTime))
+		}
+		confirmation, err := nodes[index%2].Confirm(replica.WithRequestID(t.Context(), requestID), digests)
+		require.NoError(t, err)
+		require.Empty(t, confirmation.Missing)
+		for _, path := range paths {
+			info, err := os.Stat(path)
+			require.NoError(t, err)
+			require.Equal(t, index == 1, info.ModTime().Equal(earlierTime), "request %d", index)
+		}
+	}
 }

@@ -99,7 +99,7 @@ func (c *Client) CheckFiles(ctx context.Context, files []File) (isPresent []bool
 
 // CheckContent implements Node. A node of release 1 or 2 refuses the route, so its file is read and checked here.
 func (c *Client) CheckContent(ctx context.Context, file File, summary pack.Summary) (bool, error) {
-	isIntact, err := Call(ctx, c, contentCheckTimeout, contentCheckRoute, contentCheckRequest{File: file, Summary: summary})
+	isIntact, err := Call(ctx, c, contentCheckTimeout, contentCheckRoute, contentCheckRequest{File: file, Summary: summary, RequestDigest: getRequestDigest(ctx)})
 	if !protocol.HasCode(err, protocol.CodeInvalid) {
 		return isIntact, err
 	}

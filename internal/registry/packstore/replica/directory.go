@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"github.com/google/uuid"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/wisp-registry/wisp/internal/durable"
 	"github.com/wisp-registry/wisp/internal/notify"
@@ -82,12 +83,14 @@ type Directory struct {
 	health       writeHealth
 	hangs        hangDetector
 	checks       *checkQueue
+	passedChecks *lru.Cache[requestCheck, struct{}]
 }
 
 // OpenDirectory prepares path, which no other process may be using, and discards interrupted writes. An error becomes
 // its WriteFailure, because the replicas may still be readable.
 func OpenDirectory(path string) *Directory {
 	d := &Directory{replicaDirectory: filepath.Join(path, "replicas"), temporaryDirectory: filepath.Join(path, "temporary"), checks: newCheckQueue()}
+	d.passedChecks, _ = lru.New[requestCheck, struct{}](maxPassedCheckCount) // It fails only for a size below 1.
 	d.hangs.addOverdue(0)
 	_ = os.RemoveAll(d.temporaryDirectory) // A file that remains costs only its space.
 	// The previous process may have stopped between a rename and its sync.

@@ -85,13 +85,21 @@ func (d *Directory) CheckContent(ctx context.Context, file File, summary pack.Su
 	if err != nil || !isPresent[0] {
 		return false, err
 	}
-	return d.checks.runCheck(ctx, file, func() (bool, error) {
+	check := requestCheck{getRequestDigest(ctx), file}
+	if d.passedChecks.Contains(check) {
+		return true, nil
+	}
+	isIntact, err := d.checks.runCheck(ctx, file, func() (bool, error) {
 		err := errors.Join(d.VerifyFile(file, summary))
 		if errors.Is(err, ErrDiskHung) {
 			return false, err
 		}
 		return err == nil, nil
 	})
+	if isIntact && !check.requestDigest.IsZero() {
+		d.passedChecks.Add(check, struct{}{})
+	}
+	return isIntact, err
 }
 
 // IsDiskError reports whether err comes from a bad sector, or from filesystem metadata that fails its checks.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
 	"github.com/wisp-registry/wisp/internal/registry/packstore/pack"
@@ -28,6 +29,8 @@ var (
 type contentCheckRequest struct {
 	File    File         `cbor:"1,keyasint"`
 	Summary pack.Summary `cbor:"2,keyasint"`
+	// RequestDigest is that of the argument of WithRequestID.
+	RequestDigest object.Digest `cbor:"3,keyasint,omitzero"`
 }
 
 type checkRequest struct {
@@ -45,7 +48,7 @@ func (d *Directory) RegisterRoutes(router *access.Router) {
 	router.Handle(readRoute.Pattern(), readRoute.Scope, readRoute.NewStreamHandler(d.handleRead))
 	access.Register(router, checkRoute, d.handleCheck)
 	access.Register(router, contentCheckRoute, func(ctx context.Context, request contentCheckRequest) (bool, error) {
-		return d.CheckContent(ctx, request.File, request.Summary)
+		return d.CheckContent(withRequestDigest(ctx, request.RequestDigest), request.File, request.Summary)
 	})
 	access.Register(router, spaceRoute, func(ctx context.Context, _ protocol.Empty) (bool, error) { return d.HasSpace(ctx) })
 }
