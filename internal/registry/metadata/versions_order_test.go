@@ -10,6 +10,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func requireBuildOrder(t *testing.T, store *metadata.Store, expectedContents ...string) {
@@ -69,4 +70,21 @@ func TestVersionsAfterARestoreFollowTheRestoredOnes(t *testing.T) {
 	}
 	commitBuild(t, store, "5")
 	requireBuildOrder(t, store, "1", "2", "3", "4", "5")
+}
+
+func TestKnownIssueRestoreOverstatesAgeOfVersionFromRelease1Node(t *testing.T) {
+	t.Parallel()
+	var records []protocol.MetadataRecord
+	// Release 2 exported this snapshot. A node of release 1 stored the second version a day after the first.
+	for day, creation := range []metadata.Instant{{Uptime: time.Hour, Revision: 500}, {}} {
+		version := metadata.Version{Repository: "app", Content: []byte{byte(day)}, UnixTime: int64(day) * 24 * 3600, Creation: creation}
+		records = append(records, protocol.MetadataRecord{Key: "versions/" + version.Reference().String(), Value: protocol.Marshal(version)})
+	}
+	store := restoreRecords(t, records)
+	metadatatest.AdvanceUptime(t, store, 25*time.Hour)
+	versions, err := store.ListVersionsByCreation(t.Context(), "")
+	require.NoError(t, err)
+	require.Len(t, versions, 2)
+	uptime := versions[1].Value.Creation.Uptime
+	testenv.ExpectFailure(t, uptime >= 25*time.Hour, "creation uptime "+uptime.String())
 }
