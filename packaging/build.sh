@@ -5,7 +5,7 @@
 set -euo pipefail
 umask 022
 output_directory=$(realpath -m "${1:?usage: $0 OUTPUT_DIRECTORY}")
-version=${VERSION:-0.2.0}
+version=${VERSION:-0.2.1}
 cd "$(dirname "$0")/.."
 root=$(mktemp -d)
 trap 'rm -rf "$root"' EXIT
