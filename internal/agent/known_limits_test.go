@@ -1,0 +1,194 @@
+package agent_test
+
+import (
+	"archive/tar"
+	"bytes"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/relay"
+	"github.com/wisp-registry/wisp/internal/testenv"
+)
+
+// expectExpensivePull ends the test of a known issue. The site holds nearly all of followedTag, so a correct pull costs at most controlBytes.
+func (r *testRobot) expectExpensivePull() {
+	r.site.Helper()
+	r.site.uplinkBytes.Store(0)
+	r.pullImage(followedTag)
+	byteCount := r.site.uplinkBytes.Load()
+	testenv.ExpectFailure(r.site, byteCount <= controlBytes, "uplink bytes:", byteCount)
+}
+
+func buildSmallFiles(prefix string, fileCount, size int) fileSizes {
+	files := fileSizes{}
+	for index := range fileCount {
+		files[fmt.Sprint(prefix, index)] = size
+	}
+	return files
+}
+
+func TestKnownIssueTarOfHeldSmallFilesIsSentWhole(t *testing.T) {
+	s := startSite(t)
+	robot, directory := s.newRobot(), t.TempDir()
+	writeTree(t, directory, buildSmallFiles("tile-", 100, 10_000))
+	s.pushSource("rootfs:"+directory, followedTag)
+	robot.pullImage(followedTag)
+
+	var archive bytes.Buffer
+	writer := tar.NewWriter(&archive)
+	require.NoError(t, writer.AddFS(os.DirFS(directory)))
+	require.NoError(t, writer.Close())
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "tiles.tar"), archive.Bytes(), 0o644))
+	s.pushSource("rootfs:"+directory, followedTag)
+	robot.expectExpensivePull()
+}
+
+func TestKnownIssueFileWithCollectedBaseIsSentWhole(t *testing.T) {
+	s := startSite(t)
+	robot, base := s.newRobot(), s.pushImage(followedTag, fileSizes{"map": 300_000})
+	robot.token = s.createToken("--scope", "pull") // It reports no image, so the base is not in use.
+	robot.pullImage(followedTag)
+
+	s.runAdmin("tag", "delete", followedTag)
+	s.runAdmin("image", "delete", "app@"+base.String())
+	s.runAdmin("gc")
+	s.pushImage(followedTag, fileSizes{"map": 300_001})
+	robot.expectExpensivePull()
+}
+
+func TestKnownIssueFileOfAnotherRepositoryOnAbsentRobotCrossesAgain(t *testing.T) {
+	s := startSite(t)
+	robot, holder := s.newRobot(), s.newRobot()
+	s.pushImage("vision:stable", fileSizes{"library": mebibyte})
+	holder.pullImage("vision:stable")
+
+	s.pushImage(followedTag, fileSizes{"library": mebibyte, "program": 100})
+	robot.expectExpensivePull()
+}
+
+func TestKnownIssueOnlyTheLargestAdoptedImageShortensAManifest(t *testing.T) {
+	s := startSite(t)
+	robot, related, unrelated := s.newRobot(), t.TempDir(), t.TempDir()
+	writeTree(t, related, buildSmallFiles("related-", 3000, 40))
+	writeTree(t, unrelated, buildSmallFiles("unrelated-", 3500, 40))
+	s.runAdmin("adopt", "rootfs:"+related, "--data-dir", robot.directory)
+	s.runAdmin("adopt", "rootfs:"+unrelated, "--data-dir", robot.directory)
+
+	writeTree(t, related, fileSizes{"added": 10})
+	s.pushSource("rootfs:"+related, followedTag)
+	robot.expectExpensivePull()
+}
+
+func TestKnownIssueCloneWithEqualAddressesSharesTheEntryOfItsOriginal(t *testing.T) {
+	s := startSite(t)
+	original := s.newRobot()
+	s.pushImage(followedTag, firstBuild)
+	original.pullImage(followedTag)
+	clone := original.cloneRobot()
+	original.moveDataDirectory() // As on another machine, the clone does not see the original's directory.
+
+	clone.pullImage(followedTag)
+	original.pullImage(followedTag)
+	robotCount := len(s.getFleetStatus().Robots)
+	testenv.ExpectFailure(t, robotCount == 2, "listed robots:", robotCount)
+}
+
+func TestKnownIssueRobotReadsTheRepositoriesOfItsPeers(t *testing.T) {
+	s := startSite(t)
+	s.pushImage("secret:stable", firstBuild)
+	privileged, limited := s.newRobot(), s.newRobot()
+	privileged.token = s.createToken("--site", "depot", "--repository", "secret")
+	limited.token = s.createToken("--site", "depot", "--repository", "app")
+	privileged.startAgent().stopAgent(syscall.SIGTERM)
+
+	_, err := limited.runCommand("pull", "secret:stable")
+	testenv.ExpectFailure(t, err != nil, "a robot that is limited to app pulled secret:stable")
+}
+
+func TestKnownIssueMovedRobotKeepsTheImagesOfItsFormerSite(t *testing.T) {
+	s := startSite(t)
+	s.pushImage("secret:stable", firstBuild)
+	robot := s.newRobot()
+	robot.pullImage("secret:stable")
+	robot.token = s.createToken("--site", "harbor", "--repository", "app")
+	s.pushImage(followedTag, secondBuild)
+	robot.pullImage(followedTag)
+	require.Equal(t, "harbor", s.getFleetStatus().Robots[0].Site)
+
+	_, err := s.runCommand("", "", "export", "secret:stable", filepath.Join(t.TempDir(), "rootfs"), "--data-dir", robot.directory)
+	testenv.ExpectFailure(t, err != nil, "a robot at a site that is limited to app exported secret:stable")
+}
+
+func TestKnownIssueReturningRobotLearnsNoKeyRetirementFromPeers(t *testing.T) {
+	s := startSite(t)
+	returning, peer := s.newRobot().startAgent(), s.newRobot()
+	returning.stopAgent(syscall.SIGTERM)
+	s.pushImage(followedTag, firstBuild)
+	archive, _ := s.saveArchive()
+	for _, command := range []string{"rotate", "retire"} {
+		s.runAdmin("keys", command, "--cluster-dir", filepath.Join(s.clusterDirectory, "config"))
+		s.cluster.Nodes[0].Stop()
+		require.NoError(t, s.cluster.Nodes[0].Start(t.Context()))
+	}
+	peer.startAgent()
+
+	returning.isUplinkDown.Store(true)
+	_, err := returning.runCommand("archive", "load", archive, peer.formatPeersFlag())
+	testenv.ExpectFailure(t, err != nil, "the robot accepted an archive that a retired key signed")
+}
+
+// bufferingProxy reads from the registry at once and forwards at slowProxyRate, like a TCP proxy in front of a slow uplink.
+type bufferingProxy struct{ queuedBytes atomic.Int64 }
+
+// slowProxyRate is 2 Mbit/s in bytes per second.
+const slowProxyRate = 250_000
+
+func (p *bufferingProxy) forwardBytes(output io.Writer, input io.Reader) {
+	chunks := make(chan []byte, 1<<16)
+	go func() {
+		defer close(chunks)
+		for buffer := make([]byte, 16<<10); ; {
+			count, err := input.Read(buffer)
+			if err != nil {
+				return
+			}
+			p.queuedBytes.Add(int64(count))
+			chunks <- bytes.Clone(buffer[:count])
+		}
+	}()
+	for chunk := range chunks {
+		time.Sleep(time.Duration(len(chunk)) * time.Second / slowProxyRate)
+		p.queuedBytes.Add(-int64(len(chunk)))
+		if _, err := output.Write(chunk); err != nil {
+			return
+		}
+	}
+}
+
+func TestKnownIssueDownloadBehindATCPProxyQueuesOverOneSecond(t *testing.T) {
+	s := startSite(t)
+	s.pushImage(followedTag, fileSizes{"model": 8 * mebibyte})
+	robot, proxy := s.newRobot(), &bufferingProxy{}
+	var err error
+	robot.endpoint, err = relay.Listen(t.Context(), "127.0.0.1:0", func(connection net.Conn) {
+		relay.ForwardConnection(connection, s.registryEndpoint, robot.forwardBytes, proxy.forwardBytes)
+	})
+	require.NoError(t, err)
+	robot.startAgent("--follow", followedTag)
+
+	var queuedBytes int64
+	s.waitUntil("the queue exceeds one second or the image is ready", func() bool {
+		queuedBytes = proxy.queuedBytes.Load()
+		return queuedBytes > slowProxyRate || len(robot.getStatus().Images) > 0
+	})
+	testenv.ExpectFailure(t, queuedBytes <= slowProxyRate, "queued bytes:", queuedBytes)
+}

@@ -1,0 +1,119 @@
+package localcluster_test
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/registry/credentials"
+	"github.com/wisp-registry/wisp/internal/registry/server"
+	"github.com/wisp-registry/wisp/internal/testenv"
+)
+
+func TestKnownIssueRemovedNodeCanStillSignTags(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	cluster, directory := startCluster(t, root), server.ClusterDirectory(filepath.Join(root, "config"))
+	cluster.addNode(directory, "added")
+	cluster.stopNode(cluster.Nodes[0])
+	cluster.Nodes = cluster.Nodes[1:]
+	cluster.requireSuccess("cluster", "drain", "node1")
+	cluster.requireSuccess("cluster", "remove", "node1")
+
+	trust, err := client.Call(t.Context(), cluster.newClient(), protocol.GetTrust, protocol.Empty{})
+	require.NoError(t, err)
+	verifyRecordOf := func(nodeName string) error {
+		node, err := credentials.LoadNode(filepath.Dir(directory.ConfigPath(nodeName)), trust.ClusterID)
+		require.NoError(t, err)
+		_, err = protocol.Sign(node.Signer, protocol.TagRecord{Sequence: 1}).Verify(trust)
+		return err
+	}
+	require.NoError(t, verifyRecordOf("added"))
+	testenv.ExpectFailure(t, verifyRecordOf("node1") != nil, "the keys that robots trust accept a tag record of the removed node")
+}
+
+// expectStall ends the test of a known issue in which r reports reason instead of installing release.
+func (r *robotProcess) expectStall(reason string, release tagResult) {
+	r.cluster.t.Helper()
+	isReady := false
+	status := r.waitForStatus(func(status robotStatus) bool {
+		isReady = len(status.Images) == 1 && status.Images[0] == release
+		return isReady || strings.Contains(status.StallReason, reason)
+	})
+	testenv.ExpectFailure(r.cluster.t, isReady, "stall reason:", status.StallReason)
+}
+
+func TestKnownIssueRobotOfRelease1GetsNoReleaseFromUpgradedNodes(t *testing.T) {
+	t.Parallel()
+	f := startRelease1Fleet(t, 1, "a")
+	f.upgradeNodes()
+	f.robots[0].expectStall("upgrade", f.pushData([]byte("second")))
+}
+
+func TestKnownIssueNewRobotCopiesNothingFromRobotsOfRelease1(t *testing.T) {
+	t.Parallel()
+	f := startRelease1Fleet(t, 1, "a")
+	f.upgradeNodes()
+	added := f.newRobot("added", f.requireSuccess("token", "create", "--site", "depot"), f.startUplink())
+	added.arguments = append(added.arguments, "--holder-timeout", "1s")
+	initialBytes := f.uplink.Load()
+	added.startAgent(f.robots...)
+	waitForImage(f.runTagCommand("tag", "get", "app:stable"), added)
+
+	byteCount := f.uplink.Load() - initialBytes
+	testenv.ExpectFailure(t, byteCount <= controlBytes, "uplink bytes:", byteCount)
+}
+
+func TestKnownIssueRegistryAtItsReserveServesNoNewUpdate(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	mountPoint := filepath.Join(root, "node1")
+	mountDisk(t, mountPoint)
+	cluster := startCluster(t, root, "--nodes", "1")
+	release := cluster.pushFile(string(testenv.GenerateContent("model", 300_000)), "app:stable") // A first version is not encoded in advance.
+
+	var usage unix.Statfs_t
+	require.NoError(t, unix.Statfs(mountPoint, &usage))
+	filler, err := os.Create(filepath.Join(mountPoint, "filler"))
+	require.NoError(t, err)
+	defer filler.Close()
+	require.NoError(t, unix.Fallocate(int(filler.Fd()), 0, 0, int64(usage.Bavail-usage.Blocks/7)*usage.Frsize)) // The reserve is a fifth.
+
+	cluster.startRobot("robot", cluster.requireSuccess("token", "create", "--site", "depot")).expectStall("disk is full", release)
+}
+
+func TestKnownIssueNodeDoesNotStartOnAFullFilesystem(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	filesystem := mountDisk(t, filepath.Join(root, "node1"))
+	cluster := startCluster(t, root, "--nodes", "1")
+	cluster.stopAllNodes()
+	require.NoError(t, filesystem.ConsumeFreeSpace())
+
+	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	require.NoError(t, err)
+	defer log.Close()
+	node := exec.CommandContext(t.Context(), cluster.Nodes[0].Command[0], cluster.Nodes[0].Command[1:]...)
+	node.Stderr = log
+	require.NoError(t, node.Start())
+	t.Cleanup(func() { _ = node.Wait() }) // The context has killed it.
+
+	testenv.WaitUntil(t, func() bool {
+		output, err := os.ReadFile(log.Name())
+		return err == nil && regexp.MustCompile("no space left on device|registry node is ready").Match(output)
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	_, err = client.Call(ctx, cluster.newClient(), protocol.GetTrust, protocol.Empty{})
+	testenv.ExpectFailure(t, err == nil, err)
+}

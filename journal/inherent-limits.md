@@ -1,0 +1,66 @@
+# Limits that no change removes
+
+Each section argues why a documented limit stays, and names the related cases that could be fixed. Those are
+[known issues](../README.md#known-issues), not limits. The arguments are reasoning, not measurements.
+
+## A failure repeats the bytes in flight
+
+A byte has crossed the uplink before any robot can have synced it, so a failure in between loses it. A link is busy only with at least a round trip of
+bytes in flight: 500 KB at 5 Mbps and 800 ms. The bound of 1 MiB is a choice that leaves room for lost packets; a bound of zero allows no download.
+
+Bytes that were received and then destroyed must also cross again. If the only robot that received an update passes on invalid data, or the only
+copy of a file is damaged, the site has no other source.
+
+Not inherent: the 64 KiB that concurrent updates may share, and downloading without a wait what an unreachable robot holds. Both trade bytes for delay.
+
+## A restore or a forced quorum loses data
+
+A restore has only the backup. If the only copy of an object is damaged, no version that needs it can be rebuilt, so the restore can only name those versions.
+
+`force-quorum` makes a minority continue. A write that only the missing nodes hold is unknown to it, and it then acknowledges writes that may contradict that one,
+such as the deletion of a version that the lost write had tagged. No order of both histories keeps every answer that clients got, so returning nodes
+cannot be merged. They keep their former metadata for the operator.
+
+## A robot that hears nothing trusts retired keys
+
+A robot that has received no message since a retirement is in the same state as one whose keys were never retired, and that one must accept
+images from peers and archives without an uplink. Only an expiry could separate the two. That needs a trusted clock, which robots lack, and would stop offline sites.
+
+Not inherent: such a robot does not learn of the retirement from its peers, and removing a node does not retire the key that it holds.
+
+## The state of a silent site is unknown
+
+An idle uplink and a silently lost one look alike until a packet is sent, so the time to notice is the interval of idle traffic, which sites pay for. Six minutes is a
+choice; some delay is not. Likewise, nothing is known about an offline robot except its last report. Status shows that report, and marks the robot as offline.
+
+## An exact copy of a robot is that robot
+
+A clone with the same disk, name and hardware identifiers sends what its original would send after a restart. Nothing separates them until both run at once.
+If a clone then enrolls at another site, the registry sees what it would see of a moved robot. A moved robot must not regain its former site without a site
+token, so the original needs one too.
+
+Not inherent: clones that differ in an identifier which the agent does not compare, such as the firmware's UUID, or whose MAC addresses release 1 did not record.
+
+## Tokens of release 1 reach every repository
+
+They were created without patterns, and nothing records which repositories their holders are meant to use. Any limit that an upgrade invented could stop a valid
+build or robot. Only the operator can replace them.
+
+## Disk use shows that a file was already stored
+
+The registry stores a file once for all repositories, so a second push of it uses no more space. Whoever can measure the nodes' disks can see that. Hiding it
+means storing the file again.
+
+Not inherent: the difference in response times, which equal work for both cases could remove.
+
+## A mount has no character device 0:0
+
+To overlayfs, that device in a layer is a whiteout, and the kernel hides it. No image that is mounted with overlayfs can have one.
+
+Not inherent: large xattrs, which a layer outside ext4 could hold, and hardlinks that separate on a write, which follow from `index=off`. The fixed mode and owner
+of `/` are a choice, made because runtimes give a container a root directory of their own.
+
+## Tag lists are in byte order
+
+The OCI distribution specification asks for case-insensitive order, and its conformance suite [expects byte order](oci-specification-review.md). For tags of mixed case,
+no list satisfies both. Wisp follows the suite.
