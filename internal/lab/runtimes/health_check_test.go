@@ -1,7 +1,9 @@
 package runtimes_test
 
 import (
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -23,11 +25,26 @@ func (e *engine) startBlockedHealthCheck(hookTimeout string) *exec.Cmd {
 	return agent
 }
 
+// killContainers also waits for the clients and podman's cleanup processes, which write to the fixture's directory after a container has ended.
+func (e *engine) killContainers() {
+	for containerID := range strings.FieldsSeq(e.runProgram(e.name, "ps", "--quiet", "--no-trunc")) {
+		e.runProgram(e.name, "kill", containerID)
+		e.waitUntil(func(t *assert.CollectT) {
+			paths, _ := filepath.Glob("/proc/[0-9]*/cmdline") // The pattern is valid.
+			for _, path := range paths {
+				if commandLine, err := os.ReadFile(path); err == nil && strings.Contains(string(commandLine), e.directory+"/") {
+					require.NotRegexp(t, containerID+"|"+sleepCommand+"\x00", string(commandLine))
+				}
+			}
+		})
+	}
+}
+
 func TestHealthCheckTimeoutKillsOnlyTheContainerOfTheCheck(t *testing.T) {
 	forEachEngine(t, func(_ *testing.T, e *engine) {
 		e.startBlockedHealthCheck("15s")
 		e.runProgram(e.name+" run", "--detach", "--name", "application", containerdName, sleepCommand)
-		defer e.runProgram(e.name, "kill", "application")
+		defer e.killContainers()
 
 		e.waitUntil(func(t *assert.CollectT) {
 			require.Equal(t, "application", e.runProgram(e.name, "ps", "--format", "{{.Names}}"))
@@ -38,7 +55,7 @@ func TestHealthCheckTimeoutKillsOnlyTheContainerOfTheCheck(t *testing.T) {
 func TestKnownIssueKilledAgentLeavesTheContainerOfItsHealthCheck(t *testing.T) {
 	forEachEngine(t, func(t *testing.T, e *engine) {
 		killDaemon(e.startBlockedHealthCheck("10m"))
-		defer func() { _ = e.newCommand(e.name, "kill", "check").Run() }() // It fails if the container has ended.
+		defer e.killContainers()
 		e.startAgent("--containerd-address=", "--"+e.name+"-address", e.socketPath, "--health-check", "touch repeated-check")
 		e.waitForOutput("repeated-check", "ls")
 
