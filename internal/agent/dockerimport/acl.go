@@ -2,12 +2,14 @@ package dockerimport
 
 import (
 	"context"
+	"errors"
 	"io/fs"
 	"path/filepath"
 	"slices"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage"
@@ -36,6 +38,16 @@ func (i *Importer) markInexactLayers(ctx context.Context, imageIDs map[string]st
 		}
 	}
 	return nil
+}
+
+// canDeferRepair reports whether importErr is a lack of space, and the engine still has an import of the manifest root.
+// That import is usable until Reconcile has repaired it.
+func (i *Importer) canDeferRepair(ctx context.Context, root object.Digest, importErr error) bool {
+	if !errors.Is(importErr, store.ErrInsufficientSpace) && !isEngineFull(importErr) {
+		return false
+	}
+	imageIDs, err := i.engine.listTags(ctx)
+	return err == nil && i.isImported(root, imageIDs)
 }
 
 // findDefaultACLs reads the engine's layers, because a file keeps an inherited ACL when a later build removes the default

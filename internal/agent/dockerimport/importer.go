@@ -95,7 +95,7 @@ func (i *Importer) PrepareImage(ctx context.Context, image store.Image, setReady
 		return err
 	}
 	for _, member := range members {
-		if err := i.ensureImported(ctx, member); err != nil {
+		if err := i.ensureImported(ctx, member); err != nil && !i.canDeferRepair(ctx, member.Manifest, err) {
 			return i.wrapError(member.Reference, err)
 		}
 	}

@@ -62,7 +62,7 @@ func (i *Importer) ensureImported(ctx context.Context, image store.Image) error 
 
 	plan.entries = location.omitOversizedXattrs(plan.entries)
 	if err := i.loadImage(ctx, image, loaded.Config, plan); err != nil {
-		if strings.Contains(err.Error(), unix.ENOSPC.Error()) {
+		if isEngineFull(err) {
 			i.exhaustedLoad.freeBytes, i.exhaustedLoad.diskBytes = space.freeBytes, plan.diskBytes
 		}
 		return err
@@ -73,6 +73,8 @@ func (i *Importer) ensureImported(ctx context.Context, image store.Image) error 
 	i.config.Logger.Info("image imported", "reference", image.Reference, "digest", image.Version, "layer_count", len(plan.lowerLayers)+1, "layer_bytes", plan.diskBytes)
 	return i.recordImage(ctx, image.Manifest)
 }
+
+func isEngineFull(err error) bool { return strings.Contains(err.Error(), unix.ENOSPC.Error()) }
 
 // isImported reports whether the engine, whose tags are imageIDs, still has the recorded image of the manifest root.
 func (i *Importer) isImported(root object.Digest, imageIDs map[string]string) bool {

@@ -76,6 +76,7 @@ func (t Tree) ComputeLayer(lower Index) []manifest.Entry {
 }
 
 // InvalidateSubtrees modifies lower so that ComputeLayer repeats every entry below directories, with its other hardlinks.
+// It omits files with their own access ACL, which has replaced any inherited one.
 func (t Tree) InvalidateSubtrees(lower Index, directories [][]byte) {
 	if len(directories) == 0 {
 		return
@@ -86,6 +87,9 @@ func (t Tree) InvalidateSubtrees(lower Index, directories [][]byte) {
 	}
 	groupsByPath := map[string]string{}
 	for _, entry := range t.Entries {
+		if entry.Type != manifest.TypeDirectory && slices.ContainsFunc(entry.Xattrs, isAccessACL) {
+			continue
+		}
 		group := cmp.Or(entry.HardlinkGroup, entry.Path)
 		groupsByPath[entry.Path] = group
 		if parent := path.Dir(entry.Path); isListed[parent] || isInvalid[parent] {
@@ -99,6 +103,8 @@ func (t Tree) InvalidateSubtrees(lower Index, directories [][]byte) {
 		}
 	}
 }
+
+func isAccessACL(xattr manifest.Xattr) bool { return xattr.Name == "system.posix_acl_access" }
 
 // skipSubtree returns index without its first record and that record's descendants.
 func skipSubtree(index Index) Index {

@@ -3,8 +3,10 @@ package runtimes_test
 import (
 	"net/http"
 	"path"
+	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -65,6 +67,35 @@ func TestThinLayerRepairsTheInheritedACLsOfRelease2(t *testing.T) {
 		require.NoError(t, importer.Reconcile(t.Context()))
 		e.requireEqualTree()
 		require.Equal(t, formerLayers[0], e.listDiffIDs(reference)[0])
+	})
+}
+
+func TestImportOfRelease2BecomesReadyWithoutSpaceForItsRepair(t *testing.T) {
+	forEachEngine(t, func(t *testing.T, e *engine) {
+		e.importACLsWithRelease2(t)
+		statuses, err := e.store.ListReferences()
+		require.NoError(t, err)
+		require.NoError(t, e.store.SetLimits(store.Limits{MinFreeBytes: new(int64(1 << 50))}))
+		importer := e.newImporter(e.socketPath)
+		err = importer.PrepareImage(t.Context(), statuses[reference].Current, func() error { return assert.AnError })
+		require.ErrorIs(t, err, assert.AnError, "setReady was not called")
+
+		require.NoError(t, e.store.SetLimits(store.Limits{}))
+		require.NoError(t, importer.Reconcile(t.Context()))
+		e.requireEqualTree()
+	})
+}
+
+func TestACLRepairOmitsFilesWithTheirOwnACL(t *testing.T) {
+	forEachEngine(t, func(t *testing.T, e *engine) {
+		e.writeFile("tree/a/shared/model", "model")
+		require.NoError(t, unix.Setxattr(e.directory+"/tree/a/shared/model", "system.posix_acl_access", []byte(acl), 0))
+		e.importACLsWithRelease2(t)
+		require.NoError(t, e.newImporter(e.socketPath).Reconcile(t.Context()))
+		e.requireEqualTree()
+		copies, err := filepath.Glob(e.layerPattern + "/a/shared/model")
+		require.NoError(t, err)
+		require.Len(t, copies, 1)
 	})
 }
 
