@@ -147,10 +147,12 @@ type fatalHook func()
 
 func (h fatalHook) OnWrite(*zapcore.CheckedEntry, []zapcore.Field) { h() }
 
-// newEtcdLogger forwards etcd's errors to logger, one line each.
+// newEtcdLogger forwards etcd's errors to logger, one line each. A fatal entry panics with its message, because an exit
+// would discard what logger has buffered.
 func newEtcdLogger(logger *slog.Logger, level zap.AtomicLevel) *zap.Logger {
 	output := slog.NewLogLogger(logger.With("component", "etcd").Handler(), slog.LevelWarn).Writer()
-	return zap.New(zapcore.NewCore(zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "message"}), zapcore.AddSync(output), level))
+	core := zapcore.NewCore(zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "message"}), zapcore.AddSync(output), level)
+	return zap.New(core, zap.WithFatalHook(zapcore.WriteThenPanic))
 }
 
 // callEtcd runs call with a context that ends when instance stops, and delays the closing of the database
