@@ -100,11 +100,24 @@ func TestMountOnReadOnlyDiskKeepsItsImageFromAnotherRunDirectory(t *testing.T) {
 	testenv.RunCommand(t, exec.CommandContext(t.Context(), "nsenter", "--mount="+processDirectory+"/ns/mnt", "umount", mountPoint))
 	require.NoError(t, err)
 	require.Equal(t, "first", string(content))
+	f.waitUntilCollected(t, content)
+}
+
+func (f *fixture) waitUntilCollected(t *testing.T, content []byte) {
 	testenv.WaitUntil(t, func() bool {
 		f.replaceImage(t)
 		_, err := os.Stat(f.store.GetObjectPath(object.ComputeDigest(content)))
 		return err != nil
 	})
+}
+
+func TestPinHoldersExitAfterTheLastProcessOfTheirNamespace(t *testing.T) {
+	t.Parallel()
+	f := newFixtureAt(t, t.TempDir(), storetest.NewImage("first"))
+	secondMount := fmt.Sprintf(` && "$1" mount --data-dir "$0" %s %s >&2`, reference, t.TempDir())
+	_, endNamespace := f.mountInPrivateNamespace(t, readOnlyDiskScript+secondMount, f.dataDirectory)
+	endNamespace()
+	f.waitUntilCollected(t, []byte("first"))
 }
 
 func TestKnownIssueMountOnReadOnlyDiskLosesItsImageWithItsPinHolder(t *testing.T) {

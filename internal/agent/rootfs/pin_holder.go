@@ -1,10 +1,12 @@
 package rootfs
 
 import (
+	"bytes"
 	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -16,6 +18,8 @@ import (
 const (
 	pinHolderName       = "wisp-pin-holder"
 	markerRetryInterval = 500 * time.Millisecond
+	// maxUnusedCount is the number of consecutive scans of /proc without a user. One scan can miss a process that forks and exits.
+	maxUnusedCount = 3
 )
 
 // init turns this process into a pin holder if it was started as one.
@@ -26,13 +30,35 @@ func init() {
 	}
 }
 
-// retryMarker returns when the instance in directory is marked, or is no longer mounted.
+// retryMarker returns when the instance in directory is marked, or is mounted for no process but pin holders.
 func retryMarker(dataDirectory, directory string) {
 	imageStore, err := store.OpenExisting(dataDirectory)
+	unusedCount := 0
 	for isMounted := true; isMounted && err == nil && imageStore.MarkMemoryInstance(directory) != nil; {
 		time.Sleep(markerRetryInterval)
 		isMounted, err = isMountedAnywhere(directory)
+		if unusedCount++; hasMountUser(directory) {
+			unusedCount = 0
+		} else if unusedCount == maxUnusedCount {
+			return
+		}
 	}
+}
+
+// hasMountUser reports whether a process other than a pin holder is in this mount namespace, has a bind mount of the
+// namespace, or sees the overlay of the instance in directory. Otherwise only pin holders keep the namespace alive.
+func hasMountUser(directory string) bool {
+	namespace, err := os.Readlink("/proc/thread-self/ns/mnt")
+	processes, _ := filepath.Glob("/proc/[0-9]*") // It fails only for a malformed pattern.
+	return err != nil || slices.ContainsFunc(processes, func(process string) bool {
+		arguments, _ := os.ReadFile(process + "/cmdline") // These reads fail if the process has exited.
+		if bytes.HasPrefix(arguments, []byte(pinHolderName+"\x00")) {
+			return false
+		}
+		processNamespace, _ := os.Readlink(process + "/ns/mnt")
+		table, _ := os.ReadFile(process + "/mountinfo")
+		return processNamespace == namespace || bytes.Contains(table, []byte(namespace)) || isInMountTables(process+"/mountinfo", directory)
+	})
 }
 
 func (i *instance) startPinHolder() {
