@@ -7,6 +7,8 @@ type Mutation struct {
 	Guard, Schedule, Checker string
 	// Each match of pattern in the source files of directory, which is a glob, becomes replacement, as in regexp.ReplaceAll.
 	directory, pattern, replacement string
+	// substitutions are pairs of old and new text, which remove what would hide the missing guard.
+	substitutions []string
 }
 
 // returnNil follows a pattern that matches the first line of a function.
@@ -16,6 +18,8 @@ var mutations = []Mutation{
 	{
 		Guard: "pack-fsync", Schedule: "registry-power-loss", Checker: history.DurablePush,
 		directory: "internal/registry/packstore/replica", pattern: `\w+\.Sync\(\)`, replacement: "error(nil)",
+		// A push verifies its replicas with direct reads, which write them back.
+		substitutions: []string{"durable.OpenUncached(", "os.Open("},
 	},
 	{
 		Guard: "generation-check", Schedule: "slow-commits", Checker: history.DurablePush,
@@ -72,7 +76,7 @@ var mutations = []Mutation{
 		directory: "internal/recipe", pattern: `func selectFileBases\(.*{`, replacement: returnNil,
 	},
 	{
-		Guard: "segment-verification", Schedule: "corrupt-segments", Checker: history.Convergence,
+		Guard: "segment-verification", Schedule: "corrupt-segments", Checker: history.SingleTransfer,
 		directory: "internal/protocol", pattern: `func \(d Descriptor\) VerifySegment\(.*{`, replacement: returnNil,
 	},
 	{

@@ -31,17 +31,18 @@ func (m Mutation) writeOverlay(moduleDirectory, outputDirectory string) (string,
 	if err != nil {
 		return "", err
 	}
-	pattern, replacements := regexp.MustCompile(m.pattern), map[string]string{}
+	pattern, replacements, hasMatch := regexp.MustCompile(m.pattern), map[string]string{}, false
 	for _, path := range paths {
 		source, err := os.ReadFile(path)
 		if err != nil {
 			return "", err
 		}
-		if pattern.Match(source) && !strings.HasSuffix(path, "_test.go") {
-			replacements[path] = pattern.ReplaceAllString(string(source), m.replacement)
+		modified := strings.NewReplacer(m.substitutions...).Replace(pattern.ReplaceAllString(string(source), m.replacement))
+		if modified != string(source) && !strings.HasSuffix(path, "_test.go") {
+			replacements[path], hasMatch = modified, hasMatch || pattern.Match(source)
 		}
 	}
-	if len(replacements) == 0 {
+	if !hasMatch {
 		return "", fmt.Errorf("no file in %s matches %s, the pattern of guard %s", m.directory, m.pattern, m.Guard)
 	}
 	return buildoverlay.WriteFiles(outputDirectory, replacements)
