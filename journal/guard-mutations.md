@@ -56,5 +56,5 @@ Those syncs stay because other filesystems do not promise that.
 
 Two other mutations no longer failed their checkers. A push verifies its replicas with direct reads, which write them back, so `pack-fsync` lost nothing in
 25 power losses; it now also reads through the page cache, and fails in its first run. Without `segment-verification`, an update finishes by downloading
-everything again, so its checker is `single-transfer`, which failed in both runs. `read-barrier` went undetected in two runs at a load average of 250,
-and the third was interrupted. The other guards were detected in their first run, `connection-watchdog` under that load, which is weak evidence.
+everything again, so its checker is `single-transfer`, which failed in all three runs; `convergence` failed in one. `read-barrier` needed all four runs, at a load
+average of 250. The other guards were detected in their first run, `connection-watchdog` under that load, which is weak evidence.
