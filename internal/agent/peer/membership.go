@@ -17,6 +17,8 @@ import (
 // membershipTopic has no state, so its signal reports only changes of membership.
 const membershipTopic = ""
 
+const namesakeRedialDelay = 3 * time.Second
+
 var (
 	// ErrNotMember reports a request to a robot that is not, or is no longer, a live member.
 	ErrNotMember = errors.New("robot is not a live member of the site")
@@ -121,7 +123,7 @@ func (m *Mesh) runSubscription(ctx context.Context, address string) (wasConnecte
 	}
 	if existing := m.addMember(member); existing != nil {
 		cancel(nil)
-		<-existing.lifetime.Done()
+		existing.waitBeforeRedial(member)
 		return true, fmt.Errorf("robot %q was a member at address %s", name, existing.Address)
 	}
 	timeout.Stop()
@@ -131,6 +133,18 @@ func (m *Mesh) runSubscription(ctx context.Context, address string) (wasConnecte
 	}
 	m.removeMember(member, err)
 	return true, err
+}
+
+// waitBeforeRedial waits until m leaves, or at most namesakeRedialDelay if other is another process, which may be renamed.
+func (m *liveMember) waitBeforeRedial(other *liveMember) {
+	var timeout <-chan time.Time
+	if other.instance != m.instance {
+		timeout = time.After(namesakeRedialDelay)
+	}
+	select {
+	case <-m.lifetime.Done():
+	case <-timeout:
+	}
 }
 
 func readUpdate(input *bufio.Reader) (next update, err error) {

@@ -8,7 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -103,6 +105,25 @@ func TestRestartedAgentDialsPersistedPeers(t *testing.T) {
 
 	restarted, _ := peertest.Start(t, config) // It has a new port, which first does not know.
 	peertest.WaitForMembers(t, 1, restarted, first)
+}
+
+func TestNamesakeOfAMemberJoinsAfterItsRename(t *testing.T) {
+	t.Parallel()
+	leader, config := startMesh(t, "leader"), newConfig(t, "picker")
+	peertest.Connect(t, leader, startMesh(t, "picker"))
+	var subscriptionCount atomic.Int32
+	config.IsDuplicate = func() bool { subscriptionCount.Add(1); return false }
+	config.StaticPeers = leader.Addresses()
+	namesake, stop := peertest.Start(t, config)
+	peertest.WaitForMembers(t, 1, namesake)
+	testenv.WaitUntil(t, func() bool { return subscriptionCount.Load() > 0 })
+	time.Sleep(200 * time.Millisecond) // The leader reads the first update.
+	stop()
+
+	renamed := newConfig(t, "picker-2")
+	renamed.ListenAddress, renamed.StaticPeers = namesake.Addresses()[0], leader.Addresses()
+	peertest.Start(t, renamed)
+	peertest.WaitForMembers(t, 2, leader)
 }
 
 func TestCall(t *testing.T) {
