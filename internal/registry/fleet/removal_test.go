@@ -1,0 +1,29 @@
+package fleet
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/testenv"
+)
+
+func TestKnownIssueNewSessionListsARemovedRobotThatKeptRunning(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t)
+	leader, retired := f.addRobot("leader"), f.addRobot("retired")
+	reportInNewSession := func() {
+		require.NoError(t, f.store.SyncRobots(t.Context()))
+		f.openSession(leader, 1).HandleMessage(buildReport(buildState(1), leader, retired))
+		f.flushReports()
+	}
+	reportInNewSession()
+	require.NoError(t, f.store.RemoveRobot(t.Context(), protocol.RobotRequest{Site: "depot", Robot: "retired"}))
+	reportInNewSession()
+
+	require.NoError(t, f.store.SyncRobots(t.Context()))
+	robot, found := findRobot(f.store.ListRobots("depot"), "retired")
+	require.True(t, found)
+	testenv.ExpectFailure(t, robot.IsRemoved, "the robot is listed")
+}
