@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 var (
@@ -85,6 +86,13 @@ func TestSimulatedGapAndUnrecordedPlanTogetherCostOneWindow(t *testing.T) {
 		s.advanceUntilReady(t, survivor, s.robots[4])
 		require.LessOrEqual(t, s.repeatedCount, maxRepeatedSegments, "seed %d", seed)
 	}
+}
+
+// An update shares an unsent file with one that waits for absent holders, and waits too, up to the holder timeout.
+func TestKnownIssueAnotherUpdateWaitsForUnsentSharedFiles(t *testing.T) {
+	t.Parallel()
+	err := newRandomSimulation(97026996, site.DefaultHolderTimeout).runSchedule()
+	testenv.ExpectFailure(t, err == nil, err)
 }
 
 func TestSimulationDetectsRepeatedBytes(t *testing.T) {
