@@ -120,6 +120,13 @@ func TestPinHoldersExitAfterTheLastProcessOfTheirNamespace(t *testing.T) {
 	f.waitUntilCollected(t, []byte("first"))
 }
 
+func TestPinHolderInheritsNoLock(t *testing.T) {
+	t.Parallel()
+	f, lockPath := newFixtureAt(t, t.TempDir(), storetest.NewImage("first")), filepath.Join(t.TempDir(), "lock")
+	f.mountInPrivateNamespace(t, readOnlyDiskScript+` && set -- sh -c 'exec 9> "$0" && flock 9 && exec "$@"' `+lockPath+` "$@"`, f.dataDirectory)
+	require.NoError(t, exec.CommandContext(t.Context(), "flock", "--nonblock", lockPath, "true").Run(), "the lock is still held")
+}
+
 func TestKnownIssueMountOnReadOnlyDiskLosesItsImageWithItsPinHolder(t *testing.T) {
 	t.Parallel()
 	f := newFixtureAt(t, t.TempDir(), storetest.NewImage("first"))

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -61,7 +62,18 @@ func hasMountUser(directory string) bool {
 	})
 }
 
+// markDescriptorsCloseOnExec keeps a child from inheriting the locks and pipes that this process has inherited.
+func markDescriptorsCloseOnExec() {
+	entries, _ := os.ReadDir("/proc/self/fd") // Without /proc, no pin holder starts.
+	for _, entry := range entries {
+		if descriptor, _ := strconv.Atoi(entry.Name()); descriptor > syscall.Stderr {
+			syscall.CloseOnExec(descriptor)
+		}
+	}
+}
+
 func (i *instance) startPinHolder() {
+	markDescriptorsCloseOnExec()
 	command := &exec.Cmd{
 		Path: "/proc/self/exe", Args: []string{pinHolderName, filepath.Dir(i.manager.treesDirectory), i.directory}, Dir: "/",
 		ExtraFiles: []*os.File{i.pin}, SysProcAttr: &syscall.SysProcAttr{Setsid: true},
