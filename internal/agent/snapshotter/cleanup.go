@@ -38,13 +38,13 @@ func (s *Service) removeObsoleteRecords(ctx context.Context, kept []target, isCo
 	isAwaitingMove := map[string]bool{}
 	for _, record := range response.GetImages() {
 		isNamed[record.GetTarget().GetDigest()] = isNamed[record.GetTarget().GetDigest()] || !isIDRecord(record)
-		if expected, isKept := keptVersions[record.GetName()]; isKept && expected != record.GetLabels()[versionLabel] {
-			isAwaitingMove[record.GetLabels()[versionLabel]] = true
+		if expected, isKept := keptVersions[record.GetName()]; isKept && expected != getVersionLabel(record.GetLabels()) {
+			isAwaitingMove[getVersionLabel(record.GetLabels())] = true
 		}
 	}
 
 	for _, record := range response.GetImages() {
-		isObsolete := record.GetLabels()[nameLabel] == record.GetName() && keptVersions[record.GetName()] == "" && !isAwaitingMove[record.GetLabels()[versionLabel]] &&
+		isObsolete := record.GetLabels()[nameLabel] == record.GetName() && keptVersions[record.GetName()] == "" && !isAwaitingMove[getVersionLabel(record.GetLabels())] &&
 			(isComplete || s.members.IsUnused(ctx, strings.TrimPrefix(record.GetName(), namePrefix)))
 		if isIDRecord(record) && !isNamed[record.GetTarget().GetDigest()] {
 			isObsolete = s.isRegisteredManifest(ctx, record.GetTarget().GetDigest())

@@ -30,6 +30,9 @@ const (
 	registrationTimeout = 10 * time.Minute
 	// nameLabel repeats the name of a record that the agent wrote. A copy under another name keeps the label.
 	nameLabel = "wisp.name"
+	// recordVersionLabel replaces versionLabel in a record. Release 2 cannot mount a snapshot with manifestLabel, and
+	// rewrites a record without versionLabel when it resumes after a failed self-update.
+	recordVersionLabel = "wisp.version"
 	// dockerNamespace is where Docker keeps its images.
 	dockerNamespace = "moby"
 )
@@ -211,7 +214,8 @@ func (s *Service) createSnapshot(ctx context.Context, image target, diskBytes in
 
 func (s *Service) writeRecord(ctx context.Context, image target, descriptor *types.Descriptor) error {
 	labels := image.getLabels()
-	labels[nameLabel] = image.formatName()
+	labels[nameLabel], labels[recordVersionLabel] = image.formatName(), image.Version.String()
+	delete(labels, versionLabel)
 	client, record := imagesapi.NewImagesClient(s.containerd), &imagesapi.Image{Name: image.formatName(), Labels: labels, Target: descriptor}
 	_, err := client.Update(ctx, &imagesapi.UpdateImageRequest{Image: record})
 	if status.Code(err) == codes.NotFound {

@@ -1,6 +1,7 @@
 package snapshotter
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -96,15 +97,20 @@ func (t target) getLabels() map[string]string {
 
 func (t target) getSnapshotName() string { return formatSnapshotName(t.getLabels()) }
 
+// getVersionLabel returns the version in the labels of a snapshot or a record.
+func getVersionLabel(labels map[string]string) string {
+	return cmp.Or(labels[versionLabel], labels[recordVersionLabel])
+}
+
 // formatSnapshotName returns the only name that an image snapshot with labels may have: the digest of its placeholder
 // layer. That is the result of formatLayer or, for an image of release 2 that is no member, the version object.
 func formatSnapshotName(labels map[string]string) string {
 	if labels[memberLabel] == "" && labels[manifestLabel] == "" {
-		return labels[versionLabel]
+		return getVersionLabel(labels)
 	}
 	return object.ComputeDigest(formatLayer(labels)).String()
 }
 
 func formatLayer(labels map[string]string) []byte {
-	return fmt.Appendf(nil, "member %s of Wisp version %s\n%s", labels[memberLabel], labels[versionLabel], labels[manifestLabel])
+	return fmt.Appendf(nil, "member %s of Wisp version %s\n%s", labels[memberLabel], getVersionLabel(labels), labels[manifestLabel])
 }

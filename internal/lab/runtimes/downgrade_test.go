@@ -1,0 +1,57 @@
+package runtimes_test
+
+import (
+	"crypto/rand"
+	"testing"
+
+	"github.com/containerd/containerd/v2/core/mount"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/wisp-registry/wisp/internal/testenv"
+)
+
+// upgradeAndDowngrade runs release 2, this build and release 2 again. Each of the first two creates a container of an
+// image and of a member. It returns when new containers of both work.
+func (f *fixture) upgradeAndDowngrade(t *testing.T) {
+	namesByContent := map[string]string{"image": containerdName, "member": "localhost/stack/arm:stable"}
+	f.startDaemon("containerd")
+	f.pushTree(reference, "image")
+	f.createRelease("member", "arm")
+	for _, stage := range []struct{ executable, recordLabel, containerPrefix string }{
+		{testenv.BuildRelease2(t), "wisp.name", "old-"}, {testenv.BuildWisp(t), "wisp.manifest", "new-"},
+	} {
+		f.prefixes["wisp"][0] = stage.executable
+		agent := f.startAgent("--follow", "stack:stable")
+		for content, name := range namesByContent {
+			f.waitForOutput(stage.recordLabel, "ctr", "images", "list", "name=="+name)
+			f.runProgram("ctr", "containers", "create", "--snapshotter", "wisp", name, stage.containerPrefix+content, "/bin/busybox", "cat", "/version")
+		}
+		killDaemon(agent)
+	}
+
+	require.NoError(t, mount.UnmountRecursive(f.directory+"/data", unix.MNT_DETACH)) // As a reboot does.
+	f.prefixes["wisp"][0] = testenv.BuildRelease2(t)
+	f.startAgent("--follow", "stack:stable")
+	for content, name := range namesByContent {
+		testenv.WaitUntil(t, func() bool {
+			output, _ := f.newCommand("ctr run", "--rm", "--snapshotter", "wisp", name, rand.Text(), "/bin/busybox", "cat", "/version").Output()
+			return string(output) == content
+		})
+	}
+}
+
+func TestRelease2StartsContainersAfterADowngrade(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.upgradeAndDowngrade(t)
+	require.Equal(t, "image", f.runProgram("ctr", "tasks", "start", "--fifo-dir", f.directory+"/fifo", "old-image"))
+}
+
+func TestKnownIssueRelease2CannotRestartAContainerOfALaterRelease(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.upgradeAndDowngrade(t)
+	output, err := f.newCommand("ctr", "tasks", "start", "--fifo-dir", f.directory+"/fifo", "new-image").Output()
+	testenv.ExpectFailure(t, string(output) == "image", err)
+}
