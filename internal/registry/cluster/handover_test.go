@@ -117,3 +117,19 @@ func TestHandedOverLogToleratesARolledBackDisk(t *testing.T) {
 	older.Position.Index--
 	assert.ErrorContains(t, recoveryRule{}.checkRevision([]memberState{withheld, older}, raftlog.Log{Position: older.Position}), "waiting for node a")
 }
+
+func TestEndedPairDoesNotExcludeTheThirdNode(t *testing.T) {
+	t.Parallel()
+	var states []memberState
+	for _, name := range []string{"a", "b", "c"} {
+		state := memberState{}
+		if state.Node.Name = name; name != "c" {
+			(&witness{establishedGeneration: 1, pairNames: []string{"a", "b"}}).addToState(&state)
+		}
+		states = append(states, state)
+	}
+	require.Len(t, omitExcludedNode(states), 2)
+
+	states[0].IsPairEnded = true
+	require.Len(t, omitExcludedNode(states), 3, "node a refuses every fence for a pair")
+}

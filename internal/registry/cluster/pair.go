@@ -153,7 +153,7 @@ func includesAll(names, required []string) bool {
 // isPairComplete reports whether states has both nodes of a pair that need not wait for the third node's report. If both have
 // restarted, they wait for it briefly, because that node may have a forced quorum.
 func isPairComplete(states []memberState) bool {
-	if len(states) != 2 {
+	if len(states) != 2 || states[0].IsPairEnded || states[1].IsPairEnded {
 		return false
 	}
 	names, newest := metadata.ListNodeNames(listReportingNodes(states)), findNewestState(states)
