@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Test.** `TestCancelledDownloadOutlivesABuildThatCannotFit`.
+**Test.** `TestCancelledDownloadOutlivesABuildThatCannotFit` checks the behavior on one robot, but also passes without the fix, with a compressible build too.
+Only the tester's reproduction, with three robots on ext4, showed the bug and its fix.
