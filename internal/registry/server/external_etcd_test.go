@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"log/slog"
 	"net/url"
 	"path/filepath"
 	"sync/atomic"
@@ -147,8 +148,8 @@ func TestStatusWithAQuorumHasTheCurrentNodes(t *testing.T) {
 	require.True(t, status.Nodes[0].IsDraining)
 }
 
-func TestReplacementClusterIsEmptyInTheSameExternalEtcd(t *testing.T) {
-	t.Parallel()
+// replaceClusterDirectory returns a stopped cluster with a tag in an external etcd, and the configuration of "init --keys-from".
+func replaceClusterDirectory(t *testing.T) *servertest.Cluster {
 	cluster, etcd := servertest.New(t, 1), startExternalEtcd(t, nil)
 	cluster.Configs[0].ExternalEtcd = etcd
 	cluster.StartStoppedNodes()
@@ -160,7 +161,34 @@ func TestReplacementClusterIsEmptyInTheSameExternalEtcd(t *testing.T) {
 	config, err := server.LoadConfig(replacement.ConfigPath(cluster.Configs[0].Name))
 	require.NoError(t, err)
 	config.ExternalEtcd = etcd
-	cluster.Configs[0], cluster.DataDirectories[0] = config, cluster.DataDirectories[0]+"-replaced"
+	cluster.Configs[0] = config
+	return cluster
+}
+
+func TestKnownIssueMovedClusterFindsNoMetadataInItsExternalEtcd(t *testing.T) {
+	t.Parallel()
+	cluster := replaceClusterDirectory(t)
+	var tags []protocol.TagEvent
+	node, err := server.Start(t.Context(), cluster.Configs[0], cluster.DataDirectories[0], slog.New(slog.DiscardHandler))
+	if err == nil {
+		tags, err = node.Metadata.ListTags(t.Context(), "")
+		require.NoError(t, errors.Join(err, node.Close()))
+	} else {
+		require.ErrorContains(t, err, "no record of this node's packs")
+	}
+
+	cluster.Configs[0].InstanceID = ""
+	cluster.StartStoppedNodes()
+	expected, listErr := cluster.Nodes[0].Metadata.ListTags(t.Context(), "")
+	require.NoError(t, listErr)
+	require.Len(t, expected, 1, "the former instance_id is the remedy")
+	testenv.ExpectFailure(t, len(tags) == len(expected), tags, err)
+}
+
+func TestReplacementClusterIsEmptyInTheSameExternalEtcd(t *testing.T) {
+	t.Parallel()
+	cluster := replaceClusterDirectory(t)
+	cluster.DataDirectories[0] += "-replaced"
 	cluster.StartStoppedNodes()
 	tags, err := cluster.Nodes[0].Metadata.ListTags(t.Context(), "")
 	require.NoError(t, err)
