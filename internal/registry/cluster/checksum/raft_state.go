@@ -130,6 +130,7 @@ func validateSetting(key, value []byte) error {
 		isValid = decodeRevision(value) > 0
 	case isOneOf(schema.MetaConfStateName):
 		isValid = json.Unmarshal(value, new(raftpb.ConfState)) == nil
+	case isOneOf(schema.MetaStorageVersionName) && len(value) == 0: // etcd's schema migration writes this before the version.
 	case isOneOf(schema.MetaStorageVersionName, schema.ClusterClusterVersionKeyName):
 		stored := "v" + string(value)
 		isValid = strings.HasSuffix(stored, ".0") && semver.Compare(stored, oldestEtcdVersion) >= 0 && semver.Compare(stored, "v"+version.Version) <= 0
