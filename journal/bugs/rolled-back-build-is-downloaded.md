@@ -14,5 +14,4 @@ The simulation had no bundles or deltas, and could not see this kind of bug. A s
 
 **Test.** `TestSimulatedReleaseSequencesCostOnlyTheirMissingBytes`, `TestSimulatedReleasesCostOnlyTheirMissingBytes`, `TestComparisonStatesWhatEachSharedBundleSaves`.
 
-**What remains.** About one in 1,000 random workloads still repeats part of one large file. Each has
-several stopped or replaced plans. Their causes are not established, and none has been seen on real processes. `TestKnownIssueSeveralStoppedPlansRepeatPartOfAFile` has their seeds.
+Cases with several stopped plans needed [further fixes](stopped-plans-repeat-part-of-a-file.md).

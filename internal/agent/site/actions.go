@@ -123,6 +123,8 @@ type PlanState struct {
 	Plan protocol.Plan
 	// PartSizes has a negative value for each part whose descriptor this robot lacks.
 	PartSizes []int64
+	// PartIDs has a prefix of the digest of each part, or zero without its descriptor.
+	PartIDs []uint64
 	// Copies has the robots that store the plan, this one included, by name.
 	Copies map[string]Copy
 	// UnsignedParts has segments of the stored parts for which this robot lacks a descriptor under a current key.

@@ -38,7 +38,7 @@ func (l *leader) comparePlan(d *download) {
 
 // isRunning reports whether d is going to download all of its plan.
 func (d *download) isRunning() bool {
-	return d.isActive && d.isWhollyNeeded() && !d.isDormant() && (d.progress == nil || d.progress.finalParts.IsEmpty())
+	return d.isActive && d.isWhollyNeeded() && !d.isDormant() && (d.progress == nil || d.progress.finalParts.IsEmpty() && !d.progress.isProvisional())
 }
 
 // isRunningPlan reports whether a running download has the given plan, or is about to resume it.
@@ -168,7 +168,30 @@ func (l *leader) precedesNewPlans(state PlanState) bool {
 	if d := l.findDownload(state.Plan.Manifest); d != nil && d.isWhollyNeeded() && d.planID == state.Plan.ID {
 		return l.isPlanStarted(d) || d.progress != nil && d.isRunning() && (d.progress.isCompared || d.progress.isComparing)
 	}
-	return state.countBundleBytes(l.listRequestedSegments(state)) > 0
+	return l.hasOwnSegments(state)
+}
+
+// hasOwnSegments is false if all requested bundles of state belong to a plan that has more. Plans share the storage of
+// identical bundles, so one that never ran may seem to have started a file.
+func (l *leader) hasOwnSegments(state PlanState) bool {
+	requested := l.listRequestedSegments(state)
+	byteCount := state.countBundleBytes(requested)
+	for _, other := range l.plans {
+		if other.countBundleBytes(l.listRequestedSegments(other)) > byteCount && other.hasBundlesOf(state, requested) {
+			return false
+		}
+	}
+	return byteCount > 0
+}
+
+// hasBundlesOf reports whether s has each bundle of other that segments touch.
+func (s PlanState) hasBundlesOf(other PlanState, segments protocol.SegmentSet) bool {
+	for run := range segments.Ranges(other.PartSizes) {
+		if run.Part > 0 && (other.PartIDs[run.Part] == 0 || !slices.Contains(s.PartIDs, other.PartIDs[run.Part])) {
+			return false
+		}
+	}
+	return true
 }
 
 // isReplaceable reports whether d runs a plan that comparePlan would still replace, which loses no byte.
@@ -202,7 +225,7 @@ func (l *leader) finishComparison(d *download, request protocol.ComparisonReques
 }
 
 // selectPrerequisite returns the best of the compared plans that d should reuse, or nil. Running plans have no file in
-// common. Of several stopped plans with one file, that which lacks the least is finished.
+// common. Of several stopped plans with one file, that which has the most of it is finished.
 func (l *leader) selectPrerequisite(d *download, planIDs []object.Digest, shared []protocol.SharedParts) *prerequisite {
 	var candidates []*prerequisite
 	for _, planID := range planIDs {
@@ -211,7 +234,7 @@ func (l *leader) selectPrerequisite(d *download, planIDs []object.Digest, shared
 		if index := slices.IndexFunc(shared, func(parts protocol.SharedParts) bool { return parts.Plan == planID }); index >= 0 {
 			found.SharedParts = shared[index]
 		}
-		if required := l.newPrerequisite(d, found); required != nil && slices.Contains(d.progress.comparedPlans, planID) {
+		if required := l.newPrerequisite(d, found); required != nil {
 			candidates = append(candidates, required)
 		}
 	}
@@ -219,11 +242,16 @@ func (l *leader) selectPrerequisite(d *download, planIDs []object.Digest, shared
 		return nil
 	}
 
-	return slices.MinFunc(candidates, func(left, right *prerequisite) int {
+	best := slices.MinFunc(candidates, func(left, right *prerequisite) int {
 		return cmp.Or(
 			compareTrueFirst(l.isRunningPlan(left.manifest, left.Plan), l.isRunningPlan(right.manifest, right.Plan)),
-			cmp.Compare(l.estimateMissingBytes(left), l.estimateMissingBytes(right)))
+			cmp.Compare(l.countLeastProgress(right), l.countLeastProgress(left)))
 	})
+	if p := d.progress; !slices.Contains(p.comparedPlans, best.Plan) { // That plan has changed during the comparison.
+		p.comparedPlans = slices.DeleteFunc(p.comparedPlans, func(planID object.Digest) bool { return slices.Contains(planIDs, planID) })
+		return nil
+	}
+	return best
 }
 
 // newPrerequisite returns nil if the other plan of found saves d too little.
@@ -236,7 +264,9 @@ func (l *leader) newPrerequisite(d *download, found overlap) *prerequisite {
 	required := &prerequisite{SharedParts: found.SharedParts, overlap: &found, manifest: record.Manifest}
 	if state, isStored := l.plans[found.Plan]; isStored {
 		required.SharedParts, required.manifest = l.selectReusedParts(d, found, state), state.Plan.Manifest
-		if state.countBytes(required.Parts) <= maxSharedBytes {
+		// A small delta may yield the base of a large file.
+		hasBase := found.maxBytes > WindowSize && !required.BaseParts.Intersection(found.BaseParts).IsEmpty()
+		if state.countBytes(required.Parts) <= maxSharedBytes && !hasBase {
 			return nil
 		}
 	} else if required.Parts = found.Parts.Union(found.BaseParts); record.Plan.IsZero() ||

@@ -1,15 +1,14 @@
 package site_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestSimulatedReleasesCostOnlyTheirMissingBytes(t *testing.T) {
@@ -134,12 +133,16 @@ func TestSimulatedReleaseSequencesCostOnlyTheirMissingBytes(t *testing.T) {
 	}
 }
 
-// These are some of the few random workloads in which several stopped plans make part of a file cross twice.
-func TestKnownIssueSeveralStoppedPlansRepeatPartOfAFile(t *testing.T) {
+func TestSimulatedStoppedPlansRepeatNoPartOfAFile(t *testing.T) {
 	t.Parallel()
-	var err error
-	for _, seed := range []uint64{1902, 2125, 3335, 4048, 5829, 6245, 8783, 10814, 12138, 13174} {
-		err = errors.Join(err, newWorkload(seed, 1+int(seed%4)).runRandomReleases())
+	for description, seeds := range map[string][]uint64{
+		"a plan that never ran has the first bundles of another": {3335, 5829, 8783, 12138, 13174},
+		"a file ends in a bundle with complete files":            {2125, 4048},
+		"a small delta yields the base of a large file":          {1902, 10814},
+		"only an absent robot has the rest of a stopped plan":    {6245},
+	} {
+		for _, seed := range seeds {
+			assert.NoError(t, newWorkload(seed, 1+int(seed%4)).runRandomReleases(), "%s, seed %d", description, seed)
+		}
 	}
-	testenv.ExpectFailure(t, err == nil, err)
 }

@@ -1,6 +1,7 @@
 package site
 
 import (
+	"math"
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/object"
@@ -51,12 +52,31 @@ func selectStartedFiles(state PlanState, files protocol.FileParts, requested pro
 		}
 	}
 	for _, group := range files.Groups {
-		if group = group.Difference(selected); state.countBundleBytes(group.Intersection(requested)) > 0 &&
+		isStarted := state.countBundleBytes(group.Intersection(requested)) > 0 // Possibly in the bundle of a selected file.
+		if group = group.Difference(selected); isStarted &&
 			estimateBytes(state, group.Difference(requested)) <= min(maxBytes, estimateReplacementBytes(state, files, group)) {
 			selected = selected.Union(group)
 		}
 	}
 	return selected
+}
+
+// countLeastProgress returns the fewest requested bytes of a file that the site would finish for required, or
+// math.MaxInt64 if there is none. Unlike the missing bytes, they are exact without further descriptors.
+func (l *leader) countLeastProgress(required *prerequisite) int64 {
+	state, isStored := l.plans[required.Plan]
+	if !isStored {
+		return 0
+	}
+
+	byteCount, requested := int64(math.MaxInt64), l.listRequestedSegments(state)
+	files := protocol.FileParts{Groups: slices.Concat(required.Files.Groups, required.BaseFiles.Groups, required.PossibleBases)}
+	for _, group := range completeFileParts(files, required.Parts).Groups {
+		if group.Difference(required.Parts).IsEmpty() && !group.Difference(requested).IsEmpty() {
+			byteCount = min(byteCount, state.countBundleBytes(group.Intersection(requested)))
+		}
+	}
+	return byteCount
 }
 
 // completeFileParts makes parts one group if the registry node has not divided them into files.

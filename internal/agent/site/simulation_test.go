@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 var (
@@ -51,6 +50,7 @@ func TestSimulatedSchedulesThatHaveFailed(t *testing.T) {
 		91015026: "a small update finishes between the plan requests of a new leader",
 		92013838: "a download is queued behind one that waits for its own discarded plan",
 		94004102: "the robot with the withheld segments becomes a holder, and leaves again",
+		97026996: "an update shares an unsent file with one that waits for absent holders",
 		22003522: "only an absent robot stores a recorded plan with shared files",
 	} {
 		assert.NoError(t, newRandomSimulation(seed, site.DefaultHolderTimeout).runSchedule(), description)
@@ -86,13 +86,6 @@ func TestSimulatedGapAndUnrecordedPlanTogetherCostOneWindow(t *testing.T) {
 		s.advanceUntilReady(t, survivor, s.robots[4])
 		require.LessOrEqual(t, s.repeatedCount, maxRepeatedSegments, "seed %d", seed)
 	}
-}
-
-// An update shares an unsent file with one that waits for absent holders, and waits too, up to the holder timeout.
-func TestKnownIssueAnotherUpdateWaitsForUnsentSharedFiles(t *testing.T) {
-	t.Parallel()
-	err := newRandomSimulation(97026996, site.DefaultHolderTimeout).runSchedule()
-	testenv.ExpectFailure(t, err == nil, err)
 }
 
 func TestSimulationDetectsRepeatedBytes(t *testing.T) {

@@ -287,10 +287,11 @@ func (s *simulation) findSiteFiles(r *robot) (files fileSet) {
 func (s *simulation) describePlans(r *robot) map[object.Digest]site.PlanState {
 	plans := map[object.Digest]site.PlanState{}
 	for _, stored := range r.plans {
-		state := site.PlanState{Plan: stored.describe(), PartSizes: stored.listPartSizes()}
+		state := site.PlanState{Plan: stored.describe(), PartSizes: stored.listPartSizes(), PartIDs: []uint64{0}}
 		for index, file := range stored.listFiles() {
+			state.PartIDs = append(state.PartIDs, uint64(file)+1)
 			if r.stored[file] == 0 && r.describedParts[stored]>>(1+index)&1 == 0 {
-				state.PartSizes[1+index] = -1
+				state.PartSizes[1+index], state.PartIDs[1+index] = -1, 0
 			}
 		}
 

@@ -36,6 +36,7 @@ type piece struct {
 type encodedBundle struct {
 	pieces []piece
 	size   int
+	id     uint64
 }
 
 type buildPlan struct {
@@ -131,7 +132,7 @@ func (p *planner) addBundle(created *buildPlan, pieces []piece, size int) {
 	}
 	key := fmt.Sprint(pieces)
 	if p.bundles[key] == nil {
-		p.bundles[key] = &encodedBundle{pieces, size}
+		p.bundles[key] = &encodedBundle{pieces, size, uint64(len(p.bundles)) + 1}
 	}
 
 	created.bundles = append(created.bundles, p.bundles[key])

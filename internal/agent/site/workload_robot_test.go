@@ -231,10 +231,11 @@ func (w *workload) describeStoredPlans(r *workloadRobot) map[object.Digest]site.
 	for _, stored := range r.storedPlans {
 		described := w.plans[stored.ID]
 		state := site.PlanState{Plan: described.Plan, PartSizes: make([]int64, 1+len(described.bundles)), Copies: map[string]site.Copy{}}
+		state.PartIDs = make([]uint64, len(state.PartSizes))
 		for index, next := range described.bundles {
 			state.PartSizes[index+1] = -1
 			if _, isDescribed := r.segments[next]; isDescribed {
-				state.PartSizes[index+1] = int64(next.size) * segmentSize
+				state.PartSizes[index+1], state.PartIDs[index+1] = int64(next.size)*segmentSize, next.id
 			}
 		}
 		for _, other := range w.listRunningMembers() {

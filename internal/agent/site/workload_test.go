@@ -187,6 +187,8 @@ func (w *workload) isOnlyOnAbsentRobot(file buildFile, offset int) bool {
 func (w *workload) queueCredit(r *workloadRobot, credit site.Credit, result site.Result) {
 	queued := &workloadCredit{r, w.plans[credit.Plan].bundles[credit.Segments.Part-1], credit.Segments, result}
 	w.credits = append(w.credits, queued)
+	w.registry.record = w.registry.record.AddSender(w.registry.process)
+	w.registry.sent[credit.Plan] = w.registry.sent[credit.Plan].Union(protocol.NewSegmentSet(credit.Segments, int64(queued.bundle.size)*segmentSize))
 	queued.visitSegments(func(file buildFile, offset int) {
 		key := [2]int{file.name, offset}
 		isRepeated := w.requestCounts[key] > 0 && !w.isOnlyOnAbsentRobot(file, offset) && !w.hasConcurrentRevision(file)

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -85,11 +86,11 @@ func (s *Store) DescribePlans() map[object.Digest]site.PlanState {
 
 	plans := make(map[object.Digest]site.PlanState, len(s.transfers))
 	for planID, t := range s.transfers {
-		partSizes := slices.Repeat([]int64{-1}, t.plan.PartCount)
+		partSizes, partIDs := slices.Repeat([]int64{-1}, t.plan.PartCount), make([]uint64, t.plan.PartCount)
 		for index, described := range t.parts {
-			partSizes[index] = described.descriptor.Part.Size
+			partSizes[index], partIDs[index] = described.descriptor.Part.Size, binary.BigEndian.Uint64(described.descriptor.Part.Digest[:])
 		}
-		plans[planID] = site.PlanState{Plan: t.plan, PartSizes: partSizes, Copies: t.listCopiesLocked(), UnsignedParts: t.listUnsignedPartsLocked()}
+		plans[planID] = site.PlanState{Plan: t.plan, PartSizes: partSizes, PartIDs: partIDs, Copies: t.listCopiesLocked(), UnsignedParts: t.listUnsignedPartsLocked()}
 	}
 	return plans
 }
