@@ -6,7 +6,7 @@
 
 **Cause.** etcd's schema migration adds that key with an empty value, and then sets the version. The verification accepted only a version.
 
-**Fix.** An empty storage version is valid. etcd reads it as an absent one.
+**Fix.** An empty storage version is valid. etcd reads it as an absent one: in v3.7.5, `schema.UnsafeReadStorageVersion` returns nil for a value that it cannot parse.
 
 **Cost.** None.
 

@@ -7,9 +7,13 @@ deleted. This is a regression of [the fix for restores](external-etcd-refuses-re
 
 **Cause.** `--keys-from` serves both restores and moves, and always generates a new `instance_id`, which is part of the key prefix.
 
-**Fix.** Open, and not attempted. A used data directory could keep its instance ID, but nodes that are added later must get it too. The earlier fix
-stays, because without it no backup can be restored into the same etcd.
+**Fix.** Only the data directories tell the two apart. The first node that starts with a new `instance_id` records in the etcd which prefix it stands for: the one
+that its data directory, or that of a running peer, was used with, or else a new one. All nodes follow that record, also those that are added later.
 
-**Cost.** None.
+`init --keys-from` and `cluster add` also dropped `keep_original_layers`, silently; they copy it. They still omit `external_etcd`: it names files of one node, programs
+that follow the manual append it and would get a duplicate table, and a node with packs refuses to start without it.
 
-**Test.** `TestKnownIssueMovedClusterFindsNoMetadataInItsExternalEtcd`, which also checks the remedy.
+**Cost.** One key in the etcd and one file on each node. If a moved cluster's first node has an empty disk and no peer runs, that equals a restore: the nodes with
+packs then refuse to start until `init` is repeated.
+
+**Test.** `TestExternalEtcdKeepsMetadataForAMoveButNotForARestore`, `TestEmptyNodeWithANewInstanceIDJoinsItsRunningPeers`, `TestNewConfigurationsKeepOriginalLayersIfANodeDoes`.

@@ -10,4 +10,4 @@
 
 **Cost.** Earlier releases refuse such a configuration. The old cluster's keys stay in the etcd.
 
-**Test.** `TestReplacementClusterIsEmptyInTheSameExternalEtcd`.
+**Test.** `TestExternalEtcdKeepsMetadataForAMoveButNotForARestore`.

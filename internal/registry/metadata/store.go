@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -118,7 +117,7 @@ func Open(ctx context.Context, backend Backend, options Options) (*Store, error)
 		client:    backend.Client(),
 		logger:    options.Logger,
 		signer:    options.Signer,
-		keyPrefix: path.Join("/wisp/v1", options.Signer.ClusterID, options.InstanceID) + "/",
+		keyPrefix: getKeyPrefix(options.Signer.ClusterID, options.InstanceID),
 
 		conflictRetries: semaphore.NewWeighted(1),
 	}

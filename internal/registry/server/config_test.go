@@ -103,3 +103,17 @@ func FuzzParseNodeAddress(f *testing.F) {
 		}
 	})
 }
+
+func TestNewConfigurationsKeepOriginalLayersIfANodeDoes(t *testing.T) {
+	t.Parallel()
+	source, moved := server.ClusterDirectory(t.TempDir()), server.ClusterDirectory(t.TempDir())
+	require.NoError(t, source.Initialize([]server.NodeAddress{{Name: "a", Address: "127.0.0.1:1", RaftAddress: "127.0.0.1:2"}}, nil))
+	content, err := os.ReadFile(source.ConfigPath("a"))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(source.ConfigPath("a"), append([]byte("keep_original_layers = true\n"), content...), 0o600))
+
+	require.NoError(t, moved.InitializeFrom(source, []server.NodeAddress{{Name: "b", Address: "127.0.0.1:3", RaftAddress: "127.0.0.1:4"}}, nil))
+	config, err := server.LoadConfig(moved.ConfigPath("b"))
+	require.NoError(t, err)
+	require.True(t, config.KeepsOriginalLayers)
+}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"log/slog"
 	"net/url"
 	"path/filepath"
 	"sync/atomic"
@@ -148,49 +147,56 @@ func TestStatusWithAQuorumHasTheCurrentNodes(t *testing.T) {
 	require.True(t, status.Nodes[0].IsDraining)
 }
 
-// replaceClusterDirectory returns a stopped cluster with a tag in an external etcd, and the configuration of "init --keys-from".
-func replaceClusterDirectory(t *testing.T) *servertest.Cluster {
-	cluster, etcd := servertest.New(t, 1), startExternalEtcd(t, nil)
-	cluster.Configs[0].ExternalEtcd = etcd
-	cluster.StartStoppedNodes()
-	createTag(t, cluster)
-	cluster.StopNode(0)
-
+// replaceConfigurations gives the nodes of cluster the configurations of "init --keys-from".
+func replaceConfigurations(t *testing.T, cluster *servertest.Cluster) {
 	replacement := server.ClusterDirectory(t.TempDir())
 	require.NoError(t, replacement.InitializeFrom(cluster.Directory, cluster.Configs[0].Nodes, nil))
-	config, err := server.LoadConfig(replacement.ConfigPath(cluster.Configs[0].Name))
-	require.NoError(t, err)
-	config.ExternalEtcd = etcd
-	cluster.Configs[0] = config
-	return cluster
-}
-
-func TestKnownIssueMovedClusterFindsNoMetadataInItsExternalEtcd(t *testing.T) {
-	t.Parallel()
-	cluster := replaceClusterDirectory(t)
-	var tags []protocol.TagEvent
-	node, err := server.Start(t.Context(), cluster.Configs[0], cluster.DataDirectories[0], slog.New(slog.DiscardHandler))
-	if err == nil {
-		tags, err = node.Metadata.ListTags(t.Context(), "")
-		require.NoError(t, errors.Join(err, node.Close()))
-	} else {
-		require.ErrorContains(t, err, "no record of this node's packs")
+	for index, previous := range cluster.Configs {
+		config, err := server.LoadConfig(replacement.ConfigPath(previous.Name))
+		require.NoError(t, err)
+		config.ExternalEtcd = previous.ExternalEtcd
+		cluster.Configs[index] = config
 	}
-
-	cluster.Configs[0].InstanceID = ""
-	cluster.StartStoppedNodes()
-	expected, listErr := cluster.Nodes[0].Metadata.ListTags(t.Context(), "")
-	require.NoError(t, listErr)
-	require.Len(t, expected, 1, "the former instance_id is the remedy")
-	testenv.ExpectFailure(t, len(tags) == len(expected), tags, err)
 }
 
-func TestReplacementClusterIsEmptyInTheSameExternalEtcd(t *testing.T) {
-	t.Parallel()
-	cluster := replaceClusterDirectory(t)
-	cluster.DataDirectories[0] += "-replaced"
+func requireTagCount(t *testing.T, cluster *servertest.Cluster, expected int) {
+	t.Helper()
 	cluster.StartStoppedNodes()
-	tags, err := cluster.Nodes[0].Metadata.ListTags(t.Context(), "")
-	require.NoError(t, err)
-	require.Empty(t, tags)
+	for _, node := range cluster.Nodes {
+		tags, err := node.Metadata.ListTags(t.Context(), "")
+		require.NoError(t, err)
+		require.Len(t, tags, expected)
+	}
+}
+
+func TestExternalEtcdKeepsMetadataForAMoveButNotForARestore(t *testing.T) {
+	t.Parallel()
+	cluster := startWithExternalEtcd(t, 1, nil)
+	restartNode := func(hasNewConfiguration, hasEmptyDisk bool, expectedTagCount int) {
+		cluster.StopNode(0)
+		if hasNewConfiguration {
+			replaceConfigurations(t, cluster)
+		}
+		if hasEmptyDisk {
+			cluster.DataDirectories[0] += "-replaced"
+		}
+		requireTagCount(t, cluster, expectedTagCount)
+	}
+	for range 2 {
+		createTag(t, cluster)
+		restartNode(true, false, 1)
+		restartNode(false, true, 1)
+		restartNode(true, false, 1)
+		restartNode(true, true, 0)
+	}
+}
+
+func TestEmptyNodeWithANewInstanceIDJoinsItsRunningPeers(t *testing.T) {
+	t.Parallel()
+	cluster := startWithExternalEtcd(t, 3, nil)
+	createTag(t, cluster)
+	cluster.StopNode(2)
+	replaceConfigurations(t, cluster)
+	cluster.DataDirectories[2] += "-replaced"
+	requireTagCount(t, cluster, 1)
 }

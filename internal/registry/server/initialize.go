@@ -30,6 +30,8 @@ type clusterSecrets struct {
 	ExtraHosts     []string            `cbor:"2,keyasint,omitempty"`
 	AdminTokenHash object.Digest       `cbor:"3,keyasint"`
 	InstanceID     string              `cbor:"4,keyasint,omitempty"`
+	// keepsOriginalLayers is not stored, but read from the nodes' configurations.
+	keepsOriginalLayers bool
 }
 
 // ClusterDirectory is a directory with the credentials and node configurations of one cluster.
@@ -71,7 +73,8 @@ func (d ClusterDirectory) InitializeFrom(source ClusterDirectory, nodes []NodeAd
 	if err != nil {
 		return err
 	}
-	return d.initializeWithKeys(clusterSecrets{Keys: secrets.Keys, ExtraHosts: append(secrets.ExtraHosts, extraHosts...), InstanceID: rand.Text()}, nodes)
+	secrets.ExtraHosts, secrets.InstanceID = append(secrets.ExtraHosts, extraHosts...), rand.Text()
+	return d.initializeWithKeys(secrets, nodes)
 }
 
 func (d ClusterDirectory) initializeWithKeys(secrets clusterSecrets, nodes []NodeAddress) error {
@@ -102,7 +105,12 @@ func (d ClusterDirectory) readSecrets() (secrets clusterSecrets, err error) {
 	if err != nil {
 		return secrets, fmt.Errorf("read the cluster's secrets from %s: %w", path, err)
 	}
-	return secrets, nil
+	entries, err := os.ReadDir(string(d))
+	secrets.keepsOriginalLayers = slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
+		config, _ := LoadConfig(d.ConfigPath(entry.Name())) // Not every entry is a node.
+		return config.KeepsOriginalLayers
+	})
+	return secrets, err
 }
 
 // writeFiles stores secrets first, so that no node's directory has keys that could be lost.
@@ -141,6 +149,7 @@ func (d ClusterDirectory) writeNode(secrets clusterSecrets, nodes []NodeAddress,
 		config = Config{
 			Version: configVersion, ClusterID: secrets.Keys.Trust.ClusterID, AdminTokenHash: secrets.AdminTokenHash, InstanceID: secrets.InstanceID,
 			Name: node.Name, Listen: chooseListenAddress(host, port), RaftListen: chooseListenAddress(raftHost, raftPort),
+			KeepsOriginalLayers: secrets.keepsOriginalLayers,
 		}
 	}
 	config.Nodes = nodes

@@ -123,6 +123,7 @@ func (n *Node) startComponents(ctx context.Context) (err error) {
 		return err
 	}
 	access.Register(startupRouter, getNodeStatus, n.getNodeStatus)
+	access.Register(startupRouter, getUsedInstanceID, n.getUsedInstanceID)
 	n.registerHealthRoutes(startupRouter)
 	startupRouter.Handle("/", protocol.ScopePublic, http.HandlerFunc(n.dispatchToServices))
 	n.server = transport.NewServer(startupRouter, n.handshakes.throttleHandshakes(n.credentials.NewServerTLSConfig()))

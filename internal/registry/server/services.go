@@ -129,8 +129,8 @@ func (n *Node) listEndpoints(ctx context.Context) (endpoints []string, err error
 // openMetadata opens the store and records the configured nodes and admin token, unless they are recorded.
 func (n *Node) openMetadata(ctx context.Context) (err error) {
 	options := metadata.Options{Signer: n.credentials.Signer, NodeName: n.config.Name, Logger: n.logger}
-	if n.config.ExternalEtcd != nil {
-		options.InstanceID = n.config.InstanceID
+	if options.InstanceID, err = n.resolveInstanceID(ctx); err != nil {
+		return err
 	}
 	n.Metadata, err = metadata.Open(ctx, n.backend, options)
 	if err != nil {
