@@ -176,6 +176,7 @@ func (r *robot) joinSite(config Config, enrolled *identity, objects *updater.Obj
 		AddressFile: filepath.Join(getStateDirectory(config.DataDirectory), peerAddressFile), Logger: config.Logger,
 		Objects: objects, HasObject: objects.HasObject, ReportCorrupt: objects.ReportCorrupt,
 		HandleNamesake: r.trustStore.handleNamesake, IsDuplicate: r.trustStore.isDuplicate,
+		GetTrustChain: func() protocol.TrustChain { return r.trustStore.GetUpdate().Chain }, HandleTrustChain: r.trustStore.applyChain,
 	})
 	if err == nil {
 		r.trustStore.mesh = r.mesh

@@ -27,7 +27,7 @@ func (r *robot) openArchive(directory string) (*archive.Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	return source, r.trustStore.modifyIdentity(func(next *identity) { next.applyUpdate(protocol.TrustUpdate{Chain: source.TrustChain}, false) })
+	return source, r.trustStore.applyChain(source.TrustChain)
 }
 
 // LoadArchive installs the archive at an absolute path. An enrolled robot needs no uplink for it.

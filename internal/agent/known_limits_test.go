@@ -128,24 +128,6 @@ func TestKnownIssueMovedRobotKeepsTheImagesOfItsFormerSite(t *testing.T) {
 	testenv.ExpectFailure(t, err != nil, "a robot at a site that is limited to app exported secret:stable")
 }
 
-func TestKnownIssueReturningRobotLearnsNoKeyRetirementFromPeers(t *testing.T) {
-	s := startSite(t)
-	returning, peer := s.newRobot().startAgent(), s.newRobot()
-	returning.stopAgent(syscall.SIGTERM)
-	s.pushImage(followedTag, firstBuild)
-	archive, _ := s.saveArchive()
-	for _, command := range []string{"rotate", "retire"} {
-		s.runAdmin("keys", command, "--cluster-dir", filepath.Join(s.clusterDirectory, "config"))
-		s.cluster.Nodes[0].Stop()
-		require.NoError(t, s.cluster.Nodes[0].Start(t.Context()))
-	}
-	peer.startAgent()
-
-	returning.isUplinkDown.Store(true)
-	_, err := returning.runCommand("archive", "load", archive, peer.formatPeersFlag())
-	testenv.ExpectFailure(t, err != nil, "the robot accepted an archive that a retired key signed")
-}
-
 // bufferingProxy reads from the registry at once and forwards at slowProxyRate, like a TCP proxy in front of a slow uplink.
 type bufferingProxy struct{ queuedBytes atomic.Int64 }
 

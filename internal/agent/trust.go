@@ -84,6 +84,11 @@ func (k *trustStore) ApplyUpdate(update protocol.TrustUpdate) error {
 	return k.modifyIdentity(func(next *identity) { next.applyUpdate(update, true) })
 }
 
+// applyChain applies the validly signed key changes of chain, which may come from anywhere.
+func (k *trustStore) applyChain(chain protocol.TrustChain) error {
+	return k.modifyIdentity(func(next *identity) { next.applyUpdate(protocol.TrustUpdate{Chain: chain}, false) })
+}
+
 // getRevocationList returns the list that the robot relays, which was verified before it was stored.
 func (i *identity) getRevocationList() protocol.RevocationList {
 	list, _ := i.Enrollment.Update.Revocations.DecodeUnverified() // It fails only without a list.

@@ -103,6 +103,10 @@ func (m *Mesh) dialCandidate(ctx context.Context, target *candidate) {
 			failureCount = 0
 			delays.Reset()
 			m.addCandidate(target.address, maxKnownDialFailures)
+		} else if isCertificateRefusal(err) && m.config.HandleTrustChain != nil {
+			if err := m.fetchTrustChain(ctx, target.address); err != nil {
+				m.logger.Debug("fetch key changes", "address", target.address, "error", err)
+			}
 		}
 
 		if !errors.Is(err, errOwnAddress) {

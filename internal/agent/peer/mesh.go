@@ -25,6 +25,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
 // Config configures a Mesh.
@@ -47,6 +48,10 @@ type Config struct {
 	HandleNamesake func(publicKey []byte, isFirst bool)
 	// IsDuplicate, if not nil, reports that this robot is giving up its key. Its namesakes are then first.
 	IsDuplicate func() bool
+	// GetTrustChain, if not nil, returns the chain that any machine on the LAN may read.
+	GetTrustChain func() protocol.TrustChain
+	// HandleTrustChain, if not nil, receives the unverified chain of a machine after a refused certificate.
+	HandleTrustChain func(protocol.TrustChain) error
 }
 
 // Mesh is this agent's view of its site. Its methods are safe for concurrent use.

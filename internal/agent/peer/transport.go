@@ -122,8 +122,10 @@ func (m *Mesh) serveRequests(ctx context.Context) error {
 		IdleTimeout:       2 * idleConnectionTimeout,
 		ErrorLog:          m.debugLog,
 	}
+	config := m.newTLSConfig(func(*x509.Certificate) error { return nil })
+	m.configureTrustChain(server, config)
 	context.AfterFunc(ctx, func() { _ = server.Close() }) // Serve reports the listener's error.
-	return server.Serve(tls.NewListener(m.listener, m.newTLSConfig(func(*x509.Certificate) error { return nil })))
+	return server.Serve(tls.NewListener(m.listener, config))
 }
 
 func (m *Mesh) serveRequest(writer http.ResponseWriter, request *http.Request) {

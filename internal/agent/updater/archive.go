@@ -29,6 +29,10 @@ func (u *Updater) LoadArchive(ctx context.Context, source *archive.Archive) (sta
 	if err := u.waitForPeers(ctx); err != nil {
 		return status, err
 	}
+	// A peer or the registry may have reported a key retirement meanwhile.
+	if _, err := coordinator.VerifyResolution(source.Reference, source.Resolution, u.config.Trust); err != nil {
+		return status, err
+	}
 	output, err := u.openWorkspace()
 	if err != nil {
 		return status, err
