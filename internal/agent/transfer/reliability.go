@@ -2,7 +2,11 @@ package transfer
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"time"
+
+	"github.com/wisp-registry/wisp/internal/object"
 )
 
 // A disk that loses maxDiscardCount segments within unreliablePeriod stores none for that long. Fetching them again at
@@ -11,6 +15,9 @@ const (
 	maxDiscardCount  = 3
 	unreliablePeriod = 30 * time.Second
 )
+
+// probeInterval follows a failed probeReads.
+const probeInterval = time.Second
 
 // reliability counts the stored segments that could not be read back.
 type reliability struct {
@@ -23,17 +30,35 @@ func (s *Store) recordDiscardLocked(cause error) {
 	if time.Since(s.firstDiscardTime) > unreliablePeriod {
 		s.discardCount, s.firstDiscardTime = 0, time.Now()
 	}
-	if s.discardCount++; s.discardCount < maxDiscardCount || s.readFailure != "" {
-		return
+	if s.discardCount++; s.discardCount >= maxDiscardCount && s.readFailure == "" {
+		s.setReadFailureLocked(cause, unreliablePeriod)
 	}
+}
 
+func (s *Store) setReadFailureLocked(cause error, duration time.Duration) {
 	s.readFailure = fmt.Sprintf("the disk does not return stored segments: %v", cause)
-	time.AfterFunc(unreliablePeriod, func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.reliability = reliability{}
-		s.notifyLocalChange()
-	})
+	time.AfterFunc(duration, s.updateReadFailure)
+}
+
+// updateReadFailure sets or ends the read failure by a probe, so that the robot need not download a window to find out.
+func (s *Store) updateReadFailure() {
+	err := s.probeReads()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.reliability = (reliability{}); err != nil {
+		s.setReadFailureLocked(err, probeInterval)
+	}
+	s.notifyLocalChange()
+}
+
+// probeReads returns the error of reading back a new part file. A download reports failing writes.
+func (s *Store) probeReads() (err error) {
+	path := filepath.Join(s.partDirectory, object.Digest{}.Hex())
+	defer os.Remove(path)
+	if writeFileAt(path, []byte{0}, 0) == nil {
+		_, err = os.ReadFile(path)
+	}
+	return err
 }
 
 // GetReadFailure returns the value of site.Member.ReadFailure.

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/agent/peer/peertest"
+	"github.com/wisp-registry/wisp/internal/lab/fault/damage"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/testenv"
@@ -283,6 +284,21 @@ func TestReadErrorsDuringARestartAreAReadFailure(t *testing.T) {
 	require.NoError(t, os.Remove(path))
 	require.NoError(t, os.Mkdir(path, 0o700)) // Reads fail with EISDIR.
 	require.Contains(t, openStore(t, directory).GetReadFailure(), "does not return")
+}
+
+func TestFailingReadsAreDetectedWithoutAStoredSegment(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	directory := filepath.Join(t.TempDir(), "mount")
+	disk, err := damage.Mount(t.TempDir(), directory)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, disk.Unmount()) })
+
+	disk.StartFailing(damage.Access{Operation: damage.Read, Kind: damage.GetKind("v1/parts/" + object.ComputeDigest(nil).Hex())})
+	store := openStore(t, directory)
+	require.Contains(t, store.GetReadFailure(), "does not return")
+	disk.StopFailing()
+	testenv.WaitUntil(t, func() bool { return store.GetReadFailure() == "" })
 }
 
 func TestSegmentsOutliveAnUnreadableLog(t *testing.T) {
