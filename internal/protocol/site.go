@@ -17,8 +17,9 @@ import (
 // being stalled, then by the size of their groups, then by reaching holders for which the leader waits.
 var OpenSession = NewRoute[Stream, Stream]("session", ScopeSite)
 
-// CheckLeaseService succeeds if the registry could answer a LeaseRequest. It changes nothing.
-var CheckLeaseService = NewRoute[Empty, Empty]("lease/check", ScopeSite)
+// CheckLeaseService succeeds if the registry could answer a LeaseRequest. It changes nothing, and returns what a robot at
+// the given version lacks. A node of release 2 returns nothing.
+var CheckLeaseService = NewRoute[TrustVersion, TrustUpdate]("lease/check", ScopeSite)
 
 // LeaderMessage is one frame from a robot. Any combination of fields may be set.
 type LeaderMessage struct {

@@ -122,15 +122,19 @@ func (c *Coordinator) applyLeaseDecision(decision protocol.LeaseDecision) {
 	c.applyEvent(func() { c.machine.HandleDecision(c.getTime(), decision) })
 }
 
-// CheckRegistry performs a site.CheckRegistry. The connection remains for the lease request that may follow.
+// CheckRegistry performs a site.CheckRegistry, and applies the trust update in its answer. The
+// connection remains for the lease request that may follow.
 func (c *Coordinator) CheckRegistry(ctx context.Context) error {
-	_, err := client.Call(ctx, c.config.Registry, protocol.CheckLeaseService, protocol.Empty{})
+	update, err := client.Call(ctx, c.config.Registry, protocol.CheckLeaseService, c.config.TrustStore.GetUpdate().Version())
 	time.AfterFunc(checkConnectionTimeout, func() {
 		if !needsSession(c.Snapshot()) {
 			c.config.Registry.Close()
 		}
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return c.config.TrustStore.ApplyUpdate(update)
 }
 
 // watchConnection tells a leader's machine when its connection stops or resumes answering, until ctx ends.

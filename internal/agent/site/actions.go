@@ -76,7 +76,7 @@ type EndDownload struct{}
 // WithdrawCredit makes the Credit with the given action ID end after the segments that are already sent. It has no Result.
 type WithdrawCredit struct{ ID uint64 }
 
-// CheckRegistry tests whether this robot reaches the registry.
+// CheckRegistry tests whether this robot reaches the registry, and gets the key changes and revocations that it lacks.
 type CheckRegistry struct{}
 
 // Outcome classifies the end of an action.

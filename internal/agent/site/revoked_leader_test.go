@@ -7,19 +7,22 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 // A revoked leader with modified software publishes the same state as a healthy leader of an idle site.
-func TestKnownIssueFollowerNeverVerifiesTheLeaseOfItsLeader(t *testing.T) {
+func TestFollowerAsksTheRegistryForRevocationsDaily(t *testing.T) {
 	t.Parallel()
 	m := newTestMachine(site.Member{Name: "a"}, site.Member{Name: "revoked", Lease: site.LeaseState{Role: site.RoleLeader, Leader: "revoked", Epoch: 1}})
 	require.Equal(t, "revoked", m.stepAt(0).Lease.Leader)
 
-	contactsRegistry := false
-	for now := time.Hour; now <= 30*24*time.Hour && !contactsRegistry; now += time.Hour {
-		decision := m.stepAt(now)
-		contactsRegistry = decision.Lease.Role != site.RoleFollower || len(decision.Actions) > 0
+	checkCount := 0
+	for decision := m.stepAt(0); m.now < 30*24*time.Hour; decision = m.stepAt(decision.Deadline) {
+		require.Greater(t, decision.Deadline, m.now)
+		for _, action := range decision.Actions {
+			require.Equal(t, site.CheckRegistry{}, action.Operation)
+			m.HandleResult(m.now, site.Result{ID: action.ID})
+			checkCount++
+		}
 	}
-	testenv.ExpectFailure(t, contactsRegistry, "the follower did not contact the registry in 30 days")
+	require.Equal(t, 30, checkCount)
 }

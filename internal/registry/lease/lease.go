@@ -74,11 +74,15 @@ func (s *Service) RegisterRoutes(router *access.Router) {
 	access.Register(router, protocol.CheckLeaseService, s.checkService)
 }
 
-func (s *Service) checkService(ctx context.Context, _ protocol.Empty) (protocol.Empty, error) {
-	if access.GetPrincipal(ctx).Robot == "" {
-		return protocol.Empty{}, errNotEnrolled
+func (s *Service) checkService(ctx context.Context, known protocol.TrustVersion) (update protocol.TrustUpdate, err error) {
+	caller := access.GetPrincipal(ctx)
+	if caller.Robot == "" {
+		return update, errNotEnrolled
 	}
-	return protocol.Empty{}, s.mirror.Sync(ctx)
+	if missing := s.config.Metadata.GetTrustUpdate(caller.Site).Subtract(known); missing != nil {
+		update = *missing
+	}
+	return update, s.mirror.Sync(ctx)
 }
 
 // CheckEpoch refuses a caller with site scope unless it holds its site's lease at epoch, and the site may download.

@@ -94,3 +94,17 @@ func TestEarlierSessionOfTheHolderCannotReplaceTransfers(t *testing.T) {
 	require.Empty(t, latest.Decision.Transfers)
 	require.Equal(t, earlier.Decision.Epoch+1, latest.Decision.Epoch, "a restarted agent does not know what it has requested")
 }
+
+func TestCheckReturnsTheRevocationsThatAFollowerLacks(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	follower := enrollRobot(cluster, "follower")
+	enrollRobot(cluster, "leader")
+	servertest.CallRoute(t, cluster.NewClient(cluster.AdminToken), protocol.RevokeRobot, protocol.RobotRequest{Site: "warehouse", Robot: "leader"})
+	require.NoError(t, cluster.Nodes[0].Metadata.SyncRobots(t.Context()))
+
+	update := servertest.CallRoute(t, follower, protocol.CheckLeaseService, protocol.TrustVersion{})
+	list, err := update.Revocations.Verify(servertest.CallRoute(t, follower, protocol.GetTrust, protocol.Empty{}))
+	require.NoError(t, err)
+	require.Len(t, list.Keys, 1)
+}
