@@ -101,8 +101,8 @@ func (l *leader) isPlanStarted(d *download) bool {
 		return !isUsable && slices.ContainsFunc(member.Plans, func(plan Plan) bool { return plan.ID == d.planID })
 	}
 	isRecorded := findTransfer(l.transfers, d.target.Manifest).Plan == d.planID
-	return p.state.countBundleBytes(p.credited) > 0 ||
-		d.isResumed && (isRecorded || p.state.countBundleBytes(l.listRequestedSegments(p.state)) > maxSharedBytes || slices.ContainsFunc(l.view, hasUnknownCopy))
+	return p.state.countBundleBytes(p.credited) > 0 || d.isResumed && (isRecorded || slices.ContainsFunc(l.view, hasUnknownCopy) ||
+		p.state.countBundleBytes(l.listRequestedSegments(p.state)) > maxSharedBytes && l.hasOwnSegments(p.state))
 }
 
 func (s PlanState) countBundleBytes(segments protocol.SegmentSet) int64 {
