@@ -6,8 +6,8 @@
 
 **Cause.** Only a failed update deleted the plans that a robot keeps.
 
-**Fix.** Below a configured `--min-free`, the agent deletes them, oldest first. Still open: `wisp prune`, `--disk-budget`, the default margin and `wisp status` ignore them.
+**Fix.** Below a configured `--min-free`, the agent deletes them, oldest first. It does the same above a configured `--disk-budget`, while the site is idle, and `wisp prune --downloads` deletes all. The default limits and a plain `wisp prune` leave them: a default budget would restart a paused download of more than 4 GiB, and an operator who prunes to make room for an interrupted pull would lose its bytes.
 
-**Cost.** A paused download crosses the uplink again if every robot is below that limit.
+**Cost.** A paused download crosses the uplink again if every robot exceeds such a limit.
 
-**Test.** `TestCancelledDownloadBlocksNoSmallUpdateAndRespectsMinFree`.
+**Test.** `TestCancelledDownloadBlocksNoSmallUpdateAndRespectsMinFree`, `TestConfiguredDiskBudgetLimitsCancelledDownloads`, `TestPruneRemovesCancelledDownloadsOnRequest`.
