@@ -18,8 +18,8 @@ const (
 	// standbyDelay is the idle time after which a session opens its standby connection. Until then, the watchdog
 	// detects a failure.
 	standbyDelay = time.Second
-	// The delay after a standby connection ends doubles until one lasts for maxStandbyRetryDelay, because a NAT may
-	// drop each of them. The failure of a node resets it.
+	// The first lost standby connection is replaced after standbyDelay. Later delays double until a connection lasts for
+	// maxStandbyRetryDelay, because a NAT may drop each of them. The failure of a node resets them.
 	minStandbyRetryDelay, maxStandbyRetryDelay = 30 * time.Second, 4 * time.Hour
 )
 
@@ -28,14 +28,14 @@ var errNodeFailed = errors.New("another node has reported the failure of this on
 // keepStandby holds a protocol.WatchNodes stream on another node than that of primary, until ctx ends. Only that
 // node's pings keep it open, so a path with a short idle timeout gets none.
 func (c *Client) keepStandby(ctx context.Context, primary *connection) {
-	for delay := minStandbyRetryDelay; primary.options.heartbeatInterval == 0 && primary.waitUntilIdle(ctx) == nil; delay = min(2*delay, maxStandbyRetryDelay) {
+	for delay := standbyDelay; primary.options.heartbeatInterval == 0 && primary.waitUntilIdle(ctx) == nil; delay = min(max(2*delay, minStandbyRetryDelay), maxStandbyRetryDelay) {
 		startTime := time.Now()
 		err := c.watchNodes(ctx, primary)
 		if _, isRefusal := findRefusal(err); isRefusal { // A node that is joining refuses. It now comes last.
 			err = c.watchNodes(ctx, primary)
 		}
 		if errors.Is(err, errNodeFailed) || time.Since(startTime) > maxStandbyRetryDelay {
-			delay = minStandbyRetryDelay
+			delay = standbyDelay
 		}
 		if notify.Sleep(ctx, delay) != nil {
 			return
@@ -90,13 +90,15 @@ func (c *Client) watchNodes(ctx context.Context, primary *connection) error {
 }
 
 // receiveAlerts starts handleAlert for each alert from source that may concern subject: one that names its endpoint or,
-// as behind a load balancer, none of the configured ones. It always returns an error.
+// as behind a load balancer, none of the configured ones. It also does so once at the start, for the alerts that preceded
+// the stream. It always returns an error.
 func (c *Client) receiveAlerts(ctx context.Context, source, subject *connection, handleAlert func(isNamed bool)) error {
 	body, err := protocol.WatchNodes.Open(ctx, source, source.baseURL, protocol.Empty{})
 	if err != nil {
 		return err
 	}
 	defer body.Close()
+	go handleAlert(false)
 	for input := bufio.NewReader(body); ; {
 		var alert protocol.NodeAlert
 		if err := protocol.ReadFrame(input, &alert); err != nil {
