@@ -17,3 +17,7 @@ Letting a download return to its own replaced plan, instead of the first fix, st
 **Cost.** One more plan request if a cancelled delta yields a base.
 
 **Test.** `TestSimulatedStoppedPlansRepeatNoPartOfAFile`.
+
+**What remains.** About one in 5,000 workloads still fails. In some, only an absent robot has the image, of another platform, that would name a delta base. In the others, a review or
+comparison limits a plan while a third depends on it, a robot returns with a stopped plan that the leader did not know, or the small files of another platform's cancelled build are no bases.
+`TestKnownIssueOverlappingPlansRepeatPartOfAFile` has the seeds of the latter.

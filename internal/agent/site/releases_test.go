@@ -1,6 +1,7 @@
 package site_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func TestSimulatedReleasesCostOnlyTheirMissingBytes(t *testing.T) {
@@ -136,7 +138,7 @@ func TestSimulatedReleaseSequencesCostOnlyTheirMissingBytes(t *testing.T) {
 func TestSimulatedStoppedPlansRepeatNoPartOfAFile(t *testing.T) {
 	t.Parallel()
 	for description, seeds := range map[string][]uint64{
-		"a plan that never ran has the first bundles of another": {3335, 5829, 8783, 12138, 13174},
+		"a plan that never ran has the first bundles of another": {3335, 5829, 8783, 11766, 12138, 13174},
 		"a file ends in a bundle with complete files":            {2125, 4048},
 		"a small delta yields the base of a large file":          {1902, 10814},
 		"only an absent robot has the rest of a stopped plan":    {6245},
@@ -145,4 +147,27 @@ func TestSimulatedStoppedPlansRepeatNoPartOfAFile(t *testing.T) {
 			assert.NoError(t, newWorkload(seed, 1+int(seed%4)).runRandomReleases(), "%s, seed %d", description, seed)
 		}
 	}
+}
+
+// A plan is compared with the others one at a time, and not with those that appear once it has started.
+func TestKnownIssueOverlappingPlansRepeatPartOfAFile(t *testing.T) {
+	t.Parallel()
+	var err error
+	for _, seed := range []uint64{20626, 21671, 30089, 32369, 32724} {
+		err = errors.Join(err, newWorkload(seed, 1+int(seed%4)).runRandomReleases())
+	}
+	testenv.ExpectFailure(t, err == nil, err)
+}
+
+func TestKnownIssueConcurrentUpdatesRepeatASmallSharedFile(t *testing.T) {
+	t.Parallel()
+	w := newWorkload(0, 1)
+	stable, maps := w.tags[0], w.tags[2]
+	w.members[0].addTags(stable, maps)
+	shared := w.generateFiles(1, 3)
+	w.pushFiles(stable, shared, w.generateFiles(1, 1))
+	w.pushFiles(maps, shared, w.generateFiles(1, 1))
+	require.NoError(t, w.finishUpdates())
+	requestCount := w.requestCounts[[2]int{shared[0].name, 0}]
+	testenv.ExpectFailure(t, requestCount <= 1, "the shared file was requested", requestCount, "times")
 }
