@@ -10,4 +10,4 @@
 
 **Cost.** About one TLS handshake for each site and day. `lease/check` has optional fields, which release 2 ignores.
 
-**Test.** `TestFollowerAsksTheRegistryForRevocationsDaily`, `TestCheckReturnsTheRevocationsThatAFollowerLacks`.
+**Test.** `TestFollowersAskTheRegistryForRevocationsDaily`, `TestCheckReturnsTheRevocationsThatAFollowerLacks`.

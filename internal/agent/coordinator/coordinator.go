@@ -100,12 +100,11 @@ func New(config Config) (*Coordinator, error) {
 	}
 	c.snapshot.Tags = tags
 	c.machine = site.NewMachine(site.Config{
-		HolderTimeout:   config.HolderTimeout,
-		TrustCheckPhase: rand.Float64(),
-		FormerNames:     config.FormerNames,
-		IsIsolated:      config.IsIsolated,
-		IsStandalone:    config.Mesh == nil,
-		Random:          rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		HolderTimeout: config.HolderTimeout,
+		FormerNames:   config.FormerNames,
+		IsIsolated:    config.IsIsolated,
+		IsStandalone:  config.Mesh == nil,
+		Random:        rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})
 	c.resolver, c.receivedTags = newResolver(config), maps.Clone(tags)
 	if config.Mesh != nil {
@@ -127,6 +126,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 		group.Go(func() { c.recordQueuedTags(ctx) })
 		group.Go(func() { c.confirmOverrides(ctx) })
 		group.Go(func() { c.runSessions(ctx) })
+		group.Go(func() { c.runTrustChecks(ctx, c.CheckRegistry) })
 	}
 	for {
 		select {

@@ -3,11 +3,13 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"strings"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/peer"
 	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -91,6 +93,24 @@ func (c *Coordinator) openSession(ctx context.Context, request protocol.LeaseReq
 		return nil, err
 	}
 	return session, nil
+}
+
+// runTrustChecks calls checkRegistry on some follower of the site about once a day, until ctx ends, because a leader
+// could withhold its own revocation. The phase is random, so that robots which restart daily check too.
+func (c *Coordinator) runTrustChecks(ctx context.Context, checkRegistry func(context.Context) error) {
+	const hoursPerDay = 24
+	for phase := rand.Float64(); notify.Sleep(ctx, time.Hour) == nil; {
+		snapshot := c.Snapshot()
+		if needsSession(snapshot) || len(snapshot.View) == 1 {
+			continue
+		}
+		if phase += 1 / float64(hoursPerDay*(len(snapshot.View)-1)); phase >= 1 {
+			phase--
+			if err := checkRegistry(ctx); err != nil {
+				c.config.Logger.Debug("ask the registry for revocations", "error", err)
+			}
+		}
+	}
 }
 
 // requestRetiredRecords makes the registry send those tags again whose known records have a retired signature.

@@ -22,8 +22,6 @@ const (
 	maxRefusalBackoff = time.Minute
 	// reconnectDelay is how long a leader with a working uplink may need to start a new connection.
 	reconnectDelay = 3 * time.Second
-	// trustCheckInterval is the mean time between two CheckRegistry actions of any followers of a connected leader.
-	trustCheckInterval, minTrustCheckDelay = 24 * time.Hour, time.Hour
 )
 
 // election is the state by which a robot decides when to request the lease.
@@ -47,8 +45,6 @@ type election struct {
 	// checkTime, unless zero, is when a follower of a disconnected leader starts, or has started, a CheckRegistry.
 	checkTime time.Duration
 	checkID   uint64
-	// trustCheckTime, unless zero, is when this robot, as a follower, next asks the registry for revocations.
-	trustCheckTime time.Duration
 	// slowEndTime ends LeaseState.WasSlow, and failureYieldTime allows the next yield for a RobotFailed.
 	slowEndTime, failureYieldTime time.Duration
 }
@@ -180,26 +176,6 @@ func (m *Machine) stepLease() {
 			m.election.wasRefused = false
 		}
 	}
-	if hasLeader && m.leader == nil {
-		m.checkTrustWhenDue()
-	}
-}
-
-// checkTrustWhenDue bypasses the leader, which could withhold its own revocation. The first delay is random, so that robots
-// which restart daily check too.
-func (m *Machine) checkTrustWhenDue() {
-	e := &m.election
-	if !m.isDue(e.trustCheckTime) {
-		return
-	}
-	delay := time.Duration(len(m.view)-1) * trustCheckInterval
-	if e.trustCheckTime == 0 {
-		delay = minTrustCheckDelay + time.Duration(m.config.TrustCheckPhase*float64(delay))
-	} else {
-		m.startAction(object.Digest{}, CheckRegistry{})
-	}
-	e.trustCheckTime = m.now + delay
-	m.isDue(e.trustCheckTime)
 }
 
 func (m *Machine) challengeWhenDue() {

@@ -30,8 +30,6 @@ type Config struct {
 	IsStandalone bool
 	// IsIsolated makes the robot request an isolated lease from the start.
 	IsIsolated bool
-	// TrustCheckPhase is a random fraction of its interval, after which a follower first asks the registry for revocations.
-	TrustCheckPhase float64
 	// Random supplies the jitter of retries.
 	Random *rand.Rand
 }

@@ -164,7 +164,7 @@ func TestKnownIssueConcurrentUpdatesRepeatASmallSharedFile(t *testing.T) {
 	w := newWorkload(0, 1)
 	stable, maps := w.tags[0], w.tags[2]
 	w.members[0].addTags(stable, maps)
-	shared := w.generateFiles(1, 3)
+	shared := w.generateFiles(1, 1)
 	w.pushFiles(stable, shared, w.generateFiles(1, 1))
 	w.pushFiles(maps, shared, w.generateFiles(1, 1))
 	require.NoError(t, w.finishUpdates())
