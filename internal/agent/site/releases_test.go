@@ -171,3 +171,24 @@ func TestKnownIssueConcurrentUpdatesRepeatASmallSharedFile(t *testing.T) {
 	requestCount := w.requestCounts[[2]int{shared[0].name, 0}]
 	testenv.ExpectFailure(t, requestCount <= 1, "the shared file was requested", requestCount, "times")
 }
+
+func TestSimulatedSmallUpdateCopiesNoCancelledPlanFromPeers(t *testing.T) {
+	t.Parallel()
+	w := newWorkload(0, 2)
+	stable, leader, peer := w.tags[0], w.members[0], w.members[1]
+	leader.addTags(stable)
+	peer.addTags(stable)
+	w.switchOff(leader, 35*time.Second)
+	w.pushFiles(stable, w.generateFiles(300, smallFileSize))
+	w.runFor(25 * time.Second)
+	w.revertTag(stable)
+	w.runFor(5 * time.Second)
+	w.switchOff(peer, 20*time.Second)
+	w.runFor(30 * time.Second)
+	cancelled := peer.storedPlans[0].ID
+
+	w.pushFiles(stable, w.generateFiles(1, 7))
+	require.NoError(t, w.finishUpdates())
+	require.True(t, leader.machine.IsLeader())
+	require.False(t, leader.hasPlan(cancelled))
+}

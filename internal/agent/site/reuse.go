@@ -115,9 +115,11 @@ func (l *leader) selectReusedParts(d *download, found overlap, state PlanState) 
 }
 
 // mayHaveBases reports whether d takes all received files of the stopped plan of record as bases, because the registry
-// samples only a few large ones. After another build, that is worth the manifest's diff only for a large plan.
+// samples only a few large ones. Only a large plan is worth the manifest's diff after another build, or a copy from peers.
 func (l *leader) mayHaveBases(record protocol.Transfer, d *download, found overlap) bool {
-	return !l.isPlanStarted(d) && record.Series == d.target.computeSeries() && (!record.IsStale || found.maxBytes > WindowSize)
+	state, isStored := l.plans[record.Plan]
+	isLocal := isStored && state.countBytes(state.listStoredSegments().Difference(state.Copies[l.view[0].Name].Present)) <= WindowSize
+	return !l.isPlanStarted(d) && record.Series == d.target.computeSeries() && (isLocal && !record.IsStale || found.maxBytes > WindowSize)
 }
 
 // isRelatedBuild reports whether manifest may be the previous build of the target of d.
