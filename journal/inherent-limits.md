@@ -13,11 +13,6 @@ copy of a file is damaged, the site has no other source.
 
 Not inherent: the 64 KiB that concurrent updates may share, and downloading without a wait what an unreachable robot holds. Both trade bytes for delay.
 
-## Cancelled downloads are not kept forever
-
-A robot cannot tell a pause from a rollback that is never undone, and its disk is finite, so it must delete some cancelled downloads. The 8 latest for 30 days are a choice:
-each also keeps its bundles in the registry, and enlarges the lease and every comparison of plans.
-
 ## A restore or a forced quorum loses data
 
 A restore has only the backup. If the only copy of an object is damaged, no version that needs it can be rebuilt, so the restore can only name those versions.
@@ -31,7 +26,7 @@ cannot be merged. They keep their former metadata for the operator.
 A robot that has received no message since a retirement is in the same state as one whose keys were never retired, and that one must accept
 images from peers and archives without an uplink. Only an expiry could separate the two. That needs a trusted clock, which robots lack, and would stop offline sites.
 
-Not inherent: removing a node does not retire the key that it holds.
+Not inherent: such a robot does not learn of the retirement from its peers, and removing a node does not retire the key that it holds.
 
 ## The state of a silent site is unknown
 

@@ -6,8 +6,11 @@
 
 **Cause.** Only a failed update deleted the plans that a robot keeps.
 
-**Fix.** Below a configured `--min-free`, the agent deletes them, oldest first. It does the same above a configured `--disk-budget`, while the site is idle, and `wisp prune --downloads` deletes all. The default limits and a plain `wisp prune` leave them: a default budget would restart a paused download of more than 4 GiB, and an operator who prunes to make room for an interrupted pull would lose its bytes.
+**Fix.** Below a configured `--min-free`, the agent deletes them, oldest first. Still open: `wisp prune`, `--disk-budget`, the default margin and `wisp status` ignore them.
 
-**Cost.** A paused download crosses the uplink again if every robot exceeds such a limit.
+**Cost.** A paused download crosses the uplink again if every robot is below that limit.
 
-**Test.** `TestCancelledDownloadBlocksNoSmallUpdateAndRespectsMinFree`, `TestConfiguredDiskBudgetLimitsCancelledDownloads`, `TestPruneRemovesCancelledDownloadsOnRequest`.
+**Test.** `TestCancelledDownloadBlocksNoSmallUpdateAndRespectsMinFree`.
+
+**Failed attempt.** cfd4af9 applied an explicit `--disk-budget` to cancelled downloads. An independent tester (a model) of the site engine showed that it also deleted
+interrupted ones: a killed `wisp pull` repeated 9.9 of 16 MB. That is worse than this bug, so the change was reverted.

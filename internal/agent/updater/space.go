@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"github.com/wisp-registry/wisp/internal/agent/site"
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/transfer"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -145,24 +144,12 @@ func (u *Updater) evictPlans(cause error) (planCount int) {
 	return planCount
 }
 
-// evictPlansBeyondLimits deletes cancelled plans, oldest first, to meet a configured minimum of free space or budget. The
-// budget waits for running downloads, which may use their files.
-func (u *Updater) evictPlansBeyondLimits() {
-	view := u.coordinator.Snapshot().View
-	isIdle := !slices.ContainsFunc(view, func(member site.Member) bool { return len(member.Requests) > 0 })
-	for plans := view.ListCancelledPlans(); len(plans) > 0; plans = plans[:len(plans)-1] {
-		exceedsBudget := isIdle && u.store.ExceedsConfiguredBudget(u.config.Transfers.CountStoredBytes(plans))
-		if !exceedsBudget && !isDiskFull(u.store.CheckSpace(store.SpaceRequest{IgnoresReservations: true})) {
-			return
+// evictPlansBelowMinFree leaves the configured free space to other programs.
+func (u *Updater) evictPlansBelowMinFree() {
+	for _, plan := range slices.Backward(u.coordinator.Snapshot().View.ListCancelledPlans()) {
+		if isDiskFull(u.store.CheckSpace(store.SpaceRequest{IgnoresReservations: true})) {
+			u.removePlan(plan.ID)
 		}
-		u.removePlan(plans[len(plans)-1].ID)
-	}
-}
-
-// RemoveCancelledPlans deletes the plans that no robot requests.
-func (u *Updater) RemoveCancelledPlans() {
-	for _, plan := range u.coordinator.Snapshot().View.ListCancelledPlans() {
-		u.removePlan(plan.ID)
 	}
 }
 

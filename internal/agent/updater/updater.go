@@ -122,7 +122,7 @@ func (u *Updater) watchInventory(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		u.evictPlansBeyondLimits()
+		u.evictPlansBelowMinFree()
 		if err := u.publishInventory(ctx, true); err != nil && ctx.Err() == nil {
 			u.config.Logger.Warn("read the store's inventory", "error", err)
 		}
