@@ -10,6 +10,33 @@ func (r Robot) hasLocationOf(other Robot) bool {
 	return r.StoreLocation == other.StoreLocation && !r.StoreLocation.IsZero()
 }
 
+// linkRemovedDisks makes successor the SuccessorKey of the removed enrollments with its StoreLocation, which a rename or
+// a renewal may change later.
+func (s *Store) linkRemovedDisks(transaction *Transaction, successor Robot) {
+	disks := s.identities.listUnlinkedDisks(successor)
+	for _, disk := range disks[:min(len(disks), maxLinkedDiskCount)] {
+		transaction.If = append(transaction.If, s.robots.IfUnchanged(disk))
+		disk.Value.SuccessorKey = successor.PublicKey
+		transaction.Then = append(transaction.Then, s.robots.Put(disk.Key, disk.Value))
+	}
+}
+
+// listUnlinkedDisks returns the removed enrollments with the StoreLocation of successor and no SuccessorKey. It omits the
+// holder of the name, which displaceRobot links, and a key's former enrollments, which a write would make its latest.
+func (x *identityIndex) listUnlinkedDisks(successor Robot) (disks []Record[Robot]) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+
+	for _, key := range x.robotsByLocation[successor.StoreLocation] {
+		disk := x.robots[key].Value
+		isUnlinked := disk.IsRemoved && disk.SuccessorKey == nil && !disk.hasKeyOf(successor)
+		if isUnlinked && key != formatRobotKey(successor.Site, successor.Name) && findLatestEnrollment(x.listByKeyLocked(disk), disk).Key == key {
+			disks = append(disks, x.robots[key])
+		}
+	}
+	return disks
+}
+
 // listSuccessorsLocked returns robot, followed by the enrollments of its later disks.
 func (x *identityIndex) listSuccessorsLocked(robot Robot) []Robot {
 	chain := []Robot{robot}

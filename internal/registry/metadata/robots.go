@@ -17,8 +17,9 @@ const (
 	// A disambiguated robot name is a prefix of the requested name, a hyphen and digits of the key's digest.
 	robotNamePrefixLength = 55
 	robotNameSuffixLength = 8
-	// maxPredecessorCount keeps an enrollment within MaxTransactionSize.
+	// maxPredecessorCount and maxLinkedDiskCount keep an enrollment within MaxTransactionSize.
 	maxPredecessorCount = 32
+	maxLinkedDiskCount  = 8
 )
 
 // Robot is the enrollment record of a robot. Its identity is PublicKey; its site and name may change.
@@ -45,7 +46,7 @@ type Robot struct {
 	PatternsVersion uint64 `cbor:"11,keyasint,omitempty"`
 	// IsDisplaced qualifies IsRemoved: the enrollment of another key has set it, or has changed Name.
 	IsDisplaced bool `cbor:"12,keyasint,omitempty"`
-	// SuccessorKey qualifies IsRemoved: it is the PublicKey of the enrollment with the same StoreLocation that has set it.
+	// SuccessorKey qualifies IsRemoved: it is the PublicKey of the next enrollment with the same StoreLocation.
 	SuccessorKey []byte `cbor:"20,keyasint,omitempty"`
 
 	// KeyID and IsRevoked are set only by ListRobots.
@@ -89,6 +90,9 @@ func (s *Store) EnrollRobot(ctx context.Context, siteToken protocol.TokenInfo, r
 		}
 		if err := s.derivePatternsVersion(ctx, &robot, predecessors); err != nil {
 			return "", err
+		}
+		if request.IsNewStore {
+			s.linkRemovedDisks(&transaction, robot)
 		}
 
 		token := s.deriveRobotToken(robot, request.TokenSeed)

@@ -261,3 +261,21 @@ func TestRevocationCoversEarlierDisksUnderAnyNameAndSite(t *testing.T) {
 	require.ErrorContains(t, renewIdentity(t, cluster, secondKey, second), "is revoked")
 	require.NoError(t, renewIdentity(t, cluster, namesakeKey, namesake))
 }
+
+func TestRevocationCoversDisksThatWereRemovedBeforeTheirReplacement(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	depot, harbor, admin := newEnroller(t, cluster, "depot"), newEnroller(t, cluster, "harbor"), cluster.NewClient(cluster.AdminToken)
+	earlierKey, laterKey, unrelatedKey := generateKey(t), generateKey(t), generateKey(t)
+	earlier := depot.enrollRobot(earlierKey, protocol.EnrollRequest{Robot: "robot", StoreLocation: object.Digest{1}, IsNewStore: true})
+	unrelated := depot.enrollRobot(unrelatedKey, protocol.EnrollRequest{Robot: "unrelated", StoreLocation: object.Digest{9}, IsNewStore: true})
+	for _, name := range []string{"robot", "unrelated"} {
+		servertest.CallRoute(t, admin, protocol.RemoveRobot, protocol.RobotRequest{Site: "depot", Robot: name})
+	}
+	harbor.enrollRobot(laterKey, protocol.EnrollRequest{Robot: "robot", StoreLocation: object.Digest{1}, IsNewStore: true})
+	harbor.enrollRobot(laterKey, protocol.EnrollRequest{Robot: "renamed", StoreLocation: object.Digest{2}})
+
+	servertest.CallRoute(t, admin, protocol.RevokeRobot, protocol.RobotRequest{Site: "harbor", Robot: "renamed"})
+	require.ErrorContains(t, renewIdentity(t, cluster, earlierKey, earlier), "is revoked")
+	require.NoError(t, renewIdentity(t, cluster, unrelatedKey, unrelated))
+}
