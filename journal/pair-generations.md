@@ -18,8 +18,8 @@ only witnesses of one established generation start a pair, a witness serves one 
 generation waits for every reporter whose log names a pair.
 
 The pair is a checksummed key in the database, so that every copy has it. A prototype used spare bits of the generation number as an index into the
-list of nodes, which breaks when that list changes. One guard is not in the model: a witness's log must reach the index that it had applied, because a
-running node's disk can lose data too.
+list of nodes, which breaks when that list changes. A witness's log must reach the last entry that it had logged, because a
+running node's disk can lose data too. [Its applied index was not enough](bugs/witness-loses-unapplied-entry.md).
 
 ## Cost, and the delay
 

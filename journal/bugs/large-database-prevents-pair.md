@@ -9,7 +9,7 @@
 **Fix.** A node that gets SIGTERM forms the pair before it exits, if the third node refuses connections or has been silent for 12 s. Its stop ends the quorum anyway.
 
 A crash is not covered. In the first 12 s it cannot be: the remaining node cannot exclude that the crashed disk lost a write which only the third node has. Above 128 MiB, it needs a pair that forms without
-a copy during the pause, which was not built. Removing the limit would stall requests for over 5 s at every single failure.
+a copy during the pause, which was not built. A build without the limit survived the crash at 163 MB, but the first failure stalled requests for 4.6 s (one run), which grows with the size.
 
 **Cost.** Such a stop takes as long as a restart of both nodes, and at most about a minute.
 

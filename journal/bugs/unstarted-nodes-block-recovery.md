@@ -6,9 +6,16 @@
 
 **Cause.** A recovery counts the listed nodes, also those that Raft has never admitted.
 
-**Fix.** Open, and not attempted. An added node could count only once a commit records its first admission. That rule needs a check in the recovery
-model.
+**Fix.** The fourth report only excludes a later generation on the absent nodes and one rolled-back disk. Such a generation would have fenced two of the three, so
+one intact disk would have its promise. The members of the newest log therefore recover alone if all report, they are a majority, and none had promised a later generation.
 
-**Cost.** None.
+A flag on added nodes was rejected: release 2 would neither clear it nor respect it.
 
-**Test.** `TestKnownIssueRecoveryWithoutNodesThatNeverStarted`.
+In the model, the rule without its condition on promises loses a write in 13 steps. With it, four complete searches of up to 282 million states lose none.
+Two with wider bounds ended unfinished at 201 million states, without a violation.
+
+Still open: three unstarted nodes of six leave no majority that could establish a generation. And a recovery that is interrupted after its fence leaves promises, so the next one waits.
+
+**Cost.** One field in reports. The rule is off while a reporter runs release 2.
+
+**Test.** `TestRecoveryNeedsNoNodesThatNeverStarted`, the model's `unstarted` scenarios, and `TestKnownIssueRecoveryWhenHalfOfTheNodesNeverStarted`.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net/url"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
@@ -179,6 +181,15 @@ func (i *etcdInstance) stopServer() {
 	defer time.AfterFunc(electionTimeout, i.HardStop).Stop()
 	i.etcd.Close()
 	i.closeListener()
+}
+
+// getLogEnd returns the last entry of Raft's log in memory, to which etcd appends only what it has synced. etcd does not export that log.
+func (i *etcdInstance) getLogEnd() raftlog.Position {
+	storage := (*raft.MemoryStorage)(reflect.ValueOf(i.EtcdServer).Elem().FieldByName("r").FieldByName("raftStorage").
+		Convert(reflect.TypeFor[*raft.MemoryStorage]()).UnsafePointer())
+	index, _ := storage.LastIndex() // It never fails.
+	term, _ := storage.Term(index)  // The last entry is never compacted.
+	return raftlog.Position{Generation: i.generation, Term: term, Index: index}
 }
 
 func isClosed(channel <-chan struct{}) bool {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 
+	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
@@ -42,11 +43,11 @@ func TestKnownIssueLargeDatabaseSurvivesACrashWhileANodeIsDown(t *testing.T) {
 	testenv.ExpectFailure(t, err == nil, err)
 }
 
-func TestKnownIssueRecoveryWithoutNodesThatNeverStarted(t *testing.T) {
+func TestKnownIssueRecoveryWhenHalfOfTheNodesNeverStarted(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 3)
 	for _, member := range c.members {
-		member.SetNodes(slices.Concat(member.ListNodes(), formerPeers))
+		member.SetNodes(slices.Concat(member.ListNodes(), formerPeers, []metadata.Node{{Name: "z"}}))
 	}
 	c.stopAll()
 

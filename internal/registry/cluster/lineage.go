@@ -156,7 +156,7 @@ func normalizeStates(states []memberState, selfName string) []memberState {
 		}
 		empty := memberState{Node: state.Node, isForeign: state.HistoryID.IsFinal()}
 		if !empty.isForeign {
-			empty.PromisedGeneration = max(state.PromisedGeneration, state.Position.Generation)
+			empty.PromisedGeneration, empty.PreviousPromise = max(state.PromisedGeneration, state.Position.Generation), state.PreviousPromise
 		}
 		normalized[index] = empty
 	}

@@ -137,3 +137,10 @@ func TestOverrideThatLacksANodeAllowsAnOrdinaryRecovery(t *testing.T) {
 	require.NoError(t, c.startMembers(testTimeout, 3))
 	require.Equal(t, map[string]string{"key": "value"}, c.readAll(3))
 }
+
+func TestOutsideNodeDoesNotReplaceANodeOfAnOverride(t *testing.T) {
+	t.Parallel()
+	rule := recoveryRule{nodeNames: []string{"a", "b", "c", "d", "e"}, forcedNodeNames: []string{"a", "b"}}
+	require.True(t, rule.hasEnoughVoters([]string{"a", "b"}))
+	require.False(t, rule.hasEnoughVoters([]string{"a", "e"}))
+}

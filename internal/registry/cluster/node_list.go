@@ -35,16 +35,20 @@ func (m *Member) SetNodes(nodes []metadata.Node) {
 	m.storeNodes(nodes)
 }
 
-// storeNodes needs m.mutex.
+// storeNodes records the current list, so each known node that it lacks was removed. It needs m.mutex.
 func (m *Member) storeNodes(nodes []metadata.Node) {
-	if !slices.Equal(nodes, m.stored.Nodes) {
-		m.stored.RemovedNames = slices.DeleteFunc(append(metadata.ListNodeNames(m.stored.Nodes), m.stored.RemovedNames...), func(name string) bool {
-			_, isListed := metadata.FindNode(nodes, name)
-			return isListed
-		})
-		m.stored.Nodes = nodes
+	if !slices.Equal(nodes, m.stored.Nodes) || len(m.stored.OmittedNames) > 0 {
+		m.stored.RemovedNames = selectUnlistedNames(nodes, metadata.ListNodeNames(m.stored.Nodes), m.stored.OmittedNames, m.stored.RemovedNames)
+		m.stored.Nodes, m.stored.OmittedNames = nodes, nil
 		m.saveState()
 	}
+}
+
+func selectUnlistedNames(nodes []metadata.Node, names ...[]string) []string {
+	return slices.DeleteFunc(slices.Concat(names...), func(name string) bool {
+		_, isListed := metadata.FindNode(nodes, name)
+		return isListed
+	})
 }
 
 // listAddresses returns each address at which a node may answer. If the stored and the configured one differ, either can be
@@ -91,8 +95,9 @@ func (m *Member) adoptLoggedNodes(log raftlog.Log) {
 // as removed. It needs m.mutex.
 func (m *Member) adoptNodes(nodes []metadata.Node) {
 	if !m.hasNodeSource && len(nodes) > 0 && !slices.Equal(nodes, m.stored.Nodes) {
-		m.stored.Nodes = nil
-		m.storeNodes(nodes)
+		m.stored.OmittedNames = selectUnlistedNames(nodes, metadata.ListNodeNames(m.stored.Nodes), m.stored.OmittedNames)
+		m.stored.Nodes, m.stored.RemovedNames = nodes, selectUnlistedNames(nodes, m.stored.RemovedNames)
+		m.saveState()
 	}
 }
 

@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"context"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -80,4 +82,51 @@ func TestRemovedNodeIsAcceptedUntilItsEviction(t *testing.T) {
 	member.background.Wait()
 	member.SetNodes(c.configs[0].Peers)
 	require.NoError(t, member.AuthorizeNode("a"))
+}
+
+func TestNodeThatMissedARemovalRefusesTheRemovedNode(t *testing.T) {
+	t.Parallel()
+	config := Config{Directory: t.TempDir(), Self: metadata.Node{Name: "a"}, Peers: formerPeers}
+	current := []metadata.Node{config.Self, formerPeers[0]}
+	member, err := NewMember(config)
+	require.NoError(t, err)
+	member.adoptNodes(current)
+	require.NoError(t, member.AuthorizeNode("y"))
+
+	member, err = NewMember(config)
+	require.NoError(t, err)
+	member.SetNodes(current)
+	require.NoError(t, member.AuthorizeNode("x"))
+	require.Error(t, member.AuthorizeNode("y"))
+}
+
+func TestRecoveryNeedsNoNodesThatNeverStarted(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	c.execute(0, clientv3.OpPut("key", "value"))
+	c.waitUntilEqual()
+	stopMembers := func() {
+		for _, member := range c.members {
+			member.stop()
+			member.background.Wait()
+		}
+		c.stopAll()
+	}
+	for _, member := range c.members {
+		member.SetNodes(slices.Concat(member.ListNodes(), formerPeers))
+	}
+	for range 2 {
+		stopMembers()
+		c.startStopped()
+		require.Equal(t, map[string]string{"key": "value"}, c.readAll(2))
+	}
+
+	// Another generation may have committed on x, y and a disk that was rolled back since.
+	generation := c.members[1].instance.Load().generation
+	stopMembers()
+	fenced, err := NewMember(c.configs[1])
+	require.NoError(t, err)
+	_, err = fenced.fenceMember(t.Context(), fenceRequest{Generation: generation + generationStep})
+	require.NoError(t, err)
+	require.ErrorIs(t, c.startMembers(refusalTimeout, 0, 1, 2), context.DeadlineExceeded)
 }

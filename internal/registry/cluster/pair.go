@@ -39,8 +39,8 @@ const (
 // since run only unestablished generations of the pair for which it was fenced.
 type witness struct {
 	establishedGeneration uint64
-	// The log on disk is of logGeneration and reaches appliedIndex, unless the disk has lost it.
-	logGeneration, appliedIndex uint64
+	// logEnd is the end of the log on disk, unless the disk has lost entries. It has no epoch.
+	logEnd raftlog.Position
 	// pairNames is the only pair that the witness may still start, once it has been fenced for one.
 	pairNames []string
 }
@@ -61,12 +61,12 @@ func (w *witness) recordStart(pair raftlog.Pair) *witness {
 	if w == nil || len(pair.Names) == 0 || !slices.Equal(w.pairNames, pair.Names) {
 		return nil
 	}
-	return &witness{establishedGeneration: w.establishedGeneration, logGeneration: pair.Generation, pairNames: w.pairNames}
+	return &witness{establishedGeneration: w.establishedGeneration, logEnd: raftlog.Position{Generation: pair.Generation}, pairNames: w.pairNames}
 }
 
 // recordStop returns the witness that the member is after instance has stopped, or nil.
 func (w *witness) recordStop(instance *etcdInstance) *witness {
-	stopped := witness{establishedGeneration: instance.generation, logGeneration: instance.generation, appliedIndex: instance.AppliedIndex()}
+	stopped := witness{establishedGeneration: instance.generation, logEnd: instance.getLogEnd()}
 	switch {
 	case instance.getDamage() != nil:
 		return nil
@@ -77,6 +77,12 @@ func (w *witness) recordStop(instance *etcdInstance) *witness {
 	}
 	stopped.establishedGeneration, stopped.pairNames = w.establishedGeneration, w.pairNames
 	return &stopped
+}
+
+// hasIntactLog reports whether w, which may be nil, logged no entry after position. A commit may depend on an entry
+// that this member has not applied.
+func (w *witness) hasIntactLog(position raftlog.Position) bool {
+	return w != nil && position.Generation == w.logEnd.Generation && position.Term >= w.logEnd.Term && position.Index >= w.logEnd.Index
 }
 
 // addToState reports w, which may be nil, in state.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wisp-registry/wisp/internal/registry/cluster/raftlog"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
@@ -223,4 +224,37 @@ func TestWitnessServesOnePair(t *testing.T) {
 	require.Nil(t, fenced.recordStart(raftlog.Pair{Names: []string{"a", "c"}}))
 	require.Nil(t, fenced.recordStart(raftlog.Pair{}))
 	require.Nil(t, new(witness).recordStart(raftlog.Pair{}))
+}
+
+func TestMemberWhoseDiskLostAnUnappliedEntryIsNoWitness(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	c.waitUntilEqual()
+	member, instance, leaderID := c.members[0], c.members[0].instance.Load(), uint64(c.members[1].instance.Load().MemberID())
+	member.stop()
+	member.background.Wait()
+	path := c.findFile(0, "*/member/wal/*.wal")
+	c.stopMembers(1, 2)
+	oldCopy, err := os.ReadFile(path)
+	require.NoError(t, err)
+
+	term := instance.Term() + 100
+	require.Eventually(t, func() bool {
+		end := instance.getLogEnd()
+		if end.Term != term {
+			_ = instance.Process(t.Context(), &raftpb.Message{ // The next attempt repeats it.
+				Type: raftpb.MsgApp.Enum(), From: &leaderID, To: new(uint64(instance.MemberID())), Term: &term,
+				LogTerm: &end.Term, Index: &end.Index, Entries: []*raftpb.Entry{{Term: &term, Index: new(end.Index + 1)}},
+			})
+		}
+		return end.Term == term
+	}, testTimeout, stepInterval)
+	member.mutex.Lock()
+	defer member.mutex.Unlock()
+	member.stopInstance()
+	require.True(t, member.getLocalState().IsWitness)
+
+	require.NoError(t, os.WriteFile(path, oldCopy, 0o600))
+	member.stoppedLog = nil
+	require.False(t, member.getLocalState().IsWitness)
 }

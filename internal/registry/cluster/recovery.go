@@ -177,7 +177,9 @@ func (m *Member) fenceMember(ctx context.Context, request fenceRequest) (memberS
 	}
 	m.stopInstance()
 	m.witness = m.witness.recordFence(request.PairNames)
-	return m.getLocalState(), nil
+	fenced := m.getLocalState()
+	fenced.PreviousPromise = state.PreviousPromise
+	return fenced, nil
 }
 
 // recoveryRule decides, without I/O, whether a node may start a generation.
@@ -201,7 +203,7 @@ func (r recoveryRule) checkReports(states []memberState, log raftlog.Log) error 
 	if isForced || !hasLog {
 		maxAbsentCount = 0
 	}
-	if absent, _ := classifyNodes(required, states); len(absent) > maxAbsentCount {
+	if absent, _ := classifyNodes(required, states); len(absent) > maxAbsentCount && (isForced || !r.isLastGeneration(states, log)) {
 		return fmt.Errorf("no node has a quorum, and a recovery needs reports from %d of %d nodes: no answer from %s",
 			len(required)-maxAbsentCount, len(required), strings.Join(absent, ", "))
 	}
@@ -220,6 +222,17 @@ func (r recoveryRule) checkReports(states []memberState, log raftlog.Log) error 
 		return nil
 	}
 	return checkVoterReports(states, log)
+}
+
+// isLastGeneration reports whether the members of log prove that no generation has followed it, so that the other nodes
+// need not report. Without pairs, its fence would have reached two nodes of each majority, and one still has the promise.
+func (r recoveryRule) isLastGeneration(states []memberState, log raftlog.Log) bool {
+	for _, name := range append(metadata.ListNodeNames(listReportingNodes(states)), log.MemberNames...) {
+		if state, _ := findState(states, name); state.PreviousPromise == nil || *state.PreviousPromise > log.Position.Generation {
+			return false
+		}
+	}
+	return len(r.nodeNames) > pairedNodeCount && len(log.MemberNames) > len(r.nodeNames)/2 && includesAll(r.nodeNames, log.MemberNames)
 }
 
 // checkRevision refuses a log that lacks a revision which a reporter knows to be committed, or is older than a withheld log.

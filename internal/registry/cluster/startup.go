@@ -151,19 +151,24 @@ func (m *Member) completeJoin(ctx context.Context, instance *etcdInstance) {
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	requiredCount := len(m.stored.Nodes)/2 + 1
-	if len(m.forcedNodeNames) > 0 && instance.isProvisional.Load() {
-		requiredCount = min(requiredCount, len(m.forcedNodeNames))
+	rule := recoveryRule{nodeNames: metadata.ListNodeNames(m.stored.Nodes)}
+	if instance.isProvisional.Load() {
+		rule.forcedNodeNames = m.forcedNodeNames
 	}
+	if rule.hasEnoughVoters(confirmedNames) && instance.hasRequiredNodes(confirmedNames, states) {
+		m.establishInstance(instance)
+	}
+}
+
+// hasEnoughVoters reports whether voterNames has a majority of the nodes, or all nodes of the override.
+func (r recoveryRule) hasEnoughVoters(voterNames []string) bool {
 	listedCount := 0
-	for _, node := range m.stored.Nodes {
-		if slices.Contains(confirmedNames, node.Name) {
+	for _, name := range r.nodeNames {
+		if slices.Contains(voterNames, name) {
 			listedCount++
 		}
 	}
-	if listedCount >= requiredCount && instance.hasRequiredNodes(confirmedNames, states) {
-		m.establishInstance(instance)
-	}
+	return listedCount > len(r.nodeNames)/2 || len(r.forcedNodeNames) > 0 && listedCount >= len(r.forcedNodeNames) && includesAll(voterNames, r.forcedNodeNames)
 }
 
 // queryVoters returns the reports of the voters and the required nodes of instance.

@@ -56,6 +56,8 @@ type storedState struct {
 	// FencedRevision and FencedLineage are the CommittedRevision and Lineage of the last fenceRequest.
 	FencedRevision int64           `cbor:"6,keyasint,omitempty"`
 	FencedLineage  raftlog.Lineage `cbor:"7,keyasint,omitzero"`
+	// OmittedNames are the nodes that only adoptNodes has dropped. The next current list decides whether they were removed.
+	OmittedNames []string `cbor:"8,keyasint,omitempty"`
 }
 
 // memberState is a node's report to another node.
@@ -97,6 +99,8 @@ type memberState struct {
 	IsPairEnded  bool          `cbor:"22,keyasint,omitempty"`
 	// HandedOverPosition is the oldest log that may start a generation in place of this node's (see handover.go).
 	HandedOverPosition raftlog.Position `cbor:"23,keyasint,omitzero"`
+	// PreviousPromise is PromisedGeneration before the fence that this report answers, if any. It is nil for releases 1 and 2.
+	PreviousPromise *uint64 `cbor:"24,keyasint,omitempty"`
 	// isForeign is set by normalizeStates for a node that will not join this one's history.
 	isForeign bool
 }
@@ -174,7 +178,7 @@ func (m *Member) getState(ctx context.Context, caller callerInfo) (memberState, 
 func (m *Member) getLocalState() memberState {
 	lineage, _ := m.getLineage() // LogError has the error.
 	state := memberState{
-		Node: m.config.Self, PromisedGeneration: m.stored.PromisedGeneration, SaveDuration: m.saveDuration,
+		Node: m.config.Self, PromisedGeneration: m.stored.PromisedGeneration, PreviousPromise: new(m.stored.PromisedGeneration), SaveDuration: m.saveDuration,
 		HasLineage: true, HistoryID: lineage.HistoryID, KnownEpochs: m.listEpochs(lineage),
 	}
 	if instance := m.instance.Load(); instance != nil {
@@ -198,7 +202,7 @@ func (m *Member) getLocalState() memberState {
 		if len(log.FinalVoterIDs) > 1 {
 			state.CommittedRevision = log.AppliedRevision
 		}
-		if m.witness != nil && log.Position.Generation == m.witness.logGeneration && log.Position.Index >= m.witness.appliedIndex {
+		if m.witness.hasIntactLog(log.Position) {
 			m.witness.addToState(&state)
 		}
 	}

@@ -41,7 +41,7 @@ func (m *model) ComputeFingerprint(s *state) uint64 {
 	}
 	for _, index := range order[:m.nodeCount] {
 		n := &s.nodes[index]
-		buffer = append(buffer, convertFlags(n.isRunning, n.isLeader, n.recovery.hasRestartedReporter, n.isPairEnded), n.term, n.promise, n.identity, n.identityGeneration, n.joinIdentity, n.joinGeneration,
+		buffer = append(buffer, convertFlags(n.isRunning, n.isLeader, n.recovery.hasRestartedReporter, n.isPairEnded, n.recovery.hasLaterPromise), n.term, n.promise, n.identity, n.identityGeneration, n.joinIdentity, n.joinGeneration,
 			n.recovery.generation, renameSet(n.recovery.reporters), renameSet(n.recovery.required), renameSet(n.promisedSet))
 		for _, log := range [2]*raftLog{&n.log, &n.overwrittenLog} {
 			if log != &n.log && !canRollBack {

@@ -11,6 +11,15 @@ const (
 	byGeneration                      // Two members that have not restarted start a new generation that names them as its recovery set.
 )
 
+// witnessCheck is the index that the log on a running member's disk must reach for that member to be a witness.
+type witnessCheck int
+
+const (
+	byLoggedIndex witnessCheck = iota
+	byAppliedIndex
+	byFirstIndex
+)
+
 type model struct {
 	nodeCount, majority int
 	allNodes            nodeSet
@@ -27,8 +36,12 @@ type model struct {
 	requiresConfirmation bool
 	// requiresPairMembers delays establishment until every reporter whose log names a recovery set is counted.
 	requiresPairMembers bool
+	// usesPromises adds recoveryRule.isLastGeneration of package cluster.
+	usesPromises bool
+	witnessCheck witnessCheck
 
 	// Each of these removes one guard.
+	ignoresLaterPromise                                                                                                      bool
 	allowsDelayedRemoval, allowsEarlyPair, allowsSecondPartner, allowsOutsider, trustsRestartedWitness, trustsFormingWitness bool
 	// startsAsPair begins the search after pairPrefix, whose steps count toward the bounds.
 	startsAsPair bool
@@ -46,6 +59,8 @@ type recoveryAttempt struct {
 	addressees           nodeSet
 	reporters, required  nodeSet
 	hasRestartedReporter bool
+	// hasLaterPromise is set if a reporter had promised a generation above sourceGeneration before this fence.
+	hasLaterPromise bool
 }
 
 type node struct {

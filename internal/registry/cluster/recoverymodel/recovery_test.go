@@ -30,6 +30,9 @@ func (e *expansion) addReport(s *state, index int, view *summary, isOld bool, at
 	if !isWitness && (!e.trustsRestartedWitness || attempt.reporters.countNodes() == 1) {
 		attempt.hasRestartedReporter = true
 	}
+	if e.usesPromises && !e.ignoresLaterPromise && !isOld && n.promise > attempt.sourceGeneration {
+		attempt.hasLaterPromise = true
+	}
 	n.stopMember()
 	n.promise = attempt.generation
 }
@@ -92,9 +95,24 @@ func (e *expansion) fenceMembers(s state, initiator int, view *summary, attempt 
 		e.fenceMembers(fenced, initiator, view, extended, index+1, step, oldReporters)
 	}
 	if e.markOldDisk(&s, index) {
+		if truncated, isFound := e.findTruncatedWitnessLog(&s, index); isFound && truncated.position <= view.position {
+			fenced, extended := s, attempt
+			e.addReport(&fenced, index, &truncated, false, &extended)
+			e.fenceMembers(fenced, initiator, view, extended, index+1, step, oldReporters|1<<index)
+		}
 		e.addReport(&s, index, &summary{possibleSet: e.allNodes}, true, &attempt)
 		e.fenceMembers(s, initiator, view, attempt, index+1, step, oldReporters|1<<index)
 	}
+}
+
+// findTruncatedWitnessLog returns the shortest log that passes witnessCheck after the disk of the running member at index has lost entries.
+func (e *expansion) findTruncatedWitnessLog(s *state, index int) (view summary, isFound bool) {
+	log := &s.nodes[index].log
+	length := [...]uint8{byLoggedIndex: log.length, byAppliedIndex: log.appliedCount, byFirstIndex: uint8(log.findLastIndex(startEntry, log.length) + 1)}[e.witnessCheck]
+	if !s.nodes[index].isRunning || length == log.length {
+		return summary{}, false
+	}
+	return e.summarizeLog(s, new(log.copyPrefix(length, min(length, log.appliedCount)))), true
 }
 
 func (e *expansion) finishRecovery(s *state, initiator int, view *summary, attempt recoveryAttempt, step Step) {
@@ -157,7 +175,8 @@ func (e *expansion) hasFullReports(attempt recoveryAttempt, view *summary) bool 
 		}
 		spareCount = getSpareCount(count)
 	}
-	return (e.allNodes&^attempt.reporters).countNodes() <= getSpareCount(e.nodeCount) && (view.pendingMembers&^attempt.reporters).countNodes() <= spareCount
+	isLastGeneration := e.usesPromises && !attempt.hasLaterPromise && attempt.reporters.includes(view.pendingMembers) && view.pendingMembers.countNodes() >= e.majority
+	return (isLastGeneration || (e.allNodes&^attempt.reporters).countNodes() <= getSpareCount(e.nodeCount)) && (view.pendingMembers&^attempt.reporters).countNodes() <= spareCount
 }
 
 // FindViolation implements Model.

@@ -1,5 +1,3 @@
-// Package recoverymodel is a bounded model of Raft with generations, fences, pairs and rolled-back disks. It has atomic
-// elections and one write. Histories, forced quorums and changes of the node list are not modeled.
 package recoverymodel
 
 import (
@@ -27,11 +25,21 @@ var pairRules = model{exclusion: byGeneration, requiresConfirmation: true, requi
 
 var markerRules = model{exclusion: byMarker, requiresConfirmation: true, requiresPairMembers: true}
 
+var unstartedRules = model{requiresConfirmation: true, isExact: true, usesPromises: true, initiallyRemovedCount: 2}
+
 func modifyRules(rules model, modify func(*model)) model { modify(&rules); return rules }
 
 var scenarios = []scenario{
 	{"small-pair-3", [6]int{3, 2, 2, 0, 1, 0}, pairRules, false},
 	{"small-exact-4", [6]int{4, 2, 1, 0, 1, 0}, model{requiresConfirmation: true, isExact: true}, false},
+	{"small-witness-by-applied-index-3", [6]int{3, 0, 1, 0, 1, 0}, modifyRules(pairRules, func(m *model) { m.witnessCheck = byAppliedIndex }), true},
+	{"small-witness-by-first-index-3", [6]int{3, 0, 1, 0, 1, 0}, modifyRules(pairRules, func(m *model) { m.witnessCheck = byFirstIndex }), true},
+	{"small-unstarted-5", [6]int{5, 1, 1, 0, 1, 0}, unstartedRules, false},
+	{"unstarted-without-promises-5", [6]int{5, 4, 2, 0, 1, 0}, modifyRules(unstartedRules, func(m *model) { m.ignoresLaterPromise = true }), true},
+	{"unstarted-5", [6]int{5, 4, 2, 0, 1, 0}, modifyRules(unstartedRules, func(m *model) { m.omitsOldInitiators = true }), false},
+	{"unstarted-old-initiator-5", [6]int{5, 2, 2, 0, 1, 0}, unstartedRules, false},
+	{"unstarted-changes-5", [6]int{5, 4, 1, 0, 1, 0}, unstartedRules, false},
+	{"unstarted-elections-5", [6]int{5, 2, 1, 1, 1, 0}, unstartedRules, false},
 	{"removal-final-membership-3", [6]int{3, 1, 1, 0, 1, 0}, model{exclusion: byFinalMembership}, true},
 	{"removal-applied-membership-3", [6]int{3, 1, 1, 0, 1, 0}, model{exclusion: byAppliedMembership}, true},
 	{"removal-applied-membership-5", [6]int{5, 4, 2, 0, 1, 0}, model{exclusion: byAppliedMembership, requiresConfirmation: true, initiallyRemovedCount: 2}, true},
@@ -69,7 +77,7 @@ func TestOnlyRulesWithoutAGuardLoseAWrite(t *testing.T) {
 			m := s.rules
 			m.nodeCount, m.majority, m.allNodes, m.maxOldDiskCount = s.bounds[0], s.bounds[0]/2+1, 1<<s.bounds[0]-1, 1
 			m.maxChangeCount, m.maxRecoveryCount, m.maxElectionCount, m.maxRollbackCount = uint8(s.bounds[1]), uint8(s.bounds[2]), uint8(s.bounds[3]), uint8(s.bounds[4])
-			m.maxSplitCount, m.omitsOldInitiators = uint8(s.bounds[5]), s.isViolationExpected && !m.allowsEarlyPair
+			m.maxSplitCount, m.omitsOldInitiators = uint8(s.bounds[5]), m.omitsOldInitiators || s.isViolationExpected && !m.allowsEarlyPair
 			result := Check(&m, m.buildInitialState(), *tableBits)
 			t.Logf("%d states in %s", result.StateCount, result.Duration)
 			for _, step := range result.Trace {
