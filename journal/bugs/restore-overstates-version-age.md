@@ -7,8 +7,10 @@ upgrade from release 1. After its restore, `--keep-days` can delete a version ea
 
 **Cause.** Release 1 stores no uptime in a version, so a restored one gets that of its predecessor.
 
-**Fix.** Open, and not attempted. A snapshot that an upgraded node exports is not affected.
+**Fix.** It gets the uptime of its successor or, without one, the uptime at the end of the restore. The current uptime would not do for the latter:
+the versions of a release 1 snapshot would then never age.
 
-**Cost.** None.
+**Cost.** One field. Such a version can be kept longer than `--keep-days` requires. A restore that nodes of release 2 executed lacks the field, so
+there the versions after the last one with an uptime keep that one's age.
 
-**Test.** `TestKnownIssueRestoreOverstatesAgeOfVersionFromRelease1Node`, which is expected to fail.
+**Test.** `TestRestoreNeverOverstatesAgeOfVersionFromRelease1Node`.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/access"
@@ -22,6 +23,8 @@ type restoreState struct {
 	IsFinished bool   `cbor:"3,keyasint,omitempty"`
 	// StartRevision precedes every record that this restore, or one that it superseded, has written.
 	StartRevision int64 `cbor:"4,keyasint,omitempty"`
+	// Uptime is the cluster's at the last step, which is at least the snapshot's. Releases 1 and 2 omit it.
+	Uptime time.Duration `cbor:"5,keyasint,omitempty"`
 }
 
 func (r restoreState) isActive() bool { return r != restoreState{} && !r.IsFinished }
@@ -139,11 +142,16 @@ func (s *Store) executeRestoreStep(ctx context.Context, state restoreState, step
 	}
 
 	state.NextStep, state.IsFinished = step.Index+1, step.IsLast
-	writes = append(slices.Clip(writes), s.restores.Put(restoreStateKey, state))
+	writes = slices.Clip(writes)
 	if step.IsLast {
+		uptime, err := s.GetUptime(ctx)
+		if err != nil {
+			return err
+		}
+		state.Uptime = max(uptime, findValue[time.Duration](step.Records, "uptime/"+uptimeKey))
 		writes = append(writes, s.restores.Delete(activeRestoreKey))
 	}
-	_, err := s.Commit(ctx, Transaction{Then: writes})
+	_, err := s.Commit(ctx, Transaction{Then: append(writes, s.restores.Put(restoreStateKey, state))})
 	return err
 }
 

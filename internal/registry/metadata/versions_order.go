@@ -36,7 +36,7 @@ func (s *Store) ListVersionsByCreation(ctx context.Context, prefix string) ([]Re
 	restoredCount, _ := slices.BinarySearchFunc(versions, restore.Revision+1, func(version createdVersion, revision int64) int {
 		return cmp.Compare(version.createRevision, revision)
 	})
-	minUptime := deriveRestoredCreations(versions[:restoredCount])
+	minUptime := deriveRestoredCreations(versions[:restoredCount], restore.Value.Uptime)
 	derivePushedCreations(versions[restoredCount:], minUptime, uptime, firstUptimeRevision)
 
 	records := make([]Record[Version], len(versions))
@@ -49,14 +49,20 @@ func (s *Store) ListVersionsByCreation(ctx context.Context, prefix string) ([]Re
 
 // deriveRestoredCreations returns an uptime above those of versions, because revisions start again at a restore.
 // Only a snapshot from release 1 or 2 has versions without a Creation, and only their UnixTime orders those.
-func deriveRestoredCreations(versions []createdVersion) (nextUptime time.Duration) {
+// Each gets the Creation of its successor or else restoreUptime, neither of which overstates its age.
+func deriveRestoredCreations(versions []createdVersion, restoreUptime time.Duration) (nextUptime time.Duration) {
 	slices.SortStableFunc(versions, func(left, right createdVersion) int {
 		return cmp.Or(cmp.Compare(left.Value.UnixTime, right.Value.UnixTime), left.Value.CompareCreation(right.Value))
 	})
-	var previous Instant
-	for index := range versions {
-		previous = cmp.Or(versions[index].Value.Creation, previous)
-		versions[index].Value.Creation, nextUptime = previous, max(nextUptime, previous.Uptime+1)
+	next := Instant{Uptime: restoreUptime}
+	for _, version := range versions {
+		if creation := version.Value.Creation; creation != (Instant{}) {
+			next.Uptime = max(next.Uptime, creation.Uptime+1)
+		}
+	}
+	for index, version := range slices.Backward(versions) {
+		next = cmp.Or(version.Value.Creation, next)
+		versions[index].Value.Creation, nextUptime = next, max(nextUptime, next.Uptime+1)
 	}
 	return nextUptime
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/metadata/metadatatest"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func requireBuildOrder(t *testing.T, store *metadata.Store, expectedContents ...string) {
@@ -72,19 +71,22 @@ func TestVersionsAfterARestoreFollowTheRestoredOnes(t *testing.T) {
 	requireBuildOrder(t, store, "1", "2", "3", "4", "5")
 }
 
-func TestKnownIssueRestoreOverstatesAgeOfVersionFromRelease1Node(t *testing.T) {
+func TestRestoreNeverOverstatesAgeOfVersionFromRelease1Node(t *testing.T) {
 	t.Parallel()
-	var records []protocol.MetadataRecord
-	// Release 2 exported this snapshot. A node of release 1 stored the second version a day after the first.
-	for day, creation := range []metadata.Instant{{Uptime: time.Hour, Revision: 500}, {}} {
-		version := metadata.Version{Repository: "app", Content: []byte{byte(day)}, UnixTime: int64(day) * 24 * 3600, Creation: creation}
+	// Release 2 exported this snapshot. It has one version for each day, and a node of release 1 stored every other one.
+	records := []protocol.MetadataRecord{{Key: "uptime/uptime", Value: protocol.Marshal(100 * time.Hour)}}
+	for day, creation := range []metadata.Instant{{}, {Uptime: 25 * time.Hour, Revision: 500}, {}, {Uptime: 73 * time.Hour, Revision: 600}, {}} {
+		version := metadata.Version{Repository: "app", Content: []byte{'1' + byte(day)}, UnixTime: int64(day) * 24 * 3600, Creation: creation}
 		records = append(records, protocol.MetadataRecord{Key: "versions/" + version.Reference().String(), Value: protocol.Marshal(version)})
 	}
 	store := restoreRecords(t, records)
-	metadatatest.AdvanceUptime(t, store, 25*time.Hour)
+	metadatatest.AdvanceUptime(t, store, 50*time.Hour)
+	commitBuild(t, store, "6")
+
+	requireBuildOrder(t, store, "1", "2", "3", "4", "5", "6")
 	versions, err := store.ListVersionsByCreation(t.Context(), "")
 	require.NoError(t, err)
-	require.Len(t, versions, 2)
-	uptime := versions[1].Value.Creation.Uptime
-	testenv.ExpectFailure(t, uptime >= 25*time.Hour, "creation uptime "+uptime.String())
+	for index, expectedHours := range []time.Duration{25, 25, 73, 73, 100, 150} {
+		require.Equal(t, expectedHours*time.Hour, versions[index].Value.Creation.Uptime, "version at index %d", index)
+	}
 }
