@@ -4,6 +4,7 @@ package cli
 
 import (
 	"fmt"
+	"log/slog"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
@@ -70,6 +71,9 @@ func newBackupListCommand() *cobra.Command {
 		}
 		rows := [][]any{{"SNAPSHOT", "TIME", "VERSIONS"}}
 		for _, snapshot := range snapshots {
+			if snapshot.IsUnverified {
+				slog.Warn("a snapshot is unverified: it may be a file of an image", "snapshot", snapshot.Number)
+			}
 			rows = append(rows, []any{snapshot.Number, formatUnixTime(snapshot.Time.Unix()), snapshot.VersionCount})
 		}
 		return printResult(command, append([]backup.Snapshot{}, snapshots...), rows...)

@@ -38,6 +38,9 @@ type Snapshot struct {
 	VersionCount int       `json:"version_count"`
 	// Metadata is the object that holds the response of protocol.ExportMetadata.
 	Metadata object.Digest `json:"metadata"`
+	// IsUnverified reports that a rebuild of the index found Metadata only among the objects, where a file of an image
+	// can imitate it. Such a snapshot is read only if it is selected by its number.
+	IsUnverified bool `json:"is_unverified,omitempty"`
 }
 
 // Report is a snapshot and the part of it that is damaged.
@@ -109,6 +112,10 @@ func (d Directory) readSnapshot(ctx context.Context, number int) (snapshot Snaps
 		return snapshot, content, fmt.Errorf("backup %s has no snapshot %d: it has %d complete snapshots", d, number, len(snapshots))
 	}
 
+	if isDefault && snapshots[number-1].IsUnverified {
+		return snapshot, content, fmt.Errorf("snapshot %d has no copy in %s/, so it may be a file of an image: select an earlier one with --snapshot, or this one if a backup finished at %s",
+			number, metadataDirectoryName, snapshots[number-1].Time.Format(time.RFC3339))
+	}
 	if content, err = d.readMetadata(snapshots[number-1].Metadata); err != nil {
 		return snapshot, content, fmt.Errorf("the metadata of snapshot %d is damaged; select another with --snapshot: %w", number, err)
 	}

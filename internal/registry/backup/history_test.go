@@ -70,19 +70,15 @@ func TestRebuiltIndexHasIncompleteSnapshotsInOrder(t *testing.T) {
 func TestRestoreRefusesOutdatedKeys(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, t.TempDir())
-	// The registry announces a key change that the node's own files lack.
-	table := metadata.NewTable[protocol.TrustChain](f.Nodes[0].Metadata, "trust")
-	_, err := table.Update(t.Context(), "chain", func(protocol.TrustChain) protocol.TrustChain { return make(protocol.TrustChain, 1) })
-	require.NoError(t, err)
-	testenv.WaitUntil(t, func() bool { return len(f.Nodes[0].Metadata.GetTrustUpdate("").Chain) == 1 })
+	f.announceKeyChange()
 	f.createSnapshot()
 	f.replaceCluster()
 
 	for _, number := range []int{0, 1} {
-		_, err = f.directory.Restore(t.Context(), f.NewClientConfig(f.AdminToken), backup.RestoreOptions{Number: number})
+		_, err := f.directory.Restore(t.Context(), f.NewClientConfig(f.AdminToken), backup.RestoreOptions{Number: number})
 		require.ErrorContains(t, err, "has 0 of the backup's 1 key changes")
 	}
-	_, err = f.directory.Restore(t.Context(), f.NewClientConfig(f.AdminToken), backup.RestoreOptions{AcceptsOutdatedKeys: true})
+	_, err := f.directory.Restore(t.Context(), f.NewClientConfig(f.AdminToken), backup.RestoreOptions{AcceptsOutdatedKeys: true})
 	require.NoError(t, err)
 }
 
@@ -106,8 +102,44 @@ func TestRebuiltIndexHasSnapshotWithEitherCopyOfItsMetadata(t *testing.T) {
 	}
 }
 
+func TestRebuiltIndexDoesNotTrustAnUnreferencedObject(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	f.announceKeyChange()
+	f.createSnapshot()
+	snapshots, err := f.directory.ListSnapshots(t.Context())
+	require.NoError(t, err)
+	// An interrupted run leaves the same state if an image has a file with this content.
+	copyPath := filepath.Join(string(f.directory), "metadata", snapshots[len(snapshots)-1].Metadata.Hex())
+	require.NoError(t, os.Remove(copyPath))
+	f.deleteIndex()
+	f.replaceCluster()
+
+	_, err = f.directory.Restore(t.Context(), f.NewClientConfig(f.AdminToken), backup.RestoreOptions{AcceptsOutdatedKeys: true})
+	require.ErrorContains(t, err, "may be a file of an image")
+	_, err = f.directory.Restore(t.Context(), f.NewClientConfig(f.AdminToken), backup.RestoreOptions{Number: len(snapshots) - 1})
+	require.NoError(t, err, "the key change of the unverified snapshot must not count")
+	_, err = f.directory.Verify(t.Context(), 0)
+	require.ErrorContains(t, err, "may be a file of an image", "the restore has written the index")
+	_, err = f.directory.Verify(t.Context(), len(snapshots))
+	require.NoError(t, err)
+
+	f.createSnapshot()
+	require.NoFileExists(t, copyPath)
+	_, err = f.directory.Verify(t.Context(), 0)
+	require.NoError(t, err)
+}
+
 func (f *fixture) deleteIndex() {
 	for _, name := range []string{"wisp-backup.json", "wisp-backup.copy.json"} {
 		require.NoError(f.t, os.RemoveAll(filepath.Join(string(f.directory), name)))
 	}
+}
+
+// announceKeyChange makes the registry announce a key change that the node's own files lack.
+func (f *fixture) announceKeyChange() {
+	table := metadata.NewTable[protocol.TrustChain](f.Nodes[0].Metadata, "trust")
+	_, err := table.Update(f.t.Context(), "chain", func(protocol.TrustChain) protocol.TrustChain { return make(protocol.TrustChain, 1) })
+	require.NoError(f.t, err)
+	testenv.WaitUntil(f.t, func() bool { return len(f.Nodes[0].Metadata.GetTrustUpdate("").Chain) == 1 })
 }

@@ -43,11 +43,13 @@ func (d Directory) readMetadata(digest object.Digest) (protocol.MetadataSnapshot
 	return decodeMetadata(encoded)
 }
 
-// readAllMetadata yields each of snapshots whose metadata is readable, with that metadata.
+// readAllMetadata yields each verified one of snapshots whose metadata is readable, with that metadata.
 func (d Directory) readAllMetadata(snapshots iter.Seq2[int, Snapshot]) iter.Seq2[Snapshot, protocol.MetadataSnapshot] {
 	return func(yield func(Snapshot, protocol.MetadataSnapshot) bool) {
 		for _, snapshot := range snapshots {
-			if content, err := d.readMetadata(snapshot.Metadata); err != nil {
+			if snapshot.IsUnverified {
+				slog.Warn("ignored an unverified snapshot, with its revocations", "snapshot", snapshot.Number)
+			} else if content, err := d.readMetadata(snapshot.Metadata); err != nil {
 				slog.Warn("the metadata of a snapshot, with its revocations, is unreadable", "snapshot", snapshot.Number, "error", err)
 			} else if !yield(snapshot, content) {
 				return
@@ -84,9 +86,12 @@ func (w *objectWriter) writeMetadata(encoded []byte) error {
 	return nil
 }
 
-// repairMetadata gives each snapshot that has one intact copy of its metadata a second.
+// repairMetadata gives each verified snapshot that has one intact copy of its metadata a second.
 func (w *objectWriter) repairMetadata(snapshots []Snapshot) error {
 	for _, snapshot := range snapshots {
+		if snapshot.IsUnverified {
+			continue
+		}
 		encoded, err := w.directory.readEncodedMetadata(snapshot.Metadata)
 		if err != nil {
 			slog.Warn("an earlier snapshot cannot be restored", "snapshot", snapshot.Number, "error", err)

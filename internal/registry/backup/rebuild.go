@@ -46,11 +46,15 @@ func (d Directory) rebuildIndex(ctx context.Context) (rebuilt index, err error) 
 	}
 
 	rebuilt.FormatVersion = formatVersion
+	hasCopies := len(d.listDigests(metadataDirectoryName+"/*")) > 0 // Release 1 writes none.
 	for _, found := range candidates {
 		// With release 1, a run against the wrong cluster left that cluster's metadata.
 		if found.clusterID == rebuilt.ClusterID {
 			found.Number, found.Time = len(rebuilt.Snapshots)+1, found.Time.UTC().Truncate(time.Second)
-			rebuilt.Snapshots, rebuilt.CounterFloor = append(rebuilt.Snapshots, found.Snapshot), max(rebuilt.CounterFloor, found.counterFloor)
+			if found.IsUnverified = found.isOnlyObject && hasCopies; !found.IsUnverified {
+				rebuilt.CounterFloor = max(rebuilt.CounterFloor, found.counterFloor)
+			}
+			rebuilt.Snapshots = append(rebuilt.Snapshots, found.Snapshot)
 		}
 	}
 	return rebuilt, nil
@@ -90,7 +94,7 @@ func (d Directory) listCandidates(ctx context.Context) (candidates []candidate, 
 			candidates = append(candidates, found)
 		}
 	}
-	return slices.DeleteFunc(candidates, func(found candidate) bool { return isReferenced[found.Metadata] }), ctx.Err()
+	return slices.DeleteFunc(candidates, func(found candidate) bool { return found.isOnlyObject && isReferenced[found.Metadata] }), ctx.Err()
 }
 
 // reportUnlistedMetadata names the metadata of runs that were interrupted at their end, and of snapshots that release 2
