@@ -1,7 +1,6 @@
 package recipe
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sort"
@@ -126,7 +125,7 @@ func (s splitter) expandCutStreams(ctx context.Context, current *file, chunks []
 	}
 
 	pieces, baseStreams := plain, base.ListStreams()
-	for _, stream := range target.ListStreams() {
+	for streamIndex, stream := range target.ListStreams() {
 		start, end := stream.GetRange()
 		streamChunks := chunks[findChunk(chunks, start) : findChunk(chunks, end-1)+1]
 		changeIndex, isChanged := findChangedSuffix(streamChunks)
@@ -136,13 +135,12 @@ func (s splitter) expandCutStreams(ctx context.Context, current *file, chunks []
 
 		change := streamChunks[changeIndex]
 		baseOffset, hasEqualStart := change.Offset+change.shifts[0], change.Offset-start >= minCopySize
-		baseStream := slices.MinFunc(baseStreams, func(left, right *container.Index) int {
-			if hasEqualStart { // The ranges of adjacent streams overlap, so the offset is taken from within the equal part.
-				return cmp.Compare(measureDistance(left, baseOffset-minCopySize/2), measureDistance(right, baseOffset-minCopySize/2))
-			}
-			return cmp.Or(cmp.Compare(compareSizes(left, stream), compareSizes(right, stream)),
-				cmp.Compare(measureDistance(left, baseOffset+(end-start)/2), measureDistance(right, baseOffset+(end-start)/2)))
-		})
+		var baseStream *container.Index
+		if hasEqualStart { // The ranges of adjacent streams overlap, so the offset is taken from within the equal part.
+			baseStream = findNearestStream(baseStreams, baseOffset-minCopySize/2)
+		} else {
+			baseStream = s.selectSimilarStream(ctx, current, stream, listStreamCandidates(baseStreams, stream, streamIndex, baseOffset))
+		}
 		if hasEqualStart && end-change.Offset < (end-start)/wholeStreamDivisor {
 			stream, baseStream = stream.SkipPointsBefore(change.Offset), baseStream.SkipPointsBefore(baseOffset)
 		}

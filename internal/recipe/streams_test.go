@@ -87,3 +87,13 @@ func TestChangedStreamFindsItsBaseAfterARemovedOne(t *testing.T) {
 		})
 	}
 }
+
+func TestResizedStreamIsNotPairedWithAnotherOfItsSize(t *testing.T) {
+	t.Parallel()
+	text, noise := archivetest.GenerateText(1, 4<<20), archivetest.GenerateNoise(1, 33<<20)
+	other := archivetest.BuildGzip(t, archivetest.GenerateText(2, 4<<20-400_000))
+	buildFile := func(plain []byte) fileContents {
+		return fileContents{"firmware": slices.Concat(other, noise, archivetest.BuildGzip(t, plain))}
+	}
+	require.Less(t, measureUpdate(t, buildFile(append([]byte("edit"), text[:len(text)-400_000]...)), buildFile(text)), 100_000)
+}

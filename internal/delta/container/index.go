@@ -80,6 +80,22 @@ func (i *Index) ListStreams() (streams []*Index) {
 	return streams
 }
 
+// InflatePrefix returns the first blocks of i, a result of ListStreams for file: at least minSize plain bytes, unless
+// the stream is shorter or unreadable.
+func (i *Index) InflatePrefix(file io.ReaderAt, minSize int) []byte {
+	start := i.points[1].offset - i.points[1].lookback
+	_, end := i.GetRange()
+	window := fileWindow{file: file, size: min(end, start+maxBlockSize)}
+	data := window.readFrom(start)
+	var inflater deflate.Inflater
+	for !inflater.IsFinished && len(inflater.Plain) < minSize {
+		if window.err != nil || inflater.ReadBlock(data, maxBlockPlainSize) != nil {
+			return nil
+		}
+	}
+	return inflater.Plain
+}
+
 // SelectSuffix returns the argument for Split that covers the file from offset, which must be before its end and outside of streams.
 func (i *Index) SelectSuffix(offset int64) *Index {
 	next := slices.IndexFunc(i.points, func(point splitPoint) bool { return point.offset > offset })
