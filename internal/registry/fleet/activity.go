@@ -29,6 +29,8 @@ type siteActivity struct {
 
 	// version is the nodeActivity.version of the latest change.
 	version uint64
+	// processBytes is the part of TotalBytes that this process has counted.
+	processBytes int64
 }
 
 // sessionActivity describes a leader's session.
@@ -66,6 +68,18 @@ func (a *siteActivity) addBytes(byteCount int64, month string) {
 	}
 	a.TotalBytes += byteCount
 	a.MonthBytes += byteCount
+	a.processBytes += byteCount
+}
+
+// recoverBytes adds what the node's previous process counted after its last checkpoint. It is idempotent.
+func (a *siteActivity) recoverBytes(previous siteActivity) {
+	lostBytes := max(previous.TotalBytes+a.processBytes-a.TotalBytes, 0)
+	if lostBytes > 0 && a.Month < previous.Month {
+		a.Month, a.MonthBytes = previous.Month, 0
+	}
+	if a.TotalBytes += lostBytes; a.Month == previous.Month {
+		a.MonthBytes += min(lostBytes, previous.MonthBytes)
+	}
 }
 
 // setSession replaces the session of key, unless that is a later one.
@@ -116,6 +130,9 @@ type nodeActivity struct {
 	isPolling bool
 	// nodeTime was the node's clock at the monotonic time pollTime.
 	nodeTime, pollTime time.Time
+	// polledCounts has the byte counts that polls have returned; sites may also have a later process's checkpoint.
+	// previousCounts is the next activityCursor.PreviousCounts.
+	polledCounts, previousCounts map[string]siteActivity
 }
 
 // activityTable holds the activity of all nodes. It is safe for concurrent use.
@@ -136,7 +153,7 @@ func newActivityTable(nodeName string) *activityTable {
 
 func (t *activityTable) getNodeLocked(name string) *nodeActivity {
 	if t.nodes[name] == nil {
-		t.nodes[name] = &nodeActivity{sites: map[string]siteActivity{}}
+		t.nodes[name] = &nodeActivity{sites: map[string]siteActivity{}, polledCounts: map[string]siteActivity{}}
 	}
 	return t.nodes[name]
 }

@@ -18,7 +18,7 @@ const (
 	pollInterval = time.Second
 	// nodeTimeout is how long the sessions of a node that does not answer count as open.
 	nodeTimeout = 10 * time.Second
-	// A crash loses the byte counts of at most one checkpointInterval.
+	// A crash loses the byte counts of one pollInterval, or of one checkpointInterval if no other node has them.
 	checkpointInterval = time.Minute
 	// checkpointShardCount keeps each record of a node's checkpoint near 50 KB at 12,500 sites.
 	checkpointShardCount = 16
@@ -30,6 +30,8 @@ var activityRoute = protocol.NewRoute[activityCursor, activityChanges]("node/fle
 type activityCursor struct {
 	Incarnation uint64 `cbor:"1,keyasint"`
 	Version     uint64 `cbor:"2,keyasint"`
+	// PreviousCounts, in the second poll of a restarted node, returns the byte counts of its previous process, by site.
+	PreviousCounts map[string]siteActivity `cbor:"3,keyasint,omitempty"`
 }
 
 type activityChanges struct {
@@ -39,10 +41,15 @@ type activityChanges struct {
 }
 
 func (t *activityTable) listChanges(_ context.Context, cursor activityCursor) (activityChanges, error) {
+	if cursor.Incarnation == t.self.incarnation {
+		for site, previous := range cursor.PreviousCounts {
+			t.updateSite(site, func(activity *siteActivity) { activity.recoverBytes(previous) })
+		}
+	}
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 
-	changes := activityChanges{activityCursor{t.self.incarnation, t.self.version}, time.Now().UnixMilli(), map[string]siteActivity{}}
+	changes := activityChanges{activityCursor{Incarnation: t.self.incarnation, Version: t.self.version}, time.Now().UnixMilli(), map[string]siteActivity{}}
 	for site, activity := range t.self.sites {
 		if cursor.Incarnation != t.self.incarnation || activity.version > cursor.Version {
 			changes.Sites[site] = activity
@@ -74,7 +81,7 @@ func (s *Service) pollNodes(ctx context.Context, running *sync.WaitGroup) {
 			continue
 		}
 		node.isPolling = true
-		endpoint, cursor := node.endpoint, activityCursor{node.incarnation, node.version}
+		endpoint, cursor := node.endpoint, activityCursor{node.incarnation, node.version, node.previousCounts}
 		running.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 			defer cancel()
@@ -87,17 +94,19 @@ func (s *Service) pollNodes(ctx context.Context, running *sync.WaitGroup) {
 func (t *activityTable) finishPoll(node *nodeActivity, changes activityChanges, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if node.isPolling = false; err != nil {
+	if node.isPolling, node.previousCounts = false, nil; err != nil {
 		return // After nodeTimeout, the node's sessions count as closed.
 	}
 
 	if node.incarnation != changes.Cursor.Incarnation {
+		node.previousCounts, node.polledCounts = node.polledCounts, map[string]siteActivity{}
 		for site, activity := range node.sites {
 			node.sites[site] = activity.closeSessions()
 		}
 	}
 	for site, activity := range changes.Sites {
 		node.sites[site] = activity
+		node.polledCounts[site] = siteActivity{TotalBytes: activity.TotalBytes, MonthBytes: activity.MonthBytes, Month: activity.Month}
 	}
 	node.incarnation, node.version = changes.Cursor.Incarnation, changes.Cursor.Version
 	node.nodeTime, node.pollTime = time.UnixMilli(changes.UnixMilli), time.Now()
