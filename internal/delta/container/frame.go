@@ -27,6 +27,8 @@ const (
 
 	knownFrameTimePerByte   = 15 * time.Nanosecond
 	unknownFrameTimePerByte = 60 * time.Nanosecond
+	// frameSetupTime is spent on the models of each frame, whatever its size.
+	frameSetupTime = 400 * time.Microsecond
 )
 
 func (f framing) isFrame() bool { return f == framingZstd || f == framingLZ4 }
@@ -171,7 +173,7 @@ func (s *stream) computeFrameRecord(ctx context.Context, losses recompress.Match
 	}
 	record.WriteRaw(output.Finish())
 	s.record = record
-	return timePerByte * time.Duration(len(plain)), nil
+	return frameSetupTime + timePerByte*time.Duration(len(plain)), nil
 }
 
 // takeFrameBase returns the next outermost frame of the base that resembles found in kind and size, if any.

@@ -16,7 +16,6 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/delta/archivetest"
 	"github.com/wisp-registry/wisp/internal/delta/lz"
-	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 // buildZstd uses a compressor that no matcher predicts, and states no plain size.
@@ -142,10 +141,10 @@ func TestWorkForManySmallFramesIsBoundedAndCancelable(t *testing.T) {
 	require.Less(t, canceledBytes, averageBytes/10)
 }
 
-func TestKnownIssueDecodeTimeOmitsTheSetupOfEachFrame(t *testing.T) {
+func TestDecodeTimeIncludesTheSetupOfEachFrame(t *testing.T) {
 	t.Parallel()
 	const frameCount, minSetupTime = 10, 100 * time.Microsecond
 	expansion := expandFiles(t, buildZstd(t, sharedText), bytes.Repeat(buildZstd(t, oldText[:300]), frameCount))
 	require.NotNil(t, expansion)
-	testenv.ExpectFailure(t, expansion.DecodeTime >= frameCount*minSetupTime, expansion.DecodeTime.String())
+	require.GreaterOrEqual(t, expansion.DecodeTime, frameCount*minSetupTime)
 }
