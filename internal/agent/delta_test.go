@@ -107,3 +107,15 @@ func TestEditedFilesUseTheirClosestHeldVersion(t *testing.T) {
 		})
 	}
 }
+
+func TestPartlyRevertedFileUsesItsEarlierVersion(t *testing.T) {
+	s := startSite(t)
+	r, directory := s.startAgents(1)[0], t.TempDir()
+	for build, seed := range []int{1, 2, 1} {
+		content := append(testenv.GenerateContent(0, mebibyte), testenv.GenerateContent(seed, mebibyte/2)...)
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "map"), append(content, byte(build)), 0o644))
+		s.uplinkBytes.Store(0)
+		require.Equal(t, s.pushSource("rootfs:"+directory, followedTag), r.pullImage(followedTag).Digest)
+	}
+	s.requireUplinkBytes(0)
+}

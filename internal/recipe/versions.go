@@ -52,6 +52,7 @@ func AddEarlierVersions(selected []int, comparisons []*Comparison) []int {
 // HasReplacedFile reports whether one of the largest missing files resembles none of its versions in the selected bases.
 func HasReplacedFile(ctx context.Context, source object.Source, selected []int, comparisons []*Comparison) bool {
 	const maxFileCount = 64
+	const minLargeSize = 1 << 20 // From this size, a replaced part costs more than a plan that fewer sites share.
 	bases := map[object.Info][]object.Info{}
 	for _, index := range selected {
 		for entryIndex, version := range comparisons[index].versions {
@@ -70,7 +71,11 @@ func HasReplacedFile(ctx context.Context, source object.Source, selected []int, 
 	}
 	_ = set.reads.Wait() // No read returns an error.
 	return slices.ContainsFunc(targets, func(target object.Info) bool {
-		return !slices.ContainsFunc(bases[target], func(base object.Info) bool { return set.measureSimilarity(target, base) >= minStrongSimilarity })
+		threshold := minStrongSimilarity
+		if target.Size >= minLargeSize {
+			threshold = len(sketch{}) * 7 / 8
+		}
+		return !slices.ContainsFunc(bases[target], func(base object.Info) bool { return set.measureSimilarity(target, base) >= threshold })
 	})
 }
 
