@@ -14,6 +14,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/registry/backup"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func getTokenID(token string) string { return protocol.ComputeTokenID(protocol.HashToken(token)) }
@@ -181,4 +182,17 @@ func TestRepeatedRestoreKeepsRevocationsOfTheInterruptedOne(t *testing.T) {
 	_, err := f.directory.Restore(t.Context(), f.NewClientConfig(second), backup.RestoreOptions{})
 	require.NoError(t, err)
 	require.ErrorContains(t, f.setTag(f.AdminToken), "is revoked")
+}
+
+func TestKnownIssueTokenThatIsRevokedAfterTheSnapshotCanRead(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	token := f.CreateToken(protocol.ScopePull, "")
+	f.createSnapshot()
+	servertest.CallRoute(t, f.NewClient(f.AdminToken), protocol.RevokeToken, protocol.RevokeTokenRequest{ID: protocol.ComputeTokenID(protocol.HashToken(token))})
+	f.replaceCluster()
+	f.restoreSnapshot(0)
+
+	_, err := client.Call(t.Context(), f.NewClient(token), protocol.Resolve, stableTag)
+	testenv.ExpectFailure(t, err != nil, "the revoked token resolved a tag")
 }

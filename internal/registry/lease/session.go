@@ -83,7 +83,11 @@ func (s *Service) serveSession(ctx context.Context, body io.Reader, output *prot
 	if err := s.config.Fleet.SyncUplinkSettings(ctx); err != nil {
 		return err
 	}
+	s.config.Metadata.RecordRobotTrustNumber(first.Lease.TrustVersion.ChainLength)
 	trust := s.config.Metadata.GetTrustUpdate(caller.Site)
+	if number := first.Lease.TrustVersion.ChainLength; number > len(trust.Chain) {
+		s.config.Logger.Warn("a robot reports key changes that this node lacks", "site", caller.Site, "robot", caller.Robot, "trust_number", number)
+	}
 	decision.TrustUpdate, current.trustVersion = trust.Subtract(first.Lease.TrustVersion), trust.Version()
 	if decision.TrustUpdate != nil || !decision.IsContinued {
 		first.Watch = nil // The robot repeats them once it knows which of its records are valid, and has made an offer.

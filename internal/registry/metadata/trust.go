@@ -65,3 +65,18 @@ func (s *Store) WaitForTrustChange(ctx context.Context, site string, known proto
 		}
 	}
 }
+
+// RecordRobotTrustNumber takes the protocol.Trust.Number that a robot has reported.
+func (s *Store) RecordRobotTrustNumber(number int) {
+	s.identities.mutex.Lock()
+	defer s.identities.mutex.Unlock()
+	s.identities.robotTrustNumber = max(s.identities.robotTrustNumber, number)
+}
+
+// GetRobotTrustNumber returns the highest argument of RecordRobotTrustNumber in this process. It is not stored, so
+// that a restart clears the false report of a stolen robot.
+func (s *Store) GetRobotTrustNumber() int {
+	s.identities.mutex.RLock()
+	defer s.identities.mutex.RUnlock()
+	return s.identities.robotTrustNumber
+}

@@ -9,7 +9,15 @@ import (
 // RotateKeys replaces all keys in d and rewrites the directories of the nodes in status. Each node uses the new
 // keys from its next start, and works with nodes that have not been restarted.
 func (d ClusterDirectory) RotateKeys(status protocol.ClusterStatus) error {
-	return d.modifySecrets(status, func(secrets *clusterSecrets) error { return secrets.Keys.RotateKeys() })
+	return d.modifySecrets(status, func(secrets *clusterSecrets) error {
+		for _, node := range status.Nodes {
+			if number := secrets.Keys.Trust.Number; node.RobotTrustNumber > number {
+				return fmt.Errorf("directory %s is outdated: it has trust number %d, but a robot has reported %d to node %s and would not follow a rotation: "+
+					`use a current copy or repeat a missing "wisp keys retire"; if the report is false, revoke the robot in that node's log and restart the node`, d, number, node.RobotTrustNumber, node.Name)
+			}
+		}
+		return secrets.Keys.RotateKeys()
+	})
 }
 
 // RetireKeys ends the trust in all earlier keys. It refuses while a node may still use one, because the other
