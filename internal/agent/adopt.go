@@ -2,7 +2,9 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/wisp-registry/wisp/internal/agent/store"
@@ -10,6 +12,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/ociimage"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/sparse"
 )
 
 // announceTimeout limits the wait for a paused agent, which reads the store again by itself.
@@ -71,7 +74,15 @@ func copyMissingFiles(ctx context.Context, imageStore *store.Store, batch *store
 	for index, digest := range missing {
 		sizes[index], byteCount = sizesByDigest[digest], byteCount+sizesByDigest[digest]
 	}
-	if err := imageStore.EnsureSpace(ctx, store.ComputeSpace(sizes)); err != nil {
+	space := store.ComputeSpace(sizes)
+	if errors.Is(imageStore.CheckSpace(store.SpaceRequest{Required: space}), store.ErrInsufficientSpace) {
+		holeSize, err := measureHoles(ctx, imported, missing)
+		if err != nil {
+			return 0, err
+		}
+		space.Bytes -= holeSize
+	}
+	if err := imageStore.EnsureSpace(ctx, space); err != nil {
 		return 0, err
 	}
 
@@ -83,6 +94,17 @@ func copyMissingFiles(ctx context.Context, imageStore *store.Store, batch *store
 		return 0, err
 	}
 	return byteCount, batch.Commit(ctx)
+}
+
+// measureHoles reads the given files of imported, and returns the total size of their holes.
+func measureHoles(ctx context.Context, imported *ociimage.Result, digests []object.Digest) (int64, error) {
+	var total atomic.Int64
+	err := imported.ReadFiles(ctx, digests, func(_ object.Info, content io.Reader) error {
+		size, err := sparse.MeasureContent(content)
+		total.Add(size)
+		return err
+	})
+	return total.Load(), err
 }
 
 // serveAnnouncement has nothing to do before the robot starts, because that reads the store.

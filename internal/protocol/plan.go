@@ -171,6 +171,8 @@ type Plan struct {
 	OutputSize int64 `cbor:"7,keyasint,omitempty"`
 	// HasDeferredParts means that a part may be smaller if its descriptor is first requested later.
 	HasDeferredParts bool `cbor:"20,keyasint,omitempty"`
+	// HoleSizes has, by zero-based bundle index, a lower bound on the holes of the files that start in that bundle.
+	HoleSizes map[int]int64 `cbor:"21,keyasint,omitempty"`
 }
 
 // SignatureDomain implements Signable.

@@ -47,7 +47,7 @@ func (e *extractor) startContent(ctx context.Context, workers *sync.WaitGroup, g
 			return
 		}
 
-		file, err := spool.CreateIn(e.spoolDirectory, decode)
+		file, err := spool.CreateSparse(e.spoolDirectory, decode)
 		if pending.err = err; err == nil {
 			pending.content = file
 		}
@@ -60,7 +60,7 @@ func (e *extractor) decodeBundles(ctx context.Context, pipe *groupPipe, group bu
 	var output io.Writer = pipe
 	var source object.Source = e.source
 	if len(group.repeatedExtents) > 0 {
-		file, err := e.createSpoolFile()
+		file, err := spool.CreateZeroed(e.spoolDirectory, group.outputSize)
 		if err != nil {
 			return err
 		}

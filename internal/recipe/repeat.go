@@ -13,6 +13,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/delta/match"
 	"github.com/wisp-registry/wisp/internal/delta/parallel"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/sparse"
 )
 
 // A repeat is a copied item whose base is an earlier range of its own object. Bundles share no state, so
@@ -113,7 +114,7 @@ func hasIncompressibleSample(ctx context.Context, source object.Source, current 
 }
 
 // repeatSource adds the object outputDigest to a source. It receives all output of a group, and keeps the
-// extents that repeats read in a sparse file.
+// extents that repeats read in a sparse file of the size of that output.
 type repeatSource struct {
 	object.Source
 	file *os.File
@@ -136,7 +137,7 @@ func (s *repeatSource) Write(data []byte) (int, error) {
 	if len(s.extents) == 0 || s.extents[0].Offset >= s.size {
 		return len(data), nil
 	}
-	return s.file.WriteAt(data, offset)
+	return sparse.NewWriter(s.file, offset).Write(data)
 }
 
 func (s *repeatSource) OpenObject(ctx context.Context, digest object.Digest) (object.Reader, error) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/sparse"
 )
 
 // A sibling is a file of an update that is the base of an item in a later bundle group. Bundles share no state,
@@ -48,7 +49,7 @@ type siblingSource struct {
 // teeObject returns a reader of content that also stores it, if the object objectIndex is a sibling.
 func (s siblingSource) teeObject(objectIndex int, content io.Reader) io.Reader {
 	if extent, found := s.extents[getSiblingDigest(objectIndex)]; found {
-		return io.TeeReader(content, io.NewOffsetWriter(s.file, extent.Offset))
+		return io.TeeReader(content, sparse.NewWriter(s.file, extent.Offset))
 	}
 	return content
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"sync/atomic"
 
@@ -59,28 +58,44 @@ func (u *Update) SiblingSize() int64 { return u.siblingSize }
 // ListObjectSizes returns the size of each object that Apply puts into its sink.
 func (u *Update) ListObjectSizes() []int64 { return slices.Clone(u.diff.OmittedSizes()) }
 
-// EstimateTemporarySize returns the size of the files that Apply has in SpoolDirectory at one time.
-func (u *Update) EstimateTemporarySize() int64 {
+// EstimateTemporarySize returns the size of the files that Apply has in SpoolDirectory at one time. holeSizes is
+// protocol.Plan.HoleSizes.
+func (u *Update) EstimateTemporarySize(holeSizes map[int]int64) (total int64) {
 	groupSizes := make([]int64, len(u.groups))
 	for index, group := range u.groups {
-		groupSizes[index] = group.estimateTemporarySize()
+		dataSize, siblingSize := group.outputSize, int64(0)
+		for offset := range group.specs {
+			dataSize -= holeSizes[group.firstBundleIndex+offset]
+		}
+		for _, objectIndex := range group.objectIndexes {
+			siblingSize += u.siblingExtents[getSiblingDigest(objectIndex)].Length
+		}
+
+		maxCopySize := 2 * dataSize // At another offset, a block of data may span two blocks.
+		groupSizes[index] = group.estimateTemporarySize(maxCopySize)
+		total += min(siblingSize, maxCopySize)
 	}
-	return u.SiblingSize() + sumConcurrentSizes(groupSizes)
+	return total + sumConcurrentSizes(groupSizes)
 }
 
-func (g bundleGroup) estimateTemporarySize() int64 {
+// estimateTemporarySize takes the disk space of a sparse copy of the whole output.
+func (g bundleGroup) estimateTemporarySize(maxCopySize int64) int64 {
 	// A large bundle is decoded into a file, beside the labels of its bases or a copy of them.
 	var largestSize, repeatedSize int64
 	var bundleSizes []int64
 	for _, spec := range g.specs {
-		if size := spec.MeasureInput(); len(g.specs) > 1 || size > 2*maxWholeSize || len(spec.OtherBases) > 0 {
+		size := spec.MeasureInput()
+		if isLarge := size > 2*maxWholeSize || len(spec.OtherBases) > 0; isLarge || len(g.specs) > 1 {
+			if !isLarge {
+				size = min(size, maxCopySize)
+			}
 			largestSize, bundleSizes = max(largestSize, size), append(bundleSizes, min(size, maxBundleCapacity))
 		}
 	}
 	for _, extent := range g.repeatedExtents {
 		repeatedSize += extent.End() - extent.Offset
 	}
-	return max(largestSize, sumConcurrentSizes(bundleSizes)) + min(repeatedSize, max(0, g.outputSize-repeatedSize))
+	return max(largestSize, sumConcurrentSizes(bundleSizes)) + min(repeatedSize, maxCopySize, max(0, g.outputSize-repeatedSize))
 }
 
 // sumConcurrentSizes sorts sizes, and returns the sum of the decodeConcurrency largest.
@@ -136,7 +151,7 @@ func (u *Update) Apply(ctx context.Context, openBundle OpenBundleFunc, source ob
 		openBundle: openBundle, obtainContent: u.ObtainContent,
 		source: siblings, sink: sink, sizes: sizes, digests: make([]object.Digest, len(sizes)), spoolDirectory: u.SpoolDirectory,
 	}
-	if err := extractor.extractGroups(ctx, u.groups); err != nil {
+	if err := extractor.extractGroups(ctx, u.groups, u.siblingSize); err != nil {
 		return nil, fmt.Errorf("apply recipe: %w", err)
 	}
 	target, err := u.diff.StoreTarget(ctx, sink, u.root, extractor.digests)
@@ -160,9 +175,9 @@ type extractor struct {
 }
 
 // extractGroups starts groups in order, each after its dependencies are complete.
-func (e *extractor) extractGroups(ctx context.Context, groups []bundleGroup) (err error) {
+func (e *extractor) extractGroups(ctx context.Context, groups []bundleGroup, siblingSize int64) (err error) {
 	if len(e.source.extents) > 0 {
-		if e.source.file, err = e.createSpoolFile(); err != nil {
+		if e.source.file, err = spool.CreateZeroed(e.spoolDirectory, siblingSize); err != nil {
 			return err
 		}
 		defer e.source.file.Close()
@@ -191,10 +206,6 @@ func (e *extractor) extractGroups(ctx context.Context, groups []bundleGroup) (er
 		return *e.decodeErr.Load()
 	}
 	return err
-}
-
-func (e *extractor) createSpoolFile() (*os.File, error) {
-	return spool.CreateIn(e.spoolDirectory, func(io.Writer) error { return nil })
 }
 
 // extractGroup decodes in one goroutine and stores in another. The pipe passes an error of either side to

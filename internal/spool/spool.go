@@ -7,6 +7,8 @@ import (
 	"os"
 
 	"github.com/klauspost/compress/s2"
+
+	"github.com/wisp-registry/wisp/internal/sparse"
 )
 
 // Create returns a temporary file that holds what write wrote, positioned at its start. The file has no name,
@@ -15,6 +17,10 @@ func Create(write func(io.Writer) error) (*os.File, error) { return CreateIn(os.
 
 // CreateIn is Create on the file system of directory.
 func CreateIn(directory string, write func(io.Writer) error) (*os.File, error) {
+	return createFile(directory, func(file *os.File) error { return write(file) })
+}
+
+func createFile(directory string, write func(*os.File) error) (*os.File, error) {
 	file, err := os.CreateTemp(directory, "wisp-spool-")
 	if err != nil {
 		return nil, err
@@ -30,6 +36,16 @@ func CreateIn(directory string, write func(io.Writer) error) (*os.File, error) {
 		return nil, err
 	}
 	return file, nil
+}
+
+// CreateSparse is CreateIn with holes for runs of zeros.
+func CreateSparse(directory string, write func(io.Writer) error) (*os.File, error) {
+	return createFile(directory, func(file *os.File) error { return sparse.FillFile(file, write) })
+}
+
+// CreateZeroed is CreateIn for a file that is one hole of size bytes.
+func CreateZeroed(directory string, size int64) (*os.File, error) {
+	return createFile(directory, func(file *os.File) error { return file.Truncate(size) })
 }
 
 // CreateCompressed is like Create, for content that is read once. Highly compressible content takes little space.

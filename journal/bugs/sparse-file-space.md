@@ -1,14 +1,15 @@
-# A sparse file needs its apparent size free (open)
+# A sparse file needed its apparent size free
 
 **Found by** an independent tester (a model).
 
-**Symptom.** An image with a 3 GiB sparse file stalls with "insufficient disk space" on a disk where it would fit.
+**Symptom.** An image with a 3 GiB sparse file stalled with "insufficient disk space" on a disk where it would fit.
 
-**Cause.** Plans, archives and peers state only apparent sizes, from which the space checks are computed.
+**Cause.** Plans, archives and peers stated only apparent sizes, from which the space checks are computed. The decoder's temporary files had no holes.
 
-**Fix.** None yet. Skipping the check for a file that might be sparse would let a real one fill the disk and waste the uplink, so each of those formats needs the size of the holes.
-`useradd --no-log-init` avoids the usual case.
+**Fix.** A plan, and so an archive, states the holes of its files. If apparent sizes do not fit, a robot asks its peers for the holes of their copies, and `wisp adopt`
+measures them. The decoder's copies of bundles, repeats and siblings are sparse. Skipping the check instead would let a real file fill the disk and waste the uplink.
 
-**Cost.** None.
+**Cost.** One optional field of plans, and one peer route. Planning reads up to 16 samples of each file of 1 MiB or more, and the whole file if one is zeros.
+Holes that the samples miss still count as data, as do those in plans, archives and peers of release 2.
 
-**Test.** `TestKnownIssueSparseFileNeedsItsApparentSize`, which is expected to fail.
+**Tests.** `TestHolesNeedNoDiskSpace`, `TestDirectPullNeedsNoSpaceForHoles`, `TestCountedHolesEqualWrittenHolesForAnyWriteSize`.

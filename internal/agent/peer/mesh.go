@@ -105,6 +105,7 @@ func Listen(config Config) (*Mesh, error) {
 	m.SetCredentials(config.Certificate, config.Roots, nil, nil)
 	HandleStream(m, subscribeRoute, m.serveSubscription)
 	Handle(m, findObjectsRoute, m.serveFindObjects)
+	Handle(m, measureHolesRoute, m.serveMeasureHoles)
 	HandleStream(m, readObjectsRoute, m.serveReadObjects)
 	for _, address := range config.StaticPeers {
 		m.addCandidate(address, math.MaxInt)

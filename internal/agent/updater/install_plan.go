@@ -106,8 +106,10 @@ func (i *installation) decodePlan(ctx context.Context, source *transfer.Transfer
 		return err
 	}
 
-	usage := estimateUsage(update)
-	usage.headroom, usage.source = usage.headroom.Add(computeObjectSpace(missing)), source
+	usage := estimateUsage(update, source.Plan())
+	usage.source = source
+	copies, _ := output.estimateCopies(ctx, missing, usage)
+	usage.headroom = usage.headroom.Add(copies)
 	err = i.decodeUpdate(ctx, update, usage, missing, bases, output)
 	if err != nil && isDiskFull(errors.Join(err, context.Cause(ctx))) {
 		i.shortage = newSpaceShortage(usage, update, bases, output)

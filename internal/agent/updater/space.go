@@ -11,7 +11,9 @@ import (
 	"github.com/wisp-registry/wisp/internal/agent/store"
 	"github.com/wisp-registry/wisp/internal/agent/transfer"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/recipe"
+	"github.com/wisp-registry/wisp/internal/sparse"
 )
 
 func isDiskFull(err error) bool {
@@ -26,14 +28,34 @@ type spaceUsage struct {
 	source *transfer.Transfer
 }
 
-func estimateUsage(update *recipe.Update) spaceUsage {
-	return spaceUsage{files: store.ComputeSpace(update.ListObjectSizes()), headroom: store.ComputeSpace([]int64{update.EstimateTemporarySize()})}
+func estimateUsage(update *recipe.Update, plan protocol.Plan) spaceUsage {
+	files := store.ComputeSpace(update.ListObjectSizes())
+	for _, size := range plan.HoleSizes {
+		files.Bytes -= size
+	}
+	return spaceUsage{files: files, headroom: store.ComputeSpace([]int64{update.EstimateTemporarySize(plan.HoleSizes)})}
 }
 
-func computeObjectSpace(objects []object.Info) store.Space {
+// estimateCopies returns the space for copying objects from peers. If their apparent size does not fit beside usage, it
+// deducts the holes that peers report, and the large objects that no peer holds, whose holes only a plan can state.
+func (w *workspace) estimateCopies(ctx context.Context, objects []object.Info, usage spaceUsage) (space store.Space, isAbsent map[object.Digest]bool) {
+	space = computeObjectSpace(objects, nil)
+	usage.files = usage.files.Add(space)
+	large := slices.DeleteFunc(slices.Clone(objects), func(info object.Info) bool { return info.Size < sparse.MinMeasuredSize })
+	if w.mesh == nil || len(large) == 0 || !isDiskFull(w.objects.store.CheckSpace(usage.buildRequest())) {
+		return space, nil
+	}
+
+	absent, _, _ := w.mesh.FindMissing(ctx, object.ListDigests(large)) // The caller's next step reports the end of ctx.
+	isAbsent = newDigestSet(absent)
+	held := slices.DeleteFunc(slices.Clone(objects), func(info object.Info) bool { return isAbsent[info.Digest] })
+	return computeObjectSpace(held, w.mesh.MeasureHoles(ctx, object.ListDigests(large))), isAbsent
+}
+
+func computeObjectSpace(objects []object.Info, holeSizes map[object.Digest]int64) store.Space {
 	sizes := make([]int64, len(objects))
 	for index, info := range objects {
-		sizes[index] = info.Size
+		sizes[index] = max(0, info.Size-holeSizes[info.Digest])
 	}
 	return store.ComputeSpace(sizes)
 }
@@ -73,16 +95,24 @@ func (w *workspace) reserveSpace(ctx context.Context, usage spaceUsage) (sink *r
 // PutObject implements object.Sink.
 func (s *reservedSink) PutObject(ctx context.Context, content io.Reader) (object.Info, error) {
 	s.fileCount.Add(1)
-	info, err := s.workspace.PutObject(ctx, io.TeeReader(content, s))
+	meter := &allocationMeter{byteCount: &s.byteCount}
+	info, err := s.workspace.PutObject(ctx, io.TeeReader(content, meter))
 	s.byteCount.Add(store.ComputeSpace([]int64{info.Size}).Bytes - info.Size)
-	s.workspace.uncommittedBytes.Add(info.Size)
+	s.workspace.uncommittedBytes.Add(max(0, info.Size-meter.holes.HoleSize))
 	return info, err
 }
 
-// Write counts the content of a file while it is written.
-func (s *reservedSink) Write(data []byte) (int, error) {
-	s.byteCount.Add(int64(len(data)))
-	return len(data), nil
+// allocationMeter adds the content of a file, without its holes, to byteCount while the file is written.
+type allocationMeter struct {
+	byteCount *atomic.Int64
+	holes     sparse.Counter
+}
+
+func (m *allocationMeter) Write(data []byte) (int, error) {
+	earlierHoleSize := m.holes.HoleSize
+	count, err := m.holes.Write(data)
+	m.byteCount.Add(int64(count) - (m.holes.HoleSize - earlierHoleSize))
+	return count, err
 }
 
 // reserveSharingSpace returns the value of decoding.Job.ReserveSpace for a decoder that has reserved usage.

@@ -86,12 +86,15 @@ func (w *workspace) obtainObjects(ctx context.Context, objects []object.Info) er
 }
 
 func (w *workspace) fetchObjects(ctx context.Context, objects []object.Info) (missing []object.Info, err error) {
-	sink, err := w.reserveSpace(ctx, spaceUsage{files: computeObjectSpace(objects)})
+	space, isAbsent := w.estimateCopies(ctx, objects, spaceUsage{})
+	sink, err := w.reserveSpace(ctx, spaceUsage{files: space})
 	if err != nil {
 		return nil, err
 	}
 	defer sink.release()
-	return w.mesh.FetchObjects(ctx, objects, sink)
+
+	missing, err = w.mesh.FetchObjects(ctx, slices.DeleteFunc(slices.Clone(objects), func(info object.Info) bool { return isAbsent[info.Digest] }), sink)
+	return append(missing, slices.DeleteFunc(objects, func(info object.Info) bool { return !isAbsent[info.Digest] })...), err
 }
 
 // copyStagedObject copies an object from another workspace of this robot, such as a base that a new leader

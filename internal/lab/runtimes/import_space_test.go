@@ -130,7 +130,7 @@ func TestRollbackOnAFullDiskSucceedsOnlyWithAStoredTag(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSparseFileNeedsItsApparentSize(t *testing.T) {
+func TestDirectPullNeedsNoSpaceForHoles(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	f.writeFile("tree/lastlog", "root")
@@ -141,8 +141,5 @@ func TestKnownIssueSparseFileNeedsItsApparentSize(t *testing.T) {
 	command := f.newCommand("wisp", "pull", "--data-dir", "small", reference)
 	command.Stderr = nil
 	output, err := command.CombinedOutput()
-	if err != nil {
-		require.Contains(t, string(output), store.ErrInsufficientSpace.Error())
-	}
-	testenv.ExpectFailure(t, err == nil, string(output))
+	require.NoError(t, err, string(output))
 }

@@ -54,5 +54,6 @@ func (s *Service) buildPlanFromChunks(ctx context.Context, request protocol.Plan
 	for _, index := range built.BaseIndexes {
 		bases = append(bases, request.Bases[index])
 	}
-	return newPlanOutput(request, built.Content, bases, built.Bundles, nil), nil
+	holeSizes, err := s.measureHoles(ctx, built.Bundles)
+	return newPlanOutput(request, built.Content, bases, built.Bundles, holeSizes, nil), err
 }

@@ -273,11 +273,15 @@ func (s *Service) buildPlan(ctx context.Context, request protocol.PlanRequest, c
 		return output, err
 	}
 	content, err := built.Encode()
+	if err != nil {
+		return output, err
+	}
 	var baseRoots []object.Digest
 	for _, base := range built.Bases {
 		baseRoots = append(baseRoots, roots[base])
 	}
-	return newPlanOutput(request, content, baseRoots, built.Bundles, unknownBases), err
+	holeSizes, err := s.measureHoles(ctx, built.Bundles)
+	return newPlanOutput(request, content, baseRoots, built.Bundles, holeSizes, unknownBases), err
 }
 
 func buildRecipe(ctx context.Context, source object.Source, request protocol.PlanRequest, target *manifest.Manifest, bases []*manifest.Manifest,
@@ -315,8 +319,10 @@ func markObjects(set map[object.Digest]bool, image *manifest.Manifest, indexes p
 }
 
 // newPlanOutput returns the result of the job for request, whose recipe has the given content, bases and bundles.
-func newPlanOutput(request protocol.PlanRequest, content []byte, bases []object.Digest, bundles []bundle.Spec, unknownBases []object.Digest) jobOutput {
-	plan := protocol.Plan{Manifest: request.Manifest, Bases: bases, PartCount: 1 + len(bundles), Mode: request.Mode, Codecs: request.Codecs}
+func newPlanOutput(request protocol.PlanRequest, content []byte, bases []object.Digest, bundles []bundle.Spec, holeSizes map[int]int64,
+	unknownBases []object.Digest,
+) jobOutput {
+	plan := protocol.Plan{Manifest: request.Manifest, Bases: bases, PartCount: 1 + len(bundles), Mode: request.Mode, Codecs: request.Codecs, HoleSizes: holeSizes}
 	for _, spec := range bundles {
 		plan.OutputSize += spec.DecodedSize()
 	}
