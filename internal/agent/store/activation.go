@@ -159,7 +159,7 @@ func (s *state) selectActive(p Pointer) Image {
 	if isAutomatic && p.findRejection(p.Current) == "" && (p.IsCurrentActive() || !s.isWithdrawn(p.Current)) {
 		return p.Current
 	}
-	isWithdrawn := isAutomatic && s.isWithdrawn(p.Active)
+	isWithdrawn := isAutomatic && s.isWithdrawn(p.Active) && !s.isAwaitingUntriedVersion(p)
 	if fallback, found := s.selectFallback(p); found && (isWithdrawn || p.findRejection(p.Active) != "") {
 		return fallback
 	}

@@ -6,7 +6,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
-// maxPassedImageCount limits Activation.PassedImages.
+// maxPassedImageCount limits the Activation.PassedImages that stay listed while they are incomplete or collected.
 const maxPassedImageCount = 5
 
 // isWithdrawn reads the signed record, because a command of release 2 drops other fields when it writes the state.
@@ -19,6 +19,13 @@ func (s *state) isWithdrawn(image Image) bool {
 	return err == nil && record.Withdrawn.HasVersion(image.Version)
 }
 
+// isAwaitingUntriedVersion reports whether p.Active works while the tag names a version that has not failed and is not p.Fallback.
+func (s *state) isAwaitingUntriedVersion(p Pointer) bool {
+	version := s.Tags[p.Active.Reference].Version
+	isRejected := slices.ContainsFunc(p.Rejections, func(r Rejection) bool { return r.Version == version })
+	return (p.Phase == PhaseHealthy || !s.isChecked(p.Active.Reference)) && !isRejected && version != p.Fallback.Version
+}
+
 func (s *state) isUsableFallback(p *Pointer, image Image) bool {
 	return s.isComplete(image) && p.findRejection(image) == "" && !s.isWithdrawn(image)
 }
@@ -26,7 +33,7 @@ func (s *state) isUsableFallback(p *Pointer, image Image) bool {
 // recordPass makes a healthy p.Active the last of p.PassedImages.
 func (s *state) recordPass(p *Pointer) {
 	if p.Phase == PhaseHealthy && s.isChecked(p.Active.Reference) {
-		p.appendPassedImage(p.Active)
+		s.appendPassedImage(p, p.Active)
 	}
 }
 
@@ -35,13 +42,15 @@ func (s *state) recordPass(p *Pointer) {
 func (s *state) recordReplacement(p *Pointer, image Image) {
 	s.recordPass(p) // Release 2 may have dropped p.PassedImages.
 	if image.hasContentOf(p.Fallback) && slices.ContainsFunc(p.PassedImages, image.hasContentOf) {
-		p.appendPassedImage(image)
+		s.appendPassedImage(p, image)
 	}
 }
 
-func (a *Activation) appendPassedImage(image Image) {
-	images := append(slices.DeleteFunc(slices.Clone(a.PassedImages), image.hasContentOf), image)
-	a.PassedImages = images[max(0, len(images)-maxPassedImageCount):]
+func (s *state) appendPassedImage(p *Pointer, image Image) {
+	images := append(slices.DeleteFunc(slices.Clone(p.PassedImages), image.hasContentOf), image)
+	olderCount := max(0, len(images)-maxPassedImageCount)
+	older := slices.DeleteFunc(images[:olderCount], func(passed Image) bool { return !s.isComplete(passed) })
+	p.PassedImages = slices.Concat(older, images[olderCount:])
 }
 
 // updateFallback replaces a withdrawn p.Fallback with the latest usable image that has passed, and undoes that when

@@ -154,3 +154,50 @@ func TestActivationInvariantsHoldForRandomHistories(t *testing.T) {
 		}
 	}
 }
+
+// newModelWithHistory releases and activates the versions 1 to count, of which only failingVersion fails its steps.
+func newModelWithHistory(t *testing.T, count, failingVersion byte) *activationModel {
+	m := &activationModel{T: t, random: rand.New(rand.NewPCG(0, 0)), state: newState(), hasPassed: map[object.Digest]bool{}}
+	m.state.CheckedReferences = []string{modelReference}
+	for version := byte(1); version <= count; version++ {
+		m.releases = append(m.releases, object.Digest{version})
+		m.recordRelease(true)
+		m.finishDownload()
+		m.activatePending()
+		if version == failingVersion {
+			m.runSteps(errors.New("exit status 1"))
+			m.activatePending()
+		}
+		for m.getPointer().Phase != PhaseHealthy {
+			m.runSteps(nil)
+		}
+	}
+	return m
+}
+
+func TestHealthyImageStaysUntilTheUntriedTargetOfARollbackIsReady(t *testing.T) {
+	t.Parallel()
+	m, skipped := newModelWithHistory(t, 3, 3), object.Digest{9}
+	m.releases = slices.Insert(m.releases, 1, skipped)
+	m.withdrawVersion()
+	m.withdrawVersion()
+	m.activatePending()
+	require.Equal(t, object.Digest{2}, m.getPointer().Active.Version)
+
+	m.finishDownload()
+	m.activatePending()
+	require.Equal(t, skipped, m.getPointer().Active.Version)
+}
+
+func TestPassIsRememberedWhileItsImageIsStored(t *testing.T) {
+	t.Parallel()
+	m := newModelWithHistory(t, 3+maxPassedImageCount, 2)
+	for len(m.releases) > 2 {
+		m.withdrawVersion()
+	}
+	m.finishDownload()
+	m.activatePending()
+	m.runSteps(errors.New("exit status 1"))
+	m.activatePending()
+	require.Equal(t, object.Digest{1}, m.getPointer().Active.Version)
+}

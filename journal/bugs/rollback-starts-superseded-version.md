@@ -1,0 +1,13 @@
+# A rollback started a version that nobody had chosen
+
+**Found by** an independent tester (a model), testing one robot.
+
+**Symptom.** A robot had run v1, skipped v2, ran v3 and had rejected v4. After the tag was set to v2, it ran v1 until v2 had arrived.
+
+**Cause.** A withdrawn image gave way to the fallback whenever the ready image was unusable, although the tag named a third version that had not been tried.
+
+**Fix.** A healthy image stays until the tag's version is ready, unless that version has failed on the robot or is the fallback.
+
+**Cost.** The withdrawn image runs during the download, as on every other robot.
+
+**Test.** `TestHealthyImageStaysUntilTheUntriedTargetOfARollbackIsReady`.
