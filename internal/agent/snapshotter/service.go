@@ -3,6 +3,7 @@
 package snapshotter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -121,6 +122,7 @@ func listenOnSocket(path string) (net.Listener, error) {
 // followActiveImages logs a failure only when it differs from the previous result.
 func (s *Service) followActiveImages(ctx context.Context, logger *slog.Logger) {
 	var previousErr error
+	needsAnnouncement := s.options.Namespace == criNamespace
 	for {
 		done := make(chan struct{})
 		select {
@@ -132,6 +134,10 @@ func (s *Service) followActiveImages(ctx context.Context, logger *slog.Logger) {
 
 		err := s.registerImages(ctx, func(target) bool { return true })
 		close(done)
+		if needsAnnouncement {
+			announceErr := s.announceRecords(ctx)
+			err, needsAnnouncement = cmp.Or(err, announceErr), announceErr != nil
+		}
 		if err != nil && ctx.Err() == nil && err.Error() != fmt.Sprint(previousErr) {
 			logger.Warn("image registration failed and will be retried", "error", err)
 		}

@@ -81,3 +81,22 @@ func TestSnapshotterStartsEachMemberOfRelease(t *testing.T) {
 		require.Equal(t, containerdName, f.runProgram("ctr", "images", "list", "--quiet"))
 	})
 }
+
+func TestCRIFindsImagesAfterStartingWithoutTheAgent(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.prefixes["ctr"] = append(f.prefixes["ctr"], "--namespace", "k8s.io")
+	containerd, agent := f.startDaemon("containerd"), f.startAgent("--containerd-namespace", "k8s.io")
+	f.rollOutBuild("first")
+	killDaemon(agent)
+	killDaemon(containerd)
+
+	// The CRI plugin labels the images that it has found.
+	const managedLabel = "io.cri-containerd.image=managed"
+	f.writeFile("containerd.toml", fmt.Sprintf(criConfig, f.directory))
+	f.startDaemon("containerd")
+	f.waitForOutput(containerdName, "ctr", "images", "list")
+	require.NotContains(t, f.runProgram("ctr", "images", "list"), managedLabel)
+	f.startAgent("--containerd-namespace", "k8s.io")
+	f.waitForOutput(managedLabel, "ctr", "images", "list", "name=="+containerdName)
+}
