@@ -47,7 +47,7 @@ linters:
             - {pkg: github.com/wisp-registry/wisp/internal/bundle}
             - {pkg: github.com/wisp-registry/wisp/internal/ociimage}
         utilities:
-          files: ["**/internal/{batch,defect,durable,notify,osthread,relay,spool,telemetry,treediff,unixsocket}/**", "!$test"]
+          files: ["**/internal/{batch,defect,durable,notify,osthread,relay,sparse,spool,telemetry,treediff,unixsocket}/**", "!$test"]
           deny: [{pkg: github.com/wisp-registry/wisp/internal/}]
   exclusions:
     presets: [std-error-handling]

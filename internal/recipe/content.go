@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"sort"
 	"sync"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
 	"github.com/wisp-registry/wisp/internal/object"
+	"github.com/wisp-registry/wisp/internal/sparse"
 	"github.com/wisp-registry/wisp/internal/spool"
 )
 
@@ -47,7 +49,7 @@ func (e *extractor) startContent(ctx context.Context, workers *sync.WaitGroup, g
 			return
 		}
 
-		file, err := spool.CreateSparse(e.spoolDirectory, decode)
+		file, err := spool.CreateFile(e.spoolDirectory, func(file *os.File) error { return sparse.FillFile(file, decode) })
 		if pending.err = err; err == nil {
 			pending.content = file
 		}

@@ -7,8 +7,6 @@ import (
 	"os"
 
 	"github.com/klauspost/compress/s2"
-
-	"github.com/wisp-registry/wisp/internal/sparse"
 )
 
 // Create returns a temporary file that holds what write wrote, positioned at its start. The file has no name,
@@ -17,10 +15,11 @@ func Create(write func(io.Writer) error) (*os.File, error) { return CreateIn(os.
 
 // CreateIn is Create on the file system of directory.
 func CreateIn(directory string, write func(io.Writer) error) (*os.File, error) {
-	return createFile(directory, func(file *os.File) error { return write(file) })
+	return CreateFile(directory, func(file *os.File) error { return write(file) })
 }
 
-func createFile(directory string, write func(*os.File) error) (*os.File, error) {
+// CreateFile is CreateIn for a write function that needs the file itself.
+func CreateFile(directory string, write func(*os.File) error) (*os.File, error) {
 	file, err := os.CreateTemp(directory, "wisp-spool-")
 	if err != nil {
 		return nil, err
@@ -38,14 +37,9 @@ func createFile(directory string, write func(*os.File) error) (*os.File, error) 
 	return file, nil
 }
 
-// CreateSparse is CreateIn with holes for runs of zeros.
-func CreateSparse(directory string, write func(io.Writer) error) (*os.File, error) {
-	return createFile(directory, func(file *os.File) error { return sparse.FillFile(file, write) })
-}
-
 // CreateZeroed is CreateIn for a file that is one hole of size bytes.
 func CreateZeroed(directory string, size int64) (*os.File, error) {
-	return createFile(directory, func(file *os.File) error { return file.Truncate(size) })
+	return CreateFile(directory, func(file *os.File) error { return file.Truncate(size) })
 }
 
 // CreateCompressed is like Create, for content that is read once. Highly compressible content takes little space.
