@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -14,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/google/uuid"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
@@ -55,15 +57,20 @@ func newWorkload(t *testing.T, files [3][]byte) *workload {
 	return created
 }
 
-// node runs the production services of one registry node.
+// node is one process of a registry node, with the production services.
 type node struct {
 	simulation *simulation
+	index      int
 	name       string
+	directory  string
+	lifetime   context.Context
+	kill       context.CancelFunc
 	router     *access.Router
 	metadata   *metadata.Store
 	packs      *packstore.Store
 	ingest     *ingest.Service
 	collector  *gc.Service
+	hasStarted atomic.Bool
 	isIsolated atomic.Bool
 }
 
@@ -73,7 +80,7 @@ type simulation struct {
 	seed       uint64
 	directory  string
 	workload   *workload
-	nodes      []*node
+	nodes      []atomic.Pointer[node]
 	etcd       keyValueStore
 	lifetime   context.Context
 	stopActors context.CancelFunc
@@ -102,33 +109,59 @@ func newSimulation(t *testing.T, seed uint64, images *workload, nodeCount int) *
 	}
 	s.etcd.revision, s.etcd.values, s.etcd.checkWrites = 1, map[string]*mvccpb.KeyValue{}, s.checkWrites
 	uuid.SetRand(&lockedRandom{source: rand.NewChaCha8(object.ComputeDigest(fmt.Append(nil, seed)))})
-	for index := range nodeCount {
-		s.nodes = append(s.nodes, &node{simulation: s, name: fmt.Sprint("node", index)})
+	s.nodes = make([]atomic.Pointer[node], nodeCount)
+	for index := range s.nodes {
+		s.nodes[index].Store(s.newNode(index, s.createDisk()))
 	}
-	for _, n := range s.nodes {
-		n.startServices(t)
+	for _, n := range s.listNodes() {
+		require.NoError(t, n.startServices())
 	}
 	return s
 }
 
-func (n *node) startServices(t *testing.T) {
-	ctx, logger := t.Context(), slog.New(slog.DiscardHandler)
-	var err error
-	n.metadata, err = metadata.Open(ctx, &backend{node: n}, metadata.Options{Signer: metadatatest.Signer, NodeName: n.name, Logger: logger})
-	require.NoError(t, err)
+// listNodes returns the latest process of each node.
+func (s *simulation) listNodes() (nodes []*node) {
+	for index := range s.nodes {
+		nodes = append(nodes, s.nodes[index].Load())
+	}
+	return nodes
+}
+
+// newNode makes directory the disk that the invariants examine for the node with that index.
+func (s *simulation) newNode(index int, directory string) *node {
+	n := &node{simulation: s, index: index, name: fmt.Sprint("node", index), directory: directory}
+	n.lifetime, n.kill = context.WithCancel(s.lifetime)
+	link := filepath.Join(s.directory, n.name)
+	assert.NoError(s.t, errors.Join(os.RemoveAll(link), os.Symlink(directory, link)))
+	return n
+}
+
+func (n *node) startServices() (err error) {
+	t, ctx, logger := n.simulation.t, n.lifetime, slog.New(slog.DiscardHandler)
+	if n.metadata, err = metadata.Open(ctx, &backend{node: n}, metadata.Options{Signer: metadatatest.Signer, NodeName: n.name, Logger: logger}); err != nil {
+		return err
+	}
 	t.Cleanup(n.metadata.Close)
-	_, err = n.metadata.Nodes().CompareAndPut(ctx, n.name, 0, metadata.Node{Name: n.name, Endpoint: "https://" + n.name})
-	require.NoError(t, err)
-	n.packs, err = packstore.Open(ctx, packstore.Config{
-		Directory: filepath.Join(n.simulation.directory, n.name), NodeName: n.name, Metadata: n.metadata,
-		Transport: transport{n}, Logger: logger, Index: &memoryIndex{},
-	})
-	require.NoError(t, err)
+	if _, err = n.metadata.Nodes().Update(ctx, n.name, func(member metadata.Node) metadata.Node {
+		member.Name, member.Endpoint = n.name, "https://"+n.name
+		return member
+	}); err != nil {
+		return err
+	}
+	if n.packs, err = packstore.Open(ctx, packstore.Config{
+		Directory: n.directory, NodeName: n.name, Metadata: n.metadata, Transport: transport{n}, Logger: logger, Index: &memoryIndex{},
+	}); err != nil {
+		return err
+	}
 	t.Cleanup(func() { require.NoError(t, n.packs.Close()) })
 	n.router = access.NewRouter(func(*http.Request) (access.Principal, error) { return access.Principal{Scope: protocol.ScopeNode}, nil })
 	n.packs.RegisterRoutes(n.router)
 	n.ingest, n.collector = ingest.New(n.metadata, n.packs), gc.NewService(n.metadata, n.packs, logger)
+	n.hasStarted.Store(true)
+	return nil
 }
+
+func (n *node) isKilled() bool { return n.lifetime.Err() != nil }
 
 // lockedRandom makes pack and replica IDs, and therefore placement, depend on the seed.
 type lockedRandom struct {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/google/uuid"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/object"
@@ -25,12 +26,33 @@ import (
 
 var errMessageLost = errors.New("simulated message loss")
 
-// transmitMessage waits, in virtual time, for the delivery of one message, and reports whether it is lost.
-// The outcome depends only on the seed, the time and label, not on the order in which goroutines ask.
-func (s *simulation) transmitMessage(label string) (isLost bool) {
+// newMessageRandom depends only on the seed, the time and label, not on the order in which goroutines ask.
+func (s *simulation) newMessageRandom(label string) *rand.Rand {
 	hash := fnv.New64a()
 	hash.Write(binary.LittleEndian.AppendUint64([]byte(label), uint64(time.Now().UnixNano())))
-	random := rand.New(rand.NewPCG(s.seed, hash.Sum64()))
+	return rand.New(rand.NewPCG(s.seed, hash.Sum64()))
+}
+
+// delayTransaction lets other operations run between a transaction and the reads that it depends on. The seed
+// selects the table whose writes are delayed, if any.
+func (s *simulation) delayTransaction(label string, transaction clientv3.Op) {
+	table := [...]string{"", "", "packs", "packs", "versions"}[s.seed%5]
+	if random := s.newMessageRandom(label); table != "" && s.hasFaults.Load() && writesTable(transaction, table) && random.IntN(3) == 0 {
+		s.delayedMessageCount.Add(1)
+		defer s.delayedMessageCount.Add(-1)
+		_ = notify.Sleep(s.lifetime, drawDuration(random, time.Second))
+	}
+}
+
+func writesTable(operation clientv3.Op, table string) bool {
+	_, nested, _ := operation.Txn()
+	return !operation.IsGet() && bytes.HasPrefix(operation.KeyBytes(), []byte(tablePrefix+table+"/")) ||
+		slices.ContainsFunc(nested, func(child clientv3.Op) bool { return writesTable(child, table) })
+}
+
+// transmitMessage waits, in virtual time, for the delivery of one message, and reports whether it is lost.
+func (s *simulation) transmitMessage(label string) (isLost bool) {
+	random := s.newMessageRandom(label)
 	maxDelay, draw := time.Millisecond, random.IntN(10_000)
 	if s.hasFaults.Load() {
 		s.delayedMessageCount.Add(1)
@@ -56,8 +78,9 @@ type transport struct{ sender *node }
 // RoundTrip delivers the request even if the caller has stopped waiting, as a network may.
 func (t transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	s := t.sender.simulation
-	receiver := s.nodes[slices.IndexFunc(s.nodes, func(n *node) bool { return n.name == request.URL.Host })]
-	if t.sender.isIsolated.Load() || receiver.isIsolated.Load() {
+	nodes := s.listNodes()
+	receiver := nodes[slices.IndexFunc(nodes, func(n *node) bool { return n.name == request.URL.Host })]
+	if t.sender.isIsolated.Load() || t.sender.isKilled() || receiver.isIsolated.Load() || receiver.isKilled() || !receiver.hasStarted.Load() {
 		return nil, errMessageLost
 	}
 	if strings.HasSuffix(request.URL.Path, "/ping") {
@@ -70,17 +93,17 @@ func (t transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	// The start of a body names the file and the range. The rest depends on the order of a pack's chunks.
 	label := t.sender.name + request.URL.String() + string(body[:min(len(body), 40)])
 	return runDetached(request.Context(), func() (*http.Response, error) {
-		if s.transmitMessage(label) || s.lifetime.Err() != nil {
+		if s.transmitMessage(label) || receiver.isKilled() {
 			return nil, errMessageLost
 		}
-		delivered, recorder := request.WithContext(s.lifetime), httptest.NewRecorder()
+		delivered, recorder := request.WithContext(receiver.lifetime), httptest.NewRecorder()
 		delivered.Body = io.NopCloser(bytes.NewReader(body))
 		receiver.router.ServeHTTP(recorder, delivered)
 		content := recorder.Body.Bytes()
 		if isRead := strings.HasSuffix(request.URL.Path, "/read"); isRead && s.corruptsReads.Load() && len(content)%3 == 1 {
 			clear(content)
 		}
-		if s.transmitMessage(label) {
+		if receiver.isKilled() || s.transmitMessage(label) {
 			return nil, errMessageLost
 		}
 		return &http.Response{StatusCode: recorder.Code, Body: io.NopCloser(recorder.Body)}, nil

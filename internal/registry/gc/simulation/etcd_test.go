@@ -127,7 +127,11 @@ func (b *backend) Do(ctx context.Context, operation clientv3.Op) (clientv3.OpRes
 	if comparisons, _, _ := operation.Txn(); len(comparisons) > 0 {
 		label += string(comparisons[0].KeyBytes())
 	}
+	if b.node.isKilled() {
+		return clientv3.OpResponse{}, errMessageLost
+	}
 	return runDetached(ctx, func() (clientv3.OpResponse, error) {
+		s.delayTransaction(label, operation)
 		if s.transmitMessage(label) {
 			return clientv3.OpResponse{}, errMessageLost
 		}

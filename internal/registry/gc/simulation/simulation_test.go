@@ -34,7 +34,7 @@ var (
 
 	repositories = [...]string{"first", "second"}
 	// totals count successful operations, to show that the schedules exercise the protocol.
-	totals struct{ pushCount, collectionCount, removedPackCount, deletedVersionCount atomic.Int64 }
+	totals struct{ pushCount, collectionCount, removedPackCount, deletedVersionCount, restartCount atomic.Int64 }
 )
 
 func TestSchedulesKeepEveryCommittedObject(t *testing.T) {
@@ -53,15 +53,15 @@ func TestSchedulesKeepEveryCommittedObject(t *testing.T) {
 		}
 		synctest.Test(t, func(t *testing.T) { runSchedule(t, seed, images) })
 	}
-	t.Logf("%d schedules: %d pushes, %d collections, %d removed packs, %d versions deleted by retention", *scheduleCount,
-		totals.pushCount.Load(), totals.collectionCount.Load(), totals.removedPackCount.Load(), totals.deletedVersionCount.Load())
+	t.Logf("%d schedules: %d pushes, %d collections, %d removed packs, %d versions deleted by retention, %d restarts", *scheduleCount,
+		totals.pushCount.Load(), totals.collectionCount.Load(), totals.removedPackCount.Load(), totals.deletedVersionCount.Load(), totals.restartCount.Load())
 }
 
 func runSchedule(t *testing.T, seed uint64, images *workload) {
 	// Shared reads outlive their callers until their own timeout, and the bubble must outlive them.
 	t.Cleanup(func() { time.Sleep(time.Minute) })
 	s := newSimulation(t, seed, images, 3+int(seed%2))
-	_, err := s.nodes[0].collector.SetPolicy(t.Context(), protocol.RetentionPolicy{Pattern: "*", KeepLast: uint32(seed / 2 % 2)})
+	_, err := s.nodes[0].Load().collector.SetPolicy(t.Context(), protocol.RetentionPolicy{Pattern: "*", KeepLast: uint32(seed / 2 % 2)})
 	require.NoError(t, err)
 	s.summarizeOnEachNode()
 
@@ -95,7 +95,9 @@ func (s *simulation) runActor(ctx context.Context, random *rand.Rand, act action
 			timeout = drawDuration(random, 500*time.Millisecond)
 		}
 		actionContext, cancel := context.WithTimeout(ctx, timeout)
-		act(actionContext, s.nodes[random.IntN(len(s.nodes))], random)
+		n := s.nodes[random.IntN(len(s.nodes))].Load()
+		context.AfterFunc(n.lifetime, cancel)
+		act(actionContext, n, random)
 		cancel()
 	}
 }
@@ -151,7 +153,7 @@ func injectFault(ctx context.Context, n *node, random *rand.Rand) {
 		time.Sleep(drawDuration(random, time.Second))
 		isEnabled.Store(false)
 	}
-	switch random.IntN(6) {
+	switch random.IntN(9) {
 	case 0:
 		n.eraseDisk()
 	case 1, 2:
@@ -159,6 +161,10 @@ func injectFault(ctx context.Context, n *node, random *rand.Rand) {
 	case 3:
 		n.simulation.hasCorruptedReads.Store(true)
 		enableFault(&n.simulation.corruptsReads)
+	case 4, 5:
+		n.losePower(random)
+	case 6:
+		n.rollBackDisk(random)
 	default:
 		_, _ = n.metadata.Nodes().Update(ctx, "node0", func(member metadata.Node) metadata.Node {
 			member.IsDraining = !member.IsDraining
@@ -169,15 +175,19 @@ func injectFault(ctx context.Context, n *node, random *rand.Rand) {
 
 // eraseDisk deletes all replicas of the node, unless the schedule has already lost a disk.
 func (n *node) eraseDisk() {
-	s := n.simulation
-	s.etcd.mutex.Lock()
-	defer s.etcd.mutex.Unlock()
-	if s.lostDiskCount == 0 {
-		s.lostDiskCount++
+	if s := n.simulation; s.reserveDiskLoss() {
 		for _, path := range s.listReplicaFiles(n.name) {
 			_ = os.Remove(path) // Orphan cleanup may have been faster.
 		}
 	}
+}
+
+// reserveDiskLoss returns true once in a schedule.
+func (s *simulation) reserveDiskLoss() (isFirst bool) {
+	s.etcd.mutex.Lock()
+	defer s.etcd.mutex.Unlock()
+	isFirst, s.lostDiskCount = s.lostDiskCount == 0, 1
+	return isFirst
 }
 
 func (s *simulation) listReplicaFiles(nodePattern string) []string {
@@ -187,7 +197,7 @@ func (s *simulation) listReplicaFiles(nodePattern string) []string {
 
 // summarizeOnEachNode also brings the mirrors of all nodes up to date.
 func (s *simulation) summarizeOnEachNode() (underReplicatedCount, packCount int) {
-	for _, n := range s.nodes {
+	for _, n := range s.listNodes() {
 		summary, err := n.packs.SummarizeReplication(s.lifetime)
 		require.NoError(s.t, err, "seed %d", s.seed)
 		underReplicatedCount, packCount = summary.UnderReplicatedCount, summary.PackCount
@@ -197,7 +207,7 @@ func (s *simulation) summarizeOnEachNode() (underReplicatedCount, packCount int)
 
 // requireConvergence checks that, without faults, collection frees all garbage and repair restores all replicas.
 func (s *simulation) requireConvergence() {
-	t, ctx, first := s.t, s.lifetime, s.nodes[0]
+	t, ctx, first := s.t, s.lifetime, s.nodes[0].Load()
 	for s.delayedMessageCount.Load() > 0 {
 		time.Sleep(time.Second)
 	}
@@ -207,7 +217,7 @@ func (s *simulation) requireConvergence() {
 	require.NoError(t, err, "seed %d", s.seed)
 	require.Zero(t, remaining.RemovedPackCount, "seed %d", s.seed)
 	s.summarizeOnEachNode()
-	for _, n := range slices.Repeat(s.nodes, 3) { // The passes copy, unlist and delete replicas.
+	for _, n := range slices.Repeat(s.listNodes(), 3) { // The passes copy, unlist and delete replicas.
 		require.NoError(t, n.packs.ScanPacks(ctx), "seed %d", s.seed)
 	}
 	underReplicatedCount, packCount := s.summarizeOnEachNode()
