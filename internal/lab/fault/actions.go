@@ -64,7 +64,7 @@ var actions = map[string]action{
 	"block-outbound":   {Effects: isolation, inject: blockPeers(false, true)},
 	"disconnect":       {Effects: isolation, inject: (*injection).disconnectHost},
 	"partition-pair":   {Effects: partition, inject: (*injection).partitionPair, targetCount: 2},
-	"delay":            {inject: delayPackets(receiveDelay)},
+	"delay":            {Effects: history.Effects{IsDelay: true}, inject: delayPackets(receiveDelay)},
 	"slow-link":        {inject: delayPackets(slowLinkDelay)},
 	"narrow-link":      {inject: (*injection).limitRate},
 	"slow-disk":        {inject: (*injection).delaySyncs, isSlowDisk: true},

@@ -104,7 +104,7 @@ func (c *backupCase) runCase(ctx context.Context, mountPoint string) error {
 	if err != nil {
 		return err
 	}
-	if err := runSteps(ctx, c.replaceCluster, func(ctx context.Context) error { return c.recordRestore(ctx, directory, intactDirectory, isDamaged) }); err != nil {
+	if err := runSteps(ctx, c.operator.CreateTag, c.replaceCluster, func(ctx context.Context) error { return c.recordRestore(ctx, directory, intactDirectory, isDamaged) }); err != nil {
 		return err
 	}
 

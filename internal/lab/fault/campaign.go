@@ -21,7 +21,7 @@ var DefaultSchedules = []string{
 	MixedSchedule, "sites", "concurrent-pulls", "five-nodes", "registry-power-loss", "stale-majority", "full-disks",
 	"deltas", "delta-sites", "deltas", "delta-sites", "node-damage", "robot-damage", "backup-damage", "clock-jumps", "retention", "fleet",
 	"slow-nodes", "overlapping-releases", "overlapping-damage", "site-power-loss", "unsealed-power-loss", "corrupt-segments", "isolated-nodes",
-	"backup-object-damage", "failover", "slow-failover",
+	"backup-object-damage", "failover", "slow-failover", "paused-rollouts", "membership",
 }
 
 const coresPerSlot = 4

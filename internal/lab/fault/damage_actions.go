@@ -124,6 +124,7 @@ func (s *site) runUpdateWithDamage(ctx context.Context, drawn siteFault) error {
 	}
 
 	return s.workload.RunUpdate(ctx, func(ctx context.Context, update *workload.Update) error {
+		update.HasDiskFault = true
 		drawn.robotIndex, drawn.waitForRepair = 0, target.observer.WaitForRepair
 		drawn.operation.Fault.Phase = s.waitForTrigger(ctx, drawn, update).String()
 		missingBytes := max(update.MissingBytes+update.InitialPayload-s.CountPayload(), 0)

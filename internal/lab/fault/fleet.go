@@ -264,7 +264,7 @@ func (f *fleet) restoreEarlierBackup(ctx context.Context, target *member, releas
 		}
 	}
 
-	return runSteps(ctx, release, f.waitForFleet, target.Kill, f.replaceCluster, func(ctx context.Context) error {
+	return runSteps(ctx, release, f.operator.CreateTag, f.waitForFleet, target.Kill, f.replaceCluster, func(ctx context.Context) error {
 		if added != nil {
 			added.isListed = false
 		}

@@ -56,7 +56,7 @@ func (r *run) addMachine(process *testbed.Process, canBeDamaged bool) (m *machin
 }
 
 func (r *run) addNode(process *testbed.Process) error {
-	node, err := r.addMachine(process, len(r.nodes) == 0 && needsFilesystem(r.schedule.registryActions))
+	node, err := r.addMachine(process, len(r.nodes) == r.getFaultyDiskIndex() && needsFilesystem(r.schedule.registryActions))
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -18,7 +19,7 @@ const (
 // runRegistryFaults injects one fault after another until load ends. Most start in a drawn phase of a push;
 // the others do not wait, so they also hit a cluster that is still recovering. A second node loses its disk
 // only after the first is repaired, which is the fault model of Durable push. Damage can stay unnoticed, so only
-// the first node ever gets any.
+// one node of a run gets any.
 func (r *run) runRegistryFaults(ctx, load context.Context) error {
 	random := workload.NewRandom(r.Seed, "registry-faults")
 	var lastDiskLoss *machine
@@ -26,7 +27,7 @@ func (r *run) runRegistryFaults(ctx, load context.Context) error {
 		drawn := r.schedule.drawInjection(random, r.schedule.registryActions)
 		phase, nodeIndex := workload.PushPhase(random.IntN(int(workload.PushPhaseCount)+1)), random.IntN(len(r.nodes))
 		if actions[drawn.operation.Fault.Action].needsFilesystem() {
-			nodeIndex, drawn.waitForRepair = 0, r.registry.WaitUntilHealthy
+			nodeIndex, drawn.waitForRepair = r.getFaultyDiskIndex(), r.registry.WaitUntilHealthy
 		}
 		isDiskLoss := actions[drawn.operation.Fault.Action].IsDiskLoss
 		if isDiskLoss && lastDiskLoss != nil && lastDiskLoss != r.nodes[nodeIndex] || r.schedule.stallLimit > 0 {
@@ -47,6 +48,11 @@ func (r *run) runRegistryFaults(ctx, load context.Context) error {
 	})
 }
 
+// getFaultyDiskIndex returns the node whose disk may fail while the state of the others is unknown.
+func (r *run) getFaultyDiskIndex() int {
+	return workload.NewRandom(r.Seed, "faulty-disk").IntN(cmp.Or(r.schedule.nodeCount, defaultNodeCount))
+}
+
 // waitForPushPhase returns the name of phase when a push enters it.
 func (r *run) waitForPushPhase(load context.Context, phase workload.PushPhase) string {
 	if phase < workload.PushPhaseCount {
@@ -61,10 +67,10 @@ func (r *run) waitForPushPhase(load context.Context, phase workload.PushPhase) s
 }
 
 // runNodeFaults injects bursts of faults into one node, whatever the state of the others, so they interrupt
-// elections, rejoins and quorum recoveries. Only the first node ever loses its disk.
+// elections, rejoins and quorum recoveries. Only one node of a run loses its disk.
 func (r *run) runNodeFaults(ctx, load context.Context, nodeIndex int) error {
 	random := workload.NewRandom(r.Seed, r.nodes[nodeIndex].Name+"-faults")
-	actionNames := slices.DeleteFunc(slices.Clone(r.schedule.nodeActions), func(name string) bool { return actions[name].IsDiskLoss && nodeIndex > 0 })
+	actionNames := slices.DeleteFunc(slices.Clone(r.schedule.nodeActions), func(name string) bool { return actions[name].IsDiskLoss && nodeIndex != r.getFaultyDiskIndex() })
 	return workload.RepeatUntilDone(load, random, 8*time.Second, func() error {
 		for range 1 + random.IntN(3) {
 			drawn := r.schedule.drawInjection(random, actionNames)

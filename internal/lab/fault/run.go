@@ -102,7 +102,8 @@ func (r *run) startWorkload(ctx context.Context) error {
 	}
 	config := workload.Config{
 		Admin: r.testbed.Admin, Recorder: r.recorder, Directory: directory, Seed: r.Seed, Mix: r.schedule.mix, HasEdits: r.schedule.hasEdits,
-		HasRetention: r.schedule.hasRetention, HasOverlap: r.schedule.hasOverlap, ConstantFileCount: r.schedule.constantFileCount,
+		HasRetention: r.schedule.hasRetention, HasOverlap: r.schedule.hasOverlap, HasPauses: r.schedule.hasPauses,
+		ConstantFileCount: r.schedule.constantFileCount,
 	}
 	if r.registry, err = workload.NewRegistry(ctx, config); err != nil {
 		return err

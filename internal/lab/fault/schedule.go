@@ -29,6 +29,8 @@ type schedule struct {
 	hasRetention bool
 	// hasOverlap sets workload.Config.HasOverlap.
 	hasOverlap bool
+	// hasPauses sets workload.Config.HasPauses.
+	hasPauses bool
 	// constantFileCount sets workload.Config.ConstantFileCount. An update that changes much of an image writes a new
 	// base layer, whose syncfs hides a missing fsync.
 	constantFileCount int
@@ -95,6 +97,8 @@ var schedules = map[string]schedule{
 	},
 	"overlapping-releases": {siteCount: 4, satelliteCount: 2, hasEdits: true, hasOverlap: true, siteActions: allSiteActions},
 	"overlapping-damage":   {siteCount: 3, hasEdits: true, hasOverlap: true, siteActions: damageActions, slotCount: 2},
+	"paused-rollouts":      {siteCount: 3, satelliteCount: 2, hasEdits: true, hasPauses: true, siteActions: allSiteActions},
+	"membership":           {mix: workload.DefaultMix, runOperator: (*run).runMembershipOperator},
 	"fleet":                {runOperator: (*run).runFleetOperator},
 	"backup-damage":        {nodeCount: 1, runOperator: (*run).runBackupOperator},
 	"backup-object-damage": {nodeCount: 1, runOperator: (*run).runBackupOperator, corruptedSubdirectory: "wisp/objects"},

@@ -106,6 +106,18 @@ func (s *site) CheckReadiness(ctx context.Context, sequence uint64) error {
 	return s.robots.checkReadiness(ctx, sequence)
 }
 
+func (s *site) PollReadiness(sequence uint64) (isAnyReady, areAllReady bool) {
+	var readyCount int
+	for _, robot := range s.robots {
+		robot.commandLock.RLock() // An open file would fail an unmount.
+		if robot.hasImage(sequence) {
+			readyCount++
+		}
+		robot.commandLock.RUnlock()
+	}
+	return readyCount > 0, readyCount == len(s.robots)
+}
+
 func (group machines) checkReadiness(ctx context.Context, sequence uint64) error {
 	return group.applyConcurrently(ctx, func(robot *machine, ctx context.Context) error {
 		if !robot.hasImage(sequence) || robot.observer.RecordStatus(ctx).Sequence < sequence {
@@ -136,6 +148,7 @@ func (s *site) runUpdates(ctx, load context.Context) error {
 		}
 		s.resolveLeader(ctx, &faults[0])
 		return s.workload.RunUpdate(ctx, func(ctx context.Context, update *workload.Update) error {
+			update.HasDiskFault = actions[faults[0].operation.Fault.Action].IsDiskLoss
 			for index, drawn := range faults {
 				if index > 0 {
 					s.resolveLeader(ctx, &drawn)

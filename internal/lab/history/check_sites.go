@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 )
@@ -88,16 +89,29 @@ func checkMonotonicRobots(h History, verdict *Verdict) {
 }
 
 // checkSingleTransfer bounds the payload of each update by the size of the missing files, which are
-// incompressible, plus one download window for each fault of the site or the registry that started during it.
+// incompressible, plus one download window for each fault of the site or the registry that can have interrupted it.
 func checkSingleTransfer(h History, verdict *Verdict) {
 	faults := h.selectKinds(KindFault)
 	for _, update := range h.selectKinds(KindUpdate) {
-		faultCount := len(faults.selectWhere(func(fault Operation) bool {
-			return (fault.Site == "" || fault.Site == update.Site) && !fault.Start.Before(update.Start) && fault.Start.Before(update.End)
-		}))
+		faultCount := len(faults.selectWhere(update.isInterruptedBy))
 		limit := update.MissingBytes*(100+framingPercent)/100 + controlAllowanceBytes + int64(faultCount)*faultAllowanceBytes
 		verdict.requireCondition(update.PayloadBytes <= limit, "the payload exceeds the limit of %d bytes for %d faults: %s", limit, faultCount, update)
 	}
+}
+
+// isInterruptedBy reports whether fault can have cost the update o bytes in flight. The registry has sent everything
+// once one robot is ready, and the site has shared everything once all are. A repair after damage does not wait for peers.
+func (o Operation) isInterruptedBy(fault Operation) bool {
+	end := o.End
+	switch {
+	case fault.Fault.IsDelay, fault.Site != "" && fault.Site != o.Site:
+		return false
+	case fault.Site == "":
+		end = cmp.Or(o.FirstReady, end)
+	case !fault.Fault.IsDamage:
+		end = cmp.Or(o.AllReady, end)
+	}
+	return !fault.Start.Before(o.Start) && fault.Start.Before(end)
 }
 
 // checkPartitionSafety requires that robots start intact images during every partition, and that a registry

@@ -59,6 +59,10 @@ func TestCheckersClassifyHistories(t *testing.T) {
 	lostPush := withInterval(5, 6, Operation{Kind: KindPush, Outcome: OutcomeFailed})
 	ready, failedRun := newResponse(5, 6, KindStatus, 2, "b"), withInterval(11, 12, Operation{Kind: KindRun, Client: "robot1", Outcome: OutcomeFailed})
 	repeatedWindow := withInterval(5, 30, Operation{Kind: KindUpdate, Site: "site1", MissingBytes: 4 * mebibytes, PayloadBytes: 5 * mebibytes})
+	repeatedWindow.FirstReady, repeatedWindow.AllReady = time.Unix(10, 0), time.Unix(20, 0)
+	newSiteFault := func(start int64, site string) Operation {
+		return withInterval(start, start+1, Operation{Kind: KindFault, Site: site})
+	}
 	nodeFailure := withInterval(10, 30, Operation{Kind: KindFault, Fault: Fault{StallLimit: 5 * time.Second}})
 	damage, current, behind := newFault(10, 20, "robot1", Effects{IsDamage: true}), RobotState{Digest: "b"}, RobotState{Digest: "a", Reason: "offline"}
 	newPeerUpdate := func(seconds int64) Operation {
@@ -105,6 +109,11 @@ func TestCheckersClassifyHistories(t *testing.T) {
 		"robot reverts after a power loss":  {History{ready, newFault(7, 8, "robot1", Effects{IsPowerLoss: true}), newResponse(9, 10, KindExport, 1, "a")}, []string{MonotonicRobots}},
 		"window is repeated after a fault":  {operations: History{repeatedWindow, newFault(7, 8, "node1", Effects{})}},
 		"window is repeated without faults": {History{repeatedWindow, newFault(31, 32, "node1", Effects{})}, []string{SingleTransfer}},
+		"window is repeated after a delay":  {History{repeatedWindow, newFault(7, 8, "node1", Effects{IsDelay: true})}, []string{SingleTransfer}},
+		"node fails after the download":     {History{repeatedWindow, newFault(11, 12, "node1", Effects{})}, []string{SingleTransfer}},
+		"robot fails before all are ready":  {operations: History{repeatedWindow, newSiteFault(11, "site1")}},
+		"robot fails after all are ready":   {History{repeatedWindow, newSiteFault(21, "site1")}, []string{SingleTransfer}},
+		"robot of another site fails":       {History{repeatedWindow, newSiteFault(7, "site2")}, []string{SingleTransfer}},
 		"stale epoch gets a plan":           {History{newResponse(5, 6, KindAcquireLease, 2, ""), newResponse(7, 8, KindRequestPlan, 1, "")}, []string{LeaseFencing}},
 		"epoch has two holders":             {History{newResponse(5, 6, KindAcquireLease, 2, ""), withInterval(5, 6, Operation{Kind: KindAcquireLease, Client: "robot2", Sequence: 2})}, []string{LeaseFencing}},
 		"push stalls for 5 s":               {operations: History{nodeFailure, newResponse(10, 16, KindPush, 3, "c")}},

@@ -107,6 +107,9 @@ type Operation struct {
 	MissingBytes int64 `json:"missing_bytes,omitempty"`
 	// PayloadBytes is the TCP payload that the uplink carried to Site during an update.
 	PayloadBytes int64 `json:"payload_bytes,omitempty"`
+	// FirstReady and AllReady, unless zero, are times at which one robot and all robots had the image of an update.
+	FirstReady time.Time `json:"first_ready,omitzero"`
+	AllReady   time.Time `json:"all_ready,omitzero"`
 	// TransferTime is how long the uplink needs for the bytes that were missing at the start of a KindPeerUpdate.
 	TransferTime time.Duration `json:"transfer_time_ns,omitempty"`
 	// Listed is what the registry says about the robots. Actual is what their own stores held afterward.
@@ -166,6 +169,8 @@ type Effects struct {
 	// IsDiskLoss means that the targets lost synced writes.
 	IsDiskLoss bool `json:"is_disk_loss,omitempty"`
 	IsDiskFull bool `json:"is_disk_full,omitempty"`
+	// IsDelay means that the target was only slowed, by less than any timeout.
+	IsDelay bool `json:"is_delay,omitempty"`
 	// IsDamage means that the target's disk returned errors or wrong bytes. The fault lasts until its repair.
 	IsDamage bool `json:"is_damage,omitempty"`
 }

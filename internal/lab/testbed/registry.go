@@ -46,14 +46,28 @@ func (t *Testbed) initializeCluster(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		name := fmt.Sprintf("node%d", index+1)
-		t.Nodes = append(t.Nodes, t.newProcess(client, name, "registry", "serve", "--config", t.getPath(credentialsDirectory, name, "config.toml")))
+		t.Nodes = append(t.Nodes, t.newNode(client, fmt.Sprintf("node%d", index+1)))
 	}
 	client, err := t.addHost(t.Network.DataCenter())
 	if err != nil {
 		return err
 	}
 	return t.createCredentials(ctx, client)
+}
+
+func (t *Testbed) newNode(client Client, name string) *Process {
+	return t.newProcess(client, name, "registry", "serve", "--config", t.getPath(credentialsDirectory, name, "config.toml"))
+}
+
+// AddNode runs "wisp cluster add" and returns the node, which is not started. It is not in t.Nodes, so no client dials it.
+func (t *Testbed) AddNode(ctx context.Context, name string) (*Process, error) {
+	client, err := t.addHost(t.Network.DataCenter())
+	if err != nil {
+		return nil, err
+	}
+	node := t.newNode(client, name)
+	_, err = t.Admin.RunCommand(ctx, "cluster", "add", name+"="+getNodeAddress(node), "--cluster-dir", t.getPath(credentialsDirectory))
+	return node, err
 }
 
 func (t *Testbed) createCredentials(ctx context.Context, client Client, flags ...string) error {

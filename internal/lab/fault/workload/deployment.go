@@ -79,6 +79,8 @@ type relayProbe struct {
 
 func (p *relayProbe) CountPayload() int64 { return p.uplink.Down.Load() }
 
+func (*relayProbe) PollReadiness(uint64) (isAnyReady, areAllReady bool) { return false, false }
+
 func (p *relayProbe) CheckReadiness(ctx context.Context, sequence uint64) error {
 	fleet, err := testbed.RunJSON[struct{ Robots []testbed.Status }](ctx, p.deployment.Admin, "fleet", "status")
 	if err != nil {

@@ -21,11 +21,12 @@ type Operator struct {
 	// Version is what Tag names.
 	Version protocol.Reference
 	// ReadRobots returns what the robots' own stores hold.
-	ReadRobots func(context.Context) ([]history.RobotState, error)
+	ReadRobots   func(context.Context) ([]history.RobotState, error)
+	restoreCount int
 }
 
-// NewOperator returns an operator of a tag that nothing else writes. It first sets all shared tags, because the
-// first sequence of a tag that is created after a restore is not 1.
+// NewOperator returns an operator of a tag that nothing else writes. It first sets all shared tags, so that
+// every backup has them.
 func (r *Registry) NewOperator(ctx context.Context, name string) (*Operator, error) {
 	operator := &Operator{worker: r.newWorker(name, 0), Tag: GetFollowedTag(name)}
 	return operator, operator.finalizeTags(ctx)
@@ -42,7 +43,16 @@ func (o *Operator) AuditVersion(ctx context.Context, version protocol.Reference)
 	return o.auditVersion(ctx, version)
 }
 
-// RecordRestoredTags records the sequences with which a restore has published the tags again.
+// CreateTag creates a tag that must not exist. Call it between a backup and its restore.
+func (o *Operator) CreateTag(ctx context.Context) error {
+	tag := protocol.Reference{Repository: sharedRepository, Tag: fmt.Sprintf("created%d", o.restoreCount)}
+	// After a restore, the first sequence of a tag is not 1.
+	write := history.Operation{RolloutAction: "create", IfSequence: new(uint64(0))}
+	return requireSuccess(o.recordTagWrite(ctx, write, o.anchors[0], tag))
+}
+
+// RecordRestoredTags records the sequences with which a restore has published the tags again. It then repeats
+// CreateTag, whose sequence must exceed the one that the restore has lost.
 func (o *Operator) RecordRestoredTags(ctx context.Context, version protocol.Reference) error {
 	o.Version = version
 	expected := map[protocol.Reference]protocol.Reference{o.Tag: version}
@@ -62,7 +72,8 @@ func (o *Operator) RecordRestoredTags(ctx context.Context, version protocol.Refe
 			return err
 		}
 	}
-	return nil
+	defer func() { o.restoreCount++ }()
+	return o.CreateTag(ctx)
 }
 
 // ObserveFleet records one "wisp fleet status" and one short "wisp rollout wait".

@@ -52,6 +52,8 @@ type Config struct {
 	HasRetention bool
 	// HasOverlap releases a second build during every update of a site, instead of during one in ten.
 	HasOverlap bool
+	// HasPauses makes each release a staged rollout that is paused and resumed.
+	HasPauses bool
 	// ConstantFileCount is the number of empty files that every build of a site contains.
 	ConstantFileCount int
 }
@@ -134,7 +136,12 @@ func (r *Registry) RunClients(ctx, load context.Context) error {
 
 // WaitUntilHealthy records a recovery that ends when "wisp cluster status" succeeds.
 func (r *Registry) WaitUntilHealthy(ctx context.Context) error {
-	return r.recordCommandWait(ctx, history.KindRecovery, "cluster", "status")
+	return r.WaitForCommand(ctx, "cluster", "status")
+}
+
+// WaitForCommand records a recovery that ends when the admin's command succeeds.
+func (r *Registry) WaitForCommand(ctx context.Context, arguments ...string) error {
+	return r.recordCommandWait(ctx, history.KindRecovery, arguments...)
 }
 
 // AuditFinalState ends a history, after all faults have ended.

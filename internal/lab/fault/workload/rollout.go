@@ -3,8 +3,10 @@ package workload
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/wisp-registry/wisp/internal/lab/history"
+	"github.com/wisp-registry/wisp/internal/notify"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
@@ -19,9 +21,9 @@ func (m *rolloutModel) applyAction(action protocol.RolloutAction, source object.
 	switch action {
 	case actionSetTag, protocol.RolloutExpand:
 		m.version, m.candidate = source, object.Digest{}
-	case protocol.RolloutStart:
+	case protocol.RolloutStart, protocol.RolloutResume:
 		m.candidate = source
-	case protocol.RolloutRollBack:
+	case protocol.RolloutRollBack, protocol.RolloutPause: // A site that is ready keeps the candidate of a pause, with another sequence.
 		m.candidate = object.Digest{}
 	case protocol.RolloutPin:
 		m.pin = source
@@ -33,6 +35,8 @@ func (m *rolloutModel) applyAction(action protocol.RolloutAction, source object.
 // drawActions returns one of the series of actions after which the site gets target.
 func (s *Site) drawActions(target object.Digest) (actions []protocol.RolloutAction) {
 	switch choice := s.random.IntN(6); {
+	case s.HasPauses && !s.rollout.version.IsZero():
+		actions = append(actions, protocol.RolloutStart, protocol.RolloutPause, protocol.RolloutResume, protocol.RolloutExpand)
 	case s.rollout.version == target && !s.rollout.candidate.IsZero():
 		actions = append(actions, protocol.RolloutRollBack)
 	case s.rollout.version.IsZero() || choice < 3:
@@ -53,6 +57,9 @@ func (s *Site) drawActions(target object.Digest) (actions []protocol.RolloutActi
 // releaseVersion gives target to the site, and returns the sequence at which the site gets it.
 func (s *Site) releaseVersion(ctx context.Context, target protocol.Reference) (sequence uint64, err error) {
 	for _, action := range s.drawActions(target.Digest) {
+		if action == protocol.RolloutPause || action == protocol.RolloutResume {
+			_ = notify.Sleep(ctx, DrawDuration(s.random, 2*time.Second)) // The request checks ctx.
+		}
 		write := s.recordAction(ctx, action, target)
 		if sequence, err = write.Sequence, requireSuccess(write); err != nil {
 			break

@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"os/exec"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	// releaseFileSize is several download windows, so restarting that file exceeds the allowance of a fault.
 	releaseFileSize  = 4 << 20
 	releaseFileCount = 40
+
+	readinessPollInterval = 20 * time.Millisecond
 )
 
 // GetFollowedTag returns the tag that the agents of site must follow.
@@ -35,6 +38,8 @@ type SiteProbe interface {
 	CountPayload() int64
 	// CheckReadiness returns nil if every robot has the followed tag ready at sequence.
 	CheckReadiness(ctx context.Context, sequence uint64) error
+	// PollReadiness is a cheap check for sequence without side effects. It may return false if it cannot tell.
+	PollReadiness(sequence uint64) (isAnyReady, areAllReady bool)
 }
 
 // Update describes a running update of a site.
@@ -43,6 +48,8 @@ type Update struct {
 	Sequence       atomic.Uint64
 	MissingBytes   int64
 	InitialPayload int64
+	// HasDiskFault is set by the injector if a robot may have lost its previous image.
+	HasDiskFault bool
 }
 
 // Site rolls out builds to one site, one update at a time.
@@ -52,7 +59,9 @@ type Site struct {
 	shell []byte
 	// releases lists the undeleted versions in order of release. Every robot holds the last.
 	releases []pushedVersion
-	rollout  rolloutModel
+	// current and previous, unless zero, are versions that every robot stores.
+	current, previous protocol.Reference
+	rollout           rolloutModel
 }
 
 // NewSite returns the workload of a site whose robots are empty. It needs a static busybox on PATH.
@@ -76,12 +85,37 @@ func (s *Site) RunUpdate(ctx context.Context, injectFaults func(context.Context,
 	operation := history.Operation{Kind: history.KindUpdate, Site: s.name, MissingBytes: missingBytes}
 	err = requireSuccess(s.recordCall(operation, func(operation *history.Operation) error {
 		defer func() { operation.PayloadBytes = s.probe.CountPayload() - update.InitialPayload }()
+		defer s.watchReadiness(ctx, update, operation)()
 		return s.rollOutTargets(ctx, targets, update, injectFaults)
 	}))
+	if s.previous, s.current = s.current, s.releases[len(s.releases)-1].reference; update.HasDiskFault {
+		s.previous = protocol.Reference{}
+	}
 	for ; err == nil && len(s.releases) > 2; s.releases = s.releases[1:] {
 		s.deleteReference(ctx, s.releases[0].reference)
 	}
 	return err
+}
+
+// watchReadiness sets operation.FirstReady and operation.AllReady until stop is called.
+func (s *Site) watchReadiness(ctx context.Context, update *Update, operation *history.Operation) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		for operation.AllReady.IsZero() && notify.Sleep(ctx, readinessPollInterval) == nil {
+			isAnyReady, areAllReady := s.probe.PollReadiness(update.Sequence.Load())
+			if isAnyReady && operation.FirstReady.IsZero() {
+				operation.FirstReady = time.Now()
+			}
+			if areAllReady {
+				operation.AllReady = time.Now()
+			}
+		}
+	})
+	return func() {
+		cancel()
+		watcher.Wait()
+	}
 }
 
 func (s *Site) rollOutTargets(ctx context.Context, targets []pushedVersion, update *Update, injectFaults func(context.Context, *Update) error) error {
@@ -108,7 +142,10 @@ func (s *Site) prepareTargets(ctx context.Context) (targets []pushedVersion, mis
 	choice, count := s.random.IntN(10), len(s.releases)
 	if choice == 0 && count == 2 && !s.HasRetention {
 		s.releases[0], s.releases[1] = s.releases[1], s.releases[0]
-		return s.releases[1:], s.releases[1].files.countBytesMissingFrom(s.releases[0].files), nil
+		if s.releases[1].reference != s.previous {
+			missingBytes = s.releases[1].files.countBytesMissingFrom(s.releases[0].files)
+		}
+		return s.releases[1:], missingBytes, nil
 	}
 	missingBytes, err = s.pushBuild(ctx)
 	if (choice == 1 || s.HasOverlap) && err == nil {

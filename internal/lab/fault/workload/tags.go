@@ -93,9 +93,13 @@ func (w *worker) getTag(ctx context.Context, tag protocol.Reference) history.Ope
 }
 
 func (w *worker) setTag(ctx context.Context, version, tag protocol.Reference, ifSequence *uint64) history.Operation {
-	operation := history.Operation{Kind: history.KindSetTag, Reference: tag.String(), Digest: version.Digest.String(), IfSequence: ifSequence}
+	return w.recordTagWrite(ctx, history.Operation{IfSequence: ifSequence}, version, tag)
+}
+
+func (w *worker) recordTagWrite(ctx context.Context, operation history.Operation, version, tag protocol.Reference) history.Operation {
+	operation.Kind, operation.Reference, operation.Digest = history.KindSetTag, tag.String(), version.Digest.String()
 	return w.recordRequest(operation, func(operation *history.Operation) error {
-		request := protocol.SetTagRequest{RequestID: protocol.GenerateRequestID(), Source: version, Target: tag, IfSequence: ifSequence}
+		request := protocol.SetTagRequest{RequestID: protocol.GenerateRequestID(), Source: version, Target: tag, IfSequence: operation.IfSequence}
 		record, err := invokeUntilDefinite(ctx, w, protocol.SetTag, request)
 		operation.Sequence = record.Sequence
 		return err
