@@ -52,6 +52,19 @@ func TestSimulatedSchedulesThatHaveFailed(t *testing.T) {
 		94004102: "the robot with the withheld segments becomes a holder, and leaves again",
 		97026996: "an update shares an unsent file with one that waits for absent holders",
 		22003522: "only an absent robot stores a recorded plan with shared files",
+		73020999: "a gap and an unrecorded plan are both repeated",
+		75799:    "a successor lacks a gap of one download, and its own lag in another",
+		81176:    "the credits of a cancelled download fail on a full disk",
+		5004197:  "a successor lacks a gap of one download, and a returning holder its lag in the next",
+		2052939:  "a finished download loses its record",
+		2053028:  "a leader with a firewall loses the lease",
+		2053850:  "the only holder of a finished download starts another",
+		2069098:  "a download with withheld segments is cancelled and resumed",
+		2074410:  "a challenger is refused for a leader that has yielded",
+		2080354:  "a probe arrives before the grant",
+		2098229:  "only a peer stores the plan of a cancelled update",
+		3005970:  "a leader yields to a peer after many failed requests",
+		4005573:  "the smaller side of a split LAN gets the lease that the larger one has yielded",
 	} {
 		assert.NoError(t, newRandomSimulation(seed, site.DefaultHolderTimeout).runSchedule(), description)
 	}
