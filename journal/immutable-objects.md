@@ -43,3 +43,5 @@ Setting the flags was 5% of the samples in a first pull of small files. `wisp pu
 
 A start by root beside an unprivileged agent now looks up every file. And a write after `chattr -i` is found by the agent's next poll, not by
 the start itself. `TestContainerdRefusesCorruptImageUntilRepaired` made such a write; it now requires the write to fail, and then replaces the file.
+
+That broke a promise, so [starts look up every file again](bugs/sealed-store-starts-rewritten-file.md). Updates still use the seal.

@@ -76,7 +76,7 @@ func (r *robot) keepSpaceFree(ctx context.Context, logger *slog.Logger) {
 	}
 }
 
-// keepStoreSealed spares starts the lookup of each file, also after another process has changed the store.
+// keepStoreSealed spares updates the lookup of each file, also after another process has changed the store.
 func (r *robot) keepStoreSealed(ctx context.Context) {
 	r.sealStore(ctx)
 	for delay := maintenanceInterval; notify.Sleep(ctx, delay) == nil; {
@@ -99,7 +99,7 @@ func (r *robot) runSealed(ctx context.Context, task func()) {
 
 func (r *robot) sealStore(ctx context.Context) {
 	if err := r.store.SealObjects(ctx); errors.Is(err, store.ErrUnsealable) {
-		r.logger.Debug("starts will look up every file", "cause", err)
+		r.logger.Debug("updates will look up every file", "cause", err)
 	} else if err != nil && ctx.Err() == nil {
 		r.logger.Warn("seal the store", "error", err)
 	}

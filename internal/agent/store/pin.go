@@ -31,33 +31,15 @@ func (p *PinnedImage) GetPinFile() *os.File { return p.pin }
 // is unchanged since it was hashed during this mount of the filesystem, or is rehashed. It waits for no lock, so a paused
 // agent cannot block it. The error wraps ErrImageNotFound or ErrIncomplete where they apply.
 func (s *Store) OpenImage(ctx context.Context, reference string) (*PinnedImage, error) {
-	return s.openImage(ctx, reference, true)
-}
-
-// PinImage is OpenImage without the manifest. In a sealed store, it reads no object.
-func (s *Store) PinImage(ctx context.Context, reference string) (*PinnedImage, error) {
-	return s.openImage(ctx, reference, false)
-}
-
-func (s *Store) openImage(ctx context.Context, reference string, needsManifest bool) (*PinnedImage, error) {
 	pinned, err := s.pinImage(reference)
 	if err != nil {
 		return nil, err
 	}
 
-	// The state is read second, because the watcher may record damage before it renews the seal.
-	isVerified := s.IsSealed() && s.HoldsImage(pinned.Image)
-	var loaded *manifest.Manifest
-	if needsManifest || !isVerified {
-		loaded, err = manifest.Loader{Source: s}.Load(ctx, pinned.Image.Manifest)
+	// A seal does not replace this check, because it does not show a write that follows "chattr -i".
+	if pinned.Manifest, err = (manifest.Loader{Source: s}).Load(ctx, pinned.Image.Manifest); err == nil {
+		err = s.verifyFiles(ctx, pinned.Manifest)
 	}
-	if err == nil && !isVerified {
-		err = s.verifyFiles(ctx, loaded)
-	}
-	if needsManifest {
-		pinned.Manifest = loaded
-	}
-
 	if errors.Is(err, object.ErrNotFound) {
 		s.requestRecheck()
 		err = fmt.Errorf("%w: %w; repair it with \"wisp verify\"", ErrIncomplete, err)
@@ -66,6 +48,15 @@ func (s *Store) openImage(ctx context.Context, reference string, needsManifest b
 		return nil, errors.Join(fmt.Errorf("open image %s: %w", reference, err), pinned.Close())
 	}
 	return pinned, nil
+}
+
+// PinImage is OpenImage for a caller that must not keep the manifest in memory.
+func (s *Store) PinImage(ctx context.Context, reference string) (*PinnedImage, error) {
+	pinned, err := s.OpenImage(ctx, reference)
+	if err == nil {
+		pinned.Manifest = nil
+	}
+	return pinned, err
 }
 
 func (s *Store) verifyFiles(ctx context.Context, image *manifest.Manifest) error {

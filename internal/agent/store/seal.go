@@ -18,7 +18,7 @@ import (
 
 // A store is sealed if every object is verified and immutable, and the state shows which images are complete. The
 // watcher records that in the seal file, as a checksum of the mount ID and the shard directories' inodes. While that
-// matches, no object has been written, added or deleted, so no process needs to look one up. See journal/immutable-objects.md.
+// matches, no object has been added, replaced or deleted, so no update needs to look one up. See journal/immutable-objects.md.
 
 const (
 	sealFile = "seal"
@@ -79,7 +79,7 @@ func (s *Store) renewSeal() {
 	overwriteUnsynced(s.getPath(sealFile), seal)
 }
 
-// NeedsSealing reports whether SealObjects would spare updates or starts their lookups.
+// NeedsSealing reports whether SealObjects would spare updates their lookups.
 func (s *Store) NeedsSealing() bool {
 	w := &s.watcher
 	epoch := uint64(w.readEpoch())

@@ -49,7 +49,8 @@ func TestSealOutlastsUpdatesCollectionsAndItsWatcher(t *testing.T) {
 		_, err := s.Collect(t.Context(), store.CollectOptions{EvictsAll: true})
 		require.NoError(t, err)
 		stopWatch()
-		require.Zero(t, countOpens(t, s, func() { require.NoError(t, pinReference(t, s)) }))
+		require.True(t, s.IsSealed())
+		require.NoError(t, pinReference(t, s))
 	}
 
 	require.Empty(t, selectStored(t, s, "first"))
@@ -100,12 +101,14 @@ func TestWatcherDoesNotSealTheDeletionOfAnotherProcess(t *testing.T) {
 	require.ErrorIs(t, pinReference(t, s), store.ErrIncomplete)
 }
 
-func TestKnownIssueSealedStoreStartsARewrittenObject(t *testing.T) {
+func TestSealedStoreRefusesImageWithRewrittenObject(t *testing.T) {
 	t.Parallel()
-	s := openSealedStore(t)
-	require.NoError(t, pinReference(t, s))
-	storetest.CorruptObject(t, s, computeDigest("base"), false)
-	testenv.ExpectFailure(t, pinReference(t, s) != nil, "PinImage accepted an object that was rewritten after its immutable flag was cleared")
+	for _, keepsModTime := range []bool{false, true} {
+		s := openSealedStore(t)
+		require.NoError(t, pinReference(t, s))
+		storetest.CorruptObject(t, s, computeDigest("base"), keepsModTime)
+		require.ErrorIs(t, pinReference(t, s), store.ErrIncomplete)
+	}
 }
 
 func TestCorruptImmutableObjectIsQuarantined(t *testing.T) {

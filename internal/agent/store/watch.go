@@ -48,11 +48,11 @@ type watcher struct {
 }
 
 // Watch makes this Store a watcher of its directory until stop is called. Unless the store is sealed already, it takes
-// effect for updates after CheckImages, and for starts in any process after SealObjects. A failure costs only time.
+// effect for updates after CheckImages, and for later watchers after SealObjects. A failure costs only time.
 func (s *Store) Watch() (stop func()) {
 	stop, err := s.startWatcher()
 	if err != nil {
-		slog.Info("updates and starts will look up every file", "cause", err)
+		slog.Info("updates will look up every file", "cause", err)
 		return func() {}
 	}
 	return stop

@@ -116,30 +116,38 @@ func TestStoppedContainerSurvivesRebootAndCollection(t *testing.T) {
 
 func TestContainerdRefusesCorruptImageUntilRepaired(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t)
-	f.startDaemon("containerd")
-	agent := f.startAgent()
-	f.rollOutBuild("first")
-	running := f.startWithSnapshotter()
-	running.requireVersion(t, "first")
-	killDaemon(agent)
-	running.requireVersion(t, "first")
+	for name, script := range map[string]string{
+		"write in place": `touch -r "$0" times && chattr -i "$0" && printf wrong 1<>"$0" && touch -r times "$0"`,
+		"replacement":    `printf wrong >corrupt && touch -r "$0" corrupt && chattr -i "$0" && mv -f corrupt "$0"`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			f.startDaemon("containerd")
+			agent := f.startAgent()
+			f.rollOutBuild("first")
+			running := f.startWithSnapshotter()
+			running.requireVersion(t, "first")
+			killDaemon(agent)
+			running.requireVersion(t, "first")
 
-	f.cluster.StopNode(0)
-	f.startAgent()
-	f.waitForOutput("Committed", "ctr", "snapshots", "--snapshotter", "wisp", "list")
-	objectPath := f.getObjectPath("first")
-	require.ErrorIs(t, os.WriteFile(objectPath, []byte("wrong"), 0), os.ErrPermission)
-	f.runProgram("sh", "-c", `printf wrong >corrupt && touch -r "$0" corrupt && chattr -i "$0" && mv -f corrupt "$0"`, objectPath)
-	command := f.newCommand("ctr run", "--rm", "--snapshotter", "wisp", containerdName, "refused", "true")
-	command.Stderr = nil
-	output, err := command.CombinedOutput()
-	require.Error(t, err)
-	require.Contains(t, string(output), "image is incomplete")
+			f.cluster.StopNode(0)
+			f.startAgent()
+			f.waitForOutput("Committed", "ctr", "snapshots", "--snapshotter", "wisp", "list")
+			objectPath := f.getObjectPath("first")
+			require.ErrorIs(t, os.WriteFile(objectPath, []byte("wrong"), 0), os.ErrPermission)
+			f.runProgram("sh", "-c", script, objectPath)
+			command := f.newCommand("ctr run", "--rm", "--snapshotter", "wisp", containerdName, "refused", "true")
+			command.Stderr = nil
+			output, err := command.CombinedOutput()
+			require.Error(t, err)
+			require.Contains(t, string(output), "image is incomplete")
 
-	f.cluster.StartStoppedNodes()
-	f.waitForOutput("", "wisp", "verify")
-	f.startWithSnapshotter().requireVersion(t, "first")
+			f.cluster.StartStoppedNodes()
+			f.waitForOutput("", "wisp", "verify")
+			f.startWithSnapshotter().requireVersion(t, "first")
+		})
+	}
 }
 
 func TestActivationHookFindsNewImageInContainerd(t *testing.T) {
