@@ -15,6 +15,6 @@ For another `/run` or path, a hardlink in the store directory names the instance
 directory, or any after a reboot, removes it. `wisp run` also keeps its pin until the container ends.
 
 **Cost.** A mount whose private `/run` vanishes without `wisp unmount` keeps its image until the next boot. A read-only disk refuses the hardlink, so `wisp mount`
-leaves a process that holds the pin and retries it. If that is killed, an agent with another `/run` can collect the image once the disk is writable.
+leaves a process that holds the pin and retries it. If that is killed, [the mount table names the image](killed-pin-holder-loses-image.md).
 
 **Test.** `TestMountOnFullDiskKeepsItsImageFromOtherNamespaces`, `TestMountOnReadOnlyDiskKeepsItsImageFromAnotherRunDirectory`.

@@ -181,6 +181,7 @@ func isInMountTables(pattern, directory string) bool {
 	paths, _ := filepath.Glob(pattern) // It fails only for a malformed pattern.
 	return slices.ContainsFunc(paths, func(path string) bool {
 		table, _ := os.ReadFile(path) // It fails if the process has exited.
-		return bytes.Contains(table, []byte(" - overlay "+formatMountSource(directory)+" "))
+		source := " - overlay " + formatMountSource(directory)
+		return bytes.Contains(table, []byte(source+" ")) || bytes.Contains(table, []byte(source+"."))
 	})
 }

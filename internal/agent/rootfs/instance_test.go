@@ -127,12 +127,28 @@ func TestPinHolderInheritsNoLock(t *testing.T) {
 	require.NoError(t, exec.CommandContext(t.Context(), "flock", "--nonblock", lockPath, "true").Run(), "the lock is still held")
 }
 
-func TestKnownIssueMountOnReadOnlyDiskLosesItsImageWithItsPinHolder(t *testing.T) {
+// killedPinHolderScript mounts in a PID namespace, whose end kills the pin holder.
+const killedPinHolderScript = readOnlyDiskScript + ` && set -- unshare --pid --fork "$@"`
+
+func TestMountOnReadOnlyDiskKeepsItsImageWithoutItsPinHolder(t *testing.T) {
 	t.Parallel()
 	f := newFixtureAt(t, t.TempDir(), storetest.NewImage("first"))
-	// The end of the PID namespace kills the pin holder.
-	root, _ := f.mountInPrivateNamespace(t, readOnlyDiskScript+` && set -- unshare --pid --fork "$@"`, f.dataDirectory)
+	require.NoError(t, f.Unmount(f.mountImage(t, rootfs.MountOptions{}))) // The next mount uses these layers on the disk.
+	root, endNamespace := f.mountInPrivateNamespace(t, killedPinHolderScript, f.dataDirectory)
 	f.replaceImage(t)
+	require.Equal(t, "first", readText(t, root, "first"))
+
+	newFixtureAt(t, t.TempDir(), storetest.NewImage("first")).waitUntilCollected(t, []byte("first"))
+	endNamespace()
+	f.waitUntilCollected(t, []byte("first"))
+}
+
+func TestKnownIssueIsolatedCollectionMissesAMountWithoutItsPinHolder(t *testing.T) {
+	t.Parallel()
+	f := newFixtureAt(t, t.TempDir(), storetest.NewImage("first"))
+	root, _ := f.mountInPrivateNamespace(t, killedPinHolderScript, f.dataDirectory)
+	f.replaceImage(t)
+	testenv.RunCommand(t, exec.CommandContext(t.Context(), "unshare", "--pid", "--fork", "--mount-proc", testenv.BuildWisp(t), "prune", "--data-dir", f.dataDirectory))
 	_, err := os.ReadFile(filepath.Join(root, "first"))
 	testenv.ExpectFailure(t, err == nil, fmt.Sprint(err))
 }

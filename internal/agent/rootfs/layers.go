@@ -226,8 +226,12 @@ func (m *Manager) isTreeUnused(name string) (bool, error) {
 		if slices.ContainsFunc(listStackNames(name), m.isWithdrawn) {
 			listRequired = m.store.ListInstanceManifests
 		}
+		isTreeRoot := func(root object.Digest) bool { return root.Hex() == manifestHex }
 		required, err := listRequired()
-		return err == nil && !slices.ContainsFunc(required, func(root object.Digest) bool { return root.Hex() == manifestHex }), err
+		if err == nil && !slices.ContainsFunc(required, isTreeRoot) {
+			required, err = m.store.ListMountPins()
+		}
+		return err == nil && !slices.ContainsFunc(required, isTreeRoot), err
 	}
 
 	names, err := m.listTreeNames()

@@ -117,6 +117,9 @@ func (i *instance) mountLayers(mountPoint string, options MountOptions, stubDire
 		source: formatMountSource(i.directory), features: imageFeatures, lowerDirectories: append(stubDirectories, i.manager.store.LayerDirectory()),
 		writableDirectory: writable, isReadOnly: options.IsReadOnly,
 	}
+	if i.lacksMarker {
+		image.source += "." + i.manager.store.FormatMountPin(i.image.Manifest)
+	}
 	if i.isInMemory && !needsTmpfs && !options.IsReadOnly {
 		return i.mountWithPrivateTmpfs(image, mountPoint)
 	}

@@ -95,6 +95,7 @@ func (s *Store) restorePinnedImages(ctx context.Context, plan *collectionPlan) (
 	if err != nil {
 		return false, err
 	}
+	pinnedRoots = append(pinnedRoots, s.findMountPins(plan.evicted)...)
 
 	var restored []manifestRecord
 	garbage := newMarker(s, plan.garbage)

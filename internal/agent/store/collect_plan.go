@@ -167,6 +167,7 @@ func (s *Store) planCollection(ctx context.Context, options CollectOptions) (*co
 	if err != nil {
 		return nil, err
 	}
+	pinnedRoots = append(pinnedRoots, s.findMountPins(current.Manifests)...)
 	if plan.unreferenced, err = s.scanObjects(ctx); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,56 @@
+package store
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/wisp-registry/wisp/internal/object"
+)
+
+// FormatMountPin returns the text that, in the source of a mount, keeps the image with the given root digest from
+// collection. It needs neither a write nor a process, but binds only collectors that see a process with that mount.
+func (s *Store) FormatMountPin(root object.Digest) string {
+	return "pin." + formatInodeID(s.directory) + "." + root.Hex()
+}
+
+// ListMountPins returns the root digests of the held images that have a mount with the result of FormatMountPin.
+// It reads every mount table, so callers use it only before a deletion.
+func (s *Store) ListMountPins() ([]object.Digest, error) {
+	current, err := s.readState()
+	if err != nil {
+		return nil, err
+	}
+	return s.findMountPins(current.Manifests), nil
+}
+
+func (s *Store) findMountPins(records []manifestRecord) (roots []object.Digest) {
+	if len(records) == 0 {
+		return nil
+	}
+	tables := readMountTables()
+	for _, record := range records {
+		pin := []byte(s.FormatMountPin(record.Manifest))
+		if slices.ContainsFunc(tables, func(table []byte) bool { return bytes.Contains(table, pin) }) {
+			roots = append(roots, record.Manifest)
+		}
+	}
+	return roots
+}
+
+// readMountTables returns the mountinfo of one process for each mount namespace and root directory.
+func readMountTables() (tables [][]byte) {
+	isRead := map[[2]string]bool{}
+	processes, _ := filepath.Glob("/proc/[0-9]*") // It fails only for a malformed pattern.
+	for _, process := range processes {
+		namespace, _ := os.Readlink(process + "/ns/mnt") // Without root, both links of another user's process are unreadable.
+		root, _ := os.Readlink(process + "/root")
+		if view := [2]string{namespace, root}; !isRead[view] {
+			if table, err := os.ReadFile(process + "/mountinfo"); err == nil {
+				tables, isRead[view] = append(tables, table), namespace != ""
+			}
+		}
+	}
+	return tables
+}
