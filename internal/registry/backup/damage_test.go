@@ -203,7 +203,9 @@ func TestIndexOfRelease1IsRebuilt(t *testing.T) {
 
 	damageFile(t, filepath.Join(string(f.directory), "wisp-backup.json"), damageKinds["truncation"])
 	f.replaceCluster()
-	require.True(t, f.restoreSnapshot(0).IsEmpty())
+	_, err = f.directory.Restore(t.Context(), f.NewClientConfig(f.AdminToken), backup.RestoreOptions{})
+	require.ErrorContains(t, err, "snapshot 2 has no copy")
+	require.True(t, f.restoreSnapshot(2).IsEmpty())
 	require.Equal(t, 2, f.checkStorage().VersionCount)
 }
 

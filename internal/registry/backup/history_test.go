@@ -61,6 +61,10 @@ func TestRebuiltIndexHasIncompleteSnapshotsInOrder(t *testing.T) {
 		f.deleteIndex()
 
 		report, err := f.directory.Verify(t.Context(), 0)
+		if isRelease1 {
+			require.ErrorContains(t, err, "snapshot 2 has no copy")
+			report, err = f.directory.Verify(t.Context(), 2)
+		}
 		require.NoError(t, err)
 		require.Equal(t, 2, report.Number)
 		require.Equal(t, []object.Digest{f.images[1].Version}, listVersions(report.Versions))
@@ -142,4 +146,22 @@ func (f *fixture) announceKeyChange() {
 	_, err := table.Update(f.t.Context(), "chain", func(protocol.TrustChain) protocol.TrustChain { return make(protocol.TrustChain, 1) })
 	require.NoError(f.t, err)
 	testenv.WaitUntil(f.t, func() bool { return len(f.Nodes[0].Metadata.GetTrustUpdate("").Chain) == 1 })
+}
+
+func TestRebuiltIndexTrustsNoObjectWithoutAnyMetadataCopy(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, t.TempDir())
+	token := f.CreateToken(protocol.ScopePush, "")
+	older := f.createSnapshot()
+	f.revokeToken(token)
+	f.createSnapshot()
+	// An interrupted first run leaves the same state if an image has files with this content.
+	require.NoError(t, os.RemoveAll(filepath.Join(string(f.directory), "metadata")))
+	f.deleteIndex()
+	f.replaceCluster()
+
+	_, err := f.directory.Restore(t.Context(), f.NewClientConfig(f.AdminToken), backup.RestoreOptions{})
+	require.ErrorContains(t, err, "may be a file of an image")
+	f.restoreSnapshot(older.Number)
+	require.ErrorContains(t, f.setTag(token), "is revoked")
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"slices"
 	"syscall"
 
 	"github.com/wisp-registry/wisp/internal/durable"
@@ -79,6 +80,11 @@ func (d Directory) selectLongerIndex(ctx context.Context, listed index) (index, 
 	}
 	slog.Warn("the backup's index is inconsistent; rebuilt it from the objects, so check the snapshots' numbers")
 	rebuilt.CounterFloor = max(rebuilt.CounterFloor, listed.CounterFloor)
+	for position, found := range rebuilt.Snapshots {
+		if slices.ContainsFunc(listed.Snapshots, func(snapshot Snapshot) bool { return snapshot.Metadata == found.Metadata }) {
+			rebuilt.Snapshots[position].IsUnverified = false
+		}
+	}
 	return rebuilt, nil
 }
 

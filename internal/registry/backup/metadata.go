@@ -43,11 +43,16 @@ func (d Directory) readMetadata(digest object.Digest) (protocol.MetadataSnapshot
 	return decodeMetadata(encoded)
 }
 
-// readAllMetadata yields each verified one of snapshots whose metadata is readable, with that metadata.
+// readAllMetadata yields each verified one of snapshots whose metadata is readable, with that metadata. If none is verified,
+// as in a rebuilt index of release 1, it yields the others, so callers may use the metadata only to refuse and to revoke.
 func (d Directory) readAllMetadata(snapshots iter.Seq2[int, Snapshot]) iter.Seq2[Snapshot, protocol.MetadataSnapshot] {
+	hasVerifiedSnapshot := false
+	for _, snapshot := range snapshots {
+		hasVerifiedSnapshot = hasVerifiedSnapshot || !snapshot.IsUnverified
+	}
 	return func(yield func(Snapshot, protocol.MetadataSnapshot) bool) {
 		for _, snapshot := range snapshots {
-			if snapshot.IsUnverified {
+			if snapshot.IsUnverified && hasVerifiedSnapshot {
 				slog.Warn("ignored an unverified snapshot, with its revocations", "snapshot", snapshot.Number)
 			} else if content, err := d.readMetadata(snapshot.Metadata); err != nil {
 				slog.Warn("the metadata of a snapshot, with its revocations, is unreadable", "snapshot", snapshot.Number, "error", err)

@@ -46,12 +46,11 @@ func (d Directory) rebuildIndex(ctx context.Context) (rebuilt index, err error) 
 	}
 
 	rebuilt.FormatVersion = formatVersion
-	hasCopies := len(d.listDigests(metadataDirectoryName+"/*")) > 0 // Release 1 writes none.
 	for _, found := range candidates {
 		// With release 1, a run against the wrong cluster left that cluster's metadata.
 		if found.clusterID == rebuilt.ClusterID {
 			found.Number, found.Time = len(rebuilt.Snapshots)+1, found.Time.UTC().Truncate(time.Second)
-			if found.IsUnverified = found.isOnlyObject && hasCopies; !found.IsUnverified {
+			if found.IsUnverified = found.isOnlyObject; !found.IsUnverified {
 				rebuilt.CounterFloor = max(rebuilt.CounterFloor, found.counterFloor)
 			}
 			rebuilt.Snapshots = append(rebuilt.Snapshots, found.Snapshot)

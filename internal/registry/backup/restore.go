@@ -112,8 +112,9 @@ func (d Directory) updateCounterFloor(ctx context.Context, update func(previous 
 	return current.CounterFloor, nil
 }
 
-// beginRestore returns the counter floor of the restore, which it has recorded in the backup.
-func (r *restorer) beginRestore(ctx context.Context) (uint64, error) {
+// beginRestore returns the counter floor of the restore, which it has recorded in the backup. It exceeds
+// snapshotFloor, which the index omits for an unverified snapshot.
+func (r *restorer) beginRestore(ctx context.Context, snapshotFloor uint64) (uint64, error) {
 	// A backup that is not writable must fail before the cluster changes.
 	if _, err := r.directory.updateCounterFloor(ctx, func(previous uint64) uint64 { return previous }); err != nil {
 		return 0, err
@@ -122,11 +123,13 @@ func (r *restorer) beginRestore(ctx context.Context) (uint64, error) {
 	if err := r.applyStep(ctx, protocol.RestoreStep{CallerKey: metadata.GetTokenRecordKey(r.callerToken)}); err != nil {
 		return 0, err
 	}
-	return r.directory.updateCounterFloor(ctx, func(previous uint64) uint64 { return max(metadata.ComputeCounterFloor(previous), r.minCounterFloor) })
+	return r.directory.updateCounterFloor(ctx, func(previous uint64) uint64 {
+		return max(metadata.ComputeCounterFloor(max(previous, snapshotFloor)), r.minCounterFloor)
+	})
 }
 
 func (r *restorer) restoreContent(ctx context.Context, content protocol.MetadataSnapshot) (damage Damage, err error) {
-	floor, err := r.beginRestore(ctx)
+	floor, err := r.beginRestore(ctx, content.CounterFloor)
 	if err != nil {
 		return damage, err
 	}
