@@ -3,6 +3,7 @@ package metadata
 import (
 	"slices"
 
+	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
 )
 
@@ -10,10 +11,10 @@ func (r Robot) hasLocationOf(other Robot) bool {
 	return r.StoreLocation == other.StoreLocation && !r.StoreLocation.IsZero()
 }
 
-// linkRemovedDisks makes successor the SuccessorKey of the removed enrollments with its StoreLocation, which a rename or
-// a renewal may change later.
-func (s *Store) linkRemovedDisks(transaction *Transaction, successor Robot) {
-	disks := s.identities.listUnlinkedDisks(successor)
+// linkRemovedDisks makes successor the SuccessorKey of the removed enrollments with location. That is its current or
+// previous StoreLocation, which a rename or a renewal changes.
+func (s *Store) linkRemovedDisks(transaction *Transaction, successor Robot, location object.Digest) {
+	disks := s.identities.listUnlinkedDisks(successor, location)
 	for _, disk := range disks[:min(len(disks), maxLinkedDiskCount)] {
 		transaction.If = append(transaction.If, s.robots.IfUnchanged(disk))
 		disk.Value.SuccessorKey = successor.PublicKey
@@ -21,13 +22,13 @@ func (s *Store) linkRemovedDisks(transaction *Transaction, successor Robot) {
 	}
 }
 
-// listUnlinkedDisks returns the removed enrollments with the StoreLocation of successor and no SuccessorKey. It omits the
-// holder of the name, which displaceRobot links, and a key's former enrollments, which a write would make its latest.
-func (x *identityIndex) listUnlinkedDisks(successor Robot) (disks []Record[Robot]) {
+// listUnlinkedDisks returns the removed enrollments with location and no SuccessorKey. It omits the holder of the name
+// of successor, which displaceRobot links, and a key's former enrollments, which a write would make its latest.
+func (x *identityIndex) listUnlinkedDisks(successor Robot, location object.Digest) (disks []Record[Robot]) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 
-	for _, key := range x.robotsByLocation[successor.StoreLocation] {
+	for _, key := range x.robotsByLocation[location] {
 		disk := x.robots[key].Value
 		isUnlinked := disk.IsRemoved && disk.SuccessorKey == nil && !disk.hasKeyOf(successor)
 		if isUnlinked && key != formatRobotKey(successor.Site, successor.Name) && findLatestEnrollment(x.listByKeyLocked(disk), disk).Key == key {
@@ -51,16 +52,33 @@ func (x *identityIndex) listSuccessorsLocked(robot Robot) []Robot {
 	return chain
 }
 
-// listEarlierDisks returns the removed enrollments, at any site, that the machine of robot had with other keys.
+// listEarlierDisks returns the removed enrollments, at any site, that the machine of robot had with other keys, and
+// those whose names it has taken. The result may have duplicates.
 func (x *identityIndex) listEarlierDisks(robot Robot) (disks []Robot) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 
-	isSameMachine := func(other Robot) bool { return other.hasKeyOf(robot) || other.IsRemoved && other.hasLocationOf(robot) }
+	predecessors := map[string][]Robot{} // By the public key of their successor.
 	for _, record := range x.robots {
-		if disk := record.Value; disk.IsRemoved && !disk.hasKeyOf(robot) && slices.ContainsFunc(x.listSuccessorsLocked(disk), isSameMachine) {
-			disks = append(disks, disk)
+		disk := record.Value
+		if !disk.IsRemoved || disk.hasKeyOf(robot) {
+			continue
 		}
+		if disk.hasLocationOf(robot) {
+			disk.SuccessorKey = robot.PublicKey
+		}
+		for _, key := range []string{string(disk.SuccessorKey), string(disk.NameSuccessorKey)} {
+			predecessors[key] = append(predecessors[key], disk)
+		}
+	}
+
+	for keys := []string{string(robot.PublicKey)}; len(keys) > 0; keys = keys[1:] {
+		for _, disk := range predecessors[keys[0]] {
+			if disks = append(disks, disk); findLatestEnrollment(x.listByKeyLocked(disk), disk).Value.IsRemoved {
+				keys = append(keys, string(disk.PublicKey))
+			}
+		}
+		delete(predecessors, keys[0])
 	}
 	return disks
 }

@@ -48,6 +48,8 @@ type Robot struct {
 	IsDisplaced bool `cbor:"12,keyasint,omitempty"`
 	// SuccessorKey qualifies IsRemoved: it is the PublicKey of the next enrollment with the same StoreLocation.
 	SuccessorKey []byte `cbor:"20,keyasint,omitempty"`
+	// NameSuccessorKey qualifies IsRemoved: it is the PublicKey of the enrollment that has taken the robot's name.
+	NameSuccessorKey []byte `cbor:"21,keyasint,omitempty"`
 
 	// KeyID and IsRevoked are set only by ListRobots.
 	KeyID     protocol.KeyID `cbor:"-"`
@@ -92,7 +94,7 @@ func (s *Store) EnrollRobot(ctx context.Context, siteToken protocol.TokenInfo, r
 			return "", err
 		}
 		if request.IsNewStore {
-			s.linkRemovedDisks(&transaction, robot)
+			s.linkRemovedDisks(&transaction, robot, robot.StoreLocation)
 		}
 
 		token := s.deriveRobotToken(robot, request.TokenSeed)
@@ -189,6 +191,9 @@ func (s *Store) commitEnrollment(ctx context.Context, transaction Transaction, r
 	robot.FormerNames = listFormerNames(*robot, predecessors)
 
 	latest := findLatestEnrollment(predecessors, *robot)
+	if previous := latest.Value.StoreLocation; !previous.IsZero() && previous != robot.StoreLocation {
+		s.linkRemovedDisks(&transaction, *robot, previous) // A node of release 2 has linked none.
+	}
 	for _, predecessor := range predecessors {
 		transaction.If = append(transaction.If, s.robots.IfUnchanged(predecessor))
 		var isRevoked bool
@@ -243,7 +248,7 @@ func (s *Store) displaceRobot(ctx context.Context, transaction *Transaction, rob
 		robot.SuccessorKey = successor.PublicKey
 	}
 	if robot.Site == successor.Site && robot.Name == successor.Name {
-		robot.Name = robot.formatSuffixedName()
+		robot.Name, robot.NameSuccessorKey = robot.formatSuffixedName(), successor.PublicKey
 		if holder, err := getForUpdate(ctx, transaction, s.robots, formatRobotKey(robot.Site, robot.Name)); err != nil || holder.Exists() {
 			return err
 		}
@@ -281,7 +286,7 @@ func (s *Store) setRobotRemoved(ctx context.Context, request protocol.RobotReque
 			_, err = s.retireToken(ctx, transaction, robot.Value.TokenID)
 		}
 
-		robot.Value.IsRemoved, robot.Value.IsDisplaced, robot.Value.SuccessorKey = isRemoved, false, nil
+		robot.Value.IsRemoved, robot.Value.IsDisplaced, robot.Value.SuccessorKey, robot.Value.NameSuccessorKey = isRemoved, false, nil, nil
 		transaction.Then = append(transaction.Then, s.robots.Put(robot.Key, robot.Value))
 		return protocol.Empty{}, err
 	})

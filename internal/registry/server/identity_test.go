@@ -11,6 +11,7 @@ import (
 	"github.com/wisp-registry/wisp/internal/protocol"
 	"github.com/wisp-registry/wisp/internal/registry/metadata"
 	"github.com/wisp-registry/wisp/internal/registry/server/servertest"
+	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
 func generateKey(t *testing.T) ed25519.PrivateKey {
@@ -264,6 +265,12 @@ func TestRevocationCoversEarlierDisksUnderAnyNameAndSite(t *testing.T) {
 
 func TestRevocationCoversDisksThatWereRemovedBeforeTheirReplacement(t *testing.T) {
 	t.Parallel()
+	require.ErrorContains(t, renewAfterRevokingReplacement(t, protocol.EnrollRequest{Robot: "robot", StoreLocation: object.Digest{1}, IsNewStore: true}), "is revoked")
+}
+
+// renewAfterRevokingReplacement removes a robot with store location 1. It enrolls replacement at another site, renames
+// and revokes that, and returns the error of the removed robot's renewal.
+func renewAfterRevokingReplacement(t *testing.T, replacement protocol.EnrollRequest) error {
 	cluster := servertest.Start(t, 1)
 	depot, harbor, admin := newEnroller(t, cluster, "depot"), newEnroller(t, cluster, "harbor"), cluster.NewClient(cluster.AdminToken)
 	earlierKey, laterKey, unrelatedKey := generateKey(t), generateKey(t), generateKey(t)
@@ -272,10 +279,43 @@ func TestRevocationCoversDisksThatWereRemovedBeforeTheirReplacement(t *testing.T
 	for _, name := range []string{"robot", "unrelated"} {
 		servertest.CallRoute(t, admin, protocol.RemoveRobot, protocol.RobotRequest{Site: "depot", Robot: name})
 	}
-	harbor.enrollRobot(laterKey, protocol.EnrollRequest{Robot: "robot", StoreLocation: object.Digest{1}, IsNewStore: true})
+	harbor.enrollRobot(laterKey, replacement)
 	harbor.enrollRobot(laterKey, protocol.EnrollRequest{Robot: "renamed", StoreLocation: object.Digest{2}})
 
 	servertest.CallRoute(t, admin, protocol.RevokeRobot, protocol.RobotRequest{Site: "harbor", Robot: "renamed"})
-	require.ErrorContains(t, renewIdentity(t, cluster, earlierKey, earlier), "is revoked")
 	require.NoError(t, renewIdentity(t, cluster, unrelatedKey, unrelated))
+	return renewIdentity(t, cluster, earlierKey, earlier)
+}
+
+func TestRevocationCoversDisksThatWereReplacedWithAnAdapter(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	depot, admin := newEnroller(t, cluster, "depot"), cluster.NewClient(cluster.AdminToken)
+	enrollAndRemove := func(location byte) (renew func() error) {
+		key := generateKey(t)
+		enrollment := depot.enrollRobot(key, protocol.EnrollRequest{Robot: "robot", StoreLocation: object.Digest{location}, IsNewStore: true})
+		servertest.CallRoute(t, admin, protocol.RemoveRobot, protocol.RobotRequest{Site: "depot", Robot: "robot"})
+		return func() error { return renewIdentity(t, cluster, key, enrollment) }
+	}
+	renewFirst, renewSecond, key := enrollAndRemove(1), enrollAndRemove(2), generateKey(t)
+	depot.enrollRobot(key, protocol.EnrollRequest{Robot: "robot", StoreLocation: object.Digest{3}, IsNewStore: true})
+	depot.enrollRobot(key, protocol.EnrollRequest{Robot: "renamed", StoreLocation: object.Digest{4}})
+	renewLaterNamesake := enrollAndRemove(5)
+
+	servertest.CallRoute(t, admin, protocol.RevokeRobot, protocol.RobotRequest{Site: "depot", Robot: "renamed"})
+	require.ErrorContains(t, renewFirst(), "is revoked")
+	require.ErrorContains(t, renewSecond(), "is revoked")
+	require.NoError(t, renewLaterNamesake())
+}
+
+func TestRevocationCoversDisksThatTheirReplacementDidNotLink(t *testing.T) {
+	t.Parallel()
+	// Without IsNewStore, an enrollment links no disk, like one through a node of release 2.
+	require.ErrorContains(t, renewAfterRevokingReplacement(t, protocol.EnrollRequest{Robot: "robot", StoreLocation: object.Digest{1}}), "is revoked")
+}
+
+func TestKnownIssueRevocationMissesADiskWithAnotherSiteAndAdapter(t *testing.T) {
+	t.Parallel()
+	err := renewAfterRevokingReplacement(t, protocol.EnrollRequest{Robot: "robot", StoreLocation: object.Digest{3}, IsNewStore: true})
+	testenv.ExpectFailure(t, err != nil, "the earlier disk renewed its identity")
 }
