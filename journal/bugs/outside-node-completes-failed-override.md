@@ -6,8 +6,10 @@
 
 **Cause.** Any voters counted toward the size of the override.
 
-**Fix.** A minority must include every node of the override. Still open: a majority of all nodes that joins within 10 minutes establishes it too, even after the command is cancelled.
+**Fix.** A minority must include every node of the override. That first fix was partial: a majority of all nodes that joined within 10 minutes still established it, even after the command was cancelled.
+Now only the node that runs the command establishes a forced generation, and only while the command runs. No outside node is admitted before that. A command that ends tells its nodes to return to their previous logs.
 
-**Cost.** If a node of an override fails, the command must be repeated.
+**Cost.** If a node of an override fails, the command must be repeated. If the node of the command crashes, the others wait up to 10 minutes for that.
+A node of release 2 that is part of an override still establishes it by itself.
 
-**Test.** `TestOutsideNodeDoesNotReplaceANodeOfAnOverride`.
+**Test.** `TestOutsideNodeDoesNotReplaceANodeOfAnOverride`, `TestCanceledOverrideReplacesNothing`, `TestOverrideIsNotEstablishedAfterTheNodeOfItsCommandCrashed`.

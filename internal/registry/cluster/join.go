@@ -118,7 +118,7 @@ func (m *Member) admitLearner(ctx context.Context, request admissionRequest, out
 	if instance == nil || instance.generation != request.Generation {
 		return metadata.ErrUnavailable
 	}
-	if err := m.checkPairEnd(ctx, instance, request.Name); err != nil {
+	if err := cmp.Or(m.checkOverrideAdmission(instance, request.Name), m.checkPairEnd(ctx, instance, request.Name)); err != nil {
 		return err
 	}
 	if err := m.replaceMember(ctx, instance, request.PreviousID, newRaftMember(node, request.MemberID, true)); err != nil {

@@ -109,7 +109,7 @@ func TestInterruptedOverrideReplacesNothing(t *testing.T) {
 	interrupted, err := NewMember(c.configs[2])
 	require.NoError(t, err)
 	reconnect := c.disconnectMember(2)
-	_, err = interrupted.ForceQuorum(t.Context())
+	_, err = interrupted.ForceQuorum(context.WithoutCancel(t.Context())) // A crashed process cancels nothing.
 	require.NoError(t, err)
 	require.NoError(t, interrupted.advanceMembership(t.Context(), &stallTimers{}))
 	interrupted.instance.Load().stopServer()

@@ -102,6 +102,8 @@ type Member struct {
 	// forcedNodeNames, if not empty, are the nodes with which the operator allowed a recovery.
 	forcedNodeNames    []string
 	overrideExpiryTime time.Time
+	// overrideCommand is the context of this node's last ForceQuorum. It is nil once an instance is established.
+	overrideCommand context.Context
 	// hasNodeSource is set once SetNodes is called. Until then, the list of the node through which this one joins is newer.
 	hasNodeSource bool
 
@@ -225,6 +227,9 @@ func (m *Member) startStagedInstance(staged raftlog.StagedMember, isEstablished 
 		return fmt.Errorf("%w: start etcd member in %s: %w", errStaging, path, err)
 	}
 	instance.isProvisional.Store(isProvisional)
+	if len(m.forcedNodeNames) == 0 {
+		m.overrideExpiryTime = time.Now().Add(OverrideTimeout) // A restart may have erased the override.
+	}
 	instance.requiredNames = requiredNames
 	m.witness = previousWitness.recordStart(staged.Pair)
 	m.instance.Store(instance)
@@ -245,7 +250,7 @@ func (m *Member) establishInstance(instance *etcdInstance) {
 			return
 		}
 	}
-	m.forcedNodeNames = nil
+	m.forcedNodeNames, m.overrideCommand = nil, nil
 	instance.isProvisional.Store(false)
 	m.epoch.Store(instance.lineage.Epoch)
 	m.epochChanged.Broadcast()

@@ -1,5 +1,8 @@
 package cluster
 
+// Only the node that runs the operator's command establishes a forced generation, and only while that command runs.
+// The other nodes follow its report. So whichever nodes return later, a command that has ended discards no commit.
+
 import (
 	"context"
 	"slices"
@@ -13,8 +16,11 @@ import (
 // OverrideTimeout is how long ForceQuorum allows a recovery.
 const OverrideTimeout = 10 * time.Minute
 
+var endOverride = protocol.NewRoute[protocol.Empty, memberState]("members/end-override", protocol.ScopeNode)
+
 // ForceQuorum overrides the recovery rule once: the nodes that this one reaches, whose names it returns,
-// continue from the newest log among them. Commits that only other nodes hold are lost.
+// continue from the newest log among them. Commits that only other nodes hold are lost. The override
+// has no effect if ctx ends before its generation is established.
 func (m *Member) ForceQuorum(ctx context.Context) ([]string, error) {
 	states := m.queryStatesUntil(ctx, includesServingNode)
 	if index := slices.IndexFunc(states, memberState.isServing); index >= 0 {
@@ -29,7 +35,13 @@ func (m *Member) ForceQuorum(ctx context.Context) ([]string, error) {
 	}
 	nodes := listReportingNodes(slices.DeleteFunc(omitFormerNodes(states), isForeign))
 	names := metadata.ListNodeNames(nodes)
-	if responses := collectStates(ctx, m, nodes, allowRecovery, m.allowRecovery, names, includesServingNode); len(responses) < len(nodes) {
+	responses := collectStates(ctx, m, nodes, allowRecovery, m.allowRecovery, names, includesServingNode)
+
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.overrideCommand = ctx
+	context.AfterFunc(ctx, func() { m.abandonOverride(ctx, nodes) })
+	if len(responses) < len(nodes) {
 		return nil, protocol.Errorf(protocol.CodeUnavailable, "only %d of the nodes %v accepted the override: repeat it", len(responses), names)
 	}
 	return names, nil
@@ -44,15 +56,48 @@ func (m *Member) allowRecovery(_ context.Context, nodeNames []string) (memberSta
 	return m.getLocalState(), nil
 }
 
-// expireOverride keeps an override that has failed from taking effect later.
+// abandonOverride lets nodes recover as usual, unless the override of command was established or replaced.
+func (m *Member) abandonOverride(command context.Context, nodes []metadata.Node) {
+	m.mutex.Lock()
+	isCurrent := m.overrideCommand == command
+	m.mutex.Unlock()
+	if isCurrent {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(command), stateQueryTimeout)
+		defer cancel()
+		collectStates(ctx, m, nodes, endOverride, m.endOverride, protocol.Empty{}, func([]memberState) bool { return false })
+	}
+}
+
+func (m *Member) endOverride(context.Context, protocol.Empty) (memberState, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.discardOverride()
+	return memberState{Node: m.config.Self}, nil
+}
+
+// expireOverride covers a node that abandonOverride has not reached.
 func (m *Member) expireOverride() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if len(m.forcedNodeNames) == 0 || time.Now().Before(m.overrideExpiryTime) {
-		return
+	if time.Now().After(m.overrideExpiryTime) {
+		m.discardOverride()
 	}
+}
+
+// discardOverride returns the member to its previous log, unless the override is established. It needs m.mutex.
+func (m *Member) discardOverride() {
 	m.forcedNodeNames = nil
 	if instance := m.instance.Load(); instance != nil && instance.isProvisional.Load() {
+		instance.skipsTransfer.Store(true)
 		m.stopInstance()
 	}
+}
+
+// checkOverrideAdmission keeps other nodes out of a forced generation that may never be established.
+func (m *Member) checkOverrideAdmission(instance *etcdInstance, name string) error {
+	if instance.isProvisional.Load() && !slices.Contains(m.getRecoveryRule().forcedNodeNames, name) {
+		return protocol.Errorf(protocol.CodeUnavailable, "node %s is part of an unfinished force-quorum without node %s: cancel or repeat that command, or wait up to %s",
+			m.config.Self.Name, name, OverrideTimeout)
+	}
+	return nil
 }

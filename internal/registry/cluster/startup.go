@@ -153,6 +153,12 @@ func (m *Member) completeJoin(ctx context.Context, instance *etcdInstance) {
 	defer m.mutex.Unlock()
 	rule := recoveryRule{nodeNames: metadata.ListNodeNames(m.stored.Nodes)}
 	if instance.isProvisional.Load() {
+		isCommandRunning := m.overrideCommand != nil && m.overrideCommand.Err() == nil
+		if !isCommandRunning && !slices.ContainsFunc(states, func(state memberState) bool {
+			return state.IsEstablished && state.Position.Generation == instance.generation
+		}) {
+			return
+		}
 		rule.forcedNodeNames = m.forcedNodeNames
 	}
 	if rule.hasEnoughVoters(confirmedNames) && instance.hasRequiredNodes(confirmedNames, states) {

@@ -130,6 +130,7 @@ func (m *Member) RegisterRoutes(router *access.Router) {
 	access.Register(router, getKnownEpochs, func(context.Context, protocol.Empty) (knownEpochs, error) { return m.getKnownEpochs(), nil })
 	access.Register(router, fenceMember, m.fenceMember)
 	access.Register(router, allowRecovery, m.allowRecovery)
+	access.Register(router, endOverride, m.endOverride)
 	router.Handle(admitLearner.Pattern(), admitLearner.Scope, admitLearner.NewStreamHandler(m.admitLearner))
 }
 

@@ -17,9 +17,10 @@ const overridePollInterval = 10 * time.Millisecond
 
 var forceQuorum = protocol.NewRoute[protocol.Empty, []string]("members/force-quorum", protocol.ScopeNode)
 
-// forceQuorum returns once this node serves the new epoch, and so has advanced the counters.
+// forceQuorum returns once this node serves the new epoch, and so has advanced the counters. A caller that disconnects
+// before the epoch is established cancels the override.
 func (n *Node) forceQuorum(ctx context.Context, _ protocol.Empty) ([]string, error) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cluster.OverrideTimeout)
+	ctx, cancel := context.WithTimeout(ctx, cluster.OverrideTimeout)
 	defer cancel()
 	nodeNames, err := n.member.ForceQuorum(ctx)
 	if err != nil {

@@ -1,0 +1,68 @@
+package cluster
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// startIncompleteOverride runs ForceQuorum on the member at index, for a and b. Member a starts the generation, which b
+// does not join. The other three members have acknowledged a later write, and are stopped.
+func startIncompleteOverride(t *testing.T, index int) (c *testCluster, cancel func()) {
+	c = startTestCluster(t, 5)
+	c.execute(0, clientv3.OpPut(historyIDKey, "id"))
+	c.waitForStoredChecksums()
+	c.stopMembers(1)
+	c.execute(0, clientv3.OpPut("key", "earlier"))
+	c.stopMembers(0)
+	c.execute(2, clientv3.OpPut("key", "later"))
+	c.stopAll()
+
+	c.launchMember(0)
+	idle, err := NewMember(c.configs[1])
+	require.NoError(t, err)
+	c.serveRoutes(1, idle)
+	ctx, cancel := context.WithCancel(t.Context())
+	t.Cleanup(cancel)
+	require.Eventually(t, func() bool {
+		return len(c.members[0].queryStates(ctx)) == 2 // It verifies both logs, so that the next reports are not late.
+	}, testTimeout, stepInterval)
+	names, err := []*Member{c.members[0], idle}[index].ForceQuorum(ctx)
+	require.NoError(t, err)
+	require.Equal(t, []string{"a", "b"}, names)
+	require.Eventually(t, func() bool { return c.members[0].instance.Load().hasLeader() }, testTimeout, stepInterval)
+	return c, cancel
+}
+
+func TestCanceledOverrideReplacesNothing(t *testing.T) {
+	t.Parallel()
+	for index, name := range []string{"command on the starting node", "command on another node"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, cancel := startIncompleteOverride(t, index)
+			cancel()
+
+			c.startStopped()
+			require.Equal(t, "later", c.readAll(2)["key"])
+		})
+	}
+}
+
+func TestOverrideIsNotEstablishedAfterTheNodeOfItsCommandCrashed(t *testing.T) {
+	t.Parallel()
+	c, _ := startIncompleteOverride(t, 1)
+	c.launchMember(1)
+	require.Eventually(t, func() bool { return len(c.members[0].instance.Load().listVoterIDs()) == 2 }, testTimeout, stepInterval)
+
+	require.ErrorIs(t, c.startMembers(refusalTimeout, 2, 3, 4), context.DeadlineExceeded)
+	for _, member := range c.members[:2] {
+		member.mutex.Lock()
+		member.overrideExpiryTime = member.overrideExpiryTime.Add(-OverrideTimeout)
+		member.mutex.Unlock()
+		member.expireOverride()
+	}
+	c.startStopped()
+	require.Equal(t, "later", c.readAll(2)["key"])
+}
