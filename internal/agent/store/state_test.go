@@ -10,9 +10,9 @@ import (
 
 func FuzzDecodeState(f *testing.F) {
 	image := Image{Reference: "robot:stable", Version: [32]byte{1}, Manifest: [32]byte{2}, Sequence: 3}
-	for _, active := range []Image{image, {Reference: image.Reference, Version: [32]byte{4}, Manifest: [32]byte{5}}} {
+	for _, held := range []HeldManifest{image.getHeldManifest(), {[32]byte{4}, [32]byte{5}}, {image.Version, [32]byte{5}}, {[32]byte{4}, image.Manifest}} {
 		valid := newState()
-		valid.setPointer(active)
+		valid.setPointer(Image{Reference: image.Reference, Version: held.Version, Manifest: held.Manifest, Sequence: 2})
 		seed, err := durable.EncodeJSON(valid)
 		require.NoError(f, err)
 		f.Add(seed)
@@ -23,9 +23,9 @@ func FuzzDecodeState(f *testing.F) {
 		if err != nil {
 			return
 		}
-		// Another version stays active until an activation replaces it.
+		// Another version, or another platform of the same one, stays active until an activation replaces it.
 		expected := image
-		if active := decoded.Pointers[image.Reference].Active; !active.Version.IsZero() && active.Version != image.Version {
+		if active := decoded.Pointers[image.Reference].Active; !active.Version.IsZero() && active.getHeldManifest() != image.getHeldManifest() {
 			expected = active
 		}
 		decoded.setPointer(image)
