@@ -254,6 +254,23 @@ the state files are now overwritten in place.
 | Nine regression seeds of the site simulation were replaced | Accepted, because the draws have changed. All nine still pass |
 | A withdrawn offer must have no inline bytes, instead of being empty | Accepted: only those bytes count against the window |
 
+## A stricter single-transfer, and further schedules
+
+A review of release 2 listed what these runs could not show. 0707161 and 72599c1 close these gaps:
+
+| Gap | Change |
+|---|---|
+| Every registry fault during an update allowed 1 MiB, and an update lasts until its own faults have ended | The harness polls the robots' state files every 20 ms. A registry fault counts only before the first robot is ready, a site's fault only before all are, and `delay` never. Damage always counts, because a repair does not wait for peers |
+| A rollback was bounded like a new build | It has no missing bytes, unless a disk was lost or damaged during the previous update. That also shortens the time limit of a damaged robot's peers |
+| No tag was created after a restore | One is created after each backup, and again after the restore |
+| The first node got all damage, and every lost disk of `overlapping-faults` | The seed selects the node |
+| No paused rollouts, and no added or removed nodes | The schedules `paused-rollouts` and `membership`. They are in the default campaign, but not in CI |
+| Seed 73020999 of the site simulation was not listed, and 12 regression seeds had been removed | All are in `TestSimulatedSchedulesThatHaveFailed`. The draws have changed since they failed, so they need not reach the cases that they describe |
+| Two scenarios had been removed or reduced | `idle-traffic.toml` and `fleet/2400-robots-medium.toml` restore them. Tests parse them, but neither has run again. One site had exceeded the former's limit |
+
+With seeds from 81000000 and 40 s each, `paused-rollouts`, `membership` and `corrupt-segments` passed with 36 faults. The stricter checker fails
+`retention` with seed 10 and 45 s, by 82 KB, at 72599c1.
+
 ## Mistakes in the harness
 
 - Runs passed while every OCI push failed with 404, because a failed write violates nothing. OCI pushers, collectors and lease clients must now
@@ -268,6 +285,5 @@ the state files are now overwritten in place.
 
 ## Not covered
 
-Torn sectors, mixed versions, node additions and removals, key rotation,
-activation hooks, uplink limits, paused rollouts and the snapshotter. Sites have three robots, and images are 7 to 16 MB. A
-rollback's payload is bounded like a new build's, so these runs do not show that it is free.
+Torn sectors, mixed versions, key rotation, activation hooks, uplink limits and the snapshotter. Sites have three robots, and images are 7 to 16 MB.
+A damaged machine runs on FUSE, so it loses no writes at a power loss and starts no container.
