@@ -42,7 +42,11 @@ type upgradeFleet struct {
 }
 
 func startRelease1Cluster(t *testing.T, nodeCount int) *clusterProcess {
-	previous := testenv.BuildRelease1(t)
+	return startReleaseCluster(t, testenv.BuildRelease1(t), nodeCount)
+}
+
+// startReleaseCluster uses the executable at the path previous for the nodes and the clients.
+func startReleaseCluster(t *testing.T, previous string, nodeCount int) *clusterProcess {
 	local, err := localcluster.Start(t.Context(), localcluster.Options{Executable: previous, Directory: t.TempDir(), NodeCount: nodeCount})
 	require.NoError(t, err)
 	local.Stop()

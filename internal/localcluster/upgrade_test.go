@@ -85,6 +85,19 @@ func TestRollingUpgradeFromRelease1KeepsServing(t *testing.T) {
 	require.Contains(t, string(output), "expected format version 1, actual format version 3")
 }
 
+func TestRollingUpgradeFromRelease2FailsNoOperation(t *testing.T) {
+	t.Parallel()
+	cluster := startReleaseCluster(t, testenv.BuildRelease2(t), 3)
+	stopLoad := cluster.startLoad()
+	for _, node := range cluster.Nodes {
+		cluster.upgradeNode(node)
+	}
+	stopLoad()
+
+	cluster.executable = ""
+	cluster.requireSuccess("fsck")
+}
+
 func TestRelease1RestoresOnlySnapshotsFromBeforeTheUpgrade(t *testing.T) {
 	t.Parallel()
 	cluster, directory := startRelease1Cluster(t, 1), t.TempDir()

@@ -2,15 +2,40 @@ package coordinator
 
 import (
 	"context"
+	"crypto/x509"
+	"errors"
 	"log/slog"
+	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wisp-registry/wisp/internal/agent/peer"
+	"github.com/wisp-registry/wisp/internal/agent/peer/peertest"
 	"github.com/wisp-registry/wisp/internal/agent/site"
+	"github.com/wisp-registry/wisp/internal/agent/store"
+	"github.com/wisp-registry/wisp/internal/agent/transfer"
+	"github.com/wisp-registry/wisp/internal/client"
+	"github.com/wisp-registry/wisp/internal/protocol"
 )
+
+// memoryTrustStore verifies no update. It implements only the methods that a follower calls.
+type memoryTrustStore struct {
+	TrustStore
+	update protocol.TrustUpdate
+}
+
+func (*memoryTrustStore) Changed() <-chan struct{}          { return nil }
+func (s *memoryTrustStore) GetUpdate() protocol.TrustUpdate { return s.update }
+
+func (s *memoryTrustStore) ApplyUpdate(update protocol.TrustUpdate) error {
+	s.update = update
+	return nil
+}
 
 // A revoked leader with modified software publishes the same state as a healthy leader of an idle site.
 func TestFollowersAskTheRegistryForRevocationsDaily(t *testing.T) {
@@ -25,4 +50,58 @@ func TestFollowersAskTheRegistryForRevocationsDaily(t *testing.T) {
 			require.Equal(t, expectedCount, checkCount)
 		})
 	}
+}
+
+func TestRunningFollowerDialsTheRegistryWithinADay(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var hasDialed atomic.Bool
+		registry, err := client.New(client.Config{Endpoints: []string{"https://127.0.0.1:1"}, PrepareSocket: func(int) error {
+			hasDialed.Store(true)
+			return errors.New("virtual time permits no connection")
+		}})
+		require.NoError(t, err)
+		mesh, err := peer.Listen(peertest.NewConfig(t, "cluster", "depot", "follower"))
+		require.NoError(t, err)
+		defer func() { peertest.RunInBackground(t, mesh.Run)() }() // Only Run closes the listener, but its Accept would stop virtual time.
+		imageStore, err := store.Open(t.TempDir())
+		require.NoError(t, err)
+		_, trust := newSigner(t)
+		c, err := New(Config{
+			Mesh: mesh, Registry: registry, Store: imageStore, Trust: trust, TrustStore: &memoryTrustStore{},
+			Transfers: transfer.Open(transfer.Config{Directory: t.TempDir()}), Logger: slog.New(slog.DiscardHandler),
+		})
+		require.NoError(t, err)
+
+		go c.Run(t.Context())
+		synctest.Wait()
+		c.SetPeers([]site.Member{{Name: "revoked", Lease: site.LeaseState{Role: site.RoleLeader, Leader: "revoked", Epoch: 1}}})
+		time.Sleep(time.Hour - time.Minute)
+		require.False(t, hasDialed.Load(), "the follower dialed for another purpose")
+		time.Sleep(23*time.Hour + 2*time.Minute)
+		require.True(t, hasDialed.Load())
+		require.Equal(t, "revoked", c.Snapshot().Decision.Lease.Leader)
+	})
+}
+
+func TestRegistryCheckAppliesTheRevocationsInItsAnswer(t *testing.T) {
+	t.Parallel()
+	signer, _ := newSigner(t)
+	expected := protocol.TrustUpdate{Revocations: protocol.Sign(signer, protocol.RevocationList{})}
+	server := httptest.NewUnstartedServer(protocol.CheckLeaseService.NewHandler(func(_ context.Context, known protocol.TrustVersion) (protocol.TrustUpdate, error) {
+		assert.Zero(t, known)
+		return expected, nil
+	}))
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	roots := x509.NewCertPool()
+	roots.AddCert(server.Certificate())
+	registry, err := client.New(client.Config{Endpoints: []string{server.URL}, Roots: roots})
+	require.NoError(t, err)
+	t.Cleanup(registry.Close)
+
+	c := &Coordinator{config: Config{Registry: registry, TrustStore: &memoryTrustStore{}}}
+	require.NoError(t, c.CheckRegistry(t.Context()))
+	require.Equal(t, expected, c.config.TrustStore.GetUpdate())
 }

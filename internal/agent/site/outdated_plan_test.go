@@ -194,7 +194,7 @@ func TestSearchDecodesTheBundlesOfADroppedPlan(t *testing.T) {
 // The new plan's only described bundle is small, as on a node that is still encoding the others.
 func TestSimilarFileOfACancelledBuildIsFinishedOnlyIfItHasBegun(t *testing.T) {
 	t.Parallel()
-	for stored, isExpected := range map[content]bool{{0xff}: true, {}: false} {
+	for stored, expected := range map[content]plan{{0xff}: testPlan, {}: secondPlan} {
 		m := newTestLeader(nil, newRequester("a", secondTarget))
 		m.storePlan(testPlan, 0)
 		m.Plans[testPlan.getID()].Copies["a"] = site.Copy{Present: testPlan.convertContent(stored)}
@@ -206,8 +206,15 @@ func TestSimilarFileOfACancelledBuildIsFinishedOnlyIfItHasBegun(t *testing.T) {
 
 		shared := protocol.SharedParts{Plan: testPlan.getID(), BaseParts: testPlan.convertContent(newContent(1))}
 		m.HandleResult(m.now, site.Result{ID: m.openPlans().Actions[0].ID, Shared: []protocol.SharedParts{shared}})
-		isFinished := slices.ContainsFunc(listOperations[site.Credit](m.openPlans()), func(credit site.Credit) bool { return credit.Plan == testPlan.getID() })
-		require.Equal(t, isExpected, isFinished)
+		credits := listOperations[site.Credit](m.openPlans())
+		if expected == secondPlan { // Its bundles need their descriptors.
+			copy(sizes, secondPlan.listPartSizes())
+			credits = append(credits, listOperations[site.Credit](m.openPlans())...)
+		}
+		require.NotEmpty(t, credits)
+		for _, credit := range credits {
+			require.Equal(t, expected.getID(), credit.Plan)
+		}
 	}
 }
 

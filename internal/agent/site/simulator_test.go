@@ -5,8 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
-
-	"github.com/wisp-registry/wisp/internal/agent/site"
 )
 
 const (
@@ -238,4 +236,5 @@ func (s *simulation) tracef(format string, arguments ...any) {
 	}
 }
 
-const windowSegments = site.WindowSize / segmentSize
+// windowSegments is the documented value of site.WindowSize, so that a larger window fails the tests.
+const windowSegments = 960 << 10 / segmentSize

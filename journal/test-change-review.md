@@ -1,0 +1,35 @@
+# Review of changed tests
+
+A replaced test must be as strict as its predecessor, and a regression test must fail without its fix. A model that had written none of
+these changes checked both at 72599c1, by reading and by removing code with `go test -overlay`.
+
+## Changed and replaced tests
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| fe275f5: the simulated robots report `PartIDs` | As strict | An ID is equal exactly for parts that share storage, and zero without a descriptor, as in `DescribePlans`. No checker, limit or random draw changed |
+| fe275f5: the workload's registry logs sent segments | Accepted | Seed 6245 still fails without the log, so the model was corrected and not the product. A real node records itself as a sender and logs what it sends, so the old model was in a state that cannot occur. The new one logs a whole credit at once, as with large socket buffers. Logging each segment only at its delivery, the other extreme, passes the same 11 seeds |
+| 65c58d6, b07acb4: the follower's daily check | **Weaker; repaired** | The new test called the timer loop with a stub. The package's tests passed if `Run` never started the loop, and if the answer was discarded. `TestRunningFollowerDialsTheRegistryWithinADay` and `TestRegistryCheckAppliesTheRevocationsInItsAnswer` fail for those |
+| 0762d58: one test for a move and a restore with an external etcd | Stricter | It fails if the metadata is always kept and if it never is, and adds a second move and an empty disk |
+| 7096e24: the returning robot | Stricter | It requires a signature error instead of any error |
+| e1b0967: `pack-fsync` also replaces direct reads | Accepted | No checker changed, and the guard's own pattern must still match. It shows that `durable-push` detects unsynced replicas, not that it would detect the removal of the fsync alone |
+| e1b0967: `segment-verification` expects `single-transfer` | Accepted | Every checker still runs in each fault run, and the unmodified product passes `corrupt-segments` |
+| 4ef2f33: no continuous pulls during the upgrade from release 1 | **Weaker; repaired** | Release 1 cannot pull from an upgraded node, which the test asserts. But no upgrade ran under pulls any more. `TestRollingUpgradeFromRelease2FailsNoOperation` has the former load |
+| 4dcd339: a log line instead of an exit | As strict | With a client that accepts retired authorities, the line names another error, and the test fails |
+| 5b51fc4: an export may call a corrupt object missing | As strict, by reading | The export must still fail, and name that object instead of the word "digest". `TestExportRefusesNonEmptyDirectoryAndCorruptImage` covers the verification without an agent |
+| 3be7097: a cancelled build's similar file | **Weaker; repaired** | The first credit had to be for the cancelled plan, and then any credit. The added case passed without any credit, so it would have passed a stall. Both cases now need credits, and only for the expected plan |
+| 2a0ce34: 1 MiB for each simulated fault | Accepted; **one limit repaired** | 1 MiB is the promise, and a window of 1,056 KiB fails 4 of the 300 default schedules. The [first review](site-engine.md#review-of-the-checker) relied on tests that require 960 KiB, but they read the product's constant, and passed with 992 KiB. They now have the number |
+| The random schedules' idle limit of 20 s and more | Accepted, by reading | The promise of 10 s is for one failure of a leader. `TestSimulatedFailureOfLeaderOrHoldersIdlesTheLinkBriefly` requires exactly that for eight faults, splits included |
+
+## Regression tests without their fixes
+
+| Fix | Removed | Result |
+|---|---|---|
+| 0762d58 | The proposal of a used instance ID, and the copy of `keep_original_layers` | All three tests fail |
+| fe275f5 | Each of its six changes alone | Four fail listed seeds. **No listed seed failed** without the choice by received bytes, or without the repeated comparison. `TestFileIsFinishedInTheStoppedPlanThatHasMostOfIt` fails without either |
+| e713a0b | The whole fix | Seed 11766 fails |
+| 7096e24 | The fetch of the chain; the second verification of the archive | The test fails for each |
+| c59653f | The probe at the start | The test fails |
+| 65c58d6 | The revocations in the registry's answer | The test fails. The agent's half is in the table above |
+| 5802ff2 | The first alert and the short first delay | Both tests fail |
+| f5fd7e3 | The whole fix | The test fails |
