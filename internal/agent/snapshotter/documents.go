@@ -76,14 +76,18 @@ func (s *Service) readDocument(ctx context.Context, digest string) (content []by
 	return content
 }
 
-// hasUsableDocuments reads the blobs of an image, because containerd still lists one whose file is lost.
-func (s *Service) hasUsableDocuments(ctx context.Context, manifestDigest string) bool {
+// readImageID returns the config digest of an image of snapshotName, or "" unless its blobs are usable. containerd still
+// lists a blob whose file is lost, and CRI can restore an earlier manifest in a record without its labels.
+func (s *Service) readImageID(ctx context.Context, manifestDigest, snapshotName string) string {
 	var image v1.Manifest
-	if json.Unmarshal(s.readDocument(ctx, manifestDigest), &image) != nil || len(image.Layers) != 1 {
-		return false
+	if json.Unmarshal(s.readDocument(ctx, manifestDigest), &image) != nil || len(image.Layers) != 1 || image.Layers[0].Digest.String() != snapshotName {
+		return ""
 	}
 	config := s.readDocument(ctx, image.Config.Digest.String())
-	return config != nil && bytes.Equal(config, removeBareVariables(config)) && s.readDocument(ctx, image.Layers[0].Digest.String()) != nil
+	if config == nil || !bytes.Equal(config, removeBareVariables(config)) || s.readDocument(ctx, snapshotName) == nil {
+		return ""
+	}
+	return image.Config.Digest.String()
 }
 
 // removeDamagedDocuments lets writeDocument replace them. Only containerd's garbage collector deletes a blob's file,

@@ -45,14 +45,24 @@ const (
 	snapshotReference    = "snapshot." + pluginName
 )
 
-// RegisterImage points containerd's record of reference to its active image, without waiting for the next poll.
+// RegisterImage points containerd's record of reference to its active image, without waiting for the next poll. It
+// succeeds once CRI starts that image too.
 func (s *Service) RegisterImage(ctx context.Context, reference string) error {
-	return s.registerImages(ctx, func(image target) bool {
+	imageIDs, err := s.registerImages(ctx, func(image target) bool {
 		return image.Reference == reference || image.isShared && store.IsNameOf(image.name, reference)
 	})
+	ctx, cancel := context.WithTimeout(ctx, registrationTimeout)
+	defer cancel()
+	for name, imageID := range imageIDs {
+		if err == nil {
+			err = s.waitForCRIImageID(ctx, name, imageID)
+		}
+	}
+	return err
 }
 
-func (s *Service) registerImages(ctx context.Context, isSelected func(target) bool) (err error) {
+// registerImages returns the image ID for each name of the selected references' active images.
+func (s *Service) registerImages(ctx context.Context, isSelected func(target) bool) (imageIDs map[string]string, err error) {
 	s.registrationMutex.Lock()
 	defer s.registrationMutex.Unlock()
 	ctx, cancel := context.WithTimeout(s.addNamespace(ctx), registrationTimeout)
@@ -60,13 +70,14 @@ func (s *Service) registerImages(ctx context.Context, isSelected func(target) bo
 
 	var kept []target
 	var isFound bool
+	imageIDs = map[string]string{}
 	targetsByReference, listErr := s.listTargets(ctx)
 	for _, reference := range slices.Sorted(maps.Keys(targetsByReference)) {
 		if kept = append(kept, targetsByReference[reference]...); !slices.ContainsFunc(targetsByReference[reference], isSelected) {
 			continue
 		}
 		isFound = true
-		if imageErr := s.registerTargets(ctx, targetsByReference[reference]); imageErr != nil {
+		if imageErr := s.registerTargets(ctx, targetsByReference[reference], imageIDs); imageErr != nil {
 			err = errors.Join(err, fmt.Errorf("register %s with containerd at %s: %w", reference, s.options.Address, imageErr))
 		}
 	}
@@ -74,12 +85,12 @@ func (s *Service) registerImages(ctx context.Context, isSelected func(target) bo
 	if !isFound {
 		err = listErr
 	}
-	return cmp.Or(err, s.removeObsoleteRecords(ctx, kept, listErr == nil))
+	return imageIDs, cmp.Or(err, s.removeObsoleteRecords(ctx, kept, listErr == nil))
 }
 
 // registerTargets stores the content of all targets before it writes a record, so that the names of a release move in
-// quick succession, and a power loss leaves no record without its content.
-func (s *Service) registerTargets(ctx context.Context, targets []target) (err error) {
+// quick succession, and a power loss leaves no record without its content. It adds the names of the active images to imageIDs.
+func (s *Service) registerTargets(ctx context.Context, targets []target, imageIDs map[string]string) (err error) {
 	manifests, pending, err := s.findRegistered(ctx, targets)
 	if err != nil {
 		return err
@@ -95,15 +106,28 @@ func (s *Service) registerTargets(ctx context.Context, targets []target) (err er
 		}
 	}
 	for _, image := range pending {
-		if descriptor := manifests[image.getSnapshotName()]; descriptor != nil {
-			err = errors.Join(err, s.writeRecord(ctx, image, descriptor))
+		if stored := manifests[image.getSnapshotName()]; stored != nil {
+			err = errors.Join(err, s.writeRecord(ctx, image, stored))
+		}
+	}
+	for _, image := range targets {
+		isActive := slices.ContainsFunc(targets, func(other target) bool { return !other.isVersionName && other.Manifest == image.Manifest })
+		if stored := manifests[image.getSnapshotName()]; stored != nil && isActive {
+			imageIDs[image.formatName()] = stored.imageID
 		}
 	}
 	return err
 }
 
+// storedManifest is an OCI manifest in containerd's content store.
+type storedManifest struct {
+	descriptor *types.Descriptor
+	// imageID is the digest of its config.
+	imageID string
+}
+
 // manifestsBySnapshot has the OCI manifest of each image that containerd can start.
-type manifestsBySnapshot map[string]*types.Descriptor
+type manifestsBySnapshot map[string]*storedManifest
 
 // findRegistered returns those images of targets that any record keeps, and the targets whose own record must be written.
 func (s *Service) findRegistered(ctx context.Context, targets []target) (_ manifestsBySnapshot, pending []target, _ error) {
@@ -121,16 +145,20 @@ func (s *Service) findRegistered(ctx context.Context, targets []target) (_ manif
 		if !isNeeded[snapshotName] || record.GetLabels()[nameLabel] != record.GetName() {
 			continue
 		}
-		if manifests[snapshotName].GetDigest() != record.GetTarget().GetDigest() {
-			if exists, err := s.hasSnapshot(ctx, snapshotName); err != nil {
+		if known := manifests[snapshotName]; known == nil || known.descriptor.GetDigest() != record.GetTarget().GetDigest() {
+			exists, err := s.hasSnapshot(ctx, snapshotName)
+			if err != nil {
 				return nil, nil, err
-			} else if !exists || !s.hasUsableDocuments(ctx, record.GetTarget().GetDigest()) {
+			}
+			imageID := s.readImageID(ctx, record.GetTarget().GetDigest(), snapshotName)
+			if !exists || imageID == "" {
 				continue
 			}
+			manifests[snapshotName] = &storedManifest{record.GetTarget(), imageID}
 		}
-		manifests[snapshotName], snapshotNames[record.GetName()] = record.GetTarget(), snapshotName
+		snapshotNames[record.GetName()] = snapshotName
 	}
-	return manifests, slices.DeleteFunc(targets, func(image target) bool { return snapshotNames[image.formatName()] == image.getSnapshotName() }), nil
+	return manifests, slices.DeleteFunc(slices.Clone(targets), func(image target) bool { return snapshotNames[image.formatName()] == image.getSnapshotName() }), nil
 }
 
 // createImages durably adds the images of targets to manifests. One that has only a version name may be omitted,
@@ -170,7 +198,7 @@ func (s *Service) hasSnapshot(ctx context.Context, name string) (bool, error) {
 
 // createImage creates the snapshot, config and manifest, each of which keeps the previous one from containerd's
 // garbage collector. The lease leaseID, which must exist, keeps them until a record does.
-func (s *Service) createImage(ctx context.Context, image target) (*types.Descriptor, error) {
+func (s *Service) createImage(ctx context.Context, image target) (*storedManifest, error) {
 	documents, layer, diskBytes, err := s.buildDocuments(ctx, image)
 	if err != nil {
 		return nil, err
@@ -192,7 +220,8 @@ func (s *Service) createImage(ctx context.Context, image target) (*types.Descrip
 	if err != nil {
 		return nil, fmt.Errorf("write documents: %w", err)
 	}
-	return &types.Descriptor{MediaType: documents.Manifest.MediaType, Digest: documents.Manifest.Digest.String(), Size: documents.Manifest.Size}, nil
+	descriptor := &types.Descriptor{MediaType: documents.Manifest.MediaType, Digest: documents.Manifest.Digest.String(), Size: documents.Manifest.Size}
+	return &storedManifest{descriptor, documents.Config.Digest.String()}, nil
 }
 
 func (s *Service) createSnapshot(ctx context.Context, image target, diskBytes int64) error {
@@ -212,11 +241,14 @@ func (s *Service) createSnapshot(ctx context.Context, image target, diskBytes in
 	return err
 }
 
-func (s *Service) writeRecord(ctx context.Context, image target, descriptor *types.Descriptor) error {
+func (s *Service) writeRecord(ctx context.Context, image target, stored *storedManifest) error {
+	if err := s.withdrawFromCRI(ctx, image.formatName(), stored.imageID); err != nil {
+		return err
+	}
 	labels := image.getLabels()
 	labels[nameLabel], labels[recordVersionLabel] = image.formatName(), image.Version.String()
 	delete(labels, versionLabel)
-	client, record := imagesapi.NewImagesClient(s.containerd), &imagesapi.Image{Name: image.formatName(), Labels: labels, Target: descriptor}
+	client, record := imagesapi.NewImagesClient(s.containerd), &imagesapi.Image{Name: image.formatName(), Labels: labels, Target: stored.descriptor}
 	_, err := client.Update(ctx, &imagesapi.UpdateImageRequest{Image: record})
 	if status.Code(err) == codes.NotFound {
 		_, err = client.Create(ctx, &imagesapi.CreateImageRequest{Image: record})

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	snapshotsapi "github.com/containerd/containerd/api/services/snapshots/v1"
@@ -56,6 +57,8 @@ type Service struct {
 	// registrationMutex keeps an older active image from overwriting the record of a newer one.
 	registrationMutex sync.Mutex
 	measuredImages    map[string]measuredImage
+	// needsAnnouncement requests announceRecords.
+	needsAnnouncement atomic.Bool
 }
 
 // Start serves the snapshotter of dataDirectory, whose lock the caller must hold. containerd may start later.
@@ -89,7 +92,7 @@ func Start(ctx context.Context, dataDirectory string, options Options, followed 
 		logger.Warn("release the versions of removed snapshots", "error", err)
 	}
 	snapshotsapi.RegisterSnapshotsServer(s.server, snapshotservice.FromSnapshotter(s.snapshotter))
-	s.tasks.Go(func() { _ = s.server.Serve(listener) }) // It returns when the server is stopped.
+	s.tasks.Go(func() { _ = s.server.Serve(flaggingListener{listener, &s.needsAnnouncement}) }) // It returns when the server is stopped.
 	s.tasks.Go(func() { s.followActiveImages(ctx, logger) })
 	return s, nil
 }
@@ -122,7 +125,7 @@ func listenOnSocket(path string) (net.Listener, error) {
 // followActiveImages logs a failure only when it differs from the previous result.
 func (s *Service) followActiveImages(ctx context.Context, logger *slog.Logger) {
 	var previousErr error
-	needsAnnouncement := s.options.Namespace == criNamespace
+	s.needsAnnouncement.Store(true)
 	for {
 		done := make(chan struct{})
 		select {
@@ -132,11 +135,13 @@ func (s *Service) followActiveImages(ctx context.Context, logger *slog.Logger) {
 		case <-time.After(pollInterval):
 		}
 
-		err := s.registerImages(ctx, func(target) bool { return true })
+		_, err := s.registerImages(ctx, func(target) bool { return true })
 		close(done)
-		if needsAnnouncement {
-			announceErr := s.announceRecords(ctx)
-			err, needsAnnouncement = cmp.Or(err, announceErr), announceErr != nil
+		if s.options.Namespace == criNamespace && s.needsAnnouncement.Swap(false) {
+			if announceErr := s.announceRecords(ctx); announceErr != nil {
+				s.needsAnnouncement.Store(true)
+				err = cmp.Or(err, announceErr)
+			}
 		}
 		if err != nil && ctx.Err() == nil && err.Error() != fmt.Sprint(previousErr) {
 			logger.Warn("image registration failed and will be retried", "error", err)
