@@ -57,7 +57,7 @@ Not inherent: the difference in response times, which equal work for both cases 
 
 To overlayfs, that device in a layer is a whiteout, and the kernel hides it. No image that is mounted with overlayfs can have one.
 
-Not inherent: large xattrs, which a layer outside ext4 could hold, and hardlinks that separate on a write, which follow from `index=off`. The fixed mode and owner
+[Large xattrs](bugs/mount-omits-large-xattr.md) and [hardlinks that separate on a write](bugs/write-separates-hardlink.md) have entries of their own. The fixed mode and owner
 of `/` are a choice, made because runtimes give a container a root directory of their own.
 
 ## Tag lists are in byte order

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/containerd/containerd/v2/pkg/kernelversion"
@@ -123,7 +124,12 @@ func (i *instance) mountLayers(mountPoint string, options MountOptions, stubDire
 	if i.isInMemory && !needsTmpfs && !options.IsReadOnly {
 		return i.mountWithPrivateTmpfs(image, mountPoint)
 	}
-	if options.IsReadOnly || i.isInMemory || reportsMetacopyExtents() {
+	if options.IsReadOnly {
+		return image.mountOn(mountPoint)
+	}
+	if i.isInMemory || reportsMetacopyExtents() {
+		// An index binds the upper directory to the topmost lower one, which must therefore be that of isMountedAnywhere.
+		image.features, image.lowerDirectories = indexedFeatures, slices.Insert(image.lowerDirectories, 0, filepath.Join(writable, emptyDirectory))
 		return image.mountOn(mountPoint)
 	}
 
@@ -138,6 +144,7 @@ func (i *instance) mountLayers(mountPoint string, options MountOptions, stubDire
 // an empty overlay, as the lowest layer, holds the lock that isMountedAnywhere tests.
 func (i *instance) mountWithPrivateTmpfs(image overlay, mountPoint string) error {
 	lockHolder := image
+	image.features, lockHolder.features = indexedFeatures, lockHolderFeatures
 	lockHolder.lowerDirectories, lockHolder.isReadOnly = []string{filepath.Join(image.writableDirectory, emptyDirectory)}, true
 	return i.useTemporaryMount(stackedDirectory, lockHolder.mountOn, func(lowestDirectory string) error {
 		return i.useTemporaryMount(memoryDirectory, mountTmpfs, func(writable string) error {

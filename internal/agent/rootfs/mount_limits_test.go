@@ -1,6 +1,8 @@
 package rootfs_test
 
 import (
+	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -14,25 +16,82 @@ import (
 	"github.com/wisp-registry/wisp/internal/testenv"
 )
 
-func TestKnownIssueWriteSeparatesAHardlink(t *testing.T) {
+func TestWriteChangesEveryHardlink(t *testing.T) {
 	t.Parallel()
-	image := buildBusyboxImage(t, `{}`)
-	for _, path := range []string{"link-a", "link-b"} {
-		image.AddFile(manifest.Entry{Path: path, Mode: 0o644, HardlinkGroup: "inode"}, "original")
-	}
+	for _, disk := range []string{"writable", "full"} {
+		t.Run(disk, func(t *testing.T) {
+			t.Parallel()
+			image, filesystem := buildBusyboxImage(t, `{}`), testenv.CreateLoopFilesystem(t, "32M")
+			for _, path := range []string{"a", "b", "directory/c"} {
+				image.AddFile(manifest.Entry{Path: path, Mode: 0o644, HardlinkGroup: "inode"}, "old")
+			}
+			image.AddFile(manifest.Entry{Path: "copy", Mode: 0o644}, "old")
+			f := newFixtureAt(t, filesystem.MountPoint, image)
+			if disk == "full" {
+				filesystem.FillSpace()
+			}
+			require.Equal(t, "newold", f.getRunOutput(t, "--", "sh", "-c", "printf new > /a && cat /b /copy"))
 
-	actual := newFixture(t, image).getRunOutput(t, "--", "sh", "-c", "test /link-a -ef /link-b && echo changed > /link-a && cat /link-b")
-	testenv.ExpectFailure(t, actual == "changed\n", "content of the other link:", actual)
+			for script, expected := range map[string]string{
+				"true":                              "old 644 3",
+				"printf new >> a":                   "oldnew 644 3",
+				"chmod 600 a":                       "old 600 3",
+				"chmod 600 a && printf new >> b":    "oldnew 600 3",
+				"mv a directory/d && rm b":          "old 644 2",
+				"ln a d && rm a && printf new >> d": "oldnew 644 3",
+			} {
+				mountPoint := f.mountImage(t, rootfs.MountOptions{})
+				// The remount drops the cached lookups.
+				command := exec.CommandContext(t.Context(), "sh", "-c", script+` && mount -o remount --options-mode ignore "$PWD" && echo $(cat directory/c) $(stat -c "%a %h" directory/c)`)
+				command.Dir = mountPoint
+				output, err := command.CombinedOutput()
+				require.NoError(t, err, string(output))
+				require.Equal(t, expected+"\n", string(output), script)
+				require.NoError(t, f.Unmount(mountPoint))
+			}
+			f.waitUntilReleased(t)
+		})
+	}
+}
+
+const largeXattrSize = 8000
+
+// getLargeXattrSize returns the size that a mount on ext4 with the given feature shows for an xattr of largeXattrSize bytes.
+func getLargeXattrSize(t *testing.T, feature string) (int, error) {
+	image := storetest.NewImage()
+	image.AddFile(manifest.Entry{Path: "file", Mode: 0o644, Xattrs: buildXattrs("user.large", strings.Repeat("x", largeXattrSize))}, "content")
+	mountPoint := newFixtureAt(t, testenv.CreateLoopFilesystem(t, "32M", "-O", feature).MountPoint, image).mountImage(t, rootfs.MountOptions{})
+	require.Equal(t, "content", readText(t, mountPoint, "file"))
+	require.NoError(t, unix.Chmod(filepath.Join(mountPoint, "file"), 0o600))
+	return unix.Getxattr(filepath.Join(mountPoint, "file"), "user.large", nil)
+}
+
+func TestMountOnExt4WithXattrInodesHasALargeXattr(t *testing.T) {
+	t.Parallel()
+	size, err := getLargeXattrSize(t, "ea_inode")
+	require.NoError(t, err)
+	require.Equal(t, largeXattrSize, size)
 }
 
 func TestKnownIssueMountOnExt4OmitsALargeXattr(t *testing.T) {
 	t.Parallel()
-	const xattrSize = 8000
-	image := storetest.NewImage()
-	image.AddFile(manifest.Entry{Path: "file", Mode: 0o644, Xattrs: buildXattrs("user.large", strings.Repeat("x", xattrSize))}, "content")
-	mountPoint := newFixtureAt(t, testenv.CreateLoopFilesystem(t, "32M").MountPoint, image).mountImage(t, rootfs.MountOptions{})
-	require.Equal(t, "content", readText(t, mountPoint, "file"))
+	size, err := getLargeXattrSize(t, "^ea_inode")
+	testenv.ExpectFailure(t, size == largeXattrSize, "getxattr:", err)
+}
 
-	size, err := unix.Getxattr(filepath.Join(mountPoint, "file"), "user.large", nil)
-	testenv.ExpectFailure(t, size == xattrSize, "getxattr:", err)
+func TestKnownIssueWriteSeparatesAHardlinkBeforeLinux511(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	image, mountPoint := storetest.NewImage(), t.TempDir()
+	for _, path := range []string{"a", "b"} {
+		image.AddFile(manifest.Entry{Path: path, Mode: 0o644, HardlinkGroup: "inode"}, "old")
+	}
+	f := newFixture(t, image)
+	// setarch makes the kernel report an old version.
+	testenv.RunCommand(t, exec.CommandContext(t.Context(), "setarch", "--uname-2.6", testenv.BuildWisp(t), "mount", "--data-dir", f.dataDirectory, reference, mountPoint))
+	defer func() { require.NoError(t, f.Unmount(mountPoint)) }()
+
+	require.NoError(t, os.WriteFile(filepath.Join(mountPoint, "a"), []byte("new"), 0))
+	actual := readText(t, mountPoint, "b")
+	testenv.ExpectFailure(t, actual == "new", "content of the other link:", actual)
 }

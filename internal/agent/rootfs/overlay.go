@@ -14,6 +14,10 @@ import (
 const (
 	// imageFeatures follow the redirects of stubs. xino=on gives all files one st_dev, also if a layer is in memory.
 	imageFeatures = "metacopy=on,redirect_dir=on,index=off,xino=on"
+	// indexedFeatures also keep the links of a file together when it is changed. The kernel omits the index if a layer has no file handles.
+	indexedFeatures = "metacopy=on,redirect_dir=on,index=on,xino=on"
+	// lockHolderFeatures give an empty overlay file handles, so that one above it can have an index.
+	lockHolderFeatures = "metacopy=off,index=on,nfs_export=on"
 	// stackedFeatures are for an overlay above one with imageFeatures.
 	stackedFeatures = "metacopy=off,redirect_dir=on,index=off,xino=on"
 )
