@@ -132,18 +132,23 @@ func TestRobotWithoutSpaceLeavesTheUplinkIdle(t *testing.T) {
 // startRolledBackRobot returns a small robot that has received at least 5 MiB of files before their rollback.
 func (s *testSite) startRolledBackRobot() (robot *testRobot, files fileSizes) {
 	robot, files = s.startSmallRobot(48*mebibyte, "--follow", followedTag, "--follow", otherTag), generateLargeBuild("model", 16*mebibyte)
+	s.rollBackDownload(robot, files, 5*mebibyte)
+	return robot, files
+}
+
+// rollBackDownload releases files, and rolls them back once byteCount bytes have crossed the uplink.
+func (s *testSite) rollBackDownload(robot *testRobot, files fileSizes, byteCount int64) {
 	s.requireImage(followedTag, s.pushImage(followedTag, fileSizes{"base": 1}), fileSizes{"base": 1}, robot)
 	digest := s.pushImage("app:next", files)
 	s.isUplinkSlow.Store(true)
 	s.moveTag(digest)
-	s.waitForUplinkBytes(5 * mebibyte)
+	s.waitForUplinkBytes(byteCount)
 
 	s.upstreamMutex.Lock()
 	s.runAdmin("rollout", "rollback", followedTag)
 	s.upstreamMutex.Unlock()
 	s.waitUntil("the robot has rolled back", func() bool { return robot.getStatus().Images[0].Sequence == 3 })
 	s.isUplinkSlow.Store(false)
-	return robot, files
 }
 
 func TestCancelledDownloadOutlivesABuildThatCannotFit(t *testing.T) {

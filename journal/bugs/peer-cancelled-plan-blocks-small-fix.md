@@ -12,4 +12,4 @@
 
 **Test.** `TestSimulatedSmallUpdateCopiesNoCancelledPlanFromPeers`.
 
-**What remains.** A larger update still waits for that copy, also without space for it, and downloads the cancelled build's manifest diff each time. No fix has been tried.
+**What remains.** Larger updates were [fixed later](later-updates-repeat-cancelled-manifest.md).

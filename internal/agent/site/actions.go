@@ -129,6 +129,8 @@ type PlanState struct {
 	Copies map[string]Copy
 	// UnsignedParts has segments of the stored parts for which this robot lacks a descriptor under a current key.
 	UnsignedParts protocol.SegmentSet
+	// HasWriteFailure reports that this robot cannot store further segments, as for lack of space.
+	HasWriteFailure bool
 }
 
 // Copy is one robot's copy of a plan.

@@ -119,7 +119,19 @@ func (l *leader) selectReusedParts(d *download, found overlap, state PlanState) 
 func (l *leader) mayHaveBases(record protocol.Transfer, d *download, found overlap) bool {
 	state, isStored := l.plans[record.Plan]
 	isLocal := isStored && state.countBytes(state.listStoredSegments().Difference(state.Copies[l.view[0].Name].Present)) <= WindowSize
-	return !l.isPlanStarted(d) && record.Series == d.target.computeSeries() && (isLocal && !record.IsStale || found.maxBytes > WindowSize)
+	return !l.isPlanStarted(d) && !found.HasNoBases && record.Series == d.target.computeSeries() && (isLocal && !record.IsStale || found.maxBytes > WindowSize)
+}
+
+// listStaleBasePlans returns the value of protocol.ComparisonRequest.StalePlans. Without it, each update of the series
+// would download the manifests of those plans.
+func (l *leader) listStaleBasePlans(d *download) (planIDs []object.Digest) {
+	found := overlap{maxBytes: d.progress.state.countMaxBytes(d.progress.listMissing())}
+	for _, record := range l.transfers {
+		if l.isStaleRecord(record) && l.mayHaveBases(record, d, found) {
+			planIDs = append(planIDs, record.Plan)
+		}
+	}
+	return planIDs
 }
 
 // isRelatedBuild reports whether manifest may be the previous build of the target of d.

@@ -195,6 +195,9 @@ func (l *leader) updateRequiredParts(d, source *download, state PlanState) (isRe
 	}
 
 	missing := state.getAllSegments().Difference(state.Copies[l.view[0].Name].Present)
+	if state.HasWriteFailure && !isRunning { // An update that fits must not wait for a cancelled one that does not.
+		missing = nil
+	}
 	required.isPartial = required.isPartial || !isRunning || estimateBytes(state, missing.Difference(required.Parts)) >= WindowSize
 	isDraining := source != nil && !isRunning && source.progress != nil && !source.progress.inFlight.IsEmpty()
 	if !required.isPartial || d.isDormant() || isDraining || !missing.Intersection(required.Parts).IsEmpty() {

@@ -90,7 +90,10 @@ func (s *Store) DescribePlans() map[object.Digest]site.PlanState {
 		for index, described := range t.parts {
 			partSizes[index], partIDs[index] = described.descriptor.Part.Size, binary.BigEndian.Uint64(described.descriptor.Part.Digest[:])
 		}
-		plans[planID] = site.PlanState{Plan: t.plan, PartSizes: partSizes, PartIDs: partIDs, Copies: t.listCopiesLocked(), UnsignedParts: t.listUnsignedPartsLocked()}
+		plans[planID] = site.PlanState{
+			Plan: t.plan, PartSizes: partSizes, PartIDs: partIDs, Copies: t.listCopiesLocked(), UnsignedParts: t.listUnsignedPartsLocked(),
+			HasWriteFailure: !t.writeFailure.IsZero(),
+		}
 	}
 	return plans
 }

@@ -6,12 +6,17 @@ import (
 	"slices"
 
 	"github.com/wisp-registry/wisp/internal/bundle"
+	"github.com/wisp-registry/wisp/internal/manifest"
 	"github.com/wisp-registry/wisp/internal/object"
 	"github.com/wisp-registry/wisp/internal/protocol"
+	"github.com/wisp-registry/wisp/internal/recipe"
 )
 
 // goodDeltaDivisor is the ratio of a file to its delta from which the file needs no base from another plan.
 const goodDeltaDivisor = 8
+
+// manifestBytesPerFile is what a new file adds to a manifest diff.
+const manifestBytesPerFile = 38
 
 // comparePlans reads the plans and a few samples, and encodes only the files whose bases differ between them.
 func (s *Service) comparePlans(ctx context.Context, request protocol.ComparisonRequest) (shared []protocol.SharedParts, err error) {
@@ -36,12 +41,34 @@ func (s *Service) comparePlans(ctx context.Context, request protocol.ComparisonR
 			return nil, err
 		}
 
-		parts := s.findSharedParts(ctx, compared, other.indexOutputs(), request.Started)
-		if parts.Plan = otherID; !parts.Parts.IsEmpty() || !parts.BaseParts.IsEmpty() || len(parts.PossibleBases) > 0 {
+		indexed := other.indexOutputs()
+		parts := s.findSharedParts(ctx, compared, indexed, request.Started)
+		if slices.Contains(request.StalePlans, otherID) {
+			gain, err := s.estimateBaseGain(ctx, stored, indexed) // Without an estimate, the site keeps its bases.
+			parts.HasNoBases = err == nil && gain <= manifestBytesPerFile*int64(len(indexed.outputs))
+		}
+		if parts.Plan = otherID; !parts.Parts.IsEmpty() || !parts.BaseParts.IsEmpty() || len(parts.PossibleBases) > 0 || parts.HasNoBases {
 			shared = append(shared, parts)
 		}
 	}
 	return shared, nil
+}
+
+// estimateBaseGain returns how many bytes of the files of compared have a better base among the files of other.
+func (s *Service) estimateBaseGain(ctx context.Context, compared *storedPlan, other indexedPlan) (int64, error) {
+	target, err := s.loadManifest(ctx, compared.Plan.Manifest)
+	if err != nil {
+		return 0, err
+	}
+	image, err := s.loadManifest(ctx, other.Plan.Manifest)
+	if err != nil {
+		return 0, err
+	}
+
+	entries := slices.DeleteFunc(slices.Clone(image.Entries), func(entry manifest.Entry) bool { return other.outputs[entry.Digest] == nil })
+	return encodeFromSource(ctx, s.config.Packs, func(ctx context.Context, source object.Source) (int64, error) {
+		return recipe.EstimateBaseGain(ctx, source, target, compared.Bundles, &manifest.Manifest{Entries: entries}), nil
+	})
 }
 
 func (s *Service) findSharedParts(ctx context.Context, compared, other indexedPlan, started protocol.SegmentSet) protocol.SharedParts {
