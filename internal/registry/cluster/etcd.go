@@ -108,6 +108,7 @@ func startEtcd(config Config, path string, staged raftlog.StagedMember, authoriz
 	instance.GoAttach(func() {
 		instance.reportDamage(instance.recoverFromPanic(func() error { instance.runDiskProbes(); return nil }))
 	})
+	instance.GoAttach(func() { raftlog.RecordRevisions(path, instance.waitForRevision) })
 	go instance.runScrubs()
 
 	if config.ListenAddress != "" {
@@ -190,6 +191,12 @@ func (i *etcdInstance) getLogEnd() raftlog.Position {
 	index, _ := storage.LastIndex() // It never fails.
 	term, _ := storage.Term(index)  // The last entry is never compacted.
 	return raftlog.Position{Generation: i.generation, Term: term, Index: index}
+}
+
+// waitForRevision returns the applied revision once it reaches minRevision, or the instance stops.
+func (i *etcdInstance) waitForRevision(minRevision int64) int64 {
+	i.checksums.WaitForChecksum(i.lifetime, minRevision)
+	return i.checksums.GetRevision()
 }
 
 func isClosed(channel <-chan struct{}) bool {

@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"bytes"
 	"context"
+	"os"
 	"strings"
 	"testing"
 
@@ -120,4 +122,22 @@ func TestFencedNodesRefuseTheLogAfterASecondRollback(t *testing.T) {
 	rollBackSecond()
 
 	require.ErrorIs(t, c.startMembers(refusalTimeout, 0, 1, 2), context.DeadlineExceeded)
+}
+
+func TestCrashedMemberReportsARevisionThatItsDatabaseLacks(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	c.waitForStoredChecksums()
+	var earlierDatabase bytes.Buffer
+	_, err := c.members[0].instance.Load().copyDatabase(&earlierDatabase)
+	require.NoError(t, err)
+	expected := c.execute(0, clientv3.OpPut("key", "value")).Put().Header.Revision
+	c.waitForStoredChecksums()
+	c.stopAll()
+	// A crash loses the open transaction of the database.
+	require.NoError(t, os.WriteFile(c.findFile(0, "*/member/snap/db"), earlierDatabase.Bytes(), 0o600))
+
+	crashed, err := NewMember(c.configs[0])
+	require.NoError(t, err)
+	require.Equal(t, expected, crashed.getLocalState().CommittedRevision)
 }

@@ -59,7 +59,7 @@ type Log struct {
 	LeavingVoter *membership.Member
 	// NodeRecords are the encoded records of the cluster's nodes in the database.
 	NodeRecords [][]byte
-	// AppliedRevision is that of the database. The remaining entries raise it to at most MaxRevision.
+	// AppliedRevision is the last one that the member is known to have applied. The remaining entries raise it to at most MaxRevision.
 	AppliedRevision, MaxRevision int64
 	Pair                         PairState
 
@@ -150,6 +150,7 @@ func (l *Log) loadDirectory(path string) error {
 
 	l.NodeRecords, l.AppliedRevision = stored.History.ListNodeRecords(), stored.History.GetRevision()
 	l.MaxRevision = l.AppliedRevision + int64(len(l.entries)-1)
+	l.AppliedRevision = max(l.AppliedRevision, min(readRecordedRevision(path), l.MaxRevision))
 	pair, err := readPair(stored.RaftState, generation)
 	return errors.Join(err, l.summarizeEntries(stored.Members, entries[getOffset(stored.Index)+1:], pair), l.applyLastChanges(entries, stored.Index))
 }
