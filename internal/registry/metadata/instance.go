@@ -14,7 +14,7 @@ func getKeyPrefix(clusterID, instanceID string) string {
 
 // ResolveInstanceID returns the Options.InstanceID of all nodes whose configuration has configuredID. The first call
 // for configuredID records the result of proposeID permanently, unless there is metadata under configuredID itself.
-func ResolveInstanceID(ctx context.Context, backend Backend, clusterID, configuredID string, proposeID func() string) (string, error) {
+func ResolveInstanceID(ctx context.Context, backend Backend, clusterID, configuredID string, proposeID func() (string, error)) (string, error) {
 	executeOnce := func(operation clientv3.Op) (clientv3.OpResponse, error) {
 		ctx, cancel, err := backend.BeginAttempt(ctx, 1)
 		if err != nil {
@@ -34,8 +34,12 @@ func ResolveInstanceID(ctx context.Context, backend Backend, clusterID, configur
 		case hasProposed:
 			return configuredID, nil
 		default:
+			var proposedID string
+			if proposedID, err = proposeID(); err != nil {
+				break
+			}
 			isUnused := clientv3.Compare(clientv3.CreateRevision(prefix), "=", 0).WithPrefix()
-			_, err = executeOnce(clientv3.OpTxn([]clientv3.Cmp{isUnused}, []clientv3.Op{clientv3.OpPut(key, proposeID())}, nil))
+			_, err = executeOnce(clientv3.OpTxn([]clientv3.Cmp{isUnused}, []clientv3.Op{clientv3.OpPut(key, proposedID)}, nil))
 		}
 		if err != nil {
 			return "", fmt.Errorf("%w: resolve instance_id %s: %s", ErrUnavailable, configuredID, err.Error())

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"log/slog"
 	"net/url"
 	"path/filepath"
 	"sync/atomic"
@@ -198,5 +199,42 @@ func TestEmptyNodeWithANewInstanceIDJoinsItsRunningPeers(t *testing.T) {
 	cluster.StopNode(2)
 	replaceConfigurations(t, cluster)
 	cluster.DataDirectories[2] += "-replaced"
+	requireTagCount(t, cluster, 1)
+}
+
+func TestEmptyNodeWithANewInstanceIDWaitsForItsPeers(t *testing.T) {
+	t.Parallel()
+	cluster := startWithExternalEtcd(t, 3, nil)
+	createTag(t, cluster)
+	stopNodes(cluster, 0, 1, 2)
+	replaceConfigurations(t, cluster)
+	cluster.DataDirectories[2] += "-replaced"
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	var err error
+	cluster.Nodes[2], err = server.Start(ctx, cluster.Configs[2], cluster.DataDirectories[2], slog.New(slog.DiscardHandler))
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	requireTagCount(t, cluster, 1)
+}
+
+func TestRefusedStartKeepsTheInstanceIDOfThePacks(t *testing.T) {
+	t.Parallel()
+	cluster := startWithExternalEtcd(t, 1, nil)
+	createTag(t, cluster)
+	writer := cluster.Nodes[0].Packs.NewWriter()
+	_, err := writer.PutObject(t.Context(), bytes.NewReader([]byte("content")))
+	require.NoError(t, errors.Join(err, writer.Commit(t.Context())))
+	cluster.StopNode(0)
+	replaceConfigurations(t, cluster)
+	usedDirectory := cluster.DataDirectories[0]
+	cluster.DataDirectories[0] += "-unmounted"
+	requireTagCount(t, cluster, 0)
+	cluster.StopNode(0)
+
+	cluster.Nodes[0], err = server.Start(t.Context(), cluster.Configs[0], usedDirectory, slog.New(slog.DiscardHandler))
+	require.ErrorContains(t, err, "packs")
+	cluster.DataDirectories[0] = usedDirectory
+	replaceConfigurations(t, cluster)
 	requireTagCount(t, cluster, 1)
 }

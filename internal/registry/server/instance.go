@@ -3,11 +3,13 @@ package server
 // Which keys of an external etcd a node uses.
 //
 // "init --keys-from" writes a new instance ID, but cannot know whether it serves a restore, which needs empty metadata,
-// or a change of addresses, which keeps the metadata. The first node that starts with that ID decides for all.
+// or a change of addresses, which keeps the metadata. A node that starts with that ID decides for all: empty metadata
+// needs an unused data directory on every node.
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -26,19 +28,28 @@ var getUsedInstanceID = protocol.NewRoute[protocol.Empty, string]("members/insta
 
 func (n *Node) getInstancePath() string { return filepath.Join(n.dataDirectory, "etcd-instance") }
 
-// resolveInstanceID returns metadata.Options.InstanceID, and saves it for the next change of addresses.
-func (n *Node) resolveInstanceID(ctx context.Context) (string, error) {
-	if n.config.ExternalEtcd == nil || n.config.InstanceID == "" {
-		return "", nil
+// resolveInstanceID sets n.instanceID. A used data directory keeps its ID until the pack store has accepted the metadata.
+func (n *Node) resolveInstanceID(ctx context.Context) (err error) {
+	if !n.hasInstanceID() {
+		return nil
 	}
-	id, err := metadata.ResolveInstanceID(ctx, n.backend, n.config.ClusterID, n.config.InstanceID, func() string { return n.proposeInstanceID(ctx) })
-	if err != nil {
-		return "", err
+	n.instanceID, err = metadata.ResolveInstanceID(ctx, n.backend, n.config.ClusterID, n.config.InstanceID, func() (string, error) { return n.proposeInstanceID(ctx) })
+	if _, unusedErr := n.getUsedInstanceID(ctx, protocol.Empty{}); err == nil && unusedErr != nil {
+		n.saveInstanceID()
 	}
-	if err := durable.WriteJSON(n.getInstancePath(), savedInstance{ID: id}, 0o644); err != nil {
+	return err
+}
+
+func (n *Node) hasInstanceID() bool { return n.config.ExternalEtcd != nil && n.config.InstanceID != "" }
+
+// saveInstanceID stores n.instanceID for the next change of addresses.
+func (n *Node) saveInstanceID() {
+	if !n.hasInstanceID() {
+		return
+	}
+	if err := durable.WriteJSON(n.getInstancePath(), savedInstance{ID: n.instanceID}, 0o644); err != nil {
 		n.logger.Warn("saving the instance ID failed; the next start repeats it", "error", err)
 	}
-	return id, nil
 }
 
 type savedInstance struct {
@@ -52,16 +63,16 @@ func (n *Node) getUsedInstanceID(context.Context, protocol.Empty) (string, error
 	if errors.Is(err, os.ErrNotExist) {
 		_, err = os.Stat(filepath.Join(n.dataDirectory, "packs", "replicas"))
 	}
-	if err != nil {
+	if errors.Is(err, os.ErrNotExist) {
 		return "", protocol.Errorf(protocol.CodeNotFound, "node %s has no instance ID: %w", n.config.Name, err)
 	}
-	return saved.ID, nil
+	return saved.ID, err
 }
 
-// proposeInstanceID returns the configured ID unless this node, or one that answers, has a used data directory.
-func (n *Node) proposeInstanceID(ctx context.Context) string {
+// proposeInstanceID returns the ID of a used data directory, or the configured ID if every node answers that it has none.
+func (n *Node) proposeInstanceID(ctx context.Context) (string, error) {
 	if id, err := n.getUsedInstanceID(ctx, protocol.Empty{}); err == nil {
-		return id
+		return id, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, instanceQueryTimeout)
 	defer cancel()
@@ -75,7 +86,12 @@ func (n *Node) proposeInstanceID(ctx context.Context) string {
 	queries.Wait()
 	// Releases 1 and 2 lack the route, and use the empty ID.
 	if index := slices.IndexFunc(failures, func(err error) bool { return err == nil || errors.Is(err, protocol.ErrUnknownRoute) }); index >= 0 {
-		return ids[index]
+		return ids[index], nil
 	}
-	return n.config.InstanceID
+	for index, err := range failures {
+		if !protocol.HasCode(err, protocol.CodeNotFound) {
+			return "", fmt.Errorf("waiting for node %s, which may have data: %w", n.config.Nodes[index].Name, err)
+		}
+	}
+	return n.config.InstanceID, nil
 }

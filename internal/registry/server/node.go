@@ -63,6 +63,8 @@ type Node struct {
 	services atomic.Pointer[serviceSet]
 	// epoch is that of the metadata on which the services were opened.
 	epoch uint64
+	// instanceID is metadata.Options.InstanceID.
+	instanceID string
 	// stopEpochWatch, unless nil, returns once the services are no longer opened again.
 	stopEpochWatch func()
 	// startupRouter serves the routes that need no metadata.

@@ -48,6 +48,7 @@ func (n *Node) openStorageServices(ctx context.Context, router *access.Router) (
 		return err
 	}
 	n.deferClose(n.Packs.Close)
+	n.saveInstanceID()
 	n.Packs.RegisterRoutes(router)
 	n.Packs.StartMaintenance()
 	n.Collector = gc.NewService(n.Metadata, n.Packs, n.logger)
@@ -128,10 +129,10 @@ func (n *Node) listEndpoints(ctx context.Context) (endpoints []string, err error
 
 // openMetadata opens the store and records the configured nodes and admin token, unless they are recorded.
 func (n *Node) openMetadata(ctx context.Context) (err error) {
-	options := metadata.Options{Signer: n.credentials.Signer, NodeName: n.config.Name, Logger: n.logger}
-	if options.InstanceID, err = n.resolveInstanceID(ctx); err != nil {
+	if err := n.resolveInstanceID(ctx); err != nil {
 		return err
 	}
+	options := metadata.Options{InstanceID: n.instanceID, Signer: n.credentials.Signer, NodeName: n.config.Name, Logger: n.logger}
 	n.Metadata, err = metadata.Open(ctx, n.backend, options)
 	if err != nil {
 		return err
