@@ -9,13 +9,15 @@
 **Fix.** The fourth report only excludes a later generation on the absent nodes and one rolled-back disk. Such a generation would have fenced two of the three, so
 one intact disk would have its promise. The members of the newest log therefore recover alone if all report, they are a majority, and none had promised a later generation.
 
-A flag on added nodes was rejected: release 2 would neither clear it nor respect it.
-
 In the model, the rule without its condition on promises loses a write in 13 steps. With it, four complete searches of up to 282 million states lose none.
 Two with wider bounds ended unfinished at 201 million states, without a violation.
 
-Still open: three unstarted nodes of six leave no majority that could establish a generation. And a recovery that is interrupted after its fence leaves promises, so the next one waits.
+That left three cases: three unstarted nodes of six, a recovery that was interrupted after its fence, and one in which the node with the newest log kept running.
+So `cluster add` now marks the record as unstarted, and members omit such nodes from their lists. The node's first request to a serving node clears the mark in a commit.
+For Raft and recoveries, that equals an addition at that later time, so no rule changes.
 
-**Cost.** One field in reports. The rule is off while a reporter runs release 2.
+Still open: release 2 would admit a marked node, so nodes that are added before the upgrade is complete get no mark, and have only the first rule.
 
-**Test.** `TestRecoveryNeedsNoNodesThatNeverStarted`, the model's `unstarted` scenarios, and `TestKnownIssueRecoveryWhenHalfOfTheNodesNeverStarted`.
+**Cost.** One field in reports and one in node records. The first rule is off while a reporter runs release 2.
+
+**Test.** `TestAddedNodeCountsFromItsFirstStart`, `TestRecoveryNeedsNoNodesThatNeverStarted`, the model's `unstarted` scenarios, and `TestKnownIssueRecoveryWhenHalfOfTheNodesNeverStarted`.

@@ -27,12 +27,16 @@ func (m *Member) AuthorizeNode(name string) error {
 	return nil
 }
 
-// SetNodes records the current nodes of the cluster. Only they are admitted, and a recovery waits for them.
+// SetNodes records the current nodes of the cluster. Only the started ones are admitted, and a recovery waits for them.
 func (m *Member) SetNodes(nodes []metadata.Node) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.hasNodeSource = true
-	m.storeNodes(nodes)
+	m.storeNodes(selectStartedNodes(nodes))
+}
+
+func selectStartedNodes(nodes []metadata.Node) []metadata.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node metadata.Node) bool { return node.IsUnstarted })
 }
 
 // storeNodes records the current list, so each known node that it lacks was removed. It needs m.mutex.
@@ -88,7 +92,7 @@ func (m *Member) adoptLoggedNodes(log raftlog.Log) {
 			return
 		}
 	}
-	m.adoptNodes(nodes)
+	m.adoptNodes(selectStartedNodes(nodes))
 }
 
 // adoptNodes stores nodes unless SetNodes keeps the list current. They may be outdated, so no node that they lack counts

@@ -64,6 +64,22 @@ func (n *Node) recordNode(ctx context.Context) error {
 	return n.Metadata.CompleteUpgrade(ctx)
 }
 
+// recordFirstRequest lets the node with the given name join, if it was added and has not started before.
+func (n *Node) recordFirstRequest(ctx context.Context, name string) error {
+	isUnstarted := func(node metadata.Node) bool { return node.Name == name && node.IsUnstarted }
+	if nodes := n.nodes.Load(); nodes == nil || !slices.ContainsFunc(*nodes, isUnstarted) {
+		return nil
+	}
+	return n.useServices(ctx, func(ctx context.Context) error {
+		return n.Metadata.UpdateNodes(ctx, func(nodes []metadata.Node) ([]metadata.Node, error) {
+			if index := slices.IndexFunc(nodes, isUnstarted); index >= 0 {
+				nodes[index].IsUnstarted = false
+			}
+			return nodes, nil
+		})
+	})
+}
+
 // authorizeNode refuses a removed node, whose certificate stays valid until the keys are retired.
 func (n *Node) authorizeNode(name string) error {
 	if n.member != nil {
@@ -117,6 +133,7 @@ func (n *Node) addNode(ctx context.Context, request protocol.AddNodeRequest) err
 		version, err := n.Metadata.GetMinFormatVersion(ctx)
 		node := added.toNode()
 		node.FormatVersion = version
+		node.IsUnstarted = n.member != nil && version >= metadata.Release3FormatVersion // Release 2 would admit such a node.
 		return append(nodes, node), err
 	})
 }

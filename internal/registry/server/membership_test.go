@@ -145,3 +145,36 @@ func TestDamagedIdentityFileIsRewritten(t *testing.T) {
 	_, err = server.Start(t.Context(), other.Configs[0], cluster.DataDirectories[0], slog.Default())
 	require.ErrorContains(t, err, "expected identity")
 }
+
+func TestAddedNodeCountsFromItsFirstStart(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.New(t, 6)
+	addresses := cluster.Configs[0].Nodes
+	for index := range 3 {
+		cluster.Configs[index].Nodes = addresses[:3]
+	}
+	cluster.Endpoints = cluster.Endpoints[:3]
+	cluster.LaunchNodes(0, 1, 2)()
+	registry := createTag(t, cluster)
+	for _, address := range addresses[3:] {
+		servertest.CallRoute(t, registry, protocol.AddNode, protocol.AddNodeRequest(address))
+	}
+
+	for round, indexes := range [][]int{{0, 1, 2}, {1, 2}} {
+		stopNodes(cluster, indexes...)
+		cluster.LaunchNodes(indexes...)()
+		require.EqualValues(t, round+2, advanceTag(t, registry))
+	}
+
+	// The last write is only on the added nodes and on a disk that is rolled back.
+	rollBack := saveDisk(t, cluster, 2)
+	stopNodes(cluster, 0, 1)
+	require.EqualValues(t, 4, advanceTag(t, registry))
+	stopNodes(cluster, 2, 3, 4, 5)
+	rollBack()
+	waitUntilServing := cluster.LaunchNodes(0, 1, 2)
+	requireNoResponse(t, registry)
+	cluster.LaunchNodes(3, 4, 5)()
+	waitUntilServing()
+	require.EqualValues(t, 5, advanceTag(t, registry))
+}
