@@ -91,6 +91,8 @@ func (c *Cluster) LaunchNodes(indexes ...int) (waitUntilServing func()) {
 			return err
 		})
 	}
+	// If the test fails meanwhile, the nodes must stop before their directories are removed, at which etcd panics.
+	c.t.Cleanup(func() { _ = starts.Wait() })
 	return func() {
 		c.t.Helper()
 		defer cancel()
