@@ -8,7 +8,7 @@
 
 **Fix.** The records stay, with the directories that have a default ACL in any of the engine's layers. A thin layer rewrites the entries below those and their hardlinks.
 Activations and rollbacks do not wait for it. Reading the layers also finds a default ACL that a later build removed. With a storage driver other than overlay,
-only the manifest is read, so that case lasts until the next base, or until `docker/` or `podman/` is deleted from the data directory.
+[an export is read](removed-default-acl-stays-inherited.md).
 
 **Cost.** One walk of the layers after the upgrade. The repair needs room for the files below those directories, as an update of them would.
 

@@ -1,9 +1,13 @@
 package dockerimport
 
 import (
+	"archive/tar"
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"io/fs"
+	"net/http"
 	"path/filepath"
 	"slices"
 
@@ -15,6 +19,8 @@ import (
 	"github.com/wisp-registry/wisp/internal/ociimage"
 )
 
+const defaultACLName = "system.posix_acl_default"
+
 // markInexactLayers records where the files of release 2's imports may have inherited a default ACL, so that the next
 // layer rewrites them. It requires importMutex.
 func (i *Importer) markInexactLayers(ctx context.Context, imageIDs map[string]string) error {
@@ -22,7 +28,7 @@ func (i *Importer) markInexactLayers(ctx context.Context, imageIDs map[string]st
 		if record.HasExactACLs || record.Layers[0].InexactDirectories != nil || !i.isImported(root, imageIDs) {
 			continue
 		}
-		directories, err := i.findDefaultACLs(ctx, root, record.ID)
+		directories, err := i.findDefaultACLs(ctx, record)
 		if err != nil {
 			return err
 		}
@@ -51,28 +57,63 @@ func (i *Importer) canDeferRepair(ctx context.Context, root object.Digest, impor
 }
 
 // findDefaultACLs reads the engine's layers, because a file keeps an inherited ACL when a later build removes the default
-// ACL. If the storage driver does not expose them, it reads the manifest root.
-func (i *Importer) findDefaultACLs(ctx context.Context, root object.Digest, imageID string) (ociimage.DefaultACLs, error) {
-	layerDirectories, err := i.engine.listLayerDirectories(ctx, imageID)
+// ACL. If the storage driver does not expose them, it reads an export. If that fails, the whole image counts as inexact.
+func (i *Importer) findDefaultACLs(ctx context.Context, record imageRecord) (ociimage.DefaultACLs, error) {
+	layerDirectories, err := i.engine.listLayerDirectories(ctx, record.ID)
 	if err != nil {
 		return nil, err
 	}
 	if directories, found := scanDefaultACLs(layerDirectories); found {
 		return directories, nil
 	}
+	location, err := i.engine.getStorage(ctx)
+	if err != nil {
+		return nil, err
+	}
 
-	pointers, _ := i.images.ListPointers(ctx) // An image that cannot be read counts as wholly inexact.
-	for _, pointer := range pointers {
-		for _, image := range pointer.ListImages() {
-			if image.Manifest != root {
-				continue
+	directories, err := i.scanExport(ctx, record, location)
+	if err != nil && ctx.Err() == nil {
+		i.config.Logger.Warn("cannot read the default ACLs of an import of release 2, so it will be imported again", "error", err)
+		directories = ociimage.DefaultACLs{manifest.RootPath: true}
+	}
+	return directories, ctx.Err()
+}
+
+// scanExport returns the directories that have a default ACL in any layer of the engine's export of record.
+func (i *Importer) scanExport(ctx context.Context, record imageRecord, location storage) (ociimage.DefaultACLs, error) {
+	imageBytes := layerPlan{lowerLayers: record.Layers}.sumOwnBytes(nil)
+	space, err := location.measureSpace()
+	if !location.usesContainerd() && space.freeBytes-i.config.Store.GetConfiguredMinFreeBytes() < (space.peakFactor-1)*imageBytes {
+		return nil, errors.Join(fmt.Errorf("%w for the engine's temporary copy", store.ErrInsufficientSpace), err)
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, computeTransferTimeout(imageBytes))
+	defer cancel()
+	directories, unread := ociimage.DefaultACLs{}, slices.Clone(record.Layers)
+	return directories, i.engine.sendRequest(ctx, http.MethodGet, "/images/"+record.ID+"/get", nil, func(body io.Reader) error {
+		for members := tar.NewReader(body); len(unread) > 0; {
+			if _, err := members.Next(); err != nil {
+				return fmt.Errorf("find layer %s in the export: %w", unread[0].DiffID, err)
 			}
-			if loaded, err := i.images.LoadManifest(ctx, image); err == nil {
-				return ociimage.FindDefaultACLs(loaded.Entries), nil
+			hasher := object.NewHasher()
+			addDefaultACLs(directories, io.TeeReader(members, hasher))
+			if _, err := io.Copy(hasher, members); err != nil {
+				return err
 			}
+			unread = slices.DeleteFunc(unread, func(layer layerRecord) bool { return layer.DiffID == hasher.Info().Digest })
+		}
+		return nil
+	})
+}
+
+// addDefaultACLs adds nothing unless content is a tar archive.
+func addDefaultACLs(directories ociimage.DefaultACLs, content io.Reader) {
+	layer := tar.NewReader(content)
+	for header, err := layer.Next(); err == nil; header, err = layer.Next() {
+		if header.PAXRecords["SCHILY.xattr."+defaultACLName] != "" {
+			directories[filepath.Clean(header.Name)] = true
 		}
 	}
-	return ociimage.DefaultACLs{manifest.RootPath: true}, ctx.Err()
 }
 
 // scanDefaultACLs returns the outermost directories that have a default ACL in any layer. found is false if there is no
@@ -84,7 +125,7 @@ func scanDefaultACLs(layerDirectories []string) (directories ociimage.DefaultACL
 			if err != nil || !entry.IsDir() {
 				return err
 			}
-			if size, _ := unix.Lgetxattr(path, "system.posix_acl_default", nil); size <= 0 {
+			if size, _ := unix.Lgetxattr(path, defaultACLName, nil); size <= 0 {
 				return nil
 			}
 			relativePath, _ := filepath.Rel(layerDirectory, path) // path is below layerDirectory.

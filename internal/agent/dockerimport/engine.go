@@ -35,6 +35,10 @@ const (
 	maxErrorSize = 4 << 10
 )
 
+func computeTransferTimeout(byteCount int64) time.Duration {
+	return requestTimeout + time.Duration(byteCount/minLoadRate)*time.Second
+}
+
 // errInUse reports that a container uses an image.
 var errInUse = errors.New("conflict")
 
@@ -55,7 +59,7 @@ func newEngine(socketPath string) engine {
 }
 
 // sendRequest passes the body of a successful response to consume.
-func (e engine) sendRequest(ctx context.Context, method, path string, body io.Reader, consume func(*json.Decoder) error) error {
+func (e engine) sendRequest(ctx context.Context, method, path string, body io.Reader, consume func(io.Reader) error) error {
 	request, err := http.NewRequestWithContext(ctx, method, "http://engine"+path, body)
 	if err != nil {
 		return err
@@ -67,10 +71,10 @@ func (e engine) sendRequest(ctx context.Context, method, path string, body io.Re
 	return readResponse(response, consume)
 }
 
-func readResponse(response *http.Response, consume func(*json.Decoder) error) error {
+func readResponse(response *http.Response, consume func(io.Reader) error) error {
 	defer response.Body.Close()
 	if response.StatusCode < http.StatusMultipleChoices {
-		return consume(json.NewDecoder(response.Body))
+		return consume(response.Body)
 	}
 	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorSize)) // The status alone is an error too.
 	status := errors.New(response.Status)
@@ -84,11 +88,11 @@ func readResponse(response *http.Response, consume func(*json.Decoder) error) er
 func (e engine) callEndpoint(ctx context.Context, method, path string, result any) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return e.sendRequest(ctx, method, path, nil, func(decoder *json.Decoder) error {
+	return e.sendRequest(ctx, method, path, nil, func(body io.Reader) error {
 		if result == nil {
 			return nil
 		}
-		return decoder.Decode(result)
+		return json.NewDecoder(body).Decode(result)
 	})
 }
 
@@ -176,7 +180,7 @@ func (e engine) changeTags(ctx context.Context, changes []tagChange) (err error)
 	for index, request := range requests {
 		response, responseErr := http.ReadResponse(bufio.NewReader(connections[index]), request)
 		if responseErr == nil {
-			responseErr = readResponse(response, func(*json.Decoder) error { return nil })
+			responseErr = readResponse(response, func(io.Reader) error { return nil })
 		}
 		if changes[index].source != "" || !errors.Is(responseErr, errInUse) {
 			err = errors.Join(err, responseErr)
@@ -200,8 +204,8 @@ func (e engine) loadArchive(ctx context.Context, writeArchive func(io.Writer) er
 		writeResult <- err
 	}()
 
-	err := e.sendRequest(ctx, http.MethodPost, "/images/load?quiet=1", reader, func(decoder *json.Decoder) error {
-		for decoder.More() { // Docker reports a failure in the body of a successful response.
+	err := e.sendRequest(ctx, http.MethodPost, "/images/load?quiet=1", reader, func(body io.Reader) error {
+		for decoder := json.NewDecoder(body); decoder.More(); { // Docker reports a failure in the body of a successful response.
 			var message struct{ ErrorDetail *struct{ Message string } }
 			if err := decoder.Decode(&message); err != nil {
 				return err
@@ -254,9 +258,13 @@ func (s storage) omitOversizedXattrs(entries []manifest.Entry) []manifest.Entry 
 	return entries
 }
 
+func (s storage) usesContainerd() bool {
+	return slices.Contains(s.DriverStatus, [2]string{"driver-type", "io.containerd.snapshotter.v1"})
+}
+
 // syncImages makes the engine's layers and tags durable, which the engine does not do.
 func (s storage) syncImages() error {
-	if slices.Contains(s.DriverStatus, [2]string{"driver-type", "io.containerd.snapshotter.v1"}) {
+	if s.usesContainerd() {
 		unix.Sync() // The API does not name containerd's directory.
 	}
 	return durable.SyncFilesystem(s.DockerRootDir)

@@ -9,7 +9,6 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sys/unix"
@@ -139,7 +138,7 @@ func (i *Importer) loadImage(ctx context.Context, image store.Image, config []by
 		return err
 	}
 
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout+time.Duration(plan.diskBytes/minLoadRate)*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, computeTransferTimeout(plan.diskBytes))
 	defer cancel()
 	return i.engine.loadArchive(ctx, func(output io.Writer) (err error) {
 		archive, layer := newImageArchive(output), layerRecord{DiskBytes: plan.diskBytes, Manifest: image.Manifest}

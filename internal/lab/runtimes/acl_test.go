@@ -99,23 +99,19 @@ func TestACLRepairOmitsFilesWithTheirOwnACL(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRemovedDefaultACLStaysInheritedWithoutOverlayDriver(t *testing.T) {
-	t.Parallel()
-	e := newFixture(t).startEngine("docker")
-	e.importACLsWithRelease2(t)
-	socketPath := e.startProxy(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
-		if isInspection, _ := path.Match("/images/*/json", request.URL.Path); isInspection {
-			_, _ = response.Write([]byte("{}")) // Other drivers name no layer directories.
-			return
-		}
-		forward.ServeHTTP(response, request)
+func TestInheritedACLsAreRepairedWithoutOverlayDriver(t *testing.T) {
+	forEachEngine(t, func(t *testing.T, e *engine) {
+		e.importACLsWithRelease2(t)
+		socketPath := e.startProxy(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+			if isInspection, _ := path.Match("/images/*/json", request.URL.Path); isInspection {
+				_, _ = response.Write([]byte("{}")) // Other drivers name no layer directories.
+				return
+			}
+			forward.ServeHTTP(response, request)
+		})
+		formerLayers := e.listDiffIDs(reference)
+		require.NoError(t, e.newImporter(socketPath).Reconcile(t.Context()))
+		e.requireEqualTree()
+		require.Equal(t, formerLayers[0], e.listDiffIDs(reference)[0])
 	})
-	require.NoError(t, e.newImporter(socketPath).Reconcile(t.Context()))
-
-	e.runProgram("docker run", "--detach", "--name", "app", "--stop-signal", "KILL", containerdName, "/bin/busybox", "sleep", "600")
-	defer e.runProgram("docker", "rm", "--force", "app")
-	keyPath := "/proc/" + e.runProgram("docker", "inspect", "--format", "{{.State.Pid}}", "app") + "/root/b/directory/key"
-	require.FileExists(t, keyPath)
-	size, _ := unix.Getxattr(keyPath, "system.posix_acl_access", nil)
-	testenv.ExpectFailure(t, size <= 0, "the file has an inherited ACL")
 }
